@@ -1,0 +1,144 @@
+// Package dataset describes what is being copied: a list of files, cut into
+// chunks (the vault's billing unit) and pieces (the fleet's unit of work).
+package dataset
+
+import (
+	"errors"
+	"fmt"
+	"sort"
+)
+
+// A Hash is a SHA-256 value.
+type Hash [32]byte
+
+// A File is one version of one object in the vault.
+type File struct {
+	// Name is the slash-separated path below the output folder. It is empty
+	// when the dataset is a single file, which is then the output itself.
+	Name string
+	Size int64
+	// Version is the vault's strong name for these bytes, such as an ETag.
+	Version string
+	// Checksum is the trusted hash of the whole file, if one is known.
+	Checksum Checksum
+	// Seal marks the published table of piece hashes. It travels like any
+	// other file, comes last in the list, and is not part of the output.
+	Seal bool
+}
+
+// A Checksum is a hash of a whole file. The zero value means "none known".
+type Checksum struct {
+	Algorithm string // SHA256 or MD5
+	Sum       string // lower-case hex
+}
+
+// The algorithms that count as checksums. CRCs and ETags never do.
+const (
+	SHA256 = "sha256"
+	MD5    = "md5"
+)
+
+// Known reports whether there is a checksum.
+func (c Checksum) Known() bool { return c.Algorithm != "" }
+
+// A Layout numbers the chunks and pieces of a list of files. Neither spans two
+// files, and an empty file has none. A Layout never changes once made.
+type Layout struct {
+	Files       []File
+	ChunkSize   int
+	PieceChunks int
+
+	firstPiece []int   // per file, then the total
+	firstChunk []int64 // likewise
+	bytes      int64
+}
+
+// A Piece is a run of whole chunks of one file.
+type Piece struct {
+	File       int
+	Offset     int64 // within the file
+	Size       int
+	FirstChunk int64 // within the dataset
+	Chunks     int
+}
+
+// Limits that keep a piece in memory and the tables of pieces small.
+const (
+	MaxPieceSize = 64 << 20
+	MaxPieces    = 1 << 24
+)
+
+// NewLayout cuts files into pieces of pieceChunks chunks of chunkSize bytes.
+func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
+	if chunkSize < 1 || pieceChunks < 1 || pieceChunks > MaxPieceSize/chunkSize {
+		return nil, fmt.Errorf("pieces of %d chunks of %d bytes: a piece must hold between 1 byte and %d MiB", pieceChunks, chunkSize, MaxPieceSize>>20)
+	}
+	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: pieceChunks, firstPiece: []int{0}, firstChunk: []int64{0}}
+	for i, f := range files {
+		if f.Size < 0 || f.Size/int64(l.PieceSize()) >= int64(MaxPieces-l.firstPiece[i]) {
+			return nil, errors.New("the dataset has more pieces than mete can track; sync it as several jobs")
+		}
+		chunks := ceilDiv(f.Size, int64(chunkSize))
+		l.firstChunk = append(l.firstChunk, l.firstChunk[i]+chunks)
+		l.firstPiece = append(l.firstPiece, l.firstPiece[i]+int(ceilDiv(chunks, int64(pieceChunks))))
+		l.bytes += f.Size
+	}
+	return l, nil
+}
+
+func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }
+
+// Pieces is the number of pieces.
+func (l *Layout) Pieces() int { return l.firstPiece[len(l.Files)] }
+
+// Chunks is the number of chunks.
+func (l *Layout) Chunks() int64 { return l.firstChunk[len(l.Files)] }
+
+// Bytes is the size of all files together.
+func (l *Layout) Bytes() int64 { return l.bytes }
+
+// PieceSize is the size of every piece but a file's last.
+func (l *Layout) PieceSize() int { return l.ChunkSize * l.PieceChunks }
+
+// FilePieces returns the pieces of a file, end exclusive.
+func (l *Layout) FilePieces(file int) (first, end int) {
+	return l.firstPiece[file], l.firstPiece[file+1]
+}
+
+// Piece locates piece p.
+func (l *Layout) Piece(p int) Piece {
+	file := sort.SearchInts(l.firstPiece, p+1) - 1
+	nth := int64(p - l.firstPiece[file])
+	offset := nth * int64(l.PieceSize())
+	size := min(int64(l.PieceSize()), l.Files[file].Size-offset)
+	return Piece{
+		File:       file,
+		Offset:     offset,
+		Size:       int(size),
+		FirstChunk: l.firstChunk[file] + nth*int64(l.PieceChunks),
+		Chunks:     int(ceilDiv(size, int64(l.ChunkSize))),
+	}
+}
+
+// Locate returns the piece that holds a chunk, and the chunk's place in it.
+func (l *Layout) Locate(chunk int64) (piece, index int) {
+	file := sort.Search(len(l.Files), func(i int) bool { return l.firstChunk[i+1] > chunk })
+	nth := chunk - l.firstChunk[file]
+	return l.firstPiece[file] + int(nth/int64(l.PieceChunks)), int(nth % int64(l.PieceChunks))
+}
+
+// Chunk locates one chunk, as if it were a piece of its own.
+func (l *Layout) Chunk(chunk int64) Piece {
+	p, index := l.Locate(chunk)
+	at := l.Piece(p)
+	skip := index * l.ChunkSize
+	return Piece{File: at.File, Offset: at.Offset + int64(skip), Size: min(l.ChunkSize, at.Size-skip), FirstChunk: chunk, Chunks: 1}
+}
+
+// CountChunks is the number of chunks that files would be cut into.
+func CountChunks(files []File, chunkSize int) (n int64) {
+	for _, f := range files {
+		n += ceilDiv(f.Size, int64(chunkSize))
+	}
+	return n
+}
