@@ -1,0 +1,211 @@
+package source
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+)
+
+const (
+	keptConnections = 16
+	// metadataTimeout bounds a HEAD or one page of a listing. They are free, so
+	// giving up too early costs only time.
+	metadataTimeout = 30 * time.Second
+	maxRedirects    = 10
+	maxHeaderBytes  = 1 << 20
+)
+
+// An httpSource is any web server with ranges and strong ETags.
+type httpSource struct {
+	base          url.URL // without its user
+	tree          bool
+	authorization string
+	client        *http.Client
+}
+
+func newHTTP(u *url.URL, o Options) (*httpSource, error) {
+	auth, err := authorization(u.User, o.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	s := &httpSource{base: *u, tree: strings.HasSuffix(u.Path, "/"), authorization: auth}
+	s.base.User = nil
+	transport := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: metadataTimeout}).DialContext,
+		TLSHandshakeTimeout: metadataTimeout,
+		IdleConnTimeout:     50 * time.Second, // most servers hang up after a minute or more
+	}
+	tune(transport)
+	s.client = &http.Client{Transport: transport, CheckRedirect: checkRedirect}
+	return s, nil
+}
+
+// tune fits a transport to range reads.
+func tune(t *http.Transport) {
+	t.DisableCompression = true // ranges and sizes are those of the stored bytes
+	t.MaxIdleConnsPerHost = keptConnections
+	t.MaxResponseHeaderBytes = maxHeaderBytes
+	// Under HTTP/2 all reads would share one connection, and its fate.
+	t.Protocols = new(http.Protocols)
+	t.Protocols.SetHTTP1(true)
+}
+
+func checkRedirect(req *http.Request, via []*http.Request) error {
+	req.Header.Del("Referer") // it would pass on our query
+	if via[0].URL.Scheme == "https" && req.URL.Scheme != "https" {
+		return fmt.Errorf("%w: it redirects from HTTPS to plain HTTP", ErrUnsupported)
+	}
+	if len(via) >= maxRedirects {
+		return fmt.Errorf("%w: it redirects in circles", ErrUnsupported)
+	}
+	return nil
+}
+
+// at returns the URL whose path is the base's with suffix appended.
+func (s *httpSource) at(suffix string) *url.URL {
+	u := s.base
+	u.RawPath = u.EscapedPath()
+	u.Path += suffix
+	// Servers disagree on what a bare + or ; in a path means, so escape them too.
+	u.RawPath += strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(suffix))
+	return &u
+}
+
+func (s *httpSource) locate(f dataset.File) *url.URL { return s.at(suffix(f, s.tree)) }
+
+// suffix is what follows the source's own path or key in that of f.
+func suffix(f dataset.File, tree bool) string {
+	switch {
+	case !f.Seal:
+		return f.Name
+	case tree:
+		return seal.TreeName
+	default:
+		return seal.Suffix
+	}
+}
+
+// do sends one request. Its errors do not name the URL: callers add that, redacted.
+func (s *httpSource) do(ctx context.Context, method string, u *url.URL, header http.Header) (*http.Response, error) {
+	if s.authorization != "" {
+		header.Set("Authorization", s.authorization)
+	}
+	header.Set("Accept-Encoding", "identity")
+	header.Set("User-Agent", "mete")
+	resp, err := s.client.Do((&http.Request{Method: method, URL: u, Header: header}).WithContext(ctx))
+	if err != nil {
+		return nil, transportError(err)
+	}
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent {
+		io.CopyN(io.Discard, resp.Body, 4<<10) // so that the connection can be kept
+		resp.Body.Close()
+		return nil, refused(resp)
+	}
+	return resp, nil
+}
+
+// transportError drops the URL that net/http quotes, and picks out the
+// failures that waiting will not cure.
+func transportError(err error) error {
+	if e, ok := errors.AsType[*url.Error](err); ok {
+		err = e.Err
+	}
+	switch {
+	case errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.HostnameError)):
+		return fmt.Errorf("%w: %v; check the host's name, or point SSL_CERT_FILE at its certificate authority", ErrUnsupported, err)
+	case errors.Is(err, http.ErrSchemeMismatch):
+		return fmt.Errorf("%w: %v; check the URL's scheme and port", ErrUnsupported, err)
+	}
+	return err
+}
+
+// naming says which URL an error is about.
+func naming(u *url.URL, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", Redact(u.String()), err)
+}
+
+func (s *httpSource) List(ctx context.Context) ([]dataset.File, error) {
+	if s.tree {
+		return s.listTree(ctx)
+	}
+	f, err := s.head(ctx, dataset.File{})
+	if err != nil {
+		return nil, err
+	}
+	return []dataset.File{f}, nil
+}
+
+func (s *httpSource) Seal(ctx context.Context) (dataset.File, bool, error) {
+	f, err := s.head(ctx, dataset.File{Name: seal.TreeName, Seal: true})
+	if noSeal(err) {
+		return dataset.File{}, false, nil
+	}
+	f.Checksum = dataset.Checksum{} // it covers the trailer too, which does not travel
+	return f, err == nil, err
+}
+
+// head fills in the size, version and checksum of f.
+func (s *httpSource) head(ctx context.Context, f dataset.File) (dataset.File, error) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	u := s.locate(f)
+	resp, err := s.do(ctx, http.MethodHead, u, http.Header{"Want-Repr-Digest": {"sha-256=10"}})
+	if err != nil {
+		return f, naming(u, err)
+	}
+	resp.Body.Close()
+	f.Size, f.Version = resp.ContentLength, resp.Header.Get("ETag")
+	f.Checksum = reprDigest(resp.Header.Values("Repr-Digest"))
+	switch {
+	case strings.HasSuffix(resp.Request.URL.Path, "/"):
+		err = fmt.Errorf(`%w: this is a folder; end the URL with "/"`, ErrUnsupported)
+	case !strong(f.Version):
+		err = fmt.Errorf("%w: it gives no strong ETag, so two versions could be mixed; turn ETags on, and compression off, in the server", ErrUnsupported)
+	case f.Size < 0:
+		err = fmt.Errorf("%w: its answer to HEAD has no Content-Length", ErrUnsupported)
+	case resp.Header.Get("Accept-Ranges") == "none":
+		err = fmt.Errorf("%w: it serves no ranges; turn them on in the server", ErrUnsupported)
+	}
+	return f, naming(u, err)
+}
+
+func (s *httpSource) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {
+	if n == 0 {
+		return http.NoBody, nil
+	}
+	u := s.locate(f)
+	resp, err := s.do(ctx, http.MethodGet, u, http.Header{"Range": {rangeHeader(off, n)}, "If-Match": {f.Version}})
+	if r, ok := errors.AsType[*refusal](err); ok {
+		err = vanished(r)
+	}
+	if err != nil {
+		return nil, naming(u, err)
+	}
+	sent := resp.Header.Get("Content-Range")
+	if resp.StatusCode == http.StatusOK { // the whole file: right only if that is what was asked for
+		if sent = ""; off == 0 && n == resp.ContentLength {
+			sent = fmt.Sprintf("bytes 0-%d/%d", n-1, n)
+		}
+	}
+	if err := checkRange(f, off, n, resp.Header.Get("ETag"), sent); err != nil {
+		resp.Body.Close()
+		return nil, naming(u, err)
+	}
+	return resp.Body, nil
+}
+
+func rangeHeader(off, n int64) string { return fmt.Sprintf("bytes=%d-%d", off, off+n-1) }

@@ -1,0 +1,133 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/dataset"
+)
+
+const (
+	defaultIdleTimeout = 20 * time.Second
+	maxIdleTimeout     = 10 * time.Minute
+)
+
+// A Reader reads chunks from a Source for as long as it takes, and accounts for
+// them: the charges less the refunds are never below the vault's bill.
+// The callbacks may be nil. They run on the goroutine that called Read.
+type Reader struct {
+	Source    Source
+	ChunkSize int
+	// Charge is called before every attempt, with the chunks that it may be
+	// billed. It may block, and an error from it ends the Read.
+	Charge func(ctx context.Context, chunks int) error
+	// Refund is called after an attempt that was surely not billed.
+	Refund  func(chunks int)
+	OnRetry func(err error, wait time.Duration)
+	// IdleTimeout is how long a request may first stay silent before it is
+	// abandoned. It doubles each time. Zero means 20 seconds.
+	IdleTimeout time.Duration
+
+	// longestGap is the longest silence that ended in data. It teaches later
+	// reads how slow the throttle is, so that each needn't pay to find out.
+	longestGap atomic.Int64
+}
+
+// Read fills buf from f, starting at off, which is a multiple of ChunkSize. It
+// calls progress(n), if not nil, as each whole chunk of buf[:n] arrives, and never
+// asks for those chunks again. It is safe for concurrent use.
+func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
+	idle := cmp.Or(r.IdleTimeout, defaultIdleTimeout)
+	for have, failures := 0, 0; have < len(buf); failures++ {
+		chunks := (len(buf) - have + r.ChunkSize - 1) / r.ChunkSize
+		if r.Charge != nil {
+			if err := r.Charge(ctx, chunks); err != nil {
+				return err
+			}
+		}
+		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), maxIdleTimeout)
+		billed, err := r.attempt(ctx, f, off+int64(have), buf[have:], idle, func(n int) {
+			have, failures = have+n, 0
+			if progress != nil {
+				progress(have)
+			}
+		})
+		if !billed && r.Refund != nil {
+			r.Refund(chunks)
+		}
+		if err == nil || Fatal(err) {
+			return err
+		}
+		if errors.Is(err, errSilent) {
+			idle *= 2
+		}
+		if err := pause(ctx, r.OnRetry, err, failures); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attempt makes one request, and calls arrived with the size of each chunk.
+func (r *Reader) attempt(ctx context.Context, f dataset.File, off int64, buf []byte, idle time.Duration, arrived func(n int)) (billed bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer func() {
+		if err != nil && !Fatal(err) && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+	}()
+	dog := watchdog{longestGap: &r.longestGap}
+	go dog.watch(ctx, idle, cancel)
+
+	var request delivery
+	body, err := r.Source.Open(request.trace(ctx, cancel), f, off, int64(len(buf)))
+	if err != nil {
+		_, wasRefused := errors.AsType[*refusal](err)
+		return !wasRefused && !request.neverConnected(), err
+	}
+	defer body.Close()
+	watched := dog.reader(body)
+	for len(buf) > 0 {
+		n, err := io.ReadFull(watched, buf[:min(r.ChunkSize, len(buf))])
+		if err != nil {
+			return true, fmt.Errorf("the vault's answer was cut off: %w", err)
+		}
+		buf = buf[n:]
+		dog.offDuty(func() { arrived(n) })
+	}
+	return true, nil
+}
+
+// A delivery follows one request through net/http.
+type delivery struct {
+	dialled    atomic.Bool
+	connected  atomic.Bool
+	unanswered atomic.Bool
+}
+
+var errDropped = errors.New("the vault dropped the connection without answering")
+
+func (d *delivery) trace(ctx context.Context, cancel context.CancelCauseFunc) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { d.dialled.Store(true) },
+		GotConn: func(info httptrace.GotConnInfo) {
+			d.connected.Store(true)
+			// When a kept connection dies, net/http quietly sends the request
+			// again. The vault might bill both, and only one was charged.
+			if d.unanswered.Swap(true) {
+				cancel(errDropped)
+				info.Conn.Close()
+			}
+		},
+		GotFirstResponseByte: func() { d.unanswered.Store(false) },
+	})
+}
+
+func (d *delivery) neverConnected() bool { return d.dialled.Load() && !d.connected.Load() }

@@ -1,0 +1,126 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+const (
+	firstBackoff  = 100 * time.Millisecond
+	maxBackoff    = 10 * time.Second
+	maxRetryAfter = 10 * time.Minute
+)
+
+// Retry calls attempt until it succeeds, fails fatally, or ctx ends. It calls
+// onRetry, which may be nil, before each wait.
+func Retry(ctx context.Context, onRetry func(err error, wait time.Duration), attempt func() error) error {
+	for failures := 0; ; failures++ {
+		err := attempt()
+		if err == nil || Fatal(err) {
+			return err
+		}
+		if err := pause(ctx, onRetry, err, failures); err != nil {
+			return err
+		}
+	}
+}
+
+// pause waits out the failure err, which follows some earlier ones in a row.
+func pause(ctx context.Context, onRetry func(error, time.Duration), err error, earlier int) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	wait := backoff(err, earlier)
+	if onRetry != nil {
+		onRetry(err, wait)
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(wait):
+		return nil
+	}
+}
+
+// backoff is jittered so that a fleet refused together does not return together.
+func backoff(err error, earlier int) time.Duration {
+	if r, ok := errors.AsType[*refusal](err); ok && r.retryAfter > 0 {
+		return r.retryAfter + rand.N(r.retryAfter/4+1)
+	}
+	limit := min(firstBackoff<<min(earlier, 16), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+// A refusal is an answer with an error status. It carries no chunks, so it is not billed.
+type refusal struct {
+	status     int
+	code       string // the vault's own name for the error, if it has one
+	retryAfter time.Duration
+	fatal      error // nil if the refusal may pass
+}
+
+func refused(resp *http.Response) *refusal {
+	r := &refusal{status: resp.StatusCode, retryAfter: retryAfter(resp.Header.Get("Retry-After"))}
+	switch r.status {
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
+		r.fatal = fmt.Errorf("%w; check this peer's credentials", ErrDenied)
+	case http.StatusNotFound, http.StatusGone:
+		r.fatal = fmt.Errorf(`%w; check the URL (a folder's must end in "/")`, ErrNotFound)
+	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
+		r.fatal = fmt.Errorf("%w; run again to sync the new version", ErrChanged)
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooEarly, http.StatusTooManyRequests:
+	default:
+		if r.status < 500 || r.status == http.StatusNotImplemented {
+			r.fatal = fmt.Errorf("%w; it must answer HEAD, and GET with a range", ErrUnsupported)
+		}
+	}
+	return r
+}
+
+func (r *refusal) Error() string {
+	text := fmt.Sprintf("%d %s", r.status, http.StatusText(r.status))
+	if r.code != "" {
+		text += " (" + r.code + ")"
+	}
+	if r.fatal != nil {
+		text += ": " + r.fatal.Error()
+	}
+	return text
+}
+
+func (r *refusal) Unwrap() error { return r.fatal }
+
+// refusedWith reports whether err is a refusal with this status.
+func refusedWith(err error, status int) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.status == status
+}
+
+// noSeal reports whether err, from asking for a seal, says that there is none.
+// S3 answers 403 for a missing key unless the reader may list the bucket.
+func noSeal(err error) bool {
+	return errors.Is(err, ErrNotFound) || refusedWith(err, http.StatusForbidden)
+}
+
+// vanished turns "not found" into a change, for a file that was listed before.
+func vanished(r *refusal) *refusal {
+	if errors.Is(r, ErrNotFound) {
+		r.fatal = fmt.Errorf("%w: the file is gone; run again to sync the new version", ErrChanged)
+	}
+	return r
+}
+
+func retryAfter(header string) time.Duration {
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	if at, err := http.ParseTime(header); err == nil {
+		return min(time.Until(at), maxRetryAfter)
+	}
+	return 0
+}

@@ -1,0 +1,95 @@
+// Package source is the vault's client. A Source makes single attempts against
+// one kind of vault; Retry and Reader add the patience and the accounting.
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"mete/internal/dataset"
+)
+
+// A Source is a file or a tree of files in a vault. Each method makes one
+// attempt, and is safe for concurrent use.
+type Source interface {
+	// List returns the files, sorted by name and without the seal. A single
+	// file has the name "". It reads no chunk.
+	List(ctx context.Context) ([]dataset.File, error)
+	// Seal returns the seal that lies beside the data, if there is one.
+	Seal(ctx context.Context) (dataset.File, bool, error)
+	// Open returns n bytes of f from off, of f.Version and no other.
+	Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error)
+}
+
+// Options say how to reach a vault.
+type Options struct {
+	// CredentialsFile holds "user:password" or "Bearer TOKEN" for an HTTP
+	// vault, and is an AWS shared credentials file for S3.
+	CredentialsFile string
+}
+
+// The fatal errors. Any other error may pass, and is worth another attempt.
+var (
+	ErrChanged     = errors.New("the dataset changed in the vault")
+	ErrDenied      = errors.New("the vault denied access")
+	ErrUnsupported = errors.New("mete cannot use this source")
+	ErrNotFound    = errors.New("not found in the vault")
+)
+
+// Fatal reports whether trying again cannot help.
+func Fatal(err error) bool {
+	return errors.Is(err, ErrChanged) || errors.Is(err, ErrDenied) ||
+		errors.Is(err, ErrUnsupported) || errors.Is(err, ErrNotFound)
+}
+
+// New returns the source at an http://, https:// or s3:// URL. A URL that ends
+// in "/" is a tree. New does not contact the vault.
+func New(ctx context.Context, rawURL string, o Options) (Source, error) {
+	u, err := url.Parse(rawURL)
+	if err != nil { // err quotes the URL, secrets and all
+		return nil, fmt.Errorf("%w: the URL is malformed; percent-encode any special characters in its password or path", ErrUnsupported)
+	}
+	if u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return nil, fmt.Errorf("%w: the URL must start with http://HOST, https://HOST or s3://BUCKET", ErrUnsupported)
+	}
+	return newHTTP(u, o)
+}
+
+// Redact returns a URL that is fit for logs: no user, password or query.
+func Redact(rawURL string) string {
+	u, err := url.Parse(rawURL)
+	if err != nil || u.Host == "" {
+		return "(malformed URL)"
+	}
+	return (&url.URL{Scheme: u.Scheme, Host: u.Host, Path: u.Path, RawPath: u.RawPath}).String()
+}
+
+// strong reports whether an ETag promises identical bytes.
+func strong(etag string) bool { return etag != "" && !strings.HasPrefix(etag, "W/") }
+
+// checkRange confirms that an answer holds what was asked for. A server may
+// ignore If-Match or Range, so what it says it sent is what counts.
+func checkRange(f dataset.File, off, n int64, etag, contentRange string) error {
+	if !strong(etag) {
+		return fmt.Errorf("%w: it sent bytes without a strong ETag, so their version is unknown", ErrUnsupported)
+	}
+	if etag != f.Version {
+		return fmt.Errorf("%w: version %s became %s; run again to sync the new one", ErrChanged, f.Version, etag)
+	}
+	if contentRange == "" {
+		return fmt.Errorf("%w: it ignores range requests; turn them on in the server", ErrUnsupported)
+	}
+	total, ok := strings.CutPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", off, off+n-1))
+	if !ok {
+		return fmt.Errorf("%w: asked for %d bytes from %d, it sent %q", ErrUnsupported, n, off, contentRange)
+	}
+	// A seal's Size may have been cut down to its table.
+	if total != "*" && total != fmt.Sprint(f.Size) && !f.Seal {
+		return fmt.Errorf("%w: its size was %d and is now %q; run again to sync the new version", ErrChanged, f.Size, total)
+	}
+	return nil
+}
