@@ -1,0 +1,103 @@
+package fleet
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+)
+
+// An Identity is one peer's means to prove who it is and to recognise the rest.
+//
+// A certificate here is only the envelope in which TLS carries a key. The
+// handshake proves that the other side holds that key, and the roster says
+// whose it is. Names, dates and issuers are never looked at, so a wrong clock
+// cannot cut a peer off.
+type Identity struct {
+	Self int // index in the roster
+
+	roster *Roster
+	cert   tls.Certificate
+}
+
+// NewIdentity returns the identity of the peer that owns key.
+func NewIdentity(r *Roster, key ed25519.PrivateKey) (*Identity, error) {
+	public := key.Public().(ed25519.PublicKey)
+	self, ok := r.Find(public)
+	if !ok {
+		return nil, fmt.Errorf("this key (%s) is not on the roster; use a key and a roster of the same fleet, or enrol it with 'mete fleet add --public-key'", FormatPublicKey(public))
+	}
+	envelope := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: "mete"},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // "never", by RFC 5280
+	}
+	der, err := x509.CreateCertificate(rand.Reader, envelope, envelope, public, key)
+	if err != nil {
+		return nil, fmt.Errorf("making a certificate: %w", err)
+	}
+	return &Identity{Self: self, roster: r, cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}}, nil
+}
+
+// Server returns fresh settings that admit every key on the roster, this
+// peer's own included, and no other.
+func (id *Identity) Server() *tls.Config {
+	c := id.config()
+	c.ClientAuth = tls.RequireAnyClientCert
+	c.VerifyConnection = func(s tls.ConnectionState) error {
+		if _, ok := id.roster.Find(presented(s)); !ok {
+			return errors.New("the caller's key is not on the roster; if it should be, give every peer the same fleet.json")
+		}
+		return nil
+	}
+	return c
+}
+
+// Client returns fresh settings that accept only the given peer as the server.
+func (id *Identity) Client(peer int) *tls.Config {
+	want := id.roster.Peers[peer]
+	c := id.config()
+	c.InsecureSkipVerify = true // of the chain and the name; the pin below replaces them
+	c.VerifyConnection = func(s tls.ConnectionState) error {
+		if !want.Key.Equal(presented(s)) {
+			return fmt.Errorf("whoever answers at %s does not have the key of %s; check the address, and give every peer the same fleet.json", want.Addr, want.Name)
+		}
+		return nil
+	}
+	return c
+}
+
+// PeerOf says who is at the other end, once the handshake has proved it.
+func (id *Identity) PeerOf(s tls.ConnectionState) (int, bool) {
+	if !s.HandshakeComplete {
+		return 0, false
+	}
+	return id.roster.Find(presented(s))
+}
+
+func (id *Identity) config() *tls.Config {
+	return &tls.Config{
+		Certificates:     []tls.Certificate{id.cert},
+		MinVersion:       tls.VersionTLS13,
+		CurvePreferences: []tls.CurveID{tls.X25519},
+		// Every connection proves its key afresh.
+		SessionTicketsDisabled: true,
+		// Small first records help web pages, and only cost a bulk transfer.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// presented returns the other side's key, or nil if it has none of our kind.
+func presented(s tls.ConnectionState) ed25519.PublicKey {
+	if len(s.PeerCertificates) != 1 {
+		return nil
+	}
+	key, _ := s.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}

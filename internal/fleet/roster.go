@@ -1,0 +1,202 @@
+// Package fleet says who the peers are: the public roster, each peer's secret
+// key, and the TLS settings by which they know each other.
+package fleet
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"strings"
+
+	"mete/internal/dataset"
+)
+
+// MaxPeers lets a peer's index fit in two bytes.
+const MaxPeers = 1<<16 - 1
+
+// A Peer is one member of the fleet.
+type Peer struct {
+	Name   string            `json:"name"` // safe as a file name
+	Addr   string            `json:"addr"` // host:port
+	Region string            `json:"region"`
+	Zone   string            `json:"zone,omitempty"`
+	Key    ed25519.PublicKey `json:"key"`
+}
+
+// Place is the region and zone as a hosts file gives them, such as "eu-west/b".
+func (p Peer) Place() string {
+	if p.Zone == "" {
+		return p.Region
+	}
+	return p.Region + "/" + p.Zone
+}
+
+// A Roster lists the fleet. The protocol knows a peer by its index here.
+type Roster struct {
+	Peers []Peer `json:"peers"`
+}
+
+// Load reads and checks a roster file.
+func Load(path string) (*Roster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; name the fleet.json that 'mete fleet init' wrote", err)
+	}
+	r, err := parseRoster(text)
+	if err != nil {
+		return nil, fmt.Errorf("roster %s: %w", path, err)
+	}
+	return r, nil
+}
+
+func parseRoster(text []byte) (*Roster, error) {
+	r := new(Roster)
+	dec := json.NewDecoder(bytes.NewReader(text))
+	dec.DisallowUnknownFields() // a misspelt field would otherwise pass unseen
+	err := dec.Decode(r)
+	if _, end := dec.Token(); err == nil && end != io.EOF {
+		err = errors.New("text follows its end")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("malformed (%w); copy it again from where 'mete fleet init' wrote it", err)
+	}
+	if err := r.check(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// encode gives each peer a line, so that a change to the fleet is a small diff.
+func (r *Roster) encode() []byte {
+	lines := make([]string, len(r.Peers))
+	for i, p := range r.Peers {
+		line, _ := json.Marshal(p) // strings and bytes always encode
+		lines[i] = "  " + string(line)
+	}
+	return []byte("{\"peers\": [\n" + strings.Join(lines, ",\n") + "\n]}\n")
+}
+
+// Find returns the index of the peer with the given key.
+func (r *Roster) Find(key ed25519.PublicKey) (index int, ok bool) {
+	for i := range r.Peers {
+		if bytes.Equal(r.Peers[i].Key, key) {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+// ID hashes the names and keys, in order. Addresses and regions are left out:
+// a peer can move without changing what anyone's claims mean.
+func (r *Roster) ID() dataset.Hash {
+	text := []byte("mete roster\x00")
+	for _, p := range r.Peers {
+		text = append(text, byte(len(p.Name)))
+		text = append(text, p.Name...)
+		text = append(text, p.Key...)
+	}
+	return sha256.Sum256(text)
+}
+
+func (r *Roster) check() error {
+	if err := checkPeers(r.Peers); err != nil {
+		return err
+	}
+	owners := make(map[[ed25519.PublicKeySize]byte]string, len(r.Peers))
+	for _, p := range r.Peers {
+		if len(p.Key) != ed25519.PublicKeySize {
+			return fmt.Errorf("the key of %s has %d bytes, not %d; copy the roster again from where 'mete fleet init' wrote it", p.Name, len(p.Key), ed25519.PublicKeySize)
+		}
+		key := [ed25519.PublicKeySize]byte(p.Key)
+		if other, taken := owners[key]; taken {
+			return fmt.Errorf("%s and %s have the same key; each peer needs its own", other, p.Name)
+		}
+		owners[key] = p.Name
+	}
+	return nil
+}
+
+// checkPeers checks everything but the keys, so that it can run before any is made.
+func checkPeers(peers []Peer) error {
+	if len(peers) == 0 {
+		return errors.New("a fleet needs at least one peer")
+	}
+	if len(peers) > MaxPeers {
+		return fmt.Errorf("%d peers are more than the %d of one fleet; split it", len(peers), MaxPeers)
+	}
+	names := make(map[string]string, len(peers))
+	addrs := make(map[endpoint]string, len(peers))
+	for _, p := range peers {
+		at, err := p.check()
+		if err != nil {
+			return err
+		}
+		name := strings.ToLower(p.Name) // some file systems ignore case
+		if other, taken := names[name]; taken {
+			return fmt.Errorf("%s and %s have the same name; rename one", other, p.Name)
+		}
+		if other, taken := addrs[at]; taken {
+			return fmt.Errorf("%s and %s both listen at %s; give one another port", other, p.Name, p.Addr)
+		}
+		names[name], addrs[at] = p.Name, p.Name
+	}
+	return nil
+}
+
+// An endpoint is an address in a form that can be compared.
+type endpoint struct {
+	ip   netip.Addr
+	host string // if it is not an IP address
+	port uint64
+}
+
+const (
+	maxName  = 128
+	maxHost  = 253
+	wordRule = "use up to 128 letters, digits, '.', '-' and '_', starting with a letter or digit"
+)
+
+func (p Peer) check() (at endpoint, err error) {
+	if !isWord(p.Name, maxName) {
+		return at, fmt.Errorf("%q cannot be a peer's name; %s", p.Name, wordRule)
+	}
+	if !isWord(p.Region, maxName) || p.Zone != "" && !isWord(p.Zone, maxName) {
+		return at, fmt.Errorf("%s: %q is not a region or region/zone; for each, %s", p.Name, p.Place(), wordRule)
+	}
+	host, port, err := net.SplitHostPort(p.Addr)
+	if err != nil {
+		return at, fmt.Errorf("%s: %q is not an address; write host:port, or [host]:port for IPv6", p.Name, p.Addr)
+	}
+	if at.port, err = strconv.ParseUint(port, 10, 16); err != nil || at.port == 0 {
+		return at, fmt.Errorf("%s: %q is not a port; use a number from 1 to 65535", p.Name, port)
+	}
+	ip, err := netip.ParseAddr(host)
+	switch {
+	case err == nil && !ip.IsUnspecified() && (ip.Zone() == "" || isWord(ip.Zone(), maxName)):
+		at.ip = ip.Unmap()
+	case err != nil && isWord(host, maxHost):
+		at.host = strings.ToLower(host)
+	default:
+		return at, fmt.Errorf("%s: other peers cannot dial %q; give the host's name or IP address", p.Name, host)
+	}
+	return at, nil
+}
+
+// isWord reports whether s is safe in a file name, a log line and a web page.
+func isWord(s string, limit int) bool {
+	for i, c := range []byte(s) {
+		plain := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		if !plain && (i == 0 || c != '.' && c != '-' && c != '_') {
+			return false
+		}
+	}
+	return s != "" && len(s) <= limit
+}

@@ -1,0 +1,85 @@
+// Package quorum is the protocol's arithmetic: how many claims settle a piece
+// (Table), how deep into the reader orders a peer may read (Gate), and what
+// that will cost (Cost, Floor). It knows nothing but counts, and assumes that
+// each piece's readers are a uniformly random order of the fleet.
+package quorum
+
+// A Table says how many of a piece's first readers must agree before one of
+// them is surely honest. It is the same on every architecture: it uses only
+// correctly rounded operations, and its float64 conversions forbid fused ones.
+type Table struct {
+	liars int
+	need  []int // by prefix length, from 0; non-decreasing, at most liars+1
+}
+
+// How the risk is spent along a piece's order. What a prefix leaves unspent
+// passes to the next. See journal/quorum-table.md.
+const (
+	upFront   = 0.6  // at once, to make the quiet night short
+	keptBack  = 0.02 // evenly over the whole order, for the unluckiest pieces
+	lookAhead = 1.3  // the rest evenly, up to this many times a silent night's usual prefix
+)
+
+// NewTable returns the thresholds under which the chance is at most risk that
+// any prefix of any piece's order holds Need liars.
+func NewTable(peers, liars, pieces int, risk float64) *Table {
+	budget := risk / float64(max(pieces, 1))
+	// A first draft, spent evenly, shows where a silent night's pieces settle.
+	draft := thresholds(peers, liars, budget, peers)
+	usual := 1
+	for usual < peers && usual*(peers-liars) < draft[usual]*peers {
+		usual++
+	}
+	return &Table{liars: liars, need: thresholds(peers, liars, budget, min(peers, int(lookAhead*float64(usual))))}
+}
+
+// thresholds follows the exact distribution of the liars in a growing prefix,
+// and cuts off its top whenever the budget released so far can pay for that.
+// The mass cut off in all is the chance that some prefix reaches its threshold.
+func thresholds(peers, liars int, budget float64, horizon int) []int {
+	need := make([]int, peers+1)
+	need[0] = 1
+	chance := make([]float64, liars+1) // of so many liars, and no threshold reached
+	chance[0] = 1
+	low, high, spent := 0, 0, 0.0
+	negligible := budget * 1e-6 / float64(peers)
+	for c := 1; c <= peers; c++ {
+		high = min(high+1, liars)
+		left := peers - c + 1
+		each := 1 / float64(left)
+		for n := high; n >= low; n-- {
+			ways := float64(chance[n] * float64(max(0, left-(liars-n))))
+			if n > low {
+				ways += float64(chance[n-1] * float64(liars-n+1))
+			}
+			chance[n] = ways * each
+		}
+		// Writing the low tail off as lost keeps the work near peers^1.5.
+		for ; low < high && chance[low] < negligible; low++ {
+			spent += chance[low]
+		}
+		released := upFront + (1-upFront-keptBack)*float64(min(c, horizon))/float64(horizon) + keptBack*float64(c)/float64(peers)
+		// The last factor leaves room for rounding, and for low tails yet to come.
+		if high == need[c-1] && high > low && spent+chance[high] < budget*released*(1-1e-5) {
+			spent += chance[high]
+			chance[high] = 0
+			high--
+		}
+		need[c] = high + 1
+	}
+	return need
+}
+
+// Need is how many of the first c readers settle a root, for 1 ≤ c ≤ peers.
+// It never falls as c grows and never passes liars+1. It exceeds c where the
+// prefix is too short to settle anything.
+func (t *Table) Need(c int) int { return t.need[c] }
+
+// Quiet is the number of readers that settle a piece when all of them answer.
+func (t *Table) Quiet() int {
+	c := 1
+	for c < len(t.need)-1 && c < t.need[c] {
+		c++
+	}
+	return c
+}
