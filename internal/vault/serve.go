@@ -1,0 +1,180 @@
+package vault
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"strconv"
+	"strings"
+)
+
+// An entry is an item of a folder: nginx's fields, then two that spare a reader
+// a HEAD for each file.
+type entry struct {
+	Name   string `json:"name"`
+	Type   string `json:"type"`
+	Size   int64  `json:"size"`
+	ETag   string `json:"etag,omitempty"`
+	SHA256 string `json:"sha256,omitempty"`
+}
+
+func (v *Vault) serveFolder(w http.ResponseWriter, prefix string) error {
+	files, folders, err := v.config.Data.Folder(prefix)
+	if err != nil {
+		return err
+	}
+	entries := []entry{}
+	for _, folder := range folders {
+		entries = append(entries, entry{Name: path.Base(folder), Type: "directory"})
+	}
+	for _, f := range files {
+		e := entry{Name: path.Base(f.Name), Type: "file", Size: f.Size, ETag: f.Version}
+		sum, err := v.digest(f)
+		if err != nil {
+			return err
+		}
+		e.SHA256 = hex.EncodeToString(sum)
+		entries = append(entries, e)
+	}
+	writeJSON(w, entries)
+	return nil
+}
+
+func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name string) error {
+	want := r.Header.Get("If-Match")
+	o, err := v.open(name, want)
+	if err != nil {
+		return err
+	}
+	defer o.Close()
+	sum, err := v.digest(o.File)
+	if err != nil {
+		return err
+	}
+	h := w.Header()
+	if want != "" && want != "*" && !strings.Contains(want, o.Version) {
+		http.Error(w, "the file has changed", http.StatusPreconditionFailed)
+		return nil
+	}
+	from, to, status := int64(0), o.Size, http.StatusOK
+	if ranges := r.Header.Get("Range"); ranges != "" {
+		var ok bool
+		if from, to, ok = parseRange(ranges, o.Size); !ok {
+			h.Set("Content-Range", fmt.Sprintf("bytes */%d", o.Size))
+			http.Error(w, "ask for one range that starts inside the file", http.StatusRequestedRangeNotSatisfiable)
+			return nil
+		}
+		h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, o.Size))
+		status = http.StatusPartialContent
+	}
+	if sum != nil {
+		h.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum)+":")
+	}
+	h.Set("ETag", o.Version)
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Length", strconv.FormatInt(to-from, 10))
+	w.WriteHeader(status)
+	if r.Method == http.MethodGet && from < to {
+		v.serveBody(r.Context(), w, reader, o, from, to)
+	}
+	return nil
+}
+
+// parseRange reads "bytes=a-b", "bytes=a-" or "bytes=-n". The end is exclusive.
+func parseRange(header string, size int64) (from, to int64, ok bool) {
+	spec, isBytes := strings.CutPrefix(header, "bytes=")
+	left, right, hasDash := strings.Cut(spec, "-")
+	a, errA := strconv.ParseUint(left, 10, 63)
+	b, errB := strconv.ParseUint(right, 10, 63)
+	switch {
+	case !isBytes || !hasDash:
+	case errA == nil && errB == nil:
+		from, to = int64(a), min(int64(b), size-1)+1
+	case errA == nil && right == "":
+		from, to = int64(a), size
+	case errB == nil && left == "":
+		from, to = max(size-int64(b), 0), size
+	}
+	return from, to, from < to
+}
+
+// serveBody sends a range, or as much of it as the faults allow.
+func (v *Vault) serveBody(ctx context.Context, w http.ResponseWriter, reader string, o *Object, from, to int64) {
+	hang := chance(v.config.Faults.Hang)
+	stop := to
+	if hang || chance(v.config.Faults.Cut) {
+		stop = from + rand.Int64N(to-from)
+	}
+	if v.send(ctx, w, reader, o, from, stop) && stop == to {
+		return
+	}
+	http.NewResponseController(w).Flush()
+	if hang {
+		<-ctx.Done()
+	}
+	panic(http.ErrAbortHandler) // net/http's way to drop a connection
+}
+
+// blockChunks is how many chunks are billed and sent at once: enough to be
+// cheap, but no more than the throttle lets out in about 10 ms.
+func (v *Vault) blockChunks() int {
+	n := (128 << 10) / v.config.ChunkSize
+	if v.config.Rate > 0 {
+		n = int(min(float64(n), v.config.Rate/100))
+	}
+	return max(n, 1)
+}
+
+// send paces, bills and writes the bytes from..to, and reports whether all went out.
+func (v *Vault) send(ctx context.Context, w http.ResponseWriter, reader string, o *Object, from, to int64) bool {
+	buffer := v.blocks.Get().(*[]byte)
+	defer v.blocks.Put(buffer)
+	size := int64(v.config.ChunkSize)
+	for from < to {
+		first := from / size
+		start := first * size
+		end := min(to, start+int64(len(*buffer)))
+		chunks := (end - start + size - 1) / size
+		if v.config.Rate > 0 && v.throttle(reader).WaitN(ctx, int(chunks)) != nil || ctx.Err() != nil || v.outage.Load() {
+			return false
+		}
+		block := (*buffer)[:min(chunks*size, o.Size-start)]
+		if err := v.take(reader, o, first, block); err != nil {
+			v.config.Log.Error("cannot serve", "file", o.Name, "error", err)
+			return false
+		}
+		if _, err := w.Write(block[from-start : end-start]); err != nil {
+			return false
+		}
+		http.NewResponseController(w).Flush() // what is billed must not wait in a buffer
+		from = end
+	}
+	return true
+}
+
+// take fills block with whole chunks from first on, as this reader sees them, and bills them.
+func (v *Vault) take(reader string, o *Object, first int64, block []byte) error {
+	size := v.config.ChunkSize
+	if n, err := o.ReadAt(block, first*int64(size)); n < len(block) {
+		return err
+	}
+	if err := v.meter.charge(reader, o.Name, int64((len(block)+size-1)/size)); err != nil {
+		return err
+	}
+	for chunk := first; len(block) > 0; chunk++ {
+		n := min(size, len(block))
+		if v.config.Forge != nil {
+			v.config.Forge(reader, o.Name, chunk, block[:n:n])
+		}
+		if v.config.OnRead != nil {
+			v.config.OnRead(reader, o.Name, chunk)
+		}
+		block = block[n:]
+	}
+	return nil
+}
