@@ -1,0 +1,47 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+var (
+	// ErrLost means that the disk no longer has some pieces. The store still
+	// works: fetch them again.
+	ErrLost = errors.New("lost from the disk")
+	// ErrLocked means that another process is working on the output.
+	ErrLocked = errors.New("in use by another mete process")
+	// ErrBroken means that the disk failed to make something durable. The
+	// kernel may have thrown those bytes away and would let a second try
+	// succeed, so nothing more is saved until the store is opened again.
+	ErrBroken = errors.New("the disk failed to save data; check it, then run mete again to resume")
+
+	errClosed = errors.New("the store is closed")
+)
+
+// A LostError is how Publish names the pieces that must be written again.
+// It wraps ErrLost.
+type LostError struct{ Pieces []int }
+
+func (e *LostError) Error() string {
+	return fmt.Sprintf("%d pieces were never written, or were %v", len(e.Pieces), ErrLost)
+}
+
+func (e *LostError) Unwrap() error { return ErrLost }
+
+// fatal marks an error after which the store can't know what is durable.
+func fatal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrBroken, err)
+}
+
+// explain adds what to do about an error, where that is known.
+func explain(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("the disk is full; free some space and run mete again, which resumes from what is saved: %w", err)
+	}
+	return err
+}

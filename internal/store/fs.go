@@ -1,0 +1,172 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"syscall"
+)
+
+// An FS is the part of a filesystem that the store needs. No method follows a
+// symbolic link in the last element of a name, except SyncDir. A change to a
+// folder is durable only after SyncDir, and a change to a file only after Sync.
+type FS interface {
+	// OpenFile takes os.O_RDONLY, or os.O_RDWR with O_CREATE and O_EXCL.
+	OpenFile(name string, flag int) (File, error)
+	Stat(name string) (Info, error)
+	// ReadDir returns the names in a folder, sorted.
+	ReadDir(name string) ([]string, error)
+	Mkdir(name string) error
+	// Remove removes a file or an empty folder.
+	Remove(name string) error
+	Rename(from, to string) error
+	// Exchange swaps two names atomically, or returns errors.ErrUnsupported.
+	Exchange(a, b string) error
+	Link(from, to string) error
+	SyncDir(name string) error
+	// Lock creates and locks a file until it is closed or the process ends.
+	// It returns ErrLocked if someone else holds the lock.
+	Lock(name string) (io.Closer, error)
+}
+
+// A File is an open file of an FS.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	// Reserve grows the file to size, and fails if the disk has no room for it.
+	Reserve(size int64) error
+	Sync() error
+	// SyncAll makes every file and folder on this file's disk durable, or
+	// returns errors.ErrUnsupported.
+	SyncAll() error
+	// Advise passes a hint about a range of the file to the page cache.
+	Advise(advice Advice, offset, length int64)
+}
+
+// Advice is a hint to the page cache. It never changes what a file holds.
+type Advice int
+
+const (
+	NoReadAhead Advice = iota // reads are scattered
+	WriteBack                 // start writing the range to disk now
+	Evict                     // the range won't be needed soon
+)
+
+// Info describes a file or folder.
+type Info struct {
+	Type  fs.FileMode // the type bits alone: 0 for a regular file
+	Size  int64
+	ID    uint64 // survives a rename
+	Links int
+}
+
+// stat is FS.Stat for callers to whom absence is not an error.
+func stat(fsys FS, name string) (info Info, exists bool, err error) {
+	info, err = fsys.Stat(name)
+	if missing(err) {
+		return info, false, nil
+	}
+	return info, err == nil, err
+}
+
+func missing(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// makeFolders creates dir and its parents, but does not make them durable.
+func makeFolders(fsys FS, dir string) error {
+	if _, exists, err := stat(fsys, dir); exists || err != nil {
+		return err
+	}
+	if err := makeFolders(fsys, filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := fsys.Mkdir(dir); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// removeAll removes name and whatever is below it, if it exists.
+func removeAll(fsys FS, name string) error {
+	info, exists, err := stat(fsys, name)
+	if !exists {
+		return err
+	}
+	if info.Type.IsDir() {
+		children, err := fsys.ReadDir(name)
+		if err != nil {
+			return err
+		}
+		for _, child := range children {
+			if err := removeAll(fsys, filepath.Join(name, child)); err != nil {
+				return err
+			}
+		}
+	}
+	return fsys.Remove(name)
+}
+
+// walk visits everything but folders at or below root, by the name that it
+// would have in a dataset: a root that is not a folder is named "".
+func walk(fsys FS, root string, visit func(name string, info Info) error) error {
+	var descend func(name string) error
+	descend = func(name string) error {
+		info, exists, err := stat(fsys, filepath.Join(root, name))
+		if !exists {
+			return err
+		}
+		if !info.Type.IsDir() {
+			return visit(name, info)
+		}
+		children, err := fsys.ReadDir(filepath.Join(root, name))
+		for i := 0; i < len(children) && err == nil; i++ {
+			err = descend(path.Join(name, children[i]))
+		}
+		return err
+	}
+	return descend("")
+}
+
+// tempSuffix marks files in the state folder that Open may remove.
+const tempSuffix = ".tmp"
+
+// create makes an empty file, never reusing one that has the name already.
+func create(fsys FS, name string) (File, error) {
+	if err := removeAll(fsys, name); err != nil {
+		return nil, err
+	}
+	return fsys.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+}
+
+// replace gives name new contents, atomically and durably, by way of temp.
+func replace(fsys FS, name, temp string, fill func(File) error) error {
+	f, err := create(fsys, temp)
+	if err != nil {
+		return err
+	}
+	if err = fill(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fsys.Rename(temp, name)
+	}
+	if err != nil {
+		_ = fsys.Remove(temp) // or else the next Open does
+		return err
+	}
+	return fsys.SyncDir(filepath.Dir(name))
+}
+
+// writeFile replaces a file in the state folder.
+func writeFile(fsys FS, name string, data []byte) error {
+	return replace(fsys, name, name+tempSuffix, func(f File) error {
+		_, err := f.WriteAt(data, 0)
+		return err
+	})
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"mete/internal/dataset"
+)
+
+// The first byte of a journal entry says what follows. Each entry stands
+// alone, so losing one never changes the meaning of another: settling a piece
+// repeats its root, lest an older root be taken for the settled one.
+const (
+	entryProvisional = 'p' // piece (4 bytes), root
+	entrySettled     = 's' // piece, root
+	entryDropped     = 'd' // piece
+	entryReads       = 'n' // the read count (8 bytes)
+	entryRecord      = 'r' // the caller's bytes
+)
+
+// MaxRecord is the size of the largest record that Append takes.
+const MaxRecord = 8 << 20
+
+func (f framer) appendPiece(dst []byte, index int, p *pieceState) []byte {
+	var head [5]byte
+	binary.BigEndian.PutUint32(head[1:], uint32(index))
+	switch {
+	case !p.held:
+		head[0] = entryDropped
+		return f.append(dst, head[:], nil)
+	case p.settled:
+		head[0] = entrySettled
+	default:
+		head[0] = entryProvisional
+	}
+	return f.append(dst, head[:], p.root[:])
+}
+
+func (f framer) appendReads(dst []byte, n int64) []byte {
+	return f.append(dst, binary.BigEndian.AppendUint64([]byte{entryReads}, uint64(n)), nil)
+}
+
+// A history is what the entries of a journal add up to.
+type history struct {
+	pieces  map[int]Piece
+	records [][]byte
+	reads   int64
+	end     int64 // of the last intact entry
+}
+
+// readJournal replays a journal, ignoring pieces numbered limit or higher.
+func readJournal(fsys FS, name string, f framer, limit int) (*history, error) {
+	h := &history{pieces: map[int]Piece{}}
+	var err error
+	h.end, err = f.scanFile(fsys, name, 1+MaxRecord, func(entry []byte) { h.apply(entry[0], entry[1:], limit) })
+	return h, err
+}
+
+func (h *history) apply(kind byte, body []byte, limit int) {
+	switch {
+	case kind == entryRecord:
+		h.records = append(h.records, bytes.Clone(body))
+	case kind == entryReads && len(body) == 8:
+		h.reads = max(0, int64(binary.BigEndian.Uint64(body)))
+	case kind == entryDropped && len(body) == 4:
+		delete(h.pieces, int(binary.BigEndian.Uint32(body)))
+	case (kind == entryProvisional || kind == entrySettled) && len(body) == 4+len(dataset.Hash{}):
+		if index := binary.BigEndian.Uint32(body); index < uint32(limit) {
+			h.pieces[int(index)] = Piece{Index: int(index), Root: dataset.Hash(body[4:]), Settled: kind == entrySettled}
+		}
+	}
+}
+
+func (h *history) sortedPieces() []Piece {
+	return slices.SortedFunc(maps.Values(h.pieces), func(a, b Piece) int { return a.Index - b.Index })
+}

@@ -1,0 +1,177 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"mete/internal/dataset"
+)
+
+// Options say which job to keep, and where.
+type Options struct {
+	FS     FS // nil means OS
+	Out    string
+	Job    dataset.Hash
+	Layout *dataset.Layout
+	// Meta describes the job. The store only keeps it, for Inspect.
+	Meta []byte
+}
+
+// Recovered is what earlier runs of the job made durable.
+type Recovered struct {
+	// Pieces are in order. Their bytes have not been checked.
+	Pieces []Piece
+	// Parts are the beginnings of pieces that are not settled.
+	Parts   map[int][]byte
+	Records [][]byte
+	Reads   int64
+}
+
+// Open resumes a job, or starts it afresh if the state beside the output is
+// another job's. It reads no piece. The caller holds the output's Lock.
+func Open(o Options) (*Store, *Recovered, error) {
+	h, err := newHome(o.FS, o.Out)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := checkNames(o.Layout); err != nil {
+		return nil, nil, fmt.Errorf("%w; rename or remove it in the vault", err)
+	}
+	if err := h.create(); err != nil {
+		return nil, nil, err
+	}
+	s := &Store{home: h, job: o.Job, layout: o.Layout, framer: newFramer(o.Job), pieces: make([]pieceState, o.Layout.Pieces())}
+	s.files = &files{
+		home: h, layout: o.Layout, shrunk: s.shrunk, root: h.path(stageName),
+		each: make([]fileState, len(o.Layout.Files)), dirty: map[int]bool{}, listed: map[string]bool{},
+	}
+	s.cache = newCache(s.files)
+	past, err := s.recover(o.Meta)
+	if err != nil {
+		s.Close()
+		return nil, nil, explain(err)
+	}
+	r := &Recovered{Parts: s.parts.copies(), Records: past.records, Reads: past.reads}
+	for i, p := range s.pieces {
+		if p.held {
+			r.Pieces = append(r.Pieces, Piece{Index: i, Root: p.root, Settled: p.settled})
+		}
+	}
+	return s, r, nil
+}
+
+func (s *Store) recover(meta []byte) (*history, error) {
+	// A process that was killed may have left renames that are only in memory.
+	if err := s.syncNames(); err != nil {
+		return nil, err
+	}
+	if err := s.removeTemporaries(); err != nil {
+		return nil, err
+	}
+	if err := s.finishMove(); err != nil {
+		return nil, err
+	}
+	past, err := s.loadJob(meta)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.openLogs(past); err != nil {
+		return nil, err
+	}
+	return past, s.findFiles()
+}
+
+// loadJob returns this job's history, after clearing away any other job's.
+func (s *Store) loadJob(meta []byte) (*history, error) {
+	last, err := s.readNote(jobName)
+	if err != nil {
+		return nil, err
+	}
+	same := last != nil && last.job == s.job
+	past := &history{}
+	if same || last == nil { // without its note, a journal is known by its checksums
+		if past, err = readJournal(s.fs, s.path(journalName), s.framer, len(s.pieces)); err != nil {
+			return nil, err
+		}
+	}
+	if !same && past.end == 0 {
+		if err := s.startAfresh(); err != nil {
+			return nil, err
+		}
+	}
+	if !same || !bytes.Equal(last.body, meta) {
+		err = s.writeNote(jobName, note{s.job, meta})
+	}
+	return past, err
+}
+
+func (s *Store) startAfresh() error {
+	// Refuse before destroying anything.
+	if err := s.checkReplaceable(); err != nil {
+		return err
+	}
+	if err := s.syncParents(); err != nil {
+		return err
+	}
+	if err := s.disown(); err != nil {
+		return err
+	}
+	if err := s.remove(journalName, partsName); err != nil {
+		return err
+	}
+	return s.remove(stageName, sealName)
+}
+
+func (s *Store) openLogs(past *history) (err error) {
+	if s.journal, err = openLog(s.fs, s.path(journalName), past.end); err != nil {
+		return err
+	}
+	parts, err := openParts(s.fs, s.path(partsName), s.framer, s.layout)
+	if err != nil {
+		return err
+	}
+	s.parts, s.reads, s.savedReads = parts, past.reads, past.reads
+	for i, p := range past.pieces {
+		s.pieces[i] = pieceState{root: p.Root, held: true, settled: p.Settled, saved: p.Settled}
+	}
+	return fatal(s.fs.SyncDir(s.dir))
+}
+
+// findFiles finds the dataset on the stage or at the output, and forgets the
+// pieces that can't be there.
+func (s *Store) findFiles() error {
+	standing, _, err := s.standing()
+	if err != nil {
+		return err
+	}
+	if standing != nil && standing.job == s.job {
+		s.frozen, s.files.root = true, s.out
+	}
+	sizes, err := s.audit()
+	if err != nil {
+		return err
+	}
+	for file, size := range sizes {
+		s.files.each[file].known = size >= 0
+	}
+	for piece := range s.parts.live {
+		if s.pieces[piece].saved {
+			s.parts.forget(piece)
+		}
+	}
+	if !s.frozen || s.spoiled {
+		if err := s.checkReplaceable(); err != nil {
+			return err
+		}
+	}
+	// Record the losses before any file grows back over them.
+	if err := s.sync(); err != nil || s.frozen || !singleFile(s.layout) || sizes[0] == s.layout.Files[0].Size {
+		return err
+	}
+	// Find a lack of space before the vault is paid. A tree's files wait for
+	// their first piece, because those that are adopted need no space.
+	h, err := s.files.acquire(0, true)
+	s.files.release(h)
+	s.files.changed(0)
+	return err
+}

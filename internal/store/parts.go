@@ -1,0 +1,162 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"mete/internal/dataset"
+)
+
+const (
+	partHead = 8 // piece (4 bytes), offset in the piece (4 bytes)
+	// partSlack is how many dead bytes the parts file may always hold.
+	partSlack = 1 << 20
+)
+
+// parts keeps the beginnings of pieces that are still being read from the
+// vault. Its log gets only what each part has gained since the last flush, and
+// is rewritten when most of it is dead.
+type parts struct {
+	fs     FS
+	name   string
+	framer framer
+	log    *log // used only by flush and compact, which never overlap
+
+	mu   sync.Mutex
+	live map[int]*part
+}
+
+type part struct {
+	data   []byte // only ever appended to, so a slice of it stays valid
+	logged int    // this much of it is durable
+}
+
+func openParts(fsys FS, name string, f framer, layout *dataset.Layout) (*parts, error) {
+	ps := &parts{fs: fsys, name: name, framer: f, live: map[int]*part{}}
+	end, err := f.scanFile(fsys, name, partHead+layout.PieceSize(), func(entry []byte) { ps.apply(entry, layout) })
+	if err != nil {
+		return nil, err
+	}
+	ps.log, err = openLog(fsys, name, end)
+	return ps, err
+}
+
+// apply replays one entry. One that follows a lost entry of its piece is useless.
+func (ps *parts) apply(entry []byte, layout *dataset.Layout) {
+	if len(entry) <= partHead || binary.BigEndian.Uint32(entry) >= uint32(layout.Pieces()) {
+		return
+	}
+	piece, offset, data := int(binary.BigEndian.Uint32(entry)), int(binary.BigEndian.Uint32(entry[4:])), entry[partHead:]
+	if offset+len(data) > layout.Piece(piece).Size {
+		return
+	}
+	if offset == 0 {
+		ps.live[piece] = &part{}
+	}
+	if p := ps.live[piece]; p != nil && len(p.data) == offset {
+		p.data = append(p.data, data...)
+		p.logged = len(p.data)
+	}
+}
+
+func (ps *parts) save(piece int, prefix []byte) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	var have []byte
+	p := ps.live[piece]
+	if p != nil {
+		have = p.data
+	}
+	switch {
+	case bytes.HasPrefix(have, prefix): // nothing new
+	case p != nil && bytes.HasPrefix(prefix, have):
+		p.data = append(have, prefix[len(have):]...)
+	default:
+		ps.live[piece] = &part{data: bytes.Clone(prefix)}
+	}
+}
+
+func (ps *parts) forget(pieces ...int) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, piece := range pieces {
+		delete(ps.live, piece)
+	}
+}
+
+// copies returns every part.
+func (ps *parts) copies() map[int][]byte {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	all := make(map[int][]byte, len(ps.live))
+	for piece, p := range ps.live {
+		all[piece] = bytes.Clone(p.data)
+	}
+	return all
+}
+
+// write hands put the frames for every part, either whole or only its new
+// bytes, and takes them to be durable if put succeeds.
+func (ps *parts) write(whole bool, put func(frames []byte) error) error {
+	type change struct {
+		part        *part
+		piece, from int
+		data        []byte
+	}
+	var changes []change
+	ps.mu.Lock()
+	for _, piece := range slices.Sorted(maps.Keys(ps.live)) {
+		if p := ps.live[piece]; whole {
+			changes = append(changes, change{p, piece, 0, p.data})
+		} else if p.logged < len(p.data) {
+			changes = append(changes, change{p, piece, p.logged, p.data})
+		}
+	}
+	ps.mu.Unlock()
+
+	var frames []byte
+	for _, c := range changes {
+		head := binary.BigEndian.AppendUint64(nil, uint64(c.piece)<<32|uint64(c.from))
+		frames = ps.framer.append(frames, head, c.data[c.from:])
+	}
+	if err := put(frames); err != nil {
+		return err
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, c := range changes {
+		c.part.logged = len(c.data)
+	}
+	return nil
+}
+
+// flush makes every part durable.
+func (ps *parts) flush() error { return ps.write(false, ps.log.append) }
+
+// compact rewrites the log if it holds more than slack bytes beyond what the
+// live parts can account for.
+func (ps *parts) compact(slack int64) error {
+	ps.mu.Lock()
+	for _, p := range ps.live {
+		slack += 4 * int64(partHead+len(p.data)) // escaping can double a part
+	}
+	ps.mu.Unlock()
+	if ps.log.size <= slack {
+		return nil
+	}
+	return ps.write(true, func(frames []byte) error {
+		if err := writeFile(ps.fs, ps.name, frames); err != nil {
+			return fatal(err) // the open file may no longer be the log
+		}
+		fresh, err := openLog(ps.fs, ps.name, int64(len(frames)))
+		if err != nil {
+			return fatal(err)
+		}
+		stale := ps.log
+		ps.log = fresh
+		return stale.file.Close()
+	})
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"mete/internal/dataset"
+)
+
+// What the state folder holds.
+const (
+	lockName       = "lock"
+	jobName        = "job"        // a note: the job and the caller's description of it
+	journalName    = "journal"    // a log: pieces, records and the read count
+	partsName      = "parts"      // a log: the beginnings of pieces
+	stageName      = "data"       // the output, until it is published
+	sealName       = "seal"       // the dataset's Seal file
+	publishingName = "publishing" // a receipt, written before the output is moved into place
+	publishedName  = "published"  // that receipt, once it has been
+	asideName      = "replaced"   // the older output, where the two can't be exchanged
+)
+
+// A home is an output path and the state folder beside it.
+type home struct {
+	fs  FS
+	out string
+	dir string
+}
+
+func newHome(fsys FS, out string) (home, error) {
+	if fsys == nil {
+		fsys = OS
+	}
+	abs, err := filepath.Abs(out)
+	if err != nil {
+		return home{}, err
+	}
+	if out == "" || abs == filepath.Dir(abs) {
+		return home{}, fmt.Errorf("%q can't be an output: name a file or folder inside another folder", out)
+	}
+	return home{fs: fsys, out: abs, dir: StateDir(abs)}, nil
+}
+
+// StateDir returns the hidden folder that holds the state for an output.
+func StateDir(out string) string {
+	out = filepath.Clean(out)
+	return filepath.Join(filepath.Dir(out), "."+filepath.Base(out)+".mete")
+}
+
+func (h home) path(name string) string { return filepath.Join(h.dir, name) }
+
+func (h home) create() error {
+	if err := makeFolders(h.fs, h.dir); err != nil {
+		return fmt.Errorf("can't keep state beside %s; choose an output in a folder that you may write to: %w", h.out, explain(err))
+	}
+	return nil
+}
+
+// syncNames makes renames in and between the state folder and the output's durable.
+func (h home) syncNames() error {
+	return fatal(errors.Join(h.fs.SyncDir(filepath.Dir(h.out)), h.fs.SyncDir(h.dir)))
+}
+
+// syncParents makes the whole path to the output durable: any folder on it may
+// have been made by a process that was killed. Those that we may not read, or
+// that can't be synced, weren't made by us.
+func (h home) syncParents() error {
+	for dir := filepath.Dir(h.out); dir != filepath.Dir(dir); {
+		dir = filepath.Dir(dir)
+		err := h.fs.SyncDir(dir)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) &&
+			!errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return fatal(err)
+		}
+	}
+	return nil
+}
+
+// remove durably removes names from the state folder.
+func (h home) remove(names ...string) error {
+	for _, name := range names {
+		if err := removeAll(h.fs, h.path(name)); err != nil {
+			return err
+		}
+	}
+	return fatal(h.fs.SyncDir(h.dir))
+}
+
+func (h home) removeTemporaries() error {
+	names, err := h.fs.ReadDir(h.dir)
+	for i := 0; i < len(names) && err == nil; i++ {
+		if strings.HasSuffix(names[i], tempSuffix) {
+			err = removeAll(h.fs, h.path(names[i]))
+		}
+	}
+	return err
+}
+
+// A note is a small file that is replaced whole. It is stored as noteMagic,
+// the job, the body, and the SHA-256 of all that.
+type note struct {
+	job  dataset.Hash
+	body []byte
+}
+
+const (
+	noteMagic = "mete state 1\n"
+	maxNote   = 1 << 28
+)
+
+func (h home) writeNote(name string, n note) error {
+	data := append(append([]byte(noteMagic), n.job[:]...), n.body...)
+	sum := sha256.Sum256(data)
+	return writeFile(h.fs, h.path(name), append(data, sum[:]...))
+}
+
+// readNote returns nil for a note that is missing or damaged.
+func (h home) readNote(name string) (*note, error) {
+	info, exists, err := stat(h.fs, h.path(name))
+	if !exists || info.Type != 0 || info.Size > maxNote {
+		return nil, err
+	}
+	f, err := h.fs.OpenFile(h.path(name), os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, info.Size)
+	if _, err := f.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return parseNote(data), nil
+}
+
+func parseNote(data []byte) *note {
+	body, end := len(noteMagic)+len(dataset.Hash{}), len(data)-sha256.Size
+	if end < body || !bytes.HasPrefix(data, []byte(noteMagic)) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+		return nil
+	}
+	return &note{job: dataset.Hash(data[len(noteMagic):body]), body: data[body:end]}
+}
+
+// Lock keeps other processes away from an output until it is closed. Take it
+// before Open. It creates the output's parent folders. A nil fsys means OS.
+func Lock(fsys FS, out string) (io.Closer, error) {
+	h, err := newHome(fsys, out)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.create(); err != nil {
+		return nil, err
+	}
+	lock, err := h.fs.Lock(h.path(lockName))
+	if errors.Is(err, ErrLocked) {
+		return nil, fmt.Errorf("%s is %w; stop that one, or choose another output", out, ErrLocked)
+	}
+	return lock, explain(err)
+}
+
+// Inspect reports on the last job that was opened for an output: its
+// description, the pieces on record, and whether the output is that job's. It
+// changes nothing and checks no data. If there is no state, the error wraps
+// fs.ErrNotExist. A nil fsys means OS.
+func Inspect(fsys FS, out string) (meta []byte, pieces []Piece, published bool, err error) {
+	h, err := newHome(fsys, out)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	job, err := h.readNote(jobName)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	if job == nil {
+		return nil, nil, false, fmt.Errorf("no intact record of %s in %s; sync it with mete get first: %w", out, h.dir, os.ErrNotExist)
+	}
+	past, err := readJournal(h.fs, h.path(journalName), newFramer(job.job), dataset.MaxPieces)
+	if err != nil {
+		return nil, nil, false, err
+	}
+	standing, _, err := h.standing()
+	if err != nil {
+		return nil, nil, false, err
+	}
+	return job.body, past.sortedPieces(), standing != nil && standing.job == job.job, nil
+}

@@ -1,0 +1,301 @@
+// Package store keeps one job's pieces on disk, and publishes the output.
+//
+// It promises that what Sync has reported survives a kill or a power loss at
+// any instant, and that the output appears whole or not at all. The order of
+// writes follows from that:
+//
+//  1. WritePiece puts a piece at its final offset in a staged copy of the
+//     output, inside a hidden state folder beside it.
+//  2. Sync makes those bytes and their file's name durable, and only then
+//     writes the journal entry that says the piece is there.
+//  3. Publish writes a receipt, then renames the staged copy into place.
+//
+// The disk may still rot, or be swapped for an older one, so a journal entry
+// is only a root to check the bytes against. The store hashes no piece: its
+// caller does, and drops those that fail.
+//
+// A Store has no goroutines and no clock, and reaches the disk only through an
+// FS. Its methods may be called concurrently, except that one piece must not be
+// written by two goroutines at once, nor a file while it is being adopted.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+
+	"mete/internal/dataset"
+)
+
+// A Piece is what the store records about a piece that it holds.
+type Piece struct {
+	Index   int
+	Root    dataset.Hash
+	Settled bool // false means provisional
+}
+
+// A Store is the disk state of one job.
+type Store struct {
+	home
+	job    dataset.Hash
+	layout *dataset.Layout
+	framer framer
+	files  *files
+	parts  *parts
+	cache  *cache
+
+	// syncing is held by whoever makes state durable or moves the output. It
+	// is taken before any other lock, and mu after any other but the leaves
+	// files.mu and parts.mu.
+	syncing    sync.Mutex
+	journal    *log
+	frames     []byte // reused by each Sync
+	savedReads int64
+	unreported []int // saved, but not yet returned by Sync
+	broken     error // once set, nothing more is made durable
+
+	mu      sync.Mutex // never held during I/O
+	pieces  []pieceState
+	changed []int  // pieces whose state the journal lacks
+	records []byte // frames that the journal lacks
+	reads   int64
+	// frozen is set from just before the files move to the output until they
+	// are durably back on the stage. No write to them starts while it is set.
+	frozen bool
+	// spoiled means that the output has lost a piece, and must be withdrawn.
+	spoiled bool
+}
+
+type pieceState struct {
+	root dataset.Hash
+	// version changes with the piece's bytes, so that Sync can tell whether
+	// those that it synced are still the ones in place.
+	version uint32
+	held    bool // the bytes are in place
+	writing bool
+	settled bool
+	saved   bool // held and settled, and the journal says so
+	changed bool // listed in Store.changed
+}
+
+// set gives a piece new state. The caller holds mu.
+func (s *Store) set(piece int, to pieceState) {
+	p := &s.pieces[piece]
+	differs := p.held || to.held
+	to.version, to.changed = p.version+1, p.changed
+	*p = to
+	if differs {
+		s.touch(piece)
+	}
+}
+
+// touch has the next Sync record a piece. The caller holds mu.
+func (s *Store) touch(piece int) {
+	if p := &s.pieces[piece]; !p.changed {
+		p.changed = true
+		s.changed = append(s.changed, piece)
+	}
+}
+
+// WritePiece stores a piece, replacing any earlier version of it. The piece is
+// readable at once, and durable after the next Sync. If the write fails, the
+// store holds neither version.
+func (s *Store) WritePiece(p Piece, data []byte) error {
+	at := s.layout.Piece(p.Index)
+	if len(data) != at.Size {
+		return fmt.Errorf("piece %d has %d bytes, not %d", p.Index, at.Size, len(data))
+	}
+	s.mu.Lock()
+	s.set(p.Index, pieceState{root: p.Root, settled: p.Settled, writing: true})
+	withdraw := s.spoil(at.File)
+	s.mu.Unlock()
+
+	var err error
+	if withdraw {
+		err = s.withdrawNow()
+	}
+	if err == nil {
+		err = s.write(at, data)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.set(p.Index, pieceState{})
+		return explain(err)
+	}
+	s.set(p.Index, pieceState{root: p.Root, settled: s.pieces[p.Index].settled, held: true})
+	return nil
+}
+
+func (s *Store) write(at dataset.Piece, data []byte) error {
+	h, err := s.files.acquire(at.File, true)
+	if err != nil {
+		return err
+	}
+	defer s.files.release(h)
+	if _, err := h.WriteAt(data, at.Offset); err != nil {
+		return err
+	}
+	if at.Size >= writeBackBytes {
+		h.Advise(WriteBack, at.Offset, int64(at.Size))
+	}
+	s.files.changed(at.File)
+	return nil
+}
+
+// Settle makes a provisional piece settled, as of the next Sync. It does
+// nothing to a piece that is neither held nor being written.
+func (s *Store) Settle(piece int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p := &s.pieces[piece]; !p.settled && (p.held || p.writing) {
+		p.settled = true
+		s.touch(piece)
+	}
+}
+
+// Drop forgets a piece. If the output is published, it is withdrawn first;
+// should that fail, the next Sync tries again and reports why.
+func (s *Store) Drop(piece int) {
+	s.mu.Lock()
+	if !s.pieces[piece].writing {
+		s.set(piece, pieceState{})
+	}
+	withdraw := s.spoil(s.layout.Piece(piece).File)
+	s.mu.Unlock()
+	if withdraw {
+		_ = s.withdrawNow()
+	}
+}
+
+// shrunk forgets the pieces of a file that reach beyond size.
+func (s *Store) shrunk(file int, size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first, end := s.layout.FilePieces(file)
+	if size >= s.layout.Files[file].Size {
+		return
+	}
+	for piece := first + int(max(size, 0)/int64(s.layout.PieceSize())); piece < end; piece++ {
+		if s.pieces[piece].held {
+			s.set(piece, pieceState{})
+		}
+	}
+}
+
+// ReadPiece fills buf, which has the piece's size, with whatever is in the
+// piece's place. The caller checks it against the root. If the disk can't
+// produce the bytes, the error wraps ErrLost.
+func (s *Store) ReadPiece(piece int, buf []byte) error {
+	at := s.layout.Piece(piece)
+	if len(buf) < at.Size {
+		return fmt.Errorf("piece %d has %d bytes, not %d", piece, at.Size, len(buf))
+	}
+	h, err := s.files.acquire(at.File, false)
+	if err != nil && !missing(err) {
+		return err // such as too many open files: the piece may be fine
+	}
+	if err == nil {
+		_, err = h.ReadAt(buf[:at.Size], at.Offset)
+		s.files.release(h)
+	}
+	if err != nil {
+		return fmt.Errorf("piece %d was %w: %w", piece, ErrLost, err)
+	}
+	s.cache.add(piece)
+	return nil
+}
+
+// SavePart keeps a copy of the first chunks of a piece that is being read from
+// the vault, from the next Sync until the piece is saved. Sync makes parts
+// durable before it waits for anything else.
+func (s *Store) SavePart(piece int, prefix []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.pieces[piece].saved {
+		s.parts.save(piece, prefix)
+	}
+}
+
+// Append keeps a copy of a record of up to MaxRecord bytes, as of the next Sync.
+func (s *Store) Append(record []byte) {
+	if len(record) > MaxRecord {
+		panic("store: record too large")
+	}
+	frame := s.framer.append(make([]byte, 0, len(record)+len(record)/64+16), []byte{entryRecord}, record)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records = append(s.records, frame...)
+}
+
+// SetReads keeps the count of vault reads, as of the next Sync.
+func (s *Store) SetReads(n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reads = n
+}
+
+// Adopt brings in a file that has not changed since an earlier version, by a
+// hard link if it can. The file's pieces are forgotten: the caller checks the
+// bytes and calls Record. A later write copies the file first, so the earlier
+// version never changes.
+func (s *Store) Adopt(file int, from string) error {
+	from, err := filepath.Abs(from)
+	if err != nil {
+		return err
+	}
+	info, err := s.fs.Stat(from)
+	if err != nil {
+		return err
+	}
+	if want := s.layout.Files[file].Size; info.Type != 0 || info.Size != want {
+		return fmt.Errorf("%s is not a file of %d bytes", from, want)
+	}
+	s.syncing.Lock() // so that the files stay where they are
+	defer s.syncing.Unlock()
+	if from == s.files.name(file) {
+		return nil
+	}
+	s.mu.Lock()
+	s.spoil(file)
+	s.mu.Unlock()
+	return s.guard(func() error {
+		if err := s.withdraw(); err != nil {
+			return err
+		}
+		if err := s.files.adopt(file, from); err != nil {
+			return err
+		}
+		s.files.changed(file)
+		return nil
+	})
+}
+
+// Record is WritePiece for bytes that are already in place.
+func (s *Store) Record(p Piece) {
+	s.files.changed(s.layout.Piece(p.Index).File)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.set(p.Index, pieceState{root: p.Root, settled: p.Settled, held: true})
+}
+
+// Close releases the store's files. It does not sync.
+func (s *Store) Close() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if errors.Is(s.broken, errClosed) {
+		return nil
+	}
+	s.broken = errClosed
+	s.files.close()
+	var err error
+	if s.journal != nil {
+		err = s.journal.file.Close()
+	}
+	if s.parts != nil {
+		err = errors.Join(err, s.parts.log.file.Close())
+	}
+	return err
+}

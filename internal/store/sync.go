@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"slices"
+)
+
+// Sync makes durable everything that was handed to the store before the call,
+// and returns the pieces that have become both durable and settled, in order.
+// It does no I/O if nothing has changed. After an error it may be tried again,
+// unless the error wraps ErrBroken.
+func (s *Store) Sync() (saved []int, err error) {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	if err := s.guard(s.sync); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	saved = slices.DeleteFunc(s.unreported, func(piece int) bool { return !s.pieces[piece].saved })
+	s.mu.Unlock()
+	s.unreported = nil
+	slices.Sort(saved)
+	return slices.Compact(saved), nil
+}
+
+// guard runs step unless the store is broken, and notes if step breaks it.
+// The caller holds syncing.
+func (s *Store) guard(step func() error) error {
+	if s.broken != nil {
+		return s.broken
+	}
+	err := explain(step())
+	if errors.Is(err, ErrBroken) {
+		s.broken = err
+	}
+	return err
+}
+
+// A batch is what one Sync sets out to record.
+type batch struct {
+	pieces  []batchPiece
+	records []byte
+	reads   int64
+}
+
+type batchPiece struct {
+	index   int
+	version uint32
+	settled bool // as its journal entry has it
+}
+
+func (s *Store) sync() error {
+	if err := s.withdraw(); err != nil {
+		return err
+	}
+	// Parts go first, as they were paid for and the data may take a while.
+	// If there is no room for them, the journal may still have some.
+	partsErr := s.parts.flush()
+	if errors.Is(partsErr, ErrBroken) {
+		return partsErr
+	}
+	b := s.takeBatch()
+	if err := s.files.sync(s.journal.file); err != nil {
+		return err
+	}
+	if err := s.journal.append(s.encode(&b)); err != nil {
+		s.returnBatch(b)
+		return err
+	}
+	s.commit(b)
+	if partsErr != nil {
+		return partsErr
+	}
+	return s.parts.compact(partSlack)
+}
+
+func (s *Store) takeBatch() batch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := batch{pieces: make([]batchPiece, len(s.changed)), records: s.records, reads: s.reads}
+	for i, piece := range s.changed {
+		s.pieces[piece].changed = false
+		b.pieces[i] = batchPiece{index: piece, version: s.pieces[piece].version}
+	}
+	s.changed, s.records = s.changed[:0], nil
+	return b
+}
+
+func (s *Store) returnBatch(b batch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range b.pieces {
+		s.touch(p.index)
+	}
+	s.records = append(b.records, s.records...)
+}
+
+// encode returns the journal entries for a batch whose data has been synced.
+// A piece that was rewritten meanwhile is left for the next batch.
+func (s *Store) encode(b *batch) []byte {
+	frames := s.frames[:0]
+	if b.reads != s.savedReads {
+		frames = s.framer.appendReads(frames, b.reads)
+	}
+	// Records go before the pieces that they may justify.
+	frames = append(frames, b.records...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, bp := range b.pieces {
+		p := &s.pieces[bp.index]
+		if p.held && p.version != bp.version {
+			continue
+		}
+		frames = s.framer.appendPiece(frames, bp.index, p)
+		b.pieces[i].settled = p.held && p.settled
+	}
+	if cap(frames) <= 256<<10 {
+		s.frames = frames
+	}
+	return frames
+}
+
+// commit notes that a batch is durable.
+func (s *Store) commit(b batch) {
+	s.savedReads = b.reads
+	s.mu.Lock()
+	before := len(s.unreported)
+	for _, bp := range b.pieces {
+		if p := &s.pieces[bp.index]; bp.settled && p.version == bp.version && !p.saved {
+			p.saved = true
+			s.unreported = append(s.unreported, bp.index)
+		}
+	}
+	s.parts.forget(s.unreported[before:]...)
+	s.mu.Unlock()
+	for _, bp := range b.pieces {
+		s.cache.add(bp.index)
+	}
+}
