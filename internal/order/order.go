@@ -17,6 +17,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 
@@ -32,12 +33,12 @@ type Order struct {
 	spare [][]uint64 // cleared sets of peers, left by finished walks
 }
 
-// New returns the orders of a fleet of at least one peer.
+// New returns the orders of a fleet of 1 to 65,535 peers.
 func New(seed dataset.Hash, peers int) *Order {
-	if peers < 1 {
-		panic("order: a fleet has at least one peer")
+	if peers < 1 || peers > math.MaxUint16 {
+		panic("order: no fleet has that many peers")
 	}
-	return &Order{seed: seed, peers: peers, deck: newDeck(peers)}
+	return &Order{seed: seed, peers: peers, deck: newDeck(seed, peers)}
 }
 
 // Readers yields (rank, peer) for every peer, from the piece's first reader to
@@ -55,7 +56,7 @@ func (o *Order) walk(piece int, yield func(rank, peer int) bool) {
 		if next == len(draws) {
 			draws = o.drawsPast(stripe, next)
 		}
-		peer := o.deck.deal(draws[next], place)
+		peer := o.deck.deal(&draws[next], place)
 		word, bit := peer/64, uint64(1)<<(peer%64)
 		if seen[word]&bit != 0 {
 			continue
@@ -90,7 +91,7 @@ func (o *Order) drawsPast(stripe, n int) []draw {
 		keys := stream(o.seed, binary.BigEndian.AppendUint64([]byte("stripe "), uint64(stripe)))
 		draws := make([]draw, max(4, n+n/2))
 		for i := range draws {
-			draws[i] = draw{key: keys.Uint64(), turn: uint32(below(keys, o.peers))}
+			draws[i] = newDraw(keys, o.peers)
 		}
 		o.draws[stripe] = draws
 	}
@@ -99,12 +100,15 @@ func (o *Order) drawsPast(stripe, n int) []draw {
 
 // Shuffle returns a permutation of 0..n-1 that depends only on its arguments.
 func Shuffle(seed dataset.Hash, label string, n int) []int {
-	keys := stream(seed, []byte("shuffle "+label))
-	perm := make([]int, n)
+	return permutation[int](stream(seed, []byte("shuffle "+label)), n)
+}
+
+func permutation[T int | uint16](keys *rand.ChaCha8, n int) []T {
+	perm := make([]T, n)
 	for i := range perm {
 		j := below(keys, i+1)
 		perm[i] = perm[j]
-		perm[j] = i
+		perm[j] = T(i)
 	}
 	return perm
 }
@@ -120,7 +124,7 @@ func stream(seed dataset.Hash, purpose []byte) *rand.ChaCha8 {
 func below(keys *rand.ChaCha8, n int) int {
 	for {
 		hi, lo := bits.Mul64(keys.Uint64(), uint64(n))
-		if lo >= -uint64(n)%uint64(n) {
+		if lo >= uint64(n) || lo >= -uint64(n)%uint64(n) {
 			return int(hi)
 		}
 	}

@@ -52,7 +52,7 @@ func thresholds(peers, liars int, budget float64, horizon int) []int {
 			if n > low {
 				ways += float64(chance[n-1] * float64(liars-n+1))
 			}
-			chance[n] = ways * each
+			chance[n] = float64(ways * each)
 		}
 		// Writing the low tail off as lost keeps the work near peers^1.5.
 		for ; low < high && chance[low] < negligible; low++ {

@@ -1,0 +1,85 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const twoHosts = "ann h:1 eu\nbob h:2 us/a\n"
+
+func mustInit(t *testing.T, dir string) *Roster {
+	t.Helper()
+	r, err := Init(strings.NewReader(twoHosts), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// checkFolder fails unless the roster on disk has so many peers, each with its secret key.
+func checkFolder(t *testing.T, dir string, peers int) {
+	t.Helper()
+	r, err := Load(RosterPath(dir))
+	if err != nil || len(r.Peers) != peers {
+		t.Fatalf("roster %+v, %v; want %d peers", r, err, peers)
+	}
+	for _, p := range r.Peers {
+		key, err := LoadKey(KeyPath(dir, p.Name))
+		if err != nil || !p.Key.Equal(key.Public()) {
+			t.Fatalf("%s has no key that matches the roster: %v", p.Name, err)
+		}
+		if info, err := os.Stat(KeyPath(dir, p.Name)); err != nil || info.Mode().Perm() != 0o600 {
+			t.Errorf("the key of %s is not private: %v, %v", p.Name, info, err)
+		}
+	}
+}
+
+func TestInitRebuildsALostRosterFromTheKeys(t *testing.T) {
+	dir := t.TempDir()
+	before := mustInit(t, dir)
+	if err := os.Remove(RosterPath(dir)); err != nil {
+		t.Fatal(err)
+	}
+	if mustInit(t, dir).ID() != before.ID() {
+		t.Error("the keys changed")
+	}
+	checkFolder(t, dir, 2)
+}
+
+func TestChangesAtOnceAreAllKept(t *testing.T) {
+	dir := t.TempDir()
+	mustInit(t, dir)
+	var group errgroup.Group
+	for i := range 8 {
+		group.Go(func() error {
+			_, err := Add(dir, Peer{Name: fmt.Sprint("new", i), Addr: fmt.Sprint("new:", i+1), Region: "eu"})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	checkFolder(t, dir, 10)
+}
+
+func TestAnInterruptedRekeyCanBeRunAgain(t *testing.T) {
+	dir := t.TempDir()
+	before := mustInit(t, dir)
+	if _, err := Rekey(dir, "bob", nil); err != nil {
+		t.Fatal(err)
+	}
+	// As if the power had failed just before the roster was replaced.
+	if err := os.WriteFile(RosterPath(dir), before.encode(), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Init(strings.NewReader(twoHosts), dir)
+	wantError(t, err, "mete fleet rekey bob")
+	if _, err := Rekey(dir, "bob", nil); err != nil {
+		t.Fatal(err)
+	}
+	checkFolder(t, dir, 2)
+}
