@@ -283,7 +283,6 @@ func (t *files) adopt(file int, from string) error {
 	defer state.opening.Unlock()
 	t.moving.RLock()
 	defer t.moving.RUnlock()
-	t.shrunk(file, 0)
 	t.install(file, nil)
 	name := t.name(file)
 	if state.known {

@@ -59,10 +59,11 @@ const (
 
 // Info describes a file or folder.
 type Info struct {
-	Type  fs.FileMode // the type bits alone: 0 for a regular file
-	Size  int64
-	ID    uint64 // survives a rename
-	Links int
+	Type   fs.FileMode // the type bits alone: 0 for a regular file
+	Size   int64
+	ID     uint64 // survives a rename
+	Links  int
+	Device uint64
 }
 
 // stat is FS.Stat for callers to whom absence is not an error.
@@ -160,7 +161,7 @@ func replace(fsys FS, name, temp string, fill func(File) error) error {
 		_ = fsys.Remove(temp) // or else the next Open does
 		return err
 	}
-	return fsys.SyncDir(filepath.Dir(name))
+	return fatal(fsys.SyncDir(filepath.Dir(name)))
 }
 
 // writeFile replaces a file in the state folder.

@@ -31,7 +31,7 @@ func (osFS) Stat(name string) (Info, error) {
 		return Info{}, err
 	}
 	sys := info.Sys().(*syscall.Stat_t)
-	return Info{Type: info.Mode().Type(), Size: info.Size(), ID: sys.Ino, Links: int(sys.Nlink)}, nil
+	return Info{Type: info.Mode().Type(), Size: info.Size(), ID: sys.Ino, Links: int(sys.Nlink), Device: uint64(sys.Dev)}, nil
 }
 
 func (osFS) ReadDir(name string) ([]string, error) {

@@ -149,11 +149,11 @@ func (ps *parts) compact(slack int64) error {
 	}
 	return ps.write(true, func(frames []byte) error {
 		if err := writeFile(ps.fs, ps.name, frames); err != nil {
-			return fatal(err) // the open file may no longer be the log
+			return err
 		}
 		fresh, err := openLog(ps.fs, ps.name, int64(len(frames)))
 		if err != nil {
-			return fatal(err)
+			return fatal(err) // the open file is no longer the log
 		}
 		stale := ps.log
 		ps.log = fresh

@@ -29,7 +29,7 @@ func (h home) writeReceipt(name string, r *receipt) error {
 // readReceipt returns nil for a receipt that is missing or damaged.
 func (h home) readReceipt(name string) (*receipt, error) {
 	n, err := h.readNote(name)
-	if n == nil || len(n.body) < 8 {
+	if err != nil || n == nil || len(n.body) < 8 {
 		return nil, err
 	}
 	names := strings.Split(string(n.body[8:]), "\x00")
@@ -104,9 +104,25 @@ func (h home) disown() error {
 // checkReplaceable refuses an output path whose replacement would destroy
 // anything but a file that was asked to be overwritten, or files of mete's.
 func (s *Store) checkReplaceable() error {
+	out, exists, err := stat(s.fs, s.out)
+	if !exists {
+		return err
+	}
 	r, _, err := s.standing()
 	if err != nil {
 		return err
+	}
+	refuse := func(name string) error {
+		return fmt.Errorf("won't replace %s, because mete did not put %s there; move it away, or choose another output",
+			s.out, filepath.Join(s.out, name))
+	}
+	if out.Type.IsDir() {
+		if state, err := s.fs.Stat(s.dir); err == nil && state.Device != out.Device {
+			return fmt.Errorf("%s is a mount point, which can't be replaced; choose an output inside it", s.out)
+		}
+		if children, _ := s.fs.ReadDir(s.out); r == nil && len(children) > 0 {
+			return refuse(children[0])
+		}
 	}
 	ours := map[string]bool{"": singleFile(s.layout)}
 	if r != nil {
@@ -115,11 +131,10 @@ func (s *Store) checkReplaceable() error {
 		}
 	}
 	return walk(s.fs, s.out, func(name string, info Info) error {
-		if ours[name] && info.Type == 0 {
-			return nil
+		if !ours[name] || info.Type != 0 {
+			return refuse(name)
 		}
-		return fmt.Errorf("won't replace %s, because mete did not put %s there; move it away, or choose another output",
-			s.out, filepath.Join(s.out, name))
+		return nil
 	})
 }
 

@@ -103,48 +103,30 @@ func (h home) removeTemporaries() error {
 	return err
 }
 
-// A note is a small file that is replaced whole. It is stored as noteMagic,
-// the job, the body, and the SHA-256 of all that.
+// A note is a small file that is replaced whole. It is two copies of one frame
+// that holds the job and the body, so that rot in one place loses nothing.
 type note struct {
 	job  dataset.Hash
 	body []byte
 }
 
-const (
-	noteMagic = "mete state 1\n"
-	maxNote   = 1 << 28
-)
+const maxNote = 1 << 27
+
+// notes frames every job's notes. Its seed names the format of the state folder.
+var notes = newFramer(sha256.Sum256([]byte("mete state 1")))
 
 func (h home) writeNote(name string, n note) error {
-	data := append(append([]byte(noteMagic), n.job[:]...), n.body...)
-	sum := sha256.Sum256(data)
-	return writeFile(h.fs, h.path(name), append(data, sum[:]...))
+	return writeFile(h.fs, h.path(name), bytes.Repeat(notes.append(nil, n.job[:], n.body), 2))
 }
 
-// readNote returns nil for a note that is missing or damaged.
-func (h home) readNote(name string) (*note, error) {
-	info, exists, err := stat(h.fs, h.path(name))
-	if !exists || info.Type != 0 || info.Size > maxNote {
-		return nil, err
-	}
-	f, err := h.fs.OpenFile(h.path(name), os.O_RDONLY)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data := make([]byte, info.Size)
-	if _, err := f.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	return parseNote(data), nil
-}
-
-func parseNote(data []byte) *note {
-	body, end := len(noteMagic)+len(dataset.Hash{}), len(data)-sha256.Size
-	if end < body || !bytes.HasPrefix(data, []byte(noteMagic)) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
-		return nil
-	}
-	return &note{job: dataset.Hash(data[len(noteMagic):body]), body: data[body:end]}
+// readNote returns nil for a note that is missing or beyond repair.
+func (h home) readNote(name string) (n *note, err error) {
+	_, err = notes.scanFile(h.fs, h.path(name), maxNote, func(payload []byte) {
+		if size := len(dataset.Hash{}); n == nil && len(payload) >= size {
+			n = &note{job: dataset.Hash(payload), body: bytes.Clone(payload[size:])}
+		}
+	})
+	return n, err
 }
 
 // Lock keeps other processes away from an output until it is closed. Take it

@@ -253,24 +253,26 @@ func (s *Store) Adopt(file int, from string) error {
 	if want := s.layout.Files[file].Size; info.Type != 0 || info.Size != want {
 		return fmt.Errorf("%s is not a file of %d bytes", from, want)
 	}
-	s.syncing.Lock() // so that the files stay where they are
-	defer s.syncing.Unlock()
-	if from == s.files.name(file) {
+	s.files.moving.RLock()
+	inPlace := from == s.files.name(file)
+	s.files.moving.RUnlock()
+	if inPlace {
 		return nil
 	}
+	s.shrunk(file, 0)
 	s.mu.Lock()
-	s.spoil(file)
+	withdraw := s.spoil(file)
 	s.mu.Unlock()
-	return s.guard(func() error {
-		if err := s.withdraw(); err != nil {
+	if withdraw {
+		if err := s.withdrawNow(); err != nil {
 			return err
 		}
-		if err := s.files.adopt(file, from); err != nil {
-			return err
-		}
-		s.files.changed(file)
-		return nil
-	})
+	}
+	if err := s.files.adopt(file, from); err != nil {
+		return explain(err)
+	}
+	s.files.changed(file)
+	return nil
 }
 
 // Record is WritePiece for bytes that are already in place.
