@@ -84,18 +84,6 @@ func (s *httpSource) at(suffix string) *url.URL {
 
 func (s *httpSource) locate(f dataset.File) *url.URL { return s.at(suffix(f, s.tree)) }
 
-// suffix is what follows the source's own path or key in that of f.
-func suffix(f dataset.File, tree bool) string {
-	switch {
-	case !f.Seal:
-		return f.Name
-	case tree:
-		return seal.TreeName
-	default:
-		return seal.Suffix
-	}
-}
-
 // do sends one request. Its errors do not name the URL: callers add that, redacted.
 func (s *httpSource) do(ctx context.Context, method string, u *url.URL, header http.Header) (*http.Response, error) {
 	if s.authorization != "" {
@@ -150,12 +138,7 @@ func (s *httpSource) List(ctx context.Context) ([]dataset.File, error) {
 }
 
 func (s *httpSource) Seal(ctx context.Context) (dataset.File, bool, error) {
-	f, err := s.head(ctx, dataset.File{Name: seal.TreeName, Seal: true})
-	if noSeal(err) {
-		return dataset.File{}, false, nil
-	}
-	f.Checksum = dataset.Checksum{} // it covers the trailer too, which does not travel
-	return f, err == nil, err
+	return foundSeal(s.head(ctx, dataset.File{Name: seal.TreeName, Seal: true}))
 }
 
 // head fills in the size, version and checksum of f.
@@ -189,23 +172,16 @@ func (s *httpSource) Open(ctx context.Context, f dataset.File, off, n int64) (io
 	}
 	u := s.locate(f)
 	resp, err := s.do(ctx, http.MethodGet, u, http.Header{"Range": {rangeHeader(off, n)}, "If-Match": {f.Version}})
-	if r, ok := errors.AsType[*refusal](err); ok {
-		err = vanished(r)
-	}
 	if err != nil {
-		return nil, naming(u, err)
+		return nil, naming(u, vanished(err))
 	}
-	sent := resp.Header.Get("Content-Range")
-	if resp.StatusCode == http.StatusOK { // the whole file: right only if that is what was asked for
-		if sent = ""; off == 0 && n == resp.ContentLength {
-			sent = fmt.Sprintf("bytes 0-%d/%d", n-1, n)
-		}
+	var sent string
+	if resp.StatusCode == http.StatusPartialContent {
+		sent = resp.Header.Get("Content-Range")
 	}
-	if err := checkRange(f, off, n, resp.Header.Get("ETag"), sent); err != nil {
+	if err := checkRange(f, off, n, resp.Header.Get("ETag"), sent, resp.ContentLength); err != nil {
 		resp.Body.Close()
 		return nil, naming(u, err)
 	}
 	return resp.Body, nil
 }
-
-func rangeHeader(off, n int64) string { return fmt.Sprintf("bytes=%d-%d", off, off+n-1) }

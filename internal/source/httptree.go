@@ -3,24 +3,16 @@ package source
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/sync/errgroup"
-
 	"mete/internal/dataset"
 )
 
-const (
-	maxFolderBytes = 128 << 20
-	// A tree takes many requests. If one refusal sent the listing back to its
-	// start, a busy vault could never be listed, so each request gets a few tries.
-	triesPerRequest = 8
-)
+const maxFolderBytes = 128 << 20
 
 // An entry is an item of a folder, as nginx's "autoindex_format json" gives it.
 // Our own vault adds ETag and SHA256, which saves a HEAD for each file.
@@ -60,7 +52,7 @@ func (s *httpSource) listTree(ctx context.Context) ([]dataset.File, error) {
 	if err != nil {
 		return nil, naming(&s.base, err)
 	}
-	if err := s.fillVersions(ctx, files); err != nil {
+	if err := headEach(ctx, files, func(f dataset.File) bool { return !strong(f.Version) }, s.head); err != nil {
 		return nil, err
 	}
 	return files, nil
@@ -118,42 +110,4 @@ func (s *httpSource) readFolder(ctx context.Context, folder string) ([]entry, er
 		return nil, fmt.Errorf("%w: a name in this folder is not UTF-8; rename it", ErrUnsupported)
 	}
 	return entries, nil
-}
-
-// fillVersions asks about each file that the listing gave no version for.
-func (s *httpSource) fillVersions(ctx context.Context, files []dataset.File) error {
-	return forEach(ctx, files, func(f dataset.File) bool { return !strong(f.Version) }, s.head)
-}
-
-// forEach replaces each wanted file with what head says of it, a few at a time.
-func forEach(ctx context.Context, files []dataset.File, wanted func(dataset.File) bool, head func(context.Context, dataset.File) (dataset.File, error)) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(keptConnections)
-	for i, f := range files {
-		if !wanted(f) {
-			continue
-		}
-		group.Go(func() error {
-			return persist(ctx, func() (err error) {
-				files[i], err = head(ctx, f)
-				return err
-			})
-		})
-	}
-	return group.Wait()
-}
-
-// persist makes one of the later requests of a listing.
-func persist(ctx context.Context, request func() error) error {
-	for failures := 0; ctx.Err() == nil; failures++ {
-		err := request()
-		if errors.Is(err, ErrNotFound) { // %v, as listing again will help
-			return fmt.Errorf("the tree changed while it was being listed: %v", err)
-		}
-		if err == nil || Fatal(err) || failures+1 == triesPerRequest {
-			return err
-		}
-		pause(ctx, nil, err, failures)
-	}
-	return ctx.Err()
 }

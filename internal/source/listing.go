@@ -1,11 +1,15 @@
 package source
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
@@ -77,4 +81,41 @@ func (l *listing) finish() ([]dataset.File, error) {
 		}
 	}
 	return l.files, nil
+}
+
+// headEach replaces each wanted file with what head says of it, a few at a time.
+func headEach(ctx context.Context, files []dataset.File, wanted func(dataset.File) bool, head func(context.Context, dataset.File) (dataset.File, error)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(keptConnections)
+	for i, f := range files {
+		if !wanted(f) {
+			continue
+		}
+		group.Go(func() error {
+			return persist(ctx, func() (err error) {
+				files[i], err = head(ctx, f)
+				return err
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// A tree takes many requests. If one refusal sent the listing back to its start,
+// a busy vault could never be listed.
+const triesPerRequest = 8
+
+// persist makes one of the later requests of a listing, trying a few times.
+func persist(ctx context.Context, request func() error) error {
+	for failures := 0; ctx.Err() == nil; failures++ {
+		err := request()
+		if errors.Is(err, ErrNotFound) { // %v, as listing again will help
+			return fmt.Errorf("the tree changed while it was being listed: %v", err)
+		}
+		if err == nil || Fatal(err) || failures+1 == triesPerRequest {
+			return err
+		}
+		pause(ctx, nil, err, failures)
+	}
+	return ctx.Err()
 }

@@ -90,7 +90,7 @@ func (r *Reader) attempt(ctx context.Context, f dataset.File, off int64, buf []b
 	body, err := r.Source.Open(request.trace(ctx, cancel), f, off, int64(len(buf)))
 	if err != nil {
 		_, wasRefused := errors.AsType[*refusal](err)
-		return !wasRefused && !request.neverConnected(), err
+		return !wasRefused && !errors.Is(err, errNoKeys) && !request.neverConnected(), err
 	}
 	defer body.Close()
 	watched := dog.reader(body)

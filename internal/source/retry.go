@@ -101,18 +101,12 @@ func refusedWith(err error, status int) bool {
 	return ok && r.status == status
 }
 
-// noSeal reports whether err, from asking for a seal, says that there is none.
-// S3 answers 403 for a missing key unless the reader may list the bucket.
-func noSeal(err error) bool {
-	return errors.Is(err, ErrNotFound) || refusedWith(err, http.StatusForbidden)
-}
-
 // vanished turns "not found" into a change, for a file that was listed before.
-func vanished(r *refusal) *refusal {
-	if errors.Is(r, ErrNotFound) {
+func vanished(err error) error {
+	if r, ok := errors.AsType[*refusal](err); ok && errors.Is(r, ErrNotFound) {
 		r.fatal = fmt.Errorf("%w: the file is gone; run again to sync the new version", ErrChanged)
 	}
-	return r
+	return err
 }
 
 func retryAfter(header string) time.Duration {

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/seal"
 )
 
 // A Source is a file or a tree of files in a vault. Each method makes one
@@ -49,6 +51,9 @@ func Fatal(err error) bool {
 // New returns the source at an http://, https:// or s3:// URL. A URL that ends
 // in "/" is a tree. New does not contact the vault.
 func New(ctx context.Context, rawURL string, o Options) (Source, error) {
+	if location, ok := strings.CutPrefix(rawURL, "s3://"); ok {
+		return newS3(ctx, location, o)
+	}
 	u, err := url.Parse(rawURL)
 	if err != nil { // err quotes the URL, secrets and all
 		return nil, fmt.Errorf("%w: the URL is malformed; percent-encode any special characters in its password or path", ErrUnsupported)
@@ -61,6 +66,9 @@ func New(ctx context.Context, rawURL string, o Options) (Source, error) {
 
 // Redact returns a URL that is fit for logs: no user, password or query.
 func Redact(rawURL string) string {
+	if strings.HasPrefix(rawURL, "s3://") && !strings.ContainsAny(rawURL, "@?") {
+		return rawURL // its key is not percent-encoded
+	}
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Host == "" {
 		return "(malformed URL)"
@@ -68,23 +76,50 @@ func Redact(rawURL string) string {
 	return (&url.URL{Scheme: u.Scheme, Host: u.Host, Path: u.Path, RawPath: u.RawPath}).String()
 }
 
+// suffix is what follows the source's own path or key in that of f.
+func suffix(f dataset.File, tree bool) string {
+	switch {
+	case !f.Seal:
+		return f.Name
+	case tree:
+		return seal.TreeName
+	default:
+		return seal.Suffix
+	}
+}
+
+// foundSeal turns the outcome of asking about a seal into the results of Seal.
+func foundSeal(f dataset.File, err error) (dataset.File, bool, error) {
+	// S3 answers 403 for a missing key unless the reader may list the bucket.
+	if errors.Is(err, ErrNotFound) || refusedWith(err, http.StatusForbidden) {
+		return dataset.File{}, false, nil
+	}
+	f.Checksum = dataset.Checksum{} // it covers the trailer too, which does not travel
+	return f, err == nil, err
+}
+
+func rangeHeader(off, n int64) string { return fmt.Sprintf("bytes=%d-%d", off, off+n-1) }
+
 // strong reports whether an ETag promises identical bytes.
 func strong(etag string) bool { return etag != "" && !strings.HasPrefix(etag, "W/") }
 
 // checkRange confirms that an answer holds what was asked for. A server may
 // ignore If-Match or Range, so what it says it sent is what counts.
-func checkRange(f dataset.File, off, n int64, etag, contentRange string) error {
+func checkRange(f dataset.File, off, n int64, etag, contentRange string, length int64) error {
 	if !strong(etag) {
 		return fmt.Errorf("%w: it sent bytes without a strong ETag, so their version is unknown", ErrUnsupported)
 	}
 	if etag != f.Version {
 		return fmt.Errorf("%w: version %s became %s; run again to sync the new one", ErrChanged, f.Version, etag)
 	}
+	if contentRange == "" && off == 0 && length == n && n == f.Size {
+		return nil // the whole file, as asked
+	}
 	if contentRange == "" {
 		return fmt.Errorf("%w: it ignores range requests; turn them on in the server", ErrUnsupported)
 	}
 	total, ok := strings.CutPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", off, off+n-1))
-	if !ok {
+	if !ok || length > n {
 		return fmt.Errorf("%w: asked for %d bytes from %d, it sent %q", ErrUnsupported, n, off, contentRange)
 	}
 	// A seal's Size may have been cut down to its table.

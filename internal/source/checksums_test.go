@@ -1,0 +1,52 @@
+package source
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+func TestParseChecksums(t *testing.T) {
+	sha := dataset.Checksum{Algorithm: dataset.SHA256, Sum: strings.Repeat("ab", 32)}
+	md5 := dataset.Checksum{Algorithm: dataset.MD5, Sum: strings.Repeat("cd", 16)}
+	parse := func(text string) (map[string]dataset.Checksum, error) {
+		return ParseChecksums(strings.NewReader(strings.NewReplacer("$S", sha.Sum, "$U", strings.ToUpper(sha.Sum), "$M", md5.Sum).Replace(text)))
+	}
+	got, err := parse(`# a comment
+
+$S  ./a/b c
+$U *binary` + "\r" + `
+$M one space
+\$S  new\nline\\n
+$M  back\nslash
+SHA256 (tagged (1)) = $S
+$M  both
+$S  both
+$M  both`)
+	want := map[string]dataset.Checksum{
+		"a/b c": sha, "binary": sha, "one space": md5, "new\nline\\n": sha, `back\nslash`: md5, "tagged (1)": sha, "both": sha,
+	}
+	if err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %q, error %v", got, err)
+	}
+	for _, bad := range []string{"$S", "deadbeef  a CRC", "$M12345678  SHA-1", "$S  a\n$M$M  a", "<html>"} {
+		if got, err := parse(bad); err == nil {
+			t.Errorf("%q gave %v", bad, got)
+		}
+	}
+}
+
+func TestReprDigest(t *testing.T) {
+	for header, want := range map[string]bool{
+		"sha-256=:" + someDigest + ":":                      true,
+		"crc32c=:AAAAAA==:, sha-256=:" + someDigest + ":;x": true,
+		"sha-512=:" + someDigest + ":":                      false,
+		"sha-256=:AAAA:":                                    false,
+	} {
+		if got := reprDigest([]string{header}); got.Known() != want {
+			t.Errorf("%s gave %v", header, got)
+		}
+	}
+}

@@ -1,0 +1,216 @@
+package source
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"mete/internal/dataset"
+)
+
+// A store is a running vault of some kind, which a test can fill.
+type store struct {
+	url     string // ends in "/"
+	put     func(name string, data []byte)
+	remove  func(name string)
+	digests bool // it publishes each file's SHA-256
+}
+
+// TestConformance holds every kind of source to the same behaviour.
+func TestConformance(t *testing.T) {
+	stores := map[string]func(*testing.T) store{"vault": startVault, "nginx": startNginx, "s3": startS3}
+	checks := map[string]func(*testing.T, store){
+		"single file": conformSingleFile, "empty file": conformEmptyFile, "tree": conformTree,
+		"many files": conformManyFiles, "seal": conformSeal, "change": conformChange,
+		"missing": conformMissing, "concurrent reads": conformConcurrent,
+	}
+	for kind, start := range stores {
+		for name, check := range checks {
+			t.Run(kind+"/"+name, func(t *testing.T) { check(t, start(t)) })
+		}
+	}
+}
+
+func conformSingleFile(t *testing.T, st store) {
+	data := bytes.Repeat([]byte("compressible "), 1000) // and nginx has gzip on
+	st.put("a.txt", data)
+	src := mustNew(t, st.url+"a.txt")
+	files := mustList(t, src)
+	if len(files) != 1 {
+		t.Fatalf("listed %+v", files)
+	}
+	checkFile(t, st, src, files[0], "", data)
+	size := int64(len(data))
+	for _, r := range [][2]int64{{0, 1}, {1, 4999}, {5000, size - 5000}, {size - 1, 1}} {
+		if got := mustRead(t, src, files[0], r[0], r[1]); !bytes.Equal(got, data[r[0]:r[0]+r[1]]) {
+			t.Errorf("%d bytes from %d are wrong", r[1], r[0])
+		}
+	}
+}
+
+func conformEmptyFile(t *testing.T, st store) {
+	st.put("empty", nil)
+	src := mustNew(t, st.url+"empty")
+	checkFile(t, st, src, mustList(t, src)[0], "", nil)
+}
+
+func conformTree(t *testing.T, st store) {
+	want := map[string][]byte{"empty": nil}
+	for i, name := range []string{
+		"plain", "a/b/c/deep", "a.b", "a/b-c", "with space/and another", "100%", "%41", "a#b", "what?", "a+b", "a;b&c=d",
+		"naïve/日本語", "line\nbreak", `quo"te`, `back\slash`, "co:lon", "plain.seal", "<xml>",
+	} {
+		want[name] = randomBytes(100 + i)
+	}
+	for name, data := range want {
+		st.put("tree/"+name, data)
+	}
+	st.put("treehouse", []byte("beside the tree"))
+	src := mustNew(t, st.url+"tree/")
+	files := mustList(t, src)
+	if len(files) != len(want) {
+		t.Fatalf("listed %d files, want %d: %+v", len(files), len(want), files)
+	}
+	for i, name := range slices.Sorted(maps.Keys(want)) {
+		checkFile(t, st, src, files[i], name, want[name])
+	}
+}
+
+func conformManyFiles(t *testing.T, st store) {
+	const count = 1010 // more than a page of S3's listing
+	for i := range count {
+		st.put(fmt.Sprintf("%d/%d", i%3, i), []byte{byte(i)})
+	}
+	if files := mustList(t, mustNew(t, st.url)); len(files) != count {
+		t.Errorf("listed %d files, want %d", len(files), count)
+	}
+}
+
+func conformSeal(t *testing.T, st store) {
+	st.put("file", []byte("data"))
+	st.put("tree/file", []byte("data"))
+	for path, sealPath := range map[string]string{"file": "file.seal", "tree/": "tree/.mete.seal"} {
+		src := mustNew(t, st.url+path)
+		if _, found, err := src.Seal(t.Context()); found || err != nil {
+			t.Fatalf("%s before sealing: found %v, error %v", path, found, err)
+		}
+		st.put(sealPath, []byte("table|trailer"))
+		f, found, err := src.Seal(t.Context())
+		if !found || err != nil || !f.Seal || f.Size != 13 || f.Checksum.Known() {
+			t.Fatalf("%s: seal %+v, found %v, error %v", path, f, found, err)
+		}
+		f.Size = 5 // as a peer does once it knows the table's length
+		if got := mustRead(t, src, f, 0, 5); string(got) != "table" {
+			t.Errorf("%s: the seal reads %q", path, got)
+		}
+		if files := mustList(t, src); len(files) != 1 {
+			t.Errorf("%s lists %+v", path, files)
+		}
+	}
+}
+
+func conformChange(t *testing.T, st store) {
+	st.put("file", []byte("monday"))
+	src := mustNew(t, st.url+"file")
+	old := mustList(t, src)[0]
+	st.put("file", []byte("friday"))
+	if _, err := src.Open(t.Context(), old, 1, 3); !errors.Is(err, ErrChanged) {
+		t.Errorf("reading a replaced version: %v", err)
+	}
+	fresh := mustList(t, src)[0]
+	checkFile(t, st, src, fresh, "", []byte("friday"))
+	st.remove("file")
+	if _, err := src.Open(t.Context(), fresh, 1, 3); !errors.Is(err, ErrChanged) {
+		t.Errorf("reading a removed file: %v", err)
+	}
+}
+
+func conformMissing(t *testing.T, st store) {
+	for _, path := range []string{"nothing", "nothing/"} {
+		_, err := mustNew(t, st.url+path).List(t.Context())
+		if !errors.Is(err, ErrNotFound) || !strings.Contains(err.Error(), path) || strings.Contains(err.Error(), secret) {
+			t.Errorf("listing %s: %v", path, err)
+		}
+	}
+}
+
+func conformConcurrent(t *testing.T, st store) {
+	const piece = 7000
+	data := randomBytes(40*piece + 123)
+	st.put("file", data)
+	src := mustNew(t, st.url+"file")
+	f := mustList(t, src)[0]
+	r, books := countingReader(src)
+	got := make([]byte, len(data))
+	var group errgroup.Group
+	for off := 0; off < len(data); off += piece {
+		group.Go(func() error { return r.Read(t.Context(), f, int64(off), got[off:min(off+piece, len(got))], nil) })
+	}
+	if err := group.Wait(); err != nil || !bytes.Equal(got, data) {
+		t.Fatalf("wrong bytes, or error %v", err)
+	}
+	if got, want := books.Load(), dataset.CountChunks([]dataset.File{f}, chunk); got != want {
+		t.Errorf("charged %d chunks, want %d", got, want)
+	}
+}
+
+func checkFile(t *testing.T, st store, src Source, f dataset.File, name string, data []byte) {
+	t.Helper()
+	want := dataset.File{Name: name, Size: int64(len(data)), Version: f.Version}
+	if st.digests {
+		want.Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(data))}
+	}
+	if f != want || f.Version == "" {
+		t.Fatalf("listed %+v, want %+v", f, want)
+	}
+	if !bytes.Equal(mustRead(t, src, f, 0, f.Size), data) {
+		t.Errorf("%q has the wrong bytes", name)
+	}
+}
+
+func mustNew(t *testing.T, url string) Source {
+	t.Helper()
+	src, err := New(t.Context(), url, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return src
+}
+
+func mustList(t *testing.T, src Source) []dataset.File {
+	t.Helper()
+	files, err := src.List(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func mustRead(t *testing.T, src Source, f dataset.File, off, n int64) []byte {
+	t.Helper()
+	body, err := src.Open(t.Context(), f, off, n)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer body.Close()
+	b, err := io.ReadAll(body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func randomBytes(n int) []byte {
+	b := make([]byte, n)
+	rand.NewChaCha8([32]byte{byte(n)}).Read(b)
+	return b
+}

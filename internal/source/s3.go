@@ -1,0 +1,276 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+)
+
+// AnonymousEnv names the variable that, set to 1, reads a public bucket
+// without credentials.
+const AnonymousEnv = "METE_S3_ANONYMOUS"
+
+// An s3Source is an object or a prefix in S3, or in a store that speaks like it.
+type s3Source struct {
+	client      *s3.Client
+	bucket, key string
+	tree        bool
+	credentials aws.CredentialsProvider // nil when anonymous
+	hadKeys     atomic.Bool
+}
+
+// newS3 takes "BUCKET/KEY". As in other S3 tools, the key is not percent-encoded.
+func newS3(ctx context.Context, location string, o Options) (*s3Source, error) {
+	bucket, key, _ := strings.Cut(location, "/")
+	if bucket == "" || strings.ContainsAny(bucket, ":@?") {
+		return nil, fmt.Errorf("%w: write s3://BUCKET/KEY, with credentials in AWS_ACCESS_KEY_ID or a file, and any other host in AWS_ENDPOINT_URL", ErrUnsupported)
+	}
+	options := []func(*config.LoadOptions) error{
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(tune)),
+		config.WithLogger(logging.Nop{}),
+		config.WithDefaultRegion("us-east-1"),
+	}
+	if o.CredentialsFile != "" {
+		if _, err := os.Stat(o.CredentialsFile); err != nil { // the SDK would pass over it
+			return nil, fmt.Errorf("reading the vault's credentials: %w", err)
+		}
+		// Naming a profile puts the file ahead of keys in the environment.
+		options = append(options, config.WithSharedCredentialsFiles([]string{o.CredentialsFile}),
+			config.WithSharedConfigProfile(cmp.Or(os.Getenv("AWS_PROFILE"), "default")))
+	}
+	c, err := config.LoadDefaultConfig(ctx, options...)
+	if err != nil {
+		return nil, fmt.Errorf("loading the AWS configuration: %w", err)
+	}
+	if anonymous, _ := strconv.ParseBool(os.Getenv(AnonymousEnv)); anonymous {
+		c.Credentials = nil
+	}
+	client := s3.NewFromConfig(c, func(o *s3.Options) {
+		o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0 // every attempt must be charged
+		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+		o.UsePathStyle = o.BaseEndpoint != nil // other stores seldom have a host name per bucket
+	})
+	return &s3Source{client: client, bucket: bucket, key: key, tree: key == "" || strings.HasSuffix(key, "/"), credentials: c.Credentials}, nil
+}
+
+func (s *s3Source) keyOf(f dataset.File) string { return s.key + suffix(f, s.tree) }
+
+func (s *s3Source) naming(key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", Redact("s3://"+s.bucket+"/"+key), err)
+}
+
+// haveKeys tells a peer that has no credentials from one that failed to renew them.
+func (s *s3Source) haveKeys(ctx context.Context) error {
+	if s.credentials == nil {
+		return nil
+	}
+	_, err := s.credentials.Retrieve(ctx)
+	switch {
+	case err == nil:
+		s.hadKeys.Store(true)
+		return nil
+	case s.hadKeys.Load() || ctx.Err() != nil:
+		return fmt.Errorf("%w: %v", errNoKeys, err)
+	}
+	return fmt.Errorf("%w: %w: %v; set AWS_ACCESS_KEY_ID or AWS_PROFILE, or %s=1 for a public bucket", ErrDenied, errNoKeys, err, AnonymousEnv)
+}
+
+var errNoKeys = errors.New("cannot get AWS credentials")
+
+// explain reduces one of the SDK's errors to its status and code. The store's
+// message is dropped, as it may quote the signed request.
+func (s *s3Source) explain(err error) error {
+	answer, ok := errors.AsType[*awshttp.ResponseError](err)
+	if !ok || answer.HTTPStatusCode() < 300 {
+		return transportError(err)
+	}
+	r := refused(answer.Response.Response)
+	if api, ok := errors.AsType[smithy.APIError](err); ok {
+		r.code = api.ErrorCode()
+	}
+	switch r.code {
+	case "RequestTimeout", "RequestTimeTooSkewed":
+		r.fatal = nil
+	case "ExpiredToken":
+		r.fatal = nil
+		if cache, ok := s.credentials.(*aws.CredentialsCache); ok {
+			cache.Invalidate()
+		}
+	default:
+		if r.status < 400 || r.status == http.StatusBadRequest { // HEAD's errors have no code to tell by
+			region := cmp.Or(answer.Response.Header.Get("X-Amz-Bucket-Region"), "the bucket's region")
+			r.fatal = fmt.Errorf("%w; check the credentials, and that AWS_REGION is %s", ErrDenied, region)
+		}
+	}
+	return r
+}
+
+func (s *s3Source) List(ctx context.Context) ([]dataset.File, error) {
+	if !s.tree {
+		f, err := s.head(ctx, dataset.File{})
+		if err != nil {
+			return nil, err
+		}
+		return []dataset.File{f}, nil
+	}
+	files, hashed, err := s.listPrefix(ctx)
+	if err != nil {
+		return nil, s.naming(s.key, err)
+	}
+	// A listing says that an object has a SHA-256, but only HEAD gives it.
+	if err := headEach(ctx, files, func(f dataset.File) bool { return hashed[f.Name] || !strong(f.Version) }, s.head); err != nil {
+		return nil, err
+	}
+	return files, nil
+}
+
+func (s *s3Source) listPrefix(ctx context.Context) (files []dataset.File, hashed map[string]bool, err error) {
+	var tree listing
+	hashed = map[string]bool{}
+	var next *string
+	for range maxEntries / 16 { // a store may send empty pages without end
+		page, err := s.listPage(ctx, next)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, object := range page.Contents {
+			name, err := s.nameOf(aws.ToString(object.Key), page.EncodingType)
+			if err != nil {
+				return nil, nil, err
+			}
+			f := dataset.File{Name: name, Size: aws.ToInt64(object.Size), Version: quoted(object.ETag)}
+			if f.Size == 0 && (name == "" || strings.HasSuffix(name, "/")) {
+				continue // a folder's marker
+			}
+			if err := tree.add(f); err != nil {
+				return nil, nil, err
+			}
+			if slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite {
+				hashed[name] = true
+			}
+		}
+		if next = page.NextContinuationToken; aws.ToBool(page.IsTruncated) {
+			continue
+		}
+		if len(tree.files) == 0 {
+			return nil, nil, fmt.Errorf("%w: no key has this prefix; check the URL", ErrNotFound)
+		}
+		files, err = tree.finish()
+		return files, hashed, err
+	}
+	return nil, nil, errTooLarge
+}
+
+func (s *s3Source) listPage(ctx context.Context, token *string) (page *s3.ListObjectsV2Output, err error) {
+	request := func() error {
+		ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+		defer cancel()
+		if err := s.haveKeys(ctx); err != nil {
+			return err
+		}
+		page, err = s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
+			Bucket: &s.bucket, Prefix: &s.key, ContinuationToken: token,
+			EncodingType: types.EncodingTypeUrl, // XML cannot carry every key
+		})
+		return s.explain(err)
+	}
+	if token == nil {
+		err = request()
+	} else {
+		err = persist(ctx, request)
+	}
+	return page, err
+}
+
+// nameOf returns the part of a listed key below the prefix.
+func (s *s3Source) nameOf(listed string, encoding types.EncodingType) (string, error) {
+	key, err := listed, error(nil)
+	if encoding == types.EncodingTypeUrl {
+		key, err = url.QueryUnescape(listed)
+	}
+	name, inside := strings.CutPrefix(key, s.key)
+	if err != nil || !inside {
+		return "", unsafeName(listed)
+	}
+	return name, nil
+}
+
+// quoted evens out stores that quote an ETag in headers but not in listings.
+func quoted(etag *string) string {
+	s := aws.ToString(etag)
+	if s == "" || strings.HasSuffix(s, `"`) {
+		return s
+	}
+	return `"` + s + `"`
+}
+
+func (s *s3Source) Seal(ctx context.Context) (dataset.File, bool, error) {
+	return foundSeal(s.head(ctx, dataset.File{Name: seal.TreeName, Seal: true}))
+}
+
+// head fills in the size, version and checksum of f.
+func (s *s3Source) head(ctx context.Context, f dataset.File) (dataset.File, error) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	key := s.keyOf(f)
+	if err := s.haveKeys(ctx); err != nil {
+		return f, err
+	}
+	object, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: &key, ChecksumMode: types.ChecksumModeEnabled})
+	if err != nil {
+		return f, s.naming(key, s.explain(err))
+	}
+	f.Size, f.Version = aws.ToInt64(object.ContentLength), quoted(object.ETag)
+	if !strong(f.Version) || object.ContentLength == nil || f.Size < 0 {
+		return f, s.naming(key, fmt.Errorf("%w: it gives no size or no strong ETag, so two versions could be mixed", ErrUnsupported))
+	}
+	// An object uploaded in parts, whose ETag ends in "-PARTS", has a hash of its
+	// parts' hashes, and not every store marks it as such.
+	inParts := strings.Contains(f.Version, "-")
+	if object.ChecksumType == types.ChecksumTypeFullObject || object.ChecksumType == "" && !inParts {
+		f.Checksum = base64SHA256(aws.ToString(object.ChecksumSHA256))
+	}
+	return f, nil
+}
+
+func (s *s3Source) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {
+	if n == 0 {
+		return http.NoBody, nil
+	}
+	key := s.keyOf(f)
+	if err := s.haveKeys(ctx); err != nil {
+		return nil, err
+	}
+	object, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: &key, IfMatch: &f.Version, Range: new(rangeHeader(off, n))})
+	if err != nil {
+		return nil, s.naming(key, vanished(s.explain(err)))
+	}
+	if err := checkRange(f, off, n, quoted(object.ETag), aws.ToString(object.ContentRange), aws.ToInt64(object.ContentLength)); err != nil {
+		object.Body.Close()
+		return nil, s.naming(key, err)
+	}
+	return object.Body, nil
+}
