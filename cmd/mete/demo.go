@@ -1,0 +1,32 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"mete/internal/lab/demo"
+)
+
+func init() { commands = append(commands, demoCommand) }
+
+func demoCommand() *cobra.Command {
+	var seed uint64
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Watch a small fleet get exact copies while peers crash, stall and lie",
+		Long: `Demo starts a vault and three dozen peers on this machine, kills and pauses some,
+and has others lie. It ends with the hash check, and the bill beside what direct
+download would have cost. It needs 500 MB under $TMPDIR, and leaves nothing behind.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			return demo.Run(cmd.Context(), program, seed, cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().Uint64Var(&seed, "seed", 1, "draw the data and the victims from `N`")
+	return cmd
+}

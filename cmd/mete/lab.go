@@ -1,0 +1,104 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mete/internal/lab"
+)
+
+func init() { commands = append(commands, labCommand) }
+
+// labCommands is filled by the file that defines each subcommand of lab.
+var labCommands = []func() *cobra.Command{labRunCommand}
+
+func labCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "lab", Short: "Try a whole fleet on this machine, under faults"}
+	for _, command := range labCommands {
+		cmd.AddCommand(command())
+	}
+	return cmd
+}
+
+type labFlags struct {
+	options lab.Options
+	seed    uint64
+	slow    float64
+	json    bool
+}
+
+func labRunCommand() *cobra.Command {
+	var f labFlags
+	cmd := &cobra.Command{
+		Use:   "run SCENARIO",
+		Short: "Run a scenario with real processes, and judge it from outside",
+		Long: `Run starts a vault and a process for each peer, on links of the given rates, and
+takes the scenario's timeline of faults. It judges from the vault's meter and the
+files' hashes, and fails if a promise was broken or a limit passed.
+
+SCENARIO is a JSON file, or - for standard input; see scenarios/README.md. Each
+peer needs room for a copy under $TMPDIR. Nothing is left behind, unless --keep asks.`,
+		Example: "  mete lab run scenarios/smoke.json",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&f.seed, "seed", 0, "replace the scenario's seed with `N`, for new data and other victims")
+	flags.Float64Var(&f.slow, "slow", 1, "divide every rate by `FACTOR` and stretch the timeline, for a small machine")
+	flags.StringVar(&f.options.Keep, "keep", "", "keep the peers' disks and logs in this new `FOLDER`")
+	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build of mete, at `PATH`")
+	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with each peer's figures")
+	return cmd
+}
+
+func (f *labFlags) run(cmd *cobra.Command, path string) error {
+	sc, err := readScenario(path, cmd.InOrStdin())
+	if err != nil {
+		return usagef("scenario %s: %w", path, err)
+	}
+	if !(f.slow > 0) {
+		return usagef("--slow must be above 0")
+	}
+	sc.Slow(f.slow)
+	if cmd.Flags().Changed("seed") {
+		sc.Seed = f.seed
+	}
+	if f.options.Program == "" {
+		if f.options.Program, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	f.options.Watch = lab.Narrate(cmd.ErrOrStderr(), 10*time.Second)
+	report, err := lab.Run(cmd.Context(), sc, f.options)
+	if err != nil {
+		return err
+	}
+	if f.json {
+		fmt.Fprint(cmd.ErrOrStderr(), report)
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	} else {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), report)
+	}
+	if err == nil && !report.Holds {
+		err = errors.New("the scenario does not hold; --keep FOLDER keeps the peers' logs")
+	}
+	return err
+}
+
+func readScenario(path string, stdin io.Reader) (*lab.Scenario, error) {
+	if path == "-" {
+		return lab.ReadScenario(stdin)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return lab.ReadScenario(file)
+}

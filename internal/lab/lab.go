@@ -1,0 +1,227 @@
+// Package lab runs a fleet of real processes on one machine, with no need for
+// root, and judges it from outside.
+//
+// Run gives out a Scenario's roles, puts each peer on a link of the relay,
+// serves the vault, and takes the timeline's steps. A witness for each peer
+// checks its events against the vault's meter and its files' hashes. The judge
+// then makes a Report of the witnesses' findings and the relay's counts. No
+// figure or verdict rests on what a peer says of itself.
+package lab
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"mete/internal/fleet"
+	"mete/internal/lab/relay"
+	"mete/internal/vault"
+)
+
+// Options say how to run a scenario.
+type Options struct {
+	// Program is the mete executable that the peers run.
+	Program string
+	// Keep names a new folder in which the disks and logs stay. By default nothing stays.
+	Keep string
+	// Watch is called several times a second, and last when the fleet has stopped.
+	Watch func(Status)
+}
+
+// A run is a scenario in progress.
+type run struct {
+	*Scenario
+	Options
+	dir       string
+	janitor   *janitor
+	truth     *truth
+	network   *relay.Network
+	vault     *vault.Vault
+	vaultPort net.Listener
+	peers     []*peer
+	byName    map[string]*peer
+
+	began time.Time
+	taken []TakenStep
+}
+
+// Run plays a scenario. An error means that the lab could not do its work, or
+// that ctx ended; how the fleet did is in the report.
+func Run(ctx context.Context, sc *Scenario, options Options) (*Report, error) {
+	if err := sc.check(); err != nil {
+		return nil, err
+	}
+	r := &run{Scenario: sc, Options: options, byName: map[string]*peer{}}
+	if err := r.makeDir(); err != nil {
+		return nil, err
+	}
+	defer r.janitor.dismiss()
+	var err error
+	if r.truth, err = newTruth(sc.Vault, sc.Seed); err != nil {
+		return nil, err
+	}
+	if r.network, err = relay.New(sc.roundTrip); err != nil {
+		return nil, err
+	}
+	defer r.network.Close()
+	if err := r.openVault(); err != nil {
+		return nil, err
+	}
+	defer r.vaultPort.Close()
+	if err := r.enrol(); err != nil {
+		return nil, err
+	}
+
+	ctx, fail := context.WithCancelCause(ctx)
+	server := &http.Server{Handler: http.HandlerFunc(r.serveVault), ErrorLog: log.New(io.Discard, "", 0)}
+	var servers sync.WaitGroup
+	servers.Go(func() { fail(r.network.Serve(ctx)) })
+	servers.Go(func() { fail(server.Serve(r.vaultPort)) })
+	defer func() {
+		inParallel(r.peers, surely((*peer).kill))
+		fail(nil)
+		server.Close()
+		servers.Wait()
+	}()
+	return r.play(ctx)
+}
+
+func (r *run) makeDir() (err error) {
+	sweep := ""
+	if r.dir = r.Keep; r.dir != "" {
+		err = os.Mkdir(r.dir, 0o755)
+	} else {
+		r.dir, err = os.MkdirTemp("", "mete-lab-")
+		sweep = r.dir
+	}
+	if err != nil {
+		return fmt.Errorf("make a new folder for the peers' disks: %w", err)
+	}
+	if r.janitor, err = hireJanitor(sweep); err != nil {
+		os.Remove(r.dir)
+	}
+	return err
+}
+
+// enrol makes the peers and their roster.
+func (r *run) enrol() error {
+	roles, err := r.cast()
+	if err != nil {
+		return err
+	}
+	liars := map[string]bool{}
+	var allies []string
+	for _, role := range roles {
+		if role.group.lies() {
+			liars[role.name], allies = true, append(allies, role.name)
+		}
+	}
+	var hostsFile strings.Builder
+	for _, role := range roles {
+		p := &peer{role: role, janitor: r.janitor, dir: filepath.Join(r.dir, role.name), disturbed: role.group.Absent}
+		if p.host, err = r.network.Add(p.name, p.region, p.link.Down*bytesPerMbit, p.link.Up*bytesPerMbit); err != nil {
+			return err
+		}
+		p.witness = newWitness(r.truth, filepath.Join(p.dir, "archive"), liars)
+		p.argv = r.commandLine(p, allies)
+		r.peers, r.byName[p.name] = append(r.peers, p), p
+		fmt.Fprintln(&hostsFile, p.name, p.host.Addr, regionName(p.region))
+	}
+	_, err = fleet.Init(strings.NewReader(hostsFile.String()), r.fleetDir())
+	return err
+}
+
+func (r *run) fleetDir() string { return filepath.Join(r.dir, "fleet") }
+
+func (r *run) commandLine(p *peer, allies []string) []string {
+	command := []string{r.Program, "get"}
+	if behave := p.group.Behave; len(behave) > 0 {
+		command = []string{r.Program, "lab", "peer", "--behave", strings.Join(behave, ","), "--allies", strings.Join(allies, ",")}
+	}
+	flags := []string{
+		r.vaultURL(p.name), "--json", "--linger", "24h",
+		"--fleet", fleet.RosterPath(r.fleetDir()), "--key", fleet.KeyPath(r.fleetDir(), p.name), "--out", p.witness.output,
+		"--listen", p.host.Addr, "--peer-proxy", r.network.ProxyURL(p.host),
+		"--chunk-size", fmt.Sprint(r.Vault.ChunkSize), "--faults", r.Declare.Faults, "--beta", fmt.Sprint(r.Declare.Beta),
+	}
+	if r.Declare.Faults == "byzantine" {
+		flags = append(flags, "--risk", fmt.Sprint(r.Declare.Risk))
+	}
+	if r.Declare.Liars > 0 {
+		flags = append(flags, "--liars", fmt.Sprint(r.Declare.Liars))
+	}
+	return slices.Concat(command, flags, r.Args, p.group.Args)
+}
+
+// play runs the fleet until the timeline is over and every honest peer that can finish has.
+func (r *run) play(ctx context.Context) (*Report, error) {
+	r.began = time.Now()
+	cpuBefore := ownCPU()
+	present := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p.group.Absent })
+	if err := inParallel(present, (*peer).start); err != nil {
+		return nil, err
+	}
+	ticker := time.NewTicker(50 * time.Millisecond)
+	defer ticker.Stop()
+	for tick := 0; time.Since(r.began) < time.Duration(r.Deadline); tick++ {
+		if err := r.takeSteps(); err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(r.peers, (*peer).awaited) && r.timelineOver() {
+			break
+		}
+		if tick%4 == 0 {
+			r.watch()
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the run was cut short: %w", context.Cause(ctx))
+		}
+	}
+
+	for _, p := range r.peers { // so that none reacts to the others' end
+		p.signal(syscall.SIGSTOP)
+	}
+	seen := observation{seconds: time.Since(r.began).Seconds(), labCPU: ownCPU() - cpuBefore, steps: r.taken}
+	r.watch()
+	inParallel(r.peers, func(p *peer) error {
+		expected := p.awaited()
+		p.kill()
+		if !p.group.lies() {
+			p.witness.close(expected, r.Declare.direct())
+		}
+		return nil
+	})
+	seen.chunks, seen.betweenRegions = r.truth.chunks, r.network.BetweenRegions()
+	bill := r.vault.Bill()
+	for _, p := range r.peers {
+		seen.peers = append(seen.peers, p.report(r.began, bill.Readers[p.name].Chunks))
+	}
+	return judge(r.Scenario, seen), nil
+}
+
+// timelineOver reports whether no step is left that time alone would bring on.
+func (r *run) timelineOver() bool {
+	if len(r.taken) == len(r.Timeline) {
+		return true
+	}
+	next := r.Timeline[len(r.taken)]
+	return next.AfterSaved > 0 && !slices.ContainsFunc(r.peers, (*peer).running)
+}
+
+func ownCPU() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
