@@ -1,0 +1,156 @@
+// Package job fixes what all peers of one sync must agree on: the files, the
+// rule, the size of a piece, and the name that binds every signature to them.
+package job
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/merkle"
+	"mete/internal/wire"
+)
+
+// version changes whenever peers of two builds could misread each other.
+const version = "mete/1"
+
+// A Spec is everything that gives a claim its meaning. It has no hosts and no
+// credentials, which may differ between peers.
+type Spec struct {
+	Roster      dataset.Hash
+	Peers       int
+	Files       []dataset.File // under the seal rule, the seal's table comes last
+	ChunkSize   int
+	PieceChunks int // 0 lets New choose
+	Rule        Rule
+	Declaration Declaration
+	SealPages   []dataset.Hash // the hash of each piece of the seal's table
+	Seed        string
+}
+
+// A Job is a checked Spec and what follows from it. It never changes.
+type Job struct {
+	Spec
+	ID     dataset.Hash
+	Layout *dataset.Layout
+	Faulty int // f: the most peers that may fail in any way
+	Liars  int // the most of those that may lie
+}
+
+// New checks s and derives the rest.
+func New(s Spec) (*Job, error) {
+	if err := s.Declaration.Validate(); err != nil {
+		return nil, err
+	}
+	if s.ChunkSize < 1 || s.Peers < 1 {
+		return nil, fmt.Errorf("a job needs a peer and a chunk size of at least 1, not %d and %d", s.Peers, s.ChunkSize)
+	}
+	if s.PieceChunks == 0 {
+		s.PieceChunks = pieceChunks(s)
+	}
+	if s.Rule.Signed() && s.PieceChunks > wire.MaxLeaves {
+		return nil, fmt.Errorf("a piece of %d chunks is too large to dispute; the most is %d", s.PieceChunks, wire.MaxLeaves)
+	}
+	layout, err := dataset.NewLayout(s.Files, s.ChunkSize, s.PieceChunks)
+	if err != nil {
+		return nil, err
+	}
+	j := &Job{Spec: s, Layout: layout, Faulty: fraction(s.Declaration.Beta, s.Peers), Liars: fraction(s.Declaration.Liars, s.Peers)}
+	if s.Rule == Seal {
+		first, end := j.Pages()
+		if len(s.Files) == 0 || !s.Files[len(s.Files)-1].Seal || len(s.SealPages) != end-first || s.Files[len(s.Files)-1].Size != int64(first*sha256.Size) {
+			return nil, fmt.Errorf("the seal does not fit these files; write it again with 'mete seal'")
+		}
+	}
+	j.ID = j.hash()
+	return j, nil
+}
+
+// fraction is ⌊share × peers⌋, forgiving the rounding that makes 0.29 × 100 fall short of 29.
+func fraction(share float64, peers int) int {
+	n := int(share*float64(peers) + 1e-9)
+	if share < 0.5 {
+		return min(n, (peers-1)/2)
+	}
+	return min(n, peers-1)
+}
+
+func (j *Job) hash() dataset.Hash {
+	h := sha256.New()
+	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", version, j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
+		j.Rule, j.Declaration.Byzantine, j.Faulty, j.Liars, math.Float64bits(j.Declaration.Risk), j.Seed, j.SealPages)
+	for _, f := range j.Files {
+		fmt.Fprintf(h, "%x %d %x %q %q %t\n", f.Name, f.Size, f.Version, f.Checksum.Algorithm, f.Checksum.Sum, f.Seal)
+	}
+	return dataset.Hash(h.Sum(nil))
+}
+
+// How pieces are sized; journal/piece-size.md has the measurements.
+const (
+	piecesPerPeer       = 32 // so that a dead peer's work scatters evenly
+	quorumPiecesPerPeer = 8  // fewer, as each costs a quorum of claims
+	smallPiece          = 2 << 10
+	largePiece          = 256 << 10 // passed only to stay within manyPieces
+	manyPieces          = 1 << 16
+	hugePiece           = 8 << 20
+)
+
+func pieceChunks(s Spec) int {
+	var bytes, byQuorum int64
+	for _, f := range s.Files {
+		bytes += f.Size
+		if s.byQuorum(f) {
+			byQuorum += f.Size
+		}
+	}
+	perPeer := int64(piecesPerPeer)
+	if byQuorum > bytes/8 {
+		perPeer = quorumPiecesPerPeer
+	}
+	peers, chunk := int64(s.Peers), int64(s.ChunkSize)
+	size := max(bytes/(peers*perPeer), min(smallPiece, bytes/(peers*quorumPiecesPerPeer)))
+	size = min(size, max(largePiece, bytes/manyPieces), hugePiece)
+	return int(min(max((size+chunk-1)/chunk, 1), wire.MaxLeaves))
+}
+
+func (s Spec) byQuorum(f dataset.File) bool {
+	return s.Rule == Quorum || s.Rule == Checksum && !f.Checksum.Known()
+}
+
+// ByQuorum reports whether nothing but a quorum can settle the pieces of a file.
+func (j *Job) ByQuorum(file int) bool { return j.byQuorum(j.Files[file]) }
+
+// Pages returns the pieces that hold the seal's table, end exclusive.
+func (j *Job) Pages() (first, end int) {
+	if n := len(j.Files); n > 0 && j.Files[n-1].Seal {
+		return j.Layout.FilePieces(n - 1)
+	}
+	return j.Layout.Pieces(), j.Layout.Pieces()
+}
+
+// Root hashes a piece. Only roots that may be disputed need a tree under them.
+func (j *Job) Root(piece int, data []byte) dataset.Hash {
+	if j.Rule.Signed() {
+		return merkle.Root(j.Layout.Piece(piece).FirstChunk, j.ChunkSize, data)
+	}
+	return sha256.Sum256(data)
+}
+
+// Share is n/((1-β)k), in chunks.
+func (j *Job) Share() float64 {
+	return float64(j.Layout.Chunks()) / ((1 - j.Declaration.Beta) * float64(j.Peers))
+}
+
+// String describes the job so that an operator can spot how two differ.
+func (j *Job) String() string {
+	versions := sha256.New()
+	for _, f := range j.Files {
+		fmt.Fprintf(versions, "%q %q\n", f.Name, f.Version)
+	}
+	summed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Checksum.Known() })
+	return fmt.Sprintf("%s job=%x rule=%s faulty=%d liars=%d risk=%g roster=%x files=%d bytes=%d version=%x checksums=%t chunk=%d piece=%d seed=%q",
+		version, j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
+		versions.Sum(nil)[:4], summed, j.ChunkSize, j.Layout.PieceSize(), j.Seed)
+}

@@ -1,0 +1,284 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"mete/internal/dataset"
+)
+
+// Limits on what one message may hold.
+const (
+	MaxControl = 256 << 10 // bytes in a frame, but for a Piece's data
+	MaxRuns    = 8192
+	MaxWant    = 1024
+	MaxIDs     = 1024
+	MaxClaims  = 512
+	MaxLeaves  = 4096
+
+	maxAbout = 1024
+	maxPeers = 1 << 16
+	maxProof = 12 // log2 of MaxLeaves
+	maxIndex = 1 << 30
+)
+
+// kinds gives each message its type byte, by position. Only append to it.
+var kinds = []Message{
+	(*Hello)(nil), (*Pulse)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
+	(*Doubt)(nil), (*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Done)(nil), (*Open)(nil), (*Opening)(nil),
+}
+
+func kindOf(m Message) byte {
+	t := reflect.TypeOf(m)
+	return byte(slices.IndexFunc(kinds, func(k Message) bool { return reflect.TypeOf(k) == t }))
+}
+
+// Encode appends m's type byte and fields to buf.
+func Encode(buf []byte, m Message) []byte {
+	c := coder{buf: append(buf, kindOf(m))}
+	m.code(&c)
+	return c.buf
+}
+
+// AppendFrame appends m to buf as a whole frame.
+func AppendFrame(buf []byte, m Message) []byte {
+	start := len(buf)
+	buf = Encode(buf, m)
+	var length [binary.MaxVarintLen64]byte
+	return slices.Insert(buf, start, binary.AppendUvarint(length[:0], uint64(len(buf)-start))...)
+}
+
+// AppendPieceHead appends the frame of a Piece up to its size bytes of data,
+// which the caller can then read from disk straight into place.
+func AppendPieceHead(buf []byte, index int, check Check, size int) []byte {
+	var room [32]byte
+	head := Encode(room[:0], &Piece{Index: index, Check: check})
+	return append(binary.AppendUvarint(buf, uint64(len(head)+size)), head...)
+}
+
+// ErrMalformed is what Decode's errors wrap.
+var ErrMalformed = errors.New("malformed message")
+
+// Decode is the inverse of Encode. Only a Piece keeps a reference to body.
+func Decode(body []byte) (Message, error) {
+	if len(body) == 0 || int(body[0]) >= len(kinds) {
+		return nil, fmt.Errorf("%w: unknown type", ErrMalformed)
+	}
+	m := reflect.New(reflect.TypeOf(kinds[body[0]]).Elem()).Interface().(Message)
+	c := coder{buf: body[1:], reading: true}
+	m.code(&c)
+	if c.failed || len(c.buf) > 0 {
+		return nil, fmt.Errorf("%w: %T", ErrMalformed, m)
+	}
+	return m, nil
+}
+
+// A coder reads or writes fields, so that each message's form is stated once.
+// When writing it never changes the message, which others may be reading.
+type coder struct {
+	buf     []byte
+	reading bool
+	failed  bool
+}
+
+func (c *coder) fail() { c.failed, c.buf = true, nil }
+
+func number[T ~int | ~int64](c *coder, v *T, limit uint64) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	u, n := binary.Uvarint(c.buf)
+	if n <= 0 || n > 1 && c.buf[n-1] == 0 || u > limit {
+		c.fail()
+		return
+	}
+	*v, c.buf = T(u), c.buf[n:]
+}
+
+func (c *coder) index(v *int) { number(c, v, maxIndex) }
+
+// after codes an index that is at least floor, as the distance from it.
+func (c *coder) after(v *int, floor int) {
+	distance := *v - floor
+	c.index(&distance)
+	if c.reading {
+		*v = floor + distance
+	}
+}
+
+func (c *coder) signed(v *int64) {
+	zigzag := *v<<1 ^ *v>>63
+	number(c, &zigzag, 1<<53)
+	if c.reading {
+		*v = zigzag>>1 ^ -(zigzag & 1)
+	}
+}
+
+func (c *coder) flag(v *bool) {
+	n := 0
+	if *v {
+		n = 1
+	}
+	number(c, &n, 1)
+	if c.reading {
+		*v = n == 1
+	}
+}
+
+func (c *coder) fixed(b []byte) {
+	switch {
+	case !c.reading:
+		c.buf = append(c.buf, b...)
+	case len(c.buf) < len(b):
+		c.fail()
+	default:
+		c.buf = c.buf[copy(b, c.buf):]
+	}
+}
+
+// length codes the length of a list, and makes room for it when reading.
+func length[T any](c *coder, list *[]T, limit int) {
+	n := len(*list)
+	number(c, &n, uint64(min(limit, len(c.buf))))
+	if c.reading && n > 0 {
+		*list = make([]T, n)
+	}
+}
+
+func (c *coder) bytes(b *[]byte, limit int) {
+	length(c, b, limit)
+	c.fixed(*b)
+}
+
+func (c *coder) hashes(list *[]dataset.Hash, limit int) {
+	length(c, list, limit)
+	for i := range *list {
+		c.fixed((*list)[i][:])
+	}
+}
+
+func (c *coder) ids(list *[]NoteID) {
+	length(c, list, MaxIDs)
+	for i := range *list {
+		c.fixed((*list)[i][:])
+	}
+}
+
+func (m *Hello) code(c *coder) {
+	c.fixed(m.Job[:])
+	about := []byte(m.About[:min(len(m.About), maxAbout)])
+	c.bytes(&about, maxAbout)
+	if c.reading {
+		m.About = string(about)
+	}
+}
+
+func (m *Pulse) code(c *coder) {
+	c.signed(&m.Clock)
+	c.signed(&m.Gap)
+	c.signed(&m.LeastGap)
+	c.flag(&m.Finished)
+	c.bytes(&m.Ages, maxPeers)
+}
+
+func (m *Have) code(c *coder) {
+	c.flag(&m.Fresh)
+	length(c, &m.Runs, MaxRuns)
+	next := 0
+	for i := range m.Runs {
+		r := &m.Runs[i]
+		c.after(&r.From, next)
+		c.after(&r.To, r.From+1)
+		next = r.To + 1
+	}
+}
+
+func (m *Lost) code(c *coder)  { c.index(&m.Piece) }
+func (m *Widen) code(*coder)   {}
+func (m *Bad) code(c *coder)   { c.index(&m.Piece) }
+func (m *Doubt) code(c *coder) { c.index(&m.Piece) }
+func (m *Offer) code(c *coder) { c.ids(&m.IDs) }
+
+func (m *Want) code(c *coder) {
+	length(c, &m.Pieces, MaxWant)
+	for i := range m.Pieces {
+		c.index(&m.Pieces[i])
+	}
+}
+
+func (m *Piece) code(c *coder) {
+	c.index(&m.Index)
+	c.fixed(m.Check[:])
+	if c.reading {
+		m.Data, c.buf = c.buf, nil
+	} else {
+		c.fixed(m.Data)
+	}
+}
+
+func (m *WantNotes) code(c *coder) {
+	c.flag(&m.Full)
+	c.ids(&m.IDs)
+}
+
+func (m *Claims) code(c *coder) {
+	c.fixed(m.ID[:])
+	c.index(&m.Signer)
+	length(c, &m.Claims, MaxClaims)
+	next := 0
+	for i := range m.Claims {
+		claim := &m.Claims[i]
+		c.after(&claim.Piece, next)
+		next = claim.Piece + 1
+		c.flag(&claim.Short)
+		if claim.Short {
+			c.fixed(claim.Root[:ShortRoot])
+		} else {
+			c.fixed(claim.Root[:])
+		}
+	}
+	c.fixed(m.Signature[:])
+}
+
+func (t *Testimony) code(c *coder) {
+	c.index(&t.Witness)
+	number(c, &t.Chunk, 1<<62)
+	c.fixed(t.Leaf[:])
+	c.fixed(t.Signature[:])
+}
+
+func (m *Evidence) code(c *coder) {
+	number(c, &m.Offence, uint64(Perjury))
+	length(c, &m.Claims, 2)
+	for i := range m.Claims {
+		m.Claims[i].code(c)
+	}
+	switch m.Offence {
+	case Forgery:
+		c.fixed(m.Leaf[:])
+		c.hashes(&m.Proof, maxProof)
+		m.Truth.code(c)
+	case Perjury:
+		m.Lie.code(c)
+		m.Truth.code(c)
+	}
+}
+
+func (m *Done) code(c *coder) {
+	c.index(&m.Peer)
+	c.fixed(m.Signature[:])
+}
+
+func (m *Open) code(c *coder) {
+	c.index(&m.Piece)
+	c.fixed(m.Root[:])
+}
+
+func (m *Opening) code(c *coder) {
+	c.index(&m.Piece)
+	c.hashes(&m.Leaves, MaxLeaves)
+}
