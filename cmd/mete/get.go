@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"mete/internal/fleet"
+	"mete/internal/node"
+	"mete/internal/source"
+	"mete/internal/store"
+)
+
+func init() { commands = append(commands, getCommand) }
+
+func getCommand() *cobra.Command {
+	var flags getFlags
+	cmd := &cobra.Command{
+		Use:   "get URL --fleet FILE --key FILE --out PATH",
+		Short: "Copy a file or a tree from the vault, sharing the reads with the fleet",
+		Long: `Copy a file or a tree from the vault, sharing the reads with the fleet.
+
+Run it on every peer with the same URL and declaration. A URL that ends in "/" is
+a tree. PATH appears only when it is complete and verified; state lives beside
+it, and the same command resumes.`,
+		Example: `  mete get https://vault.example/ref.tar --fleet fleet.json --key a1.key --out /data/ref.tar
+  mete get s3://archive/grch38/ --fleet fleet.json --key a1.key --out /data/grch38 \
+      --faults byzantine --beta 0.3 --liars 0.05 --checksums SHA256SUMS`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return flags.get(cmd.Context(), args[0], nil) },
+	}
+	flags.register(cmd.Flags())
+	return cmd
+}
+
+// peerFlags are the flags of every command that makes this machine a peer.
+type peerFlags struct {
+	termFlags
+	fleet, key, out, credentials string
+	listen, proxy                string
+	upload, download             byteRate
+	patience                     time.Duration
+	maxReads                     int64
+	json, verbose                bool
+}
+
+func (p *peerFlags) register(f *pflag.FlagSet) {
+	f.SortFlags = false
+	f.StringVar(&p.fleet, "fleet", "", "the roster `file`, from 'mete fleet init'")
+	f.StringVar(&p.key, "key", "", "this peer's key `file`")
+	f.StringVar(&p.out, "out", "", "the `path` to write")
+	p.termFlags.register(f)
+	f.StringVar(&p.credentials, "credentials", "", "a `file` with the vault's credentials")
+	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long another peer may lag before it is suspected")
+	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one job (default no ceiling)")
+	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB")
+	f.Var(&p.download, "download-limit", "the most to take from peers each second")
+	f.StringVar(&p.listen, "listen", "", "the `address` to listen on (default all, at the roster's port)")
+	f.StringVar(&p.proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
+	f.BoolVar(&p.json, "json", false, "print events on standard output, a JSON object per line")
+	f.BoolVarP(&p.verbose, "verbose", "v", false, "also log each failed attempt to reach a peer")
+}
+
+// config loads what the flags name. It does not contact the vault.
+func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config, terms node.Terms, err error) {
+	switch {
+	case p.fleet == "" || p.key == "" || p.out == "":
+		return cfg, terms, usagef("--fleet, --key and --out are all needed")
+	case p.patience < 0 || p.maxReads < 0:
+		return cfg, terms, usagef("--patience and --max-reads cannot be negative")
+	}
+	if terms, err = p.terms(rawURL); err != nil {
+		return cfg, terms, err
+	}
+	cfg = node.Config{Out: p.out, Patience: p.patience, MaxReads: p.maxReads}
+	cfg.Network.Listen, cfg.Network.Proxy = p.listen, p.proxy
+	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
+	if cfg.Roster, err = fleet.Load(p.fleet); err != nil {
+		return cfg, terms, err
+	}
+	if cfg.Key, err = fleet.LoadKey(p.key); err != nil {
+		return cfg, terms, err
+	}
+	if _, err = fleet.NewIdentity(cfg.Roster, cfg.Key); err != nil {
+		return cfg, terms, err
+	}
+	cfg.Source, err = source.New(ctx, rawURL, source.Options{CredentialsFile: p.credentials})
+	return cfg, terms, err
+}
+
+type getFlags struct {
+	peerFlags
+	linger time.Duration
+}
+
+func (g *getFlags) register(f *pflag.FlagSet) {
+	g.peerFlags.register(f)
+	f.DurationVar(&g.linger, "linger", 0, "serve others this long after done, then exit (default until every peer is done)")
+}
+
+// get runs one job. adjust, if not nil, has the last word on the node's configuration.
+func (g *getFlags) get(ctx context.Context, rawURL string, adjust func(*node.Config) error) error {
+	if g.linger < 0 {
+		return usagef("--linger cannot be negative")
+	}
+	cfg, terms, err := g.config(ctx, rawURL)
+	if err != nil {
+		return err
+	}
+	if cfg.Linger = g.linger; !g.set.Changed("linger") {
+		cfg.Linger = node.UntilFleetDone
+	}
+	lock, err := store.Lock(nil, g.out)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	screen := newScreen(g.json, g.verbose)
+	defer screen.close()
+	cfg.Log, cfg.Report = screen.log, screen.report
+	listing, err := node.List(ctx, cfg.Source, terms, cfg.Log)
+	if err != nil {
+		return err
+	}
+	if cfg.Resolved, err = node.Resolve(ctx, cfg.Source, listing, terms, cfg.Roster, g.out); err != nil {
+		return err
+	}
+	if adjust != nil {
+		if err := adjust(&cfg); err != nil {
+			return err
+		}
+	}
+	n, err := node.New(cfg)
+	if err != nil {
+		return err
+	}
+	defer screen.follow(n, cfg.Job)()
+	return n.Run(ctx)
+}
+
+// A byteRate is a flag such as "50MB" or "1GiB", meaning that much a second.
+type byteRate int64
+
+func (r *byteRate) Type() string { return "bytes" }
+
+func (r *byteRate) String() string {
+	if *r == 0 {
+		return "0"
+	}
+	return humanize.Bytes(uint64(*r))
+}
+
+func (r *byteRate) Set(s string) error {
+	n, err := humanize.ParseBytes(s)
+	if err != nil || n > 1<<50 {
+		return fmt.Errorf("want a number of bytes, such as 50MB")
+	}
+	*r = byteRate(n)
+	return nil
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/source"
+)
+
+// termFlags are the flags that define a job. All peers must give the same.
+type termFlags struct {
+	faults, rule, seed string
+	beta, liars, risk  float64
+	chunkSize          int
+	sha256, checksums  string
+	set                *pflag.FlagSet
+}
+
+func (t *termFlags) register(f *pflag.FlagSet) {
+	t.set = f
+	f.StringVar(&t.faults, "faults", "crash", "what peers may do: crash, or byzantine if they may also lie")
+	f.Float64Var(&t.beta, "beta", 0.3, "the `fraction` of peers that may be faulty")
+	f.Float64Var(&t.liars, "liars", 0, "the `fraction` of peers that may lie, if fewer than --beta (default --beta)")
+	f.Float64Var(&t.risk, "risk", 1e-9, "the `chance` per job that liars may win a quorum")
+	f.StringVar(&t.rule, "rule", "", "pin a rule: crash, seal, checksum, quorum or direct (default the cheapest that is sound)")
+	f.IntVar(&t.chunkSize, "chunk-size", 10000, "the vault's billing unit, in `bytes`")
+	f.StringVar(&t.seed, "seed", "", "extra `text` from which the reader orders are drawn")
+	f.StringVar(&t.sha256, "sha256", "", "the file's SHA-256, in `hex`")
+	f.StringVar(&t.checksums, "checksums", "", "a `file` of checksums, as sha256sum or md5sum prints them")
+}
+
+// terms checks the flags. rawURL says which line of --checksums a single file has.
+func (t *termFlags) terms(rawURL string) (node.Terms, error) {
+	if t.faults != "crash" && t.faults != "byzantine" {
+		return node.Terms{}, usagef("--faults is %q, but must be crash or byzantine", t.faults)
+	}
+	d := job.Declaration{Byzantine: t.faults == "byzantine", Beta: t.beta, Liars: t.liars, Risk: t.risk}
+	if d.Byzantine && !t.set.Changed("liars") {
+		d.Liars = d.Beta
+	}
+	if err := d.Validate(); err != nil {
+		return node.Terms{}, usageError{err}
+	}
+	if t.chunkSize < 1 || t.chunkSize > dataset.MaxPieceSize {
+		return node.Terms{}, usagef("--chunk-size is %d, but must be between 1 and %d", t.chunkSize, dataset.MaxPieceSize)
+	}
+	// Whether the vault can support the rule is found out later; the rest is usage.
+	anything := []dataset.File{{Checksum: dataset.Checksum{Algorithm: dataset.SHA256}}}
+	if _, _, err := job.Choose(d, anything, true, job.Rule(t.rule)); err != nil {
+		return node.Terms{}, usageError{err}
+	}
+	sums, err := t.loadChecksums(rawURL)
+	return node.Terms{Declaration: d, Rule: job.Rule(t.rule), ChunkSize: t.chunkSize, Seed: t.seed, Checksums: sums}, err
+}
+
+func (t *termFlags) loadChecksums(rawURL string) (map[string]dataset.Checksum, error) {
+	sums := map[string]dataset.Checksum{}
+	if t.checksums != "" {
+		f, err := os.Open(t.checksums)
+		if err != nil {
+			return nil, fmt.Errorf("--checksums: %w", err)
+		}
+		defer f.Close()
+		listed, err := source.ParseChecksums(f)
+		if err != nil {
+			return nil, fmt.Errorf("--checksums %s: %w", t.checksums, err)
+		}
+		maps.Copy(sums, listed)
+		if u, err := url.Parse(rawURL); err == nil && !strings.HasSuffix(u.Path, "/") {
+			if sum, ok := listed[path.Base(u.Path)]; ok {
+				sums[""] = sum
+			}
+		}
+	}
+	if t.sha256 != "" {
+		if raw, err := hex.DecodeString(t.sha256); err != nil || len(raw) != len(dataset.Hash{}) {
+			return nil, usagef("--sha256 must be 64 hexadecimal digits")
+		}
+		sums[""] = dataset.Checksum{Algorithm: dataset.SHA256, Sum: strings.ToLower(t.sha256)}
+	}
+	return sums, nil
+}

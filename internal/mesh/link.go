@@ -1,0 +1,214 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"mete/internal/wire"
+)
+
+const (
+	batchSize = 128 << 10 // bytes of pieces in one write, before messages get their turn
+	// A neighbour that lets more than this pile up is not reading, and is cut off.
+	maxQueuedBytes  = 4 << 20
+	maxQueuedPieces = 4096
+	lastWords       = time.Second // for what was queued before Close
+)
+
+// A Link is a connection to one peer. Its methods never block.
+type Link struct {
+	ID     uint64
+	Peer   int
+	Dialed bool
+
+	mesh   *Mesh
+	socket *socket
+	secure *tls.Conn
+	wake   chan struct{}
+
+	mu       sync.Mutex
+	messages []byte // framed
+	pieces   []queuedPiece
+	closing  bool
+}
+
+type queuedPiece struct {
+	index, size int
+	check       wire.Check
+}
+
+// Send queues a message until the next Flush.
+func (l *Link) Send(m wire.Message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closing {
+		l.messages = wire.AppendFrame(l.messages, m)
+		l.checkBounds()
+	}
+}
+
+// Serve queues a piece until the next Flush. It is read from disk when its turn comes.
+func (l *Link) Serve(piece, size int, check wire.Check) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closing {
+		l.pieces = append(l.pieces, queuedPiece{piece, size, check})
+		l.checkBounds()
+	}
+}
+
+func (l *Link) checkBounds() {
+	if len(l.messages) > maxQueuedBytes || len(l.pieces) > maxQueuedPieces {
+		l.closing, l.messages, l.pieces = true, nil, nil
+		l.socket.SetDeadline(time.Now())
+	}
+}
+
+// Flush starts sending what is queued.
+func (l *Link) Flush() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Close ends the link, after a brief try at the messages that are queued.
+func (l *Link) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closing {
+		l.closing, l.pieces = true, nil
+		l.socket.SetDeadline(time.Now().Add(lastWords))
+	}
+	l.Flush()
+}
+
+// run returns when the link has ended.
+func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
+	l := &Link{ID: m.lastID.Add(1), Peer: peer, Dialed: dialed, mesh: m, socket: s, secure: secure, wake: make(chan struct{}, 1)}
+	s.in = bufio.NewReaderSize(s.Conn, min(max(2*m.cfg.PieceSize, 32<<10), batchSize))
+	defer context.AfterFunc(m.ctx, func() { s.Close() })()
+
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		l.write()
+		s.Close()
+	})
+	m.cfg.Handler.Up(l)
+	l.read()
+	l.Close()
+	s.Close()
+	writer.Wait()
+	m.cfg.Handler.Down(l)
+}
+
+func (l *Link) write() {
+	var out []byte
+	var pieces []queuedPiece
+	for range l.wake {
+		for {
+			var closing bool
+			out, pieces, closing = l.next(out[:0], pieces[:0])
+			for _, p := range pieces {
+				start := len(out)
+				out = wire.AppendPieceHead(out, p.index, p.check, p.size)
+				out = slices.Grow(out, p.size)[:len(out)+p.size]
+				if !l.mesh.cfg.Handler.ReadPiece(p.index, out[len(out)-p.size:]) {
+					out = wire.AppendFrame(out[:start], &wire.Lost{Piece: p.index})
+				}
+			}
+			if len(out) == 0 && !closing {
+				break
+			}
+			err := l.socket.gather(func() error {
+				_, err := l.secure.Write(out)
+				return err
+			})
+			if err != nil || closing {
+				return
+			}
+		}
+	}
+}
+
+// next takes all the queued messages, and a batch of the queued pieces.
+func (l *Link) next(out []byte, pieces []queuedPiece) ([]byte, []queuedPiece, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	out = append(out, l.messages...)
+	if l.messages = l.messages[:0]; cap(l.messages) > batchSize {
+		l.messages = nil
+	}
+	n := 0
+	for size := 0; n < len(l.pieces) && size < batchSize; n++ {
+		size += l.pieces[n].size
+	}
+	pieces = append(pieces, l.pieces[:n]...)
+	l.pieces = slices.Delete(l.pieces, 0, n)
+	return out, pieces, l.closing
+}
+
+func (l *Link) read() {
+	handler := l.mesh.cfg.Handler
+	frames := frameReader{from: l.secure, limit: max(wire.MaxControl, l.mesh.cfg.PieceSize+64), trickle: func() { handler.Trickle(l) }}
+	for {
+		body, err := frames.next()
+		if err != nil {
+			return
+		}
+		m, err := wire.Decode(body)
+		if err != nil {
+			return
+		}
+		handler.Message(l, m)
+	}
+}
+
+// A frameReader splits a stream into frames, in one buffer that it reuses.
+type frameReader struct {
+	from    io.Reader
+	limit   int
+	trickle func() // called about once a second while a frame is coming in
+	buf     []byte
+	one     [1]byte
+}
+
+func (r *frameReader) ReadByte() (byte, error) {
+	_, err := io.ReadFull(r.from, r.one[:])
+	return r.one[0], err
+}
+
+func (r *frameReader) next() ([]byte, error) {
+	size, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	}
+	if size > uint64(r.limit) {
+		return nil, fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, size)
+	}
+	r.buf = slices.Grow(r.buf[:0], int(size))[:size]
+	var since time.Time
+	for got := 0; got < len(r.buf); {
+		n, err := r.from.Read(r.buf[got:])
+		if got += n; got == len(r.buf) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		if since.IsZero() {
+			since = time.Now()
+		} else if time.Since(since) > time.Second {
+			since = time.Now()
+			r.trickle()
+		}
+	}
+	return r.buf, nil
+}

@@ -1,0 +1,354 @@
+// Package node runs one peer of one job: it wires the protocol's core to the
+// mesh, the store and the vault.
+//
+// The core is guarded by one lock. Whichever goroutine has an event takes the
+// lock, steps the core, and starts the effects. Hashing, disk writes and reads
+// happen outside the lock, on the goroutine that has the bytes, so a piece
+// usually goes from socket to disk without changing hands.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"mete/internal/fleet"
+	"mete/internal/job"
+	"mete/internal/mesh"
+	"mete/internal/protocol"
+	"mete/internal/source"
+	"mete/internal/store"
+	"mete/internal/wire"
+)
+
+// UntilFleetDone is the Linger that serves until no peer needs anything more.
+const UntilFleetDone time.Duration = -1
+
+// lastWords is how long a peer that has failed stays, so that others learn why.
+const lastWords = 5 * time.Second
+
+// Config is everything that a run needs. The caller holds the output's store.Lock.
+type Config struct {
+	Resolved
+	Source  source.Source
+	Roster  *fleet.Roster
+	Key     ed25519.PrivateKey
+	Out     string
+	Network mesh.Network
+
+	Patience time.Duration
+	Linger   time.Duration // after done
+	MaxReads int64
+
+	Log *slog.Logger
+	// Report is told of each Event, one at a time.
+	Report func(Event)
+	// Status, if not nil, answers a member of the fleet who asks how this peer is doing.
+	Status func(net.Conn)
+	// Prepare, if not nil, may put settled pieces in the store before work starts.
+	Prepare func(*store.Store, *store.Recovered) error
+	// Wrap, if not nil, stands between the node and its core. It is how tests make liars.
+	Wrap func(protocol.Config, protocol.Machine) protocol.Machine
+}
+
+// A Node is a peer at work.
+type Node struct {
+	cfg   Config
+	job   *job.Job
+	began time.Time
+	mesh  *mesh.Mesh
+	disk  *disk
+	vault *vault
+
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	mu       sync.Mutex
+	core     *protocol.Peer
+	machine  protocol.Machine
+	links    map[protocol.LinkID]*mesh.Link
+	stopping bool
+	failure  error // why the job cannot succeed
+	done     bool
+
+	reporting sync.Mutex
+}
+
+// errFinished stops a node that has nothing more to do.
+var errFinished = errors.New("finished")
+
+// New opens the store and the port.
+func New(cfg Config) (*Node, error) {
+	identity, err := fleet.NewIdentity(cfg.Roster, cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	j := cfg.Job
+	n := &Node{cfg: cfg, job: j, links: map[protocol.LinkID]*mesh.Link{}}
+	meta, err := json.Marshal(j.Spec)
+	if err != nil {
+		return nil, err
+	}
+	st, recovered, err := store.Open(store.Options{Out: cfg.Out, Job: j.ID, Layout: j.Layout, Meta: meta})
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Prepare != nil {
+		err = cfg.Prepare(st, recovered)
+	}
+	if err == nil {
+		n.mesh, err = mesh.Listen(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
+			PieceSize: j.Layout.PieceSize(), Handler: handler{n}, Status: cfg.Status})
+	}
+	if err != nil {
+		st.Close()
+		return nil, err
+	}
+	recovered.Reads += cfg.Reads
+	n.disk = newDisk(n, st, recovered)
+	n.vault = newVault(n, recovered)
+
+	core := protocol.Config{Job: j, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads,
+		Records: records(recovered, protocolRecord), Reads: recovered.Reads}
+	rand.Read(core.Seed[:])
+	for _, p := range cfg.Roster.Peers {
+		core.Members = append(core.Members, protocol.Member{Key: p.Key, Region: p.Region, Zone: p.Zone})
+	}
+	for _, p := range recovered.Pieces {
+		core.Pieces = append(core.Pieces, protocol.Held(p))
+	}
+	n.core = protocol.New(core)
+	n.machine = n.core
+	if cfg.Wrap != nil {
+		n.machine = cfg.Wrap(core, n.core)
+	}
+	return n, nil
+}
+
+// Run works until the job is done and the node has lingered, or it fails, or ctx
+// ends. It returns nil if the output is complete. It may be called once.
+func (n *Node) Run(ctx context.Context) error {
+	n.ctx, n.stop = context.WithCancelCause(ctx)
+	n.began = time.Now()
+	n.report(Event{Event: "start", Rule: string(n.job.Rule), Why: n.cfg.Why, TotalBytes: n.job.Layout.Bytes()})
+	n.step(protocol.Tick{})
+	n.mesh.Start()
+	n.workers.Go(n.disk.syncOften)
+
+	ticker := time.NewTicker(protocol.TickEvery)
+	defer ticker.Stop()
+	for n.ctx.Err() == nil {
+		select {
+		case <-ticker.C:
+			n.step(protocol.Tick{})
+		case <-n.ctx.Done():
+		}
+	}
+
+	n.mu.Lock()
+	n.stopping = true
+	n.mu.Unlock()
+	n.mesh.Close()
+	n.workers.Wait()
+	err := n.disk.close()
+
+	switch cause := context.Cause(n.ctx); {
+	case n.failure != nil:
+		return n.failure
+	case n.done && n.core.Status().Complete:
+		return nil
+	case ctx.Err() != nil:
+		return errors.Join(fmt.Errorf("stopped before it was done; the same command resumes: %w", ctx.Err()), err)
+	case errors.Is(cause, errFinished):
+		return errors.New("the disk lost part of the output while this peer lingered; the same command repairs it")
+	default:
+		return cause
+	}
+}
+
+// Status describes the node now.
+func (n *Node) Status() protocol.Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := n.core.Status()
+	s.Reads, s.Complete = n.vault.count(), s.Complete && n.done
+	return s
+}
+
+// step gives the core an event, and carries out what it asks.
+func (n *Node) step(e protocol.Event) {
+	for _, s := range n.stepLocked(e) {
+		if err := n.disk.store.WritePiece(store.Piece(s.Held), s.Data); err != nil {
+			n.stop(err)
+			return
+		}
+		n.step(protocol.Stored{Piece: s.Index})
+	}
+}
+
+// stepLocked starts every effect but the writes, which it returns.
+func (n *Node) stepLocked(e protocol.Event) (writes []protocol.Store) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopping {
+		return nil
+	}
+	var room [16]*mesh.Link
+	touched := room[:0]
+	on := func(id protocol.LinkID) *mesh.Link {
+		l := n.links[id]
+		if l != nil && !slices.Contains(touched, l) {
+			touched = append(touched, l)
+		}
+		return l
+	}
+	for _, effect := range n.machine.Step(time.Since(n.began), e) {
+		switch e := effect.(type) {
+		case protocol.Send:
+			if l := on(e.Link); l != nil {
+				l.Send(e.Message)
+			}
+		case protocol.Serve:
+			if l := on(e.Link); l != nil {
+				l.Serve(e.Piece, n.job.Layout.Piece(e.Piece).Size, e.Check)
+			}
+		case protocol.Hangup:
+			if l := on(e.Link); l != nil {
+				l.Close()
+			}
+		case protocol.Store:
+			writes = append(writes, e)
+		default:
+			n.start(effect)
+		}
+	}
+	for _, l := range touched {
+		l.Flush()
+	}
+	return writes
+}
+
+// start begins an effect that is rare beside the traffic on links. The lock is held.
+func (n *Node) start(effect protocol.Effect) {
+	switch e := effect.(type) {
+	case protocol.Dial:
+		n.mesh.Dial(e.Peer)
+	case protocol.Read:
+		n.vault.startRead(e.Piece)
+	case protocol.CancelRead:
+		n.vault.cancelRead(e.Piece)
+	case protocol.ReadChunk:
+		n.workers.Go(func() { n.vault.readChunk(e.Chunk) })
+	case protocol.Settle:
+		n.disk.store.Settle(e.Piece)
+	case protocol.Drop:
+		n.done = false
+		n.disk.store.Drop(e.Piece)
+	case protocol.Load:
+		n.workers.Go(func() { n.disk.load(e.Piece) })
+	case protocol.Hash:
+		n.workers.Go(func() { n.disk.hash(e) })
+	case protocol.Record:
+		n.disk.record(protocolRecord, e.Data)
+	case protocol.Complete:
+		n.workers.Go(n.finish)
+	case protocol.FleetDone:
+		if n.cfg.Linger == UntilFleetDone {
+			n.workers.Go(n.leave)
+		}
+	case protocol.Convicted:
+		n.workers.Go(func() { n.convicted(e) })
+	case protocol.Waiting:
+		n.workers.Go(func() { n.report(Event{Event: "waiting", Reason: e.Reason}) })
+	case protocol.Stranger:
+		n.workers.Go(func() { n.stranger(e) })
+	case protocol.Fail:
+		n.failure = e.Err
+		if n.job.Peers == 1 || n.job.Rule == job.Direct {
+			n.stop(e.Err)
+		}
+		time.AfterFunc(lastWords, func() { n.stop(e.Err) })
+	default:
+		panic(fmt.Sprintf("node: unknown effect %T", effect))
+	}
+}
+
+// finish publishes the output, and says done.
+func (n *Node) finish() {
+	n.disk.publishing.Lock()
+	defer n.disk.publishing.Unlock()
+	if !n.disk.publish() {
+		return
+	}
+	n.mu.Lock()
+	done := !n.done && n.failure == nil && n.core.Status().Complete
+	n.done = n.done || done
+	n.mu.Unlock()
+	if !done {
+		return
+	}
+	n.report(Event{Event: "done", Reads: n.vault.count()})
+	if n.cfg.Linger >= 0 {
+		time.AfterFunc(n.cfg.Linger, n.leave)
+	}
+}
+
+// leave stops the node, but not before it is done.
+func (n *Node) leave() {
+	for n.ctx.Err() == nil {
+		n.disk.publishing.Lock() // so that done has been said in full
+		if n.Status().Complete {
+			n.stop(errFinished)
+		}
+		n.disk.publishing.Unlock()
+		select {
+		case <-n.ctx.Done():
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+// handler turns the mesh's calls into events.
+type handler struct{ *Node }
+
+func (h handler) Up(l *mesh.Link) {
+	h.mu.Lock()
+	h.links[protocol.LinkID(l.ID)] = l
+	h.mu.Unlock()
+	h.step(protocol.LinkUp{Link: protocol.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed})
+}
+
+func (h handler) Down(l *mesh.Link) {
+	h.step(protocol.LinkDown{Link: protocol.LinkID(l.ID)})
+	h.mu.Lock()
+	delete(h.links, protocol.LinkID(l.ID))
+	h.mu.Unlock()
+}
+
+func (h handler) Message(l *mesh.Link, m wire.Message) {
+	h.step(protocol.Receive(h.job, protocol.LinkID(l.ID), m))
+}
+
+func (h handler) Trickle(l *mesh.Link) { h.step(protocol.Trickle{Link: protocol.LinkID(l.ID)}) }
+
+func (h handler) DialFailed(peer int, err error) {
+	h.cfg.Log.Debug("could not reach a peer", "peer", h.cfg.Roster.Peers[peer].Name, "err", err)
+	h.step(protocol.DialFailed{Peer: peer})
+}
+
+func (h handler) ReadPiece(piece int, buf []byte) bool {
+	err := h.disk.store.ReadPiece(piece, buf)
+	if err != nil {
+		h.step(protocol.Unreadable{Piece: piece})
+	}
+	return err == nil
+}

@@ -1,0 +1,427 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/ledger"
+	"mete/internal/merkle"
+	"mete/internal/wire"
+)
+
+// disputes finds out who lied. A peer that holds one version of a piece, and
+// sees a claim on another, asks for that one's leaves. The first leaf that
+// differs names a chunk, and the vault's word on it refutes a root.
+type disputes struct {
+	open map[int]*dispute // by piece: those with rival roots, or a rival to the root held
+	turn int
+
+	checks  []*check
+	running map[int64][]*check     // by the chunk being looked up
+	parties map[int]bool           // to the running checks
+	truth   map[int64]dataset.Hash // leaf hashes of chunks, as the vault has them
+
+	// samples are chunks picked in secret, by piece. Each version of such a piece
+	// is held against them.
+	samples map[int][]int64
+}
+
+type dispute struct {
+	since, next time.Duration
+	tries       int
+}
+
+// A check is a chunk whose truth will convict someone.
+//
+// Every check but a sample has two parties who signed different things about
+// the chunk. Running checks share no party, and a convict is party to no more,
+// so each liar costs at most one read.
+type check struct {
+	chunk   int64
+	parties func() (a, b int, ok bool) // ok is false once there is nothing left to find out
+	decide  func(truth dataset.Hash)
+	finally func()
+	holds   []int
+}
+
+func (p *Peer) initDisputes() {
+	d := &p.disputes
+	*d = disputes{open: map[int]*dispute{}, running: map[int64][]*check{}, parties: map[int]bool{},
+		truth: map[int64]dataset.Hash{}, samples: map[int][]int64{}}
+	chunks := p.job.Layout.Chunks()
+	if !p.job.Rule.Signed() || chunks == 0 || p.job.Liars == 0 {
+		return
+	}
+	// Drawn from the key, so that a restart pays for no new sample.
+	secret := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("mete sample"), p.cfg.Key.Seed(), p.job.ID[:]))))
+	for range min(int64(bits.Len64(uint64(chunks))), int64(p.job.Share())) {
+		chunk := secret.Int64N(chunks)
+		piece, _ := p.job.Layout.Locate(chunk)
+		d.samples[piece] = append(d.samples[piece], chunk)
+		d.checks = append(d.checks, &check{
+			chunk:   chunk,
+			parties: func() (int, int, bool) { return p.self, p.self, !p.pieces.sure.Has(piece) },
+			decide: func(dataset.Hash) {
+				p.load(piece, func(data []byte) { p.audit(piece, p.pieces.root[piece], data) })
+			},
+		})
+	}
+}
+
+// audit holds a version of a piece against the samples, and reports whether it passed.
+func (p *Peer) audit(i int, root dataset.Hash, data []byte) bool {
+	for _, chunk := range p.disputes.samples[i] {
+		if truth, ok := p.disputes.truth[chunk]; ok && data != nil {
+			if leaves := p.leaves(i, data); leaves[p.indexOf(chunk)] != truth {
+				p.refute(i, root, leaves, chunk, truth)
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (p *Peer) leaves(i int, data []byte) []dataset.Hash {
+	return merkle.Leaves(p.job.Layout.Piece(i).FirstChunk, p.job.ChunkSize, data)
+}
+
+func (p *Peer) indexOf(chunk int64) int {
+	_, index := p.job.Layout.Locate(chunk)
+	return index
+}
+
+// rival returns a root other than the one held that an unconvicted peer stands behind.
+func (p *Peer) rival(i, turn int) (t *ledger.Tally, backer int) {
+	tallies := p.ledger.Tallies(i)
+	for n := range tallies {
+		t := &tallies[(n+turn)%len(tallies)]
+		if t.Root == p.pieces.root[i] {
+			continue
+		}
+		if backer, ok := p.ledger.Backer(t, turn); ok {
+			return t, backer
+		}
+	}
+	return nil, 0
+}
+
+func (p *Peer) noticeRivals(i int, f *file) {
+	if !p.pieces.held.Has(i) || p.disputes.open[i] != nil {
+		return
+	}
+	if t, _ := p.rival(i, 0); t != nil {
+		// The piece's own readers speak first. Whatever they prove reaches the
+		// rest before long, which spares the accused a crowd.
+		wait := time.Second
+		if !p.signer.mine.Has(i) {
+			wait = 2*time.Second + time.Duration(p.job.Peers)*20*time.Millisecond
+		}
+		p.disputes.open[i] = &dispute{since: p.now, next: p.now + time.Duration(p.rand.Int64N(int64(wait)))}
+		f.changed = p.now
+	}
+}
+
+// disputing reports whether a file has disputes young enough to be worth waiting for.
+func (p *Peer) disputing(f *file) bool {
+	for i, d := range p.disputes.open {
+		if f.first <= i && i < f.end && p.now-d.since < p.patience() {
+			return true
+		}
+	}
+	return len(p.disputes.running) > 0 || p.now-f.changed < time.Second
+}
+
+// pursueDisputes asks for openings: from a signer next door at once, and
+// otherwise, in good time, from a signer called for the purpose or any neighbour.
+func (p *Peer) pursueDisputes() {
+	all := sortedKeys(p.disputes.open)
+	p.disputes.turn += 64
+	for n := range min(len(all), 64) {
+		i := all[(p.disputes.turn+n)%len(all)]
+		d := p.disputes.open[i]
+		t, backer := p.rival(i, d.tries)
+		if t == nil || !p.pieces.held.Has(i) {
+			delete(p.disputes.open, i)
+			continue
+		}
+		l := p.idleLink(func(l *link) bool { return slices.Contains(t.Signers, uint16(l.peer)) })
+		if l == nil && p.now >= d.next {
+			if d.tries%3 == 2 {
+				l = p.idleLink(func(l *link) bool { return l.have.Has(i) })
+			} else if !p.call(backer) {
+				continue
+			}
+			d.tries++
+			d.next = p.now + min(time.Duration(d.tries)*2*time.Second, longestWait)
+		}
+		if l != nil {
+			l.opening, l.opened = &wire.Open{Piece: i, Root: t.Root}, p.now
+			p.send(l, l.opening)
+		}
+	}
+}
+
+// idleLink returns a random suitable link with no opening outstanding.
+func (p *Peer) idleLink(suitable func(*link) bool) *link {
+	links := p.mesh.links
+	for n, start := 0, p.rand.IntN(len(links)+1); n < len(links); n++ {
+		l := links[(start+n)%len(links)]
+		if l.greeted && (l.opening == nil || p.now-l.opened > noteTimeout) && suitable(l) {
+			return l
+		}
+	}
+	return nil
+}
+
+func (p *Peer) onOpen(l *link, m *wire.Open) bool {
+	i := m.Piece
+	if i >= p.pieces.count || !p.job.Rule.Signed() {
+		return false
+	}
+	if p.pieces.root[i] == m.Root && p.mayTrouble(l) {
+		p.load(i, func(data []byte) {
+			if data != nil {
+				p.send(l, &wire.Opening{Piece: i, Leaves: p.leaves(i, data)})
+			}
+		})
+	}
+	return true
+}
+
+func (p *Peer) onOpening(l *link, m *wire.Opening) bool {
+	asked := l.opening
+	if asked == nil || asked.Piece != m.Piece {
+		return true
+	}
+	l.opening = nil
+	i, theirRoot, theirs := m.Piece, asked.Root, m.Leaves
+	if len(theirs) != p.job.Layout.Piece(i).Chunks {
+		return false
+	}
+	if merkle.RootOf(theirs) != theirRoot {
+		return true // perhaps the answer to an earlier question
+	}
+	p.load(i, func(data []byte) {
+		if ourRoot := p.pieces.root[i]; data != nil && ourRoot != theirRoot {
+			p.compare(i, ourRoot, p.leaves(i, data), theirRoot, theirs)
+		}
+	})
+	return true
+}
+
+// compare queues the check that tells two opened roots apart.
+func (p *Peer) compare(i int, ourRoot dataset.Hash, ours []dataset.Hash, theirRoot dataset.Hash, theirs []dataset.Hash) {
+	index := 0
+	for ours[index] == theirs[index] {
+		index++
+	}
+	chunk := p.job.Layout.Piece(i).FirstChunk + int64(index)
+	decide := func(truth dataset.Hash) {
+		if theirs[index] != truth {
+			p.refute(i, theirRoot, theirs, chunk, truth)
+		}
+		if ours[index] != truth {
+			p.refute(i, ourRoot, ours, chunk, truth)
+		}
+	}
+	if p.pieces.sure.Has(i) {
+		decide(ours[index])
+	} else if len(p.disputes.checks) < p.job.Peers+64 {
+		p.disputes.checks = append(p.disputes.checks, &check{chunk: chunk, decide: decide, parties: func() (int, int, bool) {
+			a, okA := p.ledger.Backer(p.ledger.Tally(i, ourRoot), 0)
+			b, okB := p.ledger.Backer(p.ledger.Tally(i, theirRoot), 0)
+			return a, b, okA && okB
+		}})
+		p.runChecks()
+	}
+}
+
+// refute acts on a root whose leaf at chunk is not the vault's.
+func (p *Peer) refute(i int, root dataset.Hash, leaves []dataset.Hash, chunk int64, truth dataset.Hash) {
+	index := p.indexOf(chunk)
+	p.refuteWith(i, root, &wire.Evidence{Offence: wire.Forgery, Leaf: leaves[index], Proof: merkle.Prove(leaves, index), Truth: p.notary.Testify(chunk, truth)}, true)
+}
+
+func (p *Peer) refuteWith(i int, root dataset.Hash, refutation *wire.Evidence, record bool) {
+	s := &p.pieces
+	if s.root[i] == root && s.sure.Has(i) {
+		p.contradiction(i)
+		return
+	}
+	if s.root[i] == root && (s.held.Has(i) || s.busy.Has(i)) {
+		p.drop(i)
+	}
+	t := p.ledger.Tally(i, root)
+	if t == nil || t.Refutation != nil {
+		return
+	}
+	t.Refutation = refutation
+	for _, signer := range t.Signers {
+		if !p.ledger.Convicted(int(signer)) {
+			p.convict(ledger.Against(refutation, p.ledger.BatchOn(i, int(signer))), record)
+		}
+	}
+}
+
+func (p *Peer) onEvidence(l *link, e *wire.Evidence) bool {
+	accused := ledger.Accused(e)
+	if accused < 0 || accused >= p.job.Peers {
+		return false
+	}
+	id := ledger.NoteAbout(ledger.EvidenceNote, accused)
+	if _, ok := p.answered(l, id); !ok {
+		return true
+	}
+	defer p.askMoreNotes(l)
+	switch {
+	case !p.needs(id):
+		return true
+	case p.notary.Examine(e) != nil:
+		return false
+	case e.Offence == wire.Equivocation:
+		p.convict(e, true)
+		return true
+	case e.Truth.Witness != l.peer:
+		return false
+	case len(p.disputes.checks) >= 2*p.job.Peers+64:
+		return true
+	}
+	p.notes.fetching[id] = l // until it is decided, nobody else is asked for it
+	p.disputes.checks = append(p.disputes.checks, &check{
+		chunk: e.Truth.Chunk,
+		parties: func() (int, int, bool) {
+			return accused, l.peer, !p.ledger.Convicted(accused) && !p.ledger.Convicted(l.peer)
+		},
+		decide:  func(truth dataset.Hash) { p.judge(e, truth) },
+		finally: func() { p.releaseNote(l, id) },
+	})
+	p.runChecks()
+	return true
+}
+
+// judge convicts the accused, the accuser or both, and passes the proof on
+// under this peer's own word.
+func (p *Peer) judge(e *wire.Evidence, truth dataset.Hash) {
+	word := p.notary.Testify(e.Truth.Chunk, truth)
+	if ledger.Lie(e) != truth {
+		proof := *e
+		proof.Truth = word
+		p.convict(&proof, true)
+	}
+	if e.Truth.Leaf != truth {
+		p.convict(&wire.Evidence{Offence: wire.Perjury, Lie: e.Truth, Truth: word}, true)
+	}
+}
+
+// convict acts on verified evidence. It is the only way that a peer is convicted.
+func (p *Peer) convict(e *wire.Evidence, record bool) {
+	peer := ledger.Accused(e)
+	if peer == p.self {
+		p.fail("this peer's key signed something false; the key is stolen, or the vault shows this peer other bytes than the rest. Run 'mete fleet rekey'")
+		return
+	}
+	if !p.ledger.Convict(e) {
+		return
+	}
+	p.publish(ledger.NoteAbout(ledger.EvidenceNote, peer))
+	if record {
+		p.emit(Record{wire.Encode(nil, e)})
+	}
+	p.emit(Convicted{peer, e})
+	p.hints.suspect[peer], p.reader.stale = true, true
+	for _, l := range slices.Clone(p.mesh.links) {
+		if l.peer == peer {
+			p.hangUp(l)
+		}
+	}
+	if p.ledger.Convicts() > p.job.Liars {
+		p.fail("%d peers are proven liars, but at most %d were declared, so no result can be trusted; raise --beta and --liars", p.ledger.Convicts(), p.job.Liars)
+	}
+	if e.Offence == wire.Forgery {
+		i, _ := p.job.Layout.Locate(e.Truth.Chunk)
+		root, _ := ledger.RootIn(&e.Claims[0], i)
+		p.refuteWith(i, root, e, record)
+	}
+}
+
+// runChecks starts the checks whose parties are free.
+func (p *Peer) runChecks() {
+	d := &p.disputes
+	queue := d.checks
+	d.checks = nil // deciding one may queue others
+	for _, c := range queue {
+		a, b, ok := c.parties()
+		_, known := d.truth[c.chunk]
+		switch {
+		case !ok:
+			c.end(d)
+		case known:
+			c.decide(d.truth[c.chunk])
+			c.end(d)
+		case d.parties[a] || d.parties[b] || len(d.running) >= maxChecks || !p.lookUp(c):
+			d.checks = append(d.checks, c)
+		default:
+			c.holds = []int{a, b}
+			d.parties[a], d.parties[b] = true, true
+		}
+	}
+}
+
+func (c *check) end(d *disputes) {
+	for _, party := range c.holds {
+		delete(d.parties, party)
+	}
+	c.holds = nil
+	if c.finally != nil {
+		c.finally()
+	}
+}
+
+// lookUp starts finding the truth for a check, from disk if it is saved there.
+func (p *Peer) lookUp(c *check) bool {
+	d, s := &p.disputes, &p.pieces
+	i, index := p.job.Layout.Locate(c.chunk)
+	_, reading := p.reader.active[i]
+	switch {
+	case len(d.running[c.chunk]) > 0:
+	case s.held.Has(i) && s.sure.Has(i):
+		p.load(i, func(data []byte) {
+			if data != nil {
+				d.truth[c.chunk] = p.leaves(i, data)[index]
+			}
+			p.lookedUp(c.chunk)
+		})
+	case s.busy.Has(i) || reading || p.failed || !p.affordable(1):
+		return false
+	default:
+		p.reader.spent++
+		p.reader.spotReads++
+		p.emit(ReadChunk{c.chunk})
+	}
+	d.running[c.chunk] = append(d.running[c.chunk], c)
+	return true
+}
+
+func (p *Peer) chunkRead(e ChunkRead) {
+	p.disputes.truth[e.Chunk] = merkle.Leaf(e.Chunk, e.Data)
+	p.lookedUp(e.Chunk)
+}
+
+func (p *Peer) lookedUp(chunk int64) {
+	d := &p.disputes
+	waiting := d.running[chunk]
+	delete(d.running, chunk)
+	for _, c := range waiting {
+		if truth, ok := d.truth[chunk]; ok {
+			c.decide(truth)
+		} else {
+			d.checks = append(d.checks, c) // the disk lost it, so the vault will be asked
+		}
+		c.end(d)
+	}
+	p.runChecks()
+}

@@ -1,0 +1,340 @@
+package protocol
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+	"mete/internal/wire"
+)
+
+// reader decides which pieces this peer reads from the vault.
+type reader struct {
+	queue    []duty // as of the last survey, most urgent first
+	stale    bool   // hints or holdings have changed since
+	surveyed time.Duration
+
+	active   map[int]time.Duration // reads under way, by when they began
+	storing  map[int]Held
+	parallel int
+	// spent is the chunks asked of the vault for this job, in all runs.
+	spent, spotReads int64
+
+	awake   time.Duration // when this peer started, or woke
+	started bool          // it has looked around since, and reads
+	late    bool          // and found most of the work done
+	waiting string
+
+	doubted []int // pieces that a neighbour says don't match the seal
+	doubts  int
+	doubt   *wire.Doubt // this peer's own
+}
+
+// A duty is a piece whose readers ahead of this peer don't seem to be enough.
+type duty struct {
+	piece, rank int
+	spare       bool // they might be, but they have taken too long
+}
+
+func (p *Peer) initReader() {
+	p.reader = reader{active: map[int]time.Duration{}, storing: map[int]Held{}, parallel: 2, spent: p.cfg.Reads, stale: true, surveyed: never}
+	p.gate.lacking = bitset.New(p.pieces.count)
+	p.signer.init(p.pieces.count)
+	p.initGate()
+	for i := range p.pieces.count {
+		p.refresh(i)
+	}
+}
+
+func sortedKeys[V any](m map[int]V) []int { return slices.Sorted(maps.Keys(m)) }
+
+// survey goes over every piece again, if the hints or the gate have changed.
+func (p *Peer) survey() {
+	r := &p.reader
+	if p.job.Rule == job.Direct {
+		p.surveyDirect()
+		return
+	}
+	if p.updateGate() && p.hints.cutOff {
+		r.stale = true
+	}
+	// A survey takes time in proportion to the pieces, so a large job has fewer.
+	if !r.stale || p.now-r.surveyed < time.Duration(p.pieces.count)*20*time.Microsecond {
+		return
+	}
+	r.stale, r.surveyed, r.queue = false, p.now, r.queue[:0]
+	for n := range p.files.list {
+		f := &p.files.list[n]
+		for i := f.first; i < f.end; i++ {
+			p.review(i)
+		}
+	}
+	p.updateGate()
+	for n := range p.files.list {
+		f := &p.files.list[n]
+		for i := f.first; i < f.end; i++ {
+			if d, ok := p.duty(i, f); ok {
+				r.queue = append(r.queue, d)
+			}
+			p.inheritExport(i)
+		}
+	}
+	slices.SortFunc(r.queue, p.urgency)
+}
+
+func (p *Peer) surveyDirect() {
+	r := &p.reader
+	if r.stale {
+		r.stale, r.queue = false, r.queue[:0]
+		for i := range p.gate.lacking.All() {
+			r.queue = append(r.queue, duty{piece: i})
+		}
+	}
+}
+
+// urgency orders the duties. Everyone works through the stripes in the same
+// sequence, so that quorums form in a steady stream. Where one reader is
+// enough, own pieces come first, which gives a paused peer time to wake.
+func (p *Peer) urgency(a, b duty) int {
+	firstPage, _ := p.job.Pages()
+	key := func(d duty) (int, int) {
+		switch {
+		case d.piece >= firstPage:
+			return -1, d.piece
+		case d.spare: // its rightful reader may be working towards it, so start from the far end
+			return p.job.Peers, -d.piece
+		case p.job.Rule.Signed() && p.fileOf(d.piece).depth == byQuorum:
+			return 0, d.piece
+		}
+		return d.rank, d.piece
+	}
+	classA, pieceA := key(a)
+	classB, pieceB := key(b)
+	return cmp.Or(classA-classB, pieceA-pieceB)
+}
+
+// duty reports whether it falls to this peer to read or sign for a piece.
+func (p *Peer) duty(i int, f *file) (duty, bool) {
+	s := &p.pieces
+	if p.job.Rule == job.Direct {
+		return duty{piece: i}, !s.held.Has(i)
+	}
+	wantsClaims := p.job.Rule.Signed() && !p.signer.enough.Has(i) && !p.signer.mine.Has(i)
+	if !wantsClaims && (s.held.Has(i) || s.busy.Has(i)) {
+		return duty{}, false
+	}
+	spare := p.hints.spare()
+	if s.lost.Has(i) && spare == 0 {
+		return duty{}, false // give the neighbours their chance first
+	}
+	limit := p.job.Peers
+	if p.hints.cutOff {
+		limit = p.gate.ranks[f.depth]
+	}
+	// Signing for what is held costs nothing and passes no gate, so it is only
+	// hints that keep a whole fleet from doing it at once.
+	trustAll := p.hints.cutOff && s.held.Has(i) && s.sure.Has(i)
+
+	ahead, d := 0, duty{piece: i}
+	for rank, peer := range p.order.Readers(i) {
+		if rank >= limit {
+			break
+		}
+		if peer == p.self {
+			d.rank = rank
+			return d, true
+		}
+		need := 1
+		counts := !p.hints.suspect[peer] || trustAll
+		if wantsClaims {
+			need = p.claimsNeeded(f, rank+1)
+			counts = p.countsTowards(i, f, peer, counts)
+		}
+		if counts {
+			ahead++
+		}
+		if ahead >= need+spare {
+			break
+		}
+		d.spare = d.spare || ahead >= need
+	}
+	return duty{}, false
+}
+
+// read starts as many of the queued duties as the vault and the gate allow.
+func (p *Peer) read() {
+	r := &p.reader
+	if p.failed || !p.lookedAround() {
+		return
+	}
+	for _, i := range sortedKeys(r.active) {
+		p.refresh(i) // a slow read no longer keeps its piece from being pulled
+	}
+	for len(r.doubted) > 0 && len(r.active) < r.parallel {
+		if i := r.doubted[0]; p.readable(i) && !p.pieces.held.Has(i) {
+			p.startRead(i)
+		}
+		r.doubted = r.doubted[1:]
+	}
+	if r.late && p.hints.starved < 2*time.Second && !p.complete {
+		return
+	}
+	reason, kept := "", 0
+	for n, d := range r.queue {
+		if len(r.active) >= r.parallel {
+			kept += copy(r.queue[kept:], r.queue[n:])
+			break
+		}
+		keep, why := p.attend(d)
+		if keep {
+			r.queue[kept] = d
+			kept++
+		}
+		reason = cmp.Or(reason, why)
+	}
+	r.queue = r.queue[:kept]
+	p.explainWait(reason)
+}
+
+// attend does a duty if it can. Otherwise it says whether to try again later.
+func (p *Peer) attend(d duty) (keep bool, obstacle string) {
+	s, r, i := &p.pieces, &p.reader, d.piece
+	f, chunks := p.fileOf(i), p.job.Layout.Piece(i).Chunks
+	wantsClaims := p.job.Rule.Signed() && !p.signer.enough.Has(i) && !p.signer.mine.Has(i)
+	switch {
+	case s.held.Has(i) && !wantsClaims:
+		return false, ""
+	case s.held.Has(i) && s.sure.Has(i):
+		p.claim(i)
+		return false, ""
+	case !p.readable(i):
+		return true, ""
+	case (!wantsClaims || s.sure.Has(i)) && p.hints.stall < 2 && p.onItsWay(i):
+		return true, ""
+	case p.job.Rule != job.Direct && !p.permits(f.depth, d.rank, chunks):
+		return true, ""
+	case !p.affordable(chunks):
+		return true, fmt.Sprintf("this peer has used %d of its %d reads, and needs more unless others deliver; raise --max-reads to go on", r.spent, p.cfg.MaxReads)
+	}
+	if _, still := p.duty(i, f); still {
+		p.startRead(i)
+	} else {
+		r.stale = true
+	}
+	return false, ""
+}
+
+func (p *Peer) readable(i int) bool {
+	_, reading := p.reader.active[i]
+	_, storing := p.reader.storing[i]
+	return !reading && !storing && !p.pieces.busy.Has(i)
+}
+
+func (p *Peer) affordable(chunks int) bool {
+	return p.cfg.MaxReads == 0 || p.reader.spent+int64(chunks) <= p.cfg.MaxReads
+}
+
+func (p *Peer) startRead(i int) {
+	p.reader.active[i] = p.now
+	p.reader.spent += int64(p.job.Layout.Piece(i).Chunks)
+	p.refresh(i)
+	p.emit(Read{i})
+}
+
+// mayPull reports whether a neighbour's copy would be taken, as far as reads
+// go. Only a settled copy is worth giving up a read for.
+func (p *Peer) mayPull(i int) bool {
+	began, reading := p.reader.active[i]
+	return !reading || p.now-began > slowRead && (p.pieces.sure.Has(i) || p.job.Rule == job.Crash)
+}
+
+// lookedAround holds the first reads back until the neighbours have said what
+// they have, so that a peer that comes late pays for nothing.
+func (p *Peer) lookedAround() bool {
+	r := &p.reader
+	if r.started && r.awake == never {
+		return true
+	}
+	waited := p.now - r.awake
+	if len(p.mesh.rings) > 0 && (waited < settleIn && !p.briefed() || waited < p.patience() && p.catchingUp()) {
+		return false
+	}
+	r.started, r.awake = true, never
+	if r.late = p.job.Rule.Signed() && p.claimedPieces() > p.pieces.heldCount+p.pieces.count/2; r.late {
+		r.stale = true
+	}
+	return true
+}
+
+func (p *Peer) pieceRead(e PieceRead) {
+	s, r, i := &p.pieces, &p.reader, e.Piece
+	if _, ok := r.active[i]; !ok {
+		return
+	}
+	delete(r.active, i)
+	if e.Parallel > 0 {
+		r.parallel = e.Parallel
+	}
+	p.pulls.arrived += len(e.Data)
+	if p.learn(i, e.Root); s.root[i] != e.Root {
+		return
+	}
+	if p.exports(i, true) {
+		p.pulls.fresh.Add(i)
+	}
+	if p.job.Rule.Signed() {
+		p.claim(i)
+	}
+	if !s.held.Has(i) {
+		p.store(i, e.Root, true, e.Data)
+	}
+	p.read()
+}
+
+// explainWait tells the operator, once, why nothing is happening.
+func (p *Peer) explainWait(reason string) {
+	r, h := &p.reader, &p.hints
+	idle := len(r.active) == 0 && !p.complete
+	switch {
+	case !idle:
+		reason = ""
+	case reason == "" && h.stall >= 2 && h.suspects > p.job.Faulty:
+		reason = fmt.Sprintf("more than the %d peers that --beta allows seem to be gone, or this peer is cut off from them; "+
+			"it waits rather than run up the bill. To go on without them, restart the fleet with a higher --beta, or this peer with --rule direct", p.job.Faulty)
+	}
+	if reason != "" && reason != r.waiting {
+		p.emit(Waiting{reason})
+	}
+	r.waiting = reason
+}
+
+// spreadDoubt lets the neighbours see for themselves that the seal is wrong,
+// rather than wait for a piece that can never come.
+func (p *Peer) spreadDoubt(i int) {
+	if p.reader.doubt != nil {
+		return
+	}
+	p.reader.doubt = &wire.Doubt{Piece: i}
+	for _, l := range p.mesh.links {
+		if l.greeted {
+			p.send(l, p.reader.doubt)
+		}
+	}
+}
+
+func (p *Peer) onDoubt(l *link, i int) bool {
+	if i >= p.pieces.count || p.job.Rule != job.Seal {
+		return false
+	}
+	r, c := &p.reader, &p.mesh.contacts[l.peer]
+	if !c.doubted && r.doubts < min(maxDoubts, 1+p.hints.stall) && !p.pieces.held.Has(i) && p.affordable(p.job.PieceChunks) {
+		c.doubted = true
+		r.doubts++
+		r.doubted = append(r.doubted, i)
+	}
+	return true
+}

@@ -1,0 +1,165 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+
+	"mete/internal/job"
+)
+
+// byQuorum is the depth of a file that has no checksum to settle it.
+const byQuorum = 0
+
+// files follows each file's checksum.
+type files struct {
+	list       []file
+	unverified int // files whose checksum has yet to match
+	deepest    int
+	mismatched map[int]bool // files that have ever failed their checksum
+}
+
+type file struct {
+	first, end int // pieces
+	// depth is how many claims this peer wants on each piece. It starts at 1,
+	// and grows only after this peer has itself seen the checksum fail.
+	depth    int
+	verdict  verdict
+	hashed   int // pieces before this one are in the running hash
+	hashing  int // and those before this one will be; equal to hashed when idle
+	inFlight bool
+	changed  time.Duration // when a piece or its claims last gave cause to wait
+	scrubbed int           // the depth at which the disk was last ruled out as the culprit
+}
+
+type verdict int
+
+const (
+	noChecksum verdict = iota
+	pending
+	mismatch // of the bytes held now
+	match
+)
+
+func (p *Peer) initFiles() {
+	p.files = files{list: make([]file, len(p.job.Files)), deepest: 1, mismatched: map[int]bool{}}
+	for n, spec := range p.job.Files {
+		f := &p.files.list[n]
+		f.first, f.end = p.job.Layout.FilePieces(n)
+		f.hashed, f.hashing, f.depth = f.first, f.first, 1
+		if p.job.ByQuorum(n) {
+			f.depth = byQuorum
+		}
+		if spec.Checksum.Known() {
+			f.verdict = pending
+			p.files.unverified++
+			if f.first == f.end {
+				p.files.mismatched[n] = true // so that reviewFiles hashes it
+			}
+		}
+	}
+}
+
+func (p *Peer) fileOf(piece int) *file { return &p.files.list[p.job.Layout.Piece(piece).File] }
+
+// feedHash hashes as far as the pieces have come without a gap.
+func (p *Peer) feedHash(n int) {
+	f := &p.files.list[n]
+	if f.verdict != pending || f.inFlight {
+		return
+	}
+	size := p.job.Layout.PieceSize()
+	to := f.hashed
+	for to < f.end && p.pieces.held.Has(to) && (to-f.hashed)*size < hashRun {
+		to++
+	}
+	if to == f.end || (to-f.hashed)*size >= hashRun/32 {
+		f.hashing, f.inFlight = to, true
+		p.emit(Hash{File: n, From: f.hashed, To: to})
+	}
+}
+
+// rewindHash takes the running hash back to a piece that is about to change.
+func (p *Peer) rewindHash(n, piece int) {
+	f := &p.files.list[n]
+	f.changed = p.now
+	// Once a file has matched, its roots are known to be true, and they guard any repair.
+	if f.verdict == pending || f.verdict == mismatch {
+		f.verdict = pending
+		f.hashed, f.hashing = min(f.hashed, piece), min(f.hashing, piece)
+	}
+}
+
+func (p *Peer) hashed(e Hashed) {
+	f := &p.files.list[e.File]
+	f.inFlight = false
+	if e.Failed {
+		for i := f.hashed; i < f.hashing; i++ {
+			p.load(i, nil)
+		}
+		f.hashed, f.hashing = f.first, f.first
+		p.files.mismatched[e.File] = true // so that reviewFiles tries again
+		return
+	}
+	f.hashed = f.hashing
+	switch {
+	case f.hashed < f.end:
+		p.feedHash(e.File)
+	case e.Sum == p.job.Files[e.File].Checksum.Sum:
+		f.verdict, f.depth = match, 1
+		p.files.unverified--
+		delete(p.files.mismatched, e.File)
+		for i := f.first; i < f.end; i++ {
+			p.learn(i, p.pieces.root[i])
+		}
+		p.reader.stale = true
+	default:
+		f.verdict = mismatch
+		p.files.mismatched[e.File] = true
+		p.reviewFile(e.File)
+	}
+}
+
+func (p *Peer) reviewFiles() {
+	for _, n := range sortedKeys(p.files.mismatched) {
+		p.reviewFile(n)
+	}
+}
+
+// reviewFile decides what follows a mismatch: waiting for claims or disputes
+// that are under way, asking for more claims, or giving up on the checksum.
+func (p *Peer) reviewFile(n int) {
+	f := &p.files.list[n]
+	p.feedHash(n)
+	if f.verdict != mismatch || p.gate.lacking.Count(f.first, f.end) > 0 || len(p.pieces.loads) > 0 {
+		return
+	}
+	settled := p.pieces.sure.Count(f.first, f.end) == f.end-f.first
+	switch {
+	case f.scrubbed < f.depth && (settled || f.depth%4 == 0):
+		// A disk that rots looks like a liar that is never caught.
+		f.scrubbed = f.depth
+		for i := f.first; i < f.end; i++ {
+			p.load(i, nil)
+		}
+	case settled:
+		p.fail("%s does not match its %s checksum, though every piece is confirmed as the vault's; the checksum is wrong or belongs to another version",
+			cmp.Or(p.job.Files[n].Name, "the file"), p.job.Files[n].Checksum.Algorithm)
+	case p.job.Rule == job.Checksum && (f.depth == 1 || !p.disputing(f)):
+		p.deepen(f)
+	}
+}
+
+// deepen asks for more claims on each piece of a file. Liars that hold the head
+// of an order are rarely a dozen deep; past that, the aim is to reach a quorum soon.
+func (p *Peer) deepen(f *file) {
+	if f.depth < 12 {
+		f.depth++
+	} else {
+		f.depth = min(f.depth*3/2, max(p.job.Peers, f.depth))
+	}
+	p.files.deepest = max(p.files.deepest, f.depth)
+	p.hints.stalled = 0
+	p.reader.stale = true
+	p.updateHints()
+	p.survey()
+}

@@ -1,0 +1,131 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+)
+
+// A flow is the stream of pieces that one neighbour is asked for.
+//
+// Its window is what the round trip holds at the rate seen, and a constant
+// more. Each flow thus keeps the same few bytes queued at its narrowest point:
+// links stay full, flows share them evenly, and no queue grows long enough to
+// drop packets or to hold up requests.
+type flow struct {
+	requests []request // oldest first
+	inFlight int       // bytes, of the requests that have not been given up on
+
+	rate      float64       // bytes a second
+	latency   time.Duration // from request to piece
+	roundTrip time.Duration // with empty queues
+	askDelay  time.Duration // what this peer's requests spend queued
+
+	arrived int           // bytes since the last tick
+	recent  int           // bytes since the last review
+	moved   time.Duration // when a piece last came, or the wait for one began
+	served  time.Duration // when the neighbour last asked for something
+	dry     bool          // it has nothing more that is wanted
+	widened bool
+	refused int // pieces since the last review that it offered and did not give
+}
+
+type request struct {
+	piece, size int
+	at          time.Duration
+	abandoned   bool // others may be asked, but an answer is still welcome
+}
+
+func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
+	f.roundTrip = min(max(roundTrip, 0), time.Second)
+	f.askDelay += (min(max(askDelay, 0), 2*time.Second) - f.askDelay) / 2
+}
+
+func (f *flow) window(pieceSize int) int {
+	// The margin on the round trip makes a window that is too small grow geometrically.
+	pipe := f.rate * (f.roundTrip*3/2 + f.askDelay + 10*time.Millisecond).Seconds()
+	return int(min(pipe, maxWindow)) + max(queuedPerLink, 2*pieceSize)
+}
+
+// take removes the request for a piece.
+func (f *flow) take(piece int) (r request, ok bool) {
+	at := slices.IndexFunc(f.requests, func(r request) bool { return r.piece == piece })
+	if at < 0 {
+		return r, false
+	}
+	r = f.requests[at]
+	f.requests = slices.Delete(f.requests, at, at+1)
+	return r, true
+}
+
+// lag is how long a request on this flow can be expected to take.
+func (f *flow) lag(now time.Duration) time.Duration {
+	if len(f.requests) > 0 {
+		return max(f.latency, now-f.requests[0].at)
+	}
+	return f.latency
+}
+
+func (p *Peer) measureFlows(elapsed time.Duration) {
+	if elapsed <= 0 {
+		return
+	}
+	weight := min(float64(elapsed)/float64(rateMemory), 1)
+	update := func(rate *float64, arrived *int) {
+		*rate += weight * (float64(*arrived)/elapsed.Seconds() - *rate)
+		*arrived = 0
+	}
+	s := &p.pulls
+	s.quickest = longestWait
+	for _, l := range p.mesh.links {
+		update(&l.flow.rate, &l.flow.arrived)
+		if l.flow.latency > 0 {
+			s.quickest = min(s.quickest, l.flow.latency)
+		}
+	}
+	if s.quickest == longestWait {
+		s.quickest = 0
+	}
+	update(&s.rate, &s.arrived)
+	s.peak = max(s.rate, s.peak*(1-weight/60))
+}
+
+// expireRequests gives up on a neighbour that has stopped delivering.
+func (p *Peer) expireRequests(l *link) {
+	f := &l.flow
+	if f.inFlight > 0 && p.now-f.moved > max(stuckAfter, 4*f.latency) {
+		p.releaseRequests(l)
+		p.strike(l)
+	}
+	f.requests = slices.DeleteFunc(f.requests, func(r request) bool { return r.abandoned && p.now-r.at > 10*longestWait })
+}
+
+func (p *Peer) releaseRequests(l *link) {
+	for n := range l.flow.requests {
+		p.release(l, l.flow.requests[n])
+		l.flow.requests[n].abandoned = true
+	}
+}
+
+func (p *Peer) release(l *link, r request) {
+	if !r.abandoned {
+		l.flow.inFlight -= r.size
+		p.pulls.asked[r.piece]--
+		p.refresh(r.piece)
+	}
+}
+
+// strike ignores a peer's offers for a while, twice as long each time. It is
+// still served, since it may only be slow.
+func (p *Peer) strike(l *link) {
+	if c := &p.mesh.contacts[l.peer]; p.now >= c.muted {
+		c.strikes++
+		c.muted = p.now + backoff(time.Second, c.strikes)
+	}
+}
+
+func (p *Peer) muted(l *link) bool { return p.now < p.mesh.contacts[l.peer].muted }
+
+// reliable reports whether a neighbour's offer is a reason to look no further.
+func (p *Peer) reliable(l *link) bool {
+	return !p.muted(l) && l.flow.lag(p.now) < max(sluggish, 4*p.pulls.quickest)
+}

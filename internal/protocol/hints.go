@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"mete/internal/wire"
+)
+
+// hints are this peer's guesses about the others. They choose what is worth
+// reading, and all of them may be wrong: gate.go bounds what that can cost.
+type hints struct {
+	// heard is when each peer was last known to be alive. Gossip only ever moves
+	// it forward, so a liar can make the dead look alive but not the reverse.
+	heard   []time.Duration
+	since   time.Duration // nobody is blamed for silence before this
+	suspect []bool
+	// shirks marks peers that answer, yet sign far less than the others, or
+	// that signed what this peer knows to be false.
+	shirks, refuted []bool
+	signed          []int // each peer's claims at the last check for shirkers
+	typical         int   // and their median
+	shirkCheck      time.Duration
+
+	suspects int
+	cutOff   bool // so many look dead that this peer is likelier the one cut off
+
+	starved time.Duration // how long the neighbours have had too little to give
+	stalled time.Duration // how long that has been so with nothing to read either
+	stall   int           // stalled, in units of patience
+	updated time.Duration
+
+	gossiped time.Duration
+	turn     int
+}
+
+func (p *Peer) initHints() {
+	k := p.job.Peers
+	p.hints = hints{heard: slices.Repeat([]time.Duration{never}, k), suspect: make([]bool, k),
+		shirks: make([]bool, k), refuted: make([]bool, k), signed: make([]int, k)}
+}
+
+func (p *Peer) resetHints() {
+	h := &p.hints
+	h.since, h.updated, h.shirkCheck, h.starved, h.stalled, h.typical = p.now, p.now, p.now, 0, 0, 0
+	clear(h.shirks)
+	p.updateHints()
+}
+
+// patience is the configured one, but long enough to count in.
+func (p *Peer) patience() time.Duration { return max(p.cfg.Patience, time.Second) }
+
+func (p *Peer) silentFor(peer int) time.Duration {
+	return p.now - max(p.hints.heard[peer], p.hints.since)
+}
+
+func (p *Peer) updateHints() {
+	h := &p.hints
+	p.findShirkers()
+	h.suspects = 0
+	for peer := range h.suspect {
+		doubtful := p.silentFor(peer) >= p.cfg.Patience || h.shirks[peer] || h.refuted[peer]
+		suspect := peer != p.self && (doubtful || p.ledger.Convicted(peer))
+		if suspect != h.suspect[peer] {
+			h.suspect[peer], p.reader.stale = suspect, true
+		}
+		if suspect {
+			h.suspects++
+		}
+	}
+	// With all f really gone, a few wrong guesses must not tip the balance.
+	h.cutOff = h.suspects > p.job.Faulty+(p.job.Peers-p.job.Faulty)/8
+
+	elapsed := p.now - h.updated
+	h.updated = p.now
+	widening := p.widening()
+	if p.starving() {
+		h.starved += elapsed
+		if len(p.reader.active) == 0 {
+			h.stalled += elapsed
+		}
+	} else {
+		h.starved, h.stalled = h.starved/2, max(h.stalled-elapsed, 0)
+	}
+	h.stalled = min(h.stalled, maxStall*p.patience())
+	if stall := int(h.stalled / p.patience()); stall != h.stall || widening != p.widening() {
+		h.stall, p.reader.stale = stall, true
+	}
+}
+
+// spare is how many of the readers ahead are presumed to fail unsuspected.
+func (h *hints) spare() int { return 1<<h.stall - 1 }
+
+// findShirkers marks those who, a whole patience later, are still far behind
+// where the typical peer was, and have signed nothing meanwhile.
+func (p *Peer) findShirkers() {
+	h := &p.hints
+	if !p.job.Rule.Signed() || p.now-h.shirkCheck < p.patience() {
+		return
+	}
+	h.shirkCheck = p.now
+	for peer, before := range h.signed {
+		_, claims := p.ledger.Signed(peer)
+		h.shirks[peer] = claims == before && claims < (h.typical+1)/2
+		h.signed[peer] = claims
+	}
+	h.typical = slices.Sorted(slices.Values(h.signed))[len(h.signed)/2]
+}
+
+// gossip tells one neighbour at a time whom this peer has heard from, and
+// keeps the others from timing out.
+func (p *Peer) gossip() {
+	h, links := &p.hints, p.mesh.links
+	every := min(p.patience()/32, pulseEvery)
+	if p.notes.fleetDone {
+		every = pulseEvery
+	}
+	if len(links) > 0 && p.now-h.gossiped >= every {
+		h.gossiped = max(h.gossiped+every, p.now-every)
+		h.turn++
+		if l := links[h.turn%len(links)]; l.greeted {
+			p.pulse(l, p.ages())
+		}
+	}
+	for _, l := range links {
+		if l.greeted && (p.now-l.pulsed >= 2*pulseEvery || len(l.flow.requests) > 0 && p.now-l.pulsed >= pulseEvery) {
+			p.pulse(l, nil)
+		}
+	}
+}
+
+func (p *Peer) ages() []byte {
+	ages := make([]byte, p.job.Peers)
+	for peer, heard := range p.hints.heard {
+		ages[peer] = byte(min((p.now-heard+ageUnit-1)/ageUnit, unknownAge))
+	}
+	ages[p.self] = 0
+	return ages
+}
+
+func (p *Peer) pulse(l *link, ages []byte) {
+	l.pulsed = p.now
+	m := &wire.Pulse{Clock: p.now.Microseconds(), Finished: p.complete, Ages: ages}
+	if l.briefed {
+		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
+	}
+	p.send(l, m)
+	p.tell(l)
+}
+
+func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
+	if len(m.Ages) != 0 && len(m.Ages) != p.job.Peers {
+		return false
+	}
+	l.gap = p.now - time.Duration(m.Clock)*time.Microsecond
+	if !l.briefed {
+		l.briefed, l.leastGap = true, l.gap
+	}
+	l.leastGap = min(l.leastGap+200*time.Microsecond, l.gap) // creeps up, as clocks drift
+	if m.Gap != 0 || m.LeastGap != 0 {
+		theirGap, theirLeast := time.Duration(m.Gap)*time.Microsecond, time.Duration(m.LeastGap)*time.Microsecond
+		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
+	}
+	l.finished = m.Finished
+
+	// Date the news from when it was sent. Were time on the way not counted,
+	// word of a dead peer could circle for ever without ageing.
+	sent := p.now - (l.gap - l.leastGap) - max(ageUnit, l.flow.roundTrip/2)
+	heard := p.hints.heard
+	heard[l.peer] = max(heard[l.peer], sent)
+	for peer, age := range m.Ages {
+		if age != unknownAge {
+			heard[peer] = max(heard[peer], sent-time.Duration(age)*ageUnit)
+		}
+	}
+	return true
+}

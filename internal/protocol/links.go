@@ -1,0 +1,454 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+	"mete/internal/order"
+	"mete/internal/wire"
+)
+
+// mesh chooses the neighbours.
+//
+// The peers of a zone stand in a few seeded rings, and each dials the next one
+// that answers on every ring. That gives everyone the same number of links,
+// however many are dead, which matters when uplinks are as narrow as downlinks.
+// One more ring per foreign region leads to the peer that imports what this one
+// reads. Leases add links outside the rings, so any two peers meet in the end.
+type mesh struct {
+	links    []*link
+	byID     map[LinkID]*link
+	contacts []contact
+	rings    []ring
+	dials    int
+
+	region   []int // this peer's, itself included
+	small    bool  // nobody exports to it
+	tours    [2][]int
+	tour     int
+	explored time.Duration
+	reviewed time.Duration
+}
+
+// A ring lists whom to dial, best first.
+type ring struct {
+	peers   []int
+	exports bool
+}
+
+// distance is how far away a peer is, in terms of the bill.
+type distance int
+
+const (
+	sameZone distance = iota
+	sameRegion
+	far
+)
+
+// A contact is what this peer remembers of another across links.
+type contact struct {
+	out, in  *link
+	dialing  bool
+	dialed   time.Duration
+	failures int // in a row
+	failed   time.Duration
+
+	shunned time.Duration // until then, no ring leads to it
+	leased  time.Duration // until then, a link to it is kept
+	muted   time.Duration // until then, its offers are ignored
+	strikes int
+	patient int // times that a link to it timed out; each doubles the next timeout
+
+	stranger, doubted bool
+}
+
+// A link is one connection. Two peers may have two, one dialled by each.
+type link struct {
+	id       LinkID
+	peer     int
+	dialed   bool
+	distance distance
+	born     time.Duration
+	heard    time.Duration
+	pulsed   time.Duration
+
+	greeted  bool // its Hello named this job
+	briefed  bool // and it has said what it holds
+	closed   bool
+	finished bool
+
+	gap, leastGap time.Duration // see wire.Pulse
+
+	have, fresh bitset.Set // its offers
+	barred      bitset.Set // offers that turned out to be another version
+	offers      offers
+	flow        flow
+	notes       noteFlow
+
+	opening  *wire.Open // asked of it
+	opened   time.Duration
+	troubled time.Duration // paces the disk reads that it causes
+}
+
+func (p *Peer) distanceTo(peer int) distance {
+	switch us, them := p.cfg.Members[p.self], p.cfg.Members[peer]; {
+	case us.Region != them.Region:
+		return far
+	case us.Zone != them.Zone:
+		return sameRegion
+	}
+	return sameZone
+}
+
+func (p *Peer) initMesh() {
+	m, k := &p.mesh, p.job.Peers
+	m.byID, m.contacts = map[LinkID]*link{}, make([]contact, k)
+	if p.job.Rule == job.Direct || k == 1 {
+		return
+	}
+	var everyone, zone []int
+	var names []string
+	regions := map[string][]int{}
+	for peer, member := range p.cfg.Members {
+		if regions[member.Region] == nil {
+			names = append(names, member.Region)
+		}
+		regions[member.Region] = append(regions[member.Region], peer)
+		everyone = append(everyone, peer)
+		if p.distanceTo(peer) == sameZone {
+			zone = append(zone, peer)
+		}
+	}
+	home := p.cfg.Members[p.self].Region
+	m.region, m.small = regions[home], len(regions[home])*smallRegion < k
+
+	for range nearRings {
+		p.addRing(zone)
+	}
+	if len(zone) < len(m.region) {
+		p.addRing(m.region)
+	}
+	if m.small {
+		p.addRing(everyone)
+		p.addRing(everyone)
+	}
+	for _, name := range names {
+		if abroad := regions[name]; name != home && len(abroad)*smallRegion >= k {
+			start := slices.Index(m.region, p.self) * len(abroad) / len(m.region)
+			m.rings = append(m.rings, ring{peers: slices.Concat(abroad[start:], abroad[:start]), exports: true})
+		}
+	}
+	for n, peers := range [][]int{m.region, everyone} {
+		m.tours[n] = slices.Clone(peers)
+		p.rand.Shuffle(len(peers), func(a, b int) { m.tours[n][a], m.tours[n][b] = m.tours[n][b], m.tours[n][a] })
+	}
+}
+
+// addRing seats peers in an order that all of them derive alike.
+func (p *Peer) addRing(peers []int) {
+	seats := order.Shuffle(p.job.ID, fmt.Sprint("ring ", len(p.mesh.rings)), len(peers))
+	for n, seat := range seats {
+		seats[n] = peers[seat]
+	}
+	own := slices.Index(seats, p.self)
+	p.mesh.rings = append(p.mesh.rings, ring{peers: slices.Concat(seats[own+1:], seats[:own])})
+}
+
+// tendLinks closes the links that are dead or unwanted, and dials better ones.
+func (p *Peer) tendLinks() {
+	m := &p.mesh
+	if len(m.rings) == 0 {
+		return
+	}
+	p.reviewLinks()
+	p.explore()
+	var taken []int
+	for _, r := range m.rings {
+		taken = p.tendRing(r, taken)
+	}
+	for _, l := range slices.Clone(m.links) {
+		c := &m.contacts[l.peer]
+		switch {
+		case p.now-l.heard > linkTimeout<<c.patient:
+			c.patient = min(c.patient+1, 5)
+			p.expel(l)
+		case l.dialed && p.now > c.leased && !slices.Contains(taken, l.peer):
+			p.hangUp(l)
+		}
+	}
+}
+
+// tendRing keeps the best link that a ring has, and dials at most one peer ahead of it.
+func (p *Peer) tendRing(r ring, taken []int) []int {
+	trying := false
+	for _, peer := range r.peers {
+		c := &p.mesh.contacts[peer]
+		switch {
+		case p.now < c.shunned || p.ledger.Convicted(peer) || slices.Contains(taken, peer):
+		case c.out != nil && c.out.greeted:
+			if r.exports {
+				p.startExporting(c.out)
+			}
+			return append(taken, peer)
+		case c.out != nil || c.dialing:
+			taken = append(taken, peer)
+			trying = trying || p.now-c.dialed < slowDial
+		case !trying && p.promising(peer) && p.dial(peer):
+			taken = append(taken, peer)
+			trying = true
+		}
+	}
+	return taken
+}
+
+// promising reports whether a peer is likely to answer a dial.
+func (p *Peer) promising(peer int) bool {
+	c := &p.mesh.contacts[peer]
+	if c.failures == 0 {
+		return p.silentFor(peer) < linkTimeout
+	}
+	rested := p.now-c.failed >= backoff(firstBackoff, c.failures)
+	justStarting := c.failures <= 3 && p.now-p.hints.since < linkTimeout
+	return rested && (justStarting || p.hints.heard[peer] > c.failed)
+}
+
+func backoff(first time.Duration, times int) time.Duration {
+	return min(first<<min(times-1, 16), longestWait)
+}
+
+func (p *Peer) dial(peer int) bool {
+	c := &p.mesh.contacts[peer]
+	if c.dialing || c.out != nil || p.mesh.dials >= maxDials || peer == p.self || p.ledger.Convicted(peer) {
+		return false
+	}
+	c.dialing, c.dialed = true, p.now
+	p.mesh.dials++
+	p.emit(Dial{peer})
+	return true
+}
+
+// call dials a peer outside the rings, and keeps the link for a while.
+func (p *Peer) call(peer int) bool {
+	leases := 0
+	for i := range p.mesh.contacts {
+		if c := &p.mesh.contacts[i]; p.now < c.leased && (c.out != nil || c.dialing && p.now-c.dialed < slowDial) {
+			leases++
+		}
+	}
+	if leases >= maxLeases {
+		return false
+	}
+	p.mesh.contacts[peer].leased = p.now + lease
+	p.dial(peer)
+	return true
+}
+
+// explore calls strangers: anyone while starved, and otherwise those who have
+// gone silent, which is how the sides of a healed partition find each other.
+func (p *Peer) explore() {
+	m := &p.mesh
+	starved := p.hints.starved > 2*time.Second && !p.complete
+	every := reviewEvery
+	if len(m.links) == 0 && p.now-p.hints.since > settleIn {
+		every = firstBackoff
+	} else if starved {
+		every = 3 * time.Second
+	}
+	if p.now-m.explored < every || p.notes.fleetDone {
+		return
+	}
+	m.explored = p.now
+	m.tour++
+	tour := m.tours[m.tour%2]
+	for n := range tour {
+		peer := tour[n]
+		if peer == p.self || p.ledger.Convicted(peer) || m.contacts[peer].out != nil {
+			continue
+		}
+		if starved || len(m.links) == 0 || p.silentFor(peer) > linkTimeout {
+			if p.call(peer) {
+				copy(tour[n:], tour[n+1:])
+				tour[len(tour)-1] = peer
+			}
+			return
+		}
+	}
+}
+
+// reviewLinks replaces the near neighbour that gives least, if it gives next to
+// nothing, and keeps a leased one that gives its share.
+func (p *Peer) reviewLinks() {
+	m := &p.mesh
+	if p.now-m.reviewed < reviewEvery {
+		return
+	}
+	total, near := 0, 0
+	var worst *link
+	for _, l := range m.links {
+		if l.distance == sameZone && l.born < m.reviewed {
+			total, near = total+l.flow.recent, near+1
+			if l.dialed && (worst == nil || l.flow.recent < worst.flow.recent) {
+				worst = l
+			}
+		}
+	}
+	plenty := total > 32*near*p.job.Layout.PieceSize() // too few pieces say nothing
+	if worst != nil && !p.complete && plenty && worst.flow.recent*near*10 < total && len(m.region) > 4*nearRings {
+		m.contacts[worst.peer].shunned = p.now + shunFor
+	}
+	for _, l := range m.links {
+		if c := &m.contacts[l.peer]; l.dialed && p.now < c.leased && l.flow.recent > 0 && l.flow.recent*near >= total {
+			c.leased = p.now + lease
+		}
+		l.flow.recent = 0
+		p.unbar(l)
+	}
+	m.reviewed = p.now
+}
+
+func (p *Peer) linkUp(e LinkUp) {
+	m, c := &p.mesh, &p.mesh.contacts[e.Peer]
+	side := &c.in
+	if e.Dialed {
+		side = &c.out
+		p.endDial(c)
+	}
+	if len(m.rings) == 0 || e.Peer == p.self || p.ledger.Convicted(e.Peer) {
+		p.emit(Hangup{e.Link})
+		return
+	}
+	if *side != nil {
+		p.hangUp(*side)
+	}
+	if !e.Dialed {
+		p.makeRoom()
+	}
+	n := p.pieces.count
+	l := &link{id: e.Link, peer: e.Peer, dialed: e.Dialed, distance: p.distanceTo(e.Peer), born: p.now, heard: p.now,
+		have: bitset.New(n), fresh: bitset.New(n), barred: bitset.New(n),
+		notes: noteFlow{theyHave: map[int]bool{}, knowRoot: bitset.New(n), window: noteWindow}}
+	*side, m.byID[l.id], m.links = l, l, append(m.links, l)
+	p.send(l, &wire.Hello{Job: p.job.ID, About: p.job.String()})
+}
+
+// makeRoom closes the inbound link that has given least, if there are too many.
+// The links that this peer dialled are its own choice, and no flood displaces them.
+func (p *Peer) makeRoom() {
+	inbound := 0
+	var idlest *link
+	for _, l := range p.mesh.links {
+		if !l.dialed {
+			inbound++
+			if idlest == nil || l.flow.rate < idlest.flow.rate {
+				idlest = l
+			}
+		}
+	}
+	if inbound >= maxInbound {
+		p.hangUp(idlest)
+	}
+}
+
+// greet handles the first message on a link, and answers with all that this peer has.
+func (p *Peer) greet(l *link, m wire.Message) {
+	hello, ok := m.(*wire.Hello)
+	if !ok || hello.Job != p.job.ID {
+		if c := &p.mesh.contacts[l.peer]; ok && !c.stranger {
+			c.stranger = true
+			p.emit(Stranger{l.peer, hello.About})
+		}
+		p.expel(l)
+		return
+	}
+	l.greeted = true
+	if l.distance != far {
+		p.onWiden(l)
+	}
+	if p.reader.doubt != nil {
+		p.send(l, p.reader.doubt)
+	}
+	p.offerNotes(l)
+	p.pulse(l, p.ages())
+}
+
+// briefed reports whether the first neighbours have all said what they hold.
+func (p *Peer) briefed() bool {
+	m := &p.mesh
+	return len(m.links) > 0 && m.dials == 0 && !slices.ContainsFunc(m.links, func(l *link) bool { return !l.briefed })
+}
+
+func (p *Peer) endDial(c *contact) {
+	if c.dialing {
+		c.dialing = false
+		p.mesh.dials--
+	}
+}
+
+func (p *Peer) dialFailed(peer int) {
+	c := &p.mesh.contacts[peer]
+	p.endDial(c)
+	c.failures++
+	c.failed = p.now
+}
+
+// hangUp closes a link that this peer no longer wants.
+func (p *Peer) hangUp(l *link) {
+	if !l.closed {
+		p.emit(Hangup{l.id})
+		p.forget(l)
+	}
+}
+
+// expel closes a link that failed or broke the protocol.
+func (p *Peer) expel(l *link) {
+	if !l.closed {
+		p.emit(Hangup{l.id})
+		p.lose(l)
+	}
+}
+
+// lose forgets a link that ended against this peer's will.
+func (p *Peer) lose(l *link) {
+	c := &p.mesh.contacts[l.peer]
+	if len(l.flow.requests) > 0 && p.now-l.born < linkTimeout {
+		p.strike(l) // or a liar could hold pieces up by coming and going
+	}
+	if l.dialed {
+		if p.now-l.born > shunFor {
+			c.failures = 0
+		}
+		c.failures++
+		c.failed = p.now
+	}
+	p.forget(l)
+}
+
+func (p *Peer) forget(l *link) {
+	m, c := &p.mesh, &p.mesh.contacts[l.peer]
+	l.closed = true
+	if l.dialed {
+		c.out = nil
+	} else {
+		c.in = nil
+	}
+	delete(m.byID, l.id)
+	// A fresh slice, since a caller may be ranging over the old one.
+	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *link) bool { return other == l })
+	p.releaseRequests(l)
+	for _, r := range l.notes.asked {
+		p.releaseNote(l, r.id)
+	}
+	l.notes.asked, l.notes.backlog, l.notes.parked = nil, nil, nil
+}
+
+// mayTrouble lets a link cause about twenty reads of this peer's disk a second.
+func (p *Peer) mayTrouble(l *link) bool {
+	if l.troubled > p.now {
+		return false
+	}
+	l.troubled = max(l.troubled, p.now-time.Second) + 50*time.Millisecond
+	return true
+}

@@ -1,0 +1,302 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/ledger"
+	"mete/internal/wire"
+)
+
+// notes floods signed statements through the mesh. A peer offers the names of
+// those it has checked, and each neighbour fetches what it lacks, once.
+type notes struct {
+	log      []wire.NoteID       // claims and evidence, in the order they were admitted
+	position map[wire.NoteID]int // in log
+	fetching map[wire.NoteID]*link
+
+	done       []*wire.Done // by peer
+	doneLog    []wire.NoteID
+	completeAt time.Duration
+	allDoneAt  time.Duration
+	fleetDone  bool
+}
+
+// noteFlow is the state of that exchange on one link.
+type noteFlow struct {
+	told, toldDone int          // how much of each log has been offered
+	theyHave       map[int]bool // positions past told that they offered first
+	knowRoot       bitset.Set   // pieces whose first root they have seen
+
+	backlog []wire.NoteID // offered, and not yet looked at
+	parked  []wire.NoteID // offered while another link was being asked
+	asked   []noteRequest
+	window  int
+}
+
+type noteRequest struct {
+	id   wire.NoteID
+	at   time.Duration
+	full bool
+}
+
+func (p *Peer) initNotes() {
+	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, done: make([]*wire.Done, p.job.Peers), allDoneAt: never}
+}
+
+// recoverNotes replays the records. One that is damaged is fetched again.
+func (p *Peer) recoverNotes(records [][]byte) {
+	for _, record := range records {
+		m, _ := wire.Decode(record)
+		switch m := m.(type) {
+		case *wire.Claims:
+			if p.ledger.Expand(m); p.notary.Intact(m) {
+				p.admitClaims(m, false)
+			}
+		case *wire.Evidence:
+			if p.notary.Examine(m) == nil {
+				p.convict(m, false)
+			}
+		case *wire.Done:
+			if m.Peer < p.job.Peers {
+				p.admitDone(m)
+			}
+		}
+	}
+}
+
+func (p *Peer) publish(id wire.NoteID) {
+	p.notes.position[id] = len(p.notes.log)
+	p.notes.log = append(p.notes.log, id)
+}
+
+// needs reports whether a note is worth fetching.
+func (p *Peer) needs(id wire.NoteID) bool {
+	kind, peer := ledger.Subject(id)
+	switch {
+	case kind == ledger.ClaimsNote:
+		_, have := p.notes.position[id]
+		return !have && p.job.Rule.Signed()
+	case peer >= p.job.Peers || id != ledger.NoteAbout(kind, peer):
+		return false
+	case kind == ledger.EvidenceNote:
+		return p.job.Rule.Signed() && peer != p.self && !p.ledger.Convicted(peer)
+	}
+	return kind == ledger.DoneNote && p.notes.done[peer] == nil
+}
+
+func (p *Peer) offerNotes(l *link) {
+	n, f := &p.notes, &l.notes
+	var ids []wire.NoteID
+	for ; f.told < len(n.log) && len(ids) < wire.MaxIDs; f.told++ {
+		if !f.theyHave[f.told] {
+			ids = append(ids, n.log[f.told])
+		}
+		delete(f.theyHave, f.told)
+	}
+	// Farewells matter only to those who wait to leave, and would slow the rest.
+	for ; l.finished && p.complete && f.toldDone < len(n.doneLog) && len(ids) < wire.MaxIDs; f.toldDone++ {
+		ids = append(ids, n.doneLog[f.toldDone])
+	}
+	if len(ids) > 0 {
+		p.send(l, &wire.Offer{IDs: ids})
+	}
+}
+
+func (p *Peer) onOffer(l *link, m *wire.Offer) {
+	f := &l.notes
+	if len(f.backlog)+len(f.parked) < maxNoteBacklog {
+		f.backlog = append(f.backlog, m.IDs...)
+	}
+	p.askNotes(l)
+}
+
+// theyHave remembers that a neighbour has a note that this peer has too.
+func (p *Peer) theyHave(l *link, id wire.NoteID) {
+	if at, ok := p.notes.position[id]; ok {
+		if at >= l.notes.told {
+			l.notes.theyHave[at] = true
+		}
+		p.ledger.FirstRoots(id, l.notes.knowRoot.Add)
+	}
+}
+
+// fetchNotes gives up on requests that took too long, so that others who
+// offered those notes are asked, and looks again at the offers that were parked.
+func (p *Peer) fetchNotes(l *link) {
+	f := &l.notes
+	for _, r := range f.asked {
+		if p.now-r.at > noteTimeout && p.notes.fetching[r.id] == l {
+			delete(p.notes.fetching, r.id)
+			f.window = max(f.window/2, 1)
+		}
+	}
+	f.asked = slices.DeleteFunc(f.asked, func(r noteRequest) bool { return p.now-r.at > longestWait })
+	f.backlog, f.parked = append(f.parked, f.backlog...), nil
+	p.askNotes(l)
+}
+
+func (p *Peer) askNotes(l *link) {
+	f := &l.notes
+	var ids []wire.NoteID
+	for len(f.backlog) > 0 && len(f.asked) < f.window {
+		id := f.backlog[0]
+		f.backlog = f.backlog[1:]
+		switch {
+		case !p.needs(id):
+			p.theyHave(l, id)
+		case p.notes.fetching[id] != nil:
+			f.parked = append(f.parked, id)
+		default:
+			p.notes.fetching[id] = l
+			f.asked = append(f.asked, noteRequest{id: id, at: p.now})
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) > 0 {
+		p.send(l, &wire.WantNotes{IDs: ids})
+	}
+}
+
+// answered ends the request for a note. ok is false if there was none.
+func (p *Peer) answered(l *link, id wire.NoteID) (r noteRequest, ok bool) {
+	f := &l.notes
+	at := slices.IndexFunc(f.asked, func(r noteRequest) bool { return r.id == id })
+	if at < 0 {
+		return r, false
+	}
+	r = f.asked[at]
+	f.asked = slices.Delete(f.asked, at, at+1)
+	f.window = min(f.window+1, noteWindow)
+	p.releaseNote(l, id)
+	return r, true
+}
+
+func (p *Peer) releaseNote(l *link, id wire.NoteID) {
+	if p.notes.fetching[id] == l {
+		delete(p.notes.fetching, id)
+	}
+}
+
+func (p *Peer) askMoreNotes(l *link) {
+	if len(l.notes.asked) <= l.notes.window/2 {
+		p.askNotes(l)
+	}
+}
+
+// catchingUp reports whether the neighbours have far more notes than this peer.
+func (p *Peer) catchingUp() bool {
+	return slices.ContainsFunc(p.mesh.links, func(l *link) bool {
+		return l.notes.window == noteWindow && len(l.notes.backlog)+len(l.notes.asked) > 0 && (l.finished || l.have.Count(0, p.pieces.count) > p.pieces.count/2)
+	})
+}
+
+func (p *Peer) onWantNotes(l *link, m *wire.WantNotes) {
+	for _, id := range m.IDs[:min(len(m.IDs), noteWindow)] {
+		switch kind, peer := ledger.Subject(id); {
+		case kind == ledger.ClaimsNote:
+			known := l.notes.knowRoot.Has
+			if m.Full {
+				known = nil
+			}
+			if c := p.ledger.Batch(id, known); c != nil {
+				p.send(l, c)
+				p.ledger.FirstRoots(id, l.notes.knowRoot.Add)
+			}
+		case peer >= p.job.Peers:
+		case kind == ledger.EvidenceNote && p.ledger.Convicted(peer):
+			p.send(l, p.ledger.Evidence(peer))
+		case kind == ledger.DoneNote && p.notes.done[peer] != nil:
+			p.send(l, p.notes.done[peer])
+		}
+	}
+}
+
+func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
+	request, ok := p.answered(l, m.ID)
+	if !ok {
+		return true
+	}
+	defer p.askMoreNotes(l)
+	if m.Signer >= p.job.Peers {
+		return false
+	}
+	if !p.needs(m.ID) || p.ledger.Convicted(m.Signer) || !p.withinQuota(m.Signer) {
+		return true
+	}
+	c := *m
+	c.Claims = slices.Clone(m.Claims)
+	p.ledger.Expand(&c)
+	if !p.notary.ValidClaims(&c) {
+		if request.full {
+			return false
+		}
+		// The sender may have been wrong about which roots are known here.
+		p.notes.fetching[m.ID] = l
+		l.notes.asked = append(l.notes.asked, noteRequest{id: m.ID, at: p.now, full: true})
+		p.send(l, &wire.WantNotes{Full: true, IDs: []wire.NoteID{m.ID}})
+		return true
+	}
+	p.admitClaims(&c, true)
+	if !l.closed {
+		p.theyHave(l, c.ID)
+	}
+	return true
+}
+
+func (p *Peer) onDone(l *link, m *wire.Done) bool {
+	if m.Peer >= p.job.Peers {
+		return false
+	}
+	if _, ok := p.answered(l, ledger.NoteAbout(ledger.DoneNote, m.Peer)); !ok {
+		return true
+	}
+	defer p.askMoreNotes(l)
+	if !p.notary.ValidDone(m) {
+		return false
+	}
+	if p.admitDone(m) {
+		p.emit(Record{wire.Encode(nil, m)})
+	}
+	return true
+}
+
+func (p *Peer) admitDone(d *wire.Done) bool {
+	if p.notes.done[d.Peer] != nil {
+		return false
+	}
+	p.notes.done[d.Peer] = d
+	p.notes.doneLog = append(p.notes.doneLog, ledger.NoteAbout(ledger.DoneNote, d.Peer))
+	return true
+}
+
+// farewell signs that this peer is done, and notices when everybody has. Both
+// wait a little: the first to leave the links to the stragglers, the second so
+// that the last farewell is passed on.
+func (p *Peer) farewell() {
+	n := &p.notes
+	if !p.complete || n.fleetDone {
+		return
+	}
+	if len(p.mesh.rings) > 0 {
+		if n.done[p.self] == nil && p.now-n.completeAt >= farewellDelay {
+			done := p.notary.SignDone()
+			p.admitDone(done)
+			p.emit(Record{wire.Encode(nil, done)})
+		}
+		for peer, done := range n.done {
+			if done == nil && !p.ledger.Convicted(peer) {
+				return
+			}
+		}
+		if n.allDoneAt == never {
+			n.allDoneAt = p.now
+		}
+		if p.now-n.allDoneAt < farewellDelay {
+			return
+		}
+	}
+	n.fleetDone = true
+	p.emit(FleetDone{})
+}

@@ -1,0 +1,65 @@
+package protocol
+
+import "time"
+
+// Nothing in this file affects what is accepted as true. These numbers cost
+// time or reads when they are wrong, and peers need not agree on them.
+
+// Links.
+const (
+	nearRings    = 3  // a peer dials one neighbour on each, and is dialled by about as many
+	maxInbound   = 32 // beyond this, a newcomer replaces the idlest
+	maxDials     = 12
+	maxLeases    = 4  // links outside the rings, made to explore or to dispute
+	smallRegion  = 16 // a region under 1/16 of the fleet is sent no exports; it fetches for itself
+	slowDial     = 1500 * time.Millisecond
+	linkTimeout  = 8 * time.Second
+	lease        = 8 * time.Second
+	reviewEvery  = 5 * time.Second
+	shunFor      = 30 * time.Second
+	firstBackoff = 250 * time.Millisecond
+	longestWait  = time.Minute     // caps every back-off
+	asleep       = 3 * time.Second // a gap this long between ticks means that this process was paused
+)
+
+// Pulling.
+const (
+	queuedPerLink = 16 << 10 // bytes asked for beyond what the round trip holds
+	maxWindow     = 64 << 20
+	maxRequests   = 1024 // per link
+	rateMemory    = time.Second
+	stuckAfter    = 5 * time.Second // with requests out and nothing coming
+	sluggish      = 3 * time.Second // an offer from a link slower than this is not relied on
+	hedgeAfter    = 400 * time.Millisecond
+	tellAfter     = 200 * time.Millisecond // how long news of a piece waits for company
+	farPatience   = 4                      // half-seconds that a piece must be missing nearby before it is fetched from afar
+	hashWindows   = 16                     // with a checksum, pieces are pulled in this many waves, so that hashing keeps up
+)
+
+// Hints.
+const (
+	ageUnit    = 100 * time.Millisecond
+	unknownAge = 255
+	pulseEvery = time.Second
+	maxStall   = 17 // 2^17 readers are more than any roster has
+)
+
+// Reading.
+const (
+	creditShares = 1.25 // what may be read on hints alone, for each reader that a piece needs
+	settleIn     = time.Second
+	slowRead     = 3 * time.Second // after this, a piece being read may be pulled instead
+	maxDoubts    = 4
+)
+
+// Notes and disputes.
+const (
+	noteWindow     = 64
+	noteTimeout    = 3 * time.Second
+	maxNoteBacklog = 1 << 16 // per link
+	batchQuota     = 512     // per signer, until a stall raises it
+	farewellDelay  = 3 * time.Second
+	maxLoads       = 4
+	maxChecks      = 8
+	hashRun        = 32 << 20
+)
