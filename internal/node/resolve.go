@@ -36,7 +36,9 @@ type Listing struct {
 // List asks the vault what it holds now, until it answers.
 func List(ctx context.Context, src source.Source, t Terms, log *slog.Logger) (Listing, error) {
 	var l Listing
-	retrying := func(err error, wait time.Duration) { log.Warn("the vault did not answer", "err", err, "retry_in", wait) }
+	retrying := func(err error, wait time.Duration) {
+		log.Warn("the vault did not answer", "err", err, "retry_in", wait)
+	}
 	err := source.Retry(ctx, retrying, func() (err error) {
 		l.Files, err = src.List(ctx)
 		return err
