@@ -38,6 +38,8 @@ type Notary struct {
 	Keys []ed25519.PublicKey // the roster's
 	Self int                 // Self and Key are needed only to sign
 	Key  ed25519.PrivateKey
+	// Verify stands in for ed25519.Verify, if not nil.
+	Verify func(key ed25519.PublicKey, message, signature []byte) bool
 }
 
 // digest is what gets signed. The job and the purpose are part of it, so that
@@ -56,7 +58,11 @@ func (n *Notary) sign(digest dataset.Hash) wire.Signature {
 }
 
 func (n *Notary) signed(signer int, digest dataset.Hash, s wire.Signature) bool {
-	return signer < len(n.Keys) && ed25519.Verify(n.Keys[signer], digest[:], s[:])
+	verify := n.Verify
+	if verify == nil {
+		verify = ed25519.Verify
+	}
+	return signer < len(n.Keys) && verify(n.Keys[signer], digest[:], s[:])
 }
 
 func (n *Notary) claimsDigest(c *wire.Claims) (dataset.Hash, wire.NoteID) {

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/depot"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/mesh"
@@ -114,17 +115,13 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	recovered.Reads += cfg.Reads
-	n.disk = newDisk(n, st, recovered)
-	n.vault = newVault(n, recovered)
+	core := protocol.Config{Job: j, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads}
+	kept := depot.New(st, recovered, &core)
+	n.disk, n.vault = newDisk(n, kept), newVault(n, kept)
 
-	core := protocol.Config{Job: j, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads,
-		Records: records(recovered, protocolRecord), Reads: recovered.Reads}
 	rand.Read(core.Seed[:])
 	for _, p := range cfg.Roster.Peers {
 		core.Members = append(core.Members, protocol.Member{Key: p.Key, Region: p.Region, Zone: p.Zone})
-	}
-	for _, p := range recovered.Pieces {
-		core.Pieces = append(core.Pieces, protocol.Held(p))
 	}
 	n.core = protocol.New(core)
 	n.machine = n.core
@@ -258,7 +255,7 @@ func (n *Node) start(effect protocol.Effect) {
 	case protocol.Hash:
 		n.workers.Go(func() { n.disk.hash(e) })
 	case protocol.Record:
-		n.disk.record(protocolRecord, e.Data)
+		n.disk.store.Remember(e)
 	case protocol.Complete:
 		n.workers.Go(n.finish)
 	case protocol.FleetDone:

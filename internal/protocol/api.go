@@ -29,6 +29,8 @@ type Config struct {
 	Patience time.Duration // how long another peer may lag before it is suspected
 	MaxReads int64         // chunks; 0 is no ceiling
 	Seed     [32]byte      // for choices that need not be the same twice
+	// Verify stands in for ed25519.Verify, if not nil, so that a simulated fleet can share its verdicts.
+	Verify func(key ed25519.PublicKey, message, signature []byte) bool
 
 	// What an earlier run of this job left on disk.
 	Pieces  []Held

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"math/bits"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/job"
 	"mete/internal/ledger"
 	"mete/internal/merkle"
 	"mete/internal/wire"
@@ -52,14 +54,7 @@ func (p *Peer) initDisputes() {
 	d := &p.disputes
 	*d = disputes{open: map[int]*dispute{}, running: map[int64][]*check{}, parties: map[int]bool{},
 		truth: map[int64]dataset.Hash{}, samples: map[int][]int64{}}
-	chunks := p.job.Layout.Chunks()
-	if !p.job.Rule.Signed() || chunks == 0 || p.job.Liars == 0 {
-		return
-	}
-	// Drawn from the key, so that a restart pays for no new sample.
-	secret := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("mete sample"), p.cfg.Key.Seed(), p.job.ID[:]))))
-	for range min(int64(bits.Len64(uint64(chunks))), int64(p.job.Share())) {
-		chunk := secret.Int64N(chunks)
+	for _, chunk := range Samples(p.job, p.cfg.Key) {
 		piece, _ := p.job.Layout.Locate(chunk)
 		d.samples[piece] = append(d.samples[piece], chunk)
 		d.checks = append(d.checks, &check{
@@ -70,6 +65,20 @@ func (p *Peer) initDisputes() {
 			},
 		})
 	}
+}
+
+// Samples returns the chunks that a peer checks in secret. They are drawn from
+// its key, so that a restart pays for no new ones.
+func Samples(j *job.Job, key ed25519.PrivateKey) (samples []int64) {
+	if !j.Rule.Signed() || j.Liars == 0 {
+		return nil
+	}
+	secret := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("mete sample"), key.Seed(), j.ID[:]))))
+	chunks := j.Layout.Chunks()
+	for range min(int64(bits.Len64(uint64(chunks))), int64(j.Share())) {
+		samples = append(samples, secret.Int64N(chunks))
+	}
+	return samples
 }
 
 // audit holds a version of a piece against the samples, and reports whether it passed.

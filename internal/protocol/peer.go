@@ -66,7 +66,7 @@ type Peer struct {
 func New(cfg Config) *Peer {
 	j := cfg.Job
 	p := &Peer{cfg: cfg, job: j, self: cfg.Self, order: order.New(j.ID, j.Peers), rand: rand.New(rand.NewChaCha8(cfg.Seed))}
-	p.notary = &ledger.Notary{Job: j, Self: cfg.Self, Key: cfg.Key}
+	p.notary = &ledger.Notary{Job: j, Self: cfg.Self, Key: cfg.Key, Verify: cfg.Verify}
 	for _, m := range cfg.Members {
 		p.notary.Keys = append(p.notary.Keys, m.Key)
 	}

@@ -1,0 +1,108 @@
+package depot
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+)
+
+// Reads is the count of chunks asked of the vault, in all runs.
+func (d *Depot) Reads() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.reads
+}
+
+// Charge adds to the count, unless that would pass a ceiling above zero. A refund is negative.
+func (d *Depot) Charge(chunks, ceiling int64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if ceiling > 0 && d.reads+chunks > ceiling {
+		return false
+	}
+	d.reads += chunks
+	d.SetReads(d.reads)
+	return true
+}
+
+// A Reading is a piece on its way from the vault. One goroutine fills it.
+type Reading struct {
+	Piece int
+	Data  []byte
+
+	arrived atomic.Int64 // bytes of Data
+	saved   int64        // of those, as of the last Sync
+}
+
+// Arrived says that Data[:n] is filled, in whole chunks.
+func (r *Reading) Arrived(n int) { r.arrived.Store(int64(n)) }
+
+// Begin starts a Reading with what an earlier run saved of the piece.
+// Until End, each Sync keeps what has arrived.
+func (d *Depot) Begin(piece int) *Reading {
+	r := &Reading{Piece: piece, Data: make([]byte, d.job.Layout.Piece(piece).Size)}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r.saved = int64(copy(r.Data, d.parts[piece]))
+	r.arrived.Store(r.saved)
+	d.active[piece] = r
+	return r
+}
+
+// End follows a Reading whose piece has been written, or is no longer needed.
+func (d *Depot) End(r *Reading) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.active[r.Piece] == r {
+		delete(d.active, r.Piece)
+	}
+}
+
+// Missing returns the next range of r.Data to ask the vault for, around the
+// chunks that spot checks have paid for. It is empty once the piece is whole.
+func (d *Depot) Missing(r *Reading) (from, to int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	first, size := d.job.Layout.Piece(r.Piece).FirstChunk, d.job.ChunkSize
+	known := func(offset int) []byte { return d.chunks[first+int64(offset/size)] }
+	for from = int(r.arrived.Load()); from < len(r.Data) && known(from) != nil; {
+		from += copy(r.Data[from:], known(from))
+	}
+	r.Arrived(from)
+	for to = from; to < len(r.Data) && known(to) == nil; {
+		to += size
+	}
+	return from, min(to, len(r.Data))
+}
+
+// Chunk returns a chunk that has been paid for already, or nil.
+func (d *Depot) Chunk(chunk int64) []byte {
+	piece, index := d.job.Layout.Locate(chunk)
+	from := index * d.job.ChunkSize
+	to := from + d.job.Layout.Chunk(chunk).Size
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if part := d.parts[piece]; len(part) >= to {
+		return part[from:to]
+	}
+	return d.chunks[chunk]
+}
+
+// KeepChunk keeps a spot check, durably as of the next Sync. It takes data over.
+func (d *Depot) KeepChunk(chunk int64, data []byte) {
+	d.Append(slices.Concat(binary.BigEndian.AppendUint64([]byte{chunkRecord}, uint64(chunk)), data))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.chunks[chunk] = data
+}
+
+func (d *Depot) saveParts() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for piece, r := range d.active {
+		if arrived := r.arrived.Load(); arrived > r.saved {
+			r.saved = arrived
+			d.SavePart(piece, r.Data[:arrived])
+		}
+	}
+}
