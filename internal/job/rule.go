@@ -45,6 +45,18 @@ func (d Declaration) Validate() error {
 	return nil
 }
 
+// direct reports whether d forbids taking anything from peers.
+func (d Declaration) direct() bool { return d.Byzantine && d.Beta >= 0.5 }
+
+// Covers reports whether bytes that were accepted under d are good enough for
+// other. How many may crash bears on the cost alone.
+func (d Declaration) Covers(other Declaration) bool {
+	if d.direct() || !other.Byzantine {
+		return true
+	}
+	return d.Byzantine && !other.direct() && d.Liars >= other.Liars && d.Risk <= other.Risk
+}
+
 // Choose returns the cheapest rule that is sound for d and this vault, and why.
 // If pin isn't empty it is returned instead, provided that it is sound too.
 func Choose(d Declaration, files []dataset.File, sealed bool, pin Rule) (Rule, string, error) {
@@ -54,7 +66,6 @@ func Choose(d Declaration, files []dataset.File, sealed bool, pin Rule) (Rule, s
 			summed++
 		}
 	}
-	majority := d.Byzantine && d.Beta >= 0.5
 	const refusal = "half of the peers or more may be faulty and some may lie, so low-query mode is refused"
 	options := []struct {
 		rule        Rule
@@ -68,7 +79,7 @@ func Choose(d Declaration, files []dataset.File, sealed bool, pin Rule) (Rule, s
 		{Direct, true, refusal + ": everything is read directly, and nothing is taken from peers", ""},
 	}
 	for _, o := range options {
-		if majority && o.rule != Direct {
+		if d.direct() && o.rule != Direct {
 			o.sound, o.whyNot = false, refusal
 		}
 		switch {

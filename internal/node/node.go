@@ -11,10 +11,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -32,6 +32,9 @@ import (
 
 // UntilFleetDone is the Linger that serves until no peer needs anything more.
 const UntilFleetDone time.Duration = -1
+
+// Forever is the Linger that serves until the node is stopped.
+const Forever time.Duration = math.MaxInt64
 
 // lastWords is how long a peer that has failed stays, so that others learn why.
 const lastWords = 5 * time.Second
@@ -54,8 +57,6 @@ type Config struct {
 	Report func(Event)
 	// Status, if not nil, answers a member of the fleet who asks how this peer is doing.
 	Status func(net.Conn)
-	// Prepare, if not nil, may put settled pieces in the store before work starts.
-	Prepare func(*store.Store, *store.Recovered) error
 	// Wrap, if not nil, stands between the node and its core. It is how tests make liars.
 	Wrap func(protocol.Config, protocol.Machine) protocol.Machine
 }
@@ -95,21 +96,12 @@ func New(cfg Config) (*Node, error) {
 	}
 	j := cfg.Job
 	n := &Node{cfg: cfg, job: j, links: map[protocol.LinkID]*mesh.Link{}}
-	meta, err := json.Marshal(j.Spec)
+	st, recovered, err := OpenStore(cfg.Out, j)
 	if err != nil {
 		return nil, err
 	}
-	st, recovered, err := store.Open(store.Options{Out: cfg.Out, Job: j.ID, Layout: j.Layout, Meta: meta})
-	if err != nil {
-		return nil, err
-	}
-	if cfg.Prepare != nil {
-		err = cfg.Prepare(st, recovered)
-	}
-	if err == nil {
-		n.mesh, err = mesh.Listen(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
-			PieceSize: j.Layout.PieceSize(), Handler: handler{n}, Status: cfg.Status})
-	}
+	n.mesh, err = mesh.Listen(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
+		PieceSize: j.Layout.PieceSize(), Handler: handler{n}, Status: cfg.Status})
 	if err != nil {
 		st.Close()
 		return nil, err

@@ -16,6 +16,7 @@ import (
 // Its JSON form is a line of `mete get --json`.
 type Event struct {
 	// Event is start, progress, saved, convicted, waiting, mismatch or done.
+	// An agent adds switched, postponed and failed.
 	Event string `json:"event"`
 
 	Rule       string     `json:"rule,omitempty"`
@@ -27,6 +28,7 @@ type Event struct {
 	Peer       string     `json:"peer,omitempty"`
 	Reason     string     `json:"reason,omitempty"`
 	Evidence   string     `json:"evidence,omitempty"` // the file that holds it
+	Path       string     `json:"path,omitempty"`     // the version switched to
 }
 
 func (n *Node) report(e Event) {

@@ -119,6 +119,15 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	return r, err
 }
 
+// OpenStore opens a job's store, and leaves there what Stored needs.
+func OpenStore(out string, j *job.Job) (*store.Store, *store.Recovered, error) {
+	meta, err := json.Marshal(j.Spec)
+	if err != nil {
+		return nil, nil, err
+	}
+	return store.Open(store.Options{Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+}
+
 // Stored returns the last job that was opened for an output.
 func Stored(out string) (j *job.Job, pieces []store.Piece, published bool, err error) {
 	meta, pieces, published, err := store.Inspect(nil, out)

@@ -54,6 +54,9 @@ func StateDir(out string) string {
 	return filepath.Join(filepath.Dir(out), "."+filepath.Base(out)+".mete")
 }
 
+// StagePath returns where an output's files are until it is published.
+func StagePath(out string) string { return filepath.Join(StateDir(out), stageName) }
+
 func (h home) path(name string) string { return filepath.Join(h.dir, name) }
 
 func (h home) create() error {

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"mete/internal/agent"
+	"mete/internal/node"
+)
+
+func init() { commands = append(commands, agentCommand) }
+
+func agentCommand() *cobra.Command {
+	var flags peerFlags
+	var cfg agent.Config
+	cmd := &cobra.Command{
+		Use:   "agent URL --fleet FILE --key FILE --out DIR",
+		Short: "Keep a folder in step with the vault, night after night",
+		Long: `Agent watches the vault, syncs each new version with the fleet into DIR/versions,
+and then points the link DIR/current at it. It serves that version to late peers
+until there is a newer one.
+
+An analysis that resolves the link once, as with 'cd -P DIR/current', sees one
+version throughout. Files that the vault says are unchanged are hard links to the
+last version's, and cost no reads; so never write to them.
+
+The roster, the key, the credentials and the checksums are read again at every
+look. A new roster costs no reads either.`,
+		Example: `  mete agent s3://archive/grch38/ --fleet fleet.json --key a1.key --out /data/grch38
+  mete agent https://vault.example/ref/ --fleet fleet.json --key a1.key --out /data/ref \
+      --marker READY --keep 2 --hook 'reindex "$1"'`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if cfg.Every <= 0 || cfg.Settle < 0 || cfg.Keep < 1 {
+				return usagef("--every and --keep must be above 0, and --settle cannot be negative")
+			}
+			screen := newScreen(flags.json, flags.verbose)
+			defer screen.close()
+			cfg.Dir, cfg.Log, cfg.Report = flags.out, screen.log, screen.report
+			cfg.Load = func(ctx context.Context) (node.Config, node.Terms, error) { return flags.config(ctx, args[0]) }
+			cfg.Start = func(peer node.Config) (*node.Node, func(), error) {
+				n, err := node.New(peer)
+				if err != nil {
+					return nil, nil, err
+				}
+				return n, screen.follow(n, peer.Job), nil
+			}
+			return agent.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	flags.register(f)
+	f.DurationVar(&cfg.Every, "every", time.Minute, "how often to look at the vault")
+	f.DurationVar(&cfg.Settle, "settle", 30*time.Second, "how long a change must stand still before it is synced")
+	f.StringVar(&cfg.Marker, "marker", "", "ignore the tree while it lacks this `file`, which the publisher removes first and writes last")
+	f.IntVar(&cfg.Keep, "keep", 3, "how many `versions` to keep, the current one included")
+	f.StringVar(&cfg.Hook, "hook", "", "a shell `command` to run after switching to new data, with the version's path as $1")
+	return cmd
+}

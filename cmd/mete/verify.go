@@ -1,0 +1,82 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"mete/internal/agent"
+	"mete/internal/replica"
+	"mete/internal/store"
+)
+
+func init() { commands = append(commands, verifyCommand) }
+
+func verifyCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "verify PATH",
+		Short: "Check a copy against the record of its sync, offline",
+		Long: `Verify reads every byte at PATH, and compares it with the piece hashes that were
+recorded beside it during the sync, and with any checksums that the job had. It
+lists each file that is damaged, missing or extra, and changes nothing.
+
+PATH is an output of 'mete get', an agent's folder, or one of its versions.`,
+		Example: "  mete verify /data/ref.tar\n  mete verify /data/grch38/current --json",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return verify(cmd, args[0], asJSON) },
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print each flaw as a JSON object")
+	return cmd
+}
+
+func verify(cmd *cobra.Command, path string, asJSON bool) error {
+	const repair = "the same 'mete get' again, or a restart of the agent,"
+	out, err := findOutput(path)
+	if err != nil {
+		return err
+	}
+	r, err := replica.Open(out)
+	if err != nil {
+		return err
+	}
+	if !r.Published {
+		return fmt.Errorf("the last sync of %s has not finished, or its output is gone; %s completes it", path, repair)
+	}
+	flaws, err := r.Verify(cmd.Context())
+	if err != nil {
+		return err
+	}
+	for _, flaw := range flaws {
+		if asJSON {
+			json.NewEncoder(cmd.OutOrStdout()).Encode(flaw)
+		} else {
+			fmt.Fprintf(cmd.OutOrStdout(), "%q: %s\n", flaw.Path, flaw.Problem)
+		}
+	}
+	if len(flaws) > 0 {
+		return fmt.Errorf("%s has %s; once any extra files are moved away, %s repairs it", path, english.Plural(len(flaws), "flaw", ""), repair)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "%s is intact: %s, settled under the %s rule.\n", path, humanize.Bytes(uint64(r.Job.Layout.Bytes())), r.Job.Rule)
+	return nil
+}
+
+// findOutput leads from an agent's folder or its link to the version behind it.
+func findOutput(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(store.StateDir(path)); err == nil {
+		return path, nil
+	}
+	if version, err := filepath.EvalSymlinks(filepath.Join(path, agent.Current)); err == nil {
+		return version, nil
+	}
+	return filepath.EvalSymlinks(path)
+}

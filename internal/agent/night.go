@@ -1,0 +1,127 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/replica"
+	"mete/internal/source"
+)
+
+// longestRetry caps the wait between attempts at a job. Each may cost a few
+// reads, so one that can never succeed must not be tried often.
+const longestRetry = time.Hour
+
+// pursue syncs and serves one version until ctx ends, whatever goes wrong.
+func (a *agent) pursue(ctx context.Context, s *sighting) {
+	peer := s.peer
+	for wait := a.Every; ; wait = min(2*wait, max(longestRetry, a.Every)) {
+		err := a.attempt(ctx, peer, s)
+		if ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, source.ErrChanged) {
+			a.Log.Info("the version changed in mid-sync; what is unchanged will be kept")
+			poke(a.nudge)
+		} else {
+			a.Log.Error("the sync failed", "err", err, "retry_in", wait)
+		}
+		a.Report(node.Event{Event: "failed", Reason: err.Error()})
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(wait):
+		}
+		if fresh, _, err := a.Load(ctx); err == nil {
+			peer.Source = fresh.Source // the credentials may have been renewed
+		}
+	}
+}
+
+// attempt returns only with an error, or when ctx has ended.
+func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err error) {
+	if peer.Resolved, err = node.Resolve(ctx, peer.Source, s.listing, s.terms, peer.Roster, a.shelf.path(a.shelf.latest())); err != nil {
+		return err
+	}
+	v := a.shelf.place(peer.Job)
+	began := time.Now()
+	if err := a.inherit(ctx, v, peer.Job); err != nil {
+		return err
+	}
+	// The others are doing the same, some on slower disks, and are silent until they finish.
+	peer.Patience += time.Since(began)
+
+	done := make(chan struct{}, 1)
+	peer.Out, peer.Linger, peer.Log = a.shelf.path(v), node.Forever, a.Log
+	peer.Report = func(e node.Event) {
+		a.Report(e)
+		switch e.Event {
+		case "done":
+			poke(done)
+		case "mismatch":
+			poke(a.nudge)
+		}
+	}
+	n, stopped, err := a.Start(peer)
+	if err != nil {
+		return err
+	}
+	defer stopped()
+	ended := make(chan error, 1)
+	defer background(ctx, func(ctx context.Context) { ended <- n.Run(ctx) })()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-done:
+			if err := a.switchTo(v); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// inherit gives a version all that the others on the shelf have of it. Those
+// that were left unfinished are then of no more use.
+func (a *agent) inherit(ctx context.Context, v version, j *job.Job) error {
+	var donors []*replica.Replica
+	for _, other := range a.shelf.versions() {
+		if other == v {
+			continue
+		}
+		if donor, err := replica.Open(a.shelf.path(other)); err != nil {
+			a.Log.Warn("cannot reuse an earlier version", "err", err)
+		} else {
+			donors = append(donors, donor)
+		}
+	}
+	gained, err := replica.Inherit(ctx, a.shelf.path(v), j, donors)
+	if err != nil {
+		return err
+	}
+	a.Log.Info("syncing", "version", v, "unchanged", humanize.Bytes(uint64(gained)))
+	a.prune(v)
+	return nil
+}
+
+func (a *agent) switchTo(v version) error {
+	if err := a.shelf.setCurrent(v); err != nil {
+		return err
+	}
+	a.prune(v)
+	a.Log.Info("switched", "version", v)
+	a.Report(node.Event{Event: "switched", Path: a.shelf.path(v)})
+	poke(a.hook.due)
+	return nil
+}
+
+func (a *agent) prune(working version) {
+	if err := a.shelf.prune(a.Keep, working); err != nil {
+		a.Log.Warn("could not remove an old version", "err", err)
+	}
+}

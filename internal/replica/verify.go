@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"mete/internal/digest"
+)
+
+// A Flaw is one way in which a copy differs from what was synced.
+type Flaw struct {
+	Path    string `json:"path"`
+	Problem string `json:"problem"`
+}
+
+// Verify reads every byte of a published copy, and holds it against the roots
+// on record and any checksums that the job had. It returns the flaws by path.
+func (r *Replica) Verify(ctx context.Context) ([]Flaw, error) {
+	problems := make([]string, len(r.Job.Files))
+	expected := map[string]bool{}
+	var group errgroup.Group
+	group.SetLimit(workers)
+	for file, f := range r.Job.Files {
+		if !f.Seal {
+			expected[r.path(file)] = true
+			group.Go(func() error {
+				problems[file] = r.verifyFile(ctx, file)
+				return ctx.Err()
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	var flaws []Flaw
+	for file, problem := range problems {
+		if problem != "" {
+			flaws = append(flaws, Flaw{r.path(file), problem})
+		}
+	}
+	err := filepath.WalkDir(r.root, func(path string, e fs.DirEntry, err error) error {
+		if err == nil && !e.IsDir() && !expected[filepath.Clean(path)] {
+			flaws = append(flaws, Flaw{path, "not part of the dataset"})
+		}
+		return err
+	})
+	slices.SortFunc(flaws, func(a, b Flaw) int { return cmp.Compare(a.Path, b.Path) })
+	return flaws, err
+}
+
+// verifyFile says what is wrong with a file, if anything.
+func (r *Replica) verifyFile(ctx context.Context, file int) string {
+	want, layout := r.Job.Files[file], r.Job.Layout
+	switch info, err := os.Lstat(r.path(file)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return "missing"
+	case err != nil:
+		return err.Error()
+	case !info.Mode().IsRegular():
+		return "not a plain file"
+	case info.Size() != want.Size:
+		return fmt.Sprintf("has %d bytes instead of %d", info.Size(), want.Size)
+	}
+	f, err := os.Open(r.path(file))
+	if err != nil {
+		return err.Error()
+	}
+	defer f.Close()
+
+	sum, buf := digest.Hash(want.Checksum), make([]byte, min(want.Size, int64(layout.PieceSize())))
+	first, end := layout.FilePieces(file)
+	var bad []int
+	for piece := first; piece < end && ctx.Err() == nil; piece++ {
+		if data := buf[:layout.Piece(piece).Size]; !r.read(f, piece, data) {
+			bad = append(bad, piece)
+		} else if want.Checksum.Known() {
+			sum.Write(data)
+		}
+	}
+	switch {
+	case len(bad) > 0:
+		return fmt.Sprintf("%d of %d pieces differ from the record, the first at byte %d", len(bad), end-first, layout.Piece(bad[0]).Offset)
+	case want.Checksum.Known() && hex.EncodeToString(sum.Sum(nil)) != want.Checksum.Sum:
+		return fmt.Sprintf("does not match its %s checksum", want.Checksum.Algorithm)
+	}
+	return ""
+}
