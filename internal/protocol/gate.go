@@ -4,6 +4,8 @@ import (
 	"maps"
 
 	"mete/internal/bitset"
+	"mete/internal/dataset"
+	"mete/internal/job"
 	"mete/internal/quorum"
 )
 
@@ -17,9 +19,8 @@ type gate struct {
 	lacking bitset.Set
 	byDepth map[int]*quorum.Gate
 	// ranks is how many ranks are open, for each depth that some file is at.
-	ranks map[int]int
-	// quorumCredit is what a night with all f silent costs, in chunks.
-	quorumCredit float64
+	ranks  map[int]int
+	credit Credit
 }
 
 // updateGate reports whether the open ranks have changed.
@@ -58,29 +59,34 @@ func (p *Peer) gateFor(depth int) *quorum.Gate {
 	return g
 }
 
-// credit is how many chunks may be read on the strength of hints alone.
-func (p *Peer) credit() float64 {
-	return float64(p.files.deepest)*creditShares*p.job.Share() + p.gate.quorumCredit + float64(p.job.PieceChunks)
-}
+// A Credit is what a peer may read on the strength of hints alone.
+type Credit struct{ fixed, perDepth float64 }
 
-func (p *Peer) initGate() {
-	j := p.job
-	p.gate.byDepth = map[int]*quorum.Gate{}
+// NewCredit returns the credit of each peer of a job.
+func NewCredit(j *job.Job, t *quorum.Table) Credit {
 	var chunks int64
 	for n := range j.Files {
 		if j.ByQuorum(n) {
-			chunks += (j.Files[n].Size + int64(j.ChunkSize) - 1) / int64(j.ChunkSize)
+			chunks += dataset.CountChunks(j.Files[n:n+1], j.ChunkSize)
 		}
 	}
-	if chunks == 0 {
-		return
-	}
-	// The prefix in which the expected number of peers that answer makes a quorum.
+	// Those cost most with all f silent: the prefix in which the expected
+	// number of peers that answer makes a quorum.
 	readers, answering := 1, float64(j.Peers-j.Faulty)/float64(j.Peers)
-	for readers < j.Peers && float64(readers)*answering < float64(p.ledger.Table.Need(readers)) {
+	for readers < j.Peers && float64(readers)*answering < float64(t.Need(readers)) {
 		readers++
 	}
-	p.gate.quorumCredit = 1.1 * float64(readers) * float64(chunks) / float64(j.Peers)
+	silent := 1.1 * float64(readers) * float64(chunks) / float64(j.Peers)
+	return Credit{fixed: silent + float64(j.PieceChunks), perDepth: creditShares * j.Share()}
+}
+
+// Chunks is the credit of a peer whose deepest file is at this depth.
+func (c Credit) Chunks(depth int) float64 { return c.fixed + float64(depth)*c.perDepth }
+
+func (p *Peer) credit() float64 { return p.gate.credit.Chunks(p.files.deepest) }
+
+func (p *Peer) initGate() {
+	p.gate.byDepth, p.gate.credit = map[int]*quorum.Gate{}, NewCredit(p.job, p.ledger.Table)
 }
 
 // permits reports whether a read at this rank may start now.

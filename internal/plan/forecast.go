@@ -1,0 +1,112 @@
+package plan
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"math"
+	"slices"
+
+	"mete/internal/job"
+	"mete/internal/protocol"
+	"mete/internal/quorum"
+)
+
+// reads is what honest peers read, in chunks.
+type reads struct{ mean, worst float64 }
+
+func (r reads) plus(other reads) reads { return reads{r.mean + other.mean, r.worst + other.worst} }
+
+// each is the same number of reads for every peer.
+func each(chunks float64) reads { return reads{chunks, chunks} }
+
+func (q Question) forecast(j *job.Job) Forecast {
+	whole := each(float64(j.Layout.Chunks()))
+	quiet, bad, ceiling := whole, whole, whole
+	if j.Rule != job.Direct {
+		quiet, bad, ceiling = shared(j)
+	}
+	if j.Rule == job.Seal { // the trailer: the pages' hashes, and a footer that may straddle two chunks
+		trailer := each(math.Ceil(float64((len(j.SealPages)+3)*sha256.Size) / float64(j.ChunkSize)))
+		quiet, bad, ceiling, whole = quiet.plus(trailer), bad.plus(trailer), ceiling.plus(trailer), whole.plus(trailer)
+	}
+	night := func(r reads, peers int) Night {
+		// Nobody reads a chunk twice.
+		n := Night{Peer: int64(math.Ceil(min(r.worst, whole.worst))), Fleet: int64(math.Round(min(r.mean, whole.mean) * float64(peers)))}
+		n.Cost, n.Seconds = float64(n.Fleet)*q.Price/1e6, float64(q.bytes())/q.LinkRate
+		if q.VaultRate > 0 {
+			n.Seconds = max(n.Seconds, float64(n.Peer)/q.VaultRate)
+		}
+		return n
+	}
+	return Forecast{Rule: j.Rule, Quiet: night(quiet, j.Peers), Bad: night(bad, j.Peers-j.Faulty), Ceiling: night(ceiling, j.Peers)}
+}
+
+// shared is the cost of every rule under which peers share the reading.
+func shared(j *job.Job) (quiet, bad, ceiling reads) {
+	table := quorum.NewTable(j.Peers, j.Liars, max(j.Layout.Pieces(), 1), j.Declaration.Risk)
+	voted, single := group(j, true), group(j, false)
+
+	// Under the checksum rule forgers drive the fleet deeper, until every piece
+	// has an honest reader: as a rule at badDepth, and within the risk at deepest.
+	badDepth, deepest := 1, 1
+	if j.Rule == job.Checksum && j.Liars > 0 && single.pieces > 0 {
+		deepest = table.Quiet()
+		badDepth = min(1+int(math.Log(float64(single.pieces))/math.Log(float64(j.Peers)/float64(j.Liars))), deepest)
+	}
+	atDepth := func(depth int) *quorum.Gate { return quorum.DepthGate(j.Peers, j.Faulty, single.pieces, depth) }
+	quiet, bad = single.reads(atDepth(1).Quiet()), single.reads(atDepth(badDepth).Silent())
+	gated := single.most(atDepth(deepest))
+	if voted.pieces > 0 {
+		gate := quorum.QuorumGate(table, j.Peers, j.Faulty, voted.pieces)
+		quiet, bad, gated = quiet.plus(voted.reads(gate.Quiet())), bad.plus(voted.reads(gate.Silent())), gated+voted.most(gate)
+	}
+
+	spotChecks := each(float64(len(protocol.Samples(j, make(ed25519.PrivateKey, ed25519.PrivateKeySize))))) // as many for any key
+	quiet = quiet.plus(spotChecks)
+	if j.Rule.Signed() {
+		spotChecks = spotChecks.plus(each(float64(j.Liars))) // a dispute for each
+	}
+	// Wrong hints may use up the credit on pieces that the gate would never have opened.
+	ceiling = each(protocol.NewCredit(j, table).Chunks(deepest) + gated).plus(spotChecks)
+	return quiet, bad.plus(spotChecks), ceiling
+}
+
+// A pieceGroup is the pieces of a job that stand behind one gate.
+type pieceGroup struct {
+	peers, pieces int
+	chunks        float64
+	// scatter is the variance of the pieces' chunks within a stripe, where they are dealt out.
+	scatter float64
+}
+
+func group(j *job.Job, byQuorum bool) pieceGroup {
+	var sizes []float64
+	for i := range j.Layout.Pieces() {
+		if at := j.Layout.Piece(i); j.ByQuorum(at.File) == byQuorum {
+			sizes = append(sizes, float64(at.Chunks))
+		}
+	}
+	g := pieceGroup{peers: j.Peers, pieces: len(sizes)}
+	for stripe := range slices.Chunk(sizes, j.Peers) {
+		var sum, squares float64
+		for _, size := range stripe {
+			sum, squares = sum+size, squares+size*size
+		}
+		g.chunks += sum
+		g.scatter += max(squares-sum*sum/float64(len(stripe)), 0) / float64(g.pieces)
+	}
+	return g
+}
+
+// reads turns a cost in n/k into chunks. A cost takes all pieces to be alike, but
+// in a tree the unluckiest peer also draws more than its part of the large ones.
+func (g pieceGroup) reads(c quorum.Cost) reads {
+	peers := float64(g.peers)
+	drawn := c.Worst * float64(g.pieces) / peers
+	return reads{mean: c.Mean * g.chunks / peers, worst: c.Worst*g.chunks/peers + math.Sqrt(2*math.Log(peers)*drawn*g.scatter)}
+}
+
+// most is the most that a gate lets one peer read.
+func (g pieceGroup) most(gate *quorum.Gate) float64 {
+	return g.reads(quorum.Cost{Worst: gate.Ceiling()}).worst
+}

@@ -1,0 +1,142 @@
+// Package plan forecasts what a job will cost under each rule, before any read.
+// It takes its thresholds, gates and credit from the code that peers run.
+package plan
+
+import (
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/quorum"
+	"mete/internal/seal"
+)
+
+// A Question describes a dataset, a fleet and a vault.
+type Question struct {
+	Files       []dataset.File
+	Sealed      bool
+	Peers       int
+	ChunkSize   int
+	Declaration job.Declaration
+	Rule        job.Rule // empty picks the cheapest that is sound
+
+	Price     float64 // of a million reads
+	LinkRate  float64 // bytes a second into each peer
+	VaultRate float64 // chunks a second for each reader; 0 is no throttle
+}
+
+// A Plan is the answer. Its JSON form is the output of `mete plan --json`.
+type Plan struct {
+	Files  int     `json:"files"`
+	Bytes  int64   `json:"bytes"`
+	Chunks int64   `json:"chunks"`
+	Peers  int     `json:"peers"`
+	Faulty int     `json:"faulty"`
+	Liars  int     `json:"liars"`
+	Share  float64 `json:"share"` // n/((1-β)k) chunks
+
+	Rule job.Rule `json:"rule"`
+	Why  string   `json:"why"`
+	// Risk is the most that the chance of a wrong copy can be, if the declaration is true.
+	Risk  float64    `json:"risk"`
+	Rules []Forecast `json:"rules"`
+	// Floor is the least mean reads per peer, on a quiet night, of any protocol
+	// that survives these liars without a trusted hash. It is 0 if there are none.
+	Floor float64 `json:"floor_without_hash"`
+}
+
+// A Forecast is the price of one rule.
+type Forecast struct {
+	Rule job.Rule `json:"rule"`
+	// Obstacle says what would have to change before the rule could be used.
+	// The figures suppose that it has.
+	Obstacle string `json:"obstacle,omitempty"`
+	// Quiet is a night when every peer answers.
+	Quiet Night `json:"quiet"`
+	// Bad is one when all the faulty are silent, or forge if that costs more.
+	Bad Night `json:"bad"`
+	// Ceiling holds under any schedule, with every timer wrong. It leaves out
+	// reads that the vault cuts off or the disk loses, and a wrong checksum.
+	Ceiling Night `json:"ceiling"`
+}
+
+// A Night is what a first sync costs. Files that are unchanged cost nothing.
+type Night struct {
+	Peer  int64   `json:"peer_reads"`  // the unluckiest honest peer's, in chunks
+	Fleet int64   `json:"fleet_reads"` // all honest peers'
+	Cost  float64 `json:"cost"`
+	// Seconds is the least time that the link and the throttle allow.
+	Seconds float64 `json:"least_seconds"`
+}
+
+// Chosen returns the forecast for the rule that would apply.
+func (p *Plan) Chosen() Forecast {
+	return p.Rules[slices.IndexFunc(p.Rules, func(f Forecast) bool { return f.Rule == p.Rule })]
+}
+
+// Make answers a question.
+func Make(q Question) (*Plan, error) {
+	rule, why, err := job.Choose(q.Declaration, q.Files, q.Sealed, q.Rule)
+	if err != nil {
+		return nil, err
+	}
+	j, err := q.job(rule)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Files: len(q.Files), Bytes: q.bytes(), Chunks: dataset.CountChunks(q.Files, q.ChunkSize),
+		Peers: q.Peers, Faulty: j.Faulty, Liars: j.Liars, Rule: rule, Why: why}
+	p.Share = float64(p.Chunks) / ((1 - q.Declaration.Beta) * float64(q.Peers))
+	if rule.Signed() && j.Liars > 0 { // under either, a quorum settles a piece
+		p.Risk = q.Declaration.Risk
+		p.Floor = quorum.Floor(q.Peers, j.Liars, 0, p.Risk) * float64(p.Chunks) / float64(q.Peers)
+	}
+	for _, rule := range []job.Rule{job.Crash, job.Seal, job.Checksum, job.Quorum, job.Direct} {
+		if rule != job.Crash && rule != job.Direct && rule != p.Rule && q.Declaration.Beta >= 0.5 {
+			continue // no change to the vault would make it sound against liars
+		}
+		j, err := q.job(rule)
+		if err != nil {
+			return nil, err
+		}
+		f := q.forecast(j)
+		if _, _, err := job.Choose(q.Declaration, q.Files, q.Sealed, rule); err != nil {
+			_, f.Obstacle, _ = strings.Cut(err.Error(), ": ")
+		}
+		p.Rules = append(p.Rules, f)
+	}
+	return p, nil
+}
+
+func (q Question) bytes() (n int64) {
+	for _, f := range q.Files {
+		n += f.Size
+	}
+	return n
+}
+
+// job makes the job that a rule would run, supposing whatever the rule lacks.
+func (q Question) job(rule job.Rule) (*job.Job, error) {
+	s := job.Spec{Peers: q.Peers, Files: slices.Clone(q.Files), ChunkSize: q.ChunkSize, Rule: rule, Declaration: q.Declaration}
+	if d := &s.Declaration; rule.Signed() && !d.Byzantine {
+		d.Byzantine, d.Liars = true, d.Beta
+	}
+	if rule == job.Checksum && !slices.ContainsFunc(s.Files, func(f dataset.File) bool { return f.Checksum.Known() }) {
+		for n := range s.Files {
+			s.Files[n].Checksum.Algorithm = dataset.SHA256
+		}
+	}
+	if rule == job.Seal { // a real seal's piece size would take a billed read to learn
+		s.PieceChunks = seal.PieceChunks(q.bytes(), q.Peers, q.ChunkSize)
+		layout, err := dataset.NewLayout(q.Files, q.ChunkSize, s.PieceChunks)
+		if err != nil {
+			return nil, err
+		}
+		table := layout.Pieces() * sha256.Size
+		s.Files = append(s.Files, dataset.File{Size: int64(table), Seal: true})
+		s.SealPages = make([]dataset.Hash, (table+layout.PieceSize()-1)/layout.PieceSize())
+	}
+	return job.New(s)
+}

@@ -1,0 +1,69 @@
+package plan
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"mete/internal/job"
+)
+
+// String gives the plan for people.
+func (p *Plan) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Dataset  %s in %s, %s chunks\n", humanize.Bytes(uint64(p.Bytes)), english.Plural(p.Files, "file", ""), humanize.Comma(p.Chunks))
+	fmt.Fprintf(&b, "Fleet    %s, of which %d may fail and %d of those lie; a share is %s reads\n", english.Plural(p.Peers, "peer", ""), p.Faulty, p.Liars, whole(p.Share))
+	fmt.Fprintf(&b, "Rule     %s: %s\n", p.Rule, p.Why)
+	fmt.Fprintf(&b, "Risk     %s\n\n", p.risk())
+
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "rule\tnight\tworst peer's reads\tin shares\tfleet's reads\tcost\ttime, at least\t\n")
+	for _, f := range p.Rules {
+		name := string(f.Rule)
+		if f.Rule == p.Rule {
+			name = "-> " + name
+		}
+		row := func(label string, n Night) {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%.1f\t%s\t%.2f\t%s\t\n", name, label, humanize.Comma(n.Peer), float64(n.Peer)/max(p.Share, 1),
+				humanize.Comma(n.Fleet), n.Cost, time.Duration(n.Seconds*float64(time.Second)).Round(time.Second))
+			name = ""
+		}
+		if f.Rule == job.Direct {
+			row("any", f.Quiet)
+			continue
+		}
+		row("quiet", f.Quiet)
+		row("bad", f.Bad)
+		row("ceiling", f.Ceiling)
+	}
+	table.Flush()
+
+	b.WriteString("\nOn a bad night all the faulty peers are silent, or forge. The ceiling holds under any\nschedule, with every timer wrong; --max-reads sets a lower one.\n")
+	if p.Floor > 0 && p.Rule == job.Quorum {
+		fmt.Fprintf(&b, "With no trusted hash, no protocol can keep to this risk on under %s reads a peer.\n", whole(p.Floor))
+	}
+	for _, f := range p.Rules {
+		if f.Obstacle != "" {
+			fmt.Fprintf(&b, "Not %s: %s.\n", f.Rule, f.Obstacle)
+		}
+	}
+	return b.String()
+}
+
+func (p *Plan) risk() string {
+	switch {
+	case p.Risk > 0:
+		return fmt.Sprintf("at most %g of a wrong copy in each job, while no more than %d peers lie", p.Risk, p.Liars)
+	case p.Rule == job.Seal:
+		return "none while the seal is true, however many peers lie"
+	case p.Rule == job.Direct:
+		return "none, as nothing is taken from peers"
+	}
+	return "none while no peer lies; a single liar could corrupt every copy"
+}
+
+func whole(chunks float64) string { return humanize.Comma(int64(chunks + 0.5)) }
