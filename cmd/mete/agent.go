@@ -36,17 +36,14 @@ look. A new roster costs no reads either.`,
 			if cfg.Every <= 0 || cfg.Settle < 0 || cfg.Keep < 1 {
 				return usagef("--every and --keep must be above 0, and --settle cannot be negative")
 			}
-			screen := newScreen(flags.json, flags.verbose)
+			screen, err := flags.openScreen()
+			if err != nil {
+				return err
+			}
 			defer screen.close()
 			cfg.Dir, cfg.Log, cfg.Report = flags.out, screen.log, screen.report
 			cfg.Load = func(ctx context.Context) (node.Config, node.Terms, error) { return flags.config(ctx, args[0]) }
-			cfg.Start = func(peer node.Config) (*node.Node, func(), error) {
-				n, err := node.New(peer)
-				if err != nil {
-					return nil, nil, err
-				}
-				return n, screen.follow(n, peer.Job), nil
-			}
+			cfg.Start = screen.start
 			return agent.Run(cmd.Context(), cfg)
 		},
 	}

@@ -40,12 +40,12 @@ it, and the same command resumes.`,
 // peerFlags are the flags of every command that makes this machine a peer.
 type peerFlags struct {
 	termFlags
+	screenFlags
 	fleet, key, out, credentials string
 	listen, proxy                string
 	upload, download             byteRate
 	patience                     time.Duration
 	maxReads                     int64
-	json, verbose                bool
 }
 
 func (p *peerFlags) register(f *pflag.FlagSet) {
@@ -61,8 +61,7 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.Var(&p.download, "download-limit", "the most to take from peers each second")
 	f.StringVar(&p.listen, "listen", "", "the `address` to listen on (default all, at the roster's port)")
 	f.StringVar(&p.proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
-	f.BoolVar(&p.json, "json", false, "print events on standard output, a JSON object per line")
-	f.BoolVarP(&p.verbose, "verbose", "v", false, "also log each failed attempt to reach a peer")
+	p.screenFlags.register(f)
 }
 
 // config loads what the flags name. It does not contact the vault.
@@ -120,7 +119,10 @@ func (g *getFlags) get(ctx context.Context, rawURL string, adjust func(*node.Con
 	}
 	defer lock.Close()
 
-	screen := newScreen(g.json, g.verbose)
+	screen, err := g.openScreen()
+	if err != nil {
+		return err
+	}
 	defer screen.close()
 	cfg.Log, cfg.Report = screen.log, screen.report
 	listing, err := node.List(ctx, cfg.Source, terms, cfg.Log)
@@ -135,11 +137,11 @@ func (g *getFlags) get(ctx context.Context, rawURL string, adjust func(*node.Con
 			return err
 		}
 	}
-	n, err := node.New(cfg)
+	n, stop, err := screen.start(cfg)
 	if err != nil {
 		return err
 	}
-	defer screen.follow(n, cfg.Job)()
+	defer stop()
 	return n.Run(ctx)
 }
 

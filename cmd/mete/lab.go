@@ -53,6 +53,7 @@ peer needs room for a copy under $TMPDIR. Nothing is left behind, unless --keep 
 	flags.Float64Var(&f.slow, "slow", 1, "divide every rate by `FACTOR` and stretch the timeline, for a small machine")
 	flags.StringVar(&f.options.Keep, "keep", "", "keep the peers' disks and logs in this new `FOLDER`")
 	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build of mete, at `PATH`")
+	flags.StringVar(&f.options.Web, "web", "", "serve the fleet's status page at this `ADDRESS`; a port alone lets in only this machine")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with each peer's figures")
 	return cmd
 }
@@ -75,6 +76,7 @@ func (f *labFlags) run(cmd *cobra.Command, path string) error {
 		}
 	}
 	f.options.Watch = lab.Narrate(cmd.ErrOrStderr(), 10*time.Second)
+	f.options.Serving = func(url string) { fmt.Fprintln(cmd.ErrOrStderr(), "The status page is at", url) }
 	report, err := lab.Run(cmd.Context(), sc, f.options)
 	if err != nil {
 		return err

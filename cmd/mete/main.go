@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -29,17 +30,28 @@ func run(args []string) int {
 	root := rootCommand()
 	root.SetArgs(args)
 	started := false // errors before a command starts come from parsing its line
-	root.PersistentPreRun = func(*cobra.Command, []string) { started = true }
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := applySettings(cmd)
+		started = err == nil
+		return err
+	}
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitDone
 	}
-	fmt.Fprintln(os.Stderr, "mete:", err)
+	status := exitFailed
 	if !started || errors.As(err, new(usageError)) {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
-		return exitUsage
+		status = exitUsage
 	}
-	return exitFailed
+	if format, _ := cmd.Flags().GetString("log-format"); format == "json" {
+		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("failed", "err", err, "status", status)
+		return status
+	}
+	fmt.Fprintln(os.Stderr, "mete:", err)
+	if status == exitUsage {
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return status
 }
 
 // commands is filled by the file that defines each command.
@@ -47,14 +59,21 @@ var commands []func() *cobra.Command
 
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "mete",
-		Short:         "Copy a dataset from a metered vault to a whole fleet, reading it about once",
+		Use:   "mete",
+		Short: "Copy a dataset from a metered vault to a whole fleet, reading it about once",
+		Example: `  mete demo
+  mete fleet init hosts.txt --dir fleet
+  mete get https://vault.example/ref.tar --fleet fleet/fleet.json --key fleet/keys/a1.key --out ref.tar
+  mete status --fleet fleet/fleet.json --key fleet/keys/a1.key`,
+		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.PersistentFlags().String("config", "", "a TOML `file` of flags; see 'mete help settings'")
 	for _, command := range commands {
 		root.AddCommand(command())
 	}
+	offerChoices(root)
 	return root
 }
 

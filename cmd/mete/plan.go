@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"math"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -107,5 +109,5 @@ func (p *planFlags) list(ctx context.Context, rawURL string, terms node.Terms) (
 	if err != nil {
 		return node.Listing{}, err
 	}
-	return node.List(ctx, src, terms, newScreen(false, false).log)
+	return node.List(ctx, src, terms, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 }

@@ -4,40 +4,83 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
 	"mete/internal/job"
 	"mete/internal/node"
+	"mete/internal/status"
 )
 
-// A screen shows a peer's work: log lines and, on a terminal, a progress bar
-// on standard error; and events on standard output if they were asked for.
+// screenFlags say how a peer shows its work.
+type screenFlags struct {
+	json, verbose      bool
+	logFormat, metrics string
+}
+
+func (o *screenFlags) register(f *pflag.FlagSet) {
+	f.BoolVar(&o.json, "json", false, "print events on standard output, a JSON object per line")
+	f.StringVar(&o.logFormat, "log-format", "text", "the `format` of the log on standard error: text or json")
+	f.BoolVarP(&o.verbose, "verbose", "v", false, "also log each failed attempt to reach a peer")
+	f.StringVar(&o.metrics, "metrics", "", "serve /metrics for Prometheus at this `address`; a port alone lets in only this machine")
+}
+
+// A screen shows a peer's work: log lines and, on a terminal, a progress bar on
+// standard error; its status to members of the fleet; and, if they were asked
+// for, events on standard output and metrics.
 type screen struct {
 	log      *slog.Logger
 	terminal bool
+	reporter status.Reporter
+	metrics  *status.Server // nil without --metrics
 
 	mu     sync.Mutex
 	events *json.Encoder // nil without --json
 	bar    string        // as now shown
 }
 
-func newScreen(events, verbose bool) *screen {
-	s := &screen{terminal: term.IsTerminal(int(os.Stderr.Fd()))}
+func (o *screenFlags) openScreen() (*screen, error) {
+	s := &screen{reporter: status.Reporter{Version: version()}}
 	options := &slog.HandlerOptions{}
-	if verbose {
+	if o.verbose {
 		options.Level = slog.LevelDebug
 	}
-	s.log = slog.New(slog.NewTextHandler(s, options))
-	if events {
+	switch o.logFormat {
+	case "text":
+		s.log, s.terminal = slog.New(slog.NewTextHandler(s, options)), term.IsTerminal(int(os.Stderr.Fd()))
+	case "json":
+		s.log = slog.New(slog.NewJSONHandler(s, options))
+	default:
+		return nil, usagef("--log-format is %q, but must be text or json", o.logFormat)
+	}
+	if o.json {
 		s.events = json.NewEncoder(os.Stdout)
 	}
-	return s
+	if o.metrics != "" {
+		var err error
+		if s.metrics, err = status.Serve(o.metrics, s.reporter.Handler()); err != nil {
+			return nil, fmt.Errorf("--metrics: %w", err)
+		}
+		s.log.Info("serving metrics", "url", s.metrics.URL+"metrics")
+	}
+	return s, nil
+}
+
+// start makes a node, and shows its work until stop is called.
+func (s *screen) start(cfg node.Config) (n *node.Node, stop func(), err error) {
+	cfg.Status = s.reporter.Answer
+	if n, err = node.New(cfg); err != nil {
+		return nil, nil, err
+	}
+	s.reporter.Follow(cfg.Job, n.Status)
+	return n, s.follow(n, cfg.Job), nil
 }
 
 const eraseLine = "\r\x1b[K"
@@ -62,7 +105,12 @@ func (s *screen) setBar(bar string) {
 	}
 }
 
-func (s *screen) close() { s.setBar("") }
+func (s *screen) close() {
+	s.setBar("")
+	if s.metrics != nil {
+		s.metrics.Close()
+	}
+}
 
 func (s *screen) report(e node.Event) {
 	if s.events != nil {
@@ -105,14 +153,14 @@ func (s *screen) follow(n *node.Node, j *job.Job) (stop func()) {
 			}
 			s.report(node.Event{Event: "progress", HeldBytes: now.HeldBytes, TotalBytes: total, Reads: now.Reads})
 			part := float64(now.HeldBytes) / float64(max(total, 1))
-			shares := fmt.Sprintf("%.2f", float64(now.Reads)/max(j.Share(), 1))
+			shares := math.Round(100*float64(now.Reads)/max(j.Share(), 1)) / 100
 			if s.terminal {
 				const width = 24
 				filled := int(part * width)
-				s.setBar(fmt.Sprintf("[%s%s] %3.0f%% of %s  %s  %s shares  %d links", strings.Repeat("#", filled), strings.Repeat(".", width-filled),
+				s.setBar(fmt.Sprintf("[%s%s] %3.0f%% of %s  %s  %.2f shares  %d links", strings.Repeat("#", filled), strings.Repeat(".", width-filled),
 					100*part, humanize.Bytes(uint64(total)), time.Since(began).Round(time.Second), shares, now.Links))
 			} else if ticks%5 == 0 {
-				s.log.Info("progress", "percent", fmt.Sprintf("%.1f", 100*part), "shares_read", shares, "links", now.Links,
+				s.log.Info("progress", "percent", math.Floor(1000*part)/10, "shares_read", shares, "links", now.Links,
 					"suspects", len(now.Suspects), "convicted", len(now.Convicted), "depth", now.Depth)
 			}
 		}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,8 +21,6 @@ import (
 )
 
 func init() { commands = append(commands, vaultCommand) }
-
-const vaultPasswordEnv = "METE_VAULT_PASSWORD"
 
 type vaultFlags struct {
 	data    vaultDataFlags
@@ -57,7 +54,7 @@ between several.`,
 	f.cut.register(flags)
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:8400", "`ADDRESS` to listen on; :8400 lets other machines in")
 	flags.StringVar(&f.readers, "readers", "", "`FILE` with a name:password on each line")
-	flags.StringVar(&f.config.Password, "password", "", "let in any name with this `PASSWORD` (default $"+vaultPasswordEnv+")")
+	flags.StringVar(&f.config.Password, "password", "", "let in any name with this `PASSWORD`; METE_VAULT_PASSWORD keeps it off the command line")
 	flags.StringVar(&f.config.MeterFile, "meter", "", "`FILE` that keeps the meter across restarts")
 	flags.Float64Var(&f.config.Rate, "rate", 0, "`CHUNKS` a second for each reader (default: no limit)")
 	flags.BoolVar(&f.config.Digest, "digest", false, "publish each file's SHA-256")
@@ -99,7 +96,6 @@ func (f *vaultFlags) run(cmd *cobra.Command, args []string) error {
 func (f *vaultFlags) configure(args []string) (c vault.Config, err error) {
 	c = f.config
 	c.ChunkSize = f.cut.chunkSize
-	c.Password = cmp.Or(c.Password, os.Getenv(vaultPasswordEnv))
 	if err := f.cut.check(); err != nil {
 		return c, err
 	}

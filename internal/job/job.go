@@ -13,8 +13,8 @@ import (
 	"mete/internal/wire"
 )
 
-// version changes whenever peers of two builds could misread each other.
-const version = "mete/1"
+// Version changes whenever peers of two builds could misread each other.
+const Version = "mete/1"
 
 // A Spec is everything that gives a claim its meaning. It has no hosts and no
 // credentials, which may differ between peers.
@@ -79,7 +79,7 @@ func fraction(share float64, peers int) int {
 
 func (j *Job) hash() dataset.Hash {
 	h := sha256.New()
-	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", version, j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
+	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", Version, j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
 		j.Rule, j.Declaration.Byzantine, j.Faulty, j.Liars, math.Float64bits(j.Declaration.Risk), j.Seed, j.SealPages)
 	for _, f := range j.Files {
 		fmt.Fprintf(h, "%x %d %x %q %q %t\n", f.Name, f.Size, f.Version, f.Checksum.Algorithm, f.Checksum.Sum, f.Seal)
@@ -151,6 +151,6 @@ func (j *Job) String() string {
 	}
 	summed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Checksum.Known() })
 	return fmt.Sprintf("%s job=%x rule=%s faulty=%d liars=%d risk=%g roster=%x files=%d bytes=%d version=%x checksums=%t chunk=%d piece=%d seed=%q",
-		version, j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
+		Version, j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
 		versions.Sum(nil)[:4], summed, j.ChunkSize, j.Layout.PieceSize(), j.Seed)
 }

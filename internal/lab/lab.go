@@ -34,6 +34,9 @@ type Options struct {
 	Program string
 	// Keep names a new folder in which the disks and logs stay. By default nothing stays.
 	Keep string
+	// Web, if not empty, is an address for the fleet's status page. Serving is then told its URL.
+	Web     string
+	Serving func(url string)
 	// Watch is called several times a second, and last when the fleet has stopped.
 	Watch func(Status)
 }
@@ -80,6 +83,13 @@ func Run(ctx context.Context, sc *Scenario, options Options) (*Report, error) {
 	defer r.vaultPort.Close()
 	if err := r.enrol(); err != nil {
 		return nil, err
+	}
+	if r.Web != "" {
+		stop, err := r.servePage()
+		if err != nil {
+			return nil, err
+		}
+		defer stop()
 	}
 
 	ctx, fail := context.WithCancelCause(ctx)

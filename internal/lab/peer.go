@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,7 +61,7 @@ func (p *peer) start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.argv[0], p.argv[1:]...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=2"), log
+	cmd.Env, cmd.Stderr = append(slices.DeleteFunc(os.Environ(), isSetting), "GOMAXPROCS=2"), log
 	p.janitor.adopt(cmd)
 	events, err := cmd.StdoutPipe()
 	if err != nil {
@@ -76,6 +78,9 @@ func (p *peer) start() error {
 	go p.follow(p.process, events)
 	return nil
 }
+
+// isSetting picks out the user's own settings, which are meant for a real fleet.
+func isSetting(variable string) bool { return strings.HasPrefix(variable, "METE_") }
 
 func (p *peer) follow(proc *process, events io.Reader) {
 	defer close(proc.ended)

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"mete/internal/fleet"
+	"mete/internal/status"
 )
 
 // A Status is a glimpse of a run, for people to watch. Unlike a Report it takes the peers' word.
@@ -38,7 +41,7 @@ func (r *run) watch() {
 	if r.Watch == nil {
 		return
 	}
-	status := Status{Elapsed: time.Since(r.began), Steps: r.taken}
+	now := Status{Elapsed: time.Since(r.began), Steps: r.taken}
 	bill := r.vault.Bill()
 	for _, p := range r.peers {
 		said := p.witness.testify()
@@ -51,11 +54,34 @@ func (r *run) watch() {
 		case !said.doneAt.IsZero():
 			s.State = Done
 		}
-		if status.Peers = append(status.Peers, s); !s.Liar {
-			status.Reads += bill.Readers[p.name].Chunks
+		if now.Peers = append(now.Peers, s); !s.Liar {
+			now.Reads += bill.Readers[p.name].Chunks
 		}
 	}
-	r.Watch(status)
+	r.Watch(now)
+}
+
+// servePage shows what `mete status --web` would. It dials the peers past the relay, so it sees through partitions.
+func (r *run) servePage() (stop func(), err error) {
+	roster, err := fleet.Load(fleet.RosterPath(r.fleetDir()))
+	if err != nil {
+		return nil, err
+	}
+	key, err := fleet.LoadKey(fleet.KeyPath(r.fleetDir(), r.peers[0].name))
+	if err != nil {
+		return nil, err
+	}
+	watcher, err := status.NewWatcher(roster, key, status.Options{Every: time.Second, Timeout: 2 * time.Second})
+	if err != nil {
+		return nil, err
+	}
+	server, err := status.Serve(r.Web, watcher.Handler())
+	if err != nil {
+		watcher.Close()
+		return nil, fmt.Errorf("--web: %w", err)
+	}
+	r.Serving(server.URL)
+	return func() { server.Close(); watcher.Close() }, nil
 }
 
 // Honest counts the honest peers that are up, and those of them that are done, and says how much they hold on average.

@@ -84,18 +84,9 @@ type Mesh struct {
 // Listen opens this peer's port. Nothing is accepted until Start.
 func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{cfg: cfg, upload: limiter(cfg.Upload), download: limiter(cfg.Download)}
-	direct := &net.Dialer{KeepAlive: -1} // pulses do that job
-	m.dialer = direct
-	if cfg.Proxy != "" {
-		u, err := url.Parse(cfg.Proxy)
-		if err != nil || u.Scheme != "socks5" {
-			return nil, errors.New("--peer-proxy must look like socks5://[user:password@]host:port")
-		}
-		via, err := proxy.FromURL(u, direct)
-		if err != nil {
-			return nil, fmt.Errorf("--peer-proxy: %w", err)
-		}
-		m.dialer = via.(proxy.ContextDialer)
+	var err error
+	if m.dialer, err = NewDialer(cfg.Proxy); err != nil {
+		return nil, err
 	}
 	addr := cfg.Listen
 	if addr == "" {
@@ -104,12 +95,28 @@ func Listen(cfg Config) (*Mesh, error) {
 	}
 	listen := net.ListenConfig{KeepAlive: -1}
 	listen.SetMultipathTCP(false)
-	var err error
 	if m.listener, err = listen.Listen(context.Background(), "tcp", addr); err != nil {
 		return nil, fmt.Errorf("%w; stop whatever holds that port, or give this peer another in the roster", err)
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
+}
+
+// NewDialer returns the way to peers: direct, or through a socks5:// proxy if one is given.
+func NewDialer(proxyURL string) (proxy.ContextDialer, error) {
+	direct := &net.Dialer{KeepAlive: -1} // pulses do that job
+	if proxyURL == "" {
+		return direct, nil
+	}
+	u, err := url.Parse(proxyURL)
+	if err != nil || u.Scheme != "socks5" {
+		return nil, errors.New("--peer-proxy must look like socks5://[user:password@]host:port")
+	}
+	via, err := proxy.FromURL(u, direct)
+	if err != nil {
+		return nil, fmt.Errorf("--peer-proxy: %w", err)
+	}
+	return via.(proxy.ContextDialer), nil
 }
 
 func limiter(bytesPerSecond int64) *rate.Limiter {

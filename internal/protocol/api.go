@@ -195,6 +195,7 @@ type (
 type Status struct {
 	HeldBytes int64
 	Reads     int64 // chunks asked of the vault
+	Credit    int64 // what Reads may reach on hints alone
 	Links     int
 	Depth     int // the deepest that any file has gone under the checksum rule
 	Suspects  []int

@@ -255,6 +255,9 @@ func (p *Peer) checkComplete() {
 func (p *Peer) Status() Status {
 	s := Status{HeldBytes: p.pieces.heldBytes, Reads: p.reader.spent, Links: len(p.mesh.links),
 		Depth: p.files.deepest, Complete: p.complete, Waiting: p.reader.waiting}
+	if s.Credit = int64(p.credit()) + p.reader.spotReads; p.job.Rule == job.Direct {
+		s.Credit = p.job.Layout.Chunks()
+	}
 	for peer := range p.job.Peers {
 		if p.ledger.Convicted(peer) {
 			s.Convicted = append(s.Convicted, peer)

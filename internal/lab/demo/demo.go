@@ -23,8 +23,9 @@ import (
 var scenario string
 
 // Run plays the demo with peers that run program. On a terminal with room it
-// draws the fleet live, and anywhere else it writes plain lines.
-func Run(ctx context.Context, program string, seed uint64, out io.Writer) error {
+// draws the fleet live, and anywhere else it writes plain lines. If web is an
+// address, the fleet's status page is served there meanwhile.
+func Run(ctx context.Context, program string, seed uint64, web string, out io.Writer) error {
 	sc, err := lab.ReadScenario(strings.NewReader(scenario))
 	if err != nil {
 		return err
@@ -39,7 +40,8 @@ func Run(ctx context.Context, program string, seed uint64, out io.Writer) error 
 	if fits(out, sc) {
 		live = &screen{out: out}
 	}
-	report, err := lab.Run(ctx, sc, lab.Options{Program: program, Watch: func(s lab.Status) {
+	serving := func(url string) { fmt.Fprintf(out, "You can also watch at %s\n\n", url) }
+	report, err := lab.Run(ctx, sc, lab.Options{Program: program, Web: web, Serving: serving, Watch: func(s lab.Status) {
 		caught := story.follow(s)
 		if live != nil {
 			live.draw(frame(s, &story))

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+func init() { commands = append(commands, settingsTopic) }
+
+func settingsTopic() *cobra.Command {
+	return &cobra.Command{
+		Use:   "settings",
+		Short: "How flags, the environment and a config file combine",
+		Long: `Any flag of any command can also be set in the environment, or in a TOML file
+named by --config or METE_CONFIG. For --max-reads of 'mete get', the first of
+these that is present wins:
+
+  --max-reads 9000            on the command line
+  METE_GET_MAX_READS=9000     in the environment, for this command
+  METE_MAX_READS=9000         in the environment, for all that have the flag
+  max-reads = 9000            in the file, under [get]
+  max-reads = 9000            in the file, above any heading
+
+A subcommand's names are METE_FLEET_INIT_DIR and [fleet.init]. An empty variable
+counts as unset. A key in the file that is no flag is an error. Relative paths are
+taken from the working directory, wherever they were given.`,
+	}
+}
+
+// applySettings fills in the flags that the command line left out. They then
+// count as given, so no command can tell where a value came from.
+func applySettings(cmd *cobra.Command) error {
+	flags := cmd.Flags()
+	path := strings.Fields(cmd.CommandPath())[1:]
+	if err := applyEnvironment(flags, path); err != nil {
+		return err
+	}
+	name, _ := flags.GetString("config")
+	if name == "" {
+		return nil
+	}
+	var file map[string]any
+	if _, err := toml.DecodeFile(name, &file); err != nil {
+		return fmt.Errorf("--config %s: %w", name, err)
+	}
+	if err := checkSection(cmd.Root(), file); err != nil {
+		return fmt.Errorf("--config %s: %w; see 'mete help settings'", name, err)
+	}
+	if err := applySection(flags, file, path); err != nil {
+		return fmt.Errorf("--config %s: %w", name, err)
+	}
+	return nil
+}
+
+func settable(f *pflag.Flag) bool {
+	return f != nil && !f.Changed && f.Annotations[cobra.FlagSetByCobraAnnotation] == nil // as --help is
+}
+
+func applyEnvironment(flags *pflag.FlagSet, path []string) (err error) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		for n := len(path); n >= 0 && settable(f) && err == nil; n-- {
+			words := slices.Concat([]string{"mete"}, path[:n], []string{f.Name})
+			variable := strings.ToUpper(strings.ReplaceAll(strings.Join(words, "_"), "-", "_"))
+			if value := os.Getenv(variable); value != "" {
+				if err = flags.Set(f.Name, value); err != nil {
+					err = fmt.Errorf("$%s: %w", variable, err)
+				}
+			}
+		}
+	})
+	return err
+}
+
+// applySection follows path into the file, and applies the innermost section first.
+func applySection(flags *pflag.FlagSet, section map[string]any, path []string) error {
+	if len(path) > 0 {
+		inner, _ := section[path[0]].(map[string]any)
+		if err := applySection(flags, inner, path[1:]); err != nil {
+			return err
+		}
+	}
+	for key, value := range section {
+		if _, heading := value.(map[string]any); !heading && settable(flags.Lookup(key)) {
+			if err := flags.Set(key, fmt.Sprint(value)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkSection checks the whole file, also the parts for other commands: a
+// misspelt "faults" that went unnoticed would leave a fleet trusting its liars.
+func checkSection(cmd *cobra.Command, section map[string]any) error {
+	for _, key := range slices.Sorted(maps.Keys(section)) {
+		switch value := section[key].(type) {
+		case map[string]any:
+			i := slices.IndexFunc(cmd.Commands(), func(sub *cobra.Command) bool { return sub.Name() == key })
+			if i < 0 {
+				return fmt.Errorf("there is a heading for '%s %s', which is not a command", cmd.CommandPath(), key)
+			}
+			if err := checkSection(cmd.Commands()[i], value); err != nil {
+				return err
+			}
+		case string, bool, int64, float64:
+			if key == "config" {
+				return errors.New("one file cannot name another")
+			}
+			if !hasFlag(cmd, key) {
+				return fmt.Errorf("%q is not a flag of '%s', or of any command under it", key, cmd.CommandPath())
+			}
+		default:
+			return fmt.Errorf("%q must be a string, a number, true or false", key)
+		}
+	}
+	return nil
+}
+
+func hasFlag(cmd *cobra.Command, name string) bool {
+	return cmd.Flags().Lookup(name) != nil ||
+		slices.ContainsFunc(cmd.Commands(), func(sub *cobra.Command) bool { return hasFlag(sub, name) })
+}

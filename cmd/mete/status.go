@@ -1,0 +1,94 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"mete/internal/fleet"
+	"mete/internal/status"
+)
+
+func init() { commands = append(commands, statusCommand) }
+
+type statusFlags struct {
+	fleet, key, web string
+	options         status.Options
+	all, json       bool
+}
+
+func statusCommand() *cobra.Command {
+	var s statusFlags
+	cmd := &cobra.Command{
+		Use:   "status --fleet FILE --key FILE",
+		Short: "Show how the whole fleet is doing, here or on a web page",
+		Long: `Status asks every peer how it is doing, at the peer's own port, and sums up:
+progress by region, who is slow, silent or convicted, the reads, and the time left.
+Peers answer only to a key on the roster; any peer's will do, even one in use.
+
+With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
+Otherwise it fails if no peer answers.`,
+		Example: `  mete status --fleet fleet.json --key a1.key
+  mete status --fleet fleet.json --key a1.key --web 7947
+  mete status --config /etc/mete/mete.toml --json | jq .states`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return s.run(cmd) },
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&s.fleet, "fleet", "", "the roster `file`")
+	f.StringVar(&s.key, "key", "", "the key `file` of any peer")
+	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")
+	f.BoolVar(&s.all, "all", false, "list every peer, not only some that need attention")
+	f.BoolVar(&s.json, "json", false, "print everything as one JSON object")
+	f.DurationVar(&s.options.Timeout, "timeout", status.DefaultTimeout, "how long a peer may take to answer")
+	f.DurationVar(&s.options.Every, "refresh", status.DefaultEvery, "with --web, the least time between questions to a peer")
+	f.StringVar(&s.options.Proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
+	return cmd
+}
+
+func (s *statusFlags) run(cmd *cobra.Command) error {
+	switch {
+	case s.fleet == "" || s.key == "":
+		return usagef("--fleet and --key are both needed")
+	case s.options.Timeout <= 0 || s.options.Every <= 0:
+		return usagef("--timeout and --refresh must be above 0")
+	}
+	roster, err := fleet.Load(s.fleet)
+	if err != nil {
+		return err
+	}
+	key, err := fleet.LoadKey(s.key)
+	if err != nil {
+		return err
+	}
+	watcher, err := status.NewWatcher(roster, key, s.options)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+
+	ctx, out := cmd.Context(), cmd.OutOrStdout()
+	if s.web != "" {
+		server, err := status.Serve(s.web, watcher.Handler())
+		if err != nil {
+			return fmt.Errorf("--web: %w", err)
+		}
+		defer server.Close()
+		fmt.Fprintln(out, server.URL)
+		<-ctx.Done()
+		return nil
+	}
+	view := watcher.Refresh(ctx)
+	if s.json {
+		err = json.NewEncoder(out).Encode(view)
+	} else {
+		err = view.WriteText(out, s.all)
+	}
+	if err == nil && view.Job == nil {
+		err = errors.New("no peer answered; the fleet has not started, has finished and left, or is behind a firewall")
+	}
+	return err
+}

@@ -1,0 +1,176 @@
+// Package status shows a fleet at work, without being part of the work.
+//
+// Each peer has a Reporter, which does nothing until a member of the fleet dials
+// the peer's own port and asks. A Watcher asks everyone, and sums up the Reports
+// as a View, which is shown as text, as a web page and as Prometheus metrics.
+//
+// A Report is only its author's word, and the author may lie. So a View takes the
+// job from the majority, names who makes each accusation, and decides nothing.
+package status
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"mete/internal/job"
+	"mete/internal/protocol"
+)
+
+// A Job is what all peers of one sync say alike.
+type Job struct {
+	ID     string  `json:"id"`
+	Roster string  `json:"roster"`
+	Rule   string  `json:"rule"`
+	Bytes  int64   `json:"bytes"`
+	Chunks int64   `json:"chunks"`
+	Share  float64 `json:"share"` // chunks
+	Faulty int     `json:"faulty"`
+	Liars  int     `json:"liars"`
+}
+
+// A Report is what a peer says of itself and of the others.
+type Report struct {
+	Version   string  `json:"version"`
+	Job       Job     `json:"job"`
+	Seconds   float64 `json:"seconds"`       // since this run of the job began
+	Resumed   int64   `json:"resumed_bytes"` // held at that time
+	Held      int64   `json:"held_bytes"`
+	Reads     int64   `json:"reads"`
+	Credit    int64   `json:"credit"`
+	Links     int     `json:"links"`
+	Done      bool    `json:"done"`
+	Waiting   string  `json:"waiting,omitempty"`
+	Suspects  peerSet `json:"suspects,omitempty"`
+	Convicted peerSet `json:"convicted,omitempty"`
+}
+
+// Bounds on what a Report may make its reader hold.
+const (
+	maxReport = 32 << 10 // two peerSets of the largest fleet fit
+	maxWord   = 64       // characters
+	maxText   = 400
+	maxNumber = 1 << 52 // exact in a browser, too
+)
+
+var errGarbled = errors.New("its answer makes no sense; it may run another version of mete, or lie")
+
+// readReport takes nothing on trust: whatever it returns is safe to show and to compute with.
+func readReport(from io.Reader) (*Report, error) {
+	text, err := io.ReadAll(io.LimitReader(from, maxReport+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) == 0 {
+		return nil, errors.New("it has no job to report on")
+	}
+	r := new(Report)
+	if len(text) > maxReport || json.Unmarshal(text, r) != nil {
+		return nil, errGarbled
+	}
+	j := &r.Job
+	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars),
+		r.Seconds, float64(r.Resumed), float64(r.Held), float64(r.Reads), float64(r.Credit), float64(r.Links)} {
+		if n < 0 || n > maxNumber {
+			return nil, errGarbled
+		}
+	}
+	r.Held = min(r.Held, j.Bytes)
+	for _, word := range []*string{&r.Version, &j.ID, &j.Roster, &j.Rule} {
+		*word = printable(*word, maxWord)
+	}
+	r.Waiting = printable(r.Waiting, maxText)
+	return r, nil
+}
+
+// printable shortens text, and takes out whatever could steer a terminal.
+func printable(text string, limit int) string {
+	return strings.Map(func(c rune) rune {
+		if limit--; limit < 0 {
+			return -1
+		}
+		if !unicode.IsPrint(c) {
+			return '?'
+		}
+		return c
+	}, text)
+}
+
+// part is the fraction of the dataset that the peer holds.
+func (r *Report) part() float64 {
+	if r.Done {
+		return 1
+	}
+	return float64(r.Held) / float64(max(r.Job.Bytes, 1))
+}
+
+// A peerSet has a bit for each place in the roster, so nobody can be named twice.
+type peerSet []byte
+
+func newPeerSet(peers []int) (s peerSet) {
+	for _, p := range peers {
+		for len(s) <= p/8 {
+			s = append(s, 0)
+		}
+		s[p/8] |= 1 << (p % 8)
+	}
+	return s
+}
+
+// each visits the members below limit.
+func (s peerSet) each(limit int, visit func(peer int)) {
+	for p := range min(8*len(s), limit) {
+		if s[p/8]&(1<<(p%8)) != 0 {
+			visit(p)
+		}
+	}
+}
+
+// A Reporter speaks for one peer, through any number of jobs.
+type Reporter struct {
+	Version string
+
+	mu     sync.Mutex
+	look   func() protocol.Status // nil until the first job
+	began  time.Time
+	report Report
+	made   time.Time
+}
+
+// reportLife is how long a Report is reused, so that no flood of questions keeps the peer from its work.
+const reportLife = 200 * time.Millisecond
+
+// Follow makes j the job that is reported on. The last job stays so until the next.
+func (r *Reporter) Follow(j *job.Job, look func() protocol.Status) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.look, r.began, r.made = look, time.Now(), time.Time{}
+	r.report = Report{Version: r.Version, Resumed: look().HeldBytes, Job: Job{
+		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
+		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars,
+	}}
+}
+
+func (r *Reporter) current() (Report, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.look != nil && time.Since(r.made) > reportLife {
+		s, to := r.look(), &r.report
+		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, s.Waiting
+		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
+		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
+	}
+	return r.report, r.look != nil
+}
+
+// Answer writes a Report to a member of the fleet. It is meant for node.Config.Status.
+func (r *Reporter) Answer(conn net.Conn) {
+	if report, ok := r.current(); ok {
+		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
+	}
+}

@@ -1,0 +1,106 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// listed is how many peers of each state the short form names.
+const listed = 5
+
+// WriteText shows the View to a person: every peer if all is set, and otherwise a few of those that need attention.
+func (v *View) WriteText(w io.Writer, all bool) error {
+	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	if v.Job == nil {
+		fmt.Fprintf(out, "None of the %d peers answers.\n", v.Size)
+	} else {
+		v.writeSummary(out)
+		fmt.Fprintln(out, "\nREGION\tHELD\tPEERS")
+		for _, g := range v.Regions {
+			fmt.Fprintf(out, "%s\t%s\t%s\n", g.Name, percent(g.Part), g.census())
+		}
+	}
+	v.writePeers(out, all)
+	return out.Flush()
+}
+
+func (v *View) writeSummary(out io.Writer) {
+	j := v.Job
+	fmt.Fprintf(out, "Job\t%s: %s under the %s rule; %d of %d peers may fail, %d may lie\n", j.ID, humanize.Bytes(uint64(j.Bytes)), j.Rule, j.Faulty, v.Size, j.Liars)
+	if !v.Agreed {
+		fmt.Fprintln(out, "\tNo majority of the roster says so, so all of this is doubtful.")
+	}
+	fmt.Fprintf(out, "Held\t%s; %s\n", percent(v.Part), v.census())
+	if v.LastLeft > 0 {
+		fmt.Fprintf(out, "Time left\t%s for the median peer, %s for the last\n", duration(v.TypicalLeft), duration(v.LastLeft))
+	}
+	fmt.Fprintf(out, "Reads\t%.2f shares for the median peer, %.2f at most, against a credit of %.2f\n", j.shares(v.Reads.Median), j.shares(v.Reads.Most), j.shares(v.Reads.Credit))
+	fmt.Fprintf(out, "Bill\t%s chunks so far; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
+}
+
+func (v *View) writePeers(out io.Writer, all bool) {
+	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool {
+		return !all && p.AccusedBy == 0 && (p.State == Done || p.State == Left || p.State == Working)
+	})
+	if len(peers) == 0 {
+		return
+	}
+	slices.SortStableFunc(peers, func(a, b Peer) int {
+		return cmp.Or(slices.Index(states, b.State)-slices.Index(states, a.State), cmp.Compare(a.Part, b.Part))
+	})
+	fmt.Fprintln(out, "\nPEER\tREGION\tSTATE\tHELD\tREADS\tNOTE")
+	shown, hidden := map[State]int{}, 0
+	for _, p := range peers {
+		if shown[p.State]++; !all && shown[p.State] > listed {
+			hidden++
+			continue
+		}
+		held, reads := "-", "-"
+		if p.Counted {
+			held, reads = percent(p.Part), humanize.Comma(p.Reads)
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%s\n", p.Name, p.Region, p.State, held, reads, p.remarks())
+	}
+	if hidden > 0 {
+		fmt.Fprintf(out, "and %d more; --all lists every peer\n", hidden)
+	}
+}
+
+func (p *Peer) remarks() string {
+	if p.AccusedBy == 0 {
+		return p.Note
+	}
+	who := strings.Join(p.Accusers, ", ")
+	if more := p.AccusedBy - len(p.Accusers); more > 0 {
+		who += fmt.Sprintf(" and %d more", more)
+	}
+	if p.State == Convicted {
+		return "by " + who
+	}
+	return strings.TrimSuffix("accused by "+who+", who may be lying; "+p.Note, "; ")
+}
+
+func (g *Group) census() string {
+	var counts []string
+	for _, s := range states {
+		if n := g.States[s]; n > 0 {
+			counts = append(counts, fmt.Sprintf("%d %s", n, s))
+		}
+	}
+	return strings.Join(counts, ", ")
+}
+
+func (j *Job) shares(chunks int64) float64 { return float64(chunks) / max(j.Share, 1) }
+
+// percent rounds down, so that 100% means all.
+func percent(part float64) string { return fmt.Sprintf("%.0f%%", math.Floor(100*part+1e-9)) }
+
+func duration(seconds float64) time.Duration { return time.Duration(math.Ceil(seconds)) * time.Second }

@@ -1,0 +1,259 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"mete/internal/fleet"
+)
+
+// A State is the one word that best describes a peer.
+type State string
+
+// The states, of which a peer is in the first that fits.
+const (
+	Convicted State = "convicted" // by more peers than may lie, so by an honest one
+	Unasked   State = "unasked"   // its first answer is still awaited
+	Left      State = "left"      // it was done, and no longer answers
+	Silent    State = "silent"
+	Astray    State = "astray" // it works on another job than most
+	Done      State = "done"
+	Waiting   State = "waiting" // it cannot go on, and says why
+	Slow      State = "slow"
+	Working   State = "working"
+)
+
+// states is in the order in which they are shown: good news first.
+var states = []State{Done, Left, Working, Slow, Waiting, Astray, Silent, Convicted, Unasked}
+
+const (
+	slowLag       = 0.15 // a slow peer is this part of the dataset behind the median
+	namedAccusers = 3
+	never         = 1e7 // seconds; a longer estimate is not worth showing
+)
+
+// A View is the fleet at one moment. Its figures leave out the convicted, and peers on other jobs.
+type View struct {
+	// Job is what most peers say they work on, or nil if none has answered.
+	Job *Job `json:"job"`
+	// Agreed says that more than half of the roster describe Job alike. Otherwise
+	// its figures may be a liars' invention, and nobody is shown as convicted.
+	Agreed bool `json:"agreed"`
+	Group
+	Regions []Group `json:"regions"`
+	Reads   Reads   `json:"reads"`
+	// The time until the median and the last working peer are done, at their recent rates. Zero if unknown.
+	TypicalLeft float64 `json:"typical_seconds_left"`
+	LastLeft    float64 `json:"last_seconds_left"`
+	Peers       []Peer  `json:"peers"`
+}
+
+// A Group sums up a region, or the whole fleet.
+type Group struct {
+	Name   string        `json:"name,omitempty"`
+	Size   int           `json:"size"`
+	States map[State]int `json:"states"`
+	Part   float64       `json:"part"` // of the dataset, on average over the peers that are present or done
+
+	present int
+}
+
+// Reads are in chunks, as the peers count them. Only the vault's meter is beyond doubt.
+type Reads struct {
+	Total  int64 `json:"total"`
+	Median int64 `json:"median"`
+	Most   int64 `json:"most"`
+	// Credit is what the median peer may read on hints alone. Beyond it, only its own progress permits more.
+	Credit int64 `json:"credit"`
+	// Direct is what the same peers would read for the whole job, without mete.
+	Direct float64 `json:"direct"`
+}
+
+// A Peer is one line of the roster, with its latest word and what others say of it.
+type Peer struct {
+	Name    string  `json:"name"`
+	Region  string  `json:"region"`
+	Zone    string  `json:"zone,omitempty"`
+	State   State   `json:"state"`
+	Note    string  `json:"note,omitempty"`
+	Version string  `json:"version,omitempty"`
+	Counted bool    `json:"counted"` // in the View's figures
+	Part    float64 `json:"part"`
+	Rate    float64 `json:"bytes_per_second"`
+	Left    float64 `json:"seconds_left"` // zero if unknown
+	Reads   int64   `json:"reads"`
+	Links   int     `json:"links"`
+
+	SuspectedBy int      `json:"suspected_by"`
+	AccusedBy   int      `json:"accused_by"`
+	Accusers    []string `json:"accusers,omitempty"` // the first few
+}
+
+func newView(roster *fleet.Roster, witnesses []witness) *View {
+	v := &View{Peers: make([]Peer, len(witnesses))}
+	for i, p := range roster.Peers {
+		v.Peers[i] = Peer{Name: p.Name, Region: p.Region, Zone: p.Zone}
+	}
+	v.chooseJob(witnesses)
+	// Places in another roster name other peers.
+	if v.Job != nil && v.Job.Roster == short(roster.ID()) {
+		v.hearAccusations(witnesses)
+	}
+	for i := range witnesses {
+		v.describe(&v.Peers[i], &witnesses[i])
+	}
+	v.findSlow()
+	v.sumUp(witnesses)
+	return v
+}
+
+// chooseJob follows the peers that answer, and only failing those the last words of the rest.
+func (v *View) chooseJob(witnesses []witness) {
+	answering, all := map[Job]int{}, map[Job]int{}
+	for _, w := range witnesses {
+		if w.report == nil {
+			continue
+		}
+		j := &w.report.Job
+		if all[*j]++; w.err == nil {
+			answering[*j]++
+		}
+		if v.Job == nil || cmp.Or(answering[*j]-answering[*v.Job], all[*j]-all[*v.Job]) > 0 {
+			v.Job = j
+		}
+	}
+	v.Agreed = v.Job != nil && all[*v.Job] > len(witnesses)/2
+}
+
+func (v *View) onJob(w *witness) bool { return w.report != nil && w.report.Job == *v.Job }
+
+func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.Liars }
+
+// hearAccusations counts who accuses whom, and then again without the word of the convicted.
+func (v *View) hearAccusations(witnesses []witness) {
+	for i := range witnesses {
+		if w := &witnesses[i]; v.onJob(w) {
+			w.report.Convicted.each(len(v.Peers), func(accused int) { v.Peers[accused].AccusedBy++ })
+		}
+	}
+	for i := range v.Peers {
+		p := &v.Peers[i]
+		if v.convicted(p) {
+			p.State = Convicted
+		}
+		p.AccusedBy = 0
+	}
+	for i := range witnesses {
+		w := &witnesses[i]
+		if !v.onJob(w) || v.Peers[i].State == Convicted {
+			continue
+		}
+		w.report.Convicted.each(len(v.Peers), func(accused int) {
+			p := &v.Peers[accused]
+			if p.AccusedBy++; len(p.Accusers) < namedAccusers {
+				p.Accusers = append(p.Accusers, v.Peers[i].Name)
+			}
+		})
+		if w.err == nil && !w.report.Done { // suspicion goes stale, unlike a conviction
+			w.report.Suspects.each(len(v.Peers), func(suspect int) { v.Peers[suspect].SuspectedBy++ })
+		}
+	}
+}
+
+func (v *View) describe(p *Peer, w *witness) {
+	r := w.report
+	if r != nil {
+		p.Version = r.Version
+	}
+	if v.onJob(w) {
+		p.Counted, p.Part, p.Reads, p.Links = p.State != Convicted, r.part(), r.Reads, r.Links
+	}
+	switch {
+	case p.State == Convicted:
+	case r == nil && w.err == nil:
+		p.State = Unasked
+	case w.err != nil && v.onJob(w) && r.Done:
+		p.State = Left
+	case w.err != nil:
+		p.State, p.Note = Silent, printable(w.err.Error(), maxText)
+	case !v.onJob(w):
+		p.State = Astray
+		p.Note = fmt.Sprintf("it describes job %s (rule %s, %d bytes, roster %s)", r.Job.ID, r.Job.Rule, r.Job.Bytes, r.Job.Roster)
+	case r.Done:
+		p.State = Done
+	case r.Waiting != "":
+		p.State, p.Note = Waiting, r.Waiting
+	default:
+		p.State, p.Rate = Working, w.rate()
+		if left := float64(r.Job.Bytes-r.Held) / p.Rate; left < never {
+			p.Left = left
+		}
+	}
+}
+
+// present reports whether a peer's progress says anything about the fleet's.
+func (p *Peer) present() bool { return p.Counted && p.State != Silent }
+
+func (v *View) findSlow() {
+	var parts []float64
+	for _, p := range v.Peers {
+		if p.present() {
+			parts = append(parts, p.Part)
+		}
+	}
+	typical, _ := medianAndMost(parts)
+	for i := range v.Peers {
+		if p := &v.Peers[i]; p.State == Working && p.Part < typical-slowLag {
+			p.State, p.Note = Slow, fmt.Sprintf("the median peer holds %s", percent(typical))
+		}
+	}
+}
+
+func (v *View) sumUp(witnesses []witness) {
+	regions := map[string]*Group{}
+	var reads, credits []int64
+	var left []float64
+	for i, p := range v.Peers {
+		if regions[p.Region] == nil {
+			regions[p.Region] = &Group{Name: p.Region}
+		}
+		regions[p.Region].add(&p)
+		v.Group.add(&p)
+		if p.Left > 0 {
+			left = append(left, p.Left)
+		}
+		if p.Counted {
+			reads, credits = append(reads, p.Reads), append(credits, witnesses[i].report.Credit)
+			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
+			v.Reads.Direct += float64(v.Job.Chunks)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(regions)) {
+		v.Regions = append(v.Regions, *regions[name])
+	}
+	v.Reads.Median, v.Reads.Most = medianAndMost(reads)
+	v.Reads.Credit, _ = medianAndMost(credits)
+	v.TypicalLeft, v.LastLeft = medianAndMost(left)
+}
+
+func (g *Group) add(p *Peer) {
+	if g.States == nil {
+		g.States = map[State]int{}
+	}
+	g.Size++
+	g.States[p.State]++
+	if p.present() {
+		g.present++
+		g.Part += (p.Part - g.Part) / float64(g.present)
+	}
+}
+
+func medianAndMost[N int64 | float64](values []N) (median, most N) {
+	if len(values) == 0 {
+		return 0, 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2], values[len(values)-1]
+}
