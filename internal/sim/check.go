@@ -1,0 +1,267 @@
+package sim
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+	"mete/internal/merkle"
+	"mete/internal/protocol"
+	"mete/internal/store"
+	"mete/internal/wire"
+)
+
+// A record is what the checkers remember of a host since its disk was last damaged.
+type record struct {
+	saved   bitset.Set // pieces that it has called saved
+	rotten  bitset.Set // pieces whose bytes were changed behind its back
+	damaged bool       // and it has not finished since
+	doomed  bool       // its power is about to go
+
+	kept    bitset.Set // chunks that the vault served it long enough ago to be durable
+	pending [2][]int64 // the rest: since the last sync, and since the one before
+	billed  int64      // chunks, repeats included
+
+	samples  []int64
+	disputed []int64 // single chunks read beyond the samples
+	budget   budget
+}
+
+func (w *World) newRecord(h *host) record {
+	pieces, chunks := len(w.roots), int(w.Job.Layout.Chunks())
+	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), kept: bitset.New(chunks),
+		samples: protocol.Samples(w.Job, h.key), budget: newBudget(pieces)}
+}
+
+// forgive lets a peer whose disk was damaged start over.
+func (r *record) forgive() {
+	clear(r.saved)
+	clear(r.kept)
+	r.damaged, r.pending, r.billed, r.disputed = true, [2][]int64{}, 0, nil
+	r.budget = newBudget(len(r.budget.roots))
+}
+
+// rotted excuses the loss of one piece.
+func (r *record) rotted(piece int) {
+	r.rotten.Add(piece)
+	r.saved.Remove(piece)
+	r.budget.rotted++
+	r.budget.excused.Add(piece)
+}
+
+// paths returns where a file is once published, and where it is before.
+func (w *World) paths(file int) [2]string {
+	name := w.Job.Files[file].Name
+	return [2]string{path.Join(output, name), path.Join(store.StateDir(output), "data", name)}
+}
+
+// checkEffect judges what an honest core is about to do.
+func (p *process) checkEffect(effect protocol.Effect) {
+	w, self, b := p.w, p.host.id, &p.host.record.budget
+	switch e := effect.(type) {
+	case protocol.Store:
+		if e.Settled || !w.mayBeProvisional(e.Index) {
+			if !e.Settled || !bytes.Equal(e.Data, w.Piece(e.Index)) {
+				w.broke(ErrWrongBytes, self, "stores piece %d, which is forged or not settled", e.Index)
+			}
+		}
+		b.held.Add(e.Index)
+		b.roots[e.Index] = e.Root == w.roots[e.Index]
+	case protocol.Settle:
+		if !b.roots[e.Piece] {
+			w.broke(ErrWrongBytes, self, "settles a forgery of piece %d", e.Piece)
+		}
+	case protocol.Drop:
+		p.checkBudget()
+		b.held.Remove(e.Piece)
+		if p.host.record.saved.Has(e.Piece) {
+			w.broke(ErrSavedLost, self, "drops piece %d", e.Piece)
+		}
+	case protocol.Serve:
+		if e.Check != wire.CheckOf(w.roots[e.Piece]) && !w.mayBeProvisional(e.Piece) {
+			w.broke(ErrWrongBytes, self, "relays a forgery of piece %d", e.Piece)
+		}
+	case protocol.Send:
+		p.checkSigned(e.Message)
+	case protocol.Read:
+		b.asked.Add(e.Piece)
+		p.checkBudget()
+	case protocol.Convicted:
+		if !w.hosts[e.Peer].Liar {
+			w.broke(ErrFramed, self, "convicts peer %d", e.Peer)
+		}
+	case protocol.Fail:
+		if !w.cfg.WrongHash {
+			w.broke(ErrBroken, self, "gives up on a sound job: %v", e.Err)
+		}
+	case protocol.Complete:
+		if w.cfg.WrongHash {
+			w.broke(ErrWrongBytes, self, "completes a job whose hash is wrong")
+		}
+		b.completed = true
+	case protocol.FleetDone:
+		for _, h := range w.hosts {
+			if !h.Liar && !h.record.budget.completed && !h.record.damaged && w.Job.Rule != job.Direct {
+				w.broke(ErrStuck, h.id, "is left behind by peer %d", self)
+			}
+		}
+	}
+}
+
+func (w *World) mayBeProvisional(piece int) bool {
+	return w.Job.Rule == job.Checksum && !w.Job.ByQuorum(w.Job.Layout.Piece(piece).File)
+}
+
+// checkSigned holds an honest peer to its own signatures.
+func (p *process) checkSigned(m wire.Message) {
+	w, self := p.w, p.host.id
+	switch m := m.(type) {
+	case *wire.Claims:
+		for _, c := range m.Claims {
+			if m.Signer == self && c.Root != w.roots[c.Piece] {
+				w.broke(ErrWrongBytes, self, "signs a forgery of piece %d", c.Piece)
+			}
+		}
+	case *wire.Evidence:
+		t := m.Truth
+		if m.Offence != wire.Equivocation && (t.Witness != self || t.Leaf != merkle.Leaf(t.Chunk, w.bytes(w.Job.Layout.Chunk(t.Chunk)))) {
+			w.broke(ErrWrongBytes, self, "passes on false testimony, or another's, about chunk %d", t.Chunk)
+		}
+	}
+}
+
+// intact reports whether a piece's true bytes are on the disk, or would be but for rot.
+func (p *process) intact(piece int) bool {
+	truth := p.w.Piece(piece)
+	data := p.w.buf[:len(truth)]
+	return p.host.record.rotten.Has(piece) || p.depot.ReadPiece(piece, data) == nil && bytes.Equal(data, truth) || p.host.disk.Stopped()
+}
+
+// checkSaved follows each sync.
+func (p *process) checkSaved(saved []int) {
+	r := &p.host.record
+	if p.host.Liar {
+		return
+	}
+	for _, piece := range saved {
+		if !p.intact(piece) {
+			p.w.broke(ErrWrongBytes, p.host.id, "calls piece %d saved", piece)
+		}
+		r.saved.Put(piece, !r.rotten.Has(piece))
+	}
+	for _, chunk := range r.pending[1] {
+		r.kept.Add(int(chunk))
+	}
+	r.pending = [2][]int64{nil, r.pending[0]}
+}
+
+// checkRecovered follows each start.
+func (p *process) checkRecovered(found *store.Recovered) {
+	r := &p.host.record
+	if p.host.Liar {
+		return
+	}
+	r.pending = [2][]int64{}
+	clear(r.budget.held)
+	settled := bitset.New(len(p.w.roots))
+	for _, piece := range found.Pieces {
+		r.budget.held.Add(piece.Index)
+		r.budget.roots[piece.Index] = piece.Root == p.w.roots[piece.Index]
+		if piece.Settled && p.intact(piece.Index) {
+			settled.Add(piece.Index)
+		} else if piece.Settled && !r.damaged {
+			p.w.broke(ErrSavedLost, p.host.id, "has a record of piece %d, but not its bytes", piece.Index)
+		}
+	}
+	for piece := range r.saved.All() {
+		if !settled.Has(piece) {
+			p.w.broke(ErrSavedLost, p.host.id, "restarts without piece %d", piece)
+		}
+	}
+	// What survived the damage is owed from now on.
+	for piece := range settled.All() {
+		r.saved.Put(piece, !r.rotten.Has(piece))
+	}
+	if kept := int64(r.kept.Count(0, int(p.w.Job.Layout.Chunks()))); found.Reads < kept {
+		p.w.broke(ErrSavedLost, p.host.id, "remembers %d reads of %d", found.Reads, kept)
+	}
+}
+
+// checkBilled follows each chunk that the vault serves.
+func (p *process) checkBilled(chunk int64, alone bool) {
+	w, h, r := p.w, p.host, &p.host.record
+	piece, _ := w.Job.Layout.Locate(chunk)
+	switch {
+	case r.saved.Has(piece):
+		w.broke(ErrPaidTwice, h.id, "reads chunk %d of piece %d, which it has saved", chunk, piece)
+	case r.kept.Has(int(chunk)) && !r.budget.excused.Has(piece) && !w.cfg.WrongHash:
+		w.broke(ErrPaidTwice, h.id, "reads chunk %d of piece %d again", chunk, piece)
+	}
+	r.pending[0] = append(r.pending[0], chunk)
+	if r.billed++; r.billed > w.cfg.MaxReads[h.id] && w.cfg.MaxReads[h.id] > 0 {
+		w.broke(ErrOverspent, h.id, "passes --max-reads %d", w.cfg.MaxReads[h.id])
+	}
+	if alone && !slices.Contains(r.samples, chunk) && !slices.Contains(r.disputed, chunk) {
+		h.DisputeReads++
+		if r.disputed = append(r.disputed, chunk); len(r.disputed) > len(w.cfg.Liars) {
+			w.broke(ErrOverspent, h.id, "has read %d chunks in disputes with %d liars", len(r.disputed), len(w.cfg.Liars))
+		}
+	}
+}
+
+// checkOutput looks at the output path, where there must be everything or nothing.
+func (w *World) checkOutput(h *host, done bool) {
+	if _, err := h.disk.Stat(output); h.Liar || !done && (err != nil || h.record.damaged) {
+		return
+	}
+	for file := range w.cfg.Files {
+		data, err := h.disk.ReadFile(w.paths(file)[0])
+		if err != nil || len(data) != len(w.Data[file]) {
+			w.broke(ErrWrongBytes, h.id, "has published %d bytes of file %d: %v", len(data), file, err)
+			return
+		}
+		first, end := w.Job.Layout.FilePieces(file)
+		for i := first; i < end; i++ {
+			if !bytes.HasPrefix(data[(i-first)*len(w.buf):], w.Piece(i)) && !h.record.rotten.Has(i) {
+				w.broke(ErrWrongBytes, h.id, "has published piece %d", i)
+			}
+		}
+	}
+}
+
+// watch ends the run once the faults are over and no honest peer has more to do.
+func (w *World) watch() {
+	w.after(time.Second, w.watch)
+	if w.now <= w.calm+2*syncEvery {
+		return
+	}
+	at := slices.IndexFunc(w.hosts, w.unfinished)
+	if at < 0 {
+		w.over = true
+	} else if w.now > w.calm+w.cfg.Limit {
+		s := w.hosts[at].process.core.Status()
+		w.broke(ErrStuck, at, "holds %d of %d bytes: %+v", s.HeldBytes, w.Job.Layout.Bytes(), s)
+	}
+}
+
+func (w *World) unfinished(h *host) bool {
+	p := h.process
+	if h.Liar || p == nil || h.pauses > 0 || slices.ContainsFunc(w.network.cuts, func(c *cut) bool { return c.inside[h.id] }) {
+		return false
+	}
+	switch {
+	case h.Fail != nil:
+		return false
+	case p.done:
+		// Where everyone can finish, everyone must also learn of it.
+		return w.cfg.Leave && !slices.ContainsFunc(w.hosts, w.faulty)
+	}
+	return w.cfg.MaxReads[h.id] == 0 || p.waiting == ""
+}
+
+func (w *World) faulty(h *host) bool {
+	return h.Liar || h.downs > 0 || h.pauses > 0 || w.cfg.MaxReads[h.id] > 0 || len(w.network.cuts) > 0
+}

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/protocol"
+	"mete/internal/seal"
+	"mete/internal/wire"
+)
+
+// A Config describes one night. Start from Quiet or Draw, and change what matters.
+type Config struct {
+	Seed uint64 // of the data, the keys, the reader orders and every delay
+
+	Peers          int
+	Regions, Zones int // peer i is in region i % Regions; Zones is per region
+
+	Rule        job.Rule
+	Declaration job.Declaration
+	Files       []File
+	ChunkSize   int
+	PieceChunks int // 0 lets the job choose
+	// WrongHash spoils one checksum or one entry of the seal. The night must then end in failure.
+	WrongHash bool
+
+	Patience time.Duration
+	// MaxReads has the ceilings of those peers that have one. They may end up waiting.
+	MaxReads map[int]int64
+	// Leave has peers exit when the real program would: when the fleet is done,
+	// or soon after they fail. Otherwise they serve for ever.
+	Leave bool
+
+	LinkRate  float64       // bytes a second that each peer can send
+	Near, Far time.Duration // one-way delay within a region, and between regions
+	Jitter    time.Duration // the most that chance adds to a delay; one time in 200, fifty times that
+	VaultRate float64       // chunks a second, for each reader
+	VaultLag  time.Duration
+	DiskLag   time.Duration // the most that a read or write takes
+
+	Faults []Fault
+
+	// Liars are the peers that no checker speaks for.
+	Liars []int
+	// Behaviours are what the liars do, by their names in package hostile.
+	Behaviours []string
+	// Corrupt, if not nil, puts a further mask on a liar, at each of its starts.
+	Corrupt func(protocol.Config, protocol.Machine) protocol.Machine
+	// Hold, if not nil, is a scheduler that reads the traffic. It returns how long
+	// to hold up a message, and with it all that follows on its link.
+	Hold func(now time.Duration, from, to int, m wire.Message) time.Duration
+
+	// Limit is how long the honest peers may take, once the last fault has ended.
+	Limit time.Duration
+	// Trace, if not nil, gets a line for every event and effect of an honest peer.
+	Trace io.Writer
+}
+
+// A File is a file of random bytes.
+type File struct {
+	Size     int64
+	Checksum bool // the vault publishes its hash
+}
+
+// Quiet returns a night on which nothing goes wrong, though 3 peers in 8 might.
+// Each peer's links would take ten seconds to carry the data.
+func Quiet(seed uint64, rule job.Rule, peers, chunks int) Config {
+	c := Config{
+		Seed: seed, Peers: peers, Regions: 1, Zones: 1,
+		Rule: rule, Declaration: job.Declaration{Beta: 0.375, Risk: 1e-9},
+		Files: []File{{Size: int64(chunks) * 64, Checksum: rule == job.Checksum}}, ChunkSize: 64,
+		Patience: 8 * time.Second, Limit: 15 * time.Minute,
+		LinkRate: float64(max(chunks*64/10, 20_000)), Near: time.Millisecond, Far: 40 * time.Millisecond, Jitter: time.Millisecond,
+		VaultRate: float64(max(chunks/20, 20)), VaultLag: 5 * time.Millisecond, DiskLag: time.Millisecond,
+	}
+	if rule != job.Crash {
+		c.Declaration.Byzantine, c.Declaration.Liars = true, c.Declaration.Beta
+	}
+	return c
+}
+
+// A Stage is what a Config's seed makes of it, before anything runs. Schedules
+// that aim at the reader orders need it.
+type Stage struct {
+	Job  *job.Job
+	Data [][]byte // by file, the seal's table included
+}
+
+// Piece returns the true bytes of a piece.
+func (s *Stage) Piece(i int) []byte { return s.bytes(s.Job.Layout.Piece(i)) }
+
+func (s *Stage) bytes(at dataset.Piece) []byte {
+	return s.Data[at.File][at.Offset : at.Offset+int64(at.Size)]
+}
+
+// Stage makes the dataset and the job. Faults, liars and speeds have no part in them.
+func (c Config) Stage() (*Stage, error) {
+	random := stream(c.Seed, "data")
+	spec := job.Spec{Peers: c.Peers, ChunkSize: c.ChunkSize, PieceChunks: c.PieceChunks, Rule: c.Rule, Declaration: c.Declaration, Seed: fmt.Sprint(c.Seed)}
+	s := &Stage{}
+	for n, f := range c.Files {
+		data := make([]byte, f.Size)
+		random.Read(data)
+		file := dataset.File{Size: f.Size, Version: "1"}
+		if len(c.Files) > 1 {
+			file.Name = fmt.Sprintf("d%d/f%d", n%2, n)
+		}
+		s.Data, spec.Files = append(s.Data, data), append(spec.Files, file)
+	}
+
+	published := s.Data
+	if c.WrongHash {
+		n := slices.IndexFunc(c.Files, func(f File) bool { return f.Size > 0 && (f.Checksum || c.Rule == job.Seal) })
+		if n < 0 {
+			return nil, fmt.Errorf("no file has a hash to spoil")
+		}
+		published = slices.Clone(published)
+		published[n] = bytes.Clone(published[n])
+		published[n][rand.New(random).IntN(len(published[n]))] ^= 1
+	}
+	for n, f := range c.Files {
+		if sum := sha256.Sum256(published[n]); f.Checksum {
+			spec.Files[n].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: hex.EncodeToString(sum[:])}
+		}
+	}
+	if c.Rule == job.Seal {
+		table, err := addSeal(&spec, published)
+		if err != nil {
+			return nil, err
+		}
+		s.Data = append(s.Data, table)
+	}
+	var err error
+	s.Job, err = job.New(spec)
+	return s, err
+}
+
+// addSeal seals data, makes the seal a part of spec, and returns its table.
+func addSeal(spec *job.Spec, data [][]byte) ([]byte, error) {
+	plain := *spec
+	plain.Rule = job.Crash
+	j, err := job.New(plain)
+	if err != nil {
+		return nil, err
+	}
+	var sealed bytes.Buffer
+	err = seal.Write(&sealed, j.Layout, func(f dataset.File) (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(data[slices.Index(spec.Files, f)])), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	header, err := seal.ReadHeader(int64(sealed.Len()), spec.ChunkSize, spec.Files, func(off int64, buf []byte) error {
+		copy(buf, sealed.Bytes()[off:])
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	spec.Files = append(spec.Files, dataset.File{Name: seal.TreeName, Size: header.TableSize, Version: "1", Seal: true})
+	spec.PieceChunks, spec.SealPages = header.PieceChunks, header.Pages
+	return sealed.Bytes()[:header.TableSize], nil
+}
+
+// Key returns a peer's secret key.
+func (c Config) Key(peer int) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Appendf(nil, "key %d %d", c.Seed, peer))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// stream returns the random numbers for one purpose.
+func stream(seed uint64, purpose string) *rand.ChaCha8 {
+	return rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "%s %d", purpose, seed)))
+}

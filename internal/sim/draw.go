@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"mete/internal/hostile"
+	"mete/internal/job"
+	"mete/internal/order"
+)
+
+// dice are the choices that make up a night.
+type dice struct{ *rand.Rand }
+
+func oneOf[T any](d dice, options ...T) T { return options[d.IntN(len(options))] }
+
+func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
+
+func (d dice) upTo(most time.Duration) time.Duration {
+	return time.Duration(d.Int64N(int64(most/time.Millisecond)+1)) * time.Millisecond
+}
+
+// some picks from one to most of the peers.
+func (d dice) some(peers, most int) []int {
+	return slices.Sorted(slices.Values(d.Perm(peers)[:1+d.IntN(max(min(most, peers), 1))]))
+}
+
+// Draw turns a seed into a small night that keeps to its declaration: any number
+// of peers suffer faults that end, and at most f lie, die for good or have a
+// ceiling on their reads. So every other peer must finish.
+func Draw(seed uint64) Config {
+	d := dice{rand.New(stream(seed, "draw"))}
+	rule := oneOf(d, job.Crash, job.Crash, job.Crash, job.Quorum, job.Quorum, job.Checksum, job.Checksum, job.Checksum, job.Seal, job.Seal)
+	if d.oneIn(40) {
+		rule = job.Direct
+	}
+	peers := oneOf(d, 1+d.IntN(4), 3+d.IntN(6), 5+d.IntN(8), 5+d.IntN(8), 8+d.IntN(10))
+	if d.oneIn(25) {
+		peers = 18 + d.IntN(24)
+	}
+	c := Quiet(seed, rule, peers, 0)
+	d.declare(&c)
+	d.dataset(&c)
+	d.machines(&c)
+	stage, err := c.Stage()
+	must(err)
+	d.faulty(&c, stage.Job)
+	d.mishaps(&c)
+	return c
+}
+
+func (d dice) declare(c *Config) {
+	beta := oneOf(d, 0.1, 0.25, 0.3, 0.375, 0.375, 0.49)
+	switch {
+	case c.Rule == job.Direct:
+		beta = oneOf(d, 0.5, 0.8)
+	case c.Rule == job.Crash && d.oneIn(4):
+		beta = oneOf(d, 0, 0.5, 0.7, 0.9)
+	}
+	c.Declaration.Beta = beta
+	if c.Declaration.Byzantine {
+		c.Declaration.Liars = beta * oneOf(d, 1, 1, 1, 0.5)
+	}
+}
+
+func (d dice) dataset(c *Config) {
+	c.ChunkSize, c.PieceChunks = oneOf(d, 24, 64, 100), oneOf(d, 0, 1, 2, 3, 5)
+	chunks := c.Peers * oneOf(d, 2, 4, 8, 16) * max(c.PieceChunks, 1)
+	if d.oneIn(10) {
+		chunks = d.IntN(c.Peers + 1)
+	}
+	c.Files = make([]File, oneOf(d, 1, 1, 2+d.IntN(5)))
+	left := int64(max(chunks*c.ChunkSize-d.IntN(c.ChunkSize), 0))
+	for n := range c.Files {
+		f := &c.Files[n]
+		if f.Size = left; n < len(c.Files)-1 {
+			f.Size = oneOf(d, 0, min(1, left), d.Int64N(left+1), d.Int64N(left+1))
+		}
+		left -= f.Size
+		f.Checksum = c.Rule == job.Checksum && (n == len(c.Files)-1 || !d.oneIn(3)) || c.Rule != job.Quorum && d.oneIn(5)
+	}
+	spoilable := slices.ContainsFunc(c.Files, func(f File) bool { return f.Size > 0 && (f.Checksum || c.Rule == job.Seal) })
+	c.WrongHash = spoilable && d.oneIn(12)
+
+	// The night is bound by the links or by the vault, and lasts some seconds.
+	c.LinkRate = max(float64(chunks*c.ChunkSize)/oneOf(d, 1, 4, 10.0), 4000)
+	c.VaultRate = max(float64(chunks/c.Peers)/oneOf(d, 0.2, 1, 4), 5)
+}
+
+func (d dice) machines(c *Config) {
+	c.Regions, c.Zones = oneOf(d, 1, 1, 2, 3, 5), oneOf(d, 1, 1, 2)
+	c.Patience = oneOf(d, 0, 300*time.Millisecond, 2*time.Second, 8*time.Second, 8*time.Second)
+	c.Near = oneOf(d, 0, time.Millisecond, 20*time.Millisecond)
+	c.Far = oneOf(d, 10*time.Millisecond, 100*time.Millisecond)
+	c.Jitter = oneOf(d, 0, 2*time.Millisecond, 30*time.Millisecond)
+	c.VaultLag = oneOf(d, 0, 10*time.Millisecond, 300*time.Millisecond)
+	c.DiskLag = oneOf(d, 0, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
+}
+
+// faulty spends the declaration's f.
+func (d dice) faulty(c *Config, j *job.Job) {
+	victims := d.Perm(c.Peers)
+	// Liars must be in place before the orders are known only where a quorum's risk rests on it.
+	if d.oneIn(2) && (!c.Rule.Signed() || c.Peers < 42) {
+		victims = Targets(j, d.IntN(c.Peers), d.IntN(3))
+	}
+	victims = victims[:oneOf(d, j.Faulty, j.Faulty, d.IntN(j.Faulty+1))]
+	if liars := min(oneOf(d, j.Liars, j.Liars, d.IntN(j.Liars+1)), len(victims)); liars > 0 {
+		c.Liars, victims = slices.Sorted(slices.Values(victims[:liars])), victims[liars:]
+		c.Behaviours = []string{hostile.Mixed}
+		if !d.oneIn(4) {
+			c.Behaviours = nil
+			for range 1 + d.IntN(2) {
+				c.Behaviours = append(c.Behaviours, oneOf(d, hostile.Names()...))
+			}
+			c.Behaviours = slices.Compact(c.Behaviours)
+		}
+	}
+	c.MaxReads = map[int]int64{}
+	for _, peer := range victims {
+		if d.oneIn(6) {
+			c.MaxReads[peer] = 1 + d.Int64N(int64(2*j.Share())+1)
+			continue
+		}
+		kind := oneOf(d, Kill, Kill, PowerLoss, Pause, Partition, Mute)
+		c.Faults = append(c.Faults, Fault{Kind: kind, At: oneOf(d, 0, d.upTo(3*time.Second), d.upTo(15*time.Second)), For: Forever, Peers: []int{peer}})
+	}
+}
+
+// Targets ranks the peers by how much their loss would hurt, in one of three ways.
+// The victim is not among the first of them.
+func Targets(j *job.Job, victim, way int) []int {
+	orders, score := order.New(j.ID, j.Peers), make([]float64, j.Peers)
+	for i := range j.Layout.Pieces() {
+		var ahead []int
+		for _, peer := range orders.Readers(i) {
+			if peer == victim || len(ahead) > j.Faulty {
+				break
+			}
+			ahead = append(ahead, peer)
+		}
+		for rank, peer := range ahead {
+			switch {
+			case way == 0: // those whom the victim backs up most closely
+				score[peer] += 1 / float64(len(ahead)*len(ahead))
+			case way == 1 && i == 0: // all the first readers of one piece
+				score[peer] -= float64(rank - j.Peers)
+			case way == 2 && rank < 2 && len(ahead) > 1: // both first readers of many
+				score[peer] += 1 + score[ahead[1-rank]]/8
+			}
+		}
+	}
+	score[victim] = -1
+	peers := order.Shuffle(j.ID, "targets", j.Peers)
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(score[b], score[a]) })
+	return peers
+}
+
+// mishaps adds the faults that end.
+func (d dice) mishaps(c *Config) {
+	damage := false
+	for range oneOf(d, 0, 1, 2, 3, 5, 8) {
+		f := Fault{
+			Kind:  oneOf(d, Kill, Kill, PowerLoss, PowerLoss, PowerLoss, Pause, Pause, Partition, Partition, Deaf, Mute, Lag, Break, Starve, Rot, Outage),
+			At:    oneOf(d, 0, d.upTo(2*time.Second), d.upTo(6*time.Second), d.upTo(20*time.Second)),
+			For:   oneOf(d, d.upTo(time.Second), d.upTo(5*time.Second), d.upTo(5*time.Second), d.upTo(20*time.Second)),
+			Peers: d.some(c.Peers, oneOf(d, 1, c.Peers/3, c.Peers)),
+		}
+		if d.oneIn(25) {
+			f.For = d.upTo(3 * time.Minute)
+		}
+		switch f.Kind {
+		case Kill, PowerLoss:
+			f.Disk = oneOf(d, Intact, Intact, Intact, Intact, Old, Empty, Rotten, Truncated)
+		case Lag, Starve, Rot:
+			f.Amount = 1 + d.IntN(6)
+		case Outage:
+			f.Peers = nil
+		}
+		damage = damage || f.Disk != Intact || f.Kind == Rot
+		c.Faults = append(c.Faults, f)
+	}
+	// A peer whose disk is damaged after the others have left has nobody to ask,
+	// and neither has one that comes after they have given up.
+	c.Leave = !damage && d.oneIn(3) && (!c.WrongHash || len(c.Faults)+len(c.Liars)+len(c.MaxReads) == 0)
+}
+
+// String describes a night for whoever has to debug it.
+func (c Config) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "seed %d: %d peers in %d×%d zones, rule %s, β %g, liars %g, patience %v, leave %t\n",
+		c.Seed, c.Peers, c.Regions, c.Zones, c.Rule, c.Declaration.Beta, c.Declaration.Liars, c.Patience, c.Leave)
+	fmt.Fprintf(&text, "  files %v in chunks of %d and pieces of %d, wrong hash %t\n", c.Files, c.ChunkSize, c.PieceChunks, c.WrongHash)
+	fmt.Fprintf(&text, "  links %.0f B/s, %v near, %v far, %v jitter; vault %.0f chunks/s after %v; disks %v\n",
+		c.LinkRate, c.Near, c.Far, c.Jitter, c.VaultRate, c.VaultLag, c.DiskLag)
+	if len(c.Liars) > 0 {
+		fmt.Fprintf(&text, "  liars %v: %s\n", c.Liars, strings.Join(c.Behaviours, ", "))
+	}
+	for _, peer := range slices.Sorted(maps.Keys(c.MaxReads)) {
+		fmt.Fprintf(&text, "  peer %d may read %d chunks\n", peer, c.MaxReads[peer])
+	}
+	for _, f := range c.Faults {
+		fmt.Fprintf(&text, "  %v\n", f)
+	}
+	return text.String()
+}

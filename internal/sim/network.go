@@ -1,0 +1,251 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"mete/internal/protocol"
+	"mete/internal/wire"
+)
+
+// These mirror package mesh.
+const (
+	dialTimeout     = 10 * time.Second
+	maxQueuedBytes  = 4 << 20
+	maxQueuedPieces = 4096
+)
+
+// network is what now stands between the peers. A link is a pair of ordered
+// streams, like TCP: a cut holds frames up and never drops them.
+type network struct {
+	lastLink protocol.LinkID
+	cuts     []*cut
+	slow     []*cut // honest peers' frames are late across these
+	starving []*starvation
+}
+
+// A cut separates some peers from the rest.
+type cut struct {
+	inside  []bool
+	in, out bool // the directions that it affects
+	delay   time.Duration
+	stalled []*end
+}
+
+func (c *cut) crosses(from, to int) bool {
+	return c.inside[from] != c.inside[to] && (c.inside[to] && c.in || c.inside[from] && c.out)
+}
+
+func (n *network) between(from, to int) *cut {
+	for _, c := range n.cuts {
+		if c.crosses(from, to) {
+			return c
+		}
+	}
+	return nil
+}
+
+// An end is one process's side of a link.
+type end struct {
+	id     protocol.LinkID
+	owner  *process
+	other  *end
+	closed bool
+
+	pieces []protocol.Serve // to be sent
+	inbox  []frame          // on their way here
+	queued int              // bytes in inbox
+}
+
+type frame struct {
+	due  time.Duration
+	body []byte // nil closes the link
+}
+
+func (p *process) end(id protocol.LinkID) *end {
+	for _, e := range p.ends {
+		if e.id == id {
+			return e
+		}
+	}
+	return nil
+}
+
+func (p *process) peerOn(id protocol.LinkID) int {
+	if e := p.end(id); e != nil {
+		return e.other.owner.host.id
+	}
+	return -1
+}
+
+func (w *World) far(a, b int) bool { return a%w.cfg.Regions != b%w.cfg.Regions }
+
+func (w *World) delay(from, to int) time.Duration {
+	d, jitter := w.cfg.Near, w.cfg.Jitter
+	if w.far(from, to) {
+		d = w.cfg.Far
+	}
+	if w.rand.IntN(200) == 0 {
+		jitter *= 50
+	}
+	for _, c := range w.network.slow {
+		if c.crosses(from, to) && !w.hosts[from].Liar {
+			d += w.upTo(c.delay)
+		}
+	}
+	return d + w.upTo(jitter)
+}
+
+// dial knocks once a second, until it is answered or refused, or time is up.
+func (p *process) dial(peer int, left time.Duration) {
+	w, self, target := p.w, p.host.id, p.w.hosts[peer]
+	p.after(2*(w.delay(self, peer)+w.delay(peer, self)), func() {
+		silent := target.dark || target.pauses > 0 || w.network.between(self, peer) != nil || w.network.between(peer, self) != nil
+		switch {
+		case silent && left > 0:
+			p.after(time.Second, func() { p.dial(peer, left-time.Second) })
+		case silent || target.process == nil:
+			p.step(protocol.DialFailed{Peer: peer})
+		default:
+			ours, theirs := p.newEnd(), target.process.newEnd()
+			ours.other, theirs.other = theirs, ours
+			p.step(protocol.LinkUp{Link: ours.id, Peer: peer, Dialed: true})
+			if !theirs.closed {
+				theirs.owner.step(protocol.LinkUp{Link: theirs.id, Peer: self})
+			}
+		}
+	})
+}
+
+func (p *process) newEnd() *end {
+	p.w.network.lastLink++
+	e := &end{id: p.w.network.lastLink, owner: p}
+	p.ends = append(p.ends, e)
+	return e
+}
+
+// close lets the other side know, after all that was sent before.
+func (e *end) close() {
+	p := e.owner
+	e.closed, e.pieces = true, nil
+	p.ends = slices.DeleteFunc(p.ends, func(other *end) bool { return other == e })
+	if !p.host.dark {
+		e.other.expect(nil, p.w.delay(p.host.id, e.other.owner.host.id))
+	}
+}
+
+// hangUp closes the link, and tells its owner too.
+func (e *end) hangUp() {
+	if !e.closed {
+		e.close()
+		e.owner.after(0, func() { e.owner.step(protocol.LinkDown{Link: e.id}) })
+	}
+}
+
+// send puts a message on the wire, and returns how long it keeps the uplink busy.
+func (e *end) send(m wire.Message) time.Duration {
+	w, from, to := e.owner.w, e.owner.host.id, e.other.owner.host.id
+	body := wire.Encode(nil, m)
+	busy := time.Duration(float64(len(body)) / w.cfg.LinkRate * float64(time.Second))
+	wait := busy + w.delay(from, to)
+	if w.cfg.Hold != nil {
+		wait += w.cfg.Hold(w.now, from, to, m)
+	}
+	if e.other.expect(body, wait); e.other.queued > maxQueuedBytes+2*len(w.buf) {
+		e.hangUp()
+	}
+	return busy
+}
+
+func (e *end) expect(body []byte, wait time.Duration) {
+	if e.closed {
+		return
+	}
+	e.queued += len(body)
+	if e.inbox = append(e.inbox, frame{e.owner.w.now + wait, body}); len(e.inbox) == 1 {
+		e.owner.after(wait, e.receive)
+	}
+}
+
+// receive takes the first frame of the inbox.
+func (e *end) receive() {
+	p, w, h, from := e.owner, e.owner.w, e.owner.host, e.other.owner.host.id
+	if e.closed {
+		return
+	}
+	if c := w.network.between(from, h.id); c != nil {
+		c.stalled = append(c.stalled, e)
+		return
+	}
+	body := e.inbox[0].body
+	e.inbox[0], e.inbox, e.queued = frame{}, e.inbox[1:], e.queued-len(body)
+	if len(e.inbox) > 0 {
+		p.after(e.inbox[0].due-w.now, e.receive)
+	}
+	m, err := wire.Decode(body)
+	if err != nil || len(body) > max(wire.MaxControl, len(w.buf)+64) {
+		if body != nil && !w.hosts[from].Liar {
+			w.broke(ErrBroken, from, "sent a frame of %d bytes that is refused: %v", len(body), err)
+		}
+		e.hangUp()
+		return
+	}
+	data := 0
+	if piece, ok := m.(*wire.Piece); ok {
+		data = len(piece.Data)
+	}
+	h.PieceBytes += int64(data)
+	h.ControlBytes += int64(len(body) - data)
+	if w.far(from, h.id) {
+		h.FarBytes += int64(len(body))
+	}
+	w.mix(uint64(w.now), uint64(e.id), uint64(len(body)), uint64(body[len(body)-1]))
+	p.step(protocol.Receive(w.Job, e.id, m))
+}
+
+// serve queues a piece. Pieces share the uplink link by link, and messages overtake them.
+func (e *end) serve(s protocol.Serve) {
+	p := e.owner
+	if until := p.w.starved(e.other.owner.host.id, s.Piece); until > p.w.now {
+		p.after(until-p.w.now, func() { e.serve(s) })
+		return
+	}
+	switch {
+	case e.closed:
+		return
+	case len(e.pieces) == maxQueuedPieces:
+		e.hangUp()
+		return
+	case len(e.pieces) == 0:
+		p.serving = append(p.serving, e)
+	}
+	if e.pieces = append(e.pieces, s); !p.sending {
+		p.sending = true
+		p.after(0, p.upload)
+	}
+}
+
+func (p *process) upload() {
+	for len(p.serving) > 0 && p.serving[0].closed {
+		p.serving = p.serving[1:]
+	}
+	if p.sending = len(p.serving) > 0; !p.sending {
+		return
+	}
+	e := p.serving[0]
+	s := e.pieces[0]
+	if p.serving, e.pieces = p.serving[1:], e.pieces[1:]; len(e.pieces) > 0 {
+		p.serving = append(p.serving, e)
+	}
+	data := p.w.buf[:p.w.Job.Layout.Piece(s.Piece).Size]
+	err := p.depot.ReadPiece(s.Piece, data)
+	if !p.ok(nil) {
+		return
+	}
+	if err != nil {
+		p.after(e.send(&wire.Lost{Piece: s.Piece}), p.upload)
+		p.step(protocol.Unreadable{Piece: s.Piece})
+		return
+	}
+	p.after(e.send(&wire.Piece{Index: s.Piece, Check: s.Check, Data: data}), p.upload)
+}

@@ -1,0 +1,278 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"mete/internal/depot"
+	"mete/internal/hostile"
+	"mete/internal/protocol"
+	"mete/internal/store"
+)
+
+// These mirror package node.
+const (
+	output    = "/data/out"
+	syncEvery = 500 * time.Millisecond
+	lastWords = 5 * time.Second
+)
+
+// A process is one run of a peer, from its start to its death.
+type process struct {
+	w       *World
+	host    *host
+	began   time.Duration
+	core    *protocol.Peer
+	machine protocol.Machine
+	depot   *depot.Depot
+
+	dead    bool
+	backlog []func() // what came due while it was paused
+
+	ends    []*end
+	serving []*end // those with pieces to send, in turn
+	sending bool
+
+	requests []*request // to the vault
+	reading  bool
+
+	complete, done, fleetDone bool
+	waiting                   string
+}
+
+// boot starts a process, unless one runs or some fault forbids it.
+func (w *World) boot(h *host) {
+	if h.process != nil || h.downs > 0 {
+		return
+	}
+	h.dark, h.left, h.Fail, h.Done = false, false, nil, 0
+	st, recovered, err := store.Open(store.Options{FS: h.disk, Out: output, Job: w.Job.ID, Layout: w.Job.Layout})
+	if err != nil {
+		w.broke(ErrBroken, h.id, "opening the store: %v", err)
+		return
+	}
+	cfg := protocol.Config{Job: w.Job, Members: w.members, Self: h.id, Key: h.key, Patience: w.cfg.Patience, MaxReads: w.cfg.MaxReads[h.id],
+		Verify: func(key ed25519.PublicKey, message, signature []byte) bool {
+			h.SignatureChecks++
+			return w.verify(key, message, signature)
+		}}
+	binary.BigEndian.PutUint64(cfg.Seed[:], w.rand.Uint64())
+	p := &process{w: w, host: h, began: w.now, depot: depot.New(st, recovered, &cfg)}
+	p.core = protocol.New(cfg)
+	p.machine, h.process = p.core, p
+	if h.Liar && len(w.cfg.Behaviours) > 0 {
+		p.machine = hostile.Wrap(w.cfg.Behaviours, w.cfg.Liars, cfg, p.machine)
+	}
+	if h.Liar && w.cfg.Corrupt != nil {
+		p.machine = w.cfg.Corrupt(cfg, p.machine)
+	}
+	p.checkRecovered(recovered)
+
+	var tick, sync func()
+	tick = func() {
+		p.step(protocol.Tick{})
+		p.after(protocol.TickEvery, tick)
+	}
+	sync = func() {
+		p.sync()
+		p.after(syncEvery, sync)
+	}
+	tick()
+	p.after(syncEvery, sync)
+}
+
+// after does something later, if the process still lives, and not while it is paused.
+func (p *process) after(d time.Duration, do func()) {
+	p.w.after(d, func() { p.whenAwake(do) })
+}
+
+func (p *process) whenAwake(do func()) {
+	switch {
+	case p.dead:
+	case p.host.pauses > 0:
+		p.backlog = append(p.backlog, do)
+	default:
+		do()
+	}
+}
+
+// wake does what is overdue, in no particular order, as goroutines would.
+func (p *process) wake() {
+	for _, do := range p.backlog {
+		p.after(p.w.upTo(time.Millisecond), do)
+	}
+	p.backlog = nil
+}
+
+func (p *process) onDisk(do func()) { p.after(p.w.upTo(p.w.cfg.DiskLag), do) }
+
+// die ends the process. Its neighbours are told, unless its machine has gone dark.
+func (p *process) die() {
+	h := p.host
+	h.Depth = max(h.Depth, p.core.Status().Depth)
+	p.dead, h.process = true, nil
+	for len(p.ends) > 0 {
+		p.ends[0].close()
+	}
+	h.disk.Kill()
+}
+
+func (p *process) exit() {
+	if p.sync() {
+		p.host.left = true
+		p.die()
+	}
+}
+
+// ok reports whether the disk did its job. Only a power cut excuses it.
+func (p *process) ok(err error) bool {
+	if p.host.disk.Stopped() {
+		p.w.cutPower(p.host)
+	} else if err != nil {
+		p.w.broke(ErrBroken, p.host.id, "%v", err)
+	}
+	return err == nil && !p.dead
+}
+
+func (p *process) step(e protocol.Event) {
+	if p.dead {
+		return
+	}
+	p.trace("<", e)
+	for _, effect := range p.machine.Step(p.w.now-p.began, e) {
+		p.trace(">", effect)
+		if !p.host.Liar {
+			p.checkEffect(effect)
+		}
+		if p.start(effect); p.dead {
+			return
+		}
+	}
+}
+
+func (p *process) start(effect protocol.Effect) {
+	switch e := effect.(type) {
+	case protocol.Dial:
+		p.dial(e.Peer, dialTimeout)
+	case protocol.Send:
+		if end := p.end(e.Link); end != nil {
+			end.send(e.Message)
+		}
+	case protocol.Serve:
+		if end := p.end(e.Link); end != nil {
+			end.serve(e)
+		}
+	case protocol.Hangup:
+		if end := p.end(e.Link); end != nil {
+			end.hangUp()
+		}
+	case protocol.Read:
+		p.ask(&request{reading: p.depot.Begin(e.Piece)})
+	case protocol.CancelRead:
+		p.cancel(func(r *request) bool { return r.reading != nil && r.reading.Piece == e.Piece })
+	case protocol.ReadChunk:
+		p.ask(&request{chunk: e.Chunk})
+	case protocol.Store:
+		e.Data = bytes.Clone(e.Data)
+		p.onDisk(func() { p.write(e) })
+	case protocol.Settle:
+		p.depot.Settle(e.Piece)
+	case protocol.Drop:
+		p.complete, p.done, p.host.Done = false, false, 0
+		p.depot.Drop(e.Piece)
+	case protocol.Load:
+		p.onDisk(func() {
+			loaded := p.depot.Load(e.Piece, make([]byte, len(p.w.buf)))
+			p.afterDisk(loaded)
+		})
+	case protocol.Hash:
+		p.onDisk(func() { p.afterDisk(p.depot.Hash(e, p.w.buf)) })
+	case protocol.Record:
+		p.depot.Remember(e)
+	case protocol.Complete:
+		p.complete = true
+		p.onDisk(p.publish)
+	case protocol.FleetDone:
+		p.fleetDone = true
+		p.leave()
+	case protocol.Convicted:
+		p.host.Convicted = append(p.host.Convicted, e.Peer)
+	case protocol.Waiting:
+		p.waiting = e.Reason
+	case protocol.Stranger:
+	case protocol.Fail:
+		if p.host.Fail = e.Err; p.w.cfg.Leave {
+			p.after(lastWords, p.exit)
+		}
+	default:
+		panic(fmt.Sprintf("sim: unknown effect %T", effect))
+	}
+}
+
+// afterDisk reports what the disk gave, by which time it may be out of date.
+func (p *process) afterDisk(e protocol.Event) {
+	if p.ok(nil) {
+		p.onDisk(func() { p.step(e) })
+	}
+}
+
+func (p *process) write(e protocol.Store) {
+	if p.ok(p.depot.WritePiece(store.Piece(e.Held), e.Data)) {
+		p.host.record.rotten.Remove(e.Index)
+		p.step(protocol.Stored{Piece: e.Index})
+	}
+}
+
+func (p *process) sync() bool {
+	saved, err := p.depot.Sync()
+	if !p.ok(err) {
+		return false
+	}
+	p.checkSaved(saved)
+	return true
+}
+
+func (p *process) publish() {
+	if !p.sync() {
+		return
+	}
+	err := p.depot.Publish()
+	if lost, ok := errors.AsType[*store.LostError](err); ok && p.ok(nil) {
+		for _, piece := range lost.Pieces {
+			p.step(protocol.Unreadable{Piece: piece})
+		}
+	} else if !p.dead && p.ok(err) && p.complete && p.host.Fail == nil {
+		p.done, p.host.Done = true, p.w.now
+		p.w.checkOutput(p.host, true)
+		p.leave()
+	}
+}
+
+func (p *process) leave() {
+	if p.w.cfg.Leave && p.done && p.fleetDone {
+		p.after(0, p.exit)
+	}
+}
+
+func (p *process) trace(direction string, v any) {
+	out := p.w.cfg.Trace
+	if out == nil || p.host.Liar {
+		return
+	}
+	text := ""
+	switch e := v.(type) {
+	case protocol.Tick, protocol.Record:
+		return
+	case protocol.Received:
+		text = fmt.Sprintf("from %d %T%+v", p.peerOn(e.Link), e.Message, e.Message)
+	case protocol.Send:
+		text = fmt.Sprintf("to %d %T%+v", p.peerOn(e.Link), e.Message, e.Message)
+	default:
+		text = fmt.Sprintf("%T%+v", e, e)
+	}
+	fmt.Fprintf(out, "%9.3f peer %d %s %.160s\n", p.w.now.Seconds(), p.host.id, direction, text)
+}

@@ -1,0 +1,216 @@
+// Package sim runs a whole fleet in one goroutine and in virtual time: the
+// shipped core, depot and store, with real encoding and signatures, on a network,
+// a vault and disks that exist only in memory. A Config and a commit fix every step.
+//
+//	draw.go      a seed becomes a Config
+//	faults.go    what goes wrong, and when
+//	process.go   carries out a core's effects, as package node does
+//	network.go   links
+//	vault.go     reads, and their meter
+//	check.go     the promises, judged against the true bytes
+//	bound.go     and the bound on reads
+package sim
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/order"
+	"mete/internal/protocol"
+	"mete/internal/quorum"
+	"mete/internal/store/memfs"
+)
+
+// The promises that a night can break. Result.Err wraps one of them.
+var (
+	ErrWrongBytes = errors.New("wrong bytes were trusted")
+	ErrSavedLost  = errors.New("saved data was lost")
+	ErrPaidTwice  = errors.New("a chunk was paid for twice")
+	ErrFramed     = errors.New("an honest peer was convicted")
+	ErrOverspent  = errors.New("a bound on reads was passed")
+	ErrStuck      = errors.New("an honest peer never finished")
+	ErrBroken     = errors.New("a peer failed, panicked or misused its interface")
+)
+
+// A Result is what came of a night.
+type Result struct {
+	Err   error // the first promise broken, which ends the run
+	*Stage
+	Peers []Outcome
+	// Time is when the last honest peer finished.
+	Time time.Duration
+	// Fingerprint differs between any two runs that took different courses.
+	Fingerprint uint64
+}
+
+// An Outcome is what one peer did, over all its restarts.
+type Outcome struct {
+	Liar bool
+	Done time.Duration // when it last published its output, or 0
+	Fail error
+
+	Reads        int64 // chunks, by the vault's meter
+	DisputeReads int64 // of those, single chunks that were not its secret sample
+	Convicted    []int // whom it convicted
+	Depth        int   // under the checksum rule
+
+	PieceBytes, ControlBytes int64 // received
+	FarBytes                 int64 // of both, from other regions
+	SignatureChecks          int
+}
+
+// WorstShares is the most that an honest peer read, in shares.
+func (r *Result) WorstShares() float64 {
+	var worst int64
+	for _, p := range r.Peers {
+		if !p.Liar {
+			worst = max(worst, p.Reads)
+		}
+	}
+	if worst == 0 {
+		return 0
+	}
+	return float64(worst) / r.Job.Share()
+}
+
+// A World is a night in progress.
+type World struct {
+	clock
+	*Stage
+	cfg     Config
+	rand    *rand.Rand
+	order   *order.Order
+	members []protocol.Member
+	roots   []dataset.Hash // the true ones
+	hosts   []*host
+	network network
+	outages int // of the vault, now
+
+	verdicts map[signature]bool
+	gates    map[gateKey]*quorum.Gate
+	buf      []byte // holds any piece
+
+	calm        time.Duration // when the last fault ends
+	over        bool
+	err         error
+	fingerprint uint64
+}
+
+// A host is a peer's machine: what outlives its processes.
+type host struct {
+	Outcome
+	id      int
+	key     ed25519.PrivateKey
+	disk    *memfs.FS
+	older   *memfs.FS // a snapshot of it
+	process *process  // nil while down
+	downs   int       // faults that keep it down
+	pauses  int       // and paused
+	dark    bool      // it has no power, so it does not even refuse connections
+	left    bool      // it exited of its own accord
+	record  record
+}
+
+// Run plays a night to its end.
+func Run(c Config) *Result {
+	w, err := New(c)
+	if err != nil {
+		return &Result{Err: err}
+	}
+	return w.Run()
+}
+
+// New sets a night up.
+func New(c Config) (*World, error) {
+	stage, err := c.Stage()
+	if err != nil {
+		return nil, err
+	}
+	j := stage.Job
+	w := &World{Stage: stage, cfg: c, rand: rand.New(stream(c.Seed, "world")), order: order.New(j.ID, j.Peers),
+		verdicts: map[signature]bool{}, gates: map[gateKey]*quorum.Gate{}, buf: make([]byte, j.Layout.PieceSize())}
+	for i := range j.Layout.Pieces() {
+		w.roots = append(w.roots, j.Root(i, w.Piece(i)))
+	}
+	for id := range c.Peers {
+		h := &host{id: id, key: c.Key(id), disk: memfs.New()}
+		h.Liar = slices.Contains(c.Liars, id)
+		h.record = w.newRecord(h)
+		w.hosts = append(w.hosts, h)
+		w.members = append(w.members, protocol.Member{Key: h.key.Public().(ed25519.PublicKey),
+			Region: fmt.Sprint("r", id%c.Regions), Zone: fmt.Sprint("z", id/c.Regions%c.Zones)})
+	}
+	for _, f := range c.Faults {
+		w.schedule(f)
+	}
+	for _, h := range w.hosts {
+		w.after(w.upTo(200*time.Millisecond), func() { w.boot(h) })
+	}
+	w.after(time.Second, w.watch)
+	return w, nil
+}
+
+// Run plays the night to its end. It may be called once.
+func (w *World) Run() (r *Result) {
+	defer func() {
+		if v := recover(); v != nil {
+			w.broke(ErrBroken, -1, "%v\n%s", v, debug.Stack())
+		}
+		r = w.result()
+	}()
+	for !w.over && w.advance() {
+	}
+	return nil
+}
+
+func (w *World) result() *Result {
+	r := &Result{Err: w.err, Stage: w.Stage, Fingerprint: w.fingerprint}
+	for _, h := range w.hosts {
+		if h.process != nil {
+			h.Depth = max(h.Depth, h.process.core.Status().Depth)
+		}
+		if r.Peers = append(r.Peers, h.Outcome); !h.Liar {
+			r.Time = max(r.Time, h.Done)
+		}
+	}
+	return r
+}
+
+func (w *World) broke(promise error, peer int, format string, args ...any) {
+	if !w.over {
+		w.over, w.err = true, fmt.Errorf("%w: peer %d at %v: %s", promise, peer, w.now.Round(time.Millisecond), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *World) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func (w *World) mix(values ...uint64) {
+	for _, v := range values {
+		w.fingerprint = (w.fingerprint ^ v) * 0x100000001b3
+	}
+}
+
+// A signature is all that a verdict depends on.
+type signature struct {
+	key, message [32]byte
+	signature    [64]byte
+}
+
+// verify checks each distinct signature once for the whole fleet.
+func (w *World) verify(key ed25519.PublicKey, message, sig []byte) bool {
+	s := signature{[32]byte(key), [32]byte(message), [64]byte(sig)}
+	ok, known := w.verdicts[s]
+	if !known {
+		ok = ed25519.Verify(key, message, sig)
+		w.verdicts[s] = ok
+	}
+	return ok
+}

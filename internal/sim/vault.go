@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"mete/internal/depot"
+	"mete/internal/protocol"
+)
+
+// A request is a Read, or with no reading a ReadChunk. The vault serves a
+// reader's requests one chunk at a time, and bills each as it sets out.
+type request struct {
+	reading *depot.Reading
+	chunk   int64
+	charged int // chunks counted by the peer, and not yet served
+}
+
+func (p *process) ask(r *request) {
+	if p.requests = append(p.requests, r); !p.reading {
+		p.reading = true
+		p.after(p.w.cfg.VaultLag, p.readNext)
+	}
+}
+
+func (p *process) cancel(which func(*request) bool) {
+	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool {
+		if which(r) && r.reading != nil {
+			p.depot.End(r.reading)
+		}
+		return which(r)
+	})
+}
+
+// readNext has the vault serve one chunk of the request whose turn it is.
+func (p *process) readNext() {
+	w, j := p.w, p.w.Job
+	if p.reading = len(p.requests) > 0; !p.reading {
+		return
+	}
+	if w.outages > 0 {
+		p.after(time.Second, p.readNext)
+		return
+	}
+	p.after(time.Duration(float64(time.Second)/w.cfg.VaultRate), p.readNext)
+	r := p.requests[0]
+	p.requests = append(p.requests[1:], r)
+	finish := func() { p.requests = p.requests[:len(p.requests)-1] }
+
+	if r.reading == nil {
+		data := p.depot.Chunk(r.chunk)
+		if data == nil && p.bill(r, r.chunk, 1) {
+			data = bytes.Clone(w.bytes(j.Layout.Chunk(r.chunk)))
+			p.depot.KeepChunk(r.chunk, data)
+		}
+		if data != nil {
+			finish()
+			p.step(protocol.ChunkRead{Chunk: r.chunk, Data: data})
+		}
+		return
+	}
+
+	piece, data := r.reading.Piece, r.reading.Data
+	if from, to := p.depot.Missing(r.reading); from < to {
+		chunk := j.Layout.Piece(piece).FirstChunk + int64(from/j.ChunkSize)
+		if !p.bill(r, chunk, (to-from+j.ChunkSize-1)/j.ChunkSize) {
+			return
+		}
+		r.reading.Arrived(from + copy(data[from:], w.bytes(j.Layout.Chunk(chunk))))
+	}
+	if from, to := p.depot.Missing(r.reading); from == to {
+		finish()
+		p.step(protocol.PieceRead{Piece: piece, Root: j.Root(piece, data), Data: data})
+		p.after(w.cfg.DiskLag, func() { p.depot.End(r.reading) })
+	}
+}
+
+// bill puts a chunk on the meter. It is the first of so many in a row, which the
+// peer counts beforehand, and durably if it has a ceiling.
+func (p *process) bill(r *request, chunk int64, run int) bool {
+	if ceiling := p.w.cfg.MaxReads[p.host.id]; r.charged == 0 {
+		if !p.depot.Charge(int64(run), ceiling) {
+			p.waiting = "restarts have used up --max-reads"
+			return false
+		}
+		if r.charged = run; ceiling > 0 && !p.sync() {
+			return false
+		}
+	}
+	r.charged--
+	p.host.Reads++
+	p.w.mix(uint64(p.w.now), uint64(chunk))
+	if !p.host.Liar {
+		p.checkBilled(chunk, r.reading == nil)
+	}
+	return true
+}
