@@ -236,7 +236,9 @@ func (n *Node) start(effect protocol.Effect) {
 	case protocol.CancelRead:
 		n.vault.cancelRead(e.Piece)
 	case protocol.ReadChunk:
-		n.workers.Go(func() { n.vault.readChunk(e.Chunk) })
+		n.vault.startChunk(e.Chunk)
+	case protocol.CancelChunk:
+		n.vault.cancelChunk(e.Chunk)
 	case protocol.Settle:
 		n.disk.store.Settle(e.Piece)
 	case protocol.Drop:

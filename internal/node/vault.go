@@ -22,6 +22,7 @@ type vault struct {
 
 	mu     sync.Mutex
 	active map[int]*pieceRead
+	chunks map[int64]context.CancelFunc // spot checks so far
 	warned time.Time
 
 	wait, transfer float64 // seconds for a read to begin, and per piece once it has
@@ -34,7 +35,7 @@ type pieceRead struct {
 }
 
 func newVault(n *Node, d *depot.Depot) *vault {
-	v := &vault{node: n, depot: d, active: map[int]*pieceRead{}}
+	v := &vault{node: n, depot: d, active: map[int]*pieceRead{}, chunks: map[int64]context.CancelFunc{}}
 	v.reader = source.Reader{Source: n.cfg.Source, ChunkSize: n.job.ChunkSize, Charge: v.charge, Refund: v.refund, OnRetry: v.retrying}
 	return v
 }
@@ -151,14 +152,35 @@ func (v *vault) pace(wait, took float64) int {
 	return int(min(1+math.Ceil(2*v.wait/v.transfer), maxParallelReads))
 }
 
-func (v *vault) readChunk(chunk int64) {
+func (v *vault) startChunk(chunk int64) {
+	ctx, cancel := context.WithCancel(v.node.ctx)
+	v.mu.Lock()
+	v.chunks[chunk] = cancel
+	v.mu.Unlock()
+	v.node.workers.Go(func() {
+		defer cancel()
+		v.readChunk(ctx, chunk)
+	})
+}
+
+func (v *vault) cancelChunk(chunk int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if cancel := v.chunks[chunk]; cancel != nil {
+		cancel()
+	}
+}
+
+func (v *vault) readChunk(ctx context.Context, chunk int64) {
 	j := v.node.job
 	at := j.Layout.Chunk(chunk)
 	data := v.depot.Chunk(chunk)
 	if data == nil {
 		data = make([]byte, at.Size)
-		if err := v.reader.Read(v.node.ctx, j.Files[at.File], at.Offset, data, nil); err != nil {
-			v.node.stop(err)
+		if err := v.reader.Read(ctx, j.Files[at.File], at.Offset, data, nil); err != nil {
+			if ctx.Err() == nil {
+				v.node.stop(err)
+			}
 			return
 		}
 		v.depot.KeepChunk(chunk, data)

@@ -152,6 +152,8 @@ type (
 	CancelRead struct{ Piece int }
 	// ReadChunk asks the vault for one chunk, until it answers.
 	ReadChunk struct{ Chunk int64 }
+	// CancelChunk says that a ReadChunk is no longer needed.
+	CancelChunk struct{ Chunk int64 }
 
 	// Store writes a piece. Data is that of the event being handled.
 	Store struct {

@@ -24,6 +24,7 @@ type disputes struct {
 
 	checks  []*check
 	running map[int64][]*check     // by the chunk being looked up
+	asked   []int64                // of those chunks, the ones asked of the vault
 	parties map[int]bool           // to the running checks
 	truth   map[int64]dataset.Hash // leaf hashes of chunks, as the vault has them
 
@@ -380,11 +381,15 @@ func (p *Peer) runChecks() {
 	}
 }
 
-func (c *check) end(d *disputes) {
+func (c *check) release(d *disputes) {
 	for _, party := range c.holds {
 		delete(d.parties, party)
 	}
 	c.holds = nil
+}
+
+func (c *check) end(d *disputes) {
+	c.release(d)
 	if c.finally != nil {
 		c.finally()
 	}
@@ -409,13 +414,32 @@ func (p *Peer) lookUp(c *check) bool {
 	default:
 		p.reader.spent++
 		p.reader.spotReads++
+		d.asked = append(d.asked, c.chunk)
 		p.emit(ReadChunk{c.chunk})
 	}
 	d.running[c.chunk] = append(d.running[c.chunk], c)
 	return true
 }
 
+// stopLookUps has the checks on a piece wait for its copy on disk instead.
+func (p *Peer) stopLookUps(i int) {
+	d := &p.disputes
+	d.asked = slices.DeleteFunc(d.asked, func(chunk int64) bool {
+		if piece, _ := p.job.Layout.Locate(chunk); piece != i {
+			return false
+		}
+		p.emit(CancelChunk{chunk})
+		for _, c := range d.running[chunk] {
+			c.release(d)
+			d.checks = append(d.checks, c)
+		}
+		delete(d.running, chunk)
+		return true
+	})
+}
+
 func (p *Peer) chunkRead(e ChunkRead) {
+	p.disputes.asked = slices.DeleteFunc(p.disputes.asked, func(chunk int64) bool { return chunk == e.Chunk })
 	p.disputes.truth[e.Chunk] = merkle.Leaf(e.Chunk, e.Data)
 	p.lookedUp(e.Chunk)
 }
@@ -427,10 +451,11 @@ func (p *Peer) lookedUp(chunk int64) {
 	for _, c := range waiting {
 		if truth, ok := d.truth[chunk]; ok {
 			c.decide(truth)
+			c.end(d)
 		} else {
+			c.release(d)
 			d.checks = append(d.checks, c) // the disk lost it, so the vault will be asked
 		}
-		c.end(d)
 	}
 	p.runChecks()
 }

@@ -245,6 +245,17 @@ func (p *Peer) startRead(i int) {
 	p.emit(Read{i})
 }
 
+// stopReading calls off what is being asked of the vault about a piece that is
+// about to be saved. A request that is being retried would be billed afterwards.
+func (p *Peer) stopReading(i int) {
+	if _, reading := p.reader.active[i]; reading {
+		delete(p.reader.active, i)
+		p.reader.stale = true // it may still owe a claim
+		p.emit(CancelRead{i})
+	}
+	p.stopLookUps(i)
+}
+
 // mayPull reports whether a neighbour's copy would be taken, as far as reads
 // go. Only a settled copy is worth giving up a read for.
 func (p *Peer) mayPull(i int) bool {

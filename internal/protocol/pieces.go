@@ -97,6 +97,7 @@ func (p *Peer) learn(i int, root dataset.Hash) {
 	}
 	if s.held.Has(i) || s.busy.Has(i) {
 		if s.root[i] == root {
+			p.stopReading(i)
 			p.emit(Settle{i})
 		} else {
 			p.drop(i)
@@ -125,6 +126,7 @@ func (p *Peer) store(i int, root dataset.Hash, settled bool, data []byte) {
 	s.root[i] = root
 	if settled {
 		p.markSure(i)
+		p.stopReading(i)
 	}
 	s.busy.Add(i)
 	p.emit(Store{Held{i, root, settled}, data})

@@ -254,10 +254,6 @@ func (p *Peer) take(l *link, i int, root dataset.Hash, data []byte) {
 		p.bar(l, i)
 		return
 	}
-	if _, reading := p.reader.active[i]; reading {
-		delete(p.reader.active, i)
-		p.emit(CancelRead{i})
-	}
 	if l.distance == far {
 		p.pulls.imported.Add(i)
 	}

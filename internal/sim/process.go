@@ -176,6 +176,8 @@ func (p *process) start(effect protocol.Effect) {
 		p.cancel(func(r *request) bool { return r.reading != nil && r.reading.Piece == e.Piece })
 	case protocol.ReadChunk:
 		p.ask(&request{chunk: e.Chunk})
+	case protocol.CancelChunk:
+		p.cancel(func(r *request) bool { return r.reading == nil && r.chunk == e.Chunk })
 	case protocol.Store:
 		e.Data = bytes.Clone(e.Data)
 		p.onDisk(func() { p.write(e) })

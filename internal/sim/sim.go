@@ -40,7 +40,7 @@ var (
 
 // A Result is what came of a night.
 type Result struct {
-	Err   error // the first promise broken, which ends the run
+	Err error // the first promise broken, which ends the run
 	*Stage
 	Peers []Outcome
 	// Time is when the last honest peer finished.
