@@ -1,15 +1,10 @@
 package node
 
 import (
-	"encoding/json"
-	"os"
-	"path/filepath"
-
-	"mete/internal/job"
+	"mete/internal/evidence"
 	"mete/internal/ledger"
 	"mete/internal/protocol"
 	"mete/internal/store"
-	"mete/internal/wire"
 )
 
 // An Event is something that the operator, or a program, may want to know.
@@ -43,31 +38,15 @@ func (n *Node) stranger(e protocol.Stranger) {
 			n.job.String() + ". There: " + e.About})
 }
 
-// A Dossier is evidence with all that is needed to check it, but the roster and the vault.
-type Dossier struct {
-	Accused  string   `json:"accused"`
-	Offence  string   `json:"offence"`
-	Job      job.Spec `json:"job"`
-	Evidence []byte   `json:"evidence"` // a wire.Evidence
-}
-
 // convicted leaves a dossier beside the output, and tells the operator.
 func (n *Node) convicted(c protocol.Convicted) {
-	d := Dossier{Accused: n.cfg.Roster.Peers[c.Peer].Name, Offence: ledger.Describe(c.Evidence.Offence), Job: n.job.Spec, Evidence: wire.Encode(nil, c.Evidence)}
-	path := filepath.Join(EvidenceDir(n.cfg.Out), d.Accused+".json")
-	text, err := json.Marshal(d)
-	if err == nil {
-		err = os.MkdirAll(filepath.Dir(path), 0o755)
-	}
-	// No sync: the store has the conviction, and a restart writes this again.
-	if err == nil {
-		err = os.WriteFile(path, append(text, '\n'), 0o644)
-	}
+	name := n.cfg.Roster.Peers[c.Peer].Name
+	path, err := evidence.Write(EvidenceDir(n.cfg.Out), n.job, name, c.Evidence)
 	if err != nil {
 		n.cfg.Log.Warn("could not write the evidence", "err", err)
 		path = ""
 	}
-	n.report(Event{Event: "convicted", Peer: d.Accused, Reason: d.Offence, Evidence: path})
+	n.report(Event{Event: "convicted", Peer: name, Reason: ledger.Describe(c.Evidence.Offence), Evidence: path})
 }
 
 // EvidenceDir is where a peer leaves the dossiers of the liars that it convicted.

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"mete/internal/evidence"
+	"mete/internal/fleet"
+	"mete/internal/source"
+)
+
+func init() { commands = append(commands, evidenceCommand) }
+
+func evidenceCommand() *cobra.Command {
+	var roster, credentials string
+	check := &cobra.Command{
+		Use:   "check URL DOSSIER... --fleet FILE",
+		Short: "Check the proof against a liar with the vault",
+		Long: `Check verifies the dossiers that a peer left when it convicted a liar. It trusts
+only the roster and the vault, and reads at most one chunk for each. A DOSSIER may
+be a folder of them. The exit status is 0 if every one proves its charge.
+
+Check soon: a forgery can be proved only while the vault has that version.`,
+		Example: "  mete evidence check https://vault.example/ref.tar /data/.ref.tar.mete-evidence --fleet fleet.json",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if roster == "" {
+				return usagef("--fleet is needed")
+			}
+			var court evidence.Court
+			if court.Roster, err = fleet.Load(roster); err != nil {
+				return err
+			}
+			if court.Vault, err = source.New(cmd.Context(), args[0], source.Options{CredentialsFile: credentials}); err != nil {
+				return err
+			}
+			return checkDossiers(cmd, &court, args[1:])
+		},
+	}
+	check.Flags().StringVar(&roster, "fleet", "", "the roster `file` of the job in question")
+	check.Flags().StringVar(&credentials, "credentials", "", "a `file` with the vault's credentials")
+	cmd := &cobra.Command{Use: "evidence", Short: "Work with the proof against convicted peers"}
+	cmd.AddCommand(check)
+	return cmd
+}
+
+func checkDossiers(cmd *cobra.Command, court *evidence.Court, roots []string) error {
+	checked, failed := 0, 0
+	for _, root := range roots {
+		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || path != root && !strings.HasSuffix(path, evidence.Suffix) {
+				return err
+			}
+			checked++
+			if verdict, err := court.Check(cmd.Context(), path); err != nil {
+				failed++
+				fmt.Fprintf(cmd.OutOrStdout(), "NOT PROVED  %s: %v\n", path, err)
+			} else {
+				fmt.Fprintf(cmd.OutOrStdout(), "proved      %s\n", verdict)
+			}
+			return cmd.Context().Err()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case checked == 0:
+		return fmt.Errorf("found no file that ends in %s", evidence.Suffix)
+	case failed > 0:
+		return fmt.Errorf("%d of %d dossiers prove nothing", failed, checked)
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+// Package evidence files the proof against a liar for the operator, and checks
+// such a file against the roster and the vault, trusting nothing in it.
+//
+// Each job has a folder, with the job's description once and a dossier for each liar.
+package evidence
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"mete/internal/dataset"
+	"mete/internal/fleet"
+	"mete/internal/job"
+	"mete/internal/ledger"
+	"mete/internal/merkle"
+	"mete/internal/source"
+	"mete/internal/wire"
+)
+
+const (
+	jobFile = "job.json"
+	// Suffix ends the name of a dossier.
+	Suffix = ".dossier"
+)
+
+// A dossier's first two fields are for people. Check derives them again.
+type dossier struct {
+	Accused  string `json:"accused"`
+	Offence  string `json:"offence"`
+	Evidence []byte `json:"evidence"` // a wire.Evidence
+}
+
+// Write files evidence under dir, and returns the dossier's path.
+func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, error) {
+	dir = filepath.Join(dir, fmt.Sprintf("%x", j.ID[:4]))
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	if _, err := os.Stat(filepath.Join(dir, jobFile)); err != nil {
+		spec, err := json.Marshal(j.Spec)
+		if err == nil {
+			err = renameio.WriteFile(filepath.Join(dir, jobFile), spec, 0o644)
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	text, err := json.Marshal(dossier{accused, ledger.Describe(e.Offence), wire.Encode(nil, e)})
+	if err != nil {
+		return "", err
+	}
+	// No sync: the store has the conviction, and a restart writes this again.
+	path := filepath.Join(dir, accused+Suffix)
+	return path, os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// A Court checks dossiers. It lists the vault once, and reads at most one chunk for each.
+type Court struct {
+	Roster *fleet.Roster
+	Vault  source.Source
+
+	listing []dataset.File
+	jobs    map[string]*job.Job // by folder
+}
+
+// Check returns, in words, what a dossier proves. It fails if that is nothing.
+func (c *Court) Check(ctx context.Context, path string) (string, error) {
+	var d dossier
+	if err := readJSON(path, &d); err != nil {
+		return "", err
+	}
+	m, _ := wire.Decode(d.Evidence)
+	e, ok := m.(*wire.Evidence)
+	if !ok {
+		return "", errors.New("its evidence is malformed")
+	}
+	j, err := c.jobIn(filepath.Dir(path))
+	if err != nil {
+		return "", err
+	}
+	notary := ledger.Notary{Job: j}
+	for _, p := range c.Roster.Peers {
+		notary.Keys = append(notary.Keys, p.Key)
+	}
+	if err := notary.Examine(e); err != nil {
+		return "", err
+	}
+	accused := c.Roster.Peers[ledger.Accused(e)].Name
+	if accused != d.Accused {
+		return "", fmt.Errorf("it names %q, but its evidence is about %s", d.Accused, accused)
+	}
+	verdict := accused + " " + ledger.Describe(e.Offence)
+	if e.Offence == wire.Equivocation {
+		return verdict, nil
+	}
+	at := j.Layout.Chunk(e.Truth.Chunk)
+	data, err := c.read(ctx, j, at)
+	if err != nil {
+		return "", err
+	}
+	if merkle.Leaf(e.Truth.Chunk, data) == ledger.Lie(e) {
+		return "", fmt.Errorf("%s told the truth about chunk %d; it is the witness, %s, who lied", accused, e.Truth.Chunk, c.Roster.Peers[e.Truth.Witness].Name)
+	}
+	return fmt.Sprintf("%s: the vault has other bytes in chunk %d", verdict, e.Truth.Chunk), nil
+}
+
+// jobIn loads a folder's job. The signatures cover all of it, so if it was
+// altered they fail.
+func (c *Court) jobIn(dir string) (*job.Job, error) {
+	if j := c.jobs[dir]; j != nil {
+		return j, nil
+	}
+	var spec job.Spec
+	if err := readJSON(filepath.Join(dir, jobFile), &spec); err != nil {
+		return nil, fmt.Errorf("%w; keep each dossier in a folder with the %s that it came with", err, jobFile)
+	}
+	if spec.Roster != c.Roster.ID() || spec.Peers != len(c.Roster.Peers) {
+		return nil, errors.New("it is from a job with another roster; give --fleet the roster of that night")
+	}
+	j, err := job.New(spec)
+	if err != nil {
+		return nil, err
+	}
+	if c.jobs == nil {
+		c.jobs = map[string]*job.Job{}
+	}
+	c.jobs[dir] = j
+	return j, nil
+}
+
+// read returns a chunk, of the version that the job was about and no other.
+func (c *Court) read(ctx context.Context, j *job.Job, at dataset.Piece) ([]byte, error) {
+	if c.listing == nil {
+		var err error
+		if c.listing, err = c.Vault.List(ctx); err != nil {
+			return nil, err
+		}
+	}
+	file := j.Files[at.File]
+	if !slices.ContainsFunc(c.listing, func(f dataset.File) bool {
+		return f.Name == file.Name && f.Size == file.Size && f.Version == file.Version
+	}) {
+		return nil, fmt.Errorf("the vault does not have version %s of the file in question; give the URL of that night's data", file.Version)
+	}
+	data, reader := make([]byte, at.Size), source.Reader{Source: c.Vault, ChunkSize: j.ChunkSize}
+	return data, reader.Read(ctx, file, at.Offset, data, nil)
+}
+
+func readJSON(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%s is damaged: %w", filepath.Base(path), err)
+	}
+	return nil
+}

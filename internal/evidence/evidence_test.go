@@ -1,0 +1,132 @@
+package evidence
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/fleet"
+	"mete/internal/job"
+	"mete/internal/ledger"
+	"mete/internal/merkle"
+	"mete/internal/wire"
+)
+
+var truth = []byte("the vault's forty bytes, in four chunks.")
+
+// vault serves truth as the last of its files.
+type vault []dataset.File
+
+func (v vault) List(context.Context) ([]dataset.File, error)     { return v, nil }
+func (v vault) Seal(context.Context) (dataset.File, bool, error) { return dataset.File{}, false, nil }
+func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
+	return io.NopCloser(bytes.NewReader(truth[off : off+n])), nil
+}
+
+type night struct {
+	job      *job.Job
+	roster   *fleet.Roster
+	notaries []*ledger.Notary
+}
+
+func newNight(t *testing.T, emptyFiles int, seed string) night {
+	n := night{roster: &fleet.Roster{}}
+	for i, name := range []string{"ann", "bob", "cy"} {
+		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, 32))
+		n.roster.Peers = append(n.roster.Peers, fleet.Peer{Name: name, Key: key.Public().(ed25519.PublicKey)})
+		n.notaries = append(n.notaries, &ledger.Notary{Self: i, Key: key})
+	}
+	spec := job.Spec{Roster: n.roster.ID(), Peers: 3, ChunkSize: 10, PieceChunks: 4, Rule: job.Quorum, Seed: seed,
+		Declaration: job.Declaration{Byzantine: true, Beta: 0.4, Liars: 0.4, Risk: 1e-9}}
+	for i := range emptyFiles {
+		spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("empty%06d", i), Version: "1"})
+	}
+	spec.Files = append(spec.Files, dataset.File{Name: "full", Size: int64(len(truth)), Version: "1"})
+	var err error
+	if n.job, err = job.New(spec); err != nil {
+		t.Fatal(err)
+	}
+	for _, notary := range n.notaries {
+		notary.Job = n.job
+	}
+	return n
+}
+
+// charge is bob's word that chunk 2 holds other than what ann signed.
+func (n night) charge(signed, sworn []byte) *wire.Evidence {
+	leaves := merkle.Leaves(0, 10, signed)
+	return &wire.Evidence{Offence: wire.Forgery, Claims: []wire.Claims{n.claim(signed)}, Leaf: leaves[2], Proof: merkle.Prove(leaves, 2),
+		Truth: n.notaries[1].Testify(2, merkle.Leaf(2, sworn[20:30]))}
+}
+
+func (n night) claim(data []byte) wire.Claims {
+	return *n.notaries[0].SignClaims([]wire.Claim{{Root: n.job.Root(0, data)}})
+}
+
+func TestCheck(t *testing.T) {
+	n, forged := newNight(t, 1, ""), slices.Clone(truth)
+	forged[25]++
+	framing, files := n.charge(truth, forged), n.job.Files
+	for _, c := range []struct {
+		name, accused string
+		evidence      *wire.Evidence
+		vault         vault
+		want          string
+	}{
+		{"forgery", "ann", n.charge(forged, truth), files, "proved: ann signed a forged piece"},
+		{"equivocation needs no vault", "ann", &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{n.claim(truth), n.claim(forged)}}, nil, "proved: ann signed two"},
+		{"perjury", "bob", &wire.Evidence{Offence: wire.Perjury, Lie: framing.Truth, Truth: n.notaries[2].Testify(2, framing.Leaf)}, files, "proved: bob made a false"},
+		{"framing", "ann", framing, files, "the witness, bob, who lied"},
+		{"one claim twice", "ann", &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{n.claim(truth), n.claim(truth)}}, nil, "two roots"},
+		{"another name on it", "cy", n.charge(forged, truth), files, "is about ann"},
+		{"another job's signatures", "ann", newNight(t, 1, "yesterday").charge(forged, truth), files, "not signed for this job"},
+		{"another version", "ann", n.charge(forged, truth), vault{{Name: "full", Size: 40, Version: "2"}}, "does not have version"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			path, err := Write(t.TempDir(), n.job, c.accused, c.evidence)
+			if err != nil {
+				t.Fatal(err)
+			}
+			court := Court{Roster: n.roster, Vault: c.vault}
+			got, err := court.Check(t.Context(), path)
+			if got = "proved: " + got; err != nil {
+				got = err.Error()
+			}
+			if !strings.Contains(got, c.want) {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAnotherRosterIsRefused(t *testing.T) {
+	n := newNight(t, 0, "")
+	path, err := Write(t.TempDir(), n.job, "ann", n.charge(bytes.ToUpper(truth), truth))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.roster.Peers[2].Key = n.roster.Peers[1].Key
+	court := Court{Roster: n.roster, Vault: vault(n.job.Files)}
+	if _, err := court.Check(t.Context(), path); err == nil || !strings.Contains(err.Error(), "another roster") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestDossierStaysSmallInALargeTree(t *testing.T) {
+	n := newNight(t, 20000, "")
+	path, err := Write(t.TempDir(), n.job, "ann", n.charge(bytes.ToUpper(truth), truth))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if text, _ := os.ReadFile(path); len(text) == 0 || len(text) > 1000 {
+		t.Errorf("%s has %d bytes", filepath.Base(path), len(text))
+	}
+}

@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+// examples has every kind of message.
+func examples() []Message {
+	hash := dataset.Hash{1, 2, 3}
+	claims := Claims{ID: NoteID{0, 9}, Signer: 300, Claims: []Claim{{Piece: 1, Root: hash}, {Piece: 500, Root: dataset.Hash{7, 7}, Short: true}}, Signature: Signature{5}}
+	word := Testimony{Witness: 2, Chunk: 1 << 40, Leaf: hash, Signature: Signature{6}}
+	return []Message{
+		&Hello{Job: hash, About: "a job"}, &Pulse{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
+		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Want{Pieces: []int{9, 0, 9}},
+		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Doubt{Piece: 2},
+		&Offer{IDs: []NoteID{{1}, {2}}}, &WantNotes{Full: true, IDs: []NoteID{{3}}}, &claims,
+		&Evidence{Offence: Forgery, Claims: []Claims{claims}, Leaf: hash, Proof: []dataset.Hash{hash}, Truth: word},
+		&Evidence{Offence: Equivocation, Claims: []Claims{claims, claims}}, &Evidence{Offence: Perjury, Lie: word, Truth: word},
+		&Done{Peer: 8, Signature: Signature{1}}, &Open{Piece: 1, Root: hash}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}},
+	}
+}
+
+func TestEveryKindSurvivesTheWire(t *testing.T) {
+	seen := map[byte]bool{}
+	for _, m := range examples() {
+		seen[kindOf(m)] = true
+		if got, err := Decode(Encode(nil, m)); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%+v came back as %+v, %v", m, got, err)
+		}
+	}
+	if len(seen) != len(kinds) {
+		t.Errorf("only %d of %d kinds have an example", len(seen), len(kinds))
+	}
+}
+
+// FuzzDecode checks that whatever is accepted encodes back to the same bytes.
+func FuzzDecode(f *testing.F) {
+	for _, m := range examples() {
+		f.Add(Encode(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if m, err := Decode(body); err == nil && !bytes.Equal(Encode(nil, m), body) {
+			t.Errorf("%x decodes to %+v, which encodes to %x", body, m, Encode(nil, m))
+		}
+	})
+}
