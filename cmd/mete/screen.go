@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -128,7 +129,7 @@ func (s *screen) report(e node.Event) {
 	case "mismatch":
 		s.log.Warn("a peer disagrees", "peer", e.Peer, "how", e.Reason)
 	case "done":
-		s.log.Info("done; serving other peers from now on", "reads", e.Reads)
+		s.log.Info("done; serving other peers from now on", "reads", e.Reads, "cpu", cpuTime().Round(time.Millisecond))
 	}
 }
 
@@ -169,4 +170,11 @@ func (s *screen) follow(n *node.Node, j *job.Job) (stop func()) {
 		close(quit)
 		follower.Wait()
 	}
+}
+
+// cpuTime is the processor time that this process has used.
+func cpuTime() time.Duration {
+	var use syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &use)
+	return time.Duration(use.Utime.Nano() + use.Stime.Nano())
 }

@@ -93,7 +93,7 @@ func (l *Link) Close() {
 // run returns when the link has ended.
 func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 	l := &Link{ID: m.lastID.Add(1), Peer: peer, Dialed: dialed, mesh: m, socket: s, secure: secure, wake: make(chan struct{}, 1)}
-	s.in = bufio.NewReaderSize(s.Conn, min(max(2*m.cfg.PieceSize, 32<<10), batchSize))
+	s.in = bufio.NewReaderSize(&paced{conn: s.Conn, beat: &m.beat}, min(max(2*m.cfg.PieceSize, 32<<10), batchSize))
 	defer context.AfterFunc(m.ctx, func() { s.Close() })()
 
 	var writer sync.WaitGroup

@@ -72,6 +72,7 @@ type Mesh struct {
 	dialer           proxy.ContextDialer
 	upload, download *rate.Limiter // nil if unlimited
 	lastID           atomic.Uint64
+	beat             beat
 
 	ctx     context.Context
 	cancel  context.CancelFunc

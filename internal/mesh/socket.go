@@ -37,6 +37,33 @@ func (s *socket) Read(b []byte) (int, error) {
 	return n, err
 }
 
+// A paced socket is read at the mesh's beat for as long as it is busy.
+type paced struct {
+	conn    net.Conn
+	beat    *beat
+	busy    bool
+	drained bool
+}
+
+func (p *paced) Read(b []byte) (n int, err error) {
+	if p.busy {
+		if p.drained {
+			p.beat.wait()
+		}
+		n = readReady(p.conn, b)
+		if beating := p.beat.count(n); n == 0 || !beating {
+			p.busy = false
+			muffle(p.conn, false)
+		}
+	}
+	if n == 0 {
+		n, err = p.conn.Read(b)
+		p.busy = p.beat.count(n) && n >= bulkRead && muffle(p.conn, true)
+	}
+	p.drained = n < len(b)
+	return n, err
+}
+
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -43,7 +43,7 @@ func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
 func (f *flow) window(pieceSize int) int {
 	// The margin on the round trip makes a window that is too small grow geometrically.
 	pipe := f.rate * (f.roundTrip*3/2 + f.askDelay + 10*time.Millisecond).Seconds()
-	return int(min(pipe, maxWindow)) + max(queuedPerLink, 2*pieceSize)
+	return int(min(pipe, maxWindow)) + max(xAlpha, xPieces*pieceSize)
 }
 
 // take removes the request for a piece.
