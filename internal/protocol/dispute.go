@@ -161,7 +161,7 @@ func (p *Peer) pursueDisputes() {
 		l := p.idleLink(func(l *link) bool { return slices.Contains(t.Signers, uint16(l.peer)) })
 		if l == nil && p.now >= d.next {
 			if d.tries%3 == 2 {
-				l = p.idleLink(func(l *link) bool { return l.have.Has(i) })
+				l = p.idleLink(func(l *link) bool { return l.have.Has(i) || l.finished })
 			} else if !p.call(backer) {
 				continue
 			}

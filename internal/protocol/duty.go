@@ -9,7 +9,6 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/job"
-	"mete/internal/wire"
 )
 
 // reader decides which pieces this peer reads from the vault.
@@ -29,9 +28,7 @@ type reader struct {
 	late    bool          // and found most of the work done
 	waiting string
 
-	doubted []int // pieces that a neighbour says don't match the seal
-	doubts  int
-	doubt   *wire.Doubt // this peer's own
+	doubts doubts
 }
 
 // A duty is a piece whose readers ahead of this peer don't seem to be enough.
@@ -174,12 +171,7 @@ func (p *Peer) read() {
 	for _, i := range sortedKeys(r.active) {
 		p.refresh(i) // a slow read no longer keeps its piece from being pulled
 	}
-	for len(r.doubted) > 0 && len(r.active) < r.parallel {
-		if i := r.doubted[0]; p.readable(i) && !p.pieces.held.Has(i) {
-			p.startRead(i)
-		}
-		r.doubted = r.doubted[1:]
-	}
+	p.heedDoubts()
 	if r.late && p.hints.starved < 2*time.Second && !p.complete {
 		return
 	}
@@ -321,31 +313,4 @@ func (p *Peer) explainWait(reason string) {
 		p.emit(Waiting{reason})
 	}
 	r.waiting = reason
-}
-
-// spreadDoubt lets the neighbours see for themselves that the seal is wrong,
-// rather than wait for a piece that can never come.
-func (p *Peer) spreadDoubt(i int) {
-	if p.reader.doubt != nil {
-		return
-	}
-	p.reader.doubt = &wire.Doubt{Piece: i}
-	for _, l := range p.mesh.links {
-		if l.greeted {
-			p.send(l, p.reader.doubt)
-		}
-	}
-}
-
-func (p *Peer) onDoubt(l *link, i int) bool {
-	if i >= p.pieces.count || p.job.Rule != job.Seal {
-		return false
-	}
-	r, c := &p.reader, &p.mesh.contacts[l.peer]
-	if !c.doubted && r.doubts < min(maxDoubts, 1+p.hints.stall) && !p.pieces.held.Has(i) && p.affordable(p.job.PieceChunks) {
-		c.doubted = true
-		r.doubts++
-		r.doubted = append(r.doubted, i)
-	}
-	return true
 }

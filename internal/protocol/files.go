@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"mete/internal/job"
@@ -28,7 +29,7 @@ type file struct {
 	hashing  int // and those before this one will be; equal to hashed when idle
 	inFlight bool
 	changed  time.Duration // when a piece or its claims last gave cause to wait
-	scrubbed int           // the depth at which the disk was last ruled out as the culprit
+	scrubbed bool          // the disk has been ruled out as the cause of this mismatch
 }
 
 type verdict int
@@ -113,7 +114,7 @@ func (p *Peer) hashed(e Hashed) {
 		}
 		p.reader.stale = true
 	default:
-		f.verdict = mismatch
+		f.verdict, f.scrubbed = mismatch, false
 		p.files.mismatched[e.File] = true
 		p.reviewFile(e.File)
 	}
@@ -130,23 +131,30 @@ func (p *Peer) reviewFiles() {
 func (p *Peer) reviewFile(n int) {
 	f := &p.files.list[n]
 	p.feedHash(n)
-	if f.verdict != mismatch || p.gate.lacking.Count(f.first, f.end) > 0 || len(p.pieces.loads) > 0 {
+	if f.verdict != mismatch || len(p.pieces.loads) > 0 {
 		return
 	}
 	settled := p.pieces.sure.Count(f.first, f.end) == f.end-f.first
 	switch {
-	case f.scrubbed < f.depth && (settled || f.depth%4 == 0):
-		// A disk that rots looks like a liar that is never caught.
-		f.scrubbed = f.depth
+	case !f.scrubbed && (settled || p.aloneInDoubt()):
+		f.scrubbed = true
 		for i := f.first; i < f.end; i++ {
 			p.load(i, nil)
 		}
+	case p.gate.lacking.Count(f.first, f.end) > 0:
 	case settled:
 		p.fail("%s does not match its %s checksum, though every piece is confirmed as the vault's; the checksum is wrong or belongs to another version",
 			cmp.Or(p.job.Files[n].Name, "the file"), p.job.Files[n].Checksum.Algorithm)
 	case p.job.Rule == job.Checksum && (f.depth == 1 || !p.disputing(f)):
 		p.deepen(f)
 	}
+}
+
+// aloneInDoubt reports whether a mismatch may be this peer's own. A disk that
+// rots looks like a liar that is never caught, and those whose hash matched
+// sign no more. Reading a whole file back is dear, so it waits for a stall.
+func (p *Peer) aloneInDoubt() bool {
+	return p.hints.stall >= 3 || p.hints.stall >= 1 && slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.finished })
 }
 
 // deepen asks for more claims on each piece of a file. Liars that hold the head

@@ -25,10 +25,11 @@ type hints struct {
 	suspects int
 	cutOff   bool // so many look dead that this peer is likelier the one cut off
 
-	starved time.Duration // how long the neighbours have had too little to give
-	stalled time.Duration // how long that has been so with nothing to read either
-	stall   int           // stalled, in units of patience
-	updated time.Duration
+	starving bool          // as of the last update
+	starved  time.Duration // how long the neighbours have had too little to give
+	stalled  time.Duration // how long that has been so with nothing to read either
+	stall    int           // stalled, in units of patience
+	updated  time.Duration
 
 	gossiped time.Duration
 	turn     int
@@ -74,7 +75,7 @@ func (p *Peer) updateHints() {
 	elapsed := p.now - h.updated
 	h.updated = p.now
 	widening := p.widening()
-	if p.starving() {
+	if h.starving = p.starving(); h.starving {
 		h.starved += elapsed
 		if len(p.reader.active) == 0 {
 			h.stalled += elapsed

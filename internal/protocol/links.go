@@ -367,8 +367,8 @@ func (p *Peer) greet(l *link, m wire.Message) {
 	if l.distance != far {
 		p.onWiden(l)
 	}
-	if p.reader.doubt != nil {
-		p.send(l, p.reader.doubt)
+	if own := p.reader.doubts.own; own != nil {
+		p.send(l, own)
 	}
 	p.offerNotes(l)
 	p.pulse(l, p.ages())

@@ -33,6 +33,7 @@ type noteFlow struct {
 	parked  []wire.NoteID // offered while another link was being asked
 	asked   []noteRequest
 	window  int
+	skipped bool // some offers were dropped, or their answers were
 }
 
 type noteRequest struct {
@@ -108,6 +109,8 @@ func (p *Peer) onOffer(l *link, m *wire.Offer) {
 	f := &l.notes
 	if len(f.backlog)+len(f.parked) < maxNoteBacklog {
 		f.backlog = append(f.backlog, m.IDs...)
+	} else {
+		f.skipped = true
 	}
 	p.askNotes(l)
 }
@@ -131,6 +134,7 @@ func (p *Peer) fetchNotes(l *link) {
 			delete(p.notes.fetching, r.id)
 			f.window = max(f.window/2, 1)
 		}
+		f.skipped = f.skipped || p.now-r.at > longestWait
 	}
 	f.asked = slices.DeleteFunc(f.asked, func(r noteRequest) bool { return p.now-r.at > longestWait })
 	f.backlog, f.parked = append(f.parked, f.backlog...), nil
@@ -222,7 +226,11 @@ func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
 	if m.Signer >= p.job.Peers {
 		return false
 	}
-	if !p.needs(m.ID) || p.ledger.Convicted(m.Signer) || !p.withinQuota(m.Signer) {
+	if !p.needs(m.ID) || p.ledger.Convicted(m.Signer) {
+		return true
+	}
+	if !p.withinQuota(m.Signer) {
+		l.notes.skipped = true
 		return true
 	}
 	c := *m

@@ -7,9 +7,10 @@
 //	claims.go    signing for it, and what the others' claims make of it
 //	notes.go     passing claims, evidence and farewells around
 //	dispute.go   when two roots are claimed for it
+//	doubt.go     when it does not match the seal
 //	links.go     whom to be connected to
 //	offer.go     telling neighbours of it, and serving it
-//	pull.go      asking neighbours for it
+//	pull.go      asking neighbours for it (rescue.go when that has stalled)
 //	pieces.go    accepting, storing and re-checking it
 //	files.go     hashing its file, and going deeper after a mismatch
 //
@@ -176,6 +177,7 @@ func (p *Peer) tick() {
 			p.fetchNotes(l)
 			p.offerNotes(l)
 			p.tellIfDue(l)
+			p.recycle(l)
 		}
 	}
 }

@@ -271,8 +271,7 @@ func (p *Peer) refresh(i int) {
 	s := &p.pieces
 	held, sure := s.held.Has(i), s.sure.Has(i)
 	_, storing := p.reader.storing[i]
-	known := sure || p.job.Rule == job.Crash || p.signer.provisional.Has(i)
 	free := !held && !s.busy.Has(i) && !storing && p.pulls.asked[i] == 0 && p.mayPull(i)
-	p.pulls.wanted.Put(i, known && free)
+	p.pulls.wanted.Put(i, p.pullable(i) && free)
 	p.gate.lacking.Put(i, !held || !sure && !p.signer.enough.Has(i))
 }

@@ -108,7 +108,7 @@ func (p *Peer) pull(l *link) {
 	}
 	picks := p.pick(l, count)
 	if f.dry = len(picks) < count; f.dry {
-		picks = p.hedge(l, picks, count)
+		picks = p.rescue(l, p.hedge(l, picks, count), count)
 	}
 	if len(picks) == 0 {
 		return

@@ -12,7 +12,7 @@ import (
 // so that a change to the core's does not pass unnoticed.
 const (
 	creditShares = 1.5 // for each reader that a piece needs
-	maxDoubts    = 4   // pieces read because a neighbour doubts the seal
+	maxDoubts    = 8   // pieces read because a neighbour doubts the seal
 )
 
 // A budget follows one peer's reads of whole pieces. Whatever its hints say, they

@@ -165,6 +165,7 @@ func (p *process) checkRecovered(found *store.Recovered) {
 		return
 	}
 	r.pending = [2][]int64{}
+	r.disputed = slices.DeleteFunc(r.disputed, func(chunk int64) bool { return !r.kept.Has(int(chunk)) })
 	clear(r.budget.held)
 	settled := bitset.New(len(p.w.roots))
 	for _, piece := range found.Pieces {
@@ -257,7 +258,8 @@ func (w *World) unfinished(h *host) bool {
 		return false
 	case p.done:
 		// Where everyone can finish, everyone must also learn of it.
-		return w.cfg.Leave && !slices.ContainsFunc(w.hosts, w.faulty)
+		stranded := w.cfg.Leave && len(w.cfg.Faults) > 0 // it may have been away as the others left
+		return !p.fleetDone && !stranded && !slices.ContainsFunc(w.hosts, w.faulty)
 	}
 	return w.cfg.MaxReads[h.id] == 0 || p.waiting == ""
 }

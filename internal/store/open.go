@@ -40,6 +40,12 @@ func Open(o Options) (*Store, *Recovered, error) {
 	if err := h.create(); err != nil {
 		return nil, nil, err
 	}
+	h.presumed = &receipt{}
+	for _, f := range o.Layout.Files {
+		if !f.Seal {
+			h.presumed.names = append(h.presumed.names, f.Name)
+		}
+	}
 	s := &Store{home: h, job: o.Job, layout: o.Layout, framer: newFramer(o.Job), pieces: make([]pieceState, o.Layout.Pieces())}
 	s.files = &files{
 		home: h, layout: o.Layout, shrunk: s.shrunk, root: h.path(stageName),

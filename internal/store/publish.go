@@ -53,6 +53,12 @@ func (h home) standing() (r *receipt, unfinished bool, err error) {
 	if r, err = h.readReceipt(publishedName); r != nil && staged {
 		r.job = dataset.Hash{} // a job that has a stage is not published
 	}
+	if r == nil && err == nil {
+		var rotted bool
+		if _, rotted, err = stat(h.fs, h.path(publishedName)); rotted {
+			r = h.presumed
+		}
+	}
 	return r, false, err
 }
 

@@ -32,6 +32,9 @@ type home struct {
 	fs  FS
 	out string
 	dir string
+	// presumed stands in for the output's receipt if that has rotted. Its being
+	// there shows that the output is mete's, and the dataset's names say the rest.
+	presumed *receipt
 }
 
 func newHome(fsys FS, out string) (home, error) {

@@ -1,0 +1,51 @@
+package protocol
+
+import (
+	"slices"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+)
+
+// The rest of the core saves bytes and reads by relying on offers and promises.
+// This file is what a stalled peer does instead, and what liveness rests on:
+// an honest neighbour that has something is asked for it, whatever others promise.
+
+// desperate reports whether waiting has been tried, and still brings nothing.
+func (p *Peer) desperate() bool { return p.hints.starving && p.hints.stall >= 2 }
+
+// rescue asks an idle link for missing pieces, however far away it is and
+// whoever else has been asked.
+func (p *Peer) rescue(l *link, picks []int, count int) []int {
+	s := &p.pieces
+	if !p.desperate() || l.flow.inFlight > 0 {
+		return picks
+	}
+	start := p.rand.IntN(len(s.held))
+	for n := range s.held {
+		w := (start + n) % len(s.held)
+		for i := range bitset.Members(w, l.have[w]&^s.held[w]&^s.busy[w]) {
+			if len(picks) == count {
+				return picks
+			}
+			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.flow.requests, func(r request) bool { return r.piece == i })
+			if !asked && p.pullable(i) && p.mayPull(i) {
+				picks = append(picks, i)
+			}
+		}
+	}
+	return picks
+}
+
+// pullable reports whether some version of a piece would be accepted.
+func (p *Peer) pullable(i int) bool {
+	return p.pieces.sure.Has(i) || p.job.Rule == job.Crash || p.signer.provisional.Has(i)
+}
+
+// recycle closes a link whose offers of notes were not all taken up. Notes are
+// offered once on a link, so only a new one will offer them again.
+func (p *Peer) recycle(l *link) {
+	if f := &l.notes; f.skipped && p.desperate() && len(f.backlog)+len(f.asked) == 0 && p.now-l.born > shunFor {
+		p.hangUp(l)
+	}
+}
