@@ -15,8 +15,9 @@ func init() { commands = append(commands, fleetCommand) }
 
 func fleetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "fleet",
-		Short: "Make and change the roster and the peers' keys",
+		Use:     "fleet",
+		Example: "  mete fleet init hosts.txt --dir fleet\n  mete fleet list --dir fleet",
+		Short:   "Make and change the roster and the peers' keys",
 		Long: `A fleet's folder holds the public roster, fleet.json, and the secret keys,
 keys/NAME.key. Give every peer the roster, and its own key only.
 

@@ -6,9 +6,7 @@ import (
 	"testing"
 )
 
-// TestFleets runs small fleets of the real program. Their steps wait for
-// progress, not for a clock, so the faults land mid-run on any machine.
-func TestFleets(t *testing.T) {
+func buildProgram(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("builds mete and starts dozens of processes")
 	}
@@ -16,6 +14,13 @@ func TestFleets(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", program, "mete/cmd/mete").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	return program
+}
+
+// TestFleets runs small fleets of the real program. Their steps wait for
+// progress, not for a clock, so the faults land mid-run on any machine.
+func TestFleets(t *testing.T) {
+	program := buildProgram(t)
 	const common = `"seed": 1, "peers": 12, "link": {"down_mbit": 8, "up_mbit": 8}, "round_trips": ["20ms"], "deadline": "90s",`
 	for name, fields := range map[string]string{
 		"crashes": `"vault": {"bytes": 3000001, "chunk_bytes": 500, "chunks_per_s": 200, "refuse": 0.05, "cut": 0.05},

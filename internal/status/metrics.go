@@ -18,7 +18,7 @@ func (s scrape) send(w http.ResponseWriter) {
 	s.WritePrometheus(w)
 }
 
-func flag(set bool) float64 {
+func oneIf(set bool) float64 {
 	if set {
 		return 1
 	}
@@ -48,8 +48,8 @@ func (s scrape) peer(r *Report) {
 	s.gauge(fmt.Sprintf("mete_job_info{id=%q,rule=%q}", r.Job.ID, r.Job.Rule), 1)
 	s.gauge("mete_dataset_bytes", float64(r.Job.Bytes))
 	s.gauge("mete_held_bytes", float64(r.Held))
-	s.gauge("mete_done", flag(r.Done))
-	s.gauge("mete_waiting", flag(r.Waiting != ""))
+	s.gauge("mete_done", oneIf(r.Done))
+	s.gauge("mete_waiting", oneIf(r.Waiting != ""))
 	s.NewCounter("mete_read_chunks_total").Set(uint64(r.Reads))
 	s.gauge("mete_share_chunks", r.Job.Share)
 	s.gauge("mete_credit_chunks", float64(r.Credit))
@@ -66,7 +66,7 @@ func (s scrape) fleet(v *View) {
 		}
 		s.gauge(fmt.Sprintf("mete_fleet_held_ratio{region=%q}", g.Name), g.Part)
 	}
-	s.gauge("mete_fleet_agreed", flag(v.Agreed))
+	s.gauge("mete_fleet_agreed", oneIf(v.Agreed))
 	if v.Job == nil {
 		return
 	}

@@ -8,8 +8,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net"
+	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -146,8 +147,12 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 	ctx, cancel := context.WithTimeout(w.ctx, w.options.Timeout)
 	defer cancel()
 	defer func() {
-		if timeout, ok := errors.AsType[net.Error](err); err != nil && ctx.Err() != nil || ok && timeout.Timeout() {
+		errno, fromSystem := errors.AsType[syscall.Errno](err)
+		switch {
+		case err != nil && ctx.Err() != nil, errors.Is(err, context.DeadlineExceeded), errors.Is(err, os.ErrDeadlineExceeded):
 			err = fmt.Errorf("no answer in %v", w.options.Timeout)
+		case fromSystem:
+			err = errno // "connection refused" says it all
 		}
 	}()
 	conn, err := w.dialer.DialContext(ctx, "tcp", w.roster.Peers[peer].Addr)

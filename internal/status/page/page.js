@@ -77,15 +77,15 @@ function drawFigures() {
   say("held-note", `${count(done)} of ${count(view.size)} peers are done`);
   if (view.last_seconds_left) {
     say("left", duration(view.typical_seconds_left));
-    say("left-note", `for the median peer; ${duration(view.last_seconds_left)} for the last`);
+    say("left-note", `median; ${duration(view.last_seconds_left)} for the last`);
   } else {
     say("left", done && !busy ? "Done" : "–");
     say("left-note", done && !busy ? "no peer that answers is still at work" : "no peer is moving");
   }
   say("most", `${shares(reads.most).toFixed(2)} shares`);
   say("most-note", `median ${shares(reads.median).toFixed(2)}, against a credit of ${shares(reads.credit).toFixed(2)}`);
-  say("bill", `${count(reads.total)} chunks`);
-  say("bill-note", `${Number((100 * reads.total / Math.max(reads.direct, 1)).toPrecision(2))}% of what direct download takes`);
+  say("bill", count(reads.total));
+  say("bill-note", `${Number((100 * reads.total / Math.max(reads.direct, 1)).toPrecision(2))}% of a direct download`);
 }
 
 function layOutRegions() {

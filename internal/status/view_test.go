@@ -1,0 +1,192 @@
+package status
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"mete/internal/fleet"
+)
+
+// A night is a fleet's answers, made up for a test.
+type night struct {
+	roster  *fleet.Roster
+	reports []*Report // nil for a peer that is silent
+}
+
+// newNight has every peer half-way through 40 GB, after 100 seconds.
+func newNight(peers, liars int) *night {
+	n := &night{roster: &fleet.Roster{}}
+	for i := range peers {
+		region := []string{"ap-south", "eu-west", "us-east"}[3*i/peers]
+		n.roster.Peers = append(n.roster.Peers, fleet.Peer{Name: fmt.Sprint("p", i), Region: region, Key: fmt.Appendf(nil, "%32d", i)})
+	}
+	j := Job{ID: "0badcafe", Roster: short(n.roster.ID()), Rule: "checksum", Bytes: 40e9, Chunks: 4e6, Share: 5000, Faulty: liars, Liars: liars}
+	for range peers {
+		n.reports = append(n.reports, &Report{Job: j, Seconds: 100, Held: 20e9, Reads: 4000, Credit: 7500})
+	}
+	return n
+}
+
+func (n *night) witnesses() []witness {
+	all := make([]witness, len(n.reports))
+	for i, r := range n.reports {
+		if r == nil {
+			all[i].hear(nil, errors.New("connection refused"))
+		} else {
+			all[i].hear(r, nil)
+		}
+	}
+	return all
+}
+
+func (n *night) view() *View { return newView(n.roster, n.witnesses()) }
+
+func (n *night) accuse(accused int, accusers ...int) {
+	for _, a := range accusers {
+		n.reports[a].Convicted = newPeerSet([]int{accused})
+	}
+}
+
+func wantStates(t *testing.T, v *View, want ...State) {
+	t.Helper()
+	for i, state := range want {
+		if p := v.Peers[i]; p.State != state {
+			t.Errorf("%s is %s (%s), want %s", p.Name, p.State, p.Note, state)
+		}
+	}
+}
+
+func TestStatesAndSums(t *testing.T) {
+	n := newNight(9, 2)
+	n.reports[0] = nil
+	n.reports[1].Held = 4e9
+	n.reports[2].Waiting = "raise --max-reads"
+	n.reports[3].Job.ID = "yesterday"
+	n.reports[4].Done, n.reports[4].Reads = true, 6000
+	n.reports[5].Reads, n.reports[5].Held = 1e12, 1 // a liar's figures must not count
+	n.accuse(5, 6, 7, 8)
+	n.reports[7].Suspects = newPeerSet([]int{0})
+	v := n.view()
+
+	wantStates(t, v, Silent, Slow, Waiting, Astray, Done, Convicted, Working, Working, Working)
+	if want := (Reads{Total: 26000, Median: 4000, Most: 6000, Credit: 7500, Direct: 24e6}); v.Reads != want {
+		t.Errorf("reads are %+v, want %+v", v.Reads, want)
+	}
+	if v.TypicalLeft != 100 || v.LastLeft != 900 {
+		t.Errorf("%v and %v seconds are left, want 100 and 900", v.TypicalLeft, v.LastLeft)
+	}
+	if v.Peers[0].SuspectedBy != 1 {
+		t.Errorf("the silent peer is suspected by %d, want 1", v.Peers[0].SuspectedBy)
+	}
+	var text strings.Builder
+	v.WriteText(&text, false)
+	got := strings.Join(strings.Fields(text.String()), " ")
+	for _, want := range []string{"ap-south 30% 1 slow, 1 waiting, 1 silent", "eu-west 100%", "convicted - - by p6, p7, p8", "raise --max-reads", "1m40s for the median peer"} {
+		if !strings.Contains(got, want) {
+			t.Errorf("the text lacks %q:\n%s", want, &text)
+		}
+	}
+}
+
+func TestLiarsCannotFrameAPeer(t *testing.T) {
+	n := newNight(9, 2)
+	n.accuse(0, 7, 8)
+	v := n.view()
+	wantStates(t, v, Working)
+	if got, want := v.Peers[0].remarks(), "accused by p7, p8, who may be lying"; got != want {
+		t.Errorf("the remark is %q, want %q", got, want)
+	}
+
+	// Nor by playing down their number while the honest are out of reach.
+	n.reports[7].Job.Liars, n.reports[8].Job.Liars = 0, 0
+	clear(n.reports[1:7])
+	if v = n.view(); v.Agreed || v.States[Convicted] > 0 {
+		t.Errorf("two peers of nine were believed: %+v", v)
+	}
+}
+
+func TestTheConvictedAreNotHeard(t *testing.T) {
+	n := newNight(9, 1)
+	n.accuse(8, 1, 2)
+	n.accuse(0, 8)
+	if p := n.view().Peers[0]; p.AccusedBy != 0 {
+		t.Errorf("the word of a convicted peer is shown: %+v", p)
+	}
+}
+
+func TestPlacesInAnotherRosterNameNobody(t *testing.T) {
+	n := newNight(9, 1)
+	n.accuse(0, 1, 2, 3)
+	for _, r := range n.reports {
+		r.Job.Roster = "other"
+	}
+	wantStates(t, n.view(), Working)
+}
+
+func TestAPeerThatFinishesAndLeavesIsNotSilent(t *testing.T) {
+	n := newNight(4, 0)
+	n.reports[0].Done = true
+	all := n.witnesses()
+	all[0].hear(nil, io.EOF)
+	all[1].hear(nil, io.EOF)
+	wantStates(t, newView(n.roster, all), Left, Silent, Working)
+}
+
+func TestRateIsRecentAndLeavesOutWhatWasResumed(t *testing.T) {
+	var w witness
+	for _, step := range []struct {
+		report Report
+		rate   float64
+	}{
+		{Report{Seconds: 10, Resumed: 500, Held: 600}, 10},
+		{Report{Seconds: 30, Resumed: 500, Held: 640}, 2},
+		{Report{Seconds: 2, Resumed: 640, Held: 650}, 5}, // restarted
+	} {
+		if w.hear(&step.report, nil); w.rate() != step.rate {
+			t.Errorf("after %+v the rate is %v, want %v", step.report, w.rate(), step.rate)
+		}
+	}
+}
+
+func TestTheLargestHonestReportIsAccepted(t *testing.T) {
+	last := newPeerSet([]int{fleet.MaxPeers - 1})
+	text, _ := json.Marshal(Report{Suspects: last, Convicted: last, Waiting: strings.Repeat("w", maxText)})
+	if _, err := readReport(bytes.NewReader(text)); err != nil {
+		t.Error(err)
+	}
+}
+
+// Whatever a peer answers, every form of the View can still be made, and none can steer a terminal.
+func FuzzReport(f *testing.F) {
+	honest, _ := json.Marshal(newNight(3, 1).reports[0])
+	f.Add(honest)
+	f.Add([]byte(`{"waiting":"\u001b[2J\u009b\n","version":"\u001b","job":{"rule":"\u001b]0;x\u0007"}}`))
+	f.Add([]byte(`{"seconds":1e-320,"held_bytes":9,"job":{"share":1e-320},"convicted":"////////"}`))
+	f.Add([]byte(`{"reads":-1,"job":{"share":1e308}}`))
+	f.Add([]byte(`null`))
+	f.Fuzz(func(t *testing.T, answer []byte) {
+		r, err := readReport(bytes.NewReader(answer))
+		if err != nil {
+			return
+		}
+		for liars := 1; liars <= 3; liars++ {
+			n := newNight(3, 1)
+			for i := range liars {
+				n.reports[i] = r
+			}
+			v := n.view()
+			if _, err := json.Marshal(v); err != nil {
+				t.Fatal(err)
+			}
+			var text strings.Builder
+			if v.WriteText(&text, true); strings.ContainsAny(text.String(), "\x1b\u009b\a\r") {
+				t.Fatalf("%q", &text)
+			}
+		}
+	})
+}
