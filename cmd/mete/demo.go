@@ -18,7 +18,7 @@ func demoCommand() *cobra.Command {
 		Short: "Watch a small fleet get exact copies while peers crash, stall and lie",
 		Long: `Demo starts a vault and three dozen peers on this machine, kills and pauses some,
 and has others lie. It ends with the hash check, and the bill beside what direct
-download would have cost. It needs 500 MB under $TMPDIR, and leaves nothing behind.`,
+download would have cost. It needs 400 MB under $TMPDIR, and leaves nothing behind.`,
 		Example: "  mete demo\n  mete demo --seed 7 --web 7947",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

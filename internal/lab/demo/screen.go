@@ -15,7 +15,7 @@ import (
 const (
 	barWidth   = 11
 	cellWidth  = 26 // a peer's name, bar and word
-	storyLines = 5
+	storyLines = 4
 	otherLines = storyLines + 4 // of a frame, beside the peers' rows
 )
 
@@ -78,7 +78,7 @@ func frame(s lab.Status, st *story) []string {
 }
 
 func cell(p lab.PeerStatus, caught bool) string {
-	colour, word := cyan, fmt.Sprintf("%.0f%%", 100*p.Held)
+	colour, word := cyan, fmt.Sprintf("%d%%", int(100*p.Held))
 	switch {
 	case caught:
 		colour, word = red, "CAUGHT"
@@ -90,6 +90,8 @@ func cell(p lab.PeerStatus, caught bool) string {
 		colour, word = yellow, "paused"
 	case p.State == lab.Done:
 		colour, word = green, "done"
+	case p.Held >= 1: // every piece is there, but the checksum has yet to match
+		word = "checking"
 	}
 	full := int(min(max(p.Held, 0), 1) * barWidth)
 	bar := strings.Repeat("█", full) + strings.Repeat("·", barWidth-full)
