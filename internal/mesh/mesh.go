@@ -113,11 +113,22 @@ func NewDialer(proxyURL string) (proxy.ContextDialer, error) {
 	if err != nil || u.Scheme != "socks5" {
 		return nil, errors.New("--peer-proxy must look like socks5://[user:password@]host:port")
 	}
-	via, err := proxy.FromURL(u, direct)
+	via, err := proxy.FromURL(u, tunedDialer{direct})
 	if err != nil {
 		return nil, fmt.Errorf("--peer-proxy: %w", err)
 	}
 	return via.(proxy.ContextDialer), nil
+}
+
+// A tunedDialer tunes a socket before the proxy's client hides it in a wrapper.
+type tunedDialer struct{ *net.Dialer }
+
+func (d tunedDialer) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	conn, err := d.Dialer.DialContext(ctx, network, addr)
+	if err == nil {
+		tune(conn)
+	}
+	return conn, err
 }
 
 func limiter(bytesPerSecond int64) *rate.Limiter {
