@@ -69,6 +69,13 @@ func TestFleets(t *testing.T) {
 			"groups": [{"name": "liars", "count": 3, "forge_one_in": 50}],
 			"limits": {"shares": 2, "extra_reads": 50}`,
 
+		"hostile peers": `"vault": {"bytes": 2000001, "chunk_bytes": 500}, "declare": {"faults": "byzantine", "beta": 0.25}, "args": ["--patience", "1s"],
+			"groups": [
+				{"name": "two-faced", "count": 1, "behave": ["equivocate"]},
+				{"name": "framer", "count": 1, "behave": ["accuse", "wrong-bytes"]},
+				{"name": "miser", "count": 1, "behave": ["withhold", "oversize"]}],
+			"limits": {"liars_caught": 1}`,
+
 		"half may lie": `"vault": {"bytes": 500001, "chunk_bytes": 500}, "declare": {"faults": "byzantine", "beta": 0.5},
 			"groups": [{"name": "liars", "count": 7, "forge_one_in": 5, "collude": true}]`,
 	} {
