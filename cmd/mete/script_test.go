@@ -21,9 +21,10 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			// Under -race, every process would otherwise wait a second to exit.
 			env.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0")
+			newStage(env)
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "capture": capture},
+		Cmds: withStageCommands(map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "capture": capture}),
 	})
 }
 

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/lab"
+	"mete/internal/plan"
+	"mete/internal/vault"
+)
+
+// TestPlanIsBorneOut holds forecasts against the vault's meter in lab runs.
+func TestPlanIsBorneOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts fleets of processes")
+	}
+	program, err := exec.LookPath("mete")
+	check(t, err)
+	const peers, size = 20, 2_000_000
+	const (
+		quiet       = `"args": ["--patience", "1m"]`
+		silent      = `"args": ["--patience", "3s"], "groups": [{"name": "down", "count": 5, "absent": true}]`
+		forging     = `"groups": [{"name": "liars", "count": 5, "forge_one_in": 1, "collude": true}]`
+		wrongTimers = `"args": ["--patience", "0s"]`
+	)
+	for name, c := range map[string]struct {
+		faults, publishes string
+		files             int
+		night             string
+	}{
+		"crash, quiet":         {"crash", "", 0, quiet},
+		"crash, quiet, a tree": {"crash", "", 30, quiet},
+		"crash, silent":        {"crash", "", 0, silent},
+		"crash, wrong timers":  {"crash", "", 0, wrongTimers},
+		"seal, quiet":          {"byzantine", "seal", 0, quiet},
+		"checksum, quiet":      {"byzantine", "checksum", 0, quiet},
+		"checksum, forging":    {"byzantine", "checksum", 0, forging},
+		"quorum, quiet":        {"byzantine", "", 0, quiet},
+		"quorum, silent":       {"byzantine", "", 0, silent},
+		"quorum, wrong timers": {"byzantine", "", 0, wrongTimers},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			q := plan.Question{Files: []dataset.File{{Size: size}}, Sealed: c.publishes == "seal", Peers: peers, ChunkSize: 500, LinkRate: 1e6,
+				Declaration: job.Declaration{Beta: 0.25, Risk: 1e-9}}
+			if c.faults == "byzantine" {
+				q.Declaration.Byzantine, q.Declaration.Liars = true, 0.25
+			}
+			if c.publishes == "checksum" {
+				q.Files[0].Checksum.Algorithm = dataset.SHA256
+			}
+			if c.files > 0 {
+				q.Files, _ = vault.Files(vault.GenerateTree(size, c.files, 1))
+			}
+			p, err := plan.Make(q)
+			check(t, err)
+
+			scenario, err := lab.ReadScenario(strings.NewReader(fmt.Sprintf(`{"seed": 1, "peers": %d, "deadline": "3m", "link": {"down_mbit": 8, "up_mbit": 8},
+				"vault": {"bytes": %d, "files": %d, "chunk_bytes": 500, "publishes": %q}, "declare": {"faults": %q, "beta": 0.25}, %s}`,
+				peers, size, c.files, c.publishes, c.faults, c.night)))
+			check(t, err)
+			report, err := lab.Run(t.Context(), scenario, lab.Options{Program: program})
+			if check(t, err); !report.Holds {
+				t.Fatal(report)
+			}
+			var worst int64
+			for _, peer := range report.Peers {
+				if !peer.Liar {
+					worst = max(worst, peer.Reads)
+				}
+				if peer.Starts > 0 && peer.Rule != string(p.Rule) {
+					t.Errorf("%s ran under %s, not %s", peer.Name, peer.Rule, p.Rule)
+				}
+			}
+
+			// A quiet night is forecast closely, a silent one roughly, and the others are bounds.
+			f := p.Chosen()
+			want, low, high := f.Quiet, 0.9, 1.1
+			switch c.night {
+			case silent:
+				want, low, high = f.Bad, 0.75, 1.25
+			case forging:
+				want, low, high = f.Bad, 0, 1
+			case wrongTimers:
+				want, low, high = f.Ceiling, 0, 1
+			}
+			t.Logf("worst peer %d of %d forecast, fleet %d of %d, %.1f s of at least %.1f", worst, want.Peer, report.Reads, want.Fleet, report.Seconds, want.Seconds)
+			for _, ratio := range []float64{float64(worst) / float64(want.Peer), float64(report.Reads) / float64(want.Fleet)} {
+				if ratio < low || ratio > high {
+					t.Errorf("reads were %.2f times the forecast, not between %v and %v", ratio, low, high)
+				}
+			}
+		})
+	}
+}
