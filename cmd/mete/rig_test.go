@@ -29,7 +29,7 @@ const (
 	chunkSize = 1000
 	password  = "s3cret-hunter2"
 	// hung is far longer than any wait here should take, on any machine.
-	hung = 3 * time.Minute
+	hung = 40 * time.Second
 )
 
 // A tester is a testing.T or a testscript.TestScript.

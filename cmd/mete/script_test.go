@@ -24,6 +24,12 @@ func TestScripts(t *testing.T) {
 			newStage(env)
 			return nil
 		},
+		Condition: func(name string) (bool, error) {
+			if name != "mounts" {
+				return false, errors.New("unknown condition")
+			}
+			return exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "none", t.TempDir()).Run() == nil, nil
+		},
 		Cmds: withStageCommands(map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "capture": capture}),
 	})
 }
