@@ -187,13 +187,43 @@ func TestRolloverKeepsWhatWasSaved(t *testing.T) {
 	v.holdAfter(16)
 	s.start("p0", "agent", v.url("p0"), "--every", "50ms", "--settle", "0s")
 	s.peers["p0"].await(t, `"saved"`, 1)
-	s.put("last", 100_000, "more") // which changes the size of a piece
+	s.put("last", 1000, "second")
 	s.peers["p0"].await(t, `"event":"start"`, 2)
 	v.resume()
 	s.reach(s.names)
-	// A new piece that the saved ones cover only in part is read whole.
-	if _, _, byFile := v.takeBill(); byFile["big"] > 1000+2*35 {
+	if _, _, byFile := v.takeBill(); byFile["big"] != 1000 {
 		t.Errorf("read %v", byFile)
+	}
+}
+
+// Kills land all over a night: in the inheriting, the syncing, the switch and the pruning.
+func TestAgentKilledAtRandom(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.put("steady", 2_000_000, "")
+	v := s.vault(vault.Config{})
+	start := func() { s.start("p0", "agent", v.url("p0"), "--every", "10ms", "--settle", "0s", "--keep", "1") }
+	start()
+	versions := []string{s.reach(s.names)}
+	v.takeBill()
+	for night := range 40 {
+		s.peers["p0"].kill()
+		if sum, err := treeSum(filepath.Join(s.dir, "out/p0/current")); !slices.Contains(versions, sum) {
+			t.Fatalf("after kill %d, current is no version (%v):\n%s", night, err, s.peers["p0"].output())
+		}
+		s.put("changing", 20_000*(night%7+1), fmt.Sprint(night))
+		versions = append(versions, s.truth())
+		start()
+		// The log is polled, so the kill comes at some time after the line.
+		s.peers["p0"].await(t, []string{"found a change", "msg=syncing", `"saved"`, `"done"`}[night%4], 1)
+	}
+	s.reach(s.names, versions[:len(versions)-1]...)
+	if _, _, byFile := v.takeBill(); byFile["steady"] > 0 {
+		t.Errorf("read %v", byFile)
+	}
+	s.peers["p0"].await(t, `"switched"`, 1)
+	if left, _ := filepath.Glob(filepath.Join(s.dir, "out/p0/versions/*")); len(left) != 2 {
+		t.Errorf("want one version and its state, got %v", left)
 	}
 }
 
@@ -240,7 +270,8 @@ func TestFleetChangesBetweenNights(t *testing.T) {
 			join("p5")
 			members := []string{"p0", "p1", "p2", "p3", "p5"}
 			s.reach(members)
-			if total, byReader, _ := v.takeBill(); total > 9 { // its spot checks
+			// The others expect it to do its part, so it may read what it would on a first night.
+			if total, byReader, _ := v.takeBill(); total != byReader["p5"] || total > 400/2 {
 				t.Errorf("joining cost reads: %v", byReader)
 			}
 

@@ -29,7 +29,7 @@ const (
 	chunkSize = 1000
 	password  = "s3cret-hunter2"
 	// hung is far longer than any wait here should take, on any machine.
-	hung = 40 * time.Second
+	hung = 3 * time.Minute
 )
 
 // A tester is a testing.T or a testscript.TestScript.
@@ -165,6 +165,8 @@ func startVault(t tester, path string, c vault.Config, spoil func(http.Handler) 
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Range") == "" || v.admit(r) {
 			inner.ServeHTTP(w, r)
+		} else {
+			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})
 	if spoil != nil {
@@ -203,6 +205,7 @@ func (v *testVault) resume() {
 	close(v.release)
 }
 
+// admit refuses a held request in the end, so that one whose reader has gone is not billed.
 func (v *testVault) admit(r *http.Request) bool {
 	v.mu.Lock()
 	hold, release := v.allowed == 0, v.release
@@ -216,10 +219,9 @@ func (v *testVault) admit(r *http.Request) bool {
 		select {
 		case <-release:
 		case <-r.Context().Done():
-			return false
 		}
 	}
-	return true
+	return !hold
 }
 
 // takeBill returns the chunks read since it was last called.

@@ -109,7 +109,6 @@ func TestTwentyThousandFiles(t *testing.T) {
 	if read := night(2); len(read) != 1 {
 		t.Errorf("%d files were read, though one changed", len(read))
 	}
-	t.Logf("%s", s.peers["p0"].output()[max(len(s.peers["p0"].output())-1500, 0):])
 }
 
 const nginxConfig = `daemon off; master_process off; pid nginx.pid;

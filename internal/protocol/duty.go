@@ -9,6 +9,7 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/job"
+	"mete/internal/wire"
 )
 
 // reader decides which pieces this peer reads from the vault.
@@ -263,7 +264,8 @@ func (p *Peer) lookedAround() bool {
 		return true
 	}
 	waited := p.now - r.awake
-	if len(p.mesh.rings) > 0 && (waited < settleIn && !p.briefed() || waited < p.patience() && p.catchingUp()) {
+	finishedAbroad := p.widenFinished()
+	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad) || waited < p.patience() && p.catchingUp()) {
 		return false
 	}
 	r.started, r.awake = true, never
@@ -271,6 +273,20 @@ func (p *Peer) lookedAround() bool {
 		r.stale = true
 	}
 	return true
+}
+
+// widenFinished asks finished neighbours in other regions for all that they
+// hold, and reports whether there are any. Unasked, they offer only their exports.
+func (p *Peer) widenFinished() (found bool) {
+	for _, l := range p.mesh.links {
+		if l.distance == far && l.finished {
+			if found = true; !l.flow.widened {
+				l.flow.widened = true
+				p.send(l, &wire.Widen{})
+			}
+		}
+	}
+	return found
 }
 
 func (p *Peer) pieceRead(e PieceRead) {

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/store"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func content(f dataset.File) []byte {
+	data := make([]byte, f.Size)
+	rand.NewChaCha8(sha256.Sum256([]byte(f.Name + f.Version))).Read(data)
+	return data
+}
+
+func newJob(t *testing.T, change func(*job.Spec)) *job.Job {
+	s := job.Spec{Peers: 10, ChunkSize: 10, PieceChunks: 10, Rule: job.Quorum,
+		Declaration: job.Declaration{Byzantine: true, Beta: 0.3, Liars: 0.2, Risk: 1e-9},
+		Files:       []dataset.File{{Name: "a", Size: 1000, Version: "1"}, {Name: "b/c", Size: 1001, Version: "1"}, {Name: "empty", Version: "1"}}}
+	if change != nil {
+		change(&s)
+	}
+	j, err := job.New(s)
+	check(t, err)
+	return j
+}
+
+// save leaves the first pieces of a job on disk, and publishes it if they are all.
+func save(t *testing.T, j *job.Job, pieces int, settled bool) (out string) {
+	out = filepath.Join(t.TempDir(), "out")
+	st, _, err := node.OpenStore(out, j)
+	check(t, err)
+	defer st.Close()
+	for piece := range pieces {
+		at := j.Layout.Piece(piece)
+		data := content(j.Files[at.File])[at.Offset:][:at.Size]
+		check(t, st.WritePiece(store.Piece{Index: piece, Root: j.Root(piece, data), Settled: settled}, data))
+	}
+	_, err = st.Sync()
+	if check(t, err); pieces == j.Layout.Pieces() && settled {
+		check(t, st.Publish())
+	}
+	return out
+}
+
+func open(t *testing.T, out string) *Replica {
+	r, err := Open(out)
+	check(t, err)
+	return r
+}
+
+func rot(t *testing.T, path string, offset int) {
+	data, err := os.ReadFile(path)
+	check(t, err)
+	data[offset] ^= 1
+	check(t, os.WriteFile(path, data, 0o644))
+}
+
+// inherit returns how many bytes a node would find intact. No root on record may be a wrong one.
+func inherit(t *testing.T, out string, j *job.Job, from ...string) (intact int) {
+	var donors []*Replica
+	for _, donor := range from {
+		donors = append(donors, open(t, donor))
+	}
+	_, err := Inherit(t.Context(), out, j, donors)
+	check(t, err)
+	r := open(t, out)
+	for piece, root := range r.settled {
+		at := j.Layout.Piece(piece)
+		truth := content(j.Files[at.File])[at.Offset:][:at.Size]
+		if root != j.Root(piece, truth) {
+			t.Fatalf("piece %d is settled with a wrong root", piece)
+		}
+		data, err := os.ReadFile(r.path(at.File))
+		if check(t, err); bytes.Equal(data[at.Offset:][:at.Size], truth) {
+			intact += at.Size
+		}
+	}
+	return intact
+}
+
+func TestWhatIsInherited(t *testing.T) {
+	crash := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
+	direct := func(s *job.Spec) { s.Rule, s.Declaration.Beta, s.Declaration.Liars = job.Direct, 0.5, 0 }
+	summed := func(sum string) func(*job.Spec) {
+		return func(s *job.Spec) { s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: sum} }
+	}
+	for name, c := range map[string]struct {
+		was, is func(*job.Spec)
+		want    int
+	}{
+		"another roster":          {nil, func(s *job.Spec) { s.Peers++ }, 2001},
+		"other pieces and chunks": {nil, func(s *job.Spec) { s.ChunkSize, s.PieceChunks = 7, 19 }, 2001},
+		"other chunks alone":      {nil, func(s *job.Spec) { s.ChunkSize, s.PieceChunks = 20, 5 }, 2001},
+		"a new version":           {nil, func(s *job.Spec) { s.Files[0].Version = "2" }, 1001},
+		"a new size":              {nil, func(s *job.Spec) { s.Files[0].Size += 55 }, 1001},
+		"a new name":              {nil, func(s *job.Spec) { s.Files[0].Name = "A" }, 1001},
+		"a first checksum":        {nil, summed("aa"), 2001},
+		"another checksum":        {summed("aa"), summed("bb"), 1001},
+		"more crashes":            {nil, func(s *job.Spec) { s.Declaration.Beta = 0.4 }, 2001},
+		"more liars":              {nil, func(s *job.Spec) { s.Declaration.Liars = 0.3 }, 0},
+		"less risk":               {nil, func(s *job.Spec) { s.Declaration.Risk = 1e-12 }, 0},
+		"trust is gained":         {nil, crash, 2001},
+		"trust is lost":           {crash, nil, 0},
+		"from direct":             {direct, nil, 2001},
+		"to direct":               {nil, direct, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			was := newJob(t, c.was)
+			donor := save(t, was, was.Layout.Pieces(), true)
+			if got := inherit(t, filepath.Join(t.TempDir(), "out"), newJob(t, c.is), donor); got != c.want {
+				t.Errorf("inherited %d bytes, want %d", got, c.want)
+			}
+		})
+	}
+}
+
+func TestRotIsNotInherited(t *testing.T) {
+	for pieceChunks, want := range map[int]int{10: 900, 15: 700, 3: 880} {
+		t.Run(fmt.Sprint(pieceChunks), func(t *testing.T) {
+			donor := save(t, newJob(t, nil), 21, true)
+			rot(t, filepath.Join(donor, "a"), 444)
+			check(t, os.Truncate(filepath.Join(donor, "b/c"), 10))
+			is := newJob(t, func(s *job.Spec) { s.PieceChunks = pieceChunks })
+			if got := inherit(t, filepath.Join(t.TempDir(), "out"), is, donor); got != want {
+				t.Errorf("inherited %d bytes, want %d", got, want)
+			}
+		})
+	}
+}
+
+func TestUnfinishedDonors(t *testing.T) {
+	was, is := newJob(t, nil), newJob(t, func(s *job.Spec) { s.PieceChunks = 5 })
+	out := filepath.Join(t.TempDir(), "out")
+	if got := inherit(t, out, is, save(t, was, 21, false)); got != 0 {
+		t.Errorf("inherited %d provisional bytes", got)
+	}
+	if got := inherit(t, out, is, save(t, was, 3, true)); got != 300 {
+		t.Errorf("inherited %d of 300 saved bytes", got)
+	}
+	// A later donor adds to what is there, though it lacks some of that.
+	whole := save(t, was, 21, true)
+	rot(t, filepath.Join(whole, "a"), 0)
+	if got := inherit(t, out, is, whole); got != 2001 {
+		t.Errorf("inherited %d bytes from two donors", got)
+	}
+}
+
+func TestAStaleSealIsNotInherited(t *testing.T) {
+	sealed := func(page byte) *job.Job {
+		return newJob(t, func(s *job.Spec) {
+			s.Rule, s.PieceChunks, s.SealPages = job.Seal, 50, []dataset.Hash{{page}}
+			s.Files = append(s.Files, dataset.File{Name: "seal", Size: 5 * sha256.Size, Seal: true})
+		})
+	}
+	donor := save(t, sealed(1), 2, true)
+	for page, want := range map[byte]int{1: 1000, 2: 0} {
+		if got := inherit(t, filepath.Join(t.TempDir(), "out"), sealed(page), donor); got != want {
+			t.Errorf("seal %d: inherited %d bytes, want %d", page, got, want)
+		}
+	}
+}
+
+func TestVerifyUsesTheChecksum(t *testing.T) {
+	out := save(t, newJob(t, func(s *job.Spec) {
+		s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(content(s.Files[0])))}
+		s.Files[1].Checksum = s.Files[0].Checksum
+	}), 21, true)
+	flaws, err := open(t, out).Verify(t.Context())
+	if check(t, err); len(flaws) != 1 || flaws[0].Path != filepath.Join(out, "b/c") {
+		t.Errorf("flaws: %v", flaws)
+	}
+}
