@@ -17,6 +17,7 @@ type observation struct {
 	seconds        float64
 	chunks         int64
 	betweenRegions int64
+	turnedAway     int64
 	labCPU         time.Duration
 	steps          []TakenStep
 	peers          []PeerReport // without the figures that the judge derives
@@ -44,7 +45,7 @@ func judge(sc *Scenario, seen observation) *Report {
 	r := &Report{
 		About: sc.About, Seed: sc.Seed, Bytes: sc.Vault.Bytes, Chunks: seen.chunks,
 		Share:          float64(seen.chunks) / ((1 - sc.Declare.Beta) * float64(sc.Peers)),
-		BetweenRegions: seen.betweenRegions, LabCPUSeconds: seen.labCPU.Seconds(),
+		BetweenRegions: seen.betweenRegions, LabCPUSeconds: seen.labCPU.Seconds(), TurnedAway: seen.turnedAway,
 		Steps: seen.steps, Peers: seen.peers, Misses: brokenPromises(seen.peers),
 	}
 	throttled := vaultFloor(sc, seen)

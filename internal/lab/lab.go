@@ -95,7 +95,7 @@ func Run(ctx context.Context, sc *Scenario, options Options) (*Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	server := &http.Server{Handler: http.HandlerFunc(r.serveVault), ErrorLog: log.New(io.Discard, "", 0)}
 	var servers sync.WaitGroup
-	servers.Go(func() { fail(r.network.Serve(ctx)) })
+	servers.Go(func() { fail(r.network.Serve(ctx, spareFiles(sc.Peers))) })
 	servers.Go(func() { fail(server.Serve(r.vaultPort)) })
 	defer func() {
 		inParallel(r.peers, surely((*peer).kill))
@@ -213,7 +213,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 		}
 		return nil
 	})
-	seen.chunks, seen.betweenRegions = r.truth.chunks, r.network.BetweenRegions()
+	seen.chunks, seen.betweenRegions, seen.turnedAway = r.truth.chunks, r.network.BetweenRegions(), r.network.TurnedAway()
 	bill := r.vault.Bill()
 	for _, p := range r.peers {
 		seen.peers = append(seen.peers, p.report(r.began, bill.Readers[p.name].Chunks))
@@ -228,6 +228,14 @@ func (r *run) timelineOver() bool {
 	}
 	next := r.Timeline[len(r.taken)]
 	return next.AfterSaved > 0 && !slices.ContainsFunc(r.peers, (*peer).running)
+}
+
+// spareFiles is how many open files the relay may use. The lab keeps some for
+// each peer's process, its events and its connections to the vault.
+func spareFiles(peers int) int {
+	limit := syscall.Rlimit{Cur: 1024}
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, 1<<30)) - 6*peers - 256
 }
 
 func ownCPU() time.Duration {

@@ -33,6 +33,7 @@ type Report struct {
 
 	Busy          float64 `json:"busy"` // the part of the machine's processors that the peers and the lab used
 	LabCPUSeconds float64 `json:"lab_cpu_seconds"`
+	TurnedAway    int64   `json:"dials_turned_away"` // because the lab was short of open files
 
 	Steps []TakenStep  `json:"steps"`
 	Peers []PeerReport `json:"peers"`
@@ -99,6 +100,9 @@ func (r *Report) String() string {
 	line("machine", "%.0f MiB at most for a peer; processors %.0f%% busy, with %.1f s for the lab", r.MemoryMiB, 100*r.Busy, r.LabCPUSeconds)
 	if r.Busy > 0.75 {
 		line("", "the machine may have set the pace; compare a run with --slow 2")
+	}
+	if r.TurnedAway > 0 {
+		line("", "the lab turned away %d dials for want of open files, which may have cost time; run fewer peers", r.TurnedAway)
 	}
 	for _, miss := range r.Misses {
 		line("MISS", "%s", miss)

@@ -51,7 +51,7 @@ func surely(do func(*peer)) func(*peer) error {
 
 func inParallel(peers []*peer, do func(*peer) error) error {
 	var workers errgroup.Group
-	workers.SetLimit(16)
+	workers.SetLimit(64)
 	for _, p := range peers {
 		workers.Go(func() error { return do(p) })
 	}

@@ -13,16 +13,18 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A Network joins hosts. Add them all, then call Serve.
 type Network struct {
-	listener  net.Listener
-	roundTrip func(a, b int) time.Duration
-	byName    map[string]*Host
-	byAddr    map[string]*Host
-	cuts      partitions
-	crossed   atomic.Int64
+	listener            net.Listener
+	roundTrip           func(a, b int) time.Duration
+	byName              map[string]*Host
+	byAddr              map[string]*Host
+	cuts                partitions
+	crossed, turnedAway atomic.Int64
 }
 
 // A Host is one end of the network.
@@ -87,8 +89,10 @@ func (n *Network) ProxyURL(h *Host) string {
 }
 
 // Serve carries traffic until ctx ends, and returns once every connection is closed.
-func (n *Network) Serve(ctx context.Context) error {
-	var connections sync.WaitGroup
+// Each takes two open files, and dials that would pass openFiles are turned away.
+func (n *Network) Serve(ctx context.Context, openFiles int) error {
+	var connections errgroup.Group
+	connections.SetLimit(max(openFiles/2, 1))
 	defer connections.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -98,9 +102,12 @@ func (n *Network) Serve(ctx context.Context) error {
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("the relay needs two open files for each connection between peers; run fewer peers, or raise `ulimit -n`: %w", err)
+			return fmt.Errorf("relay: %w", err)
 		}
-		connections.Go(func() { n.connect(ctx, conn.(*net.TCPConn)) })
+		if !connections.TryGo(func() error { n.connect(ctx, conn.(*net.TCPConn)); return nil }) {
+			n.turnedAway.Add(1)
+			conn.Close()
+		}
 	}
 }
 
@@ -166,6 +173,9 @@ func (n *Network) delay(a, b *Host) time.Duration {
 
 // BetweenRegions is the bytes that hosts have delivered to hosts of other regions.
 func (n *Network) BetweenRegions() int64 { return n.crossed.Load() }
+
+// TurnedAway is the dials that the relay had no room for.
+func (n *Network) TurnedAway() int64 { return n.turnedAway.Load() }
 
 // Received is the bytes that have come down the host's link.
 func (h *Host) Received() int64 { return h.down.carried.Load() }

@@ -41,7 +41,7 @@ func newRig(t testing.TB, roundTrip time.Duration, specs ...hostSpec) *rig {
 		r.hosts, r.listeners = append(r.hosts, h), append(r.listeners, l)
 	}
 	served := make(chan error)
-	go func() { served <- r.Serve(t.Context()) }()
+	go func() { served <- r.Serve(t.Context(), 1<<20) }()
 	t.Cleanup(func() {
 		if err := <-served; err != nil {
 			t.Error(err)
@@ -201,6 +201,18 @@ func TestRefusesStrangersAndDeadHosts(t *testing.T) {
 		if _, err := r.dial(t.Context(), 0, addr); err == nil {
 			t.Errorf("reached %s", addr)
 		}
+	}
+}
+
+func TestTurnsAwayDialsBeyondItsFiles(t *testing.T) {
+	r := &rig{t: t, Network: must(New(nil))}
+	r.hosts = []*Host{must(r.Add("h", 0, 0, 0))}
+	r.listeners = []net.Listener{must(net.Listen("tcp", r.hosts[0].Addr))}
+	defer r.listeners[0].Close()
+	go r.Serve(t.Context(), 2)
+	a, b := r.pair(0, 0)
+	if _, err := r.dial(t.Context(), 0, r.hosts[0].Addr); err == nil || r.TurnedAway() != 1 || !hears(a, b, time.Minute) {
+		t.Errorf("a second dial gave %v, with %d turned away", err, r.TurnedAway())
 	}
 }
 

@@ -30,8 +30,8 @@ const (
 
 	unlimited = 10e9 / 8 // bytes a second, to size the buffers of links with no limit
 
-	// resetGrace is how long the last words of a closed socket may take to be heard.
-	resetGrace = 2 * time.Second
+	// closeGrace is how long one direction of a connection may outlast the other.
+	closeGrace = 2 * time.Second
 )
 
 // A link is one direction of a host's connection to the network.
@@ -95,9 +95,12 @@ func (s *stream) run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.send(ctx)
-	if err := s.deliver(ctx); err != nil {
-		s.src.SetWriteDeadline(time.Now().Add(s.delay + resetGrace))
-	}
+	s.deliver(ctx)
+	// The other direction must end soon too, even if a paused host never closes
+	// it: each dial to such a host would otherwise hold two open files.
+	end := time.Now().Add(s.delay + closeGrace)
+	s.dst.SetReadDeadline(end)
+	s.src.SetWriteDeadline(end)
 }
 
 func (s *stream) send(ctx context.Context) {
@@ -121,27 +124,28 @@ func (s *stream) send(ctx context.Context) {
 	}
 }
 
-func (s *stream) deliver(ctx context.Context) error {
+func (s *stream) deliver(ctx context.Context) {
 	for {
 		var p packet
 		select {
 		case p = <-s.wire:
 		case <-ctx.Done():
-			return ctx.Err()
+			return
 		}
 		time.Sleep(time.Until(p.arrives))
-		if err := s.network.cuts.await(ctx, s.from, s.to); err != nil {
-			return err
+		if s.network.cuts.await(ctx, s.from, s.to) != nil {
+			return
 		}
 		if p.data == nil {
-			return s.dst.CloseWrite()
+			s.dst.CloseWrite()
+			return
 		}
 		s.to.down.carry(len(p.data))
 		if s.from.Region != s.to.Region {
 			s.network.crossed.Add(int64(len(p.data)))
 		}
 		if _, err := s.dst.Write(p.data); err != nil {
-			return err
+			return
 		}
 		s.room.Release(int64(len(p.data)))
 	}
