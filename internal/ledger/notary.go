@@ -16,8 +16,8 @@ import (
 // A NoteKind is the first byte of a note's ID.
 type NoteKind byte
 
-// Claims are named by their content. There is one Evidence and one Done for a
-// peer, whoever tells it, so those are named by the peer.
+// Every note is named by a peer. There is one Evidence and one Done for each,
+// whoever tells it; Claims are named by their signer and their content.
 const (
 	ClaimsNote NoteKind = iota
 	EvidenceNote
@@ -29,7 +29,7 @@ func NoteAbout(kind NoteKind, peer int) wire.NoteID {
 	return wire.NoteID{byte(kind), byte(peer >> 8), byte(peer)}
 }
 
-// Subject is the inverse of NoteAbout.
+// Subject returns the kind of a note, and the peer that it is named by.
 func Subject(id wire.NoteID) (NoteKind, int) { return NoteKind(id[0]), int(id[1])<<8 | int(id[2]) }
 
 // A Notary makes and checks the signatures of one job.
@@ -71,8 +71,8 @@ func (n *Notary) claimsDigest(c *wire.Claims) (dataset.Hash, wire.NoteID) {
 		body = append(binary.BigEndian.AppendUint32(body, uint32(claim.Piece)), claim.Root[:]...)
 	}
 	digest := n.digest('c', c.Signer, body)
-	id := wire.NoteID(digest[:])
-	id[0] = byte(ClaimsNote)
+	id := NoteAbout(ClaimsNote, c.Signer)
+	copy(id[3:], digest[:])
 	return digest, id
 }
 

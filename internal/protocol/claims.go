@@ -24,10 +24,15 @@ type signer struct {
 	enough bitset.Set
 	// provisional pieces have a claim that is good enough to pull them on.
 	provisional bitset.Set
+
+	// unproven counts, by peer, the roots that it was the first to claim and that
+	// are not known to be true. Those are what a ledger pays most for.
+	unproven []int
 }
 
-func (s *signer) init(pieces int) {
-	*s = signer{mine: bitset.New(pieces), settled: bitset.New(pieces), enough: bitset.New(pieces), provisional: bitset.New(pieces), flushed: never}
+func (s *signer) init(pieces, peers int) {
+	*s = signer{mine: bitset.New(pieces), settled: bitset.New(pieces), enough: bitset.New(pieces), provisional: bitset.New(pieces), flushed: never,
+		unproven: make([]int, peers)}
 }
 
 // claim queues a claim on a piece whose true root is known.
@@ -74,9 +79,9 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 		p.convict(e, true)
 		return
 	}
-	seen := make([]bool, len(c.Claims))
+	seen, novel := make([]bool, len(c.Claims)), make([]bool, len(c.Claims))
 	for n, claim := range c.Claims {
-		seen[n] = len(p.ledger.Tallies(claim.Piece)) > 0
+		seen[n], novel[n] = len(p.ledger.Tallies(claim.Piece)) > 0, p.ledger.Tally(claim.Piece, claim.Root) == nil
 	}
 	if !p.ledger.Add(c) {
 		return
@@ -90,23 +95,43 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 			return seen[n]
 		}))})
 	}
-	for _, claim := range c.Claims {
+	for n, claim := range c.Claims {
 		if c.Signer == p.self {
 			p.signer.mine.Add(claim.Piece)
 		}
-		if p.pieces.sure.Has(claim.Piece) && claim.Root != p.pieces.root[claim.Piece] {
+		sure := p.pieces.sure.Has(claim.Piece)
+		wrong := sure && claim.Root != p.pieces.root[claim.Piece]
+		if wrong {
 			p.hints.refuted[c.Signer] = true
+		}
+		if novel[n] && (wrong || !sure) {
+			p.signer.unproven[c.Signer]++
 		}
 		p.review(claim.Piece)
 	}
 }
 
+// scoreClaims holds the claims on a piece against its true root, once that is known.
+func (p *Peer) scoreClaims(i int) {
+	for _, t := range p.ledger.Tallies(i) {
+		if t.Root == p.pieces.root[i] {
+			p.signer.unproven[t.Signers[0]]--
+			continue
+		}
+		for _, peer := range t.Signers {
+			p.hints.refuted[peer] = true
+		}
+	}
+}
+
 // withinQuota bounds what one signer can make this peer keep. An honest one
-// stays far below it, and a stall lifts it in case that is ever not so.
+// stays far below it, and a long stall lifts it in case that is ever not so.
 func (p *Peer) withinQuota(signer int) bool {
 	batches, claims := p.ledger.Signed(signer)
-	scale := 1 + p.hints.spare()
-	return batches < batchQuota*scale && float64(claims) < (4*p.credit()/float64(p.job.PieceChunks)+float64(len(p.files.list)+wire.MaxClaims))*float64(scale)
+	scale := 1 << (2 * max(p.hints.stall-quotaStall, 0))
+	pieces := func(chunks float64) int { return (int(chunks)/p.job.PieceChunks + len(p.files.list) + 64) * scale }
+	return batches < batchQuota*scale && claims < pieces(4*p.credit())+wire.MaxClaims &&
+		p.signer.unproven[signer] < pieces(2*float64(p.files.deepest)*p.gate.credit.perDepth+p.gate.credit.fixed/3)
 }
 
 // review derives what the ledger says of a piece.
@@ -144,10 +169,21 @@ func (p *Peer) reviewDepth(i int, f *file) {
 		claims++
 		ours = ours || root == held.root[i]
 	})
+	heard := claims
+	if 0 < claims && claims < f.depth {
+		for rank, peer := range p.order.Readers(i) {
+			if rank == f.depth-1 {
+				break
+			}
+			if p.excused(f, rank, peer) && (p.ledger.Convicted(peer) || p.ledger.ClaimBy(i, peer) == nil) {
+				heard++
+			}
+		}
+	}
 	was := s.enough.Has(i)
-	s.enough.Put(i, claims >= f.depth)
+	s.enough.Put(i, heard >= f.depth)
 	s.provisional.Put(i, claims > 0)
-	if was && claims < f.depth {
+	if was && heard < f.depth {
 		p.reader.stale = true
 	}
 	// Bytes whose signers are all convicted are kept while no other root is
@@ -157,6 +193,13 @@ func (p *Peer) reviewDepth(i int, f *file) {
 			p.drop(i)
 		}
 	}
+}
+
+// excused reports whether a reader counts towards a file's depth without a claim.
+// A forgery lasts only as deep as the faulty peers at the head of its piece's
+// order, so there is no need to replace those that are known, but for the last.
+func (p *Peer) excused(f *file, rank, peer int) bool {
+	return rank < f.depth-1 && (p.ledger.Convicted(peer) || p.hints.suspect[peer] && !p.hints.cutOff)
 }
 
 // inTurn calls f with each claim on a piece whose signer is next in its order.

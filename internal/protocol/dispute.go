@@ -20,7 +20,6 @@ import (
 // differs names a chunk, and the vault's word on it refutes a root.
 type disputes struct {
 	open map[int]*dispute // by piece: those with rival roots, or a rival to the root held
-	turn int
 
 	checks  []*check
 	running map[int64][]*check     // by the chunk being looked up
@@ -104,12 +103,14 @@ func (p *Peer) indexOf(chunk int64) int {
 	return index
 }
 
-// rival returns a root other than the one held that an unconvicted peer stands behind.
+// rival returns a root other than the one held that an unconvicted peer stands
+// behind. Against a provisional piece it must have been claimed in turn, or any
+// liar could bury the one dispute that matters under thousands.
 func (p *Peer) rival(i, turn int) (t *ledger.Tally, backer int) {
 	tallies := p.ledger.Tallies(i)
 	for n := range tallies {
 		t := &tallies[(n+turn)%len(tallies)]
-		if t.Root == p.pieces.root[i] {
+		if t.Root == p.pieces.root[i] || !p.pieces.sure.Has(i) && !p.standing(i, t.Root) {
 			continue
 		}
 		if backer, ok := p.ledger.Backer(t, turn); ok {
@@ -146,32 +147,51 @@ func (p *Peer) disputing(f *file) bool {
 }
 
 // pursueDisputes asks for openings: from a signer next door at once, and
-// otherwise, in good time, from a signer called for the purpose or any neighbour.
+// otherwise, in good time, from any neighbour or a signer called for the purpose.
+// The pieces that this peer has read itself come first.
 func (p *Peer) pursueDisputes() {
-	all := sortedKeys(p.disputes.open)
-	p.disputes.turn += 64
-	for n := range min(len(all), 64) {
-		i := all[(p.disputes.turn+n)%len(all)]
-		d := p.disputes.open[i]
-		t, backer := p.rival(i, d.tries)
-		if t == nil || !p.pieces.held.Has(i) {
-			delete(p.disputes.open, i)
-			continue
+	var mine, others []int
+	for _, i := range sortedKeys(p.disputes.open) {
+		if p.signer.mine.Has(i) {
+			mine = append(mine, i)
+		} else {
+			others = append(others, i)
 		}
-		l := p.idleLink(func(l *link) bool { return slices.Contains(t.Signers, uint16(l.peer)) })
-		if l == nil && p.now >= d.next {
-			if d.tries%3 == 2 {
-				l = p.idleLink(func(l *link) bool { return l.have.Has(i) || l.finished })
-			} else if !p.call(backer) {
-				continue
-			}
-			d.tries++
-			d.next = p.now + min(time.Duration(d.tries)*2*time.Second, longestWait)
+	}
+	for _, list := range [][]int{mine, others} {
+		start := p.rand.IntN(len(list) + 1)
+		for n := range min(len(list), 64) {
+			p.pursue(list[(start+n)%len(list)])
 		}
-		if l != nil {
-			l.opening, l.opened = &wire.Open{Piece: i, Root: t.Root}, p.now
-			p.send(l, l.opening)
+	}
+}
+
+func (p *Peer) pursue(i int) {
+	d := p.disputes.open[i]
+	t, backer := p.rival(i, d.tries)
+	if t == nil || !p.pieces.held.Has(i) {
+		delete(p.disputes.open, i)
+		return
+	}
+	l := p.idleLink(func(l *link) bool { return slices.Contains(t.Signers, uint16(l.peer)) })
+	if l == nil && p.now >= d.next {
+		// Where bytes travel before they are settled, the neighbours may hold the other version.
+		provisional := !p.onlySettled(i) && p.files.unverified > 0
+		switch c := &p.mesh.contacts[backer]; {
+		case provisional && d.tries%2 == 0:
+			l = p.idleLink(func(l *link) bool { return l.have.Has(i) || l.finished })
+		case p.pieces.sure.Has(i) && c.evasions >= maxEvasions: // only its conviction is at stake
+		case p.call(backer, maxLeases):
+			c.evasions++
+		default:
+			return
 		}
+		d.tries++
+		d.next = p.now + min(time.Duration(d.tries)*time.Second, longestWait)
+	}
+	if l != nil {
+		l.opening, l.opened = &wire.Open{Piece: i, Root: t.Root}, p.now
+		p.send(l, l.opening)
 	}
 }
 
@@ -192,8 +212,8 @@ func (p *Peer) onOpen(l *link, m *wire.Open) bool {
 	if i >= p.pieces.count || !p.job.Rule.Signed() {
 		return false
 	}
-	if p.pieces.root[i] == m.Root && p.mayTrouble(l) {
-		p.load(i, func(data []byte) {
+	if p.pieces.root[i] == m.Root {
+		p.loadFor(l, i, func(data []byte) {
 			if data != nil {
 				p.send(l, &wire.Opening{Piece: i, Leaves: p.leaves(i, data)})
 			}
@@ -215,6 +235,7 @@ func (p *Peer) onOpening(l *link, m *wire.Opening) bool {
 	if merkle.RootOf(theirs) != theirRoot {
 		return true // perhaps the answer to an earlier question
 	}
+	p.mesh.contacts[l.peer].evasions = 0
 	p.load(i, func(data []byte) {
 		if ourRoot := p.pieces.root[i]; data != nil && ourRoot != theirRoot {
 			p.compare(i, ourRoot, p.leaves(i, data), theirRoot, theirs)
@@ -300,14 +321,14 @@ func (p *Peer) onEvidence(l *link, e *wire.Evidence) bool {
 	case len(p.disputes.checks) >= 2*p.job.Peers+64:
 		return true
 	}
-	p.notes.fetching[id] = l // until it is decided, nobody else is asked for it
+	p.notes.judging[id] = true // until it is decided, nobody else is asked for it
 	p.disputes.checks = append(p.disputes.checks, &check{
 		chunk: e.Truth.Chunk,
 		parties: func() (int, int, bool) {
 			return accused, l.peer, !p.ledger.Convicted(accused) && !p.ledger.Convicted(l.peer)
 		},
 		decide:  func(truth dataset.Hash) { p.judge(e, truth) },
-		finally: func() { p.releaseNote(l, id) },
+		finally: func() { delete(p.notes.judging, id) },
 	})
 	p.runChecks()
 	return true

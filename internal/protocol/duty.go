@@ -41,7 +41,7 @@ type duty struct {
 func (p *Peer) initReader() {
 	p.reader = reader{active: map[int]time.Duration{}, storing: map[int]Held{}, parallel: 2, spent: p.cfg.Reads, stale: true, surveyed: never}
 	p.gate.lacking = bitset.New(p.pieces.count)
-	p.signer.init(p.pieces.count)
+	p.signer.init(p.pieces.count, p.job.Peers)
 	p.initGate()
 	for i := range p.pieces.count {
 		p.refresh(i)
@@ -150,7 +150,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 		counts := !p.hints.suspect[peer] || trustAll
 		if wantsClaims {
 			need = p.claimsNeeded(f, rank+1)
-			counts = p.countsTowards(i, f, peer, counts)
+			counts = p.countsTowards(i, f, peer, counts) || p.excused(f, rank, peer)
 		}
 		if counts {
 			ahead++

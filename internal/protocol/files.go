@@ -21,14 +21,15 @@ type files struct {
 
 type file struct {
 	first, end int // pieces
-	// depth is how many claims this peer wants on each piece. It starts at 1,
-	// and grows only after this peer has itself seen the checksum fail.
+	// depth is how many of each piece's readers this peer wants to hear from; see
+	// excused. It starts at 1, and grows only after this peer has itself seen the checksum fail.
 	depth    int
 	verdict  verdict
 	hashed   int // pieces before this one are in the running hash
 	hashing  int // and those before this one will be; equal to hashed when idle
 	inFlight bool
 	changed  time.Duration // when a piece or its claims last gave cause to wait
+	ripe     time.Duration // when it could first have gone deeper, or 0
 	scrubbed bool          // the disk has been ruled out as the cause of this mismatch
 }
 
@@ -114,7 +115,7 @@ func (p *Peer) hashed(e Hashed) {
 		}
 		p.reader.stale = true
 	default:
-		f.verdict, f.scrubbed = mismatch, false
+		f.verdict, f.scrubbed, f.ripe = mismatch, false, 0
 		p.files.mismatched[e.File] = true
 		p.reviewFile(e.File)
 	}
@@ -131,7 +132,7 @@ func (p *Peer) reviewFiles() {
 func (p *Peer) reviewFile(n int) {
 	f := &p.files.list[n]
 	p.feedHash(n)
-	if f.verdict != mismatch || len(p.pieces.loads) > 0 {
+	if f.verdict != mismatch || len(p.pieces.awaited) > 0 {
 		return
 	}
 	settled := p.pieces.sure.Count(f.first, f.end) == f.end-f.first
@@ -145,8 +146,11 @@ func (p *Peer) reviewFile(n int) {
 	case settled:
 		p.fail("%s does not match its %s checksum, though every piece is confirmed as the vault's; the checksum is wrong or belongs to another version",
 			cmp.Or(p.job.Files[n].Name, "the file"), p.job.Files[n].Checksum.Algorithm)
-	case p.job.Rule == job.Checksum && (f.depth == 1 || !p.disputing(f)):
-		p.deepen(f)
+	case p.job.Rule == job.Checksum:
+		// Disputes are cheaper than depth, but liars can start new ones for ever.
+		if f.ripe = cmp.Or(f.ripe, p.now); f.depth == 1 || !p.disputing(f) || p.now-f.ripe > p.patience() {
+			p.deepen(f)
+		}
 	}
 }
 
@@ -158,9 +162,9 @@ func (p *Peer) aloneInDoubt() bool {
 }
 
 // deepen asks for more claims on each piece of a file. Liars that hold the head
-// of an order are rarely a dozen deep; past that, the aim is to reach a quorum soon.
+// of an order are rarely sixteen deep; past that, the aim is to reach a quorum soon.
 func (p *Peer) deepen(f *file) {
-	if f.depth < 12 {
+	if f.ripe = 0; f.depth < 16 {
 		f.depth++
 	} else {
 		f.depth = min(f.depth*3/2, max(p.job.Peers, f.depth))

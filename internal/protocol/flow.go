@@ -26,6 +26,7 @@ type flow struct {
 	served  time.Duration // when the neighbour last asked for something
 	dry     bool          // it has nothing more that is wanted
 	widened bool
+	excused int // requests that were closed without their piece, which may yet come
 	refused int // pieces since the last review that it offered and did not give
 }
 
@@ -96,7 +97,9 @@ func (p *Peer) expireRequests(l *link) {
 		p.releaseRequests(l)
 		p.strike(l)
 	}
+	before := len(f.requests)
 	f.requests = slices.DeleteFunc(f.requests, func(r request) bool { return r.abandoned && p.now-r.at > 10*longestWait })
+	f.excused += before - len(f.requests)
 }
 
 func (p *Peer) releaseRequests(l *link) {
@@ -112,20 +115,4 @@ func (p *Peer) release(l *link, r request) {
 		p.pulls.asked[r.piece]--
 		p.refresh(r.piece)
 	}
-}
-
-// strike ignores a peer's offers for a while, twice as long each time. It is
-// still served, since it may only be slow.
-func (p *Peer) strike(l *link) {
-	if c := &p.mesh.contacts[l.peer]; p.now >= c.muted {
-		c.strikes++
-		c.muted = p.now + backoff(time.Second, c.strikes)
-	}
-}
-
-func (p *Peer) muted(l *link) bool { return p.now < p.mesh.contacts[l.peer].muted }
-
-// reliable reports whether a neighbour's offer is a reason to look no further.
-func (p *Peer) reliable(l *link) bool {
-	return !p.muted(l) && l.flow.lag(p.now) < max(sluggish, 4*p.pulls.quickest)
 }

@@ -50,6 +50,7 @@ const (
 
 // A contact is what this peer remembers of another across links.
 type contact struct {
+	conduct
 	out, in  *link
 	dialing  bool
 	dialed   time.Duration
@@ -58,9 +59,7 @@ type contact struct {
 
 	shunned time.Duration // until then, no ring leads to it
 	leased  time.Duration // until then, a link to it is kept
-	muted   time.Duration // until then, its offers are ignored
-	strikes int
-	patient int // times that a link to it timed out; each doubles the next timeout
+	patient int           // times that a link to it timed out; each doubles the next timeout
 
 	stranger, doubted bool
 }
@@ -88,9 +87,8 @@ type link struct {
 	flow        flow
 	notes       noteFlow
 
-	opening  *wire.Open // asked of it
-	opened   time.Duration
-	troubled time.Duration // paces the disk reads that it causes
+	opening *wire.Open // asked of it
+	opened  time.Duration
 }
 
 func (p *Peer) distanceTo(peer int) distance {
@@ -187,7 +185,7 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 	for _, peer := range r.peers {
 		c := &p.mesh.contacts[peer]
 		switch {
-		case p.now < c.shunned || p.ledger.Convicted(peer) || slices.Contains(taken, peer):
+		case p.now < c.shunned || p.unwelcome(peer) || slices.Contains(taken, peer):
 		case c.out != nil && c.out.greeted:
 			if r.exports {
 				p.startExporting(c.out)
@@ -221,7 +219,7 @@ func backoff(first time.Duration, times int) time.Duration {
 
 func (p *Peer) dial(peer int) bool {
 	c := &p.mesh.contacts[peer]
-	if c.dialing || c.out != nil || p.mesh.dials >= maxDials || peer == p.self || p.ledger.Convicted(peer) {
+	if c.dialing || c.out != nil || p.mesh.dials >= maxDials || p.unwelcome(peer) {
 		return false
 	}
 	c.dialing, c.dialed = true, p.now
@@ -230,15 +228,16 @@ func (p *Peer) dial(peer int) bool {
 	return true
 }
 
-// call dials a peer outside the rings, and keeps the link for a while.
-func (p *Peer) call(peer int) bool {
+// call dials a peer outside the rings, and keeps the link for a while, unless
+// there are so many such links already.
+func (p *Peer) call(peer, most int) bool {
 	leases := 0
 	for i := range p.mesh.contacts {
 		if c := &p.mesh.contacts[i]; p.now < c.leased && (c.out != nil || c.dialing && p.now-c.dialed < slowDial) {
 			leases++
 		}
 	}
-	if leases >= maxLeases {
+	if leases >= most {
 		return false
 	}
 	p.mesh.contacts[peer].leased = p.now + lease
@@ -265,11 +264,11 @@ func (p *Peer) explore() {
 	tour := m.tours[m.tour%2]
 	for n := range tour {
 		peer := tour[n]
-		if peer == p.self || p.ledger.Convicted(peer) || m.contacts[peer].out != nil {
+		if p.unwelcome(peer) || m.contacts[peer].out != nil {
 			continue
 		}
 		if starved || len(m.links) == 0 || p.silentFor(peer) > linkTimeout {
-			if p.call(peer) {
+			if p.call(peer, 2*maxLeases) { // disputes cannot use them all up
 				copy(tour[n:], tour[n+1:])
 				tour[len(tour)-1] = peer
 			}
@@ -316,7 +315,7 @@ func (p *Peer) linkUp(e LinkUp) {
 		side = &c.out
 		p.endDial(c)
 	}
-	if len(m.rings) == 0 || e.Peer == p.self || p.ledger.Convicted(e.Peer) {
+	if len(m.rings) == 0 || p.unwelcome(e.Peer) {
 		p.emit(Hangup{e.Link})
 		return
 	}
@@ -324,6 +323,7 @@ func (p *Peer) linkUp(e LinkUp) {
 		p.hangUp(*side)
 	}
 	if !e.Dialed {
+		c.arrivals++
 		p.makeRoom()
 	}
 	n := p.pieces.count
@@ -332,24 +332,6 @@ func (p *Peer) linkUp(e LinkUp) {
 		notes: noteFlow{theyHave: map[int]bool{}, knowRoot: bitset.New(n), window: noteWindow}}
 	*side, m.byID[l.id], m.links = l, l, append(m.links, l)
 	p.send(l, &wire.Hello{Job: p.job.ID, About: p.job.String()})
-}
-
-// makeRoom closes the inbound link that has given least, if there are too many.
-// The links that this peer dialled are its own choice, and no flood displaces them.
-func (p *Peer) makeRoom() {
-	inbound := 0
-	var idlest *link
-	for _, l := range p.mesh.links {
-		if !l.dialed {
-			inbound++
-			if idlest == nil || l.flow.rate < idlest.flow.rate {
-				idlest = l
-			}
-		}
-	}
-	if inbound >= maxInbound {
-		p.hangUp(idlest)
-	}
 }
 
 // greet handles the first message on a link, and answers with all that this peer has.
@@ -442,13 +424,4 @@ func (p *Peer) forget(l *link) {
 		p.releaseNote(l, r.id)
 	}
 	l.notes.asked, l.notes.backlog, l.notes.parked = nil, nil, nil
-}
-
-// mayTrouble lets a link cause about twenty reads of this peer's disk a second.
-func (p *Peer) mayTrouble(l *link) bool {
-	if l.troubled > p.now {
-		return false
-	}
-	l.troubled = max(l.troubled, p.now-time.Second) + 50*time.Millisecond
-	return true
 }

@@ -15,6 +15,7 @@ type notes struct {
 	log      []wire.NoteID       // claims and evidence, in the order they were admitted
 	position map[wire.NoteID]int // in log
 	fetching map[wire.NoteID]*link
+	judging  map[wire.NoteID]bool // evidence that is waiting for the vault's word
 
 	done       []*wire.Done // by peer
 	doneLog    []wire.NoteID
@@ -30,7 +31,7 @@ type noteFlow struct {
 	knowRoot       bitset.Set   // pieces whose first root they have seen
 
 	backlog []wire.NoteID // offered, and not yet looked at
-	parked  []wire.NoteID // offered while another link was being asked
+	parked  []noteRequest // offered while another link was being asked
 	asked   []noteRequest
 	window  int
 	skipped bool // some offers were dropped, or their answers were
@@ -40,10 +41,11 @@ type noteRequest struct {
 	id   wire.NoteID
 	at   time.Duration
 	full bool
+	late bool
 }
 
 func (p *Peer) initNotes() {
-	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, done: make([]*wire.Done, p.job.Peers), allDoneAt: never}
+	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, judging: map[wire.NoteID]bool{}, done: make([]*wire.Done, p.job.Peers), allDoneAt: never}
 }
 
 // recoverNotes replays the records. One that is damaged is fetched again.
@@ -76,10 +78,12 @@ func (p *Peer) publish(id wire.NoteID) {
 func (p *Peer) needs(id wire.NoteID) bool {
 	kind, peer := ledger.Subject(id)
 	switch {
+	case peer >= p.job.Peers:
+		return false
 	case kind == ledger.ClaimsNote:
 		_, have := p.notes.position[id]
-		return !have && p.job.Rule.Signed()
-	case peer >= p.job.Peers || id != ledger.NoteAbout(kind, peer):
+		return !have && p.job.Rule.Signed() && !p.ledger.Convicted(peer)
+	case id != ledger.NoteAbout(kind, peer):
 		return false
 	case kind == ledger.EvidenceNote:
 		return p.job.Rule.Signed() && peer != p.self && !p.ledger.Convicted(peer)
@@ -125,42 +129,62 @@ func (p *Peer) theyHave(l *link, id wire.NoteID) {
 	}
 }
 
-// fetchNotes gives up on requests that took too long, so that others who
-// offered those notes are asked, and looks again at the offers that were parked.
+// fetchNotes slows down a link that is late with its answers, and looks again at
+// the offers that were parked. None waits longer than noteTimeout on other links,
+// or liars could take turns in promising a note.
 func (p *Peer) fetchNotes(l *link) {
 	f := &l.notes
-	for _, r := range f.asked {
-		if p.now-r.at > noteTimeout && p.notes.fetching[r.id] == l {
-			delete(p.notes.fetching, r.id)
-			f.window = max(f.window/2, 1)
+	for n, r := range f.asked {
+		if p.now-r.at > noteTimeout && !r.late {
+			p.releaseNote(l, r.id)
+			f.asked[n].late, f.window = true, max(f.window/2, 1)
 		}
 		f.skipped = f.skipped || p.now-r.at > longestWait
 	}
 	f.asked = slices.DeleteFunc(f.asked, func(r noteRequest) bool { return p.now-r.at > longestWait })
-	f.backlog, f.parked = append(f.parked, f.backlog...), nil
+	var due []wire.NoteID
+	f.parked = slices.DeleteFunc(f.parked, func(r noteRequest) bool {
+		return len(f.asked) < f.window && !p.considerNote(l, r.id, p.now-r.at < noteTimeout, &due)
+	})
+	if len(due) > 0 {
+		p.send(l, &wire.WantNotes{IDs: due})
+	}
 	p.askNotes(l)
 }
 
 func (p *Peer) askNotes(l *link) {
 	f := &l.notes
 	var ids []wire.NoteID
-	for len(f.backlog) > 0 && len(f.asked) < f.window {
+	for len(f.backlog) > 0 && len(f.asked) < f.window && len(f.parked) < maxParked {
 		id := f.backlog[0]
 		f.backlog = f.backlog[1:]
-		switch {
-		case !p.needs(id):
-			p.theyHave(l, id)
-		case p.notes.fetching[id] != nil:
-			f.parked = append(f.parked, id)
-		default:
-			p.notes.fetching[id] = l
-			f.asked = append(f.asked, noteRequest{id: id, at: p.now})
-			ids = append(ids, id)
+		if p.considerNote(l, id, true, &ids) {
+			f.parked = append(f.parked, noteRequest{id: id, at: p.now})
 		}
 	}
 	if len(ids) > 0 {
 		p.send(l, &wire.WantNotes{IDs: ids})
 	}
+}
+
+// considerNote adds an offered note to those to ask for, drops it, or says to wait with it.
+func (p *Peer) considerNote(l *link, id wire.NoteID, patient bool, ask *[]wire.NoteID) (wait bool) {
+	f := &l.notes
+	switch kind, signer := ledger.Subject(id); {
+	case !p.needs(id):
+		p.theyHave(l, id)
+	case kind == ledger.ClaimsNote && !p.withinQuota(signer):
+		f.skipped = true
+	case p.notes.judging[id] || patient && p.notes.fetching[id] != nil:
+		return true
+	default:
+		if f.window == noteWindow { // nobody waits on a link that has been late
+			p.notes.fetching[id] = l
+		}
+		f.asked = append(f.asked, noteRequest{id: id, at: p.now})
+		*ask = append(*ask, id)
+	}
+	return false
 }
 
 // answered ends the request for a note. ok is false if there was none.
@@ -223,10 +247,10 @@ func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
 		return true
 	}
 	defer p.askMoreNotes(l)
-	if m.Signer >= p.job.Peers {
+	if _, signer := ledger.Subject(m.ID); m.Signer != signer {
 		return false
 	}
-	if !p.needs(m.ID) || p.ledger.Convicted(m.Signer) {
+	if !p.needs(m.ID) {
 		return true
 	}
 	if !p.withinQuota(m.Signer) {
@@ -241,7 +265,6 @@ func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
 			return false
 		}
 		// The sender may have been wrong about which roots are known here.
-		p.notes.fetching[m.ID] = l
 		l.notes.asked = append(l.notes.asked, noteRequest{id: m.ID, at: p.now, full: true})
 		p.send(l, &wire.WantNotes{Full: true, IDs: []wire.NoteID{m.ID}})
 		return true

@@ -180,8 +180,6 @@ func (p *Peer) onBad(l *link, i int) bool {
 	if i >= p.pieces.count {
 		return false
 	}
-	if p.mayTrouble(l) {
-		p.load(i, nil)
-	}
+	p.loadFor(l, i, func([]byte) {})
 	return true
 }

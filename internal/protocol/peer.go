@@ -9,6 +9,7 @@
 //	dispute.go   when two roots are claimed for it
 //	doubt.go     when it does not match the seal
 //	links.go     whom to be connected to
+//	conduct.go   and how far each is believed
 //	offer.go     telling neighbours of it, and serving it
 //	pull.go      asking neighbours for it (rescue.go when that has stalled)
 //	pieces.go    accepting, storing and re-checking it
@@ -224,7 +225,7 @@ func (p *Peer) receive(l *link, e Received) {
 		ok = false
 	}
 	if !ok {
-		p.expel(l)
+		p.ban(l)
 	}
 }
 
@@ -245,7 +246,7 @@ func (p *Peer) fail(format string, args ...any) {
 
 func (p *Peer) checkComplete() {
 	s := &p.pieces
-	whole := s.heldCount == s.count && s.sureCount == s.count && p.files.unverified == 0 && len(s.loads) == 0
+	whole := s.heldCount == s.count && s.sureCount == s.count && p.files.unverified == 0 && len(s.awaited) == 0
 	if whole && !p.complete && !p.failed {
 		p.complete = true
 		p.notes.completeAt = p.now

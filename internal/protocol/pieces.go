@@ -30,6 +30,7 @@ type pieces struct {
 
 	// loads has the pieces to be read back, with whatever waits for their bytes.
 	loads     map[int][]func(data []byte)
+	awaited   map[int]bool // those of them that this peer needs for itself
 	loadQueue []int
 	loading   map[int]bool // false once the bytes being loaded have been replaced
 	table     []byte       // the seal's, as far as its pages have come
@@ -39,7 +40,7 @@ type pieces struct {
 func (p *Peer) initPieces() {
 	n := p.job.Layout.Pieces()
 	p.pieces = pieces{count: n, root: make([]dataset.Hash, n), sure: bitset.New(n), held: bitset.New(n), busy: bitset.New(n), lost: bitset.New(n),
-		loads: map[int][]func([]byte){}, loading: map[int]bool{}}
+		loads: map[int][]func([]byte){}, awaited: map[int]bool{}, loading: map[int]bool{}}
 	if first, end := p.job.Pages(); first < end {
 		s := &p.pieces
 		s.table, s.pagesIn = make([]byte, first*sha256.Size), bitset.New(end-first)
@@ -63,6 +64,7 @@ func (p *Peer) recoverPieces(held []Held) {
 		}
 		s.busy.Add(h.Index)
 		p.refresh(h.Index)
+		s.awaited[h.Index] = true
 		p.queueLoad(h.Index, nil)
 	}
 }
@@ -105,6 +107,7 @@ func (p *Peer) learn(i int, root dataset.Hash) {
 	}
 	s.root[i] = root
 	p.markSure(i)
+	p.scoreClaims(i)
 	p.refresh(i)
 }
 
@@ -189,6 +192,7 @@ func (p *Peer) drop(i int) {
 // its bytes, or with nil if the piece is not held intact.
 func (p *Peer) load(i int, then func(data []byte)) {
 	if p.pieces.held.Has(i) {
+		p.pieces.awaited[i] = true
 		p.queueLoad(i, then)
 	} else if then != nil {
 		then(nil)
@@ -224,6 +228,7 @@ func (p *Peer) loaded(e Loaded) {
 	current, waiting := s.loading[i], s.loads[i]
 	delete(s.loading, i)
 	delete(s.loads, i)
+	delete(s.awaited, i)
 	var data []byte
 	switch {
 	case !current:

@@ -65,6 +65,7 @@ func (p *Peer) onLost(l *link, i int) bool {
 	l.fresh.Remove(i)
 	l.barred.Remove(i)
 	if r, ok := l.flow.take(i); ok {
+		l.flow.excused++
 		p.release(l, r)
 		p.refusal(l)
 	}
@@ -219,15 +220,16 @@ func (p *Peer) onPiece(l *link, m *wire.Piece, root dataset.Hash) bool {
 	i, f := m.Index, &l.flow
 	r, ok := f.take(i)
 	if !ok {
-		return i < p.pieces.count // a Lost may have overtaken it
+		f.excused-- // a Lost may have overtaken it
+		return f.excused >= 0
 	}
 	p.release(l, r)
-	if len(m.Data) != r.size {
-		p.strike(l)
+	intact := wire.CheckOf(root) == m.Check
+	if len(m.Data) != r.size || intact && p.onlySettled(i) && p.pieces.sure.Has(i) && root != p.pieces.root[i] {
 		return false
 	}
 	f.moved = p.now
-	if wire.CheckOf(root) != m.Check {
+	if !intact {
 		p.send(l, &wire.Bad{Piece: i})
 		p.bar(l, i)
 		return true
@@ -257,6 +259,8 @@ func (p *Peer) take(l *link, i int, root dataset.Hash, data []byte) {
 	if l.distance == far {
 		p.pulls.imported.Add(i)
 	}
+	c := &p.mesh.contacts[l.peer]
+	c.owed = max(c.owed-1, 0)
 	l.flow.recent += len(data)
 	p.pulls.arrived += len(data)
 	p.store(i, root, settled, data)
@@ -270,7 +274,7 @@ func (p *Peer) bar(l *link, i int) {
 
 // onItsWay reports whether a piece can be expected from a neighbour.
 func (p *Peer) onItsWay(i int) bool {
-	return p.pulls.asked[i] > 0 || slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.have.Has(i) && p.reliable(l) })
+	return slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.have.Has(i) && p.reliable(l) })
 }
 
 // starving reports whether this peer is short of something that its neighbours
@@ -281,7 +285,7 @@ func (p *Peer) starving() bool {
 	case p.complete:
 		// It may still owe claims to peers that come later.
 		return p.job.Rule.Signed() && p.signer.enough.Count(0, s.count) < s.count
-	case len(s.loadQueue) > 0 || p.gate.lacking.Count(0, s.count) == 0:
+	case len(s.awaited) > maxLoads || p.gate.lacking.Count(0, s.count) == 0:
 		return false
 	}
 	feeding := slices.ContainsFunc(p.mesh.links, func(l *link) bool { return !l.flow.dry && l.flow.inFlight > 0 && p.reliable(l) })

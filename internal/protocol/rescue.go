@@ -15,11 +15,20 @@ import (
 func (p *Peer) desperate() bool { return p.hints.starving && p.hints.stall >= 2 }
 
 // rescue asks an idle link for missing pieces, however far away it is and
-// whoever else has been asked.
+// whoever else has been asked, unless that one has been delivering.
 func (p *Peer) rescue(l *link, picks []int, count int) []int {
 	s := &p.pieces
 	if !p.desperate() || l.flow.inFlight > 0 {
 		return picks
+	}
+	awaited := bitset.New(s.count)
+	for _, other := range p.mesh.links {
+		// A link stays reliable only by delivering, so liars cannot keep this up.
+		if other == l || other.flow.latency > 0 && p.reliable(other) {
+			for _, r := range other.flow.requests {
+				awaited.Add(r.piece)
+			}
+		}
 	}
 	start := p.rand.IntN(len(s.held))
 	for n := range s.held {
@@ -28,8 +37,7 @@ func (p *Peer) rescue(l *link, picks []int, count int) []int {
 			if len(picks) == count {
 				return picks
 			}
-			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.flow.requests, func(r request) bool { return r.piece == i })
-			if !asked && p.pullable(i) && p.mayPull(i) {
+			if !slices.Contains(picks, i) && !awaited.Has(i) && p.pullable(i) && p.mayPull(i) {
 				picks = append(picks, i)
 			}
 		}

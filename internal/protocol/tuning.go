@@ -10,7 +10,7 @@ const (
 	nearRings    = 3  // a peer dials one neighbour on each, and is dialled by about as many
 	maxInbound   = 32 // beyond this, a newcomer replaces the idlest
 	maxDials     = 12
-	maxLeases    = 4  // links outside the rings, made to explore or to dispute
+	maxLeases    = 4  // links outside the rings made to dispute, and as many to explore
 	smallRegion  = 16 // a region under 1/16 of the fleet is sent no exports; it fetches for itself
 	slowDial     = 1500 * time.Millisecond
 	linkTimeout  = 8 * time.Second
@@ -57,7 +57,10 @@ const (
 	noteWindow     = 64
 	noteTimeout    = 3 * time.Second
 	maxNoteBacklog = 1 << 16 // per link
-	batchQuota     = 512     // per signer, until a stall raises it
+	maxParked      = 1024    // of that backlog, what waits on other links
+	maxEvasions    = 3
+	batchQuota     = 512 // per signer, until a stall raises it
+	quotaStall     = 8   // the stall from which it does
 	farewellDelay  = 3 * time.Second
 	maxLoads       = 4
 	maxChecks      = 8

@@ -1,0 +1,188 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/wire"
+)
+
+// Each test here is an attack that once worked.
+
+func TestComplaintsCannotHoldOffDone(t *testing.T) {
+	r := newRig(t, job.Crash, 16, 64, nil)
+	r.slowVault = true
+	honest, liars := r.join(1), []LinkID{r.join(2), r.join(3), r.join(4), r.join(5)}
+	r.say(honest, &wire.Have{Runs: []wire.Run{{From: 0, To: 63}}})
+	next := 0
+	r.run(7*time.Second, func() {
+		if r.serve(honest, r.piece); r.now == 4*time.Second {
+			r.offerAll(honest)
+		}
+		for _, l := range liars {
+			next++
+			r.say(l, &wire.Bad{Piece: next % 64})
+		}
+	})
+	if !r.completed {
+		t.Errorf("not done with %d of 64 pieces held and %d loads waiting", r.pieces.heldCount, len(r.pieces.loads))
+	}
+}
+
+func TestALiarCannotSitOnANote(t *testing.T) {
+	r := newRig(t, job.Quorum, 16, 64, nil)
+	honest := r.join(1)
+	note := r.as(5).SignClaims([]wire.Claim{{Piece: 0, Root: r.job.Root(0, r.piece(0))}})
+	offer := &wire.Offer{IDs: []wire.NoteID{note.ID}}
+	var liars []LinkID
+	for peer := 2; peer < 5; peer++ {
+		liars = append(liars, r.join(peer))
+		r.say(r.lastLink, offer)
+	}
+	r.say(honest, offer)
+	r.run(2*noteTimeout, func() {
+		r.allAlive(honest)
+		for _, l := range liars {
+			r.say(l, offer)
+		}
+	})
+	if !slices.ContainsFunc(r.heard(honest), func(m wire.Message) bool { _, ok := m.(*wire.WantNotes); return ok }) {
+		t.Error("the honest neighbour was never asked")
+	}
+}
+
+func TestRepeatedOffersCostLittleAtEachTick(t *testing.T) {
+	r := newRig(t, job.Quorum, 16, 64, nil)
+	liar := r.join(1)
+	for range 100 {
+		r.say(liar, &wire.Offer{IDs: slices.Repeat([]wire.NoteID{{0, 1}}, wire.MaxIDs)})
+	}
+	r.run(time.Second, nil)
+	if n := len(r.mesh.byID[liar].notes.parked); n > wire.MaxIDs {
+		t.Errorf("%d offers are looked at again at each tick", n)
+	}
+}
+
+func TestUnaskedPiecesEndTheLinkForAWhile(t *testing.T) {
+	r := newRig(t, job.Quorum, 16, 64, nil)
+	taken := 0
+	for range 10 {
+		for l := r.join(1); r.open[l] && taken < 1000; taken++ {
+			r.give(l, 0, r.piece(0))
+		}
+	}
+	if taken > 16 {
+		t.Errorf("took in %d pieces that were never asked for", taken)
+	}
+}
+
+func TestOneWrongPieceIsEnoughWhereAllAreSettled(t *testing.T) {
+	r := newRig(t, job.Seal, 16, 64, nil)
+	r.slowVault = true
+	liar, wasted := r.join(1), 0
+	r.offerAll(liar)
+	r.run(5*time.Second, func() {
+		r.serve(liar, func(i int) []byte {
+			if r.open[liar] {
+				wasted++
+			}
+			return r.forgery(i)
+		})
+	})
+	if wasted != 1 {
+		t.Errorf("took in %d forgeries of sealed pieces from one peer", wasted)
+	}
+}
+
+func TestPromisesFromNewcomersDoNotPutOffReading(t *testing.T) {
+	r := newRig(t, job.Crash, 40, 400, nil)
+	for peer := 1; peer < 5; peer++ {
+		r.offerAll(r.join(peer))
+		r.run(time.Second, nil)
+	}
+	if len(r.reads) < 10 {
+		t.Errorf("read %d of its own 10 pieces", len(r.reads))
+	}
+}
+
+func TestAFloodOfLinksDisplacesItself(t *testing.T) {
+	r := newRig(t, job.Quorum, 100, 100, nil)
+	honest := r.join(1)
+	for n := range 1000 {
+		r.join(2 + n%37)
+	}
+	if !r.open[honest] || len(r.open) > maxInbound {
+		t.Errorf("the honest link is open: %t, among %d", r.open[honest], len(r.open))
+	}
+}
+
+// mismatched returns a peer that holds every piece, one of them forged by its first reader.
+func mismatched(t *testing.T) (r *rig, l LinkID) {
+	r = newRig(t, job.Checksum, 16, 256, nil)
+	l, forged := r.join(1), 0
+	for r.readerOf(forged, 0) == 0 || r.readerOf(forged, 1) == 0 || r.readerOf(forged, 2) == 0 || r.disputes.samples[forged] != nil {
+		forged++
+	}
+	version := func(i int) []byte {
+		if i == forged {
+			return r.forgery(i)
+		}
+		return r.piece(i)
+	}
+	for i := range 256 {
+		for rank := range 2 { // the second agrees, so it will take a third
+			if peer := r.readerOf(i, rank); peer != 0 {
+				r.relay(l, peer, wire.Claim{Piece: i, Root: r.job.Root(i, version(i))})
+			}
+		}
+	}
+	r.offerAll(l)
+	for r.files.deepest < 2 {
+		r.run(TickEvery, func() { r.serve(l, version); r.allAlive(l) })
+	}
+	return r, l
+}
+
+func TestADripOfJunkClaimsCannotHoldOffTheNextDepth(t *testing.T) {
+	r, l := mismatched(t)
+	for i := 0; i < 60 && r.files.deepest < 3; i++ {
+		if r.ledger.ClaimBy(i, 9) == nil {
+			r.relay(l, 9, wire.Claim{Piece: i, Root: dataset.Hash{1}})
+		}
+		r.run(time.Second, func() { r.allAlive(l) })
+	}
+	if r.files.deepest < 3 {
+		t.Error("still at depth 2 after a minute")
+	}
+}
+
+func TestJunkClaimsDoNotCrowdOutRealDisputes(t *testing.T) {
+	r, l := mismatched(t)
+	for i := range 256 {
+		if r.ledger.ClaimBy(i, 9) == nil {
+			r.relay(l, 9, wire.Claim{Piece: i, Root: dataset.Hash{1}})
+		}
+	}
+	if n := len(r.disputes.open); n > 256/8 {
+		t.Errorf("one liar of 16 has opened disputes on %d of 256 pieces", n)
+	}
+}
+
+func TestAStallDoesNotLiftTheBoundOnClaimsOutOfTurn(t *testing.T) {
+	r := newRig(t, job.Checksum, 200, 4000, nil)
+	l := r.join(1)
+	r.run(time.Minute, func() { r.allAlive(l) })
+	for i := 0; i < 4000; i += 100 {
+		claims := make([]wire.Claim, 100)
+		for n := range claims {
+			claims[n] = wire.Claim{Piece: i + n, Root: dataset.Hash{1}}
+		}
+		r.relay(l, 9, claims...)
+	}
+	if _, claims := r.ledger.Signed(9); r.hints.stall < 4 || claims > 2000 {
+		t.Errorf("at stall %d, kept %d of one peer's claims, when its share is 32", r.hints.stall, claims)
+	}
+}
