@@ -2,15 +2,18 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"mete/internal/fleet"
 	"mete/internal/sim"
 )
 
@@ -18,7 +21,7 @@ func init() { commands = append(commands, simCommand) }
 
 func simCommand() *cobra.Command {
 	var seed, count uint64
-	var workers int
+	var peers, workers int
 	var trace bool
 	cmd := &cobra.Command{
 		Use:    "sim",
@@ -30,27 +33,27 @@ and checks every promise against the true bytes. A seed and a commit replay a ni
   mete sim --seed 4711 --trace | grep 'peer 3 '`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if count < 1 || workers < 1 || trace && count > 1 {
-				return usagef("--count and --workers must be at least 1, and --trace is for a single seed")
+			if count < 1 || workers < 1 || peers < 0 || peers > fleet.MaxPeers || trace && count > 1 {
+				return usagef("--count and --workers must be at least 1, --peers at most %d, and --trace is for a single seed", fleet.MaxPeers)
 			}
 			if count == 1 {
-				return replay(cmd.OutOrStdout(), seed, trace)
+				return replay(cmd.OutOrStdout(), sim.Draw(seed, peers), trace)
 			}
-			return sweep(cmd.Context(), cmd.OutOrStdout(), seed, count, workers)
+			return sweep(cmd.Context(), cmd.OutOrStdout(), seed, count, peers, workers)
 		},
 	}
 	f := cmd.Flags()
 	f.Uint64Var(&seed, "seed", 1, "start at seed `N`")
 	f.Uint64Var(&count, "count", 1, "run `N` seeds")
+	f.IntVar(&peers, "peers", 0, "give every fleet `N` peers (default 1 to 41, by the seed)")
 	f.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "run `N` at a time")
 	f.BoolVar(&trace, "trace", false, "print what each honest peer sees and does")
 	return cmd
 }
 
-func replay(to io.Writer, seed uint64, trace bool) error {
+func replay(to io.Writer, c sim.Config, trace bool) error {
 	out := bufio.NewWriter(to)
 	defer out.Flush()
-	c := sim.Draw(seed)
 	if trace {
 		c.Trace = out
 	}
@@ -63,18 +66,29 @@ func replay(to io.Writer, seed uint64, trace bool) error {
 	return r.Err
 }
 
-func sweep(ctx context.Context, out io.Writer, first, count uint64, workers int) error {
+type late struct {
+	seed uint64
+	by   time.Duration
+}
+
+func (l late) String() string { return fmt.Sprintf("%d:%.0fs", l.seed, l.by.Seconds()) }
+
+func sweep(ctx context.Context, out io.Writer, first, count uint64, peers, workers int) error {
 	debug.SetGCPercent(800) // a night leaves almost nothing alive
 	began, ran, failed := time.Now(), 0, 0
-	sim.Sweep(ctx, first, count, workers, func(c sim.Config, r *sim.Result) {
+	var slowest []late
+	sim.Sweep(ctx, first, count, peers, workers, func(c sim.Config, r *sim.Result) {
 		if ran++; r.Err != nil {
 			failed++
 			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, c.Behaviours, r.Err)
 		}
+		slowest = append(slowest, late{c.Seed, r.Time - r.Calm})
 	})
+	slices.SortFunc(slowest, func(a, b late) int { return cmp.Compare(b.by, a.by) })
+	fmt.Fprintf(out, "slowest to finish once the faults had ended: %v\n", slowest[:min(len(slowest), 10)])
 	fmt.Fprintf(out, "%d of %d nights kept every promise, in %v\n", ran-failed, ran, time.Since(began).Round(time.Second))
 	if failed > 0 {
-		return fmt.Errorf("%d seeds failed; replay one with 'mete sim --seed N --trace'", failed)
+		return fmt.Errorf("%d seeds failed; replay one with 'mete sim --peers %d --seed N --trace'", failed, peers)
 	}
 	return ctx.Err()
 }

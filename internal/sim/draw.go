@@ -12,6 +12,7 @@ import (
 	"mete/internal/hostile"
 	"mete/internal/job"
 	"mete/internal/order"
+	"mete/internal/quorum"
 )
 
 // dice are the choices that make up a night.
@@ -30,10 +31,11 @@ func (d dice) some(peers, most int) []int {
 	return slices.Sorted(slices.Values(d.Perm(peers)[:1+d.IntN(max(min(most, peers), 1))]))
 }
 
-// Draw turns a seed into a small night that keeps to its declaration: any number
-// of peers suffer faults that end, and at most f lie, die for good or have a
-// ceiling on their reads. So every other peer must finish.
-func Draw(seed uint64) Config {
+// Draw turns a seed into a night that keeps to its declaration: any number of
+// peers suffer faults that end, and at most f lie, die for good or have a ceiling
+// on their reads. So every other peer must finish. If fleet is 0, the seed also
+// picks the number of peers: mostly a dozen or so, which takes milliseconds.
+func Draw(seed uint64, fleet int) Config {
 	d := dice{rand.New(stream(seed, "draw"))}
 	rule := oneOf(d, job.Crash, job.Crash, job.Crash, job.Quorum, job.Quorum, job.Checksum, job.Checksum, job.Checksum, job.Seal, job.Seal)
 	if d.oneIn(40) {
@@ -43,7 +45,7 @@ func Draw(seed uint64) Config {
 	if d.oneIn(25) {
 		peers = 18 + d.IntN(24)
 	}
-	c := Quiet(seed, rule, peers, 0)
+	c := Quiet(seed, rule, cmp.Or(fleet, peers), 0)
 	d.declare(&c)
 	d.dataset(&c)
 	d.machines(&c)
@@ -105,8 +107,9 @@ func (d dice) machines(c *Config) {
 // faulty spends the declaration's f.
 func (d dice) faulty(c *Config, j *job.Job) {
 	victims := d.Perm(c.Peers)
-	// Liars must be in place before the orders are known only where a quorum's risk rests on it.
-	if d.oneIn(2) && (!c.Rule.Signed() || c.Peers < 42) {
+	// A quorum's risk assumes that liars did not see the orders, unless it takes more claims than there are liars.
+	blind := c.Rule.Signed() && quorum.NewTable(c.Peers, j.Liars, j.Layout.Pieces(), c.Declaration.Risk).Quiet() <= j.Liars
+	if d.oneIn(2) && !blind {
 		victims = Targets(j, d.IntN(c.Peers), d.IntN(3))
 	}
 	victims = victims[:oneOf(d, j.Faulty, j.Faulty, d.IntN(j.Faulty+1))]

@@ -43,8 +43,8 @@ type Result struct {
 	Err error // the first promise broken, which ends the run
 	*Stage
 	Peers []Outcome
-	// Time is when the last honest peer finished.
-	Time time.Duration
+	// Time is when the last honest peer finished, and Calm when the last fault ended.
+	Time, Calm time.Duration
 	// Fingerprint differs between any two runs that took different courses.
 	Fingerprint uint64
 }
@@ -170,7 +170,7 @@ func (w *World) Run() (r *Result) {
 }
 
 func (w *World) result() *Result {
-	r := &Result{Err: w.err, Stage: w.Stage, Fingerprint: w.fingerprint}
+	r := &Result{Err: w.err, Calm: w.calm, Stage: w.Stage, Fingerprint: w.fingerprint}
 	for _, h := range w.hosts {
 		if h.process != nil {
 			h.Depth = max(h.Depth, h.process.core.Status().Depth)

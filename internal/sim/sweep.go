@@ -8,14 +8,14 @@ import (
 
 // Sweep runs the drawn nights of count seeds from first on, so many at a time.
 // It reports each as it ends, one call at a time.
-func Sweep(ctx context.Context, first, count uint64, workers int, report func(Config, *Result)) {
+func Sweep(ctx context.Context, first, count uint64, fleet, workers int, report func(Config, *Result)) {
 	var next atomic.Uint64
 	var reporting sync.Mutex
 	var running sync.WaitGroup
 	for range workers {
 		running.Go(func() {
 			for n := next.Add(1) - 1; n < count && ctx.Err() == nil; n = next.Add(1) - 1 {
-				c := Draw(first + n)
+				c := Draw(first+n, fleet)
 				r := Run(c)
 				reporting.Lock()
 				report(c, r)

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/order"
+	"mete/internal/wire"
+)
+
+const (
+	chunkSize   = 16
+	pieceChunks = 4
+)
+
+func newJob(t *testing.T, peers int, risk float64, seed string) *job.Job {
+	t.Helper()
+	j, err := job.New(job.Spec{Peers: peers, ChunkSize: chunkSize, PieceChunks: pieceChunks, Rule: job.Quorum, Seed: seed,
+		Files:       []dataset.File{{Size: 8 * pieceChunks * chunkSize, Version: "1"}},
+		Declaration: job.Declaration{Byzantine: true, Beta: 0.375, Liars: 0.375, Risk: risk}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return j
+}
+
+func notaries(j *job.Job) (all []*Notary) {
+	keys := make([]ed25519.PublicKey, j.Peers)
+	for peer := range keys {
+		seed := sha256.Sum256(fmt.Append(nil, peer))
+		key := ed25519.NewKeyFromSeed(seed[:])
+		keys[peer] = key.Public().(ed25519.PublicKey)
+		all = append(all, &Notary{Job: j, Keys: keys, Self: peer, Key: key})
+	}
+	return all
+}
+
+// unsigned is a batch as the ledger sees it: it leaves signatures to its caller.
+func unsigned(signer, piece int, root dataset.Hash) *wire.Claims {
+	return &wire.Claims{ID: wire.NoteID{0, byte(signer), byte(piece), root[0]}, Signer: signer, Claims: []wire.Claim{{Piece: piece, Root: root}}}
+}
+
+func against(peer int) *wire.Evidence {
+	return &wire.Evidence{Offence: wire.Perjury, Lie: wire.Testimony{Witness: peer}}
+}
+
+// mustBeHonest is the rule as docs/security.md states it, with no shortcuts.
+func mustBeHonest(l *Ledger, readers []int, claims, convicted []bool) bool {
+	backers, convicts := 0, 0
+	for peer := range claims {
+		if convicted[peer] {
+			convicts++
+		} else if claims[peer] {
+			backers++
+		}
+	}
+	votes := 0
+	for rank, peer := range readers {
+		if claims[peer] || convicted[peer] {
+			votes++
+		}
+		if backers > 0 && votes >= l.Table.Need(rank+1) {
+			return true
+		}
+	}
+	return backers > l.job.Liars-convicts
+}
+
+// Claims and convictions come in any order, and the ledger must settle neither
+// sooner nor later than the rule says.
+func TestSettledAgreesWithTheRule(t *testing.T) {
+	root := dataset.Hash{1}
+	for seed := range uint64(1500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		j := newJob(t, 3+random.IntN(120), []float64{1e-9, 1e-3, 0.3}[seed%3], fmt.Sprint(seed))
+		orders := order.New(j.ID, j.Peers)
+		l := New(j, orders)
+		var readers []int
+		for _, peer := range orders.Readers(0) {
+			readers = append(readers, peer)
+		}
+		claims, convicted := make([]bool, j.Peers), make([]bool, j.Peers)
+		liars := random.Perm(j.Peers)[:j.Liars]
+		for reach := 1 + random.IntN(j.Peers); ; reach = min(reach+1, j.Peers) {
+			if peer := readers[random.IntN(reach)]; slices.Contains(liars, peer) && random.IntN(2) == 0 {
+				convicted[peer] = true
+				l.Convict(against(peer))
+			} else if !convicted[peer] {
+				claims[peer] = true
+				l.Add(unsigned(peer, 0, root))
+			}
+			got, settled := l.Settled(0)
+			if want := mustBeHonest(l, readers, claims, convicted); settled != want || settled && got != root {
+				t.Fatalf("seed %d: settled is %t, but the rule says %t", seed, settled, want)
+			}
+			if settled {
+				break
+			}
+		}
+	}
+}
+
+// The liars may all stand at the head of an order, all sign, and any of them be
+// caught. In a fleet this small the table allows for that.
+func TestLiarsAloneNeverSettle(t *testing.T) {
+	j := newJob(t, 16, 1e-9, "")
+	for caught := range j.Liars + 1 {
+		orders := order.New(j.ID, j.Peers)
+		l := New(j, orders)
+		for rank, peer := range orders.Readers(0) {
+			if rank < j.Liars {
+				l.Add(unsigned(peer, 0, dataset.Hash{1}))
+			}
+			if rank < caught {
+				l.Convict(against(peer))
+			}
+		}
+		if _, settled := l.Settled(0); settled {
+			t.Errorf("%d liars, of whom %d are convicted, settled a root", j.Liars, caught)
+		}
+	}
+}
+
+func TestABatchThatSaysNothingNewIsNotKept(t *testing.T) {
+	j := newJob(t, 16, 1e-9, "")
+	l := New(j, order.New(j.ID, j.Peers))
+	again := unsigned(3, 0, dataset.Hash{1})
+	again.ID[11]++
+	if !l.Add(unsigned(3, 0, dataset.Hash{1})) || l.Add(again) || len(l.Tallies(0)[0].Signers) != 1 {
+		t.Errorf("one signer is in the tally as %v", l.Tallies(0)[0].Signers)
+	}
+}
