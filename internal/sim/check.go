@@ -261,7 +261,7 @@ func (w *World) unfinished(h *host) bool {
 		stranded := w.cfg.Leave && len(w.cfg.Faults) > 0 // it may have been away as the others left
 		return !p.fleetDone && !stranded && !slices.ContainsFunc(w.hosts, w.faulty)
 	}
-	return w.cfg.MaxReads[h.id] == 0 || p.waiting == ""
+	return w.cfg.MaxReads[h.id] == 0 || p.host.Waiting == ""
 }
 
 func (w *World) faulty(h *host) bool {

@@ -41,7 +41,6 @@ type process struct {
 	reading  bool
 
 	complete, done, fleetDone bool
-	waiting                   string
 }
 
 // boot starts a process, unless one runs or some fault forbids it.
@@ -49,7 +48,7 @@ func (w *World) boot(h *host) {
 	if h.process != nil || h.downs > 0 {
 		return
 	}
-	h.dark, h.left, h.Fail, h.Done = false, false, nil, 0
+	h.dark, h.left, h.Fail, h.Done, h.Waiting = false, false, nil, 0, ""
 	st, recovered, err := store.Open(store.Options{FS: h.disk, Out: output, Job: w.Job.ID, Layout: w.Job.Layout})
 	if err != nil {
 		w.broke(ErrBroken, h.id, "opening the store: %v", err)
@@ -204,7 +203,7 @@ func (p *process) start(effect protocol.Effect) {
 	case protocol.Convicted:
 		p.host.Convicted = append(p.host.Convicted, e.Peer)
 	case protocol.Waiting:
-		p.waiting = e.Reason
+		p.host.Waiting = e.Reason
 	case protocol.Stranger:
 	case protocol.Fail:
 		if p.host.Fail = e.Err; p.w.cfg.Leave {

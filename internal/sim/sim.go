@@ -51,9 +51,10 @@ type Result struct {
 
 // An Outcome is what one peer did, over all its restarts.
 type Outcome struct {
-	Liar bool
-	Done time.Duration // when it last published its output, or 0
-	Fail error
+	Liar    bool
+	Done    time.Duration // when it last published its output, or 0
+	Fail    error
+	Waiting string // the last reason that it gave for waiting
 
 	Reads        int64 // chunks, by the vault's meter
 	DisputeReads int64 // of those, single chunks that were not its secret sample

@@ -81,7 +81,7 @@ func (p *process) readNext() {
 func (p *process) bill(r *request, chunk int64, run int) bool {
 	if ceiling := p.w.cfg.MaxReads[p.host.id]; r.charged == 0 {
 		if !p.depot.Charge(int64(run), ceiling) {
-			p.waiting = "restarts have used up --max-reads"
+			p.host.Waiting = "restarts have used up --max-reads"
 			return false
 		}
 		if r.charged = run; ceiling > 0 && !p.sync() {

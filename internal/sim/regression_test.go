@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"mete/internal/job"
+)
+
+// Each of these is a night that once failed; journal/simulator.md has the stories.
+// They are written out, because what a drawn seed does changes with the code.
+
+func TestNoReadIsRetriedOnceItsPieceIsSaved(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Checksum, 8, 256)
+		c.Faults = []Fault{{Kind: Kill, For: 30 * time.Second, Peers: []int{0}}, {Kind: Outage, At: 29 * time.Second, For: 20 * time.Second}}
+		run(t, c)
+	})
+}
+
+func TestRotIsFoundAfterTheOthersHaveMatched(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Checksum, 16, 1024)
+		c.Faults = []Fault{{Kind: Rot, At: 2 * time.Second, Peers: []int{0, 1, 2}, Amount: 4}}
+		run(t, c)
+	})
+}
+
+func TestRotIsNeverBlamedOnTheChecksum(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Crash, 4, 128)
+		c.Files[0].Checksum, c.DiskLag = true, 100*time.Millisecond
+		for at := range time.Duration(20) {
+			c.Faults = append(c.Faults, Fault{Kind: Rot, At: at * time.Second / 2, Peers: first(4), Amount: 1})
+		}
+		run(t, c)
+	})
+}
+
+// Peers 0 and 4 are alone in their region with two liars.
+func TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Seal, 8, 128)
+		c.Regions, c.Patience, c.Liars, c.Behaviours = 2, 300*time.Millisecond, []int{2, 6}, []string{"trickle"}
+		c.Faults = []Fault{{Kind: Kill, For: 10 * time.Second, Peers: []int{0, 4}}}
+		run(t, c)
+	})
+}
+
+func TestFalseDoubtsDoNotHideAWrongSeal(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Seal, 16, 512)
+		c.WrongHash, c.Patience, c.Liars, c.Behaviours = true, time.Second, first(6), []string{"accuse"}
+		c.Faults = []Fault{{Kind: Starve, For: 10 * time.Second, Peers: first(16), Amount: 16}}
+		run(t, c)
+	})
+}
+
+func TestAPublishedTreeSurvivesDamageToAnyFile(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Crash, 12, 0)
+		c.Files = []File{{Size: 500}, {Size: 700}}
+		c.Faults = []Fault{{Kind: Kill, At: 5 * time.Second, For: time.Second, Peers: first(12), Disk: Truncated}}
+		run(t, c)
+	})
+}

@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"mete/internal/job"
+	"mete/internal/protocol"
+)
+
+var rules = []job.Rule{job.Crash, job.Seal, job.Checksum, job.Quorum, job.Direct}
+
+// run plays a night that must keep every promise.
+func run(t *testing.T, c Config) *Result {
+	t.Helper()
+	r := Run(c)
+	if r.Err != nil {
+		t.Fatalf("%v\n%v", r.Err, c)
+	}
+	return r
+}
+
+// seeds runs a test on the first few seeds.
+func seeds(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for seed := range count {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { test(t, seed) })
+	}
+}
+
+func first(n int) (peers []int) {
+	for peer := range n {
+		peers = append(peers, peer)
+	}
+	return peers
+}
+
+func TestDrawnNights(t *testing.T) {
+	t.Parallel()
+	count := uint64(300)
+	if testing.Short() || raceDetector {
+		count = 25
+	}
+	Sweep(t.Context(), 1, count, 0, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+		if r.Err != nil {
+			t.Errorf("%v\n%vreplay it with: mete sim --seed %d --trace", r.Err, c, c.Seed)
+		}
+	})
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	count := uint64(30)
+	if testing.Short() || raceDetector {
+		count = 3
+	}
+	seeds(t, count, func(t *testing.T, seed uint64) {
+		a, b := Run(Draw(seed, 0)), Run(Draw(seed, 0))
+		if a.Fingerprint != b.Fingerprint || fmt.Sprint(a.Peers) != fmt.Sprint(b.Peers) {
+			t.Errorf("two runs differ:\n%v\n%v", a.Peers, b.Peers)
+		}
+	})
+}
+
+func TestTheFingerprintNoticesAMicrosecond(t *testing.T) {
+	c := Quiet(1, job.Crash, 4, 32)
+	before := run(t, c).Fingerprint
+	if c.Near += time.Microsecond; run(t, c).Fingerprint == before {
+		t.Error("a slower network left the fingerprint as it was")
+	}
+}
+
+func TestAQuietNightCostsWhatTheRuleSays(t *testing.T) {
+	const peers, chunks = 16, 1024
+	const even, samples = chunks / peers, 11
+	for rule, most := range map[job.Rule]int64{
+		job.Crash:    even,
+		job.Seal:     even + even/4 + 2, // the table is a quarter of the data here
+		job.Checksum: even + samples,
+		job.Quorum:   8*even + samples, // six may lie, so seven read each piece
+		job.Direct:   chunks,
+	} {
+		t.Run(string(rule), func(t *testing.T) {
+			t.Parallel()
+			c := Quiet(1, rule, peers, chunks)
+			c.Regions, c.PieceChunks, c.Leave = 2, 2, true
+			for peer, o := range run(t, c).Peers {
+				if o.Reads > most || o.Done == 0 {
+					t.Errorf("peer %d read %d chunks, where %d should do, and was done at %v", peer, o.Reads, most, o.Done)
+				}
+			}
+		})
+	}
+}
+
+func TestTinyJobs(t *testing.T) {
+	t.Parallel()
+	for _, rule := range rules {
+		for _, peers := range []int{1, 2, 7} {
+			for _, sizes := range [][]int64{{0}, {1}, {130}, {0, 0}, {1, 0, 200}} {
+				c := Quiet(1, rule, peers, 0)
+				c.Files, c.Leave = nil, true
+				for n, size := range sizes {
+					c.Files = append(c.Files, File{Size: size, Checksum: rule == job.Checksum && n != 1})
+				}
+				run(t, c)
+			}
+		}
+	}
+}
+
+// Every timer tells the minority to take over. Only the gate holds it back.
+func TestACutOffMinorityReadsLittle(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Crash, 24, 1536)
+		c.Patience, c.Declaration.Beta = []time.Duration{0, time.Second}[seed], 0.3
+		c.Faults = []Fault{{Kind: Partition, For: Forever, Peers: first(3)}, {Kind: Outage, At: 30 * time.Second}}
+		r := run(t, c)
+		for peer, o := range r.Peers[:3] {
+			if shares := float64(o.Reads) / r.Job.Share(); shares > 1.5 || o.Done != 0 {
+				t.Errorf("peer %d read %.1f shares while cut off", peer, shares)
+			}
+		}
+	})
+}
+
+// The others answer but nothing arrives, so nobody is suspected and the hints
+// pass over one reader after another.
+func TestAStarvedPeerStaysWithinTheGate(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Crash, 24, 1536)
+		c.Patience, c.Declaration.Beta = time.Second, 0.3
+		c.Faults = []Fault{{Kind: Starve, For: 40 * time.Second, Peers: []int{0}, Amount: []int{24, 6}[seed]}}
+		run(t, c)
+	})
+}
+
+func TestTheGateOpensForVictimsPickedFromTheOrders(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Crash, 30, 960)
+		c.Patience = 0 // no credit, so the gate alone must let it finish
+		stage, err := c.Stage()
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: Targets(stage.Job, 0, int(seed))[:stage.Job.Faulty]}}
+		run(t, c)
+	})
+}
+
+func TestPowerLossAtAnyMoment(t *testing.T) {
+	seeds(t, 8, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[seed%4], 6, 480)
+		c.LinkRate, c.VaultRate, c.PieceChunks = 3000, 30, 8
+		for at := range time.Duration(8) {
+			c.Faults = append(c.Faults, Fault{Kind: PowerLoss, At: at*2*time.Second + time.Second, For: 700 * time.Millisecond, Peers: first(6)})
+		}
+		run(t, c)
+	})
+}
+
+func TestALateJoinerReadsOnlyItsSample(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[seed], 12, 768)
+		c.Faults = []Fault{{Kind: Kill, For: time.Minute, Peers: []int{5}}}
+		r := run(t, c)
+		if reads, sample := r.Peers[5].Reads, len(protocol.Samples(r.Job, c.Key(5))); reads > int64(sample) {
+			t.Errorf("under %s it read %d chunks; its sample is %d", c.Rule, reads, sample)
+		}
+	})
+}
+
+func TestAPeerWaitsAtItsCeilingAndSaysSo(t *testing.T) {
+	c := Quiet(1, job.Crash, 1, 100)
+	c.PieceChunks, c.MaxReads = 4, map[int]int64{0: 42}
+	if o := run(t, c).Peers[0]; o.Reads != 40 || o.Done != 0 || !strings.Contains(o.Waiting, "--max-reads") {
+		t.Errorf("%+v", o)
+	}
+}
+
+func TestWithMoreThanFGoneTheRestWait(t *testing.T) {
+	c := Quiet(1, job.Crash, 12, 768)
+	c.Declaration.Beta, c.Limit = 0.25, time.Minute
+	c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: first(9)}}
+	r := Run(c)
+	if !errors.Is(r.Err, ErrStuck) || r.WorstShares() > 2.5 || !strings.Contains(r.Peers[11].Waiting, "--beta") {
+		t.Errorf("%v, after %.1f shares; it says %q", r.Err, r.WorstShares(), r.Peers[11].Waiting)
+	}
+}
+
+func TestAWrongHashEndsInFailure(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[seed], 16, 512)
+		c.Files[0].Checksum, c.WrongHash, c.Leave = c.Rule != job.Seal, true, true
+		r := run(t, c)
+		for peer, o := range r.Peers {
+			if o.Fail == nil || o.Done != 0 {
+				t.Errorf("under %s, peer %d: %+v", c.Rule, peer, o)
+			}
+		}
+		if most := []float64{1, 1.5, 6}[seed]; r.WorstShares() > most {
+			t.Errorf("under %s it took %.1f shares to find out", c.Rule, r.WorstShares())
+		}
+	})
+}
