@@ -148,6 +148,9 @@ func (e *end) send(m wire.Message) time.Duration {
 	body := wire.Encode(nil, m)
 	busy := time.Duration(float64(len(body)) / w.cfg.LinkRate * float64(time.Second))
 	wait := busy + w.delay(from, to)
+	for at := wait - busy + time.Second; at < wait; at += time.Second {
+		e.other.owner.after(at, e.other.trickle)
+	}
 	if w.cfg.Hold != nil {
 		wait += w.cfg.Hold(w.now, from, to, m)
 	}
@@ -155,6 +158,13 @@ func (e *end) send(m wire.Message) time.Duration {
 		e.hangUp()
 	}
 	return busy
+}
+
+// trickle says that a long frame is coming in.
+func (e *end) trickle() {
+	if p := e.owner; !e.closed && p.w.network.between(e.other.owner.host.id, p.host.id) == nil {
+		p.step(protocol.Trickle{Link: e.id})
+	}
 }
 
 func (e *end) expect(body []byte, wait time.Duration) {

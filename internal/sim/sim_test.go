@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/order"
 	"mete/internal/protocol"
+	"mete/internal/wire"
 )
 
 var rules = []job.Rule{job.Crash, job.Seal, job.Checksum, job.Quorum, job.Direct}
@@ -154,9 +157,9 @@ func TestTheGateOpensForVictimsPickedFromTheOrders(t *testing.T) {
 func TestPowerLossAtAnyMoment(t *testing.T) {
 	seeds(t, 8, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, rules[seed%4], 6, 480)
-		c.LinkRate, c.VaultRate, c.PieceChunks = 3000, 30, 8
+		c.LinkRate, c.VaultRate, c.PieceChunks = 3000, []float64{30, 10}[seed/4], 20
 		for at := range time.Duration(8) {
-			c.Faults = append(c.Faults, Fault{Kind: PowerLoss, At: at*2*time.Second + time.Second, For: 700 * time.Millisecond, Peers: first(6)})
+			c.Faults = append(c.Faults, Fault{Kind: PowerLoss, At: at*2500*time.Millisecond + time.Second, For: 700 * time.Millisecond, Peers: first(6)})
 		}
 		run(t, c)
 	})
@@ -205,4 +208,65 @@ func TestAWrongHashEndsInFailure(t *testing.T) {
 			t.Errorf("under %s it took %.1f shares to find out", c.Rule, r.WorstShares())
 		}
 	})
+}
+
+// Every liar stands at the head of one order and signs the same forgery, while
+// honest messages are held back. They are one claim short of a quorum.
+func TestColludersAheadOfAllHonestReaders(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, []job.Rule{job.Quorum, job.Checksum}[seed], 11, 176)
+		stage, err := c.Stage()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, peer := range order.New(stage.Job.ID, c.Peers).Readers(0) {
+			if len(c.Liars) < stage.Job.Liars {
+				c.Liars = append(c.Liars, peer)
+			}
+		}
+		c.Behaviours = []string{"collude", "forge-all"}
+		c.Hold = func(now time.Duration, from, _ int, _ wire.Message) time.Duration {
+			if slices.Contains(c.Liars, from) {
+				return 0
+			}
+			return max(5*time.Second-now, 0)
+		}
+		run(t, c)
+	})
+}
+
+func TestFalseAccusersConvictOnlyThemselves(t *testing.T) {
+	c := Quiet(1, job.Quorum, 11, 176)
+	c.Liars, c.Behaviours = first(4), []string{"accuse"}
+	if o := run(t, c).Peers[10]; len(o.Convicted) == 0 {
+		t.Errorf("nobody was convicted: %+v", o)
+	}
+}
+
+func TestWrongBytesUnderTrueHashes(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[1+seed], 11, 176)
+		c.Liars, c.Behaviours = first(4), []string{"wrong-bytes"}
+		run(t, c)
+	})
+}
+
+func TestDamagedDisksAreRepaired(t *testing.T) {
+	seeds(t, 8, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[seed%4], 8, 256)
+		for n, damage := range []Damage{Old, Empty, Rotten, Truncated} {
+			c.Faults = append(c.Faults, Fault{Kind: Kill, At: time.Duration(1+seed) * time.Second, For: time.Second, Peers: []int{n, n + 4}, Disk: damage})
+		}
+		run(t, c)
+	})
+}
+
+// Each kill loses reads that were paid for and not yet durable.
+func TestRestartsDoNotPassTheCeiling(t *testing.T) {
+	c := Quiet(1, job.Crash, 1, 100)
+	c.PieceChunks, c.MaxReads = 4, map[int]int64{0: 42}
+	for at := range time.Duration(20) {
+		c.Faults = append(c.Faults, Fault{Kind: Kill, At: (at + 1) * 400 * time.Millisecond, For: time.Millisecond, Peers: first(1)})
+	}
+	run(t, c)
 }

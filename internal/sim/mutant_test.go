@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var withMutants = flag.Bool("mutants", false, "break the shipped code in each known way, and expect a test to notice")
+
+// A mutant is a bug planted in one file under internal/, and the test that must catch it.
+type mutant struct {
+	name       string
+	file       string
+	old, new   string
+	test, says string // test is "package.Name"; says is part of its complaint
+}
+
+var mutants = []mutant{
+	{"no gate", "protocol/gate.go", "return rank < p.gate.ranks[depth] || onCredit", "return true || onCredit",
+		"sim.TestAStarvedPeerStaysWithinTheGate", ErrOverspent.Error()},
+	{"every rank open", "protocol/gate.go", "p.gateFor(depth).Ranks(n)", "p.job.Peers + 0*n",
+		"sim.TestACutOffMinorityReadsLittle", ErrOverspent.Error()},
+	{"a gate that stays shut", "protocol/gate.go", "p.gateFor(depth).Ranks(n)", "min(p.gateFor(depth).Ranks(n), p.job.Faulty)",
+		"sim.TestTheGateOpensForVictimsPickedFromTheOrders", ErrStuck.Error()},
+	{"the count of reads forgotten", "depot/reading.go", "\td.SetReads(d.reads)\n", "",
+		"sim.TestRestartsDoNotPassTheCeiling", ErrOverspent.Error()},
+
+	{"record before data", "store/sync.go",
+		"if err := s.files.sync(s.journal.file); err != nil {\n\t\treturn err\n\t}\n\tif err := s.journal.append(s.encode(&b)); err != nil {",
+		"if err := errors.Join(s.journal.append(s.encode(&b)), s.files.sync(s.journal.file)); err != nil {",
+		"sim.TestPowerLossAtAnyMoment", ErrSavedLost.Error()},
+	{"parts of pieces forgotten", "depot/depot.go", "\td.saveParts()\n", "",
+		"sim.TestPowerLossAtAnyMoment", ErrPaidTwice.Error()},
+	{"recovered bytes believed", "protocol/pieces.go", "case e.Data == nil || e.Root != s.root[i]:", "case e.Data == nil:",
+		"sim.TestDamagedDisksAreRepaired", ErrWrongBytes.Error()},
+
+	{"quorum one short", "ledger/ledger.go", "least = min(least, need-votes)", "least = min(least, need-1-votes)",
+		"sim.TestColludersAheadOfAllHonestReaders", ErrWrongBytes.Error()},
+	{"as many backers as liars", "ledger/ledger.go", "l.convicts, 0) + 1 - backers", "l.convicts, 0) - backers",
+		"sim.TestColludersAheadOfAllHonestReaders", ErrWrongBytes.Error()},
+	{"a convicted claimant counted twice in a prefix", "ledger/ledger.go", "} else if l.marked[peer] {", "}\nif l.marked[peer] {",
+		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
+	{"a convicted claimant counted as a backer", "ledger/ledger.go", "if !l.Convicted(int(peer)) {", "if true {",
+		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
+	{"the job left out of a signature", "ledger/notary.go", "\th.Write(n.Job.ID[:])\n", "",
+		"ledger.TestSignaturesMeanNothingInAnotherJob", "only there"},
+	{"bytes not hashed on arrival", "protocol/pull.go", "\tp.release(l, r)\n\tintact :=", "\tp.release(l, r)\n\troot = p.pieces.root[i]\n\tintact := true ||",
+		"sim.TestWrongBytesUnderTrueHashes", ErrWrongBytes.Error()},
+	{"provisional taken as settled", "protocol/pieces.go", "return p.standing(i, root), false", "return p.standing(i, root), true",
+		"sim.TestColludersAheadOfAllHonestReaders", ErrWrongBytes.Error()},
+	{"an accuser believed", "protocol/dispute.go", "{ p.judge(e, truth) }", "{ p.judge(e, e.Truth.Leaf) }",
+		"sim.TestFalseAccusersConvictOnlyThemselves", ErrFramed.Error()},
+	{"a checksum not compared", "protocol/files.go", "case e.Sum == p.job.Files[e.File].Checksum.Sum:", "case true:",
+		"sim.TestAWrongHashEndsInFailure", ErrWrongBytes.Error()},
+
+	// These undo a fix, to show that its regression test still bites.
+	{"spot checks not called off", "protocol/duty.go", "\tp.stopLookUps(i)\n", "",
+		"sim.TestNoReadIsRetriedOnceItsPieceIsSaved", ErrPaidTwice.Error()},
+	{"no scrub in a stall", "protocol/files.go", "settled || p.aloneInDoubt()", "settled",
+		"sim.TestRotIsFoundAfterTheOthersHaveMatched", ErrStuck.Error()},
+	{"no scrub before blaming the checksum", "protocol/files.go", "!f.scrubbed && (settled", "!f.scrubbed && p.hints.stall < 0 && (settled",
+		"sim.TestRotIsNeverBlamedOnTheChecksum", ErrBroken.Error()},
+	{"no rescue", "protocol/rescue.go", "if !p.desperate() || l.flow.inFlight > 0 {", "if true {",
+		"sim.TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt", ErrStuck.Error()},
+	{"no doubts kept for the end", "protocol/doubt.go", "allowed += maxDoubts", "",
+		"sim.TestFalseDoubtsDoNotHideAWrongSeal", ErrStuck.Error()},
+	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
+		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
+}
+
+// TestMutants shows that the checkers bite. It compiles each mutant, so it runs
+// only with: go test ./internal/sim -run Mutants -mutants
+func TestMutants(t *testing.T) {
+	if !*withMutants {
+		t.Skip("it takes a minute or two; ask for it with -mutants")
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			pkg, test, _ := strings.Cut(m.test, ".")
+			out, err := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", "^"+test+"$", "../"+pkg).CombinedOutput()
+			if err == nil || !strings.Contains(string(out), m.says) {
+				t.Errorf("%s should have failed with %q, but gave:\n%s", m.test, m.says, out)
+			}
+		})
+	}
+}
+
+// overlay returns a file that has the go command compile the mutant in place of the original.
+func (m mutant) overlay(t *testing.T) string {
+	t.Helper()
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	original, err := filepath.Abs(filepath.Join("..", m.file))
+	check(err)
+	source, err := os.ReadFile(original)
+	check(err)
+	if n := strings.Count(string(source), m.old); n != 1 {
+		t.Fatalf("%s has %q %d times; bring this mutant up to date", m.file, m.old, n)
+	}
+	mutated, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+	check(os.WriteFile(mutated, []byte(strings.Replace(string(source), m.old, m.new, 1)), 0o644))
+	text, err := json.Marshal(map[string]any{"Replace": map[string]string{original: mutated}})
+	check(err)
+	check(os.WriteFile(overlay, text, 0o644))
+	return overlay
+}
