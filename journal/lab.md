@@ -38,3 +38,17 @@ None of these was measured against its alternative.
 - **Each peer gets its own loopback address at the relay's port.** A port that was found free and then released can be taken
   by another lab, most easily while its peer is down. A port that the relay holds cannot.
 - **Two shells clean up.** A killed lab can remove nothing, and Linux's parent-death signal would end the peers but leave their files.
+
+## Open files
+A peer costs the lab about 16 open files (measured at 300 peers), against a limit of 20,000 here. The first two runs of 800
+peers still ran out and aborted, both on a machine that others were overloading. Connections to paused peers stayed half
+closed, and I suspect that a starved relay also makes peers dial more. The relay now ends a half-closed connection after two
+seconds, which alone was not enough, and turns away dials beyond its budget, which the report then says. After that
+`thirty-percent-down` held: 1.25 times the floor at the median and 1.34 at worst, 1.36 shares, 2,482 dials turned away,
+and 468 processor-seconds for the lab in 132 s.
+
+## Thin uplinks
+In `thin-links`, peers with 1 Mbit/s up took 1.9 times their floor. I blamed the relay's buffers, but shrinking them
+(4 KiB sockets, 1460-byte segments) moved the median only from 1.92 to 1.89, and cut the 800-host mesh to 0.93 of its
+rate, so that was undone. Sockets dialled through the proxy did turn out to miss `TCP_NOTSENT_LOWAT`; fixing that gave 1.88 against 1.87.
+The cause was not found.
