@@ -36,6 +36,9 @@ look. A new roster costs no reads either.`,
 			if cfg.Every <= 0 || cfg.Settle < 0 || cfg.Keep < 1 {
 				return usagef("--every and --keep must be above 0, and --settle cannot be negative")
 			}
+			if flags.sha256 != "" {
+				return usagef("--sha256 fits one version only; use --checksums, which is read again for each")
+			}
 			screen, err := flags.openScreen()
 			if err != nil {
 				return err

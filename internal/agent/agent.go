@@ -141,7 +141,30 @@ func (a *agent) look(ctx context.Context) (*sighting, error) {
 	if _, _, err := job.Choose(terms.Declaration, listing.Files, listing.Seal != nil, terms.Rule); err != nil {
 		return nil, err
 	}
-	return &sighting{peer: peer, terms: terms, listing: listing, since: time.Now()}, nil
+	s := &sighting{peer: peer, terms: terms, listing: listing, since: time.Now()}
+	if s.same(a.syncing) {
+		return s, nil
+	}
+	return s, a.checkSums(listing.Files)
+}
+
+// checkSums catches checksums that were not renewed with the data, where the
+// sizes give that away. For the fleet to find out would cost a quorum's reads.
+func (a *agent) checkSums(files []dataset.File) error {
+	current, _, _, err := node.Stored(a.shelf.path(a.shelf.current()))
+	if err != nil {
+		return nil
+	}
+	sizes := map[dataset.Checksum]int64{}
+	for _, f := range current.Files {
+		sizes[f.Checksum] = f.Size
+	}
+	for _, f := range files {
+		if size, ok := sizes[f.Checksum]; ok && f.Checksum.Known() && size != f.Size {
+			return fmt.Errorf("%q has a new size but an old checksum; renew --checksums", f.Name)
+		}
+	}
+	return nil
 }
 
 func (a *agent) complain(err error) {

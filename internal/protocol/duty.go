@@ -126,7 +126,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 		return duty{}, false
 	}
 	spare := p.hints.spare()
-	if s.lost.Has(i) && spare == 0 {
+	if s.lost.Has(i) && spare == 0 && p.job.Peers > 1 {
 		return duty{}, false // give the neighbours their chance first
 	}
 	limit := p.job.Peers
