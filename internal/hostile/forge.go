@@ -19,7 +19,7 @@ type forger struct {
 	alone  bool                   // its forgeries differ from those of its allies
 	dupes  func(peer int) bool    // who is shown them
 	candid bool                   // and the others get the truth, rather than nothing
-	mute   bool                   // it signs nothing
+	mute   bool                   // it signs nothing but its targets
 	closed bool                   // it opens no forgery, and so serves none
 
 	held, sure bitset.Set
@@ -169,7 +169,7 @@ func (l *liar) target(pieces, signing []int) {
 
 func (l *liar) gotTarget(piece int, data []byte) {
 	l.targets[piece] = l.forge(piece, data)
-	if root, ok := l.forged[piece]; ok && !l.signed.Has(piece) && !l.mute {
+	if root, ok := l.forged[piece]; ok && !l.signed.Has(piece) {
 		l.signed.Add(piece)
 		l.sign([]wire.Claim{{Piece: piece, Root: root}}, l.dupes)
 	}

@@ -20,14 +20,15 @@ import (
 // other peer. Disk and vault answer at the next tick, and dials are never answered.
 type rig struct {
 	*Peer
-	t        testing.TB
-	data     []byte
-	disk     map[int][]byte
-	pending  []func()
-	lastLink LinkID
-	open     map[LinkID]bool
-	sent     map[LinkID][]wire.Message
-	reads    []int
+	t          testing.TB
+	data       []byte
+	disk       map[int][]byte
+	pending    []func()
+	lastLink   LinkID
+	open       map[LinkID]bool
+	sent       map[LinkID][]wire.Message
+	reads      []int
+	chunkReads int
 	// slowVault leaves reads of pieces unanswered.
 	slowVault bool
 	completed bool
@@ -103,6 +104,7 @@ func (r *rig) step(e Event) {
 				})
 			}
 		case ReadChunk:
+			r.chunkReads++
 			later(func() Event { return ChunkRead{e.Chunk, r.data[e.Chunk*rigChunk:][:rigChunk]} })
 		case Store:
 			r.disk[e.Index] = slices.Clone(e.Data)
