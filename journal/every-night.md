@@ -1,0 +1,67 @@
+# Every night
+
+**Problem.** An agent must go from version to version with no coordinator, never show a mix, and pay nothing for
+files that have not changed. A job's ID covers the roster and every file, so any change at all makes a new job, and
+nothing from another job may simply be trusted. Figures are from a shared machine under heavy load.
+
+## Choices
+
+These were weighed on paper; only the chosen side of each was built.
+
+- **A folder for each job, not for each version of the data.** With one folder, a new roster would wipe the record
+  before the new one was durable, and swap the folder under a running analysis. The second folder is hard links, and
+  does not count towards `--keep`.
+- **Inherit before the node starts.** The first plan was a callback inside the node, which could not be cancelled.
+  `replica.Inherit` opens the store, fills it, syncs and closes it; the node then sees an ordinary restart, checks
+  every piece, and vouches for it with no read. The callback was removed.
+- **Trust goes by the declaration, not the rule.** "Anything read directly is good" would let `--rule direct` launder
+  what it had itself inherited under `--faults crash`.
+- **Unfinished versions are donors too,** or a rollover would pay again for a half-synced file that had not changed.
+  The exception is one left unfinished under another seal, which may have been stale.
+- **An upload under way** is told by two equal listings `--settle` apart. An upload that stalls for longer passes
+  for a version; `--marker` closes that gap if the publisher helps.
+- **Starting together.** Looks fall on whole multiples of `--every`, a peer on another job prompts an early look,
+  and the time that inheriting took is added to that night's patience. All three are hints, and the gate bounds the rest.
+
+## Measured
+
+Fifty agents and a tree of 1,931 chunks (`TestThreeNights`, one run), in chunks read by the whole fleet. The rollover
+withdraws a version after 100 requests, with ten agents paused; its final file has 1,100 chunks.
+
+| Rule | Cold | A file of 450 changed | Rollover | The ten wake |
+|---|---|---|---|---|
+| crash | 1,931 | 450 | 1,400 | 0 |
+| seal | 1,997 | 450, and 67 of the seal | 1,585 | 10 |
+| checksum | 2,473 | 571 | 1,477 | 86 |
+| quorum, `--liars 0.1` | 12,060 | 2,808 | 7,431 | 55 |
+
+No unchanged file was read. Under the race detector, waking cost up to 256.
+
+Inheriting a cached file of 4.3 GB took 0.04 s where the roots carry over, and 4.6 s where they must be computed
+again. The second is usual under the signed rules, whose roots bind each chunk's place in the dataset. The node's own
+check then took 1 to 3 s. Memory peaked at 141 MiB. 40 GB was not run.
+
+`mete plan` against the meter, for the worst of 20 peers (`TestPlanIsBorneOut`, one run):
+
+| | Forecast | Metered |
+|---|---|---|
+| crash, seal, checksum: quiet | 212, 214, 224 | 203, 205, 215 |
+| crash, 5 silent | 304 | 308 |
+| quorum: quiet, 5 silent | 1,337, 1,792 | 1,357, 1,907 |
+| checksum, 5 forging everything | 1,436 | 321 |
+| crash, `--patience 0`, against the ceiling | 1,198 | 210 |
+
+The checksum rule's bad night supposes liars that force every round; crude ones are caught at once. Times are floors:
+these runs of 2 s took 2.4 to 4.8, and `liars-quorum` took 16.2 s for a forecast of 15.
+
+## Wrong guesses, and what remains
+
+- Repair was thought to come from peers first. With all the others in other regions, a peer read its own third of
+  the lost files (16 chunks), since far neighbours offer only their exports. It now asks finished ones for the rest.
+- A fleet of one waited a whole patience for neighbours before it repaired a rotten piece.
+- A newcomer was expected to cost only its spot checks. One that joins as the job starts is counted on like anyone
+  else, and read 151 of 400 chunks under the quorum rule, about a first night's part. Left so.
+- If a rollover changes the size of a piece, a new piece that the saved ones cover only in part is read whole: 127
+  chunks of 1,000 in one run. A piece size that moved in coarser steps would make that rare.
+- While a rotten version is being repaired the store withdraws it, and `current` dangles.
+- A file rewritten with the same size within a second keeps its nginx ETag, and passes for unchanged.
