@@ -259,7 +259,7 @@ func (w *World) unfinished(h *host) bool {
 	case p.done:
 		// Where everyone can finish, everyone must also learn of it.
 		stranded := w.cfg.Leave && len(w.cfg.Faults) > 0 // it may have been away as the others left
-		return !p.fleetDone && !stranded && !slices.ContainsFunc(w.hosts, w.faulty)
+		return !p.fleetDone && !w.cfg.Brief && !stranded && !slices.ContainsFunc(w.hosts, w.faulty)
 	}
 	return w.cfg.MaxReads[h.id] == 0 || p.host.Waiting == ""
 }

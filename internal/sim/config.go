@@ -39,6 +39,8 @@ type Config struct {
 	// Leave has peers exit when the real program would: when the fleet is done,
 	// or soon after they fail. Otherwise they serve for ever.
 	Leave bool
+	// Brief ends the night when the last peer is done, and does not wait for the farewells.
+	Brief bool
 
 	LinkRate  float64       // bytes a second that each peer can send
 	Near, Far time.Duration // one-way delay within a region, and between regions

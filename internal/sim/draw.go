@@ -102,6 +102,12 @@ func (d dice) machines(c *Config) {
 	c.Jitter = oneOf(d, 0, 2*time.Millisecond, 30*time.Millisecond)
 	c.VaultLag = oneOf(d, 0, 10*time.Millisecond, 300*time.Millisecond)
 	c.DiskLag = oneOf(d, 0, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
+	if d.oneIn(40) {
+		c.Near, c.Far = d.upTo(2*time.Second), d.upTo(4*time.Second)
+	}
+	if d.oneIn(40) {
+		c.DiskLag = 2 * time.Second
+	}
 }
 
 // faulty spends the declaration's f.

@@ -28,7 +28,7 @@ var mutants = []mutant{
 	{"a gate that stays shut", "protocol/gate.go", "p.gateFor(depth).Ranks(n)", "min(p.gateFor(depth).Ranks(n), p.job.Faulty)",
 		"sim.TestTheGateOpensForVictimsPickedFromTheOrders", ErrStuck.Error()},
 	{"the count of reads forgotten", "depot/reading.go", "\td.SetReads(d.reads)\n", "",
-		"sim.TestRestartsDoNotPassTheCeiling", ErrOverspent.Error()},
+		"sim.TestRestartsDoNotPassTheCeiling", ErrSavedLost.Error()},
 
 	{"record before data", "store/sync.go",
 		"if err := s.files.sync(s.journal.file); err != nil {\n\t\treturn err\n\t}\n\tif err := s.journal.append(s.encode(&b)); err != nil {",

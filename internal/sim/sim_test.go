@@ -270,3 +270,33 @@ func TestRestartsDoNotPassTheCeiling(t *testing.T) {
 	}
 	run(t, c)
 }
+
+// The others have finished by the time that peer 5 comes back.
+func TestAPeerThatComesBackIsRepairedByTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, rule := range rules[:4] {
+		for _, f := range []Fault{{Kind: Pause}, {Kind: Partition}, {Kind: Kill}, {Kind: Kill, Disk: Old}, {Kind: Kill, Disk: Rotten}, {Kind: Kill, Disk: Truncated}} {
+			c := Quiet(1, rule, 12, 768)
+			f.At, f.For, f.Peers = 1500*time.Millisecond, Forever, []int{5}
+			c.Faults = []Fault{f, {Kind: Outage, At: 80 * time.Second}}
+			away := run(t, c).Peers[5].Reads
+			c.Faults[0].For = 80 * time.Second
+			r := run(t, c)
+			// It finishes the two reads that were under way.
+			if again := r.Peers[5].Reads - away; again > int64(len(protocol.Samples(r.Job, c.Key(5)))+2*r.Job.PieceChunks) {
+				t.Errorf("under %s, after %v, it read %d chunks more", rule, c.Faults[0], again)
+			}
+		}
+	}
+}
+
+func TestThirtyPercentDownCostsLittleMoreThanAShare(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Crash, 30, 1920)
+		c.Regions, c.Declaration.Beta = 3, 0.3
+		c.Faults = []Fault{{Kind: Kill, At: 300 * time.Millisecond, For: Forever, Peers: first(5)}, {Kind: Pause, For: time.Minute, Peers: first(9)[5:]}}
+		if shares := run(t, c).WorstShares(); shares > 1.5 {
+			t.Errorf("the worst peer read %.2f shares", shares)
+		}
+	})
+}
