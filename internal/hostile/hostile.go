@@ -46,6 +46,7 @@ var behaviours = []behaviour{
 	{"leech", "takes every piece and gives none", leech},
 	{"withhold", "offers every piece and delivers none", withhold},
 	{"trickle", "offers every piece, and delivers just often enough to be waited for", trickle},
+	{"tease", "offers every piece, and withdraws and renews each offer just before it is given up on", tease},
 	{"drop-relay", "offers the notes of others and never hands them over", dropRelay},
 	{"alter-relay", "alters the notes that it passes on", alterRelay},
 	{"surround", "crowds one victim with its allies, and withholds from it", surround},

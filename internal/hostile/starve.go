@@ -87,6 +87,26 @@ func trickle(l *liar) {
 	})
 }
 
+// tease keeps every request young, and itself in good standing by giving one piece.
+func tease(l *liar) {
+	owed, paid := map[*link][]int{}, map[*link]bool{}
+	l.promiseAll(everyone, func(c *link, m *wire.Want) { owed[c] = append(owed[c], m.Pieces...) })
+	l.every(2500*time.Millisecond, func() {
+		for _, c := range l.marks() {
+			for _, piece := range owed[c] {
+				if !paid[c] && l.held.Has(piece) {
+					paid[c] = true
+					l.load(piece, func(data []byte) { l.sendPiece(c, piece, slices.Clone(data)) })
+					continue
+				}
+				l.send(c, &wire.Lost{Piece: piece})
+				l.send(c, &wire.Have{Runs: []wire.Run{{From: piece, To: piece + 1}}})
+			}
+		}
+		clear(owed)
+	})
+}
+
 func dropRelay(l *liar) {
 	drop[*wire.Claims](l)
 	drop[*wire.Done](l)

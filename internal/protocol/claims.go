@@ -107,7 +107,9 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 		if novel[n] && (wrong || !sure) {
 			p.signer.unproven[c.Signer]++
 		}
-		p.review(claim.Piece)
+		if record { // recoverNotes reviews each piece once, at the end
+			p.review(claim.Piece)
+		}
 	}
 }
 

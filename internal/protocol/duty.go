@@ -206,7 +206,7 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 		return false, ""
 	case !p.readable(i):
 		return true, ""
-	case (!wantsClaims || s.sure.Has(i)) && p.hints.stall < 2 && p.onItsWay(i):
+	case (!wantsClaims || s.sure.Has(i)) && !p.desperate() && p.onItsWay(i):
 		return true, ""
 	case p.job.Rule != job.Direct && !p.permits(f.depth, d.rank, chunks):
 		return true, ""

@@ -91,6 +91,6 @@ func (p *Peer) initGate() {
 
 // permits reports whether a read at this rank may start now.
 func (p *Peer) permits(depth, rank, chunks int) bool {
-	onCredit := !p.hints.cutOff && float64(p.reader.spent-p.reader.spotReads+int64(chunks)) <= p.credit()
+	onCredit := p.now >= p.hints.rejoining && float64(p.reader.spent-p.reader.spotReads+int64(chunks)) <= p.credit()
 	return rank < p.gate.ranks[depth] || onCredit
 }

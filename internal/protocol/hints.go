@@ -24,6 +24,9 @@ type hints struct {
 
 	suspects int
 	cutOff   bool // so many look dead that this peer is likelier the one cut off
+	// rejoining is until when it spends no credit: while it is cut off, and then
+	// until the others have had time to show what they did meanwhile.
+	rejoining time.Duration
 
 	starving bool          // as of the last update
 	starved  time.Duration // how long the neighbours have had too little to give
@@ -71,6 +74,9 @@ func (p *Peer) updateHints() {
 	}
 	// With all f really gone, a few wrong guesses must not tip the balance.
 	h.cutOff = h.suspects > p.job.Faulty+(p.job.Peers-p.job.Faulty)/8
+	if h.cutOff {
+		h.rejoining = p.now + p.patience()/2
+	}
 
 	elapsed := p.now - h.updated
 	h.updated = p.now

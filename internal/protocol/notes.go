@@ -67,6 +67,9 @@ func (p *Peer) recoverNotes(records [][]byte) {
 			}
 		}
 	}
+	for i := range p.pieces.count {
+		p.review(i)
+	}
 }
 
 func (p *Peer) publish(id wire.NoteID) {

@@ -75,8 +75,11 @@ func (p *Peer) onLost(l *link, i int) bool {
 	return true
 }
 
-// refusal counts an offer that came to nothing. A few are to be expected.
+// refusal counts an offer that came to nothing. A few are to be expected, but
+// the next offer is not relied on, or a liar could withdraw and renew one for ever.
 func (p *Peer) refusal(l *link) {
+	c := &p.mesh.contacts[l.peer]
+	c.owed = max(c.owed, 1)
 	if l.flow.refused++; l.flow.refused > 8 {
 		p.strike(l)
 	}
@@ -289,7 +292,7 @@ func (p *Peer) starving() bool {
 		return false
 	}
 	feeding := slices.ContainsFunc(p.mesh.links, func(l *link) bool { return !l.flow.dry && l.flow.inFlight > 0 && p.reliable(l) })
-	return !feeding || p.pulls.rate < p.pulls.peak/8
+	return !feeding || p.pulls.rate <= p.pulls.peak/8
 }
 
 // ageFarOffers is the fallback for imports that don't come. The longer a piece

@@ -72,6 +72,9 @@ func (d dice) declare(c *Config) {
 
 func (d dice) dataset(c *Config) {
 	c.ChunkSize, c.PieceChunks = oneOf(d, 24, 64, 100), oneOf(d, 0, 1, 2, 3, 5)
+	if c.Peers < 12 && d.oneIn(8) {
+		c.ChunkSize = 3000 // so that a window holds only a few pieces, as on a real night
+	}
 	chunks := c.Peers * oneOf(d, 2, 4, 8, 16) * max(c.PieceChunks, 1)
 	if d.oneIn(10) {
 		chunks = d.IntN(c.Peers + 1)

@@ -64,3 +64,15 @@ func TestAPublishedTreeSurvivesDamageToAnyFile(t *testing.T) {
 		run(t, c)
 	})
 }
+
+// Peer 0 comes late, to a region that it shares with a liar. Pieces are large, so
+// it asks for two at a time, and few are ever refused.
+func TestTeasingCannotKeepAPieceFromComing(t *testing.T) {
+	seeds(t, 20, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Seal, 8, 0)
+		c.Files, c.ChunkSize, c.PieceChunks, c.LinkRate = []File{{Size: 64 << 13}}, 1<<13, 1, 1e6
+		c.Regions, c.Patience, c.Liars, c.Behaviours = 4, 0, []int{4}, []string{"tease"}
+		c.Faults = []Fault{{Kind: Kill, For: 10 * time.Second, Peers: []int{0}}}
+		run(t, c)
+	})
+}
