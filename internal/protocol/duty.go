@@ -131,7 +131,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 	}
 	limit := p.job.Peers
 	if p.hints.cutOff {
-		limit = p.gate.ranks[f.depth]
+		limit = p.gate.ranks[f.class()]
 	}
 	// Signing for what is held costs nothing and passes no gate, so it is only
 	// hints that keep a whole fleet from doing it at once.
@@ -208,7 +208,7 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 		return true, ""
 	case (!wantsClaims || s.sure.Has(i)) && !p.desperate() && p.onItsWay(i):
 		return true, ""
-	case p.job.Rule != job.Direct && !p.permits(f.depth, d.rank, chunks):
+	case p.job.Rule != job.Direct && !p.permits(f.class(), d.rank, chunks):
 		return true, ""
 	case !p.affordable(chunks):
 		return true, fmt.Sprintf("this peer has used %d of its %d reads, and needs more unless others deliver; raise --max-reads to go on", r.spent, p.cfg.MaxReads)

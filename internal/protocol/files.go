@@ -20,7 +20,8 @@ type files struct {
 }
 
 type file struct {
-	first, end int // pieces
+	first, end int  // pieces
+	seal       bool // it is the seal's table
 	// depth is how many of each piece's readers this peer wants to hear from; see
 	// excused. It starts at 1, and grows only after this peer has itself seen the checksum fail.
 	depth    int
@@ -47,7 +48,7 @@ func (p *Peer) initFiles() {
 	for n, spec := range p.job.Files {
 		f := &p.files.list[n]
 		f.first, f.end = p.job.Layout.FilePieces(n)
-		f.hashed, f.hashing, f.depth = f.first, f.first, 1
+		f.hashed, f.hashing, f.depth, f.seal = f.first, f.first, 1, spec.Seal
 		if p.job.ByQuorum(n) {
 			f.depth = byQuorum
 		}

@@ -17,10 +17,22 @@ import (
 type gate struct {
 	// lacking pieces are not held, or are provisional and short of their depth.
 	lacking bitset.Set
-	byDepth map[int]*quorum.Gate
-	// ranks is how many ranks are open, for each depth that some file is at.
+	byClass map[int]*quorum.Gate
+	// ranks is how many ranks are open, for each class that some file is in.
 	ranks  map[int]int
 	credit Credit
+}
+
+// ofSeal is the class of the seal's table. No piece can be pulled without its page
+// of that, so a gate shared with the data could wait on pieces that wait on it.
+const ofSeal = -1
+
+// class says which gate a file is behind: that of its depth, or the seal's own.
+func (f *file) class() int {
+	if f.seal {
+		return ofSeal
+	}
+	return f.depth
 }
 
 // updateGate reports whether the open ranks have changed.
@@ -28,34 +40,34 @@ func (p *Peer) updateGate() bool {
 	lacking := map[int]int{}
 	for n := range p.files.list {
 		f := &p.files.list[n]
-		lacking[f.depth] += p.gate.lacking.Count(f.first, f.end)
+		lacking[f.class()] += p.gate.lacking.Count(f.first, f.end)
 	}
 	ranks := map[int]int{}
-	for depth, n := range lacking {
-		ranks[depth] = p.gateFor(depth).Ranks(n)
+	for class, n := range lacking {
+		ranks[class] = p.gateFor(class).Ranks(n)
 	}
 	changed := !maps.Equal(ranks, p.gate.ranks)
 	p.gate.ranks = ranks
 	return changed
 }
 
-func (p *Peer) gateFor(depth int) *quorum.Gate {
-	if g := p.gate.byDepth[depth]; g != nil {
+func (p *Peer) gateFor(class int) *quorum.Gate {
+	if g := p.gate.byClass[class]; g != nil {
 		return g
 	}
 	j, pieces := p.job, 1
 	for _, f := range p.files.list {
-		if (f.depth == byQuorum) == (depth == byQuorum) {
+		if min(f.class(), 1) == min(class, 1) { // any file with a checksum may come to this depth
 			pieces += f.end - f.first
 		}
 	}
 	var g *quorum.Gate
-	if depth == byQuorum {
+	if class == byQuorum {
 		g = quorum.QuorumGate(p.ledger.Table, j.Peers, j.Faulty, pieces)
 	} else {
-		g = quorum.DepthGate(j.Peers, j.Faulty, pieces, depth)
+		g = quorum.DepthGate(j.Peers, j.Faulty, pieces, max(class, 1))
 	}
-	p.gate.byDepth[depth] = g
+	p.gate.byClass[class] = g
 	return g
 }
 
@@ -86,11 +98,11 @@ func (c Credit) Chunks(depth int) float64 { return c.fixed + float64(depth)*c.pe
 func (p *Peer) credit() float64 { return p.gate.credit.Chunks(p.files.deepest) }
 
 func (p *Peer) initGate() {
-	p.gate.byDepth, p.gate.credit = map[int]*quorum.Gate{}, NewCredit(p.job, p.ledger.Table)
+	p.gate.byClass, p.gate.credit = map[int]*quorum.Gate{}, NewCredit(p.job, p.ledger.Table)
 }
 
 // permits reports whether a read at this rank may start now.
-func (p *Peer) permits(depth, rank, chunks int) bool {
+func (p *Peer) permits(class, rank, chunks int) bool {
 	onCredit := p.now >= p.hints.rejoining && float64(p.reader.spent-p.reader.spotReads+int64(chunks)) <= p.credit()
-	return rank < p.gate.ranks[depth] || onCredit
+	return rank < p.gate.ranks[class] || onCredit
 }

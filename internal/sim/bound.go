@@ -29,12 +29,12 @@ type budget struct {
 	rotted  int
 
 	completed bool
-	fewest    [2]int // the fewest pieces lacking so far: of those with a hash, and of those that need a quorum
-	allowed   int    // as last worked out; it never falls
+	fewest    [classes]int // the fewest pieces lacking so far
+	allowed   int          // as last worked out; it never falls
 }
 
 func newBudget(pieces int) budget {
-	return budget{asked: bitset.New(pieces), held: bitset.New(pieces), excused: bitset.New(pieces), roots: make([]bool, pieces), fewest: [2]int{pieces, pieces}}
+	return budget{asked: bitset.New(pieces), held: bitset.New(pieces), excused: bitset.New(pieces), roots: make([]bool, pieces), fewest: [classes]int{pieces, pieces, pieces}}
 }
 
 type gateKey struct{ depth, pieces int }
@@ -58,12 +58,14 @@ func (p *process) checkBudget() {
 	if j.Rule == job.Direct {
 		return
 	}
-	var lacking [2]int
+	var lacking [classes]int
 	for file := range j.Files {
 		first, end := j.Layout.FilePieces(file)
 		lacking[classOf(j, file)] += end - first - b.held.Count(first, end)
 	}
-	b.fewest = [2]int{min(b.fewest[0], lacking[0]), min(b.fewest[1], lacking[1])}
+	for class, n := range lacking {
+		b.fewest[class] = min(b.fewest[class], n)
+	}
 	asked := b.asked.Count(0, len(w.roots))
 	if asked <= b.allowed {
 		return
@@ -77,34 +79,45 @@ func (p *process) checkBudget() {
 	}
 }
 
+// Each class of pieces has a gate of its own.
+const (
+	byDepth = iota
+	byQuorum
+	ofSeal
+	classes
+)
+
 func classOf(j *job.Job, file int) int {
-	if j.ByQuorum(file) {
-		return 1
+	switch {
+	case j.ByQuorum(file):
+		return byQuorum
+	case j.Files[file].Seal:
+		return ofSeal
 	}
-	return 0
+	return byDepth
 }
 
 // allowance is the most pieces that a peer may have asked for by now.
 func (p *process) allowance(depth int) int {
 	w, j, b := p.w, p.w.Job, &p.host.record.budget
-	var classes [2][]int
+	var of [classes][]int
 	for i := range w.roots {
 		class := classOf(j, j.Layout.Piece(i).File)
-		classes[class] = append(classes[class], i)
+		of[class] = append(of[class], i)
 	}
 	// Credit is in chunks, so the short last piece of each file is nearly free.
 	total := b.rotted + len(j.Files) + 1
 	if j.Rule == job.Seal {
-		total += maxDoubts
+		total += maxDoubts + p.behindGate(w.gate(1, len(of[ofSeal])), of[ofSeal], b.fewest[ofSeal])
 	}
 	credit := creditShares * float64(depth) * j.Share() / float64(j.PieceChunks)
-	for d := 1; d <= depth && len(classes[0]) > 0; d++ {
-		total += p.behindGate(w.gate(d, len(classes[0])), classes[0], b.fewest[0])
+	for d := 1; d <= depth && len(of[byDepth]) > 0; d++ {
+		total += p.behindGate(w.gate(d, len(of[byDepth])), of[byDepth], b.fewest[byDepth])
 	}
-	if pieces := classes[1]; len(pieces) > 0 {
+	if pieces := of[byQuorum]; len(pieces) > 0 {
 		g := w.gate(0, len(pieces))
 		credit += creditShares * g.Silent().Mean * float64(len(pieces)) / float64(j.Peers)
-		total += p.behindGate(g, pieces, b.fewest[1])
+		total += p.behindGate(g, pieces, b.fewest[byQuorum])
 	}
 	return total + int(math.Ceil(credit))
 }

@@ -21,11 +21,11 @@ type mutant struct {
 }
 
 var mutants = []mutant{
-	{"no gate", "protocol/gate.go", "return rank < p.gate.ranks[depth] || onCredit", "return true || onCredit",
+	{"no gate", "protocol/gate.go", "return rank < p.gate.ranks[class] || onCredit", "return true || onCredit",
 		"sim.TestAStarvedPeerStaysWithinTheGate", ErrOverspent.Error()},
-	{"every rank open", "protocol/gate.go", "p.gateFor(depth).Ranks(n)", "p.job.Peers + 0*n",
+	{"every rank open", "protocol/gate.go", "p.gateFor(class).Ranks(n)", "p.job.Peers + 0*n",
 		"sim.TestACutOffMinorityReadsLittle", ErrOverspent.Error()},
-	{"a gate that stays shut", "protocol/gate.go", "p.gateFor(depth).Ranks(n)", "min(p.gateFor(depth).Ranks(n), p.job.Faulty)",
+	{"a gate that stays shut", "protocol/gate.go", "p.gateFor(class).Ranks(n)", "min(p.gateFor(class).Ranks(n), p.job.Faulty)",
 		"sim.TestTheGateOpensForVictimsPickedFromTheOrders", ErrStuck.Error()},
 	{"the count of reads forgotten", "depot/reading.go", "\td.SetReads(d.reads)\n", "",
 		"sim.TestRestartsDoNotPassTheCeiling", ErrSavedLost.Error()},
@@ -71,6 +71,8 @@ var mutants = []mutant{
 		"sim.TestTeasingCannotKeepAPieceFromComing", ErrStuck.Error()},
 	{"credit spent on rejoining", "protocol/gate.go", "p.now >= p.hints.rejoining &&", "!p.hints.cutOff &&",
 		"sim.TestAPeerThatComesBackIsRepairedByTheOthers", "chunks more"},
+	{"one gate for the seal and the data", "protocol/gate.go", "if f.seal {", "if false {",
+		"sim.TestTheGateOpensForAMissingPageOfTheSeal", ErrStuck.Error()},
 	{"no doubts kept for the end", "protocol/doubt.go", "allowed += maxDoubts", "",
 		"sim.TestFalseDoubtsDoNotHideAWrongSeal", ErrStuck.Error()},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/order"
 )
 
 // Each of these is a night that once failed; journal/simulator.md has the stories.
@@ -75,4 +76,20 @@ func TestTeasingCannotKeepAPieceFromComing(t *testing.T) {
 		c.Faults = []Fault{{Kind: Kill, For: 10 * time.Second, Peers: []int{0}}}
 		run(t, c)
 	})
+}
+
+func TestTheGateOpensForAMissingPageOfTheSeal(t *testing.T) {
+	t.Parallel()
+	c := Quiet(1, job.Seal, 5, 0)
+	c.Files, c.ChunkSize, c.PieceChunks, c.Patience = []File{{Size: 80 * 3000}}, 3000, 1, 0
+	stage, err := c.Stage()
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, _ := stage.Job.Pages()
+	for _, peer := range order.New(stage.Job.ID, c.Peers).Readers(page) {
+		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: []int{peer}}}
+		break
+	}
+	run(t, c)
 }
