@@ -1,0 +1,49 @@
+#!/usr/bin/env bash
+# Puts a dataset on every node of a Slurm job, and then runs a command on each:
+#
+#   sbatch --nodes 200 stage.sbatch URL /scratch/ref [COMMAND...]
+#
+# The job's nodes are a fleet of their own. The output must be on a local disk,
+# and mete on every node's PATH. Give flags through the environment, which Slurm
+# passes on: METE_FAULTS=byzantine METE_BETA=0.1 sbatch ...
+#
+#SBATCH --job-name=mete
+#SBATCH --ntasks-per-node=1
+#SBATCH --no-kill
+set -euo pipefail
+
+if (($# < 2)); then
+	echo "usage: sbatch --nodes N stage.sbatch URL PATH [COMMAND...]" >&2
+	exit 2
+fi
+url=$1 out=$2
+shift 2
+port=${PEER_PORT:-7946}
+local_dir=$(dirname "$out")/.mete-fleet
+roster=$local_dir/fleet-$SLURM_JOB_ID.json
+
+on_each_node() { srun --nodes="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0 "$@"; }
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+edit_fleet() { mete fleet "$@" --dir "$work/fleet" >"$work/said" 2>&1 || { cat "$work/said" >&2 && false; }; }
+
+# Each node makes its own key and shows only the public half. The key stays, so
+# a job that is queued again on the same nodes resumes.
+# shellcheck disable=SC2016 # the variables are each node's own
+on_each_node bash -ec 'mkdir -p "$1"; key=$(mete fleet keygen "$1/peer.key"); echo "$SLURMD_NODENAME $key"' - "$local_dir" >"$work/keys"
+
+sinfo --Node --noheader --nodes="$SLURM_JOB_NODELIST" --format="%N %o:$port cluster" | sort -u >"$work/hosts"
+edit_fleet init "$work/hosts"
+while read -r node key; do
+	edit_fleet rekey "$node" --public-key "$key"
+done <"$work/keys"
+sbcast --force "$work/fleet/fleet.json" "$roster"
+
+# Without a limit, one dead node would keep the rest waiting to serve it.
+on_each_node --label mete get "$url" --fleet "$roster" --key "$local_dir/peer.key" --out "$out" --linger "${METE_LINGER:-30s}"
+on_each_node rm "$roster"
+
+if (($#)); then
+	on_each_node "$@"
+fi
