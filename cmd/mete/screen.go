@@ -57,6 +57,7 @@ func (o *screenFlags) openScreen() (*screen, error) {
 	case "text":
 		s.log, s.terminal = slog.New(slog.NewTextHandler(s, options)), term.IsTerminal(int(os.Stderr.Fd()))
 	case "json":
+		options.ReplaceAttr = spellOut
 		s.log = slog.New(slog.NewJSONHandler(s, options))
 	default:
 		return nil, usagef("--log-format is %q, but must be text or json", o.logFormat)
@@ -72,6 +73,14 @@ func (o *screenFlags) openScreen() (*screen, error) {
 		s.log.Info("serving metrics", "url", s.metrics.URL+"metrics")
 	}
 	return s, nil
+}
+
+// spellOut gives JSON logs the words that text logs have, where JSON would give {} or nanoseconds.
+func spellOut(_ []string, a slog.Attr) slog.Attr {
+	if value, ok := a.Value.Any().(fmt.Stringer); ok && a.Value.Kind() != slog.KindTime {
+		a.Value = slog.StringValue(value.String())
+	}
+	return a
 }
 
 // start makes a node, and shows its work until stop is called.

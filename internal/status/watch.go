@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	laneWidth = 128              // questions at once, in each of the two lanes
+	laneWidth = 512              // questions at once, in each of the two lanes
 	prompt    = time.Second      // a peer that takes longer is next asked in the slow lane
 	rateSpan  = 15 * time.Second // a peer's rate is taken over one to two of these
 )
