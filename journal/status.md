@@ -14,7 +14,7 @@ One round over 1,000 real listeners in the viewer's own process (4 threads, a bu
 | Questions at once | All answer | 300 hang: first round | later rounds |
 |---|---|---|---|
 | 128 | 0.31 to 0.33 s | 15.1 s | 0.22 to 0.25 s |
-| 512 | ROW |
+| 512 | 0.29 to 0.36 s | 5.3 s | 0.21 to 0.29 s |
 
 A question costs about 1.2 ms of processor time, both ends together. Peers that hung are next asked in
 a lane of their own, and not waited for, which is why later rounds are quick. I began with 128; the first
