@@ -140,15 +140,12 @@ func (v *vault) fill(ctx context.Context, r *pieceRead) (parallel int, err error
 func (v *vault) pace(wait, took float64) int {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.wait == 0 || wait < v.wait {
-		v.wait = wait
+	each := took / float64(max(len(v.active), 1))
+	if v.transfer == 0 {
+		v.wait, v.transfer = wait, each
 	}
-	v.wait += (wait - v.wait) / 64
-	if each := took / float64(max(len(v.active), 1)); v.transfer == 0 {
-		v.transfer = each
-	} else {
-		v.transfer += (each - v.transfer) / 4
-	}
+	v.wait += (wait - v.wait) / 4
+	v.transfer += (each - v.transfer) / 4
 	return int(min(1+math.Ceil(2*v.wait/v.transfer), maxParallelReads))
 }
 

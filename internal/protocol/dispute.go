@@ -291,6 +291,7 @@ func (p *Peer) refuteWith(i int, root dataset.Hash, refutation *wire.Evidence, r
 		return
 	}
 	t.Refutation = refutation
+	p.expectMismatch(p.fileOf(i))
 	for _, signer := range t.Signers {
 		if !p.ledger.Convicted(int(signer)) {
 			p.convict(ledger.Against(refutation, p.ledger.BatchOn(i, int(signer))), record)

@@ -23,7 +23,8 @@ type file struct {
 	first, end int  // pieces
 	seal       bool // it is the seal's table
 	// depth is how many of each piece's readers this peer wants to hear from; see
-	// excused. It starts at 1, and grows only after this peer has itself seen the checksum fail.
+	// excused. It starts at 1, and grows only after this peer has itself seen the
+	// checksum fail, or a forgery proved.
 	depth    int
 	verdict  verdict
 	hashed   int // pieces before this one are in the running hash
@@ -160,6 +161,14 @@ func (p *Peer) reviewFile(n int) {
 // sign no more. Reading a whole file back is dear, so it waits for a stall.
 func (p *Peer) aloneInDoubt() bool {
 	return p.hints.stall >= 3 || p.hints.stall >= 1 && slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.finished })
+}
+
+// expectMismatch follows a proven forgery in a file. That is as good a reason for
+// second readers as a mismatch, and they can work while the download goes on.
+func (p *Peer) expectMismatch(f *file) {
+	if f.verdict == pending && f.depth == 1 && p.job.Rule == job.Checksum {
+		f.depth, p.files.deepest, p.reader.stale = 2, max(p.files.deepest, 2), true
+	}
 }
 
 // deepen asks for more claims on each piece of a file. Liars that hold the head

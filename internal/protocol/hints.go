@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/job"
 	"mete/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (p *Peer) updateHints() {
 	if h.starving = p.starving(); h.starving {
 		h.starved += elapsed
 		if len(p.reader.active) == 0 {
-			h.stalled += elapsed
+			h.stalled += elapsed * p.haste()
 		}
 	} else {
 		h.starved, h.stalled = h.starved/2, max(h.stalled-elapsed, 0)
@@ -95,21 +96,41 @@ func (p *Peer) updateHints() {
 	}
 }
 
+// haste speeds up the first stalls near the end. A wrong guess costs in
+// proportion to what is lacking, so by then it is cheaper than waiting.
+func (p *Peer) haste() time.Duration {
+	if p.hints.stall >= 2 || p.complete || p.gate.lacking.Count(0, p.pieces.count) > p.pieces.count/8 {
+		return 1
+	}
+	return time.Duration(3 - p.hints.stall)
+}
+
 // spare is how many of the readers ahead are presumed to fail unsuspected.
 func (h *hints) spare() int { return 1<<h.stall - 1 }
 
 // findShirkers marks those who, a whole patience later, are still far behind
-// where the typical peer was, and have signed nothing meanwhile.
+// where the typical peer was, and have signed nothing meanwhile. Under the quorum
+// rule one slow reader holds up many pieces, so the merely slow are marked too,
+// if they are few enough to be cheap to replace.
 func (p *Peer) findShirkers() {
 	h := &p.hints
 	if !p.job.Rule.Signed() || p.now-h.shirkCheck < p.patience() {
 		return
 	}
 	h.shirkCheck = p.now
+	var slow []int
 	for peer, before := range h.signed {
 		_, claims := p.ledger.Signed(peer)
 		h.shirks[peer] = claims == before && claims < (h.typical+1)/2
 		h.signed[peer] = claims
+		if !h.shirks[peer] && claims < h.typical*4/5 && p.silentFor(peer) < p.cfg.Patience && !p.ledger.Convicted(peer) {
+			slow = append(slow, peer)
+		}
+	}
+	if p.job.Rule == job.Quorum && len(slow) <= p.job.Peers/50 {
+		for _, peer := range slow {
+			h.shirks[peer] = true
+		}
 	}
 	h.typical = slices.Sorted(slices.Values(h.signed))[len(h.signed)/2]
 }
