@@ -38,6 +38,13 @@ func (s Set) AddRange(from, to int) {
 	}
 }
 
+// RemoveRange takes out from, up to but not including to.
+func (s Set) RemoveRange(from, to int) {
+	for w := from >> 6; w<<6 < to; w++ {
+		s[w] &^= mask(w, from, to)
+	}
+}
+
 // Count is the number of members from from, up to but not including to.
 func (s Set) Count(from, to int) (n int) {
 	for w := from >> 6; w<<6 < to; w++ {

@@ -55,13 +55,19 @@ func (p *Peer) claim(i int) {
 }
 
 // sign sends out the queued claims. Every peer checks every batch, so batches
-// start small, to get data moving, and then grow with the time spent reading.
+// start small, to get data moving, and then grow with the time spent reading:
+// quickly while the fleet has settled pieces enough to keep its links busy.
 func (p *Peer) sign() {
 	s := &p.signer
-	least := time.Duration(p.job.Peers) * 1500 * time.Microsecond
-	wait := min(max((p.now-s.began)/4, least), 30*time.Second)
+	if len(s.unsent) == 0 {
+		return
+	}
+	least, spell := time.Duration(p.job.Peers)*1500*time.Microsecond, p.now-s.began
+	backlog := float64(p.pulls.wanted.Count(0, p.pieces.count)*p.job.Layout.PieceSize()) / max(p.pulls.peak, 1)
+	slack := min(time.Duration(min(backlog/2, 60)*float64(time.Second)), spell*2/3, p.patience()*3/4)
+	wait := min(max(least, spell/6, slack), 30*time.Second)
 	idle := len(p.reader.active) == 0 && p.now-s.flushed >= least
-	if len(s.unsent) == 0 || p.now-s.oldest < wait && !idle && s.flushed != never {
+	if p.now-s.oldest < wait && !idle && s.flushed != never {
 		return
 	}
 	for claims := range slices.Chunk(s.unsent, wire.MaxClaims) {

@@ -87,6 +87,7 @@ func (p *Peer) measureFlows(elapsed time.Duration) {
 		s.quickest = 0
 	}
 	update(&s.rate, &s.arrived)
+	update(&p.uplink.rate, &p.uplink.sent)
 	s.peak = max(s.rate, s.peak*(1-weight/60))
 }
 

@@ -78,6 +78,7 @@ type link struct {
 	briefed  bool // and it has said what it holds
 	closed   bool
 	finished bool
+	thin     bool // see wire.Pulse
 
 	gap, leastGap time.Duration // see wire.Pulse
 

@@ -17,6 +17,7 @@ type offers struct {
 	exporting bool // it is this peer's importer in its region
 	plain     []int
 	fresh     []int
+	owed      []int         // pieces that it asked for, held back by the uplink's limit
 	since     time.Duration // when the oldest of those was queued
 }
 
@@ -164,13 +165,8 @@ func (p *Peer) onWant(l *link, m *wire.Want) bool {
 	l.flow.served = p.now
 	p.tell(l)
 	for _, i := range m.Pieces {
-		switch {
-		case i >= p.pieces.count:
+		if i >= p.pieces.count || !p.serve(l, i) {
 			return false
-		case p.pieces.held.Has(i):
-			p.emit(Serve{l.id, i, wire.CheckOf(p.pieces.root[i])})
-		default:
-			p.send(l, &wire.Lost{Piece: i})
 		}
 	}
 	return true

@@ -10,7 +10,7 @@
 //	doubt.go     when it does not match the seal
 //	links.go     whom to be connected to
 //	conduct.go   and how far each is believed
-//	offer.go     telling neighbours of it, and serving it
+//	offer.go     telling neighbours of it, and serving it (uplink.go says how fast)
 //	pull.go      asking neighbours for it (rescue.go when that has stalled)
 //	pieces.go    accepting, storing and re-checking it
 //	files.go     hashing its file, and going deeper after a mismatch
@@ -56,6 +56,7 @@ type Peer struct {
 	files    files
 	mesh     mesh
 	pulls    pulls
+	uplink   uplink
 	hints    hints
 	reader   reader
 	gate     gate
@@ -158,6 +159,7 @@ func (p *Peer) tick() {
 		p.tendLinks()
 	}
 	p.measureFlows(elapsed)
+	p.paceUplink(elapsed)
 	if p.ticks%5 == 0 {
 		p.updateHints()
 		p.survey()

@@ -48,6 +48,8 @@ func (p *Peer) onHave(l *link, m *wire.Have) bool {
 		l.have.AddRange(r.From, r.To)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
+		} else {
+			l.fresh.RemoveRange(r.From, r.To)
 		}
 	}
 	if l.flow.dry {
@@ -137,13 +139,13 @@ func (p *Peer) pick(l *link, count int) []int {
 	s := &p.pulls
 	s.near = s.near[:0]
 	for _, other := range p.mesh.links {
-		if other.peer != l.peer && other.distance <= max(l.distance-1, sameZone) && p.reliable(other) {
+		if other.peer != l.peer && other.distance <= max(l.distance-1, sameZone) && p.reliable(other) && !other.thin {
 			s.near = append(s.near, other.have)
 		}
 	}
 	// With a checksum to compute, go through the file in waves; otherwise anywhere.
 	words, waves := len(s.wanted), 1
-	if p.files.unverified > 0 {
+	if p.files.unverified > 0 && xPick != 3 {
 		waves = max(min(hashWindows, p.pieces.count/(2*p.job.Peers)), 1)
 	}
 	var picks []int
@@ -169,6 +171,9 @@ func (p *Peer) pickAmong(l *link, from, to int, picks []int, count, classes int)
 			w -= to - from
 		}
 		offered := l.have[w] & s.wanted[w]
+		if l.thin && p.hints.starved < 2*time.Second {
+			offered &= l.fresh[w]
+		}
 		if offered == 0 {
 			continue
 		}
@@ -182,7 +187,13 @@ func (p *Peer) pickAmong(l *link, from, to int, picks []int, count, classes int)
 		case far:
 			offered &= (l.fresh[w] | s.overdue[w]) &^ once
 		}
+		if xPick == 1 {
+			once, twice = 0, 0
+		}
 		sole := offered &^ once
+		if xPick == 2 {
+			l.fresh[w] &= map[bool]uint64{true: ^uint64(0)}[l.distance == far]
+		}
 		for c, word := range [...]uint64{sole & l.fresh[w], sole &^ l.fresh[w], offered & once &^ twice, offered & twice} {
 			// Rotated, or every peer would favour the same end of each word.
 			for word = bits.RotateLeft64(word, -turn); word != 0 && len(s.classes[c]) < count; word &= word - 1 {
@@ -201,7 +212,7 @@ func (p *Peer) pickAmong(l *link, from, to int, picks []int, count, classes int)
 
 // hedge asks an idle link for pieces that slower ones are sitting on.
 func (p *Peer) hedge(l *link, picks []int, count int) []int {
-	if l.distance == far {
+	if l.distance == far || l.thin {
 		return picks
 	}
 	for _, other := range p.mesh.links {

@@ -182,6 +182,7 @@ func (m *Pulse) code(c *coder) {
 	c.signed(&m.Gap)
 	c.signed(&m.LeastGap)
 	c.flag(&m.Finished)
+	c.flag(&m.Thin)
 	c.bytes(&m.Ages, maxPeers)
 }
 

@@ -26,12 +26,13 @@ type Pulse struct {
 	// in, and LeastGap the least such value. Their difference is time queued.
 	Gap, LeastGap int64
 	Finished      bool
+	Thin          bool   // the sender has little uplink: ask it only for what is fresh
 	Ages          []byte // empty, or per peer: how long since it was known alive
 }
 
 // Have offers pieces.
 type Have struct {
-	Fresh bool  // the sender is the first to hold them, here or anywhere
+	Fresh bool  // the sender is the first to hold them, here or anywhere; false takes that back
 	Runs  []Run // ascending, with gaps between
 }
 
