@@ -15,10 +15,11 @@ type flow struct {
 	requests []request // oldest first
 	inFlight int       // bytes, of the requests that have not been given up on
 
-	rate      float64       // bytes a second
-	latency   time.Duration // from request to piece
-	roundTrip time.Duration // with empty queues
-	askDelay  time.Duration // what this peer's requests spend queued
+	rate         float64       // bytes a second
+	latency      time.Duration // from request to piece
+	roundTrip    time.Duration // with empty queues
+	askDelay     time.Duration // what this peer's requests spend queued
+	lastAskDelay time.Duration
 
 	arrived int           // bytes since the last tick
 	recent  int           // bytes since the last review
@@ -38,7 +39,8 @@ type request struct {
 
 func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
 	f.roundTrip = min(max(roundTrip, 0), time.Second)
-	f.askDelay += (min(max(askDelay, 0), 2*time.Second) - f.askDelay) / 2
+	f.lastAskDelay = min(max(askDelay, 0), 2*time.Second)
+	f.askDelay += (f.lastAskDelay - f.askDelay) / 2
 }
 
 func (f *flow) window(pieceSize int) int {

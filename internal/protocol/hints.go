@@ -190,6 +190,9 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
 	}
 	l.finished, l.thin = m.Finished, m.Thin
+	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
+		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it
+	}
 
 	// Date the news from when it was sent. Were time on the way not counted,
 	// word of a dead peer could circle for ever without ageing.

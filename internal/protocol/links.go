@@ -187,6 +187,10 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 		c := &p.mesh.contacts[peer]
 		switch {
 		case p.now < c.shunned || p.unwelcome(peer) || slices.Contains(taken, peer):
+		case c.out != nil && c.out.thin && r.exports:
+			c.shunned = p.now + longestWait // it could not pass the imports on
+		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:
+			taken = append(taken, peer) // it needs the link, but this peer needs another
 		case c.out != nil && c.out.greeted:
 			if r.exports {
 				p.startExporting(c.out)
@@ -288,7 +292,7 @@ func (p *Peer) reviewLinks() {
 	total, near := 0, 0
 	var worst *link
 	for _, l := range m.links {
-		if l.distance == sameZone && l.born < m.reviewed {
+		if l.distance == sameZone && l.born < m.reviewed && !l.thin {
 			total, near = total+l.flow.recent, near+1
 			if l.dialed && (worst == nil || l.flow.recent < worst.flow.recent) {
 				worst = l

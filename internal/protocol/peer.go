@@ -78,6 +78,7 @@ func New(cfg Config) *Peer {
 	p.initPieces()
 	p.initMesh()
 	p.initPulls()
+	p.uplink.cut = never
 	p.initHints()
 	p.initReader()
 	p.initNotes()

@@ -30,7 +30,7 @@ const (
 	rateMemory    = time.Second
 	stuckAfter    = 5 * time.Second        // with requests out and nothing coming
 	sluggish      = 3 * time.Second        // an offer from a link slower than this is not relied on
-	bloated       = 300 * time.Millisecond // an uplink with this much queued holds up the downlink
+	bloated       = 450 * time.Millisecond // an uplink with this much queued holds up the downlink
 	hedgeAfter    = 400 * time.Millisecond
 	tellAfter     = 200 * time.Millisecond // how long news of a piece waits for company
 	farPatience   = 4                      // half-seconds that a piece must be missing nearby before it is fetched from afar

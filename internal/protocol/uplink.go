@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"mete/internal/wire"
@@ -9,15 +10,16 @@ import (
 // uplink keeps a thin uplink from choking a wide downlink.
 //
 // Requests and acknowledgements leave by the same queue as the pieces served. If
-// that queue is long and this peer receives far more than it sends, it serves a
-// little below its capacity, so that pieces wait here and not in front of them.
+// that queue is long, and far longer than the one coming in, this peer serves
+// below its capacity, so that pieces wait here and not in front of them.
 // If that leaves it little to give, it spends it on sending out what it read, once.
 type uplink struct {
-	limit  float64 // bytes a second; 0 while there is no need for one
-	budget float64 // bytes that may be served now
-	cut    time.Duration
-	turn   int
-	thin   bool
+	limit    float64 // bytes a second; 0 while there is no need for one
+	capacity float64 // as last measured
+	budget   float64 // bytes that may be served now
+	cut      time.Duration
+	turn     int
+	thin     bool
 
 	sent int // bytes since the last tick
 	rate float64
@@ -56,25 +58,21 @@ func (p *Peer) sendPiece(l *link, i int) {
 // paceUplink adjusts the limit, and serves the neighbours in turn up to it.
 func (p *Peer) paceUplink(elapsed time.Duration) {
 	u, links := &p.uplink, p.mesh.links
-	// A queue that every link sees is at this end.
-	queued, seen := longestWait, 0
-	for _, l := range links {
-		if l.flow.roundTrip > 0 {
-			queued, seen = min(queued, l.flow.askDelay), seen+1
-		}
-	}
-	switch {
-	case xPick == 4 || p.complete || seen == 0 || u.limit > p.pulls.peak || p.now-u.cut > longestWait && u.limit > 0:
+	switch out, in := p.queues(); {
+	case xPick == 4 || p.complete:
 		u.limit = 0
-	case queued > bloated && p.pulls.rate > 2*u.rate && u.rate > 0 && p.now-u.cut > 2*time.Second:
-		if u.limit == 0 {
-			u.limit, u.budget = u.rate, 0
-		}
-		u.limit, u.cut = max(min(u.limit, u.rate)*0.6, p.pulls.peak/100), p.now
-	case queued < bloated/4 && u.budget < 0:
-		u.limit *= 1 + elapsed.Seconds()/20
+	case out > bloated && out > 3*in && u.rate > 0 && p.now-u.cut > 4*time.Second:
+		// The queue is full, so the rate is the capacity. Go well below it, to drain.
+		u.capacity = max(u.rate, p.pulls.peak/50)
+		u.limit, u.budget, u.cut = u.capacity/4, 0, p.now
+	case p.now-u.cut > longestWait || u.limit > p.pulls.peak && p.now-u.cut > 10*time.Second:
+		u.limit = 0
+	case out < bloated/3 && u.budget < 0 && u.limit < u.capacity/2:
+		u.limit *= 1 + elapsed.Seconds()/2
+	case out < bloated/6 && u.budget < 0:
+		u.limit *= 1 + elapsed.Seconds()/30
 	}
-	u.thin = u.limit > 0 && u.limit < p.pulls.peak/4
+	u.thin = u.limit > 0 && u.capacity < p.pulls.peak/4
 	u.budget = min(u.budget, 0) + u.limit*elapsed.Seconds()
 	for idle := 0; idle < len(links) && (u.limit == 0 || u.budget > 0); idle++ {
 		u.turn++
@@ -83,4 +81,21 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 			l.offers.owed, idle = l.offers.owed[1:], -1
 		}
 	}
+}
+
+// queues returns how long messages typically wait on their way out, and on their way in.
+func (p *Peer) queues() (out, in time.Duration) {
+	var room [2][16]time.Duration
+	outs, ins := room[0][:0], room[1][:0]
+	for _, l := range p.mesh.links {
+		if l.flow.roundTrip > 0 {
+			outs, ins = append(outs, l.flow.lastAskDelay), append(ins, l.gap-l.leastGap)
+		}
+	}
+	if len(outs) == 0 {
+		return 0, 0
+	}
+	slices.Sort(outs)
+	slices.Sort(ins)
+	return outs[len(outs)/2], ins[len(ins)/2]
 }
