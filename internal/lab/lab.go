@@ -93,7 +93,8 @@ func Run(ctx context.Context, sc *Scenario, options Options) (*Report, error) {
 	}
 
 	ctx, fail := context.WithCancelCause(ctx)
-	server := &http.Server{Handler: http.HandlerFunc(r.serveVault), ErrorLog: log.New(io.Discard, "", 0)}
+	// Spot checks leave each peer with many idle connections, and each is an open file here.
+	server := &http.Server{Handler: http.HandlerFunc(r.serveVault), IdleTimeout: 2 * time.Second, ErrorLog: log.New(io.Discard, "", 0)}
 	var servers sync.WaitGroup
 	servers.Go(func() { fail(r.network.Serve(ctx, spareFiles(sc.Peers))) })
 	servers.Go(func() { fail(server.Serve(r.vaultPort)) })

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -101,6 +102,9 @@ func (n *Network) Serve(ctx context.Context, openFiles int) error {
 		conn, err := n.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
+		} else if errors.Is(err, syscall.EMFILE) { // the dial waits in the backlog
+			time.Sleep(50 * time.Millisecond)
+			continue
 		} else if err != nil {
 			return fmt.Errorf("relay: %w", err)
 		}
