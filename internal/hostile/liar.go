@@ -30,6 +30,8 @@ type liar struct {
 
 	links   []*link // in the order they came up
 	dialing map[int]bool
+	dials   []protocol.Dial // the core's, waiting their turn
+	dialed  int
 	reading map[int]bool                // by piece: whether the mask wants it too
 	loading map[int][]func(data []byte) // the mask's own loads
 	notes   map[wire.NoteID]note        // what the mask has to tell, and the core must not learn
@@ -101,6 +103,7 @@ func (l *liar) Step(now time.Duration, event protocol.Event) []protocol.Effect {
 			}
 		}
 		l.offerNotes()
+		l.paceDials()
 	}
 	return l.effects
 }
@@ -208,6 +211,10 @@ func (l *liar) outgoing(effect protocol.Effect) {
 	switch e := effect.(type) {
 	case protocol.Fail, protocol.FleetDone, protocol.Convicted:
 		return
+	case protocol.Dial:
+		l.dials = append(l.dials, e)
+		l.paceDials()
+		return
 	case protocol.Hangup:
 		l.forget(e.Link)
 	case protocol.Send:
@@ -284,6 +291,14 @@ func (l *liar) dial(peer int) {
 	if !l.dialing[peer] && !slices.ContainsFunc(l.links, func(c *link) bool { return c.peer == peer && c.private }) {
 		l.dialing[peer] = true
 		l.effects = append(l.effects, protocol.Dial{Peer: peer})
+	}
+}
+
+// paceDials keeps the core of a convicted liar, on whom everyone hangs up, from
+// being a flood of its own. That is a behaviour apart.
+func (l *liar) paceDials() {
+	for ; len(l.dials) > 0 && l.dialed < 16+int(l.now/(2*time.Second)); l.dialed++ {
+		l.effects, l.dials = append(l.effects, l.dials[0]), l.dials[1:]
 	}
 }
 

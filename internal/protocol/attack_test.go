@@ -119,6 +119,29 @@ func TestAFloodOfLinksDisplacesItself(t *testing.T) {
 	}
 }
 
+func TestANewLinkIsToldOldNotesOnlyIfItAsks(t *testing.T) {
+	r := newRig(t, job.Quorum, 16, 64, nil)
+	first := r.join(1)
+	for i := range 64 {
+		r.relay(first, 2+i%8, wire.Claim{Piece: i, Root: r.job.Root(i, r.piece(i))})
+	}
+	offered := func(l LinkID) (n int) {
+		for _, m := range r.heard(l) {
+			if offer, ok := m.(*wire.Offer); ok {
+				n += len(offer.IDs)
+			}
+		}
+		return n
+	}
+	l := r.join(2)
+	unasked := offered(l)
+	r.say(l, &wire.Recap{})
+	r.say(l, &wire.Recap{})
+	if asked := offered(l); unasked != 0 || asked != 64 {
+		t.Errorf("of 64 notes, offered %d unasked and %d when asked twice", unasked, asked)
+	}
+}
+
 // mismatched returns a peer that holds every piece, one of them forged by its first reader.
 func mismatched(t *testing.T) (r *rig, l LinkID) {
 	r = newRig(t, job.Checksum, 16, 256, nil)

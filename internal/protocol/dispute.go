@@ -180,7 +180,8 @@ func (p *Peer) pursue(i int) {
 		switch c := &p.mesh.contacts[backer]; {
 		case provisional && d.tries%2 == 0:
 			l = p.idleLink(func(l *link) bool { return l.have.Has(i) || l.finished })
-		case p.pieces.sure.Has(i) && c.evasions >= maxEvasions: // only its conviction is at stake
+		case p.pieces.sure.Has(i) && (c.evasions >= maxEvasions || !p.signer.mine.Has(i)):
+			// Only a conviction is at stake, and that is for the piece's readers to get.
 		case p.call(backer, maxLeases):
 			c.evasions++
 		default:

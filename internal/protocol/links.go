@@ -357,6 +357,8 @@ func (p *Peer) greet(l *link, m wire.Message) {
 	if own := p.reader.doubts.own; own != nil {
 		p.send(l, own)
 	}
+	p.skipHistory(l)
+	p.askRecap()
 	p.offerNotes(l)
 	p.pulse(l, p.ages())
 }

@@ -17,6 +17,8 @@ type notes struct {
 	fetching map[wire.NoteID]*link
 	judging  map[wire.NoteID]bool // evidence that is waiting for the vault's word
 
+	recapped time.Duration // when a link was last asked for its history
+
 	done       []*wire.Done // by peer
 	doneLog    []wire.NoteID
 	completeAt time.Duration
@@ -26,9 +28,10 @@ type notes struct {
 
 // noteFlow is the state of that exchange on one link.
 type noteFlow struct {
-	told, toldDone int          // how much of each log has been offered
-	theyHave       map[int]bool // positions past told that they offered first
-	knowRoot       bitset.Set   // pieces whose first root they have seen
+	told, toldDone         int // how much of each log has been offered
+	recapAsked, recapGiven bool
+	theyHave               map[int]bool // positions past told that they offered first
+	knowRoot               bitset.Set   // pieces whose first root they have seen
 
 	backlog []wire.NoteID // offered, and not yet looked at
 	parked  []noteRequest // offered while another link was being asked
@@ -92,6 +95,45 @@ func (p *Peer) needs(id wire.NoteID) bool {
 		return p.job.Rule.Signed() && peer != p.self && !p.ledger.Convicted(peer)
 	}
 	return kind == ledger.DoneNote && p.notes.done[peer] == nil
+}
+
+// skipHistory offers a new link only the notes still to come, unless there are
+// few so far. Liars can make links come and go, and each would cost the whole list.
+func (p *Peer) skipHistory(l *link) {
+	if len(p.notes.log) > 2*p.job.Peers {
+		l.notes.told = len(p.notes.log)
+	} else {
+		l.notes.recapGiven = true
+	}
+}
+
+// askRecap keeps a few links of this peer's own choosing that offer all they
+// have. Those may be liars, so while it starves it asks the others in turn.
+func (p *Peer) askRecap() {
+	if !p.job.Rule.Signed() {
+		return
+	}
+	asked := 0
+	for _, l := range p.mesh.links {
+		if l.dialed && l.notes.recapAsked {
+			asked++
+		}
+	}
+	starved := p.hints.starved >= time.Second && p.now-p.notes.recapped >= time.Second
+	for _, l := range p.mesh.links { // oldest first, so that no flood of links keeps one waiting
+		if l.greeted && !l.notes.recapAsked && (l.dialed && asked < recapLinks || starved && p.now-l.born >= time.Second) {
+			l.notes.recapAsked, p.notes.recapped = true, p.now
+			p.send(l, &wire.Recap{})
+			return
+		}
+	}
+}
+
+func (p *Peer) onRecap(l *link) {
+	if f := &l.notes; !f.recapGiven {
+		f.recapGiven, f.told = true, 0
+		p.offerNotes(l)
+	}
 }
 
 func (p *Peer) offerNotes(l *link) {

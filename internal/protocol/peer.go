@@ -167,6 +167,7 @@ func (p *Peer) tick() {
 		p.reviewFiles()
 		p.ageFarOffers()
 		p.pursueDisputes()
+		p.askRecap()
 	}
 	p.ticks++
 	p.read()
@@ -212,6 +213,8 @@ func (p *Peer) receive(l *link, e Received) {
 		ok = p.onDoubt(l, m.Piece)
 	case *wire.Offer:
 		p.onOffer(l, m)
+	case *wire.Recap:
+		p.onRecap(l)
 	case *wire.WantNotes:
 		p.onWantNotes(l, m)
 	case *wire.Claims:

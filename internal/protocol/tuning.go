@@ -56,6 +56,7 @@ const (
 // Notes and disputes.
 const (
 	noteWindow     = 64
+	recapLinks     = 2
 	noteTimeout    = 3 * time.Second
 	maxNoteBacklog = 1 << 16 // per link
 	maxParked      = 1024    // of that backlog, what waits on other links

@@ -29,6 +29,7 @@ const (
 var kinds = []Message{
 	(*Hello)(nil), (*Pulse)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
 	(*Doubt)(nil), (*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Done)(nil), (*Open)(nil), (*Opening)(nil),
+	(*Recap)(nil),
 }
 
 func kindOf(m Message) byte {
@@ -200,6 +201,7 @@ func (m *Have) code(c *coder) {
 
 func (m *Lost) code(c *coder)  { c.index(&m.Piece) }
 func (m *Widen) code(*coder)   {}
+func (m *Recap) code(*coder)   {}
 func (m *Bad) code(c *coder)   { c.index(&m.Piece) }
 func (m *Doubt) code(c *coder) { c.index(&m.Piece) }
 func (m *Offer) code(c *coder) { c.ids(&m.IDs) }

@@ -75,6 +75,9 @@ type NoteID [12]byte
 // Offer lists notes that the sender has.
 type Offer struct{ IDs []NoteID }
 
+// Recap asks for an Offer of every note, also those from before the link was made.
+type Recap struct{}
+
 // WantNotes asks for notes.
 type WantNotes struct {
 	Full bool // spell out every root
