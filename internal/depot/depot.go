@@ -72,11 +72,22 @@ func (d *Depot) Load(piece int, buf []byte) protocol.Loaded {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if p, ok := d.unchecked[piece]; ok && p.Settled && e.Data != nil && p.Root == e.Root {
-		d.checked = append(d.checked, piece)
+	if p, ok := d.unchecked[piece]; ok && e.Data != nil && p.Root == e.Root {
+		if p.Settled {
+			d.checked = append(d.checked, piece)
+		}
+		delete(d.unchecked, piece)
 	}
-	delete(d.unchecked, piece)
 	return e
+}
+
+// Drop forgets a piece. One that failed its check stays unchecked until now, so
+// that a sync in between does not call it saved.
+func (d *Depot) Drop(piece int) {
+	d.Store.Drop(piece)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.unchecked, piece)
 }
 
 // Hash answers a protocol.Hash, using buf, which can hold any piece.
