@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"net"
 	"os"
 
@@ -20,9 +21,7 @@ func control(conn net.Conn, f func(fd int) error) bool {
 // tune is best effort: a link works without it.
 func tune(conn net.Conn) {
 	control(conn, func(fd int) error {
-		if cc := os.Getenv("X_CC"); cc != "" {
-			unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, cc)
-		}
+		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, cmp.Or(os.Getenv("X_CC"), "cubic"))
 		// Pieces wait in our queue, not the kernel's, so that requests can overtake them.
 		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchSize)
 	})

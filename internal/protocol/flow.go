@@ -21,6 +21,7 @@ type flow struct {
 	askDelay     time.Duration // what this peer's requests spend queued
 	lastAskDelay time.Duration
 
+	lead    int           // how many more pieces it held than this peer, at its last Pulse
 	arrived int           // bytes since the last tick
 	recent  int           // bytes since the last review
 	moved   time.Duration // when a piece last came, or the wait for one began
@@ -43,10 +44,10 @@ func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
 	f.askDelay += (f.lastAskDelay - f.askDelay) / 2
 }
 
-func (f *flow) window(pieceSize int) int {
+func (f *flow) window(pieceSize int, urgency float64) int {
 	// The margin on the round trip makes a window that is too small grow geometrically.
 	pipe := f.rate * (f.roundTrip*3/2 + f.askDelay + 10*time.Millisecond).Seconds()
-	return int(min(pipe, maxWindow)) + max(xAlpha, xPieces*pieceSize)
+	return int(min(pipe, maxWindow)) + int(urgency*float64(max(xAlpha, xPieces*pieceSize*5/4)))
 }
 
 // take removes the request for a piece.
@@ -91,6 +92,26 @@ func (p *Peer) measureFlows(elapsed time.Duration) {
 	update(&s.rate, &s.arrived)
 	update(&p.uplink.rate, &p.uplink.sent)
 	s.peak = max(s.rate, s.peak*(1-weight/60))
+}
+
+// measureUrgency scales this peer's windows by how far it trails its neighbours.
+// A larger window wins a larger part of each busy uplink, so stragglers catch up
+// at the expense of leaders, and the job ends when the last of them does.
+func (p *Peer) measureUrgency() {
+	var leads []int
+	for _, l := range p.mesh.links {
+		if l.briefed && l.distance != far {
+			leads = append(leads, l.flow.lead)
+		}
+	}
+	s := &p.pulls
+	if s.urgency = 1; len(leads) == 0 || s.rate == 0 {
+		return
+	}
+	slices.Sort(leads)
+	middle := float64(leads[len(leads)/2]+leads[(len(leads)-1)/2]) / 2
+	behind := middle * float64(p.job.Layout.PieceSize()) / s.rate // seconds
+	s.urgency = min(max(1+behind+s.quickest.Seconds()/2, 1), 2)
 }
 
 // expireRequests gives up on a neighbour that has stopped delivering.

@@ -168,7 +168,7 @@ func (p *Peer) ages() []byte {
 
 func (p *Peer) pulse(l *link, ages []byte) {
 	l.pulsed = p.now
-	m := &wire.Pulse{Clock: p.now.Microseconds(), Finished: p.complete, Thin: p.uplink.thin, Ages: ages}
+	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Thin: p.uplink.thin, Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}
@@ -189,7 +189,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 		theirGap, theirLeast := time.Duration(m.Gap)*time.Microsecond, time.Duration(m.LeastGap)*time.Microsecond
 		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
 	}
-	l.finished, l.thin = m.Finished, m.Thin
+	l.finished, l.thin, l.flow.lead = m.Finished, m.Thin, m.Held-p.pieces.heldCount
 	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
 		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it
 	}

@@ -162,6 +162,7 @@ func (p *Peer) tick() {
 	p.measureFlows(elapsed)
 	p.paceUplink(elapsed)
 	if p.ticks%5 == 0 {
+		p.measureUrgency()
 		p.updateHints()
 		p.survey()
 		p.reviewFiles()

@@ -164,6 +164,9 @@ func (p *Peer) hold(i int) {
 	p.review(i)
 	if s.held.Has(i) {
 		p.announce(i)
+		if p.hints.suspects > 0 {
+			p.inheritExport(i)
+		}
 		p.feedHash(at.File)
 	}
 }

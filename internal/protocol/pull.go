@@ -28,6 +28,7 @@ type pulls struct {
 
 	arrived    int // bytes from all sources since the last tick
 	rate, peak float64
+	urgency    float64       // see measureUrgency
 	quickest   time.Duration // the least latency of any link
 
 	near    []bitset.Set // scratch for pick
@@ -37,7 +38,7 @@ type pulls struct {
 func (p *Peer) initPulls() {
 	n := p.pieces.count
 	p.pulls = pulls{wanted: bitset.New(n), asked: make([]uint8, n), fresh: bitset.New(n), imported: bitset.New(n),
-		missed: make([]uint8, n), overdue: bitset.New(n), salt: p.rand.Uint64()}
+		missed: make([]uint8, n), overdue: bitset.New(n), salt: p.rand.Uint64(), urgency: 1}
 }
 
 func (p *Peer) onHave(l *link, m *wire.Have) bool {
@@ -103,7 +104,7 @@ func (p *Peer) pull(l *link) {
 		f.dry = true
 		return
 	}
-	window := f.window(size)
+	window := f.window(size, p.pulls.urgency)
 	room := window - f.inFlight
 	if room < max(size, min(window/xBatch, 64<<10)) { // so that small pieces are asked for several at a time
 		return
@@ -270,7 +271,7 @@ func (p *Peer) take(l *link, i int, root dataset.Hash, data []byte) {
 		p.bar(l, i)
 		return
 	}
-	if l.distance == far {
+	if l.distance == far || l.thin {
 		p.pulls.imported.Add(i)
 	}
 	c := &p.mesh.contacts[l.peer]

@@ -12,4 +12,4 @@ func envInt(n string, d int) int {
 	return d
 }
 
-var xRings, xAlpha, xBatch, xPieces = envInt("X_RINGS", 3), envInt("X_ALPHA", 16) << 10, envInt("X_BATCH", 4), envInt("X_PIECES", 2)
+var xRings, xAlpha, xBatch, xPieces = envInt("X_RINGS", 4), envInt("X_ALPHA", 16) << 10, envInt("X_BATCH", 4), envInt("X_PIECES", 1)

@@ -182,6 +182,7 @@ func (m *Pulse) code(c *coder) {
 	c.signed(&m.Clock)
 	c.signed(&m.Gap)
 	c.signed(&m.LeastGap)
+	c.index(&m.Held)
 	c.flag(&m.Finished)
 	c.flag(&m.Thin)
 	c.bytes(&m.Ages, maxPeers)

@@ -25,6 +25,7 @@ type Pulse struct {
 	// Gap is the sender's clock less the receiver's when the last Pulse came
 	// in, and LeastGap the least such value. Their difference is time queued.
 	Gap, LeastGap int64
+	Held          int // pieces
 	Finished      bool
 	Thin          bool   // the sender has little uplink: ask it only for what is fresh
 	Ages          []byte // empty, or per peer: how long since it was known alive
