@@ -24,7 +24,8 @@ func (p *Peer) rescue(l *link, picks []int, count int) []int {
 	awaited := bitset.New(s.count)
 	for _, other := range p.mesh.links {
 		// A link stays reliable only by delivering, so liars cannot keep this up.
-		if other == l || other.flow.latency > 0 && p.reliable(other) {
+		// But that is measured against the other links, so each must be tried once.
+		if other == l || l.flow.latency > 0 && other.flow.latency > 0 && p.reliable(other) {
 			for _, r := range other.flow.requests {
 				awaited.Add(r.piece)
 			}

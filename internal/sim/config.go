@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"mete/internal/dataset"
@@ -119,31 +121,44 @@ func (c Config) Stage() (*Stage, error) {
 		s.Data, spec.Files = append(s.Data, data), append(spec.Files, file)
 	}
 
-	published := s.Data
-	if c.WrongHash {
-		n := slices.IndexFunc(c.Files, func(f File) bool { return f.Size > 0 && (f.Checksum || c.Rule == job.Seal) })
-		if n < 0 {
-			return nil, fmt.Errorf("no file has a hash to spoil")
-		}
-		published = slices.Clone(published)
-		published[n] = bytes.Clone(published[n])
-		published[n][rand.New(random).IntN(len(published[n]))] ^= 1
-	}
 	for n, f := range c.Files {
-		if sum := sha256.Sum256(published[n]); f.Checksum {
+		if sum := sha256.Sum256(s.Data[n]); f.Checksum {
 			spec.Files[n].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: hex.EncodeToString(sum[:])}
 		}
 	}
 	if c.Rule == job.Seal {
-		table, err := addSeal(&spec, published)
+		table, err := addSeal(&spec, s.Data)
 		if err != nil {
 			return nil, err
 		}
 		s.Data = append(s.Data, table)
 	}
+	if c.WrongHash {
+		if err := spoil(&spec, s.Data, rand.New(random)); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	s.Job, err = job.New(spec)
 	return s, err
+}
+
+// spoil changes a published hash into one that no known bytes have. Hashes are
+// trusted, so were it a forgery's, accepting that forgery would be right.
+func spoil(spec *job.Spec, data [][]byte, random *rand.Rand) error {
+	if table := data[len(data)-1]; spec.Rule == job.Seal && len(table) > 0 {
+		at, size := random.IntN(len(table)), spec.PieceChunks*spec.ChunkSize
+		table[at] ^= 1
+		page := at / size
+		spec.SealPages[page] = sha256.Sum256(table[page*size : min((page+1)*size, len(table))])
+		return nil
+	}
+	n := slices.IndexFunc(spec.Files, func(f dataset.File) bool { return f.Size > 0 && f.Checksum.Known() })
+	if n < 0 {
+		return errors.New("no file has a hash to spoil")
+	}
+	spec.Files[n].Checksum.Sum = strings.Repeat("0", 2*sha256.Size)
+	return nil
 }
 
 // addSeal seals data, makes the seal a part of spec, and returns its table.

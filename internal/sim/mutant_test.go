@@ -73,6 +73,8 @@ var mutants = []mutant{
 		"sim.TestAPeerThatComesBackIsRepairedByTheOthers", "chunks more"},
 	{"one gate for the seal and the data", "protocol/gate.go", "if f.seal {", "if false {",
 		"sim.TestTheGateOpensForAMissingPageOfTheSeal", ErrStuck.Error()},
+	{"an untried link never rescues", "protocol/rescue.go", "l.flow.latency > 0 && other", "other",
+		"sim.TestTheOnlyLinkEverTriedIsNotTheMeasureOfAll", ErrStuck.Error()},
 	{"no doubts kept for the end", "protocol/doubt.go", "allowed += maxDoubts", "",
 		"sim.TestFalseDoubtsDoNotHideAWrongSeal", ErrStuck.Error()},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",

@@ -93,3 +93,12 @@ func TestTheGateOpensForAMissingPageOfTheSeal(t *testing.T) {
 	}
 	run(t, c)
 }
+
+// Each peer is alone in its region, so nothing is hedged. At the liar's pace the night would take minutes.
+func TestTheOnlyLinkEverTriedIsNotTheMeasureOfAll(t *testing.T) {
+	seeds(t, 8, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Seal, 5, 160)
+		c.Regions, c.PieceChunks, c.Liars, c.Behaviours, c.Limit = 5, 1, []int{3}, []string{"trickle"}, 100*time.Second
+		run(t, c)
+	})
+}
