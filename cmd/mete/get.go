@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"mete/internal/background"
 	"mete/internal/fleet"
 	"mete/internal/node"
 	"mete/internal/source"
@@ -45,6 +46,7 @@ type peerFlags struct {
 	listen, proxy                string
 	upload, download             byteRate
 	patience                     time.Duration
+	nice                         int
 	maxReads                     int64
 }
 
@@ -59,6 +61,7 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one job (default no ceiling)")
 	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB")
 	f.Var(&p.download, "download-limit", "the most to take from peers each second")
+	f.IntVar(&p.nice, "nice", 10, "run at this `niceness`, up to 19, so that the machine's real work comes first; 0 leaves scheduling alone")
 	f.StringVar(&p.listen, "listen", "", "the `address` to listen on (default all, at the roster's port)")
 	f.StringVar(&p.proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
 	p.screenFlags.register(f)
@@ -71,10 +74,13 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 		return cfg, terms, usagef("--fleet, --key and --out are all needed")
 	case p.patience < 0 || p.maxReads < 0:
 		return cfg, terms, usagef("--patience and --max-reads cannot be negative")
+	case p.nice < 0 || p.nice > 19:
+		return cfg, terms, usagef("--nice must be from 0 to 19")
 	}
 	if terms, err = p.terms(rawURL); err != nil {
 		return cfg, terms, err
 	}
+	background.Enter(ctx, p.nice)
 	cfg = node.Config{Out: p.out, Patience: p.patience, MaxReads: p.maxReads}
 	cfg.Network.Listen, cfg.Network.Proxy = p.listen, p.proxy
 	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/wire"
@@ -32,6 +33,7 @@ type Link struct {
 	socket *socket
 	secure *tls.Conn
 	wake   chan struct{}
+	held   atomic.Bool // a Flush waits for the beat
 
 	mu       sync.Mutex
 	messages []byte // framed
@@ -71,8 +73,15 @@ func (l *Link) checkBounds() {
 	}
 }
 
-// Flush starts sending what is queued.
+// Flush starts sending what is queued, at once or with the next beat.
 func (l *Link) Flush() {
+	l.held.Store(true) // first, in case the beat is just ending
+	if !l.socket.onBeat() && l.held.Swap(false) {
+		l.rouse()
+	}
+}
+
+func (l *Link) rouse() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
@@ -87,13 +96,16 @@ func (l *Link) Close() {
 		l.closing, l.pieces = true, nil
 		l.socket.SetDeadline(time.Now().Add(lastWords))
 	}
-	l.Flush()
+	l.rouse()
 }
 
 // run returns when the link has ended.
 func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 	l := &Link{ID: m.lastID.Add(1), Peer: peer, Dialed: dialed, mesh: m, socket: s, secure: secure, wake: make(chan struct{}, 1)}
-	s.in = bufio.NewReaderSize(&paced{conn: s.Conn, beat: &m.beat}, min(max(2*m.cfg.PieceSize, 32<<10), batchSize))
+	in := &paced{socket: s}
+	s.in, s.born = bufio.NewReaderSize(in, min(max(2*m.cfg.PieceSize, 32<<10), batchSize)), time.Now()
+	m.beat.add(l)
+	defer m.beat.remove(l)
 	defer context.AfterFunc(m.ctx, func() { s.Close() })()
 
 	var writer sync.WaitGroup
@@ -103,6 +115,7 @@ func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 	})
 	m.cfg.Handler.Up(l)
 	l.read()
+	in.round.leave()
 	l.Close()
 	s.Close()
 	writer.Wait()

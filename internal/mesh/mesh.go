@@ -85,6 +85,7 @@ type Mesh struct {
 // Listen opens this peer's port. Nothing is accepted until Start.
 func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{cfg: cfg, upload: limiter(cfg.Upload), download: limiter(cfg.Download)}
+	m.beat.links, m.beat.round = map[*Link]struct{}{}, newRound()
 	var err error
 	if m.dialer, err = NewDialer(cfg.Proxy); err != nil {
 		return nil, err
@@ -140,6 +141,7 @@ func limiter(bytesPerSecond int64) *rate.Limiter {
 
 // Start begins to accept links.
 func (m *Mesh) Start() {
+	m.workers.Go(func() { m.beat.keep(m.ctx) })
 	m.workers.Go(func() {
 		for m.ctx.Err() == nil {
 			conn, err := m.listener.Accept()

@@ -5,6 +5,8 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -13,8 +15,12 @@ import (
 // fewer system calls, and keeps to the operator's limits.
 type socket struct {
 	net.Conn
+	raw  rawSocket
 	mesh *Mesh
+	born time.Time
 	in   *bufio.Reader // nil until the handshake is over, so that strangers cost little
+
+	received, sent atomic.Int64 // since the beat last looked
 
 	mu     sync.Mutex // TLS may also write while it reads
 	corked bool
@@ -22,8 +28,7 @@ type socket struct {
 }
 
 func (m *Mesh) newSocket(conn net.Conn) *socket {
-	tune(conn)
-	return &socket{Conn: conn, mesh: m}
+	return &socket{Conn: conn, raw: tune(conn), mesh: m}
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -37,31 +42,44 @@ func (s *socket) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// A paced socket is read at the mesh's beat for as long as it is busy.
+func (s *socket) onBeat() bool { return s.mesh.beat.on.Load() && time.Since(s.born) > offBeatFor }
+
+// paced reads a socket at the mesh's beat, while there is one.
 type paced struct {
-	conn    net.Conn
-	beat    *beat
-	busy    bool
+	*socket
+	round   *round // the one that this reader is in, if any
+	muffled bool
 	drained bool
 }
 
 func (p *paced) Read(b []byte) (n int, err error) {
-	if p.busy {
+	for n == 0 && p.follow() {
 		if p.drained {
-			p.beat.wait()
+			p.round.leave()
+			p.round = p.mesh.beat.await()
 		}
-		n = readReady(p.conn, b)
-		if beating := p.beat.count(n); n == 0 || !beating {
-			p.busy = false
-			muffle(p.conn, false)
+		var open bool
+		if n, open = p.raw.readReady(b); !open {
+			break // Read will say why
 		}
+		p.drained = true
 	}
 	if n == 0 {
-		n, err = p.conn.Read(b)
-		p.busy = p.beat.count(n) && n >= bulkRead && muffle(p.conn, true)
+		p.round.leave()
+		p.round = nil
+		n, err = p.Conn.Read(b)
 	}
 	p.drained = n < len(b)
+	p.received.Add(int64(n))
 	return n, err
+}
+
+// follow reports whether to read at the beat, and has packets wake this process only if not.
+func (p *paced) follow() bool {
+	if on := p.onBeat(); on != p.muffled {
+		p.muffled = p.raw.muffle(on) && on
+	}
+	return p.muffled
 }
 
 func (s *socket) Write(b []byte) (int, error) {
@@ -98,7 +116,8 @@ func (s *socket) flush() error {
 	if err := wait(s.mesh.ctx, s.mesh.upload, len(out)); err != nil || len(out) == 0 {
 		return err
 	}
-	_, err := s.Conn.Write(out)
+	n, err := s.Conn.Write(out)
+	s.sent.Add(int64(n))
 	return err
 }
 

@@ -1,46 +1,53 @@
 package mesh
 
 import (
-	"cmp"
 	"net"
-	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// control runs f on a connection's descriptor, and reports whether it succeeded.
-func control(conn net.Conn, f func(fd int) error) bool {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return false
-	}
-	raw, err := tcp.SyscallConn()
-	return err == nil && raw.Control(func(fd uintptr) { err = f(int(fd)) }) == nil && err == nil
-}
+// A rawSocket is the descriptor under a connection, if it has one of its own.
+type rawSocket struct{ conn syscall.RawConn }
 
 // tune is best effort: a link works without it.
-func tune(conn net.Conn) {
-	control(conn, func(fd int) error {
-		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, cmp.Or(os.Getenv("X_CC"), "cubic"))
-		// Pieces wait in our queue, not the kernel's, so that requests can overtake them.
-		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchSize)
-	})
+func tune(conn net.Conn) (r rawSocket) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		r.conn, _ = tcp.SyscallConn()
+	}
+	// The protocol's windows keep queues short already, and thin uplinks did worse under BBR.
+	r.control(func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") })
+	// Pieces wait in our queue, not the kernel's, so that requests can overtake them.
+	r.set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchSize)
+	return r
+}
+
+// control runs f, unless there is no descriptor or it has been closed.
+func (r rawSocket) control(f func(fd int)) {
+	if r.conn != nil {
+		_ = r.conn.Control(func(fd uintptr) { f(int(fd)) })
+	}
+}
+
+func (r rawSocket) set(level, option, value int) (ok bool) {
+	r.control(func(fd int) { ok = unix.SetsockoptInt(fd, level, option, value) == nil })
+	return ok
 }
 
 // muffle keeps arriving packets from waking this process, or lets them again.
-func muffle(conn net.Conn, on bool) bool {
+func (r rawSocket) muffle(on bool) bool {
 	least := 1
 	if on {
 		least = 48 << 10
 	}
-	return control(conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, least) })
+	return r.set(unix.SOL_SOCKET, unix.SO_RCVLOWAT, least)
 }
 
-// readReady reads what has arrived, without waiting. An error is left for the next Read to find.
-func readReady(conn net.Conn, b []byte) (n int) {
-	control(conn, func(fd int) (err error) {
-		n, err = unix.Read(fd, b)
-		return err
+// readReady reads what has arrived, without waiting, and reports whether more may come.
+func (r rawSocket) readReady(b []byte) (n int, open bool) {
+	r.control(func(fd int) {
+		got, err := unix.Read(fd, b)
+		n, open = max(got, 0), got > 0 || err == unix.EAGAIN || err == unix.EINTR
 	})
-	return max(n, 0)
+	return n, open
 }

@@ -4,8 +4,11 @@ package mesh
 
 import "net"
 
-func tune(net.Conn) {}
+// A rawSocket does nothing here, so only writes follow the beat.
+type rawSocket struct{}
 
-func muffle(net.Conn, bool) bool { return false }
+func tune(net.Conn) rawSocket { return rawSocket{} }
 
-func readReady(net.Conn, []byte) int { return 0 }
+func (rawSocket) muffle(bool) bool { return false }
+
+func (rawSocket) readReady([]byte) (int, bool) { return 0, false }

@@ -47,7 +47,7 @@ func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
 func (f *flow) window(pieceSize int, urgency float64) int {
 	// The margin on the round trip makes a window that is too small grow geometrically.
 	pipe := f.rate * (f.roundTrip*3/2 + f.askDelay + 10*time.Millisecond).Seconds()
-	return int(min(pipe, maxWindow)) + int(urgency*float64(max(xAlpha, xPieces*pieceSize*5/4)))
+	return int(min(pipe, maxWindow)) + int(urgency*float64(max(queuedPerLink, pieceSize*5/4)))
 }
 
 // take removes the request for a piece.

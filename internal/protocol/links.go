@@ -124,7 +124,7 @@ func (p *Peer) initMesh() {
 	home := p.cfg.Members[p.self].Region
 	m.region, m.small = regions[home], len(regions[home])*smallRegion < k
 
-	for range xRings {
+	for range nearRings {
 		p.addRing(zone)
 	}
 	if len(zone) < len(m.region) {

@@ -106,7 +106,7 @@ func (p *Peer) pull(l *link) {
 	}
 	window := f.window(size, p.pulls.urgency)
 	room := window - f.inFlight
-	if room < max(size, min(window/xBatch, 64<<10)) { // so that small pieces are asked for several at a time
+	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}
 	count := min(room/size, maxRequests-len(f.requests), wire.MaxWant)

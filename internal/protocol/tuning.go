@@ -7,7 +7,7 @@ import "time"
 
 // Links.
 const (
-	nearRings    = 3  // a peer dials one neighbour on each, and is dialled by about as many
+	nearRings    = 4  // a peer dials one neighbour on each, and is dialled by about as many
 	maxInbound   = 32 // beyond this, a newcomer replaces the idlest
 	maxDials     = 12
 	maxLeases    = 4  // links outside the rings made to dispute, and as many to explore
