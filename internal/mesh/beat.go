@@ -44,11 +44,16 @@ func nextPeriod(period time.Duration, flows []int64, elapsed time.Duration) time
 
 // A beat tells the links when to read and write.
 type beat struct {
-	on atomic.Bool
+	on    atomic.Bool
+	grace time.Duration // for new links
 
 	mu    sync.Mutex
 	links map[*Link]struct{}
 	round *round // the next
+}
+
+func newBeat() *beat {
+	return &beat{grace: offBeatFor, links: map[*Link]struct{}{}, round: newRound()}
 }
 
 // A round is one beat's reading.

@@ -4,6 +4,7 @@
 //
 // Each link has a goroutine that reads and one that writes. The reader calls the
 // Handler directly, so a neighbour can send no faster than it is dealt with.
+// While links are slow and busy, they all work to one beat; see beat.go.
 package mesh
 
 import (
@@ -72,7 +73,7 @@ type Mesh struct {
 	dialer           proxy.ContextDialer
 	upload, download *rate.Limiter // nil if unlimited
 	lastID           atomic.Uint64
-	beat             beat
+	beat             *beat
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -84,8 +85,7 @@ type Mesh struct {
 
 // Listen opens this peer's port. Nothing is accepted until Start.
 func Listen(cfg Config) (*Mesh, error) {
-	m := &Mesh{cfg: cfg, upload: limiter(cfg.Upload), download: limiter(cfg.Download)}
-	m.beat.links, m.beat.round = map[*Link]struct{}{}, newRound()
+	m := &Mesh{cfg: cfg, upload: limiter(cfg.Upload), download: limiter(cfg.Download), beat: newBeat()}
 	var err error
 	if m.dialer, err = NewDialer(cfg.Proxy); err != nil {
 		return nil, err
@@ -142,17 +142,19 @@ func limiter(bytesPerSecond int64) *rate.Limiter {
 // Start begins to accept links.
 func (m *Mesh) Start() {
 	m.workers.Go(func() { m.beat.keep(m.ctx) })
-	m.workers.Go(func() {
-		for m.ctx.Err() == nil {
-			conn, err := m.listener.Accept()
-			if err != nil {
-				m.pause(50 * time.Millisecond) // most likely out of descriptors, for now
-				continue
-			}
-			m.admit(conn)
-			m.workers.Go(func() { m.accept(conn) })
+	m.workers.Go(m.listen)
+}
+
+func (m *Mesh) listen() {
+	for m.ctx.Err() == nil {
+		conn, err := m.listener.Accept()
+		if err != nil {
+			m.pause(50 * time.Millisecond) // most likely out of descriptors, for now
+			continue
 		}
-	})
+		m.admit(conn)
+		m.workers.Go(func() { m.accept(conn) })
+	}
 }
 
 func (m *Mesh) pause(d time.Duration) {

@@ -42,7 +42,9 @@ func (s *socket) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (s *socket) onBeat() bool { return s.mesh.beat.on.Load() && time.Since(s.born) > offBeatFor }
+func (s *socket) onBeat() bool {
+	return s.mesh.beat.on.Load() && time.Since(s.born) > s.mesh.beat.grace
+}
 
 // paced reads a socket at the mesh's beat, while there is one.
 type paced struct {
