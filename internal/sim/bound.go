@@ -71,7 +71,7 @@ func (p *process) checkBudget() {
 		return
 	}
 	depth := max(p.host.Depth, p.core.Status().Depth)
-	if depth > 1 && len(w.cfg.Liars) == 0 && b.rotted == 0 && !w.cfg.WrongHash {
+	if depth > 1 && len(w.cfg.Liars) == 0 && !p.host.record.everRotted && !w.cfg.WrongHash {
 		w.broke(ErrOverspent, p.host.id, "wants %d readers of each piece, though nobody lies", depth)
 	}
 	if b.allowed = p.allowance(depth); asked > b.allowed {

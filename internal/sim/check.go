@@ -18,7 +18,8 @@ import (
 type record struct {
 	saved   bitset.Set // pieces that it has called saved
 	rotten  bitset.Set // pieces whose bytes were changed behind its back
-	damaged bool       // and it has not finished since
+	// Unlike the rest, these two are never forgotten.
+	damaged, everRotted bool
 	doomed  bool       // its power is about to go
 
 	kept    bitset.Set // chunks that the vault served it long enough ago to be durable
@@ -48,6 +49,7 @@ func (r *record) forgive() {
 func (r *record) rotted(piece int) {
 	r.rotten.Add(piece)
 	r.saved.Remove(piece)
+	r.everRotted = true
 	r.budget.rotted++
 	r.budget.excused.Add(piece)
 }

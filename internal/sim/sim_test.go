@@ -166,8 +166,9 @@ func TestPowerLossAtAnyMoment(t *testing.T) {
 }
 
 func TestALateJoinerReadsOnlyItsSample(t *testing.T) {
-	seeds(t, 4, func(t *testing.T, seed uint64) {
-		c := Quiet(seed, rules[seed], 12, 768)
+	seeds(t, 12, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[seed%4], 12, 768)
+		c.Near *= 1 << seed / 16
 		c.Faults = []Fault{{Kind: Kill, For: time.Minute, Peers: []int{5}}}
 		r := run(t, c)
 		if reads, sample := r.Peers[5].Reads, len(protocol.Samples(r.Job, c.Key(5))); reads > int64(sample) {
