@@ -24,6 +24,8 @@ type signer struct {
 	enough bitset.Set
 	// provisional pieces have a claim that is good enough to pull them on.
 	provisional bitset.Set
+	// reached is, by piece, the greatest depth at which its claims would be enough.
+	reached []uint16
 
 	// unproven counts, by peer, the roots that it was the first to claim and that
 	// are not known to be true. Those are what a ledger pays most for.
@@ -31,7 +33,8 @@ type signer struct {
 }
 
 func (s *signer) init(pieces, peers int) {
-	*s = signer{mine: bitset.New(pieces), settled: bitset.New(pieces), enough: bitset.New(pieces), provisional: bitset.New(pieces), flushed: never,
+	*s = signer{mine: bitset.New(pieces), settled: bitset.New(pieces), enough: bitset.New(pieces), provisional: bitset.New(pieces),
+		reached: make([]uint16, pieces), flushed: never,
 		unproven: make([]int, peers)}
 }
 
@@ -177,17 +180,20 @@ func (p *Peer) reviewDepth(i int, f *file) {
 		claims++
 		ours = ours || root == held.root[i]
 	})
-	heard := claims
+	heard, reached := claims, claims
 	if 0 < claims && claims < f.depth {
 		for rank, peer := range p.order.Readers(i) {
 			if rank == f.depth-1 {
 				break
 			}
 			if p.excused(f, rank, peer) && (p.ledger.Convicted(peer) || p.ledger.ClaimBy(i, peer) == nil) {
-				heard++
+				if heard++; heard >= rank+2 {
+					reached = heard
+				}
 			}
 		}
 	}
+	s.reached[i] = uint16(reached)
 	was := s.enough.Has(i)
 	s.enough.Put(i, heard >= f.depth)
 	s.provisional.Put(i, claims > 0)
@@ -206,8 +212,10 @@ func (p *Peer) reviewDepth(i int, f *file) {
 // excused reports whether a reader counts towards a file's depth without a claim.
 // A forgery lasts only as deep as the faulty peers at the head of its piece's
 // order, so there is no need to replace those that are known, but for the last.
+// Peers suspect differently, so in a long stall they go by convictions alone.
 func (p *Peer) excused(f *file, rank, peer int) bool {
-	return rank < f.depth-1 && (p.ledger.Convicted(peer) || p.hints.suspect[peer] && !p.hints.cutOff)
+	guess := p.hints.suspect[peer] && !p.hints.cutOff && p.hints.stall < longStall
+	return rank < f.depth-1 && (p.ledger.Convicted(peer) || guess)
 }
 
 // inTurn calls f with each claim on a piece whose signer is next in its order.

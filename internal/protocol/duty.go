@@ -131,7 +131,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 	}
 	limit := p.job.Peers
 	if p.hints.cutOff {
-		limit = p.gate.ranks[f.class()]
+		limit = p.openRanks(i, f)
 	}
 	// Signing for what is held costs nothing and passes no gate, so it is only
 	// hints that keep a whole fleet from doing it at once.
@@ -208,7 +208,7 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 		return true, ""
 	case (!wantsClaims || s.sure.Has(i)) && !p.desperate() && p.onItsWay(i):
 		return true, ""
-	case p.job.Rule != job.Direct && !p.permits(f.class(), d.rank, chunks):
+	case p.job.Rule != job.Direct && !p.permits(i, f, d.rank, chunks):
 		return true, ""
 	case !p.affordable(chunks):
 		return true, fmt.Sprintf("this peer has used %d of its %d reads, and needs more unless others deliver; raise --max-reads to go on", r.spent, p.cfg.MaxReads)
@@ -257,7 +257,8 @@ func (p *Peer) mayPull(i int) bool {
 }
 
 // lookedAround holds the first reads back until the neighbours have said what
-// they have, so that a peer that comes late pays for nothing.
+// they have, so that a peer that comes late pays for nothing. After a pause its
+// links have said so once already, but long ago.
 func (p *Peer) lookedAround() bool {
 	r := &p.reader
 	if r.started && r.awake == never {
@@ -265,7 +266,7 @@ func (p *Peer) lookedAround() bool {
 	}
 	waited := p.now - r.awake
 	finishedAbroad := p.widenFinished()
-	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad) || waited < p.patience() && p.catchingUp()) {
+	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad || r.started) || waited < p.patience() && p.catchingUp()) {
 		return false
 	}
 	r.started, r.awake = true, never

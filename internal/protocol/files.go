@@ -112,6 +112,7 @@ func (p *Peer) hashed(e Hashed) {
 		f.verdict, f.depth = match, 1
 		p.files.unverified--
 		delete(p.files.mismatched, e.File)
+		p.endScrub(f)
 		for i := f.first; i < f.end; i++ {
 			p.learn(i, p.pieces.root[i])
 		}
@@ -154,6 +155,19 @@ func (p *Peer) reviewFile(n int) {
 			p.deepen(f)
 		}
 	}
+}
+
+// endScrub stops reading a file back, now that its hash has shown it to be intact.
+func (p *Peer) endScrub(f *file) {
+	s := &p.pieces
+	s.loadQueue = slices.DeleteFunc(s.loadQueue, func(i int) bool {
+		idle := f.first <= i && i < f.end && len(s.loads[i]) == 0
+		if idle {
+			delete(s.loads, i)
+			delete(s.awaited, i)
+		}
+		return idle
+	})
 }
 
 // aloneInDoubt reports whether a mismatch may be this peer's own. A disk that

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"maps"
+	"slices"
 
 	"mete/internal/bitset"
 	"mete/internal/dataset"
@@ -19,8 +20,10 @@ type gate struct {
 	lacking bitset.Set
 	byClass map[int]*quorum.Gate
 	// ranks is how many ranks are open, for each class that some file is in.
-	ranks  map[int]int
-	credit Credit
+	ranks map[int]int
+	// shallow is the same by depth, for the pieces that fall short even of that. See openRanks.
+	shallow []int
+	credit  Credit
 }
 
 // ofSeal is the class of the seal's table. No piece can be pulled without its page
@@ -46,9 +49,48 @@ func (p *Peer) updateGate() bool {
 	for class, n := range lacking {
 		ranks[class] = p.gateFor(class).Ranks(n)
 	}
-	changed := !maps.Equal(ranks, p.gate.ranks)
-	p.gate.ranks = ranks
+	shallow := p.shallowRanks()
+	changed := !maps.Equal(ranks, p.gate.ranks) || !slices.Equal(shallow, p.gate.shallow)
+	p.gate.ranks, p.gate.shallow = ranks, shallow
 	return changed
+}
+
+// openRanks is how many ranks of a piece's order may read it.
+//
+// Peers go deeper at different moments. One that is ahead lacks claims that the
+// others don't yet owe, so its gate may be shut to a read that they are waiting
+// for. In a long stall it therefore also reads what a shallower peer would.
+func (p *Peer) openRanks(i int, f *file) int {
+	open := p.gate.ranks[f.class()]
+	for depth := p.shortOf(i); depth < min(f.depth, len(p.gate.shallow)); depth++ {
+		open = max(open, p.gate.shallow[depth])
+	}
+	return open
+}
+
+// shortOf is the least depth at which a lacking piece of a file with a checksum would lack.
+func (p *Peer) shortOf(i int) int {
+	if !p.pieces.held.Has(i) {
+		return 1
+	}
+	return int(p.signer.reached[i]) + 1
+}
+
+func (p *Peer) shallowRanks() []int {
+	if p.files.deepest == 1 || p.hints.stall < longStall {
+		return nil
+	}
+	byDepth := make([]int, p.files.deepest)
+	for i := range p.gate.lacking.All() {
+		if depth := p.shortOf(i); depth < p.fileOf(i).depth {
+			byDepth[depth]++
+		}
+	}
+	for depth, lacking := 1, 0; depth < len(byDepth); depth++ {
+		lacking += byDepth[depth]
+		byDepth[depth] = p.gateFor(depth).Ranks(lacking)
+	}
+	return byDepth
 }
 
 func (p *Peer) gateFor(class int) *quorum.Gate {
@@ -102,7 +144,7 @@ func (p *Peer) initGate() {
 }
 
 // permits reports whether a read at this rank may start now.
-func (p *Peer) permits(class, rank, chunks int) bool {
+func (p *Peer) permits(i int, f *file, rank, chunks int) bool {
 	onCredit := p.now >= p.hints.rejoining && float64(p.reader.spent-p.reader.spotReads+int64(chunks)) <= p.credit()
-	return rank < p.gate.ranks[class] || onCredit
+	return rank < p.openRanks(i, f) || onCredit
 }

@@ -18,6 +18,7 @@ type notes struct {
 	judging  map[wire.NoteID]bool // evidence that is waiting for the vault's word
 
 	recapped time.Duration // when a link was last asked for its history
+	informed bool          // and one has answered
 
 	done       []*wire.Done // by peer
 	doneLog    []wire.NoteID
@@ -134,6 +135,7 @@ func (p *Peer) onRecap(l *link) {
 		f.recapGiven, f.told = true, 0
 		p.offerNotes(l)
 	}
+	p.send(l, &wire.Offer{}) // so that there is always an answer
 }
 
 func (p *Peer) offerNotes(l *link) {
@@ -156,6 +158,7 @@ func (p *Peer) offerNotes(l *link) {
 
 func (p *Peer) onOffer(l *link, m *wire.Offer) {
 	f := &l.notes
+	p.notes.informed = p.notes.informed || f.recapAsked && len(m.IDs) == 0
 	if len(f.backlog)+len(f.parked) < maxNoteBacklog {
 		f.backlog = append(f.backlog, m.IDs...)
 	} else {
@@ -261,7 +264,8 @@ func (p *Peer) askMoreNotes(l *link) {
 // catchingUp reports whether the neighbours have far more notes than this peer.
 func (p *Peer) catchingUp() bool {
 	return slices.ContainsFunc(p.mesh.links, func(l *link) bool {
-		return l.notes.window == noteWindow && len(l.notes.backlog)+len(l.notes.asked) > 0 && (l.finished || l.have.Count(0, p.pieces.count) > p.pieces.count/2)
+		more := len(l.notes.backlog)+len(l.notes.asked) > 0 || p.job.Rule.Signed() && !p.notes.informed
+		return l.notes.window == noteWindow && more && (l.finished || l.have.Count(0, p.pieces.count) > p.pieces.count/2)
 	})
 }
 

@@ -16,11 +16,11 @@ import (
 
 // A record is what the checkers remember of a host since its disk was last damaged.
 type record struct {
-	saved   bitset.Set // pieces that it has called saved
-	rotten  bitset.Set // pieces whose bytes were changed behind its back
+	saved  bitset.Set // pieces that it has called saved
+	rotten bitset.Set // pieces whose bytes were changed behind its back
 	// Unlike the rest, these two are never forgotten.
 	damaged, everRotted bool
-	doomed  bool       // its power is about to go
+	doomed              bool // its power is about to go
 
 	kept    bitset.Set // chunks that the vault served it long enough ago to be durable
 	pending [2][]int64 // the rest: since the last sync, and since the one before

@@ -21,7 +21,7 @@ type mutant struct {
 }
 
 var mutants = []mutant{
-	{"no gate", "protocol/gate.go", "return rank < p.gate.ranks[class] || onCredit", "return true || onCredit",
+	{"no gate", "protocol/gate.go", "return rank < p.openRanks(i, f) || onCredit", "return true || onCredit",
 		"sim.TestAStarvedPeerStaysWithinTheGate", ErrOverspent.Error()},
 	{"every rank open", "protocol/gate.go", "p.gateFor(class).Ranks(n)", "p.job.Peers + 0*n",
 		"sim.TestACutOffMinorityReadsLittle", ErrOverspent.Error()},
@@ -40,9 +40,9 @@ var mutants = []mutant{
 		"sim.TestDamagedDisksAreRepaired", ErrWrongBytes.Error()},
 
 	{"quorum one short", "ledger/ledger.go", "least = min(least, need-votes)", "least = min(least, need-1-votes)",
-		"sim.TestColludersAheadOfAllHonestReaders", ErrWrongBytes.Error()},
+		"sim.TestColludersAheadOfAllHonestReaders", "wrong bytes"},
 	{"as many backers as liars", "ledger/ledger.go", "l.convicts, 0) + 1 - backers", "l.convicts, 0) - backers",
-		"sim.TestColludersAheadOfAllHonestReaders", ErrWrongBytes.Error()},
+		"sim.TestColludersAheadOfAllHonestReaders", "wrong bytes"},
 	{"a convicted claimant counted twice in a prefix", "ledger/ledger.go", "} else if l.marked[peer] {", "}\nif l.marked[peer] {",
 		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
 	{"a convicted claimant counted as a backer", "ledger/ledger.go", "if !l.Convicted(int(peer)) {", "if true {",
@@ -75,6 +75,8 @@ var mutants = []mutant{
 		"sim.TestTheGateOpensForAMissingPageOfTheSeal", ErrStuck.Error()},
 	{"an untried link never rescues", "protocol/rescue.go", "l.flow.latency > 0 && other", "other",
 		"sim.TestTheOnlyLinkEverTriedIsNotTheMeasureOfAll", ErrStuck.Error()},
+	{"only the gate of its own depth", "protocol/gate.go", "open = max(open, p.gate.shallow[depth])", "",
+		"protocol.TestAPeerThatIsAheadStillReadsWhatTheOthersWaitFor", "never read"},
 	{"no doubts kept for the end", "protocol/doubt.go", "allowed += maxDoubts", "",
 		"sim.TestFalseDoubtsDoNotHideAWrongSeal", ErrStuck.Error()},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
