@@ -146,7 +146,7 @@ func (p *Peer) pick(l *link, count int) []int {
 	}
 	// With a checksum to compute, go through the file in waves; otherwise anywhere.
 	words, waves := len(s.wanted), 1
-	if p.files.unverified > 0 && xPick != 3 {
+	if p.files.unverified > 0 {
 		waves = max(min(hashWindows, p.pieces.count/(2*p.job.Peers)), 1)
 	}
 	var picks []int
@@ -188,13 +188,7 @@ func (p *Peer) pickAmong(l *link, from, to int, picks []int, count, classes int)
 		case far:
 			offered &= (l.fresh[w] | s.overdue[w]) &^ once
 		}
-		if xPick == 1 {
-			once, twice = 0, 0
-		}
 		sole := offered &^ once
-		if xPick == 2 {
-			l.fresh[w] &= map[bool]uint64{true: ^uint64(0)}[l.distance == far]
-		}
 		for c, word := range [...]uint64{sole & l.fresh[w], sole &^ l.fresh[w], offered & once &^ twice, offered & twice} {
 			// Rotated, or every peer would favour the same end of each word.
 			for word = bits.RotateLeft64(word, -turn); word != 0 && len(s.classes[c]) < count; word &= word - 1 {

@@ -59,7 +59,7 @@ func (p *Peer) sendPiece(l *link, i int) {
 func (p *Peer) paceUplink(elapsed time.Duration) {
 	u, links := &p.uplink, p.mesh.links
 	switch out, in := p.queues(); {
-	case xPick == 4 || p.complete:
+	case p.complete:
 		u.limit = 0
 	case out > bloated && out > 3*in && u.rate > 0 && p.now-u.cut > 4*time.Second:
 		// The queue is full, so the rate is the capacity. Go well below it, to drain.

@@ -1,0 +1,41 @@
+# Stragglers and thin uplinks
+
+All runs are the referee's, with fewer peers so that they fit an idle 8-core machine, at the same rates and sizes. Each figure is one run.
+
+## Thin uplinks
+**The problem.** On `uneven-links`, peers with 16 Mbit/s down and 1 up took 3.02 times their floor. Their neighbours kept the uplink's queue full, 1.5 s of it,
+and their own requests and acknowledgements waited behind it.
+
+| Tried | Worst over floor |
+|---|---|
+| A window that allows for the delay of requests (in the baseline) | 3.02 (200 peers) |
+| Serve more slowly when *every* link reports a queue, and the peer receives twice what it sends | 1.64 to 1.67 (80 peers) |
+| And tell neighbours to ask only for the peer's own pieces, each once (`a22b2a6`) | 1.55 (120 peers) |
+| Go by the *median* link against the queue coming in, cut to a quarter, and keep a thin peer's links (`5e7bbde`) | 1.37 with cubic, 1.48 with BBR (120); 1.30 (160) |
+| And stragglers widen their windows (`777f6a0`) | 1.21 to 1.27 (160) |
+
+Fewer peers means a larger share to send through the thin link, so the rows with small fleets are the harder ones.
+
+**Wrong guesses.** A link made while the queue is full takes the queue for its round trip, and reports none, so the least over all links never rose. The test
+"receives twice what it sends" failed because the queue itself choked the download; one peer needed 23 s to notice. Cutting to 60% took five seconds to drain anything. And neighbours
+dropped a thin peer as useless, which took away half of its sources.
+
+## Stragglers
+**The problem.** Uplinks are full all night, so a peer that falls behind stays behind. On `quiet` with 80 peers the median took 1.08 and the worst 1.13 to 1.19.
+
+A flow's part of a busy uplink is in proportion to what it keeps queued there. So a peer that trails its neighbours by a second doubles that.
+
+| Rings | Queued per link | Scaling | Median | Worst |
+|---|---|---|---|---|
+| 3 | 32 KB | none | 1.08, 1.08 | 1.13, 1.19 |
+| 3 | 32 KB | 0.7 to 2 | 1.15 | 1.16 |
+| 3 | 32 KB | 0.6 to 2, twice as steep | 1.24 | 1.25 |
+| 3 | 32 KB | 1 to 2 | 1.11 | 1.13 |
+| 4 | 32 KB | 1 to 2 | 1.13 | 1.18 |
+| 4 | 24 KB | none | 1.06 | 1.16 |
+| 4 | 24 KB | 0.7 to 2 | 1.07 | 1.09 |
+| 4 | 20 KB | 1 to 2 | 1.08 | 1.09 |
+| 5 | 16 KB | 1 to 2 | 1.07 | 1.09 |
+
+Scaling gives up a point or two at the median for seven at the worst, and the job ends with the worst. Making leaders *shrink* their windows looked fair and
+was the mistake: below two pieces a link idles for a round trip after each. And the windows together must fit the link's queue, 200 KB here.
