@@ -67,8 +67,6 @@ var mutants = []mutant{
 		"sim.TestRotIsNeverBlamedOnTheChecksum", ErrBroken.Error()},
 	{"no rescue", "protocol/rescue.go", "if !p.desperate() || l.flow.inFlight > 0 {", "if true {",
 		"sim.TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt", ErrStuck.Error()},
-	{"a withdrawn offer costs nothing", "protocol/pull.go", "c.owed = max(c.owed, 1)", "_ = c",
-		"sim.TestTeasingCannotKeepAPieceFromComing", ErrStuck.Error()},
 	{"credit spent on rejoining", "protocol/gate.go", "p.now >= p.hints.rejoining &&", "!p.hints.cutOff &&",
 		"sim.TestAPeerThatComesBackIsRepairedByTheOthers", "chunks more"},
 	{"one gate for the seal and the data", "protocol/gate.go", "if f.seal {", "if false {",

@@ -94,11 +94,14 @@ func TestTheGateOpensForAMissingPageOfTheSeal(t *testing.T) {
 	run(t, c)
 }
 
-// Each peer is alone in its region, so nothing is hedged. At the liar's pace the night would take minutes.
+// Each peer is alone in its region, so nothing is hedged, and the late one may
+// happen to ask the liar for everything.
 func TestTheOnlyLinkEverTriedIsNotTheMeasureOfAll(t *testing.T) {
-	seeds(t, 8, func(t *testing.T, seed uint64) {
+	seeds(t, 20, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Seal, 5, 160)
-		c.Regions, c.PieceChunks, c.Liars, c.Behaviours, c.Limit = 5, 1, []int{3}, []string{"trickle"}, 100*time.Second
+		c.Regions, c.PieceChunks, c.Declaration.Beta, c.Declaration.Liars = 5, 1, 0.25, 0.25
+		c.Liars, c.Behaviours, c.Limit = []int{3}, []string{"trickle"}, 45*time.Second
+		c.Faults = []Fault{{Kind: Kill, For: 10 * time.Second, Peers: []int{0}}}
 		run(t, c)
 	})
 }
