@@ -26,7 +26,7 @@ bill() { "$mete" vault meter "$work/meter" | tr -d ' \n' | grep -o '"p0":{"chunk
 peak() { grep VmHWM "/proc/${pids[$1]}/status"; }
 
 for i in "${!folders[@]}"; do start "$i"; done
-until grep -q 'percent=[5-9][0-9]' "$work/log0"; do sleep 1; done
+until grep -qs 'percent=[5-9][0-9]' "$work/log0"; do sleep 1; done
 echo "p0 before the kill: $(peak 0)"
 kill -KILL "${pids[0]}"
 sleep 2

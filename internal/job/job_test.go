@@ -1,0 +1,83 @@
+package job
+
+import (
+	"slices"
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+func TestChoose(t *testing.T) {
+	bare := []dataset.File{{Size: 1}}
+	summed := []dataset.File{{Size: 1}, {Size: 1, Checksum: dataset.Checksum{Algorithm: dataset.SHA256, Sum: "00"}}}
+	crashes, liars, half := Declaration{Beta: 0.9}, Declaration{Byzantine: true, Beta: 0.49}, Declaration{Byzantine: true, Beta: 0.5, Liars: 0.01}
+	for _, c := range []struct {
+		d         Declaration
+		files     []dataset.File
+		sealed    bool
+		pin, want Rule // no want: refused
+	}{
+		{crashes, summed, true, "", Crash},
+		{liars, summed, true, "", Seal},
+		{liars, summed, false, "", Checksum},
+		{liars, bare, false, "", Quorum},
+		{half, summed, true, "", Direct},
+		{liars, summed, true, Quorum, Quorum},
+		{crashes, bare, false, Direct, Direct},
+		{liars, summed, true, Crash, ""},
+		{liars, bare, false, Checksum, ""},
+		{liars, summed, false, Seal, ""},
+		{half, summed, true, Seal, ""},
+		{liars, bare, false, "fast", ""},
+	} {
+		if got, _, err := Choose(c.d, c.files, c.sealed, c.pin); got != c.want || (err != nil) != (c.want == "") {
+			t.Errorf("Choose(%+v, %d files, sealed %t, %q) = %q, %v; want %q", c.d, len(c.files), c.sealed, c.pin, got, err, c.want)
+		}
+	}
+}
+
+// A signature from one job must mean nothing in another, so every field counts.
+func TestEveryTermChangesTheID(t *testing.T) {
+	base := Spec{Peers: 100, Files: []dataset.File{{Name: "a", Size: 1e6, Version: "1"}}, ChunkSize: 100, PieceChunks: 4,
+		Rule: Quorum, Declaration: Declaration{Byzantine: true, Beta: 0.3, Liars: 0.2, Risk: 1e-9}}
+	seen := map[dataset.Hash]string{}
+	for name, change := range map[string]func(*Spec){
+		"nothing":  func(*Spec) {},
+		"roster":   func(s *Spec) { s.Roster[0]++ },
+		"peers":    func(s *Spec) { s.Peers++ },
+		"name":     func(s *Spec) { s.Files[0].Name = "b" },
+		"size":     func(s *Spec) { s.Files[0].Size++ },
+		"version":  func(s *Spec) { s.Files[0].Version = "2" },
+		"checksum": func(s *Spec) { s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.MD5, Sum: "00"} },
+		"chunk":    func(s *Spec) { s.ChunkSize++ },
+		"piece":    func(s *Spec) { s.PieceChunks++ },
+		"rule":     func(s *Spec) { s.Rule = Checksum },
+		"beta":     func(s *Spec) { s.Declaration.Beta = 0.31 },
+		"liars":    func(s *Spec) { s.Declaration.Liars = 0.21 },
+		"risk":     func(s *Spec) { s.Declaration.Risk = 1e-8 },
+		"seed":     func(s *Spec) { s.Seed = "x" },
+	} {
+		s := base
+		s.Files = slices.Clone(base.Files)
+		change(&s)
+		j, err := New(s)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		if other, ok := seen[j.ID]; ok {
+			t.Errorf("changing %s gives the same job as changing %s", name, other)
+		}
+		seen[j.ID] = name
+	}
+}
+
+func TestFaultyPeersAreCountedExactly(t *testing.T) {
+	for _, c := range []struct {
+		share       float64
+		peers, want int
+	}{{0.29, 100, 29}, {0.375, 800, 300}, {0.3, 3, 0}, {0.4999999999999, 10, 4}, {0.9999999999999, 10, 9}} {
+		if got := fraction(c.share, c.peers); got != c.want {
+			t.Errorf("%v of %d is %d, want %d", c.share, c.peers, got, c.want)
+		}
+	}
+}
