@@ -142,6 +142,23 @@ func TestANewLinkIsToldOldNotesOnlyIfItAsks(t *testing.T) {
 	}
 }
 
+func TestAStallBlamesThoseWhosePiecesAreMissing(t *testing.T) {
+	r := newRig(t, job.Checksum, 16, 256, nil)
+	l := r.join(1)
+	for i := range 256 {
+		if peer := r.readerOf(i, 0); peer != 0 {
+			r.relay(l, peer, wire.Claim{Piece: i, Root: r.job.Root(i, r.piece(i))})
+			if peer < 13 {
+				r.say(l, &wire.Have{Runs: []wire.Run{{From: i, To: i + 1}}})
+			}
+		}
+	}
+	r.run(11*time.Second, func() { r.serve(l, r.piece); r.allAlive(l) })
+	if got := r.Status().Suspects; !slices.Equal(got, []int{13, 14, 15}) {
+		t.Errorf("suspects %v, not the three that signed and gave nothing", got)
+	}
+}
+
 // mismatched returns a peer that holds every piece, one of them forged by its first reader.
 func mismatched(t *testing.T) (r *rig, l LinkID) {
 	r = newRig(t, job.Checksum, 16, 256, nil)
