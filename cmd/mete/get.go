@@ -47,7 +47,7 @@ type peerFlags struct {
 	upload, download             byteRate
 	patience                     time.Duration
 	nice                         int
-	maxReads                     int64
+	maxReads, overdraft          int64
 }
 
 func (p *peerFlags) register(f *pflag.FlagSet) {
@@ -59,6 +59,7 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&p.credentials, "credentials", "", "a `file` with the vault's credentials")
 	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long another peer may lag before it is suspected")
 	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one job (default no ceiling)")
+	f.Int64Var(&p.overdraft, "overdraft", 0, "when more peers are gone than --beta allows, read up to this many `chunks` rather than wait")
 	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB")
 	f.Var(&p.download, "download-limit", "the most to take from peers each second")
 	f.IntVar(&p.nice, "nice", 10, "run at this `niceness`, up to 19, so that the machine's real work comes first; 0 leaves scheduling alone")
@@ -81,7 +82,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 		return cfg, terms, err
 	}
 	background.Enter(ctx, p.nice)
-	cfg = node.Config{Out: p.out, Patience: p.patience, MaxReads: p.maxReads}
+	cfg = node.Config{Out: p.out, Patience: p.patience, MaxReads: p.maxReads, Overdraft: p.overdraft}
 	cfg.Network.Listen, cfg.Network.Proxy = p.listen, p.proxy
 	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
 	if cfg.Roster, err = fleet.Load(p.fleet); err != nil {

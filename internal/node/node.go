@@ -48,9 +48,10 @@ type Config struct {
 	Out     string
 	Network mesh.Network
 
-	Patience time.Duration
-	Linger   time.Duration // after done
-	MaxReads int64
+	Patience  time.Duration
+	Linger    time.Duration // after done
+	MaxReads  int64
+	Overdraft int64
 
 	Log *slog.Logger
 	// Report is told of each Event, one at a time.
@@ -107,7 +108,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	recovered.Reads += cfg.Reads
-	core := protocol.Config{Job: j, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads}
+	core := protocol.Config{Job: j, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads, Overdraft: cfg.Overdraft}
 	kept := depot.New(st, recovered, &core)
 	n.disk, n.vault = newDisk(n, kept), newVault(n, kept)
 

@@ -28,7 +28,9 @@ type Config struct {
 
 	Patience time.Duration // how long another peer may lag before it is suspected
 	MaxReads int64         // chunks; 0 is no ceiling
-	Seed     [32]byte      // for choices that need not be the same twice
+	// Overdraft is how many chunks a stalled peer may have read before it heeds the gate again.
+	Overdraft int64
+	Seed      [32]byte // for choices that need not be the same twice
 	// Verify stands in for ed25519.Verify, if not nil, so that a simulated fleet can share its verdicts.
 	Verify func(key ed25519.PublicKey, message, signature []byte) bool
 

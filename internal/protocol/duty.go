@@ -130,7 +130,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 		return duty{}, false // give the neighbours their chance first
 	}
 	limit := p.job.Peers
-	if p.hints.cutOff {
+	if p.hints.cutOff && !p.overdrawing() {
 		limit = p.openRanks(i, f)
 	}
 	// Signing for what is held costs nothing and passes no gate, so it is only
@@ -178,7 +178,8 @@ func (p *Peer) read() {
 	}
 	reason, kept := "", 0
 	for n, d := range r.queue {
-		if len(r.active) >= r.parallel {
+		// Each link has at most one piece on its way to the disk. Any more are reads that a slow disk has yet to take.
+		if len(r.active) >= r.parallel || len(r.storing) > len(p.mesh.links)+r.parallel {
 			kept += copy(r.queue[kept:], r.queue[n:])
 			break
 		}
@@ -324,7 +325,7 @@ func (p *Peer) explainWait(reason string) {
 		reason = ""
 	case reason == "" && h.stall >= 2 && h.suspects > p.job.Faulty:
 		reason = fmt.Sprintf("more than the %d peers that --beta allows seem to be gone, or this peer is cut off from them; "+
-			"it waits rather than run up the bill. To go on without them, restart the fleet with a higher --beta, or this peer with --rule direct", p.job.Faulty)
+			"it waits rather than run up the bill. To go on without them, restart it with --overdraft %d, which lets it read the rest itself", p.job.Faulty, p.job.Layout.Chunks()+r.spotReads)
 	}
 	if reason != "" && reason != r.waiting {
 		p.emit(Waiting{reason})

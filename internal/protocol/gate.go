@@ -146,5 +146,10 @@ func (p *Peer) initGate() {
 // permits reports whether a read at this rank may start now.
 func (p *Peer) permits(i int, f *file, rank, chunks int) bool {
 	onCredit := p.now >= p.hints.rejoining && float64(p.reader.spent-p.reader.spotReads+int64(chunks)) <= p.credit()
-	return rank < p.openRanks(i, f) || onCredit
+	return rank < p.openRanks(i, f) || onCredit || p.overdrawing()
+}
+
+// overdrawing reports whether the operator has let this peer go on where the gate would have it wait.
+func (p *Peer) overdrawing() bool {
+	return p.hints.stall >= 1 && p.reader.spent < p.cfg.Overdraft
 }
