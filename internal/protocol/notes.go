@@ -38,7 +38,8 @@ type noteFlow struct {
 	parked  []noteRequest // offered while another link was being asked
 	asked   []noteRequest
 	window  int
-	skipped bool // some offers were dropped, or their answers were
+	latency time.Duration // from request to note
+	skipped bool          // some offers were dropped, or their answers were
 }
 
 type noteRequest struct {
@@ -178,21 +179,25 @@ func (p *Peer) theyHave(l *link, id wire.NoteID) {
 }
 
 // fetchNotes slows down a link that is late with its answers, and looks again at
-// the offers that were parked. None waits longer than noteTimeout on other links,
-// or liars could take turns in promising a note.
+// the offers that were parked. None waits on other links much longer than this one
+// takes to answer, or liars could take turns in promising a note.
 func (p *Peer) fetchNotes(l *link) {
 	f := &l.notes
 	for n, r := range f.asked {
 		if p.now-r.at > noteTimeout && !r.late {
-			p.releaseNote(l, r.id)
 			f.asked[n].late, f.window = true, max(f.window/2, 1)
 		}
 		f.skipped = f.skipped || p.now-r.at > longestWait
 	}
-	f.asked = slices.DeleteFunc(f.asked, func(r noteRequest) bool { return p.now-r.at > longestWait })
+	f.asked = slices.DeleteFunc(f.asked, func(r noteRequest) bool {
+		if p.now-r.at > longestWait {
+			p.releaseNote(l, r.id)
+		}
+		return p.now-r.at > longestWait
+	})
 	var due []wire.NoteID
 	f.parked = slices.DeleteFunc(f.parked, func(r noteRequest) bool {
-		return len(f.asked) < f.window && !p.considerNote(l, r.id, p.now-r.at < noteTimeout, &due)
+		return len(f.asked) < f.window && !p.considerNote(l, r.id, p.now-r.at < max(noteTimeout, 4*f.latency), &due)
 	})
 	if len(due) > 0 {
 		p.send(l, &wire.WantNotes{IDs: due})
@@ -217,18 +222,18 @@ func (p *Peer) askNotes(l *link) {
 
 // considerNote adds an offered note to those to ask for, drops it, or says to wait with it.
 func (p *Peer) considerNote(l *link, id wire.NoteID, patient bool, ask *[]wire.NoteID) (wait bool) {
-	f := &l.notes
+	f, asked := &l.notes, p.notes.fetching[id]
 	switch kind, signer := ledger.Subject(id); {
 	case !p.needs(id):
 		p.theyHave(l, id)
 	case kind == ledger.ClaimsNote && !p.withinQuota(signer):
 		f.skipped = true
-	case p.notes.judging[id] || patient && p.notes.fetching[id] != nil:
+	case p.notes.judging[id]:
 		return true
+	case patient && asked != nil && (asked.notes.window > 1 || f.latency > noteTimeout/4):
+		return true // a quick link does not wait on one that has stopped answering
 	default:
-		if f.window == noteWindow { // nobody waits on a link that has been late
-			p.notes.fetching[id] = l
-		}
+		p.notes.fetching[id] = l
 		f.asked = append(f.asked, noteRequest{id: id, at: p.now})
 		*ask = append(*ask, id)
 	}
@@ -245,6 +250,7 @@ func (p *Peer) answered(l *link, id wire.NoteID) (r noteRequest, ok bool) {
 	r = f.asked[at]
 	f.asked = slices.Delete(f.asked, at, at+1)
 	f.window = min(f.window+1, noteWindow)
+	f.latency += (p.now - r.at - f.latency) / 8
 	p.releaseNote(l, id)
 	return r, true
 }

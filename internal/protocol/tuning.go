@@ -8,7 +8,7 @@ import "time"
 // Links.
 const (
 	nearRings    = 4  // a peer dials one neighbour on each, and is dialled by about as many
-	maxInbound   = 32 // beyond this, a newcomer replaces the idlest
+	maxInbound   = 32 // beyond this, a newcomer replaces one; see makeRoom
 	maxDials     = 12
 	maxLeases    = 4  // links outside the rings made to dispute, and as many to explore
 	smallRegion  = 16 // a region under 1/16 of the fleet is sent no exports; it fetches for itself
