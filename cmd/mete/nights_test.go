@@ -177,22 +177,29 @@ func TestThreeNights(t *testing.T) {
 	}
 }
 
-// A rollover that leaves a half-synced file as it was must not pay for that half again.
+// A rollover that leaves a half-synced file as it was must not pay for that half
+// again, even though the other file's size changes where the pieces are cut.
 func TestRolloverKeepsWhatWasSaved(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.put("big", 1_000_000, "")
-	s.put("last", 1000, "")
-	v := s.vault(vault.Config{})
-	v.holdAfter(16)
-	s.start("p0", "agent", v.url("p0"), "--every", "50ms", "--settle", "0s")
-	s.peers["p0"].await(t, `"saved"`, 1)
-	s.put("last", 1000, "second")
-	s.peers["p0"].await(t, `"event":"start"`, 2)
-	v.resume()
-	s.reach(s.names)
-	if _, _, byFile := v.takeBill(); byFile["big"] != 1000 {
-		t.Errorf("read %v", byFile)
+	for name, last := range map[string]struct{ was, is int }{
+		"same pieces": {1000, 1000}, "larger pieces": {1000, 3_500_000}, "smaller pieces": {600_000, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1)
+			s.put("big", 1_000_000, "")
+			s.put("last", last.was, "")
+			v := s.vault(vault.Config{})
+			v.holdAfter(16)
+			s.start("p0", "agent", v.url("p0"), "--every", "50ms", "--settle", "0s")
+			s.peers["p0"].await(t, `"saved"`, 1)
+			s.put("last", last.is, "second")
+			s.peers["p0"].await(t, `"event":"start"`, 2)
+			v.resume()
+			s.reach(s.names)
+			if _, _, byFile := v.takeBill(); byFile["big"] != 1000 {
+				t.Errorf("read %v", byFile)
+			}
+		})
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 const (
 	protocolRecord = 'p'
 	chunkRecord    = 'c' // the chunk's number in 8 bytes, then its data
+	remnantRecord  = 'r'
 )
 
 // A Depot is what one peer keeps of one job.
@@ -28,6 +29,8 @@ type Depot struct {
 	*store.Store
 	job  *job.Job
 	sums *digest.Files
+
+	remnants map[int][]remnant // by piece; fixed once New returns
 
 	mu sync.Mutex
 	// unchecked pieces were recovered, and are not called saved until they are hashed.
@@ -43,7 +46,7 @@ type Depot struct {
 // New takes over a store that was just opened, and tells cfg what earlier runs left in it.
 func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
 	d := &Depot{Store: s, job: cfg.Job, sums: digest.New(cfg.Job.Layout), unchecked: map[int]store.Piece{},
-		reads: r.Reads, active: map[int]*Reading{}, parts: r.Parts, chunks: map[int64][]byte{}}
+		reads: r.Reads, active: map[int]*Reading{}, parts: r.Parts, chunks: map[int64][]byte{}, remnants: map[int][]remnant{}}
 	s.SetReads(d.reads)
 	cfg.Reads = d.reads
 	for _, p := range r.Pieces {
@@ -56,6 +59,8 @@ func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
 			cfg.Records = append(cfg.Records, record[1:])
 		case len(record) > 9 && record[0] == chunkRecord:
 			d.chunks[int64(binary.BigEndian.Uint64(record[1:]))] = record[9:]
+		case len(record) > 0 && record[0] == remnantRecord:
+			d.recoverRemnant(record[1:])
 		}
 	}
 	return d

@@ -59,12 +59,21 @@ func (d *Depot) End(r *Reading) {
 }
 
 // Missing returns the next range of r.Data to ask the vault for, around the
-// chunks that spot checks have paid for. It is empty once the piece is whole.
+// chunks that spot checks or an earlier job have paid for. It is empty once the piece is whole.
 func (d *Depot) Missing(r *Reading) (from, to int) {
+	if int(r.arrived.Load()) == len(r.Data) {
+		return len(r.Data), len(r.Data)
+	}
+	salvaged := d.salvage(r.Piece)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	first, size := d.job.Layout.Piece(r.Piece).FirstChunk, d.job.ChunkSize
-	known := func(offset int) []byte { return d.chunks[first+int64(offset/size)] }
+	known := func(offset int) []byte {
+		if chunk := salvaged[offset]; chunk != nil {
+			return chunk
+		}
+		return d.chunks[first+int64(offset/size)]
+	}
 	for from = int(r.arrived.Load()); from < len(r.Data) && known(from) != nil; {
 		from += copy(r.Data[from:], known(from))
 	}
@@ -80,6 +89,9 @@ func (d *Depot) Chunk(chunk int64) []byte {
 	piece, index := d.job.Layout.Locate(chunk)
 	from := index * d.job.ChunkSize
 	to := from + d.job.Layout.Chunk(chunk).Size
+	if salvaged := d.salvage(piece)[from]; salvaged != nil {
+		return salvaged
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if part := d.parts[piece]; len(part) >= to {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/store"
@@ -170,7 +171,16 @@ func (b *bequest) rehash(first, end int) error {
 	for piece := first; piece < end; piece++ {
 		at := layout.Piece(piece)
 		from, to := at.Offset-start, at.Offset-start+int64(at.Size)
-		if b.held[piece] || slices.Contains(intact[from/oldSize:(to-1)/oldSize+1], false) {
+		if b.held[piece] {
+			continue
+		}
+		if slices.Contains(intact[from/oldSize:(to-1)/oldSize+1], false) {
+			whole := func(first, end int) bool {
+				return !slices.Contains(intact[(from+int64(first))/oldSize:(from+int64(end)-1)/oldSize+1], false)
+			}
+			if err := b.keepRemnants(piece, buf[from:to], whole); err != nil {
+				return err
+			}
 			continue
 		}
 		p := store.Piece{Index: piece, Root: b.job.Root(piece, buf[from:to]), Settled: true}
@@ -180,6 +190,29 @@ func (b *bequest) rehash(first, end int) error {
 			return err
 		}
 		b.held[piece] = true
+	}
+	return nil
+}
+
+// keepRemnants keeps the runs of intact chunks in a piece that the donor, which cut
+// the file differently, has only part of.
+func (b *bequest) keepRemnants(piece int, data []byte, intact func(from, to int) bool) error {
+	size := b.job.ChunkSize
+	for from := 0; from < len(data); from += size {
+		to := from
+		for to < len(data) && intact(to, min(to+size, len(data))) {
+			to = min(to+size, len(data))
+		}
+		if to == from {
+			continue
+		}
+		if !b.linked {
+			if err := b.store.WriteRemnant(piece, from, data[from:to]); err != nil {
+				return err
+			}
+		}
+		depot.KeepRemnant(b.store, piece, from, data[from:to])
+		from = to
 	}
 	return nil
 }

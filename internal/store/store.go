@@ -129,6 +129,14 @@ func (s *Store) WritePiece(p Piece, data []byte) error {
 	return nil
 }
 
+// WriteRemnant puts bytes at an offset in a piece that the store does not hold,
+// and still won't. They are durable after the next Sync.
+func (s *Store) WriteRemnant(piece, offset int, data []byte) error {
+	at := s.layout.Piece(piece)
+	at.Offset, at.Size = at.Offset+int64(offset), len(data)
+	return explain(s.write(at, data))
+}
+
 func (s *Store) write(at dataset.Piece, data []byte) error {
 	h, err := s.files.acquire(at.File, true)
 	if err != nil {
