@@ -1,0 +1,122 @@
+// Audit holds a build of mete to docs/promises.md, from the outside.
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/semaphore"
+
+	"mete/internal/audit"
+)
+
+func main() {
+	root := &cobra.Command{Use: "audit", Short: "Hold a build of mete to its promises", SilenceUsage: true}
+	root.AddCommand(runCommand(), serveCommand(), watchCommand())
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if root.ExecuteContext(ctx) != nil {
+		os.Exit(1)
+	}
+}
+
+type series struct {
+	program, folder       string
+	first                 uint64
+	fleets, peers, atOnce int
+
+	mu     sync.Mutex
+	failed int
+	counts map[string]int
+}
+
+func runCommand() *cobra.Command {
+	s := series{counts: map[string]int{}}
+	cmd := &cobra.Command{
+		Use:   "run PROGRAM FOLDER",
+		Short: "Run fleets under random faults on this machine; those that break a promise stay in FOLDER",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s.program, s.folder = args[0], args[1]
+			return s.run(cmd.Context())
+		},
+	}
+	f := cmd.Flags()
+	f.Uint64Var(&s.first, "seed", 0, "the first fleet's seed; its last digit picks the rule")
+	f.IntVar(&s.fleets, "fleets", 200, "how many fleets")
+	f.IntVar(&s.peers, "peers", 0, "the size of each (default 4 to 32)")
+	f.IntVar(&s.atOnce, "at-once", 800, "how many peers may run at once")
+	return cmd
+}
+
+func (s *series) run(ctx context.Context) error {
+	var long, short []audit.Night
+	for i := range uint64(s.fleets) {
+		if n := audit.Draw(s.first+i, s.peers); audit.HasLongPause(n.Seed) {
+			long = append(long, n)
+		} else {
+			short = append(short, n)
+		}
+	}
+	room := semaphore.NewWeighted(int64(s.atOnce))
+	var running sync.WaitGroup
+	for _, n := range append(long, short...) {
+		size := int64(min(len(n.Peers), s.atOnce))
+		if room.Acquire(ctx, size) != nil {
+			break
+		}
+		running.Go(func() {
+			defer room.Release(size)
+			s.runOne(ctx, n)
+		})
+		time.Sleep(200 * time.Millisecond) // so that they do not all shake hands at once
+	}
+	running.Wait()
+	printCounts(s.counts)
+	if s.failed > 0 {
+		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets, s.folder)
+	}
+	fmt.Printf("all %d fleets kept every promise\n", s.fleets)
+	return ctx.Err()
+}
+
+func (s *series) runOne(ctx context.Context, n audit.Night) {
+	began, folder := time.Now(), filepath.Join(s.folder, fmt.Sprintf("%d-of-%d", n.Seed, len(n.Peers)))
+	verdict, err := audit.Run(ctx, n, s.program, folder)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counts["fleets under "+n.Rule]++
+	s.counts["peers"] += len(n.Peers)
+	for what, count := range verdict.Counts {
+		s.counts[what] += count
+	}
+	shares := float64(verdict.MostReads) * (1 - n.Beta) * float64(len(n.Peers)) / float64(n.Chunks)
+	fmt.Printf("%v: %.0fs, at most %.1f shares\n", n, time.Since(began).Seconds(), shares)
+	for _, v := range verdict.Violations {
+		fmt.Printf("  BROKEN %d %v\n", n.Seed, v)
+	}
+	if err != nil {
+		fmt.Printf("  NOT RUN %d: %v\n", n.Seed, err)
+	}
+	if err != nil || len(verdict.Violations) > 0 {
+		s.failed++
+	} else {
+		os.RemoveAll(folder)
+	}
+}
+
+func printCounts(counts map[string]int) {
+	for _, what := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%9d %s\n", counts[what], what)
+	}
+}

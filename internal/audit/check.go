@@ -1,0 +1,281 @@
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A Promise is one of those in docs/promises.md.
+type Promise string
+
+// The promises that a record can break.
+const (
+	ExactCopy     Promise = "exact-copy"
+	WholeOutput   Promise = "whole-output"
+	DoneIsFinal   Promise = "done-is-final"
+	SavedByDone   Promise = "saved-by-done"
+	SavedIsKept   Promise = "saved-is-kept"
+	NeverReread   Promise = "never-reread"
+	PaidOnce      Promise = "paid-once"
+	ReadBound     Promise = "read-bound"
+	MaxReads      Promise = "max-reads"
+	RightRule     Promise = "right-rule"
+	NoFalseGuilt  Promise = "no-false-guilt"
+	Finishes      Promise = "finishes"
+	ExitStatus    Promise = "exit-status"
+	BoundedMemory Promise = "bounded-memory"
+)
+
+const (
+	memoryLimit = 256 << 20
+	// A peer reports progress once a second while it runs. After this many reports
+	// it has had its two seconds, however long it was paused or starved.
+	reportsToSync = 4
+)
+
+// A Violation is the first time that a peer broke a promise.
+type Violation struct {
+	Promise Promise
+	Peer    string
+	At      time.Duration
+	How     string
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%s: %s at %.3fs %s", v.Promise, v.Peer, v.At.Seconds(), v.How)
+}
+
+// A Verdict is what Check found.
+type Verdict struct {
+	Violations []Violation
+	MostReads  int // by an honest peer, on one disk
+	Counts     map[string]int
+}
+
+// Check holds a record against every promise.
+func Check(t Terms, entries []Entry) Verdict {
+	v := Verdict{Counts: map[string]int{}}
+	peers := map[string]*history{}
+	for _, name := range t.Honest {
+		peers[name] = &history{terms: &t, verdict: &v, name: name, disk: newDiskHistory(), everServed: map[int]bool{}}
+	}
+	ended := false
+	for _, e := range entries {
+		if e.Kind == Fault {
+			v.Counts[e.Text]++
+		} else {
+			v.Counts[string(e.Kind)]++
+		}
+		if h := peers[e.Peer]; h != nil {
+			h.at = e.At
+			h.take(e)
+		}
+		if e.Kind == Deadline {
+			ended = true
+			for _, name := range t.Honest {
+				if h := peers[name]; !h.run.done && !slices.Contains(t.Dead, name) {
+					h.broke(Finishes, "is not done")
+				}
+			}
+		}
+	}
+	if !ended {
+		v.Violations = append(v.Violations, Violation{Promise: Finishes, How: "the record has no end"})
+	}
+	return v
+}
+
+// A history follows one honest peer through the record.
+type history struct {
+	terms   *Terms
+	verdict *Verdict
+	name    string
+	at      time.Duration
+	broken  []Promise
+
+	run    runHistory
+	disk   diskHistory
+	copied diskHistory
+	output Entry // as last seen
+
+	everServed map[int]bool
+}
+
+// runHistory is what ends with a process.
+type runHistory struct {
+	ceiling int
+	saved   map[int]bool
+	reports int
+	fresh   map[int]int // chunks served, and how many reports had come by then
+	done    bool
+	doneAs  Entry // the output at that time
+	signal  string
+	full    bool
+}
+
+// diskHistory is what ends with a disk.
+type diskHistory struct {
+	saved   map[int]time.Duration // when each chunk was first called saved
+	paid    map[int]bool          // served, with time enough to make it durable
+	served  map[int]bool
+	reads   int
+	damaged bool // and not yet called done again
+}
+
+func newDiskHistory() diskHistory {
+	return diskHistory{saved: map[int]time.Duration{}, paid: map[int]bool{}, served: map[int]bool{}}
+}
+
+func (d diskHistory) clone() diskHistory {
+	d.saved, d.paid, d.served = maps.Clone(d.saved), maps.Clone(d.paid), maps.Clone(d.served)
+	return d
+}
+
+func (h *history) broke(p Promise, format string, args ...any) {
+	if !slices.Contains(h.broken, p) {
+		h.broken = append(h.broken, p)
+		h.verdict.Violations = append(h.verdict.Violations, Violation{p, h.name, h.at, fmt.Sprintf(format, args...)})
+	}
+}
+
+func (h *history) take(e Entry) {
+	switch e.Kind {
+	case Launched:
+		h.run = runHistory{ceiling: e.N, saved: map[int]bool{}, fresh: map[int]int{}}
+	case Start:
+		if e.Text != h.terms.Rule {
+			h.broke(RightRule, "follows the %s rule, not the %s rule", e.Text, h.terms.Rule)
+		}
+	case Progress:
+		h.progress()
+	case Served:
+		h.served(e)
+	case Saved:
+		for chunk := range e.Ranges.set() {
+			h.run.saved[chunk] = true
+			if _, ok := h.disk.saved[chunk]; !ok {
+				h.disk.saved[chunk] = e.At
+			}
+		}
+	case Reported:
+		h.kept(h.run.saved, "does not say so again after a restart")
+	case OnDisk:
+		h.kept(e.Ranges.set(), "its folder lacks the true bytes")
+	case Output:
+		h.sawOutput(e)
+	case Done:
+		h.done()
+	case Convicted:
+		if slices.Contains(h.terms.Honest, e.Text) {
+			h.broke(NoFalseGuilt, "convicts %s, who is honest", e.Text)
+		}
+	case Memory:
+		if e.N > memoryLimit {
+			h.broke(BoundedMemory, "has used %d MiB", e.N>>20)
+		}
+	case Signalled:
+		h.run.signal = e.Text
+	case DiskFull:
+		h.run.full = true
+	case Exited:
+		h.exited(e.N)
+	case Copied:
+		h.copied = h.disk.clone()
+	case RolledBack:
+		h.disk = h.copied.clone()
+	case Damaged:
+		h.disk = newDiskHistory()
+		h.disk.damaged = true
+	}
+}
+
+func (h *history) progress() {
+	h.run.reports++
+	for chunk, then := range h.run.fresh {
+		if h.run.reports-then >= reportsToSync && !h.run.full {
+			h.disk.paid[chunk] = true
+			delete(h.run.fresh, chunk)
+		}
+	}
+}
+
+func (h *history) served(e Entry) {
+	d := &h.disk
+	if when, ok := d.saved[e.N]; ok && when < e.Asked {
+		h.broke(NeverReread, "reads chunk %d, which it called saved at %.3fs", e.N, when.Seconds())
+	} else if d.paid[e.N] {
+		h.broke(PaidOnce, "reads chunk %d again, seconds after it was served", e.N)
+	}
+	if h.run.fresh != nil {
+		h.run.fresh[e.N] = h.run.reports
+	}
+	d.served[e.N], h.everServed[e.N] = true, true
+	d.reads++
+	h.verdict.MostReads = max(h.verdict.MostReads, d.reads)
+	// A read that a fault cut short may be repeated; PaidOnce limits that.
+	if len(d.served) > h.terms.Bound || d.reads > 2*h.terms.Bound {
+		h.broke(ReadBound, "has made %d reads of %d chunks, against a bound of %d", d.reads, len(d.served), h.terms.Bound)
+	}
+	if h.run.ceiling > 0 && d.reads > h.run.ceiling {
+		h.broke(MaxReads, "passes its ceiling of %d", h.run.ceiling)
+	}
+}
+
+func (h *history) kept(has map[int]bool, lacking string) {
+	for _, chunk := range slices.Sorted(maps.Keys(h.disk.saved)) {
+		if !has[chunk] {
+			h.broke(SavedIsKept, "called chunk %d saved at %.3fs, but %s", chunk, h.disk.saved[chunk].Seconds(), lacking)
+			return
+		}
+	}
+}
+
+func (h *history) sawOutput(e Entry) {
+	h.output = e
+	switch {
+	case h.run.done && !h.disk.damaged && (e.Text != h.run.doneAs.Text || e.N != h.run.doneAs.N):
+		h.broke(DoneIsFinal, "has an output that changed after done")
+	case e.Text != "" && e.Text != h.terms.SHA256 && !h.disk.damaged:
+		h.broke(WholeOutput, "has something else at its output path")
+	}
+}
+
+// done follows an Output that was taken when the peer said it.
+func (h *history) done() {
+	h.run.done, h.run.doneAs, h.disk.damaged = true, h.output, false
+	if h.output.Text != h.terms.SHA256 {
+		h.broke(ExactCopy, "says done, but its output's hash is %q", h.output.Text)
+	}
+	for chunk := range h.terms.Chunks {
+		if !h.run.saved[chunk] {
+			h.broke(SavedByDone, "says done, but never that chunk %d is saved", chunk)
+		}
+		if h.terms.Rule == "direct" && !h.everServed[chunk] {
+			h.broke(RightRule, "did not read chunk %d itself", chunk)
+		}
+	}
+}
+
+func (h *history) exited(status int) {
+	r := &h.run
+	switch {
+	case r.signal == "kill" && status == -1:
+	case r.signal == "term" && status == -1 && r.reports == 0 && !r.done: // before it could catch signals
+	case r.done && status == 0:
+	case !r.done && status == 1 && (r.signal != "" || r.full):
+	default:
+		h.broke(ExitStatus, "exits with status %d; done: %t", status, r.done)
+	}
+}
+
+func (r Ranges) set() map[int]bool {
+	set := map[int]bool{}
+	for _, span := range r {
+		for chunk := span[0]; chunk < span[1]; chunk++ {
+			set[chunk] = true
+		}
+	}
+	return set
+}

@@ -1,0 +1,347 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// grace is how long after the last fault every live peer must be done.
+const grace = 3 * time.Minute
+
+// A stage is a night in progress.
+type stage struct {
+	Night
+	program, folder string
+	vault           *Vault
+	network         *network
+	url             string // with %s for the reader
+	quiet           int    // the reads of a quiet night
+	terms           Terms
+}
+
+var nights atomic.Int32
+
+// Run plays a night with the given build of mete, and checks its record. It
+// leaves the record and the peers' logs and disks in folder. It needs Linux,
+// where each fleet can have a loopback address of its own.
+func Run(ctx context.Context, n Night, program, folder string) (Verdict, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	id := int(nights.Add(1))
+	host := fmt.Sprintf("127.%d.%d.%d", 32+os.Getpid()%200, id/250%250, 1+id%250)
+	s := &stage{Night: n, program: program, folder: folder,
+		vault:   &Vault{Record: NewRecord(), Data: NewDataset(n.Seed, n.Chunks, n.ChunkSize), Checksum: n.Rule == "checksum"},
+		network: &network{ctx: ctx, host: host, relayed: n.Relayed, changed: make(chan struct{})}}
+	listener, err := net.Listen("tcp", host+":0")
+	if err != nil {
+		return Verdict{}, err
+	}
+	defer listener.Close()
+	s.url = "http://%s:secret@" + listener.Addr().String() + "/data"
+	if err := s.publish(); err != nil {
+		return Verdict{}, err
+	}
+	server := &http.Server{Handler: s.vault}
+	go server.Serve(listener)
+	defer server.Close()
+	if err := s.agree(); err != nil {
+		return Verdict{}, err
+	}
+	if err := s.play(ctx); err != nil {
+		return Verdict{}, err
+	}
+	var record bytes.Buffer
+	json.NewEncoder(&record).Encode(n)
+	s.vault.Record.Write(&record)
+	return Check(s.terms, s.vault.Record.Entries()), os.WriteFile(s.path("record.jsonl"), record.Bytes(), 0o644)
+}
+
+func (s *stage) path(name string) string { return filepath.Join(s.folder, name) }
+
+func peerName(peer int) string { return fmt.Sprint("p", peer) }
+
+func (s *stage) mete(args ...string) ([]byte, error) {
+	out, err := exec.Command(s.program, args...).Output()
+	if failed, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = fmt.Errorf("mete %s: %s", args[0], failed.Stderr)
+	}
+	return out, err
+}
+
+// publish does what an operator would beforehand: the roster, and the seal.
+func (s *stage) publish() error {
+	var hosts []byte
+	for peer := range s.Peers {
+		hosts = fmt.Appendf(hosts, "%s %s region%d\n", peerName(peer), s.network.rosterAddress(peer), peer%3)
+	}
+	if err := errors.Join(os.MkdirAll(s.folder, 0o755), os.WriteFile(s.path("hosts"), hosts, 0o644), os.WriteFile(s.path("data"), s.vault.Data.Bytes, 0o644)); err != nil {
+		return err
+	}
+	_, err := s.mete("fleet", "init", s.path("hosts"), "--dir", s.folder)
+	if err == nil && s.Rule == "seal" {
+		if _, err = s.mete("seal", s.path("data"), "--chunk-size", fmt.Sprint(s.ChunkSize), "--peers", fmt.Sprint(len(s.Peers))); err == nil {
+			s.vault.Seal, err = os.ReadFile(s.path("data.seal"))
+		}
+	}
+	return err
+}
+
+func (s *stage) declaration() []string {
+	flags := []string{"--fleet", s.path("fleet.json"), "--chunk-size", fmt.Sprint(s.ChunkSize), "--beta", fmt.Sprint(s.Beta)}
+	if s.Rule != "crash" {
+		flags = append(flags, "--faults", "byzantine", "--liars", fmt.Sprint(s.Liars))
+	}
+	return flags
+}
+
+// agree fixes the terms. The bound is the ceiling that 'mete plan' quotes the operator.
+func (s *stage) agree() error {
+	type night struct {
+		Reads int `json:"peer_reads"`
+	}
+	var plan struct {
+		Rules []struct {
+			Rule           string
+			Quiet, Ceiling night
+		}
+	}
+	s.vault.Throttle(100)
+	out, err := s.mete(append([]string{"plan", fmt.Sprintf(s.url, "planner"), "--json"}, s.declaration()...)...)
+	if err == nil {
+		err = json.Unmarshal(out, &plan)
+	}
+	s.terms = Terms{Rule: s.Rule, Chunks: s.Chunks, SHA256: s.vault.Data.SHA256()}
+	for _, forecast := range plan.Rules {
+		if forecast.Rule == s.Rule {
+			s.quiet, s.terms.Bound = forecast.Quiet.Reads, forecast.Ceiling.Reads
+		}
+	}
+	for peer, role := range s.Peers {
+		if role.Behaviour == "" {
+			s.terms.Honest = append(s.terms.Honest, peerName(peer))
+		}
+		if role.Dead {
+			s.terms.Dead = append(s.terms.Dead, peerName(peer))
+		}
+	}
+	return err
+}
+
+func (s *stage) watcher(peer int) (*Watcher, error) {
+	name, role := peerName(peer), s.Peers[peer]
+	w := &Watcher{Name: name, Folder: s.path(name), Log: s.path(name + ".log"), Data: s.vault.Data, Note: s.vault.Note, Command: []string{s.program, "get"}}
+	if role.Behaviour != "" {
+		var allies []string
+		for ally, other := range s.Peers {
+			if other.Behaviour != "" {
+				allies = append(allies, peerName(ally))
+			}
+		}
+		w.Command = []string{s.program, "lab", "peer", "--behave", role.Behaviour, "--allies", strings.Join(allies, ",")}
+	}
+	w.Command = slices.Concat(w.Command, s.declaration(), []string{fmt.Sprintf(s.url, name), "--key", s.path("keys/" + name + ".key"),
+		"--patience", s.Patience.String(), "--listen", s.network.listenAddress(peer)})
+	if s.Lingers {
+		w.Command = append(w.Command, "--linger", "20m")
+	}
+	if role.Slow {
+		w.Command = append(w.Command, "--download-limit", fmt.Sprint(max(len(s.vault.Data.Bytes)/15, 20_000)))
+	}
+	if role.Capped {
+		w.MaxReads = max(s.quiet*2/3, 2)
+	}
+	if peer < s.Relayed {
+		proxy, err := s.network.relay(peer)
+		if err != nil {
+			return nil, err
+		}
+		w.Command = append(w.Command, "--peer-proxy", "socks5://"+proxy)
+	}
+	return w, os.Mkdir(w.Folder, 0o755)
+}
+
+func (s *stage) play(ctx context.Context) error {
+	var actors []*actor
+	defer func() {
+		var leaving sync.WaitGroup
+		for _, a := range actors {
+			leaving.Go(a.leave)
+		}
+		leaving.Wait()
+	}()
+	for peer, role := range s.Peers {
+		w, err := s.watcher(peer)
+		if err != nil {
+			return err
+		}
+		actors = append(actors, &actor{Watcher: w, Role: role, dice: rand.New(rand.NewPCG(s.Seed, uint64(peer)))})
+	}
+
+	pace := float64(s.quiet) / s.Busy.Seconds()
+	s.vault.Throttle(pace)
+	faults, faulting := errgroup.WithContext(ctx)
+	for _, a := range actors {
+		faults.Go(func() error { return a.act(faulting) })
+	}
+	for _, m := range s.Mishaps {
+		faults.Go(func() error { s.befall(faulting, m); return nil })
+	}
+	// A bad night may take many times the reads, and need not take as many times as long.
+	defer time.AfterFunc(2*s.Busy, func() { s.vault.Throttle(20 * pace) }).Stop()
+	if err := faults.Wait(); err != nil {
+		return err
+	}
+
+	waiting, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	for _, a := range actors {
+		if a.Behaviour == "" && !a.Dead {
+			select {
+			case <-a.done:
+			case <-a.exited:
+			case <-waiting.Done():
+			}
+		}
+	}
+	s.vault.Note(Entry{Kind: Deadline})
+	return ctx.Err()
+}
+
+func (s *stage) befall(ctx context.Context, m Mishap) {
+	sleep(ctx, m.After)
+	s.vault.Note(Entry{Kind: Fault, Text: m.Kind})
+	switch m.Kind {
+	case "vault-outage":
+		s.vault.outages.Add(1)
+		defer s.vault.outages.Add(-1)
+	case "vault-flaky":
+		s.vault.flaky.Add(1)
+		defer s.vault.flaky.Add(-1)
+	default:
+		defer s.network.partition(&cut{side: m.Side, out: m.Kind != "partition-in", in: m.Kind != "partition-out"})()
+	}
+	sleep(ctx, m.For)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// An actor takes one peer through its role.
+type actor struct {
+	*Watcher
+	Role
+	dice    *rand.Rand
+	unmount func() // nil unless it has a disk that can be filled
+}
+
+func (a *actor) act(ctx context.Context) error {
+	if slices.ContainsFunc(a.Mishaps, func(m Mishap) bool { return m.Kind == "full-disk" }) {
+		if unmount, err := mountSmall(a.Folder); err == nil {
+			a.unmount = unmount
+		}
+	}
+	if len(a.Mishaps) == 0 || a.Mishaps[0].Kind != "late" && a.Mishaps[0].Kind != "never-start" {
+		if err := a.Launch(); err != nil {
+			return err
+		}
+	}
+	for _, m := range a.Mishaps {
+		if sleep(ctx, m.After); ctx.Err() != nil {
+			break
+		}
+		if m.Kind == "full-disk" && a.unmount == nil {
+			m.Kind = "kill"
+		}
+		a.note(Entry{Kind: Fault, Text: m.Kind})
+		err := a.suffer(m.Kind, func() { sleep(ctx, m.For) })
+		if err == nil && !a.Dead && (a.process == nil || closed(a.exited)) {
+			err = a.Launch()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// suffer stages one mishap, and may leave the peer down.
+func (a *actor) suffer(kind string, pass func()) (err error) {
+	switch kind {
+	case "pause", "long-pause":
+		a.process.Signal(syscall.SIGSTOP)
+		pass()
+		a.process.Signal(syscall.SIGCONT)
+		return nil
+	case "kill-when-done":
+		select {
+		case <-a.done:
+		case <-a.exited:
+		case <-time.After(grace):
+		}
+	case "stop":
+		a.Stop(syscall.SIGTERM)
+	case "full-disk":
+		a.note(Entry{Kind: DiskFull})
+		defer fill(a.Folder)()
+		pass()
+	}
+	a.Stop(syscall.SIGKILL)
+	switch kind {
+	case "raise-ceiling":
+		a.MaxReads = 0
+	case "full-disk":
+		return nil
+	case "kill-and-ask":
+		return a.LaunchAlone()
+	case "kill-twice": // the second time while it recovers
+		err = a.Launch()
+		time.Sleep(time.Duration(a.dice.IntN(300)) * time.Millisecond)
+		a.Stop(syscall.SIGKILL)
+	case "old-disk":
+		a.note(Entry{Kind: Copied})
+		err = errors.Join(copyFolder(a.Folder, a.Folder+".old"), a.Launch())
+		pass()
+		a.Stop(syscall.SIGKILL)
+		a.note(Entry{Kind: RolledBack})
+		return errors.Join(err, copyFolder(a.Folder+".old", a.Folder))
+	case "empty-disk":
+		a.note(Entry{Kind: Damaged})
+		err = empty(a.Folder)
+	case "rotten-disk":
+		a.note(Entry{Kind: Damaged})
+		err = rot(a.Folder, a.dice)
+	}
+	pass()
+	return err
+}
+
+func (a *actor) leave() {
+	if a.Behaviour != "" {
+		a.Stop(syscall.SIGKILL)
+	}
+	a.Stop(syscall.SIGTERM)
+	if a.unmount != nil {
+		a.unmount()
+	}
+}

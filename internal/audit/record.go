@@ -1,0 +1,114 @@
+// Package audit holds mete to its promises from the outside. It runs the shipped
+// program under faults, writes down all that goes in and comes out, and checks
+// that record afterwards. It imports nothing of mete, so that no mistake can be
+// made on both sides at once. docs/promises.md lists what it checks.
+//
+//	record.go   what is written down
+//	check.go    the promises, as tests of a record
+//	vault.go    a vault that notes every chunk it serves
+//	watch.go    one peer's process, events and folder
+//	network.go  partitions
+//	disk.go     old, empty, rotten and full disks
+//	draw.go     a night's fleet and faults, from a seed
+//	night.go    running one
+package audit
+
+import (
+	"encoding/json"
+	"io"
+	"sync"
+	"time"
+)
+
+// A Kind says what an Entry is about.
+type Kind string
+
+// What the auditor did or saw.
+const (
+	Launched   Kind = "launched"    // a process starts; N is its --max-reads
+	Alone      Kind = "alone"       // the process just launched can reach neither peers nor chunks
+	Reported   Kind = "reported"    // that process has had time to say what it kept
+	Signalled  Kind = "signalled"   // Text is kill or term
+	Exited     Kind = "exited"      // N is the exit status, or -1 after a signal
+	Served     Kind = "served"      // the vault gave out chunk N, which was asked for at Asked
+	Output     Kind = "output"      // Text is the SHA-256 of what is at the output path, N its modification time
+	OnDisk     Kind = "on-disk"     // Ranges are the chunks whose true bytes are in the peer's folder
+	Memory     Kind = "memory"      // N is the process's peak, in bytes
+	Copied     Kind = "copied"      // the folder was copied
+	RolledBack Kind = "rolled-back" // and is now replaced by that copy
+	Damaged    Kind = "damaged"     // the folder was wiped, or rotted
+	DiskFull   Kind = "disk-full"
+	Fault      Kind = "fault" // any other; it excuses nothing
+	Deadline   Kind = "deadline"
+)
+
+// What a peer said. Its other events are recorded too, under their own names.
+const (
+	Start     Kind = "start" // Text is the rule
+	Progress  Kind = "progress"
+	Saved     Kind = "saved"
+	Convicted Kind = "convicted" // Text is the accused
+	Done      Kind = "done"
+)
+
+// Ranges are chunks, end exclusive.
+type Ranges [][2]int
+
+// An Entry is one line of a record.
+type Entry struct {
+	At     time.Duration `json:"at"`
+	Peer   string        `json:"peer,omitempty"`
+	Kind   Kind          `json:"kind"`
+	N      int           `json:"n,omitempty"`
+	Asked  time.Duration `json:"asked,omitempty"`
+	Text   string        `json:"text,omitempty"`
+	Ranges Ranges        `json:"ranges,omitempty"`
+}
+
+// Terms are what a record is held against.
+type Terms struct {
+	Rule   string
+	Chunks int    // of the dataset; a seal's are numbered after them
+	SHA256 string // of the dataset
+	Bound  int    // the most chunks that a peer may read
+	Honest []string
+	Dead   []string // those of them that need not finish
+}
+
+// A Record is a night's entries, in order and on one clock.
+type Record struct {
+	began   time.Time
+	mu      sync.Mutex
+	entries []Entry
+}
+
+// NewRecord starts the clock.
+func NewRecord() *Record { return &Record{began: time.Now()} }
+
+func (r *Record) now() time.Duration { return time.Since(r.began) }
+
+// Add stamps an entry, and appends it.
+func (r *Record) Add(e Entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e.At = r.now()
+	r.entries = append(r.entries, e)
+}
+
+// Entries returns what has been added so far.
+func (r *Record) Entries() []Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.entries[:len(r.entries):len(r.entries)]
+}
+
+// Write prints the entries, a JSON object per line.
+func (r *Record) Write(w io.Writer) error {
+	out := json.NewEncoder(w)
+	for _, e := range r.Entries() {
+		if err := out.Encode(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}

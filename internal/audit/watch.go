@@ -1,0 +1,203 @@
+package audit
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A Watcher runs one peer, a process at a time, and notes what can be seen of it.
+// Its methods are for one goroutine.
+type Watcher struct {
+	Name    string
+	Command []string // but for --out, --json and --max-reads
+	Folder  string   // holds the output and whatever the peer keeps beside it
+	Data    Dataset
+	Log     string // a file for its standard error
+	Note    func(Entry)
+
+	MaxReads int
+
+	process *os.Process
+	settled chan struct{} // closed when it is done, or has been running for a few seconds
+	done    chan struct{}
+	exited  chan struct{}
+}
+
+func (w *Watcher) note(e Entry) {
+	e.Peer = w.Name
+	w.Note(e)
+}
+
+func (w *Watcher) out() string { return filepath.Join(w.Folder, "copy") }
+
+// Launch starts a process. The one before must have ended.
+func (w *Watcher) Launch() error { return w.launch(false) }
+
+// LaunchAlone asks the peer what it has kept: it runs it with nobody to get
+// anything from, until it has had time to say, and kills it.
+func (w *Watcher) LaunchAlone() error {
+	if err := w.launch(true); err != nil {
+		return err
+	}
+	select {
+	case <-w.settled:
+		w.note(Entry{Kind: Reported})
+	case <-w.exited:
+	case <-time.After(30 * time.Second): // it needs the vault even to begin
+	}
+	w.Stop(syscall.SIGKILL)
+	return nil
+}
+
+func (w *Watcher) launch(alone bool) error {
+	args := slices.Concat(w.Command, []string{"--json", "--out", w.out(), "--max-reads", fmt.Sprint(w.MaxReads)})
+	w.note(Entry{Kind: Launched, N: w.MaxReads})
+	if alone {
+		w.note(Entry{Kind: Alone})
+		args = append(args, "--listen", "127.0.0.1:0", "--peer-proxy", "socks5://127.0.0.1:1")
+	}
+	log, err := os.OpenFile(w.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stderr, cmd.Env = log, append(os.Environ(), "GOMAXPROCS=2")
+	events, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	w.process, w.settled, w.done, w.exited = cmd.Process, make(chan struct{}), make(chan struct{}), make(chan struct{})
+	go func() {
+		w.listen(events)
+		cmd.Wait()
+		w.note(Entry{Kind: Exited, N: cmd.ProcessState.ExitCode()})
+		w.Inspect()
+		close(w.exited)
+	}()
+	return nil
+}
+
+func (w *Watcher) listen(events io.Reader) {
+	lines := bufio.NewScanner(events)
+	lines.Buffer(nil, 64<<20)
+	for reports := 0; lines.Scan(); {
+		var e struct {
+			Event              Kind
+			Ranges             Ranges
+			Rule, Peer, Reason string
+		}
+		if json.Unmarshal(lines.Bytes(), &e) != nil {
+			continue // cut short by a kill
+		}
+		if e.Event == Progress {
+			reports++
+		}
+		// The output must be whole at any moment, not only when the peer says so.
+		if e.Event == Done || e.Event == Progress {
+			w.noteOutput()
+		}
+		w.note(Entry{Kind: e.Event, Ranges: e.Ranges, Text: cmp.Or(e.Rule, e.Peer, e.Reason)})
+		if (e.Event == Done || reports == reportsToSync) && !closed(w.settled) {
+			close(w.settled)
+		}
+		if e.Event == Done && !closed(w.done) {
+			close(w.done)
+		}
+	}
+}
+
+func closed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// Wait returns when the process has ended.
+func (w *Watcher) Wait() { <-w.exited }
+
+// Stop sends SIGKILL or SIGTERM, and waits. A peer that ignores the latter gets the former, unexcused.
+func (w *Watcher) Stop(signal syscall.Signal) {
+	if w.process == nil || closed(w.exited) {
+		return
+	}
+	w.noteMemory()
+	w.note(Entry{Kind: Signalled, Text: map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGTERM: "term"}[signal]})
+	w.process.Signal(signal)
+	select {
+	case <-w.exited:
+	case <-time.After(time.Minute):
+		w.process.Kill()
+		<-w.exited
+	}
+}
+
+func (w *Watcher) noteMemory() {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", w.process.Pid))
+	if _, rest, ok := strings.Cut(string(status), "VmHWM:"); ok {
+		var kib int
+		fmt.Sscan(rest, &kib)
+		w.note(Entry{Kind: Memory, N: kib << 10})
+	}
+}
+
+func (w *Watcher) noteOutput() {
+	e := Entry{Kind: Output}
+	if info, err := os.Stat(w.out()); err == nil {
+		data, _ := os.ReadFile(w.out())
+		e.Text, e.N = fmt.Sprintf("%x", sha256.Sum256(data)), int(info.ModTime().UnixNano())
+	}
+	w.note(e)
+}
+
+// Inspect notes the output, and which chunks lie at their own offset in any file
+// of the folder. No process may be running.
+func (w *Watcher) Inspect() {
+	w.noteOutput()
+	found, size := make([]bool, w.Data.Chunks()), w.Data.ChunkSize
+	for _, path := range filesIn(w.Folder) {
+		file, _ := os.ReadFile(path)
+		for chunk := range found {
+			from, to := chunk*size, min((chunk+1)*size, len(w.Data.Bytes))
+			found[chunk] = found[chunk] || to <= len(file) && bytes.Equal(file[from:to], w.Data.Bytes[from:to])
+		}
+	}
+	var ranges Ranges
+	for chunk, ok := range found {
+		if last := len(ranges) - 1; ok && last >= 0 && ranges[last][1] == chunk {
+			ranges[last][1]++
+		} else if ok {
+			ranges = append(ranges, [2]int{chunk, chunk + 1})
+		}
+	}
+	w.note(Entry{Kind: OnDisk, Ranges: ranges})
+}
+
+func filesIn(folder string) (paths []string) {
+	filepath.WalkDir(folder, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
