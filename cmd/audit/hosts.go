@@ -34,15 +34,22 @@ func serveCommand() *cobra.Command {
 	f := cmd.Flags()
 	dataset := datasetFlags(f)
 	pace := f.Float64("rate", 10, "`chunks` a second for each reader")
-	f.StringVar(&terms.Rule, "rule", "crash", "the rule to expect: crash, checksum, quorum or direct")
+	f.StringVar(&terms.Rule, "rule", "crash", "the rule to expect: crash, seal, checksum, quorum or direct")
 	f.IntVar(&terms.Bound, "bound", 0, "the most `chunks` that a peer may read: the ceiling from 'mete plan'")
 	f.StringSliceVar(&terms.Honest, "honest", nil, "the `names` of the honest peers")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	seal := f.String("seal", "", "a `file` that 'mete seal' wrote for the dataset")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		vault := &audit.Vault{Record: audit.NewRecord(), Data: dataset(), Checksum: terms.Rule == "checksum"}
+		if *seal != "" {
+			if vault.Seal, err = os.ReadFile(*seal); err != nil {
+				return err
+			}
+		}
 		vault.Throttle(*pace)
 		terms.Chunks, terms.SHA256 = vault.Data.Chunks(), vault.Data.SHA256()
 		mux := http.NewServeMux()
 		mux.Handle("/data", vault)
+		mux.Handle("/data.seal", vault)
 		mux.HandleFunc("POST /record", func(_ http.ResponseWriter, r *http.Request) {
 			var e audit.Entry
 			if json.NewDecoder(r.Body).Decode(&e) == nil {

@@ -87,7 +87,7 @@ func (w *Watcher) launch(alone bool) error {
 	go func() {
 		w.listen(events)
 		cmd.Wait()
-		w.note(Entry{Kind: Exited, N: cmd.ProcessState.ExitCode()})
+		w.note(Entry{Kind: Exited, N: cmd.ProcessState.ExitCode(), Text: cmd.ProcessState.String()})
 		w.Inspect()
 		close(w.exited)
 	}()
