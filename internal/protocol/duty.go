@@ -225,7 +225,12 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 func (p *Peer) readable(i int) bool {
 	_, reading := p.reader.active[i]
 	_, storing := p.reader.storing[i]
-	return !reading && !storing && !p.pieces.busy.Has(i)
+	// A spot check that is on its way would be paid for again, as part of the piece.
+	checking := slices.ContainsFunc(p.disputes.asked, func(chunk int64) bool {
+		piece, _ := p.job.Layout.Locate(chunk)
+		return piece == i
+	})
+	return !reading && !storing && !checking && !p.pieces.busy.Has(i)
 }
 
 func (p *Peer) affordable(chunks int) bool {
