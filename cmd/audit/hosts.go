@@ -60,7 +60,8 @@ func serveCommand() *cobra.Command {
 		mux.HandleFunc("GET /verdict", func(w http.ResponseWriter, _ *http.Request) {
 			json.NewEncoder(w).Encode(audit.Check(terms, append(vault.Record.Entries(), audit.Entry{Kind: audit.Deadline})))
 		})
-		server := &http.Server{Addr: args[0], Handler: mux}
+		server := audit.NewServer(mux)
+		server.Addr = args[0]
 		go func() {
 			<-cmd.Context().Done()
 			server.Close()

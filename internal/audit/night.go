@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,7 +57,7 @@ func Run(ctx context.Context, n Night, program, folder string) (Verdict, error) 
 	if err := s.publish(); err != nil {
 		return Verdict{}, err
 	}
-	server := &http.Server{Handler: s.vault}
+	server := NewServer(s.vault)
 	go server.Serve(listener)
 	defer server.Close()
 	if err := s.agree(); err != nil {

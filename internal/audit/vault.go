@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -83,8 +84,20 @@ func (v *Vault) admit(reader string) (throttle *rate.Limiter, barred bool) {
 	return v.readers[reader], v.barred[reader]
 }
 
+type connKey struct{}
+
+// NewServer returns a server that lets a Vault within the handler see its connections.
+func NewServer(h http.Handler) *http.Server {
+	return &http.Server{Handler: h, ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, c)
+	}}
+}
+
 func (v *Vault) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	asked := v.Record.now()
+	// On a busy machine a request can wait here for longer than its piece takes to be saved.
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	waited := sinceArrival(conn)
+	asked := v.Record.now() - waited
 	reader, _, _ := r.BasicAuth()
 	body, firstChunk := v.Data.Bytes, 0
 	if strings.HasSuffix(r.URL.Path, ".seal") {
