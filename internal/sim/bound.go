@@ -110,7 +110,7 @@ func (p *process) allowance(depth int) int {
 	if j.Rule == job.Seal {
 		total += maxDoubts + p.behindGate(w.gate(1, len(of[ofSeal])), of[ofSeal], b.fewest[ofSeal])
 	}
-	credit := creditShares * float64(depth) * j.Share() / float64(j.PieceChunks)
+	credit := (creditShares*float64(depth)*j.Share() + float64(w.cfg.Overdraft)) / float64(j.PieceChunks)
 	for d := 1; d <= depth && len(of[byDepth]) > 0; d++ {
 		total += p.behindGate(w.gate(d, len(of[byDepth])), of[byDepth], b.fewest[byDepth])
 	}

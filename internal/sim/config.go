@@ -38,6 +38,8 @@ type Config struct {
 	Patience time.Duration
 	// MaxReads has the ceilings of those peers that have one. They may end up waiting.
 	MaxReads map[int]int64
+	// Overdraft is what every peer may read past its gate once it has stalled, in chunks.
+	Overdraft int64
 	// Leave has peers exit when the real program would: when the fleet is done,
 	// or soon after they fail. Otherwise they serve for ever.
 	Leave bool

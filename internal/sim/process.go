@@ -54,7 +54,7 @@ func (w *World) boot(h *host) {
 		w.broke(ErrBroken, h.id, "opening the store: %v", err)
 		return
 	}
-	cfg := protocol.Config{Job: w.Job, Members: w.members, Self: h.id, Key: h.key, Patience: w.cfg.Patience, MaxReads: w.cfg.MaxReads[h.id],
+	cfg := protocol.Config{Job: w.Job, Members: w.members, Self: h.id, Key: h.key, Patience: w.cfg.Patience, MaxReads: w.cfg.MaxReads[h.id], Overdraft: w.cfg.Overdraft,
 		Verify: func(key ed25519.PublicKey, message, signature []byte) bool {
 			h.SignatureChecks++
 			return w.verify(key, message, signature)

@@ -195,6 +195,15 @@ func TestWithMoreThanFGoneTheRestWait(t *testing.T) {
 	}
 }
 
+func TestAnOverdraftLetsTheRestGoOn(t *testing.T) {
+	seeds(t, 8, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[seed%4], 12, 384)
+		c.Overdraft = 2 * 384
+		c.Faults = []Fault{{Kind: Kill, At: 300 * time.Millisecond, For: Forever, Peers: first([]int{9, 11}[seed/4])}}
+		run(t, c)
+	})
+}
+
 func TestAWrongHashEndsInFailure(t *testing.T) {
 	seeds(t, 3, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, rules[seed], 16, 512)

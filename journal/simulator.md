@@ -1,0 +1,92 @@
+# The simulator, and what it found
+
+`internal/sim` runs the shipped core, depot and store in one goroutine and in virtual time.
+`mete sim --count N` sweeps seeds, and `mete sim --seed N --trace` replays one.
+
+## Decisions
+
+**What is shared with the node.** Keeping parts of pieces and spot checks, and deciding what may be
+called saved, lived in `node`, among goroutines. A copy in the simulator would have checked the copy.
+They moved to `internal/depot`, which has no clock, and both use it.
+
+**Real signatures, one verdict.** Every peer checks every batch, at 50 µs each. The fleet shares a table
+of verdicts keyed by key, message and signature together, so a bad signature still fails everywhere.
+
+**Small fleets, many seeds.** A drawn night has 1 to 41 peers and takes about 60 ms of processor, so
+100,000 take under two processor-hours. At 30 peers it is 0.5 s, at 48 1.8 s, and at 100 about 8 s.
+The price is that small fleets are nearly cliques and their gates are wide. `--peers` covers the first,
+and written-out nights with 64 chunks to a peer the second.
+
+**The bound on reads** is checked at every read, not at the end: credit, plus the peer's places in the
+ranks that its own progress has opened. A total alone would let a cut-off peer read most of the data.
+Under the checksum rule it is summed over depths, which is loose.
+
+**Regressions are written out, not seeds.** What a seed does changes with any change to the core, and even
+one written-out night stopped biting within minutes, when a second fix covered the same ground. So `TestMutants` also undoes fixes, and expects their tests to fail.
+
+## Bugs
+
+In the order found. Counts are from the sweep that first showed each.
+
+| What went wrong | How it showed | Fix |
+|---|---|---|
+| A read or spot check that was waiting on the vault was billed after its piece had been saved | 15 of 300 seeds | Reads are called off once a piece is settled and held; a new effect does it for chunks |
+| One peer's disk rots, its checksum fails, and it waits for second claims from peers that have matched and sign no more | 23 checksum seeds of 6,000 were stuck; four were examined, and all four were this | A stalled peer reads the file back, whatever it still lacks |
+| The disk was ruled out once for each depth, so a second rot was blamed on the checksum | 1 of 6,000 | Once for each mismatch |
+| Trickling neighbours held every request, and honest peers abroad were never asked | 4 seal seeds of 6,000; two were examined | `rescue.go`: a stalled peer asks any idle link for what it lacks |
+| With its receipt cut short, the store refused its own published tree | 5 of 6,000 | A damaged receipt is taken to list this dataset's names |
+| A peer back from a partition spent its credit (32 chunks, a third of a share) while neighbours offered everything | written-out night | No credit for half a patience after rejoining, and offers count unless it is starving now |
+| A neighbour that withdraws and renews each offer every 2.5 s stayed reliable, and held a piece up for ever | suspected from the code; the new behaviour `tease` then stuck 24 of 300 nights | After a refusal, a peer must deliver before it is relied on |
+| The gate counted pieces that could not be pulled for want of a page of the seal, and so stayed shut to the reader of that page | 3 of 6,000, all with patience 0 | The seal's table has its own gate |
+| A trickler that was the only link ever tried set the standard for a fast link: 3.5 minutes for five peers | the list of slowest seeds | An untried link may always rescue |
+| A late peer under the quorum rule, and a waking one, read before they had heard what the others held | written-out nights, after a change to how notes are offered | Both wait for the answer |
+| A read-back went on after the hash had matched, and held up `done` | 2 of 4,034 with a very slow disk | It is called off |
+
+Three more came from reading the code. No drawn night has shown them:
+
+- Four false doubts used up a peer's allowance, so it ignored the true one and never learnt that the
+  seal was wrong. A written-out night shows it. As many again are now kept for the last pieces.
+- A peer that has gone deeper than the rest counts second claims as lacking, so its gate can be shut to
+  a piece that the rest are waiting for. 4,034 nights aimed at this did not hit it; a test of one
+  core does. In a long stall it now heeds the shallower gates too, and excuses no reader on a guess.
+- Notes dropped over a quota, a full backlog or a late answer were never offered again on that link.
+  A stalled peer now closes such a link. This has no test of its own.
+
+## Where the checker was wrong
+
+- It counted a dispute read that a kill had erased before it was durable. It now forgets those, and only those.
+- It demanded that a peer learn that the fleet is done, though the others had left while it was down.
+  That is now demanded wherever peers stay, and where they leave only on nights without faults.
+  Such a peer has its copy, and serves until it is told to stop.
+- It spoilt a checksum by hashing the data with one bit flipped. In 1 seed of 30,000 a liar flipped the same bit
+  of a one-byte file, and the forgery was rightly accepted. It now uses a hash of no known bytes. The lesson stands:
+  a stale checksum and liars who kept the old version give the old version.
+- It forgot that a disk had rotted once that disk was swapped, and then objected to the mismatch.
+
+## Sweeps
+
+| Peers | Seeds | Failed | At commit |
+|---|---|---|---|
+| 1 to 41 | 17,679 | 0 | a5fc4d7 |
+| 48 | 457 | 0 | a5fc4d7, or just after |
+| 30 | 2,000 | 0 | 362527f |
+| 100 | 75 | 0 | 7325ce3 |
+
+A first sweep of 20,000 passed too, before `tease` and large pieces were drawn and before six of the bugs above were known.
+A clean sweep says little about what is not drawn.
+
+With a round trip of 6 s or 40 s for ever, 60 seeds less those with floods all finished. At 100 s the
+run was stopped after six had not; a real handshake gives up at 20 s.
+
+## Planted bugs
+
+`go test ./internal/sim -run Mutants -mutants` compiles 26 with `-overlay`, and each fails its test: among them no gate,
+the record before the data, a quorum one short, a convicted claimant counted twice, and the job left out of a
+signature. The last two are caught by the ledger's own tests. Planting them showed two tests that were too weak,
+and two checks that are made twice over, so that removing one of them changes nothing.
+
+## Not simulated
+
+TLS, sockets and the node's goroutines; limits on downlinks; the vault's errors and cut-off bodies (it only stalls); full disks;
+clock jumps; a write that lands in the middle of a sync. Bits that rot after a piece was last hashed are excused
+in the output: only `mete verify` or a restart finds those.
