@@ -130,6 +130,9 @@ func (n *Node) Run(ctx context.Context) error {
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	n.began = time.Now()
 	n.report(Event{Event: "start", Rule: string(n.job.Rule), Why: n.cfg.Why, TotalBytes: n.job.Layout.Bytes()})
+	if n.cfg.Reads > 0 && n.disk.sync() == nil {
+		n.cfg.tab.settle() // the store has the count now
+	}
 	n.step(protocol.Tick{})
 	n.mesh.Start()
 	n.workers.Go(n.disk.syncOften)

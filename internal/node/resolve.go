@@ -87,7 +87,9 @@ func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error 
 type Resolved struct {
 	Job   *job.Job
 	Why   string // the reason for its rule
-	Reads int64  // chunks that it took to read the seal's trailer
+	Reads int64  // chunks that it took to read the seal's trailer, and that no store has counted
+
+	tab tab
 }
 
 // Resolve turns a listing into a job. It reads the seal's trailer, unless an
@@ -100,11 +102,20 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	r := Resolved{Why: why}
 	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: l.Files, ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	if rule == job.Seal {
+		r.tab = tabOf(out)
+		r.Reads = r.tab.count()
 		header := knownSeal(out, l, t.ChunkSize)
 		if header == nil {
-			reader := source.Reader{Source: src, ChunkSize: t.ChunkSize}
+			reader := source.Reader{Source: src, ChunkSize: t.ChunkSize,
+				Charge: func(_ context.Context, chunks int) error {
+					r.Reads += int64(chunks)
+					return r.tab.charge(chunks)
+				},
+				Refund: func(chunks int) {
+					r.Reads -= int64(chunks)
+					r.tab.refund(chunks)
+				}}
 			header, err = seal.ReadHeader(l.Seal.Size, t.ChunkSize, l.Files, func(off int64, buf []byte) error {
-				r.Reads += int64((len(buf) + t.ChunkSize - 1) / t.ChunkSize)
 				return reader.Read(ctx, *l.Seal, off, buf, nil)
 			})
 			if err != nil {

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"mete/internal/store"
+)
+
+// A tab counts the reads of a seal's trailer, which come before there is a job,
+// and so a store, to count them in. It is a file with a byte for each chunk.
+type tab string
+
+func tabOf(out string) tab { return tab(filepath.Join(store.StateDir(out), "tab")) }
+
+// charge is durable when it returns. Where there is no state folder yet, it does nothing.
+func (t tab) charge(chunks int) error {
+	f, err := os.OpenFile(string(t), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = f.Write(make([]byte, chunks))
+	return errors.Join(err, f.Sync(), f.Close(), store.OS.SyncDir(filepath.Dir(string(t))))
+}
+
+func (t tab) count() int64 {
+	info, err := os.Stat(string(t))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+// refund and settle may fail: the count is then too high, which is the safe side.
+func (t tab) refund(chunks int) { os.Truncate(string(t), max(t.count()-int64(chunks), 0)) }
+
+func (t tab) settle() { os.Remove(string(t)) }
