@@ -105,6 +105,7 @@ type history struct {
 
 // runHistory is what ends with a process.
 type runHistory struct {
+	began   time.Duration
 	ceiling int
 	saved   map[int]bool
 	reports int
@@ -143,7 +144,7 @@ func (h *history) broke(p Promise, format string, args ...any) {
 func (h *history) take(e Entry) {
 	switch e.Kind {
 	case Launched:
-		h.run = runHistory{ceiling: e.N, saved: map[int]bool{}, fresh: map[int]int{}}
+		h.run = runHistory{began: e.At, ceiling: e.N, saved: map[int]bool{}, fresh: map[int]int{}}
 	case Start:
 		if e.Text != h.terms.Rule {
 			h.broke(RightRule, "follows the %s rule, not the %s rule", e.Text, h.terms.Rule)
@@ -208,7 +209,7 @@ func (h *history) served(e Entry) {
 	} else if d.paid[e.N] {
 		h.broke(PaidOnce, "reads chunk %d again, seconds after it was served", e.N)
 	}
-	if h.run.fresh != nil {
+	if h.run.fresh != nil && e.Asked > h.run.began { // and not by a process that is now dead
 		h.run.fresh[e.N] = h.run.reports
 	}
 	d.served[e.N], h.everServed[e.N] = true, true
