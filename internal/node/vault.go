@@ -14,6 +14,9 @@ import (
 
 const maxParallelReads = 16
 
+// lastReads is how long the reads that have room on disk may go on, once one has none.
+const lastReads = time.Second
+
 // vault does the core's reading.
 type vault struct {
 	node   *Node
@@ -85,6 +88,10 @@ func (v *vault) startRead(piece int) {
 
 	v.node.workers.Go(func() {
 		defer cancel()
+		if err := v.depot.MakeRoom(piece); err != nil {
+			time.AfterFunc(lastReads, func() { v.node.stop(err) })
+			return
+		}
 		parallel, err := v.fill(ctx, r)
 		if ctx.Err() != nil {
 			return // what arrived stays in the depot, for the last sync

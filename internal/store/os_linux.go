@@ -11,8 +11,10 @@ func exchange(a, b string) error {
 }
 
 func allocate(fd int, disk *unix.Statfs_t, size int64) error {
-	if disk.Type == unix.TMPFS_MAGIC {
-		return errors.ErrUnsupported // it would take every page up front
+	// In memory, taking every page up front is slow. It is worth it only where room is
+	// short: files with holes could fill the disk, and leave none for the journal.
+	if disk.Type == unix.TMPFS_MAGIC && (disk.Blocks == 0 || uint64(size) < disk.Bavail*uint64(disk.Bsize)/4) {
+		return errors.ErrUnsupported
 	}
 	return unix.Fallocate(fd, 0, 0, size)
 }

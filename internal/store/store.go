@@ -129,6 +129,23 @@ func (s *Store) WritePiece(p Piece, data []byte) error {
 	return nil
 }
 
+// MakeRoom reserves the space of a piece's file, so that a full disk is found
+// before the vault is paid for the piece.
+func (s *Store) MakeRoom(piece int) error {
+	s.mu.Lock()
+	needless := s.frozen || s.pieces[piece].held
+	s.mu.Unlock()
+	if needless {
+		return nil
+	}
+	h, err := s.files.acquire(s.layout.Piece(piece).File, true)
+	if err != nil {
+		return explain(err)
+	}
+	s.files.release(h)
+	return nil
+}
+
 // WriteRemnant puts bytes at an offset in a piece that the store does not hold,
 // and still won't. They are durable after the next Sync.
 func (s *Store) WriteRemnant(piece, offset int, data []byte) error {
