@@ -66,6 +66,7 @@ func (p *Peer) sign() {
 		return
 	}
 	least, spell := time.Duration(p.job.Peers)*1500*time.Microsecond, p.now-s.began
+	least = max(least, min(8*p.noteLag(), 30*time.Second))
 	backlog := float64(p.pulls.wanted.Count(0, p.pieces.count)*p.job.Layout.PieceSize()) / max(p.pulls.peak, 1)
 	slack := min(time.Duration(min(backlog/2, 60)*float64(time.Second)), spell*2/3, p.patience()*3/4)
 	wait := min(max(least, spell/6, slack), 30*time.Second)

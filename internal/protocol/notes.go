@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -250,6 +251,7 @@ func (p *Peer) answered(l *link, id wire.NoteID) (r noteRequest, ok bool) {
 	r = f.asked[at]
 	f.asked = slices.Delete(f.asked, at, at+1)
 	f.window = min(f.window+1, noteWindow)
+	f.latency = cmp.Or(f.latency, p.now-r.at)
 	f.latency += (p.now - r.at - f.latency) / 8
 	p.releaseNote(l, id)
 	return r, true
@@ -265,6 +267,18 @@ func (p *Peer) askMoreNotes(l *link) {
 	if len(l.notes.asked) <= l.notes.window/2 {
 		p.askNotes(l)
 	}
+}
+
+// noteLag is how long the quickest link takes to hand over a note. If even that
+// is long, the fleet is short of processors or bandwidth to check what it signs.
+// Liars can only make it shorter.
+func (p *Peer) noteLag() (lag time.Duration) {
+	for _, l := range p.mesh.links {
+		if own := l.notes.latency; own > 0 && (lag == 0 || own < lag) {
+			lag = own
+		}
+	}
+	return lag
 }
 
 // catchingUp reports whether the neighbours have far more notes than this peer.
