@@ -67,6 +67,7 @@ Three more came from reading the code. No drawn night has shown them:
 
 | Peers | Seeds | Failed | At commit |
 |---|---|---|---|
+| 1 to 41 | 22,032 | 0 | a4b0c5d |
 | 1 to 41 | 17,679 | 0 | a5fc4d7 |
 | 48 | 457 | 0 | a5fc4d7, or just after |
 | 30 | 2,000 | 0 | 362527f |
@@ -74,6 +75,9 @@ Three more came from reading the code. No drawn night has shown them:
 
 A first sweep of 20,000 passed too, before `tease` and large pieces were drawn and before six of the bugs above were known.
 A clean sweep says little about what is not drawn.
+
+The slowest nights finish two to four minutes after their last fault. Those that were examined had disks that take a second
+for each piece, half of the fleet faulty, or liars that trickle. Trickling still costs more time than it should.
 
 With a round trip of 6 s or 40 s for ever, 60 seeds less those with floods all finished. At 100 s the
 run was stopped after six had not; a real handshake gives up at 20 s.
