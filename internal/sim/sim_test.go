@@ -30,6 +30,9 @@ func run(t *testing.T, c Config) *Result {
 // seeds runs a test on the first few seeds.
 func seeds(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) {
 	t.Parallel()
+	if raceDetector {
+		count = 1 // a night has one goroutine, so more would only cost time
+	}
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { test(t, seed) })
 	}
@@ -57,7 +60,7 @@ func TestDrawnNights(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	count := uint64(30)
-	if testing.Short() || raceDetector {
+	if testing.Short() {
 		count = 3
 	}
 	seeds(t, count, func(t *testing.T, seed uint64) {
@@ -283,8 +286,8 @@ func TestRestartsDoNotPassTheCeiling(t *testing.T) {
 
 // The others have finished by the time that peer 5 comes back.
 func TestAPeerThatComesBackIsRepairedByTheOthers(t *testing.T) {
-	t.Parallel()
-	for _, rule := range rules[:4] {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		rule := rules[seed]
 		for _, f := range []Fault{{Kind: Pause}, {Kind: Partition}, {Kind: Kill}, {Kind: Kill, Disk: Old}, {Kind: Kill, Disk: Rotten}, {Kind: Kill, Disk: Truncated}} {
 			c := Quiet(1, rule, 12, 768)
 			f.At, f.For, f.Peers = 1500*time.Millisecond, Forever, []int{5}
@@ -297,7 +300,7 @@ func TestAPeerThatComesBackIsRepairedByTheOthers(t *testing.T) {
 				t.Errorf("under %s, after %v, it read %d chunks more", rule, c.Faults[0], again)
 			}
 		}
-	}
+	})
 }
 
 func TestThirtyPercentDownCostsLittleMoreThanAShare(t *testing.T) {
