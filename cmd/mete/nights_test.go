@@ -277,8 +277,8 @@ func TestFleetChangesBetweenNights(t *testing.T) {
 			join("p5")
 			members := []string{"p0", "p1", "p2", "p3", "p5"}
 			s.reach(members)
-			// The others expect it to do its part, so it may read what it would on a first night.
-			if total, byReader, _ := v.takeBill(); total != byReader["p5"] || total > 400/2 {
+			spotChecks := map[string]int{"crash": 0, "byzantine": 9}[faults] // log₂ of 400 chunks
+			if total, byReader, _ := v.takeBill(); total != byReader["p5"] || total > spotChecks {
 				t.Errorf("joining cost reads: %v", byReader)
 			}
 

@@ -27,7 +27,9 @@ type reader struct {
 	awake   time.Duration // when this peer started, or woke
 	started bool          // it has looked around since, and reads
 	late    bool          // and found most of the work done
-	waiting string
+	// heldBack is until when it leaves its duties to peers that have finished.
+	heldBack time.Duration
+	waiting  string
 
 	doubts doubts
 }
@@ -173,7 +175,7 @@ func (p *Peer) read() {
 		p.refresh(i) // a slow read no longer keeps its piece from being pulled
 	}
 	p.heedDoubts()
-	if r.late && p.hints.starved < 2*time.Second && !p.complete {
+	if (r.late && p.hints.starved < 2*time.Second || p.now < r.heldBack) && !p.complete {
 		return
 	}
 	reason, kept := "", 0
@@ -275,11 +277,22 @@ func (p *Peer) lookedAround() bool {
 	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad || r.started) || waited < p.patience() && p.catchingUp()) {
 		return false
 	}
+	if !r.started && p.countedOnByTheFinished() {
+		r.heldBack = p.now + 2*p.patience()
+	}
 	r.started, r.awake = true, never
 	if r.late = p.job.Rule.Signed() && p.claimedPieces() > p.pieces.heldCount+p.pieces.count/2; r.late {
 		r.stale = true
 	}
 	return true
+}
+
+// countedOnByTheFinished reports whether the fleet has the data, as it does when it
+// has inherited it, and lacks at most this newcomer's claims. Once those peers have
+// stalled they sign in its place, for nothing. Liars cannot fake the settled pieces.
+func (p *Peer) countedOnByTheFinished() bool {
+	return p.job.Rule == job.Quorum && p.claimedPieces() == p.pieces.count && p.signer.settled.Count(0, p.pieces.count) > p.pieces.count/3 &&
+		slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.finished })
 }
 
 // widenFinished asks finished neighbours in other regions for all that they
