@@ -159,6 +159,23 @@ func TestAStallBlamesThoseWhosePiecesAreMissing(t *testing.T) {
 	}
 }
 
+func TestLiarsCannotTalkAPeerIntoServingLess(t *testing.T) {
+	r := newRig(t, job.Quorum, 16, 64, nil)
+	links := []LinkID{r.join(1), r.join(2), r.join(3)}
+	r.run(10*time.Second, func() {
+		for n, l := range links {
+			queued := int64(min(n, 1)) * 2e6 // only the first is honest
+			r.say(l, &wire.Pulse{Clock: r.now.Microseconds(), Gap: 1000 + queued, LeastGap: 1000})
+			for i := range r.pieces.held.All() {
+				r.say(l, &wire.Want{Pieces: []int{i}})
+			}
+		}
+	})
+	if r.uplink.limit != 0 {
+		t.Errorf("limits itself to %.0f bytes a second", r.uplink.limit)
+	}
+}
+
 // mismatched returns a peer that holds every piece, one of them forged by its first reader.
 func mismatched(t *testing.T) (r *rig, l LinkID) {
 	r = newRig(t, job.Checksum, 16, 256, nil)

@@ -97,5 +97,10 @@ func (p *Peer) queues() (out, in time.Duration) {
 	}
 	slices.Sort(outs)
 	slices.Sort(ins)
+	if p.job.Declaration.Byzantine {
+		// The way out is known only by the neighbours' word, and most of them may be
+		// liars who want this peer to serve less. A full queue delays every link.
+		return outs[0], ins[len(ins)/2]
+	}
 	return outs[len(outs)/2], ins[len(ins)/2]
 }
