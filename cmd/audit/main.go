@@ -33,6 +33,7 @@ type series struct {
 	program, folder       string
 	first                 uint64
 	fleets, peers, atOnce int
+	keep                  bool
 
 	mu     sync.Mutex
 	failed int
@@ -54,6 +55,7 @@ func runCommand() *cobra.Command {
 	f.Uint64Var(&s.first, "seed", 0, "the first fleet's seed; its last digit picks the rule")
 	f.IntVar(&s.fleets, "fleets", 200, "how many fleets")
 	f.IntVar(&s.peers, "peers", 0, "the size of each (default 4 to 32)")
+	f.BoolVar(&s.keep, "keep", false, "also keep the fleets that pass")
 	f.IntVar(&s.atOnce, "at-once", 800, "how many peers may run at once")
 	return cmd
 }
@@ -110,7 +112,7 @@ func (s *series) runOne(ctx context.Context, n audit.Night) {
 	}
 	if err != nil || len(verdict.Violations) > 0 {
 		s.failed++
-	} else {
+	} else if !s.keep {
 		os.RemoveAll(folder)
 	}
 }

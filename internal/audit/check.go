@@ -119,14 +119,14 @@ type runHistory struct {
 // diskHistory is what ends with a disk.
 type diskHistory struct {
 	saved   map[int]time.Duration // when each chunk was first called saved
-	paid    map[int]bool          // served, with time enough to make it durable
+	paid    map[int]time.Duration // when it had had time enough to make a served chunk durable
 	served  map[int]bool
 	reads   int
 	damaged bool // and not yet called done again
 }
 
 func newDiskHistory() diskHistory {
-	return diskHistory{saved: map[int]time.Duration{}, paid: map[int]bool{}, served: map[int]bool{}}
+	return diskHistory{saved: map[int]time.Duration{}, paid: map[int]time.Duration{}, served: map[int]bool{}}
 }
 
 func (d diskHistory) clone() diskHistory {
@@ -195,8 +195,8 @@ func (h *history) take(e Entry) {
 func (h *history) progress() {
 	h.run.reports++
 	for chunk, then := range h.run.fresh {
-		if h.run.reports-then >= reportsToSync && !h.run.full {
-			h.disk.paid[chunk] = true
+		if h.run.reports-then >= reportsToSync && !h.run.full && h.run.signal == "" {
+			h.disk.paid[chunk] = h.at
 			delete(h.run.fresh, chunk)
 		}
 	}
@@ -206,7 +206,7 @@ func (h *history) served(e Entry) {
 	d := &h.disk
 	if when, ok := d.saved[e.N]; ok && when < e.Asked {
 		h.broke(NeverReread, "reads chunk %d, which it called saved at %.3fs", e.N, when.Seconds())
-	} else if d.paid[e.N] {
+	} else if when, ok := d.paid[e.N]; ok && when < e.Asked {
 		h.broke(PaidOnce, "reads chunk %d again, seconds after it was served", e.N)
 	}
 	if h.run.fresh != nil && e.Asked > h.run.began { // and not by a process that is now dead

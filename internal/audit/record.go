@@ -34,6 +34,7 @@ const (
 	Output     Kind = "output"      // Text is the SHA-256 of what is at the output path, N its modification time
 	OnDisk     Kind = "on-disk"     // Ranges are the chunks whose true bytes are in the peer's folder
 	Memory     Kind = "memory"      // N is the process's peak, in bytes
+	Received   Kind = "received"    // N is the bytes that it has read, from sockets and files
 	Copied     Kind = "copied"      // the folder was copied
 	RolledBack Kind = "rolled-back" // and is now replaced by that copy
 	Damaged    Kind = "damaged"     // the folder was wiped, or rotted

@@ -140,7 +140,7 @@ func (w *Watcher) Stop(signal syscall.Signal) {
 	if w.process == nil || closed(w.exited) {
 		return
 	}
-	w.noteMemory()
+	w.noteUsage()
 	w.note(Entry{Kind: Signalled, Text: map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGTERM: "term"}[signal]})
 	w.process.Signal(signal)
 	select {
@@ -151,13 +151,15 @@ func (w *Watcher) Stop(signal syscall.Signal) {
 	}
 }
 
-func (w *Watcher) noteMemory() {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", w.process.Pid))
-	if _, rest, ok := strings.Cut(string(status), "VmHWM:"); ok {
-		var kib int
-		fmt.Sscan(rest, &kib)
-		w.note(Entry{Kind: Memory, N: kib << 10})
+func (w *Watcher) noteUsage() {
+	figure := func(file, label string) (n int) {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", w.process.Pid, file))
+		_, rest, _ := strings.Cut(string(text), label)
+		fmt.Sscan(rest, &n)
+		return n
 	}
+	w.note(Entry{Kind: Memory, N: figure("status", "VmHWM:") << 10})
+	w.note(Entry{Kind: Received, N: figure("io", "rchar:")})
 }
 
 func (w *Watcher) noteOutput() {
