@@ -1,3 +1,7 @@
+//go:build !race
+
+// A simulated night is one goroutine, so the race detector would only make these slow.
+
 package hostile_test
 
 import (
