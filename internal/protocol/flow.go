@@ -89,9 +89,26 @@ func (p *Peer) measureFlows(elapsed time.Duration) {
 	if s.quickest == longestWait {
 		s.quickest = 0
 	}
+	p.noticeChoking()
 	update(&s.rate, &s.arrived)
 	update(&p.uplink.rate, &p.uplink.sent)
 	s.peak = max(s.rate, s.peak*(1-weight/60))
+}
+
+// noticeChoking looks for a downlink so thin that the few bytes queued for each
+// link add up to many seconds. Links would then time out, and be asked all over again.
+func (p *Peer) noticeChoking() {
+	slow, busy := 0, 0
+	for _, l := range p.mesh.links {
+		if l.flow.latency > 0 {
+			if busy++; l.flow.latency > sluggish && l.gap-l.leastGap > sluggish/2 {
+				slow++
+			}
+		}
+	}
+	if slow >= 2 && 2*slow > busy {
+		p.pulls.choked = p.now + longestWait
+	}
 }
 
 // measureUrgency scales this peer's windows by how far it trails its neighbours.

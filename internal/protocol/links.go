@@ -259,7 +259,7 @@ func (p *Peer) explore() {
 	if len(m.links) == 0 && p.now-p.hints.since > settleIn {
 		every = firstBackoff
 	} else if starved {
-		every = 3 * time.Second
+		every = max(3*time.Second, p.breather())
 	}
 	if p.now-m.explored < every || p.notes.fleetDone {
 		return

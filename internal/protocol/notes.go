@@ -122,7 +122,7 @@ func (p *Peer) askRecap() {
 			asked++
 		}
 	}
-	starved := p.hints.starved >= time.Second && p.now-p.notes.recapped >= time.Second
+	starved := p.hints.starved >= time.Second && p.now-p.notes.recapped >= max(time.Second, p.breather())
 	for _, l := range p.mesh.links { // oldest first, so that no flood of links keeps one waiting
 		if l.greeted && !l.notes.recapAsked && (l.dialed && asked < recapLinks || starved && p.now-l.born >= time.Second) {
 			l.notes.recapAsked, p.notes.recapped = true, p.now
@@ -280,6 +280,10 @@ func (p *Peer) noteLag() (lag time.Duration) {
 	}
 	return lag
 }
+
+// breather is how long a starved peer waits before it turns to yet another link.
+// If it starves because its own link is full, each one only takes more of that.
+func (p *Peer) breather() time.Duration { return min(20*p.noteLag(), longestWait/2) }
 
 // catchingUp reports whether the neighbours have far more notes than this peer.
 func (p *Peer) catchingUp() bool {

@@ -30,6 +30,7 @@ type pulls struct {
 	rate, peak float64
 	urgency    float64       // see measureUrgency
 	quickest   time.Duration // the least latency of any link
+	choked     time.Duration // until then, the links share a second's worth of requests; see noticeChoking
 
 	near    []bitset.Set // scratch for pick
 	classes [4][]int
@@ -105,6 +106,9 @@ func (p *Peer) pull(l *link) {
 		return
 	}
 	window := f.window(size, p.pulls.urgency)
+	if p.now < p.pulls.choked {
+		window = min(window, max(size, int(p.pulls.peak)/len(p.mesh.links)))
+	}
 	room := window - f.inFlight
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
