@@ -44,10 +44,13 @@ func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
 	f.askDelay += (f.lastAskDelay - f.askDelay) / 2
 }
 
-func (f *flow) window(pieceSize int, urgency float64) int {
+// window covers the time that requests spend queued only up to backlog, the part
+// that this peer's own uplink is to blame for. The rest is queueing that windows
+// cause, and growing to cover it would feed on itself.
+func (f *flow) window(pieceSize int, urgency float64, backlog time.Duration) int {
 	// The margin on the round trip makes a window that is too small grow geometrically.
-	pipe := f.rate * (f.roundTrip*3/2 + f.askDelay + 10*time.Millisecond).Seconds()
-	return int(min(pipe, maxWindow)) + int(urgency*float64(max(queuedPerLink, pieceSize*5/4)))
+	pipe := f.rate * (f.roundTrip*3/2 + min(f.askDelay, backlog) + 10*time.Millisecond).Seconds()
+	return int(min(pipe, maxWindow)) + int(urgency*float64(max(queuedPerLink, 2*pieceSize)))
 }
 
 // take removes the request for a piece.

@@ -105,7 +105,7 @@ func (p *Peer) pull(l *link) {
 		f.dry = true
 		return
 	}
-	window := f.window(size, p.pulls.urgency)
+	window := f.window(size, p.pulls.urgency, p.uplink.backlog)
 	if p.now < p.pulls.choked {
 		window = min(window, max(size, int(p.pulls.peak)/len(p.mesh.links)))
 	}

@@ -20,6 +20,7 @@ type uplink struct {
 	cut      time.Duration
 	turn     int
 	thin     bool
+	backlog  time.Duration // by how much the queue out is longer than the queue in can explain
 
 	sent int // bytes since the last tick
 	rate float64
@@ -58,7 +59,9 @@ func (p *Peer) sendPiece(l *link, i int) {
 // paceUplink adjusts the limit, and serves the neighbours in turn up to it.
 func (p *Peer) paceUplink(elapsed time.Duration) {
 	u, links := &p.uplink, p.mesh.links
-	switch out, in := p.queues(); {
+	out, in := p.queues()
+	u.backlog = max(out-2*in, 0)
+	switch {
 	case p.complete:
 		u.limit = 0
 	case out > bloated && out > 3*in && u.rate > 0 && p.now-u.cut > 4*time.Second:
