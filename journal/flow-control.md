@@ -1,0 +1,36 @@
+# Flow control
+
+A link's window is what its round trip holds at the rate seen, and a constant more. Runs are the referee's, up to five at once on 32 cores, and each figure is one run:
+median and worst over the floor.
+
+## The problem
+With processors to spare, `thousand` still took 1.17 at the median. The window also covered the time that requests spent queued, for the sake of thin uplinks. But most of that
+queue is made of other windows, so the term fed on itself.
+
+| 150 peers, 4 Mbit/s, 12 MB, pieces of 2.5 KB (from `9c04502`) | Median | Worst |
+|---|---|---|
+| Covering the requests' delay, constant 16 KB | 1.12, 1.13 | 1.16, 1.17 |
+| with BBR | 1.15 | 1.19 |
+| with a constant of 10 KB; of 24 KB | 1.10; 1.20 | 1.13; 1.44 |
+| with a beat of 50 ms at most; with none | 1.18; 1.23 | 1.26; 1.35 |
+| asking again when half the window is free; an eighth (rather than a quarter) | 1.11; 1.16 | 1.14; 1.25 |
+| without stragglers widening their windows | 1.24 | 1.48 |
+| Not covering it | 1.08, 1.08 | 1.09, 1.10 |
+| **Covering only what the queue out exceeds twice the queue in by** (`754873e`) | **1.08** | **1.10** |
+| that, asking again when half is free | 1.13 | 1.16 |
+
+The last form keeps the term for a peer whose own uplink is the cause. On `uneven-links` cut to 80 peers and 40 MB, it took 1.46 and 1.54, against 1.59 and 1.59 before.
+
+Without the term, the constant must hold two pieces again:
+
+| 100 peers, 16 Mbit/s, 50 MB, pieces of 16 KB | Median | Worst |
+|---|---|---|
+| Old term, 1¼ pieces | 1.10 | 1.13 |
+| New term, 1¼ pieces | 1.16 | 1.26 |
+| **New term, 2 pieces** | **1.08** | **1.11** |
+
+At full size, `quiet` went from 1.07 and 1.09 to 1.04 and 1.06, and `four-million-chunks` from 1.08 and 1.11 to 1.03 and 1.05. None of these runs had long round trips.
+
+## Wrong guesses
+That links idled because windows were too small: with the old term, larger ones were worse. And that BBR's pacing was what made packets dear: a peer's processor time was
+0.33 s with it and 0.35 s with cubic.
