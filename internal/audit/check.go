@@ -33,6 +33,8 @@ const (
 	// A peer reports progress once a second while it runs. After this many reports
 	// it has had its two seconds, however long it was paused or starved.
 	reportsToSync = 4
+	// No peer gives up on a request this soon, so two that are this close were both meant.
+	atOnce = 5 * time.Second
 )
 
 // A Violation is the first time that a peer broke a promise.
@@ -109,7 +111,8 @@ type runHistory struct {
 	ceiling int
 	saved   map[int]bool
 	reports int
-	fresh   map[int]int // chunks served, and how many reports had come by then
+	fresh   map[int]int   // chunks served, and how many reports had come by then
+	last    map[int]Entry // how each chunk was last served
 	done    bool
 	doneAs  Entry // the output at that time
 	signal  string
@@ -144,7 +147,7 @@ func (h *history) broke(p Promise, format string, args ...any) {
 func (h *history) take(e Entry) {
 	switch e.Kind {
 	case Launched:
-		h.run = runHistory{began: e.At, ceiling: e.N, saved: map[int]bool{}, fresh: map[int]int{}}
+		h.run = runHistory{began: e.At, ceiling: e.N, saved: map[int]bool{}, fresh: map[int]int{}, last: map[int]Entry{}}
 	case Start:
 		if e.Text != h.terms.Rule {
 			h.broke(RightRule, "follows the %s rule, not the %s rule", e.Text, h.terms.Rule)
@@ -208,9 +211,11 @@ func (h *history) served(e Entry) {
 		h.broke(NeverReread, "reads chunk %d, which it called saved at %.3fs", e.N, when.Seconds())
 	} else if when, ok := d.paid[e.N]; ok && when < e.Asked {
 		h.broke(PaidOnce, "reads chunk %d again, seconds after it was served", e.N)
+	} else if last, again := h.run.last[e.N]; ok && again && e.Asked < last.At && (e.Asked-last.Asked).Abs() < atOnce {
+		h.broke(PaidOnce, "asks for chunk %d twice at once", e.N)
 	}
 	if h.run.fresh != nil && e.Asked > h.run.began { // and not by a process that is now dead
-		h.run.fresh[e.N] = h.run.reports
+		h.run.fresh[e.N], h.run.last[e.N] = h.run.reports, e
 	}
 	d.served[e.N], h.everServed[e.N] = true, true
 	d.reads++

@@ -126,6 +126,23 @@ func TestWhatADiskLostMayBeReadAgain(t *testing.T) {
 	}
 }
 
+func TestOnlyARequestThatWasGivenUpOnMayBeRepeated(t *testing.T) {
+	for repeated, want := range map[time.Duration]int{2 * time.Second: 1, 21 * time.Second: 0} {
+		entries := []Entry{{Kind: Launched}, {Kind: Served, Asked: time.Second, At: 30 * time.Second}}
+		for n := range reportsToSync {
+			entries = append(entries, Entry{Kind: Progress, At: time.Duration(31+n) * time.Second})
+		}
+		entries = append(entries, Entry{Kind: Served, Asked: repeated, At: 40 * time.Second})
+		for i := range entries {
+			entries[i].Peer = "a"
+		}
+		broken := slices.DeleteFunc(Check(terms, entries).Violations, func(v Violation) bool { return v.Promise != PaidOnce })
+		if len(broken) != want {
+			t.Errorf("repeated at %v: got %v", repeated, broken)
+		}
+	}
+}
+
 func TestSharesNothingWithMete(t *testing.T) {
 	pkg, err := build.ImportDir(".", 0)
 	if err != nil {
