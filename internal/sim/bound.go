@@ -11,8 +11,8 @@ import (
 // The bound that docs/protocol.md promises. Its numbers are stated again here,
 // so that a change to the core's does not pass unnoticed.
 const (
-	creditShares = 1.5 // for each reader that a piece needs
-	maxDoubts    = 8   // pieces read because a neighbour doubts the seal
+	creditShares = 1.25 // for each reader that a piece needs
+	maxDoubts    = 8    // pieces read because a neighbour doubts the seal
 )
 
 // A budget follows one peer's reads of whole pieces. Whatever its hints say, they
@@ -29,6 +29,7 @@ type budget struct {
 	rotted  int
 
 	completed bool
+	depth     int          // the deepest that an earlier process went
 	fewest    [classes]int // the fewest pieces lacking so far
 	allowed   int          // as last worked out; it never falls
 }
@@ -70,11 +71,11 @@ func (p *process) checkBudget() {
 	if asked <= b.allowed {
 		return
 	}
-	depth := max(p.host.Depth, p.core.Status().Depth)
-	if depth > 1 && len(w.cfg.Liars) == 0 && !p.host.record.everRotted && !w.cfg.WrongHash {
+	depth := p.core.Status().Depth
+	if depth > 1 && len(w.cfg.Liars) == 0 && !p.rotted && !w.cfg.WrongHash {
 		w.broke(ErrOverspent, p.host.id, "wants %d readers of each piece, though nobody lies", depth)
 	}
-	if b.allowed = p.allowance(depth); asked > b.allowed {
+	if b.allowed = p.allowance(max(depth, b.depth)); asked > b.allowed {
 		w.broke(ErrOverspent, p.host.id, "reads %d pieces of %d where %d are allowed; it has lacked no fewer than %v", asked, len(w.roots), b.allowed, b.fewest)
 	}
 }

@@ -18,9 +18,9 @@ import (
 type record struct {
 	saved  bitset.Set // pieces that it has called saved
 	rotten bitset.Set // pieces whose bytes were changed behind its back
-	// Unlike the rest, these two are never forgotten.
-	damaged, everRotted bool
-	doomed              bool // its power is about to go
+
+	damaged bool // unlike the rest, this is never forgotten
+	doomed  bool // its power is about to go
 
 	kept    bitset.Set // chunks that the vault served it long enough ago to be durable
 	pending [2][]int64 // the rest: since the last sync, and since the one before
@@ -49,7 +49,6 @@ func (r *record) forgive() {
 func (r *record) rotted(piece int) {
 	r.rotten.Add(piece)
 	r.saved.Remove(piece)
-	r.everRotted = true
 	r.budget.rotted++
 	r.budget.excused.Add(piece)
 }
@@ -166,8 +165,9 @@ func (p *process) checkRecovered(found *store.Recovered) {
 	if p.host.Liar {
 		return
 	}
+	// Only a read that no sync has followed can have been lost with the process.
+	r.disputed = slices.DeleteFunc(r.disputed, func(chunk int64) bool { return slices.Contains(r.pending[0], chunk) })
 	r.pending = [2][]int64{}
-	r.disputed = slices.DeleteFunc(r.disputed, func(chunk int64) bool { return !r.kept.Has(int(chunk)) })
 	clear(r.budget.held)
 	settled := bitset.New(len(p.w.roots))
 	for _, piece := range found.Pieces {
@@ -235,6 +235,9 @@ func (w *World) checkOutput(h *host, done bool) {
 	}
 }
 
+// farewells is how long before the first exit a fault may have ended, and still have cost a peer its links.
+const farewells = 10 * time.Second
+
 // watch ends the run once the faults are over and no honest peer has more to do.
 func (w *World) watch() {
 	w.after(time.Second, w.watch)
@@ -260,10 +263,18 @@ func (w *World) unfinished(h *host) bool {
 		return false
 	case p.done:
 		// Where everyone can finish, everyone must also learn of it.
-		stranded := w.cfg.Leave && len(w.cfg.Faults) > 0 // it may have been away as the others left
-		return !p.fleetDone && !w.cfg.Brief && !stranded && !slices.ContainsFunc(w.hosts, w.faulty)
+		return !p.fleetDone && !w.cfg.Brief && !w.stranded(h) && !slices.ContainsFunc(w.hosts, w.faulty)
 	}
 	return w.cfg.MaxReads[h.id] == 0 || p.host.Waiting == ""
+}
+
+// stranded reports whether a peer may have missed the last farewells: others have
+// left, and a fault touched it as the first of them was leaving, or later.
+func (w *World) stranded(h *host) bool {
+	return slices.ContainsFunc(w.cfg.Faults, func(f Fault) bool {
+		touched := slices.Contains(f.Peers, h.id) || slices.Contains([]Kind{Partition, Deaf, Mute, Lag}, f.Kind)
+		return touched && w.firstLeft > 0 && f.At+f.For > w.firstLeft-farewells
+	})
 }
 
 func (w *World) faulty(h *host) bool {

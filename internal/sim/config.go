@@ -10,7 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"mete/internal/dataset"
@@ -159,7 +158,9 @@ func spoil(spec *job.Spec, data [][]byte, random *rand.Rand) error {
 	if n < 0 {
 		return errors.New("no file has a hash to spoil")
 	}
-	spec.Files[n].Checksum.Sum = strings.Repeat("0", 2*sha256.Size)
+	sum := sha256.Sum256(data[n])
+	sum[random.IntN(len(sum))] ^= 1 // a near miss, so that all of it must be compared
+	spec.Files[n].Checksum.Sum = hex.EncodeToString(sum[:])
 	return nil
 }
 

@@ -253,6 +253,9 @@ func (w *World) rot(h *host, bits int) {
 			for at := range before {
 				if before[at] != after[at] {
 					h.record.rotted(first + at/len(w.buf))
+					if h.process != nil {
+						h.process.rotted = true
+					}
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -41,6 +42,7 @@ type process struct {
 	reading  bool
 
 	complete, done, fleetDone bool
+	rotted                    bool // its disk has changed under it
 }
 
 // boot starts a process, unless one runs or some fault forbids it.
@@ -48,7 +50,7 @@ func (w *World) boot(h *host) {
 	if h.process != nil || h.downs > 0 {
 		return
 	}
-	h.dark, h.left, h.Fail, h.Done, h.Waiting = false, false, nil, 0, ""
+	h.dark, h.Fail, h.Done, h.Waiting = false, nil, 0, ""
 	st, recovered, err := store.Open(store.Options{FS: h.disk, Out: output, Job: w.Job.ID, Layout: w.Job.Layout})
 	if err != nil {
 		w.broke(ErrBroken, h.id, "opening the store: %v", err)
@@ -112,7 +114,8 @@ func (p *process) onDisk(do func()) { p.after(p.w.upTo(p.w.cfg.DiskLag), do) }
 // die ends the process. Its neighbours are told, unless its machine has gone dark.
 func (p *process) die() {
 	h := p.host
-	h.Depth = max(h.Depth, p.core.Status().Depth)
+	depth := p.core.Status().Depth
+	h.Depth, h.record.budget.depth = max(h.Depth, depth), max(h.record.budget.depth, depth)
 	p.dead, h.process = true, nil
 	for len(p.ends) > 0 {
 		p.ends[0].close()
@@ -122,7 +125,7 @@ func (p *process) die() {
 
 func (p *process) exit() {
 	if p.sync() {
-		p.host.left = true
+		p.w.firstLeft = cmp.Or(p.w.firstLeft, p.w.now)
 		p.die()
 	}
 }

@@ -98,6 +98,7 @@ type World struct {
 	buf      []byte // holds any piece
 
 	calm        time.Duration // when the last fault ends
+	firstLeft   time.Duration // when a peer first exited of its own accord, or 0
 	over        bool
 	err         error
 	fingerprint uint64
@@ -114,7 +115,6 @@ type host struct {
 	downs   int       // faults that keep it down
 	pauses  int       // and paused
 	dark    bool      // it has no power, so it does not even refuse connections
-	left    bool      // it exited of its own accord
 	record  record
 }
 
