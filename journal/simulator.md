@@ -63,6 +63,24 @@ Three more came from reading the code. No drawn night has shown them:
   a stale checksum and liars who kept the old version give the old version.
 - It forgot that a disk had rotted once that disk was swapped, and then objected to the mismatch.
 
+### A second opinion
+
+Someone who wrote none of this went over those four changes. Three excused more than their reason called for.
+
+| Change | Verdict | Now |
+|---|---|---|
+| Erased dispute reads | Too wide: it also forgot reads that one sync had made durable | Only a read that no sync has followed is forgotten |
+| Learning that the fleet is done | Too wide: any fault at any time, even an outage of the vault, excused every peer | A peer is excused only if others have left, and a fault touched it later than ten seconds before the first did. It must still finish |
+| The spoilt checksum | As strict, since hashes are trusted. But a hash of zeros would not catch a comparison of only a part | It is the true hash with one bit flipped. `docs/promises.md` now names the stale checksum among what is not promised |
+| Rot on a swapped disk | Too wide: one rotten bit let a peer go deeper for the rest of the night. The checker had carried the old disk's depth over to the new | Only the process under which the disk rotted may go deeper, and a damaged disk starts its allowance afresh |
+
+The checker also allowed a credit of 1.5 shares where the documents promise 1.25. It now allows 1.25.
+
+Seeds 1 to 5,000 passed the four tighter checks, and 5,001 to 10,000 were run with the credit too. One failed, seed 8376, and
+it fails the old checks as well. The checksum was wrong and f was 0. One peer had blamed the checksum and so read no more; then every copy of one of its
+pieces rotted, and the others waited for ever. Such a peer now reads its part for as long as it stays. A real one stays five seconds, so peers that come
+later than that still wait, and say so, if more than f have given up.
+
 ## Sweeps
 
 | Peers | Seeds | Failed | At commit |
@@ -84,7 +102,7 @@ run was stopped after six had not; a real handshake gives up at 20 s.
 
 ## Planted bugs
 
-`go test ./internal/sim -run Mutants -mutants` compiles 26 with `-overlay`, and each fails its test: among them no gate,
+`go test ./internal/sim -run Mutants -mutants` compiles 27 with `-overlay`, and each fails its test: among them no gate,
 the record before the data, a quorum one short, a convicted claimant counted twice, and the job left out of a
 signature. The last two are caught by the ledger's own tests. Planting them showed two tests that were too weak,
 and two checks that are made twice over, so that removing one of them changes nothing.

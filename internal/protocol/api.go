@@ -190,8 +190,8 @@ type (
 		Peer  int
 		About string
 	}
-	// Fail says that the job cannot succeed. The peer reads no more, but should be
-	// run a little longer, so that others can learn what it knows.
+	// Fail says that the job cannot succeed. The peer should be run a little
+	// longer, so that others can learn what it knows.
 	Fail struct{ Err error }
 )
 

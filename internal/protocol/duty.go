@@ -168,7 +168,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 // read starts as many of the queued duties as the vault and the gate allow.
 func (p *Peer) read() {
 	r := &p.reader
-	if p.failed || !p.lookedAround() {
+	if p.failed && !p.files.blamed || !p.lookedAround() {
 		return
 	}
 	for _, i := range sortedKeys(r.active) {

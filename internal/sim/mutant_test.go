@@ -77,6 +77,8 @@ var mutants = []mutant{
 		"protocol.TestAPeerThatIsAheadStillReadsWhatTheOthersWaitFor", "never read"},
 	{"no doubts kept for the end", "protocol/doubt.go", "allowed += maxDoubts", "",
 		"sim.TestFalseDoubtsDoNotHideAWrongSeal", ErrStuck.Error()},
+	{"no reads once the checksum is blamed", "protocol/duty.go", "p.failed && !p.files.blamed", "p.failed",
+		"sim.TestAPeerThatHasBlamedTheChecksumStillDoesItsPart", ErrStuck.Error()},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
 		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
 }
