@@ -17,7 +17,7 @@ and their own requests and acknowledgements waited behind it.
 Fewer peers means a larger share to send through the thin link, so the rows with small fleets are the harder ones.
 
 **Wrong guesses.** A link made while the queue is full takes the queue for its round trip, and reports none, so the least over all links never rose. The test
-"receives twice what it sends" failed because the queue itself choked the download; one peer needed 23 s to notice. Cutting to 60% took five seconds to drain anything. And neighbours
+"receives twice what it sends" failed because the queue itself choked the download; one peer needed 23 s to notice. Cutting by half took five seconds to drain anything. And neighbours
 dropped a thin peer as useless, which took away half of its sources.
 
 ## Stragglers

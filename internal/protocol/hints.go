@@ -19,9 +19,10 @@ type hints struct {
 	// shirks marks peers that answer, yet sign far less than the others, or
 	// that signed what this peer knows to be false.
 	shirks, refuted []bool
-	withholds       []bool // see findWithholders
-	signed          []int  // each peer's claims at the last check for shirkers
-	typical         int    // and their median
+	withholds       []bool // see withholders.go
+	sightings       sightings
+	signed          []int // each peer's claims at the last check for shirkers
+	typical         int   // and their median
 	shirkCheck      time.Duration
 
 	suspects int
@@ -51,6 +52,7 @@ func (p *Peer) resetHints() {
 	h.since, h.updated, h.shirkCheck, h.starved, h.stalled, h.typical = p.now, p.now, p.now, 0, 0, 0
 	clear(h.shirks)
 	clear(h.withholds)
+	h.sightings = sightings{}
 	p.updateHints()
 }
 
@@ -64,6 +66,7 @@ func (p *Peer) silentFor(peer int) time.Duration {
 func (p *Peer) updateHints() {
 	h := &p.hints
 	p.findShirkers()
+	p.spotWithholders()
 	h.suspects = 0
 	for peer := range h.suspect {
 		doubtful := p.silentFor(peer) >= p.cfg.Patience || h.shirks[peer] || h.refuted[peer] || h.withholds[peer]
@@ -112,37 +115,6 @@ func (p *Peer) haste() time.Duration {
 
 // spare is how many of the readers ahead are presumed to fail unsuspected.
 func (h *hints) spare() int { return 1<<h.stall - 1 }
-
-// findWithholders follows a stall. It marks those who seem alive, yet are the
-// first readers of much that is missing, and reports whether there are any. Every
-// honest peer misses the same pieces, so they agree without taking anyone's word.
-func (p *Peer) findWithholders() bool {
-	h := &p.hints
-	if !p.job.Declaration.Byzantine {
-		return false
-	}
-	missing := make([]int, p.job.Peers)
-	for i := range p.gate.lacking.All() {
-		if !p.pieces.held.Has(i) && (!p.job.Rule.Signed() || p.fileOf(i).depth != byQuorum) {
-			for _, first := range p.order.Readers(i) {
-				missing[first]++
-				break
-			}
-		}
-	}
-	var found []int
-	for peer, n := range missing {
-		if n >= max(p.pieces.count/p.job.Peers/4, 2) && peer != p.self && !h.suspect[peer] {
-			found = append(found, peer)
-		}
-	}
-	slices.SortStableFunc(found, func(a, b int) int { return missing[b] - missing[a] })
-	found = found[:min(len(found), max(p.job.Faulty-h.suspects, 0))]
-	for _, peer := range found {
-		h.withholds[peer] = true
-	}
-	return len(found) > 0
-}
 
 // findShirkers marks those who, a whole patience later, are still far behind
 // where the typical peer was, and have signed nothing meanwhile. Under the quorum

@@ -1,0 +1,24 @@
+# Finding withholders while the links are still busy
+
+## The problem
+On 184 real machines with 69 mixed liars and a checksum, the honest peers had 91% at 45 s and 100% only at 65 s, and were not done when the run was
+stopped at 85 s. A liar that signs and gossips but delivers nothing was found only by a stall, when everything else had arrived.
+
+## Options
+Simulator, 18 liars of 48, a floor of 40 s, two seeds. Seconds and worst shares.
+
+| Night | After a stall only | Early, against the upper quartile of readers | Early, against what the peer holds itself |
+|---|---|---|---|
+| seal, no liars | 42, 0.64 | 42, 0.64 | 42, 0.64 |
+| seal, `withhold` | 88, 87; 1.46 | 60, 71; 1.39 | 67, 87; 1.54 |
+| seal, `leech` | 78, 92; 1.56 | 65, 79; 1.45 | 73, 93; 1.66 |
+| seal, `mixed` | 69, 51; 1.05 | 52, 50; 1.25 | 66, 50; 1.23 |
+| checksum, no liars | 42; 0.69 | 42; **0.79** | 42; **0.75** |
+| checksum, `withhold` | 77, 80; 1.45 | 61, 60; 1.43 | 70, 70; 1.54 |
+| checksum, `mixed` | 68, 55; 2.43 | 66, 52; 2.41 | 66, 53; 2.41 |
+
+The second column is in, but under a checksum only once a forgery has been proved. Both early tests suspected honest peers on a quiet checksum night,
+which must cost n/k and no more. We guessed that the upper quartile was to blame, being the peer's own region, and tried the third column. It still
+suspected them, and acted too late to gain much. We did not find why. Neither loser was committed.
+
+So a checksum night whose liars only withhold is as slow as before, and the rounds after a mismatch are untouched. The real run was not repeated.
