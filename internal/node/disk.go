@@ -16,16 +16,16 @@ const syncEvery = 500 * time.Millisecond
 // disk does the core's reading back and hashing, and says what is saved.
 type disk struct {
 	node    *Node
-	store   *depot.Depot
-	buffers sync.Pool
+	depot   *depot.Depot
+	buffers sync.Pool     // each can hold any piece
 	hashers chan struct{} // bounds how many files are hashed at once
 
-	syncing    sync.Mutex
-	publishing sync.Mutex
+	syncing    sync.Mutex // held until what was saved has been reported
+	publishing sync.Mutex // held until done has been said
 }
 
-func newDisk(n *Node, s *depot.Depot) *disk {
-	d := &disk{node: n, store: s, hashers: make(chan struct{}, 4)}
+func newDisk(n *Node, kept *depot.Depot) *disk {
+	d := &disk{node: n, depot: kept, hashers: make(chan struct{}, 4)}
 	d.buffers.New = func() any { return new(make([]byte, n.job.Layout.PieceSize())) }
 	return d
 }
@@ -33,13 +33,13 @@ func newDisk(n *Node, s *depot.Depot) *disk {
 func (d *disk) load(piece int) {
 	buf := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buf)
-	d.node.step(d.store.Load(piece, *buf))
+	d.node.step(d.depot.Load(piece, *buf))
 }
 
 func (d *disk) hash(h protocol.Hash) {
 	d.hashers <- struct{}{}
 	buf := d.buffers.Get().(*[]byte)
-	e := d.store.Hash(h, *buf)
+	e := d.depot.Hash(h, *buf)
 	d.buffers.Put(buf)
 	<-d.hashers
 	d.node.step(e)
@@ -64,7 +64,7 @@ func (d *disk) syncOften() {
 func (d *disk) sync() error {
 	d.syncing.Lock()
 	defer d.syncing.Unlock()
-	saved, err := d.store.Sync()
+	saved, err := d.depot.Sync()
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (d *disk) chunkRanges(pieces []int) (ranges [][2]int64) {
 func (d *disk) publish() bool {
 	err := d.sync()
 	if err == nil {
-		err = d.store.Publish()
+		err = d.depot.Publish()
 	}
 	if lost, ok := errors.AsType[*store.LostError](err); ok {
 		for _, piece := range lost.Pieces {
@@ -108,4 +108,4 @@ func (d *disk) publish() bool {
 	return err == nil
 }
 
-func (d *disk) close() error { return errors.Join(d.sync(), d.store.Close()) }
+func (d *disk) close() error { return errors.Join(d.sync(), d.depot.Close()) }

@@ -81,7 +81,7 @@ type Node struct {
 	links    map[protocol.LinkID]*mesh.Link
 	stopping bool
 	failure  error // why the job cannot succeed
-	done     bool
+	done     bool  // it was said, and no piece has been lost since
 
 	reporting sync.Mutex
 }
@@ -180,7 +180,7 @@ func (n *Node) Status() protocol.Status {
 // step gives the core an event, and carries out what it asks.
 func (n *Node) step(e protocol.Event) {
 	for _, s := range n.stepLocked(e) {
-		if err := n.disk.store.WritePiece(store.Piece(s.Held), s.Data); err != nil {
+		if err := n.disk.depot.WritePiece(store.Piece(s.Held), s.Data); err != nil {
 			n.stop(err)
 			return
 		}
@@ -244,16 +244,16 @@ func (n *Node) start(effect protocol.Effect) {
 	case protocol.CancelChunk:
 		n.vault.cancelChunk(e.Chunk)
 	case protocol.Settle:
-		n.disk.store.Settle(e.Piece)
+		n.disk.depot.Settle(e.Piece)
 	case protocol.Drop:
 		n.done = false
-		n.disk.store.Drop(e.Piece)
+		n.disk.depot.Drop(e.Piece)
 	case protocol.Load:
 		n.workers.Go(func() { n.disk.load(e.Piece) })
 	case protocol.Hash:
 		n.workers.Go(func() { n.disk.hash(e) })
 	case protocol.Record:
-		n.disk.store.Remember(e)
+		n.disk.depot.Remember(e)
 	case protocol.Complete:
 		n.workers.Go(n.finish)
 	case protocol.FleetDone:
@@ -341,7 +341,7 @@ func (h handler) DialFailed(peer int, err error) {
 }
 
 func (h handler) ReadPiece(piece int, buf []byte) bool {
-	err := h.disk.store.ReadPiece(piece, buf)
+	err := h.disk.depot.ReadPiece(piece, buf)
 	if err != nil {
 		h.step(protocol.Unreadable{Piece: piece})
 	}

@@ -89,7 +89,7 @@ type Resolved struct {
 	Why   string // the reason for its rule
 	Reads int64  // chunks that it took to read the seal's trailer, and that no store has counted
 
-	tab tab
+	tab tab // keeps Reads across a kill
 }
 
 // Resolve turns a listing into a job. It reads the seal's trailer, unless an

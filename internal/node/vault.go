@@ -26,7 +26,7 @@ type vault struct {
 	mu     sync.Mutex
 	active map[int]*pieceRead
 	chunks map[int64]context.CancelFunc // spot checks so far
-	warned time.Time
+	warned time.Time                    // when a failed read was last logged
 
 	wait, transfer float64 // seconds for a read to begin, and per piece once it has
 }

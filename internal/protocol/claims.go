@@ -16,7 +16,7 @@ type signer struct {
 	unsent  []wire.Claim
 	oldest  time.Duration // when the first of unsent was made
 	began   time.Duration // when this spell of claiming began
-	flushed time.Duration
+	flushed time.Duration // when the last batch was signed
 
 	// settled pieces have a quorum in the ledger.
 	settled bitset.Set
@@ -32,10 +32,15 @@ type signer struct {
 	unproven []int
 }
 
-func (s *signer) init(pieces, peers int) {
-	*s = signer{mine: bitset.New(pieces), settled: bitset.New(pieces), enough: bitset.New(pieces), provisional: bitset.New(pieces),
-		reached: make([]uint16, pieces), flushed: never,
-		unproven: make([]int, peers)}
+func (p *Peer) initSigner() {
+	n := p.pieces.count
+	p.signer = signer{mine: bitset.New(n), settled: bitset.New(n), enough: bitset.New(n), provisional: bitset.New(n),
+		reached: make([]uint16, n), flushed: never, unproven: make([]int, p.job.Peers)}
+}
+
+// wantsClaim reports whether a claim by this peer would still help a piece along.
+func (p *Peer) wantsClaim(i int) bool {
+	return p.job.Rule.Signed() && !p.signer.enough.Has(i) && !p.signer.mine.Has(i)
 }
 
 // claim queues a claim on a piece whose true root is known.
@@ -283,13 +288,4 @@ func (p *Peer) countsTowards(i int, f *file, peer int, trusted bool) bool {
 		return true
 	}
 	return !p.hints.refuted[peer] && p.ledger.ClaimBy(i, peer) != nil
-}
-
-func (p *Peer) claimedPieces() (n int) {
-	for i := range p.pieces.count {
-		if len(p.ledger.Tallies(i)) > 0 {
-			n++
-		}
-	}
-	return n
 }

@@ -12,12 +12,12 @@ import (
 // so nothing is passed on, and every penalty lapses.
 type conduct struct {
 	muted   time.Duration // until then, its offers are ignored
-	strikes int
-	owed    int // pieces that it must deliver before its offers are relied on again
+	strikes int           // times that it was muted
+	owed    int           // pieces that it must deliver before its offers are relied on again
 
 	banned   time.Duration // until then, it gets no link
-	offences int
-	arrivals int // times that it has dialled in
+	offences int           // times that it was banned
+	arrivals int           // times that it has dialled in
 
 	troubled  time.Duration // paces the disk reads that it causes
 	troubling bool          // one of them is under way
@@ -63,7 +63,7 @@ func (p *Peer) unwelcome(peer int) bool {
 
 // onlySettled reports whether an honest peer passes a piece on only once it is settled.
 func (p *Peer) onlySettled(i int) bool {
-	return p.job.Rule == job.Seal || p.job.Rule.Signed() && p.fileOf(i).depth == byQuorum
+	return p.job.Rule == job.Seal || p.needsQuorum(i)
 }
 
 // makeRoom closes an inbound link if there are too many: of those that give

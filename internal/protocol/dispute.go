@@ -21,7 +21,7 @@ import (
 type disputes struct {
 	open map[int]*dispute // by piece: those with rival roots, or a rival to the root held
 
-	checks  []*check
+	checks  []*check               // not yet begun
 	running map[int64][]*check     // by the chunk being looked up
 	asked   []int64                // of those chunks, the ones asked of the vault
 	parties map[int]bool           // to the running checks
@@ -33,21 +33,8 @@ type disputes struct {
 }
 
 type dispute struct {
-	since, next time.Duration
+	since, next time.Duration // when it was noticed, and when to ask for an opening
 	tries       int
-}
-
-// A check is a chunk whose truth will convict someone.
-//
-// Every check but a sample has two parties who signed different things about
-// the chunk. Running checks share no party, and a convict is party to no more,
-// so each liar costs at most one read.
-type check struct {
-	chunk   int64
-	parties func() (a, b int, ok bool) // ok is false once there is nothing left to find out
-	decide  func(truth dataset.Hash)
-	finally func()
-	holds   []int
 }
 
 func (p *Peer) initDisputes() {
@@ -61,7 +48,7 @@ func (p *Peer) initDisputes() {
 			chunk:   chunk,
 			parties: func() (int, int, bool) { return p.self, p.self, !p.pieces.sure.Has(piece) },
 			decide: func(dataset.Hash) {
-				p.load(piece, func(data []byte) { p.audit(piece, p.pieces.root[piece], data) })
+				p.load(piece, func(data []byte) { p.passesSamples(piece, p.pieces.root[piece], data) })
 			},
 		})
 	}
@@ -81,8 +68,8 @@ func Samples(j *job.Job, key ed25519.PrivateKey) (samples []int64) {
 	return samples
 }
 
-// audit holds a version of a piece against the samples, and reports whether it passed.
-func (p *Peer) audit(i int, root dataset.Hash, data []byte) bool {
+// passesSamples holds a version of a piece against the samples, and refutes one that fails.
+func (p *Peer) passesSamples(i int, root dataset.Hash, data []byte) bool {
 	for _, chunk := range p.disputes.samples[i] {
 		if truth, ok := p.disputes.truth[chunk]; ok && data != nil {
 			if leaves := p.leaves(i, data); leaves[p.indexOf(chunk)] != truth {
@@ -270,215 +257,4 @@ func (p *Peer) compare(i int, ourRoot dataset.Hash, ours []dataset.Hash, theirRo
 		}})
 		p.runChecks()
 	}
-}
-
-// refute acts on a root whose leaf at chunk is not the vault's.
-func (p *Peer) refute(i int, root dataset.Hash, leaves []dataset.Hash, chunk int64, truth dataset.Hash) {
-	index := p.indexOf(chunk)
-	p.refuteWith(i, root, &wire.Evidence{Offence: wire.Forgery, Leaf: leaves[index], Proof: merkle.Prove(leaves, index), Truth: p.notary.Testify(chunk, truth)}, true)
-}
-
-func (p *Peer) refuteWith(i int, root dataset.Hash, refutation *wire.Evidence, record bool) {
-	s := &p.pieces
-	if s.root[i] == root && s.sure.Has(i) {
-		p.contradiction(i)
-		return
-	}
-	if s.root[i] == root && (s.held.Has(i) || s.busy.Has(i)) {
-		p.drop(i)
-	}
-	t := p.ledger.Tally(i, root)
-	if t == nil || t.Refutation != nil {
-		return
-	}
-	t.Refutation = refutation
-	p.expectMismatch(p.fileOf(i))
-	for _, signer := range t.Signers {
-		if !p.ledger.Convicted(int(signer)) {
-			p.convict(ledger.Against(refutation, p.ledger.BatchOn(i, int(signer))), record)
-		}
-	}
-}
-
-func (p *Peer) onEvidence(l *link, e *wire.Evidence) bool {
-	accused := ledger.Accused(e)
-	if accused < 0 || accused >= p.job.Peers {
-		return false
-	}
-	id := ledger.NoteAbout(ledger.EvidenceNote, accused)
-	if _, ok := p.answered(l, id); !ok {
-		return true
-	}
-	defer p.askMoreNotes(l)
-	switch {
-	case !p.needs(id):
-		return true
-	case p.notary.Examine(e) != nil:
-		return false
-	case e.Offence == wire.Equivocation:
-		p.convict(e, true)
-		return true
-	case e.Truth.Witness != l.peer:
-		return false
-	case len(p.disputes.checks) >= 2*p.job.Peers+64:
-		return true
-	}
-	p.notes.judging[id] = true // until it is decided, nobody else is asked for it
-	p.disputes.checks = append(p.disputes.checks, &check{
-		chunk: e.Truth.Chunk,
-		parties: func() (int, int, bool) {
-			return accused, l.peer, !p.ledger.Convicted(accused) && !p.ledger.Convicted(l.peer)
-		},
-		decide:  func(truth dataset.Hash) { p.judge(e, truth) },
-		finally: func() { delete(p.notes.judging, id) },
-	})
-	p.runChecks()
-	return true
-}
-
-// judge convicts the accused, the accuser or both, and passes the proof on
-// under this peer's own word.
-func (p *Peer) judge(e *wire.Evidence, truth dataset.Hash) {
-	word := p.notary.Testify(e.Truth.Chunk, truth)
-	if ledger.Lie(e) != truth {
-		proof := *e
-		proof.Truth = word
-		p.convict(&proof, true)
-	}
-	if e.Truth.Leaf != truth {
-		p.convict(&wire.Evidence{Offence: wire.Perjury, Lie: e.Truth, Truth: word}, true)
-	}
-}
-
-// convict acts on verified evidence. It is the only way that a peer is convicted.
-func (p *Peer) convict(e *wire.Evidence, record bool) {
-	peer := ledger.Accused(e)
-	if peer == p.self {
-		p.fail("this peer's key signed something false; the key is stolen, or the vault shows this peer other bytes than the rest. Run 'mete fleet rekey'")
-		return
-	}
-	if !p.ledger.Convict(e) {
-		return
-	}
-	p.publish(ledger.NoteAbout(ledger.EvidenceNote, peer))
-	if record {
-		p.emit(Record{wire.Encode(nil, e)})
-	}
-	p.emit(Convicted{peer, e})
-	p.hints.suspect[peer], p.reader.stale = true, true
-	for _, l := range slices.Clone(p.mesh.links) {
-		if l.peer == peer {
-			p.hangUp(l)
-		}
-	}
-	if p.ledger.Convicts() > p.job.Liars {
-		p.fail("%d peers are proven liars, but at most %d were declared, so no result can be trusted; raise --beta and --liars", p.ledger.Convicts(), p.job.Liars)
-	}
-	if e.Offence == wire.Forgery {
-		i, _ := p.job.Layout.Locate(e.Truth.Chunk)
-		root, _ := ledger.RootIn(&e.Claims[0], i)
-		p.refuteWith(i, root, e, record)
-	}
-}
-
-// runChecks starts the checks whose parties are free.
-func (p *Peer) runChecks() {
-	d := &p.disputes
-	queue := d.checks
-	d.checks = nil // deciding one may queue others
-	for _, c := range queue {
-		a, b, ok := c.parties()
-		_, known := d.truth[c.chunk]
-		switch {
-		case !ok:
-			c.end(d)
-		case known:
-			c.decide(d.truth[c.chunk])
-			c.end(d)
-		case d.parties[a] || d.parties[b] || len(d.running) >= maxChecks || !p.lookUp(c):
-			d.checks = append(d.checks, c)
-		default:
-			c.holds = []int{a, b}
-			d.parties[a], d.parties[b] = true, true
-		}
-	}
-}
-
-func (c *check) release(d *disputes) {
-	for _, party := range c.holds {
-		delete(d.parties, party)
-	}
-	c.holds = nil
-}
-
-func (c *check) end(d *disputes) {
-	c.release(d)
-	if c.finally != nil {
-		c.finally()
-	}
-}
-
-// lookUp starts finding the truth for a check, from disk if it is saved there.
-func (p *Peer) lookUp(c *check) bool {
-	d, s := &p.disputes, &p.pieces
-	i, index := p.job.Layout.Locate(c.chunk)
-	_, reading := p.reader.active[i]
-	switch {
-	case len(d.running[c.chunk]) > 0:
-	case s.held.Has(i) && s.sure.Has(i):
-		p.load(i, func(data []byte) {
-			if data != nil {
-				d.truth[c.chunk] = p.leaves(i, data)[index]
-			}
-			p.lookedUp(c.chunk)
-		})
-	case s.busy.Has(i) || reading || p.failed || !p.affordable(1):
-		return false
-	default:
-		p.reader.spent++
-		p.reader.spotReads++
-		d.asked = append(d.asked, c.chunk)
-		p.emit(ReadChunk{c.chunk})
-	}
-	d.running[c.chunk] = append(d.running[c.chunk], c)
-	return true
-}
-
-// stopLookUps has the checks on a piece wait for its copy on disk instead.
-func (p *Peer) stopLookUps(i int) {
-	d := &p.disputes
-	d.asked = slices.DeleteFunc(d.asked, func(chunk int64) bool {
-		if piece, _ := p.job.Layout.Locate(chunk); piece != i {
-			return false
-		}
-		p.emit(CancelChunk{chunk})
-		for _, c := range d.running[chunk] {
-			c.release(d)
-			d.checks = append(d.checks, c)
-		}
-		delete(d.running, chunk)
-		return true
-	})
-}
-
-func (p *Peer) chunkRead(e ChunkRead) {
-	p.disputes.asked = slices.DeleteFunc(p.disputes.asked, func(chunk int64) bool { return chunk == e.Chunk })
-	p.disputes.truth[e.Chunk] = merkle.Leaf(e.Chunk, e.Data)
-	p.lookedUp(e.Chunk)
-}
-
-func (p *Peer) lookedUp(chunk int64) {
-	d := &p.disputes
-	waiting := d.running[chunk]
-	delete(d.running, chunk)
-	for _, c := range waiting {
-		if truth, ok := d.truth[chunk]; ok {
-			c.decide(truth)
-			c.end(d)
-		} else {
-			c.release(d)
-			d.checks = append(d.checks, c) // the disk lost it, so the vault will be asked
-		}
-	}
-	p.runChecks()
 }

@@ -11,13 +11,13 @@ import (
 // it tells the neighbours, who see for themselves rather than wait for a piece
 // that can never come.
 type doubts struct {
-	own    *wire.Doubt
-	pieces []int // that others doubt, one for each of them at most
-	heeded int
+	own    *wire.Doubt // this peer's, if it has seen a mismatch
+	pieces []int       // that others doubt, one for each of them at most
+	heeded int         // how many it has read
 }
 
 func (p *Peer) spreadDoubt(i int) {
-	d := &p.reader.doubts
+	d := &p.doubts
 	if d.own != nil {
 		return
 	}
@@ -33,7 +33,7 @@ func (p *Peer) onDoubt(l *link, i int) bool {
 	if i >= p.pieces.count || p.job.Rule != job.Seal {
 		return false
 	}
-	if d, c := &p.reader.doubts, &p.mesh.contacts[l.peer]; !c.doubted && !slices.Contains(d.pieces, i) {
+	if d, c := &p.doubts, &p.mesh.contacts[l.peer]; !c.doubted && !slices.Contains(d.pieces, i) {
 		c.doubted = true
 		d.pieces = append(d.pieces, i)
 	}
@@ -43,7 +43,7 @@ func (p *Peer) onDoubt(l *link, i int) bool {
 // heedDoubts reads doubted pieces. Liars doubt too, so only a few are read, and
 // as many again are kept for the end, when no false doubt is left to hide a true one.
 func (p *Peer) heedDoubts() {
-	r, d, s := &p.reader, &p.reader.doubts, &p.pieces
+	r, d, s := &p.reader, &p.doubts, &p.pieces
 	allowed := min(1+p.hints.stall, maxDoubts)
 	if s.count-s.heldCount <= maxDoubts && p.desperate() {
 		allowed += maxDoubts

@@ -7,31 +7,26 @@ import (
 	"slices"
 	"time"
 
-	"mete/internal/bitset"
 	"mete/internal/job"
-	"mete/internal/wire"
 )
 
 // reader decides which pieces this peer reads from the vault.
 type reader struct {
-	queue    []duty // as of the last survey, most urgent first
-	stale    bool   // hints or holdings have changed since
-	surveyed time.Duration
+	queue    []duty        // as of the last survey, most urgent first
+	stale    bool          // hints or holdings have changed since
+	surveyed time.Duration // when that was
 
-	active   map[int]time.Duration // reads under way, by when they began
-	storing  map[int]Held
-	parallel int
-	// spent is the chunks asked of the vault for this job, in all runs.
-	spent, spotReads int64
+	active    map[int]time.Duration // reads under way, by when they began
+	parallel  int                   // how many it takes to keep the vault busy
+	spent     int64                 // chunks asked of the vault for this job, in all runs
+	spotReads int64                 // of those, this run's spot checks
 
-	awake   time.Duration // when this peer started, or woke
+	awake   time.Duration // when this peer started or woke; never, once it has looked around
 	started bool          // it has looked around since, and reads
 	late    bool          // and found most of the work done
 	// heldBack is until when it leaves its duties to peers that have finished.
 	heldBack time.Duration
-	waiting  string
-
-	doubts doubts
+	waiting  string // what the operator was last told of why
 }
 
 // A duty is a piece whose readers ahead of this peer don't seem to be enough.
@@ -41,13 +36,7 @@ type duty struct {
 }
 
 func (p *Peer) initReader() {
-	p.reader = reader{active: map[int]time.Duration{}, storing: map[int]Held{}, parallel: 2, spent: p.cfg.Reads, stale: true, surveyed: never}
-	p.gate.lacking = bitset.New(p.pieces.count)
-	p.signer.init(p.pieces.count, p.job.Peers)
-	p.initGate()
-	for i := range p.pieces.count {
-		p.refresh(i)
-	}
+	p.reader = reader{active: map[int]time.Duration{}, parallel: 2, spent: p.cfg.Reads, stale: true, surveyed: never}
 }
 
 func sortedKeys[V any](m map[int]V) []int { return slices.Sorted(maps.Keys(m)) }
@@ -107,7 +96,7 @@ func (p *Peer) urgency(a, b duty) int {
 			return -1, d.piece
 		case d.spare: // its rightful reader may be working towards it, so start from the far end
 			return p.job.Peers, -d.piece
-		case p.job.Rule.Signed() && p.fileOf(d.piece).depth == byQuorum:
+		case p.needsQuorum(d.piece):
 			return 0, d.piece
 		}
 		return d.rank, d.piece
@@ -123,8 +112,8 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 	if p.job.Rule == job.Direct {
 		return duty{piece: i}, !s.held.Has(i)
 	}
-	wantsClaims := p.job.Rule.Signed() && !p.signer.enough.Has(i) && !p.signer.mine.Has(i)
-	if !wantsClaims && (s.held.Has(i) || s.busy.Has(i)) {
+	wantsClaim := p.wantsClaim(i)
+	if !wantsClaim && (s.held.Has(i) || s.busy.Has(i)) {
 		return duty{}, false
 	}
 	spare := p.hints.spare()
@@ -150,7 +139,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 		}
 		need := 1
 		counts := !p.hints.suspect[peer] || trustAll
-		if wantsClaims {
+		if wantsClaim {
 			need = p.claimsNeeded(f, rank+1)
 			counts = p.countsTowards(i, f, peer, counts) || p.excused(f, rank, peer)
 		}
@@ -181,7 +170,7 @@ func (p *Peer) read() {
 	reason, kept := "", 0
 	for n, d := range r.queue {
 		// Each link has at most one piece on its way to the disk. Any more are reads that a slow disk has yet to take.
-		if len(r.active) >= r.parallel || len(r.storing) > len(p.mesh.links)+r.parallel {
+		if len(r.active) >= r.parallel || len(p.pieces.storing) > len(p.mesh.links)+r.parallel {
 			kept += copy(r.queue[kept:], r.queue[n:])
 			break
 		}
@@ -200,16 +189,16 @@ func (p *Peer) read() {
 func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 	s, r, i := &p.pieces, &p.reader, d.piece
 	f, chunks := p.fileOf(i), p.job.Layout.Piece(i).Chunks
-	wantsClaims := p.job.Rule.Signed() && !p.signer.enough.Has(i) && !p.signer.mine.Has(i)
+	wantsClaim := p.wantsClaim(i)
 	switch {
-	case s.held.Has(i) && !wantsClaims:
+	case s.held.Has(i) && !wantsClaim:
 		return false, ""
 	case s.held.Has(i) && s.sure.Has(i):
 		p.claim(i)
 		return false, ""
 	case !p.readable(i):
 		return true, ""
-	case (!wantsClaims || s.sure.Has(i)) && !p.desperate() && p.onItsWay(i):
+	case (!wantsClaim || s.sure.Has(i)) && !p.desperate() && p.onItsWay(i):
 		return true, ""
 	case p.job.Rule != job.Direct && !p.permits(i, f, d.rank, chunks):
 		return true, ""
@@ -224,15 +213,18 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 	return false, ""
 }
 
+func (p *Peer) reading(i int) bool {
+	_, ok := p.reader.active[i]
+	return ok
+}
+
 func (p *Peer) readable(i int) bool {
-	_, reading := p.reader.active[i]
-	_, storing := p.reader.storing[i]
 	// A spot check that is on its way would be paid for again, as part of the piece.
 	checking := slices.ContainsFunc(p.disputes.asked, func(chunk int64) bool {
 		piece, _ := p.job.Layout.Locate(chunk)
 		return piece == i
 	})
-	return !reading && !storing && !checking && !p.pieces.busy.Has(i)
+	return !p.reading(i) && !p.pieces.beingStored(i) && !checking && !p.pieces.busy.Has(i)
 }
 
 func (p *Peer) affordable(chunks int) bool {
@@ -249,7 +241,7 @@ func (p *Peer) startRead(i int) {
 // stopReading calls off what is being asked of the vault about a piece that is
 // about to be saved. A request that is being retried would be billed afterwards.
 func (p *Peer) stopReading(i int) {
-	if _, reading := p.reader.active[i]; reading {
+	if p.reading(i) {
 		delete(p.reader.active, i)
 		p.reader.stale = true // it may still owe a claim
 		p.emit(CancelRead{i})
@@ -264,54 +256,9 @@ func (p *Peer) mayPull(i int) bool {
 	return !reading || p.now-began > slowRead && (p.pieces.sure.Has(i) || p.job.Rule == job.Crash)
 }
 
-// lookedAround holds the first reads back until the neighbours have said what
-// they have, so that a peer that comes late pays for nothing. After a pause its
-// links have said so once already, but long ago.
-func (p *Peer) lookedAround() bool {
-	r := &p.reader
-	if r.started && r.awake == never {
-		return true
-	}
-	waited := p.now - r.awake
-	finishedAbroad := p.widenFinished()
-	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad || r.started) || waited < p.patience() && p.catchingUp()) {
-		return false
-	}
-	if !r.started && p.countedOnByTheFinished() {
-		r.heldBack = p.now + 2*p.patience()
-	}
-	r.started, r.awake = true, never
-	if r.late = p.job.Rule.Signed() && p.claimedPieces() > p.pieces.heldCount+p.pieces.count/2; r.late {
-		r.stale = true
-	}
-	return true
-}
-
-// countedOnByTheFinished reports whether the fleet has the data, as it does when it
-// has inherited it, and lacks at most this newcomer's claims. Once those peers have
-// stalled they sign in its place, for nothing. Liars cannot fake the settled pieces.
-func (p *Peer) countedOnByTheFinished() bool {
-	return p.job.Rule == job.Quorum && p.claimedPieces() == p.pieces.count && p.signer.settled.Count(0, p.pieces.count) > p.pieces.count/3 &&
-		slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.finished })
-}
-
-// widenFinished asks finished neighbours in other regions for all that they
-// hold, and reports whether there are any. Unasked, they offer only their exports.
-func (p *Peer) widenFinished() (found bool) {
-	for _, l := range p.mesh.links {
-		if l.distance == far && l.finished {
-			if found = true; !l.flow.widened {
-				l.flow.widened = true
-				p.send(l, &wire.Widen{})
-			}
-		}
-	}
-	return found
-}
-
 func (p *Peer) pieceRead(e PieceRead) {
 	s, r, i := &p.pieces, &p.reader, e.Piece
-	if _, ok := r.active[i]; !ok {
+	if !p.reading(i) {
 		return
 	}
 	delete(r.active, i)

@@ -14,9 +14,9 @@ const byQuorum = 0
 // files follows each file's checksum.
 type files struct {
 	list       []file
-	unverified int // files whose checksum has yet to match
-	deepest    int
-	mismatched map[int]bool // files that have ever failed their checksum
+	unverified int          // files whose checksum has yet to match
+	deepest    int          // the greatest depth that any has had
+	watched    map[int]bool // those that reviewFiles sees to: mismatched, unreadable or empty
 	// blamed says that the job failed for a wrong checksum. The peer still reads
 	// its part, since the others need every piece to come to that verdict.
 	blamed bool
@@ -30,9 +30,9 @@ type file struct {
 	// checksum fail, or a forgery proved.
 	depth    int
 	verdict  verdict
-	hashed   int // pieces before this one are in the running hash
-	hashing  int // and those before this one will be; equal to hashed when idle
-	inFlight bool
+	hashed   int           // pieces before this one are in the running hash
+	hashing  int           // and those before this one will be; equal to hashed when idle
+	inFlight bool          // a Hash is unanswered
 	changed  time.Duration // when a piece or its claims last gave cause to wait
 	ripe     time.Duration // when it could first have gone deeper, or 0
 	scrubbed bool          // the disk has been ruled out as the cause of this mismatch
@@ -48,7 +48,7 @@ const (
 )
 
 func (p *Peer) initFiles() {
-	p.files = files{list: make([]file, len(p.job.Files)), deepest: 1, mismatched: map[int]bool{}}
+	p.files = files{list: make([]file, len(p.job.Files)), deepest: 1, watched: map[int]bool{}}
 	for n, spec := range p.job.Files {
 		f := &p.files.list[n]
 		f.first, f.end = p.job.Layout.FilePieces(n)
@@ -60,13 +60,16 @@ func (p *Peer) initFiles() {
 			f.verdict = pending
 			p.files.unverified++
 			if f.first == f.end {
-				p.files.mismatched[n] = true // so that reviewFiles hashes it
+				p.files.watched[n] = true // no piece will come to start its hash
 			}
 		}
 	}
 }
 
 func (p *Peer) fileOf(piece int) *file { return &p.files.list[p.job.Layout.Piece(piece).File] }
+
+// needsQuorum reports whether only a quorum, or its own read, settles a piece for this peer.
+func (p *Peer) needsQuorum(i int) bool { return p.job.Rule.Signed() && p.fileOf(i).depth == byQuorum }
 
 // feedHash hashes as far as the pieces have come without a gap.
 func (p *Peer) feedHash(n int) {
@@ -104,7 +107,7 @@ func (p *Peer) hashed(e Hashed) {
 			p.load(i, nil)
 		}
 		f.hashed, f.hashing = f.first, f.first
-		p.files.mismatched[e.File] = true // so that reviewFiles tries again
+		p.files.watched[e.File] = true // to be tried again
 		return
 	}
 	f.hashed = f.hashing
@@ -114,7 +117,7 @@ func (p *Peer) hashed(e Hashed) {
 	case e.Sum == p.job.Files[e.File].Checksum.Sum:
 		f.verdict, f.depth = match, 1
 		p.files.unverified--
-		delete(p.files.mismatched, e.File)
+		delete(p.files.watched, e.File)
 		p.endScrub(f)
 		for i := f.first; i < f.end; i++ {
 			p.learn(i, p.pieces.root[i])
@@ -122,13 +125,13 @@ func (p *Peer) hashed(e Hashed) {
 		p.reader.stale = true
 	default:
 		f.verdict, f.scrubbed, f.ripe = mismatch, false, 0
-		p.files.mismatched[e.File] = true
+		p.files.watched[e.File] = true
 		p.reviewFile(e.File)
 	}
 }
 
 func (p *Peer) reviewFiles() {
-	for _, n := range sortedKeys(p.files.mismatched) {
+	for _, n := range sortedKeys(p.files.watched) {
 		p.reviewFile(n)
 	}
 }

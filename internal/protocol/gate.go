@@ -18,7 +18,7 @@ import (
 type gate struct {
 	// lacking pieces are not held, or are provisional and short of their depth.
 	lacking bitset.Set
-	byClass map[int]*quorum.Gate
+	byClass map[int]*quorum.Gate // made when first needed
 	// ranks is how many ranks are open, for each class that some file is in.
 	ranks map[int]int
 	// shallow is the same by depth, for the pieces that fall short even of that. See openRanks.
@@ -140,7 +140,7 @@ func (c Credit) Chunks(depth int) float64 { return c.fixed + float64(depth)*c.pe
 func (p *Peer) credit() float64 { return p.gate.credit.Chunks(p.files.deepest) }
 
 func (p *Peer) initGate() {
-	p.gate.byClass, p.gate.credit = map[int]*quorum.Gate{}, NewCredit(p.job, p.ledger.Table)
+	p.gate = gate{lacking: bitset.New(p.pieces.count), byClass: map[int]*quorum.Gate{}, credit: NewCredit(p.job, p.ledger.Table)}
 }
 
 // permits reports whether a read at this rank may start now.

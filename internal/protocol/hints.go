@@ -21,9 +21,9 @@ type hints struct {
 	shirks, refuted []bool
 	withholds       []bool // see withholders.go
 	sightings       sightings
-	signed          []int // each peer's claims at the last check for shirkers
-	typical         int   // and their median
-	shirkCheck      time.Duration
+	signed          []int         // each peer's claims at the last check for shirkers
+	typical         int           // and their median
+	shirkCheck      time.Duration // when that check was
 
 	suspects int
 	cutOff   bool // so many look dead that this peer is likelier the one cut off
@@ -37,8 +37,8 @@ type hints struct {
 	stall    int           // stalled, in units of patience
 	updated  time.Duration
 
-	gossiped time.Duration
-	turn     int
+	gossiped time.Duration // when a neighbour was last told who is alive
+	turn     int           // and which
 }
 
 func (p *Peer) initHints() {

@@ -23,20 +23,20 @@ type mesh struct {
 	byID     map[LinkID]*link
 	contacts []contact
 	rings    []ring
-	dials    int
+	dials    int // under way
 
-	region   []int // this peer's, itself included
-	small    bool  // nobody exports to it
-	tours    [2][]int
-	tour     int
-	explored time.Duration
-	reviewed time.Duration
+	region   []int         // this peer's, itself included
+	small    bool          // nobody exports to it
+	tours    [2][]int      // whom to explore next: in the region, and anywhere
+	tour     int           // they take turns
+	explored time.Duration // when explore last ran
+	reviewed time.Duration // and reviewLinks
 }
 
 // A ring lists whom to dial, best first.
 type ring struct {
 	peers   []int
-	exports bool
+	exports bool // it leads to an importer abroad
 }
 
 // distance is how far away a peer is, in terms of the bill.
@@ -51,7 +51,7 @@ const (
 // A contact is what this peer remembers of another across links.
 type contact struct {
 	conduct
-	out, in  *link
+	out, in  *link // dialled by this peer, and by the other
 	dialing  bool
 	dialed   time.Duration
 	failures int // in a row
@@ -61,7 +61,8 @@ type contact struct {
 	leased  time.Duration // until then, a link to it is kept
 	patient int           // times that a link to it timed out; each doubles the next timeout
 
-	stranger, doubted bool
+	stranger bool // it was reported to be working on another job
+	doubted  bool // it has had its one doubt about the seal
 }
 
 // A link is one connection. Two peers may have two, one dialled by each.
@@ -71,13 +72,13 @@ type link struct {
 	dialed   bool
 	distance distance
 	born     time.Duration
-	heard    time.Duration
-	pulsed   time.Duration
+	heard    time.Duration // when anything last came
+	pulsed   time.Duration // when it was last sent a Pulse
 
 	greeted  bool // its Hello named this job
 	briefed  bool // and it has said what it holds
 	closed   bool
-	finished bool
+	finished bool // its peer says that it has everything
 	thin     bool // see wire.Pulse
 
 	gap, leastGap time.Duration // see wire.Pulse
@@ -250,7 +251,7 @@ func (p *Peer) call(peer, most int) bool {
 	return true
 }
 
-// explore calls strangers: anyone while starved, and otherwise those who have
+// explore calls peers outside the rings: anyone while starved, and otherwise those who have
 // gone silent, which is how the sides of a healed partition find each other.
 func (p *Peer) explore() {
 	m := &p.mesh
@@ -354,19 +355,13 @@ func (p *Peer) greet(l *link, m wire.Message) {
 	if l.distance != far {
 		p.onWiden(l)
 	}
-	if own := p.reader.doubts.own; own != nil {
+	if own := p.doubts.own; own != nil {
 		p.send(l, own)
 	}
 	p.skipHistory(l)
 	p.askRecap()
 	p.offerNotes(l)
 	p.pulse(l, p.ages())
-}
-
-// briefed reports whether the first neighbours have all said what they hold.
-func (p *Peer) briefed() bool {
-	m := &p.mesh
-	return len(m.links) > 0 && m.dials == 0 && !slices.ContainsFunc(m.links, func(l *link) bool { return !l.briefed })
 }
 
 func (p *Peer) endDial(c *contact) {

@@ -13,32 +13,32 @@ import (
 // notes floods signed statements through the mesh. A peer offers the names of
 // those it has checked, and each neighbour fetches what it lacks, once.
 type notes struct {
-	log      []wire.NoteID       // claims and evidence, in the order they were admitted
-	position map[wire.NoteID]int // in log
-	fetching map[wire.NoteID]*link
-	judging  map[wire.NoteID]bool // evidence that is waiting for the vault's word
+	log      []wire.NoteID         // claims and evidence, in the order they were admitted
+	position map[wire.NoteID]int   // in log
+	fetching map[wire.NoteID]*link // whom each was last asked of
+	judging  map[wire.NoteID]bool  // evidence that is waiting for the vault's word
 
 	recapped time.Duration // when a link was last asked for its history
 	informed bool          // and one has answered
 
-	done       []*wire.Done // by peer
-	doneLog    []wire.NoteID
-	completeAt time.Duration
-	allDoneAt  time.Duration
-	fleetDone  bool
+	done       []*wire.Done  // by peer
+	doneLog    []wire.NoteID // in the order they were admitted
+	completeAt time.Duration // when this peer had everything
+	allDoneAt  time.Duration // and when it had every farewell
+	fleetDone  bool          // FleetDone was said
 }
 
 // noteFlow is the state of that exchange on one link.
 type noteFlow struct {
-	told, toldDone         int // how much of each log has been offered
-	recapAsked, recapGiven bool
+	told, toldDone         int          // how much of each log has been offered
+	recapAsked, recapGiven bool         // its history was asked for; this peer's was offered
 	theyHave               map[int]bool // positions past told that they offered first
 	knowRoot               bitset.Set   // pieces whose first root they have seen
 
 	backlog []wire.NoteID // offered, and not yet looked at
 	parked  []noteRequest // offered while another link was being asked
 	asked   []noteRequest
-	window  int
+	window  int           // how many may be asked at once
 	latency time.Duration // from request to note
 	skipped bool          // some offers were dropped, or their answers were
 }
@@ -46,8 +46,8 @@ type noteFlow struct {
 type noteRequest struct {
 	id   wire.NoteID
 	at   time.Duration
-	full bool
-	late bool
+	full bool // with every root spelt out
+	late bool // it has narrowed the window already
 }
 
 func (p *Peer) initNotes() {
@@ -285,14 +285,6 @@ func (p *Peer) noteLag() (lag time.Duration) {
 // If it starves because its own link is full, each one only takes more of that.
 func (p *Peer) breather() time.Duration { return min(20*p.noteLag(), longestWait/2) }
 
-// catchingUp reports whether the neighbours have far more notes than this peer.
-func (p *Peer) catchingUp() bool {
-	return slices.ContainsFunc(p.mesh.links, func(l *link) bool {
-		more := len(l.notes.backlog)+len(l.notes.asked) > 0 || p.job.Rule.Signed() && !p.notes.informed
-		return l.notes.window == noteWindow && more && (l.finished || l.have.Count(0, p.pieces.count) > p.pieces.count/2)
-	})
-}
-
 func (p *Peer) onWantNotes(l *link, m *wire.WantNotes) {
 	for _, id := range m.IDs[:min(len(m.IDs), noteWindow)] {
 		switch kind, peer := ledger.Subject(id); {
@@ -347,60 +339,4 @@ func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
 		p.theyHave(l, c.ID)
 	}
 	return true
-}
-
-func (p *Peer) onDone(l *link, m *wire.Done) bool {
-	if m.Peer >= p.job.Peers {
-		return false
-	}
-	if _, ok := p.answered(l, ledger.NoteAbout(ledger.DoneNote, m.Peer)); !ok {
-		return true
-	}
-	defer p.askMoreNotes(l)
-	if !p.notary.ValidDone(m) {
-		return false
-	}
-	if p.admitDone(m) {
-		p.emit(Record{wire.Encode(nil, m)})
-	}
-	return true
-}
-
-func (p *Peer) admitDone(d *wire.Done) bool {
-	if p.notes.done[d.Peer] != nil {
-		return false
-	}
-	p.notes.done[d.Peer] = d
-	p.notes.doneLog = append(p.notes.doneLog, ledger.NoteAbout(ledger.DoneNote, d.Peer))
-	return true
-}
-
-// farewell signs that this peer is done, and notices when everybody has. Both
-// wait a little: the first to leave the links to the stragglers, the second so
-// that the last farewell is passed on.
-func (p *Peer) farewell() {
-	n := &p.notes
-	if !p.complete || n.fleetDone {
-		return
-	}
-	if len(p.mesh.rings) > 0 {
-		if n.done[p.self] == nil && p.now-n.completeAt >= farewellDelay {
-			done := p.notary.SignDone()
-			p.admitDone(done)
-			p.emit(Record{wire.Encode(nil, done)})
-		}
-		for peer, done := range n.done {
-			if done == nil && !p.ledger.Convicted(peer) {
-				return
-			}
-		}
-		if n.allDoneAt == never {
-			n.allDoneAt = p.now
-		}
-		if p.now-n.allDoneAt < farewellDelay {
-			return
-		}
-	}
-	n.fleetDone = true
-	p.emit(FleetDone{})
 }

@@ -13,12 +13,12 @@ import (
 // pieces that this peer exports, unless it asks for more, so that a piece
 // crosses to each region about once.
 type offers struct {
-	wide      bool // it hears of everything
-	exporting bool // it is this peer's importer in its region
-	plain     []int
-	fresh     []int
-	owed      []int         // pieces that it asked for, held back by the uplink's limit
+	wide      bool          // it hears of everything
+	exporting bool          // it is this peer's importer in its region
+	plain     []int         // pieces to announce
+	fresh     []int         // and to announce as new to its region
 	since     time.Duration // when the oldest of those was queued
+	owed      []int         // pieces that it asked for, held back by the uplink's limit
 }
 
 // exports reports whether it falls to this peer to send a piece abroad: whether
@@ -49,7 +49,7 @@ func (p *Peer) inheritExport(i int) {
 
 // readIn reports whether a piece's quorum has readers enough in a region to need no import.
 func (p *Peer) readIn(i int, region string) bool {
-	if !p.job.Rule.Signed() || p.fileOf(i).depth != byQuorum {
+	if !p.needsQuorum(i) {
 		return false
 	}
 	local := 0

@@ -3,10 +3,11 @@
 //
 // A piece passes through these files, roughly in this order:
 //
-//	duty.go      whether this peer reads it from the vault (hints.go and gate.go say when)
+//	arrival.go   whether the fleet has it already, when this peer starts or wakes
+//	duty.go      whether this peer reads it from the vault (hints.go, withholders.go and gate.go say when)
 //	claims.go    signing for it, and what the others' claims make of it
-//	notes.go     passing claims, evidence and farewells around
-//	dispute.go   when two roots are claimed for it
+//	notes.go     passing claims and evidence around
+//	dispute.go   when two roots are claimed for it (check.go asks the vault, convict.go acts)
 //	doubt.go     when it does not match the seal
 //	links.go     whom to be connected to
 //	conduct.go   and how far each is believed
@@ -14,6 +15,7 @@
 //	pull.go      asking neighbours for it (rescue.go when that has stalled)
 //	pieces.go    accepting, storing and re-checking it
 //	files.go     hashing its file, and going deeper after a mismatch
+//	farewell.go  and when every peer has every piece, leaving
 //
 // Whether bytes are accepted is decided in pieces.go, claims.go and files.go,
 // from hashes and signatures. Clocks only choose what to try next.
@@ -50,7 +52,7 @@ type Peer struct {
 	ticks    int
 
 	complete bool // Complete was said, and no piece has been lost since
-	failed   bool
+	failed   bool // Fail was said
 
 	pieces   pieces
 	files    files
@@ -63,6 +65,7 @@ type Peer struct {
 	notes    notes
 	signer   signer
 	disputes disputes
+	doubts   doubts
 }
 
 // New returns a peer that starts work at its first Tick.
@@ -81,8 +84,13 @@ func New(cfg Config) *Peer {
 	p.uplink.cut = never
 	p.initHints()
 	p.initReader()
+	p.initSigner()
+	p.initGate()
 	p.initNotes()
 	p.initDisputes()
+	for i := range p.pieces.count {
+		p.refresh(i)
+	}
 	return p
 }
 

@@ -22,6 +22,9 @@ type pieces struct {
 	// busy pieces are being stored, or were recovered and await their check.
 	// They are neither held nor wanted.
 	busy bitset.Set
+	// storing has what each unanswered Store said. A piece that is dropped meanwhile
+	// is no longer busy, but stays here, so that no second write overtakes the first.
+	storing map[int]Held
 	// lost pieces were saved once and rotted, so some neighbour may have them.
 	lost bitset.Set
 
@@ -31,16 +34,16 @@ type pieces struct {
 	// loads has the pieces to be read back, with whatever waits for their bytes.
 	loads     map[int][]func(data []byte)
 	awaited   map[int]bool // those of them that this peer needs for itself
-	loadQueue []int
+	loadQueue []int        // those not begun
 	loading   map[int]bool // false once the bytes being loaded have been replaced
 	table     []byte       // the seal's, as far as its pages have come
-	pagesIn   bitset.Set
+	pagesIn   bitset.Set   // and which those are
 }
 
 func (p *Peer) initPieces() {
 	n := p.job.Layout.Pieces()
 	p.pieces = pieces{count: n, root: make([]dataset.Hash, n), sure: bitset.New(n), held: bitset.New(n), busy: bitset.New(n), lost: bitset.New(n),
-		loads: map[int][]func([]byte){}, awaited: map[int]bool{}, loading: map[int]bool{}}
+		storing: map[int]Held{}, loads: map[int][]func([]byte){}, awaited: map[int]bool{}, loading: map[int]bool{}}
 	if first, end := p.job.Pages(); first < end {
 		s := &p.pieces
 		s.table, s.pagesIn = make([]byte, first*sha256.Size), bitset.New(end-first)
@@ -67,6 +70,11 @@ func (p *Peer) recoverPieces(held []Held) {
 		s.awaited[h.Index] = true
 		p.queueLoad(h.Index, nil)
 	}
+}
+
+func (s *pieces) beingStored(i int) bool {
+	_, ok := s.storing[i]
+	return ok
 }
 
 func (p *Peer) markSure(i int) {
@@ -133,15 +141,15 @@ func (p *Peer) store(i int, root dataset.Hash, settled bool, data []byte) {
 	}
 	s.busy.Add(i)
 	p.emit(Store{Held{i, root, settled}, data})
-	p.reader.storing[i] = Held{i, root, settled}
+	s.storing[i] = Held{i, root, settled}
 	p.refresh(i)
 	p.takePage(i, data)
 }
 
 func (p *Peer) stored(i int) {
 	s := &p.pieces
-	was := p.reader.storing[i]
-	delete(p.reader.storing, i)
+	was := s.storing[i]
+	delete(s.storing, i)
 	if !s.busy.Has(i) { // dropped on its way to the disk
 		p.emit(Drop{i})
 		p.refresh(i)
@@ -220,8 +228,7 @@ func (p *Peer) startLoads() {
 	for len(s.loading) < maxLoads && len(s.loadQueue) > 0 {
 		i := s.loadQueue[0]
 		s.loadQueue = s.loadQueue[1:]
-		_, storing := p.reader.storing[i]
-		s.loading[i] = s.held.Has(i) || s.busy.Has(i) && !storing
+		s.loading[i] = s.held.Has(i) || s.busy.Has(i) && !s.beingStored(i)
 		p.emit(Load{i})
 	}
 }
@@ -278,8 +285,7 @@ func (p *Peer) takePage(i int, data []byte) {
 func (p *Peer) refresh(i int) {
 	s := &p.pieces
 	held, sure := s.held.Has(i), s.sure.Has(i)
-	_, storing := p.reader.storing[i]
-	free := !held && !s.busy.Has(i) && !storing && p.pulls.asked[i] == 0 && p.mayPull(i)
+	free := !held && !s.busy.Has(i) && !s.beingStored(i) && p.pulls.asked[i] == 0 && p.mayPull(i)
 	p.pulls.wanted.Put(i, p.pullable(i) && free)
 	p.gate.lacking.Put(i, !held || !sure && !p.signer.enough.Has(i))
 }

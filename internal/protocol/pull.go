@@ -24,10 +24,10 @@ type pulls struct {
 	// overdue pieces have waited long enough to be fetched from there.
 	missed  []uint8
 	overdue bitset.Set
-	salt    uint64
+	salt    uint64 // so that each peer waits a different time for each
 
-	arrived    int // bytes from all sources since the last tick
-	rate, peak float64
+	arrived    int           // bytes from all sources since the last tick
+	rate, peak float64       // bytes a second; the peak fades over a minute
 	urgency    float64       // see measureUrgency
 	quickest   time.Duration // the least latency of any link
 	choked     time.Duration // until then, the links share a second's worth of requests; see noticeChoking
@@ -260,12 +260,11 @@ func (p *Peer) onPiece(l *link, m *wire.Piece, root dataset.Hash) bool {
 // take stores a neighbour's copy of a piece, if it is needed and acceptable.
 func (p *Peer) take(l *link, i int, root dataset.Hash, data []byte) {
 	s := &p.pieces
-	_, storing := p.reader.storing[i]
-	if s.held.Has(i) || s.busy.Has(i) || storing || !p.mayPull(i) {
+	if s.held.Has(i) || s.busy.Has(i) || s.beingStored(i) || !p.mayPull(i) {
 		return
 	}
 	ok, settled := p.acceptable(i, root)
-	if !ok || !p.audit(i, root, data) {
+	if !ok || !p.passesSamples(i, root, data) {
 		p.bar(l, i)
 		return
 	}
@@ -305,6 +304,14 @@ func (p *Peer) starving() bool {
 	return !feeding || p.pulls.rate <= p.pulls.peak/8
 }
 
+// widen asks a neighbour abroad, once, to offer all that it holds.
+func (p *Peer) widen(l *link) {
+	if !l.flow.widened {
+		l.flow.widened = true
+		p.send(l, &wire.Widen{})
+	}
+}
+
 // ageFarOffers is the fallback for imports that don't come. The longer a piece
 // is offered abroad but not nearby, the more of the region's peers fetch it, so
 // usually one or two do.
@@ -318,9 +325,8 @@ func (p *Peer) ageFarOffers() {
 	for _, l := range m.links {
 		into := nearby
 		if l.distance == far {
-			if into = abroad; l.greeted && !l.flow.widened {
-				l.flow.widened = true
-				p.send(l, &wire.Widen{})
+			if into = abroad; l.greeted {
+				p.widen(l)
 			}
 		} else if !p.reliable(l) {
 			continue

@@ -53,7 +53,7 @@ var mutants = []mutant{
 		"sim.TestWrongBytesUnderTrueHashes", ErrWrongBytes.Error()},
 	{"provisional taken as settled", "protocol/pieces.go", "return p.standing(i, root), false", "return p.standing(i, root), true",
 		"sim.TestColludersAheadOfAllHonestReaders", ErrWrongBytes.Error()},
-	{"an accuser believed", "protocol/dispute.go", "{ p.judge(e, truth) }", "{ p.judge(e, e.Truth.Leaf) }",
+	{"an accuser believed", "protocol/convict.go", "{ p.judge(e, truth) }", "{ p.judge(e, e.Truth.Leaf) }",
 		"sim.TestFalseAccusersConvictOnlyThemselves", ErrFramed.Error()},
 	{"a checksum not compared", "protocol/files.go", "case e.Sum == p.job.Files[e.File].Checksum.Sum:", "case true:",
 		"sim.TestAWrongHashEndsInFailure", ErrWrongBytes.Error()},

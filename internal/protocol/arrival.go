@@ -1,0 +1,76 @@
+package protocol
+
+import (
+	"slices"
+
+	"mete/internal/job"
+)
+
+// A peer that has just started, or woken from a pause, looks at what the fleet
+// has done before it pays for anything.
+
+// lookedAround holds the first reads back until the neighbours have said what
+// they have, so that a peer that comes late pays for nothing. After a pause its
+// links have said so once already, but long ago.
+func (p *Peer) lookedAround() bool {
+	r := &p.reader
+	if r.started && r.awake == never {
+		return true
+	}
+	waited := p.now - r.awake
+	finishedAbroad := p.widenFinished()
+	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad || r.started) || waited < p.patience() && p.catchingUp()) {
+		return false
+	}
+	if !r.started && p.countedOnByTheFinished() {
+		r.heldBack = p.now + 2*p.patience()
+	}
+	r.started, r.awake = true, never
+	if r.late = p.job.Rule.Signed() && p.claimedPieces() > p.pieces.heldCount+p.pieces.count/2; r.late {
+		r.stale = true
+	}
+	return true
+}
+
+// countedOnByTheFinished reports whether the fleet has the data, as it does when it
+// has inherited it, and lacks at most this newcomer's claims. Once those peers have
+// stalled they sign in its place, for nothing. Liars cannot fake the settled pieces.
+func (p *Peer) countedOnByTheFinished() bool {
+	return p.job.Rule == job.Quorum && p.claimedPieces() == p.pieces.count && p.signer.settled.Count(0, p.pieces.count) > p.pieces.count/3 &&
+		slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.finished })
+}
+
+// widenFinished asks finished neighbours in other regions for all that they
+// hold, and reports whether there are any. Unasked, they offer only their exports.
+func (p *Peer) widenFinished() (found bool) {
+	for _, l := range p.mesh.links {
+		if l.distance == far && l.finished {
+			found = true
+			p.widen(l)
+		}
+	}
+	return found
+}
+
+// briefed reports whether the first neighbours have all said what they hold.
+func (p *Peer) briefed() bool {
+	m := &p.mesh
+	return len(m.links) > 0 && m.dials == 0 && !slices.ContainsFunc(m.links, func(l *link) bool { return !l.briefed })
+}
+
+// catchingUp reports whether the neighbours have far more notes than this peer.
+func (p *Peer) catchingUp() bool {
+	return slices.ContainsFunc(p.mesh.links, func(l *link) bool {
+		more := len(l.notes.backlog)+len(l.notes.asked) > 0 || p.job.Rule.Signed() && !p.notes.informed
+		return l.notes.window == noteWindow && more && (l.finished || l.have.Count(0, p.pieces.count) > p.pieces.count/2)
+	})
+}
+
+func (p *Peer) claimedPieces() (n int) {
+	for i := range p.pieces.count {
+		if len(p.ledger.Tallies(i)) > 0 {
+			n++
+		}
+	}
+	return n
+}
