@@ -35,6 +35,8 @@ const (
 	reportsToSync = 4
 	// No peer gives up on a request this soon, so two that are this close were both meant.
 	atOnce = 5 * time.Second
+	// Reports that were read late come in a burst, so the clock must agree.
+	timeToSync = 2 * time.Second
 )
 
 // A Violation is the first time that a peer broke a promise.
@@ -111,12 +113,17 @@ type runHistory struct {
 	ceiling int
 	saved   map[int]bool
 	reports int
-	fresh   map[int]int   // chunks served, and how many reports had come by then
-	last    map[int]Entry // how each chunk was last served
+	fresh   map[int]moment // when each chunk was served
+	last    map[int]Entry  // how each chunk was last served
 	done    bool
 	doneAs  Entry // the output at that time
 	signal  string
 	full    bool
+}
+
+type moment struct {
+	at      time.Duration
+	reports int // of progress, so far
 }
 
 // diskHistory is what ends with a disk.
@@ -147,7 +154,7 @@ func (h *history) broke(p Promise, format string, args ...any) {
 func (h *history) take(e Entry) {
 	switch e.Kind {
 	case Launched:
-		h.run = runHistory{began: e.At, ceiling: e.N, saved: map[int]bool{}, fresh: map[int]int{}, last: map[int]Entry{}}
+		h.run = runHistory{began: e.At, ceiling: e.N, saved: map[int]bool{}, fresh: map[int]moment{}, last: map[int]Entry{}}
 	case Start:
 		if e.Text != h.terms.Rule {
 			h.broke(RightRule, "follows the %s rule, not the %s rule", e.Text, h.terms.Rule)
@@ -198,7 +205,7 @@ func (h *history) take(e Entry) {
 func (h *history) progress() {
 	h.run.reports++
 	for chunk, then := range h.run.fresh {
-		if h.run.reports-then >= reportsToSync && !h.run.full && h.run.signal == "" {
+		if h.run.reports-then.reports >= reportsToSync && h.at-then.at >= timeToSync && !h.run.full && h.run.signal == "" {
 			h.disk.paid[chunk] = h.at
 			delete(h.run.fresh, chunk)
 		}
@@ -215,7 +222,7 @@ func (h *history) served(e Entry) {
 		h.broke(PaidOnce, "asks for chunk %d twice at once", e.N)
 	}
 	if h.run.fresh != nil && e.Asked > h.run.began { // and not by a process that is now dead
-		h.run.fresh[e.N], h.run.last[e.N] = h.run.reports, e
+		h.run.fresh[e.N], h.run.last[e.N] = moment{e.At, h.run.reports}, e
 	}
 	d.served[e.N], h.everServed[e.N] = true, true
 	d.reads++

@@ -1,0 +1,72 @@
+# The audit
+
+Every test so far was written with the code that it tests. The audit was not: `internal/audit` has its own vault,
+network, recorder and checker, and drives the shipped program. [docs/promises.md](../docs/promises.md) lists what it checks.
+
+## What was run
+
+On one machine of 32 cores that others were overloading (load averages of 300 to 1,400), at the lowest priority.
+
+| Run | Build | Result |
+|---|---|---|
+| 60 fleets of 4 to 32 peers, seeds 1 to 60 | first | 4 failed, none of them mete's doing; see "the audit's own mistakes" |
+| 300 fleets, seeds 100 to 399 | first | 12 failed: findings 2 and 3, and the audit's own mistakes |
+| 200 fleets, seeds 200 to 399 | after findings 1 to 3 | all passed |
+| 800 peers, checksum rule, seed 1 | after findings 1 to 3 | failed: finding 6, and the audit's own mistakes |
+| 800 peers, checksum rule, seed 1 | 2c6e376, after all six | all finished, in 173 s; one false alarm of paid-once, below. The worst peer read 42 shares of 6.4 chunks, spot checks included |
+| 800 peers, crash rule, seed 4 | 2c6e376 | passed, in 163 s; 1.9 shares at worst |
+
+**On 16 real machines,** at 2c6e376: one vault, and four fleets of 15 at once (crash, seal, checksum, quorum; three liars in each of the last three), with 40 MB.
+All 15 hosts lost power together five times, the last after done. Five of them also killed and restarted their peers every second or so, so that cuts
+followed restarts. Clocks jumped by hours and by 400 days, both ways. After each cut every peer was first run alone, to hear what it had kept.
+The 50 honest peers broke no promise. One more was a control, built with its syncs taken out: the audit caught it losing saved chunks, reading them again and losing its output.
+
+In no run did an honest peer finish with a wrong byte, lose a saved chunk, or get convicted.
+
+## Findings
+
+| | What happened | Found by | Fix |
+|---|---|---|---|
+| 1 | A rollover that changed the size of a piece read saved chunks again: 230 of 1,000 | restoring a test | Chunks that fill only part of a new piece stay on disk as *remnants*, with their hash on record |
+| 2 | A piece's read began while a spot check of it was on its way, and paid for that chunk again | seeds 108, 118 | The read waits for the check |
+| 3 | The seal's trailer was read before there was a store to count it in. After a kill, a peer passed `--max-reads` by one | seeds 223, 307 | Those reads go on a durable tab first |
+| 4 | On a full tmpfs a tree lost all that had been read: files with holes left no room for the journal | `get-full-disk.txtar`, failing 17 times in 20 | Space is really taken when it is short, and before the vault is paid. Reads that have room get a second to end |
+| 5 | A newcomer to a fleet that had inherited its data read 175 of 400 chunks under the quorum rule | restoring a test | It waits up to two patiences for the finished peers to sign in its place |
+| 6 | All 61 peers with a downlink of 43 kB/s were still crawling 150 s after the other 439 had finished | 800 peers, seed 1 | See below |
+
+**Thin downlinks.** I first took finding 6 for a fault of the test: claims from 800 peers are large beside 640 kB of data. Counting
+bytes at 200 peers and 20 kB/s said otherwise. A slow peer had received 2,995 pieces and held 42% of the 800. Each of some 25 links
+queues 16 KiB, which there is 20 seconds' worth; so links timed out, pieces were asked for again, and the starved peer called yet more strangers.
+Calling them less often was not enough: 5 of the 17 slow peers were done by the deadline, against 3 without. With the links also sharing one second's
+worth of requests, once most of them are seen to be slow, all 17 were done within 97 s.
+
+**A peer stuck at depth 5** was once seen in `scenarios/hostile-checksum.json`, at an early commit. Three runs of it now held (seeds 1 to 3). Its cause was not
+established; stalls that look like it were fixed since ([simulator.md](simulator.md)).
+
+## Three tests that had been changed after they failed
+
+- **The rollover test** had been narrowed to keep the piece size. That hid finding 1. It now covers the same, larger and smaller pieces.
+- **The newcomer's bill** had been raised from its spot checks to half the dataset, under the crash rule too. That hid finding 5. It is 0 and 9 chunks now.
+- **`TestSlowLinkPushesBack`** now fixes the sender's socket buffer. That buffer is the sender's and not the relay's, and the test still bounds
+  all that the relay holds, so it is sound. The first version was never committed, so I could not confirm that its bound was looser.
+
+## The audit's own mistakes
+
+These checks were changed after they failed. The faults, seeds and deadlines were not.
+
+- **Requests were dated when the vault got round to them.** Under load that was up to half a second late, and requests that had been sent
+  before a `saved` event seemed to follow it (7 fleets). They are now dated by the kernel's time of arrival. The same seeds then showed none.
+- **paid-once counted chunks that the peer never had:** those served to a process that had been killed (seed 310), and those whose request had timed out
+  and been repeated before the vault answered the first (three were examined, of ten at 800 peers). Only a request made after the peer had had its time counts now.
+- **paid-once took a burst of reports, read late, for time that had passed.** That chunk had been served half a second before a kill. The two seconds must now pass on the clock too.
+- **Four paused peers died of a signal** in the first run, all at the moment when the shell that had started the audit ended. I did not record which
+  signal. It has not happened since the audit was given a session of its own.
+
+## Not run
+
+- The 200 small fleets were not repeated after findings 4 to 6; nor was the last change to paid-once tried on a fleet. `cmd/audit/all.sh` does both.
+- On real machines: one run, with no direct rule, partition or slow disk. On one machine: no clock jumps, other than pauses.
+- The audit syncs one file with `mete get`. Trees, the agent and S3 have only their own tests.
+- Liars that flood messages, links or sockets are left to the lab.
+- Datasets are at most 2 MB, and the disks are in memory.
+- A second rollover in mid-sync does not pass on the first one's remnants.
