@@ -149,7 +149,7 @@ func (p *Peer) sendHave(l *link, pieces []int, fresh bool) {
 	var runs []wire.Run
 	for _, i := range pieces {
 		switch last := len(runs) - 1; {
-		case !p.pieces.held.Has(i) || l.have.Has(i):
+		case !p.pieces.held.Has(i) || p.pieces.unsealed.Has(i) || l.have.Has(i):
 		case last >= 0 && runs[last].To >= i:
 			runs[last].To = i + 1
 		default:

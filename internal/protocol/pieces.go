@@ -38,17 +38,21 @@ type pieces struct {
 	loading   map[int]bool // false once the bytes being loaded have been replaced
 	table     []byte       // the seal's, as far as its pages have come
 	pagesIn   bitset.Set   // and which those are
+	// unsealed pieces have yet to be found to match the seal. One that this peer has
+	// read is not offered: if the seal is wrong, its neighbours would take it for a liar.
+	unsealed bitset.Set
 }
 
 func (p *Peer) initPieces() {
 	n := p.job.Layout.Pieces()
 	p.pieces = pieces{count: n, root: make([]dataset.Hash, n), sure: bitset.New(n), held: bitset.New(n), busy: bitset.New(n), lost: bitset.New(n),
-		storing: map[int]Held{}, loads: map[int][]func([]byte){}, awaited: map[int]bool{}, loading: map[int]bool{}}
+		unsealed: bitset.New(n), storing: map[int]Held{}, loads: map[int][]func([]byte){}, awaited: map[int]bool{}, loading: map[int]bool{}}
 	if first, end := p.job.Pages(); first < end {
 		s := &p.pieces
 		s.table, s.pagesIn = make([]byte, first*sha256.Size), bitset.New(end-first)
 		copy(s.root[first:], p.job.SealPages)
 		s.sure.AddRange(first, end)
+		s.unsealed.AddRange(0, first)
 		s.sureCount = end - first
 	}
 }
@@ -274,8 +278,15 @@ func (p *Peer) takePage(i int, data []byte) {
 	for piece := from / sha256.Size; piece*sha256.Size < from+len(data); piece++ {
 		at := piece * sha256.Size
 		firstPage, endPage := at/size, (at+sha256.Size-1)/size+1 // an entry may straddle pages
-		if s.pagesIn.Count(firstPage, endPage) == endPage-firstPage {
-			p.learn(piece, dataset.Hash(s.table[at:]))
+		if s.pagesIn.Count(firstPage, endPage) < endPage-firstPage {
+			continue
+		}
+		root := dataset.Hash(s.table[at:])
+		if p.learn(piece, root); s.root[piece] == root {
+			s.unsealed.Remove(piece)
+			if s.held.Has(piece) {
+				p.announce(piece)
+			}
 		}
 	}
 }
