@@ -5,7 +5,7 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## What was run
 
-On one machine of 32 cores that others were overloading (load averages of 300 to 1,400), at the lowest priority.
+On one machine of 32 cores that other work was overloading (load averages of 300 to 1,400), at the lowest priority.
 
 | Run | Build | Result |
 |---|---|---|
@@ -60,7 +60,20 @@ These checks were changed after they failed. The faults, seeds and deadlines wer
   and been repeated before the vault answered the first (three were examined, of ten at 800 peers). Only a request made after the peer had had its time counts now.
 - **paid-once took a burst of reports, read late, for time that had passed.** That chunk had been served half a second before a kill. The two seconds must now pass on the clock too.
 - **Four paused peers died of a signal** in the first run, all at the moment when the shell that had started the audit ended. I did not record which
-  signal. It has not happened since the audit was given a session of its own.
+  signal. It has not happened since the audit was detached from its shell. It was seen once more without that, and was SIGHUP,
+  which the kernel sends to a process group with stopped members when its shell ends.
+
+### A second opinion
+
+Someone who wrote neither the audit nor mete went over those changes.
+
+| Change | Verdict |
+|---|---|
+| Dating requests by their arrival (6e12dde) | As strict. The promise is about asking. The kernel's date is good to a few milliseconds, and the simulator checks the same thing exactly |
+| Chunks served to a dead process (9c04502) | As strict. They still count towards never-reread, read-bound and max-reads |
+| Reports after a signal no longer count (a4100e6) | As strict. A peer that is stopping has stopped reading, so a chunk served then may never reach it |
+| Only a request made after the peer had had its time counts (a4100e6) | **Too wide.** It also excused two requests that were both alive, as in finding 2. It now objects again if the two overlapped and came within 5 s of each other; a request times out after 20 s |
+| Two seconds on the clock too (fd0ac7c) | As strict. Two seconds is the promise |
 
 ## Not run
 

@@ -3,7 +3,7 @@
 `cd9b088`, tagged `baseline`, is the first commit that does the nightly sync from start to finish. All five
 rules are in it. Later versions are measured against it in [docs/performance.md](../docs/performance.md).
 
-Its first runs under the referee, once each, on 32 cores with disks on `/dev/shm` and other work on the machine:
+Its first runs under the outside harness, once each, on 32 cores with disks on `/dev/shm` and other work on the machine:
 
 | Scenario | Time over floor, median and worst | Worst reads | Copies between regions | Processors busy |
 |---|---|---|---|---|

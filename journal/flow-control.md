@@ -1,6 +1,6 @@
 # Flow control
 
-A link's window is what its round trip holds at the rate seen, and a constant more. Runs are the referee's, up to five at once on 32 cores, and each figure is one run:
+A link's window is what its round trip holds at the rate seen, and a constant more. Runs are the outside harness's, up to five at once on 32 cores, and each figure is one run:
 median and worst over the floor.
 
 ## The problem

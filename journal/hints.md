@@ -2,7 +2,7 @@
 
 ## The problem
 Takeover needs a guess at who is gone, early enough that orphaned pieces are read while the links still have other
-work. The design drew it from claims. But under the crash and seal rules claims prove nothing that the connection or the
+work. The first design drew it from claims. But under the crash and seal rules claims prove nothing that the connection or the
 hash does not, and signing them costs every peer k signature checks a round.
 
 ## Options

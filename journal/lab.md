@@ -41,7 +41,7 @@ None of these was measured against its alternative.
 
 ## Open files
 A peer costs the lab about 16 open files (measured at 300 peers), against a limit of 20,000 here. The first two runs of 800
-peers still ran out and aborted, both on a machine that others were overloading. Connections to paused peers stayed half
+peers still ran out and aborted, both on a machine that other work was overloading. Connections to paused peers stayed half
 closed, and I suspect that a starved relay also makes peers dial more. The relay now ends a half-closed connection after two
 seconds, which alone was not enough, and turns away dials beyond its budget, which the report then says. After that
 `thirty-percent-down` held: 1.25 times the floor at the median and 1.34 at worst, 1.36 shares, 2,482 dials turned away,

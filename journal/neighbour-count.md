@@ -1,7 +1,7 @@
 # How many neighbours
 
 A peer dials one neighbour on each ring and is dialled by as many. More links even out the uplinks' load; each costs a write and an acknowledgement per beat.
-Figures are single runs of the referee: median and worst over the floor. [Stragglers](stragglers.md) has the runs that first led from three rings to four.
+Figures are single runs of the outside harness: median and worst over the floor. [Stragglers](stragglers.md) has the runs that first led from three rings to four.
 
 | | Two rings | Three | Four |
 |---|---|---|---|

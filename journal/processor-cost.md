@@ -1,6 +1,6 @@
 # Processor cost
 
-Runs are the referee's, on 32 virtual cores, and each figure is one run. "Process" time is a peer's own, from start to done.
+Runs are the outside harness's, on 32 virtual cores, and each figure is one run. "Process" time is a peer's own, from start to done.
 
 ## The problem
 `thousand` was bound by the processors: 85 to 89% busy on a shared machine, median 1.30 and worst 1.56 times the floor. A peer spent about 3 core-seconds on 40 MB, where the
@@ -25,7 +25,7 @@ the Go runtime's monitor thread 15%, scheduler spinning 15%, tmpfs pages 7 to 15
 Pacing only the readers gained little, since every message still woke a writer. Now a link gets one write a beat, with requests, offers and pieces together.
 The beat is chosen so that a typical flow moves less than its window in one, so it cannot be what keeps a fast link slow.
 
-Niceness is there for the machine's real work, but it also helps the referee, which starts peers one by one while the earlier ones run: the last of 300 started after
+Niceness is there for the machine's real work, but it also helps the outside harness, which starts peers one by one while the earlier ones run: the last of 300 started after
 1.0 s with it and 2.7 s without. `--nice 0` turns `internal/background` off.
 
 ## Where it stands

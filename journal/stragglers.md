@@ -1,6 +1,6 @@
 # Stragglers and thin uplinks
 
-All runs are the referee's, with fewer peers so that they fit an idle 8-core machine, at the same rates and sizes. Each figure is one run.
+All runs are the outside harness's, with fewer peers so that they fit an idle 8-core machine, at the same rates and sizes. Each figure is one run.
 
 ## Thin uplinks
 **The problem.** On `uneven-links`, peers with 16 Mbit/s down and 1 up took 3.02 times their floor. Their neighbours kept the uplink's queue full, 1.5 s of it,

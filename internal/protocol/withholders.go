@@ -23,7 +23,7 @@ type sightings struct {
 func (p *Peer) countByFirstReader(pieces bitset.Set) []int {
 	counts := make([]int, p.job.Peers)
 	for i := range pieces.All() {
-		if !p.job.Rule.Signed() || p.fileOf(i).depth != byQuorum {
+		if !p.needsQuorum(i) {
 			for _, first := range p.order.Readers(i) {
 				counts[first]++
 				break

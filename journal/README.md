@@ -1,0 +1,42 @@
+# Journal
+
+Each entry is one decision: the problem, what was tried, the figures, and what failed. Entries are not kept up
+to date with the code; [docs/](../docs/architecture.md) is.
+
+Some figures are from *the outside harness*, a benchmark with its own vault and network that is not part of this
+repository. Scenario names beside them, such as `thousand`, are its own. `mete lab run` makes runs of the same kind.
+
+**Who reads, and what is believed**
+- [reader-orders](reader-orders.md): a uniform, even order of readers for each piece, with no table
+- [quorum-table](quorum-table.md): how the risk is spent, and how tight the gates are
+- [silent-peers](silent-peers.md): why silence costs the quorum rule three times its floor
+- [hints](hints.md): how peers guess who is dead
+- [withholders](withholders.md): finding those who sign but never deliver
+- [evidence](evidence.md): convictions that every peer can check for one read
+- [seal-format](seal-format.md): piece hashes that no peer has to read in full
+- [hash-function](hash-function.md): SHA-256 or BLAKE3
+
+**Moving the bytes**
+- [baseline](baseline.md): the first version that worked, and its figures
+- [neighbours-and-regions](neighbours-and-regions.md): rings, and one crossing to each region
+- [neighbour-count](neighbour-count.md): how many rings
+- [piece-size](piece-size.md): even takeover against the cost of each piece
+- [piece-choice](piece-choice.md): which piece to ask for
+- [flow-control](flow-control.md): how much to ask for at once
+- [stragglers](stragglers.md): the last peer, and thin uplinks
+- [processor-cost](processor-cost.md): waking up less often
+- [scaling](scaling.md): what grows with the fleet, and what would break first
+
+**The disk, the vault and the operator**
+- [store-durability](store-durability.md): what survives a crash
+- [store-page-cache](store-page-cache.md): short syncs, and sparing the page cache
+- [vault-client](vault-client.md): reading without paying twice
+- [every-night](every-night.md): the agent, and going from version to version
+- [status](status.md): seeing a fleet that has no coordinator
+
+**Testing**
+- [simulator](simulator.md): its design, and the bugs that it found
+- [hostile-peers](hostile-peers.md): the attacks that worked, and the worst that still does
+- [lab](lab.md): shaping real processes' traffic without root
+- [vault-meter](vault-meter.md): the stand-in vault
+- [audit](audit.md): the promises, checked from outside
