@@ -75,9 +75,11 @@ Someone who wrote neither the audit nor mete went over those changes.
 | Only a request made after the peer had had its time counts (a4100e6) | **Too wide.** It also excused two requests that were both alive, as in finding 2. It now objects again if the two overlapped and came within 5 s of each other; a request times out after 20 s |
 | Two seconds on the clock too (fd0ac7c) | As strict. Two seconds is the promise |
 
+With all of these, 20 fleets of 6 peers passed at d9ea527 (seeds 7000 to 7019). An earlier run of the same seeds lost two paused peers to that SIGHUP.
+
 ## Not run
 
-- The 200 small fleets were not repeated after findings 4 to 6; nor was the last change to paid-once tried on a fleet. `cmd/audit/all.sh` does both.
+- The 200 small fleets were not repeated after findings 4 to 6. `cmd/audit/all.sh` does that.
 - On real machines: one run, with no direct rule, partition or slow disk. On one machine: no clock jumps, other than pauses.
 - The audit syncs one file with `mete get`. Trees, the agent and S3 have only their own tests.
 - Liars that flood messages, links or sockets are left to the lab.

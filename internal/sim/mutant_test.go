@@ -72,7 +72,7 @@ var mutants = []mutant{
 	{"one gate for the seal and the data", "protocol/gate.go", "if f.seal {", "if false {",
 		"sim.TestTheGateOpensForAMissingPageOfTheSeal", ErrStuck.Error()},
 	{"an untried link never rescues", "protocol/rescue.go", "l.flow.latency > 0 && other", "other",
-		"sim.TestTheOnlyLinkEverTriedIsNotTheMeasureOfAll", ErrStuck.Error()},
+		"protocol.TestAnUntriedLinkIsAskedForWhatTheOnlyTriedOneSitsOn", "is not asked"},
 	{"only the gate of its own depth", "protocol/gate.go", "open = max(open, p.gate.shallow[depth])", "",
 		"protocol.TestAPeerThatIsAheadStillReadsWhatTheOthersWaitFor", "never read"},
 	{"no doubts kept for the end", "protocol/doubt.go", "allowed += maxDoubts", "",
