@@ -89,8 +89,9 @@ func (j *Job) hash() dataset.Hash {
 
 // How pieces are sized; journal/piece-size.md has the measurements.
 const (
-	piecesPerPeer       = 32 // so that a dead peer's work scatters evenly
-	quorumPiecesPerPeer = 8  // fewer, as each costs a quorum of claims
+	piecesPerPeer       = 32  // so that a dead peer's work scatters evenly
+	quorumPiecesPerPeer = 8   // fewer, as each costs a quorum of claims
+	largeFleet          = 400 // and half as many again here, where every peer checks so many signers
 	smallPiece          = 2 << 10
 	largePiece          = 256 << 10 // passed only to stay within manyPieces
 	manyPieces          = 1 << 16
@@ -108,6 +109,9 @@ func pieceChunks(s Spec) int {
 	perPeer := int64(piecesPerPeer)
 	if byQuorum > bytes/8 {
 		perPeer = quorumPiecesPerPeer
+		if s.Peers > largeFleet {
+			perPeer /= 2
+		}
 	}
 	peers, chunk := int64(s.Peers), int64(s.ChunkSize)
 	size := max(bytes/(peers*perPeer), min(smallPiece, bytes/(peers*quorumPiecesPerPeer)))

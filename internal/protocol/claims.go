@@ -76,13 +76,28 @@ func (p *Peer) sign() {
 	slack := min(time.Duration(min(backlog/2, 60)*float64(time.Second)), spell*2/3, p.patience()*3/4)
 	wait := min(max(least, spell/6, slack), 30*time.Second)
 	idle := len(p.reader.active) == 0 && p.now-s.flushed >= least
-	if p.now-s.oldest < wait && !idle && s.flushed != never {
+	due := p.now-s.oldest >= wait || s.flushed == never
+	if p.job.Rule == job.Quorum {
+		// A stripe settles only when all have signed all of it, so part of one is little use.
+		due = p.now-s.oldest >= wait && p.stripeRead() || p.now-s.oldest >= max(wait, min(4*wait, p.patience()*3/4))
+	}
+	if !due && !idle {
 		return
 	}
 	for claims := range slices.Chunk(s.unsent, wire.MaxClaims) {
 		p.admitClaims(p.notary.SignClaims(claims), true)
 	}
 	s.unsent, s.flushed = nil, p.now
+}
+
+// stripeRead reports whether the reads under way have all moved on from the stripe of the oldest unsent claim.
+func (p *Peer) stripeRead() bool {
+	for i := range p.reader.active {
+		if i/p.job.Peers == p.signer.unsent[0].Piece/p.job.Peers {
+			return false
+		}
+	}
+	return true
 }
 
 // admitClaims enters a batch with a good signature in the ledger, and passes it on.

@@ -51,8 +51,12 @@ func (p *Peer) survey() {
 	if p.updateGate() && p.hints.cutOff {
 		r.stale = true
 	}
-	// A survey takes time in proportion to the pieces, so a large job has fewer.
-	if !r.stale || p.now-r.surveyed < time.Duration(p.pieces.count)*20*time.Microsecond {
+	// A survey takes time in proportion to the pieces and their readers, so a large job has fewer.
+	rest := time.Duration(p.pieces.count) * 20 * time.Microsecond
+	if p.job.Rule == job.Quorum {
+		rest = max(rest, min(20*rest, 2*time.Second))
+	}
+	if !r.stale || p.now-r.surveyed < rest {
 		return
 	}
 	r.stale, r.surveyed, r.queue = false, p.now, r.queue[:0]

@@ -126,6 +126,9 @@ func (p *Peer) findShirkers() {
 		return
 	}
 	h.shirkCheck = p.now
+	if p.behindWithNotes() {
+		return // what the others have signed may be waiting to be fetched
+	}
 	var slow []int
 	for peer, before := range h.signed {
 		_, claims := p.ledger.Signed(peer)

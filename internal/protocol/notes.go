@@ -263,6 +263,17 @@ func (p *Peer) releaseNote(l *link, id wire.NoteID) {
 	}
 }
 
+// behindWithNotes reports whether most links have offered more notes than have been fetched.
+func (p *Peer) behindWithNotes() bool {
+	behind := 0
+	for _, l := range p.mesh.links {
+		if len(l.notes.backlog)+len(l.notes.parked) > 2*noteWindow {
+			behind++
+		}
+	}
+	return 2*behind > len(p.mesh.links)
+}
+
 func (p *Peer) askMoreNotes(l *link) {
 	if len(l.notes.asked) <= l.notes.window/2 {
 		p.askNotes(l)

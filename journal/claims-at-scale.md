@@ -1,0 +1,24 @@
+# What claims cost at 800 peers
+
+## The problem
+`three-hundred-liars` was not done after 175 s, where the limit is 139. On 32 cores the processors were full for 45 s, and peers held 10% by then. A profile put 26% in walking
+reader orders, 19% in signatures and most of the rest in the ledger. Worse, it fed itself: a peer behind with its notes took the others for shirkers, and read and signed
+in their place. The worst peer read 43 shares, against a limit of 28.
+
+## What changed
+These went in together, so we know their sum and not their parts.
+
+- The search for a quorum stopped only when the claims needed passed the claims *and convicts* seen. With 3 in 8 convicted, convicts grow almost as fast as the need, and each
+  search walked hundreds of ranks. It now stops by the claims alone. A prefix made mostly of convicts is never found, which costs nothing but a claim or two.
+- The heads of long orders are kept instead of derived again.
+- A peer signs at the end of a stripe, since part of one settles nothing; and large fleets have four stripes rather than eight.
+- All pieces are surveyed every 1.3 s at this size, not twice a second.
+- A peer that is behind with its notes marks no shirkers.
+
+| One run each | Time over floor | Worst reads | Processors busy |
+|---|---|---|---|
+| Before | not done at 110 s, when it was stopped | 43.4 shares | 67% |
+| After | 1.26 | 20.5 shares | 47% |
+
+## Wrong guess
+That signatures were the cost, as the design warned. They were a fifth. The larger part was our own loop, whose bound had been reasoned out for a night with few convictions.
