@@ -9,7 +9,7 @@ in their place. The worst peer read 43 shares, against a limit of 28.
 These went in together, so we know their sum and not their parts.
 
 - The search for a quorum stopped only when the claims needed passed the claims *and convicts* seen. With 3 in 8 convicted, convicts grow almost as fast as the need, and each
-  search walked hundreds of ranks. It now stops by the claims alone. A prefix made mostly of convicts is never found, which costs nothing but a claim or two.
+  search walked hundreds of ranks. It allowed a whole quiet quorum of slack on top, and now allows 8. (The run below stopped by the claims alone, which missed a quorum that the ledger's naive twin finds.)
 - The heads of long orders are kept instead of derived again.
 - A peer signs at the end of a stripe, since part of one settles nothing; and large fleets have four stripes rather than eight.
 - All pieces are surveyed every 1.3 s at this size, not twice a second.

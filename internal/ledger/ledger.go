@@ -267,13 +267,16 @@ func (l *Ledger) shortfall(piece int, t *Tally) int {
 
 	// So is a prefix of the order in which backers and convicts together
 	// outnumber the liars that it can hold.
-	votes, margin := 0, l.Table.Quiet()
+	votes, convicts, margin := 0, 0, l.Table.Quiet()
 	for rank, peer := range l.order.Readers(piece) {
 		need := l.Table.Need(rank + 1)
-		if least <= 0 || need > len(t.Signers)+margin {
-			break // a longer prefix would have to be made up of convicts
+		if least <= 0 || need > len(t.Signers)+max(margin, convicts+min(margin, 8)) {
+			break // longer prefixes only fall further behind
 		}
-		if l.marked[peer] || l.Convicted(peer) {
+		if l.Convicted(peer) {
+			convicts++
+			votes++
+		} else if l.marked[peer] {
 			votes++
 		}
 		least = min(least, need-votes)

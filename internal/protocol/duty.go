@@ -202,7 +202,7 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 		return false, ""
 	case !p.readable(i):
 		return true, ""
-	case (!wantsClaim || s.sure.Has(i)) && !p.desperate() && p.onItsWay(i):
+	case (!wantsClaim || s.sure.Has(i)) && p.onItsWay(i):
 		return true, ""
 	case p.job.Rule != job.Direct && !p.permits(i, f, d.rank, chunks):
 		return true, ""

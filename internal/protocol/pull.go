@@ -284,9 +284,12 @@ func (p *Peer) bar(l *link, i int) {
 	p.refusal(l)
 }
 
-// onItsWay reports whether a piece can be expected from a neighbour.
+// onItsWay reports whether a piece can be expected from a neighbour. A desperate
+// peer expects nothing more, but of a link so new that it has not had its chance.
 func (p *Peer) onItsWay(i int) bool {
-	return slices.ContainsFunc(p.mesh.links, func(l *link) bool { return l.have.Has(i) && p.reliable(l) })
+	return slices.ContainsFunc(p.mesh.links, func(l *link) bool {
+		return l.have.Has(i) && p.reliable(l) && (!p.desperate() || p.now-l.born < 2*settleIn)
+	})
 }
 
 // starving reports whether this peer is short of something that its neighbours
