@@ -1,5 +1,5 @@
 // Package order derives, from a job's seed, who reads each piece and in which
-// order. Every peer computes the same orders and none stores them.
+// order. Every peer computes the same orders, and stores next to none of them.
 //
 // Pieces come in stripes of as many pieces as there are peers. A draw deals
 // the pieces of a stripe out to the peers, one each, and a piece's order is
@@ -31,28 +31,63 @@ type Order struct {
 	deck  deck
 	draws [][]draw   // per stripe, as many as any walk has needed
 	spare [][]uint64 // cleared sets of peers, left by finished walks
+
+	heads map[int][]uint16 // by piece, as far as a long walk has gone
+	kept  int              // the readers in all of them
 }
+
+// A quorum's prefix is walked again for many of its claims, so it is worth
+// keeping. Short walks are cheap, and a large job must not fill memory.
+const (
+	longWalk = 16
+	maxKept  = 1 << 19
+)
 
 // New returns the orders of a fleet of 1 to 65,535 peers.
 func New(seed dataset.Hash, peers int) *Order {
 	if peers < 1 || peers > math.MaxUint16 {
 		panic("order: no fleet has that many peers")
 	}
-	return &Order{seed: seed, peers: peers, deck: newDeck(seed, peers)}
+	return &Order{seed: seed, peers: peers, deck: newDeck(seed, peers), heads: map[int][]uint16{}}
 }
 
 // Readers yields (rank, peer) for every peer, from the piece's first reader to
 // its last. Walks may nest. Steps get dearer as repeats get likelier: walking
 // to the very end takes about peers × ln(peers) draws.
 func (o *Order) Readers(piece int) iter.Seq2[int, int] {
-	return func(yield func(int, int) bool) { o.walk(piece, yield) }
+	return func(yield func(int, int) bool) {
+		head := o.heads[piece]
+		for rank, peer := range head {
+			if !yield(rank, int(peer)) {
+				return
+			}
+		}
+		if walked := o.walk(piece, len(head), yield); walked >= longWalk {
+			o.keep(piece, min(walked+longWalk, o.peers))
+		}
+	}
 }
 
-func (o *Order) walk(piece int, yield func(rank, peer int) bool) {
+// keep stores the first n readers of a piece, if there is room.
+func (o *Order) keep(piece, n int) {
+	more := n - len(o.heads[piece])
+	if more <= 0 || o.kept+more > maxKept {
+		return
+	}
+	head := make([]uint16, 0, n)
+	o.walk(piece, 0, func(_, peer int) bool {
+		head = append(head, uint16(peer))
+		return len(head) < n
+	})
+	o.heads[piece], o.kept = head, o.kept+more
+}
+
+// walk derives an order, yields it from one rank on, and returns the rank at which it stopped.
+func (o *Order) walk(piece, from int, yield func(rank, peer int) bool) (rank int) {
 	stripe, place := piece/o.peers, uint32(piece%o.peers)
 	seen := o.borrow()
 	var draws []draw
-	for next, rank := 0, 0; rank < o.peers; next++ {
+	for next := 0; rank < o.peers; next++ {
 		if next == len(draws) {
 			draws = o.drawsPast(stripe, next)
 		}
@@ -62,13 +97,14 @@ func (o *Order) walk(piece int, yield func(rank, peer int) bool) {
 			continue
 		}
 		seen[word] |= bit
-		if !yield(rank, int(peer)) {
+		if rank >= from && !yield(rank, int(peer)) {
 			break
 		}
 		rank++
 	}
 	clear(seen)
 	o.spare = append(o.spare, seen)
+	return rank
 }
 
 func (o *Order) borrow() []uint64 {
