@@ -172,7 +172,7 @@ func (l *Ledger) Add(c *wire.Claims) bool {
 	return true
 }
 
-// Batch returns a batch as it was signed, or nil. The first root of a piece is
+// Batch returns a batch as it was signed, or nil. The leading root of a piece is
 // cut short if known, which may be nil, says that the receiver has it already.
 func (l *Ledger) Batch(id wire.NoteID, known func(piece int) bool) *wire.Claims {
 	b := l.batches[id]
@@ -181,21 +181,37 @@ func (l *Ledger) Batch(id wire.NoteID, known func(piece int) bool) *wire.Claims 
 	}
 	c := &wire.Claims{ID: id, Signer: int(b.signer), Signature: b.signature, Claims: make([]wire.Claim, len(b.entries))}
 	for i, e := range b.entries {
-		short := known != nil && e.tally == 0 && known(int(e.piece))
+		short := known != nil && l.leads(e) && known(int(e.piece))
 		c.Claims[i] = wire.Claim{Piece: int(e.piece), Root: l.tallies[e.piece][e.tally].Root, Short: short}
 	}
 	return c
 }
 
-// FirstRoots calls f for each piece whose first root is claimed in a batch.
-func (l *Ledger) FirstRoots(id wire.NoteID, f func(piece int)) {
+// LeadingRoots calls f for each piece whose leading root is claimed in a batch.
+func (l *Ledger) LeadingRoots(id wire.NoteID, f func(piece int)) {
 	if b := l.batches[id]; b != nil {
 		for _, e := range b.entries {
-			if e.tally == 0 {
+			if l.leads(e) {
 				f(int(e.piece))
 			}
 		}
 	}
+}
+
+// leads reports whether a root has the most signers of its piece, or is the oldest
+// of those that do, and Expand would find it. The first root will not do: liars
+// sign junk faster than anyone can read.
+func (l *Ledger) leads(e entry) bool {
+	tallies := l.tallies[e.piece]
+	own := &tallies[e.tally]
+	for i := range tallies {
+		t, older := &tallies[i], i < int(e.tally)
+		if len(t.Signers) > len(own.Signers) ||
+			older && (len(t.Signers) == len(own.Signers) || bytes.HasPrefix(t.Root[:], own.Root[:wire.ShortRoot])) {
+			return false
+		}
+	}
+	return true
 }
 
 // BatchOn returns the batch in which a peer claimed a piece. It must have.

@@ -136,3 +136,17 @@ func TestABatchThatSaysNothingNewIsNotKept(t *testing.T) {
 		t.Errorf("one signer is in the tally as %v", l.Tallies(0)[0].Signers)
 	}
 }
+
+func TestJunkThatCameFirstDoesNotKeepARootLong(t *testing.T) {
+	j := newJob(t, 16, 1e-9, "")
+	l := New(j, order.New(j.ID, j.Peers))
+	for piece, junk := range []dataset.Hash{{9}, {1, 0, 9}} { // the second begins as the truth does
+		truth := unsigned(2, piece, dataset.Hash{1})
+		for _, c := range []*wire.Claims{unsigned(0, piece, junk), unsigned(1, piece, dataset.Hash{1}), truth} {
+			l.Add(c)
+		}
+		if short := l.Batch(truth.ID, func(int) bool { return true }).Claims[0].Short; short != (piece == 0) {
+			t.Errorf("piece %d: cut short: %v", piece, short)
+		}
+	}
+}

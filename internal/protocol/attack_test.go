@@ -243,3 +243,22 @@ func TestAStallDoesNotLiftTheBoundOnClaimsOutOfTurn(t *testing.T) {
 		t.Errorf("at stall %d, kept %d of one peer's claims, when its share is 32", r.hints.stall, claims)
 	}
 }
+
+func TestEchoedOffersEndTheLink(t *testing.T) {
+	r := newRig(t, job.Quorum, 16, 64, nil)
+	honest, liar := r.join(1), r.join(2)
+	offer := &wire.Offer{}
+	for piece := range 20 {
+		claim := wire.Claim{Piece: piece, Root: r.job.Root(piece, r.piece(piece))}
+		r.relay(honest, 5, claim)
+		offer.IDs = append(offer.IDs, r.as(5).SignClaims([]wire.Claim{claim}).ID)
+	}
+	r.mesh.byID[honest].notes.recapAsked = true
+	r.say(honest, offer)
+	for range 4 {
+		r.say(liar, offer)
+	}
+	if !r.open[honest] || r.open[liar] {
+		t.Errorf("open after giving its history: %v; after offering it four times: %v", r.open[honest], r.open[liar])
+	}
+}

@@ -33,7 +33,8 @@ type noteFlow struct {
 	told, toldDone         int          // how much of each log has been offered
 	recapAsked, recapGiven bool         // its history was asked for; this peer's was offered
 	theyHave               map[int]bool // positions past told that they offered first
-	knowRoot               bitset.Set   // pieces whose first root they have seen
+	knowRoot               bitset.Set   // pieces whose leading root they have seen
+	stale                  int          // offers of notes that this peer had; see repeats
 
 	backlog []wire.NoteID // offered, and not yet looked at
 	parked  []noteRequest // offered while another link was being asked
@@ -122,7 +123,7 @@ func (p *Peer) askRecap() {
 			asked++
 		}
 	}
-	starved := p.hints.starved >= time.Second && p.now-p.notes.recapped >= max(time.Second, p.breather())
+	starved := p.hints.starved >= time.Second && p.now-p.notes.recapped >= max(time.Second, p.breather(), p.recapPause())
 	for _, l := range p.mesh.links { // oldest first, so that no flood of links keeps one waiting
 		if l.greeted && !l.notes.recapAsked && (l.dialed && asked < recapLinks || starved && p.now-l.born >= time.Second) {
 			l.notes.recapAsked, p.notes.recapped = true, p.now
@@ -130,6 +131,11 @@ func (p *Peer) askRecap() {
 			return
 		}
 	}
+}
+
+// recapPause spaces out the histories that a starved peer asks for, as each is the whole log.
+func (p *Peer) recapPause() time.Duration {
+	return min(time.Duration(len(p.notes.log))*time.Millisecond/2, longestWait/2)
 }
 
 func (p *Peer) onRecap(l *link) {
@@ -158,7 +164,7 @@ func (p *Peer) offerNotes(l *link) {
 	}
 }
 
-func (p *Peer) onOffer(l *link, m *wire.Offer) {
+func (p *Peer) onOffer(l *link, m *wire.Offer) bool {
 	f := &l.notes
 	p.notes.informed = p.notes.informed || f.recapAsked && len(m.IDs) == 0
 	if len(f.backlog)+len(f.parked) < maxNoteBacklog {
@@ -167,6 +173,17 @@ func (p *Peer) onOffer(l *link, m *wire.Offer) {
 		f.skipped = true
 	}
 	p.askNotes(l)
+	return !p.repeats(l)
+}
+
+// repeats reports whether a neighbour has offered more than an honest one can:
+// each note once, and once more if it was asked for its history.
+func (p *Peer) repeats(l *link) bool {
+	most := len(p.notes.log)
+	if l.notes.recapAsked {
+		most *= 2
+	}
+	return l.notes.stale > most+len(p.notes.doneLog)
 }
 
 // theyHave remembers that a neighbour has a note that this peer has too.
@@ -175,7 +192,7 @@ func (p *Peer) theyHave(l *link, id wire.NoteID) {
 		if at >= l.notes.told {
 			l.notes.theyHave[at] = true
 		}
-		p.ledger.FirstRoots(id, l.notes.knowRoot.Add)
+		p.ledger.LeadingRoots(id, l.notes.knowRoot.Add)
 	}
 }
 
@@ -226,6 +243,9 @@ func (p *Peer) considerNote(l *link, id wire.NoteID, patient bool, ask *[]wire.N
 	f, asked := &l.notes, p.notes.fetching[id]
 	switch kind, signer := ledger.Subject(id); {
 	case !p.needs(id):
+		if _, logged := p.notes.position[id]; logged || kind == ledger.DoneNote {
+			f.stale++
+		}
 		p.theyHave(l, id)
 	case kind == ledger.ClaimsNote && !p.withinQuota(signer):
 		f.skipped = true
@@ -306,7 +326,7 @@ func (p *Peer) onWantNotes(l *link, m *wire.WantNotes) {
 			}
 			if c := p.ledger.Batch(id, known); c != nil {
 				p.send(l, c)
-				p.ledger.FirstRoots(id, l.notes.knowRoot.Add)
+				p.ledger.LeadingRoots(id, l.notes.knowRoot.Add)
 			}
 		case peer >= p.job.Peers:
 		case kind == ledger.EvidenceNote && p.ledger.Convicted(peer):

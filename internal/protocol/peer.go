@@ -221,7 +221,7 @@ func (p *Peer) receive(l *link, e Received) {
 	case *wire.Doubt:
 		ok = p.onDoubt(l, m.Piece)
 	case *wire.Offer:
-		p.onOffer(l, m)
+		ok = p.onOffer(l, m)
 	case *wire.Recap:
 		p.onRecap(l)
 	case *wire.WantNotes:
