@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"mete/internal/ledger"
 	"mete/internal/wire"
 )
@@ -56,10 +58,19 @@ func (p *Peer) farewell() {
 		if n.allDoneAt == never {
 			n.allDoneAt = p.now
 		}
-		if p.now-n.allDoneAt < farewellDelay {
+		if p.now-n.allDoneAt < farewellDelay+p.slowestAnswer() {
 			return
 		}
 	}
 	n.fleetDone = true
 	p.emit(FleetDone{})
+}
+
+// slowestAnswer is the time that a far neighbour needs to ask for what it is
+// offered. Liars can make it longer, so it has a limit.
+func (p *Peer) slowestAnswer() (slowest time.Duration) {
+	for _, l := range p.mesh.links {
+		slowest = max(slowest, l.notes.latency, l.flow.roundTrip)
+	}
+	return min(slowest, farewellDelay)
 }
