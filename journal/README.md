@@ -10,6 +10,7 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [reader-orders](reader-orders.md): a uniform, even order of readers for each piece, with no table
 - [quorum-table](quorum-table.md): how the risk is spent, and how tight the gates are
 - [silent-peers](silent-peers.md): why silence costs the quorum rule three times its floor
+- [claims-at-scale](claims-at-scale.md): what quorums cost in a large fleet
 - [hints](hints.md): how peers guess who is dead
 - [withholders](withholders.md): finding those who sign but never deliver
 - [evidence](evidence.md): convictions that every peer can check for one read

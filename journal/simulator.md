@@ -106,7 +106,8 @@ run was stopped after six had not; a real handshake gives up at 20 s.
 the record before the data, a quorum one short, a convicted claimant counted twice, and the job left out of a
 signature. The last two are caught by the ledger's own tests. Planting them showed two tests that were too weak,
 and two checks that are made twice over, so that removing one of them changes nothing.
-One night, for the rescue by an untried link, stopped catching its bug after a later change to the core. It stays, and a test of one core now catches that bug.
+Two nights, for the rescue by an untried link and for credit spent on rejoining, stopped catching their bugs after later changes to the core.
+They stay, and tests of one core now catch those bugs.
 
 ## Not simulated
 

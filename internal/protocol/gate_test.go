@@ -33,3 +33,23 @@ func TestAPeerThatIsAheadStillReadsWhatTheOthersWaitFor(t *testing.T) {
 		t.Errorf("it read %d pieces, where two ranks and the orphan are less than %d", len(r.reads), most)
 	}
 }
+
+// Its first neighbour says that all are alive, before anyone has said what they did meanwhile.
+func TestNoCreditIsSpentOnRejoining(t *testing.T) {
+	r := newRig(t, job.Crash, 8, 256, nil)
+	r.slowVault = true
+	onCredit := func() bool { return r.permits(0, r.fileOf(0), r.job.Peers, 1) }
+	r.run(10*time.Second, nil)
+	if !r.hints.cutOff {
+		t.Fatal("a peer that has heard from nobody is not cut off")
+	}
+	l := r.join(1)
+	r.run(time.Second, func() { r.allAlive(l) })
+	if r.hints.cutOff || onCredit() {
+		t.Errorf("a second after rejoining, it is cut off (%t) or spends credit", r.hints.cutOff)
+	}
+	r.run(5*time.Second, func() { r.allAlive(l) })
+	if !onCredit() {
+		t.Error("its credit does not come back")
+	}
+}

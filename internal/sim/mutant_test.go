@@ -68,7 +68,7 @@ var mutants = []mutant{
 	{"no rescue", "protocol/rescue.go", "if !p.desperate() || l.flow.inFlight > 0 {", "if true {",
 		"sim.TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt", ErrStuck.Error()},
 	{"credit spent on rejoining", "protocol/gate.go", "p.now >= p.hints.rejoining &&", "!p.hints.cutOff &&",
-		"sim.TestAPeerThatComesBackIsRepairedByTheOthers", "chunks more"},
+		"protocol.TestNoCreditIsSpentOnRejoining", "spends credit"},
 	{"one gate for the seal and the data", "protocol/gate.go", "if f.seal {", "if false {",
 		"sim.TestTheGateOpensForAMissingPageOfTheSeal", ErrStuck.Error()},
 	{"an untried link never rescues", "protocol/rescue.go", "l.flow.latency > 0 && other", "other",
