@@ -69,16 +69,46 @@ Under a checksum some did, since a provisional piece cannot be refused until it 
 ## 300 of 800
 | Where | Rule and behaviour | Result | Goal |
 |---|---|---|---|
-| lab, 40 MB | seal, `withhold` | 500 exact; 140 s, 3.5 floors; shares 1.33 median, **1.81** worst; 1.11 copies. Before withholders were suspected; not run since | 1.5 |
+| lab, 40 MB | seal, `withhold` | 500 exact; 140 s, 3.5 floors; shares 1.33 median, **1.81** worst; 1.11 copies. Before withholders were suspected | 1.5 |
+| lab, 40 MB, at 5eee975 | seal, `withhold` | 500 exact; 78 s, 1.96 floors; shares 1.26 median, **1.61** worst, and 15 peers over 1.5; 1.07 copies. Still a miss | 1.5 |
 | simulator, 75 of 200 | seal, `withhold` | 51 s, 1.51 shares, with withholders suspected | 1.5 |
 | simulator, 6,400 pieces of one chunk | checksum, `one-at-a-time` and `silent` | depth 11, 34 s, **9.38** shares, of which the 13 samples make one | 8 |
-| lab, three tries | quorum, `mixed` | **nobody finished** in 220 s; peers held little but their own reads. No honest peer was convicted, and 114 to 119 liars were | 500 exact |
+| lab, three tries on a busy machine | quorum, `mixed` | **nobody finished** in 220 s; peers held little but their own reads. No honest peer was convicted, and 114 to 119 liars were | 500 exact |
 
 The quorum runs were short of processors. They had 16 to 22 of 32 cores, at load averages over 600, and every peer checks every signature. The evidence: 200 peers with 75 `mixed` liars
 finished (125 exact, 70 s, at most 1.33 copies), and so did 240 with 90 (55 s, but 1.79 copies of a 7 MB dataset), while the same 240 on two cores showed just the symptom of the 800, with
 signatures as the largest cost. Starved peers look slow, so more is read and signed, which starves them more. Peers now sign less often while notes are slow to come; on two cores that left them holding
 33% after 100 s instead of 25%, with 19% fewer reads. That is evidence and not proof that nothing else is wrong at 800: the simulator managed only three virtual seconds of that night.
-`scenarios/hostile-800.json` needs an idle machine.
+
+### On a quieter machine
+`scenarios/hostile-800.json` as it stands, without `--slow`, one run to a row. Each run that ended had 500 exact copies and nobody honest convicted.
+
+| Code | Cores | Seed | Last done | Copies received, median / worst | Liars convicted |
+|---|---|---|---|---|---|
+| 2c6e376, with counters and a profiler | 32 | 1 | 128 s | 1.41 / **1.66**; 36 peers over 1.5 | 120 |
+| with the four changes below, likewise | 32 | 1 | 119 s | 1.28 / 1.45 | 115 |
+| 5eee975, which also has e353003's cheaper quorums | 32 | 1 | 127 s | 1.32 / 1.44 | 126 |
+| 5eee975 | 32 | 2 | 112 s | 1.28 / 1.40 | 120 |
+| 5eee975 | 16 | 1 | 154 s | 1.28 / 1.42 | 123 |
+
+So the old code finished once it had the processors. For its first minute they are all busy, while each peer checks some 8,000 batches: signatures took 39% of
+the profile, and walking reader orders 23%. I had guessed at open files, since the busy runs had up to 262,712 dials turned away by the lab's relay. But runs that finish
+have 4,000 to 9,000, and I take the rest for a result of starved peers calling strangers. What still missed was the bytes, and counting them by message showed where.
+
+| Found | Change | Before and after |
+|---|---|---|
+| `drop-relay` echoes every offer to its other neighbours, at no cost to itself | a link that offers more known notes than an honest one could is banned | worst peer's offers 7.4 and 4.4 MB, with the next row |
+| A starved peer asked for a history of 108 KB every second | the pause grows with the log | typical peer's offers 2.4 and 1.6 MB |
+| Only a piece's first root was cut short, and `flood-claims` signs junk before anyone has read | the root with the most signers is | typical peer's claims 3.7 and 1.8 MB |
+| A quorum's prefix was derived anew for many of its claims | long heads of orders are kept, up to 1 MB | honest peers' processor time 1,652 and 1,434 s, with all of the above |
+
+An honest quorum night of 80 peers took 16.3 and 16.2 s without these, and 16.1 and 16.5 s with them.
+
+The margin is thin, and liars can use it up: the victim of `surround` is sent some 2,000 handshakes, and nothing stops a peer from being sent bytes. The lab cannot see
+inside TLS, so it does not check that no honest peer relays a forgery. The simulator does, in smaller fleets.
+
+A side finding. A trial change, since dropped, turned seed 174 into a night where two peers left 3 s after the last farewell, on links with a round trip of 3.1 s, and the other four waited for it
+for ever, their copies complete. Peers now stay a round trip longer, up to 3 s. That mended the seed, but it has no test of its own, and slower links can still do it.
 
 ## The risk is real
 16 peers, 6 of them colluding, 16 pieces, `--risk 0.25`, honest messages held back for 5 s. In 25 of 200 jobs (12.5%) the liars held a quorum of some piece's first readers, and in 20 (10%)
