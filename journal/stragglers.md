@@ -39,3 +39,8 @@ A flow's part of a busy uplink is in proportion to what it keeps queued there. S
 
 Scaling gives up a point or two at the median for seven at the worst, and the job ends with the worst. Making leaders *shrink* their windows looked fair and
 was the mistake: below two pieces a link idles for a round trip after each. And the windows together must fit the link's queue, 200 KB here.
+
+## A choke that outlasted its cause
+`liars-declared` with 200 peers on 8 cores missed in 11 runs of 18, and in five the worst peer took 1.68 to 1.84 where the median took far less. A burst of vault reads on a busy machine had looked like
+a thin downlink, and those peers then asked each link for one piece at a time, for a whole minute. The choke now ends when the queue does. In 16 more runs the worst peer was never more than 8% behind the median; 5 missed,
+all with the processors 84% busy or more. Half of those runs also overlapped fewer vault reads (1.25 times the latency, not 2): worst 1.10 to 1.47 against 1.14 to 1.43. That is no real difference, and we kept the gentler one.

@@ -153,7 +153,7 @@ func (v *vault) pace(wait, took float64) int {
 	}
 	v.wait += (wait - v.wait) / 4
 	v.transfer += (each - v.transfer) / 4
-	return int(min(1+math.Ceil(2*v.wait/v.transfer), maxParallelReads))
+	return int(min(1+math.Ceil(1.25*v.wait/v.transfer), maxParallelReads))
 }
 
 func (v *vault) startChunk(chunk int64) {

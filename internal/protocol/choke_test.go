@@ -32,3 +32,22 @@ func TestAChokedPeerAsksForLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestAChokeEndsWithTheQueue(t *testing.T) {
+	r := newRig(t, job.Crash, 16, 8192, nil)
+	r.slowVault = true
+	for _, peer := range []int{1, 2, 3} {
+		r.join(peer)
+	}
+	for _, c := range []struct {
+		latency, queued time.Duration
+		choked          bool
+	}{{2 * sluggish, sluggish, true}, {time.Second, time.Second, true}, {time.Second / 2, time.Second / 5, false}} {
+		for _, l := range r.mesh.links {
+			l.flow.latency, l.gap = c.latency, l.leastGap+c.queued
+		}
+		if r.noticeChoking(); (r.now < r.pulls.choked) != c.choked {
+			t.Errorf("with answers after %v and %v of queue, choked is %t", c.latency, c.queued, !c.choked)
+		}
+	}
+}

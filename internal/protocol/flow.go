@@ -101,16 +101,20 @@ func (p *Peer) measureFlows(elapsed time.Duration) {
 // noticeChoking looks for a downlink so thin that the few bytes queued for each
 // link add up to many seconds. Links would then time out, and be asked all over again.
 func (p *Peer) noticeChoking() {
-	slow, busy := 0, 0
+	slow, quick, busy := 0, 0, 0
 	for _, l := range p.mesh.links {
 		if l.flow.latency > 0 {
 			if busy++; l.flow.latency > sluggish && l.gap-l.leastGap > sluggish/2 {
 				slow++
+			} else if l.flow.latency < sluggish/3 && l.gap-l.leastGap < sluggish/8 {
+				quick++
 			}
 		}
 	}
 	if slow >= 2 && 2*slow > busy {
 		p.pulls.choked = p.now + longestWait
+	} else if 2*quick > busy {
+		p.pulls.choked = 0 // the queue was a passing thing, such as a burst of reads from the vault
 	}
 }
 
