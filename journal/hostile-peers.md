@@ -90,10 +90,11 @@ signatures as the largest cost. Starved peers look slow, so more is read and sig
 | 5eee975, which also has e353003's cheaper quorums | 32 | 1 | 127 s | 1.32 / 1.44 | 126 |
 | 5eee975 | 32 | 2 | 112 s | 1.28 / 1.40 | 120 |
 | 5eee975 | 16 | 1 | 154 s | 1.28 / 1.42 | 123 |
+| 5eee975 | 8 | 1 | 303 s | 1.30 / **1.54**; worst reads 111 shares, against 57 on 16 cores | 130 |
 
 So the old code finished once it had the processors. For its first minute they are all busy, while each peer checks some 8,000 batches: signatures took 39% of
-the profile, and walking reader orders 23%. I had guessed at open files, since the busy runs had up to 262,712 dials turned away by the lab's relay. But runs that finish
-have 4,000 to 9,000, and I take the rest for a result of starved peers calling strangers. What still missed was the bytes, and counting them by message showed where.
+the profile, and walking reader orders 23%. I had guessed at open files, since the busy runs had up to 262,712 dials turned away by the lab's relay. But runs on 16 cores or more
+have 4,000 to 9,000, the one on 8 finished with 55,214, and I take most of them for a result of starved peers calling strangers. What still missed was the bytes, and counting them by message showed where.
 
 | Found | Change | Before and after |
 |---|---|---|
