@@ -22,3 +22,14 @@ which must cost n/k and no more. We guessed that the upper quartile was to blame
 suspected them, and acted too late to gain much. We did not find why. Neither loser was committed.
 
 So a checksum night whose liars only withhold is as slow as before, and the rounds after a mismatch are untouched. The real run was not repeated.
+
+## What else that run showed
+Plotting its reads showed that a fifth of the honest peers had read less than their own part. Liars' junk claims on every piece had made them believe that they came late to a finished fleet, and a
+late peer reads nothing until it starves. A piece now counts as dealt with only if it is settled or its first reader has claimed it. Simulator, 18 `mixed` liars of 48, six seeds, seconds:
+
+| | Before | After |
+|---|---|---|
+| checksum | 154, 53, 47, 63, 53, 57 | 68, 53, 47, 63, 49, **93** |
+| quorum | 31, 43, 30, 30, 31, 51 | 31, 32, 30, 30, 31, 35 |
+
+A liar that offers everything can still hold back a neighbour's first read for one patience.

@@ -26,7 +26,7 @@ func (p *Peer) lookedAround() bool {
 		r.heldBack = p.now + 2*p.patience()
 	}
 	r.started, r.awake = true, never
-	if r.late = p.job.Rule.Signed() && p.claimedPieces() > p.pieces.heldCount+p.pieces.count/2; r.late {
+	if r.late = p.job.Rule.Signed() && p.piecesDealtWith() > p.pieces.heldCount+p.pieces.count/2; r.late {
 		r.stale = true
 	}
 	return true
@@ -70,6 +70,20 @@ func (p *Peer) claimedPieces() (n int) {
 	for i := range p.pieces.count {
 		if len(p.ledger.Tallies(i)) > 0 {
 			n++
+		}
+	}
+	return n
+}
+
+// piecesDealtWith counts the pieces that are settled, or claimed by their first
+// reader. Liars can claim anything, but are first for fewer than half.
+func (p *Peer) piecesDealtWith() (n int) {
+	for i := range p.pieces.count {
+		for _, first := range p.order.Readers(i) {
+			if p.signer.settled.Has(i) || p.ledger.ClaimBy(i, first) != nil {
+				n++
+			}
+			break
 		}
 	}
 	return n

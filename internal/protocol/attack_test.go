@@ -262,3 +262,18 @@ func TestEchoedOffersEndTheLink(t *testing.T) {
 		t.Errorf("open after giving its history: %v; after offering it four times: %v", r.open[honest], r.open[liar])
 	}
 }
+
+// A peer that believes itself late reads nothing until it starves.
+func TestJunkClaimsDoNotMakeAPeerThinkItIsLate(t *testing.T) {
+	r := newRig(t, job.Checksum, 16, 64, nil)
+	l := r.join(1)
+	var claims []wire.Claim
+	for i := range 64 {
+		claims = append(claims, wire.Claim{Piece: i, Root: dataset.Hash{1}})
+	}
+	r.relay(l, 1, claims...)
+	r.run(2*settleIn, func() { r.allAlive(l) })
+	if _, kept := r.ledger.Signed(1); kept != 64 || !r.reader.started || r.reader.late {
+		t.Errorf("after %d junk claims from one peer: started is %t, late is %t", kept, r.reader.started, r.reader.late)
+	}
+}
