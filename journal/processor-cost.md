@@ -47,3 +47,9 @@ that case was not profiled. `four-million-chunks` went from 4.0 to 2.9 s. The co
 ## What failed
 On `three-hundred-liars` the processors are full for the first half minute at least: walking reader orders and checking signatures are each a fifth to a quarter. Resting between
 surveys in proportion to the readers walked cut the walk from 16% to 12%, but that run, which had other changes too, was slower, so it was not kept.
+
+## Fast links, and idling
+Profiled later: 14.9 core-seconds for 3 GB. Of the peers' time, 22% is tmpfs, 18% SHA-256, 17% the kernel's packet work (with the harness's router in it), 14% AES-GCM, 9% socket calls, 6% copying, and 2% the
+core. Hash, cipher and file alone come to 2.7 s per GB on this machine under that load, so no change to our own code reaches 2.5. It would take a cheaper check than SHA-256 under the crash rule, or TLS in the kernel.
+
+In a fleet of 30, a finished peer used 27 ms of processor in 10 s, and one waiting for absent peers 24 ms.

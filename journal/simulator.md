@@ -114,3 +114,7 @@ They stay, and tests of one core now catch those bugs.
 TLS, sockets and the node's goroutines; limits on downlinks; the vault's errors and cut-off bodies (it only stalls); full disks;
 clock jumps; a write that lands in the middle of a sync. Bits that rot after a piece was last hashed are excused
 in the output: only `mete verify` or a restart finds those.
+
+## 100,000 nights
+Of 100,800 seeds from 328,800 on, at `734b0fc`, one failed: 417589. A saved piece rotted, was found out and written again, and the power went before that was synced. The disk then had the old record over the rotten
+bytes, which the restart's check finds. The checker had stopped excusing the rot at the write; it now does so at the sync, and goes on excusing it only if that very repair was lost.

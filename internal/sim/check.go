@@ -18,6 +18,8 @@ import (
 type record struct {
 	saved  bitset.Set // pieces that it has called saved
 	rotten bitset.Set // pieces whose bytes were changed behind its back
+	// mending pieces were rotten, and have been written again but not yet called saved.
+	mending bitset.Set
 
 	damaged bool // unlike the rest, this is never forgotten
 	doomed  bool // its power is about to go
@@ -33,7 +35,7 @@ type record struct {
 
 func (w *World) newRecord(h *host) record {
 	pieces, chunks := len(w.roots), int(w.Job.Layout.Chunks())
-	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), kept: bitset.New(chunks),
+	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), mending: bitset.New(pieces), kept: bitset.New(chunks),
 		samples: protocol.Samples(w.Job, h.key), budget: newBudget(pieces)}
 }
 
@@ -152,6 +154,7 @@ func (p *process) checkSaved(saved []int) {
 			p.w.broke(ErrWrongBytes, p.host.id, "calls piece %d saved", piece)
 		}
 		r.saved.Put(piece, !r.rotten.Has(piece))
+		r.mending.Remove(piece)
 	}
 	for _, chunk := range r.pending[1] {
 		r.kept.Add(int(chunk))
@@ -169,6 +172,11 @@ func (p *process) checkRecovered(found *store.Recovered) {
 	r.disputed = slices.DeleteFunc(r.disputed, func(chunk int64) bool { return slices.Contains(r.pending[0], chunk) })
 	r.pending = [2][]int64{}
 	clear(r.budget.held)
+	// A power cut may undo a repair that was never synced, and bring the rot back.
+	for piece := range r.mending.All() {
+		r.rotten.Put(piece, r.rotten.Has(piece) || !p.intact(piece))
+		r.mending.Put(piece, !r.rotten.Has(piece))
+	}
 	settled := bitset.New(len(p.w.roots))
 	for _, piece := range found.Pieces {
 		r.budget.held.Add(piece.Index)

@@ -313,3 +313,6 @@ func TestThirtyPercentDownCostsLittleMoreThanAShare(t *testing.T) {
 		}
 	})
 }
+
+// In this night a power cut undoes the repair of a rotten piece before it is synced.
+func TestALostRepairIsMadeAgain(t *testing.T) { run(t, Draw(417589, 0)) }
