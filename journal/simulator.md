@@ -118,3 +118,6 @@ in the output: only `mete verify` or a restart finds those.
 ## 100,000 nights
 Of 100,800 seeds from 328,800 on, at `734b0fc`, one failed: 417589. A saved piece rotted, was found out and written again, and the power went before that was synced. The disk then had the old record over the rotten
 bytes, which the restart's check finds. The checker had stopped excusing the rot at the write; it now does so at the sync, and goes on excusing it only if that very repair was lost.
+
+Reviewed: the peer was right in 417589 (it found the same rotten bytes, fetched the piece again, and read nothing twice), but the excuse was too wide: with "record before data" planted it failed none of 600 nights aimed at repairs. It now holds only if no sync followed the drop, and 42 of them fail.
+17 of those fail without the plant too, a real fault of the store: killed between a repair and its sync, a peer restarts, trusts the unsynced bytes under the old record, and a power cut then brings the rot back.

@@ -18,8 +18,10 @@ import (
 type record struct {
 	saved  bitset.Set // pieces that it has called saved
 	rotten bitset.Set // pieces whose bytes were changed behind its back
-	// mending pieces were rotten, and have been written again but not yet called saved.
-	mending bitset.Set
+
+	// Until a sync follows a drop, the disk still has the piece's old record.
+	dropped bitset.Set // pieces dropped since the last sync or start
+	mending bitset.Set // those of them that were rotten, and have been written again
 
 	damaged bool // unlike the rest, this is never forgotten
 	doomed  bool // its power is about to go
@@ -35,14 +37,15 @@ type record struct {
 
 func (w *World) newRecord(h *host) record {
 	pieces, chunks := len(w.roots), int(w.Job.Layout.Chunks())
-	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), mending: bitset.New(pieces), kept: bitset.New(chunks),
-		samples: protocol.Samples(w.Job, h.key), budget: newBudget(pieces)}
+	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), dropped: bitset.New(pieces), mending: bitset.New(pieces),
+		kept: bitset.New(chunks), samples: protocol.Samples(w.Job, h.key), budget: newBudget(pieces)}
 }
 
 // forgive lets a peer whose disk was damaged start over.
 func (r *record) forgive() {
 	clear(r.saved)
 	clear(r.kept)
+	clear(r.mending)
 	r.damaged, r.pending, r.billed, r.disputed = true, [2][]int64{}, 0, nil
 	r.budget = newBudget(len(r.budget.roots))
 }
@@ -53,6 +56,14 @@ func (r *record) rotted(piece int) {
 	r.saved.Remove(piece)
 	r.budget.rotted++
 	r.budget.excused.Add(piece)
+}
+
+// written ends the excuse for a piece's rot, unless its old record may outlive the repair.
+func (r *record) written(piece int) {
+	if r.rotten.Has(piece) && r.dropped.Has(piece) {
+		r.mending.Add(piece)
+	}
+	r.rotten.Remove(piece)
 }
 
 // paths returns where a file is once published, and where it is before.
@@ -80,6 +91,7 @@ func (p *process) checkEffect(effect protocol.Effect) {
 	case protocol.Drop:
 		p.checkBudget()
 		b.held.Remove(e.Piece)
+		p.host.record.dropped.Add(e.Piece)
 		if p.host.record.saved.Has(e.Piece) {
 			w.broke(ErrSavedLost, self, "drops piece %d", e.Piece)
 		}
@@ -154,8 +166,9 @@ func (p *process) checkSaved(saved []int) {
 			p.w.broke(ErrWrongBytes, p.host.id, "calls piece %d saved", piece)
 		}
 		r.saved.Put(piece, !r.rotten.Has(piece))
-		r.mending.Remove(piece)
 	}
+	clear(r.dropped)
+	clear(r.mending)
 	for _, chunk := range r.pending[1] {
 		r.kept.Add(int(chunk))
 	}
@@ -174,9 +187,12 @@ func (p *process) checkRecovered(found *store.Recovered) {
 	clear(r.budget.held)
 	// A power cut may undo a repair that was never synced, and bring the rot back.
 	for piece := range r.mending.All() {
-		r.rotten.Put(piece, r.rotten.Has(piece) || !p.intact(piece))
-		r.mending.Put(piece, !r.rotten.Has(piece))
+		if !p.intact(piece) {
+			r.rotten.Add(piece)
+		}
 	}
+	clear(r.dropped)
+	clear(r.mending)
 	settled := bitset.New(len(p.w.roots))
 	for _, piece := range found.Pieces {
 		r.budget.held.Add(piece.Index)

@@ -226,10 +226,7 @@ func (p *process) afterDisk(e protocol.Event) {
 
 func (p *process) write(e protocol.Store) {
 	if p.ok(p.depot.WritePiece(store.Piece(e.Held), e.Data)) {
-		if r := &p.host.record; r.rotten.Has(e.Index) {
-			r.rotten.Remove(e.Index)
-			r.mending.Add(e.Index)
-		}
+		p.host.record.written(e.Index)
 		p.step(protocol.Stored{Piece: e.Index})
 	}
 }
