@@ -120,4 +120,8 @@ Of 100,800 seeds from 328,800 on, at `734b0fc`, one failed: 417589. A saved piec
 bytes, which the restart's check finds. The checker had stopped excusing the rot at the write; it now does so at the sync, and goes on excusing it only if that very repair was lost.
 
 Reviewed: the peer was right in 417589 (it found the same rotten bytes, fetched the piece again, and read nothing twice), but the excuse was too wide: with "record before data" planted it failed none of 600 nights aimed at repairs. It now holds only if no sync followed the drop, and 42 of them fail.
-17 of those fail without the plant too, a real fault of the store: killed between a repair and its sync, a peer restarts, trusts the unsynced bytes under the old record, and a power cut then brings the rot back.
+17 of those fail without the plant too, a real fault of the store: killed between a repair and its sync, a peer restarts, trusts the unsynced bytes under the old record, and a power cut then brings the rot back. Fixed: a restart syncs the data before it calls anything saved.
+
+Of 100,800 more, from 528,800 on at `9e2fe9e`, two failed. Both had a wrong seal, so that no copy could come of them, and in both a peer waited where it should have ended in an error. In 551425 the peers that had
+found the bad piece stopped reading, and the rest never got far enough to find it; they now go on with their part. **602726 still fails.** Three peers are 2.4 s apart, two find the bad piece and leave five seconds later, and the
+third has not finished connecting to them. It waits and says why, with no output.

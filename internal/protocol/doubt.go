@@ -14,6 +14,7 @@ type doubts struct {
 	own    *wire.Doubt // this peer's, if it has seen a mismatch
 	pieces []int       // that others doubt, one for each of them at most
 	heeded int         // how many it has read
+	proved []int       // that this peer has found not to match, and will not pay for again
 }
 
 func (p *Peer) spreadDoubt(i int) {

@@ -228,7 +228,7 @@ func (p *Peer) readable(i int) bool {
 		piece, _ := p.job.Layout.Locate(chunk)
 		return piece == i
 	})
-	return !p.reading(i) && !p.pieces.beingStored(i) && !checking && !p.pieces.busy.Has(i)
+	return !p.reading(i) && !p.pieces.beingStored(i) && !checking && !p.pieces.busy.Has(i) && !slices.Contains(p.doubts.proved, i)
 }
 
 func (p *Peer) affordable(chunks int) bool {

@@ -17,7 +17,7 @@ type files struct {
 	unverified int          // files whose checksum has yet to match
 	deepest    int          // the greatest depth that any has had
 	watched    map[int]bool // those that reviewFiles sees to: mismatched, unreadable or empty
-	// blamed says that the job failed for a wrong checksum. The peer still reads
+	// blamed says that the job failed for a wrong checksum or seal. The peer still reads
 	// its part, since the others need every piece to come to that verdict.
 	blamed bool
 }

@@ -316,3 +316,7 @@ func TestThirtyPercentDownCostsLittleMoreThanAShare(t *testing.T) {
 
 // In this night a power cut undoes the repair of a rotten piece before it is synced.
 func TestALostRepairIsMadeAgain(t *testing.T) { run(t, Draw(417589, 0)) }
+
+// Here false doubts use up the reads kept for doubts, and the rest of the fleet
+// comes to the bad piece only if those who have failed go on reading their part.
+func TestAWrongSealIsFoundDespiteFalseDoubts(t *testing.T) { run(t, Draw(551425, 0)) }
