@@ -118,3 +118,19 @@ func TestAPeerThatHasBlamedTheChecksumStillDoesItsPart(t *testing.T) {
 		run(t, c)
 	})
 }
+
+// A peer is killed between a repair and its sync, and loses power once it is back.
+func TestARepairLeftUnsyncedByAKillIsSyncedOnRestart(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, n uint64) {
+		seed := []uint64{69, 72, 81}[n%3]
+		c := Quiet(seed, rules[seed%4], 4, 160)
+		at := 21200*time.Millisecond + time.Duration(seed)*2*time.Millisecond
+		c.LinkRate, c.Faults = 3000, []Fault{
+			{Kind: Rot, At: 20 * time.Second, Peers: first(1), Amount: 60},
+			{Kind: Kill, At: 21 * time.Second, For: 100 * time.Millisecond, Peers: first(1)},
+			{Kind: Kill, At: at, For: 10 * time.Millisecond, Peers: first(1)},
+			{Kind: PowerLoss, At: at + 30*time.Millisecond, For: time.Second, Peers: first(1)},
+		}
+		run(t, c)
+	})
+}

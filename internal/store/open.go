@@ -159,6 +159,10 @@ func (s *Store) findFiles() error {
 	}
 	for file, size := range sizes {
 		s.files.each[file].known = size >= 0
+		if size > 0 && !s.frozen {
+			// A killed process may have left a repair unsynced under the piece's old record.
+			s.files.dirty[file] = true
+		}
 	}
 	for piece := range s.parts.live {
 		if s.pieces[piece].saved {
