@@ -125,3 +125,5 @@ Reviewed: the peer was right in 417589 (it found the same rotten bytes, fetched 
 Of 100,800 more, from 528,800 on at `9e2fe9e`, two failed. Both had a wrong seal, so that no copy could come of them, and in both a peer waited where it should have ended in an error. In 551425 the peers that had
 found the bad piece stopped reading, and the rest never got far enough to find it; they now go on with their part. **602726 still fails.** Three peers are 2.4 s apart, two find the bad piece and leave five seconds later, and the
 third has not finished connecting to them. It waits and says why, with no output.
+
+Of a third 100,800, from 700,000 on, two failed, again with a wrong seal: a peer at its `--max-reads` could not afford to check a doubt, and waited without saying so. It now says so.

@@ -207,7 +207,7 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 	case p.job.Rule != job.Direct && !p.permits(i, f, d.rank, chunks):
 		return true, ""
 	case !p.affordable(chunks):
-		return true, fmt.Sprintf("this peer has used %d of its %d reads, and needs more unless others deliver; raise --max-reads to go on", r.spent, p.cfg.MaxReads)
+		return true, p.atCeiling()
 	}
 	if _, still := p.duty(i, f); still {
 		p.startRead(i)
@@ -285,6 +285,10 @@ func (p *Peer) pieceRead(e PieceRead) {
 	p.read()
 }
 
+func (p *Peer) atCeiling() string {
+	return fmt.Sprintf("this peer has used %d of its %d reads, and needs more unless others deliver; raise --max-reads to go on", p.reader.spent, p.cfg.MaxReads)
+}
+
 // explainWait tells the operator, once, why nothing is happening.
 func (p *Peer) explainWait(reason string) {
 	r, h := &p.reader, &p.hints
@@ -295,6 +299,8 @@ func (p *Peer) explainWait(reason string) {
 	case reason == "" && h.stall >= 2 && h.suspects > p.job.Faulty:
 		reason = fmt.Sprintf("more than the %d peers that --beta allows seem to be gone, or this peer is cut off from them; "+
 			"it waits rather than run up the bill. To go on without them, restart it with --overdraft %d, which lets it read the rest itself", p.job.Faulty, p.job.Layout.Chunks()+r.spotReads)
+	case reason == "" && h.stall >= 2 && len(p.doubts.pieces) > 0 && !p.affordable(p.job.PieceChunks):
+		reason = p.atCeiling()
 	}
 	if reason != "" && reason != r.waiting {
 		p.emit(Waiting{reason})

@@ -320,3 +320,9 @@ func TestALostRepairIsMadeAgain(t *testing.T) { run(t, Draw(417589, 0)) }
 // Here false doubts use up the reads kept for doubts, and the rest of the fleet
 // comes to the bad piece only if those who have failed go on reading their part.
 func TestAWrongSealIsFoundDespiteFalseDoubts(t *testing.T) { run(t, Draw(551425, 0)) }
+
+// The peer cannot afford the read that would show it the seal to be wrong.
+func TestAPeerAtItsCeilingSaysSoWhenTheSealIsDoubted(t *testing.T) {
+	run(t, Draw(713928, 0))
+	run(t, Draw(715821, 0))
+}
