@@ -127,3 +127,6 @@ found the bad piece stopped reading, and the rest never got far enough to find i
 third has not finished connecting to them. It waits and says why, with no output.
 
 Of a third 100,800, from 700,000 on, two failed, again with a wrong seal: a peer at its `--max-reads` could not afford to check a doubt, and waited without saying so. It now says so.
+
+Of a fourth 100,800, from 900,000 on at `d65fbf0`, one failed, and **still fails**: 968474 is 602726 again, with a wrong checksum and regions 3.2 s apart. Staying until the neighbours have come to the same verdict, rather than for five
+seconds, should mend both.

@@ -44,3 +44,5 @@ was the mistake: below two pieces a link idles for a round trip after each. And 
 `liars-declared` with 200 peers on 8 cores missed in 11 runs of 18, and in five the worst peer took 1.68 to 1.84 where the median took far less. A burst of vault reads on a busy machine had looked like
 a thin downlink, and those peers then asked each link for one piece at a time, for a whole minute. The choke now ends when the queue does. In 16 more runs the worst peer was never more than 8% behind the median; 5 missed,
 all with the processors 84% busy or more. Half of those runs also overlapped fewer vault reads (1.25 times the latency, not 2): worst 1.10 to 1.47 against 1.14 to 1.43. That is no real difference, and we kept the gentler one.
+
+At half those rates it came back, in 2 runs of 2, for four peers: one piece on each link was already a second's worth, so the queue never looked gone. A peer now chokes only if its own windows could be the cause.

@@ -111,7 +111,9 @@ func (p *Peer) noticeChoking() {
 			}
 		}
 	}
-	if slow >= 2 && 2*slow > busy {
+	// Where the widest windows would drain in good time, they are not what is wrong.
+	widest := float64(busy * 2 * max(queuedPerLink, 2*p.job.Layout.PieceSize()))
+	if slow >= 2 && 2*slow > busy && widest > p.pulls.peak*sluggish.Seconds() {
 		p.pulls.choked = p.now + longestWait
 	} else if 2*quick > busy {
 		p.pulls.choked = 0 // the queue was a passing thing, such as a burst of reads from the vault
