@@ -71,13 +71,18 @@ func (p *process) checkBudget() {
 	if asked <= b.allowed {
 		return
 	}
-	depth := p.core.Status().Depth
+	if b.allowed = p.allowance(max(p.checkDepth(), b.depth)); asked > b.allowed {
+		w.broke(ErrOverspent, p.host.id, "reads %d pieces of %d where %d are allowed; it has lacked no fewer than %v", asked, len(w.roots), b.allowed, b.fewest)
+	}
+}
+
+// checkDepth returns how deep a process has gone, which it may do only with cause.
+func (p *process) checkDepth() int {
+	w, depth := p.w, p.core.Status().Depth
 	if depth > 1 && len(w.cfg.Liars) == 0 && !p.rotted && !w.cfg.WrongHash {
 		w.broke(ErrOverspent, p.host.id, "wants %d readers of each piece, though nobody lies", depth)
 	}
-	if b.allowed = p.allowance(max(depth, b.depth)); asked > b.allowed {
-		w.broke(ErrOverspent, p.host.id, "reads %d pieces of %d where %d are allowed; it has lacked no fewer than %v", asked, len(w.roots), b.allowed, b.fewest)
-	}
+	return depth
 }
 
 // Each class of pieces has a gate of its own.

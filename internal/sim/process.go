@@ -114,7 +114,7 @@ func (p *process) onDisk(do func()) { p.after(p.w.upTo(p.w.cfg.DiskLag), do) }
 // die ends the process. Its neighbours are told, unless its machine has gone dark.
 func (p *process) die() {
 	h := p.host
-	depth := p.core.Status().Depth
+	depth := p.checkDepth() // the next process inherits its allowance
 	h.Depth, h.record.budget.depth = max(h.Depth, depth), max(h.record.budget.depth, depth)
 	p.dead, h.process = true, nil
 	for len(p.ends) > 0 {
