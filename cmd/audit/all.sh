@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # The whole audit of the working tree; see docs/promises.md. It needs Linux, about
 # 30 GB of memory, and leave to make a user namespace, in which it mounts small disks.
+# Its ports are fixed, so run one audit at a time.
 # Usage: cmd/audit/all.sh [FIRST-SEED], a multiple of ten.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
