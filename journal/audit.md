@@ -77,9 +77,58 @@ Someone who wrote neither the audit nor mete went over those changes.
 
 With all of these, 20 fleets of 6 peers passed at d9ea527 (seeds 7000 to 7019). An earlier run of the same seeds lost two paused peers to that SIGHUP.
 
+## The last check
+
+By someone who wrote none of mete or its tests.
+
+| Run | Build | Result |
+|---|---|---|
+| `cmd/audit/all.sh 1000`: 200 fleets, with 5,192 launches | 734b0fc | all passed |
+| the same script: 800 peers, checksum rule, seed 1001 | 734b0fc | passed, in 195 s; 6.6 shares at worst |
+| the same script: 800 peers, crash rule, seed 1004 | 734b0fc | **did not start**, so the script failed: the run of the next row had its port |
+| 60 fleets, seeds 2000 to 2059 | 5c7f2b5 | all passed |
+| 800 peers, crash rule, seed 1004, by hand | 5c7f2b5 | passed, in 100 s; 1.7 shares at worst |
+| 200 fleets, seeds 3000 to 3199, `--at-once 3000` | d65fbf0 | **69 failed**, by the audit's own fault; see below |
+| The same 200, `--at-once 1200` | d65fbf0 | 199 passed. **Seed 3071 broke never-reread,** and that is open; see below |
+| 3,300 simulated nights; a minute of `FuzzStep` | 5c7f2b5; 734b0fc | all passed |
+| The 27 planted bugs | 734b0fc and d65fbf0 | all caught |
+
+**Seed 3071.** A request for chunks 405 and 406 is dated 0.5 ms after the `saved` event that covers them, and 1.4 ms after the peer's request for another piece.
+It seems that both reads began just before the file's checksum matched, which settles every piece at once. The core calls such reads off, but `cancelRead` in
+`internal/node/vault.go` only cancels a context, and `saved` does not wait for the read to end. So a request that is already leaving can reach the vault after `saved`.
+The kernel's dates are good only to a few milliseconds, so the record cannot prove the order; but the code allows it, and I count it against mete. It can cost the reads
+then under way, 16 pieces at most, and no byte is wrong. Holding `saved` until cancelled reads have returned would narrow the gap, though a request on the wire could still come late.
+Neither mete nor the check was changed, and the seed was not run again.
+
+**The 69.** To save time I ran 3,000 peers at once and not the script's 1,200, and the audit's own process used up its 20,000 descriptors. 58 fleets
+did not run to the end, and 11 were called broken, because the recorder takes a file that it cannot open for an empty one. All 13 "wrong" outputs have the hash of
+no bytes, and the same record has the true hash for each at the same modification time. The one peer that had "lost" its saved chunks called all of them saved again
+0.1 s after its restart, with no read. The recorder is unchanged: this mistake raises false alarms and hides nothing.
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| The simulator's excuses and credit (019eb1d) | Stricter, but for one gap. A process that went deeper without cause, and died before its reads showed it, left its larger allowance to the next. Depth is now judged at its death too |
+| Two requests at once (bf47028) | Stricter. It only adds an objection |
+| Two planted bugs moved to tests of one core (408efa5, fcc3223) | As strict for those bugs, and both nights still run. But the new tests show only that each mechanism acts, and nothing shows any more that a fleet needs it |
+| A lost repair is excused (9e2fe9e, as narrowed by 5c7f2b5) | Sound. It holds only from a rotten piece's drop to the next sync, and only if the bytes are then wrong |
+
+### Reading as an attacker
+
+I read `protocol`, `ledger`, `wire`, `merkle`, `mesh` and the TLS settings, and found no way to a wrong byte, an honest conviction, a panic or a link without a key.
+
+- **Junk claims could make a peer think that it was late,** after which it took any liar's claim as in turn: 96 forgeries of 96 stood, against 6. Attackers that
+  I wrote to use this cost at most 1.6 shares in the simulator. It was found separately and fixed meanwhile (473a612).
+- **A note's name has 72 bits of hash,** so a liar can make two batches with one name in about 2^36 tries. Each peer keeps one, and that equivocation goes unproved.
+  That is no worse than silence. Not tried.
+- **Evidence is dropped when 2k + 64 checks wait,** and its link does not offer it again. That can lose a conviction, which costs reads. Not tried.
+- `docs/protocol.md` overstated three things that are now qualified: convictions share the quorum's `--risk`, MD5 needs only a collision from someone
+  who had a hand in the data, and a starved or late peer takes claims out of turn.
+
 ## Not run
 
-- The 200 small fleets were not repeated after findings 4 to 6. `cmd/audit/all.sh` does that.
+- `cmd/audit/all.sh` has not passed from end to end in one go, and no fleet of 800 was audited after 5c7f2b5.
 - On real machines: one run, with no direct rule, partition or slow disk. On one machine: no clock jumps, other than pauses.
 - The audit syncs one file with `mete get`. Trees, the agent and S3 have only their own tests.
 - Liars that flood messages, links or sockets are left to the lab.
