@@ -69,6 +69,7 @@ func (d *disk) sync() error {
 		return err
 	}
 	if ranges := d.chunkRanges(saved); len(ranges) > 0 {
+		d.node.vault.letCancelledLand()
 		d.node.report(Event{Event: "saved", Ranges: ranges})
 	}
 	return nil

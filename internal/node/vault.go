@@ -23,10 +23,11 @@ type vault struct {
 	depot  *depot.Depot
 	reader source.Reader
 
-	mu     sync.Mutex
-	active map[int]*pieceRead
-	chunks map[int64]context.CancelFunc // spot checks so far
-	warned time.Time                    // when a failed read was last logged
+	mu        sync.Mutex
+	active    map[int]*pieceRead
+	chunks    map[int64]context.CancelFunc // spot checks so far
+	warned    time.Time                    // when a failed read was last logged
+	calledOff time.Time                    // when a request was last cancelled
 
 	wait, transfer float64 // seconds for a read to begin, and per piece once it has
 }
@@ -115,6 +116,7 @@ func (v *vault) cancelRead(piece int) {
 	defer v.mu.Unlock()
 	if r := v.active[piece]; r != nil {
 		r.cancel()
+		v.calledOff = time.Now()
 		v.depot.End(r.Reading)
 		delete(v.active, piece)
 	}
@@ -172,7 +174,17 @@ func (v *vault) cancelChunk(chunk int64) {
 	defer v.mu.Unlock()
 	if cancel := v.chunks[chunk]; cancel != nil {
 		cancel()
+		v.calledOff = time.Now()
 	}
+}
+
+// letCancelledLand gives a request that was on its way when it was cancelled the
+// time to arrive, so that the vault is not asked for a piece after it is called saved.
+func (v *vault) letCancelledLand() {
+	v.mu.Lock()
+	landed := v.calledOff.Add(250 * time.Millisecond)
+	v.mu.Unlock()
+	time.Sleep(time.Until(landed))
 }
 
 func (v *vault) readChunk(ctx context.Context, chunk int64) {
