@@ -130,3 +130,6 @@ Of a third 100,800, from 700,000 on, two failed, again with a wrong seal: a peer
 
 Of a fourth 100,800, from 900,000 on at `d65fbf0`, one failed, and **still fails**: 968474 is 602726 again, with a wrong checksum and regions 3.2 s apart. Staying until the neighbours have come to the same verdict, rather than for five
 seconds, should mend both.
+
+Of a fifth 100,800, from 1,128,800 on at `a381487`, one failed, and on a sound job: 1215929. With delays of seconds, each call on a stranger was hung up before the first piece could come. A call now lasts longer the longer it took to connect.
+Every 100,000 nights have so far found one or two such things, so the next will too.

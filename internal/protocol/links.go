@@ -320,6 +320,10 @@ func (p *Peer) linkUp(e LinkUp) {
 	if e.Dialed {
 		side = &c.out
 		p.endDial(c)
+		if c.leased > c.dialed {
+			// Where connecting is slow, so are the greeting, the request and the answer.
+			c.leased += 3 * (p.now - c.dialed)
+		}
 	}
 	if len(m.rings) == 0 || p.unwelcome(e.Peer) {
 		p.emit(Hangup{e.Link})

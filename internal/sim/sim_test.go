@@ -326,3 +326,6 @@ func TestAPeerAtItsCeilingSaysSoWhenTheSealIsDoubted(t *testing.T) {
 	run(t, Draw(713928, 0))
 	run(t, Draw(715821, 0))
 }
+
+// Only liars are left on the peer's rings, and connecting to anyone else takes most of a lease.
+func TestASlowCallLastsLongEnoughToBeOfUse(t *testing.T) { run(t, Draw(1215929, 0)) }
