@@ -22,3 +22,10 @@ These went in together, so we know their sum and not their parts.
 
 ## Wrong guess
 That signatures were the cost, as the design warned. They were a fifth. The larger part was our own loop, whose bound had been reasoned out for a night with few convictions.
+
+## An exit that we have not explained
+In one run of `65ce0c8`, on another machine, 263 of the 500 honest peers exited with status 2. Their logs were not kept. Two whole runs before and after it held, and so far no run of the first 20 s, where the
+convictions come, has shown it again. Reading the path of a conviction found no panic.
+
+One guess is that the machine ran out of threads: each conviction wrote its evidence on a goroutine of its own, hundreds at once, and a write that blocks takes a thread. Those writes now go one at a time. But our machine
+peaked at 8,000 threads before the change and 6,700 after, of 32,768, so this is a guess and not a fix. The next step is to repeat the scenario on fresh machines, keeping the logs.

@@ -83,6 +83,7 @@ type Node struct {
 	failure  error // why the job cannot succeed
 	done     bool  // it was said, and no piece has been lost since
 
+	filing    sync.Mutex // of evidence
 	reporting sync.Mutex
 }
 

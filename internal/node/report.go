@@ -40,6 +40,9 @@ func (n *Node) stranger(e protocol.Stranger) {
 
 // convicted leaves a dossier beside the output, and tells the operator.
 func (n *Node) convicted(c protocol.Convicted) {
+	// Convictions come by the hundred, and each write that blocks would take a thread of its own.
+	n.filing.Lock()
+	defer n.filing.Unlock()
 	name := n.cfg.Roster.Peers[c.Peer].Name
 	path, err := evidence.Write(EvidenceDir(n.cfg.Out), n.job, name, c.Evidence)
 	if err != nil {
