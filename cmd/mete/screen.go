@@ -8,13 +8,13 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
+	"mete/internal/background"
 	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/status"
@@ -138,7 +138,7 @@ func (s *screen) report(e node.Event) {
 	case "mismatch":
 		s.log.Warn("a peer disagrees", "peer", e.Peer, "how", e.Reason)
 	case "done":
-		s.log.Info("done; serving other peers from now on", "reads", e.Reads, "cpu", cpuTime().Round(time.Millisecond))
+		s.log.Info("done; serving other peers from now on", "reads", e.Reads, "cpu", background.ProcessorTime().Round(time.Millisecond))
 	}
 }
 
@@ -179,11 +179,4 @@ func (s *screen) follow(n *node.Node, j *job.Job) (stop func()) {
 		close(quit)
 		follower.Wait()
 	}
-}
-
-// cpuTime is the processor time that this process has used.
-func cpuTime() time.Duration {
-	var use syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &use)
-	return time.Duration(use.Utime.Nano() + use.Stime.Nano())
 }

@@ -35,13 +35,13 @@ func fitProcessors(ctx context.Context, all int) {
 	defer runtime.GOMAXPROCS(all)
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	for then, used := time.Now(), processorTime(); ; {
+	for then, used := time.Now(), ProcessorTime(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now, total := time.Now(), processorTime()
+		now, total := time.Now(), ProcessorTime()
 		switch load := float64(total-used) / float64(now.Sub(then)); {
 		case load > widenAt:
 			runtime.GOMAXPROCS(all)
@@ -52,7 +52,8 @@ func fitProcessors(ctx context.Context, all int) {
 	}
 }
 
-func processorTime() time.Duration {
+// ProcessorTime is how much processor time this process has used.
+func ProcessorTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only on bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

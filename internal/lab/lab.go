@@ -23,6 +23,7 @@ import (
 	"syscall"
 	"time"
 
+	"mete/internal/background"
 	"mete/internal/fleet"
 	"mete/internal/lab/relay"
 	"mete/internal/vault"
@@ -177,7 +178,7 @@ func (r *run) commandLine(p *peer, allies []string) []string {
 // play runs the fleet until the timeline is over and every honest peer that can finish has.
 func (r *run) play(ctx context.Context) (*Report, error) {
 	r.began = time.Now()
-	cpuBefore := ownCPU()
+	cpuBefore := background.ProcessorTime()
 	present := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p.group.Absent })
 	if err := inParallel(present, (*peer).start); err != nil {
 		return nil, err
@@ -204,7 +205,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	for _, p := range r.peers { // so that none reacts to the others' end
 		p.signal(syscall.SIGSTOP)
 	}
-	seen := observation{seconds: time.Since(r.began).Seconds(), labCPU: ownCPU() - cpuBefore, steps: r.taken}
+	seen := observation{seconds: time.Since(r.began).Seconds(), labCPU: background.ProcessorTime() - cpuBefore, steps: r.taken}
 	r.watch()
 	inParallel(r.peers, func(p *peer) error {
 		expected := p.awaited()
@@ -237,10 +238,4 @@ func spareFiles(peers int) int {
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
 	return int(min(limit.Cur, 1<<30)) - 6*peers - 256
-}
-
-func ownCPU() time.Duration {
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

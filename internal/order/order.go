@@ -68,6 +68,14 @@ func (o *Order) Readers(piece int) iter.Seq2[int, int] {
 	}
 }
 
+// First returns the reader of a piece at rank 0.
+func (o *Order) First(piece int) (first int) {
+	for _, first = range o.Readers(piece) {
+		break
+	}
+	return first
+}
+
 // keep stores the first n readers of a piece, if there is room.
 func (o *Order) keep(piece, n int) {
 	more := n - len(o.heads[piece])

@@ -79,11 +79,8 @@ func (p *Peer) claimedPieces() (n int) {
 // reader. Liars can claim anything, but are first for fewer than half.
 func (p *Peer) piecesDealtWith() (n int) {
 	for i := range p.pieces.count {
-		for _, first := range p.order.Readers(i) {
-			if p.signer.settled.Has(i) || p.ledger.ClaimBy(i, first) != nil {
-				n++
-			}
-			break
+		if p.signer.settled.Has(i) || p.ledger.ClaimBy(i, p.order.First(i)) != nil {
+			n++
 		}
 	}
 	return n

@@ -24,10 +24,7 @@ func (p *Peer) countByFirstReader(pieces bitset.Set) []int {
 	counts := make([]int, p.job.Peers)
 	for i := range pieces.All() {
 		if !p.needsQuorum(i) {
-			for _, first := range p.order.Readers(i) {
-				counts[first]++
-				break
-			}
+			counts[p.order.First(i)]++
 		}
 	}
 	return counts
