@@ -25,6 +25,7 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [piece-choice](piece-choice.md): which piece to ask for
 - [flow-control](flow-control.md): how much to ask for at once
 - [stragglers](stragglers.md): the last peer, and thin uplinks
+- [leaving](leaving.md): when a peer that is done, or has given up, may exit
 - [processor-cost](processor-cost.md): waking up less often
 - [scaling](scaling.md): what grows with the fleet, and what would break first
 

@@ -109,7 +109,7 @@ The margin is thin, and liars can use it up: the victim of `surround` is sent so
 inside TLS, so it does not check that no honest peer relays a forgery. The simulator does, in smaller fleets.
 
 A side finding. A trial change, since dropped, turned seed 174 into a night where two peers left 3 s after the last farewell, on links with a round trip of 3.1 s, and the other four waited for it
-for ever, their copies complete. Peers now stay a round trip longer, up to 3 s. That mended the seed, but it has no test of its own, and slower links can still do it.
+for ever, their copies complete. Staying a round trip longer mended the seed, but not slower links; [leaving.md](leaving.md) has what did.
 
 ## The risk is real
 16 peers, 6 of them colluding, 16 pieces, `--risk 0.25`, honest messages held back for 5 s. In 25 of 200 jobs (12.5%) the liars held a quorum of some piece's first readers, and in 20 (10%)

@@ -50,7 +50,7 @@ Three more came from reading the code. No drawn night has shown them:
   a piece that the rest are waiting for. 4,034 nights aimed at this did not hit it; a test of one
   core does. In a long stall it now heeds the shallower gates too, and excuses no reader on a guess.
 - Notes dropped over a quota, a full backlog or a late answer were never offered again on that link.
-  A stalled peer now closes such a link. This has no test of its own.
+  A stalled peer now closes such a link.
 
 ## Where the checker was wrong
 
@@ -78,8 +78,7 @@ The checker also allowed a credit of 1.5 shares where the documents promise 1.25
 
 Seeds 1 to 5,000 passed the four tighter checks, and 5,001 to 10,000 were run with the credit too. One failed, seed 8376, and
 it fails the old checks as well. The checksum was wrong and f was 0. One peer had blamed the checksum and so read no more; then every copy of one of its
-pieces rotted, and the others waited for ever. Such a peer now reads its part for as long as it stays. A real one stays five seconds, so peers that come
-later than that still wait, and say so, if more than f have given up.
+pieces rotted, and the others waited for ever. Such a peer now reads its part for as long as it stays. A real one then stayed five seconds; see [leaving.md](leaving.md).
 
 ## Sweeps
 
@@ -123,13 +122,13 @@ Reviewed: the peer was right in 417589 (it found the same rotten bytes, fetched 
 17 of those fail without the plant too, a real fault of the store: killed between a repair and its sync, a peer restarts, trusts the unsynced bytes under the old record, and a power cut then brings the rot back. Fixed: a restart syncs the data before it calls anything saved.
 
 Of 100,800 more, from 528,800 on at `9e2fe9e`, two failed. Both had a wrong seal, so that no copy could come of them, and in both a peer waited where it should have ended in an error. In 551425 the peers that had
-found the bad piece stopped reading, and the rest never got far enough to find it; they now go on with their part. **602726 still fails.** Three peers are 2.4 s apart, two find the bad piece and leave five seconds later, and the
+found the bad piece stopped reading, and the rest never got far enough to find it; they now go on with their part. 602726 was left failing. Three peers are 2.4 s apart, two find the bad piece and leave five seconds later, and the
 third has not finished connecting to them. It waits and says why, with no output.
 
 Of a third 100,800, from 700,000 on, two failed, again with a wrong seal: a peer at its `--max-reads` could not afford to check a doubt, and waited without saying so. It now says so.
 
-Of a fourth 100,800, from 900,000 on at `d65fbf0`, one failed, and **still fails**: 968474 is 602726 again, with a wrong checksum and regions 3.2 s apart. Staying until the neighbours have come to the same verdict, rather than for five
-seconds, should mend both.
+Of a fourth 100,800, from 900,000 on at `d65fbf0`, one failed, and was left too: 968474 is 602726 again, with a wrong checksum and regions 3.2 s apart. Staying until the neighbours have come to the same verdict, rather than for five
+seconds, later mended both ([leaving.md](leaving.md)).
 
 Of a fifth 100,800, from 1,128,800 on at `a381487`, one failed, and on a sound job: 1215929. With delays of seconds, each call on a stranger was hung up before the first piece could come. A call now lasts longer the longer it took to connect.
 Every 100,000 nights have so far found one or two such things, so the next will too.

@@ -105,7 +105,7 @@ type getFlags struct {
 
 func (g *getFlags) register(f *pflag.FlagSet) {
 	g.peerFlags.register(f)
-	f.DurationVar(&g.linger, "linger", 0, "serve others this long after done, then exit (default until every peer is done)")
+	f.DurationVar(&g.linger, "linger", 0, "serve others this long after done, or after finding the hash wrong, then exit (default until no peer needs more)")
 }
 
 // get runs one job. adjust, if not nil, has the last word on the node's configuration.

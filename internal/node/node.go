@@ -36,7 +36,7 @@ const UntilFleetDone time.Duration = -1
 // Forever is the Linger that serves until the node is stopped.
 const Forever time.Duration = math.MaxInt64
 
-// lastWords is how long a peer that has failed stays, so that others learn why.
+// lastWords is the shortest Linger for a peer that has found the hash wrong.
 const lastWords = 5 * time.Second
 
 // Config is everything that a run needs. The caller holds the output's store.Lock.
@@ -49,7 +49,7 @@ type Config struct {
 	Network mesh.Network
 
 	Patience  time.Duration
-	Linger    time.Duration // after done
+	Linger    time.Duration // after done, or after finding the hash wrong
 	MaxReads  int64
 	Overdraft int64
 
@@ -258,7 +258,9 @@ func (n *Node) start(effect protocol.Effect) {
 	case protocol.Complete:
 		n.workers.Go(n.finish)
 	case protocol.FleetDone:
-		if n.cfg.Linger == UntilFleetDone {
+		if n.failure != nil {
+			n.stop(n.failure)
+		} else if n.cfg.Linger == UntilFleetDone {
 			n.workers.Go(n.leave)
 		}
 	case protocol.Convicted:
@@ -268,13 +270,25 @@ func (n *Node) start(effect protocol.Effect) {
 	case protocol.Stranger:
 		n.workers.Go(func() { n.stranger(e) })
 	case protocol.Fail:
-		n.failure = e.Err
-		if n.job.Peers == 1 || n.job.Rule == job.Direct {
-			n.stop(e.Err)
-		}
-		time.AfterFunc(lastWords, func() { n.stop(e.Err) })
+		n.fail(e)
 	default:
 		panic(fmt.Sprintf("node: unknown effect %T", effect))
+	}
+}
+
+// fail says at once that the job cannot succeed. Where the others need this peer
+// to find that out, it serves on as one that is done would. The lock is held.
+func (n *Node) fail(e protocol.Fail) {
+	if n.failure = e.Err; !e.Stay {
+		n.stop(e.Err)
+		return
+	}
+	n.workers.Go(func() {
+		n.cfg.Log.Error("the job cannot succeed; serving until the other peers know that too", "err", e.Err)
+		n.report(Event{Event: "failed", Reason: e.Err.Error()})
+	})
+	if n.cfg.Linger != UntilFleetDone {
+		time.AfterFunc(max(n.cfg.Linger, lastWords), func() { n.stop(e.Err) })
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 // An Event is something that the operator, or a program, may want to know.
 // Its JSON form is a line of `mete get --json`.
 type Event struct {
-	// Event is start, progress, saved, convicted, waiting, mismatch or done.
-	// An agent adds switched, postponed and failed.
+	// Event is start, progress, saved, convicted, waiting, mismatch, failed or done.
+	// An agent adds switched and postponed.
 	Event string `json:"event"`
 
 	Rule       string     `json:"rule,omitempty"`

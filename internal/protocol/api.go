@@ -190,9 +190,12 @@ type (
 		Peer  int
 		About string
 	}
-	// Fail says that the job cannot succeed. The peer should be run a little
-	// longer, so that others can learn what it knows.
-	Fail struct{ Err error }
+	// Fail says that the job cannot succeed.
+	Fail struct {
+		Err error
+		// Stay says that the others need this peer to find that out too, until FleetDone.
+		Stay bool
+	}
 )
 
 // Status is a snapshot for people.

@@ -23,6 +23,7 @@ func (p *Peer) spreadDoubt(i int) {
 		return
 	}
 	d.own = &wire.Doubt{Piece: i}
+	p.emit(Record{wire.Encode(nil, d.own)}) // after a restart there may be nobody left to tell it
 	for _, l := range p.mesh.links {
 		if l.greeted {
 			p.send(l, d.own)
@@ -34,11 +35,16 @@ func (p *Peer) onDoubt(l *link, i int) bool {
 	if i >= p.pieces.count || p.job.Rule != job.Seal {
 		return false
 	}
-	if d, c := &p.doubts, &p.mesh.contacts[l.peer]; !c.doubted && !slices.Contains(d.pieces, i) {
-		c.doubted = true
+	c := &p.mesh.contacts[l.peer]
+	c.doubted = c.doubted || p.doubts.add(i)
+	return true
+}
+
+func (d *doubts) add(i int) (added bool) {
+	if added = !slices.Contains(d.pieces, i); added {
 		d.pieces = append(d.pieces, i)
 	}
-	return true
+	return added
 }
 
 // heedDoubts reads doubted pieces. Liars doubt too, so only a few are read, and

@@ -161,7 +161,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 // read starts as many of the queued duties as the vault and the gate allow.
 func (p *Peer) read() {
 	r := &p.reader
-	if p.failed && !p.files.blamed || !p.lookedAround() {
+	if p.failed && !p.blamed || !p.lookedAround() {
 		return
 	}
 	for _, i := range sortedKeys(r.active) {
@@ -292,7 +292,7 @@ func (p *Peer) atCeiling() string {
 // explainWait tells the operator, once, why nothing is happening.
 func (p *Peer) explainWait(reason string) {
 	r, h := &p.reader, &p.hints
-	idle := len(r.active) == 0 && !p.complete
+	idle := len(r.active) == 0 && !p.complete && !p.failed
 	switch {
 	case !idle:
 		reason = ""

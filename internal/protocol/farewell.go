@@ -1,14 +1,15 @@
 package protocol
 
 import (
-	"time"
+	"slices"
 
 	"mete/internal/ledger"
 	"mete/internal/wire"
 )
 
-// A farewell is a peer's signed word that it is done. Farewells travel as notes,
-// and a peer that has one from everybody who is not convicted may leave.
+// A farewell is a peer's signed word that it needs nothing more: it is done, or
+// has found the checksum or the seal wrong. Farewells travel as notes. A peer may
+// leave when it and its neighbours have one from everybody who is not convicted.
 
 func (p *Peer) onDone(l *link, m *wire.Done) bool {
 	if m.Peer >= p.job.Peers {
@@ -36,16 +37,21 @@ func (p *Peer) admitDone(d *wire.Done) bool {
 	return true
 }
 
-// farewell signs that this peer is done, and notices when everybody has. Both
-// wait a little: the first to leave the links to the stragglers, the second so
-// that the last farewell is passed on.
+// sharesFarewells reports whether to offer farewells on a link. They matter only
+// to those who wait to leave, and would slow the rest.
+func (p *Peer) sharesFarewells(l *link) bool {
+	return p.blamed || p.complete && (l.finished || p.notes.done[l.peer] != nil)
+}
+
+// farewell signs this peer's own, and notices when it may leave. Both wait a little:
+// the first to leave the links to the stragglers, the second for peers between links.
 func (p *Peer) farewell() {
 	n := &p.notes
-	if !p.complete || n.fleetDone {
+	if !p.complete && !p.blamed || n.fleetDone {
 		return
 	}
 	if len(p.mesh.rings) > 0 {
-		if n.done[p.self] == nil && p.now-n.completeAt >= farewellDelay {
+		if n.done[p.self] == nil && p.now-n.concludedAt >= farewellDelay {
 			done := p.notary.SignDone()
 			p.admitDone(done)
 			p.emit(Record{wire.Encode(nil, done)})
@@ -58,19 +64,11 @@ func (p *Peer) farewell() {
 		if n.allDoneAt == never {
 			n.allDoneAt = p.now
 		}
-		if p.now-n.allDoneAt < farewellDelay+p.slowestAnswer() {
+		lacksOne := func(l *link) bool { return !p.mesh.contacts[l.peer].parting }
+		if p.now-n.allDoneAt < farewellDelay || slices.ContainsFunc(p.mesh.links, lacksOne) {
 			return
 		}
 	}
 	n.fleetDone = true
 	p.emit(FleetDone{})
-}
-
-// slowestAnswer is the time that a far neighbour needs to ask for what it is
-// offered. Liars can make it longer, so it has a limit.
-func (p *Peer) slowestAnswer() (slowest time.Duration) {
-	for _, l := range p.mesh.links {
-		slowest = max(slowest, l.notes.latency, l.flow.roundTrip)
-	}
-	return min(slowest, farewellDelay)
 }

@@ -17,9 +17,6 @@ type files struct {
 	unverified int          // files whose checksum has yet to match
 	deepest    int          // the greatest depth that any has had
 	watched    map[int]bool // those that reviewFiles sees to: mismatched, unreadable or empty
-	// blamed says that the job failed for a wrong checksum or seal. The peer still reads
-	// its part, since the others need every piece to come to that verdict.
-	blamed bool
 }
 
 type file struct {
@@ -153,8 +150,7 @@ func (p *Peer) reviewFile(n int) {
 		}
 	case p.gate.lacking.Count(f.first, f.end) > 0:
 	case settled:
-		p.files.blamed = p.files.blamed || !p.failed
-		p.fail("%s does not match its %s checksum, though every piece is confirmed as the vault's; the checksum is wrong or belongs to another version",
+		p.blame("%s does not match its %s checksum, though every piece is confirmed as the vault's; the checksum is wrong or belongs to another version",
 			cmp.Or(p.job.Files[n].Name, "the file"), p.job.Files[n].Checksum.Algorithm)
 	case p.job.Rule == job.Checksum:
 		// Disputes are cheaper than depth, but liars can start new ones for ever.

@@ -179,7 +179,7 @@ func (p *Peer) ages() []byte {
 
 func (p *Peer) pulse(l *link, ages []byte) {
 	l.pulsed = p.now
-	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Thin: p.uplink.thin, Ages: ages}
+	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Parting: p.notes.allDoneAt != never, Thin: p.uplink.thin, Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}
@@ -201,6 +201,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
 	}
 	l.finished, l.thin, l.flow.lead = m.Finished, m.Thin, m.Held-p.pieces.heldCount
+	p.mesh.contacts[l.peer].parting = m.Parting
 	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
 		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it
 	}

@@ -63,6 +63,7 @@ type contact struct {
 
 	stranger bool // it was reported to be working on another job
 	doubted  bool // it has had its one doubt about the seal
+	parting  bool // see wire.Pulse
 }
 
 // A link is one connection. Two peers may have two, one dialled by each.

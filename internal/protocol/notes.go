@@ -21,11 +21,11 @@ type notes struct {
 	recapped time.Duration // when a link was last asked for its history
 	informed bool          // and one has answered
 
-	done       []*wire.Done  // by peer
-	doneLog    []wire.NoteID // in the order they were admitted
-	completeAt time.Duration // when this peer had everything
-	allDoneAt  time.Duration // and when it had every farewell
-	fleetDone  bool          // FleetDone was said
+	done        []*wire.Done  // by peer
+	doneLog     []wire.NoteID // in the order they were admitted
+	concludedAt time.Duration // when this peer had everything, or blamed the hash
+	allDoneAt   time.Duration // and when it had every farewell
+	fleetDone   bool          // FleetDone was said
 }
 
 // noteFlow is the state of that exchange on one link.
@@ -71,6 +71,10 @@ func (p *Peer) recoverNotes(records [][]byte) {
 		case *wire.Done:
 			if m.Peer < p.job.Peers {
 				p.admitDone(m)
+			}
+		case *wire.Doubt:
+			if m.Piece < p.pieces.count {
+				p.doubts.add(m.Piece)
 			}
 		}
 	}
@@ -155,8 +159,7 @@ func (p *Peer) offerNotes(l *link) {
 		}
 		delete(f.theyHave, f.told)
 	}
-	// Farewells matter only to those who wait to leave, and would slow the rest.
-	for ; l.finished && p.complete && f.toldDone < len(n.doneLog) && len(ids) < wire.MaxIDs; f.toldDone++ {
+	for ; p.sharesFarewells(l) && f.toldDone < len(n.doneLog) && len(ids) < wire.MaxIDs; f.toldDone++ {
 		ids = append(ids, n.doneLog[f.toldDone])
 	}
 	if len(ids) > 0 {

@@ -15,7 +15,7 @@
 //	pull.go      asking neighbours for it (rescue.go when that has stalled)
 //	pieces.go    accepting, storing and re-checking it
 //	files.go     hashing its file, and going deeper after a mismatch
-//	farewell.go  and when every peer has every piece, leaving
+//	farewell.go  and when no peer needs anything more, leaving
 //
 // Whether bytes are accepted is decided in pieces.go, claims.go and files.go,
 // from hashes and signatures. Clocks only choose what to try next.
@@ -53,6 +53,9 @@ type Peer struct {
 
 	complete bool // Complete was said, and no piece has been lost since
 	failed   bool // Fail was said
+	// blamed says that it failed for a wrong checksum or seal. It still reads and
+	// serves its part, since the others need that to come to the same verdict.
+	blamed bool
 
 	pieces   pieces
 	files    files
@@ -255,7 +258,15 @@ func (p *Peer) send(l *link, m wire.Message) {
 func (p *Peer) fail(format string, args ...any) {
 	if !p.failed {
 		p.failed = true
-		p.emit(Fail{fmt.Errorf(format, args...)})
+		p.emit(Fail{Err: fmt.Errorf(format, args...), Stay: p.blamed})
+	}
+}
+
+// blame fails the job for a hash that is not the data's.
+func (p *Peer) blame(format string, args ...any) {
+	if !p.failed {
+		p.blamed, p.notes.concludedAt = true, p.now
+		p.fail(format, args...)
 	}
 }
 
@@ -264,7 +275,7 @@ func (p *Peer) checkComplete() {
 	whole := s.heldCount == s.count && s.sureCount == s.count && p.files.unverified == 0 && len(s.awaited) == 0
 	if whole && !p.complete && !p.failed {
 		p.complete = true
-		p.notes.completeAt = p.now
+		p.notes.concludedAt = p.now
 		p.emit(Complete{})
 	}
 }

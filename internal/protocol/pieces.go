@@ -128,8 +128,8 @@ func (p *Peer) contradiction(i int) {
 	switch p.job.Rule {
 	case job.Seal:
 		p.spreadDoubt(i)
-		p.doubts.proved, p.files.blamed = append(p.doubts.proved, i), true
-		p.fail("piece %d in the vault does not match the seal; have the publisher run 'mete seal' again, or use --rule quorum", i)
+		p.doubts.proved = append(p.doubts.proved, i)
+		p.blame("piece %d in the vault does not match the seal; have the publisher run 'mete seal' again, or use --rule quorum", i)
 	case job.Crash, job.Direct:
 		p.fail("the vault and a peer gave different bytes for piece %d; if peers may lie, use --faults byzantine", i)
 	default:

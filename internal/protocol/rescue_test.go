@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/wire"
 )
 
 // The only link that has ever delivered is the quickest, and so looks reliable however slow it is.
@@ -25,5 +26,28 @@ func TestAnUntriedLinkIsAskedForWhatTheOnlyTriedOneSitsOn(t *testing.T) {
 	untried.flow.latency = 2 * time.Minute
 	if picks := r.rescue(untried, nil, 1); len(picks) > 0 {
 		t.Errorf("a link that has proved slower is asked for %v", picks)
+	}
+}
+
+// The neighbour answers so late that its note is no longer awaited, and an
+// honest one offers each note only once on a link.
+func TestAStalledPeerEndsALinkWhoseNotesItSkipped(t *testing.T) {
+	r := newRig(t, job.Quorum, 8, 64, nil)
+	late, other := r.join(1), r.join(2)
+	c := r.as(3).SignClaims([]wire.Claim{{Piece: 0, Root: r.job.Root(0, r.piece(0))}})
+	r.say(late, &wire.Offer{IDs: []wire.NoteID{c.ID}})
+	r.run(longestWait+time.Second, func() {
+		r.allAlive(late)
+		r.allAlive(other)
+	})
+	r.say(late, c)
+	if !r.needs(c.ID) || !r.desperate() {
+		t.Fatal("the peer should have stalled without the note")
+	}
+	if r.open[late] {
+		t.Error("the link stays open, so the note is never offered again")
+	}
+	if !r.open[other] {
+		t.Error("a link that nothing was skipped on is ended too")
 	}
 }

@@ -28,7 +28,7 @@ type budget struct {
 	excused bitset.Set // pieces that have rotted
 	rotted  int
 
-	completed bool
+	concluded bool         // it has completed, or failed
 	depth     int          // the deepest that an earlier process went
 	fewest    [classes]int // the fewest pieces lacking so far
 	allowed   int          // as last worked out; it never falls

@@ -112,14 +112,15 @@ func (p *process) checkEffect(effect protocol.Effect) {
 		if !w.cfg.WrongHash {
 			w.broke(ErrBroken, self, "gives up on a sound job: %v", e.Err)
 		}
+		b.concluded = true
 	case protocol.Complete:
 		if w.cfg.WrongHash {
 			w.broke(ErrWrongBytes, self, "completes a job whose hash is wrong")
 		}
-		b.completed = true
+		b.concluded = true
 	case protocol.FleetDone:
 		for _, h := range w.hosts {
-			if !h.Liar && !h.record.budget.completed && !h.record.damaged && w.Job.Rule != job.Direct {
+			if !h.Liar && !h.record.budget.concluded && !h.record.damaged && w.Job.Rule != job.Direct {
 				w.broke(ErrStuck, h.id, "is left behind by peer %d", self)
 			}
 		}
@@ -282,10 +283,7 @@ func (w *World) unfinished(h *host) bool {
 	if h.Liar || p == nil || h.pauses > 0 || slices.ContainsFunc(w.network.cuts, func(c *cut) bool { return c.inside[h.id] }) {
 		return false
 	}
-	switch {
-	case h.Fail != nil:
-		return false
-	case p.done:
+	if p.done || h.Fail != nil {
 		// Where everyone can finish, everyone must also learn of it.
 		return !p.fleetDone && !w.cfg.Brief && !w.stranded(h) && !slices.ContainsFunc(w.hosts, w.faulty)
 	}

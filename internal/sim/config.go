@@ -39,8 +39,8 @@ type Config struct {
 	MaxReads map[int]int64
 	// Overdraft is what every peer may read past its gate once it has stalled, in chunks.
 	Overdraft int64
-	// Leave has peers exit when the real program would: when the fleet is done,
-	// or soon after they fail. Otherwise they serve for ever.
+	// Leave has peers exit when the real program would: when nobody needs them.
+	// Otherwise they serve for ever.
 	Leave bool
 	// Brief ends the night when the last peer is done, and does not wait for the farewells.
 	Brief bool

@@ -197,9 +197,8 @@ func (d dice) mishaps(c *Config) {
 		damage = damage || f.Disk != Intact || f.Kind == Rot
 		c.Faults = append(c.Faults, f)
 	}
-	// A peer whose disk is damaged after the others have left has nobody to ask,
-	// and neither has one that comes after they have given up.
-	c.Leave = !damage && d.oneIn(3) && (!c.WrongHash || len(c.Faults)+len(c.Liars)+len(c.MaxReads) == 0)
+	// A peer whose disk is damaged after the others have left has nobody to ask.
+	c.Leave = !damage && d.oneIn(3)
 }
 
 // String describes a night for whoever has to debug it.

@@ -19,7 +19,6 @@ import (
 const (
 	output    = "/data/out"
 	syncEvery = 500 * time.Millisecond
-	lastWords = 5 * time.Second
 )
 
 // A process is one run of a peer, from its start to its death.
@@ -209,8 +208,8 @@ func (p *process) start(effect protocol.Effect) {
 		p.host.Waiting = e.Reason
 	case protocol.Stranger:
 	case protocol.Fail:
-		if p.host.Fail = e.Err; p.w.cfg.Leave {
-			p.after(lastWords, p.exit)
+		if p.host.Fail = e.Err; p.w.cfg.Leave && !e.Stay {
+			p.after(0, p.exit)
 		}
 	default:
 		panic(fmt.Sprintf("sim: unknown effect %T", effect))
@@ -257,7 +256,7 @@ func (p *process) publish() {
 }
 
 func (p *process) leave() {
-	if p.w.cfg.Leave && p.done && p.fleetDone {
+	if p.w.cfg.Leave && (p.done || p.host.Fail != nil) && p.fleetDone {
 		p.after(0, p.exit)
 	}
 }

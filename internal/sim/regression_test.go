@@ -134,3 +134,34 @@ func TestARepairLeftUnsyncedByAKillIsSyncedOnRestart(t *testing.T) {
 		run(t, c)
 	})
 }
+
+// Peer 0 starts a minute after the others have found the hash wrong.
+func TestPeersThatBlameTheHashStayForOneThatIsLate(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[seed], 16, 512)
+		c.Files[0].Checksum, c.WrongHash, c.Leave = c.Rule != job.Seal, true, true
+		c.Faults = []Fault{{Kind: Kill, For: 2 * time.Minute, Peers: []int{0}}}
+		run(t, c)
+	})
+}
+
+func TestAWrongHashIsFoundAgainWhenTheOthersHaveLeft(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[(seed+1)%3], 16, 512)
+		c.Files[0].Checksum, c.WrongHash, c.Leave = c.Rule != job.Seal, true, true
+		for peer := range 3 { // each comes back alone
+			c.Faults = append(c.Faults, Fault{Kind: Kill, At: time.Duration(2+peer) * time.Minute, For: time.Second, Peers: []int{peer}})
+		}
+		run(t, c)
+	})
+}
+
+// Peer 0 ends last, and its farewell takes over ten seconds to be offered, asked for and sent to the other region.
+func TestNobodyLeavesBeforeTheLastFarewellIsOut(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Crash, 5, 40)
+		c.Regions, c.Far, c.Leave = 2, 3500*time.Millisecond, true
+		c.Faults = []Fault{{Kind: Kill, For: time.Minute, Peers: []int{0}}}
+		run(t, c)
+	})
+}

@@ -184,6 +184,7 @@ func (m *Pulse) code(c *coder) {
 	c.signed(&m.LeastGap)
 	c.index(&m.Held)
 	c.flag(&m.Finished)
+	c.flag(&m.Parting)
 	c.flag(&m.Thin)
 	c.bytes(&m.Ages, maxPeers)
 }

@@ -27,6 +27,7 @@ type Pulse struct {
 	Gap, LeastGap int64
 	Held          int // pieces
 	Finished      bool
+	Parting       bool   // the sender has every farewell
 	Thin          bool   // the sender has little uplink: ask it only for what is fresh
 	Ages          []byte // empty, or per peer: how long since it was known alive
 }

@@ -1,0 +1,28 @@
+# When a peer may leave
+
+Two timers used to decide it, and the simulator beat both.
+
+**Five seconds after a wrong hash.** A peer needs the others to find out that a checksum or a seal is wrong: their
+pieces and claims, or their word on which piece to look at. In seeds 602726 and 968474 delays were seconds long,
+those who knew had left, and the rest waited for ever.
+
+Now that verdict ends in a farewell, as being done does, and the peer serves until everyone has signed one. It reports
+the error at once, so nobody has to wait for the exit to hear of it. Nobody takes another's verdict on trust: a farewell says only
+"I need nothing more". A peer also records which piece broke the seal, or it could not find it again after a restart with the fleet gone.
+
+The price: with a peer down for good and no `--linger`, the others never exit, as on a good night. Other failures, such as
+more liars than were declared, have nothing to teach the fleet, so they exit at once and sign nothing.
+
+**Three to six seconds after the last farewell.** A note is offered, asked for and sent, so it needs three one-way delays.
+With one peer a minute late and two regions, these many nights of ten left a peer waiting for ever, its copy complete:
+
+| Peers | One-way delay | Stay 6 s | Stay until the neighbours have every farewell |
+|---|---|---|---|
+| 3 | 2 s | 3 | 0 |
+| 3, 5 and 8 | 3.5 s and 5 s | 10 each | 0 |
+
+A pulse now says whether its sender has every farewell. My first test of this had no late peer, and passed without the fix:
+when all finish together, all wait together. What is left cannot be mended: a peer with no link at all in the last three seconds misses the end.
+
+**The simulator got stricter.** A peer that has failed must now learn that the fleet has, nobody may leave before all have a verdict,
+and peers leave on nights with a wrong hash *and* faults, which were not drawn before.
