@@ -8,13 +8,24 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"mete/internal/dataset"
 	"mete/internal/merkle"
 	"mete/internal/wire"
 )
 
 // Version changes whenever peers of two builds could misread each other.
-const Version = "mete/1"
+const Version = "mete/2"
+
+// version is the oldest that runs this job alike. Jobs are named by it, so that
+// the records and the evidence that an earlier build left stay good.
+func (s Spec) version() string {
+	if s.QuickRoots {
+		return "mete/2"
+	}
+	return "mete/1"
+}
 
 // A Spec is everything that gives a claim its meaning. It has no hosts and no
 // credentials, which may differ between peers.
@@ -28,6 +39,9 @@ type Spec struct {
 	Declaration Declaration
 	SealPages   []dataset.Hash // the hash of each piece of the seal's table
 	Seed        string
+	// QuickRoots catch accidents but not forgeries, so they are for the crash rule
+	// alone. It always has them, except in a record that mete/1 wrote.
+	QuickRoots bool `json:",omitempty"`
 }
 
 // A Job is a checked Spec and what follows from it. It never changes.
@@ -46,6 +60,9 @@ func New(s Spec) (*Job, error) {
 	}
 	if s.ChunkSize < 1 || s.Peers < 1 {
 		return nil, fmt.Errorf("a job needs a peer and a chunk size of at least 1, not %d and %d", s.Peers, s.ChunkSize)
+	}
+	if s.QuickRoots && s.Rule != Crash {
+		return nil, fmt.Errorf("the %s rule needs roots that cannot be forged", s.Rule)
 	}
 	if s.PieceChunks == 0 {
 		s.PieceChunks = pieceChunks(s)
@@ -79,7 +96,7 @@ func fraction(share float64, peers int) int {
 
 func (j *Job) hash() dataset.Hash {
 	h := sha256.New()
-	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", Version, j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
+	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", j.version(), j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
 		j.Rule, j.Declaration.Byzantine, j.Faulty, j.Liars, math.Float64bits(j.Declaration.Risk), j.Seed, j.SealPages)
 	for _, f := range j.Files {
 		fmt.Fprintf(h, "%x %d %x %q %q %t\n", f.Name, f.Size, f.Version, f.Checksum.Algorithm, f.Checksum.Sum, f.Seal)
@@ -135,9 +152,14 @@ func (j *Job) Pages() (first, end int) {
 }
 
 // Root hashes a piece. Only roots that may be disputed need a tree under them.
-func (j *Job) Root(piece int, data []byte) dataset.Hash {
-	if j.Rule.Signed() {
+func (j *Job) Root(piece int, data []byte) (root dataset.Hash) {
+	switch {
+	case j.Rule.Signed():
 		return merkle.Root(j.Layout.Piece(piece).FirstChunk, j.ChunkSize, data)
+	case j.QuickRoots:
+		sum := xxh3.Hash128(data).Bytes()
+		copy(root[:], sum[:])
+		return root
 	}
 	return sha256.Sum256(data)
 }
@@ -155,6 +177,6 @@ func (j *Job) String() string {
 	}
 	summed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Checksum.Known() })
 	return fmt.Sprintf("%s job=%x rule=%s faulty=%d liars=%d risk=%g roster=%x files=%d bytes=%d version=%x checksums=%t chunk=%d piece=%d seed=%q",
-		Version, j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
+		j.version(), j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
 		versions.Sum(nil)[:4], summed, j.ChunkSize, j.Layout.PieceSize(), j.Seed)
 }
