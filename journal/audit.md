@@ -135,4 +135,4 @@ I read `protocol`, `ledger`, `wire`, `merkle`, `mesh` and the TLS settings, and 
 - Datasets are at most 2 MB, and the disks are in memory.
 - A second rollover in mid-sync does not pass on the first one's remnants.
 
-After that check, `saved` was made to wait 250 ms behind any cancelled request. That narrows the race of seed 3071 and cannot close it, since a request already sent may be delayed for any time. It has no test of its own.
+After that check, `saved` was made to wait 250 ms behind any cancelled request. That narrows the race of seed 3071 and cannot close it, since a request already sent may be delayed for any time. It had no test, and was replaced: see [vault-client.md](vault-client.md#calling-a-read-off).

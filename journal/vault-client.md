@@ -23,6 +23,18 @@ The timeout starts at 20 s and doubles within a read. With only that, a vault th
 for 3 reads, on the fake clock. Reads now start from three times the longest silence that ended in data: 5 requests.
 Remembering the doubled timeout itself was rejected unmeasured, since real hangs would ratchet it up for good.
 
+## Calling a read off
+A piece can come from a neighbour while a request for it is out. In the audit's seed 3071 such a request reached the vault 0.5 ms after `saved`.
+
+| Option | Result |
+|---|---|
+| Cancel it, and hold all of `saved` for 250 ms | Was shipped. It is a guess about the network, and delays pieces that have no request out |
+| Let the read run to its end | Not built: reads are mostly called off because they are slow, so `done` would wait on the slowest throttle |
+| Send nothing more, and hold that piece until the answer's first byte (chosen) | No guess: an answer shows that the request has arrived. A vault that paces its first byte now bills what comes with it |
+
+A stalled vault looks just like a request that is still travelling, so no design has both a prompt `done` and no exception at all. One piece's
+`saved` can wait for the request's own timeout, since the piece is durable and served meanwhile. `done` waits two seconds at most.
+
 ## Trees
 A listing takes many requests, so those after the first get up to 8 tries each. With one try, a vault that refuses one
 request in ten would hardly ever yield a list of a hundred files.

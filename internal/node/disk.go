@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ type disk struct {
 	hashers chan struct{} // bounds how many files are hashed at once
 
 	syncing    sync.Mutex // held until what was saved has been reported
+	withheld   []int      // saved, but not called so yet; under syncing
 	publishing sync.Mutex // held until done has been said
 }
 
@@ -68,11 +70,28 @@ func (d *disk) sync() error {
 	if err != nil {
 		return err
 	}
-	if ranges := d.chunkRanges(saved); len(ranges) > 0 {
-		d.node.vault.letCancelledLand()
+	if ranges := d.chunkRanges(d.withhold(saved)); len(ranges) > 0 {
 		d.node.report(Event{Event: "saved", Ranges: ranges})
 	}
 	return nil
+}
+
+// withhold keeps back the saved pieces that a request may still be on its way for.
+// It returns the rest, and those kept back earlier whose time has come, in order.
+func (d *disk) withhold(saved []int) []int {
+	for _, piece := range d.withheld {
+		if d.depot.Saved(piece) { // it may have rotted meanwhile
+			saved = append(saved, piece)
+		}
+	}
+	slices.Sort(saved)
+	saved, d.withheld = slices.Compact(saved), nil
+	for _, r := range d.node.vault.unanswered() {
+		if at, found := slices.BinarySearch(saved, r.piece); found {
+			saved, d.withheld = slices.Delete(saved, at, at+1), append(d.withheld, r.piece)
+		}
+	}
+	return saved
 }
 
 func (d *disk) chunkRanges(pieces []int) (ranges [][2]int64) {
@@ -95,6 +114,9 @@ func (d *disk) chunkRanges(pieces []int) (ranges [][2]int64) {
 // publish reports whether the output is now in place. If pieces have gone
 // missing the core is told, and asks again once it has them back.
 func (d *disk) publish() bool {
+	if !d.node.vault.awaitAnswers() {
+		return false
+	}
 	err := d.sync()
 	if err == nil {
 		err = d.depot.Publish()

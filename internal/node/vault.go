@@ -25,21 +25,21 @@ type vault struct {
 
 	mu        sync.Mutex
 	active    map[int]*pieceRead
-	chunks    map[int64]context.CancelFunc // spot checks so far
-	warned    time.Time                    // when a failed read was last logged
-	calledOff time.Time                    // when a request was last cancelled
+	chunks    map[int64]*request // spot checks so far
+	calledOff []*request         // that may still be on their way
+	warned    time.Time          // when a failed read was last logged
 
 	wait, transfer float64 // seconds for a read to begin, and per piece once it has
 }
 
 type pieceRead struct {
 	*depot.Reading
-	cancel context.CancelFunc
-	began  time.Time
+	request *request
+	began   time.Time
 }
 
 func newVault(n *Node, d *depot.Depot) *vault {
-	v := &vault{node: n, depot: d, active: map[int]*pieceRead{}, chunks: map[int64]context.CancelFunc{}}
+	v := &vault{node: n, depot: d, active: map[int]*pieceRead{}, chunks: map[int64]*request{}}
 	v.reader = source.Reader{Source: n.cfg.Source, ChunkSize: n.job.ChunkSize, Charge: v.charge, Refund: v.refund, OnRetry: v.retrying}
 	return v
 }
@@ -81,20 +81,19 @@ func (v *vault) retrying(err error, wait time.Duration) {
 }
 
 func (v *vault) startRead(piece int) {
-	ctx, cancel := context.WithCancel(v.node.ctx)
-	r := &pieceRead{Reading: v.depot.Begin(piece), cancel: cancel, began: time.Now()}
+	r := &pieceRead{Reading: v.depot.Begin(piece), request: newRequest(v.node.ctx, piece), began: time.Now()}
 	v.mu.Lock()
 	v.active[piece] = r
 	v.mu.Unlock()
 
 	v.node.workers.Go(func() {
-		defer cancel()
+		defer r.request.end()
 		if err := v.depot.MakeRoom(piece); err != nil {
 			time.AfterFunc(lastReads, func() { v.node.stop(err) })
 			return
 		}
-		parallel, err := v.fill(ctx, r)
-		if ctx.Err() != nil {
+		parallel, err := v.fill(r)
+		if r.request.wanted.Err() != nil {
 			return // what arrived stays in the depot, for the last sync
 		}
 		if err != nil {
@@ -115,20 +114,19 @@ func (v *vault) cancelRead(piece int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if r := v.active[piece]; r != nil {
-		r.cancel()
-		v.calledOff = time.Now()
+		v.callOff(r.request)
 		v.depot.End(r.Reading)
 		delete(v.active, piece)
 	}
 }
 
 // fill reads what is missing of a piece.
-func (v *vault) fill(ctx context.Context, r *pieceRead) (parallel int, err error) {
+func (v *vault) fill(r *pieceRead) (parallel int, err error) {
 	j := v.node.job
 	at := j.Layout.Piece(r.Piece)
 	var first time.Time
 	for from, to := v.depot.Missing(r.Reading); from < to; from, to = v.depot.Missing(r.Reading) {
-		err := v.reader.Read(ctx, j.Files[at.File], at.Offset+int64(from), r.Data[from:to], func(n int) {
+		err := v.reader.ReadWhile(r.request.ctx, r.request.wanted, j.Files[at.File], at.Offset+int64(from), r.Data[from:to], func(n int) {
 			if first.IsZero() {
 				first = time.Now()
 			}
@@ -159,42 +157,33 @@ func (v *vault) pace(wait, took float64) int {
 }
 
 func (v *vault) startChunk(chunk int64) {
-	ctx, cancel := context.WithCancel(v.node.ctx)
+	piece, _ := v.node.job.Layout.Locate(chunk)
+	r := newRequest(v.node.ctx, piece)
 	v.mu.Lock()
-	v.chunks[chunk] = cancel
+	v.chunks[chunk] = r
 	v.mu.Unlock()
 	v.node.workers.Go(func() {
-		defer cancel()
-		v.readChunk(ctx, chunk)
+		defer r.end()
+		v.readChunk(r, chunk)
 	})
 }
 
 func (v *vault) cancelChunk(chunk int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if cancel := v.chunks[chunk]; cancel != nil {
-		cancel()
-		v.calledOff = time.Now()
+	if r := v.chunks[chunk]; r != nil {
+		v.callOff(r)
 	}
 }
 
-// letCancelledLand gives a request that was on its way when it was cancelled the
-// time to arrive, so that the vault is not asked for a piece after it is called saved.
-func (v *vault) letCancelledLand() {
-	v.mu.Lock()
-	landed := v.calledOff.Add(250 * time.Millisecond)
-	v.mu.Unlock()
-	time.Sleep(time.Until(landed))
-}
-
-func (v *vault) readChunk(ctx context.Context, chunk int64) {
+func (v *vault) readChunk(r *request, chunk int64) {
 	j := v.node.job
 	at := j.Layout.Chunk(chunk)
 	data := v.depot.Chunk(chunk)
 	if data == nil {
 		data = make([]byte, at.Size)
-		if err := v.reader.Read(ctx, j.Files[at.File], at.Offset, data, nil); err != nil {
-			if ctx.Err() == nil {
+		if err := v.reader.ReadWhile(r.ctx, r.wanted, j.Files[at.File], at.Offset, data, nil); err != nil {
+			if r.wanted.Err() == nil {
 				v.node.stop(err)
 			}
 			return

@@ -93,6 +93,12 @@ var mutants = []mutant{
 		"protocol.TestAPieceIsOfferedOnlyOnceItMatchesTheSeal", "is offered before"},
 	{"a piece never offered once it matches the seal", "protocol/pieces.go", "if s.held.Has(piece) {", "if false {",
 		"protocol.TestAPieceIsOfferedOnlyOnceItMatchesTheSeal", "is not offered"},
+	{"a request abandoned on its way", "source/reader.go", "err != nil && !d.unanswered.Load()", "err != nil",
+		"source.TestAReadThatIsCalledOffEndsWithTheVaultsAnswer", "may be on its way"},
+	{"saved ahead of the vault's answer", "node/disk.go", "d.chunkRanges(d.withhold(saved))", "d.chunkRanges(saved)",
+		"node.TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay", "saved, want"},
+	{"a request sent after it was called off", "source/reader.go", " || d.wanted.Err() != nil {", " {",
+		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
 		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
 }

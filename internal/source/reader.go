@@ -43,16 +43,26 @@ type Reader struct {
 // calls progress(n), if not nil, as each whole chunk of buf[:n] arrives, and never
 // asks for those chunks again. It is safe for concurrent use.
 func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
+	return r.ReadWhile(ctx, ctx, f, off, buf, progress)
+}
+
+// ReadWhile is a Read that can also be called off, by ending wanted, a child of ctx.
+// It then sends nothing more. But a request that has left can still be on its way,
+// so it returns only when the vault has begun to answer that, or it has timed out.
+func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
 	idle := cmp.Or(r.IdleTimeout, defaultIdleTimeout)
 	for have, failures := 0, 0; have < len(buf); failures++ {
+		if err := wanted.Err(); err != nil {
+			return err
+		}
 		chunks := (len(buf) - have + r.ChunkSize - 1) / r.ChunkSize
 		if r.Charge != nil {
-			if err := r.Charge(ctx, chunks); err != nil {
+			if err := r.Charge(wanted, chunks); err != nil {
 				return err
 			}
 		}
 		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), maxIdleTimeout)
-		billed, err := r.attempt(ctx, f, off+int64(have), buf[have:], idle, func(n int) {
+		billed, err := r.attempt(ctx, wanted, f, off+int64(have), buf[have:], idle, func(n int) {
 			have, failures = have+n, 0
 			if progress != nil {
 				progress(have)
@@ -67,7 +77,7 @@ func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte
 		if errors.Is(err, errSilent) {
 			idle *= 2
 		}
-		if err := pause(ctx, r.OnRetry, err, failures); err != nil {
+		if err := pause(wanted, r.OnRetry, err, failures); err != nil {
 			return err
 		}
 	}
@@ -75,7 +85,7 @@ func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte
 }
 
 // attempt makes one request, and calls arrived with the size of each chunk.
-func (r *Reader) attempt(ctx context.Context, f dataset.File, off int64, buf []byte, idle time.Duration, arrived func(n int)) (billed bool, err error) {
+func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, idle time.Duration, arrived func(n int)) (billed bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer func() {
@@ -86,8 +96,9 @@ func (r *Reader) attempt(ctx context.Context, f dataset.File, off int64, buf []b
 	dog := watchdog{longestGap: &r.longestGap}
 	go dog.watch(ctx, idle, cancel)
 
-	var request delivery
-	body, err := r.Source.Open(request.trace(ctx, cancel), f, off, int64(len(buf)))
+	request := delivery{wanted: wanted, cancel: cancel}
+	defer context.AfterFunc(wanted, request.callOff)()
+	body, err := r.Source.Open(request.trace(ctx), f, off, int64(len(buf)))
 	if err != nil {
 		_, wasRefused := errors.AsType[*refusal](err)
 		return !wasRefused && !errors.Is(err, errNoKeys) && !request.neverConnected(), err
@@ -107,27 +118,41 @@ func (r *Reader) attempt(ctx context.Context, f dataset.File, off int64, buf []b
 
 // A delivery follows one request through net/http.
 type delivery struct {
+	wanted context.Context
+	cancel context.CancelCauseFunc
+
 	dialled    atomic.Bool
 	connected  atomic.Bool
-	unanswered atomic.Bool
+	unanswered atomic.Bool // set before the request is written
 }
 
 var errDropped = errors.New("the vault dropped the connection without answering")
 
-func (d *delivery) trace(ctx context.Context, cancel context.CancelCauseFunc) context.Context {
+func (d *delivery) trace(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GetConn: func(string) { d.dialled.Store(true) },
 		GotConn: func(info httptrace.GotConnInfo) {
 			d.connected.Store(true)
 			// When a kept connection dies, net/http quietly sends the request
 			// again. The vault might bill both, and only one was charged.
-			if d.unanswered.Swap(true) {
-				cancel(errDropped)
+			// wanted is looked at second: either this sees it ended, or callOff sees unanswered.
+			if d.unanswered.Swap(true) || d.wanted.Err() != nil {
+				d.cancel(cmp.Or(d.wanted.Err(), errDropped))
 				info.Conn.Close()
 			}
 		},
-		GotFirstResponseByte: func() { d.unanswered.Store(false) },
+		GotFirstResponseByte: func() {
+			d.unanswered.Store(false)
+			d.callOff()
+		},
 	})
+}
+
+// callOff ends a request that is no longer wanted, unless it is on its way.
+func (d *delivery) callOff() {
+	if err := d.wanted.Err(); err != nil && !d.unanswered.Load() {
+		d.cancel(err)
+	}
 }
 
 func (d *delivery) neverConnected() bool { return d.dialled.Load() && !d.connected.Load() }

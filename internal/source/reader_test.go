@@ -1,11 +1,14 @@
 package source
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -230,6 +233,55 @@ func TestRetry(t *testing.T) {
 			if got := retryAfter(header); got > want || got <= want-time.Second {
 				t.Errorf("Retry-After %q: %v", header, got)
 			}
+		}
+	})
+}
+
+// The read is called off at the last moment: charged for, and with a connection ready.
+func TestAReadThatIsCalledOffSendsNothingMore(t *testing.T) {
+	var requests atomic.Int64
+	src := mustNew(t, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		canned(206, "a", "ETag", `"v"`, "Content-Range", "bytes 0-0/1")(w, r)
+	}))+"file")
+	r, f := &Reader{Source: src, ChunkSize: 1}, dataset.File{Size: 1, Version: `"v"`}
+	const rounds = 20
+	for range rounds {
+		must(t, r.Read(t.Context(), f, 0, make([]byte, 1), nil))
+		wanted, callOff := context.WithCancel(t.Context())
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GetConn: func(string) { callOff() }})
+		if err := r.ReadWhile(ctx, wanted, f, 0, make([]byte, 1), nil); !errors.Is(err, context.Canceled) {
+			t.Errorf("it ends with %v", err)
+		}
+	}
+	if n := requests.Load(); n != rounds {
+		t.Errorf("the vault got %d requests, of which %d were wanted", n, rounds)
+	}
+}
+
+func TestAReadThatIsCalledOffEndsWithTheVaultsAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		src := mustNew(t, "http://vault/file").(*httpSource)
+		src.client.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return near, nil }}
+		wanted, callOff := context.WithCancel(t.Context())
+		ended := make(chan error, 1)
+		go func() {
+			r := &Reader{Source: src, ChunkSize: 1}
+			ended <- r.ReadWhile(t.Context(), wanted, dataset.File{Size: 1, Version: `"v"`}, 0, make([]byte, 1), nil)
+		}()
+		_, err := http.ReadRequest(bufio.NewReader(far))
+		must(t, err)
+
+		callOff()
+		time.Sleep(defaultIdleTimeout / 2)
+		if len(ended) > 0 {
+			t.Fatal("it ends while its request may be on its way")
+		}
+		io.WriteString(far, "HTTP/1.1 206")
+		if synctest.Wait(); len(ended) == 0 {
+			t.Error("it waits for more than the start of the answer")
 		}
 	})
 }

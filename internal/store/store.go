@@ -181,6 +181,13 @@ func (s *Store) Settle(piece int) {
 	}
 }
 
+// Saved reports whether a piece is durable and settled.
+func (s *Store) Saved(piece int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pieces[piece].saved
+}
+
 // Drop forgets a piece. If the output is published, it is withdrawn first;
 // should that fail, the next Sync tries again and reports why.
 func (s *Store) Drop(piece int) {
