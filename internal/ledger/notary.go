@@ -38,7 +38,8 @@ type Notary struct {
 	Keys []ed25519.PublicKey // the roster's
 	Self int                 // Self and Key are needed only to sign
 	Key  ed25519.PrivateKey
-	// Verify stands in for ed25519.Verify, if not nil.
+	// Sign and Verify stand in for those of ed25519, if not nil.
+	Sign   func(key ed25519.PrivateKey, message []byte) []byte
 	Verify func(key ed25519.PublicKey, message, signature []byte) bool
 }
 
@@ -54,7 +55,11 @@ func (n *Notary) digest(purpose byte, signer int, body []byte) dataset.Hash {
 }
 
 func (n *Notary) sign(digest dataset.Hash) wire.Signature {
-	return wire.Signature(ed25519.Sign(n.Key, digest[:]))
+	sign := n.Sign
+	if sign == nil {
+		sign = ed25519.Sign
+	}
+	return wire.Signature(sign(n.Key, digest[:]))
 }
 
 func (n *Notary) signed(signer int, digest dataset.Hash, s wire.Signature) bool {

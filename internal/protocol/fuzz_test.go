@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -67,7 +68,7 @@ func (s *script) move() {
 		s.say(l, &wire.Offer{IDs: []wire.NoteID{id}})
 		s.say(l, m)
 	}
-	switch s.below(12) {
+	switch s.below(13) {
 	case 0, 1:
 		if m, err := wire.Decode(s.take(s.below(128))); err == nil {
 			s.say(l, m)
@@ -104,9 +105,14 @@ func (s *script) move() {
 		}
 	case 10:
 		s.say(l, []wire.Message{&wire.Lost{Piece: i}, &wire.Bad{Piece: i}, &wire.Want{Pieces: []int{i}},
-			&wire.Open{Piece: i, Root: s.pieces.root[i]}, &wire.WantNotes{IDs: s.notes.log}}[s.below(5)])
+			&wire.Open{Piece: i, Root: s.pieces.root[i]}, &wire.WantNotes{IDs: s.notes.log}, &wire.Doubt{Piece: i}, &wire.Recap{},
+			&wire.Pulse{Clock: s.now.Microseconds(), Finished: true, Parting: true, Ages: make([]byte, fuzzPeers)}}[s.below(8)])
 	case 11:
 		s.give(l, i, s.version(i))
+	case 12:
+		done := s.as(peer).SignDone()
+		done.Peer = s.below(fuzzPeers)
+		note(ledger.NoteAbout(ledger.DoneNote, done.Peer), done)
 	}
 }
 
@@ -131,6 +137,8 @@ func (r *rig) insist(effect Effect) {
 		if e.Peer > fuzzLiars {
 			r.t.Fatalf("convicts peer %d", e.Peer)
 		}
+	case FleetDone:
+		r.t.Fatal("leaves, though no honest peer has signed a farewell")
 	case Fail:
 		r.t.Fatal(e.Err)
 	case Send:
@@ -148,7 +156,9 @@ func FuzzStep(f *testing.F) {
 		random.Read(moves)
 		f.Add(uint8(n), moves)
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // a run leaves nothing alive
 	f.Fuzz(func(t *testing.T, rule uint8, moves []byte) {
+		moves = moves[:min(len(moves), 2000)] // mutation would grow them, and slow every run
 		s := script{rig: newRig(t, fuzzRules[int(rule)%len(fuzzRules)], fuzzPeers, fuzzPieces, nil), rest: moves}
 		s.watch = s.insist
 		for len(s.rest) > 0 {

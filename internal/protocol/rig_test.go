@@ -37,8 +37,19 @@ type rig struct {
 
 const rigChunk = 8
 
+// The rig's keys and signatures only stand in for real ones, on which its tests
+// would spend most of their time. A signature is the digest signed, then the key.
+
 func rigKey(peer int) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(peer)}, 32))
+	return bytes.Repeat([]byte{byte(peer), byte(peer >> 8)}, ed25519.PrivateKeySize/2)
+}
+
+func rigSign(key ed25519.PrivateKey, digest []byte) []byte {
+	return slices.Concat(digest, key[ed25519.SeedSize:])
+}
+
+func rigVerify(key ed25519.PublicKey, digest, signature []byte) bool {
+	return bytes.HasPrefix(signature, digest) && bytes.HasSuffix(signature, key)
 }
 
 // newRig makes a job with two chunks to a piece. adjust may be nil.
@@ -65,7 +76,7 @@ func newRig(t testing.TB, rule job.Rule, peers, pieces int, adjust func(*Config)
 	if err != nil {
 		t.Fatal(err)
 	}
-	cfg := Config{Job: j, Key: rigKey(0), Patience: 8 * time.Second}
+	cfg := Config{Job: j, Key: rigKey(0), Verify: rigVerify, Patience: 8 * time.Second}
 	for peer := range peers {
 		cfg.Members = append(cfg.Members, Member{Key: rigKey(peer).Public().(ed25519.PublicKey)})
 	}
@@ -73,6 +84,7 @@ func newRig(t testing.TB, rule job.Rule, peers, pieces int, adjust func(*Config)
 		adjust(&cfg)
 	}
 	r.Peer = New(cfg)
+	r.notary.Sign = rigSign
 	return r
 }
 
@@ -81,7 +93,7 @@ func (r *rig) piece(i int) []byte { return r.data[i*2*rigChunk:][:2*rigChunk] }
 func (r *rig) forgery(i int) []byte { return append([]byte{^r.piece(i)[0]}, r.piece(i)[1:]...) }
 
 func (r *rig) as(peer int) *ledger.Notary {
-	return &ledger.Notary{Job: r.job, Self: peer, Key: rigKey(peer)}
+	return &ledger.Notary{Job: r.job, Self: peer, Key: rigKey(peer), Sign: rigSign}
 }
 
 func (r *rig) step(e Event) {
