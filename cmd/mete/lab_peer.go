@@ -2,26 +2,29 @@ package main
 
 import (
 	"context"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"mete/internal/fleet"
 	"mete/internal/hostile"
+	"mete/internal/lab/wiretap"
 	"mete/internal/node"
 	"mete/internal/protocol"
 )
 
 func init() { labCommands = append(labCommands, labPeerCommand) }
 
-// labPeerCommand is the only way into package hostile.
+// labPeerCommand is the only way into packages hostile and wiretap.
 func labPeerCommand() *cobra.Command {
 	var flags getFlags
 	var behave, allies []string
+	var tapPath string
 	cmd := &cobra.Command{
-		Use:    "peer URL --behave NAME[,NAME] [--allies NAME,...] (and the flags of get)",
-		Short:  "Be a hostile peer in a scenario",
-		Long:   "Be a hostile peer in a scenario. The behaviours are:\n\n" + hostile.Help(),
+		Use:    "peer URL [--behave NAME,... --allies NAME,...] [--wiretap FILE] (and the flags of get)",
+		Short:  "Be a hostile or a tapped peer in a scenario",
+		Long:   "Be a hostile or a tapped peer in a scenario. The behaviours are:\n\n" + hostile.Help(),
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -29,9 +32,16 @@ func labPeerCommand() *cobra.Command {
 			if err != nil {
 				return usageError{err}
 			}
-			ctx, cancel := context.WithCancel(cmd.Context())
-			defer cancel()
-			return flags.get(ctx, args[0], func(cfg *node.Config) error {
+			var tap *os.File
+			if tapPath != "" {
+				if tap, err = os.Create(tapPath); err != nil {
+					return err
+				}
+				defer tap.Close()
+			}
+			ctx, cancel := context.WithCancelCause(cmd.Context())
+			defer cancel(nil)
+			err = flags.get(ctx, args[0], func(cfg *node.Config) error {
 				var indexes []int
 				for _, name := range allies {
 					at := slices.IndexFunc(cfg.Roster.Peers, func(p fleet.Peer) bool { return p.Name == name })
@@ -40,16 +50,27 @@ func labPeerCommand() *cobra.Command {
 					}
 					indexes = append(indexes, at)
 				}
-				cfg.Wrap = func(core protocol.Config, honest protocol.Machine) protocol.Machine {
-					return hostile.Wrap(wrapped, indexes, core, honest)
+				cfg.Wrap = func(core protocol.Config, m protocol.Machine) protocol.Machine {
+					if len(behave) > 0 {
+						m = hostile.Wrap(wrapped, indexes, core, m)
+					}
+					if tap != nil {
+						m = wiretap.Wrap(m, core.Job, tap, cancel)
+					}
+					return m
 				}
 				go hostile.Sockets{Roster: cfg.Roster, Key: cfg.Key, Allies: indexes, Proxy: cfg.Network.Proxy}.Attack(ctx, raw)
 				return nil
 			})
+			if cause := context.Cause(ctx); cause != nil && cmd.Context().Err() == nil {
+				return cause // the tap broke
+			}
+			return err
 		},
 	}
 	cmd.Flags().StringSliceVar(&behave, "behave", nil, "the `behaviours` to take up")
 	cmd.Flags().StringSliceVar(&allies, "allies", nil, "the `names` of all the liars")
+	cmd.Flags().StringVar(&tapPath, "wiretap", "", "log each piece that arrives, and its sender, to this `file`")
 	flags.register(cmd.Flags())
 	return cmd
 }

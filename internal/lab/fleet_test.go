@@ -91,3 +91,27 @@ func TestFleets(t *testing.T) {
 		})
 	}
 }
+
+// The tapped peers run as `mete lab peer`, so these stand beside TestFleets, where they run as `mete get`.
+func TestNoForgeryIsRelayed(t *testing.T) {
+	program := buildProgram(t)
+	for rule, publishes := range map[string]string{"quorum": "", "seal": "seal"} {
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			sc := parse(`{"seed": 1, "peers": 12, "link": {"down_mbit": 8, "up_mbit": 8}, "deadline": "90s", "wiretap": true,
+				"vault": {"bytes": 2000001, "files": 3, "chunk_bytes": 500, "publishes": "` + publishes + `"},
+				"declare": {"faults": "byzantine", "beta": 0.25}, "args": ["--patience", "1s"],
+				"groups": [{"name": "liars", "count": 3, "behave": ["wrong-bytes"]}]}`)
+			report, err := Run(t.Context(), sc, Options{Program: program})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if t.Log("\n", report); !report.Holds {
+				t.Fail()
+			}
+			if report.FromLiars.Forged == 0 {
+				t.Error("the liars' own forgeries went unseen")
+			}
+		})
+	}
+}

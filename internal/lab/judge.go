@@ -28,7 +28,7 @@ func (p *peer) report(began time.Time, reads int64) PeerReport {
 	r := PeerReport{
 		Name: p.name, Region: p.region, Group: p.group.Name, Liar: p.group.lies(), Link: p.link,
 		Disturbed: p.disturbed, Starts: p.starts, DiskLosses: seen.diskLosses,
-		Rule: seen.rule, Exact: seen.exact, Reads: reads,
+		Rule: seen.rule, Exact: seen.exact, Reads: reads, Delivered: seen.deliveries,
 		Received: p.host.Received(), Sent: p.host.Sent(), MemoryMiB: p.memoryMiB, CPUSeconds: p.cpu.Seconds(),
 	}
 	if !seen.doneAt.IsZero() {
@@ -57,6 +57,7 @@ func judge(sc *Scenario, seen observation) *Report {
 		cpu += p.CPUSeconds
 		if p.Liar {
 			r.Liars++
+			r.FromLiars.add(p.Delivered)
 			continue
 		}
 		// A peer that lost its disk may pay again: for its share, and for a copy.
@@ -64,6 +65,7 @@ func judge(sc *Scenario, seen observation) *Report {
 		p.Shares = float64(p.Reads) / r.Share / disks
 		p.Copies = float64(p.Received) / float64(r.Bytes) / disks
 		r.Reads += p.Reads
+		r.FromHonest.add(p.Delivered)
 		r.Seconds, r.MemoryMiB = max(r.Seconds, p.Seconds), max(r.MemoryMiB, p.MemoryMiB)
 		for _, c := range p.Convicted {
 			caught[c.Peer] = true
@@ -151,6 +153,7 @@ func (r *Report) checkLimits(sc *Scenario, lateness Spread) {
 
 	// A run that tested nothing must not pass for one that held.
 	miss(r.Exact == 0, "no honest peer ended with an exact copy")
+	miss(sc.Wiretap && r.FromHonest.Pieces == 0, "the wiretaps saw no piece from an honest peer")
 	miss(len(r.Steps) < len(sc.Timeline), "only %d of the timeline's %d steps were taken", len(r.Steps), len(sc.Timeline))
 	miss(l.OverFloor > 0 && lateness.Count == 0, "time is limited, but no undisturbed peer with a floor finished")
 	miss(slices.ContainsFunc(r.Peers, func(p PeerReport) bool { return p.Exact && p.Received < r.Bytes }),

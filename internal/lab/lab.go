@@ -140,7 +140,7 @@ func (r *run) enrol() error {
 	}
 	var hostsFile strings.Builder
 	for _, role := range roles {
-		p := &peer{role: role, janitor: r.janitor, dir: filepath.Join(r.dir, role.name), disturbed: role.group.Absent}
+		p := &peer{role: role, janitor: r.janitor, dir: filepath.Join(r.dir, role.name), tapped: r.Wiretap, disturbed: role.group.Absent}
 		if p.host, err = r.network.Add(p.name, p.region, p.link.Down*bytesPerMbit, p.link.Up*bytesPerMbit); err != nil {
 			return err
 		}
@@ -159,6 +159,8 @@ func (r *run) commandLine(p *peer, allies []string) []string {
 	command := []string{r.Program, "get"}
 	if behave := p.group.Behave; len(behave) > 0 {
 		command = []string{r.Program, "lab", "peer", "--behave", strings.Join(behave, ","), "--allies", strings.Join(allies, ",")}
+	} else if p.tapped {
+		command = []string{r.Program, "lab", "peer"}
 	}
 	flags := []string{
 		r.vaultURL(p.name), "--json", "--linger", "24h",
@@ -215,6 +217,11 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 		}
 		return nil
 	})
+	if r.Wiretap {
+		if err := r.readTaps(); err != nil {
+			return nil, err
+		}
+	}
 	seen.chunks, seen.betweenRegions, seen.turnedAway = r.truth.chunks, r.network.BetweenRegions(), r.network.TurnedAway()
 	bill := r.vault.Bill()
 	for _, p := range r.peers {

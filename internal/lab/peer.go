@@ -28,6 +28,7 @@ type peer struct {
 	janitor *janitor
 	argv    []string
 	dir     string // its disk
+	tapped  bool
 
 	// requests is read-locked by each vault request under way.
 	requests sync.RWMutex
@@ -61,6 +62,9 @@ func (p *peer) start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.argv[0], p.argv[1:]...)
+	if p.tapped {
+		cmd.Args = append(cmd.Args, "--wiretap", p.tapPath(p.starts))
+	}
 	cmd.Env, cmd.Stderr = append(slices.DeleteFunc(os.Environ(), isSetting), "GOMAXPROCS=2"), log
 	p.janitor.adopt(cmd)
 	events, err := cmd.StdoutPipe()

@@ -23,6 +23,9 @@ type Report struct {
 	Liars  int `json:"liars"`
 	Caught int `json:"caught"` // of them, convicted by an honest peer
 
+	FromHonest Deliveries `json:"from_honest,omitzero"` // these two need a wiretap
+	FromLiars  Deliveries `json:"from_liars,omitzero"`
+
 	Seconds        float64 `json:"seconds"`    // until the last done
 	OverFloor      Spread  `json:"over_floor"` // undisturbed peers only
 	Reads          int64   `json:"reads"`
@@ -70,11 +73,12 @@ type PeerReport struct {
 	Seconds float64 `json:"seconds"` // from the start of the run to its last process's done; zero if none
 	Floor   float64 `json:"floor_seconds"`
 
-	Reads    int64   `json:"reads"`
-	Shares   float64 `json:"shares"` // for each disk it had
-	Received int64   `json:"bytes_received"`
-	Copies   float64 `json:"copies_received"` // for each disk it had
-	Sent     int64   `json:"bytes_sent"`
+	Reads     int64      `json:"reads"`
+	Shares    float64    `json:"shares"` // for each disk it had
+	Received  int64      `json:"bytes_received"`
+	Copies    float64    `json:"copies_received"` // for each disk it had
+	Sent      int64      `json:"bytes_sent"`
+	Delivered Deliveries `json:"delivered,omitzero"` // as others' wiretaps saw it
 
 	MemoryMiB  float64 `json:"memory_mib"`
 	CPUSeconds float64 `json:"cpu_seconds"`
@@ -92,6 +96,9 @@ func (r *Report) String() string {
 	line("copies", "%d exact, of %d honest peers that ran", r.Exact, r.Honest)
 	if r.Liars > 0 {
 		line("liars", "%d convicted, of %d", r.Caught, r.Liars)
+	}
+	if honest, liars := r.FromHonest, r.FromLiars; honest.Pieces+liars.Pieces > 0 {
+		line("wiretap", "%d forged, of %d pieces from honest peers; %d of %d from liars", honest.Forged, honest.Pieces, liars.Forged, liars.Pieces)
 	}
 	line("time", "%.1f s to the last done; undisturbed peers over their floor: %v", r.Seconds, r.OverFloor)
 	line("reads", "%.2f times the dataset; in shares of %.0f chunks: %v", float64(r.Reads)/float64(r.Chunks), r.Share, r.Shares)

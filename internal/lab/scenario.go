@@ -24,6 +24,8 @@ type Scenario struct {
 	Vault   Vault       `json:"vault"`
 	Declare Declaration `json:"declare"`
 	Args    []string    `json:"args"` // more flags for every peer
+	// Wiretap has every peer log the pieces that it is sent, to see who relays forgeries.
+	Wiretap bool `json:"wiretap"`
 
 	Groups   []Group `json:"groups"`
 	Timeline []Step  `json:"timeline"`

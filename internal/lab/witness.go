@@ -21,6 +21,7 @@ const (
 	KeepsSaved    Promise = "saved chunks are not read again after a restart"
 	ReportsSaved  Promise = "done follows saved events for every chunk"
 	ConvictsLiars Promise = "only liars are convicted"
+	RelaysTruth   Promise = "no forged byte is relayed"
 	StaysUp       Promise = "a peer does not fail"
 	SpeaksJSON    Promise = "standard output carries only events"
 	ReadsDirectly Promise = "with half the fleet in doubt, a peer reads everything itself"
@@ -44,6 +45,7 @@ type witness struct {
 	kept     *bitset.BitSet // saved by earlier processes, on the disk that the peer has now
 	saved    *bitset.BitSet // saved according to the present process
 	read     *bitset.BitSet // ever billed
+	spoilt   bool           // the lab has damaged its disk at some time
 	finished stamp          // the output at the first done since it was last damaged; nil before
 }
 
@@ -53,7 +55,8 @@ type testimony struct {
 	exact      bool      // the output was hashed after done, and was right
 	damaged    bool      // the lab has spoilt the disk, and the peer has not said done since
 	diskLosses int
-	breaches   []Breach // the first of each promise
+	deliveries Deliveries // to other peers, by their wiretaps
+	breaches   []Breach   // the first of each promise
 
 	// The peer's own word, for people to read.
 	rule      string
@@ -204,6 +207,7 @@ func (w *witness) diskChanged(kept *bitset.BitSet, damaged bool) {
 	w.saved.ClearAll()
 	w.finished, w.exact, w.doneAt, w.held = nil, false, time.Time{}, 0
 	w.diskLosses++
+	w.spoilt = w.spoilt || damaged
 }
 
 // close ends the account. expected says whether the peer should have finished.

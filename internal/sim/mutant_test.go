@@ -51,6 +51,8 @@ var mutants = []mutant{
 		"ledger.TestSignaturesMeanNothingInAnotherJob", "only there"},
 	{"bytes not hashed on arrival", "protocol/pull.go", "\tp.release(l, r)\n\tintact :=", "\tp.release(l, r)\n\troot = p.pieces.root[i]\n\tintact := true ||",
 		"sim.TestWrongBytesUnderTrueHashes", ErrWrongBytes.Error()},
+	{"forgeries passed on by real processes", "protocol/pull.go", "\tp.release(l, r)\n\tintact :=", "\tp.release(l, r)\n\troot = p.pieces.root[i]\n\tintact := true ||",
+		"lab.TestNoForgeryIsRelayed", "the promise that no forged byte is relayed"},
 	{"provisional taken as settled", "protocol/pieces.go", "return p.standing(i, root), false", "return p.standing(i, root), true",
 		"sim.TestColludersAheadOfAllHonestReaders", ErrWrongBytes.Error()},
 	{"an accuser believed", "protocol/convict.go", "{ p.judge(e, truth) }", "{ p.judge(e, e.Truth.Leaf) }",
@@ -61,6 +63,8 @@ var mutants = []mutant{
 	// These undo a fix, to show that its regression test still bites.
 	{"spot checks not called off", "protocol/duty.go", "\tp.stopLookUps(i)\n", "",
 		"sim.TestNoReadIsRetriedOnceItsPieceIsSaved", ErrPaidTwice.Error()},
+	{"evidence filed all at once", "node/report.go", "\tn.filing.Lock()\n\tdefer n.filing.Unlock()\n", "",
+		"node.TestConvictionsDoNotTakeAThreadEach", "more threads"},
 	{"no scrub in a stall", "protocol/files.go", "settled || p.aloneInDoubt()", "settled",
 		"sim.TestRotIsFoundAfterTheOthersHaveMatched", ErrStuck.Error()},
 	{"no scrub before blaming the checksum", "protocol/files.go", "!f.scrubbed && (settled", "!f.scrubbed && p.hints.stall < 0 && (settled",
@@ -113,7 +117,9 @@ func TestMutants(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			pkg, test, _ := strings.Cut(m.test, ".")
-			out, err := exec.Command("go", "test", "-vet=off", "-overlay", m.overlay(t), "-run", "^"+test+"$", "../"+pkg).CombinedOutput()
+			cmd := exec.Command("go", "test", "-vet=off", "-run", "^"+test+"$", "../"+pkg)
+			cmd.Env = append(os.Environ(), "GOFLAGS=-overlay="+m.overlay(t)) // so that it reaches a program that the test builds
+			out, err := cmd.CombinedOutput()
 			if err == nil || !strings.Contains(string(out), m.says) {
 				t.Errorf("%s should have failed with %q, but gave:\n%s", m.test, m.says, out)
 			}
