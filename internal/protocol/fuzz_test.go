@@ -58,6 +58,25 @@ func (s *script) claims(i int) (*wire.Claims, []byte) {
 	return s.as(signer).SignClaims([]wire.Claim{{Piece: i, Root: s.job.Root(i, data)}}), data
 }
 
+// deliverAll has somebody sign for every piece, and a link serve them. Only piece i
+// may be forged. Smaller moves would hardly ever bring a peer to the end of its job.
+func (s *script) deliverAll(l LinkID, i int) {
+	c, data := s.claims(i)
+	version := func(piece int) []byte {
+		if piece == i {
+			return data
+		}
+		return s.piece(piece)
+	}
+	claims := make([]wire.Claim, fuzzPieces)
+	for piece := range claims {
+		claims[piece] = wire.Claim{Piece: piece, Root: s.job.Root(piece, version(piece))}
+	}
+	s.relay(l, c.Signer, claims...)
+	s.offerAll(l)
+	s.run(TickEvery, func() { s.serve(l, version) })
+}
+
 func (s *script) move() {
 	peer, i := 1+s.below(fuzzLiars), s.below(fuzzPieces)
 	if !s.open[s.links[peer]] {
@@ -68,7 +87,7 @@ func (s *script) move() {
 		s.say(l, &wire.Offer{IDs: []wire.NoteID{id}})
 		s.say(l, m)
 	}
-	switch s.below(13) {
+	switch s.below(14) {
 	case 0, 1:
 		if m, err := wire.Decode(s.take(s.below(128))); err == nil {
 			s.say(l, m)
@@ -113,6 +132,8 @@ func (s *script) move() {
 		done := s.as(peer).SignDone()
 		done.Peer = s.below(fuzzPeers)
 		note(ledger.NoteAbout(ledger.DoneNote, done.Peer), done)
+	case 13:
+		s.deliverAll(l, i)
 	}
 }
 
@@ -137,8 +158,6 @@ func (r *rig) insist(effect Effect) {
 		if e.Peer > fuzzLiars {
 			r.t.Fatalf("convicts peer %d", e.Peer)
 		}
-	case FleetDone:
-		r.t.Fatal("leaves, though no honest peer has signed a farewell")
 	case Fail:
 		r.t.Fatal(e.Err)
 	case Send:
@@ -165,6 +184,9 @@ func FuzzStep(f *testing.F) {
 			s.move()
 		}
 		s.run(2*time.Second, nil)
+		if slices.ContainsFunc(s.notes.done[1+fuzzLiars:], func(d *wire.Done) bool { return d != nil }) {
+			t.Error("believes a farewell that was never signed")
+		}
 		if samples := len(Samples(s.job, s.cfg.Key)); s.chunkReads > samples+fuzzLiars {
 			t.Errorf("read %d single chunks, for %d samples and %d liars", s.chunkReads, samples, fuzzLiars)
 		}
