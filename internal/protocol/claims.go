@@ -22,6 +22,9 @@ type signer struct {
 	settled bitset.Set
 	// enough pieces need no more claims: they are settled, or at their file's depth.
 	enough bitset.Set
+	// shaky pieces fall short of their depth without the claims that are not credible.
+	// Others may not know that, so this peer reads for them but does not wait for them.
+	shaky bitset.Set
 	// provisional pieces have a claim that is good enough to pull them on.
 	provisional bitset.Set
 	// reached is, by piece, the greatest depth at which its claims would be enough.
@@ -34,13 +37,14 @@ type signer struct {
 
 func (p *Peer) initSigner() {
 	n := p.pieces.count
-	p.signer = signer{mine: bitset.New(n), settled: bitset.New(n), enough: bitset.New(n), provisional: bitset.New(n),
+	p.signer = signer{mine: bitset.New(n), settled: bitset.New(n), enough: bitset.New(n), shaky: bitset.New(n), provisional: bitset.New(n),
 		reached: make([]uint16, n), flushed: never, unproven: make([]int, p.job.Peers)}
 }
 
 // wantsClaim reports whether a claim by this peer would still help a piece along.
 func (p *Peer) wantsClaim(i int) bool {
-	return p.job.Rule.Signed() && !p.signer.enough.Has(i) && !p.signer.mine.Has(i)
+	s := &p.signer
+	return p.job.Rule.Signed() && (!s.enough.Has(i) || s.shaky.Has(i)) && !s.mine.Has(i)
 }
 
 // claim queues a claim on a piece whose true root is known.
@@ -179,6 +183,7 @@ func (p *Peer) review(i int) {
 		f := p.fileOf(i)
 		if s.settled.Has(i) || f.depth == byQuorum {
 			s.enough.Put(i, s.settled.Has(i))
+			s.shaky.Remove(i)
 		} else {
 			p.reviewDepth(i, f)
 		}
@@ -194,20 +199,24 @@ func (p *Peer) reviewDepth(i int, f *file) {
 		// Nothing is left to find out. One living claim lets others fetch the piece.
 		_, backed := p.ledger.Backer(p.ledger.Tally(i, held.root[i]), 0)
 		s.enough.Put(i, backed)
+		s.shaky.Remove(i)
 		return
 	}
-	claims, ours := 0, false
-	p.inTurn(i, f, func(root dataset.Hash) {
+	claims, refuted, ours := 0, 0, false
+	p.inTurn(i, f, func(root dataset.Hash, credible bool) {
 		claims++
 		ours = ours || root == held.root[i]
+		if !credible {
+			refuted++
+		}
 	})
 	heard, reached := claims, claims
-	if 0 < claims && claims < f.depth {
+	if 0 < claims && claims-refuted < f.depth {
 		for rank, peer := range p.order.Readers(i) {
 			if rank == f.depth-1 {
 				break
 			}
-			if p.excused(f, rank, peer) && (p.ledger.Convicted(peer) || p.ledger.ClaimBy(i, peer) == nil) {
+			if p.excused(f, rank, peer) && p.ledger.ClaimBy(i, peer) == nil {
 				if heard++; heard >= rank+2 {
 					reached = heard
 				}
@@ -215,10 +224,11 @@ func (p *Peer) reviewDepth(i int, f *file) {
 		}
 	}
 	s.reached[i] = uint16(reached)
-	was := s.enough.Has(i)
+	wanted := p.wantsClaim(i)
 	s.enough.Put(i, heard >= f.depth)
+	s.shaky.Put(i, f.depth > 1 && heard-refuted < f.depth)
 	s.provisional.Put(i, claims > 0)
-	if was && heard < f.depth {
+	if !wanted && p.wantsClaim(i) {
 		p.reader.stale = true
 	}
 	// Bytes whose signers are all convicted are kept while no other root is
@@ -231,17 +241,19 @@ func (p *Peer) reviewDepth(i int, f *file) {
 }
 
 // excused reports whether a reader counts towards a file's depth without a claim.
-// A forgery lasts only as deep as the faulty peers at the head of its piece's
-// order, so there is no need to replace those that are known, but for the last.
-// Peers suspect differently, so in a long stall they go by convictions alone.
+// One that is silent may yet sign a forgery, so replacing it would not shorten the
+// longest run of liars, and only the last is replaced. A known liar is never excused:
+// the pieces that it heads are where a forgery is likeliest to have lasted.
+// Peers suspect differently, so in a long stall nobody is excused.
 func (p *Peer) excused(f *file, rank, peer int) bool {
-	guess := p.hints.suspect[peer] && !p.hints.cutOff && p.hints.stall < longStall
-	return rank < f.depth-1 && (p.ledger.Convicted(peer) || guess)
+	h := &p.hints
+	return rank < f.depth-1 && h.suspect[peer] && !h.refuted[peer] && !p.ledger.Convicted(peer) && !h.cutOff && h.stall < longStall
 }
 
 // inTurn calls f with each claim on a piece whose signer is next in its order.
 // Claims out of turn are ignored, or any liar could poison every piece.
-func (p *Peer) inTurn(i int, file *file, f func(root dataset.Hash)) {
+// A claim is credible unless this peer knows another by its signer to be false.
+func (p *Peer) inTurn(i int, file *file, f func(root dataset.Hash, credible bool)) {
 	unseen := 0
 	for _, t := range p.ledger.Tallies(i) {
 		unseen += len(t.Signers)
@@ -257,8 +269,10 @@ func (p *Peer) inTurn(i int, file *file, f func(root dataset.Hash)) {
 		}
 		switch {
 		case p.ledger.Convicted(peer):
+		case t != nil && p.hints.refuted[peer]:
+			f(t.Root, false)
 		case t != nil:
-			f(t.Root)
+			f(t.Root, true)
 			window--
 		case !p.hints.suspect[peer]:
 			window--
@@ -281,7 +295,7 @@ func (p *Peer) widening() int {
 // standing reports whether bytes with this root may be held as provisional.
 func (p *Peer) standing(i int, root dataset.Hash) (ok bool) {
 	if f := p.fileOf(i); p.job.Rule.Signed() && f.depth != byQuorum {
-		p.inTurn(i, f, func(claimed dataset.Hash) { ok = ok || claimed == root })
+		p.inTurn(i, f, func(claimed dataset.Hash, _ bool) { ok = ok || claimed == root })
 	}
 	return ok && p.ledger.Tally(i, root).Refutation == nil
 }

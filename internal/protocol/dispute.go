@@ -119,14 +119,24 @@ func (p *Peer) noticeRivals(i int, f *file) {
 			wait = 2*time.Second + time.Duration(p.job.Peers)*20*time.Millisecond
 		}
 		p.disputes.open[i] = &dispute{since: p.now, next: p.now + time.Duration(p.rand.Int64N(int64(wait)))}
-		f.changed = p.now
+		if p.inDanger(i, f) {
+			f.changed = p.now
+		}
 	}
+}
+
+// inDanger reports whether a dispute may well overturn the version of a piece that is held.
+func (p *Peer) inDanger(i int, f *file) (danger bool) {
+	if s := &p.pieces; !s.sure.Has(i) && f.depth != byQuorum {
+		p.inTurn(i, f, func(root dataset.Hash, credible bool) { danger = danger || credible && root != s.root[i] })
+	}
+	return danger
 }
 
 // disputing reports whether a file has disputes young enough to be worth waiting for.
 func (p *Peer) disputing(f *file) bool {
 	for i, d := range p.disputes.open {
-		if f.first <= i && i < f.end && p.now-d.since < p.patience() {
+		if f.first <= i && i < f.end && p.now-d.since < p.patience() && p.inDanger(i, f) {
 			return true
 		}
 	}
