@@ -59,11 +59,20 @@ func (p *Peer) briefed() bool {
 }
 
 // catchingUp reports whether the neighbours have far more notes than this peer.
+// Anyone can say that it has much, so most of those that this peer chose must.
 func (p *Peer) catchingUp() bool {
-	return slices.ContainsFunc(p.mesh.links, func(l *link) bool {
-		more := len(l.notes.backlog)+len(l.notes.asked) > 0 || p.job.Rule.Signed() && !p.notes.informed
-		return l.notes.window == noteWindow && more && (l.finished || l.have.Count(0, p.pieces.count) > p.pieces.count/2)
-	})
+	chosen, ahead, more := 0, 0, false
+	for _, l := range p.mesh.links {
+		much := l.finished || l.have.Count(0, p.pieces.count) > p.pieces.count/2
+		pending := len(l.notes.backlog)+len(l.notes.asked) > 0 || p.job.Rule.Signed() && !p.notes.informed
+		more = more || much && pending && l.notes.window == noteWindow
+		if l.dialed && l.briefed && (l.distance != far || l.finished) {
+			if chosen++; much {
+				ahead++
+			}
+		}
+	}
+	return more && 2*ahead > chosen
 }
 
 func (p *Peer) claimedPieces() (n int) {

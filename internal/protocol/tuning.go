@@ -16,6 +16,7 @@ const (
 	linkTimeout  = 8 * time.Second
 	lease        = 8 * time.Second
 	reviewEvery  = 5 * time.Second
+	trailing     = 3 * time.Second // a peer this far behind its neighbours looks for more
 	shunFor      = 30 * time.Second
 	firstBackoff = 250 * time.Millisecond
 	longestWait  = time.Minute     // caps every back-off

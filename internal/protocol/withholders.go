@@ -31,13 +31,11 @@ func (p *Peer) countByFirstReader(pieces bitset.Set) []int {
 }
 
 // spotWithholders acts while the links are still busy. It marks those of whose
-// pieces next to none have been seen, twice running, when a dozen have of the typical peer's.
+// pieces next to none have been seen, twice running, when eight have of the typical peer's.
 func (p *Peer) spotWithholders() {
 	s := &p.hints.sightings
 	every := max(p.patience()/2, time.Duration(p.pieces.count)*200*time.Microsecond)
-	// Under a checksum pieces come too unevenly to judge by, which is worth the risk only once someone has lied.
-	wary := p.job.Rule == job.Seal || p.job.Rule == job.Checksum && p.files.deepest > 1
-	if !wary || p.now-max(s.at, p.hints.since) < every || p.complete || p.hints.cutOff {
+	if p.job.Rule != job.Seal && p.job.Rule != job.Checksum || p.now-max(s.at, p.hints.since) < every || p.complete || p.hints.cutOff {
 		return
 	}
 	seen := slices.Clone(p.pieces.held)
@@ -48,11 +46,14 @@ func (p *Peer) spotWithholders() {
 			}
 		}
 	}
+	if p.job.Rule == job.Checksum {
+		seen.RemoveRange(p.front(), p.pieces.count)
+	}
 	counts := p.countByFirstReader(seen)
 	typical := slices.Sorted(slices.Values(counts))[len(counts)*3/4] // fewer than half lie
 	var doubtful, found []int
 	for peer, n := range counts {
-		if typical >= 12 && n <= typical/6 {
+		if typical >= 8 && n <= typical/6 {
 			if doubtful = append(doubtful, peer); slices.Contains(s.doubtful, peer) {
 				found = append(found, peer)
 			}
@@ -60,6 +61,17 @@ func (p *Peer) spotWithholders() {
 	}
 	s.at, s.doubtful = p.now, doubtful
 	p.markWithholders(found)
+}
+
+// front is where the waves in which a file with a checksum is pulled have come to:
+// the first stripe of which less than half is held. Beyond it, pieces come by chance.
+func (p *Peer) front() (piece int) {
+	for s := &p.pieces; piece < s.count; piece += p.job.Peers {
+		if end := min(piece+p.job.Peers, s.count); 2*s.held.Count(piece, end) < end-piece {
+			return piece
+		}
+	}
+	return p.pieces.count
 }
 
 // findWithholders follows a stall. It marks the first readers of much that is
