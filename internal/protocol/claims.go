@@ -247,7 +247,7 @@ func (p *Peer) reviewDepth(i int, f *file) {
 // Peers suspect differently, so in a long stall nobody is excused.
 func (p *Peer) excused(f *file, rank, peer int) bool {
 	h := &p.hints
-	return rank < min(f.depth-1, 0) && h.suspect[peer] && !h.refuted[peer] && !p.ledger.Convicted(peer) && !h.cutOff && h.stall < longStall
+	return rank < f.depth-1 && h.suspect[peer] && !h.refuted[peer] && !p.ledger.Convicted(peer) && !h.cutOff && h.stall < longStall
 }
 
 // inTurn calls f with each claim on a piece whose signer is next in its order.
