@@ -13,6 +13,7 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [claims-at-scale](claims-at-scale.md): what quorums cost in a large fleet
 - [hints](hints.md): how peers guess who is dead
 - [withholders](withholders.md): finding those who sign but never deliver
+- [checksum-rounds](checksum-rounds.md): fewer and shorter rounds after a mismatch
 - [evidence](evidence.md): convictions that every peer can check for one read
 - [seal-format](seal-format.md): piece hashes that no peer has to read in full
 - [hash-function](hash-function.md): SHA-256 or BLAKE3

@@ -32,4 +32,4 @@ late peer reads nothing until it starves. A piece now counts as dealt with only 
 | checksum | 154, 53, 47, 63, 53, 57 | 68, 53, 47, 63, 49, **93** |
 | quorum | 31, 43, 30, 30, 31, 51 | 31, 32, 30, 30, 31, 35 |
 
-A liar that offers everything can still hold back a neighbour's first read for one patience.
+[checksum-rounds](checksum-rounds.md) takes up what was left open here.
