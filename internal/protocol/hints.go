@@ -63,13 +63,31 @@ func (p *Peer) silentFor(peer int) time.Duration {
 	return p.now - max(p.hints.heard[peer], p.hints.since)
 }
 
+// toleratedSilence is how long a peer may go unheard of. Where one reader settles
+// a piece, nobody is waited for longer than the rest of the job would take, so that
+// orphans are read before the links run dry. It stays well above the time that word takes to spread.
+func (p *Peer) toleratedSilence() time.Duration {
+	left := float64((p.pieces.count-p.pieces.heldCount)*p.job.Layout.PieceSize()) / p.pulls.peak // seconds
+	if p.job.Rule.Signed() || !(left < p.cfg.Patience.Seconds()) {
+		return p.cfg.Patience
+	}
+	silences := make([]time.Duration, p.job.Peers)
+	for peer := range silences {
+		silences[peer] = p.silentFor(peer)
+	}
+	slices.Sort(silences)
+	usual := silences[(p.job.Peers-p.job.Faulty)/2]
+	return min(max(time.Duration(left*float64(time.Second)), 2*usual, p.cfg.Patience/8), p.cfg.Patience)
+}
+
 func (p *Peer) updateHints() {
 	h := &p.hints
 	p.findShirkers()
 	p.spotWithholders()
 	h.suspects = 0
+	tolerated := p.toleratedSilence()
 	for peer := range h.suspect {
-		doubtful := p.silentFor(peer) >= p.cfg.Patience || h.shirks[peer] || h.refuted[peer] || h.withholds[peer]
+		doubtful := p.silentFor(peer) >= tolerated || h.shirks[peer] || h.refuted[peer] || h.withholds[peer]
 		suspect := peer != p.self && (doubtful || p.ledger.Convicted(peer))
 		if suspect != h.suspect[peer] {
 			h.suspect[peer], p.reader.stale = suspect, true
