@@ -274,7 +274,7 @@ func (p *Peer) pieceRead(e PieceRead) {
 		return
 	}
 	if p.exports(i, true) {
-		p.pulls.fresh.Add(i)
+		p.export(i)
 	}
 	if p.job.Rule.Signed() {
 		p.claim(i)

@@ -180,10 +180,21 @@ func (p *Peer) gossip() {
 		}
 	}
 	for _, l := range links {
-		if l.greeted && (p.now-l.pulsed >= 2*pulseEvery || len(l.flow.requests) > 0 && p.now-l.pulsed >= pulseEvery) {
+		if l.greeted && p.now-l.pulsed >= p.pulseGap(l) {
 			p.pulse(l, nil)
 		}
 	}
+}
+
+// pulseGap is short while a peer first finds out what its uplink can carry.
+func (p *Peer) pulseGap(l *link) time.Duration {
+	switch {
+	case len(l.flow.requests) == 0:
+		return 2 * pulseEvery
+	case p.uplink.busy < probeFor:
+		return pulseEvery / 5
+	}
+	return pulseEvery
 }
 
 func (p *Peer) ages() []byte {
@@ -197,7 +208,8 @@ func (p *Peer) ages() []byte {
 
 func (p *Peer) pulse(l *link, ages []byte) {
 	l.pulsed = p.now
-	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Parting: p.notes.allDoneAt != never, Thin: p.uplink.thin, Ages: ages}
+	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Parting: p.notes.allDoneAt != never,
+		Thin: p.uplink.thin, Ample: p.uplink.ample(), Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}
@@ -218,7 +230,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 		theirGap, theirLeast := time.Duration(m.Gap)*time.Microsecond, time.Duration(m.LeastGap)*time.Microsecond
 		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
 	}
-	l.finished, l.thin, l.flow.lead = m.Finished, m.Thin, m.Held-p.pieces.heldCount
+	l.finished, l.thin, l.ample, l.flow.lead = m.Finished, m.Thin, m.Ample, m.Held-p.pieces.heldCount
 	p.mesh.contacts[l.peer].parting = m.Parting
 	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
 		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it

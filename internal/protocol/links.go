@@ -81,6 +81,7 @@ type link struct {
 	closed   bool
 	finished bool // its peer says that it has everything
 	thin     bool // see wire.Pulse
+	ample    bool // likewise
 
 	gap, leastGap time.Duration // see wire.Pulse
 
@@ -452,6 +453,7 @@ func (p *Peer) forget(l *link) {
 	// A fresh slice, since a caller may be ranging over the old one.
 	m.links = slices.DeleteFunc(slices.Clone(m.links), func(other *link) bool { return other == l })
 	p.releaseRequests(l)
+	p.takeBack(l)
 	for _, r := range l.notes.asked {
 		p.releaseNote(l, r.id)
 	}

@@ -19,6 +19,8 @@ type offers struct {
 	fresh     []int         // and to announce as new to its region
 	since     time.Duration // when the oldest of those was queued
 	owed      []int         // pieces that it asked for, held back by the uplink's limit
+	entrusted []int         // exports that it alone is to fetch; see courier.go
+	carried   time.Duration // when it was last given one, or served
 }
 
 // exports reports whether it falls to this peer to send a piece abroad: whether
@@ -38,11 +40,21 @@ func (p *Peer) exports(i int, readHere bool) bool {
 // inheritExport takes over a held piece whose exporter seems to have died.
 func (p *Peer) inheritExport(i int) {
 	if p.pieces.held.Has(i) && !p.hints.cutOff && !p.pulls.fresh.Has(i) && p.exports(i, false) {
-		p.pulls.fresh.Add(i)
-		for _, l := range p.mesh.links {
-			if l.offers.exporting {
-				p.queueOffer(l, i)
-			}
+		p.export(i)
+	}
+}
+
+// export makes it this peer's task to send a piece abroad, now or once it is held.
+func (p *Peer) export(i int) {
+	if p.pulls.fresh.Has(i) {
+		return
+	}
+	if p.pulls.fresh.Add(i); p.uplink.thin {
+		p.uplink.unsent = append(p.uplink.unsent, i)
+	}
+	for _, l := range p.mesh.links {
+		if l.offers.exporting && p.pieces.held.Has(i) {
+			p.queueOffer(l, i)
 		}
 	}
 }
@@ -83,7 +95,7 @@ func (p *Peer) queueOffer(l *link, i int) {
 	if l.distance == far {
 		fresh = o.exporting && p.pulls.fresh.Has(i) && !p.readIn(i, p.cfg.Members[l.peer].Region)
 	}
-	if fresh {
+	if fresh && !p.uplink.thin {
 		o.fresh = append(o.fresh, i)
 	} else if o.wide {
 		o.plain = append(o.plain, i)

@@ -50,6 +50,9 @@ func (p *Peer) onHave(l *link, m *wire.Have) bool {
 		l.have.AddRange(r.From, r.To)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
+			if i := r.From; l.thin && l.distance != far && r.To == i+1 && p.pieces.held.Has(i) {
+				p.carry(l, i)
+			}
 		} else {
 			l.fresh.RemoveRange(r.From, r.To)
 		}
@@ -105,7 +108,11 @@ func (p *Peer) pull(l *link) {
 		f.dry = true
 		return
 	}
-	window := f.window(size, p.pulls.urgency, p.uplink.backlog)
+	weight := p.pulls.urgency
+	if l.ample && l.distance != far && p.reliable(l) {
+		weight += ampleWeight
+	}
+	window := f.window(size, weight, p.uplink.backlog)
 	if p.now < p.pulls.choked {
 		window = min(window, max(size, int(p.pulls.peak)/len(p.mesh.links)))
 	}
@@ -190,6 +197,9 @@ func (p *Peer) pickAmong(l *link, from, to int, picks []int, count, classes int)
 		case sameRegion:
 			offered &^= once
 		case far:
+			if p.uplink.thin { // its exporters will find another importer
+				offered &= s.overdue[w]
+			}
 			offered &= (l.fresh[w] | s.overdue[w]) &^ once
 		}
 		sole := offered &^ once
@@ -268,8 +278,10 @@ func (p *Peer) take(l *link, i int, root dataset.Hash, data []byte) {
 		p.bar(l, i)
 		return
 	}
-	if l.distance == far || l.thin {
+	if l.distance == far {
 		p.pulls.imported.Add(i)
+	} else if l.thin && l.fresh.Has(i) {
+		p.carry(l, i)
 	}
 	c := &p.mesh.contacts[l.peer]
 	c.owed = max(c.owed-1, 0)

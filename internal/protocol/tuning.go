@@ -26,12 +26,14 @@ const (
 // Pulling.
 const (
 	queuedPerLink = 16 << 10 // bytes asked for beyond what the round trip holds
+	ampleWeight   = 2        // times that, on top, of a neighbour with uplink to spare
 	maxWindow     = 64 << 20
 	maxRequests   = 1024 // per link
 	rateMemory    = time.Second
 	stuckAfter    = 5 * time.Second        // with requests out and nothing coming
 	sluggish      = 3 * time.Second        // an offer from a link slower than this is not relied on
 	bloated       = 450 * time.Millisecond // an uplink with this much queued holds up the downlink
+	probeFor      = 3 * time.Second        // an uplink is watched closely for this long
 	hedgeAfter    = 400 * time.Millisecond
 	tellAfter     = 200 * time.Millisecond // how long news of a piece waits for company
 	farPatience   = 4                      // half-seconds that a piece must be missing nearby before it is fetched from afar

@@ -12,7 +12,7 @@ import (
 // Requests and acknowledgements leave by the same queue as the pieces served. If
 // that queue is long, and far longer than the one coming in, this peer serves
 // below its capacity, so that pieces wait here and not in front of them.
-// If that leaves it little to give, it spends it on sending out what it read, once.
+// If that leaves it little to give, it is thin: see courier.go.
 type uplink struct {
 	limit    float64 // bytes a second; 0 while there is no need for one
 	capacity float64 // as last measured
@@ -20,11 +20,17 @@ type uplink struct {
 	cut      time.Duration
 	turn     int
 	thin     bool
+	unsent   []int         // while thin, the exports that no courier has been given
 	backlog  time.Duration // by how much the queue out is longer than the queue in can explain
+
+	busy  time.Duration // how long it has been serving
+	spare float64       // how much of the last few seconds it sent more than it can receive, and had room for more
 
 	sent int // bytes since the last tick
 	rate float64
 }
+
+func (u *uplink) ample() bool { return u.spare > 0.5 }
 
 // serve sends a piece that a neighbour asked for, or queues it behind the limit.
 func (p *Peer) serve(l *link, i int) (ok bool) {
@@ -45,15 +51,7 @@ func (p *Peer) sendPiece(l *link, i int) {
 	p.uplink.sent += size
 	p.uplink.budget -= float64(size)
 	p.emit(Serve{l.id, i, wire.CheckOf(p.pieces.root[i])})
-	if !p.uplink.thin || l.distance == far || !p.pulls.fresh.Has(i) && !p.pulls.imported.Has(i) {
-		return
-	}
-	p.pulls.imported.Remove(i)
-	for _, other := range p.mesh.links {
-		if other != l && other.distance != far && other.greeted {
-			p.send(other, &wire.Have{Runs: []wire.Run{{From: i, To: i + 1}}})
-		}
-	}
+	l.offers.carried = p.now
 }
 
 // paceUplink adjusts the limit, and serves the neighbours in turn up to it.
@@ -61,21 +59,34 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 	u, links := &p.uplink, p.mesh.links
 	out, in := p.queues()
 	u.backlog = max(out-2*in, 0)
+	if u.spare *= 1 - elapsed.Seconds()/3; u.limit == 0 && u.rate > p.pulls.peak && out < in {
+		u.spare += elapsed.Seconds() / 3
+	}
+	if u.rate > 0 {
+		u.busy += elapsed
+	}
 	switch {
 	case p.complete:
 		u.limit = 0
 	case out > bloated && out > 3*in && u.rate > 0 && p.now-u.cut > 4*time.Second:
 		// The queue is full, so the rate is the capacity. Go well below it, to drain.
-		u.capacity = max(u.rate, p.pulls.peak/50)
+		if u.limit == 0 {
+			u.capacity = 0
+		}
+		u.capacity = max(u.rate, u.capacity*2/3, p.pulls.peak/50) // under a limit, the rate says less
 		u.limit, u.budget, u.cut = u.capacity/4, 0, p.now
 	case p.now-u.cut > longestWait || u.limit > p.pulls.peak && p.now-u.cut > 10*time.Second:
 		u.limit = 0
 	case out < bloated/3 && u.budget < 0 && u.limit < u.capacity/2:
 		u.limit *= 1 + elapsed.Seconds()/2
 	case out < bloated/6 && u.budget < 0:
-		u.limit *= 1 + elapsed.Seconds()/30
+		u.limit *= 1 + elapsed.Seconds()/10
+		u.capacity = max(u.capacity, u.rate)
+	case out > bloated/3 && out > 2*in && u.limit > u.capacity/2 && u.budget < 0:
+		u.limit *= 1 - elapsed.Seconds()/5
 	}
-	u.thin = u.limit > 0 && u.capacity < p.pulls.peak/4
+	p.setThin(u.limit > 0 && u.capacity < p.pulls.peak/8 && slices.ContainsFunc(links, (*link).courier))
+	p.entrust()
 	u.budget = min(u.budget, 0) + u.limit*elapsed.Seconds()
 	for idle := 0; idle < len(links) && (u.limit == 0 || u.budget > 0); idle++ {
 		u.turn++

@@ -186,6 +186,7 @@ func (m *Pulse) code(c *coder) {
 	c.flag(&m.Finished)
 	c.flag(&m.Parting)
 	c.flag(&m.Thin)
+	c.flag(&m.Ample)
 	c.bytes(&m.Ages, maxPeers)
 }
 

@@ -29,6 +29,7 @@ type Pulse struct {
 	Finished      bool
 	Parting       bool   // the sender has every farewell
 	Thin          bool   // the sender has little uplink: ask it only for what is fresh
+	Ample         bool   // it has uplink to spare: ask it for more than others
 	Ages          []byte // empty, or per peer: how long since it was known alive
 }
 
