@@ -93,6 +93,9 @@ type Step struct {
 	AfterSaved float64  `json:"after_saved"`
 	Do         string   `json:"do"`
 	Who        []string `json:"who"` // groups, "rest", "all", or regions such as "region2"
+	// Busiest, if not zero, narrows Who to that fraction of them: those whose links have so far carried most By some measure.
+	Busiest float64 `json:"busiest"`
+	By      string  `json:"by"` // "uploads" or "imports"
 }
 
 // Limits are a scenario's goals for cost. Zero sets none. The promises are checked regardless.

@@ -1,11 +1,14 @@
 package lab
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"mete/internal/lab/relay"
 )
 
 func TestShippedScenariosParse(t *testing.T) {
@@ -28,6 +31,7 @@ func TestBadScenariosAreExplained(t *testing.T) {
 		`"groups": [{"name": "region1", "count": 1}]`:                    "name of its own",
 		`"groups": [{"name": "a", "count": 3, "region": 2}]`:             "1 peers short",
 		`"timeline": [{"do": "explode", "who": ["all"]}]`:                "choose from",
+		`"timeline": [{"do": "kill", "who": ["all"], "busiest": 0.1}]`:   `goes with a "by"`,
 		`"timeline": [{"do": "kill"}]`:                                   `needs a "who"`,
 		`"timeline": [{"do": "kill", "who": ["nobody"]}]`:                "none of all, region1",
 		`"timeline": [{"do": "kill", "who": ["all"], "after_saved": 2}]`: "fraction",
@@ -51,6 +55,18 @@ func TestRegionalGroupsAreDrawnFirst(t *testing.T) {
 	}
 	if counts["anywhere"] != 15 || counts["rest"] != 5 {
 		t.Errorf("drew %v", counts)
+	}
+}
+
+func TestTheBusiestAreChosenByTheirCounts(t *testing.T) {
+	var peers []*peer
+	carried := map[*relay.Host]int64{}
+	for n, bytes := range []int64{5, 9, 1, 7, 3} {
+		p := &peer{role: role{name: fmt.Sprint(n)}, host: &relay.Host{}}
+		peers, carried[p.host] = append(peers, p), bytes
+	}
+	if got := busiest(peers, 0.4, func(h *relay.Host) int64 { return carried[h] }); len(got) != 2 || got[0].name != "1" || got[1].name != "3" {
+		t.Errorf("chose %d peers, beginning with %s", len(got), got[0].name)
 	}
 }
 

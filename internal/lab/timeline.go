@@ -1,9 +1,11 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -88,6 +90,9 @@ func (s Step) check(names map[string]bool) error {
 	if s.AfterSaved < 0 || s.AfterSaved > 1 || s.AfterSaved > 0 && len(s.Who) == 0 {
 		return errors.New(`after_saved is a fraction of what the peers in "who" must save`)
 	}
+	if (s.Busiest != 0 || s.By != "") && (s.Busiest <= 0 || s.Busiest > 1 || measures[s.By] == nil) {
+		return errors.New(`busiest is a fraction of the peers in "who", and goes with a "by" of "uploads" or "imports"`)
+	}
 	for _, name := range s.Who {
 		if !names[name] {
 			return fmt.Errorf("%q is none of %s", name, strings.Join(slices.Sorted(maps.Keys(names)), ", "))
@@ -107,6 +112,9 @@ func (r *run) takeSteps() error {
 		if step.AfterSaved > 0 && !r.haveSaved(who, step.AfterSaved) {
 			break
 		}
+		if step.Busiest > 0 {
+			who = busiest(who, step.Busiest, measures[step.By])
+		}
 		taken := TakenStep{Seconds: time.Since(r.began).Seconds(), Do: step.Do}
 		for _, p := range who {
 			p.disturbed = p.disturbed || step.Do != "wait"
@@ -118,6 +126,18 @@ func (r *run) takeSteps() error {
 		r.taken = append(r.taken, taken)
 	}
 	return nil
+}
+
+var measures = map[string]func(*relay.Host) int64{"uploads": (*relay.Host).Sent, "imports": (*relay.Host).Imported}
+
+// busiest returns the fraction of peers, at least one, that have carried most.
+func busiest(peers []*peer, fraction float64, measure func(*relay.Host) int64) []*peer {
+	carried := map[*peer]int64{} // the counts move while they are sorted
+	for _, p := range peers {
+		carried[p] = measure(p.host)
+	}
+	slices.SortStableFunc(peers, func(a, b *peer) int { return cmp.Compare(carried[b], carried[a]) })
+	return peers[:min(max(int(math.Round(fraction*float64(len(peers)))), 1), len(peers))]
 }
 
 func (r *run) haveSaved(who []*peer, fraction float64) bool {

@@ -35,6 +35,7 @@ type Host struct {
 	Region int
 
 	up, down *link
+	imported atomic.Int64
 }
 
 // New opens a network in which a round trip between two different regions
@@ -183,6 +184,9 @@ func (n *Network) TurnedAway() int64 { return n.turnedAway.Load() }
 
 // Received is the bytes that have come down the host's link.
 func (h *Host) Received() int64 { return h.down.carried.Load() }
+
+// Imported is how many of those came from hosts of other regions.
+func (h *Host) Imported() int64 { return h.imported.Load() }
 
 // Sent is the bytes that have gone up the host's link.
 func (h *Host) Sent() int64 { return h.up.carried.Load() }

@@ -143,6 +143,7 @@ func (s *stream) deliver(ctx context.Context) {
 		s.to.down.carry(len(p.data))
 		if s.from.Region != s.to.Region {
 			s.network.crossed.Add(int64(len(p.data)))
+			s.to.imported.Add(int64(len(p.data)))
 		}
 		if _, err := s.dst.Write(p.data); err != nil {
 			return
