@@ -27,7 +27,7 @@ func TestAThinPeerEntrustsEachPieceOnceUnlessItsCourierLeaves(t *testing.T) {
 	r := newRig(t, job.Crash, 8, 128, nil)
 	leaver, stayers := r.join(1), []LinkID{r.join(2), r.join(3)}
 	r.uplink.limit, r.uplink.capacity, r.uplink.cut, r.pulls.peak = 10, 10, 0, 1e4
-	r.run(time.Second, nil)
+	r.run(2*time.Second, nil)
 	if len(r.offered(leaver, true)) == 0 {
 		t.Fatal("the first neighbour was entrusted with nothing")
 	}
