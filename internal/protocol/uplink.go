@@ -70,15 +70,17 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 		u.limit = 0
 	case out > bloated && out > 3*in && u.rate > 0 && p.now-u.cut > 4*time.Second:
 		// The queue is full, so the rate is the capacity. Go well below it, to drain.
-		if u.limit == 0 {
-			u.capacity = 0
+		if u.budget = 0; u.limit == 0 {
+			u.capacity, u.budget = 0, -u.rate/2 // the first queue is the longest
 		}
 		u.capacity = max(u.rate, u.capacity*2/3, p.pulls.peak/50) // under a limit, the rate says less
-		u.limit, u.budget, u.cut = u.capacity/4, 0, p.now
+		u.limit, u.cut = u.capacity/4, p.now
 	case p.now-u.cut > longestWait || u.limit > p.pulls.peak && p.now-u.cut > 10*time.Second:
 		u.limit = 0
 	case out < bloated/3 && u.budget < 0 && u.limit < u.capacity/2:
 		u.limit *= 1 + elapsed.Seconds()/2
+	case out < bloated/6 && u.budget < 0 && u.thin: // it has little to send, and much to lose
+		u.limit *= 1 + elapsed.Seconds()/40
 	case out < bloated/6 && u.budget < 0:
 		u.limit *= 1 + elapsed.Seconds()/10
 		u.capacity = max(u.capacity, u.rate)
@@ -101,9 +103,18 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 func (p *Peer) queues() (out, in time.Duration) {
 	var room [2][16]time.Duration
 	outs, ins := room[0][:0], room[1][:0]
+	shortest := longestWait
 	for _, l := range p.mesh.links {
-		if l.flow.roundTrip > 0 {
-			outs, ins = append(outs, l.flow.lastAskDelay), append(ins, l.gap-l.leastGap)
+		if l.flow.roundTrip > 0 && l.distance == sameZone {
+			shortest = min(shortest, l.flow.roundTrip)
+		}
+	}
+	for _, l := range p.mesh.links {
+		if out := l.flow.lastAskDelay; l.flow.roundTrip > 0 {
+			if l.distance == sameZone { // a link made behind a full queue takes that for its round trip
+				out += l.flow.roundTrip - shortest
+			}
+			outs, ins = append(outs, out), append(ins, l.gap-l.leastGap)
 		}
 	}
 	if len(outs) == 0 {
