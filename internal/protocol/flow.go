@@ -124,19 +124,13 @@ func (p *Peer) noticeChoking() {
 // A larger window wins a larger part of each busy uplink, so stragglers catch up
 // at the expense of leaders, and the job ends when the last of them does.
 func (p *Peer) measureUrgency() {
-	var leads []int
-	for _, l := range p.mesh.links {
-		if l.briefed && l.distance != far {
-			leads = append(leads, l.flow.lead)
-		}
-	}
+	// Those that are far behind have slower links, and say nothing of this peer's pace.
+	leads := slices.DeleteFunc(p.leads(), func(lead float64) bool { return lead < -4*farBehind.Seconds() })
 	s := &p.pulls
-	if s.urgency = 1; len(leads) == 0 || s.rate == 0 {
+	if s.urgency = 1; len(leads) == 0 {
 		return
 	}
-	slices.Sort(leads)
-	middle := float64(leads[len(leads)/2]+leads[(len(leads)-1)/2]) / 2
-	behind := middle * float64(p.job.Layout.PieceSize()) / s.rate // seconds
+	behind := (leads[len(leads)/2] + leads[(len(leads)-1)/2]) / 2
 	s.urgency = min(max(1+behind+s.quickest.Seconds()/2, 1), 2)
 }
 

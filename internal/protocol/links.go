@@ -31,6 +31,7 @@ type mesh struct {
 	tour     int           // they take turns
 	explored time.Duration // when explore last ran
 	reviewed time.Duration // and reviewLinks
+	balanced time.Duration // and balance
 }
 
 // A ring lists whom to dial, best first.
@@ -59,6 +60,7 @@ type contact struct {
 
 	shunned time.Duration // until then, no ring leads to it
 	leased  time.Duration // until then, a link to it is kept
+	extra   time.Duration // likewise, for balance
 	patient int           // times that a link to it timed out; each doubles the next timeout
 
 	stranger bool // it was reported to be working on another job
@@ -167,6 +169,7 @@ func (p *Peer) tendLinks() {
 	}
 	p.reviewLinks()
 	p.explore()
+	p.balance()
 	var taken []int
 	for _, r := range m.rings {
 		taken = p.tendRing(r, taken)
@@ -177,7 +180,7 @@ func (p *Peer) tendLinks() {
 		case p.now-l.heard > linkTimeout<<c.patient:
 			c.patient = min(c.patient+1, 5)
 			p.expel(l)
-		case l.dialed && p.now > c.leased && !slices.Contains(taken, l.peer):
+		case l.dialed && p.now > max(c.leased, c.extra) && !slices.Contains(taken, l.peer):
 			p.hangUp(l)
 		}
 	}
@@ -334,6 +337,9 @@ func (p *Peer) reviewLinks() {
 	for _, l := range m.links {
 		if c := &m.contacts[l.peer]; l.dialed && p.now < c.leased && l.flow.recent > 0 && l.flow.recent*near >= total {
 			c.leased = p.now + lease
+		}
+		if c := &m.contacts[l.peer]; l.dialed && p.now < c.extra && l.flow.recent > 0 && (2*l.flow.recent*near >= total || p.uplink.ample()) {
+			c.extra = p.now + lease
 		}
 		l.flow.recent = 0
 		p.unbar(l)

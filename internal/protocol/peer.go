@@ -10,8 +10,10 @@
 //	dispute.go   when two roots are claimed for it (check.go asks the vault, convict.go acts)
 //	doubt.go     when it does not match the seal
 //	links.go     whom to be connected to
+//	balance.go   and to whom besides, where links are unequal
 //	conduct.go   and how far each is believed
 //	offer.go     telling neighbours of it, and serving it (uplink.go says how fast)
+//	courier.go   or having a neighbour do that, when the uplink is thin
 //	pull.go      asking neighbours for it (rescue.go when that has stalled)
 //	pieces.go    accepting, storing and re-checking it
 //	files.go     hashing its file, and going deeper after a mismatch

@@ -10,7 +10,10 @@ const (
 	nearRings    = 4  // a peer dials one neighbour on each, and is dialled by about as many
 	maxInbound   = 32 // beyond this, a newcomer replaces one; see makeRoom
 	maxDials     = 12
-	maxLeases    = 4  // links outside the rings made to dispute, and as many to explore
+	maxLeases    = 4 // links outside the rings made to dispute, and as many to explore
+	maxExtra     = 4 // and as many to balance supply and demand
+	balanceEvery = time.Second
+	farBehind    = 1500 * time.Millisecond
 	smallRegion  = 16 // a region under 1/16 of the fleet is sent no exports; it fetches for itself
 	slowDial     = 1500 * time.Millisecond
 	linkTimeout  = 8 * time.Second

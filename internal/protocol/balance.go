@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"slices"
+)
+
+// The rings give every peer the same number of neighbours, whatever their links
+// can carry. So a peer may find itself among slow ones, and a wide uplink may
+// have too few takers. Either calls a few more peers of its zone.
+
+// balance makes such a link, if there is need and room for one.
+func (p *Peer) balance() {
+	m := &p.mesh
+	if p.now-m.balanced < balanceEvery {
+		return
+	}
+	m.balanced = p.now
+	if p.complete || !p.uplink.ample() && !p.underfed() {
+		return
+	}
+	var strangers []int
+	extra := 0
+	for _, peer := range m.region {
+		switch c := &m.contacts[peer]; {
+		case p.now < c.extra && (c.out != nil || c.dialing):
+			extra++
+		case c.out == nil && c.in == nil && p.distanceTo(peer) == sameZone && !p.hints.suspect[peer] && p.now >= c.shunned && !p.unwelcome(peer):
+			strangers = append(strangers, peer)
+		}
+	}
+	if extra < maxExtra && len(strangers) > 0 {
+		peer := strangers[p.rand.IntN(len(strangers))]
+		m.contacts[peer].extra = p.now + lease
+		p.dial(peer)
+	}
+}
+
+// underfed reports whether this peer trails two of its neighbours, though its downlink has room.
+func (p *Peer) underfed() bool {
+	leads := p.leads()
+	if len(leads) < 2 || leads[len(leads)-2] < farBehind.Seconds() {
+		return false
+	}
+	_, in := p.queues()
+	return in < bloated/4
+}
+
+// leads returns how many seconds each near neighbour is ahead, in ascending order.
+func (p *Peer) leads() (seconds []float64) {
+	for _, l := range p.mesh.links {
+		if l.briefed && l.distance != far && p.pulls.rate > 0 {
+			seconds = append(seconds, float64(l.flow.lead)*float64(p.job.Layout.PieceSize())/p.pulls.rate)
+		}
+	}
+	slices.Sort(seconds)
+	return seconds
+}
