@@ -77,7 +77,7 @@ func (p *Peer) toleratedSilence() time.Duration {
 	}
 	slices.Sort(silences)
 	usual := silences[(p.job.Peers-p.job.Faulty)/2]
-	return min(max(time.Duration(left*float64(time.Second)), 2*usual, p.cfg.Patience/8), p.cfg.Patience)
+	return min(max(time.Duration(left*float64(time.Second)), 3*usual, p.cfg.Patience/4), p.cfg.Patience)
 }
 
 func (p *Peer) updateHints() {

@@ -15,8 +15,8 @@ func TestSilenceIsToleratedForAsLongAsTheJobHasLeft(t *testing.T) {
 	}{
 		{job.Crash, 64 * s, 0, 8 * s},
 		{job.Crash, 4 * s, 0, 4 * s},
-		{job.Crash, s / 4, 0, s},
-		{job.Crash, s / 4, 3 * s, 6 * s}, // word spreads slowly in this fleet
+		{job.Crash, s / 4, 0, 2 * s},
+		{job.Crash, s / 4, 2 * s, 6 * s}, // word spreads slowly in this fleet
 		{job.Crash, s / 4, 5 * s, 8 * s},
 		{job.Quorum, s / 4, 0, 8 * s},
 	} {
