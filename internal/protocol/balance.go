@@ -15,7 +15,7 @@ func (p *Peer) balance() {
 		return
 	}
 	m.balanced = p.now
-	if p.complete || !p.uplink.ample() && !p.underfed() {
+	if p.complete || !p.uplink.ample() && !p.amongSlow() {
 		return
 	}
 	var strangers []int
@@ -35,8 +35,8 @@ func (p *Peer) balance() {
 	}
 }
 
-// underfed reports whether this peer trails two of its neighbours, though its downlink has room.
-func (p *Peer) underfed() bool {
+// amongSlow reports whether this peer trails two of its neighbours, though its downlink has room.
+func (p *Peer) amongSlow() bool {
 	leads := p.leads()
 	if len(leads) < 2 || leads[len(leads)-2] < farBehind.Seconds() {
 		return false
