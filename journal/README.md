@@ -10,7 +10,8 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [reader-orders](reader-orders.md): a uniform, even order of readers for each piece, with no table
 - [quorum-table](quorum-table.md): how the risk is spent, and how tight the gates are
 - [silent-peers](silent-peers.md): why silence costs the quorum rule three times its floor
-- [claims-at-scale](claims-at-scale.md): what quorums cost in a large fleet
+- [claims-at-scale](claims-at-scale.md): what quorums cost in a large fleet, and a crash for want of threads
+- [wiretap](wiretap.md): how the lab sees that no forgery is relayed
 - [hints](hints.md): how peers guess who is dead
 - [withholders](withholders.md): finding those who sign but never deliver
 - [checksum-rounds](checksum-rounds.md): fewer and shorter rounds after a mismatch

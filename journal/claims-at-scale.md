@@ -23,9 +23,22 @@ These went in together, so we know their sum and not their parts.
 ## Wrong guess
 That signatures were the cost, as the design warned. They were a fifth. The larger part was our own loop, whose bound had been reasoned out for a night with few convictions.
 
-## An exit that we have not explained
-In one run of `65ce0c8`, on another machine, 263 of the 500 honest peers exited with status 2. Their logs were not kept. Two whole runs before and after it held, and so far no run of the first 20 s, where the
-convictions come, has shown it again. Reading the path of a conviction found no panic.
+## The machine ran out of threads
+In one run of `65ce0c8`, 263 of the 500 honest peers exited with status 2, and their logs were not kept. Two whole runs on our own machine held, and peaked at 8,000 threads.
+So we repeated it on fresh 32-core machines, keeping the logs and counting threads. All runs but one were stopped at 35 s, by when the convictions have come.
 
-One guess is that the machine ran out of threads: each conviction wrote its evidence on a goroutine of its own, hundreds at once, and a write that blocks takes a thread. Those writes now go one at a time. But our machine
-peaked at 8,000 threads before the change and 6,700 after, of 32,768, so this is a guess and not a fix. The next step is to repeat the scenario on fresh machines, keeping the logs.
+| Code | Runs | With exits | Peak threads, of the 32,768 that `pid_max` allows |
+|---|--:|---|---|
+| `65ce0c8` | 7 | 3, of 169, 157 and 167 honest peers | about 32,680 in those; 6,600 to 7,000 in the rest |
+| evidence filed one dossier at a time | 9 | 0 | 6,300 to 6,400 |
+
+In the run whose stacks we read, 268 processes, liars among them, had died of `pthread_create failed`. Between them they had 26,845 goroutines inside one call: `os.Rename`, under `renameio.WriteFile`.
+
+Colluders sign the same root, so one refutation convicts hundreds, and each conviction filed its evidence on a goroutine of its own. Each found the job's file missing, and set out to write it. `renameio` begins
+with a trial rename from `$TMPDIR`, and Linux lets one rename between folders proceed at a time on a file system, which here all 800 peers shared. While the first writer queued, the file stayed missing and the rest
+joined the queue; and Go gives each blocked call a thread. A peer alone on its machine would have had 300 threads at worst, and lived.
+
+Dossiers are now filed one at a time, which the table measures, and the trial rename is gone too. `TestConvictionsDoNotTakeAThreadEach` makes every write block, and fails without the lock.
+
+We first looked for a panic, since Go's status for one is 2, and found none; nor did the race detector, in three runs of 120 peers with 45 colluders. Threads had been our guess, and we
+doubted it because a run that holds shows no sign of coming close: the queue either forms or does not.

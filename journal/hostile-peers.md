@@ -105,8 +105,8 @@ have 4,000 to 9,000, the one on 8 finished with 55,214, and I take most of them 
 
 An honest quorum night of 80 peers took 16.3 and 16.2 s without these, and 16.1 and 16.5 s with them.
 
-The margin is thin, and liars can use it up: the victim of `surround` is sent some 2,000 handshakes, and nothing stops a peer from being sent bytes. The lab cannot see
-inside TLS, so it does not check that no honest peer relays a forgery. The simulator does, in smaller fleets.
+The margin is thin, and liars can use it up: the victim of `surround` is sent some 2,000 handshakes, and nothing stops a peer from being sent bytes. In those runs the lab
+could not see inside TLS; [wiretap.md](wiretap.md) has later ones, which check that no honest peer relays a forgery.
 
 A side finding. A trial change, since dropped, turned seed 174 into a night where two peers left 3 s after the last farewell, on links with a round trip of 3.1 s, and the other four waited for it
 for ever, their copies complete. Staying a round trip longer mended the seed, but not slower links; [leaving.md](leaving.md) has what did.

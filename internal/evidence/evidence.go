@@ -46,7 +46,8 @@ func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, er
 	if _, err := os.Stat(filepath.Join(dir, jobFile)); err != nil {
 		spec, err := json.Marshal(j.Spec)
 		if err == nil {
-			err = renameio.WriteFile(filepath.Join(dir, jobFile), spec, 0o644)
+			// Left to choose a folder, renameio tries a rename out of $TMPDIR, under a lock on the whole file system.
+			err = renameio.WriteFile(filepath.Join(dir, jobFile), spec, 0o644, renameio.WithTempDir(dir))
 		}
 		if err != nil {
 			return "", err
