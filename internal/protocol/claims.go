@@ -174,7 +174,7 @@ func (p *Peer) withinQuota(signer int) bool {
 func (p *Peer) review(i int) {
 	if p.job.Rule.Signed() {
 		s := &p.signer
-		if !s.settled.Has(i) {
+		if !s.settled.Has(i) && p.nearQuorum(i) {
 			if root, ok := p.ledger.Settled(i); ok {
 				s.settled.Add(i)
 				p.learn(i, root)
@@ -190,6 +190,18 @@ func (p *Peer) review(i int) {
 		p.noticeRivals(i, f)
 	}
 	p.refresh(i)
+}
+
+// nearQuorum reports whether a piece has claims enough to be worth the search for a
+// quorum. With fewer, convicts alone would have to crowd its order as they hardly
+// ever do, yet each conviction would have that order walked again.
+func (p *Peer) nearQuorum(i int) bool {
+	for _, t := range p.ledger.Tallies(i) {
+		if n := len(t.Signers); 4*n >= p.ledger.Table.Quiet() || n+p.ledger.Convicts() > p.job.Liars {
+			return true
+		}
+	}
+	return false
 }
 
 // reviewDepth is review for a piece that its file's checksum will settle.
