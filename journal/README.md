@@ -41,6 +41,7 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 **Testing**
 - [simulator](simulator.md): its design, and the bugs that it found
 - [hostile-peers](hostile-peers.md): the attacks that worked, and the worst that still does
+- [fuzzing](fuzzing.md): making ten minutes of it mean something
 - [lab](lab.md): shaping real processes' traffic without root
 - [vault-meter](vault-meter.md): the stand-in vault
 - [audit](audit.md): the promises, checked from outside

@@ -22,7 +22,11 @@ With one peer a minute late and two regions, these many nights of ten left a pee
 | 3, 5 and 8 | 3.5 s and 5 s | 10 each | 0 |
 
 A pulse now says whether its sender has every farewell. My first test of this had no late peer, and passed without the fix:
-when all finish together, all wait together. What is left cannot be mended: a peer with no link at all in the last three seconds misses the end.
+when all finish together, all wait together.
+
+Of 20,908 nights picked for slow links or a wrong hash, seed 5250710 still failed. A peer lost power before its farewell was out, came back with
+all of them on its disk, and left while its first dial was being answered. It now waits for such dials. What is left: a peer that nobody
+has a link to, or is dialling, misses the end, and serves until it is stopped.
 
 **The simulator got stricter.** A peer that has failed must now learn that the fleet has, nobody may leave before all have a verdict,
 and peers leave on nights with a wrong hash *and* faults, which were not drawn before.

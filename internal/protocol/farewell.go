@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"mete/internal/ledger"
 	"mete/internal/wire"
@@ -64,11 +65,18 @@ func (p *Peer) farewell() {
 		if n.allDoneAt == never {
 			n.allDoneAt = p.now
 		}
-		lacksOne := func(l *link) bool { return !p.mesh.contacts[l.peer].parting }
-		if p.now-n.allDoneAt < farewellDelay || slices.ContainsFunc(p.mesh.links, lacksOne) {
+		if earliest := n.allDoneAt + farewellDelay; p.now < earliest || p.mayBeNeeded(earliest) {
 			return
 		}
 	}
 	n.fleetDone = true
 	p.emit(FleetDone{})
+}
+
+// mayBeNeeded reports whether a neighbour may lack a farewell, or a peer that is
+// being dialled. Only dials from before a moment count, as there can always be more.
+func (p *Peer) mayBeNeeded(before time.Duration) bool {
+	return slices.ContainsFunc(p.mesh.contacts, func(c contact) bool {
+		return !c.parting && (c.in != nil || c.out != nil || c.dialing && c.dialed < before)
+	})
 }
