@@ -203,6 +203,9 @@ func (p *Peer) attend(d duty) (keep bool, obstacle string) {
 	case !p.readable(i):
 		return true, ""
 	case (!wantsClaim || s.sure.Has(i)) && p.onItsWay(i):
+		if !p.hints.cutOff && !d.spare {
+			p.pulls.overdue.Add(i) // the offer may be from abroad, and its region counts on this peer
+		}
 		return true, ""
 	case p.job.Rule != job.Direct && !p.permits(i, f, d.rank, chunks):
 		return true, ""
