@@ -22,10 +22,14 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/bits"
+	"os"
 	"path/filepath"
 	"sync"
 
 	"mete/internal/dataset"
+
+	"mete/internal/x"
 )
 
 // A Piece is what the store records about a piece that it holds.
@@ -57,6 +61,8 @@ type Store struct {
 
 	mu      sync.Mutex // never held during I/O
 	pieces  []pieceState
+	writes  int
+	ages    [20]int
 	changed []int  // pieces whose state the journal lacks
 	records []byte // frames that the journal lacks
 	reads   int64
@@ -72,6 +78,7 @@ type pieceState struct {
 	// version changes with the piece's bytes, so that Sync can tell whether
 	// those that it synced are still the ones in place.
 	version uint32
+	nth     int
 	held    bool // the bytes are in place
 	writing bool
 	settled bool
@@ -125,7 +132,8 @@ func (s *Store) WritePiece(p Piece, data []byte) error {
 		s.set(p.Index, pieceState{})
 		return explain(err)
 	}
-	s.set(p.Index, pieceState{root: p.Root, settled: s.pieces[p.Index].settled, held: true})
+	s.set(p.Index, pieceState{root: p.Root, settled: s.pieces[p.Index].settled, held: true, nth: s.writes})
+	s.writes++
 	return nil
 }
 
@@ -160,10 +168,17 @@ func (s *Store) write(at dataset.Piece, data []byte) error {
 		return err
 	}
 	defer s.files.release(h)
-	if _, err := h.WriteAt(data, at.Offset); err != nil {
+	if x.WriteInTurn {
+		h.writing.Lock()
+	}
+	_, err = h.WriteAt(data, at.Offset)
+	if x.WriteInTurn {
+		h.writing.Unlock()
+	}
+	if err != nil {
 		return err
 	}
-	if at.Size >= writeBackBytes {
+	if at.Size >= writeBackBytes && !x.NoWriteBack {
 		h.Advise(WriteBack, at.Offset, int64(at.Size))
 	}
 	s.files.changed(at.File)
@@ -222,6 +237,15 @@ func (s *Store) shrunk(file int, size int64) {
 // produce the bytes, the error wraps ErrLost.
 func (s *Store) ReadPiece(piece int, buf []byte) error {
 	at := s.layout.Piece(piece)
+	if x.Recent {
+		s.mu.Lock()
+		age := s.writes - s.pieces[piece].nth
+		s.ages[bits.Len(uint(age))]++
+		if s.ages[0]++; s.ages[0]%2000 == 0 {
+			fmt.Fprintln(os.Stderr, "reads by log2 of the pieces written since", s.ages[1:])
+		}
+		s.mu.Unlock()
+	}
 	if len(buf) < at.Size {
 		return fmt.Errorf("piece %d has %d bytes, not %d", piece, at.Size, len(buf))
 	}
