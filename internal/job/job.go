@@ -13,8 +13,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/merkle"
 	"mete/internal/wire"
-
-	"mete/internal/x"
 )
 
 // Version changes whenever peers of two builds could misread each other.
@@ -135,9 +133,6 @@ func pieceChunks(s Spec) int {
 	peers, chunk := int64(s.Peers), int64(s.ChunkSize)
 	size := max(bytes/(peers*perPeer), min(smallPiece, bytes/(peers*quorumPiecesPerPeer)))
 	size = min(size, max(largePiece, bytes/manyPieces), hugePiece)
-	if x.BigPieces {
-		size *= 4
-	}
 	return int(min(max((size+chunk-1)/chunk, 1), wire.MaxLeaves))
 }
 

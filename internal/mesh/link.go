@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"mete/internal/wire"
-
-	"mete/internal/x"
 )
 
 const (
@@ -106,9 +104,6 @@ func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 	l := &Link{ID: m.lastID.Add(1), Peer: peer, Dialed: dialed, mesh: m, socket: s, secure: secure, wake: make(chan struct{}, 1)}
 	in := &paced{socket: s}
 	s.in, s.born = bufio.NewReaderSize(in, min(max(2*m.cfg.PieceSize, 32<<10), batchSize)), time.Now()
-	if x.WholeReads {
-		s.in = bufio.NewReaderSize(in, 3*batchSize)
-	}
 	m.beat.add(l)
 	defer m.beat.remove(l)
 	defer context.AfterFunc(m.ctx, func() { s.Close() })()
@@ -175,7 +170,7 @@ func (l *Link) next(out []byte, pieces []queuedPiece) ([]byte, []queuedPiece, bo
 
 func (l *Link) read() {
 	handler := l.mesh.cfg.Handler
-	frames := frameReader{from: l.secure, limit: max(wire.MaxControl, l.mesh.cfg.PieceSize+64), trickle: func() { handler.Trickle(l) }, due: &l.socket.due}
+	frames := frameReader{from: l.secure, limit: max(wire.MaxControl, l.mesh.cfg.PieceSize+64), trickle: func() { handler.Trickle(l) }}
 	for {
 		body, err := frames.next()
 		if err != nil {
@@ -195,7 +190,6 @@ type frameReader struct {
 	limit   int
 	trickle func() // called about once a second while a frame is coming in
 	buf     []byte
-	due     *int
 	one     [1]byte
 }
 
@@ -215,9 +209,7 @@ func (r *frameReader) next() ([]byte, error) {
 	r.buf = slices.Grow(r.buf[:0], int(size))[:size]
 	var since time.Time
 	for got := 0; got < len(r.buf); {
-		*r.due = len(r.buf) - got
 		n, err := r.from.Read(r.buf[got:])
-		*r.due = 0
 		if got += n; got == len(r.buf) {
 			break
 		}

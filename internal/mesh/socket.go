@@ -8,21 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
-
-	"mete/internal/x"
 )
 
 // A socket lies under TLS. It gathers records, which hold 16 KiB at most, into
 // fewer system calls, and keeps to the operator's limits.
 type socket struct {
 	net.Conn
-	raw       rawSocket
-	mesh      *Mesh
-	born      time.Time
-	due, mark int
-	in        *bufio.Reader // nil until the handshake is over, so that strangers cost little
+	raw  rawSocket
+	mesh *Mesh
+	born time.Time
+	in   *bufio.Reader // nil until the handshake is over, so that strangers cost little
 
 	received, sent atomic.Int64 // since the beat last looked
 
@@ -73,22 +69,6 @@ func (p *paced) Read(b []byte) (n int, err error) {
 	if n == 0 {
 		p.round.leave()
 		p.round = nil
-		if mark := max(min(p.due-17<<10, len(b)), 1); x.WholeReads && mark != p.mark {
-			p.mark = mark
-			p.raw.set(1, 18, mark)
-		}
-		if x.WholeReads && p.mark > 1 && p.drained {
-			first := true
-			p.raw.conn.Read(func(fd uintptr) bool {
-				ready := !first
-				if first {
-					got, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
-					ready = got >= p.mark
-				}
-				first = false
-				return ready
-			})
-		}
 		n, err = p.Conn.Read(b)
 	}
 	p.drained = n < len(b)
@@ -111,7 +91,7 @@ func (s *socket) Write(b []byte) (int, error) {
 		return s.Conn.Write(b)
 	}
 	s.out = append(s.out, b...)
-	if len(s.out) < batchSize || x.WholeWrites && len(s.out) < 4*batchSize {
+	if len(s.out) < batchSize {
 		return len(b), nil
 	}
 	return len(b), s.flush()

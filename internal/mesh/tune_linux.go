@@ -5,8 +5,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"mete/internal/x"
 )
 
 // A rawSocket is the descriptor under a connection, if it has one of its own.
@@ -21,9 +19,6 @@ func tune(conn net.Conn) (r rawSocket) {
 	r.control(func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") })
 	// Pieces wait in our queue, not the kernel's, so that requests can overtake them.
 	r.set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchSize)
-	if x.NotSent {
-		r.set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 4*batchSize)
-	}
 	return r
 }
 

@@ -14,8 +14,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
-
-	"mete/internal/x"
 )
 
 const (
@@ -56,9 +54,6 @@ func newHTTP(u *url.URL, o Options) (*httpSource, error) {
 // tune fits a transport to range reads.
 func tune(t *http.Transport) {
 	t.DisableCompression = true // ranges and sizes are those of the stored bytes
-	if x.VaultBuffer {
-		t.ReadBufferSize = 128 << 10
-	}
 	t.MaxIdleConnsPerHost = keptConnections
 	t.MaxResponseHeaderBytes = maxHeaderBytes
 	// Under HTTP/2 all reads would share one connection, and its fate.

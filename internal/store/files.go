@@ -54,7 +54,6 @@ type fileState struct {
 // A handle is an open data file. It is closed when its last user releases it.
 type handle struct {
 	File
-	writing  sync.Mutex
 	writable bool // and so not shared
 	shared   bool // hard-linked to another version of the dataset
 	users    int  // guarded by files.mu; the table counts as one

@@ -4,13 +4,10 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"mete/internal/x"
 )
 
 // OS is the machine's own filesystem.
@@ -25,29 +22,7 @@ func (osFS) OpenFile(name string, flag int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if x.Direct && filepath.Base(name) == stageName {
-		if d, err := os.OpenFile(name, flag|unix.O_DIRECT, 0); err == nil {
-			return directFile{osFile{f}, d}, nil
-		}
-	}
 	return osFile{f}, nil
-}
-
-func (f osFile) ReadAt(b []byte, off int64) (n int, err error) {
-	if !x.Map || len(b) < 128<<10 {
-		return f.File.ReadAt(b, off)
-	}
-	err = f.call("map", func(fd int) error {
-		skip := off % 4096
-		m, err := unix.Mmap(fd, off-skip, len(b)+int(skip), unix.PROT_READ, unix.MAP_SHARED)
-		if err != nil {
-			return err
-		}
-		unix.Madvise(m, unix.MADV_SEQUENTIAL)
-		n = copy(b, m[skip:])
-		return unix.Munmap(m)
-	})
-	return n, err
 }
 
 func (osFS) Stat(name string) (Info, error) {

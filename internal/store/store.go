@@ -22,14 +22,10 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math/bits"
-	"os"
 	"path/filepath"
 	"sync"
 
 	"mete/internal/dataset"
-
-	"mete/internal/x"
 )
 
 // A Piece is what the store records about a piece that it holds.
@@ -61,8 +57,6 @@ type Store struct {
 
 	mu      sync.Mutex // never held during I/O
 	pieces  []pieceState
-	writes  int
-	ages    [20]int
 	changed []int  // pieces whose state the journal lacks
 	records []byte // frames that the journal lacks
 	reads   int64
@@ -78,7 +72,6 @@ type pieceState struct {
 	// version changes with the piece's bytes, so that Sync can tell whether
 	// those that it synced are still the ones in place.
 	version uint32
-	nth     int
 	held    bool // the bytes are in place
 	writing bool
 	settled bool
@@ -132,8 +125,7 @@ func (s *Store) WritePiece(p Piece, data []byte) error {
 		s.set(p.Index, pieceState{})
 		return explain(err)
 	}
-	s.set(p.Index, pieceState{root: p.Root, settled: s.pieces[p.Index].settled, held: true, nth: s.writes})
-	s.writes++
+	s.set(p.Index, pieceState{root: p.Root, settled: s.pieces[p.Index].settled, held: true})
 	return nil
 }
 
@@ -168,17 +160,10 @@ func (s *Store) write(at dataset.Piece, data []byte) error {
 		return err
 	}
 	defer s.files.release(h)
-	if x.WriteInTurn {
-		h.writing.Lock()
-	}
-	_, err = h.WriteAt(data, at.Offset)
-	if x.WriteInTurn {
-		h.writing.Unlock()
-	}
-	if err != nil {
+	if _, err := h.WriteAt(data, at.Offset); err != nil {
 		return err
 	}
-	if at.Size >= writeBackBytes && !x.NoWriteBack {
+	if at.Size >= writeBackBytes {
 		h.Advise(WriteBack, at.Offset, int64(at.Size))
 	}
 	s.files.changed(at.File)
@@ -237,15 +222,6 @@ func (s *Store) shrunk(file int, size int64) {
 // produce the bytes, the error wraps ErrLost.
 func (s *Store) ReadPiece(piece int, buf []byte) error {
 	at := s.layout.Piece(piece)
-	if x.Recent {
-		s.mu.Lock()
-		age := s.writes - s.pieces[piece].nth
-		s.ages[bits.Len(uint(age))]++
-		if s.ages[0]++; s.ages[0]%2000 == 0 {
-			fmt.Fprintln(os.Stderr, "reads by log2 of the pieces written since", s.ages[1:])
-		}
-		s.mu.Unlock()
-	}
 	if len(buf) < at.Size {
 		return fmt.Errorf("piece %d has %d bytes, not %d", piece, at.Size, len(buf))
 	}
