@@ -113,7 +113,7 @@ func (b *beat) keep(ctx context.Context) {
 		}
 		now := time.Since(epoch)
 		if now/rebeatEvery > chosen/rebeatEvery {
-			period, chosen = nextPeriod(period, b.flows(), now-chosen), now
+			period, chosen = nextPeriod(period, b.measure(now-chosen), now-chosen), now
 		}
 		step := period
 		if period == 0 {
@@ -126,11 +126,14 @@ func (b *beat) keep(ctx context.Context) {
 	}
 }
 
-func (b *beat) flows() (moved []int64) {
+// measure returns what each flow has moved since the last call, and fits each link's writes to that.
+func (b *beat) measure(elapsed time.Duration) (moved []int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for l := range b.links {
-		moved = append(moved, l.socket.received.Swap(0), l.socket.sent.Swap(0))
+		sent := l.socket.sent.Swap(0)
+		l.socket.setBurst(burstFor(sent, elapsed))
+		moved = append(moved, l.socket.received.Swap(0), sent)
 	}
 	return moved
 }

@@ -123,32 +123,39 @@ func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 }
 
 func (l *Link) write() {
-	var out []byte
 	var pieces []queuedPiece
 	for range l.wake {
-		for {
+		for idle := false; !idle; {
 			var closing bool
-			out, pieces, closing = l.next(out[:0], pieces[:0])
-			for _, p := range pieces {
-				start := len(out)
-				out = wire.AppendPieceHead(out, p.index, p.check, p.size)
-				out = slices.Grow(out, p.size)[:len(out)+p.size]
-				if !l.mesh.cfg.Handler.ReadPiece(p.index, out[len(out)-p.size:]) {
-					out = wire.AppendFrame(out[:start], &wire.Lost{Piece: p.index})
-				}
+			var err error
+			out := plaintexts.Get().(*[]byte)
+			*out, pieces, closing = l.next((*out)[:0], pieces[:0])
+			*out = l.appendPieces(*out, pieces)
+			if idle = len(*out) == 0; !idle {
+				err = l.socket.gather(func() error {
+					_, err := l.secure.Write(*out)
+					return err
+				})
 			}
-			if len(out) == 0 && !closing {
-				break
-			}
-			err := l.socket.gather(func() error {
-				_, err := l.secure.Write(out)
-				return err
-			})
+			plaintexts.Put(out)
 			if err != nil || closing {
 				return
 			}
 		}
 	}
+}
+
+// appendPieces reads each piece from disk straight into its frame.
+func (l *Link) appendPieces(out []byte, pieces []queuedPiece) []byte {
+	for _, p := range pieces {
+		start := len(out)
+		out = wire.AppendPieceHead(out, p.index, p.check, p.size)
+		out = slices.Grow(out, p.size)[:len(out)+p.size]
+		if !l.mesh.cfg.Handler.ReadPiece(p.index, out[len(out)-p.size:]) {
+			out = wire.AppendFrame(out[:start], &wire.Lost{Piece: p.index})
+		}
+	}
+	return out
 }
 
 // next takes all the queued messages, and a batch of the queued pieces.

@@ -21,14 +21,35 @@ type socket struct {
 	in   *bufio.Reader // nil until the handshake is over, so that strangers cost little
 
 	received, sent atomic.Int64 // since the beat last looked
+	burst          atomic.Int64 // see burstFor
 
-	mu     sync.Mutex // TLS may also write while it reads
-	corked bool
-	out    []byte
+	mu  sync.Mutex // TLS may also write while it reads
+	out *[]byte    // what has been gathered; nil outside gather
+}
+
+// Buffers for sending are shared among links, so they stay in the processor's cache.
+var plaintexts, ciphertexts = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+
+func newBuffer() any { return new([]byte) }
+
+// burstFor returns how much to hand the kernel at once, on a link that has just
+// sent so much. Long writes are cheaper, but requests queue behind them.
+func burstFor(sent int64, elapsed time.Duration) int {
+	const delay = 25 * time.Millisecond
+	batches := float64(sent) / elapsed.Seconds() * delay.Seconds() / batchSize
+	return int(min(max(batches, 1), 4)) * batchSize
+}
+
+func (s *socket) setBurst(bytes int) {
+	if s.burst.Swap(int64(bytes)) != int64(bytes) {
+		s.raw.limitUnsent(bytes)
+	}
 }
 
 func (m *Mesh) newSocket(conn net.Conn) *socket {
-	return &socket{Conn: conn, raw: tune(conn), mesh: m}
+	s := &socket{Conn: conn, raw: tune(conn), mesh: m}
+	s.burst.Store(batchSize)
+	return s
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -87,11 +108,11 @@ func (p *paced) follow() bool {
 func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.corked {
+	if s.out == nil {
 		return s.Conn.Write(b)
 	}
-	s.out = append(s.out, b...)
-	if len(s.out) < batchSize {
+	*s.out = append(*s.out, b...)
+	if len(*s.out) < int(s.burst.Load()) {
 		return len(b), nil
 	}
 	return len(b), s.flush()
@@ -99,22 +120,25 @@ func (s *socket) Write(b []byte) (int, error) {
 
 // gather sends all that write produces in as few calls as it can.
 func (s *socket) gather(write func() error) error {
+	out := ciphertexts.Get().(*[]byte)
+	defer ciphertexts.Put(out)
+	*out = (*out)[:0]
 	s.mu.Lock()
-	s.corked = true
+	s.out = out
 	s.mu.Unlock()
 	err := write()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.corked = false
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.flush()
 	}
-	return s.flush()
+	s.out = nil
+	return err
 }
 
 func (s *socket) flush() error {
-	out := s.out
-	s.out = s.out[:0]
+	out := *s.out
+	*s.out = out[:0]
 	if err := wait(s.mesh.ctx, s.mesh.upload, len(out)); err != nil || len(out) == 0 {
 		return err
 	}

@@ -17,10 +17,12 @@ func tune(conn net.Conn) (r rawSocket) {
 	}
 	// The protocol's windows keep queues short already, and thin uplinks did worse under BBR.
 	r.control(func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") })
-	// Pieces wait in our queue, not the kernel's, so that requests can overtake them.
-	r.set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchSize)
+	r.limitUnsent(batchSize)
 	return r
 }
+
+// limitUnsent has pieces wait in our queue, not the kernel's, so that requests can overtake them.
+func (r rawSocket) limitUnsent(bytes int) { r.set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) }
 
 // control runs f, unless there is no descriptor or it has been closed.
 func (r rawSocket) control(f func(fd int)) {

@@ -12,3 +12,5 @@ func tune(net.Conn) rawSocket { return rawSocket{} }
 func (rawSocket) muffle(bool) bool { return false }
 
 func (rawSocket) readReady([]byte) (int, bool) { return 0, false }
+
+func (rawSocket) limitUnsent(int) {}

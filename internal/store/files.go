@@ -57,6 +57,16 @@ type handle struct {
 	writable bool // and so not shared
 	shared   bool // hard-linked to another version of the dataset
 	users    int  // guarded by files.mu; the table counts as one
+
+	writing sync.Mutex
+}
+
+// WriteAt takes turns. The kernel lets one writer into a file at a time anyway,
+// but has the others spin, and each of them keeps a thread.
+func (h *handle) WriteAt(data []byte, offset int64) (int, error) {
+	h.writing.Lock()
+	defer h.writing.Unlock()
+	return h.File.WriteAt(data, offset)
 }
 
 func singleFile(l *dataset.Layout) bool {
