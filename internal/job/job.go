@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,6 +18,13 @@ import (
 
 // Version changes whenever peers of two builds could misread each other.
 const Version = "mete/2"
+
+// OfAnotherVersion reports whether a job's String came from a build that this one
+// could misread. The job's name does not always show that.
+func OfAnotherVersion(about string) bool {
+	version, _, _ := strings.Cut(about, " ")
+	return version != "" && version != Version
+}
 
 // version is the oldest that runs this job alike. Jobs are named by it, so that
 // the records and the evidence that an earlier build left stay good.
@@ -177,6 +185,6 @@ func (j *Job) String() string {
 	}
 	summed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Checksum.Known() })
 	return fmt.Sprintf("%s job=%x rule=%s faulty=%d liars=%d risk=%g roster=%x files=%d bytes=%d version=%x checksums=%t chunk=%d piece=%d seed=%q",
-		j.version(), j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
+		Version, j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
 		versions.Sum(nil)[:4], summed, j.ChunkSize, j.Layout.PieceSize(), j.Seed)
 }

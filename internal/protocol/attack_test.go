@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -275,5 +276,69 @@ func TestJunkClaimsDoNotMakeAPeerThinkItIsLate(t *testing.T) {
 	r.run(2*settleIn, func() { r.allAlive(l) })
 	if _, kept := r.ledger.Signed(1); kept != 64 || !r.reader.started || r.reader.late {
 		t.Errorf("after %d junk claims from one peer: started is %t, late is %t", kept, r.reader.started, r.reader.late)
+	}
+}
+
+// The liars sign the truth in their turn, and then junk that nobody can prove false.
+// Most pieces then lean on one of them, though this peer lacks only one.
+func TestLiarsThatAreCaughtOutDoNotOpenTheGate(t *testing.T) {
+	const peers, liars, pieces = 64, 24, 1024
+	r := newRig(t, job.Checksum, peers, pieces, nil)
+	r.expectMismatch(&r.files.list[0])
+	l, withheld := r.join(1), 0
+	for r.readerOf(withheld, peers-1) != 0 && r.readerOf(withheld, peers-2) != 0 {
+		withheld++
+	}
+	signed := make([][]wire.Claim, peers)
+	for i := range pieces {
+		for rank := range 2 {
+			if signer := r.readerOf(i, rank); i != withheld {
+				signed[signer] = append(signed[signer], wire.Claim{Piece: i, Root: r.job.Root(i, r.piece(i))})
+			}
+		}
+	}
+	for signer := 1; signer < peers; signer++ {
+		r.relay(l, signer, signed[signer]...)
+	}
+	r.offerAll(l)
+	r.run(6*time.Second, func() { r.serve(l, r.piece); r.allAlive(l) })
+	if lacking := r.gate.lacking.Count(0, pieces); lacking != 1 {
+		t.Fatalf("it lacks %d pieces", lacking)
+	}
+	for liar := 1; liar <= liars; liar++ {
+		known := r.reads[slices.IndexFunc(r.reads, func(i int) bool { return r.ledger.ClaimBy(i, liar) == nil })]
+		r.relay(l, liar, wire.Claim{Piece: known, Root: dataset.Hash{byte(liar)}})
+	}
+	r.run(10*r.cfg.Patience, func() { r.allAlive(l) })
+
+	// Had it lacked all those pieces, only so many ranks would have been open.
+	open := r.gateFor(2).Ranks(r.signer.shaky.Count(0, pieces))
+	if most := int(r.credit())/2 + open*pieces/peers; len(r.reads) > most {
+		t.Errorf("it read %d pieces of %d, where its credit and %d ranks come to %d", len(r.reads), pieces, open, most)
+	}
+}
+
+func TestAWildClockCannotKeepTheDeadAlive(t *testing.T) {
+	r := newRig(t, job.Seal, 8, 64, nil)
+	l := r.join(1)
+	for _, clock := range []int64{math.MaxInt64 / 1000, -math.MaxInt64 / 2000} {
+		r.say(l, &wire.Pulse{Clock: clock, Ages: make([]byte, 8)})
+	}
+	r.step(LinkDown{l})
+	if r.run(2*r.cfg.Patience, nil); r.silentFor(2) < r.cfg.Patience {
+		t.Errorf("peer 2 counts as heard of until %v", r.hints.heard[2])
+	}
+}
+
+func TestOneOfferEarnsOneReceiptAtMost(t *testing.T) {
+	r := newRig(t, job.Quorum, 8, 64, nil)
+	l := r.join(1)
+	r.run(3*time.Second, func() { r.allAlive(l) })
+	r.say(l, &wire.Pulse{Thin: true})
+	r.heard(l)
+	held := wire.Run{From: r.reads[0], To: r.reads[0] + 1}
+	r.say(l, &wire.Have{Fresh: true, Runs: slices.Repeat([]wire.Run{held}, wire.MaxRuns)})
+	if n := len(r.heard(l)); n > 1 {
+		t.Errorf("it answers with %d messages", n)
 	}
 }

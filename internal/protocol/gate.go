@@ -21,6 +21,8 @@ type gate struct {
 	byClass map[int]*quorum.Gate // made when first needed
 	// ranks is how many ranks are open, for each class that some file is in.
 	ranks map[int]int
+	// shaky is the same for the pieces that are only shaky, as if those lacked too.
+	shaky map[int]int
 	// shallow is the same by depth, for the pieces that fall short even of that. See openRanks.
 	shallow []int
 	credit  Credit
@@ -40,19 +42,31 @@ func (f *file) class() int {
 
 // updateGate reports whether the open ranks have changed.
 func (p *Peer) updateGate() bool {
-	lacking := map[int]int{}
+	g := &p.gate
+	ranks, shallow := p.ranksFor(g.lacking), p.shallowRanks()
+	changed := !maps.Equal(ranks, g.ranks) || !slices.Equal(shallow, g.shallow)
+	g.ranks, g.shaky, g.shallow = ranks, ranks, shallow
+	if p.files.deepest > 1 {
+		either := slices.Clone(g.lacking)
+		for w, word := range p.signer.shaky {
+			either[w] |= word
+		}
+		g.shaky = p.ranksFor(either)
+	}
+	return changed
+}
+
+// ranksFor returns how many ranks are open, by class, to a peer that lacks these pieces.
+func (p *Peer) ranksFor(lacking bitset.Set) map[int]int {
+	byClass := map[int]int{}
 	for n := range p.files.list {
 		f := &p.files.list[n]
-		lacking[f.class()] += p.gate.lacking.Count(f.first, f.end)
+		byClass[f.class()] += lacking.Count(f.first, f.end)
 	}
-	ranks := map[int]int{}
-	for class, n := range lacking {
-		ranks[class] = p.gateFor(class).Ranks(n)
+	for class, n := range byClass {
+		byClass[class] = p.gateFor(class).Ranks(n)
 	}
-	shallow := p.shallowRanks()
-	changed := !maps.Equal(ranks, p.gate.ranks) || !slices.Equal(shallow, p.gate.shallow)
-	p.gate.ranks, p.gate.shallow = ranks, shallow
-	return changed
+	return byClass
 }
 
 // openRanks is how many ranks of a piece's order may read it.
@@ -61,6 +75,9 @@ func (p *Peer) updateGate() bool {
 // others don't yet owe, so its gate may be shut to a read that they are waiting
 // for. In a long stall it therefore also reads what a shallower peer would.
 func (p *Peer) openRanks(i int, f *file) int {
+	if p.signer.shaky.Has(i) && !p.gate.lacking.Has(i) {
+		return p.gate.shaky[f.class()]
+	}
 	open := p.gate.ranks[f.class()]
 	for depth := p.shortOf(i); depth < min(f.depth, len(p.gate.shallow)); depth++ {
 		open = max(open, p.gate.shallow[depth])

@@ -238,7 +238,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 
 	// Date the news from when it was sent. Were time on the way not counted,
 	// word of a dead peer could circle for ever without ageing.
-	sent := p.now - (l.gap - l.leastGap) - max(ageUnit, l.flow.roundTrip/2)
+	sent := min(p.now-(l.gap-l.leastGap), p.now) - max(ageUnit, l.flow.roundTrip/2) // a wild clock overflows
 	heard := p.hints.heard
 	heard[l.peer] = max(heard[l.peer], sent)
 	for peer, age := range m.Ages {

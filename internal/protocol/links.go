@@ -380,7 +380,7 @@ func (p *Peer) linkUp(e LinkUp) {
 // greet handles the first message on a link, and answers with all that this peer has.
 func (p *Peer) greet(l *link, m wire.Message) {
 	hello, ok := m.(*wire.Hello)
-	if !ok || hello.Job != p.job.ID {
+	if !ok || hello.Job != p.job.ID || job.OfAnotherVersion(hello.About) {
 		if c := &p.mesh.contacts[l.peer]; ok && !c.stranger {
 			c.stranger = true
 			p.emit(Stranger{l.peer, hello.About})

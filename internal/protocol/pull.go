@@ -50,7 +50,7 @@ func (p *Peer) onHave(l *link, m *wire.Have) bool {
 		l.have.AddRange(r.From, r.To)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
-			if i := r.From; l.thin && l.distance != far && r.To == i+1 && p.pieces.held.Has(i) {
+			if i := r.From; l.thin && l.distance != far && len(m.Runs) == 1 && r.To == i+1 && p.pieces.held.Has(i) {
 				p.carry(l, i)
 			}
 		} else {

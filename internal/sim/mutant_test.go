@@ -105,6 +105,8 @@ var mutants = []mutant{
 		"node.TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay", "saved, want"},
 	{"a request sent after it was called off", "source/reader.go", " || d.wanted.Err() != nil {", " {",
 		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
+	{"shaky pieces pass the gate uncounted", "protocol/gate.go", "g.shaky = p.ranksFor(either)", "g.shaky = ranks",
+		"protocol.TestLiarsThatAreCaughtOutDoNotOpenTheGate", "where its credit"},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
 		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
 }
