@@ -10,6 +10,7 @@
 //	plan.go     which pieces and victims the allies pick
 //	starve.go   wasting the time of others
 //	flood.go    wasting their memory, processors and reads
+//	guise.go    misstating its own links, progress and clock
 //	sockets.go  attacks below the protocol, which only the lab can stage
 package hostile
 
@@ -56,9 +57,11 @@ var behaviours = []behaviour{
 	{"flood-links", "dials, promises and hangs up, over and over", floodLinks},
 }
 
-// Names lists the behaviours that Wrap knows, but for Mixed.
-func Names() (names []string) {
-	for _, b := range behaviours {
+// Names lists the behaviours that Wrap knows, but for Mixed and the Guises.
+func Names() []string { return names(behaviours) }
+
+func names(list []behaviour) (names []string) {
+	for _, b := range list {
 		names = append(names, b.name)
 	}
 	return names
@@ -71,14 +74,19 @@ func Help() string {
 		fmt.Fprintf(&text, "  %-15s %s\n", b.name, b.about)
 	}
 	fmt.Fprintf(&text, "  %-15s %s\n", Mixed, "two of the above, drawn by each liar for itself")
+	for _, g := range guises {
+		fmt.Fprintf(&text, "  %-15s %s\n", g.name, g.about)
+	}
 	for _, r := range raids {
 		fmt.Fprintf(&text, "  %-15s %s\n", r.name, r.about)
 	}
 	return text.String()
 }
 
+var known = slices.Concat(behaviours, guises)
+
 func find(name string) int {
-	return slices.IndexFunc(behaviours, func(b behaviour) bool { return b.name == name })
+	return slices.IndexFunc(known, func(b behaviour) bool { return b.name == name })
 }
 
 // Wrap turns the honest core that was made from cfg into a liar. allies are the
@@ -94,7 +102,7 @@ func Wrap(names []string, allies []int, cfg protocol.Config, honest protocol.Mac
 			behaviours[draw[0]].adopt(l)
 			behaviours[draw[1]].adopt(l)
 		} else if at := find(name); at >= 0 {
-			behaviours[at].adopt(l)
+			known[at].adopt(l)
 		} else {
 			panic("hostile: no behaviour is called " + name)
 		}

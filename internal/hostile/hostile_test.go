@@ -44,7 +44,7 @@ func holdHonest(c *sim.Config, until time.Duration) {
 // where it could be told, no honest peer convicted, and reads within their bounds.
 func TestHonestPeersOutlastEveryBehaviour(t *testing.T) {
 	caught := []string{"flip-bit", "forge-all", "collude", "one-at-a-time", "single-victim", "equivocate", "accuse"}
-	for n, name := range append(hostile.Names(), hostile.Mixed) {
+	for n, name := range slices.Concat(hostile.Names(), []string{hostile.Mixed}, hostile.Guises()) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for _, rule := range []job.Rule{job.Quorum, job.Checksum, job.Seal} {
@@ -73,7 +73,7 @@ func TestEveryBehaviourLeavesAMarkAndReplays(t *testing.T) {
 		return hostile.Wrap(nil, idle.Liars, cfg, core)
 	}
 	harmless := sim.Run(idle).Fingerprint
-	for _, name := range hostile.Names() {
+	for _, name := range slices.Concat(hostile.Names(), hostile.Guises()) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if first := course(name); first == harmless {

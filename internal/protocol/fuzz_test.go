@@ -87,7 +87,7 @@ func (s *script) move() {
 		s.say(l, &wire.Offer{IDs: []wire.NoteID{id}})
 		s.say(l, m)
 	}
-	switch s.below(14) {
+	switch s.below(15) {
 	case 0, 1:
 		if m, err := wire.Decode(s.take(s.below(128))); err == nil {
 			s.say(l, m)
@@ -134,6 +134,20 @@ func (s *script) move() {
 		note(ledger.NoteAbout(ledger.DoneNote, done.Peer), done)
 	case 13:
 		s.deliverAll(l, i)
+	case 14:
+		s.pose(l, i)
+	}
+}
+
+// pose has a liar say anything of its own state, and entrust a piece. The peer may turn thin too.
+func (s *script) pose(l LinkID, i int) {
+	flag := func() bool { return s.below(2) == 1 }
+	wild := func() int64 { return int64(int8(s.below(256))) << s.below(57) }
+	s.say(l, &wire.Pulse{Clock: wild(), Gap: wild(), LeastGap: wild(), Held: s.below(256) << s.below(24),
+		Finished: flag(), Parting: flag(), Thin: flag(), Ample: flag(), Ages: make([]byte, s.below(2)*fuzzPeers)})
+	s.say(l, &wire.Have{Fresh: flag(), Runs: []wire.Run{{From: i, To: i + 1}}})
+	if s.below(8) == 0 {
+		s.uplink.limit, s.uplink.capacity, s.uplink.cut, s.pulls.peak = 100, 100, s.now, 1e4
 	}
 }
 
@@ -186,6 +200,9 @@ func FuzzStep(f *testing.F) {
 		s.run(2*time.Second, nil)
 		if slices.ContainsFunc(s.notes.done[1+fuzzLiars:], func(d *wire.Done) bool { return d != nil }) {
 			t.Error("believes a farewell that was never signed")
+		}
+		if slices.Max(s.hints.heard) > s.now || len(s.uplink.unsent) > 2*s.pieces.count {
+			t.Errorf("has heard of peers at %v, and has yet to entrust %v", s.hints.heard, s.uplink.unsent)
 		}
 		if samples := len(Samples(s.job, s.cfg.Key)); s.chunkReads > samples+fuzzLiars {
 			t.Errorf("read %d single chunks, for %d samples and %d liars", s.chunkReads, samples, fuzzLiars)

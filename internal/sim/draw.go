@@ -53,6 +53,9 @@ func Draw(seed uint64, fleet int) Config {
 	must(err)
 	d.faulty(&c, stage.Job)
 	d.mishaps(&c)
+	if len(c.Liars) > 0 && seed%8 == 3 {
+		c.Behaviours = append(c.Behaviours, oneOf(d, hostile.Guises()...))
+	}
 	return c
 }
 
