@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # The whole audit of the working tree; see docs/promises.md. It needs Linux, about
-# 30 GB of memory, and leave to make a user namespace, in which it mounts small disks.
-# Its ports are fixed, so run one audit at a time.
-# Usage: cmd/audit/all.sh [FIRST-SEED], a multiple of ten.
+# 30 GB of memory, iproute2, and leave to make a user namespace. In that it mounts small
+# disks, and has a network of its own, so that its ports clash with nothing.
+# Paused peers die if the terminal closes: to leave it running, start it with setsid.
+# Usage: [AT_ONCE=PEERS] cmd/audit/all.sh [FIRST-SEED], a multiple of ten.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 seed=${1:-0}
@@ -10,8 +11,11 @@ work=$(mktemp -d /dev/shm/mete-audit.XXXXXX)
 go build -o "$work/" ./cmd/mete ./cmd/audit
 
 failed=0
-audit() { unshare -Urm "$work/audit" run "$work/mete" "$work/fleets" "$@" || failed=1; }
-audit --seed "$seed" --fleets 200 --at-once 1200
+audit() {
+	PATH=$PATH:/usr/sbin unshare -Urmn sh -c 'ip link set lo up && exec "$@"' - \
+		"$work/audit" run "$work/mete" "$work/fleets" "$@" || failed=1
+}
+audit --seed "$seed" --fleets 200 --at-once "${AT_ONCE:-1200}" --every-fault
 audit --seed $((seed + 1)) --fleets 1 --peers 800 # the checksum rule
 audit --seed $((seed + 4)) --fleets 1 --peers 800 # the crash rule
 

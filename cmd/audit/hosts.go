@@ -16,7 +16,8 @@ import (
 
 // On real machines, which can lose power and whose clocks can jump, one host runs
 // 'audit serve' and is left in peace. Each of the others runs its peer under
-// 'audit watch', which sends what it sees there.
+// 'audit watch', which sends what it sees there. Entries are dated on arrival, by a
+// monotonic clock, and no check looks at the time of day on any host.
 
 func datasetFlags(f *pflag.FlagSet) func() audit.Dataset {
 	chunks := f.Int("chunks", 4000, "the dataset's length")
@@ -82,6 +83,7 @@ func watchCommand() *cobra.Command {
 	dataset := datasetFlags(f)
 	ask := f.Bool("ask", false, "first run the peer alone, to hear what it has kept")
 	lives := f.DurationSlice("kill-after", nil, "kill and restart the peer after each of these `times`")
+	after := f.String("after", "", "a `fault` that came before this run, such as power-cut, for the record to count")
 	f.StringVar(&w.Log, "log", "/dev/stderr", "a `file` for the peer's log")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		w.Name, w.Folder, w.Command, w.Data = args[1], args[2], args[3:], dataset()
@@ -94,6 +96,11 @@ func watchCommand() *cobra.Command {
 		if err := os.MkdirAll(w.Folder, 0o755); err != nil {
 			return err
 		}
+		note := func(fault string) { w.Note(audit.Entry{Peer: w.Name, Kind: audit.Fault, Text: fault}) }
+		if *after != "" {
+			note(*after)
+		}
+		go watchClock(func() { note("clock-jump") })
 		w.Inspect()
 		if *ask {
 			if err := w.LaunchAlone(); err != nil {
@@ -114,6 +121,17 @@ func watchCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// watchClock calls jumped whenever the time of day has been set, either way.
+func watchClock(jumped func()) {
+	for last := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		now := time.Now()
+		if byTheWall := now.Round(0).Sub(last.Round(0)); (byTheWall - now.Sub(last)).Abs() > time.Second {
+			jumped()
+		}
+		last = now
+	}
 }
 
 func post(url string, line []byte) error {

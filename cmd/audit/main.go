@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -33,15 +34,16 @@ type series struct {
 	program, folder       string
 	first                 uint64
 	fleets, peers, atOnce int
-	keep                  bool
+	keep, everyFault      bool
 
 	mu     sync.Mutex
 	failed int
 	counts map[string]int
+	staged coverage
 }
 
 func runCommand() *cobra.Command {
-	s := series{counts: map[string]int{}}
+	s := series{counts: map[string]int{}, staged: coverage{}}
 	cmd := &cobra.Command{
 		Use:   "run PROGRAM FOLDER",
 		Short: "Run fleets under random faults on this machine; those that break a promise stay in FOLDER",
@@ -56,11 +58,21 @@ func runCommand() *cobra.Command {
 	f.IntVar(&s.fleets, "fleets", 200, "how many fleets")
 	f.IntVar(&s.peers, "peers", 0, "the size of each (default 4 to 32)")
 	f.BoolVar(&s.keep, "keep", false, "also keep the fleets that pass")
-	f.IntVar(&s.atOnce, "at-once", 800, "how many peers may run at once")
+	f.IntVar(&s.atOnce, "at-once", 800, "how many peers may run at once, if the limit on open files allows")
+	f.BoolVar(&s.everyFault, "every-fault", false, "fail unless every kind of fault was staged under every rule")
 	return cmd
 }
 
+// filesPerPeer is what a peer costs this process in sockets and pipes. Were they
+// to run out, the recorder would take files that it cannot open for empty ones.
+const filesPerPeer = 16
+
 func (s *series) run(ctx context.Context) error {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	s.atOnce = int(min(uint64(s.atOnce), files.Cur/filesPerPeer))
 	var long, short []audit.Night
 	for i := range uint64(s.fleets) {
 		if n := audit.Draw(s.first+i, s.peers); audit.HasLongPause(n.Seed) {
@@ -84,11 +96,18 @@ func (s *series) run(ctx context.Context) error {
 	}
 	running.Wait()
 	printCounts(s.counts)
+	missing := s.staged.print()
 	if s.failed > 0 {
 		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets, s.folder)
 	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	fmt.Printf("all %d fleets kept every promise\n", s.fleets)
-	return ctx.Err()
+	if s.everyFault && len(missing) > 0 {
+		return fmt.Errorf("these were never staged: %s; run more fleets, and for full disks run where mounting is allowed", strings.Join(missing, ", "))
+	}
+	return nil
 }
 
 func (s *series) runOne(ctx context.Context, n audit.Night) {
@@ -99,8 +118,11 @@ func (s *series) runOne(ctx context.Context, n audit.Night) {
 	defer s.mu.Unlock()
 	s.counts["fleets under "+n.Rule]++
 	s.counts["peers"] += len(n.Peers)
+	s.staged.add(n.Rule, verdict)
 	for what, count := range verdict.Counts {
-		s.counts[what] += count
+		if !slices.Contains(audit.Faults(), what) {
+			s.counts[what] += count
+		}
 	}
 	shares := float64(verdict.MostReads) * (1 - n.Beta) * float64(len(n.Peers)) / float64(n.Chunks)
 	fmt.Printf("%v: %.0fs, at most %.1f shares\n", n, time.Since(began).Seconds(), shares)

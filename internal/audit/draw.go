@@ -43,10 +43,27 @@ var (
 	behaviours = []string{"flip-bit", "forge-all", "collude", "one-at-a-time", "single-victim", "equivocate", "never-open", "sleeper",
 		"wrong-bytes", "wrong-shape", "replay", "accuse", "silent", "leech", "withhold", "trickle", "tease", "drop-relay", "alter-relay",
 		"surround", "capture-region", "flood-claims"}
+	guises        = []string{"feign-thin", "feign-ample", "feign-parting", "wild-clock"}
 	gentleMishaps = []string{"kill", "kill", "kill-twice", "kill-and-ask", "kill-and-ask", "stop", "pause", "pause", "full-disk"}
 	diskMishaps   = []string{"old-disk", "empty-disk", "rotten-disk", "rotten-disk"}
 	fleetMishaps  = []string{"partition", "partition-out", "partition-in", "vault-outage", "vault-flaky"}
 )
+
+// liar is the Fault that is noted for each peer that lies.
+const liar = "liar"
+
+// Rules lists the rules that are drawn.
+func Rules() []string { return distinct(rules) }
+
+// Faults lists the kinds of fault that are drawn, as a Verdict counts them.
+func Faults() []string {
+	return distinct(slices.Concat(gentleMishaps, diskMishaps, fleetMishaps, []string{"die", "never-start", "late", "long-pause", "raise-ceiling", liar}))
+}
+
+// Applies reports whether a kind of fault is drawn under a rule. The crash rule allows no liars.
+func Applies(kind, rule string) bool { return kind != liar || rule != "crash" }
+
+func distinct(list []string) []string { return slices.Compact(slices.Sorted(slices.Values(list))) }
 
 type dice struct{ *rand.Rand }
 
@@ -60,7 +77,8 @@ func (d dice) upTo(limit time.Duration) time.Duration { return time.Duration(d.I
 func HasLongPause(seed uint64) bool { return seed%11 == 0 }
 
 // Draw makes a night from a seed, whose last digit gives the rule. With 0 peers it draws the size too.
-// Liars and peers that never return stay within the declaration; passing faults need not.
+// Liars and peers that never return stay within the declaration, where it matters;
+// passing faults need not.
 func Draw(seed uint64, peers int) Night {
 	d := dice{rand.New(rand.NewPCG(seed, 7))}
 	n := Night{Seed: seed, Rule: rules[seed%10], Beta: pick(d, 0.25, 0.3, 0.375, 0.45), ChunkSize: pick(d, 200, 512, 1000),
@@ -85,6 +103,14 @@ func Draw(seed uint64, peers int) Night {
 	for range 1 + d.IntN(4) {
 		side := d.Perm(n.Relayed)[:1+d.IntN(n.Relayed)]
 		n.Mishaps = append(n.Mishaps, Mishap{pick(d, fleetMishaps...), d.upTo(n.Busy * 3 / 2), d.upTo(15 * time.Second), side})
+	}
+	for i := range n.Peers {
+		if role := &n.Peers[i]; role.Behaviour != "" && d.oneIn(4) {
+			role.Behaviour += "," + pick(d, guises...)
+		} else if n.Rule == "direct" && role.Behaviour == "" && role.Mishaps == nil && d.oneIn(3) {
+			// Liars use up β there, but nobody needs anybody, so more may die.
+			role.Dead, role.Mishaps = true, []Mishap{{Kind: pick(d, "die", "never-start"), After: d.upTo(n.Busy)}}
+		}
 	}
 	return n
 }

@@ -255,6 +255,9 @@ type actor struct {
 }
 
 func (a *actor) act(ctx context.Context) error {
+	if a.Behaviour != "" {
+		a.note(Entry{Kind: Fault, Text: liar})
+	}
 	if slices.ContainsFunc(a.Mishaps, func(m Mishap) bool { return m.Kind == "full-disk" }) {
 		if unmount, err := mountSmall(a.Folder); err == nil {
 			a.unmount = unmount
