@@ -11,8 +11,7 @@ import (
 // It comes back with every farewell, but its own may never have got out.
 func TestARestartedPeerDoesNotLeaveWhileItDials(t *testing.T) {
 	r := newRig(t, job.Crash, 2, 1, nil)
-	r.disk[0] = r.piece(0)
-	r.cfg.Pieces = []Held{{Root: r.job.Root(0, r.piece(0)), Settled: true}}
+	r.restartWithAll()
 	r.cfg.Records = [][]byte{wire.Encode(nil, r.as(0).SignDone()), wire.Encode(nil, r.as(1).SignDone())}
 	if r.run(15*time.Second, nil); r.notes.fleetDone {
 		t.Error("it leaves before its first dial is answered")

@@ -150,12 +150,24 @@ func (p *Peer) reviewFile(n int) {
 		}
 	case p.gate.lacking.Count(f.first, f.end) > 0:
 	case settled:
+		p.signUnsettled(f)
 		p.blame("%s does not match its %s checksum, though every piece is confirmed as the vault's; the checksum is wrong or belongs to another version",
 			cmp.Or(p.job.Files[n].Name, "the file"), p.job.Files[n].Checksum.Algorithm)
 	case p.job.Rule == job.Checksum:
 		// Disputes are cheaper than depth, but liars can start new ones for ever.
 		if f.ripe = cmp.Or(f.ripe, p.now); f.depth == 1 || !p.disputing(f) || p.now-f.ripe > p.patience() {
 			p.deepen(f)
+		}
+	}
+}
+
+// signUnsettled signs for the pieces of a file that are sure here, yet have no quorum:
+// a restart can lose the claim on a piece that was read. A peer that blames the
+// checksum goes no deeper, so it would not see that those who do still need its word.
+func (p *Peer) signUnsettled(f *file) {
+	for i := f.first; i < f.end && p.job.Rule.Signed(); i++ {
+		if !p.signer.settled.Has(i) {
+			p.claim(i)
 		}
 	}
 }

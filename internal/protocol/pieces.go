@@ -36,6 +36,7 @@ type pieces struct {
 	awaited   map[int]bool // those of them that this peer needs for itself
 	loadQueue []int        // those not begun
 	loading   map[int]bool // false once the bytes being loaded have been replaced
+	reload    map[int]bool // being loaded, but doubted since that began
 	table     []byte       // the seal's, as far as its pages have come
 	pagesIn   bitset.Set   // and which those are
 	// unsealed pieces have yet to be found to match the seal. One that this peer has
@@ -46,7 +47,7 @@ type pieces struct {
 func (p *Peer) initPieces() {
 	n := p.job.Layout.Pieces()
 	p.pieces = pieces{count: n, root: make([]dataset.Hash, n), sure: bitset.New(n), held: bitset.New(n), busy: bitset.New(n), lost: bitset.New(n),
-		unsealed: bitset.New(n), storing: map[int]Held{}, loads: map[int][]func([]byte){}, awaited: map[int]bool{}, loading: map[int]bool{}}
+		unsealed: bitset.New(n), storing: map[int]Held{}, loads: map[int][]func([]byte){}, awaited: map[int]bool{}, loading: map[int]bool{}, reload: map[int]bool{}}
 	if first, end := p.job.Pages(); first < end {
 		s := &p.pieces
 		s.table, s.pagesIn = make([]byte, first*sha256.Size), bitset.New(end-first)
@@ -208,6 +209,9 @@ func (p *Peer) drop(i int) {
 // its bytes, or with nil if the piece is not held intact.
 func (p *Peer) load(i int, then func(data []byte)) {
 	if p.pieces.held.Has(i) {
+		if _, begun := p.pieces.loading[i]; begun && then == nil {
+			p.pieces.reload[i] = true // the bytes on their way may be from before the damage
+		}
 		p.pieces.awaited[i] = true
 		p.queueLoad(i, then)
 	} else if then != nil {
@@ -240,7 +244,8 @@ func (p *Peer) startLoads() {
 
 func (p *Peer) loaded(e Loaded) {
 	s, i := &p.pieces, e.Piece
-	current, waiting := s.loading[i], s.loads[i]
+	current, waiting, again := s.loading[i], s.loads[i], s.reload[i]
+	delete(s.reload, i)
 	delete(s.loading, i)
 	delete(s.loads, i)
 	delete(s.awaited, i)
@@ -262,6 +267,9 @@ func (p *Peer) loaded(e Loaded) {
 			data = nil
 		}
 		then(data)
+	}
+	if again {
+		p.load(i, nil)
 	}
 	p.startLoads()
 }

@@ -62,3 +62,48 @@ func TestAReadBackEndsOnceTheChecksumMatches(t *testing.T) {
 		t.Errorf("after the match it reads %d more pieces back", loads)
 	}
 }
+
+// restartWithAll gives a rig that has yet to step every piece, settled, and no records.
+func (r *rig) restartWithAll() {
+	for i := range r.pieces.count {
+		r.disk[i] = r.piece(i)
+		r.cfg.Pieces = append(r.cfg.Pieces, Held{Index: i, Root: r.job.Root(i, r.piece(i)), Settled: true})
+	}
+}
+
+// The disk gives a piece back for a neighbour, then rots, and then is hashed.
+// That first answer comes last.
+func TestAReadBackFromBeforeTheRotDoesNotClearTheDisk(t *testing.T) {
+	r := newRig(t, job.Checksum, 1, 1, nil)
+	r.restartWithAll()
+	for !r.files.list[0].inFlight {
+		r.run(TickEvery, nil)
+	}
+	r.queueLoad(0, nil) // outside a step, so the rig does not answer it
+	r.disk[0] = r.forgery(0)
+	r.run(time.Second, nil)
+	r.step(Loaded{Piece: 0, Root: r.job.Root(0, r.piece(0)), Data: r.piece(0)})
+	if r.run(time.Minute, nil); r.failed || !r.completed {
+		t.Errorf("blames the checksum: %t; completes: %t", r.failed, r.completed)
+	}
+}
+
+// It read every piece before a restart, and its claims never got out. At its own
+// depth, the first readers' claims are enough.
+func TestAPeerThatBlamesTheChecksumSignsWhatHasNoQuorum(t *testing.T) {
+	r := newRig(t, job.Checksum, 8, 16, nil)
+	r.job.Files[0].Checksum.Sum = "wrong"
+	r.restartWithAll()
+	l := r.join(1)
+	for i := range r.pieces.count {
+		r.relay(l, r.readerOf(i, 0), wire.Claim{Piece: i, Root: r.job.Root(i, r.piece(i))})
+	}
+	if r.run(5*time.Second, func() { r.allAlive(l) }); !r.blamed {
+		t.Fatal("it should have blamed the checksum")
+	}
+	for i := range r.pieces.count {
+		if r.ledger.ClaimBy(i, 0) == nil {
+			t.Fatalf("it has not signed for piece %d", i)
+		}
+	}
+}

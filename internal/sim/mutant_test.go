@@ -107,6 +107,10 @@ var mutants = []mutant{
 		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
 	{"shaky pieces pass the gate uncounted", "protocol/gate.go", "g.shaky = p.ranksFor(either)", "g.shaky = ranks",
 		"protocol.TestLiarsThatAreCaughtOutDoNotOpenTheGate", "where its credit"},
+	{"a stale read-back believed", "protocol/pieces.go", "p.pieces.reload[i] = true", "",
+		"protocol.TestAReadBackFromBeforeTheRotDoesNotClearTheDisk", "blames the checksum: true"},
+	{"lost claims not signed again", "protocol/files.go", "\t\tp.signUnsettled(f)\n", "",
+		"protocol.TestAPeerThatBlamesTheChecksumSignsWhatHasNoQuorum", "has not signed"},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
 		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
 }
