@@ -136,3 +136,50 @@ I read `protocol`, `ledger`, `wire`, `merkle`, `mesh` and the TLS settings, and 
 - A second rollover in mid-sync does not pass on the first one's remnants.
 
 After that check, `saved` was made to wait 250 ms behind any cancelled request. That narrows the race of seed 3071 and cannot close it, since a request already sent may be delayed for any time. It had no test, and was replaced: see [vault-client.md](vault-client.md#calling-a-read-off).
+
+## A review of the second round
+
+By someone who wrote none of mete, from 1e534b4 to 9a97c7f, and two commits from before.
+
+### Changed tests and checkers
+
+| Change | Verdict |
+|---|---|
+| A lost repair is excused only from a drop to the next sync (5c7f2b5) | Stricter. The excuse used to last until the piece was saved again, across restarts, and needed no drop |
+| Depth is judged at a process's death too (f2be060) | Stricter. It only adds an objection |
+| The simulator lets a peer leave once all have *concluded*, not completed (5e44edf) | As strict. A peer may fail only where the hash is wrong, and nobody may complete there |
+| A failed peer must learn that the fleet has; peers leave on nights with a wrong hash and faults (5e44edf) | Stricter. It draws the same numbers, so every seed keeps its faults |
+| `get-wrong-seal.txtar` starts its fourth peer last (5e44edf) | Stricter. The objections are the same, and that peer now comes after the others have failed |
+| The simulator uses quick roots under the crash rule (1f3d7c1) | As strict. It is what ships, and bytes are still compared with the truth |
+| The rig's signatures are stand-ins (85309f5) | As strict for the core: they bind signer and digest, and any change spoils them. Ed25519 itself is left to `ledger`, the simulator and real fleets |
+| `FuzzStep` has more moves, and stops at 2,000 bytes (85309f5, 98debbc) | Stricter up to that length, which is twice that of its seeds. Longer scripts are no longer tried |
+| Planted bugs are passed by `GOFLAGS`; two were reworded (ae8d7d3, 5e44edf, edea226) | As strict. The same tests must fail with the same words |
+| The lab's wiretap and `busiest` (ae8d7d3, 3d7e8ca) | They only add. A peer whose disk the lab has spoilt is excused from the new check for the rest of the night, which is wider than need be |
+| The thin peer's test waits 2 s and not 1 s (d599e11) | As strict. The test was wrong: it failed at the commit that added it, since no peer reads in its first second while it dials. Its objections are unchanged |
+| The patience test expects a quarter and three times, not an eighth and twice (2bca417) | It follows a change of those constants, towards caution. Not a fault test |
+
+No fault test had been loosened.
+
+### Reading as an attacker
+
+I found no way to a wrong byte, an honest conviction, a panic or a link without a key. Each of these had a failing test first.
+
+| Finding | Fix |
+|---|---|
+| **Shaky pieces passed the gate uncounted.** Liars sign the truth in turn, and then junk that they never open. Most pieces then want another reader, but do not count as lacking, so a starved peer's gate stands open. One of 64 read 265 pieces of 1,024, against a bound of 129 | Such reads have a gate that counts the shaky pieces too. Six simulated nights with 24 mixed liars of 64 took the same time and reads as before |
+| **Builds that could not read each other's pulses took each other for one job,** under every rule but crash. A pulse had gained two fields, while those jobs kept their name | The greeting's version is compared too, and the operator gets a `mismatch` |
+| One offer from a peer that called itself thin drew 8,192 receipts | Only an offer of one piece is taken as entrusted |
+| Two pulses dated centuries apart overflowed, and made every peer look alive for good. This was older, and costs a stall | News is never dated in the future |
+
+Four *guises* in `internal/hostile` now lie in the pulse's new fields, and `FuzzStep` does too. One simulated night in eight with liars has a guise, and so does one liar in four in the audit.
+462 such simulated nights passed.
+
+Left as they are, and now in [security.md](../docs/security.md#what-liars-can-still-do): liars can run up the bytes between regions, through couriers as they could without; they can keep peers from exiting; and under
+the seal rule their gossip can shorten the patience to its floor. Two more cost only time, and I did not try them. A courier's receipt leaves a moment before the piece is on its disk, so a request
+that came at once would be answered with `Lost`. And `nearQuorum` passes over a quorum that is three quarters convicts, which then waits for a stall to bring more readers.
+
+### The audit itself
+
+- `all.sh` runs in a network namespace, so its ports clash with nothing, and runs no more peers at once than its open files allow.
+- It prints the faults staged under each rule, and fails if one was not. That showed the direct rule's nights to have so few deaths that 2 series of 50 lacked a peer that never starts. They have more now.
+- `audit watch` records power cuts and clock jumps, so that a verdict shows that they happened. No check reads the time of day.
