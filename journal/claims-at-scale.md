@@ -25,12 +25,13 @@ That signatures were the cost, as the design warned. They were a fifth. The larg
 
 ## The machine ran out of threads
 In one run of `65ce0c8`, 263 of the 500 honest peers exited with status 2, and their logs were not kept. Two whole runs on our own machine held, and peaked at 8,000 threads.
-So we repeated it on fresh 32-core machines, keeping the logs and counting threads. All runs but one were stopped at 35 s, by when the convictions have come.
+So we repeated it on fresh 32-core machines, keeping the logs and counting threads. In the first two rows all runs but one were stopped at 35 s, by when the convictions have come.
 
 | Code | Runs | With exits | Peak threads, of the 32,768 that `pid_max` allows |
 |---|--:|---|---|
 | `65ce0c8` | 7 | 3, of 169, 157 and 167 honest peers | about 32,680 in those; 6,600 to 7,000 in the rest |
 | evidence filed one dossier at a time | 9 | 0 | 6,300 to 6,400 |
+| and no trial rename (`052e0e8`), run to the end | 6 | 0 | 6,200 to 6,600 |
 
 In the run whose stacks we read, 268 processes, liars among them, had died of `pthread_create failed`. Between them they had 26,845 goroutines inside one call: `os.Rename`, under `renameio.WriteFile`.
 
@@ -38,7 +39,7 @@ Colluders sign the same root, so one refutation convicts hundreds, and each conv
 with a trial rename from `$TMPDIR`, and Linux lets one rename between folders proceed at a time on a file system, which here all 800 peers shared. While the first writer queued, the file stayed missing and the rest
 joined the queue; and Go gives each blocked call a thread. A peer alone on its machine would have had 300 threads at worst, and lived.
 
-Dossiers are now filed one at a time, which the table measures, and the trial rename is gone too. `TestConvictionsDoNotTakeAThreadEach` makes every write block, and fails without the lock.
+Dossiers are now filed one at a time, and the trial rename is gone too. `TestConvictionsDoNotTakeAThreadEach` makes every write block, and fails without the lock.
 
 We first looked for a panic, since Go's status for one is 2, and found none; nor did the race detector, in three runs of 120 peers with 45 colluders. Threads had been our guess, and we
 doubted it because a run that holds shows no sign of coming close: the queue either forms or does not.
