@@ -169,10 +169,12 @@ I found no way to a wrong byte, an honest conviction, a panic or a link without 
 | **Shaky pieces passed the gate uncounted.** Liars sign the truth in turn, and then junk that they never open. Most pieces then want another reader, but do not count as lacking, so a starved peer's gate stands open. One of 64 read 265 pieces of 1,024, against a bound of 129 | Such reads have a gate that counts the shaky pieces too. Six simulated nights with 24 mixed liars of 64 took the same time and reads as before |
 | **Builds that could not read each other's pulses took each other for one job,** under every rule but crash. A pulse had gained two fields, while those jobs kept their name | The greeting's version is compared too, and the operator gets a `mismatch` |
 | One offer from a peer that called itself thin drew 8,192 receipts | Only an offer of one piece is taken as entrusted |
-| Two pulses dated centuries apart overflowed, and made every peer look alive for good. This was older, and costs a stall | News is never dated in the future |
+| A pulse dated over a century ago was echoed in one that could not be decoded. Only the liar's own link suffered. The fuzzer's new move found it | Such a pulse ends the link |
+
+I first "found" that two pulses could overflow a date and keep the dead alive. That test went round the codec, which refuses such dates, and I took it and its fix out again.
 
 Four *guises* in `internal/hostile` now lie in the pulse's new fields, and `FuzzStep` does too. One simulated night in eight with liars has a guise, and so does one liar in four in the audit.
-462 such simulated nights passed.
+2,395 such simulated nights passed, and so did 45 s of `FuzzStep`.
 
 Left as they are, and now in [security.md](../docs/security.md#what-liars-can-still-do): liars can run up the bytes between regions, through couriers as they could without; they can keep peers from exiting; and under
 the seal rule their gossip can shorten the patience to its floor. Two more cost only time, and I did not try them. A courier's receipt leaves a moment before the piece is on its disk, so a request

@@ -13,7 +13,7 @@ var guises = []behaviour{
 	{"feign-thin", "says that its uplink is thin, and has every neighbour carry every piece abroad", feignThin},
 	{"feign-ample", "says that it is far ahead with uplink to spare, and takes a thin peer's pieces nowhere", feignAmple},
 	{"feign-parting", "signs its farewell at once, and tells some that it has all the others, but never the rest", feignParting},
-	{"wild-clock", "dates its pulses centuries apart, and says that some peers were just heard of", wildClock},
+	{"wild-clock", "dates its pulses decades apart, and says that some peers were just heard of", wildClock},
 }
 
 // Guises lists the guises that Wrap knows.
@@ -66,7 +66,7 @@ func feignParting(l *liar) {
 // wildClock vouches for every other peer, so that the usual silence seems short.
 func wildClock(l *liar) {
 	l.pose(func(_ *link, m *wire.Pulse) {
-		m.Clock = int64(l.rand.Uint64())
+		m.Clock = l.rand.Int64N(1<<52) - 1<<51 + 1
 		m.Ages = append([]byte(nil), m.Ages...)
 		for peer := 0; peer < len(m.Ages); peer += 2 {
 			m.Ages[peer] = 0

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -318,16 +317,13 @@ func TestLiarsThatAreCaughtOutDoNotOpenTheGate(t *testing.T) {
 	}
 }
 
-func TestAWildClockCannotKeepTheDeadAlive(t *testing.T) {
+func TestAWildClockIsNotEchoedInAMalformedPulse(t *testing.T) {
 	r := newRig(t, job.Seal, 8, 64, nil)
+	r.watch = r.insist
 	l := r.join(1)
-	for _, clock := range []int64{math.MaxInt64 / 1000, -math.MaxInt64 / 2000} {
-		r.say(l, &wire.Pulse{Clock: clock, Ages: make([]byte, 8)})
-	}
-	r.step(LinkDown{l})
-	if r.run(2*r.cfg.Patience, nil); r.silentFor(2) < r.cfg.Patience {
-		t.Errorf("peer 2 counts as heard of until %v", r.hints.heard[2])
-	}
+	r.run(time.Second, nil)
+	r.say(l, &wire.Pulse{Clock: -1 << 52}) // the earliest that can be sent
+	r.run(3*time.Second, nil)
 }
 
 func TestOneOfferEarnsOneReceiptAtMost(t *testing.T) {

@@ -142,8 +142,8 @@ func (s *script) move() {
 // pose has a liar say anything of its own state, and entrust a piece. The peer may turn thin too.
 func (s *script) pose(l LinkID, i int) {
 	flag := func() bool { return s.below(2) == 1 }
-	wild := func() int64 { return int64(int8(s.below(256))) << s.below(57) }
-	s.say(l, &wire.Pulse{Clock: wild(), Gap: wild(), LeastGap: wild(), Held: s.below(256) << s.below(24),
+	wild := func() int64 { return int64(int8(s.below(256))) << s.below(46) } // all that the wire can carry
+	s.say(l, &wire.Pulse{Clock: wild(), Gap: wild(), LeastGap: wild(), Held: s.below(256) << s.below(23),
 		Finished: flag(), Parting: flag(), Thin: flag(), Ample: flag(), Ages: make([]byte, s.below(2)*fuzzPeers)})
 	s.say(l, &wire.Have{Fresh: flag(), Runs: []wire.Run{{From: i, To: i + 1}}})
 	if s.below(8) == 0 {
@@ -176,7 +176,7 @@ func (r *rig) insist(effect Effect) {
 		r.t.Fatal(e.Err)
 	case Send:
 		if _, err := wire.Decode(wire.Encode(nil, e.Message)); err != nil {
-			r.t.Fatal(err)
+			r.t.Fatalf("%v: %+v", err, e.Message)
 		}
 	}
 }

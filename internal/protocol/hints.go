@@ -218,7 +218,8 @@ func (p *Peer) pulse(l *link, ages []byte) {
 }
 
 func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
-	if len(m.Ages) != 0 && len(m.Ages) != p.job.Peers {
+	const lifetime = 1 << 51 // microseconds; the gap to a wilder clock could not be sent back
+	if len(m.Ages) != 0 && len(m.Ages) != p.job.Peers || m.Clock < -lifetime || m.Clock > lifetime {
 		return false
 	}
 	l.gap = p.now - time.Duration(m.Clock)*time.Microsecond
@@ -238,7 +239,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 
 	// Date the news from when it was sent. Were time on the way not counted,
 	// word of a dead peer could circle for ever without ageing.
-	sent := min(p.now-(l.gap-l.leastGap), p.now) - max(ageUnit, l.flow.roundTrip/2) // a wild clock overflows
+	sent := p.now - (l.gap - l.leastGap) - max(ageUnit, l.flow.roundTrip/2)
 	heard := p.hints.heard
 	heard[l.peer] = max(heard[l.peer], sent)
 	for peer, age := range m.Ages {
