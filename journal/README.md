@@ -17,7 +17,7 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [checksum-rounds](checksum-rounds.md): fewer and shorter rounds after a mismatch
 - [evidence](evidence.md): convictions that every peer can check for one read
 - [seal-format](seal-format.md): piece hashes that no peer has to read in full
-- [hash-function](hash-function.md): SHA-256 or BLAKE3
+- [hash-function](hash-function.md): SHA-256 or BLAKE3, and XXH3 where nobody lies
 
 **Moving the bytes**
 - [baseline](baseline.md): the first version that worked, and its figures
@@ -28,7 +28,7 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [flow-control](flow-control.md): how much to ask for at once
 - [stragglers](stragglers.md): the last peer, and thin uplinks
 - [leaving](leaving.md): when a peer that is done, or has given up, may exit
-- [processor-cost](processor-cost.md): waking up less often
+- [processor-cost](processor-cost.md): waking up less often, and what a gigabyte costs
 - [scaling](scaling.md): what grows with the fleet, and what would break first
 
 **The disk, the vault and the operator**

@@ -1,4 +1,4 @@
-# SHA-256 or BLAKE3
+# SHA-256, BLAKE3 or XXH3
 
 **Problem.** Every byte is hashed at least once on every peer, and the budget for receiving and passing on a
 gigabyte is 2.5 core-seconds. BLAKE3 was expected to take about half of SHA-256's time.
@@ -26,3 +26,18 @@ and its padding still fit in 16 blocks.
 3 core-seconds a gigabyte, so a fleet of processors without them would be better off with BLAKE3. Opening BLAKE3's own
 tree, instead of building one over it, might reach the long-input speed, but its blocks don't line up with chunks of
 10,000 B. That was not tried.
+
+## Where nobody lies
+SHA-256 was a fifth of a peer's time on fast links. Under the crash rule it bought nothing against an attacker: any peer's copy is believed, and only 64 bits of the root go with a piece.
+It was there for rot. MB/s on one core, in cache, median of three:
+
+| Input | SHA-256 | CRC-64 | CRC-32C | zeebo/xxh3 1.1.0, 128 bits |
+|---|--:|--:|--:|--:|
+| 2,500 B | 1,441 | 1,601 | 14,436 | **44,719** |
+| 260,000 B | 1,525 | 1,632 | 22,892 | **86,812** |
+
+**Chosen for the crash rule: XXH3-128** (`1f3d7c1`). Hashing fell from 21% of the profile to 1%. CRC-32C needs no dependency, but lets one damaged piece in 2³² through, where the wire's check had 64 bits.
+
+The price is that `mete verify` on such a copy finds accidents but not a crafted change, unless the job had a checksum; [security.md](../docs/security.md) says so. The other rules keep SHA-256.
+The choice is a term of the job and is recorded with it. So peers of the two builds refuse each other, a copy that the older build left is still checked by SHA-256, and
+a night that inherits across the change hashes each piece both ways from one read. Only crash jobs changed their names, so earlier evidence stays good.

@@ -53,3 +53,35 @@ Profiled later: 14.9 core-seconds for 3 GB. Of the peers' time, 22% is tmpfs, 18
 core. Hash, cipher and file alone come to 2.7 s per GB on this machine under that load, so no change to our own code reaches 2.5. It would take a cheaper check than SHA-256 under the crash rule, or TLS in the kernel.
 
 In a fleet of 30, a finished peer used 27 ms of processor in 10 s, and one waiting for absent peers 24 ms.
+
+## Fewer passes over a byte
+A byte that is received and passed on is decrypted, hashed and written once, and read back and encrypted once for each neighbour that gets it. Around that there are four copies in the kernel and four in the process,
+two of them `crypto/tls`'s own. The sender does not hash. So there was no pass to drop, only a dear one to replace: see [hash-function](hash-function.md).
+
+The rest was tried in `6f6ba3e`, each behind a letter of `METE_X`, and removed in the next commit. The machine's load was 30 to 180 on 32 cores, and one program's runs in a row differed by more than any of these.
+Scaling profiles by the time in AES-GCM did not cure that. What worked was **two fleets of six at once on the same cores**, three or four times; the sign then never changed. The rows marked † are rougher: variants mixed in one fleet, twice.
+
+| Trial | Processor time | |
+|---|---|---|
+| Writers to a file take turns in the process, not by spinning in the kernel | -1%; on ext4, two runs in turn, -8% and -17% | kept |
+| A write for each piece, and 512 KiB unsent in the kernel rather than 128 | -3.5% | kept, only for links that send that much in 25 ms, as requests queue behind it |
+| That, and waking the reader only for a whole piece (`SO_RCVLOWAT`) | -2%, so no better | |
+| Pieces of 1 MB rather than 260 KB | -0.6%; it also finished sooner | left alone; see [piece-size](piece-size.md) |
+| One processor rather than two | -7.5%, but 1.24 times the floor against 1.13 | time matters more |
+| Serving from a mapping rather than `pread` † | +5% | |
+| A 128 KiB buffer on the vault's connections †; `GOGC=400` † | nothing | |
+| `O_DIRECT` for whole blocks, on ext4, two runs in turn | 4.56 and 4.35 s per GB against 3.92 and 4.09, and 24 s against 16 | |
+| No early write-back, the same way | 3.88 and 3.57 | it stays, for [short syncs](store-page-cache.md) |
+
+The two that were kept, with send buffers shared among links, came to -4% together. Not built: a cache of fresh pieces, as only a quarter of those served were among the last 64 written, and reading back is 7% in all.
+TLS already chooses AES-128, which ran at 4.7 GB/s against 4.3 for AES-256. This kernel offers no TLS of its own, so that was not tried.
+
+**Wrong guesses.** `O_DIRECT` looked the best of all, since the page cache's filling, write-back and eviction were a third of the profile on ext4. But pieces do not end on blocks, so each took three calls and a copy, and every one waited for the disk.
+And one processor seemed to save 18% in a mixed fleet, which was more than twice the truth.
+
+**Where it stands.** [performance.md](../docs/performance.md#the-true-size-and-the-processor) has the runs: 3.2 s per GB on `fast-links`, 3.0 on the loopback and 3.5 on ext4 at the median, from 3.6, 3.2 and 4.3 in the same hour. **The goal of 2.5 is still missed.**
+The newer commit has other work in it too, on choosing neighbours. Two more runs of it on `fast-links` took 3.2 each; one, with the load at 120, missed its time at 1.52 times the floor.
+Of what is left, tmpfs is 30% (23 writing, 7 reading), AES-GCM 17%, packets 15%, socket calls 11% and copying 5%. The core is 2%.
+
+Elsewhere, one run each, old and new: `quiet` 1.57 and 1.42 s a peer, both at 1.09 times the floor; `four-million-chunks` 3.26 and 2.42 s, at 1.07 and 1.11. Memory was no higher in either.
+On `fast-links` its peak rose from 40 to 60 MiB to 80 to 92, of 256 allowed. The heap peaks while the vault is read, whose buffers are not reused; with and without the shared send buffers it was 74 MiB.
