@@ -133,8 +133,8 @@ seconds, later mended both ([leaving.md](leaving.md)).
 Of a fifth 100,800, from 1,128,800 on at `a381487`, one failed, and on a sound job: 1215929. With delays of seconds, each call on a stranger was hung up before the first piece could come. A call now lasts longer the longer it took to connect.
 Every 100,000 nights have so far found one or two such things, so the next will too.
 
-Of 400,000 from 2,000,000 on, run on each commit as it landed, one failed, on a sound job. In 2310675 a disk gave a piece back for a neighbour, rotted, and
+Of 502,000 from 2,000,000 on, run in batches on the newest commit, up to `a13105a`, one failed, on a sound job. In 2310675 a disk gave a piece back for a neighbour, rotted, and
 failed the checksum. The read-back that should have found the rot took that first answer for its own, so the checksum was blamed. A piece doubted during its read-back is now read again.
 
-Picking seeds for slow links, or for a wrong hash with peers that leave, found two more in 67,509. One is in [leaving.md](leaving.md). In 11169087 a peer was killed with
+Picking seeds for slow links, or for a wrong hash with peers that leave, found two more in 84,208. One is in [leaving.md](leaving.md). In 11169087 a peer was killed with
 claims unsent, came back, and blamed the checksum at a depth that did not call for them; deeper peers waited for ever, with no reader to spare. Such a peer now signs whatever has no quorum.
