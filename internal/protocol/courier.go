@@ -84,6 +84,14 @@ func (p *Peer) entrust() {
 	}
 }
 
+// swamped reports whether sending even one copy would hold up the fleet. The peer
+// then lets itself be suspected, so that the next readers share out its part.
+func (p *Peer) swamped() bool {
+	u := &p.uplink
+	backlog := float64((len(u.unsent) + len(p.reader.queue)) * p.job.Layout.PieceSize())
+	return u.thin && !p.job.Rule.Signed() && backlog > u.limit*p.secondsLeft()
+}
+
 func (p *Peer) takeBack(l *link) {
 	p.uplink.unsent, l.offers.entrusted = append(p.uplink.unsent, l.offers.entrusted...), nil
 }

@@ -67,3 +67,17 @@ func TestACourierExportsOnlyWhatAPossibleLiarHadToRead(t *testing.T) {
 		}
 	}
 }
+
+func TestASwampedNeighbourComesToBeSuspected(t *testing.T) {
+	r := newRig(t, job.Crash, 8, 64, nil)
+	r.slowVault = true
+	swamped, able := r.join(1), r.join(2)
+	for range 10 {
+		r.run(time.Second, nil)
+		r.say(swamped, &wire.Pulse{Clock: r.now.Microseconds(), Thin: true, Swamped: true})
+		r.say(able, &wire.Pulse{Clock: r.now.Microseconds(), Thin: true})
+	}
+	if !r.hints.suspect[1] || r.hints.suspect[2] || !r.open[swamped] {
+		t.Errorf("suspects are %v, and open links %v", r.hints.suspect, r.open)
+	}
+}

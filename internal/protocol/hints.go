@@ -63,11 +63,16 @@ func (p *Peer) silentFor(peer int) time.Duration {
 	return p.now - max(p.hints.heard[peer], p.hints.since)
 }
 
+// secondsLeft is how long the rest would take at this peer's best rate. It is not a number before there is one.
+func (p *Peer) secondsLeft() float64 {
+	return float64((p.pieces.count-p.pieces.heldCount)*p.job.Layout.PieceSize()) / p.pulls.peak
+}
+
 // toleratedSilence is how long a peer may go unheard of. Where one reader settles
 // a piece, nobody is waited for longer than the rest of the job would take, so that
 // orphans are read before the links run dry. It stays well above the time that word takes to spread.
 func (p *Peer) toleratedSilence() time.Duration {
-	left := float64((p.pieces.count-p.pieces.heldCount)*p.job.Layout.PieceSize()) / p.pulls.peak // seconds
+	left := p.secondsLeft()
 	if p.job.Rule.Signed() || !(left < p.cfg.Patience.Seconds()) {
 		return p.cfg.Patience
 	}
@@ -202,14 +207,16 @@ func (p *Peer) ages() []byte {
 	for peer, heard := range p.hints.heard {
 		ages[peer] = byte(min((p.now-heard+ageUnit-1)/ageUnit, unknownAge))
 	}
-	ages[p.self] = 0
+	if ages[p.self] = 0; p.swamped() {
+		ages[p.self] = unknownAge
+	}
 	return ages
 }
 
 func (p *Peer) pulse(l *link, ages []byte) {
 	l.pulsed = p.now
 	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Parting: p.notes.allDoneAt != never,
-		Thin: p.uplink.thin, Ample: p.uplink.ample(), Ages: ages}
+		Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}
@@ -241,7 +248,9 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 	// word of a dead peer could circle for ever without ageing.
 	sent := p.now - (l.gap - l.leastGap) - max(ageUnit, l.flow.roundTrip/2)
 	heard := p.hints.heard
-	heard[l.peer] = max(heard[l.peer], sent)
+	if !m.Swamped {
+		heard[l.peer] = max(heard[l.peer], sent)
+	}
 	for peer, age := range m.Ages {
 		if age != unknownAge {
 			heard[peer] = max(heard[peer], sent-time.Duration(age)*ageUnit)

@@ -187,6 +187,7 @@ func (m *Pulse) code(c *coder) {
 	c.flag(&m.Parting)
 	c.flag(&m.Thin)
 	c.flag(&m.Ample)
+	c.flag(&m.Swamped)
 	c.bytes(&m.Ages, maxPeers)
 }
 
