@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 )
 
 // The rings give every peer the same number of neighbours, whatever their links
@@ -15,7 +16,7 @@ func (p *Peer) balance() {
 		return
 	}
 	m.balanced = p.now
-	if p.complete || !p.uplink.ample() && !p.amongSlow() {
+	if p.complete || !p.generous() && !p.amongSlow() {
 		return
 	}
 	var strangers []int
@@ -33,6 +34,36 @@ func (p *Peer) balance() {
 		m.contacts[peer].extra = p.now + lease
 		p.dial(peer)
 	}
+}
+
+// generous reports whether this peer's uplink has proved to be much wider than its downlink.
+func (p *Peer) generous() bool { return p.uplink.ample() && p.uplink.rate > 1.5*p.pulls.peak }
+
+// favour is what a link's window gets beyond the usual. A neighbour that says it has uplink
+// to spare is believed while it answers as soon as most others. A whole region waits
+// for what crosses slowly, so that gets a larger part of whichever link is the cause.
+func (p *Peer) favour(l *link) float64 {
+	if l.distance == far {
+		if !l.thin && l.flow.latency > time.Second && p.now-l.born > linkTimeout {
+			return 2 * ampleWeight
+		}
+		return 0
+	}
+	if !l.ample || !p.reliable(l) {
+		return 0
+	}
+	quicker, others := 0, 0
+	for _, other := range p.mesh.links {
+		if other.distance != far && !other.ample && !other.thin && other.flow.latency > 0 {
+			if others++; other.flow.latency*4/3 < l.flow.latency {
+				quicker++
+			}
+		}
+	}
+	if 2*quicker > others {
+		return 0
+	}
+	return ampleWeight
 }
 
 // amongSlow reports whether this peer trails two of its neighbours, though its downlink has room.

@@ -339,7 +339,7 @@ func (p *Peer) reviewLinks() {
 		if c := &m.contacts[l.peer]; l.dialed && p.now < c.leased && l.flow.recent > 0 && l.flow.recent*near >= total {
 			c.leased = p.now + lease
 		}
-		if c := &m.contacts[l.peer]; l.dialed && p.now < c.extra && l.flow.recent > 0 && (2*l.flow.recent*near >= total || p.uplink.ample()) {
+		if c := &m.contacts[l.peer]; l.dialed && p.now < c.extra && l.flow.recent > 0 && (2*l.flow.recent*near >= total || p.generous()) {
 			c.extra = p.now + lease
 		}
 		l.flow.recent = 0

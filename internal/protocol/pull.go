@@ -108,11 +108,7 @@ func (p *Peer) pull(l *link) {
 		f.dry = true
 		return
 	}
-	weight := p.pulls.urgency
-	if l.ample && l.distance != far && p.reliable(l) {
-		weight += ampleWeight
-	}
-	window := f.window(size, weight, p.uplink.backlog)
+	window := f.window(size, p.pulls.urgency+p.favour(l), p.uplink.backlog)
 	if p.now < p.pulls.choked {
 		window = min(window, max(size, int(p.pulls.peak)/len(p.mesh.links)))
 	}

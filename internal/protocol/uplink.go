@@ -59,7 +59,7 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 	u, links := &p.uplink, p.mesh.links
 	out, in := p.queues()
 	u.backlog = max(out-2*in, 0)
-	if u.spare *= 1 - elapsed.Seconds()/3; u.limit == 0 && u.rate > p.pulls.peak && out < in {
+	if u.spare *= 1 - elapsed.Seconds()/3; u.limit == 0 && u.rate > 1.1*p.pulls.peak && out < in {
 		u.spare += elapsed.Seconds() / 3
 	}
 	if u.rate > 0 {
