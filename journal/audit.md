@@ -139,7 +139,7 @@ After that check, `saved` was made to wait 250 ms behind any cancelled request. 
 
 ## A review of the second round
 
-By someone who wrote none of mete, from 1e534b4 to 9a97c7f, and two commits from before.
+By someone who wrote none of mete, from 1e534b4 to 07bec02, and two commits from before.
 
 ### Changed tests and checkers
 
@@ -174,7 +174,7 @@ I found no way to a wrong byte, an honest conviction, a panic or a link without 
 I first "found" that two pulses could overflow a date and keep the dead alive. That test went round the codec, which refuses such dates, and I took it and its fix out again.
 
 Four *guises* in `internal/hostile` now lie in the pulse's new fields, and `FuzzStep` does too. One simulated night in eight with liars has a guise, and so does one liar in four in the audit.
-2,395 such simulated nights passed, and so did 45 s of `FuzzStep`.
+2,395 such simulated nights passed, and so did 45 s of `FuzzStep`, at a13105a. The field for a swamped peer came later, and gives a liar nothing that silence does not.
 
 Left as they are, and now in [security.md](../docs/security.md#what-liars-can-still-do): liars can run up the bytes between regions, through couriers as they could without; they can keep peers from exiting; and under
 the seal rule their gossip can shorten the patience to its floor. Two more cost only time, and I did not try them. A courier's receipt leaves a moment before the piece is on its disk, so a request
@@ -185,3 +185,5 @@ that came at once would be answered with `Lost`. And `nearQuorum` passes over a 
 - `all.sh` runs in a network namespace, so its ports clash with nothing, and runs no more peers at once than its open files allow.
 - It prints the faults staged under each rule, and fails if one was not. That showed the direct rule's nights to have so few deaths that 2 series of 50 lacked a peer that never starts. They have more now.
 - `audit watch` records power cuts and clock jumps, so that a verdict shows that they happened. No check reads the time of day.
+
+I ran 15 small fleets this way, and all passed. I did not run `all.sh` at its full size, nor anything on real machines.

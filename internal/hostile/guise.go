@@ -10,7 +10,7 @@ import (
 // A guise is a false account of the liar's own state, and goes with any behaviour.
 // Mixed draws none, so a new guise leaves the night of every seed as it was.
 var guises = []behaviour{
-	{"feign-thin", "says that its uplink is thin, and has every neighbour carry every piece abroad", feignThin},
+	{"feign-thin", "says that its uplink is thin, and by turns swamped, and has every neighbour carry every piece abroad", feignThin},
 	{"feign-ample", "says that it is far ahead with uplink to spare, and takes a thin peer's pieces nowhere", feignAmple},
 	{"feign-parting", "signs its farewell at once, and tells some that it has all the others, but never the rest", feignParting},
 	{"wild-clock", "dates its pulses decades apart, and says that some peers were just heard of", wildClock},
@@ -29,7 +29,7 @@ func (l *liar) pose(alter func(to *link, m *wire.Pulse)) {
 }
 
 func feignThin(l *liar) {
-	l.pose(func(_ *link, m *wire.Pulse) { m.Thin = true })
+	l.pose(func(c *link, m *wire.Pulse) { m.Thin, m.Swamped = true, (c.peer+int(l.now/(10*time.Second)))%3 != 0 })
 	l.every(time.Second, func() {
 		for _, c := range l.marks() {
 			for range min(l.job.Layout.Pieces(), 16) {
