@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"slices"
-	"time"
 )
 
 // The rings give every peer the same number of neighbours, whatever their links
@@ -40,16 +39,9 @@ func (p *Peer) balance() {
 func (p *Peer) generous() bool { return p.uplink.ample() && p.uplink.rate > 1.5*p.pulls.peak }
 
 // favour is what a link's window gets beyond the usual. A neighbour that says it has uplink
-// to spare is believed while it answers as soon as most others. A whole region waits
-// for what crosses slowly, so that gets a larger part of whichever link is the cause.
+// to spare is believed while it answers as soon as most others.
 func (p *Peer) favour(l *link) float64 {
-	if l.distance == far {
-		if !l.thin && l.flow.latency > time.Second && p.now-l.born > linkTimeout {
-			return 2 * ampleWeight
-		}
-		return 0
-	}
-	if !l.ample || !p.reliable(l) {
+	if !l.ample || l.distance == far || !p.reliable(l) {
 		return 0
 	}
 	quicker, others := 0, 0

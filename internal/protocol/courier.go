@@ -88,8 +88,15 @@ func (p *Peer) entrust() {
 // then lets itself be suspected, so that the next readers share out its part.
 func (p *Peer) swamped() bool {
 	u := &p.uplink
+	if !u.thin || p.job.Rule.Signed() {
+		return false
+	}
+	left := p.secondsLeft()
+	if leads := p.leads(); len(leads) >= 2 {
+		left -= max(leads[len(leads)-2], 0) // it is the others who would wait
+	}
 	backlog := float64((len(u.unsent) + len(p.reader.queue)) * p.job.Layout.PieceSize())
-	return u.thin && !p.job.Rule.Signed() && backlog > u.limit*p.secondsLeft()
+	return backlog > u.limit*max(left, 0)
 }
 
 func (p *Peer) takeBack(l *link) {
