@@ -89,7 +89,6 @@ type link struct {
 
 	have, fresh bitset.Set // its offers
 	barred      bitset.Set // offers that turned out to be another version
-	pushed      bitset.Set // sent to it unasked
 	offers      offers
 	flow        flow
 	notes       noteFlow
@@ -373,7 +372,7 @@ func (p *Peer) linkUp(e LinkUp) {
 	}
 	n := p.pieces.count
 	l := &link{id: e.Link, peer: e.Peer, dialed: e.Dialed, distance: p.distanceTo(e.Peer), born: p.now, heard: p.now,
-		have: bitset.New(n), fresh: bitset.New(n), barred: bitset.New(n), pushed: bitset.New(n),
+		have: bitset.New(n), fresh: bitset.New(n), barred: bitset.New(n),
 		notes: noteFlow{theyHave: map[int]bool{}, knowRoot: bitset.New(n), window: noteWindow}}
 	*side, m.byID[l.id], m.links = l, l, append(m.links, l)
 	p.send(l, &wire.Hello{Job: p.job.ID, About: p.job.String()})

@@ -85,7 +85,7 @@ func (p *Peer) announce(i int) {
 func (p *Peer) queueOffer(l *link, i int) {
 	o := &l.offers
 	// Whoever has the piece needs no word of it. Should it lose the piece, it says so.
-	if !o.wide && !o.exporting || l.have.Has(i) || l.pushed.Has(i) {
+	if !o.wide && !o.exporting || l.have.Has(i) {
 		return
 	}
 	if len(o.plain)+len(o.fresh) == 0 {

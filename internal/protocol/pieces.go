@@ -177,7 +177,6 @@ func (p *Peer) hold(i int) {
 	s.heldBytes += int64(at.Size)
 	p.review(i)
 	if s.held.Has(i) {
-		p.push(i)
 		p.announce(i)
 		if p.hints.suspects > 0 {
 			p.inheritExport(i)

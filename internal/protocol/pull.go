@@ -32,8 +32,6 @@ type pulls struct {
 	quickest   time.Duration // the least latency of any link
 	choked     time.Duration // until then, the links share a second's worth of requests; see noticeChoking
 
-	pushes int // so that neighbours take turns
-
 	near    []bitset.Set // scratch for pick
 	classes [4][]int
 }
@@ -240,9 +238,6 @@ func (p *Peer) hedge(l *link, picks []int, count int) []int {
 func (p *Peer) onPiece(l *link, m *wire.Piece, root dataset.Hash) bool {
 	i, f := m.Index, &l.flow
 	r, ok := f.take(i)
-	if !ok && p.job.Rule == job.Crash {
-		return p.onPushed(l, m, root)
-	}
 	if !ok {
 		f.excused-- // a Lost may have overtaken it
 		return f.excused >= 0
