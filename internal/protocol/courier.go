@@ -95,8 +95,11 @@ func (p *Peer) swamped() bool {
 	if leads := p.leads(); len(leads) >= 2 {
 		left -= max(leads[len(leads)-2], 0) // it is the others who would wait
 	}
-	backlog := float64((len(u.unsent) + len(p.reader.queue)) * p.job.Layout.PieceSize())
-	return backlog > u.limit*max(left, 0)
+	backlog := len(u.unsent) + len(p.reader.queue)
+	for _, l := range p.mesh.links {
+		backlog += len(l.offers.entrusted)
+	}
+	return float64(backlog*p.job.Layout.PieceSize()) > u.limit*max(left, 0)
 }
 
 func (p *Peer) takeBack(l *link) {
