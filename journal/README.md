@@ -13,6 +13,7 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [claims-at-scale](claims-at-scale.md): what quorums cost in a large fleet, and a crash for want of threads
 - [wiretap](wiretap.md): how the lab sees that no forgery is relayed
 - [hints](hints.md): how peers guess who is dead
+- [not-waiting](not-waiting.md): short jobs, late crashes, and killing the busiest
 - [withholders](withholders.md): finding those who sign but never deliver
 - [checksum-rounds](checksum-rounds.md): fewer and shorter rounds after a mismatch
 - [evidence](evidence.md): convictions that every peer can check for one read
@@ -28,6 +29,8 @@ repository. Scenario names beside them, such as `thousand`, are its own. `mete l
 - [flow-control](flow-control.md): how much to ask for at once
 - [stragglers](stragglers.md): the last peer, and thin uplinks
 - [leaving](leaving.md): when a peer that is done, or has given up, may exit
+- [uneven-links](uneven-links.md): couriers for thin uplinks, and more work for wide ones
+- [push-or-pull](push-or-pull.md): sending new pieces unasked
 - [processor-cost](processor-cost.md): waking up less often, and what a gigabyte costs
 - [scaling](scaling.md): what grows with the fleet, and what would break first
 

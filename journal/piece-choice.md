@@ -26,5 +26,4 @@ Just-read-first stays for thin uplinks, which send out nothing else.
 Waves cost nothing, and let the file's hash run while it arrives. At 100 MB that saves 50 ms and cannot be seen. At 40 GB a single pass at the end would take some 20 s.
 
 ## Push against pull
-Not built both ways. Pushing saves half a round trip for each piece, which the window already hides, and sends duplicates unless the sender knows exactly what the receiver has coming. Pulling
-measured 1.01 copies received, and lets a peer refuse whatever it did not ask for, which the defence against liars relies on.
+Built both ways later: see [push-or-pull](push-or-pull.md).

@@ -30,8 +30,9 @@ were asked for more, and so kept it up: 1.36 and 1.38. With the check on latency
 | Fleet | Before | After |
 |---|---|---|
 | 100 peers at 32 Mbit/s; uplinks of 2 for 20, of 8 for 10, of 128 for 15 | median 1.42, worst over 1.7 | 1.18, worst 1.54 |
-| 90 peers at 16 Mbit/s; 25 at 4; uplinks of 0.5 for 3, of 64 for 6 | median 1.63, worst 1.64 | MIXB |
+| 90 peers at 16 Mbit/s; 25 at 4; uplinks of 0.5 for 3, of 64 for 6 | median 1.63, worst 1.64 | 1.37, worst 1.59 |
 
 In the first the last four were of one region, probably short of uplink: nothing lends uplink across regions. In the second the fleet waited for the three thin peers' pieces. Wider windows for slow imports
-did not help (1.69), and went. A thin peer that cannot finish sending in time now lets itself be suspected. At first it judged by its own time left, which changed nothing, since it is the one behind.
-Such a peer still loses 12 s or more to its first queue.
+did not help (1.69), and went. A thin peer that cannot finish sending in time now lets itself be suspected. At first it judged by its own time left, which changed nothing, since it is the one behind;
+then it forgot the pieces that couriers had yet to fetch (1.52). Such a peer still loses 12 s or more to its first queue, and while it is suspected it draws up to 43 links, from peers that call the silent.
+With that last change, seed 71 of `uneven-links` took 1.15 at the median and 1.17 at worst.
