@@ -47,10 +47,17 @@ func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
 // window covers the time that requests spend queued only up to backlog, the part
 // that this peer's own uplink is to blame for. The rest is queueing that windows
 // cause, and growing to cover it would feed on itself.
-func (f *flow) window(pieceSize int, urgency float64, backlog time.Duration) int {
+func (f *flow) window(queued float64, backlog time.Duration) int {
 	// The margin on the round trip makes a window that is too small grow geometrically.
 	pipe := f.rate * (f.roundTrip*3/2 + min(f.askDelay, backlog) + 10*time.Millisecond).Seconds()
-	return int(min(pipe, maxWindow)) + int(urgency*float64(max(queuedPerLink, 2*pieceSize)))
+	return int(min(pipe, maxWindow)) + int(queued)
+}
+
+// queued is the constant part of a window. Slow links are read on a beat (see package
+// mesh), so an answer may take two of those and a queue, and that much must be asked ahead.
+func (p *Peer) queued() float64 {
+	ahead := p.pulls.peak / (2 * nearRings) * answerTime.Seconds()
+	return max(min(ahead, 2*queuedPerLink), queuedPerLink, float64(2*p.job.Layout.PieceSize()))
 }
 
 // take removes the request for a piece.
@@ -112,7 +119,7 @@ func (p *Peer) noticeChoking() {
 		}
 	}
 	// Where the widest windows would drain in good time, they are not what is wrong.
-	widest := float64(busy * 2 * max(queuedPerLink, 2*p.job.Layout.PieceSize()))
+	widest := float64(2*busy) * p.queued()
 	if slow >= 2 && 2*slow > busy && widest > p.pulls.peak*sluggish.Seconds() {
 		p.pulls.choked = p.now + longestWait
 	} else if 2*quick > busy {

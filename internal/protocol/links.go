@@ -257,19 +257,16 @@ func (p *Peer) call(peer, most int) bool {
 	return true
 }
 
-// explore calls peers outside the rings: anyone while starved, the living of its region while
-// underfed, and otherwise those who have gone silent, so that the sides of a healed partition meet.
+// explore calls peers outside the rings: anyone while starved, and otherwise those who have
+// gone silent, which is how the sides of a healed partition find each other.
 func (p *Peer) explore() {
 	m := &p.mesh
 	starved := p.hints.starved > 2*time.Second && !p.complete
-	underfed := !starved && p.underfed()
 	every := reviewEvery
 	if len(m.links) == 0 && p.now-p.hints.since > settleIn {
 		every = firstBackoff
 	} else if starved {
 		every = max(3*time.Second, p.breather())
-	} else if underfed {
-		every = max(time.Second, p.breather())
 	}
 	if p.now-m.explored < every || p.notes.fleetDone {
 		return
@@ -277,15 +274,12 @@ func (p *Peer) explore() {
 	m.explored = p.now
 	m.tour++
 	tour := m.tours[m.tour%2]
-	if underfed {
-		tour = m.tours[0]
-	}
 	for n := range tour {
 		peer := tour[n]
 		if p.unwelcome(peer) || m.contacts[peer].out != nil {
 			continue
 		}
-		if silent := p.silentFor(peer) > linkTimeout; starved || len(m.links) == 0 || silent != underfed {
+		if starved || len(m.links) == 0 || p.silentFor(peer) > linkTimeout {
 			if p.call(peer, 2*maxLeases) { // disputes cannot use them all up
 				copy(tour[n:], tour[n+1:])
 				tour[len(tour)-1] = peer
@@ -293,25 +287,6 @@ func (p *Peer) explore() {
 			return
 		}
 	}
-}
-
-// underfed reports whether this peer is falling behind for want of neighbours that
-// give. It can replace those that it dials, but not those that dial it. One whose own
-// link is slow falls behind too, but there every neighbour gives.
-func (p *Peer) underfed() bool {
-	givers, ahead := 0, 0
-	for _, l := range p.mesh.links {
-		if l.distance == far {
-			continue
-		}
-		if l.flow.rate > p.pulls.rate/(8*nearRings) || p.now-l.born < settleIn {
-			givers++
-		}
-		if float64(l.flow.lead*p.job.Layout.PieceSize()) > p.pulls.rate*trailing.Seconds() {
-			ahead++
-		}
-	}
-	return !p.complete && ahead >= 2 && givers < 2*nearRings && len(p.mesh.region) > 4*nearRings
 }
 
 // reviewLinks replaces the near neighbour that gives least, if it gives next to

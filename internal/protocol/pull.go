@@ -108,7 +108,7 @@ func (p *Peer) pull(l *link) {
 		f.dry = true
 		return
 	}
-	window := f.window(size, p.pulls.urgency+p.favour(l), p.uplink.backlog)
+	window := f.window(p.queued()*(p.pulls.urgency+p.favour(l)), p.uplink.backlog)
 	if p.now < p.pulls.choked {
 		window = min(window, max(size, int(p.pulls.peak)/len(p.mesh.links)))
 	}

@@ -19,7 +19,6 @@ const (
 	linkTimeout  = 8 * time.Second
 	lease        = 8 * time.Second
 	reviewEvery  = 5 * time.Second
-	trailing     = 3 * time.Second // a peer this far behind its neighbours looks for more
 	shunFor      = 30 * time.Second
 	firstBackoff = 250 * time.Millisecond
 	longestWait  = time.Minute     // caps every back-off
@@ -28,8 +27,9 @@ const (
 
 // Pulling.
 const (
-	queuedPerLink = 16 << 10 // bytes asked for beyond what the round trip holds
-	ampleWeight   = 2        // times that, on top, of a neighbour with uplink to spare
+	queuedPerLink = 16 << 10               // bytes asked for beyond what the round trip holds
+	ampleWeight   = 2                      // times that, on top, of a neighbour with uplink to spare
+	answerTime    = 140 * time.Millisecond // see queued
 	maxWindow     = 64 << 20
 	maxRequests   = 1024 // per link
 	rateMemory    = time.Second
