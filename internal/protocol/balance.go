@@ -58,14 +58,26 @@ func (p *Peer) favour(l *link) float64 {
 	return ampleWeight
 }
 
-// amongSlow reports whether this peer trails two of its neighbours, though its downlink has room.
+// amongSlow reports whether this peer trails two of its neighbours for want of givers,
+// though its downlink has room. Trailing alone is no reason: after an uneven start
+// most peers do, and if they all took more links the queues would slow them further.
 func (p *Peer) amongSlow() bool {
 	leads := p.leads()
-	if len(leads) < 2 || leads[len(leads)-2] < farBehind.Seconds() {
+	if len(leads) < 2 || leads[len(leads)-2] < farBehind.Seconds() || p.givers() > nearRings+1 {
 		return false
 	}
 	_, in := p.queues()
 	return in < bloated/4
+}
+
+// givers counts the near links that are new, or bring half of what each would among the usual number.
+func (p *Peer) givers() (n int) {
+	for _, l := range p.mesh.links {
+		if l.distance != far && (l.flow.rate*4*nearRings > p.pulls.rate || p.now-l.born < 2*settleIn) {
+			n++
+		}
+	}
+	return n
 }
 
 // leads returns how many seconds each near neighbour is ahead, in ascending order.

@@ -18,13 +18,15 @@ type uplink struct {
 	capacity float64 // as last measured
 	budget   float64 // bytes that may be served now
 	cut      time.Duration
+	proven   bool // the queue came back when the limit was raised, so it was no passing thing
 	turn     int
 	thin     bool
 	unsent   []int         // while thin, the exports that no courier has been given
 	backlog  time.Duration // by how much the queue out is longer than the queue in can explain
 
-	busy  time.Duration // how long it has been serving
-	spare float64       // how much of the last few seconds it sent more than it can receive, and had room for more
+	hiccup time.Duration // until then, delays may be of this process's own making
+	busy   time.Duration // how long it has been serving
+	spare  float64       // how much of the last few seconds it sent more than it can receive, and had room for more
 
 	sent int // bytes since the last tick
 	rate float64
@@ -65,10 +67,15 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 	if u.rate > 0 {
 		u.busy += elapsed
 	}
+	if elapsed > TickEvery+bloated/2 {
+		u.hiccup = p.now + 3*pulseEvery/2
+	}
+	queueing := out > bloated/3 && out > 2*in && u.limit > u.capacity/2 && u.budget < 0
+	u.proven = u.limit > 0 && (u.proven || queueing)
 	switch {
 	case p.complete:
 		u.limit = 0
-	case out > bloated && out > 3*in && u.rate > 0 && p.now-u.cut > 4*time.Second:
+	case out > bloated && out > 3*in && u.rate > 0 && p.now-u.cut > 4*time.Second && p.now >= u.hiccup:
 		// The queue is full, so the rate is the capacity. Go well below it, to drain.
 		if u.budget = 0; u.limit == 0 {
 			u.capacity, u.budget = 0, -u.rate/2 // the first queue is the longest
@@ -79,12 +86,15 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 		u.limit = 0
 	case out < bloated/3 && u.budget < 0 && u.limit < u.capacity/2:
 		u.limit *= 1 + elapsed.Seconds()/2
+	case out < bloated/3 && u.budget < 0 && !u.proven:
+		u.limit *= 1 + elapsed.Seconds()/5
+		u.capacity = max(u.capacity, u.rate)
 	case out < bloated/6 && u.budget < 0 && u.thin: // it has little to send, and much to lose
 		u.limit *= 1 + elapsed.Seconds()/40
 	case out < bloated/6 && u.budget < 0:
 		u.limit *= 1 + elapsed.Seconds()/10
 		u.capacity = max(u.capacity, u.rate)
-	case out > bloated/3 && out > 2*in && u.limit > u.capacity/2 && u.budget < 0:
+	case queueing:
 		u.limit *= 1 - elapsed.Seconds()/5
 	}
 	p.setThin(u.limit > 0 && u.capacity < p.pulls.peak/8 && slices.ContainsFunc(links, (*link).courier))
