@@ -81,3 +81,19 @@ func TestASwampedNeighbourComesToBeSuspected(t *testing.T) {
 		t.Errorf("suspects are %v, and open links %v", r.hints.suspect, r.open)
 	}
 }
+
+func TestOneLongDelayDoesNotLeaveAnUplinkThrottled(t *testing.T) {
+	r := newRig(t, job.Crash, 8, 64, nil)
+	l := r.join(1)
+	r.run(2*time.Second, nil)
+	r.uplink.limit, r.uplink.capacity, r.uplink.cut = 10, 40, r.now
+	for range 20 * time.Second / TickEvery {
+		r.pulls.peak = 400
+		r.allAlive(l)
+		r.say(l, &wire.Want{Pieces: r.reads[:3]})
+		r.run(TickEvery, nil)
+	}
+	if u := r.uplink; u.thin || u.limit > 0 && u.limit < 200 {
+		t.Errorf("with no queue for 20 s, it serves %.0f of 400 bytes a second; thin: %t", u.limit, u.thin)
+	}
+}
