@@ -28,12 +28,13 @@ The last is in. A silent reader may yet sign a forgery, so replacing it does not
 replacing it does. The price is a tenth to a fifth more reads against the one adversary that the old rule was made for.
 
 A peer that has caught a liar out without being able to prove it knows something that the others don't. So it reads for the pieces that lean on that liar, but does not wait for them:
-the gate and the rounds go by convictions alone, and the argument for liveness is unchanged. Without this, one seed of the eight took 1.89 instead of 1.39. Ignoring junk disputes
+the rounds go by convictions alone. We thought that the gate could too, and a reviewer showed a starved peer reading twice its bound that way; it now counts those pieces (`27119b5`). Without this, one seed of the eight took 1.89 instead of 1.39. Ignoring junk disputes
 made no difference to these eight on its own, and stays because the wait was plain in the longer runs.
 
 ## Three more things that the timelines showed (`d5a888f`)
 - **A peer among takers.** One had 44% when the median had 93%. It can replace the neighbours that it dials, but not those that dial it, and it was never slow enough to count as starved.
   A peer that trails two neighbours by seconds, and has fewer givers than usual, now calls others of its region. That seed went from 1.49 to 1.28. Across the eight the median peer got a little slower, since the uplinks are all in use either way.
+  This was later merged with its twin for [uneven links](uneven-links.md).
 - **A boaster** that offers everything made a neighbour wait a patience to "catch up", by when the rest had read their parts, so it took itself for a latecomer and read nothing for 40 s.
   Now most of the neighbours that it chose itself must be far ahead.
 - **Withholders** could not be found early under a checksum without suspecting honest peers, and we had not known why. Pieces are pulled in waves so that the hash keeps up, and beyond
@@ -47,6 +48,8 @@ made no difference to these eight on its own, and stays because the wait was pla
 | `trickle` | 1.68, 1.86 | 1.59, 1.69 |
 
 With all of it, seven of the eight mixed seeds took 1.25 to 1.32. The eighth took **1.95**: seven liars stood at the head of one order, none of them known, and that takes rounds.
+
+On 203 real machines the night that began this took 1.88 times the floor, of which the last 0.5 was the last few pieces and a third round.
 
 ## Not tried
 Orders for the later rounds that are drawn only after the first claims are in. Liars could then not pick the piece with the longest run. But it needs a source of chance that they cannot see early, and the fleet has none.

@@ -34,3 +34,16 @@ At full size, `quiet` went from 1.07 and 1.09 to 1.04 and 1.06, and `four-millio
 ## Wrong guesses
 That links idled because windows were too small: with the old term, larger ones were worse. And that BBR's pacing was what made packets dear: a peer's processor time was
 0.33 s with it and 0.35 s with cubic.
+
+## Small pieces on quicker links
+Halving `checksum-quiet`, only to have a shorter run, halved its pieces to 8 KB, and it lost a tenth. A dump of the links showed windows of 16 KB and answers after 100 ms:
+160 KB/s from each of eight neighbours, on a link that carries 1,900. The beat is chosen so that a flow moves less than its window in one, but an answer takes two.
+The constant now grows with the link, up to 32 KB; at 4 Mbit/s, and with pieces of 16 KB or more, it is as before.
+
+| 200 peers, 16 Mbit/s, 50 MB, an idle machine | Median | Worst |
+|---|---|---|
+| `1e534b4` | 1.12 | 1.15 |
+| After the work on [uneven links](uneven-links.md) | 1.18 | 1.22 |
+| **With the larger constant** (`c29c63d`) | **1.07** | **1.09** |
+
+No scenario had that mix of link and piece, so none had shown it. We first blamed the calls for more neighbours, and switching those off gained little.

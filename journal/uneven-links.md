@@ -36,3 +36,11 @@ In the first the last four were of one region, probably short of uplink: nothing
 did not help (1.69), and went. A thin peer that cannot finish sending in time now lets itself be suspected. At first it judged by its own time left, which changed nothing, since it is the one behind;
 then it forgot the pieces that couriers had yet to fetch (1.52). Such a peer still loses 12 s or more to its first queue, and while it is suspected it draws up to 43 links, from peers that call the silent.
 With that last change, seed 71 of `uneven-links` took 1.15 at the median and 1.17 at worst.
+
+## What it cost an even fleet
+`thousand` had not been run with any of this. On a machine that was short of processors, its peers started over 8 s, and it took **1.56 at the median and 1.78 at worst**. After such a start most peers
+trail two neighbours, so most called more; the typical peer ended with 18 links instead of 12, and their queues kept it behind. A peer now calls only if few of its neighbours give.
+Another run with a slow start kept to 12 links. We had built the same thing twice that hour, once for slow neighbours and once for liars (`d5a888f`); this is the condition of the one and the calling of the other.
+
+The same runs showed peers that took a stall of their own process for a full uplink, up to 8 of 330, some of which then gave next to nothing for the rest of the night. A late tick now discounts the delays that follow, and
+a limit rises quickly until the queue has come back once. In two runs since, with less load beside them, at most one peer was limited, for seconds. With both changes seed 72 of `uneven-links` took 1.08 at the median and 1.15 at worst.
