@@ -44,3 +44,45 @@ func TestABoastfulCallerDoesNotHoldBackTheFirstRead(t *testing.T) {
 		t.Error("it waits to catch up with a peer that only says it has everything")
 	}
 }
+
+func TestOnlyAPeerWithFewGiversLooksForMore(t *testing.T) {
+	const pieces = 4096
+	for givers, want := range map[int]bool{2: true, 2 * nearRings: false} {
+		r := newRig(t, job.Crash, 64, pieces, nil)
+		var links []LinkID
+		for peer := range 2 * nearRings {
+			links = append(links, r.join(peer+1))
+		}
+		next := 0
+		for range 4 * time.Second / TickEvery {
+			for n, l := range links {
+				r.say(l, &wire.Pulse{Clock: r.now.Microseconds(), Held: pieces})
+				if n < givers {
+					r.say(l, &wire.Have{Runs: []wire.Run{{From: next, To: next + 1}}})
+					r.serve(l, r.piece)
+					next++
+				}
+			}
+			r.run(TickEvery, nil)
+		}
+		if got := r.amongSlow(); got != want {
+			t.Errorf("far behind, with %d neighbours that give: amongSlow is %t", givers, got)
+		}
+	}
+}
+
+// A job that is signed keeps its name from build to build, though the messages change.
+func TestAPeerOfAnotherVersionIsToldApart(t *testing.T) {
+	r := newRig(t, job.Quorum, 8, 64, nil)
+	reported := false
+	r.watch = func(e Effect) {
+		_, stranger := e.(Stranger)
+		reported = reported || stranger
+	}
+	r.open[1] = true
+	r.step(LinkUp{Link: 1, Peer: 1})
+	r.say(1, &wire.Hello{Job: r.job.ID, About: "mete/1 job=0a0b0c0d"})
+	if r.open[1] || !reported {
+		t.Errorf("the link is open: %t; the operator is told: %t", r.open[1], reported)
+	}
+}
