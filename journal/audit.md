@@ -3,7 +3,87 @@
 Every test so far was written with the code that it tests. The audit was not: `internal/audit` has its own vault,
 network, recorder and checker, and drives the shipped program. [docs/promises.md](../docs/promises.md) lists what it checks.
 
-## What was run
+## Where it stands
+
+The final check was made at 8cfc8e2, by someone who wrote none of mete or its tests. Nothing was run again to make it pass.
+**No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. One fleet failed:** peers with
+thin downlinks, among 300 liars, did not finish. That is [open](#open-thin-downlinks-among-many-liars).
+
+| Run | Result |
+|---|---|
+| `cmd/audit/all.sh 5000`, from end to end: 200 fleets, 2,686 peers, 4,766 launches | Passed |
+| In it, 800 peers under the checksum rule (seed 5001), and under the crash rule (5004) | Passed, in 208 s and 183 s; 3.4 and 1.7 shares at worst |
+| 800 peers, seal rule, 120 mixed liars (5007) | Passed, in 112 s; 5.0 shares at worst |
+| 800 peers, checksum rule, 300 mixed liars (5005) | **Failed:** 28 of 500 honest peers were not done, and saved-is-kept raised one false alarm |
+| 16 real machines, all five rules, with power cuts, clock jumps and partitions | Passed |
+| `mete sim --seed 20000000 --count 100800` | Passed |
+| Ten fuzzers, ten minutes each; 152 million inputs, of which `FuzzStep` had 1.4 million | Passed |
+| A planted violation of each promise, and the 43 planted bugs | All caught |
+
+Seeds 5005 and 5007 were added because the 120 liars of seed 5001 all happened to be silent ones. They are the first two from 5000 whose liars are mixed.
+
+| Staged in the 200 fleets | checksum | crash | direct | quorum | seal |
+|---|--:|--:|--:|--:|--:|
+| die | 45 | 110 | 31 | 22 | 17 |
+| empty-disk | 38 | 29 | 8 | 11 | 24 |
+| full-disk | 36 | 34 | 5 | 27 | 32 |
+| kill | 151 | 85 | 20 | 88 | 96 |
+| kill-and-ask | 92 | 51 | 16 | 40 | 43 |
+| kill-twice | 58 | 29 | 2 | 30 | 29 |
+| late | 63 | 31 | 10 | 21 | 43 |
+| liar | 195 | 0 | 127 | 102 | 134 |
+| long-pause | 6 | 3 | 2 | 4 | 3 |
+| never-start | 23 | 70 | 22 | 7 | 10 |
+| old-disk | 42 | 22 | 4 | 26 | 27 |
+| partition | 25 | 21 | 11 | 16 | 20 |
+| partition-in | 25 | 14 | 3 | 10 | 19 |
+| partition-out | 39 | 24 | 10 | 21 | 21 |
+| pause | 93 | 51 | 14 | 49 | 61 |
+| raise-ceiling | 65 | 34 | 7 | 40 | 37 |
+| rotten-disk | 74 | 38 | 13 | 33 | 41 |
+| stop | 49 | 15 | 8 | 20 | 31 |
+| vault-flaky | 32 | 25 | 15 | 21 | 21 |
+| vault-outage | 34 | 14 | 10 | 29 | 21 |
+
+**The real machines** were one vault and 15 hosts, each with a peer of five fleets, on 40 MB. Three peers lied under the seal, checksum and quorum rules.
+All hosts lost power together four times during the sync and once after it. Each clock was set five times, by up to 400 days either way, and there was a two-way and a one-way partition.
+Seven hosts also killed their peers ten times after each start. The 65 honest peers broke no promise. A control, built without its syncs, was caught breaking four.
+Under the direct rule those kills cost up to 5,328 reads for 4,000 chunks, and the power cuts alone up to 4,170.
+
+### Open: thin downlinks among many liars
+
+In seed 5005, 57 peers were limited to 43 kB/s. The other 443 honest peers finished, most within 90 s, but 28 of the 57 had not by the deadline, at 310 s.
+Their links had been full throughout: 14 MB each, for 640 kB of data.
+
+To see why, the seed was run once more, with a build that counted bytes and with five more minutes. 11 were still not done at 610 s. They held 45% to 99%, and were all still gaining, some by under 1% a minute.
+What the 57 received was 38% offers of notes, 22% pieces (about four copies), 19% pulses and 17% claims, and over half of it came from honest peers. Four that were looked at had each heard from some 80 neighbours
+in two minutes. So it seems that a peer whose link is full takes itself for starved and tries new links, each of which brings more to read. That is finding 6 again, in part. Such a peer also
+says that too many others seem to be gone, which misleads. It is not known whether they would ever finish, nor whether earlier commits did better. Nothing was changed.
+
+**The false alarm.** The audit restarts a peer alone, and kills it at its fourth `progress` event, by when it should have said what it has kept. One peer here, and two in the second run, had not: they had named
+only their first pieces, and a restarted peer hashes its disk in order. The machine was so short of processors that undisturbed peers went some 4 s between events.
+All three had the true bytes on disk, called them saved within 1.3 s of their next start, and never read them again. The check is unchanged, and can raise this alarm again.
+
+### The last commits, from 370b0aa
+
+They change only pacing and the choice of links, and give no way to a wrong byte, a conviction or a panic. No fault test was loosened.
+
+- **c29c63d deleted two tests, and should have deleted neither.** One, of peers of another version, had nothing to do with it. The other went with `underfed`, but that behaviour lives on in `amongSlow`:
+  with the name changed, it fails at c29c63d, on the very fault that 159713a then fixed. Both are back (85e00c5), and pass.
+- A link under two seconds old counts as a giver. So four neighbours that give nothing, and keep dialling anew, stop a peer with two real givers from calling more. That costs time; a starved peer still calls anyone.
+- Two neighbours that claim a long lead can make a thin peer call itself swamped. Others then read its part, within the gate. Not tried.
+
+### Not run
+
+- No fleet of 800 under the quorum or the direct rule.
+- On real machines, one run, and no slow disk. On one machine, no clock jumps other than pauses; datasets are at most 2 MB, and the disks are in memory.
+- The audit syncs one file with `mete get`. Trees, the agent and S3 have only their own tests.
+- Liars that flood messages, links or sockets are left to the lab.
+- A second rollover in mid-sync does not pass on the first one's remnants.
+
+The rest of this page is history.
+
+## The first check
 
 On one machine of 32 cores that other work was overloading (load averages of 300 to 1,400), at the lowest priority.
 
@@ -77,7 +157,7 @@ Someone who wrote neither the audit nor mete went over those changes.
 
 With all of these, 20 fleets of 6 peers passed at d9ea527 (seeds 7000 to 7019). An earlier run of the same seeds lost two paused peers to that SIGHUP.
 
-## The last check
+## The second check
 
 By someone who wrote none of mete or its tests.
 
@@ -89,7 +169,7 @@ By someone who wrote none of mete or its tests.
 | 60 fleets, seeds 2000 to 2059 | 5c7f2b5 | all passed |
 | 800 peers, crash rule, seed 1004, by hand | 5c7f2b5 | passed, in 100 s; 1.7 shares at worst |
 | 200 fleets, seeds 3000 to 3199, `--at-once 3000` | d65fbf0 | **69 failed**, by the audit's own fault; see below |
-| The same 200, `--at-once 1200` | d65fbf0 | 199 passed. **Seed 3071 broke never-reread,** and that is open; see below |
+| The same 200, `--at-once 1200` | d65fbf0 | 199 passed. **Seed 3071 broke never-reread,** and was dealt with later; see below |
 | 3,300 simulated nights; a minute of `FuzzStep` | 5c7f2b5; 734b0fc | all passed |
 | The 27 planted bugs | 734b0fc and d65fbf0 | all caught |
 
@@ -125,15 +205,6 @@ I read `protocol`, `ledger`, `wire`, `merkle`, `mesh` and the TLS settings, and 
 - **Evidence is dropped when 2k + 64 checks wait,** and its link does not offer it again. That can lose a conviction, which costs reads. Not tried.
 - `docs/protocol.md` overstated three things that are now qualified: convictions share the quorum's `--risk`, MD5 needs only a collision from someone
   who had a hand in the data, and a starved or late peer takes claims out of turn.
-
-## Not run
-
-- `cmd/audit/all.sh` has not passed from end to end in one go, and no fleet of 800 was audited after 5c7f2b5.
-- On real machines: one run, with no direct rule, partition or slow disk. On one machine: no clock jumps, other than pauses.
-- The audit syncs one file with `mete get`. Trees, the agent and S3 have only their own tests.
-- Liars that flood messages, links or sockets are left to the lab.
-- Datasets are at most 2 MB, and the disks are in memory.
-- A second rollover in mid-sync does not pass on the first one's remnants.
 
 After that check, `saved` was made to wait 250 ms behind any cancelled request. That narrows the race of seed 3071 and cannot close it, since a request already sent may be delayed for any time. It had no test, and was replaced: see [vault-client.md](vault-client.md#calling-a-read-off).
 
