@@ -25,7 +25,8 @@ and sign nothing else, on two seeds. Worst time over the floor, and worst shares
 | **Suspects that are not known liars** (`a498bd5`) | 1.23 to 1.54 | 2.0 to 3.0 | 5.3, 6.4 |
 
 The last is in. A silent reader may yet sign a forgery, so replacing it does not shorten the longest run of liars, and only adds to the bill. A convict can sign nothing more, so
-replacing it does. The price is a tenth to a fifth more reads against the one adversary that the old rule was made for.
+replacing it does. The price is a tenth to a fifth more reads against the one adversary that the old rule was made for. Its worst night at 800 peers, which cost 9.38 shares under the old rule, has not been
+reproduced: the one seed that we tried reached only depth 4, and cost 5.16 before and 5.31 after.
 
 A peer that has caught a liar out without being able to prove it knows something that the others don't. So it reads for the pieces that lean on that liar, but does not wait for them:
 the rounds go by convictions alone. We thought that the gate could too, and a reviewer showed a starved peer reading twice its bound that way; it now counts those pieces (`27119b5`). Without this, one seed of the eight took 1.89 instead of 1.39. Ignoring junk disputes
