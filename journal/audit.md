@@ -21,6 +21,7 @@ thin downlinks, among 300 liars, did not finish. That is [open](#open-thin-downl
 | A planted violation of each promise, and the 43 planted bugs | All caught |
 
 Seeds 5005 and 5007 were added because the 120 liars of seed 5001 all happened to be silent ones. They are the first two from 5000 whose liars are mixed.
+`all.sh` has since been given both, and 5022, the first such under the quorum rule, which was chosen before it had ever been run. It has no large fleet under the direct rule, where peers make no links.
 
 | Staged in the 200 fleets | checksum | crash | direct | quorum | seal |
 |---|--:|--:|--:|--:|--:|
@@ -60,9 +61,36 @@ What the 57 received was 38% offers of notes, 22% pieces (about four copies), 19
 in two minutes. So it seems that a peer whose link is full takes itself for starved and tries new links, each of which brings more to read. That is finding 6 again, in part. Such a peer also
 says that too many others seem to be gone, which misleads. It is not known whether they would ever finish, nor whether earlier commits did better. Nothing was changed.
 
-**The false alarm.** The audit restarts a peer alone, and kills it at its fourth `progress` event, by when it should have said what it has kept. One peer here, and two in the second run, had not: they had named
+**The false alarm.** The audit restarted a peer alone, and killed it at its fourth `progress` event, by when it should have said what it has kept. One peer here, and two in the second run, had not: they had named
 only their first pieces, and a restarted peer hashes its disk in order. The machine was so short of processors that undisturbed peers went some 4 s between events.
-All three had the true bytes on disk, called them saved within 1.3 s of their next start, and never read them again. The check is unchanged, and can raise this alarm again.
+All three had the true bytes on disk, called them saved within 2.2 s of their next launch, and never read them again. The check has since been [replaced](#asking-a-peer-what-it-kept).
+
+### Asking a peer what it kept
+
+**The check was wrong, not mete.** A restarted peer promises to keep what it saved, never to read it again, and to have called it saved again by `done`. It does not
+promise to say so within four reports, and it must hash a piece before it does. The three alarms, from the records:
+
+| Peer | Had saved | Had named when killed | On its disk then | All named again, after the next launch |
+|---|--:|--:|---|--:|
+| p363 | 4 chunks | the lowest 2, after 7.9 s | all 4 | 0.7 s |
+| p265, second run | 7 | the lowest 2, after 10.8 s | all 7 | 2.2 s |
+| p628, second run | 11 | the lowest 2, after 9.3 s | all 11 | 1.3 s |
+
+Each held over 2,500 chunks, nearly all provisional, so the few saved ones lay far apart in the order of hashing. Their last reports came in pairs, as from a process that gets no processor.
+
+The old check also had a hole. It judged a peer only at its fourth report or its `done`, so one that said nothing for 30 s, or exited, was never judged. That was 2 of the 63 asked in seed 5007.
+
+**Now** the peer runs alone for at least as long as before, and then until it has named every chunk that it once called saved on this disk. The checker judges every
+such process when it ends, however it ends, and there is no `reported` entry for the recorder to leave out.
+
+- **No loss can hide in the longer wait.** The peer can reach neither peers nor chunks, so whatever it names comes from its disk. The look at its folder after each exit, and never-reread, are unchanged.
+- **A peer that has kept everything ends the wait itself,** by naming the last chunk. Only a limit can tell "never" from "not yet", so one remains: three minutes in which it names none of
+  the rest, begun anew with each that it names. That is as long as `finishes` allows for a whole sync. Reaching it is a violation.
+- **What is no longer checked** is that it speaks within four seconds. That is speed, which `bench/true-size.sh` measures.
+- Faults, seeds and the three minutes after the last fault are unchanged. A peer that is slow to speak stays alone for longer, so its later faults come later, and with them perhaps the deadline.
+
+`TestAPeerThatIsAloneMustNameAllThatItSaved` has a slow peer, which passes only with the wait, and six that must be caught: one has lost a chunk, and the others name other chunks, repeat themselves,
+report only progress, say nothing, or exit. `TestRecorderSeesRealViolations` has a real mete that has forgotten its state while the bytes are still in its folder. With the judgement taken out, all seven tests fail.
 
 ### The last commits, from 370b0aa
 

@@ -18,6 +18,11 @@ audit() {
 audit --seed "$seed" --fleets 200 --at-once "${AT_ONCE:-1200}" --every-fault
 audit --seed $((seed + 1)) --fleets 1 --peers 800 # the checksum rule
 audit --seed $((seed + 4)) --fleets 1 --peers 800 # the crash rule
+# Most seeds have all liars behave alike. These are the first from 5000, under each rule, that mix them.
+audit --seed 5005 --fleets 1 --peers 800 # the checksum rule, 300 liars
+audit --seed 5007 --fleets 1 --peers 800 # the seal rule, 120 liars and 180 dead
+audit --seed 5022 --fleets 1 --peers 800 # the quorum rule, 300 liars
+# Under the direct rule peers make no links, so a large fleet would load only the audit's vault.
 
 if ((failed)); then
 	echo "The audit failed. Look for BROKEN above; the records are in $work/fleets." >&2

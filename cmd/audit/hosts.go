@@ -58,6 +58,9 @@ func serveCommand() *cobra.Command {
 			}
 		})
 		mux.HandleFunc("GET /record", func(w http.ResponseWriter, _ *http.Request) { vault.Record.Write(w) })
+		mux.HandleFunc("GET /record/unsaid/{peer}", func(w http.ResponseWriter, r *http.Request) {
+			json.NewEncoder(w).Encode(vault.Record.Unsaid(r.PathValue("peer")))
+		})
 		mux.HandleFunc("GET /verdict", func(w http.ResponseWriter, _ *http.Request) {
 			json.NewEncoder(w).Encode(audit.Check(terms, append(vault.Record.Entries(), audit.Entry{Kind: audit.Deadline})))
 		})
@@ -92,6 +95,12 @@ func watchCommand() *cobra.Command {
 			for post(args[0], line) != nil {
 				time.Sleep(time.Second)
 			}
+		}
+		w.Unsaid = func() (chunks int) {
+			for get(args[0]+"/unsaid/"+w.Name, &chunks) != nil {
+				time.Sleep(time.Second)
+			}
+			return chunks
 		}
 		if err := os.MkdirAll(w.Folder, 0o755); err != nil {
 			return err
@@ -140,4 +149,13 @@ func post(url string, line []byte) error {
 		return err
 	}
 	return resp.Body.Close()
+}
+
+func get(url string, answer any) error {
+	resp, err := http.Get(url)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return json.NewDecoder(resp.Body).Decode(answer)
 }

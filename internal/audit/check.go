@@ -63,7 +63,7 @@ func Check(t Terms, entries []Entry) Verdict {
 	v := Verdict{Counts: map[string]int{}}
 	peers := map[string]*history{}
 	for _, name := range t.Honest {
-		peers[name] = &history{terms: &t, verdict: &v, name: name, disk: newDiskHistory(), everServed: map[int]bool{}}
+		peers[name] = newHistory(&t, &v, name)
 	}
 	ended := false
 	for _, e := range entries {
@@ -73,7 +73,6 @@ func Check(t Terms, entries []Entry) Verdict {
 			v.Counts[string(e.Kind)]++
 		}
 		if h := peers[e.Peer]; h != nil {
-			h.at = e.At
 			h.take(e)
 		}
 		if e.Kind == Deadline {
@@ -107,10 +106,15 @@ type history struct {
 	everServed map[int]bool
 }
 
+func newHistory(t *Terms, v *Verdict, name string) *history {
+	return &history{terms: t, verdict: v, name: name, disk: newDiskHistory(), everServed: map[int]bool{}}
+}
+
 // runHistory is what ends with a process.
 type runHistory struct {
 	began   time.Duration
 	ceiling int
+	alone   bool
 	saved   map[int]bool
 	reports int
 	fresh   map[int]moment // when each chunk was served
@@ -152,9 +156,12 @@ func (h *history) broke(p Promise, format string, args ...any) {
 }
 
 func (h *history) take(e Entry) {
+	h.at = e.At
 	switch e.Kind {
 	case Launched:
 		h.run = runHistory{began: e.At, ceiling: e.N, saved: map[int]bool{}, fresh: map[int]moment{}, last: map[int]Entry{}}
+	case Alone:
+		h.run.alone = true
 	case Start:
 		if e.Text != h.terms.Rule {
 			h.broke(RightRule, "follows the %s rule, not the %s rule", e.Text, h.terms.Rule)
@@ -170,8 +177,6 @@ func (h *history) take(e Entry) {
 				h.disk.saved[chunk] = e.At
 			}
 		}
-	case Reported:
-		h.kept(h.run.saved, "does not say so again after a restart")
 	case OnDisk:
 		h.kept(e.Ranges.set(), "its folder lacks the true bytes")
 	case Output:
@@ -236,12 +241,14 @@ func (h *history) served(e Entry) {
 	}
 }
 
-func (h *history) kept(has map[int]bool, lacking string) {
-	for _, chunk := range slices.Sorted(maps.Keys(h.disk.saved)) {
-		if !has[chunk] {
-			h.broke(SavedIsKept, "called chunk %d saved at %.3fs, but %s", chunk, h.disk.saved[chunk].Seconds(), lacking)
-			return
-		}
+// lacking lists the chunks that were called saved and are not in has, in order.
+func (h *history) lacking(has map[int]bool) []int {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.disk.saved)), func(chunk int) bool { return has[chunk] })
+}
+
+func (h *history) kept(has map[int]bool, but string) {
+	if lost := h.lacking(has); len(lost) > 0 {
+		h.broke(SavedIsKept, "called chunk %d saved at %.3fs, but %s", lost[0], h.disk.saved[lost[0]].Seconds(), but)
 	}
 }
 
@@ -273,6 +280,9 @@ func (h *history) done() {
 
 func (h *history) exited(status int) {
 	r := &h.run
+	if r.alone {
+		h.kept(r.saved, "does not say so again after a restart")
+	}
 	switch {
 	case r.signal == "kill" && status == -1:
 	case r.signal == "term" && status == -1 && r.reports == 0 && !r.done: // before it could catch signals

@@ -20,6 +20,8 @@ type Night struct {
 	Busy    time.Duration // how long the vault makes a quiet night's reads take
 	Peers   []Role
 	Mishaps []Mishap // of the whole fleet; they may overlap
+
+	silence time.Duration // for its Watchers; tests shorten it
 }
 
 // A Role is one peer's part in a night.

@@ -145,7 +145,8 @@ func (s *stage) agree() error {
 
 func (s *stage) watcher(peer int) (*Watcher, error) {
 	name, role := peerName(peer), s.Peers[peer]
-	w := &Watcher{Name: name, Folder: s.path(name), Log: s.path(name + ".log"), Data: s.vault.Data, Note: s.vault.Note, Command: []string{s.program, "get"}}
+	w := &Watcher{Name: name, Folder: s.path(name), Log: s.path(name + ".log"), Data: s.vault.Data, Note: s.vault.Note, Command: []string{s.program, "get"},
+		Unsaid: func() int { return s.vault.Record.Unsaid(name) }, silence: s.silence}
 	if role.Behaviour != "" {
 		var allies []string
 		for ally, other := range s.Peers {

@@ -23,7 +23,7 @@ func TestRecorderSeesRealViolations(t *testing.T) {
 	// Each script is written before any is run, or a fork could hold it open.
 	const prologue = `#!/bin/sh
 [ "$1" = get ] || exec "$METE" "$@"
-for arg; do [ "$last" = --out ] && out=$arg; last=$arg; done
+for arg; do [ "$last" = --out ] && out=$arg; [ "$arg" = 127.0.0.1:0 ] && alone=1; last=$arg; done
 `
 	t.Setenv("METE", mete)
 	cases := map[string]struct {
@@ -32,9 +32,11 @@ for arg; do [ "$last" = --out ] && out=$arg; last=$arg; done
 	}{
 		"honest":    {`exec "$METE" "$@"`, nil},
 		"forgetful": {`rm -rf "$out" "$(dirname "$out")"/.copy*; exec "$METE" "$@"`, []Promise{NeverReread}},
-		"boastful":  {`echo forged > "$out"; echo '{"event":"saved","ranges":[[0,9]]}'; echo '{"event":"done"}'; exit 3`, []Promise{ExactCopy, WholeOutput, SavedByDone, SavedIsKept, ExitStatus}},
-		"greedy":    {`exec "$METE" "$@" --rule direct`, []Promise{RightRule}},
-		"idle":      {`exit 1`, []Promise{Finishes}},
+		// Its bytes are still in its folder, so only asking it finds that it has lost them.
+		"amnesiac": {`[ "$alone" ] && exec "$METE" "$@" --out "$out-elsewhere"; exec "$METE" "$@"`, []Promise{SavedIsKept}},
+		"boastful": {`echo forged > "$out"; echo '{"event":"saved","ranges":[[0,9]]}'; echo '{"event":"done"}'; exit 3`, []Promise{ExactCopy, WholeOutput, SavedByDone, SavedIsKept, ExitStatus}},
+		"greedy":   {`exec "$METE" "$@" --rule direct`, []Promise{RightRule}},
+		"idle":     {`exit 1`, []Promise{Finishes}},
 	}
 	for name, c := range cases {
 		if err := os.WriteFile(mete+"-"+name, []byte(prologue+c.script), 0o755); err != nil {
@@ -44,7 +46,10 @@ for arg; do [ "$last" = --out ] && out=$arg; last=$arg; done
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			night := Night{Rule: "crash", Chunks: 40, ChunkSize: 100, Patience: time.Second, Lingers: true, Relayed: 1, Busy: time.Millisecond,
-				Peers: []Role{{Mishaps: []Mishap{{Kind: "kill-when-done"}}}}}
+				Peers: []Role{{Mishaps: []Mishap{{Kind: "kill-when-done"}, {Kind: "kill-and-ask"}}}}}
+			if name == "amnesiac" || name == "forgetful" {
+				night.silence = time.Second
+			}
 			verdict, err := Run(t.Context(), night, mete+"-"+name, t.TempDir())
 			if err != nil {
 				t.Fatal(err)

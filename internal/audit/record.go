@@ -26,8 +26,7 @@ type Kind string
 // What the auditor did or saw.
 const (
 	Launched   Kind = "launched"    // a process starts; N is its --max-reads
-	Alone      Kind = "alone"       // the process just launched can reach neither peers nor chunks
-	Reported   Kind = "reported"    // that process has had time to say what it kept
+	Alone      Kind = "alone"       // the process just launched can reach neither peers nor chunks, and must say what it kept
 	Signalled  Kind = "signalled"   // Text is kill or term
 	Exited     Kind = "exited"      // N is the exit status, or -1 after a signal
 	Served     Kind = "served"      // the vault gave out chunk N, which was asked for at Asked
@@ -101,6 +100,18 @@ func (r *Record) Entries() []Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.entries[:len(r.entries):len(r.entries)]
+}
+
+// Unsaid counts the chunks that a peer has called saved on its present disk, and
+// that its latest process has yet to call saved again.
+func (r *Record) Unsaid(peer string) int {
+	h := newHistory(&Terms{}, &Verdict{}, peer)
+	for _, e := range r.Entries() {
+		if e.Peer == peer {
+			h.take(e)
+		}
+	}
+	return len(h.lacking(h.run.saved))
 }
 
 // Write prints the entries, a JSON object per line.

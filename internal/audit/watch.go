@@ -27,8 +27,10 @@ type Watcher struct {
 	Data    Dataset
 	Log     string // a file for its standard error
 	Note    func(Entry)
+	Unsaid  func() int // see Record.Unsaid
 
 	MaxReads int
+	silence  time.Duration // how long it may name nothing that it owes, when alone; 0 is grace
 
 	process *os.Process
 	settled chan struct{} // closed when it is done, or has been running for a few seconds
@@ -47,16 +49,25 @@ func (w *Watcher) out() string { return filepath.Join(w.Folder, "copy") }
 func (w *Watcher) Launch() error { return w.launch(false) }
 
 // LaunchAlone asks the peer what it has kept: it runs it with nobody to get
-// anything from, until it has had time to say, and kills it.
+// anything from, for a few seconds and then until it has named all that it once
+// called saved, and kills it. Waiting cannot give it a lost chunk back, so a peer
+// is given up on only when it has named none of the rest for minutes.
 func (w *Watcher) LaunchAlone() error {
 	if err := w.launch(true); err != nil {
 		return err
 	}
+	silence := cmp.Or(w.silence, grace)
 	select {
 	case <-w.settled:
-		w.note(Entry{Kind: Reported})
 	case <-w.exited:
-	case <-time.After(30 * time.Second): // it needs the vault even to begin
+	case <-time.After(min(30*time.Second, silence)): // it needs the vault even to begin
+	}
+	owed, heard := w.Unsaid(), time.Now()
+	for owed > 0 && time.Since(heard) < silence && !closed(w.exited) {
+		time.Sleep(100 * time.Millisecond)
+		if left := w.Unsaid(); left < owed {
+			owed, heard = left, time.Now()
+		}
 	}
 	w.Stop(syscall.SIGKILL)
 	return nil
