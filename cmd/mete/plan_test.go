@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -78,7 +79,7 @@ func TestPlanIsBorneOut(t *testing.T) {
 			}
 
 			// A quiet night is forecast closely, a silent one roughly, and the others are bounds.
-			f := p.Chosen()
+			f := p.Rules[slices.IndexFunc(p.Rules, func(f plan.Forecast) bool { return f.Rule == p.Rule })]
 			want, low, high := f.Quiet, 0.9, 1.1
 			switch c.night {
 			case silent:

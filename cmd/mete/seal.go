@@ -82,7 +82,7 @@ func untilStopped(cmd *cobra.Command, work func() error) error {
 type sealFlags struct{ chunkSize, pieceSize, peers int }
 
 func (s *sealFlags) register(flags *pflag.FlagSet) {
-	flags.IntVar(&s.chunkSize, "chunk-size", vault.DefaultChunkSize, "the vault's billing unit, in `BYTES`")
+	flags.IntVar(&s.chunkSize, "chunk-size", dataset.DefaultChunkSize, "the vault's billing unit, in `BYTES`")
 	flags.IntVar(&s.pieceSize, "piece-size", 0, "`BYTES` in a sealed piece, rounded down to whole chunks (default: chosen from --peers)")
 	flags.IntVar(&s.peers, "peers", 1000, "size sealed pieces for a fleet of about `K` peers")
 }

@@ -33,7 +33,7 @@ func (t *termFlags) register(f *pflag.FlagSet) {
 	f.Float64Var(&t.liars, "liars", 0, "the `fraction` of peers that may lie, if fewer than --beta (default --beta)")
 	f.Float64Var(&t.risk, "risk", 1e-9, "the `chance` per job that liars may win a quorum")
 	f.StringVar(&t.rule, "rule", "", "pin a rule: crash, seal, checksum, quorum or direct (default the cheapest that is sound)")
-	f.IntVar(&t.chunkSize, "chunk-size", 10000, "the vault's billing unit, in `bytes`")
+	f.IntVar(&t.chunkSize, "chunk-size", dataset.DefaultChunkSize, "the vault's billing unit, in `bytes`")
 	f.StringVar(&t.seed, "seed", "", "extra `text` from which the reader orders are drawn")
 	f.StringVar(&t.sha256, "sha256", "", "the file's SHA-256, in `hex`")
 	f.StringVar(&t.checksums, "checksums", "", "a `file` of checksums, as sha256sum or md5sum prints them")

@@ -11,6 +11,7 @@
 //	disk.go     old, empty, rotten and full disks
 //	draw.go     a night's fleet and faults, from a seed
 //	night.go    running one
+//	actor.go    taking one peer through its faults
 package audit
 
 import (

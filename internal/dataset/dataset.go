@@ -8,7 +8,10 @@ import (
 	"sort"
 )
 
-// A Hash is a SHA-256 value.
+// DefaultChunkSize is the vault's billing unit, unless another is declared.
+const DefaultChunkSize = 10000
+
+// A Hash is a SHA-256 value, or under the crash rule a piece's shorter root.
 type Hash [32]byte
 
 // A File is one version of one object in the vault.

@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"mete/internal/dataset"
 )
 
 // A Scenario is one night: a fleet, what befalls it, and the limits it is held to.
@@ -128,7 +130,7 @@ func (d *Duration) UnmarshalText(text []byte) error {
 func ReadScenario(r io.Reader) (*Scenario, error) {
 	sc := &Scenario{
 		Regions:  3,
-		Vault:    Vault{ChunkSize: 10000},
+		Vault:    Vault{ChunkSize: dataset.DefaultChunkSize},
 		Declare:  Declaration{Faults: "crash", Beta: 0.3, Risk: 1e-9},
 		Deadline: Duration(5 * time.Minute),
 	}

@@ -71,11 +71,6 @@ type Night struct {
 	Seconds float64 `json:"least_seconds"`
 }
 
-// Chosen returns the forecast for the rule that would apply.
-func (p *Plan) Chosen() Forecast {
-	return p.Rules[slices.IndexFunc(p.Rules, func(f Forecast) bool { return f.Rule == p.Rule })]
-}
-
 // Make answers a question.
 func Make(q Question) (*Plan, error) {
 	rule, why, err := job.Choose(q.Declaration, q.Files, q.Sealed, q.Rule)

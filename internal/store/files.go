@@ -16,13 +16,9 @@ import (
 	"mete/internal/dataset"
 )
 
-const (
-	// maxOpen bounds the descriptors kept for data files that are not in use.
-	maxOpen = 64
-	// maxSyncs is how many files and folders are synced one by one. Beyond it
-	// the whole disk is synced, which also waits for other programs' writes.
-	maxSyncs = 32
-)
+// maxSyncs is how many files and folders are synced one by one. Beyond it
+// the whole disk is synced, which also waits for other programs' writes.
+const maxSyncs = 32
 
 // files holds the dataset's files, wherever they are at the moment. It creates
 // each when it is first written, and keeps a few open.
@@ -49,24 +45,6 @@ type fileState struct {
 	known   bool       // guarded by opening: it exists under exactly this name
 	named   bool       // guarded by files.mu: its name is durable, or soon will be
 	handle  *handle    // guarded by files.mu
-}
-
-// A handle is an open data file. It is closed when its last user releases it.
-type handle struct {
-	File
-	writable bool // and so not shared
-	shared   bool // hard-linked to another version of the dataset
-	users    int  // guarded by files.mu; the table counts as one
-
-	writing sync.Mutex
-}
-
-// WriteAt takes turns. The kernel lets one writer into a file at a time anyway,
-// but has the others spin, and each of them keeps a thread.
-func (h *handle) WriteAt(data []byte, offset int64) (int, error) {
-	h.writing.Lock()
-	defer h.writing.Unlock()
-	return h.File.WriteAt(data, offset)
 }
 
 func singleFile(l *dataset.Layout) bool {
@@ -105,103 +83,6 @@ func (t *files) name(file int) string {
 		return t.path(sealName)
 	}
 	return filepath.Join(t.root, t.layout.Files[file].Name)
-}
-
-// acquire returns an open file, which the caller must release.
-func (t *files) acquire(file int, write bool) (*handle, error) {
-	if h := t.reuse(file, write); h != nil {
-		return h, nil
-	}
-	state := &t.each[file]
-	state.opening.Lock()
-	defer state.opening.Unlock()
-	if h := t.reuse(file, write); h != nil {
-		return h, nil
-	}
-	t.moving.RLock()
-	defer t.moving.RUnlock()
-	t.mu.Lock()
-	closed := t.closed
-	t.mu.Unlock()
-	if closed {
-		return nil, errClosed
-	}
-	open := t.openToRead
-	if write {
-		open = t.openToWrite
-	}
-	h, err := open(file)
-	if err != nil {
-		return nil, err
-	}
-	h.users = 2
-	if t.layout.Bytes() > cacheBytes {
-		h.Advise(NoReadAhead, 0, 0) // what is read ahead would never be evicted
-	}
-	t.install(file, h)
-	return h, nil
-}
-
-func (t *files) reuse(file int, write bool) *handle {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	h := t.each[file].handle
-	if h == nil || write && !h.writable {
-		return nil
-	}
-	h.users++
-	return h
-}
-
-func (t *files) release(h *handle) {
-	if h == nil {
-		return
-	}
-	t.mu.Lock()
-	h.users--
-	last := h.users == 0
-	t.mu.Unlock()
-	if last {
-		_ = h.Close() // a failed write-back is reported by the next sync
-	}
-}
-
-// install makes h the file's handle, or with nil leaves it none.
-func (t *files) install(file int, h *handle) {
-	t.mu.Lock()
-	old := t.each[file].handle
-	t.each[file].handle = h
-	if old != nil {
-		t.open = slices.DeleteFunc(t.open, func(f int) bool { return f == file })
-	}
-	if h != nil {
-		t.open = append(t.open, file)
-	}
-	if len(t.open) > maxOpen {
-		oldest := &t.each[t.open[0]]
-		old, oldest.handle, t.open = oldest.handle, nil, t.open[1:]
-	}
-	t.mu.Unlock()
-	t.release(old)
-}
-
-// closeAll lets go of every handle, so that files are looked up by name again.
-func (t *files) closeAll() {
-	t.mu.Lock()
-	open := slices.Clone(t.open)
-	t.mu.Unlock()
-	for _, file := range open {
-		t.install(file, nil)
-	}
-}
-
-func (t *files) close() {
-	t.moving.Lock()
-	defer t.moving.Unlock()
-	t.mu.Lock()
-	t.closed = true
-	t.mu.Unlock()
-	t.closeAll()
 }
 
 func (t *files) openToRead(file int) (*handle, error) {

@@ -153,7 +153,7 @@ func (s *Store) findFiles() error {
 	if standing != nil && standing.job == s.job {
 		s.frozen, s.files.root = true, s.out
 	}
-	sizes, err := s.audit()
+	sizes, err := s.checkSizes()
 	if err != nil {
 		return err
 	}

@@ -144,9 +144,9 @@ func (s *Store) checkReplaceable() error {
 	})
 }
 
-// audit compares the files' sizes with the dataset's, and returns them. It
+// checkSizes compares the files' sizes with the dataset's, and returns them. It
 // forgets pieces that can't be there, and spoils an output that is wrong.
-func (s *Store) audit() ([]int64, error) {
+func (s *Store) checkSizes() ([]int64, error) {
 	sizes, err := s.files.survey()
 	for file, size := range sizes {
 		if size != s.layout.Files[file].Size {
@@ -170,7 +170,7 @@ func (s *Store) Publish() error {
 }
 
 func (s *Store) publish() error {
-	sizes, err := s.audit()
+	sizes, err := s.checkSizes()
 	if err != nil {
 		return err
 	}
@@ -328,7 +328,7 @@ func (s *Store) withdraw() error {
 	if err := s.remove(publishedName); err != nil {
 		return fatal(err)
 	}
-	if _, err := s.audit(); err != nil {
+	if _, err := s.checkSizes(); err != nil {
 		return fatal(err)
 	}
 	s.thaw()

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"mete/internal/dataset"
 )
 
 const (
@@ -28,8 +30,6 @@ const (
 	MeterPath = "/.mete.meter"
 	// Anonymous is the account of readers who give no name.
 	Anonymous = "anonymous"
-	// DefaultChunkSize is the billing unit unless another is chosen.
-	DefaultChunkSize = 10000
 )
 
 // A Config describes a vault. Only Data is required.
@@ -85,7 +85,7 @@ type Vault struct {
 
 // New opens the meter, and computes any hashes that are to be published.
 func New(c Config) (*Vault, error) {
-	c.ChunkSize = cmp.Or(c.ChunkSize, DefaultChunkSize)
+	c.ChunkSize = cmp.Or(c.ChunkSize, dataset.DefaultChunkSize)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	if c.Data == nil || c.ChunkSize < 0 || c.Rate < 0 {
 		return nil, errors.New("a vault needs data, and a chunk size and rate that are not negative")
