@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -48,6 +49,8 @@ type peerFlags struct {
 	patience                     time.Duration
 	nice                         int
 	maxReads, overdraft          int64
+
+	entered sync.Once // the background; an agent calls config at every look
 }
 
 func (p *peerFlags) register(f *pflag.FlagSet) {
@@ -81,7 +84,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if terms, err = p.terms(rawURL); err != nil {
 		return cfg, terms, err
 	}
-	background.Enter(ctx, p.nice)
+	p.entered.Do(func() { background.Enter(ctx, p.nice) })
 	cfg = node.Config{Out: p.out, Patience: p.patience, MaxReads: p.maxReads, Overdraft: p.overdraft}
 	cfg.Network.Listen, cfg.Network.Proxy = p.listen, p.proxy
 	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
