@@ -91,6 +91,7 @@ such process when it ends, however it ends, and there is no `reported` entry for
 
 `TestAPeerThatIsAloneMustNameAllThatItSaved` has a slow peer, which passes only with the wait, and six that must be caught: one has lost a chunk, and the others name other chunks, repeat themselves,
 report only progress, say nothing, or exit. `TestRecorderSeesRealViolations` has a real mete that has forgotten its state while the bytes are still in its folder. With the judgement taken out, all seven tests fail.
+With the new check, 40 small fleets (seeds 6000 to 6039) passed on four cores, and 77 peers were asked in them. It has not yet been run at 800 peers, or on real machines.
 
 ### The last commits, from 370b0aa
 
