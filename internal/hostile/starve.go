@@ -126,6 +126,9 @@ func dropRelay(l *liar) {
 
 func alterRelay(l *liar) {
 	rewrite(l, func(_ *link, m *wire.Claims) wire.Message {
+		if len(m.Claims) == 0 {
+			return m // another behaviour has spoilt it already
+		}
 		c := *m
 		c.Claims = slices.Clone(m.Claims)
 		switch l.rand.IntN(4) {

@@ -44,7 +44,7 @@ func (p *Peer) muted(l *link) bool { return p.now < p.mesh.contacts[l.peer].mute
 // Anyone can dial in and promise, so a caller must first deliver something.
 func (p *Peer) reliable(l *link) bool {
 	proven := (l.dialed || l.flow.latency > 0) && p.mesh.contacts[l.peer].owed == 0
-	return proven && !p.muted(l) && l.flow.lag(p.now) < max(sluggish, 4*p.pulls.quickest)
+	return proven && !p.muted(l) && l.flow.lag(p.now) < max(p.allowing(sluggish), 4*p.pulls.quickest)
 }
 
 // ban ends a link on which came something that no honest peer sends.
@@ -69,7 +69,7 @@ func (p *Peer) onlySettled(i int) bool {
 // makeRoom closes an inbound link if there are too many: of those that give
 // nothing, the one whose peer comes most often, so that a flood displaces itself.
 // The links that this peer dialled are its own choice, and no flood touches them.
-func (p *Peer) makeRoom() {
+func (p *Peer) makeRoom(most int) {
 	inbound := 0
 	var worst *link
 	giving := func(l *link) bool { return l.flow.rate >= float64(p.job.Layout.PieceSize()) && p.reliable(l) }
@@ -87,7 +87,7 @@ func (p *Peer) makeRoom() {
 			}
 		}
 	}
-	if inbound >= maxInbound {
+	if inbound >= most {
 		p.hangUp(worst)
 	}
 }

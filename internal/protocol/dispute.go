@@ -35,6 +35,7 @@ type disputes struct {
 type dispute struct {
 	since, next time.Duration // when it was noticed, and when to ask for an opening
 	tries       int
+	rank        int // of the first reader that claims a rival; see urgent
 }
 
 func (p *Peer) initDisputes() {
@@ -92,23 +93,53 @@ func (p *Peer) indexOf(chunk int64) int {
 
 // rival returns a root other than the one held that an unconvicted peer stands
 // behind. Against a provisional piece it must have been claimed in turn, or any
-// liar could bury the one dispute that matters under thousands.
+// liar could bury the one dispute that matters under thousands. The rivals
+// then come in their readers' order, and each has two turns running; see pursue.
 func (p *Peer) rival(i, turn int) (t *ledger.Tally, backer int) {
-	tallies := p.ledger.Tallies(i)
-	for n := range tallies {
-		t := &tallies[(n+turn)%len(tallies)]
-		if t.Root == p.pieces.root[i] || !p.pieces.sure.Has(i) && !p.standing(i, t.Root) {
-			continue
+	tallies, ours := p.ledger.Tallies(i), p.pieces.root[i]
+	if p.pieces.sure.Has(i) {
+		for n := range tallies {
+			t := &tallies[(n+turn)%len(tallies)]
+			if backer, ok := p.ledger.Backer(t, turn); ok && t.Root != ours {
+				return t, backer
+			}
 		}
-		if backer, ok := p.ledger.Backer(t, turn); ok {
-			return t, backer
+		return nil, 0
+	}
+	var rivals []*ledger.Tally
+	if len(tallies) > 1 || len(tallies) == 1 && tallies[0].Root != ours {
+		p.inTurn(i, p.fileOf(i), func(root dataset.Hash, _ bool) {
+			if t := p.ledger.Tally(i, root); root != ours && t.Refutation == nil && !slices.Contains(rivals, t) {
+				rivals = append(rivals, t)
+			}
+		})
+	}
+	if len(rivals) == 0 {
+		return nil, 0
+	}
+	t = rivals[turn/2%len(rivals)]
+	backer, _ = p.ledger.Backer(t, turn/2/len(rivals))
+	return t, backer
+}
+
+// rivalRank returns the rank of the first reader that stands behind a rival, if that is less than most.
+func (p *Peer) rivalRank(i, most int) int {
+	for rank, peer := range p.order.Readers(i) {
+		if t := p.ledger.ClaimBy(i, peer); rank == most || t != nil && t.Root != p.pieces.root[i] && !p.ledger.Convicted(peer) {
+			return rank
 		}
 	}
-	return nil, 0
+	return most
 }
 
 func (p *Peer) noticeRivals(i int, f *file) {
-	if !p.pieces.held.Has(i) || p.disputes.open[i] != nil {
+	if !p.pieces.held.Has(i) {
+		return
+	}
+	if d := p.disputes.open[i]; d != nil {
+		if !p.pieces.sure.Has(i) {
+			d.rank = p.rivalRank(i, d.rank)
+		}
 		return
 	}
 	if t, _ := p.rival(i, 0); t != nil {
@@ -118,7 +149,7 @@ func (p *Peer) noticeRivals(i int, f *file) {
 		if !p.signer.mine.Has(i) {
 			wait = 2*time.Second + time.Duration(p.job.Peers)*20*time.Millisecond
 		}
-		p.disputes.open[i] = &dispute{since: p.now, next: p.now + time.Duration(p.rand.Int64N(int64(wait)))}
+		p.disputes.open[i] = &dispute{since: p.now, next: p.now + time.Duration(p.rand.Int64N(int64(wait))), rank: p.rivalRank(i, p.job.Peers)}
 		if p.inDanger(i, f) {
 			f.changed = p.now
 		}
@@ -155,7 +186,7 @@ func (p *Peer) pursueDisputes() {
 			others = append(others, i)
 		}
 	}
-	for _, list := range [][]int{mine, others} {
+	for _, list := range [][]int{mine, p.urgent(others), others} {
 		start := p.rand.IntN(len(list) + 1)
 		for n := range min(len(list), 64) {
 			p.pursue(list[(start+n)%len(list)])
@@ -163,8 +194,21 @@ func (p *Peer) pursueDisputes() {
 	}
 }
 
+// urgent picks the few disputes likeliest to overturn a provisional piece. A starved peer
+// hears claims far out of turn, so liars can raise any number, but not from the head of each order.
+func (p *Peer) urgent(pieces []int) []int {
+	open := p.disputes.open
+	due := slices.DeleteFunc(slices.Clone(pieces), func(i int) bool { return p.pieces.sure.Has(i) || p.now < open[i].next })
+	doubt := func(i int) int { return (open[i].rank + 1) * (open[i].tries + 1) }
+	slices.SortStableFunc(due, func(a, b int) int { return doubt(a) - doubt(b) })
+	return due[:min(len(due), nearRings)]
+}
+
 func (p *Peer) pursue(i int) {
 	d := p.disputes.open[i]
+	if d == nil {
+		return
+	}
 	t, backer := p.rival(i, d.tries)
 	if t == nil || !p.pieces.held.Has(i) {
 		delete(p.disputes.open, i)
@@ -176,12 +220,15 @@ func (p *Peer) pursue(i int) {
 		provisional := !p.onlySettled(i) && p.files.unverified > 0
 		switch c := &p.mesh.contacts[backer]; {
 		case provisional && d.tries%2 == 0:
-			l = p.idleLink(func(l *link) bool { return l.have.Has(i) || l.finished })
+			holds := func(l *link) bool { return l.have.Has(i) || l.finished }
+			if l = p.idleLink(holds); l == nil && slices.ContainsFunc(p.mesh.links, holds) {
+				return
+			}
 		case p.pieces.sure.Has(i) && (c.evasions >= maxEvasions || !p.signer.mine.Has(i)):
 			// Only a conviction is at stake, and that is for the piece's readers to get.
 		case p.call(backer, maxLeases):
 			c.evasions++
-		default:
+		case !provisional:
 			return
 		}
 		d.tries++

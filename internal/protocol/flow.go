@@ -144,7 +144,7 @@ func (p *Peer) measureUrgency() {
 // expireRequests gives up on a neighbour that has stopped delivering.
 func (p *Peer) expireRequests(l *link) {
 	f := &l.flow
-	if f.inFlight > 0 && p.now-f.moved > max(stuckAfter, 4*f.latency) {
+	if f.inFlight > 0 && p.now-f.moved > max(p.allowing(stuckAfter), 4*f.latency) {
 		p.releaseRequests(l)
 		p.strike(l)
 	}

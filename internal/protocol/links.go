@@ -84,8 +84,10 @@ type link struct {
 	finished bool // its peer says that it has everything
 	thin     bool // see wire.Pulse
 	ample    bool // likewise
+	crowded  bool // likewise
 
 	gap, leastGap time.Duration // see wire.Pulse
+	echo          time.Duration // the last round trip, queues included
 
 	have, fresh bitset.Set // its offers
 	barred      bitset.Set // offers that turned out to be another version
@@ -170,6 +172,7 @@ func (p *Peer) tendLinks() {
 	p.reviewLinks()
 	p.explore()
 	p.balance()
+	p.shed()
 	var taken []int
 	for _, r := range m.rings {
 		taken = p.tendRing(r, taken)
@@ -177,7 +180,7 @@ func (p *Peer) tendLinks() {
 	for _, l := range slices.Clone(m.links) {
 		c := &m.contacts[l.peer]
 		switch {
-		case p.now-l.heard > linkTimeout<<c.patient:
+		case p.now-l.heard > p.allowing(linkTimeout<<c.patient):
 			c.patient = min(c.patient+1, 5)
 			p.expel(l)
 		case l.dialed && p.now > max(c.leased, c.extra) && !slices.Contains(taken, l.peer):
@@ -205,7 +208,7 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 			return append(taken, peer)
 		case c.out != nil || c.dialing:
 			taken = append(taken, peer)
-			trying = trying || p.now-c.dialed < slowDial
+			trying = trying || p.now-c.dialed < p.allowing(slowDial)
 		case !trying && p.promising(peer) && p.dial(peer):
 			taken = append(taken, peer)
 			trying = true
@@ -343,7 +346,7 @@ func (p *Peer) linkUp(e LinkUp) {
 	}
 	if !e.Dialed {
 		c.arrivals++
-		p.makeRoom()
+		p.makeRoom(maxInbound)
 	}
 	n := p.pieces.count
 	l := &link{id: e.Link, peer: e.Peer, dialed: e.Dialed, distance: p.distanceTo(e.Peer), born: p.now, heard: p.now,

@@ -19,6 +19,7 @@ type notes struct {
 	judging  map[wire.NoteID]bool  // evidence that is waiting for the vault's word
 
 	recapped time.Duration // when a link was last asked for its history
+	trailing time.Duration // when a batch last came with many more still to be fetched
 	informed bool          // and one has answered
 
 	done        []*wire.Done  // by peer
@@ -32,6 +33,7 @@ type notes struct {
 type noteFlow struct {
 	told, toldDone         int          // how much of each log has been offered
 	recapAsked, recapGiven bool         // its history was asked for; this peer's was offered
+	subscribed             bool         // it has asked for this peer's history, so it misses nothing
 	theyHave               map[int]bool // positions past told that they offered first
 	knowRoot               bitset.Set   // pieces whose leading root they have seen
 	stale                  int          // offers of notes that this peer had; see repeats
@@ -41,6 +43,7 @@ type noteFlow struct {
 	asked   []noteRequest
 	window  int           // how many may be asked at once
 	latency time.Duration // from request to note
+	moved   time.Duration // when a note last came
 	skipped bool          // some offers were dropped, or their answers were
 }
 
@@ -52,7 +55,7 @@ type noteRequest struct {
 }
 
 func (p *Peer) initNotes() {
-	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, judging: map[wire.NoteID]bool{}, done: make([]*wire.Done, p.job.Peers), allDoneAt: never}
+	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, judging: map[wire.NoteID]bool{}, done: make([]*wire.Done, p.job.Peers), allDoneAt: never, trailing: never}
 }
 
 // recoverNotes replays the records. One that is damaged is fetched again.
@@ -143,7 +146,8 @@ func (p *Peer) recapPause() time.Duration {
 }
 
 func (p *Peer) onRecap(l *link) {
-	if f := &l.notes; !f.recapGiven {
+	f := &l.notes
+	if f.subscribed = true; !f.recapGiven {
 		f.recapGiven, f.told = true, 0
 		p.offerNotes(l)
 	}
@@ -152,6 +156,10 @@ func (p *Peer) onRecap(l *link) {
 
 func (p *Peer) offerNotes(l *link) {
 	n, f := &p.notes, &l.notes
+	if l.crowded && !f.subscribed && f.told < len(n.log) {
+		f.told, f.recapGiven = len(n.log), false
+		clear(f.theyHave)
+	}
 	var ids []wire.NoteID
 	for ; f.told < len(n.log) && len(ids) < wire.MaxIDs; f.told++ {
 		if !f.theyHave[f.told] {
@@ -172,11 +180,26 @@ func (p *Peer) onOffer(l *link, m *wire.Offer) bool {
 	p.notes.informed = p.notes.informed || f.recapAsked && len(m.IDs) == 0
 	if len(f.backlog)+len(f.parked) < maxNoteBacklog {
 		f.backlog = append(f.backlog, m.IDs...)
+		if p.downlink.crowded() {
+			evidenceFirst(f.backlog, len(m.IDs))
+		}
 	} else {
 		f.skipped = true
 	}
 	p.askNotes(l)
 	return !p.repeats(l)
+}
+
+// evidenceFirst brings the evidence among the last few ids to the front.
+// A conviction saves fetching that peer's claims, and hearing from it.
+func evidenceFirst(ids []wire.NoteID, few int) {
+	for n := len(ids) - few; n < len(ids); n++ {
+		if kind, _ := ledger.Subject(ids[n]); kind == ledger.EvidenceNote {
+			id := ids[n]
+			copy(ids[1:n+1], ids[:n])
+			ids[0] = id
+		}
+	}
 }
 
 // repeats reports whether a neighbour has offered more than an honest one can:
@@ -205,7 +228,7 @@ func (p *Peer) theyHave(l *link, id wire.NoteID) {
 func (p *Peer) fetchNotes(l *link) {
 	f := &l.notes
 	for n, r := range f.asked {
-		if p.now-r.at > noteTimeout && !r.late {
+		if p.now-r.at > p.allowing(noteTimeout) && !r.late {
 			f.asked[n].late, f.window = true, max(f.window/2, 1)
 		}
 		f.skipped = f.skipped || p.now-r.at > longestWait
@@ -218,7 +241,7 @@ func (p *Peer) fetchNotes(l *link) {
 	})
 	var due []wire.NoteID
 	f.parked = slices.DeleteFunc(f.parked, func(r noteRequest) bool {
-		return len(f.asked) < f.window && !p.considerNote(l, r.id, p.now-r.at < max(noteTimeout, 4*f.latency), &due)
+		return len(f.asked) < p.scaled(f.window, 1) && !p.considerNote(l, r.id, p.now-r.at < max(p.allowing(noteTimeout), 4*f.latency), &due)
 	})
 	if len(due) > 0 {
 		p.send(l, &wire.WantNotes{IDs: due})
@@ -229,7 +252,7 @@ func (p *Peer) fetchNotes(l *link) {
 func (p *Peer) askNotes(l *link) {
 	f := &l.notes
 	var ids []wire.NoteID
-	for len(f.backlog) > 0 && len(f.asked) < f.window && len(f.parked) < maxParked {
+	for len(f.backlog) > 0 && len(f.asked) < p.scaled(f.window, 1) && len(f.parked) < maxParked {
 		id := f.backlog[0]
 		f.backlog = f.backlog[1:]
 		if p.considerNote(l, id, true, &ids) {
@@ -272,7 +295,7 @@ func (p *Peer) answered(l *link, id wire.NoteID) (r noteRequest, ok bool) {
 		return r, false
 	}
 	r = f.asked[at]
-	f.asked = slices.Delete(f.asked, at, at+1)
+	f.asked, f.moved = slices.Delete(f.asked, at, at+1), p.now
 	f.window = min(f.window+1, noteWindow)
 	f.latency = cmp.Or(f.latency, p.now-r.at)
 	f.latency += (p.now - r.at - f.latency) / 8
@@ -294,11 +317,11 @@ func (p *Peer) behindWithNotes() bool {
 			behind++
 		}
 	}
-	return 2*behind > len(p.mesh.links)
+	return 2*behind > len(p.mesh.links) || p.downlink.crowded() && p.now-p.notes.trailing < p.allowing(pulseEvery)
 }
 
 func (p *Peer) askMoreNotes(l *link) {
-	if len(l.notes.asked) <= l.notes.window/2 {
+	if len(l.notes.asked) <= p.scaled(l.notes.window, 1)/2 {
 		p.askNotes(l)
 	}
 }
@@ -317,7 +340,13 @@ func (p *Peer) noteLag() (lag time.Duration) {
 
 // breather is how long a starved peer waits before it turns to yet another link.
 // If it starves because its own link is full, each one only takes more of that.
-func (p *Peer) breather() time.Duration { return min(20*p.noteLag(), longestWait/2) }
+func (p *Peer) breather() time.Duration {
+	lag := p.downlink.delay
+	if p.now-p.notes.trailing < stuckAfter {
+		lag = max(lag, p.noteLag())
+	}
+	return min(20*lag, longestWait/2)
+}
 
 func (p *Peer) onWantNotes(l *link, m *wire.WantNotes) {
 	for _, id := range m.IDs[:min(len(m.IDs), noteWindow)] {
@@ -369,6 +398,9 @@ func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
 		return true
 	}
 	p.admitClaims(&c, true)
+	if len(l.notes.backlog) > noteWindow {
+		p.notes.trailing = p.now
+	}
 	if !l.closed {
 		p.theyHave(l, c.ID)
 	}

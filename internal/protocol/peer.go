@@ -64,6 +64,7 @@ type Peer struct {
 	mesh     mesh
 	pulls    pulls
 	uplink   uplink
+	downlink downlink
 	hints    hints
 	reader   reader
 	gate     gate
@@ -86,7 +87,7 @@ func New(cfg Config) *Peer {
 	p.initPieces()
 	p.initMesh()
 	p.initPulls()
-	p.uplink.cut = never
+	p.uplink.cut, p.downlink.scale = never, 1
 	p.initHints()
 	p.initReader()
 	p.initSigner()
@@ -169,6 +170,7 @@ func (p *Peer) wake() {
 func (p *Peer) tick() {
 	elapsed := p.now - p.lastTick
 	p.lastTick = p.now
+	p.watchDownlink(elapsed)
 	if p.ticks%2 == 0 {
 		p.tendLinks()
 	}

@@ -104,11 +104,12 @@ func (p *Peer) unbar(l *link) {
 // pull fills a link's window.
 func (p *Peer) pull(l *link) {
 	f, size := &l.flow, p.job.Layout.PieceSize()
-	if p.pieces.heldCount == p.pieces.count || l.closed || p.muted(l) {
+	if p.pieces.heldCount == p.pieces.count || l.closed || p.muted(l) || p.claimsFirst() {
 		f.dry = true
 		return
 	}
 	window := f.window(p.queued()*(p.pulls.urgency+p.favour(l)), p.uplink.backlog)
+	window = p.scaled(window, size)
 	if p.now < p.pulls.choked {
 		window = min(window, max(size, int(p.pulls.peak)/len(p.mesh.links)))
 	}
@@ -223,7 +224,7 @@ func (p *Peer) hedge(l *link, picks []int, count int) []int {
 	for _, other := range p.mesh.links {
 		for _, r := range other.flow.requests {
 			i := r.piece
-			if other == l || len(picks) == count || p.now-r.at < max(hedgeAfter, 2*l.flow.latency)*time.Duration(max(p.pulls.asked[i], 1)) {
+			if other == l || len(picks) == count || p.now-r.at < max(p.allowing(hedgeAfter), 2*l.flow.latency)*time.Duration(max(p.pulls.asked[i], 1)) {
 				break
 			}
 			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.flow.requests, func(r request) bool { return r.piece == i })
@@ -308,7 +309,7 @@ func (p *Peer) starving() bool {
 	case p.complete:
 		// It may still owe claims to peers that come later.
 		return p.job.Rule.Signed() && p.signer.enough.Count(0, s.count) < s.count
-	case len(s.awaited) > maxLoads || p.gate.lacking.Count(0, s.count) == 0:
+	case p.claimsFirst() || len(s.awaited) > maxLoads || p.gate.lacking.Count(0, s.count) == 0:
 		return false
 	}
 	feeding := slices.ContainsFunc(p.mesh.links, func(l *link) bool { return !l.flow.dry && l.flow.inFlight > 0 && p.reliable(l) })

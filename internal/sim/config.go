@@ -51,6 +51,8 @@ type Config struct {
 	VaultRate float64       // chunks a second, for each reader
 	VaultLag  time.Duration
 	DiskLag   time.Duration // the most that a read or write takes
+	// Downlinks has the bytes a second that can reach those peers that have a limit.
+	Downlinks map[int]float64
 
 	Faults []Fault
 

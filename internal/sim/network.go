@@ -13,6 +13,7 @@ const (
 	dialTimeout     = 10 * time.Second
 	maxQueuedBytes  = 4 << 20
 	maxQueuedPieces = 4096
+	readSize        = 32 << 10
 )
 
 // network is what now stands between the peers. A link is a pair of ordered
@@ -55,6 +56,7 @@ type end struct {
 	pieces []protocol.Serve // to be sent
 	inbox  []frame          // on their way here
 	queued int              // bytes in inbox
+	passed int              // how many of those bytes are through the owner's downlink
 }
 
 type frame struct {
@@ -188,6 +190,13 @@ func (e *end) receive() {
 		return
 	}
 	body := e.inbox[0].body
+	if rate := w.cfg.Downlinks[h.id]; rate > 0 {
+		if e.passed < len(body) {
+			e.squeeze(rate)
+			return
+		}
+		e.passed -= len(body)
+	}
 	e.inbox[0], e.inbox, e.queued = frame{}, e.inbox[1:], e.queued-len(body)
 	if len(e.inbox) > 0 {
 		p.after(e.inbox[0].due-w.now, e.receive)
@@ -211,6 +220,25 @@ func (e *end) receive() {
 	}
 	w.mix(uint64(w.now), uint64(e.id), uint64(len(body)), uint64(body[len(body)-1]))
 	p.step(protocol.Receive(w.Job, e.id, m))
+}
+
+// squeeze lets some of the inbox through a thin downlink, at which the links take turns.
+func (e *end) squeeze(rate float64) {
+	p, w, arrived := e.owner, e.owner.w, 0
+	for _, f := range e.inbox {
+		if arrived += len(f.body); f.due > w.now || arrived-e.passed >= readSize {
+			break
+		}
+	}
+	n := min(arrived-e.passed, readSize)
+	e.passed += n
+	p.downlinkFree = max(p.downlinkFree, w.now) + time.Duration(float64(n)/rate*float64(time.Second))
+	p.after(p.downlinkFree-w.now, func() {
+		if !e.closed && e.passed < len(e.inbox[0].body) {
+			e.trickle()
+		}
+		e.receive()
+	})
 }
 
 // serve queues a piece. Pieces share the uplink link by link, and messages overtake them.

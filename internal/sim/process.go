@@ -37,6 +37,8 @@ type process struct {
 	serving []*end // those with pieces to send, in turn
 	sending bool
 
+	downlinkFree time.Duration // when all that has been let through it will have come
+
 	requests []*request // to the vault
 	reading  bool
 
