@@ -228,6 +228,32 @@ func TestJunkClaimsDoNotCrowdOutRealDisputes(t *testing.T) {
 	}
 }
 
+// A starved peer hears every claim, so there the junk does open disputes.
+func TestJunkDisputesWaitBehindTheOneThatMatters(t *testing.T) {
+	r, l := mismatched(t)
+	r.slowVault = true
+	r.run(time.Minute, func() { r.allAlive(l) })
+	forged := 0
+	for r.pieces.root[forged] == r.job.Root(forged, r.piece(forged)) {
+		forged++
+	}
+	for i := range 256 {
+		if last := r.readerOf(i, 15); last > 1 {
+			r.relay(l, last, wire.Claim{Piece: i, Root: dataset.Hash{1}})
+		}
+	}
+	truth := r.job.Root(forged, r.piece(forged))
+	r.relay(l, r.readerOf(forged, 2), wire.Claim{Piece: forged, Root: truth})
+	if n := len(r.disputes.open); n < 128 {
+		t.Fatalf("only %d disputes are open, so this test shows nothing", n)
+	}
+	r.heard(l)
+	r.run(20*time.Second, func() { r.allAlive(l) })
+	if !slices.ContainsFunc(r.heard(l), func(m wire.Message) bool { open, ok := m.(*wire.Open); return ok && open.Root == truth }) {
+		t.Error("its only neighbour was never asked to open the true root")
+	}
+}
+
 func TestAStallDoesNotLiftTheBoundOnClaimsOutOfTurn(t *testing.T) {
 	r := newRig(t, job.Checksum, 200, 4000, nil)
 	l := r.join(1)

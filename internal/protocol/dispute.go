@@ -35,7 +35,7 @@ type disputes struct {
 type dispute struct {
 	since, next time.Duration // when it was noticed, and when to ask for an opening
 	tries       int
-	rank        int // of the first reader that claims a rival; see urgent
+	rank        int // of the first reader that claims a rival; see likeliest
 }
 
 func (p *Peer) initDisputes() {
@@ -176,8 +176,11 @@ func (p *Peer) disputing(f *file) bool {
 
 // pursueDisputes asks for openings: from a signer next door at once, and
 // otherwise, in good time, from any neighbour or a signer called for the purpose.
-// The pieces that this peer has read itself come first.
+// After the likeliest, the pieces that this peer has read itself come first.
 func (p *Peer) pursueDisputes() {
+	if i, ok := p.likeliest(); ok {
+		p.pursue(i)
+	}
 	var mine, others []int
 	for _, i := range sortedKeys(p.disputes.open) {
 		if p.signer.mine.Has(i) {
@@ -186,7 +189,7 @@ func (p *Peer) pursueDisputes() {
 			others = append(others, i)
 		}
 	}
-	for _, list := range [][]int{mine, p.urgent(others), others} {
+	for _, list := range [][]int{mine, others} {
 		start := p.rand.IntN(len(list) + 1)
 		for n := range min(len(list), 64) {
 			p.pursue(list[(start+n)%len(list)])
@@ -194,21 +197,23 @@ func (p *Peer) pursueDisputes() {
 	}
 }
 
-// urgent picks the few disputes likeliest to overturn a provisional piece. A starved peer
-// hears claims far out of turn, so liars can raise any number, but not from the head of each order.
-func (p *Peer) urgent(pieces []int) []int {
-	open := p.disputes.open
-	due := slices.DeleteFunc(slices.Clone(pieces), func(i int) bool { return p.pieces.sure.Has(i) || p.now < open[i].next })
-	doubt := func(i int) int { return (open[i].rank + 1) * (open[i].tries + 1) }
-	slices.SortStableFunc(due, func(a, b int) int { return doubt(a) - doubt(b) })
-	return due[:min(len(due), nearRings)]
+// likeliest picks the dispute that would best explain a mismatch. A starved peer hears claims
+// far out of turn, so liars can raise any number of disputes, but not from the head of each order.
+func (p *Peer) likeliest() (piece int, ok bool) {
+	least := 0
+	for i, d := range p.disputes.open {
+		if p.now < d.next || p.pieces.sure.Has(i) || p.fileOf(i).verdict != mismatch {
+			continue
+		}
+		if odds := (d.rank + 1) * (d.tries + 1); !ok || odds < least || odds == least && i < piece {
+			piece, least, ok = i, odds, true
+		}
+	}
+	return piece, ok
 }
 
 func (p *Peer) pursue(i int) {
 	d := p.disputes.open[i]
-	if d == nil {
-		return
-	}
 	t, backer := p.rival(i, d.tries)
 	if t == nil || !p.pieces.held.Has(i) {
 		delete(p.disputes.open, i)

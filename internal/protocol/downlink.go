@@ -16,17 +16,24 @@ import (
 type downlink struct {
 	delay time.Duration // how long messages queue on their way in; 0 unless that is long
 	scale float64       // of every window
+	wary  time.Duration // until then, the queue is expected to come back
 }
 
 // watchDownlink measures the delay, and sets the scale by it.
 func (p *Peer) watchDownlink(elapsed time.Duration) {
 	d, delay := &p.downlink, p.sharedDelay()
-	if d.delay = max(d.delay-elapsed/2, 0); delay > crowded {
-		d.delay = max(d.delay, delay)
-		d.scale = max(d.scale/(1+elapsed.Seconds()*0.7), 1.0/noteWindow)
-	} else if delay < crowded/2 {
-		d.scale = min(d.scale*(1+elapsed.Seconds()*0.4), 1)
+	d.delay = max(d.delay-elapsed/2, 0)
+	switch {
+	case delay > longQueue:
+		d.delay, d.wary = max(d.delay, delay), p.now+longestWait
+		d.scale /= 1 + 0.7*elapsed.Seconds()
+	case delay < longQueue/8 && float64(len(p.mesh.links))*p.queued() < p.pulls.peak:
+		// Full windows would drain in a second, so the queue was a passing thing, such as a burst from the vault.
+		d.scale *= 1 + 1.5*elapsed.Seconds()
+	case delay < longQueue/2:
+		d.scale *= 1 + 0.4*elapsed.Seconds()
 	}
+	d.scale = min(max(d.scale, 1.0/noteWindow), 1)
 }
 
 // sharedDelay is how late pulses come. Neither measure of that will do alone. A link
@@ -40,11 +47,11 @@ func (p *Peer) sharedDelay() time.Duration {
 		if l.briefed {
 			overdue -= 2 * pulseEvery
 		}
-		if l.echo > 0 || overdue > crowded {
-			ins, trips = append(ins, max(l.gap-l.leastGap, overdue)), append(trips, max(l.echo, overdue))
+		if in := max(l.gap-l.leastGap, overdue); l.echo > 0 || in > longQueue {
+			ins, trips = append(ins, in), append(trips, max(l.echo, in))
 		}
 	}
-	if len(ins) < nearRings {
+	if len(ins) < 3 {
 		return 0
 	}
 	slices.Sort(ins)
@@ -60,12 +67,28 @@ func (p *Peer) scaled(window, least int) int {
 	return min(window, max(int(float64(window)*p.downlink.scale), least))
 }
 
+// bearable narrows a window of pieces. The scale recovers while little is asked for, so for
+// a while the links also share a second's worth between them, or they would all burst at once.
+func (p *Peer) bearable(window int) int {
+	size := p.job.Layout.PieceSize()
+	if window = p.scaled(window, size); p.now < p.downlink.wary {
+		return min(window, max(2*size, int(p.pulls.peak)/len(p.mesh.links)))
+	}
+	return window
+}
+
+// crowded reports whether the queue has been long for some time.
 func (d *downlink) crowded() bool { return d.scale < 0.5 }
+
+// wading reports whether a full downlink is bringing in a long list of claims.
+func (p *Peer) wading() bool {
+	return p.downlink.crowded() && p.now-p.notes.trailing < p.allowing(pulseEvery)
+}
 
 // claimsFirst reports whether pieces should wait for the claims that are coming in. A peer that
 // has seen only a liar's claim on a piece turns the true one away, and would pay for it again and again.
 func (p *Peer) claimsFirst() bool {
-	return p.job.Rule == job.Checksum && p.downlink.crowded() && p.now-p.notes.trailing < p.allowing(pulseEvery)
+	return p.job.Rule == job.Checksum && p.wading()
 }
 
 // shed closes the links that a full downlink cannot afford: those that offer notes and hand

@@ -99,32 +99,9 @@ func (p *Peer) measureFlows(elapsed time.Duration) {
 	if s.quickest == longestWait {
 		s.quickest = 0
 	}
-	p.noticeChoking()
 	update(&s.rate, &s.arrived)
 	update(&p.uplink.rate, &p.uplink.sent)
 	s.peak = max(s.rate, s.peak*(1-weight/60))
-}
-
-// noticeChoking looks for a downlink so thin that the few bytes queued for each
-// link add up to many seconds. Links would then time out, and be asked all over again.
-func (p *Peer) noticeChoking() {
-	slow, quick, busy := 0, 0, 0
-	for _, l := range p.mesh.links {
-		if l.flow.latency > 0 {
-			if busy++; l.flow.latency > sluggish && l.gap-l.leastGap > sluggish/2 {
-				slow++
-			} else if l.flow.latency < sluggish/3 && l.gap-l.leastGap < sluggish/8 {
-				quick++
-			}
-		}
-	}
-	// Where the widest windows would drain in good time, they are not what is wrong.
-	widest := float64(2*busy) * p.queued()
-	if slow >= 2 && 2*slow > busy && widest > p.pulls.peak*sluggish.Seconds() {
-		p.pulls.choked = p.now + longestWait
-	} else if 2*quick > busy {
-		p.pulls.choked = 0 // the queue was a passing thing, such as a burst of reads from the vault
-	}
 }
 
 // measureUrgency scales this peer's windows by how far it trails its neighbours.

@@ -144,7 +144,7 @@ func (s *script) pose(l LinkID, i int) {
 	flag := func() bool { return s.below(2) == 1 }
 	wild := func() int64 { return int64(int8(s.below(256))) << s.below(46) } // all that the wire can carry
 	s.say(l, &wire.Pulse{Clock: wild(), Gap: wild(), LeastGap: wild(), Held: s.below(256) << s.below(23),
-		Finished: flag(), Parting: flag(), Thin: flag(), Ample: flag(), Swamped: flag(), Crowded: flag(), Ages: make([]byte, s.below(2)*fuzzPeers)})
+		Finished: flag(), Parting: flag(), Thin: flag(), Ample: flag(), Swamped: flag(), Ages: make([]byte, s.below(2)*fuzzPeers)})
 	s.say(l, &wire.Have{Fresh: flag(), Runs: []wire.Run{{From: i, To: i + 1}}})
 	if s.below(8) == 0 {
 		s.uplink.limit, s.uplink.capacity, s.uplink.cut, s.pulls.peak = 100, 100, s.now, 1e4

@@ -216,7 +216,7 @@ func (p *Peer) ages() []byte {
 func (p *Peer) pulse(l *link, ages []byte) {
 	l.pulsed = p.now
 	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Parting: p.notes.allDoneAt != never,
-		Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Crowded: p.downlink.crowded(), Ages: ages}
+		Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}
@@ -240,7 +240,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
 	}
 	l.finished, l.thin, l.ample, l.flow.lead = m.Finished, m.Thin, m.Ample, m.Held-p.pieces.heldCount
-	l.crowded, p.mesh.contacts[l.peer].parting = m.Crowded, m.Parting
+	p.mesh.contacts[l.peer].parting = m.Parting
 	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
 		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it
 	}

@@ -84,7 +84,6 @@ type link struct {
 	finished bool // its peer says that it has everything
 	thin     bool // see wire.Pulse
 	ample    bool // likewise
-	crowded  bool // likewise
 
 	gap, leastGap time.Duration // see wire.Pulse
 	echo          time.Duration // the last round trip, queues included
@@ -183,7 +182,7 @@ func (p *Peer) tendLinks() {
 		case p.now-l.heard > p.allowing(linkTimeout<<c.patient):
 			c.patient = min(c.patient+1, 5)
 			p.expel(l)
-		case l.dialed && p.now > max(c.leased, c.extra) && !slices.Contains(taken, l.peer):
+		case l.dialed && p.now > max(c.leased, c.extra, l.notes.pouring) && !slices.Contains(taken, l.peer):
 			p.hangUp(l)
 		}
 	}

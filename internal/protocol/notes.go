@@ -33,7 +33,6 @@ type notes struct {
 type noteFlow struct {
 	told, toldDone         int          // how much of each log has been offered
 	recapAsked, recapGiven bool         // its history was asked for; this peer's was offered
-	subscribed             bool         // it has asked for this peer's history, so it misses nothing
 	theyHave               map[int]bool // positions past told that they offered first
 	knowRoot               bitset.Set   // pieces whose leading root they have seen
 	stale                  int          // offers of notes that this peer had; see repeats
@@ -44,6 +43,7 @@ type noteFlow struct {
 	window  int           // how many may be asked at once
 	latency time.Duration // from request to note
 	moved   time.Duration // when a note last came
+	pouring time.Duration // until then, its history is taken to be still coming, and the link is kept
 	skipped bool          // some offers were dropped, or their answers were
 }
 
@@ -134,9 +134,18 @@ func (p *Peer) askRecap() {
 	for _, l := range p.mesh.links { // oldest first, so that no flood of links keeps one waiting
 		if l.greeted && !l.notes.recapAsked && (l.dialed && asked < recapLinks || starved && p.now-l.born >= time.Second) {
 			l.notes.recapAsked, p.notes.recapped = true, p.now
+			p.awaitHistory(l)
 			p.send(l, &wire.Recap{})
 			return
 		}
+	}
+}
+
+// awaitHistory keeps a link for a little longer. A peer that lacks claims turns true pieces away,
+// and would drop the giver for that before it had heard the claims from it.
+func (p *Peer) awaitHistory(l *link) {
+	if l.notes.recapAsked {
+		l.notes.pouring = p.now + p.allowing(noteTimeout)
 	}
 }
 
@@ -146,8 +155,7 @@ func (p *Peer) recapPause() time.Duration {
 }
 
 func (p *Peer) onRecap(l *link) {
-	f := &l.notes
-	if f.subscribed = true; !f.recapGiven {
+	if f := &l.notes; !f.recapGiven {
 		f.recapGiven, f.told = true, 0
 		p.offerNotes(l)
 	}
@@ -156,10 +164,6 @@ func (p *Peer) onRecap(l *link) {
 
 func (p *Peer) offerNotes(l *link) {
 	n, f := &p.notes, &l.notes
-	if l.crowded && !f.subscribed && f.told < len(n.log) {
-		f.told, f.recapGiven = len(n.log), false
-		clear(f.theyHave)
-	}
 	var ids []wire.NoteID
 	for ; f.told < len(n.log) && len(ids) < wire.MaxIDs; f.told++ {
 		if !f.theyHave[f.told] {
@@ -178,6 +182,9 @@ func (p *Peer) offerNotes(l *link) {
 func (p *Peer) onOffer(l *link, m *wire.Offer) bool {
 	f := &l.notes
 	p.notes.informed = p.notes.informed || f.recapAsked && len(m.IDs) == 0
+	if len(m.IDs) == wire.MaxIDs {
+		p.awaitHistory(l)
+	}
 	if len(f.backlog)+len(f.parked) < maxNoteBacklog {
 		f.backlog = append(f.backlog, m.IDs...)
 		if p.downlink.crowded() {
@@ -317,7 +324,7 @@ func (p *Peer) behindWithNotes() bool {
 			behind++
 		}
 	}
-	return 2*behind > len(p.mesh.links) || p.downlink.crowded() && p.now-p.notes.trailing < p.allowing(pulseEvery)
+	return 2*behind > len(p.mesh.links) || p.wading()
 }
 
 func (p *Peer) askMoreNotes(l *link) {
@@ -400,6 +407,7 @@ func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
 	p.admitClaims(&c, true)
 	if len(l.notes.backlog) > noteWindow {
 		p.notes.trailing = p.now
+		p.awaitHistory(l)
 	}
 	if !l.closed {
 		p.theyHave(l, c.ID)

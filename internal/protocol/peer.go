@@ -14,7 +14,7 @@
 //	conduct.go   and how far each is believed
 //	offer.go     telling neighbours of it, and serving it (uplink.go says how fast)
 //	courier.go   or having a neighbour do that, when the uplink is thin
-//	pull.go      asking neighbours for it (rescue.go when that has stalled)
+//	pull.go      asking neighbours for it (flow.go and downlink.go say how much, rescue.go what if that stalls)
 //	pieces.go    accepting, storing and re-checking it
 //	files.go     hashing its file, and going deeper after a mismatch
 //	farewell.go  and when no peer needs anything more, leaving

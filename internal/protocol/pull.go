@@ -30,7 +30,6 @@ type pulls struct {
 	rate, peak float64       // bytes a second; the peak fades over a minute
 	urgency    float64       // see measureUrgency
 	quickest   time.Duration // the least latency of any link
-	choked     time.Duration // until then, the links share a second's worth of requests; see noticeChoking
 
 	near    []bitset.Set // scratch for pick
 	classes [4][]int
@@ -108,11 +107,7 @@ func (p *Peer) pull(l *link) {
 		f.dry = true
 		return
 	}
-	window := f.window(p.queued()*(p.pulls.urgency+p.favour(l)), p.uplink.backlog)
-	window = p.scaled(window, size)
-	if p.now < p.pulls.choked {
-		window = min(window, max(size, int(p.pulls.peak)/len(p.mesh.links)))
-	}
+	window := p.bearable(f.window(p.queued()*(p.pulls.urgency+p.favour(l)), p.uplink.backlog))
 	room := window - f.inFlight
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return

@@ -36,7 +36,7 @@ const (
 	stuckAfter    = 5 * time.Second        // with requests out and nothing coming
 	sluggish      = 3 * time.Second        // an offer from a link slower than this is not relied on
 	bloated       = 450 * time.Millisecond // an uplink with this much queued holds up the downlink
-	crowded       = time.Second            // a downlink with this much queued is asked for too much
+	longQueue     = time.Second            // a downlink with this much queued is asked for too much
 	probeFor      = 3 * time.Second        // an uplink is watched closely for this long
 	hedgeAfter    = 400 * time.Millisecond
 	tellAfter     = 200 * time.Millisecond // how long news of a piece waits for company

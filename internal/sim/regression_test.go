@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/hostile"
 	"mete/internal/job"
 	"mete/internal/order"
 )
@@ -162,6 +163,17 @@ func TestNobodyLeavesBeforeTheLastFarewellIsOut(t *testing.T) {
 		c := Quiet(seed, job.Crash, 5, 40)
 		c.Regions, c.Far, c.Leave = 2, 3500*time.Millisecond, true
 		c.Faults = []Fault{{Kind: Kill, For: time.Minute, Peers: []int{0}}}
+		run(t, c)
+	})
+}
+
+// Claims and the offers of them are several times the data here, and one link's window is seconds of a thin downlink.
+func TestThinDownlinksAreNotDrownedByClaims(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Checksum, 64, 0)
+		c.Files[0].Size, c.ChunkSize, c.Regions, c.LinkRate, c.VaultRate = 256*200, 200, 3, 5e6, 2
+		c.Liars, c.Behaviours, c.Brief, c.Limit = first(24), []string{hostile.Mixed}, true, 3*time.Minute
+		c.Downlinks = map[int]float64{60: 4000, 61: 4000, 62: 4000, 63: 4000}
 		run(t, c)
 	})
 }

@@ -188,7 +188,6 @@ func (m *Pulse) code(c *coder) {
 	c.flag(&m.Thin)
 	c.flag(&m.Ample)
 	c.flag(&m.Swamped)
-	c.flag(&m.Crowded)
 	c.bytes(&m.Ages, maxPeers)
 }
 

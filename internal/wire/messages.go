@@ -31,7 +31,6 @@ type Pulse struct {
 	Thin          bool   // the sender has little uplink: ask it only for what is fresh
 	Ample         bool   // it has uplink to spare: ask it for more than others
 	Swamped       bool   // it cannot send out its part in time: do not pass on that it is alive
-	Crowded       bool   // its downlink is full: offer it notes only if it has asked for a Recap
 	Ages          []byte // empty, or per peer: how long since it was known alive
 }
 
