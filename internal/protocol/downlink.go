@@ -102,5 +102,16 @@ func (p *Peer) shed() {
 			p.ban(l)
 		}
 	}
-	p.makeRoom(2*nearRings + 1)
+	p.makeRoom(fewInbound + 1)
+}
+
+// full reports whether to turn a caller away, since a new link's first words alone may take seconds to come.
+func (p *Peer) full() bool {
+	inbound := 0
+	for _, l := range p.mesh.links {
+		if !l.dialed {
+			inbound++
+		}
+	}
+	return p.downlink.crowded() && inbound >= fewInbound
 }

@@ -336,7 +336,7 @@ func (p *Peer) linkUp(e LinkUp) {
 			c.leased += 3 * (p.now - c.dialed)
 		}
 	}
-	if len(m.rings) == 0 || p.unwelcome(e.Peer) {
+	if len(m.rings) == 0 || p.unwelcome(e.Peer) || !e.Dialed && c.in == nil && p.full() {
 		p.emit(Hangup{e.Link})
 		return
 	}

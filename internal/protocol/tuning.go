@@ -9,6 +9,7 @@ import "time"
 const (
 	nearRings    = 4  // a peer dials one neighbour on each, and is dialled by about as many
 	maxInbound   = 32 // beyond this, a newcomer replaces one; see makeRoom
+	fewInbound   = 8  // the most that a crowded downlink keeps
 	maxDials     = 12
 	maxLeases    = 4 // links outside the rings made to dispute, and as many to explore
 	maxExtra     = 4 // and as many to balance supply and demand
