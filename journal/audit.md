@@ -7,7 +7,7 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 The final check was made at 8cfc8e2, by someone who wrote none of mete or its tests. Nothing was run again to make it pass.
 **No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. One fleet failed:** peers with
-thin downlinks, among 300 liars, did not finish. That is [open](#open-thin-downlinks-among-many-liars).
+thin downlinks, among 300 liars, did not finish. That was [fixed later](thin-downlinks.md).
 
 | Run | Result |
 |---|---|
@@ -51,7 +51,9 @@ All hosts lost power together four times during the sync and once after it. Each
 Seven hosts also killed their peers ten times after each start. The 65 honest peers broke no promise. A control, built without its syncs, was caught breaking four.
 Under the direct rule those kills cost up to 5,328 reads for 4,000 chunks, and the power cuts alone up to 4,170.
 
-### Open: thin downlinks among many liars
+### Thin downlinks among many liars
+
+This was later fixed: see [thin-downlinks.md](thin-downlinks.md).
 
 In seed 5005, 57 peers were limited to 43 kB/s. The other 443 honest peers finished, most within 90 s, but 28 of the 57 had not by the deadline, at 310 s.
 Their links had been full throughout: 14 MB each, for 640 kB of data.

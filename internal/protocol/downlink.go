@@ -25,7 +25,8 @@ func (p *Peer) watchDownlink(elapsed time.Duration) {
 	d.delay = max(d.delay-elapsed/2, 0)
 	switch {
 	case delay > longQueue:
-		d.delay, d.wary = max(d.delay, delay), p.now+longestWait
+		// It rises by steps, since the end of a pause or a partition also brings some very late pulses.
+		d.delay, d.wary = max(d.delay, min(delay, d.delay+4*elapsed)), p.now+longestWait
 		d.scale /= 1 + 0.7*elapsed.Seconds()
 	case delay < longQueue/8 && float64(len(p.mesh.links))*p.queued() < p.pulls.peak:
 		// Full windows would drain in a second, so the queue was a passing thing, such as a burst from the vault.
@@ -41,8 +42,9 @@ func (p *Peer) watchDownlink(elapsed time.Duration) {
 // but a few liars could show that too, so most round trips must be as long.
 func (p *Peer) sharedDelay() time.Duration {
 	var room [2][32]time.Duration
-	ins, trips := room[0][:0], room[1][:0]
+	ins, trips, late := room[0][:0], room[1][:0], false
 	for _, l := range p.mesh.links {
+		late = late || max(l.gap-l.leastGap, l.echo) > longQueue/2
 		overdue := p.now - l.heard
 		if l.briefed {
 			overdue -= 2 * pulseEvery
@@ -51,7 +53,7 @@ func (p *Peer) sharedDelay() time.Duration {
 			ins, trips = append(ins, in), append(trips, max(l.echo, in))
 		}
 	}
-	if len(ins) < 3 {
+	if len(ins) < 3 || !late && p.now >= p.downlink.wary { // silence alone is likelier a partition
 		return 0
 	}
 	slices.Sort(ins)
@@ -91,8 +93,8 @@ func (p *Peer) claimsFirst() bool {
 	return p.job.Rule == job.Checksum && p.wading()
 }
 
-// shed closes the links that a full downlink cannot afford: those that offer notes and hand
-// none over, and callers beyond the usual number. Liars whom the others have convicted gather where they are not yet known.
+// shed closes the links that a full downlink cannot afford: those that offer notes and hand none
+// over, and callers beyond the usual number. Liars convicted elsewhere gather where they are not yet known.
 func (p *Peer) shed() {
 	if !p.downlink.crowded() {
 		return

@@ -90,6 +90,16 @@ func TestLiarsCannotFeignAFullDownlink(t *testing.T) {
 	}
 }
 
+func TestSilenceIsNotTakenForAQueue(t *testing.T) {
+	r := newRig(t, job.Crash, 16, 8192, nil)
+	for peer := 1; peer <= 8; peer++ {
+		r.join(peer)
+	}
+	if r.run(linkTimeout+time.Second, nil); len(r.open) > 0 {
+		t.Errorf("a peer that is cut off still keeps %d links", len(r.open))
+	}
+}
+
 func TestAChokedPeerBlamesNobodyForItsOwnQueue(t *testing.T) {
 	r := newRig(t, job.Crash, 16, 8192, nil)
 	links, delays := r.crowd(3)

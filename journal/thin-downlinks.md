@@ -1,0 +1,69 @@
+# Thin downlinks
+
+## The problem
+The audit's seed 5005 has 800 peers, 300 mixed liars, a checksum and 640 kB of data. 57 honest peers have a downlink of 43 kB/s, and 28 of those
+were not done at the deadline, 310 s. Some were still crawling after ten minutes ([audit.md](audit.md#thin-downlinks-among-many-liars)).
+
+The simulator had no downlinks, so it got them first: the links take turns at 32 KiB, as real sockets do. With 200 peers, 75 liars and 14 thin peers it showed
+the same thing, and every link could be looked at. There were five causes, and the guess in the audit (too many neighbours) was only one.
+
+1. **Windows were for each link, and nothing added them up.** Twenty links with 64 notes and 16 KiB of pieces each are 20 s of this downlink. Every timeout
+   then fired, so requests were repeated and neighbours were struck. A ring dials ahead when a greeting is late, and one peer had 73 links.
+   An earlier fix (`noticeChoking`) covered pieces only, and waited for a piece to arrive before it noticed.
+2. **A peer that lacks claims turns true pieces away.** It has seen only a liar's claim, so it strikes the honest giver and drops the link,
+   often the very one that was bringing it the missing claims.
+3. **Liars that echo every offer and answer nothing** were caught only once their offers had been looked at. Behind a full window they never were: one peer had 269,000 waiting.
+4. **Convicted liars gather at whoever has not yet heard.** Nobody else will have them. That peer had 20 callers or more, and their gossip alone was half its link. That they were convicts is inferred, not counted.
+5. **A dispute could be buried.** This one has nothing to do with downlinks; see below.
+
+## What was tried
+Simulated, 200 peers. Each cell is the last thin peer's time in seconds on each seed, and a dash is "not by the limit", 200 or 300 s.
+A night with liars is chaotic: any change moves the *fast* peers' time by up to a factor of two on the same seed. So only large differences mean anything.
+
+| Build | 25 kB/s | 16 kB/s |
+|---|---|---|
+| Before, seeds 1 to 5 | 90, –, –, 130, 93 | |
+| One scale on all windows, and timeouts stretched by the shared delay | 117, –, 109, 126, 94 | |
+| Disputes in order, and a flag that stops offers | | 144, –, –, –, – |
+| The same, and claims before pieces | 52, 76, 90, 75, 76 | 96, 118, –, –, 114 |
+| The same without the flag | | 124, 128, 193, 133, 131 |
+| Shedding useless links, evidence first; with the flag | | 85, 110, 110, 117, 91 |
+| The same without the flag | | 77, 108, 182, 151, 112 |
+
+With no liars at 10.6 kB/s, the last thin peer went from 113–122 s to 63–70 s.
+
+**The flag** (commit 0df7873) was a field in the pulse: "offer me notes only if I have asked you for your history". Offers were the largest item on the link,
+and in the simulator it looked the better of the two. With real processes it was a disaster. The peer now depended on two links for all its claims, cause 2 kept closing them,
+and each new history started from the top.
+
+| Seed 5005, real processes, one run each | Thin peers not done at 310 s |
+|---|--:|
+| Before | 28 of 57 |
+| Scale, timeouts, disputes, claims first | 2 |
+| And shedding, with the flag | over half |
+| And shedding, without it | 0; the last at 212 s |
+| And keeping a link while its history comes | 0; the last at 190 s |
+
+The last two ran beside other heavy work, which slowed the fast peers as much. Keeping such links might have saved the flag too, but it was not tried again:
+it makes a peer rest on fewer neighbours, among liars, and it needs a new version of the protocol.
+
+The regression test is harsher still, 4 kB/s among liars that also flood, and it failed twice more.
+- **The scale recovered while nothing was being asked,** and then twenty full windows went out at once. So for a minute after a long queue the links also share one second's worth of pieces.
+- **Replacing one caller by another costs more than either.** A new link's first words can be seconds of such a downlink. Turning callers away took the slowest peer from
+  over 180 s to 87–116 s, on eight seeds. Stretching timeouts by four or six times the delay, not two, made no difference.
+
+## Telling a queue from other trouble
+Lateness is measured on pulses, which flow whether or not anything is asked for. A link made behind a full queue takes the queue for distance, so the median
+of the one-way delays read 0 in the worst collapses. Round trips have no such bias, but also grow with a thin *uplink*. The peer now needs both: a quarter of its links
+late on the way in, and three quarters late on the round trip. Liars must hold three quarters of its links to feign that, and it then sheds them down to eight.
+Silence counts as lateness only if some pulses really were late, or a peer that was cut off would keep dead links for half a minute.
+
+A machine that is short of processors looks the same, and gets the same treatment.
+
+## The buried dispute
+Several simulated nights ended with a peer, thin or not, still not done after five minutes. The one that was examined held all the data, with one forged piece, beside finished neighbours. A starved peer
+hears claims far out of turn, and liars had signed junk for every piece, so it had 800 disputes. Every other try at each was a call to the signer, there are four of those at a time, and
+a try that could not call was not counted. The dispute that mattered had been tried once in 100 s. Rivals were also picked by the number of the try, so some could only ever fall on a call.
+
+Now rivals come in their readers' order, each is tried both ways, and a call that cannot be made is skipped. After a mismatch, the dispute whose rival stands earliest goes first:
+liars can sign for every piece, but head only their share of the orders. The test for this failed at first because the peer's disputes over its *own* pieces kept its only link busy.
