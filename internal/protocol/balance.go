@@ -62,8 +62,7 @@ func (p *Peer) favour(l *link) float64 {
 // though its downlink has room. Trailing alone is no reason: after an uneven start
 // most peers do, and if they all took more links the queues would slow them further.
 func (p *Peer) amongSlow() bool {
-	leads := p.leads()
-	if len(leads) < 2 || leads[len(leads)-2] < farBehind.Seconds() || p.givers() > nearRings+1 {
+	if p.trailsBy() < farBehind.Seconds() || p.givers() > nearRings+1 {
 		return false
 	}
 	_, in := p.queues()
@@ -78,6 +77,15 @@ func (p *Peer) givers() (n int) {
 		}
 	}
 	return n
+}
+
+// trailsBy is how many seconds two near neighbours are both ahead. One alone could be a liar, or lucky.
+func (p *Peer) trailsBy() float64 {
+	leads := p.leads()
+	if len(leads) < 2 {
+		return 0
+	}
+	return max(leads[len(leads)-2], 0)
 }
 
 // leads returns how many seconds each near neighbour is ahead, in ascending order.

@@ -91,10 +91,7 @@ func (p *Peer) swamped() bool {
 	if !u.thin || p.job.Rule.Signed() {
 		return false
 	}
-	left := p.secondsLeft()
-	if leads := p.leads(); len(leads) >= 2 {
-		left -= max(leads[len(leads)-2], 0) // it is the others who would wait
-	}
+	left := p.secondsLeft() - p.trailsBy() // it is the others who would wait
 	backlog := len(u.unsent) + len(p.reader.queue)
 	for _, l := range p.mesh.links {
 		backlog += len(l.offers.entrusted)

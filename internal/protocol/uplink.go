@@ -59,6 +59,22 @@ func (p *Peer) sendPiece(l *link, i int) {
 // paceUplink adjusts the limit, and serves the neighbours in turn up to it.
 func (p *Peer) paceUplink(elapsed time.Duration) {
 	u, links := &p.uplink, p.mesh.links
+	p.limitUplink(elapsed)
+	p.setThin(u.limit > 0 && u.capacity < p.pulls.peak/8 && slices.ContainsFunc(links, (*link).courier))
+	p.entrust()
+	u.budget = min(u.budget, 0) + u.limit*elapsed.Seconds()
+	for idle := 0; idle < len(links) && (u.limit == 0 || u.budget > 0); idle++ {
+		u.turn++
+		if l := links[u.turn%len(links)]; len(l.offers.owed) > 0 {
+			p.sendPiece(l, l.offers.owed[0])
+			l.offers.owed, idle = l.offers.owed[1:], -1
+		}
+	}
+}
+
+// limitUplink sets a limit when the queue out is long, and lifts it once it has had its time.
+func (p *Peer) limitUplink(elapsed time.Duration) {
+	u := &p.uplink
 	out, in := p.queues()
 	u.backlog = max(out-2*in, 0)
 	if u.spare *= 1 - elapsed.Seconds()/3; u.limit == 0 && u.rate > 1.1*p.pulls.peak && out < in {
@@ -84,6 +100,14 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 		u.limit, u.cut = u.capacity/4, p.now
 	case p.now-u.cut > longestWait || u.limit > p.pulls.peak && p.now-u.cut > 10*time.Second:
 		u.limit = 0
+	default:
+		u.probe(elapsed, out, queueing)
+	}
+}
+
+// probe raises a limit that is in use while the queue out stays short, more gently the nearer it is to trouble.
+func (u *uplink) probe(elapsed, out time.Duration, queueing bool) {
+	switch {
 	case out < bloated/3 && u.budget < 0 && u.limit < u.capacity/2:
 		u.limit *= 1 + elapsed.Seconds()/2
 	case out < bloated/3 && u.budget < 0 && !u.proven:
@@ -96,16 +120,6 @@ func (p *Peer) paceUplink(elapsed time.Duration) {
 		u.capacity = max(u.capacity, u.rate)
 	case queueing:
 		u.limit *= 1 - elapsed.Seconds()/5
-	}
-	p.setThin(u.limit > 0 && u.capacity < p.pulls.peak/8 && slices.ContainsFunc(links, (*link).courier))
-	p.entrust()
-	u.budget = min(u.budget, 0) + u.limit*elapsed.Seconds()
-	for idle := 0; idle < len(links) && (u.limit == 0 || u.budget > 0); idle++ {
-		u.turn++
-		if l := links[u.turn%len(links)]; len(l.offers.owed) > 0 {
-			p.sendPiece(l, l.offers.owed[0])
-			l.offers.owed, idle = l.offers.owed[1:], -1
-		}
 	}
 }
 
