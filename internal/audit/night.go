@@ -196,11 +196,16 @@ func (s *stage) play(ctx context.Context) error {
 	pace := float64(s.quiet) / s.Busy.Seconds()
 	s.vault.Throttle(pace)
 	faults, faulting := errgroup.WithContext(ctx)
-	for _, a := range actors {
-		faults.Go(func() error { return a.act(faulting) })
+	// Waiting for a lone peer to speak puts off its later faults, but not the deadline.
+	ends := make([]time.Time, len(actors)+len(s.Mishaps))
+	for n, a := range actors {
+		faults.Go(func() error {
+			defer func() { ends[n] = time.Now().Add(-a.overtime) }()
+			return a.act(faulting)
+		})
 	}
-	for _, m := range s.Mishaps {
-		faults.Go(func() error { s.befall(faulting, m); return nil })
+	for n, m := range s.Mishaps {
+		faults.Go(func() error { s.befall(faulting, m); ends[len(actors)+n] = time.Now(); return nil })
 	}
 	// A bad night may take many times the reads, and need not take as many times as long.
 	defer time.AfterFunc(2*s.Busy, func() { s.vault.Throttle(20 * pace) }).Stop()
@@ -208,7 +213,7 @@ func (s *stage) play(ctx context.Context) error {
 		return err
 	}
 
-	waiting, cancel := context.WithTimeout(ctx, grace)
+	waiting, cancel := context.WithDeadline(ctx, slices.MaxFunc(ends, time.Time.Compare).Add(grace))
 	defer cancel()
 	for _, a := range actors {
 		if a.Behaviour == "" && !a.Dead {

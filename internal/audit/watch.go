@@ -31,6 +31,7 @@ type Watcher struct {
 
 	MaxReads int
 	silence  time.Duration // how long it may name nothing that it owes, when alone; 0 is grace
+	overtime time.Duration // how long it has been waited for when alone, beyond the first few seconds
 
 	process *os.Process
 	settled chan struct{} // closed when it is done, or has been running for a few seconds
@@ -62,13 +63,15 @@ func (w *Watcher) LaunchAlone() error {
 	case <-w.exited:
 	case <-time.After(min(30*time.Second, silence)): // it needs the vault even to begin
 	}
-	owed, heard := w.Unsaid(), time.Now()
+	began := time.Now()
+	owed, heard := w.Unsaid(), began
 	for owed > 0 && time.Since(heard) < silence && !closed(w.exited) {
 		time.Sleep(100 * time.Millisecond)
 		if left := w.Unsaid(); left < owed {
 			owed, heard = left, time.Now()
 		}
 	}
+	w.overtime += time.Since(began)
 	w.Stop(syscall.SIGKILL)
 	return nil
 }

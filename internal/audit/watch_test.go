@@ -47,6 +47,9 @@ asked() { until [ -e "$0/asked" ]; do sleep 0.01; done; rm "$0/asked"; }
 			if err := w.LaunchAlone(); err != nil {
 				t.Fatal(err)
 			}
+			if w.overtime < c.silence {
+				t.Errorf("it was waited for %v, but only %v would be taken off the deadline", c.silence, w.overtime)
+			}
 			broken := Check(terms, record.Entries()).Violations
 			if lost := slices.ContainsFunc(broken, func(v Violation) bool { return v.Promise == SavedIsKept }); lost == c.kept {
 				t.Errorf("found %v", broken)
