@@ -89,11 +89,36 @@ such process when it ends, however it ends, and there is no `reported` entry for
 - **A peer that has kept everything ends the wait itself,** by naming the last chunk. Only a limit can tell "never" from "not yet", so one remains: three minutes in which it names none of
   the rest, begun anew with each that it names. That is as long as `finishes` allows for a whole sync. Reaching it is a violation.
 - **What is no longer checked** is that it speaks within four seconds. That is speed, which `bench/true-size.sh` measures.
-- Faults, seeds and the three minutes after the last fault are unchanged. A peer that is slow to speak stays alone for longer, so its later faults come later, and with them perhaps the deadline.
+- Faults, seeds and the three minutes after the last fault are unchanged. A peer that is slow to speak stays alone for longer, so its later faults come later. That wait is taken off the deadline.
 
 `TestAPeerThatIsAloneMustNameAllThatItSaved` has a slow peer, which passes only with the wait, and six that must be caught: one has lost a chunk, and the others name other chunks, repeat themselves,
 report only progress, say nothing, or exit. `TestRecorderSeesRealViolations` has a real mete that has forgotten its state while the bytes are still in its folder. With the judgement taken out, all seven tests fail.
 With the new check, 40 small fleets (seeds 6000 to 6039) passed on four cores, and 77 peers were asked in them. It has not yet been run at 800 peers, or on real machines.
+
+### A review of the changes since faf3975
+
+By someone who wrote none of them. Each finding was first shown by a failing test, in `feign_test.go`, on one peer; none was staged in a fleet.
+
+| Finding | Fix |
+|---|---|
+| Twenty late callers made a peer take its downlink for full, though every link that it had dialled was prompt | The dialled links must be late too |
+| Eight liars then kept every honest caller out, for good. Done to all peers, that leaves none an honest neighbour | A peer acts as crowded for three minutes in all |
+| A liar's batch of claims every three seconds then kept it from asking for any piece, or counting itself starved | The same |
+| Full offers of nothing kept any link that had been asked for its history, so liars could gather without limit | Three minutes for each link |
+| Each evidence id moved the whole backlog: 0.8 MB of offers took 324 ms, under the lock | A swap; 11 ms |
+
+The thin peers of the simulated regression night took 79–153 s before these, and 79–138 s after, on twelve seeds.
+**What remains:** liars who hold three quarters of a peer's dialled links can still cost it those three minutes, and keep its windows narrow. A downlink that really is full for longer
+loses the same help. A crowded peer may ban an honest neighbour that pauses, for 30 s at first. No way was found to a conviction, a panic or a read past the gate.
+
+| Changed test | Verdict |
+|---|---|
+| saved-is-kept, for a lone peer | Stricter on the promise, as every such process is now judged. But its wait put off the whole fleet's deadline, which **loosened `finishes`**. The wait is now taken off again |
+| `TestAChokeEndsWithTheQueue` | **Looser:** it allows ten seconds, where the old choke ended at once. The windows now recover by degrees, so that cannot be asked. A new test gives a fast peer, the case that it guarded, three seconds |
+| The crash night on real machines | As strict, with the same deadline and checks. The old faults came after the victims had read their parts, so no read was orphaned and none asked again. Now they come at 43%, and last longer. The victims have saved less by then, and its times cannot be compared with the old |
+| `TestAChokedPeerAsksForLittle`, `TestPlanIsBorneOut`, the audit's other tests | Moved, the same, and stricter |
+
+Nineteen guards were taken out one at a time, and a test failed for all but the shedding of callers, which now has one. The simulated night fails with the old protocol.
 
 ### The last commits, from 370b0aa
 

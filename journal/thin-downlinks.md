@@ -44,18 +44,18 @@ and each new history started from the top.
 | And shedding, without it | 0; the last at 212 s |
 | And keeping a link while its history comes | 0; the last at 190 s |
 
-The last two ran beside other heavy work, which slowed the fast peers as much. Keeping such links might have saved the flag too, but it was not tried again:
+All of these predate turning callers away, and the review's limits. The last two ran beside other heavy work, which slowed the fast peers as much. Keeping such links might have saved the flag too, but it was not tried again:
 it makes a peer rest on fewer neighbours, among liars, and it needs a new version of the protocol.
 
 The regression test is harsher still, 4 kB/s among liars that also flood, and it failed twice more.
 - **The scale recovered while nothing was being asked,** and then twenty full windows went out at once. So for a minute after a long queue the links also share one second's worth of pieces.
 - **Replacing one caller by another costs more than either.** A new link's first words can be seconds of such a downlink. Turning callers away took the slowest peer from
-  over 180 s to 87–116 s, on eight seeds. Stretching timeouts by four or six times the delay, not two, made no difference.
+  over 180 s to 87–116 s, on eight seeds; the finished code, at 32c2a72, took 79–153 s on seeds 0 to 11. Stretching timeouts by four or six times the delay, not two, made no difference.
 
 ## Telling a queue from other trouble
 Lateness is measured on pulses, which flow whether or not anything is asked for. A link made behind a full queue takes the queue for distance, so the median
 of the one-way delays read 0 in the worst collapses. Round trips have no such bias, but also grow with a thin *uplink*. The peer now needs both: a quarter of its links
-late on the way in, and three quarters late on the round trip. Liars must hold three quarters of its links to feign that, and it then sheds them down to eight.
+late on the way in, and three quarters late on the round trip. It was thought that liars could not hold three quarters of a peer's links for long. They can, by calling: see [the review](audit.md#a-review-of-the-changes-since-faf3975).
 Silence counts as lateness only if some pulses really were late, or a peer that was cut off would keep dead links for half a minute.
 
 A machine that is short of processors looks the same, and gets the same treatment.

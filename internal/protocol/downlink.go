@@ -17,6 +17,7 @@ type downlink struct {
 	delay time.Duration // how long messages queue on their way in; 0 unless that is long
 	scale float64       // of every window
 	wary  time.Duration // until then, the queue is expected to come back
+	spent time.Duration // how long it has been crowded, in all
 }
 
 // watchDownlink measures the delay, and sets the scale by it.
@@ -35,14 +36,18 @@ func (p *Peer) watchDownlink(elapsed time.Duration) {
 		d.scale *= 1 + 0.4*elapsed.Seconds()
 	}
 	d.scale = min(max(d.scale, 1.0/noteWindow), 1)
+	if d.crowded() {
+		d.spent += elapsed
+	}
 }
 
 // sharedDelay is how late pulses come. Neither measure of that will do alone. A link
 // made behind a full queue takes it for distance, so only some show the way in to be slow;
 // but a few liars could show that too, so most round trips must be as long.
+// Liars can be all of the callers, so that must also hold of the links that this peer dialled.
 func (p *Peer) sharedDelay() time.Duration {
-	var room [2][32]time.Duration
-	ins, trips, late := room[0][:0], room[1][:0], false
+	var room [3][32]time.Duration
+	ins, trips, chosen, late := room[0][:0], room[1][:0], room[2][:0], false
 	for _, l := range p.mesh.links {
 		late = late || max(l.gap-l.leastGap, l.echo) > longQueue/2
 		overdue := p.now - l.heard
@@ -51,6 +56,9 @@ func (p *Peer) sharedDelay() time.Duration {
 		}
 		if in := max(l.gap-l.leastGap, overdue); l.echo > 0 || in > longQueue {
 			ins, trips = append(ins, in), append(trips, max(l.echo, in))
+			if l.dialed {
+				chosen = append(chosen, max(l.echo, in))
+			}
 		}
 	}
 	if len(ins) < 3 || !late && p.now >= p.downlink.wary { // silence alone is likelier a partition
@@ -58,7 +66,11 @@ func (p *Peer) sharedDelay() time.Duration {
 	}
 	slices.Sort(ins)
 	slices.Sort(trips)
-	return min(ins[len(ins)*3/4], trips[len(trips)/4], longestWait/4)
+	delay := min(ins[len(ins)*3/4], trips[len(trips)/4], longestWait/4)
+	if slices.Sort(chosen); len(chosen) > 0 {
+		delay = min(delay, chosen[len(chosen)/4])
+	}
+	return delay
 }
 
 // allowing stretches a timeout by the time that an answer spends in this peer's own queue.
@@ -79,8 +91,9 @@ func (p *Peer) bearable(window int) int {
 	return window
 }
 
-// crowded reports whether the queue has been long for some time.
-func (d *downlink) crowded() bool { return d.scale < 0.5 }
+// crowded reports whether the queue has been long for some time. A crowded peer turns
+// callers away and lets pieces wait. Liars who surround it can feign the queue, so that must end.
+func (d *downlink) crowded() bool { return d.scale < 0.5 && d.spent < crowdedFor }
 
 // wading reports whether a full downlink is bringing in a long list of claims.
 func (p *Peer) wading() bool {

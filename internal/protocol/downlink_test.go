@@ -75,6 +75,19 @@ func TestAChokeEndsWithTheQueue(t *testing.T) {
 	}
 }
 
+// A burst from the vault can fill a fast downlink for a moment.
+func TestAFastPeerSoonHasItsWholeWindowsBack(t *testing.T) {
+	r := newRig(t, job.Crash, 16, 8192, nil)
+	links, delays := r.crowd(3)
+	for _, l := range links {
+		delays[l] = 0
+	}
+	r.pulls.peak = 25e6
+	if r.delayed(3*time.Second, delays, nil); r.bearable(1<<20) != 1<<20 {
+		t.Errorf("three seconds after the queue, a window of 1 MiB is cut to %d bytes", r.bearable(1<<20))
+	}
+}
+
 func TestLiarsCannotFeignAFullDownlink(t *testing.T) {
 	r := newRig(t, job.Quorum, 16, 8192, nil)
 	delays := map[LinkID]time.Duration{}
@@ -124,6 +137,13 @@ func TestAChokedPeerDropsThoseWhoOnlyOffer(t *testing.T) {
 	r.delayed(3*stuckAfter, delays, nil)
 	if r.open[links[0]] || !r.open[links[1]] {
 		t.Errorf("the links still open are %v, and only the first should be gone", r.open)
+	}
+}
+
+func TestAChokedPeerKeepsFewCallers(t *testing.T) {
+	r := newRig(t, job.Crash, 16, 8192, nil)
+	if r.crowd(fewInbound + 4); len(r.open) != fewInbound {
+		t.Errorf("it keeps %d callers", len(r.open))
 	}
 }
 

@@ -38,12 +38,14 @@ type noteFlow struct {
 	stale                  int          // offers of notes that this peer had; see repeats
 
 	backlog []wire.NoteID // offered, and not yet looked at
+	urgent  int           // how many at its front are evidence
 	parked  []noteRequest // offered while another link was being asked
 	asked   []noteRequest
 	window  int           // how many may be asked at once
 	latency time.Duration // from request to note
 	moved   time.Duration // when a note last came
 	pouring time.Duration // until then, its history is taken to be still coming, and the link is kept
+	poured  time.Duration // by then it must have come, since a liar's need never end
 	skipped bool          // some offers were dropped, or their answers were
 }
 
@@ -133,7 +135,7 @@ func (p *Peer) askRecap() {
 	starved := p.hints.starved >= time.Second && p.now-p.notes.recapped >= max(time.Second, p.breather(), p.recapPause())
 	for _, l := range p.mesh.links { // oldest first, so that no flood of links keeps one waiting
 		if l.greeted && !l.notes.recapAsked && (l.dialed && asked < recapLinks || starved && p.now-l.born >= time.Second) {
-			l.notes.recapAsked, p.notes.recapped = true, p.now
+			l.notes.recapAsked, l.notes.poured, p.notes.recapped = true, p.now+crowdedFor, p.now
 			p.awaitHistory(l)
 			p.send(l, &wire.Recap{})
 			return
@@ -145,7 +147,7 @@ func (p *Peer) askRecap() {
 // and would drop the giver for that before it had heard the claims from it.
 func (p *Peer) awaitHistory(l *link) {
 	if l.notes.recapAsked {
-		l.notes.pouring = p.now + p.allowing(noteTimeout)
+		l.notes.pouring = min(p.now+p.allowing(noteTimeout), l.notes.poured)
 	}
 }
 
@@ -188,7 +190,7 @@ func (p *Peer) onOffer(l *link, m *wire.Offer) bool {
 	if len(f.backlog)+len(f.parked) < maxNoteBacklog {
 		f.backlog = append(f.backlog, m.IDs...)
 		if p.downlink.crowded() {
-			evidenceFirst(f.backlog, len(m.IDs))
+			f.evidenceFirst(len(m.IDs))
 		}
 	} else {
 		f.skipped = true
@@ -199,12 +201,12 @@ func (p *Peer) onOffer(l *link, m *wire.Offer) bool {
 
 // evidenceFirst brings the evidence among the last few ids to the front.
 // A conviction saves fetching that peer's claims, and hearing from it.
-func evidenceFirst(ids []wire.NoteID, few int) {
+func (f *noteFlow) evidenceFirst(few int) {
+	ids := f.backlog
 	for n := len(ids) - few; n < len(ids); n++ {
 		if kind, _ := ledger.Subject(ids[n]); kind == ledger.EvidenceNote {
-			id := ids[n]
-			copy(ids[1:n+1], ids[:n])
-			ids[0] = id
+			ids[f.urgent], ids[n] = ids[n], ids[f.urgent]
+			f.urgent++
 		}
 	}
 }
@@ -261,7 +263,7 @@ func (p *Peer) askNotes(l *link) {
 	var ids []wire.NoteID
 	for len(f.backlog) > 0 && len(f.asked) < p.scaled(f.window, 1) && len(f.parked) < maxParked {
 		id := f.backlog[0]
-		f.backlog = f.backlog[1:]
+		f.backlog, f.urgent = f.backlog[1:], max(f.urgent-1, 0)
 		if p.considerNote(l, id, true, &ids) {
 			f.parked = append(f.parked, noteRequest{id: id, at: p.now})
 		}

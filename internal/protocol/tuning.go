@@ -38,6 +38,7 @@ const (
 	sluggish      = 3 * time.Second        // an offer from a link slower than this is not relied on
 	bloated       = 450 * time.Millisecond // an uplink with this much queued holds up the downlink
 	longQueue     = time.Second            // a downlink with this much queued is asked for too much
+	crowdedFor    = 3 * time.Minute        // the most, in all, that it is a reason to shut others out; see crowded
 	probeFor      = 3 * time.Second        // an uplink is watched closely for this long
 	hedgeAfter    = 400 * time.Millisecond
 	tellAfter     = 200 * time.Millisecond // how long news of a piece waits for company
