@@ -52,5 +52,48 @@ With all of it, seven of the eight mixed seeds took 1.25 to 1.32. The eighth too
 
 On 203 real machines the night that began this took 1.88 times the floor, of which the last 0.5 was the last few pieces and a third round.
 
+## Holdouts
+To see where that 0.5 went we ran the night in the simulator, patched so that a 64-byte piece takes as long to send and hash as its part of 1 GB: 200 Mbit/s,
+three regions 140 ms apart, 3 in 8 `mixed` liars, and 4 s to read a share. Only uplinks were limited. The patch is not in the repository.
+
+The links had done their work by 45 to 47 s. What was left was a few dozen pieces in 6,400 whose readers were liars that nobody suspected: one signed nothing, or two signed and kept the bytes,
+or a forger was contradicted only by another liar, who opened nothing. Most had been so since 20 s, but only a stall calls spare readers, and nobody stalls while the links are full.
+The hash could not pass the first gap, and no round could begin before the last claim was in. Such pieces now get spare readers by their own age (`holdouts.go`).
+
+Worst time over the floor, and worst shares. The first row has 27 seeds and the others 30, of 96 peers with 16 pieces to each.
+
+| Option | Time: mean, worst | Shares: mean, worst |
+|---|---|---|
+| Before (`faf3975`) | 1.37, 2.18 | 2.21, 3.67 |
+| Spare readers while holdouts are under 1 piece in 16, and the next round begins without the last claims, after half a patience | 1.24, 1.71 | 2.21, 3.91 |
+| Spare readers under 1 in 16, and the repair of disputes below | 1.24, 1.60 | 2.18, 3.55 |
+| The same under 1 in 8 | 1.24, 1.66 | 2.32, 3.67 |
+| The same, with fewer spare readers the more holdouts there are | 1.23, 1.57 | 2.16, 3.63 |
+| **The same, with the repair of disputes that is in** | 1.28, 1.85 | 2.29, 3.95 |
+| And known liars start no dispute over a provisional piece | 1.24, 1.62 | 2.18, 3.79 |
+
+The fixed limit looked as good until we tried 1,000 peers, where at 25 s it had done next to nothing: about as many pieces were short of claims as before. We take it that they were over the limit, since
+few peers of so many catch a given liar out. At 300 peers with 3 pieces each, the median peer was short of 15 pieces at 25 s before, of 13 with the limit, and of none without.
+
+At 200 peers with 32 pieces each, eleven seeds took 1.25 to 1.55 before, and a twelfth **2.92**. With the fixed limit they took 1.15 to 1.30, and that one **2.30**. Four were run with the sliding one,
+and took 1.24, 1.25, 1.30 and 1.36, against 1.38, 1.35, 1.55 and 1.53. At 30 peers the fixed limit gained little (mean 1.27 to 1.23 on 18 seeds); the slow nights there are slow to reach 99%.
+
+**At 1,000 peers there is no time for the new code.** A night takes half an hour of a processor and 16 GB, and we ran out of time. Before, with 8 pieces to a peer, one seed took 1.41; another was stopped at 1.6, with a forgery held and the third round not begun.
+
+**What is still slow** is a forgery under a long run of liars, since each round reads the whole file. The slow seed above has at least eight at the head of one order. With all 36 of 96 playing `one-at-a-time`, five seeds took
+1.56 to 2.47 before, and 1.58 to 2.32 with the second row's code. So such liars can still hold a night over twice the floor.
+
+We had guessed that rounds should overlap, or wait less for disputes. On 14 seeds of 64 peers with `mixed,collude`, the mean was 1.37 before, and 1.27 with holdouts whether the wait was a patience,
+a quarter of one, or three eighths with overlapping rounds. The timelines at 200 peers do show some peers sitting out the whole patience, and a quarter gained 0.11 on one of five slow seeds and nothing on the other four. Neither is in.
+
+**A victim that never finished.** In one of these nights a single peer still held a forgery at 200 s, when all others had been done since 45 s. It knew the true root and had honest neighbours. But the dispute
+never got past its first try, among 1,500 others over junk claims that its long stall had let in. A try was not counted when a signer was next door, or when no call could be made, and the count chose the rival.
+The third to fifth rows had a repair of their own for it. The same fault was found meanwhile with thin downlinks, and that repair is the one that is in,
+with two additions: a try counts even when a signer is next door, and a neighbour that has finished is asked at once.
+That victim is the worst of the row in bold. The last row would cure it, but leaves `TestJunkDisputesWaitBehindTheOneThatMatters` too few disputes to show anything, so it waits for a test as strict.
+
+With real processes on 12 cores of a busy machine, `checksum-quiet`, `checksum-needles` and `checksum-collusion` held, at 1.17, 1.32 and 1.21. An earlier build, on a busier one, fell short on the first (1.43),
+though none of this runs before a lie is proved. `TestFleetChangesBetweenNights` failed in one run of nine, when a newcomer read 146 chunks. That night is under the quorum rule, which this does not touch; the cause is not known.
+
 ## Not tried
 Orders for the later rounds that are drawn only after the first claims are in. Liars could then not pick the piece with the longest run. But it needs a source of chance that they cannot see early, and the fleet has none.

@@ -25,6 +25,9 @@ type signer struct {
 	// shaky pieces fall short of their depth without the claims that are not credible.
 	// Others may not know that, so this peer reads for them but does not wait for them.
 	shaky bitset.Set
+	// contested pieces have credible claims on more than one root. One that holds out is shaky too.
+	contested bitset.Set
+	holdouts  []holdout // by piece
 	// provisional pieces have a claim that is good enough to pull them on.
 	provisional bitset.Set
 	// reached is, by piece, the greatest depth at which its claims would be enough.
@@ -38,7 +41,7 @@ type signer struct {
 func (p *Peer) initSigner() {
 	n := p.pieces.count
 	p.signer = signer{mine: bitset.New(n), settled: bitset.New(n), enough: bitset.New(n), shaky: bitset.New(n), provisional: bitset.New(n),
-		reached: make([]uint16, n), flushed: never, unproven: make([]int, p.job.Peers)}
+		contested: bitset.New(n), holdouts: make([]holdout, n), reached: make([]uint16, n), flushed: never, unproven: make([]int, p.job.Peers)}
 }
 
 // wantsClaim reports whether a claim by this peer would still help a piece along.
@@ -214,12 +217,15 @@ func (p *Peer) reviewDepth(i int, f *file) {
 		s.shaky.Remove(i)
 		return
 	}
-	claims, refuted, ours := 0, 0, false
+	claims, refuted, ours, contested := 0, 0, false, false
+	var last dataset.Hash
 	p.inTurn(i, f, func(root dataset.Hash, credible bool) {
 		claims++
 		ours = ours || root == held.root[i]
 		if !credible {
 			refuted++
+		} else {
+			contested, last = contested || claims-refuted > 1 && root != last, root
 		}
 	})
 	heard, reached := claims, claims
@@ -238,7 +244,8 @@ func (p *Peer) reviewDepth(i int, f *file) {
 	s.reached[i] = uint16(reached)
 	wanted := p.wantsClaim(i)
 	s.enough.Put(i, heard >= f.depth)
-	s.shaky.Put(i, f.depth > 1 && heard-refuted < f.depth)
+	s.contested.Put(i, contested)
+	s.shaky.Put(i, f.depth > 1 && (heard-refuted < f.depth || contested && claims-refuted < f.depth+p.spareFor(i)))
 	s.provisional.Put(i, claims > 0)
 	if !wanted && p.wantsClaim(i) {
 		p.reader.stale = true
@@ -270,7 +277,7 @@ func (p *Peer) inTurn(i int, file *file, f func(root dataset.Hash, credible bool
 	for _, t := range p.ledger.Tallies(i) {
 		unseen += len(t.Signers)
 	}
-	window := file.depth + p.widening()
+	window := file.depth + max(p.widening(), p.spareFor(i))
 	for _, peer := range p.order.Readers(i) {
 		if unseen == 0 || window == 0 {
 			return

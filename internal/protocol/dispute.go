@@ -219,8 +219,11 @@ func (p *Peer) pursue(i int) {
 		delete(p.disputes.open, i)
 		return
 	}
-	l := p.idleLink(func(l *link) bool { return slices.Contains(t.Signers, uint16(l.peer)) })
-	if l == nil && p.now >= d.next {
+	// A neighbour that has finished can open the true root. It may be lying, as may
+	// a signer next door, so over a provisional piece neither holds up the tries.
+	sure := p.pieces.sure.Has(i)
+	l := p.idleLink(func(l *link) bool { return slices.Contains(t.Signers, uint16(l.peer)) || !sure && l.finished })
+	if (l == nil || !sure) && p.now >= d.next {
 		// Where bytes travel before they are settled, the neighbours may hold the other version.
 		provisional := !p.onlySettled(i) && p.files.unverified > 0
 		switch c := &p.mesh.contacts[backer]; {
@@ -229,7 +232,7 @@ func (p *Peer) pursue(i int) {
 			if l = p.idleLink(holds); l == nil && slices.ContainsFunc(p.mesh.links, holds) {
 				return
 			}
-		case p.pieces.sure.Has(i) && (c.evasions >= maxEvasions || !p.signer.mine.Has(i)):
+		case sure && (c.evasions >= maxEvasions || !p.signer.mine.Has(i)):
 			// Only a conviction is at stake, and that is for the piece's readers to get.
 		case p.call(backer, maxLeases):
 			c.evasions++

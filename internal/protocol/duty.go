@@ -120,7 +120,7 @@ func (p *Peer) duty(i int, f *file) (duty, bool) {
 	if !wantsClaim && (s.held.Has(i) || s.busy.Has(i)) {
 		return duty{}, false
 	}
-	spare := p.hints.spare()
+	spare := max(p.hints.spare(), p.spareFor(i))
 	if s.lost.Has(i) && spare == 0 && p.job.Peers > 1 {
 		return duty{}, false // give the neighbours their chance first
 	}

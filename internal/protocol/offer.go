@@ -24,9 +24,10 @@ type offers struct {
 }
 
 // exports reports whether it falls to this peer to send a piece abroad: whether
-// it is the first of the piece's readers that seems to be alive.
+// it is the first of the piece's readers that seems to be alive. Those ahead
+// have had their chance with a holdout that it had to read without ever seeing it.
 func (p *Peer) exports(i int, readHere bool) bool {
-	if readHere && (!p.job.Rule.Signed() || p.fileOf(i).depth == 1) {
+	if readHere && (!p.job.Rule.Signed() || p.fileOf(i).depth == 1 || p.spareFor(i) > 0 && !p.pieces.held.Has(i)) {
 		return true
 	}
 	for _, peer := range p.order.Readers(i) {

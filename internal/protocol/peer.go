@@ -5,6 +5,7 @@
 //
 //	arrival.go   whether the fleet has it already, when this peer starts or wakes
 //	duty.go      whether this peer reads it from the vault (hints.go, withholders.go and gate.go say when)
+//	holdouts.go  or as a spare reader, when liars hold it up
 //	claims.go    signing for it, and what the others' claims make of it
 //	notes.go     passing claims and evidence around
 //	dispute.go   when two roots are claimed for it (check.go asks the vault, convict.go acts)
@@ -179,6 +180,7 @@ func (p *Peer) tick() {
 	if p.ticks%5 == 0 {
 		p.measureUrgency()
 		p.updateHints()
+		p.ageHoldouts()
 		p.survey()
 		p.reviewFiles()
 		p.ageFarOffers()

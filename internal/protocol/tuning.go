@@ -61,6 +61,10 @@ const (
 	settleIn     = time.Second
 	slowRead     = 3 * time.Second // after this, a piece being read may be pulled instead
 	maxDoubts    = 4
+	holdoutStep  = 5 // half-seconds that a piece holds out before it gets spare readers, and again before more
+	firstSpare   = 3
+	maxSpare     = 7
+	spareBudget  = 6 // holdouts times their spare readers is at most the pieces over this
 )
 
 // Notes and disputes.
