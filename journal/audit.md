@@ -120,6 +120,10 @@ loses the same help. A crowded peer may ban an honest neighbour that pauses, for
 
 Nineteen guards were taken out one at a time, and a test failed for all but the shedding of callers, which now has one. The simulated night fails with the old protocol.
 
+**Holdouts** were reviewed too. Their reads need credit or an open gate like any other; no test of the protocol held them to that, and now one does. But the budget of spare readers counts only the
+present holdouts, so liars can contest a few pieces at a time. One peer at depth 2, with 24 of 64 doing that, read 3.75 shares, against 3.03 without holdouts and 2.29 if they stayed silent.
+Its credit was 4.01. That was left as it is.
+
 ### The last commits, from 370b0aa
 
 They change only pacing and the choice of links, and give no way to a wrong byte, a conviction or a panic. No fault test was loosened.

@@ -109,3 +109,21 @@ func TestAMuteRivalNextDoorDoesNotKeepAForgeryInPlace(t *testing.T) {
 		t.Errorf("the forger is convicted: %t; the forgery is held: %t", r.ledger.Convicted(forger), r.pieces.held.Has(i))
 	}
 }
+
+func TestSpareReadersDoNotPassTheGate(t *testing.T) {
+	for _, credit := range []bool{true, false} {
+		r, i := atDepthTwo(t)
+		for r.readerOf(i, maxSpare+1) != 0 {
+			i++
+		}
+		if r.signer.holdouts[i].spare = maxSpare; credit {
+			r.gate.credit.fixed = 1e6
+		} else {
+			r.gate.credit = Credit{}
+		}
+		l := r.join(1)
+		if r.run(10*time.Second, func() { r.allAlive(l) }); slices.Contains(r.reads, i) != credit {
+			t.Errorf("with credit (%t), the last spare reader read the piece (%t)", credit, !credit)
+		}
+	}
+}
