@@ -14,20 +14,27 @@ import (
 // ask again elsewhere and dial more, and so lengthen the queue for good. Instead it
 // takes the delay that all links share for its own, and asks for less until that falls.
 type downlink struct {
-	delay time.Duration // how long messages queue on their way in; 0 unless that is long
-	scale float64       // of every window
-	wary  time.Duration // until then, the queue is expected to come back
-	spent time.Duration // how long it has been crowded, in all
+	delay  time.Duration // how long messages queue on their way in; 0 unless that is long
+	scale  float64       // of every window
+	wary   time.Duration // until then, the queue is expected to come back
+	hiccup time.Duration // until then, lateness is put down to a busy processor, which narrow windows would only give more to do
+	spent  time.Duration // how long it has been crowded, in all
 }
 
 // watchDownlink measures the delay, and sets the scale by it.
 func (p *Peer) watchDownlink(elapsed time.Duration) {
 	d, delay := &p.downlink, p.sharedDelay()
 	d.delay = max(d.delay-elapsed/2, 0)
-	switch {
-	case delay > longQueue:
+	if delay > longQueue {
 		// It rises by steps, since the end of a pause or a partition also brings some very late pulses.
-		d.delay, d.wary = max(d.delay, min(delay, d.delay+4*elapsed)), p.now+longestWait
+		d.delay = max(d.delay, min(delay, d.delay+4*elapsed))
+	}
+	if elapsed > 3*TickEvery {
+		d.hiccup = p.now + 3*pulseEvery
+	}
+	switch {
+	case delay > longQueue && p.now >= d.hiccup:
+		d.wary = p.now + longestWait
 		d.scale /= 1 + 0.7*elapsed.Seconds()
 	case delay < longQueue/8 && float64(len(p.mesh.links))*p.queued() < p.pulls.peak:
 		// Full windows would drain in a second, so the queue was a passing thing, such as a burst from the vault.
@@ -84,9 +91,10 @@ func (p *Peer) scaled(window, least int) int {
 // bearable narrows a window of pieces. The scale recovers while little is asked for, so for
 // a while the links also share a second's worth between them, or they would all burst at once.
 func (p *Peer) bearable(window int) int {
-	size := p.job.Layout.PieceSize()
-	if window = p.scaled(window, size); p.now < p.downlink.wary {
-		return min(window, max(2*size, int(p.pulls.peak)/len(p.mesh.links)))
+	size, links := p.job.Layout.PieceSize(), len(p.mesh.links)
+	// Where such a burst would drain in good time, a straggler has more need of its wide windows.
+	if window = p.scaled(window, size); p.now < p.downlink.wary && float64(links)*p.queued() > p.pulls.peak*sluggish.Seconds() {
+		return min(window, max(4*size, int(p.pulls.peak)/links))
 	}
 	return window
 }

@@ -103,6 +103,19 @@ func TestLiarsCannotFeignAFullDownlink(t *testing.T) {
 	}
 }
 
+func TestABusyProcessorIsNotTakenForAQueue(t *testing.T) {
+	r := newRig(t, job.Crash, 16, 8192, nil)
+	r.slowVault = true
+	delays := map[LinkID]time.Duration{r.join(1): 2 * longQueue, r.join(2): 2 * longQueue, r.join(3): 2 * longQueue}
+	for range 20 {
+		r.now += 4 * TickEvery
+		r.delayed(TickEvery, delays, nil)
+	}
+	if r.downlink.scale < 1 {
+		t.Errorf("a peer whose own ticks come late narrowed its windows to %.2f", r.downlink.scale)
+	}
+}
+
 func TestSilenceIsNotTakenForAQueue(t *testing.T) {
 	r := newRig(t, job.Crash, 16, 8192, nil)
 	for peer := 1; peer <= 8; peer++ {

@@ -20,6 +20,7 @@ type notes struct {
 
 	recapped time.Duration // when a link was last asked for its history
 	trailing time.Duration // when a batch last came with many more still to be fetched
+	lagged   time.Duration // when a note last took longer than a tick to come
 	informed bool          // and one has answered
 
 	done        []*wire.Done  // by peer
@@ -306,6 +307,9 @@ func (p *Peer) answered(l *link, id wire.NoteID) (r noteRequest, ok bool) {
 	r = f.asked[at]
 	f.asked, f.moved = slices.Delete(f.asked, at, at+1), p.now
 	f.window = min(f.window+1, noteWindow)
+	if p.now-r.at > TickEvery {
+		p.notes.lagged = p.now
+	}
 	f.latency = cmp.Or(f.latency, p.now-r.at)
 	f.latency += (p.now - r.at - f.latency) / 8
 	p.releaseNote(l, id)
@@ -351,7 +355,7 @@ func (p *Peer) noteLag() (lag time.Duration) {
 // If it starves because its own link is full, each one only takes more of that.
 func (p *Peer) breather() time.Duration {
 	lag := p.downlink.delay
-	if p.now-p.notes.trailing < stuckAfter {
+	if p.now-p.notes.lagged < 2*stuckAfter { // or the figure is stale
 		lag = max(lag, p.noteLag())
 	}
 	return min(20*lag, longestWait/2)
