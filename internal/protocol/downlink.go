@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/wire"
 )
 
 // downlink keeps a peer from drowning in what it asks for.
@@ -88,6 +89,15 @@ func (p *Peer) scaled(window, least int) int {
 	return min(window, max(int(float64(window)*p.downlink.scale), least))
 }
 
+// noteRoom is how many notes a link may be asked for at once. A queue may be made of offers, which
+// no window holds back, so the few links that bring a history keep enough to get on with it.
+func (p *Peer) noteRoom(l *link) int {
+	if l.notes.recapAsked {
+		return p.scaled(l.notes.window, noteWindow/8)
+	}
+	return p.scaled(l.notes.window, 1)
+}
+
 // bearable narrows a window of pieces. The scale recovers while little is asked for, so for
 // a while the links also share a second's worth between them, or they would all burst at once.
 func (p *Peer) bearable(window int) int {
@@ -106,6 +116,15 @@ func (d *downlink) crowded() bool { return d.scale < 0.5 && d.spent < crowdedFor
 // wading reports whether a full downlink is bringing in a long list of claims.
 func (p *Peer) wading() bool {
 	return p.downlink.crowded() && p.now-p.notes.trailing < p.allowing(pulseEvery)
+}
+
+// knowsRoots reports whether to have all leading roots cut short. Each new link would spell
+// them out again, which is most of what a batch weighs; one that is not known after all is fetched twice.
+func (p *Peer) knowsRoots() bool { return p.now < p.downlink.wary && p.notes.misses < 0.4 }
+
+// unfamiliar reports whether a claim could not have been cut short. A rival to known roots never is.
+func (p *Peer) unfamiliar(c wire.Claim) bool {
+	return c.Short || c.Piece < p.pieces.count && len(p.ledger.Tallies(c.Piece)) == 0
 }
 
 // claimsFirst reports whether pieces should wait for the claims that are coming in. A peer that

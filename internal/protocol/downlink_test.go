@@ -190,3 +190,38 @@ func TestAChokedPeerFetchesClaimsBeforePieces(t *testing.T) {
 		t.Errorf("it first asked for a piece after %d of %d batches of claims", first, len(batches))
 	}
 }
+
+func TestAChokedPeerHasKnownRootsCutShort(t *testing.T) {
+	r := newRig(t, job.Quorum, 64, 1024, nil)
+	links, _ := r.crowd(4)
+	claim := wire.Claim{Piece: 7, Root: r.job.Root(7, r.piece(7))}
+	var brief []bool
+	for signer := 1; signer < 24; signer++ {
+		r.heard(links[0])
+		r.relay(links[0], signer, claim)
+		brief = append(brief, r.heard(links[0])[0].(*wire.WantNotes).Brief)
+	}
+	if brief[0] || !brief[len(brief)-1] {
+		t.Errorf("it should ask for short roots once they have stopped being new, but asked %v", brief)
+	}
+	r.heard(links[1])
+	r.say(links[1], &wire.WantNotes{Brief: true, IDs: r.notes.log[:1]})
+	if c := r.heard(links[1])[0].(*wire.Claims); !c.Claims[0].Short {
+		t.Error("it spelt out a root for a neighbour that asked it not to")
+	}
+}
+
+func TestClaimsThatWaitToBeFetchedPutOffAStall(t *testing.T) {
+	r := newRig(t, job.Quorum, 16, 64, nil)
+	l, offer := r.join(1), &wire.Offer{}
+	for i := range 8 * noteWindow {
+		offer.IDs = append(offer.IDs, r.as(1+i%15).SignClaims([]wire.Claim{{Piece: i / 15}}).ID)
+	}
+	r.say(l, offer)
+	if r.run(4*r.patience(), func() { r.allAlive(l) }); r.hints.stall > 0 {
+		t.Errorf("at stall %d, with claims still to be fetched", r.hints.stall)
+	}
+	if r.run(8*r.patience(), func() { r.allAlive(l) }); r.hints.stall == 0 {
+		t.Error("offers that are never honoured put it off for good")
+	}
+}

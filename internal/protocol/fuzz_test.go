@@ -124,7 +124,7 @@ func (s *script) move() {
 		}
 	case 10:
 		s.say(l, []wire.Message{&wire.Lost{Piece: i}, &wire.Bad{Piece: i}, &wire.Want{Pieces: []int{i}},
-			&wire.Open{Piece: i, Root: s.pieces.root[i]}, &wire.WantNotes{IDs: s.notes.log}, &wire.Doubt{Piece: i}, &wire.Recap{},
+			&wire.Open{Piece: i, Root: s.pieces.root[i]}, &wire.WantNotes{Brief: i%2 == 0, IDs: s.notes.log}, &wire.Doubt{Piece: i}, &wire.Recap{},
 			&wire.Pulse{Clock: s.now.Microseconds(), Finished: true, Parting: true, Ages: make([]byte, fuzzPeers)}}[s.below(8)])
 	case 11:
 		s.give(l, i, s.version(i))

@@ -112,7 +112,11 @@ func (p *Peer) updateHints() {
 	widening := p.widening()
 	if h.starving = p.starving(); h.starving {
 		h.starved += elapsed
-		if len(p.reader.active) == 0 {
+		switch {
+		case len(p.reader.active) > 0:
+		case p.behindWithNotes():
+			h.stalled += elapsed / 8 // more readers would only sign more for everyone to fetch
+		default:
 			h.stalled += elapsed * p.haste()
 		}
 	} else {

@@ -21,6 +21,7 @@ type notes struct {
 	recapped time.Duration // when a link was last asked for its history
 	trailing time.Duration // when a batch last came with many more still to be fetched
 	lagged   time.Duration // when a note last took longer than a tick to come
+	misses   float64       // the part of recent batches that brought, or lacked, a root not seen before
 	informed bool          // and one has answered
 
 	done        []*wire.Done  // by peer
@@ -58,7 +59,7 @@ type noteRequest struct {
 }
 
 func (p *Peer) initNotes() {
-	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, judging: map[wire.NoteID]bool{}, done: make([]*wire.Done, p.job.Peers), allDoneAt: never, trailing: never}
+	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, judging: map[wire.NoteID]bool{}, done: make([]*wire.Done, p.job.Peers), misses: 1, allDoneAt: never, trailing: never}
 }
 
 // recoverNotes replays the records. One that is damaged is fetched again.
@@ -251,10 +252,10 @@ func (p *Peer) fetchNotes(l *link) {
 	})
 	var due []wire.NoteID
 	f.parked = slices.DeleteFunc(f.parked, func(r noteRequest) bool {
-		return len(f.asked) < p.scaled(f.window, 1) && !p.considerNote(l, r.id, p.now-r.at < max(p.allowing(noteTimeout), 4*f.latency), &due)
+		return len(f.asked) < p.noteRoom(l) && !p.considerNote(l, r.id, p.now-r.at < max(p.allowing(noteTimeout), 4*f.latency), &due)
 	})
 	if len(due) > 0 {
-		p.send(l, &wire.WantNotes{IDs: due})
+		p.send(l, &wire.WantNotes{Brief: p.knowsRoots(), IDs: due})
 	}
 	p.askNotes(l)
 }
@@ -262,7 +263,7 @@ func (p *Peer) fetchNotes(l *link) {
 func (p *Peer) askNotes(l *link) {
 	f := &l.notes
 	var ids []wire.NoteID
-	for len(f.backlog) > 0 && len(f.asked) < p.scaled(f.window, 1) && len(f.parked) < maxParked {
+	for len(f.backlog) > 0 && len(f.asked) < p.noteRoom(l) && len(f.parked) < maxParked {
 		id := f.backlog[0]
 		f.backlog, f.urgent = f.backlog[1:], max(f.urgent-1, 0)
 		if p.considerNote(l, id, true, &ids) {
@@ -270,7 +271,7 @@ func (p *Peer) askNotes(l *link) {
 		}
 	}
 	if len(ids) > 0 {
-		p.send(l, &wire.WantNotes{IDs: ids})
+		p.send(l, &wire.WantNotes{Brief: p.knowsRoots(), IDs: ids})
 	}
 }
 
@@ -334,7 +335,7 @@ func (p *Peer) behindWithNotes() bool {
 }
 
 func (p *Peer) askMoreNotes(l *link) {
-	if len(l.notes.asked) <= p.scaled(l.notes.window, 1)/2 {
+	if len(l.notes.asked) <= p.noteRoom(l)/2 {
 		p.askNotes(l)
 	}
 }
@@ -368,6 +369,8 @@ func (p *Peer) onWantNotes(l *link, m *wire.WantNotes) {
 			known := l.notes.knowRoot.Has
 			if m.Full {
 				known = nil
+			} else if m.Brief {
+				known = func(int) bool { return true }
 			}
 			if c := p.ledger.Batch(id, known); c != nil {
 				p.send(l, c)
@@ -401,6 +404,9 @@ func (p *Peer) onClaims(l *link, m *wire.Claims) bool {
 	c := *m
 	c.Claims = slices.Clone(m.Claims)
 	p.ledger.Expand(&c)
+	if p.notes.misses *= 15.0 / 16; !request.full && slices.ContainsFunc(c.Claims, p.unfamiliar) {
+		p.notes.misses += 1.0 / 16
+	}
 	if !p.notary.ValidClaims(&c) {
 		if request.full {
 			return false

@@ -229,6 +229,7 @@ func (m *Piece) code(c *coder) {
 
 func (m *WantNotes) code(c *coder) {
 	c.flag(&m.Full)
+	c.flag(&m.Brief)
 	c.ids(&m.IDs)
 }
 

@@ -84,8 +84,9 @@ type Recap struct{}
 
 // WantNotes asks for notes.
 type WantNotes struct {
-	Full bool // spell out every root
-	IDs  []NoteID
+	Full  bool // spell out every root
+	Brief bool // cut every leading root short, even one that this link has not carried
+	IDs   []NoteID
 }
 
 // A Signature is an Ed25519 signature.
