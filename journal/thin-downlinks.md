@@ -58,7 +58,30 @@ of the one-way delays read 0 in the worst collapses. Round trips have no such bi
 late on the way in, and three quarters late on the round trip. It was thought that liars could not hold three quarters of a peer's links for long. They can, by calling: see [the review](audit.md#a-review-of-the-changes-since-faf3975).
 Silence counts as lateness only if some pulses really were late, or a peer that was cut off would keep dead links for half a minute.
 
-A machine that is short of processors looks the same, and gets the same treatment.
+## What it cost elsewhere
+A machine that is short of processors has late pulses too, and I guessed that the same treatment would do it no harm. The outside harness's `three-hundred-liars`, whose first
+half-minute is bound by checking signatures, said otherwise. Worst over floor, on an idle machine and seeds 91 to 93:
+
+| Build | |
+|---|---|
+| Before (faf3975) | 1.23, 1.25, 1.26 |
+| 5bba7ea | **1.50, 1.51**, and one stopped for time |
+| 412d6b2 | 1.31, 1.25, 1.26 |
+
+Nine peers in ten had narrowed their windows, which only gave their processors more messages to handle. A peer whose own ticks come late now leaves them alone.
+That mended the median but not the worst (1.57, in one run elsewhere): the minute of sharing kept stragglers from widening theirs. It is the mistake of
+[stragglers.md](stragglers.md#a-choke-that-outlasted-its-cause), made again, and has the same cure: it applies only where full windows would take seconds to drain.
+
+## Under the quorum rule
+Seed 5022 has 300 mixed liars and no checksum. It had never been run, and at 412d6b2 it failed: over three quarters of its 44 thin peers were not done at 289 s.
+The machine was saturated, so claims were fetched slowly; peers took that for a stall and called more readers, who signed more. The log grew to 13,600 notes.
+And each new link spelt out every root again, so that a batch could weigh 1.8 kB and not 0.2.
+
+- While most links have claims waiting to be fetched, a stall now grows at an eighth of the pace. It is slowed and not stopped, since liars can offer for ever.
+- A peer on a full downlink does not call itself starved while claims pour in. The two that were looked at had read about 820 chunks; one of them now reads about 150.
+- Such a peer asks for all leading roots to be cut short, once few batches bring it a new one. That needed a field, and so `mete/3`.
+
+With these three together all finished, the last at 271 s, which is little room. The links that bring a history then got a window of eight at least.
 
 ## The buried dispute
 Several simulated nights ended with a peer, thin or not, still not done after five minutes. The one that was examined held all the data, with one forged piece, beside finished neighbours. A starved peer
