@@ -81,7 +81,8 @@ And each new link spelt out every root again, so that a batch could weigh 1.8 kB
 - A peer on a full downlink does not call itself starved while claims pour in. The two that were looked at had read about 820 chunks; one of them now reads about 150.
 - Such a peer asks for all leading roots to be cut short, once few batches bring it a new one. That needed a field, and so `mete/3`.
 
-With these three together all finished, the last at 271 s, which is little room. The links that bring a history then got a window of eight at least.
+With these three together all finished, the last at 271 s, which is little room. The links that bring a history then got a window of eight at least,
+and at 4a33417 the last was done at 239 s. Each is one run, so that gain may be chance.
 
 ## The buried dispute
 Several simulated nights ended with a peer, thin or not, still not done after five minutes. The one that was examined held all the data, with one forged piece, beside finished neighbours. A starved peer
