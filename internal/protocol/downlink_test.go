@@ -211,17 +211,27 @@ func TestAChokedPeerHasKnownRootsCutShort(t *testing.T) {
 	}
 }
 
-func TestClaimsThatWaitToBeFetchedPutOffAStall(t *testing.T) {
-	r := newRig(t, job.Quorum, 16, 64, nil)
-	l, offer := r.join(1), &wire.Offer{}
-	for i := range 8 * noteWindow {
-		offer.IDs = append(offer.IDs, r.as(1+i%15).SignClaims([]wire.Claim{{Piece: i / 15}}).ID)
-	}
-	r.say(l, offer)
-	if r.run(4*r.patience(), func() { r.allAlive(l) }); r.hints.stall > 0 {
-		t.Errorf("at stall %d, with claims still to be fetched", r.hints.stall)
-	}
-	if r.run(8*r.patience(), func() { r.allAlive(l) }); r.hints.stall == 0 {
-		t.Error("offers that are never honoured put it off for good")
+func TestOnlyABusyProcessorPutsOffAStall(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		r := newRig(t, job.Quorum, 16, 64, nil)
+		l, offer := r.join(1), &wire.Offer{}
+		for i := range 8 * noteWindow {
+			offer.IDs = append(offer.IDs, r.as(1+i%15).SignClaims([]wire.Claim{{Piece: i / 15}}).ID)
+		}
+		r.say(l, offer)
+		wait := func(d time.Duration) {
+			for end := r.now + d; r.now < end; {
+				if busy {
+					r.now += 4 * TickEvery
+				}
+				r.run(TickEvery, func() { r.allAlive(l) })
+			}
+		}
+		if wait(4 * r.patience()); (r.hints.stall == 0) != busy {
+			t.Errorf("at stall %d, with claims still to be fetched, and busy %t", r.hints.stall, busy)
+		}
+		if wait(8 * r.patience()); r.hints.stall == 0 {
+			t.Error("offers that are never honoured put it off for good")
+		}
 	}
 }

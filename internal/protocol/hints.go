@@ -114,8 +114,10 @@ func (p *Peer) updateHints() {
 		h.starved += elapsed
 		switch {
 		case len(p.reader.active) > 0:
-		case p.behindWithNotes():
-			h.stalled += elapsed / 8 // more readers would only sign more for everyone to fetch
+		case p.now < p.downlink.hiccup && p.behindWithNotes():
+			// More readers would only sign more for a busy processor to check. Offers alone
+			// are no reason to wait, since liars can make up any number.
+			h.stalled += elapsed / 8
 		default:
 			h.stalled += elapsed * p.haste()
 		}
