@@ -245,7 +245,9 @@ func (p *Peer) reviewDepth(i int, f *file) {
 	wanted := p.wantsClaim(i)
 	s.enough.Put(i, heard >= f.depth)
 	s.contested.Put(i, contested)
-	s.shaky.Put(i, f.depth > 1 && (heard-refuted < f.depth || contested && claims-refuted < f.depth+p.spareFor(i)))
+	// A restart can lose the claim on a piece that was read, and a liar's must not stand in for it.
+	unsaid := held.sure.Has(i) && claims > 0 && !ours
+	s.shaky.Put(i, unsaid || f.depth > 1 && (heard-refuted < f.depth || contested && claims-refuted < f.depth+p.spareFor(i)))
 	s.provisional.Put(i, claims > 0)
 	if !wanted && p.wantsClaim(i) {
 		p.reader.stale = true

@@ -107,3 +107,19 @@ func TestAPeerThatBlamesTheChecksumSignsWhatHasNoQuorum(t *testing.T) {
 		}
 	}
 }
+
+// A power cut took this peer's claim on a piece that it had read. All that the others have seen is a liar's.
+func TestALostClaimIsSignedAgainBesideAFalseOne(t *testing.T) {
+	r := newRig(t, job.Checksum, 16, 256, nil)
+	i := 0
+	for r.readerOf(i, 1) != 0 {
+		i++
+	}
+	r.disk[i] = r.piece(i)
+	r.cfg.Pieces = []Held{{Index: i, Root: r.job.Root(i, r.piece(i)), Settled: true}}
+	l := r.join(r.readerOf(i, 2))
+	r.relay(l, r.readerOf(i, 0), wire.Claim{Piece: i, Root: r.job.Root(i, r.forgery(i))})
+	if r.run(5*time.Second, func() { r.allAlive(l) }); !r.signer.mine.Has(i) {
+		t.Error("it holds the truth, and lets the false claim stand alone")
+	}
+}
