@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/order"
@@ -187,12 +188,12 @@ func (l *Ledger) Batch(id wire.NoteID, known func(piece int) bool) *wire.Claims 
 	return c
 }
 
-// LeadingRoots calls f for each piece whose leading root is claimed in a batch.
-func (l *Ledger) LeadingRoots(id wire.NoteID, f func(piece int)) {
+// LeadingRoots adds to pieces each one whose leading root is claimed in a batch.
+func (l *Ledger) LeadingRoots(id wire.NoteID, pieces bitset.Set) {
 	if b := l.batches[id]; b != nil {
 		for _, e := range b.entries {
-			if l.leads(e) {
-				f(int(e.piece))
+			if !pieces.Has(int(e.piece)) && l.leads(e) { // most are there already, and leads is dear
+				pieces.Add(int(e.piece))
 			}
 		}
 	}

@@ -229,7 +229,7 @@ func (p *Peer) theyHave(l *link, id wire.NoteID) {
 		if at >= l.notes.told {
 			l.notes.theyHave[at] = true
 		}
-		p.ledger.LeadingRoots(id, l.notes.knowRoot.Add)
+		p.ledger.LeadingRoots(id, l.notes.knowRoot)
 	}
 }
 
@@ -374,7 +374,7 @@ func (p *Peer) onWantNotes(l *link, m *wire.WantNotes) {
 			}
 			if c := p.ledger.Batch(id, known); c != nil {
 				p.send(l, c)
-				p.ledger.LeadingRoots(id, l.notes.knowRoot.Add)
+				p.ledger.LeadingRoots(id, l.notes.knowRoot)
 			}
 		case peer >= p.job.Peers:
 		case kind == ledger.EvidenceNote && p.ledger.Convicted(peer):
