@@ -77,12 +77,20 @@ Seed 5022 has 300 mixed liars and no checksum. It had never been run, and at 412
 The machine was saturated, so claims were fetched slowly; peers took that for a stall and called more readers, who signed more. The log grew to 13,600 notes.
 And each new link spelt out every root again, so that a batch could weigh 1.8 kB and not 0.2.
 
-- While most links have claims waiting to be fetched, a stall now grows at an eighth of the pace. It is slowed and not stopped, since liars can offer for ever.
+- While most links have claims waiting to be fetched, a stall grew at an eighth of the pace. It is slowed and not stopped, since liars can offer for ever.
 - A peer on a full downlink does not call itself starved while claims pour in. The two that were looked at had read about 820 chunks; one of them now reads about 150.
 - Such a peer asks for all leading roots to be cut short, once few batches bring it a new one. That needed a field, and so `mete/3`.
 
 With these three together all finished, the last at 271 s, which is little room. The links that bring a history then got a window of eight at least,
-and at 4a33417 the last was done at 239 s. Each is one run, so that gain may be chance.
+and at 4a33417 the last was done at 239 s. It was chance: the audit ran the same commit, and one thin peer was a second short of the deadline.
+
+**Slowing the stall was a hole.** The auditor had liars call everyone and offer 512 made-up names once. That made most links look behind, and a simulated night of 48 peers went from 22 s to 265 s
+(52 s before the change). The stall is now slowed only while the peer's own ticks are late, which liars cannot feign.
+
+**The flag again,** now that links with a history are kept, and sparing only claims: at 16 kB/s the last thin peer took 90, 128 and 124 s with it and 85, 109 and 112 s without under the quorum rule, and one seed of three
+did not finish with it under the checksum rule. It stays out.
+
+Much of this night is the wait for a saturated machine. A fifth of a simulated one went on working out, for every offer, which roots a link knew; those already known are now skipped.
 
 ## The buried dispute
 Several simulated nights ended with a peer, thin or not, still not done after five minutes. The one that was examined held all the data, with one forged piece, beside finished neighbours. A starved peer
