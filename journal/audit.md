@@ -5,7 +5,55 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## Where it stands
 
-The final check was made at 8cfc8e2, by someone who wrote none of mete or its tests. Nothing was run again to make it pass.
+The whole check was repeated at 4a33417, by someone who wrote none of mete or its tests. Nothing was run again to make it pass.
+**No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But `finishes` was broken twice, so the check failed.**
+The code has changed since, and these runs do not speak for the later commits.
+
+| Run | Result |
+|---|---|
+| `cmd/audit/all.sh 5000`: 200 fleets, 2,686 peers, 4,766 launches, with the faults tabled [below](#the-check-at-8cfc8e2) | Passed |
+| 800 peers, checksum rule (seed 5001) and crash rule (5004) | Passed, in 106 s and 114 s; 2.8 and 1.2 shares at worst |
+| 800 peers with mixed liars, checksum rule (5005, which failed before) and seal rule (5007) | Passed, in 153 s and 114 s; 14.5 and 6.6 shares |
+| 800 peers, quorum rule, 300 mixed liars (5022) | **Failed:** 1 of 500 honest peers was not done. 157 shares |
+| `mete sim --seed 40000000 --count 100800` | **One failed:** seed 40010743 |
+| Ten fuzzers, ten minutes each; 100 million inputs, of which `FuzzStep` had 0.7 million | Passed |
+| The 45 planted bugs | All caught |
+| `.ci/run` | Passed |
+
+### What it found
+
+1. **A fleet stuck for good** (seed 40010743: checksum rule, nine peers, one liar, one peer gone). A power cut fell between reading four pieces and signing for them. The readers kept the pieces but
+   never signed again, since the liar's junk claim on each counted as enough at depth 1. The others refused the true bytes, which had no claim, and their gates let them read no more.
+   No file was whole, so no mismatch raised the depth. The seed fails alike at faf3975. Fixed in d24b6eb: it now ends at 37 s, with no more reads at the worst peer.
+2. **One thin peer missed the deadline** (seed 5022). It had a downlink of 43 kB/s and no other fault. At 290 s it had saved 3,148 chunks of 3,200, and was gaining some 85 a second. The fast peers were done at 149–199 s
+   and the other 43 thin ones at 201–273 s. It had received 13 MB, about all that its link carries, for 2.9 MB of claims and 0.64 MB of data. So it was slow and not stuck, but that night has no room. **Not shown to be fixed.**
+3. **Made-up offers put off every takeover.** 4a33417 slowed a stall eightfold while most links had offers waiting, and callers counted. In the simulator, 18 silent liars of 48 called everyone and offered 512 claims that did not exist.
+   That was found by reading, and the attacker is not in the repository. e0bd09f slows a stall only while the peer's own ticks are late. Whether a flood of messages can make them late was not tried.
+
+   | Seconds to finish, on each of three seeds | Quorum | Checksum |
+   |---|--:|--:|
+   | 4a33417, the liars only calling | 22 | 10 |
+   | With the offers, at 412d6b2 | 52 | 10 |
+   | at 4a33417 | **265** | **66** |
+   | at 6390553, after the fix | 52 | 10 |
+
+   The 52 s is probably because such offers also stop a peer from looking for shirkers. Requiring half of the dialled links to be behind too, tried on 4a33417, gave 30–33 s and 24–29 s.
+
+Reading 5cecb19, 412d6b2 and 4a33417 as an attacker gave no way to a wrong byte, a conviction, a panic or a read past the gate. Liars can make a peer ask for short roots when it should not, or not when it should, which costs bytes.
+
+| Changed check | Second opinion |
+|---|---|
+| The wait for a lone peer is taken off the deadline (b10c456) | As strict as before f1c14d5: the deadline falls where it did, and a peer that was waited for has less time. One gap: the deadline is noted only once all faults have ended, so waits of over three minutes in all for one peer would still put it off |
+| `TestThinDownlinksAreNotDrownedByClaims` is skipped under the race detector | Sound. A night has one goroutine and replays exactly, `.ci/run` also runs it without the detector, and its seeds and limit are as first committed |
+
+**Not run:** real machines, in this check; 800 peers under the direct rule; and the rest of [this list](#not-run) but its first line. The drawn simulated nights have no thin downlinks.
+`TestFleetChangesBetweenNights` [once failed](checksum-rounds.md#holdouts) when a newcomer read 146 chunks, and the cause is still not known.
+
+The rest of this page is history.
+
+## The check at 8cfc8e2
+
+It was made by someone who wrote none of mete or its tests. Nothing was run again to make it pass.
 **No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. One fleet failed:** peers with
 thin downlinks, among 300 liars, did not finish. That was [fixed later](thin-downlinks.md).
 
@@ -140,8 +188,6 @@ They change only pacing and the choice of links, and give no way to a wrong byte
 - The audit syncs one file with `mete get`. Trees, the agent and S3 have only their own tests.
 - Liars that flood messages, links or sockets are left to the lab.
 - A second rollover in mid-sync does not pass on the first one's remnants.
-
-The rest of this page is history.
 
 ## The first check
 
