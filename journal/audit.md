@@ -5,6 +5,14 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## Where it stands
 
+**At 6390553,** after the fixes below, a second newcomer ran `cmd/audit/all.sh 5000` once, and it passed: 200 fleets and all five of 800. The last thin peer of seed 5022 was done at 226 s,
+and of 5005 at 171 s. Other tests used up to a third of the processors during the first three runs. All 45 planted bugs were caught, and the first 28,800 simulated nights from seed 40000000 passed.
+Of some 3,750 nights aimed at the deadlock, three hung without its fix and none with it. One pass does not show that 5022 has room: at 4a33417 it took 239 s in one run and over 290 s in the next.
+The fuzzers and the real machines were not run again, so the whole check has not been repeated on this commit.
+
+**On 16 real machines, at 4a33417,** five fleets kept every promise through 75 power cuts and 75 clock jumps each, and two partitions. So they did again with five of the disks held to 100 operations and 10 MiB a second,
+though only two of those had saved anything before the last cut, in the three fleets looked at. The control without syncs was caught both times.
+
 The whole check was repeated at 4a33417, by someone who wrote none of mete or its tests. Nothing was run again to make it pass.
 **No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But `finishes` was broken twice, so the check failed.**
 The code has changed since, and these runs do not speak for the later commits.
