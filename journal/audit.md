@@ -6,7 +6,7 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 ## Where it stands
 
 **At 6390553,** after the fixes below, a second newcomer ran `cmd/audit/all.sh 5000` once, and it passed: 200 fleets and all five of 800. The last thin peer of seed 5022 was done at 226 s,
-and of 5005 at 171 s. Other tests used up to a third of the processors during the first three runs. All 45 planted bugs were caught, and the first 28,800 simulated nights from seed 40000000 passed.
+and of 5005 at 171 s. Other tests used up to a third of the processors during the first three runs. All 45 planted bugs were caught, and 115,200 simulated nights from seed 40000000 passed.
 Of some 3,750 nights aimed at the deadlock, three hung without its fix and none with it. One pass does not show that 5022 has room: at 4a33417 it took 239 s in one run and over 290 s in the next.
 The fuzzers and the real machines were not run again, so the whole check has not been repeated on this commit.
 
