@@ -58,11 +58,12 @@ func (c *check) end(d *disputes) {
 }
 
 // lookUp starts finding the truth for a check, from disk if it is saved there.
+// It reports false if the check must wait.
 func (p *Peer) lookUp(c *check) bool {
 	d, s := &p.disputes, &p.pieces
 	i, index := p.job.Layout.Locate(c.chunk)
 	switch {
-	case len(d.running[c.chunk]) > 0:
+	case len(d.running[c.chunk]) > 0: // another check has asked already
 	case s.held.Has(i) && s.sure.Has(i):
 		p.load(i, func(data []byte) {
 			if data != nil {
@@ -105,6 +106,7 @@ func (p *Peer) chunkRead(e ChunkRead) {
 	p.lookedUp(e.Chunk)
 }
 
+// lookedUp decides the checks that were waiting for a chunk.
 func (p *Peer) lookedUp(chunk int64) {
 	d := &p.disputes
 	waiting := d.running[chunk]

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mete/internal/bitset"
-	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/wire"
 )
@@ -69,19 +68,13 @@ func (p *Peer) claim(i int) {
 	s.unsent = append(s.unsent, wire.Claim{Piece: i, Root: p.pieces.root[i]})
 }
 
-// sign sends out the queued claims. Every peer checks every batch, so batches
-// start small, to get data moving, and then grow with the time spent reading:
-// quickly while the fleet has settled pieces enough to keep its links busy.
+// sign sends out the queued claims, once they have waited long enough or no more are coming.
 func (p *Peer) sign() {
 	s := &p.signer
 	if len(s.unsent) == 0 {
 		return
 	}
-	least, spell := time.Duration(p.job.Peers)*1500*time.Microsecond, p.now-s.began
-	least = max(least, min(8*p.noteLag(), 30*time.Second))
-	backlog := float64(p.pulls.wanted.Count(0, p.pieces.count)*p.job.Layout.PieceSize()) / max(p.pulls.peak, 1)
-	slack := min(time.Duration(min(backlog/2, 60)*float64(time.Second)), spell*2/3, p.patience()*3/4)
-	wait := min(max(least, spell/6, slack), 30*time.Second)
+	least, wait := p.batchWaits()
 	idle := len(p.reader.active) == 0 && p.now-s.flushed >= least
 	due := p.now-s.oldest >= wait || s.flushed == never
 	if p.job.Rule == job.Quorum {
@@ -97,6 +90,18 @@ func (p *Peer) sign() {
 	s.unsent, s.flushed = nil, p.now
 }
 
+// batchWaits returns the least time between batches, and how long a claim should wait for company.
+// Every peer checks every batch, so batches start small, to get data moving, and then grow with
+// the time spent reading: quickly while the fleet has settled pieces enough to keep its links busy.
+func (p *Peer) batchWaits() (least, wait time.Duration) {
+	const longest = 30 * time.Second
+	least = max(time.Duration(p.job.Peers)*1500*time.Microsecond, min(8*p.noteLag(), longest))
+	spell := p.now - p.signer.began
+	secondsToPull := float64(p.pulls.wanted.Count(0, p.pieces.count)*p.job.Layout.PieceSize()) / max(p.pulls.peak, 1)
+	slack := min(time.Duration(min(secondsToPull/2, 60)*float64(time.Second)), spell*2/3, p.patience()*3/4)
+	return least, min(max(least, spell/6, slack), longest)
+}
+
 // stripeRead reports whether the reads under way have all moved on from the stripe of the oldest unsent claim.
 func (p *Peer) stripeRead() bool {
 	for i := range p.reader.active {
@@ -108,6 +113,7 @@ func (p *Peer) stripeRead() bool {
 }
 
 // admitClaims enters a batch with a good signature in the ledger, and passes it on.
+// record is false for a batch that comes from this peer's own disk.
 func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 	if p.ledger.Convicted(c.Signer) {
 		return
@@ -116,6 +122,7 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 		p.convict(e, true)
 		return
 	}
+	// By claim: whether any root was claimed for its piece before, and whether its own is new.
 	seen, novel := make([]bool, len(c.Claims)), make([]bool, len(c.Claims))
 	for n, claim := range c.Claims {
 		seen[n], novel[n] = len(p.ledger.Tallies(claim.Piece)) > 0, p.ledger.Tally(claim.Piece, claim.Root) == nil
@@ -125,12 +132,7 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 	}
 	p.publish(c.ID)
 	if record {
-		n := -1 // Batch asks about pieces in order, and may skip some
-		p.emit(Record{wire.Encode(nil, p.ledger.Batch(c.ID, func(piece int) bool {
-			for n++; c.Claims[n].Piece != piece; n++ {
-			}
-			return seen[n]
-		}))})
+		p.recordClaims(c, seen)
 	}
 	for n, claim := range c.Claims {
 		if c.Signer == p.self {
@@ -148,6 +150,19 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 			p.review(claim.Piece)
 		}
 	}
+}
+
+// recordClaims keeps a batch for the next run. The leading root of a piece that
+// was seen before is cut short, since an earlier record spells it out.
+func (p *Peer) recordClaims(c *wire.Claims, seen []bool) {
+	n := 0
+	batch := p.ledger.Batch(c.ID, func(piece int) bool {
+		for c.Claims[n].Piece != piece { // Batch asks about pieces in order, and may skip some
+			n++
+		}
+		return seen[n]
+	})
+	p.emit(Record{wire.Encode(nil, batch)})
 }
 
 // scoreClaims holds the claims on a piece against its true root, once that is known.
@@ -205,120 +220,6 @@ func (p *Peer) nearQuorum(i int) bool {
 		}
 	}
 	return false
-}
-
-// reviewDepth is review for a piece that its file's checksum will settle.
-func (p *Peer) reviewDepth(i int, f *file) {
-	s, held := &p.signer, &p.pieces
-	if f.verdict == match {
-		// Nothing is left to find out. One living claim lets others fetch the piece.
-		_, backed := p.ledger.Backer(p.ledger.Tally(i, held.root[i]), 0)
-		s.enough.Put(i, backed)
-		s.shaky.Remove(i)
-		return
-	}
-	claims, refuted, ours, contested := 0, 0, false, false
-	var last dataset.Hash
-	p.inTurn(i, f, func(root dataset.Hash, credible bool) {
-		claims++
-		ours = ours || root == held.root[i]
-		if !credible {
-			refuted++
-		} else {
-			contested, last = contested || claims-refuted > 1 && root != last, root
-		}
-	})
-	heard, reached := claims, claims
-	if 0 < claims && claims-refuted < f.depth {
-		for rank, peer := range p.order.Readers(i) {
-			if rank == f.depth-1 {
-				break
-			}
-			if p.excused(f, rank, peer) && p.ledger.ClaimBy(i, peer) == nil {
-				if heard++; heard >= rank+2 {
-					reached = heard
-				}
-			}
-		}
-	}
-	s.reached[i] = uint16(reached)
-	wanted := p.wantsClaim(i)
-	s.enough.Put(i, heard >= f.depth)
-	s.contested.Put(i, contested)
-	// A restart can lose the claim on a piece that was read, and a liar's must not stand in for it.
-	unsaid := held.sure.Has(i) && claims > 0 && !ours
-	s.shaky.Put(i, unsaid || f.depth > 1 && (heard-refuted < f.depth || contested && claims-refuted < f.depth+p.spareFor(i)))
-	s.provisional.Put(i, claims > 0)
-	if !wanted && p.wantsClaim(i) {
-		p.reader.stale = true
-	}
-	// Bytes whose signers are all convicted are kept while no other root is
-	// claimed: most of what a careful liar signs is true.
-	if held.held.Has(i) && !held.sure.Has(i) && !ours && claims > 0 {
-		if _, backed := p.ledger.Backer(p.ledger.Tally(i, held.root[i]), 0); !backed {
-			p.drop(i)
-		}
-	}
-}
-
-// excused reports whether a reader counts towards a file's depth without a claim.
-// One that is silent may yet sign a forgery, so replacing it would not shorten the
-// longest run of liars, and only the last is replaced. A known liar is never excused:
-// the pieces that it heads are where a forgery is likeliest to have lasted.
-// Peers suspect differently, so in a long stall nobody is excused.
-func (p *Peer) excused(f *file, rank, peer int) bool {
-	h := &p.hints
-	return rank < f.depth-1 && h.suspect[peer] && !h.refuted[peer] && !p.ledger.Convicted(peer) && !h.cutOff && h.stall < longStall
-}
-
-// inTurn calls f with each claim on a piece whose signer is next in its order.
-// Claims out of turn are ignored, or any liar could poison every piece.
-// A claim is credible unless this peer knows another by its signer to be false.
-func (p *Peer) inTurn(i int, file *file, f func(root dataset.Hash, credible bool)) {
-	unseen := 0
-	for _, t := range p.ledger.Tallies(i) {
-		unseen += len(t.Signers)
-	}
-	window := file.depth + max(p.widening(), p.spareFor(i))
-	for _, peer := range p.order.Readers(i) {
-		if unseen == 0 || window == 0 {
-			return
-		}
-		t := p.ledger.ClaimBy(i, peer)
-		if t != nil {
-			unseen--
-		}
-		switch {
-		case p.ledger.Convicted(peer):
-		case t != nil && p.hints.refuted[peer]:
-			f(t.Root, false)
-		case t != nil:
-			f(t.Root, true)
-			window--
-		case !p.hints.suspect[peer]:
-			window--
-		}
-	}
-}
-
-// widening is how far past its turn a claim is still taken. Others may have
-// passed over a reader that this peer has no reason to suspect.
-func (p *Peer) widening() int {
-	switch {
-	case p.job.Rule != job.Checksum:
-		return 0
-	case p.reader.late:
-		return p.job.Peers
-	}
-	return min(max(1<<min(p.hints.starved/(2*time.Second), maxStall)-1, p.hints.spare()), p.job.Peers)
-}
-
-// standing reports whether bytes with this root may be held as provisional.
-func (p *Peer) standing(i int, root dataset.Hash) (ok bool) {
-	if f := p.fileOf(i); p.job.Rule.Signed() && f.depth != byQuorum {
-		p.inTurn(i, f, func(claimed dataset.Hash, _ bool) { ok = ok || claimed == root })
-	}
-	return ok && p.ledger.Tally(i, root).Refutation == nil
 }
 
 // claimsNeeded is how many of a piece's first readers must come through.

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"cmp"
 	"time"
 
 	"mete/internal/job"
@@ -33,7 +32,7 @@ func (p *Peer) strike(l *link) {
 	}
 	c.strikes++
 	c.muted, c.owed = p.now+backoff(time.Second, c.strikes), 4<<min(c.strikes, 4)
-	if l.dialed && len(p.mesh.region) > 4*nearRings {
+	if l.dialed && p.hasChoice() {
 		c.shunned = max(c.shunned, p.now+shunFor)
 	}
 }
@@ -64,32 +63,6 @@ func (p *Peer) unwelcome(peer int) bool {
 // onlySettled reports whether an honest peer passes a piece on only once it is settled.
 func (p *Peer) onlySettled(i int) bool {
 	return p.job.Rule == job.Seal || p.needsQuorum(i)
-}
-
-// makeRoom closes an inbound link if there are too many: of those that give
-// nothing, the one whose peer comes most often, so that a flood displaces itself.
-// The links that this peer dialled are its own choice, and no flood touches them.
-func (p *Peer) makeRoom(most int) {
-	inbound := 0
-	var worst *link
-	giving := func(l *link) bool { return l.flow.rate >= float64(p.job.Layout.PieceSize()) && p.reliable(l) }
-	worse := func(a, b *link) bool {
-		ca, cb := &p.mesh.contacts[a.peer], &p.mesh.contacts[b.peer]
-		if giving(a) || giving(b) {
-			return !giving(a) || giving(b) && a.flow.rate < b.flow.rate
-		}
-		return cmp.Or(ca.arrivals+ca.strikes-cb.arrivals-cb.strikes, int(a.id)-int(b.id)) > 0
-	}
-	for _, l := range p.mesh.links {
-		if !l.dialed {
-			if inbound++; worst == nil || worse(l, worst) {
-				worst = l
-			}
-		}
-	}
-	if inbound >= most {
-		p.hangUp(worst)
-	}
 }
 
 // loadFor reads a piece back because a neighbour asks. Each may cause one such

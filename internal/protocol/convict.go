@@ -15,9 +15,11 @@ import (
 // refute acts on a root whose leaf at chunk is not the vault's.
 func (p *Peer) refute(i int, root dataset.Hash, leaves []dataset.Hash, chunk int64, truth dataset.Hash) {
 	index := p.indexOf(chunk)
-	p.refuteWith(i, root, &wire.Evidence{Offence: wire.Forgery, Leaf: leaves[index], Proof: merkle.Prove(leaves, index), Truth: p.notary.Testify(chunk, truth)}, true)
+	refutation := &wire.Evidence{Offence: wire.Forgery, Leaf: leaves[index], Proof: merkle.Prove(leaves, index), Truth: p.notary.Testify(chunk, truth)}
+	p.refuteWith(i, root, refutation, true)
 }
 
+// refuteWith drops the bytes of a forged root, and convicts all who signed it.
 func (p *Peer) refuteWith(i int, root dataset.Hash, refutation *wire.Evidence, record bool) {
 	s := &p.pieces
 	if s.root[i] == root && s.sure.Has(i) {
@@ -40,6 +42,8 @@ func (p *Peer) refuteWith(i int, root dataset.Hash, refutation *wire.Evidence, r
 	}
 }
 
+// onEvidence convicts for an equivocation at once. For any other offence it queues
+// the read that shows whether the accused lied, or the neighbour who accuses it.
 func (p *Peer) onEvidence(l *link, e *wire.Evidence) bool {
 	accused := ledger.Accused(e)
 	if accused < 0 || accused >= p.job.Peers {
@@ -91,6 +95,7 @@ func (p *Peer) judge(e *wire.Evidence, truth dataset.Hash) {
 }
 
 // convict acts on verified evidence. It is the only way that a peer is convicted.
+// record is false for evidence that comes from this peer's own disk.
 func (p *Peer) convict(e *wire.Evidence, record bool) {
 	peer := ledger.Accused(e)
 	if peer == p.self {

@@ -1,15 +1,10 @@
 package protocol
 
 import (
-	"crypto/ed25519"
-	"crypto/sha256"
-	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/job"
 	"mete/internal/ledger"
 	"mete/internal/merkle"
 	"mete/internal/wire"
@@ -32,6 +27,7 @@ type disputes struct {
 	samples map[int][]int64
 }
 
+// A dispute is over one piece, however many rival roots that has.
 type dispute struct {
 	since, next time.Duration // when it was noticed, and when to ask for an opening
 	tries       int
@@ -42,78 +38,54 @@ func (p *Peer) initDisputes() {
 	d := &p.disputes
 	*d = disputes{open: map[int]*dispute{}, running: map[int64][]*check{}, parties: map[int]bool{},
 		truth: map[int64]dataset.Hash{}, samples: map[int][]int64{}}
-	for _, chunk := range Samples(p.job, p.cfg.Key) {
-		piece, _ := p.job.Layout.Locate(chunk)
-		d.samples[piece] = append(d.samples[piece], chunk)
-		d.checks = append(d.checks, &check{
-			chunk:   chunk,
-			parties: func() (int, int, bool) { return p.self, p.self, !p.pieces.sure.Has(piece) },
-			decide: func(dataset.Hash) {
-				p.load(piece, func(data []byte) { p.passesSamples(piece, p.pieces.root[piece], data) })
-			},
-		})
-	}
-}
-
-// Samples returns the chunks that a peer checks in secret. They are drawn from
-// its key, so that a restart pays for no new ones.
-func Samples(j *job.Job, key ed25519.PrivateKey) (samples []int64) {
-	if !j.Rule.Signed() || j.Liars == 0 {
-		return nil
-	}
-	secret := rand.New(rand.NewChaCha8(sha256.Sum256(slices.Concat([]byte("mete sample"), key.Seed(), j.ID[:]))))
-	chunks := j.Layout.Chunks()
-	for range min(int64(bits.Len64(uint64(chunks))), int64(j.Share())) {
-		samples = append(samples, secret.Int64N(chunks))
-	}
-	return samples
-}
-
-// passesSamples holds a version of a piece against the samples, and refutes one that fails.
-func (p *Peer) passesSamples(i int, root dataset.Hash, data []byte) bool {
-	for _, chunk := range p.disputes.samples[i] {
-		if truth, ok := p.disputes.truth[chunk]; ok && data != nil {
-			if leaves := p.leaves(i, data); leaves[p.indexOf(chunk)] != truth {
-				p.refute(i, root, leaves, chunk, truth)
-				return false
-			}
-		}
-	}
-	return true
+	p.drawSamples()
 }
 
 func (p *Peer) leaves(i int, data []byte) []dataset.Hash {
 	return merkle.Leaves(p.job.Layout.Piece(i).FirstChunk, p.job.ChunkSize, data)
 }
 
+// indexOf is a chunk's place in its piece.
 func (p *Peer) indexOf(chunk int64) int {
 	_, index := p.job.Layout.Locate(chunk)
 	return index
 }
 
-// rival returns a root other than the one held that an unconvicted peer stands
-// behind. Against a provisional piece it must have been claimed in turn, or any
-// liar could bury the one dispute that matters under thousands. The rivals
-// then come in their readers' order, and each has two turns running; see pursue.
+// rival returns a root other than the one held, and an unconvicted peer that stands
+// behind it; or nil, if there is none. Successive turns go through all of them.
 func (p *Peer) rival(i, turn int) (t *ledger.Tally, backer int) {
-	tallies, ours := p.ledger.Tallies(i), p.pieces.root[i]
 	if p.pieces.sure.Has(i) {
-		for n := range tallies {
-			t := &tallies[(n+turn)%len(tallies)]
-			if backer, ok := p.ledger.Backer(t, turn); ok && t.Root != ours {
-				return t, backer
-			}
+		return p.anyRival(i, turn)
+	}
+	return p.rivalInTurn(i, turn)
+}
+
+// anyRival is rival for a piece whose true root is known, so that every other root is a forgery.
+func (p *Peer) anyRival(i, turn int) (t *ledger.Tally, backer int) {
+	tallies := p.ledger.Tallies(i)
+	for n := range tallies {
+		t := &tallies[(n+turn)%len(tallies)]
+		if backer, ok := p.ledger.Backer(t, turn); ok && t.Root != p.pieces.root[i] {
+			return t, backer
 		}
+	}
+	return nil, 0
+}
+
+// rivalInTurn is rival for a provisional piece. Only roots that were claimed in turn
+// count, or any liar could bury the one dispute that matters under thousands.
+// They come in their readers' order, and each has two turns running; see pursue.
+func (p *Peer) rivalInTurn(i, turn int) (t *ledger.Tally, backer int) {
+	tallies, ours := p.ledger.Tallies(i), p.pieces.root[i]
+	if len(tallies) == 0 || len(tallies) == 1 && tallies[0].Root == ours {
 		return nil, 0
 	}
 	var rivals []*ledger.Tally
-	if len(tallies) > 1 || len(tallies) == 1 && tallies[0].Root != ours {
-		p.inTurn(i, p.fileOf(i), func(root dataset.Hash, _ bool) {
-			if t := p.ledger.Tally(i, root); root != ours && t.Refutation == nil && !slices.Contains(rivals, t) {
-				rivals = append(rivals, t)
-			}
-		})
-	}
+	p.inTurn(i, p.fileOf(i), func(root dataset.Hash, _ bool) {
+		if t := p.ledger.Tally(i, root); root != ours && t.Refutation == nil && !slices.Contains(rivals, t) {
+			rivals = append(rivals, t)
+		}
+	})
 	if len(rivals) == 0 {
 		return nil, 0
 	}
@@ -132,6 +104,7 @@ func (p *Peer) rivalRank(i, most int) int {
 	return most
 }
 
+// noticeRivals opens a dispute over a held piece that has a rival, or keeps an open one up to date.
 func (p *Peer) noticeRivals(i int, f *file) {
 	if !p.pieces.held.Has(i) {
 		return
@@ -212,6 +185,7 @@ func (p *Peer) likeliest() (piece int, ok bool) {
 	return piece, ok
 }
 
+// pursue asks one link to open a rival root, or ends a dispute that has no rival left.
 func (p *Peer) pursue(i int) {
 	d := p.disputes.open[i]
 	t, backer := p.rival(i, d.tries)
@@ -229,7 +203,8 @@ func (p *Peer) pursue(i int) {
 		switch c := &p.mesh.contacts[backer]; {
 		case provisional && d.tries%2 == 0:
 			holds := func(l *link) bool { return l.have.Has(i) || l.finished }
-			if l = p.idleLink(holds); l == nil && slices.ContainsFunc(p.mesh.links, holds) {
+			l = p.idleLink(holds)
+			if l == nil && slices.ContainsFunc(p.mesh.links, holds) {
 				return
 			}
 		case sure && (c.evasions >= maxEvasions || !p.signer.mine.Has(i)):
@@ -260,6 +235,7 @@ func (p *Peer) idleLink(suitable func(*link) bool) *link {
 	return nil
 }
 
+// onOpen sends the leaves under a root, if that is the version held.
 func (p *Peer) onOpen(l *link, m *wire.Open) bool {
 	i := m.Piece
 	if i >= p.pieces.count || !p.job.Rule.Signed() {
@@ -275,6 +251,7 @@ func (p *Peer) onOpen(l *link, m *wire.Open) bool {
 	return true
 }
 
+// onOpening holds the leaves that were asked for against those of the version held.
 func (p *Peer) onOpening(l *link, m *wire.Opening) bool {
 	asked := l.opening
 	if asked == nil || asked.Piece != m.Piece {

@@ -17,6 +17,7 @@ type doubts struct {
 	proved []int       // that this peer has found not to match, and will not pay for again
 }
 
+// spreadDoubt tells the neighbours of the first mismatch that this peer has seen.
 func (p *Peer) spreadDoubt(i int) {
 	d := &p.doubts
 	if d.own != nil {
@@ -31,6 +32,7 @@ func (p *Peer) spreadDoubt(i int) {
 	}
 }
 
+// onDoubt takes one new doubt from each peer, and ignores any more.
 func (p *Peer) onDoubt(l *link, i int) bool {
 	if i >= p.pieces.count || p.job.Rule != job.Seal {
 		return false
@@ -40,11 +42,13 @@ func (p *Peer) onDoubt(l *link, i int) bool {
 	return true
 }
 
-func (d *doubts) add(i int) (added bool) {
-	if added = !slices.Contains(d.pieces, i); added {
-		d.pieces = append(d.pieces, i)
+// add reports whether the doubt is new.
+func (d *doubts) add(i int) bool {
+	if slices.Contains(d.pieces, i) {
+		return false
 	}
-	return added
+	d.pieces = append(d.pieces, i)
+	return true
 }
 
 // heedDoubts reads doubted pieces. Liars doubt too, so only a few are read, and

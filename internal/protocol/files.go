@@ -19,6 +19,7 @@ type files struct {
 	watched    map[int]bool // those that reviewFiles sees to: mismatched, unreadable or empty
 }
 
+// A file is how far one file's checksum has come.
 type file struct {
 	first, end int  // pieces
 	seal       bool // it is the seal's table
@@ -32,9 +33,10 @@ type file struct {
 	inFlight bool          // a Hash is unanswered
 	changed  time.Duration // when a piece or its claims last gave cause to wait
 	ripe     time.Duration // when it could first have gone deeper, or 0
-	scrubbed bool          // the disk has been ruled out as the cause of this mismatch
+	scrubbed bool          // it was read back since this mismatch, to rule out the disk as the cause
 }
 
+// A verdict is what a file's checksum has said so far.
 type verdict int
 
 const (
@@ -96,6 +98,7 @@ func (p *Peer) rewindHash(n, piece int) {
 	}
 }
 
+// hashed takes the answer to a Hash: it feeds more, or gives the file its verdict.
 func (p *Peer) hashed(e Hashed) {
 	f := &p.files.list[e.File]
 	f.inFlight = false
@@ -149,6 +152,7 @@ func (p *Peer) reviewFile(n int) {
 			p.load(i, nil)
 		}
 	case p.gate.lacking.Count(f.first, f.end) > 0:
+		// Pieces or claims are still to come at this depth.
 	case settled:
 		p.signUnsettled(f)
 		p.blame("%s does not match its %s checksum, though every piece is confirmed as the vault's; the checksum is wrong or belongs to another version",
@@ -203,11 +207,12 @@ func (p *Peer) expectMismatch(f *file) {
 // deepen asks for more claims on each piece of a file. Liars that hold the head
 // of an order are rarely sixteen deep; past that, the aim is to reach a quorum soon.
 func (p *Peer) deepen(f *file) {
-	if f.ripe = 0; f.depth < 16 {
+	if f.depth < 16 {
 		f.depth++
 	} else {
 		f.depth = min(f.depth*3/2, max(p.job.Peers, f.depth))
 	}
+	f.ripe = 0
 	p.files.deepest = max(p.files.deepest, f.depth)
 	p.hints.stalled = 0
 	p.reader.stale = true

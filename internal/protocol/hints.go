@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/wire"
 )
 
 // hints are this peer's guesses about the others. They choose what is worth
@@ -16,14 +15,14 @@ type hints struct {
 	heard   []time.Duration
 	since   time.Duration // nobody is blamed for silence before this
 	suspect []bool
-	// shirks marks peers that answer, yet sign far less than the others, or
-	// that signed what this peer knows to be false.
-	shirks, refuted []bool
-	withholds       []bool // see withholders.go
-	sightings       sightings
-	signed          []int         // each peer's claims at the last check for shirkers
-	typical         int           // and their median
-	shirkCheck      time.Duration // when that check was
+
+	shirks     []bool // it answers, yet signs far less than the others
+	refuted    []bool // it signed what this peer knows to be false
+	withholds  []bool // see withholders.go
+	sightings  sightings
+	signed     []int         // each peer's claims at the last check for shirkers
+	typical    int           // and their median
+	shirkCheck time.Duration // when that check was
 
 	suspects int
 	cutOff   bool // so many look dead that this peer is likelier the one cut off
@@ -47,6 +46,7 @@ func (p *Peer) initHints() {
 		shirks: make([]bool, k), refuted: make([]bool, k), withholds: make([]bool, k), signed: make([]int, k)}
 }
 
+// resetHints forgives everyone's silence and slowness so far.
 func (p *Peer) resetHints() {
 	h := &p.hints
 	h.since, h.updated, h.shirkCheck, h.starved, h.stalled, h.typical = p.now, p.now, p.now, 0, 0, 0
@@ -86,9 +86,15 @@ func (p *Peer) toleratedSilence() time.Duration {
 }
 
 func (p *Peer) updateHints() {
+	p.updateSuspects()
+	p.updateStall()
+}
+
+// updateSuspects decides who does not count as a reader, and whether that is so many that this peer must be cut off.
+func (p *Peer) updateSuspects() {
 	h := &p.hints
 	p.findShirkers()
-	p.spotWithholders()
+	p.markEarlyWithholders()
 	h.suspects = 0
 	tolerated := p.toleratedSilence()
 	for peer := range h.suspect {
@@ -106,7 +112,11 @@ func (p *Peer) updateHints() {
 	if h.cutOff {
 		h.rejoining = p.now + p.patience()/2
 	}
+}
 
+// updateStall measures how long this peer has gone short of data with nothing to read.
+func (p *Peer) updateStall() {
+	h := &p.hints
 	elapsed := p.now - h.updated
 	h.updated = p.now
 	widening := p.widening()
@@ -124,7 +134,7 @@ func (p *Peer) updateHints() {
 	} else {
 		h.starved, h.stalled = h.starved/2, max(h.stalled-elapsed, 0)
 	}
-	if h.stall == 0 && h.stalled >= p.patience() && p.findWithholders() {
+	if h.stall == 0 && h.stalled >= p.patience() && p.markLateWithholders() {
 		h.stalled = 0 // replacing them should do, and is cheaper than spare readers for everything
 	}
 	h.stalled = min(h.stalled, maxStall*p.patience())
@@ -173,95 +183,4 @@ func (p *Peer) findShirkers() {
 		}
 	}
 	h.typical = slices.Sorted(slices.Values(h.signed))[len(h.signed)/2]
-}
-
-// gossip tells one neighbour at a time whom this peer has heard from, and
-// keeps the others from timing out.
-func (p *Peer) gossip() {
-	h, links := &p.hints, p.mesh.links
-	every := min(p.patience()/32, pulseEvery)
-	if p.notes.fleetDone {
-		every = pulseEvery
-	}
-	if len(links) > 0 && p.now-h.gossiped >= every {
-		h.gossiped = max(h.gossiped+every, p.now-every)
-		h.turn++
-		if l := links[h.turn%len(links)]; l.greeted {
-			p.pulse(l, p.ages())
-		}
-	}
-	for _, l := range links {
-		if l.greeted && p.now-l.pulsed >= p.pulseGap(l) {
-			p.pulse(l, nil)
-		}
-	}
-}
-
-// pulseGap is short while a peer first finds out what its uplink can carry.
-func (p *Peer) pulseGap(l *link) time.Duration {
-	switch {
-	case len(l.flow.requests) == 0:
-		return 2 * pulseEvery
-	case p.uplink.busy < probeFor:
-		return pulseEvery / 5
-	}
-	return pulseEvery
-}
-
-func (p *Peer) ages() []byte {
-	ages := make([]byte, p.job.Peers)
-	for peer, heard := range p.hints.heard {
-		ages[peer] = byte(min((p.now-heard+ageUnit-1)/ageUnit, unknownAge))
-	}
-	if ages[p.self] = 0; p.swamped() {
-		ages[p.self] = unknownAge
-	}
-	return ages
-}
-
-func (p *Peer) pulse(l *link, ages []byte) {
-	l.pulsed = p.now
-	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Parting: p.notes.allDoneAt != never,
-		Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Ages: ages}
-	if l.briefed {
-		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
-	}
-	p.send(l, m)
-	p.tell(l)
-}
-
-func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
-	const lifetime = 1 << 51 // microseconds; the gap to a wilder clock could not be sent back
-	if len(m.Ages) != 0 && len(m.Ages) != p.job.Peers || m.Clock < -lifetime || m.Clock > lifetime {
-		return false
-	}
-	l.gap = p.now - time.Duration(m.Clock)*time.Microsecond
-	if !l.briefed {
-		l.briefed, l.leastGap = true, l.gap
-	}
-	l.leastGap = min(l.leastGap+200*time.Microsecond, l.gap) // creeps up, as clocks drift
-	if m.Gap != 0 || m.LeastGap != 0 {
-		theirGap, theirLeast := time.Duration(m.Gap)*time.Microsecond, time.Duration(m.LeastGap)*time.Microsecond
-		l.echo = l.gap + theirGap
-		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
-	}
-	l.finished, l.thin, l.ample, l.flow.lead = m.Finished, m.Thin, m.Ample, m.Held-p.pieces.heldCount
-	p.mesh.contacts[l.peer].parting = m.Parting
-	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
-		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it
-	}
-
-	// Date the news from when it was sent. Were time on the way not counted,
-	// word of a dead peer could circle for ever without ageing.
-	sent := p.now - (l.gap - l.leastGap) - max(ageUnit, l.flow.roundTrip/2)
-	heard := p.hints.heard
-	if !m.Swamped {
-		heard[l.peer] = max(heard[l.peer], sent)
-	}
-	for peer, age := range m.Ages {
-		if age != unknownAge {
-			heard[peer] = max(heard[peer], sent-time.Duration(age)*ageUnit)
-		}
-	}
-	return true
 }

@@ -29,8 +29,12 @@ func (p *Peer) ageHoldouts() {
 		h := &p.signer.holdouts[i]
 		if !holding.Has(i) || h.spare >= most {
 			h.waited = 0
-		} else if h.waited++; h.waited == holdoutStep {
-			h.waited, h.spare, p.reader.stale = 0, min(max(2*h.spare+1, firstSpare), most), true
+			continue
+		}
+		h.waited++
+		if h.waited == holdoutStep {
+			h.waited, h.spare = 0, min(max(2*h.spare+1, firstSpare), most)
+			p.reader.stale = true
 		}
 	}
 }

@@ -7,12 +7,11 @@
 //	duty.go      whether this peer reads it from the vault (hints.go, withholders.go and gate.go say when)
 //	holdouts.go  or as a spare reader, when liars hold it up
 //	claims.go    signing for it, and what the others' claims make of it
+//	depth.go     whether those are enough, where a checksum will settle it
 //	notes.go     passing claims and evidence around
 //	dispute.go   when two roots are claimed for it (check.go asks the vault, convict.go acts)
+//	samples.go   when it holds one of the chunks that this peer checks in secret
 //	doubt.go     when it does not match the seal
-//	links.go     whom to be connected to
-//	balance.go   and to whom besides, where links are unequal
-//	conduct.go   and how far each is believed
 //	offer.go     telling neighbours of it, and serving it (uplink.go says how fast)
 //	courier.go   or having a neighbour do that, when the uplink is thin
 //	pull.go      asking neighbours for it (flow.go and downlink.go say how much, rescue.go what if that stalls)
@@ -20,7 +19,14 @@
 //	files.go     hashing its file, and going deeper after a mismatch
 //	farewell.go  and when no peer needs anything more, leaving
 //
-// Whether bytes are accepted is decided in pieces.go, claims.go and files.go,
+// These keep up the links that it travels on:
+//
+//	neighbours.go  whom to be connected to (balance.go adds some where links are unequal)
+//	links.go       taking, greeting and closing a connection
+//	pulse.go       keeping it alive, timing it, and gossiping about who else is alive
+//	conduct.go     how far each neighbour is believed
+//
+// Whether bytes are accepted is decided in pieces.go, claims.go, depth.go and files.go,
 // from hashes and signatures. Clocks only choose what to try next.
 package protocol
 
@@ -168,6 +174,8 @@ func (p *Peer) wake() {
 	}
 }
 
+// tick does the work that time brings on: links five times a second, hints and
+// duties twice, and the rest every time.
 func (p *Peer) tick() {
 	elapsed := p.now - p.lastTick
 	p.lastTick = p.now
@@ -205,6 +213,8 @@ func (p *Peer) tick() {
 	}
 }
 
+// receive hands a message to its handler. Those that return false have been sent
+// what no honest peer sends, and the neighbour is banned.
 func (p *Peer) receive(l *link, e Received) {
 	l.heard = p.now
 	if !l.greeted {
@@ -276,6 +286,8 @@ func (p *Peer) blame(format string, args ...any) {
 	}
 }
 
+// checkComplete says Complete once every piece is held and sure, every checksum
+// has matched, and no read-back that could change that is under way.
 func (p *Peer) checkComplete() {
 	s := &p.pieces
 	whole := s.heldCount == s.count && s.sureCount == s.count && p.files.unverified == 0 && len(s.awaited) == 0

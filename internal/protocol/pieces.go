@@ -138,6 +138,7 @@ func (p *Peer) contradiction(i int) {
 	}
 }
 
+// store starts writing a piece that was read or accepted.
 func (p *Peer) store(i int, root dataset.Hash, settled bool, data []byte) {
 	s := &p.pieces
 	s.root[i] = root
@@ -152,6 +153,7 @@ func (p *Peer) store(i int, root dataset.Hash, settled bool, data []byte) {
 	p.takePage(i, data)
 }
 
+// stored catches up with what became of a piece while it was being written.
 func (p *Peer) stored(i int) {
 	s := &p.pieces
 	was := s.storing[i]
@@ -167,6 +169,7 @@ func (p *Peer) stored(i int) {
 	p.hold(i)
 }
 
+// hold takes a piece that is on disk and has been hashed, and offers it on.
 func (p *Peer) hold(i int) {
 	s := &p.pieces
 	at := p.job.Layout.Piece(i)
@@ -219,6 +222,7 @@ func (p *Peer) load(i int, then func(data []byte)) {
 	}
 }
 
+// queueLoad is load for a piece that may not be held yet, and that Complete does not wait for.
 func (p *Peer) queueLoad(i int, then func(data []byte)) {
 	s := &p.pieces
 	waiting, queued := s.loads[i]
@@ -242,6 +246,7 @@ func (p *Peer) startLoads() {
 	}
 }
 
+// loaded checks a piece that was read back, and drops it if it has rotted.
 func (p *Peer) loaded(e Loaded) {
 	s, i := &p.pieces, e.Piece
 	current, waiting, again := s.loading[i], s.loads[i], s.reload[i]
@@ -251,7 +256,7 @@ func (p *Peer) loaded(e Loaded) {
 	delete(s.awaited, i)
 	var data []byte
 	switch {
-	case !current:
+	case !current: // the piece was dropped meanwhile, so these bytes say nothing
 	case e.Data == nil || e.Root != s.root[i]:
 		s.lost.Add(i)
 		p.drop(i)

@@ -30,9 +30,9 @@ func (p *Peer) countByFirstReader(pieces bitset.Set) []int {
 	return counts
 }
 
-// spotWithholders acts while the links are still busy. It marks those of whose
-// pieces next to none have been seen, twice running, when eight have of the typical peer's.
-func (p *Peer) spotWithholders() {
+// markEarlyWithholders acts while the links are still busy. Once eight of the typical peer's
+// pieces have been seen, it marks the peers that have next to none to show, twice running.
+func (p *Peer) markEarlyWithholders() {
 	s := &p.hints.sightings
 	every := max(p.patience()/2, time.Duration(p.pieces.count)*200*time.Microsecond)
 	if p.job.Rule != job.Seal && p.job.Rule != job.Checksum || p.now-max(s.at, p.hints.since) < every || p.complete || p.hints.cutOff {
@@ -63,8 +63,8 @@ func (p *Peer) spotWithholders() {
 	p.markWithholders(found)
 }
 
-// front is where the waves in which a file with a checksum is pulled have come to:
-// the first stripe of which less than half is held. Beyond it, pieces come by chance.
+// front is the first stripe of which less than half is held. A file with a checksum is
+// pulled in waves from its start, so beyond the front pieces come only by chance.
 func (p *Peer) front() (piece int) {
 	for s := &p.pieces; piece < s.count; piece += p.job.Peers {
 		if end := min(piece+p.job.Peers, s.count); 2*s.held.Count(piece, end) < end-piece {
@@ -74,9 +74,9 @@ func (p *Peer) front() (piece int) {
 	return p.pieces.count
 }
 
-// findWithholders follows a stall. It marks the first readers of much that is
+// markLateWithholders follows a stall. It marks the first readers of much that is
 // missing, and reports whether there are any.
-func (p *Peer) findWithholders() bool {
+func (p *Peer) markLateWithholders() bool {
 	if !p.job.Declaration.Byzantine {
 		return false
 	}
