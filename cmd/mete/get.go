@@ -120,7 +120,8 @@ func (g *getFlags) get(ctx context.Context, rawURL string, adjust func(*node.Con
 	if err != nil {
 		return err
 	}
-	if cfg.Linger = g.linger; !g.set.Changed("linger") {
+	cfg.Linger = g.linger
+	if !g.set.Changed("linger") {
 		cfg.Linger = node.UntilFleetDone
 	}
 	lock, err := store.Lock(nil, g.out)

@@ -78,7 +78,8 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, peers, worke
 	began, ran, failed := time.Now(), 0, 0
 	var slowest []late
 	sim.Sweep(ctx, first, count, peers, workers, func(c sim.Config, r *sim.Result) {
-		if ran++; r.Err != nil {
+		ran++
+		if r.Err != nil {
 			failed++
 			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, c.Behaviours, r.Err)
 		}

@@ -130,7 +130,8 @@ func readVaultReaders(path string) (map[string]string, error) {
 	}
 	readers := map[string]string{}
 	for i, line := range strings.Split(string(text), "\n") {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		name, password, _ := strings.Cut(line, ":")

@@ -169,7 +169,8 @@ func (a *agent) checkSums(files []dataset.File) error {
 
 func (a *agent) complain(err error) {
 	last := a.complaint
-	if a.complaint = ""; err != nil {
+	a.complaint = ""
+	if err != nil {
 		a.complaint = err.Error()
 	}
 	if a.complaint != last && err != nil {

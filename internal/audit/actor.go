@@ -32,7 +32,8 @@ func (a *actor) act(ctx context.Context) error {
 		}
 	}
 	for _, m := range a.Mishaps {
-		if sleep(ctx, m.After); ctx.Err() != nil {
+		sleep(ctx, m.After)
+		if ctx.Err() != nil {
 			break
 		}
 		if m.Kind == "full-disk" && a.unmount == nil {

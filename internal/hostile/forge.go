@@ -246,7 +246,8 @@ func sleeper(l *liar) {
 func wrongBytes(l *liar) {
 	l.onServe = append(l.onServe, func(c *link, s protocol.Serve) bool {
 		l.load(s.Piece, func(data []byte) {
-			if data = l.forge(s.Piece, data); s.Piece%2 == 0 {
+			data = l.forge(s.Piece, data)
+			if s.Piece%2 == 0 {
 				l.sendPiece(c, s.Piece, data)
 			} else { // as a rotten disk would
 				l.send(c, &wire.Piece{Index: s.Piece, Check: s.Check, Data: data})
@@ -280,7 +281,8 @@ func replay(l *liar) {
 	other.ID[0]++
 	yesterday := &ledger.Notary{Job: &other, Key: l.cfg.Key}
 	l.every(time.Second, func() {
-		if yesterday.Self = l.cfg.Self; l.rand.IntN(2) == 0 {
+		yesterday.Self = l.cfg.Self
+		if l.rand.IntN(2) == 0 {
 			yesterday.Self = l.rand.IntN(l.job.Peers)
 		}
 		if n := l.job.Layout.Pieces(); n > 0 && len(l.noteLog) < 256 {

@@ -91,7 +91,8 @@ func (l *liar) awake() bool { return l.asleep == nil || !l.asleep() }
 // Step implements protocol.Machine.
 func (l *liar) Step(now time.Duration, event protocol.Event) []protocol.Effect {
 	l.now, l.effects = now, l.effects[:0]
-	if event = l.incoming(event); event != nil {
+	event = l.incoming(event)
+	if event != nil {
 		for _, effect := range l.core.Step(now, event) {
 			l.outgoing(effect)
 		}
@@ -129,7 +130,8 @@ func (l *liar) incoming(event protocol.Event) protocol.Event {
 		if c == nil {
 			return nil
 		}
-		if e.Message = l.receive(c, e.Message); e.Message == nil || c.private {
+		e.Message = l.receive(c, e.Message)
+		if e.Message == nil || c.private {
 			return nil
 		}
 		return e

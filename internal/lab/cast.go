@@ -33,7 +33,8 @@ func (sc *Scenario) cast() ([]role, error) {
 			for _, at := range shuffled {
 				if r := &roles[at]; wanted > 0 && r.group == rest && (!regional || r.region == g.Region) {
 					wanted--
-					if r.group = g; g.Link != nil {
+					r.group = g
+					if g.Link != nil {
 						r.link = *g.Link
 					}
 				}

@@ -77,7 +77,8 @@ func judge(sc *Scenario, seen observation) *Report {
 			r.Honest++
 			shares, received = append(shares, p.Shares), append(received, p.Copies)
 		}
-		if p.Floor = throttled; p.Link.Down > 0 {
+		p.Floor = throttled
+		if p.Link.Down > 0 {
 			p.Floor = max(p.Floor, float64(r.Bytes)/(p.Link.Down*bytesPerMbit))
 		}
 		if !p.Disturbed && p.Seconds > 0 && p.Floor > 0 {

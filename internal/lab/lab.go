@@ -110,7 +110,8 @@ func Run(ctx context.Context, sc *Scenario, options Options) (*Report, error) {
 
 func (r *run) makeDir() (err error) {
 	sweep := ""
-	if r.dir = r.Keep; r.dir != "" {
+	r.dir = r.Keep
+	if r.dir != "" {
 		err = os.Mkdir(r.dir, 0o755)
 	} else {
 		r.dir, err = os.MkdirTemp("", "mete-lab-")

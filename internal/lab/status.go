@@ -54,7 +54,8 @@ func (r *run) watch() {
 		case !said.doneAt.IsZero():
 			s.State = Done
 		}
-		if now.Peers = append(now.Peers, s); !s.Liar {
+		now.Peers = append(now.Peers, s)
+		if !s.Liar {
 			now.Reads += bill.Readers[p.name].Chunks
 		}
 	}
@@ -104,7 +105,8 @@ func Narrate(w io.Writer, every time.Duration) func(Status) {
 		for _, step := range s.Steps[told:] {
 			fmt.Fprintf(w, "%5.1f s  %v\n", step.Seconds, step)
 		}
-		if told = len(s.Steps); s.Elapsed >= next {
+		told = len(s.Steps)
+		if s.Elapsed >= next {
 			next += every
 			up, done, held := s.Honest()
 			fmt.Fprintf(w, "%5.1f s  %d honest peers hold %.0f%%, %d are done, %d chunks read\n", s.Elapsed.Seconds(), up, 100*held, done, s.Reads)

@@ -183,7 +183,8 @@ func (w *witness) inspect() {
 		return
 	}
 	err := w.truth.compare(w.output)
-	if w.exact = err == nil && w.finished != nil; err != nil {
+	w.exact = err == nil && w.finished != nil
+	if err != nil {
 		w.breach(ExactCopy, "%v", err)
 	}
 	if now, _ := w.truth.stamp(w.output); w.finished != nil && !now.equal(w.finished) {

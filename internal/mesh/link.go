@@ -131,7 +131,8 @@ func (l *Link) write() {
 			out := plaintexts.Get().(*[]byte)
 			*out, pieces, closing = l.next((*out)[:0], pieces[:0])
 			*out = l.appendPieces(*out, pieces)
-			if idle = len(*out) == 0; !idle {
+			idle = len(*out) == 0
+			if !idle {
 				err = l.socket.gather(func() error {
 					_, err := l.secure.Write(*out)
 					return err
@@ -163,7 +164,8 @@ func (l *Link) next(out []byte, pieces []queuedPiece) ([]byte, []queuedPiece, bo
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	out = append(out, l.messages...)
-	if l.messages = l.messages[:0]; cap(l.messages) > batchSize {
+	l.messages = l.messages[:0]
+	if cap(l.messages) > batchSize {
 		l.messages = nil
 	}
 	n := 0
@@ -217,7 +219,8 @@ func (r *frameReader) next() ([]byte, error) {
 	var since time.Time
 	for got := 0; got < len(r.buf); {
 		n, err := r.from.Read(r.buf[got:])
-		if got += n; got == len(r.buf) {
+		got += n
+		if got == len(r.buf) {
 			break
 		}
 		if err != nil {

@@ -82,7 +82,8 @@ func (p *paced) Read(b []byte) (n int, err error) {
 			p.round = p.mesh.beat.await()
 		}
 		var open bool
-		if n, open = p.raw.readReady(b); !open {
+		n, open = p.raw.readReady(b)
+		if !open {
 			break // Read will say why
 		}
 		p.drained = true

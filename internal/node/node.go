@@ -279,7 +279,8 @@ func (n *Node) start(effect protocol.Effect) {
 // fail says at once that the job cannot succeed. Where the others need this peer
 // to find that out, it serves on as one that is done would. The lock is held.
 func (n *Node) fail(e protocol.Fail) {
-	if n.failure = e.Err; !e.Stay {
+	n.failure = e.Err
+	if !e.Stay {
 		n.stop(e.Err)
 		return
 	}

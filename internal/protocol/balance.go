@@ -47,7 +47,8 @@ func (p *Peer) favour(l *link) float64 {
 	quicker, others := 0, 0
 	for _, other := range p.mesh.links {
 		if other.distance != far && !other.ample && !other.thin && other.flow.latency > 0 {
-			if others++; other.flow.latency*4/3 < l.flow.latency {
+			others++
+			if other.flow.latency*4/3 < l.flow.latency {
 				quicker++
 			}
 		}

@@ -159,7 +159,8 @@ func (p *Peer) reviewFile(n int) {
 			cmp.Or(p.job.Files[n].Name, "the file"), p.job.Files[n].Checksum.Algorithm)
 	case p.job.Rule == job.Checksum:
 		// Disputes are cheaper than depth, but liars can start new ones for ever.
-		if f.ripe = cmp.Or(f.ripe, p.now); f.depth == 1 || !p.disputing(f) || p.now-f.ripe > p.patience() {
+		f.ripe = cmp.Or(f.ripe, p.now)
+		if f.depth == 1 || !p.disputing(f) || p.now-f.ripe > p.patience() {
 			p.deepen(f)
 		}
 	}

@@ -120,7 +120,8 @@ func (p *Peer) updateStall() {
 	elapsed := p.now - h.updated
 	h.updated = p.now
 	widening := p.widening()
-	if h.starving = p.starving(); h.starving {
+	h.starving = p.starving()
+	if h.starving {
 		h.starved += elapsed
 		switch {
 		case len(p.reader.active) > 0:

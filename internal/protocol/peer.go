@@ -302,7 +302,8 @@ func (p *Peer) checkComplete() {
 func (p *Peer) Status() Status {
 	s := Status{HeldBytes: p.pieces.heldBytes, Reads: p.reader.spent, Links: len(p.mesh.links),
 		Depth: p.files.deepest, Complete: p.complete, Waiting: p.reader.waiting}
-	if s.Credit = int64(p.credit()) + p.reader.spotReads; p.job.Rule == job.Direct {
+	s.Credit = int64(p.credit()) + p.reader.spotReads
+	if p.job.Rule == job.Direct {
 		s.Credit = p.job.Layout.Chunks()
 	}
 	for peer := range p.job.Peers {

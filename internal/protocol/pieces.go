@@ -296,7 +296,8 @@ func (p *Peer) takePage(i int, data []byte) {
 			continue
 		}
 		root := dataset.Hash(s.table[at:])
-		if p.learn(piece, root); s.root[piece] == root {
+		p.learn(piece, root)
+		if s.root[piece] == root {
 			s.unsealed.Remove(piece)
 			if s.held.Has(piece) {
 				p.announce(piece)

@@ -47,7 +47,8 @@ func (p *Peer) ages() []byte {
 	for peer, heard := range p.hints.heard {
 		ages[peer] = byte(min((p.now-heard+ageUnit-1)/ageUnit, unknownAge))
 	}
-	if ages[p.self] = 0; p.swamped() {
+	ages[p.self] = 0
+	if p.swamped() {
 		ages[p.self] = unknownAge
 	}
 	return ages

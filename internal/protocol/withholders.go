@@ -54,7 +54,8 @@ func (p *Peer) markEarlyWithholders() {
 	var doubtful, found []int
 	for peer, n := range counts {
 		if typical >= 8 && n <= typical/6 {
-			if doubtful = append(doubtful, peer); slices.Contains(s.doubtful, peer) {
+			doubtful = append(doubtful, peer)
+			if slices.Contains(s.doubtful, peer) {
 				found = append(found, peer)
 			}
 		}

@@ -71,7 +71,8 @@ func (p *process) checkBudget() {
 	if asked <= b.allowed {
 		return
 	}
-	if b.allowed = p.allowance(max(p.checkDepth(), b.depth)); asked > b.allowed {
+	b.allowed = p.allowance(max(p.checkDepth(), b.depth))
+	if asked > b.allowed {
 		w.broke(ErrOverspent, p.host.id, "reads %d pieces of %d where %d are allowed; it has lacked no fewer than %v", asked, len(w.roots), b.allowed, b.fewest)
 	}
 }

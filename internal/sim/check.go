@@ -229,12 +229,14 @@ func (p *process) checkBilled(chunk int64, alone bool) {
 		w.broke(ErrPaidTwice, h.id, "reads chunk %d of piece %d again", chunk, piece)
 	}
 	r.pending[0] = append(r.pending[0], chunk)
-	if r.billed++; r.billed > w.cfg.MaxReads[h.id] && w.cfg.MaxReads[h.id] > 0 {
+	r.billed++
+	if r.billed > w.cfg.MaxReads[h.id] && w.cfg.MaxReads[h.id] > 0 {
 		w.broke(ErrOverspent, h.id, "passes --max-reads %d", w.cfg.MaxReads[h.id])
 	}
 	if alone && !slices.Contains(r.samples, chunk) && !slices.Contains(r.disputed, chunk) {
 		h.DisputeReads++
-		if r.disputed = append(r.disputed, chunk); len(r.disputed) > len(w.cfg.Liars) {
+		r.disputed = append(r.disputed, chunk)
+		if len(r.disputed) > len(w.cfg.Liars) {
 			w.broke(ErrOverspent, h.id, "has read %d chunks in disputes with %d liars", len(r.disputed), len(w.cfg.Liars))
 		}
 	}

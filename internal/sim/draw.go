@@ -86,7 +86,8 @@ func (d dice) dataset(c *Config) {
 	left := int64(max(chunks*c.ChunkSize-d.IntN(c.ChunkSize), 0))
 	for n := range c.Files {
 		f := &c.Files[n]
-		if f.Size = left; n < len(c.Files)-1 {
+		f.Size = left
+		if n < len(c.Files)-1 {
 			f.Size = oneOf(d, 0, min(1, left), d.Int64N(left+1), d.Int64N(left+1))
 		}
 		left -= f.Size

@@ -122,7 +122,8 @@ func (w *World) inflict(f Fault) (undo func()) {
 		w.each(f, func(h *host) { h.pauses++ })
 		return func() {
 			w.each(f, func(h *host) {
-				if h.pauses--; h.pauses == 0 && h.process != nil {
+				h.pauses--
+				if h.pauses == 0 && h.process != nil {
 					h.process.wake()
 				}
 			})
@@ -212,7 +213,8 @@ func (w *World) restart(h *host, f Fault) {
 	if h.record.doomed {
 		w.cutPower(h)
 	}
-	if h.downs--; h.process != nil {
+	h.downs--
+	if h.process != nil {
 		return
 	}
 	files := h.disk.Files()

@@ -156,7 +156,8 @@ func (e *end) send(m wire.Message) time.Duration {
 	if w.cfg.Hold != nil {
 		wait += w.cfg.Hold(w.now, from, to, m)
 	}
-	if e.other.expect(body, wait); e.other.queued > maxQueuedBytes+2*len(w.buf) {
+	e.other.expect(body, wait)
+	if e.other.queued > maxQueuedBytes+2*len(w.buf) {
 		e.hangUp()
 	}
 	return busy
@@ -174,7 +175,8 @@ func (e *end) expect(body []byte, wait time.Duration) {
 		return
 	}
 	e.queued += len(body)
-	if e.inbox = append(e.inbox, frame{e.owner.w.now + wait, body}); len(e.inbox) == 1 {
+	e.inbox = append(e.inbox, frame{e.owner.w.now + wait, body})
+	if len(e.inbox) == 1 {
 		e.owner.after(wait, e.receive)
 	}
 }
@@ -226,7 +228,8 @@ func (e *end) receive() {
 func (e *end) squeeze(rate float64) {
 	p, w, arrived := e.owner, e.owner.w, 0
 	for _, f := range e.inbox {
-		if arrived += len(f.body); f.due > w.now || arrived-e.passed >= readSize {
+		arrived += len(f.body)
+		if f.due > w.now || arrived-e.passed >= readSize {
 			break
 		}
 	}
@@ -257,7 +260,8 @@ func (e *end) serve(s protocol.Serve) {
 	case len(e.pieces) == 0:
 		p.serving = append(p.serving, e)
 	}
-	if e.pieces = append(e.pieces, s); !p.sending {
+	e.pieces = append(e.pieces, s)
+	if !p.sending {
 		p.sending = true
 		p.after(0, p.upload)
 	}
@@ -267,12 +271,14 @@ func (p *process) upload() {
 	for len(p.serving) > 0 && p.serving[0].closed {
 		p.serving = p.serving[1:]
 	}
-	if p.sending = len(p.serving) > 0; !p.sending {
+	p.sending = len(p.serving) > 0
+	if !p.sending {
 		return
 	}
 	e := p.serving[0]
 	s := e.pieces[0]
-	if p.serving, e.pieces = p.serving[1:], e.pieces[1:]; len(e.pieces) > 0 {
+	p.serving, e.pieces = p.serving[1:], e.pieces[1:]
+	if len(e.pieces) > 0 {
 		p.serving = append(p.serving, e)
 	}
 	data := p.w.buf[:p.w.Job.Layout.Piece(s.Piece).Size]

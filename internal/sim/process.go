@@ -151,7 +151,8 @@ func (p *process) step(e protocol.Event) {
 		if !p.host.Liar {
 			p.checkEffect(effect)
 		}
-		if p.start(effect); p.dead {
+		p.start(effect)
+		if p.dead {
 			return
 		}
 	}
@@ -210,7 +211,8 @@ func (p *process) start(effect protocol.Effect) {
 		p.host.Waiting = e.Reason
 	case protocol.Stranger:
 	case protocol.Fail:
-		if p.host.Fail = e.Err; p.w.cfg.Leave && !e.Stay {
+		p.host.Fail = e.Err
+		if p.w.cfg.Leave && !e.Stay {
 			p.after(0, p.exit)
 		}
 	default:

@@ -176,7 +176,8 @@ func (w *World) result() *Result {
 		if h.process != nil {
 			h.Depth = max(h.Depth, h.process.core.Status().Depth)
 		}
-		if r.Peers = append(r.Peers, h.Outcome); !h.Liar {
+		r.Peers = append(r.Peers, h.Outcome)
+		if !h.Liar {
 			r.Time = max(r.Time, h.Done)
 		}
 	}

@@ -18,7 +18,8 @@ type request struct {
 }
 
 func (p *process) ask(r *request) {
-	if p.requests = append(p.requests, r); !p.reading {
+	p.requests = append(p.requests, r)
+	if !p.reading {
 		p.reading = true
 		p.after(p.w.cfg.VaultLag, p.readNext)
 	}
@@ -36,7 +37,8 @@ func (p *process) cancel(which func(*request) bool) {
 // readNext has the vault serve one chunk of the request whose turn it is.
 func (p *process) readNext() {
 	w, j := p.w, p.w.Job
-	if p.reading = len(p.requests) > 0; !p.reading {
+	p.reading = len(p.requests) > 0
+	if !p.reading {
 		return
 	}
 	if w.outages > 0 {
@@ -84,7 +86,8 @@ func (p *process) bill(r *request, chunk int64, run int) bool {
 			p.host.Waiting = "restarts have used up --max-reads"
 			return false
 		}
-		if r.charged = run; ceiling > 0 && !p.sync() {
+		r.charged = run
+		if ceiling > 0 && !p.sync() {
 			return false
 		}
 	}

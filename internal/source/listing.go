@@ -36,7 +36,8 @@ type listing struct {
 // admit checks the name of a file or folder, and counts it against the bounds.
 func (l *listing) admit(name string) error {
 	l.entries++
-	if l.bytes += len(name); l.entries > maxEntries || l.bytes > maxListingBytes {
+	l.bytes += len(name)
+	if l.entries > maxEntries || l.bytes > maxListingBytes {
 		return errTooLarge
 	}
 	if !fs.ValidPath(name) || name == "." || strings.ContainsRune(name, 0) || len(name) > maxPathBytes {

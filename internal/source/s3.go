@@ -172,7 +172,8 @@ func (s *s3Source) listPrefix(ctx context.Context) (files []dataset.File, hashed
 				hashed[name] = true
 			}
 		}
-		if next = page.NextContinuationToken; aws.ToBool(page.IsTruncated) {
+		next = page.NextContinuationToken
+		if aws.ToBool(page.IsTruncated) {
 			continue
 		}
 		if len(tree.files) == 0 {

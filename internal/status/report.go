@@ -91,7 +91,8 @@ func readReport(from io.Reader) (*Report, error) {
 // printable shortens text, and takes out whatever could steer a terminal.
 func printable(text string, limit int) string {
 	return strings.Map(func(c rune) rune {
-		if limit--; limit < 0 {
+		limit--
+		if limit < 0 {
 			return -1
 		}
 		if !unicode.IsPrint(c) {

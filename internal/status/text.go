@@ -59,7 +59,8 @@ func (v *View) writePeers(out io.Writer, all bool) {
 	fmt.Fprintln(out, "\nPEER\tREGION\tSTATE\tHELD\tREADS\tNOTE")
 	shown, hidden := map[State]int{}, 0
 	for _, p := range peers {
-		if shown[p.State]++; !all && shown[p.State] > listed {
+		shown[p.State]++
+		if !all && shown[p.State] > listed {
 			hidden++
 			continue
 		}

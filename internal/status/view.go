@@ -117,7 +117,8 @@ func (v *View) chooseJob(witnesses []witness) {
 			continue
 		}
 		j := &w.report.Job
-		if all[*j]++; w.err == nil {
+		all[*j]++
+		if w.err == nil {
 			answering[*j]++
 		}
 		if v.Job == nil || cmp.Or(answering[*j]-answering[*v.Job], all[*j]-all[*v.Job]) > 0 {
@@ -152,7 +153,8 @@ func (v *View) hearAccusations(witnesses []witness) {
 		}
 		w.report.Convicted.each(len(v.Peers), func(accused int) {
 			p := &v.Peers[accused]
-			if p.AccusedBy++; len(p.Accusers) < namedAccusers {
+			p.AccusedBy++
+			if len(p.Accusers) < namedAccusers {
 				p.Accusers = append(p.Accusers, v.Peers[i].Name)
 			}
 		})

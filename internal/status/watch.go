@@ -167,7 +167,8 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 }
 
 func (p *witness) hear(r *Report, err error) {
-	if p.err = err; err != nil {
+	p.err = err
+	if err != nil {
 		return
 	}
 	switch {

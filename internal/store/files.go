@@ -286,7 +286,8 @@ func (t *files) survey() ([]int64, error) {
 			}
 			size = info.Size
 		}
-		if sizes[i] = size; !exists {
+		sizes[i] = size
+		if !exists {
 			sizes[i] = -1
 		}
 	}

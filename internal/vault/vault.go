@@ -165,7 +165,8 @@ func (v *Vault) identify(r *http.Request) (reader string, known bool) {
 	name, password, _ := r.BasicAuth()
 	want := v.config.Password
 	if v.config.Readers != nil {
-		if want, known = v.config.Readers[name]; !known {
+		want, known = v.config.Readers[name]
+		if !known {
 			return "", false
 		}
 	} else if want == "" {

@@ -72,7 +72,8 @@ func (n *Network) nextAddr() (string, error) {
 	want := netip.AddrPortFrom(ip, n.listener.Addr().(*net.TCPAddr).AddrPort().Port()).String()
 	for {
 		probe, err := net.Listen("tcp4", want)
-		if want = "127.0.0.1:0"; err != nil {
+		want = "127.0.0.1:0"
+		if err != nil {
 			if probe, err = net.Listen("tcp4", want); err != nil {
 				return "", err
 			}

@@ -108,7 +108,8 @@ func (s *stream) send(ctx context.Context) {
 	for ended := false; !ended; {
 		var p packet
 		n, _ := s.src.Read(buffer)
-		if ended = n == 0; !ended {
+		ended = n == 0
+		if !ended {
 			if s.room.Acquire(ctx, int64(n)) != nil {
 				return
 			}
