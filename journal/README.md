@@ -3,8 +3,12 @@
 Each entry is one decision: the problem, what was tried, the figures, and what failed. Entries are not kept up
 to date with the code; [docs/](../docs/architecture.md) is.
 
+The entries lean on the words of [the glossary](../docs/glossary.md). A bare figure such as "took 1.07" is a time, as a
+multiple of the *floor*: the least that the links and the vault allow. Reads are in *shares*.
+
 Some figures are from *the outside harness*, a benchmark with its own vault and network that is not part of this
-repository. Scenario names beside them, such as `thousand`, are its own. `mete lab run` makes runs of the same kind.
+repository. Scenario names beside them, such as `thousand`, are its own, and
+[performance.md](../docs/performance.md#the-outside-harness) describes each. `mete lab run` makes runs of the same kind.
 
 **Who reads, and what is believed**
 - [reader-orders](reader-orders.md): a uniform, even order of readers for each piece, with no table
