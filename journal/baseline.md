@@ -12,7 +12,7 @@ Its first runs under the outside harness, once each, on 32 cores with disks on `
 | `fast-links` | 1.04, 1.05 | 0.70 | 1.99 | 70% |
 | `thousand` | 1.32, 1.56 (misses its limit) | 1.09 | 13.45 | 89% |
 
-`smoke` is three seconds of data and eight of patience with a peer that never starts.
+`smoke` is slow because it has only three seconds of data, and the fleet waited eight for a peer that never starts.
 
 We expected the links to be the hard part, and they were not: the first run of `quiet` was within its limit.
 What was wrong was the processor at 1,000 peers, thin uplinks, and a good many ways to stall that only the

@@ -2,18 +2,19 @@
 
 ## The problem
 `three-hundred-liars` was not done after 175 s, where the limit is 139. On 32 cores the processors were full for 45 s, and peers held 10% by then. A profile put 26% in walking
-reader orders, 19% in signatures and most of the rest in the ledger. Worse, it fed itself: a peer behind with its notes took the others for shirkers, and read and signed
+reader orders, 19% in signatures and most of the rest in the ledger. Worse, it fed itself: a peer that had yet to fetch the others' claims thought that they had signed none, and read and signed
 in their place. The worst peer read 43 shares, against a limit of 28.
 
 ## What changed
 These went in together, so we know their sum and not their parts.
 
-- The search for a quorum stopped only when the claims needed passed the claims *and convicts* seen. With 3 in 8 convicted, convicts grow almost as fast as the need, and each
-  search walked hundreds of ranks. It allowed a whole quiet quorum of slack on top, and now allows 8. (The run below stopped by the claims alone, which missed a quorum that the ledger's naive twin finds.)
-- The heads of long orders are kept instead of derived again.
+- The search for a quorum walks down a piece's order, and stopped only when the claims needed passed the claims *and convicts* seen. With 3 in 8 convicted, convicts grow almost as fast as the need, so each
+  search walked hundreds of ranks. It also allowed itself a margin as large as a quiet night's whole quorum, and now allows 8. (The run below had a version that stopped by the claims alone. That missed a quorum which
+  the test's naive version of the ledger finds.)
+- The first readers of long orders are kept instead of derived again.
 - A peer signs at the end of a stripe, since part of one settles nothing; and large fleets have four stripes rather than eight.
-- All pieces are surveyed every 1.3 s at this size, not twice a second.
-- A peer that is behind with its notes marks no shirkers.
+- A peer goes over all pieces, to see which it should read, every 1.3 s at this size and not twice a second.
+- A peer that is behind with its notes suspects nobody of signing too little.
 
 | One run each | Time over floor | Worst reads | Processors busy |
 |---|---|---|---|
@@ -21,7 +22,7 @@ These went in together, so we know their sum and not their parts.
 | After | 1.26 | 20.5 shares | 47% |
 
 ## Wrong guess
-That signatures were the cost, as the design warned. They were a fifth. The larger part was our own loop, whose bound had been reasoned out for a night with few convictions.
+That signatures were the cost, as we had feared from the start. They were a fifth. The larger part was our own loop, whose bound had been reasoned out for a night with few convictions.
 
 ## The machine ran out of threads
 In one run of `65ce0c8`, 263 of the 500 honest peers exited with status 2, and their logs were not kept. Two whole runs on our own machine held, and peaked at 8,000 threads.

@@ -16,7 +16,7 @@ These were weighed on paper; only the chosen side of each was built.
   every piece, and vouches for it with no read. The callback was removed.
 - **Trust goes by the declaration, not the rule.** "Anything read directly is good" would let `--rule direct` launder
   what it had itself inherited under `--faults crash`.
-- **Unfinished versions are donors too,** or a rollover would pay again for a half-synced file that had not changed.
+- **Unfinished versions are inherited from too,** or a *rollover*, a new version in mid-sync, would pay again for a half-synced file that had not changed.
   The exception is one left unfinished under another seal, which may have been stale.
 - **An upload under way** is told by two equal listings `--settle` apart. An upload that stalls for longer passes
   for a version; `--marker` closes that gap if the publisher helps.

@@ -19,6 +19,6 @@ and duplicates cost nothing. The price is a signature for each conviction at eac
 ## Second readers at the first forgery
 Under the checksum rule the first design went deeper only after the file's hash fails, when the download is over and the links are idle. A proven
 forgery is as good a reason, and a liar that can cause one can cause a mismatch too. With 30 colluding liars among 80, a secret sample caught
-one at about 30 s; all 30 were convicted by 45 s, and the night ended at 1.15 of the floor, like a quiet one, for 1.15 shares. Before
-this, 200 peers with 75 liars on a loaded machine spent 14 s on the second round after the last byte. A sample rarely hits one needle among 4 million chunks, so at full
+one at about 30 s; all 30 were convicted by 45 s, and the night ended at 1.15 times the floor, like a quiet one, for 1.15 shares. Before
+this, 200 peers with 75 liars on a loaded machine spent 14 s on the second round after the last byte. A sample rarely hits the one forged chunk among 4 million chunks, so at full
 size this helps only against careless liars.

@@ -1,27 +1,29 @@
 # Flow control
 
-A link's window is what its round trip holds at the rate seen, and a constant more. Runs are the outside harness's, up to five at once on 32 cores, and each figure is one run:
-median and worst over the floor.
+A link's *window* is how much may be asked of it at once: what its round trip holds at the rate seen, and a constant more. Runs are the outside harness's, up to five at once on 32 cores.
+Each figure is one run, and is the median or the worst peer's time over the floor.
 
 ## The problem
-With processors to spare, `thousand` still took 1.17 at the median. The window also covered the time that requests spent queued, for the sake of thin uplinks. But most of that
+With processors to spare, `thousand` still took 1.17 at the median. The window had a further term, for the time that requests spent queued, which was there for the sake of thin uplinks. But most of that
 queue is made of other windows, so the term fed on itself.
+
+A row that begins in lower case varies the last one that begins with a capital. The *beat* is explained in [processor-cost](processor-cost.md).
 
 | 150 peers, 4 Mbit/s, 12 MB, pieces of 2.5 KB (from `9c04502`) | Median | Worst |
 |---|---|---|
-| Covering the requests' delay, constant 16 KB | 1.12, 1.13 | 1.16, 1.17 |
+| With the term for the requests' delay, and a constant of 16 KB | 1.12, 1.13 | 1.16, 1.17 |
 | with BBR | 1.15 | 1.19 |
 | with a constant of 10 KB; of 24 KB | 1.10; 1.20 | 1.13; 1.44 |
 | with a beat of 50 ms at most; with none | 1.18; 1.23 | 1.26; 1.35 |
 | asking again when half the window is free; an eighth (rather than a quarter) | 1.11; 1.16 | 1.14; 1.25 |
 | without stragglers widening their windows | 1.24 | 1.48 |
-| Not covering it | 1.08, 1.08 | 1.09, 1.10 |
-| **Covering only what the queue out exceeds twice the queue in by** (`754873e`) | **1.08** | **1.10** |
+| Without that term | 1.08, 1.08 | 1.09, 1.10 |
+| **With the term only for the part of the outgoing queue that is beyond twice the incoming one** (`754873e`) | **1.08** | **1.10** |
 | that, asking again when half is free | 1.13 | 1.16 |
 
 The last form keeps the term for a peer whose own uplink is the cause. On `uneven-links` cut to 80 peers and 40 MB, it took 1.46 and 1.54, against 1.59 and 1.59 before.
 
-Without the term, the constant must hold two pieces again:
+With the term mostly gone, the constant must be large enough for two pieces, as it once was:
 
 | 100 peers, 16 Mbit/s, 50 MB, pieces of 16 KB | Median | Worst |
 |---|---|---|
@@ -36,9 +38,9 @@ That links idled because windows were too small: with the old term, larger ones 
 0.33 s with it and 0.35 s with cubic.
 
 ## Small pieces on quicker links
-Halving `checksum-quiet`, only to have a shorter run, halved its pieces to 8 KB, and it lost a tenth. A dump of the links showed windows of 16 KB and answers after 100 ms:
-160 KB/s from each of eight neighbours, on a link that carries 1,900. The beat is chosen so that a flow moves less than its window in one, but an answer takes two.
-The constant now grows with the link, up to 32 KB; at 4 Mbit/s, and with pieces of 16 KB or more, it is as before.
+We halved the dataset of `checksum-quiet`, only to have a shorter run. That halved its pieces to 8 KB, and made it a tenth slower. A dump of the links showed windows of 16 KB and answers after 100 ms:
+160 KB/s from each of eight neighbours, on a link that carries 1,900. The beat is chosen so that a link moves less than its window in one beat, but an answer takes two.
+The constant now grows with the link's speed, up to 32 KB. At 4 Mbit/s, and with pieces of 16 KB or more, it is as before.
 
 | 200 peers, 16 Mbit/s, 50 MB, an idle machine | Median | Worst |
 |---|---|---|

@@ -19,10 +19,12 @@ peer can circle without ageing. Each pulse carries the sender's clock, and the r
 The same numbers give the round trip for the request window.
 
 ## Measured
-With 30% of 200 absent and the vault setting the pace, every peer had exactly the 60 suspects by 15 s, the fleet read 1.00 n,
-and the worst peer 1.23 shares. With `--patience 0`, where everyone is suspect and only the gate decides, 80 peers read 1.01 n
-and the worst 1.23 shares, in 1.12 of the floor. We had expected about 1.2 n there. Rank 1 opens so late that most of what is then lacking
-really is orphaned, and the rest is already on offer next door.
+With 30% of 200 peers absent and the vault setting the pace, every peer suspected exactly those 60 by 15 s. The fleet read the n chunks 1.00 times,
+and the worst peer read 1.23 shares.
+
+With `--patience 0` everyone is suspect, and only the gate decides. 80 peers then read the chunks 1.01 times and the worst 1.23 shares, in 1.12 times the floor.
+We had expected about 1.2 times the chunks. But the gate lets second readers start so late that most of what is then lacking really has no live first reader,
+and the rest is already on offer from a neighbour.
 
 ## What we got wrong
 Under the quorum rule a quiet night needs every one of the first 26 readers. On a loaded machine one peer of 200 had read 11.9 shares

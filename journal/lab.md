@@ -37,7 +37,7 @@ None of these was measured against its alternative.
   that stood at `done`. A program that set the time back on purpose could deceive this.
 - **Each peer gets its own loopback address at the relay's port.** A port that was found free and then released can be taken
   by another lab, most easily while its peer is down. A port that the relay holds cannot.
-- **Two shells clean up.** A killed lab can remove nothing, and Linux's parent-death signal would end the peers but leave their files.
+- **Two shell processes outlive the lab, to clean up.** A killed lab can remove nothing, and Linux's parent-death signal would end the peers but leave their files.
 
 ## Open files
 A peer costs the lab about 16 open files (measured at 300 peers), against a limit of 20,000 here. The first two runs of 800

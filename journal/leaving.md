@@ -3,8 +3,8 @@
 Two timers used to decide it, and the simulator beat both.
 
 **Five seconds after a wrong hash.** A peer needs the others to find out that a checksum or a seal is wrong: their
-pieces and claims, or their word on which piece to look at. In seeds 602726 and 968474 delays were seconds long,
-those who knew had left, and the rest waited for ever.
+pieces and claims, or their word on which piece to look at. A peer that knew used to stay five seconds. In the simulator's seeds 602726 and 968474 delays were seconds long,
+so those who knew had left too soon, and the rest waited for ever.
 
 Now that verdict ends in a farewell, as being done does, and the peer serves until everyone has signed one. It reports
 the error at once, so nobody has to wait for the exit to hear of it. Nobody takes another's verdict on trust: a farewell says only
@@ -13,8 +13,8 @@ the error at once, so nobody has to wait for the exit to hear of it. Nobody take
 The price: with a peer down for good and no `--linger`, the others never exit, as on a good night. Other failures, such as
 more liars than were declared, have nothing to teach the fleet, so they exit at once and sign nothing.
 
-**Three to six seconds after the last farewell.** A note is offered, asked for and sent, so it needs three one-way delays.
-With one peer a minute late and two regions, these many nights of ten left a peer waiting for ever, its copy complete:
+**Three to six seconds after the last farewell.** A peer that had everyone's farewell used to stay that long, to pass them on. But a farewell is offered, asked for and sent, so it needs three one-way delays.
+We ran ten nights for each row, with two regions and one peer a minute late, and counted those that left a peer waiting for ever, its copy complete:
 
 | Peers | One-way delay | Stay 6 s | Stay until the neighbours have every farewell |
 |---|---|---|---|

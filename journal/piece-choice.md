@@ -4,7 +4,7 @@
 A link idles when its neighbour has nothing new, and a piece is read twice when its only holder dies. Both argue for spreading rare pieces first. A checksum argues for file order.
 
 ## Options
-Commit `a22b2a6` has a switch for each. One run each, the outside harness with 80 peers on an idle 8-core machine; worst peer over its floor, and the fleet's reads.
+Commit `a22b2a6` has a switch for each. One run each, the outside harness with 80 peers on an idle 8-core machine; the worst peer's time over its floor, and the fleet's reads as a multiple of the n chunks.
 
 | Choice | Quiet | 30% killed or paused mid-run |
 |---|---|---|

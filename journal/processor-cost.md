@@ -8,7 +8,8 @@ machine has 2.7 for each, and the last peer started 18 s late because the runnin
 the Go runtime's monitor thread 15%, scheduler spinning 15%, tmpfs pages 7 to 15%, and the kernel's work per packet 25 to 30%, at 1.7 KB a packet.
 
 ## What was tried
-300 peers, 12 MB, 4 Mbit/s, on a machine with other load.
+The main idea is a *beat*: a peer sleeps, and then handles all that has come on all its links at once. `internal/background` lowers the process's priority,
+lets its timers be late, and keeps it on one processor. The runs had 300 peers, 12 MB and 4 Mbit/s, on a machine with other load.
 
 | | Process, s |
 |---|---|
@@ -28,7 +29,9 @@ The beat is chosen so that a typical flow moves less than its window in one, so 
 Niceness is there for the machine's real work, but it also helps the outside harness, which starts peers one by one while the earlier ones run: the last of 300 started after
 1.0 s with it and 2.7 s without. `--nice 0` turns `internal/background` off.
 
-## Where it stands
+## Where it stood then
+A "first run" is the first on a freshly booted virtual machine. "Withheld" is the processor time, in core-seconds, that its host gave to others.
+
 | `thousand`, on a machine of its own | Median | Worst | Busy | Process, s |
 |---|---|---|---|---|
 | The beat, three rings, BBR; first run after boot | 1.16 | 1.28 | 73% | 1.88 |
@@ -58,10 +61,12 @@ In a fleet of 30, a finished peer used 27 ms of processor in 10 s, and one waiti
 A byte that is received and passed on is decrypted, hashed and written once, and read back and encrypted once for each neighbour that gets it. Around that there are four copies in the kernel and four in the process,
 two of them `crypto/tls`'s own. The sender does not hash. So there was no pass to drop, only a dear one to replace: see [hash-function](hash-function.md).
 
-The rest was tried in `6f6ba3e`, each behind a letter of `METE_X`, and removed in the next commit. The machine's load was 30 to 180 on 32 cores, and one program's runs in a row differed by more than any of these.
-Scaling profiles by the time in AES-GCM did not cure that. What worked was **two fleets of six at once on the same cores**, three or four times; the sign then never changed. The rows marked † are rougher: variants mixed in one fleet, twice.
+The other trials are in commit `6f6ba3e`, each switched on by a letter in the variable `METE_X`, and were removed in the next commit.
 
-| Trial | Processor time | |
+Measuring them was hard. The machine's load was 30 to 180 on 32 cores, and two runs of one program differed by more than any trial gained. Scaling each profile by its time in AES-GCM did not cure that.
+What worked was to run **two fleets of six at once on the same cores**, one with the trial and one without, three or four times; the same one then always won. The rows marked † are rougher: the variants were mixed in one fleet, which ran twice.
+
+| Trial | Processor time | Outcome |
 |---|---|---|
 | Writers to a file take turns in the process, not by spinning in the kernel | -1%; on ext4, two runs in turn, -8% and -17% | kept |
 | A write for each piece, and 512 KiB unsent in the kernel rather than 128 | -3.5% | kept, only for links that send that much in 25 ms, as requests queue behind it |
@@ -83,5 +88,5 @@ And one processor seemed to save 18% in a mixed fleet, which was more than twice
 The newer commit has other work in it too, on choosing neighbours. Two more runs of it on `fast-links` took 3.2 each; one, with the load at 120, missed its time at 1.52 times the floor.
 Of what is left, tmpfs is 30% (23 writing, 7 reading), AES-GCM 17%, packets 15%, socket calls 11% and copying 5%. The core is 2%.
 
-Elsewhere, one run each, old and new: `quiet` 1.57 and 1.42 s a peer, both at 1.09 times the floor; `four-million-chunks` 3.26 and 2.42 s, at 1.07 and 1.11. Memory was no higher in either.
-On `fast-links` its peak rose from 40 to 60 MiB to 80 to 92, of 256 allowed. The heap peaks while the vault is read, whose buffers are not reused; with and without the shared send buffers it was 74 MiB.
+On other scenarios, one run each, processor time with the old code and the new was: `quiet` 1.57 and 1.42 s a peer, both at 1.09 times the floor; `four-million-chunks` 3.26 and 2.42 s, at 1.07 and 1.11. Memory was no higher in either.
+On `fast-links` the peak rose from between 40 and 60 MiB to between 80 and 92, of 256 allowed. The heap peaks while the vault is read, whose buffers are not reused; with and without the shared send buffers it was 74 MiB.

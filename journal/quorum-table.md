@@ -7,7 +7,7 @@ quiet night. Spending it where pieces settle when peers are silent shortens the 
 
 Exact mean reads per answering peer, in n/k, for 300 liars of 800, 3,200 pieces and a risk of 10⁻⁹:
 
-| Up front | The rest | Quiet | 100 silent | 200 silent | 300 silent |
+| Risk spent up front | The rest is spent | Quiet | 100 silent | 200 silent | 300 silent |
 |---|---|---|---|---|---|
 | none | evenly over the whole order | 32 | 54.5 | 93.8 | 180.6 |
 | 30% | evenly over the whole order | 30 | 54.3 | 94.7 | 182.1 |
@@ -30,8 +30,8 @@ The tests recount the risk in whole numbers. For the four fleets that they pin, 
 
 ## The gates
 
-A gate must open whichever f peers are dead, so it takes a union bound over all C(k, f) sets. A hill climb
-over victims, on real orders of 200 peers, shows what that costs. Pieces left unsettled:
+A gate must open whichever f peers are dead, so it takes a union bound over all C(k, f) sets. To see what that costs, we searched by hill
+climbing for the set of dead peers that leaves the most pieces unsettled, on real orders of 200 peers. Pieces left unsettled:
 
 | Rule | Ranks read | Random victims, mean | The climb | The gate allows |
 |---|---|---|---|---|
@@ -41,7 +41,7 @@ over victims, on real orders of 200 peers, shows what that costs. Pieces left un
 | quorum, 75 dead, 1,600 pieces | 100 | 900 | 972 | 1,236 |
 | | 130 | 3.6 | 20 | 74 |
 
-A gate with six standard deviations of slack would be shut for good under either rule.
+So a simpler gate, which allowed the mean and six standard deviations, could be kept shut for good under either rule.
 
 **Assumed, not proved:** the Chernoff bound treats pieces as independent. Pieces of different stripes are, given
 the deck; those of one stripe share their draws. Every faulty set of fleets up to 9 is tested, and the climb

@@ -15,14 +15,14 @@ of verdicts keyed by key, message and signature together, so a bad signature sti
 **Small fleets, many seeds.** A drawn night has 1 to 41 peers and takes about 60 ms of processor, so
 100,000 take under two processor-hours. At 30 peers it is 0.5 s, at 48 1.8 s, and at 100 about 8 s.
 The price is that small fleets are nearly cliques and their gates are wide. `--peers` covers the first,
-and written-out nights with 64 chunks to a peer the second.
+and hand-written nights with 64 chunks to a peer the second.
 
 **The bound on reads** is checked at every read, not at the end: credit, plus the peer's places in the
 ranks that its own progress has opened. A total alone would let a cut-off peer read most of the data.
 Under the checksum rule it is summed over depths, which is loose.
 
-**Regressions are written out, not seeds.** What a seed does changes with any change to the core, and even
-one written-out night stopped biting within minutes, when a second fix covered the same ground. So `TestMutants` also undoes fixes, and expects their tests to fail.
+**Regression tests spell out their night, and do not name a seed.** What a seed does changes with any change to the core. Even
+one such written-out night stopped catching its bug within minutes, when a second fix covered the same ground. So `TestMutants` also undoes fixes, and expects their tests to fail.
 
 ## Bugs
 
@@ -44,7 +44,7 @@ In the order found. Counts are from the sweep that first showed each.
 
 Three more came from reading the code. No drawn night has shown them:
 
-- Four false doubts used up a peer's allowance, so it ignored the true one and never learnt that the
+- A peer checks only a few of the pieces that others say do not match the seal. Four false reports used that up, so it ignored the true one and never learnt that the
   seal was wrong. A written-out night shows it. As many again are now kept for the last pieces.
 - A peer that has gone deeper than the rest counts second claims as lacking, so its gate can be shut to
   a piece that the rest are waiting for. 4,034 nights aimed at this did not hit it; a test of one
@@ -101,7 +101,7 @@ run was stopped after six had not; a real handshake gives up at 20 s.
 
 ## Planted bugs
 
-`go test ./internal/sim -run Mutants -mutants` compiles 27 with `-overlay`, and each fails its test: among them no gate,
+`go test ./internal/sim -run Mutants -mutants` compiles each planted bug with `-overlay`. There were 27 then, and each fails its test: among them no gate,
 the record before the data, a quorum one short, a convicted claimant counted twice, and the job left out of a
 signature. The last two are caught by the ledger's own tests. Planting them showed two tests that were too weak,
 and two checks that are made twice over, so that removing one of them changes nothing.
@@ -115,26 +115,40 @@ clock jumps; a write that lands in the middle of a sync. Bits that rot after a p
 in the output: only `mete verify` or a restart finds those.
 
 ## 100,000 nights
-Of 100,800 seeds from 328,800 on, at `734b0fc`, one failed: 417589. A saved piece rotted, was found out and written again, and the power went before that was synced. The disk then had the old record over the rotten
-bytes, which the restart's check finds. The checker had stopped excusing the rot at the write; it now does so at the sync, and goes on excusing it only if that very repair was lost.
+Every 100,000 nights have so far found one or two faults, so the next will too. Later sweeps are in [audit.md](audit.md).
 
-Reviewed: the peer was right in 417589 (it found the same rotten bytes, fetched the piece again, and read nothing twice), but the excuse was too wide: with "record before data" planted it failed none of 600 nights aimed at repairs. It now holds only if no sync followed the drop, and 42 of them fail.
-17 of those fail without the plant too, a real fault of the store: killed between a repair and its sync, a peer restarts, trusts the unsynced bytes under the old record, and a power cut then brings the rot back. Fixed: a restart syncs the data before it calls anything saved.
+| Nights | First seed | Commit | Failed |
+|--:|--:|---|---|
+| 100,800 | 328,800 | `734b0fc` | One: 417589 |
+| 100,800 | 528,800 | `9e2fe9e` | Two: 551425 and 602726 |
+| 100,800 | 700,000 | | Two, at `--max-reads` |
+| 100,800 | 900,000 | `d65fbf0` | One: 968474 |
+| 100,800 | 1,128,800 | `a381487` | One: 1215929 |
+| 502,000 | 2,000,000 | the newest for each batch, up to `a13105a` | One: 2310675 |
+| 84,208 | picked for slow links, or for a wrong hash with peers that leave | | Two: 11169087, and one that is in [leaving.md](leaving.md) |
 
-Of 100,800 more, from 528,800 on at `9e2fe9e`, two failed. Both had a wrong seal, so that no copy could come of them, and in both a peer waited where it should have ended in an error. In 551425 the peers that had
-found the bad piece stopped reading, and the rest never got far enough to find it; they now go on with their part. 602726 was left failing. Three peers are 2.4 s apart, two find the bad piece and leave five seconds later, and the
+**417589: the checker was wrong, and mending it found a real fault.** A saved piece rotted, was found out and written again, and the power went before that was synced. The disk then had the old record over the rotten
+bytes. The peer was right: after its restart it found the same rotten bytes, fetched the piece again, and read nothing twice. The checker had stopped excusing the rot at the write, so it was changed to stop at the sync, and to go on
+excusing it only if that very repair was lost.
+
+A reviewer found the new excuse too wide. With the planted bug "record before data", it failed none of 600 nights aimed at repairs. It now holds only if no sync followed the dropping of the rotten piece, and 42 of those nights fail.
+
+17 of them failed without the planted bug too, for a real fault of the store. A peer that was killed between a repair and its sync would restart and trust the unsynced bytes under the old record, and a power cut then brought the rot back.
+A restart now syncs the data before it calls anything saved.
+
+**551425 and 602726: a peer waited where it should have ended in an error.** Both had a wrong seal, so that no copy could come of them. In 551425 the peers that had
+found the bad piece stopped reading, and the rest never got far enough to find it. They now go on with their part. 602726 was left failing at the time. Three peers are 2.4 s apart; two find the bad piece and leave five seconds later, when the
 third has not finished connecting to them. It waits and says why, with no output.
 
-Of a third 100,800, from 700,000 on, two failed, again with a wrong seal: a peer at its `--max-reads` could not afford to check a doubt, and waited without saying so. It now says so.
+**The two at `--max-reads`** had a wrong seal too. A peer at its ceiling could not afford to check a neighbour's doubt, and waited without saying so. It now says so.
 
-Of a fourth 100,800, from 900,000 on at `d65fbf0`, one failed, and was left too: 968474 is 602726 again, with a wrong checksum and regions 3.2 s apart. Staying until the neighbours have come to the same verdict, rather than for five
+**968474** is 602726 again, with a wrong checksum and regions 3.2 s apart, and was left too. Staying until the neighbours have come to the same verdict, rather than for five
 seconds, later mended both ([leaving.md](leaving.md)).
 
-Of a fifth 100,800, from 1,128,800 on at `a381487`, one failed, and on a sound job: 1215929. With delays of seconds, each call on a stranger was hung up before the first piece could come. A call now lasts longer the longer it took to connect.
-Every 100,000 nights have so far found one or two such things, so the next will too.
+**1215929: a sound job did not finish.** With delays of seconds, each link made outside the rings was closed before the first piece could come. Such a link now lasts longer the longer it took to connect.
 
-Of 502,000 from 2,000,000 on, run in batches on the newest commit, up to `a13105a`, one failed, on a sound job. In 2310675 a disk gave a piece back for a neighbour, rotted, and
-failed the checksum. The read-back that should have found the rot took that first answer for its own, so the checksum was blamed. A piece doubted during its read-back is now read again.
+**2310675: a sound checksum was blamed.** A piece was being read back from disk for a neighbour, and then rotted, so the checksum failed. The check of the disk that should have found the rot took
+the earlier read's answer for its own. A piece that is doubted while it is being read back is now read again.
 
-Picking seeds for slow links, or for a wrong hash with peers that leave, found two more in 84,208. One is in [leaving.md](leaving.md). In 11169087 a peer was killed with
-claims unsent, came back, and blamed the checksum at a depth that did not call for them; deeper peers waited for ever, with no reader to spare. Such a peer now signs whatever has no quorum.
+**11169087: peers waited for ever for a claim.** A peer was killed with claims unsent. It came back, and blamed the checksum at a depth that did not call for them. Peers that had gone deeper still needed those claims,
+and had no reader to spare. Such a peer now signs for whatever has no quorum.

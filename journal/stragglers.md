@@ -16,14 +16,17 @@ and their own requests and acknowledgements waited behind it.
 
 Fewer peers means a larger share to send through the thin link, so the rows with small fleets are the harder ones.
 
-**Wrong guesses.** A link made while the queue is full takes the queue for its round trip, and reports none, so the least over all links never rose. The test
-"receives twice what it sends" failed because the queue itself choked the download; one peer needed 23 s to notice. Cutting by half took five seconds to drain anything. And neighbours
-dropped a thin peer as useless, which took away half of its sources.
+**Wrong guesses.**
+- That every link would report the queue. A link made while the queue is full takes it for its round trip, and reports none, so the least report never rose.
+- That a thin peer could tell by receiving twice what it sends. The queue itself choked the download, and one peer needed 23 s to notice.
+- That serving at half the rate would do. It took five seconds to drain anything.
+- We had also not seen that neighbours would drop a thin peer as useless, which took away half of its sources.
 
 ## Stragglers
 **The problem.** Uplinks are full all night, so a peer that falls behind stays behind. On `quiet` with 80 peers the median took 1.08 and the worst 1.13 to 1.19.
 
 A flow's part of a busy uplink is in proportion to what it keeps queued there. So a peer that trails its neighbours by a second doubles that.
+"Scaling" is the range of that factor, from a leader's to a straggler's.
 
 | Rings | Queued per link | Scaling | Median | Worst |
 |---|---|---|---|---|
@@ -37,12 +40,15 @@ A flow's part of a busy uplink is in proportion to what it keeps queued there. S
 | 4 | 20 KB | 1 to 2 | 1.08 | 1.09 |
 | 5 | 16 KB | 1 to 2 | 1.07 | 1.09 |
 
-Scaling gives up a point or two at the median for seven at the worst, and the job ends with the worst. Making leaders *shrink* their windows looked fair and
+Scaling costs the median peer one or two hundredths of the floor, and gains the worst peer seven; and the job ends with the worst. Making leaders *shrink* their windows looked fair and
 was the mistake: below two pieces a link idles for a round trip after each. And the windows together must fit the link's queue, 200 KB here.
 
 ## A choke that outlasted its cause
-`liars-declared` with 200 peers on 8 cores missed in 11 runs of 18, and in five the worst peer took 1.68 to 1.84 where the median took far less. A burst of vault reads on a busy machine had looked like
-a thin downlink, and those peers then asked each link for one piece at a time, for a whole minute. The choke now ends when the queue does. In 16 more runs the worst peer was never more than 8% behind the median; 5 missed,
-all with the processors 84% busy or more. Half of those runs also overlapped fewer vault reads (1.25 times the latency, not 2): worst 1.10 to 1.47 against 1.14 to 1.43. That is no real difference, and we kept the gentler one.
+A peer that thought its downlink too thin would *choke*: it asked each link for only one piece at a time, for a whole minute. On a busy machine a burst of reads from the vault looked the same.
+So `liars-declared` with 200 peers on 8 cores missed in 11 runs of 18, and in five the worst peer took 1.68 to 1.84 where the median took far less.
 
-At half those rates it came back, in 2 runs of 2, for four peers: one piece on each link was already a second's worth, so the queue never looked gone. A peer now chokes only if its own windows could be the cause.
+The choke now ends when the queue does. In 16 more runs the worst peer was never more than 8% behind the median. 5 of them missed, all with the processors 84% busy or more.
+Half of those runs also had fewer reads from the vault under way at once, enough to cover 1.25 times its latency and not 2. Their worst peers took 1.10 to 1.47, against 1.14 to 1.43. That is no real difference, and we kept the gentler one.
+
+With all rates halved the fault came back, in 2 runs of 2, for four peers. One piece on each link was then already a second's worth, so the queue never seemed to end. A peer now chokes only if its own windows could be the cause.
+[thin-downlinks.md](thin-downlinks.md) has what later replaced the choke.

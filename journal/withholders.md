@@ -5,7 +5,10 @@ On 184 real machines with 69 mixed liars and a checksum, the honest peers had 91
 stopped at 85 s. A liar that signs and gossips but delivers nothing was found only by a stall, when everything else had arrived.
 
 ## Options
-Simulator, 18 liars of 48, a floor of 40 s, two seeds. Seconds and worst shares.
+To find one earlier, a peer counts how many of each first reader's pieces it has seen, and suspects those with far too few. We tried two standards for "too few": the count of the reader at the
+upper quartile, and how much the peer holds itself.
+
+The runs are the simulator's, with 18 liars of 48, a floor of 40 s and two seeds. Each cell has the seconds until the last was done, and then the worst peer's shares.
 
 | Night | After a stall only | Early, against the upper quartile of readers | Early, against what the peer holds itself |
 |---|---|---|---|
@@ -17,9 +20,9 @@ Simulator, 18 liars of 48, a floor of 40 s, two seeds. Seconds and worst shares.
 | checksum, `withhold` | 77, 80; 1.45 | 61, 60; 1.43 | 70, 70; 1.54 |
 | checksum, `mixed` | 68, 55; 2.43 | 66, 52; 2.41 | 66, 53; 2.41 |
 
-The second column is in, but under a checksum only once a forgery has been proved. Both early tests suspected honest peers on a quiet checksum night,
-which must cost n/k and no more. We guessed that the upper quartile was to blame, being the peer's own region, and tried the third column. It still
-suspected them, and acted too late to gain much. We did not find why. Neither loser was committed.
+We kept the upper quartile, but under a checksum use it only once a forgery has been proved. Both early tests suspected honest peers on a quiet checksum night,
+which must cost n/k and no more. We guessed that the upper quartile was to blame, since those readers are in the peer's own region, and so tried the other standard. It still
+suspected them, and acted too late to gain much. We did not find why. Neither of the versions that lost was committed.
 
 So a checksum night whose liars only withhold is as slow as before, and the rounds after a mismatch are untouched. The real run was not repeated.
 
