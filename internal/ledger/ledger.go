@@ -24,6 +24,8 @@ type Ledger struct {
 	tallies  [][]Tally // by piece. A signer is in at most one tally of a piece.
 	batches  map[wire.NoteID]*batch
 	signers  []signer
+	leaders  []leader   // by piece
+	guilty   bitset.Set // the signers with evidence, packed, since every walk of an order asks
 	convicts int
 	marked   []bool // scratch for Settled; all false between calls
 }
@@ -36,7 +38,35 @@ type Tally struct {
 	// that lacks only the Claims of whoever is to be convicted.
 	Refutation *wire.Evidence
 
-	recheck int // no quorum is possible until signers and convicts add up to this
+	recheck int        // no quorum is possible until signers and convicts add up to this
+	crowd   bitset.Set // Signers again, once they are too many to search
+}
+
+// SignedBy reports whether a peer is among the signers.
+func (t *Tally) SignedBy(peer int) bool {
+	if t.crowd != nil {
+		return t.crowd.Has(peer)
+	}
+	return slices.Contains(t.Signers, uint16(peer))
+}
+
+func (t *Tally) add(peer, peers int) {
+	t.Signers = append(t.Signers, uint16(peer))
+	if t.crowd != nil {
+		t.crowd.Add(peer)
+	} else if len(t.Signers) >= max(peers/32, 16) {
+		t.crowd = bitset.New(peers)
+		for _, signer := range t.Signers {
+			t.crowd.Add(int(signer))
+		}
+	}
+}
+
+// A leader is the root with the most signers of its piece, or the oldest of those.
+// The first root will not do: liars sign junk faster than anyone can read.
+type leader struct {
+	tally  int32
+	hidden bool // an older root begins the same way, so Expand would not find this one
 }
 
 type signer struct {
@@ -64,6 +94,8 @@ func New(j *job.Job, o *order.Order) *Ledger {
 		tallies: make([][]Tally, j.Layout.Pieces()),
 		batches: map[wire.NoteID]*batch{},
 		signers: make([]signer, j.Peers),
+		leaders: make([]leader, j.Layout.Pieces()),
+		guilty:  bitset.New(j.Peers),
 		marked:  make([]bool, j.Peers),
 	}
 }
@@ -80,13 +112,18 @@ func (l *Ledger) Tally(piece int, root dataset.Hash) *Tally {
 }
 
 func (l *Ledger) find(piece int, root dataset.Hash) int {
-	return slices.IndexFunc(l.tallies[piece], func(t Tally) bool { return t.Root == root })
+	for i := range l.tallies[piece] {
+		if l.tallies[piece][i].Root == root {
+			return i
+		}
+	}
+	return -1
 }
 
 // ClaimBy returns the tally that a peer signed for a piece, or nil.
 func (l *Ledger) ClaimBy(piece, peer int) *Tally {
 	for i := range l.tallies[piece] {
-		if t := &l.tallies[piece][i]; slices.Contains(t.Signers, uint16(peer)) {
+		if t := &l.tallies[piece][i]; t.SignedBy(peer) {
 			return t
 		}
 	}
@@ -162,8 +199,9 @@ func (l *Ledger) Add(c *wire.Claims) bool {
 			i = len(l.tallies[claim.Piece])
 			l.tallies[claim.Piece] = append(l.tallies[claim.Piece], Tally{Root: claim.Root})
 		}
-		if t := &l.tallies[claim.Piece][i]; !slices.Contains(t.Signers, uint16(c.Signer)) {
-			t.Signers = append(t.Signers, uint16(c.Signer))
+		if t := &l.tallies[claim.Piece][i]; !t.SignedBy(c.Signer) {
+			t.add(c.Signer, l.job.Peers)
+			l.challenge(claim.Piece, i)
 		}
 		b.entries[n] = entry{int32(claim.Piece), int32(i)}
 	}
@@ -192,27 +230,23 @@ func (l *Ledger) Batch(id wire.NoteID, known func(piece int) bool) *wire.Claims 
 func (l *Ledger) LeadingRoots(id wire.NoteID, pieces bitset.Set) {
 	if b := l.batches[id]; b != nil {
 		for _, e := range b.entries {
-			if !pieces.Has(int(e.piece)) && l.leads(e) { // most are there already, and leads is dear
+			if l.leads(e) {
 				pieces.Add(int(e.piece))
 			}
 		}
 	}
 }
 
-// leads reports whether a root has the most signers of its piece, or is the oldest
-// of those that do, and Expand would find it. The first root will not do: liars
-// sign junk faster than anyone can read.
-func (l *Ledger) leads(e entry) bool {
-	tallies := l.tallies[e.piece]
-	own := &tallies[e.tally]
-	for i := range tallies {
-		t, older := &tallies[i], i < int(e.tally)
-		if len(t.Signers) > len(own.Signers) ||
-			older && (len(t.Signers) == len(own.Signers) || bytes.HasPrefix(t.Root[:], own.Root[:wire.ShortRoot])) {
-			return false
-		}
+// leads reports whether a root is its piece's leader, and Expand would find it.
+func (l *Ledger) leads(e entry) bool { return l.leaders[e.piece] == leader{tally: e.tally} }
+
+// challenge makes a tally that has gained a signer the leader, if it now is.
+func (l *Ledger) challenge(piece, i int) {
+	tallies, old := l.tallies[piece], int(l.leaders[piece].tally)
+	if lead := len(tallies[i].Signers) - len(tallies[old].Signers); lead > 0 || lead == 0 && i < old {
+		alike := func(t Tally) bool { return bytes.HasPrefix(t.Root[:], tallies[i].Root[:wire.ShortRoot]) }
+		l.leaders[piece] = leader{int32(i), slices.ContainsFunc(tallies[:i], alike)}
 	}
-	return true
 }
 
 // BatchOn returns the batch in which a peer claimed a piece. It must have.
@@ -232,6 +266,7 @@ func (l *Ledger) Convict(e *wire.Evidence) bool {
 		return false
 	}
 	s.evidence = e
+	l.guilty.Add(Accused(e))
 	l.convicts++
 	return true
 }
@@ -240,7 +275,7 @@ func (l *Ledger) Convict(e *wire.Evidence) bool {
 func (l *Ledger) Evidence(peer int) *wire.Evidence { return l.signers[peer].evidence }
 
 // Convicted reports whether a peer is a proven liar.
-func (l *Ledger) Convicted(peer int) bool { return l.signers[peer].evidence != nil }
+func (l *Ledger) Convicted(peer int) bool { return l.guilty.Has(peer) }
 
 // Convicts is the number of proven liars.
 func (l *Ledger) Convicts() int { return l.convicts }

@@ -32,8 +32,8 @@ type Order struct {
 	draws [][]draw   // per stripe, as many as any walk has needed
 	spare [][]uint64 // cleared sets of peers, left by finished walks
 
-	heads map[int][]uint16 // by piece, as far as a long walk has gone
-	kept  int              // the readers in all of them
+	heads [][]uint16 // by piece, as far as a long walk has gone
+	kept  int        // the readers in all of them
 }
 
 // A quorum's prefix is walked again for many of its claims, so it is worth
@@ -48,7 +48,7 @@ func New(seed dataset.Hash, peers int) *Order {
 	if peers < 1 || peers > math.MaxUint16 {
 		panic("order: no fleet has that many peers")
 	}
-	return &Order{seed: seed, peers: peers, deck: newDeck(seed, peers), heads: map[int][]uint16{}}
+	return &Order{seed: seed, peers: peers, deck: newDeck(seed, peers)}
 }
 
 // Readers yields (rank, peer) for every peer, from the piece's first reader to
@@ -56,7 +56,7 @@ func New(seed dataset.Hash, peers int) *Order {
 // to the very end takes about peers × ln(peers) draws.
 func (o *Order) Readers(piece int) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
-		head := o.heads[piece]
+		head := o.head(piece)
 		for rank, peer := range head {
 			if !yield(rank, int(peer)) {
 				return
@@ -76,9 +76,16 @@ func (o *Order) First(piece int) (first int) {
 	return first
 }
 
+func (o *Order) head(piece int) []uint16 {
+	if piece < len(o.heads) {
+		return o.heads[piece]
+	}
+	return nil
+}
+
 // keep stores the first n readers of a piece, if there is room.
 func (o *Order) keep(piece, n int) {
-	more := n - len(o.heads[piece])
+	more := n - len(o.head(piece))
 	if more <= 0 || o.kept+more > maxKept {
 		return
 	}
@@ -87,6 +94,9 @@ func (o *Order) keep(piece, n int) {
 		head = append(head, uint16(peer))
 		return len(head) < n
 	})
+	if missing := piece + 1 - len(o.heads); missing > 0 {
+		o.heads = append(o.heads, make([][]uint16, missing)...)
+	}
 	o.heads[piece], o.kept = head, o.kept+more
 }
 

@@ -196,7 +196,7 @@ func (p *Peer) pursue(i int) {
 	// A neighbour that has finished can open the true root. It may be lying, as may
 	// a signer next door, so over a provisional piece neither holds up the tries.
 	sure := p.pieces.sure.Has(i)
-	l := p.idleLink(func(l *link) bool { return slices.Contains(t.Signers, uint16(l.peer)) || !sure && l.finished })
+	l := p.idleLink(func(l *link) bool { return t.SignedBy(l.peer) || !sure && l.finished })
 	if (l == nil || !sure) && p.now >= d.next {
 		// Where bytes travel before they are settled, the neighbours may hold the other version.
 		provisional := !p.onlySettled(i) && p.files.unverified > 0

@@ -9,6 +9,7 @@ package quorum
 // correctly rounded operations, and its float64 conversions forbid fused ones.
 type Table struct {
 	liars int
+	quiet int
 	need  []int // by prefix length, from 0; non-decreasing, at most liars+1
 }
 
@@ -30,7 +31,11 @@ func NewTable(peers, liars, pieces int, risk float64) *Table {
 	for usual < peers && usual*(peers-liars) < draft[usual]*peers {
 		usual++
 	}
-	return &Table{liars: liars, need: thresholds(peers, liars, budget, min(peers, int(lookAhead*float64(usual))))}
+	t := &Table{liars: liars, quiet: 1, need: thresholds(peers, liars, budget, min(peers, int(lookAhead*float64(usual))))}
+	for t.quiet < peers && t.quiet < t.need[t.quiet] {
+		t.quiet++
+	}
+	return t
 }
 
 // thresholds follows the exact distribution of the liars in a growing prefix,
@@ -76,10 +81,4 @@ func thresholds(peers, liars int, budget float64, horizon int) []int {
 func (t *Table) Need(c int) int { return t.need[c] }
 
 // Quiet is the number of readers that settle a piece when all of them answer.
-func (t *Table) Quiet() int {
-	c := 1
-	for c < len(t.need)-1 && c < t.need[c] {
-		c++
-	}
-	return c
-}
+func (t *Table) Quiet() int { return t.quiet }
