@@ -3,6 +3,7 @@ package hostile
 import (
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/ledger"
 	"mete/internal/wire"
 )
@@ -58,7 +59,7 @@ func feignParting(l *liar) {
 	l.every(time.Second, func() {
 		if !signed {
 			signed = true
-			l.publish(ledger.NoteAbout(ledger.DoneNote, l.cfg.Self), l.notary.SignDone(), everyone)
+			l.publish(ledger.NoteAbout(ledger.DoneNote, l.cfg.Self), l.notary.SignDone(dataset.Hash{}), everyone)
 		}
 	})
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // Version changes whenever peers of two builds could misread each other.
-const Version = "mete/3"
+const Version = "mete/4"
 
 // OfAnotherVersion reports whether a job's String came from a build that this one
 // could misread. The job's name does not always show that.

@@ -123,14 +123,14 @@ func (n *Notary) validTestimony(t wire.Testimony) bool {
 	return t.Chunk < n.Job.Layout.Chunks() && n.signed(t.Witness, n.testimonyDigest(t), t.Signature)
 }
 
-// SignDone signs that this peer needs nothing more.
-func (n *Notary) SignDone() *wire.Done {
-	return &wire.Done{Peer: n.Self, Signature: n.sign(n.digest('d', n.Self, nil))}
+// SignDone signs that this peer needs nothing more, and what it found the data to be.
+func (n *Notary) SignDone(contents dataset.Hash) *wire.Done {
+	return &wire.Done{Peer: n.Self, Contents: contents, Signature: n.sign(n.digest('d', n.Self, contents[:]))}
 }
 
 // ValidDone reports whether d is signed.
 func (n *Notary) ValidDone(d *wire.Done) bool {
-	return n.signed(d.Peer, n.digest('d', d.Peer, nil), d.Signature)
+	return n.signed(d.Peer, n.digest('d', d.Peer, d.Contents[:]), d.Signature)
 }
 
 // Accused returns the peer that e is against, or -1 if it names nobody.

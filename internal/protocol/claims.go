@@ -46,7 +46,7 @@ func (p *Peer) initSigner() {
 // wantsClaim reports whether a claim by this peer would still help a piece along.
 func (p *Peer) wantsClaim(i int) bool {
 	s := &p.signer
-	return p.job.Rule.Signed() && (!s.enough.Has(i) || s.shaky.Has(i)) && !s.mine.Has(i)
+	return p.job.Rule.Signed() && (!s.enough.Has(i) || s.shaky.Has(i)) && !s.mine.Has(i) && !p.awaitsCopy(i)
 }
 
 // claim queues a claim on a piece whose true root is known.

@@ -92,6 +92,9 @@ func (p *Peer) scaled(window, least int) int {
 // noteRoom is how many notes a link may be asked for at once. A queue may be made of offers, which
 // no window holds back, so the few links that bring a history keep enough to get on with it.
 func (p *Peer) noteRoom(l *link) int {
+	if p.endorsed() && !p.complete && !p.desperate() {
+		return 0 // it needs no claim itself, so the pieces go first
+	}
 	if l.notes.recapAsked {
 		return p.scaled(l.notes.window, noteWindow/8)
 	}

@@ -16,26 +16,26 @@ func (p *Peer) onDone(l *link, m *wire.Done) bool {
 	if m.Peer >= p.job.Peers {
 		return false
 	}
-	if _, ok := p.answered(l, ledger.NoteAbout(ledger.DoneNote, m.Peer)); !ok {
+	if _, ok := p.answered(l, ledger.NoteAbout(ledger.DoneNote, m.Peer)); !ok && l.endorsing.tried == 0 {
 		return true
 	}
 	defer p.askMoreNotes(l)
+	if p.notes.done[m.Peer] != nil {
+		return true
+	}
 	if !p.notary.ValidDone(m) {
 		return false
 	}
-	if p.admitDone(m) {
-		p.emit(Record{wire.Encode(nil, m)})
-	}
+	p.admitDone(m)
+	p.emit(Record{wire.Encode(nil, m)})
 	return true
 }
 
-func (p *Peer) admitDone(d *wire.Done) bool {
-	if p.notes.done[d.Peer] != nil {
-		return false
+func (p *Peer) admitDone(d *wire.Done) {
+	if p.notes.done[d.Peer] == nil {
+		p.notes.done[d.Peer] = d
+		p.notes.doneLog = append(p.notes.doneLog, ledger.NoteAbout(ledger.DoneNote, d.Peer))
 	}
-	p.notes.done[d.Peer] = d
-	p.notes.doneLog = append(p.notes.doneLog, ledger.NoteAbout(ledger.DoneNote, d.Peer))
-	return true
 }
 
 // sharesFarewells reports whether to offer farewells on a link. They matter only
@@ -53,7 +53,7 @@ func (p *Peer) farewell() {
 	}
 	if len(p.mesh.rings) > 0 {
 		if n.done[p.self] == nil && p.now-n.concludedAt >= farewellDelay {
-			done := p.notary.SignDone()
+			done := p.notary.SignDone(p.contents())
 			p.admitDone(done)
 			p.emit(Record{wire.Encode(nil, done)})
 		}

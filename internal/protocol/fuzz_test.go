@@ -129,7 +129,7 @@ func (s *script) move() {
 	case 11:
 		s.give(l, i, s.version(i))
 	case 12:
-		done := s.as(peer).SignDone()
+		done := s.as(peer).SignDone(dataset.Hash{})
 		done.Peer = s.below(fuzzPeers)
 		note(ledger.NoteAbout(ledger.DoneNote, done.Peer), done)
 	case 13:
@@ -216,7 +216,7 @@ func FuzzRecords(f *testing.F) {
 	claim := func(root dataset.Hash) *wire.Claims { return r.as(1).SignClaims([]wire.Claim{{Piece: 3, Root: root}}) }
 	one, other := claim(dataset.Hash{1}), claim(dataset.Hash{2})
 	f.Add(wire.Encode(nil, one), wire.Encode(nil, other), r.piece(0))
-	f.Add(wire.Encode(nil, &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{*one, *other}}), wire.Encode(nil, r.as(2).SignDone()), r.forgery(0))
+	f.Add(wire.Encode(nil, &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{*one, *other}}), wire.Encode(nil, r.as(2).SignDone(dataset.Hash{})), r.forgery(0))
 	f.Fuzz(func(t *testing.T, first, second, piece []byte) {
 		peer := newRig(t, job.Quorum, fuzzPeers, fuzzPieces, func(c *Config) {
 			c.Records, c.Pieces = [][]byte{first, second}, []Held{{Index: 0, Root: c.Job.Root(0, r.piece(0)), Settled: true}}

@@ -56,6 +56,7 @@ type link struct {
 	offers      offers
 	flow        flow
 	notes       noteFlow
+	endorsing   endorsing
 
 	opening *wire.Open // asked of it
 	opened  time.Duration

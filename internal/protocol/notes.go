@@ -76,7 +76,7 @@ func (p *Peer) recoverNotes(records [][]byte) {
 				p.convict(m, false)
 			}
 		case *wire.Done:
-			if m.Peer < p.job.Peers {
+			if p.notary.ValidDone(m) {
 				p.admitDone(m)
 			}
 		case *wire.Doubt:

@@ -9,6 +9,7 @@
 //	claims.go    signing for it, and what the others' claims make of it
 //	depth.go     whether those are enough, where a checksum will settle it
 //	notes.go     passing claims and evidence around
+//	endorse.go   or doing without them, when enough peers have finished
 //	dispute.go   when two roots are claimed for it (check.go asks the vault, convict.go acts)
 //	samples.go   when it holds one of the chunks that this peer checks in secret
 //	doubt.go     when it does not match the seal
@@ -79,6 +80,8 @@ type Peer struct {
 	signer   signer
 	disputes disputes
 	doubts   doubts
+
+	endorsement endorsement
 }
 
 // New returns a peer that starts work at its first Tick.
@@ -200,6 +203,7 @@ func (p *Peer) tick() {
 	p.sign()
 	p.runChecks()
 	p.farewell()
+	p.seekEndorsement()
 	p.gossip()
 	for _, l := range p.mesh.links {
 		if l.greeted {
@@ -251,6 +255,12 @@ func (p *Peer) receive(l *link, e Received) {
 		ok = p.onEvidence(l, m)
 	case *wire.Done:
 		ok = p.onDone(l, m)
+	case *wire.WantFarewells:
+		p.onWantFarewells(l)
+	case *wire.WantRoots:
+		ok = p.onWantRoots(l, m.Page)
+	case *wire.Roots:
+		ok = p.onRoots(l, m)
 	case *wire.Open:
 		ok = p.onOpen(l, m)
 	case *wire.Opening:

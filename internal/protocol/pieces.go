@@ -179,6 +179,9 @@ func (p *Peer) hold(i int) {
 	s.heldCount++
 	s.heldBytes += int64(at.Size)
 	p.review(i)
+	if p.endorsement.known && p.wantsClaim(i) {
+		p.reader.stale = true
+	}
 	if s.held.Has(i) {
 		p.announce(i)
 		if p.hints.suspects > 0 {

@@ -57,8 +57,8 @@ func (p *Peer) ages() []byte {
 // pulse sends a Pulse, with or without ages, and any offers that were waiting.
 func (p *Peer) pulse(l *link, ages []byte) {
 	l.pulsed = p.now
-	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Parting: p.notes.allDoneAt != never,
-		Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Ages: ages}
+	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Endorsed: p.endorsed(),
+		Parting: p.notes.allDoneAt != never, Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}
@@ -73,7 +73,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 	}
 	p.timePulse(l, m)
 	l.finished, l.thin, l.ample, l.flow.lead = m.Finished, m.Thin, m.Ample, m.Held-p.pieces.heldCount
-	p.mesh.contacts[l.peer].parting = m.Parting
+	p.mesh.contacts[l.peer].parting, l.endorsing.offered = m.Parting, m.Endorsed
 	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
 		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it
 	}

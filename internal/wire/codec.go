@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"reflect"
 	"slices"
 
@@ -29,7 +30,7 @@ const (
 var kinds = []Message{
 	(*Hello)(nil), (*Pulse)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
 	(*Doubt)(nil), (*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Done)(nil), (*Open)(nil), (*Opening)(nil),
-	(*Recap)(nil),
+	(*Recap)(nil), (*WantFarewells)(nil), (*WantRoots)(nil), (*Roots)(nil),
 }
 
 func kindOf(m Message) byte {
@@ -184,6 +185,7 @@ func (m *Pulse) code(c *coder) {
 	c.signed(&m.LeastGap)
 	c.index(&m.Held)
 	c.flag(&m.Finished)
+	c.flag(&m.Endorsed)
 	c.flag(&m.Parting)
 	c.flag(&m.Thin)
 	c.flag(&m.Ample)
@@ -278,7 +280,17 @@ func (m *Evidence) code(c *coder) {
 
 func (m *Done) code(c *coder) {
 	c.index(&m.Peer)
+	c.fixed(m.Contents[:])
 	c.fixed(m.Signature[:])
+}
+
+func (m *WantFarewells) code(*coder) {}
+func (m *WantRoots) code(c *coder)   { c.index(&m.Page) }
+
+func (m *Roots) code(c *coder) {
+	c.index(&m.Page)
+	c.hashes(&m.Roots, MaxLeaves)
+	c.hashes(&m.Proof, bits.Len(maxIndex))
 }
 
 func (m *Open) code(c *coder) {

@@ -14,13 +14,14 @@ func examples() []Message {
 	claims := Claims{ID: NoteID{0, 9}, Signer: 300, Claims: []Claim{{Piece: 1, Root: hash}, {Piece: 500, Root: dataset.Hash{7, 7}, Short: true}}, Signature: Signature{5}}
 	word := Testimony{Witness: 2, Chunk: 1 << 40, Leaf: hash, Signature: Signature{6}}
 	return []Message{
-		&Hello{Job: hash, About: "a job"}, &Pulse{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
+		&Hello{Job: hash, About: "a job"}, &Pulse{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Endorsed: true, Ages: []byte{0, 255}},
 		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Recap{}, &Want{Pieces: []int{9, 0, 9}},
 		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Doubt{Piece: 2},
 		&Offer{IDs: []NoteID{{1}, {2}}}, &WantNotes{Full: true, Brief: true, IDs: []NoteID{{3}}}, &claims,
 		&Evidence{Offence: Forgery, Claims: []Claims{claims}, Leaf: hash, Proof: []dataset.Hash{hash}, Truth: word},
 		&Evidence{Offence: Equivocation, Claims: []Claims{claims, claims}}, &Evidence{Offence: Perjury, Lie: word, Truth: word},
-		&Done{Peer: 8, Signature: Signature{1}}, &Open{Piece: 1, Root: hash}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}},
+		&Done{Peer: 8, Contents: hash, Signature: Signature{1}}, &WantFarewells{}, &WantRoots{Page: 2}, &Roots{Page: 2, Roots: []dataset.Hash{hash}, Proof: []dataset.Hash{hash}},
+		&Open{Piece: 1, Root: hash}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}},
 	}
 }
 

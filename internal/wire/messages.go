@@ -27,6 +27,7 @@ type Pulse struct {
 	Gap, LeastGap int64
 	Held          int // pieces
 	Finished      bool
+	Endorsed      bool   // the sender would answer a WantFarewells or a WantRoots
 	Parting       bool   // the sender has every farewell
 	Thin          bool   // the sender has little uplink: ask it only for what is fresh
 	Ample         bool   // it has uplink to spare: ask it for more than others
@@ -143,7 +144,21 @@ type Evidence struct {
 // Done is a peer's signed word that it needs nothing more.
 type Done struct {
 	Peer      int
+	Contents  dataset.Hash // endorses the list of all roots; zero if it endorses none
 	Signature Signature
+}
+
+// WantFarewells asks for the Dones that endorse the list of roots.
+type WantFarewells struct{}
+
+// WantRoots asks for a page of that list.
+type WantRoots struct{ Page int }
+
+// Roots answers a WantRoots.
+type Roots struct {
+	Page  int
+	Roots []dataset.Hash
+	Proof []dataset.Hash // the path from the page to what the Dones endorse
 }
 
 // Open asks for the leaves under a root.
