@@ -86,3 +86,53 @@ func TestAPeerOfAnotherVersionIsToldApart(t *testing.T) {
 		t.Errorf("the link is open: %t; the operator is told: %t", r.open[1], reported)
 	}
 }
+
+// madeUp is an offer of claims that nobody will hand over.
+func (r *rig) madeUp() *wire.Offer {
+	offer := &wire.Offer{}
+	for i := range 8 * noteWindow {
+		offer.IDs = append(offer.IDs, r.as(1+i%(r.job.Peers-1)).SignClaims([]wire.Claim{{Root: dataset.Hash{byte(i), byte(i >> 8)}}}).ID)
+	}
+	return offer
+}
+
+func TestMadeUpOffersDoNotShieldAShirker(t *testing.T) {
+	for _, rising := range []bool{false, true} {
+		r := newRig(t, job.Quorum, 16, 64, nil)
+		honest, liars := r.join(1), []LinkID{r.join(14), r.join(15)}
+		for _, l := range liars {
+			r.say(l, r.madeUp())
+		}
+		for round := range 4 {
+			for signer := 1; signer < 14 && (rising || round == 0); signer++ {
+				r.relay(honest, signer, wire.Claim{Piece: round, Root: r.job.Root(round, r.piece(round))})
+			}
+			r.run(r.patience(), func() {
+				for _, l := range append(liars, honest) {
+					r.allAlive(l)
+				}
+			})
+		}
+		if r.hints.shirks[15] == rising {
+			t.Errorf("the others' claims keep coming: %t; one who signs nothing is marked: %t", rising, r.hints.shirks[15])
+		}
+	}
+}
+
+func TestABusyProcessorPutsOffAStallOnlyForOffersAndNotForEver(t *testing.T) {
+	for _, offers := range []bool{false, true} {
+		r := newRig(t, job.Quorum, 16, 64, nil)
+		l, until := r.join(1), 2*r.patience()
+		if offers {
+			r.say(l, r.madeUp())
+			until = busyFor + 7*r.patience()
+		}
+		for r.now < until {
+			r.now += 4 * TickEvery
+			r.run(TickEvery, func() { r.allAlive(l) })
+		}
+		if least := map[bool]int{false: 1, true: longStall}[offers]; r.hints.stall < least {
+			t.Errorf("at stall %d after %v, with offers %t", r.hints.stall, r.now, offers)
+		}
+	}
+}

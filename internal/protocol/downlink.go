@@ -57,12 +57,12 @@ func (p *Peer) sharedDelay() time.Duration {
 	var room [3][32]time.Duration
 	ins, trips, chosen, late := room[0][:0], room[1][:0], room[2][:0], false
 	for _, l := range p.mesh.links {
-		late = late || max(l.gap-l.leastGap, l.echo) > longQueue/2
+		late = late || max(l.lateness(), l.echo) > longQueue/2
 		overdue := p.now - l.heard
 		if l.briefed {
 			overdue -= 2 * pulseEvery
 		}
-		if in := max(l.gap-l.leastGap, overdue); l.echo > 0 || in > longQueue {
+		if in := max(l.lateness(), overdue); l.echo > 0 || in > longQueue {
 			ins, trips = append(ins, in), append(trips, max(l.echo, in))
 			if l.dialed {
 				chosen = append(chosen, max(l.echo, in))
@@ -92,8 +92,8 @@ func (p *Peer) scaled(window, least int) int {
 // noteRoom is how many notes a link may be asked for at once. A queue may be made of offers, which
 // no window holds back, so the few links that bring a history keep enough to get on with it.
 func (p *Peer) noteRoom(l *link) int {
-	if p.endorsed() && !p.complete && !p.desperate() {
-		return 0 // it needs no claim itself, so the pieces go first
+	if p.sparesNotes() {
+		return 0
 	}
 	if l.notes.recapAsked {
 		return p.scaled(l.notes.window, noteWindow/8)
@@ -152,11 +152,5 @@ func (p *Peer) shed() {
 
 // full reports whether to turn a caller away, since a new link's first words alone may take seconds to come.
 func (p *Peer) full() bool {
-	inbound := 0
-	for _, l := range p.mesh.links {
-		if !l.dialed {
-			inbound++
-		}
-	}
-	return p.downlink.crowded() && inbound >= fewInbound
+	return p.downlink.crowded() && p.inbound() >= fewInbound
 }

@@ -36,7 +36,7 @@ type endorsing struct {
 
 const (
 	rootsPerPage = 512
-	pagesAtOnce  = 4
+	pagesAtOnce  = 8
 )
 
 func (p *Peer) pageCount() int { return (p.pieces.count + rootsPerPage - 1) / rootsPerPage }
@@ -64,6 +64,9 @@ func (p *Peer) endorsed() bool {
 	return p.endorsement.known && p.pieces.sureCount == p.pieces.count
 }
 
+// sparesNotes reports whether notes should wait for the roots and the pieces, since this peer needs none itself.
+func (p *Peer) sparesNotes() bool { return p.endorsement.known && !p.complete && !p.desperate() }
+
 // awaitsCopy reports whether a piece is better fetched than read for the sake of a claim. The claim
 // is still owed once the piece is held: liars can endorse to one peer what they deny to another.
 func (p *Peer) awaitsCopy(i int) bool {
@@ -78,12 +81,14 @@ func (p *Peer) seekEndorsement() {
 	}
 	if heard := len(p.notes.doneLog) + p.ledger.Convicts(); !e.known && heard > e.weighed {
 		e.weighed = heard
-		e.contents, e.known = p.ledger.Endorsed(p.notes.done)
+		if e.contents, e.known = p.ledger.Endorsed(p.notes.done); e.known && !p.complete {
+			p.hints.stalled = 0 // more readers are not what it lacks
+		}
 	}
 	if p.pieces.sureCount == p.pieces.count {
 		return
 	}
-	if e.source == nil || e.source.closed || p.now-e.moved > p.allowing(noteTimeout) {
+	if e.source == nil || e.source.closed || p.now-e.moved > p.allowing(stuckAfter) {
 		if e.source, e.pages = p.nextEndorser(), nil; e.source == nil {
 			return
 		}
@@ -108,7 +113,7 @@ func (p *Peer) nextEndorser() (next *link) {
 
 func (p *Peer) askRoots() {
 	e := &p.endorsement
-	for page := 0; e.known && page < p.pageCount() && len(e.pages) < pagesAtOnce; page++ {
+	for page := 0; e.known && page < p.pageCount() && len(e.pages) < p.scaled(pagesAtOnce, 2); page++ {
 		if from, to := p.pageRange(page); p.pieces.sure.Count(from, to) < to-from && !slices.Contains(e.pages, page) {
 			e.pages = append(e.pages, page)
 			p.send(e.source, &wire.WantRoots{Page: page})

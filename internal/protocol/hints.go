@@ -22,7 +22,8 @@ type hints struct {
 	sightings  sightings
 	signed     []int         // each peer's claims at the last check for shirkers
 	typical    int           // and their median
-	shirkCheck time.Duration // when that check was
+	shirkCheck time.Duration // when that check was, or was last put off
+	latest     int           // the median then
 
 	suspects int
 	cutOff   bool // so many look dead that this peer is likelier the one cut off
@@ -34,6 +35,7 @@ type hints struct {
 	starved  time.Duration // how long the neighbours have had too little to give
 	stalled  time.Duration // how long that has been so with nothing to read either
 	stall    int           // stalled, in units of patience
+	putOff   time.Duration // how long, in all, a busy processor has slowed that clock
 	updated  time.Duration
 
 	gossiped time.Duration // when a neighbour was last told who is alive
@@ -125,10 +127,10 @@ func (p *Peer) updateStall() {
 		h.starved += elapsed
 		switch {
 		case len(p.reader.active) > 0:
-		case p.now < p.downlink.hiccup && p.behindWithNotes():
-			// More readers would only sign more for a busy processor to check. Offers alone
-			// are no reason to wait, since liars can make up any number.
-			h.stalled += elapsed / 8
+		case p.now < p.downlink.hiccup && p.behindWithNotes() && h.putOff < busyFor:
+			// More readers would only sign more for a busy processor to check. Liars can make up
+			// any number of offers, so those alone are no reason to wait, and the waiting must end.
+			h.stalled, h.putOff = h.stalled+elapsed/8, h.putOff+elapsed
 		default:
 			h.stalled += elapsed * p.haste()
 		}
@@ -166,14 +168,19 @@ func (p *Peer) findShirkers() {
 		return
 	}
 	h.shirkCheck = p.now
-	if p.behindWithNotes() {
-		return // what the others have signed may be waiting to be fetched
+	signed, earlier := make([]int, p.job.Peers), h.latest
+	for peer := range signed {
+		_, signed[peer] = p.ledger.Signed(peer)
+	}
+	h.latest = slices.Sorted(slices.Values(signed))[len(signed)/2]
+	// What the others have signed may be waiting to be fetched. Liars can make up
+	// offers, but they are too few to keep the median rising.
+	if p.behindWithNotes() && (h.latest > earlier || p.wading() || p.sparesNotes()) {
+		return
 	}
 	var slow []int
-	for peer, before := range h.signed {
-		_, claims := p.ledger.Signed(peer)
-		h.shirks[peer] = claims == before && claims < (h.typical+1)/2
-		h.signed[peer] = claims
+	for peer, claims := range signed {
+		h.shirks[peer] = claims == h.signed[peer] && claims < (h.typical+1)/2
 		if !h.shirks[peer] && claims < h.typical*4/5 && p.silentFor(peer) < p.cfg.Patience && !p.ledger.Convicted(peer) {
 			slow = append(slow, peer)
 		}
@@ -183,5 +190,5 @@ func (p *Peer) findShirkers() {
 			h.shirks[peer] = true
 		}
 	}
-	h.typical = slices.Sorted(slices.Values(h.signed))[len(h.signed)/2]
+	h.signed, h.typical = signed, h.latest
 }

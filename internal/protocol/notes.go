@@ -125,7 +125,7 @@ func (p *Peer) skipHistory(l *link) {
 // askRecap keeps a few links of this peer's own choosing that offer all they
 // have. Those may be liars, so while it starves it asks the others in turn.
 func (p *Peer) askRecap() {
-	if !p.job.Rule.Signed() {
+	if !p.job.Rule.Signed() || p.sparesNotes() {
 		return
 	}
 	asked := 0

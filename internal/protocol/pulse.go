@@ -74,7 +74,7 @@ func (p *Peer) onPulse(l *link, m *wire.Pulse) bool {
 	p.timePulse(l, m)
 	l.finished, l.thin, l.ample, l.flow.lead = m.Finished, m.Thin, m.Ample, m.Held-p.pieces.heldCount
 	p.mesh.contacts[l.peer].parting, l.endorsing.offered = m.Parting, m.Endorsed
-	if l.gap-l.leastGap > bloated && p.now-l.pulsed > bloated {
+	if l.lateness() > bloated && p.now-l.pulsed > bloated {
 		p.pulse(l, nil) // the sooner it hears of its queue, the sooner it can drain it
 	}
 	p.takeGossip(l, m)
@@ -99,7 +99,7 @@ func (p *Peer) timePulse(l *link, m *wire.Pulse) {
 // takeGossip notes who was alive. It dates the news from when it was sent: were time
 // on the way not counted, word of a dead peer could circle for ever without ageing.
 func (p *Peer) takeGossip(l *link, m *wire.Pulse) {
-	sent := p.now - (l.gap - l.leastGap) - max(ageUnit, l.flow.roundTrip/2)
+	sent := p.now - l.lateness() - max(ageUnit, l.flow.roundTrip/2)
 	heard := p.hints.heard
 	if !m.Swamped {
 		heard[l.peer] = max(heard[l.peer], sent)
@@ -110,3 +110,6 @@ func (p *Peer) takeGossip(l *link, m *wire.Pulse) {
 		}
 	}
 }
+
+// lateness is how much longer the last pulse took to come than the quickest did.
+func (l *link) lateness() time.Duration { return l.gap - l.leastGap }

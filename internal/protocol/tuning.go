@@ -51,8 +51,9 @@ const (
 	ageUnit    = 100 * time.Millisecond
 	unknownAge = 255
 	pulseEvery = time.Second
-	longStall  = 8  // from here on, no guess may stand in the way of progress
-	maxStall   = 17 // 2^17 readers are more than any roster has
+	busyFor    = 2 * time.Minute // the most, in all, that a busy processor puts off a stall
+	longStall  = 8               // from here on, no guess may stand in the way of progress
+	maxStall   = 17              // 2^17 readers are more than any roster has
 )
 
 // Reading.

@@ -138,7 +138,7 @@ func (p *Peer) queues() (out, in time.Duration) {
 			if l.distance == sameZone { // a link made behind a full queue takes that for its round trip
 				out += l.flow.roundTrip - shortest
 			}
-			outs, ins = append(outs, out), append(ins, l.gap-l.leastGap)
+			outs, ins = append(outs, out), append(ins, l.lateness())
 		}
 	}
 	if len(outs) == 0 {

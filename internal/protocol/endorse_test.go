@@ -1,0 +1,169 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/ledger"
+	"mete/internal/merkle"
+	"mete/internal/wire"
+)
+
+// A list is the roots of some version of the data, as a finished peer would endorse and serve them.
+type list struct {
+	pages  [][]dataset.Hash
+	leaves []dataset.Hash
+}
+
+func (r *rig) list(data func(piece int) []byte) (l list) {
+	roots := make([]dataset.Hash, r.pieces.count)
+	for i := range roots {
+		roots[i] = r.job.Root(i, data(i))
+	}
+	l.pages = slices.Collect(slices.Chunk(roots, rootsPerPage))
+	for n, page := range l.pages {
+		l.leaves = append(l.leaves, ledger.PageLeaf(n, page))
+	}
+	return l
+}
+
+func (l list) contents() dataset.Hash { return merkle.RootOf(l.leaves) }
+
+func (l list) page(n int) *wire.Roots {
+	return &wire.Roots{Page: n, Roots: l.pages[n], Proof: merkle.Prove(l.leaves, n)}
+}
+
+// endorse plays a neighbour that has the farewells of peers 1 to endorsers, and no claim at all.
+func (r *rig) endorse(l LinkID, endorsers int, data func(piece int) []byte) func() {
+	list := r.list(data)
+	return func() {
+		r.say(l, &wire.Pulse{Clock: r.now.Microseconds(), Finished: true, Endorsed: true, Ages: make([]byte, r.job.Peers)})
+		for _, m := range r.heard(l) {
+			switch m := m.(type) {
+			case *wire.WantFarewells:
+				for peer := range endorsers {
+					r.say(l, r.as(1+peer).SignDone(list.contents()))
+				}
+			case *wire.WantRoots:
+				r.say(l, list.page(m.Page))
+			case *wire.Want:
+				for _, i := range m.Pieces {
+					r.give(l, i, data(i))
+				}
+			}
+		}
+	}
+}
+
+// Six of these sixteen may lie.
+func newLatecomer(t *testing.T) *rig {
+	r := newRig(t, job.Quorum, 16, 5*rootsPerPage+7, nil)
+	r.slowVault = true
+	return r
+}
+
+func TestALatecomerFinishesOnFarewellsAlone(t *testing.T) {
+	r := newLatecomer(t)
+	l := r.join(1)
+	r.offerAll(l)
+	r.run(5*time.Second, r.endorse(l, 7, r.piece))
+	if !r.completed || len(r.reads) > 0 {
+		t.Fatalf("completed: %t, with %d pieces read", r.completed, len(r.reads))
+	}
+
+	next := r.join(2)
+	r.say(next, &wire.WantFarewells{})
+	r.say(next, &wire.WantRoots{Page: 5})
+	farewells, pages, truth := 0, 0, r.list(r.piece)
+	for _, m := range r.heard(next) {
+		switch m := m.(type) {
+		case *wire.Done:
+			farewells++
+		case *wire.Roots:
+			if slices.Equal(m.Roots, truth.pages[5]) && slices.Equal(m.Proof, truth.page(5).Proof) {
+				pages++
+			}
+		}
+	}
+	if farewells != 7 || pages != 1 {
+		t.Errorf("it hands on %d farewells and %d true pages", farewells, pages)
+	}
+}
+
+func TestLiarsAloneEndorseNothing(t *testing.T) {
+	for name, prepare := range map[string]func(r *rig, l LinkID){
+		"all at large": func(*rig, LinkID) {},
+		"one convicted": func(r *rig, l LinkID) {
+			r.relay(l, 6, wire.Claim{Root: dataset.Hash{1}})
+			r.relay(l, 6, wire.Claim{Root: dataset.Hash{2}})
+		},
+		"an honest farewell altered": func(r *rig, l LinkID) {
+			done := r.as(7).SignDone(r.list(r.piece).contents())
+			done.Contents = r.list(r.forgery).contents()
+			other := r.join(2)
+			r.say(other, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, 7)}})
+			r.say(other, done)
+		},
+	} {
+		r := newLatecomer(t)
+		l := r.join(1)
+		prepare(r, l)
+		r.offerAll(l)
+		if r.run(5*time.Second, r.endorse(l, 6, r.forgery)); r.pieces.sureCount > 0 || len(r.notes.doneLog) != 6 {
+			t.Errorf("%s: it believes %d forged roots, and has %d farewells", name, r.pieces.sureCount, len(r.notes.doneLog))
+		}
+	}
+}
+
+func TestAPageMustBeOfTheEndorsedList(t *testing.T) {
+	for name, spoil := range map[string]func(r *rig, m *wire.Roots){
+		"forged":    func(r *rig, m *wire.Roots) { m.Roots = r.list(r.forgery).pages[m.Page] },
+		"misplaced": func(_ *rig, m *wire.Roots) { m.Page++ },
+		"too far":   func(_ *rig, m *wire.Roots) { m.Page = 6 },
+	} {
+		r := newLatecomer(t)
+		l, truth := r.join(1), r.list(r.piece)
+		r.say(l, &wire.Pulse{Endorsed: true})
+		r.run(TickEvery, nil)
+		for peer := range 7 {
+			r.say(l, r.as(1+peer).SignDone(truth.contents()))
+		}
+		r.run(TickEvery, nil)
+		r.say(l, truth.page(0))
+		page := truth.page(1)
+		spoil(r, page)
+		if r.say(l, page); r.pieces.sureCount != rootsPerPage || r.open[l] {
+			t.Errorf("%s: it believes %d roots; the link is open: %t", name, r.pieces.sureCount, r.open[l])
+		}
+	}
+}
+
+func TestANeighbourThatOnlyPromisesAnEndorsementIsPassedOver(t *testing.T) {
+	r := newLatecomer(t)
+	liar, honest := r.join(1), r.join(8)
+	r.offerAll(honest)
+	answer := r.endorse(honest, 7, r.piece)
+	r.run(10*time.Second, func() {
+		r.say(liar, &wire.Pulse{Clock: r.now.Microseconds(), Endorsed: true})
+		answer()
+	})
+	if !r.completed {
+		t.Errorf("it has %d roots", r.pieces.sureCount)
+	}
+}
+
+// Others may be shown too few farewells, and need its claims after all.
+func TestAnEndorsedPeerStillSignsInItsTurn(t *testing.T) {
+	r := newLatecomer(t)
+	l := r.join(1)
+	r.offerAll(l)
+	r.run(20*time.Second, r.endorse(l, 7, r.piece))
+	for i := range r.pieces.count {
+		if r.readerOf(i, 0) == 0 && r.ledger.ClaimBy(i, 0) == nil {
+			t.Fatalf("no claim on piece %d, which it heads", i)
+		}
+	}
+}
