@@ -48,7 +48,7 @@ every promise made so far. Each of these faults was planted, and made a test fai
   unlikely to matter. The crash test failed on it at its first run: the next process found the folder, synced nothing, and a
   power loss then took the whole state. A fresh job now syncs the entire path.
 - The receipt was first stored once. One flipped bit would have made mete disown its own output, and fetch it again or refuse it.
-  Notes are now stored twice.
+  It is now stored twice.
 
 ## Limits
 The store notices a file that is missing or has the wrong size, at Open and at Publish. Bytes that rot, or a file that is cut

@@ -42,13 +42,9 @@ func labPeerCommand() *cobra.Command {
 			ctx, cancel := context.WithCancelCause(cmd.Context())
 			defer cancel(nil)
 			err = flags.get(ctx, args[0], func(cfg *node.Config) error {
-				var indexes []int
-				for _, name := range allies {
-					at := slices.IndexFunc(cfg.Roster.Peers, func(p fleet.Peer) bool { return p.Name == name })
-					if at < 0 {
-						return usagef("--allies names %q, which is not on the roster", name)
-					}
-					indexes = append(indexes, at)
+				indexes, err := findAllies(cfg.Roster, allies)
+				if err != nil {
+					return err
 				}
 				cfg.Wrap = func(core protocol.Config, m protocol.Machine) protocol.Machine {
 					if len(behave) > 0 {
@@ -73,4 +69,16 @@ func labPeerCommand() *cobra.Command {
 	cmd.Flags().StringVar(&tapPath, "wiretap", "", "log each piece that arrives, and its sender, to this `file`")
 	flags.register(cmd.Flags())
 	return cmd
+}
+
+// findAllies returns the places of the named peers in the roster.
+func findAllies(roster *fleet.Roster, names []string) (indexes []int, err error) {
+	for _, name := range names {
+		at := slices.IndexFunc(roster.Peers, func(p fleet.Peer) bool { return p.Name == name })
+		if at < 0 {
+			return nil, usagef("--allies names %q, which is not on the roster", name)
+		}
+		indexes = append(indexes, at)
+	}
+	return indexes, nil
 }

@@ -15,11 +15,11 @@ func floodMessages(l *liar) {
 		return
 	}
 	l.every(2*protocol.TickEvery, func() {
-		marks := l.marks()
-		if len(marks) == 0 {
+		links := l.honestLinks()
+		if len(links) == 0 {
 			return
 		}
-		c := marks[l.rand.IntN(len(marks))]
+		c := links[l.rand.IntN(len(links))]
 		offer, want := &wire.Offer{IDs: make([]wire.NoteID, 256)}, &wire.Want{}
 		for i := range offer.IDs {
 			binary.BigEndian.PutUint64(offer.IDs[i][1:], l.rand.Uint64())

@@ -173,7 +173,7 @@ func (l *liar) gotTarget(piece int, data []byte) {
 		l.signed.Add(piece)
 		l.sign([]wire.Claim{{Piece: piece, Root: root}}, l.dupes)
 	}
-	for _, c := range l.marks() {
+	for _, c := range l.honestLinks() {
 		l.offerTarget(c, piece)
 	}
 }
@@ -297,7 +297,7 @@ func replay(l *liar) {
 func accuse(l *liar) {
 	if l.job.Rule == job.Seal {
 		l.every(time.Second, func() {
-			for _, c := range l.marks() {
+			for _, c := range l.honestLinks() {
 				l.send(c, &wire.Doubt{Piece: l.rand.IntN(max(l.job.Layout.Pieces(), 1))})
 			}
 		})

@@ -32,7 +32,7 @@ func (l *liar) pose(alter func(to *link, m *wire.Pulse)) {
 func feignThin(l *liar) {
 	l.pose(func(c *link, m *wire.Pulse) { m.Thin, m.Swamped = true, (c.peer+int(l.now/(10*time.Second)))%3 != 0 })
 	l.every(time.Second, func() {
-		for _, c := range l.marks() {
+		for _, c := range l.honestLinks() {
 			for range min(l.job.Layout.Pieces(), 16) {
 				if i := l.rand.IntN(l.job.Layout.Pieces()); l.held.Has(i) {
 					l.send(c, &wire.Have{Fresh: true, Runs: []wire.Run{{From: i, To: i + 1}}})

@@ -283,8 +283,8 @@ func (l *liar) forget(id protocol.LinkID) {
 	l.links = slices.DeleteFunc(slices.Clone(l.links), func(c *link) bool { return c.id == id })
 }
 
-// marks returns the open links to honest peers.
-func (l *liar) marks() []*link {
+// honestLinks returns the open links to honest peers.
+func (l *liar) honestLinks() []*link {
 	return slices.DeleteFunc(slices.Clone(l.links), func(c *link) bool { return !c.greeted || l.allied.Has(c.peer) })
 }
 

@@ -17,23 +17,23 @@ func (l *liar) victim() int {
 	return l.cfg.Self
 }
 
-// An opening is a piece, and the allies among its first readers who would sign for a forgery.
-type opening struct {
+// A prospect is a piece, and the allies among its first readers who would sign for a forgery.
+type prospect struct {
 	piece, strength int
 	signers         []int
 }
 
-// openings ranks the pieces, the most promising first. Where a quorum is needed
+// prospects ranks the pieces, the most promising first. Where a quorum is needed
 // that is how near the allies come to one; elsewhere, how many of them stand at
 // the head of the order.
-func (l *liar) openings() []opening {
+func (l *liar) prospects() []prospect {
 	j := l.job
 	orders := order.New(j.ID, j.Peers)
 	table := quorum.NewTable(j.Peers, j.Liars, max(j.Layout.Pieces(), 1), j.Declaration.Risk)
 	hopeless := table.Quiet() / 2
-	all := make([]opening, j.Layout.Pieces())
+	all := make([]prospect, j.Layout.Pieces())
 	for i := range all {
-		best, byQuorum := opening{piece: i, strength: -j.Peers}, j.ByQuorum(j.Layout.Piece(i).File)
+		best, byQuorum := prospect{piece: i, strength: -j.Peers}, j.ByQuorum(j.Layout.Piece(i).File)
 		var allies []int
 		for rank, peer := range orders.Readers(i) {
 			if l.allied.Has(peer) {
@@ -54,22 +54,22 @@ func (l *liar) openings() []opening {
 		}
 		all[i] = best
 	}
-	slices.SortStableFunc(all, func(a, b opening) int { return b.strength - a.strength })
+	slices.SortStableFunc(all, func(a, b prospect) int { return b.strength - a.strength })
 	return all
 }
 
 // weakest returns the n most promising pieces, and those of them that this liar should sign.
 func (l *liar) weakest(n int) (pieces, signing []int) {
-	all := l.openings()
+	all := l.prospects()
 	return l.parts(all[:min(n, len(all))])
 }
 
 // ladder returns a piece for each number of allies at the head of an order, with
 // no ally in two of them. Each then outlasts the one before by a round.
 func (l *liar) ladder() (pieces, signing []int) {
-	var rungs []opening
+	var rungs []prospect
 	spent := map[int]bool{}
-	for _, o := range l.openings() {
+	for _, o := range l.prospects() {
 		taken := len(rungs) > 0 && rungs[len(rungs)-1].strength == o.strength
 		if len(o.signers) > 0 && !taken && !slices.ContainsFunc(o.signers, func(peer int) bool { return spent[peer] }) {
 			rungs = append(rungs, o)
@@ -81,7 +81,7 @@ func (l *liar) ladder() (pieces, signing []int) {
 	return l.parts(rungs)
 }
 
-func (l *liar) parts(chosen []opening) (pieces, signing []int) {
+func (l *liar) parts(chosen []prospect) (pieces, signing []int) {
 	for _, o := range chosen {
 		pieces = append(pieces, o.piece)
 		if slices.Contains(o.signers, l.cfg.Self) {

@@ -46,7 +46,7 @@ func (l *liar) promiseAll(to func(peer int) bool, asked func(*link, *wire.Want))
 	}
 	l.onGreet = append(l.onGreet, promise)
 	l.every(time.Second, func() {
-		for _, c := range l.marks() {
+		for _, c := range l.honestLinks() {
 			promise(c)
 			if c.private {
 				l.send(c, &wire.Pulse{Clock: l.now.Microseconds()})
@@ -75,7 +75,7 @@ func trickle(l *liar) {
 	})
 	l.every(drip, func() {
 		left := map[*link][]int{}
-		for _, c := range l.marks() {
+		for _, c := range l.honestLinks() {
 			left[c] = owed[c]
 			if at := slices.IndexFunc(owed[c], l.held.Has); at >= 0 {
 				piece := owed[c][at]
@@ -92,7 +92,7 @@ func tease(l *liar) {
 	owed, paid := map[*link][]int{}, map[*link]bool{}
 	l.promiseAll(everyone, func(c *link, m *wire.Want) { owed[c] = append(owed[c], m.Pieces...) })
 	l.every(2500*time.Millisecond, func() {
-		for _, c := range l.marks() {
+		for _, c := range l.honestLinks() {
 			for _, piece := range owed[c] {
 				if !paid[c] && l.held.Has(piece) {
 					paid[c] = true
@@ -114,7 +114,7 @@ func dropRelay(l *liar) {
 	// Offering a note before having it gets this liar asked first.
 	l.onReceive = append(l.onReceive, func(from *link, m wire.Message) wire.Message {
 		if offer, ok := m.(*wire.Offer); ok && !l.allied.Has(from.peer) {
-			for _, c := range l.marks() {
+			for _, c := range l.honestLinks() {
 				if c != from {
 					l.send(c, offer)
 				}
@@ -164,7 +164,7 @@ func (l *liar) besiege(victims []int) {
 		return m
 	})
 	l.every(time.Second, func() {
-		if private := slices.DeleteFunc(l.marks(), func(c *link) bool { return !c.private }); len(private) < 16 {
+		if private := slices.DeleteFunc(l.honestLinks(), func(c *link) bool { return !c.private }); len(private) < 16 {
 			l.dial(victims[l.rand.IntN(len(victims))])
 		}
 	})

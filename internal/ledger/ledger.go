@@ -211,8 +211,9 @@ func (l *Ledger) Add(c *wire.Claims) bool {
 	return true
 }
 
-// Batch returns a batch as it was signed, or nil. The leading root of a piece is
-// cut short if known, which may be nil, says that the receiver has it already.
+// Batch returns a batch as it was signed, or nil. A piece's leading root, the one
+// with the most signers, is cut short where known says that the receiver has it
+// already. With known nil, none is.
 func (l *Ledger) Batch(id wire.NoteID, known func(piece int) bool) *wire.Claims {
 	b := l.batches[id]
 	if b == nil {

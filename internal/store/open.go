@@ -89,13 +89,13 @@ func (s *Store) recover(meta []byte) (*history, error) {
 
 // loadJob returns this job's history, after clearing away any other job's.
 func (s *Store) loadJob(meta []byte) (*history, error) {
-	last, err := s.readNote(jobName)
+	last, err := s.readMemo(jobName)
 	if err != nil {
 		return nil, err
 	}
 	same := last != nil && last.job == s.job
 	past := &history{}
-	if same || last == nil { // without its note, a journal is known by its checksums
+	if same || last == nil { // without its memo, a journal is known by its checksums
 		if past, err = readJournal(s.fs, s.path(journalName), s.framer, len(s.pieces)); err != nil {
 			return nil, err
 		}
@@ -106,7 +106,7 @@ func (s *Store) loadJob(meta []byte) (*history, error) {
 		}
 	}
 	if !same || !bytes.Equal(last.body, meta) {
-		err = s.writeNote(jobName, note{s.job, meta})
+		err = s.writeMemo(jobName, memo{s.job, meta})
 	}
 	return past, err
 }

@@ -23,12 +23,12 @@ func (h home) writeReceipt(name string, r *receipt) error {
 	for _, name := range r.names {
 		body = append(append(body, name...), 0)
 	}
-	return h.writeNote(name, note{r.job, body})
+	return h.writeMemo(name, memo{r.job, body})
 }
 
 // readReceipt returns nil for a receipt that is missing or damaged.
 func (h home) readReceipt(name string) (*receipt, error) {
-	n, err := h.readNote(name)
+	n, err := h.readMemo(name)
 	if err != nil || n == nil || len(n.body) < 8 {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 // What the state folder holds.
 const (
 	lockName       = "lock"
-	jobName        = "job"        // a note: the job and the caller's description of it
+	jobName        = "job"        // a memo: the job and the caller's description of it
 	journalName    = "journal"    // a log: pieces, records and the read count
 	partsName      = "parts"      // a log: the beginnings of pieces
 	stageName      = "data"       // the output, until it is published
@@ -109,30 +109,30 @@ func (h home) removeTemporaries() error {
 	return err
 }
 
-// A note is a small file that is replaced whole. It is two copies of one frame
+// A memo is a small file that is replaced whole. It is two copies of one frame
 // that holds the job and the body, so that rot in one place loses nothing.
-type note struct {
+type memo struct {
 	job  dataset.Hash
 	body []byte
 }
 
-const maxNote = 1 << 27
+const maxMemo = 1 << 27
 
-// notes frames every job's notes. Its seed names the format of the state folder.
-var notes = newFramer(sha256.Sum256([]byte("mete state 1")))
+// memos frames every job's memos. Its seed names the format of the state folder.
+var memos = newFramer(sha256.Sum256([]byte("mete state 1")))
 
-func (h home) writeNote(name string, n note) error {
-	return writeFile(h.fs, h.path(name), bytes.Repeat(notes.append(nil, n.job[:], n.body), 2))
+func (h home) writeMemo(name string, m memo) error {
+	return writeFile(h.fs, h.path(name), bytes.Repeat(memos.append(nil, m.job[:], m.body), 2))
 }
 
-// readNote returns nil for a note that is missing or beyond repair.
-func (h home) readNote(name string) (n *note, err error) {
-	_, err = notes.scanFile(h.fs, h.path(name), maxNote, func(payload []byte) {
-		if size := len(dataset.Hash{}); n == nil && len(payload) >= size {
-			n = &note{job: dataset.Hash(payload), body: bytes.Clone(payload[size:])}
+// readMemo returns nil for a memo that is missing or beyond repair.
+func (h home) readMemo(name string) (m *memo, err error) {
+	_, err = memos.scanFile(h.fs, h.path(name), maxMemo, func(payload []byte) {
+		if size := len(dataset.Hash{}); m == nil && len(payload) >= size {
+			m = &memo{job: dataset.Hash(payload), body: bytes.Clone(payload[size:])}
 		}
 	})
-	return n, err
+	return m, err
 }
 
 // Lock keeps other processes away from an output until it is closed. Take it
@@ -161,7 +161,7 @@ func Inspect(fsys FS, out string) (meta []byte, pieces []Piece, published bool, 
 	if err != nil {
 		return nil, nil, false, err
 	}
-	job, err := h.readNote(jobName)
+	job, err := h.readMemo(jobName)
 	if err != nil {
 		return nil, nil, false, err
 	}

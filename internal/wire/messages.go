@@ -19,14 +19,14 @@ type Hello struct {
 }
 
 // Pulse shows that the link lives, measures its delay, and spreads word of who
-// else is alive. The first one ends the sender's opening statement.
+// else is alive. The first one also says that the sender has listed what it holds.
 type Pulse struct {
 	Clock int64 // the sender's, in microseconds since it started
 	// Gap is the sender's clock less the receiver's when the last Pulse came
 	// in, and LeastGap the least such value. Their difference is time queued.
 	Gap, LeastGap int64
-	Held          int // pieces
-	Finished      bool
+	Held          int    // pieces
+	Finished      bool   // the sender has every piece
 	Endorsed      bool   // the sender would answer a WantFarewells or a WantRoots
 	Parting       bool   // the sender has every farewell
 	Thin          bool   // the sender has little uplink: ask it only for what is fresh
@@ -86,7 +86,7 @@ type Recap struct{}
 // WantNotes asks for notes.
 type WantNotes struct {
 	Full  bool // spell out every root
-	Brief bool // cut every leading root short, even one that this link has not carried
+	Brief bool // shorten each piece's most claimed root, even if this link has not carried it
 	IDs   []NoteID
 }
 
@@ -141,7 +141,7 @@ type Evidence struct {
 	Truth Testimony
 }
 
-// Done is a peer's signed word that it needs nothing more.
+// Done is a farewell: a peer's signed word that it needs nothing more.
 type Done struct {
 	Peer      int
 	Contents  dataset.Hash // endorses the list of all roots; zero if it endorses none

@@ -72,7 +72,7 @@ func (n *Network) nextAddr() (string, error) {
 	want := netip.AddrPortFrom(ip, n.listener.Addr().(*net.TCPAddr).AddrPort().Port()).String()
 	for {
 		probe, err := net.Listen("tcp4", want)
-		want = "127.0.0.1:0"
+		want = "127.0.0.1:0" // for every further try
 		if err != nil {
 			if probe, err = net.Listen("tcp4", want); err != nil {
 				return "", err
