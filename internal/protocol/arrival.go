@@ -19,17 +19,36 @@ func (p *Peer) lookedAround() bool {
 	}
 	waited := p.now - r.awake
 	finishedAbroad := p.widenFinished()
-	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad || r.started) || waited < p.patience() && p.catchingUp()) {
+	if len(p.mesh.rings) > 0 && (waited < settleIn && (!p.briefed() || finishedAbroad || r.started) || waited < p.patience() && (p.unanswered() || p.catchingUp())) {
 		return false
 	}
 	if !r.started && p.countedOnByTheFinished() {
 		r.heldBack = p.now + 2*p.patience()
 	}
-	r.started, r.awake = true, never
+	r.started, r.awake, r.lastIn = true, never, p.now+2*p.patience()
 	if r.late = p.job.Rule.Signed() && p.piecesDealtWith() > p.pieces.heldCount+p.pieces.count/2; r.late {
 		r.stale = true
 	}
 	return true
+}
+
+// unanswered reports whether calls are under way and no neighbour has spoken yet.
+// That says nothing of the fleet: either end may only be short of a processor.
+func (p *Peer) unanswered() bool {
+	m := &p.mesh
+	return m.dials+len(m.links) > 0 && !slices.ContainsFunc(m.links, func(l *link) bool { return l.briefed })
+}
+
+// amongTheFinished reports whether every neighbour since this peer looked around has
+// said that it is done. Their pieces and claims are then worth waiting for, however
+// few have come so far. Liars can say so too, but one honest peer at work ends the wait.
+func (p *Peer) amongTheFinished() bool {
+	r, links := &p.reader, p.mesh.links
+	if p.now < r.lastIn && (!slices.ContainsFunc(links, func(l *link) bool { return l.finished }) ||
+		slices.ContainsFunc(links, func(l *link) bool { return l.briefed && !l.finished })) {
+		r.lastIn = never
+	}
+	return p.now < r.lastIn
 }
 
 // countedOnByTheFinished reports whether the fleet has the data, as it does when it

@@ -26,7 +26,8 @@ type reader struct {
 	late    bool          // and found most of the work done
 	// heldBack is until when it leaves its duties to peers that have finished.
 	heldBack time.Duration
-	waiting  string // what the operator was last told of why
+	lastIn   time.Duration // likewise, while it seems to be the only one that has not
+	waiting  string        // what the operator was last told of why
 }
 
 // A duty is a piece whose readers ahead of this peer don't seem to be enough.
@@ -168,7 +169,7 @@ func (p *Peer) read() {
 		p.refresh(i) // a slow read no longer keeps its piece from being pulled
 	}
 	p.heedDoubts()
-	if (r.late && p.hints.starved < 2*time.Second || p.now < r.heldBack) && !p.complete {
+	if (p.amongTheFinished() || r.late && p.hints.starved < 2*time.Second || p.now < r.heldBack) && !p.complete {
 		return
 	}
 	reason, kept := "", 0

@@ -123,6 +123,10 @@ var mutants = []mutant{
 		"protocol.TestAReadBackFromBeforeTheRotDoesNotClearTheDisk", "blames the checksum: true"},
 	{"lost claims not signed again", "protocol/files.go", "\t\tp.signUnsettled(f)\n", "",
 		"protocol.TestAPeerThatBlamesTheChecksumSignsWhatHasNoQuorum", "has not signed"},
+	{"reading before any neighbour has answered", "protocol/arrival.go", "p.unanswered() || ", "",
+		"sim.TestANewcomerReadsOnlyItsSampleWhoeverIsSlow", "its sample is"},
+	{"reading among peers that are all done", "protocol/duty.go", "p.amongTheFinished() || ", "",
+		"sim.TestANewcomerReadsOnlyItsSampleWhoeverIsSlow", "its sample is"},
 	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
 		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
 }
