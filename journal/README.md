@@ -44,6 +44,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [store-page-cache](store-page-cache.md): short syncs, and sparing the page cache
 - [vault-client](vault-client.md): reading without paying twice
 - [every-night](every-night.md): the agent, and going from version to version
+- [newcomers](newcomers.md): a late joiner that took a slow second for a fresh night
 - [status](status.md): seeing a fleet that has no coordinator
 
 **Testing**

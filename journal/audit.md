@@ -55,7 +55,7 @@ Reading 5cecb19, 412d6b2 and 4a33417 as an attacker gave no way to a wrong byte,
 | `TestThinDownlinksAreNotDrownedByClaims` is skipped under the race detector | Sound. A night has one goroutine and replays exactly, `.ci/run` also runs it without the detector, and its seeds and limit are as first committed |
 
 **Not run:** real machines, in this check; 800 peers under the direct rule; and the rest of [this list](#not-run) but its first line. The drawn simulated nights have no thin downlinks.
-`TestFleetChangesBetweenNights` [once failed](checksum-rounds.md#holdouts) when a newcomer read 146 chunks, and the cause is still not known.
+`TestFleetChangesBetweenNights` [once failed](checksum-rounds.md#holdouts) when a newcomer read 146 chunks. That was reproduced and fixed after this check; see [newcomers](newcomers.md).
 
 The rest of this page is history.
 

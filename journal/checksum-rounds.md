@@ -121,7 +121,7 @@ That victim is still the worst case of the row in bold. The last row would cure 
 
 ### With real processes
 On 12 cores of a busy machine, `checksum-quiet`, `checksum-needles` and `checksum-collusion` held, at 1.17, 1.32 and 1.21. An earlier build, on a busier machine, missed on the first (1.43),
-though none of this code runs before a lie is proved. `TestFleetChangesBetweenNights` failed in one run of nine, when a newcomer read 146 chunks. That night is under the quorum rule, which this does not touch; the cause is not known.
+though none of this code runs before a lie is proved. `TestFleetChangesBetweenNights` failed in one run of nine, when a newcomer read 146 chunks. That night is under the quorum rule, which this does not touch; the cause was [found later](newcomers.md).
 
 ## Not tried
 Orders for the later rounds that are drawn only after the first claims are in. Liars could then not pick the piece with the longest run. But it needs a source of chance that they cannot see early, and the fleet has none.

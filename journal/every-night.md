@@ -60,7 +60,7 @@ these runs of 2 s took 2.4 to 4.8, and `liars-quorum` took 16.2 s for a forecast
   the lost files (16 chunks), since far neighbours offer only their exports. It now asks finished ones for the rest.
 - A fleet of one waited a whole patience for neighbours before it repaired a rotten piece.
 - A newcomer was expected to cost only its spot checks. One that joins as the job starts is counted on like anyone
-  else, and read 151 of 400 chunks under the quorum rule, about a first night's part. Left so.
+  else, and read 151 of 400 chunks under the quorum rule, about a first night's part. Left so, until [newcomers](newcomers.md).
 - If a rollover changes the size of a piece, a new piece that the saved ones cover only in part was read whole: 127
   chunks of 1,000 in one run. Those parts are now kept as remnants; see [audit.md](audit.md).
 - While a rotten version is being repaired the store withdraws it, and `current` dangles.
