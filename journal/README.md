@@ -35,6 +35,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [leaving](leaving.md): when a peer that is done, or has given up, may exit
 - [uneven-links](uneven-links.md): couriers for thin uplinks, and more work for wide ones
 - [thin-downlinks](thin-downlinks.md): a peer that drowned in its own requests
+- [endorsements](endorsements.md): how a peer that is behind does without the claims
 - [push-or-pull](push-or-pull.md): sending new pieces unasked
 - [processor-cost](processor-cost.md): waking up less often, and what a gigabyte costs
 - [scaling](scaling.md): what grows with the fleet, and what would break first

@@ -92,6 +92,8 @@ did not finish with it under the checksum rule. It stays out.
 
 Much of this night is the wait for a saturated machine. A fifth of a simulated one went on working out, for every offer, which roots a link knew; those already known are now skipped.
 
+None of this gave the night room. What did was [not needing the claims](endorsements.md).
+
 ## The buried dispute
 Several simulated nights ended with a peer, thin or not, still not done after five minutes. The one that was examined held all the data, with one forged piece, beside finished neighbours. A starved peer
 hears claims far out of turn, and liars had signed junk for every piece, so it had 800 disputes. Every other try at each was a call to the signer, there are four of those at a time, and

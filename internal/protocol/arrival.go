@@ -26,9 +26,8 @@ func (p *Peer) lookedAround() bool {
 		r.heldBack = p.now + 2*p.patience()
 	}
 	r.started, r.awake, r.lastIn = true, never, p.now+2*p.patience()
-	if r.late = p.job.Rule.Signed() && p.piecesDealtWith() > p.pieces.heldCount+p.pieces.count/2; r.late {
-		r.stale = true
-	}
+	r.late = p.endorsement.known || p.job.Rule.Signed() && p.piecesDealtWith() > p.pieces.heldCount+p.pieces.count/2
+	r.stale = r.stale || r.late
 	return true
 }
 

@@ -65,7 +65,9 @@ func (p *Peer) endorsed() bool {
 }
 
 // sparesNotes reports whether notes should wait for the roots and the pieces, since this peer needs none itself.
-func (p *Peer) sparesNotes() bool { return p.endorsement.known && !p.complete && !p.desperate() }
+func (p *Peer) sparesNotes() bool {
+	return p.endorsement.known && !p.complete && !p.blamed && !p.desperate()
+}
 
 // awaitsCopy reports whether a piece is better fetched than read for the sake of a claim. The claim
 // is still owed once the piece is held: liars can endorse to one peer what they deny to another.
@@ -82,7 +84,7 @@ func (p *Peer) seekEndorsement() {
 	if heard := len(p.notes.doneLog) + p.ledger.Convicts(); !e.known && heard > e.weighed {
 		e.weighed = heard
 		if e.contents, e.known = p.ledger.Endorsed(p.notes.done); e.known && !p.complete {
-			p.hints.stalled = 0 // more readers are not what it lacks
+			p.hints.stalled, p.reader.late = 0, true // more readers are not what it lacks
 		}
 	}
 	if p.pieces.sureCount == p.pieces.count {

@@ -19,10 +19,10 @@ type notes struct {
 	judging  map[wire.NoteID]bool  // evidence that is waiting for the vault's word
 
 	recapped time.Duration // when a link was last asked for its history
+	informed bool          // and whether any has answered
 	trailing time.Duration // when a batch last came with many more still to be fetched
 	lagged   time.Duration // when a note last took longer than a tick to come
 	misses   float64       // the part of recent batches that brought, or lacked, a root not seen before
-	informed bool          // and one has answered
 
 	done        []*wire.Done  // by peer
 	doneLog     []wire.NoteID // in the order they were admitted
