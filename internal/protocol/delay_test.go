@@ -97,15 +97,18 @@ func (r *rig) madeUp() *wire.Offer {
 }
 
 func TestMadeUpOffersDoNotShieldAShirker(t *testing.T) {
-	for _, rising := range []bool{false, true} {
+	for lag, marked := range map[time.Duration]bool{time.Millisecond: true, 4 * TickEvery: false} {
 		r := newRig(t, job.Quorum, 16, 64, nil)
 		honest, liars := r.join(1), []LinkID{r.join(14), r.join(15)}
 		for _, l := range liars {
 			r.say(l, r.madeUp())
 		}
 		for round := range 4 {
-			for signer := 1; signer < 14 && (rising || round == 0); signer++ {
-				r.relay(honest, signer, wire.Claim{Piece: round, Root: r.job.Root(round, r.piece(round))})
+			for signer := 1; signer < 14; signer++ {
+				c := r.as(signer).SignClaims([]wire.Claim{{Piece: round, Root: r.job.Root(round, r.piece(round))}})
+				r.say(honest, &wire.Offer{IDs: []wire.NoteID{c.ID}})
+				r.now += lag
+				r.say(honest, c)
 			}
 			r.run(r.patience(), func() {
 				for _, l := range append(liars, honest) {
@@ -113,8 +116,8 @@ func TestMadeUpOffersDoNotShieldAShirker(t *testing.T) {
 				}
 			})
 		}
-		if r.hints.shirks[15] == rising {
-			t.Errorf("the others' claims keep coming: %t; one who signs nothing is marked: %t", rising, r.hints.shirks[15])
+		if r.hints.shirks[15] != marked {
+			t.Errorf("notes take %v to come; one who signs nothing is marked: %t", lag, !marked)
 		}
 	}
 }

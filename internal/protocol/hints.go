@@ -22,8 +22,7 @@ type hints struct {
 	sightings  sightings
 	signed     []int         // each peer's claims at the last check for shirkers
 	typical    int           // and their median
-	shirkCheck time.Duration // when that check was, or was last put off
-	latest     int           // the median then
+	shirkCheck time.Duration // when that check was
 
 	suspects int
 	cutOff   bool // so many look dead that this peer is likelier the one cut off
@@ -168,19 +167,16 @@ func (p *Peer) findShirkers() {
 		return
 	}
 	h.shirkCheck = p.now
-	signed, earlier := make([]int, p.job.Peers), h.latest
-	for peer := range signed {
-		_, signed[peer] = p.ledger.Signed(peer)
-	}
-	h.latest = slices.Sorted(slices.Values(signed))[len(signed)/2]
 	// What the others have signed may be waiting to be fetched. Liars can make up
-	// offers, but they are too few to keep the median rising.
-	if p.behindWithNotes() && (h.latest > earlier || p.wading() || p.sparesNotes()) {
+	// offers, but they cannot slow an honest link that is quick with its notes.
+	if p.sparesNotes() || p.wading() || p.behindWithNotes() && p.noteLag() > TickEvery {
 		return
 	}
 	var slow []int
-	for peer, claims := range signed {
-		h.shirks[peer] = claims == h.signed[peer] && claims < (h.typical+1)/2
+	for peer, before := range h.signed {
+		_, claims := p.ledger.Signed(peer)
+		h.shirks[peer] = claims == before && claims < (h.typical+1)/2
+		h.signed[peer] = claims
 		if !h.shirks[peer] && claims < h.typical*4/5 && p.silentFor(peer) < p.cfg.Patience && !p.ledger.Convicted(peer) {
 			slow = append(slow, peer)
 		}
@@ -190,5 +186,5 @@ func (p *Peer) findShirkers() {
 			h.shirks[peer] = true
 		}
 	}
-	h.signed, h.typical = signed, h.latest
+	h.typical = slices.Sorted(slices.Values(h.signed))[len(h.signed)/2]
 }
