@@ -11,6 +11,7 @@
 //	starve.go   wasting the time of others
 //	flood.go    wasting their memory, processors and reads
 //	guise.go    misstating its own links, progress and clock
+//	endorse.go  misleading a peer that is behind about what the finished ones found
 //	sockets.go  attacks below the protocol, which only the lab can stage
 package hostile
 
@@ -57,7 +58,7 @@ var behaviours = []behaviour{
 	{"flood-links", "dials, promises and hangs up, over and over", floodLinks},
 }
 
-// Names lists the behaviours that Wrap knows, but for Mixed and the Guises.
+// Names lists the behaviours that Wrap knows, but for Mixed, the Guises and the Endorsers.
 func Names() []string { return names(behaviours) }
 
 func names(list []behaviour) (names []string) {
@@ -74,7 +75,7 @@ func Help() string {
 		fmt.Fprintf(&text, "  %-15s %s\n", b.name, b.about)
 	}
 	fmt.Fprintf(&text, "  %-15s %s\n", Mixed, "two of the above, drawn by each liar for itself")
-	for _, g := range guises {
+	for _, g := range slices.Concat(guises, endorsers) {
 		fmt.Fprintf(&text, "  %-15s %s\n", g.name, g.about)
 	}
 	for _, r := range raids {
@@ -83,7 +84,7 @@ func Help() string {
 	return text.String()
 }
 
-var known = slices.Concat(behaviours, guises)
+var known = slices.Concat(behaviours, guises, endorsers)
 
 func find(name string) int {
 	return slices.IndexFunc(known, func(b behaviour) bool { return b.name == name })
