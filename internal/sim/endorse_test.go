@@ -9,6 +9,7 @@ import (
 
 	"mete/internal/hostile"
 	"mete/internal/job"
+	"mete/internal/protocol"
 	"mete/internal/wire"
 )
 
@@ -119,5 +120,23 @@ func TestDrawnNightsOfAttacksOnEndorsement(t *testing.T) {
 	nights := len(slices.DeleteFunc(taken, func(b bool) bool { return !b }))
 	if t.Logf("a peer asked for pages on %d nights of %d", nights, count); uint64(nights) < count/4 {
 		t.Error("that is too few to show anything")
+	}
+}
+
+// An attack that changed nothing would pass the tests above too.
+func TestEveryAttackOnEndorsementLeavesAMark(t *testing.T) {
+	if raceDetector {
+		t.Skip("it would only be slow, as a night has one goroutine")
+	}
+	t.Parallel()
+	idle, _ := lateNight(0)
+	idle.Corrupt = func(cfg protocol.Config, core protocol.Machine) protocol.Machine {
+		return hostile.Wrap(nil, idle.Liars, cfg, core)
+	}
+	harmless := run(t, idle).Fingerprint
+	for _, name := range hostile.Endorsers() {
+		if c, _ := lateNight(0, name); run(t, c).Fingerprint == harmless {
+			t.Errorf("with %s the night went just as it does with a mask that does nothing", name)
+		}
 	}
 }
