@@ -22,21 +22,42 @@ type endorsement struct {
 	weighed  int            // the farewells and convictions that had been heard at the last count
 	leaves   []dataset.Hash // one for each page, once this peer has the whole list
 
-	source *link         // who was last asked
-	moved  time.Duration // when that was, or when it last brought something
-	pages  []int         // asked of it, and not yet come
+	source *link         // who was last asked for the farewells
+	asked  time.Duration // and when
 }
 
 // endorsing is the state of that exchange on one link.
 type endorsing struct {
 	offered bool          // it says that it has an endorsed list
-	tried   time.Duration // when it was last turned to, or 0
-	told    int           // how much of the log of farewells it has been sent
+	tried   time.Duration // when it was last asked for the farewells, or 0
+	pages   []pageRequest // asked of it and not yet come, oldest first
+	latency time.Duration // of the last page that came, or 0
+
+	told   int          // how much of the log of farewells it has been sent
+	served map[int]bool // and which pages
+}
+
+type pageRequest struct {
+	page int
+	at   time.Duration
+}
+
+func (e *endorsing) owes(page int) int {
+	return slices.IndexFunc(e.pages, func(r pageRequest) bool { return r.page == page })
+}
+
+// lag is how long its next page can be expected to take.
+func (e *endorsing) lag(now time.Duration) time.Duration {
+	if len(e.pages) == 0 {
+		return e.latency
+	}
+	return max(e.latency, now-e.pages[0].at)
 }
 
 const (
 	rootsPerPage = 512
 	pagesAtOnce  = 8
+	pagesPerLink = 2
 )
 
 func (p *Peer) pageCount() int { return (p.pieces.count + rootsPerPage - 1) / rootsPerPage }
@@ -75,7 +96,7 @@ func (p *Peer) awaitsCopy(i int) bool {
 	return p.endorsement.known && p.pieces.sure.Has(i) && !p.pieces.held.Has(i)
 }
 
-// seekEndorsement asks one neighbour at a time for the farewells, and then for the roots.
+// seekEndorsement asks one neighbour at a time for the farewells, and then several for the roots.
 func (p *Peer) seekEndorsement() {
 	e := &p.endorsement
 	if p.job.Rule != job.Quorum {
@@ -87,19 +108,16 @@ func (p *Peer) seekEndorsement() {
 			p.hints.stalled, p.reader.late = 0, true // more readers are not what it lacks
 		}
 	}
-	if p.pieces.sureCount == p.pieces.count {
-		return
-	}
-	if e.source == nil || e.source.closed || p.now-e.moved > p.allowing(stuckAfter) {
-		if e.source, e.pages = p.nextEndorser(), nil; e.source == nil {
-			return
-		}
-		e.source.endorsing.tried, e.moved = p.now, p.now
-		if !e.known {
+	switch {
+	case p.pieces.sureCount == p.pieces.count:
+	case e.known:
+		p.askRoots()
+	case e.source == nil || e.source.closed || p.now-e.asked > p.allowing(stuckAfter):
+		if e.source = p.nextEndorser(); e.source != nil {
+			e.source.endorsing.tried, e.asked = p.now, p.now
 			p.send(e.source, &wire.WantFarewells{})
 		}
 	}
-	p.askRoots()
 }
 
 // nextEndorser gives each neighbour its turn. A newcomer joins the back of the queue.
@@ -113,14 +131,46 @@ func (p *Peer) nextEndorser() (next *link) {
 	return next
 }
 
+// askRoots keeps a few pages on their way. One that is overdue is asked for elsewhere too.
 func (p *Peer) askRoots() {
-	e := &p.endorsement
-	for page := 0; e.known && page < p.pageCount() && len(e.pages) < p.scaled(pagesAtOnce, 2); page++ {
-		if from, to := p.pageRange(page); p.pieces.sure.Count(from, to) < to-from && !slices.Contains(e.pages, page) {
-			e.pages = append(e.pages, page)
-			p.send(e.source, &wire.WantRoots{Page: page})
+	room, latest := p.scaled(pagesAtOnce, 2), map[int]time.Duration{}
+	for _, l := range p.mesh.links {
+		for _, r := range l.endorsing.pages {
+			if p.now-r.at <= p.allowing(stuckAfter) {
+				room, latest[r.page] = room-1, max(latest[r.page], r.at)
+			}
 		}
 	}
+	for page := 0; page < p.pageCount() && room > 0; page++ {
+		if from, to := p.pageRange(page); p.pieces.sure.Count(from, to) == to-from {
+			continue
+		}
+		at, coming := latest[page]
+		l := p.pageSource(page, coming)
+		if l != nil && (!coming || p.now-at > max(p.allowing(hedgeAfter), 4*l.endorsing.lag(p.now))) {
+			l.endorsing.pages = append(l.endorsing.pages, pageRequest{page, p.now})
+			p.send(l, &wire.WantRoots{Page: page})
+			room--
+		}
+	}
+}
+
+// pageSource is the quickest link to ask for a page. A liar may drip or withhold pages, so a link
+// holds only a few, and just one until it has delivered. Liars can also make any number of
+// untried links, so those come oldest first, and after any that has been quick.
+func (p *Peer) pageSource(page int, proven bool) (best *link) {
+	var least time.Duration
+	for _, l := range p.mesh.links {
+		e := &l.endorsing
+		lag, most := e.lag(p.now), pagesPerLink
+		if e.latency == 0 {
+			lag, most = p.allowing(longQueue), 1
+		}
+		if e.offered && len(e.pages) < most && e.owes(page) < 0 && (e.latency > 0 || !proven) && (best == nil || lag < least) {
+			best, least = l, lag
+		}
+	}
+	return best
 }
 
 // onWantFarewells sends those that endorse the list, and none twice on one link.
@@ -139,7 +189,8 @@ func (p *Peer) onWantRoots(l *link, page int) bool {
 	if page >= p.pageCount() {
 		return false
 	}
-	if p.endorsed() && p.contents() == p.endorsement.contents {
+	if served := l.endorsing.served; !served[page] && p.endorsed() && p.contents() == p.endorsement.contents {
+		served[page] = true
 		from, to := p.pageRange(page)
 		p.send(l, &wire.Roots{Page: page, Roots: slices.Clone(p.pieces.root[from:to]), Proof: merkle.Prove(p.endorsement.leaves, page)})
 	}
@@ -147,9 +198,9 @@ func (p *Peer) onWantRoots(l *link, page int) bool {
 }
 
 func (p *Peer) onRoots(l *link, m *wire.Roots) bool {
-	e := &p.endorsement
-	if !e.known || l.endorsing.tried == 0 || m.Page >= p.pageCount() {
-		return false
+	e, asked := &p.endorsement, l.endorsing.owes(m.Page)
+	if asked < 0 {
+		return e.known && m.Page < p.pageCount()
 	}
 	from, to := p.pageRange(m.Page)
 	if len(m.Roots) != to-from || !merkle.Verify(e.contents, ledger.PageLeaf(m.Page, m.Roots), m.Page, p.pageCount(), m.Proof) {
@@ -159,9 +210,8 @@ func (p *Peer) onRoots(l *link, m *wire.Roots) bool {
 		p.learn(from+n, root)
 	}
 	p.reader.stale = true
-	if at := slices.Index(e.pages, m.Page); at >= 0 && l == e.source {
-		e.pages, e.moved = slices.Delete(e.pages, at, at+1), p.now
-		p.askRoots()
-	}
+	l.endorsing.latency = max(p.now-l.endorsing.pages[asked].at, 1)
+	l.endorsing.pages = slices.Delete(l.endorsing.pages, asked, asked+1)
+	p.askRoots()
 	return true
 }

@@ -113,8 +113,9 @@ func (s *endorsingScript) move() {
 	case 6, 7, 8, 9:
 		s.sayFarewell(l)
 	case 10, 11:
-		if len(s.endorsement.pages) > 0 && s.below(8) > 0 {
-			l = s.endorsement.source.id
+		owing := slices.IndexFunc(s.mesh.links, func(l *link) bool { return len(l.endorsing.pages) > 0 })
+		if owing >= 0 && s.below(8) > 0 {
+			l = s.mesh.links[owing].id
 		} else if s.below(8) > 0 {
 			return // a page that nobody asked for only ends the link
 		}

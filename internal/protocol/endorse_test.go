@@ -167,3 +167,75 @@ func TestAnEndorsedPeerStillSignsInItsTurn(t *testing.T) {
 		}
 	}
 }
+
+// An honest neighbour has the list all along.
+func TestLiarsThatDripOrWithholdPagesHoldUpLittle(t *testing.T) {
+	for _, drips := range []bool{true, false} {
+		r := newLatecomer(t)
+		truth, owed := r.list(r.piece), map[LinkID][]int{}
+		var liars []LinkID
+		for peer := range 6 {
+			liars = append(liars, r.join(1+peer))
+		}
+		answer := r.endorse(r.join(8), 7, r.piece)
+		for tick := range 70 {
+			for _, l := range liars {
+				r.say(l, &wire.Pulse{Clock: r.now.Microseconds(), Endorsed: true})
+				for _, m := range r.heard(l) {
+					switch m := m.(type) {
+					case *wire.WantFarewells:
+						for peer := range 7 {
+							r.say(l, r.as(1+peer).SignDone(truth.contents()))
+						}
+					case *wire.WantRoots:
+						owed[l] = append(owed[l], m.Page)
+					}
+				}
+				if drips && tick == 45 && len(owed[l]) > 0 {
+					r.say(l, truth.page(owed[l][0]))
+				}
+			}
+			r.run(TickEvery, answer)
+		}
+		if !r.endorsed() {
+			t.Errorf("drips: %t: it has %d roots of %d", drips, r.pieces.sureCount, r.pieces.count)
+		}
+	}
+}
+
+// A source sends no more farewells than it takes to be enough, and liars can sign another for this peer.
+func TestFarewellsOfTheTwoFacedAreMadeUpForAtOnce(t *testing.T) {
+	r := newLatecomer(t)
+	liar, honest, contents := r.join(1), r.join(8), r.list(r.piece).contents()
+	for peer := 1; peer <= 6; peer++ {
+		r.say(liar, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, peer)}})
+		r.say(liar, r.as(peer).SignDone(dataset.Hash{1}))
+	}
+	r.say(honest, &wire.Pulse{Endorsed: true})
+	told := 0
+	r.run(time.Second, func() {
+		for _, m := range r.heard(honest) {
+			if _, ok := m.(*wire.WantFarewells); ok {
+				for end := min(told+7, 15); told < end; told++ {
+					r.say(honest, r.as(1+told).SignDone(contents))
+				}
+			}
+		}
+	})
+	if !r.endorsement.known {
+		t.Errorf("it was sent %d farewells, and asks for no more", told)
+	}
+}
+
+func TestAPageIsServedOnceOnALink(t *testing.T) {
+	r := newLatecomer(t)
+	r.run(time.Second, r.endorse(r.join(8), 7, r.piece))
+	l := r.join(1)
+	r.heard(l)
+	for range 3 {
+		r.say(l, &wire.WantRoots{Page: 2})
+	}
+	if sent := r.heard(l); len(sent) != 1 {
+		t.Errorf("it sent %d messages", len(sent))
+	}
+}

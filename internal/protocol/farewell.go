@@ -20,7 +20,10 @@ func (p *Peer) onDone(l *link, m *wire.Done) bool {
 		return true
 	}
 	defer p.askMoreNotes(l)
-	if p.notes.done[m.Peer] != nil {
+	if had := p.notes.done[m.Peer]; had != nil {
+		if e := &p.endorsement; had.Contents != m.Contents && l == e.source && !e.known {
+			p.send(l, &wire.WantFarewells{}) // a liar signed two, so the source's count is one short here
+		}
 		return true
 	}
 	if !p.notary.ValidDone(m) {

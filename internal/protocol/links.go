@@ -88,7 +88,7 @@ func (p *Peer) linkUp(e LinkUp) {
 	n := p.pieces.count
 	l := &link{id: e.Link, peer: e.Peer, dialed: e.Dialed, distance: p.distanceTo(e.Peer), born: p.now, heard: p.now,
 		have: bitset.New(n), fresh: bitset.New(n), barred: bitset.New(n),
-		notes: noteFlow{theyHave: map[int]bool{}, knowRoot: bitset.New(n), window: noteWindow}}
+		notes: noteFlow{theyHave: map[int]bool{}, knowRoot: bitset.New(n), window: noteWindow}, endorsing: endorsing{served: map[int]bool{}}}
 	*side, m.byID[l.id], m.links = l, l, append(m.links, l)
 	p.send(l, &wire.Hello{Job: p.job.ID, About: p.job.String()})
 }
