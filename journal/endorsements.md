@@ -51,6 +51,20 @@ A peer that joins a finished fleet of 100, with 37 colluders, gained more than w
 - **A peer that blamed the checksum never left.** It was not complete, so its notes went on waiting, and the other farewells are notes. `TestAQuorumThatBlamesTheChecksumLeaves` fails on that build.
 - **A wrong guess:** that fetching the farewells as ordinary notes would do. On a full downlink a link's window is one note, and a round trip 1.5 s. So they are asked for in one message.
 
+## A hostile review
+Someone who had not written it then attacked it, and left six attackers (`hostile.Endorsers`) and a fuzzer. They found no wrong byte and no framed peer in 5,000 simulated nights, and five ways to make it dear.
+The first version took every page from one neighbour, for as long as that one kept moving. Against a single scripted peer:
+
+| Attack | First version | Now | What changed |
+|---|---|---|---|
+| One liar sends one of 40 pages every 4.5 s | 180 s | 2.7 s | Pages are spread over the links, one at first and two once a link has delivered |
+| Six liars give the farewells and no page | 31 s, and 1,586 of 2,560 pieces read | 6.1 s, none read | The same |
+| Liars show the latecomer other farewells than they showed its neighbours | 41 s | 0.3 s | It asks the same neighbour for more at once |
+| Two bytes ask for 16 kB, again and again | no limit | once on a link | |
+
+The fifth stays. A latecomer that is done has an empty ledger, takes that for a stall, and signs for more than its part: 2,000 to 3,500 pieces of 4,096 on a thin link, against 1,650. It costs no read.
+Slowing that stall made no difference to a latecomer on a normal link, and would let made-up offers delay a finished peer that does owe claims, so it was left.
+
 ## What it does not do
 It needs ℓ + 1 peers to have finished, less the convicted, so it does nothing for the fleet's first finishers. It is not used under the checksum rule, where a night has far fewer claims and a match proves more.
 Once done, a peer fetches the claims after all, since it may be the only way to them for a neighbour.

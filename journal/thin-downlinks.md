@@ -85,7 +85,11 @@ With these three together all finished, the last at 271 s, which is little room.
 and at 4a33417 the last was done at 239 s. It was chance: the audit ran the same commit, and one thin peer was a second short of the deadline.
 
 **Slowing the stall was a hole.** The auditor had liars call everyone and offer 512 made-up names once. That made most links look behind, and a simulated night of 48 peers went from 22 s to 265 s
-(52 s before the change). The stall is now slowed only while the peer's own ticks are late, which liars cannot feign.
+(52 s before the change). The stall is now slowed only while the peer's own ticks are late, which liars cannot feign, and for two minutes in all.
+
+The remaining 30 s came from an older rule, that a peer which is behind with its notes marks nobody for signing too little. Asking also that half of the links it dialled be behind gave 30 to 33 s.
+Asking that the median signer's claims still be rising, which liars cannot bring about, changed nothing (52 s); presumably the stall's spare readers kept it rising. Asking that even the quickest link be slow with its notes
+gave 22 s, as with no attack, and is in. On links that are full of pieces notes are slow anyway, so there the attack still works.
 
 **The flag again,** now that links with a history are kept, and sparing only claims: at 16 kB/s the last thin peer took 90, 128 and 124 s with it and 85, 109 and 112 s without under the quorum rule, and one seed of three
 did not finish with it under the checksum rule. It stays out.
