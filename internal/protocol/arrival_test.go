@@ -24,7 +24,7 @@ func TestTheFirstReadWaitsOnlySoLong(t *testing.T) {
 			r := newRig(t, job.Quorum, 16, 256, func(c *Config) { c.Patience = patience })
 			r.watch = func(e Effect) {
 				if dial, ok := e.(Dial); ok && c.refused {
-					r.pending = append(r.pending, func() { r.step(DialFailed{Peer: dial.Peer}) })
+					r.pending = append(r.pending, func() { r.step(DialFailed(dial)) })
 				}
 			}
 			var liar, honest LinkID
