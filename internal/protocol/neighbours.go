@@ -163,7 +163,8 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 		c := &p.mesh.contacts[peer]
 		switch {
 		case p.now < c.shunned || p.unwelcome(peer) || slices.Contains(taken, peer):
-		case r.exports && p.hints.suspect[peer] && !p.hints.cutOff && !p.job.Rule.Signed(): // sooner than a link times out
+		case r.exports && p.hints.suspect[peer] && !p.hints.cutOff && !p.desperate() && !p.job.Rule.Signed():
+			// A suspect importer is replaced sooner than its link times out, unless that link may be all there is.
 		case c.out != nil && c.out.thin && r.exports:
 			c.shunned = p.now + longestWait // it could not pass the imports on
 		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:

@@ -34,6 +34,7 @@ type notes struct {
 // noteFlow is the state of that exchange on one link.
 type noteFlow struct {
 	told, toldDone         int          // how much of each log has been offered
+	untold                 int          // how much of the log was skipped; see pressEvidence
 	recapAsked, recapGiven bool         // its history was asked for; this peer's was offered
 	theyHave               map[int]bool // positions past told that they offered first
 	knowRoot               bitset.Set   // pieces whose leading root they have seen
@@ -116,7 +117,7 @@ func (p *Peer) needs(id wire.NoteID) bool {
 // few so far. Liars can make links come and go, and each would cost the whole list.
 func (p *Peer) skipHistory(l *link) {
 	if len(p.notes.log) > 2*p.job.Peers {
-		l.notes.told = len(p.notes.log)
+		l.notes.told, l.notes.untold = len(p.notes.log), len(p.notes.log)
 	} else {
 		l.notes.recapGiven = true
 	}

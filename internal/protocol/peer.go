@@ -212,6 +212,7 @@ func (p *Peer) tick() {
 			p.fetchNotes(l)
 			p.offerNotes(l)
 			p.tellIfDue(l)
+			p.pressEvidence(l)
 			p.recycle(l)
 		}
 	}

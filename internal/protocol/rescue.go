@@ -5,6 +5,8 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/job"
+	"mete/internal/ledger"
+	"mete/internal/wire"
 )
 
 // The rest of the core saves bytes and reads by relying on offers and promises.
@@ -56,5 +58,24 @@ func (p *Peer) pullable(i int) bool {
 func (p *Peer) recycle(l *link) {
 	if f := &l.notes; f.skipped && p.desperate() && len(f.backlog)+len(f.asked) == 0 && p.now-l.born > shunFor {
 		p.hangUp(l)
+	}
+}
+
+// pressEvidence offers the convictions from before a link was made. This peer may be alone in
+// knowing of them, and until the others do, they see no need to sign in the convicts' place.
+func (p *Peer) pressEvidence(l *link) {
+	f := &l.notes
+	if f.untold == 0 || f.recapGiven || !p.desperate() {
+		return
+	}
+	var ids []wire.NoteID
+	for _, id := range p.notes.log[:f.untold] {
+		if kind, _ := ledger.Subject(id); kind == ledger.EvidenceNote {
+			ids = append(ids, id)
+		}
+	}
+	f.untold = 0
+	for some := range slices.Chunk(ids, wire.MaxIDs) {
+		p.send(l, &wire.Offer{IDs: some})
 	}
 }

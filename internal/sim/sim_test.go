@@ -329,3 +329,9 @@ func TestAPeerAtItsCeilingSaysSoWhenTheSealIsDoubted(t *testing.T) {
 
 // Only liars are left on the peer's rings, and connecting to anyone else takes most of a lease.
 func TestASlowCallLastsLongEnoughToBeOfUse(t *testing.T) { run(t, Draw(1215929, 0)) }
+
+// Each of three peers is alone in its region, and the one that has the last pieces looks dead for part of every second.
+func TestAStalledPeerKeepsItsLinkToASuspect(t *testing.T) { run(t, Draw(60014762, 0)) }
+
+// A peer convicts two liars while they are its only neighbours. The others finish, still counting on those two's claims.
+func TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn(t *testing.T) { run(t, Draw(60065464, 0)) }
