@@ -5,10 +5,78 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## Where it stands
 
+The last whole check was at c057b03, by someone who wrote none of that code. Nothing was run again to make it pass.
+**No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But two simulated nights broke `finishes`, so the check failed.**
+Both are fixed in 5c1ad65, on which [part of it was repeated](#after-the-two-fixes).
+
+| Run at c057b03 | Result |
+|---|---|
+| `cmd/audit/all.sh 5000`, alone on the machine: 200 fleets, 2,686 peers, 4,766 launches, with the faults tabled [below](#the-check-at-8cfc8e2) | Passed |
+| In it, 800 peers under the checksum rule (seeds 5001 and 5005), the crash rule (5004) and the seal rule (5007) | Passed, in 107, 170, 114 and 113 s; 3.1, 14.5, 1.4 and 4.4 shares at worst |
+| In it, 800 peers under the quorum rule, with 300 mixed liars (5022, which once failed) | Passed; 137 shares. The last thin peer was done at 161 s, and the deadline was at about 287 s |
+| 200 fleets on new seeds (9000 to 9199): 2,859 peers, 5,078 launches | Passed |
+| 72 fleets whose 305 liars attack endorsement: 1,178 peers, 188 late starts | Passed. Pages of roots were taken in 39 fleets, and a bad one refused in 9 |
+| 800 peers with 300 such liars and 89 late starts | Passed, in 215 s; 142 shares. 288 peers took pages, and 48 refused a bad one |
+| `mete sim --seed 60000000 --count 100800` | **Two failed:** seeds 60014762 and 60065464. Of the rest, the slowest ended 183 s after its last fault |
+| 3,000 new simulated nights of attacks on endorsement; 2,000 under the quorum rule with a checksum, about half of them wrong | Passed |
+| Eleven fuzzers, ten minutes each, beside the simulator; 106 million inputs, of which `FuzzStep` had 0.66 million and `FuzzEndorsement` 0.13 | Passed |
+| The 56 planted bugs | All caught |
+
+The audit does not draw the attacks on endorsement, nor the simulator a checksum under the quorum rule. Those three rows came from a scratch copy with other draws and the same checkers,
+whose peers printed a line for each page. That copy is not in the repository.
+
+### What it found
+
+The first two are old: both seeds fail at 4a33417 too, and the earlier sweeps did not draw them. This is the second whole check in a row whose sweep has found a stall, so there may well be others as rare.
+
+1. **A link dropped just before its answer, for ever** (seed 60014762: seal rule, three peers in three regions, one liar, a patience of 300 ms). A peer lacked three pieces that only a suspect would give.
+   An export ring passes over a suspect unless the peer takes itself for cut off, and that guess flipped every second. So it dialled, and hung up a tenth of a second before the offers came.
+   Exploring would have kept the link, but skips a peer that has one, and found it open on all 151 tries. Now a desperate peer keeps such a link.
+   Of 4,000 variants of the night, two hung without that, both at 300 ms, and none with it.
+2. **A conviction that nobody else heard of** (seed 60065464: checksum rule, seven peers, two liars). A peer convicted both liars while they were its only neighbours. Its later links skipped its history,
+   and peers that are done ask for none. To them the liars' claims still backed four pieces, so they did not sign; to it those claims were void, and its gate was shut.
+   Now a desperate peer offers its old convictions on each link.
+3. **The promise to a late peer was narrowed, and was still too wide.** It had been "reads only its spot checks", and gained three conditions ([newcomers](newcomers.md)). No test was loosened. The two on time
+   cannot be avoided, since silence looks like death. "Its neighbours are all done" is a real retreat. And a late peer checks old evidence at the vault, which the promise now says.
+   Simulated, 20 peers and 400 chunks, 20 seeds each:
+
+   | Nights on which it read more than its sample, and by how many chunks at most | crash | seal | checksum | quorum |
+   |---|---|---|---|---|
+   | One peer joins a finished fleet | 0 | 0 | 0 | 0 |
+   | The same, after six forgers have come and gone | | 0 | 20, by 6 | 20, by 2 |
+   | Two join at once | 0 | 0 | 0 | 1, by 1 |
+   | Two join a fleet that inherited its data | 0 | 0 | 20, by 21 | 20, by 59 |
+
+Reading the changes from 4a33417 to c057b03 as an attacker gave no way to a wrong byte, an honest conviction, a panic or a read past the gate. No checker, limit, seed or fault test was loosened in them.
+One test was reversed in part, since it had demanded the hole that made-up offers used; it is now `TestOnlyABusyProcessorPutsOffAStall`. Every test that the README and `docs/` name exists.
+
+### After the two fixes
+
+The same person drafted both fixes, so these runs are a test of them and not a second opinion.
+
+| Run at 5c1ad65 | Result |
+|---|---|
+| The same 100,800 simulated nights | Passed |
+| 200 fleets on new seeds (10000 to 10199): 2,653 peers, 4,659 launches | Passed |
+| 800 peers with mixed liars: checksum rule (5005), seal rule (5007) and quorum rule (5022) | Passed, in 196, 113 and 171 s; 19.2, 5.6 and 145 shares at worst |
+| The 58 planted bugs, two of which undo the fixes | All caught |
+
+There was no time on that commit for the fuzzers, for new simulated seeds, for the real fleets that attack endorsement, or for `all.sh` itself with its seeds 5001 and 5004.
+
+### Not repeated
+
+- **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). What is synced, and when, has not changed since: `depot` is the same, and `store`
+  and `node` differ only in names and layout. One record has: a farewell is 32 bytes longer, and its signature is checked at a restart. Only kills and simulated power cuts have tried that.
+- 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks.
+
+The rest of this page is history.
+
+## The check at 4a33417
+
 **At 6390553,** after the fixes below, a second newcomer ran `cmd/audit/all.sh 5000` once, and it passed: 200 fleets and all five of 800. The last thin peer of seed 5022 was done at 226 s,
 and of 5005 at 171 s. Other tests used up to a third of the processors during the first three runs. All 45 planted bugs were caught, and 115,200 simulated nights from seed 40000000 passed.
 Of some 3,750 nights aimed at the deadlock, three hung without its fix and none with it. One pass does not show that 5022 has room: at 4a33417 it took 239 s in one run and over 290 s in the next.
-The fuzzers and the real machines were not run again, so the whole check has not been repeated on this commit.
+The fuzzers and the real machines were not run again, so the whole check was not repeated on that commit.
 
 **On 16 real machines, at 4a33417,** five fleets kept every promise through 75 power cuts and 75 clock jumps each, and two partitions. So they did again with five of the disks held to 100 operations and 10 MiB a second,
 though only two of those had saved anything before the last cut, in the three fleets looked at. The control without syncs was caught both times.
@@ -28,13 +96,13 @@ The code has changed since, and these runs do not speak for the later commits.
 | The 45 planted bugs | All caught |
 | `.ci/run` | Passed |
 
-### What it found
+### What that one found
 
 1. **A fleet stuck for good** (seed 40010743: checksum rule, nine peers, one liar, one peer gone). A power cut fell between reading four pieces and signing for them. The readers kept the pieces but
    never signed again, since the liar's junk claim on each counted as enough at depth 1. The others refused the true bytes, which had no claim, and their gates let them read no more.
    No file was whole, so no mismatch raised the depth. The seed fails alike at faf3975. Fixed in d24b6eb: it now ends at 37 s, with no more reads at the worst peer.
 2. **One thin peer missed the deadline** (seed 5022). It had a downlink of 43 kB/s and no other fault. At 290 s it had saved 3,148 chunks of 3,200, and was gaining some 85 a second. The fast peers were done at 149–199 s
-   and the other 43 thin ones at 201–273 s. It had received 13 MB, about all that its link carries, for 2.9 MB of claims and 0.64 MB of data. So it was slow and not stuck, but that night has no room. **Not shown to be fixed.**
+   and the other 43 thin ones at 201–273 s. It had received 13 MB, about all that its link carries, for 2.9 MB of claims and 0.64 MB of data. So it was slow and not stuck, but that night has no room. [Endorsements](endorsements.md) later gave it some.
 3. **Made-up offers put off every takeover.** 4a33417 slowed a stall eightfold while most links had offers waiting, and callers counted. In the simulator, 18 silent liars of 48 called everyone and offered 512 claims that did not exist.
    That was found by reading, and the attacker is not in the repository. e0bd09f slows a stall only while the peer's own ticks are late. Whether a flood of messages can make them late was not tried.
 
@@ -56,8 +124,6 @@ Reading 5cecb19, 412d6b2 and 4a33417 as an attacker gave no way to a wrong byte,
 
 **Not run:** real machines, in this check; 800 peers under the direct rule; and the rest of [this list](#not-run) but its first line. The drawn simulated nights have no thin downlinks.
 `TestFleetChangesBetweenNights` [once failed](checksum-rounds.md#holdouts) when a newcomer read 146 chunks. That was reproduced and fixed after this check; see [newcomers](newcomers.md).
-
-The rest of this page is history.
 
 ## The check at 8cfc8e2
 
