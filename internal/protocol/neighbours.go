@@ -163,8 +163,7 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 		c := &p.mesh.contacts[peer]
 		switch {
 		case p.now < c.shunned || p.unwelcome(peer) || slices.Contains(taken, peer):
-		case r.exports && p.hints.suspect[peer] && !p.hints.cutOff && !p.desperate() && !p.job.Rule.Signed():
-			// A suspect importer is replaced sooner than its link times out, unless that link may be all there is.
+		case r.exports && p.hints.suspect[peer] && !p.hints.cutOff && !p.job.Rule.Signed(): // sooner than a link times out
 		case c.out != nil && c.out.thin && r.exports:
 			c.shunned = p.now + longestWait // it could not pass the imports on
 		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:
@@ -249,7 +248,8 @@ func (p *Peer) explore() {
 	tour := m.tours[m.tour%2]
 	for n := range tour {
 		peer := tour[n]
-		if p.unwelcome(peer) || m.contacts[peer].out != nil {
+		// A ring may drop its link at any moment, so in a long stall those get a lease too.
+		if p.unwelcome(peer) || m.contacts[peer].out != nil && p.hints.stall < longStall {
 			continue
 		}
 		if starved || len(m.links) == 0 || p.silentFor(peer) > linkTimeout {

@@ -51,3 +51,28 @@ func TestAStalledPeerEndsALinkWhoseNotesItSkipped(t *testing.T) {
 		t.Error("a link that nothing was skipped on is ended too")
 	}
 }
+
+// Liars that head a peer's rings can make it drop the links behind them, by turning thin and back.
+func TestInALongStallEachLinkIsKeptInTurn(t *testing.T) {
+	r := newRig(t, job.Quorum, 9, 64, nil)
+	r.watch = func(e Effect) {
+		if dial, ok := e.(Dial); ok {
+			r.pending = append(r.pending, func() {
+				r.lastLink++
+				r.step(LinkUp{Link: r.lastLink, Peer: dial.Peer, Dialed: true})
+				r.say(r.lastLink, &wire.Hello{Job: r.job.ID})
+			})
+		}
+	}
+	leased := map[int]bool{}
+	r.run(3*time.Minute, func() {
+		for _, l := range slices.Clone(r.mesh.links) {
+			if r.allAlive(l.id); r.now > time.Minute && r.now < r.mesh.contacts[l.peer].leased {
+				leased[l.peer] = true
+			}
+		}
+	})
+	if len(leased) != 8 {
+		t.Errorf("of its eight fellows, only links to %v were safe from the rings", leased)
+	}
+}

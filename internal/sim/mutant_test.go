@@ -109,7 +109,7 @@ var mutants = []mutant{
 		"sim.TestNobodyLeavesBeforeTheLastFarewellIsOut", ErrStuck.Error()},
 	{"leaving in the middle of a dial", "protocol/farewell.go", " || c.dialing && c.dialed < before", "",
 		"protocol.TestARestartedPeerDoesNotLeaveWhileItDials", "leaves before"},
-	{"a stalled peer drops a suspect importer", "protocol/neighbours.go", " && !p.desperate() && ", " && ",
+	{"no lease on a ring's link", "protocol/neighbours.go", " && p.hints.stall < longStall {", " {",
 		"sim.TestAStalledPeerKeepsItsLinkToASuspect", ErrStuck.Error()},
 	{"old convictions kept from new links", "protocol/peer.go", "\t\t\tp.pressEvidence(l)\n", "",
 		"sim.TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn", ErrStuck.Error()},
