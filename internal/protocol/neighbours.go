@@ -163,7 +163,7 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 		c := &p.mesh.contacts[peer]
 		switch {
 		case p.now < c.shunned || p.unwelcome(peer) || slices.Contains(taken, peer):
-		case r.exports && p.hints.suspect[peer] && !p.hints.cutOff && !p.job.Rule.Signed(): // sooner than a link times out
+		case r.exports && p.hints.suspect[peer] && p.replacesImporters():
 		case c.out != nil && c.out.thin && r.exports:
 			c.shunned = p.now + longestWait // it could not pass the imports on
 		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:
@@ -182,6 +182,12 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 		}
 	}
 	return taken
+}
+
+// replacesImporters reports whether to pass over a suspect importer sooner than its link times out.
+// That link may be the only way to the last pieces or farewells, and a peer that is done has nothing to export in haste.
+func (p *Peer) replacesImporters() bool {
+	return !p.job.Rule.Signed() && !p.hints.cutOff && !p.desperate() && p.notes.done[p.self] == nil
 }
 
 // promising reports whether a peer is likely to answer a dial.
