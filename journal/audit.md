@@ -5,7 +5,52 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## Where it stands
 
-The last whole check was at c057b03, by someone who wrote none of that code. Nothing was run again to make it pass.
+The last whole check was at 5c1ad65, by someone who wrote none of that code. Nothing was run again to make it pass.
+**No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But on one simulated night two peers had their copies and never exited, so the check failed.**
+Reading the code also found a way for liars to keep a stalled peer's links short. Those two are fixed in f2c2511 and c250652. **None of the runs in this table had those fixes.**
+
+| Run at 5c1ad65 | Result |
+|---|---|
+| `cmd/audit/all.sh 5000`: 200 fleets, 2,686 peers, 4,766 launches, with every fault staged | Passed |
+| In it, 800 peers under the checksum rule (seeds 5001 and 5005), the crash rule (5004) and the seal rule (5007) | Passed, in 106, 186, 113 and 113 s; 2.8, 16.1, 1.2 and 5.0 shares at worst |
+| In it, 800 peers under the quorum rule, with 300 mixed liars (5022) | Passed, in 168 s; 139 shares |
+| `mete sim --seed 70000000 --count 100800`, seeds never used before | **One failed:** seed 70078611. Of the rest, the slowest ended 272 s after its last fault (70044455, with delays of 1.4 s near and 3.4 s far), and the next 202 s |
+| Eleven fuzzers, ten minutes each, beside the simulator; 112 million inputs, of which `FuzzStep` had 0.71 million and `FuzzEndorsement` 0.13 | Passed |
+| 2,185 variants of each of the two nights that 5c1ad65 fixed | Passed |
+| The two planted bugs that undo those fixes; the other 56 were not run again | Both caught |
+
+`all.sh` was meant to have the machine alone, and did for two minutes. From then on, fuzzers and a simulator at idle priority ran beside it.
+The variants came from a scratch test that is not in the repository.
+
+### What the check at 5c1ad65 found
+
+This is the third whole check in a row whose sweep has found a night that does not end, so there may well be others as rare.
+
+1. **Two peers missed the last farewell** (seed 70078611: crash rule, five peers in five regions, no liars, a patience of 300 ms). Their only links were export rings, which passed over suspects.
+   With no fault under way, two peers lost their last link to the other three, a tenth of a second before the last farewell was signed. The three left within four seconds, and the two called again after ten.
+   All five had the right bytes, but those two would have served until `--linger` ended or they were stopped. Now a peer that has signed its farewell keeps such a link.
+   Of 600 variants of the night, 75 hung without that and none with it. The checker drafted this fix.
+2. **The first fix in 5c1ad65 removed one trigger, and not the cause.** Exploring still skipped a peer that a ring had a link to, though the ring might drop that link at once.
+   Four liars that headed a peer's rings, and turned thin and back every 0.6 s, kept all its calls to the next four honest peers to 300 ms, for nine minutes, in two timings of three.
+   That was one core with scripted neighbours; no whole fleet was made to stall so. Now a peer in a long stall leases those links too.
+   The first draft did so as soon as the peer was desperate, and failed `TestThinDownlinksAreNotDrownedByClaims`.
+
+Reading 5c1ad65 as an attacker gave no way to a wrong byte, an honest conviction or ban, a panic or a read past the gate. Convictions that are offered again stay within what a neighbour allows for repeats.
+Its two regression tests each replay one seed, so they hold only while that night takes the same course. At f2c2511, `TestAStalledPeerKeepsItsLinkToASuspect` passes
+even without the condition that it was written for, and no planted bug undoes that condition any more.
+
+### Not repeated
+
+- **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). What is synced, and when, has not changed since: `depot` is the same, and `store`
+  and `node` differ only in names and layout. One record has: a farewell is 32 bytes longer, and its signature is checked at a restart. Only kills and simulated power cuts have tried that.
+- The real fleets and simulated nights that attack endorsement, which last ran [at c057b03](#the-check-at-c057b03).
+- 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks.
+
+The rest of this page is history.
+
+## The check at c057b03
+
+This whole check was by someone who wrote none of that code. Nothing was run again to make it pass.
 **No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But two simulated nights broke `finishes`, so the check failed.**
 Both are fixed in 5c1ad65, on which [part of it was repeated](#after-the-two-fixes).
 
@@ -62,14 +107,6 @@ The same person drafted both fixes, so these runs are a test of them and not a s
 | The 58 planted bugs, two of which undo the fixes | All caught |
 
 There was no time on that commit for the fuzzers, for new simulated seeds, for the real fleets that attack endorsement, or for `all.sh` itself with its seeds 5001 and 5004.
-
-### Not repeated
-
-- **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). What is synced, and when, has not changed since: `depot` is the same, and `store`
-  and `node` differ only in names and layout. One record has: a farewell is 32 bytes longer, and its signature is checked at a restart. Only kills and simulated power cuts have tried that.
-- 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks.
-
-The rest of this page is history.
 
 ## The check at 4a33417
 
