@@ -5,7 +5,50 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## Where it stands
 
-The last whole check was at 5c1ad65, by someone who wrote none of that code. Nothing was run again to make it pass.
+The last whole check was at f2c2511, by someone who wrote none of that code. Nothing was run again to make it pass.
+**No real fleet and no simulated night broke a promise. One fuzzer did not last its ten minutes,** very likely for want of a processor; see below.
+
+| Run at f2c2511 | Result |
+|---|---|
+| `cmd/audit/all.sh 5000`: 200 fleets, 2,686 peers, 4,766 launches, with every fault staged | Passed |
+| In it, 800 peers under the checksum rule (seeds 5001 and 5005), the crash rule (5004) and the seal rule (5007) | Passed, in 106, 174, 113 and 113 s; 2.8, 15.2, 1.2 and 5.3 shares at worst |
+| In it, 800 peers under the quorum rule, with 300 mixed liars (5022) | Passed, in 185 s; 144 shares |
+| `mete sim` on the 100,800 seeds from 80000000, never used before, in 14 batches | Passed. The slowest ended 277 s after its last fault (80007836), and the next 225 s. Both are within the simulator's limit, but over the three minutes that real fleets get |
+| `cmd/audit/fuzz.sh 10m` | Ten passed, with 67 million inputs, of which `FuzzStep` had 0.30 million. **`FuzzEndorsement` failed** after 271 s and 25,636 inputs |
+| The two planted bugs that undo the last two fixes; the other 57 were not run again | Both caught |
+
+The simulator ran at idle priority beside `all.sh`, from start to end. The fuzzers ran at idle priority beside the simulator and the previous check's `all.sh`.
+
+**The fuzzer's failure** was "hung or terminated unexpectedly: exit status 2". Go ends a worker in that way when one input takes ten seconds. In the last 20 s the rate had fallen from about 200 inputs a second to between 2 and 10,
+and the saved input ran in 0.06 to 0.14 s in each of 200 replays. So running it at idle priority on a full machine was very likely the checker's mistake. That is not proved, since Go drops the worker's last words.
+The fuzzer was not run again, and its last whole run is the one at 5c1ad65.
+
+### The last two fixes
+
+Both [findings at 5c1ad65](#what-the-check-at-5c1ad65-found) are fixed.
+
+- **The missed farewell** (seed 70078611), in f2c2511. That night passes, and so did 10,332 variants of it, with other seeds, fault times, delays and patiences.
+  A peer that is cut off while the others leave still never hears that the fleet is done, as [protocol.md](../docs/protocol.md#what-it-does-not-do) says.
+- **The ring links that `explore` never leased,** in c250652. Under the same scripted attack, with 9 and 13 peers and three timings each, every honest fellow had a link that lasted 8.3 s or more, where it had been 300 ms.
+  The first draft of this fix applied to any desperate peer, and failed `TestThinDownlinksAreNotDrownedByClaims`. So it now waits for a long stall, and that test passes unchanged.
+
+The variants and the attack are scratch tests that are not in the repository. Reading the two commits as an attacker gave no way to a wrong byte, an honest conviction, a panic or a read past the gate: they only keep links for longer.
+No checker, limit or seed was loosened. But one planted bug was replaced, and `TestAStalledPeerKeepsItsLinkToASuspect` now passes even without `!p.desperate()` in `replacesImporters`, the condition that it was written for.
+
+Each of the three sweeps before this one found a night that did not end, at about one in 75,000. One clean sweep of this size does not show that none is left.
+
+### Not repeated
+
+- **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). What is synced, and when, has not changed since: `depot` is the same, and `store`
+  and `node` differ only in names and layout. One record has: a farewell is 32 bytes longer, and its signature is checked at a restart. Only kills and simulated power cuts have tried that.
+- The real fleets and simulated nights that attack endorsement, which last ran [at c057b03](#the-check-at-c057b03).
+- 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks.
+
+The rest of this page is history.
+
+## The check at 5c1ad65
+
+It was made by someone who wrote none of that code. Nothing was run again to make it pass.
 **No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But on one simulated night two peers had their copies and never exited, so the check failed.**
 Reading the code also found a way for liars to keep a stalled peer's links short. Those two are fixed in f2c2511 and c250652. **None of the runs in this table had those fixes.**
 
@@ -38,15 +81,6 @@ This is the third whole check in a row whose sweep has found a night that does n
 Reading 5c1ad65 as an attacker gave no way to a wrong byte, an honest conviction or ban, a panic or a read past the gate. Convictions that are offered again stay within what a neighbour allows for repeats.
 Its two regression tests each replay one seed, so they hold only while that night takes the same course. At f2c2511, `TestAStalledPeerKeepsItsLinkToASuspect` passes
 even without the condition that it was written for, and no planted bug undoes that condition any more.
-
-### Not repeated
-
-- **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). What is synced, and when, has not changed since: `depot` is the same, and `store`
-  and `node` differ only in names and layout. One record has: a farewell is 32 bytes longer, and its signature is checked at a restart. Only kills and simulated power cuts have tried that.
-- The real fleets and simulated nights that attack endorsement, which last ran [at c057b03](#the-check-at-c057b03).
-- 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks.
-
-The rest of this page is history.
 
 ## The check at c057b03
 
