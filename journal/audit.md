@@ -21,7 +21,9 @@ The simulator ran at idle priority beside `all.sh`, from start to end. The fuzze
 
 **The fuzzer's failure** was "hung or terminated unexpectedly: exit status 2". Go ends a worker in that way when one input takes ten seconds. In the last 20 s the rate had fallen from about 200 inputs a second to between 2 and 10,
 and the saved input ran in 0.06 to 0.14 s in each of 200 replays. So running it at idle priority on a full machine was very likely the checker's mistake. That is not proved, since Go drops the worker's last words.
-The fuzzer was not run again, and its last whole run is the one at 5c1ad65.
+The checker did not run it again. The author of the code did, once, at normal priority, and it passed its ten minutes with 85,290 inputs. All 59 planted bugs were then caught too.
+
+In the outside harness's last pass, `three-hundred-liars` read 31.1 shares where its limit is 28.2; the other 17 scenarios [held](../docs/performance.md#the-latest-runs). That is not fixed.
 
 ### The last two fixes
 
