@@ -15,7 +15,7 @@ One peer's record of such a night, by who signed:
 
 ## Options
 **A cheaper ledger.** The machine is saturated for the first two minutes, and a quarter of that was the ledger searching lists. It now keeps each piece's leading root, and sets of signers and convicts.
-Two simulated nights of 300 peers gave the same results in 329 and 351 s of processor time, against 352 and 387. That was kept, but no byte on a thin link changes by it.
+Two simulated nights of 300 peers gave the same results in 329 and 351 s of wall time, run side by side with the old code, against 352 and 387. That was kept, but no byte on a thin link changes by it.
 
 **Fetching a flooder's notes last** could save a third of the notes here. It was not built. Liars could as well echo true roots in tiny batches, and an honest reader with a slow vault looks much the same.
 
