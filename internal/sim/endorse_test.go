@@ -102,9 +102,6 @@ func drawEndorsed(seed uint64) Config {
 
 func TestDrawnNightsOfAttacksOnEndorsement(t *testing.T) {
 	count := *endorsedNights
-	if testing.Short() || raceDetector {
-		count = 4
-	}
 	taken := make([]bool, count)
 	t.Run("night", func(t *testing.T) {
 		for seed := range count {
