@@ -17,6 +17,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [claims-at-scale](claims-at-scale.md): what quorums cost in a large fleet, and a crash for want of threads
 - [wiretap](wiretap.md): how the lab sees that no forgery is relayed
 - [hints](hints.md): how peers guess who is dead
+- [starved-fleets](starved-fleets.md): why a fleet that was short of processors read too much
 - [not-waiting](not-waiting.md): short jobs, late crashes, and killing the busiest
 - [withholders](withholders.md): finding those who sign but never deliver
 - [checksum-rounds](checksum-rounds.md): fewer and shorter rounds after a mismatch

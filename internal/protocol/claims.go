@@ -131,6 +131,7 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 		return
 	}
 	p.publish(c.ID)
+	p.hints.shirks[c.Signer] = false // the next check may be long in coming
 	if record {
 		p.recordClaims(c, seen)
 	}

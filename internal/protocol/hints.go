@@ -16,7 +16,8 @@ type hints struct {
 	since   time.Duration // nobody is blamed for silence before this
 	suspect []bool
 
-	shirks     []bool // it answers, yet signs far less than the others
+	shirks     []bool // it answers, yet has stopped signing, far behind the others
+	lags       []bool // it signs, but too slowly
 	refuted    []bool // it signed what this peer knows to be false
 	withholds  []bool // see withholders.go
 	sightings  sightings
@@ -44,7 +45,7 @@ type hints struct {
 func (p *Peer) initHints() {
 	k := p.job.Peers
 	p.hints = hints{heard: slices.Repeat([]time.Duration{never}, k), suspect: make([]bool, k),
-		shirks: make([]bool, k), refuted: make([]bool, k), withholds: make([]bool, k), signed: make([]int, k)}
+		shirks: make([]bool, k), lags: make([]bool, k), refuted: make([]bool, k), withholds: make([]bool, k), signed: make([]int, k)}
 }
 
 // resetHints forgives everyone's silence and slowness so far.
@@ -52,6 +53,7 @@ func (p *Peer) resetHints() {
 	h := &p.hints
 	h.since, h.updated, h.shirkCheck, h.starved, h.stalled, h.typical = p.now, p.now, p.now, 0, 0, 0
 	clear(h.shirks)
+	clear(h.lags)
 	clear(h.withholds)
 	h.sightings = sightings{}
 	p.updateHints()
@@ -69,21 +71,24 @@ func (p *Peer) secondsLeft() float64 {
 	return float64((p.pieces.count-p.pieces.heldCount)*p.job.Layout.PieceSize()) / p.pulls.peak
 }
 
-// toleratedSilence is how long a peer may go unheard of. Where one reader settles
-// a piece, nobody is waited for longer than the rest of the job would take, so that
-// orphans are read before the links run dry. It stays well above the time that word takes to spread.
+// toleratedSilence is how long a peer may go unheard of: a patience, or up to two where word of
+// the living is slow to spread. Where one reader settles a piece, nobody is waited for longer
+// than the rest of the job would take, so that orphans are read before the links run dry.
 func (p *Peer) toleratedSilence() time.Duration {
-	left := p.secondsLeft()
-	if p.job.Rule.Signed() || !(left < p.cfg.Patience.Seconds()) {
-		return p.cfg.Patience
-	}
 	silences := make([]time.Duration, p.job.Peers)
 	for peer := range silences {
 		silences[peer] = p.silentFor(peer)
 	}
 	slices.Sort(silences)
-	usual := silences[(p.job.Peers-p.job.Faulty)/2]
-	return min(max(time.Duration(left*float64(time.Second)), 3*usual, p.cfg.Patience/4), p.cfg.Patience)
+	if left := p.secondsLeft(); !p.job.Rule.Signed() && left < p.cfg.Patience.Seconds() {
+		usual := silences[(p.job.Peers-p.job.Faulty)/2]
+		return min(max(time.Duration(left*float64(time.Second)), 3*usual, p.cfg.Patience/4), p.cfg.Patience)
+	}
+	living, _ := slices.BinarySearch(silences, p.cfg.Patience)
+	if living == 0 {
+		return p.cfg.Patience
+	}
+	return max(p.cfg.Patience, 2*silences[living/2])
 }
 
 func (p *Peer) updateHints() {
@@ -99,7 +104,7 @@ func (p *Peer) updateSuspects() {
 	h.suspects = 0
 	tolerated := p.toleratedSilence()
 	for peer := range h.suspect {
-		doubtful := p.silentFor(peer) >= tolerated || h.shirks[peer] || h.refuted[peer] || h.withholds[peer]
+		doubtful := p.silentFor(peer) >= tolerated || h.shirks[peer] || h.lags[peer] || h.refuted[peer] || h.withholds[peer]
 		suspect := peer != p.self && (doubtful || p.ledger.Convicted(peer))
 		if suspect != h.suspect[peer] {
 			h.suspect[peer], p.reader.stale = suspect, true
@@ -163,7 +168,8 @@ func (h *hints) spare() int { return 1<<h.stall - 1 }
 // if they are few enough to be cheap to replace.
 func (p *Peer) findShirkers() {
 	h := &p.hints
-	if !p.job.Rule.Signed() || p.now-h.shirkCheck < p.patience() {
+	// Where notes are slow, honest peers too leave a long time between their batches.
+	if least, _ := p.batchWaits(); !p.job.Rule.Signed() || p.now-h.shirkCheck < max(p.patience(), least*3/2) {
 		return
 	}
 	h.shirkCheck = p.now
@@ -181,9 +187,10 @@ func (p *Peer) findShirkers() {
 			slow = append(slow, peer)
 		}
 	}
+	clear(h.lags)
 	if p.job.Rule == job.Quorum && len(slow) <= p.job.Peers/50 {
 		for _, peer := range slow {
-			h.shirks[peer] = true
+			h.lags[peer] = true
 		}
 	}
 	h.typical = slices.Sorted(slices.Values(h.signed))[len(h.signed)/2]
