@@ -8,7 +8,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/merkle"
 	"mete/internal/protocol"
 	"mete/internal/wire"
 )
@@ -28,9 +27,8 @@ var endorsers = []behaviour{
 func Endorsers() []string { return names(endorsers) }
 
 const (
-	rootsPerPage = 512                     // as in package protocol
-	pageDrip     = 4500 * time.Millisecond // a little less than a source of pages is waited for
-	fakePieces   = 64                      // one would do to spoil a copy, and each must be hashed
+	pageDrip   = 4500 * time.Millisecond // a little less than a source of pages is waited for
+	fakePieces = 64                      // one would do to spoil a copy, and each must be hashed
 )
 
 func underQuorum(adopt func(*liar)) func(*liar) {
@@ -41,28 +39,12 @@ func underQuorum(adopt func(*liar)) func(*liar) {
 	}
 }
 
-// A list is a root for every piece, in pages.
-type list struct {
-	pages  [][]dataset.Hash
-	leaves []dataset.Hash
-}
-
-func (l *liar) list(root func(piece int) dataset.Hash) (s list) {
+func (l *liar) list(root func(piece int) dataset.Hash) *ledger.RootList {
 	roots := make([]dataset.Hash, l.job.Layout.Pieces())
 	for i := range roots {
 		roots[i] = root(i)
 	}
-	s.pages = slices.Collect(slices.Chunk(roots, rootsPerPage))
-	for n, page := range s.pages {
-		s.leaves = append(s.leaves, ledger.PageLeaf(n, page))
-	}
-	return s
-}
-
-func (s list) contents() dataset.Hash { return merkle.RootOf(s.leaves) }
-
-func (s list) page(n int) *wire.Roots {
-	return &wire.Roots{Page: n, Roots: s.pages[n], Proof: merkle.Prove(s.leaves, n)}
+	return ledger.NewRootList(roots)
 }
 
 // intercept adds a hook for the messages of one type that honest peers send.
@@ -84,7 +66,7 @@ func (l *liar) onceSure(f func(*wire.Done)) {
 	l.every(protocol.TickEvery, func() {
 		if !signed && len(l.truth) == n && l.sure.Count(0, n) == n {
 			signed = true
-			f(l.notary.SignDone(l.list(func(i int) dataset.Hash { return l.truth[i] }).contents()))
+			f(l.notary.SignDone(l.list(func(i int) dataset.Hash { return l.truth[i] }).Contents()))
 		}
 	})
 }
@@ -128,10 +110,10 @@ func endorseForgery(l *liar) {
 		}
 		return l.job.Root(piece, fake(piece))
 	})
-	l.peddle(everyone)(l.notary.SignDone(forged.contents()))
+	l.peddle(everyone)(l.notary.SignDone(forged.Contents()))
 	intercept(l, func(c *link, m *wire.WantRoots) wire.Message {
-		if m.Page < len(forged.pages) {
-			l.send(c, forged.page(m.Page))
+		if m.Page < forged.Pages() {
+			l.send(c, forged.Page(m.Page))
 		}
 		return nil
 	})
@@ -236,7 +218,7 @@ func alterPages(l *liar) {
 
 // floodPages sends nothing malformed, which would only end the link.
 func floodPages(l *liar) {
-	pages := (l.job.Layout.Pieces() + rootsPerPage - 1) / rootsPerPage
+	pages := ledger.Paging(l.job.Layout.Pieces()).Pages()
 	var last *wire.Roots
 	var asker *link
 	rewrite(l, func(c *link, m *wire.Roots) wire.Message {

@@ -2,18 +2,8 @@ package ledger
 
 import (
 	"mete/internal/dataset"
-	"mete/internal/merkle"
 	"mete/internal/wire"
 )
-
-// PageLeaf hashes one page of the list of a job's roots. A farewell endorses the tree over these.
-func PageLeaf(page int, roots []dataset.Hash) dataset.Hash {
-	body := make([]byte, 0, len(roots)*len(dataset.Hash{}))
-	for _, root := range roots {
-		body = append(body, root[:]...)
-	}
-	return merkle.Leaf(int64(page), body)
-}
 
 // Endorsed returns the list of roots that an honest peer must have endorsed, if there is one.
 // The caller has checked the farewells, of which it has one or nil for each peer.

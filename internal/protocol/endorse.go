@@ -7,7 +7,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/merkle"
 	"mete/internal/wire"
 )
 
@@ -19,8 +18,8 @@ import (
 type endorsement struct {
 	contents dataset.Hash // the hash of the list, once it is endorsed
 	known    bool
-	weighed  int            // the farewells and convictions that had been heard at the last count
-	leaves   []dataset.Hash // one for each page, once this peer has the whole list
+	weighed  int              // the farewells and convictions that had been heard at the last count
+	list     *ledger.RootList // once this peer has every root
 
 	source *link         // who was last asked for the farewells
 	asked  time.Duration // and when
@@ -54,30 +53,17 @@ func (e *endorsing) lag(now time.Duration) time.Duration {
 	return max(e.latency, now-e.pages[0].at)
 }
 
-const (
-	rootsPerPage = 512
-	pagesAtOnce  = 8
-	pagesPerLink = 2
-)
-
-func (p *Peer) pageCount() int { return (p.pieces.count + rootsPerPage - 1) / rootsPerPage }
-
-func (p *Peer) pageRange(page int) (from, to int) {
-	return page * rootsPerPage, min((page+1)*rootsPerPage, p.pieces.count)
-}
+func (p *Peer) paging() ledger.Paging { return ledger.Paging(p.pieces.count) }
 
 // contents is what this peer's farewell endorses, or zero.
 func (p *Peer) contents() dataset.Hash {
 	if p.job.Rule != job.Quorum || p.pieces.sureCount < p.pieces.count {
 		return dataset.Hash{}
 	}
-	if e := &p.endorsement; e.leaves == nil {
-		for page := range p.pageCount() {
-			from, to := p.pageRange(page)
-			e.leaves = append(e.leaves, ledger.PageLeaf(page, p.pieces.root[from:to]))
-		}
+	if p.endorsement.list == nil {
+		p.endorsement.list = ledger.NewRootList(p.pieces.root)
 	}
-	return merkle.RootOf(p.endorsement.leaves)
+	return p.endorsement.list.Contents()
 }
 
 // endorsed reports whether this peer has every root, and the farewells to prove them.
@@ -141,8 +127,8 @@ func (p *Peer) askRoots() {
 			}
 		}
 	}
-	for page := 0; page < p.pageCount() && room > 0; page++ {
-		if from, to := p.pageRange(page); p.pieces.sure.Count(from, to) == to-from {
+	for page := 0; page < p.paging().Pages() && room > 0; page++ {
+		if from, to := p.paging().Range(page); p.pieces.sure.Count(from, to) == to-from {
 			continue
 		}
 		at, coming := latest[page]
@@ -186,13 +172,12 @@ func (p *Peer) onWantFarewells(l *link) {
 }
 
 func (p *Peer) onWantRoots(l *link, page int) bool {
-	if page >= p.pageCount() {
+	if page >= p.paging().Pages() {
 		return false
 	}
 	if served := l.endorsing.served; !served[page] && p.endorsed() && p.contents() == p.endorsement.contents {
 		served[page] = true
-		from, to := p.pageRange(page)
-		p.send(l, &wire.Roots{Page: page, Roots: slices.Clone(p.pieces.root[from:to]), Proof: merkle.Prove(p.endorsement.leaves, page)})
+		p.send(l, p.endorsement.list.Page(page))
 	}
 	return true
 }
@@ -200,12 +185,12 @@ func (p *Peer) onWantRoots(l *link, page int) bool {
 func (p *Peer) onRoots(l *link, m *wire.Roots) bool {
 	e, asked := &p.endorsement, l.endorsing.owes(m.Page)
 	if asked < 0 {
-		return e.known && m.Page < p.pageCount()
+		return e.known && m.Page < p.paging().Pages()
 	}
-	from, to := p.pageRange(m.Page)
-	if len(m.Roots) != to-from || !merkle.Verify(e.contents, ledger.PageLeaf(m.Page, m.Roots), m.Page, p.pageCount(), m.Proof) {
+	if !p.paging().Verify(e.contents, m) {
 		return false
 	}
+	from, _ := p.paging().Range(m.Page)
 	for n, root := range m.Roots {
 		p.learn(from+n, root)
 	}

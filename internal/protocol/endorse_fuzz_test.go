@@ -16,13 +16,13 @@ import (
 // An endorsingScript adds the moves of endorsement to a script's, on a job with two pages of roots.
 type endorsingScript struct {
 	script
-	truth, forged list
+	truth, forged *ledger.RootList
 	truthful      bool     // the fuzzer has had an honest peer endorse the truth
 	records       [][]byte // what a restart would find
 }
 
 func playEndorsement(t *testing.T, moves []byte) *endorsingScript {
-	r := newRig(t, job.Quorum, fuzzPeers, rootsPerPage+fuzzPieces, nil)
+	r := newRig(t, job.Quorum, fuzzPeers, ledger.RootsPerPage+fuzzPieces, nil)
 	s := &endorsingScript{script: script{rig: r, rest: moves}, truth: r.list(r.piece), forged: r.list(r.forgery)}
 	s.slowVault, s.watch = true, s.insist
 	for len(s.rest) > 0 {
@@ -34,7 +34,7 @@ func playEndorsement(t *testing.T, moves []byte) *endorsingScript {
 			t.Fatalf("is sure of a forgery of piece %d", i)
 		}
 	}
-	if e := s.endorsement; e.known && (e.contents != s.truth.contents() || !s.truthful) {
+	if e := s.endorsement; e.known && (e.contents != s.truth.Contents() || !s.truthful) {
 		t.Fatal("believes a list that no honest peer endorsed")
 	}
 	return s
@@ -48,11 +48,11 @@ func (s *endorsingScript) insist(effect Effect) {
 	case Send:
 		switch m := e.Message.(type) {
 		case *wire.Roots:
-			if want := s.truth.page(m.Page); !slices.Equal(m.Roots, want.Roots) || !slices.Equal(m.Proof, want.Proof) {
+			if want := s.truth.Page(m.Page); !slices.Equal(m.Roots, want.Roots) || !slices.Equal(m.Proof, want.Proof) {
 				s.t.Fatalf("serves a false page %d", m.Page)
 			}
 		case *wire.Done:
-			if m.Peer == s.self && m.Contents != s.truth.contents() {
+			if m.Peer == s.self && m.Contents != s.truth.Contents() {
 				s.t.Fatal("endorses a false list")
 			}
 		}
@@ -61,10 +61,10 @@ func (s *endorsingScript) insist(effect Effect) {
 
 // sayFarewell is any liar's on any list, or an honest peer's on the truth, which may be altered on its way.
 func (s *endorsingScript) sayFarewell(l LinkID) {
-	signer, contents := 1+s.below(fuzzPeers-1), []dataset.Hash{s.truth.contents(), s.forged.contents(), {}}[s.below(3)]
+	signer, contents := 1+s.below(fuzzPeers-1), []dataset.Hash{s.truth.Contents(), s.forged.Contents(), {}}[s.below(3)]
 	done := s.as(signer).SignDone(contents)
 	if signer > fuzzLiars {
-		done, s.truthful = s.as(signer).SignDone(s.truth.contents()), true
+		done, s.truthful = s.as(signer).SignDone(s.truth.Contents()), true
 		if s.below(8) == 0 {
 			done.Contents = contents
 		}
@@ -76,12 +76,12 @@ func (s *endorsingScript) sayFarewell(l LinkID) {
 }
 
 func (s *endorsingScript) anyPage() *wire.Roots {
-	m := s.truth.page(s.below(2))
+	m := s.truth.Page(s.below(2))
 	switch s.below(12) {
 	case 0:
-		m = s.forged.page(m.Page)
+		m = s.forged.Page(m.Page)
 	case 1:
-		m.Roots = s.forged.pages[m.Page]
+		m.Roots = s.forged.Page(m.Page).Roots
 	case 2:
 		m.Page = s.below(4)
 	case 3:
@@ -128,7 +128,7 @@ func (s *endorsingScript) move() {
 		s.run(2*TickEvery, func() { s.serve(l, s.piece) })
 	case 14:
 		for liar := 1; liar <= fuzzLiars && s.below(4) > 0; liar++ {
-			s.say(l, s.as(liar).SignDone(s.forged.contents()))
+			s.say(l, s.as(liar).SignDone(s.forged.Contents()))
 		}
 	case 15:
 		if s.below(3) == 0 {

@@ -8,32 +8,16 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/merkle"
 	"mete/internal/wire"
 )
 
-// A list is the roots of some version of the data, as a finished peer would endorse and serve them.
-type list struct {
-	pages  [][]dataset.Hash
-	leaves []dataset.Hash
-}
-
-func (r *rig) list(data func(piece int) []byte) (l list) {
+// list has the roots of some version of the data, as a finished peer would endorse and serve them.
+func (r *rig) list(data func(piece int) []byte) *ledger.RootList {
 	roots := make([]dataset.Hash, r.pieces.count)
 	for i := range roots {
 		roots[i] = r.job.Root(i, data(i))
 	}
-	l.pages = slices.Collect(slices.Chunk(roots, rootsPerPage))
-	for n, page := range l.pages {
-		l.leaves = append(l.leaves, ledger.PageLeaf(n, page))
-	}
-	return l
-}
-
-func (l list) contents() dataset.Hash { return merkle.RootOf(l.leaves) }
-
-func (l list) page(n int) *wire.Roots {
-	return &wire.Roots{Page: n, Roots: l.pages[n], Proof: merkle.Prove(l.leaves, n)}
+	return ledger.NewRootList(roots)
 }
 
 // endorse plays a neighbour that has the farewells of peers 1 to endorsers, and no claim at all.
@@ -45,10 +29,10 @@ func (r *rig) endorse(l LinkID, endorsers int, data func(piece int) []byte) func
 			switch m := m.(type) {
 			case *wire.WantFarewells:
 				for peer := range endorsers {
-					r.say(l, r.as(1+peer).SignDone(list.contents()))
+					r.say(l, r.as(1+peer).SignDone(list.Contents()))
 				}
 			case *wire.WantRoots:
-				r.say(l, list.page(m.Page))
+				r.say(l, list.Page(m.Page))
 			case *wire.Want:
 				for _, i := range m.Pieces {
 					r.give(l, i, data(i))
@@ -60,7 +44,7 @@ func (r *rig) endorse(l LinkID, endorsers int, data func(piece int) []byte) func
 
 // Six of these sixteen may lie.
 func newLatecomer(t *testing.T) *rig {
-	r := newRig(t, job.Quorum, 16, 5*rootsPerPage+7, nil)
+	r := newRig(t, job.Quorum, 16, 5*ledger.RootsPerPage+7, nil)
 	r.slowVault = true
 	return r
 }
@@ -83,7 +67,7 @@ func TestALatecomerFinishesOnFarewellsAlone(t *testing.T) {
 		case *wire.Done:
 			farewells++
 		case *wire.Roots:
-			if slices.Equal(m.Roots, truth.pages[5]) && slices.Equal(m.Proof, truth.page(5).Proof) {
+			if slices.Equal(m.Roots, truth.Page(5).Roots) && slices.Equal(m.Proof, truth.Page(5).Proof) {
 				pages++
 			}
 		}
@@ -101,8 +85,8 @@ func TestLiarsAloneEndorseNothing(t *testing.T) {
 			r.relay(l, 6, wire.Claim{Root: dataset.Hash{2}})
 		},
 		"an honest farewell altered": func(r *rig, l LinkID) {
-			done := r.as(7).SignDone(r.list(r.piece).contents())
-			done.Contents = r.list(r.forgery).contents()
+			done := r.as(7).SignDone(r.list(r.piece).Contents())
+			done.Contents = r.list(r.forgery).Contents()
 			other := r.join(2)
 			r.say(other, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, 7)}})
 			r.say(other, done)
@@ -120,7 +104,7 @@ func TestLiarsAloneEndorseNothing(t *testing.T) {
 
 func TestAPageMustBeOfTheEndorsedList(t *testing.T) {
 	for name, spoil := range map[string]func(r *rig, m *wire.Roots){
-		"forged":    func(r *rig, m *wire.Roots) { m.Roots = r.list(r.forgery).pages[m.Page] },
+		"forged":    func(r *rig, m *wire.Roots) { m.Roots = r.list(r.forgery).Page(m.Page).Roots },
 		"misplaced": func(_ *rig, m *wire.Roots) { m.Page++ },
 		"too far":   func(_ *rig, m *wire.Roots) { m.Page = 6 },
 	} {
@@ -129,13 +113,13 @@ func TestAPageMustBeOfTheEndorsedList(t *testing.T) {
 		r.say(l, &wire.Pulse{Endorsed: true})
 		r.run(TickEvery, nil)
 		for peer := range 7 {
-			r.say(l, r.as(1+peer).SignDone(truth.contents()))
+			r.say(l, r.as(1+peer).SignDone(truth.Contents()))
 		}
 		r.run(TickEvery, nil)
-		r.say(l, truth.page(0))
-		page := truth.page(1)
+		r.say(l, truth.Page(0))
+		page := truth.Page(1)
 		spoil(r, page)
-		if r.say(l, page); r.pieces.sureCount != rootsPerPage || r.open[l] {
+		if r.say(l, page); r.pieces.sureCount != ledger.RootsPerPage || r.open[l] {
 			t.Errorf("%s: it believes %d roots; the link is open: %t", name, r.pieces.sureCount, r.open[l])
 		}
 	}
@@ -185,14 +169,14 @@ func TestLiarsThatDripOrWithholdPagesHoldUpLittle(t *testing.T) {
 					switch m := m.(type) {
 					case *wire.WantFarewells:
 						for peer := range 7 {
-							r.say(l, r.as(1+peer).SignDone(truth.contents()))
+							r.say(l, r.as(1+peer).SignDone(truth.Contents()))
 						}
 					case *wire.WantRoots:
 						owed[l] = append(owed[l], m.Page)
 					}
 				}
 				if drips && tick == 45 && len(owed[l]) > 0 {
-					r.say(l, truth.page(owed[l][0]))
+					r.say(l, truth.Page(owed[l][0]))
 				}
 			}
 			r.run(TickEvery, answer)
@@ -206,7 +190,7 @@ func TestLiarsThatDripOrWithholdPagesHoldUpLittle(t *testing.T) {
 // A source sends no more farewells than it takes to be enough, and liars can sign another for this peer.
 func TestFarewellsOfTheTwoFacedAreMadeUpForAtOnce(t *testing.T) {
 	r := newLatecomer(t)
-	liar, honest, contents := r.join(1), r.join(8), r.list(r.piece).contents()
+	liar, honest, contents := r.join(1), r.join(8), r.list(r.piece).Contents()
 	for peer := 1; peer <= 6; peer++ {
 		r.say(liar, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, peer)}})
 		r.say(liar, r.as(peer).SignDone(dataset.Hash{1}))

@@ -68,6 +68,12 @@ const (
 	spareBudget  = 6 // holdouts times their spare readers is at most the pieces over this
 )
 
+// Fetching an endorsed list of roots.
+const (
+	pagesAtOnce  = 8
+	pagesPerLink = 2
+)
+
 // Notes and disputes.
 const (
 	noteWindow     = 64
