@@ -8,13 +8,12 @@ import (
 // Endorsed returns the list of roots that an honest peer must have endorsed, if there is one.
 // The caller has checked the farewells, of which it has one or nil for each peer.
 func (l *Ledger) Endorsed(farewells []*wire.Done) (dataset.Hash, bool) {
-	atLarge := max(l.job.Liars-l.convicts, 0)
 	endorsers := map[dataset.Hash]int{}
 	for _, d := range farewells {
 		if d == nil || d.Contents == (dataset.Hash{}) || l.Convicted(d.Peer) {
 			continue
 		}
-		if endorsers[d.Contents]++; endorsers[d.Contents] > atLarge {
+		if endorsers[d.Contents]++; endorsers[d.Contents] > l.liarsAtLarge() {
 			return d.Contents, true
 		}
 	}

@@ -281,6 +281,9 @@ func (l *Ledger) Convicted(peer int) bool { return l.guilty.Has(peer) }
 // Convicts is the number of proven liars.
 func (l *Ledger) Convicts() int { return l.convicts }
 
+// liarsAtLarge is the most liars that can be left unconvicted. Of any more peers than that, one is honest.
+func (l *Ledger) liarsAtLarge() int { return max(l.job.Liars-l.convicts, 0) }
+
 // Settled returns the root of a piece that an honest peer must have signed, if there is one.
 func (l *Ledger) Settled(piece int) (dataset.Hash, bool) {
 	for i := range l.tallies[piece] {
@@ -316,7 +319,7 @@ func (l *Ledger) shortfall(piece int, t *Tally) int {
 		return 1
 	}
 	// More backers than there are liars left is enough, wherever they stand.
-	least := max(l.job.Liars-l.convicts, 0) + 1 - backers
+	least := l.liarsAtLarge() + 1 - backers
 
 	// So is a prefix of the order in which backers and convicts together
 	// outnumber the liars that it can hold.
