@@ -58,38 +58,38 @@ func intercept[M wire.Message](l *liar, f func(from *link, m M) wire.Message) {
 }
 
 // onceSure hands f a farewell that endorses the true list, sooner than the core would sign one.
-func (l *liar) onceSure(f func(*wire.Done)) {
+func (l *liar) onceSure(f func(*wire.Farewell)) {
 	n, signed := l.job.Layout.Pieces(), false
-	if own := ledger.NoteAbout(ledger.DoneNote, l.cfg.Self); !l.hidden(own) {
+	if own := ledger.NoteAbout(ledger.FarewellNote, l.cfg.Self); !l.hidden(own) {
 		l.notes[own] = note{}
 	}
 	l.every(protocol.TickEvery, func() {
 		if !signed && len(l.truth) == n && l.sure.Count(0, n) == n {
 			signed = true
-			f(l.notary.SignDone(l.list(func(i int) dataset.Hash { return l.truth[i] }).Contents()))
+			f(l.notary.SignFarewell(l.list(func(i int) dataset.Hash { return l.truth[i] }).Contents()))
 		}
 	})
 }
 
 // peddle says to some peers that it has an endorsed list, and gives them every farewell that it can get.
 // Its own and its allies' go to those peers alone. It returns what adds one to the stock.
-func (l *liar) peddle(to func(peer int) bool) (stock func(*wire.Done)) {
-	farewells := map[int]*wire.Done{}
+func (l *liar) peddle(to func(peer int) bool) (stock func(*wire.Farewell)) {
+	farewells := map[int]*wire.Farewell{}
 	shown := func(peer int) bool { return to(peer) || l.allied.Has(peer) }
-	stock = func(d *wire.Done) {
+	stock = func(d *wire.Farewell) {
 		if d.Peer < l.job.Peers && farewells[d.Peer] == nil {
 			farewells[d.Peer] = d
-			l.publish(ledger.NoteAbout(ledger.DoneNote, d.Peer), d, shown)
+			l.publish(ledger.NoteAbout(ledger.FarewellNote, d.Peer), d, shown)
 		}
 	}
 	l.onReceive = append(l.onReceive, func(_ *link, m wire.Message) wire.Message {
-		if d, ok := m.(*wire.Done); ok {
+		if d, ok := m.(*wire.Farewell); ok {
 			stock(d)
 		}
 		return m
 	})
 	l.pose(func(c *link, m *wire.Pulse) { m.Finished, m.Endorsed = true, to(c.peer) })
-	drop[*wire.Done](l)
+	drop[*wire.Farewell](l)
 	intercept(l, func(c *link, _ *wire.WantFarewells) wire.Message {
 		for _, peer := range slices.Sorted(maps.Keys(farewells)) {
 			if to(c.peer) {
@@ -110,7 +110,7 @@ func endorseForgery(l *liar) {
 		}
 		return l.job.Root(piece, fake(piece))
 	})
-	l.peddle(everyone)(l.notary.SignDone(forged.Contents()))
+	l.peddle(everyone)(l.notary.SignFarewell(forged.Contents()))
 	intercept(l, func(c *link, m *wire.WantRoots) wire.Message {
 		if m.Page < forged.Pages() {
 			l.send(c, forged.Page(m.Page))
@@ -127,10 +127,10 @@ func endorseForgery(l *liar) {
 // twoFarewells puts its true farewell at the head of every finished peer's log, where it is of no use
 // to a newcomer that has the other. The allies pass those on, so that one of them next door is enough.
 func twoFarewells(l *liar) {
-	own := ledger.NoteAbout(ledger.DoneNote, l.cfg.Self)
-	others := []*wire.Done{l.notary.SignDone(l.job.ID)}
+	own := ledger.NoteAbout(ledger.FarewellNote, l.cfg.Self)
+	others := []*wire.Farewell{l.notary.SignFarewell(l.job.ID)}
 	sure, newcomers := false, map[int]bool{}
-	l.onceSure(func(d *wire.Done) {
+	l.onceSure(func(d *wire.Farewell) {
 		sure = true
 		l.publish(own, d, func(peer int) bool { return !newcomers[peer] })
 	})
@@ -144,11 +144,11 @@ func twoFarewells(l *liar) {
 		}
 	})
 	l.onReceive = append(l.onReceive, func(c *link, m wire.Message) wire.Message {
-		d, ok := m.(*wire.Done)
+		d, ok := m.(*wire.Farewell)
 		if !ok || d.Contents != l.job.ID {
 			return m
 		}
-		if !slices.ContainsFunc(others, func(o *wire.Done) bool { return o.Peer == d.Peer }) {
+		if !slices.ContainsFunc(others, func(o *wire.Farewell) bool { return o.Peer == d.Peer }) {
 			others = append(others, d)
 		}
 		return nil
@@ -157,14 +157,14 @@ func twoFarewells(l *liar) {
 		if sure && m.Held == 0 && !newcomers[c.peer] {
 			newcomers[c.peer] = true
 			for _, d := range others {
-				l.send(c, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, d.Peer)}})
+				l.send(c, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.FarewellNote, d.Peer)}})
 			}
 		}
 		return m
 	})
 	intercept(l, func(c *link, m *wire.WantNotes) wire.Message {
 		for _, d := range others {
-			if newcomers[c.peer] && slices.Contains(m.IDs, ledger.NoteAbout(ledger.DoneNote, d.Peer)) {
+			if newcomers[c.peer] && slices.Contains(m.IDs, ledger.NoteAbout(ledger.FarewellNote, d.Peer)) {
 				l.send(c, d)
 			}
 		}

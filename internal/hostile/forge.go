@@ -288,7 +288,7 @@ func replay(l *liar) {
 		if n := l.job.Layout.Pieces(); n > 0 && len(l.noteLog) < 256 {
 			c := yesterday.SignClaims([]wire.Claim{{Piece: l.rand.IntN(n), Root: other.ID}})
 			l.publish(c.ID, c, everyone)
-			l.publish(ledger.NoteAbout(ledger.DoneNote, yesterday.Self), yesterday.SignDone(dataset.Hash{}), everyone)
+			l.publish(ledger.NoteAbout(ledger.FarewellNote, yesterday.Self), yesterday.SignFarewell(dataset.Hash{}), everyone)
 		}
 	})
 }

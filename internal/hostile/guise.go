@@ -59,7 +59,7 @@ func feignParting(l *liar) {
 	l.every(time.Second, func() {
 		if !signed {
 			signed = true
-			l.publish(ledger.NoteAbout(ledger.DoneNote, l.cfg.Self), l.notary.SignDone(dataset.Hash{}), everyone)
+			l.publish(ledger.NoteAbout(ledger.FarewellNote, l.cfg.Self), l.notary.SignFarewell(dataset.Hash{}), everyone)
 		}
 	})
 }

@@ -109,7 +109,7 @@ func tease(l *liar) {
 
 func dropRelay(l *liar) {
 	drop[*wire.Claims](l)
-	drop[*wire.Done](l)
+	drop[*wire.Farewell](l)
 	drop[*wire.Opening](l)
 	// Offering a note before having it gets this liar asked first.
 	l.onReceive = append(l.onReceive, func(from *link, m wire.Message) wire.Message {
@@ -143,8 +143,8 @@ func alterRelay(l *liar) {
 		}
 		return &c
 	})
-	rewrite(l, func(_ *link, m *wire.Done) wire.Message {
-		return &wire.Done{Peer: l.rand.IntN(l.job.Peers), Signature: m.Signature}
+	rewrite(l, func(_ *link, m *wire.Farewell) wire.Message {
+		return &wire.Farewell{Peer: l.rand.IntN(l.job.Peers), Signature: m.Signature}
 	})
 	rewrite(l, func(_ *link, m *wire.Opening) wire.Message {
 		leaves := slices.Clone(m.Leaves)

@@ -16,15 +16,15 @@ import (
 // A NoteKind is the first byte of a note's ID.
 type NoteKind byte
 
-// Every note is named by a peer. There is one Evidence and one Done for each,
+// Every note is named by a peer. There is one Evidence and one Farewell for each,
 // whoever tells it; Claims are named by their signer and their content.
 const (
 	ClaimsNote NoteKind = iota
 	EvidenceNote
-	DoneNote
+	FarewellNote
 )
 
-// NoteAbout names the Evidence against a peer, or its Done.
+// NoteAbout names the Evidence against a peer, or its Farewell.
 func NoteAbout(kind NoteKind, peer int) wire.NoteID {
 	return wire.NoteID{byte(kind), byte(peer >> 8), byte(peer)}
 }
@@ -123,14 +123,14 @@ func (n *Notary) validTestimony(t wire.Testimony) bool {
 	return t.Chunk < n.Job.Layout.Chunks() && n.signed(t.Witness, n.testimonyDigest(t), t.Signature)
 }
 
-// SignDone signs that this peer needs nothing more, and what it found the data to be.
-func (n *Notary) SignDone(contents dataset.Hash) *wire.Done {
-	return &wire.Done{Peer: n.Self, Contents: contents, Signature: n.sign(n.digest('d', n.Self, contents[:]))}
+// SignFarewell signs that this peer needs nothing more, and what it found the data to be.
+func (n *Notary) SignFarewell(contents dataset.Hash) *wire.Farewell {
+	return &wire.Farewell{Peer: n.Self, Contents: contents, Signature: n.sign(n.digest('d', n.Self, contents[:]))}
 }
 
-// ValidDone reports whether d is signed.
-func (n *Notary) ValidDone(d *wire.Done) bool {
-	return n.signed(d.Peer, n.digest('d', d.Peer, d.Contents[:]), d.Signature)
+// ValidFarewell reports whether f is signed.
+func (n *Notary) ValidFarewell(f *wire.Farewell) bool {
+	return n.signed(f.Peer, n.digest('d', f.Peer, f.Contents[:]), f.Signature)
 }
 
 // Accused returns the peer that e is against, or -1 if it names nobody.

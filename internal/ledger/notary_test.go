@@ -15,7 +15,7 @@ func TestSignaturesMeanNothingInAnotherJob(t *testing.T) {
 	for name, valid := range map[string]func(signer, checker *Notary) bool{
 		"claims":    func(s, c *Notary) bool { return c.ValidClaims(s.SignClaims([]wire.Claim{{Piece: 1}})) },
 		"testimony": func(s, c *Notary) bool { return c.validTestimony(s.Testify(1, dataset.Hash{})) },
-		"done":      func(s, c *Notary) bool { return c.ValidDone(s.SignDone(dataset.Hash{})) },
+		"farewell":  func(s, c *Notary) bool { return c.ValidFarewell(s.SignFarewell(dataset.Hash{})) },
 	} {
 		if !valid(tonight[1], tonight[0]) || valid(yesterday[1], tonight[0]) {
 			t.Errorf("%s must be valid in its own job, and only there", name)

@@ -88,9 +88,9 @@ func (p *Peer) seekEndorsement() {
 	if p.job.Rule != job.Quorum {
 		return
 	}
-	if heard := len(p.notes.doneLog) + p.ledger.Convicts(); !e.known && heard > e.weighed {
+	if heard := len(p.notes.farewellLog) + p.ledger.Convicts(); !e.known && heard > e.weighed {
 		e.weighed = heard
-		if e.contents, e.known = p.ledger.Endorsed(p.notes.done); e.known && !p.complete {
+		if e.contents, e.known = p.ledger.Endorsed(p.notes.farewells); e.known && !p.complete {
 			p.hints.stalled, p.reader.late = 0, true // more readers are not what it lacks
 		}
 	}
@@ -161,11 +161,11 @@ func (p *Peer) pageSource(page int, proven bool) (best *link) {
 
 // onWantFarewells sends those that endorse the list, and none twice on one link.
 func (p *Peer) onWantFarewells(l *link) {
-	log, told := p.notes.doneLog, &l.endorsing.told
+	log, told := p.notes.farewellLog, &l.endorsing.told
 	for sent := 0; p.endorsed() && *told < len(log) && sent <= p.job.Liars; *told++ {
 		_, peer := ledger.Subject(log[*told])
-		if done := p.notes.done[peer]; done.Contents == p.endorsement.contents && !p.ledger.Convicted(peer) {
-			p.send(l, done)
+		if farewell := p.notes.farewells[peer]; farewell.Contents == p.endorsement.contents && !p.ledger.Convicted(peer) {
+			p.send(l, farewell)
 			sent++
 		}
 	}

@@ -51,7 +51,7 @@ func (s *endorsingScript) insist(effect Effect) {
 			if want := s.truth.Page(m.Page); !slices.Equal(m.Roots, want.Roots) || !slices.Equal(m.Proof, want.Proof) {
 				s.t.Fatalf("serves a false page %d", m.Page)
 			}
-		case *wire.Done:
+		case *wire.Farewell:
 			if m.Peer == s.self && m.Contents != s.truth.Contents() {
 				s.t.Fatal("endorses a false list")
 			}
@@ -62,17 +62,17 @@ func (s *endorsingScript) insist(effect Effect) {
 // sayFarewell is any liar's on any list, or an honest peer's on the truth, which may be altered on its way.
 func (s *endorsingScript) sayFarewell(l LinkID) {
 	signer, contents := 1+s.below(fuzzPeers-1), []dataset.Hash{s.truth.Contents(), s.forged.Contents(), {}}[s.below(3)]
-	done := s.as(signer).SignDone(contents)
+	farewell := s.as(signer).SignFarewell(contents)
 	if signer > fuzzLiars {
-		done, s.truthful = s.as(signer).SignDone(s.truth.Contents()), true
+		farewell, s.truthful = s.as(signer).SignFarewell(s.truth.Contents()), true
 		if s.below(8) == 0 {
-			done.Contents = contents
+			farewell.Contents = contents
 		}
 	}
 	if s.below(2) == 0 {
-		s.say(l, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, signer)}})
+		s.say(l, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.FarewellNote, signer)}})
 	}
-	s.say(l, done)
+	s.say(l, farewell)
 }
 
 func (s *endorsingScript) anyPage() *wire.Roots {
@@ -128,7 +128,7 @@ func (s *endorsingScript) move() {
 		s.run(2*TickEvery, func() { s.serve(l, s.piece) })
 	case 14:
 		for liar := 1; liar <= fuzzLiars && s.below(4) > 0; liar++ {
-			s.say(l, s.as(liar).SignDone(s.forged.Contents()))
+			s.say(l, s.as(liar).SignFarewell(s.forged.Contents()))
 		}
 	case 15:
 		if s.below(3) == 0 {

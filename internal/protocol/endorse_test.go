@@ -29,7 +29,7 @@ func (r *rig) endorse(l LinkID, endorsers int, data func(piece int) []byte) func
 			switch m := m.(type) {
 			case *wire.WantFarewells:
 				for peer := range endorsers {
-					r.say(l, r.as(1+peer).SignDone(list.Contents()))
+					r.say(l, r.as(1+peer).SignFarewell(list.Contents()))
 				}
 			case *wire.WantRoots:
 				r.say(l, list.Page(m.Page))
@@ -64,7 +64,7 @@ func TestALatecomerFinishesOnFarewellsAlone(t *testing.T) {
 	farewells, pages, truth := 0, 0, r.list(r.piece)
 	for _, m := range r.heard(next) {
 		switch m := m.(type) {
-		case *wire.Done:
+		case *wire.Farewell:
 			farewells++
 		case *wire.Roots:
 			if slices.Equal(m.Roots, truth.Page(5).Roots) && slices.Equal(m.Proof, truth.Page(5).Proof) {
@@ -85,19 +85,19 @@ func TestLiarsAloneEndorseNothing(t *testing.T) {
 			r.relay(l, 6, wire.Claim{Root: dataset.Hash{2}})
 		},
 		"an honest farewell altered": func(r *rig, l LinkID) {
-			done := r.as(7).SignDone(r.list(r.piece).Contents())
-			done.Contents = r.list(r.forgery).Contents()
+			farewell := r.as(7).SignFarewell(r.list(r.piece).Contents())
+			farewell.Contents = r.list(r.forgery).Contents()
 			other := r.join(2)
-			r.say(other, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, 7)}})
-			r.say(other, done)
+			r.say(other, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.FarewellNote, 7)}})
+			r.say(other, farewell)
 		},
 	} {
 		r := newLatecomer(t)
 		l := r.join(1)
 		prepare(r, l)
 		r.offerAll(l)
-		if r.run(5*time.Second, r.endorse(l, 6, r.forgery)); r.pieces.sureCount > 0 || len(r.notes.doneLog) != 6 {
-			t.Errorf("%s: it believes %d forged roots, and has %d farewells", name, r.pieces.sureCount, len(r.notes.doneLog))
+		if r.run(5*time.Second, r.endorse(l, 6, r.forgery)); r.pieces.sureCount > 0 || len(r.notes.farewellLog) != 6 {
+			t.Errorf("%s: it believes %d forged roots, and has %d farewells", name, r.pieces.sureCount, len(r.notes.farewellLog))
 		}
 	}
 }
@@ -113,7 +113,7 @@ func TestAPageMustBeOfTheEndorsedList(t *testing.T) {
 		r.say(l, &wire.Pulse{Endorsed: true})
 		r.run(TickEvery, nil)
 		for peer := range 7 {
-			r.say(l, r.as(1+peer).SignDone(truth.Contents()))
+			r.say(l, r.as(1+peer).SignFarewell(truth.Contents()))
 		}
 		r.run(TickEvery, nil)
 		r.say(l, truth.Page(0))
@@ -169,7 +169,7 @@ func TestLiarsThatDripOrWithholdPagesHoldUpLittle(t *testing.T) {
 					switch m := m.(type) {
 					case *wire.WantFarewells:
 						for peer := range 7 {
-							r.say(l, r.as(1+peer).SignDone(truth.Contents()))
+							r.say(l, r.as(1+peer).SignFarewell(truth.Contents()))
 						}
 					case *wire.WantRoots:
 						owed[l] = append(owed[l], m.Page)
@@ -192,8 +192,8 @@ func TestFarewellsOfTheTwoFacedAreMadeUpForAtOnce(t *testing.T) {
 	r := newLatecomer(t)
 	liar, honest, contents := r.join(1), r.join(8), r.list(r.piece).Contents()
 	for peer := 1; peer <= 6; peer++ {
-		r.say(liar, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.DoneNote, peer)}})
-		r.say(liar, r.as(peer).SignDone(dataset.Hash{1}))
+		r.say(liar, &wire.Offer{IDs: []wire.NoteID{ledger.NoteAbout(ledger.FarewellNote, peer)}})
+		r.say(liar, r.as(peer).SignFarewell(dataset.Hash{1}))
 	}
 	r.say(honest, &wire.Pulse{Endorsed: true})
 	told := 0
@@ -201,7 +201,7 @@ func TestFarewellsOfTheTwoFacedAreMadeUpForAtOnce(t *testing.T) {
 		for _, m := range r.heard(honest) {
 			if _, ok := m.(*wire.WantFarewells); ok {
 				for end := min(told+7, 15); told < end; told++ {
-					r.say(honest, r.as(1+told).SignDone(contents))
+					r.say(honest, r.as(1+told).SignFarewell(contents))
 				}
 			}
 		}

@@ -12,39 +12,39 @@ import (
 // has found the checksum or the seal wrong. Farewells travel as notes. A peer may
 // leave when it and its neighbours have one from everybody who is not convicted.
 
-func (p *Peer) onDone(l *link, m *wire.Done) bool {
+func (p *Peer) onFarewell(l *link, m *wire.Farewell) bool {
 	if m.Peer >= p.job.Peers {
 		return false
 	}
-	if _, ok := p.answered(l, ledger.NoteAbout(ledger.DoneNote, m.Peer)); !ok && l.endorsing.tried == 0 {
+	if _, ok := p.answered(l, ledger.NoteAbout(ledger.FarewellNote, m.Peer)); !ok && l.endorsing.tried == 0 {
 		return true
 	}
 	defer p.askMoreNotes(l)
-	if had := p.notes.done[m.Peer]; had != nil {
+	if had := p.notes.farewells[m.Peer]; had != nil {
 		if e := &p.endorsement; had.Contents != m.Contents && l == e.source && !e.known {
 			p.send(l, &wire.WantFarewells{}) // a liar signed two, so the source's count is one short here
 		}
 		return true
 	}
-	if !p.notary.ValidDone(m) {
+	if !p.notary.ValidFarewell(m) {
 		return false
 	}
-	p.admitDone(m)
+	p.admitFarewell(m)
 	p.emit(Record{wire.Encode(nil, m)})
 	return true
 }
 
-func (p *Peer) admitDone(d *wire.Done) {
-	if p.notes.done[d.Peer] == nil {
-		p.notes.done[d.Peer] = d
-		p.notes.doneLog = append(p.notes.doneLog, ledger.NoteAbout(ledger.DoneNote, d.Peer))
+func (p *Peer) admitFarewell(f *wire.Farewell) {
+	if p.notes.farewells[f.Peer] == nil {
+		p.notes.farewells[f.Peer] = f
+		p.notes.farewellLog = append(p.notes.farewellLog, ledger.NoteAbout(ledger.FarewellNote, f.Peer))
 	}
 }
 
 // sharesFarewells reports whether to offer farewells on a link. They matter only
 // to those who wait to leave, and would slow the rest.
 func (p *Peer) sharesFarewells(l *link) bool {
-	return p.blamed || p.complete && (l.finished || p.notes.done[l.peer] != nil)
+	return p.blamed || p.complete && (l.finished || p.notes.farewells[l.peer] != nil)
 }
 
 // farewell signs this peer's own, and notices when it may leave. Both wait a little:
@@ -55,20 +55,20 @@ func (p *Peer) farewell() {
 		return
 	}
 	if len(p.mesh.rings) > 0 {
-		if n.done[p.self] == nil && p.now-n.concludedAt >= farewellDelay {
-			done := p.notary.SignDone(p.contents())
-			p.admitDone(done)
-			p.emit(Record{wire.Encode(nil, done)})
+		if n.farewells[p.self] == nil && p.now-n.concludedAt >= farewellDelay {
+			farewell := p.notary.SignFarewell(p.contents())
+			p.admitFarewell(farewell)
+			p.emit(Record{wire.Encode(nil, farewell)})
 		}
-		for peer, done := range n.done {
-			if done == nil && !p.ledger.Convicted(peer) {
+		for peer, farewell := range n.farewells {
+			if farewell == nil && !p.ledger.Convicted(peer) {
 				return
 			}
 		}
-		if n.allDoneAt == never {
-			n.allDoneAt = p.now
+		if n.partingAt == never {
+			n.partingAt = p.now
 		}
-		if earliest := n.allDoneAt + farewellDelay; p.now < earliest || p.mayBeNeeded(earliest) {
+		if earliest := n.partingAt + farewellDelay; p.now < earliest || p.mayBeNeeded(earliest) {
 			return
 		}
 	}

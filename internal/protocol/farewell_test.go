@@ -13,7 +13,7 @@ import (
 func TestARestartedPeerDoesNotLeaveWhileItDials(t *testing.T) {
 	r := newRig(t, job.Crash, 2, 1, nil)
 	r.restartWithAll()
-	r.cfg.Records = [][]byte{wire.Encode(nil, r.as(0).SignDone(dataset.Hash{})), wire.Encode(nil, r.as(1).SignDone(dataset.Hash{}))}
+	r.cfg.Records = [][]byte{wire.Encode(nil, r.as(0).SignFarewell(dataset.Hash{})), wire.Encode(nil, r.as(1).SignFarewell(dataset.Hash{}))}
 	if r.run(15*time.Second, nil); r.notes.fleetDone {
 		t.Error("it leaves before its first dial is answered")
 	}

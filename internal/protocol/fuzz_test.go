@@ -129,9 +129,9 @@ func (s *script) move() {
 	case 11:
 		s.give(l, i, s.version(i))
 	case 12:
-		done := s.as(peer).SignDone(dataset.Hash{})
-		done.Peer = s.below(fuzzPeers)
-		note(ledger.NoteAbout(ledger.DoneNote, done.Peer), done)
+		farewell := s.as(peer).SignFarewell(dataset.Hash{})
+		farewell.Peer = s.below(fuzzPeers)
+		note(ledger.NoteAbout(ledger.FarewellNote, farewell.Peer), farewell)
 	case 13:
 		s.deliverAll(l, i)
 	case 14:
@@ -198,7 +198,7 @@ func FuzzStep(f *testing.F) {
 			s.move()
 		}
 		s.run(2*time.Second, nil)
-		if slices.ContainsFunc(s.notes.done[1+fuzzLiars:], func(d *wire.Done) bool { return d != nil }) {
+		if slices.ContainsFunc(s.notes.farewells[1+fuzzLiars:], func(d *wire.Farewell) bool { return d != nil }) {
 			t.Error("believes a farewell that was never signed")
 		}
 		if slices.Max(s.hints.heard) > s.now || len(s.uplink.unsent) > 2*s.pieces.count {
@@ -216,7 +216,7 @@ func FuzzRecords(f *testing.F) {
 	claim := func(root dataset.Hash) *wire.Claims { return r.as(1).SignClaims([]wire.Claim{{Piece: 3, Root: root}}) }
 	one, other := claim(dataset.Hash{1}), claim(dataset.Hash{2})
 	f.Add(wire.Encode(nil, one), wire.Encode(nil, other), r.piece(0))
-	f.Add(wire.Encode(nil, &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{*one, *other}}), wire.Encode(nil, r.as(2).SignDone(dataset.Hash{})), r.forgery(0))
+	f.Add(wire.Encode(nil, &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{*one, *other}}), wire.Encode(nil, r.as(2).SignFarewell(dataset.Hash{})), r.forgery(0))
 	f.Fuzz(func(t *testing.T, first, second, piece []byte) {
 		peer := newRig(t, job.Quorum, fuzzPeers, fuzzPieces, func(c *Config) {
 			c.Records, c.Pieces = [][]byte{first, second}, []Held{{Index: 0, Root: c.Job.Root(0, r.piece(0)), Settled: true}}

@@ -187,7 +187,7 @@ func (p *Peer) tendRing(r ring, taken []int) []int {
 // replacesImporters reports whether to pass over a suspect importer sooner than its link times out.
 // That link may be the only way to the last pieces or farewells, and a peer that is done has nothing to export in haste.
 func (p *Peer) replacesImporters() bool {
-	return !p.job.Rule.Signed() && !p.hints.cutOff && !p.desperate() && p.notes.done[p.self] == nil
+	return !p.job.Rule.Signed() && !p.hints.cutOff && !p.desperate() && p.notes.farewells[p.self] == nil
 }
 
 // promising reports whether a peer is likely to answer a dial.

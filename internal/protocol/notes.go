@@ -24,16 +24,16 @@ type notes struct {
 	lagged   time.Duration // when a note last took longer than a tick to come
 	misses   float64       // the part of recent batches that brought, or lacked, a root not seen before
 
-	done        []*wire.Done  // by peer
-	doneLog     []wire.NoteID // in the order they were admitted
-	concludedAt time.Duration // when this peer had everything, or blamed the hash
-	allDoneAt   time.Duration // and when it had every farewell
-	fleetDone   bool          // FleetDone was said
+	farewells   []*wire.Farewell // by peer
+	farewellLog []wire.NoteID    // in the order they were admitted
+	concludedAt time.Duration    // when this peer had everything, or blamed the hash
+	partingAt   time.Duration    // and when it had every farewell
+	fleetDone   bool             // FleetDone was said
 }
 
 // noteFlow is the state of that exchange on one link.
 type noteFlow struct {
-	told, toldDone         int          // how much of each log has been offered
+	told, toldFarewells    int          // how much of each log has been offered
 	untold                 int          // how much of the log was skipped; see pressEvidence
 	recapAsked, recapGiven bool         // its history was asked for; this peer's was offered
 	theyHave               map[int]bool // positions past told that they offered first
@@ -60,7 +60,7 @@ type noteRequest struct {
 }
 
 func (p *Peer) initNotes() {
-	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, judging: map[wire.NoteID]bool{}, done: make([]*wire.Done, p.job.Peers), misses: 1, allDoneAt: never, trailing: never}
+	p.notes = notes{position: map[wire.NoteID]int{}, fetching: map[wire.NoteID]*link{}, judging: map[wire.NoteID]bool{}, farewells: make([]*wire.Farewell, p.job.Peers), misses: 1, partingAt: never, trailing: never}
 }
 
 // recoverNotes replays the records. One that is damaged is fetched again.
@@ -76,9 +76,9 @@ func (p *Peer) recoverNotes(records [][]byte) {
 			if p.notary.Examine(m) == nil {
 				p.convict(m, false)
 			}
-		case *wire.Done:
-			if p.notary.ValidDone(m) {
-				p.admitDone(m)
+		case *wire.Farewell:
+			if p.notary.ValidFarewell(m) {
+				p.admitFarewell(m)
 			}
 		case *wire.Doubt:
 			if m.Piece < p.pieces.count {
@@ -110,7 +110,7 @@ func (p *Peer) needs(id wire.NoteID) bool {
 	case kind == ledger.EvidenceNote:
 		return p.job.Rule.Signed() && peer != p.self && !p.ledger.Convicted(peer)
 	}
-	return kind == ledger.DoneNote && p.notes.done[peer] == nil
+	return kind == ledger.FarewellNote && p.notes.farewells[peer] == nil
 }
 
 // skipHistory offers a new link only the notes still to come, unless there are
@@ -176,8 +176,8 @@ func (p *Peer) offerNotes(l *link) {
 		}
 		delete(f.theyHave, f.told)
 	}
-	for ; p.sharesFarewells(l) && f.toldDone < len(n.doneLog) && len(ids) < wire.MaxIDs; f.toldDone++ {
-		ids = append(ids, n.doneLog[f.toldDone])
+	for ; p.sharesFarewells(l) && f.toldFarewells < len(n.farewellLog) && len(ids) < wire.MaxIDs; f.toldFarewells++ {
+		ids = append(ids, n.farewellLog[f.toldFarewells])
 	}
 	if len(ids) > 0 {
 		p.send(l, &wire.Offer{IDs: ids})
@@ -221,7 +221,7 @@ func (p *Peer) repeats(l *link) bool {
 	if l.notes.recapAsked {
 		most *= 2
 	}
-	return l.notes.stale > most+len(p.notes.doneLog)
+	return l.notes.stale > most+len(p.notes.farewellLog)
 }
 
 // theyHave remembers that a neighbour has a note that this peer has too.
@@ -281,7 +281,7 @@ func (p *Peer) considerNote(l *link, id wire.NoteID, patient bool, ask *[]wire.N
 	f, asked := &l.notes, p.notes.fetching[id]
 	switch kind, signer := ledger.Subject(id); {
 	case !p.needs(id):
-		if _, logged := p.notes.position[id]; logged || kind == ledger.DoneNote {
+		if _, logged := p.notes.position[id]; logged || kind == ledger.FarewellNote {
 			f.stale++
 		}
 		p.theyHave(l, id)
@@ -380,8 +380,8 @@ func (p *Peer) onWantNotes(l *link, m *wire.WantNotes) {
 		case peer >= p.job.Peers:
 		case kind == ledger.EvidenceNote && p.ledger.Convicted(peer):
 			p.send(l, p.ledger.Evidence(peer))
-		case kind == ledger.DoneNote && p.notes.done[peer] != nil:
-			p.send(l, p.notes.done[peer])
+		case kind == ledger.FarewellNote && p.notes.farewells[peer] != nil:
+			p.send(l, p.notes.farewells[peer])
 		}
 	}
 }

@@ -254,8 +254,8 @@ func (p *Peer) receive(l *link, e Received) {
 		ok = p.onClaims(l, m)
 	case *wire.Evidence:
 		ok = p.onEvidence(l, m)
-	case *wire.Done:
-		ok = p.onDone(l, m)
+	case *wire.Farewell:
+		ok = p.onFarewell(l, m)
 	case *wire.WantFarewells:
 		p.onWantFarewells(l)
 	case *wire.WantRoots:

@@ -58,7 +58,7 @@ func (p *Peer) ages() []byte {
 func (p *Peer) pulse(l *link, ages []byte) {
 	l.pulsed = p.now
 	m := &wire.Pulse{Clock: p.now.Microseconds(), Held: p.pieces.heldCount, Finished: p.complete, Endorsed: p.endorsed(),
-		Parting: p.notes.allDoneAt != never, Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Ages: ages}
+		Parting: p.notes.partingAt != never, Thin: p.uplink.thin, Ample: p.uplink.ample(), Swamped: p.swamped(), Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}

@@ -29,7 +29,7 @@ const (
 // kinds gives each message its type byte, by position. Only append to it.
 var kinds = []Message{
 	(*Hello)(nil), (*Pulse)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
-	(*Doubt)(nil), (*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Done)(nil), (*Open)(nil), (*Opening)(nil),
+	(*Doubt)(nil), (*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Farewell)(nil), (*Open)(nil), (*Opening)(nil),
 	(*Recap)(nil), (*WantFarewells)(nil), (*WantRoots)(nil), (*Roots)(nil),
 }
 
@@ -278,7 +278,7 @@ func (m *Evidence) code(c *coder) {
 	}
 }
 
-func (m *Done) code(c *coder) {
+func (m *Farewell) code(c *coder) {
 	c.index(&m.Peer)
 	c.fixed(m.Contents[:])
 	c.fixed(m.Signature[:])

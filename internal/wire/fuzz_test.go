@@ -20,7 +20,7 @@ func examples() []Message {
 		&Offer{IDs: []NoteID{{1}, {2}}}, &WantNotes{Full: true, Brief: true, IDs: []NoteID{{3}}}, &claims,
 		&Evidence{Offence: Forgery, Claims: []Claims{claims}, Leaf: hash, Proof: []dataset.Hash{hash}, Truth: word},
 		&Evidence{Offence: Equivocation, Claims: []Claims{claims, claims}}, &Evidence{Offence: Perjury, Lie: word, Truth: word},
-		&Done{Peer: 8, Contents: hash, Signature: Signature{1}}, &WantFarewells{}, &WantRoots{Page: 2}, &Roots{Page: 2, Roots: []dataset.Hash{hash}, Proof: []dataset.Hash{hash}},
+		&Farewell{Peer: 8, Contents: hash, Signature: Signature{1}}, &WantFarewells{}, &WantRoots{Page: 2}, &Roots{Page: 2, Roots: []dataset.Hash{hash}, Proof: []dataset.Hash{hash}},
 		&Open{Piece: 1, Root: hash}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}},
 	}
 }

@@ -73,7 +73,7 @@ type Bad struct{ Piece int }
 // Doubt says that the vault's bytes for a piece do not match the seal.
 type Doubt struct{ Piece int }
 
-// A NoteID names a note: a Claims, an Evidence or a Done. Notes are signed, and
+// A NoteID names a note: a Claims, an Evidence or a Farewell. Notes are signed, and
 // every peer passes on those that it has checked.
 type NoteID [12]byte
 
@@ -141,14 +141,14 @@ type Evidence struct {
 	Truth Testimony
 }
 
-// Done is a farewell: a peer's signed word that it needs nothing more.
-type Done struct {
+// A Farewell is a peer's signed word that it needs nothing more.
+type Farewell struct {
 	Peer      int
 	Contents  dataset.Hash // endorses the list of all roots; zero if it endorses none
 	Signature Signature
 }
 
-// WantFarewells asks for the Dones that endorse the list of roots.
+// WantFarewells asks for the Farewells that endorse the list of roots.
 type WantFarewells struct{}
 
 // WantRoots asks for a page of that list.
@@ -158,7 +158,7 @@ type WantRoots struct{ Page int }
 type Roots struct {
 	Page  int
 	Roots []dataset.Hash
-	Proof []dataset.Hash // the path from the page to what the Dones endorse
+	Proof []dataset.Hash // the path from the page to what the Farewells endorse
 }
 
 // Open asks for the leaves under a root.
