@@ -149,7 +149,7 @@ func (p *Peer) pruneLinks(onRings []int) {
 		case p.now-l.heard > p.allowing(linkTimeout<<c.patient):
 			c.patient = min(c.patient+1, 5)
 			p.expel(l)
-		case l.dialed && p.now > max(c.leased, c.extra, l.notes.pouring) && !slices.Contains(onRings, l.peer):
+		case l.dialed && p.now > max(c.leased, c.extra, l.notes.historyAwaited) && !slices.Contains(onRings, l.peer):
 			p.hangUp(l)
 		}
 	}

@@ -47,9 +47,10 @@ type noteFlow struct {
 	window  int           // how many may be asked at once
 	latency time.Duration // from request to note
 	moved   time.Duration // when a note last came
-	pouring time.Duration // until then, its history is taken to be still coming, and the link is kept
-	poured  time.Duration // by then it must have come, since a liar's need never end
 	skipped bool          // some offers were dropped, or their answers were
+
+	historyAwaited  time.Duration // until then, its history is taken to be still coming, and the link is kept
+	historyDeadline time.Duration // by then it must have come, since a liar's need never end
 }
 
 type noteRequest struct {
@@ -138,7 +139,7 @@ func (p *Peer) askRecap() {
 	starved := p.hints.starved >= time.Second && p.now-p.notes.recapped >= max(time.Second, p.breather(), p.recapPause())
 	for _, l := range p.mesh.links { // oldest first, so that no flood of links keeps one waiting
 		if l.greeted && !l.notes.recapAsked && (l.dialed && asked < recapLinks || starved && p.now-l.born >= time.Second) {
-			l.notes.recapAsked, l.notes.poured, p.notes.recapped = true, p.now+crowdedFor, p.now
+			l.notes.recapAsked, l.notes.historyDeadline, p.notes.recapped = true, p.now+crowdedFor, p.now
 			p.awaitHistory(l)
 			p.send(l, &wire.Recap{})
 			return
@@ -150,7 +151,7 @@ func (p *Peer) askRecap() {
 // and would drop the giver for that before it had heard the claims from it.
 func (p *Peer) awaitHistory(l *link) {
 	if l.notes.recapAsked {
-		l.notes.pouring = min(p.now+p.allowing(noteTimeout), l.notes.poured)
+		l.notes.historyAwaited = min(p.now+p.allowing(noteTimeout), l.notes.historyDeadline)
 	}
 }
 
