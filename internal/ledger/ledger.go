@@ -27,7 +27,7 @@ type Ledger struct {
 	leaders  []leader   // by piece
 	guilty   bitset.Set // the signers with evidence, packed, since every walk of an order asks
 	convicts int
-	marked   []bool // scratch for Settled; all false between calls
+	marked   []bool // scratch for shortfall, all false between calls. SignedBy is slower in BenchmarkSettle
 }
 
 // A Tally is one root of a piece and all who signed it, convicted or not.

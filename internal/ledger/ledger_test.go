@@ -19,7 +19,7 @@ const (
 	pieceChunks = 4
 )
 
-func newJob(t *testing.T, peers int, risk float64, seed string) *job.Job {
+func newJob(t testing.TB, peers int, risk float64, seed string) *job.Job {
 	t.Helper()
 	j, err := job.New(job.Spec{Peers: peers, ChunkSize: chunkSize, PieceChunks: pieceChunks, Rule: job.Quorum, Seed: seed,
 		Files:       []dataset.File{{Size: 8 * pieceChunks * chunkSize, Version: "1"}},
@@ -148,5 +148,28 @@ func TestJunkThatCameFirstDoesNotKeepARootLong(t *testing.T) {
 		if short := l.Batch(truth.ID, func(int) bool { return true }).Claims[0].Short; short != (piece == 0) {
 			t.Errorf("piece %d: cut short: %v", piece, short)
 		}
+	}
+}
+
+// BenchmarkSettle has each piece's readers sign in their order until it settles. The liars sign nothing.
+func BenchmarkSettle(b *testing.B) {
+	for _, peers := range []int{40, 800, 10000} {
+		b.Run(fmt.Sprint(peers, " peers"), func(b *testing.B) {
+			j := newJob(b, peers, 1e-9, "")
+			l := New(j, order.New(j.ID, j.Peers))
+			for n := 0; b.Loop(); n++ {
+				piece := n % j.Layout.Pieces()
+				l.tallies[piece] = []Tally{{}}
+				for _, peer := range l.order.Readers(piece) {
+					if peer < j.Liars {
+						continue
+					}
+					l.tallies[piece][0].add(peer, peers)
+					if _, settled := l.Settled(piece); settled {
+						break
+					}
+				}
+			}
+		})
 	}
 }
