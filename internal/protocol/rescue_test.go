@@ -55,15 +55,7 @@ func TestAStalledPeerEndsALinkWhoseNotesItSkipped(t *testing.T) {
 // Liars that head a peer's rings can make it drop the links behind them, by turning thin and back.
 func TestInALongStallEachLinkIsKeptInTurn(t *testing.T) {
 	r := newRig(t, job.Quorum, 9, 64, nil)
-	r.watch = func(e Effect) {
-		if dial, ok := e.(Dial); ok {
-			r.pending = append(r.pending, func() {
-				r.lastLink++
-				r.step(LinkUp{Link: r.lastLink, Peer: dial.Peer, Dialed: true})
-				r.say(r.lastLink, &wire.Hello{Job: r.job.ID})
-			})
-		}
-	}
+	r.answerDials()
 	leased := map[int]bool{}
 	r.run(3*time.Minute, func() {
 		for _, l := range slices.Clone(r.mesh.links) {
@@ -74,5 +66,44 @@ func TestInALongStallEachLinkIsKeptInTurn(t *testing.T) {
 	})
 	if len(leased) != 8 {
 		t.Errorf("of its eight fellows, only links to %v were safe from the rings", leased)
+	}
+}
+
+// The importer falls silent for longer than a patience, but not for so long that its link times out.
+func TestAStalledPeerKeepsItsLinkToASuspectImporter(t *testing.T) {
+	const peers, importer = 16, 8
+	for _, stalls := range []bool{false, true} {
+		r := newRig(t, job.Crash, peers, 1024, func(cfg *Config) {
+			cfg.Patience = 2 * time.Second
+			for peer := importer; peer < peers; peer++ {
+				cfg.Members[peer].Region = "abroad"
+			}
+		})
+		r.slowVault = !stalls // a peer that is still reading does not stall
+		r.answerDials()
+		r.run(6*time.Second, func() {
+			for _, l := range slices.Clone(r.mesh.links) {
+				r.allAlive(l.id)
+			}
+		})
+		export := r.mesh.contacts[importer].out
+		if export == nil {
+			t.Fatal("the importer was never dialled")
+		}
+		r.run(linkTimeout/2, func() {
+			ages := make([]byte, peers)
+			ages[importer] = unknownAge
+			for _, l := range slices.Clone(r.mesh.links) {
+				if l != export {
+					r.say(l.id, &wire.Pulse{Clock: r.now.Microseconds(), Ages: ages})
+				}
+			}
+		})
+		if !r.hints.suspect[importer] || r.desperate() != stalls {
+			t.Fatalf("stalls: %t: it suspects the importer: %t; it is desperate: %t", stalls, r.hints.suspect[importer], r.desperate())
+		}
+		if export.closed == stalls {
+			t.Errorf("stalls: %t: the link to the importer is closed: %t", stalls, export.closed)
+		}
 	}
 }

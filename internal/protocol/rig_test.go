@@ -17,7 +17,7 @@ import (
 )
 
 // A rig runs peer 0 alone, with an honest disk and vault. The test plays every
-// other peer. Disk and vault answer at the next tick, and dials are never answered.
+// other peer. Disk and vault answer at the next tick, and dials are not answered.
 type rig struct {
 	*Peer
 	t          testing.TB
@@ -159,6 +159,19 @@ func (r *rig) join(peer int) LinkID {
 	r.say(l, &wire.Hello{Job: r.job.ID})
 	r.allAlive(l)
 	return l
+}
+
+// answerDials has every peer that is dialled answer at the next tick, and say hello.
+func (r *rig) answerDials() {
+	r.watch = func(e Effect) {
+		if dial, ok := e.(Dial); ok {
+			r.pending = append(r.pending, func() {
+				r.lastLink++
+				r.step(LinkUp{Link: r.lastLink, Peer: dial.Peer, Dialed: true})
+				r.say(r.lastLink, &wire.Hello{Job: r.job.ID})
+			})
+		}
+	}
 }
 
 func (r *rig) allAlive(l LinkID) {
