@@ -70,16 +70,19 @@ func TestInALongStallEachLinkIsKeptInTurn(t *testing.T) {
 }
 
 // The importer falls silent for longer than a patience, but not for so long that its link times out.
-func TestAStalledPeerKeepsItsLinkToASuspectImporter(t *testing.T) {
+func TestAPeerThatIsStalledOrDoneKeepsItsLinkToASuspectImporter(t *testing.T) {
 	const peers, importer = 16, 8
-	for _, stalls := range []bool{false, true} {
-		r := newRig(t, job.Crash, peers, 1024, func(cfg *Config) {
+	for state, kept := range map[string]bool{"reading": false, "stalled": true, "done": true} {
+		r := newRig(t, job.Crash, peers, 64, func(cfg *Config) {
 			cfg.Patience = 2 * time.Second
 			for peer := importer; peer < peers; peer++ {
 				cfg.Members[peer].Region = "abroad"
 			}
 		})
-		r.slowVault = !stalls // a peer that is still reading does not stall
+		r.slowVault = state == "reading"
+		if state == "done" {
+			r.restartWithAll()
+		}
 		r.answerDials()
 		r.run(6*time.Second, func() {
 			for _, l := range slices.Clone(r.mesh.links) {
@@ -90,6 +93,9 @@ func TestAStalledPeerKeepsItsLinkToASuspectImporter(t *testing.T) {
 		if export == nil {
 			t.Fatal("the importer was never dialled")
 		}
+		if signed := r.notes.farewells[0] != nil; signed != (state == "done") {
+			t.Fatalf("%s: it has signed its farewell: %t", state, signed)
+		}
 		r.run(linkTimeout/2, func() {
 			ages := make([]byte, peers)
 			ages[importer] = unknownAge
@@ -99,11 +105,11 @@ func TestAStalledPeerKeepsItsLinkToASuspectImporter(t *testing.T) {
 				}
 			}
 		})
-		if !r.hints.suspect[importer] || r.desperate() != stalls {
-			t.Fatalf("stalls: %t: it suspects the importer: %t; it is desperate: %t", stalls, r.hints.suspect[importer], r.desperate())
+		if !r.hints.suspect[importer] || r.desperate() != (state == "stalled") {
+			t.Fatalf("%s: it suspects the importer: %t; it is desperate: %t", state, r.hints.suspect[importer], r.desperate())
 		}
-		if export.closed == stalls {
-			t.Errorf("stalls: %t: the link to the importer is closed: %t", stalls, export.closed)
+		if export.closed == kept {
+			t.Errorf("%s: the link to the importer is closed: %t", state, export.closed)
 		}
 	}
 }
