@@ -278,6 +278,8 @@ func (p *process) trace(direction string, v any) {
 		text = fmt.Sprintf("from %d %T%+v", p.peerOn(e.Link), e.Message, e.Message)
 	case protocol.Send:
 		text = fmt.Sprintf("to %d %T%+v", p.peerOn(e.Link), e.Message, e.Message)
+	case protocol.Convicted: // the address of its evidence would differ from run to run
+		text = fmt.Sprintf("%T{Peer:%d Offence:%v}", e, e.Peer, e.Evidence.Offence)
 	default:
 		text = fmt.Sprintf("%T%+v", e, e)
 	}
