@@ -24,7 +24,7 @@ type uplink struct {
 	unsent   []int         // while thin, the exports that no courier has been given
 	backlog  time.Duration // by how much the queue out is longer than the queue in can explain
 
-	hiccup time.Duration // until then, delays may be of this process's own making
+	hiccup time.Duration // until then, delays may be of this process's own making. It passes sooner than the downlink's
 	busy   time.Duration // how long it has been serving
 	spare  float64       // how much of the last few seconds it sent more than it can receive, and had room for more
 
