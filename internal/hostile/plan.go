@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"mete/internal/order"
-	"mete/internal/quorum"
 )
 
 // victim is the honest peer that all allies pick on.
@@ -29,7 +28,7 @@ type prospect struct {
 func (l *liar) prospects() []prospect {
 	j := l.job
 	orders := order.New(j.ID, j.Peers)
-	table := quorum.NewTable(j.Peers, j.Liars, max(j.Layout.Pieces(), 1), j.Declaration.Risk)
+	table := j.QuorumTable()
 	hopeless := table.Quiet() / 2
 	all := make([]prospect, j.Layout.Pieces())
 	for i := range all {

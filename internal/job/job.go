@@ -13,6 +13,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/merkle"
+	"mete/internal/quorum"
 	"mete/internal/wire"
 )
 
@@ -170,6 +171,11 @@ func (j *Job) Root(piece int, data []byte) (root dataset.Hash) {
 		return root
 	}
 	return sha256.Sum256(data)
+}
+
+// QuorumTable computes how many matching claims settle a piece of this job.
+func (j *Job) QuorumTable() *quorum.Table {
+	return quorum.NewTable(j.Peers, j.Liars, max(j.Layout.Pieces(), 1), j.Declaration.Risk)
 }
 
 // Share is n/((1-β)k), in chunks.

@@ -88,7 +88,7 @@ type entry struct{ piece, tally int32 }
 // New returns an empty ledger.
 func New(j *job.Job, o *order.Order) *Ledger {
 	return &Ledger{
-		Table:   quorum.NewTable(j.Peers, j.Liars, max(j.Layout.Pieces(), 1), j.Declaration.Risk),
+		Table:   j.QuorumTable(),
 		job:     j,
 		order:   o,
 		tallies: make([][]Tally, j.Layout.Pieces()),

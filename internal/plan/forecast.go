@@ -43,7 +43,7 @@ func (q Question) forecast(j *job.Job) Forecast {
 
 // shared is the cost of every rule under which peers share the reading.
 func shared(j *job.Job) (quiet, bad, ceiling reads) {
-	table := quorum.NewTable(j.Peers, j.Liars, max(j.Layout.Pieces(), 1), j.Declaration.Risk)
+	table := j.QuorumTable()
 	voted, single := group(j, true), group(j, false)
 
 	// Under the checksum rule forgers drive the fleet deeper, until every piece
