@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,6 +83,12 @@ func (b *beat) remove(l *Link) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	delete(b.links, l)
+}
+
+func (b *beat) all() []*Link {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Collect(maps.Keys(b.links))
 }
 
 // await sleeps until the next round, which the caller must leave. It returns

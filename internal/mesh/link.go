@@ -20,6 +20,7 @@ const (
 	// A neighbour that lets more than this pile up is not reading, and is cut off.
 	maxQueuedBytes  = 4 << 20
 	maxQueuedPieces = 4096
+	maxQueuedInAll  = 16 << 20    // beyond this, the link with the most is cut off
 	lastWords       = time.Second // for what was queued before Close
 )
 
@@ -49,10 +50,34 @@ type queuedPiece struct {
 // Send queues a message until the next Flush.
 func (l *Link) Send(m wire.Message) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	if !l.closing {
-		l.messages = wire.AppendFrame(l.messages, m)
+		l.setQueue(wire.AppendFrame(l.messages, m))
 		l.checkBounds()
+	}
+	l.mu.Unlock()
+	if l.mesh.queued.Load() > maxQueuedInAll {
+		l.mesh.cutLongest()
+	}
+}
+
+func (l *Link) setQueue(messages []byte) {
+	l.mesh.queued.Add(int64(len(messages) - len(l.messages)))
+	l.messages = messages
+}
+
+// cutLongest cuts off the link that has the most waiting.
+func (m *Mesh) cutLongest() {
+	var longest *Link
+	most := 0
+	for _, l := range m.beat.all() {
+		l.mu.Lock()
+		if len(l.messages) > most {
+			longest, most = l, len(l.messages)
+		}
+		l.mu.Unlock()
+	}
+	if longest != nil {
+		longest.cutOff()
 	}
 }
 
@@ -68,9 +93,21 @@ func (l *Link) Serve(piece, size int, check wire.Check) {
 
 func (l *Link) checkBounds() {
 	if len(l.messages) > maxQueuedBytes || len(l.pieces) > maxQueuedPieces {
-		l.closing, l.messages, l.pieces = true, nil, nil
-		l.socket.SetDeadline(time.Now())
+		l.cutOffLocked()
 	}
+}
+
+// cutOff ends the link at once, and drops what is queued.
+func (l *Link) cutOff() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cutOffLocked()
+}
+
+func (l *Link) cutOffLocked() {
+	l.closing, l.pieces = true, nil
+	l.setQueue(nil)
+	l.socket.SetDeadline(time.Now())
 }
 
 // Flush starts sending what is queued, at once or with the next beat.
@@ -92,7 +129,9 @@ func (l *Link) rouse() {
 func (l *Link) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.closing {
+	if len(l.messages) > batchSize {
+		l.cutOffLocked() // or one caller could leave a long queue behind on each of any number of links
+	} else if !l.closing {
 		l.closing, l.pieces = true, nil
 		l.socket.SetDeadline(time.Now().Add(lastWords))
 	}
@@ -119,6 +158,7 @@ func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 	l.Close()
 	s.Close()
 	writer.Wait()
+	l.cutOff() // what was never sent no longer counts
 	m.cfg.Handler.Down(l)
 }
 
@@ -159,12 +199,17 @@ func (l *Link) appendPieces(out []byte, pieces []queuedPiece) []byte {
 	return out
 }
 
-// next takes all the queued messages, and a batch of the queued pieces.
+// next takes a batch of the queued messages and, if that is all of them, one of the queued pieces.
 func (l *Link) next(out []byte, pieces []queuedPiece) ([]byte, []queuedPiece, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.messages) > batchSize {
+		out = append(out, l.messages[:batchSize]...)
+		l.setQueue(l.messages[batchSize:])
+		return out, pieces, false
+	}
 	out = append(out, l.messages...)
-	l.messages = l.messages[:0]
+	l.setQueue(l.messages[:0])
 	if cap(l.messages) > batchSize {
 		l.messages = nil
 	}

@@ -73,6 +73,7 @@ type Mesh struct {
 	dialer           proxy.ContextDialer
 	upload, download *rate.Limiter // nil if unlimited
 	lastID           atomic.Uint64
+	queued           atomic.Int64 // bytes of messages, on all links
 	beat             *beat
 
 	ctx     context.Context
@@ -187,8 +188,7 @@ func (m *Mesh) accept(conn net.Conn) {
 	config := m.cfg.Identity.Server()
 	config.NextProtos = []string{StatusProtocol}
 	s := m.newSocket(conn)
-	secure := tls.Server(s, config)
-	err := secure.HandshakeContext(ctx)
+	secure, err := Handshake(ctx, tls.Server, s, config)
 
 	m.mu.Lock()
 	m.handshakes = slices.DeleteFunc(m.handshakes, func(c net.Conn) bool { return c == conn })
@@ -222,8 +222,8 @@ func (m *Mesh) Dial(peer int) {
 		}
 		defer conn.Close()
 		s := m.newSocket(conn)
-		secure := tls.Client(s, m.cfg.Identity.Client(peer))
-		if err := secure.HandshakeContext(ctx); err != nil {
+		secure, err := Handshake(ctx, tls.Client, s, m.cfg.Identity.Client(peer))
+		if err != nil {
 			m.cfg.Handler.DialFailed(peer, err)
 			return
 		}

@@ -241,3 +241,53 @@ func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 		t.Errorf("%d handshakes are under way", n)
 	}
 }
+
+// What the writer has taken no longer counts against the link, and a closed link no longer counts against its caller.
+func TestALongQueueIsNeitherDoubledNorLeftBehind(t *testing.T) {
+	conn, _ := net.Pipe()
+	defer conn.Close()
+	l := &Link{mesh: &Mesh{}, socket: &socket{Conn: conn}}
+	for len(l.messages) < maxQueuedBytes/2 {
+		l.Send(&wire.Pulse{Ages: make([]byte, 1<<15)})
+	}
+	l.Serve(1, testPieceSize, wire.Check{})
+	if out, pieces, _ := l.next(nil, nil); len(out) > batchSize || len(pieces) > 0 {
+		t.Errorf("the writer took %d bytes, and %d pieces to put in the middle of a message", len(out), len(pieces))
+	}
+	if l.Close(); l.messages != nil {
+		t.Errorf("the closed link keeps %d bytes", len(l.messages))
+	}
+}
+
+func TestManyNeighboursThatDoNotReadShareOneAllowance(t *testing.T) {
+	const deaf = 6
+	ends := newEnds(t, deaf+2)
+	a, reader := ends[0], ends[1]
+	modest, _ := connect(t, a, reader)
+	var links []*Link
+	for _, e := range ends[2:] {
+		out, _ := connect(t, a, e)
+		links = append(links, out)
+		for range maxQueuedBytes >> 15 * 3 / 4 {
+			out.Send(&wire.Pulse{Ages: make([]byte, 1<<15)})
+			modest.Send(&wire.Widen{})
+			if n := a.queued.Load(); n > maxQueuedInAll {
+				t.Fatalf("%d bytes are queued", n)
+			}
+		}
+	}
+	if l := next(t, a.down); l == modest {
+		t.Fatal("the link with the least waiting was cut off")
+	}
+	modest.Flush()
+	next(t, reader.messages)
+	for _, l := range append(links, modest) {
+		l.Close()
+	}
+	for range deaf {
+		next(t, a.down)
+	}
+	if n := a.queued.Load(); n != 0 {
+		t.Errorf("%d bytes still count as queued", n)
+	}
+}

@@ -163,7 +163,11 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	config := w.identity.Client(peer)
 	config.NextProtos = []string{mesh.StatusProtocol}
-	return readReport(tls.Client(conn, config))
+	secure, err := mesh.Handshake(ctx, tls.Client, conn, config)
+	if err != nil {
+		return nil, err
+	}
+	return readReport(secure)
 }
 
 func (p *witness) hear(r *Report, err error) {

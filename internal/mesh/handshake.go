@@ -1,0 +1,43 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+)
+
+// maxHandshakeBytes is several times what a peer sends. TLS itself would take 256 KiB of
+// certificates, and parse them into far more, before anyone could ask whose key they hold.
+const maxHandshakeBytes = 4 << 10
+
+var errLongHandshake = errors.New("its handshake is far longer than a peer's; check that the address is that of a mete peer")
+
+// Handshake secures conn, and reads little from it until the other end has
+// proved who it is. side is tls.Client or tls.Server.
+func Handshake(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, conn net.Conn, config *tls.Config) (*tls.Conn, error) {
+	c := &rationed{Conn: conn, left: maxHandshakeBytes}
+	secure := side(c, config)
+	err := secure.HandshakeContext(ctx)
+	c.trusted = err == nil
+	return secure, err
+}
+
+// A rationed connection yields only so many bytes until it is trusted.
+type rationed struct {
+	net.Conn
+	left    int
+	trusted bool
+}
+
+func (c *rationed) Read(b []byte) (int, error) {
+	if c.trusted {
+		return c.Conn.Read(b)
+	}
+	if c.left == 0 {
+		return 0, errLongHandshake
+	}
+	n, err := c.Conn.Read(b[:min(len(b), c.left)])
+	c.left -= n
+	return n, err
+}
