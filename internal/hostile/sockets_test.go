@@ -29,13 +29,14 @@ func (*doorman) ReadPiece(int, []byte) bool         { return false }
 // besieged starts a victim, peer 0, and its friend, peer 1. The attacker is peer 2.
 func besieged(t *testing.T) (attacker Sockets, victim *doorman, friend *mesh.Mesh) {
 	roster, keys := &fleet.Roster{}, make([]ed25519.PrivateKey, 3)
+	var ports []net.Listener // held until all are drawn, or two could be the same
 	for i := range keys {
 		public, key, _ := ed25519.GenerateKey(nil)
 		port, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		port.Close()
+		ports = append(ports, port)
 		keys[i], roster.Peers = key, append(roster.Peers, fleet.Peer{Name: fmt.Sprint("p", i), Addr: port.Addr().String(), Key: public})
 	}
 	start := func(i int) (*mesh.Mesh, *doorman) {
@@ -44,6 +45,7 @@ func besieged(t *testing.T) (attacker Sockets, victim *doorman, friend *mesh.Mes
 			t.Fatal(err)
 		}
 		d := &doorman{up: make(chan int, 100)}
+		ports[i].Close()
 		m, err := mesh.Listen(mesh.Config{Network: mesh.Network{Listen: roster.Peers[i].Addr}, Roster: roster, Identity: identity, PieceSize: 1000, Handler: d})
 		if err != nil {
 			t.Fatal(err)
@@ -52,6 +54,7 @@ func besieged(t *testing.T) (attacker Sockets, victim *doorman, friend *mesh.Mes
 		t.Cleanup(m.Close)
 		return m, d
 	}
+	ports[2].Close()
 	_, victim = start(0)
 	friend, _ = start(1)
 	return Sockets{Roster: roster, Key: keys[2]}, victim, friend
