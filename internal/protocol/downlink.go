@@ -116,8 +116,8 @@ func (p *Peer) bearable(window int) int {
 // callers away and lets pieces wait. Liars who surround it can feign the queue, so that must end.
 func (d *downlink) crowded() bool { return d.scale < 0.5 && d.spent < crowdedFor }
 
-// wading reports whether a full downlink is bringing in a long list of claims.
-func (p *Peer) wading() bool {
+// floodedWithClaims reports whether a full downlink is bringing in a long list of claims.
+func (p *Peer) floodedWithClaims() bool {
 	return p.downlink.crowded() && p.now-p.notes.trailing < p.allowing(pulseEvery)
 }
 
@@ -133,7 +133,7 @@ func (p *Peer) unfamiliar(c wire.Claim) bool {
 // claimsFirst reports whether pieces should wait for the claims that are coming in. A peer that
 // has seen only a liar's claim on a piece turns the true one away, and would pay for it again and again.
 func (p *Peer) claimsFirst() bool {
-	return p.job.Rule == job.Checksum && p.wading()
+	return p.job.Rule == job.Checksum && p.floodedWithClaims()
 }
 
 // shed closes the links that a full downlink cannot afford: those that offer notes and hand none

@@ -175,7 +175,7 @@ func (p *Peer) findShirkers() {
 	h.shirkCheck = p.now
 	// What the others have signed may be waiting to be fetched. Liars can make up
 	// offers, but they cannot slow an honest link that is quick with its notes.
-	if p.sparesNotes() || p.wading() || p.behindWithNotes() && p.noteLag() > TickEvery {
+	if p.sparesNotes() || p.floodedWithClaims() || p.behindWithNotes() && p.noteLag() > TickEvery {
 		return
 	}
 	var slow []int

@@ -333,7 +333,7 @@ func (p *Peer) behindWithNotes() bool {
 			behind++
 		}
 	}
-	return 2*behind > len(p.mesh.links) || p.wading()
+	return 2*behind > len(p.mesh.links) || p.floodedWithClaims()
 }
 
 func (p *Peer) askMoreNotes(l *link) {

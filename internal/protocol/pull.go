@@ -304,7 +304,7 @@ func (p *Peer) starving() bool {
 	case p.complete:
 		// It may still owe claims to peers that come later.
 		return p.job.Rule.Signed() && p.signer.enough.Count(0, s.count) < s.count
-	case p.wading() || len(s.awaited) > maxLoads || p.gate.lacking.Count(0, s.count) == 0:
+	case p.floodedWithClaims() || len(s.awaited) > maxLoads || p.gate.lacking.Count(0, s.count) == 0:
 		return false
 	}
 	feeding := slices.ContainsFunc(p.mesh.links, func(l *link) bool { return !l.flow.dry && l.flow.inFlight > 0 && p.reliable(l) })
