@@ -32,7 +32,7 @@ func startHook(ctx context.Context, command string, s *shelf, log *slog.Logger) 
 				return
 			case <-h.due:
 			}
-			if err := runHook(ctx, command, s); err != nil {
+			if err := runHook(ctx, command, s, log); err != nil {
 				log.Error("the hook failed; it runs again for the next version, or when the agent restarts", "err", err)
 			}
 		}
@@ -40,7 +40,7 @@ func startHook(ctx context.Context, command string, s *shelf, log *slog.Logger) 
 	return h
 }
 
-func runHook(ctx context.Context, command string, s *shelf) error {
+func runHook(ctx context.Context, command string, s *shelf, log *slog.Logger) error {
 	v, record := s.current(), filepath.Join(s.dir, hookedFile)
 	if last, _ := os.ReadFile(record); string(last) == v.data {
 		return nil
@@ -53,5 +53,9 @@ func runHook(ctx context.Context, command string, s *shelf) error {
 	if err := cmd.Run(); err != nil {
 		return err
 	}
-	return renameio.WriteFile(record, []byte(v.data), 0o644)
+	if err := renameio.WriteFile(record, []byte(v.data), 0o644); err != nil {
+		return err
+	}
+	log.Info("the hook succeeded", "version", v)
+	return nil
 }
