@@ -7,9 +7,9 @@ import (
 	"net"
 )
 
-// maxHandshakeBytes is several times what a peer sends. TLS itself would take 256 KiB of
+// maxHandshakeBytes is over twice what a peer sends. TLS itself would take 256 KiB of
 // certificates, and parse them into far more, before anyone could ask whose key they hold.
-const maxHandshakeBytes = 4 << 10
+const maxHandshakeBytes = 2 << 10
 
 var errLongHandshake = errors.New("its handshake is far longer than a peer's; check that the address is that of a mete peer")
 
