@@ -52,6 +52,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 **Testing**
 - [simulator](simulator.md): its design, and the bugs that it found
 - [hostile-peers](hostile-peers.md): the attacks that worked, and the worst that still does
+- [queues-for-liars](queues-for-liars.md): the memory that strangers and liars could take, and whom to cut off
 - [fuzzing](fuzzing.md): making ten minutes of it mean something
 - [lab](lab.md): shaping real processes' traffic without root
 - [vault-meter](vault-meter.md): the stand-in vault

@@ -20,8 +20,9 @@ const (
 	// A neighbour that lets more than this pile up is not reading, and is cut off.
 	maxQueuedBytes  = 4 << 20
 	maxQueuedPieces = 4096
-	maxQueuedInAll  = 16 << 20    // beyond this, the link with the most is cut off
+	maxQueuedInAll  = 16 << 20    // beyond this, the stalest long queue is cut off
 	lastWords       = time.Second // for what was queued before Close
+	maxLingering    = 64          // closed links at their last words; one more cuts off the oldest
 )
 
 // A Link is a connection to one peer. Its methods never block.
@@ -33,11 +34,14 @@ type Link struct {
 	mesh   *Mesh
 	socket *socket
 	secure *tls.Conn
+	cancel context.CancelFunc // closes the socket, and ends its waits for the operator's limits
 	wake   chan struct{}
 	held   atomic.Bool // a Flush waits for the beat
 
 	mu       sync.Mutex
-	messages []byte // framed
+	messages []byte    // framed; the queue is long if they are more than one batch
+	taken    int       // bytes cut from the front of messages, which its array may still hold
+	moved    time.Time // when the queue became long, or the writer last took from it since
 	pieces   []queuedPiece
 	closing  bool
 }
@@ -51,34 +55,42 @@ type queuedPiece struct {
 func (l *Link) Send(m wire.Message) {
 	l.mu.Lock()
 	if !l.closing {
+		wasLong := l.long()
 		l.setQueue(wire.AppendFrame(l.messages, m))
+		if l.long() && !wasLong {
+			l.moved = time.Now()
+		}
 		l.checkBounds()
 	}
 	l.mu.Unlock()
-	if l.mesh.queued.Load() > maxQueuedInAll {
-		l.mesh.cutLongest()
+	for l.mesh.queued.Load() > maxQueuedInAll {
+		stalest := l.mesh.stalest()
+		if stalest == nil {
+			break
+		}
+		stalest.cutOff()
 	}
 }
+
+func (l *Link) long() bool { return len(l.messages) > batchSize }
 
 func (l *Link) setQueue(messages []byte) {
 	l.mesh.queued.Add(int64(len(messages) - len(l.messages)))
 	l.messages = messages
 }
 
-// cutLongest cuts off the link that has the most waiting.
-func (m *Mesh) cutLongest() {
-	var longest *Link
-	most := 0
+// stalest returns the link whose long queue has stood still for longest, if any.
+// Length would be a poor guide: many liars can each ask for less than one honest peer does.
+func (m *Mesh) stalest() (stalest *Link) {
+	var since time.Time
 	for _, l := range m.beat.all() {
 		l.mu.Lock()
-		if len(l.messages) > most {
-			longest, most = l, len(l.messages)
+		if l.long() && (stalest == nil || l.moved.Before(since)) {
+			stalest, since = l, l.moved
 		}
 		l.mu.Unlock()
 	}
-	if longest != nil {
-		longest.cutOff()
-	}
+	return stalest
 }
 
 // Serve queues a piece until the next Flush. It is read from disk when its turn comes.
@@ -107,7 +119,7 @@ func (l *Link) cutOff() {
 func (l *Link) cutOffLocked() {
 	l.closing, l.pieces = true, nil
 	l.setQueue(nil)
-	l.socket.SetDeadline(time.Now())
+	l.cancel()
 }
 
 // Flush starts sending what is queued, at once or with the next beat.
@@ -128,14 +140,37 @@ func (l *Link) rouse() {
 // Close ends the link, after a brief try at the messages that are queued.
 func (l *Link) Close() {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.messages) > batchSize {
-		l.cutOffLocked() // or one caller could leave a long queue behind on each of any number of links
-	} else if !l.closing {
+	if l.long() {
+		l.cutOffLocked() // too much for last words
+	}
+	lingers := !l.closing
+	if lingers {
 		l.closing, l.pieces = true, nil
 		l.socket.SetDeadline(time.Now().Add(lastWords))
 	}
+	l.mu.Unlock()
 	l.rouse()
+	if lingers {
+		l.mesh.linger(l)
+	}
+}
+
+// linger bounds the closed links that still hold their buffers. A caller leaves one behind each time it calls again.
+func (m *Mesh) linger(l *Link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lingering = append(m.lingering, l)
+	if len(m.lingering) > maxLingering {
+		m.lingering[0].cutOff()
+		m.lingering = slices.Delete(m.lingering, 0, 1)
+	}
+}
+
+func (m *Mesh) forget(l *Link) {
+	m.beat.remove(l)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lingering = slices.DeleteFunc(m.lingering, func(other *Link) bool { return other == l })
 }
 
 // run returns when the link has ended.
@@ -143,9 +178,10 @@ func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 	l := &Link{ID: m.lastID.Add(1), Peer: peer, Dialed: dialed, mesh: m, socket: s, secure: secure, wake: make(chan struct{}, 1)}
 	in := &paced{socket: s}
 	s.in, s.born = bufio.NewReaderSize(in, min(max(2*m.cfg.PieceSize, 32<<10), batchSize)), time.Now()
+	s.ctx, l.cancel = context.WithCancel(m.ctx)
+	context.AfterFunc(s.ctx, func() { s.Close() })
 	m.beat.add(l)
-	defer m.beat.remove(l)
-	defer context.AfterFunc(m.ctx, func() { s.Close() })()
+	defer m.forget(l)
 
 	var writer sync.WaitGroup
 	writer.Go(func() {
@@ -155,10 +191,9 @@ func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
 	m.cfg.Handler.Up(l)
 	l.read()
 	in.round.leave()
-	l.Close()
-	s.Close()
+	l.cutOff()
+	l.rouse()
 	writer.Wait()
-	l.cutOff() // what was never sent no longer counts
 	m.cfg.Handler.Down(l)
 }
 
@@ -203,9 +238,13 @@ func (l *Link) appendPieces(out []byte, pieces []queuedPiece) []byte {
 func (l *Link) next(out []byte, pieces []queuedPiece) ([]byte, []queuedPiece, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.messages) > batchSize {
+	if l.long() {
 		out = append(out, l.messages[:batchSize]...)
 		l.setQueue(l.messages[batchSize:])
+		l.taken, l.moved = l.taken+batchSize, time.Now()
+		if l.taken >= len(l.messages) {
+			l.messages, l.taken = slices.Clone(l.messages), 0 // or a short tail would keep a long array alive
+		}
 		return out, pieces, false
 	}
 	out = append(out, l.messages...)

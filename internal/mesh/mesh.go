@@ -82,6 +82,7 @@ type Mesh struct {
 
 	mu         sync.Mutex
 	handshakes []net.Conn // inbound, oldest first
+	lingering  []*Link    // closed but not yet ended, oldest first
 }
 
 // Listen opens this peer's port. Nothing is accepted until Start.

@@ -244,9 +244,7 @@ func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 
 // What the writer has taken no longer counts against the link, and a closed link no longer counts against its caller.
 func TestALongQueueIsNeitherDoubledNorLeftBehind(t *testing.T) {
-	conn, _ := net.Pipe()
-	defer conn.Close()
-	l := &Link{mesh: &Mesh{}, socket: &socket{Conn: conn}}
+	l := bareLink(t, &Mesh{beat: newBeat()})
 	for len(l.messages) < maxQueuedBytes/2 {
 		l.Send(&wire.Pulse{Ages: make([]byte, 1<<15)})
 	}

@@ -17,6 +17,7 @@ type socket struct {
 	net.Conn
 	raw  rawSocket
 	mesh *Mesh
+	ctx  context.Context // the link's, once there is one
 	born time.Time
 	in   *bufio.Reader // nil until the handshake is over, so that strangers cost little
 
@@ -47,7 +48,7 @@ func (s *socket) setBurst(bytes int) {
 }
 
 func (m *Mesh) newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn, raw: tune(conn), mesh: m}
+	s := &socket{Conn: conn, raw: tune(conn), mesh: m, ctx: m.ctx}
 	s.burst.Store(batchSize)
 	return s
 }
@@ -58,7 +59,7 @@ func (s *socket) Read(b []byte) (int, error) {
 	}
 	n, err := s.in.Read(b)
 	if err == nil {
-		err = wait(s.mesh.ctx, s.mesh.download, n)
+		err = wait(s.ctx, s.mesh.download, n)
 	}
 	return n, err
 }
@@ -140,7 +141,7 @@ func (s *socket) gather(write func() error) error {
 func (s *socket) flush() error {
 	out := *s.out
 	*s.out = out[:0]
-	if err := wait(s.mesh.ctx, s.mesh.upload, len(out)); err != nil || len(out) == 0 {
+	if err := wait(s.ctx, s.mesh.upload, len(out)); err != nil || len(out) == 0 {
 		return err
 	}
 	n, err := s.Conn.Write(out)
