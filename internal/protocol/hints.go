@@ -15,6 +15,7 @@ type hints struct {
 	heard   []time.Duration
 	since   time.Duration // nobody is blamed for silence before this
 	suspect []bool
+	grace   grace
 
 	shirks     []bool // it answers, yet has stopped signing, far behind the others
 	lags       []bool // it signs, but too slowly
@@ -44,7 +45,7 @@ type hints struct {
 
 func (p *Peer) initHints() {
 	k := p.job.Peers
-	p.hints = hints{heard: slices.Repeat([]time.Duration{never}, k), suspect: make([]bool, k),
+	p.hints = hints{heard: slices.Repeat([]time.Duration{never}, k), suspect: make([]bool, k), grace: newGrace(k),
 		shirks: make([]bool, k), lags: make([]bool, k), refuted: make([]bool, k), withholds: make([]bool, k), signed: make([]int, k)}
 }
 
@@ -55,7 +56,7 @@ func (p *Peer) resetHints() {
 	clear(h.shirks)
 	clear(h.lags)
 	clear(h.withholds)
-	h.sightings = sightings{}
+	h.sightings, h.grace = sightings{}, newGrace(p.job.Peers)
 	p.updateHints()
 }
 
@@ -101,10 +102,10 @@ func (p *Peer) updateSuspects() {
 	h := &p.hints
 	p.findShirkers()
 	p.markEarlyWithholders()
+	p.updateGrace()
 	h.suspects = 0
-	tolerated := p.toleratedSilence()
 	for peer := range h.suspect {
-		doubtful := p.silentFor(peer) >= tolerated || h.shirks[peer] || h.lags[peer] || h.refuted[peer] || h.withholds[peer]
+		doubtful := p.givenUp(peer) || h.lags[peer] || h.refuted[peer] || h.withholds[peer]
 		suspect := peer != p.self && (doubtful || p.ledger.Convicted(peer))
 		if suspect != h.suspect[peer] {
 			h.suspect[peer], p.reader.stale = suspect, true
