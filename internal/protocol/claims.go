@@ -131,7 +131,7 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 		return
 	}
 	p.publish(c.ID)
-	p.hints.shirks[c.Signer] = false // the next check may be long in coming
+	p.forgive(c)
 	if record {
 		p.recordClaims(c, seen)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/wire"
 )
 
 // hints are this peer's guesses about the others. They choose what is worth
@@ -163,6 +164,21 @@ func (p *Peer) haste() time.Duration {
 // spare is how many of the readers ahead are presumed to fail unsuspected.
 func (h *hints) spare() int { return 1<<h.stall - 1 }
 
+// forgive clears the signer of a new batch at once, as the next check for shirkers may be long in coming.
+// If that check would have marked it, it has turned up as much as one that was marked.
+func (p *Peer) forgive(c *wire.Claims) {
+	h := &p.hints
+	if _, claims := p.ledger.Signed(c.Signer); !h.shirks[c.Signer] && h.idle(c.Signer, claims-len(c.Claims)) {
+		h.grace.turnedUp++
+	}
+	h.shirks[c.Signer] = false
+}
+
+// idle reports whether a peer with so many claims has signed nothing since the last check, when it was far behind.
+func (h *hints) idle(peer, claims int) bool {
+	return claims == h.signed[peer] && claims < (h.typical+1)/2
+}
+
 // findShirkers marks those who, a whole patience later, are still far behind
 // where the typical peer was, and have signed nothing meanwhile. Under the quorum
 // rule one slow reader holds up many pieces, so the merely slow are marked too,
@@ -180,9 +196,9 @@ func (p *Peer) findShirkers() {
 		return
 	}
 	var slow []int
-	for peer, before := range h.signed {
+	for peer := range h.signed {
 		_, claims := p.ledger.Signed(peer)
-		h.shirks[peer] = claims == before && claims < (h.typical+1)/2
+		h.shirks[peer] = h.idle(peer, claims)
 		h.signed[peer] = claims
 		if !h.shirks[peer] && claims < h.typical*4/5 && p.silentFor(peer) < p.cfg.Patience && !p.ledger.Convicted(peer) {
 			slow = append(slow, peer)
