@@ -131,7 +131,7 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 		return
 	}
 	p.publish(c.ID)
-	p.forgive(c)
+	p.hints.shirks[c.Signer] = false // the next check may be long in coming
 	if record {
 		p.recordClaims(c, seen)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/wire"
 )
 
 // hints are this peer's guesses about the others. They choose what is worth
@@ -16,7 +15,6 @@ type hints struct {
 	heard   []time.Duration
 	since   time.Duration // nobody is blamed for silence before this
 	suspect []bool
-	grace   grace
 
 	shirks     []bool // it answers, yet has stopped signing, far behind the others
 	lags       []bool // it signs, but too slowly
@@ -46,7 +44,7 @@ type hints struct {
 
 func (p *Peer) initHints() {
 	k := p.job.Peers
-	p.hints = hints{heard: slices.Repeat([]time.Duration{never}, k), suspect: make([]bool, k), grace: newGrace(k),
+	p.hints = hints{heard: slices.Repeat([]time.Duration{never}, k), suspect: make([]bool, k),
 		shirks: make([]bool, k), lags: make([]bool, k), refuted: make([]bool, k), withholds: make([]bool, k), signed: make([]int, k)}
 }
 
@@ -57,7 +55,7 @@ func (p *Peer) resetHints() {
 	clear(h.shirks)
 	clear(h.lags)
 	clear(h.withholds)
-	h.sightings, h.grace = sightings{}, newGrace(p.job.Peers)
+	h.sightings = sightings{}
 	p.updateHints()
 }
 
@@ -103,10 +101,10 @@ func (p *Peer) updateSuspects() {
 	h := &p.hints
 	p.findShirkers()
 	p.markEarlyWithholders()
-	p.updateGrace()
 	h.suspects = 0
+	tolerated := p.toleratedSilence()
 	for peer := range h.suspect {
-		doubtful := p.givenUp(peer) || h.lags[peer] || h.refuted[peer] || h.withholds[peer]
+		doubtful := p.silentFor(peer) >= tolerated || h.shirks[peer] || h.lags[peer] || h.refuted[peer] || h.withholds[peer]
 		suspect := peer != p.self && (doubtful || p.ledger.Convicted(peer))
 		if suspect != h.suspect[peer] {
 			h.suspect[peer], p.reader.stale = suspect, true
@@ -164,21 +162,6 @@ func (p *Peer) haste() time.Duration {
 // spare is how many of the readers ahead are presumed to fail unsuspected.
 func (h *hints) spare() int { return 1<<h.stall - 1 }
 
-// forgive clears the signer of a new batch at once, as the next check for shirkers may be long in coming.
-// If that check would have marked it, it has turned up as much as one that was marked.
-func (p *Peer) forgive(c *wire.Claims) {
-	h := &p.hints
-	if _, claims := p.ledger.Signed(c.Signer); !h.shirks[c.Signer] && h.idle(c.Signer, claims-len(c.Claims)) {
-		h.grace.turnedUp++
-	}
-	h.shirks[c.Signer] = false
-}
-
-// idle reports whether a peer with so many claims has signed nothing since the last check, when it was far behind.
-func (h *hints) idle(peer, claims int) bool {
-	return claims == h.signed[peer] && claims < (h.typical+1)/2
-}
-
 // findShirkers marks those who, a whole patience later, are still far behind
 // where the typical peer was, and have signed nothing meanwhile. Under the quorum
 // rule one slow reader holds up many pieces, so the merely slow are marked too,
@@ -196,9 +179,9 @@ func (p *Peer) findShirkers() {
 		return
 	}
 	var slow []int
-	for peer := range h.signed {
+	for peer, before := range h.signed {
 		_, claims := p.ledger.Signed(peer)
-		h.shirks[peer] = h.idle(peer, claims)
+		h.shirks[peer] = claims == before && claims < (h.typical+1)/2
 		h.signed[peer] = claims
 		if !h.shirks[peer] && claims < h.typical*4/5 && p.silentFor(peer) < p.cfg.Patience && !p.ledger.Convicted(peer) {
 			slow = append(slow, peer)

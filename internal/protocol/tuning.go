@@ -48,13 +48,12 @@ const (
 
 // Hints.
 const (
-	ageUnit     = 100 * time.Millisecond
-	unknownAge  = 255
-	pulseEvery  = time.Second
-	graceMemory = 2 * time.Second // how long it counts that an overdue peer turned up
-	busyFor     = 2 * time.Minute // the most, in all, that a busy processor puts off a stall
-	longStall   = 8               // from here on, no guess may stand in the way of progress
-	maxStall    = 17              // 2^17 readers are more than any roster has
+	ageUnit    = 100 * time.Millisecond
+	unknownAge = 255
+	pulseEvery = time.Second
+	busyFor    = 2 * time.Minute // the most, in all, that a busy processor puts off a stall
+	longStall  = 8               // from here on, no guess may stand in the way of progress
+	maxStall   = 17              // 2^17 readers are more than any roster has
 )
 
 // Reading.
