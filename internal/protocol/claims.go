@@ -94,12 +94,11 @@ func (p *Peer) sign() {
 // Every peer checks every batch, so batches start small, to get data moving, and then grow with
 // the time spent reading: quickly while the fleet has settled pieces enough to keep its links busy.
 func (p *Peer) batchWaits() (least, wait time.Duration) {
-	const longest = 30 * time.Second
-	least = max(time.Duration(p.job.Peers)*1500*time.Microsecond, min(8*p.noteLag(), longest))
+	least = max(time.Duration(p.job.Peers)*1500*time.Microsecond, min(8*p.noteLag(), longestGap))
 	spell := p.now - p.signer.began
 	secondsToPull := float64(p.pulls.wanted.Count(0, p.pieces.count)*p.job.Layout.PieceSize()) / max(p.pulls.peak, 1)
 	slack := min(time.Duration(min(secondsToPull/2, 60)*float64(time.Second)), spell*2/3, p.patience()*3/4)
-	return least, min(max(least, spell/6, slack), longest)
+	return least, min(max(least, spell/6, slack), longestGap)
 }
 
 // stripeRead reports whether the reads under way have all moved on from the stripe of the oldest unsent claim.
@@ -131,6 +130,7 @@ func (p *Peer) admitClaims(c *wire.Claims, record bool) {
 		return
 	}
 	p.publish(c.ID)
+	p.timeBatch(c.Signer)
 	p.hints.shirks[c.Signer] = false // the next check may be long in coming
 	if record {
 		p.recordClaims(c, seen)

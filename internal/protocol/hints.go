@@ -25,6 +25,9 @@ type hints struct {
 	typical    int           // and their median
 	shirkCheck time.Duration // when that check was
 
+	lastBatch []time.Duration // when each peer's latest came
+	usualGap  time.Duration   // between two batches of one peer; see timeBatch
+
 	suspects int
 	cutOff   bool // so many look dead that this peer is likelier the one cut off
 	// rejoining is until when it spends no credit: while it is cut off, and then
@@ -45,7 +48,8 @@ type hints struct {
 func (p *Peer) initHints() {
 	k := p.job.Peers
 	p.hints = hints{heard: slices.Repeat([]time.Duration{never}, k), suspect: make([]bool, k),
-		shirks: make([]bool, k), lags: make([]bool, k), refuted: make([]bool, k), withholds: make([]bool, k), signed: make([]int, k)}
+		shirks: make([]bool, k), lags: make([]bool, k), refuted: make([]bool, k), withholds: make([]bool, k), signed: make([]int, k),
+		lastBatch: make([]time.Duration, k)}
 }
 
 // resetHints forgives everyone's silence and slowness so far.
@@ -66,13 +70,26 @@ func (p *Peer) silentFor(peer int) time.Duration {
 	return p.now - max(p.hints.heard[peer], p.hints.since)
 }
 
+func (p *Peer) sinceBatch(peer int) time.Duration {
+	return p.now - max(p.hints.lastBatch[peer], p.hints.since)
+}
+
+// timeBatch keeps the running mean of the gaps between a peer's batches. That is the pace of the whole fleet,
+// of which this peer's own links say little. Only under the quorum rule is a wrong suspicion dear enough to wait for it.
+func (p *Peer) timeBatch(signer int) {
+	if h := &p.hints; p.job.Rule == job.Quorum {
+		h.usualGap += (min(p.sinceBatch(signer), longestGap) - h.usualGap) / 32
+		h.lastBatch[signer] = p.now
+	}
+}
+
 // secondsLeft is how long the rest would take at this peer's best rate. It is not a number before there is one.
 func (p *Peer) secondsLeft() float64 {
 	return float64((p.pieces.count-p.pieces.heldCount)*p.job.Layout.PieceSize()) / p.pulls.peak
 }
 
 // toleratedSilence is how long a peer may go unheard of: a patience, or up to two where word of
-// the living is slow to spread. Where one reader settles a piece, nobody is waited for longer
+// the living, or what they sign, is slow to spread. Where one reader settles a piece, nobody is waited for longer
 // than the rest of the job would take, so that orphans are read before the links run dry.
 func (p *Peer) toleratedSilence() time.Duration {
 	silences := make([]time.Duration, p.job.Peers)
@@ -88,7 +105,7 @@ func (p *Peer) toleratedSilence() time.Duration {
 	if living == 0 {
 		return p.cfg.Patience
 	}
-	return max(p.cfg.Patience, 2*silences[living/2])
+	return max(p.cfg.Patience, 2*silences[living/2], min(p.hints.usualGap*3/2, 2*p.cfg.Patience))
 }
 
 func (p *Peer) updateHints() {
@@ -181,7 +198,7 @@ func (p *Peer) findShirkers() {
 	var slow []int
 	for peer, before := range h.signed {
 		_, claims := p.ledger.Signed(peer)
-		h.shirks[peer] = claims == before && claims < (h.typical+1)/2
+		h.shirks[peer] = claims == before && claims < (h.typical+1)/2 && p.sinceBatch(peer) >= 2*h.usualGap
 		h.signed[peer] = claims
 		if !h.shirks[peer] && claims < h.typical*4/5 && p.silentFor(peer) < p.cfg.Patience && !p.ledger.Convicted(peer) {
 			slow = append(slow, peer)

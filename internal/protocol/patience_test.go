@@ -90,3 +90,52 @@ func TestNobodyShirksForWaitingAsLongBetweenBatchesAsThisPeerWould(t *testing.T)
 		}
 	}
 }
+
+// slowFleet has peers 1 to 60 of 64 sign so many rounds of claims, a gap apart. The others sign
+// nothing, and only the last of them is never heard of. Notes come quickly on this peer's own link.
+func slowFleet(t *testing.T, rule job.Rule, gap time.Duration, rounds int) (r *rig, wait func(time.Duration)) {
+	r = newRig(t, rule, 64, 64, nil)
+	l := r.join(1)
+	ages := make([]byte, r.job.Peers)
+	ages[63] = unknownAge
+	wait = func(d time.Duration) {
+		r.run(d, func() { r.say(l, &wire.Pulse{Clock: r.now.Microseconds(), Ages: ages}) })
+	}
+	for round := range rounds {
+		wait(gap)
+		for signer := 1; signer <= 60; signer++ {
+			r.relay(l, signer, wire.Claim{Piece: round, Root: r.job.Root(round, r.piece(round))})
+		}
+	}
+	return r, wait
+}
+
+func TestAShirkerIsJudgedByThePaceOfTheFleet(t *testing.T) {
+	r, wait := slowFleet(t, job.Quorum, 20*time.Second, 1)
+	if wait(13 * time.Second); r.hints.shirks[62] {
+		t.Error("marked as a shirker before it could have missed two batches")
+	}
+	if wait(r.patience()); !r.hints.shirks[62] {
+		t.Error("not marked as a shirker after it has missed two batches")
+	}
+}
+
+func TestSilenceIsToleratedForLongerWhereBatchesAreSlow(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		rule        job.Rule
+		gap         time.Duration
+		least, most time.Duration
+	}{
+		{job.Quorum, 2 * s, 8 * s, 8 * s},
+		{job.Quorum, 8 * s, 11 * s, 12 * s},
+		{job.Quorum, 25 * s, 16 * s, 16 * s},
+		{job.Checksum, 25 * s, 8 * s, 8 * s},
+	} {
+		r, wait := slowFleet(t, c.rule, c.gap, 4)
+		wait(s)
+		if got := r.toleratedSilence(); got < c.least || got > c.most || !r.hints.suspect[63] {
+			t.Errorf("%v, batches %v apart: tolerates %v, and suspects the dead: %t", c.rule, c.gap, got, r.hints.suspect[63])
+		}
+	}
+}

@@ -82,8 +82,9 @@ const (
 	maxNoteBacklog = 1 << 16 // per link
 	maxParked      = 1024    // of that backlog, what waits on other links
 	maxEvasions    = 3
-	batchQuota     = 512 // per signer, until a stall raises it
-	quotaStall     = 8   // the stall from which it does
+	longestGap     = 30 * time.Second // that a claim waits for its batch
+	batchQuota     = 512              // per signer, until a stall raises it
+	quotaStall     = 8                // the stall from which it does
 	farewellDelay  = 3 * time.Second
 	maxLoads       = 4
 	maxChecks      = 8
