@@ -27,7 +27,7 @@ There were three causes.
    notes. One peer still suspected 111 honest ones at 41 s, with nearly all their claims in its ledger.
 3. **Gossip aged.** The median age of word about a living peer rose from 3 s to 6 s, and the tail passed the 8 s patience.
 
-## What was tried
+## First mend: wait as long as this peer itself would
 One run each, on 28 cores, with the scenario's own seed and disks in memory.
 
 | | Worst peer, shares | Fleet, copies read | Over floor |
@@ -45,7 +45,45 @@ see the median grow with the silence, and never suspect anyone.
 
 Forgiving at once gives a liar nothing new: one claim in each patience already kept it from being marked.
 
+## It missed again
+The 22.2 above was for a factor that I did not ship. What I shipped (9ffc984) read 28.9 shares in the next full pass, on all 32 cores.
+
+The same logging, on a faster machine confined to 13 cores, showed the same two kinds of false suspect. But now only some peers had them:
+those whose own links were quick. One waited 4 s between its batches while the fleet's mean was 9 to 11 s, and marked 176 peers as shirkers.
+**A peer's own links say little about the fleet's pace.** Two ways to learn that pace were built.
+
+- **Grace** (0a29028, and be123de with an earlier warning). Count the overdue peers that turn up after all. While many do, the others get one more patience.
+- **Pace** (b59b871, shipped). Keep a running mean of the gaps between one signer's batches, as they arrive. Nobody shirks before two such gaps, and silence is
+  tolerated for one and a half, up to two patiences. First batches count from the start, so a slow start shows before the first patience is over.
+
+Both act only under the quorum rule. Under the others a wrong suspicion costs one reader, and time matters more.
+
+Worst peer, in shares, where the limit is 28.2. The fleets in a row ran side by side, each on its own cores, with logging on and disks in memory.
+
+| Cores | Seed | Before | Grace | Grace, warned earlier | Pace, for shirkers only | The last two together | Pace |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 11 | 11 | 29.2 | | | | | 25.6 |
+| 11 | 12 | 27.2 | | | | | 22.5 |
+| 11 | 13 | 33.6 | | | | | 24.5 |
+| 11 | 14 | 30.9 | | | | | 23.6 |
+| 9 | 8 | 27.7 | 32.0 | 32.7 | | | |
+| 9 | 9 | 37.2 | | | 27.8 | 29.9 | |
+| 9 | 10 | 35.1 | | | | | 38.9, 39.7 |
+
+On 13 cores, not side by side, the old code read 23.1 and 31.7, and grace 21.4 and 22.8. That looked like a gain, but the old code's bad run had twice as slow a start.
+Grace learns only from its mistakes, a starved peer ticks once in a few seconds, and by then it has read. It was taken out.
+
+With 11 cores, pace also cut the fleet's reads from 20.7–23.2 copies to 18.8–20.0, and the time from 1.57–1.63 of the floor to 1.47–1.56.
+
+**It did not help on 9 cores.** In those three runs the harness took 27 to 29 s to launch the last peer. A peer that is not there yet cannot be told from a dead one,
+so others read its part, and shirkers were again marked in error later on. Every run on 9 cores also missed the time limit.
+
+**What it costs.** `liars-silent`, where the suspects really are gone, took 1.29, 1.35 and 1.35 of the floor, against 1.27, 1.34 and 1.33, side by side on three new seeds.
+Of 1,988 simulated quorum nights, 6 were over a second slower (2.6 s at most) and 35 over a second faster. Liars can stretch the mean to 30 s by
+signing late, which spares a shirker for a minute. One claim in each patience already spared it for good.
+
 ## Wrong guesses
+- I took a figure for one factor as evidence for another, and called the matter closed.
 - I thought that stalls caused the extra reads, and had already slowed the stall clock of a busy peer. They were about 1 in 30 of the late reads.
 - I thought that the cure was to make claims cheaper. The profile has no large item left: signatures 11%, system calls 15%,
   reviewing pieces 5%, surveys 4%.
