@@ -11,15 +11,43 @@ import (
 	"mete/internal/store/memfs"
 )
 
+// open returns a job of one piece, in four chunks of a byte, and its store on this disk.
+func open(t *testing.T, disk store.FS) (*job.Job, *store.Store, *store.Recovered) {
+	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: 4}}, ChunkSize: 1, PieceChunks: 4, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, recovered, err := store.Open(store.Options{FS: disk, Out: "/out", Job: j.ID, Layout: j.Layout})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return j, s, recovered
+}
+
+func TestWhatArrivedOfAnAbandonedReadSurvives(t *testing.T) {
+	disk := memfs.New()
+	j, s, recovered := open(t, disk)
+	d := New(s, recovered, &protocol.Config{Job: j})
+	r := d.Begin(0)
+	r.Arrived(copy(r.Data, "go"))
+	d.Abandon(r)
+	if _, err := d.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.Close(); err != nil {
+		t.Fatal(err)
+	}
+
+	j, s, recovered = open(t, disk)
+	d = New(s, recovered, &protocol.Config{Job: j})
+	r = d.Begin(0)
+	if from, _ := d.Missing(r); string(r.Data[:from]) != "go" {
+		t.Errorf("the next run must read from byte %d, after %q", from, r.Data[:from])
+	}
+}
+
 func TestAPieceThatFailedItsCheckIsNotCalledSaved(t *testing.T) {
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: 4}}, ChunkSize: 4, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	s, _, err := store.Open(store.Options{FS: memfs.New(), Out: "/out", Job: j.ID, Layout: j.Layout})
-	if err != nil {
-		t.Fatal(err)
-	}
+	j, s, _ := open(t, memfs.New())
 	piece := store.Piece{Root: j.Root(0, []byte("good"))}
 	if err := s.WritePiece(piece, []byte("rot!")); err != nil {
 		t.Fatal(err)

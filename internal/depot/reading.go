@@ -49,7 +49,16 @@ func (d *Depot) Begin(piece int) *Reading {
 	return r
 }
 
-// End follows a Reading whose piece has been written, or is no longer needed.
+// Abandon follows a Reading that was called off. What has arrived is kept all the same:
+// a neighbour's copy of the piece may never reach the disk.
+func (d *Depot) Abandon(r *Reading) {
+	if arrived := r.arrived.Load(); arrived > 0 {
+		d.SavePart(r.Piece, r.Data[:arrived])
+	}
+	d.End(r)
+}
+
+// End follows a Reading whose piece has been written.
 func (d *Depot) End(r *Reading) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

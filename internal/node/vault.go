@@ -94,7 +94,8 @@ func (v *vault) startRead(piece int) {
 		}
 		parallel, err := v.fill(r)
 		if r.request.wanted.Err() != nil {
-			return // what arrived stays in the depot, for the last sync
+			v.depot.Abandon(r.Reading) // more may have arrived since it was called off
+			return
 		}
 		if err != nil {
 			v.node.stop(err)
@@ -115,7 +116,7 @@ func (v *vault) cancelRead(piece int) {
 	defer v.mu.Unlock()
 	if r := v.active[piece]; r != nil {
 		v.callOff(r.request)
-		v.depot.End(r.Reading)
+		v.depot.Abandon(r.Reading)
 		delete(v.active, piece)
 	}
 }

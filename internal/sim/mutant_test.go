@@ -125,6 +125,8 @@ var mutants = []mutant{
 		"protocol.TestAShirkerIsJudgedByThePaceOfTheFleet", "before it could have missed"},
 	{"silence judged without the fleet's pace", "protocol/hints.go", "p.hints.usualGap*3/2", "0",
 		"protocol.TestSilenceIsToleratedForLongerWhereBatchesAreSlow", "8s apart: tolerates 8s"},
+	{"a read that is called off keeps nothing", "depot/reading.go", "arrived > 0 {", "false && arrived > 0 {",
+		"depot.TestWhatArrivedOfAnAbandonedReadSurvives", "must read from byte 0"},
 	{"old convictions kept from new links", "protocol/peer.go", "\t\t\tp.pressEvidence(l)\n", "",
 		"sim.TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn", ErrStuck.Error()},
 	{"skipped notes never offered again", "protocol/peer.go", "\t\t\tp.recycle(l)\n", "",

@@ -336,5 +336,8 @@ func TestAStalledPeerKeepsItsLinkToASuspect(t *testing.T) { run(t, Draw(60014762
 // A peer convicts two liars while they are its only neighbours. The others finish, still counting on those two's claims.
 func TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn(t *testing.T) { run(t, Draw(60065464, 0)) }
 
+// A peer gives up a slow read for a neighbour's copy, and loses power before its slow disk has made that durable.
+func TestAReadThatIsCalledOffIsNotPaidForAgain(t *testing.T) { run(t, Draw(200073429, 0)) }
+
 // Each of five peers is alone in its region. Two of them suspect the other three just before the last farewell is signed.
 func TestAPeerThatWaitsToLeaveKeepsItsLinkToASuspect(t *testing.T) { run(t, Draw(70078611, 0)) }

@@ -28,7 +28,7 @@ func (p *process) ask(r *request) {
 func (p *process) cancel(which func(*request) bool) {
 	p.requests = slices.DeleteFunc(p.requests, func(r *request) bool {
 		if which(r) && r.reading != nil {
-			p.depot.End(r.reading)
+			p.depot.Abandon(r.reading)
 		}
 		return which(r)
 	})
