@@ -63,7 +63,7 @@ func runCommand() *cobra.Command {
 	return cmd
 }
 
-// filesPerPeer is what a peer costs this process in sockets and pipes. Were they
+// filesPerPeer is what a peer of a small fleet costs this process in sockets and pipes. Were they
 // to run out, the recorder would take files that it cannot open for empty ones.
 const filesPerPeer = 16
 

@@ -65,7 +65,7 @@ func (n *network) relay(peer int) (string, error) {
 }
 
 func (n *network) serve(address string, handle func(net.Conn)) (string, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := listen(address)
 	if err != nil {
 		return "", err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,7 +46,7 @@ func Run(ctx context.Context, n Night, program, folder string) (Verdict, error) 
 	s := &stage{Night: n, program: program, folder: folder,
 		vault:   &Vault{Record: NewRecord(), Data: NewDataset(n.Seed, n.Chunks, n.ChunkSize), Checksum: n.Rule == "checksum"},
 		network: &network{ctx: ctx, host: host, relayed: n.Relayed, changed: make(chan struct{})}}
-	listener, err := net.Listen("tcp", host+":0")
+	listener, err := listen(host + ":0")
 	if err != nil {
 		return Verdict{}, err
 	}
