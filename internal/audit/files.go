@@ -23,13 +23,16 @@ func (l thrifty) Accept() (net.Conn, error) {
 	return l.Listener.Accept()
 }
 
-// shortOfFiles reports whether all but the last twentieth are in use. A new descriptor is always the lowest that is free.
 func shortOfFiles() bool {
 	var limit syscall.Rlimit
-	probe, err := os.Open(os.DevNull)
+	return syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && openFiles() >= limit.Cur-limit.Cur/20
+}
+
+// openFiles is 0 before Linux 6.2, which has no cheap way to count them.
+func openFiles() uint64 {
+	info, err := os.Stat("/proc/self/fd")
 	if err != nil {
-		return true
+		return 0
 	}
-	defer probe.Close()
-	return syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && uint64(probe.Fd()) >= limit.Cur-limit.Cur/20
+	return uint64(info.Size())
 }

@@ -10,6 +10,9 @@ import (
 
 // It lowers the limit of the whole process, so it must not run in parallel.
 func TestCallersWaitWhileDescriptorsAreShort(t *testing.T) {
+	if openFiles() == 0 {
+		t.Skip("this system does not count them")
+	}
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -28,7 +31,7 @@ func TestCallersWaitWhileDescriptorsAreShort(t *testing.T) {
 	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)
 	must(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 200, Max: limit.Max}))
 	var last *os.File
-	for last == nil || last.Fd() < 189 { // ten are left
+	for openFiles() < 190 { // ten are left
 		last, err = os.Open(os.DevNull)
 		must(err)
 		defer last.Close()
