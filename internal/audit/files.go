@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"log"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -16,8 +18,11 @@ func listen(address string) (net.Listener, error) {
 	return thrifty{l}, err
 }
 
+var saySo = sync.OnceFunc(func() { log.Print("short of descriptors: callers must wait, which peers will take for a stall") })
+
 func (l thrifty) Accept() (net.Conn, error) {
 	for shortOfFiles() {
+		saySo()
 		time.Sleep(50 * time.Millisecond)
 	}
 	return l.Listener.Accept()
