@@ -19,7 +19,7 @@ func (p *Peer) gossip() {
 	if len(links) > 0 && p.now-h.gossiped >= every {
 		h.gossiped = max(h.gossiped+every, p.now-every)
 		h.turn++
-		if l := links[h.turn%len(links)]; l.greeted {
+		if l := links[h.turn%len(links)]; l.greeted && (!l.jammed() || p.now-l.pulsed >= p.pulseGap(l)-every) {
 			p.pulse(l, p.ages())
 		}
 	}
@@ -30,10 +30,14 @@ func (p *Peer) gossip() {
 	}
 }
 
+// jammed reports whether a link's round trip is so long that it should get only the pulses
+// that keep it alive. Those of thirty neighbours can fill a thin downlink all by themselves.
+func (l *link) jammed() bool { return l.echo > 4*longQueue }
+
 // pulseGap is short while a peer first finds out what its uplink can carry.
 func (p *Peer) pulseGap(l *link) time.Duration {
 	switch {
-	case len(l.flow.requests) == 0:
+	case len(l.flow.requests) == 0 || l.jammed():
 		return 2 * pulseEvery
 	case p.uplink.busy < probeFor:
 		return pulseEvery / 5

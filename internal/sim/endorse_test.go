@@ -120,6 +120,15 @@ func TestDrawnNightsOfAttacksOnEndorsement(t *testing.T) {
 	}
 }
 
+// A peer with a downlink of 4 kB/s starts over. It looks silent, so everyone calls it, and their pulses leave no room for pieces.
+func TestPulsesDoNotFillAThinDownlink(t *testing.T) {
+	if raceDetector {
+		t.Skip("one goroutine, and slow")
+	}
+	t.Parallel()
+	run(t, drawEndorsed(220001362))
+}
+
 // An attack that changed nothing would pass the tests above too.
 func TestEveryAttackOnEndorsementLeavesAMark(t *testing.T) {
 	if raceDetector {

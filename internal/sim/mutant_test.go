@@ -127,6 +127,8 @@ var mutants = []mutant{
 		"protocol.TestSilenceIsToleratedForLongerWhereBatchesAreSlow", "8s apart: tolerates 8s"},
 	{"a read that is called off keeps nothing", "depot/reading.go", "arrived > 0 {", "false && arrived > 0 {",
 		"depot.TestWhatArrivedOfAnAbandonedReadSurvives", "must read from byte 0"},
+	{"a jammed link gets every pulse", "protocol/pulse.go", "l.echo > 4*longQueue", "false",
+		"sim.TestPulsesDoNotFillAThinDownlink", ErrStuck.Error()},
 	{"old convictions kept from new links", "protocol/peer.go", "\t\t\tp.pressEvidence(l)\n", "",
 		"sim.TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn", ErrStuck.Error()},
 	{"skipped notes never offered again", "protocol/peer.go", "\t\t\tp.recycle(l)\n", "",
