@@ -105,3 +105,20 @@ a try that could not call was not counted. The dispute that mattered had been tr
 
 Now rivals come in their readers' order, each is tried both ways, and a call that cannot be made is skipped. After a mismatch, the dispute whose rival stands earliest goes first:
 liars can sign for every piece, but head only their share of the orders. The test for this failed at first because the peer's disputes over its *own* pieces kept its only link busy.
+
+## Drowned by pulses
+One of 3,000 drawn nights of attacks on endorsement (seed 220001362) passed its limit of 15 minutes. A peer with a downlink of 4 kB/s had started over, and the others were done at 65 s.
+Its queue grew to over a minute, so it looked silent, and everyone called it. After three minutes a crowded peer must let callers in again, since liars can feign a queue.
+It then had 34 links, which brought up to 60 pulses a second, and hardly a piece. No window holds back a pulse.
+
+| Tried, on that night | It ends after |
+|---|--:|
+| As it was, with the limit lifted | 1,110 s |
+| No claims fetched once the roots are endorsed, even in a stall | 830 s |
+| No end to turning callers away. That would let liars keep them out for good | 423 s |
+| **A link whose round trip is over 4 s gets one pulse in two seconds, and no more** (2536d49) | 458 s |
+
+The sender knows the round trip already, and a liar can make only its own link look jammed. With 14 different jitters, 8 nights failed before, and the rest took 214 to 829 s. Now none fails, and they take 209 to 494 s.
+
+**What remains.** That is still several times what the link could do. And gossip reaches a jammed link only when its turn falls just before the keep-alive, which may be seldom.
+So a fleet in which every round trip is over 4 s will suspect more of its members, and read more, within the gate. That cost was found by reading, and not measured.
