@@ -5,48 +5,101 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## Where it stands
 
-The last whole check was at f2c2511, by someone who wrote none of that code. Nothing was run again to make it pass.
-**No real fleet and no simulated night broke a promise. One fuzzer did not last its ten minutes,** very likely for want of a processor; see below.
+The last whole check was at 18ff472. The checker wrote none of mete, but did mend the audit's listeners and draft the last fix. Nothing was run again to make it pass.
+**No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But one simulated night broke `finishes`, so the check failed. That is not fixed.**
 
-| Run at f2c2511 | Result |
+| Run at 18ff472 | Result |
 |---|---|
-| `cmd/audit/all.sh 5000`: 200 fleets, 2,686 peers, 4,766 launches, with every fault staged | Passed |
-| In it, 800 peers under the checksum rule (seeds 5001 and 5005), the crash rule (5004) and the seal rule (5007) | Passed, in 106, 174, 113 and 113 s; 2.8, 15.2, 1.2 and 5.3 shares at worst |
-| In it, 800 peers under the quorum rule, with 300 mixed liars (5022) | Passed, in 185 s; 144 shares |
-| `mete sim` on the 100,800 seeds from 80000000, never used before, in 14 batches | Passed. The slowest ended 277 s after its last fault (80007836), and the next 225 s. Both are within the simulator's limit, but over the three minutes that real fleets get |
-| `cmd/audit/fuzz.sh 10m` | Ten passed, with 67 million inputs, of which `FuzzStep` had 0.30 million. **`FuzzEndorsement` failed** after 271 s and 25,636 inputs |
-| The two planted bugs that undo the last two fixes; the other 57 were not run again | Both caught |
+| `cmd/audit/all.sh 8000`, alone on the machine: 200 fleets, 2,888 peers, 5,083 launches, with every fault staged | Passed |
+| In it, 800 peers under the checksum rule (seeds 8001 and 5005), the crash rule (8004) and the seal rule (5007) | Passed, in 151, 171, 117 and 112 s; 14.8, 15.8, 1.4 and 4.7 shares at worst |
+| In it, 800 peers under the quorum rule, with 300 mixed liars (5022) | Passed, in 141 s; 57 shares. Here alone the audit was short of descriptors, and [kept callers waiting](#the-check-at-69c9e35) |
+| `mete sim` on the 100,800 new seeds from 210000000, and on 200073429 | Passed. The slowest ended 248 s after its last fault (210031940), and the next 187 s |
+| 3,000 new simulated nights of attacks on endorsement, from 220000000. Pages were asked for on 1,522 | **One failed:** `drawEndorsed(220001362)` |
+| 48 real fleets whose 185 liars attack endorsement (seeds 12000 to 12047): 773 peers, 124 late starts | Passed. Pages were taken in 28 fleets, and a bad one refused in one |
+| `cmd/audit/fuzz.sh 10m`, beside the simulator: 192 million inputs, of which `FuzzStep` had 1.5 million and `FuzzEndorsement` 0.26 | No failing input. Ten passed; **`FuzzEntries` reported a failure** as its ten minutes ended |
+| The audit's planted violations, and the 66 planted bugs | All caught |
+| 23 attacks on the memory of one real peer, of which six are new and mix the others or add long frames | 172 MiB at worst, against the bound of 256 |
 
-The simulator ran at idle priority beside `all.sh`, from start to end. The fuzzers ran at idle priority beside the simulator and the previous check's `all.sh`.
+The draws for the endorsement rows, and the memory attacks, are scratch code that is not in the repository. The checkers were the usual ones.
 
-**The fuzzer's failure** was "hung or terminated unexpectedly: exit status 2". Go ends a worker in that way when one input takes ten seconds. In the last 20 s the rate had fallen from about 200 inputs a second to between 2 and 10,
-and the saved input ran in 0.06 to 0.14 s in each of 200 replays. So running it at idle priority on a full machine was very likely the checker's mistake. That is not proved, since Go drops the worker's last words.
-The checker did not run it again. The author of the code did, once, at normal priority, and it passed its ten minutes with 85,290 inputs. All 59 planted bugs were then caught too.
+### What is open
 
-In the outside harness's last pass, `three-hundred-liars` read 31.1 shares where its limit is 28.2; the other 17 scenarios [held](../docs/performance.md#the-latest-runs). That is not fixed.
+**A very thin downlink can stay choked.** On the night that failed, 29 of 35 peers lost their disks at once, among 13 liars. The other honest peers were done at 65 s. One, with a downlink of 4 kB/s,
+had every endorsed root by 189 s and lacked only 27 kB. Yet it lacked 11 pieces of 1,220 when its fifteen minutes were up, with 34 links and over 100 s of queue. It is slow and not stuck: with a longer limit, tried only to learn that, it ends at 18.5 minutes.
+The night fails alike at f2c2511. Two things feed the queue: a desperate peer fetches claims again though it has every root, and after three minutes a crowded one no longer turns callers away.
+On that night, taking out the first gave 13.8 minutes, and the second 7.0. The second is a defence against liars, and neither change was made.
 
-### The last two fixes
+**`FuzzEntries`** said only "context deadline exceeded", at 600.1 s, after 37 million inputs at a steady rate, and saved no input. That is the fuzzing time's own end, which Go's coordinator means to suppress but can miss.
+It was not run again. It had passed at 69c9e35, and `store` is the same.
 
-Both [findings at 5c1ad65](#what-the-check-at-5c1ad65-found) are fixed.
+Five of the last six whole checks each found a failure among some 100,000 simulated nights, so there may well be others as rare.
 
-- **The missed farewell** (seed 70078611), in f2c2511. That night passes, and so did 10,332 variants of it, with other seeds, fault times, delays and patiences.
-  A peer that is cut off while the others leave still never hears that the fleet is done, as [protocol.md](../docs/protocol.md#what-it-does-not-do) says.
-- **The ring links that `explore` never leased,** in c250652. Under the same scripted attack, with 9 and 13 peers and three timings each, every honest fellow had a link that lasted 8.3 s or more, where it had been 300 ms.
-  The first draft of this fix applied to any desperate peer, and failed `TestThinDownlinksAreNotDrownedByClaims`. So it now waits for a long stall, and that test passes unchanged.
+### Since f2c2511
 
-The variants and the attack are scratch tests that are not in the repository. Reading the two commits as an attacker gave no way to a wrong byte, an honest conviction, a panic or a read past the gate: they only keep links for longer.
-No checker, limit or seed was loosened. But one planted bug was replaced, and `TestAStalledPeerKeepsItsLinkToASuspect` now passes even without `!p.desperate()` in `replacesImporters`, the condition that it was written for.
+- **Memory.** Two reviews took a peer to about 3 GiB, with a stranger's certificate and with liars that ask and do not read. The audit had missed both, since its liars do neither. They are fixed: see [queues-for-liars.md](queues-for-liars.md).
+  Liars can still have a slow honest reader cut off, as that page says; this check saw the same.
+- **Starved fleets read too much,** by suspecting honest peers: see [starved-fleets.md](starved-fleets.md). The outside harness's results are in [performance.md](../docs/performance.md#the-latest-runs).
+- **A called-off read was paid for twice,** and **the audit ran out of descriptors:** see [the check at 69c9e35](#the-check-at-69c9e35).
+- `TestPlanIsBorneOut`'s crash cases and `TestThreeNights` were seen to fail at a load average over 600, on 32 cores. The checker did not look into that.
+- The code's author swept 564,892 simulated nights at 5d289c6, and 300,000 more with 2 to 6 peers, and 150,000 at 2ad07b6. All passed.
 
-Each of the three sweeps before this one found a night that did not end, at about one in 75,000. One clean sweep of this size does not show that none is left.
+Reading the changes as an attacker gave no way to a wrong byte, an honest conviction, a panic or a read past the gate, and no race or cycle of locks in `mesh`.
+Liars can stretch the fleet's usual gap between batches, but only so far as to spare a shirker for a minute and the dead for two patiences. They could do more than that already.
+
+| Changed test | Second opinion |
+|---|---|
+| `TestDrawnNightsOfAttacksOnEndorsement` failed in CI under the race detector, where it drew four nights and none reached the pages. It now draws all forty there too (ea9e020) | As strict. The test was wrong, as four nights are too few for its demand that a quarter reach the pages. Those four still run, with the same checkers, and the demand is unchanged |
+| The pinned nights 70078611 and 60014762 now pass even without their fixes. `TestAPeerThatIsStalledOrDoneKeepsItsLinkToASuspectImporter` guards both, with a planted bug each | As strict for those conditions, and both nights still run. But nothing shows any more that a whole fleet needs them |
+| Planted bugs reworded after renames; the tests of endorsement use `ledger.RootList` | As strict. They share the paging with the code now, but still compare roots with the true bytes |
 
 ### Not repeated
 
-- **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). What is synced, and when, has not changed since: `depot` is the same, and `store`
-  and `node` differ only in names and layout. One record has: a farewell is 32 bytes longer, and its signature is checked at a restart. Only kills and simulated power cuts have tried that.
-- The real fleets and simulated nights that attack endorsement, which last ran [at c057b03](#the-check-at-c057b03).
-- 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks.
+- **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). When syncs happen, and in what order, has not changed since: `store` differs only in names.
+  What they hold has, twice: a farewell is 32 bytes longer, and what arrived of a called-off read now goes into the parts file. Only kills and simulated power cuts have tried those.
+- 800 peers that attack endorsement, which last ran [at c057b03](#the-check-at-c057b03).
+- 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks; only the drawn attacks on endorsement do.
 
 The rest of this page is history.
+
+## The check at 69c9e35
+
+**It failed twice,** and was broken off after the runs below.
+
+| Run at 69c9e35 | Result |
+|---|---|
+| `cmd/audit/all.sh 7000`: 200 fleets, 3,111 peers, 5,361 launches | Passed |
+| In it, 800 peers under the checksum rule (7001 and 5005), the crash rule (7004) and the seal rule (5007) | Passed, in 96, 177, 110 and 112 s; 2.3, 17.2, 1.0 and 5.8 shares at worst |
+| In it, 800 peers under the quorum rule (5022) | **No verdict:** the audit ran out of descriptors after 35 s, so the script failed |
+| `mete sim` on the 100,800 new seeds from 200000000 | **One failed:** seed 200073429 |
+| Eleven fuzzers, ten minutes each; 209 million inputs | Passed |
+
+1. **A chunk was paid for twice** (200073429: crash rule, nine peers, slow disks). A neighbour's copy of a piece came while the vault was serving it, and calling that read off dropped what had arrived since the last sync.
+   The copy was slow to reach the disk. Two syncs kept neither, and the power went 1.1 s after the chunk was served. The defect was old. Since 2ad07b6 the depot keeps what had arrived.
+   That helps only after a restart, not if the copy rots in the same run; and the two calls in `node/vault.go` have no test of their own.
+2. **The audit's own limit.** It allows 16 descriptors a peer, but under the quorum rule each holds some 19 connections to the vault. A run of 5022 made to count them reached 18,693 of 20,000.
+   Now the audit's listeners leave callers in the kernel's queue while under a twentieth are free (9d66731, 006eada). With the limit lowered to 18,000, the count stayed under its mark of 17,100.
+   That run passed, as did the counting run and one with the first draft. No check, fault, seed or deadline was changed.
+
+Someone who wrote neither read 2ad07b6 and 9d66731, and found them sound and as strict, with two reservations. A request that waits in that queue leaves no entry if its caller gives up, and may miss an outage.
+And should descriptors still run out, the recorder would read a peer's memory as 0 and skip folders.
+
+## The check at f2c2511
+
+No real fleet and no simulated night broke a promise, but one fuzzer did not last its ten minutes. The checker wrote none of that code.
+
+| Run at f2c2511 | Result |
+|---|---|
+| `cmd/audit/all.sh 5000`: 200 fleets, 2,686 peers, 4,766 launches | Passed |
+| In it, 800 peers under the checksum rule (5001 and 5005), the crash rule (5004), the seal rule (5007) and the quorum rule (5022) | Passed, in 106, 174, 113, 113 and 185 s; 2.8, 15.2, 1.2, 5.3 and 144 shares at worst |
+| `mete sim` on the 100,800 new seeds from 80000000 | Passed. The slowest ended 277 s after its last fault |
+| `cmd/audit/fuzz.sh 10m`, at idle priority on a full machine | Ten passed, with 67 million inputs. **`FuzzEndorsement` failed** after 271 s |
+| The two planted bugs that undo the last two fixes | Both caught |
+
+The fuzzer's worker "hung or terminated unexpectedly", as when one input takes ten seconds. The saved input ran in 0.14 s or less in 200 replays, so it was very likely starved of a processor.
+The code's author then ran it once at normal priority, and it passed; all 59 planted bugs were caught too.
+
+Both [findings at 5c1ad65](#what-the-check-at-5c1ad65-found) had been fixed. The night with the missed farewell passed, and so did 10,332 variants of it. Under the attack on the rings, every honest fellow had a link
+that lasted 8.3 s or more, where it had been 300 ms.
 
 ## The check at 5c1ad65
 
