@@ -5,46 +5,43 @@ network, recorder and checker, and drives the shipped program. [docs/promises.md
 
 ## Where it stands
 
-The last whole check was at 18ff472. The checker wrote none of mete, but did mend the audit's listeners and draft the last fix. Nothing was run again to make it pass.
-**No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But one simulated night broke `finishes`, so the check failed. That is not fixed.**
+The last whole check was at 2536d49. **No promise was broken, and every run passed.** Nothing was run again to make it pass.
+The two checks just before it, at [69c9e35](#the-check-at-69c9e35) and [18ff472](#the-check-at-18ff472), both failed, and each was followed by a fix.
+The checker wrote none of mete, but did mend the audit's listeners and draft one of those fixes.
 
-| Run at 18ff472 | Result |
+| Run at 2536d49 | Result |
 |---|---|
-| `cmd/audit/all.sh 8000`, alone on the machine: 200 fleets, 2,888 peers, 5,083 launches, with every fault staged | Passed |
-| In it, 800 peers under the checksum rule (seeds 8001 and 5005), the crash rule (8004) and the seal rule (5007) | Passed, in 151, 171, 117 and 112 s; 14.8, 15.8, 1.4 and 4.7 shares at worst |
-| In it, 800 peers under the quorum rule, with 300 mixed liars (5022) | Passed, in 141 s; 57 shares. Here alone the audit was short of descriptors, and [kept callers waiting](#the-check-at-69c9e35) |
-| `mete sim` on the 100,800 new seeds from 210000000, and on 200073429 | Passed. The slowest ended 248 s after its last fault (210031940), and the next 187 s |
-| 3,000 new simulated nights of attacks on endorsement, from 220000000. Pages were asked for on 1,522 | **One failed:** `drawEndorsed(220001362)` |
-| 48 real fleets whose 185 liars attack endorsement (seeds 12000 to 12047): 773 peers, 124 late starts | Passed. Pages were taken in 28 fleets, and a bad one refused in one |
-| `cmd/audit/fuzz.sh 10m`, beside the simulator: 192 million inputs, of which `FuzzStep` had 1.5 million and `FuzzEndorsement` 0.26 | No failing input. Ten passed; **`FuzzEntries` reported a failure** as its ten minutes ended |
-| The audit's planted violations, and the 66 planted bugs | All caught |
-| 23 attacks on the memory of one real peer, of which six are new and mix the others or add long frames | 172 MiB at worst, against the bound of 256 |
+| `cmd/audit/all.sh 9000`: 200 fleets, 2,859 peers, 5,078 launches, with every fault staged. These seeds also ran at c057b03 | Passed |
+| In it, 800 peers under the checksum rule (seeds 9001 and 5005), the crash rule (9004) and the seal rule (5007) | Passed, in 101, 241, 105 and 111 s; 3.0, 18.0, 1.4 and 5.0 shares at worst |
+| In it, 800 peers under the quorum rule, with 300 mixed liars (5022) | Passed, in 123 s; 56 shares. Here alone the audit was short of descriptors, and [kept callers waiting](#the-check-at-69c9e35) |
+| `mete sim` on the 100,800 new seeds from 230000000 | Passed. The slowest two ended 196 s after their last faults (230073870 and 230000582) |
+| 3,000 new simulated nights of attacks on endorsement, from 240000000. Pages were asked for on 1,467 | Passed |
+| 24 real fleets whose 103 liars attack endorsement (seeds 13000 to 13023): 414 peers, 54 late starts | Passed. Pages were taken in 12 fleets, and a bad one refused in 2 |
+| `cmd/audit/fuzz.sh 10m`: 215 million inputs, of which `FuzzStep` had 1.5 million and `FuzzEndorsement` 0.26 | All eleven passed |
+| The audit's planted violations, and the 67 planted bugs | All caught |
 
-The draws for the endorsement rows, and the memory attacks, are scratch code that is not in the repository. The checkers were the usual ones.
+The simulator ran at the lowest priority beside the first half of `all.sh`, and the endorsement fleets beside the fuzzers.
+The draws for the two endorsement rows are scratch code that is not in the repository. The checkers were the usual ones.
 
-### What is open
+**What this does not show.**
 
-**A very thin downlink can stay choked.** On the night that failed, 29 of 35 peers lost their disks at once, among 13 liars. The other honest peers were done at 65 s. One, with a downlink of 4 kB/s,
-had every endorsed root by 189 s and lacked only 27 kB. Yet it lacked 11 pieces of 1,220 when its fifteen minutes were up, with 34 links and over 100 s of queue. It is slow and not stuck: with a longer limit, tried only to learn that, it ends at 18.5 minutes.
-The night fails alike at f2c2511. Two things feed the queue: a desperate peer fetches claims again though it has every root, and after three minutes a crowded one no longer turns callers away.
-On that night, taking out the first gave 13.8 minutes, and the second 7.0. The second is a defence against liars, and neither change was made.
-
-**`FuzzEntries`** said only "context deadline exceeded", at 600.1 s, after 37 million inputs at a steady rate, and saved no input. That is the fuzzing time's own end, which Go's coordinator means to suppress but can miss.
-It was not run again. It had passed at 69c9e35, and `store` is the same.
-
-Five of the last six whole checks each found a failure among some 100,000 simulated nights, so there may well be others as rare.
+- Five of the six whole checks before this one each found a failure among some 100,000 simulated nights. One clean check does not show that none is left.
+- Seed 5005 took 241 s, against 171 and 177 s in the two checks before. The simulator ran beside part of it, but the last fix may also have cost time. That was not looked into.
+- The last fix gives little gossip to a link whose round trip is over 4 s. A fleet with only such links will suspect more, and so may read more, within the gate. That was not measured.
+  And the night that it mends still takes 458 s: see [thin-downlinks.md](thin-downlinks.md#drowned-by-pulses).
 
 ### Since f2c2511
 
 - **Memory.** Two reviews took a peer to about 3 GiB, with a stranger's certificate and with liars that ask and do not read. The audit had missed both, since its liars do neither. They are fixed: see [queues-for-liars.md](queues-for-liars.md).
-  Liars can still have a slow honest reader cut off, as that page says; this check saw the same.
+  Liars can still have a slow honest reader cut off, as that page says; the check at 18ff472 saw the same.
 - **Starved fleets read too much,** by suspecting honest peers: see [starved-fleets.md](starved-fleets.md). The outside harness's results are in [performance.md](../docs/performance.md#the-latest-runs).
 - **A called-off read was paid for twice,** and **the audit ran out of descriptors:** see [the check at 69c9e35](#the-check-at-69c9e35).
+- **Pulses filled a thin downlink:** see [the check at 18ff472](#the-check-at-18ff472).
 - `TestPlanIsBorneOut`'s crash cases and `TestThreeNights` were seen to fail at a load average over 600, on 32 cores. The checker did not look into that.
 - The code's author swept 564,892 simulated nights at 5d289c6, and 300,000 more with 2 to 6 peers, and 150,000 at 2ad07b6. All passed.
 
 Reading the changes as an attacker gave no way to a wrong byte, an honest conviction, a panic or a read past the gate, and no race or cycle of locks in `mesh`.
-Liars can stretch the fleet's usual gap between batches, but only so far as to spare a shirker for a minute and the dead for two patiences. They could do more than that already.
+Liars can stretch the fleet's usual gap between batches, but only so far as to spare a shirker for a minute and the dead for two patiences. They could do more than that already. A liar can make only its own link look jammed.
 
 | Changed test | Second opinion |
 |---|---|
@@ -56,10 +53,34 @@ Liars can stretch the fleet's usual gap between batches, but only so far as to s
 
 - **Power cuts and clock jumps on real machines.** None were to be had, so the last such runs are those [at 4a33417](#the-check-at-4a33417). When syncs happen, and in what order, has not changed since: `store` differs only in names.
   What they hold has, twice: a farewell is 32 bytes longer, and what arrived of a called-off read now goes into the parts file. Only kills and simulated power cuts have tried those.
+- The attacks on memory, which took a peer to 172 MiB at most [at 18ff472](#the-check-at-18ff472). `mesh` has not changed since.
 - 800 peers that attack endorsement, which last ran [at c057b03](#the-check-at-c057b03).
 - 800 peers under the direct rule, and the rest of [this list](#not-run) but its first line. The nights of `mete sim` have no thin downlinks; only the drawn attacks on endorsement do.
 
 The rest of this page is history.
+
+## The check at 18ff472
+
+**No run had a wrong byte, a saved chunk lost or read again, an honest peer convicted, or a bound passed. But one simulated night broke `finishes`, so the check failed.**
+
+| Run at 18ff472 | Result |
+|---|---|
+| `cmd/audit/all.sh 8000`, alone on the machine: 200 fleets, 2,888 peers, 5,083 launches, with every fault staged | Passed |
+| In it, 800 peers under the checksum rule (seeds 8001 and 5005), the crash rule (8004) and the seal rule (5007) | Passed, in 151, 171, 117 and 112 s; 14.8, 15.8, 1.4 and 4.7 shares at worst |
+| In it, 800 peers under the quorum rule, with 300 mixed liars (5022) | Passed, in 141 s; 57 shares. The audit was short of descriptors |
+| `mete sim` on the 100,800 new seeds from 210000000, and on 200073429 | Passed. The slowest ended 248 s after its last fault (210031940), and the next 187 s |
+| 3,000 new simulated nights of attacks on endorsement, from 220000000. Pages were asked for on 1,522 | **One failed:** `drawEndorsed(220001362)` |
+| 48 real fleets whose 185 liars attack endorsement (seeds 12000 to 12047): 773 peers, 124 late starts | Passed. Pages were taken in 28 fleets, and a bad one refused in one |
+| `cmd/audit/fuzz.sh 10m`, beside the simulator: 192 million inputs, of which `FuzzStep` had 1.5 million and `FuzzEndorsement` 0.26 | No failing input. Ten passed; **`FuzzEntries` reported a failure** as its ten minutes ended |
+| The audit's planted violations, and the 66 planted bugs | All caught |
+| 23 attacks on the memory of one real peer, of which six are new and mix the others or add long frames | 172 MiB at worst, against the bound of 256. They are scratch tests, not in the repository |
+
+**A very thin downlink stayed choked.** On that night 29 of 35 peers lost their disks at once, among 13 liars. The other honest peers were done at 65 s. One, with a downlink of 4 kB/s,
+had every endorsed root by 189 s and lacked only 27 kB. Yet it lacked 11 pieces of 1,220 when its fifteen minutes were up, with 34 links and over 100 s of queue.
+The night fails alike at f2c2511. Its callers' pulses had filled the link, which 2536d49 [mends](thin-downlinks.md#drowned-by-pulses).
+
+**`FuzzEntries`** said only "context deadline exceeded", at 600.1 s, after 37 million inputs at a steady rate, and saved no input. That is the fuzzing time's own end, which Go's coordinator means to suppress but can miss.
+It was not run again on that commit, and passed in the checks before and after.
 
 ## The check at 69c9e35
 
