@@ -5,6 +5,7 @@ package dataset
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sort"
 )
 
@@ -24,6 +25,11 @@ type File struct {
 	Version string
 	// Checksum is the trusted hash of the whole file, if one is known.
 	Checksum Checksum
+	// Mode is fs.ModeDir for an empty folder and fs.ModeSymlink for a link, neither of
+	// which has bytes. Its permission bits are 0 where the source does not say.
+	Mode fs.FileMode `json:",omitempty"`
+	// Link is a symbolic link's target.
+	Link string `json:",omitempty"`
 	// Seal marks the published table of piece hashes. It travels like any
 	// other file, comes last in the list, and is not part of the output.
 	Seal bool
