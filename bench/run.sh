@@ -12,12 +12,14 @@ old=${1:-} scenarios=("${@:2}")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-go build -o "$work/today" ./cmd/mete
+go build -o "$work/today" ./cmd/mete-lab
 programs=(today)
 if [ -n "$old" ]; then
 	mkdir "$work/source"
 	git archive "$old" | tar -x -C "$work/source"
-	go build -C "$work/source" -o "$work/old" ./cmd/mete
+	package=./cmd/mete-lab
+	[ -d "$work/source/$package" ] || package=./cmd/mete # enough, unless a scenario has behaviours
+	go build -C "$work/source" -o "$work/old" "$package"
 	programs=(old today)
 fi
 
@@ -25,7 +27,7 @@ for scenario in "${scenarios[@]}"; do
 	for seed in 1 2 3; do
 		for program in "${programs[@]}"; do
 			printf '\n== %s, seed %d, %s\n' "$scenario" "$seed" "$program"
-			"$work/today" lab run --seed "$seed" --program "$work/$program" "$scenario" || true # a miss is a result too
+			"$work/today" run --seed "$seed" --program "$work/$program" "$scenario" || true # a miss is a result too
 		done
 	done
 done

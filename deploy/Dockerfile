@@ -10,7 +10,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
 COPY internal internal
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X main.release=$VERSION" -o /mete ./cmd/mete
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X mete/internal/cli.release=$VERSION" -o /mete ./cmd/mete
 
 FROM scratch
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

@@ -22,7 +22,7 @@ for platform in "${platforms[@]}"; do
 	name=mete-$version-${platform/\//-}
 	mkdir "$work/$name"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-		go build -trimpath -ldflags "-s -w -X main.release=$version" -o "$work/$name/mete" ./cmd/mete
+		go build -trimpath -ldflags "-s -w -X mete/internal/cli.release=$version" -o "$work/$name/mete" ./cmd/mete
 	cp -r LICENSE docs deploy "$work/completions" "$work/$name"
 	# With the order, owners, modes and dates fixed, one commit always gives the same bytes.
 	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX \

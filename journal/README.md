@@ -8,7 +8,7 @@ multiple of the *floor*: the least that the links and the vault allow. Reads are
 
 Some figures are from *the outside harness*, a benchmark with its own vault and network that is not part of this
 repository. Scenario names beside them, such as `thousand`, are its own, and
-[performance.md](../docs/performance.md#the-outside-harness) describes each. `mete lab run` makes runs of the same kind.
+[performance.md](../docs/performance.md#the-outside-harness) describes each. `mete-lab run` makes runs of the same kind.
 
 **Who reads, and what is believed**
 - [reader-orders](reader-orders.md): a uniform, even order of readers for each piece, with no table

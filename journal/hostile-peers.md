@@ -32,7 +32,7 @@ Two changes are to the design.
 
 ## Every behaviour
 Simulator, 24 liars of 64, three regions, 4 MB, a floor of 10 s, patience 8 s, one seed. Each cell is the seconds until the last honest peer was done, and the worst peer's shares.
-Every night kept every promise. `mete lab peer --help` describes the behaviours.
+Every night kept every promise. `mete-lab peer --help` describes the behaviours.
 
 | Behaviour | Quorum | Checksum | Seal |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 `internal/sim` runs the shipped core, depot and store in one goroutine and in virtual time.
-`mete sim --count N` sweeps seeds, and `mete sim --seed N --trace` replays one.
+`mete-lab sim --count N` sweeps seeds, and `mete-lab sim --seed N --trace` replays one.
 
 ## Decisions
 

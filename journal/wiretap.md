@@ -8,7 +8,7 @@ Only the last was built.
 
 - *Senders log what they send.* That is a peer's word about itself, on which no verdict of the lab rests.
 - *Only the liars log what they are sent.* Honest peers would run as plain `mete get`. But it misses all that passes between honest peers, and a convicted liar is sent nothing.
-- *Every receiver logs.* With `"wiretap": true` honest peers run as the hidden `mete lab peer`, which is `get` with a tap in front of the core. For each piece that arrives, wanted or not, the tap writes the sender, the
+- *Every receiver logs.* With `"wiretap": true` honest peers run as the hidden `mete-lab peer`, which is `get` with a tap in front of the core. For each piece that arrives, wanted or not, the tap writes the sender, the
   bytes' place in the dataset and their plain SHA-256. Afterwards the lab hashes the same bytes of its own data.
 
 The tap trusts the job's layout and the mesh's word on who is at the other end. It does not see a piece that was cut off on its way, or the pages of a seal.

@@ -8,7 +8,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../.."
 seed=${1:-0}
 work=$(mktemp -d /dev/shm/mete-audit.XXXXXX)
-go build -o "$work/" ./cmd/mete ./cmd/audit
+go build -o "$work/" ./cmd/mete ./cmd/mete-lab ./cmd/audit
 
 failed=0
 audit() {

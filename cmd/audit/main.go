@@ -47,6 +47,7 @@ func runCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run PROGRAM FOLDER",
 		Short: "Run fleets under random faults on this machine; those that break a promise stay in FOLDER",
+		Long:  "Run fleets under random faults on this machine; those that break a promise stay in FOLDER.\nLiars run the mete-lab of the same build, which must stand beside PROGRAM.",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s.program, s.folder = args[0], args[1]

@@ -3,81 +3,9 @@
 package main
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
-	"github.com/spf13/cobra"
+	"mete/internal/cli"
 )
 
-// Exit statuses.
-const (
-	exitDone   = 0 // also when stopped by a signal after done
-	exitFailed = 1
-	exitUsage  = 2
-)
-
-func main() { os.Exit(run(os.Args[1:])) }
-
-func run(args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-
-	root := rootCommand()
-	root.SetArgs(args)
-	started := false // errors before a command starts come from parsing its line
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := applySettings(cmd)
-		started = err == nil
-		return err
-	}
-	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return exitDone
-	}
-	status := exitFailed
-	if !started || errors.As(err, new(usageError)) {
-		status = exitUsage
-	}
-	if format, _ := cmd.Flags().GetString("log-format"); format == "json" {
-		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("failed", "err", err, "status", status)
-		return status
-	}
-	fmt.Fprintln(os.Stderr, "mete:", err)
-	if status == exitUsage {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
-	}
-	return status
-}
-
-// commands is filled by the file that defines each command.
-var commands []func() *cobra.Command
-
-func rootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:   "mete",
-		Short: "Copy a dataset from a metered vault to a whole fleet, reading it about once",
-		Example: `  mete demo
-  mete fleet init hosts.txt --dir fleet
-  mete get https://vault.example/ref.tar --fleet fleet/fleet.json --key fleet/keys/a1.key --out ref.tar
-  mete status --fleet fleet/fleet.json --key fleet/keys/a1.key`,
-		Version:       version(),
-		SilenceErrors: true,
-		SilenceUsage:  true,
-	}
-	root.PersistentFlags().String("config", "", "a TOML `file` of flags; see 'mete help settings'")
-	for _, command := range commands {
-		root.AddCommand(command())
-	}
-	offerChoices(root)
-	return root
-}
-
-// A usageError is a mistake on the command line.
-type usageError struct{ error }
-
-func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+func main() { os.Exit(cli.Run(cli.Root(), os.Args[1:])) }

@@ -36,8 +36,9 @@ type stage struct {
 var nights atomic.Int32
 
 // Run plays a night with the given build of mete, and checks its record. It
-// leaves the record and the peers' logs and disks in folder. It needs Linux,
-// where each fleet can have a loopback address of its own.
+// leaves the record and the peers' logs and disks in folder. Liars run the
+// mete-lab that stands beside program. It needs Linux, where each fleet can
+// have a loopback address of its own.
 func Run(ctx context.Context, n Night, program, folder string) (Verdict, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -152,7 +153,7 @@ func (s *stage) watcher(peer int) (*Watcher, error) {
 				allies = append(allies, peerName(ally))
 			}
 		}
-		w.Command = []string{s.program, "lab", "peer", "--behave", role.Behaviour, "--allies", strings.Join(allies, ",")}
+		w.Command = []string{filepath.Join(filepath.Dir(s.program), "mete-lab"), "peer", "--behave", role.Behaviour, "--allies", strings.Join(allies, ",")}
 	}
 	w.Command = slices.Concat(w.Command, s.declaration(), []string{fmt.Sprintf(s.url, name), "--key", s.path("keys/" + name + ".key"),
 		"--patience", s.Patience.String(), "--listen", s.network.listenAddress(peer)})

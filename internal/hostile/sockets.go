@@ -52,7 +52,7 @@ func Split(names []string) (wrapped, raw []string, err error) {
 		case slices.ContainsFunc(raids, func(r raid) bool { return r.name == name }):
 			raw = append(raw, name)
 		default:
-			return nil, nil, fmt.Errorf("no behaviour is called %q; 'mete lab peer --help' lists them", name)
+			return nil, nil, fmt.Errorf("no behaviour is called %q; 'mete-lab peer --help' lists them", name)
 		}
 	}
 	return wrapped, raw, nil

@@ -10,8 +10,8 @@ func buildProgram(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("builds mete and starts dozens of processes")
 	}
-	program := filepath.Join(t.TempDir(), "mete")
-	if out, err := exec.Command("go", "build", "-o", program, "mete/cmd/mete").CombinedOutput(); err != nil {
+	program := filepath.Join(t.TempDir(), "mete-lab")
+	if out, err := exec.Command("go", "build", "-o", program, "mete/cmd/mete-lab").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return program
@@ -92,7 +92,7 @@ func TestFleets(t *testing.T) {
 	}
 }
 
-// The tapped peers run as `mete lab peer`, so these stand beside TestFleets, where they run as `mete get`.
+// The tapped peers run as `mete-lab peer`, so these stand beside TestFleets, where they run as `mete get`.
 func TestNoForgeryIsRelayed(t *testing.T) {
 	program := buildProgram(t)
 	for rule, publishes := range map[string]string{"quorum": "", "seal": "seal"} {

@@ -12,10 +12,11 @@ import (
 	"time"
 )
 
-// impostor writes a shell script that stands in for mete.
+// impostor writes a shell script that stands in for mete, in all but making a fleet.
 func impostor(t *testing.T, script string) string {
 	path := filepath.Join(t.TempDir(), "impostor")
-	check(os.WriteFile(path, []byte("#!/bin/sh\n"+script+"\n"), 0o755))
+	script = fmt.Sprintf("#!/bin/sh\n[ $1 = fleet ] && exec %q \"$@\"\n%s\n", buildProgram(t), script)
+	check(os.WriteFile(path, []byte(script), 0o755))
 	return path
 }
 

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,7 +32,7 @@ import (
 
 // Options say how to run a scenario.
 type Options struct {
-	// Program is the mete executable that the peers run.
+	// Program is what the peers run: mete-lab, or mete if none is hostile or tapped.
 	Program string
 	// Keep names a new folder in which the disks and logs stay. By default nothing stays.
 	Keep string
@@ -150,8 +151,21 @@ func (r *run) enrol() error {
 		r.peers, r.byName[p.name] = append(r.peers, p), p
 		fmt.Fprintln(&hostsFile, p.name, p.host.Addr, regionName(p.region))
 	}
-	_, err = fleet.Init(strings.NewReader(hostsFile.String()), r.fleetDir())
-	return err
+	return r.initFleet(hostsFile.String())
+}
+
+// initFleet has the peers' own program write the roster, as it may be of another build.
+func (r *run) initFleet(hosts string) error {
+	path := filepath.Join(r.dir, "hosts")
+	if err := os.WriteFile(path, []byte(hosts), 0o644); err != nil {
+		return err
+	}
+	cmd := exec.Command(r.Program, "fleet", "init", path, "--dir", r.fleetDir())
+	cmd.Env = slices.DeleteFunc(os.Environ(), isSetting)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s fleet init: %w: %s", r.Program, err, out)
+	}
+	return nil
 }
 
 func (r *run) fleetDir() string { return filepath.Join(r.dir, "fleet") }
@@ -159,9 +173,9 @@ func (r *run) fleetDir() string { return filepath.Join(r.dir, "fleet") }
 func (r *run) commandLine(p *peer, allies []string) []string {
 	command := []string{r.Program, "get"}
 	if behave := p.group.Behave; len(behave) > 0 {
-		command = []string{r.Program, "lab", "peer", "--behave", strings.Join(behave, ","), "--allies", strings.Join(allies, ",")}
+		command = []string{r.Program, "peer", "--behave", strings.Join(behave, ","), "--allies", strings.Join(allies, ",")}
 	} else if p.tapped {
-		command = []string{r.Program, "lab", "peer"}
+		command = []string{r.Program, "peer"}
 	}
 	flags := []string{
 		r.vaultURL(p.name), "--json", "--linger", "24h",

@@ -81,7 +81,7 @@ type Group struct {
 
 	// Either of these makes the group liars.
 	ForgeOneIn int      `json:"forge_one_in"` // the vault hands them so many chunks with a bit flipped
-	Behave     []string `json:"behave"`       // they run as `mete lab peer` with these behaviours
+	Behave     []string `json:"behave"`       // they run as `mete-lab peer` with these behaviours
 	// Collude gives the same forgeries to every liar that has it.
 	Collude bool `json:"collude"`
 }

@@ -53,7 +53,7 @@ func TestDrawnNights(t *testing.T) {
 	}
 	Sweep(t.Context(), 1, count, 0, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if r.Err != nil {
-			t.Errorf("%v\n%vreplay it with: mete sim --seed %d --trace", r.Err, c, c.Seed)
+			t.Errorf("%v\n%vreplay it with: mete-lab sim --seed %d --trace", r.Err, c, c.Seed)
 		}
 	})
 }

@@ -10,31 +10,21 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"mete/internal/cli"
 	"mete/internal/lab"
 )
 
-func init() { commands = append(commands, labCommand) }
+func init() { commands = append(commands, runCommand) }
 
-// labCommands is filled by the file that defines each subcommand of lab.
-var labCommands = []func() *cobra.Command{labRunCommand}
-
-func labCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "lab", Short: "Try a whole fleet on this machine, under faults"}
-	for _, command := range labCommands {
-		cmd.AddCommand(command())
-	}
-	return cmd
-}
-
-type labFlags struct {
+type runFlags struct {
 	options lab.Options
 	seed    uint64
 	slow    float64
 	json    bool
 }
 
-func labRunCommand() *cobra.Command {
-	var f labFlags
+func runCommand() *cobra.Command {
+	var f runFlags
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO",
 		Short: "Run a scenario with real processes, and judge it from outside",
@@ -44,7 +34,7 @@ files' hashes, and fails if a promise was broken or a limit passed.
 
 SCENARIO is a JSON file, or - for standard input; see scenarios/README.md. Each
 peer needs room for a copy under $TMPDIR. Nothing is left behind, unless --keep asks.`,
-		Example: "  mete lab run scenarios/smoke.json",
+		Example: "  mete-lab run scenarios/smoke.json",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
@@ -52,19 +42,19 @@ peer needs room for a copy under $TMPDIR. Nothing is left behind, unless --keep 
 	flags.Uint64Var(&f.seed, "seed", 0, "replace the scenario's seed with `N`, for new data and other victims")
 	flags.Float64Var(&f.slow, "slow", 1, "divide every rate by `FACTOR` and stretch the timeline, for a small machine")
 	flags.StringVar(&f.options.Keep, "keep", "", "keep the peers' disks and logs in this new `FOLDER`")
-	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build of mete, at `PATH`")
+	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build, at `PATH`: of mete-lab, or of mete if none is hostile or tapped")
 	flags.StringVar(&f.options.Web, "web", "", "serve the fleet's status page at this `ADDRESS`; a port alone lets in only this machine")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with each peer's figures")
 	return cmd
 }
 
-func (f *labFlags) run(cmd *cobra.Command, path string) error {
+func (f *runFlags) run(cmd *cobra.Command, path string) error {
 	sc, err := readScenario(path, cmd.InOrStdin())
 	if err != nil {
-		return usagef("scenario %s: %w", path, err)
+		return cli.Usagef("scenario %s: %w", path, err)
 	}
 	if !(f.slow > 0) {
-		return usagef("--slow must be above 0")
+		return cli.Usagef("--slow must be above 0")
 	}
 	sc.Slow(f.slow)
 	if cmd.Flags().Changed("seed") {

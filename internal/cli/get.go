@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -109,6 +109,16 @@ type getFlags struct {
 func (g *getFlags) register(f *pflag.FlagSet) {
 	g.peerFlags.register(f)
 	f.DurationVar(&g.linger, "linger", 0, "serve others this long after done, or after finding the hash wrong, then exit (default until no peer needs more)")
+}
+
+// A Get runs one job as 'mete get' does. adjust has the last word on the node's configuration.
+type Get func(ctx context.Context, rawURL string, adjust func(*node.Config) error) error
+
+// GetFlags gives another command the flags of 'mete get', and returns what acts on them.
+func GetFlags(f *pflag.FlagSet) Get {
+	g := new(getFlags)
+	g.register(f)
+	return g.get
 }
 
 // get runs one job. adjust, if not nil, has the last word on the node's configuration.

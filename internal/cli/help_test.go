@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"os"
@@ -13,7 +13,7 @@ import (
 
 // Every command has an example, and no example uses a flag that does not exist.
 func TestExamples(t *testing.T) {
-	root, flag := rootCommand(), regexp.MustCompile(` --([a-z0-9-]+)`)
+	root, flag := Root(), regexp.MustCompile(` --([a-z0-9-]+)`)
 	var check func(*cobra.Command)
 	check = func(cmd *cobra.Command) {
 		if cmd.Runnable() && !cmd.Hidden && !strings.Contains(cmd.Example, cmd.CommandPath()) {
@@ -51,7 +51,7 @@ func TestTheShippedConfigIsValid(t *testing.T) {
 	if err := toml.Unmarshal(uncommented, &file); err != nil {
 		t.Fatal(err)
 	}
-	if err := checkSection(rootCommand(), file); err != nil {
+	if err := checkSection(Root(), file); err != nil {
 		t.Error(err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"mete/internal/cli"
 	"mete/internal/fleet"
 	"mete/internal/hostile"
 	"mete/internal/lab/wiretap"
@@ -14,23 +15,21 @@ import (
 	"mete/internal/protocol"
 )
 
-func init() { labCommands = append(labCommands, labPeerCommand) }
+func init() { commands = append(commands, peerCommand) }
 
-// labPeerCommand is the only way into packages hostile and wiretap.
-func labPeerCommand() *cobra.Command {
-	var flags getFlags
+func peerCommand() *cobra.Command {
+	var get cli.Get
 	var behave, allies []string
 	var tapPath string
 	cmd := &cobra.Command{
-		Use:    "peer URL [--behave NAME,... --allies NAME,...] [--wiretap FILE] (and the flags of get)",
-		Short:  "Be a hostile or a tapped peer in a scenario",
-		Long:   "Be a hostile or a tapped peer in a scenario. The behaviours are:\n\n" + hostile.Help(),
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
+		Use:   "peer URL [--behave NAME,... --allies NAME,...] [--wiretap FILE] (and the flags of get)",
+		Short: "Be a hostile or a tapped peer in a scenario",
+		Long:  "Be a hostile or a tapped peer in a scenario. The behaviours are:\n\n" + hostile.Help(),
+		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			wrapped, raw, err := hostile.Split(behave)
 			if err != nil {
-				return usageError{err}
+				return cli.Usagef("%w", err)
 			}
 			var tap *os.File
 			if tapPath != "" {
@@ -41,7 +40,7 @@ func labPeerCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithCancelCause(cmd.Context())
 			defer cancel(nil)
-			err = flags.get(ctx, args[0], func(cfg *node.Config) error {
+			err = get(ctx, args[0], func(cfg *node.Config) error {
 				indexes, err := findAllies(cfg.Roster, allies)
 				if err != nil {
 					return err
@@ -67,7 +66,7 @@ func labPeerCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&behave, "behave", nil, "the `behaviours` to take up")
 	cmd.Flags().StringSliceVar(&allies, "allies", nil, "the `names` of all the liars")
 	cmd.Flags().StringVar(&tapPath, "wiretap", "", "log each piece that arrives, and its sender, to this `file`")
-	flags.register(cmd.Flags())
+	get = cli.GetFlags(cmd.Flags())
 	return cmd
 }
 
@@ -76,7 +75,7 @@ func findAllies(roster *fleet.Roster, names []string) (indexes []int, err error)
 	for _, name := range names {
 		at := slices.IndexFunc(roster.Peers, func(p fleet.Peer) bool { return p.Name == name })
 		if at < 0 {
-			return nil, usagef("--allies names %q, which is not on the roster", name)
+			return nil, cli.Usagef("--allies names %q, which is not on the roster", name)
 		}
 		indexes = append(indexes, at)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"mete/internal/cli"
 	"mete/internal/fleet"
 	"mete/internal/sim"
 )
@@ -24,17 +25,16 @@ func simCommand() *cobra.Command {
 	var peers, workers int
 	var trace bool
 	cmd := &cobra.Command{
-		Use:    "sim",
-		Hidden: true,
-		Short:  "Check the protocol's promises on simulated nights",
+		Use:   "sim",
+		Short: "Check the protocol's promises on simulated nights",
 		Long: `Sim runs whole fleets in virtual time, with faults and liars drawn from a seed,
 and checks every promise against the true bytes. A seed and a commit replay a night exactly.`,
-		Example: `  mete sim --count 10000
-  mete sim --seed 4711 --trace | grep 'peer 3 '`,
+		Example: `  mete-lab sim --count 10000
+  mete-lab sim --seed 4711 --trace | grep 'peer 3 '`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if count < 1 || workers < 1 || peers < 0 || peers > fleet.MaxPeers || trace && count > 1 {
-				return usagef("--count and --workers must be at least 1, --peers at most %d, and --trace is for a single seed", fleet.MaxPeers)
+				return cli.Usagef("--count and --workers must be at least 1, --peers at most %d, and --trace is for a single seed", fleet.MaxPeers)
 			}
 			if count == 1 {
 				return replay(cmd.OutOrStdout(), sim.Draw(seed, peers), trace)
@@ -89,7 +89,7 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, peers, worke
 	fmt.Fprintf(out, "slowest to finish once the faults had ended: %v\n", slowest[:min(len(slowest), 10)])
 	fmt.Fprintf(out, "%d of %d nights kept every promise, in %v\n", ran-failed, ran, time.Since(began).Round(time.Second))
 	if failed > 0 {
-		return fmt.Errorf("%d seeds failed; replay one with 'mete sim --peers %d --seed N --trace'", failed, peers)
+		return fmt.Errorf("%d seeds failed; replay one with 'mete-lab sim --peers %d --seed N --trace'", failed, peers)
 	}
 	return ctx.Err()
 }

@@ -1,0 +1,85 @@
+// Package cli is mete's command line, with a file for each command: flags in, a
+// call out. The program mete is just this, and mete-lab adds commands to it.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit statuses.
+const (
+	exitDone   = 0 // also when stopped by a signal after done
+	exitFailed = 1
+	exitUsage  = 2
+)
+
+// Run runs the command that args name, and returns the exit status.
+func Run(root *cobra.Command, args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+
+	root.SetArgs(args)
+	started := false // errors before a command starts come from parsing its line
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := applySettings(cmd)
+		started = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	status := exitFailed
+	if !started || errors.As(err, new(usageError)) {
+		status = exitUsage
+	}
+	if format, _ := cmd.Flags().GetString("log-format"); format == "json" {
+		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("failed", "err", err, "status", status)
+		return status
+	}
+	fmt.Fprintln(os.Stderr, "mete:", err)
+	if status == exitUsage {
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return status
+}
+
+// commands is filled by the file that defines each command.
+var commands []func() *cobra.Command
+
+// Root returns the tree of mete's commands.
+func Root() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "mete",
+		Short: "Copy a dataset from a metered vault to a whole fleet, reading it about once",
+		Example: `  mete demo
+  mete fleet init hosts.txt --dir fleet
+  mete get https://vault.example/ref.tar --fleet fleet/fleet.json --key fleet/keys/a1.key --out ref.tar
+  mete status --fleet fleet/fleet.json --key fleet/keys/a1.key`,
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().String("config", "", "a TOML `file` of flags; see 'mete help settings'")
+	for _, command := range commands {
+		root.AddCommand(command())
+	}
+	offerChoices(root)
+	return root
+}
+
+// A usageError is a mistake on the command line.
+type usageError struct{ error }
+
+// Usagef returns an error that ends the program with the status for bad usage.
+func Usagef(format string, args ...any) error { return usagef(format, args...) }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
