@@ -160,7 +160,7 @@ func (a *agent) checkSums(files []dataset.File) error {
 		sizes[f.Checksum] = f.Size
 	}
 	for _, f := range files {
-		if size, ok := sizes[f.Checksum]; ok && f.Checksum.Known() && size != f.Size {
+		if size, ok := sizes[f.Checksum]; ok && f.Checksum.Trusted() && size != f.Size {
 			return fmt.Errorf("%q has a new size but an old checksum; renew --checksums", f.Name)
 		}
 	}

@@ -23,7 +23,7 @@ type File struct {
 	Size int64
 	// Version is the vault's strong name for these bytes, such as an ETag.
 	Version string
-	// Checksum is the trusted hash of the whole file, if one is known.
+	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum
 	// Mode is fs.ModeDir for an empty folder and fs.ModeSymlink for a link, neither of
 	// which has bytes. Its permission bits are 0 where the source does not say.
@@ -34,21 +34,6 @@ type File struct {
 	// other file, comes last in the list, and is not part of the output.
 	Seal bool
 }
-
-// A Checksum is a hash of a whole file. The zero value means "none known".
-type Checksum struct {
-	Algorithm string // SHA256 or MD5
-	Sum       string // lower-case hex
-}
-
-// The algorithms that count as checksums. CRCs and ETags never do.
-const (
-	SHA256 = "sha256"
-	MD5    = "md5"
-)
-
-// Known reports whether there is a checksum.
-func (c Checksum) Known() bool { return c.Algorithm != "" }
 
 // A Layout numbers the chunks and pieces of a list of files. Neither spans two
 // files, and an empty file has none. A Layout never changes once made.

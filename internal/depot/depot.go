@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 
-	"mete/internal/digest"
+	"mete/internal/checksum"
 	"mete/internal/job"
 	"mete/internal/protocol"
 	"mete/internal/store"
@@ -28,7 +28,7 @@ const (
 type Depot struct {
 	*store.Store
 	job  *job.Job
-	sums *digest.Files
+	sums *checksum.Files
 
 	remnants map[int][]remnant // by piece; fixed once New returns
 
@@ -45,7 +45,7 @@ type Depot struct {
 
 // New takes over a store that was just opened, and tells cfg what earlier runs left in it.
 func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
-	d := &Depot{Store: s, job: cfg.Job, sums: digest.New(cfg.Job.Layout), unchecked: map[int]store.Piece{},
+	d := &Depot{Store: s, job: cfg.Job, sums: checksum.New(cfg.Job.Layout), unchecked: map[int]store.Piece{},
 		reads: r.Reads, active: map[int]*Reading{}, parts: r.Parts, chunks: map[int64][]byte{}, remnants: map[int][]remnant{}}
 	s.SetReads(d.reads)
 	cfg.Reads = d.reads

@@ -108,6 +108,9 @@ func (j *Job) hash() dataset.Hash {
 	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", j.version(), j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
 		j.Rule, j.Declaration.Byzantine, j.Faulty, j.Liars, math.Float64bits(j.Declaration.Risk), j.Seed, j.SealPages)
 	for _, f := range j.Files {
+		if !f.Checksum.Trusted() {
+			f.Checksum = dataset.Checksum{} // a peer's host or permissions may hide it
+		}
 		fmt.Fprintf(h, "%x %d %x %q %q %t\n", f.Name, f.Size, f.Version, f.Checksum.Algorithm, f.Checksum.Sum, f.Seal)
 	}
 	return dataset.Hash(h.Sum(nil))
@@ -146,7 +149,7 @@ func pieceChunks(s Spec) int {
 }
 
 func (s Spec) byQuorum(f dataset.File) bool {
-	return s.Rule == Quorum || s.Rule == Checksum && !f.Checksum.Known()
+	return s.Rule == Quorum || s.Rule == Checksum && !f.Checksum.Trusted()
 }
 
 // ByQuorum reports whether nothing but a quorum can settle the pieces of a file.
@@ -189,7 +192,7 @@ func (j *Job) String() string {
 	for _, f := range j.Files {
 		fmt.Fprintf(versions, "%q %q\n", f.Name, f.Version)
 	}
-	summed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Checksum.Known() })
+	summed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Checksum.Trusted() })
 	return fmt.Sprintf("%s job=%x rule=%s faulty=%d liars=%d risk=%g roster=%x files=%d bytes=%d version=%x checksums=%t chunk=%d piece=%d seed=%q",
 		Version, j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
 		versions.Sum(nil)[:4], summed, j.ChunkSize, j.Layout.PieceSize(), j.Seed)

@@ -62,7 +62,7 @@ func (d Declaration) Covers(other Declaration) bool {
 func Choose(d Declaration, files []dataset.File, sealed bool, pin Rule) (Rule, string, error) {
 	summed := 0
 	for _, f := range files {
-		if f.Checksum.Known() {
+		if f.Checksum.Trusted() {
 			summed++
 		}
 	}

@@ -118,7 +118,7 @@ func (q Question) job(rule job.Rule) (*job.Job, error) {
 	if d := &s.Declaration; rule.Signed() && !d.Byzantine {
 		d.Byzantine, d.Liars = true, d.Beta
 	}
-	if rule == job.Checksum && !slices.ContainsFunc(s.Files, func(f dataset.File) bool { return f.Checksum.Known() }) {
+	if rule == job.Checksum && !slices.ContainsFunc(s.Files, func(f dataset.File) bool { return f.Checksum.Trusted() }) {
 		for n := range s.Files {
 			s.Files[n].Checksum.Algorithm = dataset.SHA256
 		}

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"mete/internal/digest"
+	"mete/internal/checksum"
 )
 
 // A Flaw is one way in which a copy differs from what was synced.
@@ -76,7 +76,7 @@ func (r *Replica) verifyFile(ctx context.Context, file int) string {
 	}
 	defer f.Close()
 
-	sum, buf := digest.Hash(want.Checksum), make([]byte, min(want.Size, int64(layout.PieceSize())))
+	sum, buf := checksum.Hash(want.Checksum), make([]byte, min(want.Size, int64(layout.PieceSize())))
 	first, end := layout.FilePieces(file)
 	var bad []int
 	for piece := first; piece < end && ctx.Err() == nil; piece++ {

@@ -29,7 +29,7 @@ $M  both`)
 		"a/b c": sha, "binary": sha, "one space": md5, "new\nline\\n": sha, `back\nslash`: md5, "tagged (1)": sha, "both": sha,
 	}
 	if err != nil || !maps.Equal(got, want) {
-		t.Errorf("got %q, error %v", got, err)
+		t.Errorf("got %v, error %v", got, err)
 	}
 	for _, bad := range []string{"$S", "deadbeef  a CRC", "$M12345678  SHA-1", "$S  a\n$M$M  a", "<html>"} {
 		if got, err := parse(bad); err == nil {

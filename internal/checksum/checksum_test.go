@@ -1,4 +1,4 @@
-package digest
+package checksum
 
 import (
 	"crypto/md5"

@@ -1,7 +1,7 @@
-// Package digest computes the checksums of files while their pieces arrive. It
+// Package checksum computes the checksums of files while their pieces arrive. It
 // leaves marks along the way, so that after a piece is replaced it resumes from
 // there instead of from the start.
-package digest
+package checksum
 
 import (
 	"crypto/md5"

@@ -1,0 +1,41 @@
+package dataset
+
+// A Checksum is a sum over a whole file. The zero value means "none known".
+//
+// A trusted one is part of the job's name, and can settle pieces where peers may lie.
+// Any other only catches accidents. It is each peer's own last check, so peers need not
+// agree on it.
+type Checksum struct {
+	Algorithm string
+	Sum       string // lower-case hex
+	// Parts, if not empty, says that Sum is taken over the sums of the file's parts, as S3
+	// does for an upload in parts. It has their sizes, with commas between; the last repeats.
+	Parts string `json:",omitempty"`
+	// Presumed says that the vault was not asked all that it takes to be sure of what Sum
+	// means. A match is as good as any, but a mismatch counts only once the vault confirms it.
+	Presumed bool `json:",omitempty"`
+}
+
+// The algorithms that hold against a liar.
+const (
+	SHA256       = "sha256"
+	MD5          = "md5"        // from the user
+	SHA256AndMD5 = "sha256+md5" // the user gave a second hash; Sum is one after the other
+)
+
+// The algorithms that catch only accidents.
+const (
+	CRC32     = "crc32"
+	CRC32C    = "crc32c"
+	CRC64NVME = "crc64nvme"
+	SHA1      = "sha1"
+	VaultMD5  = "vault-md5" // an ETag, or a header that nobody chose to rely on
+)
+
+// Known reports whether there is a sum to check.
+func (c Checksum) Known() bool { return c.Algorithm != "" }
+
+// Trusted reports whether a match rules out forgery as well as accident.
+func (c Checksum) Trusted() bool {
+	return c.Parts == "" && (c.Algorithm == SHA256 || c.Algorithm == MD5 || c.Algorithm == SHA256AndMD5)
+}
