@@ -15,6 +15,7 @@ import (
 
 	"mete/internal/cli"
 	"mete/internal/fleet"
+	"mete/internal/job"
 	"mete/internal/sim"
 )
 
@@ -24,28 +25,44 @@ func simCommand() *cobra.Command {
 	var seed, count uint64
 	var peers, workers int
 	var trace bool
+	var name, rule string
 	cmd := &cobra.Command{
 		Use:   "sim",
 		Short: "Check the protocol's promises on simulated nights",
 		Long: `Sim runs whole fleets in virtual time, with faults and liars drawn from a seed,
-and checks every promise against the true bytes. A seed and a commit replay a night exactly.`,
+and checks every promise against the true bytes. A seed and a commit replay a night exactly.
+
+With --night it plays one kind of night on a standard fleet, and sums up what the seeds cost.
+The kinds are:
+
+` + sim.Nights(),
 		Example: `  mete-lab sim --count 10000
-  mete-lab sim --seed 4711 --trace | grep 'peer 3 '`,
+  mete-lab sim --seed 4711 --trace | grep 'peer 3 '
+  mete-lab sim --night dead --rule seal --peers 100 --count 10`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if count < 1 || workers < 1 || peers < 0 || peers > fleet.MaxPeers || trace && count > 1 {
 				return cli.Usagef("--count and --workers must be at least 1, --peers at most %d, and --trace is for a single seed", fleet.MaxPeers)
 			}
-			if count == 1 {
-				return replay(cmd.OutOrStdout(), sim.Draw(seed, peers), trace)
+			night := func(seed uint64) sim.Config { return sim.Draw(seed, peers) }
+			if name != "" {
+				var err error
+				if night, err = sim.Named(name, job.Rule(rule), cmp.Or(peers, 48)); err != nil {
+					return cli.Usagef("%v", err)
+				}
 			}
-			return sweep(cmd.Context(), cmd.OutOrStdout(), seed, count, peers, workers)
+			if count == 1 {
+				return replay(cmd.OutOrStdout(), night(seed), trace)
+			}
+			return sweep(cmd.Context(), cmd.OutOrStdout(), seed, count, night, workers, name != "")
 		},
 	}
 	f := cmd.Flags()
 	f.Uint64Var(&seed, "seed", 1, "start at seed `N`")
 	f.Uint64Var(&count, "count", 1, "run `N` seeds")
-	f.IntVar(&peers, "peers", 0, "give every fleet `N` peers (default 1 to 41, by the seed)")
+	f.IntVar(&peers, "peers", 0, "give every fleet `N` peers (default 1 to 41, by the seed, or 48 with --night)")
+	f.StringVar(&name, "night", "", "play nights of this `kind`, not drawn ones")
+	f.StringVar(&rule, "rule", "seal", "the `rule` of those nights")
 	f.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "run `N` at a time")
 	f.BoolVar(&trace, "trace", false, "print what each honest peer sees and does")
 	return cmd
@@ -62,7 +79,7 @@ func replay(to io.Writer, c sim.Config, trace bool) error {
 	for peer, o := range r.Peers {
 		fmt.Fprintf(out, "peer %d: %+v\n", peer, o)
 	}
-	fmt.Fprintf(out, "worst reads %.2f shares, fingerprint %016x\n", r.WorstShares(), r.Fingerprint)
+	fmt.Fprintf(out, "%sfingerprint %016x\n", sim.Summary([]*sim.Result{r}), r.Fingerprint)
 	return r.Err
 }
 
@@ -73,23 +90,28 @@ type late struct {
 
 func (l late) String() string { return fmt.Sprintf("%d:%.0fs", l.seed, l.by.Seconds()) }
 
-func sweep(ctx context.Context, out io.Writer, first, count uint64, peers, workers int) error {
+func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(uint64) sim.Config, workers int, alike bool) error {
 	debug.SetGCPercent(800) // a night leaves almost nothing alive
 	began, ran, failed := time.Now(), 0, 0
 	var slowest []late
-	sim.Sweep(ctx, first, count, peers, workers, func(c sim.Config, r *sim.Result) {
+	var results []*sim.Result
+	sim.Sweep(ctx, first, count, night, workers, func(c sim.Config, r *sim.Result) {
 		ran++
 		if r.Err != nil {
 			failed++
 			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, c.Behaviours, r.Err)
 		}
 		slowest = append(slowest, late{c.Seed, r.Time - r.Calm})
+		if alike {
+			results = append(results, r)
+		}
 	})
 	slices.SortFunc(slowest, func(a, b late) int { return cmp.Compare(b.by, a.by) })
 	fmt.Fprintf(out, "slowest to finish once the faults had ended: %v\n", slowest[:min(len(slowest), 10)])
+	fmt.Fprint(out, sim.Summary(results))
 	fmt.Fprintf(out, "%d of %d nights kept every promise, in %v\n", ran-failed, ran, time.Since(began).Round(time.Second))
 	if failed > 0 {
-		return fmt.Errorf("%d seeds failed; replay one with 'mete-lab sim --peers %d --seed N --trace'", failed, peers)
+		return fmt.Errorf("%d seeds failed; replay one with --seed N --trace in place of --count", failed)
 	}
 	return ctx.Err()
 }

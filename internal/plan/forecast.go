@@ -41,6 +41,9 @@ func (q Question) forecast(j *job.Job) Forecast {
 	return Forecast{Rule: j.Rule, Quiet: night(quiet, j.Peers), Bad: night(bad, j.Peers-j.Faulty), Ceiling: night(ceiling, j.Peers)}
 }
 
+// Ceiling is the most chunks that one peer reads in a job, under any schedule.
+func Ceiling(j *job.Job) int64 { return Question{LinkRate: 1}.forecast(j).Ceiling.Peer }
+
 // shared is the cost of every rule under which peers share the reading.
 func shared(j *job.Job) (quiet, bad, ceiling reads) {
 	table := j.QuorumTable()

@@ -23,8 +23,11 @@ type record struct {
 	dropped bitset.Set // pieces dropped since the last sync or start
 	mending bitset.Set // those of them that were rotten, and have been written again
 
-	damaged bool // unlike the rest, this is never forgotten
-	doomed  bool // its power is about to go
+	// Unlike the rest, these are never forgotten.
+	damaged               bool
+	mismatched, convicted bool // it has seen a checksum fail; it has convicted somebody
+
+	doomed bool // its power is about to go
 
 	kept    bitset.Set // chunks that the vault served it long enough ago to be durable
 	pending [2][]int64 // the rest: since the last sync, and since the one before
@@ -38,16 +41,16 @@ type record struct {
 func (w *World) newRecord(h *host) record {
 	pieces, chunks := len(w.roots), int(w.Job.Layout.Chunks())
 	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), dropped: bitset.New(pieces), mending: bitset.New(pieces),
-		kept: bitset.New(chunks), samples: protocol.Samples(w.Job, h.key), budget: newBudget(pieces)}
+		kept: bitset.New(chunks), samples: protocol.Samples(w.Job, h.key), budget: w.newBudget()}
 }
 
 // forgive lets a peer whose disk was damaged start over.
-func (r *record) forgive() {
+func (r *record) forgive(w *World) {
 	clear(r.saved)
 	clear(r.kept)
 	clear(r.mending)
 	r.damaged, r.pending, r.billed, r.disputed = true, [2][]int64{}, 0, nil
-	r.budget = newBudget(len(r.budget.roots))
+	r.budget = w.newBudget()
 }
 
 // rotted excuses the loss of one piece.
@@ -83,14 +86,17 @@ func (p *process) checkEffect(effect protocol.Effect) {
 			}
 		}
 		b.held.Add(e.Index)
+		b.settled.Put(e.Index, e.Settled)
 		b.roots[e.Index] = e.Root == w.roots[e.Index]
 	case protocol.Settle:
+		b.settled.Add(e.Piece)
 		if !b.roots[e.Piece] {
 			w.broke(ErrWrongBytes, self, "settles a forgery of piece %d", e.Piece)
 		}
 	case protocol.Drop:
-		p.checkBudget()
+		p.checkCounted()
 		b.held.Remove(e.Piece)
+		b.settled.Remove(e.Piece)
 		p.host.record.dropped.Add(e.Piece)
 		if p.host.record.saved.Has(e.Piece) {
 			w.broke(ErrSavedLost, self, "drops piece %d", e.Piece)
@@ -102,9 +108,11 @@ func (p *process) checkEffect(effect protocol.Effect) {
 	case protocol.Send:
 		p.checkSigned(e.Message)
 	case protocol.Read:
-		b.asked.Add(e.Piece)
-		p.checkBudget()
+		p.checkRead(e.Piece)
+	case protocol.Record:
+		p.checkRecorded(len(e.Data))
 	case protocol.Convicted:
+		p.host.record.convicted = true
 		if !w.hosts[e.Peer].Liar {
 			w.broke(ErrFramed, self, "convicts peer %d", e.Peer)
 		}
@@ -184,8 +192,11 @@ func (p *process) checkRecovered(found *store.Recovered) {
 	}
 	// Only a read that no sync has followed can have been lost with the process.
 	r.disputed = slices.DeleteFunc(r.disputed, func(chunk int64) bool { return slices.Contains(r.pending[0], chunk) })
+	r.budget.forgotten += int64(len(r.pending[0]) + len(r.pending[1]))
+	r.budget.runs++
 	r.pending = [2][]int64{}
 	clear(r.budget.held)
+	clear(r.budget.settled)
 	// A power cut may undo a repair that was never synced, and bring the rot back.
 	for piece := range r.mending.All() {
 		if !p.intact(piece) {
@@ -197,6 +208,7 @@ func (p *process) checkRecovered(found *store.Recovered) {
 	settled := bitset.New(len(p.w.roots))
 	for _, piece := range found.Pieces {
 		r.budget.held.Add(piece.Index)
+		r.budget.settled.Put(piece.Index, piece.Settled)
 		r.budget.roots[piece.Index] = piece.Root == p.w.roots[piece.Index]
 		if piece.Settled && p.intact(piece.Index) {
 			settled.Add(piece.Index)
@@ -230,6 +242,7 @@ func (p *process) checkBilled(chunk int64, alone bool) {
 	}
 	r.pending[0] = append(r.pending[0], chunk)
 	r.billed++
+	p.checkSpent(chunk, alone)
 	if r.billed > w.cfg.MaxReads[h.id] && w.cfg.MaxReads[h.id] > 0 {
 		w.broke(ErrOverspent, h.id, "passes --max-reads %d", w.cfg.MaxReads[h.id])
 	}
@@ -265,7 +278,7 @@ func (w *World) checkOutput(h *host, done bool) {
 // farewells is how long before the first exit a fault may have ended, and still have cost a peer its links.
 const farewells = 10 * time.Second
 
-// watch ends the run once the faults are over and no honest peer has more to do.
+// watch ends the run once the faults that end have ended, and no honest peer has more to do.
 func (w *World) watch() {
 	w.after(time.Second, w.watch)
 	if w.now <= w.calm+2*syncEvery {
@@ -275,15 +288,21 @@ func (w *World) watch() {
 	if at < 0 {
 		w.over = true
 	} else if w.now > w.calm+w.cfg.Limit {
-		s := w.hosts[at].process.core.Status()
-		w.broke(ErrStuck, at, "holds %d of %d bytes: %+v", s.HeldBytes, w.Job.Layout.Bytes(), s)
+		h, says := w.hosts[at], any("nothing, as it is down")
+		if h.process != nil {
+			says = h.process.core.Status()
+		}
+		w.broke(ErrStuck, at, "holds %d of %d pieces, and says %+v", h.record.budget.held.Count(0, len(w.roots)), len(w.roots), says)
 	}
 }
 
 func (w *World) unfinished(h *host) bool {
 	p := h.process
-	if h.Liar || p == nil || h.pauses > 0 || slices.ContainsFunc(w.network.cuts, func(c *cut) bool { return c.inside[h.id] }) {
+	if h.Liar || h.gone {
 		return false
+	}
+	if p == nil {
+		return h.downs > 0 && h.Done == 0 && h.Fail == nil // or else it has left
 	}
 	if p.done || h.Fail != nil {
 		// Where everyone can finish, everyone must also learn of it.
@@ -297,10 +316,10 @@ func (w *World) unfinished(h *host) bool {
 func (w *World) stranded(h *host) bool {
 	return slices.ContainsFunc(w.cfg.Faults, func(f Fault) bool {
 		touched := slices.Contains(f.Peers, h.id) || slices.Contains([]Kind{Partition, Deaf, Mute, Lag}, f.Kind)
-		return touched && w.firstLeft > 0 && f.At+f.For > w.firstLeft-farewells
+		return touched && w.firstLeft > 0 && (f.Every > 0 || f.At+f.For > w.firstLeft-farewells)
 	})
 }
 
 func (w *World) faulty(h *host) bool {
-	return h.Liar || h.downs > 0 || h.pauses > 0 || w.cfg.MaxReads[h.id] > 0 || len(w.network.cuts) > 0
+	return h.Liar || h.gone || w.cfg.MaxReads[h.id] > 0
 }

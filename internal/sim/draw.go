@@ -32,10 +32,24 @@ func (d dice) some(peers, most int) []int {
 }
 
 // Draw turns a seed into a night that keeps to its declaration: any number of
-// peers suffer faults that end, and at most f lie, die for good or have a ceiling
-// on their reads. So every other peer must finish. If fleet is 0, the seed also
-// picks the number of peers: mostly a dozen or so, which takes milliseconds.
+// peers suffer faults that end or that leave room for progress, and at most f lie, die for
+// good or have a ceiling on their reads. So every other peer must finish.
+// If fleet is 0, the seed also picks the number of peers: mostly a dozen or so, which takes milliseconds.
 func Draw(seed uint64, fleet int) Config {
+	c := drawPassing(seed, fleet)
+	d := dice{rand.New(stream(seed, "hardships"))}
+	if d.oneIn(3) {
+		d.uneven(&c)
+	}
+	if d.oneIn(3) {
+		d.endless(&c)
+	}
+	return c
+}
+
+// drawPassing draws a night whose troubles all pass, but for those of the f.
+// Tests name such nights by their seeds, so whatever is new goes into Draw.
+func drawPassing(seed uint64, fleet int) Config {
 	d := dice{rand.New(stream(seed, "draw"))}
 	rule := oneOf(d, job.Crash, job.Crash, job.Crash, job.Quorum, job.Quorum, job.Checksum, job.Checksum, job.Checksum, job.Seal, job.Seal)
 	if d.oneIn(40) {
@@ -205,6 +219,52 @@ func (d dice) mishaps(c *Config) {
 	c.Leave = !damage && d.oneIn(3)
 }
 
+// thin returns a rate well below the usual one, at which a night still takes only minutes.
+func (d dice) thin(c *Config) float64 { return max(c.LinkRate/oneOf(d, 2, 4, 16.0), 2000) }
+
+// uneven gives peers links of their own.
+func (d dice) uneven(c *Config) {
+	c.Uplinks, c.Downlinks = map[int]float64{}, map[int]float64{}
+	for _, peer := range d.some(c.Peers, c.Peers) {
+		c.Uplinks[peer] = oneOf(d, d.thin(c), 4*c.LinkRate)
+	}
+	for _, peer := range d.some(c.Peers, c.Peers) {
+		c.Downlinks[peer] = oneOf(d, d.thin(c), c.LinkRate, 4*c.LinkRate)
+	}
+}
+
+// endless adds one or two faults that never end. Between them they leave every peer
+// and the vault more than a third of the time, in spells of a second or more.
+func (d dice) endless(c *Config) {
+	kinds := []Kind{ThinUp, ThinDown, SlowDisk, Lag, Outage}
+	if RebuiltCore {
+		kinds = append(kinds, Pause, Pause, Pause, Partition, Deaf, Mute)
+	}
+	count := 1 + d.IntN(2)
+	for range count {
+		f := Fault{Kind: oneOf(d, kinds...), At: d.upTo(5 * time.Second), For: Forever, Peers: d.some(c.Peers, c.Peers)}
+		if d.oneIn(3) {
+			f.Peers = first(c.Peers)
+		}
+		switch f.Kind {
+		case ThinUp, ThinDown:
+			f.Amount = int(d.thin(c))
+		case SlowDisk:
+			f.Amount = oneOf(d, 100, 500, 2000)
+		case Lag:
+			f.Amount = 1
+		default:
+			f.Every = 4*time.Second + d.upTo(oneOf(d, 8*time.Second, time.Minute))
+			f.For = (f.Every * time.Duration(oneOf(d, 20, 35, 60)/count) / 100).Round(time.Millisecond)
+		}
+		if f.Kind == Outage {
+			f.Peers = nil
+		}
+		c.Faults = append(c.Faults, f)
+	}
+	c.Limit *= 3
+}
+
 // String describes a night for whoever has to debug it.
 func (c Config) String() string {
 	var text strings.Builder
@@ -213,6 +273,9 @@ func (c Config) String() string {
 	fmt.Fprintf(&text, "  files %v in chunks of %d and pieces of %d, wrong hash %t\n", c.Files, c.ChunkSize, c.PieceChunks, c.WrongHash)
 	fmt.Fprintf(&text, "  links %.0f B/s, %v near, %v far, %v jitter; vault %.0f chunks/s after %v; disks %v\n",
 		c.LinkRate, c.Near, c.Far, c.Jitter, c.VaultRate, c.VaultLag, c.DiskLag)
+	if len(c.Uplinks)+len(c.Downlinks) > 0 {
+		fmt.Fprintf(&text, "  uplinks %v, downlinks %v\n", c.Uplinks, c.Downlinks)
+	}
 	if len(c.Liars) > 0 {
 		fmt.Fprintf(&text, "  liars %v: %s\n", c.Liars, strings.Join(c.Behaviours, ", "))
 	}

@@ -71,9 +71,9 @@ func TestColludersEndorseAForgeryFirst(t *testing.T) {
 // attacks on endorsement, and with peers that start over while the others finish or soon after.
 func drawEndorsed(seed uint64) Config {
 	d := dice{rand.New(stream(seed, "endorsed"))}
-	c := Draw(d.Uint64(), 0)
+	c := drawPassing(d.Uint64(), 0)
 	for c.Rule != job.Quorum || len(c.Liars) == 0 {
-		c = Draw(d.Uint64(), 0)
+		c = drawPassing(d.Uint64(), 0)
 	}
 	if d.oneIn(2) {
 		c.Behaviours = nil

@@ -24,6 +24,9 @@ const (
 	Break     Kind = "break"     // their connections are reset
 	Starve    Kind = "starve"    // they are sent no piece in whose order they are among the first Amount
 	Rot       Kind = "rot"       // Amount bits flip in their data, while they run
+	ThinUp    Kind = "thin-up"   // their uplinks carry Amount bytes a second
+	ThinDown  Kind = "thin-down" // and their downlinks
+	SlowDisk  Kind = "slow-disk" // a read or write takes up to Amount milliseconds
 	Outage    Kind = "outage"    // of the vault
 )
 
@@ -42,13 +45,19 @@ const (
 // Forever is the length of a fault that never ends.
 const Forever time.Duration = -1
 
-// A Fault is something that goes wrong for a while.
+// A Fault is something that goes wrong: for a while, for ever, or again and again.
 type Fault struct {
 	Kind    Kind
 	At, For time.Duration
+	Every   time.Duration // if not 0, it begins again so often, without end
 	Peers   []int
 	Disk    Damage
 	Amount  int
+}
+
+// excuses reports whether a fault leaves its peers no way to finish. Under any other they must.
+func (f Fault) excuses() bool {
+	return f.For == Forever && slices.Contains([]Kind{Kill, PowerLoss, Pause, Partition, Deaf, Mute}, f.Kind)
 }
 
 func (f Fault) String() string {
@@ -57,6 +66,9 @@ func (f Fault) String() string {
 		text += " for ever"
 	} else if f.For > 0 {
 		text += fmt.Sprint(" for ", f.For)
+	}
+	if f.Every > 0 {
+		text += fmt.Sprint(" in every ", f.Every)
 	}
 	if f.Disk != Intact {
 		text += fmt.Sprint(", disk ", f.Disk)
@@ -84,20 +96,29 @@ func (w *World) starved(peer, piece int) (until time.Duration) {
 }
 
 func (w *World) schedule(f Fault) {
-	w.calm = max(w.calm, f.At+max(f.For, 0))
+	w.calm = max(w.calm, f.At)
+	if f.Every == 0 {
+		w.calm = max(w.calm, f.At+f.For)
+	}
+	w.each(f, func(h *host) { h.gone = h.gone || f.excuses() })
 	if f.Disk == Old {
 		w.after(w.upTo(f.At), func() { w.each(f, func(h *host) { h.older = h.disk.Clone() }) })
 	}
-	w.after(f.At, func() {
-		w.note("begins", f)
-		undo := w.inflict(f)
-		if undo != nil && f.For != Forever {
-			w.after(f.For, func() {
-				w.note("ends", f)
-				undo()
-			})
-		}
-	})
+	w.after(f.At, func() { w.begin(f) })
+}
+
+func (w *World) begin(f Fault) {
+	w.note("begins", f)
+	undo := w.inflict(f)
+	if undo != nil && f.For != Forever {
+		w.after(f.For, func() {
+			w.note("ends", f)
+			undo()
+		})
+	}
+	if f.Every > 0 {
+		w.after(f.Every, func() { w.begin(f) })
+	}
 }
 
 func (w *World) note(what string, f Fault) {
@@ -150,6 +171,12 @@ func (w *World) inflict(f Fault) (undo func()) {
 		})
 	case Rot:
 		w.each(f, func(h *host) { w.rot(h, f.Amount) })
+	case ThinUp:
+		return replace(w, f, func(h *host) *float64 { return &h.uplink }, float64(f.Amount))
+	case ThinDown:
+		return replace(w, f, func(h *host) *float64 { return &h.downlink }, float64(f.Amount))
+	case SlowDisk:
+		return replace(w, f, func(h *host) *time.Duration { return &h.diskLag }, time.Duration(f.Amount)*time.Millisecond)
 	case Outage:
 		w.outages++
 		return func() { w.outages-- }
@@ -157,6 +184,13 @@ func (w *World) inflict(f Fault) (undo func()) {
 		panic(fmt.Sprintf("sim: unknown fault %q", f.Kind))
 	}
 	return nil
+}
+
+// replace sets a property of a fault's hosts, and returns what puts it back.
+func replace[T any](w *World, f Fault, property func(*host) *T, value T) (undo func()) {
+	before := map[*host]T{}
+	w.each(f, func(h *host) { before[h], *property(h) = *property(h), value })
+	return func() { w.each(f, func(h *host) { *property(h) = before[h] }) }
 }
 
 // rank is a peer's place among a piece's readers, or limit if that is less.
@@ -235,7 +269,7 @@ func (w *World) restart(h *host, f Fault) {
 		must(h.disk.Truncate(name, w.rand.Int64N(int64(len(data))+1)))
 	}
 	if f.Disk != Intact {
-		h.record.forgive()
+		h.record.forgive(w)
 	}
 	w.boot(h)
 }
@@ -255,9 +289,6 @@ func (w *World) rot(h *host, bits int) {
 			for at := range before {
 				if before[at] != after[at] {
 					h.record.rotted(first + at/len(w.buf))
-					if h.process != nil {
-						h.process.rotted = true
-					}
 				}
 			}
 		}

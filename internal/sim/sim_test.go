@@ -15,8 +15,6 @@ import (
 	"mete/internal/wire"
 )
 
-var rules = []job.Rule{job.Crash, job.Seal, job.Checksum, job.Quorum, job.Direct}
-
 // run plays a night that must keep every promise.
 func run(t *testing.T, c Config) *Result {
 	t.Helper()
@@ -38,20 +36,13 @@ func seeds(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) {
 	}
 }
 
-func first(n int) (peers []int) {
-	for peer := range n {
-		peers = append(peers, peer)
-	}
-	return peers
-}
-
 func TestDrawnNights(t *testing.T) {
 	t.Parallel()
 	count := uint64(300)
 	if testing.Short() || raceDetector {
 		count = 25
 	}
-	Sweep(t.Context(), 1, count, 0, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+	Sweep(t.Context(), 1, count, func(seed uint64) Config { return Draw(seed, 0) }, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if r.Err != nil {
 			t.Errorf("%v\n%vreplay it with: mete-lab sim --seed %d --trace", r.Err, c, c.Seed)
 		}
@@ -315,29 +306,31 @@ func TestThirtyPercentDownCostsLittleMoreThanAShare(t *testing.T) {
 }
 
 // In this night a power cut undoes the repair of a rotten piece before it is synced.
-func TestALostRepairIsMadeAgain(t *testing.T) { run(t, Draw(417589, 0)) }
+func TestALostRepairIsMadeAgain(t *testing.T) { run(t, drawPassing(417589, 0)) }
 
 // Here false doubts use up the reads kept for doubts, and the rest of the fleet
 // comes to the bad piece only if those who have failed go on reading their part.
-func TestAWrongSealIsFoundDespiteFalseDoubts(t *testing.T) { run(t, Draw(551425, 0)) }
+func TestAWrongSealIsFoundDespiteFalseDoubts(t *testing.T) { run(t, drawPassing(551425, 0)) }
 
 // The peer cannot afford the read that would show it the seal to be wrong.
 func TestAPeerAtItsCeilingSaysSoWhenTheSealIsDoubted(t *testing.T) {
-	run(t, Draw(713928, 0))
-	run(t, Draw(715821, 0))
+	run(t, drawPassing(713928, 0))
+	run(t, drawPassing(715821, 0))
 }
 
 // Only liars are left on the peer's rings, and connecting to anyone else takes most of a lease.
-func TestASlowCallLastsLongEnoughToBeOfUse(t *testing.T) { run(t, Draw(1215929, 0)) }
+func TestASlowCallLastsLongEnoughToBeOfUse(t *testing.T) { run(t, drawPassing(1215929, 0)) }
 
 // Each of three peers is alone in its region, and the one that has the last pieces looks dead for part of every second.
-func TestAStalledPeerKeepsItsLinkToASuspect(t *testing.T) { run(t, Draw(60014762, 0)) }
+func TestAStalledPeerKeepsItsLinkToASuspect(t *testing.T) { run(t, drawPassing(60014762, 0)) }
 
 // A peer convicts two liars while they are its only neighbours. The others finish, still counting on those two's claims.
-func TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn(t *testing.T) { run(t, Draw(60065464, 0)) }
+func TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn(t *testing.T) {
+	run(t, drawPassing(60065464, 0))
+}
 
 // A peer gives up a slow read for a neighbour's copy, and loses power before its slow disk has made that durable.
-func TestAReadThatIsCalledOffIsNotPaidForAgain(t *testing.T) { run(t, Draw(200073429, 0)) }
+func TestAReadThatIsCalledOffIsNotPaidForAgain(t *testing.T) { run(t, drawPassing(200073429, 0)) }
 
 // Each of five peers is alone in its region. Two of them suspect the other three just before the last farewell is signed.
-func TestAPeerThatWaitsToLeaveKeepsItsLinkToASuspect(t *testing.T) { run(t, Draw(70078611, 0)) }
+func TestAPeerThatWaitsToLeaveKeepsItsLinkToASuspect(t *testing.T) { run(t, drawPassing(70078611, 0)) }

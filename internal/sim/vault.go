@@ -74,7 +74,7 @@ func (p *process) readNext() {
 	if from, to := p.depot.Missing(r.reading); from == to {
 		finish()
 		p.step(protocol.PieceRead{Piece: piece, Root: j.Root(piece, data), Data: data})
-		p.after(w.cfg.DiskLag, func() { p.depot.End(r.reading) })
+		p.after(p.host.diskLag, func() { p.depot.End(r.reading) })
 	}
 }
 

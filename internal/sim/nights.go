@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"mete/internal/job"
+)
+
+// A night is one kind of trouble, laid over the standard fleet.
+type night struct {
+	name, about string
+	// set is given f peers, drawn without a look at the orders.
+	set func(c *Config, faulty []int)
+}
+
+var nights = []night{
+	{"quiet", "nothing goes wrong", func(*Config, []int) {}},
+	{"dead", "f peers never start", func(c *Config, faulty []int) {
+		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: faulty}}
+	}},
+	{"dying", "f peers die or freeze for good, a few seconds in", func(c *Config, faulty []int) {
+		c.Faults = []Fault{
+			{Kind: Kill, At: time.Second, For: Forever, Peers: faulty[:len(faulty)/2]},
+			{Kind: Pause, At: 2 * time.Second, For: Forever, Peers: faulty[len(faulty)/2:]},
+		}
+	}},
+	{"stutter", "f peers never start, and the rest are frozen for 3.5 s in every 10", func(c *Config, faulty []int) {
+		c.Patience, c.Faults = 30*time.Second, []Fault{
+			{Kind: Kill, For: Forever, Peers: faulty},
+			{Kind: Pause, For: 3500 * time.Millisecond, Every: 10 * time.Second, Peers: first(c.Peers)},
+		}
+	}},
+	{"uneven", "a quarter of the uplinks are an eighth of the usual, and a quarter are double", func(c *Config, _ []int) {
+		c.Uplinks, c.Downlinks = map[int]float64{}, map[int]float64{}
+		for n, peer := range rand.New(stream(c.Seed, "links")).Perm(c.Peers) {
+			c.Uplinks[peer], c.Downlinks[peer] = c.LinkRate*[]float64{0.125, 1, 1, 2}[n%4], 2*c.LinkRate
+		}
+	}},
+	{"thin", "three downlinks are a quarter of the usual", func(c *Config, faulty []int) {
+		c.Downlinks = map[int]float64{}
+		for _, peer := range faulty[:min(len(faulty), 3)] {
+			c.Downlinks[peer] = c.LinkRate / 4
+		}
+	}},
+	{"slow-disks", "f disks take up to 200 ms for each read or write", func(c *Config, faulty []int) {
+		c.Faults = []Fault{{Kind: SlowDisk, For: Forever, Peers: faulty, Amount: 200}}
+	}},
+}
+
+// Nights describes the nights that Named knows, a line each.
+func Nights() string {
+	var text strings.Builder
+	for _, n := range nights {
+		fmt.Fprintf(&text, "  %-12s %s\n", n.name, n.about)
+	}
+	return text.String()
+}
+
+// Named returns what makes a night of one kind from a seed.
+func Named(name string, rule job.Rule, peers int) (func(seed uint64) Config, error) {
+	at := slices.IndexFunc(nights, func(n night) bool { return n.name == name })
+	if at < 0 {
+		return nil, fmt.Errorf("no night is called %q; there are:\n%s", name, Nights())
+	}
+	if !slices.Contains(rules, rule) {
+		return nil, fmt.Errorf("no rule is called %q; there are %v", rule, rules)
+	}
+	return func(seed uint64) Config {
+		c := standard(seed, rule, peers)
+		nights[at].set(&c, rand.New(stream(seed, "faulty")).Perm(peers)[:int(c.Declaration.Beta*float64(peers))])
+		return c
+	}, nil
+}
+
+var rules = []job.Rule{job.Crash, job.Seal, job.Checksum, job.Quorum, job.Direct}
+
+// standard is a quiet night in three regions, shaped like a real one: pieces are
+// far larger than the messages about them, and the links set the pace.
+func standard(seed uint64, rule job.Rule, peers int) Config {
+	const floor, chunkSize = 40, 250 // seconds, bytes
+	c := Quiet(seed, rule, peers, 0)
+	pieces, readers := 16*peers, 1
+	c.ChunkSize, c.PieceChunks = chunkSize, 16
+	if rule == job.Quorum {
+		pieces, c.PieceChunks, readers = 8*peers, 32, min(peers/2, 32)
+	}
+	chunks := pieces * c.PieceChunks
+	c.Files[0].Size, c.Regions, c.Brief = int64(chunks)*chunkSize, 3, true
+	c.LinkRate = float64(chunks) * chunkSize / floor
+	c.VaultRate = float64(readers*chunks/peers) * 16 / floor
+	return c
+}
+
+func first(n int) (peers []int) {
+	for peer := range n {
+		peers = append(peers, peer)
+	}
+	return peers
+}
