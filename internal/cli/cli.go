@@ -41,8 +41,8 @@ func Run(root *cobra.Command, args []string) int {
 	if !started || errors.As(err, new(usageError)) {
 		status = exitUsage
 	}
-	if format, _ := cmd.Flags().GetString("log-format"); format == "json" {
-		slog.New(slog.NewJSONHandler(os.Stderr, nil)).Error("failed", "err", err, "status", status)
+	if logsJSON(cmd) {
+		logger(cmd).Error("failed", "err", err, "status", status)
 		return status
 	}
 	fmt.Fprintln(os.Stderr, "mete:", err)
@@ -50,6 +50,19 @@ func Run(root *cobra.Command, args []string) int {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
 	return status
+}
+
+func logsJSON(cmd *cobra.Command) bool {
+	format, _ := cmd.Flags().GetString("log-format")
+	return format == "json"
+}
+
+// logger is for what must be said before or after a command runs.
+func logger(cmd *cobra.Command) *slog.Logger {
+	if logsJSON(cmd) {
+		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, nil))
 }
 
 // commands is filled by the file that defines each command.

@@ -30,19 +30,51 @@ these that is present wins:
   max-reads = 9000            in the file, above any heading
 
 A subcommand's names are METE_FLEET_INIT_DIR and [fleet.init]. An empty variable
-counts as unset. A key in the file that is no flag is an error. Relative paths are
-taken from the working directory, wherever they were given.`,
+counts as unset. Relative paths are taken from the working directory, wherever
+they were given.
+
+These are errors: a key in the file that is no flag, a variable that is nearly a
+real one, such as METE_FAULT, and an empty value for a flag. Any other METE_
+variable is ignored with a warning, or in silence if Kubernetes set it.`,
 	}
 }
 
 // applySettings fills in the flags that the command line left out. They then
 // count as given, so no command can tell where a value came from.
 func applySettings(cmd *cobra.Command) error {
-	flags := cmd.Flags()
-	path := strings.Fields(cmd.CommandPath())[1:]
-	if err := applyEnvironment(flags, path); err != nil {
+	if cmd.Name() == "help" {
+		return nil // it must work while the settings are wrong
+	}
+	path, environment := strings.Fields(cmd.CommandPath())[1:], variables(os.Environ())
+	if err := applyEnvironment(cmd.Flags(), environment, path); err != nil {
 		return err
 	}
+	if err := applyFile(cmd, path); err != nil {
+		return err
+	}
+	unknown, err := checkVariables(cmd.Root(), environment)
+	if err != nil {
+		return err
+	}
+	if len(unknown) > 0 {
+		logger(cmd).Warn("ignoring variables that are no settings", "names", strings.Join(unknown, " "))
+	}
+	return checkEmpty(cmd.Flags())
+}
+
+// checkEmpty refuses what --sha256 "$SUM" comes to when SUM is unset. Only a flag
+// that is on by default can be switched off with an empty value.
+func checkEmpty(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) {
+		if f.Value.String() == "" && f.DefValue == "" {
+			err = fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
+		}
+	})
+	return err
+}
+
+func applyFile(cmd *cobra.Command, path []string) error {
+	flags := cmd.Flags()
 	name, _ := flags.GetString("config")
 	if name == "" {
 		return nil
@@ -60,16 +92,16 @@ func applySettings(cmd *cobra.Command) error {
 	return nil
 }
 
-func settable(f *pflag.Flag) bool {
-	return f != nil && !f.Changed && f.Annotations[cobra.FlagSetByCobraAnnotation] == nil // as --help is
-}
+func settable(f *pflag.Flag) bool { return f != nil && !f.Changed && !builtIn(f) }
 
-func applyEnvironment(flags *pflag.FlagSet, path []string) (err error) {
+// builtIn reports whether a flag is cobra's own, as --help is.
+func builtIn(f *pflag.Flag) bool { return f.Annotations[cobra.FlagSetByCobraAnnotation] != nil }
+
+func applyEnvironment(flags *pflag.FlagSet, environment map[string]string, path []string) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		for n := len(path); n >= 0 && settable(f) && err == nil; n-- {
-			words := slices.Concat([]string{"mete"}, path[:n], []string{f.Name})
-			variable := strings.ToUpper(strings.ReplaceAll(strings.Join(words, "_"), "-", "_"))
-			if value := os.Getenv(variable); value != "" {
+			variable := variableName(path[:n], f.Name)
+			if value := environment[variable]; value != "" {
 				if err = flags.Set(f.Name, value); err != nil {
 					err = fmt.Errorf("$%s: %w", variable, err)
 				}
