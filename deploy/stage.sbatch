@@ -26,10 +26,10 @@ on_each_node() { srun --nodes="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --no-ki
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-edit_fleet() { mete fleet "$@" --dir "$work/fleet" >"$work/said" 2>&1 || { cat "$work/said" >&2 && false; }; }
+edit_fleet() { mete fleet "$@" --dir "$local_dir/fleet" >"$work/said" 2>&1 || { cat "$work/said" >&2 && false; }; }
 
-# Each node makes its own key and shows only the public half. The key stays, so
-# a job that is queued again on the same nodes resumes.
+# Each node makes its own key and shows only the public half. The keys stay, and so
+# does the roster with its seed, so a job that is queued again on the same nodes resumes.
 # shellcheck disable=SC2016 # the variables are each node's own
 on_each_node bash -ec 'mkdir -p "$1"; key=$(mete fleet keygen "$1/peer.key"); echo "$SLURMD_NODENAME $key"' - "$local_dir" >"$work/keys"
 
@@ -38,7 +38,7 @@ edit_fleet init "$work/hosts"
 while read -r node key; do
 	edit_fleet rekey "$node" --public-key "$key"
 done <"$work/keys"
-sbcast --force "$work/fleet/fleet.json" "$roster"
+sbcast --force "$local_dir/fleet/fleet.json" "$roster"
 
 # Without a limit, one dead node would keep the rest waiting to serve it.
 on_each_node --label mete get "$url" --fleet "$roster" --key "$local_dir/peer.key" --out "$out" --linger "${METE_LINGER:-30s}"

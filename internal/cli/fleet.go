@@ -21,8 +21,8 @@ func fleetCommand() *cobra.Command {
 		Long: `A fleet's folder holds the public roster, fleet.json, and the secret keys,
 keys/NAME.key. Give every peer the roster, and its own key only.
 
-Change the fleet between nights: peers whose rosters differ in names, keys or
-order are in different jobs, and don't work together.`,
+Change the fleet between nights. Each change of names, keys or order draws a new
+random seed, and peers whose rosters differ in that don't work together.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}

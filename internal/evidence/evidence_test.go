@@ -113,10 +113,15 @@ func TestAnotherRosterIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.roster.Peers[2].Key = n.roster.Peers[1].Key
+	n.roster.Seed = "another"
 	court := Court{Roster: n.roster, Vault: vault(n.job.Files)}
 	if _, err := court.Check(t.Context(), path); err == nil || !strings.Contains(err.Error(), "another roster") {
-		t.Errorf("got %v", err)
+		t.Errorf("with another seed: %v", err)
+	}
+	// The job's name covers no key, so here it is the signature that fails.
+	n.roster.Seed, n.roster.Peers[0].Key = "", n.roster.Peers[2].Key
+	if verdict, err := court.Check(t.Context(), path); err == nil {
+		t.Errorf("with another key for the accused: %s", verdict)
 	}
 }
 

@@ -177,10 +177,12 @@ func rewrite(dir string, build func() (*Roster, error)) (*Roster, error) {
 	if err := os.MkdirAll(keys, 0o700); err != nil {
 		return nil, err
 	}
+	old, _ := Load(RosterPath(dir)) // build reports one that is damaged
 	r, err := build()
 	if err != nil {
 		return nil, err
 	}
+	r.Seed = seedFor(r, old)
 	if err := errors.Join(r.check(), syncDir(keys)); err != nil {
 		return nil, err
 	}
@@ -188,6 +190,16 @@ func rewrite(dir string, build func() (*Roster, error)) (*Roster, error) {
 		return nil, err
 	}
 	return r, syncDir(dir)
+}
+
+// seedFor draws a new seed, unless r has the very seats and keys of old, which may be nil.
+// Whoever got a seat or chose a key must not have known the seed that goes with it.
+func seedFor(r, old *Roster) string {
+	sameSeat := func(a, b Peer) bool { return a.Name == b.Name && a.Key.Equal(b.Key) }
+	if old != nil && old.Seed != "" && slices.EqualFunc(r.Peers, old.Peers, sameSeat) {
+		return old.Seed
+	}
+	return rand.Text()
 }
 
 func syncDir(dir string) error {

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"os"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -44,10 +45,36 @@ func TestInitRebuildsALostRosterFromTheKeys(t *testing.T) {
 	if err := os.Remove(RosterPath(dir)); err != nil {
 		t.Fatal(err)
 	}
-	if mustInit(t, dir).ID() != before.ID() {
+	if !reflect.DeepEqual(mustInit(t, dir).Peers, before.Peers) {
 		t.Error("the keys changed")
 	}
 	checkFolder(t, dir, 2)
+}
+
+func TestEachChangeOfSeatsOrKeysDrawsASeed(t *testing.T) {
+	dir := t.TempDir()
+	last := mustInit(t, dir)
+	expect := func(what string, drawn bool, change func() (*Roster, error)) {
+		t.Helper()
+		if _, err := change(); err != nil {
+			t.Fatal(err)
+		}
+		r, err := Load(RosterPath(dir))
+		if err != nil || r.Seed == "" || (r.Seed != last.Seed) != drawn {
+			t.Fatalf("after %s the seed went from %q to %+v, %v", what, last.Seed, r, err)
+		}
+		last = r
+	}
+	initWith := func(hosts string) func() (*Roster, error) {
+		return func() (*Roster, error) { return Init(strings.NewReader(hosts), dir) }
+	}
+	expect("the same hosts", false, initWith(twoHosts))
+	expect("a move", false, initWith("ann there:1 mars\nbob there:2 mars"))
+	expect("a new order", true, initWith("bob there:2 mars\nann there:1 mars"))
+	expect("a new seat", true, func() (*Roster, error) { return Add(dir, Peer{Name: "cy", Addr: "h:3", Region: "eu"}) })
+	expect("a removal", true, func() (*Roster, error) { return Remove(dir, "cy") })
+	expect("a new key", true, func() (*Roster, error) { return Rekey(dir, "ann", nil) })
+	expect("the same key", false, func() (*Roster, error) { return Rekey(dir, "ann", last.Peers[1].Key) })
 }
 
 func TestChangesAtOnceAreAllKept(t *testing.T) {

@@ -41,6 +41,9 @@ func (p Peer) Place() string {
 
 // A Roster lists the fleet. The protocol knows a peer by its index here.
 type Roster struct {
+	// Seed is drawn at random after the seats and keys are fixed. It decides who reads
+	// what, so no member can choose that. A roster from before mete/5 has none.
+	Seed  string `json:"seed,omitempty"`
 	Peers []Peer `json:"peers"`
 }
 
@@ -81,7 +84,7 @@ func (r *Roster) encode() []byte {
 		line, _ := json.Marshal(p) // strings and bytes always encode
 		lines[i] = "  " + string(line)
 	}
-	return []byte("{\"peers\": [\n" + strings.Join(lines, ",\n") + "\n]}\n")
+	return fmt.Appendf(nil, "{\"seed\": %q, \"peers\": [\n%s\n]}\n", r.Seed, strings.Join(lines, ",\n"))
 }
 
 // Find returns the index of the peer with the given key.
@@ -94,14 +97,14 @@ func (r *Roster) Find(key ed25519.PublicKey) (index int, ok bool) {
 	return 0, false
 }
 
-// ID hashes the names and keys, in order. Addresses and regions are left out:
-// a peer can move without changing what anyone's claims mean.
+// ID hashes the seed and the names, in order. Addresses and regions are left out, so
+// that a peer can move. So are keys: a member could try out millions of its own, and
+// keep the one that seats its allies together.
 func (r *Roster) ID() dataset.Hash {
-	text := []byte("mete roster\x00")
+	text := []byte("mete roster\x00" + r.Seed + "\x00")
 	for _, p := range r.Peers {
 		text = append(text, byte(len(p.Name)))
 		text = append(text, p.Name...)
-		text = append(text, p.Key...)
 	}
 	return sha256.Sum256(text)
 }
@@ -109,6 +112,9 @@ func (r *Roster) ID() dataset.Hash {
 func (r *Roster) check() error {
 	if err := checkPeers(r.Peers); err != nil {
 		return err
+	}
+	if r.Seed != "" && !isWord(r.Seed, maxName) {
+		return fmt.Errorf("%q cannot be a seed; %s", r.Seed, wordRule)
 	}
 	owners := make(map[[ed25519.PublicKeySize]byte]string, len(r.Peers))
 	for _, p := range r.Peers {

@@ -80,7 +80,7 @@ func TestBadRosters(t *testing.T) {
 	}
 }
 
-func TestIDCoversNamesKeysAndOrderOnly(t *testing.T) {
+func TestIDCoversSeedNamesAndOrderOnly(t *testing.T) {
 	for name, tc := range map[string]struct {
 		change func(p []Peer)
 		same   bool
@@ -88,7 +88,7 @@ func TestIDCoversNamesKeysAndOrderOnly(t *testing.T) {
 		"address": {func(p []Peer) { p[0].Addr = "elsewhere:1" }, true},
 		"place":   {func(p []Peer) { p[0].Region, p[0].Zone = "us", "" }, true},
 		"name":    {func(p []Peer) { p[0].Name = "q0" }, false},
-		"key":     {func(p []Peer) { p[1].Key[31] ^= 1 }, false},
+		"key":     {func(p []Peer) { p[1].Key[31] ^= 1 }, true},
 		"order":   {func(p []Peer) { p[0], p[1] = p[1], p[0] }, false},
 	} {
 		r := testRoster(2)
@@ -96,6 +96,10 @@ func TestIDCoversNamesKeysAndOrderOnly(t *testing.T) {
 		if same := r.ID() == testRoster(2).ID(); same != tc.same {
 			t.Errorf("another %s: same ID is %v", name, same)
 		}
+	}
+	seeded := testRoster(2)
+	if seeded.Seed = "1"; seeded.ID() == testRoster(2).ID() {
+		t.Error("another seed gives the same ID")
 	}
 }
 

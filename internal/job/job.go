@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,29 +16,13 @@ import (
 	"mete/internal/wire"
 )
 
-// Version changes whenever peers of two builds could misread each other.
-const Version = "mete/4"
-
-// OfAnotherVersion reports whether a job's String came from a build that this one
-// could misread. The job's name does not always show that.
-func OfAnotherVersion(about string) bool {
-	version, _, _ := strings.Cut(about, " ")
-	return version != "" && version != Version
-}
-
-// version is the oldest that runs this job alike. Jobs are named by it, so that
-// the records and the evidence that an earlier build left stay good.
-func (s Spec) version() string {
-	if s.QuickRoots {
-		return "mete/2"
-	}
-	return "mete/1"
-}
+// Version changes whenever peers of two builds could misread each other. It is part of every job's name.
+const Version = "mete/5"
 
 // A Spec is everything that gives a claim its meaning. It has no hosts and no
 // credentials, which may differ between peers.
 type Spec struct {
-	Roster      dataset.Hash
+	Roster      dataset.Hash // covers the seats' names and a random seed, and no key
 	Peers       int
 	Files       []dataset.File // under the seal rule, the seal's table comes last
 	ChunkSize   int
@@ -48,9 +31,6 @@ type Spec struct {
 	Declaration Declaration
 	SealPages   []dataset.Hash // the hash of each piece of the seal's table
 	Seed        string
-	// QuickRoots catch accidents but not forgeries, so they are for the crash rule
-	// alone. It always has them, except in a record that mete/1 wrote.
-	QuickRoots bool `json:",omitempty"`
 }
 
 // A Job is a checked Spec and what follows from it. It never changes.
@@ -69,9 +49,6 @@ func New(s Spec) (*Job, error) {
 	}
 	if s.ChunkSize < 1 || s.Peers < 1 {
 		return nil, fmt.Errorf("a job needs a peer and a chunk size of at least 1, not %d and %d", s.Peers, s.ChunkSize)
-	}
-	if s.QuickRoots && s.Rule != Crash {
-		return nil, fmt.Errorf("the %s rule needs roots that cannot be forged", s.Rule)
 	}
 	if s.PieceChunks == 0 {
 		s.PieceChunks = pieceChunks(s)
@@ -105,7 +82,7 @@ func fraction(share float64, peers int) int {
 
 func (j *Job) hash() dataset.Hash {
 	h := sha256.New()
-	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", j.version(), j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
+	fmt.Fprintf(h, "%s %x %d %d %d %s %t %d %d %x %q %x\n", Version, j.Roster, j.Peers, j.ChunkSize, j.PieceChunks,
 		j.Rule, j.Declaration.Byzantine, j.Faulty, j.Liars, math.Float64bits(j.Declaration.Risk), j.Seed, j.SealPages)
 	for _, f := range j.Files {
 		if !f.Checksum.Trusted() {
@@ -168,7 +145,7 @@ func (j *Job) Root(piece int, data []byte) (root dataset.Hash) {
 	switch {
 	case j.Rule.Signed():
 		return merkle.Root(j.Layout.Piece(piece).FirstChunk, j.ChunkSize, data)
-	case j.QuickRoots:
+	case j.Rule == Crash: // nobody lies, so a root has only accidents to catch
 		sum := xxh3.Hash128(data).Bytes()
 		copy(root[:], sum[:])
 		return root

@@ -3,7 +3,6 @@ package job
 import (
 	"encoding/hex"
 	"slices"
-	"strings"
 	"testing"
 
 	"mete/internal/dataset"
@@ -84,31 +83,18 @@ func TestFaultyPeersAreCountedExactly(t *testing.T) {
 	}
 }
 
-// Peers of every build and processor must agree on a root, and an old record must still be understood.
+// Peers on every kind of processor must agree on a root.
 func TestRootsWithNoTree(t *testing.T) {
-	spec := Spec{Peers: 2, Files: []dataset.File{{Size: 3}}, ChunkSize: 3, Rule: Crash, Declaration: Declaration{Risk: 1e-9}}
-	ids := map[dataset.Hash]bool{}
-	for quick, want := range map[bool]string{
-		false: "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad",
-		true:  "06b05ab6733a618578af5f94892f395000000000000000000000000000000000",
+	for rule, want := range map[Rule]string{
+		Direct: "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad",
+		Crash:  "06b05ab6733a618578af5f94892f395000000000000000000000000000000000",
 	} {
-		spec.QuickRoots = quick
-		j, err := New(spec)
+		j, err := New(Spec{Peers: 2, Files: []dataset.File{{Size: 3}}, ChunkSize: 3, Rule: rule, Declaration: Declaration{Risk: 1e-9}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		if got := j.Root(0, []byte("abc")); hex.EncodeToString(got[:]) != want {
-			t.Errorf("quick %t: the root is %x, want %s", quick, got, want)
-		}
-		ids[j.ID] = true
-	}
-	if len(ids) != 2 {
-		t.Error("jobs with different roots have one name")
-	}
-	for _, rule := range []Rule{Seal, Checksum, Quorum, Direct} {
-		spec.Rule, spec.QuickRoots = rule, true
-		if _, err := New(spec); err == nil || !strings.Contains(err.Error(), "forged") {
-			t.Errorf("quick roots under the %s rule gave %v", rule, err)
+			t.Errorf("under the %s rule the root is %x, want %s", rule, got, want)
 		}
 	}
 }

@@ -100,8 +100,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 		return Resolved{}, err
 	}
 	r := Resolved{Why: why}
-	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: l.Files, ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed,
-		QuickRoots: rule == job.Crash}
+	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: l.Files, ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	if rule == job.Seal {
 		r.tab = tabOf(out)
 		r.Reads = r.tab.count()

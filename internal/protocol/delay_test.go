@@ -71,7 +71,6 @@ func TestOnlyAPeerWithFewGiversLooksForMore(t *testing.T) {
 	}
 }
 
-// A job that is signed keeps its name from build to build, though the messages change.
 func TestAPeerOfAnotherVersionIsToldApart(t *testing.T) {
 	r := newRig(t, job.Quorum, 8, 64, nil)
 	reported := false
@@ -81,7 +80,7 @@ func TestAPeerOfAnotherVersionIsToldApart(t *testing.T) {
 	}
 	r.open[1] = true
 	r.step(LinkUp{Link: 1, Peer: 1})
-	r.say(1, &wire.Hello{Job: r.job.ID, About: "mete/1 job=0a0b0c0d"})
+	r.say(1, &wire.Hello{Job: dataset.Hash{10, 11, 12, 13}, About: "mete/1 job=0a0b0c0d"})
 	if r.open[1] || !reported {
 		t.Errorf("the link is open: %t; the operator is told: %t", r.open[1], reported)
 	}

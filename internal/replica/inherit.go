@@ -138,7 +138,7 @@ func (h *heir) inheritFile(ctx context.Context, file int, donor *Replica, old in
 // sameRoots reports whether both jobs cut and hash the file alike.
 func (b *bequest) sameRoots(first int) bool {
 	was, is := b.donor.Job, b.job
-	if was.Layout.PieceSize() != is.Layout.PieceSize() || was.Rule.Signed() != is.Rule.Signed() || was.QuickRoots != is.QuickRoots {
+	if was.Layout.PieceSize() != is.Layout.PieceSize() || was.Rule.Signed() != is.Rule.Signed() || (was.Rule == job.Crash) != (is.Rule == job.Crash) {
 		return false
 	}
 	return !is.Rule.Signed() || was.ChunkSize == is.ChunkSize && was.Layout.Piece(b.oldFirst).FirstChunk == is.Layout.Piece(first).FirstChunk

@@ -96,7 +96,6 @@ func inherit(t *testing.T, out string, j *job.Job, from ...string) (intact int) 
 
 func TestWhatIsInherited(t *testing.T) {
 	crash := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
-	quick := func(s *job.Spec) { crash(s); s.QuickRoots = true }
 	direct := func(s *job.Spec) { s.Rule, s.Declaration.Beta, s.Declaration.Liars = job.Direct, 0.5, 0 }
 	summed := func(sum string) func(*job.Spec) {
 		return func(s *job.Spec) { s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: sum} }
@@ -118,9 +117,8 @@ func TestWhatIsInherited(t *testing.T) {
 		"less risk":               {nil, func(s *job.Spec) { s.Declaration.Risk = 1e-12 }, 0},
 		"trust is gained":         {nil, crash, 2001},
 		"trust is lost":           {crash, nil, 0},
-		"quick roots":             {quick, quick, 2001},
-		"to quick roots":          {crash, quick, 2001},
-		"from quick roots":        {quick, crash, 2001},
+		"quick roots":             {crash, crash, 2001},
+		"to quick roots":          {direct, crash, 2001},
 		"from direct":             {direct, nil, 2001},
 		"to direct":               {nil, direct, 0},
 	} {
