@@ -1,7 +1,9 @@
 package main
 
 import (
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strconv"
 	"strings"
@@ -41,7 +43,7 @@ var stageCommands = map[string]struct {
 	"fleet": {1, func(ts *testscript.TestScript, _ *stage, args []string) {
 		initFleet(ts, ts.MkAbs("."), number(ts, args[0]))
 	}},
-	// vault PATH [digest|no-ranges|weak-etags] serves a path at $URL, with a password.
+	// vault PATH [digest|no-ranges|weak-etags|one-etag] serves a path at $URL, with a password.
 	"vault": {1, func(ts *testscript.TestScript, s *stage, args []string) {
 		kind := append(args, "")[1]
 		s.vault = startVault(ts, ts.MkAbs(args[0]), vault.Config{Digest: kind == "digest"}, spoilers[kind])
@@ -125,6 +127,20 @@ var spoilers = map[string]func(http.Handler) http.Handler{
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			r.Header.Del("Range")
 			h.ServeHTTP(w, r)
+		})
+	},
+	// As nginx does for a publisher who keeps modification times.
+	"one-etag": func(h http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.Header.Del("If-Match")
+			answer := httptest.NewRecorder()
+			h.ServeHTTP(answer, r)
+			maps.Copy(w.Header(), answer.Header())
+			if !strings.HasSuffix(r.URL.Path, ".seal") {
+				w.Header().Set("ETag", `"always"`)
+			}
+			w.WriteHeader(answer.Code)
+			answer.Body.WriteTo(w)
 		})
 	},
 	"weak-etags": func(http.Handler) http.Handler {

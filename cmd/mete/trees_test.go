@@ -150,23 +150,34 @@ func TestAgentsOnNginx(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 5)
 	s.putAwkwardTree()
-	check(t, os.Remove(filepath.Join(s.data, ".hidden"))) // which nginx does not list
-	s.run("seal", "data", "--chunk-size", fmt.Sprint(chunkSize), "--peers", "5")
 	url := s.nginx()
+	seal := func(peers string) { // which names .hidden, as nginx does not
+		s.run("seal", url, "--credentials", "credentials", "--from", "data", "--out", "data/.mete.seal", "--chunk-size", fmt.Sprint(chunkSize), "--peers", peers)
+	}
+	seal("5")
 	for _, name := range s.names {
 		s.start(name, "agent", url, "--credentials", "credentials", "--faults", "byzantine", "--every", "200ms", "--settle", "200ms")
 	}
 	first := s.reach(s.names)
 
-	// The seal is stale for a while, as it would be during an upload.
-	check(t, os.Truncate(filepath.Join(s.dir, "access.log"), 0))
-	s.put("exact", 20*chunkSize, "second")
-	s.peers["p0"].await(t, `"failed".*the seal was made for other files`, 1)
-	s.run("seal", "data", "--chunk-size", fmt.Sprint(chunkSize), "--peers", "2")
-	s.reach(s.names, first)
 	log, err := os.ReadFile(filepath.Join(s.dir, "access.log"))
-	if check(t, err); bytes.Contains(log, []byte("GET /big.fa")) || !bytes.Contains(log, []byte("GET /exact")) {
+	check(t, err)
+	bigReads := bytes.Count(log, []byte("GET /big.fa")) // only the publisher makes one more
+
+	// The seal is stale for a while, as it would be during an upload. Nobody pays for a quorum.
+	s.put("exact", 20*chunkSize, "second")
+	for _, name := range s.names {
+		s.peers[name].await(t, `"postponed".*had a seal`, 1)
+	}
+	s.peers["p0"].await(t, `the seal was made for another version`, 1)
+	seal("2")
+	s.reach(s.names, first)
+	log, err = os.ReadFile(filepath.Join(s.dir, "access.log"))
+	if check(t, err); bytes.Count(log, []byte("GET /big.fa")) != bigReads+1 || !bytes.Contains(log, []byte("GET /exact")) {
 		t.Errorf("nginx served:\n%s", log)
+	}
+	if log := s.peers["p0"].output(); bytes.Contains(log, []byte(`"rule":"quorum"`)) {
+		t.Errorf("p0 did not wait for the seal:\n%s", log)
 	}
 
 	// A name that JSON cannot carry is refused, not mangled.

@@ -34,9 +34,11 @@ type Config struct {
 
 	Every  time.Duration // between looks
 	Settle time.Duration // how long a change must stand still before it is synced
-	Marker string        // if not empty, a tree without this file is still being uploaded
-	Keep   int           // versions, the current one included
-	Hook   string        // a shell command for each new version
+	// SealWait is how long data that had a seal waits for its next, if the alternative is a quorum.
+	SealWait time.Duration
+	Marker   string // if not empty, a tree without this file is still being uploaded
+	Keep     int    // versions, the current one included
+	Hook     string // a shell command for each new version
 
 	Log    *slog.Logger
 	Report func(node.Event)
@@ -49,11 +51,13 @@ type sighting struct {
 	peer    node.Config
 	terms   node.Terms
 	listing node.Listing
+	dear    bool      // it has no seal, and some of it would need a quorum
 	since   time.Time // when it was first seen
 }
 
 func (s *sighting) same(other *sighting) bool {
-	return other != nil && reflect.DeepEqual(s.listing, other.listing) && reflect.DeepEqual(s.peer.Roster, other.peer.Roster)
+	return other != nil && slices.Equal(s.listing.Files, other.listing.Files) &&
+		reflect.DeepEqual(s.listing.Seal, other.listing.Seal) && reflect.DeepEqual(s.peer.Roster, other.peer.Roster)
 }
 
 type agent struct {
@@ -112,9 +116,18 @@ func (a *agent) step(ctx context.Context) error {
 		s.since = a.seen.since
 	}
 	a.seen = s
+	if !again && !s.same(a.syncing) {
+		for _, warning := range s.listing.Warnings {
+			a.Log.Warn(warning)
+		}
+	}
+	// Data that is being synced has settled, and other peers may have its seal already.
+	lateSeal := a.syncing != nil && s.listing.Data == a.syncing.listing.Data && s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile
 	switch {
 	case s.same(a.syncing):
-	case again && time.Since(s.since) >= a.Settle, a.syncing == nil && a.shelf.latest().data == dataTag(s.listing.Files):
+	case s.dear && time.Since(s.since) < a.SealWait && a.hadSeal():
+		return fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) before paying for a quorum", a.SealWait)
+	case again && time.Since(s.since) >= a.Settle, lateSeal, a.syncing == nil && a.shelf.latest().data == dataTag(s.listing.Files):
 		a.stopNight()
 		a.syncing, a.stopNight = s, background(ctx, func(ctx context.Context) { a.pursue(ctx, s) })
 	case !again:
@@ -123,13 +136,19 @@ func (a *agent) step(ctx context.Context) error {
 	return nil
 }
 
+// hadSeal reports whether the job that was begun last was under a seal.
+func (a *agent) hadSeal() bool {
+	last, _, _, err := node.Stored(a.shelf.path(a.shelf.latest()))
+	return err == nil && last.Rule == job.Seal
+}
+
 func (a *agent) look(ctx context.Context) (*sighting, error) {
 	peer, terms, err := a.Load(ctx)
 	if err != nil {
 		return nil, err
 	}
 	a.source = cmp.Or(a.source, peer.Source)
-	listing, err := node.List(ctx, a.source, terms, a.Log)
+	listing, err := node.Look(ctx, a.source, terms, a.shelf.locked(), a.Log)
 	switch {
 	case err != nil:
 		return nil, err
@@ -138,10 +157,12 @@ func (a *agent) look(ctx context.Context) (*sighting, error) {
 	case a.Marker != "" && !slices.ContainsFunc(listing.Files, func(f dataset.File) bool { return f.Name == a.Marker }):
 		return nil, fmt.Errorf("the tree lacks its marker %q, so an upload seems to be under way", a.Marker)
 	}
-	if _, _, err := job.Choose(terms.Declaration, listing.Files, listing.Seal != nil, terms.Rule); err != nil {
+	rule, _, err := job.Choose(terms.Declaration, listing.Files, listing.Seal != nil, terms.Rule)
+	if err != nil {
 		return nil, err
 	}
-	s := &sighting{peer: peer, terms: terms, listing: listing, since: time.Now()}
+	unsummed := slices.ContainsFunc(listing.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() })
+	s := &sighting{peer: peer, terms: terms, listing: listing, dear: terms.Rule == "" && rule.Signed() && unsummed, since: time.Now()}
 	if s.same(a.syncing) {
 		return s, nil
 	}
@@ -184,7 +205,7 @@ func (a *agent) complain(err error) {
 // clocks starts together. One with wrong clocks pays a few reads for it.
 func (a *agent) rest(ctx context.Context, heedNudge bool) bool {
 	wait := time.Until(time.Now().Truncate(a.Every).Add(a.Every))
-	if a.seen != nil && !a.seen.same(a.syncing) {
+	if a.seen != nil && !a.seen.same(a.syncing) && a.complaint == "" {
 		wait = min(wait, a.Settle-time.Since(a.seen.since))
 	}
 	var nudge chan struct{}

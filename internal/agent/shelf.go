@@ -54,7 +54,7 @@ func dataTag(files []dataset.File) string {
 	h := sha256.New()
 	for _, f := range files {
 		if !f.Seal {
-			fmt.Fprintf(h, "%q %d %q\n", f.Name, f.Size, f.Version)
+			fmt.Fprintf(h, "%q %d %q %q %o %q\n", f.Name, f.Size, f.Object, f.Version, uint32(f.Mode), f.Link)
 		}
 	}
 	return fmt.Sprintf("%.6x", h.Sum(nil))
@@ -80,6 +80,9 @@ func openShelf(dir string) (*shelf, error) {
 }
 
 func (s *shelf) close() { s.lock.Close() }
+
+// locked is the path whose state folder holds the lock, and whatever outlasts a version.
+func (s *shelf) locked() string { return filepath.Join(s.dir, versionsDir) }
 
 func (s *shelf) path(v version) string { return filepath.Join(s.dir, versionsDir, v.String()) }
 

@@ -89,16 +89,32 @@ func (s *stage) publish() error {
 	for peer := range s.Peers {
 		hosts = fmt.Appendf(hosts, "%s %s region%d\n", peerName(peer), s.network.rosterAddress(peer), peer%3)
 	}
-	if err := errors.Join(os.MkdirAll(s.folder, 0o755), os.WriteFile(s.path("hosts"), hosts, 0o644), os.WriteFile(s.path("data"), s.vault.Data.Bytes, 0o644)); err != nil {
+	if err := errors.Join(os.MkdirAll(s.folder, 0o755), os.WriteFile(s.path("hosts"), hosts, 0o644)); err != nil {
 		return err
 	}
 	_, err := s.mete("fleet", "init", s.path("hosts"), "--dir", s.folder)
 	if err == nil && s.Rule == "seal" {
-		if _, err = s.mete("seal", s.path("data"), "--chunk-size", fmt.Sprint(s.ChunkSize), "--peers", fmt.Sprint(len(s.Peers))); err == nil {
-			s.vault.Seal, err = os.ReadFile(s.path("data.seal"))
-		}
+		s.vault.Seal, err = s.seal()
 	}
 	return err
+}
+
+// seal has the program seal the data at a twin of the vault, which is not throttled and keeps its own record.
+func (s *stage) seal() ([]byte, error) {
+	listener, err := listen(s.network.host + ":0")
+	if err != nil {
+		return nil, err
+	}
+	twin := &Vault{Record: NewRecord(), Data: s.vault.Data}
+	twin.Throttle(1e9)
+	server := NewServer(twin)
+	go server.Serve(listener)
+	defer server.Close()
+	if _, err := s.mete("seal", "http://"+listener.Addr().String()+"/data", "--out", s.path("data.seal"),
+		"--chunk-size", fmt.Sprint(s.ChunkSize), "--peers", fmt.Sprint(len(s.Peers))); err != nil {
+		return nil, err
+	}
+	return os.ReadFile(s.path("data.seal"))
 }
 
 func (s *stage) declaration() []string {

@@ -33,8 +33,8 @@ look. A new roster costs no reads either.`,
       --marker READY --keep 2 --hook 'reindex "$1"'`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if cfg.Every <= 0 || cfg.Settle < 0 || cfg.Keep < 1 {
-				return usagef("--every and --keep must be above 0, and --settle cannot be negative")
+			if cfg.Every <= 0 || cfg.Settle < 0 || cfg.SealWait < 0 || cfg.Keep < 1 {
+				return usagef("--every and --keep must be above 0, and --settle and --seal-wait cannot be negative")
 			}
 			if flags.sha256 != "" {
 				return usagef("--sha256 fits one version only; use --checksums, which is read again for each")
@@ -54,6 +54,7 @@ look. A new roster costs no reads either.`,
 	flags.register(f)
 	f.DurationVar(&cfg.Every, "every", time.Minute, "how often to look at the vault")
 	f.DurationVar(&cfg.Settle, "settle", 30*time.Second, "how long a change must stand still before it is synced")
+	f.DurationVar(&cfg.SealWait, "seal-wait", 15*time.Minute, "if the last version had a seal, how long to wait for the new one before paying for a quorum")
 	f.StringVar(&cfg.Marker, "marker", "", "ignore the tree while it lacks this `file`, which the publisher removes first and writes last")
 	f.IntVar(&cfg.Keep, "keep", 3, "how many `versions` to keep, the current one included")
 	f.StringVar(&cfg.Hook, "hook", "", "a shell `command` to run after switching to new data, with the version's path as $1")

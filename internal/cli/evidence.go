@@ -10,13 +10,13 @@ import (
 
 	"mete/internal/evidence"
 	"mete/internal/fleet"
-	"mete/internal/source"
 )
 
 func init() { commands = append(commands, evidenceCommand) }
 
 func evidenceCommand() *cobra.Command {
-	var roster, credentials string
+	var roster string
+	var vault sourceFlags
 	check := &cobra.Command{
 		Use:   "check URL DOSSIER... --fleet FILE",
 		Short: "Check the proof against a liar with the vault",
@@ -35,14 +35,14 @@ Check soon: a forgery can be proved only while the vault has that version.`,
 			if court.Roster, err = fleet.Load(roster); err != nil {
 				return err
 			}
-			if court.Vault, err = source.New(cmd.Context(), args[0], source.Options{CredentialsFile: credentials}); err != nil {
+			if court.Vault, err = vault.open(cmd.Context(), args[0]); err != nil {
 				return err
 			}
 			return checkDossiers(cmd, &court, args[1:])
 		},
 	}
 	check.Flags().StringVar(&roster, "fleet", "", "the roster `file` of the job in question")
-	check.Flags().StringVar(&credentials, "credentials", "", "a `file` with the vault's credentials")
+	vault.register(check.Flags())
 	cmd := &cobra.Command{Use: "evidence", Short: "Work with the proof against convicted peers"}
 	cmd.AddCommand(check)
 	return cmd

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"mete/internal/background"
+	"mete/internal/fetch"
 	"mete/internal/fleet"
 	"mete/internal/node"
 	"mete/internal/source"
@@ -39,16 +40,29 @@ it, and the same command resumes.`,
 	return cmd
 }
 
+// sourceFlags say how to reach the vault. They may differ between peers.
+type sourceFlags struct{ options source.Options }
+
+func (s *sourceFlags) register(f *pflag.FlagSet) {
+	f.StringVar(&s.options.CredentialsFile, "credentials", "", "a `file` with the vault's credentials")
+	f.StringVar(&s.options.Canonical, "canonical", "", "the data's usual `path`, such as /pub/ref/, if this URL is a mirror that has it under another")
+}
+
+func (s *sourceFlags) open(ctx context.Context, rawURL string) (source.Source, error) {
+	return source.New(ctx, rawURL, s.options)
+}
+
 // peerFlags are the flags of every command that makes this machine a peer.
 type peerFlags struct {
 	termFlags
 	screenFlags
-	fleet, key, out, credentials string
-	listen, proxy                string
-	upload, download             byteRate
-	patience                     time.Duration
-	nice                         int
-	maxReads, overdraft          int64
+	sourceFlags
+	fleet, key, out     string
+	listen, proxy       string
+	upload, download    byteRate
+	patience            time.Duration
+	nice                int
+	maxReads, overdraft int64
 
 	entered sync.Once // the background; an agent calls config at every look
 }
@@ -59,7 +73,7 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&p.key, "key", "", "this peer's key `file`")
 	f.StringVar(&p.out, "out", "", "the `path` to write")
 	p.termFlags.register(f)
-	f.StringVar(&p.credentials, "credentials", "", "a `file` with the vault's credentials")
+	p.sourceFlags.register(f)
 	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long another peer may lag before it is suspected")
 	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one job (default no ceiling)")
 	f.Int64Var(&p.overdraft, "overdraft", 0, "when more peers are gone than --beta allows, read up to this many `chunks` rather than wait")
@@ -101,7 +115,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if _, err = fleet.NewIdentity(cfg.Roster, cfg.Key); err != nil {
 		return cfg, terms, err
 	}
-	cfg.Source, err = source.New(ctx, rawURL, source.Options{CredentialsFile: p.credentials})
+	cfg.Source, err = p.open(ctx, rawURL)
 	return cfg, terms, err
 }
 
@@ -150,24 +164,14 @@ func (g *getFlags) get(ctx context.Context, rawURL string, adjust func(*node.Con
 	}
 	defer screen.close()
 	cfg.Log, cfg.Report = screen.log, screen.report
-	listing, err := node.List(ctx, cfg.Source, terms, cfg.Log)
-	if err != nil {
-		return err
-	}
-	if cfg.Resolved, err = node.Resolve(ctx, cfg.Source, listing, terms, cfg.Roster, g.out); err != nil {
-		return err
-	}
-	if adjust != nil {
-		if err := adjust(&cfg); err != nil {
-			return err
+	return fetch.Run(ctx, fetch.Config{Peer: cfg, Terms: terms, Start: func(cfg node.Config) (*node.Node, func(), error) {
+		if adjust != nil {
+			if err := adjust(&cfg); err != nil {
+				return nil, nil, err
+			}
 		}
-	}
-	n, stop, err := screen.start(cfg)
-	if err != nil {
-		return err
-	}
-	defer stop()
-	return n.Run(ctx)
+		return screen.start(cfg)
+	}})
 }
 
 // A byteRate is a flag such as "50MB" or "1GiB", meaning that much a second.

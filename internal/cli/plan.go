@@ -15,17 +15,17 @@ import (
 	"mete/internal/fleet"
 	"mete/internal/node"
 	"mete/internal/plan"
-	"mete/internal/source"
 )
 
 func init() { commands = append(commands, planCommand) }
 
 type planFlags struct {
 	termFlags
-	question                 plan.Question
-	size, fleet, credentials string
-	link                     byteRate
-	json                     bool
+	sourceFlags
+	question    plan.Question
+	size, fleet string
+	link        byteRate
+	json        bool
 }
 
 func planCommand() *cobra.Command {
@@ -37,7 +37,8 @@ func planCommand() *cobra.Command {
 quiet night, on a bad one, and under the worst schedule there can be.
 
 Give it the flags that the peers would get. It asks a URL only for its listing,
-which is not billed. With --size it needs no vault at all.`,
+which is not billed, so it supposes that a seal fits the data. With --size it
+needs no vault at all.`,
 		Example: `  mete plan --size 40GB --peers 800 --faults byzantine --beta 0.375
   mete plan s3://archive/grch38/ --fleet fleet.json --price 0.40 --vault-rate 500 --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -49,7 +50,7 @@ which is not billed. With --size it needs no vault at all.`,
 	f.IntVar(&p.question.Peers, "peers", 0, "plan for a fleet of `K` peers, instead of a roster")
 	f.StringVar(&p.fleet, "fleet", "", "the roster `file`")
 	p.termFlags.register(f)
-	f.StringVar(&p.credentials, "credentials", "", "a `file` with the vault's credentials")
+	p.sourceFlags.register(f)
 	f.Float64Var(&p.question.Price, "price", 0.40, "the `cost` of a million reads")
 	f.Float64Var(&p.question.VaultRate, "vault-rate", 0, "the `chunks` a second that the vault allows each reader (default no limit)")
 	f.Var(&p.link, "link", "what each peer can take in a second")
@@ -82,7 +83,7 @@ func (p *planFlags) run(cmd *cobra.Command, rawURL string) error {
 	if err != nil {
 		return err
 	}
-	q.Files, q.Sealed, q.LinkRate = listing.Files, listing.Seal != nil, float64(p.link)
+	q.Files, q.Sealed, q.LinkRate = listing.Files, listing.SealFile.Seal, float64(p.link)
 	q.Declaration, q.Rule, q.ChunkSize = terms.Declaration, terms.Rule, terms.ChunkSize
 	answer, err := plan.Make(q)
 	if err != nil {
@@ -105,9 +106,9 @@ func (p *planFlags) list(ctx context.Context, rawURL string, terms node.Terms) (
 		}
 		return node.Listing{Files: []dataset.File{{Size: int64(size), Checksum: terms.Checksums[""]}}}, nil
 	}
-	src, err := source.New(ctx, rawURL, source.Options{CredentialsFile: p.credentials})
+	src, err := p.open(ctx, rawURL)
 	if err != nil {
 		return node.Listing{}, err
 	}
-	return node.List(ctx, src, terms, slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	return node.Glance(ctx, src, terms, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 }

@@ -2,8 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
-	"path/filepath"
+	"io"
+	"log/slog"
+	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
@@ -12,58 +17,126 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
-	"mete/internal/vault"
+	"mete/internal/source"
 )
 
 func init() { commands = append(commands, sealCommand) }
 
-func sealCommand() *cobra.Command {
-	var cut sealFlags
-	cmd := &cobra.Command{
-		Use:   "seal PATH",
-		Short: "Write piece hashes beside a file or folder, for publishing with it",
-		Long: `Seal hashes every piece of the data, and writes the hashes to PATH` + seal.Suffix + `, or to
-PATH/` + seal.TreeName + ` for a folder. Peers that find a seal in the vault check each piece
-as it arrives, so liars cost them no more than crashes do.
+// A sealer writes the seal of what a vault holds now.
+type sealer struct {
+	cut       sealFlags
+	vault     sourceFlags
+	out, from string
 
-Peers trust the seal as they trust the vault. Seal again whenever the data changes.`,
-		Example: "  mete seal /srv/vault/reference --peers 800",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := cut.check(); err != nil {
+	source source.Source
+	log    *slog.Logger
+}
+
+func sealCommand() *cobra.Command {
+	var s sealer
+	cmd := &cobra.Command{
+		Use:   "seal URL --out FILE",
+		Short: "Write the piece hashes of what the vault holds, for publishing beside it",
+		Long: `Seal reads the data once from the vault, and writes the hash of every piece. Serve
+FILE as URL` + seal.Suffix + `, or for a tree as ` + seal.TreeName + ` at its top. Peers then check
+each piece as it arrives, so liars cost them no more than crashes do.
+
+A seal is bound to the version that was read, so seal after the upload, and again
+whenever the data changes. Peers treat a seal of another version as absent.
+
+Most vaults list no modes or symbolic links, and nginx no names that start with a
+dot. With --from, the seal takes these from your own copy, and peers recreate them.`,
+		Example: `  mete seal s3://archive/ref.tar --out ref.tar.seal --peers 800
+  mete seal https://vault.example/ref/ --from /srv/www/ref --out /srv/www/ref/.mete.seal`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if !strings.Contains(args[0], "://") || s.out == "" {
+				return usagef("give the data's URL, since a seal names the versions that the vault has, and --out FILE")
+			}
+			if err := s.cut.check(); err != nil {
 				return err
 			}
-			return untilStopped(cmd, func() error { return writeSeal(cmd, args[0], cut) })
+			if s.source, err = s.vault.open(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			s.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			return s.write(cmd.Context(), cmd.ErrOrStderr())
 		},
 	}
-	cut.register(cmd.Flags())
+	f := cmd.Flags()
+	f.StringVar(&s.out, "out", "", "the `FILE` to write")
+	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy, for its modes, links, empty folders and hidden files")
+	s.cut.register(f)
+	s.vault.register(f)
 	return cmd
 }
 
-func writeSeal(cmd *cobra.Command, path string, cut sealFlags) error {
-	data, err := vault.OnDisk(path)
+func (s *sealer) write(ctx context.Context, report io.Writer) error {
+	var listing source.Listing
+	list := func() (err error) {
+		listing, err = s.source.List(ctx)
+		return err
+	}
+	if err := source.Retry(ctx, s.retrying, list); err != nil {
+		return err
+	}
+	subject, err := s.describe(ctx, listing)
 	if err != nil {
 		return err
 	}
-	files, err := vault.Files(data)
-	if err != nil {
-		return err
-	}
-	pieceChunks := cut.pieceChunks(files)
+	reader := &source.Reader{Source: s.source, ChunkSize: s.cut.chunkSize, OnRetry: s.retrying}
 	var b bytes.Buffer
-	if err := vault.WriteSeal(&b, data, files, cut.chunkSize, pieceChunks); err != nil {
+	if err := seal.Write(&b, subject, func(f dataset.File) (io.ReadCloser, error) { return reader.Stream(ctx, f), nil }); err != nil {
 		return err
 	}
-	out := path + seal.Suffix
-	if data.Single() == "" {
-		out = filepath.Join(path, seal.TreeName)
-	}
-	if err := renameio.WriteFile(out, b.Bytes(), 0o644); err != nil {
+	sealed := seal.Versions(listing.Files)
+	if err := source.Retry(ctx, s.retrying, list); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %s (%s), for pieces of %s. Publish it beside the data.\n",
-		out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(pieceChunks*cut.chunkSize)))
+	if seal.Versions(listing.Files) != sealed {
+		return errors.New("the data changed while it was being sealed; seal it once it is complete")
+	}
+	if err := renameio.WriteFile(s.out, b.Bytes(), 0o644); err != nil {
+		return err
+	}
+	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s. Publish it beside the data.\n",
+		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)))
 	return nil
+}
+
+// describe joins the vault's listing with what --from shows.
+func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.Subject, err error) {
+	subject = seal.Subject{Listed: l.Files, ChunkSize: s.cut.chunkSize, PieceChunks: s.cut.pieceChunks(l.Files)}
+	if s.from == "" {
+		for _, gap := range l.Gaps {
+			s.log.Warn(gap)
+		}
+		return subject, nil
+	}
+	folder, err := seal.Scan(s.from)
+	if err != nil {
+		return subject, fmt.Errorf("--from: %w", err)
+	}
+	for _, name := range folder.Skipped {
+		s.log.Warn("this is no plain file, nor a link that stays inside the tree; peers get what the vault serves for it, if anything", "name", name)
+	}
+	var missing []string
+	err = source.Retry(ctx, s.retrying, func() (err error) {
+		subject.Listed, missing, err = source.Unlisted(ctx, s.source, l.Files, folder.Files)
+		return err
+	})
+	if err != nil {
+		return subject, err
+	}
+	if len(missing) > 0 {
+		return subject, fmt.Errorf("the vault lacks %d of the files in %s, or denies access to them, such as %q", len(missing), s.from, missing[0])
+	}
+	subject.Notes, err = folder.Notes(l.Files, subject.Listed)
+	return subject, err
+}
+
+func (s *sealer) retrying(err error, wait time.Duration) {
+	s.log.Warn("the vault did not answer", "err", err, "retry_in", wait)
 }
 
 // untilStopped runs work that takes no context, and leaves it behind on a signal.

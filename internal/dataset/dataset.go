@@ -21,7 +21,11 @@ type File struct {
 	// when the dataset is a single file, which is then the output itself.
 	Name string
 	Size int64
-	// Version is the vault's strong name for these bytes, such as an ETag.
+	// Object says which of the vault's objects this is: its path once redirects
+	// are followed. It has no host or credentials, which may differ between peers.
+	Object string `json:",omitempty"`
+	// Version is the vault's strong name for these bytes, such as an ETag. It
+	// tells them apart only from other versions of the same Object.
 	Version string
 	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum

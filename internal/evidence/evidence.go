@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -67,8 +66,7 @@ type Court struct {
 	Roster *fleet.Roster
 	Vault  source.Source
 
-	listing []dataset.File
-	jobs    map[string]*job.Job // by folder
+	jobs map[string]*job.Job // by folder
 }
 
 // Check returns, in words, what a dossier proves. It fails if that is nothing.
@@ -138,16 +136,12 @@ func (c *Court) jobIn(dir string) (*job.Job, error) {
 
 // read returns a chunk, of the version that the job was about and no other.
 func (c *Court) read(ctx context.Context, j *job.Job, at dataset.Piece) ([]byte, error) {
-	if c.listing == nil {
-		var err error
-		if c.listing, err = c.Vault.List(ctx); err != nil {
-			return nil, err
-		}
-	}
 	file := j.Files[at.File]
-	if !slices.ContainsFunc(c.listing, func(f dataset.File) bool {
-		return f.Name == file.Name && f.Size == file.Size && f.Version == file.Version
-	}) {
+	now, err := c.Vault.Stat(ctx, file.Name)
+	if err != nil && !errors.Is(err, source.ErrNotFound) {
+		return nil, err
+	}
+	if !now.Same(file) {
 		return nil, fmt.Errorf("the vault does not have version %s of the file in question; give the URL of that night's data", file.Version)
 	}
 	data, reader := make([]byte, at.Size), source.Reader{Source: c.Vault, ChunkSize: j.ChunkSize}

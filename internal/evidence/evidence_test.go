@@ -17,6 +17,7 @@ import (
 	"mete/internal/job"
 	"mete/internal/ledger"
 	"mete/internal/merkle"
+	"mete/internal/source"
 	"mete/internal/wire"
 )
 
@@ -25,7 +26,13 @@ var truth = []byte("the vault's forty bytes, in four chunks.")
 // vault serves truth as the last of its files.
 type vault []dataset.File
 
-func (v vault) List(context.Context) ([]dataset.File, error)     { return v, nil }
+func (v vault) List(context.Context) (source.Listing, error) { return source.Listing{Files: v}, nil }
+func (v vault) Stat(_ context.Context, name string) (dataset.File, error) {
+	if f, ok := dataset.Find(v, name); ok {
+		return f, nil
+	}
+	return dataset.File{}, source.ErrNotFound
+}
 func (v vault) Seal(context.Context) (dataset.File, bool, error) { return dataset.File{}, false, nil }
 func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(truth[off : off+n])), nil
@@ -49,7 +56,7 @@ func newNight(t *testing.T, emptyFiles int, seed string) night {
 	for i := range emptyFiles {
 		spec.Files = append(spec.Files, dataset.File{Name: fmt.Sprintf("empty%06d", i), Version: "1"})
 	}
-	spec.Files = append(spec.Files, dataset.File{Name: "full", Size: int64(len(truth)), Version: "1"})
+	spec.Files = append(spec.Files, dataset.File{Name: "full", Size: int64(len(truth)), Object: "/full", Version: "1"})
 	var err error
 	if n.job, err = job.New(spec); err != nil {
 		t.Fatal(err)
@@ -88,7 +95,8 @@ func TestCheck(t *testing.T) {
 		{"one claim twice", "ann", &wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{n.claim(truth), n.claim(truth)}}, nil, "two roots"},
 		{"another name on it", "cy", n.charge(forged, truth), files, "is about ann"},
 		{"another job's signatures", "ann", newNight(t, 1, "yesterday").charge(forged, truth), files, "not signed for this job"},
-		{"another version", "ann", n.charge(forged, truth), vault{{Name: "full", Size: 40, Version: "2"}}, "does not have version"},
+		{"another object", "ann", n.charge(forged, truth), vault{{Name: "full", Size: 40, Object: "/other", Version: "1"}}, "does not have version"},
+		{"another version", "ann", n.charge(forged, truth), vault{{Name: "full", Size: 40, Object: "/full", Version: "2"}}, "does not have version"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			path, err := Write(t.TempDir(), n.job, c.accused, c.evidence)

@@ -89,6 +89,7 @@ func (j *Job) hash() dataset.Hash {
 			f.Checksum = dataset.Checksum{} // a peer's host or permissions may hide it
 		}
 		fmt.Fprintf(h, "%x %d %x %q %q %t\n", f.Name, f.Size, f.Version, f.Checksum.Algorithm, f.Checksum.Sum, f.Seal)
+		fmt.Fprintf(h, "%q %o %q\n", f.Object, uint32(f.Mode), f.Link)
 	}
 	return dataset.Hash(h.Sum(nil))
 }
@@ -165,12 +166,13 @@ func (j *Job) Share() float64 {
 
 // String describes the job so that an operator can spot how two differ.
 func (j *Job) String() string {
-	versions := sha256.New()
+	versions, objects := sha256.New(), sha256.New()
 	for _, f := range j.Files {
-		fmt.Fprintf(versions, "%q %q\n", f.Name, f.Version)
+		fmt.Fprintf(versions, "%q %q %o %q\n", f.Name, f.Version, uint32(f.Mode), f.Link)
+		fmt.Fprintf(objects, "%q\n", f.Object)
 	}
 	summed := slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Checksum.Trusted() })
-	return fmt.Sprintf("%s job=%x rule=%s faulty=%d liars=%d risk=%g roster=%x files=%d bytes=%d version=%x checksums=%t chunk=%d piece=%d seed=%q",
+	return fmt.Sprintf("%s job=%x rule=%s faulty=%d liars=%d risk=%g roster=%x files=%d bytes=%d path=%x version=%x checksums=%t chunk=%d piece=%d seed=%q",
 		Version, j.ID[:4], j.Rule, j.Faulty, j.Liars, j.Declaration.Risk, j.Roster[:4], len(j.Files), j.Layout.Bytes(),
-		versions.Sum(nil)[:4], summed, j.ChunkSize, j.Layout.PieceSize(), j.Seed)
+		objects.Sum(nil)[:4], versions.Sum(nil)[:4], summed, j.ChunkSize, j.Layout.PieceSize(), j.Seed)
 }

@@ -18,7 +18,8 @@ func TestChoose(t *testing.T) {
 		sealed    bool
 		pin, want Rule // no want: refused
 	}{
-		{crashes, summed, true, "", Crash},
+		{crashes, summed, true, "", Seal},
+		{crashes, summed, false, "", Crash},
 		{liars, summed, true, "", Seal},
 		{liars, summed, false, "", Checksum},
 		{liars, bare, false, "", Quorum},

@@ -72,8 +72,8 @@ func Choose(d Declaration, files []dataset.File, sealed bool, pin Rule) (Rule, s
 		sound       bool
 		why, whyNot string
 	}{
+		{Seal, sealed, "the vault has a seal to check each piece against", "the vault has no seal that fits the data; write one with 'mete seal'"},
 		{Crash, !d.Byzantine, "peers may crash but not lie, so one reader of each piece is enough", "it trusts every peer; declare --faults crash if that is right"},
-		{Seal, sealed, "peers may lie, and the vault has a seal to check each piece against", "the vault has no seal; write one with 'mete seal'"},
 		{Checksum, summed > 0 && d.Byzantine, fmt.Sprintf("peers may lie, and the hash is known for %d of %d files", summed, len(files)), "it needs --faults byzantine and a known hash; see --sha256 and --checksums"},
 		{Quorum, d.Byzantine, "peers may lie and no hash is known, so each piece needs a quorum of readers; a checksum or a seal would cost far less", "it needs --faults byzantine"},
 		{Direct, true, refusal + ": everything is read directly, and nothing is taken from peers", ""},

@@ -132,7 +132,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.began = time.Now()
 	n.report(Event{Event: "start", Rule: string(n.job.Rule), Why: n.cfg.Why, TotalBytes: n.job.Layout.Bytes()})
 	if n.cfg.Reads > 0 && n.disk.sync() == nil {
-		n.cfg.tab.settle() // the store has the count now
+		n.cfg.tab.refund(int(n.cfg.Reads)) // the store has the count now
 	}
 	n.step(protocol.Tick{})
 	n.mesh.Start()

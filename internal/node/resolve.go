@@ -5,14 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
-	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/fleet"
 	"mete/internal/job"
-	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/store"
 )
@@ -25,40 +22,6 @@ type Terms struct {
 	Seed        string
 	// Checksums are hashes known from elsewhere, by file name. A single file's name is "".
 	Checksums map[string]dataset.Checksum
-}
-
-// A Listing is what the vault says of a dataset, without being billed.
-type Listing struct {
-	Files []dataset.File
-	Seal  *dataset.File
-}
-
-// List asks the vault what it holds now, until it answers.
-func List(ctx context.Context, src source.Source, t Terms, log *slog.Logger) (Listing, error) {
-	var l Listing
-	retrying := func(err error, wait time.Duration) {
-		log.Warn("the vault did not answer", "err", err, "retry_in", wait)
-	}
-	err := source.Retry(ctx, retrying, func() (err error) {
-		l.Files, err = src.List(ctx)
-		return err
-	})
-	if err != nil {
-		return l, err
-	}
-	if t.Rule == job.Seal || t.Rule == "" && t.Declaration.Byzantine {
-		err = source.Retry(ctx, retrying, func() error {
-			f, found, err := src.Seal(ctx)
-			if found {
-				l.Seal = &f
-			}
-			return err
-		})
-	}
-	if err != nil {
-		return l, err
-	}
-	return l, addChecksums(l.Files, t.Checksums)
 }
 
 func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error {
@@ -87,44 +50,21 @@ func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error 
 type Resolved struct {
 	Job   *job.Job
 	Why   string // the reason for its rule
-	Reads int64  // chunks that it took to read the seal's trailer, and that no store has counted
+	Reads int64  // chunks that were read before the job began, and that no store has counted
 
 	tab tab // keeps Reads across a kill
 }
 
-// Resolve turns a listing into a job. It reads the seal's trailer, unless an
-// earlier run on the same output has.
+// Resolve turns what a Look for this output found into a job.
 func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster *fleet.Roster, out string) (Resolved, error) {
 	rule, why, err := job.Choose(t.Declaration, l.Files, l.Seal != nil, t.Rule)
 	if err != nil {
 		return Resolved{}, err
 	}
-	r := Resolved{Why: why}
+	r := Resolved{Why: why, Reads: tabOf(out).count(), tab: tabOf(out)}
 	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: l.Files, ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	if rule == job.Seal {
-		r.tab = tabOf(out)
-		r.Reads = r.tab.count()
-		header := knownSeal(out, l, t.ChunkSize)
-		if header == nil {
-			reader := source.Reader{Source: src, ChunkSize: t.ChunkSize,
-				Charge: func(_ context.Context, chunks int) error {
-					r.Reads += int64(chunks)
-					return r.tab.charge(chunks)
-				},
-				Refund: func(chunks int) {
-					r.Reads -= int64(chunks)
-					r.tab.refund(chunks)
-				}}
-			header, err = seal.ReadHeader(l.Seal.Size, t.ChunkSize, l.Files, func(off int64, buf []byte) error {
-				return reader.Read(ctx, *l.Seal, off, buf, nil)
-			})
-			if err != nil {
-				return r, err
-			}
-		}
-		table := *l.Seal
-		table.Size, table.Checksum = header.TableSize, dataset.Checksum{}
-		spec.Files, spec.PieceChunks, spec.SealPages = append(slices.Clone(l.Files), table), header.PieceChunks, header.Pages
+		spec.Files, spec.PieceChunks, spec.SealPages = append(slices.Clone(l.Files), l.Seal.Table), l.Seal.PieceChunks, l.Seal.Pages
 	}
 	r.Job, err = job.New(spec)
 	return r, err
@@ -151,16 +91,4 @@ func Stored(out string) (j *job.Job, pieces []store.Piece, published bool, err e
 	}
 	j, err = job.New(spec)
 	return j, pieces, published, err
-}
-
-func knownSeal(out string, l Listing, chunkSize int) *seal.Header {
-	j, _, _, err := Stored(out)
-	if err != nil || j.Rule != job.Seal || j.ChunkSize != chunkSize {
-		return nil
-	}
-	files, table := j.Files[:len(j.Files)-1], j.Files[len(j.Files)-1]
-	if table.Version != l.Seal.Version || !slices.Equal(files, l.Files) {
-		return nil
-	}
-	return &seal.Header{ChunkSize: chunkSize, PieceChunks: j.PieceChunks, TableSize: table.Size, Pages: j.SealPages}
 }

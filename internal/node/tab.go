@@ -9,11 +9,14 @@ import (
 	"mete/internal/store"
 )
 
-// A tab counts the reads of a seal's trailer, which come before there is a job,
-// and so a store, to count them in. It is a file with a byte for each chunk.
+// A tab counts the reads that come before there is a job, and so a store, to count
+// them in: a seal's trailer, and a job that gave way. It is a file with a byte for each chunk.
 type tab string
 
 func tabOf(out string) tab { return tab(filepath.Join(store.StateDir(out), "tab")) }
+
+// CarryReads counts a job's reads against the next that is resolved for its output.
+func CarryReads(out string, chunks int64) error { return tabOf(out).charge(int(chunks)) }
 
 // charge is durable when it returns. Where there is no state folder yet, it does nothing.
 func (t tab) charge(chunks int) error {
@@ -35,7 +38,5 @@ func (t tab) count() int64 {
 	return info.Size()
 }
 
-// refund and settle may fail: the count is then too high, which is the safe side.
+// refund may fail: the count is then too high, which is the safe side.
 func (t tab) refund(chunks int) { os.Truncate(string(t), max(t.count()-int64(chunks), 0)) }
-
-func (t tab) settle() { os.Remove(string(t)) }

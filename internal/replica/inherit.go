@@ -59,14 +59,20 @@ func (h *heir) heldBytes() (n int64) {
 
 // trusts reports whether what a donor called settled is good enough for this job.
 func (h *heir) trusts(donor *Replica) bool {
-	// A job may have been left unfinished because its seal was stale.
-	doubtful := !donor.Published && donor.Job.Rule == job.Seal && !slices.Equal(donor.Job.SealPages, h.job.SealPages)
+	// A job may have been left unfinished because its seal was wrong. Only another seal can tell.
+	doubtful := !donor.Published && donor.Job.Rule == job.Seal && h.job.Rule != job.Seal
 	return donor.Job.Declaration.Covers(h.job.Declaration) && !doubtful
+}
+
+// settles reports whether a donor's word is final. Under a seal that the donor did not
+// have, its pieces are provisional: the table then settles each, or has it fetched again.
+func (h *heir) settles(donor *Replica) bool {
+	return h.job.Rule != job.Seal || slices.Equal(donor.Job.SealPages, h.job.SealPages)
 }
 
 func unchanged(was, is dataset.File) bool {
 	contradicted := was.Checksum.Algorithm == is.Checksum.Algorithm && was.Checksum != is.Checksum
-	return was.Size == is.Size && was.Version == is.Version && !was.Seal && !is.Seal && !contradicted
+	return was.Same(is) && !was.Seal && !is.Seal && !contradicted
 }
 
 func (h *heir) inherit(ctx context.Context, donor *Replica) error {
@@ -148,7 +154,7 @@ func (b *bequest) sameRoots(first int) bool {
 func (b *bequest) keepRoots(first, end int) {
 	for piece := first; piece < end; piece++ {
 		if root, ok := b.donor.settled[b.oldFirst+piece-first]; ok {
-			b.store.Record(store.Piece{Index: piece, Root: root, Settled: true})
+			b.store.Record(store.Piece{Index: piece, Root: root, Settled: b.settles(b.donor)})
 			b.held[piece] = true
 		}
 	}
@@ -183,7 +189,7 @@ func (b *bequest) rehash(first, end int) error {
 			}
 			continue
 		}
-		p := store.Piece{Index: piece, Root: b.job.Root(piece, buf[from:to]), Settled: true}
+		p := store.Piece{Index: piece, Root: b.job.Root(piece, buf[from:to]), Settled: b.settles(b.donor)}
 		if b.linked {
 			b.store.Record(p)
 		} else if err := b.store.WritePiece(p, buf[from:to]); err != nil {

@@ -108,6 +108,7 @@ func TestWhatIsInherited(t *testing.T) {
 		"other pieces and chunks": {nil, func(s *job.Spec) { s.ChunkSize, s.PieceChunks = 7, 19 }, 2001},
 		"other chunks alone":      {nil, func(s *job.Spec) { s.ChunkSize, s.PieceChunks = 20, 5 }, 2001},
 		"a new version":           {nil, func(s *job.Spec) { s.Files[0].Version = "2" }, 1001},
+		"another object":          {nil, func(s *job.Spec) { s.Files[0].Object = "/hard.fa" }, 1001},
 		"a new size":              {nil, func(s *job.Spec) { s.Files[0].Size += 55 }, 1001},
 		"a new name":              {nil, func(s *job.Spec) { s.Files[0].Name = "A" }, 1001},
 		"a first checksum":        {nil, summed("aa"), 2001},

@@ -1,32 +1,40 @@
 // Package seal reads and writes seals: the piece hashes that a publisher puts
-// beside the data, so that peers can verify each piece as it arrives.
+// beside one version of the data, so that peers can verify each piece as it arrives.
 //
 // A seal is far larger than a peer should read from the vault, so its table
 // travels through the fleet like any other file. Each peer reads only the
 // trailer, which holds the hash of each page (a piece's worth) of the table:
 //
-//	table    the SHA-256 of every data piece, in order
-//	padding  zeros, up to a whole number of chunks
-//	trailer  the SHA-256 of every page of the table, then the footer
+//	table     the SHA-256 of every piece, file by file
+//	manifest  each of those files' name, size and version, as gzipped JSON
+//	padding   zeros, up to a whole number of chunks
+//	trailer   an index, as gzipped JSON, then the footer
+//
+// A piece's hash depends on its bytes alone, so with the manifest a file's hashes
+// can be found again without that night's listing. Readers pass over fields of the
+// index that they do not know, so further sections can go before the padding.
 //
 // The footer has a fixed size, and its numbers are big-endian:
 //
 //	 8  "meteseal"
-//	 4  format version
-//	 4  bytes in a chunk
-//	 4  chunks in a piece
-//	32  SHA-256 of the data files' names and sizes
+//	 4  format
+//	 4  bytes in a piece
+//	 4  bytes in the trailer
+//	32  SHA-256 of the names, sizes and versions that the vault gave
 //	32  SHA-256 of the trailer up to here
 package seal
 
 import (
-	"bufio"
+	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"mete/internal/dataset"
 )
@@ -37,182 +45,184 @@ const (
 	TreeName = ".mete.seal" // at the top of a tree
 )
 
+// Format is the only one that this package reads and writes.
+const Format = 2
+
 const (
-	version    = 1
 	hashSize   = sha256.Size
 	footerSize = 8 + 3*4 + 2*hashSize
-	maxPages   = 1 << 20 // bounds a trailer at 32 MiB
+	maxTrailer = 32 << 20
+	maxIndex   = 128 << 20 // once it is unzipped
 )
 
 var magic = [8]byte([]byte("meteseal"))
 
 type footer struct {
 	Magic       [8]byte
-	Version     uint32
-	ChunkSize   uint32
-	PieceChunks uint32
-	Files       dataset.Hash
+	Format      uint32
+	PieceSize   uint32
+	TrailerSize uint32
+	Versions    dataset.Hash
 	Checksum    dataset.Hash
 }
 
-// A Header is what a seal's trailer says.
-type Header struct {
-	ChunkSize, PieceChunks int
-	// TableSize is the length of the table, which starts the seal.
-	TableSize int64
+type index struct {
+	Pages    []byte  `json:"pages"`   // their hashes, end to end
+	Objects  []byte  `json:"objects"` // the hash of where the files were found
+	Manifest section `json:"manifest"`
+	Notes
+}
+
+type section struct {
+	Offset int64  `json:"offset"`
+	Size   int64  `json:"size"`
+	SHA256 []byte `json:"sha256"`
+}
+
+// A Trailer is the part of a seal that every peer reads.
+type Trailer struct {
+	footer footer
+	index  index
+}
+
+var errDamaged = errors.New("the seal is damaged or is not a seal; publish a new one with 'mete seal'")
+
+// ReadTrailer returns the bytes for Parse, from a seal of sealSize bytes. It calls
+// readAt at most twice, at chunk boundaries and for no chunk twice, and fails only if that does.
+func ReadTrailer(sealSize int64, chunkSize int, readAt func(off int64, buf []byte) error) ([]byte, error) {
+	if sealSize < footerSize {
+		return nil, nil
+	}
+	chunkOf := func(last int64) int64 { return (sealSize - last) / int64(chunkSize) * int64(chunkSize) }
+	tail := make([]byte, sealSize-chunkOf(footerSize))
+	if err := readAt(chunkOf(footerSize), tail); err != nil {
+		return nil, err
+	}
+	foot, err := parseFooter(tail)
+	size := int64(foot.TrailerSize)
+	if err != nil || size > sealSize {
+		return tail[len(tail)-footerSize:], nil
+	}
+	if rest := make([]byte, chunkOf(footerSize)-chunkOf(size)); len(rest) > 0 {
+		if err := readAt(chunkOf(size), rest); err != nil {
+			return nil, err
+		}
+		tail = append(rest, tail...)
+	}
+	return tail[int64(len(tail))-size:], nil
+}
+
+func parseFooter(tail []byte) (f footer, err error) {
+	_, err = binary.Decode(tail[max(len(tail)-footerSize, 0):], binary.BigEndian, &f)
+	switch {
+	case err != nil || f.Magic != magic:
+		return f, errDamaged
+	case f.Format != Format:
+		return f, fmt.Errorf("the seal has format %d and this mete reads format %d; upgrade mete, or seal the data again", f.Format, Format)
+	case f.TrailerSize < footerSize || f.TrailerSize > maxTrailer || f.PieceSize == 0:
+		return f, errDamaged
+	}
+	return f, nil
+}
+
+// Parse checks and decodes a trailer.
+func Parse(b []byte) (*Trailer, error) {
+	foot, err := parseFooter(b)
+	if err != nil {
+		return nil, err
+	}
+	t := &Trailer{footer: foot}
+	if sha256.Sum256(b[:len(b)-hashSize]) != foot.Checksum || unzip(b[:len(b)-footerSize], &t.index) != nil {
+		return nil, errDamaged
+	}
+	return t, nil
+}
+
+func unzip(b []byte, into any) error {
+	r, err := gzip.NewReader(bytes.NewReader(b))
+	if err != nil {
+		return err
+	}
+	return json.NewDecoder(io.LimitReader(r, maxIndex)).Decode(into)
+}
+
+// Hidden names the sealed files that the vault's listing left out.
+func (t *Trailer) Hidden() []string { return t.index.Hidden }
+
+// A Fit is what a seal says of the data that it was made for.
+type Fit struct {
+	// Files are the vault's, as the seal's Notes amend them.
+	Files []dataset.File
+	// Whole says that the publisher's own folder was consulted for those notes.
+	Whole bool
+	// Table is the seal, cut down to its table.
+	Table       dataset.File
+	PieceChunks int
 	// Pages holds the SHA-256 of each piece of the table. An entry of the table
 	// may straddle two pages.
 	Pages []dataset.Hash
 }
 
-var errDamaged = errors.New("the seal is damaged or is not a seal; publish a new one with 'mete seal'")
-
-// ReadHeader reads the trailer of a seal of sealSize bytes, and checks that it
-// was made for these data files and this chunk size. It calls readAt at most
-// twice, at chunk boundaries, and for no chunk twice.
-func ReadHeader(sealSize int64, chunkSize int, files []dataset.File, readAt func(off int64, buf []byte) error) (*Header, error) {
-	if chunkSize < 1 || chunkSize > dataset.MaxPieceSize {
-		return nil, fmt.Errorf("a chunk cannot hold %d bytes", chunkSize)
+// Fit checks that the seal, which the vault has as file, was made for these very
+// versions of the listed files, the hidden ones among them.
+func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (*Fit, error) {
+	// Data and seal may move together. But if a redirect leads only the data
+	// elsewhere, equal versions mean nothing.
+	moved := !bytes.Equal(t.index.Objects, hashObjects(listed)) && !beside(listed, file)
+	if t.footer.Versions != Versions(listed) || moved {
+		return nil, errors.New("the seal was made for another version of the data; run 'mete seal' again")
 	}
-	if sealSize < footerSize {
-		return nil, errDamaged
+	pieceSize := int(t.footer.PieceSize)
+	if pieceSize%chunkSize != 0 {
+		return nil, fmt.Errorf("the seal's pieces of %d bytes are not whole chunks of %d; give 'mete seal' and the peers the same --chunk-size", pieceSize, chunkSize)
 	}
-	tailStart := (sealSize - footerSize) / int64(chunkSize) * int64(chunkSize)
-	tail := make([]byte, sealSize-tailStart)
-	if err := readAt(tailStart, tail); err != nil {
-		return nil, err
+	files, err := t.index.Apply(listed)
+	if err != nil {
+		return nil, fmt.Errorf("the seal cannot be used: %w", err)
 	}
-	var foot footer
-	if _, err := binary.Decode(tail[len(tail)-footerSize:], binary.BigEndian, &foot); err != nil {
-		return nil, err
-	}
-	if err := foot.check(chunkSize, files); err != nil {
-		return nil, err
-	}
-	layout, err := dataset.NewLayout(files, chunkSize, int(foot.PieceChunks))
+	layout, err := dataset.NewLayout(files, chunkSize, pieceSize/chunkSize)
 	if err != nil {
 		return nil, errDamaged
 	}
-	s := shapeOf(layout)
-	if s.pages > maxPages || s.size() != sealSize {
+	fit := &Fit{Files: files, Whole: t.index.Modes != nil, Table: file, PieceChunks: layout.PieceChunks}
+	fit.Table.Size = int64(layout.Pieces()) * hashSize
+	if pages := (int(fit.Table.Size) + pieceSize - 1) / pieceSize; len(t.index.Pages) != pages*hashSize || fit.Table.Size > file.Size {
 		return nil, errDamaged
 	}
-
-	rest := make([]byte, tailStart-s.trailerStart)
-	if len(rest) > 0 {
-		if err := readAt(s.trailerStart, rest); err != nil {
-			return nil, err
-		}
+	for page := range slices.Chunk(t.index.Pages, hashSize) {
+		fit.Pages = append(fit.Pages, dataset.Hash(page))
 	}
-	trailer := append(rest, tail...)
-	if sha256.Sum256(trailer[:len(trailer)-hashSize]) != foot.Checksum {
-		return nil, errDamaged
-	}
-	h := &Header{ChunkSize: chunkSize, PieceChunks: layout.PieceChunks, TableSize: s.tableSize}
-	for page := range slices.Chunk(trailer[:s.pages*hashSize], hashSize) {
-		h.Pages = append(h.Pages, dataset.Hash(page))
-	}
-	return h, nil
+	return fit, nil
 }
 
-func (f *footer) check(chunkSize int, files []dataset.File) error {
-	switch {
-	case f.Magic != magic:
-		return errDamaged
-	case f.Version != version:
-		return fmt.Errorf("the seal has format %d and this mete reads format %d; upgrade mete, or seal the data again", f.Version, version)
-	case int64(f.ChunkSize) != int64(chunkSize):
-		return fmt.Errorf("the seal was made for chunks of %d bytes, not %d; pass --chunk-size %[1]d, or seal the data again", f.ChunkSize, chunkSize)
-	case f.Files != hashFiles(files):
-		return errors.New("the seal was made for other files than the vault now lists; run 'mete seal' on the data again")
+// beside reports whether each file's object is where the seal's would suggest.
+func beside(files []dataset.File, seal dataset.File) bool {
+	at := strings.LastIndex(seal.Object, Suffix)
+	if at < 0 {
+		return false
 	}
-	return nil
-}
-
-// Write hashes the data files of layout, reading each from open, and writes their seal.
-func Write(w io.Writer, layout *dataset.Layout, open func(dataset.File) (io.ReadCloser, error)) error {
-	s := shapeOf(layout)
-	if s.pages > maxPages {
-		return fmt.Errorf("pieces of %d bytes are too small to seal this much data; choose larger ones", layout.PieceSize())
-	}
-	table := make([]byte, 0, s.trailerStart)
-	for _, f := range layout.Files {
-		var err error
-		if table, err = appendPieceHashes(table, f, layout.PieceSize(), open); err != nil {
-			return err
+	base, query := seal.Object[:at], seal.Object[at+len(Suffix):]
+	return !slices.ContainsFunc(files, func(f dataset.File) bool {
+		if f.Name == "" {
+			return f.Object != base+query
 		}
-	}
-	var trailer []byte
-	for page := range slices.Chunk(table, layout.PieceSize()) {
-		sum := sha256.Sum256(page)
-		trailer = append(trailer, sum[:]...)
-	}
-	trailer, err := binary.Append(trailer, binary.BigEndian, footer{
-		Magic: magic, Version: version, Files: hashFiles(layout.Files),
-		ChunkSize: uint32(layout.ChunkSize), PieceChunks: uint32(layout.PieceChunks),
+		return f.Mode.IsRegular() && f.Object != strings.TrimSuffix(base+Suffix, TreeName)+f.Name+query
 	})
-	if err != nil {
-		return err
-	}
-	sum := sha256.Sum256(trailer[:len(trailer)-hashSize])
-	copy(trailer[len(trailer)-hashSize:], sum[:])
-
-	if _, err := w.Write(table[:s.trailerStart]); err != nil { // the spare capacity is the padding
-		return err
-	}
-	_, err = w.Write(trailer)
-	return err
 }
 
-func appendPieceHashes(table []byte, f dataset.File, pieceSize int, open func(dataset.File) (io.ReadCloser, error)) ([]byte, error) {
-	file, err := open(f)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	r := bufio.NewReaderSize(file, int(min(f.Size, 1<<20)))
-	piece := make([]byte, min(f.Size, int64(pieceSize)))
-	changed := fmt.Errorf("%q changed size while it was being sealed; seal it once it is complete", f.Name)
-	for left := f.Size; left > 0; left -= int64(len(piece)) {
-		piece = piece[:min(left, int64(pieceSize))]
-		if _, err := io.ReadFull(r, piece); err == io.EOF || err == io.ErrUnexpectedEOF {
-			return nil, changed
-		} else if err != nil {
-			return nil, err
-		}
-		sum := sha256.Sum256(piece)
-		table = append(table, sum[:]...)
-	}
-	if _, err := r.ReadByte(); err == nil {
-		return nil, changed
-	}
-	return table, nil
-}
-
-// PieceChunks suggests how many chunks a sealed piece should hold. Some 32
-// pieces for each peer let takeover spread evenly, and the upper limit keeps
-// pieces quick to pass on, until there would be too many of them.
-func PieceChunks(dataSize int64, peers, chunkSize int) int {
-	size := dataSize / (32 * int64(peers))
-	size = min(max(size, 2<<10), max(256<<10, dataSize/65536), dataset.MaxPieceSize)
-	return max(1, int(size)/chunkSize)
-}
-
-// A shape is where the parts of a seal lie.
-type shape struct{ tableSize, trailerStart, pages int64 }
-
-func shapeOf(l *dataset.Layout) shape {
-	chunk, page := int64(l.ChunkSize), int64(l.PieceSize())
-	table := int64(l.Pieces()) * hashSize
-	return shape{tableSize: table, trailerStart: (table + chunk - 1) / chunk * chunk, pages: (table + page - 1) / page}
-}
-
-func (s shape) size() int64 { return s.trailerStart + s.pages*hashSize + footerSize }
-
-func hashFiles(files []dataset.File) dataset.Hash {
+// Versions hashes what a vault says of its files, less their place in it.
+func Versions(files []dataset.File) dataset.Hash {
 	h := sha256.New()
 	for _, f := range files {
-		fmt.Fprintf(h, "%d %d %s\n", f.Size, len(f.Name), f.Name)
+		fmt.Fprintf(h, "%x %d %x %o %x\n", f.Name, f.Size, f.Version, uint32(f.Mode), f.Link)
 	}
 	return dataset.Hash(h.Sum(nil))
+}
+
+func hashObjects(files []dataset.File) []byte {
+	h := sha256.New()
+	for _, f := range files {
+		fmt.Fprintf(h, "%x\n", f.Object)
+	}
+	return h.Sum(nil)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,7 @@ type store struct {
 	url     string // ends in "/"
 	put     func(name string, data []byte)
 	remove  func(name string)
+	mkdir   func(name string)
 	digests bool // it publishes each file's SHA-256
 }
 
@@ -32,6 +34,7 @@ func TestConformance(t *testing.T) {
 		"single file": conformSingleFile, "empty file": conformEmptyFile, "tree": conformTree,
 		"many files": conformManyFiles, "seal": conformSeal, "change": conformChange,
 		"missing": conformMissing, "concurrent reads": conformConcurrent,
+		"hidden files": conformHidden, "empty folders": conformEmptyFolders,
 	}
 	for kind, start := range stores {
 		for name, check := range checks {
@@ -82,6 +85,29 @@ func conformTree(t *testing.T, st store) {
 	}
 	for i, name := range slices.Sorted(maps.Keys(want)) {
 		checkFile(t, st, src, files[i], name, want[name])
+	}
+}
+
+func conformHidden(t *testing.T, st store) {
+	st.put("tree/a", []byte("a"))
+	st.put("tree/only/.zarray", []byte("{}"))
+	src := mustNew(t, st.url+"tree/")
+	files, missing, err := Unlisted(t.Context(), src, mustList(t, src), []string{"a", "only/.zarray", "only", "gone", "../tree/a"})
+	slices.Sort(missing)
+	if must(t, err); len(files) != 2 || !slices.Equal(missing, []string{"../tree/a", "gone", "only"}) {
+		t.Fatalf("found %+v, and not %q", files, missing)
+	}
+	checkFile(t, st, src, files[1], "only/.zarray", []byte("{}"))
+}
+
+func conformEmptyFolders(t *testing.T, st store) {
+	for _, name := range []string{"tree", "tree/full", "tree/spool", "tree/spool/in"} {
+		st.mkdir(name)
+	}
+	st.put("tree/full/a", []byte("a"))
+	files := mustList(t, mustNew(t, st.url+"tree/"))
+	if len(files) != 2 || files[0].Name != "full/a" || files[1] != (dataset.File{Name: "spool/in", Mode: fs.ModeDir}) {
+		t.Errorf("listed %+v", files)
 	}
 }
 
@@ -165,11 +191,11 @@ func conformConcurrent(t *testing.T, st store) {
 
 func checkFile(t *testing.T, st store, src Source, f dataset.File, name string, data []byte) {
 	t.Helper()
-	want := dataset.File{Name: name, Size: int64(len(data)), Version: f.Version}
+	want := dataset.File{Name: name, Size: int64(len(data)), Object: f.Object, Version: f.Version, Mode: f.Mode.Perm()}
 	if st.digests {
 		want.Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(data))}
 	}
-	if f != want || f.Version == "" {
+	if f != want || f.Version == "" || !strings.HasSuffix(f.Object, name) {
 		t.Fatalf("listed %+v, want %+v", f, want)
 	}
 	if !bytes.Equal(mustRead(t, src, f, 0, f.Size), data) {
@@ -188,11 +214,11 @@ func mustNew(t *testing.T, url string) Source {
 
 func mustList(t *testing.T, src Source) []dataset.File {
 	t.Helper()
-	files, err := src.List(t.Context())
+	listing, err := src.List(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	return files
+	return listing.Files
 }
 
 func mustRead(t *testing.T, src Source, f dataset.File, off, n int64) []byte {

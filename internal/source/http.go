@@ -29,6 +29,7 @@ const (
 type httpSource struct {
 	base          url.URL // without its user
 	tree          bool
+	canonical     string
 	authorization string
 	client        *http.Client
 }
@@ -38,7 +39,7 @@ func newHTTP(u *url.URL, o Options) (*httpSource, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &httpSource{base: *u, tree: strings.HasSuffix(u.Path, "/"), authorization: auth}
+	s := &httpSource{base: *u, tree: strings.HasSuffix(u.Path, "/"), canonical: o.Canonical, authorization: auth}
 	s.base.User = nil
 	transport := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
@@ -126,22 +127,22 @@ func naming(u *url.URL, err error) error {
 	return fmt.Errorf("%s: %w", Redact(u.String()), err)
 }
 
-func (s *httpSource) List(ctx context.Context) ([]dataset.File, error) {
+func (s *httpSource) List(ctx context.Context) (Listing, error) {
 	if s.tree {
 		return s.listTree(ctx)
 	}
-	f, err := s.head(ctx, dataset.File{})
-	if err != nil {
-		return nil, err
-	}
-	return []dataset.File{f}, nil
+	return listOne(ctx, s)
+}
+
+func (s *httpSource) Stat(ctx context.Context, name string) (dataset.File, error) {
+	return s.head(ctx, dataset.File{Name: name})
 }
 
 func (s *httpSource) Seal(ctx context.Context) (dataset.File, bool, error) {
 	return foundSeal(s.head(ctx, dataset.File{Name: seal.TreeName, Seal: true}))
 }
 
-// head fills in the size, version and checksum of f.
+// head fills in the object, size, version and checksum of f.
 func (s *httpSource) head(ctx context.Context, f dataset.File) (dataset.File, error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
@@ -151,6 +152,7 @@ func (s *httpSource) head(ctx context.Context, f dataset.File) (dataset.File, er
 		return f, naming(u, err)
 	}
 	resp.Body.Close()
+	f.Object = s.object(f, resp.Request.URL)
 	f.Size, f.Version = resp.ContentLength, resp.Header.Get("ETag")
 	f.Checksum = reprDigest(resp.Header.Values("Repr-Digest"))
 	switch {
@@ -179,7 +181,11 @@ func (s *httpSource) Open(ctx context.Context, f dataset.File, off, n int64) (io
 	if resp.StatusCode == http.StatusPartialContent {
 		sent = resp.Header.Get("Content-Range")
 	}
-	if err := checkRange(f, off, n, resp.Header.Get("ETag"), sent, resp.ContentLength); err != nil {
+	err = checkRange(f, off, n, resp.Header.Get("ETag"), sent, resp.ContentLength)
+	if now := s.object(f, resp.Request.URL); now != f.Object {
+		err = fmt.Errorf("%w: it led to %s and now leads to %s; run again to sync that, or see --canonical if they are the same", ErrChanged, f.Object, now)
+	}
+	if err != nil {
 		resp.Body.Close()
 		return nil, naming(u, err)
 	}

@@ -63,7 +63,7 @@ func TestOpenChecksWhatWasSent(t *testing.T) {
 		"other size":       {canned(206, "234", "ETag", `"v"`, "Content-Range", "bytes 2-4/10"), ErrChanged},
 		"shrunk":           {canned(416, ""), ErrChanged},
 	} {
-		body, err := mustNew(t, serve(t, c.server)+"file").Open(t.Context(), dataset.File{Size: 9, Version: `"v"`}, 2, 3)
+		body, err := mustNew(t, serve(t, c.server)+"file").Open(t.Context(), dataset.File{Size: 9, Object: "/file", Version: `"v"`}, 2, 3)
 		if !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
@@ -88,6 +88,8 @@ func TestHostileListings(t *testing.T) {
 		"endless folders": `[{"type":"directory","name":"again and again"}]`,
 		"negative size":   `[{"type":"file","name":"a","size":-1}]`,
 		"some other JSON": `[{"name":"a"}]`,
+		"link out":        `[{"type":"link","name":"a","target":"../a"}]`,
+		"link and folder": `[{"type":"link","name":"a","target":"b"},` + file("a") + "]",
 		"HTML":            "<html>",
 	} {
 		if files, err := mustNew(t, serve(t, canned(200, listing))).List(t.Context()); !errors.Is(err, ErrUnsupported) {
@@ -110,7 +112,7 @@ func TestListingOutlastsRefusals(t *testing.T) {
 			canned(200, "x", "ETag", `"v"`)(w, r)
 		}
 	}))
-	if files := mustList(t, mustNew(t, url)); len(files) != 2 || files[1] != (dataset.File{Name: "d/b", Size: 1, Version: `"v"`}) {
+	if files := mustList(t, mustNew(t, url)); len(files) != 2 || files[1] != (dataset.File{Name: "d/b", Size: 1, Object: "/d/b", Version: `"v"`}) {
 		t.Errorf("listed %+v", files)
 	}
 }

@@ -2,112 +2,185 @@ package source
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"mete/internal/dataset"
+	"mete/internal/seal"
 )
 
-const maxFolderBytes = 128 << 20
+const (
+	maxFolderBytes = 128 << 20
+	// loopRounds is how often a folder's listing must repeat on one path for a dead
+	// end there to be taken for a loop of links. Systems give up after 32 links or more.
+	loopRounds = 16
+)
 
 // An entry is an item of a folder, as nginx's "autoindex_format json" gives it.
-// Our own vault adds ETag and SHA256, which saves a HEAD for each file.
 type entry struct {
-	Name   string `json:"name"`
-	Type   string `json:"type"`
-	Size   int64  `json:"size"`
+	Name     string `json:"name"`
+	Type     string `json:"type"` // file, directory or other; our own vault adds link
+	Size     int64  `json:"size"`
+	Modified string `json:"mtime"`
+
+	// Our own vault adds these. The first two save a HEAD for each file.
 	ETag   string `json:"etag"`
 	SHA256 string `json:"sha256"`
+	Mode   string `json:"mode"` // octal
+	Target string `json:"target"`
 }
 
-func (s *httpSource) listTree(ctx context.Context) ([]dataset.File, error) {
-	var tree listing
-	for folders := []string{""}; len(folders) > 0; folders = folders[1:] {
-		folder := folders[0]
-		var entries []entry
-		read := func() (err error) {
-			entries, err = s.readFolder(ctx, folder)
-			return naming(s.at(folder), err)
-		}
-		var err error
-		if folder == "" {
-			err = read()
-		} else {
-			err = persist(ctx, read)
-		}
-		if err != nil {
-			return nil, err
-		}
-		below, err := addEntries(&tree, folder, entries)
-		if err != nil {
-			return nil, naming(s.at(folder), err)
-		}
-		folders = append(folders, below...)
+// listTree walks the folders twice, and asks about the files in between. Only if
+// the walks agree is all that it heard about one tree.
+func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
+	first, second := walk{source: s}, walk{source: s, retryTop: true}
+	if err := first.folder(ctx, "", nil); err != nil {
+		return Listing{}, err
 	}
-	files, err := tree.finish()
+	files, err := first.tree.finish()
 	if err != nil {
-		return nil, naming(&s.base, err)
+		return Listing{}, naming(&s.base, err)
 	}
 	if err := headEach(ctx, files, func(f dataset.File) bool { return !strong(f.Version) }, s.head); err != nil {
-		return nil, err
+		return Listing{}, err
 	}
-	return files, nil
+	if err := second.folder(ctx, "", nil); err != nil {
+		return Listing{}, err
+	}
+	if !slices.Equal(first.tree.files, second.tree.files) || !slices.Equal(first.times, second.times) {
+		return Listing{}, naming(&s.base, errUnsteady)
+	}
+
+	l := Listing{Files: files}
+	if slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode == 0 }) {
+		l.Gaps = append(l.Gaps, "this server lists no modes and no symbolic links, and if it is nginx no names that start with a dot, so the copy has none"+mendGaps)
+	}
+	if n := len(first.others); n > 0 {
+		l.Gaps = append(l.Gaps, fmt.Sprintf("%d of the tree's entries, such as %q, are broken links, sockets or devices, and are left out", n, first.others[0]))
+	}
+	return l, nil
 }
 
-// addEntries adds a folder's files to the tree, and returns its subfolders.
-func addEntries(tree *listing, folder string, entries []entry) (below []string, err error) {
+// A walk lists a tree's folders. It goes depth first, so that it meets the end of a
+// loop at once: breadth first, two links to "." make 2^40 folders.
+type walk struct {
+	source   *httpSource
+	retryTop bool // the top folder is not the listing's first request
+
+	tree   listing
+	times  []string // when each file was modified
+	others []string // names of what is neither file, folder nor link
+}
+
+// folder adds all below a prefix. above has the hash of each listing on the way there.
+func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) error {
+	s := w.source
+	var entries []entry
+	var at *url.URL
+	read := func() (err error) {
+		entries, at, err = s.readFolder(ctx, prefix)
+		return naming(s.at(prefix), err)
+	}
+	var err error
+	if prefix == "" && !w.retryTop {
+		err = read()
+	} else {
+		err = persist(ctx, read)
+	}
+	deadEnd := Fatal(err) || errors.Is(err, errUnsteady) || slices.ContainsFunc(entries, func(e entry) bool { return e.Type == "other" })
+	if deadEnd && repeats(above) {
+		return naming(&s.base, fmt.Errorf("%w: its listing has no end, as a link leads back to a folder above it: %.100q; remove that link", ErrUnsupported, prefix))
+	}
+	if err != nil {
+		return err
+	}
+	above = append(above, sha256.Sum256(fmt.Append(nil, entries)))
 	for _, e := range entries {
-		name := folder + e.Name
-		switch {
-		case strings.Contains(e.Name, "/"):
-			err = unsafeName(name)
-		case e.Type == "directory":
-			err = tree.admit(name)
-			below = append(below, name+"/")
-		case e.Type == "file":
-			sum, _ := hexChecksum(e.SHA256)
-			if sum.Algorithm != dataset.SHA256 {
-				sum = dataset.Checksum{}
-			}
-			err = tree.add(dataset.File{Name: name, Size: e.Size, Version: e.ETag, Checksum: sum})
-		case e.Type != "other": // sockets, devices and broken links hold no data
-			err = fmt.Errorf("%w: %q has the unknown type %q", ErrUnsupported, name, e.Type)
+		if err := w.add(prefix, at, e); err != nil {
+			return naming(s.at(prefix), err)
 		}
-		if err != nil {
-			return nil, err
+		if e.Type == "directory" {
+			if err := w.folder(ctx, prefix+e.Name+"/", above); err != nil {
+				return err
+			}
 		}
 	}
-	return below, nil
+	return nil
 }
 
-func (s *httpSource) readFolder(ctx context.Context, folder string) ([]entry, error) {
+// repeats reports whether some listing occurs loopRounds times.
+func repeats(listings []dataset.Hash) bool {
+	seen := map[dataset.Hash]int{}
+	return slices.ContainsFunc(listings, func(h dataset.Hash) bool {
+		seen[h]++
+		return seen[h] == loopRounds
+	})
+}
+
+// add takes one entry of the folder whose listing came from at.
+func (w *walk) add(prefix string, at *url.URL, e entry) error {
+	f := dataset.File{Name: prefix + e.Name}
+	switch {
+	case strings.Contains(e.Name, "/"):
+		return unsafeName(f.Name)
+	case f.Name == seal.TreeName:
+		return nil
+	case e.Type == "other":
+		w.others = append(w.others, f.Name)
+		return nil
+	case e.Type == "directory":
+		f.Mode = fs.ModeDir
+	case e.Type == "link":
+		f.Mode, f.Link = fs.ModeSymlink, e.Target
+	case e.Type == "file":
+		mode, _ := strconv.ParseUint(e.Mode, 8, 32)
+		f.Size, f.Version, f.Mode = e.Size, e.ETag, fs.FileMode(mode).Perm()
+		f.Object = w.source.object(f, &url.URL{Path: at.Path + e.Name, RawQuery: at.RawQuery})
+		if sum, _ := hexChecksum(e.SHA256); sum.Algorithm == dataset.SHA256 {
+			f.Checksum = sum
+		}
+		w.times = append(w.times, e.Modified)
+	default:
+		return fmt.Errorf("%w: %q has the unknown type %q", ErrUnsupported, f.Name, e.Type)
+	}
+	return w.tree.add(f)
+}
+
+// readFolder returns a folder's entries, and the URL that they came from in the end.
+func (s *httpSource) readFolder(ctx context.Context, folder string) ([]entry, *url.URL, error) {
 	const advice = `in nginx, set "autoindex on; autoindex_format json;"`
 	ctx, cancel := context.WithTimeout(ctx, 4*metadataTimeout)
 	defer cancel()
 	resp, err := s.do(ctx, http.MethodGet, s.at(folder), http.Header{"Accept": {"application/json"}})
 	if refusedWith(err, http.StatusForbidden) {
-		return nil, fmt.Errorf("%w, and that folders can be listed: %s", err, advice)
+		return nil, nil, fmt.Errorf("%w, and that folders can be listed: %s", err, advice)
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(resp.Body, maxFolderBytes+1))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(body) > maxFolderBytes {
-		return nil, errTooLarge
+		return nil, nil, errTooLarge
 	}
 	var entries []entry
 	if json.Unmarshal(body, &entries) != nil || entries == nil {
-		return nil, fmt.Errorf("%w: this is not a JSON listing; %s", ErrUnsupported, advice)
+		return nil, nil, fmt.Errorf("%w: this is not a JSON listing; %s", ErrUnsupported, advice)
 	}
 	if !utf8.Valid(body) { // decoding would have changed the name
-		return nil, fmt.Errorf("%w: a name in this folder is not UTF-8; rename it", ErrUnsupported)
+		return nil, nil, fmt.Errorf("%w: a name in this folder is not UTF-8; rename it", ErrUnsupported)
 	}
-	return entries, nil
+	return entries, resp.Request.URL, nil
 }

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,40 +12,33 @@ import (
 	"mete/internal/seal"
 )
 
-// Bounds on a listing, which also end one that loops.
+// Bounds on a listing.
 const (
 	maxEntries      = 1 << 20
 	maxListingBytes = 128 << 20
-	maxPathBytes    = 2048
-	maxNameBytes    = 255
 )
 
-var errTooLarge = fmt.Errorf("%w: the listing has over %d entries or %d MiB; sync it as several jobs", ErrUnsupported, maxEntries, maxListingBytes>>20)
+var (
+	errTooLarge = fmt.Errorf("%w: the listing has over %d entries or %d MiB; sync it as several jobs", ErrUnsupported, maxEntries, maxListingBytes>>20)
+	errUnsteady = errors.New("the tree changed while it was being listed")
+)
 
-// A listing gathers a tree's files, and refuses any that could not be written
-// safely below the output folder.
-type listing struct {
-	files   []dataset.File
-	entries int
-	bytes   int
+// mendGaps ends a gap that a seal can fill.
+const mendGaps = "; the publisher can add them with 'mete seal URL --from FOLDER'"
+
+func listOne(ctx context.Context, s Source) (Listing, error) {
+	f, err := s.Stat(ctx, "")
+	if err != nil {
+		return Listing{}, err
+	}
+	return Listing{Files: []dataset.File{f}}, nil
 }
 
-// admit checks the name of a file or folder, and counts it against the bounds.
-func (l *listing) admit(name string) error {
-	l.entries++
-	l.bytes += len(name)
-	if l.entries > maxEntries || l.bytes > maxListingBytes {
-		return errTooLarge
-	}
-	if !fs.ValidPath(name) || name == "." || strings.ContainsRune(name, 0) || len(name) > maxPathBytes {
-		return unsafeName(name)
-	}
-	for part := range strings.SplitSeq(name, "/") {
-		if len(part) > maxNameBytes {
-			return unsafeName(name)
-		}
-	}
-	return nil
+// A listing gathers a tree's entries, and refuses any that could not be written
+// safely below the output folder.
+type listing struct {
+	files []dataset.File
+	bytes int
 }
 
 func unsafeName(name string) error {
@@ -59,29 +49,62 @@ func (l *listing) add(f dataset.File) error {
 	if f.Name == seal.TreeName {
 		return nil
 	}
-	if f.Size < 0 {
-		return fmt.Errorf("%w: it lists %.300q with a negative size", ErrUnsupported, f.Name)
+	if !dataset.ValidName(f.Name) {
+		return unsafeName(f.Name)
 	}
-	l.bytes += len(f.Version)
+	l.bytes += len(f.Name) + len(f.Version) + len(f.Link)
 	l.files = append(l.files, f)
-	return l.admit(f.Name)
+	if len(l.files) > maxEntries || l.bytes > maxListingBytes {
+		return errTooLarge
+	}
+	return nil
 }
 
-// finish returns the files in order of name.
 func (l *listing) finish() ([]dataset.File, error) {
-	byName := func(f dataset.File, name string) int { return strings.Compare(f.Name, name) }
-	slices.SortFunc(l.files, func(a, b dataset.File) int { return byName(a, b.Name) })
-	for i, f := range l.files {
-		if i > 0 && l.files[i-1].Name == f.Name {
-			return nil, fmt.Errorf("%w: it lists %q twice", ErrUnsupported, f.Name)
+	files, err := dataset.Tree(l.files)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
+	}
+	return files, nil
+}
+
+// Unlisted asks the vault for those names that a tree's files lack, since a listing
+// may hide some. It returns the files with what it found, and the names that it did not.
+func Unlisted(ctx context.Context, s Source, files []dataset.File, names []string) (all []dataset.File, missing []string, err error) {
+	var asked []dataset.File
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if name == seal.TreeName {
+			continue
 		}
-		for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
-			if _, clash := slices.BinarySearchFunc(l.files, dir, byName); clash {
-				return nil, fmt.Errorf("%w: %q is both a file and a folder; rename one", ErrUnsupported, dir)
-			}
+		if !dataset.ValidName(name) {
+			missing = append(missing, name)
+		} else if f, ok := dataset.Find(files, name); !ok || f.Mode.IsDir() {
+			asked = append(asked, dataset.File{Name: name})
 		}
 	}
-	return l.files, nil
+	err = headEach(ctx, asked, func(dataset.File) bool { return true }, func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		found, err := s.Stat(ctx, f.Name)
+		if Fatal(err) {
+			return f, nil
+		}
+		return found, err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	tree := listing{files: slices.Clone(files)}
+	for _, f := range asked {
+		if f.Version == "" {
+			missing = append(missing, f.Name)
+		} else if err := tree.add(f); err != nil {
+			return nil, nil, err
+		}
+	}
+	if len(tree.files) == len(files) {
+		return files, missing, nil
+	}
+	all, err = tree.finish()
+	return all, missing, err
 }
 
 // headEach replaces each wanted file with what head says of it, a few at a time.
@@ -89,7 +112,7 @@ func headEach(ctx context.Context, files []dataset.File, wanted func(dataset.Fil
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keptConnections)
 	for i, f := range files {
-		if !wanted(f) {
+		if !f.Mode.IsRegular() || !wanted(f) {
 			continue
 		}
 		group.Go(func() error {
@@ -111,7 +134,7 @@ func persist(ctx context.Context, request func() error) error {
 	for failures := 0; ctx.Err() == nil; failures++ {
 		err := request()
 		if errors.Is(err, ErrNotFound) { // %v, as listing again will help
-			return fmt.Errorf("the tree changed while it was being listed: %v", err)
+			return fmt.Errorf("%w: %v", errUnsteady, err)
 		}
 		if err == nil || Fatal(err) || failures+1 == triesPerRequest {
 			return err

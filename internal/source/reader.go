@@ -84,6 +84,26 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 	return nil
 }
 
+// streamBytes is about how much of a file a Stream asks for at a time.
+const streamBytes = 16 << 20
+
+// Stream returns all of f, read as Read would.
+func (r *Reader) Stream(ctx context.Context, f dataset.File) io.ReadCloser {
+	out, in := io.Pipe()
+	go func() {
+		buf := make([]byte, min(f.Size, int64(max(streamBytes/r.ChunkSize, 1)*r.ChunkSize)))
+		var err error
+		for off := int64(0); off < f.Size && err == nil; off += int64(len(buf)) {
+			buf = buf[:min(int64(len(buf)), f.Size-off)]
+			if err = r.Read(ctx, f, off, buf, nil); err == nil {
+				_, err = in.Write(buf)
+			}
+		}
+		in.CloseWithError(err)
+	}()
+	return out
+}
+
 // attempt makes one request, and calls arrived with the size of each chunk.
 func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, idle time.Duration, arrived func(n int)) (billed bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)

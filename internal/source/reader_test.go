@@ -244,7 +244,7 @@ func TestAReadThatIsCalledOffSendsNothingMore(t *testing.T) {
 		requests.Add(1)
 		canned(206, "a", "ETag", `"v"`, "Content-Range", "bytes 0-0/1")(w, r)
 	}))+"file")
-	r, f := &Reader{Source: src, ChunkSize: 1}, dataset.File{Size: 1, Version: `"v"`}
+	r, f := &Reader{Source: src, ChunkSize: 1}, dataset.File{Size: 1, Object: "/file", Version: `"v"`}
 	const rounds = 20
 	for range rounds {
 		must(t, r.Read(t.Context(), f, 0, make([]byte, 1), nil))
@@ -269,7 +269,7 @@ func TestAReadThatIsCalledOffEndsWithTheVaultsAnswer(t *testing.T) {
 		ended := make(chan error, 1)
 		go func() {
 			r := &Reader{Source: src, ChunkSize: 1}
-			ended <- r.ReadWhile(t.Context(), wanted, dataset.File{Size: 1, Version: `"v"`}, 0, make([]byte, 1), nil)
+			ended <- r.ReadWhile(t.Context(), wanted, dataset.File{Size: 1, Object: "/file", Version: `"v"`}, 0, make([]byte, 1), nil)
 		}()
 		_, err := http.ReadRequest(bufio.NewReader(far))
 		must(t, err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -34,9 +35,11 @@ const AnonymousEnv = "METE_S3_ANONYMOUS"
 type s3Source struct {
 	client      *s3.Client
 	bucket, key string
+	canonical   string
 	tree        bool
 	credentials aws.CredentialsProvider // nil when anonymous
 	hadKeys     atomic.Bool
+	lastListed  atomic.Pointer[[]dataset.File]
 }
 
 // newS3 takes "BUCKET/KEY". As in other S3 tools, the key is not percent-encoded.
@@ -70,10 +73,15 @@ func newS3(ctx context.Context, location string, o Options) (*s3Source, error) {
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.UsePathStyle = o.BaseEndpoint != nil // other stores seldom have a host name per bucket
 	})
-	return &s3Source{client: client, bucket: bucket, key: key, tree: key == "" || strings.HasSuffix(key, "/"), credentials: c.Credentials}, nil
+	return &s3Source{client: client, bucket: bucket, key: key, canonical: o.Canonical, tree: key == "" || strings.HasSuffix(key, "/"), credentials: c.Credentials}, nil
 }
 
 func (s *s3Source) keyOf(f dataset.File) string { return s.key + suffix(f, s.tree) }
+
+// object leaves the bucket out, as a host would be: each region may have its own.
+func (s *s3Source) object(f dataset.File) string {
+	return cmp.Or(s.canonical, "/"+s.key) + suffix(f, s.tree)
+}
 
 func (s *s3Source) naming(key string, err error) error {
 	if err == nil {
@@ -128,23 +136,43 @@ func (s *s3Source) explain(err error) error {
 	return r
 }
 
-func (s *s3Source) List(ctx context.Context) ([]dataset.File, error) {
+func (s *s3Source) List(ctx context.Context) (Listing, error) {
 	if !s.tree {
-		f, err := s.head(ctx, dataset.File{})
-		if err != nil {
-			return nil, err
-		}
-		return []dataset.File{f}, nil
+		return listOne(ctx, s)
 	}
 	files, hashed, err := s.listPrefix(ctx)
+	if err == nil {
+		err = s.confirm(ctx, files)
+	}
 	if err != nil {
-		return nil, s.naming(s.key, err)
+		return Listing{}, s.naming(s.key, err)
 	}
 	// A listing says that an object has a SHA-256, but only HEAD gives it.
 	if err := headEach(ctx, files, func(f dataset.File) bool { return hashed[f.Name] || !strong(f.Version) }, s.head); err != nil {
-		return nil, err
+		return Listing{}, err
 	}
-	return files, nil
+	return Listing{Files: files, Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}, nil
+}
+
+// confirm checks that the prefix stood still while its pages were listed, which
+// it did if the listing before or the one after is the same.
+func (s *s3Source) confirm(ctx context.Context, files []dataset.File) error {
+	if last := s.lastListed.Swap(new(slices.Clone(files))); last != nil && slices.Equal(*last, files) {
+		return nil
+	}
+	var again []dataset.File
+	err := persist(ctx, func() (err error) {
+		again, _, err = s.listPrefix(ctx)
+		return err
+	})
+	if err == nil && !slices.Equal(again, files) {
+		return errUnsteady
+	}
+	return err
+}
+
+func (s *s3Source) Stat(ctx context.Context, name string) (dataset.File, error) {
+	return s.head(ctx, dataset.File{Name: name})
 }
 
 func (s *s3Source) listPrefix(ctx context.Context) (files []dataset.File, hashed map[string]bool, err error) {
@@ -162,8 +190,12 @@ func (s *s3Source) listPrefix(ctx context.Context) (files []dataset.File, hashed
 				return nil, nil, err
 			}
 			f := dataset.File{Name: name, Size: aws.ToInt64(object.Size), Version: quoted(object.ETag)}
-			if f.Size == 0 && (name == "" || strings.HasSuffix(name, "/")) {
-				continue // a folder's marker
+			f.Object = s.object(f)
+			if f.Size == 0 && name == "" {
+				continue // the marker of the tree's own folder
+			}
+			if folder, marker := strings.CutSuffix(name, "/"); marker && f.Size == 0 {
+				f = dataset.File{Name: folder, Mode: fs.ModeDir}
 			}
 			if err := tree.add(f); err != nil {
 				return nil, nil, err
@@ -232,7 +264,7 @@ func (s *s3Source) Seal(ctx context.Context) (dataset.File, bool, error) {
 	return foundSeal(s.head(ctx, dataset.File{Name: seal.TreeName, Seal: true}))
 }
 
-// head fills in the size, version and checksum of f.
+// head fills in the object, size, version and checksum of f.
 func (s *s3Source) head(ctx context.Context, f dataset.File) (dataset.File, error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
@@ -244,6 +276,7 @@ func (s *s3Source) head(ctx context.Context, f dataset.File) (dataset.File, erro
 	if err != nil {
 		return f, s.naming(key, s.explain(err))
 	}
+	f.Object = s.object(f)
 	f.Size, f.Version = aws.ToInt64(object.ContentLength), quoted(object.ETag)
 	if !strong(f.Version) || object.ContentLength == nil || f.Size < 0 {
 		return f, s.naming(key, fmt.Errorf("%w: it gives no size or no strong ETag, so two versions could be mixed", ErrUnsupported))

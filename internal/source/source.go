@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"strings"
 
@@ -18,13 +17,22 @@ import (
 // A Source is a file or a tree of files in a vault. Each method makes one
 // attempt, and is safe for concurrent use.
 type Source interface {
-	// List returns the files, sorted by name and without the seal. A single
-	// file has the name "". It reads no chunk.
-	List(ctx context.Context) ([]dataset.File, error)
+	// List says what the vault holds, as it stood at one moment. It reads no chunk.
+	List(ctx context.Context) (Listing, error)
+	// Stat describes the file of this name, whether or not it is listed.
+	Stat(ctx context.Context, name string) (dataset.File, error)
 	// Seal returns the seal that lies beside the data, if there is one.
 	Seal(ctx context.Context) (dataset.File, bool, error)
-	// Open returns n bytes of f from off, of f.Version and no other.
+	// Open returns n bytes of f from off, of f.Object at f.Version and no other.
 	Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error)
+}
+
+// A Listing is a dataset as the vault describes it.
+type Listing struct {
+	// Files are sorted by name, and leave out the seal. A single file has the name "".
+	Files []dataset.File
+	// Gaps say, for people, how a copy of Files may fall short of the publisher's tree.
+	Gaps []string
 }
 
 // Options say how to reach a vault.
@@ -32,6 +40,9 @@ type Options struct {
 	// CredentialsFile holds "user:password" or "Bearer TOKEN" for an HTTP
 	// vault, and is an AWS shared credentials file for S3.
 	CredentialsFile string
+	// Canonical, if not empty, is the operator's word for which object is meant.
+	// It stands in for the URL's path and query, and for wherever they redirect.
+	Canonical string
 }
 
 // The fatal errors. Any other error may pass, and is worth another attempt.
@@ -90,8 +101,9 @@ func suffix(f dataset.File, tree bool) string {
 
 // foundSeal turns the outcome of asking about a seal into the results of Seal.
 func foundSeal(f dataset.File, err error) (dataset.File, bool, error) {
-	// S3 answers 403 for a missing key unless the reader may list the bucket.
-	if errors.Is(err, ErrNotFound) || refusedWith(err, http.StatusForbidden) {
+	// Vaults have many ways to say no. S3's is 403, unless the reader may list the
+	// bucket; a URL that is signed for the data alone may get 400 or 401.
+	if Fatal(err) {
 		return dataset.File{}, false, nil
 	}
 	f.Checksum = dataset.Checksum{} // it covers the trailer too, which does not travel

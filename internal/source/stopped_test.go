@@ -25,7 +25,7 @@ func TestStoppedProcessDoesNotPayAgain(t *testing.T) {
 	if url := os.Getenv(stoppedURLEnv); url != "" {
 		r := &Reader{Source: mustNew(t, url), ChunkSize: 1, IdleTimeout: stoppedIdle}
 		r.OnRetry = func(err error, _ time.Duration) { t.Fatal(err) }
-		must(t, r.Read(t.Context(), dataset.File{Size: 2, Version: `"v"`}, 0, make([]byte, 2), func(int) { fmt.Println("chunk") }))
+		must(t, r.Read(t.Context(), dataset.File{Size: 2, Object: "/file", Version: `"v"`}, 0, make([]byte, 2), func(int) { fmt.Println("chunk") }))
 		return
 	}
 	rest := make(chan struct{})

@@ -47,6 +47,7 @@ func folderStore(t *testing.T, dir, url string) store {
 			modified = modified.Add(time.Second) // all that nginx's ETags can tell apart
 			must(t, os.Chtimes(path, modified, modified))
 		},
+		mkdir:  func(name string) { must(t, os.MkdirAll(filepath.Join(dir, name), 0o755)) },
 		remove: func(name string) { must(t, os.Remove(filepath.Join(dir, name))) },
 	}
 }
@@ -123,6 +124,10 @@ func startS3(t *testing.T) store {
 		url: "s3://bucket/",
 		put: func(name string, data []byte) {
 			_, err := backend.PutObject("bucket", name, map[string]string{}, bytes.NewReader(data), int64(len(data)), nil)
+			must(t, err)
+		},
+		mkdir: func(name string) {
+			_, err := backend.PutObject("bucket", name+"/", map[string]string{}, http.NoBody, 0, nil)
 			must(t, err)
 		},
 		remove: func(name string) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -20,7 +21,7 @@ type Data interface {
 	// Open returns the present version of a file.
 	Open(name string) (*Object, error)
 	// Folder lists the part of a tree at "" or at a prefix such as "a/b/":
-	// its files by full name, and its subfolders as prefixes.
+	// its files and links by full name, and its subfolders as prefixes.
 	Folder(prefix string) (files []dataset.File, folders []string, err error)
 }
 
@@ -56,10 +57,11 @@ func Files(d Data) ([]dataset.File, error) {
 			return nil, err
 		}
 		all, todo = append(all, files...), append(todo, folders...)
+		for _, folder := range folders {
+			all = append(all, dataset.File{Name: strings.TrimSuffix(folder, "/"), Mode: fs.ModeDir})
+		}
 	}
-	all = slices.DeleteFunc(all, func(f dataset.File) bool { return f.Name == seal.TreeName })
-	slices.SortFunc(all, func(a, b dataset.File) int { return strings.Compare(a.Name, b.Name) })
-	return all, nil
+	return dataset.Tree(slices.DeleteFunc(all, func(f dataset.File) bool { return f.Name == seal.TreeName }))
 }
 
 // Read returns the true bytes of one of Files(d), off the meter.
@@ -103,6 +105,9 @@ func WriteSums(w io.Writer, d Data) error {
 	}
 	escaper := strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
 	for _, f := range files {
+		if !f.Mode.IsRegular() {
+			continue
+		}
 		sum, err := Sum(d, f)
 		if err != nil {
 			return err
@@ -120,11 +125,8 @@ func WriteSums(w io.Writer, d Data) error {
 
 // WriteSeal writes the seal of files, which are Files(d).
 func WriteSeal(w io.Writer, d Data, files []dataset.File, chunkSize, pieceChunks int) error {
-	layout, err := dataset.NewLayout(files, chunkSize, pieceChunks)
-	if err != nil {
-		return err
-	}
-	return seal.Write(w, layout, func(f dataset.File) (io.ReadCloser, error) { return Read(d, f) })
+	subject := seal.Subject{Listed: files, ChunkSize: chunkSize, PieceChunks: pieceChunks}
+	return seal.Write(w, subject, func(f dataset.File) (io.ReadCloser, error) { return Read(d, f) })
 }
 
 // sealName is the name under which d's seal is served.

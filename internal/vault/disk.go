@@ -13,8 +13,8 @@ import (
 	"mete/internal/dataset"
 )
 
-// disk is a file or a folder, looked at afresh for each request. Like a web
-// server it follows symbolic links, and passes over anything but plain files.
+// disk is a file or a folder, looked at afresh for each request. It lists a link
+// that stays inside the folder as a link, and follows others, as a web server would.
 type disk struct {
 	folder string
 	single string
@@ -65,6 +65,10 @@ func (d *disk) Folder(prefix string) (files []dataset.File, folders []string, er
 	for _, e := range entries {
 		name := prefix + e.Name()
 		path := filepath.Join(d.folder, name)
+		if target, err := os.Readlink(path); err == nil && dataset.SafeLink(name, target) && d.unlinked(prefix) {
+			files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
+			continue
+		}
 		var st unix.Stat_t
 		switch err := unix.Stat(path, &st); {
 		case errors.Is(err, fs.ErrNotExist):
@@ -81,6 +85,14 @@ func (d *disk) Folder(prefix string) (files []dataset.File, folders []string, er
 	return files, folders, nil
 }
 
+// unlinked reports whether a folder is reached through no link. Beyond one, a
+// link's target means something else here than it would in a copy.
+func (d *disk) unlinked(prefix string) bool {
+	top, _ := filepath.EvalSymlinks(d.folder)
+	real, err := filepath.EvalSymlinks(filepath.Join(d.folder, prefix))
+	return err == nil && real == filepath.Join(top, prefix)
+}
+
 func notExist(err error) error {
 	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG) {
 		return fs.ErrNotExist
@@ -91,7 +103,7 @@ func notExist(err error) error {
 // describe puts the change time in the version, since copying tools set the
 // modification time back.
 func describe(name string, st *unix.Stat_t) dataset.File {
-	return dataset.File{Name: name, Size: st.Size, Version: etag(st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano())}
+	return dataset.File{Name: name, Size: st.Size, Mode: fs.FileMode(st.Mode).Perm(), Version: etag(st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano())}
 }
 
 // pinned reads a file only as long as it keeps its version, so that a write in

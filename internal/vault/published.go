@@ -50,7 +50,7 @@ func (v *Vault) warmUp() error {
 
 // digest returns the SHA-256 of f, or nil if it is not published.
 func (v *Vault) digest(f dataset.File) ([]byte, error) {
-	if !v.config.Digest || f.Name == sealName(v.config.Data) {
+	if !v.config.Digest || !f.Mode.IsRegular() || f.Name == sealName(v.config.Data) {
 		return nil, nil
 	}
 	p := &v.published

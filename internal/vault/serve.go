@@ -12,14 +12,16 @@ import (
 	"strings"
 )
 
-// An entry is an item of a folder: nginx's fields, then two that spare a reader
-// a HEAD for each file.
+// An entry is an item of a folder: nginx's fields, two that spare a reader a HEAD
+// for each file, and two for modes and links.
 type entry struct {
 	Name   string `json:"name"`
 	Type   string `json:"type"`
 	Size   int64  `json:"size"`
 	ETag   string `json:"etag,omitempty"`
 	SHA256 string `json:"sha256,omitempty"`
+	Mode   string `json:"mode,omitempty"` // octal
+	Target string `json:"target,omitempty"`
 }
 
 func (v *Vault) serveFolder(w http.ResponseWriter, prefix string) error {
@@ -32,7 +34,12 @@ func (v *Vault) serveFolder(w http.ResponseWriter, prefix string) error {
 		entries = append(entries, entry{Name: path.Base(folder), Type: "directory"})
 	}
 	for _, f := range files {
-		e := entry{Name: path.Base(f.Name), Type: "file", Size: f.Size, ETag: f.Version}
+		e := entry{Name: path.Base(f.Name), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link}
+		if f.Link != "" {
+			e.Type = "link"
+		} else if f.Mode != 0 {
+			e.Mode = fmt.Sprintf("%o", uint32(f.Mode))
+		}
 		sum, err := v.digest(f)
 		if err != nil {
 			return err

@@ -1,0 +1,305 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mete/internal/vault"
+)
+
+// These tests are about what is copied: which object, all of its tree, and under which seal.
+
+const twinSize = 200 * chunkSize
+
+// twins serves a different file at every path and ?id, all of one size and one ETag,
+// as nginx would for files of one age. /latest redirects to what latest returns.
+func (s *site) twins(latest func(*http.Request) string) (url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.HasSuffix(r.URL.Path, ".seal"):
+			http.NotFound(w, r)
+		case r.URL.Path == "/latest":
+			http.Redirect(w, r, latest(r), http.StatusFound)
+		default:
+			w.Header().Set("ETag", `"twin"`)
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(twin(filepath.Base(r.URL.Path)+r.FormValue("id"))))
+		}
+	}))
+	s.Cleanup(server.Close)
+	return server.URL
+}
+
+func twin(name string) []byte { return randomBytes(name, twinSize) }
+
+func (s *site) holds(path string, want []byte) bool {
+	got, err := os.ReadFile(filepath.Join(s.dir, "out", path))
+	return err == nil && bytes.Equal(got, want)
+}
+
+// getAlone runs p0 to its end.
+func (s *site) getAlone(status int, url string, flags ...string) *process {
+	s.start("p0", append([]string{"get", url}, flags...)...)
+	s.peers["p0"].exits(s, status)
+	return s.peers["p0"]
+}
+
+func TestAnotherObjectWithTheSameETagIsAnotherFile(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	var target atomic.Value
+	url := s.twins(func(*http.Request) string { return target.Load().(string) })
+	for _, c := range []struct{ path, target, want string }{
+		{"/soft.fa", "", "soft.fa"}, {"/hard.fa", "", "hard.fa"},
+		{"/get?id=1", "", "get1"}, {"/get?id=2", "", "get2"},
+		{"/latest", "/monday", "monday"}, {"/latest", "/tuesday", "tuesday"},
+	} {
+		target.Store(c.target)
+		if s.getAlone(0, url+c.path); !s.holds("p0", twin(c.want)) {
+			t.Errorf("%s did not give %s", c.path, c.want)
+		}
+	}
+}
+
+func TestAgentFollowsARedirectOvernight(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	var night atomic.Int32
+	url := s.twins(func(*http.Request) string { return fmt.Sprint("/night", night.Load()) })
+	s.start("p0", "agent", url+"/latest", "--every", "50ms", "--settle", "0s")
+	for n := range 2 {
+		night.Store(int32(n))
+		if s.peers["p0"].await(t, `"switched"`, n+1); !s.holds("p0/current", twin(fmt.Sprint("night", n))) {
+			t.Fatalf("night %d has other bytes", n)
+		}
+	}
+}
+
+func TestARedirectThatMovesInMidReadIsNotBlended(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	var reads atomic.Int32
+	url := s.twins(func(r *http.Request) string {
+		if r.Method == http.MethodGet {
+			reads.Add(1)
+		}
+		return map[bool]string{false: "/old", true: "/new"}[reads.Load() > 5]
+	})
+	s.getAlone(1, url+"/latest").await(t, "now leads to /new", 1)
+	if s.getAlone(0, url+"/latest"); !s.holds("p0", twin("new")) {
+		t.Error("the copy is not the new object")
+	}
+}
+
+func TestPeersWorkTogetherOnlyOnOneObject(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5)
+	signed := func(*http.Request) string {
+		return fmt.Sprint("/ref.fa?X-Amz-Date=1&X-Amz-Signature=", time.Now().UnixNano())
+	}
+	here, there := s.twins(signed), s.twins(signed)
+	for i, args := range [][]string{
+		{here + "/ref.fa?token=a"}, {there + "/ref.fa?token=b"}, {here + "/latest"},
+		{there + "/mirror/ref.fa", "--canonical", "/ref.fa"}, {here + "/other.fa"},
+	} {
+		s.start(s.names[i], append([]string{"get", "--beta", "0.2", "--patience", "1s"}, args...)...)
+	}
+	s.peers["p4"].await(t, `"mismatch"`, 1)
+	for _, name := range s.names[:4] {
+		if s.peers[name].await(t, `"done"`, 1); !s.holds(name, twin("ref.fa")) {
+			t.Errorf("%s has other bytes", name)
+		}
+	}
+}
+
+func TestNamesInChecksumsAreFoundOrMissed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	var sums []byte
+	for _, name := range []string{"0.0", "0.1", "meta/.zarray"} {
+		s.put(name, 100, "")
+		sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(randomBytes(name, 100)), name)
+	}
+	check(t, os.WriteFile(filepath.Join(s.dir, "sums"), sums, 0o644))
+	url := s.nginx()
+	s.getAlone(0, url, "--credentials", "credentials", "--checksums", "sums").await(t, "WARN.*start with a dot", 1)
+	if sum, _ := treeSum(filepath.Join(s.dir, "out/p0")); sum != s.truth() {
+		t.Error("the copy lacks the file that nginx hides")
+	}
+	check(t, os.Remove(filepath.Join(s.data, "0.1")))
+	s.getAlone(1, url, "--credentials", "credentials", "--checksums", "sums").await(t, `the vault lacks 1 .*"0.1"`, 1)
+}
+
+func TestAListingWithoutEndIsRefused(t *testing.T) {
+	for _, links := range [][]string{{"a"}, {"a", "b"}} {
+		s := newSite(t, 1)
+		s.put("file", 100, "")
+		for _, name := range links {
+			check(t, os.Symlink(".", filepath.Join(s.data, name)))
+		}
+		s.getAlone(1, s.nginx(), "--credentials", "credentials").await(t, "listing has no end", 1)
+	}
+}
+
+func TestATreeSwitchedWhileItIsListedIsListedAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.put("a", 100, "")
+	s.put("sub/b", 100, "")
+	v := startVault(t, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		var switched atomic.Bool
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/sub/" && !switched.Swap(true) {
+				s.put("new", 100, "")
+				s.put("sub/b", 100, "second")
+			}
+			h.ServeHTTP(w, r)
+		})
+	})
+	defer v.stop()
+	s.getAlone(0, v.url("p0"))
+	if sum, _ := treeSum(filepath.Join(s.dir, "out/p0")); sum != s.truth() {
+		t.Error("the copy is a tree that never existed")
+	}
+}
+
+// Three peers start before the seal, and two after it. Neither group can do without the other.
+func TestALateSealDoesNotSplitTheFleet(t *testing.T) {
+	for _, command := range []string{"get", "agent --every 1h --settle 0s"} {
+		t.Run(command[:3], func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 5)
+			s.put("a", 600*chunkSize, "")
+			v := s.vault(vault.Config{})
+			start := func(names []string) {
+				for _, name := range names {
+					s.start(name, append(strings.Fields(command), v.url(name), "--faults", "byzantine", "--beta", "0.2", "--patience", "1h")...)
+				}
+			}
+			s.run("seal", v.url("publisher"), "--out", "seal", "--chunk-size", fmt.Sprint(chunkSize), "--peers", "5")
+			start(s.names[:3])
+			for _, name := range s.names[:3] {
+				s.peers[name].await(t, `"saved"`, 1)
+			}
+			check(t, os.Rename(filepath.Join(s.dir, "seal"), filepath.Join(s.data, ".mete.seal")))
+			start(s.names[3:])
+			for _, name := range s.names {
+				s.peers[name].await(t, `(?s)"rule":"seal".*"done"`, 1)
+			}
+			if command == "get" {
+				for _, name := range s.names {
+					s.peers[name].exits(t, 0)
+					if sum, _ := treeSum(filepath.Join(s.dir, "out", name)); sum != s.truth() {
+						t.Errorf("%s has a wrong copy", name)
+					}
+				}
+			} else {
+				s.reach(s.names)
+			}
+		})
+	}
+}
+
+// The first two are done before there is a seal. The third needs them, and they read nothing again.
+func TestPeersThatAreDoneJoinALateSealWithWhatTheyPaidFor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.put("a", 600*chunkSize, "")
+	v := s.vault(vault.Config{})
+	start := func(name string) { s.start(name, "get", v.url(name), "--beta", "0.34", "--patience", "2s") }
+	start("p0")
+	start("p1")
+	s.peers["p0"].await(t, `"done"`, 1)
+	s.peers["p1"].await(t, `"done"`, 1)
+	s.run("seal", v.url("publisher"), "--out", "data/.mete.seal", "--chunk-size", fmt.Sprint(chunkSize), "--piece-size", "7000")
+	v.takeBill()
+	start("p2")
+	for _, name := range s.names {
+		s.peers[name].exits(t, 0)
+		if sum, _ := treeSum(filepath.Join(s.dir, "out", name)); sum != s.truth() {
+			t.Errorf("%s has a wrong copy", name)
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.bill[[2]string{"p0", "a"}]+v.bill[[2]string{"p1", "a"}] > 0 {
+		t.Errorf("read %v", v.bill)
+	}
+}
+
+// A peer on another job, which may be a liar's "sealed" one, calls again and again.
+func TestAStrangerCostsFewLooks(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	s.put("a", 10*chunkSize, "")
+	var listings, asked atomic.Int32
+	v := startVault(t, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if reader, _, _ := r.BasicAuth(); reader == "p0" && r.URL.Path == "/" {
+				listings.Add(1)
+			} else if reader == "p0" && r.URL.Path == "/.mete.seal" {
+				asked.Add(1)
+			}
+			h.ServeHTTP(w, r)
+		})
+	})
+	defer v.stop()
+	s.start("p0", "get", v.url("p0"))
+	s.peers["p0"].await(t, `"start"`, 1)
+	began, before := time.Now(), listings.Load()
+	for n := range 12 {
+		s.start("p1", "get", v.url("p1"), "--seed", fmt.Sprint(n))
+		s.peers["p1"].await(t, `"mismatch"`, 1)
+		s.peers["p1"].kill()
+	}
+	until(func() bool { return asked.Load() > 1 })
+	most := 3 + math.Log2(1+time.Since(began).Seconds()) // the first look, the stranger's, and gaps that double
+	if float64(asked.Load()) > most || listings.Load() != before {
+		t.Errorf("asked for the seal %d times, and listed %d times more", asked.Load(), listings.Load()-before)
+	}
+}
+
+func TestAnAgentGivesUpWaitingForASeal(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.put("a", 10*chunkSize, "")
+	v := s.vault(vault.Config{})
+	s.run("seal", v.url("publisher"), "--out", "data/.mete.seal", "--chunk-size", fmt.Sprint(chunkSize))
+	s.start("p0", "agent", v.url("p0"), "--faults", "byzantine", "--every", "50ms", "--settle", "0s", "--seal-wait", "2s")
+	first := s.reach(s.names)
+	v.takeBill()
+	s.put("a", 10*chunkSize, "second")
+	s.peers["p0"].await(t, `(?s)"postponed".*had a seal.*"rule":"quorum"`, 1)
+	s.reach(s.names, first)
+	if total, _, byFile := v.takeBill(); total != 10 { // and no look paid for the stale seal again
+		t.Errorf("read %v", byFile)
+	}
+}
+
+// The new seal is all that shows the change. What it contradicts is fetched again, and nothing else.
+func TestASealCorrectsWhatWasCarriedOver(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	data := randomBytes("a", 100*chunkSize)
+	replaceFile(t, s.data, "a", data)
+	v := startVault(t, filepath.Join(s.data, "a"), vault.Config{}, spoilers["one-etag"])
+	defer v.stop()
+	s.getAlone(0, v.url("p0"))
+	data[54321] ^= 1
+	replaceFile(t, s.data, "a", data)
+	s.run("seal", v.url("publisher"), "--out", "data/a.seal", "--chunk-size", fmt.Sprint(chunkSize), "--piece-size", "5000")
+	v.takeBill()
+	s.getAlone(0, v.url("p0"))
+	if _, _, byFile := v.takeBill(); !s.holds("p0", data) || byFile["a"] != 5 {
+		t.Errorf("a wrong copy, or too many reads: %v", byFile)
+	}
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source"
+	"mete/internal/store"
+)
+
+// slowListing is how long a listing may take before the operator hears of it.
+const slowListing = 15 * time.Second
+
+// A Listing is what one look at the vault found.
+type Listing struct {
+	// Files are the vault's listing, and whatever the seal and the checksums add to it.
+	Files []dataset.File
+	// Seal is nil unless the vault has one for this very version.
+	Seal *seal.Fit
+	// SealFile is what lies in the seal's place, fit or not. It is zero if nothing does.
+	SealFile dataset.File
+	// Data names the version that the vault listed, whatever seal lay beside it.
+	Data dataset.Hash
+	// Warnings are for the operator, once for each listing.
+	Warnings []string
+}
+
+// Look asks the vault what it holds now, until it answers. It pays for a seal's
+// trailer once, and keeps that beside the output, whose store.Lock the caller holds.
+func Look(ctx context.Context, src source.Source, t Terms, out string, log *slog.Logger) (Listing, error) {
+	return look(ctx, src, t, log, func(f dataset.File) ([]byte, error) { return trailerOf(ctx, src, f, t.ChunkSize, out) })
+}
+
+// Glance is a Look that is never billed, and so finds a seal's file but not whether it fits.
+func Glance(ctx context.Context, src source.Source, t Terms, log *slog.Logger) (Listing, error) {
+	return look(ctx, src, t, log, nil)
+}
+
+type trailerReader func(sealFile dataset.File) ([]byte, error)
+
+func look(ctx context.Context, src source.Source, t Terms, log *slog.Logger, read trailerReader) (l Listing, err error) {
+	slow := time.AfterFunc(slowListing, func() { log.Info("still listing the vault") })
+	defer slow.Stop()
+	retrying := func(err error, wait time.Duration) {
+		log.Warn("the vault did not answer", "err", err, "retry_in", wait)
+	}
+	var listed source.Listing
+	if err := source.Retry(ctx, retrying, func() (err error) { listed, err = src.List(ctx); return err }); err != nil {
+		return l, err
+	}
+	var missing []string
+	err = source.Retry(ctx, retrying, func() error {
+		l = Listing{Files: listed.Files, Data: nameData(listed.Files)}
+		missing, err = l.complete(ctx, src, t, read)
+		return err
+	})
+	if err != nil {
+		return l, err
+	}
+	if l.Seal == nil || !l.Seal.Whole {
+		l.Warnings = append(l.Warnings, listed.Gaps...)
+	}
+	sums, err := throughLinks(l.Files, t.Checksums)
+	if err == nil {
+		err = addChecksums(l.Files, sums)
+	}
+	if err == nil && len(missing) > 0 {
+		err = fmt.Errorf("the vault lacks %d of the files in --checksums, or denies access to them, such as %q; the copy would be incomplete", len(missing), missing[0])
+	}
+	return l, err
+}
+
+// complete adds the files that the seal or the checksums name and the listing hid, and
+// then tries the seal. It returns the names in the checksums that the vault lacks.
+func (l *Listing) complete(ctx context.Context, src source.Source, t Terms, read trailerReader) (missing []string, err error) {
+	var sealed bool
+	if l.SealFile, sealed, err = src.Seal(ctx); err != nil {
+		return nil, err
+	}
+	var trailer *seal.Trailer
+	var unfit error
+	if sealed && read != nil {
+		b, err := read(l.SealFile)
+		if errors.Is(err, source.ErrChanged) { // %v, as asking again will help
+			return nil, fmt.Errorf("the seal was replaced while it was being read: %v", err)
+		} else if err != nil {
+			return nil, err
+		}
+		trailer, unfit = seal.Parse(b)
+	}
+	if single := len(l.Files) == 1 && l.Files[0].Name == ""; !single {
+		if trailer != nil { // even a stale seal shows that a copy without these would be incomplete
+			if l.Files, _, err = source.Unlisted(ctx, src, l.Files, trailer.Hidden()); err != nil {
+				return nil, err
+			}
+		}
+		var summed []string
+		for name := range t.Checksums {
+			summed = append(summed, dataset.Follow(l.Files, name))
+		}
+		if l.Files, missing, err = source.Unlisted(ctx, src, l.Files, summed); err != nil {
+			return nil, err
+		}
+	}
+	if trailer != nil {
+		l.Seal, unfit = trailer.Fit(l.Files, l.SealFile, t.ChunkSize)
+	}
+	if unfit != nil {
+		l.Warnings = append(l.Warnings, "going on as if there were no seal: "+unfit.Error())
+	} else if l.Seal != nil {
+		l.Files = l.Seal.Files
+	}
+	return missing, nil
+}
+
+func nameData(files []dataset.File) dataset.Hash {
+	h := sha256.New()
+	fmt.Fprint(h, seal.Versions(files))
+	for _, f := range files {
+		fmt.Fprintf(h, "%q\n", f.Object)
+	}
+	return dataset.Hash(h.Sum(nil))
+}
+
+// throughLinks gives each checksum to the file that its name leads to, as sha256sum follows links.
+func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[string]dataset.Checksum, error) {
+	followed := map[string]dataset.Checksum{}
+	for _, name := range slices.Sorted(maps.Keys(sums)) {
+		target, sum := dataset.Follow(files, name), sums[name]
+		if other := followed[target]; other.Algorithm == sum.Algorithm && other != sum {
+			return nil, fmt.Errorf("%q is %q by a link, but --checksums gives them different checksums", name, target)
+		}
+		followed[target] = sum
+	}
+	return followed, nil
+}
+
+// trailerOf returns the bytes of a seal's trailer, from the vault unless an earlier look kept them.
+func trailerOf(ctx context.Context, src source.Source, f dataset.File, chunkSize int, out string) (trailer []byte, err error) {
+	kept := filepath.Join(store.StateDir(out), "trailer")
+	labelled := func(trailer []byte) []byte { // so that neither another seal's nor a rotten one is taken
+		label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, f.Object, f.Version, f.Size, trailer))
+		return append(label[:], trailer...)
+	}
+	if b, _ := os.ReadFile(kept); len(b) >= sha256.Size && bytes.Equal(b, labelled(b[sha256.Size:])) {
+		return b[sha256.Size:], nil
+	}
+	tab := tabOf(out)
+	reader := source.Reader{Source: src, ChunkSize: chunkSize, Refund: tab.refund,
+		Charge: func(_ context.Context, chunks int) error { return tab.charge(chunks) }}
+	// A bit that flips on the way must not part this peer from a fleet that has the seal.
+	for range 2 {
+		trailer, err = seal.ReadTrailer(f.Size, chunkSize, func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) })
+		if err != nil {
+			return nil, err
+		}
+		if _, damaged := seal.Parse(trailer); damaged == nil {
+			break
+		}
+	}
+	renameio.WriteFile(kept, labelled(trailer), 0o600) // if it fails, the next look pays again
+	return trailer, nil
+}
