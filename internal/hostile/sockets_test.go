@@ -21,7 +21,7 @@ type doorman struct {
 
 func (d *doorman) Up(l *mesh.Link)                  { d.up <- l.Peer }
 func (d *doorman) Message(*mesh.Link, wire.Message) { d.messages.Add(1) }
-func (d *doorman) DialFailed(int, error)            { d.up <- -1 }
+func (d *doorman) DialFailed(int, bool, error)      { d.up <- -1 }
 func (*doorman) Trickle(*mesh.Link)                 {}
 func (*doorman) Down(*mesh.Link)                    {}
 func (*doorman) ReadPiece(int, []byte) bool         { return false }

@@ -29,7 +29,8 @@ const (
 type Link struct {
 	ID     uint64
 	Peer   int
-	Dialed bool
+	Dialed bool // by this side
+	Visit  bool // it was made by a Visit, of this side or the other
 
 	mesh   *Mesh
 	socket *socket
@@ -71,6 +72,9 @@ func (l *Link) Send(m wire.Message) {
 		stalest.cutOff()
 	}
 }
+
+// hosting reports whether the other end is a visitor.
+func (l *Link) hosting() bool { return l.Visit && !l.Dialed }
 
 func (l *Link) long() bool { return len(l.messages) > batchSize }
 
@@ -174,8 +178,8 @@ func (m *Mesh) forget(l *Link) {
 }
 
 // run returns when the link has ended.
-func (m *Mesh) run(s *socket, secure *tls.Conn, peer int, dialed bool) {
-	l := &Link{ID: m.lastID.Add(1), Peer: peer, Dialed: dialed, mesh: m, socket: s, secure: secure, wake: make(chan struct{}, 1)}
+func (m *Mesh) run(s *socket, secure *tls.Conn, l *Link) {
+	l.ID, l.mesh, l.socket, l.secure, l.wake = m.lastID.Add(1), m, s, secure, make(chan struct{}, 1)
 	in := &paced{socket: s}
 	s.in, s.born = bufio.NewReaderSize(in, min(max(2*m.cfg.PieceSize, 32<<10), batchSize)), time.Now()
 	s.ctx, l.cancel = context.WithCancel(m.ctx)
@@ -264,6 +268,9 @@ func (l *Link) next(out []byte, pieces []queuedPiece) ([]byte, []queuedPiece, bo
 func (l *Link) read() {
 	handler := l.mesh.cfg.Handler
 	frames := frameReader{from: l.secure, limit: max(wire.MaxControl, l.mesh.cfg.PieceSize+64), trickle: func() { handler.Trickle(l) }}
+	if l.hosting() {
+		frames.limit = l.mesh.cfg.MaxPoll
+	}
 	for {
 		body, err := frames.next()
 		if err != nil {

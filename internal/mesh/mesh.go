@@ -31,8 +31,11 @@ const (
 	maxHandshakes    = 128 // inbound at once; a newcomer replaces the oldest from the busiest address
 )
 
-// StatusProtocol is the ALPN name of a connection that asks for status instead of joining the job.
-const StatusProtocol = "mete-status"
+// A connection says what it is for by its ALPN name. A link of the swarm has none.
+const (
+	StatusProtocol = "mete-status" // it asks for status instead of joining the job
+	VisitProtocol  = "mete-visit"  // it was made by Visit
+)
 
 // A Handler is told what happens, from many goroutines. For each link it gets
 // Up, then any number of Message and Trickle, then Down.
@@ -43,7 +46,7 @@ type Handler interface {
 	// Trickle says that a long message is making progress.
 	Trickle(l *Link)
 	Down(l *Link)
-	DialFailed(peer int, err error)
+	DialFailed(peer int, visit bool, err error)
 	// ReadPiece fills buf with a piece to be served, and reports whether it could.
 	ReadPiece(piece int, buf []byte) bool
 }
@@ -61,6 +64,7 @@ type Config struct {
 	Roster    *fleet.Roster
 	Identity  *fleet.Identity
 	PieceSize int // the largest
+	MaxPoll   int // the longest frame that a visitor may send to its host
 	Handler   Handler
 	// Status, if not nil, serves a connection that asked for StatusProtocol.
 	Status func(net.Conn)
@@ -187,7 +191,7 @@ func (m *Mesh) accept(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
 	defer cancel()
 	config := m.cfg.Identity.Server()
-	config.NextProtos = []string{StatusProtocol}
+	config.NextProtos = []string{StatusProtocol, VisitProtocol}
 	s := m.newSocket(conn)
 	secure, err := Handshake(ctx, tls.Server, s, config)
 
@@ -196,10 +200,10 @@ func (m *Mesh) accept(conn net.Conn) {
 	m.mu.Unlock()
 
 	peer, known := m.cfg.Identity.PeerOf(secure.ConnectionState())
-	switch {
+	switch purpose := secure.ConnectionState().NegotiatedProtocol; {
 	case err != nil || !known:
-	case secure.ConnectionState().NegotiatedProtocol != StatusProtocol:
-		m.run(s, secure, peer, false)
+	case purpose != StatusProtocol:
+		m.run(s, secure, &Link{Peer: peer, Visit: purpose == VisitProtocol})
 	case m.cfg.Status != nil:
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
 		m.cfg.Status(secure)
@@ -208,28 +212,40 @@ func (m *Mesh) accept(conn net.Conn) {
 	conn.Close()
 }
 
-// Dial leads to one call of the Handler's Up or DialFailed. It looks the host up
-// afresh each time, so a peer that moves is found again.
+// Dial asks for a link of the swarm. It leads to one call of the Handler's Up or DialFailed.
 func (m *Mesh) Dial(peer int) {
-	m.workers.Go(func() {
-		ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
-		defer cancel()
-		connecting, stop := context.WithTimeout(ctx, handshakeTimeout/2)
-		conn, err := m.dialer.DialContext(connecting, "tcp", m.cfg.Roster.Peers[peer].Addr)
-		stop()
-		if err != nil {
-			m.cfg.Handler.DialFailed(peer, err)
-			return
-		}
-		defer conn.Close()
-		s := m.newSocket(conn)
-		secure, err := Handshake(ctx, tls.Client, s, m.cfg.Identity.Client(peer))
-		if err != nil {
-			m.cfg.Handler.DialFailed(peer, err)
-			return
-		}
-		m.run(s, secure, peer, true)
-	})
+	m.workers.Go(func() { m.dial(peer, false, handshakeTimeout/2, handshakeTimeout) })
+}
+
+// Visit is Dial for a link on which this peer is the visitor and the other the host.
+// The limit covers the connection and its handshake, and nothing after them.
+func (m *Mesh) Visit(peer int, limit time.Duration) {
+	m.workers.Go(func() { m.dial(peer, true, limit, limit) })
+}
+
+// dial looks the host up afresh each time, so a peer that moves is found again.
+func (m *Mesh) dial(peer int, visit bool, toConnect, inAll time.Duration) {
+	ctx, cancel := context.WithTimeout(m.ctx, inAll)
+	defer cancel()
+	connecting, stop := context.WithTimeout(ctx, toConnect)
+	conn, err := m.dialer.DialContext(connecting, "tcp", m.cfg.Roster.Peers[peer].Addr)
+	stop()
+	if err != nil {
+		m.cfg.Handler.DialFailed(peer, visit, err)
+		return
+	}
+	defer conn.Close()
+	config := m.cfg.Identity.Client(peer)
+	if visit {
+		config.NextProtos = []string{VisitProtocol}
+	}
+	s := m.newSocket(conn)
+	secure, err := Handshake(ctx, tls.Client, s, config)
+	if err != nil {
+		m.cfg.Handler.DialFailed(peer, visit, err)
+		return
+	}
+	m.run(s, secure, &Link{Peer: peer, Dialed: true, Visit: visit})
 }
 
 // Close ends every link, and returns once the Handler has had its last call.

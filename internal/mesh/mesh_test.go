@@ -15,6 +15,7 @@ import (
 
 const (
 	testPieceSize = 3000
+	testMaxPoll   = 500
 	lostPiece     = 13
 )
 
@@ -27,10 +28,10 @@ type end struct {
 	over     chan struct{}
 }
 
-func (e *end) Up(l *Link)                  { e.up <- l }
-func (e *end) Down(l *Link)                { e.down <- l }
-func (e *end) Trickle(*Link)               {}
-func (e *end) DialFailed(_ int, err error) { e.failed <- err }
+func (e *end) Up(l *Link)                          { e.up <- l }
+func (e *end) Down(l *Link)                        { e.down <- l }
+func (e *end) Trickle(*Link)                       {}
+func (e *end) DialFailed(_ int, _ bool, err error) { e.failed <- err }
 
 func (e *end) Message(_ *Link, m wire.Message) {
 	if p, ok := m.(*wire.Piece); ok {
@@ -66,7 +67,8 @@ func newEnds(t *testing.T, count int) (ends []*end) {
 		must(t, err)
 		e := &end{up: make(chan *Link, 8), down: make(chan *Link, 8), failed: make(chan error, 8),
 			messages: make(chan wire.Message), over: make(chan struct{})}
-		e.Mesh, err = Listen(Config{Network: Network{Listen: "127.0.0.1:0"}, Roster: roster, Identity: identity, PieceSize: testPieceSize, Handler: e})
+		e.Mesh, err = Listen(Config{Network: Network{Listen: "127.0.0.1:0"}, Roster: roster, Identity: identity,
+			PieceSize: testPieceSize, MaxPoll: testMaxPoll, Handler: e})
 		must(t, err)
 		roster.Peers[i].Addr = e.listener.Addr().String()
 		e.beat.grace = 0

@@ -332,6 +332,10 @@ func (n *Node) leave() {
 type handler struct{ *Node }
 
 func (h handler) Up(l *mesh.Link) {
+	if l.Visit {
+		l.Close() // the core takes no visitors, and ignores a link that it was not told of
+		return
+	}
 	h.mu.Lock()
 	h.links[protocol.LinkID(l.ID)] = l
 	h.mu.Unlock()
@@ -351,7 +355,7 @@ func (h handler) Message(l *mesh.Link, m wire.Message) {
 
 func (h handler) Trickle(l *mesh.Link) { h.step(protocol.Trickle{Link: protocol.LinkID(l.ID)}) }
 
-func (h handler) DialFailed(peer int, err error) {
+func (h handler) DialFailed(peer int, _ bool, err error) {
 	h.cfg.Log.Debug("could not reach a peer", "peer", h.cfg.Roster.Peers[peer].Name, "err", err)
 	h.step(protocol.DialFailed{Peer: peer})
 }
