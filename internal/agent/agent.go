@@ -39,6 +39,8 @@ type Config struct {
 	Marker   string // if not empty, a tree without this file is still being uploaded
 	Keep     int    // versions, the current one included
 	Hook     string // a shell command for each new version
+	// HardLinks lets versions share a file by a read-only link, where it can't be cloned.
+	HardLinks bool
 
 	Log    *slog.Logger
 	Report func(node.Event)
@@ -152,7 +154,7 @@ func (a *agent) look(ctx context.Context) (*sighting, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case len(listing.Files) == 0:
+	case !slices.ContainsFunc(listing.Files, func(f dataset.File) bool { return f.Mode.IsRegular() }):
 		return nil, errors.New("the vault lists no files")
 	case a.Marker != "" && !slices.ContainsFunc(listing.Files, func(f dataset.File) bool { return f.Name == a.Marker }):
 		return nil, fmt.Errorf("the tree lacks its marker %q, so an upload seems to be under way", a.Marker)

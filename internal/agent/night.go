@@ -11,6 +11,7 @@ import (
 	"mete/internal/node"
 	"mete/internal/replica"
 	"mete/internal/source"
+	"mete/internal/store"
 )
 
 // longestRetry caps the wait between attempts at a job. Each may cost a few
@@ -50,6 +51,7 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 	}
 	v := a.shelf.place(peer.Job)
 	began := time.Now()
+	peer.Policy = a.policy()
 	if err := a.inherit(ctx, v, peer.Job); err != nil {
 		return err
 	}
@@ -79,11 +81,16 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 		case err := <-ended:
 			return err
 		case <-done:
-			if err := a.switchTo(v); err != nil {
+			if err := a.switchTo(ctx, v); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// policy has a new version take its owners and permissions from the one in use.
+func (a *agent) policy() store.Policy {
+	return store.Policy{Like: a.shelf.path(a.shelf.current()), SetAside: node.ReportAside(a.Report)}
 }
 
 // inherit gives a version all that the others on the shelf have of it. Those
@@ -97,31 +104,33 @@ func (a *agent) inherit(ctx context.Context, v version, j *job.Job) error {
 		if donor, err := replica.Open(a.shelf.path(other)); err != nil {
 			a.Log.Warn("cannot reuse an earlier version", "err", err)
 		} else {
+			// A link can't spread damage to a version that is the same data, or is about to go.
+			donor.Linkable = a.HardLinks || other.data == v.data || a.Keep == 1
 			donors = append(donors, donor)
 		}
 	}
-	gained, err := replica.Inherit(ctx, a.shelf.path(v), j, donors)
+	gained, err := replica.Inherit(ctx, a.shelf.path(v), j, a.policy(), donors)
 	if err != nil {
 		return err
 	}
 	a.Log.Info("syncing", "version", v, "unchanged", humanize.Bytes(uint64(gained)))
-	a.prune(v)
+	a.prune(ctx, v)
 	return nil
 }
 
-func (a *agent) switchTo(v version) error {
+func (a *agent) switchTo(ctx context.Context, v version) error {
 	if err := a.shelf.setCurrent(v); err != nil {
 		return err
 	}
-	a.prune(v)
+	a.prune(ctx, v)
 	a.Log.Info("switched", "version", v)
 	a.Report(node.Event{Event: "switched", Path: a.shelf.path(v)})
 	poke(a.hook.due)
 	return nil
 }
 
-func (a *agent) prune(working version) {
-	if err := a.shelf.prune(a.Keep, working); err != nil {
+func (a *agent) prune(ctx context.Context, working version) {
+	if err := a.shelf.prune(ctx, a.Keep, working, a.policy()); err != nil && ctx.Err() == nil {
 		a.Log.Warn("could not remove an old version", "err", err)
 	}
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/replica"
 	"mete/internal/store"
 )
 
@@ -71,12 +73,21 @@ func openShelf(dir string) (*shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	link := filepath.Join(dir, Current)
-	if info, err := os.Lstat(link); err == nil && info.Mode().Type() != fs.ModeSymlink {
-		return nil, fmt.Errorf("won't replace %s, because mete did not put it there; move it away, or choose another --out", link)
+	s := &shelf{dir: dir}
+	if err := s.checkCurrent(); err != nil {
+		return nil, err
 	}
-	lock, err := store.Lock(nil, filepath.Join(dir, versionsDir))
-	return &shelf{dir, lock}, err
+	s.lock, err = store.Lock(nil, filepath.Join(dir, versionsDir))
+	return s, err
+}
+
+// checkCurrent refuses to replace anything but a link to a version.
+func (s *shelf) checkCurrent() error {
+	link := filepath.Join(s.dir, Current)
+	if _, err := os.Lstat(link); err == nil && s.current() == (version{}) {
+		return fmt.Errorf("won't replace %s, because mete did not put it there; move it away, or choose another --out", link)
+	}
+	return nil
 }
 
 func (s *shelf) close() { s.lock.Close() }
@@ -121,6 +132,9 @@ func (s *shelf) place(j *job.Job) version {
 
 // setCurrent switches atomically and durably.
 func (s *shelf) setCurrent(v version) error {
+	if err := s.checkCurrent(); err != nil {
+		return err
+	}
 	if err := renameio.Symlink(filepath.Join(versionsDir, v.String()), filepath.Join(s.dir, Current)); err != nil {
 		return err
 	}
@@ -130,7 +144,7 @@ func (s *shelf) setCurrent(v version) error {
 // prune removes the unfinished versions, and those whose data is not among the
 // last so many. A new roster gives the same data a second folder, which doesn't
 // count: it takes no space, and an analysis may still be running in the first.
-func (s *shelf) prune(keep int, working version) (err error) {
+func (s *shelf) prune(ctx context.Context, keep int, working version, p store.Policy) (err error) {
 	current := s.current()
 	kept := map[string]bool{}
 	if current != (version{}) {
@@ -141,7 +155,7 @@ func (s *shelf) prune(keep int, working version) (err error) {
 		switch {
 		case v == current || v == working:
 		case errors.Is(absent, fs.ErrNotExist) || !kept[v.data] && len(kept) >= keep:
-			err = errors.Join(err, s.remove(v))
+			err = errors.Join(err, s.remove(ctx, v, p))
 		default:
 			kept[v.data] = true
 		}
@@ -149,14 +163,12 @@ func (s *shelf) prune(keep int, working version) (err error) {
 	return err
 }
 
-// remove hides a version before it deletes it, so that nobody finds half a tree.
-func (s *shelf) remove(v version) error {
-	state := store.StateDir(s.path(v))
-	if err := os.MkdirAll(state, 0o755); err != nil {
-		return err
+// remove deletes what mete made of a version, and sets the rest aside.
+func (s *shelf) remove(ctx context.Context, v version, p store.Policy) error {
+	if r, err := replica.Open(s.path(v)); err == nil {
+		if err := r.Reclaim(ctx); err != nil {
+			return err
+		}
 	}
-	if err := os.Rename(s.path(v), filepath.Join(state, "pruned")); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return os.RemoveAll(state)
+	return store.Discard(nil, s.path(v), p)
 }

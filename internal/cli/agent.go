@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,8 +24,11 @@ and then points the link DIR/current at it. It serves that version to late peers
 until there is a newer one.
 
 An analysis that resolves the link once, as with 'cd -P DIR/current', sees one
-version throughout. Files that the vault says are unchanged are hard links to the
-last version's, and cost no reads; so never write to them.
+version throughout. Files that the vault says are unchanged cost no reads. They
+are clones of the last version's where the disk has those, and otherwise
+read-only hard links. Nothing is read-only to root, who gets copies instead.
+
+When a version is pruned, files in it that mete did not make are set aside.
 
 The roster, the key, the credentials and the checksums are read again at every
 look. A new roster costs no reads either.`,
@@ -57,6 +61,7 @@ look. A new roster costs no reads either.`,
 	f.DurationVar(&cfg.SealWait, "seal-wait", 15*time.Minute, "if the last version had a seal, how long to wait for the new one before paying for a quorum")
 	f.StringVar(&cfg.Marker, "marker", "", "ignore the tree while it lacks this `file`, which the publisher removes first and writes last")
 	f.IntVar(&cfg.Keep, "keep", 3, "how many `versions` to keep, the current one included")
+	f.BoolVar(&cfg.HardLinks, "hard-links", os.Geteuid() != 0, "let versions share unchanged files by read-only hard links; off for root unless given")
 	f.StringVar(&cfg.Hook, "hook", "", "a shell `command` to run after switching to new data, with the version's path as $1")
 	return cmd
 }

@@ -122,11 +122,14 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 type getFlags struct {
 	peerFlags
 	linger time.Duration
+	policy store.Policy
 }
 
 func (g *getFlags) register(f *pflag.FlagSet) {
 	g.peerFlags.register(f)
 	f.DurationVar(&g.linger, "linger", 0, "serve others this long after done, or after finding the hash wrong, then exit (default until no peer needs more)")
+	f.BoolVar(&g.policy.Force, "force", false, "replace PATH even if it holds files that mete did not put there; they are set aside, not deleted")
+	f.BoolVar(&g.policy.AllowEmpty, "allow-empty", false, "replace a copy even if the vault now lists no files")
 }
 
 // A Get runs one job as 'mete get' does. adjust has the last word on the node's configuration.
@@ -148,7 +151,7 @@ func (g *getFlags) get(ctx context.Context, rawURL string, adjust func(*node.Con
 	if err != nil {
 		return err
 	}
-	cfg.Linger = g.linger
+	cfg.Linger, cfg.Policy = g.linger, g.policy
 	if !g.set.Changed("linger") {
 		cfg.Linger = node.UntilFleetDone
 	}

@@ -137,6 +137,9 @@ func (s *screen) report(e node.Event) {
 		s.log.Warn("waiting", "why", e.Reason)
 	case "mismatch":
 		s.log.Warn("a peer disagrees", "peer", e.Peer, "how", e.Reason)
+	case "set_aside":
+		s.log.Warn("set aside what mete did not make, or somebody has changed; delete it when you no longer need it",
+			"path", e.Path, "names", e.Names[:min(len(e.Names), 20)], "more", max(len(e.Names)-20, 0))
 	case "done":
 		s.log.Info("done; serving other peers from now on", "reads", e.Reads, "cpu", background.ProcessorTime().Round(time.Millisecond))
 	}

@@ -82,7 +82,8 @@ func (f *fetch) run(ctx context.Context) (next *node.Listing, err error) {
 		return nil, err
 	}
 	began := time.Now()
-	if err := carryOver(ctx, peer.Out, peer.Job); err != nil {
+	peer.Policy.SetAside = node.ReportAside(peer.Report)
+	if err := carryOver(ctx, peer.Out, peer.Job, peer.Policy); err != nil {
 		return nil, err
 	}
 	peer.Patience += time.Since(began) // the others may be doing the same
@@ -170,16 +171,22 @@ func (f *fetch) resealed(ctx context.Context, j *job.Job) *node.Listing {
 // carryOver gives j what the output's last job saved, if only a seal parts the two.
 // Opening j clears that job's state, so its files go by way of a second output. A
 // crash leaves that one behind, for the next run to go on from.
-func carryOver(ctx context.Context, out string, j *job.Job) error {
+func carryOver(ctx context.Context, out string, j *job.Job, p store.Policy) error {
 	folder := filepath.Join(store.StateDir(out), "earlier")
 	aside := filepath.Join(folder, "copy")
-	if last, err := replica.Open(out); err == nil && last.Job.ID != j.ID && sameData(last.Job, j) {
-		if _, err := replica.Inherit(ctx, aside, last.Job, []*replica.Replica{last}); err != nil {
+	if last, err := replica.Open(out); err == nil && last.Job.ID != j.ID {
+		if err := last.Reclaim(ctx); err != nil { // while its hashes are still on record
 			return err
+		}
+		if last.Linkable = true; sameData(last.Job, j) {
+			if _, err := replica.Inherit(ctx, aside, last.Job, store.Policy{}, []*replica.Replica{last}); err != nil {
+				return err
+			}
 		}
 	}
 	if earlier, err := replica.Open(aside); err == nil {
-		if _, err := replica.Inherit(ctx, out, j, []*replica.Replica{earlier}); err != nil {
+		earlier.Linkable = true
+		if _, err := replica.Inherit(ctx, out, j, p, []*replica.Replica{earlier}); err != nil {
 			return err
 		}
 	}

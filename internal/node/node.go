@@ -46,6 +46,7 @@ type Config struct {
 	Roster  *fleet.Roster
 	Key     ed25519.PrivateKey
 	Out     string
+	Policy  store.Policy
 	Network mesh.Network
 
 	Patience  time.Duration
@@ -98,7 +99,8 @@ func New(cfg Config) (*Node, error) {
 	}
 	j := cfg.Job
 	n := &Node{cfg: cfg, job: j, links: map[protocol.LinkID]*mesh.Link{}}
-	st, recovered, err := OpenStore(cfg.Out, j)
+	cfg.Policy.SetAside = ReportAside(n.report)
+	st, recovered, err := OpenStore(cfg.Out, j, cfg.Policy)
 	if err != nil {
 		return nil, err
 	}

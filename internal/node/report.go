@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"mete/internal/evidence"
 	"mete/internal/ledger"
 	"mete/internal/protocol"
@@ -10,7 +12,7 @@ import (
 // An Event is something that the operator, or a program, may want to know.
 // Its JSON form is a line of `mete get --json`.
 type Event struct {
-	// Event is start, progress, saved, convicted, waiting, mismatch, failed or done.
+	// Event is start, progress, saved, convicted, waiting, mismatch, set_aside, failed or done.
 	// An agent adds switched and postponed.
 	Event string `json:"event"`
 
@@ -23,13 +25,21 @@ type Event struct {
 	Peer       string     `json:"peer,omitempty"`
 	Reason     string     `json:"reason,omitempty"`
 	Evidence   string     `json:"evidence,omitempty"` // the file that holds it
-	Path       string     `json:"path,omitempty"`     // the version switched to
+	Path       string     `json:"path,omitempty"`     // the version switched to, or what was set aside
+	Names      []string   `json:"names,omitempty"`    // what was set aside, below Path
 }
 
 func (n *Node) report(e Event) {
 	n.reporting.Lock()
 	defer n.reporting.Unlock()
 	n.cfg.Report(e)
+}
+
+// ReportAside returns a store.Policy's SetAside that reports an Event.
+func ReportAside(report func(Event)) func(path string, names []string) {
+	return func(path string, names []string) {
+		report(Event{Event: "set_aside", Path: path, Names: slices.DeleteFunc(names, func(name string) bool { return name == "" })})
+	}
 }
 
 func (n *Node) stranger(e protocol.Stranger) {
@@ -44,12 +54,24 @@ func (n *Node) convicted(c protocol.Convicted) {
 	n.filing.Lock()
 	defer n.filing.Unlock()
 	name := n.cfg.Roster.Peers[c.Peer].Name
-	path, err := evidence.Write(EvidenceDir(n.cfg.Out), n.job, name, c.Evidence)
+	path, err := n.file(name, c)
 	if err != nil {
 		n.cfg.Log.Warn("could not write the evidence", "err", err)
 		path = ""
 	}
 	n.report(Event{Event: "convicted", Peer: name, Reason: ledger.Describe(c.Evidence.Offence), Evidence: path})
+}
+
+// file writes a dossier, into a folder that nobody else can have planted.
+func (n *Node) file(accused string, c protocol.Convicted) (path string, err error) {
+	out, err := store.Locate(n.cfg.Out)
+	if err == nil {
+		err = store.OS.Private(EvidenceDir(out))
+	}
+	if err != nil {
+		return "", err
+	}
+	return evidence.Write(EvidenceDir(n.cfg.Out), n.job, accused, c.Evidence)
 }
 
 // EvidenceDir is where a peer leaves the dossiers of the liars that it convicted.

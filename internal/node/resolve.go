@@ -71,12 +71,12 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 }
 
 // OpenStore opens a job's store, and leaves there what Stored needs.
-func OpenStore(out string, j *job.Job) (*store.Store, *store.Recovered, error) {
+func OpenStore(out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
 	meta, err := json.Marshal(j.Spec)
 	if err != nil {
 		return nil, nil, err
 	}
-	return store.Open(store.Options{Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+	return store.Open(store.Options{Out: out, Job: j.ID, Layout: j.Layout, Meta: meta, Policy: p})
 }
 
 // Stored returns the last job that was opened for an output.

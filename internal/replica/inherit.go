@@ -21,8 +21,8 @@ const spanBytes = 8 << 20
 // files that the vault says are unchanged. Earlier donors are preferred. It
 // returns the bytes gained, and may be repeated after a crash. The caller keeps
 // other processes away from all these outputs.
-func Inherit(ctx context.Context, out string, j *job.Job, donors []*Replica) (gained int64, err error) {
-	st, recovered, err := node.OpenStore(out, j)
+func Inherit(ctx context.Context, out string, j *job.Job, p store.Policy, donors []*Replica) (gained int64, err error) {
+	st, recovered, err := node.OpenStore(out, j, p)
 	if err != nil {
 		return 0, err
 	}
@@ -79,10 +79,7 @@ func (h *heir) inherit(ctx context.Context, donor *Replica) error {
 	if !h.trusts(donor) {
 		return nil
 	}
-	byName := map[string]int{}
-	for file, f := range donor.Job.Files {
-		byName[f.Name] = file
-	}
+	byName := donor.byName()
 	for file, f := range h.job.Files {
 		if old, ok := byName[f.Name]; ok && unchanged(donor.Job.Files[old], f) {
 			if err := h.inheritFile(ctx, file, donor, old); err != nil {
@@ -108,7 +105,8 @@ func (h *heir) inheritFile(ctx context.Context, file int, donor *Replica, old in
 		return nil
 	}
 	// What the donor has lost comes from the fleet instead.
-	if info, err := os.Lstat(donor.path(old)); err != nil || !info.Mode().IsRegular() || info.Size() != h.job.Files[file].Size {
+	info, err := store.OS.Stat(donor.path(old))
+	if err != nil || info.Type != 0 || info.Size != h.job.Files[file].Size {
 		return nil
 	}
 	from, err := os.Open(donor.path(old))
@@ -119,7 +117,9 @@ func (h *heir) inheritFile(ctx context.Context, file int, donor *Replica, old in
 	b := bequest{heir: h, donor: donor, from: from, linked: !slices.Contains(h.held[first:end], true)}
 	b.oldFirst, _ = donor.Job.Layout.FilePieces(old)
 	if b.linked {
-		if err := h.store.Adopt(file, from.Name()); err != nil {
+		// Two names of one file have one mode. An unfinished copy is about to be dropped.
+		link := donor.Job.Files[old].Mode == h.job.Files[file].Mode && (donor.Linkable || !donor.Published && info.Links == 1)
+		if err := h.store.Adopt(file, from.Name(), link); err != nil {
 			return err
 		}
 		if b.sameRoots(first) {

@@ -20,6 +20,9 @@ type Replica struct {
 	Job *job.Job
 	// Published is false while the files are still in the state folder.
 	Published bool
+	// Linkable lets Inherit share a published copy's files by hard links, where
+	// they can't be cloned. A write to one is then a write to both.
+	Linkable bool
 
 	root    string               // where the files are
 	settled map[int]dataset.Hash // by piece; the bytes may have rotted since
@@ -27,6 +30,10 @@ type Replica struct {
 
 // Open reads the record beside an output. It changes nothing.
 func Open(out string) (*Replica, error) {
+	out, err := store.Locate(out)
+	if err != nil {
+		return nil, err
+	}
 	j, pieces, published, err := node.Stored(out)
 	if err != nil {
 		return nil, err

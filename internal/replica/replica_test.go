@@ -43,7 +43,7 @@ func newJob(t *testing.T, change func(*job.Spec)) *job.Job {
 // save leaves the first pieces of a job on disk, and publishes it if they are all.
 func save(t *testing.T, j *job.Job, pieces int, settled bool) (out string) {
 	out = filepath.Join(t.TempDir(), "out")
-	st, _, err := node.OpenStore(out, j)
+	st, _, err := node.OpenStore(out, j, store.Policy{})
 	check(t, err)
 	defer st.Close()
 	for piece := range pieces {
@@ -77,7 +77,7 @@ func inherit(t *testing.T, out string, j *job.Job, from ...string) (intact int) 
 	for _, donor := range from {
 		donors = append(donors, open(t, donor))
 	}
-	_, err := Inherit(t.Context(), out, j, donors)
+	_, err := Inherit(t.Context(), out, j, store.Policy{}, donors)
 	check(t, err)
 	r := open(t, out)
 	for piece, root := range r.settled {

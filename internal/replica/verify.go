@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/checksum"
+	"mete/internal/store"
 )
 
 // A Flaw is one way in which a copy differs from what was synced.
@@ -60,15 +62,13 @@ func (r *Replica) Verify(ctx context.Context) ([]Flaw, error) {
 // verifyFile says what is wrong with a file, if anything.
 func (r *Replica) verifyFile(ctx context.Context, file int) string {
 	want, layout := r.Job.Files[file], r.Job.Layout
-	switch info, err := os.Lstat(r.path(file)); {
-	case errors.Is(err, fs.ErrNotExist):
+	switch info, err := store.OS.Stat(r.path(file)); {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
 		return "missing"
 	case err != nil:
 		return err.Error()
-	case !info.Mode().IsRegular():
-		return "not a plain file"
-	case info.Size() != want.Size:
-		return fmt.Sprintf("has %d bytes instead of %d", info.Size(), want.Size)
+	case store.Mismatch(info, want) != "" || !want.Mode.IsRegular():
+		return store.Mismatch(info, want)
 	}
 	f, err := os.Open(r.path(file))
 	if err != nil {

@@ -18,6 +18,9 @@ import (
 type record struct {
 	saved  bitset.Set // pieces that it has called saved
 	rotten bitset.Set // pieces whose bytes were changed behind its back
+	// rottedIn has, by piece, the ID of the published file in which it last rotted.
+	// That file stays in place until its repaired copy is published.
+	rottedIn map[int]uint64
 
 	// Until a sync follows a drop, the disk still has the piece's old record.
 	dropped bitset.Set // pieces dropped since the last sync or start
@@ -41,7 +44,7 @@ type record struct {
 func (w *World) newRecord(h *host) record {
 	pieces, chunks := len(w.roots), int(w.Job.Layout.Chunks())
 	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), dropped: bitset.New(pieces), mending: bitset.New(pieces),
-		kept: bitset.New(chunks), samples: protocol.Samples(w.Job, h.key), budget: w.newBudget()}
+		kept: bitset.New(chunks), samples: protocol.Samples(w.Job, h.key), budget: w.newBudget(), rottedIn: map[int]uint64{}}
 }
 
 // forgive lets a peer whose disk was damaged start over.
@@ -268,7 +271,8 @@ func (w *World) checkOutput(h *host, done bool) {
 		}
 		first, end := w.Job.Layout.FilePieces(file)
 		for i := first; i < end; i++ {
-			if !bytes.HasPrefix(data[(i-first)*len(w.buf):], w.Piece(i)) && !h.record.rotten.Has(i) {
+			awaitsRepair := !done && h.record.rottedIn[i] == h.disk.ID(w.paths(file)[0])
+			if !bytes.HasPrefix(data[(i-first)*len(w.buf):], w.Piece(i)) && !h.record.rotten.Has(i) && !awaitsRepair {
 				w.broke(ErrWrongBytes, h.id, "has published piece %d", i)
 			}
 		}

@@ -289,6 +289,9 @@ func (w *World) rot(h *host, bits int) {
 			for at := range before {
 				if before[at] != after[at] {
 					h.record.rotted(first + at/len(w.buf))
+					if name == w.paths(file)[0] {
+						h.record.rottedIn[first+at/len(w.buf)] = h.disk.ID(name)
+					}
 				}
 			}
 		}

@@ -159,7 +159,7 @@ var mutants = []mutant{
 		"sim.TestANewcomerReadsOnlyItsSampleWhoeverIsSlow", "its sample is"},
 	{"reading among peers that are all done", "protocol/duty.go", "p.amongTheFinished() || ", "",
 		"sim.TestANewcomerReadsOnlyItsSampleWhoeverIsSlow", "its sample is"},
-	{"a rotten receipt disowns the output", "store/publish.go", "r = h.presumed", "",
+	{"a rotten receipt disowns the output", "store/receipt.go", "return &receipt{lost: true}, err", "return nil, err",
 		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
 }
 

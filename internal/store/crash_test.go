@@ -27,7 +27,7 @@ type night struct {
 	records   [][]byte
 	reads     int64
 	published bool
-	withdrawn bool
+	repairing bool
 }
 
 // run goes as far as the disk lets it.
@@ -46,7 +46,7 @@ func (n *night) run() error {
 		n.saved[p.Index] = have[p.Index] // as a peer would report it
 	}
 	if n.older != nil && n.job.layout.Files[0] == n.older.layout.Files[0] && len(r.Pieces) == 0 {
-		if err := s.Adopt(0, filepath.Join(n.out, n.job.layout.Files[0].Name)); err != nil {
+		if err := s.Adopt(0, filepath.Join(n.out, n.job.layout.Files[0].Name), true); err != nil {
 			return err
 		}
 		s.Record(n.job.piece(0)) // the others are written over the link
@@ -71,14 +71,12 @@ func (n *night) run() error {
 	if !n.repair {
 		return nil
 	}
-	n.published, n.withdrawn, n.saved[1] = false, true, false
+	n.repairing, n.saved[1] = true, false
 	s.Drop(1)
 	if err := s.WritePiece(n.job.piece(1), n.job.data(1)); err != nil {
 		return err
 	}
-	err = s.Publish()
-	n.published = err == nil
-	return err
+	return s.Publish()
 }
 
 // fetch takes pieces by each way in turn: from the vault in parts, settled
@@ -146,7 +144,7 @@ func (n *night) check(s *store.Store, r *store.Recovered) {
 		}
 	}
 	for i, size := range n.parts {
-		if len(r.Parts[i]) < size && !n.withdrawn {
+		if len(r.Parts[i]) < size && !n.repairing {
 			n.t.Fatalf("piece %d had a part of %d bytes, and has %d", i, size, len(r.Parts[i]))
 		}
 	}
@@ -175,7 +173,7 @@ func (n *night) checkOutput() {
 	case n.older != nil && n.shows(n.older):
 	case n.read() != nil:
 		n.t.Fatalf("the output is neither version: %q", n.read())
-	case n.older != nil && !n.withdrawn && !n.noExchange:
+	case n.older != nil && !n.noExchange:
 		n.t.Fatal("the older output vanished")
 	}
 }

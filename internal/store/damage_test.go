@@ -23,7 +23,7 @@ func failOn(disk *memfs.FS, op, suffix string, err error) {
 	})
 }
 
-func TestDamagedOutputIsWithdrawnAndRepaired(t *testing.T) {
+func TestDamagedOutputStaysUntilItIsRepaired(t *testing.T) {
 	for name, c := range map[string]struct {
 		job     *job
 		damage  func(at site)
@@ -41,13 +41,15 @@ func TestDamagedOutputIsWithdrawnAndRepaired(t *testing.T) {
 			onBothDisks(t, func(t *testing.T, at site) {
 				at.finish(c.job)
 				c.damage(at)
+				damaged := at.read()
 				s, r := at.open(c.job)
 				if name == "rot" { // which only the caller can see
 					s.Drop(1)
 				} else {
 					equal(t, "pieces recovered", len(r.Pieces), c.job.layout.Pieces()-c.fetched)
 				}
-				equal(t, "output", at.read(), nil)
+				must(t, s.MakeRoom(1))
+				equal(t, "output", at.read(), damaged)
 				must(t, s.Close())
 				equal(t, "fetched", at.finish(c.job), c.fetched)
 			})

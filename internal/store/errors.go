@@ -12,6 +12,8 @@ var (
 	ErrLost = errors.New("lost from the disk")
 	// ErrLocked means that another process is working on the output.
 	ErrLocked = errors.New("in use by another mete process")
+	// ErrForeign means that the name of one of mete's own folders is taken.
+	ErrForeign = errors.New("not a folder that mete made as this user")
 	// ErrBroken means that the disk failed to make something durable. The
 	// kernel may have thrown those bytes away and would let a second try
 	// succeed, so nothing more is saved until the store is opened again.

@@ -3,7 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path"
@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"mete/internal/dataset"
 )
@@ -20,29 +21,34 @@ import (
 // the whole disk is synced, which also waits for other programs' writes.
 const maxSyncs = 32
 
+// copyBytes is how much of a file is copied at a time.
+const copyBytes = 1 << 20
+
 // files holds the dataset's files, wherever they are at the moment. It creates
 // each when it is first written, and keeps a few open.
 type files struct {
 	home
 	layout *dataset.Layout
-	// shrunk is told when a file turns out to have only size bytes left.
-	shrunk func(file int, size int64)
+	// lost is told when a range of a file turns out to be gone.
+	lost func(file int, from, to int64)
 
-	moving sync.RWMutex // held to move root, and shared to use a path below it
-	root   string       // the stage, or the output
+	moving sync.RWMutex // held to move files, and shared to use a file's name
+	// published means that the output is this job's, and has the files that the stage
+	// lacks. It is changed under both moving and Store.syncing.
+	published bool
 
 	each []fileState
 
 	mu     sync.Mutex
 	open   []int           // files that have a handle, oldest first
 	dirty  map[int]bool    // files with unsynced bytes
-	listed map[string]bool // folders with unsynced names
+	listed map[string]bool // folders with unsynced names, and whatever has unsynced access
 	closed bool
 }
 
 type fileState struct {
 	opening sync.Mutex // held to open or replace the file
-	known   bool       // guarded by opening: it exists under exactly this name
+	staged  bool       // guarded by opening and moving: it is on the stage, under exactly this name
 	named   bool       // guarded by files.mu: its name is durable, or soon will be
 	handle  *handle    // guarded by files.mu
 }
@@ -54,8 +60,11 @@ func singleFile(l *dataset.Layout) bool {
 // checkNames refuses a listing that doesn't describe a tree below the output.
 func checkNames(l *dataset.Layout) error {
 	names := make(map[string]bool, len(l.Files))
+	leaves := make(map[string]bool, len(l.Files))
 	for i, f := range l.Files {
 		switch {
+		case !regular(f) && (f.Name == "" || f.Size != 0 || f.Mode.Type() != fs.ModeDir && f.Mode.Type() != fs.ModeSymlink):
+			return fmt.Errorf("the listing has %q, which is no file, folder or link", f.Name)
 		case f.Seal && i == len(l.Files)-1, i == 0 && singleFile(l):
 			continue
 		case f.Seal || singleFile(l):
@@ -65,11 +74,11 @@ func checkNames(l *dataset.Layout) error {
 		case names[f.Name]:
 			return fmt.Errorf("the listing names %q twice", f.Name)
 		}
-		names[f.Name] = true
+		names[f.Name], leaves[f.Name] = true, !f.Mode.IsDir()
 	}
 	for _, f := range l.Files {
 		for dir := path.Dir(f.Name); !f.Seal && dir != "."; dir = path.Dir(dir) {
-			if names[dir] {
+			if leaves[dir] {
 				return fmt.Errorf("the listing names %q both as a file and as a folder", dir)
 			}
 		}
@@ -77,12 +86,20 @@ func checkNames(l *dataset.Layout) error {
 	return nil
 }
 
-// name returns a file's path. The caller holds moving.
-func (t *files) name(file int) string {
+// stagedName returns where a file is written.
+func (t *files) stagedName(file int) string {
 	if t.layout.Files[file].Seal {
 		return t.path(sealName)
 	}
-	return filepath.Join(t.root, t.layout.Files[file].Name)
+	return filepath.Join(t.path(stageName), t.layout.Files[file].Name)
+}
+
+// name returns where a file is now. The caller holds opening and moving.
+func (t *files) name(file int) string {
+	if f := t.layout.Files[file]; t.published && !t.each[file].staged && !f.Seal {
+		return filepath.Join(t.out, f.Name)
+	}
+	return t.stagedName(file)
 }
 
 func (t *files) openToRead(file int) (*handle, error) {
@@ -100,27 +117,22 @@ func (t *files) openToRead(file int) (*handle, error) {
 	return &handle{File: f, shared: info.Links > 1}, nil
 }
 
-// openToWrite returns the file at its full size, and with no other name.
+// openToWrite returns the file on the stage, at its full size, and with no other name.
 func (t *files) openToWrite(file int) (*handle, error) {
-	name, size := t.name(file), t.layout.Files[file].Size
-	info, err := t.makeRoom(file)
+	name, size := t.stagedName(file), t.layout.Files[file].Size
+	if err := t.makeRoom(file); err != nil {
+		return nil, err
+	}
+	info, err := t.detach(file)
 	if err != nil {
 		return nil, err
 	}
-	if info.Links > 1 {
-		temp := t.path(strconv.Itoa(file) + tempSuffix)
-		if err := replace(t.fs, name, temp, func(to File) error { return copyFile(t.fs, to, name, size) }); err != nil {
-			return nil, err
-		}
-	}
-	if info.Size < size {
-		t.shrunk(file, info.Size) // before the gap is filled with zeros
-	}
+	t.lost(file, info.Size, size) // before the gap is filled with zeros
 	f, err := t.fs.OpenFile(name, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
-	t.each[file].known = true
+	t.each[file].staged = true
 	switch {
 	case info.Size > size:
 		err = f.Truncate(size)
@@ -134,82 +146,186 @@ func (t *files) openToWrite(file int) (*handle, error) {
 	return &handle{File: f, writable: true}, nil
 }
 
-// makeRoom returns what is known of a file if it exists, and otherwise creates
-// its folder. The caller holds opening and moving.
-func (t *files) makeRoom(file int) (Info, error) {
-	name := t.name(file)
+// makeRoom creates a file's folder on the stage, unless the file is there. The
+// caller holds opening and moving.
+func (t *files) makeRoom(file int) error {
+	name := t.stagedName(file)
 	info, exists, err := stat(t.fs, name)
 	switch {
 	case err != nil:
-		return Info{}, err
-	case exists && info.Type == 0 && !t.each[file].known:
-		return Info{}, fmt.Errorf("this disk takes %s for another of the dataset's files; use one that tells upper case from lower", name)
+		return err
+	case exists && info.Type == 0 && !t.each[file].staged:
+		return fmt.Errorf("this disk takes %s for another of the dataset's files; use one that tells upper case from lower", name)
 	case exists && info.Type == 0:
-		return info, nil
+		return nil
 	}
 	t.mu.Lock()
 	t.each[file].named = false
 	t.mu.Unlock()
 	if exists {
-		return Info{}, removeAll(t.fs, name)
+		return removeAll(t.fs, name)
 	}
-	return Info{}, makeFolders(t.fs, filepath.Dir(name))
+	return makeFolders(t.fs, filepath.Dir(name))
 }
 
-// copyFile copies up to size bytes.
-func copyFile(fsys FS, to File, from string, size int64) error {
-	f, err := fsys.OpenFile(from, os.O_RDONLY)
+// detach puts a copy on the stage of a file that is published, or is another
+// version's too. It returns what is then there, which may be nothing.
+func (t *files) detach(file int) (Info, error) {
+	from, name := t.name(file), t.stagedName(file)
+	info, exists, err := stat(t.fs, from)
+	if !exists || info.Type != 0 {
+		return Info{}, err
+	}
+	if from == name && info.Links == 1 {
+		return info, t.letWrite(name, info)
+	}
+	size := min(info.Size, t.layout.Files[file].Size)
+	err = replace(t.fs, name, t.path(strconv.Itoa(file)+tempSuffix), func(to File) error { return t.copy(file, to, from, size) })
+	if errors.Is(err, syscall.ENOSPC) && from != name && t.takeBack(file, info) {
+		err = t.letWrite(name, info)
+	}
+	if err != nil {
+		return Info{}, err
+	}
+	t.each[file].staged = true
+	return t.fs.Stat(name)
+}
+
+// takeBack is for a disk with no room for a copy. It moves a published file to
+// the stage, if that is mete's own and nobody else's.
+func (t *files) takeBack(file int, info Info) bool {
+	r, _ := t.readReceipt(publishedName)
+	name := t.layout.Files[file].Name
+	if !r.vouches(name, info) || info.Links > 1 {
+		return false
+	}
+	if name != "" {
+		defer t.fs.Unprotect(filepath.Join(t.out, parent(name)))()
+	}
+	return t.fs.Move(t.name(file), t.stagedName(file)) == nil
+}
+
+// letWrite undoes a read-only mode on the stage, which a Publish that was cut short can leave.
+func (t *files) letWrite(name string, info Info) error {
+	if info.Perm&ownerWrite != 0 {
+		return nil
+	}
+	a, err := t.fs.Access(name)
+	if err != nil {
+		return err
+	}
+	a.Perm |= ownerWrite
+	return t.fs.SetAccess(name, a)
+}
+
+// copy fills an empty file with at least size bytes of another. What can't be read is lost.
+func (t *files) copy(file int, to File, from string, size int64) error {
+	f, err := t.fs.OpenFile(from, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	_, err = io.CopyBuffer(io.NewOffsetWriter(to, 0), io.NewSectionReader(f, 0, size), make([]byte, min(size+1, 1<<20)))
-	return err
+	if size == 0 || to.Clone(f) == nil {
+		return nil
+	}
+	if err := to.Reserve(size); err != nil {
+		return err
+	}
+	buf := make([]byte, min(size, copyBytes))
+	for offset := int64(0); offset < size; offset += copyBytes {
+		block := buf[:min(size-offset, copyBytes)]
+		n, err := f.ReadAt(block, offset)
+		if err != nil {
+			t.lost(file, offset+int64(n), offset+int64(len(block)))
+		}
+		if _, err := to.WriteAt(block[:n], offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// adopt replaces a file by a link to from, or else a copy of it.
-func (t *files) adopt(file int, from string) error {
+// adopt puts a clone of from on the stage, or else a link to it, or else a copy.
+func (t *files) adopt(file int, from string, link bool) error {
 	state := &t.each[file]
 	state.opening.Lock()
 	defer state.opening.Unlock()
 	t.moving.RLock()
 	defer t.moving.RUnlock()
+	if from == t.name(file) {
+		return nil
+	}
+	name, size := t.stagedName(file), t.layout.Files[file].Size
+	t.lost(file, 0, size)
 	t.install(file, nil)
-	name := t.name(file)
-	if state.known {
+	if state.staged {
 		if err := removeAll(t.fs, name); err != nil {
 			return err
 		}
 	}
-	if _, err := t.makeRoom(file); err != nil {
+	if err := t.makeRoom(file); err != nil {
 		return err
 	}
-	state.known = true
-	if t.fs.Link(from, name) == nil {
+	state.staged = true
+	defer t.changed(file)
+	if link && (t.clone(from, name) || t.fs.Link(from, name) == nil) {
 		return nil
 	}
 	to, err := create(t.fs, name)
 	if err != nil {
 		return err
 	}
-	return errors.Join(copyFile(t.fs, to, from, t.layout.Files[file].Size), to.Close())
+	return errors.Join(t.copy(file, to, from, size), to.Close())
+}
+
+// clone reports whether it could make name a clone of from.
+func (t *files) clone(from, name string) bool {
+	source, err := t.fs.OpenFile(from, os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer source.Close()
+	to, err := create(t.fs, name)
+	if err != nil {
+		return false
+	}
+	if errors.Join(to.Clone(source), to.Close()) != nil {
+		_ = t.fs.Remove(name) // or else the link fails, and the file is copied
+		return false
+	}
+	return true
 }
 
 // changed notes that the next sync must cover a staged file and its name.
 func (t *files) changed(file int) {
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	t.dirty[file] = true
-	if t.each[file].named {
-		return
+	named := t.each[file].named
+	if t.each[file].named = true; !named {
+		t.listAbove(t.stagedName(file))
 	}
-	t.each[file].named = true
-	t.listed[t.dir] = true
-	if f := t.layout.Files[file]; !f.Seal {
-		for dir := filepath.Dir(filepath.Join(t.path(stageName), f.Name)); dir != t.dir; dir = filepath.Dir(dir) {
-			t.listed[dir] = true
-		}
+	t.mu.Unlock()
+}
+
+// named notes that the next sync must cover a name on the stage.
+func (t *files) named(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.listAbove(name)
+}
+
+func (t *files) listAbove(name string) {
+	for name != t.dir {
+		name = filepath.Dir(name)
+		t.listed[name] = true
 	}
+}
+
+// relisted notes that the next sync must cover a folder's names, or anything's access.
+func (t *files) relisted(name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.listed[name] = true
 }
 
 // sync makes every change so far durable. Any open file on the disk can serve
@@ -229,7 +345,7 @@ func (t *files) sync(disk File) error {
 	for _, file := range dirty {
 		h, err := t.acquire(file, false)
 		if missing(err) {
-			t.shrunk(file, 0)
+			t.lost(file, 0, t.layout.Files[file].Size)
 			continue
 		}
 		if err == nil {
@@ -248,47 +364,64 @@ func (t *files) sync(disk File) error {
 	return nil
 }
 
-// move calls rename, after which the files are at root.
-func (t *files) move(root string, rename func() error) error {
+// move calls rename, after which every file is at the output.
+func (t *files) move(rename func() error) error {
 	t.moving.Lock()
 	defer t.moving.Unlock()
 	if err := rename(); err != nil {
 		return err
 	}
-	t.root = root
+	t.published = true
+	for file, f := range t.layout.Files {
+		t.each[file].staged = t.each[file].staged && f.Seal
+	}
 	t.closeAll()
 	return nil
 }
 
-// survey returns the size that each file has on disk, or -1 if it is missing.
-// It never overlaps a move.
+// survey finds out where each file is, and returns its size there, or -1 if it
+// is missing. It leaves only plain files and writable folders on the stage.
 func (t *files) survey() ([]int64, error) {
-	found := make(map[string]int64, len(t.each))
-	err := walk(t.fs, t.root, func(name string, info Info) error {
-		if info.Type == 0 {
-			found[name] = info.Size
-		} else if t.root != t.out {
-			// Never write through a symbolic link that came back from the output.
-			return t.fs.Remove(filepath.Join(t.root, name))
+	t.moving.Lock()
+	defer t.moving.Unlock()
+	stage := t.path(stageName)
+	err := walk(t.fs, stage, func(name string, info Info) error {
+		switch {
+		case info.Type.IsDir():
+			return t.letWrite(filepath.Join(stage, name), info)
+		case info.Type != 0:
+			return t.fs.Remove(filepath.Join(stage, name))
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	sizes := make([]int64, len(t.each))
-	for i, f := range t.layout.Files {
-		size, exists := found[f.Name]
-		if f.Seal {
-			var info Info
-			if info, exists, err = stat(t.fs, t.path(sealName)); err != nil {
-				return nil, err
-			}
-			size = info.Size
+	if t.published && len(t.each) > 0 {
+		// An output that is gone or was emptied must come back whole, not file by file.
+		out, exists, err := stat(t.fs, t.out)
+		if err != nil {
+			return nil, err
 		}
-		sizes[i] = size
-		if !exists {
-			sizes[i] = -1
+		children, err := t.fs.ReadDir(t.out)
+		t.published = exists && !(out.Type.IsDir() && err == nil && len(children) == 0)
+	}
+	sizes := make([]int64, len(t.each))
+	for file := range t.each {
+		info, exists, err := stat(t.fs, t.stagedName(file))
+		staged := exists && info.Type == 0
+		if t.each[file].staged && !staged {
+			t.lost(file, 0, t.layout.Files[file].Size) // what is at the output is no repair
+			t.install(file, nil)
+		}
+		if t.each[file].staged = staged; err == nil && t.name(file) != t.stagedName(file) {
+			info, exists, err = stat(t.fs, t.name(file))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if sizes[file] = info.Size; !exists || info.Type != 0 {
+			sizes[file] = -1
 		}
 	}
 	return sizes, nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -10,22 +11,39 @@ import (
 	"syscall"
 )
 
-// An FS is the part of a filesystem that the store needs. No method follows a
-// symbolic link in the last element of a name, except SyncDir. A change to a
-// folder is durable only after SyncDir, and a change to a file only after Sync.
+// An FS is the part of a filesystem that the store needs. No method but Resolve
+// and SyncDir follows a symbolic link in any part of a name: what lies beyond
+// one is missing. A change to a folder is durable only after SyncDir, and a
+// change to a file only after Sync.
 type FS interface {
+	// Resolve returns an absolute name with its symbolic links followed, as far as it exists.
+	Resolve(name string) (string, error)
 	// OpenFile takes os.O_RDONLY, or os.O_RDWR with O_CREATE and O_EXCL.
 	OpenFile(name string, flag int) (File, error)
 	Stat(name string) (Info, error)
 	// ReadDir returns the names in a folder, sorted.
 	ReadDir(name string) ([]string, error)
 	Mkdir(name string) error
+	// Private makes a folder that only this user can enter. If the name is
+	// taken, it fails with ErrForeign unless that is a folder of this user's.
+	Private(name string) error
+	Symlink(target, name string) error
 	// Remove removes a file or an empty folder.
 	Remove(name string) error
+	// Rename replaces a file at to, and Move replaces nothing.
 	Rename(from, to string) error
+	Move(from, to string) error
 	// Exchange swaps two names atomically, or returns errors.ErrUnsupported.
 	Exchange(a, b string) error
 	Link(from, to string) error
+	Access(name string) (Access, error)
+	// SetAccess keeps the owner if this user may not give files away. If it
+	// must keep the group too, that group gets no access.
+	SetAccess(name string, a Access) error
+	// Unprotect lets the owner write to a read-only folder, wherever that is
+	// moved, until restore is called. It does nothing to anything else.
+	Unprotect(name string) (restore func())
+	// SyncDir makes durable a folder's names, or the Access of a folder or file.
 	SyncDir(name string) error
 	// Lock creates and locks a file until it is closed or the process ends.
 	// It returns ErrLocked if someone else holds the lock.
@@ -40,6 +58,9 @@ type File interface {
 	Truncate(size int64) error
 	// Reserve grows the file to size, and fails if the disk has no room for it.
 	Reserve(size int64) error
+	// Clone fills an empty file with another's bytes, which the two share until
+	// either is written. Many filesystems can't.
+	Clone(from File) error
 	Sync() error
 	// SyncAll makes every file and folder on this file's disk durable, or
 	// returns errors.ErrUnsupported.
@@ -57,13 +78,16 @@ const (
 	Evict                     // the range won't be needed soon
 )
 
-// Info describes a file or folder.
+// Info describes a file, a folder or a symbolic link.
 type Info struct {
-	Type   fs.FileMode // the type bits alone: 0 for a regular file
-	Size   int64
-	ID     uint64 // survives a rename
-	Links  int
-	Device uint64
+	Type     fs.FileMode // the type bits alone: 0 for a regular file
+	Perm     fs.FileMode // as chmod takes it in octal, so 0o2000 is setgid
+	Size     int64
+	Modified int64  // in nanoseconds
+	ID       uint64 // survives a rename
+	Links    int
+	Link     string // a symbolic link's target
+	Mount    bool   // something is mounted here
 }
 
 // stat is FS.Stat for callers to whom absence is not an error.
@@ -93,28 +117,31 @@ func makeFolders(fsys FS, dir string) error {
 	return nil
 }
 
-// removeAll removes name and whatever is below it, if it exists.
+// removeAll removes name and whatever is below it, if it exists. It is only for
+// what has never left the state folder; sweep removes what has.
 func removeAll(fsys FS, name string) error {
 	info, exists, err := stat(fsys, name)
-	if !exists {
+	switch {
+	case !exists:
 		return err
-	}
-	if info.Type.IsDir() {
+	case info.Mount:
+		return fmt.Errorf("%s is a mount point; unmount it", name)
+	case info.Type.IsDir():
+		defer fsys.Unprotect(name)()
 		children, err := fsys.ReadDir(name)
+		for i := 0; i < len(children) && err == nil; i++ {
+			err = removeAll(fsys, filepath.Join(name, children[i]))
+		}
 		if err != nil {
 			return err
-		}
-		for _, child := range children {
-			if err := removeAll(fsys, filepath.Join(name, child)); err != nil {
-				return err
-			}
 		}
 	}
 	return fsys.Remove(name)
 }
 
-// walk visits everything but folders at or below root, by the name that it
-// would have in a dataset: a root that is not a folder is named "".
+// walk visits everything at or below root, by the name that it would have in a
+// dataset: root itself is "". A folder comes before its contents, which are
+// passed over if visit returns fs.SkipDir.
 func walk(fsys FS, root string, visit func(name string, info Info) error) error {
 	var descend func(name string) error
 	descend = func(name string) error {
@@ -122,8 +149,11 @@ func walk(fsys FS, root string, visit func(name string, info Info) error) error 
 		if !exists {
 			return err
 		}
-		if !info.Type.IsDir() {
-			return visit(name, info)
+		switch err := visit(name, info); {
+		case errors.Is(err, fs.SkipDir):
+			return nil
+		case err != nil || !info.Type.IsDir():
+			return err
 		}
 		children, err := fsys.ReadDir(filepath.Join(root, name))
 		for i := 0; i < len(children) && err == nil; i++ {
@@ -132,6 +162,12 @@ func walk(fsys FS, root string, visit func(name string, info Info) error) error 
 		return err
 	}
 	return descend("")
+}
+
+// parent returns the folder that holds a name of walk's.
+func parent(name string) string {
+	dir, _ := path.Split(name)
+	return dir[:max(len(dir)-1, 0)]
 }
 
 // tempSuffix marks files in the state folder that Open may remove.

@@ -15,6 +15,7 @@ type Options struct {
 	Layout *dataset.Layout
 	// Meta describes the job. The store only keeps it, for Inspect.
 	Meta []byte
+	Policy
 }
 
 // Recovered is what earlier runs of the job made durable.
@@ -40,15 +41,14 @@ func Open(o Options) (*Store, *Recovered, error) {
 	if err := h.create(); err != nil {
 		return nil, nil, err
 	}
-	h.presumed = &receipt{}
-	for _, f := range o.Layout.Files {
-		if !f.Seal {
-			h.presumed.names = append(h.presumed.names, f.Name)
+	if h.policy = o.Policy; o.Like != "" {
+		if h.policy.Like, err = h.fs.Resolve(o.Like); err != nil {
+			return nil, nil, err
 		}
 	}
 	s := &Store{home: h, job: o.Job, layout: o.Layout, framer: newFramer(o.Job), pieces: make([]pieceState, o.Layout.Pieces())}
 	s.files = &files{
-		home: h, layout: o.Layout, shrunk: s.shrunk, root: h.path(stageName),
+		home: h, layout: o.Layout, lost: s.lost,
 		each: make([]fileState, len(o.Layout.Files)), dirty: map[int]bool{}, listed: map[string]bool{},
 	}
 	s.cache = newCache(s.files)
@@ -146,20 +146,17 @@ func (s *Store) openLogs(past *history) (err error) {
 // findFiles finds the dataset on the stage or at the output, and forgets the
 // pieces that can't be there.
 func (s *Store) findFiles() error {
-	standing, _, err := s.standing()
+	standing, err := s.standing()
 	if err != nil {
 		return err
 	}
-	if standing != nil && standing.job == s.job {
-		s.frozen, s.files.root = true, s.out
-	}
+	s.files.published = standing != nil && standing.job == s.job
 	sizes, err := s.checkSizes()
 	if err != nil {
 		return err
 	}
 	for file, size := range sizes {
-		s.files.each[file].known = size >= 0
-		if size > 0 && !s.frozen {
+		if size > 0 && s.files.each[file].staged {
 			// A killed process may have left a repair unsynced under the piece's old record.
 			s.files.dirty[file] = true
 		}
@@ -169,13 +166,13 @@ func (s *Store) findFiles() error {
 			s.parts.forget(piece)
 		}
 	}
-	if !s.frozen || s.spoiled {
+	if !s.files.published {
 		if err := s.checkReplaceable(); err != nil {
 			return err
 		}
 	}
 	// Record the losses before any file grows back over them.
-	if err := s.sync(); err != nil || s.frozen || !singleFile(s.layout) || sizes[0] == s.layout.Files[0].Size {
+	if err := s.sync(); err != nil || s.files.published || !singleFile(s.layout) || sizes[0] == s.layout.Files[0].Size {
 		return err
 	}
 	// Find a lack of space before the vault is paid. A tree's files wait for

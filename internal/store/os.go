@@ -3,9 +3,10 @@ package store
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,25 +18,99 @@ type osFS struct{}
 
 type osFile struct{ *os.File }
 
+// persist repeats a system call that a signal interrupted.
+func persist(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+// at makes a system call in the folder that holds name. It opens that folder
+// without following a link, so nobody can swap one in between a check and a call.
+func at(op, name string, do func(dir int, base string) error) error {
+	err := persist(func() error {
+		dir, err := openFolder(filepath.Dir(name))
+		if errors.Is(err, unix.ELOOP) {
+			return unix.ENOTDIR
+		} else if err != nil {
+			return err
+		}
+		defer unix.Close(dir)
+		return do(dir, filepath.Base(name))
+	})
+	if err != nil {
+		return &os.PathError{Op: op, Path: name, Err: err}
+	}
+	return nil
+}
+
+// between is at for a call that takes two names.
+func between(op, from, to string, do func(fromDir int, from string, toDir int, to string) error) error {
+	return at(op, from, func(fromDir int, from string) error {
+		return at("to", to, func(toDir int, to string) error { return do(fromDir, from, toDir, to) })
+	})
+}
+
+func open(name string, flag int) (f osFile, err error) {
+	err = at("open", name, func(dir int, base string) error {
+		fd, err := unix.Openat(dir, base, flag|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o666)
+		if err == nil {
+			f.File = os.NewFile(uintptr(fd), name)
+		}
+		return err
+	})
+	return f, err
+}
+
+func (o osFS) Resolve(name string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		resolved, err = o.Resolve(filepath.Dir(name))
+		resolved = filepath.Join(resolved, filepath.Base(name))
+	}
+	return resolved, err
+}
+
 func (osFS) OpenFile(name string, flag int) (File, error) {
-	f, err := os.OpenFile(name, flag|unix.O_NOFOLLOW, 0o666)
+	f, err := open(name, flag)
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return f, nil
 }
 
-func (osFS) Stat(name string) (Info, error) {
-	info, err := os.Lstat(name)
-	if err != nil {
-		return Info{}, err
-	}
-	sys := info.Sys().(*syscall.Stat_t)
-	return Info{Type: info.Mode().Type(), Size: info.Size(), ID: sys.Ino, Links: int(sys.Nlink), Device: uint64(sys.Dev)}, nil
+func (osFS) Stat(name string) (info Info, err error) {
+	err = at("stat", name, func(dir int, base string) error {
+		var st unix.Stat_t
+		if err := unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return err
+		}
+		info = Info{Perm: fs.FileMode(st.Mode & 0o7777), Size: st.Size, Modified: st.Mtim.Nano(),
+			ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot(dir, base)}
+		switch st.Mode & unix.S_IFMT {
+		case unix.S_IFREG:
+		case unix.S_IFDIR:
+			var above unix.Stat_t
+			err := unix.Fstat(dir, &above)
+			info.Type, info.Mount = fs.ModeDir, info.Mount || above.Dev != st.Dev
+			return err
+		case unix.S_IFLNK:
+			target := make([]byte, unix.PathMax)
+			n, err := unix.Readlinkat(dir, base, target)
+			info.Type, info.Link = fs.ModeSymlink, string(target[:max(n, 0)])
+			return err
+		default:
+			info.Type = fs.ModeIrregular
+		}
+		return nil
+	})
+	return info, err
 }
 
 func (osFS) ReadDir(name string) ([]string, error) {
-	dir, err := os.Open(name)
+	dir, err := open(name, unix.O_DIRECTORY)
 	if err != nil {
 		return nil, err
 	}
@@ -45,20 +120,55 @@ func (osFS) ReadDir(name string) ([]string, error) {
 	return names, err
 }
 
-func (osFS) Mkdir(name string) error      { return os.Mkdir(name, 0o777) }
-func (osFS) Remove(name string) error     { return os.Remove(name) }
-func (osFS) Rename(from, to string) error { return os.Rename(from, to) }
-func (osFS) Link(from, to string) error   { return os.Link(from, to) }
+func (osFS) Mkdir(name string) error {
+	return at("mkdir", name, func(dir int, base string) error { return unix.Mkdirat(dir, base, 0o777) })
+}
 
-func (osFS) Exchange(a, b string) error {
-	switch err := exchange(a, b); {
-	case err == nil:
-		return nil
-	case errors.Is(err, unix.EINVAL): // how NFS and others decline
+func (osFS) Symlink(target, name string) error {
+	return at("symlink", name, func(dir int, base string) error { return unix.Symlinkat(target, dir, base) })
+}
+
+func (osFS) Remove(name string) error {
+	return at("remove", name, func(dir int, base string) error {
+		err := unix.Unlinkat(dir, base, 0)
+		if err == nil {
+			return nil
+		}
+		if asFolder := unix.Unlinkat(dir, base, unix.AT_REMOVEDIR); !errors.Is(asFolder, unix.ENOTDIR) {
+			return asFolder
+		}
+		return err
+	})
+}
+
+func (osFS) Rename(from, to string) error { return between("rename", from, to, unix.Renameat) }
+
+func (osFS) Move(from, to string) error {
+	return between("move", from, to, func(fromDir int, from string, toDir int, to string) error {
+		if err := declined(renameNew(fromDir, from, toDir, to)); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+		if unix.Fstatat(toDir, to, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil {
+			return unix.EEXIST
+		}
+		return unix.Renameat(fromDir, from, toDir, to)
+	})
+}
+
+func (osFS) Exchange(a, b string) error { return declined(between("exchange", a, b, exchange)) }
+
+// declined translates how NFS and others refuse a special kind of rename.
+func declined(err error) error {
+	if errors.Is(err, unix.EINVAL) {
 		return errors.ErrUnsupported
-	default:
-		return &os.LinkError{Op: "exchange", Old: a, New: b, Err: err}
 	}
+	return err
+}
+
+func (osFS) Link(from, to string) error {
+	return between("link", from, to, func(fromDir int, from string, toDir int, to string) error {
+		return unix.Linkat(fromDir, from, toDir, to, 0)
+	})
 }
 
 func (osFS) SyncDir(name string) error {
@@ -71,11 +181,11 @@ func (osFS) SyncDir(name string) error {
 }
 
 func (osFS) Lock(name string) (io.Closer, error) {
-	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o666)
+	f, err := open(name, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
-	err = osFile{f}.call("flock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
+	err = f.call("flock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
 	if err != nil {
 		f.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
@@ -92,11 +202,7 @@ func (f osFile) call(op string, do func(fd int) error) error {
 	if err != nil {
 		return err
 	}
-	closed := raw.Control(func(fd uintptr) {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-			err = do(int(fd))
-		}
-	})
+	closed := raw.Control(func(fd uintptr) { err = persist(func() error { return do(int(fd)) }) })
 	if err = errors.Join(closed, err); err != nil {
 		return &os.PathError{Op: op, Path: f.Name(), Err: err}
 	}

@@ -6,7 +6,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func exchange(a, b string) error { return unix.RenamexNp(a, b, unix.RENAME_SWAP) }
+func openFolder(name string) (fd int, err error) {
+	const noFollowAny = 0x20000000 // O_NOFOLLOW_ANY
+	return unix.Open(name, unix.O_DIRECTORY|unix.O_CLOEXEC|noFollowAny, 0)
+}
+
+// mountRoot has nothing to add: every mount here is a device of its own.
+func mountRoot(int, string) bool { return false }
+
+func exchange(dirA int, a string, dirB int, b string) error {
+	return unix.RenameatxNp(dirA, a, dirB, b, unix.RENAME_SWAP)
+}
+
+func renameNew(fromDir int, from string, toDir int, to string) error {
+	return unix.RenameatxNp(fromDir, from, toDir, to, unix.RENAME_EXCL)
+}
+
+// This system's access lists are not carried over.
+func getACL(string, string) (string, error) { return "", nil }
+func setACL(int, string, string) error      { return nil }
+
+func (osFile) Clone(File) error { return errors.ErrUnsupported }
 
 func allocate(int, *unix.Statfs_t, int64) error { return errors.ErrUnsupported }
 

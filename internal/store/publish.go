@@ -1,169 +1,35 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
-	"strings"
+	"slices"
 
 	"mete/internal/dataset"
 )
 
-// A receipt says what mete put at the output path. It outlives its job: it is
-// what allows a later job to replace a folder.
-type receipt struct {
-	job   dataset.Hash // zero once that job's state is gone
-	id    uint64       // of the stage, to tell after a crash whether it was moved
-	names []string     // of the files
+// output lists what belongs at the output: every entry but the seal.
+func (s *Store) output() []dataset.File {
+	files := s.layout.Files
+	if n := len(files); n > 0 && files[n-1].Seal {
+		return files[:n-1]
+	}
+	return files
 }
 
-func (h home) writeReceipt(name string, r *receipt) error {
-	body := binary.BigEndian.AppendUint64(nil, r.id)
-	for _, name := range r.names {
-		body = append(append(body, name...), 0)
-	}
-	return h.writeMemo(name, memo{r.job, body})
-}
-
-// readReceipt returns nil for a receipt that is missing or damaged.
-func (h home) readReceipt(name string) (*receipt, error) {
-	n, err := h.readMemo(name)
-	if err != nil || n == nil || len(n.body) < 8 {
-		return nil, err
-	}
-	names := strings.Split(string(n.body[8:]), "\x00")
-	return &receipt{job: n.job, id: binary.BigEndian.Uint64(n.body), names: names[:len(names)-1]}, nil
-}
-
-// standing returns the receipt for what stands at the output, if there is one,
-// and whether the Publish that put it there was cut short.
-func (h home) standing() (r *receipt, unfinished bool, err error) {
-	out, exists, err := stat(h.fs, h.out)
-	if !exists {
-		return nil, false, err
-	}
-	_, staged, err := stat(h.fs, h.path(stageName))
-	if err != nil {
-		return nil, false, err
-	}
-	if r, err = h.readReceipt(publishingName); err != nil || r != nil && (r.id == out.ID || !staged) {
-		return r, true, err
-	}
-	if r, err = h.readReceipt(publishedName); r != nil && staged {
-		r.job = dataset.Hash{} // a job that has a stage is not published
-	}
-	if r == nil && err == nil {
-		var rotted bool
-		if _, rotted, err = stat(h.fs, h.path(publishedName)); rotted {
-			r = h.presumed
-		}
-	}
-	return r, false, err
-}
-
-// finishMove completes a move to or from the output that was cut short, or
-// forgets one that never took place.
-func (h home) finishMove() error {
-	_, exists, err := stat(h.fs, h.out)
-	if err != nil {
-		return err
-	}
-	if _, aside, err := stat(h.fs, h.path(asideName)); err != nil {
-		return err
-	} else if aside && !exists {
-		if err := h.fs.Rename(h.path(asideName), h.out); err != nil {
-			return err
-		}
-		if err := h.syncNames(); err != nil {
-			return err
-		}
-	}
-	r, unfinished, err := h.standing()
-	switch {
-	case err != nil:
-		return err
-	case r == nil:
-		return h.remove(publishingName, publishedName, asideName)
-	case !unfinished:
-		return h.remove(publishingName, asideName)
-	}
-	if err := h.remove(stageName, asideName); err != nil { // the older output
-		return err
-	}
-	if err := h.fs.Rename(h.path(publishingName), h.path(publishedName)); err != nil {
-		return err
-	}
-	return fatal(h.fs.SyncDir(h.dir))
-}
-
-// disown notes that the output, though mete's, belongs to no job any more.
-func (h home) disown() error {
-	r, err := h.readReceipt(publishedName)
-	if r == nil || r.job == (dataset.Hash{}) {
-		return err
-	}
-	r.job = dataset.Hash{}
-	return h.writeReceipt(publishedName, r)
-}
-
-// checkReplaceable refuses an output path whose replacement would destroy
-// anything but a file that was asked to be overwritten, or files of mete's.
-func (s *Store) checkReplaceable() error {
-	out, exists, err := stat(s.fs, s.out)
-	if !exists {
-		return err
-	}
-	r, _, err := s.standing()
-	if err != nil {
-		return err
-	}
-	refuse := func(name string) error {
-		return fmt.Errorf("won't replace %s, because mete did not put %s there; move it away, or choose another output",
-			s.out, filepath.Join(s.out, name))
-	}
-	if out.Type.IsDir() {
-		if state, err := s.fs.Stat(s.dir); err == nil && state.Device != out.Device {
-			return fmt.Errorf("%s is a mount point, which can't be replaced; choose an output inside it", s.out)
-		}
-		if children, _ := s.fs.ReadDir(s.out); r == nil && len(children) > 0 {
-			return refuse(children[0])
-		}
-	}
-	ours := map[string]bool{"": singleFile(s.layout)}
-	if r != nil {
-		for _, name := range r.names {
-			ours[name] = true
-		}
-	}
-	return walk(s.fs, s.out, func(name string, info Info) error {
-		if !ours[name] || info.Type != 0 {
-			return refuse(name)
-		}
-		return nil
-	})
-}
-
-// checkSizes compares the files' sizes with the dataset's, and returns them. It
-// forgets pieces that can't be there, and spoils an output that is wrong.
-func (s *Store) checkSizes() ([]int64, error) {
-	sizes, err := s.files.survey()
-	for file, size := range sizes {
-		if size != s.layout.Files[file].Size {
-			s.files.install(file, nil) // an open descriptor would hide a deletion
-			s.shrunk(file, size)
-			s.mu.Lock()
-			s.spoil(file)
-			s.mu.Unlock()
-		}
-	}
-	return sizes, err
-}
+func regular(f dataset.File) bool { return f.Mode.IsRegular() }
 
 // Publish makes the output appear, atomically and durably, in place of any
-// older one. Every piece of it must be settled. If some are missing, because a
-// file was deleted or cut short, the error is a *LostError that names them.
+// older one. If this job's output is there already, each file that was repaired
+// takes the place of the damaged one instead.
+//
+// Every piece must be settled. If some are missing, because a file was deleted
+// or cut short, the error is a *LostError that names them.
 func (s *Store) Publish() error {
+	s.publishing.Lock()
+	defer s.publishing.Unlock()
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	return s.guard(s.publish)
@@ -177,25 +43,43 @@ func (s *Store) publish() error {
 	if err := s.sync(); err != nil {
 		return err
 	}
-	if already, err := s.freeze(); already || err != nil {
+	repair := s.files.published
+	if err := s.checkSaved(); err != nil {
 		return err
 	}
-	err = s.prepare(sizes)
-	if err == nil {
-		err = s.files.move(s.out, s.swap)
-	}
-	if err != nil {
-		s.thaw()
-		return errors.Join(err, fatal(s.finishMove()))
-	}
-	if err := s.syncNames(); err != nil {
+	if err := s.completeStage(sizes, repair); err != nil {
 		return err
 	}
-	return fatal(s.finishMove())
+	if err := s.checkSaved(); err != nil { // copying a file may have shown more damage
+		return err
+	}
+	if err := s.grantAccess(repair); err != nil {
+		return err
+	}
+	if err := s.files.sync(s.journal.file); err != nil {
+		return err
+	}
+	if repair {
+		return s.publishRepairs()
+	}
+	return s.publishWhole()
 }
 
-// freeze stops writes to the output's files, if all their pieces are saved.
-func (s *Store) freeze() (already bool, err error) {
+// checkSizes compares the files' sizes with the dataset's, and returns them. It
+// forgets pieces that can't be there.
+func (s *Store) checkSizes() ([]int64, error) {
+	sizes, err := s.files.survey()
+	for file, size := range sizes {
+		if want := s.layout.Files[file].Size; size != want {
+			s.files.install(file, nil) // an open descriptor would hide a deletion
+			s.lost(file, max(size, 0), want)
+		}
+	}
+	return sizes, err
+}
+
+// checkSaved fails unless every piece of the output is saved.
+func (s *Store) checkSaved() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var lost []int
@@ -211,51 +95,70 @@ func (s *Store) freeze() (already bool, err error) {
 	if lost != nil {
 		err = fmt.Errorf("can't publish %s: %w", s.out, &LostError{lost})
 	}
-	if err != nil {
-		return false, err
-	}
-	already, s.frozen = s.frozen, true
-	return already, nil
+	return err
 }
 
-func (s *Store) thaw() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.frozen, s.spoiled = false, false
-}
-
-// prepare completes the stage with what no piece creates, and writes its receipt.
-func (s *Store) prepare(sizes []int64) error {
-	if err := s.checkReplaceable(); err != nil {
-		return err
-	}
-	if err := s.disown(); err != nil {
-		return err
-	}
-	if !singleFile(s.layout) {
-		if err := makeFolders(s.fs, s.path(stageName)); err != nil {
+// completeStage makes what no piece does: empty files, folders and links. For a
+// repair it makes only those that the output lacks.
+func (s *Store) completeStage(sizes []int64, repair bool) error {
+	stage := s.path(stageName)
+	if !repair && !singleFile(s.layout) {
+		if err := makeFolders(s.fs, stage); err != nil {
 			return err
 		}
-		if err := s.fs.SyncDir(s.dir); err != nil {
-			return fatal(err)
-		}
+		s.files.relisted(s.dir)
 	}
-	r := &receipt{job: s.job}
-	for file, f := range s.layout.Files {
-		if f.Seal {
-			continue
-		}
-		r.names = append(r.names, f.Name)
-		if sizes[file] != f.Size || f.Size == 0 {
+	for file, f := range s.output() {
+		if regular(f) {
+			if sizes[file] == f.Size && (f.Size > 0 || repair) {
+				continue
+			}
 			h, err := s.files.acquire(file, sizes[file] != f.Size) // which sets its size
 			if err != nil {
 				return err
 			}
 			s.files.release(h)
 			s.files.changed(file)
+			continue
+		}
+		info, err := s.fs.Stat(filepath.Join(s.out, f.Name))
+		if repair && err == nil && info.Type == f.Mode.Type() && info.Link == f.Link {
+			continue
+		}
+		name := filepath.Join(stage, f.Name)
+		if f.Mode.IsDir() {
+			err = makeFolders(s.fs, name)
+		} else if err = makeFolders(s.fs, filepath.Dir(name)); err == nil {
+			err = s.fs.Symlink(f.Link, name)
+		}
+		if err != nil {
+			return err
+		}
+		s.files.named(name)
+	}
+	return nil
+}
+
+// stampStage adds to a receipt each entry of the dataset that is on the stage.
+func (s *Store) stampStage(r *receipt) error {
+	for _, f := range s.output() {
+		info, staged, err := stat(s.fs, filepath.Join(s.path(stageName), f.Name))
+		if err != nil {
+			return err
+		}
+		if staged {
+			r.add(f.Name, entryOf(info))
 		}
 	}
-	if err := s.files.sync(s.journal.file); err != nil {
+	return nil
+}
+
+// publishWhole writes the stage's receipt, and then moves it to the output.
+func (s *Store) publishWhole() error {
+	if err := s.checkReplaceable(); err != nil {
+		return err
+	}
+	if err := s.disown(); err != nil {
 		return err
 	}
 	if err := s.parts.compact(0); err != nil {
@@ -265,72 +168,146 @@ func (s *Store) prepare(sizes []int64) error {
 	if err != nil {
 		return err
 	}
-	r.id = stage.ID
-	return s.writeReceipt(publishingName, r)
-}
-
-// swap moves the stage to the output. An older output ends up in the state folder.
-func (s *Store) swap() error {
-	stage := s.path(stageName)
-	old, exists, err := stat(s.fs, s.out)
+	older, exists, err := stat(s.fs, s.out)
 	if err != nil {
 		return err
 	}
-	if exists && (old.Type.IsDir() || !singleFile(s.layout)) {
-		if err := s.fs.Exchange(stage, s.out); !errors.Is(err, errors.ErrUnsupported) {
-			return err
-		}
-		// For a moment there is no output, but there is never a mixed one.
-		if err := s.fs.Rename(s.out, s.path(asideName)); err != nil {
-			return err
-		}
+	r := &receipt{job: s.job, stage: stage.ID, older: older.ID, entries: map[string]entry{"": entryOf(stage)}}
+	if err := s.stampStage(r); err != nil {
+		return err
 	}
-	return s.fs.Rename(stage, s.out)
-}
-
-// spoil notes that a file is about to change or has gone bad, and reports
-// whether the output must be withdrawn for that. The caller holds mu.
-func (s *Store) spoil(file int) bool {
-	if !s.frozen || s.layout.Files[file].Seal {
-		return false
+	if err := makeFolders(s.fs, s.path(deliveredName)); err != nil {
+		return err
 	}
-	s.spoiled = true
-	return true
-}
-
-func (s *Store) withdrawNow() error {
-	s.syncing.Lock()
-	defer s.syncing.Unlock()
-	return s.guard(s.withdraw)
-}
-
-// withdraw moves a spoiled output back to the stage. The caller holds syncing.
-func (s *Store) withdraw() error {
-	s.mu.Lock()
-	spoiled := s.spoiled
-	s.mu.Unlock()
-	if !spoiled {
-		return nil
+	if err := s.writeReceipt(publishingName, r); err != nil {
+		return err
 	}
-	stage := s.path(stageName)
-	err := s.files.move(stage, func() error {
-		if err := s.fs.Rename(s.out, stage); !missing(err) {
-			return err
+	err = s.files.move(func() error {
+		if exists {
+			defer s.fs.Unprotect(s.out)()
+			defer s.fs.Unprotect(s.path(stageName))()
+			if err := s.fs.Exchange(s.path(stageName), s.out); !errors.Is(err, errors.ErrUnsupported) {
+				return err
+			}
 		}
-		return nil
+		return s.retire("") // for a moment there may be no tree, but never a mixed one
 	})
-	if err != nil {
-		return fmt.Errorf("%s is damaged, and could not be taken back for repair: %w", s.out, err)
+	if err == nil {
+		err = s.syncNames()
 	}
-	if err := s.syncNames(); err != nil {
+	if errors.Is(err, ErrBroken) {
 		return err
 	}
-	if err := s.remove(publishedName); err != nil {
+	return errors.Join(err, fatal(s.finishMove()))
+}
+
+// finishMove completes a move to the output that was cut short, or forgets one
+// that never took place, and sweeps up after it.
+func (h home) finishMove() error {
+	next, err := h.arrived()
+	if err != nil {
+		return err
+	}
+	if err := h.sortOut(next != nil); err != nil {
+		return err
+	}
+	if err := h.sweep(); err != nil {
+		return err
+	}
+	if next != nil {
+		if err := h.fs.Rename(h.path(publishingName), h.path(publishedName)); err != nil {
+			return err
+		}
+	}
+	if r, err := h.standing(); err != nil {
+		return err
+	} else if r == nil {
+		return h.remove(publishingName, publishedName, deliveredName)
+	}
+	return h.remove(publishingName)
+}
+
+// sortOut puts the older output where it belongs after a Publish: among the
+// replaced if the new one has arrived, and otherwise back in its place.
+func (h home) sortOut(arrived bool) error {
+	from, to := h.path(stageName), h.path(replacedName)
+	if !arrived {
+		if _, begun, err := stat(h.fs, h.path(publishingName)); !begun {
+			return err
+		}
+		from, to = h.path(replacedName), h.out
+	}
+	restore := h.fs.Unprotect(from)
+	err := h.fs.Move(from, to)
+	restore()
+	if missing(err) || !arrived && errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return h.syncNames()
+}
+
+// publishRepairs moves what is on the stage into the output, entry by entry.
+func (s *Store) publishRepairs() error {
+	_, staged, err := stat(s.fs, s.path(stageName))
+	if err != nil || !staged {
+		return errors.Join(err, s.refit())
+	}
+	r, err := s.readReceipt(publishedName)
+	if err == nil && r != nil {
+		err = s.stampStage(r)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.files.move(s.graft); err != nil {
+		s.broken = err // some files may have moved, and only Open can tell which
+		return err
+	}
+	// The damaged files are judged by the old receipt. A crash before the new one is
+	// written leaves the repaired files in doubt, which is the safe side.
+	if err := s.sweep(); err != nil {
 		return fatal(err)
 	}
-	if _, err := s.checkSizes(); err != nil {
-		return fatal(err)
+	if r != nil {
+		if err := s.writeReceipt(publishedName, r); err != nil {
+			return err
+		}
 	}
-	s.thaw()
-	return nil
+	if err := s.remove(stageName); err != nil {
+		return err
+	}
+	return s.refit()
+}
+
+// graft durably moves each staged entry to its place in the output.
+func (s *Store) graft() error {
+	stage := s.path(stageName)
+	var changed []string
+	err := walk(s.fs, stage, func(name string, info Info) error {
+		place := filepath.Join(s.out, name)
+		old, _, err := stat(s.fs, place)
+		switch {
+		case err != nil:
+			return err
+		case old.Mount:
+			return fmt.Errorf("won't repair %s, because %s is a mount point; unmount it", s.out, place)
+		case old.Type.IsDir() && info.Type.IsDir():
+			return nil
+		case name != "":
+			defer s.fs.Unprotect(filepath.Dir(place))()
+			defer s.fs.Unprotect(filepath.Join(stage, parent(name)))()
+		}
+		changed = append(changed, filepath.Dir(place), filepath.Dir(filepath.Join(stage, name)))
+		if err := s.retire(name); err != nil {
+			return err
+		}
+		return fs.SkipDir
+	})
+	slices.Sort(changed)
+	for _, dir := range slices.Compact(changed) {
+		err = errors.Join(err, s.fs.SyncDir(dir))
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -20,21 +21,29 @@ const (
 	jobName        = "job"        // a memo: the job and the caller's description of it
 	journalName    = "journal"    // a log: pieces, records and the read count
 	partsName      = "parts"      // a log: the beginnings of pieces
-	stageName      = "data"       // the output, until it is published
+	stageName      = "data"       // the output until it is published, and then any files under repair
 	sealName       = "seal"       // the dataset's Seal file
 	publishingName = "publishing" // a receipt, written before the output is moved into place
 	publishedName  = "published"  // that receipt, once it has been
-	asideName      = "replaced"   // the older output, where the two can't be exchanged
+	deliveredName  = "delivered"  // an empty folder, which can't rot: there has been a receipt
+	replacedName   = "replaced"   // what has left the output, until it is swept
 )
+
+// asideInfix joins the output's name and a number, to name what is set aside.
+const asideInfix = ".set-aside-"
+
+// marksState reports whether a name is one by which a state folder is known.
+func marksState(name string) bool {
+	return slices.Contains([]string{lockName, jobName, jobName + tempSuffix, journalName, partsName, publishedName}, name)
+}
 
 // A home is an output path and the state folder beside it.
 type home struct {
 	fs  FS
 	out string
 	dir string
-	// presumed stands in for the output's receipt if that has rotted. Its being
-	// there shows that the output is mete's, and the dataset's names say the rest.
-	presumed *receipt
+
+	policy Policy
 }
 
 func newHome(fsys FS, out string) (home, error) {
@@ -48,7 +57,16 @@ func newHome(fsys FS, out string) (home, error) {
 	if out == "" || abs == filepath.Dir(abs) {
 		return home{}, fmt.Errorf("%q can't be an output: name a file or folder inside another folder", out)
 	}
-	return home{fs: fsys, out: abs, dir: StateDir(abs)}, nil
+	dir, err := fsys.Resolve(filepath.Dir(abs))
+	abs = filepath.Join(dir, filepath.Base(abs))
+	return home{fs: fsys, out: abs, dir: StateDir(abs)}, err
+}
+
+// Locate returns the name by which OS knows an output. The links that lead to
+// its folder are the operator's, and are followed; no other is.
+func Locate(out string) (string, error) {
+	h, err := newHome(OS, out)
+	return h.out, err
 }
 
 // StateDir returns the hidden folder that holds the state for an output.
@@ -62,11 +80,29 @@ func StagePath(out string) string { return filepath.Join(StateDir(out), stageNam
 
 func (h home) path(name string) string { return filepath.Join(h.dir, name) }
 
+// create makes the state folder, or checks that it is mete's and this user's alone.
+// Its contents can then be trusted, and data that is private stays so while it is there.
 func (h home) create() error {
-	if err := makeFolders(h.fs, h.dir); err != nil {
+	err := makeFolders(h.fs, filepath.Dir(h.dir))
+	if err == nil {
+		err = h.fs.Private(h.dir)
+	}
+	var names []string
+	if err == nil {
+		names, err = h.fs.ReadDir(h.dir)
+	}
+	if errors.Is(err, ErrForeign) || len(names) > 0 && !slices.ContainsFunc(names, marksState) {
+		return fmt.Errorf("%s is %w; move it away, or run as its owner", h.dir, ErrForeign)
+	}
+	if err != nil {
 		return fmt.Errorf("can't keep state beside %s; choose an output in a folder that you may write to: %w", h.out, explain(err))
 	}
-	return nil
+	a, err := h.fs.Access(h.dir)
+	if err == nil && a.Perm&0o077 != 0 {
+		a.Perm &^= 0o077
+		_ = h.fs.SetAccess(h.dir, a) // this is its owner, so the disk may just have no modes
+	}
+	return err
 }
 
 // syncNames makes renames in and between the state folder and the output's durable.
@@ -172,7 +208,7 @@ func Inspect(fsys FS, out string) (meta []byte, pieces []Piece, published bool, 
 	if err != nil {
 		return nil, nil, false, err
 	}
-	standing, _, err := h.standing()
+	standing, err := h.standing()
 	if err != nil {
 		return nil, nil, false, err
 	}

@@ -8,7 +8,12 @@
 //     output, inside a hidden state folder beside it.
 //  2. Sync makes those bytes and their file's name durable, and only then
 //     writes the journal entry that says the piece is there.
-//  3. Publish writes a receipt, then renames the staged copy into place.
+//  3. Publish writes a receipt, then exchanges the staged copy with the output.
+//  4. What has left the output is removed if its own receipt vouches for it,
+//     and otherwise set aside.
+//
+// Nothing at the output is ever written to. A damaged file is copied to the
+// stage and repaired there, while the rest of the output stays in place.
 //
 // The disk may still rot, or be swapped for an older one, so a journal entry
 // is only a root to check the bytes against. The store hashes no piece: its
@@ -22,7 +27,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync"
 
 	"mete/internal/dataset"
@@ -45,9 +49,11 @@ type Store struct {
 	parts  *parts
 	cache  *cache
 
+	// publishing is shared by those who write to the stage, so Publish finds it still.
+	publishing sync.RWMutex
 	// syncing is held by whoever makes state durable or moves the output. It
-	// is taken before any other lock, and mu after any other but the leaves
-	// files.mu and parts.mu.
+	// is taken before any lock but publishing, and mu after any other but the
+	// leaves files.mu and parts.mu.
 	syncing    sync.Mutex
 	journal    *log
 	frames     []byte // reused by each Sync
@@ -60,11 +66,6 @@ type Store struct {
 	changed []int  // pieces whose state the journal lacks
 	records []byte // frames that the journal lacks
 	reads   int64
-	// frozen is set from just before the files move to the output until they
-	// are durably back on the stage. No write to them starts while it is set.
-	frozen bool
-	// spoiled means that the output has lost a piece, and must be withdrawn.
-	spoiled bool
 }
 
 type pieceState struct {
@@ -106,18 +107,13 @@ func (s *Store) WritePiece(p Piece, data []byte) error {
 	if len(data) != at.Size {
 		return fmt.Errorf("piece %d has %d bytes, not %d", p.Index, at.Size, len(data))
 	}
+	s.publishing.RLock()
+	defer s.publishing.RUnlock()
 	s.mu.Lock()
 	s.set(p.Index, pieceState{root: p.Root, settled: p.Settled, writing: true})
-	withdraw := s.spoil(at.File)
 	s.mu.Unlock()
 
-	var err error
-	if withdraw {
-		err = s.withdrawNow()
-	}
-	if err == nil {
-		err = s.write(at, data)
-	}
+	err := s.write(at, data)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -132,8 +128,10 @@ func (s *Store) WritePiece(p Piece, data []byte) error {
 // MakeRoom reserves the space of a piece's file, so that a full disk is found
 // before the vault is paid for the piece.
 func (s *Store) MakeRoom(piece int) error {
+	s.publishing.RLock()
+	defer s.publishing.RUnlock()
 	s.mu.Lock()
-	needless := s.frozen || s.pieces[piece].held
+	needless := s.pieces[piece].held
 	s.mu.Unlock()
 	if needless {
 		return nil
@@ -149,6 +147,8 @@ func (s *Store) MakeRoom(piece int) error {
 // WriteRemnant puts bytes at an offset in a piece that the store does not hold,
 // and still won't. They are durable after the next Sync.
 func (s *Store) WriteRemnant(piece, offset int, data []byte) error {
+	s.publishing.RLock()
+	defer s.publishing.RUnlock()
 	at := s.layout.Piece(piece)
 	at.Offset, at.Size = at.Offset+int64(offset), len(data)
 	return explain(s.write(at, data))
@@ -188,30 +188,23 @@ func (s *Store) Saved(piece int) bool {
 	return s.pieces[piece].saved
 }
 
-// Drop forgets a piece. If the output is published, it is withdrawn first;
-// should that fail, the next Sync tries again and reports why.
+// Drop forgets a piece. A published output stays as it is until the next Publish.
 func (s *Store) Drop(piece int) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	if !s.pieces[piece].writing {
 		s.set(piece, pieceState{})
 	}
-	withdraw := s.spoil(s.layout.Piece(piece).File)
-	s.mu.Unlock()
-	if withdraw {
-		_ = s.withdrawNow()
-	}
 }
 
-// shrunk forgets the pieces of a file that reach beyond size.
-func (s *Store) shrunk(file int, size int64) {
+// lost forgets the pieces that overlap a range of a file.
+func (s *Store) lost(file int, from, to int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	first, end := s.layout.FilePieces(file)
-	if size >= s.layout.Files[file].Size {
-		return
-	}
-	for piece := first + int(max(size, 0)/int64(s.layout.PieceSize())); piece < end; piece++ {
-		if s.pieces[piece].held {
+	first, _ := s.layout.FilePieces(file)
+	size := int64(s.layout.PieceSize())
+	for offset := from / size * size; from < to && offset < to; offset += size {
+		if piece := first + int(offset/size); s.pieces[piece].held {
 			s.set(piece, pieceState{})
 		}
 	}
@@ -269,15 +262,14 @@ func (s *Store) SetReads(n int64) {
 	s.reads = n
 }
 
-// Adopt brings in a file that has not changed since an earlier version, by a
-// hard link if it can. The file's pieces are forgotten: the caller checks the
-// bytes and calls Record. A later write copies the file first, so the earlier
-// version never changes.
-func (s *Store) Adopt(file int, from string) error {
-	from, err := filepath.Abs(from)
-	if err != nil {
-		return err
-	}
+// Adopt brings in a file that has not changed since an earlier version, whose
+// output is as Locate names it. The file is cloned if the disk can do that, else
+// hard-linked if link allows, and else copied. Its pieces are forgotten: the
+// caller checks the bytes and calls Record. The store never writes through a
+// link, and Publish makes a linked file read-only, so that others don't either.
+func (s *Store) Adopt(file int, from string, link bool) error {
+	s.publishing.RLock()
+	defer s.publishing.RUnlock()
 	info, err := s.fs.Stat(from)
 	if err != nil {
 		return err
@@ -285,26 +277,7 @@ func (s *Store) Adopt(file int, from string) error {
 	if want := s.layout.Files[file].Size; info.Type != 0 || info.Size != want {
 		return fmt.Errorf("%s is not a file of %d bytes", from, want)
 	}
-	s.files.moving.RLock()
-	inPlace := from == s.files.name(file)
-	s.files.moving.RUnlock()
-	if inPlace {
-		return nil
-	}
-	s.shrunk(file, 0)
-	s.mu.Lock()
-	withdraw := s.spoil(file)
-	s.mu.Unlock()
-	if withdraw {
-		if err := s.withdrawNow(); err != nil {
-			return err
-		}
-	}
-	if err := s.files.adopt(file, from); err != nil {
-		return explain(err)
-	}
-	s.files.changed(file)
-	return nil
+	return explain(s.files.adopt(file, from, link))
 }
 
 // Record is WritePiece for bytes that are already in place.

@@ -143,11 +143,11 @@ func TestOtherPeoplesFilesAreNeverReplaced(t *testing.T) {
 		defer lock.Close()
 		must(t, at.fs.Mkdir(at.out))
 		must(t, at.fs.Mkdir(at.out+"/theirs"))
-		for _, j := range []*job{tree("1"), oneFile("1")} {
-			_, _, err := at.tryOpen(j)
-			refused(t, err, "theirs")
-		}
+		_, _, err = at.tryOpen(tree("1"))
+		refused(t, err, "theirs")
 		must(t, at.fs.Remove(at.out+"/theirs"))
+		_, _, err = at.tryOpen(oneFile("1"))
+		refused(t, err, "is a folder")
 		at.finish(tree("1")) // an empty folder is fine
 
 		at.scribble(at.out+"/a/notes", 0)
@@ -214,8 +214,8 @@ func TestAdoptedFilesAreNeverWritten(t *testing.T) {
 		old.finish(tree("1"))
 		at, j, from := site{t, old.fs, old.out + "2"}, tree("2"), old.out+"/same/old"
 		s, _ := at.open(j)
-		refused(t, s.Adopt(1, from), "300 bytes")
-		must(t, s.Adopt(0, from))
+		refused(t, s.Adopt(1, from, true), "300 bytes")
+		must(t, s.Adopt(0, from, true))
 		for i := range 3 {
 			equal(t, "intact", j.intact(s, j.piece(i)), true)
 			s.Record(j.piece(i))

@@ -50,9 +50,6 @@ type batchPiece struct {
 }
 
 func (s *Store) sync() error {
-	if err := s.withdraw(); err != nil {
-		return err
-	}
 	// Parts go first, as they were paid for and the data may take a while.
 	// If there is no room for them, the journal may still have some.
 	partsErr := s.parts.flush()

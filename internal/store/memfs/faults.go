@@ -163,7 +163,8 @@ func (m *FS) Clone() *FS {
 	var clone func(n *node) *node
 	clone = func(n *node) *node {
 		if copies[n] == nil {
-			c := &node{id: n.id, links: n.links, data: bytes.Clone(n.data), children: maps.Clone(n.children)}
+			c := &node{id: n.id, links: n.links, data: bytes.Clone(n.data), children: maps.Clone(n.children),
+				target: n.target, access: n.access, modified: n.modified}
 			for name, child := range c.children {
 				c.children[name] = clone(child)
 			}
@@ -205,6 +206,12 @@ func (m *FS) onFile(name string, act func(n *node)) error {
 func (m *FS) ReadFile(name string) (data []byte, err error) {
 	err = m.onFile(name, func(n *node) { data = bytes.Clone(n.data) })
 	return data, err
+}
+
+// ID returns what Stat would call a file's ID, even while the machine is stopped.
+func (m *FS) ID(name string) (id uint64) {
+	_ = m.onFile(name, func(n *node) { id = n.id }) // no file has the ID 0
+	return id
 }
 
 // Rot flips one random bit of a file, unless it is empty.

@@ -59,6 +59,7 @@ func (f *file) alter(offset, length, size int) error {
 		u.old = bytes.Clone(old)
 	}
 	n.undo = append(n.undo, u)
+	n.modified++
 	if !n.listed {
 		n.listed = true
 		m.written = append(m.written, n)
@@ -139,6 +140,8 @@ func (m *FS) syncAll() {
 	}
 	m.written, m.renames = nil, nil
 }
+
+func (*file) Clone(store.File) error { return errors.ErrUnsupported }
 
 func (*file) Advise(store.Advice, int64, int64) {}
 

@@ -7,6 +7,7 @@
 package memfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -45,7 +46,12 @@ type node struct {
 	id    uint64
 	links int
 
-	children map[string]*node // nil for a file
+	children map[string]*node // nil for a file or a symbolic link
+	target   string           // of a symbolic link, which is never followed
+
+	// A crash takes back neither of these.
+	access   store.Access
+	modified int64 // counts writes
 
 	data     []byte
 	undo     []undo // takes back the writes that are not durable, oldest first
@@ -155,7 +161,11 @@ func (m *FS) link(n *node, by int) {
 
 func (m *FS) newNode(children map[string]*node) *node {
 	m.lastID++
-	return &node{id: m.lastID, children: children}
+	n := &node{id: m.lastID, children: children, access: store.Access{Perm: 0o644}}
+	if children != nil {
+		n.access.Perm = 0o755
+	}
+	return n
 }
 
 func (m *FS) openNode(name string, flag int) (*node, error) {
@@ -173,6 +183,8 @@ func (m *FS) openNode(name string, flag int) (*node, error) {
 		return nil, syscall.EEXIST
 	case e.before.children != nil:
 		return nil, syscall.EISDIR
+	case e.before.target != "":
+		return nil, syscall.ELOOP
 	}
 	return e.before, nil
 }
@@ -215,9 +227,13 @@ func (m *FS) Stat(name string) (info store.Info, err error) {
 		if err != nil {
 			return err
 		}
-		info = store.Info{Size: int64(len(e.before.data)), ID: e.before.id, Links: e.before.links}
-		if e.before.children != nil {
+		n := e.before
+		info = store.Info{Perm: n.access.Perm, Size: int64(len(n.data)), Modified: n.modified,
+			ID: n.id, Links: n.links, Link: n.target}
+		if n.children != nil {
 			info.Type = fs.ModeDir
+		} else if n.target != "" {
+			info.Type = fs.ModeSymlink
 		}
 		return nil
 	})
@@ -244,6 +260,58 @@ func (m *FS) ReadDir(name string) (names []string, err error) {
 func (m *FS) Mkdir(name string) error {
 	return m.do("mkdir", name, true, func() error { return m.add(name, m.newNode(map[string]*node{})) })
 }
+
+// Private implements store.FS, for a disk with one user.
+func (m *FS) Private(name string) error {
+	return m.do("mkdir", name, true, func() error {
+		if e, err := m.existing(name); err == nil && e.before.children == nil {
+			return store.ErrForeign
+		} else if err == nil {
+			return nil
+		}
+		n := m.newNode(map[string]*node{})
+		n.access.Perm = 0o700
+		return m.add(name, n)
+	})
+}
+
+// Symlink implements store.FS.
+func (m *FS) Symlink(target, name string) error {
+	return m.do("symlink", name, true, func() error {
+		n := m.newNode(nil)
+		n.target = target
+		return m.add(name, n)
+	})
+}
+
+// Resolve implements store.FS.
+func (*FS) Resolve(name string) (string, error) { return name, nil }
+
+// Access implements store.FS.
+func (m *FS) Access(name string) (a store.Access, err error) {
+	err = m.do("stat", name, false, func() error {
+		e, err := m.existing(name)
+		if err == nil {
+			a = e.before.access
+		}
+		return err
+	})
+	return a, err
+}
+
+// SetAccess implements store.FS. Access is kept, but not enforced.
+func (m *FS) SetAccess(name string, a store.Access) error {
+	return m.do("chmod", name, true, func() error {
+		e, err := m.existing(name)
+		if err == nil {
+			e.before.access = a
+		}
+		return err
+	})
+}
+
+// Unprotect implements store.FS.
+func (*FS) Unprotect(string) (restore func()) { return func() {} }
 
 func (m *FS) add(name string, n *node) error {
 	e, err := m.find(name)
@@ -298,6 +366,22 @@ func (m *FS) Rename(from, to string) error {
 			return syscall.EEXIST
 		case target.before != nil && source.before.children != nil:
 			return syscall.ENOTDIR
+		}
+		m.change(target.to(source.before), source)
+		return nil
+	})
+}
+
+// Move implements store.FS.
+func (m *FS) Move(from, to string) error {
+	return m.do("rename", to, true, func() error {
+		source, err1 := m.existing(from)
+		target, err2 := m.find(to)
+		if err := cmp.Or(err1, err2); err != nil {
+			return err
+		}
+		if target.before != nil {
+			return syscall.EEXIST
 		}
 		m.change(target.to(source.before), source)
 		return nil

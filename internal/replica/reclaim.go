@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"context"
+	"os"
+
+	"mete/internal/store"
+)
+
+// Reclaim is called before a copy is replaced or removed. It hashes the files
+// that seem to have been changed, so that those which were only touched, or
+// restored from a backup, are not set aside as somebody's work.
+func (r *Replica) Reclaim(ctx context.Context) error {
+	if !r.Published {
+		return nil
+	}
+	byName := r.byName()
+	err := store.Reclaim(nil, r.root, func(name string) bool {
+		file, ok := byName[name]
+		return ok && r.intact(ctx, file)
+	})
+	if err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (r *Replica) byName() map[string]int {
+	files := make(map[string]int, len(r.Job.Files))
+	for file, f := range r.Job.Files {
+		if !f.Seal {
+			files[f.Name] = file
+		}
+	}
+	return files
+}
+
+// intact reports whether a file has the bytes on record, and no others.
+func (r *Replica) intact(ctx context.Context, file int) bool {
+	f, err := os.Open(r.path(file))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	layout := r.Job.Layout
+	if info, err := f.Stat(); err != nil || info.Size() != layout.Files[file].Size {
+		return false
+	}
+	buf := make([]byte, min(layout.Files[file].Size, int64(layout.PieceSize())))
+	for piece, end := layout.FilePieces(file); piece < end; piece++ {
+		if ctx.Err() != nil || !r.read(f, piece, buf[:layout.Piece(piece).Size]) {
+			return false
+		}
+	}
+	return true
+}

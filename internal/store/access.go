@@ -1,0 +1,220 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"mete/internal/dataset"
+)
+
+// Access says who may do what with a file or folder.
+type Access struct {
+	Perm            fs.FileMode // as in Info
+	Owner, Group    int
+	ACL, DefaultACL string // POSIX access lists, as Linux encodes them
+}
+
+// Bits of a Perm, each for the owner, the group and others unless it says otherwise.
+const (
+	read       = 0o444
+	write      = 0o222
+	execute    = 0o111
+	ownerRead  = 0o400
+	ownerWrite = 0o200
+	ownerExec  = 0o100
+	setgid     = 0o2000
+)
+
+// withoutGroup is for a file that can't be given its group. The members of that
+// group become others, who therefore get no more than they had.
+func (a Access) withoutGroup() Access {
+	a.Perm = a.Perm&^(setgid|0o077) | a.Perm&(a.Perm>>3)&0o007
+	if a.ACL != "" { // which may have shut somebody out
+		a.Perm &^= 0o007
+	}
+	a.ACL, a.DefaultACL = "", ""
+	return a
+}
+
+// succeeding returns the access of a file or folder that replaces one with access a.
+func (a Access) succeeding(wasFolder, isFolder bool) Access {
+	switch {
+	case wasFolder && !isFolder:
+		a.Perm &= (a.Perm&execute)<<2 | (a.Perm&execute)<<1 // those who could enter it
+		a.DefaultACL = ""
+	case isFolder && !wasFolder:
+		a.Perm = a.Perm&fs.ModePerm | (a.Perm&read)>>2
+	case !isFolder:
+		a.Perm &= fs.ModePerm // new bytes never run as somebody else
+	}
+	return a
+}
+
+// within returns the access that something new, made on the stage with access a,
+// would have had if it had been made in a folder with access dir.
+func (a Access) within(dir Access, isFolder bool) Access {
+	a.Perm &^= setgid
+	if dir.Perm&setgid != 0 {
+		a.Group = dir.Group
+	}
+	switch {
+	case dir.DefaultACL != "":
+		a.Perm = aclPerm(dir.DefaultACL)
+	case a.ACL != "": // a list that this folder doesn't hand down overrode the umask
+		a.Perm &= dir.Perm
+	}
+	a.ACL, a.DefaultACL = dir.DefaultACL, ""
+	if isFolder {
+		a.Perm, a.DefaultACL = a.Perm|dir.Perm&setgid, dir.DefaultACL
+	} else {
+		a.Perm &^= execute
+	}
+	return a
+}
+
+// aclPerm returns the permission bits that an access list stands for.
+func aclPerm(acl string) (perm fs.FileMode) {
+	const header, entry = 4, 8
+	// By tag: the owner, the group, the mask, which comes later and takes its place, and others.
+	shifts := map[uint16]int{0x01: 6, 0x04: 3, 0x10: 3, 0x20: 0}
+	for at := header; at+entry <= len(acl); at += entry {
+		if shift, ok := shifts[binary.LittleEndian.Uint16([]byte(acl[at:at+2]))]; ok {
+			perm = perm&^(7<<shift) | fs.FileMode(acl[at+2]&7)<<shift
+		}
+	}
+	return perm
+}
+
+// needed is what mete must be able to do with what it has made.
+func needed(isFolder bool) fs.FileMode {
+	if isFolder {
+		return ownerRead | ownerExec
+	}
+	return ownerRead
+}
+
+// fits reports whether perm agrees with the mode that the source gives, if it
+// gives one. It may be narrower, as a umask or the owner would make it.
+func fits(perm fs.FileMode, f dataset.File) bool {
+	if f.Mode.Perm() == 0 || f.Mode.Type() == fs.ModeSymlink {
+		return true
+	}
+	most := f.Mode.Perm() | needed(f.Mode.IsDir())
+	if f.Mode.IsDir() {
+		perm &= fs.ModePerm
+	}
+	return perm&^most == 0 && perm&ownerExec == most&ownerExec
+}
+
+// fit narrows perm to the source's mode, and lets those who may read a program run it.
+func fit(perm fs.FileMode, f dataset.File) fs.FileMode {
+	if fits(perm, f) {
+		return perm
+	}
+	if f.Mode.IsDir() {
+		return perm&(f.Mode.Perm()|^fs.ModePerm) | needed(true)
+	}
+	return (perm|ownerExec|(perm&read)>>2)&f.Mode.Perm() | needed(false)
+}
+
+// Mismatch says how an entry on disk differs from the dataset's, its bytes
+// aside. It returns "" if it doesn't.
+func Mismatch(info Info, f dataset.File) string {
+	switch want := f.Mode.Type(); {
+	case info.Type != want && want == fs.ModeDir:
+		return "not a folder"
+	case info.Type != want && want == fs.ModeSymlink:
+		return "not a symbolic link"
+	case info.Type != want:
+		return "not a plain file"
+	case info.Link != f.Link:
+		return fmt.Sprintf("points to %q instead of %q", info.Link, f.Link)
+	case want == 0 && info.Size != f.Size:
+		return fmt.Sprintf("has %d bytes instead of %d", info.Size, f.Size)
+	case !fits(info.Perm, f):
+		return fmt.Sprintf("has mode %04o instead of %04o", uint32(info.Perm), uint32(f.Mode.Perm()))
+	}
+	return ""
+}
+
+// grantAccess gives everything on the stage the access that it will have at the
+// output: that of what it replaces, or else what its folder hands down. It runs
+// just before the move, so the latest chmod counts. Until then the state folder
+// keeps everyone else out.
+func (s *Store) grantAccess(repair bool) error {
+	stage, before := s.path(stageName), cmp.Or(s.policy.Like, s.out)
+	if repair {
+		before = s.out
+	}
+	listed := make(map[string]dataset.File, len(s.layout.Files))
+	for _, f := range s.output() {
+		listed[f.Name] = f
+	}
+	folders := map[string]Access{}
+	return walk(s.fs, stage, func(name string, info Info) error {
+		if info.Type == fs.ModeSymlink {
+			return nil
+		}
+		path, isFolder := filepath.Join(stage, name), info.Type.IsDir()
+		have, err := s.fs.Access(path)
+		if err != nil {
+			return err
+		}
+		want := have
+		old, exists, err := stat(s.fs, filepath.Join(before, name))
+		if exists && before == s.out && old.ID == info.ID {
+			info.Links-- // that name is about to go
+		}
+		switch {
+		case err != nil:
+			return err
+		case exists && old.Type&^fs.ModeDir == 0:
+			if want, err = s.fs.Access(filepath.Join(before, name)); err != nil {
+				return err
+			}
+			want = want.succeeding(old.Type.IsDir(), isFolder)
+		case name != "":
+			want = have.within(folders[parent(name)], isFolder)
+		}
+		want.Perm = fit(want.Perm|needed(isFolder), listed[name])
+		if isFolder {
+			folders[name] = want
+		} else if info.Links > 1 {
+			// The file is another version's too. That must not be opened up, nor written through this.
+			perm := have.Perm & want.Perm &^ write
+			want = have
+			want.Perm = perm
+		}
+		if want == have {
+			return nil
+		}
+		s.files.relisted(path)
+		return s.fs.SetAccess(path, want)
+	})
+}
+
+// refit mends the modes of a published output.
+func (s *Store) refit() error {
+	for _, f := range s.output() {
+		if f.Mode.Perm() == 0 {
+			continue
+		}
+		path := filepath.Join(s.out, f.Name)
+		info, _, err := stat(s.fs, path)
+		if err != nil || info.Type != f.Mode.Type() || fits(info.Perm, f) {
+			continue
+		}
+		a, err := s.fs.Access(path)
+		if err == nil {
+			a.Perm = fit(a.Perm, f)
+			err = s.fs.SetAccess(path, a)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

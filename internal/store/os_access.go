@@ -1,0 +1,92 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// The extended attributes that hold POSIX access lists.
+const (
+	accessACL  = "system.posix_acl_access"
+	defaultACL = "system.posix_acl_default"
+)
+
+func (osFS) Private(name string) error {
+	err := at("mkdir", name, func(dir int, base string) error { return unix.Mkdirat(dir, base, 0o700) })
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return at("use", name, func(dir int, base string) error {
+		var st unix.Stat_t
+		if err := unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return err
+		}
+		if st.Mode&unix.S_IFMT != unix.S_IFDIR || int(st.Uid) != os.Geteuid() && !makesFilesAs(dir, st.Uid) {
+			return ErrForeign
+		}
+		return nil
+	})
+}
+
+// makesFilesAs reports whether a disk, such as NFS for root, files this user's work under uid.
+func makesFilesAs(dir int, uid uint32) bool {
+	name := ".mete-" + rand.Text()
+	fd, err := unix.Openat(dir, name, unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return false
+	}
+	defer unix.Unlinkat(dir, name, 0)
+	defer unix.Close(fd)
+	var st unix.Stat_t
+	return unix.Fstat(fd, &st) == nil && st.Uid == uid
+}
+
+func (osFS) Access(name string) (a Access, err error) {
+	err = at("stat", name, func(dir int, base string) error {
+		var st unix.Stat_t
+		if err := unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return err
+		}
+		a = Access{Perm: fs.FileMode(st.Mode & 0o7777), Owner: int(st.Uid), Group: int(st.Gid)}
+		if a.ACL, err = getACL(name, accessACL); err == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR {
+			a.DefaultACL, err = getACL(name, defaultACL)
+		}
+		return err
+	})
+	return a, err
+}
+
+func (osFS) SetAccess(name string, a Access) error {
+	f, err := open(name, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.call("set the permissions of", func(fd int) error {
+		if unix.Fchown(fd, a.Owner, a.Group) != nil && unix.Fchown(fd, -1, a.Group) != nil {
+			a = a.withoutGroup()
+		}
+		return errors.Join(setACL(fd, accessACL, a.ACL), setACL(fd, defaultACL, a.DefaultACL),
+			unix.Fchmod(fd, uint32(a.Perm)))
+	})
+}
+
+func (osFS) Unprotect(name string) (restore func()) {
+	f, err := open(name, unix.O_DIRECTORY)
+	if err != nil {
+		return func() {}
+	}
+	info, err := f.Stat()
+	if err != nil || info.Mode()&ownerWrite != 0 || f.Chmod(info.Mode()|ownerWrite) != nil {
+		f.Close()
+		return func() {}
+	}
+	return func() {
+		_ = f.Chmod(info.Mode()) // it has just worked
+		f.Close()
+	}
+}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"mete/internal/dataset"
+)
+
+// A receipt says what mete put at the output. It outlives its job, and nothing
+// that has been at the output is removed unless its receipt vouches for it.
+type receipt struct {
+	job dataset.Hash // zero once that job's state is gone
+	// stage and older are the IDs of the two trees that Publish exchanges. After a
+	// crash they tell which is where.
+	stage, older uint64
+	entries      map[string]entry // by name, with every folder
+	// lost means that a receipt was written here, but can't be read.
+	lost bool
+}
+
+// An entry is a file, folder or link as mete left it.
+type entry struct {
+	stamp
+	link string
+}
+
+// A stamp changes when somebody writes to a file or puts another in its place.
+// Rot leaves it as it was. A folder's or a link's has only the type.
+type stamp struct {
+	Type           fs.FileMode
+	Size, Modified int64
+	ID             uint64
+}
+
+func entryOf(info Info) entry {
+	if info.Type != 0 {
+		return entry{stamp{Type: info.Type}, info.Link}
+	}
+	return entry{stamp: stamp{Size: info.Size, Modified: info.Modified, ID: info.ID}}
+}
+
+// vouches reports whether something is just as mete left it under that name.
+func (r *receipt) vouches(name string, info Info) bool {
+	if r == nil || info.Mount {
+		return false
+	}
+	e, ok := r.entries[name]
+	return ok && e == entryOf(info)
+}
+
+// add records an entry, and the folders above it.
+func (r *receipt) add(name string, e entry) {
+	for r.entries[name] = e; name != ""; {
+		name = parent(name)
+		r.entries[name] = entry{stamp: stamp{Type: fs.ModeDir}}
+	}
+}
+
+// hasFiles reports whether there is more than folders and links.
+func (r *receipt) hasFiles() bool {
+	return r.lost || slices.ContainsFunc(slices.Collect(maps.Values(r.entries)), func(e entry) bool { return e.Type == 0 })
+}
+
+// receiptFormat opens a receipt. Then come the two IDs, and for each entry its
+// stamp, its name and its link, the last two ending in a zero byte.
+const receiptFormat = "receipt 2\n"
+
+func (h home) writeReceipt(name string, r *receipt) error {
+	body, _ := binary.Append([]byte(receiptFormat), binary.BigEndian, [2]uint64{r.stage, r.older})
+	for _, name := range slices.Sorted(maps.Keys(r.entries)) {
+		body, _ = binary.Append(body, binary.BigEndian, r.entries[name].stamp)
+		body = append(body, name+"\x00"+r.entries[name].link+"\x00"...)
+	}
+	return h.writeMemo(name, memo{r.job, body})
+}
+
+// readReceipt returns nil for a receipt that is missing or damaged.
+func (h home) readReceipt(name string) (*receipt, error) {
+	m, err := h.readMemo(name)
+	if err != nil || m == nil || len(m.body) < 8 {
+		return nil, err
+	}
+	r := &receipt{job: m.job, entries: map[string]entry{}}
+	body, stamped := bytes.CutPrefix(m.body, []byte(receiptFormat))
+	if !stamped {
+		// The first format had an ID and names. Reclaim can tell their stamps.
+		r.stage = binary.BigEndian.Uint64(body)
+		for name := range strings.SplitSeq(strings.TrimSuffix(string(body[8:]), "\x00"), "\x00") {
+			r.add(name, entry{})
+		}
+		return r, nil
+	}
+	var ids [2]uint64
+	n, err := binary.Decode(body, binary.BigEndian, &ids)
+	for body = body[n:]; err == nil && len(body) > 0; {
+		var e entry
+		var name, link []byte
+		n, err = binary.Decode(body, binary.BigEndian, &e.stamp)
+		name, body, _ = bytes.Cut(body[n:], []byte{0})
+		link, body, _ = bytes.Cut(body, []byte{0})
+		e.link = string(link)
+		r.entries[string(name)] = e
+	}
+	r.stage, r.older = ids[0], ids[1]
+	return r, err
+}
+
+// arrived returns the receipt of a Publish that was cut short after its move.
+func (h home) arrived() (*receipt, error) {
+	r, err := h.readReceipt(publishingName)
+	if r == nil {
+		return nil, err
+	}
+	out, _, err := stat(h.fs, h.out)
+	if err != nil {
+		return nil, err
+	}
+	stage, staged, err := stat(h.fs, h.path(stageName))
+	if err != nil || staged && out.ID != r.stage && (r.older == 0 || stage.ID != r.older) {
+		return nil, err
+	}
+	return r, nil
+}
+
+// standing returns the receipt for what stands at the output, or nil if that is
+// nothing of mete's.
+func (h home) standing() (*receipt, error) {
+	out, exists, err := stat(h.fs, h.out)
+	if !exists {
+		return nil, err
+	}
+	r, err := h.arrived()
+	if r == nil && err == nil {
+		r, err = h.readReceipt(publishedName)
+	}
+	if err != nil || r != nil && r.entries[""].Type != out.Type {
+		return nil, err
+	}
+	if r != nil {
+		return r, nil
+	}
+	for _, trace := range []string{deliveredName, publishedName} {
+		if _, exists, err := stat(h.fs, h.path(trace)); exists || err != nil {
+			return &receipt{lost: true}, err
+		}
+	}
+	return nil, nil
+}
+
+// disown notes that the output, though mete's, belongs to no job any more.
+func (h home) disown() error {
+	r, err := h.readReceipt(publishedName)
+	if r == nil || r.job == (dataset.Hash{}) {
+		return err
+	}
+	r.job = dataset.Hash{}
+	return h.writeReceipt(publishedName, r)
+}
+
+// Reclaim asks intact about each file at the output whose stamp has changed. A
+// touch or a restore from backup changes stamps too, and a file that still has
+// mete's bytes need not be set aside. The caller holds the output's Lock.
+func Reclaim(fsys FS, out string, intact func(name string) bool) error {
+	h, err := newHome(fsys, out)
+	if err != nil {
+		return err
+	}
+	r, err := h.readReceipt(publishedName)
+	if r == nil || r.job == (dataset.Hash{}) {
+		return err
+	}
+	changed := false
+	for name, e := range r.entries {
+		// The stamp is taken first, so a write during the check counts against the file.
+		info, err := h.fs.Stat(filepath.Join(h.out, name))
+		if err == nil && e.Type == 0 && info.Type == 0 && !r.vouches(name, info) && intact(name) {
+			r.entries[name], changed = entryOf(info), true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return explain(h.writeReceipt(publishedName, r))
+}

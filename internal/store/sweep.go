@@ -1,0 +1,208 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+)
+
+// A Policy is the operator's say in what happens at the output.
+type Policy struct {
+	// Force replaces an output that holds what mete did not put there, which is set aside.
+	Force bool
+	// AllowEmpty lets a dataset with no files replace a copy that has some.
+	AllowEmpty bool
+	// Like, if not empty, is the copy whose owners and permissions a new one
+	// takes over. Otherwise that is the one which it replaces.
+	Like string
+	// SetAside, if not nil, is told where things were put that mete would not
+	// remove, and their names below that. It must not call the store.
+	SetAside func(path string, names []string)
+}
+
+// checkReplaceable refuses to replace an output that is not wholly mete's. What
+// has one of mete's names but has changed is no obstacle: sweep sets it aside.
+func (s *Store) checkReplaceable() error {
+	out, exists, err := stat(s.fs, s.out)
+	if !exists {
+		return err
+	}
+	r, err := s.standing()
+	switch {
+	case err != nil:
+		return err
+	case out.Mount:
+		return fmt.Errorf("%s is a mount point, which can't be replaced; choose an output inside another folder", s.out)
+	case out.Type.IsDir() && singleFile(s.layout) && !r.vouches("", out):
+		return fmt.Errorf("%s is a folder, and the dataset is one file; give a name for the file, such as %s",
+			s.out, filepath.Join(s.out, "NAME"))
+	case r != nil && r.hasFiles() && !slices.ContainsFunc(s.output(), regular) && !s.policy.AllowEmpty:
+		return fmt.Errorf("the vault lists no files, so the copy at %s was left as it is; if that is right, give --allow-empty", s.out)
+	case r == nil:
+		r = &receipt{}
+	}
+	return walk(s.fs, s.out, func(name string, info Info) error {
+		path := filepath.Join(s.out, name)
+		_, named := r.entries[name]
+		switch {
+		case info.Mount:
+			return fmt.Errorf("won't replace %s, because %s is a mount point; unmount it", s.out, path)
+		case named || r.lost || s.policy.Force || name == "" && info.Type.IsDir():
+			return nil
+		}
+		return fmt.Errorf("won't replace %s, because mete did not put %s there; move it away, or give --force to have it set aside",
+			s.out, path)
+	})
+}
+
+// retire is how anything leaves the output, short of an exchange. It gives the
+// entry a place among the replaced, and calls on the staged one to take over.
+func (h home) retire(name string) error {
+	from, to, staged := filepath.Join(h.out, name), filepath.Join(h.path(replacedName), name), filepath.Join(h.path(stageName), name)
+	defer h.fs.Unprotect(from)()
+	defer h.fs.Unprotect(staged)()
+	old, exists, err := stat(h.fs, from)
+	if err != nil {
+		return err
+	}
+	next, err := h.fs.Stat(staged)
+	if err != nil {
+		return err
+	}
+	put := h.fs.Move
+	if exists {
+		if name != "" {
+			if err := h.mirror(parent(name)); err != nil {
+				return err
+			}
+		}
+		// With a second name for a file, the first is never without one.
+		if !old.Type.IsDir() && !next.Type.IsDir() && h.fs.Link(from, to) == nil {
+			put = h.fs.Rename
+		} else if err := h.fs.Move(from, to); err != nil {
+			return err
+		}
+		if err := h.fs.SyncDir(filepath.Dir(to)); err != nil {
+			return fatal(err)
+		}
+	}
+	return put(staged, from)
+}
+
+// mirror durably makes a folder among the replaced, no more open than the output's own.
+func (h home) mirror(name string) error {
+	dir := filepath.Join(h.path(replacedName), name)
+	if _, exists, err := stat(h.fs, dir); exists || err != nil {
+		return err
+	}
+	if name != "" {
+		if err := h.mirror(parent(name)); err != nil {
+			return err
+		}
+	}
+	a, err := h.fs.Access(filepath.Join(h.out, name))
+	if err != nil {
+		return err
+	}
+	a.Perm |= needed(true) | ownerWrite
+	if err := h.fs.Mkdir(dir); err != nil {
+		return err
+	}
+	if err := h.fs.SetAccess(dir, a); err != nil {
+		return err
+	}
+	return fatal(errors.Join(h.fs.SyncDir(dir), h.fs.SyncDir(filepath.Dir(dir))))
+}
+
+// sweep is the only code that removes what has been at the output. By now that
+// is in the state folder, where no name leads to it. What the receipt vouches for
+// is removed, and the rest goes back beside the output under a new name.
+func (h home) sweep() error {
+	root := h.path(replacedName)
+	if _, exists, err := stat(h.fs, root); !exists {
+		return err
+	}
+	r, err := h.readReceipt(publishedName)
+	if err != nil {
+		return err
+	}
+	left := h.removeVouched(r, "")
+	if left == nil {
+		return fatal(h.fs.SyncDir(h.dir))
+	}
+	defer h.fs.Unprotect(root)()
+	for n := 1; ; n++ {
+		aside := fmt.Sprintf("%s%s%d", h.out, asideInfix, n)
+		if err := h.fs.Move(root, aside); errors.Is(err, fs.ErrExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if h.policy.SetAside != nil {
+			h.policy.SetAside(aside, left)
+		}
+		return h.syncNames()
+	}
+}
+
+// removeVouched returns the names that remain, because the receipt does not
+// vouch for them or they could not be removed.
+func (h home) removeVouched(r *receipt, name string) (left []string) {
+	here := filepath.Join(h.path(replacedName), name)
+	info, err := h.fs.Stat(here)
+	// The top may be an empty folder that was made for mete to fill.
+	if err != nil || !r.vouches(name, info) && !(name == "" && info.Type.IsDir()) {
+		return []string{name}
+	}
+	if info.Type.IsDir() {
+		defer h.fs.Unprotect(here)()
+		children, _ := h.fs.ReadDir(here) // if it has any, Remove fails
+		for _, child := range children {
+			left = append(left, h.removeVouched(r, path.Join(name, child))...)
+		}
+	}
+	if left == nil && h.fs.Remove(here) != nil {
+		return []string{name}
+	}
+	return left
+}
+
+// Discard removes an output and its state, and sets aside whatever in it is not
+// as mete left it. The output vanishes whole. It may be repeated after a crash.
+// The caller keeps other processes away. A nil fsys means OS.
+func Discard(fsys FS, out string, p Policy) error {
+	h, err := newHome(fsys, out)
+	if err != nil {
+		return err
+	}
+	h.policy = p
+	if err := h.create(); err != nil {
+		return err
+	}
+	if err := h.finishMove(); err != nil {
+		return err
+	}
+	restore := h.fs.Unprotect(h.out)
+	err = h.fs.Move(h.out, h.path(replacedName))
+	if restore(); err != nil && !missing(err) {
+		return err
+	}
+	if err := h.syncNames(); err != nil {
+		return err
+	}
+	if err := h.sweep(); err != nil {
+		return err
+	}
+	// What marks the folder as mete's goes last.
+	names, err := h.fs.ReadDir(h.dir)
+	if err == nil {
+		err = h.remove(slices.DeleteFunc(names, marksState)...)
+	}
+	if err != nil {
+		return err
+	}
+	return removeAll(h.fs, h.dir)
+}
