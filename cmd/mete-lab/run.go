@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,10 +20,12 @@ import (
 func init() { commands = append(commands, runCommand) }
 
 type runFlags struct {
-	options lab.Options
-	seed    uint64
-	slow    float64
-	json    bool
+	options   lab.Options
+	seed      uint64
+	slow      float64
+	json      bool
+	attacks   []string
+	publishes string
 }
 
 func runCommand() *cobra.Command {
@@ -41,6 +46,8 @@ peer needs room for a copy under $TMPDIR. Nothing is left behind, unless --keep 
 	flags := cmd.Flags()
 	flags.Uint64Var(&f.seed, "seed", 0, "replace the scenario's seed with `N`, for new data and other victims")
 	flags.Float64Var(&f.slow, "slow", 1, "divide every rate by `FACTOR` and stretch the timeline, for a small machine")
+	flags.StringSliceVar(&f.attacks, "attack", nil, "replace the scenario's attacks with these `NAMES`, which 'mete-lab adversary --help' lists")
+	flags.StringVar(&f.publishes, "publishes", "", "replace `WHAT` the vault publishes: seal, checksum or nothing")
 	flags.StringVar(&f.options.Keep, "keep", "", "keep the peers' disks and logs in this new `FOLDER`")
 	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build, at `PATH`: of mete-lab, or of mete if none is hostile or tapped")
 	flags.StringVar(&f.options.Web, "web", "", "serve the fleet's status page at this `ADDRESS`; a port alone lets in only this machine")
@@ -60,11 +67,20 @@ func (f *runFlags) run(cmd *cobra.Command, path string) error {
 	if cmd.Flags().Changed("seed") {
 		sc.Seed = f.seed
 	}
-	if f.options.Program == "" {
-		if f.options.Program, err = os.Executable(); err != nil {
-			return err
-		}
+	if f.publishes != "" {
+		sc.Vault.Publishes = strings.TrimSuffix(f.publishes, "nothing")
 	}
+	if len(f.attacks) > 0 {
+		at := slices.IndexFunc(sc.Groups, func(g lab.Group) bool { return len(g.Attacks) > 0 })
+		if at < 0 {
+			return cli.Usagef("--attack needs a scenario in which some group has attacks")
+		}
+		sc.Groups[at].Attacks = f.attacks
+	}
+	if f.options.Lab, err = os.Executable(); err != nil {
+		return err
+	}
+	f.options.Program = cmp.Or(f.options.Program, f.options.Lab)
 	f.options.Watch = lab.Narrate(cmd.ErrOrStderr(), 10*time.Second)
 	f.options.Serving = func(url string) { fmt.Fprintln(cmd.ErrOrStderr(), "The status page is at", url) }
 	report, err := lab.Run(cmd.Context(), sc, f.options)

@@ -99,7 +99,7 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 		ran++
 		if r.Err != nil {
 			failed++
-			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, c.Behaviours, r.Err)
+			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, slices.Concat(c.Attacks, c.Behaviours), r.Err)
 		}
 		slowest = append(slowest, late{c.Seed, r.Time - r.Calm})
 		if alike {

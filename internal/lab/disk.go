@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -87,6 +88,25 @@ func flipBits(f *os.File, size int64, random *rand.Rand) error {
 
 func cutShort(f *os.File, size int64, random *rand.Rand) error {
 	return f.Truncate(random.Int64N(size))
+}
+
+// weighDisks notes the space that each peer takes up, if the scenario limits that.
+func (r *run) weighDisks() {
+	if r.Limits.DiskCopies == 0 {
+		return
+	}
+	inParallel(r.peers, func(p *peer) error {
+		var bytes int64
+		seen := map[uint64]bool{} // a file may have two names
+		eachFile(p.dir, func(_ string, info fs.FileInfo) error {
+			if stat := info.Sys().(*syscall.Stat_t); !seen[stat.Ino] {
+				seen[stat.Ino], bytes = true, bytes+512*stat.Blocks
+			}
+			return nil
+		})
+		p.diskBytes = max(p.diskBytes, bytes)
+		return nil
+	})
 }
 
 // replaceTree makes dst a copy of the files in src.

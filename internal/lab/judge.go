@@ -29,7 +29,7 @@ func (p *peer) report(began time.Time, reads int64) PeerReport {
 		Name: p.name, Region: p.region, Group: p.group.Name, Liar: p.group.lies(), Link: p.link,
 		Disturbed: p.disturbed, Starts: p.starts, DiskLosses: seen.diskLosses,
 		Rule: seen.rule, Exact: seen.exact, Reads: reads, Delivered: seen.deliveries,
-		Received: p.host.Received(), Sent: p.host.Sent(), MemoryMiB: p.memoryMiB, CPUSeconds: p.cpu.Seconds(),
+		Received: p.host.Received(), Sent: p.host.Sent(), MemoryMiB: p.memoryMiB, DiskBytes: p.diskBytes, CPUSeconds: p.cpu.Seconds(),
 	}
 	if !seen.doneAt.IsZero() {
 		r.Seconds = seen.doneAt.Sub(began).Seconds()
@@ -67,6 +67,7 @@ func judge(sc *Scenario, seen observation) *Report {
 		r.Reads += p.Reads
 		r.FromHonest.add(p.Delivered)
 		r.Seconds, r.MemoryMiB = max(r.Seconds, p.Seconds), max(r.MemoryMiB, p.MemoryMiB)
+		r.DiskBytes = max(r.DiskBytes, p.DiskBytes)
 		for _, c := range p.Convicted {
 			caught[c.Peer] = true
 		}
@@ -150,10 +151,12 @@ func (r *Report) checkLimits(sc *Scenario, lateness Spread) {
 	atMost("copies between regions", float64(r.BetweenRegions)/float64(r.Bytes), l.BetweenRegions)
 	atMost("copies received", r.Received.Worst, l.Received)
 	atMost("MiB of memory", r.MemoryMiB, l.MemoryMiB)
+	atMost("copies on disk, less the extra", (float64(r.DiskBytes)-l.ExtraDiskMB*1e6)/float64(r.Bytes), l.DiskCopies)
 	miss(r.Caught < l.Caught, "%d liars were caught, not %d", r.Caught, l.Caught)
 
 	// A run that tested nothing must not pass for one that held.
 	miss(r.Exact == 0, "no honest peer ended with an exact copy")
+	miss(l.DiskCopies > 0 && r.DiskBytes == 0, "disks are limited, but none was weighed")
 	miss(sc.Wiretap && r.FromHonest.Pieces == 0, "the wiretaps saw no piece from an honest peer")
 	miss(len(r.Steps) < len(sc.Timeline), "only %d of the timeline's %d steps were taken", len(r.Steps), len(sc.Timeline))
 	miss(l.OverFloor > 0 && lateness.Count == 0, "time is limited, but no undisturbed peer with a floor finished")

@@ -38,10 +38,14 @@ func TestJudgeCatchesPlantedMisses(t *testing.T) {
 		"copies between regions": func(_ *Scenario, o *observation) { o.betweenRegions += 200_000 },
 		"copies received":        func(_ *Scenario, o *observation) { o.peers[7].Received += 20_000 },
 		"memory":                 func(_ *Scenario, o *observation) { o.peers[3].MemoryMiB += 2 },
-		"0 liars were caught":    func(_ *Scenario, o *observation) { o.peers[0].Convicted[0].Peer = "p1" },
-		"round the relay":        func(_ *Scenario, o *observation) { o.peers[3].Received = 999_999 },
-		"steps were taken":       func(sc *Scenario, _ *observation) { sc.Timeline = make([]Step, 1) },
-		"such as p3: planted":    func(_ *Scenario, o *observation) { o.peers[3].Breaches = []Breach{{ExactCopy, "planted"}} },
+		"copies on disk": func(sc *Scenario, o *observation) {
+			sc.Limits.DiskCopies, sc.Limits.ExtraDiskMB, o.peers[3].DiskBytes = 1.2, 1, 2_210_000
+		},
+		"none was weighed":    func(sc *Scenario, _ *observation) { sc.Limits.DiskCopies = 1.2 },
+		"0 liars were caught": func(_ *Scenario, o *observation) { o.peers[0].Convicted[0].Peer = "p1" },
+		"round the relay":     func(_ *Scenario, o *observation) { o.peers[3].Received = 999_999 },
+		"steps were taken":    func(sc *Scenario, _ *observation) { sc.Timeline = make([]Step, 1) },
+		"such as p3: planted": func(_ *Scenario, o *observation) { o.peers[3].Breaches = []Breach{{ExactCopy, "planted"}} },
 		"no honest peer": func(_ *Scenario, o *observation) {
 			for i := range o.peers {
 				o.peers[i].Exact = false

@@ -34,6 +34,8 @@ import (
 type Options struct {
 	// Program is what the peers run: mete-lab, or mete if none is hostile or tapped.
 	Program string
+	// Lab is the mete-lab that plays the adversary, if Program is not that.
+	Lab string
 	// Keep names a new folder in which the disks and logs stay. By default nothing stays.
 	Keep string
 	// Web, if not empty, is an address for the fleet's status page. Serving is then told its URL.
@@ -106,6 +108,11 @@ func Run(ctx context.Context, sc *Scenario, options Options) (*Report, error) {
 		server.Close()
 		servers.Wait()
 	}()
+	stop, err := r.startAdversary(fail)
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
 	return r.play(ctx)
 }
 
@@ -179,9 +186,17 @@ func (r *run) commandLine(p *peer, allies []string) []string {
 	}
 	flags := []string{
 		r.vaultURL(p.name), "--json", "--linger", "24h",
-		"--fleet", fleet.RosterPath(r.fleetDir()), "--key", fleet.KeyPath(r.fleetDir(), p.name), "--out", p.witness.output,
+		"--key", fleet.KeyPath(r.fleetDir(), p.name), "--out", p.witness.output,
 		"--listen", p.host.Addr, "--peer-proxy", r.network.ProxyURL(p.host),
-		"--chunk-size", fmt.Sprint(r.Vault.ChunkSize), "--faults", r.Declare.Faults, "--beta", fmt.Sprint(r.Declare.Beta),
+	}
+	return slices.Concat(command, flags, r.jobFlags(), r.Args, p.group.Args)
+}
+
+// jobFlags are those that all members must agree on.
+func (r *run) jobFlags() []string {
+	flags := []string{
+		"--fleet", fleet.RosterPath(r.fleetDir()), "--chunk-size", fmt.Sprint(r.Vault.ChunkSize),
+		"--faults", r.Declare.Faults, "--beta", fmt.Sprint(r.Declare.Beta),
 	}
 	if r.Declare.Faults == "byzantine" {
 		flags = append(flags, "--risk", fmt.Sprint(r.Declare.Risk))
@@ -189,15 +204,20 @@ func (r *run) commandLine(p *peer, allies []string) []string {
 	if r.Declare.Liars > 0 {
 		flags = append(flags, "--liars", fmt.Sprint(r.Declare.Liars))
 	}
-	return slices.Concat(command, flags, r.Args, p.group.Args)
+	return flags
 }
 
 // play runs the fleet until the timeline is over and every honest peer that can finish has.
 func (r *run) play(ctx context.Context) (*Report, error) {
 	r.began = time.Now()
 	cpuBefore := background.ProcessorTime()
-	present := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p.group.Absent })
-	if err := inParallel(present, (*peer).start); err != nil {
+	present := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return p.group.Absent || p.group.attacks() })
+	start := func(p *peer) error {
+		turn := time.Duration(slices.Index(present, p))
+		time.Sleep(time.Until(r.began.Add(time.Duration(r.Stagger) * turn / time.Duration(len(present)))))
+		return p.start()
+	}
+	if err := inParallel(present, start); err != nil {
 		return nil, err
 	}
 	ticker := time.NewTicker(50 * time.Millisecond)
@@ -212,6 +232,9 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 		if tick%4 == 0 {
 			r.watch()
 		}
+		if tick%20 == 0 {
+			r.weighDisks()
+		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -224,6 +247,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	}
 	seen := observation{seconds: time.Since(r.began).Seconds(), labCPU: background.ProcessorTime() - cpuBefore, steps: r.taken}
 	r.watch()
+	r.weighDisks()
 	inParallel(r.peers, func(p *peer) error {
 		expected := p.awaited()
 		p.kill()

@@ -40,6 +40,7 @@ type peer struct {
 	snapshot  *snapshot
 	cpu       time.Duration
 	memoryMiB float64
+	diskBytes int64 // the most that was seen
 }
 
 type process struct {

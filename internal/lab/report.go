@@ -33,6 +33,7 @@ type Report struct {
 	BetweenRegions int64   `json:"bytes_between_regions"` // liars' included
 	Received       Spread  `json:"copies_received"`       // the vault's bytes included
 	MemoryMiB      float64 `json:"memory_mib"`            // the highest peak; measured only on Linux
+	DiskBytes      int64   `json:"disk_bytes,omitzero"`   // likewise; looked at once a second, if there is a limit
 
 	Busy          float64 `json:"busy"` // the part of the machine's processors that the peers and the lab used
 	LabCPUSeconds float64 `json:"lab_cpu_seconds"`
@@ -81,6 +82,7 @@ type PeerReport struct {
 	Delivered Deliveries `json:"delivered,omitzero"` // as others' wiretaps saw it
 
 	MemoryMiB  float64 `json:"memory_mib"`
+	DiskBytes  int64   `json:"disk_bytes,omitzero"`
 	CPUSeconds float64 `json:"cpu_seconds"`
 
 	Convicted []Conviction `json:"convicted,omitempty"`
@@ -104,6 +106,9 @@ func (r *Report) String() string {
 	line("reads", "%.2f times the dataset; in shares of %.0f chunks: %v", float64(r.Reads)/float64(r.Chunks), r.Share, r.Shares)
 	line("regions", "%s crossed between them, or %.2f copies", humanize.Bytes(uint64(r.BetweenRegions)), float64(r.BetweenRegions)/float64(r.Bytes))
 	line("received", "in copies: %v", r.Received)
+	if r.DiskBytes > 0 {
+		line("disk", "%s at most for a peer, or %.2f copies", humanize.Bytes(uint64(r.DiskBytes)), float64(r.DiskBytes)/float64(r.Bytes))
+	}
 	line("machine", "%.0f MiB at most for a peer; processors %.0f%% busy, with %.1f s for the lab", r.MemoryMiB, 100*r.Busy, r.LabCPUSeconds)
 	if r.Busy > 0.75 {
 		line("", "the machine may have set the pace; compare a run with --slow 2")

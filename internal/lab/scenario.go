@@ -29,11 +29,21 @@ type Scenario struct {
 	// Wiretap has every peer log the pieces that it is sent, to see who relays forgeries.
 	Wiretap bool `json:"wiretap"`
 
-	Groups   []Group `json:"groups"`
-	Timeline []Step  `json:"timeline"`
+	// Stagger spreads the peers' first starts over so long.
+	Stagger Duration `json:"stagger"`
+
+	Adversary Adversary `json:"adversary"`
+	Groups    []Group   `json:"groups"`
+	Timeline  []Step    `json:"timeline"`
 
 	Deadline Duration `json:"deadline"`
 	Limits   Limits   `json:"limits"`
+}
+
+// Adversary has two ways to keep a large attack within the relay's open files.
+type Adversary struct {
+	Victims int  `json:"victims"` // the liars call on only so many honest peers
+	Direct  bool `json:"direct"`  // their calls go round the relay, and so are not slowed or counted
 }
 
 // A Link is a peer's rate in Mbit/s. Zero means no limit.
@@ -79,14 +89,17 @@ type Group struct {
 	Link   *Link    `json:"link"`
 	Args   []string `json:"args"`
 
-	// Either of these makes the group liars.
+	// Any of these makes the group liars.
+	Attacks    []string `json:"attacks"`      // the adversary plays them, from before the run until its end
 	ForgeOneIn int      `json:"forge_one_in"` // the vault hands them so many chunks with a bit flipped
 	Behave     []string `json:"behave"`       // they run as `mete-lab peer` with these behaviours
 	// Collude gives the same forgeries to every liar that has it.
 	Collude bool `json:"collude"`
 }
 
-func (g *Group) lies() bool { return g.ForgeOneIn > 0 || len(g.Behave) > 0 }
+func (g *Group) attacks() bool { return len(g.Attacks) > 0 }
+
+func (g *Group) lies() bool { return g.attacks() || g.ForgeOneIn > 0 || len(g.Behave) > 0 }
 
 // A Step is one entry of the timeline. Steps are taken in order, each once both of its conditions hold.
 type Step struct {
@@ -109,7 +122,9 @@ type Limits struct {
 	BetweenRegions float64  `json:"copies_between_regions"`
 	Received       float64  `json:"copies_received"`
 	MemoryMiB      float64  `json:"memory_mib"`
-	Caught         int      `json:"liars_caught"` // at least
+	DiskCopies     float64  `json:"disk_copies"`   // the most that a peer's disk ever holds ...
+	ExtraDiskMB    float64  `json:"extra_disk_mb"` // ... less this much
+	Caught         int      `json:"liars_caught"`  // at least
 }
 
 // A Duration is written as in "1.5s".
@@ -186,6 +201,7 @@ func (sc *Scenario) Slow(factor float64) {
 	slowLink(&sc.Link)
 	sc.Vault.Rate /= factor
 	stretch(&sc.Deadline)
+	stretch(&sc.Stagger)
 	for _, g := range sc.Groups {
 		if g.Link != nil {
 			slowLink(g.Link)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/adversary"
 	"mete/internal/lab/relay"
 )
 
@@ -17,8 +18,14 @@ func TestShippedScenariosParse(t *testing.T) {
 		t.Fatal("found no scenarios")
 	}
 	for _, path := range paths {
-		if _, err := ReadScenario(strings.NewReader(string(must(os.ReadFile(path))))); err != nil {
-			t.Errorf("%s: %v", path, err)
+		sc, err := ReadScenario(strings.NewReader(string(must(os.ReadFile(path)))))
+		if err != nil {
+			t.Fatalf("%s: %v", path, err)
+		}
+		for _, g := range sc.Groups {
+			if err := adversary.Check(g.Attacks); err != nil {
+				t.Errorf("%s: %v", path, err)
+			}
 		}
 	}
 }

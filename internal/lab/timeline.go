@@ -108,7 +108,7 @@ func (r *run) takeSteps() error {
 		if time.Since(r.began) < time.Duration(step.At) {
 			break
 		}
-		who := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return !p.among(step.Who) })
+		who := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool { return !p.among(step.Who) || p.group.attacks() })
 		if step.AfterSaved > 0 && !r.haveSaved(who, step.AfterSaved) {
 			break
 		}

@@ -16,24 +16,24 @@ import (
 // openVault makes the scenario's vault and takes a port for it. The vault runs
 // in the lab's own process, so that the witnesses see each chunk as it is billed.
 func (r *run) openVault() (err error) {
-	v := r.Vault
-	config := vault.Config{
-		Data:      r.truth.data,
-		ChunkSize: v.ChunkSize,
-		Rate:      v.Rate,
-		Digest:    v.Publishes == "checksum",
-		Faults:    vault.Faults{Latency: time.Duration(v.Latency), Refuse: v.Refuse, Cut: v.Cut, Hang: v.Hang},
-		OnRead:    r.billed,
-		Forge:     r.forge,
-	}
-	if v.Publishes == "seal" {
-		config.SealPieceChunks = seal.PieceChunks(v.Bytes, r.Peers, v.ChunkSize)
-	}
+	v, config := r.Vault, r.vaultConfig()
+	config.Rate, config.OnRead, config.Forge = v.Rate, r.billed, r.forge
+	config.Faults = vault.Faults{Latency: time.Duration(v.Latency), Refuse: v.Refuse, Cut: v.Cut, Hang: v.Hang}
 	if r.vault, err = vault.New(config); err != nil {
 		return err
 	}
 	r.vaultPort, err = net.Listen("tcp", "127.0.0.1:0")
 	return err
+}
+
+// vaultConfig says what the vault holds.
+func (r *run) vaultConfig() vault.Config {
+	v := r.Vault
+	config := vault.Config{Data: r.truth.data, ChunkSize: v.ChunkSize, Digest: v.Publishes == "checksum"}
+	if v.Publishes == "seal" {
+		config.SealPieceChunks = seal.PieceChunks(v.Bytes, r.Peers, v.ChunkSize)
+	}
+	return config
 }
 
 func (r *run) vaultURL(reader string) string {

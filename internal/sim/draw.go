@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"mete/internal/adversary"
 	"mete/internal/hostile"
 	"mete/internal/job"
 	"mete/internal/order"
@@ -43,6 +44,10 @@ func Draw(seed uint64, fleet int) Config {
 	}
 	if d.oneIn(3) {
 		d.endless(&c)
+	}
+	if RebuiltCore && len(c.Liars) > 0 && d.oneIn(2) {
+		pick := func() string { return oneOf(d, adversary.Names()...) }
+		c.Behaviours, c.Attacks = nil, oneOf(d, []string{adversary.All}, []string{adversary.Mixed}, []string{pick()}, []string{pick(), pick()})
 	}
 	return c
 }
@@ -277,7 +282,7 @@ func (c Config) String() string {
 		fmt.Fprintf(&text, "  uplinks %v, downlinks %v\n", c.Uplinks, c.Downlinks)
 	}
 	if len(c.Liars) > 0 {
-		fmt.Fprintf(&text, "  liars %v: %s\n", c.Liars, strings.Join(c.Behaviours, ", "))
+		fmt.Fprintf(&text, "  liars %v: %s\n", c.Liars, strings.Join(slices.Concat(c.Attacks, c.Behaviours), ", "))
 	}
 	for _, peer := range slices.Sorted(maps.Keys(c.MaxReads)) {
 		fmt.Fprintf(&text, "  peer %d may read %d chunks\n", peer, c.MaxReads[peer])

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/plan"
 )
 
 // floor is the least time that the night could take, given its lasting faults. The
@@ -79,6 +80,9 @@ var figures = []struct {
 }{
 	{"time over floor", (*Result).OverFloor},
 	{"worst reads, shares", (*Result).WorstShares},
+	{"of the plan's ceiling", func(r *Result) float64 {
+		return r.worst(func(o Outcome) int64 { return o.Reads }) / float64(max(plan.Ceiling(r.Job), 1))
+	}},
 	{"all reads, copies", func(r *Result) float64 {
 		return r.sum(func(o Outcome) int64 { return o.Reads }, r.Job.Layout.Chunks())
 	}},

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"mete/internal/adversary"
 	"mete/internal/job"
+	"mete/internal/wire"
 )
 
 // A night is one kind of trouble, laid over the standard fleet.
@@ -49,6 +51,51 @@ var nights = []night{
 	{"slow-disks", "f disks take up to 200 ms for each read or write", func(c *Config, faulty []int) {
 		c.Faults = []Fault{{Kind: SlowDisk, For: Forever, Peers: faulty, Amount: 200}}
 	}},
+	{"lull-3", "lull, by three liars", func(c *Config, faulty []int) { attack(c, "lull", faulty[:min(len(faulty), 3)]) }},
+	{"bloat-early", "bloat, on one peer that is up three minutes before the rest", func(c *Config, faulty []int) {
+		c.Liars, c.Attacks = faulty, []string{"bloat"}
+		c.Faults = []Fault{{Kind: Kill, For: 3 * time.Minute, Peers: honest(c)[1:]}}
+	}},
+	{"aimed-delay", "aim, while the first f honest readers of the forged piece are paused for three minutes", func(c *Config, faulty []int) {
+		c.Declaration.Risk, c.Patience = 0.1, 2*time.Second // a small quorum, for the delay to pass
+		attack(c, "aim", faulty)
+		stage, err := c.Stage()
+		must(err)
+		c.Faults = append(c.Faults, Fault{Kind: Pause, For: 3 * time.Minute, Peers: adversary.Targets(stage.Job, faulty, len(faulty))})
+	}},
+	{"second-run", "replay, with the farewells of a first run, while one peer is two minutes late", func(c *Config, faulty []int) {
+		c.Leave, c.Brief = true, false
+		c.OldFarewells = farewellsOf(*c)
+		attack(c, "replay", faulty[:min(len(faulty), 3)])
+		c.Faults = append(c.Faults, Fault{Kind: Kill, For: 2 * time.Minute, Peers: honest(c)[:1]})
+	}},
+}
+
+// attack has some peers lie. They are up first, and the rest start within two seconds.
+func attack(c *Config, name string, liars []int) {
+	c.Liars, c.Attacks = liars, []string{name}
+	starts := rand.New(stream(c.Seed, "starts"))
+	for _, peer := range honest(c) {
+		late := time.Duration(200+starts.IntN(1800)) * time.Millisecond
+		c.Faults = append(c.Faults, Fault{Kind: Kill, For: late, Peers: []int{peer}})
+	}
+}
+
+func honest(c *Config) []int {
+	return slices.DeleteFunc(first(c.Peers), func(peer int) bool { return slices.Contains(c.Liars, peer) })
+}
+
+// farewellsOf plays a night, and returns the farewells that were sent in it.
+func farewellsOf(c Config) (farewells []*wire.Farewell) {
+	seen := map[int]bool{}
+	c.Hold = func(_ time.Duration, _, _ int, m wire.Message) time.Duration {
+		if f, ok := m.(*wire.Farewell); ok && !seen[f.Peer] {
+			seen[f.Peer], farewells = true, append(farewells, f)
+		}
+		return 0
+	}
+	Run(c)
+	return farewells
 }
 
 // Nights describes the nights that Named knows, a line each.
@@ -57,13 +104,15 @@ func Nights() string {
 	for _, n := range nights {
 		fmt.Fprintf(&text, "  %-12s %s\n", n.name, n.about)
 	}
-	return text.String()
+	return text.String() + "and, with f liars, each of the attacks:\n" + adversary.Help()
 }
 
 // Named returns what makes a night of one kind from a seed.
 func Named(name string, rule job.Rule, peers int) (func(seed uint64) Config, error) {
-	at := slices.IndexFunc(nights, func(n night) bool { return n.name == name })
-	if at < 0 {
+	set := func(c *Config, faulty []int) { attack(c, name, faulty) }
+	if at := slices.IndexFunc(nights, func(n night) bool { return n.name == name }); at >= 0 {
+		set = nights[at].set
+	} else if adversary.Check([]string{name}) != nil {
 		return nil, fmt.Errorf("no night is called %q; there are:\n%s", name, Nights())
 	}
 	if !slices.Contains(rules, rule) {
@@ -71,7 +120,7 @@ func Named(name string, rule job.Rule, peers int) (func(seed uint64) Config, err
 	}
 	return func(seed uint64) Config {
 		c := standard(seed, rule, peers)
-		nights[at].set(&c, rand.New(stream(seed, "faulty")).Perm(peers)[:int(c.Declaration.Beta*float64(peers))])
+		set(&c, rand.New(stream(seed, "faulty")).Perm(peers)[:int(c.Declaration.Beta*float64(peers))])
 		return c
 	}, nil
 }

@@ -1,0 +1,30 @@
+package adversary
+
+import (
+	"slices"
+
+	"mete/internal/job"
+	"mete/internal/order"
+)
+
+// aim forges one piece, and is otherwise a model peer. It is meant to go with a
+// scheduler that holds back that piece's first honest readers; see Targets.
+// The checksum then keeps failing, and nobody can say why.
+func aim(l *liar) {
+	l.forge(l.weakest[:1])
+	l.oblige(l.ranked(l.job.Peers))
+}
+
+// Targets returns the first so many honest readers of the piece that the attack "aim" forges.
+func Targets(j *job.Job, liars []int, count int) (peers []int) {
+	cfg := Config{Job: j}
+	for _, peer := range liars {
+		cfg.Liars = append(cfg.Liars, Liar{Peer: peer})
+	}
+	for _, peer := range order.New(j.ID, j.Peers).Readers(learn(cfg).weakest[0]) {
+		if !slices.Contains(liars, peer) && len(peers) < count {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}

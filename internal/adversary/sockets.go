@@ -1,0 +1,112 @@
+package adversary
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"mete/internal/fleet"
+	"mete/internal/mesh"
+	"mete/internal/wire"
+)
+
+// Serve plays the liars on real connections, each through its own port and proxy,
+// until ctx ends. It calls ready once all the ports are open.
+func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[int]mesh.Network, ready func()) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	s := &sockets{began: time.Now(), stop: stop, meshes: map[int]*mesh.Mesh{}, links: map[*mesh.Link]*Link{}}
+	var err error
+	if s.adversary, err = New(cfg, s); err != nil {
+		return err
+	}
+	defer s.close()
+	for _, l := range cfg.Liars {
+		identity, err := fleet.NewIdentity(roster, l.Key)
+		if err != nil {
+			return err
+		}
+		m, err := mesh.Listen(mesh.Config{Network: networks[l.Peer], Roster: roster, Identity: identity,
+			PieceSize: cfg.Job.Layout.PieceSize(), Handler: port{s, l.Peer}})
+		if err != nil {
+			return err
+		}
+		s.meshes[l.Peer] = m
+	}
+	for _, m := range s.meshes {
+		m.Start()
+	}
+	ready()
+	for tick := time.Tick(TickEvery); ctx.Err() == nil; <-tick {
+		s.locked(func() { s.adversary.Tick(time.Since(s.began)) })
+	}
+	return context.Cause(ctx)
+}
+
+// sockets is the Network of real connections.
+type sockets struct {
+	began  time.Time
+	stop   context.CancelCauseFunc
+	meshes map[int]*mesh.Mesh // by liar
+
+	mu        sync.Mutex
+	adversary *Adversary
+	links     map[*mesh.Link]*Link
+	closing   bool
+}
+
+func (s *sockets) Dial(liar, peer int) { s.meshes[liar].Dial(peer) }
+
+func (s *sockets) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closing {
+		do()
+	}
+}
+
+func (s *sockets) close() {
+	s.locked(func() { s.closing = true })
+	for _, m := range s.meshes {
+		m.Close()
+	}
+}
+
+// A port is the mesh.Handler of one liar.
+type port struct {
+	*sockets
+	liar int
+}
+
+func (p port) Up(l *mesh.Link) {
+	p.locked(func() { p.links[l] = p.adversary.Up(p.liar, l.Peer, l.Dialed, socket{l}) })
+}
+
+func (p port) Message(l *mesh.Link, m wire.Message) {
+	if hello, ok := m.(*wire.Hello); ok && hello.Job != p.adversary.job.ID {
+		// Its victims would ignore it, and seem to have withstood the attack.
+		p.stop(fmt.Errorf("the adversary's job is %v, but a peer's is %s", p.adversary.job, hello.About))
+	}
+	p.locked(func() { p.links[l].Receive(time.Since(p.began), m) })
+}
+
+func (p port) Down(l *mesh.Link) {
+	p.locked(func() {
+		p.links[l].Down()
+		delete(p.links, l)
+	})
+}
+
+func (p port) DialFailed(peer int, _ bool, _ error) {
+	p.locked(func() { p.adversary.DialFailed(p.liar, peer) })
+}
+
+func (port) Trickle(*mesh.Link)         {}
+func (port) ReadPiece(int, []byte) bool { return false } // liars Send their pieces
+
+type socket struct{ *mesh.Link }
+
+func (s socket) Send(m wire.Message) {
+	s.Link.Send(m)
+	s.Flush()
+}
