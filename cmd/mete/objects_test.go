@@ -287,19 +287,50 @@ func TestAnAgentGivesUpWaitingForASeal(t *testing.T) {
 
 // The new seal is all that shows the change. What it contradicts is fetched again, and nothing else.
 func TestASealCorrectsWhatWasCarriedOver(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	data := randomBytes("a", 100*chunkSize)
-	replaceFile(t, s.data, "a", data)
-	v := startVault(t, filepath.Join(s.data, "a"), vault.Config{}, spoilers["one-etag"])
-	defer v.stop()
-	s.getAlone(0, v.url("p0"))
-	data[54321] ^= 1
-	replaceFile(t, s.data, "a", data)
-	s.run("seal", v.url("publisher"), "--out", "data/a.seal", "--chunk-size", fmt.Sprint(chunkSize), "--piece-size", "5000")
-	v.takeBill()
-	s.getAlone(0, v.url("p0"))
-	if _, _, byFile := v.takeBill(); !s.holds("p0", data) || byFile["a"] != 5 {
-		t.Errorf("a wrong copy, or too many reads: %v", byFile)
+	for rule, flags := range sealedDeclarations {
+		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1)
+			data := randomBytes("a", 100*chunkSize)
+			replaceFile(t, s.data, "a", data)
+			v := startVault(t, filepath.Join(s.data, "a"), vault.Config{}, spoilers["one-etag"])
+			defer v.stop()
+			s.getAlone(0, v.url("p0"), flags...)
+			data[54321] ^= 1
+			replaceFile(t, s.data, "a", data)
+			s.run("seal", v.url("publisher"), "--out", "data/a.seal", "--chunk-size", fmt.Sprint(chunkSize), "--piece-size", "5000")
+			v.takeBill()
+			s.getAlone(0, v.url("p0"), flags...)
+			if _, _, byFile := v.takeBill(); !s.holds("p0", data) || byFile["a"] != 5 {
+				t.Errorf("a wrong copy, or too many reads: %v", byFile)
+			}
+		})
+	}
+}
+
+var sealedDeclarations = map[string][]string{"crash": nil, "direct": {"--faults", "byzantine", "--beta", "0.5"}}
+
+// One bit flips on the way from the vault: in the data, or in any part of the seal.
+func TestASealCatchesABadReadUnderTheDirectRule(t *testing.T) {
+	for _, c := range []struct {
+		file        string
+		chunk       int64
+		times, exit int
+	}{{"a", 54, 1, 0}, {"a", 54, 2, 1}, {".mete.seal", 0, 1, 0}, {".mete.seal", 1, 1, 0}} {
+		s := newSite(t, 1)
+		s.put("a", 100*chunkSize, "")
+		var flips atomic.Int32
+		v := s.vault(vault.Config{SealPieceChunks: 5, Forge: func(_, file string, chunk int64, data []byte) {
+			if file == c.file && chunk == c.chunk && int(flips.Add(1)) <= c.times {
+				data[20] ^= 1
+			}
+		}})
+		if c.exit != 0 {
+			s.getAlone(c.exit, v.url("p0"), sealedDeclarations["direct"]...).await(t, "does not match the seal", 1)
+		}
+		log := s.getAlone(0, v.url("p0"), sealedDeclarations["direct"]...).output()
+		if !s.holds("p0/a", randomBytes("a", 100*chunkSize)) || flips.Load() < 2 || bytes.Contains(log, []byte("no seal")) {
+			t.Errorf("%+v: a wrong copy, or the seal was not used:\n%s", c, log)
+		}
 	}
 }

@@ -195,7 +195,7 @@ func carryOver(ctx context.Context, out string, j *job.Job, p store.Policy) erro
 
 // sameData reports whether either job is sealed, and the files that both have are the same.
 func sameData(was, is *job.Job) bool {
-	if was.Rule != job.Seal && is.Rule != job.Seal {
+	if len(was.SealPages)+len(is.SealPages) == 0 {
 		return false
 	}
 	files := slices.DeleteFunc(slices.Clone(is.Files), func(f dataset.File) bool { return f.Seal })

@@ -29,7 +29,7 @@ type Spec struct {
 	PieceChunks int // 0 lets New choose
 	Rule        Rule
 	Declaration Declaration
-	SealPages   []dataset.Hash // the hash of each piece of the seal's table
+	SealPages   []dataset.Hash // the hash of each piece of the seal's table, under the seal and direct rules
 	Seed        string
 }
 

@@ -1,24 +1,18 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // slowListing is how long a listing may take before the operator hears of it.
@@ -41,7 +35,9 @@ type Listing struct {
 // Look asks the vault what it holds now, until it answers. It pays for a seal's
 // trailer once, and keeps that beside the output, whose store.Lock the caller holds.
 func Look(ctx context.Context, src source.Source, t Terms, out string, log *slog.Logger) (Listing, error) {
-	return look(ctx, src, t, log, func(f dataset.File) ([]byte, error) { return trailerOf(ctx, src, f, t.ChunkSize, out) })
+	return look(ctx, src, t, log, func(f dataset.File) ([]byte, error) {
+		return sealReader{src, t.ChunkSize, out}.trailer(ctx, f)
+	})
 }
 
 // Glance is a Look that is never billed, and so finds a seal's file but not whether it fits.
@@ -146,31 +142,4 @@ func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[s
 		followed[target] = sum
 	}
 	return followed, nil
-}
-
-// trailerOf returns the bytes of a seal's trailer, from the vault unless an earlier look kept them.
-func trailerOf(ctx context.Context, src source.Source, f dataset.File, chunkSize int, out string) (trailer []byte, err error) {
-	kept := filepath.Join(store.StateDir(out), "trailer")
-	labelled := func(trailer []byte) []byte { // so that neither another seal's nor a rotten one is taken
-		label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, f.Object, f.Version, f.Size, trailer))
-		return append(label[:], trailer...)
-	}
-	if b, _ := os.ReadFile(kept); len(b) >= sha256.Size && bytes.Equal(b, labelled(b[sha256.Size:])) {
-		return b[sha256.Size:], nil
-	}
-	tab := tabOf(out)
-	reader := source.Reader{Source: src, ChunkSize: chunkSize, Refund: tab.refund,
-		Charge: func(_ context.Context, chunks int) error { return tab.charge(chunks) }}
-	// A bit that flips on the way must not part this peer from a fleet that has the seal.
-	for range 2 {
-		trailer, err = seal.ReadTrailer(f.Size, chunkSize, func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) })
-		if err != nil {
-			return nil, err
-		}
-		if _, damaged := seal.Parse(trailer); damaged == nil {
-			break
-		}
-	}
-	renameio.WriteFile(kept, labelled(trailer), 0o600) // if it fails, the next look pays again
-	return trailer, nil
 }

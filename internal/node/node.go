@@ -111,6 +111,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	recovered.Reads += cfg.Reads
+	cfg.table.weed(st, recovered)
 	core := protocol.Config{Job: j, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads, Overdraft: cfg.Overdraft}
 	kept := depot.New(st, recovered, &core)
 	n.disk, n.vault = newDisk(n, kept), newVault(n, kept)

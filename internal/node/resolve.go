@@ -52,7 +52,8 @@ type Resolved struct {
 	Why   string // the reason for its rule
 	Reads int64  // chunks that were read before the job began, and that no store has counted
 
-	tab tab // keeps Reads across a kill
+	tab   tab // keeps Reads across a kill
+	table sealTable
 }
 
 // Resolve turns what a Look for this output found into a job.
@@ -61,11 +62,18 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	if err != nil {
 		return Resolved{}, err
 	}
-	r := Resolved{Why: why, Reads: tabOf(out).count(), tab: tabOf(out)}
+	r := Resolved{Why: why, tab: tabOf(out)}
 	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: l.Files, ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
-	if rule == job.Seal {
+	switch {
+	case rule == job.Direct && l.Seal != nil:
+		spec.PieceChunks, spec.SealPages = l.Seal.PieceChunks, l.Seal.Pages
+		if r.table, err = (sealReader{src, t.ChunkSize, out}).table(ctx, l.Seal); err != nil {
+			return r, err
+		}
+	case rule == job.Seal:
 		spec.Files, spec.PieceChunks, spec.SealPages = append(slices.Clone(l.Files), l.Seal.Table), l.Seal.PieceChunks, l.Seal.Pages
 	}
+	r.Reads = r.tab.count()
 	r.Job, err = job.New(spec)
 	return r, err
 }

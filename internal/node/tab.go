@@ -10,7 +10,7 @@ import (
 )
 
 // A tab counts the reads that come before there is a job, and so a store, to count
-// them in: a seal's trailer, and a job that gave way. It is a file with a byte for each chunk.
+// them in: parts of a seal, and a job that gave way. It is a file with a byte for each chunk.
 type tab string
 
 func tabOf(out string) tab { return tab(filepath.Join(store.StateDir(out), "tab")) }

@@ -93,6 +93,9 @@ func (v *vault) startRead(piece int) {
 			return
 		}
 		parallel, err := v.fill(r)
+		if err == nil && v.node.cfg.table != nil {
+			err = v.checkSeal(r)
+		}
 		if r.request.wanted.Err() != nil {
 			v.depot.Abandon(r.Reading) // more may have arrived since it was called off
 			return

@@ -195,6 +195,12 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 	return fit, nil
 }
 
+// Vouches reports whether these bytes are the seal's table.
+func (f *Fit) Vouches(table []byte, chunkSize int) bool {
+	pages := slices.Collect(slices.Chunk(table, f.PieceChunks*chunkSize))
+	return slices.EqualFunc(pages, f.Pages, func(page []byte, sum dataset.Hash) bool { return sha256.Sum256(page) == sum })
+}
+
 // beside reports whether each file's object is where the seal's would suggest.
 func beside(files []dataset.File, seal dataset.File) bool {
 	at := strings.LastIndex(seal.Object, Suffix)

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source"
+	"mete/internal/store"
+)
+
+// A sealReader pays for the parts of a seal that a peer needs before its job
+// begins, and keeps them beside the output so as not to pay again.
+type sealReader struct {
+	source    source.Source
+	chunkSize int
+	out       string
+}
+
+type readAt = func(off int64, buf []byte) error
+
+// trailer returns the bytes for seal.Parse.
+func (s sealReader) trailer(ctx context.Context, f dataset.File) ([]byte, error) {
+	return s.once(ctx, "trailer", f,
+		func(read readAt) ([]byte, error) { return seal.ReadTrailer(f.Size, s.chunkSize, read) },
+		func(b []byte) bool { _, err := seal.Parse(b); return err == nil })
+}
+
+func (s sealReader) table(ctx context.Context, fit *seal.Fit) (sealTable, error) {
+	b, err := s.once(ctx, "table", fit.Table, func(read readAt) ([]byte, error) {
+		b := make([]byte, fit.Table.Size)
+		return b, read(0, b)
+	}, func(b []byte) bool { return fit.Vouches(b, s.chunkSize) })
+	if err == nil && !fit.Vouches(b, s.chunkSize) {
+		err = errors.New("the seal's table is damaged; have the publisher run 'mete seal' again")
+	}
+	return b, err
+}
+
+// once returns what fetch reads of this version of the seal, unless an earlier call has.
+// What is not sound is read a second time, in case a bit flipped on the way.
+func (s sealReader) once(ctx context.Context, name string, f dataset.File, fetch func(readAt) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
+	kept := filepath.Join(store.StateDir(s.out), name)
+	labelled := func(b []byte) []byte { // so that neither another seal's bytes nor rotten ones are taken
+		label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, f.Object, f.Version, f.Size, b))
+		return append(label[:], b...)
+	}
+	if b, _ := os.ReadFile(kept); len(b) >= sha256.Size && bytes.Equal(b, labelled(b[sha256.Size:])) {
+		return b[sha256.Size:], nil
+	}
+	tab := tabOf(s.out)
+	reader := source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: tab.refund,
+		Charge: func(_ context.Context, chunks int) error { return tab.charge(chunks) }}
+	read := func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) }
+	b, err := fetch(read)
+	if err == nil && !sound(b) {
+		b, err = fetch(read)
+	}
+	if err == nil {
+		renameio.WriteFile(kept, labelled(b), 0o600) // if this fails, the next run pays again
+	}
+	return b, err
+}
+
+// A sealTable is the hash of every piece, end to end. It is nil except under the direct
+// rule, where no fleet passes the table round and so the core never sees it.
+type sealTable []byte
+
+func (t sealTable) allows(piece int, root dataset.Hash) bool {
+	return t == nil || dataset.Hash(t[piece*sha256.Size:]) == root
+}
+
+// weed drops the pieces on record that the seal contradicts.
+func (t sealTable) weed(st *store.Store, r *store.Recovered) {
+	r.Pieces = slices.DeleteFunc(r.Pieces, func(p store.Piece) bool {
+		if t.allows(p.Index, p.Root) {
+			return false
+		}
+		st.Drop(p.Index)
+		return true
+	})
+}
+
+// checkSeal compares a piece that was just read with the table, and gives it a second read.
+func (v *vault) checkSeal(r *pieceRead) error {
+	j := v.node.job
+	sound := func() bool { return v.node.cfg.table.allows(r.Piece, j.Root(r.Piece, r.Data)) }
+	if sound() {
+		return nil
+	}
+	at := j.Layout.Piece(r.Piece)
+	r.Arrived(0)
+	v.depot.End(r.Reading) // so that no sync looks at its bytes meanwhile
+	if err := v.reader.ReadWhile(r.request.ctx, r.request.wanted, j.Files[at.File], at.Offset, r.Data, nil); err != nil || sound() {
+		return err
+	}
+	return fmt.Errorf("piece %d in the vault does not match the seal; have the publisher run 'mete seal' again", r.Piece)
+}
