@@ -236,6 +236,26 @@ func TestPeersThatAreDoneJoinALateSealWithWhatTheyPaidFor(t *testing.T) {
 	}
 }
 
+func TestASealReplacedInMidRead(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.put("a", 100*chunkSize, "")
+	v := s.vault(vault.Config{})
+	for _, size := range []string{"5000", "7000"} {
+		s.run("seal", v.url("publisher"), "--out", size, "--chunk-size", fmt.Sprint(chunkSize), "--piece-size", size)
+	}
+	check(t, os.Rename(filepath.Join(s.dir, "5000"), filepath.Join(s.data, ".mete.seal")))
+	v.holdAfter(1) // the trailer gets through, and the table does not
+	s.start("p0", "get", v.url("p0"))
+	until(v.holding)
+	check(t, os.Rename(filepath.Join(s.dir, "7000"), filepath.Join(s.data, ".mete.seal")))
+	v.resume()
+	s.peers["p0"].exits(t, 0)
+	if s.peers["p0"].await(t, `"rule":"seal"`, 2); !s.holds("p0/a", randomBytes("a", 100*chunkSize)) {
+		t.Error("a wrong copy")
+	}
+}
+
 // A peer on another job, which may be a liar's "sealed" one, calls again and again.
 func TestAStrangerCostsFewLooks(t *testing.T) {
 	t.Parallel()

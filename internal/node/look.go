@@ -82,20 +82,9 @@ func look(ctx context.Context, src source.Source, t Terms, log *slog.Logger, rea
 // complete adds the files that the seal or the checksums name and the listing hid, and
 // then tries the seal. It returns the names in the checksums that the vault lacks.
 func (l *Listing) complete(ctx context.Context, src source.Source, t Terms, read trailerReader) (missing []string, err error) {
-	var sealed bool
-	if l.SealFile, sealed, err = src.Seal(ctx); err != nil {
+	trailer, unfit, err := l.findSeal(ctx, src, read)
+	if err != nil {
 		return nil, err
-	}
-	var trailer *seal.Trailer
-	var unfit error
-	if sealed && read != nil {
-		b, err := read(l.SealFile)
-		if errors.Is(err, source.ErrChanged) { // %v, as asking again will help
-			return nil, fmt.Errorf("the seal was replaced while it was being read: %v", err)
-		} else if err != nil {
-			return nil, err
-		}
-		trailer, unfit = seal.Parse(b)
 	}
 	if single := len(l.Files) == 1 && l.Files[0].Name == ""; !single {
 		if trailer != nil { // even a stale seal shows that a copy without these would be incomplete
@@ -120,6 +109,29 @@ func (l *Listing) complete(ctx context.Context, src source.Source, t Terms, read
 		l.Files = l.Seal.Files
 	}
 	return missing, nil
+}
+
+// findSeal returns the trailer of the seal beside the data, if there is one, or
+// why that is unfit for use. Its error is one that may pass.
+func (l *Listing) findSeal(ctx context.Context, src source.Source, read trailerReader) (trailer *seal.Trailer, unfit, err error) {
+	var b []byte
+	file, found, err := src.Seal(ctx)
+	if found {
+		l.SealFile = file
+		if read != nil {
+			b, err = read(file)
+		}
+	}
+	switch {
+	case errors.Is(err, source.ErrChanged): // %v, as asking again will help
+		return nil, nil, fmt.Errorf("the seal was replaced while it was being read: %v", err)
+	case source.Fatal(err):
+		return nil, err, nil
+	case err != nil || !found || read == nil:
+		return nil, nil, err
+	}
+	trailer, unfit = seal.Parse(b)
+	return trailer, unfit, nil
 }
 
 func nameData(files []dataset.File) dataset.Hash {

@@ -25,8 +25,8 @@ func (q Question) forecast(j *job.Job) Forecast {
 	if j.Rule != job.Direct {
 		quiet, bad, ceiling = shared(j)
 	}
-	if j.Rule == job.Seal { // the trailer: the pages' hashes, and a footer that may straddle two chunks
-		trailer := each(math.Ceil(float64((len(j.SealPages)+3)*sha256.Size) / float64(j.ChunkSize)))
+	if j.Rule == job.Seal { // the trailer: the pages' hashes as zipped text, and a few hundred bytes more
+		trailer := each(math.Ceil(float64(len(j.SealPages)*(sha256.Size+2)+400) / float64(j.ChunkSize)))
 		quiet, bad, ceiling, whole = quiet.plus(trailer), bad.plus(trailer), ceiling.plus(trailer), whole.plus(trailer)
 	}
 	night := func(r reads, peers int) Night {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
 	"time"
 
@@ -158,6 +159,10 @@ func (s *httpSource) head(ctx context.Context, f dataset.File) (dataset.File, er
 	switch {
 	case strings.HasSuffix(resp.Request.URL.Path, "/"):
 		err = fmt.Errorf(`%w: this is a folder; end the URL with "/"`, ErrUnsupported)
+	case s.canonical == "" && divertedToPage(u, resp):
+		err = fmt.Errorf("%w: it redirects to the web page %s, as for a login; check this peer's credentials, or if that page is the data, see --canonical", ErrUnsupported, resp.Request.URL.Path)
+	case !strong(f.Version) && justWritten(resp.Header):
+		err = errors.New("it was written a moment ago, and has no strong ETag yet")
 	case !strong(f.Version):
 		err = fmt.Errorf("%w: it gives no strong ETag, so two versions could be mixed; turn ETags on, and compression off, in the server", ErrUnsupported)
 	case f.Size < 0:
@@ -166,6 +171,20 @@ func (s *httpSource) head(ctx context.Context, f dataset.File) (dataset.File, er
 		err = fmt.Errorf("%w: it serves no ranges; turn them on in the server", ErrUnsupported)
 	}
 	return f, naming(u, err)
+}
+
+// divertedToPage reports whether a request for something else was redirected to HTML.
+func divertedToPage(asked *url.URL, resp *http.Response) bool {
+	return path.Base(resp.Request.URL.Path) != path.Base(asked.Path) && !strings.HasPrefix(path.Ext(asked.Path), ".htm") &&
+		strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
+}
+
+// justWritten reports whether an ETag may be weak only because its file is new,
+// as Apache's are for a second.
+func justWritten(h http.Header) bool {
+	modified, errModified := http.ParseTime(h.Get("Last-Modified"))
+	now, errNow := http.ParseTime(h.Get("Date"))
+	return strings.HasPrefix(h.Get("ETag"), "W/") && errModified == nil && errNow == nil && now.Sub(modified).Abs() <= 2*time.Second
 }
 
 func (s *httpSource) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 )
@@ -44,6 +45,29 @@ func TestListRefusesUnusableFiles(t *testing.T) {
 		_, err := mustNew(t, serve(t, c.server)+"file?token="+secret).List(t.Context())
 		if !errors.Is(err, c.want) || strings.Contains(err.Error(), secret) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAWeakETagOnANewFileIsWaitedOut(t *testing.T) {
+	for age, fatal := range map[time.Duration]bool{0: false, time.Hour: true} {
+		now := time.Now().UTC()
+		url := serve(t, canned(200, "x", "ETag", `W/"v"`, "Date", now.Format(http.TimeFormat), "Last-Modified", now.Add(-age).Format(http.TimeFormat)))
+		if _, _, err := mustNew(t, url+"file").Seal(t.Context()); err == nil || Fatal(err) != fatal {
+			t.Errorf("a seal that is %v old: %v", age, err)
+		}
+	}
+}
+
+func TestSomethingElseInAFilesPlaceIsRefused(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.Handle("/", canned(200, "<html>", "ETag", `"v"`, "Content-Type", "text/html"))
+	mux.Handle("/private/", canned(302, "", "Location", "/login"))
+	mux.Handle("/tree/{$}", canned(200, `[{"type":"file","name":"a","size":100}]`))
+	url := serve(t, mux)
+	for path, refused := range map[string]bool{"private/ref.fa": true, "tree/": true, "page": false, "private/latest.html": false} {
+		if _, err := mustNew(t, url+path).List(t.Context()); Fatal(err) != refused {
+			t.Errorf("%s: %v", path, err)
 		}
 	}
 }

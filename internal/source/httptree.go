@@ -60,6 +60,12 @@ func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
 	if !slices.Equal(first.tree.files, second.tree.files) || !slices.Equal(first.times, second.times) {
 		return Listing{}, naming(&s.base, errUnsteady)
 	}
+	for _, listed := range first.tree.files {
+		// What answers for a file may be a fallback page, a compressed twin or a stale cache.
+		if served, _ := dataset.Find(files, listed.Name); listed.Size > 0 && served.Size != listed.Size {
+			return Listing{}, naming(s.locate(listed), fmt.Errorf("%w: it is listed with %d bytes, but served with %d; check the server, and run again", ErrChanged, listed.Size, served.Size))
+		}
+	}
 
 	l := Listing{Files: files}
 	if slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode == 0 }) {

@@ -103,7 +103,7 @@ func suffix(f dataset.File, tree bool) string {
 func foundSeal(f dataset.File, err error) (dataset.File, bool, error) {
 	// Vaults have many ways to say no. S3's is 403, unless the reader may list the
 	// bucket; a URL that is signed for the data alone may get 400 or 401.
-	if Fatal(err) {
+	if r, ok := errors.AsType[*refusal](err); ok && Fatal(r) {
 		return dataset.File{}, false, nil
 	}
 	f.Checksum = dataset.Checksum{} // it covers the trailer too, which does not travel
