@@ -101,8 +101,8 @@ func (p port) DialFailed(peer int, _ bool, _ error) {
 	p.locked(func() { p.adversary.DialFailed(p.liar, peer) })
 }
 
-func (port) Trickle(*mesh.Link)         {}
-func (port) ReadPiece(int, []byte) bool { return false } // liars Send their pieces
+func (port) Trickle(*mesh.Link)              {}
+func (port) ReadPiece(int, int, []byte) bool { return false } // liars Send their pieces
 
 type socket struct{ *mesh.Link }
 

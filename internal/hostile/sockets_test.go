@@ -24,7 +24,7 @@ func (d *doorman) Message(*mesh.Link, wire.Message) { d.messages.Add(1) }
 func (d *doorman) DialFailed(int, bool, error)      { d.up <- -1 }
 func (*doorman) Trickle(*mesh.Link)                 {}
 func (*doorman) Down(*mesh.Link)                    {}
-func (*doorman) ReadPiece(int, []byte) bool         { return false }
+func (*doorman) ReadPiece(int, int, []byte) bool    { return false }
 
 // besieged starts a victim, peer 0, and its friend, peer 1. The attacker is peer 2.
 func besieged(t *testing.T) (attacker Sockets, victim *doorman, friend *mesh.Mesh) {

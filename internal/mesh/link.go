@@ -231,7 +231,7 @@ func (l *Link) appendPieces(out []byte, pieces []queuedPiece) []byte {
 		start := len(out)
 		out = wire.AppendPieceHead(out, p.index, p.check, p.size)
 		out = slices.Grow(out, p.size)[:len(out)+p.size]
-		if !l.mesh.cfg.Handler.ReadPiece(p.index, out[len(out)-p.size:]) {
+		if !l.mesh.cfg.Handler.ReadPiece(p.index, 0, out[len(out)-p.size:]) {
 			out = wire.AppendFrame(out[:start], &wire.Lost{Piece: p.index})
 		}
 	}

@@ -47,8 +47,8 @@ type Handler interface {
 	Trickle(l *Link)
 	Down(l *Link)
 	DialFailed(peer int, visit bool, err error)
-	// ReadPiece fills buf with a piece to be served, and reports whether it could.
-	ReadPiece(piece int, buf []byte) bool
+	// ReadPiece fills buf from an offset in a piece that is being served, and reports whether it could.
+	ReadPiece(piece, offset int, buf []byte) bool
 }
 
 // Network is the operator's say in how peers are reached.

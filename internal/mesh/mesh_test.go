@@ -43,8 +43,8 @@ func (e *end) Message(_ *Link, m wire.Message) {
 	}
 }
 
-func (e *end) ReadPiece(piece int, buf []byte) bool {
-	copy(buf, content(piece))
+func (e *end) ReadPiece(piece, offset int, buf []byte) bool {
+	copy(buf, content(piece)[offset:])
 	return piece != lostPiece
 }
 

@@ -363,8 +363,8 @@ func (h handler) DialFailed(peer int, _ bool, err error) {
 	h.step(protocol.DialFailed{Peer: peer})
 }
 
-func (h handler) ReadPiece(piece int, buf []byte) bool {
-	err := h.disk.depot.ReadPiece(piece, buf)
+func (h handler) ReadPiece(piece, offset int, buf []byte) bool {
+	err := h.disk.depot.ReadSlice(piece, offset, buf)
 	if err != nil {
 		h.step(protocol.Unreadable{Piece: piece})
 	}

@@ -218,12 +218,18 @@ func (s *Store) ReadPiece(piece int, buf []byte) error {
 	if len(buf) < at.Size {
 		return fmt.Errorf("piece %d has %d bytes, not %d", piece, at.Size, len(buf))
 	}
+	return s.ReadSlice(piece, 0, buf[:at.Size])
+}
+
+// ReadSlice is ReadPiece for the len(buf) bytes at an offset in the piece.
+func (s *Store) ReadSlice(piece, offset int, buf []byte) error {
+	at := s.layout.Piece(piece)
 	h, err := s.files.acquire(at.File, false)
 	if err != nil && !missing(err) {
 		return err // such as too many open files: the piece may be fine
 	}
 	if err == nil {
-		_, err = h.ReadAt(buf[:at.Size], at.Offset)
+		_, err = h.ReadAt(buf, at.Offset+int64(offset))
 		s.files.release(h)
 	}
 	if err != nil {
