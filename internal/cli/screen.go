@@ -123,6 +123,9 @@ func (s *screen) close() {
 }
 
 func (s *screen) report(e node.Event) {
+	if e.Event == "done" {
+		s.reporter.SetDigest(e.Digest) // first, for whoever asks on seeing the event
+	}
 	if s.events != nil {
 		s.mu.Lock()
 		s.events.Encode(e)
@@ -141,7 +144,7 @@ func (s *screen) report(e node.Event) {
 		s.log.Warn("set aside what mete did not make, or somebody has changed; delete it when you no longer need it",
 			"path", e.Path, "names", e.Names[:min(len(e.Names), 20)], "more", max(len(e.Names)-20, 0))
 	case "done":
-		s.log.Info("done; serving other peers from now on", "reads", e.Reads, "cpu", background.ProcessorTime().Round(time.Millisecond))
+		s.log.Info("done; serving other peers from now on", "digest", e.Digest, "reads", e.Reads, "cpu", background.ProcessorTime().Round(time.Millisecond))
 	}
 }
 

@@ -24,14 +24,18 @@ func verifyCommand() *cobra.Command {
 		Short: "Check a copy against the record of its sync, offline",
 		Long: `Verify reads every byte at PATH, and compares it with the piece hashes that were
 recorded beside it during the sync, and with any checksums that the job had. It
-lists each file that is damaged, missing or extra, and changes nothing.
+lists each file that is damaged, missing or extra, and changes nothing. If there
+is none, it prints the digest of what it read, as 'mete get' does when done.
+b3sum gives the same for a file, and this does in a tree:
+
+  find . -type f -print0 | LC_ALL=C sort -z | xargs -0r b3sum | b3sum
 
 PATH is an output of 'mete get', an agent's folder, or one of its versions.`,
 		Example: "  mete verify /data/ref.tar\n  mete verify /data/grch38/current --json",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return verify(cmd, args[0], asJSON) },
 	}
-	cmd.Flags().BoolVar(&asJSON, "json", false, "print each flaw as a JSON object")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print each flaw, or else the digest, as a JSON object")
 	return cmd
 }
 
@@ -48,7 +52,7 @@ func verify(cmd *cobra.Command, path string, asJSON bool) error {
 	if !r.Published {
 		return fmt.Errorf("the last sync of %s has not finished, or its output is gone; %s completes it", path, repair)
 	}
-	flaws, err := r.Verify(cmd.Context())
+	flaws, sum, err := r.Verify(cmd.Context())
 	if err != nil {
 		return err
 	}
@@ -63,7 +67,11 @@ func verify(cmd *cobra.Command, path string, asJSON bool) error {
 		return fmt.Errorf("%s has %s; once any extra files are moved away, %s repairs it", path, english.Plural(len(flaws), "flaw", ""), repair)
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "%s is intact: %s, settled under the %s rule.\n", path, humanize.Bytes(uint64(r.Job.Layout.Bytes())), r.Job.Rule)
-	return nil
+	if asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]string{"digest": sum.String()})
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), sum)
+	return err
 }
 
 // findOutput leads from an agent's folder or its link to the version behind it.

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"mete/internal/depot"
+	"mete/internal/digest"
 	"mete/internal/protocol"
+	"mete/internal/readback"
 	"mete/internal/store"
 )
 
@@ -18,6 +20,7 @@ const syncEvery = 500 * time.Millisecond
 type disk struct {
 	node    *Node
 	depot   *depot.Depot
+	checker *readback.Checker
 	buffers sync.Pool     // each can hold any piece
 	hashers chan struct{} // bounds how many files are hashed at once
 
@@ -27,7 +30,7 @@ type disk struct {
 }
 
 func newDisk(n *Node, kept *depot.Depot) *disk {
-	d := &disk{node: n, depot: kept, hashers: make(chan struct{}, 4)}
+	d := &disk{node: n, depot: kept, checker: readback.New(n.job.Layout, kept), hashers: make(chan struct{}, 4)}
 	d.buffers.New = func() any { return new(make([]byte, n.job.Layout.PieceSize())) }
 	return d
 }
@@ -35,7 +38,12 @@ func newDisk(n *Node, kept *depot.Depot) *disk {
 func (d *disk) load(piece int) {
 	buf := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buf)
-	d.node.step(d.depot.Load(piece, *buf))
+	e := d.depot.Load(piece, *buf)
+	if e.Data != nil && d.checker.Lacks(piece) && d.depot.Holds(store.Piece{Index: piece, Root: e.Root}) {
+		d.check(piece, e.Data, e)
+	} else {
+		d.node.step(e)
+	}
 }
 
 func (d *disk) hash(h protocol.Hash) {
@@ -111,24 +119,31 @@ func (d *disk) chunkRanges(pieces []int) (ranges [][2]int64) {
 	return ranges
 }
 
-// publish reports whether the output is now in place. If pieces have gone
-// missing the core is told, and asks again once it has them back.
-func (d *disk) publish() bool {
+// publish reports whether the output is now in place, and its digest. If pieces have
+// gone missing or wrong the core is told, and asks again once it has them back.
+func (d *disk) publish() (sum digest.Sum, ok bool) {
 	if !d.node.vault.awaitAnswers() {
-		return false
+		return sum, false
 	}
 	err := d.sync()
 	if err == nil {
+		if _, ok := d.confirm(false); !ok {
+			return sum, false
+		}
 		err = d.depot.Publish()
 	}
 	if lost, ok := errors.AsType[*store.LostError](err); ok {
-		for _, piece := range lost.Pieces {
-			d.node.step(protocol.Unreadable{Piece: piece})
-		}
+		d.doubt(lost.Pieces)
 	} else if err != nil {
 		d.node.stop(err)
 	}
-	return err == nil
+	if err != nil {
+		return sum, false
+	}
+	return d.confirm(true) // publishing waits for the disk, and so takes a while
 }
 
-func (d *disk) close() error { return errors.Join(d.sync(), d.depot.Close()) }
+func (d *disk) close() error {
+	d.checker.Close()
+	return errors.Join(d.sync(), d.depot.Close())
+}

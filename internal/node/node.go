@@ -188,7 +188,7 @@ func (n *Node) step(e protocol.Event) {
 			n.stop(err)
 			return
 		}
-		n.step(protocol.Stored{Piece: s.Index})
+		n.disk.check(s.Index, s.Data, protocol.Stored{Piece: s.Index})
 	}
 }
 
@@ -300,7 +300,8 @@ func (n *Node) fail(e protocol.Fail) {
 func (n *Node) finish() {
 	n.disk.publishing.Lock()
 	defer n.disk.publishing.Unlock()
-	if !n.disk.publish() {
+	sum, ok := n.disk.publish()
+	if !ok {
 		return
 	}
 	n.mu.Lock()
@@ -310,7 +311,7 @@ func (n *Node) finish() {
 	if !done {
 		return
 	}
-	n.report(Event{Event: "done", Reads: n.vault.count()})
+	n.report(Event{Event: "done", Digest: sum.String(), Reads: n.vault.count()})
 	if n.cfg.Linger >= 0 {
 		time.AfterFunc(n.cfg.Linger, n.leave)
 	}

@@ -16,6 +16,7 @@ type Event struct {
 	// An agent adds switched and postponed.
 	Event string `json:"event"`
 
+	Digest     string     `json:"digest,omitempty"` // of the content alone; see package digest
 	Rule       string     `json:"rule,omitempty"`
 	Why        string     `json:"why,omitempty"`
 	HeldBytes  int64      `json:"held_bytes,omitempty"`

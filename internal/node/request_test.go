@@ -68,6 +68,7 @@ func newStandoff(t *testing.T, read, callOff protocol.Effect) *standoff {
 	s.start(callOff)
 	for i := range 2 {
 		must(t, kept.WritePiece(store.Piece{Index: i, Root: j.Root(i, []byte("data")), Settled: true}, []byte("data")))
+		s.disk.checker.Add(i, []byte("data"))
 	}
 	s.syncSays("[[1 2]]")
 	return s
@@ -96,7 +97,7 @@ func TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay(t *testing.T) {
 func TestAStalledVaultDoesNotKeepACopyFromBeingPublished(t *testing.T) {
 	t.Parallel()
 	s := newStandoff(t, protocol.Read{}, protocol.CancelRead{})
-	if !s.disk.publish() {
+	if _, ok := s.disk.publish(); !ok {
 		t.Fatal(context.Cause(s.ctx))
 	}
 	if s.said != "[[1 2]][[0 1]]" {

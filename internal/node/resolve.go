@@ -84,7 +84,7 @@ func OpenStore(out string, j *job.Job, p store.Policy) (*store.Store, *store.Rec
 	if err != nil {
 		return nil, nil, err
 	}
-	return store.Open(store.Options{Out: out, Job: j.ID, Layout: j.Layout, Meta: meta, Policy: p})
+	return store.Open(store.Options{Out: out, Job: j.ID, Layout: j.Layout, Meta: meta, Policy: p, AliasFrom: aliasFrom(out)})
 }
 
 // Stored returns the last job that was opened for an output.

@@ -184,7 +184,7 @@ func TestVerifyUsesTheChecksum(t *testing.T) {
 		s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(content(s.Files[0])))}
 		s.Files[1].Checksum = s.Files[0].Checksum
 	}), 21, true)
-	flaws, err := open(t, out).Verify(t.Context())
+	flaws, _, err := open(t, out).Verify(t.Context())
 	if check(t, err); len(flaws) != 1 || flaws[0].Path != filepath.Join(out, "b/c") {
 		t.Errorf("flaws: %v", flaws)
 	}

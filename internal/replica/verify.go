@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/checksum"
+	"mete/internal/digest"
 	"mete/internal/store"
 )
 
@@ -25,9 +27,10 @@ type Flaw struct {
 }
 
 // Verify reads every byte of a published copy, and holds it against the roots
-// on record and any checksums that the job had. It returns the flaws by path.
-func (r *Replica) Verify(ctx context.Context) ([]Flaw, error) {
-	problems := make([]string, len(r.Job.Files))
+// on record and any checksums that the job had. It returns the flaws by path,
+// and the digest of what it read, which means nothing if there are any.
+func (r *Replica) Verify(ctx context.Context) ([]Flaw, digest.Sum, error) {
+	problems, sums := make([]string, len(r.Job.Files)), make([]digest.Sum, len(r.Job.Files))
 	expected := map[string]bool{}
 	var group errgroup.Group
 	group.SetLimit(workers)
@@ -35,13 +38,15 @@ func (r *Replica) Verify(ctx context.Context) ([]Flaw, error) {
 		if !f.Seal {
 			expected[r.path(file)] = true
 			group.Go(func() error {
-				problems[file] = r.verifyFile(ctx, file)
+				content := digest.NewHash()
+				problems[file] = r.verifyFile(ctx, file, content)
+				sums[file] = digest.Sum(content.Sum(nil))
 				return ctx.Err()
 			})
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return nil, digest.Sum{}, err
 	}
 	var flaws []Flaw
 	for file, problem := range problems {
@@ -56,11 +61,11 @@ func (r *Replica) Verify(ctx context.Context) ([]Flaw, error) {
 		return err
 	})
 	slices.SortFunc(flaws, func(a, b Flaw) int { return cmp.Compare(a.Path, b.Path) })
-	return flaws, err
+	return flaws, digest.Of(r.Job.Files, func(file int) digest.Sum { return sums[file] }), err
 }
 
-// verifyFile says what is wrong with a file, if anything.
-func (r *Replica) verifyFile(ctx context.Context, file int) string {
+// verifyFile says what is wrong with a file, if anything, and copies its bytes to content.
+func (r *Replica) verifyFile(ctx context.Context, file int, content io.Writer) string {
 	want, layout := r.Job.Files[file], r.Job.Layout
 	switch info, err := store.OS.Stat(r.path(file)); {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
@@ -82,7 +87,7 @@ func (r *Replica) verifyFile(ctx context.Context, file int) string {
 	for piece := first; piece < end && ctx.Err() == nil; piece++ {
 		if data := buf[:layout.Piece(piece).Size]; !r.read(f, piece, data) {
 			bad = append(bad, piece)
-		} else if want.Checksum.Known() {
+		} else if content.Write(data); want.Checksum.Known() {
 			sum.Write(data)
 		}
 	}

@@ -45,6 +45,7 @@ type Report struct {
 	Credit    int64   `json:"credit"`
 	Links     int     `json:"links"`
 	Done      bool    `json:"done"`
+	Digest    string  `json:"digest,omitempty"` // of its copy, once it is done
 	Waiting   string  `json:"waiting,omitempty"`
 	Suspects  peerSet `json:"suspects,omitempty"`
 	Convicted peerSet `json:"convicted,omitempty"`
@@ -54,6 +55,7 @@ type Report struct {
 const (
 	maxReport = 32 << 10 // two peerSets of the largest fleet fit
 	maxWord   = 64       // characters
+	maxDigest = 80
 	maxText   = 400
 	maxNumber = 1 << 52 // exact in a browser, too
 )
@@ -84,7 +86,7 @@ func readReport(from io.Reader) (*Report, error) {
 	for _, word := range []*string{&r.Version, &j.ID, &j.Roster, &j.Rule} {
 		*word = printable(*word, maxWord)
 	}
-	r.Waiting = printable(r.Waiting, maxText)
+	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
 	return r, nil
 }
 
@@ -155,6 +157,13 @@ func (r *Reporter) Follow(j *job.Job, look func() protocol.Status) {
 		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars,
 	}}
+}
+
+// SetDigest gives the digest of the copy that the job being followed has made.
+func (r *Reporter) SetDigest(digest string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Digest, r.made = digest, time.Time{}
 }
 
 func (r *Reporter) current() (Report, bool) {

@@ -39,6 +39,9 @@ func (v *View) writeSummary(out io.Writer) {
 		fmt.Fprintln(out, "\tNo majority of the roster says so, so all of this is doubtful.")
 	}
 	fmt.Fprintf(out, "Held\t%s; %s\n", percent(v.Part), v.census())
+	if v.Digest != "" {
+		fmt.Fprintf(out, "Digest\t%s\n", v.Digest)
+	}
 	if v.LastLeft > 0 {
 		fmt.Fprintf(out, "Time left\t%s for the median peer, %s for the last\n", duration(v.TypicalLeft), duration(v.LastLeft))
 	}

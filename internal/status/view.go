@@ -16,6 +16,7 @@ type State string
 const (
 	Convicted State = "convicted" // by more peers than may lie, so by an honest one
 	Unasked   State = "unasked"   // its first answer is still awaited
+	Differs   State = "differs"   // it is done, with another digest than most
 	Left      State = "left"      // it was done, and no longer answers
 	Silent    State = "silent"
 	Astray    State = "astray" // it works on another job than most
@@ -26,7 +27,7 @@ const (
 )
 
 // states is in the order in which they are shown: good news first.
-var states = []State{Done, Left, Working, Slow, Waiting, Astray, Silent, Convicted, Unasked}
+var states = []State{Done, Left, Working, Slow, Waiting, Astray, Silent, Differs, Convicted, Unasked}
 
 const (
 	slowLag       = 0.15 // a slow peer is this part of the dataset behind the median
@@ -41,6 +42,8 @@ type View struct {
 	// Agreed says that more than half of the roster describe Job alike. Otherwise
 	// its figures may be a liars' invention, and nobody is shown as convicted.
 	Agreed bool `json:"agreed"`
+	// Digest is the one that more than half of the peers that are done report, if any.
+	Digest string `json:"digest,omitempty"`
 	Group
 	Regions []Group `json:"regions"`
 	Reads   Reads   `json:"reads"`
@@ -79,6 +82,7 @@ type Peer struct {
 	State   State   `json:"state"`
 	Note    string  `json:"note,omitempty"`
 	Version string  `json:"version,omitempty"`
+	Digest  string  `json:"digest,omitempty"`
 	Counted bool    `json:"counted"` // in the View's figures
 	Part    float64 `json:"part"`
 	Rate    float64 `json:"bytes_per_second"`
@@ -104,6 +108,7 @@ func newView(roster *fleet.Roster, witnesses []witness) *View {
 	for i := range witnesses {
 		v.describe(&v.Peers[i], &witnesses[i])
 	}
+	v.compareDigests()
 	v.findSlow()
 	v.sumUp(witnesses)
 	return v
@@ -171,6 +176,9 @@ func (v *View) describe(p *Peer, w *witness) {
 	}
 	if v.onJob(w) {
 		p.Counted, p.Part, p.Reads, p.Links = p.State != Convicted, r.part(), r.Reads, r.Links
+		if r.Done {
+			p.Digest = r.Digest
+		}
 	}
 	switch {
 	case p.State == Convicted:
@@ -191,6 +199,28 @@ func (v *View) describe(p *Peer, w *witness) {
 		p.State, p.Rate = Working, w.rate()
 		if left := float64(r.Job.Bytes-r.Held) / p.Rate; left < never {
 			p.Left = left
+		}
+	}
+}
+
+// compareDigests flags the peers whose copy is not the majority's, or all if there is none.
+func (v *View) compareDigests() {
+	votes, voters := map[string]int{}, 0
+	for _, p := range v.Peers {
+		if p.Counted && p.Digest != "" {
+			votes[p.Digest]++
+			voters++
+		}
+	}
+	for digest, n := range votes {
+		if n > voters/2 {
+			v.Digest = digest
+		}
+	}
+	for i := range v.Peers {
+		if p := &v.Peers[i]; p.Counted && p.Digest != "" && p.Digest != v.Digest {
+			p.State = Differs
+			p.Note = fmt.Sprintf("%d of the %d peers that are done report %s", votes[p.Digest], voters, p.Digest)
 		}
 	}
 }

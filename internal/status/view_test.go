@@ -61,6 +61,28 @@ func wantStates(t *testing.T, v *View, want ...State) {
 	}
 }
 
+func TestAPeerWithAnotherDigestIsFlagged(t *testing.T) {
+	n := newNight(6, 1)
+	for peer, digest := range []string{"blake3:aa", "blake3:aa", "blake3:bb", "blake3:cc", "blake3:dd"} {
+		n.reports[peer].Done, n.reports[peer].Digest = true, digest
+	}
+	n.reports[3].Job.ID = "yesterday"
+	n.accuse(4, 0, 1)
+	v := n.view()
+	wantStates(t, v, Done, Done, Differs, Astray, Convicted, Slow)
+	var text strings.Builder
+	v.WriteText(&text, false)
+	if v.Digest != "blake3:aa" || !strings.Contains(text.String(), "blake3:aa") || !strings.Contains(text.String(), "blake3:bb") {
+		t.Errorf("the fleet's digest is %q, and is shown as\n%s", v.Digest, &text)
+	}
+
+	n.reports[1] = nil // so nobody can tell which is right
+	if v = n.view(); v.Digest != "" {
+		t.Errorf("with no majority, the fleet's digest is %q", v.Digest)
+	}
+	wantStates(t, v, Differs, Silent, Differs)
+}
+
 func TestStatesAndSums(t *testing.T) {
 	n := newNight(9, 2)
 	n.reports[0] = nil

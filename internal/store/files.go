@@ -37,7 +37,8 @@ type files struct {
 	// lacks. It is changed under both moving and Store.syncing.
 	published bool
 
-	each []fileState
+	each      []fileState
+	aliasFrom int64 // see Options
 
 	mu     sync.Mutex
 	open   []int           // files that have a handle, oldest first
@@ -128,7 +129,7 @@ func (t *files) openToWrite(file int) (*handle, error) {
 		return nil, err
 	}
 	t.lost(file, info.Size, size) // before the gap is filled with zeros
-	f, err := t.fs.OpenFile(name, os.O_RDWR|os.O_CREATE)
+	f, err := t.openStaged(file, name)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,10 @@ type Options struct {
 	Layout *dataset.Layout
 	// Meta describes the job. The store only keeps it, for Inspect.
 	Meta []byte
+	// AliasFrom, if not 0, is the size from which a file is written through a second
+	// name, which is removed at once. A watch on the file can then tell the store's
+	// writes from other programs'. It is for local disks only.
+	AliasFrom int64
 	Policy
 }
 
@@ -51,6 +55,7 @@ func Open(o Options) (*Store, *Recovered, error) {
 		home: h, layout: o.Layout, lost: s.lost,
 		each: make([]fileState, len(o.Layout.Files)), dirty: map[int]bool{}, listed: map[string]bool{},
 	}
+	s.files.aliasFrom = o.AliasFrom
 	s.cache = newCache(s.files)
 	past, err := s.recover(o.Meta)
 	if err != nil {

@@ -1,7 +1,7 @@
 // Draws status.json, which is a View (view.go). Peers wrote some of its text,
 // and peers may lie, so text only ever goes into text nodes and attributes.
 
-const states = ["done", "left", "working", "slow", "waiting", "astray", "silent", "convicted", "unasked"];
+const states = ["done", "left", "working", "slow", "waiting", "astray", "silent", "differs", "convicted", "unasked"];
 const untroubled = ["done", "left", "working"];
 const maxRows = 200;
 
@@ -70,6 +70,7 @@ function drawFigures() {
   warn(view.agreed || view.states.unasked ? "" : "No majority of the roster describes the same job, so all of this is doubtful.");
   document.title = `${percent(view.part)} · mete`;
   say("job", `${bytes(job.bytes)} to ${count(view.size)} peers · ${job.rule} rule · ${count(job.faulty)} may fail, ${count(job.liars)} may lie · job ${job.id}`);
+  say("digest", view.digest ?? "");
 
   const done = (view.states.done ?? 0) + (view.states.left ?? 0);
   const busy = ["working", "slow", "waiting"].some((s) => view.states[s]);

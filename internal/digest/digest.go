@@ -1,0 +1,62 @@
+// Package digest names a dataset by its content alone, in a way that anyone can
+// check with b3sum. A file's digest is its BLAKE3, and a tree's is what this prints in it:
+//
+//	find . -type f -print0 | LC_ALL=C sort -z | xargs -0r b3sum | b3sum
+//
+// That covers names and bytes, but no modes, links or empty folders.
+package digest
+
+import (
+	"fmt"
+	"hash"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"lukechampine.com/blake3"
+
+	"mete/internal/dataset"
+)
+
+// A Sum is a BLAKE3 hash.
+type Sum [32]byte
+
+// String has a label, so that nobody compares it with what sha256sum prints.
+func (s Sum) String() string { return fmt.Sprintf("blake3:%x", s[:]) }
+
+// NewHash returns a hash for a file that is read from start to end.
+func NewHash() hash.Hash { return blake3.New(len(Sum{}), nil) }
+
+// Covers reports whether an entry of a dataset is a part of its digest.
+func Covers(f dataset.File) bool { return !f.Seal && f.Mode.IsRegular() }
+
+// Of returns a dataset's digest. It asks sum for that of each file that it Covers.
+func Of(files []dataset.File, sum func(file int) Sum) Sum {
+	var covered []int
+	for i, f := range files {
+		if Covers(f) {
+			covered = append(covered, i)
+		}
+	}
+	if len(covered) == 1 && files[covered[0]].Name == "" {
+		return sum(covered[0])
+	}
+	slices.SortFunc(covered, func(a, b int) int { return strings.Compare(files[a].Name, files[b].Name) })
+	h := NewHash()
+	for _, file := range covered {
+		h.Write(line(sum(file), "./"+files[file].Name))
+	}
+	return Sum(h.Sum(nil))
+}
+
+// Later versions of b3sum also escape a carriage return. A digest must not change, so this stays as 1.2 has it.
+var escaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`)
+
+// line is what b3sum prints for a file.
+func line(s Sum, path string) []byte {
+	path, _ = unicode.UTF8.NewDecoder().String(path) // never fails: what is not UTF-8 becomes U+FFFD
+	if escaped := escaper.Replace(path); escaped != path {
+		return fmt.Appendf(nil, "\\%x  %s\n", s[:], escaped)
+	}
+	return fmt.Appendf(nil, "%x  %s\n", s[:], path)
+}

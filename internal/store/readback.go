@@ -1,0 +1,65 @@
+package store
+
+import (
+	"os"
+	"strconv"
+)
+
+// This file has what a caller needs to check the bytes as stored.
+
+// Path returns where a file is now.
+func (s *Store) Path(file int) string {
+	t := s.files
+	t.each[file].opening.Lock()
+	defer t.each[file].opening.Unlock()
+	t.moving.RLock()
+	defer t.moving.RUnlock()
+	return t.name(file)
+}
+
+// Reopen makes later reads and writes go to whatever is at a file's Path. An open
+// descriptor would hide that the file has been replaced.
+func (s *Store) Reopen(file int) { s.files.install(file, nil) }
+
+// Holds reports whether a piece is in place, and on record with this root.
+func (s *Store) Holds(p Piece) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pieces[p.Index].held && s.pieces[p.Index].root == p.Root
+}
+
+// ReadRange fills buf from an offset in a piece, and spares the page cache.
+func (s *Store) ReadRange(piece, offset int, buf []byte) error {
+	at := s.layout.Piece(piece)
+	h, err := s.files.acquire(at.File, false)
+	if err != nil {
+		return err
+	}
+	defer s.files.release(h)
+	defer s.cache.spare(piece)
+	_, err = h.ReadAt(buf, at.Offset+int64(offset))
+	return err
+}
+
+// openStaged opens a file for writing, and creates it if need be. From
+// Options.AliasFrom up it goes through a second name, where the disk has those.
+// The caller holds opening.
+func (t *files) openStaged(file int, name string) (File, error) {
+	const flag = os.O_RDWR | os.O_CREATE
+	if t.aliasFrom == 0 || t.layout.Files[file].Size < t.aliasFrom {
+		return t.fs.OpenFile(name, flag)
+	}
+	if f, err := t.fs.OpenFile(name, flag|os.O_EXCL); err == nil {
+		f.Close()
+	}
+	alias := t.path(strconv.Itoa(file) + ".alias" + tempSuffix)
+	if t.fs.Link(name, alias) != nil {
+		return t.fs.OpenFile(name, flag)
+	}
+	f, err := t.fs.OpenFile(alias, os.O_RDWR)
+	if removal := t.fs.Remove(alias); err == nil && removal != nil {
+		f.Close()
+		return nil, removal
+	}
+	return f, err
+}

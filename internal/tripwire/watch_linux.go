@@ -1,0 +1,85 @@
+package tripwire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// CanWatch reports whether the kernel sees every write to the disk that holds path.
+// It does not on a network's, where a removed name that is in use also lingers.
+func CanWatch(path string) bool {
+	const zfs = 0x2fc12fc1
+	var disk unix.Statfs_t
+	if unix.Statfs(path, &disk) != nil {
+		return false
+	}
+	switch uint32(disk.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC,
+		unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, zfs:
+		return true
+	}
+	return false
+}
+
+// A watcher is an inotify instance. A user may have few, so it is opened on demand.
+type watcher struct {
+	fd     int
+	silent map[int32]bool // the watches that have not fired; nil until fd is open
+}
+
+// A write through a memory map raises no event, but giving up the map counts as closing.
+const events = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_EXCL_UNLINK | unix.IN_ONESHOT | unix.IN_DONT_FOLLOW
+
+// add returns a new watch, or 0.
+func (w *watcher) add(path string) int32 {
+	if w.silent == nil {
+		fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+		if err != nil {
+			return 0
+		}
+		w.fd, w.silent = fd, map[int32]bool{}
+	}
+	watch, err := unix.InotifyAddWatch(w.fd, path, events)
+	if err != nil {
+		return 0
+	}
+	w.silent[int32(watch)] = true
+	return int32(watch)
+}
+
+func (w *watcher) remove(watch int32) {
+	if w.silent[watch] {
+		delete(w.silent, watch)
+		_, _ = unix.InotifyRmWatch(w.fd, uint32(watch)) // fails if it has just fired
+	}
+}
+
+// quiet takes in all that has happened so far, and reports whether a watch was spared.
+func (w *watcher) quiet(watch int32) bool {
+	var buf [4096]byte
+	for w.silent[watch] {
+		n, err := unix.Read(w.fd, buf[:])
+		if errors.Is(err, unix.EAGAIN) {
+			return true
+		} else if err != nil {
+			return false
+		}
+		// A watch on a file gives events with no name, which are all of one size.
+		for at := 0; at < n; at += unix.SizeofInotifyEvent {
+			if binary.NativeEndian.Uint32(buf[at+4:])&unix.IN_Q_OVERFLOW != 0 {
+				clear(w.silent)
+			}
+			delete(w.silent, int32(binary.NativeEndian.Uint32(buf[at:])))
+		}
+	}
+	return false
+}
+
+func (w *watcher) close() {
+	if w.silent != nil {
+		unix.Close(w.fd)
+		w.silent = nil
+	}
+}
