@@ -10,6 +10,7 @@ data:
   METE_FAULTS: crash
   METE_BETA: "0.3"
   METE_LOG_FORMAT: json
+  METE_HARD_LINKS: "true" # saves a copy for each version; other pods must mount the data read-only
 ---
 apiVersion: apps/v1
 kind: DaemonSet

@@ -19,7 +19,7 @@ fi
 url=$1 out=$2
 shift 2
 port=${PEER_PORT:-7946}
-local_dir=$(dirname "$out")/.mete-fleet
+local_dir=$(dirname "$out")/.mete-fleet-$UID
 roster=$local_dir/fleet-$SLURM_JOB_ID.json
 
 on_each_node() { srun --nodes="$SLURM_JOB_NUM_NODES" --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0 "$@"; }
@@ -31,7 +31,16 @@ edit_fleet() { mete fleet "$@" --dir "$local_dir/fleet" >"$work/said" 2>&1 || { 
 # Each node makes its own key and shows only the public half. The keys stay, and so
 # does the roster with its seed, so a job that is queued again on the same nodes resumes.
 # shellcheck disable=SC2016 # the variables are each node's own
-on_each_node bash -ec 'mkdir -p "$1"; key=$(mete fleet keygen "$1/peer.key"); echo "$SLURMD_NODENAME $key"' - "$local_dir" >"$work/keys"
+on_each_node bash -ec '
+	mkdir -p "${1%/*}"
+	mkdir -m 700 "$1" 2>/dev/null || true
+	# Others may write to a scratch disk, and could have left a link or a key of their own.
+	if [[ -L $1 || ! -d $1 || ! -O $1 ]]; then
+		echo "$1 on $SLURMD_NODENAME is not a folder of yours" >&2
+		exit 1
+	fi
+	key=$(mete fleet keygen "$1/peer.key")
+	echo "$SLURMD_NODENAME $key"' - "$local_dir" >"$work/keys"
 
 sinfo --Node --noheader --nodes="$SLURM_JOB_NODELIST" --format="%N %o:$port cluster" | sort -u >"$work/hosts"
 edit_fleet init "$work/hosts"

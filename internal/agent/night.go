@@ -51,8 +51,9 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 	}
 	v := a.shelf.place(peer.Job)
 	began := time.Now()
-	peer.Policy = a.policy()
-	if err := a.inherit(ctx, v, peer.Job); err != nil {
+	// A new version takes its owners and permissions from the one in use.
+	peer.Policy.Like, peer.Policy.SetAside = a.shelf.path(a.shelf.current()), node.ReportAside(a.Report)
+	if err := a.inherit(ctx, v, peer.Job, peer.Policy); err != nil {
 		return err
 	}
 	// The others are doing the same, some on slower disks, and are silent until they finish.
@@ -81,21 +82,16 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 		case err := <-ended:
 			return err
 		case <-done:
-			if err := a.switchTo(ctx, v); err != nil {
+			if err := a.switchTo(ctx, v, peer.Policy); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// policy has a new version take its owners and permissions from the one in use.
-func (a *agent) policy() store.Policy {
-	return store.Policy{Like: a.shelf.path(a.shelf.current()), SetAside: node.ReportAside(a.Report)}
-}
-
 // inherit gives a version all that the others on the shelf have of it. Those
 // that were left unfinished are then of no more use.
-func (a *agent) inherit(ctx context.Context, v version, j *job.Job) error {
+func (a *agent) inherit(ctx context.Context, v version, j *job.Job, p store.Policy) error {
 	var donors []*replica.Replica
 	for _, other := range a.shelf.versions() {
 		if other == v {
@@ -109,28 +105,28 @@ func (a *agent) inherit(ctx context.Context, v version, j *job.Job) error {
 			donors = append(donors, donor)
 		}
 	}
-	gained, err := replica.Inherit(ctx, a.shelf.path(v), j, a.policy(), donors)
+	gained, err := replica.Inherit(ctx, a.shelf.path(v), j, p, donors)
 	if err != nil {
 		return err
 	}
 	a.Log.Info("syncing", "version", v, "unchanged", humanize.Bytes(uint64(gained)))
-	a.prune(ctx, v)
+	a.prune(ctx, v, p)
 	return nil
 }
 
-func (a *agent) switchTo(ctx context.Context, v version) error {
+func (a *agent) switchTo(ctx context.Context, v version, p store.Policy) error {
 	if err := a.shelf.setCurrent(v); err != nil {
 		return err
 	}
-	a.prune(ctx, v)
+	a.prune(ctx, v, p)
 	a.Log.Info("switched", "version", v)
 	a.Report(node.Event{Event: "switched", Path: a.shelf.path(v)})
 	poke(a.hook.due)
 	return nil
 }
 
-func (a *agent) prune(ctx context.Context, working version) {
-	if err := a.shelf.prune(ctx, a.Keep, working, a.policy()); err != nil && ctx.Err() == nil {
+func (a *agent) prune(ctx context.Context, working version, p store.Policy) {
+	if err := a.shelf.prune(ctx, a.Keep, working, p); err != nil && ctx.Err() == nil {
 		a.Log.Warn("could not remove an old version", "err", err)
 	}
 }

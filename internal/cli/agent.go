@@ -28,7 +28,8 @@ version throughout. Files that the vault says are unchanged cost no reads. They
 are clones of the last version's where the disk has those, and otherwise
 read-only hard links. Nothing is read-only to root, who gets copies instead.
 
-When a version is pruned, files in it that mete did not make are set aside.
+When a version is pruned, files in it that mete did not make are set aside,
+unless --delete-foreign is given. A hook that writes into the version needs that.
 
 The roster, the key, the credentials and the checksums are read again at every
 look. A new roster costs no reads either.`,

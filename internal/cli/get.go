@@ -63,6 +63,7 @@ type peerFlags struct {
 	patience            time.Duration
 	nice                int
 	maxReads, overdraft int64
+	policy              store.Policy
 
 	entered sync.Once // the background; an agent calls config at every look
 }
@@ -72,6 +73,7 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&p.fleet, "fleet", "", "the roster `file`, from 'mete fleet init'")
 	f.StringVar(&p.key, "key", "", "this peer's key `file`")
 	f.StringVar(&p.out, "out", "", "the `path` to write")
+	f.BoolVar(&p.policy.DeleteForeign, "delete-foreign", false, "delete files that mete did not make along with an old copy, rather than keep them")
 	p.termFlags.register(f)
 	p.sourceFlags.register(f)
 	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long another peer may lag before it is suspected")
@@ -99,7 +101,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 		return cfg, terms, err
 	}
 	p.entered.Do(func() { background.Enter(ctx, p.nice) })
-	cfg = node.Config{Out: p.out, Patience: p.patience, MaxReads: p.maxReads, Overdraft: p.overdraft}
+	cfg = node.Config{Out: p.out, Policy: p.policy, Patience: p.patience, MaxReads: p.maxReads, Overdraft: p.overdraft}
 	cfg.Network.Listen, cfg.Network.Proxy = p.listen, p.proxy
 	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
 	if cfg.Roster, err = fleet.Load(p.fleet); err != nil {
@@ -122,7 +124,6 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 type getFlags struct {
 	peerFlags
 	linger time.Duration
-	policy store.Policy
 }
 
 func (g *getFlags) register(f *pflag.FlagSet) {
@@ -151,7 +152,7 @@ func (g *getFlags) get(ctx context.Context, rawURL string, adjust func(*node.Con
 	if err != nil {
 		return err
 	}
-	cfg.Linger, cfg.Policy = g.linger, g.policy
+	cfg.Linger = g.linger
 	if !g.set.Changed("linger") {
 		cfg.Linger = node.UntilFleetDone
 	}

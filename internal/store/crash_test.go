@@ -168,6 +168,11 @@ func (n *night) check(s *store.Store, r *store.Recovered) {
 func (n *night) checkOutput() {
 	switch {
 	case n.shows(n.job):
+		for _, f := range n.job.layout.Files {
+			if info, err := n.fs.Stat(filepath.Join(n.out, f.Name)); !f.Seal && (err != nil || store.Mismatch(info, f) != "") {
+				n.t.Fatalf("%q is %+v, %v", f.Name, info, err)
+			}
+		}
 	case n.published:
 		n.t.Fatalf("the published output became %q", n.read())
 	case n.older != nil && n.shows(n.older):
@@ -211,6 +216,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		"tree over a tree":         {job: tree("2"), older: tree("1"), repair: true},
 		"tree over a file":         {job: tree("2"), older: oneFile("1")},
 		"tree without an exchange": {job: tree("2"), older: tree("1"), noExchange: true},
+		"links and folders":        {job: withLinks("2"), older: withLinks("1"), repair: true},
 		"many files":               {job: manyFiles("2", 45)},
 	} {
 		t.Run(name, func(t *testing.T) {

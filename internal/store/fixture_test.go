@@ -73,7 +73,7 @@ func (j *job) piece(i int) store.Piece {
 func (j *job) output() map[string][]byte {
 	want := map[string][]byte{}
 	for i, f := range j.layout.Files {
-		if !f.Seal {
+		if !f.Seal && f.Mode.IsRegular() {
 			want[f.Name] = j.contents[i]
 		}
 	}
@@ -177,6 +177,9 @@ func (at site) read() map[string][]byte {
 			for _, child := range children {
 				descend(filepath.Join(name, child))
 			}
+			return
+		}
+		if info.Type == fs.ModeSymlink {
 			return
 		}
 		f, err := at.fs.OpenFile(path, os.O_RDONLY)

@@ -151,6 +151,9 @@ func (s *Store) openLogs(past *history) (err error) {
 // findFiles finds the dataset on the stage or at the output, and forgets the
 // pieces that can't be there.
 func (s *Store) findFiles() error {
+	if err := s.checkPlanted(); err != nil {
+		return err
+	}
 	standing, err := s.standing()
 	if err != nil {
 		return err

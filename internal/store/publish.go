@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"mete/internal/dataset"
 )
@@ -51,6 +50,9 @@ func (s *Store) publish() error {
 		return err
 	}
 	if err := s.checkSaved(); err != nil { // copying a file may have shown more damage
+		return err
+	}
+	if err := s.checkPlanted(); err != nil {
 		return err
 	}
 	if err := s.grantAccess(repair); err != nil {
@@ -284,7 +286,7 @@ func (s *Store) publishRepairs() error {
 // graft durably moves each staged entry to its place in the output.
 func (s *Store) graft() error {
 	stage := s.path(stageName)
-	var changed []string
+	changed := []string{filepath.Dir(s.out), s.dir}
 	err := walk(s.fs, stage, func(name string, info Info) error {
 		place := filepath.Join(s.out, name)
 		old, _, err := stat(s.fs, place)
@@ -294,19 +296,19 @@ func (s *Store) graft() error {
 		case old.Mount:
 			return fmt.Errorf("won't repair %s, because %s is a mount point; unmount it", s.out, place)
 		case old.Type.IsDir() && info.Type.IsDir():
+			// Even if nothing moves now: a process that was killed may have moved it.
+			changed = append(changed, place, filepath.Join(stage, name))
 			return nil
 		case name != "":
 			defer s.fs.Unprotect(filepath.Dir(place))()
 			defer s.fs.Unprotect(filepath.Join(stage, parent(name)))()
 		}
-		changed = append(changed, filepath.Dir(place), filepath.Dir(filepath.Join(stage, name)))
 		if err := s.retire(name); err != nil {
 			return err
 		}
 		return fs.SkipDir
 	})
-	slices.Sort(changed)
-	for _, dir := range slices.Compact(changed) {
+	for _, dir := range changed {
 		err = errors.Join(err, s.fs.SyncDir(dir))
 	}
 	return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,8 @@ import (
 type Policy struct {
 	// Force replaces an output that holds what mete did not put there, which is set aside.
 	Force bool
+	// DeleteForeign does so too, but deletes all that would be set aside, short of a mount.
+	DeleteForeign bool
 	// AllowEmpty lets a dataset with no files replace a copy that has some.
 	AllowEmpty bool
 	// Like, if not empty, is the copy whose owners and permissions a new one
@@ -50,7 +53,7 @@ func (s *Store) checkReplaceable() error {
 		switch {
 		case info.Mount:
 			return fmt.Errorf("won't replace %s, because %s is a mount point; unmount it", s.out, path)
-		case named || r.lost || s.policy.Force || name == "" && info.Type.IsDir():
+		case named || r.lost || s.policy.Force || s.policy.DeleteForeign || placeholder(name, info):
 			return nil
 		}
 		return fmt.Errorf("won't replace %s, because mete did not put %s there; move it away, or give --force to have it set aside",
@@ -58,8 +61,37 @@ func (s *Store) checkReplaceable() error {
 	})
 }
 
-// retire is how anything leaves the output, short of an exchange. It gives the
-// entry a place among the replaced, and calls on the staged one to take over.
+// placeholder reports whether an output may have been made just for mete to
+// fill: an empty file, or a folder, whose contents are judged one by one.
+func placeholder(name string, info Info) bool {
+	return name == "" && (info.Type.IsDir() || info.Type == 0 && info.Size == 0)
+}
+
+// checkPlanted refuses another user's output in a folder such as /tmp. Anyone can
+// make one there, and the copy would take over its owner and its mode.
+func (h home) checkPlanted() error {
+	const sharedByAll = 0o1002 // sticky, and others may write
+	folder, err := h.fs.Access(filepath.Dir(h.out))
+	if err != nil || folder.Perm&sharedByAll != sharedByAll {
+		return err
+	}
+	out, exists, err := stat(h.fs, h.out)
+	if !exists {
+		return err
+	}
+	r, err1 := h.standing()
+	theirs, err2 := h.fs.Access(h.out)
+	mine, err3 := h.fs.Access(h.dir)
+	if err := cmp.Or(err1, err2, err3); err != nil || theirs.Owner == mine.Owner || theirs.Owner == folder.Owner {
+		return err
+	}
+	if r != nil && (out.ID == r.stage || out.ID == r.entries[""].ID) {
+		return nil // mete made it, and it was given away
+	}
+	return fmt.Errorf("won't replace %s, because another user put it in a folder that all may write to; choose another output", h.out)
+}
+
+// retire moves an entry of the output among the replaced, and the staged one into its place.
 func (h home) retire(name string) error {
 	from, to, staged := filepath.Join(h.out, name), filepath.Join(h.path(replacedName), name), filepath.Join(h.path(stageName), name)
 	defer h.fs.Unprotect(from)()
@@ -153,8 +185,7 @@ func (h home) sweep() error {
 func (h home) removeVouched(r *receipt, name string) (left []string) {
 	here := filepath.Join(h.path(replacedName), name)
 	info, err := h.fs.Stat(here)
-	// The top may be an empty folder that was made for mete to fill.
-	if err != nil || !r.vouches(name, info) && !(name == "" && info.Type.IsDir()) {
+	if err != nil || info.Mount || !r.vouches(name, info) && !placeholder(name, info) && !h.policy.DeleteForeign {
 		return []string{name}
 	}
 	if info.Type.IsDir() {
@@ -162,6 +193,9 @@ func (h home) removeVouched(r *receipt, name string) (left []string) {
 		children, _ := h.fs.ReadDir(here) // if it has any, Remove fails
 		for _, child := range children {
 			left = append(left, h.removeVouched(r, path.Join(name, child))...)
+		}
+		if left != nil {
+			_ = h.fs.SyncDir(here) // or a power cut could bring mete's files back among the rest
 		}
 	}
 	if left == nil && h.fs.Remove(here) != nil {
