@@ -43,6 +43,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 
 **The disk, the vault and the operator**
 - [store-durability](store-durability.md): what survives a crash
+- [output-folder](output-folder.md): removing only what mete made, and never widening access
 - [store-page-cache](store-page-cache.md): short syncs, and sparing the page cache
 - [vault-client](vault-client.md): reading without paying twice
 - [every-night](every-night.md): the agent, and going from version to version

@@ -148,6 +148,9 @@ func (osFS) Move(from, to string) error {
 		if err := declined(renameNew(fromDir, from, toDir, to)); !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}
+		if err := unix.Fstatat(fromDir, from, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			return err
+		}
 		if unix.Fstatat(toDir, to, new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil {
 			return unix.EEXIST
 		}

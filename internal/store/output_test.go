@@ -314,3 +314,14 @@ func TestAccessListsAreHandedOn(t *testing.T) {
 	}
 	equal(t, "a new file", at.access("odd \xff\n2"), native)
 }
+
+// Old kernels, sandboxes and NFS lack the calls that the store prefers.
+func TestWithoutModernSystemCalls(t *testing.T) {
+	lacking := []string{"-f", "-o", os.DevNull, "-e", "trace=openat2,statx,renameat2",
+		"-e", "inject=openat2,statx:error=ENOSYS", "-e", "inject=renameat2:error=EINVAL"}
+	run(t, "strace", append(lacking, "true")...)
+	tests := exec.Command("strace", append(lacking, os.Args[0], "-test.run=NoLinkLeads|Placeholder|LostReceipt|MadeAndMended")...)
+	if said, err := tests.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+}

@@ -198,6 +198,9 @@ func Inspect(fsys FS, out string) (meta []byte, pieces []Piece, published bool, 
 		return nil, nil, false, err
 	}
 	job, err := h.readMemo(jobName)
+	if errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("only the user who synced %s may read its record: %w", out, err)
+	}
 	if err != nil {
 		return nil, nil, false, err
 	}
