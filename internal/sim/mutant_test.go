@@ -160,7 +160,7 @@ var mutants = []mutant{
 	{"reading among peers that are all done", "protocol/duty.go", "p.amongTheFinished() || ", "",
 		"sim.TestANewcomerReadsOnlyItsSampleWhoeverIsSlow", "its sample is"},
 	{"a rotten receipt disowns the output", "store/receipt.go", "return &receipt{lost: true}, err", "return nil, err",
-		"sim.TestAPublishedTreeSurvivesDamageToAnyFile", ErrBroken.Error()},
+		"store.TestALostReceiptSetsTheCopyAside", "mete did not put"},
 }
 
 // TestMutants shows that the checkers bite. It compiles each mutant, so it runs

@@ -154,7 +154,11 @@ func TestALostReceiptSetsTheCopyAside(t *testing.T) {
 		at.finish(tree("1"))
 		must(t, at.fs.Remove(at.state("published")))
 		at.finish(tree("2"))
-		equal(t, "set aside", site{t, at.fs, at.out + ".set-aside-1"}.shows(tree("1")), true)
+		at.truncate(at.state("published"), 10)
+		at.finish(tree("3"))
+		for _, night := range []string{"1", "2"} {
+			equal(t, "set aside", site{t, at.fs, at.out + ".set-aside-" + night}.shows(tree(night)), true)
+		}
 	})
 }
 
