@@ -22,7 +22,8 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [withholders](withholders.md): finding those who sign but never deliver
 - [checksum-rounds](checksum-rounds.md): fewer and shorter rounds after a mismatch
 - [evidence](evidence.md): convictions that every peer can check for one read
-- [seal-format](seal-format.md): piece hashes that no peer has to read in full
+- [seal-format](seal-format.md): piece hashes that no peer has to read in full, bound to one version
+- [late-seals](late-seals.md): moving a running fleet to a seal
 - [hash-function](hash-function.md): SHA-256 or BLAKE3, and XXH3 where nobody lies
 
 **Moving the bytes**
@@ -46,6 +47,8 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [output-folder](output-folder.md): removing only what mete made, and never widening access
 - [store-page-cache](store-page-cache.md): short syncs, and sparing the page cache
 - [vault-client](vault-client.md): reading without paying twice
+- [which-object](which-object.md): naming the data without its host or credentials
+- [what-the-vault-says](what-the-vault-says.md): what the client assumed of vaults, each broken on real servers
 - [every-night](every-night.md): the agent, and going from version to version
 - [newcomers](newcomers.md): a late joiner that took a slow second for a fresh night
 - [status](status.md): seeing a fleet that has no coordinator

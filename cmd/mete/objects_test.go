@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -236,6 +237,27 @@ func TestPeersThatAreDoneJoinALateSealWithWhatTheyPaidFor(t *testing.T) {
 	}
 }
 
+// The seal cuts the file into other pieces than the first run did.
+func TestASealThatComesBetweenTwoRunsCostsNothingSaved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.put("a", 1000*chunkSize, "")
+	v := s.vault(vault.Config{})
+	s.run("seal", v.url("publisher"), "--out", "seal", "--chunk-size", fmt.Sprint(chunkSize), "--piece-size", "7000")
+	v.takeBill()
+	v.holdAfter(3)
+	s.start("p0", "get", v.url("p0"), "--faults", "byzantine", "--beta", "0.1")
+	s.peers["p0"].await(t, `"saved"`, 1)
+	s.peers["p0"].signal(syscall.SIGTERM)
+	s.peers["p0"].exits(t, 1)
+	v.resume()
+	check(t, os.Rename(filepath.Join(s.dir, "seal"), filepath.Join(s.data, ".mete.seal")))
+	s.getAlone(0, v.url("p0"), "--faults", "byzantine", "--beta", "0.1").await(t, `"rule":"seal"`, 1)
+	if _, _, byFile := v.takeBill(); byFile["a"] != 1000 || !s.holds("p0/a", randomBytes("a", 1000*chunkSize)) {
+		t.Errorf("a wrong copy, or too many reads: %v", byFile)
+	}
+}
+
 func TestASealReplacedInMidRead(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
@@ -281,7 +303,9 @@ func TestAStrangerCostsFewLooks(t *testing.T) {
 		s.peers["p1"].await(t, `"mismatch"`, 1)
 		s.peers["p1"].kill()
 	}
-	until(func() bool { return asked.Load() > 1 })
+	if !until(func() bool { return asked.Load() > 1 }) {
+		t.Fatal("p0 never looked again")
+	}
 	most := 3 + math.Log2(1+time.Since(began).Seconds()) // the first look, the stranger's, and gaps that double
 	if float64(asked.Load()) > most || listings.Load() != before {
 		t.Errorf("asked for the seal %d times, and listed %d times more", asked.Load(), listings.Load()-before)
@@ -302,6 +326,26 @@ func TestAnAgentGivesUpWaitingForASeal(t *testing.T) {
 	s.reach(s.names, first)
 	if total, _, byFile := v.takeBill(); total != 10 { // and no look paid for the stale seal again
 		t.Errorf("read %v", byFile)
+	}
+}
+
+// Where only the seal has the modes, a version without it would lose them.
+func TestAnAgentWaitsForASealThatCompletesTheTree(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.put("a", 100, "")
+	url := s.nginx()
+	seal := func() {
+		s.run("seal", url, "--credentials", "credentials", "--from", "data", "--out", "data/.mete.seal", "--chunk-size", fmt.Sprint(chunkSize))
+	}
+	seal()
+	s.start("p0", "agent", url, "--credentials", "credentials", "--every", "50ms", "--settle", "0s")
+	first := s.reach(s.names)
+	s.put("b", 100, "")
+	s.peers["p0"].await(t, `"postponed".*had a seal`, 1)
+	seal()
+	if s.reach(s.names, first); bytes.Contains(s.peers["p0"].output(), []byte(`"rule":"crash"`)) {
+		t.Errorf("it did not wait:\n%s", s.peers["p0"].output())
 	}
 }
 

@@ -34,7 +34,7 @@ type Config struct {
 
 	Every  time.Duration // between looks
 	Settle time.Duration // how long a change must stand still before it is synced
-	// SealWait is how long data that had a seal waits for its next, if the alternative is a quorum.
+	// SealWait is how long data that had a seal waits for its next, if it would be dear or incomplete without.
 	SealWait time.Duration
 	Marker   string // if not empty, a tree without this file is still being uploaded
 	Keep     int    // versions, the current one included
@@ -127,8 +127,8 @@ func (a *agent) step(ctx context.Context) error {
 	lateSeal := a.syncing != nil && s.listing.Data == a.syncing.listing.Data && s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile
 	switch {
 	case s.same(a.syncing):
-	case s.dear && time.Since(s.since) < a.SealWait && a.hadSeal():
-		return fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) before paying for a quorum", a.SealWait)
+	case time.Since(s.since) < a.SealWait && a.missesSeal(s):
+		return fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) for it", a.SealWait)
 	case again && time.Since(s.since) >= a.Settle, lateSeal, a.syncing == nil && a.shelf.latest().data == dataTag(s.listing.Files):
 		a.stopNight()
 		a.syncing, a.stopNight = s, background(ctx, func(ctx context.Context) { a.pursue(ctx, s) })
@@ -138,10 +138,16 @@ func (a *agent) step(ctx context.Context) error {
 	return nil
 }
 
-// hadSeal reports whether the job that was begun last was under a seal.
-func (a *agent) hadSeal() bool {
+// missesSeal reports whether the job that was begun last had a seal, and s is the
+// worse for having none: it needs a quorum, or lacks the modes and links that the seal gave.
+func (a *agent) missesSeal(s *sighting) bool {
+	if s.listing.Seal != nil {
+		return false
+	}
 	last, _, _, err := node.Stored(a.shelf.path(a.shelf.latest()))
-	return err == nil && last.Rule == job.Seal
+	hasMode := func(f dataset.File) bool { return f.Mode.Perm() != 0 }
+	return err == nil && len(last.SealPages) > 0 &&
+		(s.dear || slices.ContainsFunc(last.Files, hasMode) && !slices.ContainsFunc(s.listing.Files, hasMode))
 }
 
 func (a *agent) look(ctx context.Context) (*sighting, error) {

@@ -59,7 +59,7 @@ look. A new roster costs no reads either.`,
 	flags.register(f)
 	f.DurationVar(&cfg.Every, "every", time.Minute, "how often to look at the vault")
 	f.DurationVar(&cfg.Settle, "settle", 30*time.Second, "how long a change must stand still before it is synced")
-	f.DurationVar(&cfg.SealWait, "seal-wait", 15*time.Minute, "if the last version had a seal, how long to wait for the new one before paying for a quorum")
+	f.DurationVar(&cfg.SealWait, "seal-wait", 15*time.Minute, "if the last version had a seal, how long to wait for the new one before paying for a quorum, or doing without its modes and links")
 	f.StringVar(&cfg.Marker, "marker", "", "ignore the tree while it lacks this `file`, which the publisher removes first and writes last")
 	f.IntVar(&cfg.Keep, "keep", 3, "how many `versions` to keep, the current one included")
 	f.BoolVar(&cfg.HardLinks, "hard-links", os.Geteuid() != 0, "let versions share unchanged files by read-only hard links; off for root unless given")
