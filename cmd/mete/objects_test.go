@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io/fs"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -173,6 +174,62 @@ func TestATreeSwitchedWhileItIsListedIsListedAgain(t *testing.T) {
 	}
 }
 
+// shape describes all of a tree but its files' bytes and its seal.
+func shape(t *testing.T, root string) (text string) {
+	check(t, filepath.WalkDir(root, func(path string, e fs.DirEntry, err error) error {
+		if err != nil || e.Name() == ".mete.seal" {
+			return err
+		}
+		info, err := e.Info()
+		if err != nil {
+			return err
+		}
+		target, _ := os.Readlink(path)
+		text += fmt.Sprintln(strings.TrimPrefix(path, root), info.Mode()&(fs.ModeType|fs.ModeSetuid|0o100), target)
+		return nil
+	}))
+	return text
+}
+
+func TestModesLinksAndEmptyFoldersAreCarried(t *testing.T) {
+	for _, by := range []string{"listing", "seal"} {
+		t.Run(by, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1)
+			at := func(name string) string { return filepath.Join(s.data, name) }
+			for _, name := range []string{"bin/run", "v2/ref.fa", "v2/.zattrs"} {
+				s.put(name, 3000, "")
+			}
+			check(t, os.Chmod(at("bin/run"), 0o755))
+			check(t, os.MkdirAll(at("spool/in"), 0o755))
+			check(t, os.Mkdir(at(".cache"), 0o755))
+			for name, target := range map[string]string{"latest": "v2", "bin/ref": "../v2/ref.fa", "broken": "nowhere"} {
+				check(t, os.Symlink(target, at(name)))
+			}
+			// A link that leaves the tree becomes the file that the vault serves, and setuid is dropped.
+			s.put("outside", 10, "")
+			want := shape(t, s.data)
+			check(t, os.Rename(at("outside"), filepath.Join(s.dir, "outside")))
+			check(t, os.Symlink("../outside", at("outside")))
+			check(t, os.Chmod(at("bin/run"), 0o755|fs.ModeSetuid))
+			check(t, os.WriteFile(filepath.Join(s.dir, "sums"), fmt.Appendf(nil, "%x  latest/ref.fa\n", sha256.Sum256(randomBytes("v2/ref.fa", 3000))), 0o644))
+
+			url, flags := s.vault(vault.Config{}).url("p0"), []string{"--checksums", "sums"}
+			if by == "seal" {
+				url, flags = s.nginx(), append(flags, "--credentials", "credentials")
+				s.run("seal", url, "--credentials", "credentials", "--from", "data", "--out", "data/.mete.seal", "--chunk-size", fmt.Sprint(chunkSize))
+			}
+			if log := s.getAlone(0, url, flags...).output(); bytes.Contains(log, []byte("symbolic links")) {
+				t.Errorf("it warns, though nothing is lost:\n%s", log)
+			}
+			if got := shape(t, filepath.Join(s.dir, "out/p0")); got != want || !s.holds("p0/latest/.zattrs", randomBytes("v2/.zattrs", 3000)) {
+				t.Errorf("got:\n%swant:\n%s", got, want)
+			}
+			s.run("verify", "out/p0")
+		})
+	}
+}
+
 // Three peers start before the seal, and two after it. Neither group can do without the other.
 func TestALateSealDoesNotSplitTheFleet(t *testing.T) {
 	for _, command := range []string{"get", "agent --every 1h --settle 0s"} {
@@ -255,6 +312,41 @@ func TestASealThatComesBetweenTwoRunsCostsNothingSaved(t *testing.T) {
 	s.getAlone(0, v.url("p0"), "--faults", "byzantine", "--beta", "0.1").await(t, `"rule":"seal"`, 1)
 	if _, _, byFile := v.takeBill(); byFile["a"] != 1000 || !s.holds("p0/a", randomBytes("a", 1000*chunkSize)) {
 		t.Errorf("a wrong copy, or too many reads: %v", byFile)
+	}
+}
+
+// Each round has another seal. The kills are spread over the time that the first round took.
+func TestKilledWhileMovingToASeal(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	for n := range 20 {
+		s.put(fmt.Sprint(n%4, "/", n), 100*chunkSize, "")
+	}
+	v := s.vault(vault.Config{})
+	s.getAlone(0, v.url("p0"))
+	const rounds = 20
+	var move time.Duration
+	for round := range rounds {
+		s.run("seal", v.url("publisher"), "--out", "data/.mete.seal", "--chunk-size", fmt.Sprint(chunkSize), "--piece-size", fmt.Sprint((round+3)*chunkSize))
+		v.takeBill()
+		began := time.Now()
+		s.start("p0", "get", v.url("p0"))
+		if round == 0 {
+			s.peers["p0"].await(t, `"start"`, 1)
+			move = time.Since(began)
+		}
+		time.Sleep(move * time.Duration(round) / rounds)
+		s.peers["p0"].kill()
+		if sum, err := treeSum(filepath.Join(s.dir, "out/p0")); sum != s.truth() {
+			t.Fatalf("kill %d left a wrong copy (%v)", round, err)
+		}
+		s.getAlone(0, v.url("p0"))
+		if total, _, byFile := v.takeBill(); total != byFile[".mete.seal"] {
+			t.Fatalf("after kill %d it read %v", round, byFile)
+		}
+	}
+	if left, _ := filepath.Glob(filepath.Join(s.dir, "out/*")); len(left) != 2 {
+		t.Errorf("want the copy and its state, got %v", left)
 	}
 }
 
