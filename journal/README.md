@@ -12,6 +12,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 
 **Who reads, and what is believed**
 - [reader-orders](reader-orders.md): a uniform, even order of readers for each piece, with no table
+- [roster-seed](roster-seed.md): orders that no member can choose by its key
 - [quorum-table](quorum-table.md): how the risk is spent, and how tight the gates are
 - [silent-peers](silent-peers.md): why silence costs the quorum rule three times its floor
 - [claims-at-scale](claims-at-scale.md): what quorums cost in a large fleet, and a crash for want of threads
@@ -45,6 +46,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 **The disk, the vault and the operator**
 - [store-durability](store-durability.md): what survives a crash
 - [output-folder](output-folder.md): removing only what mete made, and never widening access
+- [digest](digest.md): checking the copy as stored, with no last pass
 - [store-page-cache](store-page-cache.md): short syncs, and sparing the page cache
 - [vault-client](vault-client.md): reading without paying twice
 - [which-object](which-object.md): naming the data without its host or credentials
