@@ -98,6 +98,11 @@ func presented(s tls.ConnectionState) ed25519.PublicKey {
 	if len(s.PeerCertificates) != 1 {
 		return nil
 	}
-	key, _ := s.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	// TLS keeps the envelope, parsed, for as long as the connection. Two bytes of URI become 150.
+	envelope := s.PeerCertificates[0]
+	if len(envelope.Raw) > 512 || len(envelope.URIs) > 0 {
+		return nil
+	}
+	key, _ := envelope.PublicKey.(ed25519.PublicKey)
 	return key
 }

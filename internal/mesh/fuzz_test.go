@@ -13,22 +13,33 @@ import (
 // FuzzFrameReader holds the reader against a naive twin, however the stream is cut up.
 func FuzzFrameReader(f *testing.F) {
 	const limit = 300
-	f.Add(wire.AppendFrame(wire.AppendFrame(nil, &wire.Widen{}), &wire.Piece{Data: make([]byte, 200)}), false)
-	f.Add(wire.AppendFrame(nil, &wire.Piece{Data: make([]byte, limit)}), true)
-	f.Add(binary.AppendUvarint(nil, 1<<63), false)
-	f.Add([]byte{0, 5, 1}, true)
-	f.Fuzz(func(t *testing.T, stream []byte, dribble bool) {
+	f.Add(wire.AppendFrame(wire.AppendFrame(nil, &wire.Widen{}), &wire.Piece{Data: make([]byte, 200)}), false, false)
+	f.Add(wire.AppendFrame(wire.AppendFrame(nil, &wire.Piece{Data: bytes.Repeat([]byte("mete"), 50)}), &wire.Widen{}), false, true)
+	f.Add(wire.AppendFrame(nil, &wire.Piece{Data: make([]byte, limit)}), true, false)
+	f.Add(binary.AppendUvarint(nil, 1<<63), false, false)
+	f.Add([]byte{0, 5, 1}, true, true)
+	f.Fuzz(func(t *testing.T, stream []byte, dribble, spool bool) {
 		var from io.Reader = iotest.DataErrReader(bytes.NewReader(stream))
 		if dribble {
 			from = iotest.OneByteReader(bytes.NewReader(stream))
 		}
-		frames := frameReader{from: from, limit: limit, trickle: func() {}}
+		frames := frameReader{from: from, intake: newIntake(limit, 16, limit, ""), trickle: func() {}}
+		if spool {
+			frames.intake.lend(limit)
+		}
 		for {
 			size, head := binary.Uvarint(stream)
 			whole := head > 0 && size <= limit && size <= uint64(len(stream)-head)
-			got, err := frames.next()
-			if whole != (err == nil) || cap(frames.buf) > 4*limit {
-				t.Fatalf("at %x: error %v, and a buffer of %d bytes", stream, err, cap(frames.buf))
+			var got []byte
+			n, err := frames.size()
+			if err == nil {
+				err = frames.body(t.Context(), n, func(body []byte) error {
+					got = bytes.Clone(body)
+					return nil
+				})
+			}
+			if whole != (err == nil) || cap(frames.own) > 64 {
+				t.Fatalf("at %x: error %v, and a buffer of %d bytes", stream, err, cap(frames.own))
 			}
 			if !whole {
 				return

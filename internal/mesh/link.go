@@ -1,12 +1,7 @@
 package mesh
 
 import (
-	"bufio"
-	"context"
 	"crypto/tls"
-	"encoding/binary"
-	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,11 +11,12 @@ import (
 )
 
 const (
-	batchSize = 128 << 10 // bytes of pieces in one write, before messages get their turn
+	batchSize  = 128 << 10 // bytes in one write, unless the link is fast
+	guestBatch = 40 << 10  // the same from a host to a visitor; it holds the longest answer to a poll
 	// A neighbour that lets more than this pile up is not reading, and is cut off.
 	maxQueuedBytes  = 4 << 20
 	maxQueuedPieces = 4096
-	maxQueuedInAll  = 16 << 20    // beyond this, the stalest long queue is cut off
+	maxQueuedInAll  = 16 << 20    // in the swarm; beyond this, its stalest long queue is cut off
 	lastWords       = time.Second // for what was queued before Close
 	maxLingering    = 64          // closed links at their last words; one more cuts off the oldest
 )
@@ -35,15 +31,16 @@ type Link struct {
 	mesh   *Mesh
 	socket *socket
 	secure *tls.Conn
-	cancel context.CancelFunc // closes the socket, and ends its waits for the operator's limits
-	wake   chan struct{}
-	held   atomic.Bool // a Flush waits for the beat
+	wake   chan struct{} // for the writer
+	paid   chan struct{} // for a host's reader, when owing is cleared
+	held   atomic.Bool   // a Flush waits for the beat
 
 	mu       sync.Mutex
 	messages []byte    // framed; the queue is long if they are more than one batch
 	taken    int       // bytes cut from the front of messages, which its array may still hold
 	moved    time.Time // when the queue became long, or the writer last took from it since
 	pieces   []queuedPiece
+	owing    bool // from when anything is queued until the writer, with nothing in hand, finds no more
 	closing  bool
 }
 
@@ -58,6 +55,7 @@ func (l *Link) Send(m wire.Message) {
 	if !l.closing {
 		wasLong := l.long()
 		l.setQueue(wire.AppendFrame(l.messages, m))
+		l.owing = true
 		if l.long() && !wasLong {
 			l.moved = time.Now()
 		}
@@ -79,11 +77,13 @@ func (l *Link) hosting() bool { return l.Visit && !l.Dialed }
 func (l *Link) long() bool { return len(l.messages) > batchSize }
 
 func (l *Link) setQueue(messages []byte) {
-	l.mesh.queued.Add(int64(len(messages) - len(l.messages)))
+	if !l.Visit {
+		l.mesh.queued.Add(int64(len(messages) - len(l.messages)))
+	}
 	l.messages = messages
 }
 
-// stalest returns the link whose long queue has stood still for longest, if any.
+// stalest returns the swarm's link whose long queue has stood still for longest, if any.
 // Length would be a poor guide: many liars can each ask for less than one honest peer does.
 func (m *Mesh) stalest() (stalest *Link) {
 	var since time.Time
@@ -102,7 +102,7 @@ func (l *Link) Serve(piece, size int, check wire.Check) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closing {
-		l.pieces = append(l.pieces, queuedPiece{piece, size, check})
+		l.pieces, l.owing = append(l.pieces, queuedPiece{piece, size, check}), true
 		l.checkBounds()
 	}
 }
@@ -123,7 +123,7 @@ func (l *Link) cutOff() {
 func (l *Link) cutOffLocked() {
 	l.closing, l.pieces = true, nil
 	l.setQueue(nil)
-	l.cancel()
+	l.socket.cancel()
 }
 
 // Flush starts sending what is queued, at once or with the next beat.
@@ -134,9 +134,11 @@ func (l *Link) Flush() {
 	}
 }
 
-func (l *Link) rouse() {
+func (l *Link) rouse() { signal(l.wake) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -177,152 +179,104 @@ func (m *Mesh) forget(l *Link) {
 	m.lingering = slices.DeleteFunc(m.lingering, func(other *Link) bool { return other == l })
 }
 
-// run returns when the link has ended.
-func (m *Mesh) run(s *socket, secure *tls.Conn, l *Link) {
-	l.ID, l.mesh, l.socket, l.secure, l.wake = m.lastID.Add(1), m, s, secure, make(chan struct{}, 1)
-	in := &paced{socket: s}
-	s.in, s.born = bufio.NewReaderSize(in, min(max(2*m.cfg.PieceSize, 32<<10), batchSize)), time.Now()
-	s.ctx, l.cancel = context.WithCancel(m.ctx)
-	context.AfterFunc(s.ctx, func() { s.Close() })
-	m.beat.add(l)
+// run returns when the link has ended. It calls entered once the Handler knows of the link.
+func (m *Mesh) run(l *Link, entered func()) {
+	l.ID, l.mesh = m.lastID.Add(1), m
+	l.wake, l.paid = make(chan struct{}, 1), make(chan struct{}, 1)
+	s := l.socket
+	s.born, s.beats = time.Now(), !l.Visit
+	if l.hosting() {
+		s.fitGuest()
+	} else {
+		s.readAhead(min(max(2*m.cfg.PieceSize, 32<<10), batchSize))
+	}
+	if s.beats {
+		m.beat.add(l)
+	}
 	defer m.forget(l)
 
-	var writer sync.WaitGroup
-	writer.Go(func() {
-		l.write()
-		s.Close()
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		(&writer{link: l}).run()
+		s.hangUp()
 	})
 	m.cfg.Handler.Up(l)
+	entered()
 	l.read()
-	in.round.leave()
+	s.paced.round.leave()
 	l.cutOff()
 	l.rouse()
-	writer.Wait()
+	writing.Wait()
 	m.cfg.Handler.Down(l)
 }
 
-func (l *Link) write() {
-	var pieces []queuedPiece
-	for range l.wake {
-		for idle := false; !idle; {
-			var closing bool
-			var err error
-			out := plaintexts.Get().(*[]byte)
-			*out, pieces, closing = l.next((*out)[:0], pieces[:0])
-			*out = l.appendPieces(*out, pieces)
-			idle = len(*out) == 0
-			if !idle {
-				err = l.socket.gather(func() error {
-					_, err := l.secure.Write(*out)
-					return err
-				})
-			}
-			plaintexts.Put(out)
-			if err != nil || closing {
-				return
-			}
-		}
-	}
-}
-
-// appendPieces reads each piece from disk straight into its frame.
-func (l *Link) appendPieces(out []byte, pieces []queuedPiece) []byte {
-	for _, p := range pieces {
-		start := len(out)
-		out = wire.AppendPieceHead(out, p.index, p.check, p.size)
-		out = slices.Grow(out, p.size)[:len(out)+p.size]
-		if !l.mesh.cfg.Handler.ReadPiece(p.index, 0, out[len(out)-p.size:]) {
-			out = wire.AppendFrame(out[:start], &wire.Lost{Piece: p.index})
-		}
-	}
-	return out
-}
-
-// next takes a batch of the queued messages and, if that is all of them, one of the queued pieces.
-func (l *Link) next(out []byte, pieces []queuedPiece) ([]byte, []queuedPiece, bool) {
+// next appends queued messages to out, until it has size bytes. If there is room for more, it
+// also takes a queued piece, or else reports whether the link has been closed.
+func (l *Link) next(out []byte, size int) (_ []byte, piece queuedPiece, found, closed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.long() {
-		out = append(out, l.messages[:batchSize]...)
-		l.setQueue(l.messages[batchSize:])
-		l.taken, l.moved = l.taken+batchSize, time.Now()
+	if room := size - len(out); len(l.messages) > room {
+		out = append(out, l.messages[:room]...)
+		l.setQueue(l.messages[room:])
+		l.taken, l.moved = l.taken+room, time.Now()
 		if l.taken >= len(l.messages) {
 			l.messages, l.taken = slices.Clone(l.messages), 0 // or a short tail would keep a long array alive
 		}
-		return out, pieces, false
+		return out, piece, false, false
 	}
 	out = append(out, l.messages...)
 	l.setQueue(l.messages[:0])
-	if cap(l.messages) > batchSize {
-		l.messages = nil
+	if cap(l.messages)+l.taken > batchSize || l.hosting() {
+		l.messages, l.taken = nil, 0
 	}
-	n := 0
-	for size := 0; n < len(l.pieces) && size < batchSize; n++ {
-		size += l.pieces[n].size
+	if len(l.pieces) > 0 {
+		piece, l.pieces = l.pieces[0], l.pieces[1:]
+		return out, piece, true, false
 	}
-	pieces = append(pieces, l.pieces[:n]...)
-	l.pieces = slices.Delete(l.pieces, 0, n)
-	return out, pieces, l.closing
+	l.pieces = nil
+	if len(out) == 0 {
+		l.owing = false
+		signal(l.paid)
+	}
+	return out, piece, false, l.closing
 }
 
 func (l *Link) read() {
 	handler := l.mesh.cfg.Handler
-	frames := frameReader{from: l.secure, limit: max(wire.MaxControl, l.mesh.cfg.PieceSize+64), trickle: func() { handler.Trickle(l) }}
+	frames := frameReader{from: recordReader{l.secure}, intake: l.mesh.pieces, trickle: func() { handler.Trickle(l) }}
 	if l.hosting() {
-		frames.limit = l.mesh.cfg.MaxPoll
+		frames.intake = l.mesh.polls
+	}
+	deliver := func(body []byte) error {
+		m, err := wire.Decode(body)
+		if err == nil {
+			handler.Message(l, m)
+		}
+		return err
 	}
 	for {
-		body, err := frames.next()
-		if err != nil {
+		size, err := frames.size()
+		if err != nil || l.hosting() && !l.awaitPaid() || frames.body(l.socket.ctx, size, deliver) != nil {
 			return
 		}
-		m, err := wire.Decode(body)
-		if err != nil {
-			return
-		}
-		handler.Message(l, m)
 	}
 }
 
-// A frameReader splits a stream into frames, in one buffer that it reuses.
-type frameReader struct {
-	from    io.Reader
-	limit   int
-	trickle func() // called about once a second while a frame is coming in
-	buf     []byte
-	one     [1]byte
-}
-
-func (r *frameReader) ReadByte() (byte, error) {
-	_, err := io.ReadFull(r.from, r.one[:])
-	return r.one[0], err
-}
-
-func (r *frameReader) next() ([]byte, error) {
-	size, err := binary.ReadUvarint(r)
-	if err != nil {
-		return nil, err
-	}
-	if size > uint64(r.limit) {
-		return nil, fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, size)
-	}
-	r.buf = slices.Grow(r.buf[:0], int(size))[:size]
-	var since time.Time
-	for got := 0; got < len(r.buf); {
-		n, err := r.from.Read(r.buf[got:])
-		got += n
-		if got == len(r.buf) {
-			break
+// awaitPaid holds back a visitor's request until the kernel has taken all earlier answers, and has
+// room for another. So answers cannot pile up, and no visitor need be cut off for reading slowly.
+// It reports false if the link ended first.
+func (l *Link) awaitPaid() bool {
+	for {
+		l.mu.Lock()
+		owing := l.owing
+		l.mu.Unlock()
+		if !owing {
+			return true
 		}
-		if err != nil {
-			return nil, err
-		}
-		if since.IsZero() {
-			since = time.Now()
-		} else if time.Since(since) > time.Second {
-			since = time.Now()
-			r.trickle()
+		select {
+		case <-l.paid:
+		case <-l.socket.ctx.Done():
+			return false
 		}
 	}
-	return r.buf, nil
 }

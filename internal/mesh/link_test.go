@@ -16,8 +16,8 @@ import (
 func bareLink(t *testing.T, m *Mesh) *Link {
 	conn, _ := net.Pipe()
 	t.Cleanup(func() { conn.Close() })
-	l := &Link{mesh: m, socket: &socket{Conn: conn}}
-	l.socket.ctx, l.cancel = context.WithCancel(t.Context())
+	l := &Link{mesh: m, socket: &socket{Conn: conn, mesh: m}}
+	l.socket.ctx, l.socket.cancel = context.WithCancel(t.Context())
 	m.beat.add(l)
 	return l
 }
@@ -38,14 +38,14 @@ func TestTheTailOfALongQueueDoesNotKeepTheRestAlive(t *testing.T) {
 	want, array := bytes.Clone(l.messages), weak.Make(&l.messages[0])
 	var got []byte
 	for len(l.messages) > len(want)/3 {
-		got, _, _ = l.next(got, nil)
+		got, _, _, _ = l.next(got, len(got)+batchSize)
 	}
 	runtime.GC()
 	if array.Value() != nil {
 		t.Errorf("%d bytes count as queued, but all %d are still held", l.mesh.queued.Load(), len(want))
 	}
 	for len(l.messages) > 0 {
-		got, _, _ = l.next(got, nil)
+		got, _, _, _ = l.next(got, len(got)+batchSize)
 	}
 	if !bytes.Equal(got, want) {
 		t.Error("the writer got other bytes than were queued")
@@ -96,7 +96,7 @@ func TestTheQueueThatStandsStillIsCutOffFirst(t *testing.T) {
 		queue(l, modest)
 		liars = append(liars, l)
 	}
-	slow.next(nil, nil)
+	slow.next(nil, batchSize)
 	liars[0].Send(&wire.Widen{}) // asking for more is no progress
 	queue(newcomer, 2*window)
 

@@ -5,6 +5,11 @@
 // Each link has a goroutine that reads and one that writes. The reader calls the
 // Handler directly, so a neighbour can send no faster than it is dealt with.
 // While links are slow and busy, they all work to one beat; see beat.go.
+//
+// Links are of two kinds. Those of the swarm are few and fast. Visits are what
+// finishing depends on, and a host may have one from every member, so each costs
+// little, and none is ended or kept waiting for what another peer does. The
+// Handler must close all but one of a member's visits, and bound the swarm.
 package mesh
 
 import (
@@ -14,7 +19,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,14 +31,18 @@ import (
 )
 
 const (
-	handshakeTimeout = 20 * time.Second
-	maxHandshakes    = 128 // inbound at once; a newcomer replaces the oldest from the busiest address
+	handshakeTimeout = 20 * time.Second // for a Dial, and for a whole answer about status
+
+	// Memory for frames that are on their way in; see intake.
+	pieceBudget, shortFrame = 36 << 20, 32 << 10
+	pollBudget, shortPoll   = 4 << 20, 2 << 10
 )
 
-// A connection says what it is for by its ALPN name. A link of the swarm has none.
+// A connection says what it is for by its ALPN name.
 const (
-	StatusProtocol = "mete-status" // it asks for status instead of joining the job
+	SwarmProtocol  = "mete-swarm"  // it was made by Dial; so is one with no name taken to be
 	VisitProtocol  = "mete-visit"  // it was made by Visit
+	StatusProtocol = "mete-status" // it asks for status instead of joining the job
 )
 
 // A Handler is told what happens, from many goroutines. For each link it gets
@@ -63,8 +71,9 @@ type Config struct {
 	Network
 	Roster    *fleet.Roster
 	Identity  *fleet.Identity
-	PieceSize int // the largest
-	MaxPoll   int // the longest frame that a visitor may send to its host
+	PieceSize int    // the largest
+	MaxPoll   int    // the longest frame that a visitor may send to its host
+	Spool     string // a folder for frames that find no memory; the default is the system's
 	Handler   Handler
 	// Status, if not nil, serves a connection that asked for StatusProtocol.
 	Status func(net.Conn)
@@ -77,21 +86,26 @@ type Mesh struct {
 	dialer           proxy.ContextDialer
 	upload, download *rate.Limiter // nil if unlimited
 	lastID           atomic.Uint64
-	queued           atomic.Int64 // bytes of messages, on all links
+	queued           atomic.Int64 // bytes of messages, on all links of the swarm
 	beat             *beat
+	polls, pieces    *intake // for what visitors send to this host, and for all else
+	door             *door
+	entering         chan struct{} // a token for each inbound link until its Up returns
 
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	mu         sync.Mutex
-	handshakes []net.Conn // inbound, oldest first
-	lingering  []*Link    // closed but not yet ended, oldest first
+	mu        sync.Mutex
+	lingering []*Link // closed but not yet ended, oldest first
 }
 
 // Listen opens this peer's port. Nothing is accepted until Start.
 func Listen(cfg Config) (*Mesh, error) {
-	m := &Mesh{cfg: cfg, upload: limiter(cfg.Upload), download: limiter(cfg.Download), beat: newBeat()}
+	m := &Mesh{cfg: cfg, upload: limiter(cfg.Upload), download: limiter(cfg.Download), beat: newBeat(),
+		door: newDoor(), entering: make(chan struct{}, maxEntering)}
+	m.polls = newIntake(cfg.MaxPoll, shortPoll, pollBudget, cfg.Spool)
+	m.pieces = newIntake(max(wire.MaxControl, cfg.PieceSize+64), shortFrame, pieceBudget, cfg.Spool)
 	var err error
 	if m.dialer, err = NewDialer(cfg.Proxy); err != nil {
 		return nil, err
@@ -158,8 +172,8 @@ func (m *Mesh) listen() {
 			m.pause(50 * time.Millisecond) // most likely out of descriptors, for now
 			continue
 		}
-		m.admit(conn)
-		m.workers.Go(func() { m.accept(conn) })
+		c := m.door.arrive(m.newSocket(conn))
+		m.workers.Go(func() { m.accept(c) })
 	}
 }
 
@@ -170,46 +184,40 @@ func (m *Mesh) pause(d time.Duration) {
 	}
 }
 
-// admit bounds the handshakes under way, so that strangers cannot crowd out the roster.
-func (m *Mesh) admit(conn net.Conn) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if len(m.handshakes) >= maxHandshakes {
-		from := func(c net.Conn) string { return string(c.RemoteAddr().(*net.TCPAddr).IP) }
-		count := map[string]int{}
-		for _, c := range m.handshakes {
-			count[from(c)]++
-		}
-		victim := slices.MaxFunc(m.handshakes, func(a, b net.Conn) int { return count[from(a)] - count[from(b)] })
-		victim.Close()
-		m.handshakes = slices.DeleteFunc(m.handshakes, func(c net.Conn) bool { return c == victim })
+// accept sets no time limit: a visitor's own may have grown to hours, and the door bounds those who dawdle.
+func (m *Mesh) accept(c *caller) {
+	defer c.hangUp()
+	defer m.door.leave(c)
+	if c.hello = readHello(c.Conn); c.hello == nil {
+		return
 	}
-	m.handshakes = append(m.handshakes, conn)
-}
-
-func (m *Mesh) accept(conn net.Conn) {
-	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
-	defer cancel()
 	config := m.cfg.Identity.Server()
-	config.NextProtos = []string{StatusProtocol, VisitProtocol}
-	s := m.newSocket(conn)
-	secure, err := Handshake(ctx, tls.Server, s, config)
-
-	m.mu.Lock()
-	m.handshakes = slices.DeleteFunc(m.handshakes, func(c net.Conn) bool { return c == conn })
-	m.mu.Unlock()
-
-	peer, known := m.cfg.Identity.PeerOf(secure.ConnectionState())
-	switch purpose := secure.ConnectionState().NegotiatedProtocol; {
-	case err != nil || !known:
-	case purpose != StatusProtocol:
-		m.run(s, secure, &Link{Peer: peer, Visit: purpose == VisitProtocol})
-	case m.cfg.Status != nil:
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		m.cfg.Status(secure)
-		secure.Close()
+	config.NextProtos = []string{SwarmProtocol, VisitProtocol, StatusProtocol}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		m.door.greet(c, m.passOf(hello))
+		return nil, c.ctx.Err()
 	}
-	conn.Close()
+	secure, err := Handshake(c.ctx, tls.Server, c.socket, config)
+	peer, known := m.cfg.Identity.PeerOf(secure.ConnectionState())
+	if err != nil || !known {
+		return
+	}
+	purpose := secure.ConnectionState().NegotiatedProtocol
+	if purpose == StatusProtocol {
+		if m.cfg.Status != nil {
+			defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()
+			m.cfg.Status(secure)
+			secure.Close()
+		}
+		return
+	}
+	// Callers wait for a busy Handler at the door, where they are counted.
+	select {
+	case m.entering <- struct{}{}:
+		m.door.leave(c)
+		m.run(&Link{Peer: peer, Visit: purpose == VisitProtocol, socket: c.socket, secure: secure}, func() { <-m.entering })
+	case <-c.ctx.Done():
+	}
 }
 
 // Dial asks for a link of the swarm. It leads to one call of the Handler's Up or DialFailed.
@@ -234,18 +242,18 @@ func (m *Mesh) dial(peer int, visit bool, toConnect, inAll time.Duration) {
 		m.cfg.Handler.DialFailed(peer, visit, err)
 		return
 	}
-	defer conn.Close()
-	config := m.cfg.Identity.Client(peer)
-	if visit {
-		config.NextProtos = []string{VisitProtocol}
-	}
 	s := m.newSocket(conn)
-	secure, err := Handshake(ctx, tls.Client, s, config)
+	defer s.hangUp()
+	purpose := SwarmProtocol
+	if visit {
+		purpose = VisitProtocol
+	}
+	secure, err := Handshake(ctx, tls.Client, s, Client(m.cfg.Identity, peer, purpose))
 	if err != nil {
 		m.cfg.Handler.DialFailed(peer, visit, err)
 		return
 	}
-	m.run(s, secure, &Link{Peer: peer, Dialed: true, Visit: visit})
+	m.run(&Link{Peer: peer, Dialed: true, Visit: visit, socket: s, secure: secure}, func() {})
 }
 
 // Close ends every link, and returns once the Handler has had its last call.

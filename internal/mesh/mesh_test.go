@@ -51,7 +51,9 @@ func (e *end) ReadPiece(piece, offset int, buf []byte) bool {
 func content(piece int) []byte { return bytes.Repeat([]byte{byte(piece)}, testPieceSize) }
 
 // newEnds returns listening meshes whose beats are the test's to play.
-func newEnds(t *testing.T, count int) (ends []*end) {
+func newEnds(t testing.TB, count int) []*end { return newEndsWith(t, count, func(*end, *Config) {}) }
+
+func newEndsWith(t testing.TB, count int, adjust func(*end, *Config)) (ends []*end) {
 	t.Helper()
 	var hosts strings.Builder
 	for i := range count {
@@ -65,10 +67,12 @@ func newEnds(t *testing.T, count int) (ends []*end) {
 		must(t, err)
 		identity, err := fleet.NewIdentity(roster, key)
 		must(t, err)
-		e := &end{up: make(chan *Link, 8), down: make(chan *Link, 8), failed: make(chan error, 8),
+		e := &end{up: make(chan *Link, 8), down: make(chan *Link, 16), failed: make(chan error, 8),
 			messages: make(chan wire.Message), over: make(chan struct{})}
-		e.Mesh, err = Listen(Config{Network: Network{Listen: "127.0.0.1:0"}, Roster: roster, Identity: identity,
-			PieceSize: testPieceSize, MaxPoll: testMaxPoll, Handler: e})
+		cfg := Config{Network: Network{Listen: "127.0.0.1:0"}, Roster: roster, Identity: identity,
+			PieceSize: testPieceSize, MaxPoll: testMaxPoll, Handler: e}
+		adjust(e, &cfg)
+		e.Mesh, err = Listen(cfg)
 		must(t, err)
 		roster.Peers[i].Addr = e.listener.Addr().String()
 		e.beat.grace = 0
@@ -85,14 +89,14 @@ func newEnds(t *testing.T, count int) (ends []*end) {
 	return ends
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func next[T any](t *testing.T, c <-chan T) T {
+func next[T any](t testing.TB, c <-chan T) T {
 	t.Helper()
 	select {
 	case v := <-c:
@@ -230,16 +234,21 @@ func TestTheWrongPeerAtAnAddressFailsTheDial(t *testing.T) {
 }
 
 func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
+	const room = 128
 	ends := newEnds(t, 2)
-	for range maxHandshakes + 10 {
+	door := ends[1].door
+	door.mu.Lock()
+	door.silent.size = room
+	door.mu.Unlock()
+	for range room + 10 {
 		conn, err := net.Dial("tcp", ends[1].listener.Addr().String())
 		must(t, err)
 		defer conn.Close()
 	}
 	connect(t, ends[0], ends[1])
-	ends[1].mu.Lock()
-	defer ends[1].mu.Unlock()
-	if n := len(ends[1].handshakes); n > maxHandshakes {
+	door.mu.Lock()
+	defer door.mu.Unlock()
+	if n := len(door.silent.callers); n > room {
 		t.Errorf("%d handshakes are under way", n)
 	}
 }
@@ -251,8 +260,8 @@ func TestALongQueueIsNeitherDoubledNorLeftBehind(t *testing.T) {
 		l.Send(&wire.Pulse{Ages: make([]byte, 1<<15)})
 	}
 	l.Serve(1, testPieceSize, wire.Check{})
-	if out, pieces, _ := l.next(nil, nil); len(out) > batchSize || len(pieces) > 0 {
-		t.Errorf("the writer took %d bytes, and %d pieces to put in the middle of a message", len(out), len(pieces))
+	if out, _, found, _ := l.next(nil, batchSize); len(out) > batchSize || found {
+		t.Errorf("the writer took %d bytes; a piece to put in the middle of a message: %t", len(out), found)
 	}
 	if l.Close(); l.messages != nil {
 		t.Errorf("the closed link keeps %d bytes", len(l.messages))

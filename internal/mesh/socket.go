@@ -3,6 +3,7 @@ package mesh
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,30 +16,50 @@ import (
 // fewer system calls, and keeps to the operator's limits.
 type socket struct {
 	net.Conn
-	raw  rawSocket
-	mesh *Mesh
-	ctx  context.Context // the link's, once there is one
-	born time.Time
-	in   *bufio.Reader // nil until the handshake is over, so that strangers cost little
+	raw    rawSocket
+	mesh   *Mesh
+	ctx    context.Context
+	cancel context.CancelFunc // closes the socket soon, and ends its waits
+
+	hello []byte    // read by the door, and still to be read by TLS
+	in    io.Reader // nil until the handshake is over
+	paced paced
+	beats bool // it follows the beat, as only the swarm's links do
+	born  time.Time
 
 	received, sent atomic.Int64 // since the beat last looked
 	burst          atomic.Int64 // see burstFor
 
 	mu  sync.Mutex // TLS may also write while it reads
-	out *[]byte    // what has been gathered; nil outside gather
+	out *[]byte    // what has been gathered; nil outside send
 }
 
-// Buffers for sending are shared among links, so they stay in the processor's cache.
-var plaintexts, ciphertexts = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+// maxBurst is the longest write.
+const maxBurst = 4 * batchSize
 
-func newBuffer() any { return new([]byte) }
+// Buffers for sending are shared among links, so they stay in the processor's cache.
+// There is a pool for guestBatch, and one for each multiple of batchSize.
+var batches [1 + maxBurst/batchSize]sync.Pool
+
+// getBatch returns an empty buffer with room for size bytes, a piece's head and what TLS adds.
+func getBatch(size int) *[]byte {
+	if b, ok := batches[size/batchSize].Get().(*[]byte); ok {
+		return b
+	}
+	return new(make([]byte, 0, size+size/128))
+}
+
+func putBatch(b *[]byte, size int) {
+	*b = (*b)[:0]
+	batches[size/batchSize].Put(b)
+}
 
 // burstFor returns how much to hand the kernel at once, on a link that has just
 // sent so much. Long writes are cheaper, but requests queue behind them.
 func burstFor(sent int64, elapsed time.Duration) int {
 	const delay = 25 * time.Millisecond
-	batches := float64(sent) / elapsed.Seconds() * delay.Seconds() / batchSize
-	return int(min(max(batches, 1), 4)) * batchSize
+	bytes := float64(sent) / elapsed.Seconds() * delay.Seconds()
+	return int(min(max(bytes, batchSize), maxBurst)) / batchSize * batchSize
 }
 
 func (s *socket) setBurst(bytes int) {
@@ -48,12 +69,41 @@ func (s *socket) setBurst(bytes int) {
 }
 
 func (m *Mesh) newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn, raw: tune(conn), mesh: m, ctx: m.ctx}
+	s := &socket{Conn: conn, raw: tune(conn), mesh: m}
+	s.ctx, s.cancel = context.WithCancel(m.ctx)
+	context.AfterFunc(s.ctx, func() { s.Close() })
 	s.burst.Store(batchSize)
 	return s
 }
 
+// hangUp is cancel, but returns once the socket is closed.
+func (s *socket) hangUp() {
+	s.Close()
+	s.cancel()
+}
+
+// readAhead readies the socket for a link that may receive pieces.
+func (s *socket) readAhead(bytes int) {
+	s.paced.socket = s
+	s.in = bufio.NewReaderSize(&s.paced, bytes)
+}
+
+// fitGuest readies the socket for a visitor, of which a host may have one from every member.
+func (s *socket) fitGuest() {
+	s.in = s.Conn
+	s.burst.Store(guestBatch)
+	s.raw.limitUnsent(2 * guestBatch) // the kernel says that it has room when half of this is free
+	s.raw.limitBuffers(256<<10, 64<<10)
+}
+
 func (s *socket) Read(b []byte) (int, error) {
+	if len(s.hello) > 0 {
+		n := copy(b, s.hello)
+		if s.hello = s.hello[n:]; len(s.hello) == 0 {
+			s.hello = nil
+		}
+		return n, nil
+	}
 	if s.in == nil {
 		return s.Conn.Read(b)
 	}
@@ -65,12 +115,12 @@ func (s *socket) Read(b []byte) (int, error) {
 }
 
 func (s *socket) onBeat() bool {
-	return s.mesh.beat.on.Load() && time.Since(s.born) > s.mesh.beat.grace
+	return s.beats && s.mesh.beat.on.Load() && time.Since(s.born) > s.mesh.beat.grace
 }
 
 // paced reads a socket at the mesh's beat, while there is one.
 type paced struct {
-	*socket
+	socket  *socket
 	round   *round // the one that this reader is in, if any
 	muffled bool
 	drained bool
@@ -80,10 +130,10 @@ func (p *paced) Read(b []byte) (n int, err error) {
 	for n == 0 && p.follow() {
 		if p.drained {
 			p.round.leave()
-			p.round = p.mesh.beat.await()
+			p.round = p.socket.mesh.beat.await()
 		}
 		var open bool
-		n, open = p.raw.readReady(b)
+		n, open = p.socket.raw.readReady(b)
 		if !open {
 			break // Read will say why
 		}
@@ -92,17 +142,17 @@ func (p *paced) Read(b []byte) (n int, err error) {
 	if n == 0 {
 		p.round.leave()
 		p.round = nil
-		n, err = p.Conn.Read(b)
+		n, err = p.socket.Conn.Read(b)
 	}
 	p.drained = n < len(b)
-	p.received.Add(int64(n))
+	p.socket.received.Add(int64(n))
 	return n, err
 }
 
 // follow reports whether to read at the beat, and has packets wake this process only if not.
 func (p *paced) follow() bool {
-	if on := p.onBeat(); on != p.muffled {
-		p.muffled = p.raw.muffle(on) && on
+	if on := p.socket.onBeat(); on != p.muffled {
+		p.muffled = p.socket.raw.muffle(on) && on
 	}
 	return p.muffled
 }
@@ -114,37 +164,34 @@ func (s *socket) Write(b []byte) (int, error) {
 		return s.Conn.Write(b)
 	}
 	*s.out = append(*s.out, b...)
-	if len(*s.out) < int(s.burst.Load()) {
-		return len(b), nil
-	}
-	return len(b), s.flush()
+	return len(b), nil
 }
 
-// gather sends all that write produces in as few calls as it can.
-func (s *socket) gather(write func() error) error {
-	out := ciphertexts.Get().(*[]byte)
-	defer ciphertexts.Put(out)
-	*out = (*out)[:0]
+// send passes a batch through secure, and hands the kernel all its records in one call. It gives
+// the batch back first, so that a link which is kept waiting holds the records alone.
+func (s *socket) send(secure io.Writer, batch *[]byte, size int) error {
+	if len(*batch) == 0 {
+		putBatch(batch, size)
+		return nil
+	}
+	records := getBatch(size)
+	defer putBatch(records, size)
 	s.mu.Lock()
-	s.out = out
+	s.out = records
 	s.mu.Unlock()
-	err := write()
+	_, err := secure.Write(*batch)
+	putBatch(batch, size)
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil {
-		err = s.flush()
-	}
 	s.out = nil
-	return err
-}
-
-func (s *socket) flush() error {
-	out := *s.out
-	*s.out = out[:0]
-	if err := wait(s.ctx, s.mesh.upload, len(out)); err != nil || len(out) == 0 {
+	if err == nil {
+		err = wait(s.ctx, s.mesh.upload, len(*records))
+	}
+	if err != nil {
 		return err
 	}
-	n, err := s.Conn.Write(out)
+	n, err := s.Conn.Write(*records)
 	s.sent.Add(int64(n))
 	return err
 }

@@ -15,14 +15,29 @@ func tune(conn net.Conn) (r rawSocket) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		r.conn, _ = tcp.SyscallConn()
 	}
-	// The protocol's windows keep queues short already, and thin uplinks did worse under BBR.
-	r.control(func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") })
 	r.limitUnsent(batchSize)
 	return r
 }
 
 // limitUnsent has pieces wait in our queue, not the kernel's, so that requests can overtake them.
 func (r rawSocket) limitUnsent(bytes int) { r.set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) }
+
+// limitBuffers stops the kernel from growing a socket's buffers to megabytes. It doubles the sizes.
+func (r rawSocket) limitBuffers(send, receive int) {
+	r.set(unix.SOL_SOCKET, unix.SO_SNDBUF, send)
+	r.set(unix.SOL_SOCKET, unix.SO_RCVBUF, receive)
+}
+
+// awaitRoom returns once the kernel would take a write, or would fail it.
+func (r rawSocket) awaitRoom() error {
+	if r.conn == nil {
+		return nil
+	}
+	return r.conn.Write(func(fd uintptr) bool {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+		return ready > 0 || err != nil
+	})
+}
 
 // control runs f, unless there is no descriptor or it has been closed.
 func (r rawSocket) control(f func(fd int)) {

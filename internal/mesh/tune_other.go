@@ -14,3 +14,7 @@ func (rawSocket) muffle(bool) bool { return false }
 func (rawSocket) readReady([]byte) (int, bool) { return 0, false }
 
 func (rawSocket) limitUnsent(int) {}
+
+func (rawSocket) limitBuffers(int, int) {}
+
+func (rawSocket) awaitRoom() error { return nil }

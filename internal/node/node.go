@@ -105,7 +105,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.mesh, err = mesh.Listen(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
-		PieceSize: j.Layout.PieceSize(), Handler: handler{n}, Status: cfg.Status})
+		PieceSize: j.Layout.PieceSize(), Spool: store.StateDir(cfg.Out), Handler: handler{n}, Status: cfg.Status})
 	if err != nil {
 		st.Close()
 		return nil, err

@@ -161,9 +161,7 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	config := w.identity.Client(peer)
-	config.NextProtos = []string{mesh.StatusProtocol}
-	secure, err := mesh.Handshake(ctx, tls.Client, conn, config)
+	secure, err := mesh.Handshake(ctx, tls.Client, conn, mesh.Client(w.identity, peer, mesh.StatusProtocol))
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,186 @@
+package mesh
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/bits"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"mete/internal/wire"
+)
+
+// An intake is the memory in which a group of links receive their frames.
+//
+// A liar can begin a long frame and never end it, and cannot be told from a peer on a thin
+// link. So no frame waits for another's memory, and none is cut short for it: one that finds
+// the budget spent is spooled to disk. It is read back, into a spare buffer, once it is whole.
+type intake struct {
+	longest int    // frame
+	short   int    // a frame up to this long needs only its link's own buffer
+	folder  string // for spools
+
+	spares chan []byte // nil until first used; never held while waiting for a peer
+
+	mu     sync.Mutex
+	unused int                     // the part of the budget that is in no buffer, lent or free
+	free   [bits.UintSize][][]byte // by class
+}
+
+func newIntake(longest, short, budget int, folder string) *intake {
+	in := &intake{longest: longest, short: short, folder: folder, unused: max(budget, longest)}
+	in.spares = make(chan []byte, max(2, budget/4/max(longest, short)))
+	for range cap(in.spares) {
+		in.spares <- nil
+	}
+	return in
+}
+
+// A buffer of class c has 2^c bytes, or as many as the longest frame if that is fewer.
+func classOf(size int) int { return bits.Len(uint(size - 1)) }
+
+// lend returns a buffer of so many bytes, or nil if the budget is spent.
+func (in *intake) lend(size int) []byte {
+	class := classOf(size)
+	capacity := min(1<<class, in.longest)
+	in.mu.Lock()
+	if buf := in.pop(class); buf != nil {
+		in.mu.Unlock()
+		return buf[:size]
+	}
+	for other := range in.free {
+		for in.unused < capacity && len(in.free[other]) > 0 {
+			in.unused += cap(in.pop(other))
+		}
+	}
+	fits := in.unused >= capacity
+	if fits {
+		in.unused -= capacity
+	}
+	in.mu.Unlock()
+	if !fits {
+		return nil
+	}
+	return make([]byte, size, capacity)
+}
+
+func (in *intake) pop(class int) (buf []byte) {
+	if last := len(in.free[class]) - 1; last >= 0 {
+		buf = in.free[class][last]
+		in.free[class] = slices.Delete(in.free[class], last, last+1)
+	}
+	return buf
+}
+
+func (in *intake) takeBack(buf []byte) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	class := classOf(cap(buf))
+	in.free[class] = append(in.free[class], buf)
+}
+
+// A frameReader splits a stream into frames. Between them it holds a short buffer at most.
+type frameReader struct {
+	from    io.Reader
+	intake  *intake
+	trickle func() // called about once a second while a frame is coming in
+
+	own   []byte
+	one   [1]byte
+	since time.Time // of the last trickle, or the frame's first part
+}
+
+func (r *frameReader) ReadByte() (byte, error) {
+	_, err := io.ReadFull(r.from, r.one[:])
+	return r.one[0], err
+}
+
+// size waits for the next frame to begin.
+func (r *frameReader) size() (int, error) {
+	size, err := binary.ReadUvarint(r)
+	if err == nil && size > uint64(r.intake.longest) {
+		err = fmt.Errorf("%w: a frame of %d bytes", wire.ErrMalformed, size)
+	}
+	r.since = time.Time{}
+	return int(size), err
+}
+
+// body reads the rest of the frame, and lends it to use.
+func (r *frameReader) body(ctx context.Context, size int, use func([]byte) error) error {
+	var buf []byte
+	if size <= r.intake.short {
+		buf = r.ownBuffer(size)
+	} else if buf = r.intake.lend(size); buf != nil {
+		defer r.intake.takeBack(buf)
+	} else {
+		return r.spool(ctx, size, use)
+	}
+	if err := r.fill(buf, true); err != nil {
+		return err
+	}
+	return use(buf)
+}
+
+func (r *frameReader) ownBuffer(size int) []byte {
+	r.own = slices.Grow(r.own[:0], size)[:size]
+	return r.own
+}
+
+// spool is body by way of a file with no name.
+func (r *frameReader) spool(ctx context.Context, size int, use func([]byte) error) error {
+	var file *os.File // made once there is something to write, so that a bare length costs nothing
+	for left := size; left > 0; {
+		part := r.ownBuffer(min(left, r.intake.short))
+		left -= len(part)
+		err := r.fill(part, left == 0)
+		if err == nil && file == nil {
+			if file, err = os.CreateTemp(r.intake.folder, "frame-*.tmp"); err == nil {
+				defer file.Close()
+				err = os.Remove(file.Name())
+			}
+		}
+		if err == nil {
+			_, err = file.Write(part)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case spare := <-r.intake.spares:
+		if spare == nil {
+			spare = make([]byte, r.intake.longest)
+		}
+		defer func() { r.intake.spares <- spare }()
+		if _, err := file.ReadAt(spare[:size], 0); err != nil {
+			return err
+		}
+		return use(spare[:size])
+	}
+}
+
+// fill reads a part of a frame, which may be the last.
+func (r *frameReader) fill(part []byte, last bool) error {
+	for len(part) > 0 {
+		n, err := r.from.Read(part)
+		if part = part[n:]; len(part) == 0 && last {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		if r.since.IsZero() {
+			r.since = time.Now()
+		} else if time.Since(r.since) > time.Second {
+			r.since = time.Now()
+			r.trickle()
+		}
+	}
+	return nil
+}
