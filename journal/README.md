@@ -60,6 +60,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [hostile-peers](hostile-peers.md): the attacks that worked, and the worst that still does
 - [queues-for-liars](queues-for-liars.md): the memory that strangers and liars could take, and whom to cut off
 - [fuzzing](fuzzing.md): making ten minutes of it mean something
+- [adversary](adversary.md): one program for all the liars, faults that never end, and what they did to the core
 - [lab](lab.md): shaping real processes' traffic without root
 - [vault-meter](vault-meter.md): the stand-in vault
 - [audit](audit.md): the promises, checked from outside
