@@ -51,6 +51,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [vault-client](vault-client.md): reading without paying twice
 - [which-object](which-object.md): naming the data without its host or credentials
 - [what-the-vault-says](what-the-vault-says.md): what the client assumed of vaults, each broken on real servers
+- [vault-checksums](vault-checksums.md): a bit that flips on the way from the vault
 - [every-night](every-night.md): the agent, and going from version to version
 - [newcomers](newcomers.md): a late joiner that took a slow second for a fresh night
 - [status](status.md): seeing a fleet that has no coordinator

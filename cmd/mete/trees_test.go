@@ -193,12 +193,7 @@ func TestAgentsOnS3(t *testing.T) {
 	check(t, backend.CreateBucket("archive"))
 	server := httptest.NewServer(gofakes3.New(backend).Server())
 	t.Cleanup(server.Close)
-	for name, value := range map[string]string{
-		"AWS_ENDPOINT_URL": server.URL, "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "ada", "AWS_SECRET_ACCESS_KEY": password,
-		"AWS_PROFILE": "", "AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
-	} {
-		t.Setenv(name, value)
-	}
+	useS3(t, server.URL)
 	upload := func() { // all of it: an S3 ETag stays the same for the same bytes
 		check(t, eachFile(s.data, func(name string, data []byte) {
 			_, err := backend.PutObject("archive", "ref"+name, map[string]string{}, bytes.NewReader(data), int64(len(data)), nil)

@@ -15,16 +15,20 @@ import (
 )
 
 // longestRetry caps the wait between attempts at a job. Each may cost a few
-// reads, so one that can never succeed must not be tried often.
+// reads, so one that can never succeed must not be tried often. After a mismatch
+// each costs a whole share, so there the wait goes on doubling.
 const longestRetry = time.Hour
 
 // pursue syncs and serves one version until ctx ends, whatever goes wrong.
 func (a *agent) pursue(ctx context.Context, s *sighting) {
 	peer := s.peer
-	for wait := a.Every; ; wait = min(2*wait, max(longestRetry, a.Every)) {
+	for wait := a.Every; ; wait *= 2 {
 		err := a.attempt(ctx, peer, s)
 		if ctx.Err() != nil {
 			return
+		}
+		if _, mismatch := errors.AsType[node.MismatchError](err); !mismatch {
+			wait = min(wait, max(longestRetry, a.Every))
 		}
 		if errors.Is(err, source.ErrChanged) {
 			a.Log.Info("the version changed in mid-sync; what is unchanged will be kept")

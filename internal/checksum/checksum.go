@@ -1,19 +1,18 @@
-// Package checksum computes the checksums of files while their pieces arrive. It
-// leaves marks along the way, so that after a piece is replaced it resumes from
-// there instead of from the start.
+// Package checksum computes the sums that files are checked against: hashes and
+// CRCs, of a whole file or of its parts. No other package knows how.
+//
+// Files does it while pieces arrive. A CRC is taken of each piece as it passes, so the
+// file is not read back. A hash has to be fed in order; it leaves marks along the way,
+// so that after a piece is replaced it resumes from there instead of from the start.
 package checksum
 
 import (
-	"crypto/md5"
-	"crypto/sha256"
-	"encoding"
-	"encoding/hex"
-	"hash"
+	"sync"
 
 	"mete/internal/dataset"
 )
 
-// markEvery is the pieces between marks, each of which takes about 100 bytes.
+// markEvery is the pieces between marks, each of which takes about 200 bytes.
 const markEvery = 16
 
 // Files holds the running checksum of each file of a layout. Different files may
@@ -21,59 +20,68 @@ const markEvery = 16
 type Files struct {
 	layout *dataset.Layout
 	files  []running
+
+	mu    sync.Mutex
+	noted map[int]uint64 // by piece: its CRC, if its file's checksum is one
 }
 
 type running struct {
-	hash  hash.Hash
-	fed   int      // pieces, counted from the file's first
-	marks [][]byte // the hash's state after 0, markEvery, 2·markEvery ... pieces
+	sum   *Sum
+	fed   int    // pieces, counted from the file's first
+	marks []*Sum // as it was after 0, markEvery, 2·markEvery ... pieces
 }
 
 // New starts every checksum at its file's beginning.
 func New(layout *dataset.Layout) *Files {
-	return &Files{layout: layout, files: make([]running, len(layout.Files))}
+	return &Files{layout: layout, files: make([]running, len(layout.Files)), noted: map[int]uint64{}}
 }
 
-// Hash returns a fresh hash of a checksum's kind.
-func Hash(c dataset.Checksum) hash.Hash {
-	if c.Algorithm == dataset.MD5 {
-		return md5.New()
+// Note is told what a piece now holds, which may spare Feed from reading it.
+func (f *Files) Note(piece int, data []byte) {
+	if kind := crcs[f.layout.Files[f.layout.Piece(piece).File].Checksum.Algorithm]; kind != nil {
+		value := kind.update(0, data)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.noted[piece] = value
 	}
-	return sha256.New()
 }
 
-// Feed hashes the pieces of a file from from to to-1, getting each by read into
-// buf. The pieces before from must have been fed, and be unchanged since. If to
+// Feed sums the pieces of a file from from to to-1, getting those that it needs by read
+// into buf. The pieces before from must have been fed, and be unchanged since. If to
 // is the file's end it returns the checksum, in hex.
 func (f *Files) Feed(file, from, to int, buf []byte, read func(piece int, buf []byte) error) (string, error) {
 	r := &f.files[file]
 	first, end := f.layout.FilePieces(file)
-	if r.hash == nil {
-		r.hash = Hash(f.layout.Files[file].Checksum)
+	if r.sum == nil {
+		r.sum = Like(f.layout.Files[file].Checksum)
 	}
 	if from-first < r.fed {
 		mark := (from - first) / markEvery
-		if err := r.hash.(encoding.BinaryUnmarshaler).UnmarshalBinary(r.marks[mark]); err != nil {
-			return "", err
-		}
-		r.fed = mark * markEvery
+		r.sum, r.fed = r.marks[mark], mark*markEvery // the mark is made anew below
 	}
 	for ; first+r.fed < to; r.fed++ {
 		if r.fed%markEvery == 0 {
-			state, err := r.hash.(encoding.BinaryMarshaler).MarshalBinary()
+			mark, err := r.sum.clone()
 			if err != nil {
 				return "", err
 			}
-			r.marks = append(r.marks[:r.fed/markEvery], state)
+			r.marks = append(r.marks[:r.fed/markEvery], mark)
 		}
-		data := buf[:f.layout.Piece(first+r.fed).Size]
-		if err := read(first+r.fed, data); err != nil {
+		piece := first + r.fed
+		data := buf[:f.layout.Piece(piece).Size]
+		f.mu.Lock()
+		value, noted := f.noted[piece]
+		f.mu.Unlock()
+		if noted && r.sum.splice(value, len(data)) {
+			continue
+		}
+		if err := read(piece, data); err != nil {
 			return "", err
 		}
-		r.hash.Write(data)
+		r.sum.Write(data)
 	}
 	if to < end {
 		return "", nil
 	}
-	return hex.EncodeToString(r.hash.Sum(nil)), nil
+	return r.sum.Hex(), nil
 }

@@ -117,6 +117,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if _, err = fleet.NewIdentity(cfg.Roster, cfg.Key); err != nil {
 		return cfg, terms, err
 	}
+	p.options.NoLiars = !terms.Declaration.Byzantine
 	cfg.Source, err = p.open(ctx, rawURL)
 	return cfg, terms, err
 }

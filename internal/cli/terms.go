@@ -23,6 +23,7 @@ type termFlags struct {
 	beta, liars, risk  float64
 	chunkSize          int
 	sha256, checksums  string
+	skipWeak           bool
 	set                *pflag.FlagSet
 }
 
@@ -37,6 +38,7 @@ func (t *termFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&t.seed, "seed", "", "extra `text` from which the reader orders are drawn")
 	f.StringVar(&t.sha256, "sha256", "", "the file's SHA-256, in `hex`")
 	f.StringVar(&t.checksums, "checksums", "", "a `file` of checksums, as sha256sum or md5sum prints them")
+	f.BoolVar(&t.skipWeak, "skip-weak-checksums", false, "check no ETag or CRC, for a vault that gets them wrong")
 }
 
 // terms checks the flags. rawURL says which line of --checksums a single file has.
@@ -60,7 +62,7 @@ func (t *termFlags) terms(rawURL string) (node.Terms, error) {
 		return node.Terms{}, usageError{err}
 	}
 	sums, err := t.loadChecksums(rawURL)
-	return node.Terms{Declaration: d, Rule: job.Rule(t.rule), ChunkSize: t.chunkSize, Seed: t.seed, Checksums: sums}, err
+	return node.Terms{Declaration: d, Rule: job.Rule(t.rule), ChunkSize: t.chunkSize, Seed: t.seed, Checksums: sums, SkipWeakChecksums: t.skipWeak}, err
 }
 
 func (t *termFlags) loadChecksums(rawURL string) (map[string]dataset.Checksum, error) {
@@ -86,7 +88,10 @@ func (t *termFlags) loadChecksums(rawURL string) (map[string]dataset.Checksum, e
 		if raw, err := hex.DecodeString(t.sha256); err != nil || len(raw) != len(dataset.Hash{}) {
 			return nil, usagef("--sha256 must be 64 hexadecimal digits")
 		}
-		sums[""] = dataset.Checksum{Algorithm: dataset.SHA256, Sum: strings.ToLower(t.sha256)}
+		var agree bool
+		if sums[""], agree = sums[""].And(dataset.Checksum{Algorithm: dataset.SHA256, Sum: strings.ToLower(t.sha256)}); !agree {
+			return nil, usagef("--sha256 and --checksums give the file different hashes")
+		}
 	}
 	return sums, nil
 }

@@ -1,5 +1,11 @@
 package dataset
 
+import (
+	"cmp"
+	"strconv"
+	"strings"
+)
+
 // A Checksum is a sum over a whole file. The zero value means "none known".
 //
 // A trusted one is part of the job's name, and can settle pieces where peers may lie.
@@ -38,4 +44,43 @@ func (c Checksum) Known() bool { return c.Algorithm != "" }
 // Trusted reports whether a match rules out forgery as well as accident.
 func (c Checksum) Trusted() bool {
 	return c.Parts == "" && (c.Algorithm == SHA256 || c.Algorithm == MD5 || c.Algorithm == SHA256AndMD5)
+}
+
+// PartSizes returns the sizes in Parts, or nil for a sum over the whole file.
+func (c Checksum) PartSizes() (sizes []int64) {
+	for field := range strings.SplitSeq(c.Parts, ",") {
+		if size, _ := strconv.ParseInt(field, 10, 64); size > 0 {
+			sizes = append(sizes, size)
+		}
+	}
+	return sizes
+}
+
+// And returns the checksum that holds a file to both c and a hash that the user gave.
+// An untrusted c gives way, as one sum is enough against accidents. It reports false
+// if the two contradict each other.
+func (c Checksum) And(given Checksum) (Checksum, bool) {
+	sha, md := c.hashes()
+	givenSHA, givenMD := given.hashes()
+	agree := func(a, b string) bool { return a == "" || b == "" || a == b }
+	both := Checksum{Algorithm: SHA256AndMD5, Sum: cmp.Or(sha, givenSHA) + cmp.Or(md, givenMD)}
+	switch {
+	case md+givenMD == "":
+		both.Algorithm = SHA256
+	case sha+givenSHA == "":
+		both.Algorithm = MD5
+	}
+	return both, agree(sha, givenSHA) && agree(md, givenMD)
+}
+
+// hashes returns the trusted SHA-256 and MD5 that c has, if any.
+func (c Checksum) hashes() (sha, md string) {
+	switch {
+	case !c.Trusted():
+		return "", ""
+	case c.Algorithm == MD5:
+		return "", c.Sum
+	}
+	digits := min(2*len(Hash{}), len(c.Sum))
+	return c.Sum[:digits], c.Sum[digits:]
 }

@@ -8,6 +8,7 @@ package depot
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 
@@ -22,6 +23,7 @@ const (
 	protocolRecord = 'p'
 	chunkRecord    = 'c' // the chunk's number in 8 bytes, then its data
 	remnantRecord  = 'r'
+	forgetRecord   = 'f' // two piece numbers of 4 bytes; see Forget
 )
 
 // A Depot is what one peer keeps of one job.
@@ -29,8 +31,6 @@ type Depot struct {
 	*store.Store
 	job  *job.Job
 	sums *checksum.Files
-
-	remnants map[int][]remnant // by piece; fixed once New returns
 
 	mu sync.Mutex
 	// unchecked pieces were recovered, and are not called saved until they are hashed.
@@ -41,6 +41,8 @@ type Depot struct {
 	active map[int]*Reading
 	parts  map[int][]byte   // beginnings of pieces, from earlier runs
 	chunks map[int64][]byte // spot checks
+
+	remnants map[int][]remnant // by piece
 }
 
 // New takes over a store that was just opened, and tells cfg what earlier runs left in it.
@@ -61,6 +63,8 @@ func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
 			d.chunks[int64(binary.BigEndian.Uint64(record[1:]))] = record[9:]
 		case len(record) > 0 && record[0] == remnantRecord:
 			d.recoverRemnant(record[1:])
+		case len(record) == 9 && record[0] == forgetRecord:
+			d.forget(int(binary.BigEndian.Uint32(record[1:])), int(binary.BigEndian.Uint32(record[5:])))
 		}
 	}
 	return d
@@ -68,6 +72,31 @@ func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
 
 // Remember carries out a protocol.Record.
 func (d *Depot) Remember(r protocol.Record) { d.Append(slices.Concat([]byte{protocolRecord}, r.Data)) }
+
+// Forget lets go, for good, of what earlier reads left of the pieces from from to to-1.
+func (d *Depot) Forget(from, to int) {
+	d.Append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{forgetRecord}, uint32(from)), uint32(to)))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.forget(from, to)
+}
+
+// forget takes later parts too when it is replayed, since a part bears no date.
+func (d *Depot) forget(from, to int) {
+	among := func(piece int) bool { return from <= piece && piece < to }
+	maps.DeleteFunc(d.parts, func(piece int, _ []byte) bool { return among(piece) })
+	maps.DeleteFunc(d.remnants, func(piece int, _ []remnant) bool { return among(piece) })
+	maps.DeleteFunc(d.chunks, func(chunk int64, _ []byte) bool {
+		piece, _ := d.job.Layout.Locate(chunk)
+		return among(piece)
+	})
+}
+
+// WritePiece carries out a protocol.Store.
+func (d *Depot) WritePiece(p store.Piece, data []byte) error {
+	d.sums.Note(p.Index, data)
+	return d.Store.WritePiece(p, data)
+}
 
 // Load answers a protocol.Load, with data in buf, which can hold any piece.
 func (d *Depot) Load(piece int, buf []byte) protocol.Loaded {
@@ -93,6 +122,7 @@ func (d *Depot) Drop(piece int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.unchecked, piece)
+	d.checked = slices.DeleteFunc(d.checked, func(other int) bool { return other == piece })
 }
 
 // Hash answers a protocol.Hash, using buf, which can hold any piece.

@@ -34,14 +34,17 @@ func (d *Depot) recoverRemnant(record []byte) {
 
 // salvage returns the chunks of a piece's remnants that are still intact, by their offset in it.
 func (d *Depot) salvage(piece int) map[int][]byte {
-	if len(d.remnants[piece]) == 0 {
+	d.mu.Lock()
+	remnants := d.remnants[piece]
+	d.mu.Unlock()
+	if len(remnants) == 0 {
 		return nil
 	}
 	buf, chunks := make([]byte, d.job.Layout.Piece(piece).Size), map[int][]byte{}
 	if d.ReadPiece(piece, buf) != nil {
 		return nil
 	}
-	for _, r := range d.remnants[piece] {
+	for _, r := range remnants {
 		if offset, data := int(r.From), buf[r.From:r.To]; sha256.Sum256(data) == r.Sum {
 			for chunk := range slices.Chunk(data, d.job.ChunkSize) {
 				chunks[offset] = chunk

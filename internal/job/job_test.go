@@ -99,3 +99,22 @@ func TestRootsWithNoTree(t *testing.T) {
 		}
 	}
 }
+
+// Anyone can forge a CRC, and one peer may be shown a sum that another is not.
+func TestAnUntrustedSumChoosesNoRuleAndNamesNoJob(t *testing.T) {
+	d := Declaration{Byzantine: true, Beta: 0.3, Liars: 0.3, Risk: 1e-9}
+	var ids []dataset.Hash
+	for _, sum := range []dataset.Checksum{
+		{}, {Algorithm: dataset.CRC64NVME, Sum: "ab"}, {Algorithm: dataset.VaultMD5, Sum: "ab"}, {Algorithm: dataset.SHA256, Sum: "ab", Parts: "5"},
+	} {
+		files := []dataset.File{{Size: 1 << 20, Checksum: sum}}
+		rule, _, _ := Choose(d, files, false, "")
+		j, err := New(Spec{Peers: 10, ChunkSize: 100, Files: files, Rule: rule, Declaration: d})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if ids = append(ids, j.ID); rule != Quorum || j.ID != ids[0] {
+			t.Errorf("%+v gives %v", sum, j)
+		}
+	}
+}

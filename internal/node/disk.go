@@ -49,9 +49,16 @@ func (d *disk) load(piece int) {
 func (d *disk) hash(h protocol.Hash) {
 	d.hashers <- struct{}{}
 	buf := d.buffers.Get().(*[]byte)
-	e := d.depot.Hash(h, *buf)
+	e, err := d.sum(h, *buf)
 	d.buffers.Put(buf)
 	<-d.hashers
+	if err != nil {
+		d.node.stop(err)
+		return
+	}
+	if f := d.node.job.Files[h.File]; e.Sum != "" && e.Sum != f.Checksum.Sum {
+		d.node.cfg.Log.Warn("a file does not match its checksum; looking for the cause", "file", f.Name, "algorithm", f.Checksum.Algorithm)
+	}
 	d.node.step(e)
 }
 

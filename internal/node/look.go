@@ -148,10 +148,11 @@ func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[s
 	followed := map[string]dataset.Checksum{}
 	for _, name := range slices.Sorted(maps.Keys(sums)) {
 		target, sum := dataset.Follow(files, name), sums[name]
-		if other := followed[target]; other.Algorithm == sum.Algorithm && other != sum {
+		both, agree := followed[target].And(sum)
+		if !agree {
 			return nil, fmt.Errorf("%q is %q by a link, but --checksums gives them different checksums", name, target)
 		}
-		followed[target] = sum
+		followed[target] = both
 	}
 	return followed, nil
 }

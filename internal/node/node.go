@@ -88,6 +88,10 @@ type Node struct {
 	reporting sync.Mutex
 }
 
+// A MismatchError ends a job whose data fails its checksum or its seal. Each further
+// run reads this peer's share again, and may well end the same way.
+type MismatchError struct{ error }
+
 // errFinished stops a node that has nothing more to do.
 var errFinished = errors.New("finished")
 
@@ -134,6 +138,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.ctx, n.stop = context.WithCancelCause(ctx)
 	n.began = time.Now()
 	n.report(Event{Event: "start", Rule: string(n.job.Rule), Why: n.cfg.Why, TotalBytes: n.job.Layout.Bytes()})
+	n.warnOfUnchecked()
 	if n.cfg.Reads > 0 && n.disk.sync() == nil {
 		n.cfg.tab.refund(int(n.cfg.Reads)) // the store has the count now
 	}
@@ -247,6 +252,8 @@ func (n *Node) start(effect protocol.Effect) {
 		n.vault.startChunk(e.Chunk)
 	case protocol.CancelChunk:
 		n.vault.cancelChunk(e.Chunk)
+	case protocol.Forget:
+		n.disk.depot.Forget(e.From, e.To)
 	case protocol.Settle:
 		n.disk.depot.Settle(e.Piece)
 	case protocol.Drop:
@@ -282,6 +289,9 @@ func (n *Node) start(effect protocol.Effect) {
 // fail says at once that the job cannot succeed. Where the others need this peer
 // to find that out, it serves on as one that is done would. The lock is held.
 func (n *Node) fail(e protocol.Fail) {
+	if e.Stay {
+		e.Err = MismatchError{e.Err}
+	}
 	n.failure = e.Err
 	if !e.Stay {
 		n.stop(e.Err)

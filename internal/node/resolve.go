@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/fleet"
@@ -22,28 +20,8 @@ type Terms struct {
 	Seed        string
 	// Checksums are hashes known from elsewhere, by file name. A single file's name is "".
 	Checksums map[string]dataset.Checksum
-}
-
-func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error {
-	used := 0
-	for i := range files {
-		f := &files[i]
-		sum, ok := sums[f.Name]
-		if !ok {
-			continue
-		}
-		used++
-		switch {
-		case f.Checksum.Algorithm == sum.Algorithm && f.Checksum != sum:
-			return fmt.Errorf("the checksum given for %q is not the one that the vault reports (%s); it may belong to another version", f.Name, f.Checksum.Sum)
-		case !f.Checksum.Known():
-			f.Checksum = sum
-		}
-	}
-	if used == 0 && len(sums) > 0 {
-		return errors.New("none of the checksums given is for a file of this dataset; --sha256 is for a single file, and names in --checksums are relative to the URL")
-	}
-	return nil
+	// SkipWeakChecksums is for a vault whose ETags or CRCs are not what they seem. Peers may differ in it.
+	SkipWeakChecksums bool
 }
 
 // A Resolved job is ready to run.
@@ -63,7 +41,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 		return Resolved{}, err
 	}
 	r := Resolved{Why: why, tab: tabOf(out)}
-	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: l.Files, ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
+	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: filesToCheck(l.Files, t), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	switch {
 	case rule == job.Direct && l.Seal != nil:
 		spec.PieceChunks, spec.SealPages = l.Seal.PieceChunks, l.Seal.Pages
@@ -71,7 +49,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 			return r, err
 		}
 	case rule == job.Seal:
-		spec.Files, spec.PieceChunks, spec.SealPages = append(slices.Clone(l.Files), l.Seal.Table), l.Seal.PieceChunks, l.Seal.Pages
+		spec.Files, spec.PieceChunks, spec.SealPages = append(spec.Files, l.Seal.Table), l.Seal.PieceChunks, l.Seal.Pages
 	}
 	r.Reads = r.tab.count()
 	r.Job, err = job.New(spec)

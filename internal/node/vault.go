@@ -96,6 +96,10 @@ func (v *vault) startRead(piece int) {
 		if err == nil && v.node.cfg.table != nil {
 			err = v.checkSeal(r)
 		}
+		read := protocol.PieceRead{Piece: piece, Data: r.Data, Parallel: parallel}
+		if err == nil {
+			err = v.checkWholeFile(r.request, &read)
+		}
 		if r.request.wanted.Err() != nil {
 			v.depot.Abandon(r.Reading) // more may have arrived since it was called off
 			return
@@ -104,7 +108,8 @@ func (v *vault) startRead(piece int) {
 			v.node.stop(err)
 			return
 		}
-		v.node.step(protocol.PieceRead{Piece: piece, Root: v.node.job.Root(piece, r.Data), Data: r.Data, Parallel: parallel})
+		read.Root = v.node.job.Root(piece, read.Data)
+		v.node.step(read)
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		if v.active[piece] == r && v.node.ctx.Err() == nil {

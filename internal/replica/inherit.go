@@ -2,11 +2,13 @@ package replica
 
 import (
 	"context"
+	"io"
 	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"mete/internal/checksum"
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
@@ -70,9 +72,23 @@ func (h *heir) settles(donor *Replica) bool {
 	return h.job.Rule != job.Seal || slices.Equal(donor.Job.SealPages, h.job.SealPages)
 }
 
-func unchanged(was, is dataset.File) bool {
-	contradicted := was.Checksum.Algorithm == is.Checksum.Algorithm && was.Checksum != is.Checksum
-	return was.Same(is) && !was.Seal && !is.Seal && !contradicted
+func unchanged(was, is dataset.File) bool { return was.Same(is) && !was.Seal && !is.Seal }
+
+// mayHave reports whether a file, open as from, can be the one with this checksum. The
+// vault's word that it is unchanged may rest on nothing but its mtime and size.
+func (r *Replica) mayHave(file int, from io.Reader, want dataset.Checksum) bool {
+	had := r.Job.Files[file].Checksum
+	if !want.Known() || want.Presumed || had == want && r.Published {
+		return true
+	}
+	first, end := r.Job.Layout.FilePieces(file)
+	for piece := first; piece < end; piece++ {
+		if _, ok := r.settled[piece]; !ok { // the new job will check it, once it is whole
+			return had.Algorithm != want.Algorithm || had == want
+		}
+	}
+	match, _ := checksum.Matches(want, from)
+	return match
 }
 
 func (h *heir) inherit(ctx context.Context, donor *Replica) error {
@@ -114,6 +130,9 @@ func (h *heir) inheritFile(ctx context.Context, file int, donor *Replica, old in
 		return nil
 	}
 	defer from.Close()
+	if !donor.mayHave(old, from, h.job.Files[file].Checksum) {
+		return nil
+	}
 	b := bequest{heir: h, donor: donor, from: from, linked: !slices.Contains(h.held[first:end], true)}
 	b.oldFirst, _ = donor.Job.Layout.FilePieces(old)
 	if b.linked {

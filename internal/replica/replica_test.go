@@ -100,6 +100,7 @@ func TestWhatIsInherited(t *testing.T) {
 	summed := func(sum string) func(*job.Spec) {
 		return func(s *job.Spec) { s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: sum} }
 	}
+	truth := fmt.Sprintf("%x", sha256.Sum256(content(newJob(t, nil).Files[0])))
 	for name, c := range map[string]struct {
 		was, is func(*job.Spec)
 		want    int
@@ -111,7 +112,9 @@ func TestWhatIsInherited(t *testing.T) {
 		"another object":          {nil, func(s *job.Spec) { s.Files[0].Object = "/hard.fa" }, 1001},
 		"a new size":              {nil, func(s *job.Spec) { s.Files[0].Size += 55 }, 1001},
 		"a new name":              {nil, func(s *job.Spec) { s.Files[0].Name = "A" }, 1001},
-		"a first checksum":        {nil, summed("aa"), 2001},
+		"a first checksum":        {nil, summed(truth), 2001},
+		"the ETag hides a change": {nil, summed("aa"), 1001},
+		"a checksum corrected":    {summed("aa"), summed(truth), 2001},
 		"another checksum":        {summed("aa"), summed("bb"), 1001},
 		"more crashes":            {nil, func(s *job.Spec) { s.Declaration.Beta = 0.4 }, 2001},
 		"more liars":              {nil, func(s *job.Spec) { s.Declaration.Liars = 0.3 }, 0},

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +26,7 @@ type Flaw struct {
 }
 
 // Verify reads every byte of a published copy, and holds it against the roots
-// on record and any checksums that the job had. It returns the flaws by path,
+// on record and any trusted checksums that the job had. It returns the flaws by path,
 // and the digest of what it read, which means nothing if there are any.
 func (r *Replica) Verify(ctx context.Context) ([]Flaw, digest.Sum, error) {
 	problems, sums := make([]string, len(r.Job.Files)), make([]digest.Sum, len(r.Job.Files))
@@ -81,20 +80,20 @@ func (r *Replica) verifyFile(ctx context.Context, file int, content io.Writer) s
 	}
 	defer f.Close()
 
-	sum, buf := checksum.Hash(want.Checksum), make([]byte, min(want.Size, int64(layout.PieceSize())))
+	sum, buf := checksum.Like(want.Checksum), make([]byte, min(want.Size, int64(layout.PieceSize())))
 	first, end := layout.FilePieces(file)
 	var bad []int
 	for piece := first; piece < end && ctx.Err() == nil; piece++ {
 		if data := buf[:layout.Piece(piece).Size]; !r.read(f, piece, data) {
 			bad = append(bad, piece)
-		} else if content.Write(data); want.Checksum.Known() {
+		} else if content.Write(data); want.Checksum.Trusted() {
 			sum.Write(data)
 		}
 	}
 	switch {
 	case len(bad) > 0:
 		return fmt.Sprintf("%d of %d pieces differ from the record, the first at byte %d", len(bad), end-first, layout.Piece(bad[0]).Offset)
-	case want.Checksum.Known() && hex.EncodeToString(sum.Sum(nil)) != want.Checksum.Sum:
+	case want.Checksum.Trusted() && sum.Hex() != want.Checksum.Sum:
 		return fmt.Sprintf("does not match its %s checksum", want.Checksum.Algorithm)
 	}
 	return ""

@@ -84,7 +84,7 @@ func (p *process) checkEffect(effect protocol.Effect) {
 	switch e := effect.(type) {
 	case protocol.Store:
 		if e.Settled || !w.mayBeProvisional(e.Index) {
-			if !e.Settled || !bytes.Equal(e.Data, w.Piece(e.Index)) {
+			if !e.Settled || !bytes.Equal(e.Data, w.Piece(e.Index)) && !w.flipped(e.Index) {
 				w.broke(ErrWrongBytes, self, "stores piece %d, which is forged or not settled", e.Index)
 			}
 		}
@@ -93,7 +93,7 @@ func (p *process) checkEffect(effect protocol.Effect) {
 		b.roots[e.Index] = e.Root == w.roots[e.Index]
 	case protocol.Settle:
 		b.settled.Add(e.Piece)
-		if !b.roots[e.Piece] {
+		if !b.roots[e.Piece] && !w.flipped(e.Piece) {
 			w.broke(ErrWrongBytes, self, "settles a forgery of piece %d", e.Piece)
 		}
 	case protocol.Drop:
@@ -101,11 +101,12 @@ func (p *process) checkEffect(effect protocol.Effect) {
 		b.held.Remove(e.Piece)
 		b.settled.Remove(e.Piece)
 		p.host.record.dropped.Add(e.Piece)
-		if p.host.record.saved.Has(e.Piece) {
+		if p.host.record.saved.Has(e.Piece) && !w.mayReadAgain(e.Piece) {
 			w.broke(ErrSavedLost, self, "drops piece %d", e.Piece)
 		}
+		p.host.record.saved.Remove(e.Piece)
 	case protocol.Serve:
-		if e.Check != wire.CheckOf(w.roots[e.Piece]) && !w.mayBeProvisional(e.Piece) {
+		if e.Check != wire.CheckOf(w.roots[e.Piece]) && !w.mayBeProvisional(e.Piece) && !w.flipped(e.Piece) {
 			w.broke(ErrWrongBytes, self, "relays a forgery of piece %d", e.Piece)
 		}
 	case protocol.Send:
@@ -148,7 +149,7 @@ func (p *process) checkSigned(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Claims:
 		for _, c := range m.Claims {
-			if m.Signer == self && c.Root != w.roots[c.Piece] {
+			if m.Signer == self && c.Root != w.roots[c.Piece] && !w.flipped(c.Piece) {
 				w.broke(ErrWrongBytes, self, "signs a forgery of piece %d", c.Piece)
 			}
 		}
@@ -164,7 +165,7 @@ func (p *process) checkSigned(m wire.Message) {
 func (p *process) intact(piece int) bool {
 	truth := p.w.Piece(piece)
 	data := p.w.buf[:len(truth)]
-	return p.host.record.rotten.Has(piece) || p.depot.ReadPiece(piece, data) == nil && bytes.Equal(data, truth) || p.host.disk.Stopped()
+	return p.host.record.rotten.Has(piece) || p.w.flipped(piece) || p.depot.ReadPiece(piece, data) == nil && bytes.Equal(data, truth) || p.host.disk.Stopped()
 }
 
 // checkSaved follows each sync.
@@ -238,6 +239,7 @@ func (p *process) checkBilled(chunk int64, alone bool) {
 	w, h, r := p.w, p.host, &p.host.record
 	piece, _ := w.Job.Layout.Locate(chunk)
 	switch {
+	case w.mayReadAgain(piece):
 	case r.saved.Has(piece):
 		w.broke(ErrPaidTwice, h.id, "reads chunk %d of piece %d, which it has saved", chunk, piece)
 	case r.kept.Has(int(chunk)) && !r.budget.excused.Has(piece) && !w.cfg.WrongHash:

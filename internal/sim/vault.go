@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -53,7 +52,7 @@ func (p *process) readNext() {
 	if r.reading == nil {
 		data := p.depot.Chunk(r.chunk)
 		if data == nil && p.bill(r, r.chunk, 1) {
-			data = bytes.Clone(w.bytes(j.Layout.Chunk(r.chunk)))
+			data = p.served(r.chunk)
 			p.depot.KeepChunk(r.chunk, data)
 		}
 		if data != nil {
@@ -69,7 +68,7 @@ func (p *process) readNext() {
 		if !p.bill(r, chunk, (to-from+j.ChunkSize-1)/j.ChunkSize) {
 			return
 		}
-		r.reading.Arrived(from + copy(data[from:], w.bytes(j.Layout.Chunk(chunk))))
+		r.reading.Arrived(from + copy(data[from:], p.served(chunk)))
 	}
 	if from, to := p.depot.Missing(r.reading); from == to {
 		finish()

@@ -21,8 +21,8 @@ var (
 )
 
 // ParseChecksums reads what sha256sum or md5sum prints, with or without --tag,
-// and returns the checksums by name. A leading "./" is dropped from names. If a
-// file has both kinds, SHA-256 wins.
+// and returns the checksums by name. A leading "./" is dropped from names. A file
+// that has both kinds is held to both.
 func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 	sums := map[string]dataset.Checksum{}
 	lines := bufio.NewScanner(r)
@@ -35,11 +35,8 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 		if !ok {
 			return nil, fmt.Errorf(`line %d is not "HASH  NAME" as sha256sum or md5sum prints it`, n)
 		}
-		switch old := sums[name]; {
-		case old.Algorithm == sum.Algorithm && old != sum:
+		if sums[name], ok = sums[name].And(sum); !ok {
 			return nil, fmt.Errorf("line %d gives %q a second, different checksum; remove the wrong one", n, name)
-		case old.Algorithm != dataset.SHA256:
-			sums[name] = sum
 		}
 		if len(sums) > maxEntries {
 			return nil, fmt.Errorf("there are checksums for more than %d files", maxEntries)

@@ -26,7 +26,8 @@ $M  both
 $S  both
 $M  both`)
 	want := map[string]dataset.Checksum{
-		"a/b c": sha, "binary": sha, "one space": md5, "new\nline\\n": sha, `back\nslash`: md5, "tagged (1)": sha, "both": sha,
+		"a/b c": sha, "binary": sha, "one space": md5, "new\nline\\n": sha, `back\nslash`: md5, "tagged (1)": sha,
+		"both": {Algorithm: dataset.SHA256AndMD5, Sum: sha.Sum + md5.Sum},
 	}
 	if err != nil || !maps.Equal(got, want) {
 		t.Errorf("got %v, error %v", got, err)

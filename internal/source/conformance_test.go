@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"crypto/md5"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -194,6 +195,8 @@ func checkFile(t *testing.T, st store, src Source, f dataset.File, name string, 
 	want := dataset.File{Name: name, Size: int64(len(data)), Object: f.Object, Version: f.Version, Mode: f.Mode.Perm()}
 	if st.digests {
 		want.Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(data))}
+	} else if strings.HasPrefix(st.url, "s3:") && f.Checksum.Known() {
+		want.Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(data)), Presumed: f.Checksum.Presumed}
 	}
 	if f != want || f.Version == "" || !strings.HasSuffix(f.Object, name) {
 		t.Fatalf("listed %+v, want %+v", f, want)

@@ -155,7 +155,7 @@ func (s *httpSource) head(ctx context.Context, f dataset.File) (dataset.File, er
 	resp.Body.Close()
 	f.Object = s.object(f, resp.Request.URL)
 	f.Size, f.Version = resp.ContentLength, resp.Header.Get("ETag")
-	f.Checksum = reprDigest(resp.Header.Values("Repr-Digest"))
+	f.Checksum = webSum(resp.Header)
 	switch {
 	case strings.HasSuffix(resp.Request.URL.Path, "/"):
 		err = fmt.Errorf(`%w: this is a folder; end the URL with "/"`, ErrUnsupported)

@@ -16,12 +16,14 @@ import (
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/logging"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
@@ -37,6 +39,7 @@ type s3Source struct {
 	bucket, key string
 	canonical   string
 	tree        bool
+	noLiars     bool
 	credentials aws.CredentialsProvider // nil when anonymous
 	hadKeys     atomic.Bool
 	lastListed  atomic.Pointer[[]dataset.File]
@@ -73,7 +76,7 @@ func newS3(ctx context.Context, location string, o Options) (*s3Source, error) {
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.UsePathStyle = o.BaseEndpoint != nil // other stores seldom have a host name per bucket
 	})
-	return &s3Source{client: client, bucket: bucket, key: key, canonical: o.Canonical, tree: key == "" || strings.HasSuffix(key, "/"), credentials: c.Credentials}, nil
+	return &s3Source{noLiars: o.NoLiars, client: client, bucket: bucket, key: key, canonical: o.Canonical, tree: key == "" || strings.HasSuffix(key, "/"), credentials: c.Credentials}, nil
 }
 
 func (s *s3Source) keyOf(f dataset.File) string { return s.key + suffix(f, s.tree) }
@@ -147,8 +150,12 @@ func (s *s3Source) List(ctx context.Context) (Listing, error) {
 	if err != nil {
 		return Listing{}, s.naming(s.key, err)
 	}
-	// A listing says that an object has a SHA-256, but only HEAD gives it.
-	if err := headEach(ctx, files, func(f dataset.File) bool { return hashed[f.Name] || !strong(f.Version) }, s.head); err != nil {
+	// A listing may say that an object has a checksum, but only HEAD gives it.
+	worthAsking := func(f dataset.File) bool {
+		_, parts := etagSum(f.Version)
+		return hashed[f.Name] && !s.noLiars || !strong(f.Version) || f.Size > smallObject || parts > 1
+	}
+	if err := headEach(ctx, files, worthAsking, s.head); err != nil {
 		return Listing{}, err
 	}
 	return Listing{Files: files, Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}, nil
@@ -190,7 +197,7 @@ func (s *s3Source) listPrefix(ctx context.Context) (files []dataset.File, hashed
 				return nil, nil, err
 			}
 			f := dataset.File{Name: name, Size: aws.ToInt64(object.Size), Version: quoted(object.ETag)}
-			f.Object = s.object(f)
+			f.Object, f.Checksum = s.object(f), presumedSum(f)
 			if f.Size == 0 && name == "" {
 				continue // the marker of the tree's own folder
 			}
@@ -266,13 +273,18 @@ func (s *s3Source) Seal(ctx context.Context) (dataset.File, bool, error) {
 
 // head fills in the object, size, version and checksum of f.
 func (s *s3Source) head(ctx context.Context, f dataset.File) (dataset.File, error) {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	return s.describe(ctx, f, false)
+}
+
+// describe is head. If exact, it presumes nothing about the checksum.
+func (s *s3Source) describe(ctx context.Context, f dataset.File, exact bool) (dataset.File, error) {
+	request, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	key := s.keyOf(f)
-	if err := s.haveKeys(ctx); err != nil {
+	if err := s.haveKeys(request); err != nil {
 		return f, err
 	}
-	object, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: &key, ChecksumMode: types.ChecksumModeEnabled})
+	object, err := s.client.HeadObject(request, &s3.HeadObjectInput{Bucket: &s.bucket, Key: &key, ChecksumMode: types.ChecksumModeEnabled})
 	if err != nil {
 		return f, s.naming(key, s.explain(err))
 	}
@@ -281,13 +293,9 @@ func (s *s3Source) head(ctx context.Context, f dataset.File) (dataset.File, erro
 	if !strong(f.Version) || object.ContentLength == nil || f.Size < 0 {
 		return f, s.naming(key, fmt.Errorf("%w: it gives no size or no strong ETag, so two versions could be mixed", ErrUnsupported))
 	}
-	// An object uploaded in parts, whose ETag ends in "-PARTS", has a hash of its
-	// parts' hashes, and not every store marks it as such.
-	inParts := strings.Contains(f.Version, "-")
-	if object.ChecksumType == types.ChecksumTypeFullObject || object.ChecksumType == "" && !inParts {
-		f.Checksum = base64SHA256(aws.ToString(object.ChecksumSHA256))
-	}
-	return f, nil
+	answer := awsmiddleware.GetRawResponse(object.ResultMetadata).(*smithyhttp.Response)
+	f.Checksum, err = s.objectSum(ctx, f, answer.Header, exact)
+	return f, s.naming(key, err)
 }
 
 func (s *s3Source) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {

@@ -37,7 +37,7 @@ func TestS3TrustsOnlyWholeObjectSHA256(t *testing.T) {
 					w.Header().Set("X-Amz-Checksum-Type", c.kind)
 				}
 			}))
-			if f := mustList(t, mustNew(t, "s3://bucket/key"))[0]; f.Checksum.Known() != c.want {
+			if f := mustList(t, mustNew(t, "s3://bucket/key"))[0]; f.Checksum.Trusted() != c.want {
 				t.Errorf("checksum %+v", f.Checksum)
 			}
 		})
@@ -63,7 +63,8 @@ func TestS3Listing(t *testing.T) {
 	objects.Store(object("p/", 0, "") + object("p/marker/", 0, "") + object("p/a+b%2B%01", 1, "") +
 		object("p/hashed", 1, "<ChecksumAlgorithm>SHA256</ChecksumAlgorithm>"))
 	files := mustList(t, src)
-	if len(files) != 3 || !files[2].Mode.IsDir() || files[0] != (dataset.File{Name: "a b+\x01", Size: 1, Object: "/p/a b+\x01", Version: `"e"`}) || !files[1].Checksum.Known() {
+	if len(files) != 3 || !files[2].Mode.IsDir() || files[0] != (dataset.File{Name: "a b+\x01", Size: 1, Object: "/p/a b+\x01", Version: `"e"`,
+		Checksum: dataset.Checksum{Algorithm: dataset.VaultMD5, Presumed: true}}) || !files[1].Checksum.Trusted() {
 		t.Errorf("listed %+v", files)
 	}
 	for _, bad := range []string{"p/../x", "p//x", "p/./x", "p/x/", "q/x", "p/a/x", "p/a", "p/%00", "p/%ff", "p/%z"} {

@@ -43,6 +43,8 @@ type Options struct {
 	// Canonical, if not empty, is the operator's word for which object is meant.
 	// It stands in for the URL's path and query, and for wherever they redirect.
 	Canonical string
+	// NoLiars says that no hash is needed against forgery, so none is worth a request for each small file.
+	NoLiars bool
 }
 
 // The fatal errors. Any other error may pass, and is worth another attempt.

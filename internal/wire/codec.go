@@ -30,7 +30,7 @@ const (
 var kinds = []Message{
 	(*Hello)(nil), (*Pulse)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
 	(*Doubt)(nil), (*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Farewell)(nil), (*Open)(nil), (*Opening)(nil),
-	(*Recap)(nil), (*WantFarewells)(nil), (*WantRoots)(nil), (*Roots)(nil),
+	(*Recap)(nil), (*WantFarewells)(nil), (*WantRoots)(nil), (*Roots)(nil), (*Retry)(nil),
 }
 
 func kindOf(m Message) byte {
@@ -211,6 +211,11 @@ func (m *Recap) code(*coder)   {}
 func (m *Bad) code(c *coder)   { c.index(&m.Piece) }
 func (m *Doubt) code(c *coder) { c.index(&m.Piece) }
 func (m *Offer) code(c *coder) { c.ids(&m.IDs) }
+
+func (m *Retry) code(c *coder) {
+	c.index(&m.File)
+	c.index(&m.Try)
+}
 
 func (m *Want) code(c *coder) {
 	length(c, &m.Pieces, MaxWant)

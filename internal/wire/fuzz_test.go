@@ -16,7 +16,7 @@ func examples() []Message {
 	return []Message{
 		&Hello{Job: hash, About: "a job"}, &Pulse{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Endorsed: true, Ages: []byte{0, 255}},
 		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Recap{}, &Want{Pieces: []int{9, 0, 9}},
-		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Doubt{Piece: 2},
+		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Doubt{Piece: 2}, &Retry{File: 3, Try: 1},
 		&Offer{IDs: []NoteID{{1}, {2}}}, &WantNotes{Full: true, Brief: true, IDs: []NoteID{{3}}}, &claims,
 		&Evidence{Offence: Forgery, Claims: []Claims{claims}, Leaf: hash, Proof: []dataset.Hash{hash}, Truth: word},
 		&Evidence{Offence: Equivocation, Claims: []Claims{claims, claims}}, &Evidence{Offence: Perjury, Lie: word, Truth: word},

@@ -73,6 +73,9 @@ type Bad struct{ Piece int }
 // Doubt says that the vault's bytes for a piece do not match the seal.
 type Doubt struct{ Piece int }
 
+// Retry says that a file failed its checksum, and that the fleet reads it again.
+type Retry struct{ File, Try int }
+
 // A NoteID names a note: a Claims, an Evidence or a Farewell. Notes are signed, and
 // every peer passes on those that it has checked.
 type NoteID [12]byte

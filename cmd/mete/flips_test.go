@@ -1,0 +1,373 @@
+package main
+
+import (
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"mete/internal/vault"
+)
+
+// These tests damage data on its way from the vault, or give a sum that is not the data's.
+
+// A flipper changes a bit in some of the answers that pass through it.
+type flipper struct {
+	mu      sync.Mutex
+	hits    func(path string, from, to int) (at int, ok bool) // nil flips nothing
+	readers []string                                          // who has been sent a flipped bit
+	served  map[string]int                                    // bytes, by path
+	heads   int                                               // but for the seal
+}
+
+// once flips the next answer for a path of this ending that has between least and most bytes.
+func (f *flipper) once(ending string, least, most int) {
+	flipped := false
+	f.set(func(path string, from, to int) (int, bool) {
+		hit := !flipped && strings.HasSuffix(path, ending) && least <= to-from && to-from <= most
+		flipped = flipped || hit
+		return from, hit
+	})
+}
+
+// always flips one byte of a file for every reader, as a cache with a bad copy would.
+func (f *flipper) always(ending string, at int) {
+	f.set(func(path string, from, to int) (int, bool) {
+		return at, strings.HasSuffix(path, ending) && from <= at && at < to
+	})
+}
+
+func (f *flipper) set(hits func(string, int, int) (int, bool)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.hits, f.readers, f.served, f.heads = hits, nil, map[string]int{}, 0
+}
+
+func (f *flipper) tally() (readers []string, served map[string]int, heads int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.readers), maps.Clone(f.served), f.heads
+}
+
+func (f *flipper) before(h http.Handler) http.Handler {
+	f.served = map[string]int{}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var from, last int
+		_, notRanged := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &last)
+		f.mu.Lock()
+		if r.Method == http.MethodHead && !strings.HasSuffix(r.URL.Path, ".seal") {
+			f.heads++
+		}
+		if notRanged == nil {
+			f.served[r.URL.Path] += last + 1 - from
+		}
+		if notRanged == nil && f.hits != nil {
+			if at, ok := f.hits(r.URL.Path, from, last+1); ok {
+				reader, _, _ := r.BasicAuth()
+				f.readers, w = append(f.readers, reader), &flippedAnswer{w, at - from}
+			}
+		}
+		f.mu.Unlock()
+		h.ServeHTTP(w, r)
+	})
+}
+
+type flippedAnswer struct {
+	http.ResponseWriter
+	until int // bytes before the one to flip
+}
+
+func (a *flippedAnswer) Write(data []byte) (int, error) {
+	if 0 <= a.until && a.until < len(data) {
+		data = slices.Clone(data)
+		data[a.until] ^= 1
+	}
+	a.until -= len(data)
+	return a.ResponseWriter.Write(data)
+}
+
+func (a *flippedAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+const (
+	flipChunks = 600
+	anySize    = 1 << 30
+)
+
+// A flipCase is a way to run a fleet on one file.
+type flipCase struct {
+	peers int
+	flags string // SUM stands for the file's SHA-256
+	offer string // by the vault: digest, md5, seal or nothing
+}
+
+// The cases in which no honest peer need be taken for a liar.
+var flipCases = map[string]flipCase{
+	"alone":                 {1, "--sha256 SUM", ""},
+	"crash, --sha256":       {6, "--sha256 SUM", ""},
+	"crash, digest":         {6, "", "digest"},
+	"crash, md5":            {6, "", "md5"},
+	"crash, seal":           {6, "", "seal"},
+	"seal":                  {6, "--faults byzantine", "seal"},
+	"direct":                {2, "--faults byzantine --beta 0.5", "md5"},
+	"checksum, alone":       {1, "--faults byzantine --sha256 SUM", ""},
+	"checksum, no liar yet": {6, "--faults byzantine --liars 0.1", "digest"},
+	"quorum, no liar yet":   {6, "--faults byzantine --liars 0.1", "md5"},
+}
+
+// The cases in which one that signs a flipped read counts among the liars.
+var signedFlipCases = map[string]flipCase{
+	"checksum": {7, "--faults byzantine", "digest"},
+	"quorum":   {7, "--faults byzantine", "md5"},
+}
+
+type flipSite struct {
+	*site
+	flipper
+	vault *testVault
+	flags []string
+	// copies is how many of the file the fleet reads on a quiet night, at least.
+	copies int
+}
+
+// newFlipSite serves a file. The sums on offer are those of summed, if that is not nil.
+func newFlipSite(t *testing.T, c flipCase, summed []byte) *flipSite {
+	t.Parallel()
+	s := &flipSite{site: newSite(t, c.peers), copies: 1}
+	data := randomBytes("data", flipChunks*chunkSize)
+	check(t, os.WriteFile(s.data, data, 0o644))
+	if summed == nil {
+		summed = data
+	}
+	sha, md := sha256.Sum256(summed), md5.Sum(summed)
+	s.vault = startVault(t, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		return s.before(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method != http.MethodHead:
+			case c.offer == "digest":
+				w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sha[:])+":")
+			case c.offer == "md5":
+				w.Header().Set("Content-MD5", base64.StdEncoding.EncodeToString(md[:]))
+			}
+			h.ServeHTTP(w, r)
+		}))
+	})
+	t.Cleanup(s.vault.stop)
+	if c.offer == "seal" {
+		s.run("seal", s.vault.url("publisher"), "--out", "data.seal", "--chunk-size", fmt.Sprint(chunkSize), "--peers", "6")
+		s.vault.takeBill()
+	}
+	if strings.Contains(c.flags, "--beta 0.5") {
+		s.copies = c.peers
+	}
+	s.flags = strings.Fields(strings.ReplaceAll(c.flags, "SUM", fmt.Sprintf("%x", sha)))
+	return s
+}
+
+func (s *flipSite) startAll(names []string, flags ...string) {
+	for _, name := range names {
+		s.start(name, slices.Concat([]string{"get", s.vault.url(name)}, s.flags, flags)...)
+	}
+}
+
+// exact waits for peers to be done, and checks their copies.
+func (s *site) exact(names []string) {
+	for _, name := range names {
+		s.peers[name].await(s, `"event":"done"`, 1)
+		if sum, err := treeSum(filepath.Join(s.dir, "out", name)); sum != s.truth() {
+			s.Fatalf("%s says done, and has a wrong copy (%v)", name, err)
+		}
+	}
+}
+
+// refuse waits for peers to give up, with nothing at their outputs.
+func (s *site) refuse(names []string) {
+	for _, name := range names {
+		p := s.peers[name]
+		p.exits(s, 1)
+		if _, err := os.Lstat(filepath.Join(s.dir, "out", name)); err == nil || strings.Contains(string(p.output()), `"event":"done"`) {
+			s.Fatalf("%s has published a copy that failed its check:\n%s", name, p.output())
+		}
+		p.await(s, "does not match", 1)
+	}
+}
+
+// paidAtMost holds the bill to so many quiet nights, and a half for the reads that overlap.
+func (s *flipSite) paidAtMost(nights int) {
+	total, byReader, _ := s.vault.takeBill()
+	if s.Logf("billed %v", byReader); total > (2*nights+1)*s.copies*flipChunks/2 {
+		s.Errorf("the fleet read %d chunks of %d", total, flipChunks)
+	}
+}
+
+func TestABitFlipsOnce(t *testing.T) {
+	for name, c := range flipCases {
+		t.Run(name, func(t *testing.T) {
+			s := newFlipSite(t, c, nil)
+			s.once("data", 1, anySize)
+			s.startAll(s.names)
+			s.exact(s.names)
+			for _, p := range s.peers {
+				p.exits(t, 0)
+			}
+			if readers, _, _ := s.tally(); len(readers) != 1 {
+				t.Fatalf("bits were flipped for %v", readers)
+			}
+			s.paidAtMost(2)
+		})
+	}
+}
+
+// The others finish without it. It may be shunned, but ends with a right copy once it may read alone.
+func TestABitFlipsOnceWherePeersMayLie(t *testing.T) {
+	for name, c := range signedFlipCases {
+		for read, size := range map[string][2]int{"piece": {2 * chunkSize, anySize}, "chunk": {1, chunkSize}} {
+			t.Run(name+", "+read, func(t *testing.T) {
+				s := newFlipSite(t, c, nil)
+				s.once("data", size[0], size[1])
+				s.startAll(s.names, "--patience", "2s", "--linger", "1h")
+				var unlucky []string
+				until(func() bool { unlucky, _, _ = s.tally(); return len(unlucky) > 0 || s.peers["p0"].gone() })
+				s.exact(slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return slices.Contains(unlucky, name) }))
+				p := s.peers[unlucky[0]]
+				if p.kill(); strings.Contains(string(p.output()), `"event":"done"`) {
+					s.exact(unlucky)
+				}
+				s.signal(s.names, syscall.SIGKILL)
+				for range 2 { // and nothing that it has on record trips it up afterwards
+					s.startAll(unlucky, "--patience", "1s", "--overdraft", "100000", "--linger", "0s")
+					s.exact(unlucky)
+					s.peers[unlucky[0]].exits(t, 0)
+				}
+			})
+		}
+	}
+}
+
+func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
+	all := maps.Clone(flipCases)
+	maps.Copy(all, signedFlipCases)
+	for name, c := range all {
+		t.Run(name, func(t *testing.T) {
+			s := newFlipSite(t, c, nil)
+			s.always("data", 123_456)
+			s.startAll(s.names)
+			s.refuse(s.names)
+			var flags []string
+			if _, signed := signedFlipCases[name]; signed { // a quorum has vouched for the wrong bytes
+				s.peers["p0"].await(t, "with a new --seed", 1)
+				flags = []string{"--seed", "mended"}
+			} else {
+				s.paidAtMost(2)
+			}
+			s.set(nil)
+			s.startAll(s.names, flags...)
+			s.exact(s.names)
+		})
+	}
+}
+
+func TestASumThatIsSimplyWrong(t *testing.T) {
+	for name, c := range flipCases {
+		if c.offer == "seal" {
+			continue // see get-wrong-seal.txtar
+		}
+		t.Run(name, func(t *testing.T) {
+			s := newFlipSite(t, c, []byte("other data"))
+			for _, nights := range []int{2, 1} { // the second run has the first's copy to start from
+				s.startAll(s.names)
+				s.refuse(s.names)
+				s.paidAtMost(nights)
+			}
+			if c.offer == "md5" {
+				s.peers["p0"].await(t, "--skip-weak-checksums", 1)
+				s.startAll(s.names, "--skip-weak-checksums")
+				s.exact(s.names)
+				s.paidAtMost(0)
+			}
+		})
+	}
+}
+
+// One peer's host or permissions hide the sum from it. It is in the same job all the same.
+func TestAPeerThatSeesNoSum(t *testing.T) {
+	s := newFlipSite(t, flipCases["crash, md5"], nil)
+	s.startAll(s.names[:1], "--skip-weak-checksums")
+	s.startAll(s.names[1:])
+	s.exact(s.names)
+	if s.paidAtMost(1); strings.Contains(string(s.peers["p0"].output()), `"event":"mismatch"`) {
+		t.Errorf("the fleet has split:\n%s", s.peers["p0"].output())
+	}
+}
+
+func TestEveryHashThatIsGivenIsChecked(t *testing.T) {
+	data := randomBytes("data", flipChunks*chunkSize)
+	rightSHA, rightMD5 := fmt.Sprintf("%x  data\n", sha256.Sum256(data)), fmt.Sprintf("%x  data\n", md5.Sum(data))
+	wrongSHA, wrongMD5 := fmt.Sprintf("%x  data\n", sha256.Sum256(nil)), fmt.Sprintf("%x  data\n", md5.Sum(nil))
+	for name, c := range map[string]struct {
+		flipCase
+		sums   string
+		status int
+	}{
+		"both right":             {flipCase{1, "", "digest"}, rightSHA + rightMD5, 0},
+		"beside the vault's":     {flipCase{1, "", "digest"}, wrongMD5, 1},
+		"beside another":         {flipCase{1, "", ""}, wrongMD5 + rightSHA, 1},
+		"beside --sha256":        {flipCase{1, "--sha256 SUM", ""}, wrongMD5, 1},
+		"against --sha256":       {flipCase{1, "--sha256 SUM", ""}, wrongSHA, 2},
+		"beside the vault's MD5": {flipCase{1, "", "md5"}, wrongSHA, 1},
+		"beside a seal":          {flipCase{1, "", "seal"}, wrongMD5, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFlipSite(t, c.flipCase, nil)
+			check(t, os.WriteFile(filepath.Join(s.dir, "sums"), []byte(c.sums), 0o644))
+			s.startAll(s.names, "--checksums", "sums")
+			s.peers["p0"].exits(t, c.status)
+		})
+	}
+}
+
+// nginx's ETag is the file's mtime and size, and this publisher keeps both.
+func TestAPublisherWhoKeepsMtimes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 4)
+	publish := func(seed string) {
+		s.put("genome.fa", 200_000, seed)
+		s.put("same.fa", 100_000, "")
+		for _, name := range []string{"genome.fa", "same.fa"} {
+			check(t, os.Chtimes(filepath.Join(s.data, name), time.Time{}, time.Unix(1e9, 0)))
+		}
+	}
+	publish("first")
+	url := s.nginx()
+	night := func(flags ...string) {
+		for _, name := range s.names {
+			s.start(name, append([]string{"agent", url, "--credentials", "credentials", "--faults", "byzantine", "--settle", "0s"}, flags...)...)
+		}
+	}
+	night()
+	first := s.reach(s.names)
+	s.peers["p0"].await(t, "ETags are only mtime and size.*files=2", 1)
+	for _, p := range s.peers {
+		p.kill()
+	}
+
+	publish("second")
+	sums := fmt.Appendf(nil, "%x  genome.fa\n%x  same.fa\n", sha256.Sum256(randomBytes("genome.fasecond", 200_000)), md5.Sum(randomBytes("same.fa", 100_000)))
+	check(t, os.WriteFile(filepath.Join(s.dir, "sums"), sums, 0o644))
+	check(t, os.Truncate(filepath.Join(s.dir, "access.log"), 0))
+	night("--checksums", "sums")
+	s.reach(s.names, first)
+	log, err := os.ReadFile(filepath.Join(s.dir, "access.log"))
+	if check(t, err); strings.Contains(string(log), "GET /same.fa") || strings.Contains(string(s.peers["p0"].output()), "only mtime") {
+		t.Errorf("nginx served:\n%s\np0 said:\n%s", log, s.peers["p0"].output())
+	}
+}

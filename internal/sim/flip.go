@@ -1,0 +1,34 @@
+package sim
+
+import "slices"
+
+// A Flip changes one bit on its way from the vault to one reader.
+//
+// Until a sum shows it up, that piece may be stored, saved and passed on like any
+// other, and then its file may be dropped and read again. It must never be published.
+// Where peers may lie, a reader that signs it is one of the liars, and belongs in Liars.
+type Flip struct {
+	Peer  int
+	After int64 // chunks that have reached it intact
+}
+
+// served returns a chunk as it reaches this peer. It follows bill.
+func (p *process) served(chunk int64) []byte {
+	w := p.w
+	data := slices.Clone(w.bytes(w.Job.Layout.Chunk(chunk)))
+	if f := w.cfg.Flip; f != nil && f.Peer == p.host.id && p.host.Reads == f.After+1 {
+		data[0] ^= 1
+		piece, _ := w.Job.Layout.Locate(chunk)
+		w.flips = append(w.flips, piece)
+	}
+	return data
+}
+
+func (w *World) flipped(piece int) bool { return slices.Contains(w.flips, piece) }
+
+// mayReadAgain reports whether a piece is in a file that can fail its hash though nobody lies.
+func (w *World) mayReadAgain(piece int) bool {
+	file := w.Job.Layout.Piece(piece).File
+	spoilt := w.cfg.WrongHash && (w.spoilt == anyFile || w.spoilt == file)
+	return spoilt || slices.ContainsFunc(w.flips, func(i int) bool { return w.Job.Layout.Piece(i).File == file })
+}

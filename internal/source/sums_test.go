@@ -1,0 +1,112 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+const (
+	someMD5       = "000102030405060708090a0b0c0d0e0f"
+	someMD5Base64 = "AAECAwQFBgcICQoLDA0ODw=="
+)
+
+// serveObject answers HEAD for an object of these parts. headers are "Name: value; ...".
+func serveObject(t *testing.T, etag *string, headers string, parts ...int) Source {
+	serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		size := 0
+		for _, part := range parts {
+			size += part
+		}
+		for header := range strings.SplitSeq(headers, "; ") {
+			if name, value, ok := strings.Cut(header, ": "); ok {
+				w.Header().Set("X-Amz-"+name, value)
+			}
+		}
+		if n, err := strconv.Atoi(r.FormValue("partNumber")); err == nil {
+			switch w.Header().Get("X-Amz-Parts") {
+			case "refused":
+				w.WriteHeader(http.StatusNotImplemented)
+			case "":
+				size = parts[n-1]
+				w.Header().Set("X-Amz-Mp-Parts-Count", fmt.Sprint(len(parts)))
+			}
+		}
+		w.Header().Set("ETag", `"`+*etag+`"`)
+		w.Header().Set("Content-Length", fmt.Sprint(size))
+	}))
+	return mustNew(t, "s3://bucket/key")
+}
+
+func TestWhichSumOfAnObjectIsTaken(t *testing.T) {
+	const kms, crc = "Server-Side-Encryption: aws:kms; ", "Checksum-Crc32: AQIDBA=="
+	whole, even := []int{25}, []int{10, 10, 5}
+	for name, c := range map[string]struct {
+		etag, headers string
+		parts         []int
+		want          string // algorithm, sum, parts, and whether presumed
+	}{
+		"an ETag":               {someMD5, "", whole, "vault-md5 " + someMD5 + "  false"},
+		"SSE-S3":                {someMD5, "Server-Side-Encryption: AES256", whole, "vault-md5 " + someMD5 + "  false"},
+		"SSE-KMS":               {someMD5, kms, whole, "   false"},
+		"DSSE-KMS":              {someMD5, "Server-Side-Encryption: aws:kms:dsse", whole, "   false"},
+		"SSE-C":                 {someMD5, "Server-Side-Encryption-Customer-Algorithm: AES256", whole, "   false"},
+		"a directory bucket":    {someMD5, "Storage-Class: EXPRESS_ONEZONE", whole, "   false"},
+		"a CRC before an ETag":  {someMD5, crc, whole, "crc32 01020304  false"},
+		"a CRC under SSE-KMS":   {someMD5, kms + crc, whole, "crc32 01020304  false"},
+		"a whole CRC of parts":  {someMD5 + "-3", crc + "; Checksum-Type: FULL_OBJECT", even, "crc32 01020304  false"},
+		"a CRC of CRCs":         {someMD5 + "-3", crc + "-3", even, "crc32 01020304 10 true"},
+		"one marked by type":    {someMD5 + "-3", crc + "; Checksum-Type: COMPOSITE", even, "crc32 01020304 10 true"},
+		"one not marked at all": {someMD5 + "-3", crc, even, "vault-md5 " + someMD5 + " 10 true"},
+		"uneven parts":          {someMD5 + "-3", "", []int{5, 15, 5}, "vault-md5 " + someMD5 + " 5,15,5 false"},
+		"parts refused":         {someMD5 + "-3", "Parts: refused", even, "   false"},
+		"parts ignored":         {someMD5 + "-1", "Parts: ignored", whole, "   false"},
+		"rclone's note":         {someMD5 + "-3", kms + "Meta-Md5chksum: " + someMD5Base64, even, "vault-md5 " + someMD5 + "  false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sum := mustList(t, serveObject(t, &c.etag, c.headers, c.parts...))[0].Checksum
+			if got := fmt.Sprintf("%s %s %s %t", sum.Algorithm, sum.Sum, sum.Parts, sum.Presumed); got != c.want || sum.Trusted() {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestConfirmAsksForEveryPart(t *testing.T) {
+	etag := someMD5 + "-4"
+	src := serveObject(t, &etag, "", 8, 6, 10, 8)
+	f := mustList(t, src)[0]
+	if sum, err := Confirm(t.Context(), src, f); f.Checksum.Parts != "8" || err != nil || sum.Parts != "8,6,10,8" || sum.Presumed {
+		t.Errorf("%+v was confirmed as %+v: %v", f.Checksum, sum, err)
+	}
+	f.Version = `"older"`
+	if _, err := Confirm(t.Context(), src, f); !errors.Is(err, ErrChanged) {
+		t.Errorf("another version's sum was taken: %v", err)
+	}
+}
+
+func TestAWebServersETagIsAnMD5OnlyIfItIsS3(t *testing.T) {
+	h := http.Header{"Etag": {`"` + someMD5 + `"`}}
+	if sum := webSum(h); sum.Known() {
+		t.Errorf("any server: %+v", sum)
+	}
+	if h.Set("X-Amz-Request-Id", "1"); webSum(h).Sum != someMD5 {
+		t.Errorf("S3: %+v", webSum(h))
+	}
+}
+
+func TestVersionIsMtime(t *testing.T) {
+	for etag, want := range map[string]bool{
+		`"6b3ce8f2-493e0"`: true, `"493e0-6648a1c9e5f3b"`: true, `"1c20-493e0-6648a1c9e5f3b"`: true, `"dvg6w4a1k2xs6fhc"`: true,
+		`"6b3ce8f2-493e1"`: false, `"` + someMD5 + `"`: false, `"` + someMD5 + `-3"`: false, `"v1"`: false,
+	} {
+		if got := VersionIsMtime(dataset.File{Size: 300_000, Version: etag}); got != want {
+			t.Errorf("%s: %t", etag, got)
+		}
+	}
+}
