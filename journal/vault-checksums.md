@@ -51,7 +51,10 @@ but any liar could then make honest peers pay for saved chunks twice. So it is c
 - I dropped the ETag check under a seal, as redundant. But a seal made through a bad cache would then vouch for the damage.
 
 The last was found by thinking, the first by an old test, and the rest by the new tests and by adding a flip to the drawn nights that
-have the crash rule or a seal. The last such sweep, of 10,000 seeds, kept every promise.
+have the crash rule or a seal. In the last such sweep, of 10,000 seeds, no wrong copy was published, and one night failed.
+A power cut had cut peers' journals short. A journal has the try's number ahead of the dropped pieces, so the likely cause is a
+peer that came back with the bad piece under the new number. That night passes now that the number is recorded last, but a torn journal
+can still do this. It costs a failed run, which the next one mends.
 
 ## Against real servers
 `TestFlippedBitsFromRealS3Servers`, with versitygw 1.8.0, MinIO of 2026-02-12, awscli 1.45.11 and rclone 1.60.1. Four peers, 24 objects of 900 B,
