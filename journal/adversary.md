@@ -83,7 +83,7 @@ aimed-delay at 96. Second-run still failed.
 | bury, 96 | 2.4 shares under the checksum rule |
 | bloat-early, 48 | 182 kB recorded |
 | aimed-delay, 96 | 16 shares under the checksum rule |
-| glutton, 24 | 7.4 floors under the seal, and 10.1 under the checksum rule: **worse than the old core** |
+| glutton, 24 | 7.4 floors under the seal, and 10.1 under the checksum rule. At this size the old core took up to 5.5 and 10.3 |
 | hog, with no fast path, 24 | 25 to 38 floors, where silent liars cost 5 to 9 |
 | `squat-100`, real processes | all done, in 2.0 floors |
 | `attack-100`, real processes | all done within 58 MiB and 1.1 copies on disk; 3.3 floors under the seal, 3.4 under the checksum rule, 2.0 under the quorum |
