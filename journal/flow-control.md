@@ -33,6 +33,11 @@ With the term mostly gone, the constant must be large enough for two pieces, as 
 
 At full size, `quiet` went from 1.07 and 1.09 to 1.04 and 1.06, and `four-million-chunks` from 1.08 and 1.11 to 1.03 and 1.05. None of these runs had long round trips.
 
+## Congestion control
+*5 January 2027: mete now leaves it to the host.* It used to ask for cubic on every socket, because of the row for BBR above and one in
+[stragglers](stragglers.md). Those runs had no loss, which is what slows cubic on a long path, and the choice is the operator's. The figures were not
+taken again: older ones that name no congestion control may have had cubic forced.
+
 ## Wrong guesses
 That links idled because windows were too small: with the old term, larger ones were worse. And that BBR's pacing was what made packets dear: a peer's processor time was
 0.33 s with it and 0.35 s with cubic.

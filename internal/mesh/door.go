@@ -153,12 +153,12 @@ func (r *room) remove(c *caller) {
 // readHello reads a first TLS record that holds a whole ClientHello, or returns nil.
 // TLS could wait for it too, but at several times the memory.
 func readHello(conn io.Reader) []byte {
-	const recordHead, messageHead, handshake = 5, 4, 22
+	const messageHead, handshake = 4, 22
 	head := make([]byte, recordHead)
 	if _, err := io.ReadFull(conn, head); err != nil {
 		return nil
 	}
-	size := int(head[3])<<8 | int(head[4])
+	size := recordLength(head)
 	if head[0] != handshake || size < messageHead || size > maxHandshakeBytes {
 		return nil
 	}

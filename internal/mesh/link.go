@@ -243,7 +243,7 @@ func (l *Link) next(out []byte, size int) (_ []byte, piece queuedPiece, found, c
 
 func (l *Link) read() {
 	handler := l.mesh.cfg.Handler
-	frames := frameReader{from: recordReader{l.secure}, intake: l.mesh.pieces, trickle: func() { handler.Trickle(l) }}
+	frames := frameReader{from: recordReader{l.secure, l.hosting()}, intake: l.mesh.pieces, trickle: func() { handler.Trickle(l) }}
 	if l.hosting() {
 		frames.intake = l.mesh.polls
 	}

@@ -8,8 +8,8 @@
 //
 // Links are of two kinds. Those of the swarm are few and fast. Visits are what
 // finishing depends on, and a host may have one from every member, so each costs
-// little, and none is ended or kept waiting for what another peer does. The
-// Handler must close all but one of a member's visits, and bound the swarm.
+// little, and none is cut off to make room for another. The Handler must close
+// all but one of a member's visits, and bound the swarm.
 package mesh
 
 import (
@@ -40,7 +40,7 @@ const (
 
 // A connection says what it is for by its ALPN name.
 const (
-	SwarmProtocol  = "mete-swarm"  // it was made by Dial; so is one with no name taken to be
+	SwarmProtocol  = "mete-swarm"  // it was made by Dial; no name means the same
 	VisitProtocol  = "mete-visit"  // it was made by Visit
 	StatusProtocol = "mete-status" // it asks for status instead of joining the job
 )

@@ -29,6 +29,7 @@ import (
 var (
 	siegeMembers = flag.Int("siege.members", 120, "in the fleet; all but the host and the first two keep a visit open")
 	siegeLiars   = flag.Int("siege.liars", 60, "among them")
+	siegeSilent  = flag.Int("siege.silent", 300, "connections on which the liars say nothing")
 	siegePiece   = flag.Int("siege.piece", 8<<20, "bytes in a piece")
 	siegePoll    = flag.Int("siege.poll", 16<<10, "bytes in the longest poll")
 	siegeFor     = flag.Duration("siege.for", 0, "how long to keep it up; also has each attack run alone")
@@ -82,21 +83,11 @@ var attacks = []attack{
 		ready()
 		b.again = true
 	}},
-	{"held-handshake", func(b *besieger, ready func()) {
-		conn, secure := b.call(VisitProtocol, func(writes int, conn net.Conn) {
-			if writes == 1 {
-				ready()
-				io.Copy(io.Discard, conn)
-			}
-		})
-		defer conn.Close()
-		secure.Handshake()
-		ready()
-		b.again = true
-	}},
+	{"held-handshake", func(b *besieger, ready func()) { b.holdHandshake(VisitProtocol, ready) }},
+	{"held-unsigned", func(b *besieger, ready func()) { b.holdHandshake(unsigned, ready) }},
 	{"silent", func(b *besieger, ready func()) {
 		var calls sync.WaitGroup
-		for range 1 + 3000 / *siegeLiars / b.attacks {
+		for range 1 + *siegeSilent*b.attacks / *siegeLiars {
 			calls.Go(func() {
 				for b.ctx.Err() == nil {
 					conn, _ := b.call(VisitProtocol, nil)
@@ -151,6 +142,9 @@ func (c *slowConn) Close() error {
 	return c.Conn.Close()
 }
 
+// unsigned is the purpose of a call with no knock.
+const unsigned = "none"
+
 // call connects, but leaves the handshake to the first read or write. If it fails, so do they.
 func (b *besieger) call(purpose string, before func(int, net.Conn)) (net.Conn, *tls.Conn) {
 	conn, err := new(net.Dialer).DialContext(b.ctx, "tcp", b.addr)
@@ -160,6 +154,9 @@ func (b *besieger) call(purpose string, before func(int, net.Conn)) (net.Conn, *
 	}
 	slow := &slowConn{Conn: conn, before: before}
 	slow.stop = context.AfterFunc(b.ctx, func() { conn.Close() })
+	if purpose == unsigned {
+		return slow, tls.Client(slow, b.id.Client(0))
+	}
 	return slow, tls.Client(slow, Client(b.id, 0, purpose))
 }
 
@@ -168,10 +165,27 @@ func (b *besieger) say(purpose string, bytes []byte, ready func()) {
 	conn, secure := b.call(purpose, nil)
 	defer conn.Close()
 	if b.again = secure.Handshake() != nil; !b.again {
-		secure.Write(bytes)
+		var to io.Writer = secure
+		if purpose == VisitProtocol {
+			to = visitorWriter{secure}
+		}
+		to.Write(bytes)
 		ready()
 		<-b.ctx.Done()
 	}
+}
+
+// holdHandshake says hello, and no more until the host hangs up.
+func (b *besieger) holdHandshake(purpose string, ready func()) {
+	conn, secure := b.call(purpose, func(writes int, conn net.Conn) {
+		if writes == 1 {
+			ready()
+			io.Copy(io.Discard, conn)
+		}
+	})
+	defer conn.Close()
+	secure.Handshake()
+	b.again = true
 }
 
 // ask sends a frame, and reports whether so many bytes came back.
@@ -235,8 +249,8 @@ func besiege(t *testing.T, dir string, attacks []attack) {
 
 	const roundTrip, enough = 100 * time.Millisecond, 3
 	visitor, piece := member(2), wire.AppendFrame(nil, &wire.Piece{Data: make([]byte, *siegePiece)})
-	var tries, visits, kernel int
-	for end := time.Now().Add(*siegeFor); (time.Now().Before(end) || *siegeFor == 0 && visits < enough) && ctx.Err() == nil; tries++ {
+	var tries, visits int
+	for end := time.Now().Add(*siegeFor); (time.Now().Before(end) || visits < enough && tries < 4*enough) && ctx.Err() == nil; tries++ {
 		conn, secure := visitor.call(VisitProtocol, func(writes int, _ net.Conn) { time.Sleep(time.Duration(min(writes, 1)) * roundTrip) })
 		if ask(secure, wantFrame, *siegePiece) {
 			visits++
@@ -246,9 +260,8 @@ func besiege(t *testing.T, dir string, attacks []attack) {
 			t.Error("the neighbour's piece was not taken")
 			break
 		}
-		kernel = max(kernel, queuedInKernel(t, addr))
 	}
-	peak := peakMemory(t, host.Process.Pid)
+	peak, kernel := peakMemory(t, host.Process.Pid), queuedInKernel(t, addr)
 	t.Logf("peak %d MiB; %d MiB in its sockets; %d visits of %d served; %d calls ended", peak>>20, kernel>>20, visits, tries, calls.Load())
 	if visits < enough {
 		t.Errorf("only %d visits of %d were served", visits, tries)

@@ -46,7 +46,7 @@ func getBatch(size int) *[]byte {
 	if b, ok := batches[size/batchSize].Get().(*[]byte); ok {
 		return b
 	}
-	return new(make([]byte, 0, size+size/128))
+	return new(make([]byte, 0, size+size/32))
 }
 
 func putBatch(b *[]byte, size int) {

@@ -1,6 +1,10 @@
 package mesh
 
-import "mete/internal/wire"
+import (
+	"io"
+
+	"mete/internal/wire"
+)
 
 // A writer sends what is queued on a link, one batch at a time. Pieces are read from
 // disk in slices, straight into the batch, so a link never holds more than that.
@@ -14,6 +18,10 @@ type writer struct {
 
 func (w *writer) run() {
 	l := w.link
+	var secure io.Writer = l.secure
+	if l.Visit && l.Dialed {
+		secure = visitorWriter{secure}
+	}
 	for range l.wake {
 		for more := true; more; {
 			// A visitor that does not read should hold no batch either.
@@ -25,7 +33,7 @@ func (w *writer) run() {
 			var closed bool
 			*plain, closed = w.fill(*plain, size)
 			more = len(*plain) > 0
-			if err := l.socket.send(l.secure, plain, size); err != nil || closed {
+			if err := l.socket.send(secure, plain, size); err != nil || closed {
 				return
 			}
 		}
