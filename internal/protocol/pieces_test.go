@@ -83,27 +83,31 @@ func TestAReadBackFromBeforeTheRotDoesNotClearTheDisk(t *testing.T) {
 	r.disk[0] = r.forgery(0)
 	r.run(time.Second, nil)
 	r.step(Loaded{Piece: 0, Root: r.job.Root(0, r.piece(0)), Data: r.piece(0)})
-	if r.run(time.Minute, nil); r.failed || !r.completed {
-		t.Errorf("blames the checksum: %t; completes: %t", r.failed, r.completed)
+	r.run(time.Minute, nil)
+	if blames := r.failed || r.files.list[0].retried; blames || !r.completed {
+		t.Errorf("blames the checksum: %t; completes: %t", blames, r.completed)
 	}
 }
 
 // It read every piece before a restart, and its claims never got out. At its own
 // depth, the first readers' claims are enough.
 func TestAPeerThatBlamesTheChecksumSignsWhatHasNoQuorum(t *testing.T) {
-	r := newRig(t, job.Checksum, 8, 16, nil)
-	r.job.Files[0].Checksum.Sum = "wrong"
-	r.restartWithAll()
-	l := r.join(1)
-	for i := range r.pieces.count {
-		r.relay(l, r.readerOf(i, 0), wire.Claim{Piece: i, Root: r.job.Root(i, r.piece(i))})
-	}
-	if r.run(5*time.Second, func() { r.allAlive(l) }); !r.blamed {
-		t.Fatal("it should have blamed the checksum")
-	}
-	for i := range r.pieces.count {
-		if r.ledger.ClaimBy(i, 0) == nil {
-			t.Fatalf("it has not signed for piece %d", i)
+	for _, earlier := range []bool{false, true} { // if it has blamed another file, it reads nothing again
+		r := newRig(t, job.Checksum, 8, 16, nil)
+		r.job.Files[0].Checksum.Sum = "wrong"
+		r.restartWithAll()
+		r.failed, r.blamed = earlier, earlier
+		l := r.join(1)
+		for i := range r.pieces.count {
+			r.relay(l, r.readerOf(i, 0), wire.Claim{Piece: i, Root: r.job.Root(i, r.piece(i))})
+		}
+		if r.run(5*time.Second, func() { r.allAlive(l) }); !r.blamed {
+			t.Fatal("it should have blamed the checksum")
+		}
+		for i := range r.pieces.count {
+			if r.ledger.ClaimBy(i, 0) == nil {
+				t.Fatalf("it has not signed for piece %d", i)
+			}
 		}
 	}
 }

@@ -86,7 +86,7 @@ var mutants = []mutant{
 	{"no scrub in a stall", "protocol/files.go", "settled || p.aloneInDoubt()", "settled",
 		"sim.TestRotIsFoundAfterTheOthersHaveMatched", ErrStuck.Error()},
 	{"no scrub before blaming the checksum", "protocol/files.go", "!f.scrubbed && (settled", "!f.scrubbed && p.hints.stall < 0 && (settled",
-		"sim.TestRotIsNeverBlamedOnTheChecksum", ErrBroken.Error()},
+		"sim.TestRotIsNeverBlamedOnTheChecksum", ErrSavedLost.Error()},
 	{"no rescue", "protocol/rescue.go", "if !p.desperate() || l.flow.inFlight > 0 {", "if true {",
 		"sim.TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt", ErrStuck.Error()},
 	{"credit spent on rejoining", "protocol/gate.go", "p.now >= p.hints.rejoining &&", "!p.hints.cutOff &&",

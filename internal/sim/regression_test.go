@@ -109,12 +109,13 @@ func TestTheOnlyLinkEverTriedIsNotTheMeasureOfAll(t *testing.T) {
 
 // No peer may be spared here, so the one that comes back needs the other's reads to reach the same verdict.
 func TestAPeerThatHasBlamedTheChecksumStillDoesItsPart(t *testing.T) {
-	seeds(t, 2, func(t *testing.T, seed uint64) {
-		c := Quiet(seed, job.Checksum, 2, 96)
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		peers := []int{2, 8}[seed/2] // among two, the credit of a second try covers the whole file
+		c := Quiet(seed, job.Checksum, peers, 48*peers)
 		c.WrongHash, c.Declaration.Beta, c.Declaration.Liars = true, 0.1, 0.1
 		c.Faults = []Fault{
 			{Kind: Kill, At: 30 * time.Second, For: 5 * time.Second, Peers: []int{0}, Disk: Empty},
-			{Kind: Rot, At: 30 * time.Second, Peers: []int{1}, Amount: 400},
+			{Kind: Rot, At: 30 * time.Second, Peers: first(peers)[1:], Amount: 200 * peers},
 		}
 		run(t, c)
 	})
