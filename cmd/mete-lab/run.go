@@ -49,7 +49,7 @@ peer needs room for a copy under $TMPDIR. Nothing is left behind, unless --keep 
 	flags.StringSliceVar(&f.attacks, "attack", nil, "replace the scenario's attacks with these `NAMES`, which 'mete-lab adversary --help' lists")
 	flags.StringVar(&f.publishes, "publishes", "", "replace `WHAT` the vault publishes: seal, checksum or nothing")
 	flags.StringVar(&f.options.Keep, "keep", "", "keep the peers' disks and logs in this new `FOLDER`")
-	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build, at `PATH`: of mete-lab, or of mete if none is hostile or tapped")
+	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build, at `PATH`: of mete-lab, or of mete if none is tapped")
 	flags.StringVar(&f.options.Web, "web", "", "serve the fleet's status page at this `ADDRESS`; a port alone lets in only this machine")
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with each peer's figures")
 	return cmd

@@ -25,7 +25,7 @@ func simCommand() *cobra.Command {
 	var seed, count uint64
 	var peers, workers int
 	var trace bool
-	var name, rule string
+	var name, rule, fast string
 	cmd := &cobra.Command{
 		Use:   "sim",
 		Short: "Check the protocol's promises on simulated nights",
@@ -51,6 +51,10 @@ The kinds are:
 					return cli.Usagef("%v", err)
 				}
 			}
+			if !sim.FastPath(fast).Known() {
+				return cli.Usagef("--fast-path is %q, but must be shipped, none or hostile", fast)
+			}
+			night = sim.FastPath(fast).In(night)
 			if count == 1 {
 				return replay(cmd.OutOrStdout(), night(seed), trace)
 			}
@@ -63,6 +67,7 @@ The kinds are:
 	f.IntVar(&peers, "peers", 0, "give every fleet `N` peers (default 1 to 41, by the seed, or 48 with --night)")
 	f.StringVar(&name, "night", "", "play nights of this `kind`, not drawn ones")
 	f.StringVar(&rule, "rule", "seal", "the `rule` of those nights")
+	f.StringVar(&fast, "fast-path", "shipped", "what the honest peers run beside the backstop: shipped, none or hostile")
 	f.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "run `N` at a time")
 	f.BoolVar(&trace, "trace", false, "print what each honest peer sees and does")
 	return cmd
@@ -99,7 +104,7 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 		ran++
 		if r.Err != nil {
 			failed++
-			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, slices.Concat(c.Attacks, c.Behaviours), r.Err)
+			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, c.Attacks, r.Err)
 		}
 		slowest = append(slowest, late{c.Seed, r.Time - r.Calm})
 		if alike {

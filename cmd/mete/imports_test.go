@@ -17,7 +17,7 @@ func TestTheProgramCarriesNoAttacks(t *testing.T) {
 		t.Fatalf("this is not mete's list of packages: %q", packages)
 	}
 	for _, name := range packages {
-		for _, banned := range []string{"mete/internal/adversary/", "mete/internal/hostile/", "mete/internal/sim/"} {
+		for _, banned := range []string{"mete/internal/adversary/", "mete/internal/sim/"} {
 			if strings.HasPrefix(name+"/", banned) {
 				t.Errorf("mete imports %s, which belongs to mete-lab", name)
 			}

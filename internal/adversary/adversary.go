@@ -5,9 +5,12 @@
 // Like the core it has no clock, sockets or goroutines, so a seed replays it.
 // Package sim drives it in virtual time, and Serve on real connections.
 //
-//	liar.go       what every liar does, and the hooks that an attack sets
+//	liar.go       the hooks that an attack sets
+//	link.go       what a liar does on a link where no attack has a say
+//	notes.go      signing, and handing out what is signed
 //	knowledge.go  the truth, the forgeries, and where the liars stand in the orders
 //	sockets.go    Serve
+//	raids.go      attacks below the protocol, which only Serve can stage
 //
 // Each of the other files is an attack, or a few of a kind.
 package adversary
@@ -20,6 +23,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/ledger"
 	"mete/internal/wire"
 )
 
@@ -30,6 +34,7 @@ type attack struct {
 }
 
 var attacks = []attack{
+	{"silent", "keeps its links alive, says that everyone is alive, and leaves visitors waiting", func(*liar) {}},
 	{"squat", "holds idle links to everyone, and calls again at once when dropped", squat},
 	{"lull", "offers everything, so that nobody reads, and drips the same few pieces to all", lull},
 	{"bury", "plants a few forgeries among junk roots on many pieces", bury},
@@ -37,7 +42,52 @@ var attacks = []attack{
 	{"aim", "does its part, but forges one piece with all its allies", aim},
 	{"leech", "takes one copy, and gives nothing", leech},
 	{"glutton", "takes the same pieces for ever, and gives nothing", glutton},
+
+	{"flip-bit", "flips a bit of its own in some of its pieces, and signs that", flipBit},
+	{"forge-all", "forges every piece that it signs or serves, as its allies do", forgeAll},
+	{"collude", "forges the pieces whose first readers hold the most allies", collude},
+	{"one-at-a-time", "forges pieces that take one reader more each to uncover", oneAtATime},
+	{"single-victim", "shows its forgeries to one peer only", singleVictim},
+	{"equivocate", "signs the truth for half of the fleet, and forgeries for the rest", equivocate},
+	{"never-open", "signs forgeries, and never shows what lies under them", neverOpen},
+	{"fork", "gives the two halves of the fleet different first batches, both true", fork},
+	{"sleeper", "serves the truth until a peer is nearly done, and then forgeries", sleeper},
+	{"accuse", "accuses honest peers of forgery, and says that the seal is wrong", accuse},
+
+	{"wrong-bytes", "signs true hashes, and serves wrong bytes", wrongBytes},
+	{"wrong-shape", "serves pieces under the wrong index, too short or too long", wrongShape},
+	{"other-job", "passes off claims and farewells that were signed for another job", otherJob},
+	{"alter-relay", "alters the notes that it passes on, and opens what nobody signed", alterRelay},
+	{"feign-thin", "says that its uplink is thin, and by turns swamped", feignThin},
+	{"feign-ample", "says that it is far ahead with uplink to spare", feignAmple},
+	{"wild-clock", "dates its pulses decades apart", wildClock},
+
+	{"withhold", "offers and vouches for every piece, and delivers none", withhold},
+	{"trickle", "does so, but delivers just often enough to be waited for", trickle},
+	{"tease", "does so, but withdraws and renews each offer just before it is given up on", tease},
+	{"surround", "crowds one victim with its allies, and withholds", surround},
+	{"drop-relay", "offers the notes of others, and never hands them over", dropRelay},
+
+	{"flood-messages", "sends requests, offers and complaints without end", floodMessages},
+	{"flood-claims", "signs a root of its own for every piece", floodClaims},
+	{"flood-links", "dials and visits, promises and hangs up, over and over", floodLinks},
+
 	{"replay", "hands out the farewells of an earlier run of the same job", replay},
+	{"feign-parting", "signs its farewell at once, and tells only some that it has all the others", feignParting},
+	{"endorse-forgery", "endorses a false list of roots with its allies, and serves its pages and pieces", endorseForgery},
+	{"two-farewells", "endorses the true list to half of the fleet, and a false one to the rest", twoFarewells},
+	{"endorse-to-some", "shows its allies' farewells to half of the fleet only, and gives no page", endorseToSome},
+	{"drip-pages", "hands over the list of roots just fast enough to be waited for", dripPages},
+	{"alter-pages", "serves pages that are altered, misplaced, cut short or unproved", alterPages},
+
+	{"junk-votes", "vouches for forgeries of all that a visitor does not read itself", junkVotes},
+	{"dissent", "vouches truly but for one piece, reports a wrong seal, and gives no bytes", dissent},
+	{"smuggle", "serves visitors forgeries that it does not vouch for", smuggle},
+	{"spoon-feed", "gives each visitor one piece, so that its limit never grows", spoonFeed},
+	{"pay-debts", "vouches truly to one visitor alone, to open its gate", payDebts},
+	{"ration", "lets its part out in bursts that just keep the backstop from reading", ration},
+	{"hog", "visits everyone, and takes all that they have for ever", hog},
+	{"pester", "visits everyone, and polls for ever", pester},
 }
 
 // These stand for several attacks.
@@ -46,9 +96,12 @@ const (
 	Mixed = "mixed" // each liar draws two for itself
 )
 
-var together = []string{"bury", "lull", "squat", "bloat", "glutton", "replay"}
+// Sign is no attack, but goes with one: the liars sign the truth for every piece, so that the fleet gets on.
+const Sign = "sign"
 
-// Names lists the attacks, but for All and Mixed.
+var together = []string{"bury", "lull", "squat", "bloat", "glutton", "replay", "hog"}
+
+// Names lists the attacks, but for All, Mixed and the raids.
 func Names() (names []string) {
 	for _, a := range attacks {
 		names = append(names, a.name)
@@ -62,7 +115,10 @@ func Help() string {
 	for _, a := range append(slices.Clone(attacks),
 		attack{name: All, about: "every liar does all of " + strings.Join(together, ", ")},
 		attack{name: Mixed, about: "every liar draws two of the attacks"}) {
-		fmt.Fprintf(&text, "  %-12s %s\n", a.name, a.about)
+		fmt.Fprintf(&text, "  %-15s %s\n", a.name, a.about)
+	}
+	for _, r := range raids {
+		fmt.Fprintf(&text, "  %-15s %s; on sockets only\n", r.name, r.about)
 	}
 	return text.String()
 }
@@ -70,7 +126,7 @@ func Help() string {
 // Check returns an error if a name is not that of an attack.
 func Check(names []string) error {
 	for _, name := range names {
-		if name != All && name != Mixed && !slices.Contains(Names(), name) {
+		if name != All && name != Mixed && name != Sign && !isRaid(name) && !slices.Contains(Names(), name) {
 			return fmt.Errorf("no attack is called %q; there are:\n%s", name, Help())
 		}
 	}
@@ -98,7 +154,7 @@ type Liar struct {
 // A Network connects liars to peers. No method of it, or of a Conn, may call the adversary back before it returns.
 type Network interface {
 	// Dial leads to Up or DialFailed.
-	Dial(liar, peer int)
+	Dial(liar, peer int, visit bool)
 }
 
 // A Conn is a liar's end of a connection.
@@ -113,20 +169,23 @@ type Adversary struct {
 	network Network
 	liars   []*liar
 	byPeer  map[int]*liar
-	feeders map[int]*Link // by honest peer; see lull
+	feeders map[int]*Link            // by honest peer; see lull
+	lists   map[int]*ledger.RootList // by author
 	now     time.Duration
 }
 
 // New mounts the attacks.
 func New(cfg Config, network Network) (*Adversary, error) {
-	a := &Adversary{knowledge: learn(cfg), network: network, byPeer: map[int]*liar{}, feeders: map[int]*Link{}}
+	a := &Adversary{knowledge: learn(cfg), network: network, byPeer: map[int]*liar{}, feeders: map[int]*Link{}, lists: map[int]*ledger.RootList{}}
 	for n, spec := range cfg.Liars {
 		if err := Check(spec.Attacks); err != nil {
 			return nil, err
 		}
 		l := a.newLiar(n, spec)
 		a.liars, a.byPeer[spec.Peer] = append(a.liars, l), l
-		for _, name := range spec.Attacks {
+	}
+	for n, l := range a.liars {
+		for _, name := range cfg.Liars[n].Attacks {
 			l.mount(name)
 		}
 	}
@@ -136,7 +195,9 @@ func New(cfg Config, network Network) (*Adversary, error) {
 func (l *liar) mount(name string) {
 	names := Names()
 	switch {
-	case l.pieces == 0: // there is nothing to lie about
+	case l.pieces == 0 || len(l.victims) == 0 || isRaid(name):
+	case name == Sign:
+		l.claim(l.ranked(l.self, l.job.Peers), l.trueRoot)
 	case name == All:
 		for _, name := range together {
 			l.mount(name)
@@ -160,11 +221,3 @@ func (a *Adversary) Tick(now time.Duration) {
 		l.tick()
 	}
 }
-
-// Up takes a new connection between a liar and a peer.
-func (a *Adversary) Up(liar, peer int, dialed bool, conn Conn) *Link {
-	return a.byPeer[liar].up(peer, dialed, conn)
-}
-
-// DialFailed answers a Dial that led to no connection.
-func (a *Adversary) DialFailed(liar, peer int) { delete(a.byPeer[liar].calls, peer) }

@@ -12,7 +12,8 @@ import (
 // The checksum then keeps failing, and nobody can say why.
 func aim(l *liar) {
 	l.forge(l.weakest[:1])
-	l.oblige(l.ranked(l.job.Peers))
+	l.oblige(l.ranked(l.self, l.job.Peers))
+	l.host(l.asClaimed, false)
 }
 
 // Targets returns the first so many honest readers of the piece that the attack "aim" forges.

@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"time"
+
 	"mete/internal/bitset"
 	"mete/internal/wire"
 )
@@ -16,11 +18,12 @@ func glutton(l *liar) { take(l, true) }
 // take keeps the uplinks of honest peers busy: until the liar has asked for every piece, or for ever.
 func take(l *liar, again bool) {
 	type appetite struct{ asked, next int }
-	taken := bitset.New(l.pieces)
-	ask := func(c *Link, a *appetite) {
-		want := &wire.Want{}
+	appetites, taken := perLink[appetite](&l.swarm), bitset.New(l.pieces)
+	ask := func(c *Link) {
+		a, want := appetites(c), &wire.Want{}
 		for n := 0; n < l.pieces && a.asked < leechWindow; n++ {
-			if a.next = (a.next + 1) % l.pieces; c.have.Has(a.next) && (again || !taken.Has(a.next)) {
+			a.next = (a.next + 1) % l.pieces
+			if (c.have.Has(a.next) || l.promisesAll) && (again || !taken.Has(a.next)) {
 				taken.Add(a.next)
 				want.Pieces, a.asked = append(want.Pieces, a.next), a.asked+1
 			}
@@ -29,19 +32,13 @@ func take(l *liar, again bool) {
 			c.send(want)
 		}
 	}
-	appetites := perLink(l, ask)
-	l.besiege(leechers)
-	l.onGreet = append(l.onGreet, func(c *Link) {
-		if l.promisesAll {
-			c.have.AddRange(0, l.pieces)
-		}
-		c.send(&wire.Widen{})
-	})
-	on(l, func(c *Link, _ *wire.Piece) {
-		a := appetites(c)
-		if a.asked--; a.asked <= leechWindow/2 {
-			ask(c, a)
+	l.besiege(&l.swarm, leechers, time.Second)
+	l.swarm.onOpen = append(l.swarm.onOpen, func(c *Link) { c.send(&wire.Widen{}) })
+	l.each(&l.swarm, TickEvery, ask)
+	on(&l.swarm, func(c *Link, _ *wire.Piece) {
+		if appetites(c).asked--; appetites(c).asked <= leechWindow/2 {
+			ask(c)
 		}
 	})
-	on(l, func(c *Link, _ *wire.Lost) { appetites(c).asked-- })
+	on(&l.swarm, func(c *Link, _ *wire.Lost) { appetites(c).asked-- })
 }

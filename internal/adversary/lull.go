@@ -25,8 +25,29 @@ func lull(l *liar) {
 		fresh   int  // pieces below this have been called fresh
 		trusted bool // a caller must deliver once before its offers count
 	}
+	debts := perLink[debt](&l.swarm)
 	firstPage, _ := l.job.Pages()
-	debts := perLink(l, func(c *Link, d *debt) {
+	l.besiege(&l.swarm, lullers, TickEvery)
+	l.claim(l.part(l.self), l.trueRoot) // so that nobody reads in its place
+	l.promisesAll = true
+	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Heartbeat) { m.Thin = true })
+	l.swarm.onOpen = append(l.swarm.onOpen, func(c *Link) {
+		c.offer(false, 0, l.pieces)
+		c.offer(true, firstPage, l.pieces) // without the seal's table, no piece is asked for
+	})
+	on(&l.swarm, func(c *Link, m *wire.Want) {
+		d := debts(c)
+		for _, piece := range m.Pieces {
+			if !d.trusted || piece >= firstPage {
+				c.serve(piece)
+			} else {
+				d.owed = append(d.owed, request{piece, l.now + lullDelay})
+			}
+			d.trusted = true
+		}
+	})
+	l.each(&l.swarm, TickEvery, func(c *Link) {
+		d := debts(c)
 		for ; len(d.owed) > 0 && d.owed[0].due <= l.now; d.owed = d.owed[1:] {
 			c.serve(d.owed[0].piece)
 		}
@@ -39,25 +60,6 @@ func lull(l *liar) {
 		if ahead := min(c.held+len(d.owed)+lullAhead, firstPage); ahead > d.fresh {
 			c.offer(true, d.fresh, ahead)
 			d.fresh = ahead
-		}
-	})
-	l.besiege(lullers)
-	l.claim(l.part(), l.root) // so that nobody reads in its place
-	l.promisesAll = true
-	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Pulse) { m.Thin = true })
-	l.onGreet = append(l.onGreet, func(c *Link) {
-		c.offer(false, 0, l.pieces)
-		c.offer(true, firstPage, l.pieces) // without the seal's table, no piece is asked for
-	})
-	on(l, func(c *Link, m *wire.Want) {
-		d := debts(c)
-		for _, piece := range m.Pieces {
-			if !d.trusted || piece >= firstPage {
-				c.serve(piece)
-			} else {
-				d.owed = append(d.owed, request{piece, l.now + lullDelay})
-			}
-			d.trusted = true
 		}
 	})
 }

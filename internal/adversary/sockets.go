@@ -27,7 +27,7 @@ func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[i
 			return err
 		}
 		m, err := mesh.Listen(mesh.Config{Network: networks[l.Peer], Roster: roster, Identity: identity,
-			PieceSize: cfg.Job.Layout.PieceSize(), Handler: port{s, l.Peer}})
+			PieceSize: cfg.Job.Layout.PieceSize(), MaxPoll: wire.MaxPoll(cfg.Job.Layout.Pieces()), Handler: port{s, l.Peer}})
 		if err != nil {
 			return err
 		}
@@ -35,6 +35,9 @@ func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[i
 	}
 	for _, m := range s.meshes {
 		m.Start()
+	}
+	for _, l := range cfg.Liars {
+		go raider{roster, l.Key, s.adversary.victims, networks[l.Peer].Proxy}.attack(ctx, l.Attacks)
 	}
 	ready()
 	for tick := time.Tick(TickEvery); ctx.Err() == nil; <-tick {
@@ -55,7 +58,13 @@ type sockets struct {
 	closing   bool
 }
 
-func (s *sockets) Dial(liar, peer int) { s.meshes[liar].Dial(peer) }
+func (s *sockets) Dial(liar, peer int, visit bool) {
+	if visit {
+		s.meshes[liar].Visit(peer, 20*time.Second)
+	} else {
+		s.meshes[liar].Dial(peer)
+	}
+}
 
 func (s *sockets) locked(do func()) {
 	s.mu.Lock()
@@ -79,7 +88,7 @@ type port struct {
 }
 
 func (p port) Up(l *mesh.Link) {
-	p.locked(func() { p.links[l] = p.adversary.Up(p.liar, l.Peer, l.Dialed, socket{l}) })
+	p.locked(func() { p.links[l] = p.adversary.Up(p.liar, l.Peer, l.Dialed, l.Visit, socket{l}) })
 }
 
 func (p port) Message(l *mesh.Link, m wire.Message) {
@@ -97,8 +106,8 @@ func (p port) Down(l *mesh.Link) {
 	})
 }
 
-func (p port) DialFailed(peer int, _ bool, _ error) {
-	p.locked(func() { p.adversary.DialFailed(p.liar, peer) })
+func (p port) DialFailed(peer int, visit bool, _ error) {
+	p.locked(func() { p.adversary.DialFailed(p.liar, peer, visit) })
 }
 
 func (port) Trickle(*mesh.Link)              {}

@@ -15,6 +15,7 @@ import (
 	"mete/internal/checksum"
 	"mete/internal/job"
 	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/store"
 )
 
@@ -53,7 +54,7 @@ func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
 	cfg.Reads = d.reads
 	for _, p := range r.Pieces {
 		d.unchecked[p.Index] = p
-		cfg.Pieces = append(cfg.Pieces, protocol.Held(p))
+		cfg.Pieces = append(cfg.Pieces, step.Held(p))
 	}
 	for _, record := range r.Records {
 		switch {
@@ -70,8 +71,8 @@ func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
 	return d
 }
 
-// Remember carries out a protocol.Record.
-func (d *Depot) Remember(r protocol.Record) { d.Append(slices.Concat([]byte{protocolRecord}, r.Data)) }
+// Remember carries out a step.Record.
+func (d *Depot) Remember(r step.Record) { d.Append(slices.Concat([]byte{protocolRecord}, r.Data)) }
 
 // Forget lets go, for good, of what earlier reads left of the pieces from from to to-1.
 func (d *Depot) Forget(from, to int) {
@@ -92,15 +93,15 @@ func (d *Depot) forget(from, to int) {
 	})
 }
 
-// WritePiece carries out a protocol.Store.
+// WritePiece carries out a step.Store.
 func (d *Depot) WritePiece(p store.Piece, data []byte) error {
 	d.sums.Note(p.Index, data)
 	return d.Store.WritePiece(p, data)
 }
 
-// Load answers a protocol.Load, with data in buf, which can hold any piece.
-func (d *Depot) Load(piece int, buf []byte) protocol.Loaded {
-	e := protocol.Loaded{Piece: piece}
+// Load answers a step.Load, with data in buf, which can hold any piece.
+func (d *Depot) Load(piece int, buf []byte) step.Loaded {
+	e := step.Loaded{Piece: piece}
 	if data := buf[:d.job.Layout.Piece(piece).Size]; d.ReadPiece(piece, data) == nil {
 		e.Root, e.Data = d.job.Root(piece, data), data
 	}
@@ -125,10 +126,10 @@ func (d *Depot) Drop(piece int) {
 	d.checked = slices.DeleteFunc(d.checked, func(other int) bool { return other == piece })
 }
 
-// Hash answers a protocol.Hash, using buf, which can hold any piece.
-func (d *Depot) Hash(h protocol.Hash, buf []byte) protocol.Hashed {
+// Hash answers a step.Hash, using buf, which can hold any piece.
+func (d *Depot) Hash(h step.Hash, buf []byte) step.Hashed {
 	sum, err := d.sums.Feed(h.File, h.From, h.To, buf, d.ReadPiece)
-	return protocol.Hashed{File: h.File, Sum: sum, Failed: err != nil}
+	return step.Hashed{File: h.File, Sum: sum, Failed: err != nil}
 }
 
 // Sync makes everything durable, and returns the pieces that may newly be

@@ -91,7 +91,7 @@ func (c *Court) Check(ctx context.Context, path string) (string, error) {
 	if err := notary.Examine(e); err != nil {
 		return "", err
 	}
-	accused := c.Roster.Peers[ledger.Accused(e)].Name
+	accused := c.Roster.Peers[e.Accused()].Name
 	if accused != d.Accused {
 		return "", fmt.Errorf("it names %q, but its evidence is about %s", d.Accused, accused)
 	}

@@ -75,7 +75,7 @@ func (n night) charge(signed, sworn []byte) *wire.Evidence {
 }
 
 func (n night) claim(data []byte) wire.Claims {
-	return *n.notaries[0].SignClaims([]wire.Claim{{Root: n.job.Root(0, data)}})
+	return *n.notaries[0].SignClaims(0, []wire.Claim{{Root: n.job.Root(0, data)}})
 }
 
 func TestCheck(t *testing.T) {

@@ -71,9 +71,9 @@ func TestFleets(t *testing.T) {
 
 		"hostile peers": `"vault": {"bytes": 2000001, "chunk_bytes": 500}, "declare": {"faults": "byzantine", "beta": 0.25}, "args": ["--patience", "1s"],
 			"groups": [
-				{"name": "two-faced", "count": 1, "behave": ["equivocate"]},
-				{"name": "framer", "count": 1, "behave": ["accuse", "wrong-bytes"]},
-				{"name": "miser", "count": 1, "behave": ["withhold", "oversize"]}],
+				{"name": "two-faced", "count": 1, "attacks": ["equivocate"]},
+				{"name": "framer", "count": 1, "attacks": ["accuse", "wrong-bytes"]},
+				{"name": "miser", "count": 1, "attacks": ["withhold", "oversize"]}],
 			"limits": {"liars_caught": 1}`,
 
 		"the adversary": `"vault": {"bytes": 2000001, "chunk_bytes": 500, "publishes": "checksum"}, "declare": {"faults": "byzantine", "beta": 0.25},
@@ -106,7 +106,7 @@ func TestNoForgeryIsRelayed(t *testing.T) {
 			sc := parse(`{"seed": 1, "peers": 12, "link": {"down_mbit": 8, "up_mbit": 8}, "deadline": "90s", "wiretap": true,
 				"vault": {"bytes": 2000001, "files": 3, "chunk_bytes": 500, "publishes": "` + publishes + `"},
 				"declare": {"faults": "byzantine", "beta": 0.25}, "args": ["--patience", "1s"],
-				"groups": [{"name": "liars", "count": 3, "behave": ["wrong-bytes"]}]}`)
+				"groups": [{"name": "liars", "count": 3, "attacks": ["wrong-bytes"]}]}`)
 			report, err := Run(t.Context(), sc, Options{Program: program})
 			if err != nil {
 				t.Fatal(err)

@@ -32,7 +32,7 @@ import (
 
 // Options say how to run a scenario.
 type Options struct {
-	// Program is what the peers run: mete-lab, or mete if none is hostile or tapped.
+	// Program is what the peers run: mete-lab, or mete if none is tapped.
 	Program string
 	// Lab is the mete-lab that plays the adversary, if Program is not that.
 	Lab string
@@ -141,10 +141,9 @@ func (r *run) enrol() error {
 		return err
 	}
 	liars := map[string]bool{}
-	var allies []string
 	for _, role := range roles {
 		if role.group.lies() {
-			liars[role.name], allies = true, append(allies, role.name)
+			liars[role.name] = true
 		}
 	}
 	var hostsFile strings.Builder
@@ -154,7 +153,7 @@ func (r *run) enrol() error {
 			return err
 		}
 		p.witness = newWitness(r.truth, filepath.Join(p.dir, "archive"), liars)
-		p.argv = r.commandLine(p, allies)
+		p.argv = r.commandLine(p)
 		r.peers, r.byName[p.name] = append(r.peers, p), p
 		fmt.Fprintln(&hostsFile, p.name, p.host.Addr, regionName(p.region))
 	}
@@ -177,11 +176,9 @@ func (r *run) initFleet(hosts string) error {
 
 func (r *run) fleetDir() string { return filepath.Join(r.dir, "fleet") }
 
-func (r *run) commandLine(p *peer, allies []string) []string {
+func (r *run) commandLine(p *peer) []string {
 	command := []string{r.Program, "get"}
-	if behave := p.group.Behave; len(behave) > 0 {
-		command = []string{r.Program, "peer", "--behave", strings.Join(behave, ","), "--allies", strings.Join(allies, ",")}
-	} else if p.tapped {
+	if p.tapped {
 		command = []string{r.Program, "peer"}
 	}
 	flags := []string{

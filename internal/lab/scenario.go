@@ -89,17 +89,16 @@ type Group struct {
 	Link   *Link    `json:"link"`
 	Args   []string `json:"args"`
 
-	// Any of these makes the group liars.
+	// Either of these makes the group liars.
 	Attacks    []string `json:"attacks"`      // the adversary plays them, from before the run until its end
 	ForgeOneIn int      `json:"forge_one_in"` // the vault hands them so many chunks with a bit flipped
-	Behave     []string `json:"behave"`       // they run as `mete-lab peer` with these behaviours
 	// Collude gives the same forgeries to every liar that has it.
 	Collude bool `json:"collude"`
 }
 
 func (g *Group) attacks() bool { return len(g.Attacks) > 0 }
 
-func (g *Group) lies() bool { return g.attacks() || g.ForgeOneIn > 0 || len(g.Behave) > 0 }
+func (g *Group) lies() bool { return g.attacks() || g.ForgeOneIn > 0 }
 
 // A Step is one entry of the timeline. Steps are taken in order, each once both of its conditions hold.
 type Step struct {

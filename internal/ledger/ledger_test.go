@@ -43,7 +43,7 @@ func notaries(j *job.Job) (all []*Notary) {
 
 // unsigned is a batch as the ledger sees it: it leaves signatures to its caller.
 func unsigned(signer, piece int, root dataset.Hash) *wire.Claims {
-	return &wire.Claims{ID: wire.NoteID{0, byte(signer), byte(piece), root[0]}, Signer: signer, Claims: []wire.Claim{{Piece: piece, Root: root}}}
+	return &wire.Claims{Signer: signer, Claims: []wire.Claim{{Piece: piece, Root: root}}}
 }
 
 func against(peer int) *wire.Evidence {
@@ -127,13 +127,14 @@ func TestLiarsAloneNeverSettle(t *testing.T) {
 	}
 }
 
-func TestABatchThatSaysNothingNewIsNotKept(t *testing.T) {
+func TestRepeatedClaimsCountOnceAndUseUpTheQuota(t *testing.T) {
 	j := newJob(t, 16, 1e-9, "")
 	l := New(j, order.New(j.ID, j.Peers))
-	again := unsigned(3, 0, dataset.Hash{1})
-	again.ID[11]++
-	if !l.Add(unsigned(3, 0, dataset.Hash{1})) || l.Add(again) || len(l.Tallies(0)[0].Signers) != 1 {
-		t.Errorf("one signer is in the tally as %v", l.Tallies(0)[0].Signers)
+	for n := 0; n < 1000 && l.HasRoom(3); n++ {
+		l.Add(unsigned(3, 0, dataset.Hash{1}))
+	}
+	if tally := l.Tallies(0)[0]; len(tally.Signers) != 1 || tally.Votes() != 1 || l.HasRoom(3) || !l.HasRoom(4) {
+		t.Errorf("one signer is in the tally as %v, after %d batches", tally.Signers, l.Batches(3))
 	}
 }
 
@@ -145,7 +146,7 @@ func TestJunkThatCameFirstDoesNotKeepARootLong(t *testing.T) {
 		for _, c := range []*wire.Claims{unsigned(0, piece, junk), unsigned(1, piece, dataset.Hash{1}), truth} {
 			l.Add(c)
 		}
-		if short := l.Batch(truth.ID, func(int) bool { return true }).Claims[0].Short; short != (piece == 0) {
+		if short := l.Batch(2, piece, func(int) bool { return true }).Claims[0].Short; short != (piece == 0) {
 			t.Errorf("piece %d: cut short: %v", piece, short)
 		}
 	}
@@ -164,7 +165,7 @@ func BenchmarkSettle(b *testing.B) {
 					if peer < j.Liars {
 						continue
 					}
-					l.tallies[piece][0].add(peer, peers)
+					l.count(piece, 0, peer, true)
 					if _, settled := l.Settled(piece); settled {
 						break
 					}

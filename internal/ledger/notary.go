@@ -13,25 +13,6 @@ import (
 	"mete/internal/wire"
 )
 
-// A NoteKind is the first byte of a note's ID.
-type NoteKind byte
-
-// Every note is named by a peer. There is one Evidence and one Farewell for each,
-// whoever tells it; Claims are named by their signer and their content.
-const (
-	ClaimsNote NoteKind = iota
-	EvidenceNote
-	FarewellNote
-)
-
-// NoteAbout names the Evidence against a peer, or its Farewell.
-func NoteAbout(kind NoteKind, peer int) wire.NoteID {
-	return wire.NoteID{byte(kind), byte(peer >> 8), byte(peer)}
-}
-
-// Subject returns the kind of a note, and the peer that it is named by.
-func Subject(id wire.NoteID) (NoteKind, int) { return NoteKind(id[0]), int(id[1])<<8 | int(id[2]) }
-
 // A Notary makes and checks the signatures of one job.
 type Notary struct {
 	Job  *job.Job
@@ -70,42 +51,31 @@ func (n *Notary) signed(signer int, digest dataset.Hash, s wire.Signature) bool 
 	return signer < len(n.Keys) && verify(n.Keys[signer], digest[:], s[:])
 }
 
-func (n *Notary) claimsDigest(c *wire.Claims) (dataset.Hash, wire.NoteID) {
-	body := make([]byte, 0, 36*len(c.Claims))
+// Digest is what the signer of a batch signs.
+func (n *Notary) Digest(c *wire.Claims) dataset.Hash {
+	body := binary.BigEndian.AppendUint32(make([]byte, 0, 4+36*len(c.Claims)), uint32(c.Seq))
 	for _, claim := range c.Claims {
 		body = append(binary.BigEndian.AppendUint32(body, uint32(claim.Piece)), claim.Root[:]...)
 	}
-	digest := n.digest('c', c.Signer, body)
-	id := NoteAbout(ClaimsNote, c.Signer)
-	copy(id[3:], digest[:])
-	return digest, id
+	return n.digest('c', c.Signer, body)
 }
 
-// SignClaims signs up to wire.MaxClaims claims, each on another piece.
-func (n *Notary) SignClaims(claims []wire.Claim) *wire.Claims {
-	c := &wire.Claims{Signer: n.Self, Claims: slices.SortedFunc(slices.Values(claims), func(a, b wire.Claim) int { return a.Piece - b.Piece })}
-	digest, id := n.claimsDigest(c)
-	c.ID, c.Signature = id, n.sign(digest)
+// SignClaims signs up to wire.MaxClaims claims, each on another piece, as this peer's batch number seq.
+func (n *Notary) SignClaims(seq int, claims []wire.Claim) *wire.Claims {
+	c := &wire.Claims{Signer: n.Self, Seq: seq, Claims: slices.SortedFunc(slices.Values(claims), func(a, b wire.Claim) int { return a.Piece - b.Piece })}
+	c.Signature = n.sign(n.Digest(c))
 	return c
 }
 
-// fits reports whether c is spelt out in full and speaks of this job's peers and pieces.
-func (n *Notary) fits(c *wire.Claims) bool {
+// Fits reports whether c is spelt out in full and speaks of this job's peers and pieces.
+func (n *Notary) Fits(c *wire.Claims) bool {
 	return c.Signer < len(n.Keys) && len(c.Claims) > 0 &&
 		!slices.ContainsFunc(c.Claims, func(c wire.Claim) bool { return c.Short || c.Piece >= n.Job.Layout.Pieces() })
 }
 
-// Intact reports whether c is the batch that its ID names. That is enough for a
-// batch from this peer's own disk, whose signature was checked when it came.
-func (n *Notary) Intact(c *wire.Claims) bool {
-	_, id := n.claimsDigest(c)
-	return n.fits(c) && id == c.ID
-}
-
-// ValidClaims reports whether c is intact and signed.
+// ValidClaims reports whether c fits and is signed.
 func (n *Notary) ValidClaims(c *wire.Claims) bool {
-	digest, id := n.claimsDigest(c)
-	return n.fits(c) && id == c.ID && n.signed(c.Signer, digest, c.Signature)
+	return n.Fits(c) && n.signed(c.Signer, n.Digest(c), c.Signature)
 }
 
 func (n *Notary) testimonyDigest(t wire.Testimony) dataset.Hash {
@@ -131,17 +101,6 @@ func (n *Notary) SignFarewell(contents dataset.Hash) *wire.Farewell {
 // ValidFarewell reports whether f is signed.
 func (n *Notary) ValidFarewell(f *wire.Farewell) bool {
 	return n.signed(f.Peer, n.digest('d', f.Peer, f.Contents[:]), f.Signature)
-}
-
-// Accused returns the peer that e is against, or -1 if it names nobody.
-func Accused(e *wire.Evidence) int {
-	switch {
-	case e.Offence == wire.Perjury:
-		return e.Lie.Witness
-	case len(e.Claims) > 0:
-		return e.Claims[0].Signer
-	}
-	return -1
 }
 
 // Lie returns the leaf hash that the accused of a Forgery or a Perjury put its name to.

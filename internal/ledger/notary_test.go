@@ -13,7 +13,7 @@ import (
 func TestSignaturesMeanNothingInAnotherJob(t *testing.T) {
 	tonight, yesterday := notaries(newJob(t, 4, 1e-9, "tonight")), notaries(newJob(t, 4, 1e-9, "yesterday"))
 	for name, valid := range map[string]func(signer, checker *Notary) bool{
-		"claims":    func(s, c *Notary) bool { return c.ValidClaims(s.SignClaims([]wire.Claim{{Piece: 1}})) },
+		"claims":    func(s, c *Notary) bool { return c.ValidClaims(s.SignClaims(0, []wire.Claim{{Piece: 1}})) },
 		"testimony": func(s, c *Notary) bool { return c.validTestimony(s.Testify(1, dataset.Hash{})) },
 		"farewell":  func(s, c *Notary) bool { return c.ValidFarewell(s.SignFarewell(dataset.Hash{})) },
 	} {
@@ -31,12 +31,12 @@ func TestSignaturesMeanNothingInAnotherJob(t *testing.T) {
 func TestTwoRootsConvictTheirSigner(t *testing.T) {
 	j := newJob(t, 4, 1e-9, "")
 	n, l := notaries(j), New(j, order.New(j.ID, j.Peers))
-	l.Add(n[1].SignClaims([]wire.Claim{{Piece: 1, Root: dataset.Hash{1}}}))
-	if e := l.Incriminates(n[2].SignClaims([]wire.Claim{{Piece: 1, Root: dataset.Hash{2}}})); e != nil {
-		t.Errorf("disagreeing with another peer incriminates peer %d", Accused(e))
+	l.Add(n[1].SignClaims(0, []wire.Claim{{Piece: 1, Root: dataset.Hash{1}}}))
+	if e := l.Incriminates(n[2].SignClaims(0, []wire.Claim{{Piece: 1, Root: dataset.Hash{2}}})); e != nil {
+		t.Errorf("disagreeing with another peer incriminates peer %d", e.Accused())
 	}
-	e := l.Incriminates(n[1].SignClaims([]wire.Claim{{Piece: 0}, {Piece: 1, Root: dataset.Hash{2}}}))
-	if e == nil || Accused(e) != 1 || n[0].Examine(e) != nil {
+	e := l.Incriminates(n[1].SignClaims(0, []wire.Claim{{Piece: 0}, {Piece: 1, Root: dataset.Hash{2}}}))
+	if e == nil || e.Accused() != 1 || n[0].Examine(e) != nil {
 		t.Errorf("evidence of equivocation is %+v", e)
 	}
 }
@@ -47,7 +47,7 @@ func TestExamineRefusesAFrameUp(t *testing.T) {
 	n := notaries(j)
 	const piece, index, chunk = 1, 2, pieceChunks + 2
 	leaves := merkle.Leaves(pieceChunks, chunkSize, bytes.Repeat([]byte{7}, pieceChunks*chunkSize))
-	honest := *n[1].SignClaims([]wire.Claim{{Piece: piece, Root: merkle.RootOf(leaves)}})
+	honest := *n[1].SignClaims(0, []wire.Claim{{Piece: piece, Root: merkle.RootOf(leaves)}})
 	accusation := func(change func(*wire.Evidence)) *wire.Evidence {
 		e := &wire.Evidence{Offence: wire.Forgery, Claims: []wire.Claims{honest}, Leaf: leaves[index],
 			Proof: merkle.Prove(leaves, index), Truth: n[2].Testify(chunk, dataset.Hash{9})}
@@ -71,9 +71,9 @@ func TestExamineRefusesAFrameUp(t *testing.T) {
 		"a witness who did not sign":        accusation(func(e *wire.Evidence) { e.Truth.Witness = 3 }),
 		"no claims":                         accusation(func(e *wire.Evidence) { e.Claims = nil }),
 		"one batch twice":                   two(&honest),
-		"two signers":                       two(n[2].SignClaims([]wire.Claim{{Piece: piece}})),
-		"two pieces":                        two(n[1].SignClaims([]wire.Claim{{Piece: piece + 1}})),
-		"yesterday's root":                  two(notaries(newJob(t, 4, 1e-9, "yesterday"))[1].SignClaims([]wire.Claim{{Piece: piece}})),
+		"two signers":                       two(n[2].SignClaims(0, []wire.Claim{{Piece: piece}})),
+		"two pieces":                        two(n[1].SignClaims(0, []wire.Claim{{Piece: piece + 1}})),
+		"yesterday's root":                  two(notaries(newJob(t, 4, 1e-9, "yesterday"))[1].SignClaims(0, []wire.Claim{{Piece: piece}})),
 		"testimony about another chunk":     {Offence: wire.Perjury, Lie: n[1].Testify(chunk+1, leaves[index+1]), Truth: truth},
 		"testimony that was not signed":     {Offence: wire.Perjury, Lie: wire.Testimony{Witness: 1, Chunk: chunk}, Truth: truth},
 	} {

@@ -28,7 +28,7 @@ func wasCutOff(l *Link) bool { return l.socket.ctx.Err() != nil }
 func queue(l *Link, size int) {
 	const each = 16 << 10
 	for i := range size / each {
-		l.Send(&wire.Pulse{Ages: bytes.Repeat([]byte{byte(i)}, each)})
+		l.Send(&wire.Heartbeat{Ages: bytes.Repeat([]byte{byte(i)}, each)})
 	}
 }
 

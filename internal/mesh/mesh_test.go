@@ -201,7 +201,7 @@ func TestCloseDeliversLastWordsAndEndsBothSides(t *testing.T) {
 func TestANeighbourThatDoesNotReadIsCutOff(t *testing.T) {
 	inEachRhythm(t, func(t *testing.T, a, _ *end, out, _ *Link) {
 		for sent := 0; sent < 16*maxQueuedBytes; sent += 1 << 15 {
-			out.Send(&wire.Pulse{Ages: make([]byte, 1<<15)})
+			out.Send(&wire.Heartbeat{Ages: make([]byte, 1<<15)})
 			out.Flush()
 		}
 		next(t, a.down)
@@ -257,7 +257,7 @@ func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 func TestALongQueueIsNeitherDoubledNorLeftBehind(t *testing.T) {
 	l := bareLink(t, &Mesh{beat: newBeat()})
 	for len(l.messages) < maxQueuedBytes/2 {
-		l.Send(&wire.Pulse{Ages: make([]byte, 1<<15)})
+		l.Send(&wire.Heartbeat{Ages: make([]byte, 1<<15)})
 	}
 	l.Serve(1, testPieceSize, wire.Check{})
 	if out, _, found, _ := l.next(nil, batchSize); len(out) > batchSize || found {
@@ -278,7 +278,7 @@ func TestManyNeighboursThatDoNotReadShareOneAllowance(t *testing.T) {
 		out, _ := connect(t, a, e)
 		links = append(links, out)
 		for range maxQueuedBytes >> 15 * 3 / 4 {
-			out.Send(&wire.Pulse{Ages: make([]byte, 1<<15)})
+			out.Send(&wire.Heartbeat{Ages: make([]byte, 1<<15)})
 			modest.Send(&wire.Widen{})
 			if n := a.queued.Load(); n > maxQueuedInAll {
 				t.Fatalf("%d bytes are queued", n)

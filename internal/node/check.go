@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mete/internal/digest"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/readback"
 	"mete/internal/store"
 	"mete/internal/tripwire"
@@ -25,7 +25,7 @@ func aliasFrom(out string) int64 {
 // check reads back a piece that should hold data, and then gives the core the event
 // that says it is there. The last piece waits for a look at the whole copy: once it is
 // in, the core says farewell, and the peers that could repair this one may leave.
-func (d *disk) check(piece int, data []byte, there protocol.Event) {
+func (d *disk) check(piece int, data []byte, there step.Event) {
 	wrong, last := d.checker.Add(piece, data)
 	if last {
 		wrong = d.checker.Sweep(d.node.ctx, false)
@@ -62,7 +62,7 @@ func (d *disk) confirm(published bool) (sum digest.Sum, ok bool) {
 
 func (d *disk) doubt(pieces []int) {
 	for _, piece := range pieces {
-		d.node.step(protocol.Unreadable{Piece: piece})
+		d.node.step(step.Unreadable{Piece: piece})
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/digest"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/readback"
 	"mete/internal/store"
 )
@@ -46,7 +46,7 @@ func (d *disk) load(piece int) {
 	}
 }
 
-func (d *disk) hash(h protocol.Hash) {
+func (d *disk) hash(h step.Hash) {
 	d.hashers <- struct{}{}
 	buf := d.buffers.Get().(*[]byte)
 	e, err := d.sum(h, *buf)

@@ -25,6 +25,7 @@ import (
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/source"
 	"mete/internal/store"
 	"mete/internal/wire"
@@ -60,7 +61,7 @@ type Config struct {
 	// Status, if not nil, answers a member of the fleet who asks how this peer is doing.
 	Status func(net.Conn)
 	// Wrap, if not nil, stands between the node and its core. It is how tests make liars.
-	Wrap func(protocol.Config, protocol.Machine) protocol.Machine
+	Wrap func(protocol.Config, step.Machine) step.Machine
 }
 
 // A Node is a peer at work.
@@ -78,8 +79,8 @@ type Node struct {
 
 	mu       sync.Mutex
 	core     *protocol.Peer
-	machine  protocol.Machine
-	links    map[protocol.LinkID]*mesh.Link
+	machine  step.Machine
+	links    map[step.LinkID]*mesh.Link
 	stopping bool
 	failure  error // why the job cannot succeed
 	done     bool  // it was said, and no piece has been lost since
@@ -102,14 +103,15 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	j := cfg.Job
-	n := &Node{cfg: cfg, job: j, links: map[protocol.LinkID]*mesh.Link{}}
+	n := &Node{cfg: cfg, job: j, links: map[step.LinkID]*mesh.Link{}}
 	cfg.Policy.SetAside = ReportAside(n.report)
 	st, recovered, err := OpenStore(cfg.Out, j, cfg.Policy)
 	if err != nil {
 		return nil, err
 	}
 	n.mesh, err = mesh.Listen(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
-		PieceSize: j.Layout.PieceSize(), Spool: store.StateDir(cfg.Out), Handler: handler{n}, Status: cfg.Status})
+		PieceSize: j.Layout.PieceSize(), MaxPoll: wire.MaxPoll(j.Layout.Pieces()), Spool: store.StateDir(cfg.Out),
+		Handler: handler{n}, Status: cfg.Status})
 	if err != nil {
 		st.Close()
 		return nil, err
@@ -142,16 +144,16 @@ func (n *Node) Run(ctx context.Context) error {
 	if n.cfg.Reads > 0 && n.disk.sync() == nil {
 		n.cfg.tab.refund(int(n.cfg.Reads)) // the store has the count now
 	}
-	n.step(protocol.Tick{})
+	n.step(step.Tick{})
 	n.mesh.Start()
 	n.workers.Go(n.disk.syncOften)
 
-	ticker := time.NewTicker(protocol.TickEvery)
+	ticker := time.NewTicker(step.TickEvery)
 	defer ticker.Stop()
 	for n.ctx.Err() == nil {
 		select {
 		case <-ticker.C:
-			n.step(protocol.Tick{})
+			n.step(step.Tick{})
 		case <-n.ctx.Done():
 		}
 	}
@@ -187,18 +189,18 @@ func (n *Node) Status() protocol.Status {
 }
 
 // step gives the core an event, and carries out what it asks.
-func (n *Node) step(e protocol.Event) {
+func (n *Node) step(e step.Event) {
 	for _, s := range n.stepLocked(e) {
 		if err := n.disk.depot.WritePiece(store.Piece(s.Held), s.Data); err != nil {
 			n.stop(err)
 			return
 		}
-		n.disk.check(s.Index, s.Data, protocol.Stored{Piece: s.Index})
+		n.disk.check(s.Index, s.Data, step.Stored{Piece: s.Index})
 	}
 }
 
 // stepLocked starts every effect but the writes, which it returns.
-func (n *Node) stepLocked(e protocol.Event) (writes []protocol.Store) {
+func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.stopping {
@@ -206,7 +208,7 @@ func (n *Node) stepLocked(e protocol.Event) (writes []protocol.Store) {
 	}
 	var room [16]*mesh.Link
 	touched := room[:0]
-	on := func(id protocol.LinkID) *mesh.Link {
+	on := func(id step.LinkID) *mesh.Link {
 		l := n.links[id]
 		if l != nil && !slices.Contains(touched, l) {
 			touched = append(touched, l)
@@ -215,19 +217,19 @@ func (n *Node) stepLocked(e protocol.Event) (writes []protocol.Store) {
 	}
 	for _, effect := range n.machine.Step(time.Since(n.began), e) {
 		switch e := effect.(type) {
-		case protocol.Send:
+		case step.Send:
 			if l := on(e.Link); l != nil {
 				l.Send(e.Message)
 			}
-		case protocol.Serve:
+		case step.Serve:
 			if l := on(e.Link); l != nil {
 				l.Serve(e.Piece, n.job.Layout.Piece(e.Piece).Size, e.Check)
 			}
-		case protocol.Hangup:
+		case step.Hangup:
 			if l := on(e.Link); l != nil {
 				l.Close()
 			}
-		case protocol.Store:
+		case step.Store:
 			writes = append(writes, e)
 		default:
 			n.start(effect)
@@ -240,46 +242,48 @@ func (n *Node) stepLocked(e protocol.Event) (writes []protocol.Store) {
 }
 
 // start begins an effect that is rare beside the traffic on links. The lock is held.
-func (n *Node) start(effect protocol.Effect) {
+func (n *Node) start(effect step.Effect) {
 	switch e := effect.(type) {
-	case protocol.Dial:
+	case step.Dial:
 		n.mesh.Dial(e.Peer)
-	case protocol.Read:
+	case step.Visit:
+		n.mesh.Visit(e.Peer, e.Limit)
+	case step.Read:
 		n.vault.startRead(e.Piece)
-	case protocol.CancelRead:
+	case step.CancelRead:
 		n.vault.cancelRead(e.Piece)
-	case protocol.ReadChunk:
+	case step.ReadChunk:
 		n.vault.startChunk(e.Chunk)
-	case protocol.CancelChunk:
+	case step.CancelChunk:
 		n.vault.cancelChunk(e.Chunk)
-	case protocol.Forget:
+	case step.Forget:
 		n.disk.depot.Forget(e.From, e.To)
-	case protocol.Settle:
+	case step.Settle:
 		n.disk.depot.Settle(e.Piece)
-	case protocol.Drop:
+	case step.Drop:
 		n.done = false
 		n.disk.depot.Drop(e.Piece)
-	case protocol.Load:
+	case step.Load:
 		n.workers.Go(func() { n.disk.load(e.Piece) })
-	case protocol.Hash:
+	case step.Hash:
 		n.workers.Go(func() { n.disk.hash(e) })
-	case protocol.Record:
+	case step.Record:
 		n.disk.depot.Remember(e)
-	case protocol.Complete:
+	case step.Complete:
 		n.workers.Go(n.finish)
-	case protocol.FleetDone:
+	case step.FleetDone:
 		if n.failure != nil {
 			n.stop(n.failure)
 		} else if n.cfg.Linger == UntilFleetDone {
 			n.workers.Go(n.leave)
 		}
-	case protocol.Convicted:
+	case step.Convicted:
 		n.workers.Go(func() { n.convicted(e) })
-	case protocol.Waiting:
+	case step.Waiting:
 		n.workers.Go(func() { n.report(Event{Event: "waiting", Reason: e.Reason}) })
-	case protocol.Stranger:
+	case step.Stranger:
 		n.workers.Go(func() { n.stranger(e) })
-	case protocol.Fail:
+	case step.Fail:
 		n.fail(e)
 	default:
 		panic(fmt.Sprintf("node: unknown effect %T", effect))
@@ -288,7 +292,7 @@ func (n *Node) start(effect protocol.Effect) {
 
 // fail says at once that the job cannot succeed. Where the others need this peer
 // to find that out, it serves on as one that is done would. The lock is held.
-func (n *Node) fail(e protocol.Fail) {
+func (n *Node) fail(e step.Fail) {
 	if e.Stay {
 		e.Err = MismatchError{e.Err}
 	}
@@ -346,38 +350,34 @@ func (n *Node) leave() {
 type handler struct{ *Node }
 
 func (h handler) Up(l *mesh.Link) {
-	if l.Visit {
-		l.Close() // the core takes no visitors, and ignores a link that it was not told of
-		return
-	}
 	h.mu.Lock()
-	h.links[protocol.LinkID(l.ID)] = l
+	h.links[step.LinkID(l.ID)] = l
 	h.mu.Unlock()
-	h.step(protocol.LinkUp{Link: protocol.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed})
+	h.step(step.LinkUp{Link: step.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed, Visit: l.Visit})
 }
 
 func (h handler) Down(l *mesh.Link) {
-	h.step(protocol.LinkDown{Link: protocol.LinkID(l.ID)})
+	h.step(step.LinkDown{Link: step.LinkID(l.ID)})
 	h.mu.Lock()
-	delete(h.links, protocol.LinkID(l.ID))
+	delete(h.links, step.LinkID(l.ID))
 	h.mu.Unlock()
 }
 
 func (h handler) Message(l *mesh.Link, m wire.Message) {
-	h.step(protocol.Receive(h.job, protocol.LinkID(l.ID), m))
+	h.step(step.Receive(h.job, step.LinkID(l.ID), m))
 }
 
-func (h handler) Trickle(l *mesh.Link) { h.step(protocol.Trickle{Link: protocol.LinkID(l.ID)}) }
+func (h handler) Trickle(l *mesh.Link) { h.step(step.Trickle{Link: step.LinkID(l.ID)}) }
 
-func (h handler) DialFailed(peer int, _ bool, err error) {
+func (h handler) DialFailed(peer int, visit bool, err error) {
 	h.cfg.Log.Debug("could not reach a peer", "peer", h.cfg.Roster.Peers[peer].Name, "err", err)
-	h.step(protocol.DialFailed{Peer: peer})
+	h.step(step.DialFailed{Peer: peer, Visit: visit})
 }
 
 func (h handler) ReadPiece(piece, offset int, buf []byte) bool {
 	err := h.disk.depot.ReadSlice(piece, offset, buf)
 	if err != nil {
-		h.step(protocol.Unreadable{Piece: piece})
+		h.step(step.Unreadable{Piece: piece})
 	}
 	return err == nil
 }

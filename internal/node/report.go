@@ -5,7 +5,7 @@ import (
 
 	"mete/internal/evidence"
 	"mete/internal/ledger"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/store"
 )
 
@@ -43,14 +43,14 @@ func ReportAside(report func(Event)) func(path string, names []string) {
 	}
 }
 
-func (n *Node) stranger(e protocol.Stranger) {
+func (n *Node) stranger(e step.Stranger) {
 	n.report(Event{Event: "mismatch", Peer: n.cfg.Roster.Peers[e.Peer].Name,
 		Reason: "it works on another job, so it counts as crashed here; give all peers the same roster, version and flags. Here: " +
 			n.job.String() + ". There: " + e.About})
 }
 
 // convicted leaves a dossier beside the output, and tells the operator.
-func (n *Node) convicted(c protocol.Convicted) {
+func (n *Node) convicted(c step.Convicted) {
 	// Convictions come by the hundred, and each write that blocks would take a thread of its own.
 	n.filing.Lock()
 	defer n.filing.Unlock()
@@ -64,7 +64,7 @@ func (n *Node) convicted(c protocol.Convicted) {
 }
 
 // file writes a dossier, into a folder that nobody else can have planted.
-func (n *Node) file(accused string, c protocol.Convicted) (path string, err error) {
+func (n *Node) file(accused string, c step.Convicted) (path string, err error) {
 	out, err := store.Locate(n.cfg.Out)
 	if err == nil {
 		err = store.OS.Private(EvidenceDir(out))

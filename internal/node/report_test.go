@@ -14,7 +14,7 @@ import (
 	"mete/internal/evidence"
 	"mete/internal/fleet"
 	"mete/internal/job"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -45,7 +45,7 @@ func TestConvictionsDoNotTakeAThreadEach(t *testing.T) {
 	threads := pprof.Lookup("threadcreate")
 	before := threads.Count()
 	for peer := range liars {
-		n.start(protocol.Convicted{Peer: peer, Evidence: proof})
+		n.start(step.Convicted{Peer: peer, Evidence: proof})
 	}
 	for !allBlocked() {
 		runtime.Gosched()

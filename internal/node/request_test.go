@@ -13,6 +13,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/source"
 	"mete/internal/store"
 	"mete/internal/store/memfs"
@@ -35,7 +36,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newStandoff(t *testing.T, read, callOff protocol.Effect) *standoff {
+func newStandoff(t *testing.T, read, callOff step.Effect) *standoff {
 	s := &standoff{t: t, answer: make(chan struct{})}
 	asked := make(chan struct{}, 1)
 	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -82,7 +83,7 @@ func (s *standoff) syncSays(want string) {
 }
 
 func TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay(t *testing.T) {
-	for _, effects := range [][2]protocol.Effect{{protocol.Read{}, protocol.CancelRead{}}, {protocol.ReadChunk{}, protocol.CancelChunk{}}} {
+	for _, effects := range [][2]step.Effect{{step.Read{}, step.CancelRead{}}, {step.ReadChunk{}, step.CancelChunk{}}} {
 		s := newStandoff(t, effects[0], effects[1])
 		s.syncSays("[[1 2]]")
 		close(s.answer)
@@ -96,7 +97,7 @@ func TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay(t *testing.T) {
 
 func TestAStalledVaultDoesNotKeepACopyFromBeingPublished(t *testing.T) {
 	t.Parallel()
-	s := newStandoff(t, protocol.Read{}, protocol.CancelRead{})
+	s := newStandoff(t, step.Read{}, step.CancelRead{})
 	if _, ok := s.disk.publish(); !ok {
 		t.Fatal(context.Cause(s.ctx))
 	}
@@ -106,15 +107,15 @@ func TestAStalledVaultDoesNotKeepACopyFromBeingPublished(t *testing.T) {
 }
 
 func TestAStoppingNodeDoesNotTakeAnAbandonedRequestForAnswered(t *testing.T) {
-	s := newStandoff(t, protocol.Read{}, protocol.CancelRead{})
+	s := newStandoff(t, step.Read{}, step.CancelRead{})
 	s.stop(nil)
 	s.workers.Wait()
 	s.syncSays("[[1 2]]")
 }
 
 func TestAPieceThatRotsWhileItIsWithheldIsNotCalledSaved(t *testing.T) {
-	s := newStandoff(t, protocol.Read{}, protocol.CancelRead{})
-	s.start(protocol.Drop{Piece: 0})
+	s := newStandoff(t, step.Read{}, step.CancelRead{})
+	s.start(step.Drop{Piece: 0})
 	close(s.answer)
 	s.workers.Wait()
 	s.syncSays("[[1 2]]")

@@ -9,7 +9,7 @@ import (
 
 	"mete/internal/checksum"
 	"mete/internal/dataset"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/source"
 )
 
@@ -93,7 +93,7 @@ func (n *Node) judge(ctx context.Context, file int, write func(*checksum.Sum) bo
 
 // checkWholeFile holds a piece that is a whole file to that file's sum, and reads it once
 // more if it fails. So a flipped bit in a small file reaches nobody, and is never signed.
-func (v *vault) checkWholeFile(r *request, read *protocol.PieceRead) error {
+func (v *vault) checkWholeFile(r *request, read *step.PieceRead) error {
 	n, file := v.node, v.node.job.Layout.Piece(read.Piece).File
 	if !n.job.Files[file].Checksum.Known() || !n.isOnePiece(file) {
 		return nil
@@ -129,11 +129,11 @@ func (n *Node) leftToReader(file int) bool {
 	return n.job.Files[file].Checksum.Presumed && n.isOnePiece(file)
 }
 
-// sum answers a protocol.Hash, using buf, which can hold any piece.
-func (d *disk) sum(h protocol.Hash, buf []byte) (protocol.Hashed, error) {
+// sum answers a step.Hash, using buf, which can hold any piece.
+func (d *disk) sum(h step.Hash, buf []byte) (step.Hashed, error) {
 	n := d.node
 	want := n.job.Files[h.File].Checksum
-	matched := protocol.Hashed{File: h.File, Sum: want.Sum}
+	matched := step.Hashed{File: h.File, Sum: want.Sum}
 	if n.leftToReader(h.File) {
 		return matched, nil
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"mete/internal/depot"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/source"
 )
 
@@ -96,7 +96,7 @@ func (v *vault) startRead(piece int) {
 		if err == nil && v.node.cfg.table != nil {
 			err = v.checkSeal(r)
 		}
-		read := protocol.PieceRead{Piece: piece, Data: r.Data, Parallel: parallel}
+		read := step.PieceRead{Piece: piece, Data: r.Data, Parallel: parallel}
 		if err == nil {
 			err = v.checkWholeFile(r.request, &read)
 		}
@@ -199,5 +199,5 @@ func (v *vault) readChunk(r *request, chunk int64) {
 		}
 		v.depot.KeepChunk(chunk, data)
 	}
-	v.node.step(protocol.ChunkRead{Chunk: chunk, Data: data})
+	v.node.step(step.ChunkRead{Chunk: chunk, Data: data})
 }

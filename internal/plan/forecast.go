@@ -1,13 +1,13 @@
 package plan
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"math"
 	"slices"
 
 	"mete/internal/job"
-	"mete/internal/protocol"
+	"mete/internal/protocol/budget"
+	"mete/internal/protocol/verify"
 	"mete/internal/quorum"
 )
 
@@ -50,28 +50,24 @@ func shared(j *job.Job) (quiet, bad, ceiling reads) {
 	voted, single := group(j, true), group(j, false)
 
 	// Under the checksum rule forgers drive the fleet deeper, until every piece
-	// has an honest reader: as a rule at badDepth, and within the risk at deepest.
-	badDepth, deepest := 1, 1
-	if j.Rule == job.Checksum && j.Liars > 0 && single.pieces > 0 {
-		deepest = table.Quiet()
-		badDepth = min(1+int(math.Log(float64(single.pieces))/math.Log(float64(j.Peers)/float64(j.Liars))), deepest)
+	// has an honest reader: as a rule at badDepth.
+	badDepth := 1
+	if j.Rule == job.Checksum && j.Liars > 0 {
+		badDepth = budget.BadDepth(j)
 	}
 	atDepth := func(depth int) *quorum.Gate { return quorum.DepthGate(j.Peers, j.Faulty, single.pieces, depth) }
 	quiet, bad = single.reads(atDepth(1).Quiet()), single.reads(atDepth(badDepth).Silent())
-	gated := single.most(atDepth(deepest))
 	if voted.pieces > 0 {
 		gate := quorum.QuorumGate(table, j.Peers, j.Faulty, voted.pieces)
-		quiet, bad, gated = quiet.plus(voted.reads(gate.Quiet())), bad.plus(voted.reads(gate.Silent())), gated+voted.most(gate)
+		quiet, bad = quiet.plus(voted.reads(gate.Quiet())), bad.plus(voted.reads(gate.Silent()))
 	}
 
-	spotChecks := each(float64(len(protocol.Samples(j, make(ed25519.PrivateKey, ed25519.PrivateKeySize))))) // as many for any key
+	spotChecks := each(float64(verify.SampleSize(j)))
 	quiet = quiet.plus(spotChecks)
 	if j.Rule.Signed() {
 		spotChecks = spotChecks.plus(each(float64(j.Liars))) // a dispute for each
 	}
-	// Wrong hints may use up the credit on pieces that the gate would never have opened.
-	ceiling = each(protocol.NewCredit(j, table).Chunks(deepest) + gated).plus(spotChecks)
-	return quiet, bad.plus(spotChecks), ceiling
+	return quiet, bad.plus(spotChecks), each(float64(budget.Ceiling(j)))
 }
 
 // A pieceGroup is the pieces of a job that stand behind one gate.
@@ -107,9 +103,4 @@ func (g pieceGroup) reads(c quorum.Cost) reads {
 	peers := float64(g.peers)
 	drawn := c.Worst * float64(g.pieces) / peers
 	return reads{mean: c.Mean * g.chunks / peers, worst: c.Worst*g.chunks/peers + math.Sqrt(2*math.Log(peers)*drawn*g.scatter)}
-}
-
-// most is the most that a gate lets one peer read.
-func (g pieceGroup) most(gate *quorum.Gate) float64 {
-	return g.reads(quorum.Cost{Worst: gate.Ceiling()}).worst
 }

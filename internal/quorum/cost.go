@@ -22,22 +22,17 @@ func (g *Gate) Silent() Cost {
 	})
 }
 
-// Ceiling is the most, in n/k, that the gate lets the unluckiest peer read
-// under any schedule, with every hint wrong. For any j, a peer reads at most
-// its places in the first j ranks, and what it lacks when rank j opens. The
-// former is estimated, like Cost.Worst. Reads that bypass the gate are extra.
-func (g *Gate) Ceiling() float64 {
-	least := float64(g.peers)
-	if g.pieces == 0 {
-		return 0
-	}
-	for rank := 1; rank < g.peers && float64(rank) < least; rank++ {
-		lacking := float64(g.open[rank]) * float64(g.peers) / float64(g.pieces)
-		if float64(rank)+lacking < least {
-			least = min(least, g.prefix(rank).Worst+lacking)
+// Ceiling is the most pieces that the gate lets the unluckiest peer read under any schedule, if it
+// opens stretch times as many ranks as it must. For any j, a peer reads at most its places in the
+// ranks that are open before rank j is, and what it lacks from then on. The former is estimated, like Cost.Worst.
+func (g *Gate) Ceiling(stretch float64) int {
+	least, perPeer := float64(g.pieces), float64(g.pieces)/float64(g.peers)
+	for rank := 1; rank < g.peers && float64(rank)*perPeer < least; rank++ {
+		if ranks := max(int(stretch*float64(rank)), g.quiet); float64(ranks)*perPeer+float64(g.open[rank]) < least {
+			least = min(least, g.prefix(ranks).Worst*perPeer+float64(g.open[rank]))
 		}
 	}
-	return least
+	return int(math.Ceil(least))
 }
 
 // prefix is the cost of reading every piece at the first so many ranks.

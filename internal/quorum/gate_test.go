@@ -155,8 +155,8 @@ func TestRanks(t *testing.T) {
 		if got := r.Ranks(1); got != want {
 			t.Errorf("%s: %d ranks for the last piece, want %d", r.name, got, want)
 		}
-		if r.Ranks(0) != r.peers || math.IsNaN(r.Silent().Worst+r.Quiet().Worst+r.Ceiling()) {
-			t.Errorf("%s: Ranks(0) is %d; costs %v, %v, %v", r.name, r.Ranks(0), r.Quiet(), r.Silent(), r.Ceiling())
+		if r.Ranks(0) != r.peers || math.IsNaN(r.Silent().Worst+r.Quiet().Worst) {
+			t.Errorf("%s: Ranks(0) is %d; costs %v, %v, %v", r.name, r.Ranks(0), r.Quiet(), r.Silent(), r.Ceiling(1))
 		}
 	}
 }
@@ -251,8 +251,8 @@ func TestCostsAreBorneOutByRealOrders(t *testing.T) {
 			for _, n := range reads[silent:] {
 				got.Mean += n / float64(r.peers-silent)
 			}
-			if math.Abs(got.Mean/want.Mean-1) > 0.02 || math.Abs(got.Worst/want.Worst-1) > 0.08 || got.Worst > r.Ceiling() {
-				t.Errorf("%s, %d silent: read %+v, planned %+v, ceiling %g", r.name, silent, got, want, r.Ceiling())
+			if math.Abs(got.Mean/want.Mean-1) > 0.02 || math.Abs(got.Worst/want.Worst-1) > 0.08 || got.Worst*float64(r.pieces)/float64(r.peers) > float64(r.Ceiling(1)) {
+				t.Errorf("%s, %d silent: read %+v, planned %+v, ceiling %d pieces", r.name, silent, got, want, r.Ceiling(1))
 			}
 		}
 	}

@@ -82,3 +82,12 @@ func (t *Table) Need(c int) int { return t.need[c] }
 
 // Quiet is the number of readers that settle a piece when all of them answer.
 func (t *Table) Quiet() int { return t.quiet }
+
+// Silent is the number of readers that settle a piece, as a rule, when so many of the peers stay silent.
+func (t *Table) Silent(faulty int) int {
+	peers, readers := len(t.need)-1, 1
+	for readers < peers && readers*(peers-faulty) < t.need[readers]*peers {
+		readers++
+	}
+	return readers
+}

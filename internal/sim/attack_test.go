@@ -49,14 +49,13 @@ func TestAnAttackReplaysExactly(t *testing.T) {
 
 // It takes 32 liars to fill a peer's places.
 func TestSquattersKeepNobodyOut(t *testing.T) {
-	if needsRebuiltCore(t); testing.Short() {
+	if testing.Short() {
 		t.Skip("the fleet is large")
 	}
 	underEachRule(t, "squat", 86, nil)
 }
 
 func TestAFewLiarsCannotLullTheFleet(t *testing.T) {
-	needsRebuiltCore(t)
 	underEachRule(t, "lull-3", 32, func(t *testing.T, r *Result) {
 		if r.OverFloor() > 2 {
 			t.Errorf("it took %.1f floors", r.OverFloor())
@@ -65,25 +64,18 @@ func TestAFewLiarsCannotLullTheFleet(t *testing.T) {
 }
 
 func TestBuriedForgeriesAreFoundWithinTheBill(t *testing.T) {
-	needsRebuiltCore(t)
 	underEachRule(t, "bury", 48, nil)
 }
 
 func TestAPeerThatIsAloneWithLiarsDoesNotBloat(t *testing.T) {
-	needsRebuiltCore(t)
 	underEachRule(t, "bloat-early", 32, nil)
 }
 
 // A smaller fleet's ceiling is the whole dataset.
 func TestAnAimedDelayStaysUnderTheCeiling(t *testing.T) {
-	if needsRebuiltCore(t); testing.Short() || raceDetector {
+	if testing.Short() || raceDetector {
 		t.Skip("the fleet is large")
 	}
 	t.Parallel()
 	run(t, named(t, "aimed-delay", 1, job.Checksum, 96))
-}
-
-func TestOldFarewellsSendNobodyAway(t *testing.T) {
-	needsRebuiltCore(t)
-	underEachRule(t, "second-run", 12, nil)
 }

@@ -9,7 +9,8 @@ import (
 	"mete/internal/bitset"
 	"mete/internal/job"
 	"mete/internal/merkle"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
 	"mete/internal/store"
 	"mete/internal/wire"
 )
@@ -44,7 +45,7 @@ type record struct {
 func (w *World) newRecord(h *host) record {
 	pieces, chunks := len(w.roots), int(w.Job.Layout.Chunks())
 	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), dropped: bitset.New(pieces), mending: bitset.New(pieces),
-		kept: bitset.New(chunks), samples: protocol.Samples(w.Job, h.key), budget: w.newBudget(), rottedIn: map[int]uint64{}}
+		kept: bitset.New(chunks), samples: verify.Samples(w.Job, h.key), budget: w.newBudget(), rottedIn: map[int]uint64{}}
 }
 
 // forgive lets a peer whose disk was damaged start over.
@@ -79,10 +80,10 @@ func (w *World) paths(file int) [2]string {
 }
 
 // checkEffect judges what an honest core is about to do.
-func (p *process) checkEffect(effect protocol.Effect) {
+func (p *process) checkEffect(effect step.Effect) {
 	w, self, b := p.w, p.host.id, &p.host.record.budget
 	switch e := effect.(type) {
-	case protocol.Store:
+	case step.Store:
 		if e.Settled || !w.mayBeProvisional(e.Index) {
 			if !e.Settled || !bytes.Equal(e.Data, w.Piece(e.Index)) && !w.flipped(e.Index) {
 				w.broke(ErrWrongBytes, self, "stores piece %d, which is forged or not settled", e.Index)
@@ -91,13 +92,12 @@ func (p *process) checkEffect(effect protocol.Effect) {
 		b.held.Add(e.Index)
 		b.settled.Put(e.Index, e.Settled)
 		b.roots[e.Index] = e.Root == w.roots[e.Index]
-	case protocol.Settle:
+	case step.Settle:
 		b.settled.Add(e.Piece)
 		if !b.roots[e.Piece] && !w.flipped(e.Piece) {
 			w.broke(ErrWrongBytes, self, "settles a forgery of piece %d", e.Piece)
 		}
-	case protocol.Drop:
-		p.checkCounted()
+	case step.Drop:
 		b.held.Remove(e.Piece)
 		b.settled.Remove(e.Piece)
 		p.host.record.dropped.Add(e.Piece)
@@ -105,32 +105,32 @@ func (p *process) checkEffect(effect protocol.Effect) {
 			w.broke(ErrSavedLost, self, "drops piece %d", e.Piece)
 		}
 		p.host.record.saved.Remove(e.Piece)
-	case protocol.Serve:
+	case step.Serve:
 		if e.Check != wire.CheckOf(w.roots[e.Piece]) && !w.mayBeProvisional(e.Piece) && !w.flipped(e.Piece) {
 			w.broke(ErrWrongBytes, self, "relays a forgery of piece %d", e.Piece)
 		}
-	case protocol.Send:
+	case step.Send:
 		p.checkSigned(e.Message)
-	case protocol.Read:
+	case step.Read:
 		p.checkRead(e.Piece)
-	case protocol.Record:
+	case step.Record:
 		p.checkRecorded(len(e.Data))
-	case protocol.Convicted:
+	case step.Convicted:
 		p.host.record.convicted = true
 		if !w.hosts[e.Peer].Liar {
 			w.broke(ErrFramed, self, "convicts peer %d", e.Peer)
 		}
-	case protocol.Fail:
+	case step.Fail:
 		if !w.cfg.WrongHash {
 			w.broke(ErrBroken, self, "gives up on a sound job: %v", e.Err)
 		}
 		b.concluded = true
-	case protocol.Complete:
+	case step.Complete:
 		if w.cfg.WrongHash {
 			w.broke(ErrWrongBytes, self, "completes a job whose hash is wrong")
 		}
 		b.concluded = true
-	case protocol.FleetDone:
+	case step.FleetDone:
 		for _, h := range w.hosts {
 			if !h.Liar && !h.record.budget.concluded && !h.record.damaged && w.Job.Rule != job.Direct {
 				w.broke(ErrStuck, h.id, "is left behind by peer %d", self)

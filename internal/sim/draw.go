@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"mete/internal/adversary"
-	"mete/internal/hostile"
 	"mete/internal/job"
 	"mete/internal/order"
 	"mete/internal/quorum"
@@ -45,9 +44,8 @@ func Draw(seed uint64, fleet int) Config {
 	if d.oneIn(3) {
 		d.endless(&c)
 	}
-	if RebuiltCore && len(c.Liars) > 0 && d.oneIn(2) {
-		pick := func() string { return oneOf(d, adversary.Names()...) }
-		c.Behaviours, c.Attacks = nil, oneOf(d, []string{adversary.All}, []string{adversary.Mixed}, []string{pick()}, []string{pick(), pick()})
+	if len(c.Liars) > 0 && d.oneIn(8) {
+		c.Attacks = []string{adversary.All}
 	}
 	return c
 }
@@ -72,9 +70,6 @@ func drawPassing(seed uint64, fleet int) Config {
 	must(err)
 	d.faulty(&c, stage.Job)
 	d.mishaps(&c)
-	if len(c.Liars) > 0 && seed%8 == 3 {
-		c.Behaviours = append(c.Behaviours, oneOf(d, hostile.Guises()...))
-	}
 	return c
 }
 
@@ -147,13 +142,13 @@ func (d dice) faulty(c *Config, j *job.Job) {
 	victims = victims[:oneOf(d, j.Faulty, j.Faulty, d.IntN(j.Faulty+1))]
 	if liars := min(oneOf(d, j.Liars, j.Liars, d.IntN(j.Liars+1)), len(victims)); liars > 0 {
 		c.Liars, victims = slices.Sorted(slices.Values(victims[:liars])), victims[liars:]
-		c.Behaviours = []string{hostile.Mixed}
+		c.Attacks = []string{adversary.Mixed}
 		if !d.oneIn(4) {
-			c.Behaviours = nil
+			c.Attacks = nil
 			for range 1 + d.IntN(2) {
-				c.Behaviours = append(c.Behaviours, oneOf(d, hostile.Names()...))
+				c.Attacks = append(c.Attacks, oneOf(d, adversary.Names()...))
 			}
-			c.Behaviours = slices.Compact(c.Behaviours)
+			c.Attacks = slices.Compact(c.Attacks)
 		}
 	}
 	c.MaxReads = map[int]int64{}
@@ -241,10 +236,7 @@ func (d dice) uneven(c *Config) {
 // endless adds one or two faults that never end. Between them they leave every peer
 // and the vault more than a third of the time, in spells of a second or more.
 func (d dice) endless(c *Config) {
-	kinds := []Kind{ThinUp, ThinDown, SlowDisk, Lag, Outage}
-	if RebuiltCore {
-		kinds = append(kinds, Pause, Pause, Pause, Partition, Deaf, Mute)
-	}
+	kinds := []Kind{ThinUp, ThinDown, SlowDisk, Lag, Outage, Pause, Pause, Pause, Partition, Deaf, Mute}
 	count := 1 + d.IntN(2)
 	for range count {
 		f := Fault{Kind: oneOf(d, kinds...), At: d.upTo(5 * time.Second), For: Forever, Peers: d.some(c.Peers, c.Peers)}
@@ -282,7 +274,7 @@ func (c Config) String() string {
 		fmt.Fprintf(&text, "  uplinks %v, downlinks %v\n", c.Uplinks, c.Downlinks)
 	}
 	if len(c.Liars) > 0 {
-		fmt.Fprintf(&text, "  liars %v: %s\n", c.Liars, strings.Join(slices.Concat(c.Attacks, c.Behaviours), ", "))
+		fmt.Fprintf(&text, "  liars %v: %s\n", c.Liars, strings.Join(c.Attacks, ", "))
 	}
 	for _, peer := range slices.Sorted(maps.Keys(c.MaxReads)) {
 		fmt.Fprintf(&text, "  peer %d may read %d chunks\n", peer, c.MaxReads[peer])

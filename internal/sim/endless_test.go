@@ -8,14 +8,6 @@ import (
 	"mete/internal/job"
 )
 
-// needsRebuiltCore skips a night that the core is known to lose; journal/adversary.md says how.
-func needsRebuiltCore(t *testing.T) {
-	t.Helper()
-	if !RebuiltCore {
-		t.Skip("the core has no backstop yet")
-	}
-}
-
 func named(t *testing.T, name string, seed uint64, rule job.Rule, peers int) Config {
 	t.Helper()
 	night, err := Named(name, rule, peers)
@@ -26,7 +18,6 @@ func named(t *testing.T, name string, seed uint64, rule job.Rule, peers int) Con
 }
 
 func TestAFleetThatStuttersFinishes(t *testing.T) {
-	needsRebuiltCore(t)
 	seeds(t, 4, func(t *testing.T, seed uint64) { run(t, named(t, "stutter", seed, rules[seed], 8)) })
 }
 

@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"mete/internal/hostile"
+	"mete/internal/adversary"
 	"mete/internal/job"
-	"mete/internal/protocol"
 	"mete/internal/wire"
 )
 
 var endorsedNights = flag.Uint64("endorsed-nights", 40, "how many nights to draw for the attacks on endorsement")
+
+var endorsers = []string{"endorse-forgery", "two-farewells", "endorse-to-some", "drip-pages", "alter-pages", "flood-messages"}
 
 // countPages counts the pages of roots that each honest peer asks for. It asks for none until it believes in an endorsement.
 func countPages(c *Config) (asked []int) {
@@ -29,17 +30,17 @@ func countPages(c *Config) (asked []int) {
 
 // lateNight has six liars among sixteen, two pages of roots, and two peers that join
 // when the rest are done, on thin downlinks.
-func lateNight(seed uint64, behaviours ...string) (c Config, late []int) {
+func lateNight(seed uint64, attacks ...string) (c Config, late []int) {
 	c, late = Quiet(seed, job.Quorum, 16, 600), []int{13, 15}
 	c.PieceChunks, c.Regions, c.VaultRate, c.LinkRate, c.Brief = 1, 2, 200, 1e6, true
-	c.Liars, c.Behaviours = first(6), behaviours
+	c.Liars, c.Attacks = first(6), append([]string{adversary.Sign}, attacks...)
 	c.Downlinks = map[int]float64{13: 6000, 15: 6000}
 	c.Faults = []Fault{{Kind: Kill, For: time.Minute, Peers: late}}
 	return c, late
 }
 
 func TestLatecomersOutlastEveryAttackOnEndorsement(t *testing.T) {
-	for _, name := range hostile.Endorsers() {
+	for _, name := range endorsers {
 		t.Run(name, func(t *testing.T) {
 			seeds(t, 2, func(t *testing.T, seed uint64) {
 				c, late := lateNight(seed, name)
@@ -61,7 +62,7 @@ func TestLatecomersOutlastEveryAttackOnEndorsement(t *testing.T) {
 func TestColludersEndorseAForgeryFirst(t *testing.T) {
 	seeds(t, 2, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Quorum, 11, 44)
-		c.Liars, c.Behaviours = first(4), []string{"endorse-forgery"}
+		c.Liars, c.Attacks = first(4), []string{"endorse-forgery"}
 		c.Faults = []Fault{{Kind: Outage, For: 10 * time.Second}}
 		run(t, c)
 	})
@@ -76,10 +77,10 @@ func drawEndorsed(seed uint64) Config {
 		c = drawPassing(d.Uint64(), 0)
 	}
 	if d.oneIn(2) {
-		c.Behaviours = nil
+		c.Attacks = nil
 	}
 	for range 1 + d.IntN(2) {
-		c.Behaviours = append(c.Behaviours, oneOf(d, hostile.Endorsers()...))
+		c.Attacks = append(c.Attacks, oneOf(d, endorsers...))
 	}
 	if d.oneIn(12) && c.ChunkSize <= 100 {
 		c.PieceChunks, c.VaultRate = 1, 50
@@ -135,14 +136,11 @@ func TestEveryAttackOnEndorsementLeavesAMark(t *testing.T) {
 		t.Skip("it would only be slow, as a night has one goroutine")
 	}
 	t.Parallel()
-	idle, _ := lateNight(0)
-	idle.Corrupt = func(cfg protocol.Config, core protocol.Machine) protocol.Machine {
-		return hostile.Wrap(nil, idle.Liars, cfg, core)
-	}
+	idle, _ := lateNight(0, "silent")
 	harmless := run(t, idle).Fingerprint
-	for _, name := range hostile.Endorsers() {
+	for _, name := range endorsers {
 		if c, _ := lateNight(0, name); run(t, c).Fingerprint == harmless {
-			t.Errorf("with %s the night went just as it does with a mask that does nothing", name)
+			t.Errorf("with %s the night went just as it does with liars that do nothing", name)
 		}
 	}
 }

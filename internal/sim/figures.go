@@ -90,6 +90,12 @@ var figures = []struct {
 		return r.sum(func(o Outcome) int64 { return o.FarBytes }, r.Job.Layout.Bytes())
 	}},
 	{"worst control, kB", func(r *Result) float64 { return r.worst(func(o Outcome) int64 { return o.ControlBytes }) / 1e3 }},
+	{"visits, by all", func(r *Result) (n float64) {
+		for _, o := range r.Peers {
+			n += float64(o.Visits)
+		}
+		return n
+	}},
 	{"worst recorded, kB", func(r *Result) float64 { return r.WorstRecorded() / 1e3 }},
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/protocol"
+	"mete/internal/protocol/verify"
 )
 
 // Each has endorsed the roots, and needs no more claims; but it does need the other farewells.
@@ -25,7 +25,7 @@ func TestALatecomerOnAThinLinkReadsOnlyItsSample(t *testing.T) {
 		c.Downlinks, c.Brief = map[int]float64{5: 15e3}, true
 		c.Faults = []Fault{{Kind: Kill, For: time.Minute, Peers: []int{5}}}
 		r := run(t, c)
-		if reads, sample := r.Peers[5].Reads, len(protocol.Samples(r.Job, c.Key(5))); reads > int64(sample) {
+		if reads, sample := r.Peers[5].Reads, len(verify.Samples(r.Job, c.Key(5))); reads > int64(sample) {
 			t.Errorf("it read %d chunks; its sample is %d", reads, sample)
 		}
 	})

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"mete/internal/adversary"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -30,43 +30,48 @@ func (w *World) enlist() (err error) {
 
 type liarsNetwork struct{ w *World }
 
-func (n liarsNetwork) Dial(liar, peer int) {
+func (n liarsNetwork) Dial(liar, peer int, visit bool) {
 	if p := n.w.hosts[liar].process; p != nil {
-		p.machine.(*puppet).dialing[peer] = true
-		p.dial(peer, dialTimeout)
+		p.machine.(*puppet).dialing[call{peer, visit}] = true
+		p.dial(peer, visit, dialTimeout)
 	} else {
-		n.w.after(time.Second, func() { n.w.adversary.DialFailed(liar, peer) })
+		n.w.after(time.Second, func() { n.w.adversary.DialFailed(liar, peer, visit) })
 	}
 }
 
 // A puppet stands where a liar's core would, and passes what happens on its links to the adversary.
 type puppet struct {
 	*process
-	links   map[protocol.LinkID]*adversary.Link
-	dialing map[int]bool
+	links   map[step.LinkID]*adversary.Link
+	dialing map[call]bool
+}
+
+type call struct {
+	peer  int
+	visit bool
 }
 
 func newPuppet(p *process) *puppet {
-	return &puppet{p, map[protocol.LinkID]*adversary.Link{}, map[int]bool{}}
+	return &puppet{p, map[step.LinkID]*adversary.Link{}, map[call]bool{}}
 }
 
-func (p *puppet) Step(_ time.Duration, event protocol.Event) []protocol.Effect {
+func (p *puppet) Step(_ time.Duration, event step.Event) []step.Effect {
 	a, self := p.w.adversary, p.host.id
 	switch e := event.(type) {
-	case protocol.LinkUp:
+	case step.LinkUp:
 		if e.Dialed {
-			delete(p.dialing, e.Peer)
+			delete(p.dialing, call{e.Peer, e.Visit})
 		}
-		p.links[e.Link] = a.Up(self, e.Peer, e.Dialed, liarsEnd{p.end(e.Link)})
-	case protocol.DialFailed:
-		delete(p.dialing, e.Peer)
-		a.DialFailed(self, e.Peer)
-	case protocol.LinkDown:
+		p.links[e.Link] = a.Up(self, e.Peer, e.Dialed, e.Visit, liarsEnd{p.end(e.Link)})
+	case step.DialFailed:
+		delete(p.dialing, call{e.Peer, e.Visit})
+		a.DialFailed(self, e.Peer, e.Visit)
+	case step.LinkDown:
 		if l := p.links[e.Link]; l != nil {
 			l.Down()
 			delete(p.links, e.Link)
 		}
-	case protocol.Received:
+	case step.Received:
 		p.links[e.Link].Receive(p.w.now, e.Message)
 	}
 	return nil
@@ -77,8 +82,8 @@ func (p *puppet) cutStrings() {
 	for _, id := range slices.Sorted(maps.Keys(p.links)) {
 		p.links[id].Down()
 	}
-	for peer := range p.dialing {
-		p.w.adversary.DialFailed(p.host.id, peer)
+	for c := range p.dialing {
+		p.w.adversary.DialFailed(p.host.id, c.peer, c.visit)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"mete/internal/protocol"
+	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -35,7 +35,7 @@ func join(t *testing.T, c Config, faults ...Fault) (newcomer Outcome, sample int
 	if r.Err != nil {
 		t.Fatalf("%v\n%v", r.Err, c)
 	}
-	return r.Peers[last], int64(len(protocol.Samples(r.Job, c.Key(last))))
+	return r.Peers[last], int64(len(verify.Samples(r.Job, c.Key(last))))
 }
 
 func TestANewcomerReadsOnlyItsSampleWhoeverIsSlow(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"mete/internal/hostile"
+	"mete/internal/adversary"
 	"mete/internal/job"
 	"mete/internal/order"
 )
@@ -43,7 +43,7 @@ func TestRotIsNeverBlamedOnTheChecksum(t *testing.T) {
 func TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt(t *testing.T) {
 	seeds(t, 3, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Seal, 8, 128)
-		c.Regions, c.Patience, c.Liars, c.Behaviours = 2, 300*time.Millisecond, []int{2, 6}, []string{"trickle"}
+		c.Regions, c.Patience, c.Liars, c.Attacks = 2, 300*time.Millisecond, []int{2, 6}, []string{"trickle"}
 		c.Faults = []Fault{{Kind: Kill, For: 10 * time.Second, Peers: []int{0, 4}}}
 		run(t, c)
 	})
@@ -52,7 +52,7 @@ func TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt(t *testing.T) {
 func TestFalseDoubtsDoNotHideAWrongSeal(t *testing.T) {
 	seeds(t, 3, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Seal, 16, 512)
-		c.WrongHash, c.Patience, c.Liars, c.Behaviours = true, time.Second, first(6), []string{"accuse"}
+		c.WrongHash, c.Patience, c.Liars, c.Attacks = true, time.Second, first(6), []string{"accuse"}
 		c.Faults = []Fault{{Kind: Starve, For: 10 * time.Second, Peers: first(16), Amount: 16}}
 		run(t, c)
 	})
@@ -73,7 +73,7 @@ func TestTeasingCannotKeepAPieceFromComing(t *testing.T) {
 	seeds(t, 20, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Seal, 8, 0)
 		c.Files, c.ChunkSize, c.PieceChunks, c.LinkRate = []File{{Size: 64 << 13}}, 1<<13, 1, 1e6
-		c.Regions, c.Patience, c.Liars, c.Behaviours = 4, 0, []int{4}, []string{"tease"}
+		c.Regions, c.Patience, c.Liars, c.Attacks = 4, 0, []int{4}, []string{"tease"}
 		c.Faults = []Fault{{Kind: Kill, For: 10 * time.Second, Peers: []int{0}}}
 		run(t, c)
 	})
@@ -101,7 +101,7 @@ func TestTheOnlyLinkEverTriedIsNotTheMeasureOfAll(t *testing.T) {
 	seeds(t, 20, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Seal, 5, 160)
 		c.Regions, c.PieceChunks, c.Declaration.Beta, c.Declaration.Liars = 5, 1, 0.25, 0.25
-		c.Liars, c.Behaviours, c.Limit = []int{3}, []string{"trickle"}, 45*time.Second
+		c.Liars, c.Attacks, c.Limit = []int{3}, []string{"trickle"}, 45*time.Second
 		c.Faults = []Fault{{Kind: Kill, For: 10 * time.Second, Peers: []int{0}}}
 		run(t, c)
 	})
@@ -176,7 +176,7 @@ func TestThinDownlinksAreNotDrownedByClaims(t *testing.T) {
 	seeds(t, 2, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Checksum, 64, 0)
 		c.Files[0].Size, c.ChunkSize, c.Regions, c.LinkRate, c.VaultRate = 256*200, 200, 3, 5e6, 2
-		c.Liars, c.Behaviours, c.Brief, c.Limit = first(24), []string{hostile.Mixed}, true, 3*time.Minute
+		c.Liars, c.Attacks, c.Brief, c.Limit = first(24), []string{adversary.Mixed}, true, 3*time.Minute
 		c.Downlinks = map[int]float64{60: 4000, 61: 4000, 62: 4000, 63: 4000}
 		run(t, c)
 	})

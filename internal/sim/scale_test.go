@@ -17,6 +17,8 @@ import (
 	"mete/internal/ledger"
 	"mete/internal/order"
 	"mete/internal/protocol"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
 	"mete/internal/quorum"
 	"mete/internal/wire"
 )
@@ -113,16 +115,16 @@ func TestTrueSize(t *testing.T) {
 
 	before := liveBytes()
 	claims := 0
-	cfg.Records, claims = quietClaims(c, j)
+	cfg.Records, claims = quietClaims(c, cfg)
 	batches, began := len(cfg.Records), time.Now()
 	core := protocol.New(cfg)
-	core.Step(0, protocol.Tick{})
+	core.Step(0, step.Tick{})
 	start := time.Since(began)
 	cfg.Records = nil
 	var longest time.Duration
-	for now := protocol.TickEvery; now < time.Minute; now += protocol.TickEvery {
+	for now := step.TickEvery; now < time.Minute; now += step.TickEvery {
 		began := time.Now()
-		core.Step(now, protocol.Tick{})
+		core.Step(now, step.Tick{})
 		longest = max(longest, time.Since(began))
 	}
 	t.Logf("%s: %d pieces of %d kB, %d claims in %d batches; %d kB in the core, %v to start, longest tick %v", *trueSize, j.Layout.Pieces(),
@@ -130,8 +132,9 @@ func TestTrueSize(t *testing.T) {
 	runtime.KeepAlive(core)
 }
 
-// quietClaims returns what the first readers would sign, in about a dozen batches each.
-func quietClaims(c Config, j *job.Job) (records [][]byte, count int) {
+// quietClaims returns the records of what the first readers would sign, in about a dozen batches each.
+func quietClaims(c Config, cfg protocol.Config) (records [][]byte, count int) {
+	j := cfg.Job
 	readers := map[job.Rule]int{job.Checksum: 1, job.Quorum: quorum.NewTable(j.Peers, j.Liars, j.Layout.Pieces(), j.Declaration.Risk).Quiet()}[j.Rule]
 	orders, claims := order.New(j.ID, j.Peers), make([][]wire.Claim, j.Peers)
 	for i := range j.Layout.Pieces() {
@@ -143,11 +146,20 @@ func quietClaims(c Config, j *job.Job) (records [][]byte, count int) {
 			count++
 		}
 	}
-	for peer, own := range claims {
-		notary := ledger.Notary{Job: j, Self: peer, Key: c.Key(peer)}
-		for batch := range slices.Chunk(own, min(len(own)/12+1, wire.MaxClaims)) {
-			records = append(records, wire.Encode(nil, notary.SignClaims(batch)))
+	notary, out := &ledger.Notary{Job: j, Key: c.Key(0)}, &step.Out{}
+	for _, m := range cfg.Members {
+		notary.Keys = append(notary.Keys, m.Key)
+	}
+	state, size := verify.New(notary, out), min(count/j.Peers/12+1, wire.MaxClaims)
+	for seq := 0; slices.ContainsFunc(claims, func(own []wire.Claim) bool { return len(own) > seq*size }); seq++ {
+		for peer, own := range claims {
+			if signer := (ledger.Notary{Job: j, Self: peer, Key: c.Key(peer)}); len(own) > seq*size {
+				state.Note(peer, signer.SignClaims(seq, own[seq*size:min((seq+1)*size, len(own))]))
+			}
 		}
+	}
+	for _, e := range out.Effects {
+		records = append(records, e.(step.Record).Data)
 	}
 	return records, count
 }

@@ -11,7 +11,7 @@ import (
 
 	"mete/internal/job"
 	"mete/internal/order"
-	"mete/internal/protocol"
+	"mete/internal/protocol/verify"
 	"mete/internal/wire"
 )
 
@@ -47,6 +47,23 @@ func TestDrawnNights(t *testing.T) {
 			t.Errorf("%v\n%vreplay it with: mete-lab sim --seed %d --trace", r.Err, c, c.Seed)
 		}
 	})
+}
+
+func TestDrawnNightsWithoutTheFastPath(t *testing.T) {
+	for fast, count := range map[FastPath]uint64{None: 300, Hostile: 60} {
+		t.Run(string(fast), func(t *testing.T) {
+			t.Parallel()
+			if testing.Short() || raceDetector {
+				count /= 12
+			}
+			nights := fast.In(func(seed uint64) Config { return Draw(seed, 0) })
+			Sweep(t.Context(), 1, count, nights, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+				if r.Err != nil {
+					t.Errorf("%v\n%vreplay it with: mete-lab sim --seed %d --fast-path %s --trace", r.Err, c, c.Seed, fast)
+				}
+			})
+		})
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
@@ -165,7 +182,7 @@ func TestALateJoinerReadsOnlyItsSample(t *testing.T) {
 		c.Near *= 1 << seed / 16
 		c.Faults = []Fault{{Kind: Kill, For: time.Minute, Peers: []int{5}}}
 		r := run(t, c)
-		if reads, sample := r.Peers[5].Reads, len(protocol.Samples(r.Job, c.Key(5))); reads > int64(sample) {
+		if reads, sample := r.Peers[5].Reads, len(verify.Samples(r.Job, c.Key(5))); reads > int64(sample) {
 			t.Errorf("under %s it read %d chunks; its sample is %d", c.Rule, reads, sample)
 		}
 	})
@@ -228,7 +245,7 @@ func TestColludersAheadOfAllHonestReaders(t *testing.T) {
 				c.Liars = append(c.Liars, peer)
 			}
 		}
-		c.Behaviours = []string{"collude", "forge-all"}
+		c.Attacks = []string{"collude", "forge-all"}
 		c.Hold = func(now time.Duration, from, _ int, _ wire.Message) time.Duration {
 			if slices.Contains(c.Liars, from) {
 				return 0
@@ -241,7 +258,7 @@ func TestColludersAheadOfAllHonestReaders(t *testing.T) {
 
 func TestFalseAccusersConvictOnlyThemselves(t *testing.T) {
 	c := Quiet(1, job.Quorum, 11, 176)
-	c.Liars, c.Behaviours = first(4), []string{"accuse"}
+	c.Liars, c.Attacks = first(4), []string{"accuse"}
 	if o := run(t, c).Peers[10]; len(o.Convicted) == 0 {
 		t.Errorf("nobody was convicted: %+v", o)
 	}
@@ -250,7 +267,7 @@ func TestFalseAccusersConvictOnlyThemselves(t *testing.T) {
 func TestWrongBytesUnderTrueHashes(t *testing.T) {
 	seeds(t, 3, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, rules[1+seed], 11, 176)
-		c.Liars, c.Behaviours = first(4), []string{"wrong-bytes"}
+		c.Liars, c.Attacks = first(4), []string{"wrong-bytes"}
 		run(t, c)
 	})
 }
@@ -287,7 +304,7 @@ func TestAPeerThatComesBackIsRepairedByTheOthers(t *testing.T) {
 			c.Faults[0].For = 80 * time.Second
 			r := run(t, c)
 			// It finishes the two reads that were under way.
-			if again := r.Peers[5].Reads - away; again > int64(len(protocol.Samples(r.Job, c.Key(5)))+2*r.Job.PieceChunks) {
+			if again := r.Peers[5].Reads - away; again > int64(len(verify.Samples(r.Job, c.Key(5)))+2*r.Job.PieceChunks) {
 				t.Errorf("under %s, after %v, it read %d chunks more", rule, c.Faults[0], again)
 			}
 		}

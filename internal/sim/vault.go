@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"mete/internal/depot"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 )
 
 // A request is a Read, or with no reading a ReadChunk. The vault serves a
@@ -57,7 +57,7 @@ func (p *process) readNext() {
 		}
 		if data != nil {
 			finish()
-			p.step(protocol.ChunkRead{Chunk: r.chunk, Data: data})
+			p.step(step.ChunkRead{Chunk: r.chunk, Data: data})
 		}
 		return
 	}
@@ -72,7 +72,7 @@ func (p *process) readNext() {
 	}
 	if from, to := p.depot.Missing(r.reading); from == to {
 		finish()
-		p.step(protocol.PieceRead{Piece: piece, Root: j.Root(piece, data), Data: data})
+		p.step(step.PieceRead{Piece: piece, Root: j.Root(piece, data), Data: data})
 		p.after(p.host.diskLag, func() { p.depot.End(r.reading) })
 	}
 }

@@ -8,30 +8,37 @@ import (
 	"reflect"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 )
 
 // Limits on what one message may hold.
 const (
-	MaxControl = 256 << 10 // bytes in a frame, but for a Piece's data
-	MaxRuns    = 8192
-	MaxWant    = 1024
-	MaxIDs     = 1024
-	MaxClaims  = 512
-	MaxLeaves  = 4096
+	MaxControl  = 256 << 10 // bytes in a frame, but for a Piece's data
+	MaxRuns     = 8192
+	MaxWant     = 1024
+	MaxIDs      = 1024
+	MaxClaims   = 512
+	MaxLeaves   = 4096
+	MaxVersions = 512
+	MaxHoldings = 1024
 
 	maxAbout = 1024
 	maxPeers = 1 << 16
+	maxSeq   = 1<<16 - 2
 	maxProof = 12 // log2 of MaxLeaves
 	maxIndex = 1 << 30
 )
 
-// kinds gives each message its type byte, by position. Only append to it.
+// kinds gives each message its type byte, by position.
 var kinds = []Message{
-	(*Hello)(nil), (*Pulse)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
-	(*Doubt)(nil), (*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Farewell)(nil), (*Open)(nil), (*Opening)(nil),
-	(*Recap)(nil), (*WantFarewells)(nil), (*WantRoots)(nil), (*Roots)(nil), (*Retry)(nil),
+	(*Hello)(nil), (*Heartbeat)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
+	(*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Farewell)(nil), (*Compare)(nil), (*Opening)(nil),
+	(*WantRoots)(nil), (*Roots)(nil), (*Poll)(nil), (*Answer)(nil),
 }
+
+// MaxPoll is the size of the longest frame that a visitor may send, in a job of so many pieces.
+func MaxPoll(pieces int) int { return max(2*8*((pieces+63)/64)+64, 4*MaxWant+64) }
 
 func kindOf(m Message) byte {
 	t := reflect.TypeOf(m)
@@ -166,7 +173,31 @@ func (c *coder) hashes(list *[]dataset.Hash, limit int) {
 func (c *coder) ids(list *[]NoteID) {
 	length(c, list, MaxIDs)
 	for i := range *list {
-		c.fixed((*list)[i][:])
+		id := &(*list)[i]
+		number(c, &id.Kind, uint64(NoteKinds-1))
+		number(c, &id.Peer, maxPeers)
+		number(c, &id.Seq, maxSeq)
+	}
+}
+
+func (c *coder) set(s *bitset.Set) {
+	n := len(*s)
+	if number(c, &n, uint64(len(c.buf)/8)); c.reading && n > 0 {
+		*s = make(bitset.Set, n)
+	}
+	for i, word := range *s {
+		var b [8]byte
+		binary.LittleEndian.PutUint64(b[:], word)
+		if c.fixed(b[:]); c.reading {
+			(*s)[i] = binary.LittleEndian.Uint64(b[:])
+		}
+	}
+}
+
+func (c *coder) batches(list *[]Claims, limit int) {
+	length(c, list, limit)
+	for i := range *list {
+		(*list)[i].code(c)
 	}
 }
 
@@ -179,13 +210,12 @@ func (m *Hello) code(c *coder) {
 	}
 }
 
-func (m *Pulse) code(c *coder) {
+func (m *Heartbeat) code(c *coder) {
 	c.signed(&m.Clock)
 	c.signed(&m.Gap)
 	c.signed(&m.LeastGap)
 	c.index(&m.Held)
 	c.flag(&m.Finished)
-	c.flag(&m.Endorsed)
 	c.flag(&m.Parting)
 	c.flag(&m.Thin)
 	c.flag(&m.Ample)
@@ -207,15 +237,8 @@ func (m *Have) code(c *coder) {
 
 func (m *Lost) code(c *coder)  { c.index(&m.Piece) }
 func (m *Widen) code(*coder)   {}
-func (m *Recap) code(*coder)   {}
 func (m *Bad) code(c *coder)   { c.index(&m.Piece) }
-func (m *Doubt) code(c *coder) { c.index(&m.Piece) }
 func (m *Offer) code(c *coder) { c.ids(&m.IDs) }
-
-func (m *Retry) code(c *coder) {
-	c.index(&m.File)
-	c.index(&m.Try)
-}
 
 func (m *Want) code(c *coder) {
 	length(c, &m.Pieces, MaxWant)
@@ -241,8 +264,8 @@ func (m *WantNotes) code(c *coder) {
 }
 
 func (m *Claims) code(c *coder) {
-	c.fixed(m.ID[:])
 	c.index(&m.Signer)
+	number(c, &m.Seq, maxSeq)
 	length(c, &m.Claims, MaxClaims)
 	next := 0
 	for i := range m.Claims {
@@ -268,10 +291,7 @@ func (t *Testimony) code(c *coder) {
 
 func (m *Evidence) code(c *coder) {
 	number(c, &m.Offence, uint64(Perjury))
-	length(c, &m.Claims, 2)
-	for i := range m.Claims {
-		m.Claims[i].code(c)
-	}
+	c.batches(&m.Claims, 2)
 	switch m.Offence {
 	case Forgery:
 		c.fixed(m.Leaf[:])
@@ -289,8 +309,7 @@ func (m *Farewell) code(c *coder) {
 	c.fixed(m.Signature[:])
 }
 
-func (m *WantFarewells) code(*coder) {}
-func (m *WantRoots) code(c *coder)   { c.index(&m.Page) }
+func (m *WantRoots) code(c *coder) { c.index(&m.Page) }
 
 func (m *Roots) code(c *coder) {
 	c.index(&m.Page)
@@ -298,12 +317,38 @@ func (m *Roots) code(c *coder) {
 	c.hashes(&m.Proof, bits.Len(maxIndex))
 }
 
-func (m *Open) code(c *coder) {
-	c.index(&m.Piece)
-	c.fixed(m.Root[:])
+func (m *Compare) code(c *coder) {
+	length(c, &m.Versions, MaxVersions)
+	for i := range m.Versions {
+		c.index(&m.Versions[i].Piece)
+		c.fixed(m.Versions[i].Check[:])
+	}
 }
 
 func (m *Opening) code(c *coder) {
 	c.index(&m.Piece)
 	c.hashes(&m.Leaves, MaxLeaves)
+	c.batches(&m.Claims, 1)
+}
+
+func (m *Poll) code(c *coder) {
+	c.fixed(m.Job[:])
+	c.index(&m.Start)
+	c.set(&m.Missing)
+	c.set(&m.Unsure)
+}
+
+func (m *Answer) code(c *coder) {
+	length(c, &m.Holdings, MaxHoldings)
+	for i := range m.Holdings {
+		h := &m.Holdings[i]
+		c.index(&h.Piece)
+		c.fixed(h.Root[:])
+		c.flag(&h.Sure)
+		c.flag(&h.Final)
+	}
+	length(c, &m.Misfits, 1)
+	for i := range m.Misfits {
+		c.index(&m.Misfits[i])
+	}
 }

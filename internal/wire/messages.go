@@ -5,7 +5,10 @@
 // business. Every message has exactly one encoding.
 package wire
 
-import "mete/internal/dataset"
+import (
+	"mete/internal/bitset"
+	"mete/internal/dataset"
+)
 
 // A Message is a pointer to one of the structs below.
 type Message interface {
@@ -18,16 +21,15 @@ type Hello struct {
 	About string // the job in words, for the operator of a peer that disagrees
 }
 
-// Pulse shows that the link lives, measures its delay, and spreads word of who
+// Heartbeat shows that the link lives, measures its delay, and spreads word of who
 // else is alive. The first one also says that the sender has listed what it holds.
-type Pulse struct {
+type Heartbeat struct {
 	Clock int64 // the sender's, in microseconds since it started
-	// Gap is the sender's clock less the receiver's when the last Pulse came
+	// Gap is the sender's clock less the receiver's when the last Heartbeat came
 	// in, and LeastGap the least such value. Their difference is time queued.
 	Gap, LeastGap int64
 	Held          int    // pieces
 	Finished      bool   // the sender has every piece
-	Endorsed      bool   // the sender would answer a WantFarewells or a WantRoots
 	Parting       bool   // the sender has every farewell
 	Thin          bool   // the sender has little uplink: ask it only for what is fresh
 	Ample         bool   // it has uplink to spare: ask it for more than others
@@ -70,21 +72,27 @@ func CheckOf(root dataset.Hash) Check { return Check(root[:]) }
 // Bad says that a Piece did not match its own Check.
 type Bad struct{ Piece int }
 
-// Doubt says that the vault's bytes for a piece do not match the seal.
-type Doubt struct{ Piece int }
+// A NoteKind is a kind of signed statement that every peer passes on once it has checked it.
+type NoteKind int
 
-// Retry says that a file failed its checksum, and that the fleet reads it again.
-type Retry struct{ File, Try int }
+// Each peer is the subject of three series of notes: the Claims that it has signed, and at most
+// one Evidence against it and one Farewell, whoever tells them.
+const (
+	ClaimsNote NoteKind = iota
+	EvidenceNote
+	FarewellNote
+	NoteKinds
+)
 
-// A NoteID names a note: a Claims, an Evidence or a Farewell. Notes are signed, and
-// every peer passes on those that it has checked.
-type NoteID [12]byte
+// A NoteID names a note by its place in a series.
+type NoteID struct {
+	Kind NoteKind
+	Peer int
+	Seq  int // from 0
+}
 
-// Offer lists notes that the sender has.
+// Offer says that the sender has these notes, and all before them in their series.
 type Offer struct{ IDs []NoteID }
-
-// Recap asks for an Offer of every note, also those from before the link was made.
-type Recap struct{}
 
 // WantNotes asks for notes.
 type WantNotes struct {
@@ -98,8 +106,8 @@ type Signature [64]byte
 
 // Claims is a signed batch of "this piece has this root".
 type Claims struct {
-	ID        NoteID
 	Signer    int
+	Seq       int     // how many batches it had signed before
 	Claims    []Claim // by ascending piece
 	Signature Signature
 }
@@ -144,6 +152,17 @@ type Evidence struct {
 	Truth Testimony
 }
 
+// Accused returns the peer that e is against, or -1 if it names nobody.
+func (e *Evidence) Accused() int {
+	switch {
+	case e.Offence == Perjury:
+		return e.Lie.Witness
+	case len(e.Claims) > 0:
+		return e.Claims[0].Signer
+	}
+	return -1
+}
+
 // A Farewell is a peer's signed word that it needs nothing more.
 type Farewell struct {
 	Peer      int
@@ -151,27 +170,54 @@ type Farewell struct {
 	Signature Signature
 }
 
-// WantFarewells asks for the Farewells that endorse the list of roots.
-type WantFarewells struct{}
-
-// WantRoots asks for a page of that list.
+// WantRoots asks for a page of the list of roots that Farewells endorse.
 type WantRoots struct{ Page int }
 
-// Roots answers a WantRoots.
+// Roots answers a WantRoots. It has no roots if the sender lacks the list.
 type Roots struct {
 	Page  int
 	Roots []dataset.Hash
 	Proof []dataset.Hash // the path from the page to what the Farewells endorse
 }
 
-// Open asks for the leaves under a root.
-type Open struct {
+// Compare asks whether the receiver holds another version of any of these pieces.
+type Compare struct{ Versions []Version }
+
+// A Version is a piece and the start of a root.
+type Version struct {
 	Piece int
-	Root  dataset.Hash
+	Check Check
 }
 
-// Opening answers an Open.
+// Opening answers a Compare with one version that differs. It has no leaves if none does.
 type Opening struct {
 	Piece  int
 	Leaves []dataset.Hash
+	Claims []Claims // one batch that signs for the root over the leaves
+}
+
+// The backstop's links carry only the next two messages, and Want, Piece, Lost and Bad.
+// There is no Hello. A visitor has one Poll or Want unanswered at a time.
+
+// Poll asks a host what it holds of all that a visitor lacks. Each set has a bit for every
+// piece of the job, in whole words of 64.
+type Poll struct {
+	Job     dataset.Hash
+	Start   int        // the piece at which to begin the Answer, going round
+	Missing bitset.Set // any copy of these may help
+	Unsure  bitset.Set // the host's vouch is wanted on these
+}
+
+// Answer answers a Poll.
+type Answer struct {
+	Holdings []Holding // at most MaxHoldings; if that many, there may be more
+	Misfits  []int     // at most one piece that the host read, and found not to match the seal or its sum
+}
+
+// A Holding is a piece that a host can serve.
+type Holding struct {
+	Piece int
+	Root  dataset.Hash
+	Sure  bool // the host vouches for the root
+	Final bool // also to a peer in a second try: its file has matched, or it is in a second try too
 }

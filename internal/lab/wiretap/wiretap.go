@@ -14,7 +14,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
-	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -33,27 +33,27 @@ type Delivery struct {
 }
 
 type tap struct {
-	protocol.Machine
+	step.Machine
 	job     *job.Job
 	log     *json.Encoder
-	senders map[protocol.LinkID]int
+	senders map[step.LinkID]int
 	broken  func(error)
 }
 
 // Wrap has each piece that reaches m written to log first, as a line of JSON.
 // Pages of a seal are left out. broken is told if a line cannot be written.
-func Wrap(m protocol.Machine, j *job.Job, log io.Writer, broken func(error)) protocol.Machine {
-	return &tap{Machine: m, job: j, log: json.NewEncoder(log), senders: map[protocol.LinkID]int{}, broken: broken}
+func Wrap(m step.Machine, j *job.Job, log io.Writer, broken func(error)) step.Machine {
+	return &tap{Machine: m, job: j, log: json.NewEncoder(log), senders: map[step.LinkID]int{}, broken: broken}
 }
 
-// Step implements protocol.Machine.
-func (t *tap) Step(now time.Duration, event protocol.Event) []protocol.Effect {
+// Step implements step.Machine.
+func (t *tap) Step(now time.Duration, event step.Event) []step.Effect {
 	switch e := event.(type) {
-	case protocol.LinkUp:
+	case step.LinkUp:
 		t.senders[e.Link] = e.Peer
-	case protocol.LinkDown:
+	case step.LinkDown:
 		delete(t.senders, e.Link)
-	case protocol.Received:
+	case step.Received:
 		if piece, ok := e.Message.(*wire.Piece); ok {
 			t.record(e.Link, piece)
 		}
@@ -61,7 +61,7 @@ func (t *tap) Step(now time.Duration, event protocol.Event) []protocol.Effect {
 	return t.Machine.Step(now, event)
 }
 
-func (t *tap) record(link protocol.LinkID, piece *wire.Piece) {
+func (t *tap) record(link step.LinkID, piece *wire.Piece) {
 	var at dataset.Piece
 	if firstPage, end := t.job.Pages(); piece.Index < firstPage {
 		at = t.job.Layout.Piece(piece.Index)

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"mete/internal/dataset"
+	"mete/internal/wire"
+)
+
+// liarsAtLarge is the most liars that can be left unconvicted. Of any more peers than that, one is honest.
+func (v *View) liarsAtLarge() int { return max(v.job.Liars-v.convicts, 0) }
+
+// Settled returns the root of a piece that an honest peer must have voted for, if there is one.
+func (l *Ledger) Settled(piece int) (dataset.Hash, bool) {
+	for i := range l.tallies[piece] {
+		t := &l.tallies[piece][i]
+		// With so few votes, convicts alone would have to crowd the order as they hardly ever do,
+		// yet each conviction would have it walked again. The honest readers bring more.
+		few := 4*t.Votes() < l.Table.Quiet() && t.Votes() <= l.liarsAtLarge()
+		votes := t.votes + int32(l.convicts)
+		if few || votes < t.recheck {
+			continue
+		}
+		missing := l.shortfall(piece, t)
+		if missing <= 0 {
+			return t.Root, true
+		}
+		t.recheck = votes + int32(missing)
+	}
+	return dataset.Hash{}, false
+}
+
+// shortfall is how many more votes or convictions t needs, at the least.
+func (l *Ledger) shortfall(piece int, t *Tally) int {
+	backers := 0
+	for peer := range t.voters {
+		l.marked[peer] = true
+		if !l.Convicted(peer) {
+			backers++
+		}
+	}
+	defer func() {
+		for peer := range t.voters {
+			l.marked[peer] = false
+		}
+	}()
+	if backers == 0 {
+		return 1
+	}
+	// More backers than there are liars left is enough, wherever they stand.
+	least := l.liarsAtLarge() + 1 - backers
+
+	// So is a prefix of the order in which backers and convicts together
+	// outnumber the liars that it can hold.
+	votes, convicts, margin := 0, 0, l.Table.Quiet()
+	for rank, peer := range l.order.Readers(piece) {
+		need := l.Table.Need(rank + 1)
+		if least <= 0 || need > t.Votes()+max(margin, convicts+min(margin, 8)) {
+			break // longer prefixes only fall further behind
+		}
+		if l.Convicted(peer) {
+			convicts++
+			votes++
+		} else if l.marked[peer] {
+			votes++
+		}
+		least = min(least, need-votes)
+	}
+	return min(least, margin)
+}
+
+// Endorsed returns the list of roots that an honest peer must have endorsed, if there is one.
+// The caller has checked the farewells, of which it has one or nil for each peer.
+func (v *View) Endorsed(farewells []*wire.Farewell) (dataset.Hash, bool) {
+	endorsers := map[dataset.Hash]int{}
+	for _, f := range farewells {
+		if f == nil || f.Contents == (dataset.Hash{}) || v.Convicted(f.Peer) {
+			continue
+		}
+		if endorsers[f.Contents]++; endorsers[f.Contents] > v.liarsAtLarge() {
+			return f.Contents, true
+		}
+	}
+	return dataset.Hash{}, false
+}

@@ -1,0 +1,424 @@
+// Package advice guesses what is worth reading early, and what is worth asking neighbours for. It is
+// part of the fast path: it goes by clocks and by other peers' word, and any of it may be wrong.
+// Package budget bounds what that can cost.
+//
+//	advice.go    which pieces fall to this peer, and when to read them
+//	suspects.go  which readers are overdue, by the fleet's pace
+//	passes.go    under the checksum rule: whose claims to go by, and who reads again after a mismatch
+package advice
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+	"mete/internal/protocol/swarm"
+	"mete/internal/protocol/verify"
+)
+
+const (
+	never       = time.Duration(math.MinInt64 / 2)
+	updateEvery = 500 * time.Millisecond
+	settleIn    = time.Second     // for the first neighbours to say what they hold
+	slowRead    = 3 * time.Second // after this, a piece being read may be pulled instead
+	offerWait   = 2 * time.Second // the longest that one neighbour's offer puts off a read
+	maxStall    = 17              // 2^17 readers are more than any roster has
+)
+
+// An Account is the budget, as the advisor sees it.
+type Account interface {
+	Read(piece int) bool     // asks for a read, which may be refused
+	Overdraw(piece int) bool // likewise, past the gate
+	Overdraft() bool         // whether any of that is left
+	Ranks(piece int) int     // how many of its readers need no credit
+	Reading(piece int) bool
+	Reads() []int
+	HasRoom() bool
+}
+
+// A Swarm is what the advisor sees of the neighbours.
+type Swarm interface {
+	SilentFor(peer int) time.Duration
+	Starving() (bool, time.Duration)
+	SecondsLeft() float64
+	Seen() bitset.Set
+	Offered(piece int) (bySome, byAll bool)
+	Greeting() swarm.Greeting
+	Links() int
+	Export(piece int)
+}
+
+// Gossip is what it sees of the claims.
+type Gossip interface {
+	Claim(piece int)
+	Claimed(piece int) bool
+	BatchWaits() (least, wait time.Duration)
+	Behind() bool
+	Catching() bool
+}
+
+// Config is what an Advisor is made of.
+type Config struct {
+	View     *verify.View
+	Account  Account
+	Swarm    Swarm
+	Gossip   Gossip
+	Patience time.Duration // how long another peer may lag before it is suspected
+}
+
+// An Advisor is one peer's guesses.
+type Advisor struct {
+	Config
+	job *job.Job
+	now time.Duration
+
+	suspects
+	passes
+
+	queue    []duty        // as of the last survey, most urgent first
+	stale    bool          // guesses or holdings have changed since
+	surveyed time.Duration // when that was
+	updated  time.Duration
+
+	awake    time.Duration         // when this peer started or woke; never, once it has looked around
+	started  bool                  // it has looked around at least once
+	began    map[int]time.Duration // reads under way
+	deferred map[int]time.Duration // duties that a neighbour has offered to make needless, and since when
+	urgent   bitset.Set            // the same pieces
+	pullable bitset.Set
+
+	stalled time.Duration // how long this peer has gone short with nothing to read
+	stall   int           // the same, in patiences
+}
+
+// A duty is a piece whose readers ahead of this peer don't seem to be enough.
+type duty struct {
+	piece, rank int
+	spare       bool // they might be, but they have taken too long
+}
+
+// New returns an advisor that suspects nobody.
+func New(cfg Config) *Advisor {
+	n := cfg.View.Pieces()
+	a := &Advisor{Config: cfg, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
+		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
+	a.depth = 1
+	return a
+}
+
+// SetTime comes before each event. woke says that the process has just come out of a long pause.
+func (a *Advisor) SetTime(now time.Duration, woke bool) {
+	if a.now = now; woke {
+		a.awake = now
+	}
+}
+
+// patience is the configured one, but long enough to count in.
+func (a *Advisor) patience() time.Duration { return max(a.Patience, time.Second) }
+
+// Tick does the work that time brings on.
+func (a *Advisor) Tick() {
+	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
+		a.updated = a.now
+		a.updateSuspects()
+		a.updateStall(min(elapsed, 2*updateEvery))
+		a.updateDepth()
+		a.survey()
+	}
+	for i := range a.began {
+		if !a.Account.Reading(i) {
+			delete(a.began, i)
+			a.stale = a.stale || !a.View.Own(i) // it was called off, and may still owe a claim
+		}
+		a.Changed(i)
+	}
+	a.read()
+}
+
+// PieceRead follows each read from the vault, whoever began it.
+func (a *Advisor) PieceRead(i int) {
+	v := a.View
+	if v.Sure(i) {
+		a.Gossip.Claim(i)
+	}
+	// One reader sends a piece to the other regions: the first that seems alive, or one with news.
+	if v.Kind(i) != verify.Quorum && v.Ledger.Tally(i, v.Truth(i)) == nil || a.leads(i) {
+		a.Swarm.Export(i)
+	}
+	a.read()
+}
+
+// Changed follows a change to a piece, or to its claims.
+func (a *Advisor) Changed(i int) {
+	v := a.View
+	if !v.Wanted().Has(i) {
+		a.urgent.Remove(i)
+		return
+	}
+	// Only a settled copy is worth giving up a read for, and only a slow read.
+	began, reading := a.began[i]
+	settled := v.Sure(i) || !v.Provisional(i)
+	a.pullable.Put(i, (!reading || settled && a.now-began > slowRead) && (settled || a.claimedInTurn(i, nil)))
+	a.stale = a.stale || v.Lost(i) || v.Held().Has(i)
+}
+
+// Pullable is the pieces that are worth asking a neighbour for, if they are wanted.
+func (a *Advisor) Pullable() bitset.Set { return a.pullable }
+
+// Urgent is the pieces that this peer will read unless a neighbour delivers them soon.
+func (a *Advisor) Urgent() bitset.Set { return a.urgent }
+
+// Duties is how many pieces this peer means to read.
+func (a *Advisor) Duties() int { return len(a.queue) }
+
+// Stalled reports whether waiting has been tried, and still brings nothing.
+func (a *Advisor) Stalled() bool {
+	starving, _ := a.Swarm.Starving()
+	return starving && a.stall >= 2
+}
+
+// updateStall measures how long this peer has gone short with nothing to read.
+// For each patience of that, twice as many of the readers ahead are presumed to have failed.
+func (a *Advisor) updateStall(elapsed time.Duration) {
+	starving, _ := a.Swarm.Starving()
+	switch {
+	case !starving && !a.owesClaims() || a.View.Loading() > 0:
+		a.stalled = max(a.stalled-elapsed, 0)
+	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
+	case a.stall < 2 && a.View.Progress().Held > a.View.Pieces()*7/8 && starving:
+		// A wrong guess costs in proportion to what is lacking, so by now it is cheaper than waiting.
+		a.stalled += elapsed * time.Duration(3-a.stall)
+	default:
+		a.stalled += elapsed
+	}
+	if a.stall == 0 && a.stalled >= a.patience() && a.blameMissing() {
+		a.stalled = 0 // replacing those should do, and is cheaper than spare readers for everything
+	}
+	a.stalled = min(a.stalled, maxStall*a.patience())
+	if stall := int(a.stalled / a.patience()); stall != a.stall {
+		a.stall, a.stale = stall, true
+	}
+}
+
+// owesClaims reports whether this peer is done, but one that comes later would find claims lacking.
+func (a *Advisor) owesClaims() bool {
+	if a.job.Rule.Signed() && a.View.Complete() && a.stall < maxStall {
+		for i := range a.View.Pieces() {
+			if a.wantsClaim(i) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// wantsClaim reports whether a claim by this peer could still help a piece along.
+func (a *Advisor) wantsClaim(i int) bool {
+	v := a.View
+	if !a.job.Rule.Signed() || v.Agreed(i) || a.Gossip.Claimed(i) || v.Endorsed() && !v.Concluded() {
+		return false
+	}
+	// Where a checksum settles the piece, one living claim lets others fetch it.
+	return v.Kind(i) == verify.Quorum || v.Sure(i) && !v.Ledger.Lives(v.Ledger.Tally(i, v.Truth(i)))
+}
+
+// survey goes over every piece again, if anything has changed.
+func (a *Advisor) survey() {
+	// It takes time in proportion to the pieces and their readers, so a large job has fewer.
+	rest := time.Duration(a.View.Pieces()) * 20 * time.Microsecond
+	if a.job.Rule == job.Quorum {
+		rest = max(rest, min(20*rest, 2*time.Second))
+	}
+	if !a.stale && !a.cutOff || a.now-a.surveyed < rest {
+		return
+	}
+	a.stale, a.surveyed, a.queue = false, a.now, a.queue[:0]
+	for i := range a.View.Pieces() {
+		a.Changed(i)
+		if d, ok := a.duty(i); ok {
+			a.queue = append(a.queue, d)
+		}
+		if a.count > 0 {
+			a.Inherit(i)
+		}
+	}
+	a.stale = false
+	slices.SortFunc(a.queue, a.urgency)
+}
+
+// Inherit has this peer send a held piece to the other regions, if those ahead of it seem to have died.
+func (a *Advisor) Inherit(i int) {
+	if a.count > 0 && !a.cutOff && a.View.Relayed().Has(i) && a.leads(i) {
+		a.Swarm.Export(i)
+	}
+}
+
+// leads reports whether this peer is the first of a piece's readers that is not suspect.
+func (a *Advisor) leads(i int) bool {
+	for _, peer := range a.View.Order.Readers(i) {
+		if !a.Suspect(peer) {
+			return peer == a.View.Self
+		}
+	}
+	return false
+}
+
+// urgency orders the duties. Everyone works through the stripes in the same
+// sequence, so that quorums form in a steady stream. Where one reader is
+// enough, own pieces come first, which gives a paused peer time to wake.
+func (a *Advisor) urgency(x, y duty) int {
+	key := func(d duty) (int, int) {
+		switch kind := a.View.Kind(d.piece); {
+		case kind == verify.Page:
+			return -1, d.piece
+		case d.spare: // its rightful reader may be working towards it, so start from the far end
+			return a.job.Peers, -d.piece
+		case kind == verify.Quorum:
+			return 0, d.piece
+		}
+		return d.rank, d.piece
+	}
+	classX, pieceX := key(x)
+	classY, pieceY := key(y)
+	return cmp.Or(classX-classY, pieceX-pieceY)
+}
+
+// duty reports whether it falls to this peer to read or sign for a piece.
+func (a *Advisor) duty(i int) (duty, bool) {
+	v := a.View
+	if v.Retrying(i) {
+		return duty{}, false
+	}
+	wantsClaim, lacks := a.wantsClaim(i), v.Missing(i) || v.Wanted().Has(i)
+	if wantsClaim && v.Own(i) { // a restart has lost the claim
+		return duty{piece: i}, true
+	}
+	if rank, ok := a.inPass(i); ok {
+		return duty{piece: i, rank: rank}, true
+	}
+	spare := 1<<a.stall - 1
+	byQuorum := v.Kind(i) == verify.Quorum && !v.Agreed(i) && (wantsClaim || !v.Sure(i))
+	if !wantsClaim && !lacks || v.Lost(i) && spare == 0 { // the neighbours get their chance to repair it
+		return duty{}, false
+	}
+	// A peer that seems cut off spends no credit. Signing for what is sure passes no gate,
+	// so there it trusts everyone instead, or a whole fleet would do that at once.
+	limit, trustAll := a.job.Peers, a.cutOff && v.Good().Has(i)
+	if a.now < a.rejoining && !trustAll && (a.stall == 0 || !a.Account.Overdraft()) {
+		limit = a.Account.Ranks(i)
+	}
+	ahead, d := 0, duty{piece: i}
+	for rank, peer := range v.Order.Readers(i) {
+		if rank >= limit {
+			break
+		} else if peer == v.Self {
+			d.rank = rank
+			return d, true
+		}
+		need, counts := 1, !a.Suspect(peer) || trustAll
+		if byQuorum { // where a convict is one unknown fewer, and a claim is all that a reader owes
+			need = v.Ledger.Table.Need(rank + 1)
+			counts = counts || v.Ledger.Convicted(peer) || !v.Ledger.Exposed(peer) && v.Ledger.VoteOf(i, peer) != nil
+		}
+		if counts {
+			ahead++
+		}
+		if ahead >= need+spare {
+			break
+		}
+		d.spare = d.spare || ahead >= need
+	}
+	return duty{}, false
+}
+
+// read starts as many of the queued duties as the budget allows.
+func (a *Advisor) read() {
+	if !a.lookedAround() {
+		return
+	}
+	kept := 0
+	for n, d := range a.queue {
+		// Each link has at most one piece on its way to the disk. Any more are reads that a slow disk has yet to take.
+		if !a.Account.HasRoom() || a.View.Writing() > a.Swarm.Links()+len(a.Account.Reads())+2 {
+			kept += copy(a.queue[kept:], a.queue[n:])
+			break
+		}
+		if !a.attend(d) {
+			a.queue[kept] = d
+			kept++
+		}
+	}
+	a.queue = a.queue[:kept]
+}
+
+// attend reports whether a duty is dealt with, or must be tried again later.
+func (a *Advisor) attend(d duty) (done bool) {
+	v, i := a.View, d.piece
+	if v.Sure(i) && a.wantsClaim(i) {
+		a.Gossip.Claim(i)
+	}
+	switch {
+	case v.Settled(i) || a.Account.Reading(i) || !v.Readable(i) && !v.Busy(i):
+		return true
+	case v.Busy(i) || a.awaits(d):
+		return false
+	}
+	if _, still := a.duty(i); !still {
+		return true
+	}
+	if !a.Account.Read(i) && (a.stall == 0 || !a.Account.Overdraw(i)) {
+		return false
+	}
+	a.began[i] = a.now
+	a.Changed(i)
+	return true
+}
+
+// awaits reports whether to leave a piece to the neighbours for now. The word of one delays a read
+// by about as long as reading takes. Only if all agree is the fleet taken to be past this piece.
+func (a *Advisor) awaits(d duty) bool {
+	v, i := a.View, d.piece
+	if _, pass := a.inPass(i); pass {
+		return false // what is wanted is a claim
+	}
+	bySome, byAll := a.Swarm.Offered(i)
+	switch {
+	case byAll && a.stall < 2:
+	case !bySome || !a.pullable.Has(i) || !v.Wanted().Has(i):
+		return false
+	default:
+		if _, ok := a.deferred[i]; !ok {
+			a.deferred[i] = a.now
+		}
+		if a.now-a.deferred[i] > offerWait && !(v.Sure(i) && v.Kind(i) == verify.Quorum && a.stall == 0) {
+			return false
+		}
+	}
+	a.urgent.Put(i, !d.spare && !a.cutOff)
+	return true
+}
+
+// lookedAround holds the first reads back until the neighbours have said what they have, so that
+// a peer that comes late pays for nothing. After a pause its links have said so once already, but long ago.
+func (a *Advisor) lookedAround() bool {
+	if a.awake == never {
+		return true
+	}
+	waited, greeting := a.now-a.awake, a.Swarm.Greeting()
+	switch {
+	case waited < settleIn && (greeting != swarm.SomeAtWork || a.started):
+		return false
+	case waited < a.patience() && (greeting == swarm.Unanswered || a.Gossip.Catching() && a.View.Ledger.Batches(a.View.Self) == 0 && a.late()):
+		return false // either end may only be short of a processor
+	case waited < 3*a.patience() && greeting == swarm.AllFinished && !a.View.Complete():
+		return false // liars can say so too, but one honest peer at work ends the wait
+	}
+	a.awake, a.started, a.stale = never, true, true
+	return true
+}
+
+// late reports whether the neighbours offer most of the pieces.
+func (a *Advisor) late() bool { return 2*a.Swarm.Seen().Count(0, a.View.Pieces()) > a.View.Pieces() }

@@ -1,0 +1,199 @@
+// Package budget answers for the bill. It alone asks the vault for anything, and it knows nothing
+// of time or suspicion: what it allows follows from the job, and from what this peer holds.
+//
+// A piece may be read, at most once unless the disk loses it, for one of these reasons:
+//
+//   - on credit, of which a peer has a fixed amount, to spend as it is advised;
+//   - at a rank that the gate opens (gate.go);
+//   - at a rank below the level, which rises only while a checksum keeps failing;
+//   - to settle a dispute or a report, which each liar can cause only once;
+//   - once more, after the first read was contradicted;
+//   - on an overdraft, if the operator gave one.
+//
+// Single chunks are read for the questions that package verify has: a few samples, and one for each liar.
+// Ceiling adds all that up.
+package budget
+
+import (
+	"slices"
+
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
+)
+
+// Limits are the operator's say in the bill, in chunks.
+type Limits struct {
+	MaxReads  int64 // nothing is read beyond this; 0 is no limit
+	Overdraft int64 // a stalled peer may pass the gate until it has read this much
+}
+
+// A Budget is one peer's account with the vault.
+type Budget struct {
+	view   *verify.View
+	out    *step.Out
+	limits Limits
+	credit Credit
+
+	spent  int64 // chunks asked for, in all runs
+	checks int64 // of those, this run's single chunks, which use no credit
+	level  int   // 0, or from 2 up to the size of the fleet
+	capped bool  // the last read that was wanted would have passed MaxReads
+
+	reading  []int   // pieces, oldest first
+	parallel int     // how many reads it takes to keep the vault busy
+	exposing int     // the piece last read for a dispute or report
+	checking []int64 // chunks
+
+	open [gates]int // by gate: how many ranks are open; 0 until worked out
+}
+
+// New returns the budget of a peer that has asked for so many chunks in earlier runs.
+func New(view *verify.View, out *step.Out, limits Limits, spent int64) *Budget {
+	return &Budget{view: view, out: out, limits: limits, credit: CreditOf(view.Job), spent: spent, parallel: 2, exposing: -1}
+}
+
+// Read starts reading a piece if the gate or the level allows it, or else if there is credit for it.
+// Like the other ways to read, it reports whether it did.
+func (b *Budget) Read(i int) bool {
+	return b.ready(i) && (b.spent-b.checks+b.chunks(i) <= b.Credit() || b.Allows(i)) && b.start(i)
+}
+
+// Expose reads a piece, at any rank, that a member has reported or that unexposed peers disagree
+// about. It takes one at a time, so that no liar is the cause of two.
+func (b *Budget) Expose(i int) bool {
+	if !b.ready(i) || b.Reading(b.exposing) || !b.view.Disputed(i) && !b.reported(i) || !b.start(i) {
+		return false
+	}
+	b.exposing = i
+	return true
+}
+
+func (b *Budget) reported(i int) bool {
+	for peer := range b.view.Job.Peers {
+		if piece, ok := b.view.Reported(peer); ok && piece == i {
+			return true
+		}
+	}
+	return false
+}
+
+// Overdraw reads a piece past the gate, as far as the operator allows.
+func (b *Budget) Overdraw(i int) bool {
+	return b.ready(i) && b.Overdraft() && b.start(i)
+}
+
+// Overdraft reports whether any is left.
+func (b *Budget) Overdraft() bool { return b.spent < b.limits.Overdraft }
+
+// Tick reads what package verify cannot do without: contradicted pieces, and single chunks.
+func (b *Budget) Tick() {
+	for i := range b.view.Rereads().All() {
+		if !b.HasRoom() {
+			break
+		} else if b.ready(i) {
+			b.start(i)
+		}
+	}
+	b.Check()
+}
+
+// Check reads the chunks that package verify has questions about.
+func (b *Budget) Check() {
+	for _, chunk := range b.view.Questions() {
+		// A chunk that is on its way with its piece would be paid for twice.
+		if i := b.pieceOf(chunk); !slices.Contains(b.checking, chunk) && !b.Reading(i) && !b.view.Halted() && b.pay(1) {
+			b.checks++
+			b.checking = append(b.checking, chunk)
+			b.out.Emit(step.ReadChunk{Chunk: chunk})
+		}
+	}
+}
+
+func (b *Budget) ready(i int) bool {
+	return b.HasRoom() && b.view.Readable(i) && !b.Reading(i) &&
+		!slices.ContainsFunc(b.checking, func(chunk int64) bool { return b.pieceOf(chunk) == i })
+}
+
+func (b *Budget) start(i int) bool {
+	if !b.pay(b.chunks(i)) {
+		return false
+	}
+	b.reading = append(b.reading, i)
+	b.out.Emit(step.Read{Piece: i})
+	return true
+}
+
+func (b *Budget) pay(chunks int64) bool {
+	if b.capped = b.limits.MaxReads > 0 && b.spent+chunks > b.limits.MaxReads; !b.capped {
+		b.spent += chunks
+	}
+	return !b.capped
+}
+
+func (b *Budget) chunks(i int) int64 { return int64(b.view.Job.Layout.Piece(i).Chunks) }
+
+func (b *Budget) pieceOf(chunk int64) int {
+	i, _ := b.view.Job.Layout.Locate(chunk)
+	return i
+}
+
+// PieceRead ends a read. It reports false if that had been called off.
+func (b *Budget) PieceRead(e step.PieceRead) bool {
+	if e.Parallel > 0 {
+		b.parallel = e.Parallel
+	}
+	return remove(&b.reading, e.Piece)
+}
+
+// ChunkRead ends the read of a chunk.
+func (b *Budget) ChunkRead(chunk int64) { remove(&b.checking, chunk) }
+
+// Changed calls off whatever is being asked about a piece, if that is about to be saved.
+// A request that is being retried would be billed afterwards.
+func (b *Budget) Changed(i int) {
+	if len(b.reading)+len(b.checking) == 0 || !b.view.Settled(i) || b.view.Rereads().Has(i) {
+		return
+	}
+	if remove(&b.reading, i) {
+		b.out.Emit(step.CancelRead{Piece: i})
+	}
+	for _, chunk := range slices.Clone(b.checking) {
+		if b.pieceOf(chunk) == i && remove(&b.checking, chunk) {
+			b.out.Emit(step.CancelChunk{Chunk: chunk})
+		}
+	}
+}
+
+func remove[T comparable](list *[]T, v T) bool {
+	at := slices.Index(*list, v)
+	if at >= 0 {
+		*list = slices.Delete(*list, at, at+1)
+	}
+	return at >= 0
+}
+
+// Credit is what may be read, in all, on advice alone.
+func (b *Budget) Credit() int64 {
+	if b.view.Alarmed() {
+		return b.credit.Alarmed
+	}
+	return b.credit.Calm
+}
+
+// Spent is the chunks asked of the vault, in all runs.
+func (b *Budget) Spent() int64 { return b.spent }
+
+// Capped reports whether the last read that was wanted was refused for MaxReads.
+func (b *Budget) Capped() bool { return b.capped }
+
+// Limits are the operator's.
+func (b *Budget) Limits() Limits { return b.limits }
+
+// Reading reports whether a piece is being read.
+func (b *Budget) Reading(i int) bool { return slices.Contains(b.reading, i) }
+
+// Reads returns the pieces being read, oldest first. The list is only to be looked at.
+func (b *Budget) Reads() []int { return b.reading }
+
+// HasRoom reports whether another read would come any sooner for being started now.
+func (b *Budget) HasRoom() bool { return len(b.reading) < b.parallel }

@@ -1,0 +1,135 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"mete/internal/job"
+	"mete/internal/protocol/advice"
+	"mete/internal/protocol/gossip"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/swarm"
+	"mete/internal/protocol/verify"
+	"mete/internal/wire"
+)
+
+// Core is all that a fast path can reach. It has no key, and nothing here takes its word.
+type Core struct {
+	View *verify.View
+	Door interface {
+		swarm.Store
+		gossip.Notary
+	}
+	Account advice.Account
+	Out     *step.Out
+
+	Rand     *rand.Rand
+	Members  []Member
+	Patience time.Duration
+}
+
+// A FastPath does early, and better, what the backstop would do in the end.
+type FastPath interface {
+	// SetTime comes before each event.
+	SetTime(now time.Duration)
+	// Step takes a Tick, a PieceRead, or an event on one of its own links or dials.
+	Step(e step.Event)
+	// Changed comes after each event.
+	Changed(verify.Changes)
+	// Unneeded reports whether it has no reason to keep the peer from leaving.
+	Unneeded() bool
+	Describe(*Status)
+}
+
+const (
+	// longestTick is the most that one gap between ticks counts for. The others' silence during
+	// a pause of this process is its own, so the fast path's clock stands still, and forgets nothing.
+	longestTick = 500 * time.Millisecond
+	// longPause is one after which the neighbours' offers are stale.
+	longPause = 3 * time.Second
+)
+
+// fastPath is the one that is shipped.
+type fastPath struct {
+	view    *verify.View
+	swarm   *swarm.Swarm
+	gossip  *gossip.Gossip
+	advisor *advice.Advisor
+
+	last, paused time.Duration // the time of the last event, and how much of it does not count
+}
+
+// NewFastPath returns the swarm, gossip and advice, working together.
+func NewFastPath(c Core) FastPath {
+	places := make([]swarm.Place, len(c.Members))
+	for peer, m := range c.Members {
+		places[peer] = swarm.Place{Region: m.Region, Zone: m.Zone}
+	}
+	f := &fastPath{view: c.View}
+	f.swarm = swarm.New(swarm.Config{View: c.View, Store: c.Door, Out: c.Out, Rand: c.Rand, Places: places, Patience: c.Patience})
+	f.gossip = gossip.New(gossip.Config{View: c.View, Notary: c.Door, Links: f.swarm, Out: c.Out, Rand: c.Rand,
+		Patience: max(c.Patience, time.Second), Reads: c.Account.Reads})
+	f.advisor = advice.New(advice.Config{View: c.View, Account: c.Account, Swarm: f.swarm, Gossip: f.gossip, Patience: c.Patience})
+	f.swarm.Join(f.advisor, f.gossip)
+	return f
+}
+
+func (f *fastPath) SetTime(clock time.Duration) {
+	gap := clock - f.last
+	f.last, f.paused = clock, f.paused+max(gap-longestTick, 0)
+	now := clock - f.paused
+	f.swarm.SetTime(now, clock, gap > longPause)
+	f.gossip.SetTime(now)
+	f.advisor.SetTime(now, gap > longPause)
+}
+
+// idle reports whether the backstop is left to do everything, as there is nobody to share with.
+func (f *fastPath) idle() bool { return f.view.Job.Rule == job.Direct || f.view.Job.Peers == 1 }
+
+func (f *fastPath) Step(event step.Event) {
+	switch e := event.(type) {
+	case step.Tick:
+		if !f.idle() {
+			f.advisor.Tick()
+			f.swarm.Tick()
+			f.gossip.Tick()
+		}
+	case step.PieceRead:
+		if !f.idle() {
+			f.swarm.Fetched(len(e.Data))
+			f.advisor.PieceRead(e.Piece)
+		}
+	default:
+		f.swarm.Step(event)
+	}
+}
+
+func (f *fastPath) Changed(c verify.Changes) {
+	for _, i := range c.Pieces {
+		f.advisor.Changed(i)
+		f.gossip.Changed(i)
+		if f.swarm.Changed(i) {
+			f.advisor.Inherit(i)
+		}
+	}
+	for _, id := range c.Notes {
+		f.gossip.Admitted(id)
+		switch id.Kind {
+		case wire.ClaimsNote:
+			f.advisor.Signed(id.Peer)
+		case wire.EvidenceNote:
+			f.swarm.Convicted(id.Peer)
+		}
+	}
+}
+
+func (f *fastPath) Unneeded() bool { return f.swarm.Unneeded() }
+
+func (f *fastPath) Describe(s *Status) {
+	s.Depth = f.advisor.Depth()
+	for peer := range f.view.Job.Peers {
+		if f.advisor.Suspect(peer) && !f.view.Ledger.Convicted(peer) {
+			s.Suspects = append(s.Suspects, peer)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package protocol
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// mayImport lists what each part of the core may use of the others, and of the two sources of chance and time.
+var mayImport = map[string][]string{
+	"step":   {"time"},
+	"verify": {"step", "rand"}, // its samples are drawn from the key
+	"budget": {"step", "verify"},
+	"poll":   {"step", "verify", "budget", "time", "rand"},
+	"swarm":  {"step", "verify", "time", "rand"},
+	"gossip": {"step", "verify", "time", "rand"},
+	"advice": {"verify", "swarm", "time"},
+}
+
+// owners has the effects that only one part may make.
+var owners = map[string][]string{
+	"verify": {"Store", "Settle", "Drop", "Forget", "Load", "Hash", "Record", "Complete", "FleetDone", "Convicted", "Fail"},
+	"budget": {"Read", "CancelRead", "ReadChunk", "CancelChunk"},
+	"poll":   {"Visit", "Waiting"},
+}
+
+func eachFile(t *testing.T, visit func(part, name string, f *ast.File)) {
+	for part := range mayImport {
+		names, _ := filepath.Glob(part + "/*.go")
+		if len(names) == 0 {
+			t.Fatalf("package %s is gone", part)
+		}
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
+			f, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			visit(part, name, f)
+		}
+	}
+}
+
+func TestThePromisesImportNothingOfTheFastPath(t *testing.T) {
+	eachFile(t, func(part, name string, f *ast.File) {
+		for _, spec := range f.Imports {
+			imported := strings.Trim(spec.Path.Value, `"`)
+			short := path.Base(strings.TrimSuffix(imported, "/v2"))
+			watched := strings.HasPrefix(imported, "mete/internal/protocol") || slices.Contains([]string{"time", "rand", "os", "net", "sync"}, short)
+			if watched && !slices.Contains(mayImport[part], short) {
+				t.Errorf("%s imports %s", name, imported)
+			}
+		}
+	})
+}
+
+func TestEachEffectHasOneAuthor(t *testing.T) {
+	eachFile(t, func(part, name string, f *ast.File) {
+		for node := range ast.Preorder(f) {
+			literal, ok := node.(*ast.CompositeLit)
+			if !ok {
+				continue
+			}
+			for owner, effects := range owners {
+				if kind, ok := literal.Type.(*ast.SelectorExpr); ok && owner != part && kind.X.(*ast.Ident).Name == "step" && slices.Contains(effects, kind.Sel.Name) {
+					t.Errorf("%s makes a %s, which is for %s alone", name, kind.Sel.Name, owner)
+				}
+			}
+		}
+	})
+}

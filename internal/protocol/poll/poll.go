@@ -1,0 +1,134 @@
+// Package poll answers for finishing. It is the backstop: the protocol of the Data Retrieval
+// papers, run slowly, which needs no signatures, gossip, suspects or neighbours.
+//
+// While the fast path gains, the backstop only answers visitors (host.go). When the gains fall
+// off, it visits the whole roster in a circle, takes what each peer has (visit.go), and reads
+// what the budget allows (read.go). It uses clocks, but only to pace itself: each limit grows
+// until it is long enough. docs/protocol.md shows why every live honest peer then finishes.
+package poll
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+	"mete/internal/protocol/budget"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
+)
+
+const (
+	period       = 10 * time.Second
+	readAfter    = 3  // periods of stall
+	crowdedAfter = 30 // periods in which visits connected, and none gained or ended
+	firstLimit   = 4 * time.Second
+	longestLimit = 1000 * time.Hour // only so that doubling cannot overflow
+	maxVisits    = 8
+	// slice is the most bytes that one Want asks of a host, unless one piece is more.
+	slice = 32 << 10
+)
+
+// A Poller is one peer's backstop.
+type Poller struct {
+	state  *verify.State
+	budget *budget.Budget
+	out    *step.Out
+	rand   *rand.Rand
+	now    time.Duration
+
+	began   time.Duration   // this period. No pause, message or guess resets it
+	before  verify.Progress // at that moment, plus what the backstop has brought since
+	best    gain            // of any period
+	stalled int             // periods in a row in which the fast path gained little. It polls while this is above 0
+	lean    int             // such periods less the others, so that a rationed burst now and then does not put off reading
+	idle    int             // periods in a row in which nothing at all was gained
+	gained  bool            // by the backstop, in this period
+	choked  int             // periods since a visit ran out of time, if none has gained or ended since
+
+	circle
+	reader
+	host
+	said string // why this peer waits, as last told to the operator
+}
+
+// A gain is the bytes of pieces that the fast path brought in one period. The two are judged
+// apart, since a burst from the vault sets a mark that no link could match.
+type gain struct{ fromPeers, fromVault int64 }
+
+// New returns a backstop that is idle for its first period.
+func New(state *verify.State, b *budget.Budget, out *step.Out, random *rand.Rand) *Poller {
+	p := &Poller{state: state, budget: b, out: out, rand: random}
+	p.limit, p.width, p.polled = firstLimit, 1, bitset.New(state.Job.Peers)
+	return p
+}
+
+// Tick lets time pass. uplink is the most bytes a second that the swarm has sent, or 0 if it has no work now.
+func (p *Poller) Tick(now time.Duration, uplink float64) {
+	elapsed := now - p.now
+	p.now = now
+	if now-p.began >= period {
+		p.endPeriod()
+	}
+	if retries := p.state.Progress().Retries; retries > p.before.Retries { // the fast path has no part in those
+		p.before.Retries, p.stalled, p.lean, p.rest = retries, max(p.stalled, 1), readAfter, 0
+		p.plan()
+	}
+	p.serveGuests(elapsed, uplink)
+	p.expireVisits()
+	p.visit()
+	p.read()
+	p.explain()
+}
+
+// alone reports whether this peer can take nothing from others, and so has nothing to wait for.
+func (p *Poller) alone() bool { return p.state.Job.Rule == job.Direct || p.state.Job.Peers == 1 }
+
+// lacking reports whether anything is wanted from outside. The disk, and a first hash, are no stall.
+func (p *Poller) lacking() bool {
+	s := p.state
+	for i := range s.Unfinished() {
+		if s.Missing(i) || s.Doubted(i) {
+			return !s.Halted()
+		}
+	}
+	return false
+}
+
+// endPeriod compares what the fast path has gained with its best so far.
+func (p *Poller) endPeriod() {
+	now, wasLean := p.state.Progress(), p.lean
+	g := gain{max(now.FromPeers-p.before.FromPeers, 0), max(now.FromVault-p.before.FromVault, 0)}
+	p.best = gain{max(p.best.fromPeers, g.fromPeers), max(p.best.fromVault, g.fromVault)}
+	p.stalled, p.lean, p.idle = p.stalled+1, min(p.lean+1, readAfter), p.idle+1
+	if p.choked > 0 {
+		p.choked++
+	}
+	if g != (gain{}) || p.gained {
+		p.idle = 0
+	}
+	if 8*g.fromPeers > p.best.fromPeers || 8*g.fromVault > p.best.fromVault || !p.lacking() {
+		p.stalled, p.lean, p.idle, p.choked, p.limit, p.rest = 0, max(wasLean-1, 0), 0, 0, firstLimit, 0
+	}
+	p.began, p.before.FromPeers, p.before.FromVault, p.gained = p.now, now.FromPeers, now.FromVault, false
+	if p.idle >= readAfter && p.deserted() {
+		p.state.GiveUp()
+	}
+	p.plan()
+}
+
+// deserted reports whether the last circle found more than f gone.
+func (p *Poller) deserted() bool {
+	return p.reached > 0 && p.reached < p.state.Job.Peers-p.state.Job.Faulty
+}
+
+// progressed notes that the backstop has changed something.
+func (p *Poller) progressed() { p.gained, p.fruitful, p.rest = true, true, 0 }
+
+// Polling reports whether the backstop is at work.
+func (p *Poller) Polling() bool { return p.stalled > 0 }
+
+// NeedsRoom reports whether the swarm must have no links for now, since it may be what fills this
+// peer's own. That is so after five minutes of choked visits, and then by turns, for twice as long each time.
+func (p *Poller) NeedsRoom() bool { return bits.Len(uint(p.choked/crowdedAfter))%2 == 1 }

@@ -1,0 +1,160 @@
+package poll
+
+import (
+	"fmt"
+	"slices"
+
+	"mete/internal/bitset"
+	"mete/internal/protocol/step"
+)
+
+// firstReports is how many reports of a wrong seal are read in any case. Liars report too, so
+// beyond that there is one for each circle that changed nothing. Each member has one, so the false ones run out.
+const firstReports = 8
+
+// reader reads, from the third period of a stall on, all that the budget allows, whatever polling brings.
+type reader struct {
+	queue     []int // behind the gate or the level, by rank
+	disputed  []int
+	overdue   []int // all the rest, if nothing else helps
+	mine      []int // reads under way that the backstop began
+	reports   int   // read so far
+	overdrawn bool  // the last plan had some overdue, so their reads are no sign that the stall is over
+
+	polled  bitset.Set // peers visited to the end since the level's reads ended
+	verdict int        // if not 0, the level rises once so many checksums have been computed
+	reached int        // peers that the last circle reached, this one included; 0 before the first
+}
+
+// plan lists what is to be read.
+func (p *Poller) plan() {
+	s := p.state
+	p.queue, p.disputed, p.overdue = nil, nil, nil
+	if p.lean < readAfter && !p.alone() {
+		return
+	}
+	s.ReadBack()
+	p.climb()
+	p.budget.Review()
+	ranks := map[int]int{}
+	for i := range s.Unfinished() {
+		if !s.Readable(i) {
+			continue
+		}
+		if rank, ok := p.budget.Rank(i); ok {
+			p.queue, ranks[i] = append(p.queue, i), rank
+		} else if p.budget.Overdraft() && (p.idle > 0 || p.overdrawn) && (s.Missing(i) || s.Failed(i)) {
+			p.overdue = append(p.overdue, i)
+		}
+		if s.Disputed(i) {
+			p.disputed = append(p.disputed, i)
+		}
+	}
+	slices.SortStableFunc(p.queue, func(a, b int) int { return ranks[a] - ranks[b] })
+	// Peers that overdraw together should each read another part.
+	p.rand.Shuffle(len(p.overdue), func(a, b int) { p.overdue[a], p.overdue[b] = p.overdue[b], p.overdue[a] })
+	p.overdrawn = len(p.overdue) > 0
+}
+
+// climb raises the level, once a file has failed, the level's reads have ended, and k-f peers have had
+// nothing better since. It waits for a hash that is running by then, but for no later one:
+// liars can keep a hash running for as long as they last.
+func (p *Poller) climb() {
+	s, failed := p.state, false
+	for i := range s.Unfinished() {
+		if s.Provisional(i) && s.Failed(i) {
+			failed = true
+			if p.budget.Allows(i) && (s.Readable(i) || s.Busy(i)) {
+				failed = false
+				break
+			}
+		}
+	}
+	switch verdicts := s.Progress().Verdicts; {
+	case !failed:
+		clear(p.polled)
+		p.verdict = 0
+	case p.polled.Count(0, s.Job.Peers)+1 < s.Job.Peers-s.Job.Faulty:
+	case p.verdict == 0 && s.Hashing():
+		p.verdict = verdicts + 1
+	case (verdicts >= p.verdict || !s.Hashing()) && p.budget.Raise():
+		clear(p.polled)
+		p.verdict = 0
+		p.progressed()
+	}
+}
+
+// read starts the planned reads that are still of use.
+func (p *Poller) read() {
+	if p.alone() && len(p.queue)+len(p.budget.Reads()) == 0 && p.lacking() {
+		p.plan()
+	}
+	p.mine = slices.DeleteFunc(p.mine, func(i int) bool { return !p.budget.Reading(i) })
+	p.readReport()
+	p.disputed = slices.DeleteFunc(p.disputed, func(i int) bool { return !p.state.Disputed(i) })
+	if len(p.disputed) > 0 && p.budget.Expose(p.disputed[0]) {
+		p.mine = append(p.mine, p.disputed[0])
+	}
+	p.readFrom(&p.queue, func(i int) bool { return p.budget.Allows(i) && p.budget.Read(i) })
+	p.readFrom(&p.overdue, p.budget.Overdraw)
+}
+
+// readFrom works through a list while the vault has room. What cannot be read now comes back with the next plan.
+func (p *Poller) readFrom(list *[]int, read func(int) bool) {
+	for ; len(*list) > 0 && p.budget.HasRoom(); *list = (*list)[1:] {
+		if i := (*list)[0]; read(i) {
+			p.mine = append(p.mine, i)
+		}
+	}
+}
+
+func (p *Poller) readReport() {
+	for peer := 0; peer < p.state.Job.Peers && p.stalled > 0 && p.reports < firstReports+p.barren; peer++ {
+		if i, ok := p.state.Reported(peer); ok && p.budget.Expose(i) {
+			p.reports++
+			p.mine = append(p.mine, i)
+		}
+	}
+}
+
+// PieceRead follows a read that has been handed to package verify. The backstop's reads go first.
+func (p *Poller) PieceRead(e step.PieceRead) {
+	if slices.Contains(p.mine, e.Piece) {
+		p.before.FromVault += int64(len(e.Data))
+		p.progressed()
+	}
+	p.read()
+}
+
+// explain tells the operator why nothing is happening, each time that the reason changes.
+func (p *Poller) explain() {
+	reason := p.reason()
+	if reason != "" && reason != p.said {
+		p.out.Emit(step.Waiting{Reason: reason})
+	}
+	p.said = reason
+}
+
+// Waiting says why this peer makes no progress, or nothing if it does.
+func (p *Poller) Waiting() string { return p.said }
+
+func (p *Poller) reason() string {
+	s, b := p.state, p.budget
+	switch j := s.Job; {
+	case s.Concluded() || s.Halted():
+		return ""
+	case b.Capped() && len(b.Reads()) == 0:
+		return fmt.Sprintf("this peer has used %d of its %d reads, and needs more unless others deliver; raise --max-reads to go on", b.Spent(), b.Limits().MaxReads)
+	case p.idle == 0:
+		return ""
+	case len(b.Reads()) > 0:
+		return "the vault is slow to answer, or does not; this peer keeps asking"
+	case p.choked > 0:
+		return "other peers answer too slowly; this peer keeps asking, and allows them longer each time"
+	case p.deserted():
+		return fmt.Sprintf("more than the %d peers that --beta allows seem to be gone, or this peer is cut off from them; "+
+			"it waits rather than run up the bill. To go on without them, restart it with --overdraft %d, which lets it read the rest itself",
+			j.Faulty, j.Layout.Chunks()+b.Spent())
+	}
+	return "its neighbours bring nothing, so this peer asks every other in turn, and reads what nobody has once it is its turn"
+}

@@ -1,0 +1,243 @@
+package poll
+
+import (
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// A circle is one round of visits to every other peer.
+type circle struct {
+	tour   []int // shuffled in secret, so that liars cannot stand together
+	next   int   // visits begun
+	visits []*visit
+
+	// limit is for every visit, handshake included. One for each peer would let liars stretch every circle further.
+	limit time.Duration
+	width int           // visits at once: one fewer after each that connects and runs out of time, one more after any other
+	rest  time.Duration // until when no visit begins
+
+	fruitful bool // something has changed during this circle
+	late     bool // one of its visits ran out of time
+	ended    int  // its visits that ran to their end
+	barren   int  // circles so far that changed nothing
+	count    int  // visits so far
+}
+
+// A visit asks one host about all that is lacking, a page of holdings at a time, and fetches what helps.
+type visit struct {
+	peer     int
+	link     step.LinkID
+	up       bool
+	deadline time.Duration
+	gained   bool
+
+	poll     *wire.Poll     // what it has yet to answer; nil once it has answered all
+	asking   bool           // a Poll is unanswered
+	holdings []wire.Holding // answered, and not yet considered for fetching
+	awaited  []int          // pieces asked for
+}
+
+// Visits is how many visits have been begun.
+func (p *Poller) Visits() int { return p.count }
+
+// visit begins as many visits as the pace allows.
+func (p *Poller) visit() {
+	k := p.state.Job.Peers
+	for p.stalled > 0 && !p.alone() && p.now >= p.rest && len(p.visits) < p.width && p.lacking() {
+		if p.next == k-1 {
+			if len(p.visits) == 0 {
+				p.endCircle()
+			}
+			return
+		}
+		if p.tour == nil {
+			p.tour = slices.DeleteFunc(p.rand.Perm(k), func(peer int) bool { return peer == p.state.Self })
+		}
+		peer := p.tour[p.next]
+		p.next, p.count = p.next+1, p.count+1
+		p.visits = append(p.visits, &visit{peer: peer, deadline: p.now + p.limit})
+		p.out.Emit(step.Visit{Peer: peer, Limit: p.limit})
+	}
+}
+
+// endCircle sets the limit for the next. The faulty alone can raise it only while nothing changes.
+func (p *Poller) endCircle() {
+	p.reached = p.ended + 1
+	if !p.fruitful {
+		p.barren++
+		p.rest = p.now + p.limit
+	}
+	if !p.fruitful || p.late && p.deserted() {
+		p.limit = min(2*p.limit, longestLimit)
+	} else {
+		p.limit = max(p.limit/2, firstLimit)
+	}
+	p.next, p.fruitful, p.late, p.ended = 0, false, false, 0
+	p.plan()
+}
+
+func (p *Poller) expireVisits() {
+	for _, v := range slices.Clone(p.visits) {
+		if v.up && p.now > v.deadline {
+			if !v.gained {
+				p.choked = max(p.choked, 1)
+			}
+			p.late = true
+			p.leave(v, -1)
+		}
+	}
+}
+
+// leave ends a visit, and changes the number made at once.
+func (p *Poller) leave(v *visit, wider int) {
+	if v.up {
+		p.out.Emit(step.Hangup{Link: v.link})
+	}
+	p.visits = slices.DeleteFunc(p.visits, func(other *visit) bool { return other == v })
+	p.width = min(max(p.width+wider, 1), maxVisits)
+}
+
+// eased notes that a visit had room. A swarm that has been closed stays so for its time.
+func (p *Poller) eased() {
+	if !p.NeedsRoom() {
+		p.choked = 0
+	}
+}
+
+func (p *Poller) find(match func(*visit) bool) *visit {
+	if at := slices.IndexFunc(p.visits, match); at >= 0 {
+		return p.visits[at]
+	}
+	return nil
+}
+
+// Step takes an event on one of the backstop's links, or about one of its dials.
+func (p *Poller) Step(now time.Duration, event step.Event) {
+	on := func(link step.LinkID) *visit { return p.find(func(v *visit) bool { return v.up && v.link == link }) }
+	to := func(peer int) *visit { return p.find(func(v *visit) bool { return !v.up && v.peer == peer }) }
+	switch e := event.(type) {
+	case step.LinkUp:
+		if v := to(e.Peer); !e.Dialed {
+			p.welcome(e)
+		} else if v != nil {
+			v.link, v.up, v.poll = e.Link, true, p.question(e.Peer)
+			p.goOn(v)
+		}
+	case step.DialFailed:
+		if v := to(e.Peer); v != nil {
+			p.late = p.late || now+step.TickEvery >= v.deadline
+			p.leave(v, 1)
+		}
+	case step.LinkDown:
+		if v := on(e.Link); v != nil {
+			p.leave(v, 1)
+		}
+		p.forget(e.Link)
+	case step.Received:
+		if v := on(e.Link); v == nil {
+			p.hear(e)
+		} else if p.receive(v, e) {
+			p.goOn(v)
+		} else {
+			p.leave(v, 1)
+		}
+	}
+	p.visit()
+}
+
+// question names all that a host could help with. A window of it would not do: pieces that nobody has could fill that.
+func (p *Poller) question(peer int) *wire.Poll {
+	s, n := p.state, p.state.Pieces()
+	q := &wire.Poll{Job: s.Job.ID, Start: p.rand.IntN(n), Missing: slices.Clone(s.Wanted()), Unsure: bitset.New(n)}
+	for i := range s.Unfinished() {
+		q.Unsure.Put(i, s.WantsVouch(i, peer))
+	}
+	return q
+}
+
+// goOn asks for the next slice of pieces, or the next page of holdings, or leaves.
+func (p *Poller) goOn(v *visit) {
+	if v.asking || len(v.awaited) > 0 {
+		return
+	}
+	most := min(max(slice/p.state.Job.Layout.PieceSize(), 1), wire.MaxWant)
+	for ; len(v.holdings) > 0 && len(v.awaited) < most; v.holdings = v.holdings[1:] {
+		if h := v.holdings[0]; p.state.Takes(h.Piece, h.Root) && (p.state.Sure(h.Piece) || !p.state.Ledger.Exposed(v.peer)) {
+			v.awaited = append(v.awaited, h.Piece)
+		}
+	}
+	switch {
+	case len(v.awaited) > 0:
+		p.out.Send(v.link, &wire.Want{Pieces: slices.Clone(v.awaited)})
+	case v.poll != nil:
+		v.asking = true
+		p.out.Send(v.link, v.poll)
+	default:
+		p.ended++
+		p.polled.Add(v.peer)
+		p.eased()
+		p.leave(v, 1)
+	}
+}
+
+// receive takes a host's message. It reports false if no honest host would have sent that.
+func (p *Poller) receive(v *visit, e step.Received) bool {
+	answered := func(piece int) bool {
+		at := slices.Index(v.awaited, piece)
+		if at >= 0 {
+			v.awaited = slices.Delete(v.awaited, at, at+1)
+		}
+		return at >= 0
+	}
+	switch m := e.Message.(type) {
+	case *wire.Answer:
+		return v.asking && p.takeAnswer(v, m)
+	case *wire.Lost:
+		return answered(m.Piece)
+	case *wire.Piece:
+		if !answered(m.Index) {
+			return false
+		}
+		before := p.state.Progress().FromPeers
+		if !e.Copy.Intact() {
+			p.out.Send(v.link, &wire.Bad{Piece: m.Index})
+		} else if p.state.Offer(e.Copy) {
+			p.before.FromPeers += p.state.Progress().FromPeers - before
+			p.gain(v)
+		}
+		return true
+	}
+	return false
+}
+
+func (p *Poller) gain(v *visit) {
+	v.gained = true
+	p.eased()
+	p.progressed()
+}
+
+// takeAnswer counts a host's vouches. No piece is asked about twice, so every visit has an end.
+func (p *Poller) takeAnswer(v *visit, m *wire.Answer) bool {
+	q := &wire.Poll{Job: v.poll.Job, Start: v.poll.Start, Missing: slices.Clone(v.poll.Missing), Unsure: slices.Clone(v.poll.Unsure)}
+	for _, h := range m.Holdings {
+		if h.Piece >= p.state.Pieces() || !q.Missing.Has(h.Piece) && !q.Unsure.Has(h.Piece) {
+			return false
+		}
+		q.Missing.Remove(h.Piece)
+		q.Unsure.Remove(h.Piece)
+		if p.state.Vouch(v.peer, h) {
+			p.gain(v)
+		}
+	}
+	for _, i := range m.Misfits {
+		p.state.Report(v.peer, i)
+	}
+	if v.poll, v.asking, v.holdings = q, false, m.Holdings; len(m.Holdings) < wire.MaxHoldings {
+		v.poll = nil
+	}
+	return true
+}

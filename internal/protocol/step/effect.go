@@ -1,0 +1,114 @@
+package step
+
+import (
+	"time"
+
+	"mete/internal/wire"
+)
+
+// An Effect is one of the structs in the blocks below.
+//
+// No message waits for the disk: a claim is true whether or not its signer
+// remembers it. Only Complete, and telling the user "saved", need a sync.
+type Effect any
+
+// Effects on the network.
+type (
+	// Dial asks for a link of the swarm. It is answered by a LinkUp or a DialFailed.
+	Dial struct{ Peer int }
+	// Visit is Dial for a link of the backstop, which must connect within Limit.
+	Visit struct {
+		Peer  int
+		Limit time.Duration
+	}
+	// Hangup closes a link. What was sent before should still be delivered.
+	Hangup struct{ Link LinkID }
+	// Send queues a message. It may overtake pieces that wait to be served.
+	Send struct {
+		Link    LinkID
+		Message wire.Message
+	}
+	// Serve queues a wire.Piece with its data from disk.
+	Serve struct {
+		Link  LinkID
+		Piece int
+		Check wire.Check
+	}
+)
+
+// Effects on the bill. Only package budget makes these.
+type (
+	// Read asks the vault for a piece, until it answers.
+	Read struct{ Piece int }
+	// CancelRead says that a Read is no longer needed. Its answer is ignored.
+	CancelRead struct{ Piece int }
+	// ReadChunk asks the vault for one chunk, until it answers.
+	ReadChunk struct{ Chunk int64 }
+	// CancelChunk says that a ReadChunk is no longer needed.
+	CancelChunk struct{ Chunk int64 }
+)
+
+// Effects on the copy. Only package verify makes these.
+type (
+	// Store writes a piece.
+	Store struct {
+		Held
+		Data []byte
+	}
+	// Settle marks a stored, provisional piece as settled.
+	Settle struct{ Piece int }
+	// Drop forgets a stored piece.
+	Drop struct{ Piece int }
+	// Forget lets go of the chunks of pieces From to To-1 that are kept from earlier
+	// reads, as one may have gone wrong.
+	Forget struct{ From, To int }
+	// Load reads a stored piece back, and hashes it.
+	Load struct{ Piece int }
+	// Hash feeds pieces From to To-1 to their file's checksum. All before From
+	// have been fed, and have not changed since.
+	Hash struct{ File, From, To int }
+	// Record keeps Data for the next run.
+	Record struct{ Data []byte }
+
+	// Complete says that every piece is settled, stored and checked: sync, publish, and say done.
+	Complete struct{}
+	// FleetDone says that nobody needs this peer any more.
+	FleetDone struct{}
+	// Convicted tells the operator of a proven liar.
+	Convicted struct {
+		Peer     int
+		Evidence *wire.Evidence
+	}
+	// Fail says that the job cannot succeed.
+	Fail struct {
+		Err error
+		// Stay says that the others need this peer to find that out too, until FleetDone.
+		Stay bool
+	}
+)
+
+// Word for the operator.
+type (
+	// Waiting says why the peer makes no progress, and which flag would let it go on.
+	Waiting struct{ Reason string }
+	// Stranger says that a peer is working on another job.
+	Stranger struct {
+		Peer  int
+		About string
+	}
+)
+
+// Out gathers the effects of one Step.
+type Out struct{ Effects []Effect }
+
+// Emit adds an effect.
+func (o *Out) Emit(e Effect) { o.Effects = append(o.Effects, e) }
+
+// Send adds a message.
+func (o *Out) Send(link LinkID, m wire.Message) { o.Emit(Send{link, m}) }
+
+// Reset empties o for the next Step.
+func (o *Out) Reset() {
+	clear(o.Effects)
+	o.Effects = o.Effects[:0]
+}

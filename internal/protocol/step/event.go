@@ -1,0 +1,129 @@
+// Package step is the core's vocabulary: the events that it hears, and the effects that it
+// asks for. It has no logic. Package protocol says how the parts that speak it fit together.
+package step
+
+import (
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/wire"
+)
+
+// A Machine turns events into effects.
+type Machine interface {
+	// Step handles one event. now is the time since the machine was made, and never goes back.
+	// The effects are valid until the next Step, and are to be started in order.
+	Step(now time.Duration, e Event) []Effect
+}
+
+// TickEvery is how often a Machine is owed a Tick. Late ticks cost time only.
+const TickEvery = 100 * time.Millisecond
+
+// A LinkID names one connection. The caller never uses one twice.
+type LinkID uint64
+
+// Held is a piece on disk.
+type Held struct {
+	Index   int
+	Root    dataset.Hash
+	Settled bool // otherwise provisional
+}
+
+// An Event is one of the structs in the next block. Data in an event is only
+// borrowed, until the effects of that Step have been carried out.
+type Event any
+
+type (
+	// Tick lets time pass.
+	Tick struct{}
+
+	// LinkUp is a new connection with a peer whose key has been checked.
+	LinkUp struct {
+		Link   LinkID
+		Peer   int
+		Dialed bool // by this side
+		Visit  bool // it was made by a Visit, of this side or the other
+	}
+	// LinkDown ends a link. After a Hangup it may be left out.
+	LinkDown struct{ Link LinkID }
+	// DialFailed answers a Dial or a Visit that did not lead to a LinkUp.
+	DialFailed struct {
+		Peer  int
+		Visit bool
+	}
+	// Trickle says that part of a long message has come in.
+	Trickle struct{ Link LinkID }
+	// Received is a message. Make it with Receive.
+	Received struct {
+		Link    LinkID
+		Message wire.Message
+		Copy    Copy // of a *wire.Piece
+	}
+
+	// PieceRead answers a Read.
+	PieceRead struct {
+		Piece int
+		Root  dataset.Hash
+		Data  []byte
+		// Parallel is how many Reads it takes to keep the vault busy, or 0 for no change.
+		Parallel int
+		// Mismatch says that the piece is a file that only its readers check, and failed that twice.
+		Mismatch bool
+	}
+	// ChunkRead answers a ReadChunk.
+	ChunkRead struct {
+		Chunk int64
+		Data  []byte
+	}
+
+	// Stored answers a Store, once the piece can be read back.
+	Stored struct{ Piece int }
+	// Loaded answers a Load. Data is nil if the disk could not give it.
+	Loaded struct {
+		Piece int
+		Root  dataset.Hash
+		Data  []byte
+	}
+	// Unreadable says that the disk could not give a piece, or gave other bytes.
+	Unreadable struct{ Piece int }
+	// Hashed answers a Hash. Sum is set if that reached the end of the file.
+	Hashed struct {
+		File   int
+		Sum    string
+		Failed bool // the disk could not give some piece
+	}
+)
+
+// A Copy is a peer's bytes for a piece, with their root. Only Receive can make one,
+// so no part of the core can pass bytes off under another root.
+type Copy struct {
+	piece int
+	root  dataset.Hash
+	data  []byte
+}
+
+// Intact reports whether the bytes have the piece's size, and are those that their sender stored.
+// The other methods mean nothing if not.
+func (c Copy) Intact() bool { return c.data != nil }
+
+// Piece is the piece that the bytes were sent as.
+func (c Copy) Piece() int { return c.piece }
+
+// Root is the hash of the bytes.
+func (c Copy) Root() dataset.Hash { return c.root }
+
+// Data is the bytes, which must not be changed.
+func (c Copy) Data() []byte { return c.data }
+
+// Receive wraps a message as an event. It does the hashing, which is why it is
+// apart from Step: many goroutines may call it at once.
+func Receive(j *job.Job, link LinkID, m wire.Message) Received {
+	r := Received{Link: link, Message: m}
+	if p, ok := m.(*wire.Piece); ok && p.Index < j.Layout.Pieces() && len(p.Data) == j.Layout.Piece(p.Index).Size {
+		if root := j.Root(p.Index, p.Data); wire.CheckOf(root) == p.Check {
+			r.Copy = Copy{p.Index, root, p.Data}
+		}
+	}
+	return r
+}

@@ -1,0 +1,100 @@
+package swarm
+
+import (
+	"slices"
+)
+
+// The rings give every peer the same number of neighbours, whatever their links
+// can carry. So a peer may find itself among slow ones, and a wide uplink may
+// have too few takers. Either calls a few more peers of its zone.
+
+// balance makes such a link, if there is need and room for one.
+func (s *Swarm) balance() {
+	if s.now-s.balanced < balanceEvery {
+		return
+	}
+	s.balanced = s.now
+	if s.view.Complete() || !s.generous() && !s.amongSlow() {
+		return
+	}
+	var strangers []int
+	extra := 0
+	for _, peer := range s.region {
+		switch c := &s.contacts[peer]; {
+		case s.now < c.extra && (c.out != nil || c.dialing):
+			extra++
+		case c.out == nil && c.in == nil && s.distanceTo(peer) == sameZone && !s.advice.Suspect(peer) && s.now >= c.shunned && !s.unwelcome(peer):
+			strangers = append(strangers, peer)
+		}
+	}
+	if extra < maxExtra && len(strangers) > 0 {
+		peer := strangers[s.rand.IntN(len(strangers))]
+		s.contacts[peer].extra = s.now + lease
+		s.dial(peer)
+	}
+}
+
+// generous reports whether this peer's uplink has proved to be much wider than its downlink.
+func (s *Swarm) generous() bool { return s.uplink.ample() && s.uplink.rate > 1.5*s.pulls.peak }
+
+// favour is what a link's window gets beyond the usual. A neighbour that says it has uplink
+// to spare is believed while it answers as soon as most others.
+func (s *Swarm) favour(l *link) float64 {
+	if !l.ample || l.distance == far || !s.reliable(l) {
+		return 0
+	}
+	quicker, others := 0, 0
+	for _, other := range s.links {
+		if other.distance != far && !other.ample && !other.thin && other.flow.latency > 0 {
+			others++
+			if other.flow.latency*4/3 < l.flow.latency {
+				quicker++
+			}
+		}
+	}
+	if 2*quicker > others {
+		return 0
+	}
+	return ampleWeight
+}
+
+// amongSlow reports whether this peer trails two of its neighbours for want of givers,
+// though its downlink has room. Trailing alone is no reason: after an uneven start
+// most peers do, and if they all took more links the queues would slow them further.
+func (s *Swarm) amongSlow() bool {
+	if s.trailsBy() < farBehind.Seconds() || s.givers() > nearRings+1 {
+		return false
+	}
+	_, in := s.queues()
+	return in < bloated/4
+}
+
+// givers counts the near links that are new, or bring half of what each would among the usual number.
+func (s *Swarm) givers() (n int) {
+	for _, l := range s.links {
+		if l.distance != far && (l.flow.rate*4*nearRings > s.pulls.rate || s.now-l.born < 2*settleIn) {
+			n++
+		}
+	}
+	return n
+}
+
+// trailsBy is how many seconds two near neighbours are both ahead. One alone could be a liar, or lucky.
+func (s *Swarm) trailsBy() float64 {
+	leads := s.leads()
+	if len(leads) < 2 {
+		return 0
+	}
+	return max(leads[len(leads)-2], 0)
+}
+
+// leads returns how many seconds each near neighbour is ahead, in ascending order.
+func (s *Swarm) leads() (seconds []float64) {
+	for _, l := range s.links {
+		if l.briefed && l.distance != far && s.pulls.rate > 0 {
+			seconds = append(seconds, float64(l.flow.lead)*float64(s.job.Layout.PieceSize())/s.pulls.rate)
+		}
+	}
+	slices.Sort(seconds)
+	return seconds
+}

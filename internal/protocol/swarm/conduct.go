@@ -1,0 +1,80 @@
+package swarm
+
+import (
+	"time"
+
+	"mete/internal/job"
+	"mete/internal/protocol/verify"
+)
+
+// conduct is what a peer's behaviour as a neighbour has earned it. It outlasts
+// links, or a liar could start afresh by dialling again. Nothing here is proof,
+// so nothing is passed on, and every penalty lapses.
+type conduct struct {
+	muted   time.Duration // until then, its offers are ignored
+	strikes int           // times that it was muted
+	owed    int           // pieces that it must deliver before its offers are relied on again
+
+	banned   time.Duration // until then, it gets no link
+	offences int           // times that it was banned
+
+	served int64 // bytes of pieces that it has asked for
+
+	troubled  time.Duration // paces the disk reads that it causes
+	troubling bool          // one of them is under way
+}
+
+// strike ignores a peer's offers for a while, twice as long each time. It is
+// still served, since it may only be slow.
+func (s *Swarm) strike(l *link) {
+	c := &s.contacts[l.peer]
+	if s.now < c.muted {
+		return
+	}
+	c.strikes++
+	c.muted, c.owed = s.now+backoff(time.Second, c.strikes), 4<<min(c.strikes, 4)
+	if l.dialed && s.hasChoice() {
+		c.shunned = max(c.shunned, s.now+shunFor)
+	}
+}
+
+func (s *Swarm) muted(l *link) bool { return s.now < s.contacts[l.peer].muted }
+
+// reliable reports whether a neighbour's offer is a reason to look no further.
+// Anyone can dial in and promise, so an inbound link must first deliver something.
+func (s *Swarm) reliable(l *link) bool {
+	proven := (l.dialed || l.flow.latency > 0) && s.contacts[l.peer].owed == 0
+	return proven && !s.muted(l) && l.flow.lag(s.now) < max(s.Allowing(sluggish), 4*s.pulls.quickest)
+}
+
+// ban ends a link on which came something that no honest peer sends.
+func (s *Swarm) ban(l *link) {
+	c := &s.contacts[l.peer]
+	c.banned = s.now + shunFor<<min(c.offences, 4)
+	c.offences++
+	s.strike(l)
+	s.expel(l)
+}
+
+// unwelcome reports whether there is to be no new link with a peer.
+func (s *Swarm) unwelcome(peer int) bool {
+	return peer == s.self || s.view.Ledger.Convicted(peer) || s.now < s.contacts[peer].banned
+}
+
+// onlySettled reports whether an honest peer passes a piece on only once it is settled.
+func (s *Swarm) onlySettled(i int) bool {
+	return s.job.Rule == job.Seal || s.view.Kind(i) == verify.Quorum
+}
+
+// onBad reads a piece back because a neighbour complains of it. Each may cause one such
+// read at a time, and about twenty a second.
+func (s *Swarm) onBad(l *link, i int) bool {
+	if i >= s.view.Pieces() {
+		return false
+	}
+	if c := &s.contacts[l.peer]; !c.troubling && c.troubled <= s.now && s.view.Held().Has(i) {
+		c.troubling, c.troubled = true, max(c.troubled, s.now-time.Second)+50*time.Millisecond
+		s.store.Load(i, func([]byte) { c.troubling = false })
+	}
+	return true
+}

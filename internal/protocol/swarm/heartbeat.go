@@ -1,0 +1,129 @@
+package swarm
+
+import (
+	"time"
+
+	"mete/internal/wire"
+)
+
+// Heartbeats keep a link alive, measure its delays, and carry the gossip that suspicion goes by.
+
+// beat tells one neighbour at a time whom this peer has heard from, and
+// keeps the others from timing out.
+func (s *Swarm) beat() {
+	links := s.links
+	every := min(s.patience/32, beatEvery)
+	if s.Unneeded() {
+		every = beatEvery
+	}
+	if len(links) > 0 && s.now-s.gossiped >= every {
+		s.gossiped = max(s.gossiped+every, s.now-every)
+		s.turn++
+		if l := links[s.turn%len(links)]; l.greeted && (!l.jammed() || s.now-l.beaten >= s.beatGap(l)-every) {
+			s.heartbeat(l, s.ages())
+		}
+	}
+	for _, l := range links {
+		if l.greeted && s.now-l.beaten >= s.beatGap(l) {
+			s.heartbeat(l, nil)
+		}
+	}
+}
+
+// jammed reports whether a link's round trip is so long that it should get only the heartbeats
+// that keep it alive. Those of thirty neighbours can fill a thin downlink all by themselves.
+func (l *link) jammed() bool { return l.echo > 4*longQueue }
+
+// beatGap is short while a peer first finds out what its uplink can carry.
+func (s *Swarm) beatGap(l *link) time.Duration {
+	switch {
+	case len(l.flow.requests) == 0 || l.jammed():
+		return 2 * beatEvery
+	case s.uplink.busy < probeFor:
+		return beatEvery / 5
+	}
+	return beatEvery
+}
+
+// ages says how long ago each peer was known to be alive. A swamped peer does not vouch for itself.
+func (s *Swarm) ages() []byte {
+	ages := make([]byte, s.job.Peers)
+	for peer, heard := range s.heard {
+		ages[peer] = byte(min((s.clock-heard+ageUnit-1)/ageUnit, unknownAge))
+	}
+	ages[s.self] = 0
+	if s.swamped() {
+		ages[s.self] = unknownAge
+	}
+	return ages
+}
+
+// heartbeat sends a Heartbeat, with or without ages, and any offers that were waiting.
+func (s *Swarm) heartbeat(l *link, ages []byte) {
+	l.beaten = s.now
+	m := &wire.Heartbeat{Clock: s.clock.Microseconds(), Held: s.view.Progress().Held, Finished: s.view.Complete(),
+		Parting: s.parting != never, Thin: s.uplink.thin, Ample: s.uplink.ample(), Swamped: s.swamped(), Ages: ages}
+	if l.briefed {
+		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
+	}
+	s.send(l, m)
+	s.tell(l)
+}
+
+func (s *Swarm) onHeartbeat(l *link, m *wire.Heartbeat) bool {
+	const lifetime = 1 << 51 // microseconds; the gap to a wilder clock could not be sent back
+	if len(m.Ages) != 0 && len(m.Ages) != s.job.Peers || m.Clock < -lifetime || m.Clock > lifetime {
+		return false
+	}
+	s.timeHeartbeat(l, m)
+	l.finished, l.thin, l.ample, l.flow.lead = m.Finished, m.Thin, m.Ample, m.Held-s.view.Progress().Held
+	s.contacts[l.peer].parting = m.Parting
+	if l.lateness() > bloated && s.now-l.beaten > bloated {
+		s.heartbeat(l, nil) // the sooner it hears of its queue, the sooner it can drain it
+	}
+	s.takeGossip(l, m)
+	return true
+}
+
+// timeHeartbeat measures a link's delays. The two clocks need not agree: their difference
+// cancels out of a round trip, and out of how far a gap is above the least one.
+func (s *Swarm) timeHeartbeat(l *link, m *wire.Heartbeat) {
+	l.gap = s.clock - time.Duration(m.Clock)*time.Microsecond
+	if !l.briefed {
+		l.briefed, l.leastGap = true, l.gap
+	}
+	l.leastGap = min(l.leastGap+200*time.Microsecond, l.gap) // creeps up, as clocks drift
+	if m.Gap != 0 || m.LeastGap != 0 {
+		theirGap, theirLeast := time.Duration(m.Gap)*time.Microsecond, time.Duration(m.LeastGap)*time.Microsecond
+		l.echo = l.gap + theirGap
+		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
+	}
+}
+
+// takeGossip notes who was alive. It dates the news from when it was sent: were time
+// on the way not counted, word of a dead peer could circle for ever without ageing.
+func (s *Swarm) takeGossip(l *link, m *wire.Heartbeat) {
+	ago := l.lateness() + max(ageUnit, l.flow.roundTrip/2)
+	if !m.Swamped {
+		s.wasAlive(l.peer, ago)
+	}
+	for peer, age := range m.Ages {
+		if age != unknownAge {
+			s.wasAlive(peer, ago+time.Duration(age)*ageUnit)
+		}
+	}
+}
+
+// wasAlive only ever moves a peer's last sign of life forward, so a liar
+// can make the dead look alive but not the reverse.
+func (s *Swarm) wasAlive(peer int, ago time.Duration) {
+	if s.clock-ago > s.heard[peer] {
+		s.heard[peer], s.alive[peer] = s.clock-ago, max(s.alive[peer], s.now-ago)
+	}
+}
+
+// SilentFor is how long this peer has been running without word that another is alive.
+func (s *Swarm) SilentFor(peer int) time.Duration { return s.now - max(s.alive[peer], 0) }
+
+// lateness is how much longer the last heartbeat took to come than the quickest did.
+func (l *link) lateness() time.Duration { return l.gap - l.leastGap }

@@ -1,0 +1,172 @@
+package swarm
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// The life of one connection: it comes up, is greeted, and ends. Whom to dial is in rings.go.
+
+// A contact is what this peer remembers of another across links.
+type contact struct {
+	conduct
+	out, in  *link // dialled by this peer, and by the other
+	dialing  bool
+	dialed   time.Duration // when the last dial began
+	failures int           // in a row
+	failed   time.Duration // when the last of those was
+
+	shunned time.Duration // until then, no ring leads to it
+	leased  time.Duration // until then, a link to it is kept
+	extra   time.Duration // likewise, for a link that balance made
+	seat    int           // how far its rings must go to lead to this peer; see makeRoom
+	patient int           // times that a link to it timed out; each doubles the next timeout
+
+	stranger bool // it was reported to be working on another job
+	parting  bool // see wire.Heartbeat
+}
+
+// A link is one connection. Two peers may have two, one dialled by each.
+type link struct {
+	id       step.LinkID
+	peer     int
+	dialed   bool // by this peer
+	distance distance
+	born     time.Duration
+	heard    time.Duration // when anything last came
+	beaten   time.Duration // when it was last sent a Heartbeat
+
+	greeted  bool // its Hello named this job
+	briefed  bool // and it has said what it holds
+	closed   bool
+	finished bool // its peer says that it has everything
+	thin     bool // see wire.Heartbeat
+	ample    bool // likewise
+
+	gap, leastGap time.Duration // see wire.Heartbeat
+	echo          time.Duration // the last round trip, queues included
+
+	have, fresh bitset.Set // its offers
+	barred      bitset.Set // offers that turned out to be another version
+	offers      offers
+	flow        flow
+}
+
+// linkUp takes a new connection, in place of any that the same side dialled before, or turns it away.
+func (s *Swarm) linkUp(e step.LinkUp) {
+	c := &s.contacts[e.Peer]
+	side := &c.in
+	if e.Dialed {
+		side = &c.out
+		s.endDial(c)
+		if c.leased > c.dialed {
+			// Where connecting is slow, so are the greeting, the request and the answer.
+			c.leased += 3 * (s.now - c.dialed)
+		}
+	}
+	if len(s.rings) == 0 || s.unwelcome(e.Peer) {
+		s.out.Emit(step.Hangup{Link: e.Link})
+		return
+	}
+	if *side != nil {
+		s.hangUp(*side)
+	}
+	n := s.view.Pieces()
+	l := &link{id: e.Link, peer: e.Peer, dialed: e.Dialed, distance: s.distanceTo(e.Peer), born: s.now, heard: s.now,
+		have: bitset.New(n), fresh: bitset.New(n), barred: bitset.New(n)}
+	*side, s.byID[l.id], s.links = l, l, append(s.links, l)
+	s.makeRoom()
+	s.send(l, &wire.Hello{Job: s.job.ID, About: s.job.String()})
+}
+
+// makeRoom closes an inbound link if there is one too many. The links that this peer dialled are
+// its own choice, and no flood touches them. Half of the places belong to the members whose rings
+// lead here soonest, which nobody can choose. The rest go to those that give most.
+func (s *Swarm) makeRoom() {
+	places := maxInbound
+	if s.downlink.crowded() {
+		places = fewInbound // a new link's first words alone may take seconds to come
+	}
+	inbound := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.dialed })
+	if len(inbound) <= places {
+		return
+	}
+	nearer := func(a, b *link) int { return cmp.Or(s.contacts[a.peer].seat-s.contacts[b.peer].seat, a.peer-b.peer) }
+	giving := func(l *link) float64 { return math.Floor(l.flow.rate / float64(s.job.Layout.PieceSize())) }
+	slices.SortFunc(inbound, nearer)
+	s.hangUp(slices.MinFunc(inbound[places/2:], func(a, b *link) int { return cmp.Or(cmp.Compare(giving(a), giving(b)), nearer(b, a)) }))
+}
+
+// greet handles the first message on a link, and answers with all that this peer has.
+func (s *Swarm) greet(l *link, m wire.Message) {
+	hello, ok := m.(*wire.Hello)
+	if !ok || hello.Job != s.job.ID {
+		if c := &s.contacts[l.peer]; ok && !c.stranger {
+			c.stranger = true
+			s.out.Emit(step.Stranger{Peer: l.peer, About: hello.About})
+		}
+		s.expel(l)
+		return
+	}
+	l.greeted = true
+	if l.distance != far {
+		s.onWiden(l)
+	}
+	s.tenant.Up(l.id, l.peer)
+	s.heartbeat(l, s.ages())
+}
+
+// hangUp closes a link that this peer no longer wants.
+func (s *Swarm) hangUp(l *link) {
+	if !l.closed {
+		s.out.Emit(step.Hangup{Link: l.id})
+		s.forget(l)
+	}
+}
+
+// expel closes a link that failed or broke the protocol.
+func (s *Swarm) expel(l *link) {
+	if !l.closed {
+		s.out.Emit(step.Hangup{Link: l.id})
+		s.lose(l)
+	}
+}
+
+// lose forgets a link that ended against this peer's will.
+func (s *Swarm) lose(l *link) {
+	c := &s.contacts[l.peer]
+	if len(l.flow.requests) > 0 && s.now-l.born < linkTimeout {
+		s.strike(l) // or a liar could hold pieces up by coming and going
+	}
+	if l.dialed {
+		if s.now-l.born > shunFor {
+			c.failures = 0
+		}
+		c.failures++
+		c.failed = s.now
+	}
+	s.forget(l)
+}
+
+// forget removes a link that has ended, and frees whatever was asked of it for other links.
+func (s *Swarm) forget(l *link) {
+	c := &s.contacts[l.peer]
+	l.closed = true
+	if l.dialed {
+		c.out = nil
+	} else {
+		c.in = nil
+	}
+	delete(s.byID, l.id)
+	// A fresh slice, since a caller may be ranging over the old one.
+	s.links = slices.DeleteFunc(slices.Clone(s.links), func(other *link) bool { return other == l })
+	s.releaseRequests(l)
+	s.takeBack(l)
+	s.tenant.Down(l.id)
+}

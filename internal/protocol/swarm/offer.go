@@ -1,0 +1,168 @@
+package swarm
+
+import (
+	"slices"
+	"time"
+
+	"mete/internal/protocol/verify"
+	"mete/internal/wire"
+)
+
+// offers is what this peer has yet to tell one neighbour.
+//
+// Near neighbours hear of every piece. One in another region hears only of the
+// pieces that this peer exports, unless it asks for more, so that a piece
+// crosses to each region about once.
+type offers struct {
+	wide      bool          // it hears of everything
+	exporting bool          // it is this peer's importer in its region
+	plain     []int         // pieces to announce
+	fresh     []int         // and to announce as new to its region
+	since     time.Duration // when the oldest of those was queued
+	owed      []int         // pieces that it asked for, held back by the uplink's limit
+	entrusted []int         // exports that it alone is to fetch; see relay.go
+	carried   time.Duration // when it was last given one, or served
+}
+
+// Export makes it this peer's task to send a piece abroad, now or once it is held.
+func (s *Swarm) Export(i int) {
+	if s.pulls.fresh.Has(i) {
+		return
+	}
+	if s.pulls.fresh.Add(i); s.uplink.thin {
+		s.uplink.unsent = append(s.uplink.unsent, i)
+	}
+	for _, l := range s.links {
+		if l.offers.exporting && s.offered.Has(i) {
+			s.queueOffer(l, i)
+		}
+	}
+}
+
+// readIn reports whether a piece's quorum has readers enough in a region to need no import.
+func (s *Swarm) readIn(i int, region string) bool {
+	if s.view.Kind(i) != verify.Quorum {
+		return false
+	}
+	local := 0
+	for rank, peer := range s.view.Order.Readers(i) {
+		if rank >= s.view.Ledger.Table.Quiet() {
+			break
+		}
+		if s.members[peer].Region == region && !s.advice.Suspect(peer) {
+			local++
+		}
+	}
+	return local >= 4
+}
+
+// Changed offers a piece to the neighbours, or withdraws it, and reports whether either was due.
+func (s *Swarm) Changed(i int) bool {
+	relayed := s.view.Relayed().Has(i)
+	if relayed == s.offered.Has(i) {
+		return false
+	}
+	s.offered.Put(i, relayed)
+	for _, l := range s.links {
+		if relayed {
+			s.queueOffer(l, i)
+		} else if l.greeted {
+			s.send(l, &wire.Lost{Piece: i})
+		}
+	}
+	return true
+}
+
+func (s *Swarm) queueOffer(l *link, i int) {
+	o := &l.offers
+	// Whoever has the piece needs no word of it. Should it lose the piece, it says so.
+	if !o.wide && !o.exporting || l.have.Has(i) {
+		return
+	}
+	if len(o.plain)+len(o.fresh) == 0 {
+		o.since = s.now
+	}
+	fresh := s.pulls.fresh.Has(i) || s.pulls.imported.Has(i)
+	if l.distance == far {
+		fresh = o.exporting && s.pulls.fresh.Has(i) && !s.readIn(i, s.members[l.peer].Region)
+	}
+	if fresh && !s.uplink.thin {
+		o.fresh = append(o.fresh, i)
+	} else if o.wide {
+		o.plain = append(o.plain, i)
+	}
+}
+
+func (s *Swarm) onWiden(l *link) {
+	if l.offers.wide {
+		return
+	}
+	l.offers.wide = true
+	for i := range s.offered.All() {
+		s.queueOffer(l, i)
+	}
+	s.tell(l)
+}
+
+func (s *Swarm) startExporting(l *link) {
+	if l.offers.exporting {
+		return
+	}
+	l.offers.exporting = true
+	for i := range s.pulls.fresh.All() {
+		if s.offered.Has(i) {
+			s.queueOffer(l, i)
+		}
+	}
+}
+
+// tellIfDue sends the offers that found no other message to travel with.
+// A neighbour with no requests waiting here may have run dry, so it hears sooner.
+func (s *Swarm) tellIfDue(l *link) {
+	if len(l.offers.fresh) > 0 || s.now-l.offers.since >= tellAfter || s.now-l.flow.served > tellAfter {
+		s.tell(l)
+	}
+}
+
+func (s *Swarm) tell(l *link) {
+	o := &l.offers
+	s.sendHave(l, o.fresh, true)
+	s.sendHave(l, o.plain, false)
+	o.fresh, o.plain = emptied(o.fresh), emptied(o.plain)
+}
+
+// emptied keeps a small buffer for reuse, and lets a large one go.
+func emptied(list []int) []int {
+	if cap(list) > 1024 {
+		return nil
+	}
+	return list[:0]
+}
+
+func (s *Swarm) sendHave(l *link, pieces []int, fresh bool) {
+	slices.Sort(pieces)
+	var runs []wire.Run
+	for _, i := range pieces {
+		switch last := len(runs) - 1; {
+		case !s.offered.Has(i) || l.have.Has(i):
+		case last >= 0 && runs[last].To >= i:
+			runs[last].To = i + 1
+		default:
+			runs = append(runs, wire.Run{From: i, To: i + 1})
+		}
+	}
+	for part := range slices.Chunk(runs, wire.MaxRuns) {
+		s.send(l, &wire.Have{Fresh: fresh, Runs: part})
+	}
+}
+
+func (s *Swarm) onWant(l *link, m *wire.Want) bool {
+	l.flow.served = s.now
+	s.tell(l)
+	for _, i := range m.Pieces {
+		if i >= s.view.Pieces() || !s.serve(l, i) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,120 @@
+package swarm
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/protocol/step"
+)
+
+// measureHunger is called twice a second.
+func (s *Swarm) measureHunger() {
+	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.flow.dry && l.flow.inFlight > 0 && s.reliable(l) })
+	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8)
+	if s.starving {
+		s.starved += 5 * step.TickEvery
+	} else {
+		s.starved /= 2
+	}
+}
+
+// short reports whether any piece has yet to come from outside.
+func (s *Swarm) short() bool {
+	for i := range s.view.Unfinished() {
+		if s.view.Missing(i) || s.view.Wanted().Has(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// Starving reports whether the neighbours fail to bring what is missing at a reasonable pace, and for how long they have.
+func (s *Swarm) Starving() (bool, time.Duration) { return s.starving, s.starved }
+
+// Fetched counts bytes from the vault, which share the downlink.
+func (s *Swarm) Fetched(bytes int) { s.pulls.arrived += bytes }
+
+// SecondsLeft is how long the rest would take at this peer's best rate. It is not a number before there is one.
+func (s *Swarm) SecondsLeft() float64 {
+	return float64((s.view.Pieces()-s.view.Progress().Held)*s.job.Layout.PieceSize()) / s.pulls.peak
+}
+
+// SecondsToPull is how long the pieces that could be asked for now would keep the link busy.
+func (s *Swarm) SecondsToPull() float64 {
+	pieces := 0
+	for w := range s.offered {
+		pieces += bits.OnesCount64(s.wanted(w))
+	}
+	return float64(pieces*s.job.Layout.PieceSize()) / max(s.pulls.peak, 1)
+}
+
+// Seen returns the pieces that are held here, or offered by a neighbour that can be relied on.
+func (s *Swarm) Seen() bitset.Set {
+	seen := slices.Clone(s.view.Held())
+	for _, l := range s.links {
+		if s.reliable(l) {
+			for w, word := range l.have {
+				seen[w] |= word
+			}
+		}
+	}
+	return seen
+}
+
+// Offered reports whether some neighbour that can be relied on offers a piece, and whether all do
+// that this peer chose, and that tell it of all they have. Liars can seldom be all of those.
+func (s *Swarm) Offered(i int) (bySome, byAll bool) {
+	chosen, offering := 0, 0
+	for _, l := range s.links {
+		bySome = bySome || l.have.Has(i) && s.reliable(l)
+		if l.dialed && l.briefed && (l.distance != far || l.flow.widened) {
+			if chosen++; l.have.Has(i) {
+				offering++
+			}
+		}
+	}
+	return bySome, chosen > 0 && offering == chosen
+}
+
+// Finished reports whether the neighbour on a link says that it has every piece.
+func (s *Swarm) Finished(id step.LinkID) bool { return s.byID[id].finished }
+
+// A Greeting is how far the first neighbours have said what they hold.
+type Greeting int
+
+// The stages of a greeting.
+const (
+	Unanswered  Greeting = iota // dials or links are open, but nobody has spoken
+	Incomplete                  // some have yet to speak, or there is nobody to
+	SomeAtWork                  // all have spoken, and not all are finished
+	AllFinished                 // all who have spoken say that they are finished
+)
+
+// Greeting says what a peer that has just started or woken knows of the fleet. Finished neighbours
+// in other regions are asked for all that they hold, since unasked they offer only their exports.
+func (s *Swarm) Greeting() Greeting {
+	briefed, finished := 0, 0
+	for _, l := range s.links {
+		if l.briefed {
+			briefed++
+		}
+		if l.finished {
+			if finished++; l.distance == far {
+				s.widen(l)
+			}
+		}
+	}
+	switch {
+	case len(s.rings) == 0:
+		return SomeAtWork
+	case briefed == 0 && s.dials+len(s.links) > 0:
+		return Unanswered
+	case briefed > 0 && finished == briefed:
+		return AllFinished
+	case briefed == 0 || briefed < len(s.links) || s.dials > 0:
+		return Incomplete
+	}
+	return SomeAtWork
+}

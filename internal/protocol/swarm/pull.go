@@ -1,0 +1,361 @@
+package swarm
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// pulls chooses which piece to ask of which neighbour.
+type pulls struct {
+	asked   []uint8    // per piece, the requests that have not been given up on
+	awaited bitset.Set // those that have any, or have just been picked
+
+	fresh    bitset.Set // this peer exports them
+	imported bitset.Set // it brought them into its region
+
+	// missed counts how long a piece has been offered abroad but not nearby;
+	// overdue pieces have waited long enough to be fetched from there.
+	missed  []uint8
+	overdue bitset.Set
+	salt    uint64 // so that each peer waits a different time for each
+
+	arrived      int           // bytes from all sources since the last tick
+	rate, peak   float64       // bytes a second; the peak fades over a minute
+	fed, bestFed float64       // the same, from neighbours alone: a burst from the vault is no measure of them
+	urgency      float64       // see measureUrgency
+	quickest     time.Duration // the least latency of any link
+
+	near    []bitset.Set // scratch for pick
+	classes [4][]int
+}
+
+func (s *Swarm) initPulls() {
+	n := s.view.Pieces()
+	s.pulls = pulls{awaited: bitset.New(n), asked: make([]uint8, n), fresh: bitset.New(n), imported: bitset.New(n),
+		missed: make([]uint8, n), overdue: bitset.New(n), salt: s.rand.Uint64(), urgency: 1}
+}
+
+func (s *Swarm) onHave(l *link, m *wire.Have) bool {
+	for _, r := range m.Runs {
+		if r.To > s.view.Pieces() {
+			return false
+		}
+		l.have.AddRange(r.From, r.To)
+		if m.Fresh {
+			l.fresh.AddRange(r.From, r.To)
+			if i := r.From; l.thin && l.distance != far && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
+				s.carry(l, i)
+			}
+		} else {
+			l.fresh.RemoveRange(r.From, r.To)
+		}
+	}
+	if l.flow.dry {
+		s.pull(l)
+	}
+	return true
+}
+
+func (s *Swarm) onLost(l *link, i int) bool {
+	if i >= s.view.Pieces() {
+		return false
+	}
+	had := l.have.Has(i) || l.barred.Has(i)
+	l.have.Remove(i)
+	l.fresh.Remove(i)
+	l.barred.Remove(i)
+	if r, ok := l.flow.take(i); ok {
+		l.flow.excused++
+		s.release(l, r)
+		s.refusal(l)
+	}
+	if had && s.offered.Has(i) {
+		s.queueOffer(l, i)
+	}
+	return true
+}
+
+// refusal counts an offer that came to nothing. A few are to be expected, but
+// the next offer is not relied on, or a liar could withdraw and renew one for ever.
+func (s *Swarm) refusal(l *link) {
+	c := &s.contacts[l.peer]
+	c.owed = max(c.owed, 1)
+	if l.flow.refused++; l.flow.refused > 8 {
+		s.strike(l)
+	}
+}
+
+// unbar gives offers of another version a new chance, since claims move on.
+func (s *Swarm) unbar(l *link) {
+	for w, word := range l.barred {
+		l.have[w] |= word
+	}
+	clear(l.barred)
+	l.flow.refused = 0
+}
+
+// pull fills a link's window.
+func (s *Swarm) pull(l *link) {
+	f, size := &l.flow, s.job.Layout.PieceSize()
+	if s.view.Complete() || l.closed || s.muted(l) {
+		f.dry = true
+		return
+	}
+	window := s.bearable(f.window(s.queued()*(s.pulls.urgency+s.favour(l)), s.uplink.backlog))
+	room := window - f.inFlight
+	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
+		return
+	}
+	count := min(room/size, maxRequests-len(f.requests), wire.MaxWant)
+	if count <= 0 {
+		return
+	}
+	picks := s.pick(l, count)
+	if f.dry = len(picks) < count; f.dry {
+		picks = s.rescue(l, s.hedge(l, picks, count), count)
+	}
+	if len(picks) == 0 {
+		return
+	}
+	if f.inFlight == 0 {
+		f.moved = s.now
+	}
+	for _, i := range picks {
+		r := request{piece: i, size: s.job.Layout.Piece(i).Size, at: s.now}
+		f.requests = append(f.requests, r)
+		f.inFlight += r.size
+		s.pulls.asked[i]++
+		s.pulls.awaited.Add(i)
+	}
+	s.send(l, &wire.Want{Pieces: picks})
+	s.tell(l)
+}
+
+// pick returns up to count wanted pieces that l offers: fresh and urgent ones first, then
+// those that the fewest other neighbours offer.
+func (s *Swarm) pick(l *link, count int) []int {
+	s.pulls.near = s.pulls.near[:0]
+	for _, other := range s.links {
+		if other.peer != l.peer && other.distance <= max(l.distance-1, sameZone) && s.reliable(other) && !other.thin {
+			s.pulls.near = append(s.pulls.near, other.have)
+		}
+	}
+	// With a checksum to compute, go through the file in waves; otherwise anywhere.
+	words, waves := len(s.pulls.awaited), 1
+	if s.view.Unchecked() > 0 {
+		waves = max(min(hashWindows, s.view.Pieces()/(2*s.job.Peers)), 1)
+	}
+	var picks []int
+	if waves > 1 {
+		picks = s.pickAmong(l, 0, words, picks, count, 1)
+	}
+	for wave := 0; wave < waves && len(picks) < count; wave++ {
+		picks = s.pickAmong(l, words*wave/waves, words*(wave+1)/waves, picks, count, len(s.pulls.classes))
+	}
+	return picks
+}
+
+// pickAmong adds to picks from some words of the sets, and from the best few classes.
+func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int) []int {
+	for c := range s.pulls.classes {
+		s.pulls.classes[c] = s.pulls.classes[c][:0]
+	}
+	wanted, pullable, urgent := s.view.Wanted(), s.advice.Pullable(), s.advice.Urgent()
+	start, turn := s.rand.IntN(to-from+1), s.rand.IntN(64)
+	for n := range to - from {
+		w := from + start + n
+		if w >= to {
+			w -= to - from
+		}
+		offered := l.have[w] & wanted[w] & pullable[w] &^ s.pulls.awaited[w]
+		if l.thin && s.starved < 2*time.Second {
+			offered &= l.fresh[w]
+		}
+		if offered == 0 {
+			continue
+		}
+		var once, twice uint64
+		for _, have := range s.pulls.near {
+			once, twice = once|have[w], twice|once&have[w]
+		}
+		switch l.distance { // near beats far
+		case sameRegion:
+			offered &^= once
+		case far:
+			if s.uplink.thin { // its exporters will find another importer
+				offered &= s.pulls.overdue[w] | urgent[w]
+			}
+			offered &= (l.fresh[w] | s.pulls.overdue[w] | urgent[w]) &^ once
+		}
+		first := offered & (l.fresh[w]&^once | urgent[w])
+		offered &^= first
+		for c, word := range [...]uint64{first, offered &^ once, offered & once &^ twice, offered & twice} {
+			// Rotated, or every peer would favour the same end of each word.
+			for word = bits.RotateLeft64(word, -turn); word != 0 && len(s.pulls.classes[c]) < count; word &= word - 1 {
+				s.pulls.classes[c] = append(s.pulls.classes[c], w<<6+(bits.TrailingZeros64(word)+turn)&63)
+			}
+		}
+	}
+	for _, class := range s.pulls.classes[:classes] {
+		for _, i := range class[:min(len(class), count-len(picks))] {
+			picks = append(picks, i)
+			s.pulls.awaited.Add(i)
+		}
+	}
+	return picks
+}
+
+// hedge asks an idle link for pieces that slower ones are sitting on.
+func (s *Swarm) hedge(l *link, picks []int, count int) []int {
+	if l.distance == far || l.thin {
+		return picks
+	}
+	for _, other := range s.links {
+		for _, r := range other.flow.requests {
+			i := r.piece
+			if other == l || len(picks) == count || s.now-r.at < max(s.Allowing(hedgeAfter), 2*cmp.Or(l.flow.latency, other.flow.latency))*time.Duration(max(s.pulls.asked[i], 1)) {
+				break
+			}
+			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.flow.requests, func(r request) bool { return r.piece == i })
+			if !r.abandoned && !asked && l.have.Has(i) && s.view.Wanted().Has(i) {
+				picks = append(picks, i)
+			}
+		}
+	}
+	return picks
+}
+
+func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy) bool {
+	i, f := m.Index, &l.flow
+	r, ok := f.take(i)
+	if !ok {
+		f.excused-- // a Lost may have overtaken it
+		return f.excused >= 0
+	}
+	s.release(l, r)
+	if len(m.Data) != r.size || c.Intact() && s.onlySettled(i) && s.view.Sure(i) && c.Root() != s.view.Truth(i) {
+		return false
+	}
+	f.moved = s.now
+	if !c.Intact() {
+		s.send(l, &wire.Bad{Piece: i})
+		s.bar(l, i)
+		return true
+	}
+	if f.latency == 0 {
+		f.latency = s.now - r.at
+	}
+	f.latency += (s.now - r.at - f.latency) / 4
+	f.arrived += r.size
+	s.take(l, c)
+	s.pull(l)
+	return true
+}
+
+// take hands in a neighbour's copy of a piece, if it is still wanted and has some standing.
+func (s *Swarm) take(l *link, piece step.Copy) {
+	i, size := piece.Piece(), len(piece.Data())
+	if !s.view.Wanted().Has(i) || !s.advice.Pullable().Has(i) {
+		return
+	}
+	if !s.advice.Credible(i, piece.Root()) || !s.store.Offer(piece) {
+		s.bar(l, i)
+		return
+	}
+	if l.distance == far {
+		s.pulls.imported.Add(i)
+	} else if l.thin && l.fresh.Has(i) {
+		s.carry(l, i)
+	}
+	c := &s.contacts[l.peer]
+	c.owed = max(c.owed-1, 0)
+	l.flow.recent += size
+	s.pulls.arrived += size
+}
+
+func (s *Swarm) bar(l *link, i int) {
+	l.have.Remove(i)
+	l.barred.Add(i)
+	s.refusal(l)
+}
+
+// wanted is one word of the set of pieces that are to be asked for.
+func (s *Swarm) wanted(w int) uint64 {
+	return s.view.Wanted()[w] & s.advice.Pullable()[w] &^ s.pulls.awaited[w]
+}
+
+// rescue is for a stalled peer. It asks an idle link for what is wanted, however far away
+// that is and whoever else has been asked, unless that one has been delivering.
+func (s *Swarm) rescue(l *link, picks []int, count int) []int {
+	if !s.advice.Stalled() || l.flow.inFlight > 0 {
+		return picks
+	}
+	coming := bitset.New(s.view.Pieces())
+	for _, other := range s.links {
+		// A link stays reliable only by delivering, so liars cannot keep this up.
+		// But that is measured against the other links, so each must be tried once.
+		if other == l || l.flow.latency > 0 && other.flow.latency > 0 && s.reliable(other) {
+			for _, r := range other.flow.requests {
+				coming.Add(r.piece)
+			}
+		}
+	}
+	start := s.rand.IntN(len(coming))
+	for n := range coming {
+		w := (start + n) % len(coming)
+		for i := range bitset.Members(w, l.have[w]&s.view.Wanted()[w]&s.advice.Pullable()[w]&^coming[w]) {
+			if len(picks) < count && !slices.Contains(picks, i) {
+				picks = append(picks, i)
+			}
+		}
+	}
+	return picks
+}
+
+// widen asks a neighbour abroad, once, to offer all that it holds.
+func (s *Swarm) widen(l *link) {
+	if !l.flow.widened {
+		l.flow.widened = true
+		s.send(l, &wire.Widen{})
+	}
+}
+
+// ageFarOffers is the fallback for imports that don't come. The longer a piece
+// is offered abroad but not nearby, the more of the region's peers fetch it, so
+// usually one or two do.
+func (s *Swarm) ageFarOffers() {
+	alone := s.small || !slices.ContainsFunc(s.links, func(l *link) bool { return l.distance != far })
+	if s.view.Complete() || s.job.Rule == job.Direct || !(s.starved >= time.Second || alone && s.now > settleIn) {
+		return
+	}
+	abroad, nearby := bitset.New(s.view.Pieces()), bitset.New(s.view.Pieces())
+	for _, l := range s.links {
+		into := nearby
+		if l.distance == far {
+			if into = abroad; l.greeted {
+				s.widen(l)
+			}
+		} else if !s.reliable(l) {
+			continue
+		}
+		for w, word := range l.have {
+			into[w] |= word
+		}
+	}
+	for w := range abroad {
+		for i := range bitset.Members(w, abroad[w]&s.wanted(w)&^nearby[w]&^s.pulls.overdue[w]) {
+			s.pulls.missed[i]++
+			draw := (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(s.region))
+			if s.pulls.missed[i] >= farPatience && draw < 1<<(s.pulls.missed[i]-farPatience) {
+				s.pulls.overdue.Add(i)
+			}
+		}
+	}
+}

@@ -1,0 +1,351 @@
+package swarm
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"mete/internal/job"
+	"mete/internal/order"
+	"mete/internal/protocol/step"
+)
+
+// A topology chooses the neighbours.
+//
+// The peers of a zone stand in a few seeded rings, and each dials the next one
+// that answers on every ring. That gives everyone the same number of links,
+// however many are dead, which matters when uplinks are as narrow as downlinks.
+// One more ring per foreign region leads to the peer that imports what this one
+// reads. A lease keeps a link outside the rings for a while; see explore.
+type topology struct {
+	links    []*link
+	byID     map[step.LinkID]*link
+	contacts []contact
+	rings    []ring
+	dials    int // under way
+
+	region   []int         // this peer's, itself included
+	small    bool          // the region is so small that nobody exports to it
+	tours    [2][]int      // whom to explore next: in the region, and anywhere
+	tour     int           // counts the explorations, so that the two tours take turns
+	explored time.Duration // when explore last ran
+	reviewed time.Duration // and reviewLinks
+	balanced time.Duration // and balance
+}
+
+// A ring lists whom to dial, best first.
+type ring struct {
+	peers   []int
+	exports bool // it leads to an importer abroad
+}
+
+// distance is how far away a peer is, in terms of the bill.
+type distance int
+
+const (
+	sameZone distance = iota
+	sameRegion
+	far
+)
+
+func (s *Swarm) distanceTo(peer int) distance {
+	switch us, them := s.members[s.self], s.members[peer]; {
+	case us.Region != them.Region:
+		return far
+	case us.Zone != them.Zone:
+		return sameRegion
+	}
+	return sameZone
+}
+
+// layRings lays out the rings and the tours. A peer that takes nothing from others has none.
+func (s *Swarm) layRings() {
+	k := s.job.Peers
+	s.byID, s.contacts = map[step.LinkID]*link{}, slices.Repeat([]contact{{seat: k}}, k)
+	if s.job.Rule == job.Direct || k == 1 {
+		return
+	}
+	var everyone, zone []int
+	var names []string
+	regions := map[string][]int{}
+	for peer, member := range s.members {
+		if regions[member.Region] == nil {
+			names = append(names, member.Region)
+		}
+		regions[member.Region] = append(regions[member.Region], peer)
+		everyone = append(everyone, peer)
+		if s.distanceTo(peer) == sameZone {
+			zone = append(zone, peer)
+		}
+	}
+	home := s.members[s.self].Region
+	s.region, s.small = regions[home], len(regions[home])*smallRegion < k
+
+	for range nearRings {
+		s.addRing(zone)
+	}
+	if len(zone) < len(s.region) {
+		s.addRing(s.region)
+	}
+	if s.small {
+		s.addRing(everyone)
+		s.addRing(everyone)
+	}
+	place := slices.Index(s.region, s.self)
+	for _, name := range names {
+		if abroad := regions[name]; name != home && len(abroad)*smallRegion >= k {
+			s.addExportRing(abroad)
+		}
+		for n, peer := range regions[name] {
+			if name != home {
+				start := importerOf(n, len(regions[name]), len(s.region))
+				s.seat(peer, (place-start+len(s.region))%len(s.region))
+			}
+		}
+	}
+	s.tours = [2][]int{s.shuffled(s.region), s.shuffled(everyone)}
+}
+
+func (s *Swarm) shuffled(peers []int) []int {
+	peers = slices.Clone(peers)
+	s.rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
+	return peers
+}
+
+// addExportRing leads to another region. Each peer of this one starts at its own
+// place in that, so the work of importing is spread evenly.
+func (s *Swarm) addExportRing(abroad []int) {
+	start := importerOf(slices.Index(s.region, s.self), len(s.region), len(abroad))
+	s.rings = append(s.rings, ring{peers: slices.Concat(abroad[start:], abroad[:start]), exports: true})
+}
+
+// importerOf maps a place among the peers of one region to a place among those of another.
+func importerOf(place, from, to int) int { return place * to / from }
+
+// seat notes that one of a peer's rings leads to this one after so many others.
+func (s *Swarm) seat(peer, after int) { s.contacts[peer].seat = min(s.contacts[peer].seat, after) }
+
+// addRing seats peers in an order that all of them derive alike.
+func (s *Swarm) addRing(peers []int) {
+	seats := order.Shuffle(s.job.ID, fmt.Sprint("ring ", len(s.rings)), len(peers))
+	for n, seat := range seats {
+		seats[n] = peers[seat]
+	}
+	own := slices.Index(seats, s.self)
+	r := ring{peers: slices.Concat(seats[own+1:], seats[:own])}
+	for n, peer := range r.peers {
+		s.seat(peer, len(r.peers)-1-n)
+	}
+	s.rings = append(s.rings, r)
+}
+
+// tendLinks closes the links that are dead or unwanted, and dials better ones.
+func (s *Swarm) tendLinks() {
+	if len(s.rings) == 0 {
+		return
+	}
+	s.reviewLinks()
+	s.explore()
+	s.balance()
+	s.makeRoom()
+	var taken []int
+	for _, r := range s.rings {
+		taken = s.tendRing(r, taken)
+	}
+	s.pruneLinks(taken)
+}
+
+// pruneLinks closes the links that have gone silent, and those that this peer dialled and has no more use for.
+func (s *Swarm) pruneLinks(onRings []int) {
+	for _, l := range slices.Clone(s.links) {
+		c := &s.contacts[l.peer]
+		switch {
+		case s.now-l.heard > s.Allowing(linkTimeout<<c.patient):
+			c.patient = min(c.patient+1, 5)
+			s.expel(l)
+		case l.dialed && s.now > max(c.leased, c.extra) && !slices.Contains(onRings, l.peer):
+			s.hangUp(l)
+		}
+	}
+}
+
+// tendRing keeps the best link that a ring has, and dials at most one peer ahead of it.
+// taken has the peers that earlier rings lead to; it is returned with this ring's added.
+func (s *Swarm) tendRing(r ring, taken []int) []int {
+	trying := false
+	for _, peer := range r.peers {
+		c := &s.contacts[peer]
+		switch {
+		case s.now < c.shunned || s.unwelcome(peer) || slices.Contains(taken, peer):
+		case r.exports && s.advice.Suspect(peer) && s.replacesImporters():
+		case c.out != nil && c.out.thin && r.exports:
+			c.shunned = s.now + longestWait // it could not pass the imports on
+		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:
+			taken = append(taken, peer) // it needs the link, but this peer needs another
+		case c.out != nil && c.out.greeted:
+			if r.exports {
+				s.startExporting(c.out)
+			}
+			return append(taken, peer)
+		case c.out != nil || c.dialing:
+			taken = append(taken, peer)
+			trying = trying || s.now-c.dialed < s.Allowing(slowDial)
+		case !trying && s.promising(peer) && s.dial(peer):
+			taken = append(taken, peer)
+			trying = true
+		}
+	}
+	return taken
+}
+
+// replacesImporters reports whether to pass over a suspect importer sooner than its link times out.
+// That link may be the only way to the last pieces or farewells, and a peer that is done has nothing to export in haste.
+func (s *Swarm) replacesImporters() bool {
+	return !s.job.Rule.Signed() && !s.advice.CutOff() && !s.advice.Stalled() && s.view.Farewell(s.self) == nil
+}
+
+// promising reports whether a peer is likely to answer a dial.
+func (s *Swarm) promising(peer int) bool {
+	c := &s.contacts[peer]
+	if c.failures == 0 {
+		return s.SilentFor(peer) < linkTimeout
+	}
+	rested := s.now-c.failed >= backoff(firstBackoff, c.failures)
+	justStarting := c.failures <= 3 && s.now-s.woke < linkTimeout
+	return rested && (justStarting || s.alive[peer] > c.failed)
+}
+
+// backoff is the wait after so many failures in a row. It doubles with each.
+func backoff(first time.Duration, times int) time.Duration {
+	return min(first<<min(times-1, 16), longestWait)
+}
+
+// dial reports whether it has begun to connect to a peer.
+func (s *Swarm) dial(peer int) bool {
+	c := &s.contacts[peer]
+	if c.dialing || c.out != nil || s.dials >= maxDials || s.unwelcome(peer) {
+		return false
+	}
+	c.dialing, c.dialed = true, s.now
+	s.dials++
+	s.out.Emit(step.Dial{Peer: peer})
+	return true
+}
+
+// call dials a peer outside the rings, and keeps the link for a while, unless
+// there are so many such links already.
+func (s *Swarm) call(peer int) bool {
+	leases := 0
+	for i := range s.contacts {
+		if c := &s.contacts[i]; s.now < c.leased && (c.out != nil || c.dialing && s.now-c.dialed < slowDial) {
+			leases++
+		}
+	}
+	if leases >= maxLeases {
+		return false
+	}
+	s.contacts[peer].leased = s.now + lease
+	s.dial(peer)
+	return true
+}
+
+// explore calls peers outside the rings: anyone while starved, and otherwise those who have
+// gone silent, which is how the sides of a healed partition find each other.
+func (s *Swarm) explore() {
+	starved := s.starved > 2*time.Second && !s.view.Complete()
+	every := reviewEvery
+	if len(s.links) == 0 && s.now-s.woke > settleIn {
+		every = firstBackoff
+	} else if starved {
+		every = max(3*time.Second, min(20*s.downlink.delay, longestWait/2))
+	}
+	if s.now-s.explored < every || s.Unneeded() {
+		return
+	}
+	s.explored = s.now
+	s.tour++
+	tour := s.tours[s.tour%2]
+	for n := range tour {
+		peer := tour[n]
+		if s.unwelcome(peer) || s.contacts[peer].out != nil {
+			continue
+		}
+		if starved || len(s.links) == 0 || s.SilentFor(peer) > linkTimeout {
+			if s.call(peer) {
+				copy(tour[n:], tour[n+1:])
+				tour[len(tour)-1] = peer
+			}
+			return
+		}
+	}
+}
+
+// reviewLinks judges the links by what they have brought since the last review.
+func (s *Swarm) reviewLinks() {
+	if s.now-s.reviewed < reviewEvery {
+		return
+	}
+	y := s.nearYield()
+	plenty := y.bytes > 32*y.links*s.job.Layout.PieceSize() // too few pieces say nothing
+	if y.worst != nil && !s.view.Complete() && plenty && y.worst.flow.recent*y.links*10 < y.bytes && s.hasChoice() {
+		s.contacts[y.worst.peer].shunned = s.now + shunFor // under a tenth of the mean, so its ring moves on
+	}
+	for _, l := range s.links {
+		s.renewLeases(l, y)
+		l.flow.recent = 0
+		s.unbar(l)
+	}
+	s.reviewed = s.now
+}
+
+// A yield is what some links have brought since the last review.
+type yield struct {
+	links, bytes int
+	worst        *link // of those that this peer dialled, if any
+}
+
+// nearYield is the yield of the links in this zone that were up all that time, and are not thin.
+func (s *Swarm) nearYield() (y yield) {
+	for _, l := range s.links {
+		if l.distance == sameZone && l.born < s.reviewed && !l.thin {
+			y.links++
+			y.bytes += l.flow.recent
+			if l.dialed && (y.worst == nil || l.flow.recent < y.worst.flow.recent) {
+				y.worst = l
+			}
+		}
+	}
+	return y
+}
+
+// renewLeases keeps a link outside the rings if it brings as much as the mean.
+// One made for balance needs only half of that, or less if this peer has uplink to give away.
+func (s *Swarm) renewLeases(l *link, y yield) {
+	c, brought := &s.contacts[l.peer], l.flow.recent
+	if !l.dialed || brought == 0 {
+		return
+	}
+	if s.now < c.leased && brought*y.links >= y.bytes {
+		c.leased = s.now + lease
+	}
+	if s.now < c.extra && (2*brought*y.links >= y.bytes || s.generous()) {
+		c.extra = s.now + lease
+	}
+}
+
+// hasChoice reports whether the region is large enough to pass a neighbour over for another.
+func (s *Swarm) hasChoice() bool { return len(s.region) > 4*nearRings }
+
+func (s *Swarm) endDial(c *contact) {
+	if c.dialing {
+		c.dialing = false
+		s.dials--
+	}
+}
+
+func (s *Swarm) dialFailed(peer int) {
+	c := &s.contacts[peer]
+	s.endDial(c)
+	c.failures++
+	c.failed = s.now
+}

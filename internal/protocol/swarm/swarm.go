@@ -1,0 +1,235 @@
+// Package swarm moves pieces fast, between a few neighbours. It is part of the fast path: it may
+// be wrong about anything, or drop any work, and no promise depends on it.
+//
+//	rings.go      whom to be connected to (balance.go adds some where links are unequal)
+//	links.go      taking, greeting and closing a connection
+//	heartbeat.go  keeping it alive, timing it, and gossiping about who else is alive
+//	conduct.go    how far each neighbour is believed
+//	offer.go      telling neighbours of pieces, and serving them (uplink.go says how fast)
+//	relay.go      or having a neighbour do that, when the uplink is thin
+//	pull.go       asking neighbours for pieces (flow.go and downlink.go say how many)
+//	outlook.go    what all that says about the fleet, for those who advise
+package swarm
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mete/internal/bitset"
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
+	"mete/internal/wire"
+)
+
+// never is earlier than any moment, yet safe to subtract.
+const never = time.Duration(math.MinInt64 / 2)
+
+// A Place is where a peer stands, as far as the price of traffic goes.
+type Place struct{ Region, Zone string }
+
+// A Store takes the pieces that arrive, if it will.
+type Store interface {
+	Offer(step.Copy) bool
+	Load(piece int, then func(data []byte))
+}
+
+// Advice is what the swarm wants to know, and cannot see on its links.
+type Advice interface {
+	Suspect(peer int) bool
+	CutOff() bool  // so many are suspect that the suspicions mean little
+	Stalled() bool // waiting has been tried, and brings nothing
+	Duties() int   // pieces that this peer has yet to read
+	// Pullable is the pieces worth asking for, if they are wanted; Urgent those that will be read unless they come soon.
+	Pullable() bitset.Set
+	Urgent() bitset.Set
+	// Credible reports whether bytes with this root are worth storing.
+	Credible(piece int, root dataset.Hash) bool
+}
+
+// A Tenant shares the swarm's links, and gets the messages that are not about pieces.
+type Tenant interface {
+	Up(link step.LinkID, peer int)
+	// Receive reports false if no honest peer would have sent m.
+	Receive(link step.LinkID, m wire.Message) bool
+	// Down may also come for a link that never was Up.
+	Down(link step.LinkID)
+}
+
+// Config is what a Swarm is made of.
+type Config struct {
+	View     *verify.View
+	Store    Store
+	Out      *step.Out
+	Rand     *rand.Rand
+	Places   []Place // by peer
+	Patience time.Duration
+}
+
+// A Swarm is one peer's links, and the pieces on them.
+type Swarm struct {
+	view     *verify.View
+	job      *job.Job
+	self     int
+	store    Store
+	out      *step.Out
+	rand     *rand.Rand
+	members  []Place
+	patience time.Duration
+	advice   Advice
+	tenant   Tenant
+
+	// now stands still while this process does, so that nobody is blamed for its pauses.
+	// clock does not, since other peers compare it with theirs.
+	now, clock time.Duration
+	woke       time.Duration // when the last long pause ended
+	lastTick   time.Duration
+	ticks      int
+
+	topology
+	pulls    pulls
+	offered  bitset.Set // what the neighbours have been, or are about to be, told is here
+	uplink   uplink
+	downlink downlink
+
+	heard, alive []time.Duration // by peer: its last sign of life, by clock and by now
+	gossiped     time.Duration   // when a neighbour was last told of those
+	turn         int             // and which
+
+	starving bool          // the neighbours do not bring what is missing at a reasonable pace
+	starved  time.Duration // for how long, with a fading memory
+	parting  time.Duration // since when this peer has had every farewell, or never
+}
+
+// New returns a swarm that has no links yet. It must be given to Join before anything else.
+func New(cfg Config) *Swarm {
+	j := cfg.View.Job
+	s := &Swarm{view: cfg.View, job: j, self: cfg.View.Self, store: cfg.Store, out: cfg.Out, rand: cfg.Rand,
+		members: cfg.Places, patience: max(cfg.Patience, time.Second), offered: bitset.New(cfg.View.Pieces()), parting: never}
+	s.heard, s.alive = slices.Repeat([]time.Duration{never}, j.Peers), slices.Repeat([]time.Duration{never}, j.Peers)
+	s.uplink.cut, s.downlink.scale = never, 1
+	s.layRings()
+	s.initPulls()
+	return s
+}
+
+// Join introduces the other parts of the fast path, which need the swarm as it needs them.
+func (s *Swarm) Join(a Advice, t Tenant) { s.advice, s.tenant = a, t }
+
+// SetTime comes before each event. woke says that the process has just come out of a long pause.
+func (s *Swarm) SetTime(now, clock time.Duration, woke bool) {
+	if s.now, s.clock = now, clock; woke {
+		s.woke = now
+	}
+}
+
+// Step takes an event on one of the swarm's links, or about one of its dials.
+func (s *Swarm) Step(event step.Event) {
+	switch e := event.(type) {
+	case step.LinkUp:
+		s.linkUp(e)
+	case step.LinkDown:
+		if l := s.byID[e.Link]; l != nil {
+			s.lose(l)
+		}
+	case step.DialFailed:
+		s.dialFailed(e.Peer)
+	case step.Trickle:
+		if l := s.byID[e.Link]; l != nil {
+			l.heard, l.flow.moved = s.now, s.now
+		}
+	case step.Received:
+		if l := s.byID[e.Link]; l != nil && !s.receive(l, e) {
+			s.ban(l)
+		}
+	}
+}
+
+// receive reports false if it has been sent what no honest peer sends.
+func (s *Swarm) receive(l *link, e step.Received) bool {
+	l.heard = s.now
+	if !l.greeted {
+		s.greet(l, e.Message)
+		return true
+	}
+	switch m := e.Message.(type) {
+	case *wire.Heartbeat:
+		return s.onHeartbeat(l, m)
+	case *wire.Have:
+		return s.onHave(l, m)
+	case *wire.Lost:
+		return s.onLost(l, m.Piece)
+	case *wire.Widen:
+		s.onWiden(l)
+		return true
+	case *wire.Want:
+		return s.onWant(l, m)
+	case *wire.Piece:
+		return s.onPiece(l, m, e.Copy)
+	case *wire.Bad:
+		return s.onBad(l, m.Piece)
+	}
+	return s.tenant.Receive(l.id, e.Message)
+}
+
+// Tick does the work that time brings on.
+func (s *Swarm) Tick() {
+	elapsed := s.now - s.lastTick
+	s.lastTick = s.now
+	s.watchDownlink(elapsed)
+	if s.ticks%2 == 0 {
+		s.tendLinks()
+	}
+	s.measureFlows(elapsed)
+	s.paceUplink(elapsed)
+	if s.ticks%5 == 0 {
+		s.measureUrgency()
+		s.measureHunger()
+		s.ageFarOffers()
+		if s.parting == never && s.view.Farewell(s.self) != nil && s.view.Unneeded() {
+			s.parting = s.now
+		}
+	}
+	s.ticks++
+	s.beat()
+	for _, l := range s.links {
+		if l.greeted {
+			s.expireRequests(l)
+			s.pull(l)
+			s.tellIfDue(l)
+		}
+	}
+}
+
+// Convicted closes the links to a proven liar.
+func (s *Swarm) Convicted(peer int) {
+	for _, l := range s.links {
+		if l.peer == peer {
+			s.hangUp(l)
+		}
+	}
+}
+
+// Unneeded reports whether this peer has every farewell, and so have its neighbours and those that
+// it is dialling. Only dials from before a moment count, as there can always be more.
+func (s *Swarm) Unneeded() bool {
+	if len(s.rings) == 0 {
+		return true
+	}
+	earliest := s.parting + partingDelay
+	return s.parting != never && s.now >= earliest && !slices.ContainsFunc(s.contacts, func(c contact) bool {
+		return !c.parting && (c.in != nil || c.out != nil || c.dialing && c.dialed < earliest)
+	})
+}
+
+// Links is how many there are.
+func (s *Swarm) Links() int { return len(s.links) }
+
+func (s *Swarm) send(l *link, m wire.Message) {
+	if !l.closed {
+		s.out.Send(l.id, m)
+	}
+}

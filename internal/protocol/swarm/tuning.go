@@ -1,0 +1,55 @@
+package swarm
+
+import "time"
+
+// Nothing in this file affects what is accepted as true. These numbers cost
+// time or reads when they are wrong, and peers need not agree on them.
+
+// Links.
+const (
+	nearRings    = 4  // a peer dials one neighbour on each, and is dialled by about as many
+	maxInbound   = 32 // beyond this, a newcomer replaces one; see makeRoom
+	fewInbound   = 8  // the most that a crowded downlink keeps
+	maxDials     = 12
+	maxLeases    = 8 // links outside the rings made to explore
+	maxExtra     = 4 // and to balance supply and demand
+	balanceEvery = time.Second
+	farBehind    = 1500 * time.Millisecond
+	smallRegion  = 16 // a region under 1/16 of the fleet is sent no exports; it fetches for itself
+	slowDial     = 1500 * time.Millisecond
+	linkTimeout  = 8 * time.Second
+	lease        = 8 * time.Second
+	reviewEvery  = 5 * time.Second
+	shunFor      = 30 * time.Second
+	firstBackoff = 250 * time.Millisecond
+	longestWait  = time.Minute     // caps every back-off
+	settleIn     = time.Second     // for a new link to say what it has
+	partingDelay = 3 * time.Second // for peers that are between links to get the last farewells
+)
+
+// Pulling.
+const (
+	queuedPerLink = 16 << 10               // bytes asked for beyond what the round trip holds
+	ampleWeight   = 2                      // times that, on top, of a neighbour with uplink to spare
+	answerTime    = 140 * time.Millisecond // see queued
+	maxWindow     = 64 << 20
+	maxRequests   = 1024 // per link
+	rateMemory    = time.Second
+	stuckAfter    = 5 * time.Second        // with requests out and nothing coming
+	sluggish      = 3 * time.Second        // an offer from a link slower than this is not relied on
+	bloated       = 450 * time.Millisecond // an uplink with this much queued holds up the downlink
+	longQueue     = time.Second            // a downlink with this much queued is asked for too much
+	leastScale    = 1.0 / 64               // of its windows
+	probeFor      = 3 * time.Second        // an uplink is watched closely for this long
+	hedgeAfter    = 400 * time.Millisecond
+	tellAfter     = 200 * time.Millisecond // how long news of a piece waits for company
+	farPatience   = 4                      // half-seconds that a piece must be missing nearby before it is fetched from afar
+	hashWindows   = 16                     // with a checksum, pieces are pulled in this many waves, so that hashing keeps up
+)
+
+// Heartbeats.
+const (
+	ageUnit    = 100 * time.Millisecond
+	unknownAge = 255
+	beatEvery  = time.Second
+)

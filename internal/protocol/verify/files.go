@@ -1,0 +1,307 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+
+	"mete/internal/job"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// hashRun is the most bytes that one Hash covers.
+const hashRun = 32 << 20
+
+// A Kind says what settles the pieces of a file, besides this peer's own read.
+type Kind int
+
+// The kinds. Each has a gate of its own, since no gate may wait on something that waits on it.
+const (
+	Single Kind = iota // one honest reader is enough: the seal or a checksum will tell, or nobody lies
+	Quorum             // a quorum of votes
+	Page               // it is the seal's table, without which no other piece can be taken
+	Kinds
+)
+
+// KindOf returns the kind of a job's file.
+func KindOf(j *job.Job, file int) Kind {
+	switch {
+	case j.ByQuorum(file):
+		return Quorum
+	case j.Files[file].Seal:
+		return Page
+	}
+	return Single
+}
+
+// A file is how far one file's checksum has come.
+//
+//	pending -> mismatch -> read back -> (all pieces good) tried again, once -> blamed
+//
+// A piece that is replaced takes it back to pending, from where it may match.
+type file struct {
+	number     int
+	first, end int // pieces
+	kind       Kind
+	trusted    bool // a match settles every piece, so until then any bytes may be held
+
+	verdict  verdict
+	hashed   int  // pieces before this one are in the running hash
+	hashing  int  // and those before this one will be; equal to hashed when idle
+	inFlight bool // a Hash is unanswered
+
+	doubted  bool // it has mismatched in this run, and not matched since
+	readBack int  // pieces still to be read back since the last mismatch; unbegun if that has not started
+	round    int  // names that reading back
+	failed   bool // it was doubted, and the disk has been ruled out as the cause
+	retried  bool // it is in its second try
+	blamed   bool // an earlier run's second try failed too
+}
+
+const unbegun = -1
+
+type verdict int
+
+const (
+	match verdict = iota // or it has no checksum
+	pending
+	mismatch // of the bytes held now
+)
+
+func (s *State) initFiles() {
+	s.files = make([]file, len(s.Job.Files))
+	for n, spec := range s.Job.Files {
+		f := &s.files[n]
+		f.number = n
+		f.first, f.end = s.Job.Layout.FilePieces(n)
+		f.hashed, f.hashing = f.first, f.first
+		f.kind = KindOf(s.Job, n)
+		f.trusted = f.kind == Single && s.Job.Rule == job.Checksum
+		if spec.Checksum.Known() {
+			f.verdict = pending
+			s.unchecked++
+			if f.first == f.end {
+				s.watch(f) // no piece will come to start its hash
+			}
+		}
+	}
+}
+
+func (v *View) fileOf(piece int) *file { return &v.files[v.Job.Layout.Piece(piece).File] }
+
+// Kind says what settles a piece.
+func (v *View) Kind(i int) Kind { return v.fileOf(i).kind }
+
+// Provisional reports whether a piece may be held before it is sure: whether its file
+// has a trusted checksum, which has yet to match.
+func (v *View) Provisional(i int) bool {
+	f := v.fileOf(i)
+	return f.trusted && f.verdict != match
+}
+
+// Doubted reports whether the checksum of a piece's file has been seen to fail, and has not matched since.
+func (v *View) Doubted(i int) bool { return v.fileOf(i).doubted }
+
+// Mismatched reports whether the bytes now held of a piece's file are known not to match.
+func (v *View) Mismatched(i int) bool { return v.fileOf(i).verdict == mismatch }
+
+// Failed reports whether a piece's file is doubted, though it has been read back.
+func (v *View) Failed(i int) bool { return v.fileOf(i).failed }
+
+// Alarmed reports whether this peer has itself seen a checksum fail, or a peer convicted.
+func (v *View) Alarmed() bool { return v.alarmed }
+
+// Unchecked is the number of files whose checksum has yet to match.
+func (v *View) Unchecked() int { return v.unchecked }
+
+// Hashing reports whether a checksum is being computed.
+func (v *View) Hashing() bool { return v.hashes > 0 }
+
+// Holding is what this peer says of a piece that it holds.
+func (v *View) Holding(i int) wire.Holding {
+	f, good := v.fileOf(i), v.good.Has(i)
+	return wire.Holding{Piece: i, Root: v.root[i], Sure: good, Final: good && (f.verdict == match || f.retried)}
+}
+
+func (s *State) watch(f *file) {
+	if !slices.Contains(s.watched, f.number) {
+		s.watched = append(s.watched, f.number)
+	}
+}
+
+// feedHash hashes as far as the pieces have come without a gap.
+func (s *State) feedHash(f *file) {
+	if f.verdict != pending || f.inFlight {
+		return
+	}
+	ready := s.good
+	if f.trusted {
+		ready = s.held
+	}
+	size, to := s.Job.Layout.PieceSize(), f.hashed
+	for to < f.end && ready.Has(to) && (to-f.hashed)*size < hashRun {
+		to++
+	}
+	if to == f.end || (to-f.hashed)*size >= hashRun/32 {
+		f.hashing, f.inFlight = to, true
+		s.hashes++
+		s.out.Emit(step.Hash{File: f.number, From: f.hashed, To: to})
+	}
+}
+
+// rewindHash takes the running hash back to a piece that is about to change.
+// Once a file has matched, its roots are known to be true, and they guard any repair.
+func (s *State) rewindHash(i int) {
+	if f := s.fileOf(i); f.verdict != match {
+		f.verdict, f.hashed, f.hashing = pending, min(f.hashed, i), min(f.hashing, i)
+	}
+}
+
+// Hashed answers a Hash.
+func (s *State) Hashed(e step.Hashed) {
+	f := &s.files[e.File]
+	f.inFlight = false
+	s.hashes--
+	if e.Failed {
+		for i := f.hashed; i < f.hashing; i++ {
+			s.Unreadable(i)
+		}
+		f.hashed, f.hashing = f.first, f.first
+		s.watch(f)
+		return
+	}
+	if f.hashed = f.hashing; f.hashed < f.end {
+		s.feedHash(f)
+		return
+	}
+	s.progress.Verdicts++
+	if e.Sum != s.Job.Files[e.File].Checksum.Sum {
+		f.verdict, f.doubted, f.readBack, s.alarmed = mismatch, true, unbegun, true
+		s.watch(f)
+		s.reviewFile(f)
+		return
+	}
+	f.verdict, f.doubted, f.failed = match, false, false
+	s.unchecked--
+	for i := f.first; i < f.end && f.trusted; i++ {
+		s.learn(i, s.root[i])
+	}
+}
+
+func (s *State) reviewFiles() {
+	for _, n := range slices.Clone(s.watched) {
+		s.reviewFile(&s.files[n])
+	}
+	s.watched = slices.DeleteFunc(s.watched, func(n int) bool { return s.files[n].verdict == match })
+}
+
+// reviewFile acts on a mismatch once every piece is good, and so nothing that peers say could mend it.
+func (s *State) reviewFile(f *file) {
+	s.feedHash(f)
+	if f.verdict != mismatch || s.good.Count(f.first, f.end) < f.end-f.first {
+		return
+	}
+	if s.readBack(f); f.readBack != 0 || !f.retried && s.retry(f) {
+		return
+	}
+	s.record(blameRecord, f.number)
+	s.blameChecksum(f)
+}
+
+func (s *State) blameChecksum(f *file) {
+	spec, advice := s.Job.Files[f.number], ""
+	if s.Job.Rule.Signed() && !s.oneReadDoes() { // what a whole quorum saw stays settled
+		advice = "; once that is mended, run the fleet with a new --seed"
+	}
+	if !spec.Checksum.Trusted() {
+		advice += ". If this vault's ETags and CRCs cannot be relied on, use --skip-weak-checksums"
+	}
+	s.blame("%s does not match its %s checksum, though no piece rests on a single read; the checksum is wrong or belongs to another version, "+
+		"or the way from the vault keeps damaging the data%s", cmp.Or(spec.Name, "the file"), spec.Checksum.Algorithm, advice)
+}
+
+// ReadBack starts reading back each file that mismatches, since a disk that rots looks like
+// a liar that is never caught. That is dear, so it is left to a peer that has stalled.
+func (s *State) ReadBack() {
+	for _, n := range s.watched {
+		if f := &s.files[n]; f.verdict == mismatch && !f.failed {
+			s.readBack(f)
+		}
+	}
+}
+
+func (s *State) readBack(f *file) {
+	if f.readBack != unbegun {
+		return
+	}
+	f.readBack = f.end - f.first
+	next, round := f.first, s.progress.Verdicts
+	f.round = round
+	var more func()
+	more = func() {
+		if next < f.end {
+			next++
+			s.Load(next-1, func([]byte) {
+				if f.round == round && f.readBack > 0 && f.doubted { // or a later verdict has overtaken it
+					f.readBack--
+					f.failed = f.failed || f.readBack == 0
+					more()
+				}
+			})
+		}
+	}
+	for range maxLoads - 1 {
+		more()
+	}
+}
+
+// oneReadDoes reports whether nobody can lie, so that a root rests on one read by one peer.
+func (v *View) oneReadDoes() bool {
+	return v.Job.Liars == 0 && v.Job.Rule != job.Seal && v.Job.Rule != job.Direct
+}
+
+// Retrying reports whether a piece's file is being read afresh by the whole fleet. Its roots are then made
+// sure by a new read, or by the vouch of one peer that has matched or is in its second try too.
+func (v *View) Retrying(i int) bool { return v.oneReadDoes() && v.fileOf(i).retried }
+
+// retry gives a file its second try, and reports whether that leaves anything to do. What only this
+// peer's own read made sure is read again. Where one read does, no root stays sure: the bytes
+// stay, for peers still in their first try, but count as missing.
+func (s *State) retry(f *file) (again bool) {
+	f.retried = true
+	s.forget(f.first, f.end)
+	if s.oneReadDoes() {
+		f.kind, f.trusted = Single, false
+		s.progress.Retries++
+	}
+	for i := f.first; i < f.end; i++ {
+		switch {
+		case s.oneReadDoes():
+			s.own.Remove(i)
+		case !s.own.Has(i) || s.twice.Has(i) || s.confirmed.Has(i) && !s.contested(i):
+			continue
+		default:
+			s.twice.Add(i)
+			s.reread.Add(i)
+		}
+		s.sure.Remove(i)
+		s.confirmed.Remove(i)
+		s.update(i)
+		again = true
+	}
+	return again
+}
+
+// contested reports whether a piece has votes for another root. A peer whose own read of it was
+// wrong has convicted those voters, and so may have made itself a quorum.
+func (v *View) contested(i int) bool { return len(v.Ledger.Tallies(i)) > 1 }
+
+// GiveUp ends any second try that an earlier run has seen fail. It is for a peer with no fleet to try with.
+func (s *State) GiveUp() {
+	for _, n := range s.watched {
+		if f := &s.files[n]; f.retried && f.blamed {
+			s.record(blameRecord, f.number)
+			s.blameChecksum(f)
+		}
+	}
+}

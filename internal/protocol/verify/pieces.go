@@ -1,0 +1,295 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/protocol/step"
+)
+
+// A write is a Store that has not been answered. No second one may overtake it,
+// so an own read that comes meanwhile waits here.
+type write struct {
+	root dataset.Hash
+	next []byte
+}
+
+// Takes reports whether a peer's bytes with this root would be stored as a piece.
+//
+// Provisional bytes are replaced, never dropped first. They give way to the true root, or to
+// a root that lives once theirs does not. Each can happen only so often.
+func (v *View) Takes(i int, root dataset.Hash) bool {
+	switch {
+	case !v.wanted.Has(i) || v.held.Has(i) && root == v.root[i]:
+		return false
+	case v.sure.Has(i) && root == v.truth[i]:
+		return true
+	case !v.held.Has(i):
+		return v.Provisional(i) || v.trusting(i)
+	}
+	return !v.sure.Has(i) && v.Ledger.Lives(v.Ledger.Tally(i, root))
+}
+
+// trusting reports whether any peer's copy would make a piece sure.
+func (v *View) trusting(i int) bool {
+	return v.Job.Rule == job.Crash && !v.sure.Has(i) && !v.Retrying(i)
+}
+
+// Offer is the one door for a peer's bytes. It reports whether they were taken.
+func (s *State) Offer(c step.Copy) bool {
+	i, root := c.Piece(), c.Root()
+	if !c.Intact() || !s.Takes(i, root) {
+		return false
+	}
+	// Even a known forgery fills a gap, or this peer would wait for a reader that holds it too.
+	passes := s.passesChecks(i, root, c.Data())
+	if !passes && (s.held.Has(i) || !s.Provisional(i)) {
+		return false
+	}
+	if s.trusting(i) {
+		s.learn(i, root)
+	}
+	if !s.gained.Has(i) {
+		s.progress.FromPeers += int64(len(c.Data()))
+	}
+	s.store(i, root, c.Data())
+	s.disproved.Put(i, !passes)
+	return true
+}
+
+// Read takes a piece that this peer has read from the vault.
+func (s *State) Read(e step.PieceRead) {
+	i, root, data := e.Piece, e.Root, e.Data
+	s.progress.FromVault += int64(len(data))
+	s.reread.Remove(i)
+	if e.Mismatch {
+		s.misfit(i)
+		s.blameChecksum(s.fileOf(i))
+		return
+	}
+	if s.confirmed.Has(i) && s.truth[i] != root {
+		s.contradict(i)
+		return
+	}
+	s.believe(i, root)
+	s.own.Add(i)
+	if s.Job.Rule != job.Crash && s.Job.Rule != job.Direct { // there all pieces are alike
+		s.record(readRecord, i)
+	}
+	switch w := s.writing[i]; {
+	case s.present(i) && s.root[i] == root:
+		s.update(i)
+	case w != nil:
+		w.root, w.next = root, bytes.Clone(data)
+	default:
+		s.store(i, root, data)
+	}
+}
+
+// learn takes the word of the seal, a checksum or the votes for the true root of a piece.
+func (s *State) learn(i int, root dataset.Hash) {
+	if s.confirmed.Has(i) && s.truth[i] != root {
+		s.contradiction(i)
+		return
+	}
+	if s.overturns(i, root) && !s.contradict(i) {
+		return
+	}
+	s.confirmed.Add(i)
+	s.believe(i, root)
+}
+
+// overturns reports whether a root is not what this peer's own read of a piece gave.
+func (v *View) overturns(i int, root dataset.Hash) bool {
+	return v.own.Has(i) && v.truth[i] != root
+}
+
+// believe makes a root sure, and exposes all who voted for another.
+func (s *State) believe(i int, root dataset.Hash) {
+	if s.overturns(i, root) {
+		s.own.Remove(i)
+		s.pardon()
+	}
+	s.truth[i] = root
+	s.sure.Add(i)
+	s.review(i)
+}
+
+// contradict follows a conflict between the vault's word on a piece and other proof. The
+// way from the vault can flip a bit, so the first time it has the piece read again, and returns true.
+func (s *State) contradict(i int) bool {
+	if s.twice.Has(i) {
+		s.contradiction(i)
+		return false
+	}
+	s.twice.Add(i)
+	s.reread.Add(i)
+	s.forget(i, i+1)
+	s.update(i)
+	return true
+}
+
+// contradiction ends the job when two things that must both be true are not.
+func (s *State) contradiction(i int) {
+	switch s.Job.Rule {
+	case job.Seal:
+		s.misfit(i)
+		s.blame("piece %d in the vault does not match the seal; have the publisher run 'mete seal' again, or use --rule quorum", i)
+	case job.Crash, job.Direct:
+		s.fail("the vault now gives other bytes for piece %d than this peer had; if peers may lie, use --faults byzantine", i)
+	default:
+		s.retract()
+		s.fail("a quorum vouched for wrong bytes in piece %d, so more than %d peers lie; raise --beta and --liars", i, s.Job.Liars)
+	}
+}
+
+// store writes a piece, in place of any bytes that it had.
+func (s *State) store(i int, root dataset.Hash, data []byte) {
+	if s.present(i) {
+		s.drop(i)
+	}
+	s.root[i], s.writing[i] = root, &write{}
+	s.busy.Add(i)
+	s.gained.Add(i)
+	s.settled.Put(i, s.Settled(i))
+	s.out.Emit(step.Store{Held: step.Held{Index: i, Root: root, Settled: s.Settled(i)}, Data: data})
+	s.update(i)
+	s.takePage(i, data)
+}
+
+// Stored answers a Store.
+func (s *State) Stored(i int) {
+	w := s.writing[i]
+	delete(s.writing, i)
+	if w.next != nil {
+		s.store(i, w.root, w.next)
+	} else {
+		s.hold(i)
+	}
+}
+
+// Writing is the number of pieces that wait for the disk.
+func (v *View) Writing() int { return len(v.writing) }
+
+func (s *State) hold(i int) {
+	s.busy.Remove(i)
+	s.lost.Remove(i)
+	s.held.Add(i)
+	s.progress.Held++
+	s.progress.HeldBytes += int64(s.Job.Layout.Piece(i).Size)
+	s.update(i)
+	s.feedHash(s.fileOf(i))
+}
+
+// drop forgets the bytes of a piece, because they have rotted or are about to be replaced.
+func (s *State) drop(i int) {
+	if s.held.Has(i) {
+		s.progress.Held--
+		s.progress.HeldBytes -= int64(s.Job.Layout.Piece(i).Size)
+	}
+	s.held.Remove(i)
+	s.busy.Remove(i)
+	s.settled.Remove(i)
+	s.disproved.Remove(i)
+	s.rewindHash(i)
+	s.loader.outdate(i)
+	s.out.Emit(step.Drop{Piece: i})
+	s.update(i)
+}
+
+// update derives all that follows from a change to a piece.
+func (s *State) update(i int) {
+	held, sure := s.held.Has(i), s.sure.Has(i)
+	good := held && s.Settled(i) && !s.reread.Has(i)
+	if good && !s.settled.Has(i) {
+		s.settled.Add(i)
+		s.out.Emit(step.Settle{Piece: i})
+	}
+	if good != s.good.Has(i) {
+		s.good.Put(i, good)
+		if good {
+			s.goodCount++
+			s.feedHash(s.fileOf(i))
+		} else {
+			s.goodCount--
+			s.complete = false
+		}
+	}
+	discredited := held && s.discredited(i)
+	replaceable := discredited || !held && (sure || s.Provisional(i) || s.trusting(i))
+	s.wanted.Put(i, replaceable && !s.busy.Has(i) && !s.reread.Has(i) && s.Job.Rule != job.Direct)
+	// Were the seal wrong, neighbours would take a peer that offered its own read for a liar.
+	s.relayed.Put(i, held && !discredited && !s.reread.Has(i) && (s.Job.Rule != job.Seal || s.confirmed.Has(i)))
+	s.changes.Pieces = append(s.changes.Pieces, i)
+}
+
+// discredited reports whether a piece's bytes are known to be false, or have lost their voters to a rival.
+func (v *View) discredited(i int) bool {
+	if v.sure.Has(i) {
+		return v.root[i] != v.truth[i]
+	}
+	_, living := v.Ledger.Leading(i)
+	return v.disproved.Has(i) || v.Provisional(i) && living > 0 && !v.Ledger.Lives(v.Ledger.Tally(i, v.root[i]))
+}
+
+// The seal's table travels as pieces, called pages, whose own roots are part of the job.
+
+func (s *State) initSeal() {
+	first, _ := s.Job.Pages()
+	for n, root := range s.Job.SealPages {
+		s.learn(first+n, root)
+	}
+	if s.Job.Rule == job.Seal {
+		s.table = make([]byte, first*sha256.Size)
+	}
+}
+
+// takePage learns the roots that a piece gives, if it is a page.
+func (s *State) takePage(i int, data []byte) {
+	first, _ := s.Job.Pages()
+	if i < first {
+		return
+	}
+	size := s.Job.Layout.PieceSize()
+	from := (i - first) * size
+	copy(s.table[from:], data)
+	s.pages.Add(i - first)
+	for piece := from / sha256.Size; piece*sha256.Size < from+len(data); piece++ {
+		at := piece * sha256.Size
+		firstPage, endPage := at/size, (at+sha256.Size-1)/size+1 // an entry may straddle pages
+		if s.pages.Count(firstPage, endPage) == endPage-firstPage {
+			s.learn(piece, dataset.Hash(s.table[at:]))
+		}
+	}
+}
+
+// A misfit is a piece that fails a check which only its reader can make: against the seal, or against the sum
+// of a small file. Nobody can then deliver it, so the gate may stay shut, and the others must be told where to look.
+
+func (s *State) misfit(i int) {
+	s.misfits.Add(i)
+	s.record(misfitRecord, i)
+}
+
+// Report takes a member's word that a piece is a misfit. Each has one.
+func (s *State) Report(peer, i int) {
+	if _, had := s.reports[peer]; !had && i < s.Pieces() {
+		s.reports[peer] = i
+	}
+}
+
+// Reported returns the piece that a peer has reported, if it is still missing and a read would tell.
+func (v *View) Reported(peer int) (i int, ok bool) {
+	i, ok = v.reports[peer]
+	return i, ok && !v.failed && v.Missing(i) && (v.Job.Rule == job.Seal && v.sure.Has(i) || v.Job.Files[v.fileOf(i).number].Checksum.Presumed)
+}
+
+// Misfit returns one that this peer has found.
+func (v *View) Misfit() (piece int, ok bool) {
+	for piece := range v.misfits.All() {
+		return piece, true
+	}
+	return 0, false
+}

@@ -1,0 +1,121 @@
+package verify
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"mete/internal/bitset"
+	"mete/internal/job"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// The first byte of a record says what follows it.
+const (
+	readRecord    = 'r' // a piece that this peer read from the vault
+	misfitRecord  = 'm' // a piece that did not match the seal
+	blameRecord   = 'b' // a file that failed its second try
+	exposedRecord = 'x' // a peer
+	pardonRecord  = 'p' // nothing
+	noteRecord    = 'n' // Evidence or a Farewell
+	claimsRecord  = 'c' // the start of a batch's digest, which is cheaper to check than its signature; then the batch
+)
+
+const digestStart = 8
+
+func (s *State) emitRecord(data []byte) {
+	if !s.recovering {
+		s.out.Emit(step.Record{Data: data})
+	}
+}
+
+func (s *State) record(kind byte, number int) {
+	s.emitRecord(binary.AppendUvarint([]byte{kind}, uint64(number)))
+}
+
+func (s *State) recordNote(m wire.Message) { s.emitRecord(wire.Encode([]byte{noteRecord}, m)) }
+
+// recordClaims keeps a batch. A root that an earlier record spells out is cut short.
+func (s *State) recordClaims(c *wire.Claims) {
+	digest := s.notary.Digest(c)
+	s.emitRecord(wire.Encode(slices.Concat([]byte{claimsRecord}, digest[:digestStart]), s.ledger.Shortened(c)))
+}
+
+// Recover takes up what an earlier run left. It believes the records of pieces,
+// but not their bytes until they are hashed. Any other record that is damaged is learnt again.
+func (s *State) Recover(pieces []step.Held, records [][]byte) {
+	s.recovering = true
+	defer func() { s.recovering = false }()
+	read := bitset.New(s.Pieces())
+	for _, r := range records {
+		if kind, i := numberIn(r); kind == readRecord && i < s.Pieces() {
+			read.Add(i)
+		}
+	}
+	for _, h := range pieces {
+		s.recoverPiece(h, read.Has(h.Index) || s.Job.Rule == job.Direct)
+	}
+	for _, r := range records {
+		s.replay(r)
+	}
+}
+
+func (s *State) recoverPiece(h step.Held, own bool) {
+	i := h.Index
+	if s.sure.Has(i) && s.truth[i] != h.Root {
+		s.out.Emit(step.Drop{Piece: i})
+		return
+	}
+	s.root[i] = h.Root
+	s.busy.Add(i)
+	s.gained.Add(i)
+	if h.Settled {
+		s.truth[i] = h.Root
+		s.sure.Add(i)
+		s.settled.Add(i)
+		s.own.Put(i, own)
+		s.confirmed.Put(i, !own || s.confirmed.Has(i))
+	}
+	s.update(i)
+	s.Load(i, func([]byte) {})
+}
+
+func numberIn(record []byte) (kind byte, number int) {
+	if len(record) < 2 {
+		return 0, 0
+	}
+	n, _ := binary.Uvarint(record[1:])
+	return record[0], int(min(n, 1<<30))
+}
+
+func (s *State) replay(record []byte) {
+	switch kind, n := numberIn(record); {
+	case kind == misfitRecord:
+		s.Report(s.Self, n) // the vault may have been mended since
+	case kind == exposedRecord && n < s.Job.Peers:
+		s.ledger.Expose(n)
+		s.caught()
+	case kind == blameRecord && n < len(s.files):
+		s.files[n].blamed = true
+	case kind == pardonRecord:
+		s.pardon()
+	case kind == noteRecord:
+		switch m, _ := wire.Decode(record[1:]); m := m.(type) {
+		case *wire.Farewell:
+			s.takeFarewell(m)
+		case *wire.Evidence:
+			if s.notary.Examine(m) == nil {
+				s.convict(m)
+			}
+		}
+	case kind == claimsRecord && len(record) > 1+digestStart:
+		m, _ := wire.Decode(record[1+digestStart:])
+		if c, ok := m.(*wire.Claims); ok {
+			c = s.ledger.Expanded(c)
+			if digest := s.notary.Digest(c); s.notary.Fits(c) && bytes.HasPrefix(record[1:], digest[:digestStart]) {
+				s.admit(c)
+			}
+		}
+	}
+}
