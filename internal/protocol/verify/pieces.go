@@ -237,11 +237,11 @@ func (v *View) discredited(i int) bool {
 // The seal's table travels as pieces, called pages, whose own roots are part of the job.
 
 func (s *State) initSeal() {
-	first, _ := s.Job.Pages()
-	for n, root := range s.Job.SealPages {
-		s.learn(first+n, root)
+	first, end := s.Job.Pages()
+	for i := first; i < end; i++ {
+		s.learn(i, s.Job.SealPages[i-first])
 	}
-	if s.Job.Rule == job.Seal {
+	if first < end {
 		s.table = make([]byte, first*sha256.Size)
 	}
 }
