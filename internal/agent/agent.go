@@ -1,12 +1,14 @@
 // Package agent keeps a folder in step with a dataset in the vault, night after night.
 //
-//	agent.go   watches the vault and the operator's files, and decides what to sync
+//	agent.go   lists the vault, and decides what to sync
+//	rest.go    between listings: watches for a reason to make another
+//	port.go    sends and takes nudges
 //	night.go   syncs one version, switches to it, and serves it until it is superseded
 //	shelf.go   the folder: its versions, the link to the current one, and pruning
 //	hook.go    tells the operator's command
 //
-// Agents do not coordinate. Each derives the job from what it sees, so those
-// that see the same thing meet in it, and the others count as crashed until they do.
+// Agents only tell each other where to look. Each derives the job from what it sees, so
+// those that see the same thing meet in it, and the others count as crashed until they do.
 package agent
 
 import (
@@ -15,24 +17,28 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"reflect"
 	"slices"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/node"
+	"mete/internal/nudge"
 	"mete/internal/source"
+	"mete/internal/watch"
 )
 
 // Config describes an agent.
 type Config struct {
 	Dir string
 	// Load reads the roster, the key, the credentials and the checksums. It is
-	// called for each look at the vault, so they may change while the agent runs.
+	// called once in Every, so they may change while the agent runs.
 	Load func(context.Context) (node.Config, node.Terms, error)
 
-	Every  time.Duration // between looks
+	Every  time.Duration // sets the pace of watching; see watch.Pace
 	Settle time.Duration // how long a change must stand still before it is synced
 	// SealWait is how long data that had a seal waits for its next, if it would be dear or incomplete without.
 	SealWait time.Duration
@@ -41,6 +47,9 @@ type Config struct {
 	Hook     string // a shell command for each new version
 	// HardLinks lets versions share a file by a read-only link, where it can't be cloned.
 	HardLinks bool
+
+	// Now brings the operator's orders to look at once.
+	Now <-chan os.Signal
 
 	Log    *slog.Logger
 	Report func(node.Event)
@@ -53,8 +62,9 @@ type sighting struct {
 	peer    node.Config
 	terms   node.Terms
 	listing node.Listing
-	dear    bool      // it has no seal, and some of it would need a quorum
-	since   time.Time // when it was first seen
+	marker  dataset.Hash // the Sum of its page, if there is one
+	dear    bool         // it has no seal, and some of it would need a quorum
+	since   time.Time    // when it was first seen
 }
 
 func (s *sighting) same(other *sighting) bool {
@@ -66,9 +76,22 @@ type agent struct {
 	Config
 	shelf  *shelf
 	hook   *hook
-	source source.Source // kept between looks, for its connections
-	// nudge asks for an early look, because there are signs of a newer version.
+	port   *port
+	source source.Source // kept between looks, for its connections and its memory
+	// nudge asks for a check of the marker and the seal, because a peer is on another job.
 	nudge chan struct{}
+	// stale asks for a look, because the vault has refused the version that is being synced.
+	stale chan struct{}
+
+	// These are as last loaded.
+	roster *fleet.Roster
+	terms  node.Terms
+
+	schedule
+	watcher    *watch.Watcher       // nil if the vault has refused even the signs
+	chat       *time.Ticker         // for nudging one peer while idle
+	distrust   map[string]time.Time // until when, by key
+	unanswered bool                 // the last check was
 
 	seen      *sighting // by the last look, if that succeeded
 	syncing   *sighting
@@ -87,12 +110,17 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer shelf.close()
-	a := &agent{Config: cfg, shelf: shelf, nudge: make(chan struct{}, 1), stopNight: func() {}}
+	a := &agent{Config: cfg, shelf: shelf, port: newPort(), nudge: make(chan struct{}, 1), stale: make(chan struct{}, 1),
+		chat: time.NewTicker(max(cfg.Every, time.Second)), distrust: map[string]time.Time{}, stopNight: func() {}}
+	a.Start = func(peer node.Config) (*node.Node, func(), error) { return a.port.lend(peer, cfg.Start) }
 	a.hook = startHook(ctx, cfg.Hook, shelf, cfg.Log)
 	defer a.hook.stop()
+	defer a.port.close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer func() { a.stopNight() }()
 
-	for first, nudged := true, false; ctx.Err() == nil; first = false {
+	for first := true; ctx.Err() == nil; first = false {
 		err := a.step(ctx)
 		if first && (errors.Is(err, source.ErrDenied) || errors.Is(err, source.ErrUnsupported)) {
 			return err
@@ -100,43 +128,115 @@ func Run(ctx context.Context, cfg Config) error {
 		if ctx.Err() == nil {
 			a.complain(err)
 		}
-		nudged = a.rest(ctx, !nudged)
+		a.ordered, a.joining = false, false
+		a.rest(ctx)
 	}
 	return nil
 }
 
-// step looks at the vault, and starts on what it finds once that has settled.
+// step looks at the vault, starts on what it finds once that has settled, and
+// says when the next look is due, if one is.
 func (a *agent) step(ctx context.Context) error {
+	wasIdle := a.seen != nil && a.seen.same(a.syncing)
+	a.due, a.mayJoin = time.Time{}, false
 	s, err := a.look(ctx)
 	if err != nil {
-		a.seen, a.source = nil, nil
-		return err
+		a.seen = nil
+		return a.retry(err)
 	}
+	a.failing = 0
 	// A tree is not listed in one instant, so only a second look shows that it stood still.
 	again := s.same(a.seen)
 	if again {
 		s.since = a.seen.since
 	}
 	a.seen = s
-	if !again && !s.same(a.syncing) {
+	if s.same(a.syncing) {
+		a.Log.Info("listed the vault; nothing has changed")
+		a.syncing.marker, a.unsettled = s.marker, 0
+		a.calm = time.Now().Add(a.falseAlarms.next(a.Every, longestBackoff*a.Every))
+		return nil
+	}
+	a.calm, a.falseAlarms = time.Time{}, 0
+	if !again {
 		for _, warning := range s.listing.Warnings {
 			a.Log.Warn(warning)
 		}
 	}
-	// Data that is being synced has settled, and other peers may have its seal already.
-	lateSeal := a.syncing != nil && s.listing.Data == a.syncing.listing.Data && s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile
 	switch {
-	case s.same(a.syncing):
 	case time.Since(s.since) < a.SealWait && a.missesSeal(s):
-		return fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) for it", a.SealWait)
-	case again && time.Since(s.since) >= a.Settle, lateSeal, a.syncing == nil && a.shelf.latest().data == dataTag(s.listing.Files):
+		a.lookAt(s.since.Add(a.SealWait))
+		err = fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) for it", a.SealWait)
+	case again && time.Since(s.since) >= a.Settle, a.isWhole(s):
+		a.tell(ctx, nudge.Started)
 		a.stopNight()
 		a.syncing, a.stopNight = s, background(ctx, func(ctx context.Context) { a.pursue(ctx, s) })
-	case !again:
-		a.Log.Info("found a change; waiting for it to settle", "files", len(s.listing.Files), "for", a.Settle)
+		a.unsettled = 0
+		return nil
+	case again:
+		a.lookAt(s.since.Add(a.Settle))
+	default:
+		a.awaitStillness()
 	}
-	return nil
+	if wasIdle {
+		a.tell(ctx, 0)
+	}
+	return err
 }
+
+// isWhole reports whether something other than time shows that the upload is over.
+func (a *agent) isWhole(s *sighting) bool {
+	switch {
+	case a.ordered:
+		return true
+	case a.syncing == nil:
+		return s.listing.Seal != nil || a.Marker != "" || a.shelf.latest().data == dataTag(s.listing.Files)
+	}
+	return s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile || s.marker != a.syncing.marker
+}
+
+// lookAt sets the next look. Until then only a new marker or seal is of interest.
+func (a *agent) lookAt(t time.Time) {
+	if a.due = t; a.watcher != nil {
+		a.watcher.Pause()
+	}
+}
+
+// The longest waits between looks, in multiples of Every: at a tree that keeps changing, and
+// after looks that failed or found nothing.
+const longestSettle, longestBackoff = 8, 60
+
+// awaitStillness waits longer each time that the vault is found to have changed again.
+func (a *agent) awaitStillness() {
+	wait := a.Settle
+	if !a.joining {
+		wait = max(wait, a.unsettled.next(max(2*a.Settle, a.Every/2), longestSettle*a.Every))
+	}
+	a.mayJoin = wait > a.Settle
+	a.lookAt(time.Now().Add(wait))
+	a.Log.Info("found a change; waiting for it to settle", "for", wait)
+}
+
+// retry sets the look that follows a failed one. It returns what the operator should hear.
+func (a *agent) retry(err error) error {
+	switch {
+	case errors.Is(err, source.ErrUnsteady):
+		a.awaitStillness()
+		return nil
+	case errors.As(err, new(untilChanged)):
+	case errors.Is(err, source.ErrDenied), errors.Is(err, source.ErrNotFound):
+		a.source = nil // the credentials may have been renewed
+		a.lookAt(time.Now().Add(a.Every))
+	default:
+		a.lookAt(time.Now().Add(max(a.Every, a.failing.next(2*a.Every, longestBackoff*a.Every))))
+	}
+	return err
+}
+
+// An untilChanged error stands until the vault or the operator's files change, which is watched for.
+type untilChanged struct{ error }
+
+func (e untilChanged) Unwrap() error { return e.error }
 
 // missesSeal reports whether the job that was begun last had a seal, and s is the
 // worse for having none: it needs a quorum, or lacks the modes and links that the seal gave.
@@ -153,28 +253,89 @@ func (a *agent) missesSeal(s *sighting) bool {
 func (a *agent) look(ctx context.Context) (*sighting, error) {
 	peer, terms, err := a.Load(ctx)
 	if err != nil {
+		a.roster = nil
+		a.setWatcher(nil)
+		return nil, untilChanged{err}
+	}
+	a.roster, a.terms, a.source = peer.Roster, terms, cmp.Or(a.source, peer.Source)
+	a.port.use(peer)
+	s := &sighting{peer: peer, terms: terms}
+	if s.listing, s.marker, err = a.list(ctx); err != nil {
 		return nil, err
 	}
-	a.source = cmp.Or(a.source, peer.Source)
-	listing, err := node.Look(ctx, a.source, terms, a.shelf.locked(), a.Log)
-	switch {
-	case err != nil:
-		return nil, err
-	case !slices.ContainsFunc(listing.Files, func(f dataset.File) bool { return f.Mode.IsRegular() }):
-		return nil, errors.New("the vault lists no files")
-	case a.Marker != "" && !slices.ContainsFunc(listing.Files, func(f dataset.File) bool { return f.Name == a.Marker }):
-		return nil, fmt.Errorf("the tree lacks its marker %q, so an upload seems to be under way", a.Marker)
+	s.since = time.Now()
+	if err := a.judge(s); err != nil {
+		return nil, untilChanged{err}
 	}
-	rule, _, err := job.Choose(terms.Declaration, listing.Files, listing.Seal != nil, terms.Rule)
+	return s, nil
+}
+
+// list lists the vault between two checks of the marker and the seal, and sets the watcher to it.
+func (a *agent) list(ctx context.Context) (l node.Listing, marker dataset.Hash, err error) {
+	signs, err := a.signs(ctx)
 	if err != nil {
-		return nil, err
+		a.setWatcher(nil)
+		return l, marker, err
 	}
-	unsummed := slices.ContainsFunc(listing.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() })
-	s := &sighting{peer: peer, terms: terms, listing: listing, dear: terms.Rule == "" && rule.Signed() && unsummed, since: time.Now()}
-	if s.same(a.syncing) {
-		return s, nil
+	a.setWatcher(watch.New(a.source, a.pace(), signs, nil, time.Now()))
+	if a.Marker != "" {
+		if marker = signs[0].Sum; marker == (dataset.Hash{}) {
+			return l, marker, untilChanged{a.lacksMarker()}
+		}
 	}
-	return s, a.checkSums(listing.Files)
+	if l, err = node.Look(ctx, impatient{a.source}, a.terms, a.shelf.locked(), a.Log); err != nil {
+		return l, marker, err
+	}
+	if after, err := a.signs(ctx); err != nil || !slices.Equal(signs, after) {
+		return l, marker, cmp.Or(err, source.ErrUnsteady)
+	}
+	a.setWatcher(watch.New(a.source, a.pace(), signs, l.Pages, time.Now()))
+	return l, marker, nil
+}
+
+func (a *agent) signs(ctx context.Context) (signs []source.Page, err error) {
+	retrying := func(err error, wait time.Duration) {
+		a.Log.Warn("the vault did not answer", "err", err, "retry_in", wait)
+	}
+	err = source.Retry(ctx, retrying, func() (err error) {
+		signs, err = watch.Signs(ctx, a.source, a.Marker)
+		return err
+	})
+	return signs, err
+}
+
+// An impatient source gives up on a tree that changes under it, which
+// would otherwise be listed every few seconds for as long as an upload lasts.
+type impatient struct{ source.Source }
+
+func (s impatient) List(ctx context.Context) (source.Listing, error) {
+	l, err := s.Source.List(ctx)
+	if errors.Is(err, source.ErrUnsteady) {
+		err = errors.Join(err, source.ErrChanged)
+	}
+	return l, err
+}
+
+func (a *agent) lacksMarker() error {
+	return fmt.Errorf("the tree lacks its marker %q, so an upload seems to be under way", a.Marker)
+}
+
+// judge says why a sighting cannot be synced, or else notes whether it would be dear.
+func (a *agent) judge(s *sighting) error {
+	files := s.listing.Files
+	switch {
+	case !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode.IsRegular() }):
+		return errors.New("the vault lists no files")
+	case a.Marker != "" && !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Name == a.Marker }):
+		return a.lacksMarker()
+	}
+	rule, _, err := job.Choose(s.terms.Declaration, files, s.listing.Seal != nil, s.terms.Rule)
+	if err != nil || s.same(a.syncing) {
+		return err
+	}
+	unsummed := slices.ContainsFunc(files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() })
+	s.dear = s.terms.Rule == "" && rule.Signed() && unsummed
+	return a.checkSums(files)
 }
 
 // checkSums catches checksums that were not renewed with the data, where the
@@ -206,27 +367,6 @@ func (a *agent) complain(err error) {
 		a.Log.Warn("nothing new can be synced yet", "why", err)
 		a.Report(node.Event{Event: "postponed", Reason: a.complaint})
 	}
-}
-
-// rest waits for the next look, and reports whether a nudge cut that short.
-// Looks fall on whole multiples of Every, so that a fleet with roughly right
-// clocks starts together. One with wrong clocks pays a few reads for it.
-func (a *agent) rest(ctx context.Context, heedNudge bool) bool {
-	wait := time.Until(time.Now().Truncate(a.Every).Add(a.Every))
-	if a.seen != nil && !a.seen.same(a.syncing) && a.complaint == "" {
-		wait = min(wait, a.Settle-time.Since(a.seen.since))
-	}
-	var nudge chan struct{}
-	if heedNudge { // not twice running, or a liar could set the pace
-		nudge = a.nudge
-	}
-	select {
-	case <-nudge:
-		return true
-	case <-time.After(wait):
-	case <-ctx.Done():
-	}
-	return false
 }
 
 // poke leaves a signal in a channel that has room for one.

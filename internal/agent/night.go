@@ -32,7 +32,7 @@ func (a *agent) pursue(ctx context.Context, s *sighting) {
 		}
 		if errors.Is(err, source.ErrChanged) {
 			a.Log.Info("the version changed in mid-sync; what is unchanged will be kept")
-			poke(a.nudge)
+			poke(a.stale)
 		} else {
 			a.Log.Error("the sync failed", "err", err, "retry_in", wait)
 		}

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,8 +33,12 @@ read-only hard links. Nothing is read-only to root, who gets copies instead.
 When a version is pruned, files in it that mete did not make are set aside,
 unless --delete-foreign is given. A hook that writes into the version needs that.
 
-The roster, the key, the credentials and the checksums are read again at every
-look. A new roster costs no reads either.`,
+The agents share the watching, and tell each other where they saw a change. A new
+marker or seal starts the fleet within seconds. So does 'mete sync', or SIGUSR1
+to any one agent.
+
+The roster, the key and the checksums are read again once in --every, and the
+credentials when the vault refuses them. A new roster costs no reads either.`,
 		Example: `  mete agent s3://archive/grch38/ --fleet fleet.json --key a1.key --out /data/grch38
   mete agent https://vault.example/ref/ --fleet fleet.json --key a1.key --out /data/ref \
       --marker READY --keep 2 --hook 'reindex "$1"'`,
@@ -52,13 +58,17 @@ look. A new roster costs no reads either.`,
 			cfg.Dir, cfg.Log, cfg.Report = flags.out, screen.log, screen.report
 			cfg.Load = func(ctx context.Context) (node.Config, node.Terms, error) { return flags.config(ctx, args[0]) }
 			cfg.Start = screen.start
+			now := make(chan os.Signal, 1)
+			signal.Notify(now, syscall.SIGUSR1)
+			defer signal.Stop(now)
+			cfg.Now = now
 			return agent.Run(cmd.Context(), cfg)
 		},
 	}
 	f := cmd.Flags()
 	flags.register(f)
-	f.DurationVar(&cfg.Every, "every", time.Minute, "how often to look at the vault")
-	f.DurationVar(&cfg.Settle, "settle", 30*time.Second, "how long a change must stand still before it is synced")
+	f.DurationVar(&cfg.Every, "every", time.Minute, "the pace of watching the vault; half of it finds changes twice as soon, for twice the requests")
+	f.DurationVar(&cfg.Settle, "settle", 30*time.Second, "how long a change must stand still before it is synced, unless a new marker or seal comes with it")
 	f.DurationVar(&cfg.SealWait, "seal-wait", 15*time.Minute, "if the last version had a seal, how long to wait for the new one before paying for a quorum, or doing without its modes and links")
 	f.StringVar(&cfg.Marker, "marker", "", "ignore the tree while it lacks this `file`, which the publisher removes first and writes last")
 	f.IntVar(&cfg.Keep, "keep", 3, "how many `versions` to keep, the current one included")

@@ -125,7 +125,7 @@ func (f *fetch) run(ctx context.Context) (next *node.Listing, err error) {
 
 // watch returns the listing of a job that is to replace j, or nil when ctx ends.
 //
-// A stranger's word is never believed: it only prompts one free request. The core
+// A stranger's word is never believed: it only prompts one small request. The core
 // reports each peer once, so liars can prompt one each. After that the gaps double,
 // for a seal that the stranger's cache shows sooner than this peer's.
 func (f *fetch) watch(ctx context.Context, j *job.Job, strangers <-chan struct{}) *node.Listing {

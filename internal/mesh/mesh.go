@@ -43,6 +43,7 @@ const (
 	SwarmProtocol  = "mete-swarm"  // it was made by Dial; no name means the same
 	VisitProtocol  = "mete-visit"  // it was made by Visit
 	StatusProtocol = "mete-status" // it asks for status instead of joining the job
+	NudgeProtocol  = "mete-nudge"  // it tells an agent where to look in the vault
 )
 
 // A Handler is told what happens, from many goroutines. For each link it gets
@@ -71,12 +72,14 @@ type Config struct {
 	Network
 	Roster    *fleet.Roster
 	Identity  *fleet.Identity
-	PieceSize int    // the largest
-	MaxPoll   int    // the longest frame that a visitor may send to its host
-	Spool     string // a folder for frames that find no memory; the default is the system's
-	Handler   Handler
+	PieceSize int     // the largest
+	MaxPoll   int     // the longest frame that a visitor may send to its host
+	Spool     string  // a folder for frames that find no memory; the default is the system's
+	Handler   Handler // if nil, the mesh takes only nudges
 	// Status, if not nil, serves a connection that asked for StatusProtocol.
 	Status func(net.Conn)
+	// Nudge, if not nil, serves one that asked for NudgeProtocol, until ctx ends.
+	Nudge func(ctx context.Context, peer int, conn net.Conn)
 }
 
 // A Mesh is a listener and the links made through it or by Dial.
@@ -192,7 +195,10 @@ func (m *Mesh) accept(c *caller) {
 		return
 	}
 	config := m.cfg.Identity.Server()
-	config.NextProtos = []string{SwarmProtocol, VisitProtocol, StatusProtocol}
+	config.NextProtos = []string{SwarmProtocol, VisitProtocol, StatusProtocol, NudgeProtocol}
+	if m.cfg.Handler == nil {
+		config.NextProtos = []string{NudgeProtocol}
+	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		m.door.greet(c, m.passOf(hello))
 		return nil, c.ctx.Err()
@@ -203,6 +209,13 @@ func (m *Mesh) accept(c *caller) {
 		return
 	}
 	purpose := secure.ConnectionState().NegotiatedProtocol
+	if purpose == NudgeProtocol || m.cfg.Handler == nil {
+		if purpose == NudgeProtocol && m.cfg.Nudge != nil {
+			defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()
+			m.cfg.Nudge(c.ctx, peer, secure)
+		}
+		return
+	}
 	if purpose == StatusProtocol {
 		if m.cfg.Status != nil {
 			defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()

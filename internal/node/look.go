@@ -28,6 +28,8 @@ type Listing struct {
 	SealFile dataset.File
 	// Data names the version that the vault listed, whatever seal lay beside it.
 	Data dataset.Hash
+	// Pages let a watcher check the listing a little at a time. They leave out the seal.
+	Pages []source.Page
 	// Warnings are for the operator, once for each listing.
 	Warnings []string
 }
@@ -40,7 +42,7 @@ func Look(ctx context.Context, src source.Source, t Terms, out string, log *slog
 	})
 }
 
-// Glance is a Look that is never billed, and so finds a seal's file but not whether it fits.
+// Glance is a Look that reads no chunk, and so finds a seal's file but not whether it fits.
 func Glance(ctx context.Context, src source.Source, t Terms, log *slog.Logger) (Listing, error) {
 	return look(ctx, src, t, log, nil)
 }
@@ -59,7 +61,7 @@ func look(ctx context.Context, src source.Source, t Terms, log *slog.Logger, rea
 	}
 	var missing []string
 	err = source.Retry(ctx, retrying, func() error {
-		l = Listing{Files: listed.Files, Data: nameData(listed.Files)}
+		l = Listing{Files: listed.Files, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages)}
 		missing, err = l.complete(ctx, src, t, read)
 		return err
 	})
@@ -88,7 +90,7 @@ func (l *Listing) complete(ctx context.Context, src source.Source, t Terms, read
 	}
 	if single := len(l.Files) == 1 && l.Files[0].Name == ""; !single {
 		if trailer != nil { // even a stale seal shows that a copy without these would be incomplete
-			if l.Files, _, err = source.Unlisted(ctx, src, l.Files, trailer.Hidden()); err != nil {
+			if _, err = l.addUnlisted(ctx, src, trailer.Hidden()); err != nil {
 				return nil, err
 			}
 		}
@@ -96,7 +98,7 @@ func (l *Listing) complete(ctx context.Context, src source.Source, t Terms, read
 		for name := range t.Checksums {
 			summed = append(summed, dataset.Follow(l.Files, name))
 		}
-		if l.Files, missing, err = source.Unlisted(ctx, src, l.Files, summed); err != nil {
+		if missing, err = l.addUnlisted(ctx, src, summed); err != nil {
 			return nil, err
 		}
 	}
@@ -107,6 +109,25 @@ func (l *Listing) complete(ctx context.Context, src source.Source, t Terms, read
 		l.Warnings = append(l.Warnings, "going on as if there were no seal: "+unfit.Error())
 	} else if l.Seal != nil {
 		l.Files = l.Seal.Files
+	}
+	return missing, nil
+}
+
+// addUnlisted gives each name that the listing hid a page, found or not.
+func (l *Listing) addUnlisted(ctx context.Context, src source.Source, names []string) (missing []string, err error) {
+	listed := l.Files
+	if l.Files, missing, err = source.Unlisted(ctx, src, listed, names); err != nil || len(names) == 0 {
+		return nil, err
+	}
+	for _, f := range l.Files {
+		if was, _ := dataset.Find(listed, f.Name); was != f {
+			l.Pages = append(l.Pages, source.PageOf(f))
+		}
+	}
+	for _, name := range missing {
+		if dataset.ValidName(name) {
+			l.Pages = append(l.Pages, source.PageOf(dataset.File{Name: name}))
+		}
 	}
 	return missing, nil
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Report func(Event)
 	// Status, if not nil, answers a member of the fleet who asks how this peer is doing.
 	Status func(net.Conn)
+	// Nudge, if not nil, takes a call from an agent.
+	Nudge func(ctx context.Context, peer int, conn net.Conn)
 	// Wrap, if not nil, stands between the node and its core. It is how tests make liars.
 	Wrap func(protocol.Config, step.Machine) step.Machine
 }
@@ -111,7 +113,7 @@ func New(cfg Config) (*Node, error) {
 	}
 	n.mesh, err = mesh.Listen(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
 		PieceSize: j.Layout.PieceSize(), MaxPoll: wire.MaxPoll(j.Layout.Pieces()), Spool: store.StateDir(cfg.Out),
-		Handler: handler{n}, Status: cfg.Status})
+		Handler: handler{n}, Status: cfg.Status, Nudge: cfg.Nudge})
 	if err != nil {
 		st.Close()
 		return nil, err

@@ -35,7 +35,7 @@ func TestConformance(t *testing.T) {
 		"single file": conformSingleFile, "empty file": conformEmptyFile, "tree": conformTree,
 		"many files": conformManyFiles, "seal": conformSeal, "change": conformChange,
 		"missing": conformMissing, "concurrent reads": conformConcurrent,
-		"hidden files": conformHidden, "empty folders": conformEmptyFolders,
+		"hidden files": conformHidden, "empty folders": conformEmptyFolders, "pages": conformPages, "signs": conformSigns,
 	}
 	for kind, start := range stores {
 		for name, check := range checks {

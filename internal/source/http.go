@@ -19,8 +19,8 @@ import (
 
 const (
 	keptConnections = 16
-	// metadataTimeout bounds a HEAD or one page of a listing. They are free, so
-	// giving up too early costs only time.
+	// metadataTimeout bounds a HEAD or one page of a listing. They cost little, so
+	// giving up too early does no harm.
 	metadataTimeout = 30 * time.Second
 	maxRedirects    = 10
 	maxHeaderBytes  = 1 << 20
@@ -33,6 +33,7 @@ type httpSource struct {
 	canonical     string
 	authorization string
 	client        *http.Client
+	memory        memory
 }
 
 func newHTTP(u *url.URL, o Options) (*httpSource, error) {
@@ -133,6 +134,32 @@ func (s *httpSource) List(ctx context.Context) (Listing, error) {
 		return s.listTree(ctx)
 	}
 	return listOne(ctx, s)
+}
+
+func (s *httpSource) Peek(ctx context.Context, p Page) (dataset.Hash, error) {
+	if p.Kind != FolderPage {
+		return peekFile(ctx, s, p, s.stamp)
+	}
+	entries, at, err := s.readFolder(ctx, p.Name)
+	if err != nil {
+		return dataset.Hash{}, naming(s.at(p.Name), err)
+	}
+	return s.folderPage(p.Name, at, entries).Sum, nil
+}
+
+func (s *httpSource) stamp(ctx context.Context, f dataset.File) (dataset.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	resp, err := s.do(ctx, http.MethodHead, s.locate(f), http.Header{})
+	if err != nil {
+		return dataset.Hash{}, naming(s.locate(f), err)
+	}
+	resp.Body.Close()
+	if !strong(resp.Header.Get("ETag")) && !justWritten(resp.Header) {
+		return sumOf(), nil // a fallback page, which may differ each time
+	}
+	etag := strings.TrimPrefix(resp.Header.Get("ETag"), "W/")
+	return sumOf(s.object(f, resp.Request.URL), resp.ContentLength, etag, resp.Header.Get("Last-Modified")), nil
 }
 
 func (s *httpSource) Stat(ctx context.Context, name string) (dataset.File, error) {

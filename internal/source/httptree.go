@@ -13,7 +13,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
@@ -41,24 +44,34 @@ type entry struct {
 }
 
 // listTree walks the folders twice, and asks about the files in between. Only if
-// the walks agree is all that it heard about one tree.
+// the walks agree is all that it heard about one tree. With nothing to ask, the last
+// listing's walk counts as one.
 func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
-	first, second := walk{source: s}, walk{source: s, retryTop: true}
-	if err := first.folder(ctx, "", nil); err != nil {
+	first, err := s.walk(ctx, false)
+	if err != nil {
 		return Listing{}, err
 	}
 	files, err := first.tree.finish()
 	if err != nil {
 		return Listing{}, naming(&s.base, err)
 	}
-	if err := headEach(ctx, files, func(f dataset.File) bool { return !strong(f.Version) }, s.head); err != nil {
+	entries := map[string]dataset.Hash{}
+	for name, f := range first.guesses {
+		entries[name] = sumOf(f)
+	}
+	foreseen := func(f dataset.File) bool { return f == first.guesses[f.Name] }
+	asked, err := s.memory.describe(ctx, s, files, entries, foreseen)
+	if err != nil {
 		return Listing{}, err
 	}
-	if err := second.folder(ctx, "", nil); err != nil {
-		return Listing{}, err
-	}
-	if !slices.Equal(first.tree.files, second.tree.files) || !slices.Equal(first.times, second.times) {
-		return Listing{}, naming(&s.base, errUnsteady)
+	if same := s.memory.swap(first.pages); asked || !same {
+		second, err := s.walk(ctx, true)
+		if err != nil {
+			return Listing{}, err
+		}
+		if !s.memory.swap(second.pages) {
+			return Listing{}, naming(&s.base, ErrUnsteady)
+		}
 	}
 	for _, listed := range first.tree.files {
 		// What answers for a file may be a fallback page, a compressed twin or a stale cache.
@@ -67,25 +80,45 @@ func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
 		}
 	}
 
-	l := Listing{Files: files}
+	l := Listing{Files: files, Pages: slices.Clone(first.pages)}
+	for _, f := range files {
+		if _, described := entries[f.Name]; described && !foreseen(f) {
+			f.Mode = 0 // which HEAD does not give
+			l.Pages = append(l.Pages, PageOf(f))
+		}
+	}
 	if slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode == 0 }) {
 		l.Gaps = append(l.Gaps, "this server lists no modes and no symbolic links, and if it is nginx no names that start with a dot, so the copy has none"+mendGaps)
 	}
 	if n := len(first.others); n > 0 {
-		l.Gaps = append(l.Gaps, fmt.Sprintf("%d of the tree's entries, such as %q, are broken links, sockets or devices, and are left out", n, first.others[0]))
+		l.Gaps = append(l.Gaps, fmt.Sprintf("%d of the tree's entries, such as %q, are broken links, sockets or devices, and are left out", n, slices.Min(first.others)))
 	}
 	return l, nil
 }
 
-// A walk lists a tree's folders. It goes depth first, so that it meets the end of a
-// loop at once: breadth first, two links to "." make 2^40 folders.
+// A walk lists a tree's folders, several at a time. Each worker goes depth first, so that
+// it meets the end of a loop at once: breadth first, two links to "." make 2^40 folders.
 type walk struct {
 	source   *httpSource
 	retryTop bool // the top folder is not the listing's first request
+	workers  *errgroup.Group
 
+	mu     sync.Mutex
 	tree   listing
-	times  []string // when each file was modified
+	pages  []Page   // by name, in the end, so that a folder comes before those in it
 	others []string // names of what is neither file, folder nor link
+	// guesses are what nginx would answer to HEAD, for each file that was listed with no ETag.
+	guesses map[string]dataset.File
+}
+
+func (s *httpSource) walk(ctx context.Context, retryTop bool) (*walk, error) {
+	w := &walk{source: s, retryTop: retryTop, guesses: map[string]dataset.File{}}
+	w.workers, ctx = errgroup.WithContext(ctx)
+	w.workers.SetLimit(keptConnections)
+	w.workers.Go(func() error { return w.folder(ctx, "", nil) })
+	err := w.workers.Wait()
+	slices.SortFunc(w.pages, func(a, b Page) int { return strings.Compare(a.Name, b.Name) })
+	return w, err
 }
 
 // folder adds all below a prefix. above has the hash of each listing on the way there.
@@ -103,25 +136,66 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 	} else {
 		err = persist(ctx, read)
 	}
-	deadEnd := Fatal(err) || errors.Is(err, errUnsteady) || slices.ContainsFunc(entries, func(e entry) bool { return e.Type == "other" })
+	deadEnd := Fatal(err) || errors.Is(err, ErrUnsteady) || slices.ContainsFunc(entries, func(e entry) bool { return e.Type == "other" })
 	if deadEnd && repeats(above) {
 		return naming(&s.base, fmt.Errorf("%w: its listing has no end, as a link leads back to a folder above it: %.100q; remove that link", ErrUnsupported, prefix))
 	}
 	if err != nil {
 		return err
 	}
-	above = append(above, sha256.Sum256(fmt.Append(nil, entries)))
+	if err := w.addAll(prefix, at, entries); err != nil {
+		return naming(s.at(prefix), err)
+	}
+	if !slices.ContainsFunc(entries, func(e entry) bool { return e.Type == "directory" }) {
+		return nil
+	}
+	above = append(slices.Clip(above), sumOfEntries("", entries))
 	for _, e := range entries {
-		if err := w.add(prefix, at, e); err != nil {
-			return naming(s.at(prefix), err)
-		}
-		if e.Type == "directory" {
-			if err := w.folder(ctx, prefix+e.Name+"/", above); err != nil {
+		below := func() error { return w.folder(ctx, prefix+e.Name+"/", above) }
+		if e.Type == "directory" && !w.workers.TryGo(below) {
+			if err := below(); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (w *walk) addAll(prefix string, at *url.URL, entries []entry) error {
+	page := w.source.folderPage(prefix, at, entries)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pages = append(w.pages, page)
+	for _, e := range entries {
+		if err := w.add(prefix, at, e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// folderPage leaves out the seal, which is watched apart, and the times of folders, which
+// a file that comes and goes would change. Servers need not list in any one order.
+func (s *httpSource) folderPage(prefix string, at *url.URL, entries []entry) Page {
+	var kept []entry
+	for _, e := range entries {
+		if e.Type == "directory" {
+			e.Modified, e.Size = "", 0
+		}
+		if prefix+e.Name != seal.TreeName {
+			kept = append(kept, e)
+		}
+	}
+	slices.SortFunc(kept, func(a, b entry) int { return strings.Compare(a.Name, b.Name) })
+	return Page{Kind: FolderPage, Name: prefix, Entries: len(kept), Sum: sumOfEntries(s.object(dataset.File{Name: prefix}, at), kept)}
+}
+
+func sumOfEntries(folder string, entries []entry) dataset.Hash {
+	h := sha256.New()
+	out := json.NewEncoder(h)
+	out.Encode(folder)
+	out.Encode(entries)
+	return dataset.Hash(h.Sum(nil))
 }
 
 // repeats reports whether some listing occurs loopRounds times.
@@ -155,7 +229,11 @@ func (w *walk) add(prefix string, at *url.URL, e entry) error {
 		if sum, _ := hexChecksum(e.SHA256); sum.Algorithm == dataset.SHA256 {
 			f.Checksum = sum
 		}
-		w.times = append(w.times, e.Modified)
+		if guess := f; !strong(f.Version) {
+			modified, _ := http.ParseTime(e.Modified)
+			guess.Version = fmt.Sprintf(`"%x-%x"`, modified.Unix(), e.Size)
+			w.guesses[f.Name] = guess
+		}
 	default:
 		return fmt.Errorf("%w: %q has the unknown type %q", ErrUnsupported, f.Name, e.Type)
 	}

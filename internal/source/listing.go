@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +21,8 @@ const (
 
 var (
 	errTooLarge = fmt.Errorf("%w: the listing has over %d entries or %d MiB; sync it as several jobs", ErrUnsupported, maxEntries, maxListingBytes>>20)
-	errUnsteady = errors.New("the tree changed while it was being listed")
+	// ErrUnsteady is worth another attempt, but each may cost two listings.
+	ErrUnsteady = errors.New("the tree changed while it was being listed")
 )
 
 // mendGaps ends a gap that a seal can fill.
@@ -31,7 +33,7 @@ func listOne(ctx context.Context, s Source) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	return Listing{Files: []dataset.File{f}}, nil
+	return Listing{Files: []dataset.File{f}, Pages: []Page{PageOf(f)}}, nil
 }
 
 // A listing gathers a tree's entries, and refuses any that could not be written
@@ -125,6 +127,66 @@ func headEach(ctx context.Context, files []dataset.File, wanted func(dataset.Fil
 	return group.Wait()
 }
 
+// A memory keeps what a source learnt from its last listing, to spare the next some requests.
+type memory struct {
+	mu    sync.Mutex
+	pages []Page
+	// heads are answers that hold for as long as a file's entry in the listing does, by its hash.
+	heads map[dataset.Hash]dataset.File
+}
+
+// describe completes the files that have an entry, by HEAD unless it remembers the
+// answer. lasting says which answers to keep. It reports whether it asked anything.
+func (m *memory) describe(ctx context.Context, s Source, files []dataset.File, entries map[string]dataset.Hash, lasting func(dataset.File) bool) (asked bool, err error) {
+	m.mu.Lock()
+	was := m.heads
+	m.mu.Unlock()
+	unknown := map[string]bool{}
+	for i, f := range files {
+		if entry, wanted := entries[f.Name]; wanted {
+			if known, ok := was[entry]; ok {
+				files[i] = known
+			} else {
+				unknown[f.Name] = true
+			}
+		}
+	}
+	err = headEach(ctx, files, func(f dataset.File) bool { return unknown[f.Name] }, func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		found, err := s.Stat(ctx, f.Name)
+		if found.Mode = f.Mode; err != nil {
+			return f, err
+		}
+		return found, nil
+	})
+	if err != nil {
+		return true, err
+	}
+	heads := map[dataset.Hash]dataset.File{}
+	for _, f := range files {
+		if entry, wanted := entries[f.Name]; wanted && lasting(f) {
+			heads[entry] = f
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heads = heads
+	return len(unknown) > 0, nil
+}
+
+// swap notes the pages of a new listing, and reports whether the last had the same.
+func (m *memory) swap(pages []Page) (same bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	same, m.pages = slices.Equal(m.pages, pages), pages
+	return same
+}
+
+func (m *memory) last() []Page {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.pages
+}
+
 // A tree takes many requests. If one refusal sent the listing back to its start,
 // a busy vault could never be listed.
 const triesPerRequest = 8
@@ -134,7 +196,7 @@ func persist(ctx context.Context, request func() error) error {
 	for failures := 0; ctx.Err() == nil; failures++ {
 		err := request()
 		if errors.Is(err, ErrNotFound) { // %v, as listing again will help
-			return fmt.Errorf("%w: %v", errUnsteady, err)
+			return fmt.Errorf("%w: %v", ErrUnsteady, err)
 		}
 		if err == nil || Fatal(err) || failures+1 == triesPerRequest {
 			return err

@@ -55,7 +55,7 @@ func TestS3PrefixThatChangesBetweenPages(t *testing.T) {
 		fmt.Fprintf(w, `<ListBucketResult>%s<Contents><Key>%s</Key><Size>1</Size><ETag>e</ETag></Contents></ListBucketResult>`, more, key)
 	}))
 	src := mustNew(t, "s3://bucket/")
-	if l, err := src.List(t.Context()); !errors.Is(err, errUnsteady) || Fatal(err) {
+	if l, err := src.List(t.Context()); !errors.Is(err, ErrUnsteady) || Fatal(err) {
 		t.Fatalf("listed %+v, error %v", l, err)
 	}
 	if files := mustList(t, src); files[0].Name != "new" {

@@ -6,11 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
-	"net/url"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -42,7 +39,7 @@ type s3Source struct {
 	noLiars     bool
 	credentials aws.CredentialsProvider // nil when anonymous
 	hadKeys     atomic.Bool
-	lastListed  atomic.Pointer[[]dataset.File]
+	memory      memory
 }
 
 // newS3 takes "BUCKET/KEY". As in other S3 tools, the key is not percent-encoded.
@@ -143,119 +140,33 @@ func (s *s3Source) List(ctx context.Context) (Listing, error) {
 	if !s.tree {
 		return listOne(ctx, s)
 	}
-	files, hashed, err := s.listPrefix(ctx)
-	if err == nil {
-		err = s.confirm(ctx, files)
-	}
-	if err != nil {
-		return Listing{}, s.naming(s.key, err)
-	}
-	// A listing may say that an object has a checksum, but only HEAD gives it.
-	worthAsking := func(f dataset.File) bool {
-		_, parts := etagSum(f.Version)
-		return hashed[f.Name] && !s.noLiars || !strong(f.Version) || f.Size > smallObject || parts > 1
-	}
-	if err := headEach(ctx, files, worthAsking, s.head); err != nil {
-		return Listing{}, err
-	}
-	return Listing{Files: files, Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}, nil
+	l, err := s.listTree(ctx)
+	return l, s.naming(s.key, err)
 }
 
-// confirm checks that the prefix stood still while its pages were listed, which
-// it did if the listing before or the one after is the same.
-func (s *s3Source) confirm(ctx context.Context, files []dataset.File) error {
-	if last := s.lastListed.Swap(new(slices.Clone(files))); last != nil && slices.Equal(*last, files) {
-		return nil
+func (s *s3Source) Peek(ctx context.Context, p Page) (dataset.Hash, error) {
+	if p.Kind != KeysPage {
+		return peekFile(ctx, s, p, s.stamp)
 	}
-	var again []dataset.File
-	err := persist(ctx, func() (err error) {
-		again, _, err = s.listPrefix(ctx)
-		return err
-	})
-	if err == nil && !slices.Equal(again, files) {
-		return errUnsteady
+	keys, _, err := s.listRange(ctx, p.Name, p.Last, false)
+	return sumOfKeys(keys), s.naming(s.key, err)
+}
+
+func (s *s3Source) stamp(ctx context.Context, f dataset.File) (dataset.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	if err := s.haveKeys(ctx); err != nil {
+		return dataset.Hash{}, err
 	}
-	return err
+	object, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f))})
+	if err != nil {
+		return dataset.Hash{}, s.naming(s.keyOf(f), s.explain(err))
+	}
+	return sumOf(aws.ToInt64(object.ContentLength), quoted(object.ETag), aws.ToTime(object.LastModified).Unix()), nil
 }
 
 func (s *s3Source) Stat(ctx context.Context, name string) (dataset.File, error) {
 	return s.head(ctx, dataset.File{Name: name})
-}
-
-func (s *s3Source) listPrefix(ctx context.Context) (files []dataset.File, hashed map[string]bool, err error) {
-	var tree listing
-	hashed = map[string]bool{}
-	var next *string
-	for range maxEntries / 16 { // a store may send empty pages without end
-		page, err := s.listPage(ctx, next)
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, object := range page.Contents {
-			name, err := s.nameOf(aws.ToString(object.Key), page.EncodingType)
-			if err != nil {
-				return nil, nil, err
-			}
-			f := dataset.File{Name: name, Size: aws.ToInt64(object.Size), Version: quoted(object.ETag)}
-			f.Object, f.Checksum = s.object(f), presumedSum(f)
-			if f.Size == 0 && name == "" {
-				continue // the marker of the tree's own folder
-			}
-			if folder, marker := strings.CutSuffix(name, "/"); marker && f.Size == 0 {
-				f = dataset.File{Name: folder, Mode: fs.ModeDir}
-			}
-			if err := tree.add(f); err != nil {
-				return nil, nil, err
-			}
-			if slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite {
-				hashed[name] = true
-			}
-		}
-		next = page.NextContinuationToken
-		if aws.ToBool(page.IsTruncated) {
-			continue
-		}
-		if len(tree.files) == 0 {
-			return nil, nil, fmt.Errorf("%w: no key has this prefix; check the URL", ErrNotFound)
-		}
-		files, err = tree.finish()
-		return files, hashed, err
-	}
-	return nil, nil, errTooLarge
-}
-
-func (s *s3Source) listPage(ctx context.Context, token *string) (page *s3.ListObjectsV2Output, err error) {
-	request := func() error {
-		ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-		defer cancel()
-		if err := s.haveKeys(ctx); err != nil {
-			return err
-		}
-		page, err = s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{
-			Bucket: &s.bucket, Prefix: &s.key, ContinuationToken: token,
-			EncodingType: types.EncodingTypeUrl, // XML cannot carry every key
-		})
-		return s.explain(err)
-	}
-	if token == nil {
-		err = request()
-	} else {
-		err = persist(ctx, request)
-	}
-	return page, err
-}
-
-// nameOf returns the part of a listed key below the prefix.
-func (s *s3Source) nameOf(listed string, encoding types.EncodingType) (string, error) {
-	key, err := listed, error(nil)
-	if encoding == types.EncodingTypeUrl {
-		key, err = url.QueryUnescape(listed)
-	}
-	name, inside := strings.CutPrefix(key, s.key)
-	if err != nil || !inside {
-		return "", unsafeName(listed)
-	}
-	return name, nil
 }
 
 // quoted evens out stores that quote an ETag in headers but not in listings.

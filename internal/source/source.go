@@ -19,6 +19,8 @@ import (
 type Source interface {
 	// List says what the vault holds, as it stood at one moment. It reads no chunk.
 	List(ctx context.Context) (Listing, error)
+	// Peek returns the Sum that a page has now. It reads no chunk.
+	Peek(ctx context.Context, p Page) (dataset.Hash, error)
 	// Stat describes the file of this name, whether or not it is listed.
 	Stat(ctx context.Context, name string) (dataset.File, error)
 	// Seal returns the seal that lies beside the data, if there is one.
@@ -33,6 +35,8 @@ type Listing struct {
 	Files []dataset.File
 	// Gaps say, for people, how a copy of Files may fall short of the publisher's tree.
 	Gaps []string
+	// Pages are in an order such that, where two listings first differ, the vault did.
+	Pages []Page
 }
 
 // Options say how to reach a vault.

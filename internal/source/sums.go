@@ -182,7 +182,7 @@ func (s *s3Source) partSize(ctx context.Context, f dataset.File, part, count int
 	}
 	switch {
 	case err == nil && quoted(answer.ETag) != f.Version:
-		return 0, errUnsteady
+		return 0, ErrUnsteady
 	case Fatal(err), err == nil && (int(aws.ToInt32(answer.PartsCount)) != count || aws.ToInt64(answer.ContentLength) < 1):
 		return 0, fmt.Errorf("%w: %w", ErrUnsupported, errNoParts)
 	case err != nil:

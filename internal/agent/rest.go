@@ -1,0 +1,161 @@
+package agent
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"mete/internal/nudge"
+	"mete/internal/watch"
+)
+
+// A backoff is a wait that doubles.
+type backoff time.Duration
+
+// next returns the wait, and makes the one after it longer.
+func (b *backoff) next(least, most time.Duration) time.Duration {
+	wait := time.Duration(*b)
+	*b = backoff(min(max(2*wait, least), most))
+	return wait
+}
+
+// A schedule says when the whole vault is next listed.
+type schedule struct {
+	// due is zero while nothing is known to have changed.
+	due time.Time
+	// calm is the soonest that a check may bring a look on. It is past, unless checks have
+	// raised false alarms, as they would for ever behind mirrors that disagree.
+	calm time.Time
+
+	unsettled, failing, falseAlarms backoff
+
+	// ordered says that the operator has vouched that the upload is over.
+	ordered bool
+	// mayJoin says that a peer that has started may cut the present wait short,
+	// and joining that one has. That is allowed once for each long wait.
+	mayJoin, joining bool
+}
+
+// rest watches the vault and the operator's files, and returns when a look is due.
+func (a *agent) rest(ctx context.Context) {
+	// All peers load their files on the same second, so that they move to a new roster together.
+	nextLoad := func() <-chan time.Time { return time.After(time.Until(time.Now().Truncate(a.Every).Add(a.Every))) }
+	for load := nextLoad(); ; {
+		var look, check <-chan time.Time
+		if !a.due.IsZero() {
+			if !time.Now().Before(a.due) {
+				return
+			}
+			look = time.After(time.Until(a.due))
+		}
+		if a.watcher != nil {
+			check = time.After(time.Until(a.watcher.Due()))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-look:
+		case <-a.Now:
+			a.obey()
+		case <-a.port.orders:
+			a.obey()
+		case <-a.stale:
+			a.lookBy(a.calm)
+		case <-load:
+			load = nextLoad()
+			if a.filesChanged(ctx) {
+				return
+			}
+		case <-check:
+			a.noticed(ctx, func() (bool, error) { return a.watcher.Check(ctx, time.Now()) })
+		case <-a.nudge:
+			a.noticed(ctx, func() (bool, error) { return a.watcher.CheckSigns(ctx) })
+		case <-a.chat.C:
+			// For a peer that slept through the nudges. It costs the vault nothing if the two agree.
+			if a.due.IsZero() {
+				a.port.tell(ctx, 1, 0)
+			}
+		case h := <-a.port.hints:
+			a.heed(ctx, h)
+		}
+	}
+}
+
+func (a *agent) filesChanged(ctx context.Context) bool {
+	peer, terms, err := a.Load(ctx)
+	return err != nil || !reflect.DeepEqual(peer.Roster, a.roster) || !reflect.DeepEqual(terms, a.terms)
+}
+
+// lookBy brings the next look forward.
+func (a *agent) lookBy(t time.Time) {
+	if now := time.Now(); t.Before(now) {
+		t = now
+	}
+	if a.due.IsZero() || t.Before(a.due) {
+		a.due = t
+	}
+}
+
+// obey lists the vault at once. Where peers may lie, the others cannot take this one's word
+// that the upload is over, so it waits for a change to settle as they will.
+func (a *agent) obey() {
+	a.ordered = !a.terms.Declaration.Byzantine
+	a.lookBy(time.Now())
+}
+
+// noticed makes a check. If that finds a change, it tells other agents and brings on a look.
+func (a *agent) noticed(ctx context.Context, check func() (bool, error)) (changed bool, err error) {
+	if a.watcher == nil {
+		return false, nil
+	}
+	changed, err = check()
+	if err != nil && !a.unanswered && ctx.Err() == nil {
+		a.Log.Warn("the vault did not answer", "err", err)
+	}
+	if a.unanswered = err != nil; changed {
+		a.watcher.Pause()
+		a.setWatcher(a.watcher)
+		a.tell(ctx, 0)
+		a.lookBy(a.calm)
+	}
+	return changed, err
+}
+
+func (a *agent) setWatcher(w *watch.Watcher) {
+	if a.watcher = w; w != nil {
+		a.port.tags.Store(nudge.TagsOf(w.Pages()))
+	} else {
+		a.port.tags.Store(nudge.TagsOf(nil))
+	}
+}
+
+func (a *agent) tell(ctx context.Context, flags nudge.Flags) {
+	if a.ordered {
+		flags |= nudge.Ordered
+	}
+	a.port.tell(ctx, nudge.Fanout, flags)
+}
+
+// heed acts on a nudge. At most that costs one request, or cuts one long wait short.
+func (a *agent) heed(ctx context.Context, h hint) {
+	if time.Now().Before(a.distrust[h.from]) {
+		return
+	}
+	idle, ordered := a.due.IsZero(), h.flags&nudge.Ordered != 0 && !a.terms.Declaration.Byzantine
+	switch {
+	case !idle && ordered:
+		a.obey()
+	case !idle && h.flags&nudge.Started != 0 && a.mayJoin:
+		a.mayJoin, a.joining = false, true
+		a.lookBy(time.Now())
+	case h.page != nudge.None && h.tags == a.port.tags.Load() && (idle || a.watcher.IsSign(h.page)):
+		a.ordered = ordered
+		changed, _ := a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) })
+		if !changed {
+			a.ordered = false
+			a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
+		}
+	}
+}
+
+func (a *agent) pace() watch.Pace { return watch.Pace{Every: a.Every, Peers: len(a.roster.Peers)} }

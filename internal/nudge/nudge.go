@@ -1,0 +1,147 @@
+// Package nudge lets agents tell each other where to look in the vault.
+//
+// A nudge is a call of its own to a peer's port, and no part of any job. The caller
+// sends a short tag for each page of its listing, and the callee finds the first that
+// differs from its own. That is all that it learns: it must ask the vault for itself.
+//
+//	caller: flags (1 byte), number of tags (4), hash of the tags (8)
+//	callee: 1 byte, which says whether it wants the tags
+//	caller: the tags (8 each)
+package nudge
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"mete/internal/fleet"
+	"mete/internal/mesh"
+	"mete/internal/source"
+)
+
+const (
+	// Fanout is how many peers are told of a change. Each tells as many, so with three in
+	// eight silent about one agent in 2,000 is missed, and left to the calls of idle ones.
+	Fanout  = 12
+	tagSize = 8
+	timeout = 10 * time.Second
+)
+
+// Flags say why the caller calls. They are its word, and no more.
+type Flags byte
+
+const (
+	// Started says that the caller has just begun to sync this listing.
+	Started Flags = 1 << iota
+	// Ordered says that an operator wants a sync now.
+	Ordered
+)
+
+// Tags stand for the pages of a listing.
+type Tags struct {
+	each []byte
+	all  [tagSize]byte
+}
+
+// TagsOf returns the tags of some pages.
+func TagsOf(pages []source.Page) *Tags {
+	t := new(Tags)
+	for _, p := range pages {
+		tag := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %s", p.Kind, p.Name, p.Last, p.Sum[:]))
+		t.each = append(t.each, tag[:tagSize]...)
+	}
+	all := sha256.Sum256(t.each)
+	t.all = [tagSize]byte(all[:])
+	return t
+}
+
+// None is the page of a nudge whose caller agrees, as far as both listings go.
+const None = -1
+
+type head struct {
+	Flags Flags
+	Count uint32
+	All   [tagSize]byte
+}
+
+// Hear takes a call, and returns the first of the pages behind mine on which the caller differs.
+func Hear(conn io.ReadWriter, mine *Tags) (page int, flags Flags, err error) {
+	var h head
+	if err := binary.Read(conn, binary.BigEndian, &h); err != nil {
+		return None, 0, err
+	}
+	wanted := h.All != mine.all
+	if err := binary.Write(conn, binary.BigEndian, wanted); err != nil || !wanted {
+		return None, h.Flags, err
+	}
+	in, tag := bufio.NewReader(conn), make([]byte, tagSize)
+	for page := range int(min(int64(h.Count), int64(len(mine.each)/tagSize))) {
+		if _, err := io.ReadFull(in, tag); err != nil {
+			return None, 0, err
+		}
+		if !bytes.Equal(tag, mine.each[page*tagSize:][:tagSize]) {
+			return page, h.Flags, nil
+		}
+	}
+	return None, h.Flags, nil
+}
+
+// Say is the caller's side of Hear.
+func Say(conn io.ReadWriter, mine *Tags, flags Flags) error {
+	if err := binary.Write(conn, binary.BigEndian, head{flags, uint32(len(mine.each) / tagSize), mine.all}); err != nil {
+		return err
+	}
+	var wanted bool
+	if err := binary.Read(conn, binary.BigEndian, &wanted); err != nil || !wanted {
+		return err
+	}
+	conn.Write(mine.each) // the callee hangs up at the first difference
+	return nil
+}
+
+// A Caller nudges the peers of a roster.
+type Caller struct {
+	Roster   *fleet.Roster
+	Identity *fleet.Identity
+	Proxy    string // a socks5:// URL to dial through, or ""
+}
+
+// Spread nudges so many other peers, drawn at random. Whoever does not answer is left out.
+func (c Caller) Spread(ctx context.Context, count int, tags *Tags, flags Flags) {
+	others := slices.DeleteFunc(rand.Perm(len(c.Roster.Peers)), func(peer int) bool { return peer == c.Identity.Self })
+	var calls sync.WaitGroup
+	for _, peer := range others[:min(count, len(others))] {
+		calls.Go(func() { c.Call(ctx, peer, tags, flags) })
+	}
+	calls.Wait()
+}
+
+// Call nudges one peer.
+func (c Caller) Call(ctx context.Context, peer int, tags *Tags, flags Flags) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	dialer, err := mesh.NewDialer(c.Proxy)
+	if err != nil {
+		return err
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", c.Roster.Peers[peer].Addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	secure, err := mesh.Handshake(ctx, tls.Client, conn, mesh.Client(c.Identity, peer, mesh.NudgeProtocol))
+	if err != nil {
+		return err
+	}
+	return Say(secure, tags, flags)
+}

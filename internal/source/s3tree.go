@@ -1,0 +1,228 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+)
+
+// mostHashed is how many of a tree's objects, the largest, are worth a HEAD for their
+// SHA-256 alone. That costs every peer a request, where a quorum costs a few dozen one each.
+const mostHashed = 1000
+
+// A key is an item of S3's listing.
+type key struct {
+	name     string // below the prefix
+	size     int64
+	etag     string
+	modified int64
+	hashed   bool // it has a SHA-256 of the whole, which only HEAD gives
+}
+
+// listTree lists the prefix twice, and asks about objects in between. Only if the
+// two agree did it stand still. With nothing to ask, the last listing counts as one.
+func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
+	keys, err := s.listKeys(ctx, false)
+	if err != nil {
+		return Listing{}, err
+	}
+	files, err := s.filesOf(keys)
+	if err != nil {
+		return Listing{}, err
+	}
+	listed, pages := slices.Clone(files), paginate(keys)
+	asked, err := s.memory.describe(ctx, s, files, s.worthAsking(keys), func(f dataset.File) bool {
+		was, _ := dataset.Find(listed, f.Name)
+		return f.Same(was)
+	})
+	if err != nil {
+		return Listing{}, err
+	}
+	if same := s.memory.swap(pages); asked || !same {
+		again, err := s.listKeys(ctx, true)
+		if err != nil {
+			return Listing{}, err
+		}
+		if !s.memory.swap(paginate(again)) {
+			return Listing{}, ErrUnsteady
+		}
+	}
+	return Listing{Files: files, Pages: pages, Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}, nil
+}
+
+func (s *s3Source) filesOf(keys []key) ([]dataset.File, error) {
+	var tree listing
+	for _, k := range keys {
+		f := dataset.File{Name: k.name, Size: k.size, Version: k.etag}
+		f.Object, f.Checksum = s.object(f), presumedSum(f)
+		if f.Size == 0 && k.name == "" {
+			continue // the marker of the tree's own folder
+		}
+		if folder, marker := strings.CutSuffix(k.name, "/"); marker && f.Size == 0 {
+			f = dataset.File{Name: folder, Mode: fs.ModeDir}
+		}
+		if err := tree.add(f); err != nil {
+			return nil, err
+		}
+	}
+	if len(tree.files) == 0 {
+		return nil, fmt.Errorf("%w: no key has this prefix; check the URL", ErrNotFound)
+	}
+	return tree.finish()
+}
+
+// worthAsking returns the hash of each key that is to get a HEAD. All peers choose the same.
+func (s *s3Source) worthAsking(keys []key) map[string]dataset.Hash {
+	bySize := slices.SortedFunc(slices.Values(keys), func(a, b key) int {
+		return cmp.Or(cmp.Compare(b.size, a.size), strings.Compare(a.name, b.name))
+	})
+	chosen, hashed := map[string]dataset.Hash{}, 0
+	for _, k := range bySize {
+		if k.hashed {
+			hashed++
+		}
+		_, parts := etagSum(k.etag)
+		if k.hashed && !s.noLiars && hashed <= mostHashed || !strong(k.etag) || k.size > smallObject || parts > 1 {
+			chosen[k.name] = sumOf(k)
+		}
+	}
+	return chosen
+}
+
+// paginate cuts a listing into pages. One that is not in order has no ranges, and stays whole.
+func paginate(keys []key) (pages []Page) {
+	ordered := slices.IsSortedFunc(keys, func(a, b key) int { return strings.Compare(a.name, b.name) })
+	after := ""
+	for ordered && len(keys) > PageKeys {
+		last := keys[PageKeys-1].name
+		pages = append(pages, Page{Kind: KeysPage, Name: after, Last: last, Entries: PageKeys, Sum: sumOfKeys(keys[:PageKeys])})
+		after, keys = last, keys[PageKeys:]
+	}
+	return append(pages, Page{Kind: KeysPage, Name: after, Entries: len(keys), Sum: sumOfKeys(keys)})
+}
+
+// sumOfKeys does not depend on their order.
+func sumOfKeys(keys []key) dataset.Hash {
+	h := sha256.New()
+	for _, k := range slices.SortedFunc(slices.Values(keys), func(a, b key) int { return strings.Compare(a.name, b.name) }) {
+		fmt.Fprintf(h, "%q %d %q %d %t\n", k.name, k.size, k.etag, k.modified, k.hashed)
+	}
+	return dataset.Hash(h.Sum(nil))
+}
+
+// listKeys lists the whole prefix: the last listing's pages side by side, if there was one.
+func (s *s3Source) listKeys(ctx context.Context, retry bool) (keys []key, err error) {
+	if pages := s.memory.last(); len(pages) > 1 {
+		parts, next := make([][]key, len(pages)), make([]string, len(pages))
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(keptConnections)
+		for i, p := range pages {
+			group.Go(func() (err error) {
+				parts[i], next[i], err = s.listRange(ctx, p.Name, p.Last, true)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil || joined(parts, next) {
+			return slices.Concat(parts...), err
+		}
+	}
+	keys, _, err = s.listRange(ctx, "", "", retry)
+	return keys, err
+}
+
+// joined reports whether each part was followed by the key that the later ones begin with.
+// A store that skipped keys when told where to start would otherwise leave files out.
+func joined(parts [][]key, next []string) bool {
+	following := ""
+	for i, part := range slices.Backward(parts) {
+		if next[i] != following {
+			return false
+		}
+		if len(part) > 0 {
+			following = part[0].name
+		}
+	}
+	return true
+}
+
+// listRange returns the keys after one name and up to another, less the seal, and the
+// name that follows them. retry says that this is not a listing's first request.
+func (s *s3Source) listRange(ctx context.Context, after, last string, retry bool) (keys []key, next string, err error) {
+	in := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.key, EncodingType: types.EncodingTypeUrl} // XML cannot carry every key
+	if after != "" {
+		in.StartAfter = new(s.key + after)
+	}
+	bytes := 0
+	for range maxEntries / 16 { // a store may send empty pages without end
+		page, err := s.listPage(ctx, in, retry || in.ContinuationToken != nil)
+		if err != nil {
+			return nil, "", err
+		}
+		for _, object := range page.Contents {
+			name, err := s.nameOf(aws.ToString(object.Key), page.EncodingType)
+			switch {
+			case err != nil:
+				return nil, "", err
+			case name == seal.TreeName, after != "" && name <= after:
+				continue
+			case last != "" && name > last:
+				return keys, name, nil
+			}
+			keys = append(keys, key{name, aws.ToInt64(object.Size), quoted(object.ETag), aws.ToTime(object.LastModified).Unix(),
+				slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
+			bytes += len(name) + len(aws.ToString(object.ETag))
+		}
+		if len(keys) > maxEntries || bytes > maxListingBytes {
+			break
+		}
+		if !aws.ToBool(page.IsTruncated) {
+			return keys, "", nil
+		}
+		in.StartAfter, in.ContinuationToken = nil, page.NextContinuationToken
+	}
+	return nil, "", errTooLarge
+}
+
+func (s *s3Source) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry bool) (page *s3.ListObjectsV2Output, err error) {
+	request := func() error {
+		ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+		defer cancel()
+		if err := s.haveKeys(ctx); err != nil {
+			return err
+		}
+		page, err = s.client.ListObjectsV2(ctx, in)
+		return s.explain(err)
+	}
+	if retry {
+		err = persist(ctx, request)
+	} else {
+		err = request()
+	}
+	return page, err
+}
+
+// nameOf returns the part of a listed key below the prefix.
+func (s *s3Source) nameOf(listed string, encoding types.EncodingType) (string, error) {
+	key, err := listed, error(nil)
+	if encoding == types.EncodingTypeUrl {
+		key, err = url.QueryUnescape(listed)
+	}
+	name, inside := strings.CutPrefix(key, s.key)
+	if err != nil || !inside {
+		return "", unsafeName(listed)
+	}
+	return name, nil
+}

@@ -1,0 +1,135 @@
+// Package watch notices that a vault has changed, for a few requests a minute.
+//
+// It keeps the pages of the last listing, and checks one at a time. The signs, which are
+// the marker and the seal, come first and are checked often. Each agent starts at a place
+// and a moment of its own, so a fleet covers the tree far sooner than any one of them.
+package watch
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/source"
+)
+
+// A Watcher is for one goroutine.
+type Watcher struct {
+	source source.Source
+	pace   Pace
+	pages  []source.Page // the signs, then the listing's; never written in place
+	signs  int
+	// signsDue is when the signs are next checked.
+	signsDue time.Time
+	rounds   []*round
+}
+
+// A round goes through some pages without end, and rests before each for as long as that is dear.
+type round struct {
+	from, to  int
+	perWeight float64 // nanoseconds
+	next      int
+	due       time.Time
+}
+
+// Signs asks for the marker, if there is a name for one, and the seal.
+func Signs(ctx context.Context, src source.Source, marker string) (signs []source.Page, err error) {
+	if marker != "" {
+		signs = append(signs, source.Page{Kind: source.MarkerPage, Name: marker})
+	}
+	signs = append(signs, source.Page{Kind: source.SealPage})
+	for i, p := range signs {
+		if signs[i].Sum, err = src.Peek(ctx, p); err != nil {
+			return nil, err
+		}
+	}
+	return signs, nil
+}
+
+// New watches some signs, and the pages of a listing, which may be none.
+func New(src source.Source, pace Pace, signs, pages []source.Page, now time.Time) *Watcher {
+	w := &Watcher{source: src, pace: pace, pages: slices.Concat(signs, pages), signs: len(signs), signsDue: now.Add(rand.N(pace.Signs()))}
+	from := len(signs)
+	lists, files := Rounds(pages)
+	for _, part := range [][]source.Page{lists, files} {
+		if len(part) == 0 {
+			continue
+		}
+		length := pace.Round(part)
+		r := &round{from: from, to: from + len(part), perWeight: float64(length) / weight(part...), next: from + len(part) - 1}
+		// It joins a round that began at a random moment.
+		for r.due = now.Add(-rand.N(length) - 1); r.due.Before(now); {
+			w.advance(r)
+		}
+		w.rounds, from = append(w.rounds, r), r.to
+	}
+	return w
+}
+
+func (w *Watcher) advance(r *round) {
+	if r.next++; r.next == r.to {
+		r.next = r.from
+	}
+	r.due = r.due.Add(time.Duration(weight(w.pages[r.next])*r.perWeight) + 1)
+}
+
+// Pages returns the signs and the pages as they were last seen. The caller may keep them.
+func (w *Watcher) Pages() []source.Page { return w.pages }
+
+// IsSign reports whether a page is the marker's or the seal's.
+func (w *Watcher) IsSign(page int) bool { return page < w.signs }
+
+// Pause ends the rounds, for a listing that is known to be out of date. The signs go on.
+func (w *Watcher) Pause() { w.rounds = nil }
+
+// Due is when Check next has something to do.
+func (w *Watcher) Due() time.Time {
+	due := w.signsDue
+	for _, r := range w.rounds {
+		if r.due.Before(due) {
+			due = r.due
+		}
+	}
+	return due
+}
+
+// Check makes the requests that are due, and reports whether anything changed.
+// Time that was lost to a pause or a slow vault is not made up for.
+func (w *Watcher) Check(ctx context.Context, now time.Time) (changed bool, err error) {
+	if !now.Before(w.signsDue) {
+		w.signsDue = now.Add(w.pace.Signs())
+		return w.CheckSigns(ctx)
+	}
+	for _, r := range w.rounds {
+		if page := r.next; !now.Before(r.due) {
+			r.due = now
+			w.advance(r)
+			return w.CheckPage(ctx, page)
+		}
+	}
+	return false, nil
+}
+
+// CheckSigns reports whether the marker or the seal has changed.
+func (w *Watcher) CheckSigns(ctx context.Context) (changed bool, err error) {
+	for page := 0; page < w.signs && !changed && err == nil; page++ {
+		changed, err = w.CheckPage(ctx, page)
+	}
+	return changed, err
+}
+
+// CheckPage reports whether one page has changed. A page that the vault refuses for good has.
+func (w *Watcher) CheckPage(ctx context.Context, page int) (changed bool, err error) {
+	sum, err := w.source.Peek(ctx, w.pages[page])
+	if source.Fatal(err) {
+		sum, err = dataset.Hash{}, nil
+	}
+	if err != nil || sum == w.pages[page].Sum {
+		return false, err
+	}
+	w.pages = slices.Clone(w.pages)
+	w.pages[page].Sum = sum
+	return true, nil
+}
