@@ -10,6 +10,7 @@ import (
 type role struct {
 	name   string
 	region int // from 1
+	zone   int // from 0
 	group  *Group
 	link   Link
 }
@@ -20,7 +21,7 @@ func (sc *Scenario) cast() ([]role, error) {
 	rest := &Group{Name: "rest"}
 	roles := make([]role, sc.Peers)
 	for i := range roles {
-		roles[i] = role{name: fmt.Sprint("p", i), region: 1 + i*sc.Regions/sc.Peers, group: rest, link: sc.Link}
+		roles[i] = role{name: fmt.Sprint("p", i), region: 1 + i*sc.Regions/sc.Peers, zone: i % max(sc.Zones, 1), group: rest, link: sc.Link}
 	}
 	shuffled := rand.New(rand.NewPCG(sc.Seed, 0)).Perm(sc.Peers)
 	for _, regional := range []bool{true, false} { // so that no other group empties a region first

@@ -16,6 +16,8 @@ import (
 type observation struct {
 	seconds        float64
 	chunks         int64
+	requests       int64
+	betweenZones   int64
 	betweenRegions int64
 	turnedAway     int64
 	labCPU         time.Duration
@@ -44,7 +46,8 @@ func (p *peer) report(began time.Time, reads int64) PeerReport {
 func judge(sc *Scenario, seen observation) *Report {
 	r := &Report{
 		About: sc.About, Seed: sc.Seed, Bytes: sc.Vault.Bytes, Chunks: seen.chunks,
-		Share:          float64(seen.chunks) / ((1 - sc.Declare.Beta) * float64(sc.Peers)),
+		Share:    float64(seen.chunks) / ((1 - sc.Declare.Beta) * float64(sc.Peers)),
+		Requests: seen.requests, BetweenZones: seen.betweenZones,
 		BetweenRegions: seen.betweenRegions, LabCPUSeconds: seen.labCPU.Seconds(), TurnedAway: seen.turnedAway,
 		Steps: seen.steps, Peers: seen.peers, Misses: brokenPromises(seen.peers),
 	}

@@ -21,6 +21,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -54,6 +55,7 @@ type run struct {
 	truth     *truth
 	network   *relay.Network
 	vault     *vault.Vault
+	requests  atomic.Int64 // to the vault, of every kind
 	vaultPort net.Listener
 	peers     []*peer
 	byName    map[string]*peer
@@ -152,10 +154,15 @@ func (r *run) enrol() error {
 		if p.host, err = r.network.Add(p.name, p.region, p.link.Down*bytesPerMbit, p.link.Up*bytesPerMbit); err != nil {
 			return err
 		}
+		p.host.Zone = p.zone
 		p.witness = newWitness(r.truth, filepath.Join(p.dir, "archive"), liars)
 		p.argv = r.commandLine(p)
 		r.peers, r.byName[p.name] = append(r.peers, p), p
-		fmt.Fprintln(&hostsFile, p.name, p.host.Addr, regionName(p.region))
+		place := regionName(p.region)
+		if r.Zones > 1 {
+			place += fmt.Sprint("/zone", p.zone)
+		}
+		fmt.Fprintln(&hostsFile, p.name, p.host.Addr, place)
 	}
 	return r.initFleet(hostsFile.String())
 }
@@ -259,6 +266,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 		}
 	}
 	seen.chunks, seen.betweenRegions, seen.turnedAway = r.truth.chunks, r.network.BetweenRegions(), r.network.TurnedAway()
+	seen.betweenZones, seen.requests = r.network.BetweenZones(), r.requests.Load()
 	bill := r.vault.Bill()
 	for _, p := range r.peers {
 		seen.peers = append(seen.peers, p.report(r.began, bill.Readers[p.name].Chunks))

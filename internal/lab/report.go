@@ -30,6 +30,8 @@ type Report struct {
 	OverFloor      Spread  `json:"over_floor"` // undisturbed peers only
 	Reads          int64   `json:"reads"`
 	Shares         Spread  `json:"shares"`
+	Requests       int64   `json:"requests"`              // to the vault, listings included
+	BetweenZones   int64   `json:"bytes_between_zones"`   // within regions
 	BetweenRegions int64   `json:"bytes_between_regions"` // liars' included
 	Received       Spread  `json:"copies_received"`       // the vault's bytes included
 	MemoryMiB      float64 `json:"memory_mib"`            // the highest peak; measured only on Linux
@@ -105,6 +107,9 @@ func (r *Report) String() string {
 	line("time", "%.1f s to the last done; undisturbed peers over their floor: %v", r.Seconds, r.OverFloor)
 	line("reads", "%.2f times the dataset; in shares of %.0f chunks: %v", float64(r.Reads)/float64(r.Chunks), r.Share, r.Shares)
 	line("regions", "%s crossed between them, or %.2f copies", humanize.Bytes(uint64(r.BetweenRegions)), float64(r.BetweenRegions)/float64(r.Bytes))
+	if r.BetweenZones > 0 {
+		line("zones", "%s crossed between them, or %.2f copies", humanize.Bytes(uint64(r.BetweenZones)), float64(r.BetweenZones)/float64(r.Bytes))
+	}
 	line("received", "in copies: %v", r.Received)
 	if r.DiskBytes > 0 {
 		line("disk", "%s at most for a peer, or %.2f copies", humanize.Bytes(uint64(r.DiskBytes)), float64(r.DiskBytes)/float64(r.Bytes))

@@ -19,6 +19,7 @@ type Scenario struct {
 
 	Peers   int  `json:"peers"`
 	Regions int  `json:"regions"`
+	Zones   int  `json:"zones"` // in each region
 	Link    Link `json:"link"`
 	// RoundTrips go to the pairs of regions 1-2, 1-3, 2-3, 1-4 and so on, repeating as needed.
 	RoundTrips []Duration `json:"round_trips"`

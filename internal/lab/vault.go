@@ -48,6 +48,7 @@ func (r *run) serveVault(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, "this vault serves only its lab's peers", http.StatusUnauthorized)
 		return
 	}
+	r.requests.Add(1)
 	p.requests.RLock()
 	defer p.requests.RUnlock()
 	r.vault.ServeHTTP(linkWriter{w, p.host}, request)

@@ -26,6 +26,7 @@ type Network struct {
 	byAddr              map[string]*Host
 	cuts                partitions
 	crossed, turnedAway atomic.Int64
+	betweenZones        atomic.Int64
 }
 
 // A Host is one end of the network.
@@ -33,6 +34,7 @@ type Host struct {
 	Name   string
 	Addr   string // where the host's process must listen
 	Region int
+	Zone   int // within its region; it affects only BetweenZones
 
 	up, down *link
 	imported atomic.Int64
@@ -179,6 +181,9 @@ func (n *Network) delay(a, b *Host) time.Duration {
 
 // BetweenRegions is the bytes that hosts have delivered to hosts of other regions.
 func (n *Network) BetweenRegions() int64 { return n.crossed.Load() }
+
+// BetweenZones is the bytes that hosts have delivered to other zones of their own region.
+func (n *Network) BetweenZones() int64 { return n.betweenZones.Load() }
 
 // TurnedAway is the dials that the relay had no room for.
 func (n *Network) TurnedAway() int64 { return n.turnedAway.Load() }

@@ -145,6 +145,8 @@ func (s *stream) deliver(ctx context.Context) {
 		if s.from.Region != s.to.Region {
 			s.network.crossed.Add(int64(len(p.data)))
 			s.to.imported.Add(int64(len(p.data)))
+		} else if s.from.Zone != s.to.Zone {
+			s.network.betweenZones.Add(int64(len(p.data)))
 		}
 		if _, err := s.dst.Write(p.data); err != nil {
 			return
