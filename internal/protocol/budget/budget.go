@@ -183,6 +183,9 @@ func (b *Budget) Credit() int64 {
 // Spent is the chunks asked of the vault, in all runs.
 func (b *Budget) Spent() int64 { return b.spent }
 
+// Everything is the overdraft that would let this peer read all that it lacks.
+func (b *Budget) Everything() int64 { return b.view.Job.Layout.Chunks() + b.checks }
+
 // Capped reports whether the last read that was wanted was refused for MaxReads.
 func (b *Budget) Capped() bool { return b.capped }
 

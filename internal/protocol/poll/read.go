@@ -154,7 +154,7 @@ func (p *Poller) reason() string {
 	case p.deserted():
 		return fmt.Sprintf("more than the %d peers that --beta allows seem to be gone, or this peer is cut off from them; "+
 			"it waits rather than run up the bill. To go on without them, restart it with --overdraft %d, which lets it read the rest itself",
-			j.Faulty, j.Layout.Chunks()+b.Spent())
+			j.Faulty, b.Everything())
 	}
 	return "its neighbours bring nothing, so this peer asks every other in turn, and reads what nobody has once it is its turn"
 }
