@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"cmp"
 	"slices"
 
 	"mete/internal/job"
@@ -17,7 +18,7 @@ type story func(c *Link, piece int) (wire.Holding, bool)
 func (l *liar) host(tell story, doubts bool) {
 	on(&l.hosting, func(c *Link, m *wire.Poll) {
 		answer := &wire.Answer{}
-		for n := 0; n < l.pieces && len(answer.Holdings) < wire.MaxHoldings; n++ {
+		for n := 0; n < l.pieces && len(answer.Holdings) < cmp.Or(m.Most, wire.MaxHoldings); n++ {
 			if i := (m.Start + n) % l.pieces; m.Missing.Has(i) || m.Unsure.Has(i) {
 				if h, ok := tell(c, i); ok {
 					answer.Holdings = append(answer.Holdings, h)

@@ -34,7 +34,7 @@ const (
 var kinds = []Message{
 	(*Hello)(nil), (*Heartbeat)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
 	(*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Farewell)(nil), (*Compare)(nil), (*Opening)(nil),
-	(*WantRoots)(nil), (*Roots)(nil), (*Poll)(nil), (*Answer)(nil),
+	(*WantRoots)(nil), (*Roots)(nil), (*Poll)(nil), (*Answer)(nil), (*Report)(nil),
 }
 
 // MaxPoll is the size of the longest frame that a visitor may send, in a job of so many pieces.
@@ -240,6 +240,8 @@ func (m *Widen) code(*coder)   {}
 func (m *Bad) code(c *coder)   { c.index(&m.Piece) }
 func (m *Offer) code(c *coder) { c.ids(&m.IDs) }
 
+func (m *Report) code(c *coder) { c.index(&m.Piece) }
+
 func (m *Want) code(c *coder) {
 	length(c, &m.Pieces, MaxWant)
 	for i := range m.Pieces {
@@ -334,6 +336,7 @@ func (m *Opening) code(c *coder) {
 func (m *Poll) code(c *coder) {
 	c.fixed(m.Job[:])
 	c.index(&m.Start)
+	number(c, &m.Most, MaxHoldings-1)
 	c.set(&m.Missing)
 	c.set(&m.Unsure)
 }

@@ -17,13 +17,13 @@ func examples() []Message {
 	return []Message{
 		&Hello{Job: hash, About: "a job"}, &Heartbeat{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
 		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Want{Pieces: []int{9, 0, 9}},
-		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1},
+		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Report{Piece: 2},
 		&Offer{IDs: []NoteID{{ClaimsNote, 300, 9}, {FarewellNote, 2, 0}}}, &WantNotes{Full: true, Brief: true, IDs: []NoteID{{EvidenceNote, 3, 0}}}, &claims,
 		&Evidence{Offence: Forgery, Claims: []Claims{claims}, Leaf: hash, Proof: []dataset.Hash{hash}, Truth: word},
 		&Evidence{Offence: Equivocation, Claims: []Claims{claims, claims}}, &Evidence{Offence: Perjury, Lie: word, Truth: word},
 		&Farewell{Peer: 8, Contents: hash, Signature: Signature{1}}, &WantRoots{Page: 2}, &Roots{Page: 2, Roots: []dataset.Hash{hash}, Proof: []dataset.Hash{hash}},
 		&Compare{Versions: []Version{{1, Check{2}}}}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}, Claims: []Claims{claims}}, &Opening{},
-		&Poll{Job: hash, Start: 70, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
+		&Poll{Job: hash, Start: 70, Most: 64, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
 		&Answer{Holdings: []Holding{{7, hash, true, true}, {2, hash, false, false}}, Misfits: []int{4}},
 	}
 }

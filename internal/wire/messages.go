@@ -72,6 +72,9 @@ func CheckOf(root dataset.Hash) Check { return Check(root[:]) }
 // Bad says that a Piece did not match its own Check.
 type Bad struct{ Piece int }
 
+// Report names a piece that the sender has read, and found not to match the seal or its sum.
+type Report struct{ Piece int }
+
 // A NoteKind is a kind of signed statement that every peer passes on once it has checked it.
 type NoteKind int
 
@@ -204,13 +207,14 @@ type Opening struct {
 type Poll struct {
 	Job     dataset.Hash
 	Start   int        // the piece at which to begin the Answer, going round
+	Most int // holdings in the Answer; 0 stands for MaxHoldings
 	Missing bitset.Set // any copy of these may help
 	Unsure  bitset.Set // the host's vouch is wanted on these
 }
 
 // Answer answers a Poll.
 type Answer struct {
-	Holdings []Holding // at most MaxHoldings; if that many, there may be more
+	Holdings []Holding // if they are as many as were asked for, there may be more
 	Misfits  []int     // at most one piece that the host read, and found not to match the seal or its sum
 }
 

@@ -37,6 +37,7 @@ type Notary interface {
 	Note(from int, m wire.Message) (sound bool)
 	Sign(pieces []int)
 	SayFarewell()
+	Report(peer, piece int)
 	Open(piece int, then func(*wire.Opening))
 	Roots(page int) *wire.Roots
 }
@@ -92,6 +93,7 @@ type link struct {
 	id     step.LinkID
 	peer   int
 	closed bool
+	warned bool // it has been told of this peer's misfit
 
 	theirs   []uint16   // by series: how many notes it is known to have
 	untold   bitset.Set // series in which it may not know how many this peer has
@@ -185,10 +187,15 @@ func (g *Gossip) Tick() {
 	g.sign()
 	g.compareVersions()
 	g.askRoots()
+	piece, misfit := g.View.Misfit()
 	for _, l := range g.links {
 		g.expire(l)
 		g.ask(l)
 		g.offer(l)
+		if misfit && !l.warned {
+			l.warned = true
+			g.send(l, &wire.Report{Piece: piece})
+		}
 	}
 }
 
@@ -206,6 +213,9 @@ func (g *Gossip) Receive(id step.LinkID, m wire.Message) bool {
 		return g.onNote(l, wire.NoteID{Kind: wire.EvidenceNote, Peer: m.Accused()}, m)
 	case *wire.Farewell:
 		return g.onNote(l, wire.NoteID{Kind: wire.FarewellNote, Peer: m.Peer}, m)
+	case *wire.Report:
+		g.Notary.Report(l.peer, m.Piece)
+		return true
 	case *wire.Compare:
 		return g.onCompare(l, m)
 	case *wire.Opening:

@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -129,7 +130,7 @@ func (p *Poller) holdings(q *wire.Poll) *wire.Answer {
 	for n := range held {
 		w := (q.Start/64 + n) % len(held)
 		for i := range bitset.Members(w, held[w]&(q.Missing[w]|q.Unsure[w])) {
-			if len(a.Holdings) == wire.MaxHoldings {
+			if len(a.Holdings) == cmp.Or(q.Most, wire.MaxHoldings) {
 				return a
 			}
 			if h := s.Holding(i); h.Sure || q.Missing.Has(i) {

@@ -28,6 +28,9 @@ const (
 	maxVisits    = 8
 	// slice is the most bytes that one Want asks of a host, unless one piece is more.
 	slice = 32 << 10
+	// A visit asks for little at first, and twice as much each time. What it has asked for
+	// still comes after it has given up, and would otherwise fill a thin link for the next.
+	firstSlice = slice / 16
 )
 
 // A Poller is one peer's backstop.

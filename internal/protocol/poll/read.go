@@ -8,8 +8,8 @@ import (
 	"mete/internal/protocol/step"
 )
 
-// firstReports is how many reports of a wrong seal are read in any case. Liars report too, so
-// beyond that there is one for each circle that changed nothing. Each member has one, so the false ones run out.
+// Reports of a wrong seal are read: one at once, and one more for each period of stall, up to firstReports.
+// Liars report too, so beyond that there is one for each circle that changed nothing. Each member has one, so the false ones run out.
 const firstReports = 8
 
 // reader reads, from the third period of a stall on, all that the budget allows, whatever polling brings.
@@ -109,7 +109,7 @@ func (p *Poller) readFrom(list *[]int, read func(int) bool) {
 }
 
 func (p *Poller) readReport() {
-	for peer := 0; peer < p.state.Job.Peers && p.stalled > 0 && p.reports < firstReports+p.barren; peer++ {
+	for peer := 0; peer < p.state.Job.Peers && p.state.Reports() > 0 && p.reports < min(1+p.stalled, firstReports)+p.barren; peer++ {
 		if i, ok := p.state.Reported(peer); ok && p.budget.Expose(i) {
 			p.reports++
 			p.mine = append(p.mine, i)

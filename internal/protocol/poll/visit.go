@@ -34,6 +34,7 @@ type visit struct {
 	up       bool
 	deadline time.Duration
 	gained   bool
+	slice    int // bytes that it may ask for next
 
 	poll     *wire.Poll     // what it has yet to answer; nil once it has answered all
 	asking   bool           // a Poll is unanswered
@@ -59,7 +60,7 @@ func (p *Poller) visit() {
 		}
 		peer := p.tour[p.next]
 		p.next, p.count = p.next+1, p.count+1
-		p.visits = append(p.visits, &visit{peer: peer, deadline: p.now + p.limit})
+		p.visits = append(p.visits, &visit{peer: peer, slice: firstSlice, deadline: p.now + p.limit})
 		p.out.Emit(step.Visit{Peer: peer, Limit: p.limit})
 	}
 }
@@ -82,7 +83,10 @@ func (p *Poller) endCircle() {
 
 func (p *Poller) expireVisits() {
 	for _, v := range slices.Clone(p.visits) {
-		if v.up && p.now > v.deadline {
+		if p.now > v.deadline && !v.up {
+			p.late = true
+			p.leave(v, 1)
+		} else if p.now > v.deadline {
 			if !v.gained {
 				p.choked = max(p.choked, 1)
 			}
@@ -126,6 +130,8 @@ func (p *Poller) Step(now time.Duration, event step.Event) {
 		} else if v != nil {
 			v.link, v.up, v.poll = e.Link, true, p.question(e.Peer)
 			p.goOn(v)
+		} else {
+			p.out.Emit(step.Hangup{Link: e.Link})
 		}
 	case step.DialFailed:
 		if v := to(e.Peer); v != nil {
@@ -164,7 +170,7 @@ func (p *Poller) goOn(v *visit) {
 	if v.asking || len(v.awaited) > 0 {
 		return
 	}
-	most := min(max(slice/p.state.Job.Layout.PieceSize(), 1), wire.MaxWant)
+	most := min(max(v.slice/p.state.Job.Layout.PieceSize(), 1), wire.MaxWant)
 	for ; len(v.holdings) > 0 && len(v.awaited) < most; v.holdings = v.holdings[1:] {
 		if h := v.holdings[0]; p.state.Takes(h.Piece, h.Root) && (p.state.Sure(h.Piece) || !p.state.Ledger.Exposed(v.peer)) {
 			v.awaited = append(v.awaited, h.Piece)
@@ -174,7 +180,7 @@ func (p *Poller) goOn(v *visit) {
 	case len(v.awaited) > 0:
 		p.out.Send(v.link, &wire.Want{Pieces: slices.Clone(v.awaited)})
 	case v.poll != nil:
-		v.asking = true
+		v.asking, v.poll.Most = true, v.slice/holdingSize
 		p.out.Send(v.link, v.poll)
 	default:
 		p.ended++
@@ -182,6 +188,7 @@ func (p *Poller) goOn(v *visit) {
 		p.eased()
 		p.leave(v, 1)
 	}
+	v.slice = min(2*v.slice, slice)
 }
 
 // receive takes a host's message. It reports false if no honest host would have sent that.
@@ -236,8 +243,9 @@ func (p *Poller) takeAnswer(v *visit, m *wire.Answer) bool {
 	for _, i := range m.Misfits {
 		p.state.Report(v.peer, i)
 	}
-	if v.poll, v.asking, v.holdings = q, false, m.Holdings; len(m.Holdings) < wire.MaxHoldings {
-		v.poll = nil
+	if len(m.Holdings) < v.poll.Most {
+		q = nil
 	}
+	v.poll, v.asking, v.holdings = q, false, m.Holdings
 	return true
 }

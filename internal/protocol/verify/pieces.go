@@ -280,6 +280,9 @@ func (s *State) Report(peer, i int) {
 	}
 }
 
+// Reports is how many members have made one.
+func (v *View) Reports() int { return len(v.reports) }
+
 // Reported returns the piece that a peer has reported, if it is still missing and a read would tell.
 func (v *View) Reported(peer int) (i int, ok bool) {
 	i, ok = v.reports[peer]
