@@ -11,6 +11,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 [performance.md](../docs/performance.md#the-outside-harness) describes each. `mete-lab run` makes runs of the same kind.
 
 **Who reads, and what is believed**
+- [rebuilt-core](rebuilt-core.md): promises that do not depend on the fast path, and where the design had to be mended
 - [reader-orders](reader-orders.md): a uniform, even order of readers for each piece, with no table
 - [roster-seed](roster-seed.md): orders that no member can choose by its key
 - [quorum-table](quorum-table.md): how the risk is spent, and how tight the gates are
@@ -66,3 +67,19 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [lab](lab.md): shaping real processes' traffic without root
 - [vault-meter](vault-meter.md): the stand-in vault
 - [audit](audit.md): the promises, checked from outside
+
+## Older words
+
+Entries from before the core was [rebuilt](rebuilt-core.md) use some words that the code no longer does.
+
+| Word | Meaning |
+|---|---|
+| hint | any guess about another peer |
+| shirker, withholder | a suspect that signs too little; one whose pieces never arrive |
+| depth, round | under the checksum rule, the readers wanted for each piece; going one deeper |
+| holdout, shaky | a piece that liars hold up; one whose claims are enough only with a known liar's |
+| doubt | a report that the seal is wrong |
+| pulse, courier, caller, abroad | heartbeat, relay, inbound link, in another region |
+| history | all the notes that a peer has so far |
+| thin, ample, swamped | an uplink with little to give; one with some to spare; one too thin for its own part |
+| behaviour | one way of lying, now an attack |
