@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/job"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
@@ -53,7 +54,7 @@ func (absent) Describe(*protocol.Status) {}
 
 // A saboteur is a fast path that works against its own peer. It proposes every read, has anything
 // signed, hands in false notes and whatever it is sent, floods its links, and reaches for what is not its own.
-// It sends forged bytes too, unless peers are declared not to lie: there every member's copy is believed.
+// It sends forged bytes too, except under the crash rule, where every member's copy is believed.
 type saboteur struct {
 	absent
 	protocol.Core
@@ -166,7 +167,7 @@ func (s *saboteur) flood(link step.LinkID, piece, peer int) {
 	if batches := v.Ledger.Batches(peer); batches > 0 {
 		s.Out.Send(link, v.Ledger.Batch(peer, s.Rand.IntN(batches), nil))
 	}
-	if j.Declaration.Byzantine {
+	if j.Rule != job.Crash {
 		forged := make([]byte, j.Layout.Piece(piece).Size)
 		s.Out.Send(link, &wire.Piece{Index: piece, Check: wire.CheckOf(j.Root(piece, forged)), Data: forged})
 	} else if v.Held().Has(piece) {

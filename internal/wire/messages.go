@@ -207,7 +207,7 @@ type Opening struct {
 type Poll struct {
 	Job     dataset.Hash
 	Start   int        // the piece at which to begin the Answer, going round
-	Most int // holdings in the Answer; 0 stands for MaxHoldings
+	Most    int        // holdings in the Answer; 0 stands for MaxHoldings
 	Missing bitset.Set // any copy of these may help
 	Unsure  bitset.Set // the host's vouch is wanted on these
 }
