@@ -144,7 +144,9 @@ func (s *screen) report(e node.Event) {
 		s.log.Warn("set aside what mete did not make, or somebody has changed; delete it when you no longer need it",
 			"path", e.Path, "names", e.Names[:min(len(e.Names), 20)], "more", max(len(e.Names)-20, 0))
 	case "done":
-		s.log.Info("done; serving other peers from now on", "digest", e.Digest, "reads", e.Reads, "cpu", background.ProcessorTime().Round(time.Millisecond))
+		s.log.Info("done; serving other peers from now on", "digest", e.Digest, "reads", e.Reads,
+			"moved", humanize.Bytes(uint64(e.MovedBytes)), "copied", humanize.Bytes(uint64(e.CopiedBytes)),
+			"decompressed", humanize.Bytes(uint64(e.DecompressedBytes)), "cpu", background.ProcessorTime().Round(time.Millisecond))
 	}
 }
 

@@ -88,6 +88,7 @@ func (f *fetch) run(ctx context.Context) (next *node.Listing, err error) {
 	}
 	peer.Patience += time.Since(began) // the others may be doing the same
 
+	peer.Base = peer.Out
 	strangers := make(chan struct{}, 1)
 	peer.Report = func(e node.Event) {
 		f.Peer.Report(e)

@@ -17,6 +17,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"sync"
@@ -76,6 +77,8 @@ type Config struct {
 	MaxPoll   int     // the longest frame that a visitor may send to its host
 	Spool     string  // a folder for frames that find no memory; the default is the system's
 	Handler   Handler // if nil, the mesh takes only nudges
+	// Encode, if not nil, returns a recipe to send in place of a piece that is being served, or nil.
+	Encode func(l *Link, piece int, check wire.Check) *io.SectionReader
 	// Status, if not nil, serves a connection that asked for StatusProtocol.
 	Status func(net.Conn)
 	// Nudge, if not nil, serves one that asked for NudgeProtocol, until ctx ends.

@@ -14,6 +14,8 @@ type writer struct {
 	piece  queuedPiece // the latest to be begun; messages wait until it has ended
 	offset int         // of its next slice
 	lost   bool        // the disk failed on one of its slices
+
+	recipe *io.SectionReader // goes in its place, if not nil
 }
 
 func (w *writer) run() {
@@ -52,14 +54,14 @@ func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 				return out, closed
 			}
 			*w, start = writer{link: w.link, piece: piece}, len(out)
-			out = wire.AppendPieceHead(out, piece.index, piece.check, piece.size)
+			out = w.begin(out)
 		}
 		n := min(w.piece.size-w.offset, max(size-len(out), 1))
 		out = out[:len(out)+n]
 		slice := out[len(out)-n:]
-		w.lost = w.lost || !w.link.mesh.cfg.Handler.ReadPiece(w.piece.index, w.offset, slice)
+		w.lost = w.lost || !w.read(slice)
 		switch {
-		case w.lost && w.offset == 0:
+		case w.lost && w.offset == 0 && w.recipe == nil:
 			out, n = wire.AppendFrame(out[:start], &wire.Lost{Piece: w.piece.index}), w.piece.size
 		case w.lost:
 			// The frame's length has been sent. The piece will fail its check, as a rotten one
@@ -69,4 +71,25 @@ func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 		w.offset += n
 	}
 	return out, false
+}
+
+// begin appends the head of the piece's frame.
+func (w *writer) begin(out []byte) []byte {
+	p := &w.piece
+	if encode := w.link.mesh.cfg.Encode; encode != nil {
+		w.recipe = encode(w.link, p.index, p.check)
+	}
+	if w.recipe == nil {
+		return wire.AppendPieceHead(out, p.index, p.check, p.size)
+	}
+	p.size = int(w.recipe.Size())
+	return wire.AppendRecipeHead(out, p.index, p.check, p.size)
+}
+
+func (w *writer) read(slice []byte) bool {
+	if w.recipe == nil {
+		return w.link.mesh.cfg.Handler.ReadPiece(w.piece.index, w.offset, slice)
+	}
+	_, err := io.ReadFull(w.recipe, slice)
+	return err == nil
 }

@@ -26,6 +26,7 @@ import (
 	"mete/internal/mesh"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
+	"mete/internal/recipe/exchange"
 	"mete/internal/source"
 	"mete/internal/store"
 	"mete/internal/wire"
@@ -47,6 +48,7 @@ type Config struct {
 	Roster  *fleet.Roster
 	Key     ed25519.PrivateKey
 	Out     string
+	Base    string // where last night's copy is, if anywhere; it may be Out
 	Policy  store.Policy
 	Network mesh.Network
 
@@ -74,6 +76,8 @@ type Node struct {
 	mesh  *mesh.Mesh
 	disk  *disk
 	vault *vault
+
+	exchange *exchange.Exchange
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -113,7 +117,7 @@ func New(cfg Config) (*Node, error) {
 	}
 	n.mesh, err = mesh.Listen(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
 		PieceSize: j.Layout.PieceSize(), MaxPoll: wire.MaxPoll(j.Layout.Pieces()), Spool: store.StateDir(cfg.Out),
-		Handler: handler{n}, Status: cfg.Status, Nudge: cfg.Nudge})
+		Handler: handler{n}, Encode: n.encode, Status: cfg.Status, Nudge: cfg.Nudge})
 	if err != nil {
 		st.Close()
 		return nil, err
@@ -123,6 +127,7 @@ func New(cfg Config) (*Node, error) {
 	core := protocol.Config{Job: j, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads, Overdraft: cfg.Overdraft}
 	kept := depot.New(st, recovered, &core)
 	n.disk, n.vault = newDisk(n, kept), newVault(n, kept)
+	n.exchange = newExchange(cfg, kept)
 
 	rand.Read(core.Seed[:])
 	for _, p := range cfg.Roster.Peers {
@@ -165,6 +170,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.mu.Unlock()
 	n.mesh.Close()
 	n.workers.Wait()
+	n.exchange.Close()
 	err := n.disk.close()
 
 	switch cause := context.Cause(n.ctx); {
@@ -221,6 +227,9 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 		switch e := effect.(type) {
 		case step.Send:
 			if l := on(e.Link); l != nil {
+				if want, ok := e.Message.(*wire.Want); ok {
+					n.exchange.Asked(e.Link, want)
+				}
 				l.Send(e.Message)
 			}
 		case step.Serve:
@@ -316,6 +325,7 @@ func (n *Node) fail(e step.Fail) {
 func (n *Node) finish() {
 	n.disk.publishing.Lock()
 	defer n.disk.publishing.Unlock()
+	n.exchange.Retire()
 	sum, ok := n.disk.publish()
 	if !ok {
 		return
@@ -327,7 +337,9 @@ func (n *Node) finish() {
 	if !done {
 		return
 	}
-	n.report(Event{Event: "done", Digest: sum.String(), Reads: n.vault.count()})
+	t := n.exchange.Totals()
+	n.report(Event{Event: "done", Digest: sum.String(), Reads: n.vault.count(),
+		MovedBytes: t.Moved, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed})
 	if n.cfg.Linger >= 0 {
 		time.AfterFunc(n.cfg.Linger, n.leave)
 	}
@@ -355,18 +367,22 @@ func (h handler) Up(l *mesh.Link) {
 	h.mu.Lock()
 	h.links[step.LinkID(l.ID)] = l
 	h.mu.Unlock()
+	if !l.Visit {
+		h.exchange.Up(step.LinkID(l.ID))
+	}
 	h.step(step.LinkUp{Link: step.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed, Visit: l.Visit})
 }
 
 func (h handler) Down(l *mesh.Link) {
 	h.step(step.LinkDown{Link: step.LinkID(l.ID)})
+	h.exchange.Down(step.LinkID(l.ID))
 	h.mu.Lock()
 	delete(h.links, step.LinkID(l.ID))
 	h.mu.Unlock()
 }
 
 func (h handler) Message(l *mesh.Link, m wire.Message) {
-	h.step(step.Receive(h.job, step.LinkID(l.ID), m))
+	h.exchange.Receive(step.LinkID(l.ID), l, m, h.step)
 }
 
 func (h handler) Trickle(l *mesh.Link) { h.step(step.Trickle{Link: step.LinkID(l.ID)}) }

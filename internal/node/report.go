@@ -28,6 +28,11 @@ type Event struct {
 	Evidence   string     `json:"evidence,omitempty"` // the file that holds it
 	Path       string     `json:"path,omitempty"`     // the version switched to, or what was set aside
 	Names      []string   `json:"names,omitempty"`    // what was set aside, below Path
+
+	// With done: the bytes that other peers sent, and those that recipes spared them.
+	MovedBytes        int64 `json:"moved_bytes,omitempty"`
+	CopiedBytes       int64 `json:"copied_bytes,omitempty"`       // from last night's version of a file
+	DecompressedBytes int64 `json:"decompressed_bytes,omitempty"` // gained by compression
 }
 
 func (n *Node) report(e Event) {

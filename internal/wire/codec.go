@@ -34,7 +34,7 @@ const (
 var kinds = []Message{
 	(*Hello)(nil), (*Heartbeat)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
 	(*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Farewell)(nil), (*Compare)(nil), (*Opening)(nil),
-	(*WantRoots)(nil), (*Roots)(nil), (*Poll)(nil), (*Answer)(nil), (*Report)(nil),
+	(*WantRoots)(nil), (*Roots)(nil), (*Poll)(nil), (*Answer)(nil), (*Report)(nil), (*Recipe)(nil), (*Redo)(nil),
 }
 
 // MaxPoll is the size of the longest frame that a visitor may send, in a job of so many pieces.
@@ -63,15 +63,24 @@ func AppendFrame(buf []byte, m Message) []byte {
 // AppendPieceHead appends the frame of a Piece up to its size bytes of data,
 // which the caller can then read from disk straight into place.
 func AppendPieceHead(buf []byte, index int, check Check, size int) []byte {
+	return appendHead(buf, &Piece{Index: index, Check: check}, size)
+}
+
+// AppendRecipeHead is AppendPieceHead for a Recipe.
+func AppendRecipeHead(buf []byte, index int, check Check, size int) []byte {
+	return appendHead(buf, &Recipe{Index: index, Check: check}, size)
+}
+
+func appendHead(buf []byte, m Message, size int) []byte {
 	var room [32]byte
-	head := Encode(room[:0], &Piece{Index: index, Check: check})
+	head := Encode(room[:0], m)
 	return append(binary.AppendUvarint(buf, uint64(len(head)+size)), head...)
 }
 
 // ErrMalformed is what Decode's errors wrap.
 var ErrMalformed = errors.New("malformed message")
 
-// Decode is the inverse of Encode. Only a Piece keeps a reference to body.
+// Decode is the inverse of Encode. Only a Piece or a Recipe keeps a reference to body.
 func Decode(body []byte) (Message, error) {
 	if len(body) == 0 || int(body[0]) >= len(kinds) {
 		return nil, fmt.Errorf("%w: unknown type", ErrMalformed)
@@ -257,6 +266,13 @@ func (m *Piece) code(c *coder) {
 	} else {
 		c.fixed(m.Data)
 	}
+}
+
+func (m *Recipe) code(c *coder) { (*Piece)(m).code(c) }
+
+func (m *Redo) code(c *coder) {
+	c.index(&m.Piece)
+	c.fixed(m.Check[:])
 }
 
 func (m *WantNotes) code(c *coder) {

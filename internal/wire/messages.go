@@ -69,6 +69,15 @@ type Check [8]byte
 // CheckOf shortens a root.
 func CheckOf(root dataset.Hash) Check { return Check(root[:]) }
 
+// Recipe answers a Want in fewer bytes than a Piece; see package recipe. It never reaches the core.
+type Recipe Piece
+
+// Redo says that a Recipe did not give bytes that match its Check, and asks for a plainer answer.
+type Redo struct {
+	Piece int
+	Check Check
+}
+
 // Bad says that a Piece did not match its own Check.
 type Bad struct{ Piece int }
 

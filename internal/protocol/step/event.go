@@ -59,6 +59,7 @@ type (
 		Link    LinkID
 		Message wire.Message
 		Copy    Copy // of a *wire.Piece
+		Wire    int  // bytes that it took on the wire, if it came as a recipe
 	}
 
 	// PieceRead answers a Read.

@@ -1,0 +1,228 @@
+package recipe
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"math/bits"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A Base is the older version of a file. It is only ever read.
+type Base interface {
+	io.ReaderAt
+	Size() int64
+	// Index is called only for a piece that is not where it was. It may return nil.
+	Index() *Index
+}
+
+// An Encoder holds the buffers for one piece at a time. Its zero value is ready.
+// A recipe that it returns is valid until its next call.
+type Encoder struct {
+	zstd           *zstd.Encoder
+	old, body, out []byte
+	table          []int32 // by the hash of some bytes of old: where they are, plus one
+}
+
+// Compress returns a recipe that needs no base, or nil if that would save too little.
+func (e *Encoder) Compress(piece []byte) []byte { return e.pack(nil, piece, len(piece)) }
+
+// Encode returns a recipe that copies from base, or nil if the piece has too little in common
+// with it. offset is the piece's place in its own file.
+func (e *Encoder) Encode(piece []byte, offset int64, base Base) []byte {
+	if whole := e.copyOf(piece, offset, base); whole != nil {
+		return whole
+	}
+	var places []int64 // at which the piece may begin in the base
+	if offset > int64(margin(len(piece))) || base.Size() > offset+int64(len(piece)+margin(len(piece))) {
+		for place := range base.Index().places(piece) {
+			// Most pieces of a changed file have only moved.
+			if len(places) == 0 {
+				if whole := e.copyOf(piece, place, base); whole != nil {
+					return whole
+				}
+			}
+			places = append(places, place)
+		}
+	}
+	windows := windowsAround(append(places, offset), len(piece), base.Size())
+	var err error
+	if e.old, err = readWindows(e.old, base, windows); err != nil {
+		return nil
+	}
+	steps, copied := e.match(piece), 0
+	for _, s := range steps {
+		copied += s.size
+	}
+	if copied <= len(piece)/32 {
+		return nil
+	}
+	return e.write(piece, trim(windows, steps), steps)
+}
+
+// copyOf returns a recipe of one step, if the base has the whole piece at this place.
+func (e *Encoder) copyOf(piece []byte, place int64, base Base) []byte {
+	whole := []window{{place, len(piece)}}
+	if place < 0 || place+int64(len(piece)) > base.Size() || len(piece) < leastCopy {
+		return nil
+	}
+	var err error
+	if e.old, err = readWindows(e.old, base, whole); err != nil || !bytes.Equal(e.old, piece) {
+		return nil
+	}
+	return e.write(piece, whole, []step{{size: len(piece)}})
+}
+
+func (e *Encoder) write(piece []byte, windows []window, steps []step) []byte {
+	e.body = appendBody(e.body[:0], piece, steps)
+	return e.pack(windows, e.body, len(piece))
+}
+
+func (e *Encoder) pack(windows []window, body []byte, size int) []byte {
+	if e.zstd == nil {
+		var err error
+		e.zstd, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(512<<10),
+			zstd.WithLowerEncoderMem(true))
+		if err != nil {
+			panic(err) // the options are constant
+		}
+	}
+	if e.out = e.zstd.EncodeAll(body, appendWindows(e.out[:0], windows)); len(e.out) >= size-size/32 {
+		return nil
+	}
+	return e.out
+}
+
+// windowsAround covers the places that most others lie close to. The windows are in order, and apart.
+func windowsAround(places []int64, size int, baseSize int64) (windows []window) {
+	m := int64(margin(size))
+	for len(places) > 0 && len(windows) < maxWindows {
+		near := func(place int64) func(int64) bool {
+			return func(other int64) bool { return max(place-other, other-place) < m/2 }
+		}
+		best := slices.MaxFunc(places, func(a, b int64) int { return count(places, near(a)) - count(places, near(b)) })
+		places = slices.DeleteFunc(places, near(best))
+		if from, to := max(best-m, 0), min(best+int64(size)+m, baseSize); from < to {
+			windows = append(windows, window{from, int(to - from)})
+		}
+	}
+	slices.SortFunc(windows, func(a, b window) int { return cmp.Compare(a.offset, b.offset) })
+	for i := len(windows) - 1; i > 0; i-- {
+		if a, b := &windows[i-1], windows[i]; a.offset+int64(a.size) >= b.offset {
+			a.size = max(a.size, int(b.offset-a.offset)+b.size)
+			windows = slices.Delete(windows, i, i+1)
+		}
+	}
+	return windows
+}
+
+func count[T any](list []T, match func(T) bool) (n int) {
+	for _, v := range list {
+		if match(v) {
+			n++
+		}
+	}
+	return n
+}
+
+// trim cuts the windows down to what the steps use, and moves the steps to match.
+func trim(windows []window, steps []step) (trimmed []window) {
+	was := slices.Clone(steps)
+	start, kept := 0, 0 // of this window among the others, before and after
+	for _, w := range windows {
+		end := start + w.size
+		from, to := end, start
+		for _, s := range was {
+			if s.from < end && s.from+s.size > start {
+				from, to = min(from, max(s.from, start)), max(to, min(s.from+s.size, end))
+			}
+		}
+		for i, s := range was {
+			if start <= s.from && s.from < end {
+				steps[i].from = kept + s.from - from
+			}
+		}
+		if from < to {
+			trimmed, kept = append(trimmed, window{w.offset + int64(from-start), to - from}), kept+to-from
+		}
+		start = end
+	}
+	return trimmed
+}
+
+// The table holds the keySize bytes at every keyStride. A key is long, as text of four letters repeats itself by chance.
+const keySize, keyStride = 32, 16
+
+// match finds the stretches of a piece that e.old has too.
+func (e *Encoder) match(piece []byte) (steps []step) {
+	old := e.old
+	width := bits.Len(uint(len(old)/keyStride)) + 1
+	e.table = append(e.table[:0], make([]int32, 1<<width)...)
+	for at := 0; at+keySize <= len(old); at += keyStride {
+		e.table[hashKey(old[at:])>>(64-width)] = int32(at + 1)
+	}
+	done, shift := 0, 0
+	for at := 0; at+keySize <= len(piece); {
+		// After a few changed bytes, the last match usually goes on.
+		from := min(at+shift, len(old))
+		size := commonPrefix(piece[at:], old[from:])
+		if other := int(e.table[hashKey(piece[at:])>>(64-width)]) - 1; other >= 0 && other != from {
+			if n := commonPrefix(piece[at:], old[other:]); n > size {
+				from, size = other, n
+			}
+		}
+		if size < leastCopy {
+			at += 1 + keyStride*min((at-done)>>10, 4) // faster through new bytes, and still out of step with the table
+			continue
+		}
+		for at > done && from > 0 && piece[at-1] == old[from-1] {
+			at, from, size = at-1, from-1, size+1
+		}
+		steps = append(steps, step{at - done, from, size})
+		shift, done = from-at, at+size
+		at = done
+	}
+	return steps
+}
+
+func hashKey(b []byte) (h uint64) {
+	for i := 0; i < keySize; i += 8 {
+		h = (bits.RotateLeft64(h, 29) ^ binary.LittleEndian.Uint64(b[i:])) * 0x9e3779b97f4a7c15
+	}
+	return h
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	limit := min(len(a), len(b))
+	for ; n+8 <= limit; n += 8 {
+		if x := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); x != 0 {
+			return n + bits.TrailingZeros64(x)/8
+		}
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// Compressible guesses from a sample whether Compress is worth a try. It takes microseconds.
+func Compressible(piece []byte) bool {
+	const parts, part = 8, 256
+	if len(piece) < part {
+		return false
+	}
+	var counts [256]int
+	n, pairs := 0, 0 // bytes seen, and pairs of them that are equal
+	for at := 0; at+part <= len(piece); at += max(len(piece)/parts, part) {
+		for _, b := range piece[at : at+part] {
+			pairs += counts[b]
+			counts[b]++
+		}
+		n += part
+	}
+	return 256*pairs > n*(n-1)/2*9/8 // an eighth more than random bytes have
+}

@@ -1,0 +1,184 @@
+package exchange
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/recipe"
+)
+
+const (
+	maxOpen    = 64      // bases that stay open while unused
+	maxAnchors = 1 << 18 // in all indexes, if last night's files are as large as tonight's
+	// indexWait is how long pieces wait for an index. After that they go without, until it is ready.
+	indexWait = time.Second
+	// retiredFor is how long a peer that is done can still make recipes for those that are not.
+	retiredFor = time.Minute
+)
+
+// bases are last night's versions of tonight's files.
+type bases struct {
+	ctx    context.Context
+	layout *dataset.Layout
+	opener func(name string) (File, int64, error)
+	stride int64 // between anchors
+
+	mu      sync.Mutex
+	files   map[int]*base // nil for a file that has none
+	open    int
+	retired bool
+	closing *time.Timer
+}
+
+// A base is a recipe.Base. It may be used between acquire and release.
+type base struct {
+	File  // nil while it is closed
+	size  int64
+	users int
+	luck  streak
+
+	all      *bases
+	file     int
+	deadline time.Time     // for waiting on the index
+	indexed  chan struct{} // nil until the index is asked for
+	index    *recipe.Index
+}
+
+func newBases(ctx context.Context, l *dataset.Layout, open func(string) (File, int64, error)) *bases {
+	return &bases{ctx: ctx, layout: l, opener: open, files: map[int]*base{},
+		stride: max(int64(l.PieceSize()/8), l.Bytes()/maxAnchors, recipe.SampleSize)}
+}
+
+// acquire returns nil if a file has no base.
+func (all *bases) acquire(file int) *base {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	b, known := all.files[file]
+	if b == nil || b.File == nil {
+		if known && b == nil || all.retired || all.layout.Files[file].Seal {
+			return nil
+		}
+		f, size, err := all.opener(all.layout.Files[file].Name)
+		if err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				all.files[file] = nil
+			}
+			return nil
+		}
+		if b == nil {
+			b = &base{all: all, file: file, size: size}
+		}
+		b.File, all.files[file] = f, b
+		all.open++
+	}
+	b.users++
+	return b
+}
+
+func (all *bases) release(b *base) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if b.users--; b.users == 0 && (all.open > maxOpen || all.files == nil) {
+		all.shut(b)
+	}
+}
+
+func (all *bases) shut(b *base) {
+	b.Close()
+	b.File = nil
+	all.open--
+}
+
+func (all *bases) retire() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if !all.retired {
+		all.retired, all.closing = true, time.AfterFunc(retiredFor, all.close)
+	}
+}
+
+// close leaves the bases that are in use to their last release.
+func (all *bases) close() {
+	all.mu.Lock()
+	for _, b := range all.files {
+		if b != nil && b.File != nil && b.users == 0 {
+			all.shut(b)
+		}
+	}
+	if all.closing != nil {
+		all.closing.Stop()
+	}
+	all.files, all.retired = nil, true
+	all.mu.Unlock()
+}
+
+func (b *base) Size() int64 { return b.size }
+
+// Index begins the index when it is first asked for, so a file that has not changed is never sampled.
+func (b *base) Index() *recipe.Index {
+	all := b.all
+	all.mu.Lock()
+	if b.indexed == nil {
+		b.indexed, b.deadline = make(chan struct{}), time.Now().Add(indexWait)
+		b.users++
+		// A file that has shrunk gets no more anchors than its new size is worth.
+		stride := max(all.stride, b.size/(2*all.layout.Files[b.file].Size/all.stride+16))
+		go func() {
+			defer all.release(b)
+			b.index = recipe.NewIndex(all.ctx, b, b.size, stride)
+			close(b.indexed)
+		}()
+	}
+	all.mu.Unlock()
+	select {
+	case <-b.indexed:
+	case <-time.After(time.Until(b.deadline)):
+		if b.indexing() {
+			return nil
+		}
+	}
+	return b.index
+}
+
+// indexing reports whether the index has been begun, and is not ready.
+func (b *base) indexing() bool {
+	b.all.mu.Lock()
+	defer b.all.mu.Unlock()
+	select {
+	case <-b.indexed:
+		return false
+	default:
+		return b.indexed != nil
+	}
+}
+
+// A streak spares the search of a base that has nothing to give, such as an index that was
+// rebuilt. After a few misses in a row only some pieces are tried, until one hits.
+type streak struct {
+	mu           sync.Mutex
+	misses, skip int
+}
+
+func (s *streak) worthTrying() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.skip = max(s.skip-1, -1)
+	return s.skip < 0
+}
+
+func (s *streak) hit() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.misses, s.skip = 0, 0
+}
+
+func (s *streak) miss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.misses++
+	s.skip = min(max(s.misses-8, 0)*2, 64)
+}

@@ -1,0 +1,225 @@
+// Package exchange sends pieces as recipes where that pays, and turns recipes back into pieces.
+//
+// It lies between the swarm's links and the core, which knows nothing of it: the core asks for
+// a piece, and is handed its bytes and their root. Visits carry only raw pieces.
+//
+// Whoever first serves a piece encodes it. Those who receive it keep the recipe, and pass that
+// on. Peers do not tell each other which old copy they have. A recipe is simply tried; if it does
+// not give the right root the receiver says Redo, blames nobody, and is sent the next plainer form.
+//
+//	exchange.go  receiving
+//	send.go      choosing a form for each link, and encoding
+//	link.go      what is remembered of a neighbour
+//	bases.go     last night's files
+//	shelf.go     the recipes that are kept
+package exchange
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"mete/internal/job"
+	"mete/internal/protocol/step"
+	"mete/internal/recipe"
+	"mete/internal/wire"
+)
+
+// Config is what an Exchange works with.
+type Config struct {
+	Job *job.Job
+	// ReadPiece fills buf with a piece of tonight's copy.
+	ReadPiece func(piece int, buf []byte) error
+	// OpenBase opens last night's version of a file, for reading.
+	OpenBase func(name string) (f File, size int64, err error)
+	// Recipes are kept in a file with no name, in this folder, of at most this many bytes.
+	Folder string
+	Room   int64
+}
+
+// A File is an open base.
+type File interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// Totals says how the bytes that came from other peers were had.
+type Totals struct {
+	Moved        int64 // on the wire, failed recipes included
+	Copied       int64 // from last night's copy
+	Decompressed int64 // gained over the bytes on the wire
+}
+
+// An Exchange serves one peer in one job. Its methods may be called concurrently.
+type Exchange struct {
+	job       *job.Job
+	readPiece func(int, []byte) error
+	bases     *bases
+	shelf     *shelf
+	stop      context.CancelFunc
+
+	encoders    chan *encoder
+	decoders    chan *decoder
+	encoding    [64]sync.Mutex // by piece, so that links that want the same one wait for each other
+	compressing *rate.Limiter  // in bytes
+
+	mu     sync.Mutex
+	links  map[step.LinkID]*link
+	totals Totals
+}
+
+type decoder struct {
+	recipe.Decoder
+	piece []byte
+}
+
+// workspace bounds the buffers of the encoders, and those of the decoders. Each needs up to about 8 pieces.
+const workspace = 24 << 20
+
+// New returns an Exchange, which must be closed.
+func New(cfg Config) *Exchange {
+	ctx, stop := context.WithCancel(context.Background())
+	cores := runtime.GOMAXPROCS(0)
+	workers := max(min(cores, 8, workspace/(8*cfg.Job.Layout.PieceSize())), 1)
+	pace := compressPerCore * max(cores/4, 1)
+	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg.Job.Layout, cfg.OpenBase), stop: stop,
+		shelf: newShelf(cfg.Folder, cfg.Room), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
+		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
+	for range cap(x.encoders) {
+		x.encoders <- &encoder{}
+	}
+	for range cap(x.decoders) {
+		x.decoders <- &decoder{}
+	}
+	return x
+}
+
+// Retire comes before tonight's copy is published, which may be in last night's place. No more
+// bases are opened, and those that are open soon give up their room on disk.
+func (x *Exchange) Retire() { x.bases.retire() }
+
+// Close lets go of all files.
+func (x *Exchange) Close() {
+	x.stop()
+	x.bases.close()
+	x.shelf.close()
+}
+
+// Totals is the count so far.
+func (x *Exchange) Totals() Totals {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.totals
+}
+
+func (x *Exchange) count(moved, copied, decompressed int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.totals.Moved += int64(moved)
+	x.totals.Copied += int64(copied)
+	x.totals.Decompressed += int64(decompressed)
+}
+
+// Up begins a link of the swarm.
+func (x *Exchange) Up(id step.LinkID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.job.Layout.PieceSize() <= recipe.MaxPiece {
+		x.links[id] = &link{pieces: x.job.Layout.Pieces()}
+	}
+}
+
+// Down ends any link.
+func (x *Exchange) Down(id step.LinkID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	delete(x.links, id)
+}
+
+// link returns nil for a link that carries no recipes.
+func (x *Exchange) link(id step.LinkID) *link {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.links[id]
+}
+
+// Asked notes a request on its way out. Only the pieces that were asked for are decoded.
+func (x *Exchange) Asked(id step.LinkID, want *wire.Want) {
+	if l := x.link(id); l != nil {
+		l.ask(want.Pieces)
+	}
+}
+
+// A Wire is the sending end of a link.
+type Wire interface {
+	Send(wire.Message)
+	Serve(piece, size int, check wire.Check)
+	Flush()
+}
+
+// Receive takes a message, and either hands the core an event or answers on w. A Recipe or Redo
+// that no honest peer would send goes to the core as it is, which ends the link for it.
+func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core func(step.Event)) {
+	switch m := message.(type) {
+	case *wire.Recipe:
+		if l := x.link(id); l != nil && l.admit(m.Index) {
+			if !x.decode(id, m, core) {
+				x.count(len(m.Data), 0, 0)
+				w.Send(&wire.Redo{Piece: m.Index, Check: m.Check})
+				w.Flush()
+			}
+			return
+		}
+	case *wire.Redo:
+		if l := x.link(id); l != nil && l.redo(m.Piece) {
+			w.Serve(m.Piece, x.job.Layout.Piece(m.Piece).Size, m.Check)
+			w.Flush()
+			return
+		}
+	}
+	e := step.Receive(x.job, id, message)
+	if m, ok := message.(*wire.Piece); ok {
+		x.count(len(m.Data), 0, 0)
+		if e.Copy.Intact() && !recipe.Compressible(m.Data) {
+			x.shelf.keep(key{m.Index, compressed}, m.Check, nil) // so that it need not be read to find that out
+		}
+	}
+	core(e)
+}
+
+// decode reports whether a recipe gave the piece that its sender has.
+func (x *Exchange) decode(id step.LinkID, m *wire.Recipe, core func(step.Event)) bool {
+	at, form := x.job.Layout.Piece(m.Index), compressed
+	var old io.ReaderAt
+	var b *base
+	if recipe.UsesBase(m.Data) {
+		if b, form = x.bases.acquire(at.File), delta; b == nil {
+			return false
+		}
+		defer x.bases.release(b)
+		old = b
+	}
+	d := <-x.decoders
+	defer func() { x.decoders <- d }()
+	d.piece = slices.Grow(d.piece[:0], at.Size)[:at.Size]
+	copied, err := d.Decode(d.piece, m.Data, old)
+	if err != nil {
+		return false
+	}
+	e := step.Receive(x.job, id, &wire.Piece{Index: m.Index, Check: m.Check, Data: d.piece})
+	if !e.Copy.Intact() {
+		return false
+	}
+	if b != nil {
+		b.luck.hit()
+	}
+	x.shelf.keep(key{m.Index, form}, m.Check, m.Data)
+	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))
+	e.Wire = len(m.Data)
+	core(e)
+	return true
+}

@@ -1,0 +1,97 @@
+package exchange
+
+import (
+	"io"
+	"os"
+	"sync"
+
+	"mete/internal/wire"
+)
+
+// A shelf keeps recipes in a ring on disk, where the newest replace the oldest. Nothing on it
+// needs to last or be right: a recipe that is spoilt while it is being sent comes back as a Redo.
+type shelf struct {
+	folder string
+	room   int64
+
+	mu      sync.Mutex
+	ring    *os.File // made when first needed
+	closed  bool
+	head    int64 // bytes that have been through the ring
+	entries map[key]entry
+}
+
+type key struct {
+	piece int
+	form  form
+}
+
+// An entry is for one version of a piece, so that a forgery's recipe does not outlive it.
+type entry struct {
+	check wire.Check
+	at    int64 // the head when it was written
+	size  int   // 0 says that this form gains nothing
+}
+
+func newShelf(folder string, room int64) *shelf {
+	return &shelf{folder: folder, room: room, entries: map[key]entry{}}
+}
+
+// find returns a recipe, or nil; and whether that is the last word.
+func (s *shelf) find(k key, check wire.Check) (recipe *io.SectionReader, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e, ok := s.entries[k]
+	switch {
+	case !ok || e.check != check:
+		return nil, false
+	case e.size == 0:
+		return nil, true
+	case s.head-e.at > s.room*3/4: // the rest is its time to get out
+		return nil, false
+	}
+	return io.NewSectionReader(s.ring, e.at%s.room, int64(e.size)), true
+}
+
+// keep shelves a recipe. If it is nil, or the disk will not have it, the piece is to go in another form.
+func (s *shelf) keep(k key, check wire.Check, recipe []byte) {
+	e := entry{check: check}
+	if ring, at := s.reserve(len(recipe)); ring != nil {
+		if _, err := ring.WriteAt(recipe, at%s.room); err == nil {
+			e.at, e.size = at, len(recipe)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.entries[k] = e
+}
+
+// reserve returns no file if there is no room.
+func (s *shelf) reserve(size int) (ring *os.File, at int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if size == 0 || int64(size) > s.room/2 || s.closed {
+		return nil, 0
+	}
+	if s.ring == nil {
+		f, err := os.CreateTemp(s.folder, "recipes-*.tmp")
+		if err != nil {
+			return nil, 0
+		}
+		os.Remove(f.Name())
+		s.ring = f
+	}
+	if left := s.room - s.head%s.room; left < int64(size) {
+		s.head += left
+	}
+	s.head += int64(size)
+	return s.ring, s.head - int64(size)
+}
+
+func (s *shelf) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed = true; s.ring != nil {
+		s.ring.Close()
+	}
+}
