@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// An actor takes one peer through its role.
+// An actor takes one honest peer through its role.
 type actor struct {
 	*Watcher
 	Role
@@ -18,9 +18,6 @@ type actor struct {
 }
 
 func (a *actor) act(ctx context.Context) error {
-	if a.Behaviour != "" {
-		a.note(Entry{Kind: Fault, Text: liar})
-	}
 	if slices.ContainsFunc(a.Mishaps, func(m Mishap) bool { return m.Kind == "full-disk" }) {
 		if unmount, err := mountSmall(a.Folder); err == nil {
 			a.unmount = unmount
@@ -103,9 +100,6 @@ func (a *actor) suffer(kind string, pass func()) (err error) {
 }
 
 func (a *actor) leave() {
-	if a.Behaviour != "" {
-		a.Stop(syscall.SIGKILL)
-	}
 	a.Stop(syscall.SIGTERM)
 	if a.unmount != nil {
 		a.unmount()

@@ -26,7 +26,7 @@ type Night struct {
 
 // A Role is one peer's part in a night.
 type Role struct {
-	Behaviour string   // of a liar
+	Behaviour string   // of a liar: its attacks, with commas between
 	Dead      bool     // it does not come back from its last mishap
 	Capped    bool     // it has too low a --max-reads until its mishaps are over
 	Slow      bool     // it has a thin downlink
@@ -43,8 +43,10 @@ type Mishap struct {
 var (
 	rules      = []string{"crash", "checksum", "quorum", "seal", "crash", "checksum", "quorum", "seal", "checksum", "direct"}
 	behaviours = []string{"flip-bit", "forge-all", "collude", "one-at-a-time", "single-victim", "equivocate", "never-open", "sleeper",
-		"wrong-bytes", "wrong-shape", "replay", "accuse", "silent", "leech", "withhold", "trickle", "tease", "drop-relay", "alter-relay",
-		"surround", "capture-region", "flood-claims"}
+		"wrong-bytes", "wrong-shape", "other-job", "accuse", "silent", "leech", "withhold", "trickle", "tease", "drop-relay", "alter-relay",
+		"surround", "flood-claims", "squat", "lull", "bury", "bloat", "aim", "glutton", "fork", "flood-messages", "flood-links",
+		"endorse-forgery", "two-farewells", "endorse-to-some", "drip-pages", "alter-pages",
+		"junk-votes", "dissent", "smuggle", "spoon-feed", "pay-debts", "ration", "hog", "pester"}
 	guises        = []string{"feign-thin", "feign-ample", "feign-parting", "wild-clock"}
 	gentleMishaps = []string{"kill", "kill", "kill-twice", "kill-and-ask", "kill-and-ask", "stop", "pause", "pause", "full-disk"}
 	diskMishaps   = []string{"old-disk", "empty-disk", "rotten-disk", "rotten-disk"}

@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,22 +98,42 @@ func (s *stage) publish() error {
 	return err
 }
 
-// seal has the program seal the data at a twin of the vault, which is not throttled and keeps its own record.
-func (s *stage) seal() ([]byte, error) {
+// twin serves what the vault does, but is not throttled and keeps its own record.
+func (s *stage) twin() (url string, stop func() error, err error) {
 	listener, err := listen(s.network.host + ":0")
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
-	twin := &Vault{Record: NewRecord(), Data: s.vault.Data}
+	twin := &Vault{Record: NewRecord(), Data: s.vault.Data, Seal: s.vault.Seal, Checksum: s.vault.Checksum}
 	twin.Throttle(1e9)
 	server := NewServer(twin)
 	go server.Serve(listener)
-	defer server.Close()
-	if _, err := s.mete("seal", "http://"+listener.Addr().String()+"/data", "--out", s.path("data.seal"),
+	return "http://" + listener.Addr().String() + "/data", server.Close, nil
+}
+
+// seal has the program seal the data.
+func (s *stage) seal() ([]byte, error) {
+	url, stop, err := s.twin()
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
+	if _, err := s.mete("seal", url, "--out", s.path("data.seal"),
 		"--chunk-size", fmt.Sprint(s.ChunkSize), "--peers", fmt.Sprint(len(s.Peers))); err != nil {
 		return nil, err
 	}
 	return os.ReadFile(s.path("data.seal"))
+}
+
+func (s *stage) key(peer int) string { return s.path("keys/" + peerName(peer) + ".key") }
+
+// proxy returns the URL through which a peer must dial, if it is one that can be cut off.
+func (s *stage) proxy(peer int) (string, error) {
+	if peer >= s.Relayed {
+		return "", nil
+	}
+	address, err := s.network.relay(peer)
+	return "socks5://" + address, err
 }
 
 func (s *stage) declaration() []string {
@@ -162,16 +181,7 @@ func (s *stage) watcher(peer int) (*Watcher, error) {
 	name, role := peerName(peer), s.Peers[peer]
 	w := &Watcher{Name: name, Folder: s.path(name), Log: s.path(name + ".log"), Data: s.vault.Data, Note: s.vault.Note, Command: []string{s.program, "get"},
 		Unsaid: func() int { return s.vault.Record.Unsaid(name) }, silence: s.silence}
-	if role.Behaviour != "" {
-		var allies []string
-		for ally, other := range s.Peers {
-			if other.Behaviour != "" {
-				allies = append(allies, peerName(ally))
-			}
-		}
-		w.Command = []string{filepath.Join(filepath.Dir(s.program), "mete-lab"), "peer", "--behave", role.Behaviour, "--allies", strings.Join(allies, ",")}
-	}
-	w.Command = slices.Concat(w.Command, s.declaration(), []string{fmt.Sprintf(s.url, name), "--key", s.path("keys/" + name + ".key"),
+	w.Command = slices.Concat(w.Command, s.declaration(), []string{fmt.Sprintf(s.url, name), "--key", s.key(peer),
 		"--patience", s.Patience.String(), "--listen", s.network.listenAddress(peer)})
 	if s.Lingers {
 		w.Command = append(w.Command, "--linger", "20m")
@@ -182,17 +192,20 @@ func (s *stage) watcher(peer int) (*Watcher, error) {
 	if role.Capped {
 		w.MaxReads = max(s.quiet*2/3, 2)
 	}
-	if peer < s.Relayed {
-		proxy, err := s.network.relay(peer)
-		if err != nil {
-			return nil, err
-		}
-		w.Command = append(w.Command, "--peer-proxy", "socks5://"+proxy)
+	if proxy, err := s.proxy(peer); err != nil {
+		return nil, err
+	} else if proxy != "" {
+		w.Command = append(w.Command, "--peer-proxy", proxy)
 	}
 	return w, os.Mkdir(w.Folder, 0o755)
 }
 
-func (s *stage) play(ctx context.Context) error {
+func (s *stage) play(ctx context.Context) (err error) {
+	stopLiars, err := s.startLiars()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stopLiars()) }()
 	var actors []*actor
 	defer func() {
 		var leaving sync.WaitGroup
@@ -202,6 +215,9 @@ func (s *stage) play(ctx context.Context) error {
 		leaving.Wait()
 	}()
 	for peer, role := range s.Peers {
+		if role.Behaviour != "" {
+			continue
+		}
 		w, err := s.watcher(peer)
 		if err != nil {
 			return err
@@ -232,7 +248,7 @@ func (s *stage) play(ctx context.Context) error {
 	waiting, cancel := context.WithDeadline(ctx, slices.MaxFunc(ends, time.Time.Compare).Add(grace))
 	defer cancel()
 	for _, a := range actors {
-		if a.Behaviour == "" && !a.Dead {
+		if !a.Dead {
 			select {
 			case <-a.done:
 			case <-a.exited:

@@ -6,20 +6,43 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
 
-// The recorder must see what the checker needs. So a real mete is run as it
-// is, and behind scripts that each break a promise on its behalf.
-func TestRecorderSeesRealViolations(t *testing.T) {
+// compile returns the path of mete, which must be among the programs.
+func compile(t *testing.T, programs ...string) string {
 	if runtime.GOOS != "linux" {
 		t.Skip("a fleet needs a loopback address of its own")
 	}
-	mete := filepath.Join(t.TempDir(), "mete")
-	if out, err := exec.Command("go", "build", "-o", mete, "mete/cmd/mete").CombinedOutput(); err != nil {
+	folder := t.TempDir()
+	if out, err := exec.Command("go", append([]string{"build", "-o", folder}, programs...)...).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
+	return filepath.Join(folder, "mete")
+}
+
+// The liars are another program's, whose names and flags can change without this package noticing.
+func TestTheLiarsTakePart(t *testing.T) {
+	mete := compile(t, "mete/cmd/mete", "mete/cmd/mete-lab")
+	play := func(attacks ...string) (Verdict, error) {
+		night := Night{Rule: "quorum", Beta: 0.25, Liars: 0.25, Chunks: 40, ChunkSize: 100, Patience: time.Second, Lingers: true, Relayed: 4,
+			Busy: time.Second, Peers: []Role{{Behaviour: strings.Join(attacks, ",")}, {}, {}, {}}}
+		return Run(t.Context(), night, mete, t.TempDir())
+	}
+	if v, err := play("forge-all"); err != nil || v.Violations != nil || v.Counts[string(Convicted)] == 0 {
+		t.Errorf("with a forger: %+v, %v", v, err)
+	}
+	if _, err := play(slices.Concat(behaviours, guises, []string{"nonsense"})...); err == nil || !strings.Contains(err.Error(), `called "nonsense"`) {
+		t.Errorf("only the last attack should be unknown, but: %v", err)
+	}
+}
+
+// The recorder must see what the checker needs. So a real mete is run as it
+// is, and behind scripts that each break a promise on its behalf.
+func TestRecorderSeesRealViolations(t *testing.T) {
+	mete := compile(t, "mete/cmd/mete")
 	// Each script is written before any is run, or a fork could hold it open.
 	const prologue = `#!/bin/sh
 [ "$1" = get ] || exec "$METE" "$@"
