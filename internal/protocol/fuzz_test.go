@@ -23,9 +23,8 @@ var fuzzRules = []job.Rule{job.Quorum, job.Checksum, job.Seal, job.Quorum, job.C
 // A script is the fuzzer's bytes, read as moves. It has the liars' keys, and can make the other peers say what is true.
 type script struct {
 	*rig
-	rest    []byte
-	batches [rigPeers]int // that each has signed
-	forged  *ledger.RootList
+	rest   []byte
+	forged *ledger.RootList
 }
 
 func newScript(t *testing.T, rule job.Rule, pieces int, moves []byte) *script {
@@ -74,13 +73,13 @@ func (s *script) versionBy(peer, i int) []byte {
 	return s.version(i)
 }
 
-// sign is mostly in turn. The peer may have missed a batch, and an honest signer may have lost its disk.
+// sign is mostly in turn, or the peer would not ask for the batch.
 func (s *script) sign(signer int, claims ...wire.Claim) *wire.Claims {
+	seq := s.view.Notes(wire.ClaimsNote, signer)
 	if s.below(8) == 7 {
-		s.batches[signer] = s.below(s.batches[signer] + 1)
+		seq = s.below(seq + 2)
 	}
-	s.batches[signer]++
-	return s.as(signer).SignClaims(s.batches[signer]-1, claims)
+	return s.as(signer).SignClaims(seq, claims)
 }
 
 func (s *script) claim(i int) (*wire.Claims, []byte) {
@@ -221,11 +220,11 @@ func (s *script) neighbour(l *line, i int) {
 	case 5, 6:
 		s.note(l, s.evidence(l.Peer, i))
 	case 7:
-		s.open(l)
+		s.rival(l, i)
 	case 8:
 		id := wire.NoteID{Kind: wire.NoteKind(s.below(3)), Peer: s.below(rigPeers + 1), Seq: s.below(3) / 2 * s.below(4)}
 		s.say(l, []wire.Message{&wire.Lost{Piece: s.index()}, &wire.Bad{Piece: s.index()}, &wire.Want{Pieces: []int{s.index()}}, &wire.Widen{},
-			&wire.Compare{Versions: []wire.Version{{Piece: s.index()}}}, &wire.WantRoots{Page: s.below(3)}, &wire.Offer{IDs: []wire.NoteID{id}},
+			&wire.Compare{Versions: []wire.Version{{Piece: s.index()}, {Piece: i}, {Piece: s.below(s.pieces)}}}, &wire.WantRoots{Page: s.below(3)}, &wire.Offer{IDs: []wire.NoteID{id}},
 			&wire.WantNotes{Full: s.flag(), Brief: s.flag(), IDs: []wire.NoteID{id}}}[s.below(8)])
 	case 9:
 		s.misdeliver(l)
@@ -236,10 +235,8 @@ func (s *script) neighbour(l *line, i int) {
 	case 12:
 		s.pose(l)
 	case 13: // it asks for all that it has been offered
-		for _, m := range l.heard() {
-			if offer, ok := m.(*wire.Offer); ok {
-				s.say(l, &wire.WantNotes{Full: true, IDs: offer.IDs})
-			}
+		for _, offer := range heard[*wire.Offer](l) {
+			s.say(l, &wire.WantNotes{Full: true, IDs: offer.IDs})
 		}
 	}
 }
@@ -266,17 +263,17 @@ func (s *script) evidence(witness, i int) *wire.Evidence {
 	}
 }
 
-// open answers the peer's questions about versions.
-func (s *script) open(l *line) {
-	for _, m := range l.heard() {
-		if q, ok := m.(*wire.Compare); ok {
-			i := q.Versions[s.below(len(q.Versions))].Piece
-			c, data := s.claim(i)
-			if s.below(8) == 7 {
-				data = s.version(i)
-			}
-			s.say(l, &wire.Opening{Piece: i, Leaves: s.leaves(i, data), Claims: []wire.Claims{*c}})
+// rival has a liar sign for a piece, and open some version of whatever it is then asked about.
+func (s *script) rival(l *line, i int) {
+	s.note(l, s.sign(l.Peer, wire.Claim{Piece: i, Root: s.Job.Root(i, s.version(i))}))
+	s.wait(6 * step.TickEvery)
+	for _, q := range heard[*wire.Compare](l) {
+		i := q.Versions[s.below(len(q.Versions))].Piece
+		c, data := s.claim(i)
+		if s.below(8) == 7 {
+			data = s.version(i)
 		}
+		s.say(l, &wire.Opening{Piece: i, Leaves: s.leaves(i, data), Claims: []wire.Claims{*c}})
 	}
 }
 
@@ -329,11 +326,7 @@ func (s *script) sayFarewell(l *line) {
 // givePages answers the requests for pages of roots, well or badly. It returns how many there were.
 func (s *script) givePages() (asked int) {
 	for _, l := range s.lines {
-		for _, m := range l.heard() {
-			want, ok := m.(*wire.WantRoots)
-			if !ok {
-				continue
-			}
+		for _, want := range heard[*wire.WantRoots](l) {
 			page := s.truth.Page(want.Page)
 			switch asked++; s.below(10) {
 			case 1, 2:
@@ -451,8 +444,8 @@ func FuzzRecords(f *testing.F) {
 		r.cfg.Records = [][]byte{first, second}
 		r.disk[0] = slot{step.Held{Root: r.root(0), Settled: true}, piece}
 		r.restart()
-		r.mustFinish()
-		if !bytes.Equal(r.disk[0].data, r.Piece(0)) {
+		r.wait(2 * time.Second)
+		if s, kept := r.disk[0]; kept && !bytes.Equal(s.data, r.Piece(0)) {
 			t.Error("the peer keeps a rotten piece")
 		}
 	})

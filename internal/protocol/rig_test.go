@@ -25,7 +25,7 @@ import (
 const rigPeers, rigLiars, rigChunk = 8, 3, 8
 
 // A rig runs peer 0 as it is shipped, with an honest disk and vault, which answer at the next tick.
-// The test plays every other peer. The rig sees only effects, and fails at any that breaks a promise.
+// The test plays every other peer. The rig fails at any effect that breaks a promise.
 type rig struct {
 	*sim.Stage
 	t      testing.TB
@@ -47,16 +47,15 @@ type slot struct {
 
 // A run is what ends with the peer's process.
 type run struct {
-	peer      *protocol.Peer
-	now       time.Duration
-	tasks     []func() step.Event // for the disk
-	asked     []step.Effect       // of the vault
-	dials     []step.Effect
-	lines     []*line
-	lastLink  step.LinkID
-	checks    int // single chunks asked for
-	hashed    int // bytes
-	completed bool
+	peer     *protocol.Peer
+	view     *verify.View // as its fast path sees it
+	now      time.Duration
+	tasks    []func() step.Event // for the disk
+	asked    []step.Effect       // of the vault
+	dials    []step.Effect
+	lines    []*line
+	lastLink step.LinkID
+	checks   int // single chunks asked for
 }
 
 // A line is the test's end of a link.
@@ -97,8 +96,8 @@ func newRig(t testing.TB, rule job.Rule, pieces int) *rig {
 	}
 	r := &rig{Stage: stage, t: t, pieces: stage.Job.Layout.Pieces(), disk: map[int]slot{}, bidden: bitset.New(rigPeers),
 		cfg: protocol.Config{Job: stage.Job, Key: rigKeys[0], Verify: quickVerify, Patience: 8 * time.Second}}
-	for _, key := range rigKeys {
-		r.cfg.Members = append(r.cfg.Members, protocol.Member{Key: key.Public().(ed25519.PublicKey)})
+	for peer, key := range rigKeys {
+		r.cfg.Members = append(r.cfg.Members, protocol.Member{Key: key.Public().(ed25519.PublicKey), Region: fmt.Sprint(peer % 3 / 2)})
 	}
 	r.truth = r.list(r.Piece)
 	r.restart()
@@ -117,7 +116,12 @@ func (r *rig) restart() {
 	for _, l := range r.lines {
 		l.open = false
 	}
-	r.run = run{peer: protocol.New(cfg)}
+	r.run = run{}
+	cfg.FastPath = func(c protocol.Core) protocol.FastPath {
+		r.view = c.View
+		return protocol.NewFastPath(c)
+	}
+	r.peer = protocol.New(cfg)
 }
 
 func (r *rig) forgery(i int) []byte { return append([]byte{^r.Piece(i)[0]}, r.Piece(i)[1:]...) }
@@ -280,10 +284,7 @@ func (r *rig) begin(effect step.Effect) {
 		for i := range e.To {
 			sum.Write(r.disk[i].data)
 		}
-		r.hashed += (e.To - e.From) * r.Job.Layout.PieceSize()
 		later(func() step.Event { return step.Hashed{File: e.File, Sum: fmt.Sprintf("%x", sum.Sum(nil))} })
-	case step.Complete:
-		r.completed = true
 	}
 }
 
@@ -369,9 +370,15 @@ func (r *rig) say(l *line, m wire.Message) {
 	}
 }
 
-// heard returns what has been sent on a link since the last call.
-func (l *line) heard() (messages []wire.Message) {
-	messages, l.inbox = l.inbox, nil
+// heard returns the messages of one type that have been sent on a link since the last call.
+func heard[M wire.Message](l *line) (messages []M) {
+	l.inbox = slices.DeleteFunc(l.inbox, func(m wire.Message) bool {
+		typed, ok := m.(M)
+		if ok {
+			messages = append(messages, typed)
+		}
+		return ok
+	})
 	return messages
 }
 
@@ -400,20 +407,18 @@ func (r *rig) give(l *line, i int, data []byte) {
 
 // serve answers the requests for pieces and the polls that have come on a link. It vouches for all that it holds.
 func (r *rig) serve(l *line, version func(piece int) []byte) {
-	for _, m := range l.heard() {
-		switch m := m.(type) {
-		case *wire.Want:
-			for _, i := range m.Pieces {
-				r.give(l, i, version(i))
+	for _, poll := range heard[*wire.Poll](l) {
+		a := &wire.Answer{}
+		for i := 0; i < r.pieces && len(a.Holdings) < wire.MaxHoldings; i++ {
+			if poll.Missing.Has(i) || poll.Unsure.Has(i) {
+				a.Holdings = append(a.Holdings, wire.Holding{Piece: i, Root: r.Job.Root(i, version(i)), Sure: true, Final: true})
 			}
-		case *wire.Poll:
-			a := &wire.Answer{}
-			for i := 0; i < r.pieces && len(a.Holdings) < wire.MaxHoldings; i++ {
-				if m.Missing.Has(i) || m.Unsure.Has(i) {
-					a.Holdings = append(a.Holdings, wire.Holding{Piece: i, Root: r.Job.Root(i, version(i)), Sure: true, Final: true})
-				}
-			}
-			r.say(l, a)
+		}
+		r.say(l, a)
+	}
+	for _, want := range heard[*wire.Want](l) {
+		for _, i := range want.Pieces {
+			r.give(l, i, version(i))
 		}
 	}
 }
@@ -427,7 +432,7 @@ func (r *rig) mustFinish() {
 		}
 		r.answerDials(func(peer int, visit bool) bool { return visit && peer > rigLiars })
 		for _, l := range r.lines {
-			for l.Visit && l.Peer > rigLiars && l.open && len(l.inbox) > 0 {
+			if l.Visit && l.Peer > rigLiars {
 				r.serve(l, r.Piece)
 			}
 		}
