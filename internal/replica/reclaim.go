@@ -10,11 +10,15 @@ import (
 // Reclaim is called before a copy is replaced or removed. It hashes the files
 // that seem to have been changed, so that those which were only touched, or
 // restored from a backup, are not set aside as somebody's work.
+// Of an unfinished copy it saves the files that the job does not name.
 func (r *Replica) Reclaim(ctx context.Context) error {
-	if !r.Published {
-		return nil
-	}
 	byName := r.byName()
+	if !r.Published {
+		return store.Salvage(nil, r.out, func(name string) bool {
+			_, ok := byName[name]
+			return ok
+		})
+	}
 	err := store.Reclaim(nil, r.root, func(name string) bool {
 		file, ok := byName[name]
 		return ok && r.intact(ctx, file)

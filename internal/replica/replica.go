@@ -24,6 +24,7 @@ type Replica struct {
 	// they can't be cloned. A write to one is then a write to both.
 	Linkable bool
 
+	out     string
 	root    string               // where the files are
 	settled map[int]dataset.Hash // by piece; the bytes may have rotted since
 }
@@ -38,7 +39,7 @@ func Open(out string) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Job: j, Published: published, root: out, settled: map[int]dataset.Hash{}}
+	r := &Replica{Job: j, Published: published, out: out, root: out, settled: map[int]dataset.Hash{}}
 	if !published {
 		r.root = store.StagePath(out)
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -44,6 +45,9 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 	}
 	if err := lines.Err(); err != nil {
 		return nil, fmt.Errorf("reading checksums: %w", err)
+	}
+	if len(sums) == 0 { // as a failed sha256sum leaves it; the user expects a check
+		return nil, errors.New("it has no checksums")
 	}
 	return sums, nil
 }

@@ -32,7 +32,7 @@ $M  both`)
 	if err != nil || !maps.Equal(got, want) {
 		t.Errorf("got %v, error %v", got, err)
 	}
-	for _, bad := range []string{"$S", "deadbeef  a CRC", "$M12345678  SHA-1", "$S  a\n$M$M  a", "<html>"} {
+	for _, bad := range []string{"$S", "deadbeef  a CRC", "$M12345678  SHA-1", "$S  a\n$M$M  a", "<html>", "", "# a comment\n"} {
 		if got, err := parse(bad); err == nil {
 			t.Errorf("%q gave %v", bad, got)
 		}

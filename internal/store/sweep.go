@@ -204,6 +204,38 @@ func (h home) removeVouched(r *receipt, name string) (left []string) {
 	return left
 }
 
+// Salvage has the next sweep set aside whatever is on the stage under a name that is not mete's.
+// Earlier releases moved the whole output there to repair it, with any files of the user's.
+// The caller holds the output's Lock.
+func Salvage(fsys FS, out string, ours func(name string) bool) error {
+	h, err := newHome(fsys, out)
+	if err != nil {
+		return err
+	}
+	if _, moving, err := stat(h.fs, h.path(publishingName)); moving || err != nil {
+		return err // the stage may be the older output, which is swept as a whole
+	}
+	stage, replaced := h.path(stageName), h.path(replacedName)
+	return walk(h.fs, stage, func(name string, info Info) error {
+		if name == "" || info.Type.IsDir() || ours(name) {
+			return nil
+		}
+		from, to := filepath.Join(stage, name), filepath.Join(replaced, name)
+		if err := makeFolders(h.fs, filepath.Dir(to)); err != nil {
+			return err
+		}
+		private, err := h.fs.Access(replaced)
+		if private.Perm &^= 0o077; err == nil {
+			err = h.fs.SetAccess(replaced, private)
+		}
+		if err != nil {
+			return err
+		}
+		defer h.fs.Unprotect(filepath.Dir(from))()
+		return errors.Join(h.fs.Move(from, to), h.fs.SyncDir(filepath.Dir(to)))
+	})
+}
+
 // Discard removes an output and its state, and sets aside whatever in it is not
 // as mete left it. The output vanishes whole. It may be repeated after a crash.
 // The caller keeps other processes away. A nil fsys means OS.
