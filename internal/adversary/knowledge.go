@@ -8,7 +8,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
-	"mete/internal/merkle"
 	"mete/internal/order"
 	"mete/internal/wire"
 )
@@ -145,7 +144,7 @@ func (k *knowledge) root(v version) dataset.Hash {
 func (k *knowledge) trueRoot(piece int) dataset.Hash { return k.root(version{piece, vault}) }
 
 func (k *knowledge) leaves(v version) []dataset.Hash {
-	return merkle.Leaves(k.job.Layout.Piece(v.piece).FirstChunk, k.job.ChunkSize, k.bytes(v))
+	return k.job.Leaves(v.piece, k.bytes(v))
 }
 
 // junk is a root of the liar's own with nothing under it. Nobody can open it, so nobody can prove it false.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"sort"
 )
 
@@ -82,6 +83,14 @@ func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
 		l.bytes += f.Size
 	}
 	return l, nil
+}
+
+// Coarse rounds a piece's count of chunks to the nearest of 1, 2, 3, 4, 6, 8, 12, 16, 24 and so on.
+// A file's hashes are of use only while it is cut alike, so the cut must not follow
+// each small change in the data or the fleet.
+func Coarse(chunks int) int {
+	step := 1 << max(bits.Len(uint(chunks))-2, 0)
+	return max((chunks+(step-1)/2)/step*step, 1)
 }
 
 func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }

@@ -18,7 +18,6 @@ import (
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/merkle"
 	"mete/internal/source"
 	"mete/internal/wire"
 )
@@ -104,7 +103,7 @@ func (c *Court) Check(ctx context.Context, path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if merkle.Leaf(e.Truth.Chunk, data) == ledger.Lie(e) {
+	if j.Leaf(e.Truth.Chunk, data) == ledger.Lie(e) {
 		return "", fmt.Errorf("%s told the truth about chunk %d; it is the witness, %s, who lied", accused, e.Truth.Chunk, c.Roster.Peers[e.Truth.Witness].Name)
 	}
 	return fmt.Sprintf("%s: the vault has other bytes in chunk %d", verdict, e.Truth.Chunk), nil

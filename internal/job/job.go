@@ -17,7 +17,7 @@ import (
 )
 
 // Version changes whenever peers of two builds could misread each other. It is part of every job's name.
-const Version = "mete/5"
+const Version = "mete/6"
 
 // A Spec is everything that gives a claim its meaning. It has no hosts and no
 // credentials, which may differ between peers.
@@ -128,7 +128,7 @@ func pieceChunks(s Spec) int {
 	peers, chunk := int64(s.Peers), int64(s.ChunkSize)
 	size := max(bytes/(peers*perPeer), min(smallPiece, bytes/(peers*quorumPiecesPerPeer)))
 	size = min(size, max(largePiece, bytes/manyPieces), hugePiece)
-	return int(min(max((size+chunk-1)/chunk, 1), wire.MaxLeaves))
+	return min(dataset.Coarse(int((size+chunk-1)/chunk)), wire.MaxLeaves)
 }
 
 func (s Spec) byQuorum(f dataset.File) bool {
@@ -146,11 +146,31 @@ func (j *Job) Pages() (first, end int) {
 	return j.Layout.Pieces(), j.Layout.Pieces()
 }
 
+// place numbers a piece's first chunk within its file. Hashes bind that and no more, so
+// they outlast the job: the file may be renamed, and others may come, go or grow.
+func (j *Job) place(at dataset.Piece) int64 { return at.Offset / int64(j.ChunkSize) }
+
+// Leaf hashes a chunk, as it lies under a root that may be disputed.
+func (j *Job) Leaf(chunk int64, data []byte) dataset.Hash {
+	return merkle.Leaf(j.place(j.Layout.Chunk(chunk)), data)
+}
+
+// Leaves hashes each chunk of a piece.
+func (j *Job) Leaves(piece int, data []byte) []dataset.Hash {
+	return merkle.Leaves(j.place(j.Layout.Piece(piece)), j.ChunkSize, data)
+}
+
+// HashesLike reports whether a file that both jobs have gets the same roots in each.
+func (j *Job) HashesLike(other *Job) bool {
+	return j.Layout.PieceSize() == other.Layout.PieceSize() && (j.Rule == Crash) == (other.Rule == Crash) &&
+		j.Rule.Signed() == other.Rule.Signed() && (!j.Rule.Signed() || j.ChunkSize == other.ChunkSize)
+}
+
 // Root hashes a piece. Only roots that may be disputed need a tree under them.
 func (j *Job) Root(piece int, data []byte) (root dataset.Hash) {
 	switch {
 	case j.Rule.Signed():
-		return merkle.Root(j.Layout.Piece(piece).FirstChunk, j.ChunkSize, data)
+		return merkle.Root(j.place(j.Layout.Piece(piece)), j.ChunkSize, data)
 	case j.Rule == Crash: // nobody lies, so a root has only accidents to catch
 		sum := xxh3.Hash128(data).Bytes()
 		copy(root[:], sum[:])

@@ -3,7 +3,7 @@
 //
 // Convictions rest on openings, so an opening must have one meaning only:
 // leaves and nodes hash in separate domains, a leaf binds its chunk's place in
-// the dataset and its length, and the index and the count fix a proof's shape.
+// its file and its length, and the index and the count fix a proof's shape.
 // The tree pairs neighbours level by level, and an odd last one moves up as it
 // is, which gives the shape of RFC 6962.
 package merkle
@@ -22,7 +22,7 @@ const (
 	nodeDomain = 1
 )
 
-// Leaf hashes the chunk with the given index in the dataset.
+// Leaf hashes the chunk with the given index in its file.
 func Leaf(chunk int64, data []byte) (sum dataset.Hash) {
 	head := [13]byte{leafDomain}
 	binary.BigEndian.PutUint64(head[1:], uint64(chunk))

@@ -166,7 +166,7 @@ func (b *bequest) sameRoots(first int) bool {
 	if was.Layout.PieceSize() != is.Layout.PieceSize() || was.Rule.Signed() != is.Rule.Signed() || (was.Rule == job.Crash) != (is.Rule == job.Crash) {
 		return false
 	}
-	return !is.Rule.Signed() || was.ChunkSize == is.ChunkSize && was.Layout.Piece(b.oldFirst).FirstChunk == is.Layout.Piece(first).FirstChunk
+	return !is.Rule.Signed() || was.ChunkSize == is.ChunkSize
 }
 
 // keepRoots reads nothing: a node checks each piece on record before it uses it.

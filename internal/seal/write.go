@@ -118,5 +118,5 @@ func appendPieceHashes(table []byte, f dataset.File, pieceSize int, open func(da
 func PieceChunks(dataSize int64, peers, chunkSize int) int {
 	size := dataSize / (32 * int64(peers))
 	size = min(max(size, 2<<10), max(256<<10, dataSize/65536), dataset.MaxPieceSize)
-	return max(1, int(size)/chunkSize)
+	return min(dataset.Coarse(int(size)/chunkSize), dataset.MaxPieceSize/chunkSize)
 }

@@ -8,7 +8,6 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/job"
-	"mete/internal/merkle"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
@@ -155,7 +154,7 @@ func (p *process) checkSigned(m wire.Message) {
 		}
 	case *wire.Evidence:
 		t := m.Truth
-		if m.Offence != wire.Equivocation && (t.Witness != self || t.Leaf != merkle.Leaf(t.Chunk, w.bytes(w.Job.Layout.Chunk(t.Chunk)))) {
+		if m.Offence != wire.Equivocation && (t.Witness != self || t.Leaf != w.Job.Leaf(t.Chunk, w.bytes(w.Job.Layout.Chunk(t.Chunk)))) {
 			w.broke(ErrWrongBytes, self, "passes on false testimony, or another's, about chunk %d", t.Chunk)
 		}
 	}

@@ -140,7 +140,7 @@ func forgery(leaves []dataset.Hash, at int, batch *wire.Claims) *wire.Evidence {
 }
 
 func (s *State) leaves(i int, data []byte) []dataset.Hash {
-	return merkle.Leaves(s.Job.Layout.Piece(i).FirstChunk, s.Job.ChunkSize, data)
+	return s.Job.Leaves(i, data)
 }
 
 func (s *State) ask(from int, chunk int64, sides ...*wire.Evidence) {
@@ -207,7 +207,7 @@ func (v *View) Questions() (chunks []int64) {
 
 // Chunk takes a chunk that this peer has read from the vault.
 func (s *State) Chunk(chunk int64, data []byte) {
-	s.truths[chunk] = merkle.Leaf(chunk, data)
+	s.truths[chunk] = s.Job.Leaf(chunk, data)
 	s.advanceQuestions()
 }
 
@@ -250,7 +250,7 @@ func (s *State) passesChecks(i int, root dataset.Hash, data []byte) bool {
 	for n := 0; n < at.Chunks && len(s.truths) > 0; n++ {
 		chunk := at.FirstChunk + int64(n)
 		truth, known := s.truths[chunk]
-		if !known || truth == merkle.Leaf(chunk, data[n*s.Job.ChunkSize:min((n+1)*s.Job.ChunkSize, len(data))]) {
+		if !known || truth == s.Job.Leaf(chunk, data[n*s.Job.ChunkSize:min((n+1)*s.Job.ChunkSize, len(data))]) {
 			continue
 		}
 		if s.sure.Has(i) && root == s.truth[i] {
