@@ -57,7 +57,7 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 	began := time.Now()
 	// A new version takes its owners and permissions from the one in use.
 	peer.Policy.Like, peer.Policy.SetAside = a.shelf.path(a.shelf.current()), node.ReportAside(a.Report)
-	if err := a.inherit(ctx, v, peer.Job, peer.Policy); err != nil {
+	if peer.Earlier, err = a.inherit(ctx, v, peer.Job, peer.Policy); err != nil {
 		return err
 	}
 	// The others are doing the same, some on slower disks, and are silent until they finish.
@@ -96,7 +96,7 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 
 // inherit gives a version all that the others on the shelf have of it. Those
 // that were left unfinished are then of no more use.
-func (a *agent) inherit(ctx context.Context, v version, j *job.Job, p store.Policy) error {
+func (a *agent) inherit(ctx context.Context, v version, j *job.Job, p store.Policy) (node.Earlier, error) {
 	var donors []*replica.Replica
 	for _, other := range a.shelf.versions() {
 		if other == v {
@@ -110,13 +110,13 @@ func (a *agent) inherit(ctx context.Context, v version, j *job.Job, p store.Poli
 			donors = append(donors, donor)
 		}
 	}
-	gained, err := replica.Inherit(ctx, a.shelf.path(v), j, p, donors)
+	estate, err := replica.Inherit(ctx, a.shelf.path(v), j, p, donors)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	a.Log.Info("syncing", "version", v, "unchanged", humanize.Bytes(uint64(gained)))
+	a.Log.Info("syncing", "version", v, "unchanged", humanize.Bytes(uint64(estate.Bytes)))
 	a.prune(ctx, v, p)
-	return nil
+	return estate.Earlier, nil
 }
 
 func (a *agent) switchTo(ctx context.Context, v version, p store.Policy) error {
@@ -131,7 +131,9 @@ func (a *agent) switchTo(ctx context.Context, v version, p store.Policy) error {
 }
 
 func (a *agent) prune(ctx context.Context, working version, p store.Policy) {
-	if err := a.shelf.prune(ctx, a.Keep, working, p); err != nil && ctx.Err() == nil {
-		a.Log.Warn("could not remove an old version", "err", err)
-	}
+	replica.Unlinking(a.shelf.path(working), func() {
+		if err := a.shelf.prune(ctx, a.Keep, working, p); err != nil && ctx.Err() == nil {
+			a.Log.Warn("could not remove an old version", "err", err)
+		}
+	})
 }

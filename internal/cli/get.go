@@ -64,6 +64,8 @@ type peerFlags struct {
 	nice                int
 	maxReads, overdraft int64
 	policy              store.Policy
+	rehash              bool
+	scrub               time.Duration
 
 	entered sync.Once // the background; an agent calls config at every look
 }
@@ -74,6 +76,8 @@ func (p *peerFlags) register(f *pflag.FlagSet) {
 	f.StringVar(&p.key, "key", "", "this peer's key `file`")
 	f.StringVar(&p.out, "out", "", "the `path` to write")
 	f.BoolVar(&p.policy.DeleteForeign, "delete-foreign", false, "delete files that mete did not make along with an old copy, rather than keep them")
+	f.BoolVar(&p.rehash, "rehash", false, "hash every file for each job, even those that nobody has touched since they last were")
+	f.DurationVar(&p.scrub, "scrub", 7*24*time.Hour, "while serving, read the whole copy once in this time, and repair any rot; 0 is never")
 	p.termFlags.register(f)
 	p.sourceFlags.register(f)
 	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long another peer may lag before it is suspected")
@@ -92,8 +96,8 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	switch {
 	case p.fleet == "" || p.key == "" || p.out == "":
 		return cfg, terms, usagef("--fleet, --key and --out are all needed")
-	case p.patience < 0 || p.maxReads < 0:
-		return cfg, terms, usagef("--patience and --max-reads cannot be negative")
+	case p.patience < 0 || p.scrub < 0 || p.maxReads < 0:
+		return cfg, terms, usagef("--patience, --scrub and --max-reads cannot be negative")
 	case p.nice < 0 || p.nice > 19:
 		return cfg, terms, usagef("--nice must be from 0 to 19")
 	}
@@ -102,6 +106,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	}
 	p.entered.Do(func() { background.Enter(ctx, p.nice) })
 	cfg = node.Config{Out: p.out, Policy: p.policy, Patience: p.patience, MaxReads: p.maxReads, Overdraft: p.overdraft}
+	cfg.Rehash, cfg.Scrub = p.rehash, p.scrub
 	cfg.Network.Listen, cfg.Network.Proxy = p.listen, p.proxy
 	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
 	if cfg.Roster, err = fleet.Load(p.fleet); err != nil {

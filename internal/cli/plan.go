@@ -15,6 +15,7 @@ import (
 	"mete/internal/fleet"
 	"mete/internal/node"
 	"mete/internal/plan"
+	"mete/internal/replica"
 )
 
 func init() { commands = append(commands, planCommand) }
@@ -22,10 +23,10 @@ func init() { commands = append(commands, planCommand) }
 type planFlags struct {
 	termFlags
 	sourceFlags
-	question    plan.Question
-	size, fleet string
-	link        byteRate
-	json        bool
+	question         plan.Question
+	size, fleet, out string
+	link             byteRate
+	json             bool
 }
 
 func planCommand() *cobra.Command {
@@ -49,6 +50,7 @@ needs no vault at all.`,
 	f.StringVar(&p.size, "size", "", "plan for one file of this `size`, such as 40GB, instead of a URL")
 	f.IntVar(&p.question.Peers, "peers", 0, "plan for a fleet of `K` peers, instead of a roster")
 	f.StringVar(&p.fleet, "fleet", "", "the roster `file`")
+	f.StringVar(&p.out, "out", "", "the `path` of last night's copy, to see how much of it is unchanged")
 	p.termFlags.register(f)
 	p.sourceFlags.register(f)
 	f.Float64Var(&p.question.Price, "price", 0.40, "the `cost` of a million reads")
@@ -85,6 +87,9 @@ func (p *planFlags) run(cmd *cobra.Command, rawURL string) error {
 	}
 	q.Files, q.Sealed, q.LinkRate = listing.Files, listing.SealFile.Seal, float64(p.link)
 	q.Declaration, q.Rule, q.ChunkSize = terms.Declaration, terms.Rule, terms.ChunkSize
+	if last := p.lastCopy(); last != nil && rawURL != "" {
+		q.Unchanged = last.Unchanged
+	}
 	answer, err := plan.Make(q)
 	if err != nil {
 		return err
@@ -96,6 +101,19 @@ func (p *planFlags) run(cmd *cobra.Command, rawURL string) error {
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), answer)
 	return err
+}
+
+// lastCopy returns what is at --out, or nil on a first night.
+func (p *planFlags) lastCopy() *replica.Replica {
+	out, err := findOutput(p.out)
+	if p.out == "" || err != nil {
+		return nil
+	}
+	if last := replica.Recall(out); last != nil {
+		return last
+	}
+	last, _ := replica.Open(out)
+	return last
 }
 
 func (p *planFlags) list(ctx context.Context, rawURL string, terms node.Terms) (node.Listing, error) {

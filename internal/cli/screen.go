@@ -145,10 +145,12 @@ func (s *screen) report(e node.Event) {
 			"path", e.Path, "names", e.Names[:min(len(e.Names), 20)], "more", max(len(e.Names)-20, 0))
 	case "done":
 		s.log.Info("done; serving other peers from now on", "digest", e.Digest, "reads", e.Reads,
-			"moved", humanize.Bytes(uint64(e.MovedBytes)), "copied", humanize.Bytes(uint64(e.CopiedBytes)),
-			"decompressed", humanize.Bytes(uint64(e.DecompressedBytes)), "cpu", background.ProcessorTime().Round(time.Millisecond))
+			"reused", size(e.ReusedBytes), "not_hashed_again", size(e.UnhashedBytes), "read", size(e.ReadBytes), "moved", size(e.MovedBytes),
+			"copied", size(e.CopiedBytes), "decompressed", size(e.DecompressedBytes), "cpu", background.ProcessorTime().Round(time.Millisecond))
 	}
 }
+
+func size(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
 
 // follow shows a node's progress until the function that it returns is called.
 func (s *screen) follow(n *node.Node, j *job.Job) (stop func()) {

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"os"
 	"strings"
 	"time"
 
@@ -24,9 +26,9 @@ func init() { commands = append(commands, sealCommand) }
 
 // A sealer writes the seal of what a vault holds now.
 type sealer struct {
-	cut       sealFlags
-	vault     sourceFlags
-	out, from string
+	cut              sealFlags
+	vault            sourceFlags
+	out, from, reuse string
 
 	source source.Source
 	log    *slog.Logger
@@ -44,9 +46,13 @@ each piece as it arrives, so liars cost them no more than crashes do.
 A seal is bound to the version that was read, so seal after the upload, and again
 whenever the data changes. Peers treat a seal of another version as absent.
 
+With --reuse, a file whose name, size and version are as in the last seal is not
+read. The seal then misses a change that the vault's ETag misses.
+
 Most vaults list no modes or symbolic links, and nginx no names that start with a
 dot. With --from, the seal takes these from your own copy, and peers recreate them.`,
 		Example: `  mete seal s3://archive/ref.tar --out ref.tar.seal --peers 800
+  mete seal s3://archive/grch38/ --reuse last.seal --out last.seal
   mete seal https://vault.example/ref/ --from /srv/www/ref --out /srv/www/ref/.mete.seal`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -66,6 +72,7 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 	f := cmd.Flags()
 	f.StringVar(&s.out, "out", "", "the `FILE` to write")
 	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy, for its modes, links, empty folders and hidden files")
+	f.StringVar(&s.reuse, "reuse", "", "take the hashes of unchanged files from the last seal, in this `FILE`, which may be --out")
 	s.cut.register(f)
 	s.vault.register(f)
 	return cmd
@@ -84,9 +91,17 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := s.reuseLast(&subject); err != nil {
+		return err
+	}
+	var read int64
 	reader := &source.Reader{Source: s.source, ChunkSize: s.cut.chunkSize, OnRetry: s.retrying}
 	var b bytes.Buffer
-	if err := seal.Write(&b, subject, func(f dataset.File) (io.ReadCloser, error) { return reader.Stream(ctx, f), nil }); err != nil {
+	open := func(f dataset.File) (io.ReadCloser, error) {
+		read += f.Size
+		return reader.Stream(ctx, f), nil
+	}
+	if err := seal.Write(&b, subject, open); err != nil {
 		return err
 	}
 	sealed := seal.Versions(listing.Files)
@@ -99,8 +114,28 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err := renameio.WriteFile(s.out, b.Bytes(), 0o644); err != nil {
 		return err
 	}
-	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s. Publish it beside the data.\n",
-		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)))
+	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. Publish it beside the data.\n",
+		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(read))
+	return nil
+}
+
+// reuseLast gives the subject the seal that --reuse names. On the first night there is none.
+func (s *sealer) reuseLast(subject *seal.Subject) error {
+	if s.reuse == "" {
+		return nil
+	}
+	b, err := os.ReadFile(s.reuse)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("--reuse: %w", err)
+	}
+	if err == nil {
+		subject.Last, err = seal.ParseLast(b)
+	}
+	if err != nil {
+		s.log.Warn("there is no seal to reuse, so every file is read", "why", err)
+	} else if s.cut.pieceSize == 0 {
+		subject.PieceChunks = subject.Last.PieceChunks(subject.PieceChunks, subject.ChunkSize)
+	}
 	return nil
 }
 

@@ -24,8 +24,9 @@ func verifyCommand() *cobra.Command {
 		Short: "Check a copy against the record of its sync, offline",
 		Long: `Verify reads every byte at PATH, and compares it with the piece hashes that were
 recorded beside it during the sync, and with any checksums that the job had. It
-lists each file that is damaged, missing or extra, and changes nothing. If there
-is none, it prints the digest of what it read, as 'mete get' does when done.
+lists each file that is damaged, missing or extra, and changes none of them. It
+also finds rot that a sync would pass over, and marks it for the next one to repair.
+If all is well, it prints the digest of what it read, as 'mete get' does when done.
 b3sum gives the same for a file, and this does in a tree:
 
   find . -type f -print0 | LC_ALL=C sort -z | xargs -0r b3sum | b3sum

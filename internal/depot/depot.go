@@ -108,12 +108,23 @@ func (d *Depot) Load(piece int, buf []byte) step.Loaded {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if p, ok := d.unchecked[piece]; ok && e.Data != nil && p.Root == e.Root {
-		if p.Settled {
-			d.checked = append(d.checked, piece)
-		}
-		delete(d.unchecked, piece)
+		d.pass(p)
 	}
 	return e
+}
+
+// Assume takes a recovered piece as checked, without a Load.
+func (d *Depot) Assume(piece int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.pass(d.unchecked[piece])
+}
+
+func (d *Depot) pass(p store.Piece) {
+	if p.Settled {
+		d.checked = append(d.checked, p.Index)
+	}
+	delete(d.unchecked, p.Index)
 }
 
 // Drop forgets a piece. One that failed its check stays unchecked until now, so

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"mete/internal/dataset"
@@ -83,9 +82,11 @@ func (f *fetch) run(ctx context.Context) (next *node.Listing, err error) {
 	}
 	began := time.Now()
 	peer.Policy.SetAside = node.ReportAside(peer.Report)
-	if err := carryOver(ctx, peer.Out, peer.Job, peer.Policy); err != nil {
+	estate, err := carryOver(ctx, peer.Out, peer.Job, peer.Policy)
+	if err != nil {
 		return nil, err
 	}
+	peer.Earlier = estate.Earlier
 	peer.Patience += time.Since(began) // the others may be doing the same
 
 	peer.Base = peer.Out
@@ -95,6 +96,7 @@ func (f *fetch) run(ctx context.Context) (next *node.Listing, err error) {
 		switch {
 		case e.Event == "done" && f.doneAt.IsZero():
 			f.doneAt = time.Now()
+			_ = replica.Forget(peer.Out) // or else the next run does
 		case e.Event == "mismatch" && len(strangers) == 0:
 			strangers <- struct{}{}
 		}
@@ -169,39 +171,44 @@ func (f *fetch) resealed(ctx context.Context, j *job.Job) *node.Listing {
 	return &l
 }
 
-// carryOver gives j what the output's last job saved, if only a seal parts the two.
-// Opening j clears that job's state, so its files go by way of a second output. A
-// crash leaves that one behind, for the next run to go on from.
-func carryOver(ctx context.Context, out string, j *job.Job, p store.Policy) error {
+// carryOver gives j what it can use of the output's earlier jobs. Opening j clears their
+// state. So the record of the published copy is put by first, and the files of an unfinished
+// one go by way of a second output. A crash leaves both for the next run to go on from.
+func carryOver(ctx context.Context, out string, j *job.Job, p store.Policy) (estate replica.Estate, err error) {
 	folder := filepath.Join(store.StateDir(out), "earlier")
 	aside := filepath.Join(folder, "copy")
 	if last, err := replica.Open(out); err == nil && last.Job.ID != j.ID {
-		if err := last.Reclaim(ctx); err != nil { // while its hashes are still on record
-			return err
+		if err := putBy(ctx, last, aside); err != nil {
+			return estate, err
 		}
-		if last.Linkable = true; sameData(last.Job, j) {
-			if _, err := replica.Inherit(ctx, aside, last.Job, store.Policy{}, []*replica.Replica{last}); err != nil {
-				return err
-			}
+	} else if err == nil && last.Published {
+		return estate, replica.Forget(out)
+	}
+	unfinished, _ := replica.Open(aside)
+	var donors []*replica.Replica
+	for _, donor := range []*replica.Replica{replica.Recall(out), unfinished} {
+		if donor != nil {
+			donor.Linkable = true // it is about to go
+			donors = append(donors, donor)
 		}
 	}
-	if earlier, err := replica.Open(aside); err == nil {
-		earlier.Linkable = true
-		if _, err := replica.Inherit(ctx, out, j, p, []*replica.Replica{earlier}); err != nil {
-			return err
+	if len(donors) > 0 {
+		if estate, err = replica.Inherit(ctx, out, j, p, donors); err != nil {
+			return estate, err
 		}
 	}
-	return os.RemoveAll(folder)
+	replica.Unlinking(out, func() { err = os.RemoveAll(folder) })
+	return estate, err
 }
 
-// sameData reports whether either job is sealed, and the files that both have are the same.
-func sameData(was, is *job.Job) bool {
-	if len(was.SealPages)+len(is.SealPages) == 0 {
-		return false
+func putBy(ctx context.Context, last *replica.Replica, aside string) error {
+	if err := last.Reclaim(ctx); err != nil { // while its hashes are still on record
+		return err
 	}
-	files := slices.DeleteFunc(slices.Clone(is.Files), func(f dataset.File) bool { return f.Seal })
-	return !slices.ContainsFunc(was.Files, func(old dataset.File) bool {
-		now, ok := dataset.Find(files, old.Name)
-		return ok && old.Size > 0 && now.Mode.IsRegular() && !now.Same(old)
-	})
+	if last.Published {
+		return last.Remember()
+	}
+	last.Linkable = true
+	_, err := replica.Inherit(ctx, aside, last.Job, store.Policy{}, []*replica.Replica{last})
+	return err
 }

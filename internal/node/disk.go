@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/digest"
 	"mete/internal/protocol/step"
@@ -23,6 +24,7 @@ type disk struct {
 	checker *readback.Checker
 	buffers sync.Pool     // each can hold any piece
 	hashers chan struct{} // bounds how many files are hashed at once
+	matched []bool        // by file: it was kept, and had matched its checksum. Set before the node runs
 
 	syncing    sync.Mutex // held until what was saved has been reported
 	withheld   []int      // saved, but not called so yet; under syncing
@@ -31,14 +33,25 @@ type disk struct {
 
 func newDisk(n *Node, kept *depot.Depot) *disk {
 	d := &disk{node: n, depot: kept, checker: readback.New(n.job.Layout, kept), hashers: make(chan struct{}, 4)}
+	d.matched = make([]bool, len(n.job.Files))
 	d.buffers.New = func() any { return new(make([]byte, n.job.Layout.PieceSize())) }
 	return d
 }
 
-func (d *disk) load(piece int) {
+func (d *disk) load(l step.Load) {
 	buf := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buf)
+	piece, settled := l.Piece, l.Truth != dataset.Hash{}
+	if p := (store.Piece{Index: piece, Root: l.Truth, Settled: true}); settled && d.node.cfg.Earlier != nil && !d.depot.Holds(p) {
+		if data, ok := d.copyEarlier(p, *buf); ok {
+			d.check(piece, data, step.Loaded{Piece: piece, Root: p.Root, Data: data})
+			return
+		}
+	}
 	e := d.depot.Load(piece, *buf)
+	if settled && e.Root != l.Truth {
+		d.rotted(piece)
+	}
 	if e.Data != nil && d.checker.Lacks(piece) && d.depot.Holds(store.Piece{Index: piece, Root: e.Root}) {
 		d.check(piece, e.Data, e)
 	} else {
@@ -147,7 +160,11 @@ func (d *disk) publish() (sum digest.Sum, ok bool) {
 	if err != nil {
 		return sum, false
 	}
-	return d.confirm(true) // publishing waits for the disk, and so takes a while
+	stamps := d.stamps()
+	if sum, ok = d.confirm(true); ok { // publishing waits for the disk, and so takes a while
+		d.recordIntact(stamps)
+	}
+	return sum, ok
 }
 
 func (d *disk) close() error {

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/bitset"
 	"mete/internal/depot"
 	"mete/internal/fleet"
 	"mete/internal/job"
@@ -57,6 +58,10 @@ type Config struct {
 	MaxReads  int64
 	Overdraft int64
 
+	Earlier Earlier       // nil if there is no older copy, or no seal to find its pieces by
+	Rehash  bool          // hash even the files that nobody has touched since they last were
+	Scrub   time.Duration // how often to read the whole copy while serving; 0 is never
+
 	Log *slog.Logger
 	// Report is told of each Event, one at a time.
 	Report func(Event)
@@ -89,10 +94,12 @@ type Node struct {
 	links    map[step.LinkID]*mesh.Link
 	stopping bool
 	failure  error // why the job cannot succeed
-	done     bool  // it was said, and no piece has been lost since
+	fetched  fetched
+	done     bool // it was said, and no piece has been lost since
 
 	filing    sync.Mutex // of evidence
 	reporting sync.Mutex
+	scrubbing sync.Once
 }
 
 // A MismatchError ends a job whose data fails its checksum or its seal. Each further
@@ -128,6 +135,11 @@ func New(cfg Config) (*Node, error) {
 	kept := depot.New(st, recovered, &core)
 	n.disk, n.vault = newDisk(n, kept), newVault(n, kept)
 	n.exchange = newExchange(cfg, kept)
+
+	n.fetched.pieces = bitset.New(j.Layout.Pieces())
+	if core.Reuse.Intact = n.disk.keepIntact(); cfg.Earlier != nil {
+		core.Reuse.Earlier = cfg.Earlier.Has
+	}
 
 	rand.Read(core.Seed[:])
 	for _, p := range cfg.Roster.Peers {
@@ -192,6 +204,7 @@ func (n *Node) Status() protocol.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.core.Status()
+	s.ReusedBytes, s.MovedBytes = max(s.HeldBytes-n.fetched.bytes, 0), n.exchange.Totals().Moved
 	s.Reads, s.Complete = n.vault.count(), s.Complete && n.done
 	return s
 }
@@ -241,6 +254,7 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 				l.Close()
 			}
 		case step.Store:
+			n.fetched.add(e.Index, len(e.Data))
 			writes = append(writes, e)
 		default:
 			n.start(effect)
@@ -275,7 +289,7 @@ func (n *Node) start(effect step.Effect) {
 		n.done = false
 		n.disk.depot.Drop(e.Piece)
 	case step.Load:
-		n.workers.Go(func() { n.disk.load(e.Piece) })
+		n.workers.Go(func() { n.disk.load(e) })
 	case step.Hash:
 		n.workers.Go(func() { n.disk.hash(e) })
 	case step.Record:
@@ -337,9 +351,11 @@ func (n *Node) finish() {
 	if !done {
 		return
 	}
-	t := n.exchange.Totals()
-	n.report(Event{Event: "done", Digest: sum.String(), Reads: n.vault.count(),
+	s, t := n.Status(), n.exchange.Totals()
+	n.report(Event{Event: "done", Digest: sum.String(), Reads: s.Reads, ReadBytes: s.ReadBytes,
+		ReusedBytes: s.ReusedBytes, UnhashedBytes: n.disk.checker.KeptBytes(),
 		MovedBytes: t.Moved, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed})
+	n.scrubbing.Do(func() { n.workers.Go(n.disk.scrub) })
 	if n.cfg.Linger >= 0 {
 		time.AfterFunc(n.cfg.Linger, n.leave)
 	}

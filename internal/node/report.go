@@ -29,8 +29,11 @@ type Event struct {
 	Path       string     `json:"path,omitempty"`     // the version switched to, or what was set aside
 	Names      []string   `json:"names,omitempty"`    // what was set aside, below Path
 
-	// With done: the bytes that other peers sent, and those that recipes spared them.
-	MovedBytes        int64 `json:"moved_bytes,omitempty"`
+	// With done: where this run's bytes came from.
+	ReusedBytes       int64 `json:"reused_bytes,omitempty"`       // this machine, in whole pieces
+	UnhashedBytes     int64 `json:"unhashed_bytes,omitempty"`     // those of them that were not hashed again
+	ReadBytes         int64 `json:"read_bytes,omitempty"`         // the vault
+	MovedBytes        int64 `json:"moved_bytes,omitempty"`        // other peers, as sent; recipes spared them the next two
 	CopiedBytes       int64 `json:"copied_bytes,omitempty"`       // from last night's version of a file
 	DecompressedBytes int64 `json:"decompressed_bytes,omitempty"` // gained by compression
 }

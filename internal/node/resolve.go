@@ -32,6 +32,7 @@ type Resolved struct {
 
 	tab   tab // keeps Reads across a kill
 	table sealTable
+	home  string // the output whose state folder outlasts the job
 }
 
 // Resolve turns what a Look for this output found into a job.
@@ -40,7 +41,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	if err != nil {
 		return Resolved{}, err
 	}
-	r := Resolved{Why: why, tab: tabOf(out)}
+	r := Resolved{Why: why, tab: tabOf(out), home: out}
 	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: filesToCheck(l.Files, t), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	switch {
 	case rule == job.Direct && l.Seal != nil:
@@ -58,9 +59,15 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	return r, err
 }
 
+// A storedJob is the record of a job beside its output.
+type storedJob struct {
+	job.Spec
+	RootsByFile bool // early builds bound a signed chunk's place in the whole dataset
+}
+
 // OpenStore opens a job's store, and leaves there what Stored needs.
 func OpenStore(out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
-	meta, err := json.Marshal(j.Spec)
+	meta, err := json.Marshal(storedJob{j.Spec, true})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -73,10 +80,13 @@ func Stored(out string) (j *job.Job, pieces []store.Piece, published bool, err e
 	if err != nil {
 		return nil, nil, false, err
 	}
-	var spec job.Spec
+	var spec storedJob
 	if err := json.Unmarshal(meta, &spec); err != nil {
 		return nil, nil, false, fmt.Errorf("the record of the job beside %s is damaged: %w", out, err)
 	}
-	j, err = job.New(spec)
+	if !spec.RootsByFile && spec.Rule.Signed() && len(spec.Files) > 1 {
+		pieces = nil
+	}
+	j, err = job.New(spec.Spec)
 	return j, pieces, published, err
 }

@@ -134,7 +134,7 @@ func (d *disk) sum(h step.Hash, buf []byte) (step.Hashed, error) {
 	n := d.node
 	want := n.job.Files[h.File].Checksum
 	matched := step.Hashed{File: h.File, Sum: want.Sum}
-	if n.leftToReader(h.File) {
+	if n.leftToReader(h.File) || d.matched[h.File] && d.checker.Kept(h.File) {
 		return matched, nil
 	}
 	e := d.depot.Hash(h, buf)

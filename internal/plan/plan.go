@@ -22,6 +22,9 @@ type Question struct {
 	Declaration job.Declaration
 	Rule        job.Rule // empty picks the cheapest that is sound
 
+	// Unchanged, if not nil, says how many bytes of a job the peers hold already, in whole files.
+	Unchanged func(*job.Job) int64
+
 	Price     float64 // of a million reads
 	LinkRate  float64 // bytes a second into each peer
 	VaultRate float64 // chunks a second for each reader; 0 is no throttle
@@ -36,6 +39,8 @@ type Plan struct {
 	Faulty int     `json:"faulty"`
 	Liars  int     `json:"liars"`
 	Share  float64 `json:"share"` // n/((1-β)k) chunks
+	// Reused is the bytes that need be neither read nor moved. The forecasts are of a first night all the same.
+	Reused *int64 `json:"reused_bytes,omitempty"`
 
 	Rule job.Rule `json:"rule"`
 	Why  string   `json:"why"`
@@ -84,6 +89,9 @@ func Make(q Question) (*Plan, error) {
 	p := &Plan{Files: len(q.Files), Bytes: q.bytes(), Chunks: dataset.CountChunks(q.Files, q.ChunkSize),
 		Peers: q.Peers, Faulty: j.Faulty, Liars: j.Liars, Rule: rule, Why: why}
 	p.Share = float64(p.Chunks) / ((1 - q.Declaration.Beta) * float64(q.Peers))
+	if q.Unchanged != nil {
+		p.Reused = new(q.Unchanged(j))
+	}
 	if rule.Signed() && j.Liars > 0 { // under either, a quorum settles a piece
 		p.Risk = q.Declaration.Risk
 		p.Floor = quorum.Floor(q.Peers, j.Liars, 0, p.Risk) * float64(p.Chunks) / float64(q.Peers)

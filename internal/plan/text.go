@@ -16,6 +16,11 @@ import (
 func (p *Plan) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Dataset  %s in %s, %s chunks\n", humanize.Bytes(uint64(p.Bytes)), english.Plural(p.Files, "file", ""), humanize.Comma(p.Chunks))
+	if p.Reused != nil {
+		rest := p.Bytes - *p.Reused
+		fmt.Fprintf(&b, "Reused   %s; at most %s is to be read and moved, %.1f%% of the first night below\n",
+			humanize.Bytes(uint64(*p.Reused)), humanize.Bytes(uint64(rest)), 100*float64(rest)/float64(max(p.Bytes, 1)))
+	}
 	fmt.Fprintf(&b, "Fleet    %s, of which %d may fail and %d of those lie; a share is %s reads\n", english.Plural(p.Peers, "peer", ""), p.Faulty, p.Liars, whole(p.Share))
 	fmt.Fprintf(&b, "Rule     %s: %s\n", p.Rule, p.Why)
 	fmt.Fprintf(&b, "Risk     %s\n\n", p.risk())

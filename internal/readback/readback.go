@@ -8,7 +8,8 @@
 //  3. Before the copy is published, a file whose wire has tripped starts again at 1.
 //
 // A large file has a wire that mete's own writes do not trip, so each piece is read
-// back as it arrives, from the page cache. Any other is read when it is whole.
+// back as it arrives, from the page cache. Any other is read when it is whole. One that is
+// kept from an earlier run is not read at all, unless its wire trips or a piece is replaced.
 package readback
 
 import (
@@ -64,7 +65,8 @@ type file struct {
 	first     sync.Once  // lays the wire of a large file
 
 	watched bool
-	absent  int // pieces
+	absent  int         // pieces
+	kept    *digest.Sum // if not nil, every piece has passed unread, and this is the digest
 	// digest's Values are right for each block whose pieces have all passed, unless busy.
 	digest digest.File
 }
@@ -73,6 +75,7 @@ type piece struct {
 	sum   uint64 // of the bytes that it should hold; only accidents are looked for
 	turn  uint32 // counts changes of mind, so that a slow reader's result is discarded
 	state state
+	added bool // so sum is known
 }
 
 type state uint8
@@ -100,6 +103,58 @@ func New(layout *dataset.Layout, disk Disk) *Checker {
 	return c
 }
 
+// Keep takes a file as checked, with this digest, if untouched says so once its wire is laid.
+// It comes before any other call for that file.
+func (c *Checker) Keep(n int, sum digest.Sum, untouched func(path string) bool) bool {
+	c.lay(n)
+	if !untouched(c.disk.Path(n)) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.files[n].kept = &sum
+	for index, end := c.layout.FilePieces(n); index < end; index++ {
+		c.set(n, index, passed)
+	}
+	return true
+}
+
+// Kept reports whether a file is still taken as checked.
+func (c *Checker) Kept(n int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.files[n].kept != nil
+}
+
+// KeptBytes is the size of all such files.
+func (c *Checker) KeptBytes() (bytes int64) {
+	for n, f := range c.layout.Files {
+		if c.Kept(n) {
+			bytes += f.Size
+		}
+	}
+	return bytes
+}
+
+// release stops taking a file as checked, and returns its pieces, which must now be added.
+func (c *Checker) release(n int) (pieces []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for index, end := c.layout.FilePieces(n); index < end && c.files[n].kept != nil; index++ {
+		c.set(n, index, absent)
+		pieces = append(pieces, index)
+	}
+	c.files[n].kept = nil
+	return pieces
+}
+
+// Added reports whether a piece ever was. One that is called wrong and was not has only to be read.
+func (c *Checker) Added(piece int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pieces[piece].added
+}
+
 // Add says that a piece has been stored, and should hold data. It returns the pieces
 // found wrong, which must be added again, and whether this one was the last to be absent.
 func (c *Checker) Add(index int, data []byte) (wrong []int, last bool) {
@@ -108,6 +163,7 @@ func (c *Checker) Add(index int, data []byte) (wrong []int, last bool) {
 		return nil, false
 	}
 	defer c.work()()
+	others := slices.DeleteFunc(c.release(n), func(piece int) bool { return piece == index })
 	f, sum, large := &c.files[n], xxh3.Hash(data), c.layout.Files[n].Size >= LargeFile
 	if large {
 		f.first.Do(func() {
@@ -118,7 +174,7 @@ func (c *Checker) Add(index int, data []byte) (wrong []int, last bool) {
 	}
 	c.mu.Lock()
 	fresh := c.pieces[index].state == absent
-	c.pieces[index].sum = sum
+	c.pieces[index].sum, c.pieces[index].added = sum, true
 	c.set(n, index, unread)
 	watched, whole := f.watched, f.absent == 0
 	last = fresh && c.absent == 0
@@ -130,7 +186,7 @@ func (c *Checker) Add(index int, data []byte) (wrong []int, last bool) {
 	case !large && whole:
 		_, wrong = c.review(context.Background(), n, false)
 	}
-	return wrong, last
+	return append(wrong, others...), last
 }
 
 // Lacks reports whether a piece has yet to be added, or was found wrong since.
@@ -167,7 +223,25 @@ func (c *Checker) Digest() (sum digest.Sum, ok bool) {
 	if c.busy > 0 || c.absent > 0 || slices.ContainsFunc(c.pieces, func(p piece) bool { return p.state == unread }) {
 		return sum, false
 	}
-	return digest.Of(c.layout.Files, func(n int) digest.Sum { return c.files[n].digest.Sum() }), true
+	return digest.Of(c.layout.Files, func(n int) digest.Sum { return c.files[n].sum() }), true
+}
+
+// FileDigest is Digest for one file.
+func (c *Checker) FileDigest(n int) (sum digest.Sum, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first, end := c.layout.FilePieces(n)
+	if c.busy > 0 || !digest.Covers(c.layout.Files[n]) || slices.ContainsFunc(c.pieces[first:end], func(p piece) bool { return p.state != passed }) {
+		return sum, false
+	}
+	return c.files[n].sum(), true
+}
+
+func (f *file) sum() digest.Sum {
+	if f.kept != nil {
+		return *f.kept
+	}
+	return f.digest.Sum()
 }
 
 // Close ends the watches. No call may be under way.
@@ -201,6 +275,7 @@ func (c *Checker) set(n, index int, to state) {
 func (c *Checker) lay(n int) {
 	watched := c.wires.Lay(n, c.disk.Path(n), c.layout.Files[n].Size >= LargeFile)
 	c.disk.Reopen(n)
+	c.release(n)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.files[n].watched = watched

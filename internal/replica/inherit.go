@@ -2,52 +2,64 @@ package replica
 
 import (
 	"context"
-	"io"
+	"maps"
 	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"mete/internal/checksum"
-	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/intact"
 	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/store"
+	"mete/internal/tripwire"
 )
 
 // spanBytes is about how much of a file one worker takes at a time.
 const spanBytes = 8 << 20
 
+// An Estate is what a job has gained from earlier ones.
+type Estate struct {
+	Bytes   int64        // that are now on its record
+	Earlier node.Earlier // where a seal may find more
+}
+
 // Inherit saves, as pieces of the job j at out, whatever the donors hold of
-// files that the vault says are unchanged. Earlier donors are preferred. It
-// returns the bytes gained, and may be repeated after a crash. The caller keeps
+// files that are unchanged or only renamed. Earlier donors are preferred. It
+// may be repeated after a crash. The caller keeps
 // other processes away from all these outputs.
-func Inherit(ctx context.Context, out string, j *job.Job, p store.Policy, donors []*Replica) (gained int64, err error) {
+func Inherit(ctx context.Context, out string, j *job.Job, p store.Policy, donors []*Replica) (e Estate, err error) {
 	st, recovered, err := node.OpenStore(out, j, p)
 	if err != nil {
-		return 0, err
+		return e, err
 	}
 	defer st.Close()
-	h := &heir{job: j, store: st, held: make([]bool, j.Layout.Pieces())}
+	h := &heir{job: j, store: st, held: make([]bool, j.Layout.Pieces()), intact: intact.Record{}}
 	for _, p := range recovered.Pieces {
 		h.held[p.Index] = true
 	}
 	before := h.heldBytes()
 	for _, donor := range donors {
 		if err := h.inherit(ctx, donor); err != nil {
-			return 0, err
+			return e, err
 		}
 	}
-	_, err = st.Sync()
-	return h.heldBytes() - before, err
+	if _, err := st.Sync(); err != nil {
+		return e, err
+	}
+	if err := intact.Update(out, func(r intact.Record) { maps.Copy(r, h.intact) }); err != nil {
+		return e, err
+	}
+	return Estate{h.heldBytes() - before, h.index(ctx, donors)}, ctx.Err()
 }
 
 // An heir is the job that is being filled.
 type heir struct {
-	job   *job.Job
-	store *store.Store
-	held  []bool // by piece; each worker writes only those of its span
+	job    *job.Job
+	store  *store.Store
+	held   []bool        // by piece; each worker writes only those of its span
+	intact intact.Record // the files that came over untouched since they were hashed
 }
 
 func (h *heir) heldBytes() (n int64) {
@@ -59,49 +71,14 @@ func (h *heir) heldBytes() (n int64) {
 	return n
 }
 
-// trusts reports whether what a donor called settled is good enough for this job.
-func (h *heir) trusts(donor *Replica) bool {
-	// A job may have been left unfinished because its seal was wrong. Only another seal can tell.
-	doubtful := !donor.Published && donor.Job.Rule == job.Seal && h.job.Rule != job.Seal
-	return donor.Job.Declaration.Covers(h.job.Declaration) && !doubtful
-}
-
-// settles reports whether a donor's word is final. Under a seal that the donor did not
-// have, its pieces are provisional: the table then settles each, or has it fetched again.
-func (h *heir) settles(donor *Replica) bool {
-	return h.job.Rule != job.Seal || slices.Equal(donor.Job.SealPages, h.job.SealPages)
-}
-
-func unchanged(was, is dataset.File) bool { return was.Same(is) && !was.Seal && !is.Seal }
-
-// mayHave reports whether a file, open as from, can be the one with this checksum. The
-// vault's word that it is unchanged may rest on nothing but its mtime and size.
-func (r *Replica) mayHave(file int, from io.Reader, want dataset.Checksum) bool {
-	had := r.Job.Files[file].Checksum
-	if !want.Known() || want.Presumed || had == want && r.Published {
-		return true
-	}
-	first, end := r.Job.Layout.FilePieces(file)
-	for piece := first; piece < end; piece++ {
-		if _, ok := r.settled[piece]; !ok { // the new job will check it, once it is whole
-			return had.Algorithm != want.Algorithm || had == want
-		}
-	}
-	match, _ := checksum.Matches(want, from)
-	return match
-}
-
 func (h *heir) inherit(ctx context.Context, donor *Replica) error {
-	if !h.trusts(donor) {
-		return nil
-	}
-	byName := donor.byName()
-	for file, f := range h.job.Files {
-		if old, ok := byName[f.Name]; ok && unchanged(donor.Job.Files[old], f) {
-			if err := h.inheritFile(ctx, file, donor, old); err != nil {
-				return err
-			}
+	taken := map[int]bool{} // two files of one copy must not be one inode
+	for _, p := range pairs(h.job, donor) {
+		b := bequest{heir: h, donor: donor, pair: p, settled: settles(h.job, donor, p)}
+		if err := b.take(ctx, !taken[p.old]); err != nil {
+			return err
 		}
+		taken[p.old] = true
 	}
 	return nil
 }
@@ -109,49 +86,68 @@ func (h *heir) inherit(ctx context.Context, donor *Replica) error {
 // A bequest is one file on its way from a donor.
 type bequest struct {
 	*heir
+	pair
 	donor    *Replica
+	settled  bool
 	from     *os.File
 	oldFirst int  // the file's first piece in the donor
 	linked   bool // the bytes are in place already
 }
 
-func (h *heir) inheritFile(ctx context.Context, file int, donor *Replica, old int) error {
-	first, end := h.job.Layout.FilePieces(file)
-	if !slices.Contains(h.held[first:end], false) {
+func (b *bequest) take(ctx context.Context, mayLink bool) error {
+	donor, path := b.donor, b.donor.path(b.old)
+	was, is := donor.Job.Files[b.old], b.job.Files[b.file]
+	first, end := b.job.Layout.FilePieces(b.file)
+	if !slices.Contains(b.held[first:end], false) {
 		return nil
 	}
 	// What the donor has lost comes from the fleet instead.
-	info, err := store.OS.Stat(donor.path(old))
-	if err != nil || info.Type != 0 || info.Size != h.job.Files[file].Size {
+	info, err := store.OS.Stat(path)
+	if err != nil || info.Type != 0 || info.Size != is.Size {
 		return nil
 	}
-	from, err := os.Open(donor.path(old))
+	if b.from, err = os.Open(path); err != nil {
+		return nil
+	}
+	defer b.from.Close()
+	if !donor.mayHave(b.old, b.from, is.Checksum) {
+		return nil
+	}
+	b.oldFirst, _ = donor.Job.Layout.FilePieces(b.old)
+	if b.linked = !slices.Contains(b.held[first:end], true); !b.linked {
+		return b.rehashAll(ctx, first, end)
+	}
+
+	checked, untouched := donor.untouched(b.old)
+	// Two names of one file have one mode. An unfinished copy is about to be dropped.
+	link := mayLink && was.Mode == is.Mode && (donor.Linkable || !donor.Published && info.Links == 1)
+	shared, err := b.store.Adopt(b.file, path, link)
 	if err != nil {
-		return nil
+		return err
 	}
-	defer from.Close()
-	if !donor.mayHave(old, from, h.job.Files[file].Checksum) {
-		return nil
+	// A clone has a stamp of its own, which is good if the original's still is afterwards.
+	stamp, _ := tripwire.StampOf(b.store.Path(b.file))
+	checked, still := checked.Relinked(path)
+
+	if b.job.HashesLike(donor.Job) {
+		b.keepRoots(first, end)
+	} else if err := b.rehashAll(ctx, first, end); err != nil {
+		return err
 	}
-	b := bequest{heir: h, donor: donor, from: from, linked: !slices.Contains(h.held[first:end], true)}
-	b.oldFirst, _ = donor.Job.Layout.FilePieces(old)
-	if b.linked {
-		// Two names of one file have one mode. An unfinished copy is about to be dropped.
-		link := donor.Job.Files[old].Mode == h.job.Files[file].Mode && (donor.Linkable || !donor.Published && info.Links == 1)
-		if err := h.store.Adopt(file, from.Name(), link); err != nil {
-			return err
-		}
-		if b.sameRoots(first) {
-			b.keepRoots(first, end)
-			return ctx.Err()
-		}
+	if untouched && still && shared && !slices.Contains(b.held[first:end], false) {
+		checked.Stamp, checked.Roots = stamp, intact.Roots(b.store.Roots(first, end))
+		b.intact[is.Name] = checked
 	}
+	return ctx.Err()
+}
+
+func (b *bequest) rehashAll(ctx context.Context, first, end int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
-	for span := max(spanBytes/h.job.Layout.PieceSize(), 1); first < end; first += span {
+	for span := max(spanBytes/b.job.Layout.PieceSize(), 1); first < end; first += span {
 		from, to := first, min(first+span, end)
 		group.Go(func() error {
-			if ctx.Err() != nil || !slices.Contains(h.held[from:to], false) {
+			if ctx.Err() != nil || !slices.Contains(b.held[from:to], false) {
 				return ctx.Err()
 			}
 			return b.rehash(from, to)
@@ -160,20 +156,11 @@ func (h *heir) inheritFile(ctx context.Context, file int, donor *Replica, old in
 	return group.Wait()
 }
 
-// sameRoots reports whether both jobs cut and hash the file alike.
-func (b *bequest) sameRoots(first int) bool {
-	was, is := b.donor.Job, b.job
-	if was.Layout.PieceSize() != is.Layout.PieceSize() || was.Rule.Signed() != is.Rule.Signed() || (was.Rule == job.Crash) != (is.Rule == job.Crash) {
-		return false
-	}
-	return !is.Rule.Signed() || was.ChunkSize == is.ChunkSize
-}
-
-// keepRoots reads nothing: a node checks each piece on record before it uses it.
+// keepRoots reads nothing: a node checks each piece on record before it uses it, unless its file is intact.
 func (b *bequest) keepRoots(first, end int) {
 	for piece := first; piece < end; piece++ {
 		if root, ok := b.donor.settled[b.oldFirst+piece-first]; ok {
-			b.store.Record(store.Piece{Index: piece, Root: root, Settled: b.settles(b.donor)})
+			b.store.Record(store.Piece{Index: piece, Root: root, Settled: b.settled})
 			b.held[piece] = true
 		}
 	}
@@ -208,7 +195,7 @@ func (b *bequest) rehash(first, end int) error {
 			}
 			continue
 		}
-		p := store.Piece{Index: piece, Root: b.job.Root(piece, buf[from:to]), Settled: b.settles(b.donor)}
+		p := store.Piece{Index: piece, Root: b.job.Root(piece, buf[from:to]), Settled: b.settled}
 		if b.linked {
 			b.store.Record(p)
 		} else if err := b.store.WritePiece(p, buf[from:to]); err != nil {

@@ -21,7 +21,7 @@ func (r *Replica) Reclaim(ctx context.Context) error {
 	}
 	err := store.Reclaim(nil, r.root, func(name string) bool {
 		file, ok := byName[name]
-		return ok && r.intact(ctx, file)
+		return ok && r.matches(ctx, file)
 	})
 	if err != nil {
 		return err
@@ -39,8 +39,8 @@ func (r *Replica) byName() map[string]int {
 	return files
 }
 
-// intact reports whether a file has the bytes on record, and no others.
-func (r *Replica) intact(ctx context.Context, file int) bool {
+// matches reports whether a file has the bytes on record, and no others.
+func (r *Replica) matches(ctx context.Context, file int) bool {
 	f, err := os.Open(r.path(file))
 	if err != nil {
 		return false

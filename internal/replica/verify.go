@@ -16,6 +16,7 @@ import (
 
 	"mete/internal/checksum"
 	"mete/internal/digest"
+	"mete/internal/intact"
 	"mete/internal/store"
 )
 
@@ -29,6 +30,9 @@ type Flaw struct {
 // on record and any trusted checksums that the job had. It returns the flaws by path,
 // and the digest of what it read, which means nothing if there are any.
 func (r *Replica) Verify(ctx context.Context) ([]Flaw, digest.Sum, error) {
+	if len(r.settled) == 0 && r.Job.Layout.Pieces() > 0 {
+		return nil, digest.Sum{}, fmt.Errorf("the hashes of %s are lost, or are those of an older mete; sync it again", r.out)
+	}
 	problems, sums := make([]string, len(r.Job.Files)), make([]digest.Sum, len(r.Job.Files))
 	expected := map[string]bool{}
 	var group errgroup.Group
@@ -48,10 +52,17 @@ func (r *Replica) Verify(ctx context.Context) ([]Flaw, digest.Sum, error) {
 		return nil, digest.Sum{}, err
 	}
 	var flaws []Flaw
-	for file, problem := range problems {
-		if problem != "" {
-			flaws = append(flaws, Flaw{r.path(file), problem})
+	// Rot changes no stamp, so the next sync must be told where to look.
+	unmarked := intact.Update(r.out, func(record intact.Record) {
+		for file, problem := range problems {
+			if problem != "" {
+				flaws = append(flaws, Flaw{r.path(file), problem})
+				delete(record, r.Job.Files[file].Name)
+			}
 		}
+	})
+	if unmarked != nil {
+		flaws = append(flaws, Flaw{store.StateDir(r.root), "could not note the damage here, so give the next sync --rehash: " + unmarked.Error()})
 	}
 	err := filepath.WalkDir(r.root, func(path string, e fs.DirEntry, err error) error {
 		if err == nil && !e.IsDir() && !expected[filepath.Clean(path)] {

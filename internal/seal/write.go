@@ -20,6 +20,7 @@ type Subject struct {
 	Listed                 []dataset.File
 	Notes                  Notes
 	ChunkSize, PieceChunks int
+	Last                   *Last // nil has every file read
 }
 
 // A record is a file's entry in the manifest.
@@ -30,7 +31,9 @@ type record struct {
 	Version string `json:"version"`
 }
 
-// Write hashes each file that has bytes, reading it from open, and writes the seal.
+func recordOf(f dataset.File) record { return record{f.Name, f.Size, f.Object, f.Version} }
+
+// Write hashes each file that has bytes and is not in the last seal, reading it from open, and writes the seal.
 func Write(w io.Writer, s Subject, open func(dataset.File) (io.ReadCloser, error)) error {
 	files, err := s.Notes.Apply(s.Listed)
 	if err != nil {
@@ -46,19 +49,18 @@ func Write(w io.Writer, s Subject, open func(dataset.File) (io.ReadCloser, error
 		if f.Size == 0 {
 			continue
 		}
-		if table, err = appendPieceHashes(table, f, layout.PieceSize(), open); err != nil {
+		if known := s.Last.hashesOf(f, layout.PieceSize()); known != nil {
+			table = append(table, known...)
+		} else if table, err = appendPieceHashes(table, f, layout.PieceSize(), open); err != nil {
 			return err
 		}
-		records = append(records, record{f.Name, f.Size, f.Object, f.Version})
+		records = append(records, recordOf(f))
 	}
 
 	manifest := zip(records)
 	sum := sha256.Sum256(manifest)
 	x := index{Objects: hashObjects(s.Listed), Manifest: section{int64(len(table)), int64(len(manifest)), sum[:]}, Notes: s.Notes}
-	for page := range slices.Chunk(table, layout.PieceSize()) {
-		sum := sha256.Sum256(page)
-		x.Pages = append(x.Pages, sum[:]...)
-	}
+	x.Pages = hashPages(table, layout.PieceSize())
 	trailer := x.trailer(layout.PieceSize(), Versions(s.Listed))
 	if _, err := Parse(trailer); err != nil {
 		return fmt.Errorf("the seal's trailer would be too large for peers to read; choose larger pieces than %d bytes", layout.PieceSize())
@@ -66,6 +68,14 @@ func Write(w io.Writer, s Subject, open func(dataset.File) (io.ReadCloser, error
 	padding := make([]byte, (s.ChunkSize-(len(table)+len(manifest))%s.ChunkSize)%s.ChunkSize)
 	_, err = w.Write(slices.Concat(table, manifest, padding, trailer))
 	return err
+}
+
+func hashPages(table []byte, pieceSize int) (hashes []byte) {
+	for page := range slices.Chunk(table, pieceSize) {
+		sum := sha256.Sum256(page)
+		hashes = append(hashes, sum[:]...)
+	}
+	return hashes
 }
 
 func (x index) trailer(pieceSize int, versions dataset.Hash) []byte {

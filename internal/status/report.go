@@ -41,6 +41,8 @@ type Report struct {
 	Seconds   float64 `json:"seconds"`       // since this run of the job began
 	Resumed   int64   `json:"resumed_bytes"` // held at that time
 	Held      int64   `json:"held_bytes"`
+	Reused    int64   `json:"reused_bytes"` // found on its own machine
+	Moved     int64   `json:"moved_bytes"`  // taken from peers
 	Reads     int64   `json:"reads"`
 	Credit    int64   `json:"credit"`
 	Links     int     `json:"links"`
@@ -77,7 +79,7 @@ func readReport(from io.Reader) (*Report, error) {
 	}
 	j := &r.Job
 	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars),
-		r.Seconds, float64(r.Resumed), float64(r.Held), float64(r.Reads), float64(r.Credit), float64(r.Links)} {
+		r.Seconds, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links)} {
 		if n < 0 || n > maxNumber {
 			return nil, errGarbled
 		}
@@ -172,6 +174,7 @@ func (r *Reporter) current() (Report, bool) {
 	if r.look != nil && time.Since(r.made) > reportLife {
 		s, to := r.look(), &r.report
 		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, s.Waiting
+		to.Reused, to.Moved = s.ReusedBytes, s.MovedBytes
 		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
 		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
 	}

@@ -45,6 +45,9 @@ func (v *View) writeSummary(out io.Writer) {
 	if v.LastLeft > 0 {
 		fmt.Fprintf(out, "Time left\t%s for the median peer, %s for the last\n", duration(v.TypicalLeft), duration(v.LastLeft))
 	}
+	if v.Reused > 0 {
+		fmt.Fprintf(out, "Reused\t%s by the median peer, which took %s from others\n", humanize.Bytes(uint64(v.Reused)), humanize.Bytes(uint64(v.Moved)))
+	}
 	fmt.Fprintf(out, "Reads\t%.2f shares for the median peer, %.2f at most, against a credit of %.2f\n", j.shares(v.Reads.Median), j.shares(v.Reads.Most), j.shares(v.Reads.Credit))
 	fmt.Fprintf(out, "Bill\t%s chunks so far; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
 }

@@ -47,6 +47,9 @@ type View struct {
 	Group
 	Regions []Group `json:"regions"`
 	Reads   Reads   `json:"reads"`
+	// The bytes that the median peer found on its own machine, and took from other peers.
+	Reused int64 `json:"reused_bytes"`
+	Moved  int64 `json:"moved_bytes"`
 	// The time until the median and the last working peer are done, at their recent rates. Zero if unknown.
 	TypicalLeft float64 `json:"typical_seconds_left"`
 	LastLeft    float64 `json:"last_seconds_left"`
@@ -245,7 +248,7 @@ func (v *View) findSlow() {
 
 func (v *View) sumUp(witnesses []witness) {
 	regions := map[string]*Group{}
-	var reads, credits []int64
+	var reads, credits, reused, moved []int64
 	var left []float64
 	for i, p := range v.Peers {
 		if regions[p.Region] == nil {
@@ -258,6 +261,7 @@ func (v *View) sumUp(witnesses []witness) {
 		}
 		if p.Counted {
 			reads, credits = append(reads, p.Reads), append(credits, witnesses[i].report.Credit)
+			reused, moved = append(reused, witnesses[i].report.Reused), append(moved, witnesses[i].report.Moved)
 			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
 			v.Reads.Direct += float64(v.Job.Chunks)
 		}
@@ -267,6 +271,8 @@ func (v *View) sumUp(witnesses []witness) {
 	}
 	v.Reads.Median, v.Reads.Most = medianAndMost(reads)
 	v.Reads.Credit, _ = medianAndMost(credits)
+	v.Reused, _ = medianAndMost(reused)
+	v.Moved, _ = medianAndMost(moved)
 	v.TypicalLeft, v.LastLeft = medianAndMost(left)
 }
 

@@ -153,6 +153,12 @@ func (s *Store) grantAccess(repair bool) error {
 	for _, f := range s.output() {
 		listed[f.Name] = f
 	}
+	leaving := map[uint64]bool{} // the files at the output, under whatever name
+	if r, _ := s.readReceipt(publishedName); r != nil && before == s.out && !repair {
+		for _, e := range r.entries {
+			leaving[e.ID] = true
+		}
+	}
 	folders := map[string]Access{}
 	return walk(s.fs, stage, func(name string, info Info) error {
 		if info.Type == fs.ModeSymlink {
@@ -165,7 +171,7 @@ func (s *Store) grantAccess(repair bool) error {
 		}
 		want := have
 		old, exists, err := stat(s.fs, filepath.Join(before, name))
-		if exists && before == s.out && old.ID == info.ID {
+		if leaving[info.ID] || exists && before == s.out && old.ID == info.ID {
 			info.Links-- // that name is about to go
 		}
 		switch {

@@ -46,7 +46,7 @@ func (n *night) run() error {
 		n.saved[p.Index] = have[p.Index] // as a peer would report it
 	}
 	if n.older != nil && n.job.layout.Files[0] == n.older.layout.Files[0] && len(r.Pieces) == 0 {
-		if err := s.Adopt(0, filepath.Join(n.out, n.job.layout.Files[0].Name), true); err != nil {
+		if _, err := s.Adopt(0, filepath.Join(n.out, n.job.layout.Files[0].Name), true); err != nil {
 			return err
 		}
 		s.Record(n.job.piece(0)) // the others are written over the link

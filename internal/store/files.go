@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"mete/internal/dataset"
@@ -38,7 +40,8 @@ type files struct {
 	published bool
 
 	each      []fileState
-	aliasFrom int64 // see Options
+	aliasFrom int64       // see Options
+	cloneless atomic.Bool // a clone has failed
 
 	mu     sync.Mutex
 	open   []int           // files that have a handle, oldest first
@@ -48,10 +51,11 @@ type files struct {
 }
 
 type fileState struct {
-	opening sync.Mutex // held to open or replace the file
-	staged  bool       // guarded by opening and moving: it is on the stage, under exactly this name
-	named   bool       // guarded by files.mu: its name is durable, or soon will be
-	handle  *handle    // guarded by files.mu
+	opening sync.Mutex  // held to open or replace the file
+	staged  bool        // guarded by opening and moving: it is on the stage, under exactly this name
+	named   bool        // guarded by files.mu: its name is durable, or soon will be
+	handle  *handle     // guarded by files.mu
+	cloned  atomic.Bool // it began as a clone of its last version
 }
 
 func singleFile(l *dataset.Layout) bool {
@@ -129,6 +133,9 @@ func (t *files) openToWrite(file int) (*handle, error) {
 		return nil, err
 	}
 	t.lost(file, info.Size, size) // before the gap is filled with zeros
+	if info.Links == 0 {          // it is new
+		info.Size = t.cloneLast(file)
+	}
 	f, err := t.openStaged(file, name)
 	if err != nil {
 		return nil, err
@@ -145,6 +152,26 @@ func (t *files) openToWrite(file int) (*handle, error) {
 		return nil, err
 	}
 	return &handle{File: f, writable: true}, nil
+}
+
+// cloneLast starts a file as a clone of its last version, if the disk has clones, so that
+// the two share the pieces that stay in place. It returns the size of what it made.
+func (t *files) cloneLast(file int) int64 {
+	f := t.layout.Files[file]
+	if f.Seal || f.Size <= int64(t.layout.PieceSize()) || t.cloneless.Load() {
+		return 0
+	}
+	last := filepath.Join(cmp.Or(t.policy.Like, t.out), f.Name)
+	info, exists, _ := stat(t.fs, last)
+	if !exists || info.Type != 0 {
+		return 0
+	}
+	if !t.clone(last, t.stagedName(file)) {
+		t.cloneless.Store(true)
+		return 0
+	}
+	t.each[file].cloned.Store(true)
+	return info.Size
 }
 
 // makeRoom creates a file's folder on the stage, unless the file is there. The
@@ -247,36 +274,36 @@ func (t *files) copy(file int, to File, from string, size int64) error {
 }
 
 // adopt puts a clone of from on the stage, or else a link to it, or else a copy.
-func (t *files) adopt(file int, from string, link bool) error {
+func (t *files) adopt(file int, from string, link bool) (shared bool, err error) {
 	state := &t.each[file]
 	state.opening.Lock()
 	defer state.opening.Unlock()
 	t.moving.RLock()
 	defer t.moving.RUnlock()
 	if from == t.name(file) {
-		return nil
+		return true, nil
 	}
 	name, size := t.stagedName(file), t.layout.Files[file].Size
 	t.lost(file, 0, size)
 	t.install(file, nil)
 	if state.staged {
 		if err := removeAll(t.fs, name); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if err := t.makeRoom(file); err != nil {
-		return err
+		return false, err
 	}
 	state.staged = true
 	defer t.changed(file)
-	if link && (t.clone(from, name) || t.fs.Link(from, name) == nil) {
-		return nil
+	if t.clone(from, name) || link && t.fs.Link(from, name) == nil {
+		return true, nil
 	}
 	to, err := create(t.fs, name)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return errors.Join(t.copy(file, to, from, size), to.Close())
+	return false, errors.Join(t.copy(file, to, from, size), to.Close())
 }
 
 // clone reports whether it could make name a clone of from.

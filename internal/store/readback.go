@@ -3,6 +3,8 @@ package store
 import (
 	"os"
 	"strconv"
+
+	"mete/internal/dataset"
 )
 
 // This file has what a caller needs to check the bytes as stored.
@@ -26,6 +28,19 @@ func (s *Store) Holds(p Piece) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.pieces[p.Index].held && s.pieces[p.Index].root == p.Root
+}
+
+// Roots returns the roots of the pieces from first to end-1. One that is not held has a zero root.
+func (s *Store) Roots(first, end int) []dataset.Hash {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	roots := make([]dataset.Hash, end-first)
+	for i, p := range s.pieces[first:end] {
+		if p.held {
+			roots[i] = p.root
+		}
+	}
+	return roots
 }
 
 // ReadRange fills buf from an offset in a piece, and spares the page cache.

@@ -160,6 +160,10 @@ func (s *Store) write(at dataset.Piece, data []byte) error {
 		return err
 	}
 	defer s.files.release(h)
+	if s.files.each[at.File].cloned.Load() && h.has(data, at.Offset) {
+		s.files.changed(at.File)
+		return nil // writing would only end the sharing
+	}
 	if _, err := h.WriteAt(data, at.Offset); err != nil {
 		return err
 	}
@@ -273,17 +277,19 @@ func (s *Store) SetReads(n int64) {
 // hard-linked if link allows, and else copied. Its pieces are forgotten: the
 // caller checks the bytes and calls Record. The store never writes through a
 // link, and Publish makes a linked file read-only, so that others don't either.
-func (s *Store) Adopt(file int, from string, link bool) error {
+// It reports whether the two now share their bytes, so that none was copied.
+func (s *Store) Adopt(file int, from string, link bool) (shared bool, err error) {
 	s.publishing.RLock()
 	defer s.publishing.RUnlock()
 	info, err := s.fs.Stat(from)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if want := s.layout.Files[file].Size; info.Type != 0 || info.Size != want {
-		return fmt.Errorf("%s is not a file of %d bytes", from, want)
+		return false, fmt.Errorf("%s is not a file of %d bytes", from, want)
 	}
-	return explain(s.files.adopt(file, from, link))
+	shared, err = s.files.adopt(file, from, link)
+	return shared, explain(err)
 }
 
 // Record is WritePiece for bytes that are already in place.

@@ -214,8 +214,10 @@ func TestAdoptedFilesAreNeverWritten(t *testing.T) {
 		old.finish(tree("1"))
 		at, j, from := site{t, old.fs, old.out + "2"}, tree("2"), old.out+"/same/old"
 		s, _ := at.open(j)
-		refused(t, s.Adopt(1, from, true), "300 bytes")
-		must(t, s.Adopt(0, from, true))
+		_, err := s.Adopt(1, from, true)
+		refused(t, err, "300 bytes")
+		_, err = s.Adopt(0, from, true)
+		must(t, err)
 		for i := range 3 {
 			equal(t, "intact", j.intact(s, j.piece(i)), true)
 			s.Record(j.piece(i))

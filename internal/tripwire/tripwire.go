@@ -26,23 +26,24 @@ type Wires struct {
 
 type wire struct {
 	laid  bool
-	stamp stamp
+	stamp Stamp
 	watch int32 // 0 if there is none
 }
 
-// A stamp is how a file stood at one instant.
-type stamp struct {
-	inode             uint64
-	size              int64
-	modified, changed int64
+// A Stamp is how a file stood at one instant.
+type Stamp struct {
+	Inode             uint64
+	Size              int64
+	Modified, Changed int64 // in nanoseconds
 }
 
-func stampOf(path string) (s stamp, ok bool) {
+// StampOf reports false if there is nothing at path.
+func StampOf(path string) (s Stamp, ok bool) {
 	var st unix.Stat_t
 	if unix.Lstat(path, &st) != nil {
 		return s, false
 	}
-	return stamp{st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano()}, true
+	return Stamp{st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano()}, true
 }
 
 // New returns wires for so many files. Until it is laid, each counts as tripped.
@@ -53,7 +54,7 @@ func New(files int) *Wires { return &Wires{each: make([]wire, files)} }
 func (w *Wires) Lay(file int, path string, watch bool) (watched bool) {
 	old := w.each[file].watch
 	var fresh wire
-	fresh.stamp, fresh.laid = stampOf(path) // first, so that a file swapped in before the watch is noticed
+	fresh.stamp, fresh.laid = StampOf(path) // first, so that a file swapped in before the watch is noticed
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -70,8 +71,8 @@ func (w *Wires) Lay(file int, path string, watch bool) (watched bool) {
 // and only a write that restored the modification time would be missed for that.
 func (w *Wires) Tripped(file int, path string, moved bool) bool {
 	wire := &w.each[file]
-	now, ok := stampOf(path)
-	if !ok || !wire.laid || now.inode != wire.stamp.inode {
+	now, ok := StampOf(path)
+	if !ok || !wire.laid || now.Inode != wire.stamp.Inode {
 		return true
 	}
 	if wire.watch != 0 {
@@ -80,7 +81,7 @@ func (w *Wires) Tripped(file int, path string, moved bool) bool {
 		return !w.watcher.quiet(wire.watch)
 	}
 	if moved {
-		wire.stamp.changed = now.changed
+		wire.stamp.Changed = now.Changed
 	}
 	return now != wire.stamp
 }

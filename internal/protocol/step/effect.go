@@ -3,6 +3,7 @@ package step
 import (
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/wire"
 )
 
@@ -62,8 +63,12 @@ type (
 	// Forget lets go of the chunks of pieces From to To-1 that are kept from earlier
 	// reads, as one may have gone wrong.
 	Forget struct{ From, To int }
-	// Load reads a stored piece back, and hashes it.
-	Load struct{ Piece int }
+	// Load reads a stored piece back, and hashes it. If the piece is settled, Truth is its root,
+	// and bytes with that root from anywhere on this machine may be stored first.
+	Load struct {
+		Piece int
+		Truth dataset.Hash
+	}
 	// Hash feeds pieces From to To-1 to their file's checksum. All before From
 	// have been fed, and have not changed since.
 	Hash struct{ File, From, To int }

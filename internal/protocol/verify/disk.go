@@ -67,7 +67,11 @@ func (s *State) startLoads() {
 		l.queue, l.running = l.queue[1:], append(l.running, next)
 		delete(l.waiting, next.piece)
 		next.outdated = !s.present(next.piece) || s.writing[next.piece] != nil
-		s.out.Emit(step.Load{Piece: next.piece})
+		load := step.Load{Piece: next.piece}
+		if !next.outdated && s.Settled(next.piece) {
+			load.Truth = s.truth[next.piece]
+		}
+		s.out.Emit(load)
 	}
 }
 

@@ -260,7 +260,10 @@ func (s *State) takePage(i int, data []byte) {
 		at := piece * sha256.Size
 		firstPage, endPage := at/size, (at+sha256.Size-1)/size+1 // an entry may straddle pages
 		if s.pages.Count(firstPage, endPage) == endPage-firstPage {
-			s.learn(piece, dataset.Hash(s.table[at:]))
+			root := dataset.Hash(s.table[at:])
+			if s.learn(piece, root); s.reuse.Earlier != nil && !s.present(piece) && s.reuse.Earlier(root) {
+				s.recoverPiece(step.Held{Index: piece, Root: root, Settled: true}, false, false)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"mete/internal/bitset"
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
@@ -42,8 +43,20 @@ func (s *State) recordClaims(c *wire.Claims) {
 	s.emitRecord(wire.Encode(slices.Concat([]byte{claimsRecord}, digest[:digestStart]), s.ledger.Shortened(c)))
 }
 
+// Reuse is what this peer's own disk says it can be spared.
+type Reuse struct {
+	// Intact, if not nil, has the recovered pieces whose bytes are known to have their recorded root.
+	Intact bitset.Set
+	// Earlier, if not nil, reports whether a Load could find a root of the seal's in an older copy.
+	Earlier func(root dataset.Hash) bool
+}
+
+// Spare comes before Recover.
+func (s *State) Spare(r Reuse) { s.reuse = r }
+
 // Recover takes up what an earlier run left. It believes the records of pieces,
-// but not their bytes until they are hashed. Any other record that is damaged is learnt again.
+// but not their bytes until they are hashed, unless they are intact.
+// Any other record that is damaged is learnt again.
 func (s *State) Recover(pieces []step.Held, records [][]byte) {
 	s.recovering = true
 	defer func() { s.recovering = false }()
@@ -54,14 +67,14 @@ func (s *State) Recover(pieces []step.Held, records [][]byte) {
 		}
 	}
 	for _, h := range pieces {
-		s.recoverPiece(h, read.Has(h.Index) || s.Job.Rule == job.Direct)
+		s.recoverPiece(h, read.Has(h.Index) || s.Job.Rule == job.Direct, s.reuse.Intact != nil && s.reuse.Intact.Has(h.Index))
 	}
 	for _, r := range records {
 		s.replay(r)
 	}
 }
 
-func (s *State) recoverPiece(h step.Held, own bool) {
+func (s *State) recoverPiece(h step.Held, own, intact bool) {
 	i := h.Index
 	if s.sure.Has(i) && s.truth[i] != h.Root {
 		s.out.Emit(step.Drop{Piece: i})
@@ -77,8 +90,11 @@ func (s *State) recoverPiece(h step.Held, own bool) {
 		s.own.Put(i, own)
 		s.confirmed.Put(i, !own || s.confirmed.Has(i))
 	}
-	s.update(i)
-	s.Load(i, func([]byte) {})
+	if s.update(i); intact {
+		s.hold(i)
+	} else {
+		s.Load(i, func([]byte) {})
+	}
 }
 
 func numberIn(record []byte) (kind byte, number int) {

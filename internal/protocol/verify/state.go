@@ -50,6 +50,7 @@ type View struct {
 	lost      bitset.Set     // held once, and rotted since
 	writing   map[int]*write // by piece, until it is Stored
 	loader    loader
+	reuse     Reuse
 
 	// These follow from the rest; see update.
 	good, wanted, relayed bitset.Set
@@ -240,7 +241,7 @@ func (v *View) Settled(i int) bool { return v.present(i) && v.sure.Has(i) && v.r
 func (v *View) Missing(i int) bool {
 	switch {
 	case !v.present(i):
-		return true
+		return v.sure.Has(i) || v.reuse.Earlier == nil // or the seal may show that it is here already
 	case v.Settled(i) || v.Provisional(i):
 		return false
 	}

@@ -1,0 +1,116 @@
+// Package intact remembers which files of a copy have been hashed, and how each stood on
+// the disk at that time. While a file still stands so, nobody has written to it, and it
+// need not be read again. Only rot is missed, which is left to the scrub.
+//
+// The record lies in the output's state folder. It only ever saves time: whatever
+// is missing from it is hashed.
+package intact
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/gob"
+	"maps"
+	"sync"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/digest"
+	"mete/internal/store"
+	"mete/internal/tripwire"
+)
+
+const (
+	noteName = "intact"
+	// tick is the longest step in which a local disk's clock moves.
+	tick = 20 * time.Millisecond
+)
+
+// A File is what was found when one was last hashed.
+type File struct {
+	Stamp    tripwire.Stamp
+	Roots    dataset.Hash // those that its bytes had; see Roots
+	Digest   digest.Sum
+	Checksum dataset.Checksum // which it matched, if any
+}
+
+// Roots sums up the roots of a file's pieces. So a File says nothing about other pieces
+// than it was made for, whatever has happened to the journal.
+func Roots(roots []dataset.Hash) dataset.Hash {
+	h := sha256.New()
+	for i := range roots {
+		h.Write(roots[i][:])
+	}
+	return dataset.Hash(h.Sum(nil))
+}
+
+// At reports whether the file at path is this one, and untouched.
+func (f File) At(path string) bool {
+	now, ok := tripwire.StampOf(path)
+	return ok && now == f.Stamp
+}
+
+// Relinked follows mete's own making or removing of a link to the file, which moves its
+// change time. It reports false if anything else has moved.
+func (f File) Relinked(path string) (File, bool) {
+	was := f.Stamp
+	f.Stamp, _ = tripwire.StampOf(path)
+	was.Changed = f.Stamp.Changed
+	return f, was == f.Stamp
+}
+
+// A Record has the files of one copy, by name.
+type Record map[string]File
+
+// Load returns an output's record, which is empty if it is missing or damaged.
+func Load(out string) Record {
+	r := Record{}
+	body, written := store.ReadNote(out, noteName)
+	if gob.NewDecoder(bytes.NewReader(body)).Decode(&r) != nil {
+		return Record{}
+	}
+	// A write in the same tick of the disk's clock would have left the stamp as it is.
+	maps.DeleteFunc(r, func(_ string, f File) bool { return f.Stamp.Modified >= written })
+	return r
+}
+
+var updating sync.Mutex
+
+// Update changes an output's record, durably.
+func Update(out string, change func(Record)) error {
+	updating.Lock()
+	defer updating.Unlock()
+	r := Load(out)
+	before := maps.Clone(r)
+	if change(r); maps.Equal(r, before) {
+		return nil
+	}
+	var newest int64
+	for _, f := range r {
+		newest = max(newest, f.Stamp.Changed)
+	}
+	time.Sleep(min(tick-time.Since(time.Unix(0, newest)), tick))
+	var body bytes.Buffer
+	if err := gob.NewEncoder(&body).Encode(r); err != nil {
+		return err
+	}
+	return store.WriteNote(out, noteName, body.Bytes())
+}
+
+// Forget has a file hashed again, because it has rotted.
+func Forget(out, name string) error { return Update(out, func(r Record) { delete(r, name) }) }
+
+// Across keeps an output's record good while unlink removes other names of its files,
+// each of which is at path(name).
+func Across(out string, path func(name string) string, unlink func()) {
+	sound := Load(out)
+	maps.DeleteFunc(sound, func(name string, f File) bool { return !f.At(path(name)) })
+	unlink()
+	_ = Update(out, func(r Record) { // or else they are hashed again
+		for name, was := range sound {
+			if now, ok := was.Relinked(path(name)); ok && r[name] == was {
+				r[name] = now
+			}
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"mete/internal/bitset"
+	"mete/internal/dataset"
+	"mete/internal/digest"
+	"mete/internal/intact"
+	"mete/internal/store"
+	"mete/internal/tripwire"
+)
+
+// This file spares a night the work that an earlier one did.
+
+// Earlier finds pieces by their hash in the copies of earlier nights.
+type Earlier interface {
+	Has(root dataset.Hash) bool
+	// Read fills buf with bytes that once had this root, and reports whether it could.
+	Read(root dataset.Hash, buf []byte) bool
+}
+
+// fetched counts the pieces that this run had from the vault or from peers.
+type fetched struct {
+	pieces bitset.Set
+	bytes  int64
+}
+
+func (f *fetched) add(piece, size int) {
+	if !f.pieces.Has(piece) {
+		f.pieces.Add(piece)
+		f.bytes += int64(size)
+	}
+}
+
+// keepIntact takes the files that nobody has touched since they were hashed as
+// checked, without reading them. It returns their pieces.
+func (d *disk) keepIntact() bitset.Set {
+	j := d.node.job
+	pieces := bitset.New(j.Layout.Pieces())
+	if d.node.cfg.Rehash {
+		return pieces
+	}
+	record := intact.Load(d.node.cfg.Out)
+	for file, f := range j.Files {
+		was, ok := record[f.Name]
+		if !ok || f.Size == 0 || !digest.Covers(f) || was.Roots != d.roots(file) || !d.checker.Keep(file, was.Digest, was.At) {
+			continue
+		}
+		d.matched[file] = was.Checksum == f.Checksum
+		for piece, end := j.Layout.FilePieces(file); piece < end; piece++ {
+			pieces.Add(piece)
+			d.depot.Assume(piece)
+		}
+	}
+	return pieces
+}
+
+func (d *disk) roots(file int) dataset.Hash {
+	return intact.Roots(d.depot.Roots(d.node.job.Layout.FilePieces(file)))
+}
+
+// stamps says how each file stands now.
+func (d *disk) stamps() []tripwire.Stamp {
+	stamps := make([]tripwire.Stamp, len(d.node.job.Files))
+	for file := range stamps {
+		stamps[file], _ = tripwire.StampOf(d.depot.Path(file))
+	}
+	return stamps
+}
+
+// recordIntact follows a check of the whole copy that began after the stamps were taken.
+func (d *disk) recordIntact(stamps []tripwire.Stamp) {
+	err := intact.Update(d.node.cfg.Out, func(r intact.Record) {
+		clear(r)
+		for file, f := range d.node.job.Files {
+			if sum, ok := d.checker.FileDigest(file); ok && f.Size > 0 {
+				r[f.Name] = intact.File{Stamp: stamps[file], Roots: d.roots(file), Digest: sum, Checksum: f.Checksum}
+			}
+		}
+	})
+	if err != nil {
+		d.node.cfg.Log.Warn("could not record what was hashed; the next run will hash it again", "err", err)
+	}
+}
+
+// rotted follows a piece that is not on the disk as it should be. Rot changes no stamp.
+func (d *disk) rotted(piece int) {
+	file := d.node.job.Layout.Piece(piece).File
+	if err := intact.Forget(d.node.cfg.Out, d.node.job.Files[file].Name); err != nil {
+		d.node.stop(err)
+	}
+}
+
+// copyEarlier stores a piece from an earlier night's copy, if that still has it, using buf.
+func (d *disk) copyEarlier(p store.Piece, buf []byte) (data []byte, ok bool) {
+	n := d.node
+	data = buf[:n.job.Layout.Piece(p.Index).Size]
+	if !n.cfg.Earlier.Read(p.Root, data) || n.job.Root(p.Index, data) != p.Root {
+		return nil, false
+	}
+	err := d.depot.WritePiece(p, data)
+	if err != nil {
+		n.stop(err)
+	}
+	return data, err == nil
+}
