@@ -62,8 +62,8 @@ type Forecast struct {
 	Quiet Night `json:"quiet"`
 	// Bad is one when all the faulty are silent, or forge if that costs more.
 	Bad Night `json:"bad"`
-	// Ceiling holds under any schedule, with every timer wrong. It leaves out
-	// reads that the vault cuts off or the disk loses, and a wrong checksum.
+	// Ceiling is no forecast, but what package budget allows under any schedule. It leaves
+	// out reads that are cut off, damaged or lost by the disk, an overdraft, and a wrong checksum.
 	Ceiling Night `json:"ceiling"`
 }
 

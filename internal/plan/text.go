@@ -47,7 +47,9 @@ func (p *Plan) String() string {
 	}
 	table.Flush()
 
-	b.WriteString("\nOn a bad night all the faulty peers are silent, or forge. The ceiling holds under any\nschedule, with every timer wrong; --max-reads sets a lower one.\n")
+	b.WriteString("\nOn a bad night all the faulty peers are silent, or forge. Both nights are forecasts.\n" +
+		"The ceiling is what a peer's credit and gate allow under any schedule, with every timer\n" +
+		"wrong. Reads that are lost or damaged, and --overdraft, come on top; --max-reads caps all.\n")
 	if p.Floor > 0 && p.Rule == job.Quorum {
 		fmt.Fprintf(&b, "With no trusted hash, no protocol can keep to this risk on under %s reads a peer.\n", whole(p.Floor))
 	}

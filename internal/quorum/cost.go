@@ -11,7 +11,14 @@ type Cost struct {
 }
 
 // Quiet is the cost of the gate's rule on a night when everyone answers.
-func (g *Gate) Quiet() Cost { return g.prefix(g.quiet) }
+func (g *Gate) Quiet() Cost {
+	return g.cost(float64(g.quiet), g.peers, func(rank int) float64 {
+		if rank < g.quiet {
+			return 1
+		}
+		return 0
+	})
+}
 
 // Silent is the cost of the gate's rule when all the faulty stay silent, and
 // were not picked with the reader orders in view.
@@ -19,29 +26,6 @@ func (g *Gate) Silent() Cost {
 	sound := g.peers - g.faulty
 	return g.cost(g.readers*float64(g.peers)/float64(sound), sound, func(rank int) float64 {
 		return math.Exp(g.lnUnsettled[rank])
-	})
-}
-
-// Ceiling is the most pieces that the gate lets the unluckiest peer read under any schedule, if it
-// opens stretch times as many ranks as it must. For any j, a peer reads at most its places in the
-// ranks that are open before rank j is, and what it lacks from then on. The former is estimated, like Cost.Worst.
-func (g *Gate) Ceiling(stretch float64) int {
-	least, perPeer := float64(g.pieces), float64(g.pieces)/float64(g.peers)
-	for rank := 1; rank < g.peers && float64(rank)*perPeer < least; rank++ {
-		if ranks := max(int(stretch*float64(rank)), g.quiet); float64(ranks)*perPeer+float64(g.open[rank]) < least {
-			least = min(least, g.prefix(ranks).Worst*perPeer+float64(g.open[rank]))
-		}
-	}
-	return int(math.Ceil(least))
-}
-
-// prefix is the cost of reading every piece at the first so many ranks.
-func (g *Gate) prefix(ranks int) Cost {
-	return g.cost(float64(ranks), g.peers, func(rank int) float64 {
-		if rank < ranks {
-			return 1
-		}
-		return 0
 	})
 }
 

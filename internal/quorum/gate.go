@@ -1,36 +1,20 @@
 package quorum
 
-import (
-	"math"
-	"sort"
-)
+import "math"
 
-// gateRisk is the chance that some set of faulty peers can keep a gate shut.
-// That would stall a job; it could not corrupt one.
-const gateRisk = 1e-9
-
-// A Gate limits a peer's reads by its own progress, with no clock involved.
-// Rank j opens once the peer lacks no more pieces than the faulty peers could
-// leave unsettled after ranks 0 to j-1, whichever peers they are. If it lacks
-// more, then someone alive still has work to do, and waiting is safe.
+// A Gate knows how likely a piece is to need each rank of its order while the faulty stay silent.
+// From that follows what the gate of package budget will cost (cost.go), and the most that it can (ceiling.go).
 //
-// Gates are private to a peer, so rounding may differ between machines.
+// Nothing here decides whether a piece is read at the gate, so rounding may differ between machines.
 type Gate struct {
 	peers, faulty, pieces int
+	ln                    lnFactorials
 
-	// By rank, both non-increasing:
-	lnUnsettled []float64 // ln of the chance that the ranks before it leave a piece unsettled
-	open        []int     // the most pieces that a peer may lack and read at it
+	// lnUnsettled is, by rank, ln of the chance that the ranks before it leave a piece unsettled. It never rises.
+	lnUnsettled []float64
 
 	quiet   int     // readers of a piece when all answer
 	readers float64 // mean of those who do answer, when the faulty don't
-}
-
-// Ranks is how many ranks, from 0, are open to a peer that lacks so many
-// pieces. It covers a quiet night's ranks however many are lacking.
-func (g *Gate) Ranks(lacking int) int {
-	lacking = min(lacking, g.pieces)
-	return sort.Search(g.peers, func(rank int) bool { return g.open[rank] < lacking })
 }
 
 // DepthGate is the gate for pieces that are settled once depth non-faulty
@@ -44,14 +28,13 @@ func DepthGate(peers, faulty, pieces, depth int) *Gate {
 
 	// Sum, from the far end, the chances that the reader who settles the
 	// piece stands at exactly this rank.
-	ln := newLnFactorials(peers)
+	ln := g.ln
 	tail := math.Inf(-1)
 	for rank := faulty + depth - 1; rank >= depth; rank-- {
 		tail = lnSum(tail, ln.choose(rank, depth-1)+ln.choose(peers-rank-1, sound-depth)-ln.choose(peers, sound))
 		g.lnUnsettled[rank] = min(tail, 0)
 	}
 	clear(g.lnUnsettled[:depth])
-	g.bound(ln)
 	return g
 }
 
@@ -61,7 +44,7 @@ func DepthGate(peers, faulty, pieces, depth int) *Gate {
 func QuorumGate(t *Table, peers, faulty, pieces int) *Gate {
 	g := newGate(peers, faulty, pieces)
 	g.quiet = t.Quiet()
-	ln := newLnFactorials(peers)
+	ln := g.ln
 
 	// short[n] is the chance that no prefix so far has settled the piece,
 	// given that n of the c readers are sound. Unlike the joint chance, which
@@ -86,44 +69,15 @@ func QuorumGate(t *Table, peers, faulty, pieces int) *Gate {
 		g.lnUnsettled[c] = now
 	}
 	clear(g.lnUnsettled[:g.quiet])
-	g.bound(ln)
 	return g
 }
 
 func newGate(peers, faulty, pieces int) *Gate {
-	g := &Gate{peers: peers, faulty: faulty, pieces: pieces, lnUnsettled: make([]float64, peers), open: make([]int, peers)}
+	g := &Gate{peers: peers, faulty: faulty, pieces: pieces, ln: newLnFactorials(peers), lnUnsettled: make([]float64, peers)}
 	for rank := range g.lnUnsettled {
 		g.lnUnsettled[rank] = math.Inf(-1)
 	}
 	return g
-}
-
-// bound fills in open. For one set of faulty peers, x or more pieces stay
-// unsettled with a chance of at most exp(-surprise(x)). A count is ruled out
-// when that is small even if summed over every such set and every rank.
-func (g *Gate) bound(ln lnFactorials) {
-	enough := ln.choose(g.peers, g.faulty) + math.Log(float64(g.peers)/gateRisk)
-	most := g.pieces
-	for rank, lnP := range g.lnUnsettled {
-		if math.IsInf(lnP, -1) {
-			break
-		}
-		mean := float64(g.pieces) * math.Exp(lnP)
-		most = sort.Search(most, func(x int) bool {
-			return float64(x+1) > mean && surprise(x+1, g.pieces, lnP) >= enough
-		})
-		g.open[rank] = most
-	}
-}
-
-// surprise is the Chernoff-Hoeffding exponent n·KL(x/n ‖ p), for x above n·p.
-func surprise(x, n int, lnP float64) float64 {
-	share := float64(x) / float64(n)
-	s := float64(x) * (math.Log(share) - lnP)
-	if x < n {
-		s += float64(n-x) * (math.Log1p(-share) - math.Log(-math.Expm1(lnP)))
-	}
-	return s
 }
 
 // lnFactorials holds ln(n!) by n.

@@ -68,16 +68,6 @@ func (r rule) unsettled(orders [][]int, down []bool) []int {
 	return left[:r.peers]
 }
 
-// shutAt returns a rank that is needed and would never open, or -1.
-func (g *Gate) shutAt(unsettled []int) int {
-	for rank, left := range unsettled {
-		if g.Ranks(left) <= rank {
-			return rank
-		}
-	}
-	return -1
-}
-
 func smallRules(pieces int) (rules []rule) {
 	for peers := 1; peers <= 9; peers++ {
 		for faulty := range peers {
@@ -116,47 +106,6 @@ func TestChancesMatchEnumeration(t *testing.T) {
 		}
 		if want := heard / sets; !(math.Abs(r.readers-want) < 1e-9) {
 			t.Errorf("%s: %g readers answer, want %g", r.name, r.readers, want)
-		}
-	}
-}
-
-func TestSmallGatesOpenForEveryFaultySet(t *testing.T) {
-	for _, pieces := range []int{0, 1, 5, 300} {
-		for _, r := range smallRules(pieces) {
-			orders := r.orders(1)
-			eachSet(r.peers, r.faulty, func(set uint) {
-				if rank := r.shutAt(r.unsettled(orders, members(set, r.peers))); rank >= 0 {
-					t.Errorf("%s: the set %b shuts rank %d", r.name, set, rank)
-				}
-			})
-		}
-	}
-}
-
-func TestRanks(t *testing.T) {
-	large := []rule{
-		depthRule(10000, 3000, 640000, 1), depthRule(1000, 300, 64000, 400), depthRule(1000, 999, 1000, 1),
-		quorumRule(3000, 1499, 1499, 12000, 1e-9), quorumRule(3000, 1200, 1200, 12000, 0), quorumRule(1000, 50, 400, 8000, 1e-9),
-	}
-	for _, r := range append(smallRules(40), large...) {
-		before := r.Ranks(0)
-		for lacking := 1; lacking <= r.pieces+1; lacking++ {
-			ranks := r.Ranks(lacking)
-			if ranks > before || ranks < r.quiet {
-				t.Fatalf("%s: %d ranks when lacking %d, after %d", r.name, ranks, lacking, before)
-			}
-			before = ranks
-		}
-		// The faulty can be one piece's first readers, and can do no worse.
-		want := r.faulty + 1
-		for want-r.faulty < r.need(want) {
-			want++
-		}
-		if got := r.Ranks(1); got != want {
-			t.Errorf("%s: %d ranks for the last piece, want %d", r.name, got, want)
-		}
-		if r.Ranks(0) != r.peers || math.IsNaN(r.Silent().Worst+r.Quiet().Worst) {
-			t.Errorf("%s: Ranks(0) is %d; costs %v, %v, %v", r.name, r.Ranks(0), r.Quiet(), r.Silent(), r.Ceiling(1))
 		}
 	}
 }
@@ -201,34 +150,6 @@ func (r rule) climb(orders [][]int, rank int) []bool {
 		}
 	}
 	return down
-}
-
-func TestGatesOpenForVictimsPickedFromTheOrders(t *testing.T) {
-	for _, tc := range []struct {
-		rule
-		ranks []int
-	}{
-		{depthRule(200, 60, 12800, 1), []int{2, 3, 5, 8, 12}},
-		{depthRule(200, 75, 3200, 3), []int{4, 7, 12}},
-		{quorumRule(200, 75, 75, 1600, 1e-9), []int{100, 120, 130}},
-	} {
-		orders, bites := tc.orders(2), false
-		for _, rank := range tc.ranks {
-			left := tc.unsettled(orders, tc.climb(orders, rank))
-			if shut := tc.shutAt(left); shut >= 0 {
-				t.Errorf("%s: aiming at rank %d shuts rank %d", tc.name, rank, shut)
-			}
-			mean := float64(tc.pieces) * math.Exp(tc.lnUnsettled[rank])
-			t.Logf("%s, rank %d: %.1f left on average, %d by the climb; the gate allows %d", tc.name, rank, mean, left[rank], tc.open[rank])
-			bites = bites || float64(left[rank]) > mean+6*math.Sqrt(mean)+1
-			if tc.open[rank] > 3*left[rank]+20 {
-				t.Errorf("%s: rank %d opens far earlier than the climb makes necessary", tc.name, rank)
-			}
-		}
-		if !bites {
-			t.Errorf("%s: the climb is too weak to shut even a gate with six deviations of slack", tc.name)
-		}
-	}
 }
 
 func TestCostsAreBorneOutByRealOrders(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package quorum is the protocol's arithmetic: how many claims settle a piece
-// (Table), how deep into the reader orders a peer may read (Gate), and what
-// that will cost (Cost, Floor). It knows nothing but counts, and assumes that
+// (Table), what the gate lets a peer read at the most (Gate.Ceiling), and what
+// it will as a rule (Cost, Floor). It knows nothing but counts, and assumes that
 // each piece's readers are a uniformly random order of the fleet.
 package quorum
 

@@ -23,9 +23,8 @@ type Credit struct {
 func CreditOf(j *job.Job) Credit {
 	var voted int64 // chunks
 	for n := range j.Files {
-		chunks := dataset.CountChunks(j.Files[n:n+1], j.ChunkSize)
 		if j.ByQuorum(n) {
-			voted += chunks
+			voted += dataset.CountChunks(j.Files[n:n+1], j.ChunkSize)
 		}
 	}
 	calm := creditShares*j.Share() + float64(j.PieceChunks)
@@ -60,7 +59,6 @@ func Ceiling(j *job.Job) int64 {
 		first, end := j.Layout.FilePieces(n)
 		pieces[verify.KindOf(j, n)] += end - first
 	}
-	// At most f debtors leave no more pieces lacking than f silent peers would, so counts bound each gate.
 	single := func(n int) int { return quorum.DepthGate(j.Peers, j.Faulty, n, 1).Ceiling(1) }
 	voted := func(n int) int {
 		return quorum.QuorumGate(j.QuorumTable(), j.Peers, j.Faulty, n).Ceiling(quorumStretch)
