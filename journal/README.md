@@ -63,6 +63,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [hostile-peers](hostile-peers.md): the attacks that worked, and the worst that still does
 - [queues-for-liars](queues-for-liars.md): the memory that strangers and liars could take, and whom to cut off
 - [visitors-on-sockets](visitors-on-sockets.md): a connection from every member, in little memory, with nobody crowded out
+- [exhaustive-search](exhaustive-search.md): every state of a small fleet's peers, five bugs, and the gate's ceiling
 - [fuzzing](fuzzing.md): making ten minutes of it mean something
 - [adversary](adversary.md): one program for all the liars, faults that never end, and what they did to the core
 - [lab](lab.md): shaping real processes' traffic without root

@@ -7,7 +7,7 @@
 //   - at a rank that the gate opens (gate.go);
 //   - at a rank below the level, which rises only while a checksum keeps failing;
 //   - to settle a dispute or a report, which each liar can cause only once;
-//   - once more, after the first read was contradicted;
+//   - once more, after the first read was contradicted, or the disk lost it in a second try;
 //   - on an overdraft, if the operator gave one.
 //
 // Single chunks are read for the questions that package verify has: a few samples, and one for each liar.
@@ -88,9 +88,7 @@ func (b *Budget) Overdraft() bool { return b.spent < b.limits.Overdraft }
 // Tick reads what package verify cannot do without: contradicted pieces, and single chunks.
 func (b *Budget) Tick() {
 	for i := range b.view.Rereads().All() {
-		if !b.HasRoom() {
-			break
-		} else if b.ready(i) {
+		if b.ready(i) {
 			b.start(i)
 		}
 	}

@@ -129,9 +129,6 @@ func (p *Poller) deserted() bool {
 // progressed notes that the backstop has changed something.
 func (p *Poller) progressed() { p.gained, p.fruitful, p.rest = true, true, 0 }
 
-// Polling reports whether the backstop is at work.
-func (p *Poller) Polling() bool { return p.stalled > 0 }
-
 // NeedsRoom reports whether the swarm must have no links for now, since it may be what fills this
 // peer's own. That is so after five minutes of choked visits, and then by turns, for twice as long each time.
 func (p *Poller) NeedsRoom() bool { return bits.Len(uint(p.choked/crowdedAfter))%2 == 1 }

@@ -88,6 +88,8 @@ func (s *State) Loaded(e step.Loaded) {
 			s.confirmed.Remove(i)
 			s.own.Remove(i)
 		}
+		// In a second try it waits on peers in their first, who may in turn wait for these bytes.
+		s.reread.Put(i, s.reread.Has(i) || s.Retrying(i) && s.fileOf(i).verdict != match)
 		s.lost.Add(i)
 		s.drop(i)
 	case s.busy.Has(i): // recovered

@@ -183,7 +183,8 @@ func (s *State) Hashed(e step.Hashed) {
 	}
 	f.verdict, f.doubted, f.failed = match, false, false
 	s.unchecked--
-	for i := f.first; i < f.end && f.trusted; i++ {
+	// No later read or vouch may now change a root. A weak sum settles nothing by this: only good pieces were hashed.
+	for i := f.first; i < f.end && s.Job.Rule != job.Seal; i++ {
 		s.learn(i, s.root[i])
 	}
 }
@@ -204,7 +205,9 @@ func (s *State) reviewFile(f *file) {
 	if s.readBack(f); f.readBack != 0 || !f.retried && s.retry(f) {
 		return
 	}
-	s.record(blameRecord, f.number)
+	if !s.failed {
+		s.record(blameRecord, f.number)
+	}
 	s.blameChecksum(f)
 }
 
@@ -300,7 +303,6 @@ func (v *View) contested(i int) bool { return len(v.Ledger.Tallies(i)) > 1 }
 func (s *State) GiveUp() {
 	for _, n := range s.watched {
 		if f := &s.files[n]; f.retried && f.blamed {
-			s.record(blameRecord, f.number)
 			s.blameChecksum(f)
 		}
 	}

@@ -133,9 +133,9 @@ func (s *State) contradict(i int) bool {
 
 // contradiction ends the job when two things that must both be true are not.
 func (s *State) contradiction(i int) {
+	s.misfit(i) // or a peer that stays for the others would read it again and again
 	switch s.Job.Rule {
 	case job.Seal:
-		s.misfit(i)
 		s.blame("piece %d in the vault does not match the seal; have the publisher run 'mete seal' again, or use --rule quorum", i)
 	case job.Crash, job.Direct:
 		s.fail("the vault now gives other bytes for piece %d than this peer had; if peers may lie, use --faults byzantine", i)
@@ -273,13 +273,14 @@ func (s *State) takePage(i int, data []byte) {
 
 func (s *State) misfit(i int) {
 	s.misfits.Add(i)
-	s.record(misfitRecord, i)
+	s.Report(s.Self, i) // for the next run, by which time the vault may have been mended
 }
 
-// Report takes a member's word that a piece is a misfit. Each has one.
+// Report takes a member's word that a piece is a misfit. Each has one, for all runs: it may cost a read.
 func (s *State) Report(peer, i int) {
 	if _, had := s.reports[peer]; !had && i < s.Pieces() {
 		s.reports[peer] = i
+		s.record(reportRecord, i*s.Job.Peers+peer)
 	}
 }
 

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"mete/internal/bitset"
@@ -15,7 +16,7 @@ import (
 // The first byte of a record says what follows it.
 const (
 	readRecord    = 'r' // a piece that this peer read from the vault
-	misfitRecord  = 'm' // a piece that did not match the seal
+	reportRecord  = 'm' // a piece that is said to be a misfit, times the size of the fleet, plus who said so
 	blameRecord   = 'b' // a file that failed its second try
 	exposedRecord = 'x' // a peer
 	pardonRecord  = 'p' // nothing
@@ -102,13 +103,13 @@ func numberIn(record []byte) (kind byte, number int) {
 		return 0, 0
 	}
 	n, _ := binary.Uvarint(record[1:])
-	return record[0], int(min(n, 1<<30))
+	return record[0], int(min(n, math.MaxInt))
 }
 
 func (s *State) replay(record []byte) {
 	switch kind, n := numberIn(record); {
-	case kind == misfitRecord:
-		s.Report(s.Self, n) // the vault may have been mended since
+	case kind == reportRecord:
+		s.Report(n%s.Job.Peers, n/s.Job.Peers)
 	case kind == exposedRecord && n < s.Job.Peers:
 		s.ledger.Expose(n)
 		s.caught()

@@ -41,8 +41,8 @@ type View struct {
 	sure      bitset.Set
 	confirmed bitset.Set // sure, and by more than this peer's own read
 	own       bitset.Set // read from the vault by this peer
-	reread    bitset.Set // own reads that have been contradicted; no copy is taken until they are read again
-	misfits   bitset.Set // read twice, and still not what the seal or their file's sum says
+	reread    bitset.Set // own reads that were contradicted, and losses in a second try; no copy is taken until they are read
+	misfits   bitset.Set // read twice, and still not what the seal, a sum or a quorum says
 
 	held      bitset.Set     // on disk, and hashed in this run
 	busy      bitset.Set     // being written, or recovered and not yet hashed. Never also held
@@ -217,7 +217,7 @@ func (v *View) Relayed() bitset.Set { return v.relayed }
 // Wanted is the pieces of which some copy would be taken now.
 func (v *View) Wanted() bitset.Set { return v.wanted }
 
-// Rereads is the pieces whose own read has been contradicted, and must be made once more.
+// Rereads is the pieces that must be read once more, whatever the gate says.
 func (v *View) Rereads() bitset.Set { return v.reread }
 
 // Unfinished yields the pieces that are not good.
