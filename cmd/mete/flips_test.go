@@ -210,6 +210,7 @@ func (s *flipSite) paidAtMost(nights int) {
 }
 
 func TestABitFlipsOnce(t *testing.T) {
+	t.Parallel()
 	for name, c := range flipCases {
 		t.Run(name, func(t *testing.T) {
 			s := newFlipSite(t, c, nil)
@@ -229,6 +230,7 @@ func TestABitFlipsOnce(t *testing.T) {
 
 // The others finish without it. It may be shunned, but ends with a right copy once it may read alone.
 func TestABitFlipsOnceWherePeersMayLie(t *testing.T) {
+	t.Parallel()
 	for name, c := range signedFlipCases {
 		for read, size := range map[string][2]int{"piece": {2 * chunkSize, anySize}, "chunk": {1, chunkSize}} {
 			t.Run(name+", "+read, func(t *testing.T) {
@@ -254,6 +256,7 @@ func TestABitFlipsOnceWherePeersMayLie(t *testing.T) {
 }
 
 func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
+	t.Parallel()
 	all := maps.Clone(flipCases)
 	maps.Copy(all, signedFlipCases)
 	for name, c := range all {
@@ -277,6 +280,7 @@ func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
 }
 
 func TestASumThatIsSimplyWrong(t *testing.T) {
+	t.Parallel()
 	for name, c := range flipCases {
 		if c.offer == "seal" {
 			continue // see get-wrong-seal.txtar
