@@ -50,9 +50,6 @@ func New(s Spec) (*Job, error) {
 	if s.ChunkSize < 1 || s.Peers < 1 {
 		return nil, fmt.Errorf("a job needs a peer and a chunk size of at least 1, not %d and %d", s.Peers, s.ChunkSize)
 	}
-	if s.Rule.Signed() && fraction(s.Declaration.Liars, s.Peers) == 0 {
-		s.Rule = Crash // a quorum of one is any peer's copy
-	}
 	if s.PieceChunks == 0 {
 		s.PieceChunks = pieceChunks(s)
 	}
