@@ -79,3 +79,16 @@ func TestAnAimedDelayStaysUnderTheCeiling(t *testing.T) {
 	t.Parallel()
 	run(t, named(t, "aimed-delay", 1, job.Checksum, 96))
 }
+
+// Each stands for a class: liars that only take, that only promise, and that feed the fleet at their own pace.
+func TestABadNightTakesUnderTwoFloors(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("the fleet is large")
+	}
+	for _, name := range []string{"glutton", "withhold", adversary.All} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			within(t, "floors", run(t, named(t, name, 1, job.Checksum, 60)).OverFloor(), 2)
+		})
+	}
+}

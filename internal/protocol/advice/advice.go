@@ -25,6 +25,7 @@ const (
 	settleIn    = time.Second     // for the first neighbours to say what they hold
 	slowRead    = 3 * time.Second // after this, a piece being read may be pulled instead
 	offerWait   = 2 * time.Second // the longest that one neighbour's offer puts off a read
+	haste       = 4               // how much faster a stall counts once readers are overdue
 	maxStall    = 17              // 2^17 readers are more than any roster has
 )
 
@@ -47,6 +48,7 @@ type Swarm interface {
 	Seen() bitset.Set
 	Offered(piece int) (bySome, byAll bool)
 	Greeting() swarm.Greeting
+	Drained() bool
 	Links() int
 	Export(piece int)
 }
@@ -85,6 +87,7 @@ type Advisor struct {
 
 	awake    time.Duration         // when this peer started or woke; never, once it has looked around
 	started  bool                  // it has looked around at least once
+	led      time.Duration         // when it last did, or began a piece that it reads first
 	began    map[int]time.Duration // reads under way
 	deferred map[int]time.Duration // duties that a neighbour has offered to make needless, and since when
 	urgent   bitset.Set            // the same pieces
@@ -183,24 +186,29 @@ func (a *Advisor) Stalled() bool {
 // updateStall measures how long this peer has gone short with nothing to read.
 // For each patience of that, twice as many of the readers ahead are presumed to have failed.
 func (a *Advisor) updateStall(elapsed time.Duration) {
-	starving, _ := a.Swarm.Starving()
+	starving, starved := a.Swarm.Starving()
 	switch {
 	case !starving && !a.owesClaims() || a.View.Loading() > 0:
 		a.stalled = max(a.stalled-elapsed, 0)
 	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
-	case a.stall < 2 && a.View.Progress().Held > a.View.Pieces()*7/8 && starving:
-		// A wrong guess costs in proportion to what is lacking, so by now it is cheaper than waiting.
-		a.stalled += elapsed * time.Duration(3-a.stall)
+	case starving && a.overdue(starved):
+		a.stalled += haste * elapsed
 	default:
 		a.stalled += elapsed
-	}
-	if a.stall == 0 && a.stalled >= a.patience() && a.blameMissing() {
-		a.stalled = 0 // replacing those should do, and is cheaper than spare readers for everything
 	}
 	a.stalled = min(a.stalled, maxStall*a.patience())
 	if stall := int(a.stalled / a.patience()); stall != a.stall {
 		a.stall, a.stale = stall, true
 	}
+}
+
+// overdue reports whether waiting has become dearer than a wrong guess. That is so when little is lacking.
+// Where peers may lie it is also so when the links are sound but idle, long after this peer read its own part.
+func (a *Advisor) overdue(starved time.Duration) bool {
+	if a.stall < 2 && a.View.Progress().Held > a.View.Pieces()*7/8 {
+		return true
+	}
+	return a.stall < 4 && starved > time.Second && !a.cutOff && a.now > a.led+a.patience() && a.Swarm.Drained()
 }
 
 // owesClaims reports whether this peer is done, but one that comes later would find claims lacking.
@@ -231,6 +239,9 @@ func (a *Advisor) survey() {
 	rest := time.Duration(a.View.Pieces()) * 20 * time.Microsecond
 	if a.job.Rule == job.Quorum {
 		rest = max(rest, min(20*rest, 2*time.Second))
+	}
+	if first, end := a.job.Pages(); a.View.Held().Count(first, end) < end-first {
+		a.stale = true
 	}
 	if !a.stale && !a.cutOff || a.now-a.surveyed < rest {
 		return
@@ -300,6 +311,10 @@ func (a *Advisor) duty(i int) (duty, bool) {
 		return duty{piece: i, rank: rank}, true
 	}
 	spare := 1<<a.stall - 1
+	if v.Kind(i) == verify.Page && a.job.Declaration.Byzantine { // there are few, and each holds up many pieces
+		_, starved := a.Swarm.Starving()
+		spare = max(spare, 1<<min(max(starved/time.Second-1, 0), 4)-1)
+	}
 	byQuorum := v.Kind(i) == verify.Quorum && !v.Agreed(i) && (wantsClaim || !v.Sure(i))
 	if !wantsClaim && !lacks || v.Lost(i) && spare == 0 { // the neighbours get their chance to repair it
 		return duty{}, false
@@ -372,7 +387,9 @@ func (a *Advisor) attend(d duty) (done bool) {
 	if !a.Account.Read(i) && (a.stall == 0 || !a.Account.Overdraw(i)) {
 		return false
 	}
-	a.began[i] = a.now
+	if a.began[i] = a.now; d.rank == 0 {
+		a.led = a.now
+	}
 	a.Changed(i)
 	return true
 }
@@ -416,7 +433,7 @@ func (a *Advisor) lookedAround() bool {
 	case waited < 3*a.patience() && greeting == swarm.AllFinished && !a.View.Complete():
 		return false // liars can say so too, but one honest peer at work ends the wait
 	}
-	a.awake, a.started, a.stale = never, true, true
+	a.awake, a.started, a.stale, a.led = never, true, true, a.now
 	return true
 }
 

@@ -114,8 +114,9 @@ func (a *Advisor) findUnsigned() {
 	if !a.job.Rule.Signed() {
 		return
 	}
+	// The patience runs from the typical peer's first claim.
 	// Where notes are slow, honest peers too leave a long time between their batches.
-	if least, _ := a.Gossip.BatchWaits(); a.now-a.counted < max(a.patience(), least*3/2) {
+	if least, _ := a.Gossip.BatchWaits(); a.typical > 0 && a.now-a.counted < max(a.patience(), least*3/2) {
 		return
 	}
 	if a.counted = a.now; a.Gossip.Behind() || a.View.Endorsed() {
@@ -142,16 +143,15 @@ func (a *Advisor) findWithholders() {
 	}
 	counts := a.byFirstReader(seen)
 	typical := slices.Sorted(slices.Values(counts))[len(counts)*3/4] // fewer than half lie
-	var unseen, twice []int
+	var unseen []int
 	for peer, n := range counts {
 		if typical >= 8 && n <= typical/6 {
-			if unseen = append(unseen, peer); slices.Contains(a.unseen, peer) {
-				twice = append(twice, peer)
+			if unseen = append(unseen, peer); slices.Contains(a.unseen, peer) && a.count < a.job.Faulty {
+				a.mark(peer, withholding, true)
 			}
 		}
 	}
 	a.sighted, a.unseen = a.now, unseen
-	a.markWithholders(twice)
 }
 
 // front is the first stripe of which less than half is held. A file with a checksum is
@@ -166,26 +166,6 @@ func (a *Advisor) front() (piece int) {
 	return n
 }
 
-// blameMissing follows a stall. It marks the first readers of much that is missing, and reports whether any is new.
-func (a *Advisor) blameMissing() bool {
-	if !a.job.Declaration.Byzantine {
-		return false
-	}
-	missing := bitset.New(a.View.Pieces())
-	for i := range a.View.Unfinished() {
-		missing.Put(i, a.View.Missing(i))
-	}
-	counts := a.byFirstReader(missing)
-	var found []int
-	for peer, n := range counts {
-		if n >= max(a.View.Pieces()/a.job.Peers/4, 2) {
-			found = append(found, peer)
-		}
-	}
-	slices.SortStableFunc(found, func(x, y int) int { return counts[y] - counts[x] })
-	return a.markWithholders(found)
-}
-
 // byFirstReader counts a set of pieces by who reads them first. Where a
 // quorum reads, no one reader can withhold, so those pieces are left out.
 func (a *Advisor) byFirstReader(pieces bitset.Set) []int {
@@ -196,15 +176,4 @@ func (a *Advisor) byFirstReader(pieces bitset.Set) []int {
 		}
 	}
 	return counts
-}
-
-// markWithholders marks as many of these peers, from the first, as the
-// declaration leaves room for, and reports whether any was not suspect already.
-func (a *Advisor) markWithholders(peers []int) bool {
-	peers = slices.DeleteFunc(peers, func(peer int) bool { return peer == a.View.Self || a.Suspect(peer) })
-	peers = peers[:min(len(peers), max(a.job.Faulty-a.count, 0))]
-	for _, peer := range peers {
-		a.mark(peer, withholding, true)
-	}
-	return len(peers) > 0
 }

@@ -18,7 +18,8 @@ type conduct struct {
 	banned   time.Duration // until then, it gets no link
 	offences int           // times that it was banned
 
-	served int64 // bytes of pieces that it has asked for
+	served       int64 // bytes of pieces that it has asked for
+	given, taken int64 // bytes of pieces; see takers.go
 
 	troubled  time.Duration // paces the disk reads that it causes
 	troubling bool          // one of them is under way

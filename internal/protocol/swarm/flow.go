@@ -89,10 +89,11 @@ func (s *Swarm) measureFlows(elapsed time.Duration) {
 		*rate += weight * (float64(*arrived)/elapsed.Seconds() - *rate)
 		*arrived = 0
 	}
-	s.pulls.quickest, s.pulls.fed = longestWait, 0
+	s.pulls.quickest = longestWait
+	fed := 0
 	for _, l := range s.links {
+		fed += l.flow.arrived
 		update(&l.flow.rate, &l.flow.arrived)
-		s.pulls.fed += l.flow.rate
 		if l.flow.latency > 0 {
 			s.pulls.quickest = min(s.pulls.quickest, l.flow.latency)
 		}
@@ -103,6 +104,9 @@ func (s *Swarm) measureFlows(elapsed time.Duration) {
 	update(&s.pulls.rate, &s.pulls.arrived)
 	update(&s.uplink.rate, &s.uplink.sent)
 	s.pulls.peak = max(s.pulls.peak*(1-weight/60), s.pulls.rate)
+	// Where pieces are few and large, a second's rate is mostly chance.
+	memory := min(max(16*float64(s.job.Layout.PieceSize())/max(s.pulls.bestFed, 1), rateMemory.Seconds()), 10)
+	s.pulls.fed += (float64(fed)/elapsed.Seconds() - s.pulls.fed) * min(elapsed.Seconds()/memory, 1)
 	if !s.starving { // or a drip would come to look like plenty
 		s.pulls.bestFed *= 1 - weight/60
 	}

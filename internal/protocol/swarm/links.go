@@ -56,6 +56,7 @@ type link struct {
 	barred      bitset.Set // offers that turned out to be another version
 	offers      offers
 	flow        flow
+	trial       trial
 }
 
 // linkUp takes a new connection, in place of any that the same side dialled before, or turns it away.
@@ -79,7 +80,7 @@ func (s *Swarm) linkUp(e step.LinkUp) {
 	}
 	n := s.view.Pieces()
 	l := &link{id: e.Link, peer: e.Peer, dialed: e.Dialed, distance: s.distanceTo(e.Peer), born: s.now, heard: s.now,
-		have: bitset.New(n), fresh: bitset.New(n), barred: bitset.New(n)}
+		have: bitset.New(n), fresh: bitset.New(n), barred: bitset.New(n), trial: trial{s.now, s.view.Progress().FromPeers, c.given}}
 	*side, s.byID[l.id], s.links = l, l, append(s.links, l)
 	s.makeRoom()
 	s.send(l, &wire.Hello{Job: s.job.ID, About: s.job.String()})

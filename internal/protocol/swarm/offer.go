@@ -19,6 +19,7 @@ type offers struct {
 	plain     []int         // pieces to announce
 	fresh     []int         // and to announce as new to its region
 	since     time.Duration // when the oldest of those was queued
+	held      []int         // pieces that it asked for, and has not earned; see takers.go
 	owed      []int         // pieces that it asked for, held back by the uplink's limit
 	entrusted []int         // exports that it alone is to fetch; see relay.go
 	carried   time.Duration // when it was last given one, or served
@@ -87,7 +88,9 @@ func (s *Swarm) queueOffer(l *link, i int) {
 		fresh = o.exporting && s.pulls.fresh.Has(i) && !s.readIn(i, s.members[l.peer].Region)
 	}
 	if fresh && !s.uplink.thin {
-		o.fresh = append(o.fresh, i)
+		if o.fresh = append(o.fresh, i); l.distance == far {
+			s.contacts[l.peer].taken -= int64(s.job.Layout.PieceSize()) // an import is a service
+		}
 	} else if o.wide {
 		o.plain = append(o.plain, i)
 	}
@@ -159,10 +162,10 @@ func (s *Swarm) sendHave(l *link, pieces []int, fresh bool) {
 func (s *Swarm) onWant(l *link, m *wire.Want) bool {
 	l.flow.served = s.now
 	s.tell(l)
-	for _, i := range m.Pieces {
-		if i >= s.view.Pieces() || !s.serve(l, i) {
-			return false
-		}
+	if len(m.Pieces) > 0 && slices.Max(m.Pieces) >= s.view.Pieces() || len(l.offers.held) > 2*maxRequests {
+		return false
 	}
+	l.offers.held = append(l.offers.held, m.Pieces...)
+	s.serveEarned(l)
 	return true
 }

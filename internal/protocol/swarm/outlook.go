@@ -12,12 +12,28 @@ import (
 // measureHunger is called twice a second.
 func (s *Swarm) measureHunger() {
 	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.flow.dry && l.flow.inFlight > 0 && s.reliable(l) })
-	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8)
+	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8 || s.Drained())
 	if s.starving {
 		s.starved += 5 * step.TickEvery
 	} else {
 		s.starved /= 2
 	}
+}
+
+// Drained reports whether, where peers may lie, pieces come at half the pace for want of supply: most of the
+// near neighbours that this peer chose are heard on time, and have nothing to give. No cut or queue explains
+// that, and what still comes is likely to be what liars choose to let out.
+func (s *Swarm) Drained() bool {
+	chosen, idle := 0, 0
+	for _, l := range s.links {
+		if l.dialed && l.distance != far && !l.thin {
+			onTime := l.briefed && s.now-l.heard < 5*beatEvery/2 && l.lateness() < bloated
+			if chosen++; onTime && (l.flow.dry || !s.reliable(l)) {
+				idle++
+			}
+		}
+	}
+	return s.job.Declaration.Byzantine && idle > 0 && 2*idle >= chosen && s.pulls.fed <= s.pulls.bestFed/2
 }
 
 // short reports whether any piece has yet to come from outside.

@@ -276,6 +276,7 @@ func (s *Swarm) take(l *link, piece step.Copy) {
 	}
 	c := &s.contacts[l.peer]
 	c.owed = max(c.owed-1, 0)
+	c.given += int64(size)
 	l.flow.recent += size
 	s.pulls.arrived += size
 }

@@ -145,6 +145,7 @@ func (s *Swarm) tendLinks() {
 		return
 	}
 	s.reviewLinks()
+	s.passOver()
 	s.explore()
 	s.balance()
 	s.makeRoom()
@@ -201,7 +202,7 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 // replacesImporters reports whether to pass over a suspect importer sooner than its link times out.
 // That link may be the only way to the last pieces or farewells, and a peer that is done has nothing to export in haste.
 func (s *Swarm) replacesImporters() bool {
-	return !s.job.Rule.Signed() && !s.advice.CutOff() && !s.advice.Stalled() && s.view.Farewell(s.self) == nil
+	return !s.advice.CutOff() && !s.advice.Stalled() && s.view.Farewell(s.self) == nil
 }
 
 // promising reports whether a peer is likely to answer a dial.
@@ -286,10 +287,6 @@ func (s *Swarm) reviewLinks() {
 		return
 	}
 	y := s.nearYield()
-	plenty := y.bytes > 32*y.links*s.job.Layout.PieceSize() // too few pieces say nothing
-	if y.worst != nil && !s.view.Complete() && plenty && y.worst.flow.recent*y.links*10 < y.bytes && s.hasChoice() {
-		s.contacts[y.worst.peer].shunned = s.now + shunFor // under a tenth of the mean, so its ring moves on
-	}
 	for _, l := range s.links {
 		s.renewLeases(l, y)
 		l.flow.recent = 0
@@ -298,10 +295,31 @@ func (s *Swarm) reviewLinks() {
 	s.reviewed = s.now
 }
 
+// passOver has a ring move on from a near neighbour that has brought under an eighth of its part.
+// Each is judged once enough pieces have come, and enough time has passed, to tell.
+func (s *Swarm) passOver() {
+	fed, size := s.view.Progress().FromPeers, int64(s.job.Layout.PieceSize())
+	for _, l := range s.links {
+		c, t := &s.contacts[l.peer], &l.trial
+		if s.now-t.began < s.Allowing(reviewEvery) || fed-t.fed < 64*size {
+			continue
+		}
+		if l.dialed && l.distance == sameZone && !l.thin && (c.given-t.given)*8*2*nearRings < fed-t.fed && s.hasChoice() {
+			c.shunned = s.now + shunFor
+		}
+		*t = trial{s.now, fed, c.given}
+	}
+}
+
+// A trial is the time over which a link is judged: when it began, and what all had given by then, and this one.
+type trial struct {
+	began      time.Duration
+	fed, given int64
+}
+
 // A yield is what some links have brought since the last review.
 type yield struct {
 	links, bytes int
-	worst        *link // of those that this peer dialled, if any
 }
 
 // nearYield is the yield of the links in this zone that were up all that time, and are not thin.
@@ -310,9 +328,6 @@ func (s *Swarm) nearYield() (y yield) {
 		if l.distance == sameZone && l.born < s.reviewed && !l.thin {
 			y.links++
 			y.bytes += l.flow.recent
-			if l.dialed && (y.worst == nil || l.flow.recent < y.worst.flow.recent) {
-				y.worst = l
-			}
 		}
 	}
 	return y

@@ -5,7 +5,7 @@
 //	links.go      taking, greeting and closing a connection
 //	heartbeat.go  keeping it alive, timing it, and gossiping about who else is alive
 //	conduct.go    how far each neighbour is believed
-//	offer.go      telling neighbours of pieces, and serving them (uplink.go says how fast)
+//	offer.go      telling neighbours of pieces, and serving them (takers.go says whom first, uplink.go how fast)
 //	relay.go      or having a neighbour do that, when the uplink is thin
 //	pull.go       asking neighbours for pieces (flow.go and downlink.go say how many)
 //	outlook.go    what all that says about the fleet, for those who advise
@@ -92,6 +92,7 @@ type Swarm struct {
 	topology
 	pulls    pulls
 	offered  bitset.Set // what the neighbours have been, or are about to be, told is here
+	takers   takers
 	uplink   uplink
 	downlink downlink
 
@@ -184,6 +185,7 @@ func (s *Swarm) Tick() {
 		s.tendLinks()
 	}
 	s.measureFlows(elapsed)
+	s.serveTakers(elapsed)
 	s.paceUplink(elapsed)
 	if s.ticks%5 == 0 {
 		s.measureUrgency()

@@ -1,0 +1,75 @@
+package swarm
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Where peers may lie, the uplink goes by bytes delivered. A neighbour is served at once up to twice
+// what it has given. Beyond that it is a taker, and waits for a budget that all takers share: what
+// the givers leave over, and never less than half a link's worth. Latecomers and thin peers are takers
+// too, so the least indebted go first. One that gives next to nothing pays four times the price.
+type takers struct {
+	earned float64 // bytes served at once in about the last second
+	budget float64 // bytes that takers may be served now
+}
+
+const (
+	fairRatio = 2  // bytes taken for each one given, up to which a neighbour is no taker
+	idleRatio = 32 // and beyond which it gives next to nothing
+	idlePrice = 4
+)
+
+// debt is by how many bytes a neighbour has taken more than so many times what it gave, and a start.
+func (s *Swarm) debt(l *link, times int64) int64 {
+	c, layout := &s.contacts[l.peer], s.job.Layout
+	return c.taken - times*c.given - max(4*int64(layout.PieceSize()), layout.Bytes()/512)
+}
+
+// serveEarned serves a neighbour's requests for as long as it is no taker.
+func (s *Swarm) serveEarned(l *link) {
+	for len(l.offers.held) > 0 && (!s.job.Declaration.Byzantine || s.debt(l, fairRatio) < 0) {
+		s.takers.earned += s.serveNext(l)
+	}
+}
+
+// serveNext returns the bytes that it has served.
+func (s *Swarm) serveNext(l *link) float64 {
+	i := l.offers.held[0]
+	size := s.job.Layout.Piece(i).Size
+	l.offers.held = l.offers.held[1:]
+	s.contacts[l.peer].taken += int64(size)
+	if !s.serve(l, i) {
+		l.offers.held = nil
+		s.ban(l)
+	}
+	return float64(size)
+}
+
+// serveTakers spends the budget. There is no limit once this peer is done, and so are those that fed it.
+func (s *Swarm) serveTakers(elapsed time.Duration) {
+	t, seconds := &s.takers, min(elapsed.Seconds(), 1)
+	free := s.view.Complete()
+	for _, l := range s.links {
+		s.serveEarned(l)
+		free = free && (s.contacts[l.peer].given == 0 || s.now-l.flow.served > sluggish)
+	}
+	width := s.pulls.bestFed // a guess at the uplink, which no taker can raise
+	t.budget = min(t.budget, 0) + max(width/2, width*1.5-t.earned, 4*float64(s.job.Layout.PieceSize()))*seconds
+	t.earned *= 1 - seconds
+	waiting := slices.Clone(s.links)
+	for t.budget > 0 || free {
+		if waiting = slices.DeleteFunc(waiting, func(l *link) bool { return len(l.offers.held) == 0 }); len(waiting) == 0 {
+			return
+		}
+		l := slices.MinFunc(waiting, func(a, b *link) int { return cmp.Compare(s.debt(a, fairRatio), s.debt(b, fairRatio)) })
+		price := s.serveNext(l)
+		if s.debt(l, idleRatio) > 0 {
+			price *= idlePrice
+		}
+		if !free {
+			t.budget -= price
+		}
+	}
+}
