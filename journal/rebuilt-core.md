@@ -55,7 +55,7 @@ These were chosen by argument, and the alternative was not built.
 | Bytes that fail a spot check can be refused | 6 of 1,000 nights with no fast path were stuck. Honest peers held the forgery, so would not read it, and stayed debtors for ever | Even a known forgery fills a gap |
 | A host can answer a poll with 1,024 roots at once | Those 22 to 35 kB still came after the visit had timed out. On a link of 2 kB/s each visit jammed the next: 2 of 42,000 nights | A visit starts at 2 kB, and doubles |
 | The dialler enforces a visit's limit | In the simulator it did not, and a circle took minutes | `poll` does |
-| With no liar allowed for, the quorum rule can stay as it is | Peers in a second try and in their first waited on each other: 4 of 9,800 nights with no fast path | Such a job is a crash job |
+| With no liar allowed for, the quorum rule can stay as it is | Peers in a second try and in their first waited on each other: 4 of 9,800 nights with no fast path | The core runs such a job as a crash job |
 | Reports of a wrong seal need no fast path | A peer with a short `--linger` can leave before anyone has polled it. We took this to be why a test hung once | Gossip passes them on again |
 | Advice can read in a second try | The swarm brings nothing there, so it took that for a stall and spent all credit: 2.6 shares | The backstop does the whole try |
 | A root that was sure stays so when its bytes rot | After a kill between a repair and its record, the old, wrong root refused the right bytes | Under the crash rule it is forgotten, until the sum has matched |

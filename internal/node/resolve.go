@@ -53,9 +53,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 		spec.Files, spec.PieceChunks, spec.SealPages = append(spec.Files, l.Seal.Table), l.Seal.PieceChunks, l.Seal.Pages
 	}
 	r.Reads = r.tab.count()
-	if r.Job, err = job.New(spec); err == nil && r.Job.Rule != rule {
-		r.Why = "the declaration allows for no liar in so small a fleet, so one reader of each piece is enough; raise --beta or --liars if one may lie"
-	}
+	r.Job, err = job.New(spec)
 	return r, err
 }
 
