@@ -14,6 +14,7 @@ import (
 type flow struct {
 	requests []request // oldest first
 	inFlight int       // bytes, of the requests that have not been given up on
+	spared   int       // bytes by which its pieces have lately been shorter on the wire, each
 
 	rate         float64       // bytes a second
 	latency      time.Duration // from request to piece

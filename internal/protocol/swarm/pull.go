@@ -109,7 +109,7 @@ func (s *Swarm) pull(l *link) {
 		return
 	}
 	window := s.bearable(f.window(s.queued()*(s.pulls.urgency+s.favour(l)), s.uplink.backlog))
-	room := window - f.inFlight
+	room := window + recipesAhead*f.spared - f.inFlight
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}
@@ -232,7 +232,7 @@ func (s *Swarm) hedge(l *link, picks []int, count int) []int {
 	return picks
 }
 
-func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy) bool {
+func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
 	i, f := m.Index, &l.flow
 	r, ok := f.take(i)
 	if !ok {
@@ -254,6 +254,7 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy) bool {
 	}
 	f.latency += (s.now - r.at - f.latency) / 4
 	f.arrived += r.size
+	f.spared += (r.size - cmp.Or(onWire, r.size) - f.spared) / 4
 	s.take(l, c)
 	s.pull(l)
 	return true

@@ -169,7 +169,7 @@ func (s *Swarm) receive(l *link, e step.Received) bool {
 	case *wire.Want:
 		return s.onWant(l, m)
 	case *wire.Piece:
-		return s.onPiece(l, m, e.Copy)
+		return s.onPiece(l, m, e.Copy, e.Wire)
 	case *wire.Bad:
 		return s.onBad(l, m.Piece)
 	}

@@ -32,6 +32,7 @@ const (
 	queuedPerLink = 16 << 10               // bytes asked for beyond what the round trip holds
 	ampleWeight   = 2                      // times that, on top, of a neighbour with uplink to spare
 	answerTime    = 140 * time.Millisecond // see queued
+	recipesAhead  = 6                      // further pieces are asked of a link on which they take next to no room
 	maxWindow     = 64 << 20
 	maxRequests   = 1024 // per link
 	rateMemory    = time.Second
