@@ -66,6 +66,7 @@ type Exchange struct {
 	decoders    chan *decoder
 	encoding    [64]sync.Mutex // by piece, so that links that want the same one wait for each other
 	compressing *rate.Limiter  // in bytes
+	pace        gauge          // of all links together
 
 	mu     sync.Mutex
 	links  map[step.LinkID]*link

@@ -194,15 +194,18 @@ func TestWhatGainsNothingIsHardlyLookedAt(t *testing.T) {
 }
 
 func TestOnlySlowLinksAreCompressed(t *testing.T) {
-	text := letters(1, 6000*pieceSize)
-	for gap, want := range map[time.Duration]bool{time.Millisecond: true, 20 * time.Microsecond: false} {
+	text := letters(1, pieces*pieceSize)
+	for gap, want := range map[time.Duration]bool{100 * time.Microsecond: true, 10 * time.Microsecond: false} {
 		synctest.Test(t, func(t *testing.T) {
 			from := newPeer(t, nil, text, ample)
 			from.Up(0)
 			var last *io.SectionReader
-			for i := range len(text) / pieceSize {
+			for n := range 10_000 {
 				time.Sleep(gap)
-				last = from.Encode(0, i, from.check(i))
+				last = from.Encode(0, n%pieces, from.check(n%pieces))
+			}
+			if from.Up(1); from.Encode(1, 0, from.check(0)) == nil {
+				t.Error("a slow link among fast ones was not compressed")
 			}
 			if (last != nil) != want {
 				t.Errorf("with a piece every %v, compressed: %t", gap, !want)

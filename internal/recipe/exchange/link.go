@@ -3,16 +3,9 @@ package exchange
 import (
 	"math"
 	"sync"
-	"time"
 )
 
 const (
-	// A link that carries this many bytes a second is faster raw. It is measured
-	// over fastWindow, and taken to be so for fastFor.
-	fastLink   = 16 << 20
-	fastWindow = 500 * time.Millisecond
-	fastFor    = 5 * time.Second
-
 	// A delta that is sent takes one stake off a link's doubt, and one that comes back adds two. So doubt
 	// grows if most fail. Past trusted, pieces go without their base, and each takes off just one.
 	stake    = 32
@@ -23,15 +16,12 @@ const (
 // A link is what is remembered of one neighbour.
 type link struct {
 	pieces int // in the job
+	pace   gauge
 
 	mu      sync.Mutex
 	decodes []uint8    // per piece: how many more recipes the neighbour may send for it
 	last    []lastSent // per piece; nil until a recipe has been sent
 	doubt   int        // that the neighbour has the same base
-
-	since     time.Time
-	bytes     int // sent since then
-	fastUntil time.Time
 }
 
 type lastSent struct {
@@ -75,8 +65,8 @@ func (l *link) redo(piece int) bool {
 	return true
 }
 
-// accepts returns the best form to try for a piece, and whether the link is too fast for compression.
-func (l *link) accepts(piece int, now time.Time) (best form, fast bool) {
+// accepts returns the best form to try for a piece.
+func (l *link) accepts(piece int) (best form) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	best = delta
@@ -86,10 +76,10 @@ func (l *link) accepts(piece int, now time.Time) (best form, fast bool) {
 	if l.last != nil && l.last[piece].failed {
 		best = l.last[piece].form - 1
 	}
-	return best, now.Before(l.fastUntil)
+	return best
 }
 
-func (l *link) sent(piece int, f form, size int, now time.Time) {
+func (l *link) sent(piece int, f form) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if f != raw && l.last == nil {
@@ -100,10 +90,5 @@ func (l *link) sent(piece int, f form, size int, now time.Time) {
 	}
 	if f == delta {
 		l.doubt = max(l.doubt-stake, 0)
-	}
-	if now.Sub(l.since) > fastWindow {
-		l.since, l.bytes = now, 0
-	} else if l.bytes += size; float64(l.bytes) > fastLink*fastWindow.Seconds() {
-		l.fastUntil = now.Add(fastFor)
 	}
 }

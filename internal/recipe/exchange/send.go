@@ -3,6 +3,7 @@ package exchange
 import (
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"mete/internal/protocol/step"
@@ -23,6 +24,35 @@ const (
 // quarter of its cores on that at most, and sends the rest raw.
 const compressPerCore = 64 << 20
 
+// A peer that sends fastUplink bytes a second is better off without compression, but
+// for any link that takes less than fastLink, as one between regions may.
+const fastUplink, fastLink = 96 << 20, 4 << 20
+
+// A gauge says whether some traffic has lately reached a rate.
+type gauge struct {
+	mu        sync.Mutex
+	since     time.Time
+	bytes     int
+	fastUntil time.Time
+}
+
+func (g *gauge) add(bytes, fast int) {
+	const part, memory = 4, 5 * time.Second // it measures over that part of a second
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now := time.Now(); now.Sub(g.since) > time.Second/part {
+		g.since, g.bytes = now, 0
+	} else if g.bytes += bytes; g.bytes > fast/part {
+		g.fastUntil = now.Add(memory)
+	}
+}
+
+func (g *gauge) fast() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Now().Before(g.fastUntil)
+}
+
 type encoder struct {
 	recipe.Encoder
 	piece []byte
@@ -34,19 +64,21 @@ func (x *Exchange) Encode(id step.LinkID, piece int, check wire.Check) *io.Secti
 	if l == nil {
 		return nil
 	}
-	now := time.Now()
-	best, fast := l.accepts(piece, now)
-	for f := best; f > raw; f-- {
-		if f == compressed && fast {
+	var r *io.SectionReader
+	f, size := l.accepts(piece), x.job.Layout.Piece(piece).Size
+	for ; f > raw; f-- {
+		if f == compressed && x.pace.fast() && l.pace.fast() {
+			continue
+		}
+		if r = x.recipe(key{piece, f}, check); r != nil {
+			size = int(r.Size())
 			break
 		}
-		if r := x.recipe(key{piece, f}, check); r != nil {
-			l.sent(piece, f, int(r.Size()), now)
-			return r
-		}
 	}
-	l.sent(piece, raw, x.job.Layout.Piece(piece).Size, now)
-	return nil
+	l.sent(piece, f)
+	x.pace.add(size, fastUplink)
+	l.pace.add(size, fastLink)
+	return r
 }
 
 // recipe takes a recipe from the shelf, or makes it. It returns nil if there is none to be had.
