@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"os"
@@ -9,7 +10,11 @@ import (
 	"slices"
 	"testing"
 
+	"mete/internal/adversary"
+	"mete/internal/fleet"
+	"mete/internal/mesh"
 	"mete/internal/node"
+	"mete/internal/replica"
 	"mete/internal/vault"
 )
 
@@ -35,9 +40,17 @@ func (s *site) lastDone(name string, times int) (done node.Event) {
 
 // getAll has some peers fetch the vault's data, checks their copies, and stops them.
 func (s *site) getAll(v *testVault, names []string, flags ...string) map[string]node.Event {
+	s.startAll(v, names, flags...)
+	return s.finishAll(names)
+}
+
+func (s *site) startAll(v *testVault, names []string, flags ...string) {
 	for _, name := range names {
 		s.start(name, append([]string{"get", v.url(name), "--linger", "1h"}, flags...)...)
 	}
+}
+
+func (s *site) finishAll(names []string) map[string]node.Event {
 	done := map[string]node.Event{}
 	for _, name := range names {
 		done[name] = s.lastDone(name, 1)
@@ -115,4 +128,65 @@ func TestAgentsCompressOneNightAndCopyTheNext(t *testing.T) {
 	if done := s.lastDone("p0", 2); done.CopiedBytes <= 10*done.MovedBytes {
 		t.Errorf("the second night: %+v", done)
 	}
+}
+
+// The vault is held up at first, so that the liars are the only ones with anything to offer.
+func TestHostileRecipesCostNoWrongByte(t *testing.T) {
+	for _, attack := range []string{"bomb", "stray", "pad"} {
+		t.Run(attack, func(t *testing.T) {
+			s := newSite(t, 8)
+			old := randomBytes("old", 4_000_000)
+			replaceFile(s, s.data, "genome", old)
+			v := s.vault(vault.Config{Digest: true})
+			flags := []string{"--faults", "byzantine", "--beta", "0.25"}
+			s.getAll(v, s.names, flags...)
+
+			tonight := slices.Concat(old[:2_000_000], randomBytes("inserted", 777), old[2_000_000:])
+			replaceFile(s, s.data, "genome", tonight)
+			v.holdAfter(0)
+			honest := s.names[2:]
+			s.startAll(v, honest, flags...)
+			s.peers[honest[0]].await(t, `"event":"start"`, 1)
+			s.lie(s.names[:2], honest[0], tonight, attack, "redo")
+			s.peers[honest[0]].await(t, `"held_bytes":[1-9]`, 1)
+			v.resume()
+			var moved int64
+			for name, done := range s.finishAll(honest) {
+				// Each piece may cost two failed recipes and then itself.
+				if moved += done.MovedBytes; done.MovedBytes > 4*int64(len(tonight)) {
+					t.Errorf("%s was sent %d bytes", name, done.MovedBytes)
+				}
+			}
+			t.Logf("%.2f copies moved for each peer", float64(moved)/float64(len(honest)*len(tonight)))
+		})
+	}
+}
+
+// lie plays some peers with the adversary, in the job that another has begun, until the test ends.
+func (s *site) lie(liars []string, victim string, data []byte, attacks ...string) {
+	begun, err := replica.Open(filepath.Join(s.dir, "out", victim))
+	check(s, err)
+	roster, err := fleet.Load(filepath.Join(s.dir, "fleet.json"))
+	check(s, err)
+	cfg := adversary.Config{Job: begun.Job, Piece: func(i int) []byte {
+		at := begun.Job.Layout.Piece(i)
+		return data[at.Offset:][:at.Size]
+	}}
+	for _, name := range liars {
+		key, err := fleet.LoadKey(fleet.KeyPath(s.dir, name))
+		check(s, err)
+		identity, err := fleet.NewIdentity(roster, key)
+		check(s, err)
+		cfg.Liars = append(cfg.Liars, adversary.Liar{Peer: identity.Self, Key: key, Attacks: attacks})
+	}
+	ended := make(chan error, 2)
+	go func() {
+		ended <- adversary.Serve(s.Context(), cfg, roster, map[int]mesh.Network{}, func() { ended <- nil })
+	}()
+	check(s, <-ended)
+	s.Cleanup(func() {
+		if err := <-ended; err != context.Canceled {
+			s.Error(err)
+		}
+	})
 }

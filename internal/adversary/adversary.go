@@ -101,7 +101,7 @@ const Sign = "sign"
 
 var together = []string{"bury", "lull", "squat", "bloat", "glutton", "replay", "hog"}
 
-// Names lists the attacks, but for All, Mixed and the raids.
+// Names lists the attacks, but for All, Mixed and those that need sockets.
 func Names() (names []string) {
 	for _, a := range attacks {
 		names = append(names, a.name)
@@ -117,6 +117,9 @@ func Help() string {
 		attack{name: Mixed, about: "every liar draws two of the attacks"}) {
 		fmt.Fprintf(&text, "  %-15s %s\n", a.name, a.about)
 	}
+	for _, a := range recipeAttacks {
+		fmt.Fprintf(&text, "  %-15s %s; on sockets only\n", a.name, a.about)
+	}
 	for _, r := range raids {
 		fmt.Fprintf(&text, "  %-15s %s; on sockets only\n", r.name, r.about)
 	}
@@ -126,8 +129,17 @@ func Help() string {
 // Check returns an error if a name is not that of an attack.
 func Check(names []string) error {
 	for _, name := range names {
-		if name != All && name != Mixed && name != Sign && !isRaid(name) && !slices.Contains(Names(), name) {
+		if name != All && name != Mixed && name != Sign && !isRaid(name) && find(name) == nil {
 			return fmt.Errorf("no attack is called %q; there are:\n%s", name, Help())
+		}
+	}
+	return nil
+}
+
+func find(name string) *attack {
+	for _, a := range slices.Concat(attacks, recipeAttacks) {
+		if a.name == name {
+			return &a
 		}
 	}
 	return nil
@@ -207,7 +219,7 @@ func (l *liar) mount(name string) {
 			l.mount(names[at])
 		}
 	default:
-		attacks[slices.Index(names, name)].mount(l)
+		find(name).mount(l)
 	}
 }
 

@@ -35,10 +35,12 @@ func take(l *liar, again bool) {
 	l.besiege(&l.swarm, leechers, time.Second)
 	l.swarm.onOpen = append(l.swarm.onOpen, func(c *Link) { c.send(&wire.Widen{}) })
 	l.each(&l.swarm, TickEvery, ask)
-	on(&l.swarm, func(c *Link, _ *wire.Piece) {
+	answered := func(c *Link) {
 		if appetites(c).asked--; appetites(c).asked <= leechWindow/2 {
 			ask(c)
 		}
-	})
+	}
+	on(&l.swarm, func(c *Link, _ *wire.Piece) { answered(c) })
+	on(&l.swarm, func(c *Link, _ *wire.Recipe) { answered(c) })
 	on(&l.swarm, func(c *Link, _ *wire.Lost) { appetites(c).asked-- })
 }
