@@ -110,15 +110,6 @@ func (s *Swarm) pull(l *link) {
 	}
 	window := s.bearable(f.window(s.queued()*(s.pulls.urgency+s.favour(l)), s.uplink.backlog))
 	room := window + recipesAhead*f.spared - f.inFlight
-	if size > 32<<10 && l.distance != far {
-		all := 0
-		for _, other := range s.links {
-			if other.distance != far {
-				all += other.flow.inFlight
-			}
-		}
-		room = min(room, 8*size-all, size)
-	}
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}
@@ -265,15 +256,7 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
 	f.arrived += r.size
 	f.spared += (r.size - cmp.Or(onWire, r.size) - f.spared) / 4
 	s.take(l, c)
-	links := slices.Clone(s.links) // the free place goes to the idlest, and then the quickest
-	slices.SortFunc(links, func(a, b *link) int {
-		return cmp.Or(len(a.flow.requests)-len(b.flow.requests), cmp.Compare(a.flow.latency, b.flow.latency))
-	})
-	for _, other := range links {
-		if other.greeted {
-			s.pull(other)
-		}
-	}
+	s.pull(l)
 	return true
 }
 

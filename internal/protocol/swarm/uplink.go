@@ -95,7 +95,7 @@ func (s *Swarm) limitUplink(elapsed time.Duration) {
 	queueing := out > bloated/3 && out > 2*in && u.limit > u.capacity/2 && u.budget < 0
 	u.proven = u.limit > 0 && (u.proven || queueing)
 	switch {
-	case s.view.Complete() || s.job.Layout.PieceSize() > 32<<10:
+	case s.view.Complete():
 		u.limit = 0
 	case out > bloated && out > 3*in && u.rate > 0 && s.now-u.cut > 4*time.Second && s.now >= u.hiccup:
 		// The queue is full, so the rate is the capacity. Go well below it, to drain.
