@@ -22,7 +22,7 @@ type doorman struct {
 func (d *doorman) Up(l *mesh.Link)                  { d.up <- l.Peer }
 func (d *doorman) Message(*mesh.Link, wire.Message) { d.messages.Add(1) }
 func (d *doorman) DialFailed(int, bool, error)      { d.up <- -1 }
-func (*doorman) Trickle(*mesh.Link)                 {}
+func (*doorman) Trickle(*mesh.Link, float64)        {}
 func (*doorman) Down(*mesh.Link)                    {}
 func (*doorman) ReadPiece(int, int, []byte) bool    { return false }
 

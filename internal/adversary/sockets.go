@@ -110,7 +110,7 @@ func (p port) DialFailed(peer int, visit bool, _ error) {
 	p.locked(func() { p.adversary.DialFailed(p.liar, peer, visit) })
 }
 
-func (port) Trickle(*mesh.Link)              {}
+func (port) Trickle(*mesh.Link, float64)     {}
 func (port) ReadPiece(int, int, []byte) bool { return false } // liars Send their pieces
 
 type socket struct{ *mesh.Link }

@@ -35,6 +35,8 @@ type Link struct {
 	paid   chan struct{} // for a host's reader, when owing is cleared
 	held   atomic.Bool   // a Flush waits for the beat
 
+	allowed atomic.Int64 // the other end's latest grant; see parts.go
+
 	mu       sync.Mutex
 	messages []byte    // framed; the queue is long if they are more than one batch
 	taken    int       // bytes cut from the front of messages, which its array may still hold
@@ -42,6 +44,7 @@ type Link struct {
 	pieces   []queuedPiece
 	owing    bool // from when anything is queued until the writer, with nothing in hand, finds no more
 	closing  bool
+	window   window
 }
 
 type queuedPiece struct {
@@ -53,13 +56,7 @@ type queuedPiece struct {
 func (l *Link) Send(m wire.Message) {
 	l.mu.Lock()
 	if !l.closing {
-		wasLong := l.long()
-		l.setQueue(wire.AppendFrame(l.messages, m))
-		l.owing = true
-		if l.long() && !wasLong {
-			l.moved = time.Now()
-		}
-		l.checkBounds()
+		l.enqueue(wire.AppendFrame(l.messages, m))
 	}
 	l.mu.Unlock()
 	for l.mesh.queued.Load() > maxQueuedInAll {
@@ -69,6 +66,17 @@ func (l *Link) Send(m wire.Message) {
 		}
 		stalest.cutOff()
 	}
+}
+
+// enqueue takes the queue of messages, with one more appended.
+func (l *Link) enqueue(messages []byte) {
+	wasLong := l.long()
+	l.setQueue(messages)
+	l.owing = true
+	if l.long() && !wasLong {
+		l.moved = time.Now()
+	}
+	l.checkBounds()
 }
 
 // hosting reports whether the other end is a visitor.
@@ -215,19 +223,8 @@ func (m *Mesh) run(l *Link, entered func()) {
 func (l *Link) next(out []byte, size int) (_ []byte, piece queuedPiece, found, closed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if room := size - len(out); len(l.messages) > room {
-		out = append(out, l.messages[:room]...)
-		l.setQueue(l.messages[room:])
-		l.taken, l.moved = l.taken+room, time.Now()
-		if l.taken >= len(l.messages) {
-			l.messages, l.taken = slices.Clone(l.messages), 0 // or a short tail would keep a long array alive
-		}
+	if out = l.takeMessages(out, size); len(l.messages) > 0 {
 		return out, piece, false, false
-	}
-	out = append(out, l.messages...)
-	l.setQueue(l.messages[:0])
-	if cap(l.messages)+l.taken > batchSize || l.hosting() {
-		l.messages, l.taken = nil, 0
 	}
 	if len(l.pieces) > 0 {
 		piece, l.pieces = l.pieces[0], l.pieces[1:]
@@ -241,22 +238,45 @@ func (l *Link) next(out []byte, size int) (_ []byte, piece queuedPiece, found, c
 	return out, piece, false, l.closing
 }
 
-func (l *Link) read() {
-	handler := l.mesh.cfg.Handler
-	frames := frameReader{from: recordReader{l.secure, l.hosting()}, intake: l.mesh.pieces, trickle: func() { handler.Trickle(l) }}
-	if l.hosting() {
-		frames.intake = l.mesh.polls
-	}
-	deliver := func(body []byte) error {
-		m, err := wire.Decode(body)
-		if err == nil {
-			handler.Message(l, m)
+// between is next for a writer that is between two parts of a piece, and takes no other.
+func (l *Link) between(out []byte, size int) (_ []byte, drained, closed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	out = l.takeMessages(out, size)
+	return out, len(l.messages) == 0, len(l.messages) == 0 && l.closing
+}
+
+func (l *Link) takeMessages(out []byte, size int) []byte {
+	if room := size - len(out); len(l.messages) > room {
+		out = append(out, l.messages[:room]...)
+		l.setQueue(l.messages[room:])
+		l.taken, l.moved = l.taken+room, time.Now()
+		if l.taken >= len(l.messages) {
+			l.messages, l.taken = slices.Clone(l.messages), 0 // or a short tail would keep a long array alive
 		}
-		return err
+		return out
 	}
+	out = append(out, l.messages...)
+	l.setQueue(l.messages[:0])
+	if cap(l.messages)+l.taken > batchSize || l.hosting() {
+		l.messages, l.taken = nil, 0
+	}
+	return out
+}
+
+func (l *Link) read() {
+	handler, intake := l.mesh.cfg.Handler, l.mesh.pieces
+	if l.hosting() {
+		intake = l.mesh.polls
+	}
+	trickle := func() { handler.Trickle(l, 0) }
+	parts := &partReader{link: l, frames: frameReader{from: recordReader{l.secure, l.hosting()}, intake: intake, trickle: trickle}}
+	long := frameReader{from: parts, intake: intake, trickle: trickle}
 	for {
-		size, err := frames.size()
-		if err != nil || l.hosting() && !l.awaitPaid() || frames.body(l.socket.ctx, size, deliver) != nil {
+		parts.size = 0
+		size, err := long.size()
+		parts.begun, parts.size = 0, size
+		if err != nil || long.body(l.socket.ctx, size, parts.takeLong) != nil {
 			return
 		}
 	}

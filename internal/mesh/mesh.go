@@ -53,8 +53,8 @@ type Handler interface {
 	Up(l *Link)
 	// Message may use m only until it returns.
 	Message(l *Link, m wire.Message)
-	// Trickle says that a long message is making progress.
-	Trickle(l *Link)
+	// Trickle says that a long message is making progress. If it comes in parts, that fraction of it is in.
+	Trickle(l *Link, fraction float64)
 	Down(l *Link)
 	DialFailed(peer int, visit bool, err error)
 	// ReadPiece fills buf from an offset in a piece that is being served, and reports whether it could.

@@ -30,7 +30,7 @@ type end struct {
 
 func (e *end) Up(l *Link)                          { e.up <- l }
 func (e *end) Down(l *Link)                        { e.down <- l }
-func (e *end) Trickle(*Link)                       {}
+func (e *end) Trickle(*Link, float64)              {}
 func (e *end) DialFailed(_ int, _ bool, err error) { e.failed <- err }
 
 func (e *end) Message(_ *Link, m wire.Message) {

@@ -376,5 +376,5 @@ func (*innkeeper) ReadPiece(_, _ int, buf []byte) bool {
 	return true
 }
 
-func (*innkeeper) Trickle(*Link)               {}
+func (*innkeeper) Trickle(*Link, float64)      {}
 func (*innkeeper) DialFailed(int, bool, error) {}

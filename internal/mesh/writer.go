@@ -11,11 +11,14 @@ import (
 type writer struct {
 	link *Link
 
-	piece  queuedPiece // the latest to be begun; messages wait until it has ended
+	piece  queuedPiece // the latest to be begun; unless it goes in parts, messages wait until it has ended
+	head   []byte      // of its frame, until that is sent
 	offset int         // of its next slice
 	lost   bool        // the disk failed on one of its slices
 
 	recipe *io.SectionReader // goes in its place, if not nil
+
+	sent int64 // bytes, in all parts
 }
 
 func (w *writer) run() {
@@ -42,48 +45,46 @@ func (w *writer) run() {
 	}
 }
 
-// fill appends about size bytes to out, or all that is queued.
+// fill appends about size bytes to out, or all that may be sent.
 // It reports whether they are the last words of a closed link.
 func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 	for len(out) < size {
-		start := len(out)
+		var ready bool
 		if w.offset == w.piece.size {
 			var piece queuedPiece
-			var found bool
-			if out, piece, found, closed = w.link.next(out, size); !found {
+			if out, piece, ready, closed = w.link.next(out, size); !ready {
 				return out, closed
 			}
-			*w, start = writer{link: w.link, piece: piece}, len(out)
-			out = w.begin(out)
+			w.begin(piece)
+		} else if w.inParts() {
+			if out, ready, closed = w.link.between(out, size); !ready || closed {
+				return out, closed
+			}
 		}
 		n := min(w.piece.size-w.offset, max(size-len(out), 1))
-		out = out[:len(out)+n]
-		slice := out[len(out)-n:]
-		w.lost = w.lost || !w.read(slice)
-		switch {
-		case w.lost && w.offset == 0 && w.recipe == nil:
-			out, n = wire.AppendFrame(out[:start], &wire.Lost{Piece: w.piece.index}), w.piece.size
-		case w.lost:
-			// The frame's length has been sent. The piece will fail its check, as a rotten one
-			// does, or one that was replaced half-way, and the link carries on.
-			clear(slice)
+		if allowed := w.link.allowed.Load(); w.inParts() && allowed > 0 {
+			if n = int(min(int64(n), allowed-w.sent)); n <= 0 {
+				break
+			}
 		}
-		w.offset += n
+		out = w.appendSlice(out, n)
 	}
 	return out, false
 }
 
-// begin appends the head of the piece's frame.
-func (w *writer) begin(out []byte) []byte {
-	p := &w.piece
+func (w *writer) inParts() bool { return w.piece.size > wire.LongPiece && !w.link.Visit }
+
+func (w *writer) begin(p queuedPiece) {
+	w.piece, w.offset, w.lost = p, 0, false
 	if encode := w.link.mesh.cfg.Encode; encode != nil {
 		w.recipe = encode(w.link, p.index, p.check)
 	}
 	if w.recipe == nil {
-		return wire.AppendPieceHead(out, p.index, p.check, p.size)
+		w.head = wire.AppendPieceHead(w.head[:0], p.index, p.check, p.size)
+		return
 	}
-	p.size = int(w.recipe.Size())
-	return wire.AppendRecipeHead(out, p.index, p.check, p.size)
+	w.piece.size = int(w.recipe.Size())
+	w.head = wire.AppendRecipeHead(w.head[:0], p.index, p.check, w.piece.size)
 }
 
 func (w *writer) read(slice []byte) bool {
@@ -92,4 +93,30 @@ func (w *writer) read(slice []byte) bool {
 	}
 	_, err := io.ReadFull(w.recipe, slice)
 	return err == nil
+}
+
+// appendSlice appends the piece's next n bytes, and whatever must go before them.
+func (w *writer) appendSlice(out []byte, n int) []byte {
+	start, carried := len(out), len(w.head)+n
+	if w.inParts() {
+		out = wire.AppendFrame(out, &wire.Part{Size: carried})
+	}
+	out = append(out, w.head...)
+	out = out[:len(out)+n]
+	slice := out[len(out)-n:]
+	w.lost = w.lost || !w.read(slice)
+	switch {
+	case w.lost && w.offset == 0 && w.recipe == nil:
+		w.offset = w.piece.size
+		return wire.AppendFrame(out[:start], &wire.Lost{Piece: w.piece.index})
+	case w.lost:
+		// The frame's length has been sent. The piece will fail its check, as a rotten one
+		// does, or one that was replaced half-way, and the link carries on.
+		clear(slice)
+	}
+	if w.inParts() {
+		w.sent += int64(carried)
+	}
+	w.head, w.offset = w.head[:0], w.offset+n
+	return out
 }

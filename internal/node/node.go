@@ -249,6 +249,10 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 			if l := on(e.Link); l != nil {
 				l.Serve(e.Piece, n.job.Layout.Piece(e.Piece).Size, e.Check)
 			}
+		case step.Window:
+			if l := on(e.Link); l != nil {
+				l.SetWindow(e.Bytes)
+			}
 		case step.Hangup:
 			if l := on(e.Link); l != nil {
 				l.Close()
@@ -401,7 +405,9 @@ func (h handler) Message(l *mesh.Link, m wire.Message) {
 	h.exchange.Receive(step.LinkID(l.ID), l, m, h.step)
 }
 
-func (h handler) Trickle(l *mesh.Link) { h.step(step.Trickle{Link: step.LinkID(l.ID)}) }
+func (h handler) Trickle(l *mesh.Link, fraction float64) {
+	h.step(step.Trickle{Link: step.LinkID(l.ID), Fraction: fraction})
+}
 
 func (h handler) DialFailed(peer int, visit bool, err error) {
 	h.cfg.Log.Debug("could not reach a peer", "peer", h.cfg.Roster.Peers[peer].Name, "err", err)

@@ -42,6 +42,14 @@ var nights = []night{
 			c.Uplinks[peer], c.Downlinks[peer] = c.LinkRate*[]float64{0.125, 1, 1, 2}[n%4], 2*c.LinkRate
 		}
 	}},
+	{"long-pieces", "pieces are of 128 kB, a quarter as many, and downlinks are no wider than uplinks", func(c *Config, _ []int) {
+		longer := 128_000 / (c.ChunkSize * c.PieceChunks)
+		c.ChunkSize, c.Files[0].Size = c.ChunkSize*longer, c.Files[0].Size*int64(longer)/4
+		c.LinkRate, c.Downlinks = c.LinkRate*float64(longer)/4, map[int]float64{}
+		for peer := range c.Peers {
+			c.Downlinks[peer] = c.LinkRate
+		}
+	}},
 	{"thin", "three downlinks are a quarter of the usual", func(c *Config, faulty []int) {
 		c.Downlinks = map[int]float64{}
 		for _, peer := range faulty[:min(len(faulty), 3)] {

@@ -30,11 +30,16 @@ const (
 	maxIndex = 1 << 30
 )
 
+// LongPiece is the size above which a piece travels through the swarm in parts, as its receiver
+// makes room for them, and other messages may overtake it; see Part.
+const LongPiece = 32 << 10
+
 // kinds gives each message its type byte, by position.
 var kinds = []Message{
 	(*Hello)(nil), (*Heartbeat)(nil), (*Have)(nil), (*Lost)(nil), (*Widen)(nil), (*Want)(nil), (*Piece)(nil), (*Bad)(nil),
 	(*Offer)(nil), (*WantNotes)(nil), (*Claims)(nil), (*Evidence)(nil), (*Farewell)(nil), (*Compare)(nil), (*Opening)(nil),
 	(*WantRoots)(nil), (*Roots)(nil), (*Poll)(nil), (*Answer)(nil), (*Report)(nil), (*Recipe)(nil), (*Redo)(nil),
+	(*Part)(nil), (*Grant)(nil),
 }
 
 // MaxPoll is the size of the longest frame that a visitor may send, in a job of so many pieces.
@@ -250,6 +255,9 @@ func (m *Bad) code(c *coder)   { c.index(&m.Piece) }
 func (m *Offer) code(c *coder) { c.ids(&m.IDs) }
 
 func (m *Report) code(c *coder) { c.index(&m.Piece) }
+
+func (m *Part) code(c *coder)  { c.index(&m.Size) }
+func (m *Grant) code(c *coder) { number(c, &m.Total, 1<<62) }
 
 func (m *Want) code(c *coder) {
 	length(c, &m.Pieces, MaxWant)

@@ -16,7 +16,7 @@ func examples() []Message {
 	word := Testimony{Witness: 2, Chunk: 1 << 40, Leaf: hash, Signature: Signature{6}}
 	return []Message{
 		&Hello{Job: hash, About: "a job"}, &Heartbeat{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
-		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Want{Pieces: []int{9, 0, 9}},
+		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Part{Size: 16384}, &Grant{Total: 1 << 40}, &Want{Pieces: []int{9, 0, 9}},
 		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Report{Piece: 2},
 		&Recipe{Index: 3, Check: Check{1}, Data: []byte("less")}, &Redo{Piece: 3, Check: Check{1}},
 		&Offer{IDs: []NoteID{{ClaimsNote, 300, 9}, {FarewellNote, 2, 0}}}, &WantNotes{Full: true, Brief: true, IDs: []NoteID{{EvidenceNote, 3, 0}}}, &claims,

@@ -62,6 +62,13 @@ type Piece struct {
 	Data  []byte // once decoded, it aliases the frame
 }
 
+// Part is followed, outside its frame, by the next Size bytes of the stream that carries the
+// frames of long pieces. Package mesh deals with it and with Grant; the core sees neither.
+type Part struct{ Size int }
+
+// Grant says how long the receiver's stream of parts may be. Until the first, it has no bound.
+type Grant struct{ Total int64 }
+
 // A Check is the start of the root that the sender has on record. It tells a
 // rotten disk from a good one; it is too short to stand against a liar.
 type Check [8]byte

@@ -29,6 +29,11 @@ type (
 		Link    LinkID
 		Message wire.Message
 	}
+	// Window bounds the bytes of long pieces that may be on their way in; see wire.LongPiece.
+	Window struct {
+		Link  LinkID
+		Bytes int
+	}
 	// Serve queues a wire.Piece with its data from disk.
 	Serve struct {
 		Link  LinkID

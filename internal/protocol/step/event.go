@@ -53,7 +53,10 @@ type (
 		Visit bool
 	}
 	// Trickle says that part of a long message has come in.
-	Trickle struct{ Link LinkID }
+	Trickle struct {
+		Link     LinkID
+		Fraction float64 // of it so far, if it comes in parts; otherwise 0
+	}
 	// Received is a message. Make it with Receive.
 	Received struct {
 		Link    LinkID

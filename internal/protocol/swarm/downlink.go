@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/protocol/step"
+	"mete/internal/wire"
 )
 
 // downlink keeps a peer from drowning in what it asks for.
@@ -87,7 +88,7 @@ func (s *Swarm) Scaled(window, least int) int {
 // bearable narrows a window of pieces. The scale recovers while little is asked for, so for
 // a while the links also share a second's worth between them, or they would all burst at once.
 func (s *Swarm) bearable(window int) int {
-	size, links := s.job.Layout.PieceSize(), len(s.links)
+	size, links := min(s.job.Layout.PieceSize(), wire.LongPiece), len(s.links)
 	// Where such a burst would drain in good time, a straggler has more need of its wide windows.
 	if window = s.Scaled(window, size); s.now < s.downlink.wary && float64(links)*s.queued() > s.pulls.peak*sluggish.Seconds() {
 		return min(window, max(4*size, int(s.pulls.peak)/links))

@@ -3,6 +3,8 @@ package swarm
 import (
 	"slices"
 	"time"
+
+	"mete/internal/wire"
 )
 
 // A flow is the stream of pieces that one neighbour is asked for.
@@ -15,6 +17,8 @@ type flow struct {
 	requests []request // oldest first
 	inFlight int       // bytes, of the requests that have not been given up on
 	spared   int       // bytes by which its pieces have lately been shorter on the wire, each
+	partial  int       // bytes that have come of a long piece; at most one piece's
+	granted  int       // the window that long pieces were last given
 
 	rate         float64       // bytes a second
 	latency      time.Duration // from request to piece
@@ -48,18 +52,20 @@ func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
 // window covers the time that requests spend queued only up to backlog, the part
 // that this peer's own uplink is to blame for. The rest is queueing that windows
 // cause, and growing to cover it would feed on itself.
-func (f *flow) window(queued float64, backlog time.Duration) int {
-	// The margin on the round trip makes a window that is too small grow geometrically.
-	pipe := f.rate * (f.roundTrip*3/2 + min(f.askDelay, backlog) + 10*time.Millisecond).Seconds()
+func (f *flow) window(queued, margin float64, backlog time.Duration) int {
+	pipe := f.rate * (time.Duration(float64(f.roundTrip)*margin) + min(f.askDelay, backlog) + 10*time.Millisecond).Seconds()
 	return int(min(pipe, maxWindow)) + int(queued)
 }
 
 // queued is the constant part of a window. Slow links are read on a beat (see package
 // mesh), so an answer may take two of those and a queue, and that much must be asked ahead.
 func (s *Swarm) queued() float64 {
-	ahead := s.pulls.peak / (2 * nearRings) * answerTime.Seconds()
-	least := min(queuedPerLink, s.pulls.peak/(2*nearRings)) // no more than a second's worth in all
-	return max(min(ahead, 2*queuedPerLink), least, float64(2*s.job.Layout.PieceSize()))
+	each, size := s.pulls.peak/(2*nearRings), s.job.Layout.PieceSize() // a link's part of the best rate
+	if size > wire.LongPiece {
+		return max(2*queuedPerLink, each*grantTime.Seconds())
+	}
+	least := min(queuedPerLink, each) // no more than a second's worth in all
+	return max(min(each*answerTime.Seconds(), 2*queuedPerLink), least, float64(2*size))
 }
 
 // take removes the request for a piece.

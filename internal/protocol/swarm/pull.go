@@ -108,7 +108,18 @@ func (s *Swarm) pull(l *link) {
 		f.dry = true
 		return
 	}
-	window := s.bearable(f.window(s.queued()*(s.pulls.urgency+s.favour(l)), s.uplink.backlog))
+	margin := nearMargin
+	if l.distance == far {
+		margin = farMargin
+	}
+	window := s.bearable(f.window(s.queued()*(s.pulls.urgency+s.favour(l)), margin, s.uplink.backlog))
+	if size > wire.LongPiece {
+		if change := window - f.granted; max(change, -change) > window/16 {
+			f.granted = window
+			s.out.Emit(step.Window{Link: l.id, Bytes: window})
+		}
+		window += size + f.partial // the next is asked for when the rest would not fill the window
+	}
 	room := window + recipesAhead*f.spared - f.inFlight
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
@@ -232,8 +243,24 @@ func (s *Swarm) hedge(l *link, picks []int, count int) []int {
 	return picks
 }
 
+// onPart counts the bytes of a long piece as they come. A neighbour that never ends it gains one piece's worth.
+func (s *Swarm) onPart(l *link, fraction float64) {
+	f := &l.flow
+	if len(f.requests) == 0 {
+		return
+	}
+	if more := int(fraction*float64(f.requests[0].size)) - f.partial; more > 0 {
+		f.partial, f.arrived, s.pulls.arrived = f.partial+more, f.arrived+more, s.pulls.arrived+more
+		if !f.dry {
+			s.pull(l)
+		}
+	}
+}
+
 func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
 	i, f := m.Index, &l.flow
+	rest := max(len(m.Data)-f.partial, 0)
+	f.partial = 0
 	r, ok := f.take(i)
 	if !ok {
 		f.excused-- // a Lost may have overtaken it
@@ -253,22 +280,24 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
 		f.latency = s.now - r.at
 	}
 	f.latency += (s.now - r.at - f.latency) / 4
-	f.arrived += r.size
+	f.arrived += rest
 	f.spared += (r.size - cmp.Or(onWire, r.size) - f.spared) / 4
-	s.take(l, c)
+	if s.take(l, c) {
+		s.pulls.arrived += rest
+	}
 	s.pull(l)
 	return true
 }
 
 // take hands in a neighbour's copy of a piece, if it is still wanted and has some standing.
-func (s *Swarm) take(l *link, piece step.Copy) {
+func (s *Swarm) take(l *link, piece step.Copy) bool {
 	i, size := piece.Piece(), len(piece.Data())
 	if !s.view.Wanted().Has(i) || !s.advice.Pullable().Has(i) {
-		return
+		return false
 	}
 	if !s.advice.Credible(i, piece.Root()) || !s.store.Offer(piece) {
 		s.bar(l, i)
-		return
+		return false
 	}
 	if l.distance == far {
 		s.pulls.imported.Add(i)
@@ -279,7 +308,7 @@ func (s *Swarm) take(l *link, piece step.Copy) {
 	c.owed = max(c.owed-1, 0)
 	c.given += int64(size)
 	l.flow.recent += size
-	s.pulls.arrived += size
+	return true
 }
 
 func (s *Swarm) bar(l *link, i int) {

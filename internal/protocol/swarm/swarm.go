@@ -141,6 +141,7 @@ func (s *Swarm) Step(event step.Event) {
 	case step.Trickle:
 		if l := s.byID[e.Link]; l != nil {
 			l.heard, l.flow.moved = s.now, s.now
+			s.onPart(l, e.Fraction)
 		}
 	case step.Received:
 		if l := s.byID[e.Link]; l != nil && !s.receive(l, e) {

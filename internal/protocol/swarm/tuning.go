@@ -33,6 +33,9 @@ const (
 	ampleWeight   = 2                      // times that, on top, of a neighbour with uplink to spare
 	answerTime    = 140 * time.Millisecond // see queued
 	recipesAhead  = 6                      // further pieces are asked of a link on which they take next to no room
+	grantTime     = 35 * time.Millisecond  // likewise, for long pieces
+	nearMargin    = 1.5                    // round trips in a window, so that one which is too small grows geometrically
+	farMargin     = 6.0                    // a whole region waits for an import, and a lost packet stops it for a round trip or two
 	maxWindow     = 64 << 20
 	maxRequests   = 1024 // per link
 	rateMemory    = time.Second

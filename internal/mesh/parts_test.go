@@ -1,0 +1,101 @@
+package mesh
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"mete/internal/wire"
+)
+
+// A metered serves one long piece under every index, and counts the bytes.
+type metered struct {
+	*end
+	data   []byte
+	served atomic.Int64
+}
+
+func (m *metered) ReadPiece(_, offset int, buf []byte) bool {
+	m.served.Add(int64(copy(buf, m.data[offset:])))
+	return true
+}
+
+// A halting stops reading after each part, until the test takes its report.
+type halting struct {
+	*end
+	parts chan float64
+}
+
+func (h *halting) Trickle(_ *Link, fraction float64) {
+	if fraction > 0 {
+		select {
+		case h.parts <- fraction:
+		case <-h.over:
+		}
+	}
+}
+
+func TestAWindowBoundsALongPieceAndMessagesPassIt(t *testing.T) {
+	const window = 20_000
+	sender, receiver := &metered{data: make([]byte, 1_000_003)}, &halting{parts: make(chan float64)}
+	rand.NewChaCha8([32]byte{}).Read(sender.data)
+	newEndsWith(t, 2, func(e *end, cfg *Config) {
+		if cfg.PieceSize = len(sender.data); sender.end == nil {
+			sender.end, cfg.Handler = e, sender
+		} else {
+			receiver.end, cfg.Handler = e, receiver
+		}
+	})
+	in, out := connect(t, receiver.end, sender.end)
+	in.SetWindow(window)
+	in.Send(&wire.Want{Pieces: []int{7}})
+	in.Flush()
+	next(t, sender.messages)
+	out.Serve(7, len(sender.data), wire.Check{})
+	out.Flush()
+
+	next(t, receiver.parts)
+	come, passed := 0, false
+	out.Send(&wire.Widen{})
+	out.Flush()
+	for {
+		select {
+		case fraction := <-receiver.parts:
+			// The reader has gone on since it reported, by one part at most.
+			if come = int(fraction * float64(len(sender.data))); sender.served.Load() > int64(come+2*window) {
+				t.Fatalf("%d bytes were sent when %d had come", sender.served.Load(), come)
+			}
+		case m := <-receiver.messages:
+			p, ok := m.(*wire.Piece)
+			if !ok {
+				passed = come < len(sender.data)/2
+				continue
+			}
+			if p.Index != 7 || !bytes.Equal(p.Data, sender.data) || !passed {
+				t.Fatalf("piece %d came; whole: %t; after the message: %t", p.Index, bytes.Equal(p.Data, sender.data), passed)
+			}
+			return
+		}
+	}
+}
+
+func TestBadPartsEndTheLink(t *testing.T) {
+	part := func(b ...byte) []byte { return append(wire.AppendFrame(nil, &wire.Part{Size: len(b)}), b...) }
+	for name, c := range map[string]struct {
+		link   func(*testing.T, *end, *end) (out, in *Link)
+		stream []byte
+	}{
+		"a frame that is too long": {connect, part(0xff, 0xff, 0xff, 0x7f)},
+		"a part within a part":     {connect, part(part(wire.AppendFrame(nil, &wire.Widen{})...)...)},
+		"a part from a visitor":    {visit, part(wire.AppendFrame(nil, &wire.Widen{})...)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ends := newEnds(t, 2)
+			out, _ := c.link(t, ends[0], ends[1])
+			_, err := out.secure.Write(c.stream)
+			must(t, err)
+			next(t, ends[1].down)
+		})
+	}
+}
