@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,8 +35,12 @@ func (s *site) said(name string, nth int) (e node.Event) {
 func (s *site) night(v *testVault, flags ...string) (done []node.Event) {
 	s.Helper()
 	for _, name := range s.names {
-		s.start(name, append([]string{"get", v.url(name)}, flags...)...)
+		s.start(name, append([]string{"get", v.url(name), "--linger=1h"}, flags...)...)
 	}
+	for _, name := range s.names {
+		s.said(name, 1)
+	}
+	s.signal(s.names, syscall.SIGTERM) // sooner than they would take leave
 	for _, name := range s.names {
 		s.peers[name].exits(s, 0)
 		e, out := s.said(name, 1), filepath.Join(s.dir, "out", name)
