@@ -35,8 +35,9 @@ type Depot struct {
 
 	mu sync.Mutex
 	// unchecked pieces were recovered, and are not called saved until they are hashed.
-	unchecked map[int]store.Piece
-	checked   []int // and now may be
+	unchecked      map[int]store.Piece
+	checked        []int // and now may be
+	uncheckedBytes int64
 
 	reads  int64 // chunks; never below the bill
 	active map[int]*Reading
@@ -54,6 +55,7 @@ func New(s *store.Store, r *store.Recovered, cfg *protocol.Config) *Depot {
 	cfg.Reads = d.reads
 	for _, p := range r.Pieces {
 		d.unchecked[p.Index] = p
+		d.uncheckedBytes += int64(d.job.Layout.Piece(p.Index).Size)
 		cfg.Pieces = append(cfg.Pieces, step.Held(p))
 	}
 	for _, record := range r.Records {
@@ -124,7 +126,21 @@ func (d *Depot) pass(p store.Piece) {
 	if p.Settled {
 		d.checked = append(d.checked, p.Index)
 	}
-	delete(d.unchecked, p.Index)
+	d.strike(p.Index)
+}
+
+func (d *Depot) strike(piece int) {
+	if _, ok := d.unchecked[piece]; ok {
+		d.uncheckedBytes -= int64(d.job.Layout.Piece(piece).Size)
+		delete(d.unchecked, piece)
+	}
+}
+
+// Unchecked is the bytes of recovered pieces that have yet to be hashed.
+func (d *Depot) Unchecked() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.uncheckedBytes
 }
 
 // Drop forgets a piece. One that failed its check stays unchecked until now, so
@@ -133,7 +149,7 @@ func (d *Depot) Drop(piece int) {
 	d.Store.Drop(piece)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.unchecked, piece)
+	d.strike(piece)
 	d.checked = slices.DeleteFunc(d.checked, func(other int) bool { return other == piece })
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
@@ -19,12 +20,13 @@ const syncEvery = 500 * time.Millisecond
 
 // disk does the core's reading back and hashing, and says what is saved.
 type disk struct {
-	node    *Node
-	depot   *depot.Depot
-	checker *readback.Checker
-	buffers sync.Pool     // each can hold any piece
-	hashers chan struct{} // bounds how many files are hashed at once
-	matched []bool        // by file: it was kept, and had matched its checksum. Set before the node runs
+	node     *Node
+	depot    *depot.Depot
+	checker  *readback.Checker
+	buffers  sync.Pool     // each can hold any piece
+	hashers  chan struct{} // bounds how many files are hashed at once
+	matched  []bool        // by file: it was kept, and had matched its checksum. Set before the node runs
+	recorded []atomic.Bool // by file: it may be on record as intact
 
 	syncing    sync.Mutex // held until what was saved has been reported
 	withheld   []int      // saved, but not called so yet; under syncing
@@ -33,7 +35,7 @@ type disk struct {
 
 func newDisk(n *Node, kept *depot.Depot) *disk {
 	d := &disk{node: n, depot: kept, checker: readback.New(n.job.Layout, kept), hashers: make(chan struct{}, 4)}
-	d.matched = make([]bool, len(n.job.Files))
+	d.matched, d.recorded = make([]bool, len(n.job.Files)), make([]atomic.Bool, len(n.job.Files))
 	d.buffers.New = func() any { return new(make([]byte, n.job.Layout.PieceSize())) }
 	return d
 }

@@ -204,6 +204,7 @@ func (n *Node) Status() protocol.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.core.Status()
+	s.HeldBytes += n.disk.depot.Unchecked() // or a restart would seem to have lost them
 	s.ReusedBytes, s.MovedBytes = max(s.HeldBytes-n.fetched.bytes, 0), n.exchange.Totals().Moved
 	s.Reads, s.Complete = n.vault.count(), s.Complete && n.done
 	return s

@@ -36,13 +36,10 @@ func (f *fetched) add(piece, size int) {
 func (d *disk) keepIntact() bitset.Set {
 	j := d.node.job
 	pieces := bitset.New(j.Layout.Pieces())
-	if d.node.cfg.Rehash {
-		return pieces
-	}
 	record := intact.Load(d.node.cfg.Out)
 	for file, f := range j.Files {
 		was, ok := record[f.Name]
-		if !ok || f.Size == 0 || !digest.Covers(f) || was.Roots != d.roots(file) || !d.checker.Keep(file, was.Digest, was.At) {
+		if d.recorded[file].Store(ok && !f.Seal); !ok || d.node.cfg.Rehash || f.Size == 0 || !digest.Covers(f) || was.Roots != d.roots(file) || !d.checker.Keep(file, was.Digest, was.At) {
 			continue
 		}
 		d.matched[file] = was.Checksum == f.Checksum
@@ -73,6 +70,7 @@ func (d *disk) recordIntact(stamps []tripwire.Stamp) {
 		clear(r)
 		for file, f := range d.node.job.Files {
 			if sum, ok := d.checker.FileDigest(file); ok && f.Size > 0 {
+				d.recorded[file].Store(true)
 				r[f.Name] = intact.File{Stamp: stamps[file], Roots: d.roots(file), Digest: sum, Checksum: f.Checksum}
 			}
 		}
@@ -85,6 +83,9 @@ func (d *disk) recordIntact(stamps []tripwire.Stamp) {
 // rotted follows a piece that is not on the disk as it should be. Rot changes no stamp.
 func (d *disk) rotted(piece int) {
 	file := d.node.job.Layout.Piece(piece).File
+	if !d.recorded[file].Swap(false) {
+		return
+	}
 	if err := intact.Forget(d.node.cfg.Out, d.node.job.Files[file].Name); err != nil {
 		d.node.stop(err)
 	}

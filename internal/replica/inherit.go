@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -56,9 +57,11 @@ func Inherit(ctx context.Context, out string, j *job.Job, p store.Policy, donors
 
 // An heir is the job that is being filled.
 type heir struct {
-	job    *job.Job
-	store  *store.Store
-	held   []bool        // by piece; each worker writes only those of its span
+	job   *job.Job
+	store *store.Store
+	held  []bool // by piece; each worker writes only those of its span
+
+	mu     sync.Mutex
 	intact intact.Record // the files that came over untouched since they were hashed
 }
 
@@ -72,15 +75,17 @@ func (h *heir) heldBytes() (n int64) {
 }
 
 func (h *heir) inherit(ctx context.Context, donor *Replica) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if group.SetLimit(workers); !h.job.HashesLike(donor.Job) {
+		group.SetLimit(1) // each file then has workers of its own
+	}
 	taken := map[int]bool{} // two files of one copy must not be one inode
 	for _, p := range pairs(h.job, donor) {
-		b := bequest{heir: h, donor: donor, pair: p, settled: settles(h.job, donor, p)}
-		if err := b.take(ctx, !taken[p.old]); err != nil {
-			return err
-		}
+		b, mayLink := bequest{heir: h, donor: donor, pair: p, settled: settles(h.job, donor, p)}, !taken[p.old]
+		group.Go(func() error { return b.take(ctx, mayLink) })
 		taken[p.old] = true
 	}
-	return nil
+	return group.Wait()
 }
 
 // A bequest is one file on its way from a donor.
@@ -98,8 +103,8 @@ func (b *bequest) take(ctx context.Context, mayLink bool) error {
 	donor, path := b.donor, b.donor.path(b.old)
 	was, is := donor.Job.Files[b.old], b.job.Files[b.file]
 	first, end := b.job.Layout.FilePieces(b.file)
-	if !slices.Contains(b.held[first:end], false) {
-		return nil
+	if !slices.Contains(b.held[first:end], false) || ctx.Err() != nil {
+		return ctx.Err()
 	}
 	// What the donor has lost comes from the fleet instead.
 	info, err := store.OS.Stat(path)
@@ -136,6 +141,8 @@ func (b *bequest) take(ctx context.Context, mayLink bool) error {
 	}
 	if untouched && still && shared && !slices.Contains(b.held[first:end], false) {
 		checked.Stamp, checked.Roots = stamp, intact.Roots(b.store.Roots(first, end))
+		b.mu.Lock()
+		defer b.mu.Unlock()
 		b.intact[is.Name] = checked
 	}
 	return ctx.Err()

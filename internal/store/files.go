@@ -41,7 +41,7 @@ type files struct {
 
 	each      []fileState
 	aliasFrom int64       // see Options
-	cloneless atomic.Bool // a clone has failed
+	cloneless atomic.Bool // a clone has failed, so no more are tried
 
 	mu     sync.Mutex
 	open   []int           // files that have a handle, oldest first
@@ -158,7 +158,7 @@ func (t *files) openToWrite(file int) (*handle, error) {
 // the two share the pieces that stay in place. It returns the size of what it made.
 func (t *files) cloneLast(file int) int64 {
 	f := t.layout.Files[file]
-	if f.Seal || f.Size <= int64(t.layout.PieceSize()) || t.cloneless.Load() {
+	if f.Seal || f.Size <= int64(t.layout.PieceSize()) {
 		return 0
 	}
 	last := filepath.Join(cmp.Or(t.policy.Like, t.out), f.Name)
@@ -167,7 +167,6 @@ func (t *files) cloneLast(file int) int64 {
 		return 0
 	}
 	if !t.clone(last, t.stagedName(file)) {
-		t.cloneless.Store(true)
 		return 0
 	}
 	t.each[file].cloned.Store(true)
@@ -308,6 +307,9 @@ func (t *files) adopt(file int, from string, link bool) (shared bool, err error)
 
 // clone reports whether it could make name a clone of from.
 func (t *files) clone(from, name string) bool {
+	if t.cloneless.Load() {
+		return false
+	}
 	source, err := t.fs.OpenFile(from, os.O_RDONLY)
 	if err != nil {
 		return false
@@ -318,6 +320,7 @@ func (t *files) clone(from, name string) bool {
 		return false
 	}
 	if errors.Join(to.Clone(source), to.Close()) != nil {
+		t.cloneless.Store(true)
 		_ = t.fs.Remove(name) // or else the link fails, and the file is copied
 		return false
 	}
