@@ -16,7 +16,14 @@ import (
 func trusts(j *job.Job, donor *Replica) bool {
 	// A job may have been left unfinished because its seal was wrong. Only another seal can tell.
 	doubtful := !donor.Published && donor.Job.Rule == job.Seal && j.Rule != job.Seal
-	return donor.Job.Declaration.Covers(j.Declaration) && !doubtful
+	weaker := !donor.Job.Declaration.Covers(j.Declaration) || credulous(donor.Job) && !credulous(j)
+	return !weaker && !doubtful
+}
+
+// credulous reports whether a job takes any one peer's word. So does a fleet
+// that is too small for the declared fraction of liars to come to one.
+func credulous(j *job.Job) bool {
+	return !j.Declaration.Byzantine || j.Rule.Signed() && j.Liars == 0 && j.Peers > 1
 }
 
 // settles reports whether a donor's word on a file is final. Under a seal that the donor did

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"mete/internal/dataset"
@@ -24,7 +25,7 @@ func check(t *testing.T, err error) {
 
 func content(f dataset.File) []byte {
 	data := make([]byte, f.Size)
-	rand.NewChaCha8(sha256.Sum256([]byte(f.Name + f.Version))).Read(data)
+	rand.NewChaCha8(sha256.Sum256([]byte(strings.ToLower(f.Name) + f.Version))).Read(data)
 	return data
 }
 
@@ -118,6 +119,10 @@ func TestWhatIsInherited(t *testing.T) {
 		"another checksum":        {summed("aa"), summed("bb"), 1001},
 		"more crashes":            {nil, func(s *job.Spec) { s.Declaration.Beta = 0.4 }, 2001},
 		"more liars":              {nil, func(s *job.Spec) { s.Declaration.Liars = 0.3 }, 0},
+		"room for a first liar":   {func(s *job.Spec) { s.Peers = 3 }, nil, 0},
+		"from being alone":        {func(s *job.Spec) { s.Peers = 1 }, nil, 2001},
+		"a proven rename":         {summed(truth), func(s *job.Spec) { summed(truth)(s); s.Files[0].Name = "A" }, 2001},
+		"a stale checksum":        {summed(truth), func(s *job.Spec) { summed(truth)(s); s.Files[0].Version = "2" }, 1001},
 		"less risk":               {nil, func(s *job.Spec) { s.Declaration.Risk = 1e-12 }, 0},
 		"trust is gained":         {nil, crash, 2001},
 		"trust is lost":           {crash, nil, 0},
