@@ -50,8 +50,8 @@ func (s *script) flag() bool { return s.below(2) == 1 }
 
 // index is a piece, and now and then one that the job does not have.
 func (s *script) index() int {
-	if s.below(16) == 15 {
-		return s.pieces + s.below(3)<<s.below(30)
+	if s.below(8) == 7 {
+		return s.pieces + s.below(4)<<s.below(30)
 	}
 	return s.below(s.pieces)
 }
@@ -154,7 +154,7 @@ func (s *script) host() {
 			continue
 		}
 		switch move := s.below(10); {
-		case move < 5 || l.Peer > rigLiars:
+		case move < 3 || l.Peer > rigLiars:
 			s.serve(l, func(i int) []byte { return s.versionBy(l.Peer, i) })
 		case move == 5:
 			s.garble(l)
@@ -201,7 +201,7 @@ func (s *script) visit(l *line) {
 	case 2:
 		s.say(l, &wire.Want{Pieces: []int{s.index(), s.index()}[:s.below(3)]})
 	default:
-		s.say(l, &wire.Poll{Job: s.Job.ID, Start: s.index(), Missing: set(), Unsure: set()})
+		s.say(l, &wire.Poll{Job: s.Job.ID, Start: s.index(), Most: s.below(16), Missing: set(), Unsure: set()})
 	}
 }
 
@@ -366,6 +366,7 @@ func FuzzStep(f *testing.F) {
 		s := newScript(t, fuzzRules[int(rule)%len(fuzzRules)], fuzzPieces, moves)
 		for s.vaultDown = vaultDown; len(s.rest) > 0; {
 			s.move()
+			s.checkRoots()
 		}
 		s.mustFinish()
 	})
@@ -375,7 +376,18 @@ func FuzzStep(f *testing.F) {
 // of roots and a vault that is down. It returns how many pages the peer asked for.
 func playEndorsement(t *testing.T, moves []byte) (asked int) {
 	s := newScript(t, job.Quorum, ledger.RootsPerPage+fuzzPieces, moves)
+	collude := func(l *line) {
+		for liar := 1; liar <= rigLiars; liar++ {
+			s.note(l, s.farewell(liar, s.forged.Contents()))
+		}
+	}
+	if s.flag() {
+		collude(s.lineOf(1, false))
+	}
 	for len(s.rest) > 0 {
+		if s.view.Endorsed() && s.bidden.Count(1+rigLiars, rigPeers) == 0 {
+			t.Fatal("the peer believes a list that no honest peer endorsed")
+		}
 		s.vaultDown = true
 		switch l := s.lineOf(1+s.below(rigLiars), false); s.below(16) {
 		case 0, 1:
@@ -386,17 +398,14 @@ func playEndorsement(t *testing.T, moves []byte) (asked int) {
 		case 5, 6, 7, 8:
 			s.sayFarewell(l)
 		case 9, 10, 11:
-			if asked += s.givePages(); asked > 0 && s.bidden.Count(1+rigLiars, rigPeers) == 0 {
-				t.Fatal("the peer believes a list that no honest peer endorsed")
-			}
+			asked += s.givePages()
+			s.checkRoots()
 		case 12, 13:
 			s.offerAll(l)
 			s.wait(step.TickEvery)
 			s.serve(l, s.version)
 		case 14:
-			for liar := 1; liar <= rigLiars && s.below(4) > 0; liar++ {
-				s.note(l, s.farewell(liar, s.forged.Contents()))
-			}
+			collude(l)
 		case 15: // which also ends the bans, or the liars would soon have nothing to say
 			if s.below(3) == 0 {
 				s.restart()
@@ -432,7 +441,7 @@ func FuzzRecords(f *testing.F) {
 		for s.forged = s.list(s.forgery); len(s.rest) > 0; {
 			s.move()
 		}
-		for pair := range slices.Chunk(append(s.cfg.Records, []byte("m\x01"), []byte("b\x00"), []byte("p\x00")), 2) {
+		for pair := range slices.Chunk(append(s.cfg.Records, []byte("m\x01"), []byte("r\x7f"), []byte("b\x00"), []byte("p\x00")), 2) {
 			f.Add(uint8(n), pair[0], pair[len(pair)-1], s.version(0))
 		}
 	}

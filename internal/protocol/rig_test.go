@@ -217,6 +217,14 @@ func (r *rig) insist(effect step.Effect) {
 	}
 }
 
+func (r *rig) checkRoots() {
+	for i := range r.pieces {
+		if r.view.Sure(i) && r.view.Truth(i) != r.root(i) {
+			r.t.Fatalf("the peer is sure of a forgery of piece %d", i)
+		}
+	}
+}
+
 func (r *rig) saved(i int) bool { return r.disk[i].Settled && bytes.Equal(r.disk[i].data, r.Piece(i)) }
 
 func (r *rig) pieceOf(read step.Effect) int {
@@ -409,7 +417,7 @@ func (r *rig) give(l *line, i int, data []byte) {
 func (r *rig) serve(l *line, version func(piece int) []byte) {
 	for _, poll := range heard[*wire.Poll](l) {
 		a := &wire.Answer{}
-		for i := 0; i < r.pieces && len(a.Holdings) < wire.MaxHoldings; i++ {
+		for i := 0; i < r.pieces && len(a.Holdings) < poll.Most; i++ {
 			if poll.Missing.Has(i) || poll.Unsure.Has(i) {
 				a.Holdings = append(a.Holdings, wire.Holding{Piece: i, Root: r.Job.Root(i, version(i)), Sure: true, Final: true})
 			}

@@ -28,6 +28,11 @@ func TestRotIsFoundAfterTheOthersHaveMatched(t *testing.T) {
 	})
 }
 
+// Nobody vouches for these forgeries, so only further readers can tell. They read once the disk is cleared.
+func TestTheLevelUncoversSmuggledForgeries(t *testing.T) {
+	run(t, alone(t, "smuggle", job.Checksum, 11))
+}
+
 func TestRotIsNeverBlamedOnTheChecksum(t *testing.T) {
 	seeds(t, 3, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Crash, 4, 128)
