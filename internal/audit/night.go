@@ -160,9 +160,9 @@ func (s *stage) agree() error {
 	if err == nil {
 		err = json.Unmarshal(out, &plan)
 	}
-	s.terms = Terms{Rule: s.cheapestRule(), Chunks: s.Chunks, SHA256: s.vault.Data.SHA256()}
+	s.terms = Terms{Rule: s.Rule, Chunks: s.Chunks, SHA256: s.vault.Data.SHA256()}
 	for _, forecast := range plan.Rules {
-		if forecast.Rule == s.terms.Rule {
+		if forecast.Rule == s.Rule {
 			s.quiet, s.terms.Bound = forecast.Quiet.Reads, forecast.Ceiling.Reads
 		}
 	}
@@ -175,14 +175,6 @@ func (s *stage) agree() error {
 		}
 	}
 	return err
-}
-
-// cheapestRule is the night's, unless the fleet is so small that its declaration allows for no liar.
-func (n Night) cheapestRule() string {
-	if (n.Rule == "checksum" || n.Rule == "quorum") && int(n.Liars*float64(len(n.Peers))) == 0 {
-		return "crash"
-	}
-	return n.Rule
 }
 
 func (s *stage) watcher(peer int) (*Watcher, error) {

@@ -111,7 +111,9 @@ func (p *process) checkEffect(effect step.Effect) {
 	case step.Send:
 		p.checkSigned(e.Message)
 	case step.Read:
-		p.checkRead(e.Piece)
+		if p.checkRead(e.Piece); w.mayReadAgain(e.Piece) {
+			p.checkReadAgain(e.Piece)
+		}
 	case step.Record:
 		p.checkRecorded(len(e.Data))
 	case step.Convicted:

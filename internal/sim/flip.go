@@ -1,6 +1,10 @@
 package sim
 
-import "slices"
+import (
+	"slices"
+
+	"mete/internal/job"
+)
 
 // A Flip changes one bit on its way from the vault to one reader.
 //
@@ -26,9 +30,22 @@ func (p *process) served(chunk int64) []byte {
 
 func (w *World) flipped(piece int) bool { return slices.Contains(w.flips, piece) }
 
-// mayReadAgain reports whether a piece is in a file that can fail its hash though nobody lies.
+// mayReadAgain reports whether a piece can fail a hash though nobody lies.
+// A seal names the piece, and a checksum only its file.
 func (w *World) mayReadAgain(piece int) bool {
+	if w.Job.Rule == job.Seal {
+		return w.cfg.WrongHash && w.spoilt == piece || w.flipped(piece)
+	}
 	file := w.Job.Layout.Piece(piece).File
-	spoilt := w.cfg.WrongHash && (w.spoilt == anyFile || w.spoilt == file)
-	return spoilt || slices.ContainsFunc(w.flips, func(i int) bool { return w.Job.Layout.Piece(i).File == file })
+	return w.cfg.WrongHash && w.spoilt == file || slices.ContainsFunc(w.flips, func(i int) bool { return w.Job.Layout.Piece(i).File == file })
+}
+
+// checkReadAgain follows each read of such a piece. A run may make two, and one more for each piece that rots.
+func (p *process) checkReadAgain(piece int) {
+	if p.readAgain == nil {
+		p.readAgain = map[int]int{}
+	}
+	if p.readAgain[piece]++; p.readAgain[piece] > tries+p.host.record.budget.rotted {
+		p.w.broke(ErrPaidTwice, p.host.id, "has read piece %d %d times in one run", piece, p.readAgain[piece])
+	}
 }
