@@ -69,6 +69,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [lab](lab.md): shaping real processes' traffic without root
 - [vault-meter](vault-meter.md): the stand-in vault
 - [audit](audit.md): the promises, checked from outside
+- [review-of-the-rebuild](review-of-the-rebuild.md): which tests the new core had weakened, and what an outsider found
 
 ## Older words
 

@@ -115,3 +115,25 @@ func TestAFalseWitnessConvictsOnlyItself(t *testing.T) {
 		t.Error("the witness goes free")
 	}
 }
+
+// It has every farewell on record, but the peer that it is calling may lack some.
+func TestARestartedPeerDoesNotLeaveWhileItDials(t *testing.T) {
+	r := newRig(t, job.Crash, fuzzPieces)
+	r.mustFinish()
+	l := r.connect(1, false, false)
+	for peer := 1; peer < rigPeers; peer++ {
+		r.note(l, r.farewell(peer, r.truth.Contents()))
+	}
+	r.wait(time.Second)
+	r.restart()
+	if r.wait(8 * time.Second); r.parted {
+		t.Fatal("the peer leaves before its dials are answered")
+	}
+	for range 10 {
+		r.answerDials(func(int, bool) bool { return false })
+		r.wait(time.Second)
+	}
+	if !r.parted {
+		t.Error("the peer stays, though nobody answers")
+	}
+}

@@ -56,6 +56,7 @@ type run struct {
 	lines    []*line
 	lastLink step.LinkID
 	checks   int // single chunks asked for
+	parted   bool
 }
 
 // A line is the test's end of a link.
@@ -265,6 +266,8 @@ func (r *rig) begin(effect step.Effect) {
 		r.deliver(e.Link, &wire.Piece{Index: e.Piece, Check: e.Check, Data: r.disk[e.Piece].data})
 	case step.Hangup:
 		r.close(e.Link)
+	case step.FleetDone:
+		r.parted = true
 	case step.Dial, step.Visit:
 		r.dials = append(r.dials, e)
 	case step.Read, step.ReadChunk:

@@ -56,7 +56,7 @@ var mutants = []mutant{
 		"sim.TestAPeerThatHasBlamedTheChecksumStillDoesItsPart", ErrStuck.Error()},
 	{"leaving once the hash is blamed", "protocol/verify/state.go", "Stay: s.blamed", "Stay: false",
 		"sim.TestPeersThatBlameTheHashStayForOneThatIsLate", ErrStuck.Error()},
-	{"a wrong seal forgotten", "protocol/verify/records.go", "s.Report(s.Self, n)", "",
+	{"a wrong seal forgotten", "protocol/verify/records.go", "s.Report(n%s.Job.Peers, n/s.Job.Peers)", "",
 		"sim.TestAWrongHashIsFoundAgainWhenTheOthersHaveLeft", ErrStuck.Error()},
 	{"leaving before the neighbours have every farewell", "protocol/swarm/swarm.go", "c.in != nil || c.out != nil || ", "",
 		"sim.TestNobodyLeavesBeforeTheLastFarewellIsOut", ErrStuck.Error()},
@@ -84,6 +84,8 @@ var mutants = []mutant{
 		"protocol.FuzzStep", "out of range"},
 	{"a complaint taken for the disk's own", "protocol/poll/host.go", "g.checking = true\n", "p.state.Unreadable(m.Piece)\n",
 		"protocol.TestComplaintsCannotHoldOffDone", "not done"},
+	{"leaving in the middle of a dial", "protocol/swarm/swarm.go", " || c.dialing && c.dialed < earliest", "",
+		"protocol.TestARestartedPeerDoesNotLeaveWhileItDials", "leaves before"},
 	{"a record's index not checked", "protocol/verify/records.go", "kind == readRecord && i < s.Pieces()", "kind == readRecord",
 		"protocol.FuzzRecords", "out of range"},
 

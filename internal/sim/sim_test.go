@@ -225,7 +225,7 @@ func TestAWrongHashEndsInFailure(t *testing.T) {
 				t.Errorf("under %s, peer %d: %+v", c.Rule, peer, o)
 			}
 		}
-		if most := []float64{2, 1.5, 6}[seed]; r.WorstShares() > most {
+		if most := []float64{1.5, 1.5, 6}[seed]; r.WorstShares() > most {
 			t.Errorf("under %s it took %.1f shares to find out", c.Rule, r.WorstShares())
 		}
 	})
