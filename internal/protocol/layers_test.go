@@ -17,7 +17,8 @@ var mayImport = map[string][]string{
 	"verify": {"step", "rand"}, // its samples are drawn from the key
 	"budget": {"step", "verify"},
 	"poll":   {"step", "verify", "budget", "time", "rand"},
-	"swarm":  {"step", "verify", "time", "rand"},
+	"flow":   {"step", "time"},
+	"swarm":  {"step", "verify", "flow", "time", "rand"},
 	"gossip": {"step", "verify", "time", "rand"},
 	"advice": {"verify", "swarm", "time"},
 }

@@ -2,6 +2,8 @@ package swarm
 
 import (
 	"slices"
+
+	"mete/internal/protocol/flow"
 )
 
 // The rings give every peer the same number of neighbours, whatever their links
@@ -35,7 +37,7 @@ func (s *Swarm) balance() {
 }
 
 // generous reports whether this peer's uplink has proved to be much wider than its downlink.
-func (s *Swarm) generous() bool { return s.uplink.ample() && s.uplink.rate > 1.5*s.pulls.peak }
+func (s *Swarm) generous() bool { return s.flow.Ample() && s.flow.Out.Rate > 1.5*s.flow.Peak }
 
 // favour is what a link's window gets beyond the usual. A neighbour that says it has uplink
 // to spare is believed while it answers as soon as most others.
@@ -45,9 +47,9 @@ func (s *Swarm) favour(l *link) float64 {
 	}
 	quicker, others := 0, 0
 	for _, other := range s.links {
-		if other.distance != far && !other.ample && !other.thin && other.flow.latency > 0 {
+		if other.distance != far && !other.ample && !other.thin && other.stream.latency > 0 {
 			others++
-			if other.flow.latency*4/3 < l.flow.latency {
+			if other.stream.latency*4/3 < l.stream.latency {
 				quicker++
 			}
 		}
@@ -65,14 +67,14 @@ func (s *Swarm) amongSlow() bool {
 	if s.trailsBy() < farBehind.Seconds() || s.givers() > nearRings+1 {
 		return false
 	}
-	_, in := s.queues()
-	return in < bloated/4
+	_, in := s.flow.Queues(s.paths())
+	return in < flow.Bloated/4
 }
 
 // givers counts the near links that are new, or bring half of what each would among the usual number.
 func (s *Swarm) givers() (n int) {
 	for _, l := range s.links {
-		if l.distance != far && (l.flow.rate*4*nearRings > s.pulls.rate || s.now-l.born < 2*settleIn) {
+		if l.distance != far && (l.stream.Rate*4*nearRings > s.flow.In.Rate || s.now-l.born < 2*settleIn) {
 			n++
 		}
 	}
@@ -91,8 +93,8 @@ func (s *Swarm) trailsBy() float64 {
 // leads returns how many seconds each near neighbour is ahead, in ascending order.
 func (s *Swarm) leads() (seconds []float64) {
 	for _, l := range s.links {
-		if l.briefed && l.distance != far && s.pulls.rate > 0 {
-			seconds = append(seconds, float64(l.flow.lead)*float64(s.job.Layout.PieceSize())/s.pulls.rate)
+		if l.briefed && l.distance != far && s.flow.In.Rate > 0 {
+			seconds = append(seconds, float64(l.stream.lead)*float64(s.job.Layout.PieceSize())/s.flow.In.Rate)
 		}
 	}
 	slices.Sort(seconds)

@@ -3,6 +3,7 @@ package swarm
 import (
 	"time"
 
+	"mete/internal/protocol/flow"
 	"mete/internal/wire"
 )
 
@@ -32,12 +33,12 @@ func (s *Swarm) beat() {
 
 // jammed reports whether a link's round trip is so long that it should get only the heartbeats
 // that keep it alive. Those of thirty neighbours can fill a thin downlink all by themselves.
-func (l *link) jammed() bool { return l.echo > 4*longQueue }
+func (l *link) jammed() bool { return l.echo > 4*flow.LongQueue }
 
 // beatGap is short while a peer first finds out what its uplink can carry.
 func (s *Swarm) beatGap(l *link) time.Duration {
 	switch {
-	case len(l.flow.requests) == 0 || l.jammed():
+	case len(l.stream.requests) == 0 || l.jammed():
 		return 2 * beatEvery
 	case s.uplink.busy < probeFor:
 		return beatEvery / 5
@@ -62,7 +63,7 @@ func (s *Swarm) ages() []byte {
 func (s *Swarm) heartbeat(l *link, ages []byte) {
 	l.beaten = s.now
 	m := &wire.Heartbeat{Clock: s.clock.Microseconds(), Held: s.view.Progress().Held, Finished: s.view.Complete(),
-		Parting: s.parting != never, Thin: s.uplink.thin, Ample: s.uplink.ample(), Swamped: s.swamped(), Ages: ages}
+		Parting: s.parting != never, Thin: s.uplink.thin, Ample: s.flow.Ample(), Swamped: s.swamped(), Ages: ages}
 	if l.briefed {
 		m.Gap, m.LeastGap = l.gap.Microseconds(), l.leastGap.Microseconds()
 	}
@@ -76,9 +77,9 @@ func (s *Swarm) onHeartbeat(l *link, m *wire.Heartbeat) bool {
 		return false
 	}
 	s.timeHeartbeat(l, m)
-	l.finished, l.thin, l.ample, l.flow.lead = m.Finished, m.Thin, m.Ample, m.Held-s.view.Progress().Held
+	l.finished, l.thin, l.ample, l.stream.lead = m.Finished, m.Thin, m.Ample, m.Held-s.view.Progress().Held
 	s.contacts[l.peer].parting = m.Parting
-	if l.lateness() > bloated && s.now-l.beaten > bloated {
+	if l.lateness() > flow.Bloated && s.now-l.beaten > flow.Bloated {
 		s.heartbeat(l, nil) // the sooner it hears of its queue, the sooner it can drain it
 	}
 	s.takeGossip(l, m)
@@ -96,14 +97,15 @@ func (s *Swarm) timeHeartbeat(l *link, m *wire.Heartbeat) {
 	if m.Gap != 0 || m.LeastGap != 0 {
 		theirGap, theirLeast := time.Duration(m.Gap)*time.Microsecond, time.Duration(m.LeastGap)*time.Microsecond
 		l.echo = l.gap + theirGap
-		l.flow.measureDelay(l.leastGap+theirLeast, theirGap-theirLeast)
+		l.roundTrip, l.askDelay = min(max(l.leastGap+theirLeast, 0), time.Second), min(max(theirGap-theirLeast, 0), 2*time.Second)
+		l.meanAskDelay += (l.askDelay - l.meanAskDelay) / 2
 	}
 }
 
 // takeGossip notes who was alive. It dates the news from when it was sent: were time
 // on the way not counted, word of a dead peer could circle for ever without ageing.
 func (s *Swarm) takeGossip(l *link, m *wire.Heartbeat) {
-	ago := l.lateness() + max(ageUnit, l.flow.roundTrip/2)
+	ago := l.lateness() + max(ageUnit, l.roundTrip/2)
 	if !m.Swamped {
 		s.wasAlive(l.peer, ago)
 	}
@@ -127,3 +129,22 @@ func (s *Swarm) SilentFor(peer int) time.Duration { return s.now - max(s.alive[p
 
 // lateness is how much longer the last heartbeat took to come than the quickest did.
 func (l *link) lateness() time.Duration { return l.gap - l.leastGap }
+
+// path is what flow control needs to know of a link.
+func (s *Swarm) path(l *link) flow.Path {
+	p := flow.Path{Dialed: l.dialed, SameZone: l.distance == sameZone, Far: l.distance == far, Rate: l.stream.Rate,
+		RoundTrip: l.roundTrip, Echo: l.echo, In: l.lateness(), Out: l.askDelay, MeanOut: l.meanAskDelay, Overdue: s.now - l.heard}
+	if l.briefed {
+		p.Overdue -= 2 * beatEvery
+	}
+	return p
+}
+
+// paths returns those of all links. They are valid until the next call.
+func (s *Swarm) paths() []flow.Path {
+	s.scratch = s.scratch[:0]
+	for _, l := range s.links {
+		s.scratch = append(s.scratch, s.path(l))
+	}
+	return s.scratch
+}

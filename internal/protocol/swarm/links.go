@@ -51,11 +51,14 @@ type link struct {
 
 	gap, leastGap time.Duration // see wire.Heartbeat
 	echo          time.Duration // the last round trip, queues included
+	roundTrip     time.Duration // with empty queues
+	askDelay      time.Duration // what this peer's last heartbeat spent queued
+	meanAskDelay  time.Duration
 
 	have, fresh bitset.Set // its offers
 	barred      bitset.Set // offers that turned out to be another version
 	offers      offers
-	flow        flow
+	stream      stream
 	trial       trial
 }
 
@@ -91,7 +94,7 @@ func (s *Swarm) linkUp(e step.LinkUp) {
 // lead here soonest, which nobody can choose. The rest go to those that give most.
 func (s *Swarm) makeRoom() {
 	places := maxInbound
-	if s.downlink.crowded() {
+	if s.flow.Crowded() {
 		places = fewInbound // a new link's first words alone may take seconds to come
 	}
 	inbound := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.dialed })
@@ -99,7 +102,7 @@ func (s *Swarm) makeRoom() {
 		return
 	}
 	nearer := func(a, b *link) int { return cmp.Or(s.contacts[a.peer].seat-s.contacts[b.peer].seat, a.peer-b.peer) }
-	giving := func(l *link) float64 { return math.Floor(l.flow.rate / float64(s.job.Layout.PieceSize())) }
+	giving := func(l *link) float64 { return math.Floor(l.stream.Rate / float64(s.job.Layout.PieceSize())) }
 	slices.SortFunc(inbound, nearer)
 	s.hangUp(slices.MinFunc(inbound[places/2:], func(a, b *link) int { return cmp.Or(cmp.Compare(giving(a), giving(b)), nearer(b, a)) }))
 }
@@ -142,7 +145,7 @@ func (s *Swarm) expel(l *link) {
 // lose forgets a link that ended against this peer's will.
 func (s *Swarm) lose(l *link) {
 	c := &s.contacts[l.peer]
-	if len(l.flow.requests) > 0 && s.now-l.born < linkTimeout {
+	if len(l.stream.requests) > 0 && s.now-l.born < linkTimeout {
 		s.strike(l) // or a liar could hold pieces up by coming and going
 	}
 	if l.dialed {

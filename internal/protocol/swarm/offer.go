@@ -122,7 +122,7 @@ func (s *Swarm) startExporting(l *link) {
 // tellIfDue sends the offers that found no other message to travel with.
 // A neighbour with no requests waiting here may have run dry, so it hears sooner.
 func (s *Swarm) tellIfDue(l *link) {
-	if len(l.offers.fresh) > 0 || s.now-l.offers.since >= tellAfter || s.now-l.flow.served > tellAfter {
+	if len(l.offers.fresh) > 0 || s.now-l.offers.since >= tellAfter || s.now-l.stream.served > tellAfter {
 		s.tell(l)
 	}
 }
@@ -160,7 +160,7 @@ func (s *Swarm) sendHave(l *link, pieces []int, fresh bool) {
 }
 
 func (s *Swarm) onWant(l *link, m *wire.Want) bool {
-	l.flow.served = s.now
+	l.stream.served = s.now
 	s.tell(l)
 	if len(m.Pieces) > 0 && slices.Max(m.Pieces) >= s.view.Pieces() || len(l.offers.held) > 2*maxRequests {
 		return false

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"mete/internal/bitset"
+	"mete/internal/protocol/flow"
 	"mete/internal/protocol/step"
 )
 
 // measureHunger is called twice a second.
 func (s *Swarm) measureHunger() {
-	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.flow.dry && l.flow.inFlight > 0 && s.reliable(l) })
+	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.stream.dry && l.stream.inFlight > 0 && s.reliable(l) })
 	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8 || s.Drained())
 	if s.starving {
 		s.starved += 5 * step.TickEvery
@@ -27,8 +28,8 @@ func (s *Swarm) Drained() bool {
 	chosen, idle := 0, 0
 	for _, l := range s.links {
 		if l.dialed && l.distance != far && !l.thin {
-			onTime := l.briefed && s.now-l.heard < 5*beatEvery/2 && l.lateness() < bloated
-			if chosen++; onTime && (l.flow.dry || !s.reliable(l)) {
+			onTime := l.briefed && s.now-l.heard < 5*beatEvery/2 && l.lateness() < flow.Bloated
+			if chosen++; onTime && (l.stream.dry || !s.reliable(l)) {
 				idle++
 			}
 		}
@@ -50,11 +51,11 @@ func (s *Swarm) short() bool {
 func (s *Swarm) Starving() (bool, time.Duration) { return s.starving, s.starved }
 
 // Fetched counts bytes from the vault, which share the downlink.
-func (s *Swarm) Fetched(bytes int) { s.pulls.arrived += bytes }
+func (s *Swarm) Fetched(bytes int) { s.flow.In.Pending += bytes }
 
 // SecondsLeft is how long the rest would take at this peer's best rate. It is not a number before there is one.
 func (s *Swarm) SecondsLeft() float64 {
-	return float64((s.view.Pieces()-s.view.Progress().Held)*s.job.Layout.PieceSize()) / s.pulls.peak
+	return float64((s.view.Pieces()-s.view.Progress().Held)*s.job.Layout.PieceSize()) / s.flow.Peak
 }
 
 // SecondsToPull is how long the pieces that could be asked for now would keep the link busy.
@@ -63,7 +64,7 @@ func (s *Swarm) SecondsToPull() float64 {
 	for w := range s.offered {
 		pieces += bits.OnesCount64(s.wanted(w))
 	}
-	return float64(pieces*s.job.Layout.PieceSize()) / max(s.pulls.peak, 1)
+	return float64(pieces*s.job.Layout.PieceSize()) / max(s.flow.Peak, 1)
 }
 
 // Seen returns the pieces that are held here, or offered by a neighbour that can be relied on.
@@ -85,7 +86,7 @@ func (s *Swarm) Offered(i int) (bySome, byAll bool) {
 	chosen, offering := 0, 0
 	for _, l := range s.links {
 		bySome = bySome || l.have.Has(i) && s.reliable(l)
-		if l.dialed && l.briefed && (l.distance != far || l.flow.widened) {
+		if l.dialed && l.briefed && (l.distance != far || l.stream.widened) {
 			if chosen++; l.have.Has(i) {
 				offering++
 			}

@@ -26,9 +26,7 @@ type pulls struct {
 	overdue bitset.Set
 	salt    uint64 // so that each peer waits a different time for each
 
-	arrived      int           // bytes from all sources since the last tick
-	rate, peak   float64       // bytes a second; the peak fades over a minute
-	fed, bestFed float64       // the same, from neighbours alone: a burst from the vault is no measure of them
+	fed, bestFed float64       // bytes a second from neighbours: a burst from the vault is no measure of them
 	urgency      float64       // see measureUrgency
 	quickest     time.Duration // the least latency of any link
 
@@ -57,7 +55,7 @@ func (s *Swarm) onHave(l *link, m *wire.Have) bool {
 			l.fresh.RemoveRange(r.From, r.To)
 		}
 	}
-	if l.flow.dry {
+	if l.stream.dry {
 		s.pull(l)
 	}
 	return true
@@ -71,8 +69,8 @@ func (s *Swarm) onLost(l *link, i int) bool {
 	l.have.Remove(i)
 	l.fresh.Remove(i)
 	l.barred.Remove(i)
-	if r, ok := l.flow.take(i); ok {
-		l.flow.excused++
+	if r, ok := l.stream.take(i); ok {
+		l.stream.excused++
 		s.release(l, r)
 		s.refusal(l)
 	}
@@ -87,7 +85,7 @@ func (s *Swarm) onLost(l *link, i int) bool {
 func (s *Swarm) refusal(l *link) {
 	c := &s.contacts[l.peer]
 	c.owed = max(c.owed, 1)
-	if l.flow.refused++; l.flow.refused > 8 {
+	if l.stream.refused++; l.stream.refused > 8 {
 		s.strike(l)
 	}
 }
@@ -98,21 +96,17 @@ func (s *Swarm) unbar(l *link) {
 		l.have[w] |= word
 	}
 	clear(l.barred)
-	l.flow.refused = 0
+	l.stream.refused = 0
 }
 
 // pull fills a link's window.
 func (s *Swarm) pull(l *link) {
-	f, size := &l.flow, s.job.Layout.PieceSize()
+	f, size := &l.stream, s.job.Layout.PieceSize()
 	if s.view.Complete() || l.closed || s.muted(l) {
 		f.dry = true
 		return
 	}
-	margin := nearMargin
-	if l.distance == far {
-		margin = farMargin
-	}
-	window := s.bearable(f.window(s.queued()*(s.pulls.urgency+s.favour(l)), margin, s.uplink.backlog))
+	window := s.flow.Window(s.path(l), s.pulls.urgency+s.favour(l), len(s.links))
 	if size > wire.LongPiece {
 		if change := window - f.granted; max(change, -change) > window/16 {
 			f.granted = window
@@ -229,12 +223,12 @@ func (s *Swarm) hedge(l *link, picks []int, count int) []int {
 		return picks
 	}
 	for _, other := range s.links {
-		for _, r := range other.flow.requests {
+		for _, r := range other.stream.requests {
 			i := r.piece
-			if other == l || len(picks) == count || s.now-r.at < max(s.Allowing(hedgeAfter), 2*cmp.Or(l.flow.latency, other.flow.latency))*time.Duration(max(s.pulls.asked[i], 1)) {
+			if other == l || len(picks) == count || s.now-r.at < max(s.Allowing(hedgeAfter), 2*cmp.Or(l.stream.latency, other.stream.latency))*time.Duration(max(s.pulls.asked[i], 1)) {
 				break
 			}
-			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.flow.requests, func(r request) bool { return r.piece == i })
+			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.stream.requests, func(r request) bool { return r.piece == i })
 			if !r.abandoned && !asked && l.have.Has(i) && s.view.Wanted().Has(i) {
 				picks = append(picks, i)
 			}
@@ -245,12 +239,12 @@ func (s *Swarm) hedge(l *link, picks []int, count int) []int {
 
 // onPart counts the bytes of a long piece as they come. A neighbour that never ends it gains one piece's worth.
 func (s *Swarm) onPart(l *link, fraction float64) {
-	f := &l.flow
+	f := &l.stream
 	if len(f.requests) == 0 {
 		return
 	}
 	if more := int(fraction*float64(f.requests[0].size)) - f.partial; more > 0 {
-		f.partial, f.arrived, s.pulls.arrived = f.partial+more, f.arrived+more, s.pulls.arrived+more
+		f.partial, f.Pending, s.flow.In.Pending = f.partial+more, f.Pending+more, s.flow.In.Pending+more
 		if !f.dry {
 			s.pull(l)
 		}
@@ -258,7 +252,7 @@ func (s *Swarm) onPart(l *link, fraction float64) {
 }
 
 func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
-	i, f := m.Index, &l.flow
+	i, f := m.Index, &l.stream
 	rest := max(len(m.Data)-f.partial, 0)
 	f.partial = 0
 	r, ok := f.take(i)
@@ -280,10 +274,10 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
 		f.latency = s.now - r.at
 	}
 	f.latency += (s.now - r.at - f.latency) / 4
-	f.arrived += rest
+	f.Pending += rest
 	f.spared += (r.size - cmp.Or(onWire, r.size) - f.spared) / 4
 	if s.take(l, c) {
-		s.pulls.arrived += rest
+		s.flow.In.Pending += rest
 	}
 	s.pull(l)
 	return true
@@ -307,7 +301,7 @@ func (s *Swarm) take(l *link, piece step.Copy) bool {
 	c := &s.contacts[l.peer]
 	c.owed = max(c.owed-1, 0)
 	c.given += int64(size)
-	l.flow.recent += size
+	l.stream.recent += size
 	return true
 }
 
@@ -325,15 +319,15 @@ func (s *Swarm) wanted(w int) uint64 {
 // rescue is for a stalled peer. It asks an idle link for what is wanted, however far away
 // that is and whoever else has been asked, unless that one has been delivering.
 func (s *Swarm) rescue(l *link, picks []int, count int) []int {
-	if !s.advice.Stalled() || l.flow.inFlight > 0 {
+	if !s.advice.Stalled() || l.stream.inFlight > 0 {
 		return picks
 	}
 	coming := bitset.New(s.view.Pieces())
 	for _, other := range s.links {
 		// A link stays reliable only by delivering, so liars cannot keep this up.
 		// But that is measured against the other links, so each must be tried once.
-		if other == l || l.flow.latency > 0 && other.flow.latency > 0 && s.reliable(other) {
-			for _, r := range other.flow.requests {
+		if other == l || l.stream.latency > 0 && other.stream.latency > 0 && s.reliable(other) {
+			for _, r := range other.stream.requests {
 				coming.Add(r.piece)
 			}
 		}
@@ -352,8 +346,8 @@ func (s *Swarm) rescue(l *link, picks []int, count int) []int {
 
 // widen asks a neighbour abroad, once, to offer all that it holds.
 func (s *Swarm) widen(l *link) {
-	if !l.flow.widened {
-		l.flow.widened = true
+	if !l.stream.widened {
+		l.stream.widened = true
 		s.send(l, &wire.Widen{})
 	}
 }

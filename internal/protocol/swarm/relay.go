@@ -61,7 +61,7 @@ func (s *Swarm) entrust() {
 	if !u.thin {
 		return
 	}
-	few := 2 + int(u.limit)/4/s.job.Layout.PieceSize()
+	few := 2 + int(s.flow.Limit())/4/s.job.Layout.PieceSize()
 	for _, l := range s.links {
 		o := &l.offers
 		o.entrusted = slices.DeleteFunc(o.entrusted, l.have.Has)
@@ -93,7 +93,7 @@ func (s *Swarm) swamped() bool {
 	for _, l := range s.links {
 		backlog += len(l.offers.entrusted)
 	}
-	return float64(backlog*s.job.Layout.PieceSize()) > u.limit*max(left, 0)
+	return float64(backlog*s.job.Layout.PieceSize()) > s.flow.Limit()*max(left, 0)
 }
 
 func (s *Swarm) takeBack(l *link) {

@@ -258,7 +258,7 @@ func (s *Swarm) explore() {
 	if len(s.links) == 0 && s.now-s.woke > settleIn {
 		every = firstBackoff
 	} else if starved {
-		every = max(3*time.Second, min(20*s.downlink.delay, longestWait/2))
+		every = max(3*time.Second, min(20*s.flow.Delay(), longestWait/2))
 	}
 	if s.now-s.explored < every || s.Unneeded() {
 		return
@@ -289,7 +289,7 @@ func (s *Swarm) reviewLinks() {
 	y := s.nearYield()
 	for _, l := range s.links {
 		s.renewLeases(l, y)
-		l.flow.recent = 0
+		l.stream.recent = 0
 		s.unbar(l)
 	}
 	s.reviewed = s.now
@@ -327,7 +327,7 @@ func (s *Swarm) nearYield() (y yield) {
 	for _, l := range s.links {
 		if l.distance == sameZone && l.born < s.reviewed && !l.thin {
 			y.links++
-			y.bytes += l.flow.recent
+			y.bytes += l.stream.recent
 		}
 	}
 	return y
@@ -336,7 +336,7 @@ func (s *Swarm) nearYield() (y yield) {
 // renewLeases keeps a link outside the rings if it brings as much as the mean.
 // One made for balance needs only half of that, or less if this peer has uplink to give away.
 func (s *Swarm) renewLeases(l *link, y yield) {
-	c, brought := &s.contacts[l.peer], l.flow.recent
+	c, brought := &s.contacts[l.peer], l.stream.recent
 	if !l.dialed || brought == 0 {
 		return
 	}

@@ -5,9 +5,9 @@
 //	links.go      taking, greeting and closing a connection
 //	heartbeat.go  keeping it alive, timing it, and gossiping about who else is alive
 //	conduct.go    how far each neighbour is believed
-//	offer.go      telling neighbours of pieces, and serving them (takers.go says whom first, uplink.go how fast)
+//	offer.go      telling neighbours of pieces, and serving them (takers.go says whom first, serve.go when)
 //	relay.go      or having a neighbour do that, when the uplink is thin
-//	pull.go       asking neighbours for pieces (flow.go and downlink.go say how many)
+//	pull.go       asking neighbours for pieces (requests.go keeps count; package flow says how many)
 //	outlook.go    what all that says about the fleet, for those who advise
 package swarm
 
@@ -20,6 +20,7 @@ import (
 	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/protocol/flow"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
 	"mete/internal/wire"
@@ -90,11 +91,12 @@ type Swarm struct {
 	ticks      int
 
 	topology
-	pulls    pulls
-	offered  bitset.Set // what the neighbours have been, or are about to be, told is here
-	takers   takers
-	uplink   uplink
-	downlink downlink
+	pulls   pulls
+	offered bitset.Set // what the neighbours have been, or are about to be, told is here
+	takers  takers
+	uplink  uplink
+	flow    *flow.Controller
+	scratch []flow.Path
 
 	heard, alive []time.Duration // by peer: its last sign of life, by clock and by now
 	gossiped     time.Duration   // when a neighbour was last told of those
@@ -111,7 +113,7 @@ func New(cfg Config) *Swarm {
 	s := &Swarm{view: cfg.View, job: j, self: cfg.View.Self, store: cfg.Store, out: cfg.Out, rand: cfg.Rand,
 		members: cfg.Places, patience: max(cfg.Patience, time.Second), offered: bitset.New(cfg.View.Pieces()), parting: never}
 	s.heard, s.alive = slices.Repeat([]time.Duration{never}, j.Peers), slices.Repeat([]time.Duration{never}, j.Peers)
-	s.uplink.cut, s.downlink.scale = never, 1
+	s.flow = flow.New(j.Layout.PieceSize(), j.Declaration.Byzantine)
 	s.layRings()
 	s.initPulls()
 	return s
@@ -122,6 +124,7 @@ func (s *Swarm) Join(a Advice, t Tenant) { s.advice, s.tenant = a, t }
 
 // SetTime comes before each event. woke says that the process has just come out of a long pause.
 func (s *Swarm) SetTime(now, clock time.Duration, woke bool) {
+	s.flow.SetTime(now)
 	if s.now, s.clock = now, clock; woke {
 		s.woke = now
 	}
@@ -140,7 +143,7 @@ func (s *Swarm) Step(event step.Event) {
 		s.dialFailed(e.Peer)
 	case step.Trickle:
 		if l := s.byID[e.Link]; l != nil {
-			l.heard, l.flow.moved = s.now, s.now
+			l.heard, l.stream.moved = s.now, s.now
 			s.onPart(l, e.Fraction)
 		}
 	case step.Received:
@@ -181,7 +184,7 @@ func (s *Swarm) receive(l *link, e step.Received) bool {
 func (s *Swarm) Tick() {
 	elapsed := s.now - s.lastTick
 	s.lastTick = s.now
-	s.watchDownlink(elapsed)
+	s.flow.WatchDownlink(elapsed, s.paths())
 	if s.ticks%2 == 0 {
 		s.tendLinks()
 	}
@@ -227,6 +230,15 @@ func (s *Swarm) Unneeded() bool {
 		return !c.parting && (c.in != nil || c.out != nil || c.dialing && c.dialed < earliest)
 	})
 }
+
+// Allowing stretches a timeout by the time that an answer spends in this peer's own queue.
+func (s *Swarm) Allowing(timeout time.Duration) time.Duration { return timeout + 2*s.flow.Delay() }
+
+// Scaled is flow.Controller's, for the tenant.
+func (s *Swarm) Scaled(window, least int) int { return s.flow.Scaled(window, least) }
+
+// Congested likewise.
+func (s *Swarm) Congested() bool { return s.flow.Congested() }
 
 // Links is how many there are.
 func (s *Swarm) Links() int { return len(s.links) }

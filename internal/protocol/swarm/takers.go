@@ -53,7 +53,7 @@ func (s *Swarm) serveTakers(elapsed time.Duration) {
 	free := s.view.Complete()
 	for _, l := range s.links {
 		s.serveEarned(l)
-		free = free && (s.contacts[l.peer].given == 0 || s.now-l.flow.served > sluggish)
+		free = free && (s.contacts[l.peer].given == 0 || s.now-l.stream.served > sluggish)
 	}
 	width := s.pulls.bestFed // a guess at the uplink, which no taker can raise
 	t.budget = min(t.budget, 0) + max(width/2, width*1.5-t.earned, 4*float64(s.job.Layout.PieceSize()))*seconds

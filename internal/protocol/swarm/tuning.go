@@ -29,26 +29,16 @@ const (
 
 // Pulling.
 const (
-	queuedPerLink = 16 << 10               // bytes asked for beyond what the round trip holds
-	ampleWeight   = 2                      // times that, on top, of a neighbour with uplink to spare
-	answerTime    = 140 * time.Millisecond // see queued
-	recipesAhead  = 6                      // further pieces are asked of a link on which they take next to no room
-	grantTime     = 35 * time.Millisecond  // likewise, for long pieces
-	nearMargin    = 1.5                    // round trips in a window, so that one which is too small grows geometrically
-	farMargin     = 6.0                    // a whole region waits for an import, and a lost packet stops it for a round trip or two
-	maxWindow     = 64 << 20
-	maxRequests   = 1024 // per link
-	rateMemory    = time.Second
-	stuckAfter    = 5 * time.Second        // with requests out and nothing coming
-	sluggish      = 3 * time.Second        // an offer from a link slower than this is not relied on
-	bloated       = 450 * time.Millisecond // an uplink with this much queued holds up the downlink
-	longQueue     = time.Second            // a downlink with this much queued is asked for too much
-	leastScale    = 1.0 / 64               // of its windows
-	probeFor      = 3 * time.Second        // an uplink is watched closely for this long
-	hedgeAfter    = 400 * time.Millisecond
-	tellAfter     = 200 * time.Millisecond // how long news of a piece waits for company
-	farPatience   = 4                      // half-seconds that a piece must be missing nearby before it is fetched from afar
-	hashWindows   = 16                     // with a checksum, pieces are pulled in this many waves, so that hashing keeps up
+	ampleWeight  = 2               // times that, on top, of a neighbour with uplink to spare
+	recipesAhead = 6               // further pieces are asked of a link on which they take next to no room
+	maxRequests  = 1024            // per link
+	stuckAfter   = 5 * time.Second // with requests out and nothing coming
+	sluggish     = 3 * time.Second // an offer from a link slower than this is not relied on
+	probeFor     = 3 * time.Second // an uplink is watched closely for this long
+	hedgeAfter   = 400 * time.Millisecond
+	tellAfter    = 200 * time.Millisecond // how long news of a piece waits for company
+	farPatience  = 4                      // half-seconds that a piece must be missing nearby before it is fetched from afar
+	hashWindows  = 16                     // with a checksum, pieces are pulled in this many waves, so that hashing keeps up
 )
 
 // Heartbeats.

@@ -4,30 +4,21 @@ import (
 	"slices"
 	"time"
 
-	"mete/internal/wire"
+	"mete/internal/protocol/flow"
 )
 
-// A flow is the stream of pieces that one neighbour is asked for.
-//
-// Its window is what the round trip holds at the rate seen, and a constant
-// more. Each flow thus keeps the same few bytes queued at its narrowest point:
-// links stay full, flows share them evenly, and no queue grows long enough to
-// drop packets or to hold up requests.
-type flow struct {
+// A stream is the pieces that one neighbour is asked for.
+type stream struct {
 	requests []request // oldest first
 	inFlight int       // bytes, of the requests that have not been given up on
 	spared   int       // bytes by which its pieces have lately been shorter on the wire, each
 	partial  int       // bytes that have come of a long piece; at most one piece's
 	granted  int       // the window that long pieces were last given
 
-	rate         float64       // bytes a second
-	latency      time.Duration // from request to piece
-	roundTrip    time.Duration // with empty queues
-	askDelay     time.Duration // what this peer's requests spend queued
-	lastAskDelay time.Duration
+	flow.Meter
+	latency time.Duration // from request to piece
 
 	lead    int           // how many more pieces it held than this peer, at its last Heartbeat
-	arrived int           // bytes since the last tick
 	recent  int           // bytes since the last review
 	moved   time.Duration // when a piece last came, or the wait for one began
 	served  time.Duration // when the neighbour last asked for something
@@ -43,33 +34,8 @@ type request struct {
 	abandoned   bool // others may be asked, but an answer is still welcome
 }
 
-func (f *flow) measureDelay(roundTrip, askDelay time.Duration) {
-	f.roundTrip = min(max(roundTrip, 0), time.Second)
-	f.lastAskDelay = min(max(askDelay, 0), 2*time.Second)
-	f.askDelay += (f.lastAskDelay - f.askDelay) / 2
-}
-
-// window covers the time that requests spend queued only up to backlog, the part
-// that this peer's own uplink is to blame for. The rest is queueing that windows
-// cause, and growing to cover it would feed on itself.
-func (f *flow) window(queued, margin float64, backlog time.Duration) int {
-	pipe := f.rate * (time.Duration(float64(f.roundTrip)*margin) + min(f.askDelay, backlog) + 10*time.Millisecond).Seconds()
-	return int(min(pipe, maxWindow)) + int(queued)
-}
-
-// queued is the constant part of a window. Slow links are read on a beat (see package
-// mesh), so an answer may take two of those and a queue, and that much must be asked ahead.
-func (s *Swarm) queued() float64 {
-	each, size := s.pulls.peak/(2*nearRings), s.job.Layout.PieceSize() // a link's part of the best rate
-	if size > wire.LongPiece {
-		return max(2*queuedPerLink, each*grantTime.Seconds())
-	}
-	least := min(queuedPerLink, each) // no more than a second's worth in all
-	return max(min(each*answerTime.Seconds(), 2*queuedPerLink), least, float64(2*size))
-}
-
 // take removes the request for a piece.
-func (f *flow) take(piece int) (r request, ok bool) {
+func (f *stream) take(piece int) (r request, ok bool) {
 	at := slices.IndexFunc(f.requests, func(r request) bool { return r.piece == piece })
 	if at < 0 {
 		return r, false
@@ -79,8 +45,8 @@ func (f *flow) take(piece int) (r request, ok bool) {
 	return r, true
 }
 
-// lag is how long a request on this flow can be expected to take.
-func (f *flow) lag(now time.Duration) time.Duration {
+// lag is how long a request on this stream can be expected to take.
+func (f *stream) lag(now time.Duration) time.Duration {
 	if len(f.requests) > 0 {
 		return max(f.latency, now-f.requests[0].at)
 	}
@@ -91,31 +57,24 @@ func (s *Swarm) measureFlows(elapsed time.Duration) {
 	if elapsed <= 0 {
 		return
 	}
-	weight := min(float64(elapsed)/float64(rateMemory), 1)
-	update := func(rate *float64, arrived *int) {
-		*rate += weight * (float64(*arrived)/elapsed.Seconds() - *rate)
-		*arrived = 0
-	}
 	s.pulls.quickest = longestWait
 	fed := 0
 	for _, l := range s.links {
-		fed += l.flow.arrived
-		update(&l.flow.rate, &l.flow.arrived)
-		if l.flow.latency > 0 {
-			s.pulls.quickest = min(s.pulls.quickest, l.flow.latency)
+		fed += l.stream.Pending
+		l.stream.Tick(elapsed)
+		if l.stream.latency > 0 {
+			s.pulls.quickest = min(s.pulls.quickest, l.stream.latency)
 		}
 	}
 	if s.pulls.quickest == longestWait {
 		s.pulls.quickest = 0
 	}
-	update(&s.pulls.rate, &s.pulls.arrived)
-	update(&s.uplink.rate, &s.uplink.sent)
-	s.pulls.peak = max(s.pulls.peak*(1-weight/60), s.pulls.rate)
+	s.flow.Measure(elapsed)
 	// Where pieces are few and large, a second's rate is mostly chance.
-	memory := min(max(16*float64(s.job.Layout.PieceSize())/max(s.pulls.bestFed, 1), rateMemory.Seconds()), 10)
+	memory := min(max(16*float64(s.job.Layout.PieceSize())/max(s.pulls.bestFed, 1), 1), 10)
 	s.pulls.fed += (float64(fed)/elapsed.Seconds() - s.pulls.fed) * min(elapsed.Seconds()/memory, 1)
 	if !s.starving { // or a drip would come to look like plenty
-		s.pulls.bestFed *= 1 - weight/60
+		s.pulls.bestFed *= 1 - min(elapsed.Seconds(), 1)/60
 	}
 	s.pulls.bestFed = max(s.pulls.bestFed, s.pulls.fed)
 }
@@ -135,7 +94,7 @@ func (s *Swarm) measureUrgency() {
 
 // expireRequests gives up on a neighbour that has stopped delivering.
 func (s *Swarm) expireRequests(l *link) {
-	f := &l.flow
+	f := &l.stream
 	if f.inFlight > 0 && s.now-f.moved > max(s.Allowing(stuckAfter), 4*f.latency) {
 		s.releaseRequests(l)
 		s.strike(l)
@@ -146,15 +105,15 @@ func (s *Swarm) expireRequests(l *link) {
 }
 
 func (s *Swarm) releaseRequests(l *link) {
-	for n := range l.flow.requests {
-		s.release(l, l.flow.requests[n])
-		l.flow.requests[n].abandoned = true
+	for n := range l.stream.requests {
+		s.release(l, l.stream.requests[n])
+		l.stream.requests[n].abandoned = true
 	}
 }
 
 func (s *Swarm) release(l *link, r request) {
 	if !r.abandoned {
-		l.flow.inFlight -= r.size
+		l.stream.inFlight -= r.size
 		s.pulls.asked[r.piece]--
 		s.pulls.awaited.Put(r.piece, s.pulls.asked[r.piece] > 0)
 	}

@@ -1,0 +1,109 @@
+// Package flow decides how many bytes may be on their way to and from a peer. It is part of the
+// fast path. It knows nothing of who holds what: it is told of bytes and delays, and gives windows.
+//
+//	flow.go      the window of each link
+//	downlink.go  narrowing them all, when together they flood the way in
+//	uplink.go    serving less, when the way out holds up this peer's own requests
+package flow
+
+import (
+	"time"
+
+	"mete/internal/wire"
+)
+
+// Bloated is the queue at which an uplink holds up the downlink; LongQueue that at which a downlink is asked for too much.
+const (
+	Bloated   = 450 * time.Millisecond
+	LongQueue = time.Second
+)
+
+// These numbers cost time when they are wrong, and peers need not agree on them.
+const (
+	usualLinks    = 8
+	queuedPerLink = 16 << 10               // bytes asked for beyond what the round trip holds
+	answerTime    = 140 * time.Millisecond // see queued
+	grantTime     = 35 * time.Millisecond  // likewise, for long pieces
+	nearMargin    = 1.5                    // round trips in a window, so that one which is too small grows geometrically
+	farMargin     = 6.0                    // a whole region waits for an import, and a lost packet stops it for a round trip or two
+	maxWindow     = 64 << 20
+	memory        = time.Minute // of the peak, of a long queue, and of a limit
+)
+
+// A Meter turns bytes into a rate, with a memory of a second.
+type Meter struct {
+	Rate    float64 // bytes a second
+	Pending int     // bytes since the last Tick
+}
+
+// Tick takes the pending bytes into the rate.
+func (m *Meter) Tick(elapsed time.Duration) {
+	m.Rate += min(elapsed.Seconds(), 1) * (float64(m.Pending)/elapsed.Seconds() - m.Rate)
+	m.Pending = 0
+}
+
+// A Path is what has been measured of one link. A delay that is not known yet is 0.
+type Path struct {
+	Dialed, SameZone, Far bool
+
+	Rate      float64       // bytes a second that come by it
+	RoundTrip time.Duration // with empty queues
+	Echo      time.Duration // the last round trip, queues included
+	In, Out   time.Duration // how long the last heartbeat each way was queued
+	MeanOut   time.Duration
+	Overdue   time.Duration // by how much the next heartbeat is
+}
+
+// A Controller is one peer's flow control. Its user adds to In and Out, and
+// calls WatchDownlink, Measure and LimitUplink at each tick, in that order.
+type Controller struct {
+	In, Out Meter   // all that comes, from the vault too; and the pieces served
+	Peak    float64 // of In.Rate, fading
+
+	pieceSize int
+	liars     bool // the neighbours' word on delays may be false
+	now       time.Duration
+	downlink  downlink
+	uplink    uplink
+}
+
+// New returns a Controller that has seen no queue.
+func New(pieceSize int, liars bool) *Controller {
+	return &Controller{pieceSize: pieceSize, liars: liars, downlink: downlink{scale: 1}, uplink: uplink{cut: -memory}}
+}
+
+// SetTime comes before each event.
+func (c *Controller) SetTime(now time.Duration) { c.now = now }
+
+// Measure brings the rates up to date.
+func (c *Controller) Measure(elapsed time.Duration) {
+	c.In.Tick(elapsed)
+	c.Out.Tick(elapsed)
+	c.Peak = max(c.Peak*(1-min(elapsed.Seconds(), 1)/memory.Seconds()), c.In.Rate)
+}
+
+// Window is how many bytes may be on their way on one of so many links: what the round trip holds
+// at the rate seen, and weight times a constant more. Each link thus keeps the same few bytes queued
+// at its narrowest point. Links stay full, share evenly, and no queue holds up requests for long.
+//
+// It covers the time that requests spend queued only as far as this peer's own uplink is to blame.
+// The rest is queueing that windows cause, and growing to cover it would feed on itself.
+func (c *Controller) Window(p Path, weight float64, links int) int {
+	margin := nearMargin
+	if p.Far {
+		margin = farMargin
+	}
+	trip := time.Duration(float64(p.RoundTrip)*margin) + min(p.MeanOut, c.uplink.backlog) + 10*time.Millisecond
+	return c.bearable(int(min(p.Rate*trip.Seconds(), maxWindow))+int(c.queued()*weight), links)
+}
+
+// queued is the constant part of a window. Slow links are read on a beat (see package
+// mesh), so an answer may take two of those and a queue, and that much must be asked ahead.
+func (c *Controller) queued() float64 {
+	each := c.Peak / usualLinks
+	if c.pieceSize > wire.LongPiece {
+		return max(2*queuedPerLink, each*grantTime.Seconds())
+	}
+	least := min(queuedPerLink, each) // no more than a second's worth in all
+	return max(min(each*answerTime.Seconds(), 2*queuedPerLink), least, float64(2*c.pieceSize))
+}

@@ -1,0 +1,66 @@
+package flow
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"mete/internal/protocol/step"
+)
+
+const rate = 12e6 // bytes a second
+
+// play has a controller receive at rate and send at a tenth of it, over eight links that are alike.
+func play(c *Controller, p Path, d time.Duration) {
+	p.Dialed, p.SameZone, p.RoundTrip, p.Echo = true, true, time.Millisecond, p.In+p.Out+time.Millisecond
+	paths := slices.Repeat([]Path{p}, usualLinks)
+	for range d / step.TickEvery {
+		c.SetTime(c.now + step.TickEvery)
+		c.In.Pending += int(rate * step.TickEvery.Seconds())
+		c.Served(int(rate / 10 * step.TickEvery.Seconds()))
+		c.WatchDownlink(step.TickEvery, paths)
+		c.Measure(step.TickEvery)
+		c.LimitUplink(step.TickEvery, paths, false, false)
+	}
+}
+
+func TestWindowsDoNotGrowWithThePieces(t *testing.T) {
+	for _, size := range []int{10_000, 640_000, 8 << 20} {
+		c := New(size, false)
+		play(c, Path{}, 10*time.Second)
+		all := usualLinks * c.Window(Path{Rate: rate / usualLinks, RoundTrip: time.Millisecond}, 1, usualLinks)
+		if seconds := float64(all) / rate; seconds < 0.02 || seconds > 0.06 {
+			t.Errorf("with pieces of %d bytes, the windows add up to %.3f s", size, seconds)
+		}
+	}
+}
+
+func TestAQueueOnTheWayInNarrowsTheWindowsUntilItEnds(t *testing.T) {
+	c := New(1000, false)
+	play(c, Path{}, 10*time.Second)
+	wide := c.Window(Path{}, 1, usualLinks)
+	play(c, Path{In: 3 * time.Second}, 3*time.Second)
+	if w := c.Window(Path{}, 1, usualLinks); w > wide/4 || !c.Crowded() || c.Limit() > 0 {
+		t.Errorf("the window went from %d to %d, and the uplink's limit is %.0f", wide, w, c.Limit())
+	}
+	play(c, Path{}, 5*time.Second)
+	if w := c.Window(Path{}, 1, usualLinks); w < wide {
+		t.Errorf("the window came back to %d, of %d", w, wide)
+	}
+}
+
+func TestOnlyAQueueOnTheWayOutLimitsTheUplinkAndNotForEver(t *testing.T) {
+	c := New(1000, false)
+	play(c, Path{Out: 600 * time.Millisecond, In: 600 * time.Millisecond}, 10*time.Second)
+	if c.Limit() > 0 {
+		t.Fatal("equal queues both ways were put down to the uplink")
+	}
+	play(c, Path{Out: 600 * time.Millisecond}, time.Second)
+	if c.Limit() == 0 || c.Limit() > c.Out.Rate/2 || c.MayServe() || !c.Thin() {
+		t.Fatalf("the limit is %.0f, where %.0f filled the queue", c.Limit(), c.Out.Rate)
+	}
+	play(c, Path{}, memory)
+	if c.Limit() > 0 || !c.MayServe() {
+		t.Errorf("a limit of %.0f outlasted its cause", c.Limit())
+	}
+}
