@@ -67,6 +67,14 @@ Refusing rivals until the first verdict is not enough, since the reading back, w
 waits for, starts only while a verdict stands. A mend should count a file as failed once it has been
 hashed some times over. `docs/security.md` states the limit.
 
+## A fault test that was red
+
+`TestABitFlipsOnceWherePeersMayLie` failed in one run of three under the quorum rule. A reader of a flipped bit convicts
+those who signed the truth, and pardons them once it has read again. A restart replayed the convictions before the pardon.
+For that moment they made a quorum for the flipped root, and the peer gave up. Recovery now passes over
+verdicts that a later record pardons. The test then passed 14 times of 14, and
+`TestConvictionsThatWerePardonedAreNotReplayed` fails without the mend.
+
 ## What failed in the review itself
 
 - `FuzzRecords` first demanded that the peer finishes, and found a record that marks an honest peer as exposed.

@@ -62,16 +62,19 @@ func (s *State) Recover(pieces []step.Held, records [][]byte) {
 	s.recovering = true
 	defer func() { s.recovering = false }()
 	read := bitset.New(s.Pieces())
-	for _, r := range records {
+	lastPardon := 0
+	for n, r := range records {
 		if kind, i := numberIn(r); kind == readRecord && i < s.Pieces() {
 			read.Add(i)
+		} else if kind == pardonRecord {
+			lastPardon = n
 		}
 	}
 	for _, h := range pieces {
 		s.recoverPiece(h, read.Has(h.Index) || s.Job.Rule == job.Direct, s.reuse.Intact != nil && s.reuse.Intact.Has(h.Index))
 	}
-	for _, r := range records {
-		s.replay(r)
+	for n, r := range records {
+		s.replay(r, n < lastPardon)
 	}
 }
 
@@ -106,23 +109,23 @@ func numberIn(record []byte) (kind byte, number int) {
 	return record[0], int(min(n, math.MaxInt))
 }
 
-func (s *State) replay(record []byte) {
+// replay passes over verdicts that were pardoned later. Convicts count as votes, so even
+// for a moment they could make a quorum for the bad read that they were judged by.
+func (s *State) replay(record []byte, pardoned bool) {
 	switch kind, n := numberIn(record); {
 	case kind == reportRecord:
 		s.Report(n%s.Job.Peers, n/s.Job.Peers)
-	case kind == exposedRecord && n < s.Job.Peers:
+	case kind == exposedRecord && n < s.Job.Peers && !pardoned:
 		s.ledger.Expose(n)
 		s.caught()
 	case kind == blameRecord && n < len(s.files):
 		s.files[n].blamed = true
-	case kind == pardonRecord:
-		s.pardon()
 	case kind == noteRecord:
 		switch m, _ := wire.Decode(record[1:]); m := m.(type) {
 		case *wire.Farewell:
 			s.takeFarewell(m)
 		case *wire.Evidence:
-			if s.notary.Examine(m) == nil {
+			if !pardoned && s.notary.Examine(m) == nil {
 				s.convict(m)
 			}
 		}

@@ -250,3 +250,23 @@ func TestASpoiltReadIsMadeAgainAndItsVictimsArePardoned(t *testing.T) {
 		t.Error("the pardon did not outlive a restart")
 	}
 }
+
+// The spoilt read convicts all who signed the truth, and so makes a quorum for itself.
+func TestConvictionsThatWerePardonedAreNotReplayed(t *testing.T) {
+	p := start(job.Quorum)
+	read(p, 0, Forged)
+	p.Do(func() { p.State.Sign([]int{0}) })
+	leaves := p.Job.Leaves(0, p.Copy(0, True).Data())
+	for signer := 1; signer <= liars; signer++ {
+		claims := p.Notary(signer).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, True)}})
+		p.Note(signer, &wire.Opening{Leaves: leaves, Claims: []wire.Claims{*claims}})
+	}
+	if !p.State.Agreed(0) {
+		t.Fatal("the test needs that quorum")
+	}
+	// This is what is left once a sum has failed, and the piece has been read again.
+	p.Disk[0], p.Config.Records = Slot{Version: True, Saved: true}, append(p.Config.Records, []byte("p\x00"))
+	if p.Start().Tick(0); p.Err != "" || !p.State.Good().Has(0) {
+		t.Errorf("the piece is %+v, and the failure is %q", p.Disk[0], p.Err)
+	}
+}
