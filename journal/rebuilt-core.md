@@ -60,6 +60,8 @@ These were chosen by argument, and the alternative was not built.
 | Advice can read in a second try | The swarm brings nothing there, so it took that for a stall and spent all credit: 2.6 shares | The backstop does the whole try |
 | A root that was sure stays so when its bytes rot | After a kill between a repair and its record, the old, wrong root refused the right bytes | Under the crash rule it is forgotten, until the sum has matched |
 | A quorum confirms an own read | A peer whose read was damaged convicted the honest signers, and so made itself a quorum | It reads again whatever was contested |
+| Replaying a pardon undoes the verdicts before it | On the way there those verdicts made the damaged read a quorum again, and the restarted peer blamed the fleet: 13 of 24 runs of one test | Pardoned verdicts are not replayed |
+| A root with a voter may always replace one with none | A reviewer's liar signed junk for one piece after another. Each started the file's hash over, so no verdict came and the backstop slept | That waits for the first mismatch |
 | `Compare` can be repeated freely | 141 kB a minute into a link of 4 kB/s | Each piece once a link, and again at gaps that double |
 | A peer starves when it gets an eighth of its best rate | Its best was a burst from the vault, so on slow links it read the whole dataset on credit | Only neighbours count |
 

@@ -166,7 +166,7 @@ func (s *script) host() {
 			a := &wire.Answer{Misfits: []int{s.index()}[:s.below(2)]}
 			for range s.below(4) {
 				i := s.index()
-				a.Holdings = append(a.Holdings, wire.Holding{Piece: i, Root: s.Job.Root(i%s.pieces, s.version(i%s.pieces)), Sure: s.flag(), Final: s.flag()})
+				a.Holdings = append(a.Holdings, wire.Holding{Piece: i, Root: s.Job.Root(i%s.pieces, s.version(i%s.pieces)), Sure: s.flag()})
 			}
 			s.say(l, a)
 		}

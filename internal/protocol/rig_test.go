@@ -422,7 +422,7 @@ func (r *rig) serve(l *line, version func(piece int) []byte) {
 		a := &wire.Answer{}
 		for i := 0; i < r.pieces && len(a.Holdings) < poll.Most; i++ {
 			if poll.Missing.Has(i) || poll.Unsure.Has(i) {
-				a.Holdings = append(a.Holdings, wire.Holding{Piece: i, Root: r.Job.Root(i, version(i)), Sure: true, Final: true})
+				a.Holdings = append(a.Holdings, wire.Holding{Piece: i, Root: r.Job.Root(i, version(i)), Sure: true})
 			}
 		}
 		r.say(l, a)

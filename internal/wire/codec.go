@@ -372,7 +372,6 @@ func (m *Answer) code(c *coder) {
 		c.index(&h.Piece)
 		c.fixed(h.Root[:])
 		c.flag(&h.Sure)
-		c.flag(&h.Final)
 	}
 	length(c, &m.Misfits, 1)
 	for i := range m.Misfits {

@@ -239,5 +239,4 @@ type Holding struct {
 	Piece int
 	Root  dataset.Hash
 	Sure  bool // the host vouches for the root
-	Final bool // also to a peer in a second try: its file has matched, or it is in a second try too
 }

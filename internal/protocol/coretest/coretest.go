@@ -203,7 +203,7 @@ func (p *Peer) Offer(i int, v Version) (taken bool) {
 
 // Vouch hands in a member's word for a version of a piece, and reports whether it counted.
 func (p *Peer) Vouch(peer, i int, v Version) (counted bool) {
-	h := wire.Holding{Piece: i, Root: p.Root(i, v), Sure: true, Final: true}
+	h := wire.Holding{Piece: i, Root: p.Root(i, v), Sure: true}
 	p.Do(func() { counted = p.State.Vouch(peer, h) })
 	return counted
 }

@@ -129,7 +129,7 @@ func (p *peer) broken() string {
 // vouches reports whether the peer gives a word on a piece that some other could act on.
 func (p *peer) vouches(i int) bool {
 	h := p.State.Holding(i)
-	return p.Job.Rule.Signed() && h.Sure || p.Job.Rule == job.Crash && h.Final
+	return h.Sure && (p.Job.Rule.Signed() || p.Job.Rule == job.Crash)
 }
 
 // gateOpen is the widest that the gate may be, going by the search's own view of the disk.

@@ -37,7 +37,7 @@ func (g *Gossip) contested(i int) bool {
 	for n := range l.Tallies(i) {
 		if t := &l.Tallies(i)[n]; t.Root != g.View.Root(i) {
 			if _, ok := l.Signer(t); ok {
-				return g.View.Held().Has(i) && !g.View.Retrying(i)
+				return g.View.Held().Has(i)
 			}
 		}
 	}

@@ -151,7 +151,7 @@ func (p *Poller) reason() string {
 		return "the vault is slow to answer, or does not; this peer keeps asking"
 	case p.choked > 0:
 		return "other peers answer too slowly; this peer keeps asking, and allows them longer each time"
-	case p.deserted():
+	case p.deserted() && !b.Overdraft():
 		return fmt.Sprintf("more than the %d peers that --beta allows seem to be gone, or this peer is cut off from them; "+
 			"it waits rather than run up the bill. To go on without them, restart it with --overdraft %d, which lets it read the rest itself",
 			j.Faulty, b.Everything())

@@ -117,10 +117,11 @@ func (v *View) Unchecked() int { return v.unchecked }
 // Hashing reports whether a checksum is being computed.
 func (v *View) Hashing() bool { return v.hashes > 0 }
 
-// Holding is what this peer says of a piece that it holds.
+// Holding is what this peer says of a piece that it holds. Under the crash rule a vouch
+// is for peers in a second try, so a copy whose sum is untried is no ground for one.
 func (v *View) Holding(i int) wire.Holding {
-	f, good := v.fileOf(i), v.good.Has(i)
-	return wire.Holding{Piece: i, Root: v.root[i], Sure: good, Final: good && (f.verdict == match || f.retried)}
+	f := v.fileOf(i)
+	return wire.Holding{Piece: i, Root: v.root[i], Sure: v.good.Has(i) && (v.Job.Rule != job.Crash || f.verdict == match || f.retried)}
 }
 
 func (s *State) watch(f *file) {
@@ -177,6 +178,7 @@ func (s *State) Hashed(e step.Hashed) {
 	s.progress.Verdicts++
 	if e.Sum != s.Job.Files[e.File].Checksum.Sum {
 		f.verdict, f.doubted, f.readBack, s.alarmed = mismatch, true, unbegun, true
+		s.unswept = s.Pieces()
 		s.watch(f)
 		s.reviewFile(f)
 		return
@@ -213,7 +215,7 @@ func (s *State) reviewFile(f *file) {
 
 func (s *State) blameChecksum(f *file) {
 	spec, advice := s.Job.Files[f.number], ""
-	if s.Job.Rule.Signed() && !s.oneReadDoes() { // what a whole quorum saw stays settled
+	if s.Job.Rule.Signed() { // what a whole quorum saw stays settled
 		advice = "; once that is mended, run the fleet with a new --seed"
 	}
 	if !spec.Checksum.Trusted() {
@@ -223,11 +225,11 @@ func (s *State) blameChecksum(f *file) {
 		"or the way from the vault keeps damaging the data%s", cmp.Or(spec.Name, "the file"), spec.Checksum.Algorithm, advice)
 }
 
-// ReadBack starts reading back each file that mismatches, since a disk that rots looks like
+// ReadBack starts reading back each file that is doubted, since a disk that rots looks like
 // a liar that is never caught. That is dear, so it is left to a peer that has stalled.
 func (s *State) ReadBack() {
 	for _, n := range s.watched {
-		if f := &s.files[n]; f.verdict == mismatch && !f.failed {
+		if f := &s.files[n]; f.doubted && !f.failed {
 			s.readBack(f)
 		}
 	}
@@ -258,28 +260,22 @@ func (s *State) readBack(f *file) {
 	}
 }
 
-// oneReadDoes reports whether nobody can lie, so that a root rests on one read by one peer.
-func (v *View) oneReadDoes() bool {
-	return v.Job.Liars == 0 && v.Job.Rule != job.Seal && v.Job.Rule != job.Direct
-}
-
 // Retrying reports whether a piece's file is being read afresh by the whole fleet. Its roots are then made
 // sure by a new read, or by the vouch of one peer that has matched or is in its second try too.
-func (v *View) Retrying(i int) bool { return v.oneReadDoes() && v.fileOf(i).retried }
+func (v *View) Retrying(i int) bool { return v.Job.Rule == job.Crash && v.fileOf(i).retried }
 
 // retry gives a file its second try, and reports whether that leaves anything to do. What only this
-// peer's own read made sure is read again. Where one read does, no root stays sure: the bytes
+// peer's own read made sure is read again. Under the crash rule no root stays sure: the bytes
 // stay, for peers still in their first try, but count as missing.
 func (s *State) retry(f *file) (again bool) {
 	f.retried = true
 	s.forget(f.first, f.end)
-	if s.oneReadDoes() {
-		f.kind, f.trusted = Single, false
+	if s.Job.Rule == job.Crash {
 		s.progress.Retries++
 	}
 	for i := f.first; i < f.end; i++ {
 		switch {
-		case s.oneReadDoes():
+		case s.Job.Rule == job.Crash:
 			s.own.Remove(i)
 		case !s.own.Has(i) || s.twice.Has(i) || s.confirmed.Has(i) && !s.contested(i):
 			continue

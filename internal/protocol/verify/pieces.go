@@ -225,13 +225,15 @@ func (s *State) update(i int) {
 	s.changes.Pieces = append(s.changes.Pieces, i)
 }
 
-// discredited reports whether a piece's bytes are known to be false, or have lost their voters to a rival.
+// discredited reports whether a piece's bytes are known to be false, or have lost their voters to a rival. The
+// latter waits for a mismatch, or liars could rewind the first hash for ever, a piece at a time.
 func (v *View) discredited(i int) bool {
 	if v.sure.Has(i) {
 		return v.root[i] != v.truth[i]
 	}
 	_, living := v.Ledger.Leading(i)
-	return v.disproved.Has(i) || v.Provisional(i) && living > 0 && !v.Ledger.Lives(v.Ledger.Tally(i, v.root[i]))
+	t := v.Ledger.Tally(i, v.root[i])
+	return v.disproved.Has(i) || t != nil && t.Refutation != nil || v.Doubted(i) && living > 0 && !v.Ledger.Lives(t)
 }
 
 // The seal's table travels as pieces, called pages, whose own roots are part of the job.

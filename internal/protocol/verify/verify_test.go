@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"mete/internal/job"
 	. "mete/internal/protocol/coretest"
@@ -175,7 +176,7 @@ func TestAPieceThatRottedWhileThePeerWasDownIsNotHeld(t *testing.T) {
 		p.Offer(i, True)
 	}
 	p.Watch = func(e step.Effect) {
-		if e == (step.Load{Piece: 2}) {
+		if load, ok := e.(step.Load); ok && load.Piece == 2 {
 			p.Disk[2].Version = Forged
 		}
 	}
@@ -268,5 +269,22 @@ func TestConvictionsThatWerePardonedAreNotReplayed(t *testing.T) {
 	p.Disk[0], p.Config.Records = Slot{Version: True, Saved: true}, append(p.Config.Records, []byte("p\x00"))
 	if p.Start().Tick(0); p.Err != "" || !p.State.Good().Has(0) {
 		t.Errorf("the piece is %+v, and the failure is %q", p.Disk[0], p.Err)
+	}
+}
+
+// Were they taken, a liar could start the hash over once for each piece, and no verdict would ever wake the backstop.
+func TestARivalsBytesWaitForTheFirstVerdict(t *testing.T) {
+	const liar = peers - 1
+	p := start(job.Checksum)
+	p.Offer(0, Other)
+	p.Note(liar, p.Notary(liar).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, Forged)}}))
+	if p.Offer(0, Forged) {
+		t.Fatal("bytes that nothing speaks against were replaced")
+	}
+	for i := 1; i < pieces; i++ {
+		p.Offer(i, True)
+	}
+	if p.Tick(time.Second); !p.State.Doubted(0) || !p.State.Takes(0, p.Root(0, Forged)) {
+		t.Error("after a mismatch, a root with a voter should replace one with none")
 	}
 }

@@ -43,7 +43,7 @@ func (v *View) WantsVouch(i, peer int) bool {
 func (s *State) Vouch(peer int, h wire.Holding) bool {
 	i, root := h.Piece, h.Root
 	switch {
-	case !h.Sure || !s.WantsVouch(i, peer) || s.Retrying(i) && !h.Final:
+	case !h.Sure || !s.WantsVouch(i, peer):
 		return false
 	case s.Retrying(i):
 		s.learn(i, root)
@@ -68,15 +68,15 @@ func (v *View) Disputed(i int) bool {
 
 // review draws the conclusions from the votes on a piece.
 func (s *State) review(i int) {
-	voted := s.Job.Rule.Signed() && !s.Retrying(i)
-	if voted && !s.agreed.Has(i) {
+	// The votes may include convicts of a bad read's making, so they wait for the second.
+	if s.Job.Rule.Signed() && !s.agreed.Has(i) && !s.reread.Has(i) {
 		if root, ok := s.ledger.Settled(i); ok {
 			s.agreed.Add(i)
 			s.learn(i, root) // which comes back here
 			return
 		}
 	}
-	if voted && s.sure.Has(i) {
+	if s.sure.Has(i) {
 		for _, peer := range s.ledger.Judge(i, s.truth[i]) {
 			if peer != s.Self {
 				s.record(exposedRecord, peer)
@@ -162,7 +162,7 @@ func (s *State) admit(c *wire.Claims) {
 func (s *State) Sign(pieces []int) {
 	var claims []wire.Claim
 	for _, i := range slices.Compact(slices.Sorted(slices.Values(pieces))) {
-		if s.Job.Rule.Signed() && s.sure.Has(i) && !s.reread.Has(i) && !s.Retrying(i) && s.ledger.ClaimBy(i, s.Self) == nil {
+		if s.Job.Rule.Signed() && s.sure.Has(i) && !s.reread.Has(i) && s.ledger.ClaimBy(i, s.Self) == nil {
 			claims = append(claims, wire.Claim{Piece: i, Root: s.truth[i]})
 		}
 	}
