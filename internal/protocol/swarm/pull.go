@@ -141,6 +141,9 @@ func (s *Swarm) pull(l *link) {
 	}
 	s.send(l, &wire.Want{Pieces: picks})
 	s.tell(l)
+	if size > wire.LongPiece && !f.dry {
+		s.pull(l) // they may have been small files, which leave room
+	}
 }
 
 // pick returns up to count wanted pieces that l offers: fresh and urgent ones first, then
