@@ -2,8 +2,8 @@ package main
 
 import (
 	"fmt"
+	"net/http/httptest"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,8 +11,21 @@ import (
 	"mete/internal/job"
 	"mete/internal/lab"
 	"mete/internal/plan"
+	"mete/internal/source"
 	"mete/internal/vault"
 )
+
+func pagesOf(t *testing.T, data vault.Data) []source.Page {
+	v, err := vault.New(vault.Config{Data: data})
+	check(t, err)
+	server := httptest.NewServer(v)
+	defer server.Close()
+	src, err := source.New(t.Context(), server.URL+"/", source.Options{})
+	check(t, err)
+	l, err := src.List(t.Context())
+	check(t, err)
+	return l.Pages
+}
 
 // TestPlanIsBorneOut holds forecasts against the vault's meter in lab runs.
 func TestPlanIsBorneOut(t *testing.T) {
@@ -57,10 +70,17 @@ func TestPlanIsBorneOut(t *testing.T) {
 			if c.files > 0 {
 				q.Files, _ = vault.Files(vault.GenerateTree(size, c.files, 1))
 			}
+			q.Pages, q.Heads = []source.Page{{Kind: source.FilePage}}, 1
+			if c.files > 0 {
+				q.Pages, q.Heads = pagesOf(t, vault.GenerateTree(size, c.files, 1)), 0
+			}
+			for n := range peers {
+				q.Places = append(q.Places, plan.Place{Region: fmt.Sprint(n * 3 / peers), Zone: fmt.Sprint(n % 2)})
+			}
 			p, err := plan.Make(q)
 			check(t, err)
 
-			scenario, err := lab.ReadScenario(strings.NewReader(fmt.Sprintf(`{"seed": 1, "peers": %d, "deadline": "3m", "link": {"down_mbit": 8, "up_mbit": 8},
+			scenario, err := lab.ReadScenario(strings.NewReader(fmt.Sprintf(`{"seed": 1, "peers": %d, "zones": 2, "deadline": "3m", "link": {"down_mbit": 8, "up_mbit": 8},
 				"vault": {"bytes": %d, "files": %d, "chunk_bytes": 500, "publishes": %q}, "declare": {"faults": %q, "beta": 0.25}, %s}`,
 				peers, size, c.files, c.publishes, c.faults, c.night)))
 			check(t, err)
@@ -79,7 +99,7 @@ func TestPlanIsBorneOut(t *testing.T) {
 			}
 
 			// A quiet night is forecast closely, a silent one roughly, and the others are bounds.
-			f := p.Rules[slices.IndexFunc(p.Rules, func(f plan.Forecast) bool { return f.Rule == p.Rule })]
+			f := p.Chosen()
 			want, low, high := f.Quiet, 0.9, 1.1
 			switch c.night {
 			case silent:
@@ -94,6 +114,13 @@ func TestPlanIsBorneOut(t *testing.T) {
 				if ratio < low || ratio > high {
 					t.Errorf("reads were %.2f times the forecast, not between %v and %v", ratio, low, high)
 				}
+			}
+			// What crosses borders depends on the machine's speed, so it is only logged.
+			b := want.Bill
+			t.Logf("requests %d of %d, kB between zones %d of %d, and regions %d of %d", report.Requests, b.Reads+b.Asks,
+				report.BetweenZones/1000, b.BetweenZones/1000, report.BetweenRegions/1000, b.BetweenRegions/1000)
+			if ratio := float64(report.Requests) / float64(b.Reads+b.Asks); ratio < low || ratio > high {
+				t.Errorf("requests were %.2f times the forecast, not between %v and %v", ratio, low, high)
 			}
 		})
 	}

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math"
 	"os"
+	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -16,6 +19,7 @@ import (
 	"mete/internal/node"
 	"mete/internal/plan"
 	"mete/internal/replica"
+	"mete/internal/source"
 )
 
 func init() { commands = append(commands, planCommand) }
@@ -25,6 +29,9 @@ type planFlags struct {
 	sourceFlags
 	question         plan.Question
 	size, fleet, out string
+	regions, zones   int
+	tariff, marker   string
+	prices           plan.Prices // as given; the tariff fills in the rest
 	link             byteRate
 	json             bool
 }
@@ -37,11 +44,16 @@ func planCommand() *cobra.Command {
 		Long: `Plan shows the rule that would apply and why, and the price of every rule: on a
 quiet night, on a bad one, and under the worst schedule there can be.
 
-Give it the flags that the peers would get. It asks a URL only for its listing,
-which is not billed, so it supposes that a seal fits the data. With --size it
-needs no vault at all.`,
-		Example: `  mete plan --size 40GB --peers 800 --faults byzantine --beta 0.375
-  mete plan s3://archive/grch38/ --fleet fleet.json --price 0.40 --vault-rate 500 --json`,
+Give it the flags that the peers would get. It lists a URL, but reads no chunk,
+and so supposes that a seal fits the data. With --size it needs no vault at all.
+
+The bill covers chunks, requests, listings, and bytes between zones and regions,
+beside a direct download and a day of idle agents. It ends with the changes that
+would lower it. The tariff "chunks" is 0.40 for a million chunks; "s3" is 0.40 for
+a million requests and 5 for a million LISTs. Both ask 0.02 for a GB that leaves
+its zone. Your own prices will differ: give them.`,
+		Example: `  mete plan --size 40GB --peers 800 --regions 3 --faults byzantine --beta 0.375
+  mete plan s3://archive/grch38/ --fleet fleet.json --vault-region eu-west --region-price 0.09 --json`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return p.run(cmd, append(args, "")[0]) },
 	}
@@ -53,11 +65,73 @@ needs no vault at all.`,
 	f.StringVar(&p.out, "out", "", "the `path` of last night's copy, to see how much of it is unchanged")
 	p.termFlags.register(f)
 	p.sourceFlags.register(f)
-	f.Float64Var(&p.question.Price, "price", 0.40, "the `cost` of a million reads")
+	f.IntVar(&p.regions, "regions", 1, "with --peers, spread them over `N` regions")
+	f.IntVar(&p.zones, "zones", 1, "and over `N` zones in each")
+	f.StringVar(&p.question.VaultRegion, "vault-region", "", "the `region` that the vault is in (default the one with the most peers)")
+	f.DurationVar(&p.question.Every, "every", time.Minute, "the agents' pace")
+	f.StringVar(&p.marker, "marker", "", "the agents' marker `file`")
+	f.StringVar(&p.tariff, "tariff", "", "the `prices` to start from: chunks or s3 (default s3 for an s3:// URL)")
+	for _, price := range p.priceFlags(&p.prices) {
+		f.Float64Var(price.value, price.name, 0, "the `cost` of "+price.of+" (default the tariff's)")
+	}
 	f.Float64Var(&p.question.VaultRate, "vault-rate", 0, "the `chunks` a second that the vault allows each reader (default no limit)")
 	f.Var(&p.link, "link", "what each peer can take in a second")
 	f.BoolVar(&p.json, "json", false, "print the plan as JSON")
 	return cmd
+}
+
+type priceFlag struct {
+	name, of string
+	value    *float64
+}
+
+func (*planFlags) priceFlags(p *plan.Prices) []priceFlag {
+	return []priceFlag{
+		{"price", "a million chunks", &p.Chunks},
+		{"request-price", "a million GETs or HEADs", &p.Requests},
+		{"list-price", "a million of S3's LISTs", &p.Lists},
+		{"zone-price", "a GB between zones", &p.Zones},
+		{"region-price", "a GB between regions", &p.Regions},
+	}
+}
+
+func (p *planFlags) choosePrices(rawURL string) (plan.Prices, error) {
+	usual := "chunks"
+	if strings.HasPrefix(rawURL, "s3://") {
+		usual = "s3"
+	}
+	prices, ok := plan.Tariffs[cmp.Or(p.tariff, usual)]
+	if !ok {
+		return prices, usagef("--tariff is %q, but must be chunks or s3", p.tariff)
+	}
+	given := p.priceFlags(&p.prices)
+	for i, price := range p.priceFlags(&prices) {
+		if p.set.Changed(price.name) {
+			*price.value = *given[i].value
+		}
+		if !(*price.value >= 0) || math.IsInf(*price.value, 0) {
+			return prices, usagef("--%s cannot be negative", price.name)
+		}
+	}
+	return prices, nil
+}
+
+// places returns where each peer is.
+func (p *planFlags) places() (places []plan.Place, err error) {
+	for n := range p.question.Peers {
+		places = append(places, plan.Place{Region: fmt.Sprint(n % p.regions), Zone: fmt.Sprint(n / p.regions % p.zones)})
+	}
+	if len(places) > 0 {
+		return places, nil
+	}
+	roster, err := fleet.Load(p.fleet)
+	if err != nil {
+		return nil, err
+	}
+	for _, peer := range roster.Peers {
+		places = append(places, plan.Place{Region: peer.Region, Zone: peer.Zone})
+	}
+	return places, nil
 }
 
 func (p *planFlags) run(cmd *cobra.Command, rawURL string) error {
@@ -67,25 +141,26 @@ func (p *planFlags) run(cmd *cobra.Command, rawURL string) error {
 		return usagef("give either a URL or --size")
 	case q.Peers < 0 || q.Peers > fleet.MaxPeers || q.Peers == 0 && p.fleet == "":
 		return usagef("give --fleet, or --peers between 1 and %d", fleet.MaxPeers)
-	case !(q.Price >= 0 && q.VaultRate >= 0) || math.IsInf(q.Price, 0) || p.link == 0:
-		return usagef("--price and --vault-rate cannot be negative, and --link must be above 0")
+	case !(q.VaultRate >= 0) || p.link == 0 || p.regions < 1 || p.zones < 1 || q.Every <= 0:
+		return usagef("--vault-rate cannot be negative, and --link, --regions, --zones and --every must be above 0")
 	}
 	terms, err := p.terms(rawURL)
 	if err != nil {
 		return err
 	}
-	if q.Peers == 0 {
-		roster, err := fleet.Load(p.fleet)
-		if err != nil {
-			return err
-		}
-		q.Peers = len(roster.Peers)
+	if q.Prices, err = p.choosePrices(rawURL); err != nil {
+		return err
 	}
+	if q.Places, err = p.places(); err != nil {
+		return err
+	}
+	q.Peers, q.Marker = len(q.Places), p.marker != ""
 	listing, err := p.list(cmd.Context(), rawURL, terms)
 	if err != nil {
 		return err
 	}
 	q.Files, q.Sealed, q.LinkRate = listing.Files, listing.SealFile.Seal, float64(p.link)
+	q.Pages, q.Heads = listing.Pages, listing.Heads
 	q.Declaration, q.Rule, q.ChunkSize = terms.Declaration, terms.Rule, terms.ChunkSize
 	if last := p.lastCopy(); last != nil && rawURL != "" {
 		q.Unchanged = last.Unchanged
@@ -122,8 +197,10 @@ func (p *planFlags) list(ctx context.Context, rawURL string, terms node.Terms) (
 		if err != nil || size > math.MaxInt64/2 {
 			return node.Listing{}, usagef("--size %q is not a size; write it as 40GB, 512MiB or 1000000", p.size)
 		}
-		return node.Listing{Files: []dataset.File{{Size: int64(size), Checksum: terms.Checksums[""]}}}, nil
+		f := dataset.File{Size: int64(size), Checksum: terms.Checksums[""]}
+		return node.Listing{Files: []dataset.File{f}, Pages: []source.Page{source.PageOf(f)}, Heads: 1}, nil
 	}
+	p.options.NoLiars = !terms.Declaration.Byzantine
 	src, err := p.open(ctx, rawURL)
 	if err != nil {
 		return node.Listing{}, err

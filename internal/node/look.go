@@ -30,6 +30,8 @@ type Listing struct {
 	Data dataset.Hash
 	// Pages let a watcher check the listing a little at a time. They leave out the seal.
 	Pages []source.Page
+	// Heads is how many HEADs the files take in a first look.
+	Heads int
 	// Warnings are for the operator, once for each listing.
 	Warnings []string
 }
@@ -61,13 +63,14 @@ func look(ctx context.Context, src source.Source, t Terms, log *slog.Logger, rea
 	}
 	var missing []string
 	err = source.Retry(ctx, retrying, func() error {
-		l = Listing{Files: listed.Files, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages)}
+		l = Listing{Files: listed.Files, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages), Heads: listed.Heads}
 		missing, err = l.complete(ctx, src, t, read)
 		return err
 	})
 	if err != nil {
 		return l, err
 	}
+	l.Heads += len(l.Pages) - len(listed.Pages)
 	if l.Seal == nil || !l.Seal.Whole {
 		l.Warnings = append(l.Warnings, listed.Gaps...)
 	}

@@ -11,16 +11,19 @@ import (
 	"mete/internal/quorum"
 )
 
-// reads is what honest peers read, in chunks.
-type reads struct{ mean, worst float64 }
+// reads is what honest peers read, in chunks, and the mean peer's requests for them.
+type reads struct{ mean, worst, requests float64 }
 
-func (r reads) plus(other reads) reads { return reads{r.mean + other.mean, r.worst + other.worst} }
+func (r reads) plus(other reads) reads {
+	return reads{r.mean + other.mean, r.worst + other.worst, r.requests + other.requests}
+}
 
-// each is the same number of reads for every peer.
-func each(chunks float64) reads { return reads{chunks, chunks} }
+// each is the same number of single chunks for every peer.
+func each(chunks float64) reads { return reads{chunks, chunks, chunks} }
 
 func (q Question) forecast(j *job.Job) Forecast {
 	whole := each(float64(j.Layout.Chunks()))
+	whole.requests = float64(j.Layout.Pieces())
 	quiet, bad, ceiling := whole, whole, whole
 	if j.Rule != job.Direct {
 		quiet, bad, ceiling = shared(j)
@@ -29,10 +32,16 @@ func (q Question) forecast(j *job.Job) Forecast {
 		trailer := each(math.Ceil(float64(len(j.SealPages)*(sha256.Size+2)+400) / float64(j.ChunkSize)))
 		quiet, bad, ceiling, whole = quiet.plus(trailer), bad.plus(trailer), ceiling.plus(trailer), whole.plus(trailer)
 	}
+	zones, regions := q.crossings(j)
 	night := func(r reads, peers int) Night {
 		// Nobody reads a chunk twice.
 		n := Night{Peer: int64(math.Ceil(min(r.worst, whole.worst))), Fleet: int64(math.Round(min(r.mean, whole.mean) * float64(peers)))}
-		n.Cost, n.Seconds = float64(n.Fleet)*q.Price/1e6, float64(q.bytes())/q.LinkRate
+		b := q.bill(q.listing(), peers)
+		b.Chunks, b.Reads = n.Fleet, round(min(r.requests, whole.requests)*float64(peers))
+		b.FromAfar += round(float64(n.Fleet) / max(whole.mean, 1) * float64(j.Layout.Bytes()) * q.abroad())
+		b.BetweenZones, b.BetweenRegions = round(zones), round(regions)
+		n.Bill = q.Prices.price(b)
+		n.Cost, n.Seconds = n.Bill.Cost.Total, float64(q.bytes())/q.LinkRate
 		if q.VaultRate > 0 {
 			n.Seconds = max(n.Seconds, float64(n.Peer)/q.VaultRate)
 		}
@@ -67,7 +76,9 @@ func shared(j *job.Job) (quiet, bad, ceiling reads) {
 	if j.Rule.Signed() {
 		spotChecks = spotChecks.plus(each(float64(j.Liars))) // a dispute for each
 	}
-	return quiet, bad.plus(spotChecks), each(float64(budget.Ceiling(j)))
+	ceiling = each(float64(budget.Ceiling(j)))
+	ceiling.requests = spotChecks.requests + ceiling.mean*float64(j.Layout.Pieces())/float64(max(j.Layout.Chunks(), 1))
+	return quiet, bad.plus(spotChecks), ceiling
 }
 
 // A pieceGroup is the pieces of a job that stand behind one gate.
@@ -102,5 +113,6 @@ func group(j *job.Job, byQuorum bool) pieceGroup {
 func (g pieceGroup) reads(c quorum.Cost) reads {
 	peers := float64(g.peers)
 	drawn := c.Worst * float64(g.pieces) / peers
-	return reads{mean: c.Mean * g.chunks / peers, worst: c.Worst*g.chunks/peers + math.Sqrt(2*math.Log(peers)*drawn*g.scatter)}
+	return reads{mean: c.Mean * g.chunks / peers, requests: c.Mean * float64(g.pieces) / peers,
+		worst: c.Worst*g.chunks/peers + math.Sqrt(2*math.Log(peers)*drawn*g.scatter)}
 }

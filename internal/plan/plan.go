@@ -6,11 +6,13 @@ import (
 	"crypto/sha256"
 	"slices"
 	"strings"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/quorum"
 	"mete/internal/seal"
+	"mete/internal/source"
 )
 
 // A Question describes a dataset, a fleet and a vault.
@@ -25,7 +27,17 @@ type Question struct {
 	// Unchanged, if not nil, says how many bytes of a job the peers hold already, in whole files.
 	Unchanged func(*job.Job) int64
 
-	Price     float64 // of a million reads
+	// Pages and Heads are as in source.Listing.
+	Pages []source.Page
+	Heads int
+	// Places has one for each peer, or none if they are all beside the vault.
+	Places      []Place
+	VaultRegion string // empty is the largest
+	// Every and Marker are the agents'.
+	Every  time.Duration
+	Marker bool
+
+	Prices    Prices
 	LinkRate  float64 // bytes a second into each peer
 	VaultRate float64 // chunks a second for each reader; 0 is no throttle
 }
@@ -50,6 +62,15 @@ type Plan struct {
 	// Floor is the least mean reads per peer, on a quiet night, of any protocol
 	// that survives these liars without a trusted hash. It is 0 if there are none.
 	Floor float64 `json:"floor_without_hash"`
+
+	Prices Prices `json:"prices"`
+	// IdleDay is what agents spend on watching a vault that does not change.
+	IdleDay Bill `json:"idle_day"`
+	// Download is a night without mete, and Mirrored one with a copy of the vault in each region.
+	Download Bill `json:"direct_download"`
+	Mirrored Bill `json:"mirrored_download,omitzero"`
+	// Changes would each make a quiet night cheaper. The cheapest comes first.
+	Changes []Change `json:"changes"`
 }
 
 // A Forecast is the price of one rule.
@@ -71,7 +92,8 @@ type Forecast struct {
 type Night struct {
 	Peer  int64   `json:"peer_reads"`  // the unluckiest honest peer's, in chunks
 	Fleet int64   `json:"fleet_reads"` // all honest peers'
-	Cost  float64 `json:"cost"`
+	Cost  float64 `json:"cost"`        // the Bill's total
+	Bill  Bill    `json:"bill"`
 	// Seconds is the least time that the link and the throttle allow.
 	Seconds float64 `json:"least_seconds"`
 }
@@ -86,7 +108,7 @@ func Make(q Question) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Files: len(q.Files), Bytes: q.bytes(), Chunks: dataset.CountChunks(q.Files, q.ChunkSize),
+	p := &Plan{Files: len(q.Files), Bytes: q.bytes(), Chunks: q.chunks(),
 		Peers: q.Peers, Faulty: j.Faulty, Liars: j.Liars, Rule: rule, Why: why}
 	p.Share = float64(p.Chunks) / ((1 - q.Declaration.Beta) * float64(q.Peers))
 	if q.Unchanged != nil {
@@ -110,8 +132,22 @@ func Make(q Question) (*Plan, error) {
 		}
 		p.Rules = append(p.Rules, f)
 	}
+	p.Prices, p.Download, p.Changes = q.Prices, q.download(), q.changes(j, p.Chosen().Quiet.Bill)
+	if q.Every > 0 {
+		p.IdleDay = q.idleDay()
+	}
+	if q.mayMirror() {
+		p.Mirrored = q.mirrored()
+	}
 	return p, nil
 }
+
+// Chosen is the forecast for the rule that would be used.
+func (p *Plan) Chosen() Forecast {
+	return p.Rules[slices.IndexFunc(p.Rules, func(f Forecast) bool { return f.Rule == p.Rule })]
+}
+
+func (q Question) chunks() int64 { return dataset.CountChunks(q.Files, q.ChunkSize) }
 
 func (q Question) bytes() (n int64) {
 	for _, f := range q.Files {

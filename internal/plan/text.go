@@ -26,7 +26,7 @@ func (p *Plan) String() string {
 	fmt.Fprintf(&b, "Risk     %s\n\n", p.risk())
 
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(table, "rule\tnight\tworst peer's reads\tin shares\tfleet's reads\tcost\ttime, at least\t\n")
+	fmt.Fprint(table, "rule\tnight\tworst peer's reads\tin shares\tfleet's reads\twhole bill\ttime, at least\t\n")
 	for _, f := range p.Rules {
 		name := string(f.Rule)
 		if f.Rule == p.Rule {
@@ -58,7 +58,35 @@ func (p *Plan) String() string {
 			fmt.Fprintf(&b, "Not %s: %s.\n", f.Rule, f.Obstacle)
 		}
 	}
+	p.writeBill(&b)
 	return b.String()
+}
+
+// writeBill itemises the rule in use, beside doing without mete.
+func (p *Plan) writeBill(b *strings.Builder) {
+	b.WriteString("\n")
+	table := tabwriter.NewWriter(b, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprint(table, "the bill\tchunks\trequests\tlistings\tzones\tregions\tin all\t\n")
+	row := func(label string, c Cost) {
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t\n", label, c.Chunks, c.Requests, c.Listings, c.Zones, c.Regions, c.Total)
+	}
+	row("a quiet night", p.Chosen().Quiet.Bill.Cost)
+	row("a bad night", p.Chosen().Bad.Bill.Cost)
+	row("agents' idle day", p.IdleDay.Cost)
+	row("a direct download", p.Download.Cost)
+	if p.Mirrored != (Bill{}) {
+		row("from mirrors", p.Mirrored.Cost)
+	}
+	table.Flush()
+	fmt.Fprintf(b, "\nA million chunks cost %g, requests %g and LISTs %g; a GB between zones %g, and regions %g.\n",
+		p.Prices.Chunks, p.Prices.Requests, p.Prices.Lists, p.Prices.Zones, p.Prices.Regions)
+	b.WriteString("A night moves all the data anew. Bytes between zones and regions are estimates.\n")
+	for i, c := range p.Changes {
+		fmt.Fprintf(b, "%s %s: %.2f for a quiet night.\n", []string{"The cheapest change is to", "Or"}[min(i, 1)], c.What, c.Cost)
+	}
+	if len(p.Changes) == 0 {
+		b.WriteString("No change that keeps the declaration would save much.\n")
+	}
 }
 
 func (p *Plan) risk() string {

@@ -80,7 +80,7 @@ func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
 		}
 	}
 
-	l := Listing{Files: files, Pages: slices.Clone(first.pages)}
+	l := Listing{Files: files, Pages: slices.Clone(first.pages), Heads: len(entries)}
 	for _, f := range files {
 		if _, described := entries[f.Name]; described && !foreseen(f) {
 			f.Mode = 0 // which HEAD does not give

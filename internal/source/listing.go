@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,15 @@ func listOne(ctx context.Context, s Source) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	return Listing{Files: []dataset.File{f}, Pages: []Page{PageOf(f)}}, nil
+	return Listing{Files: []dataset.File{f}, Pages: []Page{PageOf(f)}, Heads: heads(f)}, nil
+}
+
+// heads is how many requests it took to describe a file.
+func heads(f dataset.File) int {
+	if f.Checksum.Parts == "" {
+		return 1
+	}
+	return 2 + strings.Count(f.Checksum.Parts, ",")
 }
 
 // A listing gathers a tree's entries, and refuses any that could not be written

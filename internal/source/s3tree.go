@@ -43,8 +43,8 @@ func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
-	listed, pages := slices.Clone(files), paginate(keys)
-	asked, err := s.memory.describe(ctx, s, files, s.worthAsking(keys), func(f dataset.File) bool {
+	listed, pages, entries := slices.Clone(files), paginate(keys), s.worthAsking(keys)
+	asked, err := s.memory.describe(ctx, s, files, entries, func(f dataset.File) bool {
 		was, _ := dataset.Find(listed, f.Name)
 		return f.Same(was)
 	})
@@ -60,7 +60,13 @@ func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
 			return Listing{}, ErrUnsteady
 		}
 	}
-	return Listing{Files: files, Pages: pages, Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}, nil
+	l := Listing{Files: files, Pages: pages, Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}
+	for _, f := range files {
+		if _, described := entries[f.Name]; described {
+			l.Heads += heads(f)
+		}
+	}
+	return l, nil
 }
 
 func (s *s3Source) filesOf(keys []key) ([]dataset.File, error) {

@@ -37,6 +37,8 @@ type Listing struct {
 	Gaps []string
 	// Pages are in an order such that, where two listings first differ, the vault did.
 	Pages []Page
+	// Heads is how many HEADs it takes a source that has not listed before.
+	Heads int
 }
 
 // Options say how to reach a vault.

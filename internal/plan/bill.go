@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"math"
+	"time"
+
+	"mete/internal/source"
+	"mete/internal/watch"
+)
+
+// Prices are in any one currency.
+type Prices struct {
+	Chunks   float64 `json:"million_chunks"`
+	Requests float64 `json:"million_requests"` // GET and HEAD
+	Lists    float64 `json:"million_lists"`    // S3's LIST
+	Zones    float64 `json:"gb_between_zones"`
+	Regions  float64 `json:"gb_between_regions"`
+}
+
+// Tariffs are the prices of a vault that bills by the chunk, and those that AWS
+// lists for S3 in its American regions. Both have AWS's for the network.
+var Tariffs = map[string]Prices{
+	"chunks": {Chunks: 0.40, Zones: 0.02, Regions: 0.02},
+	"s3":     {Requests: 0.40, Lists: 5, Zones: 0.02, Regions: 0.02},
+}
+
+// A Bill is all that the fleet uses of what is priced.
+type Bill struct {
+	Chunks int64 `json:"chunks"`
+	Reads  int64 `json:"read_requests"`
+	// Lists and Asks are the requests that read no chunk: S3's LISTs, and all the others.
+	Lists int64 `json:"lists"`
+	Asks  int64 `json:"other_requests"`
+
+	BetweenZones   int64 `json:"bytes_between_zones"`
+	BetweenRegions int64 `json:"bytes_between_regions"`   // from peer to peer
+	FromAfar       int64 `json:"bytes_from_vault_abroad"` // from the vault to peers of other regions
+
+	Cost Cost `json:"cost"`
+}
+
+// A Cost is a Bill in money.
+type Cost struct {
+	Chunks   float64 `json:"chunks"`
+	Requests float64 `json:"read_requests"`
+	Listings float64 `json:"listings"`
+	Zones    float64 `json:"zones"`
+	Regions  float64 `json:"regions"`
+	Total    float64 `json:"total"`
+}
+
+func (p Prices) price(b Bill) Bill {
+	c := Cost{
+		Chunks:   p.Chunks * float64(b.Chunks) / 1e6,
+		Requests: p.Requests * float64(b.Reads) / 1e6,
+		Listings: (p.Lists*float64(b.Lists) + p.Requests*float64(b.Asks)) / 1e6,
+		Zones:    p.Zones * float64(b.BetweenZones) / 1e9,
+		Regions:  p.Regions * float64(b.BetweenRegions+b.FromAfar) / 1e9,
+	}
+	c.Total = c.Chunks + c.Requests + c.Listings + c.Zones + c.Regions
+	b.Cost = c
+	return b
+}
+
+// About how many bytes a listing takes for each entry.
+const keyBytes, entryBytes = 300, 100
+
+// asking is some requests that read no chunk, and the bytes of their answers.
+type asking struct{ lists, others, bytes float64 }
+
+// add counts checking each page so many times.
+func (a *asking) add(pages []source.Page, times float64) {
+	for _, p := range pages {
+		if p.Kind == source.KeysPage {
+			a.lists, a.bytes = a.lists+times, a.bytes+times*keyBytes*float64(p.Entries)
+		} else {
+			a.others, a.bytes = a.others+times, a.bytes+times*entryBytes*float64(p.Entries)
+		}
+	}
+}
+
+// bill is what it comes to if so many peers each ask this.
+func (q Question) bill(a asking, peers int) Bill {
+	k := float64(peers)
+	return Bill{Lists: round(k * a.lists), Asks: round(k * a.others), FromAfar: round(k * a.bytes * q.abroad())}
+}
+
+// listing is what one peer asks before a job, with no earlier listing to go by.
+func (q Question) listing() asking {
+	lists, _ := watch.Rounds(q.Pages)
+	a := asking{others: float64(q.Heads) + 1} // and the seal
+	a.add(lists, 2)
+	return a
+}
+
+// idleDay is the bill of agents that find no change.
+func (q Question) idleDay() Bill {
+	const day = float64(24 * time.Hour)
+	pace := watch.Pace{Every: q.Every, Peers: q.Peers}
+	a := asking{others: day / float64(pace.Signs())}
+	if q.Marker {
+		a.others *= 2
+	}
+	lists, files := watch.Rounds(q.Pages)
+	a.add(lists, day/float64(pace.Round(lists)))
+	a.add(files, day/float64(pace.Round(files)))
+	return q.Prices.price(q.bill(a, q.Peers))
+}
+
+// downloadPart is how much the usual S3 clients ask for at a time.
+const downloadPart = 8 << 20
+
+// download is the bill with no mete: each peer lists the vault once, and copies it in large parts.
+func (q Question) download() Bill {
+	var a asking
+	lists, _ := watch.Rounds(q.Pages)
+	a.add(lists, 1)
+	b, k := q.bill(a, q.Peers), int64(q.Peers)
+	for _, f := range q.Files {
+		b.Reads += k * ((f.Size + downloadPart - 1) / downloadPart)
+	}
+	b.Chunks = k * q.chunks()
+	b.FromAfar += round(float64(k*q.bytes()) * q.abroad())
+	return q.Prices.price(b)
+}
+
+// mirrored is download with a copy of the vault in each region. It leaves out storing those.
+func (q Question) mirrored() Bill {
+	b, mirrors := q.download(), int64(len(q.regions()))
+	if q.abroad() < 1 {
+		mirrors--
+	}
+	b.FromAfar = mirrors * q.bytes()
+	return q.Prices.price(b)
+}
+
+func round(x float64) int64 { return int64(math.Round(x)) }
