@@ -48,9 +48,10 @@ func TestAnIdleFleet(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	useS3(t, server.URL)
+	// A small fleet asks more of each agent, and may spend as much in all as 100 agents.
 	bill := func(what string) (dollars float64) {
 		l, o := lists.Swap(0), others.Swap(0)
-		dollars = (5e-6*float64(l) + 0.4e-6*float64(o)) * 800 / float64(len(s.names))
+		dollars = (5e-6*float64(l) + 0.4e-6*float64(o)) * 800 / float64(max(len(s.names), 100))
 		t.Logf("%s: %d LISTs and %d other requests, or $%.3f for 800 agents", what, l, o, dollars)
 		return dollars
 	}

@@ -128,7 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 		if ctx.Err() == nil {
 			a.complain(err)
 		}
-		a.ordered, a.joining = false, false
+		a.ordered, a.raised = false, nil
 		a.rest(ctx)
 	}
 	return nil
@@ -138,7 +138,7 @@ func Run(ctx context.Context, cfg Config) error {
 // says when the next look is due, if one is.
 func (a *agent) step(ctx context.Context) error {
 	wasIdle := a.seen != nil && a.seen.same(a.syncing)
-	a.due, a.mayJoin = time.Time{}, false
+	a.due, a.joined, a.joining = time.Time{}, a.joining, false
 	s, err := a.look(ctx)
 	if err != nil {
 		a.seen = nil
@@ -154,10 +154,12 @@ func (a *agent) step(ctx context.Context) error {
 	if s.same(a.syncing) {
 		a.Log.Info("listed the vault; nothing has changed")
 		a.syncing.marker, a.unsettled = s.marker, 0
-		a.calm = time.Now().Add(a.falseAlarms.next(a.Every, longestBackoff*a.Every))
+		if a.raised != nil {
+			a.raised.notBefore = time.Now().Add(a.raised.calm.next(a.Every, longestBackoff*a.Every))
+		}
 		return nil
 	}
-	a.calm, a.falseAlarms = time.Time{}, 0
+	a.pageAlarm, a.signAlarm = alarm{}, alarm{}
 	if !again {
 		for _, warning := range s.listing.Warnings {
 			a.Log.Warn(warning)
@@ -209,10 +211,9 @@ const longestSettle, longestBackoff = 8, 60
 // awaitStillness waits longer each time that the vault is found to have changed again.
 func (a *agent) awaitStillness() {
 	wait := a.Settle
-	if !a.joining {
+	if !a.joined {
 		wait = max(wait, a.unsettled.next(max(2*a.Settle, a.Every/2), longestSettle*a.Every))
 	}
-	a.mayJoin = wait > a.Settle
 	a.lookAt(time.Now().Add(wait))
 	a.Log.Info("found a change; waiting for it to settle", "for", wait)
 }
@@ -298,7 +299,7 @@ func (a *agent) signs(ctx context.Context) (signs []source.Page, err error) {
 		a.Log.Warn("the vault did not answer", "err", err, "retry_in", wait)
 	}
 	err = source.Retry(ctx, retrying, func() (err error) {
-		signs, err = watch.Signs(ctx, a.source, a.Marker)
+		signs, err = watch.AskSigns(ctx, a.source, a.Marker)
 		return err
 	})
 	return signs, err

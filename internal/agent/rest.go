@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"reflect"
+	"slices"
 	"time"
 
 	"mete/internal/nudge"
@@ -23,17 +24,30 @@ func (b *backoff) next(least, most time.Duration) time.Duration {
 type schedule struct {
 	// due is zero while nothing is known to have changed.
 	due time.Time
-	// calm is the soonest that a check may bring a look on. It is past, unless checks have
-	// raised false alarms, as they would for ever behind mirrors that disagree.
-	calm time.Time
 
-	unsettled, failing, falseAlarms backoff
+	unsettled, failing backoff
+
+	// Pages and signs have an alarm each, so that a page that flickers cannot hold up a new marker.
+	pageAlarm, signAlarm alarm
+	raised               *alarm // that which brought on the next look, if any
 
 	// ordered says that the operator has vouched that the upload is over.
 	ordered bool
-	// mayJoin says that a peer that has started may cut the present wait short,
-	// and joining that one has. That is allowed once for each long wait.
-	mayJoin, joining bool
+	// joining says that a peer that has started has cut the present wait
+	// short, and joined that one did so to the last. It is not allowed twice running.
+	joining, joined bool
+}
+
+// An alarm brings on a look. Each false one puts the next off for longer,
+// as there would be no end to them behind mirrors that disagree.
+type alarm struct {
+	notBefore time.Time
+	calm      backoff
+}
+
+func (a *agent) raise(by *alarm) {
+	a.raised = by
+	a.lookBy(by.notBefore)
 }
 
 // rest watches the vault and the operator's files, and returns when a look is due.
@@ -60,7 +74,7 @@ func (a *agent) rest(ctx context.Context) {
 		case <-a.port.orders:
 			a.obey()
 		case <-a.stale:
-			a.lookBy(a.calm)
+			a.raise(&a.pageAlarm)
 		case <-load:
 			load = nextLoad()
 			if a.filesChanged(ctx) {
@@ -104,21 +118,27 @@ func (a *agent) obey() {
 }
 
 // noticed makes a check. If that finds a change, it tells other agents and brings on a look.
-func (a *agent) noticed(ctx context.Context, check func() (bool, error)) (changed bool, err error) {
+func (a *agent) noticed(ctx context.Context, check func() (bool, error)) bool {
 	if a.watcher == nil {
-		return false, nil
+		return false
 	}
-	changed, err = check()
+	signs := a.watcher.Signs()
+	changed, err := check()
 	if err != nil && !a.unanswered && ctx.Err() == nil {
 		a.Log.Warn("the vault did not answer", "err", err)
 	}
-	if a.unanswered = err != nil; changed {
-		a.watcher.Pause()
-		a.setWatcher(a.watcher)
-		a.tell(ctx, 0)
-		a.lookBy(a.calm)
+	if a.unanswered = err != nil; !changed {
+		return false
 	}
-	return changed, err
+	a.watcher.Pause()
+	a.setWatcher(a.watcher)
+	a.tell(ctx, 0)
+	if slices.Equal(signs, a.watcher.Signs()) {
+		a.raise(&a.pageAlarm)
+	} else {
+		a.raise(&a.signAlarm)
+	}
+	return true
 }
 
 func (a *agent) setWatcher(w *watch.Watcher) {
@@ -145,13 +165,12 @@ func (a *agent) heed(ctx context.Context, h hint) {
 	switch {
 	case !idle && ordered:
 		a.obey()
-	case !idle && h.flags&nudge.Started != 0 && a.mayJoin:
-		a.mayJoin, a.joining = false, true
+	case !idle && h.flags&nudge.Started != 0 && !a.joined && time.Until(a.due) > a.Settle:
+		a.joining = true
 		a.lookBy(time.Now())
-	case h.page != nudge.None && h.tags == a.port.tags.Load() && (idle || a.watcher.IsSign(h.page)):
+	case h.page != nudge.None && h.tags == a.port.tags.Load() && (idle || h.page < len(a.watcher.Signs())):
 		a.ordered = ordered
-		changed, _ := a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) })
-		if !changed {
+		if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {
 			a.ordered = false
 			a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
 		}

@@ -34,8 +34,8 @@ type round struct {
 	due       time.Time
 }
 
-// Signs asks for the marker, if there is a name for one, and the seal.
-func Signs(ctx context.Context, src source.Source, marker string) (signs []source.Page, err error) {
+// AskSigns asks for the marker, if there is a name for one, and the seal.
+func AskSigns(ctx context.Context, src source.Source, marker string) (signs []source.Page, err error) {
 	if marker != "" {
 		signs = append(signs, source.Page{Kind: source.MarkerPage, Name: marker})
 	}
@@ -78,8 +78,8 @@ func (w *Watcher) advance(r *round) {
 // Pages returns the signs and the pages as they were last seen. The caller may keep them.
 func (w *Watcher) Pages() []source.Page { return w.pages }
 
-// IsSign reports whether a page is the marker's or the seal's.
-func (w *Watcher) IsSign(page int) bool { return page < w.signs }
+// Signs returns those of Pages that are the marker's and the seal's. They come first.
+func (w *Watcher) Signs() []source.Page { return w.pages[:w.signs] }
 
 // Pause ends the rounds, for a listing that is known to be out of date. The signs go on.
 func (w *Watcher) Pause() { w.rounds = nil }
