@@ -34,6 +34,7 @@ type httpSource struct {
 	authorization string
 	client        *http.Client
 	memory        memory
+	sampled       memory // for the files that stand for the rest
 }
 
 func newHTTP(u *url.URL, o Options) (*httpSource, error) {

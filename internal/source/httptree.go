@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -8,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,12 +58,7 @@ func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
 	if err != nil {
 		return Listing{}, naming(&s.base, err)
 	}
-	entries := map[string]dataset.Hash{}
-	for name, f := range first.guesses {
-		entries[name] = sumOf(f)
-	}
-	foreseen := func(f dataset.File) bool { return f == first.guesses[f.Name] }
-	asked, err := s.memory.describe(ctx, s, files, entries, foreseen)
+	described, asked, err := s.describe(ctx, files, first.guesses)
 	if err != nil {
 		return Listing{}, err
 	}
@@ -80,9 +78,9 @@ func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
 		}
 	}
 
-	l := Listing{Files: files, Pages: slices.Clone(first.pages), Heads: len(entries)}
+	l := Listing{Files: files, Pages: slices.Clone(first.pages), Heads: len(described)}
 	for _, f := range files {
-		if _, described := entries[f.Name]; described && !foreseen(f) {
+		if _, ok := described[f.Name]; ok && f != first.guesses[f.Name] {
 			f.Mode = 0 // which HEAD does not give
 			l.Pages = append(l.Pages, PageOf(f))
 		}
@@ -94,6 +92,46 @@ func (s *httpSource) listTree(ctx context.Context) (Listing, error) {
 		l.Gaps = append(l.Gaps, fmt.Sprintf("%d of the tree's entries, such as %q, are broken links, sockets or devices, and are left out", n, slices.Min(first.others)))
 	}
 	return l, nil
+}
+
+// describe completes the files that were listed with no ETag, and returns those that took a
+// HEAD. Of very many it asks about a sample, and if every guess was right there, takes the
+// other guesses too. A wrong one cannot spoil a copy, as each read checks its ETag and object.
+func (s *httpSource) describe(ctx context.Context, files []dataset.File, guesses map[string]dataset.File) (entries map[string]dataset.Hash, asked bool, err error) {
+	foreseen := func(f dataset.File) bool { return f == guesses[f.Name] }
+	if entries = sample(guesses); len(entries) < len(guesses) {
+		tried := slices.Clone(files)
+		if asked, err = s.sampled.describe(ctx, s, tried, entries, foreseen); err != nil {
+			return nil, asked, err
+		}
+		if !slices.ContainsFunc(tried, func(f dataset.File) bool { _, ok := entries[f.Name]; return ok && !foreseen(f) }) {
+			for i, f := range files {
+				if guess, ok := guesses[f.Name]; ok {
+					files[i] = guess
+				}
+			}
+			return entries, asked, nil
+		}
+		for name, f := range guesses {
+			entries[name] = sumOf(f)
+		}
+	}
+	again, err := s.memory.describe(ctx, s, files, entries, foreseen)
+	return entries, asked || again, err
+}
+
+// sample picks the largest files of all, and the largest of each folder. All peers pick the same.
+func sample(guesses map[string]dataset.File) map[string]dataset.Hash {
+	bySize := slices.SortedFunc(maps.Values(guesses), func(a, b dataset.File) int {
+		return cmp.Or(cmp.Compare(b.Size, a.Size), strings.Compare(a.Name, b.Name))
+	})
+	picked, folders := map[string]dataset.Hash{}, map[string]bool{}
+	for rank, f := range bySize {
+		if folder := path.Dir(f.Name); rank < mostAsked || !folders[folder] {
+			picked[f.Name], folders[folder] = sumOf(f), true
+		}
+	}
+	return picked
 }
 
 // A walk lists a tree's folders, several at a time. Each worker goes depth first, so that

@@ -26,6 +26,10 @@ var (
 	ErrUnsteady = errors.New("the tree changed while it was being listed")
 )
 
+// mostAsked is how many of a tree's files, the largest, are worth a HEAD that they could do without.
+// It costs every peer a request, where even a quorum's reads cost only a few dozen peers one.
+const mostAsked = 1000
+
 // mendGaps ends a gap that a seal can fill.
 const mendGaps = "; the publisher can add them with 'mete seal URL --from FOLDER'"
 

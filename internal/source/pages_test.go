@@ -125,11 +125,11 @@ func TestS3AsksOnlyForTheLargestHashesAndOnlyOnce(t *testing.T) {
 		if l, h := c.lists.Swap(0), c.heads.Swap(0); l != lists || h != heads {
 			t.Errorf("%s took %d LISTs and %d HEADs, not %d and %d", what, l, h, lists, heads)
 		}
-		if first := slices.IndexFunc(files, func(f dataset.File) bool { return f.Checksum.Trusted() }); first != len(files)-mostHashed {
+		if first := slices.IndexFunc(files, func(f dataset.File) bool { return f.Checksum.Trusted() }); first != len(files)-mostAsked {
 			t.Errorf("after %s, the first hash is that of file %d", what, first)
 		}
 	}
-	costs("the first listing", 3+4, mostHashed)
+	costs("the first listing", 3+4, mostAsked)
 	costs("the second", 4, 0)
 	marker := Page{Kind: MarkerPage, Name: "2999"}
 	was := mustPeek(t, src, marker)
@@ -209,5 +209,44 @@ func TestAFileOfWhichTheListingSaysTooLittleIsWatched(t *testing.T) {
 	version.Add(1)
 	if mustPeek(t, src, l.Pages[1]) == l.Pages[1].Sum || mustList(t, src)[0].Version != `"v1"` || plainHeads.Load() != 1 {
 		t.Errorf("the change was missed, or the other file was asked for again (%d times in all)", plainHeads.Load())
+	}
+}
+
+// The server's ETags are nginx's, except in the folder that the test names.
+func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
+	const each = mostAsked + 100
+	for odd, want := range map[string]int64{"none": mostAsked + 1, "small": mostAsked + 1 + 2*each} {
+		var heads atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			folder, name, _ := strings.Cut(r.URL.Path[1:], "/")
+			size := map[string]int{"large": 2, "small": 1}[folder]
+			switch {
+			case folder == "":
+				fmt.Fprint(w, `[{"name":"large","type":"directory"},{"name":"small","type":"directory"}]`)
+			case name == "":
+				var entries []string
+				for n := range each {
+					entries = append(entries, fmt.Sprintf(`{"name":"%d","type":"file","size":%d,"mtime":"Thu, 01 Jan 1970 00:00:16 GMT"}`, n, size))
+				}
+				fmt.Fprintf(w, "[%s]", strings.Join(entries, ","))
+			default:
+				heads.Add(1)
+				w.Header().Set("Content-Length", fmt.Sprint(size))
+				if w.Header().Set("ETag", fmt.Sprintf(`"10-%d"`, size)); folder == odd {
+					w.Header().Set("ETag", `"odd"`)
+				}
+			}
+		}))
+		defer server.Close()
+		src := mustNew(t, server.URL+"/")
+		files := mustList(t, src)
+		if got := heads.Load(); got != want {
+			t.Errorf("%s: %d HEADs, not %d", odd, got, want)
+		}
+		for _, f := range files {
+			if served, err := src.Stat(t.Context(), f.Name); served != f {
+				t.Fatalf("%s: listed %+v, but served %+v (%v)", odd, f, served, err)
+			}
+		}
 	}
 }

@@ -19,10 +19,6 @@ import (
 	"mete/internal/seal"
 )
 
-// mostHashed is how many of a tree's objects, the largest, are worth a HEAD for their
-// SHA-256 alone. That costs every peer a request, where a quorum costs a few dozen one each.
-const mostHashed = 1000
-
 // A key is an item of S3's listing.
 type key struct {
 	name     string // below the prefix
@@ -101,7 +97,7 @@ func (s *s3Source) worthAsking(keys []key) map[string]dataset.Hash {
 			hashed++
 		}
 		_, parts := etagSum(k.etag)
-		if k.hashed && !s.noLiars && hashed <= mostHashed || !strong(k.etag) || k.size > smallObject || parts > 1 {
+		if k.hashed && !s.noLiars && hashed <= mostAsked || !strong(k.etag) || k.size > smallObject || parts > 1 {
 			chosen[k.name] = sumOf(k)
 		}
 	}
