@@ -57,15 +57,16 @@ One more is known, and stated in `docs/sources.md`: an index file that holds `[]
 
 ## From reading verify, budget and poll
 
-No wrong byte, panic, unbounded memory or read past the ceiling was found. One delay was, and is **not mended.**
+No wrong byte, panic, unbounded memory or read past the ceiling was found. One delay was.
 
 Under the checksum rule, held bytes that nobody has voted for give way to a rival that somebody has, and
 that takes the running SHA-256 back. A liar that does this once in each pass keeps a verdict from
 ever coming. The file is then not doubted, so the backstop sleeps. With one peer and hashes held for five
 seconds, one liar put off ten passes. The bound is a pass for each piece that no honest peer has signed.
 Refusing rivals until the first verdict is not enough, since the reading back, which the level
-waits for, starts only while a verdict stands. A mend should count a file as failed once it has been
-hashed some times over. `docs/security.md` states the limit.
+waits for, starts only while a verdict stands. So the mend has three parts: rivals wait for the first verdict, a doubted file
+is read back whether or not a verdict stands, and the level waits for one pass's worth of hashing at most.
+Only the first has a test of its own; the adversary does not play this attack yet.
 
 ## A fault test that was red
 

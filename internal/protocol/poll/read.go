@@ -22,7 +22,7 @@ type reader struct {
 	overdrawn bool  // the last plan had some overdue, so their reads are no sign that the stall is over
 
 	polled  bitset.Set // peers visited to the end since the level's reads ended
-	verdict int        // if not 0, the level rises once so many checksums have been computed
+	hashed  int        // if not 0, the level rises once so many pieces have been hashed
 	reached int        // peers that the last circle reached, this one included; 0 before the first
 }
 
@@ -57,7 +57,7 @@ func (p *Poller) plan() {
 }
 
 // climb raises the level, once a file has failed, the level's reads have ended, and k-f peers have had
-// nothing better since. It waits for a hash that is running by then, but for no later one:
+// nothing better since. It waits for a hash that is running by then, but for one pass at most:
 // liars can keep a hash running for as long as they last.
 func (p *Poller) climb() {
 	s, failed := p.state, false
@@ -70,16 +70,16 @@ func (p *Poller) climb() {
 			}
 		}
 	}
-	switch verdicts := s.Progress().Verdicts; {
+	switch hashed := s.Progress().Hashed; {
 	case !failed:
 		clear(p.polled)
-		p.verdict = 0
+		p.hashed = 0
 	case p.polled.Count(0, s.Job.Peers)+1 < s.Job.Peers-s.Job.Faulty:
-	case p.verdict == 0 && s.Hashing():
-		p.verdict = verdicts + 1
-	case (verdicts >= p.verdict || !s.Hashing()) && p.budget.Raise():
+	case p.hashed == 0 && s.Hashing():
+		p.hashed = hashed + s.Pieces()
+	case (hashed >= p.hashed || !s.Hashing()) && p.budget.Raise():
 		clear(p.polled)
-		p.verdict = 0
+		p.hashed = 0
 		p.progressed()
 	}
 }

@@ -146,6 +146,7 @@ func (s *State) feedHash(f *file) {
 	if to == f.end || (to-f.hashed)*size >= hashRun/32 {
 		f.hashing, f.inFlight = to, true
 		s.hashes++
+		s.progress.Hashed += to - f.hashed
 		s.out.Emit(step.Hash{File: f.number, From: f.hashed, To: to})
 	}
 }
@@ -175,7 +176,6 @@ func (s *State) Hashed(e step.Hashed) {
 		s.feedHash(f)
 		return
 	}
-	s.progress.Verdicts++
 	if e.Sum != s.Job.Files[e.File].Checksum.Sum {
 		f.verdict, f.doubted, f.readBack, s.alarmed = mismatch, true, unbegun, true
 		s.unswept = s.Pieces()
@@ -240,8 +240,8 @@ func (s *State) readBack(f *file) {
 		return
 	}
 	f.readBack = f.end - f.first
-	next, round := f.first, s.progress.Verdicts
-	f.round = round
+	f.round++
+	next, round := f.first, f.round
 	var more func()
 	more = func() {
 		if next < f.end {

@@ -78,7 +78,7 @@ type Progress struct {
 	FromPeers int64 // bytes, of each piece once
 	FromVault int64 // bytes of whole pieces
 	Retries   int   // files that the fleet must read afresh
-	Verdicts  int   // checksums computed to their end
+	Hashed    int   // pieces fed to checksums
 }
 
 // A State is a View, and the only means to change it.
