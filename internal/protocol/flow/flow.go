@@ -26,6 +26,7 @@ const (
 	grantTime     = 35 * time.Millisecond  // likewise, for long pieces
 	nearMargin    = 1.5                    // round trips in a window, so that one which is too small grows geometrically
 	farMargin     = 6.0                    // a whole region waits for an import, and a lost packet stops it for a round trip or two
+	recipesAhead  = 6                      // further pieces are asked of a link on which they take next to no room
 	maxWindow     = 64 << 20
 	memory        = time.Minute // of the peak, of a long queue, and of a limit
 )
@@ -59,6 +60,9 @@ type Path struct {
 type Controller struct {
 	In, Out Meter   // all that comes, from the vault too; and the pieces served
 	Peak    float64 // of In.Rate, fading
+	Spared  Meter   // the part of In that recipes kept off the wire
+
+	wirePeak float64 // Peak without that: what the links are known to carry
 
 	pieceSize int
 	liars     bool // the neighbours' word on delays may be false
@@ -79,7 +83,9 @@ func (c *Controller) SetTime(now time.Duration) { c.now = now }
 func (c *Controller) Measure(elapsed time.Duration) {
 	c.In.Tick(elapsed)
 	c.Out.Tick(elapsed)
-	c.Peak = max(c.Peak*(1-min(elapsed.Seconds(), 1)/memory.Seconds()), c.In.Rate)
+	c.Spared.Tick(elapsed)
+	fade := 1 - min(elapsed.Seconds(), 1)/memory.Seconds()
+	c.Peak, c.wirePeak = max(c.Peak*fade, c.In.Rate), max(c.wirePeak*fade, c.In.Rate-c.Spared.Rate)
 }
 
 // Window is how many bytes may be on their way on one of so many links: what the round trip holds
@@ -97,10 +103,16 @@ func (c *Controller) Window(p Path, weight float64, links int) int {
 	return c.bearable(int(min(p.Rate*trip.Seconds(), maxWindow))+int(c.queued()*weight), links)
 }
 
+// Ahead is how much more to ask of a link whose pieces have each been so much shorter on the wire.
+// The next may all be raw, so the links together get no more than they could carry in a second.
+func (c *Controller) Ahead(spared int) int {
+	return min(recipesAhead*spared, int(c.wirePeak)/usualLinks)
+}
+
 // queued is the constant part of a window. Slow links are read on a beat (see package
 // mesh), so an answer may take two of those and a queue, and that much must be asked ahead.
 func (c *Controller) queued() float64 {
-	each := c.Peak / usualLinks
+	each := c.wirePeak / usualLinks
 	if c.pieceSize > wire.LongPiece {
 		return max(2*queuedPerLink, each*grantTime.Seconds())
 	}

@@ -41,14 +41,15 @@ type Poller struct {
 	rand   *rand.Rand
 	now    time.Duration
 
-	began   time.Duration   // this period. No pause, message or guess resets it
-	before  verify.Progress // at that moment, plus what the backstop has brought since
-	best    gain            // of any period
-	stalled int             // periods in a row in which the fast path gained little. It polls while this is above 0
-	lean    int             // such periods less the others, so that a rationed burst now and then does not put off reading
-	idle    int             // periods in a row in which nothing at all was gained
-	gained  bool            // by the backstop, in this period
-	choked  int             // periods since a visit ran out of time, if none has gained or ended since
+	began    time.Duration   // this period. No pause, message or guess resets it
+	before   verify.Progress // at that moment, plus what the backstop has brought since
+	best     gain            // of any period
+	unearned int64           // of this period's gain from peers, what does not count towards best
+	stalled  int             // periods in a row in which the fast path gained little. It polls while this is above 0
+	lean     int             // such periods less the others, so that a rationed burst now and then does not put off reading
+	idle     int             // periods in a row in which nothing at all was gained
+	gained   bool            // by the backstop, in this period
+	choked   int             // periods since a visit ran out of time, if none has gained or ended since
 
 	circle
 	reader
@@ -99,11 +100,14 @@ func (p *Poller) lacking() bool {
 	return false
 }
 
+// Discount says that some bytes of a gain did not have to cross a link, and so show nothing of its pace.
+func (p *Poller) Discount(bytes int) { p.unearned += int64(bytes) }
+
 // endPeriod compares what the fast path has gained with its best so far.
 func (p *Poller) endPeriod() {
 	now, wasLean := p.state.Progress(), p.lean
 	g := gain{max(now.FromPeers-p.before.FromPeers, 0), max(now.FromVault-p.before.FromVault, 0)}
-	p.best = gain{max(p.best.fromPeers, g.fromPeers), max(p.best.fromVault, g.fromVault)}
+	p.best, p.unearned = gain{max(p.best.fromPeers, g.fromPeers-p.unearned), max(p.best.fromVault, g.fromVault)}, 0
 	p.stalled, p.lean, p.idle = p.stalled+1, min(p.lean+1, readAfter), p.idle+1
 	if p.choked > 0 {
 		p.choked++

@@ -99,6 +99,16 @@ type (
 	}
 )
 
+// Spared is how many bytes a piece kept off the wire by coming as a recipe. Whoever judges the
+// pace by its best so far leaves these out of that best, or raw pieces would look like a stall.
+// Each piece counts for something, so that the best still asks something of a liar.
+func (r Received) Spared() int {
+	if size := len(r.Copy.data); r.Wire > 0 {
+		return max(size-max(r.Wire, size/32), 0)
+	}
+	return 0
+}
+
 // A Copy is a peer's bytes for a piece, with their root. Only Receive can make one,
 // so no part of the core can pass bytes off under another root.
 type Copy struct {

@@ -27,6 +27,7 @@ type pulls struct {
 	salt    uint64 // so that each peer waits a different time for each
 
 	fed, bestFed float64       // bytes a second from neighbours: a burst from the vault is no measure of them
+	sparing      float64       // the part of fed that recipes kept off the wire, which bestFed leaves out
 	urgency      float64       // see measureUrgency
 	quickest     time.Duration // the least latency of any link
 
@@ -114,7 +115,7 @@ func (s *Swarm) pull(l *link) {
 		}
 		window += size + f.partial // the next is asked for when the rest would not fill the window
 	}
-	room := window + recipesAhead*f.spared - f.inFlight
+	room := window + s.flow.Ahead(f.spared) - f.inFlight
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}
@@ -254,7 +255,7 @@ func (s *Swarm) onPart(l *link, fraction float64) {
 	}
 }
 
-func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
+func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, spared int) bool {
 	i, f := m.Index, &l.stream
 	rest := max(len(m.Data)-f.partial, 0)
 	f.partial = 0
@@ -273,12 +274,13 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, onWire int) bool {
 		s.bar(l, i)
 		return true
 	}
-	if f.latency == 0 {
+	if f.latency == 0 || f.spared-spared > r.size/2 { // recipes say nothing of how long raw pieces take
 		f.latency = s.now - r.at
 	}
 	f.latency += (s.now - r.at - f.latency) / 4
 	f.Pending += rest
-	f.spared += (r.size - cmp.Or(onWire, r.size) - f.spared) / 4
+	f.spared += (spared - f.spared) / 4
+	s.flow.Spared.Pending += spared
 	if s.take(l, c) {
 		s.flow.In.Pending += rest
 	}

@@ -69,14 +69,16 @@ func (s *Swarm) measureFlows(elapsed time.Duration) {
 	if s.pulls.quickest == longestWait {
 		s.pulls.quickest = 0
 	}
+	spared := s.flow.Spared.Pending
 	s.flow.Measure(elapsed)
 	// Where pieces are few and large, a second's rate is mostly chance.
 	memory := min(max(16*float64(s.job.Layout.PieceSize())/max(s.pulls.bestFed, 1), 1), 10)
 	s.pulls.fed += (float64(fed)/elapsed.Seconds() - s.pulls.fed) * min(elapsed.Seconds()/memory, 1)
+	s.pulls.sparing += (float64(spared)/elapsed.Seconds() - s.pulls.sparing) * min(elapsed.Seconds()/memory, 1)
 	if !s.starving { // or a drip would come to look like plenty
 		s.pulls.bestFed *= 1 - min(elapsed.Seconds(), 1)/60
 	}
-	s.pulls.bestFed = max(s.pulls.bestFed, s.pulls.fed)
+	s.pulls.bestFed = max(s.pulls.bestFed, s.pulls.fed-s.pulls.sparing)
 }
 
 // measureUrgency scales this peer's windows by how far it trails its neighbours.

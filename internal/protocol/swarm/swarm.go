@@ -173,7 +173,7 @@ func (s *Swarm) receive(l *link, e step.Received) bool {
 	case *wire.Want:
 		return s.onWant(l, m)
 	case *wire.Piece:
-		return s.onPiece(l, m, e.Copy, e.Wire)
+		return s.onPiece(l, m, e.Copy, e.Spared())
 	case *wire.Bad:
 		return s.onBad(l, m.Piece)
 	}
