@@ -40,6 +40,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [uneven-links](uneven-links.md): couriers for thin uplinks, and more work for wide ones
 - [thin-downlinks](thin-downlinks.md): a peer that drowned in its own requests
 - [endorsements](endorsements.md): how a peer that is behind does without the claims
+- [recipes](recipes.md): sending only what has changed, and compressing the rest
 - [push-or-pull](push-or-pull.md): sending new pieces unasked
 - [processor-cost](processor-cost.md): waking up less often, and what a gigabyte costs
 - [scaling](scaling.md): what grows with the fleet, and what would break first

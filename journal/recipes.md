@@ -1,0 +1,69 @@
+# Recipes
+
+5 January 2027. A changed file travels as copies from last night's version and literals, under zstd. All of it lies between the
+links and the core. Stands. [docs/recipes.md](../docs/recipes.md) says what it does, and has the figures on real data.
+
+## The problem
+
+One changed byte moved the whole file, and FASTA moved raw though it compresses three times. A prototype had shown that a
+piece can be encoded once and passed on: 0.10 of the floor on `second-night`. It mapped the whole old file, scanned it for an
+index, kept every encoding in memory, and panicked if a peer had no old copy.
+
+## Choices
+
+**Below the core.** The core asks for a piece and is handed bytes with their root, as before. `Recipe` and `Redo` pass between
+two nodes while the core's request stays open, so a rotten base gives it no cause to blame anyone. The price is that the exchange
+must watch the requests go out, or a liar could buy a disk read and a hash with 30 bytes, for ever.
+
+**No name for the base.** The design had each peer name its base in the greeting. That was not built. A list for 50,000 files does not
+fit a greeting, a name says nothing of rot, and an older copy often serves. Trying costs a few wasted recipes:
+a peer with no base asked again for 10 pieces in 200.
+
+**Sample the base, and scan the new piece.** The prototype's index costs 2 core-seconds a GB and a whole read, on every peer, before the
+first piece can go. Now one anchor is taken from 1 KiB in each stride, and the reader rolls a hash over its own pieces only. For a
+made-up base of 40 GB, with no disk under it, that took 0.4 s and 9.4 MB. A cold disk was not measured. A piece that is still in place needs no
+index at all. On a busy machine one core encoded pieces that had only moved at over 10 GB/s, edited ones at 160 MB/s, and gave up on unrelated ones at 250 MB/s.
+
+**Windows are named in the recipe.** So the decoder checks the cost before it reads anything: three reads at most.
+
+**A ring on disk for kept recipes.** 32 MiB of memory is about a second of a link at 200 Mbit/s, and a link's writer would hold a whole recipe for
+a neighbour that does not read. A recipe that is overwritten while it is being sent just comes back as a `Redo`.
+
+**A recipe that uses the base is passed on as it came,** however long. A second look at each relay would undo a liar's padding, but would also encode
+every heavily changed piece on every peer. With two padding liars in eight, and the vault held up at first so that they had a head start, a peer moved 1.06 copies.
+Pieces that came without the base do get a second look, since their reader may have had none.
+
+## What went wrong
+
+**Two pieces on a link are no window when each is 30 bytes.** `second-night` took 4.3 s (3.3 to 7.8). Asking for six more on such links took 2.4 s (2.3 to 2.5).
+
+**The end of the recipes looked like a stall.** No scenario showed it; it was found by reading `poll`. The swarm and the backstop both
+compare the pace with the best so far, and recipes set a best that raw pieces cannot reach. That is an ordinary night: a changed
+FASTA file, then its rebuilt index. In the simulator, with three quarters cheap and then a quarter raw, on links that carry 2.4 pieces a second:
+
+| | Copies read, crash rule | Visits |
+|---|--:|--:|
+| The same night, all raw | 1.04 | 0 |
+| As first landed | 2.00 | 149 |
+| The swarm's best pace counts wire bytes | 1.88 | 146 |
+| So does the backstop's | 1.96 | 3 |
+| So do the windows, and links are asked ahead for 3 s at most | 1.39 | 0 |
+| For 1 s at most, and a link's latency starts afresh with its first raw piece | 1.07 | 0 |
+
+At 10 pieces a second the first two steps were enough (1.73 to 1.00). The wrong guess on the way was that an idle link's stale latency made the others look slow;
+leaving it out changed nothing. With real programs, 16 peers at 8 Mbit/s, such a night first read 1.80 copies.
+A trace showed a hundred requests open, 40 s of the link, in windows sized by the recipes' pace.
+This cost `poll` one method, which it was meant not to need. A piece counts for at least 1/32 of its size, so that the best pace still asks something of liars.
+
+**"Fast" was first judged link by link,** at 16 MB/s. Two peers at 200 Mbit/s could reach that, so now the whole uplink must be fast too.
+
+## Figures
+
+Two peers on loopback, 8 GB with 1% new and the rest shifted, on a busy machine: 81 MB moved between them, and both copies were exact. They peaked at 175 and
+185 MiB, against 139 and 150 on the first night, with 32 threads each. 40 GB did not fit: two peers need 160 GB for two nights.
+
+## Not done
+
+- The simulator only shrinks pieces. It has no bases and no failed recipes, so the four attacks run on sockets alone.
+- What a peer serves is still counted in raw bytes, so on a night of recipes it overrates its uplink, and gives visitors more of it.
+- zstd's fastest level was the only one tried.
