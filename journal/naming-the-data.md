@@ -48,6 +48,25 @@ is done for an unfinished copy, would move each stamp twice, and copy everything
 
 **The scrub keeps a moment, not a place.** Each piece has its time in the week. So it goes on through versions with other pieces.
 
+## Measured
+
+`scenarios/one-file-changed.sh` at 40 GB, with three peers on a quiet machine of 32 cores; two copies in memory and one on a disk. Three nights each:
+
+| Rule | One small file changed | Memory | The night on which that rule began |
+|---|--:|--:|---|
+| checksum | 3.1 to 3.2 s | 115 MiB | 80 s and 347 MiB: the first, which reuses nothing |
+| quorum | 1.4 to 1.6 s | 107 MiB | 1.6 s: the same roots |
+| seal | 2.5 to 2.6 s | 93 MiB | 78 s: a pass for new roots, and the first table |
+| crash | 1.1 s | 83 MiB | 20 s: a pass |
+
+On those two passes `done` still said that 40 GB had not been hashed again. It now counts them.
+
+The referee's `second-night-sealed` (64 peers, 24 liars, 0.91% new) held twice, at 0.17 and 0.14 of a whole copy's floor, with 0.04 and 0.05 of
+the chunks read. The bill is above 0.01 because a stretch of 48 kB spoils one or two pieces of 120 kB. On an overloaded machine,
+and before readers were replaced sooner, it took 0.62: the local copy is then the whole cost, and no reader is replaced until it is over.
+
+On XFS, five versions of 150 MB, among them one with 1 kB rewritten and no seal, took 2.4 MB more than the first alone.
+
 ## Not done
 
 A restart in mid-sync still hashes what it received before it offers it. A file that is being written has no stamp to trust. Offering its

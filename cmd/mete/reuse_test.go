@@ -137,6 +137,7 @@ func TestAStrongerDeclarationReusesNothing(t *testing.T) {
 	v := s.vault(vault.Config{})
 	s.night(v, "--faults=crash")
 	s.spared("among liars", s.night(v, "--faults=byzantine"), 0, 0)
+	s.spared("with no liars again, and so other roots", s.night(v, "--faults=crash"), 200_000, 0)
 	s.spared("under the direct rule", s.night(v, "--faults=byzantine", "--beta=0.5"), 0, 0)
 	s.put("b", 100_000, "second")
 	s.spared("on its second night", s.night(v, "--faults=byzantine", "--beta=0.5"), 100_000, 100_000)

@@ -57,7 +57,7 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 	began := time.Now()
 	// A new version takes its owners and permissions from the one in use.
 	peer.Policy.Like, peer.Policy.SetAside = a.shelf.path(a.shelf.current()), node.ReportAside(a.Report)
-	if peer.Earlier, err = a.inherit(ctx, v, peer.Job, peer.Policy); err != nil {
+	if peer.Legacy, err = a.inherit(ctx, v, peer.Job, peer.Policy); err != nil {
 		return err
 	}
 	// The others are doing the same, some on slower disks, and are silent until they finish.
@@ -96,7 +96,7 @@ func (a *agent) attempt(ctx context.Context, peer node.Config, s *sighting) (err
 
 // inherit gives a version all that the others on the shelf have of it. Those
 // that were left unfinished are then of no more use.
-func (a *agent) inherit(ctx context.Context, v version, j *job.Job, p store.Policy) (node.Earlier, error) {
+func (a *agent) inherit(ctx context.Context, v version, j *job.Job, p store.Policy) (node.Legacy, error) {
 	var donors []*replica.Replica
 	for _, other := range a.shelf.versions() {
 		if other == v {
@@ -112,11 +112,11 @@ func (a *agent) inherit(ctx context.Context, v version, j *job.Job, p store.Poli
 	}
 	estate, err := replica.Inherit(ctx, a.shelf.path(v), j, p, donors)
 	if err != nil {
-		return nil, err
+		return node.Legacy{}, err
 	}
 	a.Log.Info("syncing", "version", v, "unchanged", humanize.Bytes(uint64(estate.Bytes)))
 	a.prune(ctx, v, p)
-	return estate.Earlier, nil
+	return estate.Legacy, nil
 }
 
 func (a *agent) switchTo(ctx context.Context, v version, p store.Policy) error {

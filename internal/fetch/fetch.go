@@ -86,7 +86,7 @@ func (f *fetch) run(ctx context.Context) (next *node.Listing, err error) {
 	if err != nil {
 		return nil, err
 	}
-	peer.Earlier = estate.Earlier
+	peer.Legacy = estate.Legacy
 	peer.Patience += time.Since(began) // the others may be doing the same
 
 	peer.Base = peer.Out

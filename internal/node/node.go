@@ -58,9 +58,9 @@ type Config struct {
 	MaxReads  int64
 	Overdraft int64
 
-	Earlier Earlier       // nil if there is no older copy, or no seal to find its pieces by
-	Rehash  bool          // hash even the files that nobody has touched since they last were
-	Scrub   time.Duration // how often to read the whole copy while serving; 0 is never
+	Legacy
+	Rehash bool          // hash even the files that nobody has touched since they last were
+	Scrub  time.Duration // how often to read the whole copy while serving; 0 is never
 
 	Log *slog.Logger
 	// Report is told of each Event, one at a time.
@@ -358,7 +358,7 @@ func (n *Node) finish() {
 	}
 	s, t := n.Status(), n.exchange.Totals()
 	n.report(Event{Event: "done", Digest: sum.String(), Reads: s.Reads, ReadBytes: s.ReadBytes,
-		ReusedBytes: s.ReusedBytes, UnhashedBytes: n.disk.checker.KeptBytes(),
+		ReusedBytes: s.ReusedBytes, UnhashedBytes: max(n.disk.checker.KeptBytes()-n.cfg.Recut, 0),
 		MovedBytes: t.Moved, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed})
 	n.scrubbing.Do(func() { n.workers.Go(n.disk.scrub) })
 	if n.cfg.Linger >= 0 {

@@ -11,6 +11,12 @@ import (
 
 // This file spares a night the work that an earlier one did.
 
+// A Legacy is what earlier jobs leave a node, besides the pieces on its record.
+type Legacy struct {
+	Earlier Earlier // nil if there is no older copy, or no seal to find its pieces by
+	Recut   int64   // bytes of intact files that have just been hashed all the same, for new roots
+}
+
 // Earlier finds pieces by their hash in the copies of earlier nights.
 type Earlier interface {
 	Has(root dataset.Hash) bool

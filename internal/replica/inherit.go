@@ -22,8 +22,8 @@ const spanBytes = 8 << 20
 
 // An Estate is what a job has gained from earlier ones.
 type Estate struct {
-	Bytes   int64        // that are now on its record
-	Earlier node.Earlier // where a seal may find more
+	Bytes int64 // that are now on its record
+	node.Legacy
 }
 
 // Inherit saves, as pieces of the job j at out, whatever the donors hold of
@@ -52,7 +52,7 @@ func Inherit(ctx context.Context, out string, j *job.Job, p store.Policy, donors
 	if err := intact.Update(out, func(r intact.Record) { maps.Copy(r, h.intact) }); err != nil {
 		return e, err
 	}
-	return Estate{h.heldBytes() - before, h.index(ctx, donors)}, ctx.Err()
+	return Estate{h.heldBytes() - before, node.Legacy{Earlier: h.index(ctx, donors), Recut: h.recut}}, ctx.Err()
 }
 
 // An heir is the job that is being filled.
@@ -63,6 +63,7 @@ type heir struct {
 
 	mu     sync.Mutex
 	intact intact.Record // the files that came over untouched since they were hashed
+	recut  int64         // and the bytes of those that needed new roots
 }
 
 func (h *heir) heldBytes() (n int64) {
@@ -144,6 +145,9 @@ func (b *bequest) take(ctx context.Context, mayLink bool) error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.intact[is.Name] = checked
+		if !b.job.HashesLike(donor.Job) {
+			b.recut += is.Size
+		}
 	}
 	return ctx.Err()
 }
