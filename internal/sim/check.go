@@ -18,9 +18,8 @@ import (
 type record struct {
 	saved  bitset.Set // pieces that it has called saved
 	rotten bitset.Set // pieces whose bytes were changed behind its back
-	// rottedIn has, by piece, the ID of the published file in which it last rotted.
-	// That file stays in place until its repaired copy is published.
-	rottedIn map[int]uint64
+	// A published file stays in place, rot and all, until its repaired copy is published.
+	rot map[rot]bool
 
 	// Until a sync follows a drop, the disk still has the piece's old record.
 	dropped bitset.Set // pieces dropped since the last sync or start
@@ -41,10 +40,17 @@ type record struct {
 	budget   budget
 }
 
+// A rot is what the simulator made of one piece in one file.
+type rot struct {
+	file  uint64
+	piece int
+	bytes string
+}
+
 func (w *World) newRecord(h *host) record {
 	pieces, chunks := len(w.roots), int(w.Job.Layout.Chunks())
 	return record{saved: bitset.New(pieces), rotten: bitset.New(pieces), dropped: bitset.New(pieces), mending: bitset.New(pieces),
-		kept: bitset.New(chunks), samples: verify.Samples(w.Job, h.key), budget: w.newBudget(), rottedIn: map[int]uint64{}}
+		kept: bitset.New(chunks), samples: verify.Samples(w.Job, h.key), budget: w.newBudget(), rot: map[rot]bool{}}
 }
 
 // forgive lets a peer whose disk was damaged start over.
@@ -274,8 +280,9 @@ func (w *World) checkOutput(h *host, done bool) {
 		}
 		first, end := w.Job.Layout.FilePieces(file)
 		for i := first; i < end; i++ {
-			awaitsRepair := !done && h.record.rottedIn[i] == h.disk.ID(w.paths(file)[0])
-			if !bytes.HasPrefix(data[(i-first)*len(w.buf):], w.Piece(i)) && !h.record.rotten.Has(i) && !awaitsRepair {
+			found := data[(i-first)*len(w.buf):][:len(w.Piece(i))]
+			awaitsRepair := !done && h.record.rot[rot{h.disk.ID(w.paths(file)[0]), i, string(found)}]
+			if !bytes.Equal(found, w.Piece(i)) && !h.record.rotten.Has(i) && !awaitsRepair {
 				w.broke(ErrWrongBytes, h.id, "has published piece %d", i)
 			}
 		}

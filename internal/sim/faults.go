@@ -288,10 +288,9 @@ func (w *World) rot(h *host, bits int) {
 			first, _ := w.Job.Layout.FilePieces(file)
 			for at := range before {
 				if before[at] != after[at] {
-					h.record.rotted(first + at/len(w.buf))
-					if name == w.paths(file)[0] {
-						h.record.rottedIn[first+at/len(w.buf)] = h.disk.ID(name)
-					}
+					n := at / len(w.buf)
+					h.record.rotted(first + n)
+					h.record.rot[rot{h.disk.ID(name), first + n, string(after[n*len(w.buf) : min((n+1)*len(w.buf), len(after))])}] = true
 				}
 			}
 		}
