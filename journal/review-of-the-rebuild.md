@@ -39,6 +39,8 @@ checks the record against the fourteen promises of the first table in `docs/prom
 |---|---|--:|--:|
 | d562efe | 0 to 49: every kind of fault under every rule, but for the long pause under the direct rule | 699 | 0 |
 | some commits later | 100 to 139 | 645 | 0 |
+| 6976d42 | 200 to 259 | 940 | 0 |
+| 2596b6e | 309 to 317; 318 was stopped for lack of time | 151 | 0 |
 
 The fleets had 4 to 32 peers, on a machine that was busy with other work. None of 800 was run, and no power was cut.
 
@@ -52,6 +54,10 @@ many forms of `--checksums`. Two went wrong, and both are mended, each with a te
   folder. If it was stopped there, the new one cleared that folder for its own job. Names that the
   old job does not have are now set aside first (`store.Salvage`).
 - **An empty `--checksums` file was accepted,** and nothing was checked. It is now refused.
+
+A third is **not mended.** On tmpfs, a write through a mapping changes no time of the file. The next `get` then
+takes it for unchanged, says done with the wrong byte, and hands that on to the next version. On ext4 the same
+write was caught. `docs/reuse.md` states it.
 
 One more is known, and stated in `docs/sources.md`: an index file that holds `[]` makes its folder come out empty.
 
@@ -75,6 +81,8 @@ those who signed the truth, and pardons them once it has read again. A restart r
 For that moment they made a quorum for the flipped root, and the peer gave up. Recovery now passes over
 verdicts that a later record pardons. The test then passed 14 times of 14, and
 `TestConvictionsThatWerePardonedAreNotReplayed` fails without the mend.
+
+At b7e704c all 93 planted bugs were caught, and each fuzzer of the core ran for two minutes on two cores with no failure.
 
 ## What failed in the review itself
 
