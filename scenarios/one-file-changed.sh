@@ -16,8 +16,8 @@ chmod 755 .
 
 for n in $(seq 0 999); do
 	mkdir -p ref/$((n / 50))
-	head -c 4096 /dev/urandom >ref/$((n / 50))/$n
-	truncate -s "${size}MB" ref/$((n / 50))/$n
+	head -c 4096 /dev/urandom >"ref/$((n / 50))/$n"
+	truncate -s "${size}MB" "ref/$((n / 50))/$n"
 done
 (cd ref && find . -type f -print0 | xargs -0 -n 10 -P "$(nproc)" sha256sum) >steady.sums
 echo "daemon off; pid $work/pid; error_log stderr; events {}
@@ -28,7 +28,7 @@ for n in "${!outs[@]}"; do echo "p$n 127.0.0.1:$((port + 1 + n)) here"; done >ho
 
 # night RULE LABEL FLAG... changes the small file, and prints how the slowest peer did.
 night() {
-	local rule=$1 label=$2 pids=() peak=0
+	local rule=$1 label=$2 pids=() peak=0 began
 	shift 2
 	head -c 20000 /dev/urandom >>ref/notes
 	(cat steady.sums && cd ref && sha256sum notes) >sums
@@ -37,20 +37,20 @@ night() {
 		"$mete" seal "$url" --reuse last.seal --out last.seal --peers ${#outs[@]} 2>/dev/null
 		install -m 644 last.seal ref/.mete.seal
 	fi
-	local began=$(date +%s%3N)
+	began=$(date +%s%3N)
 	for n in "${!outs[@]}"; do
-		"$mete" get "$url" --fleet fleet.json --key keys/p$n.key --out "${outs[n]}/ref" --linger 1h "$@" 2>p$n.log &
+		"$mete" get "$url" --fleet fleet.json --key "keys/p$n.key" --out "${outs[n]}/ref" --linger 1h "$@" 2>"p$n.log" &
 		pids+=($!)
 	done
 	for n in "${!outs[@]}"; do
-		until grep -qs 'msg="done' p$n.log; do
-			kill -0 "${pids[n]}" || { tail p$n.log; exit 1; }
+		until grep -qs 'msg="done' "p$n.log"; do
+			kill -0 "${pids[n]}" || { tail "p$n.log"; exit 1; }
 			sleep 0.02
 		done
 	done
 	local took=$(($(date +%s%3N) - began))
 	for pid in "${pids[@]}"; do
-		peak=$(awk -v peak=$peak '/VmHWM/ { print ($2 > peak ? $2 : peak) }' /proc/$pid/status)
+		peak=$(awk -v peak="$peak" '/VmHWM/ { print ($2 > peak ? $2 : peak) }' "/proc/$pid/status")
 	done
 	kill "${pids[@]}"
 	wait "${pids[@]}"
