@@ -40,7 +40,8 @@ func serveFleet(t *testing.T, answers ...func(net.Conn)) (*fleet.Roster, ed25519
 	for i, answer := range answers {
 		if ports[i].Close(); answer != nil {
 			m := must(mesh.Listen(mesh.Config{Network: mesh.Network{Listen: roster.Peers[i].Addr},
-				Roster: roster, Identity: must(fleet.NewIdentity(roster, keys[i])), Status: answer}))
+				Roster: roster, Identity: must(fleet.NewIdentity(roster, keys[i])), Status: answer,
+				Handler: struct{ mesh.Handler }{}})) // a port with no job answers only nudges
 			m.Start()
 			t.Cleanup(m.Close)
 		}
