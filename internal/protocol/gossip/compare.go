@@ -12,13 +12,17 @@ import (
 // they hold another. One that does opens it, and package verify finds the chunk that convicts somebody.
 // A question covers hundreds of pieces, so junk roots that nobody holds cost next to nothing.
 
-const compareEvery = 500 * time.Millisecond
+const (
+	compareEvery = 500 * time.Millisecond
+	queued       = 2 * time.Second // an answer that took longer than this has waited on the way
+)
 
 // comparing is the state of that exchange on one link.
 type comparing struct {
 	next    int            // the word of rivals at which to go on
 	same    bitset.Set     // pieces that it has been asked about, to no end
 	asking  []wire.Version // and those of the open question
+	put     time.Duration  // when that was put; without one, when the next may be
 	again   time.Duration  // when it may have come by another version of those
 	wait    time.Duration  // from the last time to then; it doubles while no difference is found
 	serving time.Duration  // until then, its own questions are answered with no
@@ -58,7 +62,7 @@ func (g *Gossip) compareVersions() {
 			l.wait = max(2*l.wait, 4*compareEvery)
 			l.same, l.again = bitset.New(g.View.Pieces()), g.now+l.wait
 		}
-		if l.asking == nil {
+		if l.asking == nil && g.now >= l.put {
 			g.compareWith(l, contested)
 		}
 	}
@@ -76,7 +80,7 @@ func (g *Gossip) compareWith(l *link, contested bitset.Set) {
 	}
 	if len(m.Versions) > 0 {
 		g.Rand.Shuffle(len(m.Versions), func(a, b int) { m.Versions[a], m.Versions[b] = m.Versions[b], m.Versions[a] })
-		l.asking = m.Versions
+		l.asking, l.put = m.Versions, g.now
 		g.send(l, m)
 	}
 }
@@ -127,6 +131,7 @@ func (g *Gossip) onOpening(l *link, m *wire.Opening) bool {
 	if len(m.Leaves) == 0 {
 		return true
 	}
-	l.wait = 0
+	// Openings are long. If they queue, then one from each link at once would keep a thin downlink full.
+	l.wait, l.put = 0, g.now+time.Duration(len(g.links))*max(g.now-l.put-queued, 0)
 	return g.Notary.Note(l.peer, m)
 }
