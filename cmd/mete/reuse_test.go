@@ -56,6 +56,7 @@ func (s *site) night(v *testVault, flags ...string) (done []node.Event) {
 }
 
 func (s *site) spared(when string, done []node.Event, reused, unhashed int64) {
+	s.needStamps()
 	s.Helper()
 	for n, e := range done {
 		if e.ReusedBytes != reused || e.UnhashedBytes != unhashed {
@@ -160,9 +161,16 @@ func TestAnAgentDoesNotHashWhatItsVersionsShare(t *testing.T) {
 	s.run("verify", "out/p0")
 }
 
+func (s *site) needStamps() {
+	if !tripwire.StampsTell(s.dir) {
+		s.Skip("every file is hashed again on tmpfs; set TMPDIR to a folder on a disk")
+	}
+}
+
 func TestDamageBetweenNights(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 2)
+	s.needStamps()
 	s.put("large", 5_000_000, "")
 	s.put("small", 100_000, "")
 	v, out := s.vault(vault.Config{Digest: true}), filepath.Join(s.dir, "out/p0")

@@ -62,11 +62,11 @@ func (f File) Relinked(path string) (File, bool) {
 // A Record has the files of one copy, by name.
 type Record map[string]File
 
-// Load returns an output's record, which is empty if it is missing or damaged.
+// Load returns an output's record, which is empty if it is missing or damaged, or stamps prove nothing there.
 func Load(out string) Record {
 	r := Record{}
 	body, written := store.ReadNote(out, noteName)
-	if gob.NewDecoder(bytes.NewReader(body)).Decode(&r) != nil {
+	if !tripwire.StampsTell(store.StateDir(out)) || gob.NewDecoder(bytes.NewReader(body)).Decode(&r) != nil {
 		return Record{}
 	}
 	// A write in the same tick of the disk's clock would have left the stamp as it is.

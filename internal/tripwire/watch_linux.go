@@ -23,6 +23,13 @@ func CanWatch(path string) bool {
 	return false
 }
 
+// StampsTell reports whether a finished write to the disk that holds path always moves a file's stamp.
+// On tmpfs one through a mapping does not.
+func StampsTell(path string) bool {
+	var disk unix.Statfs_t
+	return unix.Statfs(path, &disk) == nil && uint32(disk.Type) != unix.TMPFS_MAGIC
+}
+
 // A watcher is an inotify instance. A user may have few, so it is opened on demand.
 type watcher struct {
 	fd     int

@@ -1,0 +1,28 @@
+package intact
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/store"
+)
+
+// There a write through a mapping leaves the stamp as it was.
+func TestNothingIsIntactOnTmpfs(t *testing.T) {
+	dir, err := os.MkdirTemp("/dev/shm", "intact")
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(dir)
+	out := filepath.Join(dir, "out")
+	if err := os.Mkdir(store.StateDir(out), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := Update(out, func(r Record) { r["a"] = File{} }); err != nil {
+		t.Fatal(err)
+	}
+	if r := Load(out); len(r) > 0 {
+		t.Errorf("it trusts %v", r)
+	}
+}
