@@ -180,10 +180,10 @@ func TestThinDownlinksAreNotDrownedByOpenings(t *testing.T) {
 		t.Skip("it would take minutes, and a night has one goroutine")
 	}
 	t.Parallel()
-	run(t, Draw(236023))
+	run(t, Draw(236023, 0))
 }
 
-func TestRotThatIsPublishedAwaitsItsRepairAcrossAPowerCut(t *testing.T) { run(t, Draw(226348)) }
+func TestRotThatIsPublishedAwaitsItsRepairAcrossAPowerCut(t *testing.T) { run(t, Draw(226348, 0)) }
 
 func TestThinDownlinksAreNotDrownedByClaims(t *testing.T) {
 	if raceDetector {
