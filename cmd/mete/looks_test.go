@@ -3,6 +3,8 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -150,4 +152,33 @@ func TestALongUploadIsListedLessAndLess(t *testing.T) {
 	if waits := strings.Count(string(s.peers["p0"].output()), "waiting for it to settle"); walks.Load() > 2*int64(waits) {
 		t.Errorf("%d walks for %d waits", walks.Load(), waits)
 	}
+}
+
+// The first agent would never look for itself, and cannot be reached until the other is idle again.
+func TestAnAgentThatMissedTheNudgesCatchesUp(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 2)
+	s.put("a", 10*chunkSize, "")
+	v := s.vault(vault.Config{})
+	hidden := freeAddress()
+	s.startAgents(s.names[:1], v, append(asleep, "--settle", "0s", "--rule", "direct", "--listen", hidden)...)
+	first := s.reach(s.names[:1])
+	s.put("a", 10*chunkSize, "second")
+	s.startAgents(s.names[1:], v, "--settle", "0s", "--rule", "direct", "--every", "100ms")
+	s.reach(s.names[1:])
+
+	roster, err := fleet.Load(filepath.Join(s.dir, "fleet.json"))
+	check(t, err)
+	door, err := net.Listen("tcp", roster.Peers[0].Addr)
+	check(t, err)
+	defer door.Close()
+	go func() {
+		for caller, err := door.Accept(); err == nil; caller, err = door.Accept() {
+			if callee, err := net.Dial("tcp", hidden); err == nil {
+				go func() { io.Copy(callee, caller); callee.Close() }()
+				go func() { io.Copy(caller, callee); caller.Close() }()
+			}
+		}
+	}()
+	s.reach(s.names, first)
 }
