@@ -55,6 +55,8 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [what-the-vault-says](what-the-vault-says.md): what the client assumed of vaults, each broken on real servers
 - [vault-checksums](vault-checksums.md): a bit that flips on the way from the vault
 - [every-night](every-night.md): the agent, and going from version to version
+- [looking](looking.md): an idle fleet that costs little and starts in seconds
+- [small-files](small-files.md): 50,000 of them, beside rclone
 - [whole-bill](whole-bill.md): what `mete plan` left out, and how well it now forecasts it
 - [newcomers](newcomers.md): a late joiner that took a slow second for a fresh night
 - [naming-the-data](naming-the-data.md): why an unchanged file costs no read, traffic or hash
