@@ -33,7 +33,7 @@ The machine was shared and heavily loaded.
 
 | Agents | In ten idle minutes | A day of that | Until all had listed one changed object, with no marker |
 |--:|---|--:|---|
-| 100 | 300 LISTs, 1,000 HEADs | $2.19 for 800 | 36, 43, 72, 111, 130, 314 and 376 s: median 111 |
+| 100 | 300 LISTs, 1,000 HEADs | $2.19 for 800 | 22, 36, 43, 72, 111, 129, 130, 314 and 376 s: median 111 |
 | 3 | 300 LISTs, 300 HEADs | $0.23 for the three | 18, 26, 53, 58, 71, 88, 127, 131 and 156 s: median 71 |
 
 The sync starts `--settle` later. A change cost each agent 107 LISTs. The test first scaled the three agents' bill to 800, and failed at
