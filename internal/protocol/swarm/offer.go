@@ -165,6 +165,9 @@ func (s *Swarm) onWant(l *link, m *wire.Want) bool {
 	if len(m.Pieces) > 0 && slices.Max(m.Pieces) >= s.view.Pieces() || len(l.offers.held) > 2*maxRequests {
 		return false
 	}
+	if slices.ContainsFunc(m.Pieces, l.have.Has) {
+		s.contacts[l.peer].given = 0 // it has no use for what it offers itself, and only wants the uplink busy
+	}
 	l.offers.held = append(l.offers.held, m.Pieces...)
 	s.serveEarned(l)
 	return true

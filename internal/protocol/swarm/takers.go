@@ -1,15 +1,11 @@
 package swarm
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "time"
 
 // Where peers may lie, the uplink goes by bytes delivered. A neighbour is served at once up to twice
 // what it has given. Beyond that it is a taker, and waits for a budget that all takers share: what
 // the givers leave over, and never less than half a link's worth. Latecomers and thin peers are takers
-// too, so the least indebted go first. One that gives next to nothing pays four times the price.
+// too, so the budget is shared by lot. One that gives next to nothing pays four times the price.
 type takers struct {
 	earned float64 // bytes served at once in about the last second
 	budget float64 // bytes that takers may be served now
@@ -18,13 +14,34 @@ type takers struct {
 const (
 	fairRatio = 2  // bytes taken for each one given, up to which a neighbour is no taker
 	idleRatio = 32 // and beyond which it gives next to nothing
-	idlePrice = 4
+	idlePrice = 4.0
+	spareRoom = 1.5 // how many times its download a peer is taken to be able to send
 )
 
 // debt is by how many bytes a neighbour has taken more than so many times what it gave, and a start.
 func (s *Swarm) debt(l *link, times int64) int64 {
 	c, layout := &s.contacts[l.peer], s.job.Layout
 	return c.taken - times*c.given - max(4*int64(layout.PieceSize()), layout.Bytes()/512)
+}
+
+// weight is a taker's chance in the draw. It grows with what it has given, and falls the further its
+// rings are from leading here: liars can all dial in, but cannot choose their seats.
+func (s *Swarm) weight(l *link) float64 {
+	c := &s.contacts[l.peer]
+	return float64(c.given+int64(s.job.Layout.PieceSize())) / float64(1+min(c.seat, 16))
+}
+
+// drawTaker returns one of the takers that wait, or nil.
+func (s *Swarm) drawTaker() (drawn *link) {
+	sum := 0.0
+	for _, l := range s.links {
+		if len(l.offers.held) > 0 {
+			if sum += s.weight(l); s.rand.Float64()*sum < s.weight(l) {
+				drawn = l
+			}
+		}
+	}
+	return drawn
 }
 
 // serveEarned serves a neighbour's requests for as long as it is no taker.
@@ -56,14 +73,13 @@ func (s *Swarm) serveTakers(elapsed time.Duration) {
 		free = free && (s.contacts[l.peer].given == 0 || s.now-l.stream.served > sluggish)
 	}
 	width := s.pulls.bestFed // a guess at the uplink, which no taker can raise
-	t.budget = min(t.budget, 0) + max(width/2, width*1.5-t.earned, 4*float64(s.job.Layout.PieceSize()))*seconds
+	t.budget = min(t.budget, 0) + max(width/2, width*spareRoom-t.earned, 4*float64(s.job.Layout.PieceSize()))*seconds
 	t.earned *= 1 - seconds
-	waiting := slices.Clone(s.links)
 	for t.budget > 0 || free {
-		if waiting = slices.DeleteFunc(waiting, func(l *link) bool { return len(l.offers.held) == 0 }); len(waiting) == 0 {
+		l := s.drawTaker()
+		if l == nil {
 			return
 		}
-		l := slices.MinFunc(waiting, func(a, b *link) int { return cmp.Compare(s.debt(a, fairRatio), s.debt(b, fairRatio)) })
 		price := s.serveNext(l)
 		if s.debt(l, idleRatio) > 0 {
 			price *= idlePrice
