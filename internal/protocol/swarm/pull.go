@@ -125,7 +125,7 @@ func (s *Swarm) pull(l *link) {
 	}
 	picks := s.pick(l, count)
 	if f.dry = len(picks) < count; f.dry {
-		picks = s.rescue(l, s.hedge(l, picks, count), count)
+		picks = s.hedge(l, picks, count)
 	}
 	if len(picks) == 0 {
 		return
@@ -319,34 +319,6 @@ func (s *Swarm) bar(l *link, i int) {
 // wanted is one word of the set of pieces that are to be asked for.
 func (s *Swarm) wanted(w int) uint64 {
 	return s.view.Wanted()[w] & s.advice.Pullable()[w] &^ s.pulls.awaited[w]
-}
-
-// rescue is for a stalled peer. It asks an idle link for what is wanted, however far away
-// that is and whoever else has been asked, unless that one has been delivering.
-func (s *Swarm) rescue(l *link, picks []int, count int) []int {
-	if !s.advice.Stalled() || l.stream.inFlight > 0 {
-		return picks
-	}
-	coming := bitset.New(s.view.Pieces())
-	for _, other := range s.links {
-		// A link stays reliable only by delivering, so liars cannot keep this up.
-		// But that is measured against the other links, so each must be tried once.
-		if other == l || l.stream.latency > 0 && other.stream.latency > 0 && s.reliable(other) {
-			for _, r := range other.stream.requests {
-				coming.Add(r.piece)
-			}
-		}
-	}
-	start := s.rand.IntN(len(coming))
-	for n := range coming {
-		w := (start + n) % len(coming)
-		for i := range bitset.Members(w, l.have[w]&s.view.Wanted()[w]&s.advice.Pullable()[w]&^coming[w]) {
-			if len(picks) < count && !slices.Contains(picks, i) {
-				picks = append(picks, i)
-			}
-		}
-	}
-	return picks
 }
 
 // widen asks a neighbour abroad, once, to offer all that it holds.
