@@ -6,7 +6,6 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/job"
-	"mete/internal/wire"
 )
 
 const (
@@ -51,7 +50,7 @@ func (g *Gossip) sign() {
 	} else if g.now-g.concluded >= farewellDelay {
 		g.Notary.SayFarewell()
 	}
-	if len(g.unsent) == 0 || g.forgetful() {
+	if len(g.unsent) == 0 {
 		return
 	}
 	least, wait := g.BatchWaits()
@@ -65,14 +64,6 @@ func (g *Gossip) sign() {
 		g.Notary.Sign(g.unsent)
 		g.unsent, g.flushed = nil, g.now
 	}
-}
-
-// forgetful reports whether a neighbour has batches of this peer's that its disk has lost. A new
-// one under the same number would never be fetched. Liars can say so too, so it waits only a while.
-func (g *Gossip) forgetful() bool {
-	series := g.series(wire.NoteID{Kind: wire.ClaimsNote, Peer: g.View.Self})
-	return g.flushed == never && g.now-g.oldest < g.Links.Allowing(time.Second) &&
-		slices.ContainsFunc(g.links, func(l *link) bool { return int(l.theirs[series]) > g.next(series).Seq })
 }
 
 // BatchWaits returns the least time between batches, and how long a claim should wait for company.
