@@ -188,10 +188,10 @@ func (a *Advisor) Stalled() bool {
 func (a *Advisor) updateStall(elapsed time.Duration) {
 	starving, starved := a.Swarm.Starving()
 	switch {
-	case !starving && !a.owesClaims() || a.View.Loading() > 0:
+	case !starving || a.View.Loading() > 0:
 		a.stalled = max(a.stalled-elapsed, 0)
 	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
-	case starving && a.overdue(starved):
+	case a.overdue(starved):
 		a.stalled += haste * elapsed
 	default:
 		a.stalled += elapsed
@@ -209,18 +209,6 @@ func (a *Advisor) overdue(starved time.Duration) bool {
 		return true
 	}
 	return a.stall < 4 && starved > time.Second && !a.cutOff && a.now > a.led+a.patience() && a.Swarm.Drained()
-}
-
-// owesClaims reports whether this peer is done, but one that comes later would find claims lacking.
-func (a *Advisor) owesClaims() bool {
-	if a.job.Rule.Signed() && a.View.Complete() && a.stall < maxStall {
-		for i := range a.View.Pieces() {
-			if a.wantsClaim(i) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // wantsClaim reports whether a claim by this peer could still help a piece along.
