@@ -70,6 +70,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [exhaustive-search](exhaustive-search.md): every state of a small fleet's peers, five bugs, and the gate's ceiling
 - [fuzzing](fuzzing.md): making ten minutes of it mean something
 - [adversary](adversary.md): one program for all the liars, faults that never end, and what they did to the core
+- [bad-nights](bad-nights.md): sharing the uplink by bytes delivered, replacing readers early, and what each heuristic is worth
 - [lab](lab.md): shaping real processes' traffic without root
 - [vault-meter](vault-meter.md): the stand-in vault
 - [audit](audit.md): the promises, checked from outside
