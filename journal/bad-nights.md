@@ -82,3 +82,30 @@ Counting only links with no request out did not mend that, and gave `all` its 3 
 
 The last two are meant for hundreds of peers, where claims weigh megabytes, and were not measured there. Withholders' gain is within the spread
 on this night; in an earlier trial of `silent` it was 1.22 against 1.48.
+
+## Where it stands
+
+Simulated with 39 liars of 104, the worse of two seeds:
+
+| Night | Seal | Checksum | Quorum |
+|---|--:|--:|--:|
+| glutton | 1.47 | 1.28 | 1.22 |
+| withhold | 1.40 | 1.29 | 1.27 |
+| aim | 0.78 | 1.29 | 1.18 |
+| all | 1.89 | 1.91 | 1.15 |
+
+At 60 peers and ten seeds, `all` took at most 1.98 under the seal and 1.90 under the checksum rule. The sweep of every attack was not repeated.
+
+With real processes, one run each, on a machine with a load of several hundred, so that the times are only a rough upper bound:
+
+| Scenario | Rule | Copies | Worst, floors | Memory, disk |
+|---|---|---|--:|---|
+| `attack-100` | seal | 65 exact | 2.55 | 36 MiB, 1.02 copies |
+| | quorum | 65 exact | 2.50 | 46 MiB, 1.08 |
+| | checksum | stopped at 170 s, with 93% held at 160 | over 4 | |
+| `attack-800`, before rescue was deleted | seal | 500 exact | 3.08 | 44 MiB, 1.05 |
+| `attack-800` | checksum | stopped at 270 s, with 27% held | | 85 MiB by then |
+
+**Still open.** In `attack-100` under the seal the fleet read only the honest peers' part, and took the rest from liars at half the link's rate.
+A peer judges the pace by its own best, so liars who are slow from the first second may never be noticed. And 24 to 30 copies crossed between regions, and 132 at 800 peers.
+In the simulator most such bytes came from liars; on sockets they were not told apart.
