@@ -59,6 +59,10 @@ is done for an unfinished copy, would move each stamp twice, and copy everything
 | seal | 2.5 to 2.6 s | 93 MiB | 78 s: a pass for new roots, and the first table |
 | crash | 1.1 s | 83 MiB | 20 s: a pass |
 
+Those figures are from before stamps on tmpfs were [found wanting](review-of-the-rebuild.md#as-a-careless-operator): a copy in memory is now hashed
+every night, and only one on a disk is spared. The 347 MiB miss the bound of 256. The program has since been given a soft limit
+of 200 MiB on its heap, but that night has not been run again.
+
 On those two passes `done` still said that 40 GB had not been hashed again. It now counts them.
 
 The referee's `second-night-sealed` (64 peers, 24 liars, 0.91% new) held twice, at 0.17 and 0.14 of a whole copy's floor, with 0.04 and 0.05 of

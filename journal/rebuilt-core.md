@@ -63,6 +63,8 @@ These were chosen by argument, and the alternative was not built.
 | Replaying a pardon undoes the verdicts before it | On the way there those verdicts made the damaged read a quorum again, and the restarted peer blamed the fleet: 13 of 24 runs of one test | Pardoned verdicts are not replayed |
 | A root with a voter may always replace one with none | A reviewer's liar signed junk for one piece after another. Each started the file's hash over, so no verdict came and the backstop slept | That waits for the first mismatch |
 | `Compare` can be repeated freely | 141 kB a minute into a link of 4 kB/s | Each piece once a link, and again at gaps that double |
+| One open question on each link is little | Seventeen openings at once filled a downlink of 2 kB/s, and a night did not end in its 15 minutes: 1 of 100,800. We first blamed the backstop, and changed it to no effect | After an answer that has queued, a link waits as long for each link that the peer has. That night takes 4 minutes |
+| Rot comes before or after a copy is published | The checker took rot from just before for mete's own wrong byte, after a power cut in the repair: 2 of 120,000 nights. A second reader confirmed that from the traces | It excuses exactly the bytes that the simulator made, in that file |
 | A peer starves when it gets an eighth of its best rate | Its best was a burst from the vault, so on slow links it read the whole dataset on credit | Only neighbours count |
 
 The [exhaustive search](exhaustive-search.md) then found more, among them a way to complete with wrong bytes.

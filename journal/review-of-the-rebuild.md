@@ -55,9 +55,9 @@ many forms of `--checksums`. Two went wrong, and both are mended, each with a te
   old job does not have are now set aside first (`store.Salvage`).
 - **An empty `--checksums` file was accepted,** and nothing was checked. It is now refused.
 
-A third is **not mended.** On tmpfs, a write through a mapping changes no time of the file. The next `get` then
-takes it for unchanged, says done with the wrong byte, and hands that on to the next version. On ext4 the same
-write was caught. `docs/reuse.md` states it.
+A third was mended later. On tmpfs, a write through a mapping changes no time of the file. The next `get` then
+took it for unchanged, said done with the wrong byte, and handed that on to the next version. On ext4 the same
+write was caught. Now no stamp is trusted on tmpfs.
 
 One more is known, and stated in `docs/sources.md`: an index file that holds `[]` makes its folder come out empty.
 

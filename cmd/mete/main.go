@@ -4,8 +4,17 @@ package main
 
 import (
 	"os"
+	"runtime/debug"
 
 	"mete/internal/cli"
 )
 
-func main() { os.Exit(cli.Run(cli.Root(), os.Args[1:])) }
+// heapGoal keeps garbage from doubling a large job's memory. It is soft: a job that needs more gets it.
+const heapGoal = 200 << 20
+
+func main() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapGoal)
+	}
+	os.Exit(cli.Run(cli.Root(), os.Args[1:]))
+}

@@ -201,9 +201,6 @@ func (m *Mesh) accept(c *caller) {
 	config.NextProtos = []string{SwarmProtocol, VisitProtocol, StatusProtocol, NudgeProtocol}
 	if m.cfg.Handler == nil {
 		config.NextProtos = []string{NudgeProtocol}
-		if m.cfg.Status != nil {
-			config.NextProtos = append(config.NextProtos, StatusProtocol)
-		}
 	}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		m.door.greet(c, m.passOf(hello))
@@ -215,7 +212,7 @@ func (m *Mesh) accept(c *caller) {
 		return
 	}
 	purpose := secure.ConnectionState().NegotiatedProtocol
-	if purpose == NudgeProtocol || m.cfg.Handler == nil && purpose != StatusProtocol {
+	if purpose == NudgeProtocol || m.cfg.Handler == nil {
 		if purpose == NudgeProtocol && m.cfg.Nudge != nil {
 			defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()
 			m.cfg.Nudge(c.ctx, peer, secure)
