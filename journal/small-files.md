@@ -23,6 +23,9 @@ Ask about the 1,000 largest files and the largest of each folder. If each answer
 1,500 HEADs at most for this tree, at each peer. A wrong presumption cannot make a wrong copy, since every read names its ETag and checks
 the answer's. It makes the sync fail, which takes a server that treats one small file unlike the largest in its folder.
 
+**The sample has not been timed on a quiet machine.** Without it mete was level with rclone or up to a fifth slower; the HEADs that it
+removes took some 2 to 3 s of those runs. Run the script before quoting a figure.
+
 ## What is left
 In a profile the core takes 3% of the processor, and `Stat` 19%: each opens its folder anew so as to follow no link, and a file
 gets seven or more. Publishing makes six passes over all files on one thread, which is 15% of the processor and more of the time. Those passes are what keeps a user's
