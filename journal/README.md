@@ -35,6 +35,7 @@ repository. Scenario names beside them, such as `thousand`, are its own, and
 - [piece-size](piece-size.md): even takeover against the cost of each piece
 - [piece-choice](piece-choice.md): which piece to ask for
 - [flow-control](flow-control.md): how much to ask for at once
+- [true-pieces](true-pieces.md): long pieces in parts, and why they were slow
 - [stragglers](stragglers.md): the last peer, and thin uplinks
 - [leaving](leaving.md): when a peer that is done, or has given up, may exit
 - [uneven-links](uneven-links.md): couriers for thin uplinks, and more work for wide ones

@@ -1,5 +1,7 @@
 # Flow control
 
+*This stands for pieces of up to 32 KiB. Longer ones travel [in parts](true-pieces.md).*
+
 A link's *window* is how much may be asked of it at once: what its round trip holds at the rate seen, and a constant more. Runs are the outside harness's, up to five at once on 32 cores.
 Each figure is one run, and is the median or the worst peer's time over the floor.
 
