@@ -105,3 +105,8 @@ A window was counted in pieces of the largest size, so beside one large file it 
 singly. It now asks until it is full. A simulated night with 3,000 of them went from 3.3 s to 2.6.
 
 ## The result
+
+[performance.md](../docs/performance.md#pieces-of-their-true-size) has the scenarios at full size.
+`fast-links` varied too much to call: 1.20 and 1.05 with parts, 1.43 just before them, and 1.08 at `d013375`.
+On the shortened `uneven-links` above, three seeds of four were 0.03 to 0.05 slower than `d013375`, on a busy
+machine. Its pieces are short, so parts are not the cause. The rebuilt core, BBR or the wider far windows may be.
