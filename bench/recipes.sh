@@ -55,7 +55,8 @@ fetch() {
 	wire=$(ss -Htin "sport = :$((port + 1)) or sport = :$((port + 2)) or dport = :$((port + 1)) or dport = :$((port + 2))" | sum bytes_received)
 	# A piece that both peers read did not travel, and must not count as a gain.
 	travelled=$(cat events? | sum '\(moved\|copied\|decompressed\)_bytes"')
-	kill $(jobs -p) && wait || true
+	jobs -p | xargs -r kill || true
+	wait || true
 	echo $((wire * $(stat -c %s data) / travelled))
 }
 sum() { grep -o "$1:[0-9]*" | awk -F: '{ n += $2 } END { print n }'; }

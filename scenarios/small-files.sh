@@ -33,12 +33,12 @@ for tool in ${tools:-mete rclone rclone16}; do
     sync -f .
     began=$EPOCHREALTIME
     case $tool in
-    mete) "$mete" get http://127.0.0.1:8471/ --fleet fleet.json --key keys/a.key --out $out --linger 0s 2>&1 | grep -oE '^time=\S+ \S+ msg=(starting|"done)' ;;
-    rclone) rclone -q copy --http-url http://127.0.0.1:8472/ :http: $out ;;
-    rclone16) rclone -q copy --transfers 16 --checkers 16 --http-url http://127.0.0.1:8472/ :http: $out ;;
+    mete) "$mete" get http://127.0.0.1:8471/ --fleet fleet.json --key keys/a.key --out "$out" --linger 0s 2>&1 | grep -oE '^time=\S+ \S+ msg=(starting|"done)' ;;
+    rclone) rclone -q copy --http-url http://127.0.0.1:8472/ :http: "$out" ;;
+    rclone16) rclone -q copy --transfers 16 --checkers 16 --http-url http://127.0.0.1:8472/ :http: "$out" ;;
     esac
     copied=$EPOCHREALTIME
     sync -f .
     awk "BEGIN { printf \"$tool: %.1f s, of which %.1f for the last sync\n\", $EPOCHREALTIME - $began, $EPOCHREALTIME - $copied }"
-    diff -r www $out
+    diff -r www "$out"
 done
