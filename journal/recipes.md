@@ -51,13 +51,26 @@ FASTA file, then its rebuilt index. In the simulator, with three quarters cheap 
 | For 1 s at most, and a link's latency starts afresh with its first raw piece | 1.07 | 0 |
 
 At 10 pieces a second the first two steps were enough (1.73 to 1.00). The wrong guess on the way was that an idle link's stale latency made the others look slow;
-leaving it out changed nothing. With real programs, 16 peers at 8 Mbit/s, such a night first read 1.80 copies.
+leaving it out changed nothing. With real programs, 16 peers at 8 Mbit/s, such a night read 1.80 copies before
+and 1.18 after (one run each, on a starved machine). So some of it may be left.
 A trace showed a hundred requests open, 40 s of the link, in windows sized by the recipes' pace.
 This cost `poll` one method, which it was meant not to need. A piece counts for at least 1/32 of its size, so that the best pace still asks something of liars.
 
 **"Fast" was first judged link by link,** at 16 MB/s. Two peers at 200 Mbit/s could reach that, so now the whole uplink must be fast too.
 
 ## Figures
+
+The outside harness, on a machine that ran nothing else, with each scenario's own seed and two new ones. All nine runs held.
+**These times are below the floor because bytes were reused or compressed.**
+
+| Scenario | Slowest steady peer, over its floor | Copies that it received at most |
+|---|---|---|
+| `second-night` | 0.06, 0.06, 0.05 | 0.03 |
+| `second-night-rough` | 0.21, 0.21, 0.22 | 0.11 |
+| `genome-text` | 0.39, 0.38, 0.38 | 0.36 |
+
+Random data on `fast-links`, in turn with the same commit less the exchange: 12.6, 14.0 and 12.5 s, against 20.0, 12.8 and 13.2.
+The first of each is void, as the host took over a tenth of the processors. That shows no difference, but would hide a small one. `quiet` was not compared.
 
 Two peers on loopback, 8 GB with 1% new and the rest shifted, on a busy machine: 81 MB moved between them, and both copies were exact. They peaked at 175 and
 185 MiB, against 139 and 150 on the first night, with 32 threads each. 40 GB did not fit: two peers need 160 GB for two nights.
