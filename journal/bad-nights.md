@@ -1,7 +1,7 @@
 # A bad night is a fast night too
 
 2027-01-05. **Decision:** where peers may lie, the uplink goes by bytes delivered, and readers are replaced
-as soon as sound links run dry. This stands. The aim of two floors is met in the simulator, and not always on sockets.
+as soon as sound links run dry. This stands. The aim of two floors is met on the simulated nights below, and has not been shown on sockets.
 
 Figures are floors, from `mete-lab sim --night NAME --rule RULE --peers 60` with 22 liars, unless the text says otherwise.
 They are medians, with the range where it matters. Trials had three seeds, and the table of heuristics has ten.
@@ -105,6 +105,12 @@ With real processes, one run each, on a machine with a load of several hundred, 
 | | checksum | stopped at 170 s, with 93% held at 160 | over 4 | |
 | `attack-800`, before rescue was deleted | seal | 500 exact | 3.08 | 44 MiB, 1.05 |
 | `attack-800` | checksum | stopped at 270 s, with 27% held | | 85 MiB by then |
+| | quorum | stopped after 200 s, with 27% held, and 22% at 90 s | | 66 MiB by then |
+| `squat-100` | seal, checksum, quorum | all exact | 2.51, 2.34, 2.08 | 41 MiB, 1.06 |
+| `lull-100` | the same | all exact | 1.70, 1.90, 1.72 | 33 MiB, 1.06 |
+
+The honest peers of the two stopped runs at 800 had 3 to 6 s of processor time each. Whether that alone explains their pace is not known.
+`bloat-100` was stopped before its fleet had started. A quiet sealed night of 24 took 1.17 floors, side by side with 1.18 before these changes.
 
 **Still open.** In `attack-100` under the seal the fleet read only the honest peers' part, and took the rest from liars at half the link's rate.
 A peer judges the pace by its own best, so liars who are slow from the first second may never be noticed. And 24 to 30 copies crossed between regions, and 132 at 800 peers.
