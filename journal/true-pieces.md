@@ -107,6 +107,13 @@ singly. It now asks until it is full. A simulated night with 3,000 of them went 
 ## The result
 
 [performance.md](../docs/performance.md#pieces-of-their-true-size) has the scenarios at full size.
-`fast-links` varied too much to call: 1.20 and 1.05 with parts, 1.43 just before them, and 1.08 at `d013375`.
+`fast-links` varied too much to call: 1.20, 1.05 and 1.03 with parts, 1.43 just before them, and 1.08 and 1.06 at `d013375`.
 On the shortened `uneven-links` above, three seeds of four were 0.03 to 0.05 slower than `d013375`, on a busy
-machine. Its pieces are short, so parts are not the cause. The rebuilt core, BBR or the wider far windows may be.
+machine. At full size, with three fleets side by side and processor time being stolen, the worst of the 190 faster peers took
+1.52, against 1.41. Its pieces are short, so parts are not the cause, and with the far windows as they were it took 1.51.
+That leaves the rebuilt core and BBR. We have not found which.
+
+With a fifth of the processor time stolen, `small-fleet` took 1.15 to 1.17, and libtorrent 1.06. Our guess is that windows
+of some 50 ms cannot ride out a stall of the process, where its second of requests can. In the first race, on a busy
+machine, a least window of 64 KiB beat one of 32 (1.09 against 1.13); on a quieter one it lost (1.09 against 1.05).
+A window that widens when the peer's own ticks come late is the next thing to try.
