@@ -122,8 +122,9 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if _, err = fleet.NewIdentity(cfg.Roster, cfg.Key); err != nil {
 		return cfg, terms, err
 	}
-	p.options.NoLiars = !terms.Declaration.Byzantine
-	cfg.Source, err = p.open(ctx, rawURL)
+	options := p.options // an agent loads its configuration from two goroutines
+	options.NoLiars = !terms.Declaration.Byzantine
+	cfg.Source, err = source.New(ctx, rawURL, options)
 	return cfg, terms, err
 }
 
