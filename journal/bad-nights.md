@@ -1,7 +1,7 @@
 # A bad night is a fast night too
 
 2027-01-05. **Decision:** where peers may lie, the uplink goes by bytes delivered, and readers are replaced
-as soon as sound links run dry. This stands. The aim of two floors is met on the simulated nights below, and has not been shown on sockets.
+as soon as sound links run dry. This stands. The aim of two floors is met on the simulated nights below, and in 165 of 168 runs of 104 real processes. It has not been shown at 800.
 
 Figures are floors, from `mete-lab sim --night NAME --rule RULE --peers 60` with 22 liars, unless the text says otherwise.
 They are medians, with the range where it matters. Trials had three seeds, and the table of heuristics has ten.
@@ -111,6 +111,17 @@ With real processes, one run each, on a machine with a load of several hundred, 
 
 The honest peers of the two stopped runs at 800 had 3 to 6 s of processor time each. Whether that alone explains their pace is not known.
 `bloat-100` was stopped before its fleet had started. A quiet sealed night of 24 took 1.17 floors, side by side with 1.18 before these changes.
+
+Later each of the 55 attacks had an idle machine of eight cores to itself (`bench/attacks.sh`, at 8d36787): 39 liars of 104,
+disks in memory, one run under each rule, and a second seed for `all`. **In all 168 runs all 65 honest peers finished with exact copies.**
+
+| Rule | Floors, median run | `all` | The worst three | Most shares read | Memory, disk |
+|---|--:|--:|---|--:|---|
+| seal | 1.48 | 1.68, 1.65 | trickle 1.93, pad 1.81, bomb 1.81 | 1.39 | 33 MiB, 1.01 copies |
+| checksum | 1.29 | 1.76, 1.88 | **bloat 2.35, pad 2.22, bomb 2.08** | 7.14 | 45 MiB, 1.11 |
+| quorum | 1.24 | 1.44, 1.43 | pad 1.84, bomb 1.66, aim 1.59 | 42.5 | 43 MiB, 1.13 |
+
+So much of the slowness above was the machine's. Under `all`, 19 to 30 copies still crossed between regions at worst.
 
 **Still open.** In `attack-100` under the seal the fleet read only the honest peers' part, and took the rest from liars at half the link's rate.
 A peer judges the pace by its own best, so liars who are slow from the first second may never be noticed. And 24 to 30 copies crossed between regions, and 132 at 800 peers.

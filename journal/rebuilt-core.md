@@ -69,7 +69,23 @@ These were chosen by argument, and the alternative was not built.
 
 The [exhaustive search](exhaustive-search.md) then found more, among them a way to complete with wrong bytes.
 
+## Where it stands
+
+At 8d36787, 100,800 new simulated nights as shipped kept every promise, and so did 10,080 with no fast path and 10,080 with a hostile one.
+The sweep before it, at 7e2d87d, found the openings and the rot in the table above. [bad-nights.md](bad-nights.md) has the runs with real processes.
+
+| Lines | All | Without comments and blanks | Aim |
+|---|--:|--:|--:|
+| `verify`, `budget` and `poll` | 2,775 | 2,173 | 2,200 at most |
+| All of `protocol` | 7,510 | 5,893 | under 6,000 |
+
+Counted as the aims were, with comments, **both are missed.** `ledger`, `quorum` and `order` add 1,409 more.
+
 ## Not mended
+
+**A wrong checksum on very long links.** Seed 128180 has a wrong checksum, 12 silent liars of 39, round trips of six seconds and no patience.
+After 45 minutes 19 honest peers have blamed the checksum, and eight have not. Each step of the level seems to cost circles of
+visits, and a fruitful circle halves a limit that was only just enough. That is a guess: the night takes ten minutes to simulate.
 
 **Replayed farewells.** A second run of one version is the same job, so a liar can hand round the farewell that a late peer
 signed in the first. We looked at three mends, and built none. A second round of farewells over everyone's fresh nonce leaves
