@@ -34,7 +34,7 @@ The draws for the two endorsement rows are scratch code that is not in the repos
 
 - **Memory.** Two reviews took a peer to about 3 GiB, with a stranger's certificate and with liars that ask and do not read. The audit had missed both, since its liars do neither. They are fixed: see [queues-for-liars.md](queues-for-liars.md).
   Liars can still have a slow honest reader cut off, as that page says; the check at 18ff472 saw the same.
-- **Starved fleets read too much,** by suspecting honest peers: see [starved-fleets.md](starved-fleets.md). The outside harness's results are in [performance.md](../docs/performance.md#the-latest-runs).
+- **Starved fleets read too much,** by suspecting honest peers: see [starved-fleets.md](starved-fleets.md). The outside harness's results are in [performance.md](../docs/performance.md#the-latest-runs-of-the-first-core).
 - **A called-off read was paid for twice,** and **the audit ran out of descriptors:** see [the check at 69c9e35](#the-check-at-69c9e35).
 - **Pulses filled a thin downlink:** see [the check at 18ff472](#the-check-at-18ff472).
 - `TestPlanIsBorneOut`'s crash cases and `TestThreeNights` were seen to fail at a load average over 600, on 32 cores. The checker did not look into that.
