@@ -1,7 +1,7 @@
 # A bad night is a fast night too
 
 2027-01-05. **Decision:** where peers may lie, the uplink goes by bytes delivered, and readers are replaced
-as soon as sound links run dry. This stands. The aim of two floors is met on the simulated nights below, and in 165 of 168 runs of 104 real processes. It has not been shown at 800.
+as soon as sound links run dry. This stands. The aim of two floors is met on the simulated nights below, and in 165 of 168 runs of 104 real processes. At 800 it is missed by far.
 
 Figures are floors, from `mete-lab sim --night NAME --rule RULE --peers 60` with 22 liars, unless the text says otherwise.
 They are medians, with the range where it matters. Trials had three seeds, and the table of heuristics has ten.
@@ -122,6 +122,9 @@ disks in memory, one run under each rule, and a second seed for `all`. **In all 
 | quorum | 1.24 | 1.44, 1.43 | pad 1.84, bomb 1.66, aim 1.59 | 42.5 | 43 MiB, 1.13 |
 
 So much of the slowness above was the machine's. Under `all`, 19 to 30 copies still crossed between regions at worst.
+
+**At 800 peers it was not the machine.** With nothing else running, `attack-800` under the checksum rule went on gaining, but slowly. We stopped
+one run at 280 s with 305 of 500 done, and another at 380 s with 477 done. The floor is 40 s, so that is over nine. The cause has not been looked for.
 
 **Still open.** In `attack-100` under the seal the fleet read only the honest peers' part, and took the rest from liars at half the link's rate.
 A peer judges the pace by its own best, so liars who are slow from the first second may never be noticed. And 24 to 30 copies crossed between regions, and 132 at 800 peers.
