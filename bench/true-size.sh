@@ -6,7 +6,7 @@
 #     bench/true-size.sh /disk1/scratch /disk2/scratch ...
 set -euo pipefail
 size=${SIZE:-40GB} port=${PORT:-17400} work=$(mktemp -d) folders=("$@")
-trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work" "${folders[@]/%//mete-true-size}"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work" "${folders[@]/%//mete-true-size}"' EXIT
 mete=$work/mete
 go build -C "$(dirname "$0")/.." -o "$mete" ./cmd/mete
 

@@ -1,7 +1,7 @@
 # A bad night is a fast night too
 
 2027-01-05. **Decision:** where peers may lie, the uplink goes by bytes delivered, and readers are replaced
-as soon as sound links run dry. This stands. The aim of two floors is met on the simulated nights below, and in 165 of 168 runs of 104 real processes. At 800 it is missed by far.
+as soon as sound links run dry. This stands. The aim of two floors is met on the simulated nights below, and in 165 of 168 runs of 104 real processes. At 800 it was missed by far; [bad-nights-at-800](bad-nights-at-800.md) goes on from there.
 
 Figures are floors, from `mete-lab sim --night NAME --rule RULE --peers 60` with 22 liars, unless the text says otherwise.
 They are medians, with the range where it matters. Trials had three seeds, and the table of heuristics has ten.

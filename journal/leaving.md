@@ -30,3 +30,21 @@ has a link to, or is dialling, misses the end, and serves until it is stopped.
 
 **The simulator got stricter.** A peer that has failed must now learn that the fleet has, nobody may leave before all have a verdict,
 and peers leave on nights with a wrong hash *and* faults, which were not drawn before.
+
+## Replayed farewells (2027-01-05; this stands)
+
+A second run of one version is the same job. A liar could hand round the farewell that a late peer had signed in the first, and the fleet left without it.
+[rebuilt-core](rebuilt-core.md) had looked at three mends and built none. These were weighed again, by argument:
+
+| Option | Why not |
+|---|---|
+| A time in the farewell | A run that follows at once falls inside any allowance for skew |
+| Ask each peer in person before leaving | 320,000 handshakes at 800 peers, and the last cannot ask those that have gone |
+| A few wardens for each peer, who alone ask in person | The late peer finds some twenty to serve it, which is no quorum |
+| **A second farewell, over the hash of everyone's nonce** | Built |
+
+That one had been turned down because a peer that loses its disk gets a new nonce, and would wait for ever. So farewells are numbered, the latest replaces the rest, and a peer
+signs again whenever its hash of the nonces changes. It accepts any hash that it has signed itself, so the word of those who have left stays good. A peer that lost its records
+may sign two under one number; one that is kept waiting therefore signs again, at gaps that double. A liar can spoil the hash, but it could always have kept its farewell back.
+
+The price is one more round of gossip after the last peer is done. Fleets that declare no liars skip it.

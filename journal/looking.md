@@ -36,6 +36,9 @@ The machine was shared and heavily loaded.
 | 100 | 300 LISTs, 1,000 HEADs | $2.19 for 800 | 22, 36, 43, 72, 111, 129, 130, 314 and 376 s: median 111 |
 | 3 | 300 LISTs, 300 HEADs | $0.23 for the three | 18, 26, 53, 58, 71, 88, 127, 131 and 156 s: median 71 |
 
+Both were run twice more. The idle counts were the same to within one, and are what `mete plan` says.
+The medians were 57 and 115 s for 100 agents, and 101 and 66 s for three; the longest waits were 344 and 243 s.
+
 The sync starts `--settle` later. A change cost each agent 107 LISTs. The test first scaled the three agents' bill to 800, and failed at
 $62; but 800 agents do not ask at the pace of three, so it now allows a small fleet what 100 agents may spend in all.
 

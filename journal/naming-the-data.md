@@ -61,7 +61,7 @@ is done for an unfinished copy, would move each stamp twice, and copy everything
 
 Those figures are from before stamps on tmpfs were [found wanting](review-of-the-rebuild.md#as-a-careless-operator): a copy in memory is now hashed
 every night, and only one on a disk is spared. The 347 MiB miss the bound of 256. The program has since been given a soft limit
-of 200 MiB on its heap, but that night has not been run again.
+of 200 MiB on its heap, and [the cause was looked for](restarts-and-memory.md).
 
 On those two passes `done` still said that 40 GB had not been hashed again. It now counts them.
 
@@ -75,3 +75,4 @@ On XFS, five versions of 150 MB, among them one with 1 kB rewritten and no seal,
 
 A restart in mid-sync still hashes what it received before it offers it. A file that is being written has no stamp to trust. Offering its
 settled pieces unchecked would be safe for the receiver, but the running checksum would meet any rot first, and raise the alarm for a liar.
+It has [since been done](restarts-and-memory.md).

@@ -2,6 +2,7 @@
 
 Small pieces scatter a dead peer's work evenly. Each also costs a request, an offer on every link, a write, a read and a journal entry, and under the quorum rule a quorum of claims.
 So `job.pieceChunks` aims at 32 pieces a peer, or 8 under a quorum, keeps to 2 KB or more while that leaves 8, and passes 256 KB only to stay near 65,536 pieces.
+Since then the least has become [3 KiB before rounding](slower-thousand.md), and pieces grow to [1 MB](line-rate.md) where each peer would have over a thousand.
 
 **These numbers were reasoned, and no other sizes were raced against them.** What was measured is what they cost (one run each, with the beat and three rings):
 

@@ -83,6 +83,8 @@ Counted as the aims were, with comments, **both are missed.** `ledger`, `quorum`
 
 ## Not mended
 
+Both have been since: see [passes](passes.md) and [leaving](leaving.md).
+
 **A wrong checksum on very long links.** Seed 128180 has a wrong checksum, 12 silent liars of 39, round trips of six seconds and no patience.
 After 45 minutes 19 honest peers have blamed the checksum, and eight have not. Each step of the level seems to cost circles of
 visits, and a fruitful circle halves a limit that was only just enough. That is a guess: the night takes ten minutes to simulate.

@@ -2,6 +2,7 @@
 
 5 January 2027. A changed file travels as copies from last night's version and literals, under zstd. All of it lies between the
 links and the core. Stands. [docs/recipes.md](../docs/recipes.md) says what it does, and has the figures on real data.
+The index, the shelf and the end of the recipes were since changed; see [second-nights-at-size.md](second-nights-at-size.md).
 
 ## The problem
 

@@ -48,6 +48,19 @@ alone for a minute. It has no links. Times are from a busy machine.
 The quorum rule first took 3.1 s and 7.4 s to start, over half of it in asking after every claim whether its piece was settled.
 A restart now asks once for each piece.
 
+That table is of the first core. Since then steps have been [cut short](short-steps.md), and one core has played whole nights
+with links, for 10,000 peers and 1 TB. These are single runs with `-night 5m`, on a busy machine, at `b8ecc3b`, and `a53032b` for the checksum rule.
+A night has 0.6 to 1.2 million steps. The first, before there is any link, takes 50 to 180 ms and is left out.
+
+| Rule | Core, MiB | Longest step, ms: quiet, bad | Steps over 2 ms |
+|---|--:|---|---|
+| crash | 42 | 5.0, 7.0 | 100, 602 |
+| seal | 58 | 5.7, 8.2 | 115, 757 |
+| checksum | 85 | 6.4, **10.9** | 131, 905 |
+| quorum | 52 | 5.3, 6.7 | 8, 57 |
+
+Memory is the live heap at the end. The node's buffers and the store come on top, and no real process has run with such a roster.
+
 ## What breaks first on the way to 10,000 peers and 1 TB
 
 None of this was run; it is read from the figures above and from the code.
@@ -56,7 +69,7 @@ None of this was run; it is read from the figures above and from the code.
    peers on there can be more than the 65,536 offers that a link may have waiting. A peer that comes late then drops some, and
    gets them only after it has stalled and made a new link. Offers need flow control, or to be summarised by signer. Summaries would also
    remove up to 40% of the control bytes, which are each note's name repeated on every link.
-2. **The survey.** It walks every piece with the core locked, for up to 0.4 s. That stops all links for as long. It needs to go in slices.
+2. **The survey** walked every piece with the core locked, for up to 0.4 s. It now goes in slices.
 3. **Restarts.** A restart hashes all that it holds before it says done, which for 1 TB is many minutes.
 4. **Memory.** 99 MB of live heap is about twice that under Go's collector, before buffers for pieces of 8 MB. That passes 256 MiB.
 5. **Gossip** is 4 bytes a second for each peer in the fleet: 40 kB/s at 10,000. That is small on any link that can carry 1 TB in a night.

@@ -23,10 +23,16 @@ Ask about the 1,000 largest files and the largest of each folder. If each answer
 1,500 HEADs at most for this tree, at each peer. A wrong presumption cannot make a wrong copy, since every read names its ETag and checks
 the answer's. It makes the sync fail, which takes a server that treats one small file unlike the largest in its folder.
 
-**The sample has not been timed on a quiet machine.** Without it mete was level with rclone or up to a fifth slower; the HEADs that it
-removes took some 2 to 3 s of those runs. Run the script before quoting a figure.
+## Fewer calls
+A file was looked at seven times or more, and each look opened its folder anew so as to follow no link. Now a walk opens each folder once, one
+`statx` does the work of two calls, and a new small file is made in one. With that and the sample, on the same kind of machine and in turn:
+
+| mete | rclone | rclone with 16 transfers |
+|--:|--:|--:|
+| 6.5, 6.7, 6.9 | 7.9, 7.8, 8.6 | 4.6 |
+
+The two changes were not timed apart.
 
 ## What is left
-In a profile the core takes 3% of the processor, and `Stat` 19%: each opens its folder anew so as to follow no link, and a file
-gets seven or more. Publishing makes six passes over all files on one thread, which is 15% of the processor and more of the time. Those passes are what keeps a user's
-file and a stray write safe, and were left alone. With as many connections as mete, rclone is about twice as fast.
+With as many connections as mete, rclone is still a third quicker. Publishing makes several passes over all files on one thread. They are what keeps a user's
+file and a stray write safe. A second night on which one of the 50,000 has changed takes about as long as the first, as each file is linked, stamped and unlinked.

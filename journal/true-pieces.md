@@ -69,6 +69,7 @@ trip or two, and its window covered one and a half.
 
 This is with BBR, the host's default, and we could not test another. Cubic slows down at each loss,
 whatever our window is, and a peer still has one connection into each region. Expect it to do worse.
+(It may now have [several](parallel-links.md).)
 
 ## What could go
 
@@ -98,6 +99,15 @@ In the simulator, ten seeds of 48 peers took 1.40 (1.34 to 1.70) with it, and 1.
 Its gain, 0.08 on average, is less than the spread, and by our rule that would delete its hundred lines. We
 kept it, because it won on nine seeds of ten, side by side. So the swarm did not shrink: it grew, by
 the parts and by the seam with its controller, which is now package `flow`.
+
+We later raced its two halves apart, three fleets side by side, with 100 peers and 60 MB on a machine that was 27 to 95% busy.
+It won again, by most on the quietest runs (6 and 9), so it stays.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | Mean |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| As shipped | 1.33 | 1.32 | 1.31 | 1.27 | 1.31 | 1.23 | 1.31 | 1.30 | 1.22 | 1.27 | 1.29 |
+| No further links | 1.33 | 1.34 | 1.29 | 1.32 | 1.37 | 1.28 | 1.30 | 1.48 | 1.31 | 1.43 | 1.35 |
+| Nor wider windows | 1.40 | 1.43 | 1.35 | 1.33 | 1.30 | 1.50 | 1.27 | 1.41 | 1.45 | 1.42 | 1.39 |
 
 ## Small files
 

@@ -4,20 +4,21 @@
 #   one-file-changed.sh METE MEGABYTES_PER_FILE DIR...
 #
 # There is a peer for each DIR, which needs room for a copy. Give three or more, so that one may lie.
-# It needs nginx. The vault's files are sparse, which matters only to the first night, and that is not timed.
+# It needs nginx. The vault's files are links to fifty random ones, to save room; a peer stores each in full.
+# RULES picks some of the four rules.
 set -eu
 mete=$(realpath "$1") size=$2
 shift 2
 outs=("$@") work=$(mktemp -d) port=$((20000 + RANDOM % 9000))
 url=http://127.0.0.1:$port/ref/
-trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work" "${outs[@]/%//ref}" "${outs[@]/%//.ref.mete}"' EXIT
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work" "${outs[@]/%//ref}" "${outs[@]/%//.ref.mete}"' EXIT
 cd "$work"
 chmod 755 .
 
 for n in $(seq 0 999); do
 	mkdir -p ref/$((n / 50))
-	head -c 4096 /dev/urandom >"ref/$((n / 50))/$n"
-	truncate -s "${size}MB" "ref/$((n / 50))/$n"
+	[ "$n" -ge 50 ] || head -c "${size}MB" /dev/urandom >"random$n"
+	ln "random$((n % 50))" "ref/$((n / 50))/$n"
 done
 (cd ref && find . -type f -print0 | xargs -0 -n 10 -P "$(nproc)" sha256sum) >steady.sums
 echo "daemon off; pid $work/pid; error_log stderr; events {}
@@ -63,8 +64,11 @@ rule() {
 }
 
 liars=(--faults byzantine --beta 0.34)
-rule checksum "${liars[@]}" --checksums sums
-rule quorum "${liars[@]}"
-rule seal "${liars[@]}"
-rule crash --faults crash
-"$mete" verify "${outs[0]}/ref" >/dev/null
+for name in ${RULES:-checksum quorum seal crash}; do
+	case $name in
+	checksum) rule checksum "${liars[@]}" --checksums sums ;;
+	crash) rule crash --faults crash ;;
+	*) rule "$name" "${liars[@]}" ;;
+	esac
+done
+(cd "${outs[0]}/ref" && xargs -d '\n' -n 10 -P "$(nproc)" sh -c 'printf "%s\n" "$@" | sha256sum -c --quiet' - <"$work/sums") && echo "p0 is exact"

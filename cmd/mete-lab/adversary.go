@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +37,7 @@ It reads the whole dataset into memory first. 'mete-lab run' starts it. The atta
 			}
 			// It finds the job as a peer would. As attack never returns nil, it does not go on to be one.
 			return get(cmd.Context(), args[0], func(peer *node.Config) error {
-				return attack(cmd.Context(), plot, peer, func() { fmt.Fprintln(cmd.OutOrStdout(), lab.Ready) })
+				return attack(cmd.Context(), plot, peer, func(run int) { fmt.Fprintf(cmd.OutOrStdout(), lab.LongestRun+"\n"+lab.Ready+"\n", run) })
 			})
 		},
 	}
@@ -43,7 +45,7 @@ It reads the whole dataset into memory first. 'mete-lab run' starts it. The atta
 	return cmd
 }
 
-func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func()) error {
+func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func(longestRun int)) error {
 	j := peer.Job
 	data := make([][]byte, len(j.Files))
 	reader := source.Reader{Source: peer.Source, ChunkSize: j.ChunkSize}
@@ -68,7 +70,9 @@ func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func())
 			return err
 		}
 		cfg.Liars = append(cfg.Liars, adversary.Liar{Peer: identity.Self, Key: key, Attacks: liar.Attacks})
-		networks[identity.Self] = mesh.Network{Listen: liar.Listen, Proxy: liar.Proxy}
+		if !liar.Elsewhere {
+			networks[identity.Self] = mesh.Network{Listen: liar.Listen, Proxy: liar.Proxy}
+		}
 	}
-	return adversary.Serve(ctx, cfg, peer.Roster, networks, ready)
+	return adversary.Serve(ctx, cfg, peer.Roster, networks, func() { ready(len(adversary.LongestRun(j, slices.Collect(maps.Keys(networks))))) })
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"mete/internal/plan"
 )
 
 var idleAgents = flag.Int("idle-agents", 0, "measure what this many idle agents ask of S3, which takes half an hour")
@@ -47,8 +50,8 @@ func TestAnIdleFleet(t *testing.T) {
 		store.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
-	useS3(t, server.URL)
-	// A small fleet asks more of each agent, and may spend as much in all as 100 agents.
+	s.useS3(server.URL)
+	// The bound is for 100 agents. A small fleet asks more of each, and may spend as much in all.
 	bill := func(what string) (dollars float64) {
 		l, o := lists.Swap(0), others.Swap(0)
 		dollars = (5e-6*float64(l) + 0.4e-6*float64(o)) * 800 / float64(max(len(s.names), 100))
@@ -80,9 +83,21 @@ func TestAnIdleFleet(t *testing.T) {
 	await(`"switched"`, 1)
 	bill("the first night")
 	time.Sleep(idle)
+	got := [2]int64{lists.Load(), others.Load()}
 	if day := bill("ten idle minutes") * float64(24*time.Hour/idle); day > 5 {
 		t.Errorf("that is $%.2f a day", day)
 	}
+
+	var p plan.Plan
+	check(t, json.Unmarshal(s.run("plan", "s3://archive/ref/", "--fleet", "fleet.json", "--json").output(), &p))
+	for n, aDay := range []int64{p.IdleDay.Lists, p.IdleDay.Asks} {
+		want := aDay / int64(24*time.Hour/idle)
+		if t.Logf("%d requests were planned, and %d made", want, got[n]); got[n] < want*9/10 || got[n] > want*11/10 {
+			t.Error("that is not within a tenth")
+		}
+	}
+	lists.Store(0)
+	others.Store(0)
 
 	var times []time.Duration
 	for trial := 1; trial <= trials; trial++ {

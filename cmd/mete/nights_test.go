@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ type site struct {
 	dir, data string
 	names     []string
 	peers     map[string]*process
+	env       []string // of the programs that it starts; nil is the test's own
 }
 
 func newSite(t *testing.T, peers int) *site {
@@ -41,13 +43,19 @@ func (s *site) vault(c vault.Config) *testVault {
 	return v
 }
 
+func (s *site) command(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, args...)
+	cmd.Env = s.env
+	return cmd
+}
+
 func (s *site) start(name string, args ...string) {
-	s.peers[name] = spawn(s, s.dir, name, append(args, peerArgs(name)...)...)
+	s.peers[name] = launch(s, s.dir, name, s.command("mete", slices.Concat(args[:1], peerArgs(name), args[1:])...))
 	s.Cleanup(s.peers[name].kill)
 }
 
 func (s *site) run(args ...string) *process {
-	p := spawn(s, s.dir, "run", args...)
+	p := launch(s, s.dir, "run", s.command("mete", args...))
 	p.exits(s, 0)
 	return p
 }
@@ -102,6 +110,7 @@ func (s *site) keepsSecrets() {
 	check(s, eachFile(filepath.Join(s.dir, "out"), search))
 }
 
+// It runs alone: its bounds on reads are for fifty peers that all answer in time.
 func TestThreeNights(t *testing.T) {
 	for name, night := range map[string]struct {
 		flags  string
@@ -180,6 +189,7 @@ func TestThreeNights(t *testing.T) {
 // A rollover that leaves a half-synced file as it was must not pay for that half
 // again, even though the other file's size changes where the pieces are cut.
 func TestRolloverKeepsWhatWasSaved(t *testing.T) {
+	t.Parallel()
 	for name, last := range map[string]struct{ was, is int }{
 		"same pieces": {1000, 1000}, "larger pieces": {1000, 3_500_000}, "smaller pieces": {600_000, 1000},
 	} {
@@ -235,6 +245,7 @@ func TestAgentKilledAtRandom(t *testing.T) {
 }
 
 func TestFleetChangesBetweenNights(t *testing.T) {
+	t.Parallel()
 	for _, faults := range []string{"crash", "byzantine"} {
 		t.Run(faults, func(t *testing.T) {
 			t.Parallel()

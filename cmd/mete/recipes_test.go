@@ -69,8 +69,10 @@ func edited(old []byte) []byte {
 }
 
 func TestAChangedFileMovesOnlyItsChanges(t *testing.T) {
+	t.Parallel()
 	for rule, flags := range map[string][]string{"crash": {"--faults", "crash"}, "checksum": {"--faults", "byzantine"}} {
 		t.Run(rule, func(t *testing.T) {
+			t.Parallel()
 			s := newSite(t, 12)
 			old := randomBytes("old", 3_000_000)
 			replaceFile(s, s.data, "genome", old)
@@ -112,6 +114,7 @@ func rot(t *testing.T, path string) {
 }
 
 func TestAgentsCompressOneNightAndCopyTheNext(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 6)
 	old := randomBases("old", 2_000_000)
 	replaceFile(s, s.data, "genome.fa", old)
@@ -132,8 +135,10 @@ func TestAgentsCompressOneNightAndCopyTheNext(t *testing.T) {
 
 // The vault is held up at first, so that the liars are the only ones with anything to offer.
 func TestHostileRecipesCostNoWrongByte(t *testing.T) {
+	t.Parallel()
 	for _, attack := range []string{"bomb", "stray", "pad"} {
 		t.Run(attack, func(t *testing.T) {
+			t.Parallel()
 			s := newSite(t, 8)
 			old := randomBytes("old", 4_000_000)
 			replaceFile(s, s.data, "genome", old)
@@ -172,16 +177,18 @@ func (s *site) lie(liars []string, victim string, data []byte, attacks ...string
 		at := begun.Job.Layout.Piece(i)
 		return data[at.Offset:][:at.Size]
 	}}
+	networks := map[int]mesh.Network{}
 	for _, name := range liars {
 		key, err := fleet.LoadKey(fleet.KeyPath(s.dir, name))
 		check(s, err)
 		identity, err := fleet.NewIdentity(roster, key)
 		check(s, err)
 		cfg.Liars = append(cfg.Liars, adversary.Liar{Peer: identity.Self, Key: key, Attacks: attacks})
+		networks[identity.Self] = mesh.Network{}
 	}
 	ended := make(chan error, 2)
 	go func() {
-		ended <- adversary.Serve(s.Context(), cfg, roster, map[int]mesh.Network{}, func() { ended <- nil })
+		ended <- adversary.Serve(s.Context(), cfg, roster, networks, func() { ended <- nil })
 	}()
 	check(s, <-ended)
 	s.Cleanup(func() {

@@ -59,12 +59,16 @@ type process struct {
 }
 
 func spawn(t tester, dir, name string, args ...string) *process {
-	p := &process{cmd: exec.Command("mete", args...), log: filepath.Join(dir, name+".log"), ended: make(chan struct{})}
+	return launch(t, dir, name, exec.Command("mete", args...))
+}
+
+func launch(t tester, dir, name string, cmd *exec.Cmd) *process {
+	p := &process{cmd: cmd, log: filepath.Join(dir, name+".log"), ended: make(chan struct{})}
 	log, err := os.Create(p.log)
 	check(t, err)
 	defer log.Close()
+	p.cmd.Env = append(p.cmd.Environ(), "GOMAXPROCS=2", "GORACE="+os.Getenv("GORACE")+" atexit_sleep_ms=0 halt_on_error=1")
 	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = dir, log, log
-	p.cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "GORACE="+os.Getenv("GORACE")+" atexit_sleep_ms=0 halt_on_error=1")
 	check(t, p.cmd.Start())
 	go func() {
 		p.cmd.Wait()

@@ -7,6 +7,8 @@ import (
 	"hash"
 	"hash/crc32"
 	"hash/crc64"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -31,14 +33,15 @@ var s3Servers = map[string]func(addr, dir string) []string{
 }
 
 // startS3 starts a server with the bucket s3://vault.
-func startS3(t *testing.T, program string) *url.URL {
-	for _, needed := range []string{program, "aws", "rclone"} {
+func (s *site) startS3(program string, clients ...string) *url.URL {
+	t := s.T
+	for _, needed := range append(clients, program, "aws") {
 		if _, err := exec.LookPath(needed); err != nil {
 			t.Skip(needed, "is not installed")
 		}
 	}
 	endpoint := &url.URL{Scheme: "http", Host: freeAddress()}
-	useS3(t, endpoint.String())
+	s.useS3(endpoint.String())
 	dir := filepath.Join(t.TempDir(), "store")
 	check(t, os.Mkdir(dir, 0o755))
 	server := exec.Command(program, s3Servers[program](endpoint.Host, dir)...)
@@ -49,29 +52,40 @@ func startS3(t *testing.T, program string) *url.URL {
 		server.Process.Kill()
 		server.Wait()
 	})
-	if !until(func() bool { return exec.Command("aws", "s3", "mb", "s3://vault").Run() == nil }) {
+	if !until(func() bool { return s.command("aws", "s3", "mb", "s3://vault").Run() == nil }) {
 		t.Fatal(program, "did not start")
 	}
 	return endpoint
 }
 
+func proxyTo(endpoint *url.URL) http.Handler {
+	return &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(endpoint)
+			r.Out.Host = r.In.Host // which is signed
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
+		ErrorLog:     log.New(io.Discard, "", 0),
+	}
+}
+
 // An uploader puts a file at a key.
-type uploader func(t *testing.T, path, key string)
+type uploader func(s *site, path, key string)
 
 // shell runs a command, and returns what it prints, less the last newline.
-func shell(t *testing.T, format string, args ...any) string {
-	cmd := exec.Command("sh", "-c", fmt.Sprintf(format, args...))
+func (s *site) shell(format string, args ...any) string {
+	cmd := s.command("sh", "-c", fmt.Sprintf(format, args...))
 	var complaint strings.Builder
 	cmd.Stderr = &complaint
 	out, err := cmd.Output()
 	if err != nil {
-		t.Errorf("%s: %v\n%s", cmd, err, &complaint)
+		s.Errorf("%s: %v\n%s", cmd, err, &complaint)
 	}
 	return strings.TrimSpace(string(out))
 }
 
 func by(command string) uploader {
-	return func(t *testing.T, path, key string) { shell(t, command, path, key) }
+	return func(s *site, path, key string) { s.shell(command, path, key) }
 }
 
 const s3Part = 5 << 20
@@ -83,10 +97,10 @@ func byAPI(algorithm, flag, kind string, newHash func() hash.Hash) uploader {
 		h.Write(data)
 		return base64.StdEncoding.EncodeToString(h.Sum(nil))
 	}
-	return func(t *testing.T, path, key string) {
+	return func(s *site, path, key string) {
 		data, _ := os.ReadFile(path)
 		api := func(format string, args ...any) string {
-			return shell(t, "aws s3api %s --bucket vault --key %s --output text", fmt.Sprintf(format, args...), key)
+			return s.shell("aws s3api %s --bucket vault --key %s --output text", fmt.Sprintf(format, args...), key)
 		}
 		if len(data) < s3Part {
 			api("put-object --body %s %s %s", path, flag, sum(data))
@@ -95,7 +109,7 @@ func byAPI(algorithm, flag, kind string, newHash func() hash.Hash) uploader {
 		id := api("create-multipart-upload --checksum-algorithm %s --checksum-type %s --query UploadId", algorithm, kind)
 		var parts []map[string]any
 		for part := range slices.Chunk(data, s3Part) {
-			body := filepath.Join(t.TempDir(), "part")
+			body := filepath.Join(s.TempDir(), "part")
 			os.WriteFile(body, part, 0o644)
 			etag := api("upload-part --upload-id=%s --part-number %d --body %s %s %s --query ETag", id, len(parts)+1, body, flag, sum(part))
 			parts = append(parts, map[string]any{"PartNumber": len(parts) + 1, "ETag": etag, "Checksum" + algorithm: sum(part)})
@@ -120,10 +134,12 @@ var uploaders = map[string]uploader{
 
 // One bit of every object flips, on its way to the first peer that reads from it.
 func TestFlippedBitsFromRealS3Servers(t *testing.T) {
+	t.Parallel()
 	for program := range s3Servers {
 		t.Run(program, func(t *testing.T) {
+			t.Parallel()
 			s := newSite(t, 4)
-			endpoint := startS3(t, program)
+			endpoint := s.startS3(program, "rclone")
 			sizes := map[string]int{}
 			var uploads sync.WaitGroup
 			for way, upload := range uploaders {
@@ -131,26 +147,20 @@ func TestFlippedBitsFromRealS3Servers(t *testing.T) {
 					name := way + "." + kind
 					s.put(name, size, "")
 					sizes[name] = size
-					uploads.Go(func() { upload(t, filepath.Join(s.data, name), "tree/"+name) })
+					uploads.Go(func() { upload(s, filepath.Join(s.data, name), "tree/"+name) })
 				}
 			}
 			if uploads.Wait(); t.Failed() {
 				return
 			}
 			f := new(flipper)
-			proxy := httptest.NewServer(f.before(&httputil.ReverseProxy{
-				Rewrite: func(r *httputil.ProxyRequest) {
-					r.SetURL(endpoint)
-					r.Out.Host = r.In.Host // which is signed
-				},
-				ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
-			}))
+			proxy := httptest.NewServer(f.before(proxyTo(endpoint)))
 			defer proxy.Close()
-			useS3(t, proxy.URL)
+			s.useS3(proxy.URL)
 
 			// fetch copies the tree or one object, and returns the bytes that each object cost.
 			fetch := func(t *testing.T, name string, flip bool) map[string]int {
-				one := &site{T: t, dir: s.dir, data: filepath.Join(s.data, name), names: s.names, peers: s.peers}
+				one := &site{T: t, dir: s.dir, data: filepath.Join(s.data, name), names: s.names, peers: s.peers, env: s.env}
 				check(t, os.RemoveAll(filepath.Join(s.dir, "out")))
 				flipped := map[string]bool{}
 				f.set(func(path string, from, _ int) (int, bool) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,18 +17,11 @@ import (
 	"time"
 )
 
-// useS3 points every program that the test starts at an S3 endpoint.
-func useS3(t *testing.T, endpoint string) {
-	for name, value := range map[string]string{
-		"AWS_ENDPOINT_URL": endpoint, "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "ada", "AWS_SECRET_ACCESS_KEY": password,
-		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
-	} {
-		t.Setenv(name, value)
-	}
-	for _, name := range []string{"AWS_PROFILE", "AWS_CA_BUNDLE"} {
-		t.Setenv(name, "") // so that it is restored
-		os.Unsetenv(name)
-	}
+// useS3 points every program that the site starts from now on at an S3 endpoint.
+func (s *site) useS3(endpoint string) {
+	s.env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "AWS_") })
+	s.env = append(s.env, "AWS_ENDPOINT_URL="+endpoint, "AWS_REGION=us-east-1", "AWS_ACCESS_KEY_ID=ada",
+		"AWS_SECRET_ACCESS_KEY="+password, "AWS_CONFIG_FILE="+os.DevNull, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull)
 }
 
 // An object is what a made-up S3 says of some bytes, where no server at hand can be made to.
@@ -37,6 +30,8 @@ type object struct {
 	parts   []int // nil for a single upload
 	kms     bool  // then its ETag looks like an MD5, and is none
 	crc     bool
+	sha256  bool // the upload asked for it
+	terse   bool // the store gives no hash of any one part, as versitygw does not
 	wrongly bool // its sums are those of other bytes
 }
 
@@ -63,6 +58,34 @@ func (o object) etag() string {
 	return fmt.Sprintf(`"%x-%d"`, md5.Sum(sums), len(o.parts))
 }
 
+// hashes returns the SHA-256 of each part, and the object's own.
+func (o object) hashes() (each []string, all string) {
+	var sums []byte
+	data := o.summed()
+	for _, size := range o.parts {
+		sum := sha256.Sum256(data[:size])
+		each, sums, data = append(each, base64.StdEncoding.EncodeToString(sum[:])), append(sums, sum[:]...), data[size:]
+	}
+	if o.parts == nil {
+		sum := sha256.Sum256(data)
+		return nil, base64.StdEncoding.EncodeToString(sum[:])
+	}
+	sum := sha256.Sum256(sums)
+	return each, fmt.Sprint(base64.StdEncoding.EncodeToString(sum[:]), "-", len(o.parts))
+}
+
+// listParts answers GetObjectAttributes.
+func (o object) listParts(w http.ResponseWriter, r *http.Request) {
+	each, _ := o.hashes()
+	from, _ := strconv.Atoi(r.Header.Get("X-Amz-Part-Number-Marker"))
+	to := min(from+1000, len(each))
+	fmt.Fprintf(w, "<Attributes><ObjectParts><NextPartNumberMarker>%d</NextPartNumberMarker>", to)
+	for n := from; n < to; n++ {
+		fmt.Fprintf(w, "<Part><Size>%d</Size><ChecksumSHA256>%s</ChecksumSHA256></Part>", o.parts[n], each[n])
+	}
+	fmt.Fprint(w, "</ObjectParts></Attributes>")
+}
+
 // A bucket is s3://vault.
 type bucket map[string]object
 
@@ -70,7 +93,8 @@ func (b bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.FormValue("list-type") != "" {
 		fmt.Fprint(w, "<ListBucketResult>")
 		for key, o := range b {
-			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>", key, len(o.data), o.etag())
+			fmt.Fprintf(w, "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag><LastModified>%s</LastModified></Contents>",
+				key, len(o.data), o.etag(), map[bool]string{false: "2020-01-01T00:00:00Z", true: "2020-01-02T00:00:00Z"}[o.sha256])
 		}
 		fmt.Fprint(w, "</ListBucketResult>")
 		return
@@ -87,7 +111,23 @@ func (b bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if o.crc && r.Method == http.MethodHead {
 		w.Header().Set("X-Amz-Checksum-Crc32", base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(o.summed()))))
 	}
-	if part, err := strconv.Atoi(r.FormValue("partNumber")); err == nil {
+	if r.URL.Query().Has("attributes") && !o.terse {
+		o.listParts(w, r)
+		return
+	}
+	part, _ := strconv.Atoi(r.FormValue("partNumber"))
+	if part > len(o.parts) {
+		w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+		return
+	}
+	if o.sha256 && r.Method == http.MethodHead {
+		if each, all := o.hashes(); part == 0 {
+			w.Header().Set("X-Amz-Checksum-Sha256", all)
+		} else if !o.terse {
+			w.Header().Set("X-Amz-Checksum-Sha256", each[part-1])
+		}
+	}
+	if part > 0 {
 		w.Header().Set("X-Amz-Mp-Parts-Count", fmt.Sprint(len(o.parts)))
 		w.Header().Set("Content-Length", fmt.Sprint(o.parts[part-1]))
 		return
@@ -100,12 +140,15 @@ func (b bucket) serve(s *site) *flipper {
 	f := new(flipper)
 	server := httptest.NewServer(f.before(b))
 	s.Cleanup(server.Close)
-	useS3(s.T, server.URL)
-	for key, o := range b {
-		check(s, os.MkdirAll(s.data, 0o755))
-		check(s, os.WriteFile(filepath.Join(s.data, key), o.data, 0o644))
-	}
+	s.useS3(server.URL)
+	b.keepTruth(s)
 	return f
+}
+
+func (b bucket) keepTruth(s *site) {
+	for key, o := range b {
+		replaceFile(s, s.data, key, o.data)
+	}
 }
 
 func smallObjects(like object) bucket {
@@ -124,6 +167,7 @@ func (s *site) startGets(url string, flags ...string) {
 }
 
 func TestASmallFileIsCheckedByItsReader(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		like  object
 		flags string
@@ -134,6 +178,7 @@ func TestASmallFileIsCheckedByItsReader(t *testing.T) {
 		"by its CRC under KMS": {object{kms: true, crc: true}, "", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s, b := newSite(t, 7), smallObjects(c.like)
 			f := b.serve(s)
 			f.once("small200", 1, anySize)
@@ -148,6 +193,7 @@ func TestASmallFileIsCheckedByItsReader(t *testing.T) {
 }
 
 func TestASmallFileThatFailsEveryReader(t *testing.T) {
+	t.Parallel()
 	s, b := newSite(t, 4), smallObjects(object{})
 	b["small200"] = object{data: b["small200"].data, wrongly: true}
 	b.serve(s)
@@ -157,6 +203,7 @@ func TestASmallFileThatFailsEveryReader(t *testing.T) {
 
 // None of these sums is what it seems. That must not be taken for damage, nor hide any.
 func TestAPresumedSumIsConfirmedBeforeItCounts(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 4)
 	b := bucket{
 		"encrypted":         {data: randomBytes("a", 200_000), kms: true},

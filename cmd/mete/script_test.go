@@ -15,6 +15,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"mete": main}
 
 // TestScripts runs testdata/*.txtar, in which mete is the real program.
 func TestScripts(t *testing.T) {
+	t.Parallel()
 	testscript.Run(t, testscript.Params{
 		Dir:                 "testdata",
 		RequireExplicitExec: true,

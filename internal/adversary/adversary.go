@@ -42,11 +42,16 @@ var attacks = []attack{
 	{"aim", "does its part, but forges one piece with all its allies", aim},
 	{"leech", "takes one copy, and gives nothing", leech},
 	{"glutton", "takes the same pieces for ever, and gives nothing", glutton},
+	{"miser", "does so too, but gives one piece for every two dozen", miser},
 
 	{"flip-bit", "flips a bit of its own in some of its pieces, and signs that", flipBit},
 	{"forge-all", "forges every piece that it signs or serves, as its allies do", forgeAll},
+	{"jump-the-queue", "forges the pieces of which it is any of the first eight readers, and presses them on peers late", jumpTheQueue},
 	{"collude", "forges the pieces whose first readers hold the most allies", collude},
 	{"one-at-a-time", "forges pieces that take one reader more each to uncover", oneAtATime},
+	{"outlast", "reads nothing, and forges two pieces, over and over, where most allies come first", outlast},
+	{"rewind", "forges a piece, and gives itself up in its turn, to keep a hash running", rewind},
+	{"rewind-late", "does so with the pieces on which most allies come first", rewindLate},
 	{"single-victim", "shows its forgeries to one peer only", singleVictim},
 	{"equivocate", "signs the truth for half of the fleet, and forgeries for the rest", equivocate},
 	{"never-open", "signs forgeries, and never shows what lies under them", neverOpen},
@@ -88,6 +93,10 @@ var attacks = []attack{
 	{"ration", "lets its part out in bursts that just keep the backstop from reading", ration},
 	{"hog", "visits everyone, and takes all that they have for ever", hog},
 	{"pester", "visits everyone, and polls for ever", pester},
+
+	{"skip-one", "signs each wave of its team but for one piece", skipOne},
+	{"mask-waves", "signs its waves for half of the fleet, and idle claims in their place for the rest", maskWaves},
+	{"misname", "passes on the claims of others under the name of another list", misname},
 }
 
 // These stand for several attacks.
@@ -183,6 +192,7 @@ type Adversary struct {
 	byPeer  map[int]*liar
 	feeders map[int]*Link            // by honest peer; see lull
 	lists   map[int]*ledger.RootList // by author
+	siege   *siege
 	now     time.Duration
 }
 

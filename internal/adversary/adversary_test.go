@@ -6,6 +6,7 @@ package adversary_test
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,9 +14,8 @@ import (
 	"time"
 
 	"mete/internal/adversary"
+	"mete/internal/dataset"
 	"mete/internal/job"
-	"mete/internal/order"
-	"mete/internal/quorum"
 	"mete/internal/sim"
 	"mete/internal/wire"
 )
@@ -85,22 +85,51 @@ func TestEveryAttackLeavesAMarkAndReplays(t *testing.T) {
 	}
 }
 
-// exposed reports whether the liars hold a quorum of some piece's first readers.
-// Unless they do, no adversary can win.
-func exposed(j *job.Job, liars []int) bool {
-	table, orders := quorum.NewTable(j.Peers, j.Liars, j.Layout.Pieces(), j.Declaration.Risk), order.New(j.ID, j.Peers)
-	for piece := range j.Layout.Pieces() {
-		held := 0
-		for rank, peer := range orders.Readers(piece) {
-			if slices.Contains(liars, peer) {
-				held++
+// Here a team is smaller than the liars are many, so that it matters where they sit.
+func TestTeamsOutlastEveryAttack(t *testing.T) {
+	for n, name := range append(adversary.Names(), adversary.Mixed, adversary.All) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := uint64(n); ; seed += 100 {
+				c := night(seed, job.Quorum, 48, name)
+				c.Declaration.Risk = 0.25
+				if stage, err := c.Stage(); err != nil || stage.Job.QuorumTable().Team() != 3 {
+					t.Fatalf("there are no teams of three: %v", err)
+				} else if adversary.CanForge(stage.Job, c.Liars) {
+					continue
+				}
+				holdHonest(&c, time.Duration(n%2)*12*time.Second)
+				if r := sim.Run(c); r.Err != nil {
+					t.Error(r.Err)
+				}
+				return
 			}
-			if held >= table.Need(rank+1) {
-				return true
+		})
+	}
+}
+
+// The table's arithmetic, against the seats and tails that jobs really get.
+func TestFewerJobsCanBeForgedThanTheRiskAllows(t *testing.T) {
+	t.Parallel()
+	const jobs, risk = 3000, 0.05
+	for _, peers := range []int{24, 60, 200} {
+		stage, err := sim.Quiet(1, job.Quorum, peers, 2*peers).Stage()
+		if err != nil {
+			t.Fatal(err)
+		}
+		j, open := *stage.Job, 0
+		j.Declaration.Risk = risk
+		liars := rand.New(rand.NewPCG(1, 1)).Perm(peers)[:j.Liars]
+		for name := range jobs {
+			if j.ID = (dataset.Hash{byte(name), byte(name >> 8)}); adversary.CanForge(&j, liars) {
+				open++
 			}
 		}
+		t.Logf("%d peers in teams of %d: %d of %d jobs", peers, j.QuorumTable().Team(), open, jobs)
+		if most := risk*jobs + 3*math.Sqrt(risk*jobs); open < risk*jobs/2 || float64(open) > most {
+			t.Errorf("that is far from the risk of %g", risk)
+		}
 	}
-	return false
 }
 
 func TestTheRiskIsReal(t *testing.T) {
@@ -112,7 +141,7 @@ func TestTheRiskIsReal(t *testing.T) {
 		c.Declaration.Risk = risk
 		holdHonest(&c, 5*time.Second)
 		r := sim.Run(c)
-		open := exposed(r.Job, c.Liars)
+		open := adversary.CanForge(r.Job, c.Liars)
 		if open {
 			chances++
 		}

@@ -28,7 +28,7 @@ func bloat(l *liar) {
 			l.claimed[last] = l.junk(last)
 		}
 		l.nextBatch(func(int) (claims []wire.Claim) {
-			for i := max(last+1-wire.MaxClaims, 0); i <= last; i++ {
+			for i := max(last+1-l.job.LongestBatch(), 0); i <= last; i++ {
 				claims = append(claims, wire.Claim{Piece: i, Root: l.claimed[i]})
 			}
 			return claims

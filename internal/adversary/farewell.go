@@ -10,18 +10,18 @@ import (
 	"mete/internal/wire"
 )
 
-// replay sends peers away before a latecomer arrives. A second run of the same
-// version is the same job, so the farewell that the latecomer signed in the first looks new.
+// replay tries to send peers away before a latecomer arrives. A second run of the same version is the same
+// job, so the farewells of the first are well signed. Each peer is handed them in the order in which they were made.
 func replay(l *liar) {
-	for _, farewell := range append([]*wire.Farewell{l.notary.SignFarewell(dataset.Hash{})}, l.farewells...) {
-		l.publish(farewellOf(farewell.Peer), always(farewell))
+	for _, f := range append(slices.Clone(l.farewells), l.notary.SignFarewell(wire.Farewell{})) {
+		l.publish(wire.NoteID{Kind: wire.FarewellNote, Peer: f.Peer, Seq: f.Seq}, always(f))
 	}
 	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Heartbeat) { m.Parting = true })
 }
 
 // feignParting keeps half of the fleet waiting for it.
 func feignParting(l *liar) {
-	l.publish(farewellOf(l.self), always(l.notary.SignFarewell(dataset.Hash{})))
+	l.publish(farewellOf(l.self), always(l.notary.SignFarewell(wire.Farewell{})))
 	l.onPulse = append(l.onPulse, func(c *Link, m *wire.Heartbeat) { m.Parting = c.peer%2 == 0 })
 }
 
@@ -58,7 +58,7 @@ func (l *liar) endorse(farewell func(ally *liar) note, page func(*Link, int)) {
 }
 
 func (l *liar) farewell(author int) wire.Message {
-	return l.notary.SignFarewell(l.list(author).Contents())
+	return l.notary.SignFarewell(wire.Farewell{Contents: l.list(author).Contents()})
 }
 
 func trueFarewell(ally *liar) note { return always(ally.farewell(vault)) }

@@ -48,7 +48,7 @@ func floodMessages(l *liar) {
 
 // floodClaims signs junk for every piece. Half of the liars do it in the smallest batches they can.
 func floodClaims(l *liar) {
-	pieces, size := l.rand.Perm(l.pieces), []int{1, wire.MaxClaims}[l.seat%2]
+	pieces, size := l.rand.Perm(l.pieces), []int{1, l.job.LongestBatch()}[l.seat%2]
 	l.every(TickEvery, func() {
 		for n := 0; n < 4 && len(pieces) > 0 && l.batches < mostBatches; n++ {
 			size = min(size, len(pieces))

@@ -56,6 +56,17 @@ func forgeAll(l *liar) {
 	l.opens()
 }
 
+// jumpTheQueue forges pieces of which it is a later reader, and shows them once the others are wanted most.
+func jumpTheQueue(l *liar) {
+	pieces := l.ranked(l.self, 8)
+	l.forger(pieces)
+	l.each(&l.swarm, time.Second, func(c *Link) {
+		if 2*c.held > l.pieces {
+			c.offerSet(l.forged)
+		}
+	})
+}
+
 func collude(l *liar) {
 	l.forger(l.leads(l.weak(8)))
 	l.opens()

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"mete/internal/dataset"
 	"mete/internal/ledger"
 	"mete/internal/wire"
 )
@@ -26,7 +25,9 @@ func (l *liar) misserve(send func(c *Link, piece int)) {
 func wrongBytes(l *liar) {
 	l.misserve(func(c *Link, piece int) {
 		data := l.bytes(version{piece, allies})
-		if piece%2 == 0 {
+		if firstPage, _ := l.job.Pages(); piece >= firstPage && l.seat%2 == 0 {
+			c.sendPiece(piece, l.truth(piece)) // a wrong page ends the link before any data is asked for
+		} else if piece%2 == 0 {
 			c.sendPiece(piece, data)
 		} else { // as a rotten disk would
 			c.send(&wire.Piece{Index: piece, Check: wire.CheckOf(l.trueRoot(piece)), Data: data})
@@ -57,7 +58,7 @@ func otherJob(l *liar) {
 	other.ID[0]++
 	for _, peer := range append([]int{l.self}, l.victims...) {
 		yesterday := &ledger.Notary{Job: &other, Self: peer, Key: l.notary.Key}
-		l.publish(farewellOf(peer), func(int) wire.Message { return yesterday.SignFarewell(dataset.Hash{}) })
+		l.publish(farewellOf(peer), func(int) wire.Message { return yesterday.SignFarewell(wire.Farewell{}) })
 		if peer != l.self && l.job.Rule.Signed() {
 			l.publish(wire.NoteID{Kind: wire.ClaimsNote, Peer: peer}, func(int) wire.Message {
 				return yesterday.SignClaims(0, []wire.Claim{{Piece: peer % l.pieces, Root: other.ID}})

@@ -15,6 +15,38 @@ const (
 func leech(l *liar)   { take(l, false) }
 func glutton(l *liar) { take(l, true) }
 
+// miser gives just enough not to pass for one that gives nothing.
+func miser(l *liar) {
+	const takesForEach = 24
+	type account struct {
+		taken   int
+		offered bitset.Set
+	}
+	accounts := perLink[account](&l.swarm)
+	l.swarm.onMessage = append(l.swarm.onMessage, func(c *Link, m wire.Message) bool {
+		a := accounts(c)
+		if a.offered == nil {
+			a.offered = bitset.New(l.pieces)
+		}
+		if _, ok := m.(*wire.Piece); ok {
+			if a.taken++; a.taken%takesForEach == 1 {
+				for range 64 {
+					if i := l.rand.IntN(l.pieces); !c.have.Has(i) {
+						a.offered.Add(i)
+						c.offer(true, i, i+1)
+						break
+					}
+				}
+			}
+		}
+		for w, word := range a.offered { // to ask for one of these would give it away
+			c.have[w] &^= word
+		}
+		return false
+	})
+	take(l, true)
+}
+
 // take keeps the uplinks of honest peers busy: until the liar has asked for every piece, or for ever.
 func take(l *liar, again bool) {
 	type appetite struct{ asked, next int }

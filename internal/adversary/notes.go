@@ -51,7 +51,15 @@ func (l *liar) claim(pieces []int, root func(piece int) dataset.Hash) {
 			l.claimed[i], unsigned = root(i), append(unsigned, i)
 		}
 	}
-	for part := range slices.Chunk(unsigned, wire.MaxClaims) {
+	waves := [][]int{unsigned}
+	if l.orders.Lanes.Team() > 1 && len(unsigned) <= len(l.part(l.self)) { // as a team's members do, unless it floods
+		waves = l.byWave(slices.Sorted(slices.Values(unsigned)))
+	}
+	var parts [][]int
+	for _, wave := range waves {
+		parts = slices.AppendSeq(parts, slices.Chunk(wave, l.job.LongestBatch()))
+	}
+	for _, part := range parts {
 		l.nextBatch(func(peer int) (claims []wire.Claim) {
 			for _, i := range part {
 				claim := wire.Claim{Piece: i, Root: l.claimed[i]}

@@ -3,6 +3,7 @@ package adversary
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 // Serve plays the liars on real connections, each through its own port and proxy,
 // until ctx ends. It calls ready once all the ports are open.
+// A liar that has no network is an ally, which another machine plays.
 func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[int]mesh.Network, ready func()) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	s := &sockets{began: time.Now(), stop: stop, meshes: map[int]*mesh.Mesh{}, links: map[*mesh.Link]*Link{}}
@@ -21,7 +23,8 @@ func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[i
 		return err
 	}
 	defer s.close()
-	for _, l := range cfg.Liars {
+	here := slices.DeleteFunc(slices.Clone(cfg.Liars), func(l Liar) bool { _, ok := networks[l.Peer]; return !ok })
+	for _, l := range here {
 		identity, err := fleet.NewIdentity(roster, l.Key)
 		if err != nil {
 			return err
@@ -36,7 +39,7 @@ func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[i
 	for _, m := range s.meshes {
 		m.Start()
 	}
-	for _, l := range cfg.Liars {
+	for _, l := range here {
 		go raider{roster, l.Key, s.adversary.victims, networks[l.Peer].Proxy}.attack(ctx, l.Attacks)
 	}
 	ready()
@@ -59,10 +62,12 @@ type sockets struct {
 }
 
 func (s *sockets) Dial(liar, peer int, visit bool) {
-	if visit {
-		s.meshes[liar].Visit(peer, 20*time.Second)
-	} else {
-		s.meshes[liar].Dial(peer)
+	switch m := s.meshes[liar]; {
+	case m == nil:
+	case visit:
+		m.Visit(peer, 20*time.Second)
+	default:
+		m.Dial(peer)
 	}
 }
 

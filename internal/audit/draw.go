@@ -46,7 +46,7 @@ var (
 		"wrong-bytes", "wrong-shape", "other-job", "accuse", "silent", "leech", "withhold", "trickle", "tease", "drop-relay", "alter-relay",
 		"surround", "flood-claims", "squat", "lull", "bury", "bloat", "aim", "glutton", "fork", "flood-messages", "flood-links",
 		"endorse-forgery", "two-farewells", "endorse-to-some", "drip-pages", "alter-pages",
-		"junk-votes", "dissent", "smuggle", "spoon-feed", "pay-debts", "ration", "hog", "pester"}
+		"junk-votes", "dissent", "smuggle", "spoon-feed", "pay-debts", "ration", "hog", "pester", "skip-one", "mask-waves", "misname"}
 	guises        = []string{"feign-thin", "feign-ample", "feign-parting", "wild-clock"}
 	gentleMishaps = []string{"kill", "kill", "kill-twice", "kill-and-ask", "kill-and-ask", "stop", "pause", "pause", "full-disk"}
 	diskMishaps   = []string{"old-disk", "empty-disk", "rotten-disk", "rotten-disk"}

@@ -33,14 +33,8 @@ func Enter(ctx context.Context, nice int) {
 
 func fitProcessors(ctx context.Context, all int) {
 	defer runtime.GOMAXPROCS(all)
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
-	for then, used := time.Now(), ProcessorTime(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	then, used := time.Now(), ProcessorTime()
+	for range Ticks(ctx, lookEvery) {
 		now, total := time.Now(), ProcessorTime()
 		switch load := float64(total-used) / float64(now.Sub(then)); {
 		case load > widenAt:

@@ -148,12 +148,16 @@ type vaultDataFlags struct {
 	size  string
 	seed  uint64
 	files int
+
+	changed, inserted int
 }
 
 func (d *vaultDataFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&d.size, "generate", "", "use pseudo-random data of this `SIZE`, such as 40GB, which is never stored")
 	flags.Uint64Var(&d.seed, "seed", 1, "`NUMBER` that the generated data follows from")
 	flags.IntVar(&d.files, "files", 0, "generate a skewed tree of `N` files rather than one file")
+	flags.IntVar(&d.changed, "changed", 0, "generate the next version, in which this `PERCENT` of each file differs, in stretches of 20 kB")
+	flags.IntVar(&d.inserted, "inserted", 0, "generate the next version, in which this `PERCENT` of each file is inserted, in a thousand places")
 }
 
 func (d vaultDataFlags) open(args []string) (vault.Data, error) {
@@ -169,10 +173,16 @@ func (d vaultDataFlags) open(args []string) (vault.Data, error) {
 		return nil, usagef("--generate %q is not a size; write it as 40GB, 512MiB or 1000000", d.size)
 	case d.files < 0 || d.files > 1e6:
 		return nil, usagef("--files must be between 1 and a million")
+	case d.changed < 0 || d.changed > 100 || d.inserted < 0 || d.inserted > 100:
+		return nil, usagef("--changed and --inserted must be between 0 and 100")
 	case d.files == 0:
-		return vault.Generate(int64(size), d.seed), nil
+		return d.later(vault.Generate(int64(size), d.seed)), nil
 	}
-	return vault.GenerateTree(int64(size), d.files, d.seed), nil
+	return d.later(vault.GenerateTree(int64(size), d.files, d.seed)), nil
+}
+
+func (d vaultDataFlags) later(data vault.Data) vault.Data {
+	return vault.Change(vault.Insert(data, d.inserted), d.changed)
 }
 
 func vaultSumCommand() *cobra.Command {

@@ -41,9 +41,10 @@ const (
 // Known reports whether there is a sum to check.
 func (c Checksum) Known() bool { return c.Algorithm != "" }
 
-// Trusted reports whether a match rules out forgery as well as accident.
+// Trusted reports whether a match rules out forgery as well as accident, and a mismatch means
+// what it says. A hash of the parts' hashes binds every byte as well as one of the whole does.
 func (c Checksum) Trusted() bool {
-	return c.Parts == "" && (c.Algorithm == SHA256 || c.Algorithm == MD5 || c.Algorithm == SHA256AndMD5)
+	return !c.Presumed && (c.Algorithm == SHA256 || c.Algorithm == MD5 || c.Algorithm == SHA256AndMD5)
 }
 
 // PartSizes returns the sizes in Parts, or nil for a sum over the whole file.
@@ -57,8 +58,8 @@ func (c Checksum) PartSizes() (sizes []int64) {
 }
 
 // And returns the checksum that holds a file to both c and a hash that the user gave.
-// An untrusted c gives way, as one sum is enough against accidents. It reports false
-// if the two contradict each other.
+// A c that is untrusted, or over parts, gives way. It reports false if the two
+// contradict each other.
 func (c Checksum) And(given Checksum) (Checksum, bool) {
 	sha, md := c.hashes()
 	givenSHA, givenMD := given.hashes()
@@ -73,14 +74,21 @@ func (c Checksum) And(given Checksum) (Checksum, bool) {
 	return both, agree(sha, givenSHA) && agree(md, givenMD)
 }
 
-// hashes returns the trusted SHA-256 and MD5 that c has, if any.
+// hashes returns the trusted SHA-256 and MD5 of the whole file that c has, if any.
 func (c Checksum) hashes() (sha, md string) {
 	switch {
-	case !c.Trusted():
+	case !c.Trusted() || c.Parts != "":
 		return "", ""
 	case c.Algorithm == MD5:
 		return "", c.Sum
 	}
 	digits := min(2*len(Hash{}), len(c.Sum))
 	return c.Sum[:digits], c.Sum[digits:]
+}
+
+// Parts says that files are cut every Size bytes, and has the SHA-256 of each
+// cut, file by file. It is as good as a seal. The zero value means "not known".
+type Parts struct {
+	Size   int
+	Hashes []Hash
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/bits"
+	"slices"
 	"sort"
 )
 
@@ -47,12 +48,14 @@ type Layout struct {
 	ChunkSize   int
 	PieceChunks int
 
+	pieceSize  int
 	firstPiece []int   // per file, then the total
 	firstChunk []int64 // likewise
+	firstPlain []int64 // likewise, if chunks did not end with pieces
 	bytes      int64
 }
 
-// A Piece is a run of whole chunks of one file.
+// A Piece is a run of chunks of one file.
 type Piece struct {
 	File       int
 	Offset     int64 // within the file
@@ -72,14 +75,23 @@ func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
 	if chunkSize < 1 || pieceChunks < 1 || pieceChunks > MaxPieceSize/chunkSize {
 		return nil, fmt.Errorf("pieces of %d chunks of %d bytes: a piece must hold between 1 byte and %d MiB", pieceChunks, chunkSize, MaxPieceSize>>20)
 	}
-	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: pieceChunks, firstPiece: []int{0}, firstChunk: []int64{0}}
+	return Cut(files, chunkSize, pieceChunks*chunkSize)
+}
+
+// Cut is NewLayout for pieces of any number of bytes up to MaxPieceSize, such as an
+// upload's parts. Each piece's last chunk ends where it does, and so may be short.
+func Cut(files []File, chunkSize, pieceSize int) (*Layout, error) {
+	chunk, piece := int64(chunkSize), int64(pieceSize)
+	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: int(ceilDiv(piece, chunk)),
+		pieceSize: pieceSize, firstPiece: []int{0}, firstChunk: []int64{0}, firstPlain: []int64{0}}
 	for i, f := range files {
-		if f.Size < 0 || f.Size/int64(l.PieceSize()) >= int64(MaxPieces-l.firstPiece[i]) {
+		if f.Size < 0 || f.Size/piece >= int64(MaxPieces-l.firstPiece[i]) {
 			return nil, errors.New("the dataset has more pieces than mete can track; sync it as several jobs")
 		}
-		chunks := ceilDiv(f.Size, int64(chunkSize))
+		chunks := f.Size/piece*int64(l.PieceChunks) + ceilDiv(f.Size%piece, chunk)
 		l.firstChunk = append(l.firstChunk, l.firstChunk[i]+chunks)
-		l.firstPiece = append(l.firstPiece, l.firstPiece[i]+int(ceilDiv(chunks, int64(pieceChunks))))
+		l.firstPlain = append(l.firstPlain, l.firstPlain[i]+ceilDiv(f.Size, chunk))
+		l.firstPiece = append(l.firstPiece, l.firstPiece[i]+int(ceilDiv(f.Size, piece)))
 		l.bytes += f.Size
 	}
 	return l, nil
@@ -105,7 +117,7 @@ func (l *Layout) Chunks() int64 { return l.firstChunk[len(l.Files)] }
 func (l *Layout) Bytes() int64 { return l.bytes }
 
 // PieceSize is the size of every piece but a file's last.
-func (l *Layout) PieceSize() int { return l.ChunkSize * l.PieceChunks }
+func (l *Layout) PieceSize() int { return l.pieceSize }
 
 // FilePieces returns the pieces of a file, end exclusive.
 func (l *Layout) FilePieces(file int) (first, end int) {
@@ -114,7 +126,7 @@ func (l *Layout) FilePieces(file int) (first, end int) {
 
 // Piece locates piece p.
 func (l *Layout) Piece(p int) Piece {
-	file := sort.SearchInts(l.firstPiece, p+1) - 1
+	file := l.FileOf(p)
 	nth := int64(p - l.firstPiece[file])
 	offset := nth * int64(l.PieceSize())
 	size := min(int64(l.PieceSize()), l.Files[file].Size-offset)
@@ -125,6 +137,27 @@ func (l *Layout) Piece(p int) Piece {
 		FirstChunk: l.firstChunk[file] + nth*int64(l.PieceChunks),
 		Chunks:     int(ceilDiv(size, int64(l.ChunkSize))),
 	}
+}
+
+// Plain returns a piece's chunks, end exclusive, as the world outside numbers them: at even
+// steps through each file. One that lies partly in a neighbour counts only if has says so of that.
+func (l *Layout) Plain(p int, has func(piece int) bool) (first, end int64) {
+	at, chunk := l.Piece(p), int64(l.ChunkSize)
+	from, to := at.Offset, at.Offset+int64(at.Size)
+	first, end = ceilDiv(from, chunk), to/chunk
+	if from%chunk != 0 && has(p-1) {
+		first--
+	}
+	if to%chunk != 0 && (to == l.Files[at.File].Size || has(p+1)) {
+		end++
+	}
+	return l.firstPlain[at.File] + first, l.firstPlain[at.File] + end
+}
+
+// FileOf is Piece(p).File, and much cheaper.
+func (l *Layout) FileOf(p int) int {
+	after, _ := slices.BinarySearch(l.firstPiece, p+1)
+	return after - 1
 }
 
 // Locate returns the piece that holds a chunk, and the chunk's place in it.

@@ -93,3 +93,41 @@ func TestLayoutsOutOfBoundsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestPiecesThatEndWithinAChunk(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	for range 2000 {
+		files := []File{{Size: rng.Int64N(60)}, {Size: rng.Int64N(60)}}
+		chunkSize := 1 + rng.IntN(5)
+		l, _ := Cut(files, chunkSize, chunkSize+rng.IntN(12))
+		var bytes int64
+		for chunk := range l.Chunks() {
+			at := l.Chunk(chunk)
+			if at.Size < 1 || int64(at.File)*files[0].Size+at.Offset != bytes {
+				t.Fatalf("%+v: chunk %d is %+v, after %d bytes", l, chunk, at, bytes)
+			}
+			bytes += int64(at.Size)
+		}
+		if bytes != l.Bytes() {
+			t.Fatalf("%+v: the chunks have %d bytes", l, bytes)
+		}
+
+		// The plain chunks of some pieces are those of which no byte is in any other.
+		some := rng.Uint64()
+		has := func(p int) bool { return some>>(p%64)&1 == 1 }
+		got, lacking := map[int64]bool{}, map[int64]bool{}
+		for p := range l.Pieces() {
+			for chunk, end := l.Plain(p, has); has(p) && chunk < end; chunk++ {
+				got[chunk] = true
+			}
+			for at, n := l.Piece(p), 0; !has(p) && n < at.Size; n++ {
+				lacking[CountChunks(files[:at.File], chunkSize)+(at.Offset+int64(n))/int64(chunkSize)] = true
+			}
+		}
+		for chunk, all := int64(0), CountChunks(files, chunkSize); chunk <= all; chunk++ {
+			if got[chunk] != (chunk < all && !lacking[chunk]) {
+				t.Fatalf("%+v with pieces %b: chunk %d is counted: %t", l, some, chunk, got[chunk])
+			}
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/protocol"
+	"mete/internal/protocol/step"
 	"mete/internal/store"
 	"mete/internal/store/memfs"
 )
@@ -67,5 +68,32 @@ func TestAPieceThatFailedItsCheckIsNotCalledSaved(t *testing.T) {
 	}
 	if saved, err := d.Sync(); err != nil || !slices.Equal(saved, []int{0}) {
 		t.Errorf("once it is repaired, Sync gives %v, %v", saved, err)
+	}
+}
+
+// Rot that undoes a forgery is rare. Another program that writes the true file need not be.
+func TestAChecksumVouchesOnlyForTheBytesThatWereStored(t *testing.T) {
+	j, s, recovered := open(t, memfs.New())
+	j.Rule = job.Checksum
+	d := New(s, recovered, &protocol.Config{Job: j})
+	forged := store.Piece{Root: j.Root(0, []byte("evil"))}
+	hash := func() step.Hashed { return d.Hash(step.Hash{To: 1}, make([]byte, 4)) }
+	if err := d.WritePiece(forged, []byte("evil")); err != nil || hash().Failed {
+		t.Fatalf("the piece cannot be stored and hashed: %v", err)
+	}
+	if err := s.WritePiece(forged, []byte("good")); err != nil || !hash().Failed {
+		t.Errorf("other bytes than the root's were hashed: %v", err)
+	}
+}
+
+// A kill between a write and its record leaves that. If the core took the piece as held, it would wait for ever.
+func TestBytesWithNoRecordDoNotLoad(t *testing.T) {
+	j, s, recovered := open(t, memfs.New())
+	d := New(s, recovered, &protocol.Config{Job: j})
+	if err := s.WriteRemnant(0, 0, []byte("good")); err != nil {
+		t.Fatal(err)
+	}
+	if e := d.Load(0, make([]byte, 4)); e.Data != nil {
+		t.Errorf("loaded %q", e.Data)
 	}
 }

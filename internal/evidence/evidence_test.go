@@ -33,8 +33,9 @@ func (v vault) Stat(_ context.Context, name string) (dataset.File, error) {
 	}
 	return dataset.File{}, source.ErrNotFound
 }
-func (v vault) Peek(context.Context, source.Page) (dataset.Hash, error) { return dataset.Hash{}, nil }
-func (v vault) Seal(context.Context) (dataset.File, bool, error)        { return dataset.File{}, false, nil }
+func (v vault) AskParts(context.Context, []dataset.File) (u source.Upload, _ error) { return u, nil }
+func (v vault) Peek(context.Context, source.Page) (dataset.Hash, error)             { return dataset.Hash{}, nil }
+func (v vault) Seal(context.Context) (dataset.File, bool, error)                    { return dataset.File{}, false, nil }
 func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(truth[off : off+n])), nil
 }

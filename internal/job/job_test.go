@@ -105,7 +105,7 @@ func TestAnUntrustedSumChoosesNoRuleAndNamesNoJob(t *testing.T) {
 	d := Declaration{Byzantine: true, Beta: 0.3, Liars: 0.3, Risk: 1e-9}
 	var ids []dataset.Hash
 	for _, sum := range []dataset.Checksum{
-		{}, {Algorithm: dataset.CRC64NVME, Sum: "ab"}, {Algorithm: dataset.VaultMD5, Sum: "ab"}, {Algorithm: dataset.SHA256, Sum: "ab", Parts: "5"},
+		{}, {Algorithm: dataset.CRC64NVME, Sum: "ab"}, {Algorithm: dataset.VaultMD5, Sum: "ab"}, {Algorithm: dataset.SHA256, Sum: "ab", Parts: "5", Presumed: true},
 	} {
 		files := []dataset.File{{Size: 1 << 20, Checksum: sum}}
 		rule, _, _ := Choose(d, files, false, "")

@@ -30,10 +30,14 @@ type Plotter struct {
 	Key           string // the path of its key
 	Listen, Proxy string
 	Attacks       []string
+	Elsewhere     bool // another machine plays it
 }
 
 // Ready is the line with which the adversary says that it has the data, and its ports are open.
 const Ready = "ready"
+
+// LongestRun is the format of the line before that.
+const LongestRun = "the longest run of liars is %d"
 
 // startAdversary starts the one process that plays all the groups with attacks, and
 // waits until it is ready. Should it end before it is stopped, the run fails.
@@ -78,6 +82,7 @@ func (r *run) startAdversary(fail context.CancelCauseFunc) (stop func(), err err
 		if !lines.Scan() {
 			return nil, wait()
 		}
+		fmt.Sscanf(lines.Text(), LongestRun, &r.longestRun)
 	}
 	ended := make(chan struct{})
 	go func() {

@@ -35,13 +35,15 @@ func (r *run) readTaps() error {
 	for _, to := range r.peers {
 		for start := range to.starts {
 			err := readTap(to.tapPath(start), func(d wiretap.Delivery) (err error) {
-				if sums[d.Span] == nil {
+				if d.Sealed != nil {
+					sums[d.Span] = d.Sealed
+				} else if sums[d.Span] == nil {
 					if sums[d.Span], err = r.truth.sum(d.Span); err != nil {
 						return err
 					}
 				}
 				forged := d.Size == 0 || !bytes.Equal(d.Sum, sums[d.Span])
-				r.peers[d.From].witness.delivered(to.name, d.Span, forged, promised)
+				r.peers[d.From].witness.delivered(to.name, d, forged, promised)
 				return nil
 			})
 			if err != nil {
@@ -77,15 +79,15 @@ func (t *truth) sum(s wiretap.Span) ([]byte, error) {
 
 // delivered takes one piece that another peer had from this one. A disk that the
 // lab has spoilt may give wrong bytes, which is no forgery of the peer's.
-func (w *witness) delivered(to string, at wiretap.Span, forged, promised bool) {
+func (w *witness) delivered(to string, at wiretap.Delivery, forged, promised bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.deliveries.Pieces++
-	if !forged {
-		return
+	if at.Sealed == nil { // pages are judged too, but only data is counted
+		if w.deliveries.Pieces++; forged {
+			w.deliveries.Forged++
+		}
 	}
-	w.deliveries.Forged++
-	if promised && !w.spoilt {
+	if forged && promised && !w.spoilt {
 		w.breach(RelaysTruth, "it sent %s wrong bytes for the %d at offset %d of file %d", to, at.Size, at.Offset, at.File)
 	}
 }

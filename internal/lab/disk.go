@@ -1,9 +1,11 @@
 package lab
 
 // Faults of the disk. They know nothing of how a peer lays out its state, and
-// treat every file alike. All but a snapshot kill the peer first.
+// treat every file alike. All but a snapshot and a sick disk kill the peer first.
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 )
@@ -88,6 +91,40 @@ func flipBits(f *os.File, size int64, random *rand.Rand) error {
 
 func cutShort(f *os.File, size int64, random *rand.Rand) error {
 	return f.Truncate(random.Int64N(size))
+}
+
+// sicken damages the peer's largest files as they fill, until ctx ends.
+func (p *peer) sicken(ctx context.Context, sick SickDisk) {
+	type spot struct {
+		path string
+		at   int64
+	}
+	left := map[spot]uint64{} // what the damage left there
+	for ctx.Err() == nil {
+		eachFile(p.dir, func(path string, info fs.FileInfo) error {
+			if info.Size() < 16*sick.EveryBytes {
+				return nil
+			}
+			f, err := os.OpenFile(path, os.O_RDWR, 0)
+			if err != nil {
+				return nil
+			}
+			for s := (spot{path, 0}); s.at < info.Size(); s.at += sick.EveryBytes {
+				var b [8]byte
+				was, damaged := left[s]
+				if damaged && !sick.Again {
+					continue
+				}
+				if f.ReadAt(b[:], s.at); binary.BigEndian.Uint64(b[:]) != was { // a hole reads as 0
+					b[0] ^= 1
+					f.WriteAt(b[:1], s.at)
+					left[s] = binary.BigEndian.Uint64(b[:])
+				}
+			}
+			return f.Close()
+		})
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // weighDisks notes the space that each peer takes up, if the scenario limits that.

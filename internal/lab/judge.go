@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"mete/internal/quorum"
@@ -20,6 +22,7 @@ type observation struct {
 	betweenZones   int64
 	betweenRegions int64
 	turnedAway     int64
+	longestRun     int
 	labCPU         time.Duration
 	steps          []TakenStep
 	peers          []PeerReport // without the figures that the judge derives
@@ -30,7 +33,7 @@ func (p *peer) report(began time.Time, reads int64) PeerReport {
 	r := PeerReport{
 		Name: p.name, Region: p.region, Group: p.group.Name, Liar: p.group.lies(), Link: p.link,
 		Disturbed: p.disturbed, Starts: p.starts, DiskLosses: seen.diskLosses,
-		Rule: seen.rule, Exact: seen.exact, Reads: reads, Delivered: seen.deliveries,
+		Rule: seen.rule, Exact: seen.exact, Reads: reads, SpotChecks: p.witness.spotChecks(), Delivered: seen.deliveries,
 		Received: p.host.Received(), Sent: p.host.Sent(), MemoryMiB: p.memoryMiB, DiskBytes: p.diskBytes, CPUSeconds: p.cpu.Seconds(),
 	}
 	if !seen.doneAt.IsZero() {
@@ -38,6 +41,11 @@ func (p *peer) report(began time.Time, reads int64) PeerReport {
 	}
 	if !r.Liar { // nothing is promised of a liar
 		r.Convicted, r.Breaches = seen.convicted, seen.breaches
+	}
+	if sick := p.group.SickDisk; sick != nil && sick.Again { // it is right to give up, for that reason alone
+		r.Breaches = slices.DeleteFunc(slices.Clone(r.Breaches), func(b Breach) bool {
+			return b.Promise == StaysUp && strings.Contains(b.Detail, "the disk keeps damaging")
+		})
 	}
 	return r
 }
@@ -96,10 +104,25 @@ func judge(sc *Scenario, seen observation) *Report {
 		}
 	}
 	r.OverFloor, r.Shares, r.Received = spreadOf(overFloor), spreadOf(shares), spreadOf(received)
+	r.judgePasses(sc, seen.longestRun)
 	r.Busy = cpu / seen.seconds / float64(runtime.NumCPU())
 	r.checkLimits(sc, spreadOf(lateness))
 	r.Holds = len(r.Misses) == 0
 	return r
+}
+
+// judgePasses works out the bound of the checksum rule, which depends on where the liars stand.
+func (r *Report) judgePasses(sc *Scenario, longestRun int) {
+	if sc.Vault.Publishes != "checksum" || longestRun == 0 {
+		return
+	}
+	r.Passes = &Passes{LongestRun: longestRun, Bound: float64(max(longestRun, 5)+3) * (1 - sc.Declare.Beta)}
+	for _, p := range r.Peers {
+		if !p.Liar {
+			r.Passes.Shares = max(r.Passes.Shares, float64(p.Reads-p.SpotChecks)/r.Share)
+			r.Passes.SpotChecks = max(r.Passes.SpotChecks, p.SpotChecks)
+		}
+	}
 }
 
 // vaultFloor is the least time in which the throttle lets the fleet read what any protocol must.
@@ -150,6 +173,11 @@ func (r *Report) checkLimits(sc *Scenario, lateness Spread) {
 	}
 	l := sc.Limits
 	atMost("shares read, less the extra reads", r.Shares.Worst-l.ExtraReads/r.Share, l.Shares)
+	miss(l.Passes && r.Passes == nil, "passes are limited, but that takes a checksum and the adversary")
+	if l.Passes && r.Passes != nil {
+		atMost("shares read, spot checks aside", r.Passes.Shares, r.Passes.Bound)
+		atMost("spot checks", float64(r.Passes.SpotChecks), float64(r.Liars+bits.Len64(uint64(r.Chunks))))
+	}
 	atMost("time over floor, less the slack", lateness.Worst, l.OverFloor)
 	atMost("copies between regions", float64(r.BetweenRegions)/float64(r.Bytes), l.BetweenRegions)
 	atMost("copies received", r.Received.Worst, l.Received)

@@ -169,5 +169,5 @@ func (p *peer) kill() {
 
 // awaited reports whether the run must go on for this peer's sake.
 func (p *peer) awaited() bool {
-	return !p.group.lies() && p.running() && !p.paused && p.witness.testify().doneAt.IsZero()
+	return p.group.judged() && p.running() && !p.paused && p.witness.testify().doneAt.IsZero()
 }

@@ -30,6 +30,7 @@ type Report struct {
 	OverFloor      Spread  `json:"over_floor"` // undisturbed peers only
 	Reads          int64   `json:"reads"`
 	Shares         Spread  `json:"shares"`
+	Passes         *Passes `json:"passes,omitempty"`
 	Requests       int64   `json:"requests"`              // to the vault, listings included
 	BetweenZones   int64   `json:"bytes_between_zones"`   // within regions
 	BetweenRegions int64   `json:"bytes_between_regions"` // liars' included
@@ -43,6 +44,14 @@ type Report struct {
 
 	Steps []TakenStep  `json:"steps"`
 	Peers []PeerReport `json:"peers"`
+}
+
+// Passes is what the adversary has cost under the checksum rule.
+type Passes struct {
+	LongestRun int     `json:"longest_run"` // of liars at the head of a lane
+	Bound      float64 `json:"bound"`       // on Shares, for that run
+	Shares     float64 `json:"shares"`      // the worst peer's, spot checks aside
+	SpotChecks int64   `json:"spot_checks"` // the most that a peer made
 }
 
 // A Spread sums up one figure over Count peers.
@@ -76,12 +85,13 @@ type PeerReport struct {
 	Seconds float64 `json:"seconds"` // from the start of the run to its last process's done; zero if none
 	Floor   float64 `json:"floor_seconds"`
 
-	Reads     int64      `json:"reads"`
-	Shares    float64    `json:"shares"` // for each disk it had
-	Received  int64      `json:"bytes_received"`
-	Copies    float64    `json:"copies_received"` // for each disk it had
-	Sent      int64      `json:"bytes_sent"`
-	Delivered Deliveries `json:"delivered,omitzero"` // as others' wiretaps saw it
+	Reads      int64      `json:"reads"`
+	SpotChecks int64      `json:"spot_checks"` // of those, chunks that were read alone
+	Shares     float64    `json:"shares"`      // for each disk it had
+	Received   int64      `json:"bytes_received"`
+	Copies     float64    `json:"copies_received"` // for each disk it had
+	Sent       int64      `json:"bytes_sent"`
+	Delivered  Deliveries `json:"delivered,omitzero"` // as others' wiretaps saw it
 
 	MemoryMiB  float64 `json:"memory_mib"`
 	DiskBytes  int64   `json:"disk_bytes,omitzero"`
@@ -106,6 +116,9 @@ func (r *Report) String() string {
 	}
 	line("time", "%.1f s to the last done; undisturbed peers over their floor: %v", r.Seconds, r.OverFloor)
 	line("reads", "%.2f times the dataset; in shares of %.0f chunks: %v", float64(r.Reads)/float64(r.Chunks), r.Share, r.Shares)
+	if p := r.Passes; p != nil {
+		line("passes", "%.2f shares at worst, and %d spot checks; the longest run of liars is %d, so the bound is %.2f", p.Shares, p.SpotChecks, p.LongestRun, p.Bound)
+	}
 	line("regions", "%s crossed between them, or %.2f copies", humanize.Bytes(uint64(r.BetweenRegions)), float64(r.BetweenRegions)/float64(r.Bytes))
 	if r.BetweenZones > 0 {
 		line("zones", "%s crossed between them, or %.2f copies", humanize.Bytes(uint64(r.BetweenZones)), float64(r.BetweenZones)/float64(r.Bytes))

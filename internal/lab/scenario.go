@@ -90,6 +90,9 @@ type Group struct {
 	Link   *Link    `json:"link"`
 	Args   []string `json:"args"`
 
+	// SickDisk, if not nil, damages what they write. They are then neither waited for nor judged.
+	SickDisk *SickDisk `json:"sick_disk"`
+
 	// Either of these makes the group liars.
 	Attacks    []string `json:"attacks"`      // the adversary plays them, from before the run until its end
 	ForgeOneIn int      `json:"forge_one_in"` // the vault hands them so many chunks with a bit flipped
@@ -97,9 +100,17 @@ type Group struct {
 	Collude bool `json:"collude"`
 }
 
+// A SickDisk flips one bit in every so many bytes of a copy, moments after they are written.
+type SickDisk struct {
+	EveryBytes int64 `json:"every_bytes"`
+	Again      bool  `json:"again"` // a repair is damaged too
+}
+
 func (g *Group) attacks() bool { return len(g.Attacks) > 0 }
 
 func (g *Group) lies() bool { return g.attacks() || g.ForgeOneIn > 0 }
+
+func (g *Group) judged() bool { return !g.lies() && g.SickDisk == nil }
 
 // A Step is one entry of the timeline. Steps are taken in order, each once both of its conditions hold.
 type Step struct {
@@ -117,6 +128,7 @@ type Step struct {
 type Limits struct {
 	Shares         float64  `json:"shares"`      // the worst honest peer's reads ...
 	ExtraReads     float64  `json:"extra_reads"` // ... less this many chunks
+	Passes         bool     `json:"passes"`      // the bound of the checksum rule, for this night's longest run of liars
 	OverFloor      float64  `json:"over_floor"`  // the slowest undisturbed peer's time ...
 	Slack          Duration `json:"slack"`       // ... less this long
 	BetweenRegions float64  `json:"copies_between_regions"`
@@ -179,7 +191,7 @@ func (sc *Scenario) check() error {
 		if taken[g.Name] {
 			return fmt.Errorf("group %q needs a name of its own", g.Name)
 		}
-		if g.Count < 1 || g.ForgeOneIn < 0 || g.Link != nil && min(g.Link.Down, g.Link.Up) < 0 {
+		if g.Count < 1 || g.ForgeOneIn < 0 || g.SickDisk != nil && g.SickDisk.EveryBytes < 1 || g.Link != nil && min(g.Link.Down, g.Link.Up) < 0 {
 			return fmt.Errorf("group %q needs a count of at least 1, and nothing negative", g.Name)
 		}
 		taken[g.Name] = true

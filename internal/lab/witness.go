@@ -165,6 +165,18 @@ func (w *witness) billed(chunk int64) {
 	}
 }
 
+// spotChecks counts the billed chunks that have no billed chunk next to them, and so came with no piece.
+func (w *witness) spotChecks() (n int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for chunk := range w.read.EachSet() {
+		if !w.read.Test(chunk+1) && (chunk == 0 || !w.read.Test(chunk-1)) {
+			n++
+		}
+	}
+	return n
+}
+
 // exited notes an end that the lab did not cause.
 func (w *witness) exited(status int, lastWords string) {
 	w.mu.Lock()

@@ -53,11 +53,15 @@ func (n *Notary) signed(signer int, digest dataset.Hash, s wire.Signature) bool 
 
 // Digest is what the signer of a batch signs.
 func (n *Notary) Digest(c *wire.Claims) dataset.Hash {
-	body := binary.BigEndian.AppendUint32(make([]byte, 0, 4+36*len(c.Claims)), uint32(c.Seq))
-	for _, claim := range c.Claims {
+	return n.digest('c', c.Signer, appendClaims(binary.BigEndian.AppendUint32(nil, uint32(c.Seq)), c.Claims))
+}
+
+func appendClaims(body []byte, claims []wire.Claim) []byte {
+	body = slices.Grow(body, 36*len(claims))
+	for _, claim := range claims {
 		body = append(binary.BigEndian.AppendUint32(body, uint32(claim.Piece)), claim.Root[:]...)
 	}
-	return n.digest('c', c.Signer, body)
+	return body
 }
 
 // SignClaims signs up to wire.MaxClaims claims, each on another piece, as this peer's batch number seq.
@@ -93,14 +97,20 @@ func (n *Notary) validTestimony(t wire.Testimony) bool {
 	return t.Chunk < n.Job.Layout.Chunks() && n.signed(t.Witness, n.testimonyDigest(t), t.Signature)
 }
 
-// SignFarewell signs that this peer needs nothing more, and what it found the data to be.
-func (n *Notary) SignFarewell(contents dataset.Hash) *wire.Farewell {
-	return &wire.Farewell{Peer: n.Self, Contents: contents, Signature: n.sign(n.digest('d', n.Self, contents[:]))}
+func (n *Notary) farewellDigest(f *wire.Farewell) dataset.Hash {
+	return n.digest('d', f.Peer, slices.Concat([]byte{byte(f.Seq)}, f.Nonce[:], f.Roll[:], f.Contents[:]))
+}
+
+// SignFarewell makes a farewell this peer's own.
+func (n *Notary) SignFarewell(f wire.Farewell) *wire.Farewell {
+	f.Peer = n.Self
+	f.Signature = n.sign(n.farewellDigest(&f))
+	return &f
 }
 
 // ValidFarewell reports whether f is signed.
 func (n *Notary) ValidFarewell(f *wire.Farewell) bool {
-	return n.signed(f.Peer, n.digest('d', f.Peer, f.Contents[:]), f.Signature)
+	return n.signed(f.Peer, n.farewellDigest(f), f.Signature)
 }
 
 // Lie returns the leaf hash that the accused of a Forgery or a Perjury put its name to.
@@ -124,35 +134,50 @@ func RootIn(c *wire.Claims, piece int) (dataset.Hash, bool) {
 // proved. Otherwise the accused and the witness have signed different hashes for
 // chunk e.Truth.Chunk, and reading it convicts at least one of them.
 func (n *Notary) Examine(e *wire.Evidence) error {
-	for i := range e.Claims {
-		if !n.ValidClaims(&e.Claims[i]) {
-			return errors.New("its claims are not signed for this job")
-		}
-	}
 	if e.Offence == wire.Equivocation {
 		if len(e.Claims) != 2 || e.Claims[0].Signer != e.Claims[1].Signer || !contradict(&e.Claims[0], &e.Claims[1]) {
 			return errors.New("it does not show one peer signing two roots for a piece")
 		}
+		if !n.ValidClaims(&e.Claims[0]) || !n.ValidClaims(&e.Claims[1]) {
+			return errUnsigned
+		}
 		return nil
+	}
+	if err := n.Stated(e, e.Truth.Chunk); err != nil {
+		return err
 	}
 	if !n.validTestimony(e.Truth) || e.Truth.Leaf == Lie(e) {
 		return errors.New("it has no signed testimony that contradicts the accused")
 	}
-	if e.Offence == wire.Perjury {
-		if len(e.Claims) != 0 || e.Lie.Chunk != e.Truth.Chunk || !n.validTestimony(e.Lie) {
+	return nil
+}
+
+var errUnsigned = errors.New("its claims are not signed for this job")
+
+// Stated checks that the accused of a Forgery or a Perjury has put its name to Lie(e) as the hash of a chunk.
+func (n *Notary) Stated(e *wire.Evidence, chunk int64) error {
+	switch {
+	case e.Offence == wire.Perjury:
+		if len(e.Claims) != 0 || e.Lie.Chunk != chunk || !n.validTestimony(e.Lie) {
 			return errors.New("the accused did not testify about that chunk")
 		}
 		return nil
+	case e.Offence != wire.Forgery || len(e.Claims) != 1 || chunk >= n.Job.Layout.Chunks():
+		return errors.New("it must hold one batch of claims, and name a chunk of this job")
+	case !n.ValidClaims(&e.Claims[0]):
+		return errUnsigned
 	}
-	if len(e.Claims) != 1 {
-		return errors.New("it must hold one batch of claims")
-	}
-	piece, index := n.Job.Layout.Locate(e.Truth.Chunk)
+	piece, index := n.Job.Layout.Locate(chunk)
 	root, claimed := RootIn(&e.Claims[0], piece)
 	if !claimed || !merkle.Verify(root, e.Leaf, index, n.Job.Layout.Piece(piece).Chunks, e.Proof) {
 		return errors.New("its chunk does not lie under a root that the accused signed")
 	}
 	return nil
+}
+
+// Forgery is evidence against the signer of a piece with these leaves, over one of them. It lacks the Truth.
+func Forgery(leaves []dataset.Hash, at int, batch *wire.Claims) *wire.Evidence {
+	return Against(&wire.Evidence{Offence: wire.Forgery, Leaf: leaves[at], Proof: merkle.Prove(leaves, at)}, batch)
 }
 
 func contradict(a, b *wire.Claims) bool {

@@ -6,7 +6,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/merkle"
-	"mete/internal/order"
 	"mete/internal/wire"
 )
 
@@ -15,7 +14,7 @@ func TestSignaturesMeanNothingInAnotherJob(t *testing.T) {
 	for name, valid := range map[string]func(signer, checker *Notary) bool{
 		"claims":    func(s, c *Notary) bool { return c.ValidClaims(s.SignClaims(0, []wire.Claim{{Piece: 1}})) },
 		"testimony": func(s, c *Notary) bool { return c.validTestimony(s.Testify(1, dataset.Hash{})) },
-		"farewell":  func(s, c *Notary) bool { return c.ValidFarewell(s.SignFarewell(dataset.Hash{})) },
+		"farewell":  func(s, c *Notary) bool { return c.ValidFarewell(s.SignFarewell(wire.Farewell{})) },
 	} {
 		if !valid(tonight[1], tonight[0]) || valid(yesterday[1], tonight[0]) {
 			t.Errorf("%s must be valid in its own job, and only there", name)
@@ -30,7 +29,7 @@ func TestSignaturesMeanNothingInAnotherJob(t *testing.T) {
 
 func TestTwoRootsConvictTheirSigner(t *testing.T) {
 	j := newJob(t, 4, 1e-9, "")
-	n, l := notaries(j), New(j, order.New(j.ID, j.Peers))
+	n, l := notaries(j), New(j, j.Orders())
 	l.Add(n[1].SignClaims(0, []wire.Claim{{Piece: 1, Root: dataset.Hash{1}}}))
 	if e := l.Incriminates(n[2].SignClaims(0, []wire.Claim{{Piece: 1, Root: dataset.Hash{2}}})); e != nil {
 		t.Errorf("disagreeing with another peer incriminates peer %d", e.Accused())

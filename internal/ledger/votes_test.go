@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
-	"mete/internal/order"
 	"mete/internal/wire"
 )
 
 func newLedger(t *testing.T, peers int) *Ledger {
 	j := newJob(t, peers, 1e-9, "")
-	return New(j, order.New(j.ID, j.Peers))
+	return New(j, j.Orders())
 }
 
 // A book is the rules for votes, kept as a plain list. Root 0 is true.
@@ -169,7 +168,7 @@ func TestNewRootsUseUpAQuotaAndTrueOnesAreRefunded(t *testing.T) {
 		t.Fatal(err)
 	}
 	j.Layout = layout
-	l, junk, truth := New(j, order.New(j.ID, j.Peers)), dataset.Hash{9}, dataset.Hash{1}
+	l, junk, truth := New(j, j.Orders()), dataset.Hash{9}, dataset.Hash{1}
 	// sign claims ten pieces at a time, until the ledger has no room, and returns how many that made.
 	sign := func(peer int, root dataset.Hash, judged bool) (piece int) {
 		for ; l.HasRoom(peer) && piece < 1000; piece += 10 {

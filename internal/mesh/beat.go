@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"mete/internal/background"
 )
 
 // On slow links packets come one at a time, and waking up for each costs far
@@ -107,9 +109,9 @@ func (b *beat) await() *round {
 }
 
 // keep runs the beat until ctx ends. Beats fall on multiples of their period,
-// so that tickers started at the same moment share their wake-ups.
+// so that they share their wake-ups with the process's other periodic work.
 func (b *beat) keep(ctx context.Context) {
-	epoch := time.Now()
+	epoch := time.Now().Add(background.UntilNext(longestBeat) - longestBeat)
 	timer := time.NewTimer(rebeatEvery)
 	var period, chosen time.Duration
 	for {

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"mete/internal/fleet"
 )
 
@@ -18,6 +20,10 @@ const (
 	maxSilent     = 2048 // callers whose first TLS record has yet to come
 	maxHandshakes = 128  // callers that are past it, and have no seat
 	maxEntering   = 16   // links for which the Handler's Up has yet to return
+
+	// A handshake costs kilobytes of the uplink, and as much processor as a megabyte of data.
+	memberPace, memberBurst = 4 * time.Second, 6    // for one member's links, and again for its visits
+	commonPace              = 20 * time.Millisecond // for all other calls together
 )
 
 // A door bounds the inbound connections that are not yet links. Addresses say little, since a
@@ -28,6 +34,15 @@ type door struct {
 	mu              sync.Mutex
 	silent, unknown room
 	seats           map[int]*caller // by member
+	paces           map[pass]*pace  // by member and purpose, with no stamp
+	common          *rate.Limiter
+	burst           int // of a new pace
+}
+
+// A pace limits one member's handshakes for one purpose.
+type pace struct {
+	*rate.Limiter
+	latest int64 // stamp
 }
 
 // A caller is in at most one room or seat, and in none once it has been ousted or has left.
@@ -35,23 +50,24 @@ type caller struct {
 	*socket
 	from netip.Addr
 
-	room *room
-	at   int // its index in room.callers
-	pass *pass
+	room  *room
+	at    int // its index in room.callers
+	pass  *pass
+	paced bool // by its member's own pace
 }
 
 // A pass is a knock that has been checked.
 type pass struct {
-	member int
-	visit  bool
-	stamp  int64
+	member  int
+	purpose string
+	stamp   int64
 }
 
 // outranks says which of one member's calls gets its seat. Visits go first, because finishing
 // depends on them. Then the later goes first, so that a replayed knock unseats nobody.
 func (p *pass) outranks(other *pass) bool {
-	if p.visit != other.visit {
-		return p.visit
+	if visit := p.purpose == VisitProtocol; visit != (other.purpose == VisitProtocol) {
+		return visit
 	}
 	return p.stamp > other.stamp
 }
@@ -61,7 +77,8 @@ func newDoor() *door {
 	if limit := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, limit) == nil {
 		silent = int(min(maxSilent, limit.Cur/4)) // strangers must not take the descriptors
 	}
-	return &door{silent: newRoom(silent), unknown: newRoom(maxHandshakes), seats: map[int]*caller{}}
+	return &door{silent: newRoom(silent), unknown: newRoom(maxHandshakes), seats: map[int]*caller{},
+		paces: map[pass]*pace{}, common: rate.NewLimiter(rate.Every(commonPace), maxHandshakes), burst: memberBurst}
 }
 
 // arrive takes in a new connection.
@@ -74,24 +91,68 @@ func (d *door) arrive(s *socket) *caller {
 	return c
 }
 
-// greet moves on a caller that has said hello, with a pass or without.
+// greet moves on a caller that has said hello, with a pass or without, and returns when it may be answered.
 func (d *door) greet(c *caller, p *pass) {
 	var ousted *caller
 	d.mu.Lock()
 	if c.room == &d.silent {
 		d.silent.remove(c)
 		c.pass = p
+		unseated := c
 		if p != nil {
 			if sitter := d.seats[p.member]; sitter == nil || p.outranks(sitter.pass) {
-				d.seats[p.member], c = c, sitter
+				d.seats[p.member], unseated = c, sitter
 			}
 		}
-		if c != nil {
-			ousted = d.unknown.add(c)
+		if unseated != nil {
+			ousted = d.unknown.add(unseated)
 		}
 	}
+	limiter := d.limiterFor(p)
 	d.mu.Unlock()
 	ousted.turnAway()
+	c.paced = limiter != d.common
+	c.await(limiter)
+}
+
+// admit holds a member to its pace after the handshake, if it came without a new knock to be known by before.
+func (d *door) admit(c *caller, member int, purpose string) {
+	if !c.paced {
+		d.mu.Lock()
+		own := d.paceOf(member, purpose)
+		d.mu.Unlock()
+		c.await(own.Limiter)
+	}
+}
+
+func (c *caller) await(limiter *rate.Limiter) {
+	for c.ctx.Err() == nil && !limiter.Allow() { // a reservation would outlast a caller that is ousted
+		select {
+		case <-c.ctx.Done():
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
+
+// limiterFor charges a member only for a new knock, or whoever overheard one could use up its calls.
+func (d *door) limiterFor(p *pass) *rate.Limiter {
+	if p == nil || p.purpose != SwarmProtocol && p.purpose != VisitProtocol {
+		return d.common
+	}
+	own := d.paceOf(p.member, p.purpose)
+	if p.stamp <= own.latest {
+		return d.common
+	}
+	own.latest = p.stamp
+	return own.Limiter
+}
+
+func (d *door) paceOf(member int, purpose string) *pace {
+	key := pass{member: member, purpose: purpose}
+	if d.paces[key] == nil {
+		d.paces[key] = &pace{Limiter: rate.NewLimiter(rate.Every(memberPace), d.burst)}
+	}
+	return d.paces[key]
 }
 
 // leave frees a caller's place, if it has one.
@@ -190,5 +251,5 @@ func (m *Mesh) passOf(hello *tls.ClientHelloInfo) *pass {
 	if !ok {
 		return nil
 	}
-	return &pass{member: member, visit: names[0] == VisitProtocol, stamp: stamp}
+	return &pass{member: member, purpose: names[0], stamp: stamp}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"mete/internal/wire"
 )
@@ -66,7 +67,7 @@ func TestNobodyElseCanOustAVisitorFromItsSeat(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			host.door.mu.Lock()
-			host.door.unknown.size = 1
+			host.door.unknown.size, host.door.burst = 1, 100
 			host.door.mu.Unlock()
 			finish := halfway(t, host, Client(honest, 0, VisitProtocol))
 			for range 4 {
@@ -83,6 +84,9 @@ func TestNobodyElseCanOustAVisitorFromItsSeat(t *testing.T) {
 func TestAMemberHasOneSeat(t *testing.T) {
 	ends := newEnds(t, 2)
 	host, member := ends[0], ends[1].cfg.Identity
+	host.door.mu.Lock()
+	host.door.burst = 2 * maxHandshakes
+	host.door.mu.Unlock()
 	var finishes []func() bool
 	for range 2 * maxHandshakes {
 		finishes = append(finishes, halfway(t, host, Client(member, 0, VisitProtocol)))
@@ -100,6 +104,42 @@ func TestAMemberHasOneSeat(t *testing.T) {
 	}
 	if alive != maxHandshakes {
 		t.Errorf("%d earlier calls were kept", alive)
+	}
+}
+
+func TestOnlyItsOwnCallsUseUpAMembersPace(t *testing.T) {
+	d := newDoor()
+	flood := func(member int, purpose string, step int64) (answered int) {
+		for n := range int64(1000) {
+			if l := d.limiterFor(&pass{member, purpose, 1 + n*step}); l != d.common && l.AllowN(time.Time{}.Add(time.Hour), 1) {
+				answered++
+			}
+		}
+		return answered
+	}
+	if n := flood(1, VisitProtocol, 0); n != 1 {
+		t.Errorf("a knock that is replayed counts %d times", n)
+	}
+	for _, n := range []int{flood(2, VisitProtocol, 1), flood(1, SwarmProtocol, 1), 1 + flood(1, VisitProtocol, 1)} {
+		if n != memberBurst {
+			t.Errorf("%d calls are answered at once, not %d", n, memberBurst)
+		}
+	}
+}
+
+func TestAMemberThatDoesNotKnockIsPacedToo(t *testing.T) {
+	ends := newEnds(t, 2)
+	host, member := ends[0], ends[1].cfg.Identity
+	began := time.Now()
+	for range memberBurst + 1 {
+		if !halfway(t, host, member.Client(0))() {
+			t.Fatal("a call was turned away")
+		}
+		next(t, host.up).Close()
+		next(t, host.down)
+	}
+	if took := time.Since(began); took < memberPace {
+		t.Errorf("%d links came up in %v", memberBurst+1, took)
 	}
 }
 

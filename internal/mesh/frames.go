@@ -24,16 +24,21 @@ type intake struct {
 	short   int    // a frame up to this long needs only its link's own buffer
 	folder  string // for spools
 
-	spares chan []byte // nil until first used; never held while waiting for a peer
+	spares  chan []byte   // nil until first used; never held while waiting for a peer
+	workers chan struct{} // a token for each frame that is being handled away from its link's reader
 
 	mu     sync.Mutex
 	unused int                     // the part of the budget that is in no buffer, lent or free
 	free   [bits.UintSize][][]byte // by class
 }
 
+// maxWorkers is enough to keep one file's writes busy under any rule.
+const maxWorkers = 8
+
 func newIntake(longest, short, budget int, folder string) *intake {
 	in := &intake{longest: longest, short: short, folder: folder, unused: max(budget, longest)}
-	in.spares = make(chan []byte, max(2, budget/4/max(longest, short)))
+	quarter := max(budget/4/max(longest, short), 1)
+	in.spares, in.workers = make(chan []byte, quarter), make(chan struct{}, min(quarter, maxWorkers))
 	for range cap(in.spares) {
 		in.spares <- nil
 	}
@@ -88,6 +93,8 @@ type frameReader struct {
 	from    io.Reader
 	intake  *intake
 	trickle func() // called about once a second while a frame is coming in
+	// aside, if not nil, does some work on another goroutine, and ends the stream if that fails.
+	aside func(work func() error)
 
 	own   []byte
 	one   [1]byte
@@ -111,18 +118,44 @@ func (r *frameReader) size() (int, error) {
 
 // body reads the rest of the frame, and lends it to use.
 func (r *frameReader) body(ctx context.Context, size int, use func([]byte) error) error {
-	var buf []byte
-	if size <= r.intake.short {
-		buf = r.ownBuffer(size)
-	} else if buf = r.intake.lend(size); buf != nil {
-		defer r.intake.takeBack(buf)
-	} else {
+	in := r.intake
+	if size <= in.short {
+		buf := r.ownBuffer(size)
+		if err := r.fill(buf, true); err != nil {
+			return err
+		}
+		return use(buf)
+	}
+	buf := in.lend(size)
+	if buf == nil {
 		return r.spool(ctx, size, use)
 	}
 	if err := r.fill(buf, true); err != nil {
+		in.takeBack(buf)
 		return err
 	}
-	return use(buf)
+	return r.handle(func() error {
+		defer in.takeBack(buf)
+		return use(buf)
+	})
+}
+
+// handle gives a frame to a worker, so that one link can use several cores. If all are
+// busy the reader does the work itself, and so a slow disk still slows every sender.
+func (r *frameReader) handle(work func() error) error {
+	if r.aside == nil {
+		return work()
+	}
+	select {
+	case r.intake.workers <- struct{}{}:
+		r.aside(func() error {
+			defer func() { <-r.intake.workers }()
+			return work()
+		})
+		return nil
+	default:
+		return work()
+	}
 }
 
 func (r *frameReader) ownBuffer(size int) []byte {

@@ -35,7 +35,8 @@ type Link struct {
 	paid   chan struct{} // for a host's reader, when owing is cleared
 	held   atomic.Bool   // a Flush waits for the beat
 
-	allowed atomic.Int64 // the other end's latest grant; see parts.go
+	allowed  atomic.Int64   // the other end's latest grant; see parts.go
+	handling sync.WaitGroup // workers that have a frame of this link
 
 	mu       sync.Mutex
 	messages []byte    // framed; the queue is long if they are more than one batch
@@ -215,6 +216,7 @@ func (m *Mesh) run(l *Link, entered func()) {
 	l.cutOff()
 	l.rouse()
 	writing.Wait()
+	l.handling.Wait()
 	m.cfg.Handler.Down(l)
 }
 
@@ -271,7 +273,13 @@ func (l *Link) read() {
 	}
 	trickle := func() { handler.Trickle(l, 0) }
 	parts := &partReader{link: l, frames: frameReader{from: recordReader{l.secure, l.hosting()}, intake: intake, trickle: trickle}}
-	long := frameReader{from: parts, intake: intake, trickle: trickle}
+	long := frameReader{from: parts, intake: intake, trickle: trickle, aside: func(work func() error) {
+		l.handling.Go(func() {
+			if work() != nil {
+				l.cutOff()
+			}
+		})
+	}}
 	for {
 		parts.size = 0
 		size, err := long.size()

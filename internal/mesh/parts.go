@@ -112,6 +112,8 @@ func (l *Link) deliver(m wire.Message) error {
 	switch m.(type) {
 	case *wire.Part, *wire.Grant:
 		return fmt.Errorf("%w: %T in a part or on a visit", wire.ErrMalformed, m)
+	case *wire.Recipe: // only so many pieces are asked for at once, however short, so a beat would hold them back
+		l.socket.received.Add(int64(l.mesh.cfg.PieceSize))
 	}
 	l.mesh.cfg.Handler.Message(l, m)
 	return nil

@@ -3,7 +3,6 @@ package node
 import (
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -42,9 +41,21 @@ func baseOpener(base string) func(name string) (exchange.File, int64, error) {
 		if err != nil || !info.Type.IsRegular() || info.Size == 0 {
 			return nil, 0, fs.ErrNotExist
 		}
-		f, err := store.OS.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK)
+		f, err := store.OpenCold(path, info.Size)
 		return f, info.Size, err
 	}
+}
+
+// changedFiles returns those of which this run has fetched a piece.
+func (n *Node) changedFiles() (files []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for file := range n.job.Files {
+		if n.fetched.pieces.Count(n.job.Layout.FilePieces(file)) > 0 {
+			files = append(files, file)
+		}
+	}
+	return files
 }
 
 func (n *Node) encode(l *mesh.Link, piece int, check wire.Check) *io.SectionReader {

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -61,7 +62,7 @@ func newStandoff(t *testing.T, read, callOff step.Effect) *standoff {
 	must(t, err)
 	kept := depot.New(st, recovered, &protocol.Config{Job: j})
 
-	s.Node = &Node{job: j, cfg: Config{Source: src, Log: slog.Default(), Report: func(e Event) { s.said += fmt.Sprint(e.Ranges) }}}
+	s.Node = &Node{job: j, began: time.Now(), cfg: Config{Source: src, Log: slog.Default(), Report: func(e Event) { s.said += fmt.Sprint(e.Ranges) }}}
 	s.ctx, s.stop = context.WithCancelCause(t.Context())
 	s.disk, s.vault = newDisk(s.Node, kept), newVault(s.Node, kept)
 	s.start(read)
@@ -119,4 +120,34 @@ func TestAPieceThatRotsWhileItIsWithheldIsNotCalledSaved(t *testing.T) {
 	close(s.answer)
 	s.workers.Wait()
 	s.syncSays("[[1 2]]")
+}
+
+func TestNothingMoreIsPaidForWhileSyncsAreLate(t *testing.T) {
+	s := newStandoff(t, step.Read{}, step.CancelRead{})
+	close(s.answer)
+	s.workers.Wait()
+	s.began = s.began.Add(-time.Minute)
+	if must(t, s.vault.charge(t.Context(), 1)); s.said != "[[1 2]][[0 1]]" {
+		t.Errorf("a request went out with only %s saved", s.said)
+	}
+}
+
+type deafCore struct{}
+
+func (deafCore) Step(time.Duration, step.Event) []step.Effect { return nil }
+
+func TestADiskThatKeepsDamagingAPieceEndsTheRun(t *testing.T) {
+	s := newStandoff(t, step.Read{}, step.CancelRead{})
+	s.machine = deafCore{}
+	truth := s.job.Root(1, []byte("data"))
+	for loss := range mostLosses {
+		must(t, s.disk.depot.WritePiece(store.Piece{Index: 1, Root: truth, Settled: true}, []byte("dat!")))
+		if s.ctx.Err() != nil {
+			t.Fatalf("it gave up after %d losses", loss)
+		}
+		s.disk.load(step.Load{Piece: 1, Truth: truth})
+	}
+	if _, ok := context.Cause(s.ctx).(MismatchError); !ok {
+		t.Errorf("the run's end: %v", context.Cause(s.ctx))
+	}
 }

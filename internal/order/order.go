@@ -1,12 +1,14 @@
 // Package order derives, from a job's seed, who reads each piece and in which
 // order. Every peer computes the same orders, and stores next to none of them.
 //
+// A piece that one reader settles has an Order of its own. Pieces that need a quorum share
+// theirs, in Lanes (lanes.go).
+//
 // Pieces come in stripes of as many pieces as there are peers. A draw deals
-// the pieces of a stripe out to the peers, one each, and a piece's order is
+// the pieces of a stripe out to the peers, one each, and a piece's own order is
 // the peers that it is dealt to, draw after draw, less the repeats. So:
 //
-//   - Each piece's order is a uniformly random permutation of the fleet, which
-//     is all that the safety of quorums rests on.
+//   - Each piece's order is a uniformly random permutation of the fleet.
 //   - Load is exactly even at rank 0, and nearly even over any prefix.
 //   - The pieces of one dead peer fall to many different successors.
 //
@@ -31,17 +33,7 @@ type Order struct {
 	deck  deck
 	draws [][]draw   // per stripe, as many as any walk has needed
 	spare [][]uint64 // cleared sets of peers, left by finished walks
-
-	heads [][]uint16 // by piece, as far as a long walk has gone
-	kept  int        // the readers in all of them
 }
-
-// A quorum's prefix is walked again for many of its claims, so it is worth
-// keeping. Short walks are cheap, and a large job must not fill memory.
-const (
-	longWalk = 16
-	maxKept  = 1 << 19
-)
 
 // New returns the orders of a fleet of 1 to 65,535 peers.
 func New(seed dataset.Hash, peers int) *Order {
@@ -56,73 +48,27 @@ func New(seed dataset.Hash, peers int) *Order {
 // to the very end takes about peers × ln(peers) draws.
 func (o *Order) Readers(piece int) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
-		head := o.head(piece)
-		for rank, peer := range head {
-			if !yield(rank, int(peer)) {
-				return
+		stripe, place := piece/o.peers, uint32(piece%o.peers)
+		seen := o.borrow()
+		var draws []draw
+		for rank, next := 0, 0; rank < o.peers; next++ {
+			if next == len(draws) {
+				draws = o.drawsPast(stripe, next)
 			}
+			peer := o.deck.deal(&draws[next], place)
+			word, bit := peer/64, uint64(1)<<(peer%64)
+			if seen[word]&bit != 0 {
+				continue
+			}
+			seen[word] |= bit
+			if !yield(rank, int(peer)) {
+				break
+			}
+			rank++
 		}
-		if walked := o.walk(piece, len(head), yield); walked >= longWalk {
-			o.keep(piece, min(walked+longWalk, o.peers))
-		}
+		clear(seen)
+		o.spare = append(o.spare, seen)
 	}
-}
-
-// First returns the reader of a piece at rank 0.
-func (o *Order) First(piece int) (first int) {
-	for _, first = range o.Readers(piece) {
-		break
-	}
-	return first
-}
-
-func (o *Order) head(piece int) []uint16 {
-	if piece < len(o.heads) {
-		return o.heads[piece]
-	}
-	return nil
-}
-
-// keep stores the first n readers of a piece, if there is room.
-func (o *Order) keep(piece, n int) {
-	more := n - len(o.head(piece))
-	if more <= 0 || o.kept+more > maxKept {
-		return
-	}
-	head := make([]uint16, 0, n)
-	o.walk(piece, 0, func(_, peer int) bool {
-		head = append(head, uint16(peer))
-		return len(head) < n
-	})
-	if missing := piece + 1 - len(o.heads); missing > 0 {
-		o.heads = append(o.heads, make([][]uint16, missing)...)
-	}
-	o.heads[piece], o.kept = head, o.kept+more
-}
-
-// walk derives an order, yields it from one rank on, and returns the rank at which it stopped.
-func (o *Order) walk(piece, from int, yield func(rank, peer int) bool) (rank int) {
-	stripe, place := piece/o.peers, uint32(piece%o.peers)
-	seen := o.borrow()
-	var draws []draw
-	for next := 0; rank < o.peers; next++ {
-		if next == len(draws) {
-			draws = o.drawsPast(stripe, next)
-		}
-		peer := o.deck.deal(&draws[next], place)
-		word, bit := peer/64, uint64(1)<<(peer%64)
-		if seen[word]&bit != 0 {
-			continue
-		}
-		seen[word] |= bit
-		if rank >= from && !yield(rank, int(peer)) {
-			break
-		}
-		rank++
-	}
-	clear(seen)
-	o.spare = append(o.spare, seen)
-	return rank
 }
 
 func (o *Order) borrow() []uint64 {
@@ -142,7 +88,7 @@ func (o *Order) drawsPast(stripe, n int) []draw {
 		o.draws = append(o.draws, make([][]draw, missing)...)
 	}
 	if len(o.draws[stripe]) <= n {
-		keys := stream(o.seed, binary.BigEndian.AppendUint64([]byte("stripe "), uint64(stripe)))
+		keys := stripeKeys(o.seed, stripe)
 		draws := make([]draw, max(4, n+n/2))
 		for i := range draws {
 			draws[i] = newDraw(keys, o.peers)
@@ -150,6 +96,10 @@ func (o *Order) drawsPast(stripe, n int) []draw {
 		o.draws[stripe] = draws
 	}
 	return o.draws[stripe]
+}
+
+func stripeKeys(seed dataset.Hash, stripe int) *rand.ChaCha8 {
+	return stream(seed, binary.BigEndian.AppendUint64([]byte("stripe "), uint64(stripe)))
 }
 
 // Shuffle returns a permutation of 0..n-1 that depends only on its arguments.

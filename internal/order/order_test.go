@@ -174,29 +174,3 @@ func BenchmarkWalk(b *testing.B) {
 		})
 	}
 }
-
-func TestKeptHeadsChangeNoOrder(t *testing.T) {
-	const peers, pieces = 300, 2000 // more readers than are kept
-	used := New(dataset.Hash{7}, peers)
-	for _, length := range []int{longWalk + 1, 100, 20, peers, peers} {
-		fresh := New(dataset.Hash{7}, peers)
-		for piece := range pieces {
-			var got, want []int
-			fresh.walk(piece, 0, func(_, peer int) bool {
-				want = append(want, peer)
-				return len(want) < length
-			})
-			for rank, peer := range used.Readers(piece) {
-				if got = append(got, peer); rank+1 == length {
-					break
-				}
-			}
-			if !slices.Equal(got, want) {
-				t.Fatalf("piece %d, to rank %d: got %v, want %v", piece, length, got, want)
-			}
-		}
-	}
-	if used.kept > maxKept || used.kept < maxKept/2 {
-		t.Errorf("%d readers are kept, with room for %d", used.kept, maxKept)
-	}
-}

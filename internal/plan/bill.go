@@ -93,6 +93,13 @@ func (q Question) listing() asking {
 	return a
 }
 
+// pass is one walk through the listing.
+func (q Question) pass() (a asking) {
+	lists, _ := watch.Rounds(q.Pages)
+	a.add(lists, 1)
+	return a
+}
+
 // idleDay is the bill of agents that find no change.
 func (q Question) idleDay() Bill {
 	const day = float64(24 * time.Hour)
@@ -107,17 +114,14 @@ func (q Question) idleDay() Bill {
 	return q.Prices.price(q.bill(a, q.Peers))
 }
 
-// downloadPart is how much the usual S3 clients ask for at a time.
-const downloadPart = 8 << 20
+// awsPart is how much the usual S3 clients send, or ask for, at a time.
+const awsPart = 8 << 20
 
 // download is the bill with no mete: each peer lists the vault once, and copies it in large parts.
 func (q Question) download() Bill {
-	var a asking
-	lists, _ := watch.Rounds(q.Pages)
-	a.add(lists, 1)
-	b, k := q.bill(a, q.Peers), int64(q.Peers)
+	b, k := q.bill(q.pass(), q.Peers), int64(q.Peers)
 	for _, f := range q.Files {
-		b.Reads += k * ((f.Size + downloadPart - 1) / downloadPart)
+		b.Reads += k * ((f.Size + awsPart - 1) / awsPart)
 	}
 	b.Chunks = k * q.chunks()
 	b.FromAfar += round(float64(k*q.bytes()) * q.abroad())

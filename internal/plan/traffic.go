@@ -16,8 +16,10 @@ type Place struct{ Region, Zone string }
 const (
 	// perCrossing is the copies that it takes to bring one into a region or zone.
 	perCrossing = 1.1
-	// straying is the part of its data that a peer takes from its region at large, though its zone has it.
-	straying = 0.05
+	// These are the part of its data that a peer takes from its region at large, though its zone has it.
+	checksumStraying, usualStraying = 0.125, 0.05
+	// Nothing strays into a zone that is sent exports. These are the swarm's conditions for that.
+	largeRegion, smallPart = 64, 16
 )
 
 // regions counts the peers of each zone of each region.
@@ -58,6 +60,10 @@ func (q Question) crossings(j *job.Job) (zones, regions float64) {
 	if j.Rule == job.Direct {
 		return 0, 0
 	}
+	straying := usualStraying
+	if j.Rule == job.Checksum {
+		straying = checksumStraying
+	}
 	var voted float64
 	for i, f := range q.Files {
 		if j.ByQuorum(i) {
@@ -73,7 +79,10 @@ func (q Question) crossings(j *job.Job) (zones, regions float64) {
 		regions += perCrossing * ((bytes-voted)*(1-peers/k) + unread(peers))
 		for _, n := range slices.Sorted(maps.Values(all[name])) {
 			entering := perCrossing * (bytes - voted + unread(float64(n)))
-			zones += (1 - float64(n)/peers) * (entering + straying*float64(n)*bytes)
+			if q.Declaration.Byzantine || peers < largeRegion || float64(n*smallPart) < peers {
+				entering += straying * float64(n) * bytes
+			}
+			zones += (1 - float64(n)/peers) * entering
 		}
 	}
 	return zones, regions

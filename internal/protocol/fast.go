@@ -32,7 +32,7 @@ type Core struct {
 type FastPath interface {
 	// SetTime comes before each event.
 	SetTime(now time.Duration)
-	// Step takes a Tick, a PieceRead, or an event on one of its own links or dials.
+	// Step takes a Tick, a PieceRead, a ChunkRead, or an event on one of its own links or dials.
 	Step(e step.Event)
 	// Changed comes after each event.
 	Changed(verify.Changes)
@@ -99,6 +99,8 @@ func (f *fastPath) Step(event step.Event) {
 			f.swarm.Fetched(len(e.Data))
 			f.advisor.PieceRead(e.Piece)
 		}
+	case step.ChunkRead:
+		f.gossip.ChunkRead()
 	default:
 		f.swarm.Step(event)
 	}
@@ -126,7 +128,7 @@ func (f *fastPath) Changed(c verify.Changes) {
 func (f *fastPath) Unneeded() bool { return f.swarm.Unneeded() }
 
 func (f *fastPath) Describe(s *Status) {
-	s.Depth = f.advisor.Depth()
+	s.Passes = f.advisor.Passes()
 	for peer := range f.view.Job.Peers {
 		if f.advisor.Suspect(peer) && !f.view.Ledger.Convicted(peer) {
 			s.Suspects = append(s.Suspects, peer)

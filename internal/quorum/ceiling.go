@@ -6,8 +6,8 @@ import (
 )
 
 // ceilingRisk is the chance that a job's reader orders are such that some schedule can take some
-// peer past its ceiling. The bounds below treat pieces as independent, which is not proved of
-// the pieces of one stripe. If they fail, the bill is higher than planned; nothing stalls or is corrupted.
+// peer past its ceiling. The bounds below treat orders as independent, which is not proved of
+// those of one stripe, or of the tails of lanes. If they fail, the bill is higher than planned; nothing stalls or is corrupted.
 const ceilingRisk = 1e-9
 
 // Ceiling is the most pieces that a peer reads at the gate under any schedule. Rank j opens
@@ -21,7 +21,7 @@ const ceilingRisk = 1e-9
 func (g *Gate) Ceiling(stretch float64) int {
 	readable := func(open int) int { return min(max(int(stretch*float64(open)), g.quiet), g.peers) }
 	last := 1 // no piece needs this rank, or all are readable without it
-	for readable(last) < g.peers && !math.IsInf(g.lnUnsettled[last], -1) {
+	for readable(last) < g.peers && !math.IsInf(g.lnWorst[last], -1) {
 		last++
 	}
 	// Each peer has at most one run for each rank.
@@ -34,17 +34,35 @@ func (g *Gate) Ceiling(stretch float64) int {
 		beyond[rank] = g.pieces
 		for length, end := 1, 0; end < last; length += 1 + length/4 {
 			end = min(rank+length, last)
-			inRun := float64(readable(end)-readable(rank)) / float64(g.peers-rank) // the chance that the peer's own rank is
-			beyond[rank] = min(beyond[rank], most(g.pieces, g.lnUnsettled[rank]+math.Log(inRun), enough)+beyond[end])
+			beyond[rank] = min(beyond[rank], g.run(rank, readable(rank), readable(end), enough)+beyond[end])
 		}
 		least = min(least, g.places(readable(rank), runs)+beyond[rank])
 	}
 	return min(least, g.pieces)
 }
 
+// run is the most pieces that are unsettled at a rank, and have a given peer at the ranks from from to to-1.
+func (g *Gate) run(rank, from, to int, enough float64) int {
+	if g.lanes > 0 {
+		return most(g.inLanes(from, to), g.lnWorst[rank], enough) * g.perLane()
+	}
+	inRun := float64(to-from) / float64(g.peers-rank) // the chance that the peer's own rank is
+	return most(g.pieces, g.lnWorst[rank]+math.Log(inRun), enough)
+}
+
+// inLanes is the most lanes that have a given peer at those ranks: one for each, but two for the last few.
+func (g *Gate) inLanes(from, to int) int {
+	return to - from + max(to-max(from, g.peers-g.quiet), 0)
+}
+
+func (g *Gate) perLane() int { return (g.pieces + g.lanes - 1) / g.lanes }
+
 // places is the most pieces that have a given peer among their first so many readers. Each draw of package
 // order deals it one piece of each stripe. A later draw counts only where the earlier ones held a repeat.
 func (g *Gate) places(ranks int, enough float64) int {
+	if g.lanes > 0 {
+		return g.inLanes(0, ranks) * g.perLane()
+	}
 	peers, stripes := float64(g.peers), (g.pieces+g.peers-1)/g.peers
 	among := float64(ranks) / peers
 	late := 0.0
@@ -56,7 +74,11 @@ func (g *Gate) places(ranks int, enough float64) int {
 
 // Lacking is the most pieces that a peer can lack once a rank has opened.
 func (g *Gate) Lacking(rank int) int {
-	return most(g.pieces, g.lnUnsettled[rank], g.ln.choose(g.peers, g.faulty)+math.Log(float64(g.peers)/ceilingRisk))
+	enough := g.ln.choose(g.peers, g.faulty) + math.Log(float64(g.peers)/ceilingRisk)
+	if g.lanes == 0 {
+		return most(g.pieces, g.lnWorst[rank], enough)
+	}
+	return min(most(g.lanes, g.lnWorst[rank], enough)*g.perLane(), g.pieces)
 }
 
 // most is how many of n trials succeed at the most, each with chance e^lnP, but for a chance of e^-enough.

@@ -82,7 +82,7 @@ func TestNoVictimsThatAreFoundPassTheQuorumsCeiling(t *testing.T) {
 	const stretch = 1.25
 	for _, r := range []rule{quorumRule(200, 20, 60, 1600, 1e-9), quorumRule(400, 40, 40, 3200, 1e-3), quorumRule(200, 75, 75, 1600, 1e-9)} {
 		orders := r.orders(5)
-		for _, rank := range []int{r.quiet, r.quiet + r.quiet/2} {
+		for _, rank := range []int{r.quiet, r.quiet + r.quiet/2, 2 * r.quiet, 4 * r.quiet} {
 			down, reads := r.climb(orders, rank), make([]int, r.peers)
 			for _, readers := range orders {
 				for _, peer := range readers[:min(int(stretch*float64(r.prefix(readers, down))), len(readers))] {

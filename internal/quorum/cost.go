@@ -29,30 +29,52 @@ func (g *Gate) Silent() Cost {
 	})
 }
 
-// cost adds to a mean the luck of the unluckiest of so many readers. Each draw
-// of package order deals a peer one piece per stripe, which it reads unless the
-// piece is no longer wanted at that rank or was dealt to it before. Those are
-// taken as independent coin flips, whose sum is near normal.
+// cost adds to a mean the luck of the unluckiest of so many readers. Whether it reads at each of
+// its places in the orders is taken as an independent coin flip, and their sum as near normal.
 func (g *Gate) cost(mean float64, readers int, wanted func(rank int) float64) Cost {
 	if g.pieces == 0 {
 		return Cost{}
 	}
-	peers := float64(g.peers)
-	stripes, partial := float64(g.pieces/g.peers), float64(g.pieces%g.peers)/peers
-	variance := 0.0
-	for fresh := 1.0; ; fresh *= 1 - 1/peers {
-		rank := int(math.Round(peers * (1 - fresh)))
-		if rank >= g.peers || wanted(rank) < 1e-9 {
-			break
-		}
-		p := fresh * wanted(rank)
-		variance += stripes*p*(1-p) + partial*p*(1-partial*p)
+	peers, busy, variance := float64(g.peers), mean, 0.0
+	if g.lanes > 0 {
+		busy += float64(g.quiet) * (peers/float64(g.lanes) - 1) // those in teams read for those left over
+		variance = g.laneVariance(wanted)
+	} else {
+		variance = g.pieceVariance(wanted)
 	}
 	// Blom's approximation of the mean of the largest of n normal values.
 	luck := math.Sqrt2 * math.Erfinv(2*(float64(readers)-0.375)/(float64(readers)+0.25)-1)
 	perPeer := float64(g.pieces) / peers
-	worst := math.Ceil(mean*perPeer + luck*math.Sqrt(variance) - 1e-6)
+	worst := math.Ceil(busy*perPeer + luck*math.Sqrt(variance) - 1e-6)
 	return Cost{Mean: mean, Worst: min(worst/perPeer, peers)}
+}
+
+// pieceVariance is that of the pieces read by one peer. Each draw of package order deals it one piece
+// per stripe, which it reads unless the piece is no longer wanted at that rank or was dealt to it before.
+func (g *Gate) pieceVariance(wanted func(rank int) float64) (variance float64) {
+	peers := float64(g.peers)
+	stripes, partial := float64(g.pieces/g.peers), float64(g.pieces%g.peers)/peers
+	for fresh := 1.0; ; fresh *= 1 - 1/peers {
+		rank := int(math.Round(peers * (1 - fresh)))
+		if rank >= g.peers || wanted(rank) < 1e-9 {
+			return variance
+		}
+		p := fresh * wanted(rank)
+		variance += stripes*p*(1-p) + partial*p*(1-partial*p)
+	}
+}
+
+// laneVariance is the same where a peer has one lane at each rank, and reads all of it or none.
+func (g *Gate) laneVariance(wanted func(rank int) float64) (variance float64) {
+	size := float64(g.pieces) / float64(g.lanes)
+	partial := size - math.Floor(size)
+	for rank := range g.peers {
+		p := wanted(rank)
+		if variance += size * size * p * (1 - p); rank >= g.quiet || g.team == 1 { // teams share a last stripe evenly
+			variance += partial * (1 - partial) * p
+		}
+	}
+	return variance
 }
 
 // Floor is the least mean cost, in n/k, of any protocol that has no trusted

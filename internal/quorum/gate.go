@@ -12,7 +12,12 @@ type Gate struct {
 
 	// lnUnsettled is, by rank, ln of the chance that the ranks before it leave a piece unsettled. It never rises.
 	lnUnsettled []float64
+	// lnWorst is the same with as many of the faulty in the piece's team as it holds. A schedule can put
+	// them there for all the team's lanes at once, so only what follows the team is left to each lane's luck.
+	lnWorst []float64
 
+	lanes   int // among which the pieces are dealt; 0 if each has its own order
+	team    int
 	quiet   int     // readers of a piece when all answer
 	readers float64 // mean of those who do answer, when the faulty don't
 }
@@ -35,6 +40,7 @@ func DepthGate(peers, faulty, pieces, depth int) *Gate {
 		g.lnUnsettled[rank] = min(tail, 0)
 	}
 	clear(g.lnUnsettled[:depth])
+	g.lnWorst = g.lnUnsettled
 	return g
 }
 
@@ -43,17 +49,30 @@ func DepthGate(peers, faulty, pieces, depth int) *Gate {
 // t's liars, and are fewer than half of the peers.
 func QuorumGate(t *Table, peers, faulty, pieces int) *Gate {
 	g := newGate(peers, faulty, pieces)
-	g.quiet = t.Quiet()
-	ln := g.ln
+	g.quiet, g.team, g.lanes = t.quiet, t.team, t.lanes
+	g.readers = g.follow(t.need, t.liars)
+	clear(g.lnUnsettled[:g.quiet])
+	if g.lnWorst = g.lnUnsettled; t.team > 1 {
+		lost := min(t.team, faulty)
+		tail := newGate(peers-lost, faulty-lost, pieces)
+		tail.follow(t.need[lost:], t.liars)
+		g.lnWorst = append(make([]float64, lost), tail.lnUnsettled...)
+	}
+	return g
+}
+
+// follow fills in lnUnsettled, and returns the mean number of readers that answer.
+func (g *Gate) follow(need []int, liars int) (readers float64) {
+	peers, faulty, ln := g.peers, g.faulty, g.ln
 
 	// short[n] is the chance that no prefix so far has settled the piece,
 	// given that n of the c readers are sound. Unlike the joint chance, which
 	// gets as small as 1/C(peers, faulty), it stays within a float's range.
-	short := make([]float64, t.liars+2)
+	short := make([]float64, liars+2)
 	short[0] = 1
 	g.lnUnsettled[0] = 0
 	for c := 1; c <= peers; c++ {
-		low, high := max(0, c-faulty), min(c, t.Need(c)-1, peers-faulty)
+		low, high := max(0, c-faulty), min(c, need[c]-1, peers-faulty)
 		each := 1 / float64(c)
 		for n := high; n >= max(low, 1); n-- {
 			short[n] = (float64(n)*short[n-1] + float64(c-n)*short[n]) * each
@@ -62,14 +81,13 @@ func QuorumGate(t *Table, peers, faulty, pieces int) *Gate {
 		if low <= high {
 			now = min(ln.weigh(short, low, high, c, peers, faulty), g.lnUnsettled[c-1])
 		}
-		g.readers += float64(t.Need(c)) * (math.Exp(g.lnUnsettled[c-1]) - math.Exp(now))
+		readers += float64(need[c]) * (math.Exp(g.lnUnsettled[c-1]) - math.Exp(now))
 		if low > high || c == peers {
 			break
 		}
 		g.lnUnsettled[c] = now
 	}
-	clear(g.lnUnsettled[:g.quiet])
-	return g
+	return readers
 }
 
 func newGate(peers, faulty, pieces int) *Gate {

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -16,17 +17,18 @@ type rule struct {
 	name string
 	*Gate
 	need func(c int) int
+	team int // 0 if each piece has its own order
 }
 
 func depthRule(peers, faulty, pieces, depth int) rule {
 	name := fmt.Sprintf("depth %d, %d of %d, %d pieces", depth, faulty, peers, pieces)
-	return rule{name, DepthGate(peers, faulty, pieces, depth), func(int) int { return min(depth, peers-faulty) }}
+	return rule{name, DepthGate(peers, faulty, pieces, depth), func(int) int { return min(depth, peers-faulty) }, 0}
 }
 
 func quorumRule(peers, liars, faulty, pieces int, risk float64) rule {
-	table := NewTable(peers, liars, pieces, risk)
+	table := TeamTable(peers, liars, risk)
 	name := fmt.Sprintf("quorum for %d liars, %d of %d, %d pieces", liars, faulty, peers, pieces)
-	return rule{name, QuorumGate(table, peers, faulty, pieces), table.Need}
+	return rule{name, QuorumGate(table, peers, faulty, pieces), table.Need, min(table.Team(), table.Lanes())}
 }
 
 // prefix is how many ranks it takes to settle a piece with the given readers.
@@ -44,9 +46,13 @@ func (r rule) prefix(readers []int, down []bool) int {
 }
 
 func (r rule) orders(seed byte) [][]int {
-	o, all := order.New(dataset.Hash{seed}, r.peers), make([][]int, r.pieces)
+	readers, all := order.New(dataset.Hash{seed}, r.peers).Readers, make([][]int, r.pieces)
+	if r.team > 0 {
+		lanes := order.NewLanes(dataset.Hash{seed}, r.peers, r.team, r.pieces)
+		readers = func(piece int) iter.Seq2[int, int] { return lanes.Readers(lanes.Of(piece)) }
+	}
 	for piece := range all {
-		for rank, peer := range o.Readers(piece) {
+		for rank, peer := range readers(piece) {
 			all[piece] = append(all[piece], peer)
 			if rank+1-r.faulty >= r.need(r.peers) {
 				break
@@ -155,7 +161,7 @@ func (r rule) climb(orders [][]int, rank int) []bool {
 func TestCostsAreBorneOutByRealOrders(t *testing.T) {
 	for _, r := range []rule{
 		depthRule(200, 60, 12800, 1), depthRule(200, 75, 3300, 3),
-		quorumRule(200, 75, 75, 1600, 1e-9), quorumRule(400, 20, 120, 3200, 1e-9),
+		quorumRule(200, 75, 75, 1600, 1e-9), quorumRule(400, 20, 120, 3200, 1e-9), quorumRule(400, 2, 120, 3200, 1e-9),
 	} {
 		orders := r.orders(3)
 		for silent, want := range map[int]Cost{0: r.Quiet(), r.faulty: r.Silent()} {

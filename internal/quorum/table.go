@@ -1,7 +1,7 @@
 // Package quorum is the protocol's arithmetic: how many claims settle a piece
 // (Table), what the gate lets a peer read at the most (Gate.Ceiling), and what
 // it will as a rule (Cost, Floor). It knows nothing but counts, and assumes that
-// each piece's readers are a uniformly random order of the fleet.
+// each piece's or lane's readers are a uniformly random order of the fleet.
 package quorum
 
 // A Table says how many of a piece's first readers must agree before one of
@@ -9,29 +9,52 @@ package quorum
 // correctly rounded operations, and its float64 conversions forbid fused ones.
 type Table struct {
 	liars int
+	lanes int
+	team  int
 	quiet int
 	need  []int // by prefix length, from 0; non-decreasing, at most liars+1
 }
 
-// How the risk is spent along a piece's order. What a prefix leaves unspent
+// How the risk is spent along an order. What a prefix leaves unspent
 // passes to the next. See journal/quorum-table.md.
 const (
-	upFront   = 0.6  // at once, to make the quiet night short
-	keptBack  = 0.02 // evenly over the whole order, for the unluckiest pieces
+	onTeams   = 0.8  // at the most, on teams that are all liars. The rest is for the lanes:
+	upFront   = 0.6  // at once, to make the quiet night short; half of this where teams have done that
+	keptBack  = 0.02 // evenly over the whole order, for the unluckiest lanes
 	lookAhead = 1.3  // the rest evenly, up to this many times a silent night's usual prefix
 )
 
 // NewTable returns the thresholds under which the chance is at most risk that
-// any prefix of any piece's order holds Need liars.
-func NewTable(peers, liars, pieces int, risk float64) *Table {
-	budget := risk / float64(max(pieces, 1))
-	// A first draft, spent evenly, shows where a silent night's pieces settle.
-	draft := thresholds(peers, liars, budget, peers)
-	usual := 1
-	for usual < peers && usual*(peers-liars) < draft[usual]*peers {
-		usual++
+// any prefix of any of so many orders holds Need liars.
+func NewTable(peers, liars, orders int, risk float64) *Table {
+	return newTable(peers, liars, 1, risk/float64(max(orders, 1)))
+}
+
+// TeamTable is NewTable for a lane for each peer, but with teams if that asks no more of the busiest
+// reader on a quiet night. All lanes of a team begin with the same peers, so that prefix is paid for only once.
+//
+// Where a quorum is more peers than can lie, whoever they are, there is no risk for lanes to save. The table then has none.
+func TeamTable(peers, liars int, risk float64) *Table {
+	alone := NewTable(peers, liars, peers, risk)
+	allLie := float64(liars) / float64(peers)
+	for team := 2; team <= liars && peers/team >= 2 && peers <= peers/team*alone.quiet; team++ {
+		allLie = float64(allLie*float64(liars-team+1)) / float64(peers-team+1)
+		if spent := float64(allLie * float64(peers/team)); spent <= onTeams*risk {
+			return newTable(peers, liars, team, (risk-spent)/float64(peers/team*team))
+		}
 	}
-	t := &Table{liars: liars, quiet: 1, need: thresholds(peers, liars, budget, min(peers, int(lookAhead*float64(usual))))}
+	if alone.quiet > liars {
+		alone.lanes = 0
+	}
+	return alone
+}
+
+// newTable spends a budget on each order, and nothing on its team.
+func newTable(peers, liars, team int, budget float64) *Table {
+	t := &Table{liars: liars, lanes: peers / team * team, team: team, quiet: 1}
+	// A first draft, spent evenly, shows where a silent night's lanes settle.
+	t.need = thresholds(peers, liars, team, budget, peers)
+	t.need = thresholds(peers, liars, team, budget, min(peers, int(lookAhead*float64(t.Silent(liars)))))
 	for t.quiet < peers && t.quiet < t.need[t.quiet] {
 		t.quiet++
 	}
@@ -41,7 +64,11 @@ func NewTable(peers, liars, pieces int, risk float64) *Table {
 // thresholds follows the exact distribution of the liars in a growing prefix,
 // and cuts off its top whenever the budget released so far can pay for that.
 // The mass cut off in all is the chance that some prefix reaches its threshold.
-func thresholds(peers, liars int, budget float64, horizon int) []int {
+func thresholds(peers, liars, team int, budget float64, horizon int) []int {
+	atOnce := upFront
+	if team > 1 {
+		atOnce /= 2
+	}
 	need := make([]int, peers+1)
 	need[0] = 1
 	chance := make([]float64, liars+1) // of so many liars, and no threshold reached
@@ -63,12 +90,14 @@ func thresholds(peers, liars int, budget float64, horizon int) []int {
 		for ; low < high && chance[low] < negligible; low++ {
 			spent += chance[low]
 		}
-		released := upFront + (1-upFront-keptBack)*float64(min(c, horizon))/float64(horizon) + keptBack*float64(c)/float64(peers)
-		// The last factor leaves room for rounding, and for low tails yet to come.
-		if high == need[c-1] && high > low && spent+chance[high] < budget*released*(1-1e-5) {
+		released := atOnce + (1-atOnce-keptBack)*float64(min(c, horizon))/float64(horizon) + keptBack*float64(c)/float64(peers)
+		switch {
+		case c < team || high != need[c-1] || high == low:
+		case c == team && team > 1:
+			chance[high], high = 0, high-1
+		case spent+chance[high] < budget*released*(1-1e-5): // that leaves room for rounding, and for low tails yet to come
 			spent += chance[high]
-			chance[high] = 0
-			high--
+			chance[high], high = 0, high-1
 		}
 		need[c] = high + 1
 	}
@@ -79,6 +108,12 @@ func thresholds(peers, liars int, budget float64, horizon int) []int {
 // It never falls as c grows and never passes liars+1. It exceeds c where the
 // prefix is too short to settle anything.
 func (t *Table) Need(c int) int { return t.need[c] }
+
+// Lanes is how many there are, or 0 if each piece may as well keep to an order of its own, which spreads the work best.
+func (t *Table) Lanes() int { return t.lanes }
+
+// Team is the number of peers in a team, all of whom together settle a root. It is 1 if there are no teams.
+func (t *Table) Team() int { return t.team }
 
 // Quiet is the number of readers that settle a piece when all of them answer.
 func (t *Table) Quiet() int { return t.quiet }

@@ -83,6 +83,46 @@ func TestTablesKeepTheRisk(t *testing.T) {
 	}
 }
 
+// teamRisk adds the chance of a team of liars, once for each team, to that of any other prefix, once for each lane.
+func teamRisk(peers, liars int, t *Table) float64 {
+	if t.Team() == 1 {
+		return float64(peers) * exactRisk(peers, liars, t.Need)
+	}
+	whole := exactRisk(peers, liars, func(c int) int {
+		if c == t.Team() {
+			return c
+		}
+		return liars + 1
+	})
+	return float64(peers/t.Team()) * (whole + float64(t.Team())*(exactRisk(peers, liars, t.Need)-whole))
+}
+
+func TestTeamsKeepTheRiskAndNeverCostTheBusiestMore(t *testing.T) {
+	fleets := [][2]int{{200, 75}, {800, 300}, {800, 40}, {1000, 499}}
+	for peers := 1; peers <= 40; peers++ {
+		for liars := 0; 2*liars < peers; liars++ {
+			fleets = append(fleets, [2]int{peers, liars})
+		}
+	}
+	for _, fleet := range fleets {
+		for _, risk := range []float64{0.9, 0.05, 1e-3, 1e-9, 1e-300} {
+			peers, liars := fleet[0], fleet[1]
+			table := TeamTable(peers, liars, risk)
+			if got := teamRisk(peers, liars, table); got > risk {
+				t.Errorf("%v: the risk is %g, not %g", fleet, got, risk)
+			}
+			if team := table.Team(); team > 1 && (table.Quiet() != team || peers > peers/team*NewTable(peers, liars, peers, risk).Quiet()) {
+				t.Errorf("%v, %g: teams of %d, and %d readers on a quiet night", fleet, risk, team, table.Quiet())
+			}
+		}
+	}
+	for fleet, want := range map[[2]int]int{{200, 75}: 22, {800, 300}: 25, {800, 80}: 11, {40, 15}: 1} {
+		if got := TeamTable(fleet[0], fleet[1], 1e-9).Team(); got != want {
+			t.Errorf("%v: teams of %d, want %d", fleet, got, want)
+		}
+	}
+}
+
 func TestTablesWasteLittle(t *testing.T) {
 	for _, tc := range []struct{ peers, liars, pieces, quiet int }{
 		{200, 75, 1600, 26}, {800, 300, 3200, 29}, {800, 300, 6400, 30}, {800, 40, 6400, 10},

@@ -39,27 +39,20 @@ func (c *Checker) readyBlocks(at dataset.Piece) (blocks []block) {
 	return blocks
 }
 
-// hash gives a block its value. data is the piece at, as just read back. The rest comes
-// from the disk; if that fails, hash returns the piece that it could not read.
-func (c *Checker) hash(b block, at dataset.Piece, data []byte) (unreadable int, ok bool) {
+// hash gives a block its value. data is the piece at, as just read back.
+// The rest comes from the disk, and hash reports whether it could be read.
+func (c *Checker) hash(b block, at dataset.Piece, data []byte) bool {
 	d := &c.files[b.file].digest
 	from, to := d.Block(b.index)
-	if first, end := c.touched(b); end-first == 1 {
-		data = data[from-at.Offset : to-at.Offset]
-	} else {
-		buf := c.buffers.Get().(*[]byte)
-		defer c.buffers.Put(buf)
-		for index := first; index < end; index++ {
-			p := c.layout.Piece(index)
-			start, stop := max(from, p.Offset), min(to, p.Offset+int64(p.Size))
-			part, offset := (*buf)[start-from:stop-from], int(start-p.Offset)
-			if p == at {
-				copy(part, data[offset:])
-			} else if c.disk.ReadRange(index, offset, part) != nil {
-				return index, false
-			}
+	start, stop := max(from, at.Offset), min(to, at.Offset+int64(at.Size))
+	if data = data[start-at.Offset : stop-at.Offset]; start > from || stop < to {
+		buf := c.blocks.Get()
+		defer c.blocks.Put(buf)
+		copy(buf[start-from:], data)
+		data = buf[:to-from]
+		if !c.read(b.file, from, data[:start-from]) || !c.read(b.file, stop, data[stop-from:]) {
+			return false
 		}
-		data = (*buf)[:to-from]
 	}
 	value := d.Hash(b.index, data)
 
@@ -68,5 +61,12 @@ func (c *Checker) hash(b block, at dataset.Piece, data []byte) (unreadable int, 
 	if turns, ready := c.turns(b); ready && turns == b.turns {
 		d.Values[b.index] = value
 	}
-	return 0, true
+	return true
+}
+
+// read fills buf from an offset in a file, in one call however many pieces that covers.
+func (c *Checker) read(file int, offset int64, buf []byte) bool {
+	first, _ := c.layout.FilePieces(file)
+	size := int64(c.layout.PieceSize())
+	return len(buf) == 0 || c.disk.ReadRange(first+int(offset/size), int(offset%size), buf) == nil
 }

@@ -15,16 +15,16 @@ import (
 type Base interface {
 	io.ReaderAt
 	Size() int64
-	// Index is called only for a piece that is not where it was. It may return nil.
 	Index() *Index
 }
 
 // An Encoder holds the buffers for one piece at a time. Its zero value is ready.
 // A recipe that it returns is valid until its next call.
 type Encoder struct {
-	zstd           *zstd.Encoder
-	old, body, out []byte
-	table          []int32 // by the hash of some bytes of old: where they are, plus one
+	zstd  *zstd.Encoder
+	old   []byte // the windows, and then the recipe
+	body  []byte
+	table []int32 // by the hash of some bytes of old: where they are, plus one
 }
 
 // Compress returns a recipe that needs no base, or nil if that would save too little.
@@ -33,22 +33,35 @@ func (e *Encoder) Compress(piece []byte) []byte { return e.pack(nil, piece, len(
 // Encode returns a recipe that copies from base, or nil if the piece has too little in common
 // with it. offset is the piece's place in its own file.
 func (e *Encoder) Encode(piece []byte, offset int64, base Base) []byte {
-	if whole := e.copyOf(piece, offset, base); whole != nil {
-		return whole
+	index := base.Index()
+	recipe := e.encode(piece, offset, base, index)
+	if recipe != nil {
+		index.Learn(offset, recipe)
 	}
-	var places []int64 // at which the piece may begin in the base
-	if offset > int64(margin(len(piece))) || base.Size() > offset+int64(len(piece)+margin(len(piece))) {
-		for place := range base.Index().places(piece) {
-			// Most pieces of a changed file have only moved.
-			if len(places) == 0 {
-				if whole := e.copyOf(piece, place, base); whole != nil {
-					return whole
-				}
-			}
-			places = append(places, place)
+	return recipe
+}
+
+func (e *Encoder) encode(piece []byte, offset int64, base Base, index *Index) []byte {
+	// Most pieces of a changed file have only moved.
+	places := index.guesses(offset) // at which the piece may begin in the base
+	for _, place := range places {
+		if whole := e.copyOf(piece, place, base); whole != nil {
+			return whole
 		}
 	}
-	windows := windowsAround(append(places, offset), len(piece), base.Size())
+	if offset > int64(margin(len(piece))) || base.Size() > offset+int64(len(piece)+margin(len(piece))) {
+		found, all := index.search(piece, places[0])
+		if all && !slices.Contains(places, found[0]) {
+			if whole := e.copyOf(piece, found[0], base); whole != nil {
+				return whole
+			}
+		}
+		if all {
+			places = nil
+		}
+		places = append(found, places...)
+	}
+	windows := windowsAround(places, len(piece), base.Size())
 	var err error
 	if e.old, err = readWindows(e.old, base, windows); err != nil {
 		return nil
@@ -91,25 +104,33 @@ func (e *Encoder) pack(windows []window, body []byte, size int) []byte {
 			panic(err) // the options are constant
 		}
 	}
-	if e.out = e.zstd.EncodeAll(body, appendWindows(e.out[:0], windows)); len(e.out) >= size-size/32 {
+	e.old = slices.Grow(e.old[:0], e.zstd.MaxEncodedSize(len(body))+bodySlack) // at once, and not by doubling
+	if e.old = e.zstd.EncodeAll(body, appendWindows(e.old, windows)); len(e.old) >= size-size/32 {
 		return nil
 	}
-	return e.out
+	return e.old
 }
 
 // windowsAround covers the places that most others lie close to. The windows are in order, and apart.
 func windowsAround(places []int64, size int, baseSize int64) (windows []window) {
 	m := int64(margin(size))
-	for len(places) > 0 && len(windows) < maxWindows {
+	for tries := 0; len(places) > 0 && tries < maxWindows; tries++ {
 		near := func(place int64) func(int64) bool {
 			return func(other int64) bool { return max(place-other, other-place) < m/2 }
 		}
 		best := slices.MaxFunc(places, func(a, b int64) int { return count(places, near(a)) - count(places, near(b)) })
 		places = slices.DeleteFunc(places, near(best))
 		if from, to := max(best-m, 0), min(best+int64(size)+m, baseSize); from < to {
-			windows = append(windows, window{from, int(to - from)})
+			if more := merged(append(slices.Clone(windows), window{from, int(to - from)})); length(more) <= reach(size) {
+				windows = more
+			}
 		}
 	}
+	return windows
+}
+
+// merged puts windows in order, and joins those that touch.
+func merged(windows []window) []window {
 	slices.SortFunc(windows, func(a, b window) int { return cmp.Compare(a.offset, b.offset) })
 	for i := len(windows) - 1; i > 0; i-- {
 		if a, b := &windows[i-1], windows[i]; a.offset+int64(a.size) >= b.offset {
@@ -160,7 +181,7 @@ const keySize, keyStride = 32, 16
 // match finds the stretches of a piece that e.old has too.
 func (e *Encoder) match(piece []byte) (steps []step) {
 	old := e.old
-	width := bits.Len(uint(len(old)/keyStride)) + 1
+	width := min(bits.Len(uint(len(old)/keyStride))+1, 20)
 	e.table = append(e.table[:0], make([]int32, 1<<width)...)
 	for at := 0; at+keySize <= len(old); at += keyStride {
 		e.table[hashKey(old[at:])>>(64-width)] = int32(at + 1)
@@ -211,15 +232,16 @@ func commonPrefix(a, b []byte) (n int) {
 
 // Compressible guesses from a sample whether Compress is worth a try. It takes microseconds.
 func Compressible(piece []byte) bool {
-	const parts, part = 8, 256
-	if len(piece) < part {
+	const parts, least, most = 8, 128, 256 // of the sample, and the bytes in each
+	if len(piece) < most {
 		return false
 	}
-	var counts [256]int
+	part := min(max(len(piece)/64, least), most)
+	var counts [256]uint16
 	n, pairs := 0, 0 // bytes seen, and pairs of them that are equal
 	for at := 0; at+part <= len(piece); at += max(len(piece)/parts, part) {
 		for _, b := range piece[at : at+part] {
-			pairs += counts[b]
+			pairs += int(counts[b])
 			counts[b]++
 		}
 		n += part

@@ -39,13 +39,23 @@ const (
 // margin is how far a window reaches to either side of where a piece is thought to lie.
 func margin(size int) int { return min(max(size/2, 4<<10), 128<<10) }
 
-// reach is the most that a recipe for a piece of this size may read from the base.
-func reach(size int) int { return maxWindows * (size + 2*margin(size)) }
+// reach is the most that a recipe for a piece of this size may read from the base, and so hold in memory.
+func reach(size int) int {
+	window := size + 2*margin(size)
+	return window + min((maxWindows-1)*window, 2<<20)
+}
 
 // A window is a stretch of the base.
 type window struct {
 	offset int64
 	size   int
+}
+
+func length(windows []window) (total int) {
+	for _, w := range windows {
+		total += w.size
+	}
+	return total
 }
 
 // A step takes so many literals, and then size bytes that begin at from in the windows.
@@ -117,11 +127,7 @@ func (d *Decoder) inflate(to, frame []byte) (_ []byte, err error) {
 
 // readWindows lays windows end to end, in buf if there is room.
 func readWindows(buf []byte, base io.ReaderAt, windows []window) ([]byte, error) {
-	total := 0
-	for _, w := range windows {
-		total += w.size
-	}
-	buf = slices.Grow(buf[:0], total)
+	buf = slices.Grow(buf[:0], length(windows))
 	for _, w := range windows {
 		part := buf[len(buf) : len(buf)+w.size]
 		if n, err := base.ReadAt(part, w.offset); n < w.size {

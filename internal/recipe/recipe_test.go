@@ -2,7 +2,6 @@ package recipe
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -10,23 +9,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"mete/internal/recipe/sample"
 )
 
 const pieceSize = 100_000
-
-func noise(seed byte, size int) []byte {
-	data := make([]byte, size)
-	rand.NewChaCha8([32]byte{seed}).Read(data)
-	return data
-}
-
-func letters(seed byte, size int) []byte {
-	data := noise(seed, size)
-	for i := range data {
-		data[i] = "ACGT"[data[i]&3]
-	}
-	return data
-}
 
 // variants is a table whose lines are much alike, with every so many changed in length.
 func variants(lines, changeEvery int) []byte {
@@ -59,7 +48,7 @@ func (b *testBase) ReadAt(p []byte, offset int64) (int, error) {
 
 func (b *testBase) Index() *Index {
 	if b.index == nil {
-		b.index = NewIndex(context.Background(), b, b.Size(), pieceSize/8)
+		b.index = NewIndex(b, b.Size(), pieceSize/8)
 	}
 	return b.index
 }
@@ -87,7 +76,7 @@ func cost(t *testing.T, file []byte, base *testBase, size int) (moved int) {
 }
 
 func TestAChangeCostsAboutItsSize(t *testing.T) {
-	old, fresh, text := noise(1, 3e6), noise(2, 700_000), letters(3, 3e6)
+	old, fresh, text := sample.Noise(1, 3e6), sample.Noise(2, 700_000), sample.Letters(3, 3e6)
 	const perPiece = 30 * 40
 	for name, c := range map[string]struct {
 		old, file []byte
@@ -99,7 +88,7 @@ func TestAChangeCostsAboutItsSize(t *testing.T) {
 		"deleted":      {old, slices.Concat(old[:150_001], old[1e6:]), perPiece},
 		"appended":     {old, slices.Concat(old, fresh[:12_345]), 12_345 + perPiece},
 		"reordered":    {old, slices.Concat(old[2_040_000:], old[1_030_000:2_040_000], old[:1_030_000]), perPiece},
-		"four letters": {text, slices.Concat(text[:777], letters(4, 300_000), text[777:]), 300_000/3 + perPiece},
+		"four letters": {text, slices.Concat(text[:777], sample.Letters(4, 300_000), text[777:]), 300_000/3 + perPiece},
 		"table":        {variants(50_000, 0), variants(50_000, 100), 500*16 + perPiece},
 		"zeros":        {make([]byte, 1e6), make([]byte, 2e6), 2 * perPiece},
 		"unrelated":    {old, fresh, len(fresh)},
@@ -114,31 +103,60 @@ func TestAChangeCostsAboutItsSize(t *testing.T) {
 func TestRandomEditsComeBack(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		old := [][]byte{noise(1, 300_000), letters(1, 300_000), variants(5000, 0)}[seed%3]
+		old := [][]byte{sample.Noise(1, 300_000), sample.Letters(1, 300_000), variants(5000, 0)}[seed%3]
 		var file []byte
 		for range 1 + random.IntN(30) {
 			from := random.IntN(len(old))
-			file = slices.Concat(file, old[from:min(from+random.IntN(30_000), len(old))], noise(byte(from), random.IntN(100)))
+			file = slices.Concat(file, old[from:min(from+random.IntN(30_000), len(old))], sample.Noise(byte(from), random.IntN(100)))
 		}
 		cost(t, file, newBase(old), 500+random.IntN(1<<(9+random.IntN(9))))
 	}
 }
 
-func TestTheIndexIsASampleAndIsMadeOnlyForWhatHasMoved(t *testing.T) {
-	old := noise(1, 3e6)
-	base := newBase(old)
-	if cost(t, old, base, pieceSize); base.index != nil {
-		t.Error("an unchanged file was indexed")
+func TestTheBaseIsSampledOnlyWhereAPieceIsMissed(t *testing.T) {
+	old := sample.Noise(1, 30e6)
+	for name, c := range map[string]struct {
+		file    []byte
+		samples int64
+	}{
+		"unchanged": {old, 0},
+		"shifted":   {old[1e6:], 300}, // of 2,400
+	} {
+		base := newBase(old)
+		cost(t, c.file, base, pieceSize)
+		if more := base.reads.Load() - 2*int64(len(c.file)/pieceSize); more > c.samples {
+			t.Errorf("%s: %d reads beyond those of the pieces themselves", name, more)
+		}
 	}
-	base = newBase(old)
-	if base.Index(); base.bytes.Load() > int64(len(old)/10) {
-		t.Errorf("the index read %d bytes of %d", base.bytes.Load(), len(old))
-	}
+}
+
+// A slowBase takes 10 ms for each read.
+type slowBase struct{ *testBase }
+
+func (b slowBase) ReadAt(p []byte, offset int64) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return b.testBase.ReadAt(p, offset)
+}
+
+func TestWhatHasMovedFarOnASlowDiskIsFoundOnceTheIndexIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := sample.Noise(1, 30e6)
+		base, far := newBase(old), old[29e6:]
+		base.index = NewIndex(slowBase{base}, base.Size(), SampleSize)
+		began := time.Now()
+		if moved := cost(t, far, base, pieceSize); moved != len(far) || !base.index.Wanting() || time.Since(began) > 2*patience {
+			t.Errorf("%d bytes moved, after %v", moved, time.Since(began))
+		}
+		base.index.Fill(t.Context())
+		if moved := cost(t, far, base, pieceSize); moved > 1000 || base.index.Wanting() {
+			t.Errorf("%d bytes moved, with a full index", moved)
+		}
+	})
 }
 
 func TestCompressible(t *testing.T) {
 	for size := 256; size < 1e6; size += size / 7 {
-		if size > 1000 && Compressible(noise(byte(size), size)) || !Compressible(letters(1, size)) {
+		if size > 1000 && Compressible(sample.Noise(byte(size), size)) || !Compressible(sample.Letters(1, size)) {
 			t.Errorf("a wrong guess at %d bytes", size)
 		}
 	}
@@ -168,12 +186,12 @@ func hostile(size int) map[string][]byte {
 		"all of the base":     craft([]window{{0, reach(size) + 1}}, whole),
 		"a byte at a time":    craft([]window{{0, size}}, copies(size, step{size: 1}, step{size: size - 1})),
 		"literals it has not": craft([]window{{0, size}}, binary.AppendUvarint([]byte{3, 100, 100}, 0)),
-		"longer than raw":     craft(nil, noise(1, size)),
+		"longer than raw":     craft(nil, sample.Noise(1, size)),
 	}
 }
 
 func TestHostileRecipesFailAtBoundedCost(t *testing.T) {
-	old, piece := noise(1, 3e6), make([]byte, pieceSize)
+	old, piece := sample.Noise(1, 3e6), make([]byte, pieceSize)
 	for name, recipe := range hostile(pieceSize) {
 		base := newBase(old)
 		var before, after runtime.MemStats
@@ -189,7 +207,7 @@ func TestHostileRecipesFailAtBoundedCost(t *testing.T) {
 // FuzzDecode wraps half of its inputs in zstd, since a fuzzer would seldom get past that.
 func FuzzDecode(f *testing.F) {
 	const size = 2000
-	old := slices.Concat(letters(1, 20_000), noise(1, 20_000))
+	old := slices.Concat(sample.Letters(1, 20_000), sample.Noise(1, 20_000))
 	for _, recipe := range hostile(size) {
 		f.Add(recipe, []byte{})
 	}
@@ -217,16 +235,16 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzRoundTrip(f *testing.F) {
-	f.Add(letters(1, 3000), slices.Concat(letters(2, 100), letters(1, 2000)))
+	f.Add(sample.Letters(1, 3000), slices.Concat(sample.Letters(2, 100), sample.Letters(1, 2000)))
 	f.Fuzz(func(t *testing.T, old, file []byte) { cost(t, file, newBase(old), 700) })
 }
 
 func BenchmarkEncode(b *testing.B) {
-	old := noise(1, 30e6)
+	old := sample.Noise(1, 30e6)
 	for name, piece := range map[string][]byte{
 		"moved":     old[5e6 : 5e6+620_000],
 		"edited":    slices.Concat(old[5e6:5e6+300_000], old[9e6:9e6+320_000]),
-		"unrelated": noise(2, 620_000),
+		"unrelated": sample.Noise(2, 620_000),
 	} {
 		b.Run(name, func(b *testing.B) {
 			base, e := newBase(old), new(Encoder)

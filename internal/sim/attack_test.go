@@ -85,10 +85,36 @@ func TestABadNightTakesUnderTwoFloors(t *testing.T) {
 	if testing.Short() || raceDetector {
 		t.Skip("the fleet is large")
 	}
-	for _, name := range []string{"glutton", "withhold", adversary.All} {
+	for _, name := range []string{"glutton", "miser", "withhold", adversary.All} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			within(t, "floors", run(t, named(t, name, 1, job.Checksum, 60)).OverFloor(), 2)
+		})
+	}
+}
+
+// Were all that their quota allows passed on, each peer would keep 254 kB.
+func TestLiarsCannotFillTheLinksWithClaims(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("the fleet is large")
+	}
+	t.Parallel()
+	r := run(t, named(t, "bloat", 1, job.Checksum, 60))
+	for _, p := range r.Peers {
+		within(t, "kB of claims kept", float64(p.Recorded)/1000, 180)
+	}
+}
+
+// Both of these lose their time at the end of the night: one to junk that hides the claims of
+// spare readers (1.31 floors if few are believed), and one to batches that never meet (1.66).
+func TestLiarsClaimsDoNotHoldUpTheLastPieces(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("the fleet is large")
+	}
+	for name, floors := range map[string]float64{"flood-claims": 1.25, "equivocate": 1.6} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			within(t, "floors", run(t, named(t, name, 1, job.Checksum, 60)).OverFloor(), floors)
 		})
 	}
 }

@@ -37,10 +37,21 @@ func (r *Result) shares(peer int) float64 { return float64(r.Peers[peer].Reads) 
 // A poll about a window of pieces would be pinned by those that nobody has.
 func TestPiecesThatNobodyHasHideNoOthers(t *testing.T) { run(t, alone(t, "dead", job.Crash, 40)) }
 
-// A fixed number of reports would be used up by the liars.
+// A fixed number of reports would be used up by the liars. On the second night, for three minutes
+// only theirs come, and all are worth reading, since no piece gets from one peer to another.
 func TestFalseReportsRunOut(t *testing.T) {
 	c := alone(t, "dissent", job.Seal, 40)
 	c.WrongHash = true
+	run(t, c)
+	pages, _ := stageOf(t, c).Job.Pages()
+	c.Hold = func(now time.Duration, from, _ int, m wire.Message) time.Duration {
+		piece, isPiece := m.(*wire.Piece)
+		answer, isAnswer := m.(*wire.Answer)
+		if isPiece && piece.Index < pages || isAnswer && len(answer.Misfits) > 0 && !slices.Contains(c.Liars, from) {
+			return max(3*time.Minute-now, 0)
+		}
+		return 0
+	}
 	run(t, c)
 }
 

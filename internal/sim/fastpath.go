@@ -59,7 +59,6 @@ type saboteur struct {
 	absent
 	protocol.Core
 	links   []step.LinkID
-	peers   map[step.LinkID]int
 	dialing int
 	loading bool
 	notes   []wire.Message // that it has been sent, to replay and to alter
@@ -73,10 +72,7 @@ func (s *saboteur) Step(event step.Event) {
 			s.sabotage()
 		}
 	case step.LinkUp:
-		if s.peers == nil {
-			s.peers = map[step.LinkID]int{}
-		}
-		if s.links, s.peers[e.Link] = append(s.links, e.Link), e.Peer; e.Dialed {
+		if s.links = append(s.links, e.Link); e.Dialed {
 			s.dialing--
 		}
 	case step.DialFailed:
@@ -90,15 +86,13 @@ func (s *saboteur) Step(event step.Event) {
 
 func (s *saboteur) forget(link step.LinkID) {
 	s.links = slices.DeleteFunc(s.links, func(l step.LinkID) bool { return l == link })
-	delete(s.peers, link)
 }
 
 func (s *saboteur) receive(e step.Received) {
 	s.Door.Offer(e.Copy)
 	switch m := e.Message.(type) {
-	case *wire.Claims, *wire.Evidence, *wire.Farewell, *wire.Opening, *wire.Roots:
-		s.Door.Note(s.peers[e.Link], m)
-		s.Door.Note(s.Rand.IntN(s.View.Job.Peers), m)
+	case *wire.Claims, *wire.Evidence, *wire.Farewell, *wire.Roots:
+		s.Door.Note(m)
 		if len(s.notes) < 64 {
 			s.notes = append(s.notes, m)
 		}
@@ -113,13 +107,17 @@ func (s *saboteur) sabotage() {
 	}
 	s.Account.Read(piece)
 	s.Door.Sign([]int{piece, piece})
-	s.Door.SayFarewell()
+	s.Door.SayFarewell(true)
 	if !s.loading {
 		s.loading = true
-		s.Door.Open(piece, func(*wire.Opening) { s.loading = false })
+		s.Door.Load(piece, func([]byte) { s.loading = false })
 	}
+	against := func(peer int, leaf byte) *wire.Evidence {
+		return &wire.Evidence{Offence: wire.Perjury, Lie: wire.Testimony{Witness: peer, Leaf: dataset.Hash{leaf}}}
+	}
+	s.Door.Dispute(0, against(peer, 1), against(v.Self, 2))
 	for _, m := range s.falseNotes(piece, peer) {
-		s.Door.Note(peer, m)
+		s.Door.Note(m)
 	}
 	for _, e := range []step.Effect{step.Read{Piece: piece}, step.Drop{Piece: piece}, step.Complete{}, step.FleetDone{}} {
 		s.Out.Emit(e)
@@ -150,7 +148,6 @@ func (s *saboteur) falseNotes(piece, peer int) []wire.Message {
 		&wire.Farewell{Peer: peer, Contents: junk},
 		&wire.Evidence{Offence: wire.Equivocation, Claims: []wire.Claims{claims, claims}},
 		&wire.Evidence{Offence: wire.Perjury, Lie: wire.Testimony{Witness: peer}, Truth: wire.Testimony{Witness: peer, Leaf: junk}},
-		&wire.Opening{Piece: piece, Leaves: make([]dataset.Hash, s.View.Job.Layout.Piece(piece).Chunks), Claims: []wire.Claims{claims}},
 		&wire.Roots{Roots: []dataset.Hash{junk}},
 	}
 	return notes[s.ticks/5%len(notes):][:1]
@@ -165,7 +162,7 @@ func (s *saboteur) flood(link step.LinkID, piece, peer int) {
 	}
 	s.Out.Send(link, &wire.Heartbeat{Ages: make([]byte, 4096)})
 	if batches := v.Ledger.Batches(peer); batches > 0 {
-		s.Out.Send(link, v.Ledger.Batch(peer, s.Rand.IntN(batches), nil))
+		s.Out.Send(link, v.Ledger.Batch(peer, s.Rand.IntN(batches)))
 	}
 	if j.Rule != job.Crash {
 		forged := make([]byte, j.Layout.Piece(piece).Size)

@@ -49,6 +49,11 @@ func (r *Result) WorstShares() float64 {
 	return 0
 }
 
+// Copies is what the honest peers read between them, in copies of the dataset.
+func (r *Result) Copies() float64 {
+	return r.sum(func(o Outcome) int64 { return o.Reads }, r.Job.Layout.Chunks())
+}
+
 // WorstRecorded is the most bytes that an honest peer recorded beside its data.
 func (r *Result) WorstRecorded() float64 {
 	return r.worst(func(o Outcome) int64 { return o.Recorded })
@@ -83,11 +88,12 @@ var figures = []struct {
 	{"of the plan's ceiling", func(r *Result) float64 {
 		return r.worst(func(o Outcome) int64 { return o.Reads }) / float64(max(plan.Ceiling(r.Job), 1))
 	}},
-	{"all reads, copies", func(r *Result) float64 {
-		return r.sum(func(o Outcome) int64 { return o.Reads }, r.Job.Layout.Chunks())
-	}},
+	{"all reads, copies", (*Result).Copies},
 	{"between regions, copies", func(r *Result) float64 {
 		return r.sum(func(o Outcome) int64 { return o.FarBytes }, r.Job.Layout.Bytes())
+	}},
+	{"between zones, copies", func(r *Result) float64 {
+		return r.sum(func(o Outcome) int64 { return o.ZoneBytes }, r.Job.Layout.Bytes())
 	}},
 	{"worst control, kB", func(r *Result) float64 { return r.worst(func(o Outcome) int64 { return o.ControlBytes }) / 1e3 }},
 	{"visits, by all", func(r *Result) (n float64) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -50,6 +51,11 @@ var nights = []night{
 			c.Downlinks[peer] = c.LinkRate
 		}
 	}},
+	{"lossy", "regions are 150 ms apart, and a connection between them carries a fortieth of a link", func(c *Config, _ []int) {
+		c.ChunkSize, c.Files[0].Size, c.LinkRate, c.VaultRate = 10*c.ChunkSize, 20*c.Files[0].Size, 20*c.LinkRate, 2*c.VaultRate
+		c.Far, c.FarRate = 75*time.Millisecond, c.LinkRate/40
+	}},
+	{"zones", "each region has three zones", func(c *Config, _ []int) { c.Zones = 3 }},
 	{"thin", "three downlinks are a quarter of the usual", func(c *Config, faulty []int) {
 		c.Downlinks = map[int]float64{}
 		for _, peer := range faulty[:min(len(faulty), 3)] {
@@ -58,6 +64,41 @@ var nights = []night{
 	}},
 	{"slow-disks", "f disks take up to 200 ms for each read or write", func(c *Config, faulty []int) {
 		c.Faults = []Fault{{Kind: SlowDisk, For: Forever, Peers: faulty, Amount: 200}}
+	}},
+	{"sick-disks", "one disk in ten damages each piece, the first time that it is written", func(c *Config, faulty []int) {
+		c.Faults = []Fault{{Kind: SickDisk, For: Forever, Peers: faulty[:min(len(faulty), c.Peers/10)], Amount: 1}}
+	}},
+	{"dying-disks", "or every time", func(c *Config, faulty []int) {
+		c.Faults = []Fault{{Kind: SickDisk, For: Forever, Peers: faulty[:min(len(faulty), c.Peers/10)], Amount: math.MaxInt}}
+	}},
+	{"busy", "every peer waits half a second, on average, for each turn at a processor", func(c *Config, _ []int) { busy(c, 500) }},
+	{"busier", "or a second and a half", func(c *Config, _ []int) { busy(c, 1500) }},
+	{"busy-unevenly", "or from nothing to a second, by machine", func(c *Config, _ []int) {
+		for n, peer := range rand.New(stream(c.Seed, "loads")).Perm(c.Peers) {
+			c.Faults = append(c.Faults, Fault{Kind: Busy, For: Forever, Peers: []int{peer}, Amount: 1000 * n / c.Peers})
+		}
+	}},
+	{"busy-one", "one peer alone waits three seconds", func(c *Config, faulty []int) {
+		c.Faults = []Fault{{Kind: Busy, For: Forever, Peers: faulty[:min(len(faulty), 1)], Amount: 3000}}
+	}},
+	{"busy-later", "a heavy load starts on every machine, two seconds in", func(c *Config, _ []int) {
+		busy(c, 1000)
+		c.Faults[0].At = 2 * time.Second
+	}},
+	{"busy-dead", "busy, and f peers never start", func(c *Config, faulty []int) {
+		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: faulty}}
+		busy(c, 500)
+	}},
+	{"slow-start", "the peers start one by one, over half a minute", func(c *Config, _ []int) {
+		for n, peer := range rand.New(stream(c.Seed, "starts")).Perm(c.Peers) {
+			c.Faults = append(c.Faults, Fault{Kind: Kill, For: 30 * time.Second * time.Duration(n) / time.Duration(c.Peers), Peers: []int{peer}})
+		}
+	}},
+	{"all-thin", "every link is an eighth of the usual, both ways", func(c *Config, _ []int) {
+		c.LinkRate, c.Downlinks = c.LinkRate/8, map[int]float64{}
+		for peer := range c.Peers {
+			c.Downlinks[peer] = c.LinkRate
+		}
 	}},
 	{"lull-3", "lull, by three liars", func(c *Config, faulty []int) { attack(c, "lull", faulty[:min(len(faulty), 3)]) }},
 	{"bloat-early", "bloat, on one peer that is up three minutes before the rest", func(c *Config, faulty []int) {
@@ -79,6 +120,10 @@ var nights = []night{
 	}},
 }
 
+func busy(c *Config, milliseconds int) {
+	c.Faults = append(c.Faults, Fault{Kind: Busy, For: Forever, Peers: first(c.Peers), Amount: milliseconds})
+}
+
 // attack has some peers lie. They are up first, and the rest start within two seconds.
 func attack(c *Config, name string, liars []int) {
 	c.Liars, c.Attacks = liars, []string{name}
@@ -95,10 +140,11 @@ func honest(c *Config) []int {
 
 // farewellsOf plays a night, and returns the farewells that were sent in it.
 func farewellsOf(c Config) (farewells []*wire.Farewell) {
-	seen := map[int]bool{}
+	seen := map[wire.Signature]bool{}
+	c.Rerun++
 	c.Hold = func(_ time.Duration, _, _ int, m wire.Message) time.Duration {
-		if f, ok := m.(*wire.Farewell); ok && !seen[f.Peer] {
-			seen[f.Peer], farewells = true, append(farewells, f)
+		if f, ok := m.(*wire.Farewell); ok && !seen[f.Signature] {
+			seen[f.Signature], farewells = true, append(farewells, f)
 		}
 		return 0
 	}
@@ -110,7 +156,7 @@ func farewellsOf(c Config) (farewells []*wire.Farewell) {
 func Nights() string {
 	var text strings.Builder
 	for _, n := range nights {
-		fmt.Fprintf(&text, "  %-12s %s\n", n.name, n.about)
+		fmt.Fprintf(&text, "  %-13s %s\n", n.name, n.about)
 	}
 	return text.String() + "and, with f liars, each of the attacks:\n" + adversary.Help()
 }

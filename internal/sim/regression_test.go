@@ -6,7 +6,6 @@ import (
 
 	"mete/internal/adversary"
 	"mete/internal/job"
-	"mete/internal/order"
 )
 
 // Each of these is a night that once failed; journal/simulator.md has the stories.
@@ -93,7 +92,7 @@ func TestTheGateOpensForAMissingPageOfTheSeal(t *testing.T) {
 		t.Fatal(err)
 	}
 	page, _ := stage.Job.Pages()
-	for _, peer := range order.New(stage.Job.ID, c.Peers).Readers(page) {
+	for _, peer := range stage.Job.Orders().Readers(page) {
 		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: []int{peer}}}
 		break
 	}
@@ -194,6 +193,23 @@ func TestThinDownlinksAreNotDrownedByClaims(t *testing.T) {
 		c.Files[0].Size, c.ChunkSize, c.Regions, c.LinkRate, c.VaultRate = 256*200, 200, 3, 5e6, 2
 		c.Liars, c.Attacks, c.Brief, c.Limit = first(24), []string{adversary.Mixed}, true, 3*time.Minute
 		c.Downlinks = map[int]float64{60: 4000, 61: 4000, 62: 4000, 63: 4000}
+		run(t, c)
+	})
+}
+
+// A second run of one version is the same job, so liars can keep the farewells of the first.
+func TestOldFarewellsSendNobodyAway(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) { run(t, named(t, "second-run", seed, rules[1+seed], 12)) })
+}
+
+// The fleet waits for one peer. Another, whose farewell is out, comes back with an empty disk, and so with a new nonce.
+func TestAPeerThatLosesItsDiskAfterItsFarewellStillLeaves(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, rules[1+seed], 8, 400)
+		c.Leave, c.Faults = true, []Fault{
+			{Kind: Kill, For: 3 * time.Minute, Peers: []int{0}},
+			{Kind: Kill, Disk: Empty, At: 90 * time.Second, For: time.Second, Peers: []int{1, 2}},
+		}
 		run(t, c)
 	})
 }

@@ -15,11 +15,9 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/order"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
-	"mete/internal/quorum"
 	"mete/internal/wire"
 )
 
@@ -116,7 +114,7 @@ func TestTrueSize(t *testing.T) {
 	before := liveBytes()
 	claims := 0
 	cfg.Records, claims = quietClaims(c, cfg)
-	batches, began := len(cfg.Records), time.Now()
+	batches, recorded, began := len(cfg.Records), len(slices.Concat(cfg.Records...)), time.Now()
 	core := protocol.New(cfg)
 	core.Step(0, step.Tick{})
 	start := time.Since(began)
@@ -127,34 +125,35 @@ func TestTrueSize(t *testing.T) {
 		core.Step(now, step.Tick{})
 		longest = max(longest, time.Since(began))
 	}
-	t.Logf("%s: %d pieces of %d kB, %d claims in %d batches; %d kB in the core, %v to start, longest tick %v", *trueSize, j.Layout.Pieces(),
-		j.Layout.PieceSize()/1e3, claims, batches, (liveBytes()-before)/1e3, start.Round(time.Millisecond), longest.Round(time.Millisecond))
+	t.Logf("%s: %d pieces of %d kB, %d votes in %d batches of %d kB; %d kB in the core, %v to start, longest tick %v", *trueSize, j.Layout.Pieces(),
+		j.Layout.PieceSize()/1e3, claims, batches, recorded/1e3, (liveBytes()-before)/1e3, start.Round(time.Millisecond), longest.Round(time.Millisecond))
 	runtime.KeepAlive(core)
 }
 
-// quietClaims returns the records of what the first readers would sign, in about a dozen batches each.
+// quietClaims returns the records of what the first readers would sign, a wave at a time.
 func quietClaims(c Config, cfg protocol.Config) (records [][]byte, count int) {
 	j := cfg.Job
-	readers := map[job.Rule]int{job.Checksum: 1, job.Quorum: quorum.NewTable(j.Peers, j.Liars, j.Layout.Pieces(), j.Declaration.Risk).Quiet()}[j.Rule]
-	orders, claims := order.New(j.ID, j.Peers), make([][]wire.Claim, j.Peers)
-	for i := range j.Layout.Pieces() {
-		for rank, peer := range orders.Readers(i) {
-			if rank == readers {
-				break
-			}
-			claims[peer] = append(claims[peer], wire.Claim{Piece: i})
-			count++
-		}
-	}
 	notary, out := &ledger.Notary{Job: j, Key: c.Key(0)}, &step.Out{}
 	for _, m := range cfg.Members {
 		notary.Keys = append(notary.Keys, m.Key)
 	}
-	state, size := verify.New(notary, out), min(count/j.Peers/12+1, wire.MaxClaims)
-	for seq := 0; slices.ContainsFunc(claims, func(own []wire.Claim) bool { return len(own) > seq*size }); seq++ {
+	notary.Verify = func(ed25519.PublicKey, []byte, []byte) bool { return true }
+	state := verify.New(notary, out, wire.Nonce{}, verify.Reuse{})
+	readers := map[job.Rule]int{job.Checksum: 1, job.Quorum: state.Ledger.Table.Quiet()}[j.Rule]
+	for i, lanes := 0, state.Order.Lanes; i < j.Layout.Pieces(); {
+		claims := make([][]wire.Claim, j.Peers)
+		for wave := lanes.Wave(i); i < j.Layout.Pieces() && lanes.Wave(i) == wave; i++ {
+			for rank, peer := range state.Order.Readers(i) {
+				if rank == readers {
+					break
+				}
+				claims[peer] = append(claims[peer], wire.Claim{Piece: i})
+				count++
+			}
+		}
 		for peer, own := range claims {
-			if signer := (ledger.Notary{Job: j, Self: peer, Key: c.Key(peer)}); len(own) > seq*size {
-				state.Note(peer, signer.SignClaims(seq, own[seq*size:min((seq+1)*size, len(own))]))
+			for some := range slices.Chunk(own, j.LongestBatch()) {
+				state.Note(&wire.Claims{Signer: peer, Seq: state.Ledger.Batches(peer), Claims: some})
 			}
 		}
 	}

@@ -72,8 +72,10 @@ func (p *process) readNext() {
 	}
 	if from, to := p.depot.Missing(r.reading); from == to {
 		finish()
-		p.step(step.PieceRead{Piece: piece, Root: j.Root(piece, data), Data: data})
-		p.after(p.host.diskLag, func() { p.depot.End(r.reading) })
+		p.compute(func() {
+			p.step(step.PieceRead{Piece: piece, Root: j.Root(piece, data), Data: data})
+			p.after(p.host.diskLag, func() { p.depot.End(r.reading) })
+		})
 	}
 }
 

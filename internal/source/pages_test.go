@@ -125,11 +125,11 @@ func TestS3AsksOnlyForTheLargestHashesAndOnlyOnce(t *testing.T) {
 		if l, h := c.lists.Swap(0), c.heads.Swap(0); l != lists || h != heads {
 			t.Errorf("%s took %d LISTs and %d HEADs, not %d and %d", what, l, h, lists, heads)
 		}
-		if first := slices.IndexFunc(files, func(f dataset.File) bool { return f.Checksum.Trusted() }); first != len(files)-mostAsked {
+		if first := slices.IndexFunc(files, func(f dataset.File) bool { return f.Checksum.Trusted() }); first != len(files)-MostAsked {
 			t.Errorf("after %s, the first hash is that of file %d", what, first)
 		}
 	}
-	costs("the first listing", 3+4, mostAsked)
+	costs("the first listing", 3+4, MostAsked)
 	costs("the second", 4, 0)
 	marker := Page{Kind: MarkerPage, Name: "2999"}
 	was := mustPeek(t, src, marker)
@@ -214,8 +214,8 @@ func TestAFileOfWhichTheListingSaysTooLittleIsWatched(t *testing.T) {
 
 // The server's ETags are nginx's, except in the folder that the test names.
 func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
-	const each = mostAsked + 100
-	for odd, want := range map[string]int64{"none": mostAsked + 1, "small": mostAsked + 1 + 2*each} {
+	const each = MostAsked + 100
+	for odd, want := range map[string]int64{"none": MostAsked + 1, "small": MostAsked + 1 + 2*each} {
 		var heads atomic.Int64
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			folder, name, _ := strings.Cut(r.URL.Path[1:], "/")

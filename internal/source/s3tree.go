@@ -25,7 +25,13 @@ type key struct {
 	size     int64
 	etag     string
 	modified int64
-	hashed   bool // it has a SHA-256 of the whole, which only HEAD gives
+	summed   bool // the listing names its kind of sum, as MinIO's never does
+	hashed   bool // it has a SHA-256, which only HEAD gives
+}
+
+func (k key) inParts() bool {
+	_, parts := etagSum(k.etag)
+	return parts > 1
 }
 
 // listTree lists the prefix twice, and asks about objects in between. Only if the
@@ -91,13 +97,16 @@ func (s *s3Source) worthAsking(keys []key) map[string]dataset.Hash {
 	bySize := slices.SortedFunc(slices.Values(keys), func(a, b key) int {
 		return cmp.Or(cmp.Compare(b.size, a.size), strings.Compare(a.name, b.name))
 	})
+	// One small object with no hash keeps the parts of the large ones from serving as a seal.
+	hidden := len(keys) <= MostAsked && slices.ContainsFunc(keys, key.inParts) &&
+		!slices.ContainsFunc(keys, func(k key) bool { return k.summed })
 	chosen, hashed := map[string]dataset.Hash{}, 0
 	for _, k := range bySize {
 		if k.hashed {
 			hashed++
 		}
-		_, parts := etagSum(k.etag)
-		if k.hashed && !s.noLiars && hashed <= mostAsked || !strong(k.etag) || k.size > smallObject || parts > 1 {
+		forHash := k.hashed && hashed <= MostAsked || hidden && k.size > 0
+		if forHash && !s.noLiars || !strong(k.etag) || k.size > smallObject || k.inParts() {
 			chosen[k.name] = sumOf(k)
 		}
 	}
@@ -184,7 +193,8 @@ func (s *s3Source) listRange(ctx context.Context, after, last string, retry bool
 				return keys, name, nil
 			}
 			keys = append(keys, key{name, aws.ToInt64(object.Size), quoted(object.ETag), aws.ToTime(object.LastModified).Unix(),
-				slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
+				len(object.ChecksumAlgorithm) > 0,
+				slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256)})
 			bytes += len(name) + len(aws.ToString(object.ETag))
 		}
 		if len(keys) > maxEntries || bytes > maxListingBytes {

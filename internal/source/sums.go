@@ -4,17 +4,12 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
 )
@@ -27,9 +22,6 @@ import (
 
 // smallObject is the size up to which no request is spent on finding a better sum than the ETag.
 const smallObject = 8 << 20
-
-// maxParts is S3's limit.
-const maxParts = 10000
 
 // amzSums are S3's checksum headers, the cheapest to check first, and the bytes in each.
 var amzSums = []struct {
@@ -140,55 +132,6 @@ func (s *s3Source) objectSum(ctx context.Context, f dataset.File, h http.Header,
 		}
 	}
 	return dataset.Checksum{}, nil
-}
-
-var errNoParts = errors.New("the store does not say how large parts are")
-
-// partSizes returns a Checksum's Parts, or "" if the store does not say. It asks with HEAD,
-// which any reader may; GetObjectAttributes takes a permission that peers may differ in.
-func (s *s3Source) partSizes(ctx context.Context, f dataset.File, count int, exact bool) (parts string, presumed bool, err error) {
-	if count > maxParts || f.Size == 0 {
-		return "", false, nil
-	}
-	sizes := make([]int64, count)
-	if sizes[0], err = s.partSize(ctx, f, 1, count); err == nil && !exact && (f.Size-1)/sizes[0] == int64(count-1) {
-		return fmt.Sprint(sizes[0]), count > 2, nil
-	}
-	if err == nil {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(keptConnections)
-		for n := 1; n < count; n++ {
-			group.Go(func() error {
-				return persist(ctx, func() (err error) {
-					sizes[n], err = s.partSize(ctx, f, n+1, count)
-					return err
-				})
-			})
-		}
-		err = group.Wait()
-	}
-	if errors.Is(err, errNoParts) {
-		return "", false, nil
-	}
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(sizes), "[]"), " ", ","), false, err
-}
-
-func (s *s3Source) partSize(ctx context.Context, f dataset.File, part, count int) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-	defer cancel()
-	answer, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), PartNumber: new(int32(part))})
-	if err != nil {
-		err = s.explain(err)
-	}
-	switch {
-	case err == nil && quoted(answer.ETag) != f.Version:
-		return 0, ErrUnsteady
-	case Fatal(err), err == nil && (int(aws.ToInt32(answer.PartsCount)) != count || aws.ToInt64(answer.ContentLength) < 1):
-		return 0, fmt.Errorf("%w: %w", ErrUnsupported, errNoParts)
-	case err != nil:
-		return 0, err
-	}
-	return *answer.ContentLength, nil
 }
 
 // VersionIsMtime reports whether a file's ETag is made of its size and its time of

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // maxOpen bounds the descriptors kept for data files that are not in use.
@@ -17,13 +19,20 @@ type handle struct {
 	users    int  // guarded by files.mu; the table counts as one
 
 	writing sync.Mutex
+	queued  atomic.Int32 // writers that have or want that lock
 }
 
 // WriteAt takes turns. The kernel lets one writer into a file at a time anyway,
 // but has the others spin, and each of them keeps a thread.
 func (h *handle) WriteAt(data []byte, offset int64) (int, error) {
+	h.queued.Add(1)
 	h.writing.Lock()
-	defer h.writing.Unlock()
+	defer func() {
+		h.writing.Unlock()
+		if h.queued.Add(-1) > 0 {
+			runtime.Gosched() // or the file would stand idle until this thread had nothing else to do
+		}
+	}()
 	return h.File.WriteAt(data, offset)
 }
 

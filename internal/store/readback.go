@@ -43,7 +43,8 @@ func (s *Store) Roots(first, end int) []dataset.Hash {
 	return roots
 }
 
-// ReadRange fills buf from an offset in a piece, and spares the page cache.
+// ReadRange fills buf from an offset in a piece, going on into those after it in its file.
+// It spares the page cache.
 func (s *Store) ReadRange(piece, offset int, buf []byte) error {
 	at := s.layout.Piece(piece)
 	h, err := s.files.acquire(at.File, false)
@@ -51,8 +52,10 @@ func (s *Store) ReadRange(piece, offset int, buf []byte) error {
 		return err
 	}
 	defer s.files.release(h)
-	defer s.cache.spare(piece)
 	_, err = h.ReadAt(buf, at.Offset+int64(offset))
+	for n := 0; n*s.layout.PieceSize() < offset+len(buf); n++ {
+		s.cache.spare(piece + n)
+	}
 	return err
 }
 

@@ -60,7 +60,7 @@ func (s *Store) sync() error {
 	if err := s.files.sync(s.journal.file); err != nil {
 		return err
 	}
-	if err := s.journal.append(s.encode(&b)); err != nil {
+	if err := s.journal.append(slices.Values([][]byte{s.encode(&b)})); err != nil {
 		s.returnBatch(b)
 		return err
 	}

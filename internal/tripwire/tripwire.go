@@ -71,8 +71,11 @@ func (w *Wires) Lay(file int, path string, watch bool) (watched bool) {
 // and only a write that restored the modification time would be missed for that.
 func (w *Wires) Tripped(file int, path string, moved bool) bool {
 	wire := &w.each[file]
+	if !wire.laid {
+		return true
+	}
 	now, ok := StampOf(path)
-	if !ok || !wire.laid || now.Inode != wire.stamp.Inode {
+	if !ok || now.Inode != wire.stamp.Inode {
 		return true
 	}
 	if wire.watch != 0 {

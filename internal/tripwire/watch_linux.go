@@ -11,11 +11,7 @@ import (
 // It does not on a network's, where a removed name that is in use also lingers.
 func CanWatch(path string) bool {
 	const zfs = 0x2fc12fc1
-	var disk unix.Statfs_t
-	if unix.Statfs(path, &disk) != nil {
-		return false
-	}
-	switch uint32(disk.Type) {
+	switch diskType(path) {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC,
 		unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, zfs:
 		return true
@@ -26,8 +22,17 @@ func CanWatch(path string) bool {
 // StampsTell reports whether a finished write to the disk that holds path always moves a file's stamp.
 // On tmpfs one through a mapping does not.
 func StampsTell(path string) bool {
+	kind := diskType(path)
+	return kind != 0 && kind != unix.TMPFS_MAGIC
+}
+
+// diskType returns the magic number of the file system that holds path, or 0 if that is unknown.
+func diskType(path string) uint32 {
 	var disk unix.Statfs_t
-	return unix.Statfs(path, &disk) == nil && uint32(disk.Type) != unix.TMPFS_MAGIC
+	if unix.Statfs(path, &disk) != nil {
+		return 0
+	}
+	return uint32(disk.Type)
 }
 
 // A watcher is an inotify instance. A user may have few, so it is opened on demand.

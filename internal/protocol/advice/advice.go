@@ -3,14 +3,14 @@
 // Package budget bounds what that can cost.
 //
 //	advice.go    which pieces fall to this peer, and when to read them
-//	suspects.go  which readers are overdue, by the fleet's pace
+//	duties.go    keeping a queue of those, a slice of the job at a time
+//	pace.go      how fast the fleet is going
+//	suspects.go  which readers are overdue, by that pace
 //	passes.go    under the checksum rule: whose claims to go by, and who reads again after a mismatch
 package advice
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"mete/internal/bitset"
@@ -32,6 +32,7 @@ const (
 // An Account is the budget, as the advisor sees it.
 type Account interface {
 	Read(piece int) bool     // asks for a read, which may be refused
+	Expose(piece int) bool   // likewise, of a disputed piece
 	Overdraw(piece int) bool // likewise, past the gate
 	Overdraft() bool         // whether any of that is left
 	Ranks(piece int) int     // how many of its readers need no credit
@@ -44,12 +45,13 @@ type Account interface {
 type Swarm interface {
 	SilentFor(peer int) time.Duration
 	Starving() (bool, time.Duration)
+	Echo() time.Duration
+	InStep() bool
 	SecondsLeft() float64
 	Seen() bitset.Set
 	Offered(piece int) (bySome, byAll bool)
 	Greeting() swarm.Greeting
 	Drained() bool
-	Links() int
 	Export(piece int)
 }
 
@@ -77,13 +79,12 @@ type Advisor struct {
 	job *job.Job
 	now time.Duration
 
+	pace
 	suspects
 	passes
+	duties
 
-	queue    []duty        // as of the last survey, most urgent first
-	stale    bool          // guesses or holdings have changed since
-	surveyed time.Duration // when that was
-	updated  time.Duration
+	updated time.Duration
 
 	awake    time.Duration         // when this peer started or woke; never, once it has looked around
 	started  bool                  // it has looked around at least once
@@ -93,23 +94,16 @@ type Advisor struct {
 	urgent   bitset.Set            // the same pieces
 	pullable bitset.Set
 
-	stalled time.Duration // how long this peer has gone short with nothing to read
-	stall   int           // the same, in patiences
-}
-
-// A duty is a piece whose readers ahead of this peer don't seem to be enough.
-type duty struct {
-	piece, rank int
-	spare       bool // they might be, but they have taken too long
+	stalled float64 // for how many patiences this peer has gone short with nothing to read
+	stall   int     // and how many whole ones
 }
 
 // New returns an advisor that suspects nobody.
 func New(cfg Config) *Advisor {
 	n := cfg.View.Pieces()
-	a := &Advisor{Config: cfg, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
+	return &Advisor{Config: cfg, job: cfg.View.Job, duties: duties{stale: true, surveyed: never, cursor: n},
+		updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
-	a.depth = 1
-	return a
 }
 
 // SetTime comes before each event. woke says that the process has just come out of a long pause.
@@ -119,18 +113,17 @@ func (a *Advisor) SetTime(now time.Duration, woke bool) {
 	}
 }
 
-// patience is the configured one, but long enough to count in.
-func (a *Advisor) patience() time.Duration { return max(a.Patience, time.Second) }
-
 // Tick does the work that time brings on.
 func (a *Advisor) Tick() {
 	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
 		a.updated = a.now
+		a.updatePace()
 		a.updateSuspects()
 		a.updateStall(min(elapsed, 2*updateEvery))
-		a.updateDepth()
-		a.survey()
+		a.updatePasses()
+		a.beginSurvey()
 	}
+	a.survey()
 	for i := range a.began {
 		if !a.Account.Reading(i) {
 			delete(a.began, i)
@@ -174,9 +167,6 @@ func (a *Advisor) Pullable() bitset.Set { return a.pullable }
 // Urgent is the pieces that this peer will read unless a neighbour delivers them soon.
 func (a *Advisor) Urgent() bitset.Set { return a.urgent }
 
-// Duties is how many pieces this peer means to read.
-func (a *Advisor) Duties() int { return len(a.queue) }
-
 // Stalled reports whether waiting has been tried, and still brings nothing.
 func (a *Advisor) Stalled() bool {
 	starving, _ := a.Swarm.Starving()
@@ -189,15 +179,17 @@ func (a *Advisor) updateStall(elapsed time.Duration) {
 	starving, starved := a.Swarm.Starving()
 	switch {
 	case !starving || a.View.Loading() > 0:
-		a.stalled = max(a.stalled-elapsed, 0)
+		a.stalled = max(a.stalled-elapsed.Seconds()/a.patience().Seconds(), 0)
 	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
-	case a.overdue(starved):
-		a.stalled += haste * elapsed
+	case a.gathering:
+	case a.typical < a.View.Order.Lanes.Spared(a.View.Self)*7/8: // were it in a team, it would still be reading
+	case a.overdue(starved): // but the last readers that were added get the time to show
+		a.stalled += elapsed.Seconds() / max(a.patience()/haste, a.lag).Seconds()
 	default:
-		a.stalled += elapsed
+		a.stalled += elapsed.Seconds() / a.patience().Seconds()
 	}
-	a.stalled = min(a.stalled, maxStall*a.patience())
-	if stall := int(a.stalled / a.patience()); stall != a.stall {
+	a.stalled = min(a.stalled, maxStall)
+	if stall := int(a.stalled); stall != a.stall {
 		a.stall, a.stale = stall, true
 	}
 }
@@ -221,33 +213,6 @@ func (a *Advisor) wantsClaim(i int) bool {
 	return v.Kind(i) == verify.Quorum || v.Sure(i) && !v.Ledger.Lives(v.Ledger.Tally(i, v.Truth(i)))
 }
 
-// survey goes over every piece again, if anything has changed.
-func (a *Advisor) survey() {
-	// It takes time in proportion to the pieces and their readers, so a large job has fewer.
-	rest := time.Duration(a.View.Pieces()) * 20 * time.Microsecond
-	if a.job.Rule == job.Quorum {
-		rest = max(rest, min(20*rest, 2*time.Second))
-	}
-	if first, end := a.job.Pages(); a.View.Held().Count(first, end) < end-first {
-		a.stale = true
-	}
-	if !a.stale && !a.cutOff || a.now-a.surveyed < rest {
-		return
-	}
-	a.stale, a.surveyed, a.queue = false, a.now, a.queue[:0]
-	for i := range a.View.Pieces() {
-		a.Changed(i)
-		if d, ok := a.duty(i); ok {
-			a.queue = append(a.queue, d)
-		}
-		if a.count > 0 {
-			a.Inherit(i)
-		}
-	}
-	a.stale = false
-	slices.SortFunc(a.queue, a.urgency)
-}
-
 // Inherit has this peer send a held piece to the other regions, if those ahead of it seem to have died.
 func (a *Advisor) Inherit(i int) {
 	if a.count > 0 && !a.cutOff && a.View.Relayed().Has(i) && a.leads(i) {
@@ -258,31 +223,11 @@ func (a *Advisor) Inherit(i int) {
 // leads reports whether this peer is the first of a piece's readers that is not suspect.
 func (a *Advisor) leads(i int) bool {
 	for _, peer := range a.View.Order.Readers(i) {
-		if !a.Suspect(peer) {
+		if a.work++; !a.Suspect(peer) {
 			return peer == a.View.Self
 		}
 	}
 	return false
-}
-
-// urgency orders the duties. Everyone works through the stripes in the same
-// sequence, so that quorums form in a steady stream. Where one reader is
-// enough, own pieces come first, which gives a paused peer time to wake.
-func (a *Advisor) urgency(x, y duty) int {
-	key := func(d duty) (int, int) {
-		switch kind := a.View.Kind(d.piece); {
-		case kind == verify.Page:
-			return -1, d.piece
-		case d.spare: // its rightful reader may be working towards it, so start from the far end
-			return a.job.Peers, -d.piece
-		case kind == verify.Quorum:
-			return 0, d.piece
-		}
-		return d.rank, d.piece
-	}
-	classX, pieceX := key(x)
-	classY, pieceY := key(y)
-	return cmp.Or(classX-classY, pieceX-pieceY)
 }
 
 // duty reports whether it falls to this peer to read or sign for a piece.
@@ -301,7 +246,7 @@ func (a *Advisor) duty(i int) (duty, bool) {
 	spare := 1<<a.stall - 1
 	if v.Kind(i) == verify.Page && a.job.Declaration.Byzantine { // there are few, and each holds up many pieces
 		_, starved := a.Swarm.Starving()
-		spare = max(spare, 1<<min(max(starved/time.Second-1, 0), 4)-1)
+		spare = max(spare, 1<<min(max(starved/max(a.Patience/8, time.Second)-1, 0), 4)-1)
 	}
 	byQuorum := v.Kind(i) == verify.Quorum && !v.Agreed(i) && (wantsClaim || !v.Sure(i))
 	if !wantsClaim && !lacks || v.Lost(i) && spare == 0 { // the neighbours get their chance to repair it
@@ -315,7 +260,7 @@ func (a *Advisor) duty(i int) (duty, bool) {
 	}
 	ahead, d := 0, duty{piece: i}
 	for rank, peer := range v.Order.Readers(i) {
-		if rank >= limit {
+		if a.work++; rank >= limit {
 			break
 		} else if peer == v.Self {
 			d.rank = rank
@@ -333,34 +278,19 @@ func (a *Advisor) duty(i int) (duty, bool) {
 			break
 		}
 		d.spare = d.spare || ahead >= need
+		// The slowest of a quorum set its pace, and an idle peer would soon have read for them all. So where
+		// paces differ a stall buys one spare reader on credit, and more only once at most f peers are behind.
+		if ahead > need && a.uneven && v.Kind(i) == verify.Quorum && v.Missing(i) && !a.Account.Overdraft() {
+			limit = min(limit, a.Account.Ranks(i))
+		}
 	}
 	return duty{}, false
-}
-
-// read starts as many of the queued duties as the budget allows.
-func (a *Advisor) read() {
-	if !a.lookedAround() {
-		return
-	}
-	kept := 0
-	for n, d := range a.queue {
-		// Each link has at most one piece on its way to the disk. Any more are reads that a slow disk has yet to take.
-		if !a.Account.HasRoom() || a.View.Writing() > a.Swarm.Links()+len(a.Account.Reads())+2 {
-			kept += copy(a.queue[kept:], a.queue[n:])
-			break
-		}
-		if !a.attend(d) {
-			a.queue[kept] = d
-			kept++
-		}
-	}
-	a.queue = a.queue[:kept]
 }
 
 // attend reports whether a duty is dealt with, or must be tried again later.
 func (a *Advisor) attend(d duty) (done bool) {
 	v, i := a.View, d.piece
-	if v.Sure(i) && a.wantsClaim(i) {
+	if _, pass := a.inPass(i); v.Sure(i) && (pass || a.wantsClaim(i)) {
 		a.Gossip.Claim(i)
 	}
 	switch {

@@ -10,12 +10,13 @@ import (
 	"mete/internal/protocol/budget"
 	. "mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
+	"mete/internal/sim"
 )
 
 // broke returns a peer whose credit went in an earlier run.
 func broke(s *Stage) *Peer {
 	p := s.NewPeer(0)
-	p.Config.Reads = budget.CreditOf(s.Job).Alarmed
+	p.Config.Reads = budget.CreditOf(s.Job)
 	return p.Start()
 }
 
@@ -131,18 +132,6 @@ func TestCreditIsFixedAndOutlivesARestart(t *testing.T) {
 	}
 }
 
-func TestCreditRisesOnceWhenTheChecksumFails(t *testing.T) {
-	p := NewStage(Config(job.Checksum, 16, 4, 400)).NewPeer(0).Start()
-	credit := budget.CreditOf(p.Job)
-	calm := readAll(p)
-	for i := range p.Disk {
-		p.Offer(i, Forged)
-	}
-	if more := readAll(p); calm != credit.Calm || calm+more != credit.Alarmed || more == 0 {
-		t.Errorf("it read %d and then %d, on %+v", calm, more, credit)
-	}
-}
-
 func TestNothingPassesMaxReads(t *testing.T) {
 	p := NewStage(Config(job.Quorum, 8, 3, 64)).NewPeer(0)
 	p.Config.MaxReads, p.Config.Overdraft = 5, 64
@@ -209,23 +198,39 @@ func TestAReadIsCalledOffWhenItsPieceComes(t *testing.T) {
 	}
 }
 
-func TestTheLevelIsForAFileThatFailedAndNeverPassesTheQuorumsGate(t *testing.T) {
-	c := Config(job.Checksum, 40, 4, 30)
+func TestPassesAreForAFileThatFailedAndNeverPassTheQuorumsGate(t *testing.T) {
+	c := Config(job.Checksum, 40, 4, 40)
 	c.Declaration.Risk = 0.01
 	p := broke(NewStage(c))
-	for i := range p.Disk {
+	for i := 1; i < len(p.Disk); i++ {
 		p.Offer(i, Forged)
 	}
-	if p.Budget.Raise(); p.Budget.Ranks(0) != 0 {
-		t.Errorf("%d ranks are open before the disk has been ruled out", p.Budget.Ranks(0))
+	if n := readAll(p); n > 1 {
+		t.Errorf("%d pieces are read before a mismatch", n)
 	}
-	if p.Do(p.State.ReadBack); p.Budget.Ranks(0) != 2 {
-		t.Errorf("%d ranks are open at level 2", p.Budget.Ranks(0))
+	p.Offer(0, Forged)
+	lanes, quiet := p.State.Order.Lanes, p.State.Ledger.Table.Quiet()
+	for i := range p.State.Unfinished() {
+		if rank := lanes.Rank(lanes.Of(i), 0); p.Budget.Allows(i) != (rank < quiet) {
+			t.Errorf("with no votes, %d ranks should be open, but rank %d is: %t", quiet, rank, rank >= quiet)
+		}
 	}
-	for p.Budget.Raise() {
-	}
-	if got, want := p.Budget.Ranks(0), p.State.Ledger.Table.Quiet(); got != want || p.Budget.Level() != 40 {
-		t.Errorf("with no votes, %d ranks are open at level %d, not %d", got, p.Budget.Level(), want)
+}
+
+// Liars forge one small file at a time. Were each judged alone, it would open more than f ranks.
+func TestFilesThatFailOneByOneOpenNoGate(t *testing.T) {
+	c := Config(job.Checksum, 100, 20, 1)
+	c.Declaration.Risk, c.Files = 0.01, slices.Repeat([]sim.File{{Size: 64, Checksum: true}}, 400)
+	p := broke(NewStage(c))
+	lanes, quiet := p.State.Order.Lanes, p.State.Ledger.Table.Quiet()
+	for i := range p.Disk {
+		if rank := lanes.Rank(lanes.Of(i), 0); quiet <= rank && rank < p.Job.Faulty {
+			p.Offer(i, Forged)
+			if p.Budget.Review(); p.Read(i) {
+				t.Fatalf("piece %d was read at rank %d, with nearly all files untried", i, rank)
+			}
+			p.Offer(i, True)
+		}
 	}
 }
 
@@ -246,7 +251,7 @@ func TestAStarvedPeerStaysUnderTheCeiling(t *testing.T) {
 			}
 			p.Offer(fed, True)
 		}
-		if spent, credit := p.Budget.Spent(), budget.CreditOf(p.Job).Calm; spent > budget.Ceiling(p.Job) || spent < credit+32 {
+		if spent, credit := p.Budget.Spent(), budget.CreditOf(p.Job); spent > budget.Ceiling(p.Job) || spent < credit+32 {
 			t.Errorf("it read %d chunks, with %d of credit and a ceiling of %d", spent, credit, budget.Ceiling(p.Job))
 		}
 	}

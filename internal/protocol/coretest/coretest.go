@@ -221,9 +221,19 @@ func (p *Peer) Expose(i int) (allowed bool) {
 }
 
 // Note hands in a signed statement, and reports whether it was sound.
-func (p *Peer) Note(from int, m wire.Message) (sound bool) {
-	p.Do(func() { sound = p.State.Note(from, m) })
+func (p *Peer) Note(m wire.Message) (sound bool) {
+	p.Do(func() { sound = p.State.Note(m) })
 	return sound
+}
+
+// Show disputes a signed version of a piece with the signer of the one held, if there is one.
+func (p *Peer) Show(i int, v Version, batch *wire.Claims) {
+	leaves := func(v Version) []dataset.Hash { return p.Job.Leaves(i, p.Copy(i, v).Data()) }
+	if ours := p.State.Ledger.Backing(i, p.State.Root(i)); ours != nil && p.State.Held().Has(i) {
+		p.Do(func() {
+			p.State.Dispute(p.Job.Layout.Piece(i).FirstChunk, ledger.Forgery(leaves(v), 0, batch), ledger.Forgery(leaves(p.Disk[i].Version), 0, ours))
+		})
+	}
 }
 
 // Rot has the disk lose a piece, and say so.

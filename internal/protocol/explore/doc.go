@@ -12,6 +12,8 @@
 //  4. The steps above begin with a fresh poller. So one is also given the events of its visits
 //     in every order, and must go on to finish from wherever that leaves it (poll_test.go).
 //
+// Teams need a larger fleet, so for them only the worst views and the last states are listed (teams_test.go).
+//
 // Two states count as one only if all the memory of verify, budget and the ledger is equal, and in
 // step 4 that of poll too (search_test.go).
 // journal/exhaustive-search.md says what is bounded, and what is left out.

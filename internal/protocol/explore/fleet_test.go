@@ -2,6 +2,7 @@ package explore
 
 import (
 	"fmt"
+	"iter"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -9,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/adversary"
 	"mete/internal/dataset"
 	"mete/internal/job"
-	"mete/internal/order"
 	. "mete/internal/protocol/coretest"
 	"mete/internal/protocol/verify"
 	"mete/internal/sim"
@@ -114,7 +115,7 @@ var fleets = []fleet{
 type night struct {
 	fleet
 	*Stage
-	orders            [][]int // by piece
+	orders, lanes     [][]int // by piece: who reads it, and whose votes count
 	honest, faultySet []int
 	misfit            int // the piece that the seal has wrong, or -1
 	samples           int
@@ -150,7 +151,12 @@ func (f fleet) nights() (nights []*night) {
 	// Names are tried until they have long brought nothing new, or there are more orders than could be searched.
 	for name, fruitful := 0, 50; name < min(20*fruitful, 5000); name++ {
 		id := dataset.Hash{byte(name), byte(name >> 8), byte(name >> 16)}
-		orders, shape := ordersOf(order.New(id, f.peers), pieces)
+		dealt := stage.Renamed(id).Job.Orders()
+		orders, shape := ordersOf(dealt.Readers, pieces)
+		if f.rule == job.Checksum {
+			_, lanes := ordersOf(dealt.Voters, pieces)
+			shape += lanes
+		}
 		if byOrders[shape] {
 			continue
 		}
@@ -159,7 +165,7 @@ func (f fleet) nights() (nights []*night) {
 			if bits.OnesCount(set) > f.faulty {
 				continue
 			}
-			if n := f.cast(stage.Renamed(id), orders, set); !n.unlucky() {
+			if n := f.cast(stage.Renamed(id), orders, set); !f.rule.Signed() || !adversary.CanForge(n.Job, n.faultySet) {
 				nights = append(nights, n)
 			}
 		}
@@ -170,10 +176,10 @@ func (f fleet) nights() (nights []*night) {
 }
 
 // ordersOf also spells the orders with each peer named by its rank on the first piece.
-func ordersOf(o *order.Order, pieces int) (orders [][]int, shape string) {
+func ordersOf(readers func(piece int) iter.Seq2[int, int], pieces int) (orders [][]int, shape string) {
 	orders = make([][]int, pieces)
 	for i := range orders {
-		for _, peer := range o.Readers(i) {
+		for _, peer := range readers(i) {
 			orders[i] = append(orders[i], peer)
 			shape += fmt.Sprint(slices.Index(orders[0], peer))
 		}
@@ -183,6 +189,7 @@ func ordersOf(o *order.Order, pieces int) (orders [][]int, shape string) {
 
 func (f fleet) cast(stage *Stage, orders [][]int, faulty uint) *night {
 	n := &night{fleet: f, Stage: stage, orders: orders, misfit: -1, samples: verify.SampleSize(stage.Job)}
+	n.lanes, _ = ordersOf(stage.Job.Orders().Voters, len(orders))
 	for peer := range f.peers {
 		if faulty>>peer&1 == 1 {
 			n.faultySet = append(n.faultySet, peer)
@@ -198,23 +205,6 @@ func (f fleet) cast(stage *Stage, orders [][]int, faulty uint) *night {
 		}
 	}
 	return n
-}
-
-// unlucky reports whether the liars fill a quorum, which is the chance that the declared risk allows.
-func (n *night) unlucky() bool {
-	table := n.Job.QuorumTable()
-	for _, readers := range n.orders {
-		liars := 0
-		for rank, peer := range readers {
-			if slices.Contains(n.faultySet, peer) {
-				liars++
-			}
-			if n.rule.Signed() && liars >= table.Need(rank+1) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // each searches as many of a fleet's nights as this run has time for.

@@ -92,7 +92,7 @@ func (p *peer) watchRead(i int) {
 	}
 	if p.reads != nil {
 		p.reads(i)
-	} else if p.Now == 0 && p.reported(i) { // the backstop reads the first report at once
+	} else if p.Now == 0 && slices.Contains(p.State.Reported(), i) { // the backstop reads the first report at once
 		p.exposes(i)
 	} else if p.Now == 0 && !suspect {
 		p.blame("it overspends: nobody proposed piece %d", i)
@@ -135,15 +135,22 @@ func (p *peer) vouches(i int) bool {
 // gateOpen is the widest that the gate may be, going by the search's own view of the disk.
 // The tests of package budget say exactly which votes pay a debt; here any may.
 func (p *peer) gateOpen(piece int) bool {
+	inPass := p.State.InPass(piece)
+	return (p.Disk[piece].Version == None || !inPass) && p.opens(piece, false) || inPass && p.opens(piece, true)
+}
+
+func (p *peer) opens(piece int, inPass bool) bool {
 	n, v := p.night, p.State
-	byLevel := v.Failed(piece) && p.Job.Rule == job.Checksum && slices.Index(n.orders[piece], v.Self) < p.Budget.Level()
-	byVotes := byLevel || p.Job.ByQuorum(p.Job.Layout.Piece(piece).File)
-	open, debtors := 1, map[int]bool{}
+	byVotes := inPass || p.Job.ByQuorum(p.Job.Layout.Piece(piece).File)
+	open, debtors, orders := 1, map[int]bool{}, n.orders
+	if byVotes {
+		orders = n.lanes
+	}
 	for ; open < n.peers; open++ {
 		for i, slot := range p.Disk {
-			lacking := slot.Version == None || byLevel && !slot.Saved
+			lacking := slot.Version == None || inPass && !slot.Saved
 			writing := slices.ContainsFunc(p.Tasks, func(t Task) bool { return t.Kind == Store && t.N == i })
-			reader := n.orders[i][open-1]
+			reader := orders[i][open-1]
 			if lacking && !writing && v.Kind(i) == v.Kind(piece) && reader != v.Self && !(byVotes && v.Ledger.VoteOf(i, reader) != nil) {
 				debtors[reader] = true
 			}
@@ -155,7 +162,7 @@ func (p *peer) gateOpen(piece int) bool {
 	if byVotes {
 		open = max(open*5/4, v.Ledger.Table.Quiet())
 	}
-	return slices.Index(n.orders[piece], v.Self) < open
+	return slices.Index(orders[piece], v.Self) < open
 }
 
 // moves lists all that can happen to a peer.
@@ -173,8 +180,7 @@ func (n *night) moves(self int) (moves []move[*peer]) {
 		add(func(p *peer) bool { do(p); return true }, format, args...)
 	}
 	always(func(p *peer) { p.Tick(0) }, "tick")
-	always(func(p *peer) { p.Do(p.State.ReadBack) }, "read back")
-	add((*peer).raise, "raise the level")
+	always(func(p *peer) { p.Do(func() { p.State.ReadBack() }) }, "read back")
 	for at := range 2*len(n.orders) + 1 {
 		add(func(p *peer) bool { return p.finish(at) }, "task %d is answered", at)
 	}
@@ -243,18 +249,18 @@ func (n *night) words(other, i int, add func(func(*peer) bool, string, ...any)) 
 			if t := p.State.Ledger.ClaimBy(i, other); t != nil && t.Root == n.Root(i, v) {
 				return false // to say the same again would only use up its quota
 			}
-			p.Note(other, batch(p.State.Ledger.Batches(other)))
+			p.Note(batch(p.State.Ledger.Batches(other)))
 			return true
 		}, "peer %d signs %v piece %d", other, v, i)
 		leaves := merkle.Leaves(int64(i), n.Job.ChunkSize, n.Copy(i, v).Data())
 		add(func(p *peer) bool {
-			p.Note(other, &wire.Opening{Piece: i, Leaves: leaves, Claims: []wire.Claims{*batch(0)}})
+			p.Show(i, v, batch(0))
 			return true
 		}, "peer %d shows %v piece %d, as signed", other, v, i)
 		for _, accuser := range n.faultySet {
 			slander := &wire.Evidence{Offence: wire.Forgery, Claims: []wire.Claims{*batch(0)}, Leaf: leaves[0],
 				Truth: wire.Testimony{Witness: accuser, Chunk: int64(i)}}
-			add(func(p *peer) bool { return !lies && p.Note(accuser, slander) }, "peer %d accuses %d over piece %d", accuser, other, i)
+			add(func(p *peer) bool { return !lies && p.Note(slander) }, "peer %d accuses %d over piece %d", accuser, other, i)
 		}
 	}
 }
@@ -266,7 +272,7 @@ func (p *peer) read(i int) {
 		if p.reads = nil; open {
 			return
 		}
-		if p.seen.onCredit++; !p.night.has(credit) || int64(p.seen.onCredit) > budget.CreditOf(p.Job).Alarmed {
+		if p.seen.onCredit++; !p.night.has(credit) || int64(p.seen.onCredit) > budget.CreditOf(p.Job) {
 			p.blame("it overspends: piece %d is read at a shut gate", i)
 		}
 	}
@@ -287,25 +293,6 @@ func (p *peer) exposes(i int) {
 	if p.seen.exposing++; p.seen.exposing > p.night.liars() {
 		p.blame("it overspends: a liar is the cause of two reads")
 	}
-}
-
-func (p *peer) reported(i int) bool {
-	for member := range p.night.peers {
-		if piece, ok := p.State.Reported(member); ok && piece == i {
-			return true
-		}
-	}
-	return false
-}
-
-// raise may come at any time once a file has failed, which is sooner than the backstop would.
-func (p *peer) raise() bool {
-	for i := range p.Disk {
-		if p.State.Provisional(i) && p.State.Failed(i) {
-			return p.Budget.Raise()
-		}
-	}
-	return false
 }
 
 func (p *peer) finish(at int) bool {

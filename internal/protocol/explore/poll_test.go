@@ -37,8 +37,9 @@ func (n *night) hostsOf(self int) []*Peer {
 			continue
 		}
 		host := n.NewPeer(member).Start()
-		for i, readers := range n.orders {
-			if c := n.Copy(i, True); slices.Index(readers, member) < slices.Index(readers, self) {
+		ahead := func(readers []int) bool { return slices.Index(readers, member) < slices.Index(readers, self) }
+		for i := range n.orders {
+			if c := n.Copy(i, True); ahead(n.orders[i]) || ahead(n.lanes[i]) {
 				host.Do(func() { host.State.Read(step.PieceRead{Piece: i, Root: c.Root(), Data: c.Data()}) })
 			}
 		}

@@ -15,7 +15,6 @@ import (
 
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/order"
 	"mete/internal/protocol/step"
 	"mete/internal/quorum"
 )
@@ -112,7 +111,7 @@ func (s *search[S]) tell(p path) string {
 type key = xxh3.Uint128
 
 // These never change, or are caches of what never changes, or are scratch.
-var constants = []reflect.Type{reflect.TypeFor[*job.Job](), reflect.TypeFor[*order.Order](), reflect.TypeFor[*quorum.Table](),
+var constants = []reflect.Type{reflect.TypeFor[*job.Job](), reflect.TypeFor[*job.Orders](), reflect.TypeFor[*quorum.Table](),
 	reflect.TypeFor[*ledger.Notary](), reflect.TypeFor[*step.Out]()}
 
 var scratch = reflect.TypeFor[step.Out]()

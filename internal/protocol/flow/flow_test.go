@@ -64,3 +64,28 @@ func TestOnlyAQueueOnTheWayOutLimitsTheUplinkAndNotForEver(t *testing.T) {
 		t.Errorf("a limit of %.0f outlasted its cause", c.Limit())
 	}
 }
+
+func TestASlowConnectionAbroadIsNoThinUplink(t *testing.T) {
+	idle := Path{Far: true, RoundTrip: 100 * time.Millisecond}
+	slow := Path{Far: true, RoundTrip: 100 * time.Millisecond, Out: time.Second}
+	near := Path{SameZone: true, RoundTrip: time.Millisecond}
+	for _, paths := range [][]Path{{near, slow, slow}, {idle, slow, slow}} {
+		if out, _ := New(1<<20, false).Queues(paths); out != 0 {
+			t.Errorf("with paths %+v the queue out is %v, want none", paths, out)
+		}
+	}
+	if out, _ := New(1<<20, false).Queues([]Path{slow, slow}); out != time.Second {
+		t.Errorf("the queue that all links share is %v, want 1s", out)
+	}
+}
+
+func TestThePaceOfRecipesEndsWithThem(t *testing.T) {
+	c := New(1000, false)
+	c.In.Pending, c.Spared.Pending = 100*rate, 99*rate
+	if c.Measure(time.Second); c.Peak < 99*rate {
+		t.Errorf("with recipes the pace is %.0f", c.Peak)
+	}
+	if play(c, Path{}, 8*time.Second); c.Peak > 1.2*rate {
+		t.Errorf("without them it is %.0f, on a link of %.0f", c.Peak, rate)
+	}
+}

@@ -56,7 +56,7 @@ func (c *Controller) LimitUplink(elapsed time.Duration, paths []Path, done, rela
 	u, rate := &c.uplink, c.Out.Rate
 	out, in := c.Queues(paths)
 	u.backlog = max(out-2*in, 0)
-	if u.spare *= 1 - elapsed.Seconds()/3; u.state == open && rate > 1.1*c.Peak && out < in {
+	if u.spare *= 1 - elapsed.Seconds()/3; u.state == open && rate > 1.1*c.inPeak && out < in {
 		u.spare += elapsed.Seconds() / 3
 	}
 	if elapsed > step.TickEvery+Bloated/2 {
@@ -108,8 +108,9 @@ func (c *Controller) Queues(paths []Path) (out, in time.Duration) {
 			shortest = min(shortest, p.RoundTrip)
 		}
 	}
+	near := slices.ContainsFunc(paths, func(p Path) bool { return p.RoundTrip > 0 && !p.Far })
 	for _, p := range paths {
-		if p.RoundTrip > 0 {
+		if p.RoundTrip > 0 && !(near && p.Far) { // a connection that is slow for its distance has a queue of its own
 			if p.SameZone { // a link made behind a full queue takes that for its round trip
 				p.Out += p.RoundTrip - shortest
 			}
@@ -121,9 +122,9 @@ func (c *Controller) Queues(paths []Path) (out, in time.Duration) {
 	}
 	slices.Sort(outs)
 	slices.Sort(ins)
-	if c.liars {
+	if c.liars || !near {
 		// The way out is known only by the neighbours' word, and most of them may be
-		// liars who want this peer to serve less. A full queue delays every link.
+		// far away, or liars who want this peer to serve less. A full queue delays every link.
 		return outs[0], ins[len(ins)/2]
 	}
 	return outs[len(outs)/2], ins[len(ins)/2]

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
 	"mete/internal/wire"
@@ -77,7 +78,7 @@ func (g *Gossip) onWantRoots(l *link, page int) bool {
 	if l.served[page] {
 		return false
 	}
-	roots := g.Notary.Roots(page)
+	roots := g.roots(page)
 	if len(roots.Roots) > 0 {
 		if l.served == nil {
 			l.served = map[int]bool{}
@@ -88,12 +89,27 @@ func (g *Gossip) onWantRoots(l *link, page int) bool {
 	return true
 }
 
+// roots returns a page of this peer's list, which is empty if it has no list.
+func (g *Gossip) roots(page int) *wire.Roots {
+	if v := g.View; g.list == nil && v.Complete() && g.job.Rule == job.Quorum && v.Pieces() > 0 {
+		roots := make([]dataset.Hash, v.Pieces())
+		for i := range roots {
+			roots[i] = v.Truth(i)
+		}
+		g.list = ledger.NewRootList(roots)
+	}
+	if g.list == nil || page >= g.list.Pages() {
+		return &wire.Roots{Page: page}
+	}
+	return g.list.Page(page)
+}
+
 func (g *Gossip) onRoots(l *link, m *wire.Roots) bool {
 	if !l.owes || m.Page != l.page {
 		return false
 	}
 	l.owes, l.pace, l.refused = false, g.now-l.paged, len(m.Roots) == 0
-	if !l.refused && !g.Notary.Note(l.peer, m) {
+	if !l.refused && !g.Notary.Note(m) {
 		return false
 	}
 	g.askRoots()

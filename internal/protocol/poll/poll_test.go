@@ -24,7 +24,7 @@ func fleet(rule job.Rule, peers, faulty, pieces int) (all []*Peer) {
 func fleetOf(s *Stage) (all []*Peer) {
 	for self := range s.Job.Peers {
 		p := s.NewPeer(self)
-		p.Config.Reads = budget.CreditOf(s.Job).Alarmed
+		p.Config.Reads = budget.CreditOf(s.Job)
 		all = append(all, p.Start())
 	}
 	return all
@@ -156,32 +156,57 @@ func TestACutOffPeerSaysWhyItWaits(t *testing.T) {
 	}
 }
 
-func TestTheLevelRisesOnlyOnceEnoughPeersHaveBeenPolled(t *testing.T) {
-	all := fleet(job.Checksum, 16, 4, 40)
+// passesMade is the deepest rank in its lanes at which a peer has read, plus one.
+func passesMade(p *Peer) (passes int) {
+	lanes := p.State.Order.Lanes
+	for i := range p.Disk {
+		if p.State.Own(i) {
+			passes = max(passes, 1+lanes.Rank(lanes.Of(i), p.State.Self))
+		}
+	}
+	return passes
+}
+
+func TestPassesDoubleOnlyOnceEnoughPeersHaveBeenPolled(t *testing.T) {
+	all := fleet(job.Checksum, 16, 7, 48)
 	p, hosts := all[0], make([]*Peer, 16)
 	for i := range p.Disk {
 		p.Offer(i, Forged)
 	}
-	copy(hosts, all[:11])
-	if run(p, 2*time.Minute, hosts); p.Budget.Level() != 0 {
-		t.Fatalf("with one peer too few, the level is %d", p.Budget.Level())
+	copy(hosts, all[:8])
+	if run(p, 2*time.Minute, hosts); passesMade(p) != 0 {
+		t.Fatalf("with one peer too few, it makes %d passes", passesMade(p))
 	}
-	copy(hosts, all[:12])
-	levels := []int{0}
-	for range 1000 {
-		if run(p, time.Second/2, hosts); p.Budget.Level() != levels[len(levels)-1] {
-			levels = append(levels, p.Budget.Level())
-			for i := range p.State.Unfinished() {
-				for rank, peer := range p.State.Order.Readers(i) {
-					if peer == 0 && rank < min(p.Budget.Level()/2, p.Budget.Ranks(i)) && len(levels) > 2 {
-						t.Fatalf("the level rose to %d with piece %d unread at rank %d", p.Budget.Level(), i, rank)
-					}
-				}
-			}
+	copy(hosts, all[:9])
+	passes := []int{0}
+	p.Watch = func(e step.Effect) {
+		if _, visit := e.(step.Visit); visit {
+			passes = slices.Compact(append(passes, passesMade(p)))
 		}
 	}
-	if want := []int{0, 2, 4, 8, 16}; !slices.Equal(levels, want) {
-		t.Errorf("the levels are %v, not %v", levels, want)
+	run(p, 10*time.Minute, hosts)
+	if want := []int{0, 2, 4, 8}; len(passes) < 4 || !slices.Equal(passes[:4], want) {
+		t.Errorf("the passes are %v, not %v", passes, want)
+	}
+}
+
+// One host has the data, which is no quorum. Only reading back shows that it has what this peer lacks.
+func TestADoubtedFileIsReadBack(t *testing.T) {
+	all := fleet(job.Checksum, 16, 4, 40)
+	p, hosts := all[0], make([]*Peer, 16)
+	hosts[1] = all[1]
+	for i := range p.Disk {
+		hosts[1].Offer(i, True)
+	}
+	for i := len(p.Disk) - 1; i > 0; i-- {
+		p.Offer(i, True)
+	}
+	p.Disk[5].Version = Forged // behind its back
+	if p.Offer(0, True); !p.State.Doubted(0) {
+		t.Fatal("the test needs a mismatch")
+	}
+	if run(p, 2*time.Minute, hosts); !p.State.Complete() {
+		t.Errorf("the rot is never found: %v", p.Disk)
 	}
 }
 
@@ -247,11 +272,11 @@ func TestEachMemberHasOnePlace(t *testing.T) {
 	}
 }
 
-func TestGuestsShareAnEighthOfABusyUplinkInTurn(t *testing.T) {
-	const uplink = 80 * 32 << 10 // an eighth is ten pieces a second
+func TestGuestsShareWhatTheSwarmLeavesInTurn(t *testing.T) {
+	const room = 10 * 32 << 10 // ten pieces a second
 	h := newHost(job.Crash, 1)
 	h.Offer(0, True)
-	h.Poller.Tick(0, uplink)
+	h.Poller.Tick(0, room)
 	want, served := &wire.Want{Pieces: []int{0}}, map[step.LinkID]int{}
 	for link := range step.LinkID(5) {
 		h.take(step.LinkUp{Link: link, Peer: 1 + int(link), Visit: true})
@@ -259,7 +284,7 @@ func TestGuestsShareAnEighthOfABusyUplinkInTurn(t *testing.T) {
 	}
 	for now := step.TickEvery; now < 10*time.Second; now += step.TickEvery {
 		h.out.Reset()
-		h.Poller.Tick(now, uplink)
+		h.Poller.Tick(now, room)
 		for _, s := range only[step.Serve](h.out.Effects) {
 			served[s.Link] += 1 + len(h.ask(s.Link, want))
 		}

@@ -25,7 +25,7 @@ func (s *Swarm) balance() {
 		switch c := &s.contacts[peer]; {
 		case s.now < c.extra && (c.out != nil || c.dialing):
 			extra++
-		case c.out == nil && c.in == nil && s.distanceTo(peer) == sameZone && !s.advice.Suspect(peer) && s.now >= c.shunned && !s.unwelcome(peer):
+		case !linksTo(s.links, peer) && s.distanceTo(peer) == sameZone && !s.advice.Suspect(peer) && s.now >= c.shunned && !s.unwelcome(peer):
 			strangers = append(strangers, peer)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 type conduct struct {
 	muted   time.Duration // until then, its offers are ignored
 	strikes int           // times that it was muted
+	allowed int           // requests at once, if not 0: one after a strike, and one more for each piece since
+	waste   int           // bytes of damaged pieces and failed recipes, less an eighth of its sound ones
 	owed    int           // pieces that it must deliver before its offers are relied on again
 
 	banned   time.Duration // until then, it gets no link
@@ -34,8 +36,18 @@ func (s *Swarm) strike(l *link) {
 	}
 	c.strikes++
 	c.muted, c.owed = s.now+backoff(time.Second, c.strikes), 4<<min(c.strikes, 4)
+	c.allowed = 1
 	if l.dialed && s.hasChoice() {
 		c.shunned = max(c.shunned, s.now+shunFor)
+	}
+}
+
+// weigh strikes a neighbour that keeps sending what is of no use. The fault may be its disk's, or
+// this peer's own old copy's, but either way the downlink is better spent on the others.
+func (s *Swarm) weigh(l *link, wasted int) {
+	c, most := &s.contacts[l.peer], 3*s.job.Layout.PieceSize()
+	if c.waste = min(max(c.waste+wasted, 0), most); c.waste == most && wasted > 0 {
+		s.strike(l)
 	}
 }
 

@@ -63,7 +63,9 @@ func (s *Swarm) Changed(i int) bool {
 	if relayed == s.offered.Has(i) {
 		return false
 	}
-	s.offered.Put(i, relayed)
+	if s.offered.Put(i, relayed); s.view.Lost(i) && !relayed {
+		s.noteLoss(i)
+	}
 	for _, l := range s.links {
 		if relayed {
 			s.queueOffer(l, i)
@@ -86,6 +88,8 @@ func (s *Swarm) queueOffer(l *link, i int) {
 	fresh := s.pulls.fresh.Has(i) || s.pulls.imported.Has(i)
 	if l.distance == far {
 		fresh = o.exporting && s.pulls.fresh.Has(i) && !s.readIn(i, s.members[l.peer].Region)
+	} else if s.abroad(l) {
+		fresh = fresh && o.exporting
 	}
 	if fresh && !s.uplink.thin {
 		if o.fresh = append(o.fresh, i); l.distance == far {
@@ -111,9 +115,10 @@ func (s *Swarm) startExporting(l *link) {
 	if l.offers.exporting {
 		return
 	}
+	s.tell(l) // a plain offer that came after the fresh one would withdraw that
 	l.offers.exporting = true
-	for i := range s.pulls.fresh.All() {
-		if s.offered.Has(i) {
+	for i := range s.offered.All() {
+		if s.pulls.fresh.Has(i) || s.pulls.imported.Has(i) && l.distance != far {
 			s.queueOffer(l, i)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // measureHunger is called twice a second.
 func (s *Swarm) measureHunger() {
 	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.stream.dry && l.stream.inFlight > 0 && s.reliable(l) })
-	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8 || s.Drained())
+	s.starving = s.short() && !s.sick() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8 || s.Drained())
 	if s.starving {
 		s.starved += 5 * step.TickEvery
 	} else {
@@ -37,6 +37,18 @@ func (s *Swarm) Drained() bool {
 	return s.job.Declaration.Byzantine && idle > 0 && 2*idle >= chosen && s.pulls.fed <= s.pulls.bestFed/2
 }
 
+// runningOut reports whether, where peers may lie, the neighbours have only seconds' worth left to give, and
+// more than that is not to be seen. Liars that import pass nothing on, and it takes seconds to make up for that.
+func (s *Swarm) runningOut() bool {
+	if !s.job.Declaration.Byzantine || s.now < s.patience {
+		return false
+	}
+	n := s.view.Pieces()
+	seen := s.Seen().Count(0, n)
+	supply := seen - s.view.Progress().Held
+	return n-seen > supply && seen > n/4 && float64(supply*s.job.Layout.PieceSize()) < 4*s.pulls.bestFed
+}
+
 // short reports whether any piece has yet to come from outside.
 func (s *Swarm) short() bool {
 	for i := range s.view.Unfinished() {
@@ -49,6 +61,30 @@ func (s *Swarm) short() bool {
 
 // Starving reports whether the neighbours fail to bring what is missing at a reasonable pace, and for how long they have.
 func (s *Swarm) Starving() (bool, time.Duration) { return s.starving, s.starved }
+
+// Echo is the round trip to the typical neighbour that this peer chose. It includes
+// the queues on the way, and the wait for a processor at either end.
+func (s *Swarm) Echo() time.Duration {
+	return typical(s.links, func(l *link) time.Duration { return l.echo })
+}
+
+// InStep reports whether the typical neighbour that this peer chose holds about as much as it does.
+// When pieces lack a reader, everyone comes to hold the same.
+func (s *Swarm) InStep() bool {
+	return typical(s.links, func(l *link) int { return max(l.stream.lead, -l.stream.lead) }) <= s.view.Pieces()/32
+}
+
+// typical is the lower median over the links that this peer dialled, or 0. Liars are seldom most of those.
+func typical[T int | time.Duration](links []*link, of func(*link) T) T {
+	values := []T{0}
+	for _, l := range links {
+		if l.dialed && l.echo > 0 {
+			values = append(values, of(l))
+		}
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
 
 // Fetched counts bytes from the vault, which share the downlink.
 func (s *Swarm) Fetched(bytes int) { s.flow.In.Pending += bytes }

@@ -103,7 +103,7 @@ func (s *Swarm) unbar(l *link) {
 // pull fills a link's window.
 func (s *Swarm) pull(l *link) {
 	f, size := &l.stream, s.job.Layout.PieceSize()
-	if s.view.Complete() || l.closed || s.muted(l) {
+	if s.view.Complete() || l.closed || s.muted(l) || s.yields(l) {
 		f.dry = true
 		return
 	}
@@ -119,7 +119,7 @@ func (s *Swarm) pull(l *link) {
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}
-	count := min(room/size, maxRequests-len(f.requests), wire.MaxWant)
+	count := min(room/size, cmp.Or(s.contacts[l.peer].allowed, maxRequests)-len(f.requests), wire.MaxWant)
 	if count <= 0 {
 		return
 	}
@@ -145,6 +145,11 @@ func (s *Swarm) pull(l *link) {
 	if size > wire.LongPiece && !f.dry {
 		s.pull(l) // they may have been small files, which leave room
 	}
+}
+
+// abroad reports whether a link is asked only for exports, and for what is overdue.
+func (s *Swarm) abroad(l *link) bool {
+	return l.distance == far || l.distance == sameRegion && !s.roams
 }
 
 // pick returns up to count wanted pieces that l offers: fresh and urgent ones first, then
@@ -178,31 +183,51 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 	}
 	wanted, pullable, urgent := s.view.Wanted(), s.advice.Pullable(), s.advice.Urgent()
 	start, turn := s.rand.IntN(to-from+1), s.rand.IntN(64)
+	if classes == 1 {
+		start = 0 // a checksum is waiting for the earliest, and a backlog of imports would hold it up
+	}
+	sampled, found := 0, 0    // words that had candidates, and candidates in them
+	onlyFirst := classes == 1 // class is still looked for
+	have, fresh := l.have, l.fresh
 	for n := range to - from {
 		w := from + start + n
 		if w >= to {
 			w -= to - from
 		}
-		offered := l.have[w] & wanted[w] & pullable[w] &^ s.pulls.awaited[w]
+		offered := wanted[w] & have[w]
+		if onlyFirst {
+			offered &= fresh[w] | urgent[w]
+		}
+		if offered == 0 {
+			continue
+		}
+		offered &= pullable[w] &^ s.pulls.awaited[w]
 		if l.thin && s.starved < 2*time.Second {
 			offered &= l.fresh[w]
 		}
 		if offered == 0 {
 			continue
 		}
+		if s.abroad(l) {
+			due := s.pulls.overdue[w] | urgent[w]
+			if !s.uplink.thin { // or its exporters will find another importer
+				due |= l.fresh[w]
+			}
+			if offered &= due; offered == 0 {
+				continue
+			}
+		}
 		var once, twice uint64
 		for _, have := range s.pulls.near {
 			once, twice = once|have[w], twice|once&have[w]
 		}
-		switch l.distance { // near beats far
-		case sameRegion:
+		if l.distance != sameZone { // near beats far
 			offered &^= once
-		case far:
-			if s.uplink.thin { // its exporters will find another importer
-				offered &= s.pulls.overdue[w] | urgent[w]
-			}
-			offered &= (l.fresh[w] | s.pulls.overdue[w] | urgent[w]) &^ once
 		}
+		if offered == 0 {
+			continue
+		}
+		sampled, found = sampled+1, found+bits.OnesCount64(offered)
 		first := offered & (l.fresh[w]&^once | urgent[w])
 		offered &^= first
 		for c, word := range [...]uint64{first, offered &^ once, offered & once &^ twice, offered & twice} {
@@ -211,6 +236,10 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 				s.pulls.classes[c] = append(s.pulls.classes[c], w<<6+(bits.TrailingZeros64(word)+turn)&63)
 			}
 		}
+		if len(s.pulls.classes[0]) == count {
+			break
+		}
+		onlyFirst = onlyFirst || sampled >= raritySample && found >= count
 	}
 	for _, class := range s.pulls.classes[:classes] {
 		for _, i := range class[:min(len(class), count-len(picks))] {
@@ -223,7 +252,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 
 // hedge asks an idle link for pieces that slower ones are sitting on.
 func (s *Swarm) hedge(l *link, picks []int, count int) []int {
-	if l.distance == far || l.thin {
+	if s.abroad(l) || l.thin {
 		return picks
 	}
 	for _, other := range s.links {
@@ -265,12 +294,15 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, spared int) bool {
 		return f.excused >= 0
 	}
 	s.release(l, r)
-	if len(m.Data) != r.size || c.Intact() && s.onlySettled(i) && s.view.Sure(i) && c.Root() != s.view.Truth(i) {
+	forged := c.Intact() && s.onlySettled(i) && s.view.Sure(i) && c.Root() != s.view.Truth(i)
+	// One that has signed its forgery keeps the link, over which gossip can get the proof that convicts it.
+	if t := s.view.Ledger.ClaimBy(i, l.peer); len(m.Data) != r.size || forged && (t == nil || t.Root != c.Root()) {
 		return false
 	}
 	f.moved = s.now
-	if !c.Intact() {
+	if !c.Intact() || forged {
 		s.send(l, &wire.Bad{Piece: i})
+		s.weigh(l, r.size)
 		s.bar(l, i)
 		return true
 	}
@@ -295,16 +327,19 @@ func (s *Swarm) take(l *link, piece step.Copy) bool {
 		return false
 	}
 	if !s.advice.Credible(i, piece.Root()) || !s.store.Offer(piece) {
+		s.tenant.Refused(l.id, i, piece.Root())
 		s.bar(l, i)
 		return false
 	}
-	if l.distance == far {
+	if s.health.written.Add(i); l.distance == far {
 		s.pulls.imported.Add(i)
 	} else if l.thin && l.fresh.Has(i) {
 		s.carry(l, i)
 	}
 	c := &s.contacts[l.peer]
-	c.owed = max(c.owed-1, 0)
+	if c.owed = max(c.owed-1, 0); c.allowed > 0 {
+		c.allowed = min(c.allowed+1, maxRequests)
+	}
 	c.given += int64(size)
 	l.stream.recent += size
 	return true
@@ -323,7 +358,7 @@ func (s *Swarm) wanted(w int) uint64 {
 
 // widen asks a neighbour abroad, once, to offer all that it holds.
 func (s *Swarm) widen(l *link) {
-	if !l.stream.widened {
+	if !l.stream.widened && l.first == nil {
 		l.stream.widened = true
 		s.send(l, &wire.Widen{})
 	}
@@ -334,14 +369,16 @@ func (s *Swarm) widen(l *link) {
 // usually one or two do.
 func (s *Swarm) ageFarOffers() {
 	alone := s.small || !slices.ContainsFunc(s.links, func(l *link) bool { return l.distance != far })
-	if s.view.Complete() || s.job.Rule == job.Direct || !(s.starved >= time.Second || alone && s.now > settleIn) {
+	// Everyone starves until the first reads are in, and a widened link stays so all night.
+	starved := s.starved >= time.Second && (s.now > s.patience || s.advice.Duties() == 0)
+	if s.view.Complete() || s.job.Rule == job.Direct || !(starved || s.runningOut() || alone && s.now > settleIn) {
 		return
 	}
 	abroad, nearby := bitset.New(s.view.Pieces()), bitset.New(s.view.Pieces())
 	for _, l := range s.links {
 		into := nearby
-		if l.distance == far {
-			if into = abroad; l.greeted {
+		if s.abroad(l) {
+			if into = abroad; l.greeted && l.distance == far {
 				s.widen(l)
 			}
 		} else if !s.reliable(l) {

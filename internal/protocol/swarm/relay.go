@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mete/internal/bitset"
+	"mete/internal/job"
 	"mete/internal/wire"
 )
 
@@ -85,6 +86,9 @@ func (s *Swarm) entrust() {
 // then lets itself be suspected, so that the next readers share out its part.
 func (s *Swarm) swamped() bool {
 	u := &s.uplink
+	if s.sick() {
+		return s.job.Rule != job.Quorum // where its claims are all that it owes
+	}
 	if !u.thin || s.job.Rule.Signed() {
 		return false
 	}

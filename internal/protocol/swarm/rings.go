@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // The peers of a zone stand in a few seeded rings, and each dials the next one
 // that answers on every ring. That gives everyone the same number of links,
 // however many are dead, which matters when uplinks are as narrow as downlinks.
-// One more ring per foreign region leads to the peer that imports what this one
+// One more ring for each other zone of the region, and for each other region, leads to the peer that imports what this one
 // reads. A lease keeps a link outside the rings for a while; see explore.
 type topology struct {
 	links    []*link
@@ -26,6 +27,7 @@ type topology struct {
 
 	region   []int         // this peer's, itself included
 	small    bool          // the region is so small that nobody exports to it
+	roams    bool          // other zones are asked for all that this one lacks, and not only for their exports
 	tours    [2][]int      // whom to explore next: in the region, and anywhere
 	tour     int           // counts the explorations, so that the two tours take turns
 	explored time.Duration // when explore last ran
@@ -65,44 +67,22 @@ func (s *Swarm) layRings() {
 	if s.job.Rule == job.Direct || k == 1 {
 		return
 	}
-	var everyone, zone []int
-	var names []string
-	regions := map[string][]int{}
-	for peer, member := range s.members {
-		if regions[member.Region] == nil {
-			names = append(names, member.Region)
-		}
-		regions[member.Region] = append(regions[member.Region], peer)
-		everyone = append(everyone, peer)
-		if s.distanceTo(peer) == sameZone {
-			zone = append(zone, peer)
-		}
+	everyone := make([]int, k)
+	for peer := range k {
+		everyone[peer] = peer
 	}
-	home := s.members[s.self].Region
-	s.region, s.small = regions[home], len(regions[home])*smallRegion < k
-
+	s.region = slices.DeleteFunc(slices.Clone(everyone), func(peer int) bool { return s.distanceTo(peer) == far })
+	zone := slices.DeleteFunc(slices.Clone(s.region), func(peer int) bool { return s.distanceTo(peer) != sameZone })
 	for range nearRings {
 		s.addRing(zone)
 	}
-	if len(zone) < len(s.region) {
+	// Exports between zones put a second importer in a piece's way, which is one too many where they may lie.
+	if s.roams = len(zone) < len(s.region) && (len(s.region) < largeRegion || s.job.Declaration.Byzantine); s.roams {
 		s.addRing(s.region)
+	} else {
+		s.roams = s.bridge(zone, s.region, func(p Place) string { return p.Zone })
 	}
-	if s.small {
-		s.addRing(everyone)
-		s.addRing(everyone)
-	}
-	place := slices.Index(s.region, s.self)
-	for _, name := range names {
-		if abroad := regions[name]; name != home && len(abroad)*smallRegion >= k {
-			s.addExportRing(abroad)
-		}
-		for n, peer := range regions[name] {
-			if name != home {
-				start := importerOf(n, len(regions[name]), len(s.region))
-				s.seat(peer, (place-start+len(s.region))%len(s.region))
-			}
-		}
-	}
+	s.small = s.bridge(s.region, everyone, func(p Place) string { return p.Region })
 	s.tours = [2][]int{s.shuffled(s.region), s.shuffled(everyone)}
 }
 
@@ -112,15 +92,42 @@ func (s *Swarm) shuffled(peers []int) []int {
 	return peers
 }
 
-// addExportRing leads to another region. Each peer of this one starts at its own
-// place in that, so the work of importing is spread evenly.
-func (s *Swarm) addExportRing(abroad []int) {
-	start := importerOf(slices.Index(s.region, s.self), len(s.region), len(abroad))
-	s.rings = append(s.rings, ring{peers: slices.Concat(abroad[start:], abroad[:start]), exports: true})
+// bridge joins this peer's part to the others of a whole: the zones of a region, or the regions of the fleet.
+// Each peer starts at its own place in each other part, so the work of importing is spread evenly.
+// It reports whether this part is too small to be sent exports, and so has rings through the whole instead.
+func (s *Swarm) bridge(home, whole []int, nameOf func(Place) string) (small bool) {
+	parts, place := map[string][]int{}, slices.Index(home, s.self)
+	for _, peer := range whole {
+		parts[nameOf(s.members[peer])] = append(parts[nameOf(s.members[peer])], peer)
+	}
+	if small = len(home)*smallPart < len(whole); small {
+		s.addRing(whole)
+		s.addRing(whole)
+	}
+	names := slices.Sorted(maps.Keys(parts))
+	// importer maps a place in one part to a place in another. Where that is larger, parts take turns within each stretch of it.
+	importer := func(place, from, to int) int {
+		turn, turns := from, len(names)-1
+		if to < from {
+			turn--
+		}
+		return (place*turns + turn) * len(parts[names[to]]) / (len(parts[names[from]]) * turns)
+	}
+	own := slices.Index(names, nameOf(s.members[s.self]))
+	for other, name := range names {
+		abroad := parts[name]
+		if other == own {
+			continue
+		}
+		if start := importer(place, own, other); len(abroad)*smallPart >= len(whole) {
+			s.rings = append(s.rings, ring{peers: slices.Concat(abroad[start:], abroad[:start]), exports: true})
+		}
+		for n, peer := range abroad {
+			s.seat(peer, (place-importer(n, other, own)+len(home))%len(home))
+		}
+	}
+	return small
 }
-
-// importerOf maps a place among the peers of one region to a place among those of another.
-func importerOf(place, from, to int) int { return place * to / from }
 
 // seat notes that one of a peer's rings leads to this one after so many others.
 func (s *Swarm) seat(peer, after int) { s.contacts[peer].seat = min(s.contacts[peer].seat, after) }
@@ -181,8 +188,8 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 		case r.exports && s.advice.Suspect(peer) && s.replacesImporters():
 		case c.out != nil && c.out.thin && r.exports:
 			c.shunned = s.now + longestWait // it could not pass the imports on
-		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:
-			taken = append(taken, peer) // it needs the link, but this peer needs another
+		case c.out != nil && (c.out.thin || c.out.barren) && len(taken) < 2*nearRings:
+			taken = append(taken, peer) // it may need the link, but this peer needs another
 		case c.out != nil && c.out.greeted:
 			if r.exports {
 				s.startExporting(c.out)
@@ -222,9 +229,12 @@ func backoff(first time.Duration, times int) time.Duration {
 }
 
 // dial reports whether it has begun to connect to a peer.
-func (s *Swarm) dial(peer int) bool {
+func (s *Swarm) dial(peer int) bool { return s.contacts[peer].out == nil && s.connect(peer) }
+
+// connect is dial, whatever links there are to the peer.
+func (s *Swarm) connect(peer int) bool {
 	c := &s.contacts[peer]
-	if c.dialing || c.out != nil || s.dials >= maxDials || s.unwelcome(peer) {
+	if c.dialing || s.dials >= maxDials || s.unwelcome(peer) {
 		return false
 	}
 	c.dialing, c.dialed = true, s.now
@@ -296,6 +306,7 @@ func (s *Swarm) reviewLinks() {
 }
 
 // passOver has a ring move on from a near neighbour that has brought under an eighth of its part.
+// A small region has few to move on to, so there the link stays, and another is added.
 // Each is judged once enough pieces have come, and enough time has passed, to tell.
 func (s *Swarm) passOver() {
 	fed, size := s.view.Progress().FromPeers, int64(s.job.Layout.PieceSize())
@@ -304,8 +315,11 @@ func (s *Swarm) passOver() {
 		if s.now-t.began < s.Allowing(reviewEvery) || fed-t.fed < 64*size {
 			continue
 		}
-		if l.dialed && l.distance == sameZone && !l.thin && (c.given-t.given)*8*2*nearRings < fed-t.fed && s.hasChoice() {
-			c.shunned = s.now + shunFor
+		if l.dialed && l.distance == sameZone && !l.thin && (c.given-t.given)*8*2*nearRings < fed-t.fed {
+			if s.hasChoice() {
+				c.shunned = s.now + shunFor
+			}
+			l.barren = s.job.Declaration.Byzantine && c.given*8*2*nearRings < fed
 		}
 		*t = trial{s.now, fed, c.given}
 	}
@@ -353,7 +367,7 @@ func (s *Swarm) hasChoice() bool { return len(s.region) > 4*nearRings }
 
 func (s *Swarm) endDial(c *contact) {
 	if c.dialing {
-		c.dialing = false
+		c.dialing, c.behind = false, nil
 		s.dials--
 	}
 }

@@ -11,25 +11,16 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/merkle"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
-const (
-	maxOpenQuestions = 8
-	questionsPerPeer = 2 // that one neighbour may have raised and not had answered
-)
-
-// A question is a chunk whose truth is wanted: for a secret sample, or because two unconvicted peers
-// have signed different things about it. Open questions share no party, and a convict is party to
-// no more, so each liar costs at most one read.
-type question struct {
-	chunk int64
-	from  int              // the neighbour that raised it
-	sides []*wire.Evidence // against each party, complete but for the Truth; none for a sample
-	open  bool
-	local bool // it is being answered from the disk
+// A dispute is a chunk about which two unconvicted peers have signed different things. Its truth convicts
+// one of them. Disputes share no party, and a convict is party to no more, so each liar costs at most one read.
+type dispute struct {
+	chunk   int64
+	sides   [2]*wire.Evidence // against each party, complete but for the Truth
+	loading bool              // it is being answered from the disk
 }
 
 // Samples returns the chunks that a peer checks in secret. That soon catches a liar who forges much, but
@@ -50,165 +41,71 @@ func SampleSize(j *job.Job) int {
 	return min(bits.Len64(uint64(j.Layout.Chunks())), int(j.Share()))
 }
 
-func (s *State) drawSamples() {
-	for _, chunk := range Samples(s.Job, s.notary.Key) {
-		s.questions = append(s.questions, &question{chunk: chunk, from: -1})
-	}
-}
-
-// Hears reports whether evidence against a peer would be looked into, if a neighbour passed it on now.
-func (v *View) Hears(from, accused int) bool {
-	raised := 0
-	for _, q := range v.questions {
-		if len(q.sides) > 0 && q.sides[0].Accused() == accused {
-			return false
-		} else if q.from == from {
-			raised++
-		}
-	}
-	return raised < questionsPerPeer && accused != v.Self && !v.Ledger.Convicted(accused)
-}
-
-// hear convicts for an equivocation at once. For any other offence it asks the question
-// that shows whether the accused lied, or the neighbour who accuses it.
-func (s *State) hear(from int, e *wire.Evidence) bool {
-	accused := e.Accused()
-	switch {
-	case accused < 0 || accused >= s.Job.Peers || !s.Job.Rule.Signed() || s.notary.Examine(e) != nil:
-		return false
-	case e.Offence == wire.Equivocation:
-		s.convict(e)
-		return true
-	case e.Truth.Witness != from:
-		return false
-	}
-	s.ask(from, e.Truth.Chunk, e, &wire.Evidence{Offence: wire.Perjury, Lie: e.Truth})
-	return true
-}
-
-// Open reads a piece back, and calls then with its leaves and a batch that signs for them.
-// The Opening is empty if there is no such batch, or the piece is not held intact.
-func (s *State) Open(i int, then func(*wire.Opening)) {
-	s.Load(i, func(data []byte) {
-		signer, ok := s.ledger.Signer(s.ledger.Tally(i, s.root[i]))
-		if data == nil || !ok {
-			then(&wire.Opening{})
-			return
-		}
-		then(&wire.Opening{Piece: i, Leaves: s.leaves(i, data), Claims: []wire.Claims{*s.ledger.BatchOn(i, signer)}})
+// Disputing reports whether a peer is party to a dispute.
+func (v *View) Disputing(peer int) bool {
+	return slices.ContainsFunc(v.disputes, func(d *dispute) bool {
+		return d.sides[0].Accused() == peer || d.sides[1].Accused() == peer
 	})
 }
 
-// compare holds another signed version of a piece against the one held.
-// The first leaf that differs is the question between their signers.
-func (s *State) compare(from int, m *wire.Opening) bool {
-	i := m.Piece
-	if i >= s.Pieces() || len(m.Leaves) != s.Job.Layout.Piece(i).Chunks || len(m.Claims) != 1 || !s.notary.ValidClaims(&m.Claims[0]) {
+// Dispute takes what two peers have signed about a chunk, as evidence against each. It reports false if
+// they have not both signed, or do not differ. It ignores the rest unless both are free to be parties.
+func (s *State) Dispute(chunk int64, a, b *wire.Evidence) (sound bool) {
+	stated := func(e *wire.Evidence) bool { return s.notary.Stated(e, chunk) == nil }
+	if !s.Job.Rule.Signed() || ledger.Lie(a) == ledger.Lie(b) || !stated(a) || !stated(b) {
 		return false
 	}
-	batch := &m.Claims[0]
-	if root, ok := ledger.RootIn(batch, i); !ok || root != merkle.RootOf(m.Leaves) {
-		return false
+	taken := func(e *wire.Evidence) bool { return s.ledger.Convicted(e.Accused()) || s.Disputing(e.Accused()) }
+	if !taken(a) && !taken(b) {
+		s.disputes = append(s.disputes, &dispute{chunk: chunk, sides: [2]*wire.Evidence{a, b}})
+		s.decide()
 	}
-	if e := s.ledger.Incriminates(batch); e != nil {
-		s.convict(e)
-		return true
-	}
-	s.Load(i, func(data []byte) {
-		if data == nil {
-			return
-		}
-		ours, at := s.leaves(i, data), 0
-		for at < len(ours) && ours[at] == m.Leaves[at] {
-			at++
-		}
-		if at == len(ours) {
-			return
-		}
-		chunk, theirs := s.Job.Layout.Piece(i).FirstChunk+int64(at), forgery(m.Leaves, at, batch)
-		if s.good.Has(i) {
-			s.judge(theirs, chunk, ours[at])
-		} else if signer, ok := s.ledger.Signer(s.ledger.Tally(i, s.root[i])); ok {
-			s.ask(from, chunk, theirs, forgery(ours, at, s.ledger.BatchOn(i, signer)))
-		}
-	})
 	return true
 }
 
-func forgery(leaves []dataset.Hash, at int, batch *wire.Claims) *wire.Evidence {
-	return ledger.Against(&wire.Evidence{Offence: wire.Forgery, Leaf: leaves[at], Proof: merkle.Prove(leaves, at)}, batch)
-}
-
-func (s *State) leaves(i int, data []byte) []dataset.Hash {
-	return s.Job.Leaves(i, data)
-}
-
-func (s *State) ask(from int, chunk int64, sides ...*wire.Evidence) {
-	if s.Hears(from, sides[0].Accused()) {
-		s.questions = append(s.questions, &question{chunk: chunk, from: from, sides: sides})
-		s.advanceQuestions()
-	}
-}
-
-// advanceQuestions decides those whose chunk is known, and opens those whose parties are free.
-func (s *State) advanceQuestions() {
-	for _, q := range slices.Clone(s.questions) {
-		i, at := s.Job.Layout.Locate(q.chunk)
-		truth, known := s.truths[q.chunk]
-		moot := len(q.sides) == 0 && s.sure.Has(i) || !q.open && slices.ContainsFunc(q.sides, func(e *wire.Evidence) bool {
-			return s.ledger.Convicted(e.Accused())
-		})
-		switch {
-		case known || moot:
-			s.questions = slices.DeleteFunc(s.questions, func(other *question) bool { return other == q })
-			if known {
-				s.decide(q, truth)
-			}
-		case !q.open && !s.mayOpen(q):
-		case s.good.Has(i) && !q.local:
-			q.open, q.local = true, true
+// decide ends the disputes whose chunk is known, and looks on the disk for those in good pieces.
+func (s *State) decide() {
+	s.samples = slices.DeleteFunc(s.samples, func(chunk int64) bool {
+		i, _ := s.Job.Layout.Locate(chunk)
+		_, known := s.truths[chunk]
+		return known || s.sure.Has(i)
+	})
+	for _, d := range slices.Clone(s.disputes) {
+		i, at := s.Job.Layout.Locate(d.chunk)
+		if _, known := s.truths[d.chunk]; known {
+			s.disputes = slices.DeleteFunc(s.disputes, func(other *dispute) bool { return other == d })
+			s.judge(d.sides[0], d.chunk)
+			s.judge(d.sides[1], d.chunk)
+		} else if s.good.Has(i) && !d.loading {
+			d.loading = true
 			s.Load(i, func(data []byte) {
-				if q.local = false; data != nil && s.good.Has(i) {
-					s.truths[q.chunk] = s.leaves(i, data)[at]
-					s.advanceQuestions()
+				if d.loading = false; data != nil && s.good.Has(i) {
+					s.Chunk(d.chunk, s.chunkOf(data, at))
 				}
 			})
-		default:
-			q.open = true
 		}
 	}
 }
 
-func (v *View) mayOpen(q *question) bool {
-	open := 0
-	for _, other := range v.questions {
-		if !other.open {
-			continue
-		}
-		open++
-		for _, a := range other.sides {
-			if slices.ContainsFunc(q.sides, func(b *wire.Evidence) bool { return a.Accused() == b.Accused() }) {
-				return false
-			}
-		}
-	}
-	return open < maxOpenQuestions
+func (v *View) chunkOf(piece []byte, n int) []byte {
+	return piece[n*v.Job.ChunkSize : min((n+1)*v.Job.ChunkSize, len(piece))]
 }
 
-// Questions returns the chunks that only the vault can tell.
+// Questions returns the chunks that only the vault can tell: those of disputes, and then the samples.
 func (v *View) Questions() (chunks []int64) {
-	for _, q := range v.questions {
-		if i, _ := v.Job.Layout.Locate(q.chunk); q.open && !v.Settled(i) {
-			chunks = append(chunks, q.chunk)
-		}
+	for _, d := range v.disputes {
+		chunks = append(chunks, d.chunk)
 	}
-	return chunks
+	return slices.DeleteFunc(append(chunks, v.samples...), func(chunk int64) bool {
+		i, _ := v.Job.Layout.Locate(chunk)
+		return v.Settled(i)
+	})
 }
 
-// Chunk takes a chunk that this peer has read from the vault.
+// Chunk takes the true bytes of a chunk.
 func (s *State) Chunk(chunk int64, data []byte) {
 	s.truths[chunk] = s.Job.Leaf(chunk, data)
-	s.advanceQuestions()
+	s.decide()
 }
 
 // forget lets go of what earlier reads of some pieces gave, or reading them again would give the same.
@@ -220,23 +117,9 @@ func (s *State) forget(from, to int) {
 	})
 }
 
-func (s *State) decide(q *question, truth dataset.Hash) {
-	for _, e := range q.sides {
-		s.judge(e, q.chunk, truth)
-	}
-	if i, _ := s.Job.Layout.Locate(q.chunk); len(q.sides) == 0 && s.held.Has(i) {
-		s.Load(i, func(data []byte) {
-			if data != nil && !s.passesChecks(i, s.root[i], data) {
-				s.disproved.Add(i)
-				s.update(i)
-			}
-		})
-	}
-}
-
-// judge convicts the accused if the chunk is not as it said. The proof is passed on under this peer's own word.
-func (s *State) judge(e *wire.Evidence, chunk int64, truth dataset.Hash) {
-	if ledger.Lie(e) != truth {
+// judge convicts the accused if a known chunk is not as it said. The proof is passed on under this peer's own word.
+func (s *State) judge(e *wire.Evidence, chunk int64) {
+	if truth := s.truths[chunk]; ledger.Lie(e) != truth {
 		proof := *e
 		proof.Truth = s.notary.Testify(chunk, truth)
 		s.convict(&proof)
@@ -245,18 +128,17 @@ func (s *State) judge(e *wire.Evidence, chunk int64, truth dataset.Hash) {
 
 // passesChecks holds a version of a piece against the chunks that this peer has looked up.
 // One that fails convicts its signers.
-func (s *State) passesChecks(i int, root dataset.Hash, data []byte) bool {
-	at := s.Job.Layout.Piece(i)
+func (s *State) passesChecks(c step.Copy) bool {
+	i, at := c.Piece(), s.Job.Layout.Piece(c.Piece())
 	for n := 0; n < at.Chunks && len(s.truths) > 0; n++ {
 		chunk := at.FirstChunk + int64(n)
-		truth, known := s.truths[chunk]
-		if !known || truth == s.Job.Leaf(chunk, data[n*s.Job.ChunkSize:min((n+1)*s.Job.ChunkSize, len(data))]) {
+		if truth, known := s.truths[chunk]; !known || truth == s.Job.Leaf(chunk, s.chunkOf(c.Data(), n)) {
 			continue
 		}
-		if s.sure.Has(i) && root == s.truth[i] {
+		if s.sure.Has(i) && c.Root() == s.truth[i] {
 			s.contradict(i)
-		} else if signer, ok := s.ledger.Signer(s.ledger.Tally(i, root)); ok {
-			s.judge(forgery(s.leaves(i, data), n, s.ledger.BatchOn(i, signer)), chunk, truth)
+		} else if batch := s.ledger.Backing(i, c.Root()); batch != nil {
+			s.judge(ledger.Forgery(s.Job.Leaves(i, c.Data()), n, batch), chunk)
 		}
 		return false
 	}
@@ -272,8 +154,7 @@ func (s *State) convict(e *wire.Evidence) {
 	s.recordNote(e)
 	s.out.Emit(step.Convicted{Peer: peer, Evidence: e})
 	s.changes.Notes = append(s.changes.Notes, wire.NoteID{Kind: wire.EvidenceNote, Peer: peer})
-	s.alarmed = true
-	s.caught()
+	s.reviewAll()
 	if e.Offence != wire.Forgery {
 		return
 	}

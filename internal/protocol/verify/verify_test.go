@@ -10,6 +10,8 @@ import (
 	"mete/internal/job"
 	. "mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
+	"mete/internal/sim"
 	"mete/internal/wire"
 )
 
@@ -226,7 +228,7 @@ func TestAClaimCountsOnlyUnderItsOwnSignature(t *testing.T) {
 	}
 	for name := 1; name < peers; name++ {
 		c := claim(peers - 1)
-		if c.Signer = name; p.Note(peers-1, c) != (name == peers-1) {
+		if c.Signer = name; p.Note(c) != (name == peers-1) {
 			t.Errorf("the last peer's claim, in the name of %d, is misjudged", name)
 		}
 	}
@@ -242,7 +244,7 @@ func TestASpoiltReadIsMadeAgainAndItsVictimsArePardoned(t *testing.T) {
 		if signer > 1 && !p.State.Ledger.Exposed(1) {
 			t.Fatal("the test needs the spoilt read to expose somebody")
 		}
-		p.Note(signer, p.Notary(signer).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, True)}}))
+		p.Note(p.Notary(signer).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, True)}}))
 	}
 	if p.Tick(0); p.Disk[0] != (Slot{Version: True, Saved: true}) || p.State.Ledger.Liars() > 0 || p.Err != "" {
 		t.Errorf("the piece is %+v, %d are exposed, and the failure is %q", p.Disk[0], p.State.Ledger.Liars(), p.Err)
@@ -257,10 +259,9 @@ func TestConvictionsThatWerePardonedAreNotReplayed(t *testing.T) {
 	p := start(job.Quorum)
 	read(p, 0, Forged)
 	p.Do(func() { p.State.Sign([]int{0}) })
-	leaves := p.Job.Leaves(0, p.Copy(0, True).Data())
 	for signer := 1; signer <= liars; signer++ {
 		claims := p.Notary(signer).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, True)}})
-		p.Note(signer, &wire.Opening{Leaves: leaves, Claims: []wire.Claims{*claims}})
+		p.Show(0, True, claims)
 	}
 	if !p.State.Agreed(0) {
 		t.Fatal("the test needs that quorum")
@@ -277,7 +278,7 @@ func TestARivalsBytesWaitForTheFirstVerdict(t *testing.T) {
 	const liar = peers - 1
 	p := start(job.Checksum)
 	p.Offer(0, Other)
-	p.Note(liar, p.Notary(liar).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, Forged)}}))
+	p.Note(p.Notary(liar).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, Forged)}}))
 	if p.Offer(0, Forged) {
 		t.Fatal("bytes that nothing speaks against were replaced")
 	}
@@ -286,5 +287,117 @@ func TestARivalsBytesWaitForTheFirstVerdict(t *testing.T) {
 	}
 	if p.Tick(time.Second); !p.State.Doubted(0) || !p.State.Takes(0, p.Root(0, Forged)) {
 		t.Error("after a mismatch, a root with a voter should replace one with none")
+	}
+}
+
+func TestARestartOffersAtOnceButHashesBeforeItTrusts(t *testing.T) {
+	for _, rotten := range []bool{false, true} {
+		p := start(job.Checksum)
+		for i := range pieces {
+			p.Offer(i, True)
+		}
+		loads, complete := 0, false
+		p.Watch = func(e step.Effect) {
+			switch e.(type) {
+			case step.Load:
+				if loads++; loads == 1 && p.State.Relayed().Count(0, pieces) != pieces {
+					t.Error("some pieces wait to be hashed before they are offered")
+				}
+				if rotten {
+					p.Disk[2].Version = Forged
+				}
+			case step.Complete:
+				complete = true
+			}
+		}
+		if p.Start(); loads != pieces || complete == rotten || p.State.Held().Has(2) == rotten || p.State.Doubting() {
+			t.Errorf("rotten %v: %d loads, complete %v, doubting %v", rotten, loads, complete, p.State.Doubting())
+		}
+	}
+}
+
+// Liars that fall one by one take the hash back each time. No pass, and no backstop, waits for them all.
+func TestEachReadEarnsOneHash(t *testing.T) {
+	const liar = peers - 1
+	p := start(job.Checksum)
+	for i := range pieces {
+		p.Offer(i, Other)
+	}
+	read(p, pieces-1, True)
+	read(p, pieces-1, True) // which has nothing more to hash
+	p.Slow = true
+	for n, v := range []Version{Forged, True} {
+		p.Vouch(liar-n, 0, v)
+		if !p.Offer(0, v) {
+			t.Fatalf("%v bytes are not taken", v)
+		}
+		if p.Finish(p.Tasks[0]); p.State.Hashing() != (n == 0) {
+			t.Errorf("hash %d is worth waiting for: %t", n, n != 0)
+		}
+		p.Finish(p.Tasks[0])
+		p.Note(p.Notary(liar).SignClaims(0, []wire.Claim{{Piece: pieces - 1, Root: p.Root(pieces-1, Forged)}}))
+		p.Tick(0) // that exposes the liar
+	}
+}
+
+// Each liar may have one piece read back at a time, so together they can keep a queue for ever.
+func TestComplaintsDoNotKeepARestartedPeerFromFinishing(t *testing.T) {
+	const pieces, complainers = 40, 8
+	stage := NewStage(Config(job.Quorum, 20, complainers, pieces))
+	var out step.Out
+	s := verify.New(stage.Notary(0), &out, wire.Nonce{}, verify.Reuse{})
+	var left []step.Held
+	for i := range pieces {
+		left = append(left, step.Held{Index: i, Root: stage.Root(i, True), Settled: true})
+	}
+	s.Recover(left, nil)
+	for i := range complainers {
+		var complain func([]byte)
+		complain = func([]byte) { s.Load(i, complain) }
+		complain(nil)
+	}
+	for n := 0; n < len(out.Effects) && n < 4*pieces; n++ {
+		if load, ok := out.Effects[n].(step.Load); ok {
+			c := stage.Copy(load.Piece, True)
+			s.Loaded(step.Loaded{Piece: load.Piece, Root: c.Root(), Data: c.Data()})
+		}
+	}
+	if s.Conclude(); !s.Complete() {
+		t.Error("the pieces that it recovered were never hashed")
+	}
+}
+
+// Each request for a rotten piece says again that it is unreadable, and liars can ask without a pause.
+func TestARottenPieceIsDroppedHoweverOftenItIsAskedFor(t *testing.T) {
+	stage := NewStage(Config(job.Quorum, peers, liars, pieces))
+	s := verify.New(stage.Notary(0), new(step.Out), wire.Nonce{}, verify.Reuse{})
+	s.Recover([]step.Held{{Index: 0, Root: stage.Root(0, True), Settled: true}}, nil)
+	s.Unreadable(0)
+	s.Loaded(step.Loaded{Piece: 0, Root: stage.Root(0, True), Data: stage.Copy(0, True).Data()}) // from before the doubt
+	s.Unreadable(0)
+	s.Loaded(step.Loaded{Piece: 0})
+	if s.Held().Has(0) {
+		t.Error("it still holds a piece that it could not read back")
+	}
+}
+
+// The roots on a long page are learnt a slice at a time, and the last of them may show up a bad read.
+func TestACopyIsNotCompleteUntilAllOfTheSealIsHeldAgainstIt(t *testing.T) {
+	const pieces = 5000
+	c := Config(job.Seal, peers, liars, 0)
+	c.ChunkSize, c.Files = 32*pieces, slices.Repeat([]sim.File{{Size: 1}}, pieces)
+	p := NewStage(c).NewPeer(0).Start()
+	for i := range pieces - 1 {
+		read(p, i, True)
+	}
+	read(p, pieces-1, Forged)
+	if p.Offer(pieces, True); p.State.Complete() {
+		t.Error("it is complete with a bad read")
+	}
+	for range 2 {
+		p.Tick(0)
+	}
+	if !p.State.Complete() || p.Disk[pieces-1].Version != True {
+		t.Error("the bad read was not mended")
 	}
 }

@@ -1,9 +1,11 @@
 package exchange
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,10 +16,8 @@ import (
 const (
 	maxOpen    = 64      // bases that stay open while unused
 	maxAnchors = 1 << 18 // in all indexes, if last night's files are as large as tonight's
-	// indexWait is how long pieces wait for an index. After that they go without, until it is ready.
-	indexWait = time.Second
-	// retiredFor is how long a peer that is done can still make recipes for those that are not.
-	retiredFor = time.Minute
+	// A peer that is done can make recipes for slower ones until it has sent none for retiredIdle.
+	retiredIdle, retiredFor = time.Minute, time.Hour
 )
 
 // bases are last night's versions of tonight's files.
@@ -32,6 +32,7 @@ type bases struct {
 	open    int
 	retired bool
 	closing *time.Timer
+	latest  time.Time // for closing
 }
 
 // A base is a recipe.Base. It may be used between acquire and release.
@@ -41,11 +42,8 @@ type base struct {
 	users int
 	luck  streak
 
-	all      *bases
-	file     int
-	deadline time.Time     // for waiting on the index
-	indexed  chan struct{} // nil until the index is asked for
-	index    *recipe.Index
+	index   *recipe.Index
+	filling bool // has begun
 }
 
 func newBases(ctx context.Context, l *dataset.Layout, open func(string) (File, int64, error)) *bases {
@@ -70,7 +68,10 @@ func (all *bases) acquire(file int) *base {
 			return nil
 		}
 		if b == nil {
-			b = &base{all: all, file: file, size: size}
+			// A file that has shrunk gets no more anchors than its new size is worth.
+			stride := max(all.stride, size/(2*all.layout.Files[file].Size/all.stride+16))
+			b = &base{size: size}
+			b.index = recipe.NewIndex(b, size, stride)
 		}
 		b.File, all.files[file] = f, b
 		all.open++
@@ -93,11 +94,27 @@ func (all *bases) shut(b *base) {
 	all.open--
 }
 
-func (all *bases) retire() {
+func (all *bases) retire(changed []int) {
+	// A slower peer may yet ask for what nobody has so far.
+	slices.SortFunc(changed, func(a, b int) int { return cmp.Compare(all.layout.Files[b].Size, all.layout.Files[a].Size) })
+	for _, file := range changed[:min(len(changed), maxOpen)] {
+		if b := all.acquire(file); b != nil {
+			defer all.release(b)
+		}
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if !all.retired {
-		all.retired, all.closing = true, time.AfterFunc(retiredFor, all.close)
+		all.retired, all.closing, all.latest = true, time.AfterFunc(retiredIdle, all.close), time.Now().Add(retiredFor)
+	}
+}
+
+// needed follows the sending of a delta.
+func (all *bases) needed() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.retired && all.files != nil {
+		all.closing.Reset(min(retiredIdle, time.Until(all.latest)))
 	}
 }
 
@@ -118,41 +135,19 @@ func (all *bases) close() {
 
 func (b *base) Size() int64 { return b.size }
 
-// Index begins the index when it is first asked for, so a file that has not changed is never sampled.
-func (b *base) Index() *recipe.Index {
-	all := b.all
+func (b *base) Index() *recipe.Index { return b.index }
+
+// fill completes a base's index in the background if that would pay.
+func (all *bases) fill(b *base) {
+	wanting := b.index.Wanting()
 	all.mu.Lock()
-	if b.indexed == nil {
-		b.indexed, b.deadline = make(chan struct{}), time.Now().Add(indexWait)
-		b.users++
-		// A file that has shrunk gets no more anchors than its new size is worth.
-		stride := max(all.stride, b.size/(2*all.layout.Files[b.file].Size/all.stride+16))
+	defer all.mu.Unlock()
+	if wanting && !b.filling {
+		b.filling, b.users = true, b.users+1
 		go func() {
 			defer all.release(b)
-			b.index = recipe.NewIndex(all.ctx, b, b.size, stride)
-			close(b.indexed)
+			b.index.Fill(all.ctx)
 		}()
-	}
-	all.mu.Unlock()
-	select {
-	case <-b.indexed:
-	case <-time.After(time.Until(b.deadline)):
-		if b.indexing() {
-			return nil
-		}
-	}
-	return b.index
-}
-
-// indexing reports whether the index has been begun, and is not ready.
-func (b *base) indexing() bool {
-	b.all.mu.Lock()
-	defer b.all.mu.Unlock()
-	select {
-	case <-b.indexed:
-		return false
-	default:
-		return b.indexed != nil
 	}
 }
 

@@ -78,17 +78,18 @@ type decoder struct {
 	piece []byte
 }
 
-// workspace bounds the buffers of the encoders, and those of the decoders. Each needs up to about 8 pieces.
+// workspace bounds the buffers of the encoders, and those of the decoders. Each needs up to about 5 pieces.
 const workspace = 24 << 20
 
 // New returns an Exchange, which must be closed.
 func New(cfg Config) *Exchange {
 	ctx, stop := context.WithCancel(context.Background())
 	cores := runtime.GOMAXPROCS(0)
-	workers := max(min(cores, 8, workspace/(8*cfg.Job.Layout.PieceSize())), 1)
+	workers := max(min(8, workspace/(5*cfg.Job.Layout.PieceSize())), 1) // however few the cores, as they wait for the disk
 	pace := compressPerCore * max(cores/4, 1)
 	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg.Job.Layout, cfg.OpenBase), stop: stop,
-		shelf: newShelf(cfg.Folder, cfg.Room), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
+		shelf: newShelf(cfg.Folder, cfg.Room, cfg.Job.Layout.Pieces()),
+		links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
 	for range cap(x.encoders) {
 		x.encoders <- &encoder{}
@@ -99,9 +100,9 @@ func New(cfg Config) *Exchange {
 	return x
 }
 
-// Retire comes before tonight's copy is published, which may be in last night's place. No more
-// bases are opened, and those that are open soon give up their room on disk.
-func (x *Exchange) Retire() { x.bases.retire() }
+// Retire comes before tonight's copy is published, which may be in last night's place. It opens the bases of
+// the largest changed files, and after that no more. They give up their room on disk once no neighbour needs them.
+func (x *Exchange) Retire(changed []int) { x.bases.retire(changed) }
 
 // Close lets go of all files.
 func (x *Exchange) Close() {
@@ -169,6 +170,7 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	case *wire.Recipe:
 		if l := x.link(id); l != nil && l.admit(m.Index) {
 			if !x.decode(id, m, core) {
+				l.wasted.Add(int64(len(m.Data)))
 				x.count(len(m.Data), 0, 0)
 				w.Send(&wire.Redo{Piece: m.Index, Check: m.Check})
 				w.Flush()
@@ -189,7 +191,17 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 			x.shelf.keep(key{m.Index, compressed}, m.Check, nil) // so that it need not be read to find that out
 		}
 	}
-	core(e)
+	core(x.charged(e))
+}
+
+// charged adds to a piece's event what its link has wasted.
+func (x *Exchange) charged(e step.Received) step.Received {
+	if _, piece := e.Message.(*wire.Piece); piece {
+		if l := x.link(e.Link); l != nil {
+			e.Wasted = int(l.wasted.Swap(0))
+		}
+	}
+	return e
 }
 
 // decode reports whether a recipe gave the piece that its sender has.
@@ -217,10 +229,11 @@ func (x *Exchange) decode(id step.LinkID, m *wire.Recipe, core func(step.Event))
 	}
 	if b != nil {
 		b.luck.hit()
+		b.index.Learn(at.Offset, m.Data)
 	}
 	x.shelf.keep(key{m.Index, form}, m.Check, m.Data)
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))
 	e.Wire = len(m.Data)
-	core(e)
+	core(x.charged(e))
 	return true
 }

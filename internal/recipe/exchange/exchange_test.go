@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -14,24 +13,11 @@ import (
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe"
+	"mete/internal/recipe/sample"
 	"mete/internal/wire"
 )
 
 const pieces, pieceSize = 200, 10_000
-
-func noise(seed byte, size int) []byte {
-	data := make([]byte, size)
-	rand.NewChaCha8([32]byte{seed}).Read(data)
-	return data
-}
-
-func letters(seed byte, size int) []byte {
-	data := noise(seed, size)
-	for i := range data {
-		data[i] = "ACGT"[data[i]&3]
-	}
-	return data
-}
 
 // A peer is an Exchange with a disk in memory, and a core that takes every intact piece.
 type peer struct {
@@ -136,8 +122,8 @@ func pass(from, to *peer) (moved float64, redone int) {
 const ample = 16 << 20
 
 func twoNights() (old, tonight []byte) {
-	old = noise(1, pieces*pieceSize)
-	return old, slices.Concat(old[:5555], noise(2, 20_000), old[5555:len(old)-20_000])
+	old = sample.Noise(1, pieces*pieceSize)
+	return old, slices.Concat(old[:5555], sample.Noise(2, 20_000), old[5555:len(old)-20_000])
 }
 
 func TestRelaysPassARecipeOnUnread(t *testing.T) {
@@ -184,9 +170,9 @@ func TestTheFirstPeerWithABaseEncodesForAReaderWithout(t *testing.T) {
 }
 
 func TestWhatGainsNothingIsHardlyLookedAt(t *testing.T) {
-	for _, old := range [][]byte{nil, noise(1, pieces*pieceSize)} {
+	for _, old := range [][]byte{nil, sample.Noise(1, pieces*pieceSize)} {
 		relay := newPeer(t, old, nil, ample)
-		pass(newPeer(t, old, noise(2, pieces*pieceSize), ample), relay)
+		pass(newPeer(t, old, sample.Noise(2, pieces*pieceSize), ample), relay)
 		if moved, _ := pass(relay, newPeer(t, old, nil, ample)); moved != 1 || relay.diskReads > min(len(old), 25) {
 			t.Errorf("moved %.3f, and the relay read %d pieces to encode them", moved, relay.diskReads)
 		}
@@ -194,7 +180,7 @@ func TestWhatGainsNothingIsHardlyLookedAt(t *testing.T) {
 }
 
 func TestOnlySlowLinksAreCompressed(t *testing.T) {
-	text := letters(1, pieces*pieceSize)
+	text := sample.Letters(1, pieces*pieceSize)
 	for gap, want := range map[time.Duration]bool{100 * time.Microsecond: true, 10 * time.Microsecond: false} {
 		synctest.Test(t, func(t *testing.T) {
 			from := newPeer(t, nil, text, ample)
@@ -215,7 +201,7 @@ func TestOnlySlowLinksAreCompressed(t *testing.T) {
 }
 
 func TestAFullOrUselessShelfCostsNoWrongByte(t *testing.T) {
-	text := letters(1, pieces*pieceSize)
+	text := sample.Letters(1, pieces*pieceSize)
 	for room, most := range map[int64]float64{50_000: 0.35, 100: 1} {
 		from := newPeer(t, nil, text, room)
 		for range 2 {
@@ -227,9 +213,9 @@ func TestAFullOrUselessShelfCostsNoWrongByte(t *testing.T) {
 }
 
 func TestARecipeDoesNotOutliveItsVersion(t *testing.T) {
-	truth := letters(1, pieces*pieceSize)
+	truth := sample.Letters(1, pieces*pieceSize)
 	relay := newPeer(t, nil, nil, ample)
-	pass(newPeer(t, nil, letters(2, len(truth)), ample), relay)
+	pass(newPeer(t, nil, sample.Letters(2, len(truth)), ample), relay)
 	copy(relay.disk, truth)
 	if _, redone := pass(relay, newPeer(t, nil, nil, ample)); redone > 0 {
 		t.Errorf("%d recipes were of the forgery", redone)
@@ -247,10 +233,10 @@ func TestARecipeDoesNotOutliveItsVersion(t *testing.T) {
 }
 
 func TestALiarGetsTwoTriesForEachRequest(t *testing.T) {
-	text := letters(1, pieces*pieceSize)
+	text := sample.Letters(1, pieces*pieceSize)
 	victim, liar := newPeer(t, text, text, ample), newPeer(t, nil, nil, ample)
 	e := connect(liar, victim)
-	wrong := &wire.Recipe{Index: 3, Check: victim.check(3), Data: new(recipe.Encoder).Compress(letters(2, pieceSize))}
+	wrong := &wire.Recipe{Index: 3, Check: victim.check(3), Data: new(recipe.Encoder).Compress(sample.Letters(2, pieceSize))}
 	e.Send(wrong)
 	e.Send(&wire.Recipe{Index: pieces})
 	e.ask(3)
@@ -270,4 +256,29 @@ func TestALiarGetsTwoTriesForEachRequest(t *testing.T) {
 	if e.back.sent != 2 {
 		t.Errorf("it served %d pieces", e.back.sent)
 	}
+}
+
+// Each tenth piece is half new, and their recipes alone are more than the shelf holds.
+func TestSlowAndLatePeersStillGetRecipes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := sample.Noise(1, pieces*pieceSize)
+		tonight := slices.Clone(old)
+		for i := 0; i < pieces; i += 10 {
+			copy(tonight[i*pieceSize:], sample.Noise(byte(2+i), pieceSize/2))
+		}
+		done := newPeer(t, old, tonight, 80_000)
+		done.Retire([]int{0})
+		for range 5 {
+			time.Sleep(retiredIdle * 9 / 10)
+			if moved, _ := pass(done, newPeer(t, old, nil, ample)); moved > 0.06 {
+				t.Errorf("a slow peer was sent %.2f of the file", moved)
+			}
+		}
+		if time.Sleep(2 * retiredIdle); done.bases.acquire(0) != nil {
+			t.Error("last night's copy is still open")
+		}
+		if moved, _ := pass(done, newPeer(t, old, nil, ample)); moved > 0.11 {
+			t.Errorf("a late peer was sent %.2f of the file", moved)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package exchange
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 type link struct {
 	pieces int // in the job
 	pace   gauge
+
+	wasted atomic.Int64 // see step.Received
 
 	mu      sync.Mutex
 	decodes []uint8    // per piece: how many more recipes the neighbour may send for it

@@ -75,7 +75,9 @@ func (x *Exchange) Encode(id step.LinkID, piece int, check wire.Check) *io.Secti
 			break
 		}
 	}
-	l.sent(piece, f)
+	if l.sent(piece, f); f == delta {
+		x.bases.needed()
+	}
 	x.pace.add(size, fastUplink)
 	l.pace.add(size, fastLink)
 	return r
@@ -123,10 +125,9 @@ func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	if k.form == delta {
 		if made = e.Encode(e.piece, at.Offset, b); made != nil {
 			b.luck.hit()
-		} else if b.indexing() {
-			return
 		} else {
 			b.luck.miss()
+			x.bases.fill(b)
 		}
 	} else if recipe.Compressible(e.piece) {
 		made = e.Compress(e.piece)
