@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/fleet"
@@ -33,6 +34,8 @@ func (v vault) Stat(_ context.Context, name string) (dataset.File, error) {
 	}
 	return dataset.File{}, source.ErrNotFound
 }
+func (v vault) Ahead() time.Duration { return 0 }
+
 func (v vault) Peek(context.Context, source.Page) (dataset.Hash, error) { return dataset.Hash{}, nil }
 func (v vault) Seal(context.Context) (dataset.File, bool, error)        { return dataset.File{}, false, nil }
 func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"mete/internal/store"
+)
+
+// A seed's age is judged once, when a peer begins the job, so that no pause, partition or restart changes a night
+// that has begun. The verdict is on the disk before the first vote is counted, and stands until the peer is done.
+// Whoever then loses the copy begins a new night, and liars may have had weeks to take their places.
+
+const seedNote = "seed"
+
+// seedIsOld reports whether this peer must suppose that the liars chose their places.
+func seedIsOld(cfg Config) (bool, error) {
+	j := cfg.Job
+	if !j.NeedsFreshSeed() {
+		return false, nil
+	}
+	verdict := func(old bool) string { return fmt.Sprintf("%x old=%t", j.ID, old) }
+	noted, _, err := store.ReadNote(cfg.Out, seedNote)
+	if err != nil {
+		return false, err
+	}
+	old := string(noted) == verdict(true)
+	if !old && string(noted) != verdict(false) {
+		// By the later of two clocks, so that one that is slow admits no forgery.
+		old = !j.FreshAt(time.Now().Add(max(cfg.vaultAhead, 0)))
+		err = store.WriteNote(cfg.Out, seedNote, []byte(verdict(old)))
+	}
+	return old, err
+}
+
+// warnOfOldSeed comes before the wait that the core will explain. A peer that has all its pieces has no such wait.
+func (n *Node) warnOfOldSeed(saved int) {
+	if drawn, _ := n.job.Drawn(); saved < n.job.Layout.Pieces() {
+		n.cfg.Log.Warn("the seed was not within --seed-life when this peer began, so it takes the data only from a fleet that has it already",
+			"drawn", drawn.UTC(), "vouchers", n.job.Liars+1)
+	}
+}
+
+// endNight has the next run judge the seed afresh.
+func (n *Node) endNight() {
+	if err := store.RemoveNote(n.cfg.Out, seedNote); err != nil {
+		n.cfg.Log.Warn("could not note that the night is over; should this copy be lost, give a new --seed", "err", err)
+	}
+}
