@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -24,6 +23,8 @@ const (
 type Reader struct {
 	Source    Source
 	ChunkSize int
+	// Sealed says that a seal will judge the bytes, so that no request need confirm them.
+	Sealed bool
 	// Charge is called before every attempt, with the chunks that it may be
 	// billed. It may block, and an error from it ends the Read.
 	Charge func(ctx context.Context, chunks int) error
@@ -51,18 +52,20 @@ func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte
 // so it returns only when the vault has begun to answer that, or it has timed out.
 func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
 	idle := cmp.Or(r.IdleTimeout, defaultIdleTimeout)
-	for have, failures := 0, 0; have < len(buf); failures++ {
+	most := len(buf) // bytes to ask for at a time
+	for have, failures := 0, 0; have < len(buf); {
 		if err := wanted.Err(); err != nil {
 			return err
 		}
-		chunks := (len(buf) - have + r.ChunkSize - 1) / r.ChunkSize
+		part := buf[have:min(have+most, len(buf))]
+		chunks := (len(part) + r.ChunkSize - 1) / r.ChunkSize
 		if r.Charge != nil {
 			if err := r.Charge(wanted, chunks); err != nil {
 				return err
 			}
 		}
 		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), maxIdleTimeout)
-		billed, err := r.attempt(ctx, wanted, f, off+int64(have), buf[have:], idle, func(n int) {
+		billed, err := r.attempt(ctx, wanted, f, off+int64(have), part, idle, func(n int) {
 			have, failures = have+n, 0
 			if progress != nil {
 				progress(have)
@@ -71,8 +74,13 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 		if !billed && r.Refund != nil {
 			r.Refund(chunks)
 		}
-		if err == nil || Fatal(err) {
+		if err == nil {
+			continue
+		} else if Fatal(err) {
 			return err
+		}
+		if errors.Is(err, errAllLost) { // or a way that cuts every long answer would be paid without end
+			most = max(chunks/2, 1) * r.ChunkSize
 		}
 		if errors.Is(err, errSilent) {
 			idle *= 2
@@ -80,6 +88,7 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 		if err := pause(wanted, r.OnRetry, err, failures); err != nil {
 			return err
 		}
+		failures++
 	}
 	return nil
 }
@@ -118,22 +127,18 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 
 	request := delivery{wanted: wanted, cancel: cancel}
 	defer context.AfterFunc(wanted, request.callOff)()
-	body, err := r.Source.Open(request.trace(ctx), f, off, int64(len(buf)))
+	body, err := r.Source.Open(request.trace(context.WithValue(ctx, watchedKey{}, true)), f, off, int64(len(buf)))
 	if err != nil {
 		_, wasRefused := errors.AsType[*refusal](err)
 		return !wasRefused && !errors.Is(err, errNoKeys) && !request.neverConnected(), err
 	}
 	defer body.Close()
-	watched := dog.reader(body)
-	for len(buf) > 0 {
-		n, err := io.ReadFull(watched, buf[:min(r.ChunkSize, len(buf))])
-		if err != nil {
-			return true, fmt.Errorf("the vault's answer was cut off: %w", err)
-		}
-		buf = buf[n:]
-		dog.offDuty(func() { arrived(n) })
+	a, ok := body.(*answer)
+	if !ok {
+		a = &answer{ReadCloser: body}
 	}
-	return true, nil
+	in := intake{answer: a, reader: r, dog: &dog, buf: buf, arrived: arrived}
+	return true, in.take(ctx, !r.Sealed && !f.Seal && !f.Checksum.Trusted())
 }
 
 // A delivery follows one request through net/http.

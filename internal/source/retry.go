@@ -30,6 +30,27 @@ func Retry(ctx context.Context, onRetry func(err error, wait time.Duration), att
 	}
 }
 
+type onRetryKey struct{}
+
+// WithOnRetry has a listing made under ctx call onRetry before it waits to repeat a request, from any goroutine.
+func WithOnRetry(ctx context.Context, onRetry func(err error, wait time.Duration)) context.Context {
+	return context.WithValue(ctx, onRetryKey{}, onRetry)
+}
+
+// persist makes one of the later requests of a listing, until it is answered. A tree takes
+// many: if any number of refusals sent it back to its start, some busy vault could never be listed.
+func persist(ctx context.Context, request func() error) error {
+	onRetry, _ := ctx.Value(onRetryKey{}).(func(error, time.Duration))
+	for failures := 0; ctx.Err() == nil; failures++ {
+		err := request()
+		if err == nil || Fatal(err) || errors.Is(err, ErrUnsteady) {
+			return err
+		}
+		pause(ctx, onRetry, err, failures)
+	}
+	return ctx.Err()
+}
+
 // pause waits out the failure err, which follows some earlier ones in a row.
 func pause(ctx context.Context, onRetry func(error, time.Duration), err error, earlier int) error {
 	if ctx.Err() != nil {

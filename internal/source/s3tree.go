@@ -40,12 +40,19 @@ func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
 		return Listing{}, err
 	}
 	listed, pages, entries := slices.Clone(files), paginate(keys), s.worthAsking(keys)
-	asked, err := s.memory.describe(ctx, s, files, entries, func(f dataset.File) bool {
+	head := func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		served, err := s.head(ctx, dataset.File{Name: f.Name})
+		if err == nil && (strong(f.Version) && served.Version != f.Version || served.Size != f.Size) {
+			err = stale(f.Name, fmt.Sprintf("version %s, of %d bytes", f.Version, f.Size), fmt.Sprintf("version %s, of %d bytes", served.Version, served.Size))
+		}
+		return served, err
+	}
+	asked, err := s.memory.describe(ctx, files, entries, head, func(f dataset.File) bool {
 		was, _ := dataset.Find(listed, f.Name)
 		return f.Same(was)
 	})
 	if err != nil {
-		return Listing{}, err
+		return Listing{}, against(sumOf(pages), err)
 	}
 	if same := s.memory.swap(pages); asked || !same {
 		again, err := s.listKeys(ctx, true)
@@ -200,8 +207,6 @@ func (s *s3Source) listRange(ctx context.Context, after, last string, retry bool
 
 func (s *s3Source) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry bool) (page *s3.ListObjectsV2Output, err error) {
 	request := func() error {
-		ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-		defer cancel()
 		if err := s.haveKeys(ctx); err != nil {
 			return err
 		}

@@ -174,8 +174,6 @@ func (s *s3Source) partSizes(ctx context.Context, f dataset.File, count int, exa
 }
 
 func (s *s3Source) partSize(ctx context.Context, f dataset.File, part, count int) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
-	defer cancel()
 	answer, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), PartNumber: new(int32(part))})
 	if err != nil {
 		err = s.explain(err)

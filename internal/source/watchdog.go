@@ -42,6 +42,14 @@ func (d *watchdog) watch(ctx context.Context, timeout time.Duration, cancel cont
 	}
 }
 
+// hear notes a sign of life.
+func (d *watchdog) hear() {
+	d.heard.Store(true)
+	if gap := d.gap.Swap(0); gap > d.longestGap.Load() {
+		d.longestGap.Store(gap)
+	}
+}
+
 // offDuty runs f, however long it takes.
 func (d *watchdog) offDuty(f func()) {
 	d.resting.Store(true)
@@ -60,10 +68,7 @@ type watchedReader struct {
 func (w watchedReader) Read(p []byte) (int, error) {
 	n, err := w.Reader.Read(p)
 	if n > 0 {
-		w.dog.heard.Store(true)
-		if gap := w.dog.gap.Swap(0); gap > w.dog.longestGap.Load() {
-			w.dog.longestGap.Store(gap)
-		}
+		w.dog.hear()
 	}
 	return n, err
 }

@@ -120,11 +120,16 @@ func (w *Watcher) CheckSigns(ctx context.Context) (changed bool, err error) {
 	return changed, err
 }
 
+// refused is the Sum of a page that the vault will not show. That is not the same as having no such page.
+var refused = dataset.Hash{0: 1}
+
 // CheckPage reports whether one page has changed. A page that the vault refuses for good has.
 func (w *Watcher) CheckPage(ctx context.Context, page int) (changed bool, err error) {
 	sum, err := w.source.Peek(ctx, w.pages[page])
-	if source.Fatal(err) {
+	if source.Absent(err) {
 		sum, err = dataset.Hash{}, nil
+	} else if source.Fatal(err) {
+		sum, err = refused, nil
 	}
 	if err != nil || sum == w.pages[page].Sum {
 		return false, err

@@ -1,0 +1,80 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"mete/internal/dataset"
+)
+
+// A contradiction is an answer about a file or a folder that does not fit the listing which
+// named it. Either the tree has just changed, or some part of the vault is stale or broken.
+// It is the second if the same listing keeps being contradicted.
+type contradiction struct {
+	what    string       // names the file, and what to do
+	listing dataset.Hash // of all that was listed by then
+	outwait time.Duration
+}
+
+const (
+	// contradictionsBorne is how many listings in a row may be contradicted alike by chance.
+	contradictionsBorne = 2
+	// cacheLife is how long a cache is given to catch up. nginx's open_file_cache takes a minute unless told otherwise.
+	cacheLife = 2 * time.Minute
+)
+
+func (c *contradiction) Error() string { return ErrUnsteady.Error() + ": " + c.what }
+func (c *contradiction) Unwrap() error { return ErrUnsteady }
+
+// unserved turns "not found" into a contradiction, for something that was just listed.
+func unserved(name string, err error) error {
+	if !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return &contradiction{what: fmt.Sprintf("%q is listed, but is not found when it is asked for; have the server serve it, or take it out of the tree", name)}
+}
+
+// stale is the contradiction of a file that is served in another version than it is listed in.
+func stale(name string, listed, served any) error {
+	return &contradiction{outwait: cacheLife,
+		what: fmt.Sprintf("%q is listed as of %v, but served as of %v; if a cache is stale, clear it and run again", name, listed, served)}
+}
+
+// against notes which listing an error contradicts, if it is a contradiction.
+func against(listing dataset.Hash, err error) error {
+	if c, ok := errors.AsType[*contradiction](err); ok {
+		c.listing = listing
+	}
+	return err
+}
+
+// A doubt is how often one listing has been contradicted, and since when.
+type doubt struct {
+	times int
+	since time.Time
+}
+
+// conclude takes the outcome of a listing, and makes a contradiction fatal once it has lasted.
+func (m *memory) conclude(l Listing, err error) (Listing, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c, ok := errors.AsType[*contradiction](err)
+	if err == nil {
+		m.doubts = nil
+	}
+	if !ok {
+		return l, err
+	}
+	if m.doubts == nil {
+		m.doubts = map[dataset.Hash]doubt{}
+	}
+	d, known := m.doubts[c.listing]
+	if d.times++; !known {
+		d.since = time.Now()
+	}
+	if m.doubts[c.listing] = d; d.times > contradictionsBorne && time.Since(d.since) >= c.outwait {
+		return l, fmt.Errorf("%w: %s", ErrInconsistent, c.what)
+	}
+	return l, err
+}

@@ -1,0 +1,84 @@
+package source
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/config"
+)
+
+// A keyring holds AWS credentials, and reads them again when the store refuses them. The SDK
+// renews those that it fetches itself, but reads a credentials file only once.
+// The methods that take no context may be called on nil.
+type keyring struct {
+	options []func(*config.LoadOptions) error
+
+	mu       sync.Mutex
+	provider aws.CredentialsProvider
+	inFile   bool // the last keys came from a file
+}
+
+func newKeyring(provider aws.CredentialsProvider, options []func(*config.LoadOptions) error) *keyring {
+	return &keyring{provider: provider, options: options}
+}
+
+// Retrieve makes a keyring an aws.CredentialsProvider.
+func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
+	k.mu.Lock()
+	provider := k.provider
+	k.mu.Unlock()
+	keys, err := provider.Retrieve(ctx)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.inFile = strings.HasPrefix(keys.Source, "SharedConfigCredentials")
+	return keys, err
+}
+
+// expire follows the store's word that the keys have lapsed.
+func (k *keyring) expire() {
+	if k == nil {
+		return
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.inFile {
+		k.reload()
+	} else if cache, ok := k.provider.(*aws.CredentialsCache); ok {
+		cache.Invalidate()
+	}
+}
+
+// renewedSince reports whether the file now has other keys than a request was signed with.
+// Keys from elsewhere are left alone: they may differ each time, and then no denial would be final.
+func (k *keyring) renewedSince(req *http.Request) bool {
+	if k == nil || req == nil {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.inFile {
+		return false
+	}
+	was, _ := k.provider.Retrieve(context.Background())
+	now := k.reload()
+	return now.HasKeys() && (now.SecretAccessKey != was.SecretAccessKey || now.SessionToken != req.Header.Get("X-Amz-Security-Token") ||
+		!strings.Contains(req.Header.Get("Authorization"), "="+now.AccessKeyID+"/"))
+}
+
+// reload takes up the keys that the file has now. If it has none, as while it is being written, the old ones stay.
+func (k *keyring) reload() aws.Credentials {
+	c, err := config.LoadDefaultConfig(context.Background(), k.options...)
+	if err != nil {
+		return aws.Credentials{}
+	}
+	for _, source := range c.ConfigSources {
+		if shared, ok := source.(config.SharedConfig); ok && shared.Credentials.HasKeys() {
+			k.provider = aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return shared.Credentials, nil })
+			return shared.Credentials
+		}
+	}
+	return aws.Credentials{}
+}
