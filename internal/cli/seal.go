@@ -29,6 +29,7 @@ type sealer struct {
 	cut              sealFlags
 	vault            sourceFlags
 	out, from, reuse string
+	trustMtime       bool
 
 	source source.Source
 	log    *slog.Logger
@@ -47,7 +48,8 @@ A seal is bound to the version that was read, so seal after the upload, and agai
 whenever the data changes. Peers treat a seal of another version as absent.
 
 With --reuse, a file whose name, size and version are as in the last seal is not
-read. The seal then misses a change that the vault's ETag misses.
+read. The seal then misses a change that the vault's ETag misses. So a file whose
+ETag is only its mtime and size is read all the same, unless --trust-mtime is given.
 
 Most vaults list no modes or symbolic links, and nginx no names that start with a
 dot. With --from, the seal takes these from your own copy, and peers recreate them.`,
@@ -73,6 +75,9 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 	f.StringVar(&s.out, "out", "", "the `FILE` to write")
 	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy, for its modes, links, empty folders and hidden files")
 	f.StringVar(&s.reuse, "reuse", "", "take the hashes of unchanged files from the last seal, in this `FILE`, which may be --out")
+	// Off by default, since the new seal would vouch for old bytes wherever a change keeps its mtime. It spares reading
+	// the unchanged files on nginx and its like. Turn it on if every change gets a new mtime. See journal/bug-kept-etag-hides-change.md.
+	f.BoolVar(&s.trustMtime, "trust-mtime", false, "with --reuse, take a file for unchanged by an ETag that is only mtime and size; only if every change gets a new mtime")
 	s.cut.register(f)
 	s.vault.register(f)
 	return cmd
@@ -80,6 +85,7 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 
 func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	var listing source.Listing
+	ctx = source.WithOnRetry(ctx, s.retrying)
 	list := func() (err error) {
 		listing, err = s.source.List(ctx)
 		return err
@@ -133,7 +139,18 @@ func (s *sealer) reuseLast(subject *seal.Subject) error {
 	}
 	if err != nil {
 		s.log.Warn("there is no seal to reuse, so every file is read", "why", err)
-	} else if s.cut.pieceSize == 0 {
+		return nil
+	}
+	doubted := 0
+	for _, f := range subject.Listed {
+		if !s.trustMtime && source.VersionIsMtime(f) && subject.Last.Forget(f) {
+			doubted++
+		}
+	}
+	if doubted > 0 {
+		s.log.Warn("some ETags are only mtime and size, so those files are read again; if every change gets a new mtime, add --trust-mtime", "files", doubted)
+	}
+	if s.cut.pieceSize == 0 {
 		subject.PieceChunks = subject.Last.PieceChunks(subject.PieceChunks, subject.ChunkSize)
 	}
 	return nil
@@ -164,7 +181,7 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 		return subject, err
 	}
 	if len(missing) > 0 {
-		return subject, fmt.Errorf("the vault lacks %d of the files in %s, or denies access to them, such as %q", len(missing), s.from, missing[0])
+		return subject, fmt.Errorf("the vault lacks %d of the files in %s, such as %q", len(missing), s.from, missing[0])
 	}
 	subject.Notes, err = folder.Notes(l.Files, subject.Listed)
 	return subject, err

@@ -53,6 +53,13 @@ func (l *Last) PieceChunks(wanted, chunkSize int) int {
 	return wanted
 }
 
+// Forget has a file read again, and reports whether it would not have been.
+func (l *Last) Forget(f dataset.File) bool {
+	_, had := l.hashes[recordOf(f)]
+	delete(l.hashes, recordOf(f))
+	return had
+}
+
 // hashesOf returns nil unless the last seal has this version of a file, cut alike.
 func (l *Last) hashesOf(f dataset.File, pieceSize int) []byte {
 	if l == nil || l.pieceSize != pieceSize {

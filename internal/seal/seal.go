@@ -161,6 +161,9 @@ type Fit struct {
 	// Pages holds the SHA-256 of each piece of the table. An entry of the table
 	// may straddle two pages.
 	Pages []dataset.Hash
+	// Marker names the one of Files that has bytes and is not in the table, if any. MarkerRoots are the hashes of its pieces.
+	Marker      string
+	MarkerRoots []dataset.Hash
 }
 
 // Fit checks that the seal, which the vault has as file, was made for these very

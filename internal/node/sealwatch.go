@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source"
+)
+
+// A SealWatch finds out whether a listing would now be made with another seal. A HEAD shows that,
+// unless the seal could not be read, or its ETag is only an mtime and a size. It is for one goroutine.
+type SealWatch struct {
+	reader  sealReader
+	file    dataset.File
+	trailer dataset.Hash // zero unless a sound one was read
+
+	// A peer's word may prompt a read only from due on. The gap doubles, as that peer may lie.
+	due time.Time
+	gap time.Duration
+}
+
+// InDoubt reports whether the seal can change with no sign of it in its ETag.
+func (w *SealWatch) InDoubt() bool {
+	return w.file.Seal && (w.trailer == dataset.Hash{} || source.VersionIsMtime(w.file))
+}
+
+// Changed asks the vault. It pays for a trailer if the seal is InDoubt.
+func (w *SealWatch) Changed(ctx context.Context) bool { return w.changed(ctx, w.InDoubt()) }
+
+// Prompted is Changed for when another peer's job suggests it. It pays less and less often.
+func (w *SealWatch) Prompted(ctx context.Context) bool {
+	pay := w.InDoubt() && !time.Now().Before(w.due)
+	if pay {
+		w.gap = min(max(2*w.gap, time.Second), time.Hour)
+		w.due = time.Now().Add(w.gap)
+	}
+	return w.changed(ctx, pay)
+}
+
+func (w *SealWatch) changed(ctx context.Context, pay bool) bool {
+	now, _, err := w.reader.source.Seal(ctx)
+	if err != nil || now != w.file || !pay {
+		return err == nil && now != w.file
+	}
+	b, err := w.reader.trailer(ctx, now)
+	if err == nil {
+		_, err = seal.Parse(b)
+	}
+	return err == nil && sha256.Sum256(b) != w.trailer
+}
