@@ -2,15 +2,18 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/lab"
 	"mete/internal/plan"
+	"mete/internal/sim"
 	"mete/internal/source"
 	"mete/internal/vault"
 )
@@ -98,12 +101,19 @@ func TestPlanIsBorneOut(t *testing.T) {
 				}
 			}
 
-			// A quiet night is forecast closely, a silent one roughly, and the others are bounds.
+			// A quiet night is forecast closely, and the others are bounds.
 			f := p.Chosen()
 			want, low, high := f.Quiet, 0.9, 1.1
 			switch c.night {
 			case silent:
-				want, low, high = f.Bad, 0.75, 1.25
+				// A busy machine makes living peers silent too, and so plays another night than was forecast.
+				// The upper limit is held where time is simulated.
+				simulateSilence(t, q, f)
+				if float64(worst) < 0.75*float64(f.Bad.Peer) || float64(report.Reads) < 0.75*float64(f.Bad.Fleet) ||
+					float64(report.Requests) < 0.75*float64(f.Bad.Bill.Reads+f.Bad.Bill.Asks) {
+					t.Errorf("the night cost under 0.75 times the forecast, %+v:\n%v", f.Bad, report)
+				}
+				want, low, high = f.Ceiling, 0, 1
 			case forging:
 				want, low, high = f.Bad, 0, 1
 			case wrongTimers:
@@ -123,5 +133,28 @@ func TestPlanIsBorneOut(t *testing.T) {
 				t.Errorf("requests were %.2f times the forecast, not between %v and %v", ratio, low, high)
 			}
 		})
+	}
+}
+
+// simulateSilence holds nights with five absent peers to within a quarter of the forecast.
+func simulateSilence(t *testing.T, q plan.Question, f plan.Forecast) {
+	for seed := range uint64(3) {
+		c := sim.Quiet(seed, f.Rule, q.Peers, 0)
+		c.Regions, c.Zones, c.Declaration, c.Patience = 3, 2, q.Declaration, 3*time.Second
+		c.Files, c.ChunkSize, c.LinkRate, c.VaultRate = []sim.File{{Size: q.Files[0].Size}}, q.ChunkSize, q.LinkRate, 1e5
+		c.Faults = []sim.Fault{{Kind: sim.Kill, For: sim.Forever, Peers: rand.New(rand.NewPCG(seed, 0)).Perm(q.Peers)[:5]}}
+		night := sim.Run(c)
+		check(t, night.Err)
+		var worst, fleet, requests int64
+		for _, peer := range night.Peers {
+			worst, fleet, requests = max(worst, peer.Reads), fleet+peer.Reads, requests+peer.Requests
+		}
+		for what, ratio := range map[string]float64{"the worst peer's reads": float64(worst) / float64(f.Bad.Peer),
+			"the fleet's reads": float64(fleet) / float64(f.Bad.Fleet), "requests": float64(requests) / float64(f.Bad.Bill.Reads)} {
+			t.Logf("simulated night %d: %s were %.2f times the forecast", seed, what, ratio)
+			if ratio < 0.75 || ratio > 1.25 {
+				t.Errorf("simulated night %d: %s are not within a quarter of the forecast", seed, what)
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -107,6 +108,22 @@ func TestAnInterruptedRekeyCanBeRunAgain(t *testing.T) {
 	wantError(t, err, "mete fleet rekey bob")
 	if _, err := Rekey(dir, "bob", nil); err != nil {
 		t.Fatal(err)
+	}
+	checkFolder(t, dir, 2)
+}
+
+func TestAHostThatInitDropsDoesNotGetItsKeyBack(t *testing.T) {
+	dir := t.TempDir()
+	before := mustInit(t, dir)
+	if _, err := Init(strings.NewReader("ann h:1 eu"), dir); err != nil {
+		t.Fatal(err)
+	}
+	after := mustInit(t, dir)
+	if !after.Peers[0].Key.Equal(before.Peers[0].Key) || after.Peers[1].Key.Equal(before.Peers[1].Key) {
+		t.Error("want ann's key kept, and a new one for bob")
+	}
+	if retired, _ := os.ReadDir(filepath.Join(dir, "retired")); len(retired) != 1 {
+		t.Errorf("retired/ holds %v", retired)
 	}
 	checkFolder(t, dir, 2)
 }

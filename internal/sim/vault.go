@@ -86,6 +86,7 @@ func (p *process) bill(r *request, chunk int64, run int) bool {
 			return false
 		}
 		r.charged = run
+		p.host.Requests++
 		if ceiling > 0 && !p.sync() {
 			return false
 		}

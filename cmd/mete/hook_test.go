@@ -1,0 +1,203 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"mete/internal/vault"
+)
+
+// indexing is a hook that writes into the version, and notes each run in the file "runs".
+const indexing = `mkdir -p "$1/idx" && cp "$1/db" "$1/idx/db.idx" && cat "$1/db" >> runs`
+
+// A keeper is one agent that follows a tree with the file "db".
+type keeper struct {
+	*site
+	url   string
+	flags []string
+}
+
+func newKeeper(t *testing.T, flags ...string) *keeper {
+	t.Parallel()
+	k := &keeper{site: newSite(t, 1), flags: flags}
+	k.publish("A")
+	k.url = k.vault(vault.Config{}).url("p0")
+	return k
+}
+
+func (k *keeper) publish(db string) { replaceFile(k, k.data, "db", []byte(db)) }
+
+func (k *keeper) agent() *process {
+	k.start("p0", append([]string{"agent", k.url, "--every", "50ms", "--settle", "0s", "--seal-wait", "0s", "--delete-foreign"}, k.flags...)...)
+	return k.peers["p0"]
+}
+
+func (k *keeper) read(name string) string {
+	text, _ := os.ReadFile(filepath.Join(k.dir, name))
+	return string(text)
+}
+
+func (k *keeper) expect(name, want string) {
+	k.Helper()
+	if got := k.read(name); got != want {
+		k.Fatalf("%s holds %q, not %q:\n%s", name, got, want, k.peers["p0"].output())
+	}
+}
+
+func (k *keeper) folders() []string {
+	folders, _ := filepath.Glob(filepath.Join(k.dir, "out/p0/versions/[0-9]*"))
+	return folders
+}
+
+// expectNoFurtherRun publishes once more. Hooks run in turn, so any that was due has then run.
+func (k *keeper) expectNoFurtherRun(runs string) {
+	k.Helper()
+	k.publish("last")
+	until(func() bool { return strings.HasSuffix(k.read("runs"), "last") || k.peers["p0"].gone() })
+	k.expect("runs", runs+"last")
+}
+
+func TestTheHooksFilesFollowTheDataToANewFolder(t *testing.T) {
+	k := newKeeper(t, "--hook", indexing)
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	k.run("seal", k.url, "--out", "seal", "--chunk-size", fmt.Sprint(chunkSize))
+	check(t, os.Rename(filepath.Join(k.dir, "seal"), filepath.Join(k.data, ".mete.seal")))
+	p.await(t, `"switched"`, 2)
+	k.expect("out/p0/current/idx/db.idx", "A")
+	k.run("fleet", "rekey", "p0")
+	p.await(t, `"switched"`, 3)
+	k.expect("out/p0/current/idx/db.idx", "A")
+	check(t, os.Remove(filepath.Join(k.data, ".mete.seal")))
+	k.expectNoFurtherRun("A")
+}
+
+func TestAHookThatOutlastsItsFolderHandsOnWhatItFinished(t *testing.T) {
+	k := newKeeper(t, "--hook", `echo half > "$1/tmp"; echo begun; until [ -e go ]; do sleep 0.05; done; rm "$1/tmp"; `+indexing)
+	p := k.agent()
+	p.await(t, "begun", 1)
+	k.run("fleet", "rekey", "p0")
+	p.await(t, `"switched"`, 2)
+	check(t, os.WriteFile(filepath.Join(k.dir, "go"), nil, 0o644))
+	until(func() bool { return k.read("out/p0/current/idx/db.idx") != "" })
+	k.expect("out/p0/current/idx/db.idx", "A")
+	k.expect("out/p0/current/tmp", "")
+	k.expectNoFurtherRun("A")
+}
+
+func TestTheHookRunsAgainForAVersionThatWasDeleted(t *testing.T) {
+	k := newKeeper(t, "--hook", indexing)
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	p.kill()
+	check(t, os.RemoveAll(k.folders()[0]))
+	k.agent().await(t, "the hook succeeded", 1)
+	k.expect("out/p0/current/idx/db.idx", "A")
+}
+
+// 0790001 noted no digests, and recorded the hook's success by the data tag.
+func TestAnUpgradeKeepsTheHooksWork(t *testing.T) {
+	k := newKeeper(t, "--hook", indexing, "--keep", "1")
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	p.kill()
+	first := k.folders()[0]
+	check(t, os.WriteFile(filepath.Join(k.dir, "out/p0/.hooked"), []byte(strings.Split(filepath.Base(first), "-")[1]), 0o644))
+	check(t, os.Remove(filepath.Join(filepath.Dir(first), "."+filepath.Base(first)+".mete", "note-digest")))
+	k.run("fleet", "rekey", "p0") // a new job, as a new protocol makes
+	k.agent().await(t, `"switched"`, 1)
+	k.expect("out/p0/current/idx/db.idx", "A")
+	if k.folders()[0] != first {
+		t.Errorf("the folder that was in use is gone, though the data is the same")
+	}
+	k.expectNoFurtherRun("A")
+}
+
+// serveDB serves one file, with whatever ETag publish is given.
+func serveDB(t *testing.T) (url string, publish func(data, etag string)) {
+	var db atomic.Pointer[[2]string]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/db" {
+			http.NotFound(w, r)
+			return
+		}
+		now := db.Load()
+		w.Header().Set("ETag", strconv.Quote(now[1]))
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(now[0]))
+	}))
+	t.Cleanup(server.Close)
+	return server.URL + "/db", func(data, etag string) { db.Store(&[2]string{data, etag}) }
+}
+
+func TestNewBytesUnderAnOldETagAreANewVersion(t *testing.T) {
+	t.Parallel()
+	url, publish := serveDB(t)
+	k := &keeper{site: newSite(t, 1), url: url, flags: []string{"--checksums", "sums/SHA256SUMS", "--keep", "2", "--hook", `cat "$1" >> runs`}}
+	for night, data := range []string{"A", "B", "C", "D"} {
+		publish(data, "always")
+		replaceFile(t, filepath.Join(k.dir, "sums"), "SHA256SUMS", fmt.Appendf(nil, "%x  db\n", sha256.Sum256([]byte(data))))
+		if night == 0 {
+			k.agent()
+		}
+		k.peers["p0"].await(t, `"switched"`, night+1)
+		if folders := k.folders(); len(folders) > 2 {
+			t.Fatalf("--keep 2 has kept %v", folders)
+		}
+		k.peers["p0"].await(t, "the hook succeeded", night+1)
+	}
+	k.expect("runs", "ABCD")
+}
+
+func TestTheHookRunsAgainAfterARollback(t *testing.T) {
+	for name, c := range map[string]struct{ onB, logs string }{
+		"it failed": {"exit 1", "the hook failed"}, "the agent was stopped": {"echo hanging; sleep 600", "hanging"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			url, publish := serveDB(t)
+			k := &keeper{site: newSite(t, 1), url: url, flags: []string{"--hook", `cat "$1" >> runs; if grep -q B "$1"; then ` + c.onB + "; fi"}}
+			publish("A", "first")
+			p := k.agent()
+			p.await(t, "the hook succeeded", 1)
+			publish("B", "second")
+			p.await(t, c.logs, 1)
+			p.signal(syscall.SIGTERM)
+			p.exits(t, 0)
+			publish("A", "first")
+			k.agent().await(t, "the hook succeeded", 1)
+			k.expect("runs", "ABA")
+		})
+	}
+}
+
+func TestChangesOfTheRosterLeaveOnlyAFewFolders(t *testing.T) {
+	k := newKeeper(t, "--keep", "2")
+	var first string
+	for change := range 6 {
+		p := k.agent()
+		p.await(t, `"switched"`, 1)
+		p.kill()
+		if change == 0 {
+			first = k.folders()[0]
+		}
+		if bytes.Contains(p.output(), []byte("could not remove")) {
+			t.Fatalf("%s", p.output())
+		}
+		k.run("fleet", "rekey", "p0")
+	}
+	// An analysis may still be running in the first.
+	if folders := k.folders(); len(folders) != 3 || folders[0] != first {
+		t.Errorf("want the first folder and the last two, got %v", folders)
+	}
+}

@@ -1,0 +1,32 @@
+package agent
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mete/internal/nudge"
+)
+
+func TestFalseStartsAtMostTripleTheListingsOfAChangingTree(t *testing.T) {
+	listings := func(nudged bool) (count int) {
+		synctest.Test(t, func(t *testing.T) {
+			a := &agent{Config: Config{Every: time.Minute, Settle: 30 * time.Second, Log: slog.New(slog.DiscardHandler)}}
+			for range 4 * 60 * 60 {
+				if !time.Now().Before(a.due) { // as step does, when it finds the tree changed again
+					a.beginLook()
+					a.awaitStillness()
+					count++
+				}
+				if time.Sleep(time.Second); nudged {
+					a.heed(t.Context(), hint{from: "liar", flags: nudge.Started, page: nudge.None})
+				}
+			}
+		})
+		return count
+	}
+	if calm, nudged := listings(false), listings(true); nudged <= calm || nudged > 3*calm {
+		t.Errorf("%d listings with nudges, and %d without", nudged, calm)
+	}
+}

@@ -1,0 +1,19 @@
+# Two small slips put the vault's password in the log
+
+**Showed.** `METE_CREDENTIALS=user:password` was quoted as a missing file. A password of digits and then a slash made the whole URL appear
+at each retry.
+
+**Found by.** An outside test of 0790001.
+
+**Cause.** The error named the file. And `Redact` trusted the parser, which takes such a user for the host, and the password for a port and
+a path.
+
+**Fix.** The name of a credentials file that cannot be read is never quoted, for S3 either. If a URL has a port and an `@` but no user,
+nothing before the `@` is shown.
+
+**Cost.** Errors about a real path with an `@`, behind a port, show only its end. A failed dial may still name the user and the leading
+digits, as the host and port that they were taken for.
+
+**Test.** `TestASecretInTheWrongPlaceStaysOutOfErrors` fails on 0790001.
+
+**Tried.** Refusing such URLs, which also refused real paths; see `TestAPathMayHoldAnAt`.

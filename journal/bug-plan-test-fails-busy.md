@@ -1,0 +1,19 @@
+# A long patience was not kept, so a test of `mete plan` failed on a busy machine
+
+**Showed.** `TestPlanIsBorneOut` read up to 1.5 times its forecast when some peers lagged by 15 s, though they had `--patience 1m`. It kept
+the work of 2f3d8c8 from landing.
+
+**Found by.** CI, and an outside test that held three peers up for 45 s.
+
+**Cause.** Near the end of a job a peer waited only a quarter of its patience, and a small job is always near its end. The backstop also
+read after a stall of fixed length.
+
+**Fix.** At most 6 s are taken off the patience, and the backstop reads nothing in a stall that is shorter than it. The two `silent` cases
+have a patience of 3 s, which a busy machine can always exceed; it then plays another night than the one forecast. So their limits, 0.75 to
+1.25 times the forecast, now hold on three simulated nights each, for the worst peer, the fleet and the requests. The real processes still
+run, and are held to the same lower limit and to the ceiling.
+
+**Cost.** With a patience above the default 8 s, the end of a night with a dead peer comes later, as the operator asked. The default is
+unchanged.
+
+**Test.** `TestALongPatienceIsKept` fails on 0790001, with 60 reads for 50. The other cases of `TestPlanIsBorneOut` are unchanged.
