@@ -12,13 +12,16 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"mete/internal/fetch"
 )
 
-// Exit statuses.
+// Exit statuses. docs/operations.md has their table.
 const (
-	exitDone   = 0 // also when stopped by a signal after done
-	exitFailed = 1
-	exitUsage  = 2
+	exitDone    = 0 // also when stopped by a signal after done
+	exitFailed  = 1
+	exitUsage   = 2
+	exitGaveWay = 4
 )
 
 // Run runs the command that args name, and returns the exit status.
@@ -40,6 +43,8 @@ func Run(root *cobra.Command, args []string) int {
 	status := exitFailed
 	if !started || errors.As(err, new(usageError)) {
 		status = exitUsage
+	} else if errors.Is(err, fetch.ErrGaveWay) {
+		status = exitGaveWay
 	}
 	if logsJSON(cmd) {
 		logger(cmd).Error("failed", "err", err, "status", status)

@@ -1,0 +1,143 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/node"
+	"mete/internal/protocol"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
+	"mete/internal/replica"
+	"mete/internal/store"
+)
+
+// Once done has been said, an analysis may be at work in the output, so no job is opened there again. But peers
+// that start under a late seal need those that are done. These join the sealed job with a second copy, which is
+// made from the output, lies in the state folder, and goes when the run ends.
+
+var errOutdated = errors.New("a seal that came after done describes other content than this copy has; run again to sync that")
+
+// moveToSecondCopy points a job at the second copy, and returns what that is to be filled from.
+func (f *Fetch) moveToSecondCopy(ctx context.Context, peer *node.Config) ([]*replica.Replica, error) {
+	output, err := replica.Open(f.Peer.Out) // which is not Linkable: a link would share its mode, and any repair
+	if err != nil {
+		return nil, err
+	}
+	peer.Out, peer.StandsFor = store.ServingPath(f.Peer.Out), f.Peer.Out
+	peer.Report = func(e node.Event) {
+		switch e.Event {
+		case "saved": // it is about to be thrown away
+			return
+		case "failed": // which is true of the output only if the seal speaks against its bytes
+			if !f.node.Load().Dropped() {
+				return
+			}
+			f.unfit = errOutdated
+		case "done": // the node has read only the second copy
+			switch {
+			case e.Digest != f.digest:
+				f.unfit = errOutdated
+			case output.Intact(ctx):
+				f.unfit = nil
+			case ctx.Err() != nil:
+				return
+			default:
+				f.unfit = errDamaged
+			}
+			if f.unfit != nil {
+				e = node.Event{Event: "failed", Reason: f.unfit.Error()}
+			}
+		}
+		f.report(e)
+	}
+	return []*replica.Replica{output}, nil
+}
+
+// served is what a job gained with the second copy, that the output cannot give back. The next run of that job may
+// find the fleet gone. Without the seal's table it would then wait, and without the farewells it would never leave.
+type served struct {
+	Job   dataset.Hash
+	Reads int64
+	Table []page
+	Notes [][]byte // records of the core
+}
+
+type page struct {
+	Piece store.Piece
+	Data  []byte
+}
+
+const servedNote = "served"
+
+// dropSecondCopy removes the second copy, if there is one, and keeps a note of what it gained.
+func (f *Fetch) dropSecondCopy() {
+	if err := f.noteServed(store.ServingPath(f.Peer.Out)); err != nil {
+		f.Peer.Log.Warn("could not keep what was learnt under the late seal; the next run will ask for it again", "err", err)
+	}
+	store.RemoveServing(f.Peer.Out)
+}
+
+func (f *Fetch) noteServed(second string) error {
+	past, err := node.ReadPast(second)
+	if store.Missing(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	j := past.Job
+	st, found, err := node.OpenStore(second, j, f.Peer.Policy)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	_, records := depot.Left(j, found.Records)
+	s := served{Job: j.ID, Reads: found.Reads, Notes: verify.Notes(records)}
+	for _, p := range found.Pieces {
+		if firstPage, _ := j.Pages(); p.Index >= firstPage {
+			if data := make([]byte, j.Layout.Piece(p.Index).Size); st.ReadPiece(p.Index, data) == nil && j.Root(p.Index, data) == p.Root {
+				s.Table = append(s.Table, page{p, data})
+			}
+		}
+	}
+	var body bytes.Buffer
+	if err := gob.NewEncoder(&body).Encode(s); err != nil {
+		return err
+	}
+	return store.WriteNote(f.Peer.Out, servedNote, body.Bytes())
+}
+
+// takeUpServed gives a job what an earlier run gained for it with a second copy. It may be repeated.
+func (f *Fetch) takeUpServed(peer node.Config) error {
+	var s served
+	body, _, err := store.ReadNote(f.Peer.Out, servedNote)
+	if err != nil || gob.NewDecoder(bytes.NewReader(body)).Decode(&s) != nil || s.Job != peer.Job.ID {
+		return err
+	}
+	st, found, err := node.OpenStore(peer.Out, peer.Job, peer.Policy)
+	if err != nil {
+		return err
+	}
+	kept := depot.New(st, found, new(protocol.Config))
+	defer kept.Close()
+	for _, p := range s.Table {
+		if !st.Holds(p.Piece) {
+			if err := st.WritePiece(p.Piece, p.Data); err != nil {
+				return err
+			}
+		}
+	}
+	for _, note := range s.Notes {
+		kept.Remember(step.Record{Data: note})
+	}
+	st.SetReads(max(found.Reads, s.Reads))
+	_, err = st.Sync()
+	return err
+}
+
+// forgetServed follows the first done, after which the output's own record has all that is of use.
+func (f *Fetch) forgetServed() { _ = store.RemoveNote(f.Peer.Out, servedNote) }
