@@ -74,9 +74,10 @@ func TestAGetThatHasStoppedWaitingKeepsItsOutput(t *testing.T) {
 	s := newSite(t, 2)
 	s.put("a", 100*chunkSize, "")
 	v := s.vault(vault.Config{})
-	s.start("p0", "get", v.url("p0"), "--linger", "1h")
+	flags := []string{"--linger", "1h", "--beta", "0.5", "--patience", "1s"}
+	s.start("p0", append([]string{"get", v.url("p0"), "--max-reads", "1"}, flags...)...)
 	s.peers["p0"].await(t, `"waiting"`, 1)
-	s.start("p1", "get", v.url("p1"), "--linger", "1h")
+	s.start("p1", append([]string{"get", v.url("p1")}, flags...)...)
 	s.peers["p0"].await(t, `"done"`, 1)
 	if !until(func() bool { return !s.offers() }) {
 		t.Fatal("the offer stands")

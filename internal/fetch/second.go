@@ -122,7 +122,7 @@ func (f *Fetch) takeUpServed(peer node.Config) error {
 	if err != nil {
 		return err
 	}
-	kept := depot.New(st, found, new(protocol.Config))
+	kept := depot.New(st, found, &protocol.Config{Job: peer.Job})
 	defer kept.Close()
 	for _, p := range s.Table {
 		if !st.Holds(p.Piece) {
