@@ -34,7 +34,7 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, peer *node.Config) ([]*rep
 		case "saved": // it is about to be thrown away
 			return
 		case "failed": // which is true of the output only if the seal speaks against its bytes
-			if !f.node.Load().Dropped() {
+			if !f.node.Load().FoundWrong() {
 				return
 			}
 			f.unfit = errOutdated
