@@ -15,14 +15,17 @@ import (
 // aimedAt returns a peer of a fleet whose quorums are smaller than its liars, and the
 // others in the order in which they read piece 0. The liars are the first of those.
 func aimedAt(oldSeed bool) (p *coretest.Peer, liars, honest []int) {
-	stage := coretest.NewStage(coretest.Config(job.Quorum, 100, 37, 4))
+	p, liars, honest = aimedIn(coretest.NewStage(coretest.Config(job.Quorum, 100, 37, 4)))
+	p.Config.OldSeed = oldSeed
+	return p, liars, honest
+}
+
+func aimedIn(stage *coretest.Stage) (p *coretest.Peer, liars, honest []int) {
 	var readers []int
 	for _, peer := range stage.NewPeer(0).Start().State.Order.Readers(0) {
 		readers = append(readers, peer)
 	}
-	p = stage.NewPeer(readers[len(readers)-1])
-	p.Config.OldSeed = oldSeed
-	return p, readers[:stage.Job.Liars], readers[stage.Job.Liars : len(readers)-1]
+	return stage.NewPeer(readers[len(readers)-1]), readers[:stage.Job.Liars], readers[stage.Job.Liars : len(readers)-1]
 }
 
 func TestUnderAnOldSeedAllTheLiarsTogetherSettleNothing(t *testing.T) {
@@ -56,6 +59,24 @@ func TestUnderAnOldSeedAllTheLiarsTogetherSettleNothing(t *testing.T) {
 				t.Errorf("after the liars' %s, more vouchers than liars did not settle the truth", way)
 			}
 		}
+	}
+}
+
+// Such a job asks for no seed, so its orders may have been known for weeks.
+func TestLiarsWhoChoseTheirPlacesCannotHaveAChecksumBlamed(t *testing.T) {
+	stage := coretest.NewStage(coretest.Config(job.Checksum, 100, 37, 4))
+	var err error
+	if stage.Job, err = job.Guarded(stage.Job.Spec); err != nil {
+		t.Fatal(err)
+	}
+	p, liars, _ := aimedIn(stage)
+	p.Slow = true
+	p.Start()
+	for _, liar := range liars {
+		p.Note(liar, p.Notary(liar).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, coretest.Forged)}}))
+	}
+	if p.Tick(time.Second); p.State.Sure(0) {
+		t.Error("the liars alone settled a forgery")
 	}
 }
 
