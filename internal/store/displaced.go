@@ -1,0 +1,48 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+// Chunks that an earlier job saved may fill only part of a piece of this one. They lie in their
+// place, where a peer's forgery of that piece would destroy them. So they are first copied aside.
+
+func displacedPath(dir string, piece int) string {
+	return filepath.Join(dir, displacedName, strconv.Itoa(piece))
+}
+
+// Displace keeps a second version of a piece's bytes until the next Publish. It is durable at once.
+func (s *Store) Displace(piece int, data []byte) error {
+	if err := makeFolders(s.fs, s.path(displacedName)); err != nil {
+		return explain(err)
+	}
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return fatal(err)
+	}
+	return explain(writeFile(s.fs, displacedPath(s.dir, piece), data))
+}
+
+// ReadDisplaced fills buf with what Displace has kept of a piece, and reports whether there is any.
+// The caller checks the bytes.
+func (s *Store) ReadDisplaced(piece int, buf []byte) (bool, error) {
+	return readDisplaced(s.fs, s.dir, piece, buf)
+}
+
+// ReadDisplaced is Store.ReadDisplaced for a job that is not open.
+func ReadDisplaced(out string, piece int, buf []byte) (bool, error) {
+	return readDisplaced(OS, StateDir(out), piece, buf)
+}
+
+func readDisplaced(fsys FS, dir string, piece int, buf []byte) (bool, error) {
+	f, err := fsys.OpenFile(displacedPath(dir, piece), os.O_RDONLY)
+	if missing(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	n, _ := f.ReadAt(buf, 0)
+	return n == len(buf), nil
+}

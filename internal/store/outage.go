@@ -1,0 +1,60 @@
+package store
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+)
+
+// A SavedFile is read to take over its bytes. It tells a block that is lost from a disk that is out of
+// service. Reads of both fail alike, but only the first may be passed over: the vault bills for what is.
+type SavedFile struct {
+	File
+	home    home // a state folder on the same disk
+	failure atomic.Pointer[error]
+}
+
+// OpenSaved opens a file of the job whose state is beside out.
+func OpenSaved(out, name string) (*SavedFile, error) {
+	return home{fs: OS, out: out, dir: StateDir(out)}.openSaved(name)
+}
+
+func (h home) openSaved(name string) (*SavedFile, error) {
+	f, err := h.fs.OpenFile(name, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	return &SavedFile{File: f, home: h}, nil
+}
+
+// ReadAt takes a block for lost if it fails twice, and the disk answers another read after each time.
+func (f *SavedFile) ReadAt(buf []byte, offset int64) (n int, err error) {
+	if err := f.Outage(); err != nil {
+		return 0, err
+	}
+	for range 2 {
+		if n, err = f.File.ReadAt(buf, offset); err == nil || err == io.EOF {
+			return n, err
+		}
+		if !damaged(err) || !f.home.answers() {
+			f.failure.Store(&err)
+			break
+		}
+	}
+	return n, err
+}
+
+// Outage returns the error, if a read has had one, that said nothing of the file's bytes.
+func (f *SavedFile) Outage() error {
+	if err := f.failure.Load(); err != nil {
+		return fmt.Errorf("can't read what is saved, which is kept for the next try: %w", *err)
+	}
+	return nil
+}
+
+// answers reads a little of the job's memo from the disk itself.
+func (h home) answers() bool {
+	_, err := h.fs.ReadStored(h.path(jobName), StoredBuffer(0)[:block], 0)
+	return err == nil
+}
