@@ -12,13 +12,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"mete/internal/dataset"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/ledger"
 	"mete/internal/source"
+	"mete/internal/store"
 	"mete/internal/wire"
 )
 
@@ -35,17 +34,13 @@ type dossier struct {
 	Evidence []byte `json:"evidence"` // a wire.Evidence
 }
 
-// Write files evidence under dir, and returns the dossier's path.
+// Write files evidence under dir, which only this user may enter, and returns the dossier's path.
 func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, error) {
-	dir = filepath.Join(dir, fmt.Sprintf("%x", j.ID[:4]))
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return "", err
-	}
-	if _, err := os.Stat(filepath.Join(dir, jobFile)); err != nil {
+	folder := fmt.Sprintf("%x", j.ID[:4])
+	if _, err := os.Lstat(filepath.Join(dir, folder, jobFile)); err != nil {
 		spec, err := json.Marshal(j.Spec)
 		if err == nil {
-			// Left to choose a folder, renameio tries a rename out of $TMPDIR, under a lock on the whole file system.
-			err = renameio.WriteFile(filepath.Join(dir, jobFile), spec, 0o644, renameio.WithTempDir(dir))
+			err = store.WritePrivate(dir, filepath.Join(folder, jobFile), spec, true)
 		}
 		if err != nil {
 			return "", err
@@ -56,8 +51,8 @@ func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, er
 		return "", err
 	}
 	// No sync: the store has the conviction, and a restart writes this again.
-	path := filepath.Join(dir, accused+Suffix)
-	return path, os.WriteFile(path, append(text, '\n'), 0o644)
+	name := filepath.Join(folder, accused+Suffix)
+	return filepath.Join(dir, name), store.WritePrivate(dir, name, append(text, '\n'), false)
 }
 
 // A Court checks dossiers. It lists the vault once, and reads at most one chunk for each.

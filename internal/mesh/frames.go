@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/scratch"
 	"mete/internal/wire"
 )
 
@@ -138,9 +139,8 @@ func (r *frameReader) spool(ctx context.Context, size int, use func([]byte) erro
 		left -= len(part)
 		err := r.fill(part, left == 0)
 		if err == nil && file == nil {
-			if file, err = os.CreateTemp(r.intake.folder, "frame-*.tmp"); err == nil {
+			if file, err = scratch.File(r.intake.folder); err == nil {
 				defer file.Close()
-				err = os.Remove(file.Name())
 			}
 		}
 		if err == nil {

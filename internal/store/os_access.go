@@ -3,8 +3,10 @@ package store
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,15 +27,48 @@ func (osFS) Private(name string) error {
 		if err := unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			return err
 		}
-		if st.Mode&unix.S_IFMT != unix.S_IFDIR || int(st.Uid) != os.Geteuid() && !makesFilesAs(dir, st.Uid) {
+		if st.Mode&unix.S_IFMT != unix.S_IFDIR || !owns(&st, name) {
 			return ErrForeign
 		}
 		return nil
 	})
 }
 
-// makesFilesAs reports whether a disk, such as NFS for root, files this user's work under uid.
-func makesFilesAs(dir int, uid uint32) bool {
+// checkOwner fails with ErrForeign unless an open folder is this user's.
+func checkOwner(dir int, name string) error {
+	var st unix.Stat_t
+	if err := unix.Fstat(dir, &st); err != nil {
+		return err
+	}
+	if !owns(&st, name) {
+		return fmt.Errorf("%s is %w", name, ErrForeign)
+	}
+	return nil
+}
+
+// aliases has, as keys, each disk and user under which that disk was found to file this user's work.
+var aliases sync.Map
+
+func owns(st *unix.Stat_t, name string) (own bool) {
+	if int(st.Uid) == os.Geteuid() {
+		return true
+	}
+	alias := [2]uint64{uint64(st.Dev), uint64(st.Uid)}
+	if _, own = aliases.Load(alias); own {
+		return true
+	}
+	_ = at("probe", name, func(dir int, _ string) error {
+		own = makesFilesAs(dir, st)
+		return nil
+	})
+	if own {
+		aliases.Store(alias, nil)
+	}
+	return own
+}
+
+// makesFilesAs reports whether a disk, such as NFS for root, files this user's work under the owner of another file.
+func makesFilesAs(dir int, other *unix.Stat_t) bool {
 	name := ".mete-" + rand.Text()
 	fd, err := unix.Openat(dir, name, unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
 	if err != nil {
@@ -42,7 +77,7 @@ func makesFilesAs(dir int, uid uint32) bool {
 	defer unix.Unlinkat(dir, name, 0)
 	defer unix.Close(fd)
 	var st unix.Stat_t
-	return unix.Fstat(fd, &st) == nil && st.Uid == uid
+	return unix.Fstat(fd, &st) == nil && st.Uid == other.Uid && st.Dev == other.Dev
 }
 
 func (osFS) Access(name string) (a Access, err error) {
@@ -60,8 +95,8 @@ func (osFS) Access(name string) (a Access, err error) {
 	return a, err
 }
 
-func (osFS) SetAccess(name string, a Access) error {
-	f, err := open(name, os.O_RDONLY)
+func (o osFS) SetAccess(name string, a Access) error {
+	f, err := o.open(name, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -75,8 +110,8 @@ func (osFS) SetAccess(name string, a Access) error {
 	})
 }
 
-func (osFS) Unprotect(name string) (restore func()) {
-	f, err := open(name, unix.O_DIRECTORY)
+func (o osFS) Unprotect(name string) (restore func()) {
+	f, err := o.open(name, unix.O_DIRECTORY)
 	if err != nil {
 		return func() {}
 	}

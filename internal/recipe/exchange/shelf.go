@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 
+	"mete/internal/scratch"
 	"mete/internal/wire"
 )
 
@@ -74,11 +75,10 @@ func (s *shelf) reserve(size int) (ring *os.File, at int64) {
 		return nil, 0
 	}
 	if s.ring == nil {
-		f, err := os.CreateTemp(s.folder, "recipes-*.tmp")
+		f, err := scratch.File(s.folder)
 		if err != nil {
 			return nil, 0
 		}
-		os.Remove(f.Name())
 		s.ring = f
 	}
 	if left := s.room - s.head%s.room; left < int64(size) {

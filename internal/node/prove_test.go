@@ -1,0 +1,169 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"mete/internal/protocol/step"
+)
+
+// rotBelowTheCache has the disk itself give a wrong bit at an offset, until so many writes have covered that.
+func rotBelowTheCache(offset int64, writes int) fault {
+	return func(op string, from, to int64) (int64, error) {
+		if op == "write" && from <= offset && offset < to && to-from < 100_000 { // a piece, and no copying of the file
+			writes--
+		}
+		if op == "stored" && writes > 0 {
+			return offset, nil
+		}
+		return noFlip, nil
+	}
+}
+
+func TestWhatTheDiskStoredWronglyIsNotPublished(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	rot := rotBelowTheCache(77_777, 2)
+	l.disk.set(func(op string, from, to int64) (int64, error) {
+		if _, err := os.Lstat(l.cfg.Out); op == "write" && err == nil {
+			t.Error("the copy was published before it was right")
+		}
+		return rot(op, from, to)
+	})
+	l.finishes(int64(len(l.data)) + l.pieceSize())
+}
+
+func TestRotInAKeptFileIsRepairedBeforeDone(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	l.finishes(int64(len(l.data)))
+	l.finishes(0)
+	l.disk.set(rotBelowTheCache(77_777, 1))
+	l.finishes(l.pieceSize())
+}
+
+// As on btrfs, the block can't be read, nor written in part. It lies across the edge of two pieces.
+func TestABlockThatStaysUnreadableIsReplaced(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	const block = 4096
+	start := 3 * l.pieceSize() / block * block
+	var begun, replaced bool
+	l.disk.set(func(op string, from, to int64) (int64, error) {
+		begun = begun || op == "stored"
+		replaced = replaced || begun && op == "write" && from <= start && start+block <= to
+		if begun && !replaced && from < start+block && start < to {
+			return noFlip, syscall.EIO
+		}
+		return noFlip, nil
+	})
+	l.finishes(int64(len(l.data)) + 2*l.pieceSize())
+}
+
+func TestAnOutageOfTheDiskDropsNothing(t *testing.T) {
+	// failing fails so many reads of these kinds.
+	failing := func(reads int, err error, cachedToo bool) fault {
+		return func(op string, _, _ int64) (int64, error) {
+			if (op == "stored" || op == "read" && cachedToo) && reads > 0 {
+				reads--
+				return noFlip, err
+			}
+			return noFlip, nil
+		}
+	}
+	const lasting = 1 << 30
+	t.Run("a short one in the last pass", func(t *testing.T) {
+		t.Parallel()
+		l := newLoner(t)
+		l.disk.set(failing(2, syscall.EIO, false))
+		l.finishes(int64(len(l.data)))
+	})
+	t.Run("a long one in the last pass", func(t *testing.T) {
+		t.Parallel()
+		l := newLoner(t)
+		l.disk.set(failing(lasting, syscall.EIO, false))
+		if done, err := l.run(0, nil); done || !errors.Is(err, syscall.EIO) {
+			t.Errorf("done is %t, and the run ended with: %v", done, err)
+		}
+		l.disk.set(nil)
+		l.finishes(int64(len(l.data)))
+	})
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ESTALE} {
+		t.Run("at a restart, with "+errno.Error(), func(t *testing.T) {
+			t.Parallel()
+			l := newLoner(t)
+			l.finishes(int64(len(l.data)))
+			l.disk.set(failing(lasting, errno, true))
+			if done, err := l.run(0, nil); done || !errors.Is(err, errno) {
+				t.Errorf("done is %t, and the run ended with: %v", done, err)
+			}
+			l.disk.set(nil)
+			l.finishes(0)
+		})
+	}
+}
+
+func TestADiskThatKeepsLosingAPieceEndsTheRun(t *testing.T) {
+	for _, wrongIn := range []string{"read", "stored"} {
+		t.Run(wrongIn, func(t *testing.T) {
+			t.Parallel()
+			l := newLoner(t)
+			l.disk.set(func(op string, _, _ int64) (int64, error) {
+				if l.served.Load() > 2*int64(len(l.data)) {
+					return noFlip, errors.New("the bill has doubled")
+				} else if op == wrongIn {
+					return 77_777, nil
+				}
+				return noFlip, nil
+			})
+			if done, err := l.run(0, nil); done || !errors.Is(err, step.ErrBadDisk) {
+				t.Errorf("done is %t, and the run ended with: %v", done, err)
+			}
+			if again := l.served.Load() - int64(len(l.data)); again > 2*l.pieceSize() {
+				t.Errorf("%d bytes were paid for again", again)
+			}
+			if _, err := os.Lstat(l.cfg.Out); err == nil {
+				t.Error("the copy was published")
+			}
+		})
+	}
+}
+
+func TestAnErrorAfterDoneDoesNotFailTheRun(t *testing.T) {
+	for op, errno := range map[string]error{"open": syscall.EMFILE, "read": syscall.EIO} {
+		t.Run(op, func(t *testing.T) {
+			t.Parallel()
+			l := newLoner(t)
+			done, err := l.run(Forever, func(n *Node, stop func()) {
+				defer stop()
+				l.disk.set(func(asked string, _, _ int64) (int64, error) {
+					if asked == op || asked == "stored" {
+						return noFlip, errno
+					}
+					return noFlip, nil
+				})
+				n.disk.depot.Reopen(0)
+				if (handler{n}).ReadPiece(0, 0, make([]byte, 10)) {
+					t.Error("a neighbour was served all the same")
+				}
+			})
+			if !done || err != nil {
+				t.Errorf("done is %t, and the run ended with: %v", done, err)
+			}
+			l.disk.set(nil)
+			l.finishes(int64(len(l.data)))
+		})
+	}
+}
+
+// An agent tries again only if it is told why its node has stopped.
+func TestANodeThatWasToStaySaysWhatStoppedIt(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	done, err := l.run(Forever, func(n *Node, _ func()) { n.stop(syscall.ENOSPC) })
+	if !done || !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("done is %t, and the run ended with: %v", done, err)
+	}
+}

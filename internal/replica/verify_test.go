@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/intact"
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/store"
+)
+
+// publishOver puts a whole job at an output.
+func publishOver(t *testing.T, out string, j *job.Job) {
+	st, _, err := node.OpenStore(out, j, store.Policy{})
+	check(t, err)
+	defer st.Close()
+	for piece := range j.Layout.Pieces() {
+		at := j.Layout.Piece(piece)
+		data := content(j.Files[at.File])[at.Offset:][:at.Size]
+		check(t, st.WritePiece(store.Piece{Index: piece, Root: j.Root(piece, data), Settled: true}, data))
+	}
+	_, err = st.Sync()
+	check(t, errors.Join(err, st.Publish()))
+}
+
+func TestVerifyBlamesNoCopyForASyncThatOvertookIt(t *testing.T) {
+	for name, sync := range map[string]func(t *testing.T, out string){
+		"a file changed": func(t *testing.T, out string) {
+			publishOver(t, out, newJob(t, func(s *job.Spec) { s.Files[0].Version = "2" }))
+		},
+		"a file added": func(t *testing.T, out string) {
+			publishOver(t, out, newJob(t, func(s *job.Spec) {
+				s.Files = append(s.Files, s.Files[0])
+				s.Files[3].Name = "new"
+			}))
+		},
+		"pruned": func(t *testing.T, out string) { check(t, store.Discard(nil, out, store.Policy{})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			out := save(t, newJob(t, nil), 21, true)
+			r := open(t, out)
+			sync(t, out)
+			if flaws, _, err := r.Verify(t.Context()); len(flaws) > 0 || !errors.Is(err, ErrChanged) {
+				t.Errorf("got %v, and the flaws %v", err, flaws)
+			}
+		})
+	}
+}
+
+// hashedAs records, as a node would, that the first file was hashed and had a digest of zeros.
+func hashedAs(t *testing.T, out string) {
+	roots, _ := open(t, out).roots(0)
+	check(t, intact.Update(out, func(r intact.Record) { r["a"] = intact.File{Roots: intact.Roots(roots)} }))
+}
+
+// A sync may be at work on the same notes, and verify holds no lock.
+func TestVerifyWritesNothing(t *testing.T) {
+	out := save(t, newJob(t, nil), 21, true)
+	hashedAs(t, out)
+	rot(t, filepath.Join(out, "a"), 444)
+	state := func() map[string]store.Info {
+		infos := map[string]store.Info{}
+		check(t, filepath.WalkDir(filepath.Dir(open(t, out).out), func(path string, _ os.DirEntry, err error) error {
+			infos[path], _ = store.OS.Stat(path)
+			return err
+		}))
+		return infos
+	}
+	before := state()
+	if flaws, _, err := open(t, out).Verify(t.Context()); err != nil || len(flaws) != 1 {
+		t.Fatalf("got %v, and the flaws %v", err, flaws)
+	}
+	for path, info := range state() {
+		if info != before[path] {
+			t.Errorf("%s has changed", path)
+		}
+	}
+}
+
+func TestVerifyComparesTheDigest(t *testing.T) {
+	out := save(t, newJob(t, nil), 21, true)
+	hashedAs(t, out)
+	if flaws, _, err := open(t, out).Verify(t.Context()); err != nil || len(flaws) != 1 || filepath.Base(flaws[0].Path) != "a" {
+		t.Errorf("got %v, and the flaws %v", err, flaws)
+	}
+}

@@ -1,0 +1,143 @@
+package store_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/store"
+)
+
+// Whoever may write to the output's folder can swap the state folder for another, long after that was checked.
+func TestASwappedStateFolderIsNotWrittenTo(t *testing.T) {
+	for name, swap := range map[string]func(t *testing.T, dir, other string){
+		"a link": func(t *testing.T, dir, other string) { must(t, os.Symlink(other, dir)) },
+		"another user's": func(t *testing.T, dir, other string) {
+			if os.Chown(other, os.Geteuid()+1, -1) != nil {
+				t.Skip("only root can give a folder away")
+			}
+			must(t, os.Rename(other, dir))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			at, j := onDisk(t), tree("1")
+			s, _ := at.open(j)
+			dir, other := store.StateDir(at.out), filepath.Join(filepath.Dir(at.out), "other")
+			must(t, os.Mkdir(other, 0o777))
+			must(t, os.WriteFile(filepath.Join(other, "bait"), nil, 0o666))
+			must(t, os.Rename(dir, dir+"-moved"))
+			swap(t, dir, other)
+			for what, err := range map[string]error{
+				"a piece":   s.WritePiece(j.piece(0), j.data(0)),
+				"a note":    store.WriteNote(at.out, "note", nil),
+				"a file":    store.WriteState(at.out, "file", nil),
+				"a removal": store.RemoveState(at.out, "bait"),
+				"a dossier": store.WritePrivate(dir, "job/dossier", nil, false),
+			} {
+				if err == nil {
+					t.Errorf("%s was not refused", what)
+				}
+			}
+			if names, _ := os.ReadDir(dir); len(names) != 1 || names[0].Name() != "bait" {
+				t.Errorf("the folder now holds %v", names)
+			}
+		})
+	}
+}
+
+func TestNothingIsWrittenThroughAHardLinkInTheStateFolder(t *testing.T) {
+	for _, name := range []string{"journal", "parts", "job", "job.tmp", "data", "lock", "publishing.tmp"} {
+		t.Run(name, func(t *testing.T) {
+			at, j := onDisk(t), oneFile("1")
+			s, _ := at.open(j)
+			must(t, s.Close())
+			secret := filepath.Join(filepath.Dir(at.out), "secret")
+			must(t, os.WriteFile(secret, []byte("secret"), 0o640))
+			os.Remove(at.state(name))
+			must(t, os.Link(secret, at.state(name)))
+			at.finish(j)
+			text, err := os.ReadFile(secret)
+			must(t, err)
+			equal(t, "the text", string(text), "secret")
+		})
+	}
+}
+
+func TestAPipeInAFilesPlaceHoldsNothingUp(t *testing.T) {
+	at := onDisk(t)
+	must(t, os.Mkdir(store.StateDir(at.out), 0o700))
+	must(t, syscall.Mkfifo(at.state("tab"), 0o600))
+	if data, _ := store.ReadState(at.out, "tab"); len(data) > 0 {
+		t.Errorf("read %q", data)
+	}
+}
+
+// followOn publishes a job whose first file is the same as another that stands at from.
+func (at site) followOn(j *job, from, like string) {
+	at.t.Helper()
+	s, _, err := store.Open(store.Options{FS: at.fs, Out: at.out, Job: j.id, Layout: j.layout, Policy: store.Policy{Like: like}})
+	must(at.t, err)
+	defer s.Close()
+	_, err = s.Adopt(0, from, true)
+	must(at.t, err)
+	for i := range j.layout.Pieces() {
+		if j.layout.Piece(i).File == 0 {
+			s.Record(j.piece(i))
+		} else {
+			at.write(s, j, i)
+		}
+	}
+	at.sync(s)
+	must(at.t, s.Publish())
+	equal(at.t, "shown", at.shows(j), true)
+}
+
+// The user keeps last night with cp -al. The disk in memory has no clones, so mete links too.
+func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
+	begin := func(t *testing.T, j *job) (at site, backup func() fs.FileMode) {
+		at, _ = inMemory(t)
+		at.finish(j)
+		file := filepath.Join(at.out, j.layout.Files[0].Name)
+		must(t, errors.Join(at.fs.SetAccess(file, store.Access{Perm: 0o644}), at.fs.Link(file, "/srv/backup")))
+		return at, func() fs.FileMode {
+			a, err := at.fs.Access("/srv/backup")
+			must(t, err)
+			return a.Perm
+		}
+	}
+	t.Run("under get", func(t *testing.T) {
+		at, backup := begin(t, tree("1"))
+		at.followOn(tree("2"), at.out+"/same/old", "")
+		equal(t, "the backup", backup(), 0o644)
+		equal(t, "the copy", at.access("same/old").Perm, 0o644)
+	})
+	t.Run("under an agent", func(t *testing.T) {
+		at, backup := begin(t, tree("1"))
+		next := site{t, at.fs, at.out + "2"}
+		next.followOn(tree("2"), at.out+"/same/old", at.out)
+		equal(t, "the backup", backup(), 0o644)
+		if info, err := at.fs.Stat(next.out + "/same/old"); err != nil || info.Links > 1 {
+			t.Errorf("the next version can be written through the backup (%v)", err)
+		}
+	})
+	t.Run("in the place of a more private file", func(t *testing.T) {
+		at, backup := begin(t, tree("1"))
+		must(t, at.fs.SetAccess(at.out+"/a/b/big", store.Access{Perm: 0o600}))
+		renamed := newJob("2", dataset.File{Name: "a/b/big", Size: 130})
+		renamed.contents[0] = tree("1").contents[0]
+		at.followOn(renamed, at.out+"/same/old", "")
+		equal(t, "the backup", backup(), 0o644)
+		equal(t, "the copy", at.access("a/b/big").Perm, 0o600)
+	})
+	t.Run("when a mode is repaired", func(t *testing.T) {
+		j := newJob("1", dataset.File{Name: "private", Size: 100, Mode: 0o600})
+		at, backup := begin(t, j)
+		equal(t, "fetched", at.finish(j), 0)
+		equal(t, "the backup", backup(), 0o644)
+		equal(t, "the copy", at.access("private").Perm, 0o600)
+	})
+}
