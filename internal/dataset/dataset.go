@@ -64,7 +64,9 @@ type Piece struct {
 // Limits that keep a piece in memory and the tables of pieces small.
 const (
 	MaxPieceSize = 64 << 20
-	MaxPieces    = 1 << 24
+	// HugePiece is about the largest with which a peer stays within its memory, so mete chooses none larger.
+	HugePiece = 8 << 20
+	MaxPieces = 1 << 24
 )
 
 // NewLayout cuts files into pieces of pieceChunks chunks of chunkSize bytes.

@@ -2,9 +2,12 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 )
 
 // This file is how other packages keep small files in mete's private folders. Whoever may write to the folder
@@ -63,6 +66,53 @@ func WritePrivate(dir, name string, data []byte, durable bool) error {
 		return err
 	}
 	return fsys.Rename(name+tempSuffix, name)
+}
+
+// RemoveEarlier removes a job that was put by beside an output, with all its files.
+func RemoveEarlier(out string, j EarlierJob) error {
+	h, err := newHome(OS, out)
+	if err != nil {
+		return err
+	}
+	return removeAll(h.fs, StateDir(j.Out))
+}
+
+// pinned has, for each folder that is, where it led at the time.
+var pinned sync.Map
+
+// Pin is for a folder of outputs that is mete's and not the operator's, so that others may be able to put a link in
+// its place. Until release, no link is followed there but one that this user or root has made by now.
+func Pin(dir string) (release func(), err error) {
+	target, err := Locate(dir)
+	if err != nil {
+		return nil, err
+	}
+	if link, _ := OS.Stat(target); link.Type == fs.ModeSymlink {
+		a, err := OS.Access(target)
+		if again, _ := OS.Stat(target); err != nil || again != link || a.Owner != 0 && a.Owner != os.Geteuid() {
+			return nil, fmt.Errorf("%s is a link that another user has made; remove it", dir)
+		}
+		if !filepath.IsAbs(link.Link) {
+			link.Link = filepath.Dir(target) + "/" + link.Link
+		}
+		if target, err = OS.Resolve(link.Link); err != nil {
+			return nil, err
+		}
+	}
+	pinned.Store(dir, target)
+	pinned.Store(target, target)
+	return func() {
+		pinned.Delete(dir)
+		pinned.Delete(target)
+	}, nil
+}
+
+// resolve follows the links that lead to the folder of an output.
+func resolve(fsys FS, dir string) (string, error) {
+	if target, ok := pinned.Load(dir); ok {
+		return target.(string), nil
+	}
+	return fsys.Resolve(dir)
 }
 
 func readFile(fsys FS, name string) ([]byte, error) {

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"mete/internal/knownbug"
+	"mete/internal/store"
+)
+
+// A stalledDisk holds up every sync of the copy until it is released.
+type stalledDisk struct {
+	store.FS
+	stalled  func()
+	released chan struct{}
+}
+
+type stalledFile struct {
+	store.File
+	disk stalledDisk
+}
+
+func (d stalledDisk) OpenFile(name string, flag int) (store.File, error) {
+	f, err := d.FS.OpenFile(name, flag)
+	if err == nil && isCopy(name) {
+		f = stalledFile{f, d}
+	}
+	return f, err
+}
+
+func (f stalledFile) Sync() error {
+	f.disk.stalled()
+	<-f.disk.released
+	return f.File.Sync()
+}
+
+// inASlowSync calls during once a node's first sync of its copy has run for over two seconds.
+func (l *loner) inASlowSync(during func(n *Node)) {
+	stalled := make(chan struct{})
+	disk := stalledDisk{l.disk, sync.OnceFunc(func() { close(stalled) }), make(chan struct{})}
+	cfg := l.cfg
+	cfg.Disk, cfg.Report = disk, func(Event) {}
+	n, err := New(cfg)
+	l.must(err)
+	ended := make(chan error, 1)
+	go func() { ended <- n.Run(l.Context()) }()
+	select {
+	case err := <-ended:
+		l.Fatalf("the run ended with no sync: %v", err)
+	case <-stalled:
+	}
+	defer func() {
+		close(disk.released)
+		l.must(<-ended)
+	}()
+	time.Sleep(2*time.Second + time.Millisecond) // the promise's allowance
+	during(n)
+}
+
+func TestNoReadBeginsWhileASyncLags(t *testing.T) {
+	t.Parallel()
+	newLoner(t).inASlowSync(func(n *Node) {
+		ctx, giveUp := context.WithCancel(t.Context())
+		giveUp()
+		if n.vault.charge(ctx, 1) == nil {
+			t.Error("a read may begin that a kill would have paid for again")
+		}
+	})
+}
+
+func TestAKillInASlowSyncCostsNoRead(t *testing.T) {
+	t.Parallel()
+	l, killed := newLoner(t), t.TempDir()
+	l.inASlowSync(func(*Node) { l.must(os.CopyFS(killed, os.DirFS(filepath.Dir(l.cfg.Out)))) })
+	l.served.Store(0)
+	l.cfg.Out = filepath.Join(killed, "out")
+	_, err := l.run(0, nil)
+	l.must(err)
+	if again := l.served.Load(); again > 0 {
+		err = fmt.Errorf("%d bytes were paid for again, some of them over two seconds old", again)
+	}
+	knownbug.Expect(t, "slow-sync-loses-its-first-reads", err)
+}
