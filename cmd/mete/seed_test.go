@@ -89,6 +89,10 @@ func TestASlowClockDoesNotMakeASeedFresh(t *testing.T) {
 	if !s.beginsUnderOldSeed("p1", v, flags) {
 		t.Error("the seed is old by the peer's clock, but it went by the vault's")
 	}
+
+	// It is the core that must heed the verdict.
+	s.start("p1", append([]string{"get", v.url("p1")}, flags...)...)
+	s.peers["p1"].await(t, `"event":"waiting".*waits for 3 peers.*mete fleet seed`, 1)
 }
 
 func TestAReinstalledPeerFinishesUnderAnOldSeed(t *testing.T) {

@@ -47,3 +47,9 @@ func (a *agent) resealed() {
 	a.sealCheck = sealCheck{}
 	a.raise(&a.signAlarm)
 }
+
+// billed has the reads of a seal count with those of the version that was begun last.
+func (s *shelf) billed(t node.Terms) node.Terms {
+	t.LastOut = s.path(s.latest())
+	return t
+}
