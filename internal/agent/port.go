@@ -22,12 +22,13 @@ type hint struct {
 }
 
 // A port sends and takes the agent's nudges. They come in by way of the node while one
-// runs, and otherwise by a listener that does nothing else.
+// runs, and otherwise by a listener that does nothing else but answer for the agent's status.
 type port struct {
 	hints  chan hint
 	orders chan struct{} // from a caller with this agent's own key, who is its operator
 	tags   atomic.Pointer[nudge.Tags]
 	calls  sync.WaitGroup
+	status func(net.Conn)
 
 	mu   sync.Mutex
 	peer node.Config // as last loaded
@@ -35,8 +36,8 @@ type port struct {
 	lent bool // to a node
 }
 
-func newPort() *port {
-	p := &port{hints: make(chan hint), orders: make(chan struct{}, 1)}
+func newPort(status func(net.Conn)) *port {
+	p := &port{hints: make(chan hint), orders: make(chan struct{}, 1), status: status}
 	p.tags.Store(nudge.TagsOf(nil))
 	return p
 }
@@ -84,7 +85,7 @@ func (p *port) listen() {
 	if err != nil {
 		return
 	}
-	if p.idle, err = mesh.Listen(mesh.Config{Network: p.peer.Network, Roster: p.peer.Roster, Identity: id, Nudge: p.answerer(p.peer)}); err == nil {
+	if p.idle, err = mesh.Listen(mesh.Config{Network: p.peer.Network, Roster: p.peer.Roster, Identity: id, Status: p.status, Nudge: p.answerer(p.peer)}); err == nil {
 		p.idle.Start()
 	}
 }

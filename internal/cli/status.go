@@ -25,7 +25,7 @@ func statusCommand() *cobra.Command {
 		Use:   "status --fleet FILE --key FILE",
 		Short: "Show how the whole fleet is doing, here or on a web page",
 		Long: `Status asks every peer how it is doing, at the peer's own port, and sums up:
-progress by region, who is slow, silent or convicted, the reads, and the time left.
+progress by region, who is slow, silent, failed or convicted, the reads, and the time left.
 Peers answer only to a key on the roster; any peer's will do, even one in use.
 
 With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
@@ -87,7 +87,7 @@ func (s *statusFlags) run(cmd *cobra.Command) error {
 	} else {
 		err = view.WriteText(out, s.all)
 	}
-	if err == nil && view.Job == nil {
+	if err == nil && !view.Answered() {
 		err = errors.New("no peer answered; the fleet has not started, has finished and left, or is behind a firewall")
 	}
 	return err

@@ -45,6 +45,14 @@ func (s scrape) peer(r *Report) {
 		set.each(8*len(set), func(int) { n++ })
 		return n
 	}
+	s.gauge("mete_failed", oneIf(r.Failed != ""))
+	s.gauge("mete_postponed", oneIf(r.Postponed != ""))
+	if r.SinceLook > 0 {
+		s.gauge("mete_seconds_since_look", r.SinceLook)
+	}
+	if !r.hasJob() {
+		return
+	}
 	s.gauge(fmt.Sprintf("mete_job_info{id=%q,rule=%q}", r.Job.ID, r.Job.Rule), 1)
 	s.gauge("mete_dataset_bytes", float64(r.Job.Bytes))
 	s.gauge("mete_held_bytes", float64(r.Held))

@@ -9,6 +9,7 @@
 package status
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -51,6 +52,11 @@ type Report struct {
 	Waiting   string  `json:"waiting,omitempty"`
 	Suspects  peerSet `json:"suspects,omitempty"`
 	Convicted peerSet `json:"convicted,omitempty"`
+
+	// These may come with no Job, from an agent that has yet to begin one.
+	Failed    string  `json:"failed,omitempty"`             // why its last sync did
+	Postponed string  `json:"postponed,omitempty"`          // why an agent could not sync a new version now
+	SinceLook float64 `json:"seconds_since_look,omitempty"` // that an agent made, and found nothing amiss
 }
 
 // Bounds on what a Report may make its reader hold.
@@ -79,7 +85,7 @@ func readReport(from io.Reader) (*Report, error) {
 	}
 	j := &r.Job
 	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars),
-		r.Seconds, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links)} {
+		r.Seconds, r.SinceLook, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links)} {
 		if n < 0 || n > maxNumber {
 			return nil, errGarbled
 		}
@@ -89,8 +95,11 @@ func readReport(from io.Reader) (*Report, error) {
 		*word = printable(*word, maxWord)
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
+	r.Failed, r.Postponed = printable(r.Failed, maxText), printable(r.Postponed, maxText)
 	return r, nil
 }
+
+func (r *Report) hasJob() bool { return r != nil && r.Job.ID != "" }
 
 // printable shortens text, and takes out whatever could steer a terminal.
 func printable(text string, limit int) string {
@@ -145,6 +154,9 @@ type Reporter struct {
 	began  time.Time
 	report Report
 	made   time.Time
+
+	failure, postponed string
+	looked             time.Time // zero but in an agent
 }
 
 // reportLife is how long a Report is reused, so that no flood of questions keeps the peer from its work.
@@ -154,7 +166,7 @@ const reportLife = 200 * time.Millisecond
 func (r *Reporter) Follow(j *job.Job, look func() protocol.Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.look, r.began, r.made = look, time.Now(), time.Time{}
+	r.look, r.began, r.made, r.failure = look, time.Now(), time.Time{}, ""
 	r.report = Report{Version: r.Version, Resumed: look().HeldBytes, Job: Job{
 		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars,
@@ -168,17 +180,43 @@ func (r *Reporter) SetDigest(digest string) {
 	r.report.Digest, r.made = digest, time.Time{}
 }
 
+// SetFailure says why a sync has failed. That stands until the next is followed.
+func (r *Reporter) SetFailure(reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failure = reason
+}
+
+// Looked follows each time that an agent has asked the vault. trouble is why it could not sync a new version, if so.
+func (r *Reporter) Looked(trouble string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.postponed = trouble; trouble == "" || r.looked.IsZero() {
+		r.looked = time.Now()
+	}
+}
+
+// current reports false while there is nothing to say.
 func (r *Reporter) current() (Report, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.look != nil && time.Since(r.made) > reportLife {
 		s, to := r.look(), &r.report
 		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, s.Waiting
-		to.Reused, to.Moved = s.ReusedBytes, s.MovedBytes
+		to.Reused, to.Moved, to.Failed = s.ReusedBytes, s.MovedBytes, s.Failed
 		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
 		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
 	}
-	return r.report, r.look != nil
+	now := r.report
+	// A long reason would push the whole Report past what its reader takes.
+	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed), maxText), printable(r.postponed, maxText)
+	if now.Failed != "" {
+		now.Done, now.Waiting = false, ""
+	}
+	if !r.looked.IsZero() {
+		now.SinceLook = time.Since(r.looked).Seconds()
+	}
+	return now, r.look != nil || now.Failed != "" || now.Postponed != ""
 }
 
 // Answer writes a Report to a member of the fleet. It is meant for node.Config.Status.

@@ -19,8 +19,10 @@ const listed = 5
 // WriteText shows the View to a person: every peer if all is set, and otherwise a few of those that need attention.
 func (v *View) WriteText(w io.Writer, all bool) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	if v.Job == nil {
+	if !v.Answered() {
 		fmt.Fprintf(out, "None of the %d peers answers.\n", v.Size)
+	} else if v.Job == nil {
+		fmt.Fprintf(out, "No peer has begun a job: %s.\n", v.census())
 	} else {
 		v.writeSummary(out)
 		fmt.Fprintln(out, "\nREGION\tHELD\tPEERS")

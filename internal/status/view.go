@@ -19,7 +19,9 @@ const (
 	Differs   State = "differs"   // it is done, with another digest than most
 	Left      State = "left"      // it was done, and no longer answers
 	Silent    State = "silent"
-	Astray    State = "astray" // it works on another job than most
+	Failed    State = "failed"    // its last sync has, and it says why
+	Postponed State = "postponed" // an agent that is not syncing, and could not sync a new version now
+	Astray    State = "astray"    // it works on another job than most
 	Done      State = "done"
 	Waiting   State = "waiting" // it cannot go on, and says why
 	Slow      State = "slow"
@@ -27,7 +29,7 @@ const (
 )
 
 // states is in the order in which they are shown: good news first.
-var states = []State{Done, Left, Working, Slow, Waiting, Astray, Silent, Differs, Convicted, Unasked}
+var states = []State{Done, Left, Working, Slow, Waiting, Postponed, Astray, Silent, Failed, Differs, Convicted, Unasked}
 
 const (
 	slowLag       = 0.15 // a slow peer is this part of the dataset behind the median
@@ -121,7 +123,7 @@ func newView(roster *fleet.Roster, witnesses []witness) *View {
 func (v *View) chooseJob(witnesses []witness) {
 	answering, all := map[Job]int{}, map[Job]int{}
 	for _, w := range witnesses {
-		if w.report == nil {
+		if !w.report.hasJob() {
 			continue
 		}
 		j := &w.report.Job
@@ -136,7 +138,10 @@ func (v *View) chooseJob(witnesses []witness) {
 	v.Agreed = v.Job != nil && all[*v.Job] > len(witnesses)/2
 }
 
-func (v *View) onJob(w *witness) bool { return w.report != nil && w.report.Job == *v.Job }
+func (v *View) onJob(w *witness) bool { return w.report.hasJob() && w.report.Job == *v.Job }
+
+// Answered reports whether any peer has, with a job or without.
+func (v *View) Answered() bool { return v.Job != nil || v.States[Failed]+v.States[Postponed] > 0 }
 
 func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.Liars }
 
@@ -191,6 +196,10 @@ func (v *View) describe(p *Peer, w *witness) {
 		p.State = Left
 	case w.err != nil:
 		p.State, p.Note = Silent, printable(w.err.Error(), maxText)
+	case r.Failed != "":
+		p.State, p.Note = Failed, r.Failed
+	case r.Postponed != "" && (r.Done || !r.hasJob()):
+		p.State, p.Note = Postponed, fmt.Sprintf("for %v: %s", duration(r.SinceLook), r.Postponed)
 	case !v.onJob(w):
 		p.State = Astray
 		p.Note = fmt.Sprintf("it describes job %s (rule %s, %d bytes, roster %s)", r.Job.ID, r.Job.Rule, r.Job.Bytes, r.Job.Roster)
@@ -229,7 +238,7 @@ func (v *View) compareDigests() {
 }
 
 // present reports whether a peer's progress says anything about the fleet's.
-func (p *Peer) present() bool { return p.Counted && p.State != Silent }
+func (p *Peer) present() bool { return p.Counted && p.State != Silent && p.State != Failed }
 
 func (v *View) findSlow() {
 	var parts []float64

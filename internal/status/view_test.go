@@ -212,3 +212,23 @@ func FuzzReport(f *testing.F) {
 		}
 	})
 }
+
+func TestAFailureIsShownWhateverIsHeld(t *testing.T) {
+	n := newNight(6, 1)
+	n.reports[0].Held, n.reports[0].Failed = 40e9, "it does not match its checksum"
+	n.reports[1].Done, n.reports[1].Postponed = true, "the vault denied access"
+	n.reports[2].Postponed = "the tree lacks its marker" // which does not stop the sync that it is in
+	n.reports[3] = &Report{Failed: "the disk is full"}
+	v := n.view()
+	wantStates(t, v, Failed, Postponed, Working, Failed, Working, Working)
+	var text strings.Builder
+	v.WriteText(&text, false)
+	for _, reason := range []string{"checksum", "denied", "is full"} {
+		if !strings.Contains(text.String(), reason) {
+			t.Errorf("%q is not shown:\n%s", reason, &text)
+		}
+	}
+	if want := (1 + 3*0.5) / 4; v.Part != want {
+		t.Errorf("the fleet holds %v, want %v: what has failed is no progress", v.Part, want)
+	}
+}

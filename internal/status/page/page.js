@@ -1,7 +1,7 @@
 // Draws status.json, which is a View (view.go). Peers wrote some of its text,
 // and peers may lie, so text only ever goes into text nodes and attributes.
 
-const states = ["done", "left", "working", "slow", "waiting", "astray", "silent", "differs", "convicted", "unasked"];
+const states = ["done", "left", "working", "slow", "waiting", "postponed", "astray", "silent", "failed", "differs", "convicted", "unasked"];
 const untroubled = ["done", "left", "working"];
 const maxRows = 200;
 
@@ -64,7 +64,7 @@ function warn(text) {
 function drawFigures() {
   const { job, reads } = view;
   if (!job) {
-    warn(view.states.unasked ? "" : "No peer answers. The fleet may not have started, or may have finished and left.");
+    warn(view.states.unasked ? "" : view.states.failed || view.states.postponed ? "No peer has begun a job." : "No peer answers. The fleet may not have started, or may have finished and left.");
     return;
   }
   warn(view.agreed || view.states.unasked ? "" : "No majority of the roster describes the same job, so all of this is doubtful.");
@@ -73,7 +73,7 @@ function drawFigures() {
   say("digest", view.digest ?? "");
 
   const done = (view.states.done ?? 0) + (view.states.left ?? 0);
-  const busy = ["working", "slow", "waiting"].some((s) => view.states[s]);
+  const busy = ["working", "slow", "waiting", "failed"].some((s) => view.states[s]);
   say("held", percent(view.part));
   say("held-note", `${count(done)} of ${count(view.size)} peers are done`);
   if (view.last_seconds_left) {

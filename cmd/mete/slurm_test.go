@@ -1,0 +1,148 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"mete/internal/vault"
+)
+
+// These tests run deploy/stage.sbatch under stand-ins for Slurm's commands. Each of four nodes has a folder
+// for its disk, and the paths are relative to that.
+var slurmCommands = map[string]string{
+	"srun": `while [[ $1 == --* ]]; do shift; done
+set -m
+for node in n0 n1 n2 n3; do
+	(cd "$ROOT/$node" && SLURMD_NODENAME=$node exec "$@") &
+	tasks+=($!)
+	echo $! >>"$ROOT/tasks-$SLURM_JOB_ID"
+done
+set +m
+for task in "${tasks[@]}"; do wait "$task" || status=1; sed -i "/^$task$/d" "$ROOT/tasks-$SLURM_JOB_ID"; done
+exit "${status:-0}"`,
+	"scancel": `for task in $(cat "$ROOT/tasks-$2"); do kill -TERM -- "-$task" 2>/dev/null; done; true`,
+	"sinfo":   `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
+	// It waits until all the jobs have their rosters ready.
+	"sbcast": `touch "$ROOT/ready-$SLURM_JOB_ID"
+for job in $JOBS; do until [[ -e $ROOT/ready-$job ]]; do sleep 0.05; done; done
+for node in n0 n1 n2 n3; do cp "$2" "$ROOT/$node/$3"; done`,
+	// A node stalls while it has a file of that name, and --linger passes a thousand times as fast, or more.
+	"mete": `while [[ $1 == get && -e stalled ]]; do sleep 0.05; done
+for arg; do
+	if [[ $last == --linger ]]; then arg=$(sed 's/s$/ms/; s/h$/s/' <<<"$arg"); fi
+	args+=("$arg") last=$arg
+done
+exec "$REAL_METE" "${args[@]}"`,
+}
+
+type cluster struct {
+	*site
+	url string
+}
+
+func newCluster(t *testing.T) cluster {
+	t.Parallel()
+	for _, program := range []string{"bash", "flock"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	c := cluster{site: newSite(t, 1)}
+	c.put("a", 400*chunkSize, "")
+	c.url = c.vault(vault.Config{}).url("reader")
+	for _, dir := range []string{"bin", "n0", "n1", "n2", "n3"} {
+		check(t, os.Mkdir(filepath.Join(c.dir, dir), 0o755))
+	}
+	for name, script := range slurmCommands {
+		check(t, os.WriteFile(filepath.Join(c.dir, name+".sh"), []byte("#!/usr/bin/env bash\n"+script+"\n"), 0o644))
+		// A file that this process has had open for writing may be busy in a child that another test is starting.
+		check(t, exec.Command("install", filepath.Join(c.dir, name+".sh"), filepath.Join(c.dir, "bin", name)).Run())
+	}
+	return c
+}
+
+// submit starts a job that stages the data at scratch/JOB, and then leaves ran-JOB on each node.
+func (c cluster) submit(job string, all ...string) *process {
+	var hosts strings.Builder
+	for n := range 4 {
+		fmt.Fprintf(&hosts, "n%d %s cluster\n", n, freeAddress())
+	}
+	check(c, os.WriteFile(filepath.Join(c.dir, "hosts-"+job), []byte(hosts.String()), 0o644))
+	script, err := filepath.Abs("../../deploy/stage.sbatch")
+	check(c, err)
+	program, err := exec.LookPath("mete")
+	check(c, err)
+
+	p := &process{cmd: exec.Command("bash", script, c.url, "scratch/"+job, "touch", "ran-"+job), log: filepath.Join(c.dir, job+".log"), ended: make(chan struct{})}
+	log, err := os.Create(p.log)
+	check(c, err)
+	defer log.Close()
+	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = filepath.Join(c.dir, "n0"), log, log, &syscall.SysProcAttr{Setpgid: true}
+	p.cmd.Env = append(os.Environ(), "PATH="+filepath.Join(c.dir, "bin")+":"+os.Getenv("PATH"), "ROOT="+c.dir, "REAL_METE="+program,
+		"JOBS="+strings.Join(all, " "), "SLURM_JOB_ID="+job, "SLURM_JOB_NUM_NODES=4", "SLURM_JOB_NODELIST=n[0-3]",
+		"METE_CHUNK_SIZE="+fmt.Sprint(chunkSize), "METE_PATIENCE=1s", "GOMAXPROCS=2", "GORACE="+os.Getenv("GORACE")+" atexit_sleep_ms=0 halt_on_error=1")
+	check(c, p.cmd.Start())
+	go func() {
+		p.cmd.Wait()
+		close(p.ended)
+	}()
+	c.Cleanup(func() {
+		if c.Failed() { // and so may have left tasks behind
+			scancel := exec.Command(filepath.Join(c.dir, "bin/scancel"), "--signal=TERM", job)
+			scancel.Env = p.cmd.Env
+			scancel.Run()
+			syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
+		}
+	})
+	return p
+}
+
+func (c cluster) has(node int, path string) bool {
+	_, err := os.Stat(filepath.Join(c.dir, fmt.Sprint("n", node), path))
+	return err == nil
+}
+
+func (c cluster) ranEverywhere(job string) {
+	for node := range 4 {
+		if sum, _ := treeSum(filepath.Join(c.dir, fmt.Sprint("n", node), "scratch", job)); sum != c.truth() || !c.has(node, "ran-"+job) {
+			c.Errorf("n%d has a wrong copy, or job %s did not run there", node, job)
+		}
+	}
+}
+
+func TestSlurmServesANodeThatStalls(t *testing.T) {
+	c := newCluster(t)
+	stalled := filepath.Join(c.dir, "n3/stalled")
+	check(t, os.WriteFile(stalled, nil, 0o644))
+	job := c.submit("1")
+	job.await(t, "done; serving", 3)
+	check(t, os.Remove(stalled))
+	job.exits(t, 0)
+	c.ranEverywhere("1")
+}
+
+func TestSlurmJobsThatStartTogetherKeepTheirRosters(t *testing.T) {
+	c := newCluster(t)
+	for i, job := range []*process{c.submit("1", "1", "2"), c.submit("2", "1", "2")} {
+		job.exits(t, 0)
+		c.ranEverywhere(fmt.Sprint(i + 1))
+	}
+}
+
+// Two of four is more than --beta allows, so the others would wait, and hold their nodes.
+func TestASlurmJobEndsWhenANodeCannotHaveItsCopy(t *testing.T) {
+	c := newCluster(t)
+	for _, node := range []string{"n2", "n3"} {
+		replaceFile(t, filepath.Join(c.dir, node), "scratch/1/theirs", []byte("not mete's"))
+	}
+	job := c.submit("1")
+	job.exits(t, 1)
+	if job.await(t, "won't replace", 1); c.has(0, "ran-1") {
+		t.Error("the command ran")
+	}
+}
