@@ -59,7 +59,11 @@ type process struct {
 }
 
 func spawn(t tester, dir, name string, args ...string) *process {
-	p := &process{cmd: exec.Command("mete", args...), log: filepath.Join(dir, name+".log"), ended: make(chan struct{})}
+	return spawnProgram(t, "mete", dir, name, args...)
+}
+
+func spawnProgram(t tester, program, dir, name string, args ...string) *process {
+	p := &process{cmd: exec.Command(program, args...), log: filepath.Join(dir, name+".log"), ended: make(chan struct{})}
 	log, err := os.Create(p.log)
 	check(t, err)
 	defer log.Close()

@@ -1,0 +1,236 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/protocol"
+	"mete/internal/protocol/verify"
+	"mete/internal/store"
+)
+
+// work opens a job at an output, does something there, and makes that durable.
+func work(t *testing.T, out string, j *job.Job, do func(*depot.Depot)) {
+	st, recovered, err := node.OpenStore(out, j, store.Policy{})
+	check(t, err)
+	do(depot.New(st, recovered, &protocol.Config{Job: j}))
+	_, err = st.Sync()
+	check(t, errors.Join(err, st.Close()))
+}
+
+func truth(j *job.Job, piece int) (store.Piece, []byte) {
+	at := j.Layout.Piece(piece)
+	data := content(j.Files[at.File])[at.Offset:][:at.Size]
+	return store.Piece{Index: piece, Root: j.Root(piece, data), Settled: true}, data
+}
+
+// write saves the pieces from first to end-1.
+func write(t *testing.T, d *depot.Depot, j *job.Job, first, end int) {
+	for piece := first; piece < end; piece++ {
+		check(t, d.WritePiece(truth(j, piece)))
+	}
+}
+
+func moreLiars(s *job.Spec) { s.Declaration.Liars = 0.3 }
+
+func TestOwnReadsOutlastAStrongerDeclaration(t *testing.T) {
+	large := func(s *job.Spec) { s.Peers = 800 }
+	noRisk := func(s *job.Spec) { s.Peers, s.Declaration.Risk = 800, 0 }
+	for name, c := range map[string]struct {
+		between, last func(*job.Spec)
+		want          int
+	}{
+		"no risk":                 {nil, noRisk, 400},
+		"larger pieces":           {nil, func(s *job.Spec) { noRisk(s); s.PieceChunks = 20 }, 400},
+		"after another night":     {func(s *job.Spec) { large(s); s.Seed = "2" }, noRisk, 400},
+		"but not the direct rule": {nil, func(s *job.Spec) { large(s); s.Rule = job.Direct }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			j := newJob(t, large)
+			out := save(t, j, j.Layout.Pieces(), true)
+			work(t, out, j, func(d *depot.Depot) {
+				for piece := range 4 {
+					p, _ := truth(j, piece)
+					depot.KeepRecord(d.Store, verify.OwnRead(piece, p.Root))
+				}
+				depot.KeepRecord(d.Store, verify.OwnRead(4, dataset.Hash{1})) // votes have overturned this one
+			})
+			if c.between != nil {
+				follow(t, out, c.between)
+				work(t, out, newJob(t, c.between), func(d *depot.Depot) { check(t, d.Publish()) })
+			}
+			if got := follow(t, out, c.last); got != c.want {
+				t.Errorf("holds %d bytes, want %d", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAFileThatMatchedItsChecksumOutlastsAStrongerDeclaration(t *testing.T) {
+	summed := func(s *job.Spec) {
+		s.Rule, s.Files[0].Checksum = job.Checksum, dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(content(s.Files[0])))}
+	}
+	for pieces, want := range map[int]int{21: 1000, 20: 0} { // only a finished copy is known to match
+		out := save(t, newJob(t, summed), pieces, true)
+		if got := follow(t, out, func(s *job.Spec) { summed(s); moreLiars(s) }); got != want {
+			t.Errorf("of %d pieces it holds %d bytes, want %d", pieces, got, want)
+		}
+	}
+}
+
+func TestSavedPiecesOutlastAJobThatHadNotSettledThem(t *testing.T) {
+	out := save(t, newJob(t, nil), 7, true)
+	if got := follow(t, out, func(s *job.Spec) { // which never gets its table
+		s.Rule, s.PieceChunks, s.SealPages = job.Seal, 50, []dataset.Hash{{1}}
+		s.Files = append(s.Files, dataset.File{Name: "seal", Size: 5 * sha256.Size, Seal: true})
+	}); got != 0 {
+		t.Errorf("%d bytes were settled without the table", got)
+	}
+	killed := newJob(t, func(s *job.Spec) { s.Seed = "killed before it took anything" })
+	work(t, out, killed, func(*depot.Depot) {})
+	if got := follow(t, out, func(s *job.Spec) { s.Seed = "last" }); got != 700 {
+		t.Errorf("holds %d of 700 saved bytes", got)
+	}
+}
+
+func TestANewJobTakesWhicheverOfARepairAndTheOutputIsSound(t *testing.T) {
+	j := newJob(t, nil)
+	out := save(t, j, 21, true)
+	rot(t, filepath.Join(out, "a"), 150)
+	work(t, out, j, func(d *depot.Depot) { write(t, d, j, 1, 2) })
+	rot(t, filepath.Join(store.StagePath(out), "a"), 850)
+	if got := follow(t, out, func(s *job.Spec) { s.Seed = "2" }); got != 2001 {
+		t.Errorf("holds %d of 2001 saved bytes", got)
+	}
+}
+
+// The first job's three pieces fill part of the second's one, and share a file with it.
+func TestSavedChunksOutlastAForgeryThatIsWrittenOverThem(t *testing.T) {
+	out := save(t, newJob(t, nil), 3, true)
+	larger := func(s *job.Spec) { s.PieceChunks = 50 }
+	follow(t, out, larger)
+	j := newJob(t, larger)
+	work(t, out, j, func(d *depot.Depot) {
+		check(t, d.WritePiece(store.Piece{Root: j.Root(0, make([]byte, 500))}, make([]byte, 500)))
+	})
+	work(t, out, j, func(d *depot.Depot) {
+		r := d.Begin(0)
+		if from, _ := d.Missing(r); from != 300 || !bytes.Equal(r.Data[:from], content(j.Files[0])[:from]) {
+			t.Errorf("the vault is asked from byte %d, where 300 were saved", from)
+		}
+	})
+	if got := follow(t, out, func(s *job.Spec) { s.Seed = "third" }); got != 300 {
+		t.Errorf("the next job holds %d of 300 saved bytes", got)
+	}
+}
+
+func TestTheCountOfReadsPassesOnlyToAJobThatCarriesOnTheWork(t *testing.T) {
+	seed := func(s *job.Spec) { s.Seed = "2" }
+	for name, c := range map[string]struct {
+		pieces int
+		next   func(*job.Spec)
+		want   int64
+	}{
+		"a new seed in mid-sync":   {3, seed, 77},
+		"a new roster in mid-sync": {3, func(s *job.Spec) { s.Peers++ }, 77},
+		"the next night":           {21, seed, 0},
+		"a new version":            {3, func(s *job.Spec) { s.Files[1].Version = "2" }, 0},
+		"a fresh start":            {3, moreLiars, 0},
+	} {
+		j := newJob(t, nil)
+		out := save(t, j, c.pieces, true)
+		work(t, out, j, func(d *depot.Depot) { d.Charge(77, 0) })
+		if follow(t, out, c.next); open(t, out).reads != c.want {
+			t.Errorf("%s: the count is %d, want %d", name, open(t, out).reads, c.want)
+		}
+	}
+}
+
+// versioned has another version of every file.
+func versioned(n int) func(*job.Spec) {
+	return func(s *job.Spec) {
+		for i := range s.Files {
+			s.Files[i].Version = fmt.Sprint(n)
+		}
+	}
+}
+
+func TestDeadJobsGiveUpTheirRoomWhenTheDiskIsFull(t *testing.T) {
+	out := save(t, newJob(t, nil), 12, true)
+	next := newJob(t, func(s *job.Spec) { s.Files[1].Version = "2" })
+	inherit(t, out, next)
+	if MakeRoom(syscall.EIO, out, next, nil, true) {
+		t.Error("room was made for an error that was not for lack of it")
+	}
+	if !MakeRoom(syscall.ENOSPC, out, next, nil, true) {
+		t.Error("no room was made")
+	}
+	if MakeRoom(syscall.ENOSPC, out, next, nil, true) {
+		t.Error("a job would be tried without end")
+	}
+	if got := inherit(t, out, next); got != 1000 {
+		t.Errorf("the job at work holds %d of its 1000 bytes", got)
+	}
+}
+
+func TestDeadJobsKeepAtMostTwoCopies(t *testing.T) {
+	out := filepath.Join(t.TempDir(), "out")
+	for n := range 6 {
+		j := newJob(t, versioned(n))
+		inherit(t, out, j)
+		work(t, out, j, func(d *depot.Depot) { write(t, d, j, 0, 15-n) })
+	}
+	follow(t, out, versioned(6))
+	donors, err := before(out)
+	check(t, err)
+	if _, bytes := spares(donors, nil); bytes == 0 || bytes > 2*2001 {
+		t.Errorf("dead jobs hold %d bytes", bytes)
+	}
+}
+
+// That release bound a chunk's place in the whole dataset, and its receipt had no stamps.
+func TestACopyWithTheRootsOfAnEarlyReleaseIsKnownAndReused(t *testing.T) {
+	was := newJob(t, func(s *job.Spec) { s.OldPlaces, s.Seed = true, "early" })
+	out := filepath.Join(t.TempDir(), "out")
+	meta, err := json.Marshal(was.Spec)
+	check(t, err)
+	st, recovered, err := store.Open(store.Options{Out: out, Job: was.ID, Layout: was.Layout, Meta: meta})
+	check(t, err)
+	write(t, depot.New(st, recovered, &protocol.Config{Job: was}), was, 0, 21)
+	check(t, errors.Join(st.Publish(), st.Close()))
+	check(t, os.Rename(out, out+".was"))
+	check(t, os.CopyFS(out, os.DirFS(out+".was"))) // so no stamp holds
+
+	j := newJob(t, nil)
+	estate, err := Inherit(t.Context(), out, j, store.Policy{}, nil)
+	if check(t, err); inherit(t, out, j) != 2001 {
+		t.Fatalf("inherited %d of 2001 bytes", estate.Bytes)
+	}
+	check(t, estate.Reclaim(t.Context()))
+	work(t, out, j, func(d *depot.Depot) { check(t, d.Publish()) })
+	if aside, _ := filepath.Glob(out + ".set-aside-*"); aside != nil {
+		t.Errorf("set aside %v", aside)
+	}
+}
+
+// That release parsed the record into a Spec, and would take its roots for its own kind.
+func TestAnEarlyReleaseCannotParseARecordThatItWouldMisread(t *testing.T) {
+	for rule, misread := range map[job.Rule]bool{job.Quorum: true, job.Checksum: true, job.Direct: false} {
+		meta, _, _, err := store.Inspect(nil, save(t, newJob(t, func(s *job.Spec) { s.Rule = rule }), 1, true))
+		check(t, err)
+		if err := json.Unmarshal(meta, new(job.Spec)); (err != nil) != misread {
+			t.Errorf("under the %s rule, parsing gives %v", rule, err)
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package store_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"mete/internal/store/memfs"
+)
+
+// failReads has the disk fail to read every file with one of these endings.
+func failReads(disk *memfs.FS, endings ...string) {
+	disk.SetHook(func(op, name string) error {
+		for _, ending := range endings {
+			if strings.HasPrefix(op, "read") && op != "readdir" && strings.HasSuffix(name, ending) {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})
+}
+
+func TestAJournalIsGivenUpOnlyIfItStaysUnreadableOnADiskThatAnswers(t *testing.T) {
+	at, disk := inMemory(t)
+	j := oneFile("1")
+	s, _ := at.open(j)
+	at.write(s, j, 0, 1, 2)
+	at.sync(s)
+	must(t, s.Close())
+
+	failReads(disk, "/journal", ".unreadable")
+	for range 3 {
+		_, _, err := at.tryOpen(j)
+		refused(t, err, "input/output error")
+	}
+	disk.SetHook(nil)
+	s, r := at.open(j)
+	equal(t, "pieces after an outage", len(r.Pieces), 3)
+	must(t, s.Close())
+
+	failReads(disk, "/journal")
+	_, _, err := at.tryOpen(j)
+	refused(t, err, "the next run")
+	_, r = at.open(j)
+	equal(t, "pieces after a bad block", len(r.Pieces), 0)
+}
+
+func TestAnOutageCostsNoPieceOfAFileThatIsBeingCopied(t *testing.T) {
+	at, disk := inMemory(t)
+	j := oneFile("1")
+	at.finish(j)
+	s, _ := at.open(j)
+	s.Drop(1)
+	failReads(disk, "")
+	refused(t, s.MakeRoom(1), "kept for the next try")
+	disk.SetHook(nil)
+	at.sync(s)
+	must(t, s.Close())
+	equal(t, "fetched", at.finish(j), 1)
+}
+
+func TestOpeningAJobTakesNoRoomForItsFile(t *testing.T) {
+	at, disk := inMemory(t)
+	large := func(version string) *job {
+		j := oneFile(version)
+		f := j.layout.Files[0]
+		f.Size = 100_000
+		return newJob(version, f)
+	}
+	s, _ := at.open(large("1"))
+	at.write(s, large("1"), 0)
+	at.sync(s)
+	must(t, s.Close())
+	disk.SetLimit(150_000)
+	s, _ = at.open(large("2"))
+	refused(t, s.MakeRoom(0), "disk is full")
+}
