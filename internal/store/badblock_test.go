@@ -1,0 +1,45 @@
+package store_test
+
+import (
+	"syscall"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/store"
+)
+
+// A badBlockDisk can't read the second block of one file, as btrfs can't once a bit of it has flipped.
+type badBlockDisk struct {
+	store.FS
+	name string
+}
+
+type badBlockFile struct{ store.File }
+
+func (d badBlockDisk) OpenFile(name string, flag int) (store.File, error) {
+	f, err := d.FS.OpenFile(name, flag)
+	if err == nil && name == d.name {
+		f = badBlockFile{f}
+	}
+	return f, err
+}
+
+func (f badBlockFile) ReadAt(buf []byte, offset int64) (int, error) {
+	if offset < 8192 && offset+int64(len(buf)) > 4096 {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buf, offset)
+}
+
+func TestABadBlockInTheJournalCostsOnlyWhatItRecorded(t *testing.T) {
+	at, disk := inMemory(t)
+	j := newJob("1", dataset.File{Size: 64 * 400})
+	at.finish(j)
+	at.fs = badBlockDisk{disk, at.state("journal")}
+	if _, _, err := at.tryOpen(j); err == nil {
+		t.Fatal("the first run gave up what an outage might have hidden")
+	}
+	if fetched := at.finish(j); fetched == 0 || fetched > 110 {
+		t.Errorf("the second fetched %d pieces of 400", fetched)
+	}
+}
