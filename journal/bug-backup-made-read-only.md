@@ -1,0 +1,15 @@
+# `get` changed the mode of a user's own hard link
+
+**Showed.** After `cp -al`, the next night made an unchanged file read-only, in the backup and in the new copy.
+
+**Found by.** An outside test of 0790001.
+
+**Cause.** Any second name was taken for another version of mete's. A rename onto a more private name, and the repair of a mode, changed the
+shared inode too.
+
+**Fix.** A file's mode is changed only if its one other name is in the copy before. If a file with more names needs another mode, the new
+copy gets an inode of its own.
+
+**Cost.** One copy of such a file. It is made at the switch, so the last pass reads it after it is published, but before `done`.
+
+**Test.** `TestAUsersOwnLinkKeepsItsMode` fails in all four cases with the fix taken out.
