@@ -1,0 +1,341 @@
+package source
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mete/internal/dataset"
+)
+
+// These tests are of vaults whose answers do not fit each other.
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// inMemory returns a source that needs no socket, and so can run on the fake clock. Bodies flow as they are written.
+func inMemory(t *testing.T, path string, h http.HandlerFunc) Source {
+	src := mustNew(t, "http://vault"+path)
+	src.(*httpSource).client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
+		out, in := io.Pipe()
+		w := &flowing{ResponseRecorder: httptest.NewRecorder(), body: in, begun: make(chan *http.Response, 1)}
+		go func() {
+			h(w, r)
+			w.WriteHeader(http.StatusOK)
+			in.CloseWithError(r.Context().Err())
+		}()
+		select {
+		case <-r.Context().Done():
+			out.Close()
+			return nil, r.Context().Err()
+		case resp := <-w.begun:
+			resp.Request, resp.Body = r, out
+			return resp, nil
+		}
+	})
+	return src
+}
+
+type flowing struct {
+	*httptest.ResponseRecorder
+	body  io.Writer
+	begun chan *http.Response
+	sent  bool
+}
+
+func (w *flowing) WriteHeader(status int) {
+	if !w.sent {
+		w.sent = true
+		w.ResponseRecorder.WriteHeader(status)
+		w.begun <- w.Result()
+	}
+}
+
+func (w *flowing) Write(b []byte) (int, error) {
+	w.WriteHeader(http.StatusOK)
+	return w.body.Write(b)
+}
+
+// takes lets time pass in a handler, and reports whether the client is still there.
+func takes(r *http.Request, d time.Duration) bool {
+	select {
+	case <-r.Context().Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// listToTheEnd lists as a peer does, and gives up only after far more attempts than any test needs.
+func listToTheEnd(t *testing.T, src Source) (l Listing, err error) {
+	t.Helper()
+	attempts := 0
+	Retry(t.Context(), nil, func() error {
+		if l, err = src.List(t.Context()); err != nil && !Fatal(err) {
+			if attempts++; attempts < 60 {
+				return err
+			}
+			t.Errorf("%d listings, and no end: %v", attempts, err)
+		}
+		return nil
+	})
+	return l, err
+}
+
+func httpTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(http.TimeFormat) }
+
+func listed(name string, size int, mtime int64) string {
+	return fmt.Sprintf(`{"name":%q,"type":"file","size":%d,"mtime":%q}`, name, size, httpTime(mtime))
+}
+
+// asNginx sets the headers that nginx gives a file.
+func asNginx(w http.ResponseWriter, size int, mtime int64) {
+	w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, mtime, size))
+	w.Header().Set("Last-Modified", httpTime(mtime))
+	w.Header().Set("Content-Length", fmt.Sprint(size))
+}
+
+func TestAStaleCacheIsWaitedOutButNeverBelieved(t *testing.T) {
+	const monday, tuesday = 100_000, 200_000
+	for _, etags := range []string{"nginx's", "another server's", "nginx's, and no time"} {
+		for _, life := range []time.Duration{time.Minute, 24 * time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				l, err := listToTheEnd(t, inMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+					mtime := int64(tuesday)
+					if r.URL.Path == "/" {
+						fmt.Fprintf(w, "[%s,%s]", listed("genome", 5, tuesday), listed("index", 5, tuesday))
+						return
+					} else if r.URL.Path == "/index" && time.Since(began) < life {
+						mtime = monday
+					}
+					if asNginx(w, 5, mtime); etags == "another server's" {
+						w.Header().Set("ETag", fmt.Sprintf(`"v%d"`, mtime))
+					} else if etags != "nginx's" {
+						w.Header().Del("Last-Modified")
+					}
+				}))
+				if life == time.Minute && (err != nil || l.Files[0].Version != l.Files[1].Version) ||
+					life != time.Minute && (!Fatal(err) || !strings.Contains(err.Error(), `"index"`)) {
+					t.Errorf("ETags are %s, and the cache lasts %v: listed %+v, with the error %v", etags, life, l.Files, err)
+				}
+			})
+		}
+	}
+}
+
+func TestAnObjectIsHeldToItsListing(t *testing.T) {
+	var served atomic.Value
+	serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead {
+			canned(200, "", "ETag", served.Load().(string), "Content-Length", "9000000")(w, r)
+		} else {
+			io.WriteString(w, `<ListBucketResult><Contents><Key>index</Key><Size>9000000</Size><ETag>"new"</ETag></Contents></ListBucketResult>`)
+		}
+	}))
+	src := mustNew(t, "s3://bucket/")
+	served.Store(`"old"`)
+	if l, err := src.List(t.Context()); err == nil || !strings.Contains(err.Error(), `"index"`) {
+		t.Errorf("listed %+v, with the error %v", l.Files, err)
+	}
+	if served.Store(`"new"`); mustList(t, src)[0].Version != `"new"` {
+		t.Error("the stale answer was remembered")
+	}
+}
+
+// Until its second is over, a file can be written again and keep its ETag.
+func TestAListingOutlastsTheSecondOfItsNewestFile(t *testing.T) {
+	for _, path := range []string{"/", "/file"} {
+		synctest.Test(t, func(t *testing.T) {
+			written := time.Now().Unix()
+			mustList(t, inMemory(t, path, func(w http.ResponseWriter, r *http.Request) {
+				if w.Header().Set("Date", httpTime(time.Now().Unix())); r.URL.Path == "/" {
+					fmt.Fprintf(w, "[%s]", listed("file", 5, written))
+				} else {
+					asNginx(w, 5, written)
+				}
+			}))
+			if time.Now().Unix() == written {
+				t.Errorf("%s could be read while its ETag proved nothing", path)
+			}
+		})
+	}
+}
+
+func TestAnIndexFileIsNoEmptyListing(t *testing.T) {
+	const nginxs = "[\r\n\r\n]"
+	for name, c := range map[string]struct {
+		folder  http.HandlerFunc
+		refused bool
+	}{
+		"a file":                   {canned(200, "[]\n", "Last-Modified", httpTime(1), "ETag", `"1-3"`), true},
+		"one with another ETag":    {canned(200, "[]", "Last-Modified", httpTime(1), "ETag", `"v"`), true},
+		"a listing that was saved": {canned(200, nginxs, "Last-Modified", httpTime(1), "ETag", `"1-6"`), true},
+		"a listing":                {canned(200, nginxs), false},
+		"one from a cache":         {canned(200, nginxs, "Last-Modified", httpTime(1), "ETag", `"v"`), false},
+	} {
+		mux := http.NewServeMux()
+		mux.Handle("/{$}", canned(200, `[{"name":"panel","type":"directory"}]`))
+		mux.Handle("/panel/", c.folder)
+		if _, err := mustNew(t, serve(t, mux)).List(t.Context()); (err != nil) != c.refused || c.refused && (!Fatal(err) || !strings.Contains(err.Error(), "/panel/")) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAFileIsNotEmptyByHEADAlone(t *testing.T) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodHead:
+			canned(200, "", "ETag", `"v"`, "Content-Length", "0")(w, r)
+		case r.URL.Path == "/":
+			io.WriteString(w, `[{"name":"full","type":"file"}]`)
+		case strings.HasSuffix(r.URL.Path, "full"):
+			canned(206, "x", "ETag", `"v"`, "Content-Range", "bytes 0-0/9")(w, r)
+		default:
+			w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+		}
+	})
+	serveS3(t, handler)
+	web := serve(t, handler)
+	for _, base := range []string{web, "s3://bucket/"} {
+		for name, full := range map[string]bool{"full": true, "empty": false} {
+			_, alone := mustNew(t, base+name).List(t.Context())
+			_, _, hidden := Unlisted(t.Context(), mustNew(t, base), nil, []string{"." + name})
+			if Fatal(alone) != full || Fatal(hidden) != full || !full && errors.Join(alone, hidden) != nil {
+				t.Errorf("%s%s: alone, %v; hidden in a tree, %v", Redact(base), name, alone, hidden)
+			}
+		}
+	}
+	if _, err := mustNew(t, web).List(t.Context()); !Fatal(err) {
+		t.Errorf("listed with no size: %v", err)
+	}
+}
+
+// ranged returns the bytes that a request asks for, and sets the headers that go with them, but for their length.
+func ranged(w http.ResponseWriter, r *http.Request, data []byte) []byte {
+	var from, last int
+	fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &last)
+	w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, last, len(data)))
+	return data[from : last+1]
+}
+
+func TestOnlyTheRangeItselfIsTaken(t *testing.T) {
+	data := randomBytes(9 * chunk)
+	other := bytes.Repeat([]byte("z"), 9*chunk)
+	for name, c := range map[string]struct {
+		body             []byte // nil is the range
+		sized            bool
+		encoding, stored string
+		webOnly          bool
+	}{
+		"the range, with no length":   {},
+		"the range, stored encoded":   {sized: true, encoding: "gzip", stored: "gzip"},
+		"the whole file":              {body: data},
+		"shorter":                     {body: other[:2*chunk], sized: true},
+		"compressed":                  {body: other[:2*chunk], encoding: "gzip"},
+		"compressed, to as many":      {body: other[:4*chunk], encoding: "gzip"},
+		"compressed, with a length":   {body: other[:4*chunk], encoding: "gzip", sized: true, webOnly: true},
+		"encoded, and with no length": {encoding: "gzip", stored: "gzip", webOnly: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var gets atomic.Int64
+			handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", `"v"`)
+				encoding, body := c.stored, data
+				if r.Method == http.MethodGet {
+					if encoding, body = c.encoding, ranged(w, r, data); c.body != nil {
+						body = c.body
+					}
+				}
+				if encoding != "" {
+					w.Header().Set("Content-Encoding", encoding)
+				}
+				if c.sized || r.Method == http.MethodHead {
+					w.Header().Set("Content-Length", fmt.Sprint(len(body)))
+				}
+				if r.Method == http.MethodGet && gets.Add(1) > 10 {
+					w.WriteHeader(http.StatusForbidden) // it would go on for ever
+				} else if r.Method == http.MethodGet {
+					w.WriteHeader(http.StatusPartialContent)
+					w.(http.Flusher).Flush()
+					w.Write(body)
+				}
+			})
+			serveS3(t, handler)
+			for _, url := range []string{serve(t, handler) + "file", "s3://bucket/file"} {
+				if c.webOnly && strings.HasPrefix(url, "s3:") {
+					continue
+				}
+				src, buf, kept := mustNew(t, url), make([]byte, 4*chunk), 0
+				reader, _ := countingReader(src)
+				err := reader.Read(t.Context(), mustList(t, src)[0], 2*chunk, buf, func(n int) { kept = n })
+				if c.body == nil && (err != nil || !bytes.Equal(buf, data[2*chunk:6*chunk])) || c.body != nil && (!errors.Is(err, ErrUnsupported) || kept > 0) {
+					t.Errorf("%s: kept %d bytes, with the error %v", Redact(url), kept, err)
+				}
+			}
+		})
+	}
+}
+
+// None of an answer with no length is kept until its end, so the requests must shrink until one gets there.
+func TestAWayThatCutsLongAnswersIsOutlasted(t *testing.T) {
+	data := randomBytes(8 * chunk)
+	src := mustNew(t, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"v"`)
+		body := ranged(w, r, data)
+		w.WriteHeader(http.StatusPartialContent)
+		w.Write(body[:min(len(body), 2*chunk)])
+		if w.(http.Flusher).Flush(); len(body) > 2*chunk {
+			panic(http.ErrAbortHandler)
+		}
+	}))+"file")
+	reader, books := countingReader(src)
+	buf := make([]byte, len(data))
+	must(t, reader.Read(t.Context(), dataset.File{Size: 8 * chunk, Object: "/file", Version: `"v"`}, 0, buf, nil))
+	if !bytes.Equal(buf, data) || books.Load() > 3*8 {
+		t.Errorf("wrong bytes, or %d chunks were charged", books.Load())
+	}
+}
+
+// The server sends a chunk each minute, from the file as it is by then. It refuses every other HEAD.
+func TestNoChunkIsKeptThatCameAfterAnOverwrite(t *testing.T) {
+	for name, after := range map[string]time.Duration{"early": 90 * time.Second, "before the last chunk": 210 * time.Second, "never": time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			version := func() int64 { return 1 + min(int64(time.Since(began)/after), 1) }
+			var heads atomic.Int64
+			src := inMemory(t, "/file", func(w http.ResponseWriter, r *http.Request) {
+				if r.Method == http.MethodHead && heads.Add(1)%2 == 0 {
+					w.WriteHeader(http.StatusTooManyRequests)
+					return
+				}
+				if asNginx(w, 4*chunk, version()); r.Method == http.MethodGet {
+					w.WriteHeader(http.StatusOK)
+					for n := 0; n < 4 && takes(r, time.Minute); n++ {
+						w.Write(bytes.Repeat([]byte{byte(version())}, chunk))
+					}
+				}
+			})
+			reader, books := countingReader(src)
+			reader.IdleTimeout = 5 * time.Minute
+			buf, kept := make([]byte, 4*chunk), 0
+			err := reader.Read(t.Context(), mustList(t, src)[0], 0, buf, func(n int) { kept = n })
+			if want := min(int(after/time.Minute), 4); kept != want*chunk || slices.Contains(buf[:kept], 2) || books.Load() != 4 ||
+				want < 4 && !errors.Is(err, ErrChanged) || want == 4 && err != nil {
+				t.Errorf("%s: kept %d bytes for %d chunks, with the error %v", name, kept, books.Load(), err)
+			}
+			time.Sleep(time.Hour) // for the handler to end
+		})
+	}
+}
