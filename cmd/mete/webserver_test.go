@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,7 +54,11 @@ func (s *webServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	entries := []map[string]any{}
 	infos, _ := file.Readdir(0)
-	for _, info := range infos {
+	for _, entry := range infos {
+		info, err := os.Stat(filepath.Join(file.Name(), entry.Name())) // it follows links
+		if err != nil {
+			continue
+		}
 		if kind := map[bool]string{false: "file", true: "directory"}[info.IsDir()]; !strings.HasPrefix(info.Name(), ".") {
 			entries = append(entries, map[string]any{"name": info.Name(), "type": kind, "size": info.Size(), "mtime": info.ModTime().UTC().Format(http.TimeFormat)})
 		}
@@ -128,6 +133,49 @@ func TestAHiddenFileThatIsDeniedStaysInTheCopy(t *testing.T) {
 	if s.getAlone(0, s.url, "--trust-mtime"); s.holds("p0/.index", []byte("index")) {
 		t.Error("a file that has left the tree is still in the copy")
 	}
+}
+
+func TestADeniedSealTakesNoLinkFromTheCopy(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	check(t, os.Symlink("a", filepath.Join(s.data, "l")))
+	s.seal("--from", "data")
+	s.getAlone(0, s.url)
+	var refusals atomic.Int64
+	for _, c := range []struct{ times, status int }{{1, 0}, {1000, 1}} {
+		refusals.Store(int64(c.times))
+		s.refuse(http.StatusForbidden, func(r *http.Request) bool { return r.URL.Path == "/.mete.seal" && refusals.Add(-1) >= 0 })
+		s.getAlone(c.status, s.url, "--trust-mtime")
+		if _, err := os.Readlink(filepath.Join(s.dir, "out/p0/l")); err != nil {
+			t.Fatalf("after %d refusals: %v", c.times, err)
+		}
+	}
+}
+
+// The publisher switches to the next release, all at once, when the peer has listed the tree and asks for its seal.
+func TestHiddenFilesAreOfTheVersionThatWasListed(t *testing.T) {
+	s := newWebServer(t, 1)
+	for _, release := range []string{"second", "first"} {
+		s.publish("a", []byte(release))
+		s.publish(".index", []byte(release))
+		s.seal("--from", "data")
+		if release == "second" {
+			check(t, os.Rename(s.data, s.data+".next"))
+		}
+	}
+	s.getAlone(0, s.url)
+	switchOver := sync.OnceFunc(func() {
+		os.Rename(s.data, s.data+".last")
+		os.Rename(s.data+".next", s.data)
+	})
+	s.refuse(0, func(r *http.Request) bool {
+		if r.URL.Path == "/.mete.seal" {
+			switchOver()
+		}
+		return false
+	})
+	s.getAlone(0, s.url, "--trust-mtime")
+	s.exact(s.names)
 }
 
 // The second release changes one file in plain sight, and another under its old ETag. Its seal is late.
@@ -285,14 +333,13 @@ func TestAMarkerMayStartWithADot(t *testing.T) {
 func TestAnAgentWhoseTokenLapsesSaysSoAndTakesUpTheNext(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("data", []byte("one"))
-	s.seal()
 	only := func(token string) {
 		s.refuse(http.StatusUnauthorized, func(r *http.Request) bool { return r.Header.Get("Authorization") != "Bearer "+token })
 	}
 	give := func(token string) { replaceFile(t, filepath.Join(s.dir, "secrets"), "token", []byte("Bearer "+token)) }
 	give("monday")
 	only("monday")
-	agent := s.startAgent("--marker", "READY", "--credentials", "secrets/token")
+	agent := s.startAgent("--marker", "READY", "--credentials", "secrets/token", "--trust-mtime")
 	agent.await(t, `"postponed".*lacks its marker`, 1)
 	only("tuesday")
 	agent.await(t, `"postponed".*denied`, 1)

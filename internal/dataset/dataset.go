@@ -28,6 +28,8 @@ type File struct {
 	// Version is the vault's strong name for these bytes, such as an ETag. It
 	// tells them apart only from other versions of the same Object.
 	Version string
+	// Dated says that Version was seen to be made of the file's mtime, though its form does not show that.
+	Dated bool `json:",omitempty"`
 	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum
 	// Mode is fs.ModeDir for an empty folder and fs.ModeSymlink for a link, neither of

@@ -149,6 +149,11 @@ func unzip(b []byte, into any) error {
 // Hidden names the sealed files that the vault's listing left out.
 func (t *Trailer) Hidden() []string { return t.index.Hidden }
 
+// Adds reports whether the seal says anything of the tree that the vault's listing does not.
+func (t *Trailer) Adds() bool {
+	return len(t.index.Hidden)+len(t.index.Links)+len(t.index.Folders)+len(t.index.Modes) > 0
+}
+
 // A Fit is what a seal says of the data that it was made for.
 type Fit struct {
 	// Files are the vault's, as the seal's Notes amend them.

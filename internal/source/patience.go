@@ -28,6 +28,7 @@ func (p *patientClient) Do(req *http.Request) (*http.Response, error) {
 	if req.Context().Value(watchedKey{}) != nil {
 		return p.client.Do(req)
 	}
+	askAfresh(req.Header) // any request but a read is about which version there is now
 	name, limit := req.Method+" "+req.URL.String(), max(firstPatience, 3*time.Duration(p.longestGap.Load()))
 	if allowed, ok := p.allowed.Load(name); ok {
 		limit = max(limit, allowed.(time.Duration))
@@ -63,3 +64,6 @@ func (b patientBody) Close() error {
 	defer b.end()
 	return b.body.Close()
 }
+
+// askAfresh has caches on the way ask the vault. They may otherwise answer from memory for days.
+func askAfresh(h http.Header) { h.Set("Cache-Control", "no-cache") }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -199,6 +200,27 @@ func VersionIsMtime(f dataset.File) bool {
 	}
 	fields := strings.Split(etag, "-")
 	const caddysTime = 12 // digits of nanoseconds, in base 36
-	return len(fields) > 1 && len(fields) < 4 && (slices.Contains(fields, strconv.FormatInt(f.Size, 16)) || slices.Contains(fields, strconv.FormatInt(f.Size, 36))) ||
+	return f.Dated || len(fields) > 1 && len(fields) < 4 && (slices.Contains(fields, strconv.FormatInt(f.Size, 16)) || slices.Contains(fields, strconv.FormatInt(f.Size, 36))) ||
 		len(etag) > caddysTime && etag[caddysTime:] == strconv.FormatInt(f.Size, 36)
+}
+
+// spellsTime reports whether some part of an ETag begins with the time in Last-Modified, in any usual unit and base.
+// That finds out servers whose form of ETag is not known here.
+func spellsTime(h http.Header) bool {
+	modified, err := http.ParseTime(h.Get("Last-Modified"))
+	if err != nil {
+		return false
+	}
+	const telling = 5 // fewer digits could begin any hash
+	for _, field := range strings.FieldsFunc(h.Get("ETag"), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+		for _, base := range []int{10, 16, 36} {
+			for _, unit := range []int64{1, 1e3, 1e6, 1e9} {
+				digits := max(len(strconv.FormatInt(modified.Unix()*unit, base)), telling)
+				if at, err := strconv.ParseInt(field[:min(digits, len(field))], base, 64); err == nil && len(field) >= telling && at/unit == modified.Unix() && modified.Unix() > 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

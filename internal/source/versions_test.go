@@ -339,3 +339,42 @@ func TestNoChunkIsKeptThatCameAfterAnOverwrite(t *testing.T) {
 		})
 	}
 }
+
+func TestAnETagThatSpellsItsMtimeIsKnownForOne(t *testing.T) {
+	const mtime = 1_700_000_000
+	for etag, want := range map[string]bool{
+		`"s44we8apsw"`: true, `"60a24181e4000"`: true, `"1c20-60a24181e4123"`: true, `"1700000000.25"`: true, `"1700000000123"`: true,
+		`"1700000001"`: false, `"v17"`: false, `"6553f0ff0123456789abcdef01234567"`: false,
+	} {
+		f := mustList(t, mustNew(t, serve(t, canned(200, "x", "ETag", etag, "Last-Modified", httpTime(mtime)))+"file"))[0]
+		if VersionIsMtime(f) != want {
+			t.Errorf("%s: %t", etag, !want)
+		}
+	}
+}
+
+// The cache has the last version, and asks the vault only if it is told to.
+func TestACacheOnTheWayIsToldToAskTheVault(t *testing.T) {
+	cache := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		version := "old"
+		if r.Header.Get("Cache-Control") == "no-cache" {
+			version = "new"
+		}
+		w.Header().Set("ETag", `"`+version+`"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(version))
+	})
+	serveS3(t, cache)
+	if f := mustList(t, mustNew(t, "s3://bucket/file"))[0]; f.Version != `"new"` {
+		t.Errorf("S3 lists %+v", f)
+	}
+	src := mustNew(t, serve(t, cache)+"file")
+	sealFile, _, err := src.Seal(t.Context())
+	must(t, err)
+	reader, books := countingReader(src)
+	for _, f := range []dataset.File{mustList(t, src)[0], sealFile} {
+		buf := make([]byte, 3)
+		if err := reader.Read(t.Context(), f, 0, buf, nil); err != nil || string(buf) != "new" || books.Swap(0) != 1 {
+			t.Errorf("%+v reads %q: %v", f, buf, err)
+		}
+	}
+}
