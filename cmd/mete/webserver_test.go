@@ -78,6 +78,18 @@ func (s *webServer) refuse(status int, which func(*http.Request) bool) {
 	}))
 }
 
+// fallBack has one page answer for every name that is not there.
+func (s *webServer) fallBack() {
+	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if _, err := os.Stat(filepath.Join(s.data, r.URL.Path)); err == nil {
+			return false
+		}
+		w.Header().Set("ETag", `"index"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("<html>"))
+		return true
+	}))
+}
+
 // publish writes a file in one step, and gives it the same mtime as every other, as a reproducible build does.
 func (s *webServer) publish(name string, data []byte) {
 	path, temp := filepath.Join(s.data, name), s.data+".new"
@@ -133,6 +145,18 @@ func TestAHiddenFileThatIsDeniedStaysInTheCopy(t *testing.T) {
 	if s.getAlone(0, s.url, "--trust-mtime"); s.holds("p0/.index", []byte("index")) {
 		t.Error("a file that has left the tree is still in the copy")
 	}
+}
+
+func TestAFallbackPageIsNoHiddenFile(t *testing.T) {
+	s := newWebServer(t, 1)
+	for _, name := range []string{"a", ".kept", ".old"} {
+		s.publish(name, []byte(name))
+	}
+	s.seal("--from", "data")
+	s.fallBack()
+	check(t, os.Remove(filepath.Join(s.data, ".old")))
+	s.getAlone(0, s.url, "--trust-mtime")
+	s.exact(s.names)
 }
 
 func TestADeniedSealTakesNoLinkFromTheCopy(t *testing.T) {
@@ -311,14 +335,9 @@ func TestAMarkerMayStartWithADot(t *testing.T) {
 			s := newWebServer(t, 1)
 			s.publish("data", []byte("one"))
 			s.seal()
-			s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-				if _, err := os.Stat(filepath.Join(s.data, r.URL.Path)); err == nil || !fallback {
-					return false
-				}
-				w.Header().Set("ETag", `"index"`)
-				http.ServeContent(w, r, "", time.Time{}, strings.NewReader("<html>"))
-				return true
-			}))
+			if fallback {
+				s.fallBack()
+			}
 			agent := s.startAgent("--marker", ".done")
 			if agent.await(t, `"postponed".*lacks its marker|"start"`, 1); bytes.Contains(agent.output(), []byte(`"start"`)) {
 				t.Fatalf("it started with no marker:\n%s", agent.output())
@@ -404,4 +423,19 @@ func TestAFlippedBitInAFileWithNoSumReachesNobody(t *testing.T) {
 	}
 	plan := []string{"plan", s.vault.url("p0"), "--peers", "4", "--chunk-size", fmt.Sprint(chunkSize)}
 	s.run(append(plan, "--read-twice", "always")...).await(t, `Twice .* 1,2\d\d reads .* not 6\d\d `, 1)
+}
+
+func TestAFlippedBitInAnObjectWhoseETagIsNoMD5ReachesNobody(t *testing.T) {
+	for name, size := range map[string]int{"one piece": 500, "many": 300 * chunkSize} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1)
+			f := bucket{"secret": {data: randomBytes("secret", size), kms: true}, "plain": {data: randomBytes("plain", size)}}.serve(s)
+			f.once("secret", 1, anySize)
+			s.startGets("s3://vault/", "--read-twice", "always")
+			s.exact(s.names)
+			if flipped, served, _ := f.tally(); len(flipped) != 1 || served["/vault/plain"] >= 2*size {
+				t.Errorf("%d bits were flipped, and so many bytes served: %v", len(flipped), served)
+			}
+		})
+	}
 }

@@ -37,16 +37,21 @@ func WithOnRetry(ctx context.Context, onRetry func(err error, wait time.Duration
 	return context.WithValue(ctx, onRetryKey{}, onRetry)
 }
 
+// OnRetry returns what WithOnRetry gave ctx, or nil.
+func OnRetry(ctx context.Context) func(err error, wait time.Duration) {
+	onRetry, _ := ctx.Value(onRetryKey{}).(func(error, time.Duration))
+	return onRetry
+}
+
 // persist makes one of the later requests of a listing, until it is answered. A tree takes
 // many: if any number of refusals sent it back to its start, some busy vault could never be listed.
 func persist(ctx context.Context, request func() error) error {
-	onRetry, _ := ctx.Value(onRetryKey{}).(func(error, time.Duration))
 	for failures := 0; ctx.Err() == nil; failures++ {
 		err := request()
 		if err == nil || Fatal(err) || errors.Is(err, ErrUnsteady) {
 			return err
 		}
-		pause(ctx, onRetry, err, failures)
+		pause(ctx, OnRetry(ctx), err, failures)
 	}
 	return ctx.Err()
 }
