@@ -121,6 +121,51 @@ func TestACopyThatWasAwayIsKnownWhenItComesBack(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsPutBackIsKnownByItsBytes(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"the same job", "a new job"} {
+		t.Run(then, func(t *testing.T) {
+			s := newShop(t)
+			s.finish("get")
+			s.shell("mv out/p0/big away")
+			s.allow(bigChunks / 10) // so that a repair is under way
+			s.begin("get").await(t, `"ranges":\[\[[1-3]?\d?\d,`, 1) // below bigChunks
+			s.stop()
+			s.with(func() { s.again = 0 })
+			s.shell("cp away out/p0/big")
+			s.run("verify", "out/p0")
+			if then == "a new job" {
+				s.set("notes", []byte("two\n"))
+			}
+			s.finish("get")
+		})
+	}
+}
+
+func TestAnAgentsVersionThatWasAwayIsKnownWhenItComesBack(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"the same job", "a new job", "it stays away"} {
+		t.Run(then, func(t *testing.T) {
+			s := newShop(t)
+			s.finish("agent", "--keep=1")
+			s.shell("readlink out/p0/current >was; mv out/p0/$(cat was) away")
+			if then != "the same job" {
+				s.set("notes", []byte("two\n"))
+			}
+			s.slip("agent", "--keep=1")
+			if then == "it stays away" {
+				s.forgetSaved()
+			} else {
+				s.shell("mv away out/p0/$(cat was)")
+			}
+			s.finish("agent", "--keep=1")
+			if left, _ := filepath.Glob(s.out() + "/versions/*"); len(left) != 2 {
+				t.Errorf("want one version and its state, got %v", left)
+			}
+		})
+	}
+}
+
 func TestTheDirectRuleReadsWhatAnotherRuleHadSaved(t *testing.T) {
 	s := newShop(t)
 	s.finish("get")

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/store/memfs"
 )
 
@@ -61,17 +62,7 @@ func TestAnOutageCostsNoPieceOfAFileThatIsBeingCopied(t *testing.T) {
 
 func TestOpeningAJobTakesNoRoomForItsFile(t *testing.T) {
 	at, disk := inMemory(t)
-	large := func(version string) *job {
-		j := oneFile(version)
-		f := j.layout.Files[0]
-		f.Size = 100_000
-		return newJob(version, f)
-	}
-	s, _ := at.open(large("1"))
-	at.write(s, large("1"), 0)
-	at.sync(s)
-	must(t, s.Close())
-	disk.SetLimit(150_000)
-	s, _ = at.open(large("2"))
+	disk.SetLimit(10_000)
+	s, _ := at.open(newJob("1", dataset.File{Size: 60_000}))
 	refused(t, s.MakeRoom(0), "disk is full")
 }
