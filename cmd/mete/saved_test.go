@@ -128,7 +128,7 @@ func TestAFileThatIsPutBackIsKnownByItsBytes(t *testing.T) {
 			s := newShop(t)
 			s.finish("get")
 			s.shell("mv out/p0/big away")
-			s.allow(bigChunks / 10) // so that a repair is under way
+			s.allow(bigChunks / 10)                                 // so that a repair is under way
 			s.begin("get").await(t, `"ranges":\[\[[1-3]?\d?\d,`, 1) // below bigChunks
 			s.stop()
 			s.with(func() { s.again = 0 })
