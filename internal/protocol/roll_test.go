@@ -1,0 +1,93 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"mete/internal/job"
+	"mete/internal/merkle"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// readyRig has done the night's work, and has every farewell.
+func readyRig(t *testing.T, rule job.Rule) *rig {
+	r := newRig(t, rule, fuzzPieces)
+	r.mustFinish()
+	l := r.connect(1, false, false)
+	for peer := 1; peer < rigPeers; peer++ {
+		r.note(l, r.farewell(peer, r.truth.Contents()))
+	}
+	r.step(step.LinkDown{Link: l.Link})
+	r.wait(5 * time.Second)
+	return r
+}
+
+func (r *rig) giveWord(peer int, seen ...int) {
+	l := r.connect(peer, false, true)
+	r.say(l, &wire.Roll{Job: r.Job.ID, Ready: true, Finished: true, Seen: seen})
+	r.step(step.LinkDown{Link: l.Link})
+}
+
+// leavesWithin has every port refuse, but that of a member which gives this answer.
+func (r *rig) leavesWithin(d time.Duration, member int, answer *wire.Roll) bool {
+	r.refusing = true
+	for range d / time.Second {
+		r.answerDials(func(peer int, visit bool) bool { return visit && peer == member && answer != nil })
+		r.wait(time.Second)
+		for _, l := range r.lines {
+			if answer != nil {
+				r.say(l, answer)
+			}
+		}
+	}
+	return r.parted
+}
+
+// The late member's farewell is an old one, which the liars have kept.
+func TestLiarsCannotSayThatALateMemberHasLeft(t *testing.T) {
+	const late = rigPeers - 1
+	for _, honest := range []int{0, 1} {
+		r := readyRig(t, job.Quorum)
+		for peer := 1; peer < late; peer++ {
+			if peer <= r.Job.Liars+honest {
+				r.giveWord(peer, late, late)
+				r.giveWord(peer, late)
+			} else {
+				r.giveWord(peer)
+			}
+		}
+		if r.leavesWithin(9*time.Minute, late, nil) {
+			t.Fatal("the peer leaves, though the member may be restarting")
+		}
+		if left := r.leavesWithin(time.Hour, late, nil); left && honest == 0 {
+			t.Error("the peer leaves on the word of those who may lie")
+		} else if !left && honest > 0 {
+			t.Error("the peer stays, though an honest member saw the last one finish")
+		}
+	}
+}
+
+// One flipped bit can have an honest peer convicted, and it must finish all the same.
+func TestAConvictIsServedUntilItHasFinished(t *testing.T) {
+	const convict = 1
+	for name, last := range map[string]*wire.Roll{"it finishes": {Finished: true}, "it goes": nil} {
+		r := readyRig(t, job.Quorum)
+		l, leaves := r.connect(convict, false, false), r.leaves(5, r.Piece(5))
+		r.note(l, &wire.Evidence{Claims: []wire.Claims{*r.as(6).SignClaims(0, []wire.Claim{{Piece: 5, Root: r.root(5)}})},
+			Leaf: leaves[0], Proof: merkle.Prove(leaves, 0), Truth: r.as(convict).Testify(10, r.leaves(5, r.forgery(5))[0])})
+		if r.wait(time.Second); !r.view.Ledger.Convicted(convict) {
+			t.Fatal("nobody was convicted")
+		}
+		for peer := convict + 1; peer < rigPeers; peer++ {
+			r.giveWord(peer)
+		}
+		r.answerDials(func(peer int, visit bool) bool { return visit && peer == convict })
+		if r.leavesWithin(time.Hour, convict, &wire.Roll{Job: r.Job.ID}) {
+			t.Fatalf("%s: the peer leaves a convict that is still at work", name)
+		}
+		if !r.leavesWithin(2*time.Minute, convict, last) {
+			t.Errorf("%s: the peer stays", name)
+		}
+	}
+}
