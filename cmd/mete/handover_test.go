@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -157,4 +159,25 @@ func TestAGetThatWaitsForAReplacedVersionStops(t *testing.T) {
 			t.Errorf("%s has a wrong copy", name)
 		}
 	}
+}
+
+// A copy of a machine runs elsewhere, with its key, while the original is paused. The others take the copy's word.
+func TestACloneStrandsItsPausedOriginal(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.put("a", 300*chunkSize, "")
+	v := s.vault(vault.Config{})
+	get := func(name string) []string { return []string{"get", v.url(name), "--beta", "0.34", "--patience", "1s"} }
+	s.start("p2", get("p2")...)
+	s.peers["p2"].await(t, `"start"`, 1)
+	s.peers["p2"].signal(syscall.SIGSTOP)
+	s.start("p0", get("p0")...)
+	s.start("p1", get("p1")...)
+	clone := spawn(t, s.dir, "clone", slices.Concat(get("p2"), peerArgs("p2"), []string{"--out", "out/clone", "--listen", freeAddress()})...)
+	t.Cleanup(clone.kill)
+	var broken error
+	if until(func() bool { return s.peers["p0"].gone() && s.peers["p1"].gone() }) {
+		broken = errors.New("the fleet has left, and the member at p2's address has no copy")
+	}
+	knownbug.Expect(t, "clone-strands-original", broken)
 }
