@@ -10,6 +10,7 @@ mete=$(realpath "$1") size=$2
 shift 2
 outs=("$@") work=$(mktemp -d) port=$((20000 + RANDOM % 9000))
 url=http://127.0.0.1:$port/ref/
+export METE_TRUST_MTIME=true # every change here gets a new mtime
 trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$work" "${outs[@]/%//ref}" "${outs[@]/%//.ref.mete}"' EXIT
 cd "$work"
 chmod 755 .

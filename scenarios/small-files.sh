@@ -33,7 +33,7 @@ for tool in ${tools:-mete rclone rclone16}; do
     sync -f .
     began=$EPOCHREALTIME
     case $tool in
-    mete) "$mete" get http://127.0.0.1:8471/ --fleet fleet.json --key keys/a.key --out "$out" --linger 0s 2>&1 | grep -oE '^time=\S+ \S+ msg=(starting|"done)' ;;
+    mete) "$mete" get http://127.0.0.1:8471/ --fleet fleet.json --key keys/a.key --out "$out" --trust-mtime --linger 0s 2>&1 | grep -oE '^time=\S+ \S+ msg=(starting|"done)' ;;
     rclone) rclone -q copy --http-url http://127.0.0.1:8472/ :http: "$out" ;;
     rclone16) rclone -q copy --transfers 16 --checkers 16 --http-url http://127.0.0.1:8472/ :http: "$out" ;;
     esac

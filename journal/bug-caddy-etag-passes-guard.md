@@ -1,0 +1,15 @@
+# Some servers' ETags were not known for mtimes
+
+**Showed.** Caddy 2.6, and Apache with `FileETag MTime`, passed the refusal of
+[kept-etag-hides-change](bug-kept-etag-hides-change.md), and peers said done with last night's bytes.
+
+**Found by.** A tester of the vault's clients.
+
+**Cause.** mete knew such ETags only by a list of forms.
+
+**Fix.** An ETag also counts as one if some part of it spells the time in `Last-Modified`, in base 10, 16 or 36, from seconds to
+nanoseconds. Refusing every ETag that is not plainly a hash would also have refused every vault that numbers its versions.
+
+**Cost.** None, but the refusal.
+
+**Test.** `TestAnETagThatSpellsItsMtimeIsKnownForOne`. 0790001 knows none of its five.

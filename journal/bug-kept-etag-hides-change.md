@@ -1,0 +1,22 @@
+# A file that changed under its old ETag was called done with last night's bytes
+
+**Showed.** On nginx, a file was replaced by one of the same size and mtime. Four peers said done with the first night's bytes,
+after a warning.
+
+**Found by.** An outside test of 0790001.
+
+**Cause.** Such an ETag is only mtime and size, and an equal ETag was taken for equal bytes. `mete seal --reuse` did the same, so
+that even a new seal could vouch for old bytes.
+
+**Fix.** A job on such a file is refused unless there is a hash, a seal or `--trust-mtime`. The error has the words to add, and
+`mete plan` prints it too. `mete seal --reuse` reads such files again unless it has that flag. No program can do more: a vault
+that is unchanged, and one with a chunk changed under the old ETag, differ only in a read of that chunk, which a restarted peer
+must not make.
+
+**Cost.** Those who use a web server with no hash must add a flag. It gains no speed; under `mete seal --reuse` it spares reading
+the unchanged files. An ETag that is a hash of mtime and size cannot be recognised, nor can a stale hash or seal beside a kept
+ETag.
+
+**Test.** `TestAnETagOfMtimeAndSizeNeedsAHashOrTheOperatorsWord` (0790001 exits with 0) and `TestASealReusesNoHashOnAnMtimesWord`
+(it writes the old seal again). `TestAPublisherWhoKeepsMtimes` expected a night with only a warning; it now expects the refusal
+first, and then all that it did before, with the flag.
