@@ -213,3 +213,32 @@ func TestANewSeedAloneMakesNoNewVersion(t *testing.T) {
 	start("p2")
 	s.reach(s.names)
 }
+
+// As under deploy/stage.sbatch, which draws a seed for every job.
+func TestANewSeedAloneLeavesACopyWhereItIs(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.put("ref.fa", 50*chunkSize, "")
+	v := s.vault(vault.Config{})
+	s.night(v, "--seed", job.NewSeed(time.Now()))
+	out := filepath.Join(s.dir, "out", "p0")
+	inUse, err := os.Stat(out)
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(out, "ref.fa.fai"), []byte("an index"), 0o644))
+	v.takeBill()
+
+	seed := job.NewSeed(time.Now())
+	for _, names := range [][]string{s.names, s.names[:1]} { // the last is run again when the rest have left
+		for _, name := range names {
+			s.start(name, "get", v.url(name), "--seed", seed)
+		}
+		for _, name := range names {
+			s.peers[name].exits(t, 0)
+		}
+	}
+	s.readsOnly("under a new seed", v)
+	now, _ := os.Stat(out)
+	if _, err := os.Stat(filepath.Join(out, "ref.fa.fai")); err != nil || !os.SameFile(now, inUse) {
+		t.Errorf("the copy was replaced (%v)", err)
+	}
+}
