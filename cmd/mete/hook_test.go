@@ -69,7 +69,7 @@ func (k *keeper) expectNoFurtherRun(runs string) {
 }
 
 func TestTheHooksFilesFollowTheDataToANewFolder(t *testing.T) {
-	k := newKeeper(t, "--hook", indexing)
+	k := newKeeper(t, "--hook", indexing+` && chmod 2710 "$1/idx"`)
 	p := k.agent()
 	p.await(t, "the hook succeeded", 1)
 	k.run("seal", k.url, "--out", "seal", "--chunk-size", fmt.Sprint(chunkSize))
@@ -79,6 +79,9 @@ func TestTheHooksFilesFollowTheDataToANewFolder(t *testing.T) {
 	k.run("fleet", "rekey", "p0")
 	p.await(t, `"switched"`, 3)
 	k.expect("out/p0/current/idx/db.idx", "A")
+	if info, err := os.Stat(filepath.Join(k.dir, "out/p0/current/idx")); err != nil || info.Mode() != os.ModeDir|os.ModeSetgid|0o710 {
+		t.Errorf("the hook's folder has not kept its mode: %v, %v", info, err)
+	}
 	check(t, os.Remove(filepath.Join(k.data, ".mete.seal")))
 	k.expectNoFurtherRun("A")
 }
@@ -96,14 +99,20 @@ func TestAHookThatOutlastsItsFolderHandsOnWhatItFinished(t *testing.T) {
 	k.expectNoFurtherRun("A")
 }
 
-func TestTheHookRunsAgainForAVersionThatWasDeleted(t *testing.T) {
-	k := newKeeper(t, "--hook", indexing)
-	p := k.agent()
-	p.await(t, "the hook succeeded", 1)
-	p.kill()
-	check(t, os.RemoveAll(k.folders()[0]))
-	k.agent().await(t, "the hook succeeded", 1)
-	k.expect("out/p0/current/idx/db.idx", "A")
+func TestTheHookRunsAgainIfItsFilesWereDeleted(t *testing.T) {
+	for name, deleted := range map[string][]string{"with their version": {""}, "with the data": {"db", "idx"}} {
+		t.Run(name, func(t *testing.T) {
+			k := newKeeper(t, "--hook", indexing)
+			p := k.agent()
+			p.await(t, "the hook succeeded", 1)
+			p.kill()
+			for _, name := range deleted {
+				check(t, os.RemoveAll(filepath.Join(k.folders()[0], name)))
+			}
+			k.agent().await(t, "the hook succeeded", 1)
+			k.expect("out/p0/current/idx/db.idx", "A")
+		})
+	}
 }
 
 // 0790001 noted no digests, and recorded the hook's success by the data tag.
