@@ -10,6 +10,6 @@ shared inode too.
 **Fix.** A file's mode is changed only if its one other name is in the copy before. If a file with more names needs another mode, the new
 copy gets an inode of its own.
 
-**Cost.** One copy of such a file. It is made at the switch, so the last pass reads it after it is published, but before `done`.
+**Cost.** One copy of such a file, and one more read of it.
 
 **Test.** `TestAUsersOwnLinkKeepsItsMode` fails in all four cases with the fix taken out.

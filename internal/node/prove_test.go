@@ -167,3 +167,21 @@ func TestANodeThatWasToStaySaysWhatStoppedIt(t *testing.T) {
 		t.Errorf("done is %t, and the run ended with: %v", done, err)
 	}
 }
+
+// A file that has grown is cut back in a second copy, which no pass has read yet.
+func TestACopyThatIsMadeAtTheSwitchIsReadBeforeIt(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	l.finishes(int64(len(l.data)))
+	l.must(os.Truncate(l.cfg.Out, int64(len(l.data))+1))
+	var copied, read bool
+	l.disk.set(func(op string, _, _ int64) (int64, error) {
+		info, err := os.Stat(l.cfg.Out)
+		copied = copied || op == "write"
+		read = read || copied && op == "stored" && err == nil && info.Size() > int64(len(l.data))
+		return noFlip, nil
+	})
+	if l.finishes(0); !read {
+		t.Error("the second copy was published unread")
+	}
+}

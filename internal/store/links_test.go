@@ -141,3 +141,22 @@ func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
 		equal(t, "the copy", at.access("private").Perm, 0o600)
 	})
 }
+
+// A protectingDisk lets nobody rename a file into a read-only folder, as a real one does for all but root.
+type protectingDisk struct{ store.FS }
+
+func (d protectingDisk) Rename(from, to string) error {
+	if a, err := d.Access(filepath.Dir(to)); err == nil && a.Perm&0o200 == 0 {
+		return fs.ErrPermission
+	}
+	return d.FS.Rename(from, to)
+}
+
+func TestAWriteProtectedCopyWithASnapshotIsFollowed(t *testing.T) {
+	at, disk := inMemory(t)
+	at.finish(tree("1"))
+	must(t, errors.Join(disk.Link(at.out+"/same/old", "/srv/backup"), disk.SetAccess(at.out+"/same", store.Access{Perm: 0o555})))
+	next := site{t, protectingDisk{disk}, at.out + "2"}
+	next.followOn(tree("2"), at.out+"/same/old", at.out)
+	equal(t, "the folder", next.access("same").Perm, 0o555)
+}
