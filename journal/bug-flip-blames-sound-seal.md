@@ -14,3 +14,5 @@ names the one piece to read again. It used to read all of its own again, saved o
 **Cost.** None.
 
 **Test.** `TestAFlipBeforeTheSealsTableCostsOnePiece` and `TestAFlipIsNotBlamedOnAQuorumThatComesLate`. Both fail on 0790001.
+The simulator's `Draw` now gives CRCs on one night in five, and flips a bit where the reader would not count as a liar. 2,500 nights with a flip
+passed, and 700 each with no fast path and a hostile one. Without the wait for the table, 5 of 1,200 read a saved chunk again, all under a seal.

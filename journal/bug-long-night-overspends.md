@@ -15,4 +15,4 @@ claims. A shorter one is for when no read is under way, and its wait doubles aft
 
 **Test.** `TestBatchesLastThroughALongNight`. On 0790001 a day's reading took over 500 batches.
 
-**Tried.** Larger batches alone. A night whose reads stop and go still took 569.
+**Tried.** Larger batches alone. A night whose reads stop and go still took 569. Not tried: having the backstop poll while reads on credit are all that a peer gains.

@@ -62,6 +62,7 @@ func TestASeedsAgeIsJudgedOnceForANight(t *testing.T) {
 	v.resume()
 	ahead.Store(int64(pastLongLife))
 	s.night(v, flags...)
+	s.peers["p0"].await(t, "began while its seed was fresh", 1)
 
 	// That night is over. Whoever loses the copy begins another.
 	check(t, os.RemoveAll(filepath.Join(s.dir, "out", "p0")))

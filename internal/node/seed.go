@@ -30,20 +30,27 @@ func seedIsOld(cfg Config) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	old := string(noted) == verdict(true)
-	if !old && string(noted) != verdict(false) {
-		// By the later of two clocks, so that one that is slow admits no forgery.
-		old = !j.FreshAt(time.Now().Add(max(cfg.vaultAhead, 0)))
-		err = store.WriteNote(cfg.Out, seedNote, []byte(verdict(old)))
+	// By the later of two clocks, so that one that is slow admits no forgery.
+	old := !j.FreshAt(time.Now().Add(max(cfg.vaultAhead, 0)))
+	switch string(noted) {
+	case verdict(true):
+		return true, nil
+	case verdict(false):
+		if drawn, _ := j.Drawn(); old {
+			cfg.Log.Warn("going on with a night that began while its seed was fresh; if chosen machines may have been broken into since, "+
+				"give the fleet a new seed, which keeps what is saved", "drawn", drawn.UTC())
+		}
+		return false, nil
 	}
-	return old, err
+	return old, store.WriteNote(cfg.Out, seedNote, []byte(verdict(old)))
 }
 
 // warnOfOldSeed comes before the wait that the core will explain. A peer that has all its pieces has no such wait.
 func (n *Node) warnOfOldSeed(saved int) {
 	if drawn, _ := n.job.Drawn(); saved < n.job.Layout.Pieces() {
-		n.cfg.Log.Warn("the seed was not within --seed-life when this peer began, so it takes the data only from a fleet that has it already",
-			"drawn", drawn.UTC(), "vouchers", n.job.Liars+1)
+		n.cfg.Log.Warn("the seed was not within --seed-life when this peer began, so it takes the data only from a fleet that has it already; "+
+			"if the seed is new, a clock is wrong: set it, or raise --seed-life on every peer",
+			"drawn", drawn.UTC(), "now", time.Now().UTC().Truncate(time.Second), "vault_ahead", n.cfg.vaultAhead.Round(time.Second), "vouchers", n.job.Liars+1)
 	}
 }
 

@@ -1,12 +1,14 @@
 package verify_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
@@ -60,6 +62,21 @@ func TestUnderAnOldSeedAllTheLiarsTogetherSettleNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A peer that began under a fresh seed goes by the orders for as long as its night lasts, restarts included.
+func TestLiarsWhoTakeTheirPlacesInMidNightSettleNothing(t *testing.T) {
+	p, liars, _ := aimedAt(false)
+	p.Slow = true
+	p.Start().Tick(30 * 24 * time.Hour)
+	for _, liar := range liars {
+		p.Vouch(liar, 0, coretest.Forged)
+	}
+	var broken error
+	if p.Offer(0, coretest.Forged) {
+		broken = errors.New("the first readers of a piece, taken over while the peer was at work, settled a forgery")
+	}
+	knownbug.Expect(t, "liars-move-in-mid-night", broken)
 }
 
 // Such a job asks for no seed, so its orders may have been known for weeks.
