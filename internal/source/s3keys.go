@@ -10,7 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/config"
 )
 
-// A keyring holds AWS credentials, and reads them again when the store refuses them. The SDK
+// A keyring holds AWS credentials, and reads them again when they are refused, or cannot be renewed. The SDK
 // renews those that it fetches itself, but reads a credentials file only once.
 // The methods that take no context may be called on nil.
 type keyring struct {
@@ -34,6 +34,11 @@ func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.inFile = strings.HasPrefix(keys.Source, "SharedConfigCredentials")
+	if err != nil && ctx.Err() == nil { // a role may be asked for with keys from a file, which have been replaced
+		if c, err := config.LoadDefaultConfig(ctx, k.options...); err == nil {
+			k.provider = c.Credentials
+		}
+	}
 	return keys, err
 }
 

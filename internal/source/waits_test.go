@@ -210,3 +210,34 @@ func TestRenewedCredentialsAreTakenUp(t *testing.T) {
 		})
 	}
 }
+
+// The role's sessions are over as soon as they begin, so each request needs the keys in the file.
+func TestRotatedKeysBehindARoleAreTakenUp(t *testing.T) {
+	var valid atomic.Value
+	serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method != http.MethodPost:
+			canned(200, "x", "ETag", `"v"`, "Content-Length", "1")(w, r)
+		case strings.Contains(r.Header.Get("Authorization"), "="+valid.Load().(string)+"/"):
+			io.WriteString(w, "<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>ROLE</AccessKeyId><SecretAccessKey>x</SecretAccessKey>"+
+				"<SessionToken>x</SessionToken><Expiration>2001-01-01T00:00:00Z</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>")
+		default:
+			canned(403, "<ErrorResponse><Error><Code>InvalidClientTokenId</Code></Error></ErrorResponse>")(w, r)
+		}
+	}))
+	file := filepath.Join(t.TempDir(), "credentials")
+	rotate := func(key string) {
+		const text = "[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\naws_access_key_id=%s\naws_secret_access_key=x\n"
+		must(t, os.WriteFile(file, fmt.Appendf(nil, text, key), 0o600))
+		valid.Store(key)
+	}
+	rotate("OLD")
+	src, err := New(t.Context(), "s3://bucket/file", Options{CredentialsFile: file})
+	must(t, err)
+	mustList(t, src)
+	rotate("NEW")
+	if _, err := src.List(t.Context()); Fatal(err) {
+		t.Fatal(err)
+	}
+	mustList(t, src)
+}
