@@ -299,7 +299,9 @@ func (s *State) countLiars() {
 
 // retract follows a failure that may be due to a bad read of this peer's own.
 // The next run must not find that again, nor what was judged by it.
+// If instead too many peers lie, no later run may believe what their votes have settled.
 func (s *State) retract() {
+	s.record(refutedRecord, 0)
 	s.record(pardonRecord, 0)
 	s.forget(0, s.Pieces())
 	for i := range s.own.All() {
