@@ -1,0 +1,15 @@
+# A peer that left by its `--linger` kept the others from exiting
+
+**Showed.** One peer of six had `--linger 5s`, and left before the last was done. The other five were still running 700 s later.
+
+**Found by.** A tester of the core, in the first version of [the roll call](roll-call.md). 0790001 exited in 7 s.
+
+**Cause.** Against replayed farewells, a peer that had work to do gave up on no member that it had not spoken to.
+
+**Fix.** A member's neighbours hear from it that it has finished, and name it when they give their word. A peer that saw that itself, or is told so by more members than
+can lie, gives the member up once its port has refused for ten minutes.
+
+**Cost.** Those ten minutes, in which a node that is being reinstalled can come back. A list in `Roll`. Where more may lie than a peer has neighbours, nobody has witnesses
+enough, and such a member holds the fleet as a dead one does. Give `--linger` to all peers or to none.
+
+**Test.** `TestAMemberThatLeftEarlyHoldsNobodyForGood`, which fails if nobody counts as seen, and `TestLiarsCannotSayThatALateMemberHasLeft`.
