@@ -34,7 +34,7 @@ func TestAGetThatWaitsGivesWay(t *testing.T) {
 	s := newSite(t, 3)
 	s.put("a", 300*chunkSize, "")
 	v, metrics := s.vault(vault.Config{}), freeAddress()
-	s.start("p0", "get", v.url("p0"), "--linger", "1h", "--metrics", metrics)
+	s.start("p0", "get", v.url("p0"), "--beta", "0", "--patience", "0s", "--linger", "1h", "--metrics", metrics) // so no later read ends its wait
 	s.peers["p0"].await(t, `"waiting"`, 1)
 
 	next := s.next("p0", v.url("p0"), "--metrics", metrics)

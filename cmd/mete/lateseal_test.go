@@ -146,3 +146,22 @@ func TestALateSealThatShowsOtherBytesFailsAFinishedCopy(t *testing.T) {
 		})
 	}
 }
+
+// Its first seal is for other bytes. The status must be that of its last job, and not of the one that failed.
+func TestAPeerThatFailedAndWasThenDoneGivesWayWithStatus4(t *testing.T) {
+	t.Parallel()
+	s := lateSeal{site: newSite(t, 3)}
+	s.put("a", 60*chunkSize, "other")
+	s.v = startVault(t, filepath.Join(s.data, "a"), vault.Config{}, spoilers["one-etag"])
+	t.Cleanup(s.v.stop)
+	s.seal("a.seal")
+	s.put("a", 60*chunkSize, "")
+	get := func(name string) { s.start(name, "get", s.v.url(name), "--beta", "0.7", "--patience", "0s") } // one can do it all
+	get("p0")
+	s.peers["p0"].await(t, `"failed"`, 1)
+	s.seal("a.seal")
+	get("p1")
+	s.peers["p0"].await(t, `"done"`, 1)
+	s.next("p0", s.v.url("p0"))
+	s.peers["p0"].exits(t, 4)
+}

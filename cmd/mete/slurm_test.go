@@ -20,12 +20,12 @@ set -m
 for node in n0 n1 n2 n3; do
 	(cd "$ROOT/$node" && SLURMD_NODENAME=$node exec "$@") &
 	tasks+=($!)
-	echo $! >>"$ROOT/tasks-$SLURM_JOB_ID"
+	touch "$ROOT/task-$SLURM_JOB_ID-$!"
 done
 set +m
-for task in "${tasks[@]}"; do wait "$task" || status=1; sed -i "/^$task$/d" "$ROOT/tasks-$SLURM_JOB_ID"; done
+for task in "${tasks[@]}"; do wait "$task" || status=1; rm -f "$ROOT/task-$SLURM_JOB_ID-$task"; done
 exit "${status:-0}"`,
-	"scancel": `for task in $(cat "$ROOT/tasks-$2"); do kill -TERM -- "-$task" 2>/dev/null; done; true`,
+	"scancel": `for task in "$ROOT/task-$2"-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done; true`,
 	"sinfo":   `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
 	// It waits until all the jobs have their rosters ready.
 	"sbcast": `touch "$ROOT/ready-$SLURM_JOB_ID"
@@ -91,13 +91,11 @@ func (c cluster) submit(job string, all ...string) *process {
 		p.cmd.Wait()
 		close(p.ended)
 	}()
-	c.Cleanup(func() {
-		if c.Failed() { // and so may have left tasks behind
-			scancel := exec.Command(filepath.Join(c.dir, "bin/scancel"), "--signal=TERM", job)
-			scancel.Env = p.cmd.Env
-			scancel.Run()
-			syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
-		}
+	c.Cleanup(func() { // as Slurm does when a job ends
+		scancel := exec.Command(filepath.Join(c.dir, "bin/scancel"), "--signal=TERM", job)
+		scancel.Env = p.cmd.Env
+		scancel.Run()
+		syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
 	})
 	return p
 }
