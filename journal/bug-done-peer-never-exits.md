@@ -15,5 +15,6 @@
 replaced, a straggler that waited still blocked later nights, and a mistyped URL ousted the servers that a late peer needed.
 
 **Test.** `get-handover.txtar`, `TestAGetThatWaitsGivesWay`, `TestAGetThatWaitsForTheVaultGivesWay` and `TestARunWithNoJobTakesNothingOver` fail on that first version, and
-all but the last on 0790001. `TestAGetThatHasStoppedWaitingKeepsItsOutput` and `TestTheNextRunWaitsForOneThatIsSlowToStop` cover the edges, and
+all but the last on 0790001. `TestAGetThatHasStoppedWaitingKeepsItsOutput` and `TestTheNextRunWaitsForOneThatIsSlowToStop` cover the edges, as does
+`TestAPeerThatFailedAndWasThenDoneGivesWayWithStatus4`, and
 `TestWhoIsWaitedFor` the frozen peer.

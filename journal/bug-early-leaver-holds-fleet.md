@@ -12,4 +12,4 @@ can lie, gives the member up once its port has refused for ten minutes.
 **Cost.** Those ten minutes, in which a node that is being reinstalled can come back. A list in `Roll`. Where more may lie than a peer has neighbours, nobody has witnesses
 enough, and such a member holds the fleet as a dead one does. Give `--linger` to all peers or to none.
 
-**Test.** `TestAMemberThatLeftEarlyHoldsNobodyForGood`, which fails if nobody counts as seen, and `TestLiarsCannotSayThatALateMemberHasLeft`.
+**Test.** `TestAMemberThatLeftEarlyHoldsNobodyForGood`, which fails if nobody counts as seen, and `TestLiarsCannotSayThatALateMemberHasLeft`. In the first case all five now exited, 609 s after the last `done`.

@@ -18,4 +18,4 @@ modes and links only in the next run. If the seal shows other bytes, those that 
 with 0 if it was stopped after the seal had refuted its bytes, and before it had others.
 
 **Test.** `TestALateSealLeavesAFinishedCopyAlone` and `TestALateSealThatShowsOtherBytesFailsAFinishedCopy` fail on 0790001. The second, and
-`TestAPeerThatServedALateSealLeavesWhenRunAgainAlone`, fail on that first version. Also `TestALateSealDoesNotCallADamagedCopyDone`.
+`TestAPeerThatServedALateSealLeavesWhenRunAgainAlone`, fail on that first version. Also `TestALateSealDoesNotCallADamagedCopyDone`, which fails on 0790001.
