@@ -99,6 +99,30 @@ func TestAHookThatOutlastsItsFolderHandsOnWhatItFinished(t *testing.T) {
 	k.expectNoFurtherRun("A")
 }
 
+func TestWhatAHookMakesAfterItHasReturnedIsHandedOn(t *testing.T) {
+	k := newKeeper(t, "--hook", "echo submitted")
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	check(t, os.WriteFile(filepath.Join(k.folders()[0], "db.idx"), []byte("A"), 0o644))
+	k.run("fleet", "rekey", "p0")
+	p.await(t, `"switched"`, 2)
+	k.expect("out/p0/current/db.idx", "A")
+}
+
+func TestTheHooksFilesBesideASingleFileFollowIt(t *testing.T) {
+	t.Parallel()
+	url, publish := serveDB(t)
+	publish("A", "first")
+	k := &keeper{site: newSite(t, 1), url: url, flags: []string{"--hook", `cp "$1" "$1.fai"`}}
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	k.run("fleet", "rekey", "p0")
+	p.await(t, `"switched"`, 2)
+	current, err := os.Readlink(filepath.Join(k.dir, "out/p0/current"))
+	check(t, err)
+	k.expect("out/p0/"+current+".fai", "A")
+}
+
 func TestTheHookRunsAgainIfItsFilesWereDeleted(t *testing.T) {
 	for name, deleted := range map[string][]string{"with their version": {""}, "with the data": {"db", "idx"}} {
 		t.Run(name, func(t *testing.T) {
