@@ -225,6 +225,7 @@ func TestRotatedKeysBehindARoleAreTakenUp(t *testing.T) {
 			canned(403, "<ErrorResponse><Error><Code>InvalidClientTokenId</Code></Error></ErrorResponse>")(w, r)
 		}
 	}))
+	t.Setenv("AWS_ENDPOINT_URL_STS", os.Getenv("AWS_ENDPOINT_URL"))
 	file := filepath.Join(t.TempDir(), "credentials")
 	rotate := func(key string) {
 		const text = "[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\naws_access_key_id=%s\naws_secret_access_key=x\n"
