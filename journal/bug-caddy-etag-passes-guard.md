@@ -8,8 +8,9 @@
 **Cause.** mete knew such ETags only by a list of forms.
 
 **Fix.** An ETag also counts as one if some part of it spells the time in `Last-Modified`, in base 10, 16 or 36, from seconds to
-nanoseconds. Refusing every ETag that is not plainly a hash would also have refused every vault that numbers its versions.
+nanoseconds. See also
+[opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md).
 
 **Cost.** None, but the refusal.
 
-**Test.** `TestAnETagThatSpellsItsMtimeIsKnownForOne`. 0790001 knows none of its five.
+**Test.** `TestAnETagThatSpellsItsMtimeIsKnownForOne`. 0790001 misses the five that it was first run with.

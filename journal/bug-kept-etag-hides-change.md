@@ -14,7 +14,7 @@ that is unchanged, and one with a chunk changed under the old ETag, differ only 
 must not make.
 
 **Cost.** Those who use a web server with no hash must add a flag. It gains no speed; under `mete seal --reuse` it spares reading
-the unchanged files. An ETag that is a hash of mtime and size cannot be recognised, nor can a stale hash or seal beside a kept
+the unchanged files. An ETag that is a long hash of mtime and size cannot be recognised, nor can a stale hash or seal beside a kept
 ETag.
 
 **Test.** `TestAnETagOfMtimeAndSizeNeedsAHashOrTheOperatorsWord` (0790001 exits with 0) and `TestASealReusesNoHashOnAnMtimesWord`

@@ -28,7 +28,7 @@ type File struct {
 	// Version is the vault's strong name for these bytes, such as an ETag. It
 	// tells them apart only from other versions of the same Object.
 	Version string
-	// Dated says that Version was seen to be made of the file's mtime, though its form does not show that.
+	// Dated says that Version may be made of the file's mtime, by the vault's other headers, though its form does not show that.
 	Dated bool `json:",omitempty"`
 	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum

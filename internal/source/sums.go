@@ -201,11 +201,24 @@ func VersionIsMtime(f dataset.File) bool {
 	fields := strings.Split(etag, "-")
 	const caddysTime = 12 // digits of nanoseconds, in base 36
 	return f.Dated || len(fields) > 1 && len(fields) < 4 && (slices.Contains(fields, strconv.FormatInt(f.Size, 16)) || slices.Contains(fields, strconv.FormatInt(f.Size, 36))) ||
-		len(etag) > caddysTime && etag[caddysTime:] == strconv.FormatInt(f.Size, 36)
+		len(etag) > caddysTime && etag[caddysTime:] == strconv.FormatInt(f.Size, 36) ||
+		etag == "0"+strconv.FormatInt(f.Size, 36) || etag == "1"+strconv.FormatInt(f.Size, 36) // Caddy's, with the mtimes of reproducible builds
+}
+
+// ofPlainFile reports whether an answer is from a server of plain files. That says when they were modified.
+// So does an object store, but it gives each upload a version of its own, which never changes.
+func ofPlainFile(h http.Header) bool {
+	return h.Get("Last-Modified") != "" && h.Get("X-Amz-Request-Id")+h.Get("X-Ms-Request-Id")+h.Get("X-Goog-Generation") == ""
+}
+
+// mayBeDated reports whether an ETag of no known form may be made of its file's mtime. A server
+// of plain files has little else to make one of, unless it hashes their bytes, and that takes more room.
+func mayBeDated(h http.Header) bool {
+	const shortestHash = len(`""`) + 32 // an MD5, in hexadecimal
+	return ofPlainFile(h) && len(h.Get("ETag")) < shortestHash || spellsTime(h)
 }
 
 // spellsTime reports whether some part of an ETag begins with the time in Last-Modified, in any usual unit and base.
-// That finds out servers whose form of ETag is not known here.
 func spellsTime(h http.Header) bool {
 	modified, err := http.ParseTime(h.Get("Last-Modified"))
 	if err != nil {

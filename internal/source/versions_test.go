@@ -344,11 +344,27 @@ func TestAnETagThatSpellsItsMtimeIsKnownForOne(t *testing.T) {
 	const mtime = 1_700_000_000
 	for etag, want := range map[string]bool{
 		`"s44we8apsw"`: true, `"60a24181e4000"`: true, `"1c20-60a24181e4123"`: true, `"1700000000.25"`: true, `"1700000000123"`: true,
-		`"1700000001"`: false, `"v17"`: false, `"6553f0ff0123456789abcdef01234567"`: false,
+		`"1700000000.123456-1-2893471234-and-more"`: true, `"2379772611"`: true, `"6553f0ff0123456789abcdef01234567"`: false,
 	} {
 		f := mustList(t, mustNew(t, serve(t, canned(200, "x", "ETag", etag, "Last-Modified", httpTime(mtime)))+"file"))[0]
 		if VersionIsMtime(f) != want {
 			t.Errorf("%s: %t", etag, !want)
+		}
+	}
+}
+
+func TestAShortETagIsDoubtedOnlyFromAServerOfPlainFiles(t *testing.T) {
+	for name, c := range map[string]struct {
+		headers []string
+		want    bool
+	}{
+		"lighttpd":               {[]string{"ETag", `"2379772611"`, "Last-Modified", httpTime(1e9)}, true},
+		"Caddy, with mtime 0":    {[]string{"ETag", `"01"`}, true},
+		"a vault with no mtimes": {[]string{"ETag", `"v17"`}, false},
+		"an object store":        {[]string{"ETag", `"0x8D4BCC2E4835CD0"`, "Last-Modified", httpTime(1e9), "X-Ms-Request-Id", "1"}, false},
+	} {
+		if f := mustList(t, mustNew(t, serve(t, canned(200, "x", c.headers...))+"file"))[0]; VersionIsMtime(f) != c.want {
+			t.Errorf("%s: %t", name, !c.want)
 		}
 	}
 }
