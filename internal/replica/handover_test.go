@@ -157,6 +157,33 @@ func TestTheCountOfReadsPassesOnlyToAJobThatCarriesOnTheWork(t *testing.T) {
 	}
 }
 
+func TestANewSealStartsANewCountOfReadsUnlessItIsOnlyLate(t *testing.T) {
+	sealed := func(page byte, more ...dataset.File) func(*job.Spec) {
+		return func(s *job.Spec) {
+			s.Rule, s.PieceChunks, s.SealPages = job.Seal, 50, []dataset.Hash{{page}}
+			s.Files = append(append(s.Files, more...), dataset.File{Name: "seal", Size: int64(5+len(more)) * sha256.Size, Seal: true})
+		}
+	}
+	for name, c := range map[string]struct {
+		was, is func(*job.Spec)
+		want    int64
+	}{
+		"a late seal":              {nil, sealed(1), 77},
+		"one with a hidden file":   {nil, sealed(1, dataset.File{Name: "z/.hidden", Size: 1}), 77},
+		"one with a new file":      {nil, sealed(1, dataset.File{Name: "new", Size: 1}), 0},
+		"the archive has grown":    {sealed(1), sealed(2, dataset.File{Name: "new", Size: 1}), 0},
+		"a change keeps its ETags": {sealed(1), sealed(2), 0},
+	} {
+		j := newJob(t, c.was)
+		out := save(t, j, j.Layout.Pieces(), true)
+		work(t, out, j, func(d *depot.Depot) { d.Charge(77, 0) })
+		_, err := Inherit(t.Context(), out, newJob(t, c.is), store.Policy{}, nil)
+		if check(t, err); open(t, out).reads != c.want {
+			t.Errorf("%s: the count is %d, want %d", name, open(t, out).reads, c.want)
+		}
+	}
+}
+
 // versioned has another version of every file.
 func versioned(n int) func(*job.Spec) {
 	return func(s *job.Spec) {
