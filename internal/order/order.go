@@ -34,6 +34,8 @@ type Order struct {
 
 	heads [][]uint16 // by piece, as far as a long walk has gone
 	kept  int        // the readers in all of them
+
+	work int64
 }
 
 // A quorum's prefix is walked again for many of its claims, so it is worth
@@ -58,7 +60,7 @@ func (o *Order) Readers(piece int) iter.Seq2[int, int] {
 	return func(yield func(int, int) bool) {
 		head := o.head(piece)
 		for rank, peer := range head {
-			if !yield(rank, int(peer)) {
+			if o.work++; !yield(rank, int(peer)) {
 				return
 			}
 		}
@@ -67,6 +69,12 @@ func (o *Order) Readers(piece int) iter.Seq2[int, int] {
 		}
 	}
 }
+
+// Work is how many readers all walks have dealt or recalled, plus what has been charged.
+func (o *Order) Work() int64 { return o.work }
+
+// Charge adds the votes that a ledger has looked at, so that a peer has one measure of both.
+func (o *Order) Charge(votes int) { o.work += int64(votes) }
 
 // First returns the reader of a piece at rank 0.
 func (o *Order) First(piece int) (first int) {
@@ -109,6 +117,7 @@ func (o *Order) walk(piece, from int, yield func(rank, peer int) bool) (rank int
 		if next == len(draws) {
 			draws = o.drawsPast(stripe, next)
 		}
+		o.work++
 		peer := o.deck.deal(&draws[next], place)
 		word, bit := peer/64, uint64(1)<<(peer%64)
 		if seen[word]&bit != 0 {

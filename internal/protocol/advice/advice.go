@@ -84,6 +84,9 @@ type Advisor struct {
 	stale    bool          // guesses or holdings have changed since
 	surveyed time.Duration // when that was
 	updated  time.Duration
+	draft    []duty // what the survey under way has found
+	left     int    // and how many pieces it has yet to look at
+	judged   int64  // the work that Changed has done since the last tick
 
 	awake    time.Duration         // when this peer started or woke; never, once it has looked around
 	started  bool                  // it has looked around at least once
@@ -124,13 +127,15 @@ func (a *Advisor) patience() time.Duration { return max(a.Patience, time.Second)
 
 // Tick does the work that time brings on.
 func (a *Advisor) Tick() {
+	a.judged = 0
 	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
 		a.updated = a.now
 		a.updateSuspects()
 		a.updateStall(min(elapsed, 2*updateEvery))
 		a.updateDepth()
-		a.survey()
+		a.beginSurvey()
 	}
+	a.survey()
 	for i := range a.began {
 		if !a.Account.Reading(i) {
 			delete(a.began, i)
@@ -154,8 +159,19 @@ func (a *Advisor) PieceRead(i int) {
 	a.read()
 }
 
-// Changed follows a change to a piece, or to its claims.
+// Changed follows a change to a piece, or to its claims. Beyond one slice between two ticks, the next survey sees to it.
 func (a *Advisor) Changed(i int) {
+	if a.View.Exceeds(a.judged) && a.View.Wanted().Has(i) {
+		a.stale = true
+		return
+	}
+	before := a.View.Work()
+	a.judge(i)
+	a.judged += a.View.Work() - before
+}
+
+// judge decides whether a piece is worth pulling.
+func (a *Advisor) judge(i int) {
 	v := a.View
 	if !v.Wanted().Has(i) {
 		a.urgent.Remove(i)
@@ -221,8 +237,8 @@ func (a *Advisor) wantsClaim(i int) bool {
 	return v.Kind(i) == verify.Quorum || v.Sure(i) && !v.Ledger.Lives(v.Ledger.Tally(i, v.Truth(i)))
 }
 
-// survey goes over every piece again, if anything has changed.
-func (a *Advisor) survey() {
+// beginSurvey has every piece gone over again, if anything has changed.
+func (a *Advisor) beginSurvey() {
 	// It takes time in proportion to the pieces and their readers, so a large job has fewer.
 	rest := time.Duration(a.View.Pieces()) * 20 * time.Microsecond
 	if a.job.Rule == job.Quorum {
@@ -231,21 +247,31 @@ func (a *Advisor) survey() {
 	if first, end := a.job.Pages(); a.View.Held().Count(first, end) < end-first {
 		a.stale = true
 	}
-	if !a.stale && !a.cutOff || a.now-a.surveyed < rest {
+	if a.left == 0 && (a.stale || a.cutOff) && a.now-a.surveyed >= rest {
+		a.stale, a.left = false, a.View.Pieces()
+	}
+}
+
+// survey does a slice of that. The duties of the last survey stand until it has ended.
+func (a *Advisor) survey() {
+	if a.left == 0 {
 		return
 	}
-	a.stale, a.surveyed, a.queue = false, a.now, a.queue[:0]
-	for i := range a.View.Pieces() {
-		a.Changed(i)
+	stale := a.stale // only what others have changed calls for another
+	for slice := a.View.Slice(); a.left > 0 && !slice.Spent(); a.left-- {
+		i := a.View.Pieces() - a.left
+		a.judge(i)
 		if d, ok := a.duty(i); ok {
-			a.queue = append(a.queue, d)
+			a.draft = append(a.draft, d)
 		}
 		if a.count > 0 {
 			a.Inherit(i)
 		}
 	}
-	a.stale = false
-	slices.SortFunc(a.queue, a.urgency)
+	if a.stale = stale; a.left == 0 {
+		a.surveyed, a.queue, a.draft = a.now, a.draft, a.queue[:0]
+		slices.SortFunc(a.queue, a.urgency)
+	}
 }
 
 // Inherit has this peer send a held piece to the other regions, if those ahead of it seem to have died.
@@ -342,8 +368,12 @@ func (a *Advisor) read() {
 	if !a.lookedAround() {
 		return
 	}
-	kept := 0
+	kept, slice := 0, a.View.Slice()
 	for n, d := range a.queue {
+		if slice.Spent() { // those that were refused go to the back, or they would take every slice
+			a.queue = slices.Concat(a.queue[n:], a.queue[:kept])
+			return
+		}
 		// Each link has at most one piece on its way to the disk. Any more are reads that a slow disk has yet to take.
 		if !a.Account.HasRoom() || a.View.Writing() > a.Swarm.Links()+len(a.Account.Reads())+2 {
 			kept += copy(a.queue[kept:], a.queue[n:])

@@ -77,7 +77,7 @@ func (a *Advisor) Credible(i int, root dataset.Hash) bool {
 // a reader that this peer has no reason to suspect, so the longer it starves, the further it looks.
 func (a *Advisor) claimedInTurn(i int, root *dataset.Hash) bool {
 	l := a.View.Ledger
-	if len(l.Tallies(i)) == 0 {
+	if leading, _ := l.Leading(i); leading == nil { // or the whole order would be walked for the exposed liars' junk
 		return false
 	}
 	_, starved := a.Swarm.Starving()

@@ -160,7 +160,9 @@ func (s *Swarm) sendHave(l *link, pieces []int, fresh bool) {
 }
 
 func (s *Swarm) onWant(l *link, m *wire.Want) bool {
-	l.stream.served = s.now
+	if len(m.Pieces) > 0 { // or a liar could seem to be in need for ever, at no cost to its credit
+		l.stream.served = s.now
+	}
 	s.tell(l)
 	if len(m.Pieces) > 0 && slices.Max(m.Pieces) >= s.view.Pieces() || len(l.offers.held) > 2*maxRequests {
 		return false

@@ -114,8 +114,12 @@ func (s *State) compare(from int, m *wire.Opening) bool {
 		s.convict(e)
 		return true
 	}
+	if s.comparing.Has(from) { // one at a time, or a slow disk would have them pile up. The question comes again
+		return true
+	}
+	s.comparing.Add(from)
 	s.Load(i, func(data []byte) {
-		if data == nil {
+		if s.comparing.Remove(from); data == nil {
 			return
 		}
 		ours, at := s.leaves(i, data), 0

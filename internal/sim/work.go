@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"cmp"
+
+	"mete/internal/ledger"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
+	"mete/internal/wire"
+)
+
+// A step takes no time here, so a peer that would freeze on a real machine seems well. Its work is counted in
+// place of that: the readers and votes that it looks at. The bound has no term for all the pieces times anything.
+const (
+	slicesInAStep = 12 // one for each walk, and for each gate that they ask
+	looksPerPeer  = 32 // in all that is done for one piece. Walking one order to its end takes ln(peers) of them
+	overshoot     = 16 // pieces' worth: each walk ends the piece that it has begun, and one ends a word of them
+)
+
+// checkWork follows each step.
+func (p *process) checkWork(event step.Event) {
+	w := p.w
+	work, first := p.core.Work()-p.work, !p.stepped
+	if p.work, p.stepped = p.core.Work(), true; first {
+		return // it takes up what the last run left, before it has any links
+	}
+	if _, ok := event.(step.Tick); ok {
+		p.host.Busiest = max(p.host.Busiest, work)
+	}
+	slice := cmp.Or(w.cfg.Slice, verify.SliceOf(len(w.roots)))
+	if most := slicesInAStep*slice + int64((overshoot+w.piecesIn(event))*looksPerPeer*w.Job.Peers); work > most {
+		w.broke(ErrFrozen, p.host.id, "looks at %d readers and votes after a %T, where %d should do", work, event, most)
+	}
+}
+
+// piecesIn is how many pieces an event bears on, beyond a few.
+func (w *World) piecesIn(event step.Event) int {
+	switch e := event.(type) {
+	case step.Hashed:
+		if first, end := w.Job.Layout.FilePieces(e.File); e.Sum != "" {
+			return end - first
+		}
+	case step.Received:
+		switch m := e.Message.(type) {
+		case *wire.Claims:
+			return len(m.Claims)
+		case *wire.Answer:
+			return len(m.Holdings)
+		case *wire.Compare:
+			return len(m.Versions)
+		case *wire.Roots:
+			return ledger.RootsPerPage
+		}
+	}
+	return 0
+}
