@@ -1,17 +1,20 @@
-# A new seed had get replace a copy of unchanged data
+# A new seed, roster or release had get replace a copy of unchanged data
 
-**Showed.** `deploy/stage.sbatch` draws a seed for each job. A second job on the same data emptied the folder under a running analysis, or
-was refused for an index that lay in the copy.
+**Showed.** `deploy/stage.sbatch` draws a seed for each job. A second job on the same data emptied the folder under a running analysis, or was
+refused for an index that lay in the copy. So did the first run after the upgrade from 0790001.
 
 **Found by.** A tester of operations, after seeds were added.
 
-**Cause.** The seed is part of a job's name, and a new job publishes a new tree.
+**Cause.** All three are part of a job's name, and a new job published a new tree.
 
-**Fix.** A finished copy is opened under the name that it was finished under, if only the seed differs. The new job's farewells go into one
-note, and not into the journal, which would grow with every seed.
+**Fix.** A finished copy is opened under the name that it was finished under, if the two jobs have the same files and pieces, and each is content
+with what the other settled (`node/guest.go`). The new job's farewells go into one note, and not into the journal, which would grow with every seed.
+An agent does so only for a new seed.
 
-**Cost.** None.
+**Cost.** A peer that is killed loses those farewells, and must hear them again before it leaves.
 
-**Test.** `TestANewSeedAloneLeavesACopyWhereItIs`. The tester's check showed the bug before, and for a new seed no longer does.
+**Test.** `TestANewSeedAloneLeavesACopyWhereItIs`, which was refused with the change taken out, `TestANewRosterOrReleaseLeavesACopyWhereItIs` and
+`TestOnlyJobsOfTheSamePiecesAndTrustAreInterchangeable`.
 
-**Left.** A new roster or a new version of the protocol is still a new job that replaces the tree, as in 0790001.
+**Left.** As in 0790001, the tree is replaced under another rule or declaration, if a fleet of another size cuts other pieces, and under a new roster
+if it rests on votes: that roster may be there to be rid of liars.

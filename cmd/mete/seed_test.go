@@ -243,3 +243,33 @@ func TestANewSeedAloneLeavesACopyWhereItIs(t *testing.T) {
 		t.Errorf("the copy was replaced (%v)", err)
 	}
 }
+
+func TestANewRosterOrReleaseLeavesACopyWhereItIs(t *testing.T) {
+	t.Parallel()
+	for _, rule := range []string{"crash", "seal"} {
+		t.Run(rule, func(t *testing.T) {
+			s, faults := newShop(t), "--faults=crash"
+			if rule == "seal" {
+				s.seal()
+				faults = "--faults=byzantine"
+			}
+			recorded, err := filepath.Abs("testdata/0790001/get-" + rule + "-finished.tgz")
+			check(t, err)
+			s.shell("tar -xzf '" + recorded + "' --no-same-owner")
+			s.peers["p0"] = &process{log: filepath.Join(s.dir, "p0.log")}
+			s.noteSaved()
+			out := filepath.Join(s.dir, "out", "p0")
+			inUse, err := os.Stat(out)
+			check(t, err)
+			for _, change := range []string{"the upgrade", "a new roster", "nothing"} {
+				if change == "a new roster" {
+					s.run("fleet", "rekey", "p0")
+				}
+				s.finish("get", faults)
+				if now, _ := os.Stat(out); !os.SameFile(now, inUse) {
+					t.Fatalf("after %s the copy was replaced", change)
+				}
+			}
+		})
+	}
+}

@@ -11,5 +11,10 @@ func (s *shelf) storedAs(versions []version, j *job.Job) *job.Job {
 	if len(versions) == 0 {
 		return j
 	}
-	return node.StoredAs(s.path(versions[0]), j)
+	first, spec := node.StoredAs(s.path(versions[0]), j), j.Spec
+	spec.Seed = first.Seed
+	if reseeded, err := job.New(spec); err == nil && reseeded.ID == first.StoreID { // a version's name has its job's
+		return first
+	}
+	return j
 }

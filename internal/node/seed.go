@@ -1,15 +1,9 @@
 package node
 
 import (
-	"bytes"
-	"encoding/gob"
 	"fmt"
 	"time"
 
-	"mete/internal/dataset"
-	"mete/internal/job"
-	"mete/internal/protocol/step"
-	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -58,60 +52,5 @@ func (n *Node) warnOfOldSeed(saved int) {
 func (n *Node) endNight() {
 	if err := store.RemoveNote(n.cfg.Out, seedNote); err != nil {
 		n.cfg.Log.Warn("could not note that the night is over; should this copy be lost, give a new --seed", "err", err)
-	}
-}
-
-// A seed only says who reads what, and may be renewed every night. So a finished copy serves a job that differs
-// from its own in nothing else, as it stands: no file moves, and an analysis that is running there sees nothing.
-
-// StoredAs returns the job under whose name j's copy is kept at out. That is j, or one that was finished under another seed.
-func StoredAs(out string, j *job.Job) *job.Job {
-	past, err := ReadPast(out)
-	if err != nil || !past.Published || past.Job.Seed == j.Seed {
-		return j
-	}
-	spec := j.Spec
-	spec.Seed = past.Job.Seed
-	if first, err := job.New(spec); err == nil && first.ID == past.ID {
-		return first
-	}
-	return j
-}
-
-// guestNotes are the farewells and the evidence of a job whose copy is stored as another. The journal is that
-// other's, and would grow with every seed. But a peer that is run again when its fleet has left needs them to leave too.
-type guestNotes struct {
-	Job     dataset.Hash
-	Records [][]byte
-}
-
-const guestNote = "guest"
-
-// loadGuestNotes returns nil for a job that has a journal of its own.
-func loadGuestNotes(cfg Config) *guestNotes {
-	if cfg.StoredAs == nil || cfg.StoredAs.ID == cfg.Job.ID {
-		return nil
-	}
-	var g guestNotes
-	body, _, _ := store.ReadNote(cfg.Out, guestNote)
-	if gob.NewDecoder(bytes.NewReader(body)).Decode(&g) != nil || g.Job != cfg.Job.ID {
-		return &guestNotes{Job: cfg.Job.ID}
-	}
-	return &g
-}
-
-// remember keeps a record of the core's. The lock is held.
-func (n *Node) remember(r step.Record) {
-	if n.guest == nil {
-		n.disk.depot.Remember(r)
-	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
-		n.guest.Records = append(n.guest.Records, bytes.Clone(r.Data))
-	}
-}
-
-// saveGuestNotes comes once the node has stopped. If it fails, the next run hears them again or waits.
-func (n *Node) saveGuestNotes() {
-	if body := new(bytes.Buffer); n.guest != nil && gob.NewEncoder(body).Encode(n.guest) == nil {
-		_ = store.WriteNote(n.cfg.Out, guestNote, body.Bytes())
 	}
 }

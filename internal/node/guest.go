@@ -1,0 +1,67 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/protocol/step"
+	"mete/internal/protocol/verify"
+	"mete/internal/store"
+)
+
+// A new seed, roster or release makes a new job of the same data. A finished copy serves such a job as it
+// stands: no file moves, and an analysis that is running there sees nothing. The new job is a guest in the old one's store.
+
+// StoredAs returns the job under whose name j's copy is kept at out. That is j, or one that was finished with the same pieces.
+func StoredAs(out string, j *job.Job) *job.Job {
+	past, err := ReadPast(out)
+	if err != nil || !past.Published || past.ID == j.ID || !j.Interchangeable(past.Job) {
+		return j
+	}
+	host := *past.Job
+	host.StoreID = past.ID
+	return &host
+}
+
+func storeID(j *job.Job) dataset.Hash { return cmp.Or(j.StoreID, j.ID) }
+
+// guestNotes are the farewells and the evidence of a job whose copy is stored as another. The journal is that
+// other's, and would grow with every seed. But a peer that is run again when its fleet has left needs them to leave too.
+type guestNotes struct {
+	Job     dataset.Hash
+	Records [][]byte
+}
+
+const guestNote = "guest"
+
+// loadGuestNotes returns nil for a job that has a journal of its own.
+func loadGuestNotes(cfg Config) *guestNotes {
+	if cfg.StoredAs == nil || storeID(cfg.StoredAs) == cfg.Job.ID {
+		return nil
+	}
+	var g guestNotes
+	body, _, _ := store.ReadNote(cfg.Out, guestNote)
+	if gob.NewDecoder(bytes.NewReader(body)).Decode(&g) != nil || g.Job != cfg.Job.ID {
+		return &guestNotes{Job: cfg.Job.ID}
+	}
+	return &g
+}
+
+// remember keeps a record of the core's. The lock is held.
+func (n *Node) remember(r step.Record) {
+	if n.guest == nil {
+		n.disk.depot.Remember(r)
+	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
+		n.guest.Records = append(n.guest.Records, bytes.Clone(r.Data))
+	}
+}
+
+// saveGuestNotes comes once the node has stopped. If it fails, the next run hears them again or waits.
+func (n *Node) saveGuestNotes() {
+	if body := new(bytes.Buffer); n.guest != nil && gob.NewEncoder(body).Encode(n.guest) == nil {
+		_ = store.WriteNote(n.cfg.Out, guestNote, body.Bytes())
+	}
+}
