@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
@@ -20,6 +21,9 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	past, err := ReadPast(out)
 	if err != nil || !past.Published || past.ID == j.ID || !j.Interchangeable(past.Job) {
 		return j
+	}
+	if _, records := depot.Left(past.Job, past.Records); verify.Testify(past.Job, records).Refuted {
+		return j // it must begin again, as itself
 	}
 	host := *past.Job
 	host.StoreID = past.ID
@@ -52,7 +56,7 @@ func loadGuestNotes(cfg Config) *guestNotes {
 
 // remember keeps a record of the core's. The lock is held.
 func (n *Node) remember(r step.Record) {
-	if n.guest == nil {
+	if n.guest == nil || verify.Testify(n.job, [][]byte{r.Data}).Refuted { // which speaks against the copy too
 		n.disk.depot.Remember(r)
 	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
 		n.guest.Records = append(n.guest.Records, bytes.Clone(r.Data))
