@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -20,4 +21,15 @@ func TestWithNoHashAQuietNightCostsAFewSharesAndALogarithm(t *testing.T) {
 		broken = fmt.Errorf("with no fault the worst peer read %.1f shares, where the aim allows %.1f", r.WorstShares(), most)
 	}
 	knownbug.Expect(t, "quorum-reads-many-shares", broken)
+}
+
+// A peer signs a piece on one read, before its file's sum can be tried. To the others that looks like a lie.
+func TestAReaderOfAFlippedBitIsNotTakenForALiar(t *testing.T) {
+	c := flipped(1, job.Checksum, 16)
+	c.Leave = false
+	r := Run(c)
+	if r.Err != nil && !errors.Is(r.Err, ErrFramed) {
+		t.Fatal(r.Err)
+	}
+	knownbug.Expect(t, "flip-convicts-honest-peer", r.Err)
 }
