@@ -65,7 +65,7 @@ func logsJSON(cmd *cobra.Command) bool {
 // logger is for what must be said before or after a command runs.
 func logger(cmd *cobra.Command) *slog.Logger {
 	if logsJSON(cmd) {
-		return slog.New(slog.NewJSONHandler(os.Stderr, nil))
+		return slog.New(slog.NewJSONHandler(jsonWriter{os.Stderr}, nil))
 	}
 	return slog.New(slog.NewTextHandler(os.Stderr, nil))
 }

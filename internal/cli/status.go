@@ -83,7 +83,7 @@ func (s *statusFlags) run(cmd *cobra.Command) error {
 	}
 	view := watcher.Refresh(ctx)
 	if s.json {
-		err = json.NewEncoder(out).Encode(view)
+		err = json.NewEncoder(jsonWriter{out}).Encode(view)
 	} else {
 		err = view.WriteText(out, s.all)
 	}

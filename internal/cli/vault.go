@@ -205,7 +205,7 @@ func vaultMeterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			out := json.NewEncoder(cmd.OutOrStdout())
+			out := json.NewEncoder(jsonWriter{cmd.OutOrStdout()})
 			out.SetIndent("", "  ")
 			return out.Encode(bill)
 		},

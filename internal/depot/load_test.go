@@ -23,3 +23,15 @@ func TestAPieceThatTheStoreHasGivenUpIsNotLoaded(t *testing.T) {
 		t.Errorf("loaded %+v (%v)", e, err)
 	}
 }
+
+// A kill between a write and its record leaves that. If the core took the piece as held, it would wait for ever.
+func TestBytesWithNoRecordDoNotLoad(t *testing.T) {
+	j, s, recovered := open(t, memfs.New())
+	d := New(s, recovered, &protocol.Config{Job: j})
+	if err := s.WriteRemnant(0, 0, []byte("good")); err != nil {
+		t.Fatal(err)
+	}
+	if e, err := d.Load(0, make([]byte, 4)); err != nil || e.Data != nil {
+		t.Errorf("loaded %q (%v)", e.Data, err)
+	}
+}

@@ -44,6 +44,16 @@ func TestRotIsNeverBlamedOnTheChecksum(t *testing.T) {
 	})
 }
 
+// Only under a seal does rot get as far as the hash; see depot.ReadForSum.
+func TestRotIsNeverBlamedOnTheChecksumOfASealedFile(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Seal, 4, 128)
+		c.Files[0].Checksum, c.DiskLag = true, 100*time.Millisecond
+		c.Faults = []Fault{{Kind: Rot, At: 1500 * time.Millisecond, Peers: first(4), Amount: 4}}
+		run(t, c)
+	})
+}
+
 // Peers 0 and 4 are alone in their region with two liars.
 func TestAPieceIsFetchedFromAfarThoughNeighboursPromiseIt(t *testing.T) {
 	seeds(t, 3, func(t *testing.T, seed uint64) {

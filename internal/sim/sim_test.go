@@ -351,3 +351,20 @@ func TestAReadThatIsCalledOffIsNotPaidForAgain(t *testing.T) { run(t, drawPassin
 
 // Each of five peers is alone in its region. Two of them suspect the other three just before the last farewell is signed.
 func TestAPeerThatWaitsToLeaveKeepsItsLinkToASuspect(t *testing.T) { run(t, drawPassing(70078611, 0)) }
+
+// The seal's pages are read again sooner than other pieces, but the operator's patience holds for them too.
+func TestASlowButPatientFleetReadsTheSealOnce(t *testing.T) {
+	seeds(t, 3, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Seal, 20, 4000)
+		c.ChunkSize, c.Files[0].Size = 500, 2_000_000
+		c.Patience, c.LinkRate, c.Near = time.Minute, 1e6, 500*time.Millisecond
+		r := run(t, c)
+		var reads int64
+		for _, p := range r.Peers {
+			reads += p.Reads
+		}
+		if chunks := r.Job.Layout.Chunks(); reads > chunks {
+			t.Errorf("%d reads for %d chunks", reads, chunks)
+		}
+	})
+}

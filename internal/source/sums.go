@@ -134,7 +134,7 @@ func (s *s3Source) objectSum(ctx context.Context, f dataset.File, h http.Header,
 		if o.parts == 0 {
 			return o.Checksum, nil
 		}
-		sizes, presumed, err := s.partSizes(ctx, f, o.parts, exact)
+		sizes, presumed, err := s.knownSizes(ctx, f, o.parts, exact)
 		if err != nil || sizes != "" {
 			o.Parts, o.Presumed = sizes, presumed
 			return o.Checksum, err
@@ -144,6 +144,24 @@ func (s *s3Source) objectSum(ctx context.Context, f dataset.File, h http.Header,
 }
 
 var errNoParts = errors.New("the store does not say how large parts are")
+
+// A sizing is what partSizes said of one version of an object.
+type sizing struct {
+	of       dataset.File
+	sizes    string
+	presumed bool
+}
+
+// knownSizes is partSizes, but remembers one object. Or an agent that watches that would ask about its parts at every check.
+func (s *s3Source) knownSizes(ctx context.Context, f dataset.File, count int, exact bool) (sizes string, presumed bool, err error) {
+	if last := s.sized.Load(); last != nil && last.of == f && !exact {
+		return last.sizes, last.presumed, nil
+	}
+	if sizes, presumed, err = s.partSizes(ctx, f, count, exact); sizes != "" && !exact {
+		s.sized.Store(&sizing{f, sizes, presumed})
+	}
+	return sizes, presumed, err
+}
 
 // partSizes returns a Checksum's Parts, or "" if the store does not say. It asks with HEAD,
 // which any reader may; GetObjectAttributes takes a permission that peers may differ in.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"mete/internal/dataset"
@@ -108,5 +110,19 @@ func TestVersionIsMtime(t *testing.T) {
 		if got := VersionIsMtime(dataset.File{Size: 300_000, Version: etag}); got != want {
 			t.Errorf("%s: %t", etag, got)
 		}
+	}
+}
+
+func TestWatchingAnObjectTakesOneRequestWhateverItsParts(t *testing.T) {
+	etag := someMD5 + "-3"
+	src := serveObject(t, &etag, "", 5, 15, 5)
+	l, err := src.List(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var requests atomic.Int64
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotFirstResponseByte: func() { requests.Add(1) }})
+	if sum, err := src.Peek(ctx, l.Pages[0]); err != nil || sum != l.Pages[0].Sum || requests.Load() != 1 {
+		t.Errorf("%d requests: %v", requests.Load(), err)
 	}
 }

@@ -327,7 +327,7 @@ func (a *Advisor) duty(i int) (duty, bool) {
 	spare := 1<<a.stall - 1
 	if v.Kind(i) == verify.Page && a.job.Declaration.Byzantine { // there are few, and each holds up many pieces
 		_, starved := a.Swarm.Starving()
-		spare = max(spare, 1<<min(max(starved/time.Second-1, 0), 4)-1)
+		spare = max(spare, 1<<min(max(starved/max(a.Patience/8, time.Second)-1, 0), 4)-1)
 	}
 	byQuorum := v.Kind(i) == verify.Quorum && !v.Agreed(i) && (wantsClaim || !v.Sure(i))
 	if !wantsClaim && !lacks || v.Lost(i) && spare == 0 { // the neighbours get their chance to repair it

@@ -352,3 +352,23 @@ func TestAHostServesEvenAKnownForgery(t *testing.T) {
 		t.Errorf("the visitor has %v", p.Disk)
 	}
 }
+
+// One host has the data, which is no quorum. Only reading back shows that it has what this peer lacks.
+func TestADoubtedFileIsReadBack(t *testing.T) {
+	all := fleet(job.Checksum, 16, 4, 40)
+	p, hosts := all[0], make([]*Peer, 16)
+	hosts[1] = all[1]
+	for i := range p.Disk {
+		hosts[1].Offer(i, True)
+	}
+	for i := len(p.Disk) - 1; i > 0; i-- {
+		p.Offer(i, True)
+	}
+	p.Disk[5].Version = Forged // behind its back
+	if p.Offer(0, True); !p.State.Doubted(0) {
+		t.Fatal("the test needs a mismatch")
+	}
+	if run(p, 2*time.Minute, hosts); !p.State.Complete() {
+		t.Errorf("the rot is never found: %v", p.Disk)
+	}
+}
