@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"mete/internal/job"
+)
+
+// unprivileged reports whether this process is to run the test. Root may open anything, so it has another do so as nobody.
+func unprivileged(t *testing.T) bool {
+	const child, nobody = "REPLICA_TEST_CHILD", 65534
+	if os.Geteuid() != 0 {
+		return true
+	}
+	if os.Getenv(child) != "" {
+		if syscall.Setuid(nobody) != nil || syscall.Access(os.TempDir(), 0o7) != nil {
+			t.Skip("can't work as another user")
+		}
+		return true
+	}
+	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), child+"=1")
+	if said, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
+	return false
+}
+
+func TestAFileOfTheOldCopyThatMayNotBeOpenedStopsNoLaterJob(t *testing.T) {
+	if !unprivileged(t) {
+		return
+	}
+	for name, want := range map[string]int{"a": 1001, "b": 1000} { // a file, and a folder
+		donor := save(t, newJob(t, nil), 21, true)
+		check(t, os.Chmod(filepath.Join(donor, name), 0))
+		t.Cleanup(func() { os.Chmod(filepath.Join(donor, name), 0o700) })
+		next := newJob(t, func(s *job.Spec) { s.Seed = "2" })
+		if got := inherit(t, filepath.Join(t.TempDir(), "out"), next, donor); got != want {
+			t.Errorf("with %s closed it holds %d bytes, want %d", name, got, want)
+		}
+	}
+}
