@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -105,13 +106,49 @@ func TestAgentsTryAgainThoughAPeerIsDown(t *testing.T) {
 	defer v.stop()
 	cache.always("/a", 123_456)
 	for _, name := range s.names[:3] {
-		s.start(name, "agent", v.url(name), "--every", "1s", "--settle", "0s", "--patience", "1s", "--checksums", "sums")
+		s.start(name, "agent", v.url(name), "--every", "1s", "--settle", "0s", "--patience", "500ms", "--checksums", "sums")
 	}
 	for _, name := range s.names[:3] {
 		s.peers[name].await(t, `"failed"`, 1)
 	}
 	cache.set(nil)
 	s.reach(s.names[:3])
+}
+
+// Two of three go while all are in their second try, and before they have read anything in it.
+func TestAnAgentEndsASecondTryThatTheOthersHaveLeft(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.put("a", 300*chunkSize, "")
+	check(t, os.WriteFile(filepath.Join(s.dir, "sums"), fmt.Appendf(nil, "%x  a\n", sha256.Sum256(nil)), 0o644))
+	var (
+		asked    sync.Map
+		retrying atomic.Bool
+		gone     = make(chan struct{})
+	)
+	v := startVault(t, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			reader, _, _ := r.BasicAuth()
+			if _, again := asked.LoadOrStore(reader+r.Header.Get("Range"), true); again && r.Header.Get("Range") != "" {
+				retrying.CompareAndSwap(false, reader == "p0")
+				select {
+				case <-gone:
+				case <-r.Context().Done():
+				}
+			}
+			h.ServeHTTP(w, r)
+		})
+	})
+	defer v.stop()
+	for _, name := range s.names {
+		s.start(name, "agent", v.url(name), "--every", "1h", "--settle", "0s", "--beta", "0", "--patience", "500ms", "--checksums", "sums")
+	}
+	s.peers["p0"].await(t, "looking for the cause", 1)
+	until(retrying.Load)
+	s.peers["p1"].kill()
+	s.peers["p2"].kill()
+	close(gone)
+	s.peers["p0"].await(t, `"failed"`, 1)
 }
 
 // The farewells of the run that failed are on record, and must send nobody away from the next.
