@@ -25,7 +25,7 @@ about 34 s. The protocol became `mete/7`.
 
 **The simulator** now draws leaving together with damaged disks, and syncs that take up to 30 s. Its excuse `stranded` is gone, and so is the one for any
 damaged peer. `sim/leave.go` has what is left: a peer may wait if it lost data after it gave its word or was given up on, and a member has left; and nobody need exit
-beside a member that lies or is gone for good. 11,000 new nights passed, and 1,000 each with no fast path and with a hostile one.
+beside a member that lies or is gone for good. 21,000 new nights passed, and 1,000 each with no fast path and with a hostile one.
 
 **A test that was replaced.** `TestARestartedPeerDoesNotLeaveWhileItDials` wanted an exit on recorded farewells after 18 s of silence, which is
 the bug. `TestARestartedPeerLeavesOnlyIfTheOthersRefuse` keeps its first half, and wants the peer to stay through an hour's silence and to leave on refusals.
