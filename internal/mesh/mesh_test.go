@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -234,12 +235,24 @@ func TestTheWrongPeerAtAnAddressFailsTheDial(t *testing.T) {
 }
 
 func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
-	const room = 128
-	ends := newEnds(t, 2)
+	t.Run("a small room", func(t *testing.T) {
+		ends := newEnds(t, 2)
+		door := ends[1].door
+		door.mu.Lock()
+		door.silent.size = 128
+		door.mu.Unlock()
+		crowd(t, ends, 128)
+	})
+	t.Run("as shipped", func(t *testing.T) {
+		var files syscall.Rlimit
+		must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
+		crowd(t, newEnds(t, 2), int(min(2048, files.Cur/4))) // as docs/security.md says
+	})
+}
+
+// crowd sends the second of two ends more silent callers than it has room for, and then the first.
+func crowd(t *testing.T, ends []*end, room int) {
 	door := ends[1].door
-	door.mu.Lock()
-	door.silent.size = room
-	door.mu.Unlock()
 	for range room + 10 {
 		conn, err := net.Dial("tcp", ends[1].listener.Addr().String())
 		must(t, err)

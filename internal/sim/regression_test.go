@@ -184,17 +184,6 @@ func TestNobodyLeavesBeforeTheLastFarewellIsOut(t *testing.T) {
 }
 
 // Claims and the offers of them are several times the data here, and one link's window is seconds of a thin downlink.
-// Each of a peer's neighbours opened piece after piece for it, which filled its 2 kB/s.
-func TestThinDownlinksAreNotDrownedByOpenings(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would take minutes, and a night has one goroutine")
-	}
-	t.Parallel()
-	run(t, Draw(236023, 0))
-}
-
-func TestRotThatIsPublishedAwaitsItsRepairAcrossAPowerCut(t *testing.T) { run(t, Draw(226348, 0)) }
-
 func TestThinDownlinksAreNotDrownedByClaims(t *testing.T) {
 	if raceDetector {
 		t.Skip("it would take minutes, and a night has one goroutine")

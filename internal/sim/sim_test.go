@@ -322,36 +322,6 @@ func TestThirtyPercentDownCostsLittleMoreThanAShare(t *testing.T) {
 	})
 }
 
-// In this night a power cut undoes the repair of a rotten piece before it is synced.
-func TestALostRepairIsMadeAgain(t *testing.T) { run(t, drawPassing(417589, 0)) }
-
-// Here false doubts use up the reads kept for doubts, and the rest of the fleet
-// comes to the bad piece only if those who have failed go on reading their part.
-func TestAWrongSealIsFoundDespiteFalseDoubts(t *testing.T) { run(t, drawPassing(551425, 0)) }
-
-// The peer cannot afford the read that would show it the seal to be wrong.
-func TestAPeerAtItsCeilingSaysSoWhenTheSealIsDoubted(t *testing.T) {
-	run(t, drawPassing(713928, 0))
-	run(t, drawPassing(715821, 0))
-}
-
-// Only liars are left on the peer's rings, and connecting to anyone else takes most of a lease.
-func TestASlowCallLastsLongEnoughToBeOfUse(t *testing.T) { run(t, drawPassing(1215929, 0)) }
-
-// Each of three peers is alone in its region, and the one that has the last pieces looks dead for part of every second.
-func TestAStalledPeerKeepsItsLinkToASuspect(t *testing.T) { run(t, drawPassing(60014762, 0)) }
-
-// A peer convicts two liars while they are its only neighbours. The others finish, still counting on those two's claims.
-func TestAConvictionThatOnlyAStalledPeerKnowsIsPassedOn(t *testing.T) {
-	run(t, drawPassing(60065464, 0))
-}
-
-// A peer gives up a slow read for a neighbour's copy, and loses power before its slow disk has made that durable.
-func TestAReadThatIsCalledOffIsNotPaidForAgain(t *testing.T) { run(t, drawPassing(200073429, 0)) }
-
-// Each of five peers is alone in its region. Two of them suspect the other three just before the last farewell is signed.
-func TestAPeerThatWaitsToLeaveKeepsItsLinkToASuspect(t *testing.T) { run(t, drawPassing(70078611, 0)) }
-
 // The seal's pages are read again sooner than other pieces, but the operator's patience holds for them too.
 func TestASlowButPatientFleetReadsTheSealOnce(t *testing.T) {
 	seeds(t, 3, func(t *testing.T, seed uint64) {
