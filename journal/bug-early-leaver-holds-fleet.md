@@ -7,9 +7,13 @@
 **Cause.** Against replayed farewells, a peer that had work to do gave up on no member that it had not spoken to.
 
 **Fix.** A member's neighbours hear from it that it has finished, and name it when they give their word. A peer that saw that itself, or is told so by more members than
-can lie, gives the member up once its port has refused for ten minutes.
+can lie, gives the member up once its port has refused for ten minutes. Where peers may lie, its neighbours can be too few, so in the last 30 s of its `--linger`
+it calls each member once, to give notice.
 
-**Cost.** Those ten minutes, in which a node that is being reinstalled can come back. A list in `Roll`. Where more may lie than a peer has neighbours, nobody has witnesses
-enough, and such a member holds the fleet as a dead one does. Give `--linger` to all peers or to none.
+**Cost.** Those ten minutes, in which a node that is being reinstalled can come back. A list in `Roll`, and where peers may lie a call from each lingering peer to every other.
+In a large fleet of that kind, one that is stopped by a signal, or lingers too briefly to reach enough members, still holds the fleet as a dead one does. So does one that
+lingers for under three seconds, and signs no farewell. It is best to give `--linger` to all peers or to none.
 
-**Test.** `TestAMemberThatLeftEarlyHoldsNobodyForGood`, which fails if nobody counts as seen, and `TestLiarsCannotSayThatALateMemberHasLeft`. In the first case all five now exited, 609 s after the last `done`.
+**Tried.** The neighbours' word alone. The tester then held 55 Byzantine peers of 64 with one early leaver.
+
+**Test.** `TestAMemberThatLeftEarlyHoldsNobodyForGood`, which fails if nobody counts as seen, `TestAPeerThatLeavesEarlyGivesNotice`, and `TestLiarsCannotSayThatALateMemberHasLeft`. In the first case all five now exited, 609 s after the last `done`.

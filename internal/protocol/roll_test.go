@@ -91,3 +91,37 @@ func TestAConvictIsServedUntilItHasFinished(t *testing.T) {
 		}
 	}
 }
+
+// Where peers may lie, its neighbours alone could not vouch that it has finished.
+func TestAPeerThatLeavesEarlyGivesNotice(t *testing.T) {
+	leaver := newRig(t, job.Quorum, fuzzPieces)
+	leaver.mustFinish()
+	leaver.answerDials(func(int, bool) bool { return false })
+	leaver.peer.GiveNotice()
+	var notices []*wire.Roll
+	for range 60 {
+		leaver.wait(time.Second)
+		leaver.answerDials(func(_ int, visit bool) bool { return visit })
+		for _, l := range leaver.lines {
+			if said := heard[*wire.Roll](l); len(said) > 0 {
+				notices = append(notices, said...)
+				leaver.say(l, &wire.Roll{Job: leaver.Job.ID})
+			}
+		}
+	}
+	if len(notices) != rigPeers-1 || notices[0].Ready {
+		t.Fatalf("it made %d calls to %d members, or gave its word", len(notices), rigPeers-1)
+	}
+
+	const early = rigPeers - 1
+	r := readyRig(t, job.Quorum)
+	l := r.connect(early, false, true)
+	r.say(l, notices[0])
+	r.step(step.LinkDown{Link: l.Link})
+	for peer := 1; peer < early; peer++ {
+		r.giveWord(peer)
+	}
+	if r.leavesWithin(9*time.Minute, early, nil) || !r.leavesWithin(3*time.Minute, early, nil) {
+		t.Error("a peer that was given notice does not leave after ten minutes")
+	}
+}
