@@ -101,7 +101,7 @@ const Sign = "sign"
 
 var together = []string{"bury", "lull", "squat", "bloat", "glutton", "replay", "hog"}
 
-// Names lists the attacks, but for All, Mixed and those that need sockets.
+// Names lists the attacks, but for All, Mixed, and those that need sockets or a late peer.
 func Names() (names []string) {
 	for _, a := range attacks {
 		names = append(names, a.name)
@@ -112,7 +112,7 @@ func Names() (names []string) {
 // Help describes every attack, a line each.
 func Help() string {
 	var text strings.Builder
-	for _, a := range append(slices.Clone(attacks),
+	for _, a := range append(slices.Concat(attacks, patientAttacks),
 		attack{name: All, about: "every liar does all of " + strings.Join(together, ", ")},
 		attack{name: Mixed, about: "every liar draws two of the attacks"}) {
 		fmt.Fprintf(&text, "  %-15s %s\n", a.name, a.about)
@@ -137,7 +137,7 @@ func Check(names []string) error {
 }
 
 func find(name string) *attack {
-	for _, a := range slices.Concat(attacks, recipeAttacks) {
+	for _, a := range slices.Concat(attacks, patientAttacks, recipeAttacks) {
 		if a.name == name {
 			return &a
 		}
