@@ -17,18 +17,26 @@ const (
 	overshoot     = 16 // pieces' worth: each walk ends the piece that it has begun, and one ends a word of them
 )
 
+// A toil is what a core has done, as of its last step.
+type toil struct {
+	begun  bool
+	work   int64
+	signed int
+}
+
 // checkWork follows each step.
 func (p *process) checkWork(event step.Event) {
 	w := p.w
-	work, first := p.core.Work()-p.work, !p.stepped
-	if p.work, p.stepped = p.core.Work(), true; first {
+	before := p.toil
+	if p.toil = (toil{true, p.core.Work(), p.core.Signed()}); !before.begun {
 		return // it takes up what the last run left, before it has any links
 	}
+	work, pieces := p.toil.work-before.work, overshoot+w.piecesIn(event)+p.toil.signed-before.signed
 	if _, ok := event.(step.Tick); ok {
 		p.host.Busiest = max(p.host.Busiest, work)
 	}
 	slice := cmp.Or(w.cfg.Slice, verify.SliceOf(len(w.roots)))
-	if most := slicesInAStep*slice + int64((overshoot+w.piecesIn(event))*looksPerPeer*w.Job.Peers); work > most {
+	if most := slicesInAStep*slice + int64(pieces*looksPerPeer*w.Job.Peers); work > most {
 		w.broke(ErrFrozen, p.host.id, "looks at %d readers and votes after a %T, where %d should do", work, event, most)
 	}
 }
