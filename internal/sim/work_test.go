@@ -12,7 +12,9 @@ func TestJunkClaimsDoNotMakeAnyStepLong(t *testing.T) {
 	const peers, liars, pieces = 16, 6, 1500
 	for name, rule := range map[string]job.Rule{"checksum": job.Checksum, "quorum": job.Quorum} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); raceDetector && rule == job.Quorum {
+				t.Skip("it has one goroutine, and would take half a minute")
+			}
 			c := Quiet(1, rule, peers, pieces)
 			c.PieceChunks, c.Slice, c.Brief, c.LinkRate = 1, 500, true, 200_000
 			c.Liars, c.Attacks = first(liars), []string{"bury", "bloat"}
