@@ -8,11 +8,11 @@ at each retry.
 **Cause.** The error named the file. And `Redact` trusted the parser, which takes such a user for the host, and the password for a port and
 a path.
 
-**Fix.** The name of a credentials file that cannot be read is never quoted, for S3 either. If a URL has a port and an `@` but no user,
-nothing before the `@` is shown.
+**Fix.** The name of a credentials file that cannot be read is never quoted, for S3 either. If a URL has a port or a user, and a later `@`,
+nothing before that is shown. (A tester of this fix found the case with a user: `p@ss/word`.)
 
-**Cost.** Errors about a real path with an `@`, behind a port, show only its end. A failed dial may still name the user and the leading
-digits, as the host and port that they were taken for.
+**Cost.** Errors about a real path with an `@`, behind a port or a user, show only its end. A failed dial may still name the user and the
+leading digits, as the host and port that they were taken for.
 
 **Test.** `TestASecretInTheWrongPlaceStaysOutOfErrors` fails on 0790001.
 

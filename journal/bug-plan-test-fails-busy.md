@@ -9,11 +9,14 @@ the work of 2f3d8c8 from landing.
 read after a stall of fixed length.
 
 **Fix.** At most 6 s are taken off the patience, and the backstop reads nothing in a stall that is shorter than it. The two `silent` cases
-have a patience of 3 s, which a busy machine can always exceed; it then plays another night than the one forecast. So their limits, 0.75 to
-1.25 times the forecast, now hold on three simulated nights each, for the worst peer, the fleet and the requests. The real processes still
-run, and are held to the same lower limit and to the ceiling.
+have a patience of 3 s, which a busy machine can always exceed; it then plays another night than the one forecast. So the real processes now
+wait a minute for the absent, under the same limits: 0.75 to 1.25 times the forecast. Three simulated nights each keep the patience of 3 s,
+and those limits too.
 
 **Cost.** With a patience above the default 8 s, the end of a night with a dead peer comes later, as the operator asked. The default is
 unchanged.
 
 **Test.** `TestALongPatienceIsKept` fails on 0790001, with 60 reads for 50. The other cases of `TestPlanIsBorneOut` are unchanged.
+
+**Tried.** Holding the real silent nights only to the ceiling, beside the simulated ones. A second reader found that looser, as the simulator
+cannot see waste in `node`, and proposed the long patience.

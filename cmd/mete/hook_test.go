@@ -123,6 +123,25 @@ func TestTheHooksFilesBesideASingleFileFollowIt(t *testing.T) {
 	k.expect("out/p0/"+current+".fai", "A")
 }
 
+// Whatever the hook has set up may name the folder that it was given.
+func TestTheFolderInWhichTheHookRanIsKept(t *testing.T) {
+	t.Parallel()
+	url, publish := serveDB(t)
+	k := &keeper{site: newSite(t, 1), url: url, flags: []string{"--keep", "2", "--hook", `ln -sfn "$1" loaded`}}
+	for night, data := range []string{"A", "B", "A"} {
+		if publish(data, data); night == 0 {
+			k.agent()
+		}
+		k.peers["p0"].await(t, "the hook succeeded", night+1)
+	}
+	for range 3 {
+		k.peers["p0"].kill()
+		k.run("fleet", "rekey", "p0")
+		k.agent().await(t, `"switched"`, 1)
+	}
+	k.expect("loaded", "A")
+}
+
 func TestTheHookRunsAgainIfItsFilesWereDeleted(t *testing.T) {
 	for name, deleted := range map[string][]string{"with their version": {""}, "with the data": {"db", "idx"}} {
 		t.Run(name, func(t *testing.T) {

@@ -40,7 +40,7 @@ func TestPlanIsBorneOut(t *testing.T) {
 	const peers, size = 20, 2_000_000
 	const (
 		quiet       = `"args": ["--patience", "1m"]`
-		silent      = `"args": ["--patience", "3s"], "groups": [{"name": "down", "count": 5, "absent": true}]`
+		silent      = `"args": ["--patience", "1m"], "groups": [{"name": "down", "count": 5, "absent": true}]`
 		forging     = `"groups": [{"name": "liars", "count": 5, "forge_one_in": 1, "collude": true}]`
 		wrongTimers = `"args": ["--patience", "0s"]`
 	)
@@ -101,19 +101,13 @@ func TestPlanIsBorneOut(t *testing.T) {
 				}
 			}
 
-			// A quiet night is forecast closely, and the others are bounds.
+			// A quiet night is forecast closely, a silent one roughly, and the others are bounds.
 			f := p.Chosen()
 			want, low, high := f.Quiet, 0.9, 1.1
 			switch c.night {
 			case silent:
-				// A busy machine makes living peers silent too, and so plays another night than was forecast.
-				// The upper limit is held where time is simulated.
+				want, low, high = f.Bad, 0.75, 1.25
 				simulateSilence(t, q, f)
-				if float64(worst) < 0.75*float64(f.Bad.Peer) || float64(report.Reads) < 0.75*float64(f.Bad.Fleet) ||
-					float64(report.Requests) < 0.75*float64(f.Bad.Bill.Reads+f.Bad.Bill.Asks) {
-					t.Errorf("the night cost under 0.75 times the forecast, %+v:\n%v", f.Bad, report)
-				}
-				want, low, high = f.Ceiling, 0, 1
 			case forging:
 				want, low, high = f.Bad, 0, 1
 			case wrongTimers:
@@ -136,7 +130,8 @@ func TestPlanIsBorneOut(t *testing.T) {
 	}
 }
 
-// simulateSilence holds nights with five absent peers to within a quarter of the forecast.
+// simulateSilence holds nights with five absent peers to within a quarter of the forecast. They have a short
+// patience, which real processes cannot: a busy machine would make living peers silent too.
 func simulateSilence(t *testing.T, q plan.Question, f plan.Forecast) {
 	for seed := range uint64(3) {
 		c := sim.Quiet(seed, f.Rule, q.Peers, 0)

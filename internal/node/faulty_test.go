@@ -27,7 +27,7 @@ import (
 // This file has a fleet of one, on a disk that can be made to fail.
 
 // A fault is asked before each operation on the copy's one file: open, read, stored (a read past the page
-// cache), write or sync. It may fail the operation, or name an offset at which a read gives a wrong bit.
+// cache), write, sync or evict. It may fail the operation, or name an offset at which a read gives a wrong bit.
 type fault func(op string, from, to int64) (flip int64, err error)
 
 const noFlip = -1
@@ -104,6 +104,13 @@ func (f faultyFile) WriteAt(buf []byte, offset int64) (int, error) {
 func (f faultyFile) Sync() error {
 	_, err := f.disk.do("sync", nil, 0, func() (int, error) { return 0, f.File.Sync() })
 	return err
+}
+
+func (f faultyFile) Advise(advice store.Advice, offset, length int64) {
+	if advice == store.Evict {
+		f.disk.do("evict", make([]byte, length), offset, func() (int, error) { return 0, nil })
+	}
+	f.File.Advise(advice, offset, length)
 }
 
 // Clone declines, as a real file can't be cloned from one that is wrapped.

@@ -62,6 +62,21 @@ func TestABlockThatStaysUnreadableIsReplaced(t *testing.T) {
 	l.finishes(int64(len(l.data)) + 2*l.pieceSize())
 }
 
+// As on btrfs, the cache holds many blocks as one, and takes no write to a part of them while one can't be read.
+func TestRotInALargeFolioFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	start, end, cached := 3*l.pieceSize(), 3*l.pieceSize()+64<<10, true
+	l.disk.set(func(op string, from, to int64) (int64, error) {
+		cached = cached && !(op == "evict" && from <= start && end <= to)
+		if op == "write" && cached && from < end && start < to {
+			return noFlip, syscall.EIO
+		}
+		return noFlip, nil
+	})
+	l.finishes(int64(len(l.data)))
+}
+
 func TestAnOutageOfTheDiskDropsNothing(t *testing.T) {
 	// failing fails so many reads of these kinds.
 	failing := func(reads int, err error, cachedToo bool) fault {

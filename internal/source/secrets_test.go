@@ -21,6 +21,7 @@ func TestASecretInTheWrongPlaceStaysOutOfErrors(t *testing.T) {
 	for _, format := range []string{"1/%s@vault/file", "1/%s?x@vault/file", "1/%s#x@vault/file", "1/a@%s@vault/file", "1/file?to=a@b&sig=%s"} {
 		show("http://127.0.0.1:"+fmt.Sprintf(format, secret), Options{})
 	}
+	show("http://ada:p@localhost/"+secret+"@vault/file", Options{})
 	for _, url := range []string{"http://127.0.0.1:1/file", "s3://bucket/file"} {
 		for _, file := range []string{"ada:" + secret, "Bearer " + secret, secret} {
 			show(url, Options{CredentialsFile: file})
