@@ -58,8 +58,12 @@ func runCommand() *cobra.Command {
 	f.Uint64Var(&s.first, "seed", 0, "the first fleet's seed; its last digit picks the rule")
 	f.IntVar(&s.fleets, "fleets", 200, "how many fleets")
 	f.IntVar(&s.peers, "peers", 0, "the size of each (default 4 to 32)")
+	// Leaves every record to read, at a cost in disk that was not measured. Off, since one that passed is seldom wanted. Turn it on to
+	// study the checker. See journal/audit.md.
 	f.BoolVar(&s.keep, "keep", false, "also keep the fleets that pass")
 	f.IntVar(&s.atOnce, "at-once", 800, "how many peers may run at once, if the limit on open files allows")
+	// Shows that a pass means something. Off, since a short run cannot stage every fault. Turn it on for 200 fleets, as all.sh does. See
+	// journal/audit.md.
 	f.BoolVar(&s.everyFault, "every-fault", false, "fail unless every kind of fault was staged under every rule")
 	return cmd
 }

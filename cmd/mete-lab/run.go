@@ -51,6 +51,7 @@ peer needs room for a copy under $TMPDIR. Nothing is left behind, unless --keep 
 	flags.StringVar(&f.options.Keep, "keep", "", "keep the peers' disks and logs in this new `FOLDER`")
 	flags.StringVar(&f.options.Program, "program", "", "have the peers run another build, at `PATH`: of mete-lab, or of mete if none is tapped")
 	flags.StringVar(&f.options.Web, "web", "", "serve the fleet's status page at this `ADDRESS`; a port alone lets in only this machine")
+	// Only chooses the form of the report, so there is no gain to measure. Off for people; give it to a program. See journal/lab.md.
 	flags.BoolVar(&f.json, "json", false, "print the report as JSON, with each peer's figures")
 	return cmd
 }

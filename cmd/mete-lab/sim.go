@@ -69,6 +69,8 @@ The kinds are:
 	f.StringVar(&rule, "rule", "seal", "the `rule` of those nights")
 	f.StringVar(&fast, "fast-path", "shipped", "what the honest peers run beside the backstop: shipped, none or hostile")
 	f.IntVar(&workers, "workers", runtime.GOMAXPROCS(0), "run `N` at a time")
+	// Shows why a night failed. Off, since it prints a line for every event; its cost was not measured. Turn it on for one seed. See
+	// journal/simulator.md.
 	f.BoolVar(&trace, "trace", false, "print what each honest peer sees and does")
 	return cmd
 }

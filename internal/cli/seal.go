@@ -74,6 +74,8 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 	f := cmd.Flags()
 	f.StringVar(&s.out, "out", "", "the `FILE` to write")
 	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy, for its modes, links, empty folders and hidden files")
+	// Spares reading the files that have not changed; the gain was not measured. Off, since it needs the last seal, and believes it. Give
+	// it when you seal each night. See journal/seal-format.md.
 	f.StringVar(&s.reuse, "reuse", "", "take the hashes of unchanged files from the last seal, in this `FILE`, which may be --out")
 	// Off by default, since the new seal would vouch for old bytes wherever a change keeps its mtime. It spares reading
 	// the unchanged files on nginx and its like. Turn it on if every change gets a new mtime. See journal/bug-kept-etag-hides-change.md.

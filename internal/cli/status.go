@@ -40,7 +40,11 @@ Otherwise it fails if no peer answers.`,
 	f.SortFlags = false
 	f.StringVar(&s.fleet, "fleet", "", "the roster `file`")
 	f.StringVar(&s.key, "key", "", "the key `file` of any peer")
+	// Shows the fleet live, and gains no speed. Off, since it opens a port that needs no key. Turn it on to watch a night, or to scrape
+	// the whole fleet at one address. See journal/status.md.
 	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")
+	// These two only choose what is printed, so there is no gain to measure. They are off so that 800 peers fit on a screen. Give --all to
+	// look for one peer, and --json to a program. See journal/status.md.
 	f.BoolVar(&s.all, "all", false, "list every peer, not only some that need attention")
 	f.BoolVar(&s.json, "json", false, "print everything as one JSON object")
 	f.DurationVar(&s.options.Timeout, "timeout", status.DefaultTimeout, "how long a peer may take to answer")

@@ -57,6 +57,9 @@ between several.`,
 	flags.StringVar(&f.config.Password, "password", "", "let in any name with this `PASSWORD`; METE_VAULT_PASSWORD keeps it off the command line")
 	flags.StringVar(&f.config.MeterFile, "meter", "", "`FILE` that keeps the meter across restarts")
 	flags.Float64Var(&f.config.Rate, "rate", 0, "`CHUNKS` a second for each reader (default: no limit)")
+	// With liars among 800 peers, either of these takes a quiet night from 20 shares to 0.6. They are off so that the stand-in offers only
+	// chunks, as the plainest vault does. Turn one on to try the checksum or the seal rule. See journal/vault-checksums.md and
+	// journal/seal-format.md.
 	flags.BoolVar(&f.config.Digest, "digest", false, "publish each file's SHA-256")
 	flags.BoolVar(&f.seal, "seal", false, "publish a seal")
 	flags.DurationVar(&f.config.Faults.Latency, "latency", 0, "wait this long before each answer")
