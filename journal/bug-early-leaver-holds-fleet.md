@@ -18,4 +18,4 @@ What is left is the known issue stopped-peer-holds-fleet: its old farewell and i
 
 **Tried.** The neighbours' word alone. The tester then held 55 Byzantine peers of 64 with one early leaver.
 
-**Test.** `TestAMemberThatLeftEarlyHoldsNobodyForGood`, which fails if nobody counts as seen, `TestAPeerThatLeavesEarlyGivesNotice`, and `TestLiarsCannotSayThatALateMemberHasLeft`. In the first case all five now exited, 609 s after the last `done`.
+**Test.** `TestAMemberThatLeftEarlyHoldsNobodyForGood`, which fails if nobody counts as seen, `TestAPeerThatLeavesEarlyGivesNotice`, and `TestLiarsCannotSayThatALateMemberHasLeft`. In the first case all five now exited, 609 s after the last `done`, and so did all 64 in the second.
