@@ -1,0 +1,65 @@
+package mesh
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	memberPace, memberBurst = 4 * time.Second, 6
+	commonPace, commonBurst = 20 * time.Millisecond, maxHandshakes
+)
+
+// A pace bounds the processor that callers can take, since a handshake costs as much as a megabyte of data.
+// Each member has a few calls that are answered at once, whatever the others do. Any other call waits its turn
+// at a common pace, which a fleet with no liars seldom uses up. None is refused.
+type pace struct {
+	mu      sync.Mutex
+	members map[int]*allowance
+
+	// turn is held while waiting for common. So the rest wait in order, and one that is ousted leaves no debt.
+	turn   chan struct{}
+	common *rate.Limiter
+}
+
+type allowance struct {
+	*rate.Limiter
+	latest int64 // stamp
+}
+
+func newPace() *pace {
+	return &pace{members: map[int]*allowance{}, turn: make(chan struct{}, 1), common: rate.NewLimiter(rate.Every(commonPace), commonBurst)}
+}
+
+// await returns when a caller, with a pass or without, may be answered.
+func (p *pace) await(ctx context.Context, with *pass) error {
+	if with != nil && p.allows(with) {
+		return ctx.Err()
+	}
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+		return p.common.Wait(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// allows charges a member only for a new knock, or whoever overheard one could use up its calls.
+func (p *pace) allows(with *pass) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a := p.members[with.member]
+	if a == nil {
+		a = &allowance{Limiter: rate.NewLimiter(rate.Every(memberPace), memberBurst)}
+		p.members[with.member] = a
+	}
+	if with.stamp <= a.latest {
+		return false
+	}
+	a.latest = with.stamp
+	return a.Allow()
+}

@@ -1,0 +1,51 @@
+package mesh
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+)
+
+func TestCallersCannotUseUpAStarvedProcessor(t *testing.T) {
+	for _, knocks := range []bool{true, false} {
+		ends := newEnds(t, 2)
+		host, liar := ends[0], ends[1].cfg.Identity
+		began, calls := time.Now(), memberBurst+commonBurst+50
+		for range calls {
+			config := liar.Client(0)
+			if knocks {
+				config = Client(liar, 0, StatusProtocol)
+			} else {
+				config.NextProtos = []string{StatusProtocol}
+			}
+			conn, err := net.Dial("tcp", host.listener.Addr().String())
+			must(t, err)
+			must(t, tls.Client(conn, config).Handshake())
+			conn.Close()
+		}
+		took := time.Since(began)
+		if most := memberBurst + commonBurst + int(took/memberPace+took/commonPace) + 2; calls > most {
+			t.Errorf("knocks %t: %d calls were answered in %v", knocks, calls, took)
+		}
+	}
+}
+
+func TestAMemberIsAnsweredWhileOthersUseUpTheCommonPace(t *testing.T) {
+	ends := newEnds(t, 2)
+	ends[1].pace.turn <- struct{}{} // for good
+	connect(t, ends[0], ends[1])
+}
+
+func TestOnlyItsOwnCallsUseUpAMembersPace(t *testing.T) {
+	p := newPace()
+	for n := range int64(1000) {
+		p.allows(&pass{member: 1, stamp: 1})
+		p.allows(&pass{member: 2, stamp: 1 + n})
+	}
+	for n := range int64(memberBurst - 1) {
+		if !p.allows(&pass{member: 1, stamp: 2 + n}) {
+			t.Fatalf("call %d must wait, after a replayed knock and another member's flood", n)
+		}
+	}
+}
