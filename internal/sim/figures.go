@@ -114,3 +114,8 @@ func Summary(nights []*Result) (text string) {
 	}
 	return text
 }
+
+// Copies is what the honest peers read between them, in copies of the dataset.
+func (r *Result) Copies() float64 {
+	return r.sum(func(o Outcome) int64 { return o.Reads }, r.Job.Layout.Chunks())
+}

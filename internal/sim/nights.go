@@ -59,6 +59,14 @@ var nights = []night{
 	{"slow-disks", "f disks take up to 200 ms for each read or write", func(c *Config, faulty []int) {
 		c.Faults = []Fault{{Kind: SlowDisk, For: Forever, Peers: faulty, Amount: 200}}
 	}},
+	{"busy", "every peer waits a second and a half, on average, for each turn at a processor", func(c *Config, _ []int) {
+		c.Faults = []Fault{{Kind: Busy, For: Forever, Peers: first(c.Peers), Amount: 1500}}
+	}},
+	{"slow-start", "the peers start one by one, over half a minute", func(c *Config, _ []int) {
+		for n, peer := range rand.New(stream(c.Seed, "starts")).Perm(c.Peers) {
+			c.Faults = append(c.Faults, Fault{Kind: Kill, For: 30 * time.Second * time.Duration(n) / time.Duration(c.Peers), Peers: []int{peer}})
+		}
+	}},
 	{"lull-3", "lull, by three liars", func(c *Config, faulty []int) { attack(c, "lull", faulty[:min(len(faulty), 3)]) }},
 	{"bloat-early", "bloat, on one peer that is up three minutes before the rest", func(c *Config, faulty []int) {
 		c.Liars, c.Attacks = faulty, []string{"bloat"}

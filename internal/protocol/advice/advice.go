@@ -3,7 +3,8 @@
 // Package budget bounds what that can cost.
 //
 //	advice.go    which pieces fall to this peer, and when to read them
-//	suspects.go  which readers are overdue, by the fleet's pace
+//	pace.go      how fast the fleet goes
+//	suspects.go  which readers are overdue, by that pace
 //	passes.go    under the checksum rule: whose claims to go by, and who reads again after a mismatch
 package advice
 
@@ -49,6 +50,7 @@ type Swarm interface {
 	Offered(piece int) (bySome, byAll bool)
 	Greeting() swarm.Greeting
 	Drained() bool
+	Echo() time.Duration
 	Links() int
 	Export(piece int)
 }
@@ -77,6 +79,7 @@ type Advisor struct {
 	job *job.Job
 	now time.Duration
 
+	pace
 	suspects
 	passes
 
@@ -96,8 +99,8 @@ type Advisor struct {
 	urgent   bitset.Set            // the same pieces
 	pullable bitset.Set
 
-	stalled time.Duration // how long this peer has gone short with nothing to read
-	stall   int           // the same, in patiences
+	stalled float64 // for how many patiences this peer has gone short with nothing to read
+	stall   int     // the same, in whole ones
 }
 
 // A duty is a piece whose readers ahead of this peer don't seem to be enough.
@@ -122,14 +125,12 @@ func (a *Advisor) SetTime(now time.Duration, woke bool) {
 	}
 }
 
-// patience is the configured one, but long enough to count in.
-func (a *Advisor) patience() time.Duration { return max(a.Patience, time.Second) }
-
 // Tick does the work that time brings on.
 func (a *Advisor) Tick() {
 	a.judged = 0
 	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
 		a.updated = a.now
+		a.updatePace()
 		a.updateSuspects()
 		a.updateStall(min(elapsed, 2*updateEvery))
 		a.updateDepth()
@@ -205,15 +206,16 @@ func (a *Advisor) updateStall(elapsed time.Duration) {
 	starving, starved := a.Swarm.Starving()
 	switch {
 	case !starving || a.View.Loading() > 0:
-		a.stalled = max(a.stalled-elapsed, 0)
+		a.stalled = max(a.stalled-elapsed.Seconds()/a.patience().Seconds(), 0)
 	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
-	case a.overdue(starved):
-		a.stalled += haste * elapsed
+	case a.gathering:
+	case a.overdue(starved): // but the last readers that were added get the time to show
+		a.stalled += elapsed.Seconds() / max(a.patience()/haste, a.lag).Seconds()
 	default:
-		a.stalled += elapsed
+		a.stalled += elapsed.Seconds() / a.patience().Seconds()
 	}
-	a.stalled = min(a.stalled, maxStall*a.patience())
-	if stall := int(a.stalled / a.patience()); stall != a.stall {
+	a.stalled = min(a.stalled, maxStall)
+	if stall := int(a.stalled); stall != a.stall {
 		a.stall, a.stale = stall, true
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"mete/internal/protocol/budget"
 	. "mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
+	"mete/internal/sim"
 )
 
 // broke returns a peer whose credit went in an earlier run.
@@ -226,6 +227,29 @@ func TestTheLevelIsForAFileThatFailedAndNeverPassesTheQuorumsGate(t *testing.T) 
 	}
 	if got, want := p.Budget.Ranks(0), p.State.Ledger.Table.Quiet(); got != want || p.Budget.Level() != 40 {
 		t.Errorf("with no votes, %d ranks are open at level %d, not %d", got, p.Budget.Level(), want)
+	}
+}
+
+// Liars forge one small file at a time. Were each judged alone, it would open more than f ranks.
+func TestFilesThatFailOneByOneOpenNoGate(t *testing.T) {
+	c := Config(job.Checksum, 100, 20, 1)
+	c.Declaration.Risk, c.Files = 0.01, slices.Repeat([]sim.File{{Size: 64, Checksum: true}}, 400)
+	p := broke(NewStage(c))
+	for p.Budget.Raise() {
+	}
+	quiet := p.State.Ledger.Table.Quiet()
+	for i := range p.Disk {
+		if rank := rankOf(p, i); quiet <= rank && rank < p.Job.Faulty {
+			p.Offer(i, Forged)
+			if p.Do(p.State.ReadBack); !p.State.Failed(i) {
+				t.Fatal("the test needs a file that has failed")
+			}
+			if p.Budget.Review(); p.Read(i) {
+				t.Fatalf("piece %d was read at rank %d, with nearly all files untried", i, rank)
+			}
+			p.Vouch(1+i%20, i, True)
+			p.Offer(i, True)
+		}
 	}
 }
 

@@ -59,10 +59,11 @@ type Path struct {
 // calls WatchDownlink, Measure and LimitUplink at each tick, in that order.
 type Controller struct {
 	In, Out Meter   // all that comes, from the vault too; and the pieces served
-	Peak    float64 // of In.Rate, fading
+	Peak    float64 // the best rate at which pieces like the latest could come, so it falls when recipes run out
 	Spared  Meter   // the part of In that recipes kept off the wire
 
-	wirePeak float64 // Peak without that: what the links are known to carry
+	inPeak   float64 // of In.Rate, fading
+	wirePeak float64 // likewise, without what was spared: what the links are known to carry
 
 	pieceSize int
 	liars     bool // the neighbours' word on delays may be false
@@ -85,7 +86,11 @@ func (c *Controller) Measure(elapsed time.Duration) {
 	c.Out.Tick(elapsed)
 	c.Spared.Tick(elapsed)
 	fade := 1 - min(elapsed.Seconds(), 1)/memory.Seconds()
-	c.Peak, c.wirePeak = max(c.Peak*fade, c.In.Rate), max(c.wirePeak*fade, c.In.Rate-c.Spared.Rate)
+	wire := c.In.Rate - c.Spared.Rate
+	c.inPeak, c.wirePeak = max(c.inPeak*fade, c.In.Rate), max(c.wirePeak*fade, wire)
+	if c.Peak = c.inPeak; wire > 0 {
+		c.Peak = min(c.inPeak, c.wirePeak*(c.In.Rate/wire))
+	}
 }
 
 // Window is how many bytes may be on their way on one of so many links: what the round trip holds

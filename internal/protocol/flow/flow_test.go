@@ -64,3 +64,14 @@ func TestOnlyAQueueOnTheWayOutLimitsTheUplinkAndNotForEver(t *testing.T) {
 		t.Errorf("a limit of %.0f outlasted its cause", c.Limit())
 	}
 }
+
+func TestThePaceOfRecipesEndsWithThem(t *testing.T) {
+	c := New(1000, false)
+	c.In.Pending, c.Spared.Pending = 100*rate, 99*rate
+	if c.Measure(time.Second); c.Peak < 99*rate {
+		t.Errorf("with recipes the pace is %.0f", c.Peak)
+	}
+	if play(c, Path{}, 8*time.Second); c.Peak > 1.2*rate {
+		t.Errorf("without them it is %.0f, on a link of %.0f", c.Peak, rate)
+	}
+}

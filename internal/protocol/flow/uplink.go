@@ -56,7 +56,7 @@ func (c *Controller) LimitUplink(elapsed time.Duration, paths []Path, done, rela
 	u, rate := &c.uplink, c.Out.Rate
 	out, in := c.Queues(paths)
 	u.backlog = max(out-2*in, 0)
-	if u.spare *= 1 - elapsed.Seconds()/3; u.state == open && rate > 1.1*c.Peak && out < in {
+	if u.spare *= 1 - elapsed.Seconds()/3; u.state == open && rate > 1.1*c.inPeak && out < in {
 		u.spare += elapsed.Seconds() / 3
 	}
 	if elapsed > step.TickEvery+Bloated/2 {

@@ -50,6 +50,19 @@ func (s *Swarm) short() bool {
 // Starving reports whether the neighbours fail to bring what is missing at a reasonable pace, and for how long they have.
 func (s *Swarm) Starving() (bool, time.Duration) { return s.starving, s.starved }
 
+// Echo is the round trip to the typical neighbour that this peer chose, or 0. It includes the queues on the
+// way, and the wait for a processor at either end. It is the lower median, as liars are seldom most of those.
+func (s *Swarm) Echo() time.Duration {
+	echoes := []time.Duration{0}
+	for _, l := range s.links {
+		if l.dialed && l.echo > 0 {
+			echoes = append(echoes, l.echo)
+		}
+	}
+	slices.Sort(echoes)
+	return echoes[len(echoes)/2]
+}
+
 // Fetched counts bytes from the vault, which share the downlink.
 func (s *Swarm) Fetched(bytes int) { s.flow.In.Pending += bytes }
 

@@ -1,0 +1,45 @@
+package advice
+
+import (
+	"slices"
+	"time"
+)
+
+// crossing is how many round trips a piece or a claim takes to cross the fleet: on
+// each of a few links it is offered, asked for and sent.
+const crossing = 8
+
+// pace is how fast the fleet is seen to go. Where processors or links are full, or peers are
+// still starting, everyone is late together, and that is no reason to suspect anyone.
+type pace struct {
+	lag time.Duration // how long what a peer reads takes to reach the others
+
+	arrivals  []time.Duration // when each peer was first heard of, in order
+	gathering bool            // they are still coming
+}
+
+// patience is how long another peer may lag: what the operator allows, but long enough
+// to count in, and for word of it to come.
+func (a *Advisor) patience() time.Duration { return max(a.Patience, time.Second, a.lag) }
+
+func (a *Advisor) updatePace() {
+	a.lag = max(crossing*min(a.Swarm.Echo(), a.Patience), a.lag*3/4) // liars can stretch an echo
+	k, heard := a.job.Peers, 0
+	for peer := range k {
+		if a.heardOf(peer) {
+			heard++
+		}
+	}
+	for len(a.arrivals) < heard {
+		a.arrivals = append(a.arrivals, a.now)
+	}
+	// A trickle does not count, or liars could keep it up for long. The rate must be
+	// one at which the whole fleet would come in six patiences.
+	lately := min(a.now, a.Patience) / 2
+	before, _ := slices.BinarySearch(a.arrivals, a.now-lately)
+	a.gathering = heard < k && time.Duration(heard-before)*6*a.Patience > time.Duration(k)*lately
+}
+
+func (a *Advisor) heardOf(peer int) bool {
+	return peer == a.View.Self || a.Swarm.SilentFor(peer) < a.now
+}
