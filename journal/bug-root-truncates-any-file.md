@@ -20,3 +20,6 @@ agent runs.
 **Test.** `TestTheTabWritesThroughNoLink` fails on 0790001, for both kinds of link. `TestASwappedStateFolderIsNotWrittenTo`,
 `TestNothingIsWrittenThroughAHardLinkInTheStateFolder` and `TestALinkInThePlaceOfVersionsIsFollowedOnlyIfItIsTheOperators` fail with their
 part of the fix taken out. Their cases with a second user need root.
+
+`TestConvictionsDoNotTakeAThreadEach` made each dossier a named pipe, which mete no longer opens, so its planted bug went unseen. It now
+blocks in the kernel at the next step of the filing, with the same 300 convictions and the same limit.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -8,10 +9,10 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"mete/internal/evidence"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
@@ -20,26 +21,24 @@ import (
 
 // A call that blocks in the kernel holds a thread. Hundreds of convictions come
 // in one step, and a thread for each ran a machine with many peers out of them.
-// Here each dossier is a named pipe, so opening it blocks until the test reads it.
+// Here no dossier can be written, and the warning of that blocks in the kernel until the test closes a pipe.
 func TestConvictionsDoNotTakeAThreadEach(t *testing.T) {
 	const liars = 300
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	reported := 0
-	n := &Node{job: &job.Job{}, cfg: Config{Out: filepath.Join(t.TempDir(), "out"), Roster: &fleet.Roster{},
-		Log: slog.New(slog.DiscardHandler), Report: func(Event) { reported++ }}}
-	proof := &wire.Evidence{Offence: wire.Perjury}
-	first, err := evidence.Write(EvidenceDir(n.cfg.Out), n.job, "first", proof)
-	if err != nil {
+	var pipe [2]int
+	if err := syscall.Pipe(pipe[:]); err != nil {
 		t.Fatal(err)
 	}
-	var pipes []string
+	defer syscall.Close(pipe[0])
+	reported, log := 0, &blockedLog{Handler: slog.DiscardHandler, pipe: pipe[0]}
+	n := &Node{job: &job.Job{}, cfg: Config{Out: filepath.Join(t.TempDir(), "out"), Roster: &fleet.Roster{},
+		Log: slog.New(log), Report: func(Event) { reported++ }}}
+	proof := &wire.Evidence{Offence: wire.Perjury}
+	if err := os.WriteFile(EvidenceDir(n.cfg.Out), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
 	for peer := range liars {
-		name := fmt.Sprint("p", peer)
-		n.cfg.Roster.Peers = append(n.cfg.Roster.Peers, fleet.Peer{Name: name})
-		pipes = append(pipes, filepath.Join(filepath.Dir(first), name+evidence.Suffix))
-		if err := syscall.Mkfifo(pipes[peer], 0o600); err != nil {
-			t.Skip("no named pipes here:", err)
-		}
+		n.cfg.Roster.Peers = append(n.cfg.Roster.Peers, fleet.Peer{Name: fmt.Sprint("p", peer)})
 	}
 
 	threads := pprof.Lookup("threadcreate")
@@ -47,22 +46,31 @@ func TestConvictionsDoNotTakeAThreadEach(t *testing.T) {
 	for peer := range liars {
 		n.start(step.Convicted{Peer: peer, Evidence: proof})
 	}
-	for !allBlocked() {
+	for log.calls.Load() == 0 || !allBlocked() {
 		runtime.Gosched()
 	}
 	if more := threads.Count() - before; more > liars/10 {
 		t.Errorf("%d convictions took %d more threads", liars, more)
 	}
 
-	for _, path := range pipes {
-		pipe, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer pipe.Close()
-	}
+	syscall.Close(pipe[1])
 	if n.workers.Wait(); reported != liars {
 		t.Errorf("%d of %d convictions were reported", reported, liars)
+	}
+}
+
+type blockedLog struct {
+	slog.Handler
+	pipe  int
+	calls atomic.Int64
+}
+
+func (l *blockedLog) Enabled(context.Context, slog.Level) bool {
+	l.calls.Add(1)
+	for {
+		if _, err := syscall.Read(l.pipe, []byte{0}); err != syscall.EINTR {
+			return false
+		}
 	}
 }
 
