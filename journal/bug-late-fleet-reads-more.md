@@ -12,6 +12,6 @@ longer than that a part of the fleet was suspect. And near the end a stall doubl
 median neighbour that the peer dialled, queues included.
 
 **Cost.** Suspicion comes later on such nights. Liars that arrive one by one can put it off, by some 20 s by the first author's reckoning, and neighbours that
-delay their heartbeats can stretch the patience up to eightfold. Neither touches the backstop.
+delay their heartbeats can stretch the patience up to eightfold. Neither touches the backstop. Four simulated nights with dead peers or liars took the same time and reads as before.
 
 **Test.** `TestALateFleetReadsNoMore` holds 32 peers to 1.06 times a quiet night's reads. Before the fix three of its four nights failed, at 1.07 to 1.23; now the worst is 1.02.
