@@ -1,15 +1,22 @@
-# A peer that signs a damaged read counts as a liar (open)
+# A peer that signed a damaged read counted as a liar
 
 **Showed.** Ten honest peers with a checksum. One bit flipped in one peer's read of a piece, and the other nine convicted it. With one liar declared
 and a flip at each of two peers, none of the ten finished, also on a second run. No wrong copy was published.
 
-**Found by.** A tester of the core. [checksums.md](../docs/checksums.md#after-a-mismatch) admitted the first case.
+**Found by.** A tester of the core.
 
-**Cause.** A peer signs a piece on one read, long before its file's sum can be tried. A file with a sum is not read twice, and nobody can tell a signed
-flip from a lie. Each such convict uses up one of the declared liars. By argument, one flip and all the declared liars could then win a quorum on a
+**Cause.** A peer signed a piece on one read, long before its file's sum could be tried, and nobody can tell a signed flip from a lie.
+Each such convict uses up one of the declared liars. By argument, one flip and all the declared liars could then win a quorum on a
 file with no hash, in a tree that has both kinds.
 
-**Fix.** None yet; only [damaged spot checks](bug-flipped-spot-check-convicts.md) are mended. Reading every signed piece twice would mend it, and
-double the bill of the checksum rule over plain HTTP. That was not tried. HTTPS or a seal avoids it, and a higher `--liars` leaves room for it.
+**Fix.** Wherever anything is read twice, so is every piece that will be signed (`job.Unguarded`). By default that is over plain HTTP from another
+machine. A file of one piece is spared, as its reader tries the sum first; so is a job with no liar, whose second try convicts nobody.
 
-**Test.** `TestAReaderOfAFlippedBitIsNotTakenForALiar` is expected to fail.
+**Cost.** Where peers may lie, a checksum no longer spares the second read: over plain HTTP that bill doubles. `mete plan` prints both prices.
+HTTPS or a seal spares it.
+
+**Test.** `TestAFlippedBitIsNeverSignedWhereReadsAreDistrusted`; with the fix taken out an honest peer is convicted. The tester's two fleets
+now finish, ten of ten, with no convict.
+
+**Left.** Where reads are trusted (HTTPS, loopback, `--read-twice never`), one that is damaged all the same still counts as a lie. A signature must
+stand, or a liar could take its own back. `--read-twice always` covers that. `TestAReaderOfAFlippedBitIsNotTakenForALiar` shows it, and is expected to fail.

@@ -14,5 +14,4 @@ peer, and was convicted by all for that.
 **Test.** `TestASingleChunkIsReadTwiceWhereReadsMayBeDamaged`, which fails with the second read taken out. In the tester's fleet nobody is
 convicted any more.
 
-**Left.** A peer that signs a damaged read of a whole piece, in a file with a sum, still counts among the liars
-([checksums.md](../docs/checksums.md#after-a-mismatch)). With more of those than were declared the job fails.
+**Kin.** A damaged read of a whole piece: [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md).

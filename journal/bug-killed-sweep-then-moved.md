@@ -1,17 +1,16 @@
-# Open: a copy that is moved after a kill in the sweep is set aside
+# A copy that was moved after a kill in the sweep was set aside
 
-**Showed.** `get` is killed between putting a new version in place and removing the old one. The folder is then copied to
-another disk, or restored. The next run sets the old version aside. Nothing is lost or read again, and a warning names the
-place.
+**Showed.** `get` was killed between putting a new version in place and removing the old one. The folder was then copied to
+another disk, or restored. The next run set the old version aside. Nothing was lost or read again.
 
 **Found by.** A tester of operations, attacking the fix of moved-copy-is-set-aside.
 
-**Cause.** The old version's hashes go just before the exchange, and the move changes every stamp. So nothing shows that the
-files are mete's.
+**Cause.** The old version's hashes went just before the exchange, and the move changed every stamp. So nothing showed that the
+files were mete's.
 
-**Fix.** None was tried. Going by size and mtime alone could delete a user's file. The old record would have to outlast the
-sweep, which adds a state to the one step that must be right after any crash.
+**Fix.** The old version's record stays in the state folder until the sweep is over. A run that finds files unswept holds them to it, and those
+that match are removed. Nothing else reads that record, so the exchange has no new state to get right.
 
-**Cost.** A second copy, until the operator deletes it.
+**Cost.** One more rename for each version, and a read of the old one in this rare case.
 
-**Test.** `TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside`, which is expected to fail.
+**Test.** `TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside`, which was expected to fail until now. It also checks that an edited file is still set aside.

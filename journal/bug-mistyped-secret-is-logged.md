@@ -17,3 +17,6 @@ leading digits, as the host and port that they were taken for.
 **Test.** `TestASecretInTheWrongPlaceStaysOutOfErrors` fails on 0790001.
 
 **Tried.** Refusing such URLs, which also refused real paths; see `TestAPathMayHoldAnAt`.
+
+**Kin.** Go's client quoted a malformed `Location`, signature and all, and the S3 library an endpoint with a password in it. The first is
+now left out of the error, and the second refused. `TestASecretInARedirectOrAnEndpointStaysOutOfErrors` showed both.

@@ -10,8 +10,16 @@ three. Up to all seven then said done with a forged piece.
 **Fix.** A peer records that the declaration was refuted. Such a job gives only this peer's own reads and files that matched
 a checksum. If it is run again, it is put by and begins afresh.
 
-**Cost.** The rest is fetched again, also if the cause was this peer's own bad reads. A peer that never noticed still holds
-its forgeries, and passes them on: in two of four reruns of the case, others failed over that on the next night. None that
-had failed with this error said done wrongly. So raise `--liars` too, as the error says; then no peer reuses a quorum's word.
+That alone was not enough. A peer that had met no liar kept its forgeries and passed them on, and in two of four reruns of the case
+others failed over that. So an unfinished job's votes also lapse when one of its members is removed or gets a new key (`purgedBy`). 0790001 recorded
+no keys and no refutation. Its unfinished jobs count as purged under another roster, and as refuted if they took verdicts back.
 
-**Test.** `TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied`, which held every piece before the fix.
+**Cost.** The rest is fetched again, also if the cause was this peer's own bad reads, or if the member was removed in mid-sync for another
+reason. Adding a member costs nothing. The job's record grows by 20 bytes a peer.
+
+**Test.** `TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied`, `TestAnUnfinishedJobsVotesDoNotOutlastAMember`,
+`TestAJobThatAnEarlierReleaseRefutedIsNotBelieved`, `TestARefutedCopyDoesNotStandForANewSeed` and `TestAGuestThatFindsTooManyLiarsTellsItsHost`.
+Each fails with its part of the fix taken out.
+
+**Left.** A peer that said done on a night with more liars than were declared, and noticed nothing, keeps that copy. Its record is that of a
+sound night. So raise `--liars` too, as the error says; then no peer reuses a quorum's word.

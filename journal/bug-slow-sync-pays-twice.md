@@ -6,13 +6,15 @@
 
 **Cause.** Reads waited for writes, which the page cache takes at once, and not for syncs.
 
-**Fix.** No read begins while a sync has been running for over a second. **That bounds the loss, and does not end it:** a kill still costs
-what was read in about the first second of that sync, and since the one before began. The rest is the known issue
-slow-sync-loses-its-first-reads.
+**Fix.** No read begins while a sync has been running for over a second. That alone still lost what was read in that second, and just before it.
+So each piece that is read is also jotted down at once, in a log that is never synced (`store/jot.go`). A kill leaves that and the piece in the
+page cache. The next run checks the bytes against the jotted root, and does not pay for them again. Spot checks, and reads that are still under way, are jotted down with their bytes.
 
-**Cost.** On a disk whose syncs always take longer than a second, the vault is read for only one second of each.
+**Cost.** On a disk whose syncs always take longer than a second, the vault is read for only one second of each. One small write for each piece that is read.
 
-**Test.** `TestNoReadBeginsWhileASyncLags` fails with the wait taken out. `TestAKillInASlowSyncCostsNoRead` is expected to fail.
+**Test.** `TestNoReadBeginsWhileASyncLags` fails with the wait taken out, and `TestAKillInASlowSyncCostsNoRead` with the jotting.
+`TestWhatWasJottedOutlastsAKillBeforeAnySync` has each kind.
 
-**Tried.** Nothing more was built. Against a power cut nothing can help, since no disk makes a chunk durable sooner than it syncs. Against a
-kill, an unsynced note of each own read would.
+**Left.** A power cut in a slow sync costs those reads, since no disk makes a chunk durable sooner than it syncs. That is the known issue
+slow-sync-loses-its-first-reads, and `TestAPowerCutInASlowSyncCostsNoRead` is expected to fail. Jottings serve only the same job. After such a kill the peer's
+own count of reads may fall short of the bill, unless `--max-reads` is set.

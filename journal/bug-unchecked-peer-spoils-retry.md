@@ -17,4 +17,4 @@ vouch, and the gate no longer waits for it to deliver.
 
 **Tried.** Only withholding the vouch. With more than f such peers the others then waited for good.
 
-**Left.** The peer that sees no sum keeps the damaged byte, as [checksums.md](../docs/checksums.md) says.
+That left the peer with the damaged byte: see [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md). Now only one under `--skip-weak-checksums` stays unchecked.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,13 +27,15 @@ func init() { commands = append(commands, sealCommand) }
 
 // A sealer writes the seal of what a vault holds now.
 type sealer struct {
-	cut              sealFlags
-	vault            sourceFlags
-	out, from, reuse string
-	trustMtime       bool
+	cut                  sealFlags
+	vault                sourceFlags
+	out, from, reuse     string
+	trustMtime, skipWeak bool
+	readTwice            twiceFlag
 
 	source source.Source
 	log    *slog.Logger
+	read   int64 // bytes
 }
 
 func sealCommand() *cobra.Command {
@@ -40,9 +43,12 @@ func sealCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "seal URL --out FILE",
 		Short: "Write the piece hashes of what the vault holds, for publishing beside it",
-		Long: `Seal reads the data once from the vault, and writes the hash of every piece. Serve
+		Long: `Seal reads the data from the vault, and writes the hash of every piece. Serve
 FILE as URL` + seal.Suffix + `, or for a tree as ` + seal.TreeName + ` at its top. Peers then check
 each piece as it arrives, so liars cost them no more than crashes do.
+
+Each file is held to the vault's own sum. One that has none is read twice, if it
+comes over plain HTTP from another machine; see --read-twice.
 
 A seal is bound to the version that was read, so seal after the upload, and again
 whenever the data changes. Peers treat a seal of another version as absent.
@@ -61,7 +67,7 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 			if !strings.Contains(args[0], "://") || s.out == "" {
 				return usagef("give the data's URL, since a seal names the versions that the vault has, and --out FILE")
 			}
-			if err := s.cut.check(); err != nil {
+			if err := cmp.Or(s.cut.check(), s.readTwice.check()); err != nil {
 				return err
 			}
 			if s.source, err = s.vault.open(cmd.Context(), args[0]); err != nil {
@@ -80,6 +86,10 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 	// Off by default, since the new seal would vouch for old bytes wherever a change keeps its mtime. It spares reading
 	// the unchanged files on nginx and its like. Turn it on if every change gets a new mtime. See journal/bug-kept-etag-hides-change.md.
 	f.BoolVar(&s.trustMtime, "trust-mtime", false, "with --reuse, take a file for unchanged by an ETag that is only mtime and size; only if every change gets a new mtime")
+	// Off by default, since damage on the way could then be sealed in. It gains no speed. Turn it on
+	// for a vault whose ETags or CRCs are wrong. See journal/bug-seal-keeps-flipped-bit.md.
+	f.BoolVar(&s.skipWeak, "skip-weak-checksums", false, "check no ETag or CRC, for a vault that gets them wrong")
+	f.StringVar((*string)(&s.readTwice), "read-twice", "auto", "`when` to read a file that has no sum twice: always, never, or auto, which is over plain HTTP from another machine")
 	s.cut.register(f)
 	s.vault.register(f)
 	return cmd
@@ -102,13 +112,8 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err := s.reuseLast(&subject); err != nil {
 		return err
 	}
-	var read int64
-	reader := &source.Reader{Source: s.source, ChunkSize: s.cut.chunkSize, OnRetry: s.retrying}
 	var b bytes.Buffer
-	open := func(f dataset.File) (io.ReadCloser, error) {
-		read += f.Size
-		return reader.Stream(ctx, f), nil
-	}
+	open := func(f dataset.File) (io.ReadCloser, error) { return s.openChecked(ctx, f) }
 	if err := seal.Write(&b, subject, open); err != nil {
 		return err
 	}
@@ -123,7 +128,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. Publish it beside the data.\n",
-		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(read))
+		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(s.read))
 	return nil
 }
 

@@ -59,6 +59,8 @@ func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, er
 type Court struct {
 	Roster *fleet.Roster
 	Vault  source.Source
+	// TrustMtime is the operator's word that no file changes and keeps both its mtime and its size.
+	TrustMtime bool
 
 	jobs map[string]*job.Job // by folder
 }
@@ -98,8 +100,14 @@ func (c *Court) Check(ctx context.Context, path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if j.Leaf(e.Truth.Chunk, data) == ledger.Lie(e) {
-		return "", fmt.Errorf("%s told the truth about chunk %d; it is the witness, %s, who lied", accused, e.Truth.Chunk, c.Roster.Peers[e.Truth.Witness].Name)
+	leaf, witness := j.Leaf(e.Truth.Chunk, data), c.Roster.Peers[e.Truth.Witness].Name
+	switch {
+	case source.VersionIsMtime(j.Files[at.File]) && !c.TrustMtime:
+		return "", errors.New("the file's ETag is only its mtime and size, so it may have changed since, and its bytes prove nothing; if every change gets a new mtime, add --trust-mtime")
+	case leaf == ledger.Lie(e):
+		return "", fmt.Errorf("%s told the truth about chunk %d; it is the witness, %s, who lied", accused, e.Truth.Chunk, witness)
+	case leaf != e.Truth.Leaf:
+		return "", fmt.Errorf("chunk %d is neither as %s said nor as the witness, %s, did; the file may have changed, or this read was damaged", e.Truth.Chunk, accused, witness)
 	}
 	return fmt.Sprintf("%s: the vault has other bytes in chunk %d", verdict, e.Truth.Chunk), nil
 }

@@ -147,3 +147,36 @@ func TestDossierStaysSmallInALargeTree(t *testing.T) {
 		t.Errorf("%s has %d bytes", filepath.Base(path), len(text))
 	}
 }
+
+// ann signed what the file held then. It has changed since, and kept its ETag.
+func TestAChangedFileProvesNoCharge(t *testing.T) {
+	then, other := slices.Clone(truth), slices.Clone(truth)
+	then[25]++
+	other[26]++
+	for _, c := range []struct {
+		version    string
+		sworn      []byte
+		trustMtime bool
+		want       string
+	}{
+		{`"5f5e100-28"`, truth, false, "add --trust-mtime"},
+		{`"5f5e100-28"`, truth, true, "<nil>"},
+		{"1", other, false, "neither as ann said"},
+	} {
+		n := newNight(t, 0, "")
+		n.job.Files[0].Version = c.version
+		changed, err := job.New(n.job.Spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		*n.job = *changed
+		path, err := Write(t.TempDir(), n.job, "ann", n.charge(then, c.sworn))
+		if err != nil {
+			t.Fatal(err)
+		}
+		court := Court{Roster: n.roster, Vault: vault(n.job.Files), TrustMtime: c.trustMtime}
+		if verdict, err := court.Check(t.Context(), path); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("got %q and %v, want %q", verdict, err, c.want)
+		}
+	}
+}

@@ -73,16 +73,41 @@ func TestNoReadBeginsWhileASyncLags(t *testing.T) {
 	})
 }
 
-func TestAKillInASlowSyncCostsNoRead(t *testing.T) {
+// paidAgain stops a node in a slow sync, with its files as they are but for the lost ones, and runs it again.
+func paidAgain(t *testing.T, lost ...string) error {
 	t.Parallel()
 	l, killed := newLoner(t), t.TempDir()
-	l.inASlowSync(func(*Node) { l.must(os.CopyFS(killed, os.DirFS(filepath.Dir(l.cfg.Out)))) })
-	l.served.Store(0)
+	var unread int64
+	l.inASlowSync(func(n *Node) {
+		for n.Status().HeldBytes < n.vault.count()*int64(n.job.ChunkSize) { // no new read can begin
+			time.Sleep(10 * time.Millisecond)
+		}
+		unread = int64(len(l.data)) - n.Status().HeldBytes
+		l.must(os.CopyFS(killed, os.DirFS(filepath.Dir(l.cfg.Out))))
+	})
+	if unread > 0 && len(lost) > 0 {
+		t.Skip("this machine read so little before the sync that nothing may be lost")
+	}
+	l.served.Store(-unread)
 	l.cfg.Out = filepath.Join(killed, "out")
+	for _, name := range lost {
+		l.must(os.Remove(filepath.Join(store.StateDir(l.cfg.Out), name)))
+	}
 	_, err := l.run(0, nil)
 	l.must(err)
 	if again := l.served.Load(); again > 0 {
-		err = fmt.Errorf("%d bytes were paid for again, some of them over two seconds old", again)
+		return fmt.Errorf("%d bytes were paid for again, some of them over two seconds old", again)
 	}
-	knownbug.Expect(t, "slow-sync-loses-its-first-reads", err)
+	return nil
+}
+
+func TestAKillInASlowSyncCostsNoRead(t *testing.T) {
+	if err := paidAgain(t); err != nil {
+		t.Error(err)
+	}
+}
+
+// No disk makes a chunk durable sooner than it syncs.
+func TestAPowerCutInASlowSyncCostsNoRead(t *testing.T) {
+	knownbug.Expect(t, "slow-sync-loses-its-first-reads", paidAgain(t, "jottings"))
 }

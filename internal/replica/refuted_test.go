@@ -1,14 +1,18 @@
 package replica
 
 import (
+	"encoding/json"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/node"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
+	"mete/internal/store"
 	"mete/internal/wire"
 )
 
@@ -48,5 +52,76 @@ func TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// This peer has met no liar, and so has no refutation on record.
+func TestAnUnfinishedJobsVotesDoNotOutlastAMember(t *testing.T) {
+	members := func(roster byte, keys ...uint64) func(*job.Spec) {
+		return func(s *job.Spec) { s.Roster[0], s.Keys = roster, keys }
+	}
+	for name, c := range map[string]struct {
+		next         func(*job.Spec)
+		pieces, want int
+	}{
+		"one is removed":         {members(1, 1, 2), 7, 100},
+		"one has a new key":      {members(0, 1, 2, 4), 7, 100},
+		"one is swapped for two": {members(1, 1, 2, 4, 5), 7, 100},
+		"one is added":           {members(1, 1, 2, 3, 4), 7, 700},
+		"the job had finished":   {members(1, 1, 2), 21, 2001},
+	} {
+		j := newJob(t, members(0, 1, 2, 3))
+		out := save(t, j, c.pieces, true)
+		work(t, out, j, func(d *depot.Depot) {
+			own, _ := truth(j, 0)
+			depot.KeepRecord(d.Store, verify.OwnRead(0, own.Root))
+		})
+		for run := range 2 {
+			if got := follow(t, out, c.next); got != c.want {
+				t.Errorf("%s, run %d: it holds %d bytes, not %d", name, run, got, c.want)
+			}
+		}
+	}
+}
+
+// Such a release recorded only that it took its verdicts back.
+func TestAJobThatAnEarlierReleaseRefutedIsNotBelieved(t *testing.T) {
+	for _, refuted := range []bool{false, true} {
+		j, out := newJob(t, nil), filepath.Join(t.TempDir(), "out")
+		meta, err := json.Marshal([]any{struct {
+			job.Spec
+			RootsByFile bool
+		}{j.Spec, true}})
+		check(t, err)
+		st, _, err := store.Open(store.Options{Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+		check(t, err)
+		check(t, st.WritePiece(truth(j, 0)))
+		for _, record := range refutation(t) {
+			if refuted && verify.Testify(j, [][]byte{record}).Pardoned {
+				depot.KeepRecord(st, record)
+			}
+		}
+		_, err = st.Sync()
+		check(t, err)
+		check(t, st.Close())
+		if got := follow(t, out, func(s *job.Spec) { s.Seed = "2" }); (got == 0) != refuted {
+			t.Errorf("refuted is %t, and it holds %d bytes", refuted, got)
+		}
+	}
+}
+
+func TestARefutedCopyDoesNotStandForANewSeed(t *testing.T) {
+	j, next := newJob(t, nil), newJob(t, func(s *job.Spec) { s.Seed = "2" })
+	out := save(t, j, 21, true)
+	if node.StoredAs(out, next) == next {
+		t.Fatal("a sound copy does not stand for it either")
+	}
+	work(t, out, j, func(d *depot.Depot) {
+		for _, record := range refutation(t) {
+			depot.KeepRecord(d.Store, record)
+		}
+	})
+	if node.StoredAs(out, next) != next {
+		t.Error("the new job takes up the refuted one's store")
 	}
 }

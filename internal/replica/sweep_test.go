@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
 
 	"mete/internal/depot"
-	"mete/internal/knownbug"
 	"mete/internal/store"
 )
 
@@ -43,7 +41,14 @@ func TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside(t *testing.T) {
 	check(t, os.CopyFS(moved, os.DirFS(filepath.Dir(out))))
 	inherit(t, filepath.Join(moved, "out"), j)
 	if aside, _ := filepath.Glob(moved + "/*set-aside*"); aside != nil {
-		err = fmt.Errorf("mete's own older copy was set aside as %v", aside)
+		t.Errorf("mete's own older copy was set aside as %v", aside)
 	}
-	knownbug.Expect(t, "killed-sweep-then-moved", err)
+
+	edited := filepath.Join(t.TempDir(), "disk")
+	check(t, os.CopyFS(edited, os.DirFS(filepath.Dir(out))))
+	rot(t, filepath.Join(store.StateDir(edited+"/out"), "replaced/a"), 5)
+	inherit(t, filepath.Join(edited, "out"), j)
+	if aside, _ := filepath.Glob(edited + "/*set-aside*/*"); len(aside) != 1 || filepath.Base(aside[0]) != "a" {
+		t.Errorf("one file was edited, and %v were set aside", aside)
+	}
 }

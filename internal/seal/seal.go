@@ -33,6 +33,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -152,6 +153,13 @@ func (t *Trailer) Hidden() []string { return t.index.Hidden }
 // Adds reports whether the seal says anything of the tree that the vault's listing does not.
 func (t *Trailer) Adds() bool {
 	return len(t.index.Hidden)+len(t.index.Links)+len(t.index.Folders)+len(t.index.Modes) > 0
+}
+
+// Shapes reports whether a copy would be the worse without what only a seal that fits can
+// give it: links, empty folders, and modes that let a file be run or keep it from others.
+func (t *Trailer) Shapes() bool {
+	return len(t.index.Links)+len(t.index.Folders) > 0 ||
+		slices.ContainsFunc(t.index.Modes, func(mode fs.FileMode) bool { return mode != 0 && mode&0o115 != 0o004 })
 }
 
 // A Fit is what a seal says of the data that it was made for.

@@ -118,6 +118,8 @@ func appendPieceHashes(table []byte, f dataset.File, pieceSize int, open func(da
 	}
 	if _, err := r.ReadByte(); err == nil {
 		return nil, changed
+	} else if err != io.EOF {
+		return nil, err
 	}
 	return table, nil
 }

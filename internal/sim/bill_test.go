@@ -23,7 +23,7 @@ func TestWithNoHashAQuietNightCostsAFewSharesAndALogarithm(t *testing.T) {
 	knownbug.Expect(t, "quorum-reads-many-shares", broken)
 }
 
-// A peer signs a piece on one read, before its file's sum can be tried. To the others that looks like a lie.
+// Unless it reads twice, a peer signs a piece on one read, before its file's sum can be tried. To the others that looks like a lie.
 func TestAReaderOfAFlippedBitIsNotTakenForALiar(t *testing.T) {
 	c := flipped(1, job.Checksum, 16)
 	c.Leave = false

@@ -1,0 +1,82 @@
+package depot
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/store"
+)
+
+// What the vault has served is jotted down until a sync has it, so that a kill in a slow one loses none of it.
+
+// The first byte of a jotting says what follows it.
+const (
+	pieceJotting = 'w' // the root of the whole piece, whose bytes should be in their place
+	partJotting  = 'b' // an offset in 4 bytes, and the bytes of the piece's beginning from there
+	chunkJotting = 'c' // the same for a spot check
+)
+
+// JotPiece is for a piece that has been read, and is about to be written.
+func (d *Depot) JotPiece(piece int, root dataset.Hash) {
+	d.Jot(piece, append([]byte{pieceJotting}, root[:]...))
+}
+
+// JotChunk is for a spot check.
+func (d *Depot) JotChunk(chunk int64, data []byte) {
+	piece, index := d.job.Layout.Locate(chunk)
+	d.jotBytes(chunkJotting, piece, index*d.job.ChunkSize, data)
+}
+
+// JotPart is for a Reading that has been called off.
+func (d *Depot) JotPart(r *Reading) {
+	d.jotBytes(partJotting, r.Piece, 0, r.Data[:r.arrived.Load()])
+}
+
+// JotParts is for the Readings that go on, while a Sync takes long. Calls must not overlap.
+func (d *Depot) JotParts() {
+	var writes []func()
+	d.mu.Lock()
+	for piece, r := range d.active {
+		if from, to := r.jotted, int(r.arrived.Load()); to > from {
+			data := slices.Clone(r.Data[from:to])
+			r.jotted, writes = to, append(writes, func() { d.jotBytes(partJotting, piece, from, data) })
+		}
+	}
+	d.mu.Unlock()
+	for _, write := range writes {
+		write()
+	}
+}
+
+func (d *Depot) jotBytes(kind byte, piece, offset int, data []byte) {
+	if len(data) > 0 {
+		d.Jot(piece, append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(offset)), data...))
+	}
+}
+
+func (d *Depot) recoverJotting(j store.Jotting) {
+	const head = 1 + 4
+	if len(j.Note) <= head {
+		return
+	}
+	at, part := d.job.Layout.Piece(j.Piece), d.parts[j.Piece]
+	offset, data := int(binary.BigEndian.Uint32(j.Note[1:])), j.Note[head:]
+	switch kind, end := j.Note[0], offset+len(data); {
+	case kind == pieceJotting:
+		data = make([]byte, at.Size)
+		if d.ReadPiece(j.Piece, data) != nil {
+			return
+		}
+		if root := d.job.Root(j.Piece, data); slices.Equal(root[:], j.Note[1:]) {
+			d.remnants[j.Piece] = []remnant{{uint32(j.Piece), 0, uint32(at.Size), sha256.Sum256(data)}}
+			delete(d.parts, j.Piece) // which a second read may have corrected
+		}
+	case end > at.Size:
+	case kind == chunkJotting:
+		d.chunks[at.FirstChunk+int64(offset/d.job.ChunkSize)] = data
+	case kind == partJotting && offset <= len(part) && end > len(part):
+		d.parts[j.Piece] = append(part[:offset], data...)
+	}
+}

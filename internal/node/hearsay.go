@@ -1,0 +1,169 @@
+package node
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/mesh"
+	"mete/internal/protocol/step"
+	"mete/internal/store"
+	"mete/internal/wire"
+)
+
+// A host or a permission can hide a file's weak sum from one peer. The others read that file only once, since the sum
+// will show any damage, and so that peer needs the sum too. Where nobody lies, it takes their word for it.
+//
+// It asks first thing on every link, and the answer goes out ahead of any piece. If that tells it a new sum, it
+// takes nothing more, and begins the job again with the sum. So no piece that relies on a sum travels without it.
+
+// ErrNewSums stops a node that has learnt of checksums. Resolve now gives the same job with them; run that at once.
+var ErrNewSums = errors.New("other peers see checksums that the vault hides from this one; going on with theirs")
+
+const sumsNote = "sums"
+
+// maxSumsList bounds the memory of one answer: a hundred thousand sums, or so.
+const maxSumsList = 16 << 20
+
+// heardSums are the weak sums of a job, by file.
+type heardSums struct {
+	Job  dataset.Hash
+	Sums map[int]dataset.Checksum
+}
+
+// sharesSums reports whether one peer's read can settle a piece for another, with only a sum to check it.
+func sharesSums(j *job.Job) bool { return j.Rule == job.Crash || j.Rule.Signed() && j.Liars == 0 }
+
+// weakSums returns those that another peer may lack. A presumed one is in the listing, for all to see.
+func weakSums(j *job.Job) heardSums {
+	h := heardSums{j.ID, map[int]dataset.Checksum{}}
+	for n, f := range j.Files {
+		if f.Size > 0 && f.Checksum.Known() && !f.Checksum.Trusted() && !f.Checksum.Presumed {
+			h.Sums[n] = f.Checksum
+		}
+	}
+	return h
+}
+
+// newTo returns those of the sums that a job lacks.
+func (h heardSums) newTo(j *job.Job) map[int]dataset.Checksum {
+	sums := maps.Clone(h.Sums)
+	maps.DeleteFunc(sums, func(n int, sum dataset.Checksum) bool {
+		return h.Job != j.ID || n < 0 || n >= len(j.Files) || j.Files[n].Checksum.Known() || !sum.Known() || sum.Trusted() || sum.Presumed
+	})
+	return sums
+}
+
+// withHeardSums returns a job with the sums that were learnt of its files. They are no part of its name.
+// They outlast the job that heard them, as the pieces that rely on them do.
+func withHeardSums(j *job.Job, home string) (*job.Job, error) {
+	body, _, err := store.ReadNote(home, sumsNote)
+	var heard map[string]dataset.File
+	if err != nil || !sharesSums(j) || json.Unmarshal(body, &heard) != nil {
+		return j, err
+	}
+	spec := j.Spec
+	spec.Files = slices.Clone(spec.Files)
+	for n, f := range spec.Files {
+		if was, ok := heard[f.Name]; ok && was.Same(f) && !f.Checksum.Known() {
+			spec.Files[n].Checksum = was.Checksum
+		}
+	}
+	return job.New(spec)
+}
+
+// noteSums keeps the weak sums that a job has, and some fresh ones.
+func noteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
+	sums, heard := weakSums(j).Sums, map[string]dataset.File{}
+	maps.Copy(sums, fresh)
+	for n, sum := range sums {
+		f := j.Files[n]
+		f.Checksum = sum
+		heard[f.Name] = f
+	}
+	body, _ := json.Marshal(heard)
+	return store.WriteNote(home, sumsNote, body)
+}
+
+// hearsay is a node's part in all this.
+type hearsay struct {
+	list  []byte // its own weak sums, or nil if it tells none
+	known wire.Check
+	asks  bool
+
+	// These are under the node's lock.
+	answers  map[step.LinkID][]byte // as far as they have come
+	needless bool                   // the copy was complete without new sums, so it took nothing that relies on one
+}
+
+func newHearsay(cfg Config) (h hearsay) {
+	j := cfg.Job
+	if !sharesSums(j) || cfg.sumsWaived {
+		return h
+	}
+	own := weakSums(j)
+	list, _ := json.Marshal(own)
+	if h.known = wire.CheckOf(sha256.Sum256(list)); len(own.Sums) > 0 {
+		h.list = list
+	}
+	h.asks = cfg.home != "" && slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Known() })
+	h.answers = map[step.LinkID][]byte{}
+	return h
+}
+
+// askForSums comes before the core knows of a link. A host takes nothing from its visitor.
+func (n *Node) askForSums(l *mesh.Link) {
+	if n.hearsay.asks && (l.Dialed || !l.Visit) {
+		l.Send(&wire.Sums{Job: n.job.ID, Known: n.hearsay.known})
+	}
+}
+
+// takeSums answers a question, or takes part of an answer.
+func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
+	switch h := &n.hearsay; {
+	case m.Job != n.job.ID:
+	case len(m.List) > 0 && h.asks:
+		n.takeAnswer(l, m)
+	case len(m.List) == 0 && m.Known != h.known:
+		left := len(h.list)
+		for part := range slices.Chunk(h.list, wire.MaxSums) {
+			left -= len(part)
+			l.Send(&wire.Sums{Job: n.job.ID, More: left > 0, List: part})
+		}
+		l.Flush()
+	}
+}
+
+// takeAnswer stops the node before the link's next message, if the answer is whole and has news.
+func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	id := step.LinkID(l.ID)
+	list := append(n.hearsay.answers[id], m.List...)
+	if delete(n.hearsay.answers, id); len(list) > maxSumsList {
+		l.Close()
+		return
+	} else if m.More {
+		n.hearsay.answers[id] = list
+		return
+	}
+	var theirs heardSums
+	if n.stopping || n.hearsay.needless || json.Unmarshal(list, &theirs) != nil {
+		return
+	}
+	fresh := theirs.newTo(n.job)
+	if len(fresh) == 0 {
+		return
+	}
+	if err := noteSums(n.job, n.cfg.home, fresh); err != nil {
+		n.stop(fmt.Errorf("noting the checksums that other peers see: %w", err))
+	} else {
+		n.stop(ErrNewSums)
+	}
+	n.stopping = true
+}
