@@ -17,3 +17,6 @@ towards it.
 `TestTheCountOfReadsPassesOnlyToAJobThatCarriesOnTheWork`.
 
 **Tried.** The first fix carried too much: see [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md).
+
+**Since.** A peer that is at its ceiling now can't pay for the late seal's trailer (seal-table-passes-max-reads), so the first case above
+never reaches the sealed job. `TestTheJobOfALateSealGoesOnWithTheCount` raises the ceiling a little, and does.

@@ -50,6 +50,6 @@ func (a *agent) resealed() {
 
 // billed has the reads of a seal count with those of the version that was begun last.
 func (s *shelf) billed(t node.Terms) node.Terms {
-	t.LastOut = s.path(s.latest())
+	t.LastOut = func() string { return s.path(s.latest()) }
 	return t
 }

@@ -1,17 +1,13 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"sync"
 
-	"mete/internal/dataset"
 	"mete/internal/source"
 )
 
-// A seal is read before its job begins, and may be read again while that runs. --max-reads holds for the
-// two together, for as long as the job is unfinished and the data the same. Other data starts a new count.
+// A seal is read before its job begins, and may be read again while that runs. This file puts those reads in their night's count.
 
 // A Meter joins the looks of one process to the node that it is running, if any. A nil one joins nothing.
 type Meter struct {
@@ -40,40 +36,66 @@ func (m *Meter) follow(n *Node) (stop func()) {
 	}
 }
 
-// charge counts a read of a part of the seal, durably, before it is made. onTab says that it can be refunded there.
-func (s sealReader) charge(part string, chunks int) (onTab bool, err error) {
-	m, most := s.terms.Meter, s.terms.MaxReads
+// A payment is for one reading of a part of the seal.
+type payment struct {
+	sealReader
+	part  string
+	onTab int // chunks of it that can be refunded there
+
+	// These are as they stood before it.
+	judged   bool
+	spent    int64 // by the night's job
+	finished bool  // the last job is on this data, and done
+	idle     bool  // that, or else nothing has been read for this data
+}
+
+// charge counts a read, durably, before it is made.
+func (p *payment) charge(chunks int) error {
+	m, most := p.terms.Meter, p.terms.MaxReads
 	if m == nil {
 		m = new(Meter)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	refusal := fmt.Errorf("the seal's %s would take this peer past its %d reads; %w", part, most, source.ErrCeiling)
-	if n := m.node; most > 0 && n != nil && s.isOf(n.job.Files) && !n.Status().Complete {
+	refusal := fmt.Errorf("the seal's %s would take this peer past its %d reads; %w", p.part, most, source.ErrCeiling)
+	if n := m.node; most > 0 && n != nil && sameData(p.listed, n.job.Files) && !n.Status().Complete {
 		if !n.disk.depot.Charge(int64(chunks), most) {
-			return false, refusal
+			return refusal
 		}
-		return false, n.disk.sync()
+		return n.disk.sync()
 	}
-	if most > 0 && s.spent()+tabOf(s.out).count()+int64(chunks) > most {
-		return false, refusal
+	if p.judge(); most > 0 && p.spent+p.tab.count()+int64(chunks) > most {
+		return refusal
 	}
-	return true, tabOf(s.out).charge(chunks)
+	err := p.tab.charge(chunks)
+	if err == nil {
+		p.onTab += chunks
+	}
+	return err
 }
 
-// spent is the reads of an unfinished job on the same data.
-func (s sealReader) spent() int64 {
-	if past, err := ReadPast(cmp.Or(s.terms.LastOut, s.out)); err == nil && !past.Published && s.isOf(past.Job.Files) {
-		return past.Reads
+// judge finds out whether a night is under way.
+func (p *payment) judge() {
+	if p.judged {
+		return
 	}
-	return 0
+	out := p.out
+	if p.terms.LastOut != nil {
+		out = p.terms.LastOut()
+	}
+	p.judged, p.idle = true, p.tab.count() == 0
+	if past, err := ReadPast(out); err == nil && sameData(p.listed, past.Job.Files) {
+		p.finished = NightOf(out, past.Job, past.Finished).Over
+		if p.idle = p.finished; !p.finished {
+			p.spent = past.Reads
+		}
+	}
 }
 
-// isOf reports whether a job has each file that the seal lies beside. A seal may have made a link of one.
-func (s sealReader) isOf(files []dataset.File) bool {
-	files = slices.DeleteFunc(slices.Clone(files), func(f dataset.File) bool { return f.Seal })
-	return !slices.ContainsFunc(s.listed, func(f dataset.File) bool {
-		was, ok := dataset.Find(files, dataset.Follow(files, f.Name))
-		return f.Size > 0 && (!ok || was.Version != f.Version || was.Size != f.Size)
-	})
+// refund takes back what it can. In a store the count stays too high, which is the safe side.
+func (p *payment) refund(chunks int) {
+	if chunks = min(chunks, p.onTab); chunks > 0 {
+		p.onTab -= chunks
+		p.tab.refund(chunks)
+	}
 }
