@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/gob"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -19,7 +23,7 @@ import (
 // StoredAs returns the job under whose name j's copy is kept at out. That is j, or one that was finished with the same pieces.
 func StoredAs(out string, j *job.Job) *job.Job {
 	past, err := ReadPast(out)
-	if err != nil || !past.Published || past.ID == j.ID || !j.Interchangeable(past.Job) {
+	if err != nil || !past.Published || past.ID == j.ID || !admits(past, j) || closed(out, past.Job) {
 		return j
 	}
 	if _, records := depot.Left(past.Job, past.Records); verify.Testify(past.Job, records).Refuted {
@@ -28,6 +32,27 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	host := *past.Job
 	host.StoreID = past.ID
 	return &host
+}
+
+// admits is MayStayIn. An earlier release trusted its orders, though its record does not say so.
+func admits(past Past, j *job.Job) bool {
+	host := *past.Job
+	host.TrustOrders = host.TrustOrders || j.TrustOrders && past.ID != host.ID
+	return j.MayStayIn(&host)
+}
+
+// closed reports whether this user may not read some file of a copy. That would stop a guest, where an heir fetches it again.
+func closed(out string, j *job.Job) bool {
+	return slices.ContainsFunc(j.Files, func(f dataset.File) bool {
+		if f.Seal || f.Size == 0 {
+			return false
+		}
+		file, err := store.OS.OpenFile(filepath.Join(out, f.Name), os.O_RDONLY)
+		if err == nil {
+			file.Close()
+		}
+		return errors.Is(err, os.ErrPermission)
+	})
 }
 
 func storeID(j *job.Job) dataset.Hash { return cmp.Or(j.StoreID, j.ID) }

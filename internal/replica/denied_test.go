@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"mete/internal/job"
+	"mete/internal/node"
 )
 
 // unprivileged reports whether this process is to run the test. Root may open anything, so it has another do so as nobody.
@@ -42,5 +43,23 @@ func TestAFileOfTheOldCopyThatMayNotBeOpenedStopsNoLaterJob(t *testing.T) {
 		if got := inherit(t, filepath.Join(t.TempDir(), "out"), next, donor); got != want {
 			t.Errorf("with %s closed it holds %d bytes, want %d", name, got, want)
 		}
+	}
+}
+
+func TestACopyWithAFileThatMayNotBeOpenedTakesNoGuest(t *testing.T) {
+	if !unprivileged(t) {
+		return
+	}
+	out := save(t, newJob(t, nil), 21, true)
+	next := newJob(t, func(s *job.Spec) { s.Seed = "2" })
+	if node.StoredAs(out, next) == next {
+		t.Fatal("a sound copy takes no guest either")
+	}
+	check(t, os.Chmod(filepath.Join(out, "a"), 0))
+	if node.StoredAs(out, next) != next {
+		t.Fatal("the new job is a guest")
+	}
+	if got := inherit(t, out, next); got != 1001 {
+		t.Errorf("it holds %d bytes, want the other file's", got)
 	}
 }

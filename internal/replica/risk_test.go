@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/node"
+)
+
+// all makes one change of several.
+func all(changes ...func(*job.Spec)) func(*job.Spec) {
+	return func(s *job.Spec) {
+		for _, change := range changes {
+			change(s)
+		}
+	}
+}
+
+func trustingOrders(s *job.Spec) { s.TrustOrders = true }
+
+func withHashes(s *job.Spec) {
+	s.Rule = job.Checksum
+	for n, f := range s.Files {
+		s.Files[n].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(content(f)))}
+	}
+}
+
+func TestAJobThatTakesNoRiskDoesNotClearWhatItInherits(t *testing.T) {
+	risky := func(s *job.Spec) { s.Peers = 200 }
+	certain := func(s *job.Spec) { s.Peers, s.Certain = 200, true }
+	riskless := func(s *job.Spec) { s.Peers, s.Declaration.Risk = 200, 0 }
+	seed := func(s *job.Spec) { s.Seed = "2" }
+	type chain = []func(*job.Spec)
+	for name, c := range map[string]struct {
+		jobs chain // each is left unfinished, and is the only donor of the next
+		want int
+	}{
+		"no risk all along":           {chain{certain, all(certain, seed), riskless}, 500},
+		"a risk, and then none":       {chain{risky, certain, riskless}, 0},
+		"and then none twice":         {chain{risky, certain, all(certain, seed), riskless}, 0},
+		"the same risk again":         {chain{risky, certain, all(risky, seed)}, 500},
+		"trusted orders, then hashes": {chain{all(risky, trustingOrders), all(certain, trustingOrders, withHashes), risky}, 0},
+		"hashes under them all along": {chain{all(certain, trustingOrders, withHashes), risky}, 500},
+	} {
+		last, got := save(t, newJob(t, c.jobs[0]), 5, true), 500
+		for _, next := range c.jobs[1:] {
+			if got != 500 {
+				t.Fatalf("%s: a job in between holds %d bytes", name, got)
+			}
+			out := filepath.Join(t.TempDir(), "out")
+			got, last = inherit(t, out, newJob(t, next), last), out
+		}
+		if got != c.want {
+			t.Errorf("%s: holds %d bytes, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestACopyThatRestsOnHashesTakesAGuestThatBelievesLess(t *testing.T) {
+	credulous := func(s *job.Spec) { s.Peers = 3 } // too few for one liar
+	wary := func(s *job.Spec) { s.Peers, s.OneLiar = 3, true }
+	for name, c := range map[string]struct {
+		host, guest func(*job.Spec)
+		want        bool
+	}{
+		"by hashes":      {all(credulous, withHashes), all(wary, withHashes), true},
+		"by votes":       {credulous, wary, false},
+		"the other way":  {all(wary, withHashes), all(credulous, withHashes), false},
+		"trusted orders": {nil, trustingOrders, false}, // but for a copy of an earlier release's
+	} {
+		out, j := save(t, newJob(t, c.host), 21, true), newJob(t, c.guest)
+		if got := node.StoredAs(out, j) != j; got != c.want {
+			t.Errorf("%s: it is a guest: %t", name, got)
+		}
+	}
+}
+
+func TestACopyOfAnEarlierReleaseTakesAGuestThatTrustsItsOrders(t *testing.T) {
+	host := newJob(t, nil)
+	host.StoreID = dataset.Hash{1} // such a release gave the job another name
+	if j := newJob(t, trustingOrders); node.StoredAs(save(t, host, 21, true), j) == j {
+		t.Error("the copy would be replaced")
+	}
+}
