@@ -29,7 +29,7 @@ func readsAtDone(t testing.TB, p *process) int64 {
 }
 
 func TestChecksOfTheSealBetweenNightsAreInNoCount(t *testing.T) {
-	const ceiling = 4
+	const ceiling = 6
 	limit := fmt.Sprint("--max-reads=", ceiling)
 	release := func(s *webServer, night string) {
 		s.publish("genome", randomBytes(night, chunkSize))
@@ -48,8 +48,9 @@ func TestChecksOfTheSealBetweenNightsAreInNoCount(t *testing.T) {
 	t.Run("agent", func(t *testing.T) {
 		s := newWebServer(t, 1)
 		release(s, "monday")
-		agent := s.startAgent(limit, "--every=5ms")
+		agent := s.startAgent(limit, "--every=1h") // checks in the midst of a night would count
 		first := s.reach(s.names)
+		agent.kill()
 		var checks atomic.Int64
 		s.spoil.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
 			if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".mete.seal") {
@@ -57,10 +58,13 @@ func TestChecksOfTheSealBetweenNightsAreInNoCount(t *testing.T) {
 			}
 			return false
 		}))
+		agent = s.startAgent(limit, "--every=5ms")
 		if !until(func() bool { return checks.Load() > 2*ceiling }) {
 			t.Fatalf("it stopped checking after %d:\n%s", checks.Load(), agent.output())
 		}
+		agent.kill()
 		release(s, "tuesday")
+		s.startAgent(limit, "--every=1h")
 		s.reach(s.names, first)
 	})
 }
