@@ -12,4 +12,4 @@ with it. So does a late seal after a guest.
 
 **Cost.** Two small writes for each guest.
 
-**Test.** `TestAGuestHasItsOwnCountUntilItIsDone` and the guest's cases of `TestTheJobOfALateSealGoesOnWithTheCount`, which failed before the fix.
+**Test.** `TestAGuestHasItsOwnCountUntilItIsDone`, which counted 801 reads before the fix. `TestTheJobOfALateSealGoesOnWithTheCount` has the late seal.

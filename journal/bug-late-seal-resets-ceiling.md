@@ -19,4 +19,4 @@ towards it.
 **Tried.** The first fix carried too much: see [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md).
 
 **Since.** A peer that is at its ceiling now can't pay for the late seal's trailer (seal-table-passes-max-reads), so the first case above
-never reaches the sealed job. `TestTheJobOfALateSealGoesOnWithTheCount` raises the ceiling a little, and does.
+never reaches the sealed job. `TestTheJobOfALateSealGoesOnWithTheCount` raises the ceiling a little, and does. It fails if the handover passes on no count.
