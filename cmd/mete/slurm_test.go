@@ -25,7 +25,7 @@ done
 set +m
 for task in "${tasks[@]}"; do wait "$task" || status=1; rm -f "$ROOT/task-$SLURM_JOB_ID-$task"; done
 exit "${status:-0}"`,
-	"scancel": `for task in "$ROOT/task-$2"-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done; true`,
+	"scancel": `echo "$2" >>"$ROOT/signalled"; for task in "$ROOT/task-${2%_*}"-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done; true`,
 	"sinfo":   `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
 	// It waits until all the jobs have their rosters ready.
 	"sbcast": `touch "$ROOT/ready-$SLURM_JOB_ID"
@@ -43,6 +43,7 @@ exec "$REAL_METE" "${args[@]}"`,
 type cluster struct {
 	*site
 	url string
+	env []string
 }
 
 func newCluster(t *testing.T) cluster {
@@ -86,6 +87,7 @@ func (c cluster) submit(job string, all ...string) *process {
 	p.cmd.Env = append(os.Environ(), "PATH="+filepath.Join(c.dir, "bin")+":"+os.Getenv("PATH"), "ROOT="+c.dir, "REAL_METE="+program,
 		"JOBS="+strings.Join(all, " "), "SLURM_JOB_ID="+job, "SLURM_JOB_NUM_NODES=4", "SLURM_JOB_NODELIST=n[0-3]",
 		"METE_CHUNK_SIZE="+fmt.Sprint(chunkSize), "METE_PATIENCE=1s", "GOMAXPROCS=2", "GORACE="+os.Getenv("GORACE")+" atexit_sleep_ms=0 halt_on_error=1")
+	p.cmd.Env = append(p.cmd.Env, c.env...)
 	check(c, p.cmd.Start())
 	go func() {
 		p.cmd.Wait()
@@ -129,6 +131,17 @@ func TestSlurmJobsThatStartTogetherKeepTheirRosters(t *testing.T) {
 	for i, job := range []*process{c.submit("1", "1", "2"), c.submit("2", "1", "2")} {
 		job.exits(t, 0)
 		c.ranEverywhere(fmt.Sprint(i + 1))
+	}
+}
+
+// The last task of an array has the array's number for its own, and to scancel that number means every task.
+func TestATaskOfASlurmArraySignalsNoOther(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"SLURM_ARRAY_JOB_ID=1", "SLURM_ARRAY_TASK_ID=2"}
+	c.submit("1").exits(t, 0)
+	signalled, err := os.ReadFile(filepath.Join(c.dir, "signalled"))
+	if check(t, err); strings.ReplaceAll(string(signalled), "1_2\n", "") != "" {
+		t.Errorf("it signalled %q", signalled)
 	}
 }
 
