@@ -55,7 +55,7 @@ night() {
 	done
 	kill "${pids[@]}"
 	wait "${pids[@]}"
-	echo "$(grep -o 'rule=[a-z]*' p0.log) $label: $took ms, $((peak / 1024)) MiB, $(grep -o 'not_hashed_again="[^"]*"' p0.log)"
+	echo "$(grep -o 'rule=[a-z]*' p0.log) $label: $took ms, $((peak / 1024)) MiB, $(grep -o 'recalled="[^"]*"' p0.log)"
 }
 
 rule() {

@@ -43,7 +43,7 @@ func seedIsOld(cfg Config) (bool, error) {
 func (n *Node) warnOfOldSeed(saved int) {
 	if drawn, _ := n.job.Drawn(); saved < n.job.Layout.Pieces() {
 		n.cfg.Log.Warn("the seed was not within --seed-life when this peer began, so it takes the data only from a fleet that has it already; "+
-			"if the seed is new, a clock is wrong: set it, or raise --seed-life on every peer",
+			"if the seed is new, a clock is wrong: set it and give every peer a new seed, as this one stays old; or raise --seed-life on every peer",
 			"drawn", drawn.UTC(), "now", time.Now().UTC().Truncate(time.Second), "vault_ahead", n.cfg.vaultAhead.Round(time.Second), "vouchers", n.job.Liars+1)
 	}
 }

@@ -20,6 +20,8 @@ type answer struct {
 	overwritable bool
 	// confirm asks whether the file has, as of now, the version and the encoding that the answer began with.
 	confirm func(context.Context) error
+	// confirmListed asks the same of the file's folder, which no cache answers for.
+	confirmListed func(context.Context) error
 }
 
 // An intake reads one answer into buf, and passes on each chunk as soon as nothing that follows could show it to be wrong.
@@ -29,7 +31,8 @@ type intake struct {
 	dog     *watchdog
 	buf     []byte
 	arrived func(n int)
-	passed  int // bytes of buf
+	passed  int  // bytes of buf
+	doubted bool // only the vault can show that the file was not written to
 }
 
 // confirmEvery is how long the chunks of a slow answer may wait to be confirmed.
@@ -39,32 +42,30 @@ var errAllLost = errors.New("it gave no length, so none of it can be kept")
 
 // take reads the answer. unchecked says that no hash or seal will judge its bytes.
 func (in *intake) take(ctx context.Context, unchecked bool) error {
-	if in.encoded {
-		if err := in.ask(ctx); err != nil {
-			return err
-		}
-	}
-	doubted := in.overwritable && unchecked
+	in.doubted = in.overwritable && unchecked
 	switch {
 	case in.unsized:
-		return in.takeWhole(ctx, doubted)
-	case doubted:
+		return in.takeWhole(ctx)
+	case in.doubted, in.encoded:
 		return in.takeConfirmed(ctx)
 	}
 	return in.fill(in.pass)
 }
 
 // takeWhole passes nothing on until the answer has ended where its range does.
-func (in *intake) takeWhole(ctx context.Context, doubted bool) error {
+func (in *intake) takeWhole(ctx context.Context) error {
 	err := in.fill(func(int) {})
 	if err == nil {
 		err = ends(in.dog.reader(in))
 	}
+	in.Close() // a server may allow each reader only one request at a time
+	if in.encoded || err == nil && in.doubted {
+		if refuted := in.ask(ctx); refuted != nil {
+			return refuted
+		}
+	}
 	if err != nil && !Fatal(err) {
 		return fmt.Errorf("%w; %w", err, errAllLost)
-	}
-	if err == nil && doubted {
-		err = in.ask(ctx)
 	}
 	if err == nil {
 		in.pass(len(in.buf))
@@ -87,7 +88,7 @@ func (in *intake) takeConfirmed(ctx context.Context) error {
 			over = true
 		case <-time.After(confirmEvery):
 		}
-		if n := int(got.Load()); n > in.passed {
+		if n := int(got.Load()); n > in.passed || over && in.encoded && n == 0 { // compression may be what cut it short
 			if err := in.ask(ctx); err != nil {
 				in.Close()
 				<-ended
@@ -123,7 +124,11 @@ func (in *intake) pass(to int) {
 
 // ask confirms the answer. It outlasts refusals, since to give up would be to pay for the chunks again.
 func (in *intake) ask(ctx context.Context) (err error) {
-	in.dog.offDuty(func() { err = Retry(ctx, in.reader.OnRetry, func() error { return in.confirm(ctx) }) })
+	in.dog.offDuty(func() {
+		if err = Retry(ctx, in.reader.OnRetry, func() error { return in.confirm(ctx) }); err == nil && in.doubted {
+			err = Retry(ctx, in.reader.OnRetry, func() error { return in.confirmListed(ctx) })
+		}
+	})
 	return err
 }
 

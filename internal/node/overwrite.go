@@ -1,0 +1,36 @@
+package node
+
+import "mete/internal/source"
+
+// stillListed is the last look at the folders that are too large to list after each read. A file that has been
+// written to since may be a blend, so it stops the node, and nothing of it stays saved under its old version.
+func (d *disk) stillListed() bool {
+	n := d.node
+	if len(n.job.SealPages) > 0 {
+		return true
+	}
+	folders := source.Crowded(n.cfg.Source, n.job.Files)
+	if len(folders) == 0 {
+		return true
+	} else if past, err := ReadPast(n.cfg.Out); err == nil && past.Published {
+		return true // it has had that look, and may well outlive its version
+	}
+	for _, folder := range folders {
+		var changed []int
+		err := source.Retry(n.ctx, n.vault.retrying, func() (err error) {
+			changed, err = source.Overwritten(n.ctx, n.cfg.Source, n.job.Files, folder)
+			return err
+		})
+		if err == nil {
+			continue
+		}
+		n.stop(err)
+		for _, file := range changed {
+			for piece, end := n.job.Layout.FilePieces(file); piece < end; piece++ {
+				d.depot.Drop(piece)
+			}
+		}
+		return false
+	}
+	return true
+}
