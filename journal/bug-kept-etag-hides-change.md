@@ -14,9 +14,13 @@ that is unchanged, and one with a chunk changed under the old ETag, differ only 
 must not make.
 
 **Cost.** Those who use a web server with no hash must add a flag. It gains no speed; under `mete seal --reuse` it spares reading
-the unchanged files. An ETag that is a long hash of mtime and size cannot be recognised, nor can a stale hash or seal beside a kept
-ETag.
+the unchanged files. `--checksums` needs a line for every file, its own published list too; the error gives the command.
 
 **Test.** `TestAnETagOfMtimeAndSizeNeedsAHashOrTheOperatorsWord` (0790001 exits with 0) and `TestASealReusesNoHashOnAnMtimesWord`
 (it writes the old seal again). `TestAPublisherWhoKeepsMtimes` expected a night with only a warning; it now expects the refusal
 first, and then all that it did before, with the flag.
+
+**Left.** Last night's bytes are still called done if the word of `--trust-mtime` is false, if a hash or seal is not renewed beside a kept
+ETag, or if the ETag is a hash of an mtime that the server never shows. In each, every answer but a read of the changed chunk is the same
+as from an unchanged vault, so the argument above holds: to notice is to read it all again, every night.
+`TestAChangeThatTheVaultDoesNotShowIsNoticed` shows all three, and is expected to fail.

@@ -13,7 +13,8 @@ which with no room moves the file itself to the stage.
 **Cost.** Such a run fails though its copy may be exact. With room, the file is still replaced, atomically and by the same bytes. The
 tester's check wants neither, and so still fails.
 
-**Test.** `TestASoundFileThatIsMappedNeverLeavesTheOutput` failed before the fix.
+**Test.** `TestASoundFileThatIsMappedNeverLeavesTheOutput` failed before the fix. `TestASoundFileThatIsMappedNeedsNoRoom` shows what is left, and is
+expected to fail.
 
 **Tried.** We know of no way, short of reading the block device as root, to learn what that disk holds under a mapped page. The other choice
 is to say `done` of bytes that were not read, which is the bug that the pass is for.

@@ -11,7 +11,7 @@ overwritten as by `cp -p`. Three peers said done with last night's bytes.
 Caddy's form for those two mtimes is known by itself.
 
 **Cost.** A server that numbers its versions, and gives `Last-Modified`, now needs `--trust-mtime`, a hash or a seal. A long hash of
-mtime and size looks like one of the content, and still cannot be told.
+mtime and size looks like one of the content, which is [long-etag-passes-guard](bug-long-etag-passes-guard.md).
 
 **Test.** `TestAShortETagIsDoubtedOnlyFromAServerOfPlainFiles`, in which both servers passed before this fix.
 `TestAnETagThatSpellsItsMtimeIsKnownForOne` wanted two short ETags believed; it now wants one such doubted.

@@ -11,7 +11,7 @@ the same ETag (`source/answer.go`). That HEAD follows each answer, whole or cut,
 outlasts refusals, so that no chunk is bought again for it.
 
 **Cost.** Twice the requests for such files, and no more chunks. `mete plan` counts them. A chunk is durable up to a second later.
-Behind `open_file_cache` the HEAD is stale too, so there only a hash or a seal shows such a write.
+Behind `open_file_cache` the HEAD is stale too, which is [cached-overwrite-blends](bug-cached-overwrite-blends.md).
 
 **Test.** `TestNoChunkIsKeptThatCameAfterAnOverwrite`. 0790001 keeps all four chunks.
 

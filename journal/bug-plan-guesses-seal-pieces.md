@@ -14,5 +14,4 @@ one; no free request shows the piece size.
 
 **Test.** `TestThePlanGoesByTheSealThatIsThere`, which fails on 0790001.
 
-**Left.** A piece is read whole, so such a seal still costs somebody 11 shares. The plan now shows that. Sealing again in smaller pieces
-mends it.
+**Left.** Such a seal still costs somebody 11 shares: [oversized-seal-pieces](bug-oversized-seal-pieces.md).

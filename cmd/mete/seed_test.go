@@ -85,6 +85,10 @@ func TestASlowClockDoesNotMakeASeedFresh(t *testing.T) {
 	if !s.beginsUnderOldSeed("p0", v, flags) {
 		t.Error("a restart made the seed fresh again")
 	}
+	s.peers["p0"].await(t, "set it and give every peer a new seed", 1)
+	if flags[len(flags)-1] = job.NewSeed(time.Now()); s.beginsUnderOldSeed("p0", v, flags) {
+		t.Error("the clock is set and the seed is new, as the warning asked, but it is taken for old")
+	}
 	ahead.Store(int64(-pastLongLife))
 	flags[len(flags)-1] = job.NewSeed(time.Now().Add(-pastLongLife))
 	if !s.beginsUnderOldSeed("p1", v, flags) {

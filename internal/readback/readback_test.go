@@ -249,3 +249,18 @@ func TestAWriteThatTheDiskLost(t *testing.T) {
 		t.Errorf("the pieces %v were found wrong", wrong)
 	}
 }
+
+func TestAPieceThatIsBeingReplacedDoesNotSpeakAgainstTheDisk(t *testing.T) {
+	c := newCopying(t, 1000, false, 3000)
+	c.put(0, make([]byte, 1000)) // last night's
+	c.put(1, c.true(1))
+	c.Replacing(0)
+	must(t, c.WritePiece(store.Piece{Index: 0, Settled: true}, c.true(0)))
+	c.spoil(0, 1500)
+	if wrong := c.put(2, c.true(2)); !slices.Equal(wrong, []int{0, 1}) || c.Spoilt(0) || !c.Spoilt(1) {
+		t.Errorf("%v are wrong; the disk is blamed for the first: %t, and the second: %t", wrong, c.Spoilt(0), c.Spoilt(1))
+	}
+	if c.Add(0, c.true(0)); c.Spoilt(0) {
+		t.Error("the disk is blamed for a piece that has been added since")
+	}
+}

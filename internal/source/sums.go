@@ -214,7 +214,7 @@ func (s *s3Source) partSize(ctx context.Context, f dataset.File, part, count int
 func VersionIsMtime(f dataset.File) bool {
 	etag := strings.Trim(f.Version, `"`)
 	if sum, _ := etagSum(f.Version); sum != "" {
-		return false
+		return f.Dated
 	}
 	fields := strings.Split(etag, "-")
 	const caddysTime = 12 // digits of nanoseconds, in base 36
@@ -226,15 +226,13 @@ func VersionIsMtime(f dataset.File) bool {
 // ofPlainFile reports whether an answer is from a server of plain files. That says when they were modified.
 // So does an object store, but it gives each upload a version of its own, which never changes.
 func ofPlainFile(h http.Header) bool {
-	return h.Get("Last-Modified") != "" && h.Get("X-Amz-Request-Id")+h.Get("X-Ms-Request-Id")+h.Get("X-Goog-Generation") == ""
+	return h.Get("Last-Modified") != "" && h.Get("X-Amz-Request-Id")+h.Get("X-Ms-Request-Id")+h.Get("X-Goog-Generation") == "" &&
+		h.Get("X-Amz-Server-Side-Encryption") == "" // which a CDN passes on from S3
 }
 
 // mayBeDated reports whether an ETag of no known form may be made of its file's mtime. A server
-// of plain files has little else to make one of, unless it hashes their bytes, and that takes more room.
-func mayBeDated(h http.Header) bool {
-	const shortestHash = len(`""`) + 32 // an MD5, in hexadecimal
-	return ofPlainFile(h) && len(h.Get("ETag")) < shortestHash || spellsTime(h)
-}
+// of plain files may hash their bytes instead, but a hash of mtime and size looks just the same.
+func mayBeDated(h http.Header) bool { return ofPlainFile(h) || spellsTime(h) }
 
 // spellsTime reports whether some part of an ETag begins with the time in Last-Modified, in any usual unit and base.
 func spellsTime(h http.Header) bool {

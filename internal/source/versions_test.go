@@ -344,9 +344,10 @@ func TestAnETagThatSpellsItsMtimeIsKnownForOne(t *testing.T) {
 	const mtime = 1_700_000_000
 	for etag, want := range map[string]bool{
 		`"s44we8apsw"`: true, `"60a24181e4000"`: true, `"1c20-60a24181e4123"`: true, `"1700000000.25"`: true, `"1700000000123"`: true,
-		`"1700000000.123456-1-2893471234-and-more"`: true, `"2379772611"`: true, `"6553f0ff0123456789abcdef01234567"`: false,
+		`"1700000000.123456-1-2893471234-and-more"`: true, `"2379772611"`: false, `"6553f0ff0123456789abcdef01234567"`: false,
 	} {
-		f := mustList(t, mustNew(t, serve(t, canned(200, "x", "ETag", etag, "Last-Modified", httpTime(mtime)))+"file"))[0]
+		// From an object store, as any ETag of a server of plain files is doubted.
+		f := mustList(t, mustNew(t, serve(t, canned(200, "x", "ETag", etag, "Last-Modified", httpTime(mtime), "X-Ms-Request-Id", "1"))+"file"))[0]
 		if VersionIsMtime(f) != want {
 			t.Errorf("%s: %t", etag, !want)
 		}

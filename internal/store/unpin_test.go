@@ -3,6 +3,7 @@ package store_test
 import (
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/store"
 )
 
@@ -29,4 +30,14 @@ func TestASoundFileThatIsMappedNeverLeavesTheOutput(t *testing.T) {
 	must(t, s.Unpin(0))
 	equal(t, "pinned", at.fs.Pinned(s.Path(0)), false)
 	equal(t, "shown with room", at.shows(j), true)
+}
+
+func TestASoundFileThatIsMappedNeedsNoRoom(t *testing.T) {
+	at, disk := inMemory(t)
+	j := oneFile("1")
+	at.finish(j)
+	at.fs = pinningDisk{disk, at.out}
+	s, _ := at.open(j)
+	disk.SetLimit(disk.Used() + 100)
+	knownbug.Expect(t, "mapped-file-is-taken-away", s.Unpin(0))
 }

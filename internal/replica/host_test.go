@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/store"
+)
+
+func TestAnotherHostsCopyIsNoObstacleOnceItIsNotNeeded(t *testing.T) {
+	dated := func(s *job.Spec) {
+		for n, f := range s.Files {
+			s.Files[n].Version = fmt.Sprintf(`"1-%x"`, f.Size)
+		}
+	}
+	j := newJob(t, dated)
+	shelved := save(t, j, j.Layout.Pieces(), true)
+	st, _, err := node.OpenStore(shelved, j, store.Policy{Host: "a"})
+	check(t, err)
+	check(t, st.Close())
+
+	out := filepath.Join(t.TempDir(), "out")
+	move := func(mirror bool) error {
+		_, err := Inherit(t.Context(), out, j, store.Policy{Host: "b", Mirror: mirror}, []*Replica{open(t, shelved)})
+		return err
+	}
+	if move(false) == nil {
+		t.Error("another host's files were taken by their times and sizes")
+	}
+	check(t, move(true))
+	check(t, move(false))
+}
