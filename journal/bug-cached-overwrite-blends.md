@@ -12,14 +12,16 @@ shows the mtime in its ETag (`source/overwrite.go`). Reads that wait together sh
 the server lists that. In a folder of over 1,000 files the cost would grow with the square of their number, so that is listed once,
 before the copy is published, and what was saved of a changed file is dropped.
 
-**Cost.** Up to one listing for each such read, which `mete plan` counts, and no chunk. A peer that has all of a folder of over
+**Cost.** Up to one listing for each such read, which `mete plan` counts, and no chunk: three peers made 203 for 1,000 small files.
+A peer that has all of a folder of over
 900 files now needs the vault to answer once more, and fails if one of them has been replaced meanwhile, though its copy may be sound.
 
 **Test.** `TestAnOverwriteThatACacheHidesIsSeenInTheListing` and `TestAnOverwriteInACrowdedFolderIsSeenBeforeDone`. Each failed with its
 listing taken out.
 
 **Left.** `TestAnOverwriteThatACacheHidesIsSeenWithNoListing` is expected to fail. A file still blends behind such a cache if no listing
-speaks for it: it is hidden, or reached by a redirect, or a single file whose folder is not listed or has over 1,000 files. Then every
+speaks for it: it is hidden, or reached by a redirect, or a single file whose folder is not listed when it is first asked for, or has over 1,000 files.
+Then every
 answer is one that a vault which had held the blend all along would give. Only a second read of each chunk, or a wait longer than the
 cache's life, tells the two apart; the first is not safe from a second write, and the server does not say how long the second is. In a
 crowded folder a blend also passes if the old mtime is put back before a peer has had its last listing. A hash or a seal shows all of these.
