@@ -1,0 +1,188 @@
+# Bugs
+
+Each entry says how the bug showed, who found it, its cause, the fix, what that cost, and the test. The first 97 were found in 0790001 by
+outside tests, and are here worst first. The [README](../README.md#known-issues) has those that are still open.
+
+**What keeps work from landing**
+- [plan-test-fails-busy](bug-plan-test-fails-busy.md): A long patience was not kept, so a test of `mete plan` failed on a busy machine
+
+**`done` is said of bytes that the disk does not hold**
+- [rotten-copy-called-done](bug-rotten-copy-called-done.md): A file that had rotted since an earlier night was called done
+- [disk-damage-is-published](bug-disk-damage-is-published.md): What the disk had really stored was never checked
+- [btrfs-rot-never-repaired](bug-btrfs-rot-never-repaired.md): On btrfs one flipped bit made every later run fail
+- [fuse-disk-never-synced](bug-fuse-disk-never-synced.md): On a FUSE disk a tree was published with nothing synced
+- [restore-publishes-partial-file](bug-restore-publishes-partial-file.md): After a restore from backup, a half-written file went into an exact copy
+- [case-clash-says-done](bug-case-clash-says-done.md): On a disk that ignores case, the second run said done with a file missing
+- [damaged-copy-exits-zero](bug-damaged-copy-exits-zero.md): `get` exited with 0 while it knew that its copy was damaged
+
+**The copy is not one version of the vault**
+- [stale-cache-mixes-tree](bug-stale-cache-mixes-tree.md): A stale cache gave a tree with files of two releases
+- [denied-hidden-file-is-dropped](bug-denied-hidden-file-is-dropped.md): A hidden file that the vault denied was deleted from the copy
+- [mix-before-seal-arrives](bug-mix-before-seal-arrives.md): An agent switched to a mix of two releases before the seal came
+- [new-seal-goes-unread](bug-new-seal-goes-unread.md): A new seal with the old one's mtime and size was never read
+- [overwrite-blends-two-versions](bug-overwrite-blends-two-versions.md): A file that was overwritten in place was published as a blend
+- [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes
+- [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy
+- [other-host-keeps-old-copy](bug-other-host-keeps-old-copy.md): `get` from another host said done with the first host's file
+- [index-file-empties-folder](bug-index-file-empties-folder.md): A folder whose index file held `[]` was copied as empty
+- [empty-head-empties-copy](bug-empty-head-empties-copy.md): A HEAD with a length of 0 replaced a sound copy with an empty file
+- [long-answer-is-trusted](bug-long-answer-is-trusted.md): An answer that was not its range was taken for it
+
+**A forgery is accepted**
+- [small-fleet-trusts-liar](bug-small-fleet-trusts-liar.md): A small fleet believed every peer under --faults byzantine
+- [known-readers-forge-copy](bug-known-readers-forge-copy.md): Liars who chose their places forged every copy
+- [direct-rule-reads-nothing](bug-direct-rule-reads-nothing.md): `--rule direct` reused what peers had sent
+
+**What was saved is thrown away**
+- [stale-seal-discards-saved](bug-stale-seal-discards-saved.md): A seal that went stale in mid-sync cost all that was saved under it
+- [one-slip-wipes-saved](bug-one-slip-wipes-saved.md): One wrong command, stopped at once, wiped an unfinished sync
+- [read-error-clears-record](bug-read-error-clears-record.md): One failed read of the record was taken for no record
+- [open-error-drops-saved](bug-open-error-drops-saved.md): Running out of descriptors made a peer forget saved pieces
+- [refusal-erases-receipt](bug-refusal-erases-receipt.md): A run while the copy was away made mete disown it
+- [second-change-loses-saved](bug-second-change-loses-saved.md): Saved pieces survived one new job, but not a second
+- [second-rollover-rereads-saved](bug-second-rollover-rereads-saved.md): Two new versions in one sync cost saved chunks of an unchanged file
+- [new-job-undoes-repair](bug-new-job-undoes-repair.md): A new job preferred a damaged file to its saved repair
+- [forged-piece-erases-saved](bug-forged-piece-erases-saved.md): A liar's piece was written over saved chunks
+- [large-tree-record-unreadable](bug-large-tree-record-unreadable.md): The record of a very large tree could not be read back
+- [dead-copy-fills-disk](bug-dead-copy-fills-disk.md): A new job reserved its room before the dead one gave any back
+
+**A finished copy, or a user's file, is changed**
+- [late-seal-deletes-copy](bug-late-seal-deletes-copy.md): A late seal made `get` replace a tree that it had called done
+- [root-truncates-any-file](bug-root-truncates-any-file.md): A user who could write to an agent's folder could have a root agent empty any file
+- [late-seal-drops-index](bug-late-seal-drops-index.md): After a late seal, `current` lost the index that the hook had built
+- [same-etag-skips-hook](bug-same-etag-skips-hook.md): New bytes under an old ETag ran no hook, and pruned nothing
+- [rollback-skips-hook](bug-rollback-skips-hook.md): After a rollback the hook did not run
+- [backup-made-read-only](bug-backup-made-read-only.md): `get` changed the mode of a user's own hard link
+
+**The tools say what is false**
+- [status-hides-failed-peers](bug-status-hides-failed-peers.md): `mete status` showed peers that had failed as working
+- [verify-blames-sound-copy](bug-verify-blames-sound-copy.md): `mete verify` reported damage in a sound copy if a sync ended while it read
+- [verify-fails-intact-copy](bug-verify-fails-intact-copy.md): `mete verify DIR/current` failed if the dataset had an entry called `current`
+- [verify-fails-running-sync](bug-verify-fails-running-sync.md): `mete verify` could make a running sync fail
+- [flip-blames-sound-seal](bug-flip-blames-sound-seal.md): One damaged read had a sound seal blamed
+- [dossier-forges-verdict](bug-dossier-forges-verdict.md): A liar's dossier could write its own verdict on the terminal
+- [plan-overstates-reuse](bug-plan-overstates-reuse.md): mete plan counted files as held that would be read
+
+**Crashes**
+- [agent-leaks-every-night](bug-agent-leaks-every-night.md): An agent kept every past night in memory
+- [done-agent-panics](bug-done-agent-panics.md): An agent that was done panicked when its disk filled, and systemd left it down
+- [slow-disk-fills-memory](bug-slow-disk-fills-memory.md): When the disk was slow, the backstop read on and kept all of it in memory
+- [large-chunk-panics](bug-large-chunk-panics.md): With chunks of 8 MiB, every peer panicked at its first spot check
+
+**The fleet leaves a peer behind, or never leaves**
+- [old-farewells-strand-peer](bug-old-farewells-strand-peer.md): A second run left at once, on its old farewells
+- [farewell-before-saved](bug-farewell-before-saved.md): A peer said farewell before its copy was saved
+- [mended-vault-strands-peer](bug-mended-vault-strands-peer.md): After a failed checksum, the next run left a late peer behind
+- [slurm-strands-slow-node](bug-slurm-strands-slow-node.md): One node that stalled for a minute hung a Slurm job
+- [done-peer-never-exits](bug-done-peer-never-exits.md): A peer that missed the end never exited, and blocked every later night
+- [replayed-farewells-strand-peer](bug-replayed-farewells-strand-peer.md): A liar could replay an earlier run's farewells
+- [advised-overdraft-too-small](bug-advised-overdraft-too-small.md): The advised `--overdraft` was too small
+
+**A peer waits for good on a vault that would answer**
+- [throttled-listing-never-ends](bug-throttled-listing-never-ends.md): A vault that throttles by refusing could never be listed
+- [slow-listing-never-ends](bug-slow-listing-never-ends.md): A slow HEAD or listing was given up and begun again for ever
+- [marker-hides-expired-token](bug-marker-hides-expired-token.md): An agent whose token was renewed while the marker was missing never synced again
+- [s3-token-never-renewed](bug-s3-token-never-renewed.md): On S3 a renewed credentials file was never read
+- [refused-seal-strands-peer](bug-refused-seal-strands-peer.md): One refused request for the seal left a peer in a job of its own
+- [get-awaits-replaced-version](bug-get-awaits-replaced-version.md): `get` waited for ever on a version that the vault no longer had
+- [failed-agents-never-retry](bug-failed-agents-never-retry.md): Agents whose checksum had failed never tried again while a peer was down
+- [unserved-file-lists-forever](bug-unserved-file-lists-forever.md): A file that was listed but not served had the tree listed for ever
+- [dot-marker-never-seen](bug-dot-marker-never-seen.md): An agent never saw a marker that starts with a dot
+
+**A peer all but stops**
+- [junk-claims-freeze-peer](bug-junk-claims-freeze-peer.md): Junk claims all but froze a peer
+- [liar-jams-rate-limits](bug-liar-jams-rate-limits.md): A liar that called again and again stopped a peer with a rate limit
+- [liars-starve-late-peer](bug-liars-starve-late-peer.md): Liars that gave early kept a late peer on a drip for hours
+- [wiped-peer-crawls](bug-wiped-peer-crawls.md): A peer that was fed a drip from its start never looked elsewhere
+- [zeros-stall-repair](bug-zeros-stall-repair.md): A file that was cut short was never repaired if a lost piece was all zeros
+
+**Holes**
+- [removed-key-still-served](bug-removed-key-still-served.md): An agent went on serving a key that had left the roster
+- [dropped-key-comes-back](bug-dropped-key-comes-back.md): A host that `fleet init` had dropped got its old key back
+- [metrics-callers-kill-sync](bug-metrics-callers-kill-sync.md): Anyone who could reach `--metrics` could end the sync
+- [mistyped-secret-is-logged](bug-mistyped-secret-is-logged.md): Two small slips put the vault's password in the log
+
+**The bill**
+- [failing-disk-endless-bill](bug-failing-disk-endless-bill.md): On a disk that could not give back what it was given, a peer bought the same pieces without end
+- [long-night-overspends](bug-long-night-overspends.md): A night of over two hours spent each peer's whole credit
+- [marker-makes-seal-stale](bug-marker-makes-seal-stale.md): A marker that was written last made every seal stale
+- [late-seal-resets-ceiling](bug-late-seal-resets-ceiling.md): A late seal or a new seed started the count of reads again
+- [seal-table-passes-max-reads](bug-seal-table-passes-max-reads.md): A seal's reads were not held to --max-reads
+- [seal-pages-pass-ceiling](bug-seal-pages-pass-ceiling.md): A seal's table that came page by page let a peer pass its ceiling
+- [plan-guesses-seal-pieces](bug-plan-guesses-seal-pieces.md): mete plan guessed what was in a seal
+- [slow-sync-pays-twice](bug-slow-sync-pays-twice.md): While a sync was slow a peer read on, and a kill made it pay again for all of that
+- [nudges-multiply-listings](bug-nudges-multiply-listings.md): One liar could have a changing tree listed twice in each `--settle`
+- [sweep-reports-false-overspend](bug-sweep-reports-false-overspend.md): The core and the simulator counted a mixed tree's pieces differently
+
+**Memory and load**
+- [large-pieces-pass-memory](bug-large-pieces-pass-memory.md): With pieces of some megabytes, peers took two to three times the promised memory
+- [roster-changes-pile-up](bug-roster-changes-pile-up.md): Each change of the roster left an agent one more folder
+- [closed-links-fill-memory](bug-closed-links-fill-memory.md): One liar could make a peer keep thousands of closed links
+- [visitor-thrashes-disk](bug-visitor-thrashes-disk.md): One visitor could keep a peer reading its disk flat out
+
+**An operator cannot go on, or is left with a second copy**
+- [slurm-jobs-swap-rosters](bug-slurm-jobs-swap-rosters.md): Two Slurm jobs that started together got each other's roster
+- [damaged-seal-is-kept](bug-damaged-seal-is-kept.md): A seal that arrived damaged was called damaged for good
+- [unchecked-peer-spoils-retry](bug-unchecked-peer-spoils-retry.md): A peer that could not see a file's sum spoilt the second try
+- [out-dot-blocks-itself](bug-out-dot-blocks-itself.md): With `--out .`, mete put state inside its own output
+- [moved-copy-is-set-aside](bug-moved-copy-is-set-aside.md): A copy that was moved or touched in mid-sync was set aside whole
+- [upgrade-sets-copy-aside](bug-upgrade-sets-copy-aside.md): A tree that an early release had synced was set aside whole
+- [downgrade-blames-liars](bug-downgrade-blames-liars.md): After a step back to d013375, agents said that too many peers lie
+
+**The bill with liars and no hash**
+- [quorum-reads-many-shares](bug-quorum-reads-many-shares.md): With liars and no hash, a quiet night costs many shares (open)
+
+**Found while those were mended,** some of them caused by a mend
+- [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
+- [caddy-etag-passes-guard](bug-caddy-etag-passes-guard.md): Some servers' ETags were not known for mtimes
+- [callers-use-up-processor](bug-callers-use-up-processor.md): Members that called again at once could use up a starved peer's processor
+- [certain-job-launders-risk](bug-certain-job-launders-risk.md): A job that took no risk passed on what a risky one had settled, as if it were certain
+- [changed-file-proves-charge](bug-changed-file-proves-charge.md): `evidence check` proved a charge against an honest peer, once the file had changed under its ETag
+- [checksum-vouches-for-forgery](bug-checksum-vouches-for-forgery.md): A checksum's match could make a false root sure
+- [clone-strands-original](bug-clone-strands-original.md): A clone of a machine strands its paused original (open)
+- [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
+- [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
+- [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
+- [failed-open-fails-done-run](bug-failed-open-fails-done-run.md): A peer that had run out of descriptors exited with 1 after done
+- [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
+- [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar
+- [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
+- [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
+- [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
+- [hidden-file-mixes-versions](bug-hidden-file-mixes-versions.md): Hidden files could be of a later version than the listed ones
+- [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md): An idle agent asked for the sizes of an object's parts at every check
+- [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
+- [json-steers-terminal](bug-json-steers-terminal.md): A peer could put a terminal's control characters into the JSON output
+- [killed-publish-sets-copy-aside](bug-killed-publish-sets-copy-aside.md): A kill just after the exchange had the older copy set aside
+- [killed-sweep-then-moved](bug-killed-sweep-then-moved.md): A copy that was moved after a kill in the sweep was set aside
+- [kms-flip-spreads](bug-kms-flip-spreads.md): Under SSE-KMS a flipped bit reached every copy
+- [known-readers-beat-checksum](bug-known-readers-beat-checksum.md): Liars who chose their places had a true checksum blamed
+- [late-fleet-reads-more](bug-late-fleet-reads-more.md): A fleet that was late all together read for peers that were only slow
+- [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (open)
+- [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
+- [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
+- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output
+- [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
+- [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
+- [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
+- [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
+- [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
+- [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
+- [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
+- [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended
+- [refuted-job-is-inherited](bug-refuted-job-is-inherited.md): After "no result can be trusted", the next job trusted that result
+- [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
+- [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
+- [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again
+- [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
+- [role-keys-never-renewed](bug-role-keys-never-renewed.md): An agent that assumed an AWS role never read its rotated keys
+- [rollback-publishes-blend](bug-rollback-publishes-blend.md): After an overwrite and a rollback, chunks of the withdrawn version were published
+- [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good
+- [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
+- [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
+- [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
+- [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
+- [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version
+- [upgrade-still-replaces-copy](bug-upgrade-still-replaces-copy.md): In two plain cases the upgrade still replaced an exact copy
+- [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
+- [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
