@@ -24,6 +24,7 @@ type famine struct {
 func (*famine) Starving() (bool, time.Duration)         { return true, time.Hour }
 func (*famine) SilentFor(int) time.Duration             { return 0 }
 func (*famine) SecondsLeft() float64                    { return 1e9 }
+func (*famine) Echo() time.Duration                     { return 0 }
 func (f *famine) Seen() bitset.Set                      { return bitset.New(f.pieces) }
 func (*famine) Offered(int) (bySome, byAll bool)        { return false, false }
 func (*famine) Greeting() swarm.Greeting                { return swarm.SomeAtWork }
