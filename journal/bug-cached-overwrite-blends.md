@@ -19,6 +19,8 @@ A peer that has all of a folder of over
 **Test.** `TestAnOverwriteThatACacheHidesIsSeenInTheListing` and `TestAnOverwriteInACrowdedFolderIsSeenBeforeDone`. Each failed with its
 listing taken out.
 
+**Tried.** Dropping only the pieces. The chunks that had been kept as they arrived made the same blend after a rollback, in 14 runs of 40.
+
 **Left.** `TestAnOverwriteThatACacheHidesIsSeenWithNoListing` is expected to fail. A file still blends behind such a cache if no listing
 speaks for it: it is hidden, or reached by a redirect, or a single file whose folder is not listed when it is first asked for, or has over 1,000 files.
 Then every

@@ -21,16 +21,23 @@ func (d *disk) stillListed() bool {
 			changed, err = source.Overwritten(n.ctx, n.cfg.Source, n.job.Files, folder)
 			return err
 		})
-		if err == nil {
-			continue
+		if err != nil {
+			d.overwritten = append(d.overwritten, changed...)
+			n.stop(err)
+			return false
 		}
-		n.stop(err)
-		for _, file := range changed {
-			for piece, end := n.job.Layout.FilePieces(file); piece < end; piece++ {
-				d.depot.Drop(piece)
-			}
-		}
-		return false
 	}
 	return true
+}
+
+// dropOverwritten waits until the workers have ended, or one could put a piece back. The
+// chunks that were kept as they arrived must go too, or the next run would make the same piece of them.
+func (d *disk) dropOverwritten() {
+	for _, file := range d.overwritten {
+		first, end := d.node.job.Layout.FilePieces(file)
+		d.depot.Forget(first, end)
+		for piece := first; piece < end; piece++ {
+			d.depot.Drop(piece)
+		}
+	}
 }
