@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
@@ -51,11 +52,21 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, peer *node.Config) ([]*rep
 			}
 			if f.unfit != nil {
 				e = node.Event{Event: "failed", Reason: f.unfit.Error()}
+			} else if chunks := dataChunks(peer.Job); chunks > 0 { // which is true of the output, and comes before every done
+				f.report(node.Event{Event: "saved", Ranges: [][2]int64{{0, chunks}}})
 			}
 		}
 		f.report(e)
 	}
 	return []*replica.Replica{output}, nil
+}
+
+// dataChunks leaves out those of a seal's table.
+func dataChunks(j *job.Job) int64 {
+	if first, end := j.Pages(); first < end {
+		return j.Layout.Piece(first).FirstChunk
+	}
+	return j.Layout.Chunks()
 }
 
 // served is what a job gained with the second copy, that the output cannot give back. The next run of that job may
