@@ -17,6 +17,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 )
 
+// Off, since it takes half an hour. Give it after a change to how agents watch the vault. See journal/looking.md.
 var idleAgents = flag.Int("idle-agents", 0, "measure what this many idle agents ask of S3, which takes half an hour")
 
 // TestAnIdleFleet runs at the default pace, in real time. Most objects are empty, to spare the disk.
