@@ -1,0 +1,23 @@
+# The promises, checked from outside
+
+**2027-01-06.** An outside check plays fleets of 3 to 24 real processes under faults and load, records all that happens, and holds each record against 36
+of [the promises](../docs/promise-list.md). It is no part of this repository, and was run by testers who wrote none of the code. Each run took twelve
+minutes, on new seeds and a busy machine. Its self-test caught all 50 planted violations.
+
+| Commit | First seed | Fleets | Nights | Processes | `done`s | Power cuts | Chunks served | Fleets that broke a promise | Untold |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0790001 | 510000 | 84 | 317 | 3,842 | 2,857 | 108 | 297,135 | 44 | 0 |
+| 0790001 | 610000 | 80 | 300 | 3,452 | 2,673 | 120 | 292,975 | 37 | 1 |
+| 142d0af | 220415000 | 73 | 299 | 3,519 | 2,622 | 112 | 340,425 | 0 | 0 |
+| a34e16a | 222645000 | 77 | 311 | 3,041 | 2,400 | 117 | 317,007 | 1 | 0 |
+
+The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
+1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
+
+**A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs.md) in it. The check aims no liars, uses no real web
+server, and mixes no `--linger` into a fleet.
+
+## 800 peers, to the last exit
+
+At ce5b46a, 800 real peers with no `--linger` and no fault fetched 8 MB, once each under the crash, seal and checksum rules. Every copy was exact, and every
+process exited with 0. The last was done after 10 to 14 s, and left after 40 to 42.
