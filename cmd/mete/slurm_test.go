@@ -15,7 +15,12 @@ import (
 // These tests run deploy/stage.sbatch under stand-ins for Slurm's commands. Each of four nodes has a folder
 // for its disk, and the paths are relative to that.
 var slurmCommands = map[string]string{
-	"srun": `while [[ $1 == --* ]]; do shift; done
+	// Once there is a file "down", n3 is dead: its task has no status, and a new step waits for it.
+	"srun": `while [[ $1 == --* ]]; do
+	case $1 in --no-kill) tolerant=1 ;; --no-kill=off) tolerant= ;; --immediate=*) hasty=1 ;; esac
+	shift
+done
+while [[ -e $ROOT/down ]]; do [[ $hasty ]] && exit 1; sleep 0.05; done
 set -m
 for node in n0 n1 n2 n3; do
 	(cd "$ROOT/$node" && SLURMD_NODENAME=$node exec "$@") &
@@ -23,7 +28,10 @@ for node in n0 n1 n2 n3; do
 	touch "$ROOT/task-$SLURM_JOB_ID-$!"
 done
 set +m
-for task in "${tasks[@]}"; do wait "$task" || status=1; rm -f "$ROOT/task-$SLURM_JOB_ID-$task"; done
+wait "${tasks[3]}" || [[ -e $ROOT/down ]] || status=1
+rm -f "$ROOT/task-$SLURM_JOB_ID-${tasks[3]}"
+if [[ -e $ROOT/down && ! $tolerant ]]; then kill -KILL -- "${tasks[@]/#/-}"; status=1; fi
+for task in "${tasks[@]:0:3}"; do wait "$task" || status=1; rm -f "$ROOT/task-$SLURM_JOB_ID-$task"; done
 exit "${status:-0}"`,
 	"scancel": `echo "$2" >>"$ROOT/signalled"; for task in "$ROOT/task-${2%_*}"-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done; true`,
 	"sinfo":   `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
@@ -32,7 +40,9 @@ exit "${status:-0}"`,
 for job in $JOBS; do until [[ -e $ROOT/ready-$job ]]; do sleep 0.05; done; done
 for node in n0 n1 n2 n3; do cp "$2" "$ROOT/$node/$3"; done`,
 	// A node stalls while it has a file of that name, and --linger passes a thousand times as fast, or more.
+	// With a file "killed", its whole task is.
 	"mete": `while [[ $1 == get && -e stalled ]]; do sleep 0.05; done
+if [[ $1 == get && -e killed ]]; then kill -KILL 0; fi
 for arg; do
 	if [[ $last == --linger ]]; then arg=$(sed 's/s$/ms/; s/h$/s/' <<<"$arg"); fi
 	args+=("$arg") last=$arg
@@ -155,5 +165,24 @@ func TestASlurmJobEndsWhenANodeCannotHaveItsCopy(t *testing.T) {
 	job.exits(t, 1)
 	if job.await(t, "won't replace", 1); c.has(0, "ran-1") {
 		t.Error("the command ran")
+	}
+}
+
+func TestASlurmJobEndsWhenATaskIsKilled(t *testing.T) {
+	for name, files := range map[string][]string{"alone": {"n3/killed"}, "with its node": {"down", "n3/killed"}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			stalled := filepath.Join(c.dir, "n3/stalled")
+			check(t, os.WriteFile(stalled, nil, 0o644))
+			job := c.submit("1")
+			job.await(t, "done; serving", 3)
+			for _, file := range files {
+				check(t, os.WriteFile(filepath.Join(c.dir, file), nil, 0o644))
+			}
+			check(t, os.Remove(stalled))
+			if job.exits(t, 1); c.has(0, "ran-1") {
+				t.Error("the command ran")
+			}
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/bitset"
 	"mete/internal/job"
 	"mete/internal/merkle"
 	"mete/internal/protocol/step"
@@ -14,13 +15,17 @@ import (
 func readyRig(t *testing.T, rule job.Rule) *rig {
 	r := newRig(t, rule, fuzzPieces)
 	r.mustFinish()
+	r.hearFarewells()
+	return r
+}
+
+func (r *rig) hearFarewells() {
 	l := r.connect(1, false, false)
 	for peer := 1; peer < rigPeers; peer++ {
 		r.note(l, r.farewell(peer, r.truth.Contents()))
 	}
 	r.step(step.LinkDown{Link: l.Link})
 	r.wait(5 * time.Second)
-	return r
 }
 
 func (r *rig) giveWord(peer int, seen ...int) {
@@ -29,17 +34,27 @@ func (r *rig) giveWord(peer int, seen ...int) {
 	r.step(step.LinkDown{Link: l.Link})
 }
 
-// leavesWithin has every port refuse, but that of a member which gives this answer.
+// leavesWithin has one member give this answer, or refuse if there is none. The others have given their word, and are running.
 func (r *rig) leavesWithin(d time.Duration, member int, answer *wire.Roll) bool {
 	r.refusing = true
 	for range d / time.Second {
-		r.answerDials(func(peer int, visit bool) bool { return visit && peer == member && answer != nil })
+		r.answerDials(func(peer int, visit bool) bool { return visit && (peer != member || answer != nil) })
 		r.wait(time.Second)
 		for _, l := range r.lines {
 			if answer != nil {
 				r.say(l, answer)
 			}
 		}
+	}
+	return r.parted
+}
+
+// leavesBeside has every port refuse, but those of the members that are running.
+func (r *rig) leavesBeside(d time.Duration, running func(peer int) bool) bool {
+	r.refusing = true
+	for range d / time.Second {
+		r.answerDials(func(peer int, visit bool) bool { return visit && running(peer) })
+		r.wait(time.Second)
 	}
 	return r.parted
 }
@@ -123,5 +138,52 @@ func TestAPeerThatLeavesEarlyGivesNotice(t *testing.T) {
 	}
 	if r.leavesWithin(9*time.Minute, early, nil) || !r.leavesWithin(3*time.Minute, early, nil) {
 		t.Error("a peer that was given notice does not leave after ten minutes")
+	}
+}
+
+func (r *rig) polledBy(peer int) {
+	l := r.connect(peer, false, true)
+	r.say(l, &wire.Poll{Job: r.Job.ID, Missing: bitset.New(r.pieces), Unsure: bitset.New(r.pieces)})
+	r.step(step.LinkDown{Link: l.Link})
+}
+
+// All the others saw the member finish. If it polled after its farewell, it may have lost its disk since they did.
+func TestWitnessesOutweighOnlyAPollThatCameBeforeTheFarewell(t *testing.T) {
+	const early = rigPeers - 1
+	for _, before := range []bool{true, false} {
+		r := newRig(t, job.Crash, fuzzPieces)
+		if r.mustFinish(); before {
+			r.polledBy(early)
+		}
+		if r.hearFarewells(); !before {
+			r.polledBy(early)
+		}
+		for peer := 1; peer < early; peer++ {
+			r.giveWord(peer, early)
+		}
+		others := func(peer int) bool { return peer != early }
+		if r.leavesBeside(9*time.Minute, others) {
+			t.Fatal("the peer leaves, though the member may be restarting")
+		}
+		if left := r.leavesBeside(time.Hour, others); before && !left {
+			t.Error("the peer stays for a member that polled, finished and left")
+		} else if !before && left {
+			t.Error("the peer leaves a member that has been in need since it finished")
+		}
+	}
+}
+
+// The peer had work, and half of the fleet never came. The other half gave its word.
+func TestMembersThatLeaveAfterTheirWordCountAsGone(t *testing.T) {
+	r := readyRig(t, job.Crash)
+	came := func(peer int) bool { return peer <= rigPeers/2 }
+	for peer := 1; came(peer); peer++ {
+		r.giveWord(peer)
+	}
+	if r.leavesBeside(time.Hour, came) {
+		t.Fatal("the peer leaves, though the rest may be late")
+	}
+	if !r.leavesBeside(2*time.Minute, func(int) bool { return false }) {
+		t.Error("the peer stays, though all the others refuse")
 	}
 }
