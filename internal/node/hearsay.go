@@ -59,22 +59,37 @@ func (h heardSums) newTo(j *job.Job) map[int]dataset.Checksum {
 	return sums
 }
 
-// withHeardSums returns a job with the sums that were learnt of its files. They are no part of its name.
-// They outlast the job that heard them, as the pieces that rely on them do.
-func withHeardSums(j *job.Job, home string) (*job.Job, error) {
+// readSums returns the files in the note, by name.
+func readSums(home string) (heard map[string]dataset.File, err error) {
 	body, _, err := store.ReadNote(home, sumsNote)
-	var heard map[string]dataset.File
-	if err != nil || !sharesSums(j) || json.Unmarshal(body, &heard) != nil {
-		return j, err
+	if err != nil || json.Unmarshal(body, &heard) != nil {
+		return nil, err
+	}
+	return heard, nil
+}
+
+func writeSums(home string, heard map[string]dataset.File) error {
+	body, _ := json.Marshal(heard)
+	return store.WriteNote(home, sumsNote, body)
+}
+
+// withHeardSums returns a job with the sums that were learnt of its files, and which files those are. The sums are
+// no part of its name. They outlast the job that heard them, as the pieces that rely on them do.
+func withHeardSums(j *job.Job, home string) (_ *job.Job, files []int, err error) {
+	heard, err := readSums(home)
+	if len(heard) == 0 || !sharesSums(j) {
+		return j, nil, err
 	}
 	spec := j.Spec
 	spec.Files = slices.Clone(spec.Files)
 	for n, f := range spec.Files {
 		if was, ok := heard[f.Name]; ok && was.Same(f) && !f.Checksum.Known() {
 			spec.Files[n].Checksum = was.Checksum
+			files = append(files, n)
 		}
 	}
-	return job.New(spec)
+	j, err = job.New(spec)
+	return j, files, err
 }
 
 // noteSums keeps the weak sums that a job has, and some fresh ones.
@@ -86,8 +101,42 @@ func noteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
 		f.Checksum = sum
 		heard[f.Name] = f
 	}
-	body, _ := json.Marshal(heard)
-	return store.WriteNote(home, sumsNote, body)
+	return writeSums(home, heard)
+}
+
+// closeDisk ends a run. If that has failed, it lets go of each heard sum that did not match: the vault may be mended
+// without a new version, and only those who see the sum would know. Whoever still sees it tells it again in the next run.
+// But the sum may be right, so the file's pieces go too, and first: without it, nothing would speak against them.
+func (n *Node) closeDisk() error {
+	var names []string
+	for _, file := range n.cfg.heard {
+		first, end := n.job.Layout.FilePieces(file)
+		if n.failure == nil || !n.core.Doubts(first) {
+			continue
+		}
+		names = append(names, n.job.Files[file].Name)
+		n.disk.depot.Forget(first, end)
+		for piece := first; piece < end; piece++ {
+			n.disk.depot.Drop(piece)
+		}
+	}
+	if err := n.disk.close(); err != nil || len(names) == 0 {
+		return err
+	}
+	heard, err := readSums(n.cfg.home)
+	if err == nil {
+		for _, name := range names {
+			delete(heard, name)
+		}
+		err = writeSums(n.cfg.home, heard)
+	}
+	if err != nil {
+		n.cfg.Log.Warn("could not let go of the checksums that other peers told this one", "err", err)
+		return err
+	}
+	n.cfg.Log.Warn("the checksum that failed is one that other peers told this one; the next run asks them afresh, and fetches the file again",
+		"files", len(names), "first", names[0])
+	return nil
 }
 
 // hearsay is a node's part in all this.
