@@ -15,6 +15,7 @@ be plainly not found. Otherwise the look is made three times, and then fails wit
 **Kin.** A peer on its first night has no such trailer, and said done without the hidden files. It now asks for a like name that cannot exist.
 If that is not found, the seal is there and denied, and the run fails unless `--rule` is given (`TestAFreshPeerThatIsDeniedTheSealDoesNotSayDone`, which fails
 without that). If both are denied, nothing can tell that vault from one with no seal, and the peer goes on with the usual warning that the listing has gaps.
+The rest is in [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md).
 
 **Test.** `TestADeniedSealTakesNoLinkFromTheCopy`, in which 0790001 loses the link, and the second half of
 `TestAHiddenFileThatIsDeniedStaysInTheCopy`.

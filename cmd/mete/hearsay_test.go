@@ -69,3 +69,38 @@ func TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault(t *testing.T) {
 		})
 	}
 }
+
+// The first read has a flipped bit and is saved, and then the peer is killed. The sum that spared a second read is never shown again.
+func TestASumThatSparedASecondReadOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	data := randomBytes("data", flipChunks*chunkSize)
+	check(t, os.WriteFile(s.data, data, 0o644))
+	sum := md5.Sum(data)
+	var f flipper
+	var restarted atomic.Bool
+	var first atomic.Pointer[string] // the range that it asks for first
+	v := startVault(t, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		h = f.before(h)
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch span := r.Header.Get("Range"); {
+			case restarted.Load():
+			case r.Method == http.MethodHead:
+				w.Header().Set("Content-MD5", base64.StdEncoding.EncodeToString(sum[:]))
+			case !first.CompareAndSwap(nil, &span):
+				<-r.Context().Done()
+				return
+			}
+			h.ServeHTTP(w, r)
+		})
+	})
+	t.Cleanup(v.stop)
+	f.set(func(_ string, from, _ int) (int, bool) { return from, len(f.readers) == 0 })
+	s.start("p0", "get", v.url("p0"), "--read-twice", "always")
+	s.peers["p0"].await(t, `"event":"saved"`, 1)
+	s.peers["p0"].kill()
+	restarted.Store(true)
+	if p := s.getAlone(0, v.url("p0"), "--read-twice", "always"); !s.holds("p0", data) {
+		t.Errorf("it says done, and has a wrong copy:\n%s", p.output())
+	}
+}

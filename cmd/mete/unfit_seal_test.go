@@ -22,6 +22,35 @@ func TestAFreshPeerThatIsDeniedTheSealDoesNotSayDone(t *testing.T) {
 	s.getAlone(0, s.url, "--trust-mtime")
 }
 
+func TestATreeWhoseSealCannotBeReadIsNotTakenWithout(t *testing.T) {
+	for name, damage := range map[string]func(seal []byte) []byte{
+		"cut short":                            func(b []byte) []byte { return b[:len(b)/2] },
+		"empty":                                func([]byte) []byte { return nil },
+		"flipped":                              func(b []byte) []byte { b[len(b)-60] ^= 1; return b },
+		"denied, after one that added nothing": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			if damage == nil {
+				s.seal()
+				s.getAlone(0, s.url)
+			}
+			s.publish(".index", []byte("index"))
+			s.seal("--from", "data")
+			if damage == nil {
+				s.refuse(http.StatusForbidden, func(r *http.Request) bool { return r.URL.Path == "/.mete.seal" })
+			} else {
+				whole, err := os.ReadFile(filepath.Join(s.data, ".mete.seal"))
+				check(t, err)
+				s.publish(".mete.seal", damage(whole))
+			}
+			s.getAlone(1, s.url, "--trust-mtime").await(t, "may name hidden files.*add --rule crash", 1)
+			s.getAlone(0, s.url, "--trust-mtime", "--rule", "crash")
+		})
+	}
+}
+
 func TestAStaleSealTakesNoLinkOrModeFromTheCopy(t *testing.T) {
 	for name, shape := range map[string]func(dir string) error{
 		"link":    func(dir string) error { return os.Symlink("a", filepath.Join(dir, "l")) },

@@ -39,6 +39,11 @@ type heardSums struct {
 // sharesSums reports whether one peer's read can settle a piece for another, with only a sum to check it.
 func sharesSums(j *job.Job) bool { return j.Rule == job.Crash || j.Rule.Signed() && j.Liars == 0 }
 
+// keepsSums reports whether a saved piece may rest on one read and a weak sum. That sum must then outlast a restart, though the vault hides it.
+func keepsSums(j *job.Job) bool {
+	return sharesSums(j) || j.Rule == job.Direct && len(j.SealPages) == 0
+}
+
 // weakSums returns those that another peer may lack. A presumed one is in the listing, for all to see.
 func weakSums(j *job.Job) heardSums {
 	h := heardSums{j.ID, map[int]dataset.Checksum{}}
@@ -77,7 +82,7 @@ func writeSums(home string, heard map[string]dataset.File) error {
 // no part of its name. They outlast the job that heard them, as the pieces that rely on them do.
 func withHeardSums(j *job.Job, home string) (_ *job.Job, files []int, err error) {
 	heard, err := readSums(home)
-	if len(heard) == 0 || !sharesSums(j) {
+	if len(heard) == 0 || !keepsSums(j) {
 		return j, nil, err
 	}
 	spec := j.Spec
@@ -101,42 +106,54 @@ func noteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
 		f.Checksum = sum
 		heard[f.Name] = f
 	}
+	if noted, err := readSums(home); err == nil && maps.Equal(noted, heard) {
+		return nil
+	}
 	return writeSums(home, heard)
 }
 
-// closeDisk ends a run. If that has failed, it lets go of each heard sum that did not match: the vault may be mended
-// without a new version, and only those who see the sum would know. Whoever still sees it tells it again in the next run.
-// But the sum may be right, so the file's pieces go too, and first: without it, nothing would speak against them.
+// noteOwnSums comes before a job's first read. A job that waives the sums leaves none for the next.
+func noteOwnSums(cfg Config) error {
+	if cfg.home == "" || !keepsSums(cfg.Job) || len(weakSums(cfg.Job).Sums) == 0 && !cfg.sumsWaived {
+		return nil
+	}
+	return noteSums(cfg.Job, cfg.home, nil)
+}
+
+// closeDisk ends a run. If that has failed, it strikes from the note each sum that did not match: the vault may be mended
+// without a new version. Whoever still sees the sum tells it again in the next run. But it may be right, so where this peer
+// does not see it the file's pieces go too, and first: without the sum, nothing would speak against them.
 func (n *Node) closeDisk() error {
-	var names []string
-	for _, file := range n.cfg.heard {
+	var failed []string
+	for file, f := range n.job.Files {
 		first, end := n.job.Layout.FilePieces(file)
-		if n.failure == nil || !n.core.Doubts(first) {
+		if n.failure == nil || first == end || !n.core.Doubts(first) {
 			continue
 		}
-		names = append(names, n.job.Files[file].Name)
+		failed = append(failed, f.Name)
+		if _, heard := slices.BinarySearch(n.cfg.heard, file); !heard {
+			continue
+		}
+		n.cfg.Log.Warn("the checksum that failed is one that the vault no longer shows this peer, or never did; the next run fetches the file afresh", "file", f.Name)
 		n.disk.depot.Forget(first, end)
 		for piece := first; piece < end; piece++ {
 			n.disk.depot.Drop(piece)
 		}
 	}
-	if err := n.disk.close(); err != nil || len(names) == 0 {
+	if err := n.disk.close(); err != nil || len(failed) == 0 || n.cfg.home == "" || !keepsSums(n.job) {
 		return err
 	}
-	heard, err := readSums(n.cfg.home)
-	if err == nil {
-		for _, name := range names {
-			delete(heard, name)
+	noted, err := readSums(n.cfg.home)
+	if len(noted) > 0 {
+		for _, name := range failed {
+			delete(noted, name)
 		}
-		err = writeSums(n.cfg.home, heard)
+		err = writeSums(n.cfg.home, noted)
 	}
 	if err != nil {
-		n.cfg.Log.Warn("could not let go of the checksums that other peers told this one", "err", err)
-		return err
+		n.cfg.Log.Warn("could not let go of the checksums that failed, so the next run holds to them", "err", err)
 	}
-	n.cfg.Log.Warn("the checksum that failed is one that other peers told this one; the next run asks them afresh, and fetches the file again",
-		"files", len(names), "first", names[0])
-	return nil
+	return err
 }
 
 // hearsay is a node's part in all this.
