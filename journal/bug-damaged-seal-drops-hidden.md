@@ -7,9 +7,12 @@
 
 **Cause.** That fix judged by what the last seal had added, which says nothing of this one.
 
-**Fix.** A tree whose seal is plainly there, and gives no trailer, is refused as one with a stale seal that has links is (`missUnread`): `get` fails, and
-an agent waits for the seal to change. Naming a `--rule` goes on without. A page that the server gives for any missing name is no seal.
+**Fix.** If a tree's seal is plainly there and gives no trailer, and the vault's listing has gaps that a seal could fill, the look is made three times.
+Then the tree is refused, as one with a stale seal that has links is (`missUnread`). Naming a `--rule` goes on without. A page that the server gives for any missing name is no seal.
 
-**Cost.** A damaged seal, or one of an unknown format, now stops a tree even if it would have added nothing. One more `HEAD` in that case.
+**Cost.** A damaged seal, or one of an unknown format, now stops a tree even if it would have added nothing. That takes two more listings.
 
 **Test.** `TestATreeWhoseSealCannotBeReadIsNotTakenWithout`. Without the fix `get` exits with 0 in each case.
+`TestOneRefusedReadOfTheSealStopsNoFreshPeer` and `TestAPageForMissingNamesIsNoDamagedSeal` guard against refusing too much.
+
+**Tried.** Refusing at once, and whatever the listing. One refused request then ended a `get`, against [refused-seal-strands-peer](bug-refused-seal-strands-peer.md).

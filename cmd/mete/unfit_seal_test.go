@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -49,6 +50,27 @@ func TestATreeWhoseSealCannotBeReadIsNotTakenWithout(t *testing.T) {
 			s.getAlone(0, s.url, "--trust-mtime", "--rule", "crash")
 		})
 	}
+}
+
+func TestOneRefusedReadOfTheSealStopsNoFreshPeer(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.publish(".index", []byte("index"))
+	s.seal("--from", "data")
+	var refused atomic.Bool
+	s.refuse(http.StatusForbidden, func(r *http.Request) bool {
+		return r.Method == http.MethodGet && r.URL.Path == "/.mete.seal" && !refused.Swap(true)
+	})
+	s.getAlone(0, s.url, "--trust-mtime")
+	s.mustHold(".index", []byte("index"))
+}
+
+func TestAPageForMissingNamesIsNoDamagedSeal(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.fallBack()
+	s.getAlone(0, s.url, "--trust-mtime")
+	s.mustHold("a", []byte("a"))
 }
 
 func TestAStaleSealTakesNoLinkOrModeFromTheCopy(t *testing.T) {
