@@ -13,3 +13,4 @@ finished, lost its disk, polled and was then down for a while. So one that polls
 if they had work and are not its neighbours, until most of the fleet is gone. They cannot tell the two apart. That is part of the known issue stopped-peer-holds-fleet.
 
 **Test.** `TestWitnessesOutweighOnlyAPollThatCameBeforeTheFarewell`. Its first half fails without the fix, and a planted bug shows that its second half bites.
+In the first case all 40 now exited, 609 s after the last `done`. Three simulated nights that were aimed at the remaining case held no fleet.

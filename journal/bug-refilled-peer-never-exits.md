@@ -11,7 +11,7 @@
 **Cost.** Such a peer exits after about 11 minutes. One that is held for longer makes a connection to every member every 30 s; a night that ends sooner makes none.
 A member that finished on another night, and comes after most of the fleet has left, no longer finds this peer there by accident.
 
-**Test.** `TestMembersThatLeaveAfterTheirWordCountAsGone`, which fails without the fix.
+**Test.** `TestMembersThatLeaveAfterTheirWordCountAsGone`, which fails without the fix. In the first case the fourth now exited after 660 s. 2,000 new simulated nights passed.
 
 **Tests that were replaced.** The three that use `leavesWithin` had every port refuse, also those of members that had given their word, which no peer then looked at. So
 `TestLiarsCannotSayThatALateMemberHasLeft` wanted a peer to stay though all the others refuse, which is this bug, and the other two could have passed for the wrong reason.
