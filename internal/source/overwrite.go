@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"mete/internal/dataset"
 )
@@ -21,6 +22,12 @@ import (
 // that grows with the square of their number, so a larger one is listed only once more, by Overwritten.
 const crowd = 1000
 
+// A folder that has never been seen to list is no part of the dataset, and may never answer. It is given up once it has failed so often, and for so long.
+const (
+	folderTries    = 3
+	folderPatience = 5 * time.Second
+)
+
 // A witness lists one folder for all the reads that wait to be confirmed by it.
 type witness struct {
 	begun atomic.Int64 // listings so far
@@ -30,6 +37,18 @@ type witness struct {
 	files   map[string]entry
 	serves  bool // the server is known to list this folder
 	excused bool // it does not, or the folder is crowded
+
+	agreed   map[string]string // the version that a listing has shown, of each file that the tree's own listing did not
+	failures int               // to find out whether it is served
+	failing  time.Time         // since
+}
+
+// givesUp counts a failure to find out whether the folder is served.
+func (w *witness) givesUp() bool {
+	if w.failures++; w.failures == 1 {
+		w.failing = time.Now()
+	}
+	return w.failures >= folderTries && time.Since(w.failing) >= folderPatience
 }
 
 // confirmListed asks whether a file's folder shows, as of now, the time and size that its ETag is made of.
@@ -39,14 +58,15 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File) error {
 		return nil
 	}
 	// A tree's folders have been listed before, apart from hidden ones.
-	known, _ := s.witnesses.LoadOrStore(folder.Path, &witness{serves: s.tree && !strings.Contains("/"+f.Name, "/.")})
+	wasListed := s.tree && !strings.Contains("/"+f.Name, "/.")
+	known, _ := s.witnesses.LoadOrStore(folder.Path, &witness{serves: wasListed, agreed: map[string]string{}})
 	w := known.(*witness)
 	tooOld := w.begun.Load()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.serves && !w.excused {
 		var err error
-		if w.serves, err = s.lists(ctx, folder); err != nil {
+		if w.serves, err = s.lists(ctx, folder); err != nil && (errors.Is(ctx.Err(), context.Canceled) || !w.givesUp()) {
 			return err
 		}
 		w.excused = !w.serves
@@ -59,6 +79,19 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File) error {
 		}
 		if w.last, w.files, w.excused = this, files, len(files) > crowd; w.excused {
 			w.files = nil
+		}
+	}
+	if w.excused {
+		return nil
+	}
+	if !wasListed && w.agreed[name] != f.Version {
+		// A listing that lacks it, or is older, may hide it or come from a cache.
+		served, _ := nginxTime(f)
+		listed, err := http.ParseTime(w.files[name].Modified)
+		if err != nil || listed.Before(served) {
+			return nil
+		} else if listed.Equal(served) {
+			w.agreed[name] = f.Version
 		}
 	}
 	return heldTo(w.files, name, f)
@@ -106,9 +139,12 @@ func (s *httpSource) filesIn(ctx context.Context, folder *url.URL) (map[string]e
 	return files, naming(folder, vanished(err))
 }
 
-// heldTo compares a file with its entry. One that has none is hidden, or deleted and so past being written to.
+// heldTo compares a file that has been listed with its entry. One that has lost that may have been written to first, or under its new name.
 func heldTo(files map[string]entry, name string, f dataset.File) error {
-	e := files[name]
+	e, ok := files[name]
+	if !ok {
+		return fmt.Errorf("%w: %q is still served, but is no longer listed; run again to sync the new version", ErrChanged, name)
+	}
 	served, _ := nginxTime(f)
 	if listed, err := http.ParseTime(e.Modified); err == nil && !listed.Equal(served) {
 		return fmt.Errorf("%w: %q is served as of %v, but is now listed as of %v; run again to sync the new version, once any cache has let go of the old",
@@ -146,6 +182,9 @@ func Overwritten(ctx context.Context, src Source, files []dataset.File, folder [
 	s := src.(*httpSource)
 	u, _ := s.folderOf(files[folder[0]])
 	listed, err := s.filesIn(ctx, u)
+	if err != nil {
+		return nil, err
+	}
 	for _, n := range folder {
 		if differs := heldTo(listed, path.Base(files[n].Name), files[n]); differs != nil {
 			changed, err = append(changed, n), naming(u, differs)

@@ -2,6 +2,7 @@ package source
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -68,6 +69,53 @@ func TestAnOverwriteThatACacheHidesIsSeenWithNoListing(t *testing.T) {
 		}
 		knownbug.Expect(t, "cached-overwrite-blends", broken)
 	})
+}
+
+func TestWhatAFoldersListingSaysOfAFileThatIsServedAsBefore(t *testing.T) {
+	const file, tree = "/ref/a", "/ref/"
+	const gone, down = 0, -1 // or else the time that is listed. That of the ETag is 5
+	for name, c := range map[string]struct {
+		at          string
+		first, then int64 // up to the end of one read, and in the next
+		want        error
+	}{
+		"it has left the tree":       {tree, 5, gone, ErrChanged},
+		"it has left its folder":     {file, 5, gone, ErrChanged},
+		"it has got an older time":   {file, 5, 4, ErrChanged},
+		"it was never listed":        {file, gone, gone, nil},
+		"the listing is from before": {file, 4, 4, nil},
+		"and is then from after":     {file, 4, 6, ErrChanged},
+		"the folder never answers":   {file, down, down, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var now atomic.Int64
+				now.Store(c.first)
+				src := inMemory(t, c.at, func(w http.ResponseWriter, r *http.Request) {
+					switch modified := now.Load(); {
+					case r.URL.Path == file:
+						if asNginx(w, 1, 5); r.Method == http.MethodGet {
+							w.Write([]byte{1})
+						}
+					case modified == down:
+						w.WriteHeader(http.StatusServiceUnavailable)
+					default:
+						w.Header().Set("Content-Type", "application/json")
+						fmt.Fprintf(w, "[%s]", listed(map[bool]string{true: "b", false: "a"}[modified == gone], 1, modified))
+					}
+				})
+				ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+				defer cancel()
+				reader, _ := countingReader(src)
+				f := mustList(t, src)[0]
+				must(t, reader.Read(ctx, f, 0, make([]byte, 1), nil))
+				now.Store(c.then)
+				if err := reader.Read(ctx, f, 0, make([]byte, 1), nil); !errors.Is(err, c.want) {
+					t.Errorf("got %v, want %v", err, c.want)
+				}
+			})
+		})
+	}
 }
 
 func TestReadsShareAListingAndACrowdedFolderIsSpared(t *testing.T) {

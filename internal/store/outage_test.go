@@ -66,3 +66,29 @@ func TestOpeningAJobTakesNoRoomForItsFile(t *testing.T) {
 	s, _ := at.open(newJob("1", dataset.File{Size: 60_000}))
 	refused(t, s.MakeRoom(0), "disk is full")
 }
+
+// A write of part of a block fails if the rest cannot be read. One of a whole block needs no read.
+func TestAWriteInAnOutageZeroesNoSavedPiece(t *testing.T) {
+	at, disk := inMemory(t)
+	j := oneFile("1")
+	s, _ := at.open(j)
+	at.write(s, j, 0)
+	at.sync(s)
+	writes := 0
+	disk.SetHook(func(op, name string) error {
+		if strings.HasPrefix(op, "write") {
+			if writes++; writes == 1 {
+				return syscall.EIO
+			}
+		} else if strings.HasPrefix(op, "read") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	err := s.WriteRemnant(1, 0, j.data(1))
+	disk.SetHook(nil)
+	saved := make([]byte, len(j.data(0)))
+	must(t, s.ReadPiece(0, saved))
+	equal(t, "the saved piece", string(saved), string(j.data(0)))
+	refused(t, err, "input/output error")
+}
