@@ -6,7 +6,7 @@
 
 **Cause.** The question whether the folder is listed was asked until it was answered.
 
-**Fix.** A folder that has never been seen to list is taken for unlisted once it has failed three times, over at least five seconds (`witness.givesUp`).
+**Fix.** A folder that has never been seen to list is taken for unlisted once it has failed three times, over at least two seconds (`witness.givesUp`).
 
 **Cost.** The first read there waits that long. A folder that was only down for those seconds guards no read of that process.
 

@@ -25,7 +25,7 @@ const crowd = 1000
 // A folder that has never been seen to list is no part of the dataset, and may never answer. It is given up once it has failed so often, and for so long.
 const (
 	folderTries    = 3
-	folderPatience = 5 * time.Second
+	folderPatience = 2 * time.Second
 )
 
 // A witness lists one folder for all the reads that wait to be confirmed by it.
