@@ -9,6 +9,9 @@ Some terminals obey those. A file's name in the vault could do the same.
 
 **Fix.** All JSON that a command prints goes through one writer, which has an escape for each character that cannot be printed. It decodes to the same text.
 
+**Kin.** The last line of a failed command gave a file's name as it came, as a tester of the fixes found. It now has escapes too
+(`TestAVaultCannotSteerATerminalThroughTheLastError`, which fails without them).
+
 **Cost.** None.
 
 **Test.** `TestAPeerCannotSteerATerminalThroughJSON` failed for the events and for the log before the fix.

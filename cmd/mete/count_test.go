@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/node"
 )
 
@@ -67,6 +68,28 @@ func TestChecksOfTheSealBetweenNightsAreInNoCount(t *testing.T) {
 		s.startAgent(limit, "--every=1h")
 		s.reach(s.names, first)
 	})
+}
+
+func TestRerunsOfAFinishedJobDoNotPassTheCeiling(t *testing.T) {
+	const ceiling = 6
+	s := newWebServer(t, 1)
+	s.publish("genome", randomBytes("monday", chunkSize))
+	s.sealUnderOneETag()
+	var reads atomic.Int64 // each is of one chunk or more
+	s.spoil.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && r.URL.Path != "/" {
+			reads.Add(1)
+		}
+		return false
+	}))
+	for range ceiling + 1 {
+		s.getAlone(0, s.url, fmt.Sprint("--max-reads=", ceiling))
+	}
+	var broken error
+	if reads.Load() > ceiling {
+		broken = fmt.Errorf("one job was billed for %d reads, under a ceiling of %d", reads.Load(), ceiling)
+	}
+	knownbug.Expect(t, "rerun-passes-max-reads", broken)
 }
 
 func TestWhatWasReadOfAnEarlierReleasesSealIsNotHeldAgainstTheNext(t *testing.T) {

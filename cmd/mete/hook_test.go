@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -156,6 +158,22 @@ func TestTheHookRunsAgainIfItsFilesWereDeleted(t *testing.T) {
 			k.expect("out/p0/current/idx/db.idx", "A")
 		})
 	}
+}
+
+// The rename stands for a job that the hook has left running.
+func TestAFileThatPassesAwayAfterTheHookDoesNotRunItAgain(t *testing.T) {
+	k := newKeeper(t, "--hook", `cp "$1/db" "$1/idx.tmp" && cat "$1/db" >> runs`)
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	check(t, os.Rename(filepath.Join(k.folders()[0], "idx.tmp"), filepath.Join(k.folders()[0], "idx")))
+	p.kill()
+	p = k.agent()
+	p.await(t, `"event":"done"`, 1)
+	var broken error
+	if until(func() bool { return k.read("runs") == "AA" || p.gone() }) && !p.gone() {
+		broken = errors.New("the hook ran again for data on which it had succeeded")
+	}
+	knownbug.Expect(t, "hook-reruns-for-passing-file", broken)
 }
 
 // 0790001 noted no digests, and recorded the hook's success by the data tag.

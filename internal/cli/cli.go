@@ -50,7 +50,7 @@ func Run(root *cobra.Command, args []string) int {
 		logger(cmd).Error("failed", "err", err, "status", status)
 		return status
 	}
-	fmt.Fprintln(os.Stderr, "mete:", err)
+	fmt.Fprintln(os.Stderr, "mete:", escaped(err.Error()))
 	if status == exitUsage {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}

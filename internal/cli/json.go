@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -28,4 +30,17 @@ func (w jsonWriter) Write(text []byte) (int, error) {
 		return 0, err
 	}
 	return len(text), nil
+}
+
+// escaped does the same for plain text, and leaves it its lines.
+func escaped(text string) string {
+	var safe strings.Builder
+	for _, c := range text {
+		if c == '\n' || c == '\t' || unicode.IsPrint(c) {
+			safe.WriteRune(c)
+		} else {
+			safe.WriteString(strings.Trim(strconv.QuoteRune(c), "'"))
+		}
+	}
+	return safe.String()
 }
