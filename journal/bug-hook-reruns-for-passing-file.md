@@ -1,4 +1,4 @@
-# A file that passes away after the hook has it run again at every restart (open)
+# A file that passes away after the hook had it run again at every restart
 
 **Showed.** A hook left a job running, which wrote `idx.tmp` and later renamed it. The hook ran three times in three starts of the agent. 0790001 ran it once.
 
@@ -6,7 +6,8 @@
 
 **Cause.** The agent records what the version holds when the hook exits, and takes any name that is missing later for lost work. Each rerun records the passing name again.
 
-**Left.** No fix was tried. A name that the hook's own job took away looks like one that somebody deleted, and a lost index is worse than a run too many.
-Have the hook wait for its jobs, or keep their temporary files outside the version.
+**Fix.** The work counts as lost only if nothing of it is left, hidden files apart.
 
-**Test.** `TestAFileThatPassesAwayAfterTheHookDoesNotRunItAgain` is expected to fail.
+**Cost.** To delete one index of two does not run the hook again; nor did it in 0790001. A hook whose only file in the version passes away still runs again.
+
+**Test.** `TestAFileThatPassesAwayAfterTheHookDoesNotRunItAgain` failed before the fix.

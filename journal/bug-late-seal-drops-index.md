@@ -9,7 +9,7 @@ first. A new roster did the same.
 
 **Fix.** The record names the folder in which the hook ran, and what it held beside the dataset when the hook succeeded. Before a switch to
 the same data, all that it holds beside the dataset by then (for a single file, `$1.fai` and the like) is linked into the new one, with its
-owners and modes. If the hook is still running, that happens when it has succeeded. If the files cannot be linked, or one has been deleted,
+owners and modes. If the hook is still running, that happens when it has succeeded. If the files cannot be linked, or have all been deleted,
 the hook runs again, in a folder with none of them.
 
 **Cost.** One walk of the dataset's folders after each run of the hook. A job that a hook left running is handed on only as far as it has

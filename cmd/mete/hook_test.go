@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -16,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -168,12 +166,10 @@ func TestAFileThatPassesAwayAfterTheHookDoesNotRunItAgain(t *testing.T) {
 	check(t, os.Rename(filepath.Join(k.folders()[0], "idx.tmp"), filepath.Join(k.folders()[0], "idx")))
 	p.kill()
 	p = k.agent()
-	p.await(t, `"event":"done"`, 1)
-	var broken error
-	if until(func() bool { return k.read("runs") == "AA" || p.gone() }) && !p.gone() {
-		broken = errors.New("the hook ran again for data on which it had succeeded")
+	if p.await(t, `"switched"`, 1); bytes.Contains(p.output(), []byte("so it runs again")) {
+		t.Fatalf("the hook runs again for data on which it has succeeded:\n%s", p.output())
 	}
-	knownbug.Expect(t, "hook-reruns-for-passing-file", broken)
+	k.expectNoFurtherRun("A")
 }
 
 // 0790001 noted no digests, and recorded the hook's success by the data tag.
