@@ -10,6 +10,7 @@ the first finished. The others failed on every run, by a sum that no host gave a
 **Fix.** A run that has failed strikes the sums that did not match from its note as it ends (`closeDisk`). Whoever still sees one tells it again.
 The sum may have been right, so a peer that had it only from the note first drops the file's pieces. Heard sums are still told on: the pieces that rely on them travel on too.
 
-**Cost.** Such a peer fetches the file again in its next run. One that was killed before its run ended keeps the sum, and makes the fleet fail once more.
+**Cost.** Such a peer fetches the file again in its next run. One that was killed before its run ended keeps the sum, and tells it back to the others.
+So a fleet whose runs are stopped at the first failure may fail several times more. That is open, and has no test.
 
 **Test.** `TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault`. With the sum kept, "removed" and "corrected" fail. With the pieces kept, "was right" fails.
