@@ -27,3 +27,6 @@ Then every
 answer is one that a vault which had held the blend all along would give. Only a second read of each chunk, or a wait longer than the
 cache's life, tells the two apart; the first is not safe from a second write, and the server does not say how long the second is. In a
 crowded folder a blend also passes if the old mtime is put back before a peer has had its last listing. A hash or a seal shows all of these.
+
+A tester also blended a single file that was overwritten and then renamed in its first second of reading, so that no listing ever showed it.
+Listing the folder before the first read would narrow that window. It has yet to be tried.

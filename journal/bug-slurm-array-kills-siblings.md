@@ -7,8 +7,11 @@
 **Cause.** The script stops its peers by signalling its job's steps. The last task of an array has the array's own number, which `scancel`
 takes for every task.
 
-**Fix.** A task names itself as `ARRAY_TASK`.
+**Fix.** That task names itself as `ARRAY_TASK`.
 
 **Cost.** None. Run by hand inside `salloc`, the script would still signal that allocation's other steps; it is meant for `sbatch`.
 
 **Test.** `TestATaskOfASlurmArraySignalsNoOther` fails without the fix. The tester's case was run again on Slurm 22.05.
+
+**Tried.** Using that name wherever the array's variables are set. Another tester showed that a job which a task submits inherits them, and so
+signalled its parent (`TestAJobThatAnArrayTaskSubmitsDoesNotSignalThatTask`).

@@ -155,6 +155,21 @@ func TestATaskOfASlurmArraySignalsNoOther(t *testing.T) {
 	}
 }
 
+func TestAJobThatAnArrayTaskSubmitsDoesNotSignalThatTask(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"SLURM_ARRAY_JOB_ID=7", "SLURM_ARRAY_TASK_ID=2"} // inherited
+	job := c.submit("1")
+	var signalled []byte
+	until(func() bool {
+		signalled, _ = os.ReadFile(filepath.Join(c.dir, "signalled"))
+		return len(signalled) > 0
+	})
+	if !strings.HasPrefix(string(signalled), "1\n") {
+		t.Fatalf("it signalled %q", signalled)
+	}
+	job.exits(t, 0)
+}
+
 // Two of four is more than --beta allows, so the others would wait, and hold their nodes.
 func TestASlurmJobEndsWhenANodeCannotHaveItsCopy(t *testing.T) {
 	c := newCluster(t)
