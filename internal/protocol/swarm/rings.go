@@ -172,12 +172,19 @@ func (s *Swarm) pruneLinks(onRings []int) {
 
 // tendRing keeps the best link that a ring has, and dials at most one peer ahead of it.
 // taken has the peers that earlier rings lead to; it is returned with this ring's added.
+//
+// A neighbour that was passed over keeps its link until the ring has another. Dials may fail for
+// a long time, and a peer that had hung up first would be left with whoever drips to it.
 func (s *Swarm) tendRing(r ring, taken []int) []int {
-	trying := false
+	trying, passed := false, -1
 	for _, peer := range r.peers {
 		c := &s.contacts[peer]
 		switch {
-		case s.now < c.shunned || s.unwelcome(peer) || slices.Contains(taken, peer):
+		case s.unwelcome(peer) || slices.Contains(taken, peer):
+		case s.now < c.shunned:
+			if passed < 0 && c.out != nil && !r.exports {
+				passed = peer
+			}
 		case r.exports && s.advice.Suspect(peer) && s.replacesImporters():
 		case c.out != nil && c.out.thin && r.exports:
 			c.shunned = s.now + longestWait // it could not pass the imports on
@@ -195,6 +202,9 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 			taken = append(taken, peer)
 			trying = true
 		}
+	}
+	if passed >= 0 {
+		taken = append(taken, passed)
 	}
 	return taken
 }
