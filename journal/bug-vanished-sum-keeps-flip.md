@@ -14,5 +14,4 @@ They lapse as in [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md), an
 
 **Test.** `TestASumThatSparedASecondReadOutlastsARestart`. Without the note it says done with the wrong byte.
 
-**Left.** If a run has failed by a sum that the peer itself sees, and the vault then stops showing it, the sum is taken to have been wrong,
-and the pieces are kept. If it was right, and a cache damaged every read, remove the output's state before you run without it.
+A sum that has failed a run is [another case](bug-failed-sum-then-hidden-keeps-flip.md).

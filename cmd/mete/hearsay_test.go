@@ -21,11 +21,13 @@ func TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		before, after string
-		damaged       bool // at first, every read of the first byte is; and p0 is away later
+		damaged       bool // at first, every read of the first byte is
+		away          bool // p0 is, later
 	}{
-		"removed":   {before: sumOf(nil)},
-		"corrected": {before: sumOf(nil), after: sumOf(data)},
-		"was right": {before: sumOf(data), damaged: true},
+		"removed":                  {before: sumOf(nil)},
+		"corrected":                {before: sumOf(nil), after: sumOf(data)},
+		"was right":                {before: sumOf(data), damaged: true, away: true},
+		"was right, and is hidden": {before: sumOf(data), damaged: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -55,7 +57,7 @@ func TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault(t *testing.T) {
 			shown.Store(c.after)
 			f.set(nil)
 			names, flags := s.names, []string{"--patience", "1m"}
-			if c.damaged {
+			if c.away {
 				names, flags = names[1:], []string{"--patience", "1s", "--overdraft", "1000"}
 			}
 			for _, name := range names {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
@@ -64,7 +65,7 @@ func (h heardSums) newTo(j *job.Job) map[int]dataset.Checksum {
 	return sums
 }
 
-// readSums returns the files in the note, by name.
+// readSums returns the files in the note, by name. One with no sum has failed by a sum that this peer saw.
 func readSums(home string) (heard map[string]dataset.File, err error) {
 	body, _, err := store.ReadNote(home, sumsNote)
 	if err != nil || json.Unmarshal(body, &heard) != nil {
@@ -88,7 +89,7 @@ func withHeardSums(j *job.Job, home string) (_ *job.Job, files []int, err error)
 	spec := j.Spec
 	spec.Files = slices.Clone(spec.Files)
 	for n, f := range spec.Files {
-		if was, ok := heard[f.Name]; ok && was.Same(f) && !f.Checksum.Known() {
+		if was, ok := heard[f.Name]; ok && was.Same(f) && was.Checksum.Known() && !f.Checksum.Known() {
 			spec.Files[n].Checksum = was.Checksum
 			files = append(files, n)
 		}
@@ -112,6 +113,32 @@ func noteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
 	return writeSums(home, heard)
 }
 
+// dropUnjudged comes before a job's store is taken up. It lets go of the files that failed by a sum which the vault has since
+// stopped showing: that may have been right, and nothing else would speak against them. Only then does the note forget them.
+func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
+	j := cfg.Job
+	if cfg.home == "" || cfg.sumsWaived || !keepsSums(j) {
+		return nil
+	}
+	noted, err := readSums(cfg.home)
+	dropped := false
+	for n, f := range j.Files {
+		if was, ok := noted[f.Name]; ok && was.Same(f) && !was.Checksum.Known() && !f.Checksum.Known() {
+			cfg.Log.Warn("the vault no longer shows the checksum that this file failed; fetching it afresh", "file", f.Name)
+			dropped = true
+			first, end := j.Layout.FilePieces(n)
+			depot.Disown(st, r, first, end)
+		}
+	}
+	if !dropped {
+		return err
+	}
+	if _, err := st.Sync(); err != nil {
+		return err
+	}
+	return noteSums(j, cfg.home, nil)
+}
+
 // noteOwnSums comes before a job's first read. A job that waives the sums leaves none for the next.
 func noteOwnSums(cfg Config) error {
 	if cfg.home == "" || !keepsSums(cfg.Job) || len(weakSums(cfg.Job).Sums) == 0 && !cfg.sumsWaived {
@@ -124,14 +151,14 @@ func noteOwnSums(cfg Config) error {
 // without a new version. Whoever still sees the sum tells it again in the next run. But it may be right, so where this peer
 // does not see it the file's pieces go too, and first: without the sum, nothing would speak against them.
 func (n *Node) closeDisk() error {
-	var failed []string
+	seen := map[string]bool{} // whether this peer sees the sum itself, of each file that failed
 	for file, f := range n.job.Files {
 		first, end := n.job.Layout.FilePieces(file)
 		if n.failure == nil || first == end || !n.core.Doubts(first) {
 			continue
 		}
-		failed = append(failed, f.Name)
-		if _, heard := slices.BinarySearch(n.cfg.heard, file); !heard {
+		_, heard := slices.BinarySearch(n.cfg.heard, file)
+		if seen[f.Name] = !heard; !heard {
 			continue
 		}
 		n.cfg.Log.Warn("the checksum that failed is one that the vault no longer shows this peer, or never did; the next run fetches the file afresh", "file", f.Name)
@@ -140,13 +167,18 @@ func (n *Node) closeDisk() error {
 			n.disk.depot.Drop(piece)
 		}
 	}
-	if err := n.disk.close(); err != nil || len(failed) == 0 || n.cfg.home == "" || !keepsSums(n.job) {
+	if err := n.disk.close(); err != nil || len(seen) == 0 || n.cfg.home == "" || !keepsSums(n.job) {
 		return err
 	}
 	noted, err := readSums(n.cfg.home)
 	if len(noted) > 0 {
-		for _, name := range failed {
-			delete(noted, name)
+		for name, itself := range seen {
+			if f, ok := noted[name]; ok && itself { // for dropUnjudged
+				f.Checksum = dataset.Checksum{}
+				noted[name] = f
+			} else {
+				delete(noted, name)
+			}
 		}
 		err = writeSums(n.cfg.home, noted)
 	}
