@@ -134,6 +134,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 
 **Found while those were mended,** some of them caused by a mend
 - [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
+- [cached-overwrite-blends](bug-cached-overwrite-blends.md): Behind nginx's open_file_cache, an overwritten file was published as a blend
 - [caddy-etag-passes-guard](bug-caddy-etag-passes-guard.md): Some servers' ETags were not known for mtimes
 - [callers-use-up-processor](bug-callers-use-up-processor.md): Members that called again at once could use up a starved peer's processor
 - [certain-job-launders-risk](bug-certain-job-launders-risk.md): A job that took no risk passed on what a risky one had settled, as if it were certain
@@ -141,15 +142,20 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [checksum-vouches-for-forgery](bug-checksum-vouches-for-forgery.md): A checksum's match could make a false root sure
 - [clone-strands-original](bug-clone-strands-original.md): A clone of a machine strands its paused original (open)
 - [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
+- [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
+- [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
 - [failed-open-fails-done-run](bug-failed-open-fails-done-run.md): A peer that had run out of descriptors exited with 1 after done
+- [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
 - [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
 - [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
 - [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
+- [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever
 - [hidden-file-mixes-versions](bug-hidden-file-mixes-versions.md): Hidden files could be of a later version than the listed ones
+- [hook-reruns-for-passing-file](bug-hook-reruns-for-passing-file.md): A file that passes away after the hook had it run again at every restart
 - [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md): An idle agent asked for the sizes of an object's parts at every check
 - [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
 - [json-steers-terminal](bug-json-steers-terminal.md): A peer could put a terminal's control characters into the JSON output
@@ -160,18 +166,27 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [late-fleet-reads-more](bug-late-fleet-reads-more.md): A fleet that was late all together read for peers that were only slow
 - [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (open)
 - [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
+- [long-etag-passes-guard](bug-long-etag-passes-guard.md): A long hash of mtime and size passed for a true version
 - [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
 - [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
+- [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
 - [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
+- [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
+- [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
+- [oversized-seal-pieces](bug-oversized-seal-pieces.md): A seal whose pieces are larger than a share costs many shares (open)
 - [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
+- [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md): A peer that had polled, and left by its `--linger`, held the fleet for good
 - [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
 - [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
 - [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended
+- [refilled-peer-never-exits](bug-refilled-peer-never-exits.md): A reinstalled node that was refilled from part of the fleet never exited
 - [refuted-job-is-inherited](bug-refuted-job-is-inherited.md): After "no result can be trusted", the next job trusted that result
+- [renamed-overwrite-blends](bug-renamed-overwrite-blends.md): A file that was overwritten and then renamed still blended
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
+- [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job can pass --max-reads (open)
 - [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
 - [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again
 - [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
@@ -179,10 +194,17 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [rollback-publishes-blend](bug-rollback-publishes-blend.md): After an overwrite and a rollback, chunks of the withdrawn version were published
 - [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good
 - [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
+- [second-done-lacks-saved](bug-second-done-lacks-saved.md): The second done of a late seal came with nothing called saved
+- [shelved-version-refuses-mirror](bug-shelved-version-refuses-mirror.md): After a move to a mirror, an agent was refused for a version on its shelf
 - [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
+- [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
+- [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound
 - [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
+- [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
+- [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer
 - [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version
 - [upgrade-still-replaces-copy](bug-upgrade-still-replaces-copy.md): In two plain cases the upgrade still replaced an exact copy
+- [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine

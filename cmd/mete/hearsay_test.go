@@ -3,11 +3,13 @@ package main
 import (
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"os"
 	"sync/atomic"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -105,4 +107,34 @@ func TestASumThatSparedASecondReadOutlastsARestart(t *testing.T) {
 	if p := s.getAlone(0, v.url("p0"), "--read-twice", "always"); !s.holds("p0", data) {
 		t.Errorf("it says done, and has a wrong copy:\n%s", p.output())
 	}
+}
+
+// A run is stopped before its verdict on a wrong sum, which the vault then takes back.
+func TestAWrongSumDoesNotOutliveAStoppedRun(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	data := randomBytes("data", flipChunks*chunkSize)
+	check(t, os.WriteFile(s.data, data, 0o644))
+	var mended atomic.Bool
+	v := startVault(t, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodHead && !mended.Load() {
+				w.Header().Set("Content-MD5", base64.StdEncoding.EncodeToString(make([]byte, md5.Size)))
+			}
+			h.ServeHTTP(w, r)
+		})
+	})
+	t.Cleanup(v.stop)
+	v.holdAfter(0)
+	s.start("p0", "get", v.url("p0"))
+	s.peers["p0"].await(t, `"event":"start"`, 1)
+	s.peers["p0"].kill()
+	mended.Store(true)
+	v.resume()
+	s.start("p0", "get", v.url("p0"))
+	var broken error
+	if s.peers["p0"].await(t, `"event":"(done|failed)"`, 1); !s.holds("p0", data) {
+		broken = errors.New("the next run fails by a sum that the vault no longer gives")
+	}
+	knownbug.Expect(t, "stopped-run-passes-sum-back", broken)
 }

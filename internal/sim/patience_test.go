@@ -19,3 +19,28 @@ func TestALongPatienceIsKept(t *testing.T) {
 		}
 	})
 }
+
+// With one peer behind, the others lack so little that they would once wait only a quarter of their patience.
+func TestALongPatienceIsKeptForTheLastPieces(t *testing.T) {
+	for _, rule := range []job.Rule{job.Crash, job.Seal, job.Checksum, job.Quorum} {
+		t.Run(string(rule), func(t *testing.T) {
+			seeds(t, 2, func(t *testing.T, seed uint64) {
+				reads := func(faults ...Fault) (others int64) {
+					c := Quiet(seed, rule, 20, 1000)
+					c.Patience, c.LinkRate, c.VaultRate, c.Faults = time.Minute, 1e6, 200, faults
+					for _, peer := range run(t, c).Peers[1:] {
+						others += peer.Reads
+					}
+					return others
+				}
+				quiet := reads()
+				for _, lag := range []Fault{{Kind: Kill}, {Kind: Pause, At: 100 * time.Millisecond}} {
+					lag.For, lag.Peers = 45*time.Second, []int{0}
+					if late := reads(lag); late > quiet*102/100 {
+						t.Errorf("with a %s within the patience the others read %d chunks, and without it %d", lag.Kind, late, quiet)
+					}
+				}
+			})
+		})
+	}
+}

@@ -210,7 +210,7 @@ func (a *Advisor) updateStall(elapsed time.Duration) {
 	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
 	case a.gathering:
 	case a.overdue(starved): // but the last readers that were added get the time to show
-		a.stalled += elapsed.Seconds() / max(a.patience()/haste, a.lag).Seconds()
+		a.stalled += elapsed.Seconds() / max(a.patience()/haste, a.Patience-mostHaste, a.lag).Seconds()
 	default:
 		a.stalled += elapsed.Seconds() / a.patience().Seconds()
 	}
