@@ -187,3 +187,17 @@ func TestMembersThatLeaveAfterTheirWordCountAsGone(t *testing.T) {
 		t.Error("the peer stays, though all the others refuse")
 	}
 }
+
+func TestTheLastServerStaysForAMemberThatIsSilentOrRestarting(t *testing.T) {
+	r := readyRig(t, job.Crash)
+	const refilling = rigPeers - 1
+	for peer := 1; peer < refilling; peer++ {
+		r.giveWord(peer)
+	}
+	if r.leavesBeside(time.Hour, func(peer int) bool { return peer == refilling }) {
+		t.Fatal("the peer leaves a member that is silent")
+	}
+	if r.leavesBeside(2*time.Minute, func(int) bool { return false }) {
+		t.Error("the peer leaves a member that has been down for two minutes")
+	}
+}
