@@ -11,16 +11,21 @@ minutes, on new seeds and a busy machine. Its self-test caught all 50 planted vi
 | 142d0af | 220415000 | 73 | 299 | 3,519 | 2,622 | 112 | 340,425 | 0 | 0 |
 | a34e16a | 222645000 | 77 | 311 | 3,041 | 2,400 | 117 | 317,007 | 1 | 0 |
 | c095bd6 | 226274000 | 73 | 293 | 3,220 | 2,320 | 115 | 315,436 | 0 | 0 |
+| 272d0e2 | 227848000 | 74 | 310 | 3,468 | 2,669 | 119 | 327,895 | 2 | 0 |
 
 The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
 1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
+
+**The run at 272d0e2 failed,** on P7 in seed 227848039 and P14 in 227848037. Its tester traced both to the check, which had just cut a finished file short; the peer
+then read a chunk that was destroyed. In the first, the check noted the damage 6 ms after that request, and the record is clean with that line moved. In the second, the judge
+kept a read from before the damage; that is from reading its code. The check has not been mended for either.
 
 **A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs.md) in it. The check aims no liars, uses no real web
 server, and mixes no `--linger` into a fleet.
 
 ## The 97 bugs' own checks
 
-At c095bd6, 95 held, and [quorum-reads-many-shares](bug-quorum-reads-many-shares.md) showed, as it must. That of closed-links-fill-memory could not tell: it wants
+At c095bd6 and at 272d0e2, 95 held, and [quorum-reads-many-shares](bug-quorum-reads-many-shares.md) showed, as it must. That of closed-links-fill-memory could not tell: it wants
 10,000 calls in three minutes, and [the pace of handshakes](bug-callers-use-up-processor.md) now admits about 9,180. It was replaced by one that waits twelve minutes, with the
 same calls and limits, which a second reader approved. That fails on 0790001, at 301 MiB, and holds now, at 38. The check of late-seal-resets-ceiling holds, but no longer reaches
 the carrying of the count; `TestTheJobOfALateSealGoesOnWithTheCount` does.
