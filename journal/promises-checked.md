@@ -12,6 +12,7 @@ minutes, on new seeds and a busy machine. Its self-test caught all 50 planted vi
 | a34e16a | 222645000 | 77 | 311 | 3,041 | 2,400 | 117 | 317,007 | 1 | 0 |
 | c095bd6 | 226274000 | 73 | 293 | 3,220 | 2,320 | 115 | 315,436 | 0 | 0 |
 | 272d0e2 | 227848000 | 74 | 310 | 3,468 | 2,669 | 119 | 327,895 | 2 | 0 |
+| f8cbd86, 8 minutes | 228593000 | 48 | 200 | 2,276 | 1,810 | 83 | 144,062 | 0 | 0 |
 
 The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
 1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
