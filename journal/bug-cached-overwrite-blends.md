@@ -8,25 +8,33 @@
 while the open file gave the new bytes.
 
 **Fix.** nginx never caches a listing. So a chunk that no hash or seal will judge counts only once a later listing of its folder
-shows the mtime in its ETag (`source/overwrite.go`). Reads that wait together share one. A single file is held to its folder too, if
-the server lists that. In a folder of over 1,000 files the cost would grow with the square of their number, so that is listed once,
-before the copy is published, and what was saved of a changed file is dropped.
+shows the mtime in its ETag (`source/overwrite.go`). Reads that wait together share one.
 
-**Cost.** Up to one listing for each such read, which `mete plan` counts, and no chunk: three peers made 203 for 1,000 small files.
-A peer that has all of a folder of over
-900 files now needs the vault to answer once more, and fails if one of them has been replaced meanwhile, though its copy may be sound.
+- After a redirect it is the folder that the bytes came from. Another host is not shown the credentials.
+- A single file's folder, if the server lists that, is listed before the first read too, so that a file which is then renamed is missed.
+- A file that is served, but that its folder lacks or lists as older, may have been renamed before that, or may be served from elsewhere.
+  It is believed only if it is still served two minutes later.
+- In a tree's folder of over 1,000 files, those with under 1 kB for each entry share one listing, before the copy is published,
+  and what was saved of a changed file is dropped.
 
-**Test.** `TestAnOverwriteThatACacheHidesIsSeenInTheListing` and `TestAnOverwriteInACrowdedFolderIsSeenBeforeDone`. Each failed with its
-listing taken out.
+**Cost.** Up to one listing for each such read, which `mete plan` counts, and no chunk: three peers made 203 for 1,000 small files. A single file
+pays that however large its folder is, and one more `HEAD` and listing before it starts. One that is served from a listed folder that lacks it starts two minutes late, and says why.
+A peer that has all of a folder of over 900 files needs the vault to answer once more, and fails if one of them has been replaced meanwhile, though its copy may be sound.
+
+**Test.** `TestAnOverwriteThatACacheHidesIsSeenInTheListing` and `TestAnOverwriteInACrowdedFolderIsSeenBeforeDone`; each failed with its
+listing taken out. `TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt`; all seven cases failed under the first fix. On nginx, three peers of that build also published blends
+of a redirected file, of a redirected tree, of a single file among 1,500, and of one that was renamed before they began. Now none is published.
 
 **Tried.** Dropping only the pieces. The chunks that had been kept as they arrived made the same blend after a rollback, in 14 runs of 40.
 
-**Left.** `TestAnOverwriteThatACacheHidesIsSeenWithNoListing` is expected to fail. A file still blends behind such a cache if no listing
-speaks for it: it is hidden, or reached by a redirect, or a single file whose folder is not listed when it is first asked for, or has over 1,000 files.
-Then every
-answer is one that a vault which had held the blend all along would give. Only a second read of each chunk, or a wait longer than the
-cache's life, tells the two apart; the first is not safe from a second write, and the server does not say how long the second is. In a
-crowded folder a blend also passes if the old mtime is put back before a peer has had its last listing. A hash or a seal shows all of these.
+Listing every folder after each read. For 20,000 files of 2 kB three peers then took 110 s for 10, and 4.7 GB of listings for 22 MB. That grows with the square of their number.
 
-A tester also blended a single file that was overwritten and then renamed in its first second of reading, so that no listing ever showed it.
-Listing the folder before the first read would narrow that window. It has yet to be tried.
+**Left.** `TestAnOverwriteThatACacheHidesIsSeenWithNoListing` is expected to fail. A file can still blend behind such a cache in these cases. A hash or a seal shows them all.
+
+- *No listing speaks for it.* Its name starts with a dot, or its folder is not listed, or it left that folder before a peer's first look and the cache lasts over two minutes.
+  Take a run that ends with the blend B. Every answer in it, to any peer, is one that a vault which had held B all along would give, and from that vault B must be published.
+  So no check of those answers can help, and more would have to be asked. Waiting does not do: the server does not say how long its cache lasts, and for any wait there is a longer one.
+  Nor does a sample, as the write may be to any one chunk. That leaves reading every chunk again after the fleet's last read. A peer that restarts could then
+  not keep its promise to read nothing saved again, and a second write would defeat it all the same.
+- *The write is undone, mtime and all, between a read and the next listing.* The same argument holds, as no answer shows it. That is about a second, or for a small file in a crowded folder the whole sync.
+  A small file that is redirected apart from its crowded folder has no last listing either. Only the cost above stands in the way of those two.

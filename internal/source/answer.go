@@ -20,8 +20,8 @@ type answer struct {
 	overwritable bool
 	// confirm asks whether the file has, as of now, the version and the encoding that the answer began with.
 	confirm func(context.Context) error
-	// confirmListed asks the same of the file's folder, which no cache answers for.
-	confirmListed func(context.Context) error
+	// confirmListed asks the same of the file's folder, which no cache answers for. asked is from before the last confirm.
+	confirmListed func(ctx context.Context, asked time.Time) error
 }
 
 // An intake reads one answer into buf, and passes on each chunk as soon as nothing that follows could show it to be wrong.
@@ -125,8 +125,10 @@ func (in *intake) pass(to int) {
 // ask confirms the answer. It outlasts refusals, since to give up would be to pay for the chunks again.
 func (in *intake) ask(ctx context.Context) (err error) {
 	in.dog.offDuty(func() {
-		if err = Retry(ctx, in.reader.OnRetry, func() error { return in.confirm(ctx) }); err == nil && in.doubted {
-			err = Retry(ctx, in.reader.OnRetry, func() error { return in.confirmListed(ctx) })
+		if in.doubted {
+			err = confirmBoth(ctx, in.reader.OnRetry, in.confirm, in.confirmListed)
+		} else {
+			err = Retry(ctx, in.reader.OnRetry, func() error { return in.confirm(ctx) })
 		}
 	})
 	return err

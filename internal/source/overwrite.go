@@ -18,9 +18,12 @@ import (
 // nginx's open_file_cache answers a HEAD with a file's old ETag, while it sends the bytes that have been written over
 // the old ones. Only the listing of the file's folder is never cached. So that too must confirm what no hash will judge.
 
-// crowd is the most files that a folder may have, and still be listed after each read. The cost of
-// that grows with the square of their number, so a larger one is listed only once more, by Overwritten.
-const crowd = 1000
+// To list a folder after each read of each of its files has a cost that grows with the square of their number. So in a tree's folder of over
+// crowd files, that is done only for one that has bytesPerEntry for each, ten times what the listing takes. The rest have Overwritten.
+const crowd, bytesPerEntry = 1000, 1000
+
+// errUnlisted is what both a cache and a file that is served from elsewhere look like. Only time tells them apart.
+var errUnlisted = fmt.Errorf("it is served, but its folder does not list it so; giving any cache up to %v to let go of it", cacheLife)
 
 // A folder that has never been seen to list is no part of the dataset, and may never answer. It is given up once it has failed so often, and for so long.
 const (
@@ -36,7 +39,7 @@ type witness struct {
 	last    int64      // which of them files is from
 	files   map[string]entry
 	serves  bool // the server is known to list this folder
-	excused bool // it does not, or the folder is crowded
+	excused bool // it does not
 
 	agreed   map[string]string // the version that a listing has shown, of each file that the tree's own listing did not
 	failures int               // to find out whether it is served
@@ -51,15 +54,67 @@ func (w *witness) givesUp() bool {
 	return w.failures >= folderTries && time.Since(w.failing) >= folderPatience
 }
 
-// confirmListed asks whether a file's folder shows, as of now, the time and size that its ETag is made of.
-func (s *httpSource) confirmListed(ctx context.Context, f dataset.File) error {
-	folder, name := s.folderOf(f)
-	if folder == nil {
+// spares reports whether a tree's file is too small to have its crowded folder listed for it.
+func (w *witness) spares(f dataset.File) bool {
+	return len(w.files) > crowd && f.Size < bytesPerEntry*int64(len(w.files))
+}
+
+// confirmBoth asks the file and then its folder, each until it answers, and both again while the folder leaves a doubt.
+func confirmBoth(ctx context.Context, onRetry func(error, time.Duration), file func(context.Context) error, folder func(ctx context.Context, asked time.Time) error) error {
+	for doubts := 0; ; doubts++ {
+		asked := time.Now()
+		if err := Retry(ctx, onRetry, func() error { return file(ctx) }); err != nil {
+			return err
+		}
+		var doubt error
+		err := Retry(ctx, onRetry, func() error {
+			if doubt = folder(ctx, asked); errors.Is(doubt, errUnlisted) {
+				return nil
+			}
+			return doubt
+		})
+		if err != nil || doubt == nil {
+			return err
+		} else if err := pause(ctx, onRetry, doubt, doubts); err != nil {
+			return err
+		}
+	}
+}
+
+// firstLook lists a single file's folder before its first read, as a tree's have been. If it is then renamed, it is missed.
+func (s *httpSource) firstLook(ctx context.Context, f dataset.File, onRetry func(error, time.Duration)) error {
+	if _, ok := nginxTime(f); !ok || s.tree {
+		return nil
+	} else if _, seen := s.lookedAt.Load(f.Version); seen {
 		return nil
 	}
+	var at *url.URL
+	err := confirmBoth(ctx, onRetry, func(ctx context.Context) error {
+		resp, err := s.stillHas(ctx, f)
+		if err == nil {
+			at = resp.Request.URL
+		}
+		return naming(s.locate(f), err)
+	}, func(ctx context.Context, asked time.Time) error {
+		return naming(s.locate(f), s.confirmListed(ctx, f, at, asked))
+	})
+	if err == nil {
+		s.lookedAt.Store(f.Version, true)
+	}
+	return err
+}
+
+// confirmListed asks whether a file's folder shows, as of now, the time and size that its ETag is made of.
+// The file was served from at, after any redirects, and still had that ETag when it was last asked.
+func (s *httpSource) confirmListed(ctx context.Context, f dataset.File, at *url.URL, asked time.Time) error {
+	served, ok := nginxTime(f)
+	if !ok {
+		return nil
+	}
+	folder, name := folderOf(at), path.Base(at.Path)
 	// A tree's folders have been listed before, apart from hidden ones.
-	wasListed := s.tree && !strings.Contains("/"+f.Name, "/.")
-	known, _ := s.witnesses.LoadOrStore(folder.Path, &witness{serves: wasListed, agreed: map[string]string{}})
+	wasListed := s.tree && !strings.Contains("/"+f.Name, "/.") && at.Path == s.locate(f).Path
+	known, _ := s.witnesses.LoadOrStore(folder.Host+folder.Path, &witness{serves: wasListed, agreed: map[string]string{}})
 	w := known.(*witness)
 	tooOld := w.begun.Load()
 	w.mu.Lock()
@@ -71,40 +126,44 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File) error {
 		}
 		w.excused = !w.serves
 	}
-	if w.last <= tooOld && !w.excused {
+	if w.excused || s.tree && w.spares(f) {
+		return nil
+	}
+	if w.last <= tooOld {
 		this := w.begun.Add(1)
-		files, err := s.filesIn(ctx, folder)
+		files, _, err := s.filesIn(ctx, folder)
 		if err != nil {
 			return err
 		}
-		if w.last, w.files, w.excused = this, files, len(files) > crowd; w.excused {
-			w.files = nil
+		if w.last, w.files = this, files; s.tree && w.spares(f) {
+			return nil
 		}
 	}
-	if w.excused {
-		return nil
-	}
 	if !wasListed && w.agreed[name] != f.Version {
-		// A listing that lacks it, or is older, may hide it or come from a cache.
-		served, _ := nginxTime(f)
-		listed, err := http.ParseTime(w.files[name].Modified)
-		if err != nil || listed.Before(served) {
+		e, found := w.files[name]
+		listed, err := http.ParseTime(e.Modified)
+		switch {
+		case found && err != nil, !found && strings.HasPrefix(name, "."): // it gives no times, or hides the name
 			return nil
-		} else if listed.Equal(served) {
+		case !found, listed.Before(served):
+			return s.outwait(asked)
+		case listed.Equal(served):
 			w.agreed[name] = f.Version
 		}
 	}
 	return heldTo(w.files, name, f)
 }
 
-// folderOf returns the folder whose listing would speak for a file, if any would, and the file's name there.
-func (s *httpSource) folderOf(f dataset.File) (folder *url.URL, name string) {
-	u := s.locate(f)
-	if _, ok := nginxTime(f); !ok || f.Object != s.object(f, u) { // the second has been redirected
-		return nil, ""
+// outwait is for a file that was still served when asked, though no listing has shown it so. A source waits for that only once.
+func (s *httpSource) outwait(asked time.Time) error {
+	if s.unlistedSince.CompareAndSwap(nil, new(time.Now())); asked.Sub(*s.unlistedSince.Load()) < cacheLife {
+		return errUnlisted
 	}
-	folder = u.ResolveReference(&url.URL{Path: "./", RawQuery: u.RawQuery})
-	return folder, path.Base(u.Path)
+	return nil
+}
+
+func folderOf(file *url.URL) *url.URL {
+	return file.ResolveReference(&url.URL{Path: "./", RawQuery: file.RawQuery})
 }
 
 // lists reports whether a folder is served as a listing. It asks by HEAD, as what is there instead may be billed.
@@ -128,15 +187,19 @@ func (s *httpSource) lists(ctx context.Context, folder *url.URL) (bool, error) {
 	return err == nil, err
 }
 
-func (s *httpSource) filesIn(ctx context.Context, folder *url.URL) (map[string]entry, error) {
-	entries, _, err := s.readEntries(ctx, folder)
+// filesIn returns a folder's files, and the URL that its listing came from in the end.
+func (s *httpSource) filesIn(ctx context.Context, folder *url.URL) (map[string]entry, *url.URL, error) {
+	entries, resp, err := s.readEntries(ctx, folder)
+	if err != nil {
+		return nil, nil, naming(folder, vanished(err))
+	}
 	files := map[string]entry{}
 	for _, e := range entries {
 		if e.Type == "file" {
 			files[e.Name] = e
 		}
 	}
-	return files, naming(folder, vanished(err))
+	return files, resp.Request.URL, nil
 }
 
 // heldTo compares a file that has been listed with its entry. One that has lost that may have been written to first, or under its new name.
@@ -153,10 +216,9 @@ func heldTo(files map[string]entry, name string, f dataset.File) error {
 	return nil
 }
 
-// Crowded returns, folder by folder, those of a tree's files whose reads neither a hash nor a listing has confirmed.
+// Crowded returns, folder by folder, those of a tree's files whose reads neither a hash nor a listing may have confirmed.
 func Crowded(src Source, files []dataset.File) (folders [][]int) {
-	s, ok := src.(*httpSource)
-	if !ok {
+	if _, ok := src.(*httpSource); !ok {
 		return nil
 	}
 	count, unconfirmed := map[string]int{}, map[string][]int{}
@@ -165,7 +227,7 @@ func Crowded(src Source, files []dataset.File) (folders [][]int) {
 		if count[dir]++; f.Size == 0 || f.Checksum.Trusted() || strings.Contains("/"+f.Name, "/.") {
 			continue
 		}
-		if folder, _ := s.folderOf(f); folder != nil {
+		if _, ok := nginxTime(f); ok {
 			unconfirmed[dir] = append(unconfirmed[dir], n)
 		}
 	}
@@ -180,13 +242,17 @@ func Crowded(src Source, files []dataset.File) (folders [][]int) {
 // Overwritten lists one of the folders that Crowded gave, in one attempt. If some of its files have changed, it returns them with ErrChanged.
 func Overwritten(ctx context.Context, src Source, files []dataset.File, folder []int) (changed []int, err error) {
 	s := src.(*httpSource)
-	u, _ := s.folderOf(files[folder[0]])
-	listed, err := s.filesIn(ctx, u)
+	u := folderOf(s.locate(files[folder[0]]))
+	listed, at, err := s.filesIn(ctx, u)
 	if err != nil {
 		return nil, err
 	}
 	for _, n := range folder {
-		if differs := heldTo(listed, path.Base(files[n].Name), files[n]); differs != nil {
+		f, name := files[n], path.Base(files[n].Name)
+		if f.Object != s.object(f, s.locate(f)) && f.Object != s.object(f, &url.URL{Path: at.Path + name, RawQuery: at.RawQuery}) {
+			continue // it is redirected, and not with its folder
+		}
+		if differs := heldTo(listed, name, f); differs != nil {
 			changed, err = append(changed, n), naming(u, differs)
 		}
 	}

@@ -197,3 +197,113 @@ func TestAnETagThatLooksLikeAHashIsDoubtedFromAServerOfPlainFiles(t *testing.T) 
 		}
 	}
 }
+
+// A cachedFile has four chunks, which are sent one a minute. Until its cache's life is over it is served as it was opened.
+type cachedFile struct {
+	at, path string        // what the peer is given, and where that leads
+	others   int           // files in its folder
+	size     int           // if more than those four chunks
+	written  time.Duration // when it is overwritten
+	renamed  bool          // in the same moment
+	restored time.Duration // when it gets its old bytes and time back, if ever
+	life     time.Duration
+}
+
+func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
+	began, size := time.Now(), max(c.size, 4*chunk)
+	version := func() int64 {
+		if age := time.Since(began); age >= c.written && (c.restored == 0 || age < c.restored) {
+			return 2
+		}
+		return 1
+	}
+	folder := path.Dir(c.path) + "/"
+	src := inMemory(t, c.at, func(w http.ResponseWriter, r *http.Request) {
+		switch rest, moved := strings.CutPrefix(r.URL.Path, "/latest/"); {
+		case moved:
+			w.Header().Set("Location", folder+rest)
+			w.WriteHeader(http.StatusFound)
+		case r.URL.Path == folder:
+			entries := []string{listed(map[bool]string{false: "a", true: "b"}[c.renamed && version() == 2], size, version())}
+			for n := range c.others {
+				entries = append(entries, listed(fmt.Sprint("z", n), 1, 1))
+			}
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprintf(w, "[%s]", strings.Join(entries, ","))
+		case strings.HasPrefix(r.URL.Path, folder+"z"):
+			asNginx(w, 1, 1)
+		case r.URL.Path != c.path, c.life > 0 && time.Since(began) > c.life:
+			w.WriteHeader(http.StatusNotFound)
+		case r.Method == http.MethodHead:
+			asNginx(w, size, 1)
+		default:
+			asNginx(w, size, 1)
+			w.Header().Set("Content-Length", fmt.Sprint(4*chunk))
+			w.Header().Set("Content-Range", fmt.Sprintf("bytes 0-%d/%d", 4*chunk-1, size))
+			w.WriteHeader(http.StatusPartialContent)
+			for n := 0; n < 4 && takes(r, time.Minute); n++ {
+				w.Write(bytes.Repeat([]byte{byte(version())}, chunk))
+			}
+		}
+	})
+	reader, _ := countingReader(src)
+	reader.IdleTimeout = 5 * time.Minute
+	buf := make([]byte, 4*chunk)
+	files := mustList(t, src)
+	err = reader.Read(t.Context(), files[0], 0, buf, func(n int) { kept = buf[:n] })
+	if folders := Crowded(src, files); err == nil && len(folders) > 0 {
+		if _, err = Overwritten(t.Context(), src, files, folders[0]); err != nil {
+			kept = nil // as the node drops it
+		}
+	}
+	time.Sleep(time.Hour) // for the handler to end
+	return kept, err
+}
+
+func TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt(t *testing.T) {
+	const early, late = 30 * time.Second, 90 * time.Second // before the first chunk, and after
+	for name, c := range map[string]cachedFile{
+		"it is renamed in the first read":            {at: "/ref/a", written: early, renamed: true},
+		"it was renamed before this peer began":      {at: "/ref/a", renamed: true, life: 100 * time.Second},
+		"a file is redirected":                       {at: "/latest/a", written: late},
+		"a tree is redirected":                       {at: "/latest/", written: late},
+		"a crowded tree is redirected":               {at: "/latest/", written: late, others: crowd},
+		"a single file is in a crowd":                {at: "/ref/a", written: late, others: crowd},
+		"a large file in a crowd gets its time back": {at: "/ref/", written: late, restored: late + time.Minute, others: crowd, size: 2 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c.path = "/ref/a"
+				if kept, err := c.read(t); !errors.Is(err, ErrChanged) || slices.Contains(kept, 2) {
+					t.Errorf("kept %d bytes, with the error %v", len(kept), err)
+				}
+			})
+		})
+	}
+}
+
+func TestAFolderOnAnotherHostIsNotShownTheCredentials(t *testing.T) {
+	var listings atomic.Int64
+	src := inMemory(t, "/a", func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Host == "vault":
+			w.Header().Set("Location", "http://mirror/ref/a")
+			w.WriteHeader(http.StatusFound)
+		case r.Header.Get("Authorization") != "":
+			t.Errorf("%s was sent the credentials", r.URL)
+		case r.URL.Path == "/ref/":
+			listings.Add(1)
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprintf(w, "[%s]", listed("a", 1, 1))
+		default:
+			if asNginx(w, 1, 1); r.Method == http.MethodGet {
+				w.Write([]byte{1})
+			}
+		}
+	})
+	src.(*httpSource).authorization.Store("Bearer secret")
+	reader, _ := countingReader(src)
+	if must(t, reader.Read(t.Context(), mustList(t, src)[0], 0, make([]byte, 1), nil)); listings.Load() == 0 {
+		t.Error("its folder was never listed")
+	}
+}

@@ -51,6 +51,11 @@ func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte
 // It then sends nothing more. But a request that has left can still be on its way,
 // so it returns only when the vault has begun to answer that, or it has timed out.
 func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
+	if s, ok := r.Source.(*httpSource); ok && r.unchecked(f) && len(buf) > 0 {
+		if err := s.firstLook(wanted, f, r.OnRetry); err != nil {
+			return err
+		}
+	}
 	idle := cmp.Or(r.IdleTimeout, defaultIdleTimeout)
 	most := len(buf) // bytes to ask for at a time
 	for have, failures := 0, 0; have < len(buf); {
@@ -138,8 +143,11 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 		a = &answer{ReadCloser: body}
 	}
 	in := intake{answer: a, reader: r, dog: &dog, buf: buf, arrived: arrived}
-	return true, in.take(ctx, !r.Sealed && !f.Seal && !f.Checksum.Trusted())
+	return true, in.take(ctx, r.unchecked(f))
 }
+
+// unchecked reports whether no hash or seal will judge a file's bytes.
+func (r *Reader) unchecked(f dataset.File) bool { return !r.Sealed && !f.Seal && !f.Checksum.Trusted() }
 
 // A delivery follows one request through net/http.
 type delivery struct {
