@@ -17,5 +17,7 @@ An agent's finished version passes its count only to the job that follows it, no
 A peer that is done can't tell a late seal from the next night's before it has read it, so that read is not held to what its night spent.
 The same job, run again to repair its copy, still goes on with its count, as in 0790001: nothing tells that from a restart.
 
-**Test.** `TestChecksOfTheSealBetweenNightsAreInNoCount`, `TestWhatWasReadOfAnEarlierReleasesSealIsNotHeldAgainstTheNext`,
+**Later.** To leave the checks out [broke the ceiling](bug-rerun-passes-max-reads.md). They are now in the count of the night that they follow, and still in no later one.
+
+**Test.** `TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease` (which replaced one of the checks being in no count), `TestWhatWasReadOfAnEarlierReleasesSealIsNotHeldAgainstTheNext`,
 `TestAReleaseThatOnlyRemovesAFileBeginsANewCount` and `TestDataThatComesBackDoesNotBringItsOldCount`. Each failed before the fix.

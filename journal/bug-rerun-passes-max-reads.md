@@ -1,12 +1,20 @@
-# Reruns of a finished job can pass --max-reads (open)
+# Reruns of a finished job passed --max-reads
 
 **Showed.** A sealed tree on nginx took 12 chunks under `--max-reads 12`. The same command was run five times more, and the vault billed 17. 0790001 billed 12.
 
 **Found by.** A tester of the fix for [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md).
 
-**Cause.** A seal's ETag may be only its mtime and size, so each run reads the trailer to see [whether it is new](bug-new-seal-goes-unread.md). After `done` that read is in no count.
+**Cause.** A seal's ETag may be only its mtime and size, so each run reads the trailer to see [whether it is new](bug-new-seal-goes-unread.md). After `done` that read was in no count.
 
-**Tried.** Not reading it was 0790001's way, and says done with old data. Counting it was tried next, and stopped an idle peer for good.
-Only that read tells a rerun from the next night's first run. So this is the least of three bugs, and stays: one trailer for each run, or for each of an agent's checks.
+**Fix.** Such a check is in the count of the finished night, and so is one of a damaged seal. It goes to the node, or to a tab that names that job, so it is
+never held against another. At the ceiling the peer neither reads nor guesses: it says that it cannot tell, and how to go on. A new listing, a new ETag
+of the seal or a new seed begins a new count, as before. No read is taken off a count any more, so those of an agent that waits for a seal count too.
 
-**Test.** `TestRerunsOfAFinishedJobDoNotPassTheCeiling` is expected to fail.
+**Cost.** A rerun with no read to spare exits 1, where 0790001 exits 0; the copy stays. An agent that is restarted then waits, and serves nobody. An idle one uses
+up to 24 reads a day, and at the ceiling misses a release that keeps every mtime and size, and warns of that. `--trust-mtime` has them go by the trailer that they have.
+
+**Tried.** Not reading the trailer was 0790001's way, and says done with old data. One tab for all nights stopped an idle peer for good.
+Nothing unbilled tells a rerun from a night that kept every mtime and size.
+
+**Test.** `TestRerunsOfAFinishedJobDoNotPassTheCeiling` and `TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease` fail without the fix.
+`TestAFinishedJobAtItsCeilingHoldsUpNoOther` has each way on.

@@ -7,11 +7,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 
-	"mete/internal/knownbug"
 	"mete/internal/node"
 )
 
@@ -29,67 +27,100 @@ func readsAtDone(t testing.TB, p *process) int64 {
 	return 0
 }
 
-func TestChecksOfTheSealBetweenNightsAreInNoCount(t *testing.T) {
-	const ceiling = 6
-	limit := fmt.Sprint("--max-reads=", ceiling)
-	release := func(s *webServer, night string) {
-		s.publish("genome", randomBytes(night, chunkSize))
-		s.sealUnderOneETag()
-	}
-	t.Run("get", func(t *testing.T) {
-		s := newWebServer(t, 1)
-		release(s, "monday")
-		first := readsAtDone(t, s.getAlone(0, s.url, limit))
-		for range ceiling {
-			if again := readsAtDone(t, s.getAlone(0, s.url, limit)); again != first {
-				t.Fatalf("with nothing new the count went from %d to %d", first, again)
-			}
-		}
-	})
-	t.Run("agent", func(t *testing.T) {
-		s := newWebServer(t, 1)
-		release(s, "monday")
-		agent := s.startAgent(limit, "--every=1h") // checks in the midst of a night would count
-		first := s.reach(s.names)
-		agent.kill()
-		var checks atomic.Int64
-		s.spoil.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
-			if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".mete.seal") {
-				checks.Add(1)
-			}
-			return false
-		}))
-		agent = s.startAgent(limit, "--every=5ms")
-		if !until(func() bool { return checks.Load() > 2*ceiling }) {
-			t.Fatalf("it stopped checking after %d:\n%s", checks.Load(), agent.output())
-		}
-		agent.kill()
-		release(s, "tuesday")
-		s.startAgent(limit, "--every=1h")
-		s.reach(s.names, first)
-	})
-}
-
-func TestRerunsOfAFinishedJobDoNotPassTheCeiling(t *testing.T) {
-	const ceiling = 6
-	s := newWebServer(t, 1)
-	s.publish("genome", randomBytes("monday", chunkSize))
-	s.sealUnderOneETag()
-	var reads atomic.Int64 // each is of one chunk or more
+// meter counts the chunks that are asked for.
+func (s *webServer) meter() *atomic.Int64 {
+	var chunks atomic.Int64
 	s.spoil.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.Method == http.MethodGet && r.URL.Path != "/" {
-			reads.Add(1)
+		var from, to int64
+		if _, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &to); err == nil && r.Method == http.MethodGet {
+			chunks.Add(to/chunkSize - from/chunkSize + 1)
 		}
 		return false
 	}))
-	for range ceiling + 1 {
-		s.getAlone(0, s.url, fmt.Sprint("--max-reads=", ceiling))
+	return &chunks
+}
+
+func (s *webServer) release(night string, chunks int) {
+	s.publish("genome", randomBytes(night, chunks*chunkSize))
+	s.sealUnderOneETag()
+}
+
+const cannotCheck = "cannot tell whether the seal is new"
+
+func TestRerunsOfAFinishedJobDoNotPassTheCeiling(t *testing.T) {
+	const ceiling = 6
+	for _, seal := range []string{"sound", "damaged"} {
+		t.Run(seal, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.release("monday", 1)
+			flags := []string{fmt.Sprint("--max-reads=", ceiling)}
+			if seal == "damaged" {
+				s.publish(".mete.seal", make([]byte, chunkSize))
+				flags = append(flags, "--rule=crash", "--trust-mtime")
+			}
+			billed, refused := s.meter(), 0
+			for range ceiling + 1 {
+				s.start("p0", append([]string{"get", s.url}, flags...)...)
+				p := s.peers["p0"]
+				if p.await(t, `"event":"done"|`+cannotCheck, 1); bytes.Contains(p.output(), []byte(cannotCheck)) {
+					p.exits(t, 1)
+					refused++
+				} else if p.exits(t, 0); readsAtDone(t, p) != billed.Load() {
+					t.Errorf("it counts %d reads, and was billed for %d", readsAtDone(t, p), billed.Load())
+				}
+			}
+			if billed.Load() != ceiling || refused == 0 {
+				t.Errorf("one job was billed for %d reads, under a ceiling of %d, and %d runs were refused", billed.Load(), ceiling, refused)
+			}
+			s.mustHold("genome", randomBytes("monday", chunkSize))
+		})
 	}
-	var broken error
-	if reads.Load() > ceiling {
-		broken = fmt.Errorf("one job was billed for %d reads, under a ceiling of %d", reads.Load(), ceiling)
+}
+
+func TestAFinishedJobAtItsCeilingHoldsUpNoOther(t *testing.T) {
+	for name, next := range map[string]func(*webServer) (night string, chunks int, flags []string){
+		"a new release":  func(s *webServer) (string, int, []string) { s.release("tuesday", 2); return "tuesday", 2, nil },
+		"a new seal":     func(s *webServer) (string, int, []string) { s.seal(); return "monday", 1, nil },
+		"a new seed":     func(s *webServer) (string, int, []string) { return "monday", 1, []string{"--seed=new"} },
+		"mtimes trusted": func(s *webServer) (string, int, []string) { return "monday", 1, []string{"--trust-mtime"} },
+		"a higher ceiling": func(s *webServer) (string, int, []string) {
+			s.release("tuesday", 1)
+			return "tuesday", 1, []string{"--max-reads=7"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.release("monday", 1)
+			for readsAtDone(t, s.getAlone(0, s.url, "--max-reads=6")) < 6 {
+			}
+			s.getAlone(1, s.url, "--max-reads=6").await(t, cannotCheck, 1)
+			night, chunks, flags := next(s)
+			s.getAlone(0, s.url, append([]string{"--max-reads=6"}, flags...)...)
+			s.mustHold("genome", randomBytes(night, chunks*chunkSize))
+		})
 	}
-	knownbug.Expect(t, "rerun-passes-max-reads", broken)
+}
+
+func TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease(t *testing.T) {
+	const ceiling = 6
+	limit := fmt.Sprint("--max-reads=", ceiling)
+	s := newWebServer(t, 1)
+	s.release("monday", 1)
+	billed := s.meter()
+	agent := s.startAgent(limit, "--every=1h") // checks in the midst of a night would use it up
+	first := s.reach(s.names)
+	agent.kill()
+	for range 2 {
+		agent = s.startAgent(limit, "--every=5ms")
+		agent.await(t, cannotCheck, 1)
+		agent.kill()
+	}
+	if billed.Load() > ceiling {
+		t.Errorf("it was billed for %d reads, under a ceiling of %d", billed.Load(), ceiling)
+	}
+	s.release("tuesday", 2)
+	s.startAgent(limit, "--every=1h")
+	s.reach(s.names, first)
 }
 
 func TestWhatWasReadOfAnEarlierReleasesSealIsNotHeldAgainstTheNext(t *testing.T) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -15,17 +16,19 @@ type Meter struct {
 	node *Node
 }
 
-// follow has a node count the reads of a seal, those on the tab first, until stop is called.
+// follow has a node count the reads of a seal, those on its tabs first, until stop is called.
 func (m *Meter) follow(n *Node) (stop func()) {
 	if m == nil {
 		m = new(Meter)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if owed := n.cfg.tab.count(); owed > 0 {
+	onTab, checks := n.cfg.tab.count(), n.cfg.checks.count()
+	if owed := onTab + checks; owed > 0 {
 		n.disk.depot.Charge(max(owed-n.cfg.Reads, 0), 0)
-		if n.disk.sync() == nil {
-			n.cfg.tab.refund(int(owed)) // the store has the count now
+		if n.disk.sync() == nil { // the store has the count now
+			n.cfg.tab.refund(int(onTab))
+			n.cfg.checks.refund(int(checks))
 		}
 	}
 	m.node = n
@@ -36,17 +39,21 @@ func (m *Meter) follow(n *Node) (stop func()) {
 	}
 }
 
+// errCannotCheck refuses a check, and with it the look: done would be a guess.
+var errCannotCheck = errors.New("it cannot tell whether the seal is new without reading that again, and the last copy stays as it is")
+
 // A payment is for one reading of a part of the seal.
 type payment struct {
 	sealReader
-	part  string
-	onTab int // chunks of it that can be refunded there
+	part   string
+	again  bool // this version of it has been read before
+	chunks int  // that have been paid for
+	onTab  int  // and those of them that can be refunded there
 
 	// These are as they stood before it.
-	judged   bool
-	spent    int64 // by the night's job
-	finished bool  // the last job is on this data, and done
-	idle     bool  // that, or else nothing has been read for this data
+	judged bool
+	spent  int64 // by the job whose night it belongs to
+	check  bool  // that job is done, and nothing new has been seen since. The tab is then that of its checks
 }
 
 // charge counts a read, durably, before it is made.
@@ -57,43 +64,62 @@ func (p *payment) charge(chunks int) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	refusal := fmt.Errorf("the seal's %s would take this peer past its %d reads; %w", p.part, most, source.ErrCeiling)
-	if n := m.node; most > 0 && n != nil && sameData(p.listed, n.job.Files) && !n.Status().Complete {
+	p.judge()
+	if n := m.node; n != nil && sameData(p.listed, n.job.Files) && (p.check || most > 0 && !n.Status().Complete) {
 		if !n.disk.depot.Charge(int64(chunks), most) {
-			return refusal
+			return p.refusal()
 		}
+		p.chunks += chunks
 		return n.disk.sync()
 	}
-	if p.judge(); most > 0 && p.spent+p.tab.count()+int64(chunks) > most {
-		return refusal
+	if most > 0 && p.spent+p.tab.count()+int64(chunks) > most {
+		return p.refusal()
 	}
 	err := p.tab.charge(chunks)
 	if err == nil {
-		p.onTab += chunks
+		p.chunks, p.onTab = p.chunks+chunks, p.onTab+chunks
 	}
 	return err
 }
 
-// judge finds out whether a night is under way.
+func (p *payment) refusal() error {
+	past := fmt.Sprintf("the seal's %s would take this peer past its %d reads", p.part, p.terms.MaxReads)
+	if !p.check {
+		return fmt.Errorf("%s; %w", past, source.ErrCeiling)
+	}
+	orElse := ""
+	if !p.terms.TrustMtime {
+		orElse = ", or add --trust-mtime if every change gets a new mtime"
+	}
+	return fmt.Errorf("%s, so %w; %w%s", past, errCannotCheck, source.ErrCeiling, orElse)
+}
+
+// judge finds out whose night the read belongs to.
 func (p *payment) judge() {
 	if p.judged {
 		return
 	}
+	p.judged = true
 	out := p.out
 	if p.terms.LastOut != nil {
 		out = p.terms.LastOut()
 	}
-	p.judged, p.idle = true, p.tab.count() == 0
-	if past, err := ReadPast(out); err == nil && sameData(p.listed, past.Job.Files) {
-		p.finished = NightOf(out, past.Job, past.Finished).Over
-		if p.idle = p.finished; !p.finished {
-			p.spent = past.Reads
-		}
+	past, err := ReadPast(out)
+	if err != nil || !sameData(p.listed, past.Job.Files) {
+		return
+	}
+	night := NightOf(out, past.Job, past.Finished)
+	if p.check = night.Over && p.again && night.Seed == p.terms.Seed && p.tab.count() == 0; p.check {
+		p.tab = checksOf(p.out, night.Job)
+	}
+	if p.check || !night.Over {
+		p.spent = past.Reads
 	}
 }
 
 // refund takes back what it can. In a store the count stays too high, which is the safe side.
 func (p *payment) refund(chunks int) {
+	p.chunks -= chunks
 	if chunks = min(chunks, p.onTab); chunks > 0 {
 		p.onTab -= chunks
 		p.tab.refund(chunks)

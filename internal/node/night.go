@@ -17,7 +17,7 @@ import (
 //   - Until the peer is done it goes on, through restarts and any new seal, seed, roster or flag that keeps the work.
 //   - It ends at once when the data changes.
 //   - After done, only the same job goes on with it, or that job under a late seal. Any other begins at nought.
-//   - Between nights, to read a trailer again and find nothing new is a check, and is in no night's count.
+//   - After done, to read the same seal's trailer again is a check, and is in that night's count. One that finds news begins the next.
 //
 // The count is in the job's store. What is read before there is one waits on a tab; see meter.go.
 

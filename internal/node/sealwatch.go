@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
+	"log/slog"
 	"time"
 
 	"mete/internal/dataset"
@@ -20,6 +22,9 @@ type SealWatch struct {
 	// A peer's word may prompt a read only from due on. The gap doubles, as that peer may lie.
 	due time.Time
 	gap time.Duration
+
+	log    *slog.Logger
+	warned bool // that the ceiling allows no more checks
 }
 
 // InDoubt reports whether the seal can change with no sign of it in its ETag.
@@ -48,6 +53,9 @@ func (w *SealWatch) changed(ctx context.Context, pay bool) bool {
 	b, err := w.reader.trailer(ctx, now)
 	if err == nil {
 		_, err = seal.Parse(b)
+	} else if errors.Is(err, errCannotCheck) && !w.warned {
+		w.warned = true
+		w.log.Warn("from now on only a change in the listing will be noticed", "why", err)
 	}
 	return err == nil && sha256.Sum256(b) != w.trailer
 }
