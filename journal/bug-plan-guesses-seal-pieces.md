@@ -14,4 +14,4 @@ one; no free request shows the piece size.
 
 **Test.** `TestThePlanGoesByTheSealThatIsThere`, which fails on 0790001.
 
-**Left.** Such a seal still costs somebody 11 shares: [oversized-seal-pieces](bug-oversized-seal-pieces.md).
+**Kin.** Such a seal is now refused: [oversized-seal-pieces](bug-oversized-seal-pieces.md).

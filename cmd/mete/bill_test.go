@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,6 +53,30 @@ func TestThePlanGoesByTheSealThatIsThere(t *testing.T) {
 	if p := s.planned(v, "--peers=20", "--faults=byzantine"); p.Rule != "quorum" {
 		t.Errorf("the seal is stale, but the plan is for the %s rule", p.Rule)
 	}
+}
+
+func TestASealOfOversizedPiecesIsRefusedBeforeAnyDataIsRead(t *testing.T) {
+	t.Parallel()
+	const advice = "run 'mete seal' with --peers 6 and no --piece-size"
+	s := newSite(t, 6)
+	s.put("a", 2000*chunkSize, "")
+	v := s.vault(vault.Config{})
+	s.sealIn(v, 1600*chunkSize)
+	if p := s.planned(v, "--peers=6"); !strings.Contains(p.Refusal, advice) {
+		t.Errorf("the plan does not foresee the refusal: %q", p.Refusal)
+	}
+	for _, command := range [][]string{{"get"}, {"agent", "--settle=0s"}} {
+		s.start("p0", append(command, v.url("p0"))...)
+		if s.peers["p0"].await(t, advice+`|"event":"start"`, 1); !bytes.Contains(s.peers["p0"].output(), []byte(advice)) {
+			t.Fatalf("%s begins a night in which one peer reads most of the data", command[0])
+		}
+		s.peers["p0"].kill()
+		check(t, os.RemoveAll(filepath.Join(s.dir, "out", "p0")))
+	}
+	if billed, _, _ := v.takeBill(); billed > 2 {
+		t.Errorf("two refusals cost %d chunks, which is more than a trailer each", billed)
+	}
+	s.night(v, "--rule=seal") // the way on that it names
 }
 
 func TestASealsTableIsHeldToMaxReads(t *testing.T) {
