@@ -7,13 +7,19 @@ the first finished. The others failed on every run, by a sum that no host gave a
 
 **Cause.** A heard sum was kept for as long as the file's version stayed, and a weak sum is no part of the version.
 
-**Fix.** A run that has failed strikes the sums that did not match from its note as it ends (`closeDisk`). Whoever still sees one tells it
-again. The sum may have been right, so a peer that had it only from the note first drops the file's pieces. Heard sums are still told on:
+**Fix.** A peer strikes a sum from its note as soon as a file fails it, and puts it back if the file matches after all. Whoever still sees one tells it
+again. The sum may have been right, so a run that does not see it first drops the file's pieces (`dropUnjudged`). Heard sums are still told on:
 the pieces that rely on them travel on too.
 
-**Cost.** Such a peer fetches the file again in its next run. One that was killed before its run ended keeps the sum, and tells it back to
-the others. So a fleet whose runs are stopped at the first failure may fail several times more. That is the known issue
-stopped-run-passes-sum-back. `TestAWrongSumDoesNotOutliveAStoppedRun` shows its first step, and is expected to fail.
+**Cost.** Such a peer fetches the file again in its next run, also if it was only stopped in a second try that would have succeeded.
+
+**Tried.** At first a sum was struck only as a failed run ended. A fleet that was stopped at its first failure then kept telling the sum back, run after run.
+`TestASumThatWasSeenToFailDoesNotOutliveAKilledRun` fails with that.
+
+**Left.** A peer that is stopped before it has the whole file keeps the sum, and so one more run fails. That is the known issue stopped-run-passes-sum-back, and
+`TestAWrongSumDoesNotOutliveAStoppedRun` is expected to fail. Such a peer cannot tell a wrong sum that was taken back from a right one that is now hidden. To
+forget it unseen [keeps a flipped bit](bug-vanished-sum-keeps-flip.md), and to drop its pieces too pays again for saved ones, at each restart of a peer whose host hides sums.
+To begin again by itself after the failure would say done where the sum is right and another peer, now gone, still sees it.
 
 **Test.** `TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault`. With the sum kept, "removed" and "corrected" fail. With the pieces kept,
 "was right" fails.

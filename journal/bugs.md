@@ -146,6 +146,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
+- [failed-file-is-inherited](bug-failed-file-is-inherited.md): A file that had failed its sum came back from an earlier job
 - [failed-open-fails-done-run](bug-failed-open-fails-done-run.md): A peer that had run out of descriptors exited with 1 after done
 - [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -109,7 +112,7 @@ func TestASumThatSparedASecondReadOutlastsARestart(t *testing.T) {
 	}
 }
 
-// A run is stopped before its verdict on a wrong sum, which the vault then takes back.
+// A run is stopped before it has tried a wrong sum, which the vault then takes back.
 func TestAWrongSumDoesNotOutliveAStoppedRun(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
@@ -137,4 +140,72 @@ func TestAWrongSumDoesNotOutliveAStoppedRun(t *testing.T) {
 		broken = errors.New("the next run fails by a sum that the vault no longer gives")
 	}
 	knownbug.Expect(t, "stopped-run-passes-sum-back", broken)
+}
+
+// summedSite has one peer and a vault that shows whatever sum is stored, if any.
+func summedSite(t *testing.T) (s *site, v *testVault, data []byte, f *flipper, shown *atomic.Pointer[[md5.Size]byte]) {
+	t.Parallel()
+	s, data, f, shown = newSite(t, 1), randomBytes("data", flipChunks*chunkSize), new(flipper), new(atomic.Pointer[[md5.Size]byte])
+	check(t, os.WriteFile(s.data, data, 0o644))
+	v = startVault(t, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		h = f.before(h)
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if sum := shown.Load(); sum != nil && r.Method == http.MethodHead {
+				w.Header().Set("Content-MD5", base64.StdEncoding.EncodeToString(sum[:]))
+			}
+			h.ServeHTTP(w, r)
+		})
+	})
+	t.Cleanup(v.stop)
+	return s, v, data, f, shown
+}
+
+// The run is killed in its second try.
+func TestASumThatWasSeenToFailDoesNotOutliveAKilledRun(t *testing.T) {
+	s, v, data, f, shown := summedSite(t)
+	shown.Store(new([md5.Size]byte))
+	var again sync.Once
+	v.holdAfter(0)
+	s.start("p0", "get", v.url("p0"))
+	p := s.peers["p0"]
+	f.set(func(string, int, int) (int, bool) {
+		if bytes.Contains(p.output(), []byte("does not match its checksum; looking")) {
+			again.Do(func() { v.holdAfter(0) })
+		}
+		return 0, false
+	})
+	v.resume()
+	p.await(t, "does not match its checksum; looking", 1)
+	if !until(v.holding) {
+		t.Fatalf("it makes no second try:\n%s", s.peers["p0"].output())
+	}
+	s.peers["p0"].kill()
+	shown.Store(nil)
+	v.resume()
+	if p := s.getAlone(0, v.url("p0")); !s.holds("p0", data) {
+		t.Errorf("it says done, and has a wrong copy:\n%s", p.output())
+	}
+}
+
+// The sum was right. The job that failed by it is put by, with the damage, and so is a donor at every start of the next.
+func TestAFileThatFailedItsSumIsNotInheritedOnceThatIsGone(t *testing.T) {
+	s, v, data, f, shown := summedSite(t)
+	shown.Store(new(md5.Sum(data)))
+	f.always("", 0)
+	s.getAlone(1, v.url("p0"), "--seed=1")
+	shown.Store(nil)
+	f.set(nil)
+	v.holdAfter(0)
+	s.start("p0", "get", v.url("p0"), "--seed=2")
+	s.peers["p0"].await(t, `"event":"start"`, 1)
+	s.peers["p0"].kill()
+	v.resume()
+	if p := s.getAlone(0, v.url("p0"), "--seed=2"); !s.holds("p0", data) {
+		t.Errorf("it says done, and has a wrong copy:\n%s", p.output())
+	}
+	v.takeBill()
+	s.getAlone(0, v.url("p0"), "--seed=3", fmt.Sprint("--chunk-size=", 2*chunkSize))
+	if billed, _, _ := v.takeBill(); billed > 0 {
+		t.Errorf("the next job paid for %d chunks of a copy that was finished", billed)
+	}
 }

@@ -30,7 +30,7 @@ func StoredAs(out string, j *job.Job) *job.Job {
 		return j // it must begin again, as itself
 	}
 	host := *past.Job
-	host.StoreID = past.ID
+	host.StoreID, host.Spoilt = past.ID, j.Spoilt
 	return &host
 }
 

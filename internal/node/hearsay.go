@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -65,56 +67,82 @@ func (h heardSums) newTo(j *job.Job) map[int]dataset.Checksum {
 	return sums
 }
 
-// readSums returns the files in the note, by name. One with no sum has failed by a sum that this peer saw.
-func readSums(home string) (heard map[string]dataset.File, err error) {
-	body, _, err := store.ReadNote(home, sumsNote)
-	if err != nil || json.Unmarshal(body, &heard) != nil {
-		return nil, err
-	}
-	return heard, nil
+// A notedSum is a file in the note. One with no sum has been seen to fail by one, which may have been wrong or right.
+type notedSum struct {
+	dataset.File
+	Dropped bool `json:",omitempty"` // the pieces that failed are gone from the job's own store, but earlier jobs may have them
 }
 
-func writeSums(home string, heard map[string]dataset.File) error {
-	body, _ := json.Marshal(heard)
+func (was notedSum) failedAs(f dataset.File) bool {
+	return was.Same(f) && !was.Checksum.Known() && !f.Checksum.Known()
+}
+
+// readSums returns the files in the note, by name.
+func readSums(home string) (noted map[string]notedSum, err error) {
+	body, _, err := store.ReadNote(home, sumsNote)
+	if err != nil || json.Unmarshal(body, &noted) != nil {
+		return nil, err
+	}
+	return noted, nil
+}
+
+// editSums writes the note if edit has changed it.
+func editSums(home string, edit func(noted map[string]notedSum)) error {
+	was, err := readSums(home)
+	if err != nil {
+		return err
+	}
+	noted := map[string]notedSum{}
+	maps.Copy(noted, was)
+	if edit(noted); maps.Equal(noted, was) {
+		return nil
+	}
+	body, _ := json.Marshal(noted)
 	return store.WriteNote(home, sumsNote, body)
 }
 
-// withHeardSums returns a job with the sums that were learnt of its files, and which files those are. The sums are
-// no part of its name. They outlast the job that heard them, as the pieces that rely on them do.
-func withHeardSums(j *job.Job, home string) (_ *job.Job, files []int, err error) {
-	heard, err := readSums(home)
-	if len(heard) == 0 || !keepsSums(j) {
-		return j, nil, err
+// withHeardSums returns a job with the sums that were learnt of its files. They are no part of its name.
+// They outlast the job that heard them, as the pieces that rely on them do.
+func withHeardSums(j *job.Job, home string) (*job.Job, error) {
+	noted, err := readSums(home)
+	if len(noted) == 0 || len(j.SealPages) > 0 && !keepsSums(j) {
+		return j, err
 	}
-	spec := j.Spec
+	spec, spoilt := j.Spec, map[int]bool{}
 	spec.Files = slices.Clone(spec.Files)
 	for n, f := range spec.Files {
-		if was, ok := heard[f.Name]; ok && was.Same(f) && was.Checksum.Known() && !f.Checksum.Known() {
+		switch was, ok := noted[f.Name]; {
+		case ok && was.failedAs(f):
+			spoilt[n] = true
+		case ok && was.Same(f) && !f.Checksum.Known() && keepsSums(j):
 			spec.Files[n].Checksum = was.Checksum
-			files = append(files, n)
 		}
 	}
-	j, err = job.New(spec)
-	return j, files, err
+	if j, err = job.New(spec); err == nil {
+		j.Spoilt = spoilt
+	}
+	return j, err
 }
 
-// noteSums keeps the weak sums that a job has, and some fresh ones.
+// noteSums keeps the weak sums that a job has, and some fresh ones. Of the rest it keeps only that the job's Spoilt files are so.
 func noteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
-	sums, heard := weakSums(j).Sums, map[string]dataset.File{}
+	sums := weakSums(j).Sums
 	maps.Copy(sums, fresh)
-	for n, sum := range sums {
-		f := j.Files[n]
-		f.Checksum = sum
-		heard[f.Name] = f
-	}
-	if noted, err := readSums(home); err == nil && maps.Equal(noted, heard) {
-		return nil
-	}
-	return writeSums(home, heard)
+	return editSums(home, func(noted map[string]notedSum) {
+		clear(noted)
+		for n := range j.Spoilt {
+			noted[j.Files[n].Name] = notedSum{j.Files[n], true}
+		}
+		for n, sum := range sums {
+			f := j.Files[n]
+			f.Checksum = sum
+			noted[f.Name] = notedSum{File: f}
+		}
+	})
 }
 
-// dropUnjudged comes before a job's store is taken up. It lets go of the files that failed by a sum which the vault has since
-// stopped showing: that may have been right, and nothing else would speak against them. Only then does the note forget them.
+// dropUnjudged comes before a job's store is taken up. It lets go of the files that failed by a sum which the vault does not show
+// this peer now: that may have been right, and nothing else would speak against them. Whoever still sees it tells it again.
 func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 	j := cfg.Job
 	if cfg.home == "" || cfg.sumsWaived || !keepsSums(j) {
@@ -123,8 +151,8 @@ func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 	noted, err := readSums(cfg.home)
 	dropped := false
 	for n, f := range j.Files {
-		if was, ok := noted[f.Name]; ok && was.Same(f) && !was.Checksum.Known() && !f.Checksum.Known() {
-			cfg.Log.Warn("the vault no longer shows the checksum that this file failed; fetching it afresh", "file", f.Name)
+		if was, ok := noted[f.Name]; ok && was.failedAs(f) && !was.Dropped {
+			cfg.Log.Warn("the vault no longer shows this peer the checksum that this file failed, or never did; fetching it afresh", "file", f.Name)
 			dropped = true
 			first, end := j.Layout.FilePieces(n)
 			depot.Disown(st, r, first, end)
@@ -147,45 +175,66 @@ func noteOwnSums(cfg Config) error {
 	return noteSums(cfg.Job, cfg.home, nil)
 }
 
-// closeDisk ends a run. If that has failed, it strikes from the note each sum that did not match: the vault may be mended
-// without a new version. Whoever still sees the sum tells it again in the next run. But it may be right, so where this peer
-// does not see it the file's pieces go too, and first: without the sum, nothing would speak against them.
-func (n *Node) closeDisk() error {
-	seen := map[string]bool{} // whether this peer sees the sum itself, of each file that failed
-	for file, f := range n.job.Files {
-		first, end := n.job.Layout.FilePieces(file)
-		if n.failure == nil || first == end || !n.core.Doubts(first) {
-			continue
-		}
-		_, heard := slices.BinarySearch(n.cfg.heard, file)
-		if seen[f.Name] = !heard; !heard {
-			continue
-		}
-		n.cfg.Log.Warn("the checksum that failed is one that the vault no longer shows this peer, or never did; the next run fetches the file afresh", "file", f.Name)
-		n.disk.depot.Forget(first, end)
-		for piece := first; piece < end; piece++ {
-			n.disk.depot.Drop(piece)
-		}
+// verdicts are the sums that have been tried in this run. One that does not match is struck from the note at once,
+// however the run then ends, since the vault may be mended without a new version. It is put back if it matches after all.
+type verdicts struct {
+	sync.Mutex              // also for any other writer of the note, while the node runs
+	failing    map[int]bool // by file, of those that have ever failed
+	unnoted    bool
+	noted      time.Time
+}
+
+// judged follows the trying of a file's sum. If many fail together, all but the first are noted with the next sync.
+func (n *Node) judged(file int, match bool) {
+	v := &n.verdicts
+	v.Lock()
+	news := v.failing[file] == match
+	if news {
+		v.failing[file], v.unnoted = !match, true
 	}
-	if err := n.disk.close(); err != nil || len(seen) == 0 || n.cfg.home == "" || !keepsSums(n.job) {
-		return err
+	now := news && time.Since(v.noted) > syncEvery
+	if v.Unlock(); now {
+		n.noteVerdicts()
 	}
-	noted, err := readSums(n.cfg.home)
-	if len(noted) > 0 {
-		for name, itself := range seen {
-			if f, ok := noted[name]; ok && itself { // for dropUnjudged
+}
+
+func (n *Node) noteVerdicts() {
+	v := &n.verdicts
+	v.Lock()
+	defer v.Unlock()
+	if !v.unnoted || n.cfg.home == "" || !keepsSums(n.job) {
+		return
+	}
+	defer func() { v.unnoted, v.noted = false, time.Now() }()
+	err := editSums(n.cfg.home, func(noted map[string]notedSum) {
+		for file, failing := range v.failing {
+			f := n.job.Files[file]
+			if failing {
 				f.Checksum = dataset.Checksum{}
-				noted[name] = f
-			} else {
-				delete(noted, name)
+			}
+			if _, ok := noted[f.Name]; ok {
+				noted[f.Name] = notedSum{File: f}
 			}
 		}
-		err = writeSums(n.cfg.home, noted)
-	}
+	})
 	if err != nil {
-		n.cfg.Log.Warn("could not let go of the checksums that failed, so the next run holds to them", "err", err)
+		n.cfg.Log.Warn("could not note which checksums have failed; the next run may hold to them, or fetch their files afresh", "err", err)
 	}
-	return err
+}
+
+// forgetSpoilt follows done, when the newest copy of each file is a sound one.
+func (n *Node) forgetSpoilt() {
+	if len(n.job.Spoilt) == 0 {
+		return
+	}
+	n.verdicts.Lock()
+	defer n.verdicts.Unlock()
+	err := editSums(n.cfg.home, func(noted map[string]notedSum) {
+		maps.DeleteFunc(noted, func(_ string, f notedSum) bool { return !f.Checksum.Known() })
+	})
+	if err != nil {
+		n.cfg.Log.Warn("could not note that the files which had failed are sound; the next job may fetch them afresh", "err", err)
+	}
 }
 
 // hearsay is a node's part in all this.
@@ -258,6 +307,8 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 	if len(fresh) == 0 {
 		return
 	}
+	n.verdicts.Lock()
+	defer n.verdicts.Unlock()
 	if err := noteSums(n.job, n.cfg.home, fresh); err != nil {
 		n.stop(fmt.Errorf("noting the checksums that other peers see: %w", err))
 	} else {

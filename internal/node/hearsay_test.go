@@ -28,7 +28,7 @@ func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 		c.change(&spec)
 		next, err := job.New(spec)
 		l.must(err)
-		got, _, err := withHeardSums(next, l.cfg.Out)
+		got, err := withHeardSums(next, l.cfg.Out)
 		if l.must(err); got.ID != next.ID || got.Files[0].Checksum != c.want {
 			t.Errorf("%s: it has %+v, or another name", name, got.Files[0].Checksum)
 		}
