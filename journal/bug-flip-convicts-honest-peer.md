@@ -20,3 +20,8 @@ now finish, ten of ten, with no convict.
 
 **Left.** Where reads are trusted (HTTPS, loopback, `--read-twice never`), one that is damaged all the same still counts as a lie. A signature must
 stand, or a liar could take its own back. `--read-twice always` covers that. `TestAReaderOfAFlippedBitIsNotTakenForALiar` shows it, and is expected to fail.
+
+No rule for convictions can mend that. Take a night in which an honest peer reads a flipped bit and signs it, and one in which a liar signs the same bytes, and then does just what
+the honest one would. Every other peer sees the same in both. So a pardon for one, be it only for a single bit or a first offence, pardons the other, and a single bit is all that a forger needs.
+Only the signer can tell, before it signs, and only by a second read. To make that the default would double the bill of every such fleet over HTTPS, where the way itself damages nothing.
+A fleet that fears flips at the vault or in memory can instead declare one more liar for each.

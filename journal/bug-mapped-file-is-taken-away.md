@@ -16,5 +16,7 @@ tester's check wants neither, and so still fails.
 **Test.** `TestASoundFileThatIsMappedNeverLeavesTheOutput` failed before the fix. `TestASoundFileThatIsMappedNeedsNoRoom` shows what is left, and is
 expected to fail.
 
-**Tried.** We know of no way, short of reading the block device as root, to learn what that disk holds under a mapped page. The other choice
+**Tried.** On such a disk, with another process mapping a file of 1 MiB, none of these took one page out of the cache: `POSIX_FADV_DONTNEED`, `MADV_PAGEOUT` on
+a mapping of our own, and writing the same bytes again with `O_DIRECT`. A read with `O_DIRECT` read no sector, and the file's owner may not change its `j` attribute.
+That leaves reading the block device, or paging out the other program, and both need privileges that mete should not have. The other choice
 is to say `done` of bytes that were not read, which is the bug that the pass is for.

@@ -10,7 +10,8 @@
 So each piece that is read is also jotted down at once, in a log that is never synced (`store/jot.go`). A kill leaves that and the piece in the
 page cache. The next run checks the bytes against the jotted root, and does not pay for them again. Spot checks, and reads that are still under way, are jotted down with their bytes.
 
-**Cost.** On a disk whose syncs always take longer than a second, the vault is read for only one second of each. One small write for each piece that is read.
+**Cost.** On a disk whose syncs always take longer than a second, the vault is read for only one second of each.
+A tester measured a night of 15 s: it took 61 s with syncs of 10 s, and 152 s with syncs of 25 s, and the bill rose by 5 to 8%. One small write for each piece that is read.
 
 **Test.** `TestNoReadBeginsWhileASyncLags` fails with the wait taken out, and `TestAKillInASlowSyncCostsNoRead` with the jotting.
 `TestWhatWasJottedOutlastsAKillBeforeAnySync` has each kind.

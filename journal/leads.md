@@ -11,3 +11,27 @@ like a sound night's, forged or not, and only a hash or a second download can te
 the upgrade. Whoever doubts one can give `--checksums`, publish a seal, or raise `--liars` for a night.
 
 **A vault that denies every name with a dot hides its seal from a fresh peer,** and [answers as one with no seal does](bug-denied-seal-drops-hidden.md).
+
+**An agent whose data was emptied bought a share again, after quick restarts.** That was made to happen, among four agents, the sixth time that one was emptied. A neighbour
+serves one member at most two copies in one run (`serve` in `protocol/swarm`), and pieces that a kill loses count too. After that it hangs up, so the peer sees a fleet that is silent. It read 464 chunks,
+where a share is 800, and the backstop brought the rest after 20 s. That is within the promise, and the limit is what keeps a leech from using up an uplink. It stays.
+
+**On a full disk, a rerun on a finished copy with hard links exited 1.** With a `cp -al` backup and no byte free, on tmpfs and ext4, the same command exited 0 here. Two things do need room, and say so:
+a new seed or roster needs one block for its note, links or none; and a linked file that is damaged or has the wrong mode needs a copy, since the other name may be the user's.
+
+**`mete status` does not show what `get` waits for at the vault before its job begins.** Until the vault has answered, `get` has no job and has not opened its port, so it is shown as silent. The log says why.
+To open the port sooner would change what the others see, which take a closed one for a peer that has left or not begun. No promise rests on it, so it was left.
+
+## Leads of the outside tests of 0790001
+
+| Lead | What became of it |
+|---|---|
+| A restored output keeps dropped files; an agent advises `--force` | [restore-without-state](bug-restore-without-state.md) |
+| A clone's farewell strands its original | [clone-strands-original](bug-clone-strands-original.md) |
+| `verify` does not compare the digest | [verify-ignores-digest](bug-verify-ignores-digest.md) |
+| With flipped bits under a seal, a saved chunk was read again | [flip-blames-sound-seal](bug-flip-blames-sound-seal.md) |
+| Two more walks have no bound | [junk-claims-freeze-peer](bug-junk-claims-freeze-peer.md) |
+| Loads that a visitor or a comparison queues | [visitor-thrashes-disk](bug-visitor-thrashes-disk.md); `onCompare` allows each member one at a time |
+| JSON passes C1 control characters | [json-steers-terminal](bug-json-steers-terminal.md) |
+| Before Linux 5.8, `syncfs` reports no write error | [fuse-disk-never-synced](bug-fuse-disk-never-synced.md) |
+| Never run: systemd, a kubelet, AWS, macOS, and a fleet on 40 GB | No bug, but a gap; see [what has been run](../docs/operations.md#what-has-been-run), and the README's limits |

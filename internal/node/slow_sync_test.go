@@ -40,7 +40,8 @@ func (f stalledFile) Sync() error {
 }
 
 // inASlowSync calls during once a node's first sync of its copy has run for over two seconds.
-func (l *loner) inASlowSync(during func(n *Node)) {
+// With readAll, no sync begins until it holds every piece, however slow the machine is.
+func (l *loner) inASlowSync(readAll bool, during func(n *Node)) {
 	stalled := make(chan struct{})
 	disk := stalledDisk{l.disk, sync.OnceFunc(func() { close(stalled) }), make(chan struct{})}
 	cfg := l.cfg
@@ -48,7 +49,12 @@ func (l *loner) inASlowSync(during func(n *Node)) {
 	n, err := New(cfg)
 	l.must(err)
 	ended := make(chan error, 1)
+	n.disk.syncing.Lock()
 	go func() { ended <- n.Run(l.Context()) }()
+	for readAll && n.Status().HeldBytes < int64(len(l.data)) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	n.disk.syncing.Unlock()
 	select {
 	case err := <-ended:
 		l.Fatalf("the run ended with no sync: %v", err)
@@ -64,7 +70,7 @@ func (l *loner) inASlowSync(during func(n *Node)) {
 
 func TestNoReadBeginsWhileASyncLags(t *testing.T) {
 	t.Parallel()
-	newLoner(t).inASlowSync(func(n *Node) {
+	newLoner(t).inASlowSync(false, func(n *Node) {
 		ctx, giveUp := context.WithCancel(t.Context())
 		giveUp()
 		if n.vault.charge(ctx, 1) == nil {
@@ -78,16 +84,13 @@ func paidAgain(t *testing.T, lost ...string) error {
 	t.Parallel()
 	l, killed := newLoner(t), t.TempDir()
 	var unread int64
-	l.inASlowSync(func(n *Node) {
+	l.inASlowSync(len(lost) > 0, func(n *Node) {
 		for n.Status().HeldBytes < n.vault.count()*int64(n.job.ChunkSize) { // no new read can begin
 			time.Sleep(10 * time.Millisecond)
 		}
 		unread = int64(len(l.data)) - n.Status().HeldBytes
 		l.must(os.CopyFS(killed, os.DirFS(filepath.Dir(l.cfg.Out))))
 	})
-	if unread > 0 && len(lost) > 0 {
-		t.Skip("this machine read so little before the sync that nothing may be lost")
-	}
 	l.served.Store(-unread)
 	l.cfg.Out = filepath.Join(killed, "out")
 	for _, name := range lost {
