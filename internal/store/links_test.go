@@ -133,6 +133,21 @@ func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
 		equal(t, "the backup", backup(), 0o644)
 		equal(t, "the copy", at.access("a/b/big").Perm, 0o600)
 	})
+	for name, like := range map[string]string{"under get": "", "under an agent": "2"} {
+		t.Run("when a program has lost its mode, "+name, func(t *testing.T) {
+			tool := dataset.File{Name: "tool", Size: 100, Mode: 0o755}
+			at, backup := begin(t, newJob("1", tool))
+			next, before := site{t, at.fs, at.out + like}, ""
+			if like != "" {
+				before = at.out
+				must(t, at.fs.Remove("/srv/backup")) // the last version is the other name
+				backup = func() fs.FileMode { return at.access("tool").Perm }
+			}
+			next.followOn(newJob("2", tool), at.out+"/tool", before)
+			equal(t, "the other name", backup(), 0o644)
+			equal(t, "the copy", next.access("tool").Perm, 0o755)
+		})
+	}
 	t.Run("when a mode is repaired", func(t *testing.T) {
 		j := newJob("1", dataset.File{Name: "private", Size: 100, Mode: 0o600})
 		at, backup := begin(t, j)
