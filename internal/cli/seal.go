@@ -78,7 +78,7 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar(&s.out, "out", "", "the `FILE` to write")
+	f.StringVar(&s.out, "out", "", "the `FILE` to write; one that exists must be empty or a seal")
 	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy, for its modes, links, empty folders and hidden files")
 	// Spares reading the files that have not changed; the gain was not measured. Off, since it needs the last seal, and believes it. Give
 	// it when you seal each night. See journal/seal-format.md.
@@ -96,6 +96,9 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 }
 
 func (s *sealer) write(ctx context.Context, report io.Writer) error {
+	if err := s.checkOut(); err != nil {
+		return err
+	}
 	var listing source.Listing
 	ctx = source.WithOnRetry(ctx, s.retrying)
 	list := func() (err error) {
@@ -130,6 +133,27 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. Publish it beside the data.\n",
 		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(s.read))
 	return nil
+}
+
+// checkOut refuses to write over what may be somebody's data.
+func (s *sealer) checkOut() error {
+	info, err := os.Stat(s.out)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--out: %w", err)
+	}
+	if info.Mode().IsRegular() {
+		f, err := os.Open(s.out)
+		if err != nil {
+			return fmt.Errorf("--out: %w", err)
+		}
+		defer f.Close()
+		if seal.Is(f, info.Size()) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is there already, and is no seal; give --out another name, such as one that ends in %s, or remove that first", s.out, seal.Suffix)
 }
 
 // reuseLast gives the subject the seal that --reuse names. On the first night there is none.

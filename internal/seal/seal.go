@@ -126,6 +126,13 @@ func parseFooter(tail []byte) (f footer, err error) {
 	return f, nil
 }
 
+// Is reports whether a file ends as a seal does, of whatever format, sound or not.
+func Is(f io.ReaderAt, size int64) bool {
+	var start [len(magic)]byte
+	_, err := f.ReadAt(start[:], size-footerSize)
+	return err == nil && start == magic
+}
+
 // Parse checks and decodes a trailer.
 func Parse(b []byte) (*Trailer, error) {
 	foot, err := parseFooter(b)
