@@ -188,6 +188,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [renamed-overwrite-blends](bug-renamed-overwrite-blends.md): A file that was overwritten and then renamed still blended
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
 - [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads
+- [restore-jams-put-by](bug-restore-jams-put-by.md): A restore after a kill could jam an output for good
 - [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
 - [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again
 - [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
