@@ -8,7 +8,7 @@
 **Cause.** That fix judged by what the last seal had added, which says nothing of this one.
 
 **Fix.** If a tree's seal is plainly there and gives no trailer, and the vault's listing has gaps that a seal could fill, the look is made three times.
-Then the tree is refused, as one with a stale seal that has links is (`missUnread`). Naming a `--rule` goes on without. A page that the server gives for any missing name is no seal.
+Then the tree is refused, as one with a stale seal that has links is (`missUnread`). [`--skip-unfit-seal`](bug-pinned-rule-strips-links.md) goes on without. A page that the server gives for any missing name is no seal.
 
 **Cost.** A damaged seal, or one of an unknown format, now stops a tree even if it would have added nothing. That takes two more listings.
 

@@ -13,7 +13,7 @@ be plainly not found. Otherwise the look is made three times, and then fails wit
 **Cost.** Up to two more listings in that case. One more `HEAD` wherever a tree's seal is refused with 403.
 
 **Kin.** A peer on its first night has no such trailer, and said done without the hidden files. It now asks for a like name that cannot exist.
-If that is not found, the seal is there and denied, and the run fails unless `--rule` is given (`TestAFreshPeerThatIsDeniedTheSealDoesNotSayDone`, which fails
+If that is not found, the seal is there and denied, and the run fails unless `--skip-unfit-seal` is given (`TestAFreshPeerThatIsDeniedTheSealDoesNotSayDone`, which fails
 without that). If both are denied, nothing can tell that vault from one with no seal, and the peer goes on with the usual warning that the listing has gaps.
 The rest is in [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md).
 

@@ -7,7 +7,7 @@ lacked its links and modes.
 
 **Cause.** Only a seal that fits can give those. A stale one's link may be a file by now, and its modes go by places in the old listing.
 
-**Fix.** If a seal that does not fit has links, empty folders, or a file that may be run or that others may not read, the job is refused. Naming a `--rule` goes on without.
+**Fix.** If a seal that does not fit has links, empty folders, or a file that may be run or that others may not read, the job is refused. [`--skip-unfit-seal`](bug-pinned-rule-strips-links.md) goes on without.
 
 **Cost.** Such a tree is not synced between its upload and its seal. An agent waits for that seal past `--seal-wait`.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -46,8 +47,8 @@ func TestATreeWhoseSealCannotBeReadIsNotTakenWithout(t *testing.T) {
 				check(t, err)
 				s.publish(".mete.seal", damage(whole))
 			}
-			s.getAlone(1, s.url, "--trust-mtime").await(t, "may name hidden files.*add --rule crash", 1)
-			s.getAlone(0, s.url, "--trust-mtime", "--rule", "crash")
+			s.getAlone(1, s.url, "--trust-mtime").await(t, "may name hidden files.*add --skip-unfit-seal", 1)
+			s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
 		})
 	}
 }
@@ -86,9 +87,48 @@ func TestAStaleSealTakesNoLinkOrModeFromTheCopy(t *testing.T) {
 			s.getAlone(0, s.url)
 			s.publish("b", []byte("b"))
 			s.getAlone(1, s.url, "--trust-mtime")
-			s.peers["p0"].await(t, "another version.*add --rule crash", 1)
-			s.getAlone(0, s.url, "--trust-mtime", "--rule", "crash")
+			s.peers["p0"].await(t, "another version.*add --skip-unfit-seal", 1)
+			s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
 			s.mustHold("b", []byte("b"))
+		})
+	}
+}
+
+// linked publishes a tree whose seal gives it a link.
+func (s *webServer) linked() {
+	s.publish("a", []byte("a"))
+	check(s, os.Symlink("a", filepath.Join(s.data, "l")))
+	s.seal("--from", "data")
+}
+
+func (s *webServer) denySeal() {
+	s.refuse(http.StatusForbidden, func(r *http.Request) bool { return r.URL.Path == "/.mete.seal" })
+}
+
+func TestAPinnedRuleIsNoLeaveToGoWithoutTheSeal(t *testing.T) {
+	for _, rule := range []string{"crash", "direct"} {
+		t.Run(rule, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.linked()
+			s.getAlone(0, s.url, "--trust-mtime", "--rule", rule)
+			s.publish("b", []byte("b"))
+			s.getAlone(1, s.url, "--trust-mtime", "--rule", rule)
+			_, err := os.Readlink(filepath.Join(s.dir, "out/p0/l"))
+			check(t, err)
+		})
+	}
+}
+
+func TestPlanSaysThatAnUnfitSealIsRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*webServer){
+		"stale":  func(s *webServer) { s.publish("b", []byte("b")) },
+		"denied": (*webServer).denySeal,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.linked()
+			spoil(s)
+			s.run("plan", s.url, "--peers", "3", "--trust-mtime", "--chunk-size", fmt.Sprint(chunkSize)).await(t, "Refused .*add --skip-unfit-seal", 1)
 		})
 	}
 }
