@@ -144,6 +144,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
 - [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
+- [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
 - [failed-file-is-inherited](bug-failed-file-is-inherited.md): A file that had failed its sum came back from an earlier job

@@ -132,3 +132,15 @@ func TestPlanSaysThatAnUnfitSealIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestAFreshAgentWaitsForASealThatIsDenied(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.linked()
+	s.denySeal()
+	agent := s.startAgent()
+	agent.await(t, `"postponed".*denied access to the seal`, 1)
+	s.mend()
+	agent.await(t, `"switched"`, 1)
+	_, err := os.Readlink(filepath.Join(s.dir, "out/p0/current/l"))
+	check(t, err)
+}
