@@ -153,6 +153,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
 - [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
+- [garbled-key-is-copied](bug-garbled-key-is-copied.md): On versitygw an empty file with a control character in its name was copied under another
 - [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
 - [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
 - [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever

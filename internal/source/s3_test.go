@@ -134,3 +134,23 @@ func TestS3Credentials(t *testing.T) {
 		t.Errorf("anonymously: %q", got)
 	}
 }
+
+// versitygw does not encode keys when asked to, and lists U+FFFD for any character that XML cannot carry.
+func TestAKeyThatTheListingGarblesIsNotCopiedUnderThatName(t *testing.T) {
+	for listed, want := range map[string]error{"a\uFFFD": ErrUnsupported, "a\uFFFD/": ErrUnsupported, "true\uFFFD": nil, "true\uFFFD/": nil} {
+		serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method != http.MethodHead:
+				fmt.Fprintf(w, `<ListBucketResult><Contents><Key>p/%s</Key><Size>0</Size><ETag>e</ETag></Contents></ListBucketResult>`, listed)
+			case r.URL.Path == "/bucket/p/"+listed && want == nil:
+				w.Header().Set("ETag", `"e"`)
+				w.Header().Set("Content-Length", "0")
+			default:
+				w.WriteHeader(http.StatusNotFound)
+			}
+		}))
+		if _, err := mustNew(t, "s3://bucket/p/").List(t.Context()); !errors.Is(err, want) {
+			t.Errorf("%q: got %v, want %v", listed, err, want)
+		}
+	}
+}

@@ -35,6 +35,9 @@ func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
 	if err != nil {
 		return Listing{}, err
 	}
+	if err := s.checkSpelling(ctx, keys); err != nil {
+		return Listing{}, err
+	}
 	files, err := s.filesOf(keys)
 	if err != nil {
 		return Listing{}, err
@@ -70,6 +73,24 @@ func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
 		}
 	}
 	return l, nil
+}
+
+// checkSpelling asks for each key that has U+FFFD in it. A store that will not encode keys lists that
+// for a character which XML cannot carry. No read would show it of an empty file, or of a folder.
+func (s *s3Source) checkSpelling(ctx context.Context, keys []key) error {
+	var doubted []dataset.File
+	for _, k := range keys {
+		if strings.Contains(k.name, "\uFFFD") {
+			doubted = append(doubted, dataset.File{Name: k.name})
+		}
+	}
+	return headEach(ctx, doubted, func(dataset.File) bool { return true }, func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		_, err := s.head(ctx, f)
+		if Absent(err) {
+			err = fmt.Errorf("%w: it lists %+.300q but has no such key, as when a name has a control character that it cannot list; rename it", ErrUnsupported, f.Name)
+		}
+		return f, err
+	})
 }
 
 func (s *s3Source) filesOf(keys []key) ([]dataset.File, error) {
