@@ -207,6 +207,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [shelved-version-refuses-mirror](bug-shelved-version-refuses-mirror.md): After a move to a mirror, an agent was refused for a version on its shelf
 - [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
 - [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
+- [spot-check-rests-on-one-read](bug-spot-check-rests-on-one-read.md): After a restart a spot check could rest on one read, where reads are made twice
 - [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound
 - [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
