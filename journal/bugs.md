@@ -143,6 +143,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [clone-strands-original](bug-clone-strands-original.md): A clone of a machine strands its paused original (open)
 - [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
 - [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
+- [deleted-version-stays-done](bug-deleted-version-stays-done.md): An agent said done after its versions had been deleted
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting

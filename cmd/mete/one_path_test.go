@@ -72,3 +72,22 @@ func TestVerifyFindsAnAgentsCopyThoughAGetHasBeenThere(t *testing.T) {
 		s.run("verify", out)
 	}
 }
+
+func TestAnAgentWhoseVersionIsDeletedSaysSoAndFetchesItAgain(t *testing.T) {
+	for _, gone := range []string{"its version", "all versions"} {
+		t.Run(gone, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			agent := s.startAgent("--trust-mtime")
+			agent.await(t, `"switched"`, 1)
+			path, err := filepath.EvalSymlinks(filepath.Join(s.dir, "out/p0/current"))
+			if check(t, err); gone == "all versions" {
+				path = filepath.Dir(path)
+			}
+			check(t, os.Rename(path, filepath.Join(s.dir, "gone")))
+			agent.await(t, `"failed".*has been removed`, 1)
+			agent.await(t, `"switched"`, 2)
+			s.mustHold("current/a", []byte("a"))
+		})
+	}
+}
