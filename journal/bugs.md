@@ -208,6 +208,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [shared-file-keeps-wrong-mode](bug-shared-file-keeps-wrong-mode.md): A program that had lost its mode was published so, if it was a hard link
 - [shelved-version-refuses-mirror](bug-shelved-version-refuses-mirror.md): After a move to a mirror, an agent was refused for a version on its shelf
 - [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
+- [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED
 - [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
 - [spot-check-rests-on-one-read](bug-spot-check-rests-on-one-read.md): After a restart a spot check could rest on one read, where reads are made twice
 - [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound

@@ -52,8 +52,9 @@ exec "$REAL_METE" "${args[@]}"`,
 
 type cluster struct {
 	*site
-	url string
-	env []string
+	url     string
+	env     []string
+	command []string // in place of the usual
 }
 
 func newCluster(t *testing.T) cluster {
@@ -89,7 +90,10 @@ func (c cluster) submit(job string, all ...string) *process {
 	program, err := exec.LookPath("mete")
 	check(c, err)
 
-	p := &process{cmd: exec.Command("bash", script, c.url, "scratch/"+job, "touch", "ran-"+job), log: filepath.Join(c.dir, job+".log"), ended: make(chan struct{})}
+	if c.command == nil {
+		c.command = []string{"touch", "ran-" + job}
+	}
+	p := &process{cmd: exec.Command("bash", append([]string{script, c.url, "scratch/" + job}, c.command...)...), log: filepath.Join(c.dir, job+".log"), ended: make(chan struct{})}
 	log, err := os.Create(p.log)
 	check(c, err)
 	defer log.Close()
@@ -199,5 +203,40 @@ func TestASlurmJobEndsWhenATaskIsKilled(t *testing.T) {
 				t.Error("the command ran")
 			}
 		})
+	}
+}
+
+// Under the direct rule the late node is done too, with other data. Otherwise it waits for the rest.
+func TestASlurmJobRunsOnOneVersionThoughAnotherComesAsItStarts(t *testing.T) {
+	for _, rule := range []string{"direct", "crash"} {
+		t.Run(rule, func(t *testing.T) {
+			c := newCluster(t)
+			c.env = []string{"METE_RULE=" + rule}
+			stalled := filepath.Join(c.dir, "n3/stalled")
+			check(t, os.WriteFile(stalled, nil, 0o644))
+			job := c.submit("1")
+			job.await(t, "done; serving", 3)
+			c.put("a", 400*chunkSize, "the next release")
+			check(t, os.Remove(stalled))
+			job.exits(t, 0)
+			c.ranEverywhere("1")
+		})
+	}
+}
+
+func TestASlurmJobFailsIfANodeDiesInItsCommand(t *testing.T) {
+	c := newCluster(t)
+	c.command = []string{"bash", "-c", `if [[ $SLURMD_NODENAME == n3 ]]; then touch "$ROOT/down"; kill -KILL 0; else touch ran; fi`}
+	if c.submit("1").exits(t, 1); !c.has(0, "ran") {
+		t.Error("the command did not go on where it could")
+	}
+}
+
+func TestASlurmJobEndsWhenAPeerNeverBegins(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"BASH_FUNC_sleep%%=() { command sleep 0.01; }"}
+	check(t, os.MkdirAll(filepath.Join(c.dir, fmt.Sprintf("n3/scratch/.mete-fleet-%d/events-1.new", os.Getuid())), 0o700))
+	if c.submit("1").exits(t, 1); c.has(0, "ran-1") {
+		t.Error("the command ran")
 	}
 }
