@@ -27,6 +27,8 @@ of a redirected file, of a redirected tree, of a single file among 1,500, and of
 
 **Tried.** Dropping only the pieces. The chunks that had been kept as they arrived made the same blend after a rollback, in 14 runs of 40.
 
+Taking a folder for listed by its path alone. A tree whose files were redirected to a host with no listings then failed, as a tester found (`TestATreesFilesMayBeRedirectedToAHostThatListsNothing`).
+
 Listing every folder after each read. For 20,000 files of 2 kB three peers then took 110 s for 10, and 4.7 GB of listings for 22 MB. That grows with the square of their number.
 
 **Left.** `TestAnOverwriteThatACacheHidesIsSeenWithNoListing` is expected to fail. A file can still blend behind such a cache in these cases. A hash or a seal shows them all.

@@ -113,7 +113,7 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File, at *url.
 	}
 	folder, name := folderOf(at), path.Base(at.Path)
 	// A tree's folders have been listed before, apart from hidden ones.
-	wasListed := s.tree && !strings.Contains("/"+f.Name, "/.") && at.Path == s.locate(f).Path
+	wasListed := s.tree && !strings.Contains("/"+f.Name, "/.") && at.Host == s.base.Host && at.Path == s.locate(f).Path
 	known, _ := s.witnesses.LoadOrStore(folder.Host+folder.Path, &witness{serves: wasListed, agreed: map[string]string{}})
 	w := known.(*witness)
 	tooOld := w.begun.Load()

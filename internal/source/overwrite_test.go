@@ -307,3 +307,23 @@ func TestAFolderOnAnotherHostIsNotShownTheCredentials(t *testing.T) {
 		t.Error("its folder was never listed")
 	}
 }
+
+func TestATreesFilesMayBeRedirectedToAHostThatListsNothing(t *testing.T) {
+	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		switch atVault, folder := r.URL.Host == "vault", r.URL.Path == "/ref/"; {
+		case atVault && folder:
+			fmt.Fprintf(w, "[%s]", listed("a", 1, 1))
+		case atVault:
+			w.Header().Set("Location", "http://mirror/ref/a")
+			w.WriteHeader(http.StatusFound)
+		case folder:
+			w.WriteHeader(http.StatusForbidden)
+		default:
+			if asNginx(w, 1, 1); r.Method == http.MethodGet {
+				w.Write([]byte{1})
+			}
+		}
+	})
+	reader, _ := countingReader(src)
+	must(t, reader.Read(t.Context(), mustList(t, src)[0], 0, make([]byte, 1), nil))
+}
