@@ -201,6 +201,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
 - [role-keys-never-renewed](bug-role-keys-never-renewed.md): An agent that assumed an AWS role never read its rotated keys
 - [rollback-publishes-blend](bug-rollback-publishes-blend.md): After an overwrite and a rollback, chunks of the withdrawn version were published
+- [rollback-reopens-copy](bug-rollback-reopens-copy.md): A rollback gave back access that had been revoked
 - [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good
 - [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
 - [seal-overwrites-data](bug-seal-overwrites-data.md): `mete seal` wrote its seal over a file that was no seal

@@ -175,3 +175,20 @@ func TestAWriteProtectedCopyWithASnapshotIsFollowed(t *testing.T) {
 	next.followOn(tree("2"), at.out+"/same/old", at.out)
 	equal(t, "the folder", next.access("same").Perm, 0o555)
 }
+
+// The publisher goes back to a release that an agent still has, from before somebody was shut out.
+func TestARollbackGivesNoAccessBack(t *testing.T) {
+	for name, open := range map[string]store.Access{"group": {Perm: 0o440, Group: 44}, "owner": {Perm: 0o440, Owner: 44}, "list": {Perm: 0o440, ACL: "list"}} {
+		t.Run(name, func(t *testing.T) {
+			first, _ := inMemory(t)
+			second, third := site{t, first.fs, first.out + "2"}, site{t, first.fs, first.out + "3"}
+			first.finish(tree("1"))
+			second.finish(tree("2"))
+			closed := store.Access{Perm: 0o440}
+			must(t, errors.Join(first.fs.SetAccess(first.out+"/same/old", open), first.fs.SetAccess(second.out+"/same/old", closed)))
+			third.followOn(tree("1"), first.out+"/same/old", second.out)
+			equal(t, "the new version", third.access("same/old"), closed)
+			equal(t, "the old one", first.access("same/old"), open)
+		})
+	}
+}
