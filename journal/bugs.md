@@ -169,6 +169,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [kms-flip-spreads](bug-kms-flip-spreads.md): Under SSE-KMS a flipped bit reached every copy
 - [known-readers-beat-checksum](bug-known-readers-beat-checksum.md): Liars who chose their places had a true checksum blamed
 - [late-fleet-reads-more](bug-late-fleet-reads-more.md): A fleet that was late all together read for peers that were only slow
+- [latin1-url-rereads](bug-latin1-url-rereads.md): If a path was not UTF-8, every unchanged file was bought again
 - [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (open)
 - [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
 - [long-etag-passes-guard](bug-long-etag-passes-guard.md): A long hash of mtime and size passed for a true version

@@ -70,6 +70,7 @@ func (h heardSums) newTo(j *job.Job) map[int]dataset.Checksum {
 // A notedSum is a file in the note. One with no sum has been seen to fail by one, which may have been wrong or right.
 type notedSum struct {
 	dataset.File
+	Raw     raw  `json:",omitzero"`  // only on the disk
 	Dropped bool `json:",omitempty"` // the pieces that failed are gone from the job's own store, but earlier jobs may have them
 }
 
@@ -82,6 +83,11 @@ func readSums(home string) (noted map[string]notedSum, err error) {
 	body, _, err := store.ReadNote(home, sumsNote)
 	if err != nil || json.Unmarshal(body, &noted) != nil {
 		return nil, err
+	}
+	for name, f := range noted {
+		f.Raw.restore(&f.File)
+		f.Raw = raw{}
+		noted[name] = f
 	}
 	return noted, nil
 }
@@ -96,6 +102,10 @@ func editSums(home string, edit func(noted map[string]notedSum)) error {
 	maps.Copy(noted, was)
 	if edit(noted); maps.Equal(noted, was) {
 		return nil
+	}
+	for name, f := range noted {
+		f.Raw = rawOf(f.File)
+		noted[name] = f
 	}
 	body, _ := json.Marshal(noted)
 	return store.WriteNote(home, sumsNote, body)
@@ -131,7 +141,7 @@ func noteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
 	return editSums(home, func(noted map[string]notedSum) {
 		clear(noted)
 		for n := range j.Spoilt {
-			noted[j.Files[n].Name] = notedSum{j.Files[n], true}
+			noted[j.Files[n].Name] = notedSum{File: j.Files[n], Dropped: true}
 		}
 		for n, sum := range sums {
 			f := j.Files[n]

@@ -34,3 +34,24 @@ func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 		}
 	}
 }
+
+func TestAPathOrETagThatIsNotUTF8OutlastsTheRecords(t *testing.T) {
+	l := newLoner(t)
+	spec, sum := l.cfg.Job.Spec, dataset.Checksum{Algorithm: dataset.CRC32, Sum: "01020304"}
+	spec.Files = slices.Clone(spec.Files)
+	spec.Files[0].Object, spec.Files[0].Version = "/caf\xe9", "\"\xff\""
+	j, err := job.New(spec)
+	l.must(err)
+	st, _, err := OpenStore(l.cfg.Out, j, l.cfg.Policy)
+	l.must(err)
+	l.must(st.Close())
+	past, err := ReadPast(l.cfg.Out)
+	if l.must(err); past.Job.ID != j.ID || !past.Job.Files[0].Same(j.Files[0]) {
+		t.Errorf("the record is of another file: %+v", past.Job.Files[0])
+	}
+	l.must(noteSums(j, l.cfg.Out, map[int]dataset.Checksum{0: sum}))
+	got, err := withHeardSums(j, l.cfg.Out)
+	if l.must(err); got.Files[0].Checksum != sum {
+		t.Error("its sum is forgotten")
+	}
+}
