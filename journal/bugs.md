@@ -156,6 +156,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
 - [garbled-key-is-copied](bug-garbled-key-is-copied.md): On versitygw an empty file with a control character in its name was copied under another
 - [get-replaces-running-agent](bug-get-replaces-running-agent.md): `get` and an agent did not know of each other on one path
+- [full-disk-blames-vault](bug-full-disk-blames-vault.md): With a seal, a full disk was retried for ever as the vault's fault
 - [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
 - [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
 - [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever

@@ -12,8 +12,9 @@ import (
 
 // A Meter joins the looks of one process to the node that it is running, if any. A nil one joins nothing.
 type Meter struct {
-	mu   sync.Mutex
-	node *Node
+	mu        sync.Mutex
+	node      *Node
+	unwritten int64 // chunks that the disk would not take on a tab
 }
 
 // follow has a node count the reads of a seal, those on its tabs first, until stop is called.
@@ -31,7 +32,8 @@ func (m *Meter) follow(n *Node) (stop func()) {
 			n.cfg.checks.refund(int(checks))
 		}
 	}
-	m.node = n
+	n.disk.depot.Charge(m.unwritten, 0)
+	m.node, m.unwritten = n, 0
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -70,16 +72,26 @@ func (p *payment) charge(chunks int) error {
 			return p.refusal()
 		}
 		p.chunks += chunks
-		return n.disk.sync()
+		return p.uncounted(n.disk.sync())
 	}
 	if most > 0 && p.spent+p.tab.count()+int64(chunks) > most {
 		return p.refusal()
 	}
 	err := p.tab.charge(chunks)
-	if err == nil {
-		p.chunks, p.onTab = p.chunks+chunks, p.onTab+chunks
+	if p.chunks += chunks; err == nil {
+		p.onTab += chunks
+	} else if most == 0 {
+		m.unwritten += int64(chunks)
 	}
-	return err
+	return p.uncounted(err)
+}
+
+// uncounted takes the disk's error. Only a ceiling needs a durable count; without one the job may yet make room.
+func (p *payment) uncounted(err error) error {
+	if err == nil || p.terms.MaxReads == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, as --max-reads needs: %w", source.ErrUncounted, err)
 }
 
 func (p *payment) refusal() error {
