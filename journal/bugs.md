@@ -216,6 +216,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [spot-check-rests-on-one-read](bug-spot-check-rests-on-one-read.md): After a restart a spot check could rest on one read, where reads are made twice
 - [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound
 - [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
+- [status-hides-vault-wait](bug-status-hides-vault-wait.md): `mete status` did not say that a peer waited for the vault
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
 - [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer

@@ -12,15 +12,16 @@ the upgrade. Whoever doubts one can give `--checksums`, publish a seal, or raise
 
 **A vault that denies every name with a dot hides its seal from a fresh peer,** and [answers as one with no seal does](bug-denied-seal-drops-hidden.md).
 
-**An agent whose data was emptied bought a share again, after quick restarts.** That was made to happen, among four agents, the sixth time that one was emptied. A neighbour
-serves one member at most two copies in one run (`serve` in `protocol/swarm`), and pieces that a kill loses count too. After that it hangs up, so the peer sees a fleet that is silent. It read 464 chunks,
-where a share is 800, and the backstop brought the rest after 20 s. That is within the promise, and the limit is what keeps a leech from using up an uplink. It stays.
+**An agent whose data was emptied bought a share again, after quick restarts.** That was made to happen among four agents, the sixth time that one was emptied, with restarts or without. A neighbour
+serves one member at most two copies in one run (`serve` in `protocol/swarm`), and pieces that a kill loses count too. After that it hangs up, so the peer sees a fleet that is silent. It read 0.6 shares,
+and the seventh time 1.3, and the backstop brought the rest after 20 and 30 s. That is a small factor of a share, and the limit is what keeps a leech from using up an uplink. It stays.
 
 **On a full disk, a rerun on a finished copy with hard links exited 1.** With a `cp -al` backup and no byte free, on tmpfs and ext4, the same command exited 0 here. Two things do need room, and say so:
 a new seed or roster needs one block for its note, links or none; and a linked file that is damaged or has the wrong mode needs a copy, since the other name may be the user's.
 
 **`mete status` does not show what `get` waits for at the vault before its job begins.** Until the vault has answered, `get` has no job and has not opened its port, so it is shown as silent. The log says why.
-To open the port sooner would change what the others see, which take a closed one for a peer that has left or not begun. No promise rests on it, so it was left.
+To open the port sooner would cost the others: they stop waiting for a member whose port is closed, and one that is stuck at the vault would hold them as a paused one does.
+Once the job has begun [it does say so](bug-status-hides-vault-wait.md).
 
 ## Leads of the outside tests of 0790001
 

@@ -202,7 +202,7 @@ func (r *Reporter) current() (Report, bool) {
 	defer r.mu.Unlock()
 	if r.look != nil && time.Since(r.made) > reportLife {
 		s, to := r.look(), &r.report
-		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, s.Waiting
+		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, printable(cmp.Or(s.Vault, s.Waiting), maxText)
 		to.Reused, to.Moved, to.Failed = s.ReusedBytes, s.MovedBytes, s.Failed
 		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
 		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
