@@ -12,4 +12,4 @@
 
 **Left.** It shows only once the new copy is ready, as the only test is the rename itself. An agent switches as usual, but warns that it cannot prune such a version, which takes no room outside the image.
 
-**Test.** `TestAFolderThatCannotBeRenamedIsKeptAndTheWayOnIsNamed` fails without the fix.
+**Test.** `TestAFolderThatCannotBeRenamedIsKeptAndTheWayOnIsNamed` fails without the fix. `TestAFolderInALowerLayerIsReplaced` shows what is left, and is expected to fail.

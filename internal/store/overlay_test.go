@@ -4,6 +4,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/store"
 )
 
@@ -24,4 +25,14 @@ func TestAFolderThatCannotBeRenamedIsKeptAndTheWayOnIsNamed(t *testing.T) {
 	equal(t, "the last copy is shown", at.shows(tree("1")), true)
 	must(t, disk.Move(at.out, "/srv/old"))
 	equal(t, "fetched", at.finish(tree("2")), 0)
+}
+
+func TestAFolderInALowerLayerIsReplaced(t *testing.T) {
+	at, disk := inMemory(t)
+	at.finish(tree("1"))
+	at.fs = overlayDisk{disk}
+	s, _ := at.open(tree("2"))
+	at.writeAll(s, tree("2"))
+	at.sync(s)
+	knownbug.Expect(t, "overlay-copy-never-replaced", s.Publish())
 }
