@@ -26,6 +26,10 @@ type pulls struct {
 	overdue bitset.Set
 	salt    uint64 // so that each peer waits a different time for each
 
+	// Where peers may lie, an offer that is not kept stops hiding those from further away; see doubtOffers.
+	broken bitset.Set
+	doubt  int // half-seconds of hunger with offers nearby, less those without
+
 	fed, bestFed float64       // bytes a second from neighbours: a burst from the vault is no measure of them
 	sparing      float64       // the part of fed that recipes kept off the wire, which bestFed leaves out
 	urgency      float64       // see measureUrgency
@@ -38,7 +42,7 @@ type pulls struct {
 func (s *Swarm) initPulls() {
 	n := s.view.Pieces()
 	s.pulls = pulls{awaited: bitset.New(n), asked: make([]uint8, n), fresh: bitset.New(n), imported: bitset.New(n),
-		missed: make([]uint8, n), overdue: bitset.New(n), salt: s.rand.Uint64(), urgency: 1}
+		missed: make([]uint8, n), overdue: bitset.New(n), broken: bitset.New(n), salt: s.rand.Uint64(), urgency: 1}
 }
 
 func (s *Swarm) onHave(l *link, m *wire.Have) bool {
@@ -194,6 +198,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		for _, have := range s.pulls.near {
 			once, twice = once|have[w], twice|once&have[w]
 		}
+		broken := offered & s.pulls.broken[w]
 		switch l.distance { // near beats far
 		case sameRegion:
 			offered &^= once
@@ -202,6 +207,9 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 				offered &= s.pulls.overdue[w] | urgent[w]
 			}
 			offered &= (l.fresh[w] | s.pulls.overdue[w] | urgent[w]) &^ once
+		}
+		if l.finished {
+			offered |= broken
 		}
 		first := offered & (l.fresh[w]&^once | urgent[w])
 		offered &^= first
@@ -334,7 +342,9 @@ func (s *Swarm) widen(l *link) {
 // usually one or two do.
 func (s *Swarm) ageFarOffers() {
 	alone := s.small || !slices.ContainsFunc(s.links, func(l *link) bool { return l.distance != far })
-	if s.view.Complete() || s.job.Rule == job.Direct || !(s.starved >= time.Second || alone && s.now > settleIn) {
+	hungry := s.starved >= time.Second || s.dripFed()
+	if s.view.Complete() || s.job.Rule == job.Direct || !(hungry || alone && s.now > settleIn) {
+		s.doubtOffers(nil, false)
 		return
 	}
 	abroad, nearby := bitset.New(s.view.Pieces()), bitset.New(s.view.Pieces())
@@ -351,6 +361,7 @@ func (s *Swarm) ageFarOffers() {
 			into[w] |= word
 		}
 	}
+	s.doubtOffers(nearby, hungry)
 	for w := range abroad {
 		for i := range bitset.Members(w, abroad[w]&s.wanted(w)&^nearby[w]&^s.pulls.overdue[w]) {
 			s.pulls.missed[i]++
@@ -360,4 +371,34 @@ func (s *Swarm) ageFarOffers() {
 			}
 		}
 	}
+}
+
+// doubtOffers lets a finished neighbour further away be asked for what near ones offer, once this peer has gone hungry
+// beside those offers for some seconds. Or one liar that offers everything, and drips, would hide every such link.
+func (s *Swarm) doubtOffers(nearby bitset.Set, hungry bool) {
+	p, waiting := &s.pulls, false
+	for w := range nearby {
+		waiting = waiting || nearby[w]&s.wanted(w) != 0
+	}
+	if !hungry || !waiting || !s.outrun() {
+		p.doubt = max(p.doubt-1, 0)
+	} else if p.doubt++; p.doubt == nearPatience {
+		p.doubt = 0
+		for w := range nearby {
+			p.broken[w] |= nearby[w] & s.view.Wanted()[w]
+		}
+	}
+}
+
+// outrun reports whether peers may lie, and a neighbour outside this zone says that it is done.
+func (s *Swarm) outrun() bool {
+	return s.job.Declaration.Byzantine && slices.ContainsFunc(s.links, func(l *link) bool { return l.finished && l.distance != sameZone })
+}
+
+// dripFed stands in for hunger where a drip is the best that this peer has known: it has
+// been outrun, has minutes to go, and no link that it is waiting on answers promptly.
+func (s *Swarm) dripFed() bool {
+	left := float64(s.job.Layout.Bytes() - s.view.Progress().HeldBytes)
+	prompt := func(l *link) bool { return l.stream.inFlight > 0 && l.stream.lag(s.now) < s.Allowing(dripLag) }
+	return s.outrun() && left > s.flow.In.Rate*dripLeft.Seconds() && !slices.ContainsFunc(s.links, prompt)
 }

@@ -345,8 +345,14 @@ func (s *Swarm) nearYield() (y yield) {
 
 // renewLeases keeps a link outside the rings if it brings as much as the mean.
 // One made for balance needs only half of that, or less if this peer has uplink to give away.
+//
+// A finished peer that has called a silent one stays until that is done too, for its own dials may be failing.
+// Only half of the leases can be held so, or liars could keep this peer from calling anyone else.
 func (s *Swarm) renewLeases(l *link, y yield) {
 	c, brought := &s.contacts[l.peer], l.stream.recent
+	if l.rescue && !l.finished {
+		c.leased = s.now + lease
+	}
 	if !l.dialed || brought == 0 {
 		return
 	}
@@ -356,6 +362,15 @@ func (s *Swarm) renewLeases(l *link, y yield) {
 	if s.now < c.extra && (2*brought*y.links >= y.bytes || s.generous()) {
 		c.extra = s.now + lease
 	}
+}
+
+func (s *Swarm) rescues() (n int) {
+	for _, l := range s.links {
+		if l.rescue && !l.finished {
+			n++
+		}
+	}
+	return n
 }
 
 // hasChoice reports whether the region is large enough to pass a neighbour over for another.
