@@ -38,6 +38,7 @@ type Link struct {
 	allowed atomic.Int64 // the other end's latest grant; see parts.go
 
 	mu       sync.Mutex
+	ahead    [][]byte  // frames that go before messages, and count towards no bound; see SendShared
 	messages []byte    // framed; the queue is long if they are more than one batch
 	taken    int       // bytes cut from the front of messages, which its array may still hold
 	moved    time.Time // when the queue became long, or the writer last took from it since
@@ -68,6 +69,17 @@ func (l *Link) Send(m wire.Message) {
 	}
 }
 
+// SendShared is Send for frames of any length that the caller keeps for all links, and never changes.
+// They take no memory here. It does nothing while the last such frames are still going out.
+func (l *Link) SendShared(frames []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closing && len(l.ahead) == 0 {
+		l.ahead, l.taken, l.owing = [][]byte{l.messages, frames}, 0, true
+		l.setQueue(nil)
+	}
+}
+
 // enqueue takes the queue of messages, with one more appended.
 func (l *Link) enqueue(messages []byte) {
 	wasLong := l.long()
@@ -83,6 +95,8 @@ func (l *Link) enqueue(messages []byte) {
 func (l *Link) hosting() bool { return l.Visit && !l.Dialed }
 
 func (l *Link) long() bool { return len(l.messages) > batchSize }
+
+func (l *Link) drained() bool { return len(l.ahead) == 0 && len(l.messages) == 0 }
 
 func (l *Link) setQueue(messages []byte) {
 	if !l.Visit {
@@ -116,7 +130,11 @@ func (l *Link) Serve(piece, size int, check wire.Check) {
 }
 
 func (l *Link) checkBounds() {
-	if len(l.messages) > maxQueuedBytes || len(l.pieces) > maxQueuedPieces {
+	most := maxQueuedBytes
+	if l.Visit && l.Dialed {
+		most += l.mesh.cfg.MaxPoll // one poll alone may be as long
+	}
+	if len(l.messages) > most || len(l.pieces) > maxQueuedPieces {
 		l.cutOffLocked()
 	}
 }
@@ -129,7 +147,7 @@ func (l *Link) cutOff() {
 }
 
 func (l *Link) cutOffLocked() {
-	l.closing, l.pieces = true, nil
+	l.closing, l.pieces, l.ahead = true, nil, nil
 	l.setQueue(nil)
 	l.socket.cancel()
 }
@@ -223,7 +241,7 @@ func (m *Mesh) run(l *Link, entered func()) {
 func (l *Link) next(out []byte, size int) (_ []byte, piece queuedPiece, found, closed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if out = l.takeMessages(out, size); len(l.messages) > 0 {
+	if out = l.takeMessages(out, size); !l.drained() {
 		return out, piece, false, false
 	}
 	if len(l.pieces) > 0 {
@@ -243,10 +261,16 @@ func (l *Link) between(out []byte, size int) (_ []byte, drained, closed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	out = l.takeMessages(out, size)
-	return out, len(l.messages) == 0, len(l.messages) == 0 && l.closing
+	return out, l.drained(), l.drained() && l.closing
 }
 
 func (l *Link) takeMessages(out []byte, size int) []byte {
+	for ; len(l.ahead) > 0; l.ahead = slices.Delete(l.ahead, 0, 1) {
+		n := min(len(l.ahead[0]), size-len(out))
+		if out, l.ahead[0] = append(out, l.ahead[0][:n]...), l.ahead[0][n:]; len(l.ahead[0]) > 0 {
+			return out
+		}
+	}
 	if room := size - len(out); len(l.messages) > room {
 		out = append(out, l.messages[:room]...)
 		l.setQueue(l.messages[room:])

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -30,8 +31,8 @@ var ErrNewSums = errors.New("other peers see checksums that the vault hides from
 
 const sumsNote = "sums"
 
-// maxSumsList bounds the memory of one answer: a hundred thousand sums, or so.
-const maxSumsList = 16 << 20
+// maxSumText bounds one file's entry in an answer, and so the memory of a link. An answer may have any number of them.
+const maxSumText = 1 << 20
 
 // heardSums are the weak sums of a job, by file.
 type heardSums struct {
@@ -249,13 +250,14 @@ func (n *Node) forgetSpoilt() {
 
 // hearsay is a node's part in all this.
 type hearsay struct {
-	list  []byte // its own weak sums, or nil if it tells none
-	known wire.Check
-	asks  bool
+	answer []byte // the frames that list its own weak sums, or nil if it tells none
+	known  wire.Check
+	asks   bool
 
 	// These are under the node's lock.
-	answers  map[step.LinkID][]byte // as far as they have come
-	needless bool                   // the copy was complete without new sums, so it took nothing that relies on one
+	answers  map[step.LinkID][]byte   // what has come of each, and has yet to be parsed
+	fresh    map[int]dataset.Checksum // the news in them so far
+	needless bool                     // the copy was complete without new sums, so it took nothing that relies on one
 }
 
 func newHearsay(cfg Config) (h hearsay) {
@@ -266,10 +268,14 @@ func newHearsay(cfg Config) (h hearsay) {
 	own := weakSums(j)
 	list, _ := json.Marshal(own)
 	if h.known = wire.CheckOf(sha256.Sum256(list)); len(own.Sums) > 0 {
-		h.list = list
+		left := len(list)
+		for part := range slices.Chunk(list, wire.MaxSums) {
+			left -= len(part)
+			h.answer = wire.AppendFrame(h.answer, &wire.Sums{Job: j.ID, More: left > 0, List: part})
+		}
 	}
 	h.asks = cfg.home != "" && slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Known() })
-	h.answers = map[step.LinkID][]byte{}
+	h.answers, h.fresh = map[step.LinkID][]byte{}, map[int]dataset.Checksum{}
 	return h
 }
 
@@ -286,12 +292,9 @@ func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
 	case m.Job != n.job.ID:
 	case len(m.List) > 0 && h.asks:
 		n.takeAnswer(l, m)
+		n.step(step.Trickle{Link: step.LinkID(l.ID)}) // heartbeats wait behind a long answer
 	case len(m.List) == 0 && m.Known != h.known:
-		left := len(h.list)
-		for part := range slices.Chunk(h.list, wire.MaxSums) {
-			left -= len(part)
-			l.Send(&wire.Sums{Job: n.job.ID, More: left > 0, List: part})
-		}
+		l.SendShared(h.answer)
 		l.Flush()
 	}
 }
@@ -301,28 +304,40 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	id := step.LinkID(l.ID)
-	list := append(n.hearsay.answers[id], m.List...)
-	if delete(n.hearsay.answers, id); len(list) > maxSumsList {
+	h := &n.hearsay
+	theirs, rest, err := parseSums(append(h.answers[id], m.List...), m.More)
+	if delete(h.answers, id); err != nil || len(rest) > maxSumText {
 		l.Close()
 		return
-	} else if m.More {
-		n.hearsay.answers[id] = list
+	}
+	if maps.Copy(h.fresh, theirs.newTo(n.job)); m.More {
+		h.answers[id] = rest
 		return
 	}
-	var theirs heardSums
-	if n.stopping || n.hearsay.needless || json.Unmarshal(list, &theirs) != nil {
-		return
-	}
-	fresh := theirs.newTo(n.job)
-	if len(fresh) == 0 {
+	if n.stopping || h.needless || len(h.fresh) == 0 {
 		return
 	}
 	n.verdicts.Lock()
 	defer n.verdicts.Unlock()
-	if err := noteSums(n.job, n.cfg.home, fresh); err != nil {
+	if err := noteSums(n.job, n.cfg.home, h.fresh); err != nil {
 		n.stop(fmt.Errorf("noting the checksums that other peers see: %w", err))
 	} else {
 		n.stop(ErrNewSums)
 	}
 	n.stopping = true
+}
+
+// parseSums takes the entries that are whole from the start of a heardSums in JSON, of which there may be more to come.
+// The rest is such a start again. No string in an entry has a brace.
+func parseSums(text []byte, more bool) (h heardSums, rest []byte, err error) {
+	if more {
+		head, _, _ := bytes.Cut(text, []byte(`"Sums":{`))
+		end := bytes.LastIndex(text, []byte("},"))
+		if end < 0 {
+			return h, text, nil
+		}
+		text, rest = slices.Concat(text[:end], []byte("}}}")), slices.Concat(head, []byte(`"Sums":{`), text[end+2:])
+	}
+	err = json.Unmarshal(text, &h)
+	return h, rest, err
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"mete/internal/bitset"
@@ -52,4 +53,34 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%x decodes to %+v, which encodes to %x", body, m, Encode(nil, m))
 		}
 	})
+}
+
+// Their senders cut lists to these limits, so no number of files, pieces or peers makes a frame that is refused.
+func TestTheLongestOfEachMessageFitsAFrame(t *testing.T) {
+	const far = dataset.MaxPieces
+	claims := Claims{Signer: maxPeers, Seq: maxSeq, Claims: make([]Claim, MaxClaims)}
+	for i := range claims.Claims {
+		claims.Claims[i].Piece = far / MaxClaims * i
+	}
+	runs := make([]Run, MaxRuns)
+	for i := range runs {
+		runs[i] = Run{far / MaxRuns * i, far/MaxRuns*i + far/MaxRuns/2}
+	}
+	hashes, want := make([]dataset.Hash, MaxLeaves), &Want{Pieces: slices.Repeat([]int{far}, MaxWant)}
+	fits := func(limit int, messages ...Message) {
+		for _, m := range messages {
+			body := Encode(nil, m)
+			if _, err := Decode(body); err != nil || len(body) > limit {
+				t.Errorf("a %T has %d bytes, where %d fit (%v)", m, len(body), limit, err)
+			}
+		}
+	}
+	fits(MaxControl, want, &Heartbeat{Ages: make([]byte, maxPeers)}, &Have{Runs: runs}, &Sums{List: make([]byte, MaxSums)},
+		&Offer{IDs: slices.Repeat([]NoteID{{ClaimsNote, maxPeers, maxSeq}}, MaxIDs)},
+		&Evidence{Offence: Forgery, Claims: []Claims{claims, claims}, Proof: hashes[:maxProof]},
+		&Opening{Piece: far, Leaves: hashes, Claims: []Claims{claims}}, &Roots{Roots: hashes, Proof: hashes[:30]},
+		&Compare{Versions: slices.Repeat([]Version{{Piece: far}}, MaxVersions)},
+		&Answer{Holdings: slices.Repeat([]Holding{{Piece: far}}, MaxHoldings), Misfits: []int{far}})
+	fits(MaxPoll(1), want, &Roll{Seen: slices.Repeat([]int{maxPeers}, MaxSeen)})
+	fits(MaxPoll(far), &Poll{Start: far, Most: MaxHoldings - 1, Missing: bitset.New(far), Unsure: bitset.New(far)})
 }
