@@ -72,3 +72,18 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 		})
 	}
 }
+
+func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
+	for _, mtime := range []bool{false, true} {
+		dated := func(s *job.Spec) { s.Files[0].Dated = mtime }
+		stale := func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" }
+		out, want := save(t, newJob(t, all(withHashes, dated, stale)), 5, true), 500
+		if mtime { // then the hash is all that shows a change
+			want = 0
+		}
+		e, err := Inherit(t.Context(), out, newJob(t, all(withHashes, dated)), store.Policy{}, nil)
+		if check(t, err); e.Bytes != int64(want) {
+			t.Errorf("where the ETag is an mtime is %t, it kept %d bytes, not %d", mtime, e.Bytes, want)
+		}
+	}
+}
