@@ -223,6 +223,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
 - [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md): A single read outlived the seal or hash that had spared its second
+- [unit-filter-pins-every-file](bug-unit-filter-pins-every-file.md): Without `cachestat`, every file on ext4 with data=journal counted as mapped
 - [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer
 - [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version
 - [upgrade-still-replaces-copy](bug-upgrade-still-replaces-copy.md): In two plain cases the upgrade still replaced an exact copy
