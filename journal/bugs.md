@@ -208,6 +208,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good
 - [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
 - [seal-overwrites-data](bug-seal-overwrites-data.md): `mete seal` wrote its seal over a file that was no seal
+- [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere
 - [second-done-lacks-saved](bug-second-done-lacks-saved.md): The second done of a late seal came with nothing called saved
 - [shared-file-keeps-wrong-mode](bug-shared-file-keeps-wrong-mode.md): A program that had lost its mode was published so, if it was a hard link
 - [shelved-version-refuses-mirror](bug-shelved-version-refuses-mirror.md): After a move to a mirror, an agent was refused for a version on its shelf

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"mete/internal/dataset"
 )
@@ -59,6 +61,31 @@ func (n Notes) throughLink(name string) bool {
 	return false
 }
 
+// dangling returns the links that would lead nowhere in the amended tree, though the vault serves files for them.
+// Their way goes through one that leaves the tree, and that the vault hides.
+func (n Notes) dangling(listed, amended []dataset.File) (names []string) {
+	for name := range n.Links {
+		if target := dataset.Follow(amended, name); target != "." && !has(amended, target) && hasFiles(listed, name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// has reports whether a tree has a name, be it only as the folder of others.
+func has(tree []dataset.File, name string) bool {
+	_, ok := dataset.Find(tree, name)
+	i, _ := slices.BinarySearchFunc(tree, name+"/", func(f dataset.File, name string) int { return strings.Compare(f.Name, name) })
+	return ok || i < len(tree) && strings.HasPrefix(tree[i].Name, name+"/")
+}
+
+// hasFiles is has, for anything but a link.
+func hasFiles(tree []dataset.File, name string) bool {
+	f, _ := dataset.Find(tree, name)
+	return f.Mode&fs.ModeSymlink == 0 && has(tree, name)
+}
+
 // A Folder is the publisher's own copy of the data: a tree, or a single file.
 type Folder struct {
 	root string
@@ -103,7 +130,7 @@ func Scan(root string) (*Folder, error) {
 // Notes compares the folder with the vault. listed is the vault's listing, and
 // served is that with those of f.Files that it hid.
 func (f *Folder) Notes(listed, served []dataset.File) (Notes, error) {
-	n := Notes{Links: f.links}
+	n := Notes{Links: maps.Clone(f.links)}
 	for _, name := range f.Files {
 		if _, ok := dataset.Find(listed, name); !ok {
 			n.Hidden = append(n.Hidden, name)
@@ -112,6 +139,12 @@ func (f *Folder) Notes(listed, served []dataset.File) (Notes, error) {
 	unlisted := func(name string) bool { _, ok := dataset.Find(served, name); return !ok }
 	n.Folders = slices.DeleteFunc(slices.Clone(f.folders), func(name string) bool { return !unlisted(name) })
 	files, err := n.Apply(served)
+	if lost := n.dangling(served, files); err == nil && len(lost) > 0 { // they arrive as the vault serves them
+		for _, name := range lost {
+			delete(n.Links, name)
+		}
+		files, err = n.Apply(served)
+	}
 	if err != nil {
 		return n, err
 	}

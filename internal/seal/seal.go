@@ -203,6 +203,9 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 	if err != nil {
 		return nil, fmt.Errorf("the seal cannot be used: %w", err)
 	}
+	if lost := t.index.dangling(listed, files); len(lost) > 0 { // earlier releases wrote such seals
+		return nil, fmt.Errorf("the seal would put a link that leads nowhere in the place of %q; run 'mete seal' again", lost[0])
+	}
 	layout, err := dataset.NewLayout(files, chunkSize, pieceSize/chunkSize)
 	if err != nil {
 		return nil, errDamaged
