@@ -17,7 +17,10 @@ const MaxMarker = 64 << 10
 
 // FitBefore is Fit for the tree as it was before one of its files was written. It returns nil if that does not fit either.
 func (t *Trailer) FitBefore(marker string, listed []dataset.File, file dataset.File, chunkSize int) *Fit {
-	rest := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool { return f.Name == marker })
+	follow := t.Follower() // a web server lists it again below each link to its folder
+	rest := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool {
+		return f.Name == marker || f.Mode.IsRegular() && follow(f.Name) == marker
+	})
 	for dir := path.Dir(marker); ; dir = path.Dir(dir) { // any folder on the way to it may have been there, and empty
 		before, err := rest, error(nil)
 		if dir != "." {

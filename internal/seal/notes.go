@@ -61,6 +61,15 @@ func (n Notes) throughLink(name string) bool {
 	return false
 }
 
+// Follower returns what tells where a name comes to, by the seal's links.
+func (t *Trailer) Follower() func(name string) string {
+	var links []dataset.File
+	for _, name := range slices.Sorted(maps.Keys(t.index.Links)) {
+		links = append(links, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: t.index.Links[name]})
+	}
+	return func(name string) string { return dataset.Follow(links, name) }
+}
+
 // dangling returns the links that would lead nowhere in the amended tree, though the vault serves files for them.
 // Their way goes through one that leaves the tree, and that the vault hides.
 func (n Notes) dangling(listed, amended []dataset.File) (names []string) {
