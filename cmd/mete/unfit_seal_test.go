@@ -144,3 +144,18 @@ func TestAFreshAgentWaitsForASealThatIsDenied(t *testing.T) {
 	_, err := os.Readlink(filepath.Join(s.dir, "out/p0/current/l"))
 	check(t, err)
 }
+
+func TestASealedTreeWhoseOnlyBytesAreItsMarkersIsCopied(t *testing.T) {
+	s := newWebServer(t, 3)
+	s.publish("empty", nil)
+	s.seal()
+	s.publish("READY", []byte("ready"))
+	for _, name := range s.names {
+		s.start(name, "get", s.url, "--marker", "READY", "--linger", "1h")
+	}
+	for _, name := range s.names {
+		if s.peers[name].await(t, `"event":"done"`, 1); !s.holds(name+"/READY", []byte("ready")) {
+			t.Errorf("%s lacks the marker", name)
+		}
+	}
+}
