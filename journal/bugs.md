@@ -224,6 +224,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [failed-dials-stretch-backstop](bug-failed-dials-stretch-backstop.md): The backstop's limit grew when it should not, and not when it should
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
+- [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
 - [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md): A single read outlived the seal or hash that had spared its second
 - [unit-filter-pins-every-file](bug-unit-filter-pins-every-file.md): Without `cachestat`, every file on ext4 with data=journal counted as mapped

@@ -139,14 +139,18 @@ func (c *Court) jobIn(dir string) (*job.Job, error) {
 // read returns a chunk, of the version that the job was about and no other.
 func (c *Court) read(ctx context.Context, j *job.Job, at dataset.Piece) ([]byte, error) {
 	file := j.Files[at.File]
-	now, err := c.Vault.Stat(ctx, file.Name)
+	var now dataset.File
+	err := source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
+		now, err = c.Vault.Stat(ctx, file.Name)
+		return err
+	})
 	if err != nil && !errors.Is(err, source.ErrNotFound) {
 		return nil, err
 	}
 	if !now.Same(file) {
 		return nil, fmt.Errorf("the vault does not have version %s of the file in question; give the URL of that night's data", file.Version)
 	}
-	data, reader := make([]byte, at.Size), source.Reader{Source: c.Vault, ChunkSize: j.ChunkSize}
+	data, reader := make([]byte, at.Size), source.Reader{Source: c.Vault, ChunkSize: j.ChunkSize, OnRetry: source.OnRetry(ctx)}
 	return data, reader.Read(ctx, file, at.Offset, data, nil)
 }
 

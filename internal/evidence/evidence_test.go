@@ -180,3 +180,30 @@ func TestAChangedFileProvesNoCharge(t *testing.T) {
 		}
 	}
 }
+
+// A busy vault refuses its first request.
+type busy struct {
+	vault
+	refused bool
+}
+
+func (b *busy) Stat(ctx context.Context, name string) (dataset.File, error) {
+	if !b.refused {
+		b.refused = true
+		return dataset.File{}, fmt.Errorf("503 Service Unavailable")
+	}
+	return b.vault.Stat(ctx, name)
+}
+
+func TestABusyVaultAcquitsNobody(t *testing.T) {
+	n, forged := newNight(t, 0, ""), slices.Clone(truth)
+	forged[25]++
+	path, err := Write(t.TempDir(), n.job, "ann", n.charge(forged, truth))
+	if err == nil {
+		court := Court{Roster: n.roster, Vault: &busy{vault: n.job.Files}}
+		_, err = court.Check(t.Context(), path)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
