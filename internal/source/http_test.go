@@ -214,3 +214,16 @@ func TestHTTPS(t *testing.T) {
 		t.Errorf("an unknown authority: %v", err)
 	}
 }
+
+// Behind a proxy that speaks HTTP/1.0 to the vault, only its JSON shows that a listing was cut off.
+func TestAListingThatIsCutOffIsAskedForAgain(t *testing.T) {
+	for body, passes := range map[string]bool{`[{"name":"a","ty`: true, "[\r\n": true, "": true, "<html>": false, `{"a":`: false, "[x": false} {
+		src := inMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			w.Write([]byte(body))
+		})
+		if _, err := src.List(t.Context()); err == nil || Fatal(err) == passes {
+			t.Errorf("%q: %v", body, err)
+		}
+	}
+}
