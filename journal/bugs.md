@@ -183,6 +183,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
 - [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
 - [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
+- [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved

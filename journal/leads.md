@@ -5,13 +5,6 @@ cannot tell a fast vault from its own slow clock, which would admit a forgery. S
 the two ways out. No copy is wrong. A mend would need a third clock that can be trusted, or `mete fleet seed` to date its line by the vault,
 which it does not contact. This is from reading the code; it was not run.
 
-**A forgery in a copy that 0790001 made may be inherited.** That release's quorums rested on reader orders that liars could know. Its
-unfinished jobs are no longer believed if they were [refuted, or the roster has changed](bug-refuted-job-is-inherited.md). Any other record looks
-like a sound night's, forged or not, and only a hash or a second download can tell. To distrust them all would buy every unhashed copy again at
-the upgrade. Whoever doubts one can give `--checksums`, publish a seal, or raise `--liars` for a night.
-
-**A vault that denies every name with a dot hides its seal from a fresh peer,** and [answers as one with no seal does](bug-denied-seal-drops-hidden.md).
-
 **An agent whose data was emptied bought a share again, after quick restarts.** That was made to happen among four agents, the sixth time that one was emptied, with restarts or without. A neighbour
 serves one member at most two copies in one run (`serve` in `protocol/swarm`), and pieces that a kill loses count too. After that it hangs up, so the peer sees a fleet that is silent. It read 0.6 shares,
 and the seventh time 1.3, and the backstop brought the rest after 20 and 30 s. That is a small factor of a share, and the limit is what keeps a leech from using up an uplink. It stays.
@@ -36,3 +29,14 @@ Once the job has begun [it does say so](bug-status-hides-vault-wait.md).
 | JSON passes C1 control characters | [json-steers-terminal](bug-json-steers-terminal.md) |
 | Before Linux 5.8, `syncfs` reports no write error | [fuse-disk-never-synced](bug-fuse-disk-never-synced.md) |
 | Never run: systemd, a kubelet, AWS, macOS, and a fleet on 40 GB | No bug, but a gap; see [what has been run](../docs/operations.md#what-has-been-run), and the README's limits |
+
+**A vault that denies every name with a dot hides its seal from a fresh peer,** which then says done with what the vault serves, and warns that the listing has gaps.
+nginx was set up so, first with a seal and a hidden file, and then with neither. Its answers to 40 requests, of five kinds and for eight names, were the same byte for byte but for the date, and so was the copy.
+That holds for any request, since the rule answers before the disk is looked at, and the listing leaves such names out. So whatever a peer does with the first vault it does with the second.
+To refuse both would shut out every unsealed tree behind that common rule. Whoever knows that there is a seal can give `--rule seal`, which refused both. A peer that has once read the seal [does notice](bug-denied-seal-drops-hidden.md).
+
+**`mete plan` exits with 0 though peers would refuse the job.** It has answered what it was asked: its line `Refused`, or `refusal` in the JSON, says why, and the prices suppose the remedy.
+That line [was missing](bug-pinned-rule-strips-links.md) for a stale or denied seal.
+
+**`deploy/stage.sbatch` does not work under `salloc`.** On Slurm 22.05 it failed at once where it ran on another host than the job's first node, and in an interactive step it ended with status 143 when it stopped its peers.
+In no case did the command run or the script exit with 0. It is a batch script, and the documents now say so.

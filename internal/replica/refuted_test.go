@@ -1,13 +1,17 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/node"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
@@ -124,4 +128,39 @@ func TestARefutedCopyDoesNotStandForANewSeed(t *testing.T) {
 	if node.StoredAs(out, next) != next {
 		t.Error("the new job takes up the refuted one's store")
 	}
+}
+
+// Release 0790001 drew its reader orders from what liars could know, so in a large fleet they could settle a forgery.
+func TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved(t *testing.T) {
+	large := func(s *job.Spec) { s.Peers = 200 }
+	j, out := newJob(t, large), filepath.Join(t.TempDir(), "out")
+	meta, err := json.Marshal([]any{struct {
+		job.Spec
+		RootsByFile bool
+	}{j.Spec, true}})
+	check(t, err)
+	st, _, err := store.Open(store.Options{Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+	check(t, err)
+	piece, forged := truth(j, 0)
+	forged = bytes.Repeat([]byte("x"), len(forged))
+	piece.Root = j.Root(0, forged)
+	check(t, st.WritePiece(piece, forged))
+	_, err = st.Sync()
+	check(t, err)
+	check(t, st.Close())
+	inherits := func(change func(*job.Spec)) bool {
+		donor, err := Open(out)
+		check(t, err)
+		estate, err := Inherit(t.Context(), filepath.Join(t.TempDir(), "out"), newJob(t, all(large, change)), store.Policy{}, []*Replica{donor})
+		check(t, err)
+		return estate.Bytes > 0
+	}
+	if inherits(func(s *job.Spec) { s.Declaration.Risk = 0 }) {
+		t.Error("even a job that takes no risk holds it")
+	}
+	var broken error
+	if inherits(func(s *job.Spec) { s.Seed = job.NewSeed(time.Now()) }) {
+		broken = errors.New("a job under a new seed holds the forgery as settled")
+	}
+	knownbug.Expect(t, "old-forgery-is-inherited", broken)
 }

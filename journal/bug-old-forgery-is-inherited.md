@@ -1,0 +1,17 @@
+# A forgery in a copy that 0790001 made is inherited
+
+**Showed.** That release's quorums rested on [reader orders that liars could know](bug-known-readers-forge-copy.md). A piece that is on its record as settled, forged or not, is taken up by a job under a new seed.
+
+**Found by.** Reading the code, and then the test below.
+
+**Cause.** Only a job that was [refuted, or has lost a member](bug-refuted-job-is-inherited.md), shows any sign.
+
+**Tried.** Believing nothing that such a quorum settled. After the upgrade 64 peers then bought 13,874 chunks for a finished, sound file of 1,000, where they buy none. That breaks
+the promise that nothing saved is read again, in every such fleet, and so it was taken out.
+
+**Left.** No fix can keep both promises. Take a night on which all the readers of one chunk lie alike, and a night with no liar whose vault holds that forgery under the same ETag. The honest peers
+see and record the same in both. So they must act alike until one of them reads that chunk from the vault. It can be any chunk, as any few peers may be the liars, so every chunk must be read again, each by a peer that has saved it.
+
+Which promise gives way is the operator's choice. `--checksums` or a seal shows a forgery, and `--risk 0` for one night settles it all again.
+
+**Test.** `TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved` is expected to fail.
