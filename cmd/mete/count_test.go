@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"mete/internal/fleet"
 	"mete/internal/node"
 )
 
@@ -83,6 +84,14 @@ func TestAFinishedJobAtItsCeilingHoldsUpNoOther(t *testing.T) {
 		"a new seal":     func(s *webServer) (string, int, []string) { s.seal(); return "monday", 1, nil },
 		"a new seed":     func(s *webServer) (string, int, []string) { return "monday", 1, []string{"--seed=new"} },
 		"mtimes trusted": func(s *webServer) (string, int, []string) { return "monday", 1, []string{"--trust-mtime"} },
+		"a new roster": func(s *webServer) (string, int, []string) {
+			roster, err := fleet.Load(filepath.Join(s.dir, "fleet.json"))
+			check(s, err)
+			roster.Seed = "another"
+			body, _ := json.Marshal(roster)
+			check(s, os.WriteFile(filepath.Join(s.dir, "fleet.json"), body, 0o644))
+			return "monday", 1, nil
+		},
 		"a higher ceiling": func(s *webServer) (string, int, []string) {
 			s.release("tuesday", 1)
 			return "tuesday", 1, []string{"--max-reads=7"}
@@ -121,6 +130,20 @@ func TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease(t *testing.T) {
 	s.release("tuesday", 2)
 	s.startAgent(limit, "--every=1h")
 	s.reach(s.names, first)
+}
+
+func TestAnIdleAgentsChecksLeaveItRoomToStartAgain(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.release("monday", 1)
+	s.startAgent("--max-reads=20", "--every=1h")
+	s.reach(s.names)
+	s.peers["p0"].kill()
+	s.startAgent("--max-reads=20", "--every=5ms").await(t, cannotCheck, 1)
+	s.peers["p0"].kill()
+	agent := s.startAgent("--max-reads=20", "--every=1h")
+	if agent.await(t, `"event":"(switched|postponed)"`, 1); bytes.Contains(agent.output(), []byte(cannotCheck)) {
+		t.Errorf("it serves nobody:\n%s", agent.output())
+	}
 }
 
 func TestWhatWasReadOfAnEarlierReleasesSealIsNotHeldAgainstTheNext(t *testing.T) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -66,7 +67,10 @@ func (p *payment) charge(chunks int) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p.judge()
+	if p.judge(); p.check && most > 0 && p.reserve != nil {
+		*p.reserve = cmp.Or(*p.reserve, max(most-p.spent-p.tab.count(), 0)/2)
+		most -= *p.reserve
+	}
 	if n := m.node; n != nil && sameData(p.listed, n.job.Files) && (p.check || most > 0 && !n.Status().Complete) {
 		if !n.disk.depot.Charge(int64(chunks), most) {
 			return p.refusal()
@@ -99,6 +103,9 @@ func (p *payment) refusal() error {
 	if !p.check {
 		return fmt.Errorf("%s; %w", past, source.ErrCeiling)
 	}
+	if p.reserve != nil {
+		past = fmt.Sprintf("checks of the seal have had their half of what was left of this peer's %d reads", p.terms.MaxReads)
+	}
 	orElse := ""
 	if !p.terms.TrustMtime {
 		orElse = ", or add --trust-mtime if every change gets a new mtime"
@@ -121,7 +128,8 @@ func (p *payment) judge() {
 		return
 	}
 	night := NightOf(out, past.Job, past.Finished)
-	if p.check = night.Over && p.again && night.Seed == p.terms.Seed && p.tab.count() == 0; p.check {
+	sameFleet := night.Seed == p.terms.Seed && night.Roster == cmp.Or(p.terms.Roster, night.Roster)
+	if p.check = night.Over && p.again && sameFleet && p.tab.count() == 0; p.check {
 		p.tab = checksOf(p.out, night.Job)
 	}
 	if p.check || !night.Over {
