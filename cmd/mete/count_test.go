@@ -57,7 +57,7 @@ func TestRerunsOfAFinishedJobDoNotPassTheCeiling(t *testing.T) {
 			flags := []string{fmt.Sprint("--max-reads=", ceiling)}
 			if seal == "damaged" {
 				s.publish(".mete.seal", make([]byte, chunkSize))
-				flags = append(flags, "--rule=crash", "--trust-mtime")
+				flags = append(flags, "--skip-unfit-seal", "--trust-mtime")
 			}
 			billed, refused := s.meter(), 0
 			for range ceiling + 1 {
