@@ -90,6 +90,9 @@ type refusal struct {
 	fatal      error // nil if the refusal may pass
 }
 
+// statusCalledOff is how MinIO ends the requests that are under way when it is stopped.
+const statusCalledOff = 499
+
 func refused(resp *http.Response) *refusal {
 	r := &refusal{status: resp.StatusCode, retryAfter: retryAfter(resp.Header.Get("Retry-After"))}
 	switch r.status {
@@ -99,7 +102,7 @@ func refused(resp *http.Response) *refusal {
 		r.fatal = fmt.Errorf(`%w; check the URL (a folder's must end in "/")`, ErrNotFound)
 	case http.StatusPreconditionFailed, http.StatusRequestedRangeNotSatisfiable:
 		r.fatal = fmt.Errorf("%w; run again to sync the new version", ErrChanged)
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooEarly, http.StatusTooManyRequests:
+	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooEarly, http.StatusTooManyRequests, statusCalledOff:
 	default:
 		if r.status < 500 || r.status == http.StatusNotImplemented {
 			r.fatal = fmt.Errorf("%w; it must answer HEAD, and GET with a range", ErrUnsupported)

@@ -154,3 +154,16 @@ func TestAKeyThatTheListingGarblesIsNotCopiedUnderThatName(t *testing.T) {
 		}
 	}
 }
+
+// MinIO answers so to the requests that are under way when it is stopped.
+func TestAStoreThatIsShuttingDownIsAskedAgain(t *testing.T) {
+	serveS3(t, canned(499, ""))
+	src := mustNew(t, "s3://bucket/a")
+	_, errRead := src.Open(t.Context(), dataset.File{Size: 1, Version: `"e"`}, 0, 1)
+	_, _, errSeal := src.Seal(t.Context())
+	for _, err := range []error{errRead, errSeal} {
+		if err == nil || Fatal(err) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
