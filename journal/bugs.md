@@ -148,6 +148,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [deleted-version-stays-done](bug-deleted-version-stays-done.md): An agent said done after its versions had been deleted
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
+- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
 - [failed-file-is-inherited](bug-failed-file-is-inherited.md): A file that had failed its sum came back from an earlier job
