@@ -23,9 +23,21 @@ waited for. The faulty alone cannot make up the (k+f)/2 refusals that count as "
 `done`, where they had taken 8 s; 120 real ones took 7.1 s for 6.6. Peers with `--linger`, and agents, only answer. A peer that is run again alone exits after
 about 34 s. The protocol became `mete/7`.
 
-**The simulator** now draws leaving together with damaged disks, and syncs that take up to 30 s. Its excuse `stranded` is gone, and so is the one for any
-damaged peer. `sim/leave.go` has what is left: a peer may wait if it lost data after it gave its word or was given up on, and a member has left; and nobody need exit
-beside a member that lies or is gone for good. 21,000 new nights passed, and 1,000 each with no fast path and with a hostile one.
+**The simulator** draws leaving together with damaged disks, syncs that take up to 30 s, and flipped bits. Of 20,000 nights, peers leave on 6,606: 3,058 of
+those have damage, 2,172 slow syncs, 858 a flip, and 124 all three. It once let every peer stay beside any faulty one, and after any damage. Second readers found that too
+wide. Now a peer that is still running at the end needs one of the excuses in `sim/leave.go`, each judged by what that very process has heard, and `mete-lab sim` counts them.
+
+| It waits for | Only if | It would see the same if | Nights of 20,000 |
+|---|---|---|--:|
+| A liar | Some honest peer has not convicted it, or it has polled this one | The liar were honest, and slow | 6,087 |
+| An unfinished member | That one never finished, is at its ceiling or too late, or died at work before the two had each other's word | It were about to come back, or go on | 5,442 |
+| A silent member | It is paused, dark or cut off for good, and the two do not have each other's word | It had been reinstalled, and then cut off for a while | 294 |
+| A lost farewell | The member is gone, and no running honest peer has its farewell | It had never finished | 483 |
+| A member that too few saw finish | It is gone, most are not, this peer had work, and no more saw it finish than can lie | It were late, and liars had replayed its farewell | 5 |
+| Data (`tooLate`) | It had finished, and found the loss after the first exit, or too late to call that peer. More than f are gone, and too few have the copy to be believed | The fleet had yet to start, when reading on would raise the bill | 5 |
+
+Only the last leaves a peer without its copy, and `TestDrawnNights` allows it on 3 nights of 300. Under the direct rule nobody is excused.
+A peer that leaves is held to more as well: a poll takes a word back, and a port that picks up starts the wait anew.
 
 **A test that was replaced.** `TestARestartedPeerDoesNotLeaveWhileItDials` wanted an exit on recorded farewells after 18 s of silence, which is
 the bug. `TestARestartedPeerLeavesOnlyIfTheOthersRefuse` keeps its first half, and wants the peer to stay through an hour's silence and to leave on refusals.

@@ -8,4 +8,4 @@ so that copy stayed in place. But rot that awaits repair was remembered by the f
 
 **Fix.** The checker also remembers the file and the bytes when it excuses rot in a published copy. Any other bytes, another file, or `done` still fail. mete is unchanged.
 
-**Test.** `mete-lab sim --seed 741422` failed before, and passes with the same fingerprint.
+**Test.** `TestRotThatARepairCopiedAwaitsItsOwn` plays that night under 150 seeds, of which some fail without the fix. Seed 741422 itself no longer takes that course.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -102,6 +103,7 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 	began, ran, failed := time.Now(), 0, 0
 	var slowest []late
 	var results []*sim.Result
+	excused := map[sim.Excuse][]uint64{}
 	sim.Sweep(ctx, first, count, night, workers, func(c sim.Config, r *sim.Result) {
 		ran++
 		if r.Err != nil {
@@ -109,12 +111,20 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, c.Attacks, r.Err)
 		}
 		slowest = append(slowest, late{c.Seed, r.Time - r.Calm})
+		for _, excuse := range r.Excuses() {
+			excused[excuse] = append(excused[excuse], c.Seed)
+		}
 		if alike {
 			results = append(results, r)
 		}
 	})
 	slices.SortFunc(slowest, func(a, b late) int { return cmp.Compare(b.by, a.by) })
 	fmt.Fprintf(out, "slowest to finish once the faults had ended: %v\n", slowest[:min(len(slowest), 10)])
+	for _, excuse := range slices.Sorted(maps.Keys(excused)) {
+		seeds := excused[excuse]
+		slices.Sort(seeds)
+		fmt.Fprintf(out, "%d ended with a peer that waits for %s, such as %v\n", len(seeds), excuse, seeds[:min(len(seeds), 5)])
+	}
 	fmt.Fprint(out, sim.Summary(results))
 	fmt.Fprintf(out, "%d of %d nights kept every promise, in %v\n", ran-failed, ran, time.Since(began).Round(time.Second))
 	if failed > 0 {

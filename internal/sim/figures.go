@@ -119,3 +119,13 @@ func Summary(nights []*Result) (text string) {
 func (r *Result) Copies() float64 {
 	return r.sum(func(o Outcome) int64 { return o.Reads }, r.Job.Layout.Chunks())
 }
+
+// Excuses returns those that the night needed, once each.
+func (r *Result) Excuses() (used []Excuse) {
+	for _, o := range r.Peers {
+		if r.Err == nil && o.Excuse != "" && !slices.Contains(used, o.Excuse) {
+			used = append(used, o.Excuse)
+		}
+	}
+	return used
+}

@@ -224,6 +224,31 @@ func TestRotThatIsPublishedAwaitsItsRepairAcrossAPowerCut(t *testing.T) {
 	})
 }
 
+// Several published pieces rot. The repair of one copies the file with the others' rot, and the power goes during the next.
+// It is the night of seed 741422. One seed in twenty takes that course, and which they are changes with the code.
+func TestRotThatARepairCopiedAwaitsItsOwn(t *testing.T) {
+	seeds(t, 150, func(t *testing.T, seed uint64) {
+		run(t, Config{
+			Seed: seed, Peers: 3, Regions: 3, Zones: 1, Rule: job.Crash, Declaration: job.Declaration{Beta: 0.7, Risk: 1e-9},
+			Files: []File{{Size: 128, CRC: true}}, ChunkSize: 24, PieceChunks: 1, Flip: &Flip{Peer: 2, After: 1}, Patience: 8 * time.Second,
+			LinkRate: 4000, Near: 20 * ms, Far: 10 * ms, VaultRate: 5, VaultLag: 10 * ms, DiskLag: 100 * ms,
+			Faults: []Fault{
+				{Kind: Kill, At: 4122 * ms, For: Forever, Peers: []int{0}},
+				{Kind: PowerLoss, At: 14789 * ms, For: Forever, Peers: []int{1}},
+				{Kind: Partition, At: 873 * ms, For: 687 * ms, Peers: []int{0}},
+				{Kind: Pause, For: 17372 * ms, Peers: []int{0}},
+				{Kind: Kill, At: 2973 * ms, For: 3678 * ms, Peers: []int{2}},
+				{Kind: Kill, At: 3069 * ms, For: 3875 * ms, Peers: []int{2}, Disk: Empty},
+				{Kind: Rot, At: 2387 * ms, For: 2296 * ms, Peers: []int{0}, Amount: 3},
+				{Kind: Rot, At: 5450 * ms, For: 3119 * ms, Peers: []int{0, 1}, Amount: 4},
+				{Kind: PowerLoss, At: 19840 * ms, For: 1482 * ms, Peers: []int{0, 1, 2}},
+				{Kind: Partition, At: 4522 * ms, For: 2901 * ms, Peers: []int{2}},
+			},
+			Limit: 15 * time.Minute,
+		})
+	})
+}
+
 // What the same seeds draw now.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()

@@ -42,11 +42,17 @@ func TestDrawnNights(t *testing.T) {
 	if testing.Short() || raceDetector {
 		count = 25
 	}
+	var tooLate []uint64
 	Sweep(t.Context(), 1, count, func(seed uint64) Config { return Draw(seed, 0) }, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if r.Err != nil {
 			t.Errorf("%v\n%vreplay it with: mete-lab sim --seed %d --trace", r.Err, c, c.Seed)
+		} else if slices.Contains(r.Excuses(), TooLate) {
+			tooLate = append(tooLate, c.Seed)
 		}
 	})
+	if len(tooLate) > 3 { // long sweeps need that excuse on about one night in 4,000
+		t.Errorf("a peer is left without its copy on too many nights: %v", tooLate)
+	}
 }
 
 func TestDrawnNightsWithoutTheFastPath(t *testing.T) {
