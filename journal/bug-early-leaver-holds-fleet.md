@@ -11,10 +11,7 @@ can lie, gives the member up once its port has refused for ten minutes. Where pe
 it calls each member once, to give notice.
 
 **Cost.** Those ten minutes, in which a node that is being reinstalled can come back. A list in `Roll`, and where peers may lie a call from each lingering peer to every other.
-In a large fleet of that kind, one that is stopped by a signal, or lingers too briefly to reach enough members, still holds the fleet as a dead one does. So does one that
-lingers for under three seconds, and signs no farewell. It is best to give `--linger` to all peers or to none.
-What is left is the known issue stopped-peer-holds-fleet: its old farewell and its closed port are just what a late member and a liar would show.
-`TestAMemberStoppedAfterDoneHoldsALargeFleetWithLiars` is expected to fail.
+Other ways to leave early still held the fleet: see [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md).
 
 **Tried.** The neighbours' word alone. The tester then held 55 Byzantine peers of 64 with one early leaver.
 

@@ -201,3 +201,56 @@ func TestTheLastServerStaysForAMemberThatIsSilentOrRestarting(t *testing.T) {
 		t.Error("the peer leaves a member that has been down for two minutes")
 	}
 }
+
+// notices answers every call for a minute, as a member that is still at work, and counts those that said this peer has finished.
+func (r *rig) notices() (n int) {
+	for range 60 {
+		r.wait(time.Second)
+		r.answerDials(func(_ int, visit bool) bool { return visit })
+		for _, l := range r.lines {
+			if said := heard[*wire.Roll](l); len(said) > 0 && said[0].Finished && len(heard[*wire.Farewell](l)) == 1 {
+				n++
+				r.say(l, &wire.Roll{Job: r.Job.ID})
+			}
+		}
+	}
+	return n
+}
+
+// The member has polled since its farewell, so only its own notice counts. That is so under any rule.
+func TestAPeerThatWasRefilledGivesNotice(t *testing.T) {
+	refilled := newRig(t, job.Crash, fuzzPieces)
+	refilled.mustFinish()
+	refilled.answerDials(func(int, bool) bool { return false })
+	if n := refilled.notices(); n != rigPeers-1 || refilled.peer.OwesNotice() {
+		t.Fatalf("it gave notice to %d members of %d", n, rigPeers-1)
+	}
+
+	const early = rigPeers - 1
+	r := readyRig(t, job.Crash)
+	r.polledBy(early)
+	l := r.connect(early, false, true)
+	r.say(l, &wire.Roll{Job: r.Job.ID, Finished: true})
+	r.step(step.LinkDown{Link: l.Link})
+	for peer := 1; peer < early; peer++ {
+		r.giveWord(peer)
+	}
+	if r.leavesWithin(9*time.Minute, early, nil) || !r.leavesWithin(3*time.Minute, early, nil) {
+		t.Error("a peer that was given notice does not leave after ten minutes")
+	}
+}
+
+// The member was down when this peer gave notice, and is down again an hour later. It may have run in between.
+func TestARefusedNoticeStartsNoClock(t *testing.T) {
+	const member = rigPeers - 1
+	r := newRig(t, job.Crash, fuzzPieces)
+	r.mustFinish()
+	r.leavesBeside(time.Hour, func(int) bool { return false })
+	r.hearFarewells()
+	for peer := 1; peer < member; peer++ {
+		r.giveWord(peer, member)
+	}
+	if r.leavesWithin(9*time.Minute, member, nil) || !r.leavesWithin(3*time.Minute, member, nil) {
+		t.Error("the peer does not leave ten minutes after it began to call the roll")
+	}
+}

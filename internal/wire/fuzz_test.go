@@ -25,7 +25,8 @@ func examples() []Message {
 		&Evidence{Offence: Equivocation, Claims: []Claims{claims, claims}}, &Evidence{Offence: Perjury, Lie: word, Truth: word},
 		&Farewell{Peer: 8, Contents: hash, Signature: Signature{1}}, &WantRoots{Page: 2}, &Roots{Page: 2, Roots: []dataset.Hash{hash}, Proof: []dataset.Hash{hash}},
 		&Compare{Versions: []Version{{1, Check{2}}}}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}, Claims: []Claims{claims}}, &Opening{},
-		&Sums{Job: hash, Known: Check{1}, More: true, List: []byte("{}")}, &Roll{Job: hash, Ready: true, Finished: true, Seen: []int{3, 700}}, &Poll{Job: hash, Start: 70, Most: 64, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
+		&Sums{Job: hash, Known: Check{1}, More: true, List: []byte("{}")}, &Roll{Job: hash, Ready: true, Finished: true, Seen: []int{3, 700}}, &Roll{Finished: true}, &Roll{Ready: true},
+		&Poll{Job: hash, Start: 70, Most: 64, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
 		&Answer{Holdings: []Holding{{7, hash, true}, {2, hash, false}}, Misfits: []int{4}},
 	}
 }

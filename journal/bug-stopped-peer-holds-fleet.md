@@ -1,0 +1,25 @@
+# A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
+
+**Showed.** A peer finished, and went before the last one did. The others never exited: in a large fleet with liars declared, if a signal stopped it; in any fleet, if its
+`--linger` was under 3 s; and those that it had polled, if it had fetched a lost copy again.
+
+**Found by.** Testers of [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md) and [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md).
+
+**Cause.** Notice was given only where peers may lie, and only before a `--linger` ended. A farewell was signed 3 s after `done`, and went only by gossip.
+
+**Fix.** Under every rule, a peer that has finished calls each member once: when the roll has not begun after 30 s, and when it is about to stop, for which it stays up to 3 s.
+It then signs its farewell at once, and hands it over in the call. A notice says only that its sender has finished. It gives no word, and its refusal starts no clock.
+No rule for leaving has changed, so liars and old farewells gain nothing.
+
+**Cost.** Up to 3 s at exit, if some member is silent. Up to one more call for each pair, on a night whose last peer trails by over 30 s, or where peers leave by
+`--linger`. A `Roll` may name 1,024 members, not 128. A member that gave notice, is reinstalled, and is still down ten minutes after the last `done` is now given up in
+large fleets with liars too, as it was in all others. It looks just like one that was stopped.
+
+**Left.** A peer that is killed outright, or loses its network, before it has given notice. That is within about 30 s of its `done`, or at any time if it has a longer `--linger`, or is an agent. And 3 s
+may be too short to reach enough of a large fleet over long links. The wait is then for a member that has closed its port, and that no more than ℓ peers saw finish. On another night
+those ℓ are liars, the farewell is an old one, and the member is late. The rest of the fleet sees the same on both, and must stay on the second. A shorter wait before the
+notice would narrow this, at the price of those calls on every night. It cannot close it: a peer that is killed a moment sooner is simply dead.
+A peer that has found the hash wrong goes on saying that it lacks pieces, which takes its notice back. Stopping that one early can still hold the others, whose job has failed too.
+
+**Test.** `TestAMemberStoppedAfterDoneHoldsNobodyForGood`, `TestAPeerThatWasRefilledGivesNotice` and `TestAPeerThatStopsAtDoneSaysThatItHasFinished` fail without the fix.
+`TestFaultsAtTheEndOfANight` aims stops, cuts and damage at the roll call. `TestAMemberKilledJustAfterDoneHoldsALargeFleetWithLiars` is expected to fail.
