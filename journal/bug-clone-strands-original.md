@@ -1,14 +1,24 @@
-# A clone of a machine strands its paused original (open)
+# A clone of a machine stranded its paused original (open, for one that is not there)
 
-**Showed.** A member was paused, and a second process with its key ran at another address. The fleet took that one's word, and left. The original has no copy, and nobody to ask.
-It says so, and gives way to the next run.
+**Showed.** A member was paused, and a second process with its key ran at another address. The fleet took that one's word, and left. The original had no copy, and nobody to ask.
 
 **Found by.** A lead from the outside tests of 0790001, made to happen afterwards.
 
-**Cause.** A member is its key, and a word counts from whichever address it comes.
+**Cause.** A member is its key, and a word counted from whichever address it came.
 
-**Not mended.** The fleet would have to call each member back at its address on the roster. But a paused original is silent there, and so is a sound member whose port is behind a firewall, or whose
-machine was switched off after it gave its word. Waiting for the first means waiting for good for the others, which are more common. This was argued, not built.
-Give each machine its own key; `--overdraft` lets the original finish alone.
+**Fix.** Members call only roster addresses, so a process that has had one call is the right one. Any other calls its own address before its first call of the roll (`mesh/twin.go`).
+If something there has its key, or picks up and stays silent, it warns, and makes no such call until that port refuses or a member reaches it. The fleet then has to ask
+the original. A call that is refused, dropped, or answered by something else holds nothing back, as that is what NAT and containers do.
 
-**Test.** `TestACloneStrandsItsPausedOriginal`, which is expected to fail.
+**Cost.** One connection, and 2 s at most, for a peer that nobody has called. A clone stays as long as its original does. A member whose address leads every caller to something that
+picks up and says nothing is waited for, as a paused one is.
+
+**Left.** An original that has yet to start, or whose whole machine is frozen, off or cut off. Its address then refuses or drops every call. So does that of a sound member behind a
+firewall, or behind NAT with no forwarded port, which finishes by its own calls. Neither the fleet nor the process can tell the two apart, so whatever waits for the first
+waits for the second. Give each machine its own key; `--overdraft` lets the original finish alone.
+
+**Not built.** Counting only words that come from a call to the roster's address, and refusing to start unless a call to one's own address comes back. The first holds the
+fleet for that firewalled member, and the second stops every peer behind a router that does not turn calls round.
+
+**Test.** `TestTheFleetWaitsForAPausedOriginalThoughItsCloneIsDone` fails without the fix. `TestAPeerThatIsAloneAtItsAddressCallsTheRoll` and
+`TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled` show who is not held. `TestACloneStrandsAnOriginalThatHasYetToStart` is expected to fail.

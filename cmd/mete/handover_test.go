@@ -161,20 +161,43 @@ func TestAGetThatWaitsForAReplacedVersionStops(t *testing.T) {
 	}
 }
 
-// A copy of a machine runs elsewhere, with its key, while the original is paused. The others take the copy's word.
-func TestACloneStrandsItsPausedOriginal(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 3)
+// cloned has p0, p1 and a copy of p2's machine, which has another address, work on a file. before comes first.
+func cloned(t *testing.T, before func(s *site, get []string)) (s *site, clone *process) {
+	s = newSite(t, 3)
 	s.put("a", 300*chunkSize, "")
 	v := s.vault(vault.Config{})
 	get := func(name string) []string { return []string{"get", v.url(name), "--beta", "0.34", "--patience", "1s"} }
-	s.start("p2", get("p2")...)
-	s.peers["p2"].await(t, `"start"`, 1)
-	s.peers["p2"].signal(syscall.SIGSTOP)
+	before(s, get("p2"))
 	s.start("p0", get("p0")...)
 	s.start("p1", get("p1")...)
-	clone := spawn(t, s.dir, "clone", slices.Concat(get("p2"), peerArgs("p2"), []string{"--out", "out/clone", "--listen", freeAddress()})...)
+	clone = spawn(t, s.dir, "clone", slices.Concat(get("p2"), peerArgs("p2"), []string{"--out", "out/clone", "--listen", freeAddress()})...)
 	t.Cleanup(clone.kill)
+	return s, clone
+}
+
+func TestTheFleetWaitsForAPausedOriginalThoughItsCloneIsDone(t *testing.T) {
+	t.Parallel()
+	s, clone := cloned(t, func(s *site, get []string) {
+		s.start("p2", get...)
+		s.peers["p2"].await(t, `"start"`, 1)
+		s.peers["p2"].signal(syscall.SIGSTOP)
+	})
+	left := func() bool { return s.peers["p0"].gone() || s.peers["p1"].gone() }
+	if !until(func() bool { return left() || bytes.Contains(clone.output(), []byte("its own key")) }) || left() {
+		t.Fatal("the fleet has left the member at p2's address without a copy, or the clone has not noticed that one")
+	}
+	s.peers["p2"].signal(syscall.SIGCONT)
+	for _, name := range s.names {
+		if s.peers[name].exits(t, 0); !s.isExact(name) {
+			t.Errorf("%s has a wrong copy", name)
+		}
+	}
+}
+
+// Nothing is at the original's address, so the clone is just like a member whose port cannot be reached.
+func TestACloneStrandsAnOriginalThatHasYetToStart(t *testing.T) {
+	t.Parallel()
+	s, _ := cloned(t, func(*site, []string) {})
 	var broken error
 	if until(func() bool { return s.peers["p0"].gone() && s.peers["p1"].gone() }) {
 		broken = errors.New("the fleet has left, and the member at p2's address has no copy")
