@@ -254,3 +254,20 @@ func TestARefusedNoticeStartsNoClock(t *testing.T) {
 		t.Error("the peer does not leave ten minutes after it began to call the roll")
 	}
 }
+
+// The member has been reinstalled. It is late, then cut off, and then restarted.
+func TestSilenceBetweenTwoRefusalsIsNoAbsence(t *testing.T) {
+	const member = rigPeers - 1
+	r := readyRig(t, job.Crash)
+	for peer := 1; peer < member; peer++ {
+		r.giveWord(peer, member)
+	}
+	others := func(peer int) bool { return peer != member }
+	r.leavesBeside(10*time.Second, others)
+	for r.refusing = false; r.now < time.Hour; r.wait(time.Second) {
+		r.answerDials(func(peer int, visit bool) bool { return visit && others(peer) })
+	}
+	if r.leavesBeside(9*time.Minute, others) || !r.leavesBeside(3*time.Minute, others) {
+		t.Error("the peer does not leave just when the member has refused for ten minutes in all")
+	}
+}
