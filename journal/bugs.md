@@ -198,6 +198,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [silence-counts-as-refusal](bug-silence-counts-as-refusal.md): The time for which a member was cut off counted as time in which its port refused
+- [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting
 - [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
 - [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
 - [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended

@@ -271,3 +271,25 @@ func TestSilenceBetweenTwoRefusalsIsNoAbsence(t *testing.T) {
 		t.Error("the peer does not leave just when the member has refused for ten minutes in all")
 	}
 }
+
+// The others gave their word, and have left. This peer has since mended a piece of its own copy, and so asks for every word again.
+func TestTheLastServerStaysThoughItHasRepairedItsCopy(t *testing.T) {
+	r := readyRig(t, job.Crash)
+	const refilling = rigPeers - 1
+	for peer := 1; peer < refilling; peer++ {
+		r.giveWord(peer)
+	}
+	r.disk[0].data[0]++
+	r.step(step.Unreadable{Piece: 0})
+	if r.wait(time.Second); r.peer.Status().Complete {
+		t.Fatal("the peer has not noticed the damage")
+	}
+	r.mustFinish()
+	r.leavesBeside(time.Minute, func(peer int) bool { return peer == refilling })
+	if r.leavesBeside(2*time.Minute, func(int) bool { return false }) {
+		t.Fatal("the peer leaves a member that has been down for two minutes")
+	}
+	if !r.leavesBeside(10*time.Minute, func(int) bool { return false }) {
+		t.Error("the peer stays, though all the others have long refused")
+	}
+}
