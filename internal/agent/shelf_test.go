@@ -1,0 +1,38 @@
+package agent
+
+import (
+	"os"
+	"testing"
+
+	"mete/internal/store"
+)
+
+func TestWhatLiesBesideAPrunedFileIsDeletedOrNamed(t *testing.T) {
+	for _, deleteForeign := range []bool{false, true} {
+		s, err := openShelf(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.close()
+		if err := os.MkdirAll(s.locked(), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		v, other := version{1, "0123456789ab", "01234567"}, version{2, "0123456789ab", "01234567"}
+		aside := s.path(v) + store.AsideInfix + "1"
+		for _, name := range []string{s.path(v), s.path(v) + ".fai", s.path(other) + ".fai", aside} {
+			if err := os.WriteFile(name, nil, 0o644); err != nil {
+				t.Fatal(err)
+			}
+		}
+		named := false
+		err = s.remove(t.Context(), v, store.Policy{DeleteForeign: deleteForeign, SetAside: func(path string, _ []string) { named = named || path == s.path(v)+".fai" }})
+		if _, gone := os.Lstat(s.path(v) + ".fai"); err != nil || (gone != nil) != deleteForeign || named == deleteForeign {
+			t.Errorf("with --delete-foreign=%t its index is gone: %t, and named: %t (%v)", deleteForeign, gone != nil, named, err)
+		}
+		for _, kept := range []string{s.path(other) + ".fai", aside} {
+			if _, err := os.Lstat(kept); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
