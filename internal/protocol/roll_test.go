@@ -253,6 +253,13 @@ func TestARefusedNoticeStartsNoClock(t *testing.T) {
 	if r.leavesWithin(9*time.Minute, member, nil) || !r.leavesWithin(3*time.Minute, member, nil) {
 		t.Error("the peer does not leave ten minutes after it began to call the roll")
 	}
+
+	r = newRig(t, job.Crash, fuzzPieces)
+	r.mustFinish()
+	r.leavesBeside(time.Hour, func(int) bool { return false })
+	if r.hearFarewells(); r.leavesBeside(20*time.Second, func(int) bool { return false }) {
+		t.Error("the peer takes the fleet for gone before it has called the roll for half a minute")
+	}
 }
 
 // The member has been reinstalled. It is late, then cut off, and then restarted.
