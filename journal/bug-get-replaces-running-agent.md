@@ -14,4 +14,6 @@ An agent on the output of a `get` bought everything again, also while that ran. 
 
 **Test.** The first four in `cmd/mete/one_path_test.go`. Each fails without the fix.
 
+**Tried.** Taking the other's lock to try it, which root could not do with another user's agent. That first fix also opened the private folders of the copy that it reused. A tester found both.
+
 **Left.** An agent takes nothing from a `get` that was left unfinished, and `get` nothing from an agent. A version that is named by way of a `versions` that is a link is not known for the agent's.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -25,7 +26,8 @@ func TestGetLeavesARunningAgentsFolderAlone(t *testing.T) {
 	agent.await(t, `"switched"`, 1)
 	version, err := os.Readlink(filepath.Join(s.dir, "out/p0/current"))
 	check(t, err)
-	for _, out := range []string{"out/p0", "out/p0/current", "out/p0/versions", "out/p0/" + version} {
+	_ = os.Chown(filepath.Join(s.dir, "out/p0/.versions.mete"), 4321, -1) // under root, it is now another user's agent
+	for _, out := range []string{"out/p0", "out/p0/current", "out/p0/" + version} {
 		get := s.beside("get", "--delete-foreign", "--force", "--out", out)
 		get.exits(t, 1)
 		get.await(t, "in use by another mete process", 1)
@@ -52,13 +54,18 @@ func TestAnAgentBuysNothingThatGetLeftInItsFolder(t *testing.T) {
 	s := newWebServer(t, 1)
 	data := randomBytes("a", 5*chunkSize)
 	s.publish("a", data)
+	s.publish("secret/b", nil)
 	s.getAlone(0, s.url, "--trust-mtime")
+	check(t, os.Chmod(filepath.Join(s.dir, "out/p0/secret"), 0o700))
 	s.refuse(http.StatusForbidden, func(r *http.Request) bool { return r.Header.Get("Range") != "" })
 	agent := s.startAgent("--trust-mtime")
 	agent.await(t, `"switched"|"failed"`, 1)
 	s.mustHold("current/a", data)
 	s.mustHold("a", data)
 	agent.await(t, "will not be kept up to date", 1)
+	if info, err := os.Stat(filepath.Join(s.dir, "out/p0/current/secret")); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("a private folder was opened (%v)", err)
+	}
 }
 
 func TestVerifyFindsAnAgentsCopyThoughAGetHasBeenThere(t *testing.T) {
@@ -90,4 +97,20 @@ func TestAnAgentWhoseVersionIsDeletedSaysSoAndFetchesItAgain(t *testing.T) {
 			s.mustHold("current/a", []byte("a"))
 		})
 	}
+}
+
+// As when its disk is unmounted.
+func TestAnAgentWhoseWholeFolderIsAwayWaitsForIt(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	s.refuse(http.StatusForbidden, func(r *http.Request) bool { return r.Header.Get("Range") != "" })
+	here, away := filepath.Join(s.dir, "out/p0"), filepath.Join(s.dir, "away")
+	check(t, os.Rename(here, away))
+	if agent.await(t, `"failed"`, 1); !bytes.Contains(agent.output(), []byte("is away")) {
+		t.Fatalf("it does not wait:\n%s", agent.output())
+	}
+	check(t, os.Rename(away, here))
+	agent.await(t, `"switched"`, 2)
 }
