@@ -227,3 +227,27 @@ func TestAListingThatIsCutOffIsAskedForAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageThatAnswersForEveryNameIsNotTheFile(t *testing.T) {
+	for _, c := range []struct {
+		path, kind string
+		everyName  bool
+		want       error
+	}{
+		{"/ref.tar", "text/html", true, ErrUnsupported},
+		{"/ref.tar", "text/html", false, nil},
+		{"/ref.html", "text/html", true, nil},
+		{"/ref.tar", "application/x-tar", true, nil},
+	} {
+		src := inMemory(t, c.path, func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set("Content-Type", c.kind); c.everyName || r.URL.Path == c.path {
+				asNginx(w, 22, 1)
+			} else {
+				w.WriteHeader(http.StatusNotFound)
+			}
+		})
+		if _, err := src.List(t.Context()); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
