@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -238,5 +239,23 @@ func TestASlurmJobEndsWhenAPeerNeverBegins(t *testing.T) {
 	check(t, os.MkdirAll(filepath.Join(c.dir, fmt.Sprintf("n3/scratch/.mete-fleet-%d/events-1.new", os.Getuid())), 0o700))
 	if c.submit("1").exits(t, 1); c.has(0, "ran-1") {
 		t.Error("the command ran")
+	}
+}
+
+// No digest covers a link, and under the direct rule no peer waits for another.
+func TestASlurmJobRunsOnOneVersionThoughOnlyALinkMoves(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"METE_RULE=direct"}
+	stalled, link := filepath.Join(c.dir, "n3/stalled"), filepath.Join(c.data, "latest")
+	check(t, os.Symlink("monday", link))
+	check(t, os.WriteFile(stalled, nil, 0o644))
+	job := c.submit("1")
+	job.await(t, "done; serving", 3)
+	check(t, errors.Join(os.Remove(link), os.Symlink("tuesday", link), os.Remove(stalled)))
+	job.exits(t, 0)
+	for node := range 4 {
+		if target, err := os.Readlink(filepath.Join(c.dir, fmt.Sprint("n", node), "scratch/1/latest")); target != "tuesday" {
+			t.Errorf("n%d has a link to %q (%v)", node, target, err)
+		}
 	}
 }
