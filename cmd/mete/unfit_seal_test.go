@@ -159,3 +159,13 @@ func TestASealedTreeWhoseOnlyBytesAreItsMarkersIsCopied(t *testing.T) {
 		}
 	}
 }
+
+// A cache may go on serving the last release's seal and hidden files, and no listing contradicts it.
+func TestNoHiddenFileIsTakenOnTheWordOfAStaleSeal(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("monday", []byte("acgt"))
+	s.publish(".index", []byte("of monday"))
+	s.seal("--from", "data")
+	check(t, os.Rename(filepath.Join(s.data, "monday"), filepath.Join(s.data, "tuesday")))
+	s.getAlone(1, s.url, "--trust-mtime").await(t, "hidden files are of this version.*add --skip-unfit-seal", 1)
+}

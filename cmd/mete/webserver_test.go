@@ -155,7 +155,7 @@ func TestAFallbackPageIsNoHiddenFile(t *testing.T) {
 	s.seal("--from", "data")
 	s.fallBack()
 	check(t, os.Remove(filepath.Join(s.data, ".old")))
-	s.getAlone(0, s.url, "--trust-mtime")
+	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
 	s.exact(s.names)
 }
 
