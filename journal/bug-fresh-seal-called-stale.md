@@ -13,3 +13,4 @@
 **Test.** `TestALinkToAFolderMakesNoSealStale`. Both cases fail without the fix.
 
 **Left.** A seal that was made without `--from` still does not fit if `--checksums` names a hidden file, since it has no hash for that. Seal with `--from`.
+It is also still called stale if the marker's folder has a link to it and was empty when it was sealed, or is reached by an absolute link too. Put the marker at the top.

@@ -6,10 +6,12 @@
 
 **Cause.** The first link stays inside the tree by its spelling, so the seal carried it. The second cannot be carried, and the vault does not list it.
 
-**Fix.** A link that would lead nowhere in the copy is left out of the seal if the vault serves anything for it, and arrives as that. A seal that has such a link is unfit.
+**Fix.** Every name that the vault lists must be reachable in the copy. A link that stands in the way of that is left out of the seal, and arrives as what the vault serves for it. A seal that has such a link is unfit.
 
 **Cost.** Such a seal must be made again.
 
 **Test.** `TestASealCarriesNoLinkThatWouldDangleInTheCopy`, which fails without the fix.
 
-**Left.** Names with a dot below a link that leaves the tree are not looked for. `mete seal` warns of each such link.
+**Tried.** Asking only whether the link itself leads somewhere. The tester then lost a file below it (`TestASealLosesNoListedFileBelowALinkToAHiddenFolder`).
+
+**Left.** Names with a dot below a link that is not carried are not looked for. `mete seal` warns of each link that leaves the tree.

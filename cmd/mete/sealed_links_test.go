@@ -55,3 +55,15 @@ func TestALinkToAFolderMakesNoSealStale(t *testing.T) {
 		})
 	}
 }
+
+func TestASealLosesNoListedFileBelowALinkToAHiddenFolder(t *testing.T) {
+	s := newWebServer(t, 1)
+	replaceFile(t, filepath.Join(s.dir, "disk"), "1234", []byte("acgt"))
+	s.publish(".v1/notes", []byte("notes"))
+	check(t, os.Symlink(filepath.Join(s.dir, "disk/1234"), filepath.Join(s.data, ".v1/genome")))
+	check(t, os.Symlink(".v1", filepath.Join(s.data, "latest")))
+	s.seal("--from", "data")
+	s.getAlone(0, s.url)
+	s.mustHold("latest/genome", []byte("acgt"))
+	s.mustHold("latest/notes", []byte("notes"))
+}

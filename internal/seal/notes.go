@@ -28,7 +28,7 @@ type Notes struct {
 
 // Apply amends what the vault listed.
 func (n Notes) Apply(listed []dataset.File) ([]dataset.File, error) {
-	files := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool { return n.throughLink(f.Name) })
+	files := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool { return n.linkAbove(f.Name) != "" })
 	for name, target := range n.Links {
 		files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
 	}
@@ -52,13 +52,14 @@ func (n Notes) Apply(listed []dataset.File) ([]dataset.File, error) {
 	return files, nil
 }
 
-func (n Notes) throughLink(name string) bool {
+// linkAbove returns the link that a name is, or lies below, if there is one.
+func (n Notes) linkAbove(name string) string {
 	for ; len(n.Links) > 0 && dataset.ValidName(name); name = path.Dir(name) {
 		if _, ok := n.Links[name]; ok {
-			return true
+			return name
 		}
 	}
-	return false
+	return ""
 }
 
 // Follower returns what tells where a name comes to, by the seal's links.
@@ -70,29 +71,23 @@ func (t *Trailer) Follower() func(name string) string {
 	return func(name string) string { return dataset.Follow(links, name) }
 }
 
-// dangling returns the links that would lead nowhere in the amended tree, though the vault serves files for them.
-// Their way goes through one that leaves the tree, and that the vault hides.
+// dangling returns the links by which something that the vault serves could no longer be reached in the amended tree.
+// The way to it goes through a link that leaves the tree, and that the vault hides.
 func (n Notes) dangling(listed, amended []dataset.File) (names []string) {
-	for name := range n.Links {
-		if target := dataset.Follow(amended, name); target != "." && !has(amended, target) && hasFiles(listed, name) {
-			names = append(names, name)
+	for _, f := range listed {
+		if link := n.linkAbove(f.Name); link != "" && f.Mode&fs.ModeSymlink == 0 && !has(amended, dataset.Follow(amended, f.Name)) {
+			names = append(names, link)
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 // has reports whether a tree has a name, be it only as the folder of others.
 func has(tree []dataset.File, name string) bool {
 	_, ok := dataset.Find(tree, name)
 	i, _ := slices.BinarySearchFunc(tree, name+"/", func(f dataset.File, name string) int { return strings.Compare(f.Name, name) })
-	return ok || i < len(tree) && strings.HasPrefix(tree[i].Name, name+"/")
-}
-
-// hasFiles is has, for anything but a link.
-func hasFiles(tree []dataset.File, name string) bool {
-	f, _ := dataset.Find(tree, name)
-	return f.Mode&fs.ModeSymlink == 0 && has(tree, name)
+	return ok || name == "." || i < len(tree) && strings.HasPrefix(tree[i].Name, name+"/")
 }
 
 // A Folder is the publisher's own copy of the data: a tree, or a single file.
@@ -148,7 +143,7 @@ func (f *Folder) Notes(listed, served []dataset.File) (Notes, error) {
 	unlisted := func(name string) bool { _, ok := dataset.Find(served, name); return !ok }
 	n.Folders = slices.DeleteFunc(slices.Clone(f.folders), func(name string) bool { return !unlisted(name) })
 	files, err := n.Apply(served)
-	if lost := n.dangling(served, files); err == nil && len(lost) > 0 { // they arrive as the vault serves them
+	for lost := n.dangling(served, files); err == nil && len(lost) > 0; lost = n.dangling(served, files) { // they arrive as the vault serves them
 		for _, name := range lost {
 			delete(n.Links, name)
 		}

@@ -204,7 +204,7 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 		return nil, fmt.Errorf("the seal cannot be used: %w", err)
 	}
 	if lost := t.index.dangling(listed, files); len(lost) > 0 { // earlier releases wrote such seals
-		return nil, fmt.Errorf("the seal would put a link that leads nowhere in the place of %q; run 'mete seal' again", lost[0])
+		return nil, fmt.Errorf("the seal makes a link of %q, which would not lead to all that the vault serves there; run 'mete seal' again", lost[0])
 	}
 	layout, err := dataset.NewLayout(files, chunkSize, pieceSize/chunkSize)
 	if err != nil {
