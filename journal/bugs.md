@@ -236,6 +236,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
 - [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
 - [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read costs that read again (open)
+- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -55,6 +57,7 @@ type cluster struct {
 	*site
 	url     string
 	env     []string
+	out     string   // in place of scratch/JOB
 	command []string // in place of the usual
 }
 
@@ -94,7 +97,7 @@ func (c cluster) submit(job string, all ...string) *process {
 	if c.command == nil {
 		c.command = []string{"touch", "ran-" + job}
 	}
-	p := &process{cmd: exec.Command("bash", append([]string{script, c.url, "scratch/" + job}, c.command...)...), log: filepath.Join(c.dir, job+".log"), ended: make(chan struct{})}
+	p := &process{cmd: exec.Command("bash", append([]string{script, c.url, cmp.Or(c.out, "scratch/"+job)}, c.command...)...), log: filepath.Join(c.dir, job+".log"), ended: make(chan struct{})}
 	log, err := os.Create(p.log)
 	check(c, err)
 	defer log.Close()
@@ -258,4 +261,22 @@ func TestASlurmJobRunsOnOneVersionThoughOnlyALinkMoves(t *testing.T) {
 			t.Errorf("n%d has a link to %q (%v)", node, target, err)
 		}
 	}
+}
+
+func TestASlurmJobsCopyStaysWhileItsCommandRuns(t *testing.T) {
+	c := newCluster(t)
+	c.out = "scratch/ref"
+	second := c
+	c.command = []string{"bash", "-c", `before=$(cksum scratch/ref/a); echo reading; until [[ -e $ROOT/go ]]; do sleep 0.05; done
+[[ $before == "$(cksum scratch/ref/a)" ]] || touch swapped`}
+	first := c.submit("1")
+	first.await(t, "reading\n", 4)
+	c.put("a", 400*chunkSize, "the next release")
+	until(second.submit("2").gone)
+	check(t, os.WriteFile(filepath.Join(c.dir, "go"), nil, 0o644))
+	var broken error
+	if until(first.gone) && first.cmd.ProcessState.Success() && c.has(0, "swapped") {
+		broken = errors.New("the job succeeded, though its command read two releases")
+	}
+	knownbug.Expect(t, "slurm-job-swaps-running-copy", broken)
 }
