@@ -11,8 +11,8 @@
 It then signs its farewell at once, and hands it over in the call. A notice says only that its sender has finished. It gives no word, and its refusal starts no clock.
 No rule for leaving has changed, so liars and old farewells gain nothing.
 
-**Cost.** Up to 3 s at exit, if some member is silent. Up to one more call for each pair, on a night whose last peer trails by over 30 s, or where peers leave by
-`--linger`. A `Roll` may name 1,024 members, not 128. A member that gave notice, is reinstalled, and is still down ten minutes after the last `done` is now given up in
+**Cost.** Up to 3 s at exit, if some member is silent. One or two more calls for each pair, on a night whose last peer trails by over 30 s, or where peers leave by
+`--linger`: 200 simulated peers made 2.3 in all with one late, and 1.1 with none. A `Roll` may name 1,024 members, not 128. A member that gave notice, is reinstalled, and is still down ten minutes after the last `done` is now given up in
 large fleets with liars too, as it was in all others. It looks just like one that was stopped.
 
 **Left.** A peer that is killed outright, or loses its network, before it has given notice. That is within about 30 s of its `done`, or at any time if it has a longer `--linger`, or is an agent. And 3 s
@@ -23,3 +23,4 @@ A peer that has found the hash wrong goes on saying that it lacks pieces, which 
 
 **Test.** `TestAMemberStoppedAfterDoneHoldsNobodyForGood`, `TestAPeerThatWasRefilledGivesNotice` and `TestAPeerThatStopsAtDoneSaysThatItHasFinished` fail without the fix.
 `TestFaultsAtTheEndOfANight` aims stops, cuts and damage at the roll call. `TestAMemberKilledJustAfterDoneHoldsALargeFleetWithLiars` is expected to fail.
+Of 48 real peers with liars declared, one was stopped 5 s after its `done`, before the last had begun. It took 0.09 s to exit, and the rest exited 610 s after the last `done`.

@@ -27,14 +27,14 @@ about 34 s. The protocol became `mete/7`.
 those have damage, 2,172 slow syncs, 858 a flip, and 124 all three. It once let every peer stay beside any faulty one, and after any damage. Second readers found that too
 wide. Now a peer that is still running at the end needs one of the excuses in `sim/leave.go`, each judged by what that very process has heard, and `mete-lab sim` counts them.
 
-| It waits for | Only if | It would see the same if | Nights of 20,000 |
+| It waits for | Only if | It would see the same if | Nights of 40,000 |
 |---|---|---|--:|
-| A liar | Some honest peer has not convicted it, or it has polled this one | The liar were honest, and slow | 6,087 |
-| An unfinished member | That one never finished, is at its ceiling or too late, or died at work before the two had each other's word | It were about to come back, or go on | 5,442 |
-| A silent member | It is paused, dark or cut off for good, and the two do not have each other's word | It had been reinstalled, and then cut off for a while | 294 |
-| A lost farewell | The member is gone, and no running honest peer has its farewell | It had never finished | 483 |
-| A member that too few saw finish | It is gone, most are not, this peer had work, and no more saw it finish than can lie | It were late, and liars had replayed its farewell | 5 |
-| Data (`tooLate`) | It had finished, and found the loss after the first exit, or too late to call that peer. More than f are gone, and too few have the copy to be believed | The fleet had yet to start, when reading on would raise the bill | 5 |
+| A liar | Some honest peer has not convicted it, or it has polled this one | The liar were honest, and slow | 12,249 |
+| An unfinished member | That one never finished, is at its ceiling or too late, or died at work before the two had each other's word | It were about to come back, or go on | 10,829 |
+| A silent member | It is paused, dark or cut off for good, and the two do not have each other's word | It had been reinstalled, and then cut off for a while | 601 |
+| A lost farewell | The member is gone, and no running honest peer has its farewell | It had never finished | 1,021 |
+| A member that too few saw finish | It is gone, most are not, this peer had work, and no more saw it finish than can lie | It were late, and liars had replayed its farewell | 10 |
+| Data (`tooLate`) | It had finished, and found the loss after the first exit, or too late to call that peer. More than f are gone, and too few have the copy to be believed | The fleet had yet to start, when reading on would raise the bill | 23 |
 
 Only the last leaves a peer without its copy, and `TestDrawnNights` allows it on 3 nights of 300. Under the direct rule nobody is excused.
 A peer that leaves is held to more as well: a poll takes a word back, and a port that picks up starts the wait anew.

@@ -50,7 +50,7 @@ func TestDrawnNights(t *testing.T) {
 			tooLate = append(tooLate, c.Seed)
 		}
 	})
-	if len(tooLate) > 3 { // long sweeps need that excuse on about one night in 4,000
+	if len(tooLate) > 3 { // long sweeps need that excuse on about one night in 2,000
 		t.Errorf("a peer is left without its copy on too many nights: %v", tooLate)
 	}
 }
