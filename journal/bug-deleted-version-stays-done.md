@@ -11,6 +11,6 @@
 **Cost.** One `lstat` in that time. A version that is moved away for longer is fetched again. A file that is deleted from a version is still found only as rot is.
 
 **Tried.** Fetching it again whatever had happened. A tester unmounted the disk, and the agent filled the one beneath the mount point. So if the folder of its lock is gone too, it says so and
-waits for that (`TestAnAgentWhoseWholeFolderIsAwayWaitsForIt`). A new version that comes meanwhile is still written there.
+waits for that (`TestAnAgentWhoseWholeFolderIsAwayWaitsForIt`). A new version waits too (`TestAReleaseIsNotWrittenWhereAnAgentsFolderIsAway`), so an agent whose whole folder is deleted must be restarted.
 
 **Test.** `TestAnAgentWhoseVersionIsDeletedSaysSoAndFetchesItAgain`, which fails without the fix.

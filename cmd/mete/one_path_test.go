@@ -114,3 +114,21 @@ func TestAnAgentWhoseWholeFolderIsAwayWaitsForIt(t *testing.T) {
 	check(t, os.Rename(away, here))
 	agent.await(t, `"switched"`, 2)
 }
+
+func TestAReleaseIsNotWrittenWhereAnAgentsFolderIsAway(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	here, away := filepath.Join(s.dir, "out/p0"), filepath.Join(s.dir, "away")
+	check(t, os.Rename(here, away))
+	agent.await(t, `"failed"`, 1)
+	s.publish("b", []byte("b"))
+	if agent.await(t, `"event":"(failed|switched)"`, 3); s.holds("p0/current/b", []byte("b")) {
+		t.Fatal("it was fetched into a new folder")
+	}
+	check(t, os.RemoveAll(here))
+	check(t, os.Rename(away, here))
+	agent.await(t, `"switched"`, 2)
+	s.mustHold("current/b", []byte("b"))
+}
