@@ -1,6 +1,7 @@
 # A long list of sums closed every link that asked for it
 
 **Showed.** In a tree of very many files, a peer that the vault hid the weak sums from could never hear them, and so kept no link to a peer that saw them.
+With 300,000 files, two real peers had a quarter of the copy after 420 s. With the fix both were done and had left after 322 s, on a less busy machine. 80,000 files had worked on loopback.
 
 **Found by.** A reading of [the fix that brought `Sums`](bug-unchecked-peer-keeps-flip.md).
 

@@ -35,4 +35,11 @@ The backstop also rested for longer and longer: see [failed-dials-stretch-backst
 simulated night of all attacks from 1.67 floors to 2.14. To go by hunger alone missed a peer that was fed a drip from its first second.
 
 **Left.** A peer that has no honest link, and to or from which no connection can be made, is cut off, and waits until one can. Among 96 that
-happens: the relay there can go for minutes without a free place.
+happens: the relay there can go for minutes without a free place. These are all our runs of 96, on a busy machine, with a deadline of 300 s:
+
+| Open files | Code | Outcome |
+|---|---|---|
+| 2,000 | with only the third fix | 59 of 60 done; the straggler of cause 1 |
+| 2,000 | with a draft of the first | stopped at about 280 s with 58 done; one of the two showed cause 2, and one had only liars |
+| 2,000 | with all | **none done:** six to eight peers had no honest link all night, so more than f were gone. A second run ended in 143 s |
+| 2,100 | with all | ended in 215, 42 and 60 s. In the first, the two last peers whose logs we read had no link for three minutes |
