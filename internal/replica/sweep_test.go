@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
 
 	"mete/internal/depot"
+	"mete/internal/node"
 	"mete/internal/store"
 )
 
@@ -50,5 +52,67 @@ func TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside(t *testing.T) {
 	inherit(t, filepath.Join(edited, "out"), j)
 	if aside, _ := filepath.Glob(edited + "/*set-aside*/*"); len(aside) != 1 || filepath.Base(aside[0]) != "a" {
 		t.Errorf("one file was edited, and %v were set aside", aside)
+	}
+}
+
+// A mortal ends its goroutine after so many changes to names.
+type mortal struct {
+	store.FS
+	left     *int
+	exchange bool // the disk can
+}
+
+func (m mortal) after(err error) error {
+	if *m.left--; *m.left == 0 {
+		runtime.Goexit()
+	}
+	return err
+}
+
+func (m mortal) Move(from, to string) error   { return m.after(m.FS.Move(from, to)) }
+func (m mortal) Rename(from, to string) error { return m.after(m.FS.Rename(from, to)) }
+func (m mortal) Remove(name string) error     { return m.after(m.FS.Remove(name)) }
+
+func (m mortal) Exchange(a, b string) error {
+	if !m.exchange {
+		return errors.ErrUnsupported
+	}
+	return m.after(m.FS.Exchange(a, b))
+}
+
+func TestARerunAfterAKillAtAnyStepOfPublishingKeepsAUsersEdit(t *testing.T) {
+	const edit = "the user's work"
+	for _, exchange := range []bool{true, false} {
+		for steps, ended := 1, false; !ended; steps++ {
+			out, j := save(t, newJob(t, nil), 21, true), newJob(t, versioned(2))
+			check(t, os.WriteFile(filepath.Join(out, "a"), []byte(edit), 0o644))
+			inherit(t, out, j)
+			work(t, out, j, func(d *depot.Depot) { write(t, d, j, 0, 21) })
+			meta, _, _, err := store.Inspect(nil, out)
+			check(t, err)
+			left := -1
+			st, _, err := store.Open(store.Options{FS: mortal{store.OS, &left, exchange}, Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+			check(t, err)
+			left = steps
+			over := make(chan struct{})
+			go func() {
+				defer close(over)
+				err, ended = st.Publish(), true
+			}()
+			<-over
+			check(t, err)
+			st.Close()
+
+			if kept := inherit(t, out, j); kept != 2001 {
+				t.Errorf("killed after %d steps, it has %d bytes left", steps, kept)
+			}
+			st, _, err = node.OpenStore(out, j, store.Policy{})
+			check(t, err)
+			check(t, errors.Join(st.Publish(), st.Close()))
+			aside, _ := filepath.Glob(out + store.AsideInfix + "*/*")
+			if text, _ := os.ReadFile(out + store.AsideInfix + "1/a"); string(text) != edit || len(aside) != 1 {
+				t.Errorf("killed after %d steps (exchange: %v), it set aside %v, and not just the edit", steps, exchange, aside)
+			}
+		}
 	}
 }
