@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"slices"
+
+	"mete/internal/depot"
+	"mete/internal/store"
+)
+
+// resume is for a job that gave way unfinished, as to a wrong command, and has come back. Its earlier self had paid
+// for more than its saved pieces: for the beginnings of others, for spot checks and for the seal's table.
+// They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
+func (h *heir) resume(donors []*Replica) error {
+	at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Finished || r.Job.ID == h.job.ID })
+	if at < 0 || donors[at].Finished || donors[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
+		return nil
+	}
+	self, layout := donors[at], h.job.Layout
+	wanted := func(piece int) bool { return !h.job.Spoilt[layout.Piece(piece).File] }
+	if err := depot.Resume(h.store, h.job, self.out, wanted); err != nil {
+		return err
+	}
+	table, err := store.ReadTable(self.out)
+	if store.Missing(err) {
+		return nil
+	}
+	for piece, root := range self.settled {
+		p := layout.Piece(piece)
+		if end := p.Offset + int64(p.Size); err == nil && h.job.Files[p.File].Seal && !h.held[piece] &&
+			end <= int64(len(table)) && h.job.Root(piece, table[p.Offset:end]) == root {
+			err = h.store.WritePiece(store.Piece{Index: piece, Root: root, Settled: true}, table[p.Offset:end])
+		}
+	}
+	return err
+}

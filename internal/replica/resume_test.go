@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/depot"
+)
+
+func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
+	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
+	_, data := truth(j, 1)
+	const begun, checked, forgotten = 10, 25, 35 // chunks, of pieces 1, 2 and 3
+	work(t, out, j, func(d *depot.Depot) {
+		write(t, d, j, 0, 1)
+		d.Charge(14, 100)
+		d.SavePart(1, data[:20])
+		d.KeepChunk(checked, data[:10])
+		d.KeepChunk(forgotten, data[:10])
+		d.Forget(3, 4)
+	})
+	other := newJob(t, moreLiars)
+	inherit(t, out, other)
+	work(t, out, other, func(d *depot.Depot) {
+		if d.Chunk(begun) != nil || d.Chunk(checked) != nil {
+			t.Error("another job has them")
+		}
+	})
+	inherit(t, out, j)
+	work(t, out, j, func(d *depot.Depot) {
+		if !bytes.Equal(d.Chunk(begun), data[:10]) || !bytes.Equal(d.Chunk(checked), data[:10]) || d.Chunk(forgotten) != nil {
+			t.Errorf("it has %x of a piece that was begun, %x of a spot check, and %x of one that it let go", d.Chunk(begun), d.Chunk(checked), d.Chunk(forgotten))
+		}
+		d.Forget(1, 3)
+	})
+	inherit(t, out, j)
+	work(t, out, j, func(d *depot.Depot) {
+		if d.Chunk(begun) != nil || d.Chunk(checked) != nil {
+			t.Error("a restart brought back what it had let go")
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# A wrong command cost what had been paid for but not called saved
+
+**Showed.** After a wrong command that was stopped, the right one bought its spot checks, the beginnings of its pieces and its pages of the seal's table again.
+After a wrong URL that had a seal of its own, it bought the trailer again too. Nothing that was called saved was lost. Five of the audit's first ten weeks broke `paid-once` so.
+
+**Found by.** The project's audit, once it drew wrong commands.
+
+**Cause.** A job that came back was only the heir of its earlier self, and an heir takes pieces of data alone. And the state folder had room for one trailer.
+
+**Fix.** The heir of the same job, unfinished, takes those too, as a restart would have found them. It does so once, along with the count of reads, and not if a file has
+failed its sum or the job was refuted. The part of a seal that is replaced stays as `trailer-former`, and likewise a table or a marker.
+
+**Cost.** One more trailer on disk; under the direct rule, one more table.
+
+**Test.** `TestAJobThatComesBackHasAllThatItPaidFor` and `TestAWeekOfAnOperatorsMishapsBreaksNoPromise`. Both failed before.
+
+**Tried.** Nothing else. To rename the job back would have been whole, but needs a second path through the crash-safe renames.
+
+**Left.** Two wrong URLs in a row, each with its own seal, still cost the trailer. What a slow sync had only jotted down is not put by.
+Another job, as for a new version, still does not get these.
