@@ -3,10 +3,11 @@
 # 30 GB of memory, iproute2, and leave to make a user namespace. In that it mounts small
 # disks, and has a network of its own, so that its ports clash with nothing.
 # Paused peers die if the terminal closes: to leave it running, start it with setsid.
-# Usage: [AT_ONCE=PEERS] cmd/audit/all.sh [FIRST-SEED], a multiple of ten.
+# Usage: [AT_ONCE=1200] [PEERS=800] cmd/audit/all.sh [FIRST-SEED], a multiple of ten.
+# A small machine can run fewer peers at once, and give the large fleets fewer.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-seed=${1:-0}
+seed=${1:-0} peers=${PEERS:-800}
 work=$(mktemp -d /dev/shm/mete-audit.XXXXXX)
 go build -o "$work/" ./cmd/mete ./cmd/mete-lab ./cmd/audit
 
@@ -15,13 +16,13 @@ audit() {
 	PATH=$PATH:/usr/sbin unshare -Urmn sh -c 'ip link set lo up && exec "$@"' - \
 		"$work/audit" run "$work/mete" "$work/fleets" "$@" || failed=1
 }
-audit --seed "$seed" --fleets 200 --at-once "${AT_ONCE:-1200}" --every-fault
-audit --seed $((seed + 1)) --fleets 1 --peers 800 # the checksum rule
-audit --seed $((seed + 4)) --fleets 1 --peers 800 # the crash rule
+audit --seed "$seed" --fleets 200 --weeks 40 --at-once "${AT_ONCE:-1200}" --every-fault
+audit --seed $((seed + 1)) --fleets 1 --peers "$peers" # the checksum rule
+audit --seed $((seed + 4)) --fleets 1 --peers "$peers" # the crash rule
 # Most seeds have all liars behave alike. These are the first from 5000, under each rule, that mix them.
-audit --seed 5005 --fleets 1 --peers 800 # the checksum rule, 300 liars
-audit --seed 5007 --fleets 1 --peers 800 # the seal rule, 120 liars and 180 dead
-audit --seed 5022 --fleets 1 --peers 800 # the quorum rule, 300 liars
+audit --seed 5005 --fleets 1 --peers "$peers" # the checksum rule, 300 liars
+audit --seed 5007 --fleets 1 --peers "$peers" # the seal rule, 120 liars and 180 dead
+audit --seed 5022 --fleets 1 --peers "$peers" # the quorum rule, 300 liars
 # Under the direct rule peers make no links, so a large fleet would load only the audit's vault.
 
 if ((failed)); then

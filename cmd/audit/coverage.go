@@ -3,16 +3,19 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"text/tabwriter"
 
 	"mete/internal/audit"
 )
 
+var faults = slices.Concat(audit.Faults(), audit.Turns())
+
 // coverage counts the faults that were staged, by rule and kind.
 type coverage map[[2]string]int
 
 func (c coverage) add(rule string, v audit.Verdict) {
-	for _, kind := range audit.Faults() {
+	for _, kind := range faults {
 		c[[2]string{rule, kind}] += v.Counts[kind]
 	}
 }
@@ -25,7 +28,7 @@ func (c coverage) print() (missing []string) {
 	for _, rule := range audit.Rules() {
 		fmt.Fprint(table, rule, "\t")
 	}
-	for _, kind := range audit.Faults() {
+	for _, kind := range faults {
 		fmt.Fprint(table, "\n", kind, "\t")
 		for _, rule := range audit.Rules() {
 			n := c[[2]string{rule, kind}]

@@ -31,10 +31,10 @@ func main() {
 }
 
 type series struct {
-	program, folder       string
-	first                 uint64
-	fleets, peers, atOnce int
-	keep, everyFault      bool
+	program, folder              string
+	first                        uint64
+	fleets, weeks, peers, atOnce int
+	keep, everyFault             bool
 
 	mu     sync.Mutex
 	failed int
@@ -58,6 +58,7 @@ func runCommand() *cobra.Command {
 	f.Uint64Var(&s.first, "seed", 0, "the first fleet's seed; its last digit picks the rule")
 	f.IntVar(&s.fleets, "fleets", 200, "how many fleets")
 	f.IntVar(&s.peers, "peers", 0, "the size of each (default 4 to 32)")
+	f.IntVar(&s.weeks, "weeks", 0, "how many more fleets, of 4 to 12 peers, play several nights under an operator's mishaps; each takes a minute or two")
 	// Leaves every record to read, at a cost in disk that was not measured. Off, since one that passed is seldom wanted. Turn it on to
 	// study the checker. See journal/audit.md.
 	f.BoolVar(&s.keep, "keep", false, "also keep the fleets that pass")
@@ -86,6 +87,9 @@ func (s *series) run(ctx context.Context) error {
 			short = append(short, n)
 		}
 	}
+	for i := range uint64(s.weeks) {
+		long = append(long, audit.DrawWeek(s.first+i))
+	}
 	room := semaphore.NewWeighted(int64(s.atOnce))
 	var running sync.WaitGroup
 	for _, n := range append(long, short...) {
@@ -103,20 +107,23 @@ func (s *series) run(ctx context.Context) error {
 	printCounts(s.counts)
 	missing := s.staged.print()
 	if s.failed > 0 {
-		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets, s.folder)
+		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets+s.weeks, s.folder)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	fmt.Printf("all %d fleets kept every promise\n", s.fleets)
+	fmt.Printf("all %d fleets kept every promise\n", s.fleets+s.weeks)
 	if s.everyFault && len(missing) > 0 {
-		return fmt.Errorf("these were never staged: %s; run more fleets, and for full disks run where mounting is allowed", strings.Join(missing, ", "))
+		return fmt.Errorf("these were never staged: %s; run more fleets and --weeks, with FOLDER on a tmpfs, and where mounting is allowed", strings.Join(missing, ", "))
 	}
 	return nil
 }
 
 func (s *series) runOne(ctx context.Context, n audit.Night) {
 	began, folder := time.Now(), filepath.Join(s.folder, fmt.Sprintf("%d-of-%d", n.Seed, len(n.Peers)))
+	if n.Week != nil {
+		folder += "-week"
+	}
 	verdict, err := audit.Run(ctx, n, s.program, folder)
 
 	s.mu.Lock()
@@ -125,7 +132,7 @@ func (s *series) runOne(ctx context.Context, n audit.Night) {
 	s.counts["peers"] += len(n.Peers)
 	s.staged.add(n.Rule, verdict)
 	for what, count := range verdict.Counts {
-		if !slices.Contains(audit.Faults(), what) {
+		if !slices.Contains(faults, what) {
 			s.counts[what] += count
 		}
 	}

@@ -24,6 +24,8 @@ const (
 	RightRule     Promise = "right-rule"
 	NoFalseGuilt  Promise = "no-false-guilt"
 	Finishes      Promise = "finishes"
+	Stays         Promise = "stays"
+	Leaves        Promise = "leaves"
 	ExitStatus    Promise = "exit-status"
 	BoundedMemory Promise = "bounded-memory"
 )
@@ -72,15 +74,15 @@ func Check(t Terms, entries []Entry) Verdict {
 		} else {
 			v.Counts[string(e.Kind)]++
 		}
-		if h := peers[e.Peer]; h != nil {
-			h.take(e)
-		}
-		if e.Kind == Deadline {
-			ended = true
+		if e.Kind == Deadline || e.Kind == Published {
+			ended = e.Kind == Deadline
 			for _, name := range t.Honest {
-				if h := peers[name]; !h.run.done && !slices.Contains(t.Dead, name) {
-					h.broke(Finishes, "is not done")
-				}
+				peers[name].take(e)
+			}
+		} else if h := peers[e.Peer]; h != nil {
+			h.take(e)
+			if e.Kind == Exited && e.N == 0 {
+				h.left(peers)
 			}
 		}
 	}
@@ -103,26 +105,30 @@ type history struct {
 	copied diskHistory
 	output Entry // as last seen
 
+	versions   []string // the SHA-256 of each so far
 	everServed map[int]bool
 }
 
 func newHistory(t *Terms, v *Verdict, name string) *history {
-	return &history{terms: t, verdict: v, name: name, disk: newDiskHistory(), everServed: map[int]bool{}}
+	return &history{terms: t, verdict: v, name: name, disk: newDiskHistory(), versions: []string{t.SHA256}, everServed: map[int]bool{}}
 }
 
 // runHistory is what ends with a process.
 type runHistory struct {
-	began   time.Duration
-	ceiling int
-	alone   bool
-	saved   map[int]bool
-	reports int
-	fresh   map[int]moment // when each chunk was served
-	last    map[int]Entry  // how each chunk was last served
-	done    bool
-	doneAs  Entry // the output at that time
-	signal  string
-	full    bool
+	began    time.Duration
+	ceiling  int
+	alone    bool
+	mistaken bool
+	version  int // the vault's, when it began
+	exited   bool
+	saved    map[int]bool
+	reports  int
+	fresh    map[int]moment // when each chunk was served
+	last     map[int]Entry  // how each chunk was last served
+	done     bool
+	doneAs   Entry // the output at that time
+	signal   string
+	full     bool
 }
 
 type moment struct {
@@ -137,6 +143,9 @@ type diskHistory struct {
 	served  map[int]bool
 	reads   int
 	damaged bool // and not yet called done again
+	needy   bool // damaged or rolled back, and no process has begun on it since
+	version int  // the vault's, when a process last began on it
+	whole   int  // one more than the version that was last called done on it; 0 if none was
 }
 
 func newDiskHistory() diskHistory {
@@ -157,13 +166,27 @@ func (h *history) broke(p Promise, format string, args ...any) {
 
 func (h *history) take(e Entry) {
 	h.at = e.At
+	if h.run.mistaken && (e.Kind == Start || e.Kind == Saved) {
+		return // it speaks of another job
+	}
 	switch e.Kind {
+	case Published:
+		h.versions = append(h.versions, e.Text)
+		h.forgetVersion()
+	case Deadline:
+		h.deadline()
 	case Launched:
-		h.run = runHistory{began: e.At, ceiling: e.N, saved: map[int]bool{}, fresh: map[int]moment{}, last: map[int]Entry{}}
+		h.run = runHistory{began: e.At, ceiling: e.N, version: len(h.versions) - 1, saved: map[int]bool{}, fresh: map[int]moment{}, last: map[int]Entry{}}
+		if h.disk.version != h.run.version {
+			h.forgetVersion()
+		}
+		h.disk.version, h.disk.needy = h.run.version, false
 	case Alone:
 		h.run.alone = true
+	case Mistaken:
+		h.run.mistaken = true
 	case Start:
-		if e.Text != h.terms.Rule {
+		if e.Text != h.terms.Rule && !h.outdated() { // or it may have seen one version's files and another's seal
 			h.broke(RightRule, "follows the %s rule, not the %s rule", e.Text, h.terms.Rule)
 		}
 	case Progress:
@@ -173,7 +196,7 @@ func (h *history) take(e Entry) {
 	case Saved:
 		for chunk := range e.Ranges.set() {
 			h.run.saved[chunk] = true
-			if _, ok := h.disk.saved[chunk]; !ok {
+			if _, ok := h.disk.saved[chunk]; !ok && (chunk < h.terms.Steady || !h.outdated()) {
 				h.disk.saved[chunk] = e.At
 			}
 		}
@@ -201,9 +224,43 @@ func (h *history) take(e Entry) {
 		h.copied = h.disk.clone()
 	case RolledBack:
 		h.disk = h.copied.clone()
+		h.disk.needy = true
 	case Damaged:
+		version := h.disk.version
 		h.disk = newDiskHistory()
-		h.disk.damaged = true
+		h.disk.damaged, h.disk.needy, h.disk.version = true, true, version
+	}
+}
+
+// outdated reports whether the vault has changed since the process began.
+func (h *history) outdated() bool { return h.run.version < len(h.versions)-1 }
+
+// forgetVersion starts a new bill. What was saved of the file that never changes still counts.
+func (h *history) forgetVersion() {
+	d := &h.disk
+	maps.DeleteFunc(d.saved, func(chunk int, _ time.Duration) bool { return chunk >= h.terms.Steady })
+	maps.DeleteFunc(h.everServed, func(chunk int, _ bool) bool { return chunk >= h.terms.Steady })
+	clear(h.run.fresh)
+	d.paid, d.served, d.reads = map[int]time.Duration{}, map[int]bool{}, 0
+}
+
+func (h *history) deadline() {
+	if slices.Contains(h.terms.Dead, h.name) {
+		return
+	}
+	if !h.run.done || h.outdated() {
+		h.broke(Finishes, "is not done")
+	} else if h.terms.Leaves && !h.run.exited {
+		h.broke(Leaves, "is done, but has not exited")
+	}
+}
+
+// left follows an exit with status 0. Under the direct rule nobody needs anybody.
+func (h *history) left(peers map[string]*history) {
+	for _, name := range h.terms.Honest {
+		if peers[name].disk.needy && h.run.signal == "" && h.terms.Rule != "direct" {
+			h.broke(Stays, "leaves before %s, which lost its copy, has begun", name)
+		}
 	}
 }
 
@@ -226,7 +283,7 @@ func (h *history) served(e Entry) {
 	} else if last, again := h.run.last[e.N]; ok && again && e.Asked < last.At && (e.Asked-last.Asked).Abs() < atOnce {
 		h.broke(PaidOnce, "asks for chunk %d twice at once", e.N)
 	}
-	if h.run.fresh != nil && e.Asked > h.run.began { // and not by a process that is now dead
+	if h.run.fresh != nil && e.Asked > h.run.began && !h.outdated() { // and not by a process that is now dead
 		h.run.fresh[e.N], h.run.last[e.N] = moment{e.At, h.run.reports}, e
 	}
 	d.served[e.N], h.everServed[e.N] = true, true
@@ -257,22 +314,25 @@ func (h *history) sawOutput(e Entry) {
 	switch {
 	case h.run.done && !h.disk.damaged && (e.Text != h.run.doneAs.Text || e.N != h.run.doneAs.N):
 		h.broke(DoneIsFinal, "has an output that changed after done")
-	case e.Text != "" && e.Text != h.terms.SHA256 && !h.disk.damaged:
+	case e.Text != "" && !slices.Contains(h.versions, e.Text) && !h.disk.damaged:
 		h.broke(WholeOutput, "has something else at its output path")
+	case slices.Index(h.versions, e.Text)+1 < h.disk.whole:
+		h.broke(WholeOutput, "has an older copy than it called done, or none")
 	}
 }
 
 // done follows an Output that was taken when the peer said it.
 func (h *history) done() {
 	h.run.done, h.run.doneAs, h.disk.damaged = true, h.output, false
-	if h.output.Text != h.terms.SHA256 {
+	h.disk.whole = slices.Index(h.versions, h.output.Text) + 1
+	if h.disk.whole <= h.run.version {
 		h.broke(ExactCopy, "says done, but its output's hash is %q", h.output.Text)
 	}
 	for chunk := range h.terms.Chunks {
 		if !h.run.saved[chunk] {
 			h.broke(SavedByDone, "says done, but never that chunk %d is saved", chunk)
 		}
-		if h.terms.Rule == "direct" && !h.everServed[chunk] {
+		if h.terms.Rule == "direct" && !h.everServed[chunk] && (chunk < h.terms.Steady || !h.outdated()) {
 			h.broke(RightRule, "did not read chunk %d itself", chunk)
 		}
 	}
@@ -280,6 +340,7 @@ func (h *history) done() {
 
 func (h *history) exited(status int) {
 	r := &h.run
+	r.exited = true
 	if r.alone {
 		h.kept(r.saved, "does not say so again after a restart")
 	}
@@ -287,7 +348,7 @@ func (h *history) exited(status int) {
 	case r.signal == "kill" && status == -1:
 	case r.signal == "term" && status == -1 && r.reports == 0 && !r.done: // before it could catch signals
 	case r.done && status == 0:
-	case !r.done && status == 1 && (r.signal != "" || r.full):
+	case !r.done && status == 1 && (r.signal != "" || r.full || r.mistaken || h.outdated()):
 	default:
 		h.broke(ExitStatus, "exits with status %d; done: %t", status, r.done)
 	}

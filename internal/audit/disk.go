@@ -1,11 +1,14 @@
 package audit
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 )
 
 // empty leaves the folder itself, which may be a mount point.
@@ -65,12 +68,61 @@ func overwrite(path string, data []byte) error {
 	return errors.Join(os.WriteFile(path, data, 0o644), os.Chtimes(path, info.ModTime(), info.ModTime()))
 }
 
+// flipUnseen flips a bit through a mapping. On a tmpfs that changes none of the file's times, as
+// rot beneath the file system would not. Elsewhere the inode's time of change tells of it.
+func flipUnseen(path string, r *rand.Rand) (unseen bool, err error) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	before, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	data, err := syscall.Mmap(int(f.Fd()), 0, int(before.Size()), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return false, err
+	}
+	at := r.IntN(len(data))
+	copy(data[at:], []byte{bytes.Clone(data)[at] ^ 1}) // a page that was read first is written without a fault
+	if err := syscall.Munmap(data); err != nil {
+		return false, err
+	}
+	after, err := f.Stat()
+	if err != nil || after.ModTime().Equal(before.ModTime()) {
+		return err == nil, err
+	}
+	return false, os.Chtimes(path, before.ModTime(), before.ModTime())
+}
+
 const smallDisk = 16 << 20
 
 // mountSmall gives a folder a disk that can be filled. That takes root, or a namespace of one's own.
 func mountSmall(folder string) (unmount func(), err error) {
 	err = exec.Command("mount", "-t", "tmpfs", "-o", "size=16m", "tmpfs", folder).Run()
 	return func() { exec.Command("umount", "-l", folder).Run() }, err
+}
+
+// mountOverlay hides that a folder is on a tmpfs, whose files' times a program may know not to trust.
+func mountOverlay(folder string) (unmount func(), err error) {
+	options := []string{"userxattr"}
+	for _, layer := range []string{"lowerdir", "upperdir", "workdir"} {
+		options = append(options, layer+"="+folder+"."+layer)
+		if err := os.Mkdir(folder+"."+layer, 0o755); err != nil {
+			return nil, err
+		}
+	}
+	if err := exec.Command("mount", "-t", "overlay", "-o", strings.Join(options, ","), "overlay", folder).Run(); err != nil {
+		return nil, err
+	}
+	unmount = func() { exec.Command("umount", "-l", folder).Run() }
+	// Where the tmpfs has no extended attributes, the overlay cannot move a folder.
+	from, to := filepath.Join(folder, "from"), filepath.Join(folder, "to")
+	if err = errors.Join(os.MkdirAll(from+"/a/b", 0o755), os.Rename(from+"/a", to), empty(folder)); err != nil {
+		unmount()
+	}
+	return unmount, err
 }
 
 // fill takes all the room that is left on a small disk.

@@ -20,6 +20,7 @@ type Night struct {
 	Busy    time.Duration // how long the vault makes a quiet night's reads take
 	Peers   []Role
 	Mishaps []Mishap // of the whole fleet; they may overlap
+	Week    []Turn   `json:",omitempty"` // if any, the fleet plays these nights, and its peers have no mishaps of their own
 
 	silence time.Duration // for its Watchers; tests shorten it
 }
@@ -30,6 +31,7 @@ type Role struct {
 	Dead      bool     // it does not come back from its last mishap
 	Capped    bool     // it has too low a --max-reads until its mishaps are over
 	Slow      bool     // it has a thin downlink
+	Overlaid  bool     `json:",omitempty"` // in a week, its folder is an overlay, if mounting is allowed
 	Mishaps   []Mishap // one after another
 }
 
@@ -157,5 +159,9 @@ func (n *Night) cast(d dice, peers int) {
 }
 
 func (n Night) String() string {
-	return fmt.Sprintf("seed %d: %d peers, %s rule, beta %g, patience %v", n.Seed, len(n.Peers), n.Rule, n.Beta, n.Patience)
+	kind := "seed"
+	if n.Week != nil {
+		kind = "week"
+	}
+	return fmt.Sprintf("%s %d: %d peers, %s rule, beta %g, patience %v", kind, n.Seed, len(n.Peers), n.Rule, n.Beta, n.Patience)
 }

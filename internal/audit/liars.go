@@ -38,7 +38,7 @@ func (s *stage) startLiars() (stop func() error, err error) {
 	if len(plot.Liars) == 0 {
 		return func() error { return nil }, nil
 	}
-	url, closeTwin, err := s.twin()
+	url, closeTwin, err := s.twin(s.vault.version())
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@
 //	draw.go     a night's fleet and faults, from a seed
 //	night.go    running one
 //	actor.go    taking one peer through its faults
+//	week.go     several nights of one fleet, and what befalls it between them
 package audit
 
 import (
@@ -28,6 +29,8 @@ type Kind string
 const (
 	Launched   Kind = "launched"    // a process starts; N is its --max-reads
 	Alone      Kind = "alone"       // the process just launched can reach neither peers nor chunks, and must say what it kept
+	Mistaken   Kind = "mistaken"    // the process just launched has a wrong command, and gets no chunks
+	Published  Kind = "published"   // the vault has a new version; Text is its SHA-256
 	Signalled  Kind = "signalled"   // Text is kill or term
 	Exited     Kind = "exited"      // N is the exit status, or -1 after a signal
 	Served     Kind = "served"      // the vault gave out chunk N, which was asked for at Asked
@@ -70,7 +73,9 @@ type Entry struct {
 type Terms struct {
 	Rule   string
 	Chunks int    // of the dataset; a seal's are numbered after them
-	SHA256 string // of the dataset
+	SHA256 string // of the dataset's first version
+	Steady int    // so many of its first chunks are a file that no version changes
+	Leaves bool   // peers must have exited by each deadline
 	Bound  int    // the most chunks that a peer may read
 	Honest []string
 	Dead   []string // those of them that need not finish

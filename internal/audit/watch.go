@@ -47,14 +47,14 @@ func (w *Watcher) note(e Entry) {
 func (w *Watcher) out() string { return filepath.Join(w.Folder, "copy") }
 
 // Launch starts a process. The one before must have ended.
-func (w *Watcher) Launch() error { return w.launch(false) }
+func (w *Watcher) Launch() error { return w.launch("") }
 
 // LaunchAlone asks the peer what it has kept: it runs it with nobody to get
 // anything from, for a few seconds and then until it has named all that it once
 // called saved, and kills it. Waiting cannot give it a lost chunk back, so a peer
 // is given up on only when it has named none of the rest for minutes.
 func (w *Watcher) LaunchAlone() error {
-	if err := w.launch(true); err != nil {
+	if err := w.launch(Alone); err != nil {
 		return err
 	}
 	silence := cmp.Or(w.silence, grace)
@@ -76,11 +76,14 @@ func (w *Watcher) LaunchAlone() error {
 	return nil
 }
 
-func (w *Watcher) launch(alone bool) error {
+// launch starts a process that is Alone, Mistaken, or neither.
+func (w *Watcher) launch(as Kind) error {
 	args := slices.Concat(w.Command, []string{"--json", "--out", w.out(), "--max-reads", fmt.Sprint(w.MaxReads)})
 	w.note(Entry{Kind: Launched, N: w.MaxReads})
-	if alone {
-		w.note(Entry{Kind: Alone})
+	if as != "" {
+		w.note(Entry{Kind: as})
+	}
+	if as == Alone {
 		args = append(args, "--listen", "127.0.0.1:0", "--peer-proxy", "socks5://127.0.0.1:1")
 	}
 	log, err := os.OpenFile(w.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -178,9 +181,21 @@ func (w *Watcher) noteUsage() {
 
 func (w *Watcher) noteOutput() {
 	e := Entry{Kind: Output}
-	if info, err := os.Stat(w.out()); err == nil {
-		data, _ := os.ReadFile(w.out())
-		e.Text, e.N = fmt.Sprintf("%x", sha256.Sum256(data)), int(info.ModTime().UnixNano())
+	if top, err := os.Stat(w.out()); err == nil {
+		sum := sha256.New()
+		for _, f := range w.Data.files() {
+			path := filepath.Join(w.out(), f.name)
+			if info, err := os.Stat(path); err == nil {
+				data, _ := os.ReadFile(path)
+				sum.Write(data)
+				e.N = max(e.N, int(info.ModTime().UnixNano()))
+			}
+		}
+		if now, err := os.Stat(w.out()); top.IsDir() && err == nil && !os.SameFile(top, now) {
+			w.noteOutput() // the tree was swapped, and the old one may have been half removed
+			return
+		}
+		e.Text = fmt.Sprintf("%x", sum.Sum(nil))
 	}
 	w.note(e)
 }
@@ -191,10 +206,12 @@ func (w *Watcher) Inspect() {
 	w.noteOutput()
 	found, size := make([]bool, w.Data.Chunks()), w.Data.ChunkSize
 	for _, path := range filesIn(w.Folder) {
-		file, _ := os.ReadFile(path)
-		for chunk := range found {
-			from, to := chunk*size, min((chunk+1)*size, len(w.Data.Bytes))
-			found[chunk] = found[chunk] || to <= len(file) && bytes.Equal(file[from:to], w.Data.Bytes[from:to])
+		has, _ := os.ReadFile(path)
+		for _, f := range w.Data.files() {
+			for from := 0; from < len(f.bytes); from += size {
+				chunk, to := f.firstChunk+from/size, min(from+size, len(f.bytes))
+				found[chunk] = found[chunk] || to <= len(has) && bytes.Equal(has[from:to], f.bytes[from:to])
+			}
 		}
 	}
 	var ranges Ranges
