@@ -3,9 +3,34 @@
 Every test so far was written with the code that it tests. The audit was not: `internal/audit` has its own vault,
 network, recorder and checker, and drives the shipped program. [docs/promises.md](../docs/promises.md) lists what it checks.
 
+## Weeks
+
+The audit passed while 0790001 had 97 bugs, for each of its fleets played one night of one file, with the right command. So `--weeks` adds fleets that play six nights
+on a tree of two files, of which one changes. The old seeds draw the same faults as before. The checker now knows versions, and has three more objections:
+a copy that goes back or vanishes, a peer that leaves before a wiped one has begun, and, in a week, a `get` that does not exit.
+
+| Fault | What 0790001 broke, with that fault alone |
+|---|---|
+| Four wrong commands (URL, checksums, chunk size, `--faults`), each stopped | `saved-is-kept` and `never-reread`, under all three rules tried |
+| Two changes of the vault in one sync | `never-reread` under the seal rule; nothing under the crash and checksum rules |
+| One bit that rots between nights, and changes no time | `exact-copy`, under all five rules |
+| A restored backup, and a late start | `stays` and `finishes`, under all three rules tried |
+| One version run again, with a wiped node that starts late | The same |
+
+The rot is written through a mapping on a tmpfs. At first that caught nothing, since 0790001 knew not to trust a tmpfs's times; now an overlay hides it.
+The first ten weeks found one bug in the mended code: [wrong-command-drops-paid](bug-wrong-command-drops-paid.md).
+
+| Run after that mend, on a shared machine | Result |
+|---|---|
+| `AT_ONCE=180 PEERS=48 cmd/audit/all.sh 20000`: 200 fleets and 40 weeks, 3,299 peers, 7,511 launches, 4,223 `done`s, 548,248 chunks served, every fault under every rule. The rot had no overlay yet | Passed, in 23 minutes, on three cores and 3.7 GB |
+| In it, the five large fleets, with 48 peers each and not 800 | Passed; 3.8, 1.4, 5.2, 1.6 and 14.7 shares at worst |
+| 20 weeks from 30000, with the overlay, at a load average of 300 on 32 cores | Passed |
+
+Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A wrong command gets no data, so none runs to its end unless the peer had it all.
+
 ## Where it stands
 
-The last whole check was at 2536d49. **No promise was broken, and every run passed.** Nothing was run again to make it pass.
+The last check at full size was at 2536d49. **No promise was broken, and every run passed.** Nothing was run again to make it pass.
 The two checks just before it, at [69c9e35](#the-check-at-69c9e35) and [18ff472](#the-check-at-18ff472), both failed, and each was followed by a fix.
 The checker wrote none of mete, but did mend the audit's listeners and draft one of those fixes.
 
