@@ -10,4 +10,6 @@
 
 **Cost.** If a vault does keep a true ETag across a change, in mid-sync, that file fails its hash first, and needs its second try or a new seed.
 
+**Tried.** At first they were kept as settled where peers may lie too, which was [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md). There they are now provisional.
+
 **Test.** `TestCorrectingAHashInMidSyncKeepsWhatWasSaved` fails without the fix.

@@ -12,6 +12,6 @@ pieces that are in the table as far as it came, or a whole file that matches its
 
 **Cost.** The rest is read again, though it was called saved. To drop a hash in mid-sync over plain HTTP so costs the unfinished files that it covered.
 
-**Left.** `--skip-weak-checksums` makes no new job, and so keeps what was read once on the strength of a weak sum. That is from reading the code.
+**Tried.** The first mend missed [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md) and [inherited-flip-is-signed](bug-inherited-flip-is-signed.md). Its cost is the known issue [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md).
 
 **Test.** `TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice` fails without the fix.

@@ -153,6 +153,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
 - [failed-file-is-inherited](bug-failed-file-is-inherited.md): A file that had failed its sum came back from an earlier job
+- [failed-hash-is-forgotten](bug-failed-hash-is-forgotten.md): Bytes that had failed a hash were called done once that was gone
 - [failed-open-fails-done-run](bug-failed-open-fails-done-run.md): A peer that had run out of descriptors exited with 1 after done
 - [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
@@ -169,6 +170,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [hook-reruns-for-passing-file](bug-hook-reruns-for-passing-file.md): A file that passes away after the hook had it run again at every restart
 - [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md): An idle agent asked for the sizes of an object's parts at every check
 - [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
+- [inherited-flip-is-signed](bug-inherited-flip-is-signed.md): A sealed job's single read was inherited by the checksum rule, and signed
 - [json-steers-terminal](bug-json-steers-terminal.md): A peer could put a terminal's control characters into the JSON output
 - [killed-publish-sets-copy-aside](bug-killed-publish-sets-copy-aside.md): A kill just after the exchange had the older copy set aside
 - [killed-sweep-then-moved](bug-killed-sweep-then-moved.md): A copy that was moved after a kill in the sweep was set aside
@@ -195,6 +197,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
 - [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal
 - [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md): A peer that had polled, and left by its `--linger`, held the fleet for good
+- [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
 - [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
@@ -243,6 +246,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
 - [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md): A single read outlived the seal or hash that had spared its second
 - [unit-filter-pins-every-file](bug-unit-filter-pins-every-file.md): Without `cachestat`, every file on ext4 with data=journal counted as mapped
+- [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): Taking a sum away in mid-sync costs what was read once on its strength (open)
 - [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer
 - [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version
 - [upgrade-still-replaces-copy](bug-upgrade-still-replaces-copy.md): In two plain cases the upgrade still replaced an exact copy
@@ -250,3 +254,4 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved
+- [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum

@@ -201,7 +201,9 @@ func (n *Node) judged(file int, match bool) {
 	v.Lock()
 	news := v.failing[file] == match
 	if news {
-		v.failing[file], v.unnoted = !match, true
+		if v.failing[file], v.unnoted = !match, true; !match {
+			depot.NoteMismatch(n.disk.depot.Store, file)
+		}
 	}
 	now := news && time.Since(v.noted) > syncEvery
 	if v.Unlock(); now {

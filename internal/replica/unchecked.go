@@ -2,64 +2,136 @@ package replica
 
 import (
 	"bytes"
-	"crypto/sha256"
+	"io"
 	"maps"
+	"slices"
 
+	"mete/internal/checksum"
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/store"
 )
 
-// Where reads are made twice, a sum or a seal spares the second, and a piece is saved before either has judged it.
-// If the next job has neither, nothing ever would. So it takes only what the donor's own sum or seal bears out.
+// match.go says whose word a job takes. This file has the one rule for bytes that nobody lied about, and may yet be wrong.
+//
+// A job saves a piece before its sum or seal has judged it. So a piece of an unfinished job is in doubt, until one has, if
+//
+//   - it was read once on the strength of that sum or seal, where reads are made twice;
+//   - its file has failed a sum; or
+//   - its file now has another hash, and so may have changed under its ETag.
+//
+// No job signs a piece in doubt, or says done on it. What can be judged at once, is: a whole file by the heir's sum, or else by
+// the donor's, and a piece by the donor's seal, as far as its table came. Any other piece in doubt is taken
+//
+//   - as settled, by a job that has a sum for it and signs nothing that the doubt could make false;
+//   - as provisional, by one whose hash or seal can settle it without a signature;
+//   - and otherwise not at all.
 
-// checkedFor returns a donor without the pieces that rest on one read, and that j would not check.
-func (r *Replica) checkedFor(j *job.Job) (*Replica, error) {
-	if r.Finished || len(j.SealPages) > 0 {
-		return r, nil
+// A standing is what is known of an unfinished donor's file.
+type standing struct {
+	once, failed, rehashed bool // the three doubts
+	sum                    bool // the donor had a sum, and a mismatch would count
+	heirChecks             bool // the heir has one, which will not turn out to be none
+}
+
+func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) standing {
+	was, want := r.Job.Files[f.old], j.Files[f.file].Checksum
+	had, sealed := was.Checksum, r.Job.Rule == job.Seal
+	return standing{
+		once: p.ReadTwice && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
+		// It may have taken what failed from another job. One with no sum or seal did not.
+		failed:     (sealed || had.Known()) && slices.ContainsFunc(jobs, func(other *Replica) bool { return other.sawFail(was, p) }),
+		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want,
+		sum:        counts(had, p) && !had.Presumed,
+		heirChecks: want.Known() && (!want.Presumed || want == had),
+	}
+}
+
+func counts(sum dataset.Checksum, p store.Policy) bool {
+	return sum.Trusted() || sum.Known() && !p.SumsWaived
+}
+
+func (r *Replica) sawFail(f dataset.File, p store.Policy) bool {
+	was, ok := r.mismatched[f.Name]
+	return ok && !r.Finished && was.Same(f) && counts(was.Checksum, p)
+}
+
+// bars reports whether j may not take the file's pieces as settled before they are judged.
+func (s standing) bars(j *job.Job, file int) bool {
+	return !s.heirChecks && (s.once || s.failed) || s.once && j.Unguarded(file) || s.rehashed && j.Rule.Signed()
+}
+
+// judged reports whether j need not ask what is in doubt: nothing is, or it has a seal to hold every piece to.
+func (r *Replica) judged(j *job.Job) bool { return r.Finished || len(j.SealPages) > 0 }
+
+// outlivesSum reports whether j, which has this job's name, lacks a weak sum that some of its pieces wait for.
+func (r *Replica) outlivesSum(j *job.Job, p store.Policy) bool {
+	return !r.judged(j) && slices.ContainsFunc(pairs(j, r), func(f pair) bool {
+		return r.standing(j, f, p, []*Replica{r}).bars(j, f.file)
+	})
+}
+
+// checkedFor returns a donor with what j may take as settled, and then with anything that it may take as provisional.
+func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*Replica, error) {
+	if r.judged(j) {
+		return []*Replica{r}, nil
 	}
 	var table []byte
-	if r.Job.Rule == job.Seal {
+	sealed := r.Job.Rule == job.Seal
+	if sealed {
 		var err error
 		if table, err = store.ReadTable(r.out); err != nil && !store.Missing(err) {
 			return nil, err
 		}
 	}
-	checked := *r
-	checked.settled, checked.remnants, checked.unjudged = maps.Clone(r.settled), maps.Clone(r.remnants), map[int]bool{}
-	for _, p := range pairs(j, r) {
-		sealed, summed := r.Job.Rule == job.Seal, len(r.Job.SealPages) == 0 && !r.Job.Unguarded(p.old)
-		if j.Files[p.file].Checksum.Known() || !sealed && !summed { // under the direct rule a seal judges each read at once
-			continue
-		}
-		if _, whole := r.roots(p.old); summed && whole {
-			checked.unjudged[p.old] = true
-			continue
-		}
-		for piece, end := r.Job.Layout.FilePieces(p.old); piece < end; piece++ {
-			if delete(checked.remnants, piece); summed || r.firsthand(piece) && !r.inTable(table, piece) {
-				delete(checked.settled, piece)
+	sure, rest := *r, *r
+	sure.settled, sure.remnants, sure.owed, sure.barred = maps.Clone(r.settled), maps.Clone(r.remnants), map[int]bool{}, map[int]bool{}
+	rest.settled, rest.remnants, rest.unsure = map[int]dataset.Hash{}, nil, true
+	for _, f := range pairs(j, r) {
+		s, want := r.standing(j, f, p, donors), j.Files[f.file].Checksum
+		barred := s.bars(j, f.file)
+		sure.barred[f.old] = barred
+		switch _, whole := r.roots(f.old); {
+		case whole && want.Known() && !want.Presumed: // mayHave tries it
+		case whole && (s.sum || barred && !sealed): // it may have failed though no record says so, as earlier releases kept none
+			sure.owed[f.old] = true
+		case barred:
+			for piece, end := r.Job.Layout.FilePieces(f.old); piece < end; piece++ {
+				delete(sure.remnants, piece)
+				root, ok := r.settled[piece]
+				if !ok || sealed && !s.rehashed && (!r.firsthand(piece) || r.inTable(table, piece)) {
+					continue
+				}
+				if delete(sure.settled, piece); j.Rule == job.Checksum && want.Trusted() {
+					rest.settled[piece] = root
+				}
 			}
 		}
 	}
-	return &checked, nil
+	if len(rest.settled) == 0 {
+		return []*Replica{&sure}, nil
+	}
+	return []*Replica{&sure, &rest}, nil
 }
 
 // inTable reports whether the seal, as far as its table has come, has a piece's root.
 func (r *Replica) inTable(table []byte, piece int) bool {
-	root, at := r.settled[piece], piece
-	if marker, roots := r.Job.MarkerRoots(); piece >= marker+len(roots) {
-		at -= len(roots)
-	} else if piece >= marker {
+	root := r.settled[piece]
+	at, listed := r.Job.TableOffset(piece)
+	if !listed {
+		marker, roots := r.Job.MarkerRoots()
 		return root == roots[piece-marker]
 	}
-	return bytes.HasPrefix(table[min(at*sha256.Size, len(table)):], root[:])
+	return bytes.HasPrefix(table[min(at, len(table)):], root[:])
 }
 
-// sumFor returns what a donor's file must match to be taken for one with this checksum.
-func (r *Replica) sumFor(file int, want dataset.Checksum) dataset.Checksum {
-	if r.unjudged[file] {
-		return r.Job.Files[file].Checksum
-	}
-	return want
+// bearsOut reports whether a file, open as from, matches the donor's own sum, if it has to.
+func (r *Replica) bearsOut(file int, from io.ReaderAt) bool {
+	return !r.owed[file] || r.passes(file, from, r.Job.Files[file].Checksum)
+}
+
+// passes tries a sum on a whole file. One with a block that is lost can't be tried, and passes unless it is in doubt.
+func (r *Replica) passes(file int, from io.ReaderAt, sum dataset.Checksum) bool {
+	match, err := checksum.Matches(sum, io.NewSectionReader(from, 0, r.Job.Files[file].Size))
+	return match || err != nil && !r.barred[file]
 }

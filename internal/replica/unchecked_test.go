@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"crypto/md5"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -9,6 +12,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/node"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
@@ -86,4 +90,154 @@ func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 			t.Errorf("where the ETag is an mtime is %t, it kept %d bytes, not %d", mtime, e.Bytes, want)
 		}
 	}
+}
+
+// stopped leaves the first pieces of a job at out, all of them its own reads. The first has a wrong bit if flipped.
+func stopped(t *testing.T, out string, j *job.Job, pieces int, flipped, failed bool) {
+	st, _, err := node.OpenStore(out, j, store.Policy{})
+	check(t, err)
+	for piece := range pieces {
+		p, data := truth(j, piece)
+		if piece == 0 && flipped {
+			data[0] ^= 1
+			p.Root = j.Root(piece, data)
+		}
+		check(t, st.WritePiece(p, data))
+		depot.KeepRecord(st, verify.OwnRead(piece, p.Root))
+	}
+	if failed {
+		depot.NoteMismatch(st, 0)
+	}
+	_, err = st.Sync()
+	check(t, errors.Join(err, st.Close()))
+}
+
+// The kinds of job, by their rule and what they have to check the first file against.
+func jobKinds() map[string]func(*job.Spec) {
+	crash := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
+	weak := func(s *job.Spec) {
+		s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(content(s.Files[0])))}
+	}
+	presumed := func(s *job.Spec) { s.Files[0].Checksum.Presumed = true }
+	stale := func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" }
+	return map[string]func(*job.Spec){
+		"crash": crash, "crash+weak": all(crash, weak), "crash+presumed": all(crash, weak, presumed),
+		"crash+hash": all(withHashes, crash), "crash+stale": all(withHashes, crash, stale),
+		"quorum": all(), "quorum+weak": weak, "quorum+hash": all(withHashes, func(s *job.Spec) { s.Rule = job.Quorum }),
+		"checksum": withHashes, "checksum+stale": all(withHashes, stale),
+		"seal": func(s *job.Spec) {
+			s.Rule, s.SealPages = job.Seal, make([]dataset.Hash, 7)
+			s.Files = append(s.Files, dataset.File{Size: 21 * sha256.Size, Seal: true})
+		},
+	}
+}
+
+// The first job is stopped with half of a file, or all. The next has a new seed, unless it is the same.
+func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
+	type given int
+	const (
+		twice given = 1 << iota // reads are made twice
+		whole
+		flipped
+		failed
+		waived
+		same
+	)
+	kinds := jobKinds()
+	for _, c := range []struct {
+		was, is              string
+		given                given
+		settled, provisional int
+	}{
+		// Nothing is in doubt.
+		{"crash", "crash", twice, 5, 0},
+		{"quorum", "checksum", twice, 5, 0},
+		{"checksum", "quorum", twice, 5, 0}, // whose pieces were signed, and so read twice
+		{"crash+hash", "crash", 0, 5, 0},
+		{"seal", "checksum", 0, 5, 0},
+		{"crash+weak", "crash", same | waived, 5, 0},
+		// It was read once.
+		{"crash+hash", "crash", twice, 0, 0},
+		{"crash+hash", "crash+weak", twice, 5, 0},
+		{"crash+hash", "crash+presumed", twice, 0, 0},
+		{"crash+presumed", "crash+presumed", twice, 5, 0},
+		{"crash+hash", "crash", twice | whole, 10, 0},
+		{"crash+hash", "crash", twice | whole | flipped, 0, 0},
+		{"crash+hash", "seal", twice, 0, 5},
+		{"crash+weak", "crash", twice | same | waived, 0, 0},
+		{"crash+weak", "crash", twice | same | waived | whole, 10, 0},
+		{"crash+weak", "crash", twice | same | waived | whole | flipped, 0, 0},
+		{"crash+presumed", "crash", twice | same | waived, 0, 0},
+		{"seal", "crash+hash", twice, 5, 0},
+		{"seal", "checksum", twice, 0, 5},
+		{"seal", "checksum", twice | whole, 10, 0},
+		{"seal", "checksum", twice | whole | flipped, 0, 0},
+		{"seal", "quorum+weak", twice, 0, 0},
+		{"seal", "quorum", twice | whole, 0, 0},
+		// Its file has failed.
+		{"crash+hash", "crash", whole | flipped, 0, 0}, // as an earlier release left it
+		{"checksum", "quorum", whole | flipped, 0, 0},
+		{"crash+weak", "crash", whole | flipped, 0, 0},
+		{"crash+hash", "crash", failed, 0, 0},
+		{"checksum", "quorum", failed, 0, 0},
+		{"crash+hash", "crash", failed | waived, 0, 0},
+		{"crash+hash", "crash", failed | whole, 10, 0}, // and has matched since
+		{"checksum", "checksum", failed, 5, 0},
+		{"quorum+weak", "quorum", failed | same | whole | flipped, 0, 0},
+		{"crash+weak", "crash", failed | waived | whole | flipped, 10, 0}, // the operator's word that the sum is at fault
+		{"crash+weak", "crash", failed | waived | same | whole | flipped, 10, 0},
+		// It has another hash.
+		{"crash+stale", "crash+hash", 0, 5, 0},
+		{"checksum+stale", "checksum", 0, 0, 5},
+		{"checksum+stale", "checksum", failed | whole, 10, 0},
+		{"checksum+stale", "checksum", whole | flipped, 0, 0},
+		{"checksum+stale", "quorum+hash", 0, 0, 0},
+	} {
+		t.Run(fmt.Sprintf("%s to %s, %06b", c.was, c.is, c.given), func(t *testing.T) {
+			t.Parallel()
+			has := func(g given) bool { return c.given&g != 0 }
+			was, is := newJob(t, kinds[c.was]), newJob(t, kinds[c.is])
+			if !has(same) {
+				is = newJob(t, all(kinds[c.is], func(s *job.Spec) { s.Seed = "next" }))
+			} else if was.ID != is.ID {
+				t.Fatal("the jobs have two names")
+			}
+			out, pieces := filepath.Join(t.TempDir(), "out"), 5
+			if has(whole) {
+				pieces = 10
+			}
+			stopped(t, out, was, pieces, has(flipped), has(failed))
+			for range 2 { // a restart changes nothing
+				_, err := Inherit(t.Context(), out, is, store.Policy{ReadTwice: has(twice), SumsWaived: has(waived)}, nil)
+				check(t, err)
+				if r := open(t, out); len(r.settled) != c.settled || len(r.provisional) != c.provisional {
+					t.Fatalf("%d pieces are settled and %d provisional, not %d and %d", len(r.settled), len(r.provisional), c.settled, c.provisional)
+				}
+			}
+		})
+	}
+}
+
+func TestAJobInBetweenDoesNotClearAFileThatHasFailed(t *testing.T) {
+	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+	stopped(t, out, newJob(t, kinds["crash+hash"]), 5, true, true)
+	for n, c := range []struct {
+		kind string
+		want int
+	}{{"crash+hash", 5}, {"crash", 0}} {
+		_, err := Inherit(t.Context(), out, newJob(t, all(kinds[c.kind], func(s *job.Spec) { s.Seed = fmt.Sprint(n) })), store.Policy{}, nil)
+		if check(t, err); len(open(t, out).settled) != c.want {
+			t.Errorf("%s has %d pieces, not %d", c.kind, len(open(t, out).settled), c.want)
+		}
+	}
+}
+
+func TestDroppingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
+	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+	stopped(t, out, newJob(t, kinds["crash+hash"]), 5, false, false)
+	e, err := Inherit(t.Context(), out, newJob(t, kinds["crash"]), store.Policy{ReadTwice: true}, nil)
+	if check(t, err); e.Bytes < 500 {
+		err = fmt.Errorf("it kept %d of the 500 bytes that were saved", e.Bytes)
+	}
+	knownbug.Expect(t, "unjudged-saved-is-rebought", err)
 }

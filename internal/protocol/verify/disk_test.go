@@ -72,3 +72,20 @@ func TestACopyIsNotCompleteUntilAllOfTheSealIsHeldAgainstIt(t *testing.T) {
 		t.Error("the bad read was not mended")
 	}
 }
+
+func TestAnEarlierJobsReadThatWaitsForTheHashIsNotSampled(t *testing.T) {
+	const pieces = 200
+	stage := NewStage(Config(job.Checksum, peers, liars, pieces))
+	for _, own := range []bool{false, true} {
+		p := stage.NewPeer(0)
+		for i := range pieces - 1 {
+			if p.Disk[i].Version = True; own {
+				p.Config.Records = append(p.Config.Records, verify.OwnRead(i, stage.Root(i, True)))
+			}
+		}
+		p.Start().Tick(0)
+		if sampled := p.Budget.Spent() > 0; sampled == own {
+			t.Errorf("where they are its own reads is %t, it samples them is %t", own, sampled)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
+)
+
+func TestAFileThatFailsItsHashIsOnRecordForLaterJobs(t *testing.T) {
+	l := newLoner(t)
+	spec := l.cfg.Job.Spec
+	spec.Files = slices.Clone(spec.Files)
+	spec.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: "aa"}
+	var err error
+	l.cfg.Job, err = job.New(spec)
+	l.must(err)
+	if done, err := l.run(0, nil); done || err == nil {
+		t.Fatalf("done is %t, and the run ended with: %v", done, err)
+	}
+	past, err := ReadPast(l.cfg.Out)
+	if l.must(err); len(depot.Mismatched(past.Job, past.Records)) != 1 {
+		t.Error("the record does not say so")
+	}
+}

@@ -1,0 +1,12 @@
+# Taking a sum away in mid-sync costs what was read once on its strength (open)
+
+**Showed.** Under `--read-twice always`, with no damage, a peer saved 75 chunks and was stopped. Then its seal went stale, or `--checksums` was left out. It bought 15 to 24 of them again.
+
+**Found by.** A tester of the core.
+
+**Cause.** It is the price of [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md), which was a wrong copy, and so worse. Those chunks were called saved, but nothing had verified them.
+
+**Left.** With its guard gone, only a second read can verify such a chunk. The one way round is to hold the next job to the hash that was taken away. That was not built: a hash is mostly taken
+away because it is wrong, and the run would then fail by it, on every peer that was told it.
+
+**Test.** `TestDroppingAHashInMidSyncKeepsWhatWasSaved` is expected to fail.
