@@ -1,13 +1,16 @@
-# A stop in a second read costs that read again (open)
+# A stop in a second read cost that read again
 
 **Showed.** Under `--read-twice always`, with a vault at 4 chunks a second, a peer was killed 9 s into its second reads. 24 chunks were bought a third time.
 A peer that is restarted more often than one such read takes never saves that piece.
 
 **Found by.** A tester of the core.
 
-**Cause.** `readAgain` reads into a buffer of its own, of which no record knows.
+**Cause.** `readAgain` read into a buffer of its own, of which no record knew.
 
-**Fix.** None was built. To log each chunk that was read alike, as spot checks are, would put a whole share in the journal and in memory. To keep them as remnants, in their place,
-should work, but a read that has been called off must then never write to a file that is being published.
+**Fix.** The first read is on the disk already, as the piece's part. Each sync now records the hash of as much of it as the second has borne out, as a remnant. The next run reads only the rest.
 
-**Test.** `TestAStopInASecondReadCostsNoThird` is expected to fail.
+**Cost.** Some 50 bytes of journal at each sync, for each second read that is under way.
+
+**Left.** What follows a chunk whose two reads differ is not kept. Nor is this record jotted down, so a kill in a slow sync still costs the second reads since the last one.
+
+**Test.** `TestAStopInASecondReadCostsNoThird` fails without the fix.

@@ -239,7 +239,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
 - [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
-- [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read costs that read again (open)
+- [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read cost that read again
 - [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"mete/internal/knownbug"
 	"mete/internal/source"
 )
 
@@ -54,9 +53,7 @@ func TestAStopInASecondReadCostsNoThird(t *testing.T) {
 	l.must(err)
 	mu.Lock()
 	defer mu.Unlock()
-	var broken error
 	if reads > 2 {
-		broken = fmt.Errorf("the first chunk was paid for %d times", reads)
+		t.Errorf("the first chunk was paid for %d times", reads)
 	}
-	knownbug.Expect(t, "second-read-is-not-kept", broken)
 }
