@@ -6,7 +6,10 @@
 
 **Cause.** It is the price of [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md), which was a wrong copy, and so worse. Those chunks were called saved, but nothing had verified them.
 
-**Left.** With its guard gone, only a second read can verify such a chunk. The one way round is to hold the next job to the hash that was taken away. That was not built: a hash is mostly taken
+**Fix, in part.** Under a seal, where reads are made twice, a piece is now called saved only once its page of the table is saved too. So what was called saved there is kept.
+That saves no read: a chunk that was read before its page came is still bought again. `TestUnderASealOneReadIsNotCalledSavedBeforeItsPage` fails without it.
+
+**Left.** A file's sum comes too late to wait for. With its guard gone, only a second read can verify such a chunk. The one way round is to hold the next job to the hash that was taken away. That was not built: a hash is mostly taken
 away because it is wrong, and the run would then fail by it, on every peer that was told it.
 
 **Test.** `TestDroppingAHashInMidSyncKeepsWhatWasSaved` is expected to fail.

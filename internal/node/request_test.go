@@ -120,3 +120,20 @@ func TestAPieceThatRotsWhileItIsWithheldIsNotCalledSaved(t *testing.T) {
 	s.workers.Wait()
 	s.syncSays("[[1 2]]")
 }
+
+// The table has two pages, and the second piece's root lies across both.
+func TestUnderASealOneReadIsNotCalledSavedBeforeItsPage(t *testing.T) {
+	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Name: "a", Size: 80}, {Size: 64, Seal: true}}, ChunkSize: 40, PieceChunks: 1,
+		Rule: job.Seal, SealPages: make([]dataset.Hash, 2), Declaration: job.Declaration{Risk: 0.5}})
+	must(t, err)
+	st, recovered, err := store.Open(store.Options{FS: memfs.New(), Out: "/out", Job: j.ID, Layout: j.Layout})
+	must(t, err)
+	kept, s := depot.New(st, recovered, &protocol.Config{Job: j}), &standoff{t: t}
+	s.Node = &Node{job: j, cfg: Config{ReadTwice: true, Report: func(e Event) { s.said += fmt.Sprint(e.Ranges) }}}
+	s.disk, s.vault = newDisk(s.Node, kept), newVault(s.Node, kept)
+	for piece, want := range []string{"", "", "[[0 1]]", "[[0 1]][[1 2]]"} {
+		data := make([]byte, j.Layout.Piece(piece).Size)
+		must(t, kept.WritePiece(store.Piece{Index: piece, Root: j.Root(piece, data), Settled: true}, data))
+		s.syncSays(want)
+	}
+}
