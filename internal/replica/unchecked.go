@@ -99,7 +99,7 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*
 			for piece, end := r.Job.Layout.FilePieces(f.old); piece < end; piece++ {
 				delete(sure.remnants, piece)
 				root, ok := r.settled[piece]
-				if !ok || sealed && !s.rehashed && (!r.firsthand(piece) || r.inTable(table, piece)) {
+				if !ok || sealed && !s.rehashed && (!r.wasRead(piece) || r.inTable(table, piece)) {
 					continue
 				}
 				if delete(sure.settled, piece); j.Rule == job.Checksum && want.Trusted() {

@@ -241,3 +241,24 @@ func TestDroppingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 	}
 	knownbug.Expect(t, "unjudged-saved-is-rebought", err)
 }
+
+// The second job has larger pieces, and reads the rest of one that the first had begun. The third allows for more liars.
+func TestChunksThatVotesSettledDoNotBecomeAnOwnRead(t *testing.T) {
+	for own, want := range map[bool]int64{false: 0, true: 200} {
+		first, out := newJob(t, nil), filepath.Join(t.TempDir(), "out")
+		if own {
+			stopped(t, out, first, 1, false, false)
+		} else {
+			out = save(t, first, 1, true)
+		}
+		larger := func(s *job.Spec) { s.PieceChunks = 20 }
+		second := newJob(t, larger)
+		_, err := Inherit(t.Context(), out, second, store.Policy{}, nil)
+		check(t, err)
+		stopped(t, out, second, 1, false, false)
+		e, err := Inherit(t.Context(), out, newJob(t, all(larger, func(s *job.Spec) { s.Declaration.Liars = 0.3 })), store.Policy{}, nil)
+		if check(t, err); e.Bytes != want {
+			t.Errorf("where the first job had read them itself is %t, the third took %d bytes, not %d", own, e.Bytes, want)
+		}
+	}
+}
