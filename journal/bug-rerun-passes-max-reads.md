@@ -8,7 +8,7 @@
 
 **Fix.** Such a check is in the count of the finished night, and so is one of a damaged seal. It goes to the node, or to a tab that names that job, so it is
 never held against another. At the ceiling the peer neither reads nor guesses: it says that it cannot tell, and how to go on. A new listing, a new ETag
-of the seal or a new seed or roster begins a new count, as before. No read is taken off a count any more, so those of an agent that waits for a seal count too.
+of the seal or a new seed or roster begins a new count, as before. No read is taken off a count any more, so those of an agent that [waits for a seal](bug-seal-wait-spends-ceiling.md) count too.
 
 **Cost.** A rerun with no read to spare exits 1, where 0790001 exits 0; the copy stays. An agent that is restarted then waits, and serves nobody. An idle one uses
 up to 24 reads a day, until it has spent half of its room. Then it misses a release that keeps every mtime and size, and warns of that. `--trust-mtime` has them go by the trailer that they have.

@@ -222,3 +222,71 @@ func TestTheJobOfALateSealGoesOnWithTheCount(t *testing.T) {
 		})
 	}
 }
+
+// The data is there, and its seal is not. However long that lasts, the night has its whole ceiling but for the first look.
+func TestWaitingForASealLeavesTheNightItsReads(t *testing.T) {
+	const ceiling = 20
+	limit := fmt.Sprint("--max-reads=", ceiling)
+	for _, command := range []string{"get", "agent"} {
+		for _, seal := range []string{"stale", "damaged"} {
+			t.Run(command+", "+seal, func(t *testing.T) {
+				s := newWebServer(t, 1)
+				s.release("monday", 1)
+				billed := s.meter()
+				if command == "get" {
+					s.getAlone(0, s.url, limit)
+				} else {
+					s.startAgent(limit, "--every=1h")
+					s.reach(s.names)
+					s.peers["p0"].kill()
+				}
+				tuesday := randomBytes("tuesday", (ceiling-6)*chunkSize)
+				if s.publish("genome", tuesday); seal == "damaged" {
+					s.publish(".mete.seal", make([]byte, chunkSize))
+				}
+				if command == "get" {
+					for range ceiling {
+						s.getAlone(1, s.url, limit)
+					}
+				} else {
+					agent := s.startAgent(limit, "--every=5ms")
+					until(func() bool { return billed.Load() > ceiling+2 || bytes.Contains(agent.output(), []byte(cannotCheck)) })
+					agent.kill()
+				}
+				if billed.Load() > ceiling+2 {
+					t.Errorf("a night and the wait after it were billed for %d reads", billed.Load())
+				}
+				s.seal()
+				if command == "get" {
+					s.start("p0", "get", s.url, limit)
+				} else {
+					s.startAgent(limit, "--every=1h")
+				}
+				p := s.peers["p0"]
+				if p.await(t, `"event":"done"|raise --max-reads`, 1); !bytes.Contains(p.output(), []byte(`"event":"done"`)) {
+					t.Errorf("the wait has used up the night's reads:\n%s", p.output())
+				}
+			})
+		}
+	}
+}
+
+func TestWaitingForTheFirstSealTakesATenthOfTheCeiling(t *testing.T) {
+	const limit = "--max-reads=20"
+	s := newWebServer(t, 1)
+	s.release("monday", 1)
+	s.publish("genome", randomBytes("tuesday", 14*chunkSize))
+	billed := s.meter()
+	for range 2 { // a restart gains nothing
+		agent := s.startAgent(limit, "--every=5ms")
+		until(func() bool {
+			return billed.Load() > 2 || bytes.Contains(agent.output(), []byte("only a change in the listing"))
+		})
+		if agent.kill(); billed.Load() != 2 {
+			t.Fatalf("the wait was billed for %d reads", billed.Load())
+		}
+	}
+	s.seal()
+	s.startAgent(limit, "--every=1h")
+	s.reach(s.names)
+}

@@ -45,18 +45,23 @@ func (m *Meter) follow(n *Node) (stop func()) {
 // errCannotCheck refuses a check, and with it the look: done would be a guess.
 var errCannotCheck = errors.New("it cannot tell whether the seal is new without reading that again, and the last copy stays as it is")
 
+// firstWait is what part of its ceiling a peer that has had no night yet may spend on waiting for a seal: a tenth.
+const firstWait = 10
+
 // A payment is for one reading of a part of the seal.
 type payment struct {
 	sealReader
 	part   string
 	again  bool // this version of it has been read before
+	inVain bool // and is read again only in the hope of another: by a SealWatch, or by a look after one that found it unfit
 	chunks int  // that have been paid for
 	onTab  int  // and those of them that can be refunded there
 
 	// These are as they stood before it.
 	judged bool
 	spent  int64 // by the job whose night it belongs to
-	check  bool  // that job is done, and nothing new has been seen since. The tab is then that of its checks
+	check  bool  // it is the last job's, as that is done or of other data, and this is nothing new. The tab is then that of its checks
+	waits  bool  // it only waits for a seal, and so is a check if there is a last job
 }
 
 // charge counts a read, durably, before it is made.
@@ -70,8 +75,10 @@ func (p *payment) charge(chunks int) error {
 	if p.judge(); p.check && most > 0 && p.reserve != nil {
 		*p.reserve = cmp.Or(*p.reserve, max(most-p.spent-p.tab.count(), 0)/2)
 		most -= *p.reserve
+	} else if p.waits && !p.check {
+		most = (most + firstWait - 1) / firstWait
 	}
-	if n := m.node; n != nil && sameData(p.listed, n.job.Files) && (p.check || most > 0 && !n.Status().Complete) {
+	if n := m.node; n != nil && (p.waits || sameData(p.listed, n.job.Files) && (p.check || most > 0 && !n.Status().Complete)) {
 		if !n.disk.depot.Charge(int64(chunks), most) {
 			return p.refusal()
 		}
@@ -100,14 +107,16 @@ func (p *payment) uncounted(err error) error {
 
 func (p *payment) refusal() error {
 	past := fmt.Sprintf("the seal's %s would take this peer past its %d reads", p.part, p.terms.MaxReads)
-	if !p.check {
+	if !p.check && !p.waits {
 		return fmt.Errorf("%s; %w", past, source.ErrCeiling)
 	}
-	if p.reserve != nil {
+	if !p.check {
+		past = fmt.Sprintf("the wait for a seal has had its tenth of this peer's %d reads", p.terms.MaxReads)
+	} else if p.reserve != nil {
 		past = fmt.Sprintf("checks of the seal have had their half of what was left of this peer's %d reads", p.terms.MaxReads)
 	}
 	orElse := ""
-	if !p.terms.TrustMtime {
+	if !p.terms.TrustMtime && !p.waits {
 		orElse = ", or add --trust-mtime if every change gets a new mtime"
 	}
 	return fmt.Errorf("%s, so %w; %w%s", past, errCannotCheck, source.ErrCeiling, orElse)
@@ -123,17 +132,22 @@ func (p *payment) judge() {
 	if p.terms.LastOut != nil {
 		out = p.terms.LastOut()
 	}
+	var last Night
 	past, err := ReadPast(out)
-	if err != nil || !sameData(p.listed, past.Job.Files) {
-		return
+	if err == nil {
+		last = NightOf(out, past.Job, past.Finished)
 	}
-	night := NightOf(out, past.Job, past.Finished)
-	sameFleet := night.Seed == p.terms.Seed && night.Roster == cmp.Or(p.terms.Roster, night.Roster)
-	if p.check = night.Over && p.again && sameFleet && p.tab.count() == 0; p.check {
-		p.tab = checksOf(p.out, night.Job)
-	}
-	if p.check || !night.Over {
+	same := err == nil && sameData(p.listed, past.Job.Files)
+	switch {
+	case same && !last.Over:
 		p.spent = past.Reads
+	case p.tab.count() > 0:
+		p.check, p.waits = p.inVain && err == nil, p.inVain
+	default:
+		p.check = same && p.again && last.Seed == p.terms.Seed && last.Roster == cmp.Or(p.terms.Roster, last.Roster)
+	}
+	if p.check {
+		p.tab, p.spent = checksOf(p.out, last.Job), past.Reads
 	}
 }
 

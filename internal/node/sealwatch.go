@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"log/slog"
 	"time"
 
 	"mete/internal/dataset"
@@ -23,7 +22,6 @@ type SealWatch struct {
 	due time.Time
 	gap time.Duration
 
-	log    *slog.Logger
 	warned bool // that the ceiling allows no more checks
 }
 
@@ -55,7 +53,7 @@ func (w *SealWatch) changed(ctx context.Context, pay bool) bool {
 		_, err = seal.Parse(b)
 	} else if errors.Is(err, errCannotCheck) && !w.warned {
 		w.warned = true
-		w.log.Warn("from now on only a change in the listing will be noticed", "why", err)
+		w.reader.log.Warn("from now on only a change in the listing will be noticed", "why", err)
 	}
 	return err == nil && sha256.Sum256(b) != w.trailer
 }
