@@ -146,6 +146,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [corrected-hash-drops-saved](bug-corrected-hash-drops-saved.md): Correcting a wrong hash in mid-sync threw away what was saved of the file
 - [cut-listing-is-fatal](bug-cut-listing-is-fatal.md): A listing that was cut off behind a proxy ended the run
 - [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
+- [default-acl-breaks-links](bug-default-acl-breaks-links.md): Under a default access list an agent copied every renamed file
 - [deleted-version-stays-done](bug-deleted-version-stays-done.md): An agent said done after its versions had been deleted
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited

@@ -192,3 +192,44 @@ func TestARollbackGivesNoAccessBack(t *testing.T) {
 		})
 	}
 }
+
+// A file's list is its folder's default, cut down by its mode. One that the mode says in full is not kept at all.
+func TestARenamedFileIsLinkedUnderADefaultList(t *testing.T) {
+	list := func(tagsAndPerms ...byte) string {
+		acl := []byte{2, 0, 0, 0}
+		for i := 0; i < len(tagsAndPerms); i += 2 {
+			acl = append(acl, tagsAndPerms[i], 0, tagsAndPerms[i+1], 0, 0, 0, 0, 0)
+		}
+		return string(acl)
+	}
+	lab := list(0x01, 7, 0x04, 5, 0x08, 5, 0x10, 5, 0x20, 0)
+	for name, c := range map[string]struct {
+		folder, file string
+		links        int
+	}{
+		"with a named group":    {lab, list(0x01, 6, 0x04, 5, 0x08, 5, 0x10, 4, 0x20, 0), 2},
+		"with none":             {list(0x01, 7, 0x04, 5, 0x20, 0), "", 2},
+		"unless it has changed": {lab, list(0x01, 6, 0x04, 5, 0x08, 7, 0x10, 4, 0x20, 0), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, _ := inMemory(t)
+			first.finish(newJob("1", dataset.File{Name: "old", Size: 100}))
+			must(t, errors.Join(first.fs.SetAccess(first.out, store.Access{Perm: 0o750, ACL: c.folder, DefaultACL: c.folder}),
+				first.fs.SetAccess(first.out+"/old", store.Access{Perm: 0o640, ACL: c.file})))
+			next := site{t, first.fs, first.out + "2"}
+			s, _, err := store.Open(store.Options{FS: next.fs, Out: next.out, Layout: newJob("2", dataset.File{Name: "new", Size: 100}).layout, Policy: store.Policy{Like: first.out}})
+			must(t, err)
+			defer s.Close()
+			_, err = s.Adopt(0, first.out+"/old", true)
+			must(t, err)
+			for old, i := newJob("1", dataset.File{Name: "old", Size: 100}), 0; i < old.layout.Pieces(); i++ {
+				s.Record(old.piece(i))
+			}
+			next.sync(s)
+			must(t, s.Publish())
+			info, err := next.fs.Stat(next.out + "/new")
+			must(t, err)
+			equal(t, "its names", info.Links, c.links)
+		})
+	}
+}
