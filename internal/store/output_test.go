@@ -171,6 +171,28 @@ func TestRepairWithNoRoomForACopy(t *testing.T) {
 	equal(t, "fetched", at.finish(j), 1)
 }
 
+func TestARepairWithNoRoomForACopyKeepsTheFilesAccess(t *testing.T) {
+	files := []dataset.File{{Name: "big", Size: 5000}, {Name: "small", Size: 10}}
+	for _, next := range []string{"1", "2"} { // the job that goes on after a crash
+		at, disk := inMemory(t)
+		j, closed := newJob("1", files...), store.Access{Perm: 0o540, Group: 44, ACL: "list"}
+		at.finish(j)
+		must(t, disk.SetAccess(at.out+"/big", closed))
+		disk.SetLimit(disk.Used() + 1000)
+		must(t, disk.Rot(at.out+"/big", seeded(1)))
+		s, _ := at.open(j)
+		at.write(s, j, 0)
+		at.sync(s)
+		if _, err := disk.Stat(at.out + "/big"); err == nil {
+			t.Fatal("there was room for a copy")
+		}
+		disk.Crash(seeded(1))
+		disk.SetLimit(0)
+		at.finish(newJob(next, files...))
+		equal(t, "its access under job "+next, at.access("big"), closed)
+	}
+}
+
 func TestAnUnreadableSectorIsFetchedAgain(t *testing.T) {
 	at, disk := inMemory(t)
 	j := oneFile("1")
