@@ -6,7 +6,11 @@
 
 **Cause.** `deploy/stage.sbatch` stops the peers, and so frees the output, before it runs the command.
 
-**Left.** It is open, and has a fix left to try. A lock that the command shares and staging takes for itself would close most of it, but would also stop a second job with the same version, which works today.
-So `get` would have to take that lock only when it replaces a copy, and the job hold its share from before its peers stop.
+**Fix.** The command shares a lock on the state's file `readers`. `get` takes that for itself only to replace a copy, and fails if it cannot. So a second job with the same version still runs.
+Between the peers' end and that lock the copy is free, so the script checks that it is still the one that it staged.
 
-**Test.** `TestASlurmJobsCopyStaysWhileItsCommandRuns` is expected to fail.
+**Cost.** The later job fails, with its copy ready, and must be submitted again. A command that closes descriptor 200 gives up its lock.
+
+**Tried.** On paper, a lock on the output itself. Libraries such as HDF5 lock the files that they read, and would have held up every `get`.
+
+**Test.** `TestASlurmJobsCopyStaysWhileItsCommandRuns` and `TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped` fail without the fix.

@@ -201,6 +201,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [remnant-passes-for-own-read](bug-remnant-passes-for-own-read.md): Chunks that votes had settled could pass for an own read, two jobs later
 - [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads
+- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
 - [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
 - [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
@@ -244,6 +245,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
 - [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read cost that read again
 - [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
+- [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read costs that read again (open)
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
 - [tight-repair-drops-acl](bug-tight-repair-drops-acl.md): A repair with no room for a second copy dropped the access list

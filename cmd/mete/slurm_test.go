@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 
-	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -271,12 +270,27 @@ func TestASlurmJobsCopyStaysWhileItsCommandRuns(t *testing.T) {
 [[ $before == "$(cksum scratch/ref/a)" ]] || touch swapped`}
 	first := c.submit("1")
 	first.await(t, "reading\n", 4)
+	second.submit("2").exits(t, 0) // with the same version
 	c.put("a", 400*chunkSize, "the next release")
-	until(second.submit("2").gone)
+	refused := second.submit("3")
+	refused.exits(t, 1)
+	refused.await(t, "another job's command is at work", 1)
 	check(t, os.WriteFile(filepath.Join(c.dir, "go"), nil, 0o644))
-	var broken error
-	if until(first.gone) && first.cmd.ProcessState.Success() && c.has(0, "swapped") {
-		broken = errors.New("the job succeeded, though its command read two releases")
+	first.exits(t, 0)
+	for node := range 4 {
+		if c.has(node, "swapped") {
+			t.Errorf("the command read two releases on n%d", node)
+		}
 	}
-	knownbug.Expect(t, "slurm-job-swaps-running-copy", broken)
+	second.submit("4").exits(t, 0)
+}
+
+func TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{`BASH_FUNC_flock%%=() { if [[ $1 == --shared ]]; then mv scratch/1 old; mkdir scratch/1; fi; command flock "$@"; }`}
+	job := c.submit("1")
+	if job.exits(t, 1); c.has(0, "ran-1") {
+		t.Error("the command ran")
+	}
+	job.await(t, "another job has replaced", 4)
 }
