@@ -62,10 +62,13 @@ func TestASealOfOversizedPiecesIsRefusedBeforeAnyDataIsRead(t *testing.T) {
 	s.put("a", 2000*chunkSize, "")
 	v := s.vault(vault.Config{})
 	s.sealIn(v, 1600*chunkSize)
-	if p := s.planned(v, "--peers=6"); !strings.Contains(p.Refusal, advice) {
-		t.Errorf("the plan does not foresee the refusal: %q", p.Refusal)
+	for _, flags := range [][]string{{"--peers=6"}, {"--peers=6", "--rule=seal"}} {
+		if p := s.planned(v, flags...); !strings.Contains(p.Refusal, advice) {
+			t.Errorf("the plan for %v does not foresee the refusal: %q", flags, p.Refusal)
+		}
 	}
-	for _, command := range [][]string{{"get"}, {"agent", "--settle=0s"}} {
+	commands := [][]string{{"get"}, {"agent", "--settle=0s"}, {"get", "--rule=seal"}}
+	for _, command := range commands {
 		s.start("p0", append(command, v.url("p0"))...)
 		if s.peers["p0"].await(t, advice+`|"event":"start"`, 1); !bytes.Contains(s.peers["p0"].output(), []byte(advice)) {
 			t.Fatalf("%s begins a night in which one peer reads most of the data", command[0])
@@ -73,10 +76,10 @@ func TestASealOfOversizedPiecesIsRefusedBeforeAnyDataIsRead(t *testing.T) {
 		s.peers["p0"].kill()
 		check(t, os.RemoveAll(filepath.Join(s.dir, "out", "p0")))
 	}
-	if billed, _, _ := v.takeBill(); billed > 2 {
-		t.Errorf("two refusals cost %d chunks, which is more than a trailer each", billed)
+	if billed, _, _ := v.takeBill(); int(billed) > len(commands) {
+		t.Errorf("the refusals cost %d chunks, which is more than a trailer each", billed)
 	}
-	s.night(v, "--rule=seal") // the way on that it names
+	s.night(v, "--accept-coarse-seal") // the way on that it names
 }
 
 func TestASealsTableIsHeldToMaxReads(t *testing.T) {
