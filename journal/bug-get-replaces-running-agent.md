@@ -16,4 +16,7 @@ An agent on the output of a `get` bought everything again, also while that ran. 
 
 **Tried.** Taking the other's lock to try it, which root could not do with another user's agent. That first fix also opened the private folders of the copy that it reused. A tester found both.
 
-**Left.** An agent takes nothing from a `get` that was left unfinished, and `get` nothing from an agent. A version that is named by way of a `versions` that is a link is not known for the agent's.
+**Later.** An agent also takes what an unfinished `get` had saved, and the copy before that, with its count of reads (`TestAnAgentBuysNothingThatAnUnfinishedGetHadSaved`, which fails without).
+Unless the disk can clone, that takes room for a second copy.
+
+**Left.** `get` takes nothing from an agent. A version that is named by way of a `versions` that is a link is not known for the agent's.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -65,6 +66,31 @@ func TestAnAgentBuysNothingThatGetLeftInItsFolder(t *testing.T) {
 	agent.await(t, "will not be kept up to date", 1)
 	if info, err := os.Stat(filepath.Join(s.dir, "out/p0/current/secret")); err != nil || info.Mode().Perm() != 0o700 {
 		t.Errorf("a private folder was opened (%v)", err)
+	}
+}
+
+func TestAnAgentBuysNothingThatAnUnfinishedGetHadSaved(t *testing.T) {
+	for _, night := range []string{"its first", "a later one"} {
+		t.Run(night, func(t *testing.T) {
+			const chunks, ceiling = 40, 20
+			s := newWebServer(t, 1)
+			s.publish("old", randomBytes("old", 5*chunkSize))
+			if night == "a later one" {
+				s.getAlone(0, s.url, "--trust-mtime")
+			}
+			data := randomBytes("a", chunks*chunkSize)
+			s.publish("a", data)
+			billed := s.meter()
+			get := s.beside("get", fmt.Sprint("--max-reads=", ceiling))
+			get.await(t, "raise --max-reads", 1)
+			get.signal(syscall.SIGTERM)
+			until(get.gone)
+			s.startAgent("--trust-mtime").await(t, `"switched"|"failed"`, 1)
+			s.mustHold("current/a", data)
+			if want := map[string]int64{"its first": chunks + 5, "a later one": chunks}[night]; billed.Load() != want {
+				t.Errorf("%d chunks were bought, and %d were needed", billed.Load(), want)
+			}
+		})
 	}
 }
 
