@@ -4,7 +4,8 @@
 #   one-file-changed.sh METE MEGABYTES_PER_FILE DIR...
 #
 # There is a peer for each DIR, which needs room for a copy. Give three or more, so that one may lie.
-# It needs nginx. The vault's files are sparse, which matters only to the first night, and that is not timed.
+# It needs nginx. The vault's files are sparse, which matters only to the first night's time.
+# RULES chooses the rules, and NIGHTS how many nights follow the first of each.
 set -eu
 mete=$(realpath "$1") size=$2
 shift 2
@@ -27,9 +28,9 @@ nginx -c "$work/nginx.conf" &
 for n in "${!outs[@]}"; do echo "p$n 127.0.0.1:$((port + 1 + n)) here"; done >hosts
 "$mete" fleet init hosts --dir . 2>/dev/null >&2
 
-# night RULE LABEL FLAG... changes the small file, and prints how the slowest peer did.
+# night RULE LABEL FLAG... changes the small file, and prints the slowest peer's time and each one's peak memory.
 night() {
-	local rule=$1 label=$2 pids=() peak=0 began
+	local rule=$1 label=$2 pids=() peaks=() began
 	shift 2
 	head -c 20000 /dev/urandom >>ref/notes
 	(cat steady.sums && cd ref && sha256sum notes) >sums
@@ -51,21 +52,25 @@ night() {
 	done
 	local took=$(($(date +%s%3N) - began))
 	for pid in "${pids[@]}"; do
-		peak=$(awk -v peak="$peak" '/VmHWM/ { print ($2 > peak ? $2 : peak) }' "/proc/$pid/status")
+		peaks+=("$(awk '/VmHWM/ { print int($2 / 1024) }' "/proc/$pid/status")")
 	done
 	kill "${pids[@]}"
 	wait "${pids[@]}"
-	echo "$(grep -o 'rule=[a-z]*' p0.log) $label: $took ms, $((peak / 1024)) MiB, $(grep -o 'recalled="[^"]*"' p0.log)"
+	echo "$(grep -o 'rule=[a-z]*' p0.log) $label: $took ms, ${peaks[*]} MiB, $(grep -o 'recalled="[^"]*"' p0.log)"
 }
 
 rule() {
 	night "$1" "new rule" "${@:2}"
-	for round in 1 2 3; do night "$1" "night $round" "${@:2}"; done
+	for round in $(seq "${NIGHTS:-3}"); do night "$1" "night $round" "${@:2}"; done
 }
 
 liars=(--faults byzantine --beta 0.34)
-rule checksum "${liars[@]}" --checksums sums
-rule quorum "${liars[@]}"
-rule seal "${liars[@]}"
-rule crash --faults crash
+for name in ${RULES:-checksum quorum seal crash}; do
+	case $name in
+	checksum) rule checksum "${liars[@]}" --checksums sums ;;
+	quorum | seal) rule "$name" "${liars[@]}" ;;
+	crash) rule crash --faults crash ;;
+	*) echo "no such rule: $name" >&2 && exit 2 ;;
+	esac
+done
 "$mete" verify "${outs[0]}/ref" >/dev/null
