@@ -11,7 +11,7 @@ refused for an index that lay in the copy. So did the first run after the upgrad
 with what the other settled (`node/guest.go`). The new job's farewells go into one note, and not into the journal, which would grow with every seed.
 An agent does so only for a new seed.
 
-**Cost.** A peer that is killed loses those farewells, and must hear them again before it leaves.
+**Cost.** A peer that was killed lost those farewells, [until they were saved at each sync](bug-killed-guest-never-exits.md).
 
 **Test.** `TestANewSeedAloneLeavesACopyWhereItIs`, which was refused with the change taken out, `TestANewRosterOrReleaseLeavesACopyWhereItIs` and
 `TestOnlyJobsOfTheSamePiecesAndTrustAreInterchangeable`.

@@ -173,6 +173,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
 - [inherited-flip-is-signed](bug-inherited-flip-is-signed.md): A sealed job's single read was inherited by the checksum rule, and signed
 - [json-steers-terminal](bug-json-steers-terminal.md): A peer could put a terminal's control characters into the JSON output
+- [killed-guest-never-exits](bug-killed-guest-never-exits.md): A peer that was killed under a new seed forgot that its fleet had finished
 - [killed-publish-sets-copy-aside](bug-killed-publish-sets-copy-aside.md): A kill just after the exchange had the older copy set aside
 - [killed-sweep-then-moved](bug-killed-sweep-then-moved.md): A copy that was moved after a kill in the sweep was set aside
 - [kms-flip-spreads](bug-kms-flip-spreads.md): Under SSE-KMS a flipped bit reached every copy

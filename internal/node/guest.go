@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -62,6 +63,9 @@ func storeID(j *job.Job) dataset.Hash { return cmp.Or(j.StoreID, j.ID) }
 type guestNotes struct {
 	Job     dataset.Hash
 	Records [][]byte
+
+	adding sync.Mutex
+	saved  int // how many of the records are on the disk; under the disk's syncing
 }
 
 const guestNote = "guest"
@@ -76,6 +80,7 @@ func loadGuestNotes(cfg Config) *guestNotes {
 	if gob.NewDecoder(bytes.NewReader(body)).Decode(&g) != nil || g.Job != cfg.Job.ID {
 		return &guestNotes{Job: cfg.Job.ID}
 	}
+	g.saved = len(g.Records)
 	return &g
 }
 
@@ -84,13 +89,23 @@ func (n *Node) remember(r step.Record) {
 	if n.guest == nil || verify.Testify(n.job, [][]byte{r.Data}).Refuted { // which speaks against the copy too
 		n.disk.depot.Remember(r)
 	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
+		n.guest.adding.Lock()
+		defer n.guest.adding.Unlock()
 		n.guest.Records = append(n.guest.Records, bytes.Clone(r.Data))
 	}
 }
 
-// saveGuestNotes comes once the node has stopped. If it fails, the next run hears them again or waits.
+// saveGuestNotes is part of each sync. A failure stops nothing, since a finished copy needs no room, and the next sync tries again.
 func (n *Node) saveGuestNotes() {
-	if body := new(bytes.Buffer); n.guest != nil && gob.NewEncoder(body).Encode(n.guest) == nil {
-		_ = store.WriteNote(n.cfg.Out, guestNote, body.Bytes())
+	g := n.guest
+	if g == nil {
+		return
+	}
+	g.adding.Lock()
+	now := &guestNotes{Job: g.Job, Records: g.Records}
+	g.adding.Unlock()
+	var body bytes.Buffer
+	if len(now.Records) > g.saved && gob.NewEncoder(&body).Encode(now) == nil && store.WriteNote(n.cfg.Out, guestNote, body.Bytes()) == nil {
+		g.saved = len(now.Records)
 	}
 }

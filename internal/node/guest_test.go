@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/protocol"
@@ -37,5 +38,30 @@ func TestAGuestThatFindsTooManyLiarsTellsItsHost(t *testing.T) {
 	l.must(err)
 	if _, records := depot.Left(j, past.Records); len(records) != 1 || !verify.Testify(j, records).Refuted {
 		t.Errorf("the host's journal has %q", records)
+	}
+}
+
+// A peer that is killed saves nothing more. If its fleet has left by then, these are all that can send it away.
+func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {
+	p := coretest.NewStage(coretest.Config(job.Crash, 4, 1, 4)).NewPeer(0).Start()
+	l := newLoner(t)
+	st, recovered, err := OpenStore(l.cfg.Out, l.cfg.Job, l.cfg.Policy)
+	l.must(err)
+	defer st.Close()
+	cfg := l.cfg
+	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
+	n := &Node{cfg: cfg, job: cfg.Job, guest: loadGuestNotes(cfg)}
+	kept := depot.New(st, recovered, &protocol.Config{Job: cfg.Job})
+	n.disk, n.vault = &disk{node: n, depot: kept}, &vault{}
+	for heard := 1; heard <= 3; heard++ {
+		before := len(p.Config.Records)
+		p.Note(heard, p.Notary(heard).SignFarewell(dataset.Hash{}))
+		for _, record := range p.Config.Records[before:] {
+			n.remember(step.Record{Data: record})
+		}
+		l.must(n.disk.sync())
+		if saved := len(loadGuestNotes(cfg).Records); saved != heard {
+			t.Fatalf("%d of %d farewells would outlive a kill", saved, heard)
+		}
 	}
 }

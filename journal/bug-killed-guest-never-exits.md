@@ -1,0 +1,16 @@
+# A peer that was killed under a new seed forgot that its fleet had finished
+
+**Showed.** Three peers ran again on unchanged data, with a new seed. Two left, and the third was killed as it lingered. Run again, it was done at once and
+had not exited after 100 s. After SIGTERM in place of the kill it took 34 s.
+
+**Found by.** A tester, as a lead. It was [a stated cost](bug-new-seed-replaces-copy.md) of keeping the copy in place.
+
+**Cause.** Such a job keeps the farewells in a note, which was written only when the node stopped. Nobody was left to tell them again.
+
+**Fix.** Each sync writes the note if it has grown, as it does the journal of any other job. That run now exits after 35 s.
+
+**Cost.** A small write twice a second, while farewells arrive.
+
+**Left.** If the disk has no room for the note the run goes on, since a finished copy needs none. A rerun when the fleet has left then needs a `--linger` to exit.
+
+**Test.** `TestAGuestSavesWhatItHearsAtEachSync`, which failed before the fix.
