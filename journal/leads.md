@@ -16,6 +16,11 @@ a new seed or roster needs one block for its note, links or none; and a linked f
 To open the port sooner would cost the others: they stop waiting for a member whose port is closed, and one that is stuck at the vault would hold them as a paused one does.
 Once the job has begun [it does say so](bug-status-hides-vault-wait.md).
 
+**A bit that flips alike in both reads is accepted.** Two reads that agree are all that a peer can ask of a vault with no sum. A vault whose cache always gives the flipped bit
+answers every request as does one whose file has that bit, so no number of reads can tell them apart, and the copy is what the vault serves.
+For damage that strikes each read anew, both must be hit, at the same one of a chunk's bits, and both must pass TCP's sum. A third read would add half to the bill, and do nothing against the cache.
+Any sum finds both kinds; [checksums.md](../docs/checksums.md#files-with-no-sum) and the README's limits say so. This is an argument, and was not run.
+
 ## Leads of the outside tests of 0790001
 
 | Lead | What became of it |

@@ -26,7 +26,7 @@ they hash, and its work on speed. Nobody had tested those from outside. This sta
 | A disk that damages everything ran up a bill without end | [failing-disk-endless-bill](bug-failing-disk-endless-bill.md) |
 | An idle agent asked for the sizes of parts at every check | [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md) |
 | Reads, their parts and read-backs were bounded by count, and not in bytes | [large-pieces-pass-memory](bug-large-pieces-pass-memory.md), [slow-disk-fills-memory](bug-slow-disk-fills-memory.md) |
-| The first night of a 40 GB tree took 347 MiB | Probably the same. Three peers now peaked at 127 to 139 MiB, but were stopped at 27%: that night has still not been run to its end |
+| The first night of a 40 GB tree took 347 MiB | Probably the same. Run to its end, it [now takes 201](../docs/performance.md#a-tree-of-40-gb) |
 | A goroutine waited for each file's checksum | [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md) |
 | On XFS a single file shared nothing with its last version | Gone since the handover was rewritten. With 2 MB of 200 changed, `get` took 3 MB more of the disk, where 0790001 took 191. Run by hand; no test has clones |
 | The simulator's checker worked out the credit for other pieces than the core | [sweep-reports-false-overspend](bug-sweep-reports-false-overspend.md) |
