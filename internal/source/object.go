@@ -27,6 +27,16 @@ func (s *httpSource) object(f dataset.File, u *url.URL) string {
 	if s.canonical != "" {
 		return s.canonical + suffix(f, s.tree)
 	}
+	choice := choiceIn(u)
+	if len(choice) == 0 {
+		return u.Path
+	}
+	sum := sha256.Sum256([]byte(choice.Encode())) // it is logged and stored, and may be a secret all the same
+	return fmt.Sprintf("%s?%x", u.Path, sum[:16])
+}
+
+// choiceIn returns the parameters that may choose the object.
+func choiceIn(u *url.URL) url.Values {
 	query, err := url.ParseQuery(u.RawQuery)
 	if err != nil {
 		query = url.Values{"": {u.RawQuery}}
@@ -37,11 +47,7 @@ func (s *httpSource) object(f dataset.File, u *url.URL) string {
 			choice[name] = values
 		}
 	}
-	if len(choice) == 0 {
-		return u.Path
-	}
-	sum := sha256.Sum256([]byte(choice.Encode())) // it is logged and stored, and may be a secret all the same
-	return fmt.Sprintf("%s?%x", u.Path, sum[:16])
+	return choice
 }
 
 func isCredential(name string, query url.Values) bool {

@@ -29,7 +29,7 @@ func (p *patientClient) Do(req *http.Request) (*http.Response, error) {
 		return p.client.Do(req)
 	}
 	askAfresh(req.Header) // any request but a read is about which version there is now
-	name, limit := req.Method+" "+req.URL.String(), max(firstPatience, 3*time.Duration(p.longestGap.Load()))
+	name, limit := req.Method+" "+withoutFresh(req.URL).String(), max(firstPatience, 3*time.Duration(p.longestGap.Load()))
 	if allowed, ok := p.allowed.Load(name); ok {
 		limit = max(limit, allowed.(time.Duration))
 	}

@@ -1,0 +1,64 @@
+package source
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
+// Then two walks agree on a tree that never was. So a tree's listings are asked for with a parameter that no cache has seen.
+// Files never are: such a cache would fetch the whole file for each request, even a HEAD. They are held to their listing.
+
+const freshParameter = "mete-fresh="
+
+func withFresh(u *url.URL) *url.URL {
+	fresh := *u
+	if fresh.RawQuery != "" {
+		fresh.RawQuery += "&"
+	}
+	fresh.RawQuery += freshParameter + rand.Text()
+	return &fresh
+}
+
+func withoutFresh(u *url.URL) *url.URL {
+	plain := *u
+	plain.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(u.RawQuery, "&"), func(p string) bool { return strings.HasPrefix(p, freshParameter) }), "&")
+	return &plain
+}
+
+// keepFresh puts the parameter back, if a redirect within the vault has dropped it.
+func keepFresh(req, first *http.Request) {
+	if strings.Contains(first.URL.RawQuery, freshParameter) && req.URL.Host == first.URL.Host && req.URL.RawQuery == "" {
+		req.URL = withFresh(req.URL)
+	}
+}
+
+// readTop is readFolder for the top of a walk. Until the server has listed something in spite of the parameter, it tries that first.
+// A signature may not allow it, and a server may take it for part of the name, and find nothing. A query that chooses the tree is left alone.
+func (s *httpSource) readTop(ctx context.Context) ([]entry, *url.URL, error) {
+	if !s.takesFresh.Load() && len(choiceIn(&s.base)) == 0 {
+		entries, resp, err := s.getEntries(ctx, withFresh(s.at("")))
+		if err == nil && len(entries) > 0 {
+			s.takesFresh.Store(true)
+			return settled(ctx, entries, resp)
+		}
+		for _, away := range []int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
+			if refusedWith(err, away) { // only a cache would answer now
+				return nil, nil, err
+			}
+		}
+	}
+	return s.readFolder(ctx, "")
+}
+
+// readEntries lists a folder, past any cache if the server allows.
+func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+	if s.takesFresh.Load() && folder.Host == s.base.Host && (folder.RawQuery == "" || folder.RawQuery == s.base.RawQuery) {
+		folder = withFresh(folder)
+	}
+	return s.getEntries(ctx, folder)
+}

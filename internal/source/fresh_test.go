@@ -1,0 +1,133 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/knownbug"
+)
+
+// listRelease answers for a tree with the folders a and b, in each of which x has the release as its ETag.
+func listRelease(w http.ResponseWriter, r *http.Request, release int) {
+	if strings.HasSuffix(r.URL.Path, "/ref/") {
+		fmt.Fprint(w, `[{"name":"a","type":"directory"},{"name":"b","type":"directory"}]`)
+	} else {
+		fmt.Fprintf(w, `[{"name":"x","type":"file","size":1,"etag":"\"%d\""}]`, release)
+	}
+}
+
+// listsRelease reports how a listing differs from that release's.
+func listsRelease(t *testing.T, src Source, release int, object string) error {
+	l, err := src.List(t.Context())
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{"a/x", "b/x"} {
+		if f, _ := dataset.Find(l.Files, name); f.Version != fmt.Sprintf(`"%d"`, release) || !strings.HasPrefix(f.Object+"?", object+name+"?") {
+			return fmt.Errorf("%s is listed as %+v", name, f)
+		}
+	}
+	for _, p := range l.Pages {
+		if sum, err := src.Peek(t.Context(), p); err != nil || sum != p.Sum {
+			return fmt.Errorf("the page %q seems to have changed: %v", p.Name, err)
+		}
+	}
+	return nil
+}
+
+func TestACacheThatIgnoresNoCacheMixesNoReleases(t *testing.T) {
+	for _, c := range []struct{ url, object string }{
+		{"/ref/", "/ref/"}, {"/ref/?token=t", "/ref/"}, {"/drops-query/ref/", "/ref/"}, {"/keeps-query/ref/", "/ref/"},
+	} {
+		src := inMemory(t, c.url, func(w http.ResponseWriter, r *http.Request) {
+			if to, ok := strings.CutPrefix(r.URL.Path, "/drops-query"); ok {
+				http.Redirect(w, r, to, http.StatusFound)
+			} else if to, ok := strings.CutPrefix(r.URL.RequestURI(), "/keeps-query"); ok {
+				http.Redirect(w, r, to, http.StatusFound)
+			} else if key := r.URL.RequestURI(); key == "/ref/a/" || key == "/ref/a/?token=t" {
+				listRelease(w, r, 1)
+			} else {
+				listRelease(w, r, 2)
+			}
+		})
+		if err := listsRelease(t, src, 2, c.object); err != nil {
+			t.Errorf("%s: %v", c.url, err)
+		}
+	}
+}
+
+func TestACacheThatIgnoresTheQueryTooMixesNoReleases(t *testing.T) {
+	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/ref/a/" {
+			listRelease(w, r, 1)
+		} else {
+			listRelease(w, r, 2)
+		}
+	})
+	knownbug.Expect(t, "reverse-cache-mixes-tree", listsRelease(t, src, 2, "/ref/"))
+}
+
+func TestACacheIsNotAskedWhileItsVaultIsAway(t *testing.T) {
+	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery != "" {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			listRelease(w, r, 1)
+		}
+	})
+	if _, err := src.List(t.Context()); err == nil || Fatal(err) {
+		t.Errorf("the listing ends with %v", err)
+	}
+}
+
+func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
+	status := func(code int) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
+	}
+	body := func(text string) http.HandlerFunc {
+		return func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, text) }
+	}
+	for name, c := range map[string]struct {
+		query     string
+		otherwise http.HandlerFunc
+	}{
+		"a signature":      {"sig=s", status(http.StatusForbidden)},
+		"a filter":         {"", status(http.StatusBadRequest)},
+		"a fault":          {"", status(http.StatusInternalServerError)},
+		"part of the name": {"", status(http.StatusNotFound)},
+		"part of a prefix": {"", body("[]")},
+		"a fallback page":  {"", body("<html>")},
+		"another release":  {"v1", func(w http.ResponseWriter, r *http.Request) { listRelease(w, r, 2) }},
+	} {
+		src := inMemory(t, strings.TrimSuffix("/ref/?"+c.query, "?"), func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.RawQuery == c.query {
+				listRelease(w, r, 1)
+			} else {
+				c.otherwise(w, r)
+			}
+		})
+		if err := listsRelease(t, src, 1, "/ref/"); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestOnlyListingsGoPastACache(t *testing.T) {
+	var err error
+	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/ref/" {
+			fmt.Fprint(w, `[{"name":"x","type":"file","size":22}]`)
+			return
+		} else if r.URL.RawQuery != "" {
+			err = errors.Join(err, fmt.Errorf("%s %s would have a cache fetch all of it", r.Method, r.URL))
+		}
+		asNginx(w, 22, 1)
+	})
+	mustList(t, src)
+	src.Seal(t.Context())
+	must(t, err)
+}
