@@ -62,10 +62,12 @@ func TestAWeakETagOnANewFileIsWaitedOut(t *testing.T) {
 func TestSomethingElseInAFilesPlaceIsRefused(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.Handle("/", canned(200, "<html>", "ETag", `"v"`, "Content-Type", "text/html"))
+	mux.Handle("/site/", http.NotFoundHandler())
+	mux.Handle("/site/page", canned(200, "<html>", "ETag", `"v"`, "Content-Type", "text/html"))
 	mux.Handle("/private/", canned(302, "", "Location", "/login"))
 	mux.Handle("/tree/{$}", canned(200, `[{"type":"file","name":"a","size":100}]`))
 	url := serve(t, mux)
-	for path, refused := range map[string]bool{"private/ref.fa": true, "tree/": true, "page": false, "private/latest.html": false} {
+	for path, refused := range map[string]bool{"private/ref.fa": true, "tree/": true, "site/page": false, "page": true, "private/latest.html": false} {
 		if _, err := mustNew(t, url+path).List(t.Context()); Fatal(err) != refused {
 			t.Errorf("%s: %v", path, err)
 		}
@@ -246,6 +248,29 @@ func TestAPageThatAnswersForEveryNameIsNotTheFile(t *testing.T) {
 				w.WriteHeader(http.StatusNotFound)
 			}
 		})
+		if _, err := src.List(t.Context()); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestAPageThatAnswersForEveryNameIsNotTheFileWhateverItIsCalled(t *testing.T) {
+	for _, c := range []struct {
+		path, canonical string
+		size            int
+		want            error
+	}{
+		{"/ref/genome", "", 22, ErrUnsupported},
+		{"/ref.tar", "", 0, ErrUnsupported},
+		{"/mirror/ref.tar", "/ref.tar", 22, ErrUnsupported},
+		{"/ref/genome", "/genome.html", 22, nil},
+	} {
+		server := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("ETag", `"page"`)
+			http.ServeContent(w, r, "page.html", time.Time{}, strings.NewReader(strings.Repeat("x", c.size)))
+		}))
+		src, err := New(t.Context(), server+c.path[1:], Options{Canonical: c.canonical})
+		must(t, err)
 		if _, err := src.List(t.Context()); !errors.Is(err, c.want) {
 			t.Errorf("%+v: %v", c, err)
 		}
