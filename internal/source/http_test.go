@@ -276,3 +276,28 @@ func TestAPageThatAnswersForEveryNameIsNotTheFileWhateverItIsCalled(t *testing.T
 		}
 	}
 }
+
+func TestARefusalThatPassesDoesNotHideATreesSeal(t *testing.T) {
+	for _, status := range []int{400, 401, 403, 405, 421} {
+		for lasting := 1; lasting <= 6; lasting++ {
+			var refusals atomic.Int64
+			src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case refusals.Add(-1) >= 0:
+					w.WriteHeader(status)
+				case r.URL.Path == "/ref/":
+					fmt.Fprint(w, `[{"name":"a","type":"file","size":1,"etag":"\"a\""}]`)
+				case r.URL.Path == "/ref/.mete.seal":
+					asNginx(w, 22, 1)
+				default:
+					w.WriteHeader(http.StatusNotFound)
+				}
+			})
+			mustList(t, src)
+			refusals.Store(int64(lasting))
+			if _, found, err := src.Seal(t.Context()); !found && err == nil {
+				t.Errorf("after %d refusals with %d, there is said to be no seal", lasting, status)
+			}
+		}
+	}
+}
