@@ -12,4 +12,4 @@
 
 **Test.** `TestNoHiddenFileIsTakenOnTheWordOfAStaleSeal`, which fails without the fix. At first an agent no longer said that it waits for the seal, which `TestAgentsOnNginx` showed.
 
-**Left.** A marker whose name starts with a dot is believed on a `HEAD` alone, so behind such a cache it can outlast its removal. The tester saw that once. Give it a name that is listed.
+**Kin.** [A hidden marker](bug-cached-marker-outlasts-removal.md) could outlast its removal.

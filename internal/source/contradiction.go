@@ -20,8 +20,8 @@ type contradiction struct {
 const (
 	// contradictionsBorne is how many listings in a row may be contradicted alike by chance.
 	contradictionsBorne = 2
-	// cacheLife is how long a cache is given to catch up. nginx's open_file_cache takes a minute unless told otherwise.
-	cacheLife = 2 * time.Minute
+	// CacheLife is how long a cache is given to catch up. nginx's open_file_cache takes a minute unless told otherwise.
+	CacheLife = 2 * time.Minute
 )
 
 func (c *contradiction) Error() string { return ErrUnsteady.Error() + ": " + c.what }
@@ -37,7 +37,7 @@ func unserved(name string, err error) error {
 
 // stale is the contradiction of a file that is served in another version than it is listed in.
 func stale(name string, listed, served any) error {
-	return &contradiction{outwait: cacheLife,
+	return &contradiction{outwait: CacheLife,
 		what: fmt.Sprintf("%q is listed as of %v, but served as of %v; if a cache is stale, clear it and run again", name, listed, served)}
 }
 

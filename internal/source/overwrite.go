@@ -23,7 +23,7 @@ import (
 const crowd, bytesPerEntry = 1000, 1000
 
 // errUnlisted is what both a cache and a file that is served from elsewhere look like. Only time tells them apart.
-var errUnlisted = fmt.Errorf("it is served, but its folder does not list it so; giving any cache up to %v to let go of it", cacheLife)
+var errUnlisted = fmt.Errorf("it is served, but its folder does not list it so; giving any cache up to %v to let go of it", CacheLife)
 
 // A folder that has never been seen to list is no part of the dataset, and may never answer. It is given up once it has failed so often, and for so long.
 const (
@@ -156,7 +156,7 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File, at *url.
 
 // outwait is for a file that was still served when asked, though no listing has shown it so. A source waits for that only once.
 func (s *httpSource) outwait(asked time.Time) error {
-	if s.unlistedSince.CompareAndSwap(nil, new(time.Now())); asked.Sub(*s.unlistedSince.Load()) < cacheLife {
+	if s.unlistedSince.CompareAndSwap(nil, new(time.Now())); asked.Sub(*s.unlistedSince.Load()) < CacheLife {
 		return errUnlisted
 	}
 	return nil

@@ -1,0 +1,16 @@
+# Behind a cache, a hidden marker was believed after its removal
+
+**Showed.** nginx had `open_file_cache`, and the marker's name started with a dot. The publisher removed it and began an upload, which paused. The agent switched to half of the upload.
+
+**Found by.** A tester of the vault's clients.
+
+**Cause.** No listing shows such a marker, and the cache went on answering its `HEAD`.
+
+**Fix.** If a marker is not listed, and its ETag is only mtime and size, it vouches at once only for data that it came with while the agent watched. Other new data must stand still for two minutes, as long as any cache is given,
+unless a seal fits it, a new marker comes, or an operator orders the sync.
+
+**Cost.** With such a marker and no seal, an agent that starts without the data waits two minutes. So does a change for which the publisher forgot the marker. A marker that is listed costs nothing.
+
+**Test.** `TestAHiddenMarkerThatACacheKeepsDoesNotEndAnUpload`, which fails without the fix.
+
+**Left.** A cache that keeps it for over two minutes, like any that outlasts [that limit](../docs/sources.md#trees).
