@@ -12,5 +12,10 @@
 
 **Test.** `TestALinkToAFolderMakesNoSealStale`. Both cases fail without the fix.
 
+**Kin.** So it was with `--marker ./READY`, with a marker that was named through the link, and if the linked folder was empty when it was sealed. The name is now cleaned and followed, and the empty folder is put back under all its names.
+Each case of `TestAMarkerLeavesTheSealGoodByAnyName` fails without that.
+
 **Left.** A seal that was made without `--from` still does not fit if `--checksums` names a hidden file, since it has no hash for that. Seal with `--from`.
-It is also still called stale if the marker's folder has a link to it and was empty when it was sealed, or is reached by an absolute link too. Put the marker at the top.
+It is also still called stale if the marker's folder, or the marker, is reached by a link that no seal carries, such as an absolute one. The copy must then hold the marker a second time, as a file of its own that came after the seal,
+and a job has room for one such file. To leave it out would make the copy inexact, and to allow more would change the format of a job; that was not tried. Put the marker at the top, or make the link relative.
+`TestAMarkerThatALinkCopiesLeavesTheSealGood` is expected to fail.

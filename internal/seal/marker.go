@@ -3,6 +3,7 @@ package seal
 import (
 	"crypto/sha256"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 
@@ -18,19 +19,29 @@ const MaxMarker = 64 << 10
 // FitBefore is Fit for the tree as it was before one of its files was written. It returns nil if that does not fit either.
 func (t *Trailer) FitBefore(marker string, listed []dataset.File, file dataset.File, chunkSize int) *Fit {
 	follow := t.Follower() // a web server lists it again below each link to its folder
-	rest := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool {
-		return f.Name == marker || f.Mode.IsRegular() && follow(f.Name) == marker
-	})
-	for dir := path.Dir(marker); ; dir = path.Dir(dir) { // any folder on the way to it may have been there, and empty
-		before, err := rest, error(nil)
-		if dir != "." {
-			before, err = dataset.Tree(append(slices.Clip(rest), dataset.File{Name: dir, Mode: fs.ModeDir}))
+	var rest []dataset.File
+	ways := map[string]bool{} // the folders above it, under all their names
+	for _, f := range listed {
+		if f.Name != marker && !(f.Mode.IsRegular() && follow(f.Name) == marker) {
+			rest = append(rest, f)
+			continue
 		}
+		for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
+			ways[dir] = true
+		}
+	}
+	for dir := path.Dir(marker); ; dir = path.Dir(dir) { // any folder on the way to it may have been there, and empty
+		before := slices.Clip(rest)
+		for name := range ways {
+			before = append(before, dataset.File{Name: name, Mode: fs.ModeDir})
+		}
+		before, err := dataset.Tree(before)
 		if fit, unfit := t.Fit(before, file, chunkSize); err == nil && unfit == nil {
 			return fit
 		} else if dir == "." {
 			return nil
 		}
+		maps.DeleteFunc(ways, func(name string, _ bool) bool { return follow(name) == dir })
 	}
 }
 
