@@ -137,6 +137,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [cached-hidden-file-mixes](bug-cached-hidden-file-mixes.md): Behind a cache, a copy had one release's listed files and the last one's hidden files
 - [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal
 - [cached-overwrite-blends](bug-cached-overwrite-blends.md): Behind nginx's open_file_cache, an overwritten file was published as a blend
+- [cached-seal-drops-new-hidden](bug-cached-seal-drops-new-hidden.md): An old seal in a cache hid what the new release added
 - [caddy-etag-passes-guard](bug-caddy-etag-passes-guard.md): Some servers' ETags were not known for mtimes
 - [callers-use-up-processor](bug-callers-use-up-processor.md): Members that called again at once could use up a starved peer's processor
 - [certain-job-launders-risk](bug-certain-job-launders-risk.md): A job that took no risk passed on what a risky one had settled, as if it were certain

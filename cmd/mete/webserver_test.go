@@ -142,7 +142,8 @@ func TestAHiddenFileThatIsDeniedStaysInTheCopy(t *testing.T) {
 	}
 	s.mend()
 	check(t, os.Remove(filepath.Join(s.data, ".index")))
-	if s.getAlone(0, s.url, "--trust-mtime"); s.holds("p0/.index", []byte("index")) {
+	s.getAlone(1, s.url, "--trust-mtime").await(t, "add --skip-unfit-seal", 1)
+	if s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal"); s.holds("p0/.index", []byte("index")) {
 		t.Error("a file that has left the tree is still in the copy")
 	}
 }

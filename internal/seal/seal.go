@@ -162,6 +162,9 @@ func (t *Trailer) Adds() bool {
 	return len(t.index.Hidden)+len(t.index.Links)+len(t.index.Folders)+len(t.index.Modes) > 0
 }
 
+// Whole reports whether the publisher's own folder was consulted.
+func (t *Trailer) Whole() bool { return t.index.Modes != nil }
+
 // Shapes reports whether a copy would be the worse without what only a seal that fits can
 // give it: links, empty folders, and modes that let a file be run or keep it from others.
 func (t *Trailer) Shapes() bool {
@@ -210,7 +213,7 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 	if err != nil {
 		return nil, errDamaged
 	}
-	fit := &Fit{Files: files, Whole: t.index.Modes != nil, Table: file, PieceChunks: layout.PieceChunks}
+	fit := &Fit{Files: files, Whole: t.Whole(), Table: file, PieceChunks: layout.PieceChunks}
 	fit.Table.Size = int64(layout.Pieces()) * hashSize
 	if pages := (int(fit.Table.Size) + pieceSize - 1) / pieceSize; len(t.index.Pages) != pages*hashSize || fit.Table.Size > file.Size {
 		return nil, errDamaged

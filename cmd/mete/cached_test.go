@@ -45,3 +45,13 @@ func TestAHiddenMarkerThatACacheKeepsDoesNotEndAnUpload(t *testing.T) {
 	agent.await(t, `"switched"`, 1)
 	s.mustHold("current/b", []byte("second"))
 }
+
+func TestAnOldSealThatACacheKeepsHidesNothingThatTheNewOneAdds(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("monday", []byte("acgt"))
+	s.seal("--from", "data")
+	s.publish("tuesday", []byte("tgca"))
+	s.publish(".index", []byte("of tuesday"))
+	s.getAlone(1, s.url, "--trust-mtime").await(t, "a cache may hide a newer one.*add --skip-unfit-seal", 1)
+	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
+}
