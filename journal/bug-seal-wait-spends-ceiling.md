@@ -16,3 +16,6 @@ Before its first job a peer has no last night, so there the wait may take a tent
 A count of its own for the wait before the first job let that night pass the ceiling, as `TestTrailerReadsAreCountedAcrossRunsAndMadeOnce` showed.
 
 **Test.** `TestWaitingForASealLeavesTheNightItsReads` fails without the fix, for `get` and the agent, with a stale seal and a damaged one. `TestWaitingForTheFirstSealTakesATenthOfTheCeiling` has the first night.
+
+**Left.** A first night that needs that tenth stops short. `TestAFirstNightThatNeedsItsWholeCeilingOutlastsAWaitForItsSeal` is expected to fail.
+Without those reads a new peer would never see a seal that was mended under its old ETag.

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"mete/internal/fleet"
+	"mete/internal/knownbug"
 	"mete/internal/node"
 )
 
@@ -289,4 +290,30 @@ func TestWaitingForTheFirstSealTakesATenthOfTheCeiling(t *testing.T) {
 	s.seal()
 	s.startAgent(limit, "--every=1h")
 	s.reach(s.names)
+}
+
+func TestAFirstNightThatNeedsItsWholeCeilingOutlastsAWaitForItsSeal(t *testing.T) {
+	const limit = "--max-reads=17" // the data, a table, and two trailers
+	for _, looks := range []int{1, 2} {
+		t.Run(fmt.Sprint(looks, " looks"), func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.release("monday", 1)
+			s.publish("genome", randomBytes("tuesday", 14*chunkSize))
+			for range looks {
+				s.getAlone(1, s.url, limit)
+			}
+			s.seal()
+			s.start("p0", "get", s.url, limit)
+			p := s.peers["p0"]
+			var broken error
+			if p.await(t, `"event":"done"|raise --max-reads`, 1); !bytes.Contains(p.output(), []byte(`"event":"done"`)) {
+				broken = fmt.Errorf("after %d looks the night is short of reads", looks)
+			}
+			if looks == 1 {
+				check(t, broken)
+			} else {
+				knownbug.Expect(t, "seal-wait-spends-ceiling", broken)
+			}
+		})
+	}
 }
