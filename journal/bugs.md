@@ -245,6 +245,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [status-hides-vault-wait](bug-status-hides-vault-wait.md): `mete status` did not say that a peer waited for the vault
 - [failed-dials-stretch-backstop](bug-failed-dials-stretch-backstop.md): The backstop's limit grew when it should not, and not when it should
 - [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file
+- [hook-files-not-synced](bug-hook-files-not-synced.md): A hook's success was made durable, and its files were not
 - [killed-switch-deletes-edit](bug-killed-switch-deletes-edit.md): A kill just after the switch made the rerun delete a user's edited file
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`

@@ -1,12 +1,16 @@
 package agent
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/node"
 	"mete/internal/store"
 )
 
@@ -36,5 +40,47 @@ func TestAHandOnThatFailsLeavesACleanFolder(t *testing.T) {
 	err = linkAll(othersDisk{store.OS}, filepath.Join(dir, "old"), filepath.Join(dir, "new"), []string{"/.built", "/notes", "/idx"})
 	if left, _ := store.OS.ReadDir(filepath.Join(dir, "new")); err == nil || !slices.Equal(left, []string{"notes"}) {
 		t.Errorf("the error is %v, and the new folder holds %q", err, left)
+	}
+}
+
+// A watchedDisk is asked before each sync.
+type watchedDisk struct {
+	store.FS
+	sync func(name string) error
+}
+
+func (d watchedDisk) SyncDir(name string) error { return d.sync(name) }
+
+func TestAHooksFilesAreDurableBeforeItsSuccessIs(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	must(err)
+	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: []dataset.File{{Name: "g/a", Version: "1"}}})
+	must(err)
+	s, v := &shelf{dir: dir}, place(nil, j)
+	st, _, err := node.OpenStore(s.path(v), j, store.Policy{})
+	must(err)
+	must(st.Publish())
+	must(st.Close())
+
+	h := &hook{command: `cd "$1" && mkdir -p idx && touch idx/i g/a.fai && ln -sf nowhere idx/link`, shelf: s, log: slog.New(slog.DiscardHandler)}
+	h.disk = watchedDisk{store.OS, func(string) error { return syscall.EIO }}
+	if err := h.run(t.Context(), v); err == nil || h.last().in == v {
+		t.Fatal("the hook has succeeded, though the disk could not save its files")
+	}
+	var synced []string
+	h.disk = watchedDisk{store.OS, func(name string) error {
+		if h.last().in != v {
+			synced = append(synced, name[len(s.path(v)):])
+		}
+		return nil
+	}}
+	must(h.run(t.Context(), v))
+	if slices.Sort(synced); !slices.Equal(synced, []string{"", "/g", "/g/a.fai", "/idx", "/idx/i"}) || h.last().in != v {
+		t.Errorf("it synced %q, and has %v on record", synced, h.last().in)
 	}
 }
