@@ -40,3 +40,13 @@ func TestAnUnknownDiskIsSyncedFileByFile(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// As btrfs does, this disk shows the room of a deleted file only after a commit.
+func TestRoomThatHasJustBeenFreedCounts(t *testing.T) {
+	for need, want := range map[int64]error{8192: nil, 8193: unix.ENOSPC} {
+		disk := unix.Statfs_t{Bsize: 4096, Blocks: 10, Bavail: 1}
+		if err := checkRoom(need, &disk, func() error { disk.Bavail = 2; return nil }); err != want {
+			t.Errorf("%d bytes of 8192: got %v", need, err)
+		}
+	}
+}
