@@ -21,6 +21,12 @@ answers every request as does one whose file has that bit, so no number of reads
 For damage that strikes each read anew, both must be hit, at the same one of a chunk's bits, and both must pass TCP's sum. A third read would add half to the bill, and do nothing against the cache.
 Any sum finds both kinds; [checksums.md](../docs/checksums.md#files-with-no-sum) and the README's limits say so. This is an argument, and was not run.
 
+**`mete verify` refuses a sound older copy while the next sync at that path is unfinished.** It does, and says that the last sync has not finished, as it always has. That is true, and a script that runs `verify` after `get`
+would otherwise take last night's data for tonight's. An agent's versions can each be verified at any time.
+
+**An I/O error while the older copy is deleted sets mete's own file aside.** With `EIO` put into one `unlinkat`, `get` exited with 0 and an exact copy, and that file was in `PATH.set-aside-1`, with the usual warning. Nothing is lost.
+To fail instead would let one file that cannot be deleted stop every later version.
+
 ## Leads of the outside tests of 0790001
 
 | Lead | What became of it |

@@ -1,11 +1,13 @@
 package protocol_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"mete/internal/bitset"
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/merkle"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
@@ -299,4 +301,21 @@ func TestTheLastServerStaysThoughItHasRepairedItsCopy(t *testing.T) {
 	if !r.leavesBeside(10*time.Minute, func(int) bool { return false }) {
 		t.Error("the peer stays, though all the others have long refused")
 	}
+}
+
+// The others gave their word, and have left. A restarted peer knows nothing of that.
+func TestARestartedLastServerStaysForAMemberThatIsRestarting(t *testing.T) {
+	r := readyRig(t, job.Crash)
+	const refilling = rigPeers - 1
+	for peer := 1; peer < refilling; peer++ {
+		r.giveWord(peer)
+	}
+	r.polledBy(refilling)
+	r.restart()
+	r.mustFinish()
+	var broken error
+	if r.leavesBeside(2*time.Minute, func(int) bool { return false }) {
+		broken = errors.New("the peer leaves a member in need that has been down for two minutes")
+	}
+	knownbug.Expect(t, "restarted-last-server-leaves", broken)
 }
