@@ -134,6 +134,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 
 **Found while those were mended,** some of them caused by a mend
 - [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
+- [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly
 - [btrfs-stays-full](bug-btrfs-stays-full.md): On btrfs the disk stayed full after room had been made
 - [cached-hidden-file-mixes](bug-cached-hidden-file-mixes.md): Behind a cache, a copy had one release's listed files and the last one's hidden files
 - [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal

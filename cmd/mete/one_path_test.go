@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+
+	"mete/internal/vault"
 )
 
 // These tests are of a path that both 'get' and an agent are given, and of what else can befall an agent's folder.
@@ -157,4 +160,70 @@ func TestAReleaseIsNotWrittenWhereAnAgentsFolderIsAway(t *testing.T) {
 	check(t, os.Rename(away, here))
 	agent.await(t, `"switched"`, 2)
 	s.mustHold("current/b", []byte("b"))
+}
+
+func TestAnAgentPutsBackALinkOrAllFilesThatWereRemoved(t *testing.T) {
+	for _, gone := range []string{"current", "current/dir"} {
+		t.Run(gone, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("dir/a", []byte("a"))
+			agent := s.startAgent("--trust-mtime")
+			agent.await(t, `"switched"`, 1)
+			check(t, os.Rename(filepath.Join(s.dir, "out/p0", gone), filepath.Join(s.dir, "gone")))
+			agent.await(t, `"switched"`, 2)
+			s.mustHold("current/dir/a", []byte("a"))
+		})
+	}
+}
+
+func TestAVersionThatIsFetchedAgainIsNoMoreOpenThanTheOneBefore(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	current := filepath.Join(s.dir, "out/p0/current")
+	check(t, os.Chmod(current, 0o700))
+	s.publish("b", []byte("b"))
+	agent.await(t, `"switched"`, 2)
+	path, err := filepath.EvalSymlinks(current)
+	check(t, err)
+	check(t, os.Rename(path, filepath.Join(s.dir, "gone")))
+	agent.await(t, `"switched"`, 3)
+	if info, err := os.Stat(current); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("a private copy was opened (%v)", err)
+	}
+}
+
+// As when its disk comes back as another device.
+func TestAnAgentTakesUpItsFolderThoughThatComesBackAsAnother(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	here, away := filepath.Join(s.dir, "out/p0"), filepath.Join(s.dir, "away")
+	check(t, os.Rename(here, away))
+	agent.await(t, `"failed".*is away`, 1)
+	check(t, exec.Command("cp", "-a", away, away+"2").Run())
+	check(t, os.Rename(away+"2", here))
+	agent.await(t, `"switched"`, 2)
+	second := s.beside("agent")
+	second.await(t, "in use by another mete process", 1)
+	second.exits(t, 1)
+}
+
+func TestAnAgentWhoseFolderGoesAwayInMidSyncWaitsForIt(t *testing.T) {
+	k := newKeeper(t)
+	v := k.vault(vault.Config{})
+	v.holdAfter(0)
+	k.url = v.url("p0")
+	agent := k.agent()
+	until(func() bool { return v.holding() || agent.gone() })
+	here, away := filepath.Join(k.dir, "out/p0"), filepath.Join(k.dir, "away")
+	check(t, os.Rename(here, away))
+	agent.await(t, `"failed"`, 1)
+	check(t, os.RemoveAll(here))
+	check(t, os.Rename(away, here))
+	v.resume()
+	agent.await(t, `"switched"`, 1)
+	k.expect("out/p0/current/db", "A")
 }
