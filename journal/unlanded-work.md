@@ -73,3 +73,17 @@ These came with its features. Their tests are brought over where they fit, and p
 - `TestSilentStrangersDoNotCrowdOutTheRoster` holds the shipped number again, beside its own.
 - Eleven nights that were named by their seeds are written out in `internal/sim/pinned_test.go`, as they were drawn when they failed. Seven had come to draw other attacks.
   They meet another core than the one that failed, so they were not seen to fail again. `TestSeedsThatOnceFailed` still plays what the seeds draw now.
+
+We later took out what each of those ten tests was written for, and **all ten still passed.** With 130 to 1,400 other seeds each (two for the thin downlinks), only the two about rot failed.
+The nights stay, but these are what holds each mend. Each was seen to fail without it.
+
+| The mend | Held by |
+|---|---|
+| Rot is excused until its repair is synced (two nights) | The same nights, on four more seeds. A change to the core may spoil those too |
+| A stalled or finished peer keeps its link to a suspect (two) | `TestOnlyAPeerThatIsGettingOnDropsASuspectImporter` |
+| A slow call lasts longer | `TestACallThatWasSlowToConnectIsKeptLonger` |
+| Openings that queue are asked for less often | `TestAnOpeningThatQueuedHoldsBackTheNextQuestion` |
+| A peer that finds the seal wrong stays | `TestAPeerThatFindsTheSealWrongStays` |
+| A read that is called off keeps what arrived | `TestWhatArrivedOfAnAbandonedReadSurvives` |
+| A peer at its ceiling says so | `TestANewSealsTrailerIsHeldToMaxReads`, which waits in vain without the message. None does so for a doubted seal |
+| A conviction is passed on | That mechanism is gone, as each link is offered all evidence. `TestAFalseWitnessConvictsOnlyItself` fails if none is taken |

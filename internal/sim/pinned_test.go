@@ -13,9 +13,18 @@ import (
 
 const ms = time.Millisecond
 
+// runAlso plays a night on its own seed, and on others with which it takes the course that it once took.
+func runAlso(t *testing.T, c Config, others ...uint64) {
+	t.Helper()
+	run(t, c)
+	for _, c.Seed = range others {
+		run(t, c)
+	}
+}
+
 // In this night a power cut undoes the repair of a rotten piece before it is synced.
 func TestALostRepairIsMadeAgain(t *testing.T) {
-	run(t, Config{
+	runAlso(t, Config{
 		Seed: 417589, Peers: 7, Regions: 1, Zones: 1, Rule: job.Quorum,
 		Declaration: job.Declaration{Byzantine: true, Beta: 0.375, Liars: 0.375, Risk: 1e-9},
 		Files:       []File{{Size: 6720}}, ChunkSize: 24, PieceChunks: 5,
@@ -28,7 +37,7 @@ func TestALostRepairIsMadeAgain(t *testing.T) {
 			{Kind: Outage, At: 4789 * ms, For: 3841 * ms},
 		},
 		Liars: []int{2, 3}, Attacks: []string{"surround"}, Limit: 15 * time.Minute,
-	})
+	}, 417668, 417694, 417807)
 }
 
 // Here false doubts use up the reads kept for doubts, and the rest of the fleet
@@ -201,7 +210,7 @@ func TestThinDownlinksAreNotDrownedByOpenings(t *testing.T) {
 }
 
 func TestRotThatIsPublishedAwaitsItsRepairAcrossAPowerCut(t *testing.T) {
-	run(t, Config{
+	runAlso(t, Config{
 		Seed: 226348, Peers: 11, Regions: 2, Zones: 1, Rule: job.Seal,
 		Declaration: job.Declaration{Byzantine: true, Beta: 0.375, Liars: 0.375, Risk: 1e-9},
 		Files:       []File{{Size: 1}, {Size: 2626}}, ChunkSize: 24, PieceChunks: 5, MaxReads: map[int]int64{6: 38, 9: 24},
@@ -221,7 +230,7 @@ func TestRotThatIsPublishedAwaitsItsRepairAcrossAPowerCut(t *testing.T) {
 			{Kind: Partition, At: 835 * ms, For: 2328 * ms, Peers: []int{3, 9}},
 		},
 		Limit: 15 * time.Minute,
-	})
+	}, 226590)
 }
 
 // Several published pieces rot. The repair of one copies the file with the others' rot, and the power goes during the next.

@@ -119,3 +119,24 @@ func TestPeersThatSeeNoSumDoNotSpoilTheSecondTry(t *testing.T) {
 		}
 	}
 }
+
+// The others find the bad piece only if those who know of it go on serving, and reading their part.
+func TestAPeerThatFindsTheSealWrongStays(t *testing.T) {
+	p := coretest.NewStage(coretest.Config(job.Seal, 4, 1, 2)).NewPeer(0)
+	var failures []step.Fail
+	p.Watch = func(e step.Effect) {
+		if f, ok := e.(step.Fail); ok {
+			failures = append(failures, f)
+		}
+	}
+	page, _ := p.Start().Job.Pages()
+	p.Offer(page, coretest.True)
+	p.Slow = true
+	wrong := p.Copy(0, coretest.Forged)
+	for range 2 {
+		p.Do(func() { p.State.Read(step.PieceRead{Piece: 0, Root: wrong.Root(), Data: wrong.Data()}) })
+	}
+	if len(failures) != 1 || !failures[0].Stay {
+		t.Errorf("it fails with %+v", failures)
+	}
+}
