@@ -202,6 +202,9 @@ func (n *Node) judged(file int, match bool) {
 	news := v.failing[file] == match
 	if news {
 		if v.failing[file], v.unnoted = !match, true; !match {
+			if !n.cfg.sumsGiven {
+				depot.NoteVaultSum(n.disk.depot.Store, file)
+			}
 			depot.NoteMismatch(n.disk.depot.Store, file)
 		}
 	}

@@ -10,18 +10,24 @@ import (
 )
 
 func TestAFileThatFailsItsHashIsOnRecordForLaterJobs(t *testing.T) {
-	l := newLoner(t)
-	spec := l.cfg.Job.Spec
-	spec.Files = slices.Clone(spec.Files)
-	spec.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: "aa"}
-	var err error
-	l.cfg.Job, err = job.New(spec)
-	l.must(err)
-	if done, err := l.run(0, nil); done || err == nil {
-		t.Fatalf("done is %t, and the run ended with: %v", done, err)
-	}
-	past, err := ReadPast(l.cfg.Out)
-	if l.must(err); len(depot.Mismatched(past.Job, past.Records)) != 1 {
-		t.Error("the record does not say so")
+	for _, given := range []bool{false, true} {
+		l := newLoner(t)
+		spec := l.cfg.Job.Spec
+		spec.Files = slices.Clone(spec.Files)
+		spec.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: "aa"}
+		var err error
+		l.cfg.Job, err = job.New(spec)
+		l.must(err)
+		l.cfg.sumsGiven = given
+		if done, err := l.run(0, nil); done || err == nil {
+			t.Fatalf("done is %t, and the run ended with: %v", done, err)
+		}
+		past, err := ReadPast(l.cfg.Out)
+		if l.must(err); len(depot.Mismatched(past.Job, past.Records)) != 1 {
+			t.Error("the record does not say so")
+		}
+		if vaults := len(depot.VaultSums(past.Job, past.Records)) > 0; vaults == given {
+			t.Errorf("where the operator gave the hash is %t, the record calls it the vault's: %t", given, vaults)
+		}
 	}
 }

@@ -10,13 +10,17 @@ import (
 // resume is for a job that gave way unfinished, as to a wrong command, and has come back. Its earlier self had paid
 // for more than its saved pieces: for the beginnings of others, for spot checks and for the seal's table.
 // They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
-func (h *heir) resume(donors []*Replica) error {
+func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 	at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Finished || r.Job.ID == h.job.ID })
 	if at < 0 || donors[at].Finished || donors[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
 		return nil
 	}
 	self, layout := donors[at], h.job.Layout
-	wanted := func(piece int) bool { return !h.job.Spoilt[layout.Piece(piece).File] }
+	barred := self.barredTo(h.job, policy, donors)
+	wanted := func(piece int) bool {
+		file := layout.Piece(piece).File
+		return !h.job.Spoilt[file] && !barred[file]
+	}
 	if err := depot.Resume(h.store, h.job, self.out, wanted); err != nil {
 		return err
 	}

@@ -41,3 +41,38 @@ func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobThatComesBackAfterAWrongHashHasItsSpotChecksAndItsCount(t *testing.T) {
+	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+	j, wrong := newJob(t, kinds["quorum"]), newJob(t, kinds["checksum+stale"])
+	work(t, out, j, func(d *depot.Depot) {
+		d.Charge(14, 100)
+		d.KeepChunk(25, make([]byte, 10))
+	})
+	inherit(t, out, wrong)
+	stopped(t, out, wrong, 10, false, true)
+	inherit(t, out, j)
+	if reads := open(t, out).reads; reads != 14 {
+		t.Errorf("it counts %d reads, not 14", reads)
+	}
+	work(t, out, j, func(d *depot.Depot) {
+		if d.Chunk(25) == nil {
+			t.Error("the spot check is gone")
+		}
+	})
+}
+
+func TestAJobThatLosesItsSumHasNoChunksOfAFileThatFailedIt(t *testing.T) {
+	for _, pieces := range []int{2, 10} {
+		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+		summed, j := newJob(t, kinds["quorum+weak"]), newJob(t, kinds["quorum"])
+		stopped(t, out, summed, pieces, true, true)
+		work(t, out, summed, func(d *depot.Depot) { d.KeepChunk(25, make([]byte, 10)) })
+		inherit(t, out, j)
+		work(t, out, j, func(d *depot.Depot) {
+			if d.Chunk(25) != nil {
+				t.Errorf("it has a chunk of a file that had %d pieces", pieces)
+			}
+		})
+	}
+}

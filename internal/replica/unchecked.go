@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"maps"
-	"slices"
 
 	"mete/internal/checksum"
 	"mete/internal/dataset"
@@ -17,7 +16,7 @@ import (
 // A job saves a piece before its sum or seal has judged it. So a piece of an unfinished job is in doubt, until one has, if
 //
 //   - it was read once on the strength of that sum or seal, where reads are made twice;
-//   - its file has failed a sum; or
+//   - its file has failed a sum, though where its own job had no sum or seal, only the vault's own, in a later job, counts; or
 //   - its file now has another hash, and so may have changed under its ETag.
 //
 // No job signs a piece in doubt, or says done on it. What can be judged at once, is: a whole file by the heir's sum, or else by
@@ -38,9 +37,8 @@ func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) 
 	was, want := r.Job.Files[f.old], j.Files[f.file].Checksum
 	had, sealed := was.Checksum, r.Job.Rule == job.Seal
 	return standing{
-		once: p.ReadTwice && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
-		// It may have taken what failed from another job. One with no sum or seal did not.
-		failed:     (sealed || had.Known()) && slices.ContainsFunc(jobs, func(other *Replica) bool { return other.sawFail(was, p) }),
+		once:       p.ReadTwice && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
+		failed:     r.sharesFailure(was, p, jobs),
 		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want,
 		sum:        counts(had, p) && !had.Presumed,
 		heirChecks: want.Known() && (!want.Presumed || want == had),
@@ -51,9 +49,20 @@ func counts(sum dataset.Checksum, p store.Policy) bool {
 	return sum.Trusted() || sum.Known() && !p.SumsWaived
 }
 
-func (r *Replica) sawFail(f dataset.File, p store.Policy) bool {
-	was, ok := r.mismatched[f.Name]
-	return ok && !r.Finished && was.Same(f) && counts(was.Checksum, p)
+// sharesFailure reports whether a file's failure in any of the jobs, which are newest first, tells against this one's pieces.
+// With a sum or seal it may have taken what failed. With neither it did not, but may have handed it on. Only the
+// vault's own sum is heard on that: a hash that the operator gave may be a slip, which must cost nothing.
+func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica) bool {
+	checked, later := r.Job.Rule == job.Seal || f.Checksum.Known(), true
+	for _, other := range jobs {
+		later = later && other.out != r.out
+		was, failed := other.mismatched[f.Name]
+		vaults := other.vaultSums[f.Name] || !was.Checksum.Trusted()
+		if failed && !other.Finished && was.Same(f) && counts(was.Checksum, p) && (checked || later && vaults) {
+			return true
+		}
+	}
+	return false
 }
 
 // bars reports whether j may not take the file's pieces as settled before they are judged.
@@ -66,9 +75,21 @@ func (r *Replica) judged(j *job.Job) bool { return r.Finished || len(j.SealPages
 
 // outlivesSum reports whether j, which has this job's name, lacks a weak sum that some of its pieces wait for.
 func (r *Replica) outlivesSum(j *job.Job, p store.Policy) bool {
-	return !r.judged(j) && slices.ContainsFunc(pairs(j, r), func(f pair) bool {
-		return r.standing(j, f, p, []*Replica{r}).bars(j, f.file)
-	})
+	return len(r.barredTo(j, p, []*Replica{r})) > 0
+}
+
+// barredTo returns the files of j in which this job has pieces that j may not take as settled.
+func (r *Replica) barredTo(j *job.Job, p store.Policy, jobs []*Replica) map[int]bool {
+	if r.judged(j) {
+		return nil
+	}
+	files := map[int]bool{}
+	for _, f := range pairs(j, r) {
+		if r.standing(j, f, p, jobs).bars(j, f.file) {
+			files[f.file] = true
+		}
+	}
+	return files
 }
 
 // checkedFor returns a donor with what j may take as settled, and then with anything that it may take as provisional.

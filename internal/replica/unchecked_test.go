@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"mete/internal/dataset"
@@ -112,6 +113,12 @@ func stopped(t *testing.T, out string, j *job.Job, pieces int, flipped, failed b
 	check(t, errors.Join(err, st.Close()))
 }
 
+// succeed is inherit where the donors may have damage.
+func succeed(t *testing.T, out string, j *job.Job) {
+	_, err := Inherit(t.Context(), out, j, store.Policy{}, nil)
+	check(t, err)
+}
+
 // The kinds of job, by their rule and what they have to check the first file against.
 func jobKinds() map[string]func(*job.Spec) {
 	crash := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
@@ -142,6 +149,10 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 		failed
 		waived
 		same
+		slip       // a job with a wrong hash comes between, and fails with the whole file
+		weakFails  // one with a weak sum does
+		vaultFails // or one with the vault's own hash
+		unrecorded // and it leaves no record of that
 	)
 	kinds := jobKinds()
 	for _, c := range []struct {
@@ -192,8 +203,22 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 		{"checksum+stale", "checksum", failed | whole, 10, 0},
 		{"checksum+stale", "checksum", whole | flipped, 0, 0},
 		{"checksum+stale", "quorum+hash", 0, 0, 0},
+		// It has failed in a later job.
+		{"crash", "crash", slip | same, 5, 0},
+		{"crash", "crash", slip | same | twice, 5, 0},
+		{"crash", "crash", slip | unrecorded, 5, 0},
+		{"quorum", "quorum", slip | same, 5, 0},
+		{"crash+presumed", "crash+presumed", slip | same, 5, 0},
+		{"crash+hash", "crash+hash", slip | same, 10, 0},
+		{"crash", "crash+hash", slip | flipped, 0, 0},
+		{"crash+hash", "crash", slip | flipped, 0, 0},
+		{"crash+hash", "crash", slip | flipped | unrecorded, 0, 0},
+		{"crash", "crash", vaultFails | flipped, 0, 0},
+		{"crash", "crash", weakFails | flipped, 0, 0},
+		{"crash", "crash", weakFails | flipped | unrecorded, 0, 0},
+		{"crash", "crash", weakFails | flipped | waived, 10, 0},
 	} {
-		t.Run(fmt.Sprintf("%s to %s, %06b", c.was, c.is, c.given), func(t *testing.T) {
+		t.Run(fmt.Sprintf("%s to %s, %010b", c.was, c.is, c.given), func(t *testing.T) {
 			t.Parallel()
 			has := func(g given) bool { return c.given&g != 0 }
 			was, is := newJob(t, kinds[c.was]), newJob(t, kinds[c.is])
@@ -207,6 +232,24 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 				pieces = 10
 			}
 			stopped(t, out, was, pieces, has(flipped), has(failed))
+			if rule, _, _ := strings.Cut(c.was, "+"); has(slip | weakFails | vaultFails) {
+				kind := map[string]string{"crash": "crash+stale", "quorum": "checksum+stale"}[rule]
+				if has(weakFails) {
+					kind = rule + "+weak"
+				} else if has(vaultFails) {
+					kind = rule + "+hash"
+				}
+				between := newJob(t, all(kinds[kind], func(s *job.Spec) { s.Seed = "between" }))
+				succeed(t, out, between)
+				stopped(t, out, between, 10, has(flipped), !has(unrecorded))
+				if has(vaultFails) {
+					st, _, err := node.OpenStore(out, between, store.Policy{})
+					check(t, err)
+					depot.NoteVaultSum(st, 0)
+					_, err = st.Sync()
+					check(t, errors.Join(err, st.Close()))
+				}
+			}
 			for range 2 { // a restart changes nothing
 				_, err := Inherit(t.Context(), out, is, store.Policy{ReadTwice: has(twice), SumsWaived: has(waived)}, nil)
 				check(t, err)
@@ -230,6 +273,34 @@ func TestAJobInBetweenDoesNotClearAFileThatHasFailed(t *testing.T) {
 			t.Errorf("%s has %d pieces, not %d", c.kind, len(open(t, out).settled), c.want)
 		}
 	}
+}
+
+func TestAFileThatHasFailedIsKeptOnceItIsReadAfresh(t *testing.T) {
+	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+	stopped(t, out, newJob(t, kinds["crash+weak"]), 10, true, true)
+	afresh := newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "afresh" }))
+	inherit(t, out, afresh)
+	stopped(t, out, afresh, 5, false, false)
+	inherit(t, out, newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "next" })))
+	if kept := len(open(t, out).settled); kept != 5 {
+		t.Errorf("it kept %d pieces, not 5", kept)
+	}
+}
+
+// The records are those of a wrong hash. But the one that the operator gave is right, and the first job's read was damaged.
+func TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage(t *testing.T) {
+	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+	plain, hashed := newJob(t, kinds["crash"]), newJob(t, kinds["crash+hash"])
+	stopped(t, out, plain, 5, true, false)
+	succeed(t, out, hashed)
+	stopped(t, out, hashed, 10, true, true)
+	succeed(t, out, plain)
+	var err error
+	sound, _ := truth(plain, 0)
+	if root, ok := open(t, out).settled[0]; ok && root != sound.Root {
+		err = errors.New("the damaged piece is settled")
+	}
+	knownbug.Expect(t, "older-damage-outlives-hash", err)
 }
 
 func TestDroppingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
