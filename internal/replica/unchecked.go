@@ -67,8 +67,11 @@ func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica)
 
 // bars reports whether j may not take the file's pieces as settled before they are judged.
 func (s standing) bars(j *job.Job, file int) bool {
-	return !s.heirChecks && (s.once || s.failed) || s.once && j.Unguarded(file) || s.rehashed && j.Rule.Signed()
+	return !s.heirChecks && (s.once || s.failed) || s.once && j.Unguarded(file) || s.rehashed && signs(j)
 }
+
+// signs is false too for a job that allows for no liars. That runs as the crash rule, which would never settle a provisional piece.
+func signs(j *job.Job) bool { return j.Rule.Signed() && j.Liars > 0 }
 
 // judged reports whether j need not ask what is in doubt: nothing is, or it has a seal to hold every piece to.
 func (r *Replica) judged(j *job.Job) bool { return r.Finished || len(j.SealPages) > 0 }
@@ -107,6 +110,7 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*
 	}
 	sure, rest := *r, *r
 	sure.settled, sure.remnants, sure.owed, sure.barred = maps.Clone(r.settled), maps.Clone(r.remnants), map[int]bool{}, map[int]bool{}
+	sure.borrowed = maps.Clone(r.borrowed)
 	rest.settled, rest.remnants, rest.unsure = map[int]dataset.Hash{}, nil, true
 	for _, f := range pairs(j, r) {
 		s, want := r.standing(j, f, p, donors), j.Files[f.file].Checksum
@@ -123,9 +127,13 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*
 				if !ok || sealed && !s.rehashed && (!r.wasRead(piece) || r.inTable(table, piece)) {
 					continue
 				}
-				if delete(sure.settled, piece); j.Rule == job.Checksum && want.Trusted() {
+				if delete(sure.settled, piece); j.Rule == job.Checksum && signs(j) && want.Trusted() {
 					rest.settled[piece] = root
 				}
+			}
+		case s.rehashed: // a later job must not sign them as this peer's reads under the new hash
+			for piece, end := r.Job.Layout.FilePieces(f.old); piece < end; piece++ {
+				sure.borrowed[piece] = true
 			}
 		}
 	}

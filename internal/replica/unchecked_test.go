@@ -127,7 +127,9 @@ func jobKinds() map[string]func(*job.Spec) {
 	}
 	presumed := func(s *job.Spec) { s.Files[0].Checksum.Presumed = true }
 	stale := func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" }
+	noLiars := func(s *job.Spec) { s.Declaration.Liars = 0 }
 	return map[string]func(*job.Spec){
+		"no liars": all(withHashes, noLiars), "no liars+stale": all(withHashes, noLiars, stale), "no liars+presumed": all(withHashes, noLiars, presumed),
 		"crash": crash, "crash+weak": all(crash, weak), "crash+presumed": all(crash, weak, presumed),
 		"crash+hash": all(withHashes, crash), "crash+stale": all(withHashes, crash, stale),
 		"quorum": all(), "quorum+weak": weak, "quorum+hash": all(withHashes, func(s *job.Spec) { s.Rule = job.Quorum }),
@@ -203,6 +205,9 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 		{"checksum+stale", "checksum", failed | whole, 10, 0},
 		{"checksum+stale", "checksum", whole | flipped, 0, 0},
 		{"checksum+stale", "quorum+hash", 0, 0, 0},
+		{"no liars+stale", "no liars", 0, 5, 0}, // which signs nothing, and could settle no provisional piece
+		{"checksum+stale", "no liars", 0, 5, 0},
+		{"seal", "no liars+presumed", twice, 0, 0},
 		// It has failed in a later job.
 		{"crash", "crash", slip | same, 5, 0},
 		{"crash", "crash", slip | same | twice, 5, 0},
@@ -272,6 +277,16 @@ func TestAJobInBetweenDoesNotClearAFileThatHasFailed(t *testing.T) {
 		if check(t, err); len(open(t, out).settled) != c.want {
 			t.Errorf("%s has %d pieces, not %d", c.kind, len(open(t, out).settled), c.want)
 		}
+	}
+}
+
+func TestAJobInBetweenDoesNotLetPiecesFromBeforeANewHashBeSigned(t *testing.T) {
+	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+	stopped(t, out, newJob(t, kinds["checksum+stale"]), 5, false, false)
+	succeed(t, out, newJob(t, kinds["no liars"]))
+	succeed(t, out, newJob(t, kinds["checksum"]))
+	if r := open(t, out); len(r.settled) != 0 || len(r.provisional) != 5 {
+		t.Errorf("%d pieces are settled and %d provisional, not 0 and 5", len(r.settled), len(r.provisional))
 	}
 }
 
