@@ -14,4 +14,4 @@
 
 **Tried.** Asking only whether the link itself leads somewhere. The tester then lost a file below it (`TestASealLosesNoListedFileBelowALinkToAHiddenFolder`).
 
-**Left.** Names with a dot below a link that is not carried are not looked for. `mete seal` warns of each link that leaves the tree.
+**Left.** Names with a dot below a link that is not carried were not looked for: see [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md).

@@ -154,6 +154,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [deleted-version-stays-done](bug-deleted-version-stays-done.md): An agent said done after its versions had been deleted
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
+- [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md): A link that a seal did not carry took the hidden files behind it along
 - [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
@@ -172,6 +173,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
 - [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever
 - [hidden-file-mixes-versions](bug-hidden-file-mixes-versions.md): Hidden files could be of a later version than the listed ones
+- [hidden-link-makes-seal-stale](bug-hidden-link-makes-seal-stale.md): A checksum for a hidden link to another disk made every seal stale
 - [hook-reruns-for-passing-file](bug-hook-reruns-for-passing-file.md): A file that passes away after the hook had it run again at every restart
 - [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md): An idle agent asked for the sizes of an object's parts at every check
 - [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads

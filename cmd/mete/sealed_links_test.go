@@ -3,8 +3,10 @@ package main
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -66,4 +68,70 @@ func TestASealLosesNoListedFileBelowALinkToAHiddenFolder(t *testing.T) {
 	s.getAlone(0, s.url)
 	s.mustHold("latest/genome", []byte("acgt"))
 	s.mustHold("latest/notes", []byte("notes"))
+}
+
+func TestHiddenFilesBehindALinkThatIsNotCarriedAreSealed(t *testing.T) {
+	for name, status := range map[string]int{"served": 0, "absent": http.StatusNotFound, "denied": http.StatusForbidden} {
+		t.Run("the way out is "+name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			disk := filepath.Join(s.dir, "disk")
+			replaceFile(t, disk, "genome", []byte("acgt"))
+			replaceFile(t, disk, ".sums", []byte("sums"))
+			check(t, os.Mkdir(filepath.Join(disk, ".empty"), 0o755))
+			s.publish(".v1/.meta", []byte("meta"))
+			s.publish(".v1/.idx/0", []byte("0"))
+			check(t, os.Symlink(disk, filepath.Join(s.data, ".v1/far")))
+			check(t, os.Symlink(".v1", filepath.Join(s.data, "latest")))
+			s.refuse(status, func(r *http.Request) bool { return status != 0 && strings.HasPrefix(r.URL.Path, "/.v1/far") })
+			s.seal("--from", "data")
+			s.getAlone(0, s.url)
+			for name, want := range map[string]string{".meta": "meta", ".idx/0": "0", "far/genome": "acgt", "far/.sums": "sums"} {
+				s.mustHold("latest/"+name, []byte(want))
+			}
+			_, err := os.ReadDir(filepath.Join(s.dir, "out/p0/latest/far/.empty"))
+			check(t, err)
+			if _, err := os.Readlink(filepath.Join(s.dir, "out/p0/latest")); (err == nil) != (status == 0) {
+				t.Errorf("latest should be a link only if all that it leads to is in the copy: %v", err)
+			}
+		})
+	}
+}
+
+func TestAChecksumForAHiddenLinkToAnotherDiskMakesNoSealStale(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	replaceFile(t, filepath.Join(s.dir, "disk"), "index", []byte("index"))
+	check(t, os.Symlink(filepath.Join(s.dir, "disk/index"), filepath.Join(s.data, ".index")))
+	check(t, os.Symlink(t.TempDir(), filepath.Join(s.data, ".empty")))
+	replaceFile(t, s.dir, "sums", fmt.Appendf(nil, "%x  .index\n", sha256.Sum256([]byte("index"))))
+	s.seal("--from", "data")
+	s.getAlone(0, s.url, "--checksums", "sums", "--rule", "seal")
+	s.mustHold(".index", []byte("index"))
+	_, err := os.ReadDir(filepath.Join(s.dir, "out/p0/.empty"))
+	check(t, err)
+}
+
+func TestASealFollowsNoLinkInACircleNorToAPageForMissingNames(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	one, two := filepath.Join(s.dir, "one"), filepath.Join(s.dir, "two")
+	replaceFile(t, one, "b", []byte("b"))
+	replaceFile(t, two, "c", []byte("c"))
+	for name, target := range map[string]string{"data/.one": one, "one/two": two, "two/one": one, "data/.up": "..", "data/.gone": "/nothing/here", "data/.shut": two} {
+		check(t, os.Symlink(target, filepath.Join(s.dir, name)))
+	}
+	s.fallBack()
+	fallBack := *s.spoil.Load()
+	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		r.URL.Path = strings.Replace(r.URL.Path, ".shut", "nothing", 1)
+		return fallBack(w, r)
+	}))
+	s.seal("--from", "data")
+	s.getAlone(0, s.url)
+	s.mustHold(".one/two/c", []byte("c"))
+	for _, name := range []string{".one/two/one", ".up", ".gone", ".shut"} {
+		if _, err := os.Lstat(filepath.Join(s.dir, "out/p0", name)); err == nil {
+			t.Errorf("the copy has %s", name)
+		}
+	}
 }

@@ -214,7 +214,19 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 	if len(missing) > 0 {
 		return subject, fmt.Errorf("the vault lacks %d of the files in %s, such as %q", len(missing), s.from, missing[0])
 	}
-	subject.Notes, err = folder.Notes(l.Files, subject.Listed)
+	subject.Notes, subject.Listed, err = folder.Notes(l.Files, subject.Listed, func(tree []dataset.File, names []string) (all []dataset.File, err error) {
+		err = source.Retry(ctx, s.retrying, func() (err error) {
+			all, missing, err = source.IfServed(ctx, s.source, tree, names)
+			return err
+		})
+		if len(missing) > 0 {
+			s.log.Warn("the vault does not serve some files behind links, so they are not sealed", "files", len(missing), "such_as", missing[0])
+		}
+		return all, err
+	})
+	for _, name := range folder.Unseen {
+		s.log.Warn("this folder behind a link cannot be read, or leads in a circle; no hidden file in it is sealed", "name", name)
+	}
 	return subject, err
 }
 

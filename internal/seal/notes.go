@@ -72,7 +72,7 @@ func (t *Trailer) Follower() func(name string) string {
 }
 
 // dangling returns the links by which something that the vault serves could no longer be reached in the amended tree.
-// The way to it goes through a link that leaves the tree, and that the vault hides.
+// The way to it goes through a link that leaves the tree, and whose own name the vault does not serve.
 func (n Notes) dangling(listed, amended []dataset.File) (names []string) {
 	for _, f := range listed {
 		if link := n.linkAbove(f.Name); link != "" && f.Mode&fs.ModeSymlink == 0 && !has(amended, dataset.Follow(amended, f.Name)) {
@@ -97,6 +97,8 @@ type Folder struct {
 	Files []string
 	// Skipped names what no seal can carry: links that leave the tree, sockets and devices.
 	Skipped []string
+	// Unseen names the folders behind links that Notes did not search: they cannot be read, or lead in a circle.
+	Unseen []string
 
 	links   map[string]string
 	folders []string
@@ -104,7 +106,7 @@ type Folder struct {
 
 // Scan walks the publisher's copy at root. It reads no file.
 func Scan(root string) (*Folder, error) {
-	root, err := filepath.EvalSymlinks(root)
+	root, err := realPath(root)
 	if err != nil {
 		return nil, err
 	}
@@ -131,27 +133,99 @@ func Scan(root string) (*Folder, error) {
 	})
 }
 
-// Notes compares the folder with the vault. listed is the vault's listing, and
-// served is that with those of f.Files that it hid.
-func (f *Folder) Notes(listed, served []dataset.File) (Notes, error) {
-	n := Notes{Links: maps.Clone(f.links)}
-	for _, name := range f.Files {
-		if _, ok := dataset.Find(listed, name); !ok {
-			n.Hidden = append(n.Hidden, name)
+// realPath returns the absolute path of a file, with no link in it.
+func realPath(name string) (string, error) {
+	if !filepath.IsAbs(name) {
+		dir, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		name = dir + "/" + name // Join would take "link/.." for "."
+	}
+	return filepath.EvalSymlinks(name)
+}
+
+// behind returns the files and the empty folders that each link leads to, named through the link as a web server names them.
+// It enters no folder that holds the way to it, since that has no end.
+func (f *Folder) behind(links []string) (files, folders map[string][]string) {
+	files, folders = map[string][]string{}, map[string][]string{}
+	var walk func(link, name, at string, way []string)
+	walk = func(link, name, at string, way []string) {
+		info, err := os.Stat(at)
+		if err == nil && info.Mode().IsRegular() {
+			files[link] = append(files[link], name)
+			return
+		} else if err == nil && !info.IsDir() || err != nil && !errors.Is(err, fs.ErrPermission) {
+			return // a socket, a device or a broken link
+		}
+		at, err = filepath.EvalSymlinks(at)
+		holds := func(dir string) bool { return strings.HasPrefix(dir+"/", strings.TrimSuffix(at, "/")+"/") }
+		if err != nil || !dataset.ValidName(name) || slices.ContainsFunc(way, holds) {
+			f.Unseen = append(f.Unseen, name)
+			return
+		}
+		entries, err := os.ReadDir(at)
+		if err != nil {
+			f.Unseen = append(f.Unseen, name)
+		} else if len(entries) == 0 {
+			folders[link] = append(folders[link], name)
+		}
+		for _, e := range entries {
+			walk(link, name+"/"+e.Name(), filepath.Join(at, e.Name()), append(way, at))
 		}
 	}
-	unlisted := func(name string) bool { _, ok := dataset.Find(served, name); return !ok }
-	n.Folders = slices.DeleteFunc(slices.Clone(f.folders), func(name string) bool { return !unlisted(name) })
-	files, err := n.Apply(served)
-	for lost := n.dangling(served, files); err == nil && len(lost) > 0; lost = n.dangling(served, files) { // they arrive as the vault serves them
-		for _, name := range lost {
+	for _, link := range links {
+		at := filepath.Join(f.root, link)
+		walk(link, link, at, []string{filepath.Dir(at)})
+	}
+	return files, folders
+}
+
+// An Asker adds to a tree those of the names that the vault serves.
+type Asker func(tree []dataset.File, names []string) ([]dataset.File, error)
+
+// carry chooses the links and the empty folders of the notes. Any other link arrives as what the vault serves for it,
+// so the hidden files behind it are added to served.
+func (f *Folder) carry(served []dataset.File, ask Asker) (n Notes, _ []dataset.File, err error) {
+	n = Notes{Links: maps.Clone(f.links), Folders: slices.Clone(f.folders)}
+	for left := f.Skipped; ; {
+		files, folders := f.behind(left)
+		if served, err = ask(served, slices.Concat(slices.Collect(maps.Values(files))...)); err != nil {
+			return n, nil, err
+		}
+		for _, link := range left {
+			if has(served, link) || len(files[link]) == 0 { // or else the vault does not follow it
+				n.Folders = append(n.Folders, folders[link]...)
+			}
+		}
+		n.Folders = slices.DeleteFunc(n.Folders, func(name string) bool { _, ok := dataset.Find(served, name); return ok })
+		amended, err := n.Apply(served)
+		if left = n.dangling(served, amended); err != nil || len(left) == 0 {
+			return n, served, err
+		}
+		for _, name := range left {
 			delete(n.Links, name)
 		}
-		files, err = n.Apply(served)
 	}
+}
+
+// Notes compares the folder with the vault. listed is the vault's listing, and served is that with those
+// of f.Files that it hid. It returns served with all the hidden files that the notes name.
+func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []dataset.File, error) {
+	n, served, err := f.carry(served, ask)
 	if err != nil {
-		return n, err
+		return n, nil, err
 	}
+	for _, file := range served {
+		if _, ok := dataset.Find(listed, file.Name); !ok {
+			n.Hidden = append(n.Hidden, file.Name)
+		}
+	}
+	files, err := n.Apply(served)
+	if err != nil {
+		return n, nil, err
+	}
+	unlisted := func(name string) bool { _, ok := dataset.Find(served, name); return !ok }
 	n.Folders, n.Modes = nil, make([]fs.FileMode, len(files))
 	for i, file := range files {
 		if file.Mode.IsDir() && unlisted(file.Name) {
@@ -165,9 +239,9 @@ func (f *Folder) Notes(listed, served []dataset.File) (Notes, error) {
 			err = errors.New("it is not the size that it is in the vault")
 		}
 		if err != nil {
-			return n, fmt.Errorf("%s is not what the vault serves: %q: %w", f.root, file.Name, err)
+			return n, nil, fmt.Errorf("%s is not what the vault serves: %q: %w", f.root, file.Name, err)
 		}
 		n.Modes[i] = info.Mode().Perm()
 	}
-	return n, nil
+	return n, served, nil
 }
