@@ -209,6 +209,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [remnant-passes-for-own-read](bug-remnant-passes-for-own-read.md): Chunks that votes had settled could pass for an own read, two jobs later
 - [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads
+- [skip-flag-stops-at-denied-seal](bug-skip-flag-stops-at-denied-seal.md): `--skip-unfit-seal` did not get past a denied seal on a later night
 - [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
 - [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md): Behind nginx's `proxy_cache`, agents switched to a mix of two releases
 - [scrub-misses-empty-file](bug-scrub-misses-empty-file.md): The scrub did not notice that an empty file had been deleted

@@ -53,6 +53,23 @@ func TestATreeWhoseSealCannotBeReadIsNotTakenWithout(t *testing.T) {
 	}
 }
 
+func TestSkipUnfitSealGetsPastADeniedSealOnALaterNight(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.publish(".index", []byte("index"))
+	s.seal("--from", "data")
+	s.getAlone(0, s.url)
+	var refused atomic.Bool
+	s.refuse(http.StatusForbidden, func(r *http.Request) bool { return r.URL.Path == "/.mete.seal" && !refused.Swap(true) })
+	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
+	s.mustHold(".index", []byte("index")) // one refusal takes nothing away
+
+	s.publish("b", []byte("b"))
+	s.refuse(http.StatusForbidden, func(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/.") })
+	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal").await(t, `loses its hidden files.*\.index`, 1)
+	s.mustHold("b", []byte("b"))
+}
+
 func TestOneRefusedReadOfTheSealStopsNoFreshPeer(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))
