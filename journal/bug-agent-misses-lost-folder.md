@@ -18,6 +18,7 @@ it switches. A folder that comes back as another is locked again.
 
 **Left.** What a sync does in the tenth of a second after an unmount can still land beneath the mount point, or be taken for lost. If no other version is kept, a deleted one's permissions go with it.
 An agent whose disk comes back as another device before its first switch must be restarted, as its message says.
+`TestNothingIsWrittenWhereAFolderHasJustGoneAway` shows the writes beneath the mount point, and is expected to fail.
 
 **Test.** `TestAnAgentPutsBackALinkOrAllFilesThatWereRemoved`, `TestAVersionThatIsFetchedAgainIsNoMoreOpenThanTheOneBefore`, `TestAnAgentWhoseFolderGoesAwayInMidSyncWaitsForIt` and
 `TestAnAgentTakesUpItsFolderThoughThatComesBackAsAnother`. Each fails without the fix.

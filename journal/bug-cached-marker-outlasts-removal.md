@@ -14,3 +14,4 @@ unless a seal fits it, a new marker comes, or an operator orders the sync.
 **Test.** `TestAHiddenMarkerThatACacheKeepsDoesNotEndAnUpload`, which fails without the fix.
 
 **Left.** A cache that keeps it for over two minutes, like any that outlasts [that limit](../docs/sources.md#trees).
+`TestAHiddenMarkerThatACacheKeepsForLongDoesNotEndAnUpload` is expected to fail.

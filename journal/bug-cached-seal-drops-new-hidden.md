@@ -13,3 +13,4 @@
 **Test.** `TestAnOldSealThatACacheKeepsHidesNothingThatTheNewOneAdds`, which fails without the fix.
 
 **Left.** A publisher's first seal with `--from` can be hidden in the same way, like any first seal. The copy is then what the vault lists, with the usual warning. `--rule seal` waits for it.
+`TestASealThatIsHiddenCostsTheCopyNoFile` is expected to fail.

@@ -15,3 +15,4 @@
 **Kin.** The first fix passed over a name with no ending, such as `/ref/genome`, an empty page, and any peer with `--canonical`. `TestAPageThatAnswersForEveryNameIsNotTheFileWhateverItIsCalled` fails on all three without the second.
 
 **Left.** A page that is served for that one name, or for a name that ends in `.html`, or as another type, is what the vault serves. A hash shows it.
+`TestAMaintenancePageOfAnyKindReplacesNoFile` is expected to fail.

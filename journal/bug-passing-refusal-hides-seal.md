@@ -14,3 +14,4 @@ the seal counts as denied: the look is made three times, and then fails unless `
 **Test.** `TestARefusalThatPassesDoesNotHideATreesSeal`, which fails without the fix.
 
 **Left.** A vault that serves the listing and refuses all three `HEAD`s looks like [one that denies every name with a dot](leads.md). `--rule seal` refuses both.
+`TestASealThatIsHiddenCostsTheCopyNoFile` is expected to fail.

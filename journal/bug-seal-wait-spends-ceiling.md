@@ -19,3 +19,4 @@ A count of its own for the wait before the first job let that night pass the cei
 
 **Left.** A first night that needs that tenth stops short. `TestAFirstNightThatNeedsItsWholeCeilingOutlastsAWaitForItsSeal` is expected to fail.
 Without those reads a new peer would never see a seal that was mended under its old ETag.
+`TestALateSealUnderTheOldETagIsSeenThoughTheWaitHasUsedItsRoom` shows the cost above, and is expected to fail too.

@@ -18,3 +18,4 @@ Each fails or hangs with the old script. All four cases were run again on real S
 **Tried.** Comparing only digests. A tester then moved only a link (`TestASlurmJobRunsOnOneVersionThoughOnlyALinkMoves`).
 
 **Left.** If a release splits the nodes three times running, and leaves too few on one side, the job waits until its time limit.
+`TestASlurmJobEndsThoughItsNodesAreSplitEveryTime` is expected to fail.

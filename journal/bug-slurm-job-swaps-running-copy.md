@@ -9,8 +9,10 @@
 **Fix.** The command shares a lock on the state's file `readers`. `get` takes that for itself only to replace a copy, and fails if it cannot. So a second job with the same version still runs.
 Between the peers' end and that lock the copy is free, so the script checks that it is still the one that it staged.
 
-**Cost.** The later job fails, with its copy ready, and must be submitted again. A command that closes descriptor 200 gives up its lock.
+**Cost.** The later job fails, with its copy ready, and must be submitted again.
 
 **Tried.** On paper, a lock on the output itself. Libraries such as HDF5 lock the files that they read, and would have held up every `get`.
 
 **Test.** `TestASlurmJobsCopyStaysWhileItsCommandRuns` and `TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped` fail without the fix.
+
+**Left.** A command that closes descriptor 200 gives up its lock. `TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors` is expected to fail.

@@ -18,3 +18,4 @@ failed its sum or the job was refuted. The part of a seal that is replaced stays
 
 **Left.** Two wrong URLs in a row, each with its own seal, still cost the trailer. What a slow sync had only jotted down is not put by.
 Another job, as for a new version, still does not get these.
+`TestWrongURLsInARowDoNotCostTheTrailerAgain` shows the first, and is expected to fail.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how the bug showed, who found it, its cause, the fix, what that cost, and the test. The first 97 were found in 0790001 by
-outside tests, and are here worst first. The [README](../README.md#known-issues) has those that are still open.
+outside tests, and are here worst first. Those that are marked as open, wholly or in part, are in the [README](../README.md#known-issues).
 
 **What keeps work from landing**
 - [plan-test-fails-busy](bug-plan-test-fails-busy.md): A long patience was not kept, so a test of `mete plan` failed on a busy machine
@@ -21,7 +21,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [mix-before-seal-arrives](bug-mix-before-seal-arrives.md): An agent switched to a mix of two releases before the seal came
 - [new-seal-goes-unread](bug-new-seal-goes-unread.md): A new seal with the old one's mtime and size was never read
 - [overwrite-blends-two-versions](bug-overwrite-blends-two-versions.md): A file that was overwritten in place was published as a blend
-- [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes
+- [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes (open in part)
 - [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy
 - [other-host-keeps-old-copy](bug-other-host-keeps-old-copy.md): `get` from another host said done with the first host's file
 - [index-file-empties-folder](bug-index-file-empties-folder.md): A folder whose index file held `[]` was copied as empty
@@ -110,7 +110,7 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [seal-table-passes-max-reads](bug-seal-table-passes-max-reads.md): A seal's reads were not held to --max-reads
 - [seal-pages-pass-ceiling](bug-seal-pages-pass-ceiling.md): A seal's table that came page by page let a peer pass its ceiling
 - [plan-guesses-seal-pieces](bug-plan-guesses-seal-pieces.md): mete plan guessed what was in a seal
-- [slow-sync-pays-twice](bug-slow-sync-pays-twice.md): While a sync was slow a peer read on, and a kill made it pay again for all of that
+- [slow-sync-pays-twice](bug-slow-sync-pays-twice.md): While a sync was slow a peer read on, and a kill made it pay again for all of that (open in part)
 - [nudges-multiply-listings](bug-nudges-multiply-listings.md): One liar could have a changing tree listed twice in each `--settle`
 - [sweep-reports-false-overspend](bug-sweep-reports-false-overspend.md): The core and the simulator counted a mixed tree's pieces differently
 
@@ -134,12 +134,12 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 
 **Found while those were mended,** some of them caused by a mend
 - [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
-- [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly
+- [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly (open in part)
 - [btrfs-stays-full](bug-btrfs-stays-full.md): On btrfs the disk stayed full after room had been made
 - [cached-hidden-file-mixes](bug-cached-hidden-file-mixes.md): Behind a cache, a copy had one release's listed files and the last one's hidden files
-- [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal
-- [cached-overwrite-blends](bug-cached-overwrite-blends.md): Behind nginx's open_file_cache, an overwritten file was published as a blend
-- [cached-seal-drops-new-hidden](bug-cached-seal-drops-new-hidden.md): An old seal in a cache hid what the new release added
+- [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal (open in part)
+- [cached-overwrite-blends](bug-cached-overwrite-blends.md): Behind nginx's open_file_cache, an overwritten file was published as a blend (open in part)
+- [cached-seal-drops-new-hidden](bug-cached-seal-drops-new-hidden.md): An old seal in a cache hid what the new release added (open in part)
 - [caddy-etag-passes-guard](bug-caddy-etag-passes-guard.md): Some servers' ETags were not known for mtimes
 - [callers-use-up-processor](bug-callers-use-up-processor.md): Members that called again at once could use up a starved peer's processor
 - [certain-job-launders-risk](bug-certain-job-launders-risk.md): A job that took no risk passed on what a risky one had settled, as if it were certain
@@ -156,24 +156,29 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
 - [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md): A link that a seal did not carry took the hidden files behind it along
 - [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try
+- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (open)
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
+- [failed-dials-stretch-backstop](bug-failed-dials-stretch-backstop.md): The backstop's limit grew when it should not, and not when it should
 - [failed-file-is-inherited](bug-failed-file-is-inherited.md): A file that had failed its sum came back from an earlier job
 - [failed-hash-is-forgotten](bug-failed-hash-is-forgotten.md): Bytes that had failed a hash were called done once that was gone
 - [failed-open-fails-done-run](bug-failed-open-fails-done-run.md): A peer that had run out of descriptors exited with 1 after done
 - [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
-- [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar
+- [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (open in part)
+- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (open)
+- [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar (open in part)
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
-- [fresh-seal-called-stale](bug-fresh-seal-called-stale.md): A link to a folder made a fresh seal count as stale
+- [fresh-seal-called-stale](bug-fresh-seal-called-stale.md): A link to a folder made a fresh seal count as stale (open in part)
+- [full-disk-blames-vault](bug-full-disk-blames-vault.md): With a seal, a full disk was retried for ever as the vault's fault
 - [garbled-key-is-copied](bug-garbled-key-is-copied.md): On versitygw an empty file with a control character in its name was copied under another
 - [get-replaces-running-agent](bug-get-replaces-running-agent.md): `get` and an agent did not know of each other on one path
-- [full-disk-blames-vault](bug-full-disk-blames-vault.md): With a seal, a full disk was retried for ever as the vault's fault
 - [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
 - [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
-- [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever
+- [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever (open in part)
 - [hidden-file-mixes-versions](bug-hidden-file-mixes-versions.md): Hidden files could be of a later version than the listed ones
 - [hidden-link-makes-seal-stale](bug-hidden-link-makes-seal-stale.md): A checksum for a hidden link to another disk made every seal stale
+- [hook-files-not-synced](bug-hook-files-not-synced.md): A hook's success was made durable, and its files were not
 - [hook-reruns-for-passing-file](bug-hook-reruns-for-passing-file.md): A file that passes away after the hook had it run again at every restart
 - [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md): An idle agent asked for the sizes of an object's parts at every check
 - [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
@@ -182,27 +187,33 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [killed-guest-never-exits](bug-killed-guest-never-exits.md): A peer that was killed under a new seed forgot that its fleet had finished
 - [killed-publish-sets-copy-aside](bug-killed-publish-sets-copy-aside.md): A kill just after the exchange had the older copy set aside
 - [killed-sweep-then-moved](bug-killed-sweep-then-moved.md): A copy that was moved after a kill in the sweep was set aside
+- [killed-switch-deletes-edit](bug-killed-switch-deletes-edit.md): A kill just after the switch made the rerun delete a user's edited file
 - [kms-flip-spreads](bug-kms-flip-spreads.md): Under SSE-KMS a flipped bit reached every copy
 - [known-readers-beat-checksum](bug-known-readers-beat-checksum.md): Liars who chose their places had a true checksum blamed
+- [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting (open in part)
 - [late-fleet-reads-more](bug-late-fleet-reads-more.md): A fleet that was late all together read for peers that were only slow
 - [latin1-url-rereads](bug-latin1-url-rereads.md): If a path was not UTF-8, every unchanged file was bought again
 - [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (open)
 - [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
 - [long-etag-passes-guard](bug-long-etag-passes-guard.md): A long hash of mtime and size passed for a true version
 - [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
-- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output
+- [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it (open in part)
+- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)
 - [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
+- [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
+- [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
 - [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
-- [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited
+- [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited (open)
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
+- [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given (open)
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
 - [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
-- [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on
+- [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (open)
 - [oversized-seal-pieces](bug-oversized-seal-pieces.md): A seal whose pieces are larger than a share cost many shares
-- [passing-refusal-hides-seal](bug-passing-refusal-hides-seal.md): A refusal that passed made a fresh peer take a tree to have no seal
+- [passing-refusal-hides-seal](bug-passing-refusal-hides-seal.md): A refusal that passed made a fresh peer take a tree to have no seal (open in part)
 - [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
 - [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal
 - [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md): A peer that had polled, and left by its `--linger`, held the fleet for good
@@ -220,44 +231,45 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting
 - [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
 - [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
+- [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
 - [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended
 - [refilled-peer-never-exits](bug-refilled-peer-never-exits.md): A reinstalled node that was refilled from part of the fleet never exited
 - [refuted-job-is-inherited](bug-refuted-job-is-inherited.md): After "no result can be trusted", the next job trusted that result
 - [rekey-panics-sealed-agent](bug-rekey-panics-sealed-agent.md): An agent that could not load its files panicked at its next check of the seal
+- [remnant-passes-for-own-read](bug-remnant-passes-for-own-read.md): Chunks that votes had settled could pass for an own read, two jobs later
 - [renamed-overwrite-blends](bug-renamed-overwrite-blends.md): A file that was overwritten and then renamed still blended
+- [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
 - [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads
 - [restore-jams-put-by](bug-restore-jams-put-by.md): A restore after a kill could jam an output for good
 - [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
 - [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again
+- [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md): Behind nginx's `proxy_cache`, agents switched to a mix of two releases (open in part)
 - [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
 - [role-keys-never-renewed](bug-role-keys-never-renewed.md): An agent that assumed an AWS role never read its rotated keys
 - [rollback-publishes-blend](bug-rollback-publishes-blend.md): After an overwrite and a rollback, chunks of the withdrawn version were published
 - [rollback-reopens-copy](bug-rollback-reopens-copy.md): A rollback gave back access that had been revoked
 - [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good
+- [scrub-misses-empty-file](bug-scrub-misses-empty-file.md): The scrub did not notice that an empty file had been deleted
 - [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
 - [seal-overwrites-data](bug-seal-overwrites-data.md): `mete seal` wrote its seal over a file that was no seal
+- [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads (open in part)
 - [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere
 - [second-done-lacks-saved](bug-second-done-lacks-saved.md): The second done of a late seal came with nothing called saved
+- [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read cost that read again
 - [shared-file-keeps-wrong-mode](bug-shared-file-keeps-wrong-mode.md): A program that had lost its mode was published so, if it was a hard link
 - [shelved-version-refuses-mirror](bug-shelved-version-refuses-mirror.md): After a move to a mirror, an agent was refused for a version on its shelf
+- [silence-counts-as-refusal](bug-silence-counts-as-refusal.md): The time for which a member was cut off counted as time in which its port refused
+- [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
 - [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
-- [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED
+- [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED (open in part)
 - [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
+- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command (open in part)
 - [spot-check-rests-on-one-read](bug-spot-check-rests-on-one-read.md): After a restart a spot check could rest on one read, where reads are made twice
 - [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound
 - [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
 - [status-hides-vault-wait](bug-status-hides-vault-wait.md): `mete status` did not say that a peer waited for the vault
-- [failed-dials-stretch-backstop](bug-failed-dials-stretch-backstop.md): The backstop's limit grew when it should not, and not when it should
-- [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file
-- [hook-files-not-synced](bug-hook-files-not-synced.md): A hook's success was made durable, and its files were not
-- [killed-switch-deletes-edit](bug-killed-switch-deletes-edit.md): A kill just after the switch made the rerun delete a user's edited file
-- [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
-- [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
-- [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
-- [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read cost that read again
-- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
-- [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read costs that read again (open)
+- [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
 - [tight-repair-drops-acl](bug-tight-repair-drops-acl.md): A repair with no room for a second copy dropped the access list
@@ -276,3 +288,5 @@ outside tests, and are here worst first. The [README](../README.md#known-issues)
 - [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given (open)
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
+- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)
+- [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved

@@ -2,12 +2,15 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 func TestAHiddenMarkerThatACacheKeepsDoesNotEndAnUpload(t *testing.T) {
@@ -54,4 +57,66 @@ func TestAnOldSealThatACacheKeepsHidesNothingThatTheNewOneAdds(t *testing.T) {
 	s.publish(".index", []byte("of tuesday"))
 	s.getAlone(1, s.url, "--trust-mtime").await(t, "a cache may hide a newer one.*add --skip-unfit-seal", 1)
 	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
+}
+
+// The release has a hidden file, and a seal that says so. A fresh peer is not shown that seal.
+func TestASealThatIsHiddenCostsTheCopyNoFile(t *testing.T) {
+	for _, c := range []struct {
+		name, bug string
+		status    int
+		which     string
+	}{
+		{"a cache remembers that there was none", "cached-seal-drops-new-hidden", http.StatusNotFound, "/.mete.seal"},
+		{"every name with a dot is refused", "passing-refusal-hides-seal", http.StatusForbidden, "/."},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("genome", []byte("acgt"))
+			s.publish(".index", []byte("of it"))
+			s.seal("--from", "data")
+			s.refuse(c.status, func(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, c.which) })
+			s.getAlone(1, s.url, "--trust-mtime", "--rule", "seal")
+			var broken error
+			if s.succeeds(s.url, "--trust-mtime") && !s.holds("p0/.index", []byte("of it")) {
+				broken = errors.New("done, without the hidden file")
+			}
+			knownbug.Expect(t, c.bug, broken)
+		})
+	}
+}
+
+// succeeds runs p0 to its end, whatever that is.
+func (s *site) succeeds(url string, flags ...string) bool {
+	s.start("p0", append([]string{"get", url}, flags...)...)
+	p := s.peers["p0"]
+	return until(p.gone) && p.cmd.ProcessState.Success()
+}
+
+func TestAMaintenancePageOfAnyKindReplacesNoFile(t *testing.T) {
+	for _, c := range []struct{ name, file, kind, only string }{
+		{"it is not HTML", "ref.tar", "text/plain", ""},
+		{"the file is", "ref.html", "text/html", ""},
+		{"it answers for that name alone", "ref.tar", "text/html", "/ref.tar"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			const page = "Back soon."
+			s := newWebServer(t, 1)
+			s.publish(c.file, []byte("acgt"))
+			s.getAlone(0, s.url+c.file, "--trust-mtime")
+			s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+				if c.only != "" && r.URL.Path != c.only {
+					return false
+				}
+				w.Header().Set("ETag", `"page"`)
+				w.Header().Set("Content-Type", c.kind)
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader(page))
+				return true
+			}))
+			var broken error
+			if s.succeeds(s.url+c.file, "--trust-mtime") && s.holds("p0", []byte(page)) {
+				broken = errors.New("done, with the page in place of the file")
+			}
+			knownbug.Expect(t, "fallback-page-replaces-file", broken)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -316,4 +317,23 @@ func TestAFirstNightThatNeedsItsWholeCeilingOutlastsAWaitForItsSeal(t *testing.T
 			}
 		})
 	}
+}
+
+func TestALateSealUnderTheOldETagIsSeenThoughTheWaitHasUsedItsRoom(t *testing.T) {
+	const limit = "--max-reads=6"
+	s := newWebServer(t, 1)
+	s.release("monday", 1)
+	s.getAlone(0, s.url, limit)
+	s.publish("genome", randomBytes("tuesday", 2*chunkSize))
+	for range 6 {
+		s.getAlone(1, s.url, limit)
+	}
+	s.sealUnderOneETag()
+	var broken error
+	if !s.succeeds(s.url, limit) {
+		s.peers["p0"].await(t, "only a seal with a new ETag", 1)
+		broken = errors.New("the seal is there, and is not read")
+	}
+	knownbug.Expect(t, "seal-wait-spends-ceiling", broken)
+	s.getAlone(0, s.url, "--max-reads=20")
 }

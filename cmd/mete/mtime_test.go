@@ -128,3 +128,45 @@ func TestChecksumsThatCameBeforeTheirDataStopNoLaterRun(t *testing.T) {
 		t.Error("a new seed does not help")
 	}
 }
+
+// Each of four peers is killed with over a quarter of a file that has no hash, so two have read one piece alike.
+// The file then changes, keeps its ETag, and is given its first hash.
+func TestAFirstHashAfterAChangeUnderAKeptETagBlamesNoPeer(t *testing.T) {
+	t.Parallel()
+	s := &shop{site: newSite(t, 4), etags: map[string]string{"big": `"kept"`}, files: map[string][]byte{"big": text("monday", bigChunks)}}
+	get := []string{"get", s.host() + "/ref/big", "--faults", "byzantine", "--patience", "1s", "--linger", "1h"}
+	for _, name := range s.names {
+		s.allow(bigChunks * 3 / 4)
+		s.start(name, get...)
+		if !until(func() bool { return len(savedChunks(s.peers[name])) > bigChunks/4 }) {
+			t.Fatalf("too little was saved:\n%s", s.peers[name].output())
+		}
+		s.peers[name].kill()
+	}
+	tuesday := text("tuesday", bigChunks)
+	s.set("big", tuesday)
+	s.allow(-1)
+	night := func() (broken error) {
+		for _, name := range s.names {
+			s.start(name, append(get, "--sha256", fmt.Sprintf("%x", sha256.Sum256(tuesday)))...)
+			defer s.peers[name].kill()
+		}
+		ended := until(func() bool {
+			done := 0
+			for name, p := range s.peers {
+				if p.gone() || bytes.Contains(p.output(), []byte(`"event":"convicted"`)) {
+					broken = fmt.Errorf("no peer lies, but %s says:\n%s", name, p.output())
+				}
+				done += bytes.Count(p.output(), []byte(`"event":"done"`))
+			}
+			return broken != nil || done == len(s.peers)
+		})
+		if !ended {
+			t.Fatal("the night does not end")
+		}
+		return broken
+	}
+	knownbug.Expect(t, "first-hash-blames-fleet", night())
+	s.with(func() { clear(s.etags) }) // the way on
+	check(t, night())
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -111,12 +113,16 @@ func (c cluster) submit(job string, all ...string) *process {
 		close(p.ended)
 	}()
 	c.Cleanup(func() { // as Slurm does when a job ends
-		scancel := exec.Command(filepath.Join(c.dir, "bin/scancel"), "--signal=TERM", job)
-		scancel.Env = p.cmd.Env
-		scancel.Run()
+		c.stopSteps(job, p)
 		syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
 	})
 	return p
+}
+
+func (c cluster) stopSteps(job string, p *process) {
+	scancel := exec.Command(filepath.Join(c.dir, "bin/scancel"), "--signal=TERM", job)
+	scancel.Env = p.cmd.Env
+	scancel.Run()
 }
 
 func (c cluster) has(node int, path string) bool {
@@ -293,4 +299,46 @@ func TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped(t *testing.
 		t.Error("the command ran")
 	}
 	job.await(t, "another job has replaced", 4)
+}
+
+func TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors(t *testing.T) {
+	c := newCluster(t)
+	c.out = "scratch/ref"
+	second := c
+	c.command = []string{"bash", "-c", `exec 200<&-; before=$(cksum scratch/ref/a); echo reading; until [[ -e $ROOT/go ]]; do sleep 0.05; done
+[[ $before == "$(cksum scratch/ref/a)" ]] || touch swapped`}
+	first := c.submit("1")
+	first.await(t, "reading\n", 4)
+	c.put("a", 400*chunkSize, "the next release")
+	until(second.submit("2").gone)
+	check(t, os.WriteFile(filepath.Join(c.dir, "go"), nil, 0o644))
+	first.exits(t, 0)
+	var broken error
+	if c.has(0, "swapped") {
+		broken = errors.New("the command read two releases, and its job succeeded")
+	}
+	knownbug.Expect(t, "slurm-job-swaps-running-copy", broken)
+}
+
+// Each time n3 finds another release than the rest. A real peer takes 20 s to say that it waits, so a stand-in says so at once.
+// The watcher tells when it has passed over those words three times.
+func TestASlurmJobEndsThoughItsNodesAreSplitEveryTime(t *testing.T) {
+	c := newCluster(t)
+	program, err := exec.LookPath("mete")
+	check(t, err)
+	replaceFile(t, c.dir, "split.sh", fmt.Appendf(nil, `#!/usr/bin/env bash
+[[ $1 == get && $SLURMD_NODENAME == n3 ]] || exec %q "$@"
+printf '{"event":"%%s"}\n' mismatch waiting
+exec sleep 3600`, program))
+	check(t, exec.Command("install", filepath.Join(c.dir, "split.sh"), filepath.Join(c.dir, "bin/split")).Run())
+	c.env = []string{"REAL_METE=split", `BASH_FUNC_sleep%%=() { command sleep "$@"
+if [[ ${SLURMD_NODENAME-} == n3 ]] && grep -sq waiting scratch/.mete-fleet-*/events-1 && ((++passed == 3)); then echo "passed over" >&2; fi; }`}
+	job := c.submit("1")
+	var broken error
+	if until(func() bool { return job.gone() || bytes.Contains(job.output(), []byte("passed over")) }); !job.gone() {
+		job.await(t, "(?s)staging again.*staging again.*passed over", 1)
+		broken = errors.New("the job waits for a node that cannot finish")
+	}
+	until(func() bool { c.stopSteps("1", job); return job.gone() }) // so that no peer is left writing
+	knownbug.Expect(t, "slurm-job-mixes-versions", broken)
 }

@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"mete/internal/fleet"
+	"mete/internal/job"
+	"mete/internal/knownbug"
+	"mete/internal/node"
+	"mete/internal/source"
+)
+
+// loneAgent is an agent that is stepped by hand. Its vault is like nginx, with the file "a", and the marker ".done", which is not listed.
+func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)) *agent {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	written := time.Unix(1e9, 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/":
+			fmt.Fprintf(w, `[{"name":"a","type":"file","size":1,"mtime":%q}]`, written.UTC().Format(http.TimeFormat))
+		case "/a", "/.done":
+			w.Header().Set("ETag", fmt.Sprintf(`"%x-1"`, written.Unix()))
+			http.ServeContent(w, r, "", written, strings.NewReader("x"))
+		default:
+			http.NotFound(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	dir := t.TempDir()
+	peer := node.Config{Patience: time.Second, Scrub: time.Hour}
+	peer.Network.Listen = "127.0.0.1:0"
+	var err error
+	peer.Roster, err = fleet.Init(strings.NewReader("only 127.0.0.1:1 here"), dir)
+	must(err)
+	peer.Key, err = fleet.LoadKey(fleet.KeyPath(dir, "only"))
+	must(err)
+	peer.Source, err = source.New(t.Context(), server.URL+"/", source.Options{})
+	must(err)
+
+	a := &agent{port: newPort(nil), stopNight: func() {}, members: &members{read: func() (*fleet.Roster, error) { return peer.Roster, nil }}}
+	a.Config = Config{Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler), Report: func(node.Event) {}, Start: start,
+		Load: func(context.Context) (node.Config, node.Terms, error) {
+			return peer, node.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
+		}}
+	a.port.setLent(true) // so that it does not listen
+	a.shelf, err = openShelf(a.Dir)
+	must(err)
+	t.Cleanup(func() {
+		a.stopNight()
+		a.port.close()
+		a.shelf.close()
+	})
+	return a
+}
+
+// The publisher has removed the marker and paused in mid-upload. A cache goes on showing it.
+func TestAHiddenMarkerThatACacheKeepsForLongDoesNotEndAnUpload(t *testing.T) {
+	a := loneAgent(t, func(node.Config) (*node.Node, func(), error) { return nil, nil, errors.New("no node is needed") })
+	a.Marker = ".done"
+	if err := a.step(t.Context()); a.seen == nil || a.syncing != nil {
+		t.Fatalf("it does not wait for the cache: %v", err)
+	}
+	a.seen.since = a.seen.since.Add(-source.CacheLife)
+	var broken error
+	if a.step(t.Context()); a.syncing != nil {
+		broken = errors.New("it syncs half an upload")
+	}
+	knownbug.Expect(t, "cached-marker-outlasts-removal", broken)
+}
+
+// The disk goes just after the agent has looked for it.
+func TestNothingIsWrittenWhereAFolderHasJustGoneAway(t *testing.T) {
+	var a *agent
+	a = loneAgent(t, func(cfg node.Config) (*node.Node, func(), error) {
+		if err := os.Rename(a.Dir, a.Dir+".away"); err != nil {
+			t.Fatal(err)
+		}
+		n, err := node.New(cfg)
+		return n, func() {}, err
+	})
+	s, err := a.look(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := a.attempt(t.Context(), s.peer, s); !errors.Is(err, errAway) {
+		t.Fatalf("the sync ended with %v", err)
+	}
+	var broken error
+	if !gone(a.Dir) {
+		broken = errors.New("the sync was begun anew beneath the mount point")
+	}
+	knownbug.Expect(t, "agent-misses-lost-folder", broken)
+}
