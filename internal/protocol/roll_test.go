@@ -319,3 +319,24 @@ func TestARestartedLastServerStaysForAMemberThatIsRestarting(t *testing.T) {
 	}
 	knownbug.Expect(t, "restarted-last-server-leaves", broken)
 }
+
+// Nobody was running when this peer first called, or all have restarted since.
+func TestANoticeThatMayHaveBeenLostIsGivenAgain(t *testing.T) {
+	refuse := func(r *rig) { r.leavesBeside(10*time.Minute, func(int) bool { return false }) }
+	for name, before := range map[string]func(*rig){
+		"refused, and it runs on":    refuse,
+		"refused, and it is stopped": func(r *rig) { refuse(r); r.peer.GiveNotice() },
+		"refused as its linger ends": func(r *rig) { r.peer.GiveNotice(); refuse(r); r.peer.GiveNotice() },
+		"heard, and it is stopped":   func(r *rig) { r.notices(); r.peer.GiveNotice() },
+	} {
+		r := newRig(t, job.Quorum, fuzzPieces)
+		r.mustFinish()
+		r.answerDials(func(int, bool) bool { return false })
+		if before(r); name != "refused, and it runs on" && !r.peer.OwesNotice() {
+			t.Errorf("%s: it would go without a call", name)
+		}
+		if n := r.notices(); n != rigPeers-1 || r.peer.OwesNotice() {
+			t.Errorf("%s: it gave notice to %d members of %d", name, n, rigPeers-1)
+		}
+	}
+}
