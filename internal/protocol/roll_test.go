@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -337,6 +338,31 @@ func TestANoticeThatMayHaveBeenLostIsGivenAgain(t *testing.T) {
 		}
 		if n := r.notices(); n != rigPeers-1 || r.peer.OwesNotice() {
 			t.Errorf("%s: it gave notice to %d members of %d", name, n, rigPeers-1)
+		}
+	}
+}
+
+// The first builds of mete/7 hang up on a visitor's farewell, and never see what follows it.
+func TestAMemberThatHangsUpOnAFarewellIsCalledAgainWithout(t *testing.T) {
+	leaver := newRig(t, job.Quorum, fuzzPieces)
+	leaver.mustFinish()
+	leaver.peer.GiveNotice()
+	for name, r := range map[string]*rig{"notice": leaver, "roll": readyRig(t, job.Quorum)} {
+		told := 0
+		for range 60 {
+			r.wait(time.Second)
+			r.answerDials(func(_ int, visit bool) bool { return visit })
+			for _, l := range slices.Clone(r.lines) {
+				if said := heard[*wire.Roll](l); len(heard[*wire.Farewell](l)) > 0 {
+					r.step(step.LinkDown{Link: l.Link})
+				} else if len(said) > 0 && said[0].Finished {
+					told++
+					r.say(l, &wire.Roll{Job: r.Job.ID, Ready: said[0].Ready, Finished: true})
+				}
+			}
+		}
+		if told != rigPeers-1 {
+			t.Errorf("%s: it told %d members of %d", name, told, rigPeers-1)
 		}
 	}
 }
