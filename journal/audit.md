@@ -25,7 +25,7 @@ The first ten weeks found one bug in the mended code: [wrong-command-drops-paid]
 | `AT_ONCE=180 PEERS=48 cmd/audit/all.sh 20000`: 200 fleets and 40 weeks, 3,299 peers, 7,511 launches, 4,223 `done`s, 548,248 chunks served, every fault under every rule. The rot had no overlay yet | Passed, in 23 minutes, on three cores and 3.7 GB |
 | In it, the five large fleets, with 48 peers each and not 800 | Passed; 3.8, 1.4, 5.2, 1.6 and 14.7 shares at worst |
 | 20 weeks from 30000, with the overlay, at a load average of 300 on 32 cores | Passed |
-| 20 weeks from 0 at c52e990, at a load average of 350 | **One failed.** In week 4 a peer that was done had not exited 160 s after the eleven others. Its copy was exact. The cause has not been traced |
+| 20 weeks from 0 at c52e990, at a load average of 350 | **One failed.** In week 4 a peer that was done had not exited 160 s after the eleven others. Its copy was exact. See [week-peer-never-leaves](bug-week-peer-never-leaves.md) |
 
 Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A wrong command gets no data, so none runs to its end unless the peer had it all.
 

@@ -366,3 +366,26 @@ func TestAMemberThatHangsUpOnAFarewellIsCalledAgainWithout(t *testing.T) {
 		}
 	}
 }
+
+// The machine is starved. One member takes this peer's word, answers late, and leaves, as do all the others.
+func TestASlowAnswerToTheRollIsNotLost(t *testing.T) {
+	const slow = rigPeers - 1
+	r := readyRig(t, job.Crash)
+	for peer := 1; peer < slow; peer++ {
+		r.giveWord(peer)
+	}
+	var call *line
+	for ; call == nil; r.wait(time.Second) {
+		r.answerDials(func(peer int, visit bool) bool { return visit && peer == slow })
+		for _, l := range r.lines {
+			if len(heard[*wire.Roll](l)) > 0 && l.Peer == slow {
+				call = l
+			}
+		}
+	}
+	r.wait(20 * time.Second)
+	r.say(call, &wire.Roll{Job: r.Job.ID, Ready: true, Finished: true})
+	if !r.leavesBeside(time.Minute, func(int) bool { return false }) {
+		t.Error("the peer stays, though every member has given its word")
+	}
+}
