@@ -32,7 +32,7 @@ wide. Now a peer that is still running at the end needs one of the excuses in `s
 | A liar | Some honest peer has not convicted it, or it has polled this one | The liar were honest, and slow | 12,249 |
 | An unfinished member | That one never finished, is at its ceiling or too late, or died at work before the two had each other's word | It were about to come back, or go on | 10,829 |
 | A silent member | It is paused, dark or cut off for good, and the two do not have each other's word | It had been reinstalled, and then cut off for a while | 601 |
-| A lost farewell | The member is gone, and no running honest peer has its farewell | It had never finished | 1,021 |
+| A lost farewell | The member is gone, and no running honest peer has its farewell. If it left in good order, this peer's disk must have been damaged, or it was run again under a wrong hash | It had never finished | 1,021 |
 | A member that too few saw finish | It is gone, most are not, this peer had work, and no more saw it finish than can lie | It were late, and liars had replayed its farewell | 10 |
 | Data (`tooLate`) | It had finished, and found the loss after the first exit, or too late to call that peer. More than f are gone, and too few have the copy to be believed | The fleet had yet to start, when reading on would raise the bill | 23 |
 
