@@ -17,8 +17,12 @@ picks up and says nothing is waited for, as a paused one is.
 firewall, or behind NAT with no forwarded port, which finishes by its own calls. Neither the fleet nor the process can tell the two apart, so whatever waits for the first
 waits for the second. Give each machine its own key; `--overdraft` lets the original finish alone.
 
+Also left is clone-resolves-to-itself, which a tester of the fix found. If the roster has host names, and the clone's `/etc/hosts` maps its own to 127.0.1.1, its call reaches
+itself, even though the original is running. It has no other address to try. Taking such an answer for no proof would hold the fleet for every sound Debian machine that nobody can call.
+Members could tell it which address they resolve, but that needs a new message, and liars could then hold it. That was not tried. Put addresses in the roster, not names.
+
 **Not built.** Counting only words that come from a call to the roster's address, and refusing to start unless a call to one's own address comes back. The first holds the
 fleet for that firewalled member, and the second stops every peer behind a router that does not turn calls round.
 
 **Test.** `TestTheFleetWaitsForAPausedOriginalThoughItsCloneIsDone` fails without the fix. `TestAPeerThatIsAloneAtItsAddressCallsTheRoll` and
-`TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled` show who is not held. `TestACloneStrandsAnOriginalThatHasYetToStart` is expected to fail.
+`TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled` show who is not held. `TestACloneStrandsAnOriginalThatHasYetToStart` and `TestACloneWhoseNameResolvesToItselfCallsTheRoll` are expected to fail.

@@ -2,9 +2,14 @@ package mesh
 
 import (
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 // elsewhere returns two ends. The first has another address in the roster than it listens at, and sets out to call the second.
@@ -62,4 +67,23 @@ func TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled(t *testing.
 			next(t, callee.up)
 		})
 	}
+}
+
+// Debian maps a machine's own name to a loopback address, and a clone has the same file. Here that name is localhost.
+// The others resolve it to the original, which is paused.
+func TestACloneWhoseNameResolvesToItselfCallsTheRoll(t *testing.T) {
+	ends := newEndsWith(t, 2, func(*end, *Config) {})
+	clone, member := ends[0], ends[1]
+	theirs := *member.cfg.Roster
+	theirs.Peers = slices.Clone(theirs.Peers)
+	theirs.Peers[0].Addr, member.cfg.Roster = listenAt(t).Addr().String(), &theirs
+	clone.cfg.Roster.Peers[0].Addr = fmt.Sprint("localhost:", clone.listener.Addr().(*net.TCPAddr).Port)
+	clone.Call(1, 2*time.Minute)
+	var broken error
+	select {
+	case <-member.up:
+		broken = errors.New("the clone speaks for its original")
+	case <-clone.failed:
+	}
+	knownbug.Expect(t, "clone-resolves-to-itself", broken)
 }
