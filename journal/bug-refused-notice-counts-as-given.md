@@ -7,7 +7,7 @@
 **Cause.** Each member was called once for as long as the peer stayed finished, whatever came of the call.
 
 **Fix.** A port that refuses a notice is tried again every 30 s. A peer that is about to leave calls every member whose word it lacks, though it has called before: one that has
-restarted knows nothing of that.
+restarted knows nothing of that. A call that then runs out of time is made again, for as long as the peer stays.
 
 **Cost.** One dial in 30 s for each member that is down, while the roll has not begun. One more call for each pair, if peers that have waited over 30 s are stopped.
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -51,7 +53,6 @@ func standBy(s *site, name string) *bystander {
 	return b
 }
 
-// The peer has only so long for its notice, and a starved machine may not let it through. So it has some tries.
 func TestAPeerThatStopsAtDoneSaysThatItHasFinished(t *testing.T) {
 	for name, flags := range map[string][]string{"linger": {"--linger", "0"}, "signal": {"--linger", "1h"}} {
 		t.Run(name, func(t *testing.T) {
@@ -59,16 +60,14 @@ func TestAPeerThatStopsAtDoneSaysThatItHasFinished(t *testing.T) {
 			s := newSite(t, 2)
 			s.put("a", chunkSize, "")
 			v, b := s.vault(vault.Config{}), standBy(s, "p1")
-			for range 5 {
-				s.start("p0", append([]string{"get", v.url("p0"), "--beta", "0.5", "--patience", "100ms"}, flags...)...)
-				if s.peers["p0"].await(t, `"done"`, 1); name == "signal" {
-					s.peers["p0"].signal(syscall.SIGTERM)
-				}
-				if s.peers["p0"].exits(t, 0); b.farewell.Load() && b.finished.Load() {
-					return
-				}
+			check(t, os.WriteFile(filepath.Join(s.dir, unhurried), nil, 0o644))
+			s.start("p0", append([]string{"get", v.url("p0"), "--beta", "0.5", "--patience", "100ms"}, flags...)...)
+			if s.peers["p0"].await(t, `"done"`, 1); name == "signal" {
+				s.peers["p0"].signal(syscall.SIGTERM)
 			}
-			t.Error("the other member was not told, and would wait for this one without end")
+			if s.peers["p0"].exits(t, 0); !b.farewell.Load() || !b.finished.Load() {
+				t.Error("the other member was not told, and would wait for this one without end")
+			}
 		})
 	}
 }

@@ -7,11 +7,24 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"mete/internal/node"
 )
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"mete": main}) }
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"mete": func() {
+		if _, err := os.Stat(unhurried); err == nil {
+			node.PartingLimit = time.Hour
+		}
+		main()
+	}})
+}
+
+// unhurried names a file in a site's folder. If it is there, a peer takes as long for its notice as the machine needs.
+const unhurried = "unhurried"
 
 // TestScripts runs testdata/*.txtar, in which mete is the real program.
 func TestScripts(t *testing.T) {

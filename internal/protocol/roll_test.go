@@ -328,7 +328,16 @@ func TestANoticeThatMayHaveBeenLostIsGivenAgain(t *testing.T) {
 		"refused, and it runs on":    refuse,
 		"refused, and it is stopped": func(r *rig) { refuse(r); r.peer.GiveNotice() },
 		"refused as its linger ends": func(r *rig) { r.peer.GiveNotice(); refuse(r); r.peer.GiveNotice() },
-		"heard, and it is stopped":   func(r *rig) { r.notices(); r.peer.GiveNotice() },
+		"unanswered as it leaves": func(r *rig) {
+			r.peer.GiveNotice()
+			r.wait(time.Second)
+			r.answerDials(func(_ int, visit bool) bool { return visit })
+			for _, l := range r.lines {
+				l.inbox = nil
+			}
+			r.wait(5 * time.Second)
+		},
+		"heard, and it is stopped": func(r *rig) { r.notices(); r.peer.GiveNotice() },
 	} {
 		r := newRig(t, job.Quorum, fuzzPieces)
 		r.mustFinish()
