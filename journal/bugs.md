@@ -229,6 +229,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [silence-counts-as-refusal](bug-silence-counts-as-refusal.md): The time for which a member was cut off counted as time in which its port refused
 - [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting
+- [notice-refuses-restart](bug-notice-refuses-restart.md): A restart was refused while the stopped run gave notice
 - [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
 - [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
 - [refused-notice-counts-as-given](bug-refused-notice-counts-as-given.md): A notice that reached nobody counted as given
