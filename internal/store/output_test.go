@@ -186,6 +186,9 @@ func TestARepairWithNoRoomForACopyKeepsTheFilesAccess(t *testing.T) {
 		if _, err := disk.Stat(at.out + "/big"); err == nil {
 			t.Fatal("there was room for a copy")
 		}
+		if _, err := disk.Stat(store.StateDir(at.out) + "/taken"); err == nil {
+			t.Error("the note has the name by which a get is told to give way")
+		}
 		disk.Crash(seeded(1))
 		disk.SetLimit(0)
 		at.finish(newJob(next, files...))
