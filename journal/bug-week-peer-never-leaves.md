@@ -8,7 +8,7 @@
 The caller lacked that one word, and so began the ten minutes' wait for a member that refuses. The others had given theirs, and are not counted as gone before that.
 
 The record has no calls in it, so this is inferred. On that night the others left 10.5 to 14.5 s after the last `done`, where under 7 s was usual, so calls were as slow as their limit.
-Four real peers, one of them answering 2.5 s late, end the same way: three leave, and the fourth stays.
+Four real peers, one of them answering 2.5 s late, end the same way: three left after 10 s, and the fourth after 613. With the fix all had left after 11.
 
 **Fix.** Once its word is out, a caller waits at least 30 s for the answer. Not for a convict's, which is excused if it is silent.
 
