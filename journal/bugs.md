@@ -199,6 +199,8 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it (open in part)
 - [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)
+- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output
+- [marker-link-to-folder](bug-marker-link-to-folder.md): An agent never saw a marker that was a link to a folder
 - [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`

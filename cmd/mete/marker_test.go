@@ -31,6 +31,15 @@ func TestAMarkerLeavesTheSealGoodByAnyName(t *testing.T) {
 	}
 }
 
+func TestALinkToAFolderMayBeTheMarker(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("v1/a", []byte("a"))
+	check(t, os.Symlink("v1", filepath.Join(s.data, "latest")))
+	s.seal("--from", "data")
+	s.startAgent("--marker", "latest").await(t, `"switched"|lacks its marker`, 1)
+	s.mustHold("current/latest/a", []byte("a"))
+}
+
 func TestAMarkerThatALinkCopiesLeavesTheSealGood(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("v1/a", []byte("a"))
