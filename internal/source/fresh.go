@@ -58,7 +58,11 @@ func (s *httpSource) readTop(ctx context.Context) ([]entry, *url.URL, error) {
 // readEntries lists a folder, past any cache if the server allows.
 func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
 	if s.takesFresh.Load() && folder.Host == s.base.Host && (folder.RawQuery == "" || folder.RawQuery == s.base.RawQuery) {
-		folder = withFresh(folder)
+		entries, resp, err := s.getEntries(ctx, withFresh(folder))
+		// A folder below the top may have other rules. But one that is not found has most likely just gone, and only a cache would still list it.
+		if !Fatal(err) || Absent(err) || folder.Path == s.at("").Path {
+			return entries, resp, err
+		}
 	}
 	return s.getEntries(ctx, folder)
 }

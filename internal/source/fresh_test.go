@@ -116,6 +116,26 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 	}
 }
 
+func TestAFolderThatMindsAQueryIsListedWithout(t *testing.T) {
+	for _, status := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusMovedPermanently} {
+		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/ref/a/" && r.URL.RawQuery != "" {
+				w.Header().Set("Location", r.URL.Path)
+				w.WriteHeader(status)
+			} else if r.URL.RequestURI() == "/ref/b/" { // the others still go past the cache
+				listRelease(w, r, 1)
+			} else {
+				listRelease(w, r, 2)
+			}
+		})
+		if err := listsRelease(t, src, 2, "/ref/"); status == http.StatusNotFound {
+			t.Run("not found", func(t *testing.T) { knownbug.Expect(t, "subfolder-minds-fresh-query", err) })
+		} else if err != nil {
+			t.Errorf("%d: %v", status, err)
+		}
+	}
+}
+
 func TestOnlyListingsGoPastACache(t *testing.T) {
 	var err error
 	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
