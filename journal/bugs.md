@@ -148,6 +148,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [clone-strands-original](bug-clone-strands-original.md): A clone of a machine stranded its paused original (open, for one that is not there)
 - [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
 - [corrected-hash-drops-saved](bug-corrected-hash-drops-saved.md): Correcting a wrong hash in mid-sync threw away what was saved of the file
+- [corrected-hash-hangs-no-liars](bug-corrected-hash-hangs-no-liars.md): Under `--liars 0`, a corrected hash left the fleet waiting with all bytes held
 - [cut-listing-is-fatal](bug-cut-listing-is-fatal.md): A listing that was cut off behind a proxy ended the run
 - [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
 - [default-acl-breaks-links](bug-default-acl-breaks-links.md): Under a default access list an agent copied every renamed file
@@ -155,7 +156,6 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
 - [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md): A link that a seal did not carry took the hidden files behind it along
-- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try
 - [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (open)
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
@@ -199,14 +199,15 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it (open in part)
 - [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)
-- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output
 - [marker-link-to-folder](bug-marker-link-to-folder.md): An agent never saw a marker that was a link to a folder
 - [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
+- [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
 - [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
+- [notice-refuses-restart](bug-notice-refuses-restart.md): A restart was refused while the stopped run gave notice
 - [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited (open)
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given (open)
@@ -219,27 +220,12 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
 - [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal
 - [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md): A peer that had polled, and left by its `--linger`, held the fleet for good
-- [remnant-passes-for-own-read](bug-remnant-passes-for-own-read.md): Chunks that votes had settled could pass for an own read, two jobs later
-- [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
-- [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads
-- [skip-flag-stops-at-denied-seal](bug-skip-flag-stops-at-denied-seal.md): `--skip-unfit-seal` did not get past a denied seal on a later night
-- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
-- [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md): Behind nginx's `proxy_cache`, agents switched to a mix of two releases
-- [scrub-misses-empty-file](bug-scrub-misses-empty-file.md): The scrub did not notice that an empty file had been deleted
-- [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
-- [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
-- [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
-- [silence-counts-as-refusal](bug-silence-counts-as-refusal.md): The time for which a member was cut off counted as time in which its port refused
-- [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting
-- [notice-refuses-restart](bug-notice-refuses-restart.md): A restart was refused while the stopped run gave notice
-- [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
-- [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
-- [refused-notice-counts-as-given](bug-refused-notice-counts-as-given.md): A notice that reached nobody counted as given
 - [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
 - [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
 - [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
 - [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended
 - [refilled-peer-never-exits](bug-refilled-peer-never-exits.md): A reinstalled node that was refilled from part of the fleet never exited
+- [refused-notice-counts-as-given](bug-refused-notice-counts-as-given.md): A notice that reached nobody counted as given
 - [refuted-job-is-inherited](bug-refuted-job-is-inherited.md): After "no result can be trusted", the next job trusted that result
 - [rekey-panics-sealed-agent](bug-rekey-panics-sealed-agent.md): An agent that could not load its files panicked at its next check of the seal
 - [remnant-passes-for-own-read](bug-remnant-passes-for-own-read.md): Chunks that votes had settled could pass for an own read, two jobs later
@@ -266,6 +252,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [shared-file-keeps-wrong-mode](bug-shared-file-keeps-wrong-mode.md): A program that had lost its mode was published so, if it was a hard link
 - [shelved-version-refuses-mirror](bug-shelved-version-refuses-mirror.md): After a move to a mirror, an agent was refused for a version on its shelf
 - [silence-counts-as-refusal](bug-silence-counts-as-refusal.md): The time for which a member was cut off counted as time in which its port refused
+- [skip-flag-stops-at-denied-seal](bug-skip-flag-stops-at-denied-seal.md): `--skip-unfit-seal` did not get past a denied seal on a later night
 - [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
 - [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
 - [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED (open in part)
@@ -290,10 +277,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
-- [corrected-hash-hangs-no-liars](bug-corrected-hash-hangs-no-liars.md): Under `--liars 0`, a corrected hash left the fleet waiting with all bytes held
-- [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
-- [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given (open)
-- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
+- [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)
 - [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
