@@ -16,6 +16,6 @@ failed its sum or the job was refuted. The part of a seal that is replaced stays
 
 **Tried.** Nothing else. To rename the job back would have been whole, but needs a second path through the crash-safe renames.
 
-**Left.** Two wrong URLs in a row, each with its own seal, still cost the trailer. What a slow sync had only jotted down is not put by.
+**Left.** Two wrong URLs in a row, each with its own seal, still cost the trailer.
 Another job, as for a new version, still does not get these.
 `TestWrongURLsInARowDoNotCostTheTrailerAgain` shows the first, and is expected to fail.

@@ -277,7 +277,10 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
+- [corrected-hash-hangs-no-liars](bug-corrected-hash-hangs-no-liars.md): Under `--liars 0`, a corrected hash left the fleet waiting with all bytes held
+- [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down
+- [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
+- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
 - [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)
-- [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/job"
 	"mete/internal/store"
 )
 
@@ -69,7 +70,7 @@ func (d *Depot) recoverJotting(j store.Jotting) {
 		if d.ReadPiece(j.Piece, data) != nil {
 			return
 		}
-		if root := d.job.Root(j.Piece, data); slices.Equal(root[:], j.Note[1:]) {
+		if jotted(d.job, j, data) {
 			d.remnants[j.Piece] = []remnant{{uint32(j.Piece), 0, uint32(at.Size), sha256.Sum256(data)}}
 			delete(d.parts, j.Piece) // which a second read may have corrected
 		}
@@ -79,4 +80,10 @@ func (d *Depot) recoverJotting(j store.Jotting) {
 	case kind == partJotting && offset <= len(part) && end > len(part):
 		d.parts[j.Piece] = append(part[:offset], data...)
 	}
+}
+
+// jotted reports whether data is the piece that a pieceJotting names.
+func jotted(j *job.Job, jot store.Jotting, data []byte) bool {
+	root := j.Root(jot.Piece, data)
+	return slices.Equal(root[:], jot.Note[1:])
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"io"
 	"slices"
 
 	"mete/internal/depot"
@@ -8,7 +10,7 @@ import (
 )
 
 // resume is for a job that gave way unfinished, as to a wrong command, and has come back. Its earlier self had paid
-// for more than its saved pieces: for the beginnings of others, for spot checks and for the seal's table.
+// for more than its saved pieces: for the beginnings of others, for spot checks, for what a slow sync had only jotted down, and for the seal's table.
 // They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
 func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 	at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Finished || r.Job.ID == h.job.ID })
@@ -21,13 +23,16 @@ func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 		file := layout.Piece(piece).File
 		return !h.job.Spoilt[file] && !barred[file]
 	}
-	if err := depot.Resume(h.store, h.job, self.out, wanted); err != nil {
+	table, err := store.ReadTable(self.out)
+	if err != nil && !store.Missing(err) {
 		return err
 	}
-	table, err := store.ReadTable(self.out)
-	if store.Missing(err) {
-		return nil
-	}
+	err = depot.Resume(h.store, h.job, self.out, wanted, func(piece int) []byte {
+		if h.held[piece] {
+			return nil
+		}
+		return self.inPlace(piece, table)
+	})
 	for piece, root := range self.settled {
 		p := layout.Piece(piece)
 		if end := p.Offset + int64(p.Size); err == nil && h.job.Files[p.File].Seal && !h.held[piece] &&
@@ -36,4 +41,26 @@ func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 		}
 	}
 	return err
+}
+
+// inPlace returns whatever lies in a piece's place, or nil if it can't be read.
+func (r *Replica) inPlace(piece int, table []byte) []byte {
+	at := r.Job.Layout.Piece(piece)
+	var from io.ReaderAt = bytes.NewReader(table)
+	if !r.Job.Files[at.File].Seal {
+		if !plain(r.path(at.File)) {
+			return nil
+		}
+		f, err := store.OpenSaved(r.out, r.path(at.File))
+		if err != nil {
+			return nil
+		}
+		defer f.Close()
+		from = f
+	}
+	data := make([]byte, at.Size)
+	if n, _ := from.ReadAt(data, at.Offset); n < len(data) {
+		return nil
+	}
+	return data
 }

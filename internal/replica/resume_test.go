@@ -76,3 +76,66 @@ func TestAJobThatLosesItsSumHasNoChunksOfAFileThatFailedIt(t *testing.T) {
 		})
 	}
 }
+
+// The job was killed in a slow sync, so its journal has none of this.
+func TestAJobThatComesBackHasWhatItHadJotted(t *testing.T) {
+	for _, kind := range []string{"quorum", "seal"} {
+		out, j := filepath.Join(t.TempDir(), "out"), newJob(t, jobKinds()[kind])
+		const read, forgotten, unwritten, begun, checked = 1, 2, 3, 4, 5
+		data := func(piece int) []byte {
+			if j.Files[j.Layout.Piece(piece).File].Seal {
+				return bytes.Repeat([]byte{7}, j.Layout.Piece(piece).Size)
+			}
+			_, data := truth(j, piece)
+			return data
+		}
+		last := j.Layout.Pieces() - 1 // under a seal, a page of its table
+		work(t, out, j, func(d *depot.Depot) {
+			d.Charge(1, 0)
+			for _, piece := range []int{read, forgotten, unwritten, last} {
+				if d.JotPiece(piece, j.Root(piece, data(piece))); piece != unwritten {
+					check(t, d.WriteRemnant(piece, 0, data(piece)))
+				}
+			}
+			d.Forget(forgotten, forgotten+1)
+			r := d.Begin(begun)
+			r.Arrived(copy(r.Data, data(begun)[:20]))
+			d.JotPart(r)
+			d.JotChunk(j.Layout.Piece(checked).FirstChunk, data(checked)[:10])
+		})
+		inherit(t, out, newJob(t, moreLiars))
+		for range 2 { // and a restart
+			inherit(t, out, j)
+			work(t, out, j, func(d *depot.Depot) {
+				for piece, want := range map[int]bool{read: true, forgotten: false, unwritten: false, begun: true, checked: true, last: true} {
+					if got := d.Chunk(j.Layout.Piece(piece).FirstChunk); (got != nil) != want || !bytes.HasPrefix(data(piece), got) {
+						t.Errorf("under the %s rule it has %x of piece %d", kind, got, piece)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAJobThatComesBackKnowsWhatItHadReadAlike(t *testing.T) {
+	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
+	p, data := truth(j, 1)
+	work(t, out, j, func(d *depot.Depot) {
+		r := d.Begin(1)
+		check(t, d.Prepare(r))
+		r.Arrived(copy(r.Data, data[:30]))
+		r.Alike(10)
+		d.Abandon(r)
+	})
+	inherit(t, out, newJob(t, moreLiars))
+	inherit(t, out, j)
+	work(t, out, j, func(d *depot.Depot) {
+		for chunk, want := range map[int64]bool{10: false, 11: true} {
+			if got, once := d.KeptChunk(chunk); got == nil || once != want {
+				t.Errorf("chunk %d is %x, and is to be read again: %t", chunk, got, once)
+			}
+		}
+		p.Settled = false
+		check(t, d.WritePiece(p, data))
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"os"
 	"sync"
+
+	"mete/internal/dataset"
 )
 
 // A sync may take many seconds, and the journal must wait for it. A kill, unlike a power cut, leaves the page
@@ -43,16 +45,30 @@ func (s *Store) Jot(piece int, note []byte) {
 
 // readJottings returns those on pieces that are not saved.
 func (s *Store) readJottings() (jotted []Jotting) {
-	const head = 4
-	s.jotter.size, _ = s.framer.scanFile(s.fs, s.path(jottingsName), head+s.layout.PieceSize()+64, func(entry []byte) {
-		if len(entry) <= head {
-			return
-		}
-		if piece := binary.BigEndian.Uint32(entry); piece < uint32(len(s.pieces)) && !s.pieces[piece].saved {
-			jotted = append(jotted, Jotting{int(piece), bytes.Clone(entry[head:])})
+	s.jotter.size, _ = s.scanJottings(s.framer, s.layout, func(j Jotting) {
+		if !s.pieces[j.Piece].saved {
+			jotted = append(jotted, Jotting{j.Piece, bytes.Clone(j.Note)})
 		}
 	})
 	return jotted
+}
+
+// ScanJottings gives each that a job left beside an output, in order. A Note is valid only during the call. It changes nothing.
+func ScanJottings(out string, job dataset.Hash, layout *dataset.Layout, each func(Jotting)) error {
+	h, err := newHome(OS, out)
+	if err == nil {
+		_, err = h.scanJottings(newFramer(job), layout, each)
+	}
+	return err
+}
+
+func (h home) scanJottings(f framer, layout *dataset.Layout, each func(Jotting)) (end int64, err error) {
+	const head = 4
+	return f.scanFile(h.fs, h.path(jottingsName), head+layout.PieceSize()+64, func(entry []byte) {
+		if len(entry) > head && binary.BigEndian.Uint32(entry) < uint32(layout.Pieces()) {
+			each(Jotting{int(binary.BigEndian.Uint32(entry)), entry[head:]})
+		}
+	})
 }
 
 // dropJottings follows a sync after which nothing more is read.
