@@ -97,6 +97,38 @@ func TestAnAgentBuysNothingThatAnUnfinishedGetHadSaved(t *testing.T) {
 	}
 }
 
+func TestAnAgentTakesNothingFromStateThatIsNotItsUsers(t *testing.T) {
+	for name, plant := range map[string]func(t *testing.T, state string){
+		"another user's": func(t *testing.T, state string) {
+			if err := os.Chown(state, 4321, -1); err != nil {
+				t.Skip(err)
+			}
+		},
+		"a link": func(t *testing.T, state string) {
+			check(t, os.Rename(state, state+"2"))
+			check(t, os.Symlink(state+"2", state))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const chunks = 40
+			s := newWebServer(t, 1)
+			data := randomBytes("a", chunks*chunkSize)
+			s.publish("a", data)
+			get := s.beside("get", "--max-reads=20")
+			get.await(t, "raise --max-reads", 1)
+			get.signal(syscall.SIGTERM)
+			until(get.gone)
+			plant(t, filepath.Join(s.dir, "out/.p0.mete"))
+			billed := s.meter()
+			s.startAgent("--trust-mtime").await(t, `"switched"|"failed"`, 1)
+			s.mustHold("current/a", data)
+			if billed.Load() != chunks {
+				t.Errorf("only %d chunks of %d came from the vault", billed.Load(), chunks)
+			}
+		})
+	}
+}
+
 func TestVerifyFindsAnAgentsCopyThoughAGetHasBeenThere(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))

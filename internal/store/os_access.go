@@ -34,6 +34,14 @@ func (osFS) Private(name string) error {
 	})
 }
 
+// OwnsState reports whether an output has a state folder that is this user's, and no link.
+// Whoever may write beside the output can have put any other there, with any bytes in it.
+func OwnsState(out string) bool {
+	var st unix.Stat_t
+	h, err := newHome(OS, out)
+	return err == nil && unix.Lstat(h.dir, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR && owns(&st, h.dir)
+}
+
 // checkOwner fails with ErrForeign unless an open folder is this user's.
 func checkOwner(dir int, name string) error {
 	var st unix.Stat_t
