@@ -14,7 +14,7 @@
 Permissions come from the newest version that is there, if the one in use is not. The folder is away if both its lock's folder and its link are gone. A sync asks that ten times a second, and before
 it switches. A folder that comes back as another is locked again.
 
-**Cost.** Those calls of `lstat`. A hook that deletes every file of the dataset has them fetched again.
+**Cost.** Those calls of `lstat`. It also caused [unpacking-hook-rebuys](bug-unpacking-hook-rebuys.md), whose fix narrows what counts as emptied.
 
 **Left.** What a sync does in the tenth of a second after an unmount can still land beneath the mount point, or be taken for lost. If no other version is kept, a deleted one's permissions go with it.
 An agent whose disk comes back as another device before its first switch must be restarted, as its message says.

@@ -273,6 +273,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [unit-filter-pins-every-file](bug-unit-filter-pins-every-file.md): Without `cachestat`, every file on ext4 with data=journal counted as mapped
 - [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): Taking a sum away in mid-sync costs what was read once on its strength (open)
 - [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer
+- [unpacking-hook-rebuys](bug-unpacking-hook-rebuys.md): A hook that unpacked the data in place had it bought again
 - [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version
 - [upgrade-still-replaces-copy](bug-upgrade-still-replaces-copy.md): In two plain cases the upgrade still replaced an exact copy
 - [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read

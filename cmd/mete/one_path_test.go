@@ -208,6 +208,29 @@ func TestAnAgentPutsBackALinkOrAllFilesThatWereRemoved(t *testing.T) {
 	}
 }
 
+func TestWhatAHookUnpacksOrTakesAwayIsNotBoughtAgain(t *testing.T) {
+	for name, hook := range map[string]string{
+		"unpacks":           `mv "$1/a" "$1/unpacked"`,
+		"unpacks and fails": `mv "$1/a" "$1/unpacked"; false`,
+		"takes":             `rm "$1/a"`,
+		"takes and fails":   `rm "$1/a"; false`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", randomBytes("a", 5*chunkSize))
+			billed := s.meter()
+			agent := s.startAgent("--trust-mtime", "--delete-foreign", "--hook", hook)
+			agent.await(t, "the hook (succeeded|failed)", 1)
+			// The link is put back by the same looks that would find the version emptied.
+			check(t, os.Remove(filepath.Join(s.dir, "out/p0/current")))
+			agent.await(t, `"switched"|"failed"`, 2)
+			if bytes.Contains(agent.output(), []byte("will be fetched again")) || billed.Load() != 5 {
+				t.Errorf("the version counted as removed:\n%s", agent.output())
+			}
+		})
+	}
+}
+
 func TestAVersionThatIsFetchedAgainIsNoMoreOpenThanTheOneBefore(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))
