@@ -291,6 +291,26 @@ func TestASlurmJobsCopyStaysWhileItsCommandRuns(t *testing.T) {
 	second.submit("4").exits(t, 0)
 }
 
+func TestASecondSlurmJobRunsOnTheSameVersionThoughPeersMayLie(t *testing.T) {
+	c := newCluster(t)
+	c.out = "scratch/ref"
+	second := c
+	second.env = []string{"METE_FAULTS=byzantine", "METE_BETA=0.34"}
+	c.command = []string{"bash", "-c", `echo reading; until [[ -e $ROOT/go ]]; do sleep 0.05; done`}
+	first := c.submit("1")
+	first.await(t, "reading\n", 4)
+	job := second.submit("2")
+	var broken error
+	if until(job.gone) && !job.cmd.ProcessState.Success() {
+		job.await(t, "another job's command is at work", 1)
+		broken = errors.New("the job was refused, though the data had not changed")
+	}
+	check(t, os.WriteFile(filepath.Join(c.dir, "go"), nil, 0o644))
+	first.exits(t, 0)
+	second.submit("3").exits(t, 0)
+	knownbug.Expect(t, "slurm-same-version-refused", broken)
+}
+
 func TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped(t *testing.T) {
 	c := newCluster(t)
 	c.env = []string{`BASH_FUNC_flock%%=() { if [[ $1 == --shared ]]; then mv scratch/1 old; mkdir scratch/1; fi; command flock "$@"; }`}
