@@ -6,7 +6,7 @@
 
 **Cause.** The old pieces were handed over as provisional. But a job with no liars runs as the crash rule, which settles no such piece, and takes no other copy of it.
 
-**Fix.** Such a job signs nothing, so it takes them as settled, and its hash will tell. They do not go on its record as this peer's own reads, or a later job with liars would sign them.
+**Fix.** Such a job signs nothing, so it takes them as settled, and its hash will tell. They do not go on its record as firsthand, or a later job with liars would sign them.
 
 **Cost.** None.
 

@@ -149,6 +149,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [clone-strands-original](bug-clone-strands-original.md): A clone of a machine stranded its paused original (open, for one that is not there)
 - [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
 - [corrected-hash-drops-saved](bug-corrected-hash-drops-saved.md): Correcting a wrong hash in mid-sync threw away what was saved of the file
+- [borrowed-read-passes-for-sealed](bug-borrowed-read-passes-for-sealed.md): A read that went round borrowed chunks passed for one that the seal had confirmed
 - [corrected-hash-hangs-no-liars](bug-corrected-hash-hangs-no-liars.md): Under `--liars 0`, a corrected hash left the fleet waiting with all bytes held
 - [cut-listing-is-fatal](bug-cut-listing-is-fatal.md): A listing that was cut off behind a proxy ended the run
 - [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
@@ -280,7 +281,6 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
-- [corrected-hash-hangs-no-liars](bug-corrected-hash-hangs-no-liars.md): Under `--liars 0`, a corrected hash left the fleet waiting with all bytes held
 - [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down
 - [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved

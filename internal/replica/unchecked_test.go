@@ -348,3 +348,19 @@ func TestChunksThatVotesSettledDoNotBecomeAnOwnRead(t *testing.T) {
 		}
 	}
 }
+
+// Under a seal, a piece that is settled and no read of this peer's has been held to the table. This one has not.
+func TestAReadRoundBorrowedChunksStaysAReadInTheNextJob(t *testing.T) {
+	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+	first := newJob(t, kinds["seal"])
+	work(t, out, first, func(d *depot.Depot) { depot.NoteBorrowed(d.Store, 0) })
+	stopped(t, out, first, 2, true, false)
+	succeed(t, out, newJob(t, all(kinds["seal"], func(s *job.Spec) { s.Seed = "next" })))
+	if r := open(t, out); !r.wasRead(0) || r.firsthand(0) || !r.firsthand(1) {
+		t.Errorf("the piece is a read: %t, and all its own: %t; the next is: %t", r.wasRead(0), r.firsthand(0), r.firsthand(1))
+	}
+	e, err := Inherit(t.Context(), out, newJob(t, kinds["crash"]), store.Policy{ReadTwice: true}, nil)
+	if check(t, err); e.Bytes > 0 {
+		t.Errorf("a job with no seal took %d bytes that were read once", e.Bytes)
+	}
+}
