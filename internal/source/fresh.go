@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -30,9 +31,9 @@ func withoutFresh(u *url.URL) *url.URL {
 	return &plain
 }
 
-// keepFresh puts the parameter back, if a redirect within the vault has dropped it.
+// keepFresh puts the parameter back, if a redirect has dropped it.
 func keepFresh(req, first *http.Request) {
-	if strings.Contains(first.URL.RawQuery, freshParameter) && req.URL.Host == first.URL.Host && req.URL.RawQuery == "" {
+	if strings.Contains(first.URL.RawQuery, freshParameter) && req.URL.RawQuery == "" {
 		req.URL = withFresh(req.URL)
 	}
 }
@@ -46,10 +47,8 @@ func (s *httpSource) readTop(ctx context.Context) ([]entry, *url.URL, error) {
 			s.takesFresh.Store(true)
 			return settled(ctx, entries, resp)
 		}
-		for _, away := range []int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout} {
-			if refusedWith(err, away) { // only a cache would answer now
-				return nil, nil, err
-			}
+		if err != nil && !Fatal(err) { // it may pass, and until then only a cache would answer
+			return nil, nil, fmt.Errorf("%w (asked with mete-fresh in the query)", err)
 		}
 	}
 	return s.readFolder(ctx, "")

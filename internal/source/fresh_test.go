@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"mete/internal/dataset"
 	"mete/internal/knownbug"
@@ -84,6 +86,76 @@ func TestACacheIsNotAskedWhileItsVaultIsAway(t *testing.T) {
 	}
 }
 
+// behindCache is a vault with release 2, behind a cache that has kept a folder of release 1. While fault is set, that answers for the vault.
+func behindCache(t *testing.T, fault *atomic.Pointer[http.HandlerFunc]) Source {
+	return inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RequestURI() == "/ref/a/" {
+			listRelease(w, r, 1)
+		} else if h := fault.Load(); h != nil && r.URL.RawQuery != "" {
+			(*h)(w, r)
+		} else {
+			listRelease(w, r, 2)
+		}
+	})
+}
+
+func TestAFaultThatPassesLeavesNoListingToACache(t *testing.T) {
+	for name, h := range map[string]http.HandlerFunc{
+		"500":     func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) },
+		"408":     func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusRequestTimeout) },
+		"silence": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"cut off": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprint(w, `[{"name":`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var fault atomic.Pointer[http.HandlerFunc]
+				fault.Store(&h)
+				src := behindCache(t, &fault)
+				if _, err := src.List(t.Context()); err == nil || Fatal(err) {
+					t.Errorf("the listing ends with %v", err)
+				}
+				fault.Store(nil)
+				must(t, listsRelease(t, src, 2, "/ref/"))
+			})
+		})
+	}
+}
+
+func TestADenialThatPassesLeavesNoListingToACache(t *testing.T) {
+	var fault atomic.Pointer[http.HandlerFunc]
+	fault.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })))
+	var mixed error
+	if l, err := behindCache(t, &fault).List(t.Context()); err == nil {
+		if f, _ := dataset.Find(l.Files, "a/x"); f.Version != `"2"` {
+			mixed = fmt.Errorf("a/x is listed as %+v", f)
+		}
+	}
+	knownbug.Expect(t, "fresh-listing-falls-back-to-cache", mixed)
+}
+
+func TestARedirectToAnotherHostLeavesNoListingToACache(t *testing.T) {
+	for _, mindsQuery := range []bool{false, true} {
+		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Host != "other":
+				http.Redirect(w, r, "http://other"+r.URL.Path, http.StatusFound)
+			case mindsQuery && r.URL.RawQuery != "":
+				w.WriteHeader(http.StatusForbidden)
+			case !mindsQuery && r.URL.RequestURI() == "/ref/a/":
+				listRelease(w, r, 1)
+			default:
+				listRelease(w, r, 2)
+			}
+		})
+		if err := listsRelease(t, src, 2, "/ref/"); err != nil {
+			t.Errorf("if it minds a query (%v): %v", mindsQuery, err)
+		}
+	}
+}
+
 func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 	status := func(code int) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
@@ -98,6 +170,7 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 		"a signature":      {"sig=s", status(http.StatusForbidden)},
 		"a filter":         {"", status(http.StatusBadRequest)},
 		"a fault":          {"", status(http.StatusInternalServerError)},
+		"not implemented":  {"", status(http.StatusNotImplemented)},
 		"part of the name": {"", status(http.StatusNotFound)},
 		"part of a prefix": {"", body("[]")},
 		"a fallback page":  {"", body("<html>")},
@@ -110,7 +183,9 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 				c.otherwise(w, r)
 			}
 		})
-		if err := listsRelease(t, src, 1, "/ref/"); err != nil {
+		if err := listsRelease(t, src, 1, "/ref/"); name == "a fault" {
+			t.Run(name, func(t *testing.T) { knownbug.Expect(t, "fresh-query-always-fails", err) })
+		} else if err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
