@@ -38,24 +38,39 @@ func keepFresh(req, first *http.Request) {
 	}
 }
 
-// readTop is readFolder for the top of a walk. Until the server has listed something in spite of the parameter, it tries that first.
+// tryFresh lists the top folder with the parameter, until the server has once listed something in spite of it. It returns no entries if it must go without.
 // A signature may not allow it, and a server may take it for part of the name, and find nothing. A query that chooses the tree is left alone.
+func (s *httpSource) tryFresh(ctx context.Context) ([]entry, *http.Response, error) {
+	if s.takesFresh.Load() || len(choiceIn(&s.base)) > 0 {
+		return nil, nil, nil
+	}
+	entries, resp, err := s.getEntries(ctx, withFresh(s.at("")))
+	if err != nil && !Fatal(err) { // it may pass, and until then only a cache would answer
+		return nil, nil, fmt.Errorf("%w (asked with mete-fresh in the query)", err)
+	} else if len(entries) > 0 {
+		s.takesFresh.Store(true)
+	}
+	s.triedFresh.Store(true)
+	return entries, resp, nil
+}
+
+// readTop is readFolder for the top of a walk. Each walk tries the parameter anew.
 func (s *httpSource) readTop(ctx context.Context) ([]entry, *url.URL, error) {
-	if !s.takesFresh.Load() && len(choiceIn(&s.base)) == 0 {
-		entries, resp, err := s.getEntries(ctx, withFresh(s.at("")))
-		if err == nil && len(entries) > 0 {
-			s.takesFresh.Store(true)
-			return settled(ctx, entries, resp)
-		}
-		if err != nil && !Fatal(err) { // it may pass, and until then only a cache would answer
-			return nil, nil, fmt.Errorf("%w (asked with mete-fresh in the query)", err)
-		}
+	if entries, resp, err := s.tryFresh(ctx); err != nil {
+		return nil, nil, err
+	} else if len(entries) > 0 {
+		return settled(ctx, entries, resp)
 	}
 	return s.readFolder(ctx, "")
 }
 
 // readEntries lists a folder, past any cache if the server allows.
 func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+	if s.tree && !s.triedFresh.Load() { // another source has walked the tree
+		if _, _, err := s.tryFresh(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	if s.takesFresh.Load() && folder.Host == s.base.Host && (folder.RawQuery == "" || folder.RawQuery == s.base.RawQuery) {
 		entries, resp, err := s.getEntries(ctx, withFresh(folder))
 		// A folder below the top may have other rules. But one that is not found has most likely just gone, and only a cache would still list it.

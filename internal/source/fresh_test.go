@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/knownbug"
@@ -225,4 +226,28 @@ func TestOnlyListingsGoPastACache(t *testing.T) {
 	mustList(t, src)
 	src.Seal(t.Context())
 	must(t, err)
+}
+
+// An agent lists with one source, and reads with another.
+func TestASourceThatHasNotListedConfirmsPastACache(t *testing.T) {
+	for _, mindsQuery := range []bool{false, true} {
+		var queries atomic.Int64
+		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			if fresh := r.URL.RawQuery != ""; fresh && mindsQuery {
+				queries.Add(1)
+				w.WriteHeader(http.StatusNotFound)
+			} else if fresh || mindsQuery {
+				listRelease(w, r, 2)
+			} else {
+				fmt.Fprint(w, `[]`) // from before the file came
+			}
+		}).(*httpSource)
+		f := dataset.File{Name: "a/x", Size: 1, Version: `"1-1"`}
+		for range 2 {
+			must(t, src.confirmListed(t.Context(), f, src.locate(f), time.Now()))
+		}
+		if n := queries.Load(); n > 1 {
+			t.Errorf("a server that minds a query got %d", n)
+		}
+	}
 }
