@@ -7,7 +7,7 @@
 **Cause.** The fix for [sealed-link-dangles](bug-sealed-link-dangles.md) left `latest` out of the seal, so it arrived as nginx lists it. Hidden files were looked for only in the tree's real folders.
 
 **Fix.** `mete seal --from` walks behind each link that it does not carry, and seals the files that the vault serves there, and the empty folders. `.v1/genome` is then in the copy, so `latest` stays a link.
-Names that the vault denies or lacks are left out with a warning, since a vault need not follow links.
+Names that the vault lacks are left out with a warning, since a vault need not follow links. For those that it denies, see [denied-link-leaves-seal](bug-denied-link-leaves-seal.md).
 
 **Cost.** A hidden link to another disk now brings all that the vault serves through it into each copy, as a visible one always did. Each such file costs a `HEAD` in each look, and two when sealing.
 An earlier seal lacks those files until it is made again.

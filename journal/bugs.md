@@ -156,6 +156,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
 - [default-acl-breaks-links](bug-default-acl-breaks-links.md): Under a default access list an agent copied every renamed file
 - [deleted-version-stays-done](bug-deleted-version-stays-done.md): An agent said done after its versions had been deleted
+- [denied-link-leaves-seal](bug-denied-link-leaves-seal.md): A passing denial left a file behind a link out of the seal
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
 - [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md): A link that a seal did not carry took the hidden files behind it along

@@ -83,7 +83,7 @@ func TestHiddenFilesBehindALinkThatIsNotCarriedAreSealed(t *testing.T) {
 			check(t, os.Symlink(disk, filepath.Join(s.data, ".v1/far")))
 			check(t, os.Symlink(".v1", filepath.Join(s.data, "latest")))
 			s.refuse(status, func(r *http.Request) bool { return status != 0 && strings.HasPrefix(r.URL.Path, "/.v1/far") })
-			s.seal("--from", "data")
+			s.seal("--from", "data", fmt.Sprint("--skip-denied-links=", status == http.StatusForbidden))
 			s.getAlone(0, s.url)
 			for name, want := range map[string]string{".meta": "meta", ".idx/0": "0", "far/genome": "acgt", "far/.sums": "sums"} {
 				s.mustHold("latest/"+name, []byte(want))
@@ -134,4 +134,22 @@ func TestASealFollowsNoLinkInACircleNorToAPageForMissingNames(t *testing.T) {
 			t.Errorf("the copy has %s", name)
 		}
 	}
+}
+
+func TestADenialBehindALinkLeavesNoFileOutOfASeal(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	replaceFile(t, filepath.Join(s.dir, "disk"), ".sums", []byte("sums"))
+	check(t, os.Symlink(filepath.Join(s.dir, "disk"), filepath.Join(s.data, ".far")))
+	s.refuse(http.StatusForbidden, func(r *http.Request) bool { return r.URL.Path == "/.far/.sums" })
+	p := spawn(s, s.dir, "denied", "seal", s.url, "--out", "denied.seal", "--from", "data")
+	p.exits(s, 1)
+	p.await(t, "--skip-denied-links", 1)
+	if _, err := os.Stat(filepath.Join(s.dir, "denied.seal")); err == nil {
+		t.Error("a seal was written without the file")
+	}
+	s.mend()
+	s.seal("--from", "data")
+	s.getAlone(0, s.url)
+	s.mustHold(".far/.sums", []byte("sums"))
 }

@@ -31,6 +31,7 @@ type sealer struct {
 	vault                sourceFlags
 	out, from, reuse     string
 	trustMtime, skipWeak bool
+	skipDenied           bool
 	readTwice            twiceFlag
 
 	source source.Source
@@ -89,6 +90,9 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 	// Off by default, since damage on the way could then be sealed in. It gains no speed. Turn it on
 	// for a vault whose ETags or CRCs are wrong. See journal/bug-seal-keeps-flipped-bit.md.
 	f.BoolVar(&s.skipWeak, "skip-weak-checksums", false, "check no ETag or CRC, for a vault that gets them wrong")
+	// Off by default, since a denial that passes would leave a file out of every copy. It gains no speed. Turn it on
+	// for a vault that follows no links, or is meant to deny some. See journal/bug-denied-link-leaves-seal.md.
+	f.BoolVar(&s.skipDenied, "skip-denied-links", false, "with --from, leave out the files behind links that the vault denies, as one that follows no links does; a passing denial then loses them too")
 	f.StringVar((*string)(&s.readTwice), "read-twice", "auto", "`when` to read a file that has no sum twice: always, never, or auto, which is over plain HTTP from another machine")
 	s.cut.register(f)
 	s.vault.register(f)
@@ -216,9 +220,12 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 	}
 	subject.Notes, subject.Listed, err = folder.Notes(l.Files, subject.Listed, func(tree []dataset.File, names []string) (all []dataset.File, err error) {
 		err = source.Retry(ctx, s.retrying, func() (err error) {
-			all, missing, err = source.IfServed(ctx, s.source, tree, names)
+			all, missing, err = source.IfServed(ctx, s.source, tree, names, s.skipDenied)
 			return err
 		})
+		if errors.Is(err, source.ErrDenied) {
+			return nil, fmt.Errorf("%w; if the vault is meant to deny what lies behind a link, add --skip-denied-links", err)
+		}
 		if len(missing) > 0 {
 			s.log.Warn("the vault does not serve some files behind links, so they are not sealed", "files", len(missing), "such_as", missing[0])
 		}
