@@ -226,6 +226,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal
 - [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md): A peer that had polled, and left by its `--linger`, held the fleet for good
 - [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
+- [proxy-cache-keeps-hidden-marker](bug-proxy-cache-keeps-hidden-marker.md): Behind `proxy_cache` a removed marker vouched for half an upload
 - [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
 - [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
 - [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended

@@ -120,3 +120,25 @@ func TestAMaintenancePageOfAnyKindReplacesNoFile(t *testing.T) {
 		})
 	}
 }
+
+func TestAHiddenMarkerIsAskedForPastAProxysCache(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("half"))
+	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.RequestURI() != "/.done" {
+			return false
+		}
+		w.Header().Set("ETag", `"removed"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(""))
+		return true
+	}))
+	agent := s.startAgent("--marker", ".done", "--trust-mtime")
+	if agent.await(t, `lacks its marker|"switched"`, 1); !bytes.Contains(agent.output(), []byte("lacks its marker")) {
+		t.Fatalf("it took half an upload:\n%s", agent.output())
+	}
+	s.publish("a", []byte("the whole"))
+	s.publish(".done", nil)
+	s.mend()
+	agent.await(t, `"switched"`, 1)
+	s.mustHold("current/a", []byte("the whole"))
+}

@@ -12,7 +12,7 @@ import (
 
 // A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
 // Then two walks agree on a tree that never was. So a tree's listings are asked for with a parameter that no cache has seen.
-// Files never are: such a cache would fetch the whole file for each request, even a HEAD. They are held to their listing.
+// Files are not, but for PastCaches: such a cache would fetch the whole file for each request, even a HEAD. They are held to their listing.
 
 const freshParameter = "mete-fresh="
 
@@ -79,4 +79,31 @@ func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry,
 		}
 	}
 	return s.getEntries(ctx, folder)
+}
+
+type pastCachesKey struct{}
+
+// PastCaches has a Stat under ctx pass any cache that the tree's listings pass. It is for a small file that no listing shows.
+func PastCaches(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pastCachesKey{}, true)
+}
+
+// askAbout sends a HEAD, with the parameter if ctx says so and the server allows.
+func (s *httpSource) askAbout(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
+	if ctx.Value(pastCachesKey{}) != nil && s.takesFresh.Load() {
+		resp, err := s.do(ctx, http.MethodHead, withFresh(u), header.Clone())
+		if err == nil {
+			forgetFresh(ctx, resp)
+		}
+		if !Fatal(err) || Absent(err) {
+			return resp, err
+		}
+	}
+	return s.do(ctx, http.MethodHead, u, header)
+}
+
+// forgetFresh takes the parameter out of the URL that an answer came from.
+func forgetFresh(ctx context.Context, resp *http.Response) {
+	resp.Request = resp.Request.WithContext(ctx) // a copy, as the transport may still hold the request
+	resp.Request.URL = withoutFresh(resp.Request.URL)
 }

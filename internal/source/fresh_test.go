@@ -251,3 +251,21 @@ func TestASourceThatHasNotListedConfirmsPastACache(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatDeniesAQueryIsAskedForWithout(t *testing.T) {
+	for _, denies := range []bool{false, true} {
+		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/") {
+				listRelease(w, r, 1)
+			} else if denies && r.URL.RawQuery != "" {
+				w.WriteHeader(http.StatusForbidden)
+			} else {
+				asNginx(w, 22, 1)
+			}
+		})
+		mustList(t, src)
+		if f, err := src.Stat(PastCaches(t.Context()), ".done"); err != nil || f.Object != "/ref/.done" {
+			t.Errorf("denies %v: %+v, %v", denies, f, err)
+		}
+	}
+}
