@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,7 +24,7 @@ func TestTheScrubRestoresWhatHasNoBytes(t *testing.T) {
 			v.takeBill()
 			out := filepath.Join(s.dir, "out/p0")
 			for i, name := range []string{"in/empty", "folder", "link", "in"} {
-				check(t, os.RemoveAll(filepath.Join(out, name)))
+				check(t, os.Rename(filepath.Join(out, name), filepath.Join(s.dir, fmt.Sprint("removed", i)))) // in one step, as the scrub is running
 				s.peers["p0"].await(t, "the scrub has put back", i+1)
 				s.exact(s.names)
 			}
