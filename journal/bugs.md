@@ -162,6 +162,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md): A link that a seal did not carry took the hidden files behind it along
 - [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (open)
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
+- [emptied-version-reopens-folder](bug-emptied-version-reopens-folder.md): An emptied version came back with its private folders open
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
 - [failed-dials-stretch-backstop](bug-failed-dials-stretch-backstop.md): The backstop's limit grew when it should not, and not when it should
 - [failed-file-is-inherited](bug-failed-file-is-inherited.md): A file that had failed its sum came back from an earlier job

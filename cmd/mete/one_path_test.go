@@ -249,6 +249,23 @@ func TestAVersionThatIsFetchedAgainIsNoMoreOpenThanTheOneBefore(t *testing.T) {
 	}
 }
 
+func TestAnEmptiedVersionsFoldersComeBackAsPrivateAsInTheOneBefore(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("secret/a", []byte("a"))
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	secret := filepath.Join(s.dir, "out/p0/current/secret")
+	check(t, os.Chmod(secret, 0o700))
+	s.publish("secret/b", []byte("b"))
+	agent.await(t, `"switched"`, 2)
+	check(t, os.Rename(secret, filepath.Join(s.dir, "gone")))
+	agent.await(t, `"switched"`, 3)
+	s.mustHold("current/secret/b", []byte("b"))
+	if info, err := os.Stat(secret); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("a private folder was opened (%v)", err)
+	}
+}
+
 // As when its disk comes back as another device.
 func TestAnAgentTakesUpItsFolderThoughThatComesBackAsAnother(t *testing.T) {
 	s := newWebServer(t, 1)
