@@ -288,7 +288,6 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
 - [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down
 - [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
-- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
 - [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)
