@@ -398,3 +398,26 @@ func TestASlowAnswerToTheRollIsNotLost(t *testing.T) {
 		t.Error("the peer stays, though every member has given its word")
 	}
 }
+
+// The peer gives a dial up and makes the next in one step. The mesh reports the first one's failure only then.
+func TestADialThatWasGivenUpDoesNotEndTheNextNotice(t *testing.T) {
+	r := newRig(t, job.Quorum, fuzzPieces)
+	r.mustFinish()
+	r.answerDials(func(int, bool) bool { return false })
+	r.peer.GiveNotice()
+	r.wait(time.Second)
+	givenUp := r.dials
+	r.dials = nil
+	r.wait(5 * time.Second)
+	for _, dial := range givenUp {
+		if visit, ok := dial.(step.Visit); ok {
+			r.step(step.DialFailed{Peer: visit.Peer, Visit: true})
+		}
+	}
+	if !r.peer.OwesNotice() {
+		t.Fatal("it would go, though no member has heard it")
+	}
+	if n := r.notices(); n != rigPeers-1 {
+		t.Errorf("it gave notice to %d members of %d", n, rigPeers-1)
+	}
+}
