@@ -269,3 +269,18 @@ func TestAFileThatDeniesAQueryIsAskedForWithout(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatIsNotFoundWithAQueryIsAskedForWithout(t *testing.T) {
+	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/") {
+			listRelease(w, r, 1)
+		} else if r.URL.RawQuery != "" {
+			http.NotFound(w, r)
+		} else {
+			asNginx(w, 22, 1)
+		}
+	})
+	mustList(t, src)
+	_, err := src.Stat(PastCaches(t.Context()), ".done")
+	knownbug.Expect(t, "marker-minds-fresh-query", err)
+}
