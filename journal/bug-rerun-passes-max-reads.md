@@ -17,5 +17,8 @@ up to 24 reads a day, until it has spent half of its room. Then it misses a rele
 The first form of this fix let idle checks use all the room, and held a new roster to it, as a tester found (idle-checks-block-new-roster).
 Nothing unbilled tells a rerun from a night that kept every mtime and size.
 
+**Left.** That exit is the known issue rerun-at-ceiling-fails. The outside check of the promises met it in one fleet of 90, as a failure with no cause. With no read to spare, a peer can
+pass the ceiling, or say done on a guess, or fail. The fix stays, since only the last is plain to see and has a way on. `TestARerunOfAFinishedJobAtItsCeilingSaysDone` is expected to fail.
+
 **Test.** `TestRerunsOfAFinishedJobDoNotPassTheCeiling` and `TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease` fail without the fix.
 `TestAFinishedJobAtItsCeilingHoldsUpNoOther` has each way on, and `TestAnIdleAgentsChecksLeaveItRoomToStartAgain` the half.

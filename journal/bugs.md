@@ -240,7 +240,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [renamed-overwrite-blends](bug-renamed-overwrite-blends.md): A file that was overwritten and then renamed still blended
 - [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
-- [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads
+- [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads (open in part)
 - [restore-jams-put-by](bug-restore-jams-put-by.md): A restore after a kill could jam an output for good
 - [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
 - [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again

@@ -13,23 +13,32 @@ minutes, on new seeds and a busy machine. Its self-test caught all 50 planted vi
 | c095bd6 | 226274000 | 73 | 293 | 3,220 | 2,320 | 115 | 315,436 | 0 | 0 |
 | 272d0e2 | 227848000 | 74 | 310 | 3,468 | 2,669 | 119 | 327,895 | 2 | 0 |
 | f8cbd86, 8 minutes | 228593000 | 48 | 200 | 2,276 | 1,810 | 83 | 144,062 | 0 | 0 |
+| de096ca | 231361000 | 92 | 371 | 4,349 | 3,426 | 88 | 368,437 | 0 | 0 |
+| e9fd80d | 238469000 | 90 | 344 | 4,262 | 3,183 | 120 | 393,846 | 2 | 0 |
 
 The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
 1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
 
 **The run at 272d0e2 failed,** on P7 in seed 227848039 and P14 in 227848037. Its tester traced both to the check, which had just cut a finished file short; the peer
 then read a chunk that was destroyed. In the first, the check noted the damage 6 ms after that request, and the record is clean with that line moved. In the second, the judge
-kept a read from before the damage; that is from reading its code. The check has not been mended for either.
+kept a read from before the damage; that is from reading its code. Another tester has since reproduced both, and written a copy that notes the damage first,
+and forgets the fresh reads of a damaged file. A second reader found it right, and as strict on P7, but a little looser than it need be on P14. The runs in the table are all of the check as it was.
 
-**A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs.md) in it. The check aims no liars, uses no real web
+**The run at e9fd80d failed,** with no wrong copy and no loss. P19 broke in seed 238469041: a peer that had used all of its `--max-reads` failed each rerun. That is mete's doing, and the known issue
+[rerun-at-ceiling-fails](bug-rerun-passes-max-reads.md). P12 in seed 238469040 was the check's late note of damage again; the record is clean with that line moved.
+
+**A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs.md) in it. So it went with de096ca. The check aims no liars, uses no real web
 server, and mixes no `--linger` into a fleet.
 
 ## The 97 bugs' own checks
 
-At c095bd6 and at 272d0e2, 95 held, and [quorum-reads-many-shares](bug-quorum-reads-many-shares.md) showed, as it must. That of closed-links-fill-memory could not tell: it wants
+At c095bd6, at 272d0e2 and at e9fd80d, 95 held, and [quorum-reads-many-shares](bug-quorum-reads-many-shares.md) showed, as it must. That of closed-links-fill-memory could not tell: it wants
 10,000 calls in three minutes, and [the pace of handshakes](bug-callers-use-up-processor.md) now admits about 9,180. It was replaced by one that waits twelve minutes, with the
 same calls and limits, which a second reader approved. That fails on 0790001, at 301 MiB, and holds now, at 38. The check of late-seal-resets-ceiling holds, but no longer reaches
 the carrying of the count; `TestTheJobOfALateSealGoesOnWithTheCount` does.
+
+On a swamped machine at 9d17dc6, two more could not tell, and held when run alone. That of liar-jams-rate-limits said that the machine was too busy. That of moved-copy-is-set-aside
+said that its first night had failed, and kept no log; 186 more such nights passed, and the cause was not found.
 
 ## 800 peers, to the last exit
 

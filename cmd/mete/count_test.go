@@ -80,6 +80,21 @@ func TestRerunsOfAFinishedJobDoNotPassTheCeiling(t *testing.T) {
 	}
 }
 
+func TestARerunOfAFinishedJobAtItsCeilingSaysDone(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.release("monday", 1)
+	for readsAtDone(t, s.getAlone(0, s.url, "--max-reads=6")) < 6 {
+	}
+	s.start("p0", "get", s.url, "--max-reads=6")
+	p := s.peers["p0"]
+	var broken error
+	if p.await(t, `"event":"done"|`+cannotCheck, 1); bytes.Contains(p.output(), []byte(cannotCheck)) {
+		p.exits(t, 1)
+		broken = errors.New("it fails, though its copy is exact and nothing has changed")
+	}
+	knownbug.Expect(t, "rerun-at-ceiling-fails", broken)
+}
+
 func TestAFinishedJobAtItsCeilingHoldsUpNoOther(t *testing.T) {
 	for name, next := range map[string]func(*webServer) (night string, chunks int, flags []string){
 		"a new release":  func(s *webServer) (string, int, []string) { s.release("tuesday", 2); return "tuesday", 2, nil },
