@@ -44,3 +44,12 @@ said that its first night had failed, and kept no log; 186 more such nights pass
 
 At ce5b46a, 800 real peers with no `--linger` and no fault fetched 8 MB, once each under the crash, seal and checksum rules. Every copy was exact, and every
 process exited with 0. The last was done after 10 to 14 s, and left after 40 to 42.
+At e9fd80d it went the same, and the last left after 33 to 37 s.
+
+## The simulator, and 300 nights
+
+At e9fd80d, **one of 20,000 new nights failed** (from seed 8100000): in 8104796 every copy is exact, but [three peers never exit](bug-stopped-peer-holds-fleet.md). 2,000 with no fast path
+(8200000) and 2,000 with a hostile one (8300000) passed.
+
+Three real agents took 300 releases of a small tree from nginx, and every copy was exact. From night 10 to night 300, after a minute's rest, the heap went from 1.8 or 1.9 MB to 2.2, and resident
+memory from 26 to 28 MB to 31 to 33. Goroutines and descriptors did not grow. We did not trace the rise.
