@@ -133,6 +133,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [quorum-reads-many-shares](bug-quorum-reads-many-shares.md): With liars and no hash, a quiet night costs many shares (open)
 
 **Found while those were mended,** some of them caused by a mend
+- [adversary-test-races](bug-adversary-test-races.md): A test of real fleets wanted a conviction that is not always due
 - [agent-confirms-by-cached-listing](bug-agent-confirms-by-cached-listing.md): Behind a cache an agent failed each release that added a file, and bought it again
 - [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
 - [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly (open in part)

@@ -85,6 +85,22 @@ func TestEveryAttackLeavesAMarkAndReplays(t *testing.T) {
 	}
 }
 
+// Honest peers hear the forgers first, so the forgeries are surely taken.
+func TestBuriedForgeriesConvictTheirSigners(t *testing.T) {
+	for seed := range uint64(10) {
+		c := sim.Quiet(seed, job.Checksum, 12, 4*334)
+		c.PieceChunks, c.Attacks = 4, []string{"bury", "squat"}
+		c.Liars = rand.New(rand.NewPCG(seed, 0)).Perm(c.Peers)[:2]
+		holdHonest(&c, 12*time.Second)
+		r := sim.Run(c)
+		if r.Err != nil {
+			t.Errorf("seed %d: %v", seed, r.Err)
+		} else if !slices.ContainsFunc(r.Peers, func(p sim.Outcome) bool { return !p.Liar && len(p.Convicted) > 0 }) {
+			t.Errorf("seed %d: nobody was convicted", seed)
+		}
+	}
+}
+
 // exposed reports whether the liars hold a quorum of some piece's first readers.
 // Unless they do, no adversary can win.
 func exposed(j *job.Job, liars []int) bool {
