@@ -7,15 +7,12 @@ A job whose node died in the command was COMPLETED. One hung whose peer could no
 
 **Cause.** Any `done` from each node would do. A step that may outlive a node has status 0 though it lost one. A watcher waited for the events without limit.
 
-**Fix.** The digests and the jobs, which `done` now names, must be equal. If they are not, or a peer waits and has met another job, all peers are stopped and look at the vault again. The third time only those two count, and the job
-fails if they differ. After the command one more step needs every node. A watcher that has looked 330 times for the events, which is longer than a step may take to start, fails the job.
+**Fix.** The digests and the jobs, which `done` now names, must be equal. If they are not, or a peer waits and has met another job, all peers are stopped and look at the vault again. The third time the job fails. After the command one more step needs every node. A watcher that has looked 330 times for the events, which is longer than a step may take to start, fails the job.
 
-**Cost.** Those last two failures come after five minutes. A node that dies just after its own part of the command fails the job too. A liar can have the peers restarted twice, if one of them has to wait; nothing saved is lost.
+**Cost.** Those last two failures come after five minutes. A node that dies just after its own part of the command fails the job too. A liar can have the peers restarted twice and then fail the job, if one of them has to wait, as it could by failing itself. Nothing saved is lost.
 
 **Test.** `TestASlurmJobRunsOnOneVersionThoughAnotherComesAsItStarts`, `TestASlurmJobFailsIfANodeDiesInItsCommand` and `TestASlurmJobEndsWhenAPeerNeverBegins`, under stand-ins for Slurm's commands.
 Each fails or hangs with the old script. All four cases were run again on real Slurm.
 
 **Tried.** Comparing only digests. A tester then moved only a link (`TestASlurmJobRunsOnOneVersionThoughOnlyALinkMoves`).
-
-**Left.** If a release splits the nodes three times running, and leaves too few on one side, the job waits until its time limit.
-`TestASlurmJobEndsThoughItsNodesAreSplitEveryTime` is expected to fail.
+And believing only digests and jobs the third time, so that no liar could fail the job. A split that left too few on one side then waited until the time limit (`TestASlurmJobEndsThoughItsNodesAreSplitEveryTime`).

@@ -15,4 +15,5 @@ Between the peers' end and that lock the copy is free, so the script checks that
 
 **Test.** `TestASlurmJobsCopyStaysWhileItsCommandRuns` and `TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped` fail without the fix.
 
-**Left.** A command that closes descriptor 200 gives up its lock. `TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors` is expected to fail.
+**Later.** At first the command itself held the lock, and gave it up if it closed its descriptors. Now a shell stays beside it, which holds the lock and ignores the signals that Slurm sends to both.
+So a command that a signal kills has status 128 plus that signal. `TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors` fails without that, and `TestASlurmCommandOutlivesASignalThatItHandles` guards the signals.

@@ -264,9 +264,9 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [skip-flag-stops-at-denied-seal](bug-skip-flag-stops-at-denied-seal.md): `--skip-unfit-seal` did not get past a denied seal on a later night
 - [slow-refusals-hold-peer](bug-slow-refusals-hold-peer.md): Over very slow links, a peer that had been refilled never saw that the fleet had gone
 - [slurm-array-kills-siblings](bug-slurm-array-kills-siblings.md): In a job array, the Slurm script stopped the other tasks' commands
-- [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED (open in part)
+- [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED
 - [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
-- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command (open in part)
+- [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
 - [slurm-same-version-refused](bug-slurm-same-version-refused.md): A second Slurm job is refused though the data has not changed (open)
 - [spot-check-rests-on-one-read](bug-spot-check-rests-on-one-read.md): After a restart a spot check could rest on one read, where reads are made twice
 - [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound

@@ -333,11 +333,17 @@ func TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors(t *testing.T) {
 	until(second.submit("2").gone)
 	check(t, os.WriteFile(filepath.Join(c.dir, "go"), nil, 0o644))
 	first.exits(t, 0)
-	var broken error
 	if c.has(0, "swapped") {
-		broken = errors.New("the command read two releases, and its job succeeded")
+		t.Error("the command read two releases, and its job succeeded")
 	}
-	knownbug.Expect(t, "slurm-job-swaps-running-copy", broken)
+}
+
+// Slurm signals every process of a task. A command may take that as a word to save its work, and go on.
+func TestASlurmCommandOutlivesASignalThatItHandles(t *testing.T) {
+	c := newCluster(t)
+	c.command = []string{"bash", "-c", `trap 'touch warned' USR1 TERM; kill -USR1 0; kill -TERM 0; [[ -e warned ]] && touch ran-1`}
+	c.submit("1").exits(t, 0)
+	c.ranEverywhere("1")
 }
 
 // Each time n3 finds another release than the rest. A real peer takes 20 s to say that it waits, so a stand-in says so at once.
@@ -354,11 +360,12 @@ exec sleep 3600`, program))
 	c.env = []string{"REAL_METE=split", `BASH_FUNC_sleep%%=() { command sleep "$@"
 if [[ ${SLURMD_NODENAME-} == n3 ]] && grep -sq waiting scratch/.mete-fleet-*/events-1 && ((++passed == 3)); then echo "passed over" >&2; fi; }`}
 	job := c.submit("1")
-	var broken error
 	if until(func() bool { return job.gone() || bytes.Contains(job.output(), []byte("passed over")) }); !job.gone() {
-		job.await(t, "(?s)staging again.*staging again.*passed over", 1)
-		broken = errors.New("the job waits for a node that cannot finish")
+		until(func() bool { c.stopSteps("1", job); return job.gone() }) // so that no peer is left writing
+		t.Fatal("the job waits for a node that cannot finish")
 	}
-	until(func() bool { c.stopSteps("1", job); return job.gone() }) // so that no peer is left writing
-	knownbug.Expect(t, "slurm-job-mixes-versions", broken)
+	job.await(t, "(?s)staging again.*staging again.*different versions", 1)
+	if job.exits(t, 1); c.has(0, "ran-1") {
+		t.Error("the command ran")
+	}
 }
