@@ -16,7 +16,7 @@ it switches. A folder that comes back as another is locked again.
 
 **Cost.** Those calls of `lstat`. It also caused [unpacking-hook-rebuys](bug-unpacking-hook-rebuys.md), whose fix narrows what counts as emptied.
 
-**Left.** What a sync does in the tenth of a second after an unmount can still land beneath the mount point, or be taken for lost. If no other version is kept, a deleted one's permissions go with it.
+**Left.** What a sync does in the tenth of a second after an unmount can still land beneath the mount point, or be taken for lost. If the user deletes the only version, its permissions go with it, as with any deleted file ([output.md](../docs/output.md)).
 An agent whose disk comes back as another device before its first switch must be restarted, as its message says.
 `TestNothingIsWrittenWhereAFolderHasJustGoneAway` shows the writes beneath the mount point, and is expected to fail.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A seal that was cut short must be removed by hand.
 
-**Test.** `seal-out.txtar` fails without the fix.
+**Test.** `seal-out.txtar`, which `TestScripts` runs, fails without the fix.
