@@ -17,7 +17,4 @@ its own link's queue by a few bytes. That queue now has room for it.
 
 **Test.** `TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces` and `TestAPollAboutTheLargestJobIsDelivered` fail without the fix. `TestTheLongestOfEachMessageFitsAFrame` holds the rest.
 
-**Left.** With millions of pieces, a burst of offers or withdrawals can pass the 4 MiB that a link of the swarm may queue, and close that link. Visits have no such bursts.
-That is the known issue offers-close-link, and `TestTheOffersOfMillionsOfPiecesFitALinksQueue` is expected to fail: 2.2 million scattered pieces make 4.4 MB of offers. No fleet has been run at that size,
-and no mend has been built. Offers would have to wait until the link has room, which the core is not told.
-The whole list is sent on each new link for as long as two peers' sums differ.
+**Left.** The whole list is sent on each new link for as long as two peers' sums differ. [offers-close-link](bug-offers-close-link.md) was its kin.

@@ -204,7 +204,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
 - [long-etag-passes-guard](bug-long-etag-passes-guard.md): A long hash of mtime and size passed for a true version
 - [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
-- [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it (open in part)
+- [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
 - [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)
 - [marker-link-to-folder](bug-marker-link-to-folder.md): An agent never saw a marker that was a link to a folder
 - [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker is never seen on a server whose files answer a query with 404 (open)
@@ -216,6 +216,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
 - [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
 - [notice-refuses-restart](bug-notice-refuses-restart.md): A restart was refused while the stopped run gave notice
+- [offers-close-link](bug-offers-close-link.md): The offers of millions of pieces closed each new link
 - [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited (open)
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given (open)

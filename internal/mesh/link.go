@@ -96,6 +96,13 @@ func (l *Link) hosting() bool { return l.Visit && !l.Dialed }
 
 func (l *Link) long() bool { return len(l.messages) > batchSize }
 
+// Clogged reports whether more messages wait than one batch.
+func (l *Link) Clogged() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.long()
+}
+
 func (l *Link) drained() bool { return len(l.ahead) == 0 && len(l.messages) == 0 }
 
 func (l *Link) setQueue(messages []byte) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/bitset"
 	"mete/internal/protocol/verify"
 	"mete/internal/wire"
 )
@@ -23,6 +24,10 @@ type offers struct {
 	owed      []int         // pieces that it asked for, held back by the uplink's limit
 	entrusted []int         // exports that it alone is to fetch; see relay.go
 	carried   time.Duration // when it was last given one, or served
+
+	// What this peer held already is listed a part at a time. These count the words of that set, and of the exports, that are left.
+	unlisted, unexported int
+	clogged              bool // the link's queue is long, so the next part waits
 }
 
 // Export makes it this peer's task to send a piece abroad, now or once it is held.
@@ -101,9 +106,7 @@ func (s *Swarm) onWiden(l *link) {
 		return
 	}
 	l.offers.wide = true
-	for i := range s.offered.All() {
-		s.queueOffer(l, i)
-	}
+	l.offers.unlisted = s.list(l, s.offered, len(s.offered))
 	s.tell(l)
 }
 
@@ -112,11 +115,36 @@ func (s *Swarm) startExporting(l *link) {
 		return
 	}
 	l.offers.exporting = true
-	for i := range s.pulls.fresh.All() {
-		if s.offered.Has(i) {
-			s.queueOffer(l, i)
+	l.offers.unexported = s.list(l, s.pulls.fresh, len(s.offered))
+}
+
+// list queues the offers in the last words of a set, as far as they come to listRuns, and returns how many words are left.
+func (s *Swarm) list(l *link, set bitset.Set, left int) int {
+	for runs := 0; left > 0 && runs < listRuns; left-- {
+		w := len(set) - left
+		for i := range bitset.Members(w, set[w]&s.offered[w]) {
+			if s.queueOffer(l, i); beginsRun(l.offers.plain, i) || beginsRun(l.offers.fresh, i) {
+				runs++
+			}
 		}
 	}
+	return left
+}
+
+// beginsRun reports whether a list ends in a piece, and not in the one before that too.
+func beginsRun(list []int, i int) bool {
+	n := len(list)
+	return n > 0 && list[n-1] == i && (n == 1 || list[n-2] != i-1)
+}
+
+// listOn sends the next part, at each tick at which the link has room.
+func (s *Swarm) listOn(l *link) {
+	o := &l.offers
+	if !o.clogged && o.unlisted+o.unexported > 0 {
+		o.unlisted, o.unexported = s.list(l, s.offered, o.unlisted), s.list(l, s.pulls.fresh, o.unexported)
+		s.tell(l)
+	}
+	o.clogged = false
 }
 
 // tellIfDue sends the offers that found no other message to travel with.

@@ -1,11 +1,10 @@
 package swarm
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"mete/internal/bitset"
-	"mete/internal/knownbug"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
@@ -23,9 +22,49 @@ func TestTheOffersOfMillionsOfPiecesFitALinksQueue(t *testing.T) {
 	for _, effect := range s.out.Effects {
 		frames = wire.AppendFrame(frames, effect.(step.Send).Message)
 	}
-	var broken error
 	if len(frames) > queue {
-		broken = fmt.Errorf("a new neighbour is sent %d bytes of offers at once", len(frames))
+		t.Errorf("a new neighbour is sent %d bytes of offers at once", len(frames))
 	}
-	knownbug.Expect(t, "offers-close-link", broken)
+}
+
+func TestALongListOfOffersWaitsForRoomAndArrivesWhole(t *testing.T) {
+	const pieces = 1_000_003
+	for name, begin := range map[string]func(*Swarm, *link){"to a neighbour": (*Swarm).onWiden, "to an importer": (*Swarm).startExporting} {
+		t.Run(name, func(t *testing.T) {
+			l, told := &link{have: bitset.New(pieces)}, bitset.New(pieces)
+			s := &Swarm{out: new(step.Out), offered: bitset.New(pieces)}
+			s.pulls.fresh, s.pulls.imported, s.byID = bitset.New(pieces), bitset.New(pieces), map[step.LinkID]*link{l.id: l}
+			for i := 0; i < pieces; i += 2 {
+				s.offered.Add(i)
+				s.pulls.fresh.Add(i)
+			}
+			sent := func() (frames []byte) {
+				for _, effect := range s.out.Effects {
+					have := effect.(step.Send).Message.(*wire.Have)
+					frames = wire.AppendFrame(frames, have)
+					for _, r := range have.Runs {
+						told.AddRange(r.From, r.To)
+					}
+				}
+				s.out.Reset()
+				return frames
+			}
+			begin(s, l)
+			s.tell(l)
+			s.offered.Remove(pieces - 1) // before its turn
+			for part := sent(); len(part) > 0; part = sent() {
+				if len(part) > 256<<10 {
+					t.Fatalf("%d bytes are sent at once", len(part))
+				}
+				s.Step(step.Clogged{Link: l.id})
+				if s.listOn(l); len(sent()) > 0 {
+					t.Fatal("a link with no room is sent more")
+				}
+				s.listOn(l)
+			}
+			if !slices.Equal(told, s.offered) {
+				t.Errorf("it was told of %d pieces, where %d are offered", told.Count(0, pieces), s.offered.Count(0, pieces))
+			}
+		})
+	}
 }
