@@ -7,18 +7,18 @@
 **Cause.** A seal's ETag may be only its mtime and size, so each run reads the trailer to see [whether it is new](bug-new-seal-goes-unread.md). After `done` that read was in no count.
 
 **Fix.** Such a check is in the count of the finished night, and so is one of a damaged seal. It goes to the node, or to a tab that names that job, so it is
-never held against another. At the ceiling the peer neither reads nor guesses: it says that it cannot tell, and how to go on. A new listing, a new ETag
+never held against another. At the ceiling an idle agent neither reads nor guesses: it says that it cannot tell, and how to go on. A new listing, a new ETag
 of the seal or a new seed or roster begins a new count, as before. No read is taken off a count any more, so those of an agent that [waits for a seal](bug-seal-wait-spends-ceiling.md) count too.
 
-**Cost.** A rerun with no read to spare exits 1, where 0790001 exits 0; the copy stays. An agent that is restarted then waits, and serves nobody. An idle one uses
+**Cost.** An idle agent uses
 up to 24 reads a day, until it has spent half of its room. Then it misses a release that keeps every mtime and size, and warns of that. `--trust-mtime` has them go by the trailer that they have.
 
 **Tried.** Not reading the trailer was 0790001's way, and says done with old data. One tab for all nights stopped an idle peer for good.
 The first form of this fix let idle checks use all the room, and held a new roster to it, as a tester found (idle-checks-block-new-roster).
 Nothing unbilled tells a rerun from a night that kept every mtime and size.
 
-**Left.** That exit is the known issue rerun-at-ceiling-fails. The outside check of the promises met it in one fleet of 90, as a failure with no cause. With no read to spare, a peer can
-pass the ceiling, or say done on a guess, or fail. The fix stays, since only the last is plain to see and has a way on. `TestARerunOfAFinishedJobAtItsCeilingSaysDone` is expected to fail.
+**Left.** The fix also refused a rerun with no read to spare. That was [rerun-at-ceiling-fails](bug-rerun-at-ceiling-fails.md), which is worse, and so that part is undone; its entry shows that no program avoids both.
+So each run that begins at the ceiling pays for a trailer, and an agent for one at each look before its job starts. No data is read, and `--trust-mtime` spares the trailer too.
 
-**Test.** `TestRerunsOfAFinishedJobDoNotPassTheCeiling` and `TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease` fail without the fix.
+**Test.** `TestRerunsOfAFinishedJobDoNotPassTheCeiling` is expected to fail without that flag. `TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease` fails without the fix.
 `TestAFinishedJobAtItsCeilingHoldsUpNoOther` has each way on, and `TestAnIdleAgentsChecksLeaveItRoomToStartAgain` the half.

@@ -255,6 +255,8 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [scrub-misses-empty-file](bug-scrub-misses-empty-file.md): The scrub did not notice that an empty file had been deleted
 - [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
 - [seal-overwrites-data](bug-seal-overwrites-data.md): `mete seal` wrote its seal over a file that was no seal
+- [rerun-at-ceiling-fails](bug-rerun-at-ceiling-fails.md): A rerun of a finished job failed once --max-reads was used up
+- [late-seal-fails-capped-get](bug-late-seal-fails-capped-get.md): A `get` with no read left for a late seal failed, where it should wait
 - [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads (open in part)
 - [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere
 - [second-done-lacks-saved](bug-second-done-lacks-saved.md): The second done of a late seal came with nothing called saved

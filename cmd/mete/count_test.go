@@ -61,19 +61,20 @@ func TestRerunsOfAFinishedJobDoNotPassTheCeiling(t *testing.T) {
 				s.publish(".mete.seal", make([]byte, chunkSize))
 				flags = append(flags, "--skip-unfit-seal", "--trust-mtime")
 			}
-			billed, refused := s.meter(), 0
+			billed := s.meter()
 			for range ceiling + 1 {
-				s.start("p0", append([]string{"get", s.url}, flags...)...)
-				p := s.peers["p0"]
-				if p.await(t, `"event":"done"|`+cannotCheck, 1); bytes.Contains(p.output(), []byte(cannotCheck)) {
-					p.exits(t, 1)
-					refused++
-				} else if p.exits(t, 0); readsAtDone(t, p) != billed.Load() {
+				if p := s.getAlone(0, s.url, flags...); readsAtDone(t, p) != billed.Load() {
 					t.Errorf("it counts %d reads, and was billed for %d", readsAtDone(t, p), billed.Load())
 				}
 			}
-			if billed.Load() != ceiling || refused == 0 {
-				t.Errorf("one job was billed for %d reads, under a ceiling of %d, and %d runs were refused", billed.Load(), ceiling, refused)
+			var broken error
+			if billed.Load() != ceiling {
+				broken = fmt.Errorf("one job was billed for %d reads, under a ceiling of %d", billed.Load(), ceiling)
+			}
+			if seal == "sound" {
+				knownbug.Expect(t, "rerun-passes-max-reads", broken)
+			} else {
+				check(t, broken)
 			}
 			s.mustHold("genome", randomBytes("monday", chunkSize))
 		})
@@ -81,18 +82,89 @@ func TestRerunsOfAFinishedJobDoNotPassTheCeiling(t *testing.T) {
 }
 
 func TestARerunOfAFinishedJobAtItsCeilingSaysDone(t *testing.T) {
+	const ceiling, limit = 6, "--max-reads=6"
 	s := newWebServer(t, 1)
 	s.release("monday", 1)
-	for readsAtDone(t, s.getAlone(0, s.url, "--max-reads=6")) < 6 {
+	billed := s.meter()
+	for readsAtDone(t, s.getAlone(0, s.url, limit)) < ceiling {
 	}
-	s.start("p0", "get", s.url, "--max-reads=6")
-	p := s.peers["p0"]
-	var broken error
-	if p.await(t, `"event":"done"|`+cannotCheck, 1); bytes.Contains(p.output(), []byte(cannotCheck)) {
-		p.exits(t, 1)
-		broken = errors.New("it fails, though its copy is exact and nothing has changed")
+	for rerun := range int64(ceiling + 1) { // more than a second ceiling would pay for
+		if reads := readsAtDone(t, s.getAlone(0, s.url, limit)); reads != billed.Load() || reads != ceiling+rerun+1 {
+			t.Fatalf("after %d reruns it counts %d reads, and was billed for %d", rerun+1, reads, billed.Load())
+		}
 	}
-	knownbug.Expect(t, "rerun-at-ceiling-fails", broken)
+	before := billed.Load()
+	if s.getAlone(0, s.url, limit, "--trust-mtime"); billed.Load() != before {
+		t.Error("it pays for a check that the operator has waived")
+	}
+	s.release("tuesday", 1) // which only the trailer shows
+	s.getAlone(0, s.url, limit)
+	s.mustHold("genome", randomBytes("tuesday", chunkSize))
+}
+
+func TestAnAgentThatIsRestartedAtItsCeilingServes(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.release("monday", 1)
+	for reads := int64(0); reads <= 6; {
+		agent := s.startAgent("--max-reads=6", "--every=1h")
+		agent.await(t, `"event":"done"|`+cannotCheck, 1)
+		reads = readsAtDone(t, agent)
+		agent.kill()
+	}
+}
+
+// These runs are refused after their look, so none is a sync that could begin the count of checks anew.
+func TestRerunsThatNeverStartShareOneCeiling(t *testing.T) {
+	const ceiling, limit = 6, "--max-reads=6"
+	s := newWebServer(t, 1)
+	s.release("monday", 1)
+	s.getAlone(0, s.url, limit)
+	billed := s.meter()
+	for range ceiling + 2 {
+		s.start("p0", "get", s.url, limit, "--rule=crash")
+		s.peers["p0"].await(t, "leave out --rule|"+cannotCheck, 1)
+		s.peers["p0"].kill()
+	}
+	if billed.Load() > ceiling {
+		t.Errorf("they were billed for %d reads", billed.Load())
+	}
+}
+
+// The peer is not done, and has no read left for a seal's new trailer, or under the direct rule for its table.
+func TestAGetThatCannotPayForASealWaits(t *testing.T) {
+	const waits = `"waiting".*the seal's \w+ would take this peer past`
+	for name, limit := range map[string][]string{"trailer": {"--max-reads=5"}, "table": {"--max-reads=1", "--rule=direct"}} {
+		begin := func(t *testing.T) (*webServer, *process) {
+			s := newWebServer(t, 1)
+			s.release("monday", 20)
+			get := func() *process {
+				s.start("p0", append([]string{"get", s.url}, limit...)...)
+				return s.peers["p0"]
+			}
+			if name == "trailer" {
+				billed := s.meter()
+				get().await(t, `"waiting".*raise --max-reads`, 1)
+				until(func() bool { return billed.Load() == 5 })
+				s.peers["p0"].kill()
+				s.seal()
+			}
+			p := get()
+			p.await(t, waits, 1)
+			return s, p
+		}
+		t.Run(name+", for a run with a higher ceiling", func(t *testing.T) {
+			s, first := begin(t)
+			s.getAlone(0, s.url, "--max-reads=50")
+			first.exits(t, 4)
+			s.mustHold("genome", randomBytes("monday", 20*chunkSize))
+		})
+		t.Run(name+", for new data", func(t *testing.T) {
+			s, p := begin(t)
+			s.publish("genome", randomBytes("tuesday", chunkSize))
+			p.exits(t, 1)
+			p.await(t, "run again to sync the new version", 1)
+		})
+	}
 }
 
 func TestAFinishedJobAtItsCeilingHoldsUpNoOther(t *testing.T) {
@@ -119,7 +191,6 @@ func TestAFinishedJobAtItsCeilingHoldsUpNoOther(t *testing.T) {
 			s.release("monday", 1)
 			for readsAtDone(t, s.getAlone(0, s.url, "--max-reads=6")) < 6 {
 			}
-			s.getAlone(1, s.url, "--max-reads=6").await(t, cannotCheck, 1)
 			night, chunks, flags := next(s)
 			s.getAlone(0, s.url, append([]string{"--max-reads=6"}, flags...)...)
 			s.mustHold("genome", randomBytes(night, chunks*chunkSize))

@@ -1,11 +1,11 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
@@ -67,14 +67,13 @@ func (f *Fetch) resealed(ctx context.Context, j *job.Job) *node.Listing {
 	return &l
 }
 
-// watchData returns an error if the data is replaced while n waits, and nil when ctx ends.
+// watchData returns an error if the data is replaced while the peer waits, and nil when ctx ends.
 //
 // A change is otherwise found by a read, and a peer that waits reads nothing. One that only waits for late peers
 // must cost no request, so it asks once it has met another job, or has waited for long. The gaps double, and
 // nothing resets them, so liars can prompt only a few rounds. A peer that is done does not ask.
-func (f *Fetch) watchData(ctx context.Context, n *node.Node, met *atomic.Bool) error {
-	pages := f.listing.Pages
-	waiting := func() bool { return !f.concluded.Load() && n.Status().Waiting != "" }
+func (f *Fetch) watchData(ctx context.Context, listing node.Listing, waiting, met func() bool) error {
+	pages := listing.Pages
 	differs := func(page source.Page) bool {
 		sum, err := f.Peer.Source.Peek(ctx, page)
 		return err == nil && sum != page.Sum || errors.Is(err, source.ErrNotFound)
@@ -89,7 +88,7 @@ func (f *Fetch) watchData(ctx context.Context, n *node.Node, met *atomic.Bool) e
 			since = time.Now()
 			continue
 		}
-		if !met.Load() && time.Since(since) < longWait {
+		if !met() && time.Since(since) < longWait {
 			continue
 		}
 		gap = min(2*gap, longestGap)
@@ -99,10 +98,18 @@ func (f *Fetch) watchData(ctx context.Context, n *node.Node, met *atomic.Bool) e
 		// A page may differ where the data does not, as between mirrors. Only a listing tells.
 		switch l, err := node.Look(ctx, f.Peer.Source, f.Terms, f.Peer.Out, f.Peer.Log); {
 		case ctx.Err() != nil || !waiting():
-		case l.Data == f.listing.Data:
+		case l.Data == listing.Data:
 			pages = l.Pages
 		case l.Data != dataset.Hash{} || errors.Is(err, source.ErrNotFound):
 			return fmt.Errorf("%w while this peer waited; run again to sync the new version", source.ErrChanged)
 		}
 	}
+}
+
+// waitAtCeiling is for a peer that has no read left for the seal. It waits as one with no read left for the data
+// does: until it is stopped, gives way, or finds the data replaced. With no job it can meet nobody, so it asks from the start.
+func (f *Fetch) waitAtCeiling(ctx context.Context, l node.Listing, why error) error {
+	f.capped.Store(true)
+	f.report(node.Event{Event: "waiting", Reason: why.Error()})
+	return cmp.Or(f.watchData(ctx, l, f.capped.Load, f.capped.Load), fmt.Errorf("stopped before it was done: %w", why))
 }

@@ -77,6 +77,8 @@ func (p *payment) charge(chunks int) error {
 		most -= *p.reserve
 	} else if p.waits && !p.check {
 		most = (most + firstWait - 1) / firstWait
+	} else if p.check && !p.waits && m.node == nil && !p.terms.TrustMtime {
+		p.spent = 0 // a run can't say done without this check, and it may be the next night's first read
 	}
 	if n := m.node; n != nil && (p.waits || sameData(p.listed, n.job.Files) && (p.check || most > 0 && !n.Status().Complete)) {
 		if !n.disk.depot.Charge(int64(chunks), most) {

@@ -18,6 +18,7 @@ import (
 //   - It ends at once when the data changes.
 //   - After done, only the same job goes on with it, or that job under a late seal. Any other begins at nought.
 //   - After done, to read the same seal's trailer again is a check, and is in that night's count. One that finds news begins the next.
+//     The check that a run begins with is the one read that may pass the ceiling; see journal/bug-rerun-at-ceiling-fails.md.
 //   - So is every read that only waits for a seal, after the first look at new data. Only a peer with no last night spends some of the next on it.
 //
 // The count is in the job's store. What is read before there is one waits on a tab; see meter.go.
