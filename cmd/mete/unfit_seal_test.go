@@ -186,3 +186,18 @@ func TestNoHiddenFileIsTakenOnTheWordOfAStaleSeal(t *testing.T) {
 	check(t, os.Rename(filepath.Join(s.data, "monday"), filepath.Join(s.data, "tuesday")))
 	s.getAlone(1, s.url, "--trust-mtime").await(t, "hidden files are of this version.*add --skip-unfit-seal", 1)
 }
+
+// The file changes under an ETag that is trusted, so only the seal shows it.
+func TestAnotherChunkSizeIsNoLeaveToGoWithoutTheSeal(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.release("monday", 4)
+	s.getAlone(0, s.url, "--trust-mtime")
+	s.publish("genome", randomBytes("tuesday", 4*chunkSize))
+	s.seal(fmt.Sprint("--chunk-size=", chunkSize+1))
+	s.getAlone(1, s.url, "--trust-mtime").await(t, "the same --chunk-size.*add --skip-unfit-seal", 1)
+	s.seal()
+	s.getAlone(0, s.url, "--trust-mtime")
+	s.mustHold("genome", randomBytes("tuesday", 4*chunkSize))
+	s.seal(fmt.Sprint("--chunk-size=", chunkSize+1))
+	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
+}

@@ -198,10 +198,10 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 	if t.footer.Versions != Versions(listed) || moved {
 		return nil, errors.New("the seal was made for another version of the data; run 'mete seal' again")
 	}
-	pieceSize := int(t.footer.PieceSize)
-	if pieceSize%chunkSize != 0 {
-		return nil, fmt.Errorf("the seal's pieces of %d bytes are not whole chunks of %d; give 'mete seal' and the peers the same --chunk-size", pieceSize, chunkSize)
+	if err := t.CheckChunks(chunkSize); err != nil {
+		return nil, err
 	}
+	pieceSize := int(t.footer.PieceSize)
 	files, err := t.index.Apply(listed)
 	if err != nil {
 		return nil, fmt.Errorf("the seal cannot be used: %w", err)
@@ -222,6 +222,14 @@ func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (
 		fit.Pages = append(fit.Pages, dataset.Hash(page))
 	}
 	return fit, nil
+}
+
+// CheckChunks says why the seal is of no use with this size of chunk, whatever version it is of.
+func (t *Trailer) CheckChunks(size int) error {
+	if int(t.footer.PieceSize)%size != 0 {
+		return fmt.Errorf("the seal's pieces of %d bytes are not whole chunks of %d; give 'mete seal' and the peers the same --chunk-size", t.footer.PieceSize, size)
+	}
+	return nil
 }
 
 // Vouches reports whether these bytes are the seal's table.
