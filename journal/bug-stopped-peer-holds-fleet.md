@@ -23,9 +23,7 @@ A peer that has found the hash wrong goes on saying that it lacks pieces, which 
 That is the known issue stopped-blamer-holds-fleet, and `TestAMemberStoppedAfterItHasBlamedTheHashHoldsNobodyForGood` is expected to fail. We had such a peer mark its polls as needing nothing,
 and the test still failed: its heartbeats take the notice back too. They would need a flag of their own, since the swarm reads `Finished` as having every piece.
 
-One case can probably be mended, and has not been tried. In the simulated night 8104796, one of eight peers is killed 8.7 s after its `done`, and three others never exit. Four saw it finish, and three may lie.
-By the trace, only two say so, because `ownRoll` names no member whose word it has. `TestAKilledMemberThatEnoughSawFinishHoldsNobody` is expected to fail.
-
 **Test.** `TestAMemberStoppedAfterDoneHoldsNobodyForGood`, `TestAPeerThatWasRefilledGivesNotice` and `TestAPeerThatStopsAtDoneSaysThatItHasFinished` fail without the fix.
 `TestFaultsAtTheEndOfANight` aims stops, cuts and damage at the roll call. `TestAMemberKilledJustAfterDoneHoldsALargeFleetWithLiars` is expected to fail.
+One case was mended later: [witnesses-keep-silent](bug-witnesses-keep-silent.md).
 Of 48 real peers with liars declared, one was stopped 5 s after its `done`, before the last had begun. It took 0.09 s to exit, and the rest exited 610 s after the last `done`.

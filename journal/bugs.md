@@ -297,4 +297,5 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
 - [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
+- [witnesses-keep-silent](bug-witnesses-keep-silent.md): A member that was killed in mid-roll held those whom it had yet to call
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)

@@ -48,7 +48,7 @@ At e9fd80d it went the same, and the last left after 33 to 37 s.
 
 ## The simulator, and 300 nights
 
-At e9fd80d, **one of 20,000 new nights failed** (from seed 8100000): in 8104796 every copy is exact, but [three peers never exit](bug-stopped-peer-holds-fleet.md). 2,000 with no fast path
+At e9fd80d, **one of 20,000 new nights failed** (from seed 8100000): in 8104796 every copy is exact, but [three peers never exit](bug-witnesses-keep-silent.md) (since mended). 2,000 with no fast path
 (8200000) and 2,000 with a hostile one (8300000) passed.
 
 Three real agents took 300 releases of a small tree from nginx, and every copy was exact. From night 10 to night 300, after a minute's rest, the heap went from 1.8 or 1.9 MB to 2.2, and resident

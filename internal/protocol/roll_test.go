@@ -421,3 +421,18 @@ func TestADialThatWasGivenUpDoesNotEndTheNextNotice(t *testing.T) {
 		t.Errorf("it gave notice to %d members of %d", n, rigPeers-1)
 	}
 }
+
+// The member may be killed before it has called the rest. They then depend on those who have had its word.
+func TestARollNamesMembersThatHaveGivenTheirWord(t *testing.T) {
+	const called, caller, noticed, asker = 1, 2, 3, 4
+	r := readyRig(t, job.Quorum)
+	r.answerDials(func(peer int, visit bool) bool { return visit && peer == called })
+	r.say(r.lines[len(r.lines)-1], &wire.Roll{Job: r.Job.ID, Ready: true, Finished: true})
+	r.giveWord(caller)
+	r.say(r.connect(noticed, false, true), &wire.Roll{Job: r.Job.ID, Finished: true})
+	l := r.connect(asker, false, true)
+	r.say(l, &wire.Roll{Job: r.Job.ID, Ready: true, Finished: true})
+	if named := heard[*wire.Roll](l)[0].Seen; !slices.Equal(named, []int{noticed, called, caller, asker}) {
+		t.Errorf("it names %v", named)
+	}
+}
