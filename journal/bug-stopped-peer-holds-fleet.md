@@ -19,11 +19,8 @@ large fleets with liars too, as it was in all others. It looks just like one tha
 may be too short to reach enough of a large fleet over long links. The wait is then for a member that has closed its port, and that no more than ℓ peers saw finish. On another night
 those ℓ are liars, the farewell is an old one, and the member is late. The rest of the fleet sees the same on both, and must stay on the second. A shorter wait before the
 notice would narrow this, at the price of those calls on every night. It cannot close it: a peer that is killed a moment sooner is simply dead.
-A peer that has found the hash wrong goes on saying that it lacks pieces, which takes its notice back. Stopping that one early can still hold the others, whose job has failed too.
-That is the known issue stopped-blamer-holds-fleet, and `TestAMemberStoppedAfterItHasBlamedTheHashHoldsNobodyForGood` is expected to fail. We had such a peer mark its polls as needing nothing,
-and the test still failed: its heartbeats take the notice back too. They would need a flag of their own, since the swarm reads `Finished` as having every piece.
 
 **Test.** `TestAMemberStoppedAfterDoneHoldsNobodyForGood`, `TestAPeerThatWasRefilledGivesNotice` and `TestAPeerThatStopsAtDoneSaysThatItHasFinished` fail without the fix.
 `TestFaultsAtTheEndOfANight` aims stops, cuts and damage at the roll call. `TestAMemberKilledJustAfterDoneHoldsALargeFleetWithLiars` is expected to fail.
-One case was mended later: [witnesses-keep-silent](bug-witnesses-keep-silent.md).
+Two cases were mended later: [witnesses-keep-silent](bug-witnesses-keep-silent.md) and [stopped-blamer-holds-fleet](bug-stopped-blamer-holds-fleet.md).
 Of 48 real peers with liars declared, one was stopped 5 s after its `done`, before the last had begun. It took 0.09 s to exit, and the rest exited 610 s after the last `done`.

@@ -276,6 +276,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound
 - [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
 - [status-hides-vault-wait](bug-status-hides-vault-wait.md): `mete status` did not say that a peer waited for the vault
+- [stopped-blamer-holds-fleet](bug-stopped-blamer-holds-fleet.md): A peer that was stopped after it had found the hash wrong kept the others from exiting
 - [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one (open, for 404)
