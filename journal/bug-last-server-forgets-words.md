@@ -10,8 +10,6 @@
 
 **Cost.** A peer that repairs its copy just as the fleet leaves exits after ten minutes, not 30 s.
 
-**Left.** A last server that is restarted knows no words, and is like any peer that is run again alone. It leaves after 30 s, unless the member in need reaches it first.
-That is the known issue restarted-last-server-leaves, and `TestARestartedLastServerStaysForAMemberThatIsRestarting` is expected to fail. No mend has been built.
-To record the words would do, if an exit by the roll struck them out. Otherwise each rerun alone would wait ten minutes.
+**Left.** A last server that is restarted knows no words. That was mended later: [restarted-last-server-leaves](bug-restarted-last-server-leaves.md).
 
 **Test.** `TestTheLastServerStaysThoughItHasRepairedItsCopy`, which fails without the fix.

@@ -197,7 +197,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [killed-switch-deletes-edit](bug-killed-switch-deletes-edit.md): A kill just after the switch made the rerun delete a user's edited file
 - [kms-flip-spreads](bug-kms-flip-spreads.md): Under SSE-KMS a flipped bit reached every copy
 - [known-readers-beat-checksum](bug-known-readers-beat-checksum.md): Liars who chose their places had a true checksum blamed
-- [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting (open in part)
+- [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting
 - [late-fleet-reads-more](bug-late-fleet-reads-more.md): A fleet that was late all together read for peers that were only slow
 - [latin1-url-rereads](bug-latin1-url-rereads.md): If a path was not UTF-8, every unchanged file was bought again
 - [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (open)
@@ -243,6 +243,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
 - [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads (open in part)
+- [restarted-last-server-leaves](bug-restarted-last-server-leaves.md): A last server that was restarted left a member that it had been serving
 - [restore-jams-put-by](bug-restore-jams-put-by.md): A restore after a kill could jam an output for good
 - [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
 - [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again

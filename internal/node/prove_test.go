@@ -1,12 +1,18 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"mete/internal/protocol/step"
+	"mete/internal/store"
 )
 
 // rotBelowTheCache has the disk itself give a wrong bit at an offset, until so many writes have covered that.
@@ -198,5 +204,60 @@ func TestACopyThatIsMadeAtTheSwitchIsReadBeforeIt(t *testing.T) {
 	})
 	if l.finishes(0); !read {
 		t.Error("the second copy was published unread")
+	}
+}
+
+// fullJournal is a disk on which the journal cannot grow, once full is set.
+type fullJournal struct {
+	store.FS
+	full    atomic.Bool
+	refused chan struct{}
+}
+
+type fullFile struct {
+	store.File
+	disk *fullJournal
+}
+
+func (d *fullJournal) OpenFile(name string, flag int) (store.File, error) {
+	f, err := d.FS.OpenFile(name, flag)
+	if err != nil || !strings.HasPrefix(filepath.Base(name), "journal") {
+		return f, err
+	}
+	return fullFile{f, d}, nil
+}
+
+func (f fullFile) WriteAt(buf []byte, offset int64) (int, error) {
+	if !f.disk.full.Load() {
+		return f.File.WriteAt(buf, offset)
+	}
+	select {
+	case f.disk.refused <- struct{}{}:
+	default:
+	}
+	return 0, syscall.ENOSPC
+}
+
+// It may be the last that can serve some member, and what it could not record is only what it has heard of others.
+func TestAPeerThatIsDoneServesOnThoughItsDiskIsFull(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	disk := &fullJournal{FS: l.disk, refused: make(chan struct{})}
+	l.cfg.Disk = disk
+	done, err := l.run(time.Hour, func(n *Node, stop func()) {
+		defer stop()
+		disk.full.Store(true)
+		n.disk.depot.Remember(step.Record{Data: []byte("?")})
+		for range 3 {
+			select {
+			case <-disk.refused:
+			case <-n.ctx.Done():
+				t.Errorf("it has stopped: %v", context.Cause(n.ctx))
+				return
+			}
+		}
+	})
+	if !done || err != nil {
+		t.Errorf("done is %t, and the run ended with: %v", done, err)
 	}
 }

@@ -306,19 +306,72 @@ func TestTheLastServerStaysThoughItHasRepairedItsCopy(t *testing.T) {
 
 // The others gave their word, and have left. A restarted peer knows nothing of that.
 func TestARestartedLastServerStaysForAMemberThatIsRestarting(t *testing.T) {
-	r := readyRig(t, job.Crash)
 	const refilling = rigPeers - 1
-	for peer := 1; peer < refilling; peer++ {
-		r.giveWord(peer)
+	nobody := func(int) bool { return false }
+	for name, showNeed := range map[string]func(*rig){
+		"it has polled":      func(r *rig) { r.polledBy(refilling) },
+		"it is a neighbour":  func(r *rig) { r.connect(refilling, false, false) },
+		"it has been called": func(r *rig) { r.leavesWithin(10*time.Second, refilling, &wire.Roll{Job: r.Job.ID}) },
+	} {
+		r := readyRig(t, job.Crash)
+		for peer := 1; peer < refilling; peer++ {
+			r.giveWord(peer)
+		}
+		showNeed(r)
+		r.restart()
+		r.mustFinish()
+		if r.leavesBeside(2*time.Minute, nobody) {
+			t.Fatalf("%s: the peer leaves a member in need that has been down for two minutes", name)
+		}
+		r.restart()
+		r.mustFinish()
+		if r.leavesBeside(time.Hour, func(peer int) bool { return peer == refilling }) {
+			t.Fatalf("%s: the peer leaves a member in need that is silent", name)
+		}
+		for _, l := range r.lines {
+			r.step(step.LinkDown{Link: l.Link})
+		}
+		if r.leavesBeside(9*time.Minute, nobody) || !r.leavesBeside(3*time.Minute, nobody) {
+			t.Fatalf("%s: the peer does not leave just when the member has refused for ten minutes", name)
+		}
+		r.restart()
+		if r.mustFinish(); !r.leavesBeside(time.Minute, nobody) {
+			t.Errorf("%s: its next run waits for that member again", name)
+		}
 	}
+}
+
+// The rest of the fleet is not running tonight.
+func TestAnOnlyServerStaysForAMemberThatIsRestarting(t *testing.T) {
+	const refilling = rigPeers - 1
+	r := readyRig(t, job.Crash)
 	r.polledBy(refilling)
-	r.restart()
-	r.mustFinish()
-	var broken error
-	if r.leavesBeside(2*time.Minute, func(int) bool { return false }) {
-		broken = errors.New("the peer leaves a member in need that has been down for two minutes")
+	if r.leavesBeside(9*time.Minute, func(int) bool { return false }) {
+		t.Error("the peer leaves a member in need that may be restarting")
 	}
-	knownbug.Expect(t, "restarted-last-server-leaves", broken)
+}
+
+func TestANeedThatHasBeenMetHoldsNoLaterRun(t *testing.T) {
+	const refilled = rigPeers - 1
+	r := readyRig(t, job.Crash)
+	r.polledBy(refilled)
+	r.giveWord(refilled)
+	r.restart()
+	if r.mustFinish(); !r.leavesBeside(time.Minute, func(int) bool { return false }) {
+		t.Error("the peer waits for a member that it saw finish")
+	}
+}
+
+func TestAMemberCannotFillTheJournalByChangingItsMind(t *testing.T) {
+	r := readyRig(t, job.Quorum)
+	before := len(r.cfg.Records)
+	for range 100 {
+		r.polledBy(1)
+		r.giveWord(1)
+	}
+	if n := len(r.cfg.Records) - before; n > 3 {
+		t.Errorf("it has caused %d records", n)
+	}
 }
 
 // Nobody was running when this peer first called, or all have restarted since.
@@ -435,4 +488,28 @@ func TestARollNamesMembersThatHaveGivenTheirWord(t *testing.T) {
 	if named := heard[*wire.Roll](l)[0].Seen; !slices.Equal(named, []int{noticed, called, caller, asker}) {
 		t.Errorf("it names %v", named)
 	}
+}
+
+// The member took this peer's word and left, as did all the others. Had it been killed before it could say
+// that it was in need, and been restarting since, this peer would have seen just the same.
+func TestALostAnswerToTheRollCostsLittle(t *testing.T) {
+	const member = rigPeers - 1
+	r := readyRig(t, job.Crash)
+	for peer := 1; peer < member; peer++ {
+		r.giveWord(peer)
+	}
+	r.answerDials(func(peer int, visit bool) bool { return visit && peer == member })
+	call := r.lines[len(r.lines)-1]
+	if len(heard[*wire.Roll](call)) == 0 {
+		t.Fatal("the peer has not sent its word")
+	}
+	r.step(step.LinkDown{Link: call.Link})
+	var broken error
+	if nobody := func(int) bool { return false }; !r.leavesBeside(2*time.Minute, nobody) {
+		broken = errors.New("the peer stays, though all the others have left")
+		if !r.leavesBeside(10*time.Minute, nobody) {
+			t.Fatal("the peer stays for good")
+		}
+	}
+	knownbug.Expect(t, "lost-answer-delays-exit", broken)
 }
