@@ -6,23 +6,19 @@
 
 **Cause.** A member is its key, and a word counted from whichever address it came.
 
-**Fix.** Members call only roster addresses, so a process that has had one call is the right one. Any other calls its own address before its first call of the roll (`mesh/twin.go`).
+**Fix.** Members call only roster addresses, so a process that has had one call is the right one. Any other has its own address tried before its first call of the roll (`mesh/twin.go`); at first by itself, and [now by a member](bug-clone-resolves-to-itself.md).
 If something there has its key, or picks up and stays silent, it warns, and makes no such call until that port refuses or a member reaches it. The fleet then has to ask
 the original. A call that is refused, dropped, or answered by something else holds nothing back, as that is what NAT and containers do.
 
-**Cost.** One connection, and 2 s at most, for a peer that nobody has called. A clone stays as long as its original does. A member whose address leads every caller to something that
+**Cost.** A few connections, and 2 s at most for each, for a peer that nobody has called. A member whose address leads every caller to something that
 picks up and says nothing is waited for, as a paused one is.
 
 **Left.** An original that has yet to start, or whose whole machine is frozen, off or cut off. Its address then refuses or drops every call. So does that of a sound member behind a
 firewall, or behind NAT with no forwarded port, which finishes by its own calls. Neither the fleet nor the process can tell the two apart, so whatever waits for the first
 waits for the second. Give each machine its own key; `--overdraft` lets the original finish alone.
 
-Also left is clone-resolves-to-itself, which a tester of the fix found. If the roster has host names, and the clone's `/etc/hosts` maps its own to 127.0.1.1, its call reaches
-itself, even though the original is running. It has no other address to try. Taking such an answer for no proof would hold the fleet for every sound Debian machine that nobody can call.
-Members could tell it which address they resolve, but that needs a new message, and liars could then hold it. That was not tried. Put addresses in the roster, not names.
-
 **Not built.** Counting only words that come from a call to the roster's address, and refusing to start unless a call to one's own address comes back. The first holds the
 fleet for that firewalled member, and the second stops every peer behind a router that does not turn calls round.
 
 **Test.** `TestTheFleetWaitsForAPausedOriginalThoughItsCloneIsDone` fails without the fix. `TestAPeerThatIsAloneAtItsAddressCallsTheRoll` and
-`TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled` show who is not held. `TestACloneStrandsAnOriginalThatHasYetToStart` and `TestACloneWhoseNameResolvesToItselfCallsTheRoll` are expected to fail.
+`TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled` show who is not held. `TestACloneStrandsAnOriginalThatHasYetToStart` is expected to fail.

@@ -148,6 +148,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [certain-job-launders-risk](bug-certain-job-launders-risk.md): A job that took no risk passed on what a risky one had settled, as if it were certain
 - [changed-file-proves-charge](bug-changed-file-proves-charge.md): `evidence check` proved a charge against an honest peer, once the file had changed under its ETag
 - [checksum-vouches-for-forgery](bug-checksum-vouches-for-forgery.md): A checksum's match could make a false root sure
+- [clone-resolves-to-itself](bug-clone-resolves-to-itself.md): A clone whose roster name led to itself spoke for its paused original
 - [clone-strands-original](bug-clone-strands-original.md): A clone of a machine stranded its paused original (open, for one that is not there)
 - [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
 - [corrected-hash-drops-saved](bug-corrected-hash-drops-saved.md): Correcting a wrong hash in mid-sync threw away what was saved of the file

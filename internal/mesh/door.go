@@ -190,5 +190,5 @@ func (m *Mesh) passOf(hello *tls.ClientHelloInfo) *pass {
 	if !ok {
 		return nil
 	}
-	return &pass{member: member, visit: names[0] == VisitProtocol, stamp: stamp}
+	return &pass{member: member, visit: names[0] == VisitProtocol || names[0] == TwinProtocol, stamp: stamp}
 }

@@ -4,75 +4,123 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"sync"
+	"io"
+	"strings"
+	"sync/atomic"
 	"time"
 )
 
 // A member is its key, but the fleet must wait for the process at the member's address. A copy of a machine that runs
 // elsewhere has the key alone, and must not speak for it. Members call only roster addresses, so a process that has had
-// one call is the right one. Any other calls its own address before it says that it has finished.
+// one call is the right one. Any other asks the member that it is about to call to try that address first. It cannot
+// do so itself, since its own name may lead to itself on its machine alone.
 //
-// Only a sign of another process holds it back. A router may well refuse or drop a call that comes from inside.
+// Only a sign of another process holds it back. A firewall may well refuse or drop every call to a sound member.
 const (
-	twinConnect = 2 * time.Second // leaves time for the calls that wait for it
-	twinAnswer  = 5 * time.Second // and between tries
+	twinConnect = 2 * time.Second // leaves time for the call that waits for it
+	twinAnswer  = 3 * time.Second // so that a first call can hear of it
+	twinRest    = 5 * time.Second // between tries
+	// One member that finds no sign may only be cut off from the original, so it alone is called on that.
+	// After so many the rest are not asked, as each can take twinConnect.
+	enoughAsked = 8
+)
+
+// A sighting is what a member found at an address. It is the one byte of TwinProtocol.
+type sighting byte
+
+const (
+	noSign   sighting = iota
+	vacant            // the port refuses
+	occupied          // something has the key, or picks up and says nothing, as a paused process does
 )
 
 type standing struct {
-	checking sync.Once
-	clear    context.Context // ends once this process may speak for its key
-	admit    context.CancelFunc
+	clear context.Context // ends once this process may speak for its key
+	admit context.CancelFunc
+	twin  atomic.Bool  // one has been found
+	asked atomic.Int32 // times that no sign of one was
 }
 
 // Call is Visit, for the roll call. It waits, within its limit, while another process seems to have this peer's address.
 func (m *Mesh) Call(peer int, limit time.Duration) {
-	m.standing.checking.Do(func() { m.workers.Go(m.lookForTwin) })
 	m.workers.Go(func() {
 		began := time.Now()
-		select {
-		case <-m.standing.clear.Done():
-			left := limit - time.Since(began)
-			m.dial(peer, true, left, left)
-		case <-time.After(limit):
-			m.cfg.Handler.DialFailed(peer, true, errTwin)
+		if err := m.awaitStanding(peer, limit); err != nil {
+			m.cfg.Handler.DialFailed(peer, true, err)
+			return
 		}
+		left := limit - time.Since(began)
+		m.dial(peer, true, left, left)
 	})
 }
 
 var errTwin = errors.New("another process may have this peer's key and address")
 
-// lookForTwin returns once there is none. One that was found is gone only when its port refuses: it may since have frozen.
-func (m *Mesh) lookForTwin() {
-	defer m.standing.admit()
-	for found := false; m.standing.clear.Err() == nil; {
-		twin, err := m.callSelf()
-		if !twin && (!found || m.cfg.Refused(err)) {
-			return
-		}
-		select {
-		case <-m.standing.clear.Done(): // that call was to this very process
-			return
-		case <-time.After(twinAnswer):
-		}
-		if !found && m.cfg.Twin != nil {
+// awaitStanding returns nil once this process may speak to a member.
+// A twin that was found is gone only when its port refuses: it may since have frozen.
+func (m *Mesh) awaitStanding(peer int, limit time.Duration) error {
+	s := &m.standing
+	ctx, cancel := context.WithTimeout(s.clear, limit)
+	defer cancel()
+	for ctx.Err() == nil {
+		seen, err := m.askForTwin(ctx, peer)
+		switch {
+		case s.clear.Err() != nil: // a call has reached this very process
+			return nil
+		case err != nil && !s.twin.Load() && strings.HasSuffix(err.Error(), "no application protocol"): // an earlier build
+			return nil
+		case err != nil:
+			return err
+		case seen == vacant || seen == noSign && !s.twin.Load():
+			if seen == vacant || s.asked.Add(1) >= enoughAsked {
+				s.admit()
+			}
+			return nil
+		case !s.twin.Swap(true) && m.cfg.Twin != nil:
 			m.cfg.Twin()
 		}
-		found = true
+		select {
+		case <-ctx.Done():
+		case <-time.After(twinRest):
+		}
 	}
+	if s.clear.Err() != nil {
+		return nil
+	}
+	return errTwin
 }
 
-// callSelf reports whether something at this peer's address has its key, or picks up and says nothing, as a paused process does.
-func (m *Mesh) callSelf() (twin bool, err error) {
-	id := m.cfg.Identity
-	ctx, cancel := context.WithTimeout(m.standing.clear, twinAnswer)
+// askForTwin has a member try this peer's address.
+func (m *Mesh) askForTwin(ctx context.Context, peer int) (sighting, error) {
+	conn, err := m.dialer.DialContext(ctx, "tcp", m.cfg.Roster.Peers[peer].Addr)
+	if err != nil {
+		return noSign, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var answer [1]byte
+	secure, err := Handshake(ctx, tls.Client, conn, Client(m.cfg.Identity, peer, TwinProtocol))
+	if err == nil {
+		_, err = io.ReadFull(recordReader{secure: secure}, answer[:])
+	}
+	return sighting(answer[0]), err
+}
+
+// lookAt tries a member's address, at its request.
+func (m *Mesh) lookAt(ctx context.Context, peer int) sighting {
+	ctx, cancel := context.WithTimeout(ctx, twinAnswer)
 	defer cancel()
 	connecting, stop := context.WithTimeout(ctx, twinConnect)
 	defer stop()
-	conn, err := m.dialer.DialContext(connecting, "tcp", m.cfg.Roster.Peers[id.Self].Addr)
-	if err != nil {
-		return false, err
+	conn, err := m.dialer.DialContext(connecting, "tcp", m.cfg.Roster.Peers[peer].Addr)
+	if err != nil && m.cfg.Refused(err) {
+		return vacant
+	} else if err != nil {
+		return noSign
 	}
 	defer conn.Close()
-	_, err = Handshake(ctx, tls.Client, conn, Client(id, id.Self, StatusProtocol))
-	return err == nil || ctx.Err() != nil, err
+	if _, err = Handshake(ctx, tls.Client, conn, Client(m.cfg.Identity, peer, StatusProtocol)); err == nil || ctx.Err() != nil {
+		return occupied
+	}
+	return noSign
 }

@@ -2,14 +2,11 @@ package mesh
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"testing"
 	"time"
-
-	"mete/internal/knownbug"
 )
 
 // elsewhere returns two ends. The first has another address in the roster than it listens at, and sets out to call the second.
@@ -71,19 +68,69 @@ func TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled(t *testing.
 
 // Debian maps a machine's own name to a loopback address, and a clone has the same file. Here that name is localhost.
 // The others resolve it to the original, which is paused.
-func TestACloneWhoseNameResolvesToItselfCallsTheRoll(t *testing.T) {
-	ends := newEndsWith(t, 2, func(*end, *Config) {})
+func TestACloneWhoseNameResolvesToItselfDoesNotCallTheRoll(t *testing.T) {
+	t.Parallel()
+	twins := make(chan struct{}, 1)
+	ends := newEndsWith(t, 2, func(_ *end, cfg *Config) { cfg.Twin = func() { twins <- struct{}{} } })
 	clone, member := ends[0], ends[1]
 	theirs := *member.cfg.Roster
 	theirs.Peers = slices.Clone(theirs.Peers)
 	theirs.Peers[0].Addr, member.cfg.Roster = listenAt(t).Addr().String(), &theirs
 	clone.cfg.Roster.Peers[0].Addr = fmt.Sprint("localhost:", clone.listener.Addr().(*net.TCPAddr).Port)
 	clone.Call(1, 2*time.Minute)
-	var broken error
 	select {
 	case <-member.up:
-		broken = errors.New("the clone speaks for its original")
-	case <-clone.failed:
+		t.Error("the clone speaks for its original")
+	case <-twins:
+		if clone.Call(1, time.Second); next(t, clone.failed) == nil || len(member.up) > 0 {
+			t.Error("the clone speaks for its original, though it has noticed that one")
+		}
+	case err := <-clone.failed:
+		t.Errorf("the clone has not noticed its original: %v", err)
 	}
-	knownbug.Expect(t, "clone-resolves-to-itself", broken)
+}
+
+// A peer that is run again alone has nobody to ask, and must still learn that the others have gone.
+func TestAPeerThatNobodyHasCalledHearsOfRefusals(t *testing.T) {
+	ends := newEndsWith(t, 2, func(*end, *Config) {})
+	ends[0].cfg.Roster.Peers[1].Addr = "127.0.0.1:1"
+	ends[0].Call(1, time.Hour)
+	if err := next(t, ends[0].failed); !ends[0].cfg.Refused(err) {
+		t.Errorf("the call ends with: %v", err)
+	}
+}
+
+// Earlier builds know no such question, and end the handshake.
+func TestAMemberThatCannotLookForATwinIsCalledAllTheSame(t *testing.T) {
+	ends := newEndsWith(t, 2, func(*end, *Config) {})
+	earlier, config := listenAt(t), ends[1].cfg.Identity.Server()
+	config.NextProtos = []string{VisitProtocol}
+	go func() {
+		for conn, err := earlier.Accept(); err == nil; conn, err = earlier.Accept() {
+			defer conn.Close()
+			tls.Server(conn, config).Handshake()
+		}
+	}()
+	ends[0].cfg.Roster.Peers[1].Addr = earlier.Addr().String()
+	ends[0].Call(1, time.Hour)
+	next(t, ends[0].up)
+}
+
+func TestOneMemberThatCannotReachTheOriginalDoesNotSpeakForAll(t *testing.T) {
+	t.Parallel()
+	twins := make(chan struct{}, 1)
+	ends := newEndsWith(t, 3, func(_ *end, cfg *Config) { cfg.Twin = func() { twins <- struct{}{} } })
+	clone, cutOff, member := ends[0], ends[1], ends[2]
+	theirs := *cutOff.cfg.Roster
+	theirs.Peers = slices.Clone(theirs.Peers)
+	theirs.Peers[0].Addr, cutOff.cfg.Roster = member.listener.Addr().String(), &theirs // which has another key
+	member.cfg.Roster.Peers[0].Addr = listenAt(t).Addr().String()
+	clone.Call(1, time.Hour)
+	next(t, cutOff.up)
+	clone.Call(2, time.Hour)
+	select {
+	case <-member.up:
+		t.Error("the clone speaks to a member that can reach its original")
+	case <-twins:
+	}
 }
