@@ -15,7 +15,8 @@ picks up and says nothing is waited for, as a paused one is.
 
 **Left.** An original that has yet to start, or whose whole machine is frozen, off or cut off. Its address then refuses or drops every call. So does that of a sound member behind a
 firewall, or behind NAT with no forwarded port, which finishes by its own calls. Neither the fleet nor the process can tell the two apart, so whatever waits for the first
-waits for the second. Give each machine its own key; `--overdraft` lets the original finish alone.
+waits for the second. Nor would it do to give up firewalled members. A clone has the key, so it can sign the farewell, and say that it has finished. The fleet then sees a member that finished
+and whose port refuses, just as after a `--linger`. It must either give that one up after some time, and an original can be later still, or never exit after an early leaver. Give each machine its own key; `--overdraft` lets the original finish alone.
 
 **Not built.** Counting only words that come from a call to the roster's address, and refusing to start unless a call to one's own address comes back. The first holds the
 fleet for that firewalled member, and the second stops every peer behind a router that does not turn calls round.

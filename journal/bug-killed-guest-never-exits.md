@@ -1,4 +1,4 @@
-# A peer that was killed under a new seed forgot that its fleet had finished
+# A peer that was killed under a new seed forgot that its fleet had finished (open, on a full disk)
 
 **Showed.** Three peers ran again on unchanged data, with a new seed. Two left, and the third was killed as it lingered. Run again, it was done at once and
 had not exited after 100 s. After SIGTERM in place of the kill it took 34 s.
@@ -11,6 +11,8 @@ had not exited after 100 s. After SIGTERM in place of the kill it took 34 s.
 
 **Cost.** A small write twice a second, while farewells arrive.
 
-**Left.** If the disk has no room for the note the run goes on, since a finished copy needs none. A rerun when the fleet has left then needs a `--linger` to exit.
+**Left.** If the disk has no room for the note the run goes on, since a finished copy needs none. A rerun when the fleet has left then needs a `--linger` to exit. That is the known issue
+full-disk-loses-farewells, and it holds for farewells that find no room in a journal too. No mend is possible on a disk that takes no byte: the rerun then starts from the same state as a first run
+under that seed, and sees the same refusals as one whose fleet is late. That one must stay, since a member that never finished is waited for. Stopping the run instead would only take a server away.
 
-**Test.** `TestAGuestSavesWhatItHearsAtEachSync`, which failed before the fix.
+**Test.** `TestAGuestSavesWhatItHearsAtEachSync`, which failed before the fix. `TestAGuestOnAFullDiskKeepsItsFarewells` is expected to fail.

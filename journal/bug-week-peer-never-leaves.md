@@ -1,4 +1,4 @@
-# A slow answer to the roll cost ten minutes
+# A slow answer to the roll cost ten minutes (open, for one that is lost)
 
 **Showed.** Once in 80 weeks of the audit, at a load of 350 on 32 cores, one peer of 12 was still running 160 s after the others. Its copy was exact.
 
@@ -14,6 +14,8 @@ Four real peers, one of them answering 2.5 s late, end the same way: three left 
 
 **Cost.** A member that picks up and says nothing holds one of the eight calls for 30 s from the first. It used to take three calls to come to that.
 
-**Left.** An answer that is lost all the same, or later than that, still costs the ten minutes. Its sender looks just like a member that is restarting.
+**Left.** An answer that is lost all the same, or later than that, still costs the ten minutes. That is the known issue lost-answer-delays-exit. On another night the member has lost its disk,
+is killed before it can say so, and is restarting. The caller sees the same on both, and may be the last that can serve it. An acknowledgement would only move the doubt to the host, since some message
+must be the last. Only a shorter wait would help, and that would leave such a member behind sooner.
 
-**Test.** `TestASlowAnswerToTheRollIsNotLost`.
+**Test.** `TestASlowAnswerToTheRollIsNotLost`. `TestALostAnswerToTheRollCostsLittle` is expected to fail.

@@ -192,7 +192,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
 - [inherited-flip-is-signed](bug-inherited-flip-is-signed.md): A sealed job's single read was inherited by the checksum rule, and signed
 - [json-steers-terminal](bug-json-steers-terminal.md): A peer could put a terminal's control characters into the JSON output
-- [killed-guest-never-exits](bug-killed-guest-never-exits.md): A peer that was killed under a new seed forgot that its fleet had finished
+- [killed-guest-never-exits](bug-killed-guest-never-exits.md): A peer that was killed under a new seed forgot that its fleet had finished (open, on a full disk)
 - [killed-publish-sets-copy-aside](bug-killed-publish-sets-copy-aside.md): A kill just after the exchange had the older copy set aside
 - [killed-sweep-then-moved](bug-killed-sweep-then-moved.md): A copy that was moved after a kill in the sweep was set aside
 - [killed-switch-deletes-edit](bug-killed-switch-deletes-edit.md): A kill just after the switch made the rerun delete a user's edited file
@@ -299,6 +299,6 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down
 - [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
-- [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
+- [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes (open, for one that is lost)
 - [witnesses-keep-silent](bug-witnesses-keep-silent.md): A member that was killed in mid-roll held those whom it had yet to call
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)

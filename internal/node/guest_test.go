@@ -1,15 +1,20 @@
 package node
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/protocol"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
+	"mete/internal/store"
 	"mete/internal/wire"
 )
 
@@ -64,4 +69,28 @@ func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {
 			t.Fatalf("%d of %d farewells would outlive a kill", saved, heard)
 		}
 	}
+}
+
+// A folder in the note's way stands for a disk with no room at all.
+func TestAGuestOnAFullDiskKeepsItsFarewells(t *testing.T) {
+	p := coretest.NewStage(coretest.Config(job.Crash, 4, 1, 4)).NewPeer(0).Start()
+	l := newLoner(t)
+	cfg := l.cfg
+	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
+	n := &Node{cfg: cfg, job: cfg.Job, guest: loadGuestNotes(cfg)}
+	full := filepath.Join(store.StateDir(cfg.Out), "note-"+guestNote)
+	l.must(os.MkdirAll(filepath.Join(full, "x"), 0o755))
+	p.Note(1, p.Notary(1).SignFarewell(dataset.Hash{}))
+	for _, record := range p.Config.Records {
+		n.remember(step.Record{Data: record})
+	}
+	var broken error
+	if n.saveGuestNotes(); len(loadGuestNotes(cfg).Records) == 0 {
+		broken = errors.New("a run that comes after the fleet has left would lack a farewell, and stay")
+	}
+	l.must(os.RemoveAll(full))
+	if n.saveGuestNotes(); len(loadGuestNotes(cfg).Records) != 1 {
+		t.Error("the farewell is not saved once there is room")
+	}
+	knownbug.Expect(t, "full-disk-loses-farewells", broken)
 }
