@@ -513,3 +513,21 @@ func TestALostAnswerToTheRollCostsLittle(t *testing.T) {
 	}
 	knownbug.Expect(t, "lost-answer-delays-exit", broken)
 }
+
+// It has a long --linger, or is an agent, and may be killed at any time. Others may be waiting for the roll by then.
+func TestAPeerThatStaysGivesNoticeIfTheNightGoesOn(t *testing.T) {
+	r := newRig(t, job.Quorum, fuzzPieces)
+	r.cfg.Stays = true
+	r.restart()
+	r.mustFinish()
+	r.answerDials(func(int, bool) bool { return false })
+	calls := func(minutes int) (n int) {
+		for range minutes {
+			n += r.notices()
+		}
+		return n
+	}
+	if early, later, again := calls(4), calls(2), calls(20); early != 0 || later != rigPeers-1 || again != 0 {
+		t.Errorf("it gives %d notices in four minutes, %d in the next two, and %d after that, to %d members", early, later, again, rigPeers-1)
+	}
+}
