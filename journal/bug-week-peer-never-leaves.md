@@ -17,5 +17,6 @@ Four real peers, one of them answering 2.5 s late, end the same way: three left 
 **Left.** An answer that is lost all the same, or later than that, still costs the ten minutes. That is the known issue lost-answer-delays-exit. On another night the member has lost its disk,
 is killed before it can say so, and is restarting. The caller sees the same on both, and may be the last that can serve it. An acknowledgement would only move the doubt to the host, since some message
 must be the last. Only a shorter wait would help, and that would leave such a member behind sooner.
+A peer that is restarted in mid-roll loses the answers that it had, with the same result: of five real peers, one exited after 606 s.
 
 **Test.** `TestASlowAnswerToTheRollIsNotLost`. `TestALostAnswerToTheRollCostsLittle` is expected to fail.
