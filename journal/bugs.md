@@ -235,6 +235,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [proxy-cache-keeps-old-version](bug-proxy-cache-keeps-old-version.md): Behind a caching proxy, `get` said done with the old release
 - [pruned-file-leaves-index](bug-pruned-file-leaves-index.md): Where the dataset was one file, the hook's indexes were never pruned
 - [recipes-pace-outlives-them](bug-recipes-pace-outlives-them.md): The pace of recipes was remembered after they had ended
+- [refetch-passes-for-finished](bug-refetch-passes-for-finished.md): A copy that was being fetched again was believed as if it were finished
 - [refilled-peer-never-exits](bug-refilled-peer-never-exits.md): A reinstalled node that was refilled from part of the fleet never exited
 - [refused-notice-counts-as-given](bug-refused-notice-counts-as-given.md): A notice that reached nobody counted as given
 - [refuted-job-is-inherited](bug-refuted-job-is-inherited.md): After "no result can be trusted", the next job trusted that result

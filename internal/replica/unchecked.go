@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"maps"
+	"path/filepath"
 
 	"mete/internal/checksum"
 	"mete/internal/dataset"
@@ -36,13 +37,17 @@ type standing struct {
 func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) standing {
 	was, want := r.Job.Files[f.old], j.Files[f.file].Checksum
 	had, sealed := was.Checksum, r.Job.Rule == job.Seal
-	return standing{
+	s := standing{
 		once:       p.ReadTwice && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
 		failed:     r.sharesFailure(was, p, jobs),
 		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want,
 		sum:        counts(had, p) && !had.Presumed,
 		heirChecks: want.Known() && (!want.Presumed || want == had),
 	}
+	if r.Finished { // it offers only what has the roots that it was done with
+		s.once, s.failed, s.sum = false, false, false
+	}
+	return s
 }
 
 func counts(sum dataset.Checksum, p store.Policy) bool {
@@ -74,10 +79,16 @@ func (s standing) bars(j *job.Job, file int) bool {
 func signs(j *job.Job) bool { return j.Rule.Signed() && j.Liars > 0 }
 
 // judged reports whether j need not ask what is in doubt: nothing is, or it has a seal to hold every piece to.
-func (r *Replica) judged(j *job.Job) bool { return r.Finished || len(j.SealPages) > 0 }
+func (r *Replica) judged(j *job.Job) bool { return r.Published || len(j.SealPages) > 0 }
 
 // outlivesSum reports whether j, which has this job's name, lacks a weak sum that some of its pieces wait for.
 func (r *Replica) outlivesSum(j *job.Job, p store.Policy) bool {
+	for piece := range r.fickle {
+		file := r.Job.Layout.Piece(piece).File
+		if r.Finished && r.Job.Files[file].Checksum.Known() && !j.Files[file].Checksum.Known() && exists(filepath.Join(store.StagePath(r.out), j.Files[file].Name)) {
+			return true
+		}
+	}
 	return len(r.barredTo(j, p, []*Replica{r})) > 0
 }
 
