@@ -1,15 +1,17 @@
-# Leaving out a hash that failed brings back damage from before it was given (open)
+# Leaving out a hash that failed brought back damage from before it was given
 
 **Showed.** In a test: a job with no sum saves a damaged read, and is stopped. The next is given the right hash, and fails by it. The third has no hash, and takes the damaged piece from the first.
 
 **Found by.** The tester who found [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md), as the price of mending that.
 
-**Cause.** A right hash over damaged pieces, and a wrong hash over sound ones, leave the same record. Only to read the pieces again tells them apart, and saved chunks must never be bought again.
+**Cause.** A right hash over damaged pieces, and a wrong hash over sound ones, leave the same record. To take the pieces is a wrong copy in one case, and to drop them a loss in the other.
 
-**Tried.** To doubt all older pieces of such a file was that other bug, which needs no fault, but only a slip. This one needs damage in a job with no sum, and an operator who takes away the hash that showed it.
-The copy is then the one that the first job would have made.
+**Fix.** The third run does neither. It stops, keeps everything, and asks for the right hash or for `--hash-was-wrong`. The pieces are kept either way. As before, they are dropped unasked if the sum that failed was the vault's own.
 
-**Left.** The older pieces are dropped if their job had a sum or a seal, or if the sum that failed is weak, or is on record as the vault's own. A hash of the vault's is not on record so
-if the run had `--checksums` for any file, or was an earlier release's.
+**Cost.** One flag, and one refused run after a wrong hash that was left to fail in the midst of a sync with no sum. One that is stopped before any file has failed still costs nothing.
 
-**Test.** `TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage` is expected to fail.
+**Tried.** Each of the two guesses, one after the other.
+
+**Left.** Only a peer that has the failure on record asks. Any other goes on, and makes the copy that it would have made had the hash never been given.
+
+**Test.** `TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage` and `TestBothWaysOnFromAWrongHashKeepWhatWasSaved` fail without the fix.

@@ -220,7 +220,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [offers-close-link](bug-offers-close-link.md): The offers of millions of pieces closed each new link
 - [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited (open)
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
-- [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given (open)
+- [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
 - [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"io"
 	"maps"
 	"path/filepath"
+	"slices"
 
 	"mete/internal/checksum"
 	"mete/internal/dataset"
@@ -17,7 +20,7 @@ import (
 // A job saves a piece before its sum or seal has judged it. So a piece of an unfinished job is in doubt, until one has, if
 //
 //   - it was read once on the strength of that sum or seal, where reads are made twice;
-//   - its file has failed a sum, though where its own job had no sum or seal, only the vault's own, in a later job, counts; or
+//   - its file has failed a sum, though where its own job had no sum or seal, only a later job's counts; or
 //   - its file now has another hash, and so may have changed under its ETag.
 //
 // No job signs a piece in doubt, or says done on it. What can be judged at once, is: a whole file by the heir's sum, or else by
@@ -26,20 +29,26 @@ import (
 //   - as settled, by a job that has a sum for it and signs nothing that the doubt could make false;
 //   - as provisional, by one whose hash or seal can settle it without a signature;
 //   - and otherwise not at all.
+//
+// But a hash that the operator gave may be a slip, which must not cost what was saved before it. Only the operator
+// can tell. So where nothing else is against such pieces, and the job has no sum to judge them, it stops and asks.
 
 // A standing is what is known of an unfinished donor's file.
 type standing struct {
 	once, failed, rehashed bool // the three doubts
 	sum                    bool // the donor had a sum, and a mismatch would count
+	disputed               bool // a later job failed by a hash that may have been a slip
 	heirChecks             bool // the heir has one, which will not turn out to be none
 }
 
 func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) standing {
 	was, want := r.Job.Files[f.old], j.Files[f.file].Checksum
 	had, sealed := was.Checksum, r.Job.Rule == job.Seal
+	failed, disputed := r.sharesFailure(was, p, jobs)
 	s := standing{
 		once:       p.ReadTwice && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
-		failed:     r.sharesFailure(was, p, jobs),
+		failed:     failed,
+		disputed:   disputed,
 		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want,
 		sum:        counts(had, p) && !had.Presumed,
 		heirChecks: want.Known() && (!want.Presumed || want == had),
@@ -55,19 +64,39 @@ func counts(sum dataset.Checksum, p store.Policy) bool {
 }
 
 // sharesFailure reports whether a file's failure in any of the jobs, which are newest first, tells against this one's pieces.
-// With a sum or seal it may have taken what failed. With neither it did not, but may have handed it on. Only the
-// vault's own sum is heard on that: a hash that the operator gave may be a slip, which must cost nothing.
-func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica) bool {
+// With a sum or seal it may have taken what failed. With neither it did not, but may have handed it on. The
+// vault's own sum settles that, and a hash that the operator gave only disputes it.
+func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica) (shares, disputed bool) {
 	checked, later := r.Job.Rule == job.Seal || f.Checksum.Known(), true
 	for _, other := range jobs {
 		later = later && other.out != r.out
 		was, failed := other.mismatched[f.Name]
 		vaults := other.vaultSums[f.Name] || !was.Checksum.Trusted()
-		if failed && !other.Finished && was.Same(f) && counts(was.Checksum, p) && (checked || later && vaults) {
-			return true
+		if !failed || other.Finished || !was.Same(f) || !counts(was.Checksum, p) {
+			continue
+		} else if checked || later && vaults {
+			return true, false
+		}
+		disputed = disputed || later
+	}
+	return false, disputed
+}
+
+// checkUndisputed refuses to choose between taking what may be damage, and buying again what may be sound.
+// held has the pieces that j needs no more.
+func (r *Replica) checkUndisputed(j *job.Job, p store.Policy, jobs []*Replica, held []bool) error {
+	if r.judged(j) || p.HashWasWrong {
+		return nil
+	}
+	for _, f := range pairs(j, r) {
+		first, end := j.Layout.FilePieces(f.file)
+		begun := r.holdsAny(f.old) || r.Job.ID == j.ID // which would resume its parts too
+		if s := r.standing(j, f, p, jobs); s.disputed && !s.heirChecks && begun && slices.Contains(held[first:end], false) {
+			return fmt.Errorf("%s has failed a hash that this run lacks, so either that was wrong, or what was saved before it is damaged. "+
+				"Give the right hash, or if you are sure that it was wrong, add --hash-was-wrong; nothing saved is lost", cmp.Or(j.Files[f.file].Name, "the file"))
 		}
 	}
-	return false
+	return nil
 }
 
 // bars reports whether j may not take the file's pieces as settled before they are judged.

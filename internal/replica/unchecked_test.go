@@ -151,7 +151,7 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 		failed
 		waived
 		same
-		slip       // a job with a wrong hash comes between, and fails with the whole file
+		slip       // a job with a wrong hash comes between, and fails with the whole file; the operator owns up to that
 		weakFails  // one with a weak sum does
 		vaultFails // or one with the vault's own hash
 		unrecorded // and it leaves no record of that
@@ -256,7 +256,7 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 				}
 			}
 			for range 2 { // a restart changes nothing
-				_, err := Inherit(t.Context(), out, is, store.Policy{ReadTwice: has(twice), SumsWaived: has(waived)}, nil)
+				_, err := Inherit(t.Context(), out, is, store.Policy{ReadTwice: has(twice), SumsWaived: has(waived), HashWasWrong: has(slip)}, nil)
 				check(t, err)
 				if r := open(t, out); len(r.settled) != c.settled || len(r.provisional) != c.provisional {
 					t.Fatalf("%d pieces are settled and %d provisional, not %d and %d", len(r.settled), len(r.provisional), c.settled, c.provisional)
@@ -304,18 +304,40 @@ func TestAFileThatHasFailedIsKeptOnceItIsReadAfresh(t *testing.T) {
 
 // The records are those of a wrong hash. But the one that the operator gave is right, and the first job's read was damaged.
 func TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage(t *testing.T) {
-	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
-	plain, hashed := newJob(t, kinds["crash"]), newJob(t, kinds["crash+hash"])
-	stopped(t, out, plain, 5, true, false)
-	succeed(t, out, hashed)
-	stopped(t, out, hashed, 10, true, true)
-	succeed(t, out, plain)
-	var err error
-	sound, _ := truth(plain, 0)
-	if root, ok := open(t, out).settled[0]; ok && root != sound.Root {
-		err = errors.New("the damaged piece is settled")
+	for _, recorded := range []bool{true, false} {
+		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+		plain, hashed := newJob(t, kinds["crash"]), newJob(t, kinds["crash+hash"])
+		stopped(t, out, plain, 5, true, false)
+		succeed(t, out, hashed)
+		stopped(t, out, hashed, 10, true, recorded)
+		for _, j := range []*job.Job{plain, plain, newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "next" }))} {
+			if _, err := Inherit(t.Context(), out, j, store.Policy{}, nil); err == nil || !strings.Contains(err.Error(), "--hash-was-wrong") {
+				t.Fatalf("it does not ask whether the hash was wrong: %v", err)
+			} else if _, ok := open(t, out).settled[0]; ok {
+				t.Fatal("the damaged piece is settled")
+			}
+		}
+		if succeed(t, out, hashed); len(open(t, out).settled) > 0 {
+			t.Error("with the hash again, it has pieces of the file that failed")
+		}
 	}
-	knownbug.Expect(t, "older-damage-outlives-hash", err)
+}
+
+func TestBothWaysOnFromAWrongHashKeepWhatWasSaved(t *testing.T) {
+	for kind, p := range map[string]store.Policy{"crash": {HashWasWrong: true}, "crash+hash": {}, "crash+weak": {}} {
+		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+		plain, wrong := newJob(t, kinds["crash"]), newJob(t, kinds["crash+stale"])
+		stopped(t, out, plain, 5, false, false)
+		succeed(t, out, wrong)
+		stopped(t, out, wrong, 7, false, true)
+		if _, err := Inherit(t.Context(), out, plain, store.Policy{}, nil); err == nil {
+			t.Fatal("it does not ask whether the hash was wrong")
+		}
+		_, err := Inherit(t.Context(), out, newJob(t, kinds[kind]), p, nil)
+		if check(t, err); len(open(t, out).settled) < 5 {
+			t.Errorf("%s has %d of the 5 pieces", kind, len(open(t, out).settled))
+		}
+	}
 }
 
 func TestDroppingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
