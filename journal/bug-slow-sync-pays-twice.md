@@ -16,6 +16,7 @@ A tester measured a night of 15 s: it took 61 s with syncs of 10 s, and 152 s wi
 **Test.** `TestNoReadBeginsWhileASyncLags` fails with the wait taken out, and `TestAKillInASlowSyncCostsNoRead` with the jotting.
 `TestWhatWasJottedOutlastsAKillBeforeAnySync` has each kind.
 
-**Left.** A power cut in a slow sync costs those reads, since no disk makes a chunk durable sooner than it syncs. That is the known issue
+**Left.** A power cut in a slow sync costs those reads. No program avoids that. A chunk can't be synced before it has been served, and so billed. Cut the power after that and before the
+sync ends, and a peer that is alone has nothing of the chunk, and must buy it again to finish. A program can only choose how much it has at stake. That is the known issue
 slow-sync-loses-its-first-reads, and `TestAPowerCutInASlowSyncCostsNoRead` is expected to fail. Jottings serve only the same job. After such a kill the peer's
 own count of reads may fall short of the bill, unless `--max-reads` is set.

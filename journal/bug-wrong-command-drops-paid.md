@@ -8,14 +8,12 @@ After a wrong URL that had a seal of its own, it bought the trailer again too. N
 **Cause.** A job that came back was only the heir of its earlier self, and an heir takes pieces of data alone. And the state folder had room for one trailer.
 
 **Fix.** The heir of the same job, unfinished, takes those too, as a restart would have found them. It does so once, along with the count of reads, and not if a file has
-failed its sum or the job was refuted. The part of a seal that is replaced stays as `trailer-former`, and likewise a table or a marker.
+failed its sum or the job was refuted. Each trailer that is replaced stays until the next `done`, as `trailer-former-…`, and likewise a table or a marker.
 
-**Cost.** One more trailer on disk; under the direct rule, one more table.
+**Cost.** Until `done`, a trailer on disk for each seal that was met; under the direct rule, its table too.
 
-**Test.** `TestAJobThatComesBackHasAllThatItPaidFor` and `TestAWeekOfAnOperatorsMishapsBreaksNoPromise`. Both failed before.
+**Test.** `TestAJobThatComesBackHasAllThatItPaidFor`, `TestWrongURLsInARowDoNotCostTheTrailerAgain` and `TestAWeekOfAnOperatorsMishapsBreaksNoPromise`. All failed before.
 
-**Tried.** Nothing else. To rename the job back would have been whole, but needs a second path through the crash-safe renames.
+**Tried.** At first only the last seal but one was kept, so two wrong URLs in a row still cost the trailer. To rename the job back would have been whole, but needs a second path through the crash-safe renames.
 
-**Left.** Two wrong URLs in a row, each with its own seal, still cost the trailer.
-Another job, as for a new version, still does not get these.
-`TestWrongURLsInARowDoNotCostTheTrailerAgain` shows the first, and is expected to fail.
+**Left.** Another job, as for a new version, does not get the beginnings of pieces or the spot checks.

@@ -28,21 +28,21 @@ func TestASwappedStateFolderIsNotWrittenTo(t *testing.T) {
 			s, _ := at.open(j)
 			dir, other := store.StateDir(at.out), filepath.Join(filepath.Dir(at.out), "other")
 			must(t, os.Mkdir(other, 0o777))
-			must(t, os.WriteFile(filepath.Join(other, "note-bait"), nil, 0o666))
+			must(t, os.WriteFile(filepath.Join(other, "bait"), nil, 0o666))
 			must(t, os.Rename(dir, dir+"-moved"))
 			swap(t, dir, other)
 			for what, err := range map[string]error{
 				"a piece":   s.WritePiece(j.piece(0), j.data(0)),
 				"a note":    store.WriteNote(at.out, "note", nil),
 				"a file":    store.WriteState(at.out, "file", nil),
-				"a removal": store.RemoveNote(at.out, "bait"),
+				"a removal": store.RemoveState(at.out, "bait"),
 				"a dossier": store.WritePrivate(dir, "job/dossier", nil, false),
 			} {
 				if err == nil {
 					t.Errorf("%s was not refused", what)
 				}
 			}
-			if names, _ := os.ReadDir(dir); len(names) != 1 || names[0].Name() != "note-bait" {
+			if names, _ := os.ReadDir(dir); len(names) != 1 || names[0].Name() != "bait" {
 				t.Errorf("the folder now holds %v", names)
 			}
 		})

@@ -31,6 +31,15 @@ func WriteState(out, name string, data []byte) error {
 	return explain(writeFile(h.fs, h.path(name), data))
 }
 
+// RemoveState removes a file of an output's state folder, and fails if there is none.
+func RemoveState(out, name string) error {
+	h, err := newHome(OS, out)
+	if err != nil {
+		return err
+	}
+	return h.fs.Remove(h.path(name))
+}
+
 // WritePrivate replaces a file at any depth in a folder that only this user can enter, and makes
 // the folders that are missing. It is atomic. Unless it is durable, a power cut may leave the file empty.
 func WritePrivate(dir, name string, data []byte, durable bool) error {
