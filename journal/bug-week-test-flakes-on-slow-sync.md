@@ -12,4 +12,4 @@
 
 **Test.** `TestAJobThatComesBackHasWhatItHadJotted` and `TestAJobThatComesBackKnowsWhatItHadReadAlike` fail without the fix.
 
-**Left.** A jotted piece that can't be read back at that moment is bought again, as after a restart.
+**Since.** [unread-jotting-is-rebought](bug-unread-jotting-is-rebought.md).

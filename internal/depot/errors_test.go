@@ -63,3 +63,24 @@ func TestAFileThatCannotBeOpenedHasNotLostItsRemnants(t *testing.T) {
 		t.Errorf("then the vault is asked from byte %d", from)
 	}
 }
+
+func TestAFileThatCannotBeOpenedHasNotLostWhatWasJotted(t *testing.T) {
+	disk := memfs.New()
+	j, s, recovered := open(t, disk)
+	New(s, recovered, &protocol.Config{Job: j}).JotPiece(0, j.Root(0, []byte("good")))
+	if err := s.WriteRemnant(0, 0, []byte("good")); err != nil {
+		t.Fatal(err)
+	}
+	d := reopened(t, disk, s)
+	if err := d.Prepare(d.Begin(0)); !errors.Is(err, syscall.EMFILE) {
+		t.Errorf("the vault would be asked for it (%v)", err)
+	}
+	disk.SetHook(nil)
+	r := d.Begin(0)
+	if err := d.Prepare(r); err != nil {
+		t.Fatal(err)
+	}
+	if from, _ := d.Missing(r); from != 4 || string(r.Data) != "good" {
+		t.Errorf("then it has %q, and the vault is asked from byte %d", r.Data, from)
+	}
+}

@@ -3,6 +3,7 @@ package depot
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"mete/internal/dataset"
@@ -66,13 +67,8 @@ func (d *Depot) recoverJotting(j store.Jotting) {
 	offset, data := int(binary.BigEndian.Uint32(j.Note[1:])), j.Note[head:]
 	switch kind, end := j.Note[0], offset+len(data); {
 	case kind == pieceJotting:
-		data = make([]byte, at.Size)
-		if d.ReadPiece(j.Piece, data) != nil {
-			return
-		}
-		if jotted(d.job, j, data) {
-			d.remnants[j.Piece] = []remnant{{uint32(j.Piece), 0, uint32(at.Size), sha256.Sum256(data)}}
-			delete(d.parts, j.Piece) // which a second read may have corrected
+		if d.takeJotted(j) != nil {
+			d.unread[j.Piece] = append(d.unread[j.Piece], j)
 		}
 	case end > at.Size:
 	case kind == chunkJotting:
@@ -80,6 +76,34 @@ func (d *Depot) recoverJotting(j store.Jotting) {
 	case kind == partJotting && offset <= len(part) && end > len(part):
 		d.parts[j.Piece] = append(part[:offset], data...)
 	}
+}
+
+// takeJotted makes a remnant of a piece that was jotted down, if that lies in its place. An error says nothing of it. The lock is held.
+func (d *Depot) takeJotted(j store.Jotting) error {
+	data := make([]byte, d.job.Layout.Piece(j.Piece).Size)
+	if err := d.ReadPiece(j.Piece, data); errors.Is(err, store.ErrLost) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if jotted(d.job, j, data) {
+		d.remnants[j.Piece] = []remnant{{uint32(j.Piece), 0, uint32(len(data)), sha256.Sum256(data)}}
+		delete(d.parts, j.Piece) // which a second read may have corrected
+	}
+	return nil
+}
+
+// retryJotted is for a piece that could not be read back at the start. It is given up only if it fails again on a disk that answers.
+func (d *Depot) retryJotted(piece int) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, j := range d.unread[piece] {
+		if err := d.takeJotted(j); err != nil && !(errors.Is(err, store.ErrUnreadable) && d.Answers(piece)) {
+			return err
+		}
+	}
+	delete(d.unread, piece)
+	return nil
 }
 
 // jotted reports whether data is the piece that a pieceJotting names.

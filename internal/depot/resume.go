@@ -11,8 +11,8 @@ import (
 
 // Resume gives a store the beginnings of pieces, the spot checks and the jottings that the same job left at another output,
 // as a restart there would have found them. All but the jottings are durable after the next Sync.
-// left returns the bytes that lie in a piece's place there, or nil if s has no need of them.
-func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool, left func(piece int) []byte) error {
+// left returns the bytes that lie in a piece's place there, or nil if they are lost or s has no need of them.
+func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool, left func(piece int) ([]byte, error)) error {
 	past, err := store.ReadPast(nil, from)
 	if err != nil {
 		return err
@@ -49,8 +49,8 @@ func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool
 			return
 		}
 		if jot.Note[0] == pieceJotting {
-			data := left(jot.Piece)
-			if data == nil || !jotted(j, jot, data) {
+			var data []byte
+			if data, err = left(jot.Piece); data == nil || !jotted(j, jot, data) {
 				return
 			}
 			err = s.WriteRemnant(jot.Piece, 0, data)

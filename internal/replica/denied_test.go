@@ -1,14 +1,17 @@
 package replica
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
+	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/node"
+	"mete/internal/store"
 )
 
 // unprivileged reports whether this process is to run the test. Root may open anything, so it has another do so as nobody.
@@ -62,4 +65,31 @@ func TestACopyWithAFileThatMayNotBeOpenedTakesNoGuest(t *testing.T) {
 	if got := inherit(t, out, next); got != 1001 {
 		t.Errorf("it holds %d bytes, want the other file's", got)
 	}
+}
+
+func TestAJobThatComesBackToAFileThatCannotBeOpenedKeepsWhatItHadJotted(t *testing.T) {
+	if !unprivileged(t) {
+		return
+	}
+	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
+	p, data := truth(j, 1)
+	work(t, out, j, func(d *depot.Depot) {
+		d.Charge(1, 0)
+		d.JotPiece(1, p.Root)
+		check(t, d.WriteRemnant(1, 0, data))
+	})
+	inherit(t, out, newJob(t, moreLiars))
+	donors, err := before(out)
+	check(t, err)
+	check(t, os.Chmod(donors[0].path(0), 0))
+	if _, err := Inherit(t.Context(), out, j, store.Policy{}, nil); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("it goes on without the piece (%v)", err)
+	}
+	check(t, os.Chmod(donors[0].path(0), 0o600))
+	inherit(t, out, j)
+	work(t, out, j, func(d *depot.Depot) {
+		if d.Chunk(j.Layout.Piece(1).FirstChunk) == nil {
+			t.Error("the piece is gone")
+		}
+	})
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"io"
 	"slices"
 
 	"mete/internal/depot"
@@ -27,9 +25,9 @@ func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 	if err != nil && !store.Missing(err) {
 		return err
 	}
-	err = depot.Resume(h.store, h.job, self.out, wanted, func(piece int) []byte {
+	err = depot.Resume(h.store, h.job, self.out, wanted, func(piece int) ([]byte, error) {
 		if h.held[piece] {
-			return nil
+			return nil, nil
 		}
 		return self.inPlace(piece, table)
 	})
@@ -43,24 +41,26 @@ func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 	return err
 }
 
-// inPlace returns whatever lies in a piece's place, or nil if it can't be read.
-func (r *Replica) inPlace(piece int, table []byte) []byte {
+// inPlace returns whatever lies in a piece's place, or nil if that is lost. An error says nothing of it.
+func (r *Replica) inPlace(piece int, table []byte) ([]byte, error) {
 	at := r.Job.Layout.Piece(piece)
-	var from io.ReaderAt = bytes.NewReader(table)
-	if !r.Job.Files[at.File].Seal {
-		if !plain(r.path(at.File)) {
-			return nil
+	if r.Job.Files[at.File].Seal {
+		if end := at.Offset + int64(at.Size); end <= int64(len(table)) {
+			return table[at.Offset:end], nil
 		}
-		f, err := store.OpenSaved(r.out, r.path(at.File))
-		if err != nil {
-			return nil
-		}
-		defer f.Close()
-		from = f
+		return nil, nil
 	}
+	if _, ok, err := present(r.path(at.File)); !ok {
+		return nil, err
+	}
+	f, err := store.OpenSaved(r.out, r.path(at.File))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
 	data := make([]byte, at.Size)
-	if n, _ := from.ReadAt(data, at.Offset); n < len(data) {
-		return nil
+	if n, _ := f.ReadAt(data, at.Offset); n < len(data) {
+		return nil, f.Outage()
 	}
-	return data
+	return data, nil
 }
