@@ -303,4 +303,5 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
 - [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes (open, for one that is lost)
 - [witnesses-keep-silent](bug-witnesses-keep-silent.md): A member that was killed in mid-roll held those whom it had yet to call
+- [wrong-command-unfinishes-peer](bug-wrong-command-unfinishes-peer.md): After a wrong command, a finished peer whose fleet had left never said done, or never exited
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved

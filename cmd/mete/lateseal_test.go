@@ -89,6 +89,37 @@ func TestAPeerThatServedALateSealLeavesWhenRunAgainAlone(t *testing.T) {
 	}
 }
 
+// So they must outlast a wrong command, also those of a job that was a guest in the copy.
+func TestAFinishedPeerLeavesWhenRunAgainAloneAfterAWrongCommand(t *testing.T) {
+	for name, seeds := range map[string][]string{"the first job": {"1"}, "a guest": {"1", "2"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := lateSeal{site: newSite(t, 3)}
+			s.put("a", 600*chunkSize, "")
+			s.v = s.vault(vault.Config{})
+			s.seal(".mete.seal")
+			var seed string
+			get := func(name, url string) { s.start(name, "get", url, "--beta=0.34", "--patience=1s", "--seed="+seed) }
+			for _, seed = range seeds {
+				for _, name := range s.names {
+					get(name, s.v.url(name))
+				}
+				for _, name := range s.names {
+					s.peers[name].exits(t, 0)
+				}
+			}
+			get("p0", s.v.url("mistaken")+"a")
+			s.peers["p0"].await(t, `"event":"start"`, 1)
+			s.peers["p0"].kill()
+			get("p0", s.v.url("p0"))
+			s.peers["p0"].exits(t, 0)
+			if !s.isExact("p0") {
+				t.Error("a wrong copy")
+			}
+		})
+	}
+}
+
 // The sealed job reads only the second copy, which is sound.
 func TestALateSealDoesNotCallADamagedCopyDone(t *testing.T) {
 	t.Parallel()

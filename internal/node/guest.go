@@ -75,13 +75,18 @@ func loadGuestNotes(cfg Config) *guestNotes {
 	if cfg.StoredAs == nil || storeID(cfg.StoredAs) == cfg.Job.ID {
 		return nil
 	}
+	records := GuestNotes(cfg.Out, cfg.Job)
+	return &guestNotes{Job: cfg.Job.ID, Records: records, saved: len(records)}
+}
+
+// GuestNotes returns the records that j has left as a guest at out, if any.
+func GuestNotes(out string, j *job.Job) [][]byte {
 	var g guestNotes
-	body, _, _ := store.ReadNote(cfg.Out, guestNote)
-	if gob.NewDecoder(bytes.NewReader(body)).Decode(&g) != nil || g.Job != cfg.Job.ID {
-		return &guestNotes{Job: cfg.Job.ID}
+	body, _, _ := store.ReadNote(out, guestNote)
+	if gob.NewDecoder(bytes.NewReader(body)).Decode(&g) != nil || g.Job != j.ID {
+		return nil
 	}
-	g.saved = len(g.Records)
-	return &g
+	return g.Records
 }
 
 // remember keeps a record of the core's. The lock is held.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"mete/internal/depot"
+	"mete/internal/node"
+	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
 
@@ -12,8 +14,10 @@ import (
 // They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
 func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 	at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Finished || r.Job.ID == h.job.ID })
-	if at < 0 || donors[at].Finished || donors[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
+	if at < 0 || donors[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
 		return nil
+	} else if donors[at].Finished {
+		return h.resumeFinished(donors[at:])
 	}
 	self, layout := donors[at], h.job.Layout
 	barred := self.barredTo(h.job, policy, donors)
@@ -31,14 +35,50 @@ func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 		}
 		return self.inPlace(piece, table)
 	})
-	for piece, root := range self.settled {
-		p := layout.Piece(piece)
-		if end := p.Offset + int64(p.Size); err == nil && h.job.Files[p.File].Seal && !h.held[piece] &&
-			end <= int64(len(table)) && h.job.Root(piece, table[p.Offset:end]) == root {
-			err = h.store.WritePiece(store.Piece{Index: piece, Root: root, Settled: true}, table[p.Offset:end])
+	if err != nil {
+		return err
+	}
+	return h.takeTable(self, table)
+}
+
+// resumeFinished is for a job that was done in the copy that stands at the output, as itself or as a guest. Its fleet may have
+// left. Without the seal's table it would then wait, and without the farewells it would never leave.
+func (h *heir) resumeFinished(donors []*Replica) error {
+	at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Published && r.root == h.out && r.night.Job == h.job.ID })
+	if at < 0 || !slices.Equal(donors[at].Job.SealPages, h.job.SealPages) {
+		return nil
+	}
+	self := donors[at]
+	notes := node.GuestNotes(h.out, h.job)
+	if self.storeID == h.job.ID {
+		past, err := node.ReadPast(self.out)
+		if err != nil {
+			return err
+		}
+		_, records := depot.Left(h.job, past.Records)
+		notes = verify.Notes(records)
+	}
+	for _, note := range notes {
+		depot.KeepRecord(h.store, note)
+	}
+	table, err := store.ReadTable(self.out)
+	if err != nil && !store.Missing(err) {
+		return err
+	}
+	return h.takeTable(self, table)
+}
+
+// takeTable takes the pages that an earlier self had settled.
+func (h *heir) takeTable(self *Replica, table []byte) error {
+	for piece, end := h.job.Pages(); piece < end; piece++ {
+		page, _ := self.inPlace(piece, table)
+		if root := self.settled[piece]; page != nil && !h.held[piece] && h.job.Root(piece, page) == root {
+			if err := h.store.WritePiece(store.Piece{Index: piece, Root: root, Settled: true}, page); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 // inPlace returns whatever lies in a piece's place, or nil if that is lost. An error says nothing of it.

@@ -54,7 +54,7 @@ func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) 
 		heirChecks: want.Known() && (!want.Presumed || want == had),
 	}
 	if r.Finished { // it offers only what has the roots that it was done with
-		s.once, s.failed, s.sum = false, false, false
+		s.once, s.failed, s.disputed, s.sum = false, false, false, false
 	}
 	return s
 }
