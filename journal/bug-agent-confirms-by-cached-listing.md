@@ -6,8 +6,8 @@
 
 **Cause.** The fix for [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md) learnt only in a walk whether the server takes `mete-fresh`. An agent walks with one source and reads with another, which had its reads confirmed by the cache.
 
-**Fix.** A tree's source that has not walked tries the parameter on the top folder before it lists any.
+**Fix.** Each of a tree's listings is asked for with the parameter, whether or not its source has walked.
 
-**Cost.** One more listing of the top folder in each of an agent's syncs, or a few if its first reads end together.
+**Cost.** A server that minds it gets one more request in each of an agent's syncs, or a few if its first reads end together.
 
 **Test.** `TestASourceThatHasNotListedConfirmsPastACache`, which fails without the fix.

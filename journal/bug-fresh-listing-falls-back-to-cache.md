@@ -8,10 +8,16 @@
 
 **Fix.** An error that may pass is waited out, as for any other request. The parameter follows every redirect whose target has no query.
 
-**Cost.** A server that always answers the parameter with 500, or hangs up on it, is now asked for ever, with a warning that names it (fresh-query-always-fails).
-It looks just like a failing vault behind a cache, and to wait is better than a wrong copy. That case of `TestAServerThatMindsAQueryIsListedWithout` is expected to fail. Have the server allow the parameter, or deny it with 403.
+**Second fix.** A 403, a 404, a web page or an empty listing that passed still sent mete to the cache, and so did a URL or a redirect with a query of its own. These are the very answers of a server that minds the parameter, so no request tells the two apart.
+Now one rule holds for each folder (`readEntries`). It is asked for with the parameter. Where the server may have minded that, the plain name's answer stands in only if it is the same, or comes from no cache:
+neither it nor a redirect before it has an `Age` or is nginx's, whose cache gives no sign. Otherwise the run stops, and names `--trust-cache`, under which the parameter is never sent.
 
-**Test.** `TestAFaultThatPassesLeavesNoListingToACache` and `TestARedirectToAnotherHostLeavesNoListingToACache`, which fail without the fix.
+**Cost.** An nginx that minds a query needs that flag, even with a seal. So does any server that always answers the parameter with 500, or hangs up on it (fresh-query-always-fails). That looks just like a failing vault,
+which must be waited for, so there the flag is named in each warning. A tree whose URL has a query that is no credential has each folder listed twice, and waits up to two minutes for a cache.
 
-**Left.** A vault that answers 403, 404, a web page or an empty listing for as long as a look takes, while its cache still answers the plain names. These are the very answers of a server that minds the parameter, which must be listed without.
-`TestADenialThatPassesLeavesNoListingToACache` is expected to fail. A redirect to a URL with a query of its own is followed as it is, since that may be signed. Have listings bypass the cache, or publish a hash or a seal.
+**Test.** `TestAFaultThatPassesLeavesNoListingToACache` and `TestARedirectToAnotherHostLeavesNoListingToACache` fail without the first fix. `TestADenialThatPassesLeavesNoListingToACache`, `TestAQueryOfItsOwnLeavesNoListingToACache`,
+`TestACachesRedirectLeadsNoListingToAnOldRelease` and `TestAServerThatMindsAQueryIsListedWithout` fail without the second.
+
+**Rejected.** No fallback at all. Simple servers take a query for part of the name, and each would need the flag.
+
+**Left.** A cache that gives no `Age` and does not call itself nginx passes for the vault. That is what is open of [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md).

@@ -1,4 +1,4 @@
-# A hidden marker is never seen on a server whose files answer a query with 404 (open)
+# A hidden marker was never seen on a server whose files answer a query with 404
 
 **Showed.** nginx took `mete-fresh` on folders, and answered any query on a file with 404. `agent --marker .done` said for good that the tree lacks its marker. Its copy stayed as it was.
 
@@ -6,7 +6,11 @@
 
 **Cause.** A hidden marker is asked for with the query, and a 404 is believed.
 
-**Fix.** None was built. To ask again without the query would believe the cache, which is the old bug. To try the query on a listed file would tell the two apart, but a cache
-then fetches that whole file from the vault, and that is billed. A marker without a dot is in the listing, and is not affected.
+**Fix.** If the marker is served only by its plain name, the agent says so, names `--trust-cache`, and looks again later. With that flag it switches.
+A denial of the query no longer sends it to nginx's cache either: it goes by [the listings' rule](bug-fresh-listing-falls-back-to-cache.md).
 
-**Test.** `TestAFileThatIsNotFoundWithAQueryIsAskedForWithout` is expected to fail.
+**Cost.** That flag, on such a server. A removed marker that a cache keeps gives the same answers. While a cache does keep one, the tree is listed again at gaps that double.
+
+**Rejected.** Trying the query on a listed file. A cache then fetches that whole file from the vault, and that is billed.
+
+**Test.** `TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord` and `TestAFileThatTheVaultDeniesIsNotTakenFromACache`, which fail without the fix.

@@ -8,8 +8,8 @@
 
 **Fix.** The `HEAD` for a hidden marker that follows each listing has `mete-fresh` too, if the server takes that. The idle checks go without, since such a cache fetches the whole file for each.
 
-**Cost.** The cache fetches the marker once for each look. A server that takes the parameter for folders, but answers it with 404 for files, seems to lack the marker.
+**Cost.** The cache fetches the marker once for each look. A server that takes the parameter for folders, but answers it with 404 for files, [needs `--trust-cache`](bug-marker-minds-fresh-query.md).
 
 **Test.** `TestAHiddenMarkerIsAskedForPastAProxysCache`, which fails without the fix. `TestAFileThatDeniesAQueryIsAskedForWithout` holds what worked before.
 
-**Left.** A cache that the parameter does not pass, or a vault that answers 403 for the missing marker: see [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md).
+**Left.** A cache that the parameter does not pass: see [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md).

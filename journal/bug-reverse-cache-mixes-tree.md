@@ -6,14 +6,16 @@
 
 **Cause.** nginx ignores a client's `Cache-Control: no-cache`. Each folder's listing left its cache at another moment, so two walks agreed on the same mix.
 
-**Fix.** A tree's listings are asked for with `mete-fresh=RANDOM` in the query, once the server has listed the top folder in spite of that. If it refuses, or lists nothing, they go without, as before.
-So they do if the URL has a query that may choose the tree. Files never get the parameter, since nginx would then fetch a whole file for each `HEAD`. They are held to the listing, as behind any cache.
+**Fix.** A tree's listings are asked for with `mete-fresh=RANDOM` in the query; [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md) has the rule for a server that minds that.
+A listing whose `Age` shows that it was kept in spite of the parameter is refused, unless `--trust-cache` is given. Files never get the parameter, since nginx would then fetch a whole file for each `HEAD`. They are held to the listing, as behind any cache.
 
 **Cost.** Listings reach the vault, and each leaves an entry in the cache until that expires. A server that refuses the parameter gets one more request in each walk.
-While the cache still serves a file that has changed, peers wait, and after two minutes say so.
+While the cache still serves a file that has changed, peers wait, and after two minutes say so. A cache that ignores the query and gives an `Age` needs the flag, even with a seal.
 
-**Test.** `TestACacheThatIgnoresNoCacheMixesNoReleases` and `TestACacheIsNotAskedWhileItsVaultIsAway` fail without the fix. `TestAServerThatMindsAQueryIsListedWithout` holds what worked before.
+**Test.** `TestACacheThatIgnoresNoCacheMixesNoReleases`, `TestAListingThatACacheOwnsToHavingKeptIsRefused` and `TestACacheIsNotAskedWhileItsVaultIsAway` fail without the fix. `TestAServerThatMindsAQueryIsListedWithout` holds what worked before.
 
-**Left.** A cache that ignores both the header and the query, or lies before a server that refuses the parameter. No request then reaches the vault, and the answers are those of a vault that holds the mix, so no client can tell.
+**Left; no fix is possible.** A cache that gives no `Age`, and ignores both the header and the query, as nginx's does with `proxy_cache_key $uri`. Or it does not call itself nginx, and the vault refuses the parameter.
+Take that cache with a mix, and a vault with no cache that holds the same mix. No listing reaches the first vault, so both give the same answers, and from the second the mix must be copied.
+Waiting does not help, as no answer says how long the cache lasts.
 `TestACacheThatIgnoresTheQueryTooMixesNoReleases` is expected to fail. Have listings bypass the cache, or publish a hash or a seal, and give no `--trust-mtime`.
 A single file has no listing, and is the version that the cache has.

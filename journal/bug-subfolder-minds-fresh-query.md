@@ -6,12 +6,11 @@
 
 **Cause.** The fix for [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md) asked only the top folder whether it minds `mete-fresh`.
 
-**Fix.** A folder below the top that denies the parameter, or redirects it away, is asked once more without. The others keep it.
+**Fix.** Every folder goes by [one rule](bug-fresh-listing-falls-back-to-cache.md). One that denies the parameter, or redirects it away, is asked once more without, and believed if no cache can have answered.
+On nginx, or after a 404, the error names `--trust-cache`, and with that the tree is synced.
 
-**Cost.** One more request for each such listing. A cache may answer it, also where the vault now denies that folder altogether. That is the open case of reverse-cache-mixes-tree: a cache before a server that refuses the parameter.
+**Cost.** That flag, which 0790001 did not need. It cannot be spared: a folder that has just gone or been denied, and that a cache still lists, gives the same answers.
 
-**Test.** `TestAFolderThatMindsAQueryIsListedWithout`, which fails without the fix.
+**Test.** `TestAFolderThatMindsAQueryIsListedWithout` and `TestAFolderThatMindsAQueryOnNginxIsListedOnTheOperatorsWord`, which fail without the fix.
 
 **Tried.** Asking again after a 404 too. That doubled the requests for a folder that is really missing, which `TestWhatIsListedButNeverServedIsAnError` forbids. And a 404 is how a switch of releases shows, when a cache would give the old listing.
-
-**Left.** A folder that answers only a query with 404 still ends the run, with nothing wrong published. That case of the test is expected to fail. Have the server allow the query, or deny it with 403.

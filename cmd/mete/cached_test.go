@@ -142,3 +142,18 @@ func TestAHiddenMarkerIsAskedForPastAProxysCache(t *testing.T) {
 	agent.await(t, `"switched"`, 1)
 	s.mustHold("current/a", []byte("the whole"))
 }
+
+func TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("the whole"))
+	s.publish(".done", nil)
+	s.refuse(http.StatusNotFound, func(r *http.Request) bool { return r.URL.RawQuery != "" && r.URL.Path != "/" })
+	agent := s.startAgent("--marker", ".done", "--trust-mtime")
+	if agent.await(t, `lacks its marker|"switched"`, 1); !bytes.Contains(agent.output(), []byte("--trust-cache")) {
+		t.Fatalf("it names no way on:\n%s", agent.output())
+	}
+	agent.kill()
+	s.seal() // which spares the wait for a cache
+	s.startAgent("--marker", ".done", "--trust-cache").await(t, `"switched"`, 1)
+	s.mustHold("current/a", []byte("the whole"))
+}

@@ -3,6 +3,7 @@ package source
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"mete/internal/dataset"
@@ -32,7 +33,11 @@ func unserved(name string, err error) error {
 	if !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	return &contradiction{what: fmt.Sprintf("%q is listed, but is not found when it is asked for; have the server serve it, or take it out of the tree", name)}
+	what := fmt.Sprintf("%q is listed, but is not found when it is asked for; have the server serve it, or take it out of the tree", name)
+	if strings.HasSuffix(name, "/") {
+		what += "; or " + TrustCacheAdvice
+	}
+	return &contradiction{what: what}
 }
 
 // stale is the contradiction of a file that is served in another version than it is listed in.

@@ -3,11 +3,16 @@ package source
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
@@ -33,52 +38,92 @@ func withoutFresh(u *url.URL) *url.URL {
 
 // keepFresh puts the parameter back, if a redirect has dropped it.
 func keepFresh(req, first *http.Request) {
-	if strings.Contains(first.URL.RawQuery, freshParameter) && req.URL.RawQuery == "" {
+	if strings.Contains(first.URL.RawQuery, freshParameter) && !strings.Contains(req.URL.RawQuery, freshParameter) {
 		req.URL = withFresh(req.URL)
 	}
 }
 
-// tryFresh lists the top folder with the parameter, until the server has once listed something in spite of it. It returns no entries if it must go without.
-// A signature may not allow it, and a server may take it for part of the name, and find nothing. A query that chooses the tree is left alone.
-func (s *httpSource) tryFresh(ctx context.Context) ([]entry, *http.Response, error) {
-	if s.takesFresh.Load() || len(choiceIn(&s.base)) > 0 {
-		return nil, nil, nil
+// TrustCacheAdvice ends an error that may come of the parameter.
+const TrustCacheAdvice = "if the server minds mete-fresh in a query, and no cache keeps its answers, add --trust-cache"
+
+// mayBeCached reports whether an answer does not show that it is the vault's own. HTTP has a cache give its Age, but nginx's gives no sign.
+func mayBeCached(h http.Header) bool {
+	return h.Get("Age") != "" || nginxKin.MatchString(h.Get("Server"))
+}
+
+var nginxKin = regexp.MustCompile(`(?i)nginx|openresty|tengine|angie`)
+
+// ledByCache reports whether some redirect on the way to an answer may have been a cache's, and so lead to an old release.
+func ledByCache(resp *http.Response) bool {
+	hop := resp.Request.Response
+	return hop != nil && (mayBeCached(hop.Header) || ledByCache(hop))
+}
+
+// readEntries lists a folder. The answer to the parameter counts, unless the server may have minded that. Then the plain
+// name's does, if it is the same or comes from no cache: a vault that is failing behind one looks just like a server that minds.
+func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+	if !s.tree || s.trustCache || folder.Host != s.base.Host || folder.RawQuery != "" && folder.RawQuery != s.base.RawQuery {
+		return s.getEntries(ctx, folder)
 	}
-	entries, resp, err := s.getEntries(ctx, withFresh(s.at("")))
-	if err != nil && !Fatal(err) { // it may pass, and until then only a cache would answer
-		return nil, nil, fmt.Errorf("%w (asked with mete-fresh in the query)", err)
-	} else if len(entries) > 0 {
-		s.takesFresh.Store(true)
+	var fresh []entry
+	refusal := errMinded
+	if !s.mindsFresh.Load() {
+		var resp *http.Response
+		fresh, resp, refusal = s.getFresh(ctx, folder)
+		// A server may take the parameter for part of the name and find nothing, or for part of a query that chooses the tree.
+		if refusal == nil && len(choiceIn(resp.Request.URL)) == 0 && (len(fresh) > 0 || s.takesFresh.Load()) {
+			s.takesFresh.Store(true)
+			return fresh, resp, nil
+		} else if refusal != nil && !Fatal(refusal) || Absent(refusal) && s.takesFresh.Load() { // the folder has most likely just gone
+			return nil, nil, refusal
+		}
 	}
-	s.triedFresh.Store(true)
+	var entries []entry
+	var resp *http.Response
+	err := persist(ctx, func() (err error) { // a vault that throttles may never answer two requests in a row
+		entries, resp, err = s.getEntries(ctx, folder)
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case refusal == nil && s.folderPage("", folder, fresh) == s.folderPage("", folder, entries):
+		s.takesFresh.CompareAndSwap(false, len(fresh) > 0)
+	case !mayBeCached(resp.Header) && !ledByCache(resp):
+		s.mindsFresh.Store(!s.takesFresh.Load())
+	case refusal == nil:
+		return nil, nil, &contradiction{outwait: CacheLife, what: fmt.Sprintf("%s is listed otherwise past any cache; clear the cache and run again, or %s", Redact(folder.String()), TrustCacheAdvice)}
+	default:
+		s.mindsFresh.Store(false)
+		return nil, nil, &contradiction{what: fmt.Sprintf("%s is listed only where a cache may answer; run again once the vault is well, or %s", Redact(folder.String()), TrustCacheAdvice)}
+	}
 	return entries, resp, nil
 }
 
-// readTop is readFolder for the top of a walk. Each walk tries the parameter anew.
-func (s *httpSource) readTop(ctx context.Context) ([]entry, *url.URL, error) {
-	if entries, resp, err := s.tryFresh(ctx); err != nil {
-		return nil, nil, err
-	} else if len(entries) > 0 {
-		return settled(ctx, entries, resp)
+var errMinded = errors.New("the server has minded the parameter")
+
+// getFresh is getEntries with the parameter. It takes no answer that is older than the request.
+func (s *httpSource) getFresh(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+	asked := time.Now()
+	entries, resp, err := s.getEntries(ctx, withFresh(folder))
+	if err != nil {
+		return nil, nil, suspectFresh(err)
 	}
-	return s.readFolder(ctx, "")
+	const rounding = 2 // seconds
+	if age, _ := strconv.Atoi(resp.Header.Get("Age")); float64(age) > time.Since(asked).Seconds()+rounding {
+		return nil, nil, &contradiction{what: fmt.Sprintf("%s is listed by a cache, as it was %d s ago, so two releases could be mixed; "+
+			"have listings bypass the cache, or if the tree has a seal or does not change, add --trust-cache", Redact(folder.String()), age)}
+	}
+	return entries, resp, nil
 }
 
-// readEntries lists a folder, past any cache if the server allows.
-func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
-	if s.tree && !s.triedFresh.Load() { // another source has walked the tree
-		if _, _, err := s.tryFresh(ctx); err != nil {
-			return nil, nil, err
-		}
+// suspectFresh adds the advice to an error that may pass, or that a server may always answer the parameter with.
+func suspectFresh(err error) error {
+	dial, _ := errors.AsType[*net.OpError](err)
+	if err == nil || Fatal(err) || dial != nil && dial.Op == "dial" || refusedWith(err, http.StatusTooManyRequests) {
+		return err
 	}
-	if s.takesFresh.Load() && folder.Host == s.base.Host && (folder.RawQuery == "" || folder.RawQuery == s.base.RawQuery) {
-		entries, resp, err := s.getEntries(ctx, withFresh(folder))
-		// A folder below the top may have other rules. But one that is not found has most likely just gone, and only a cache would still list it.
-		if !Fatal(err) || Absent(err) || folder.Path == s.at("").Path {
-			return entries, resp, err
-		}
-	}
-	return s.getEntries(ctx, folder)
+	return fmt.Errorf("%w (%s)", err, TrustCacheAdvice)
 }
 
 type pastCachesKey struct{}
@@ -88,18 +133,24 @@ func PastCaches(ctx context.Context) context.Context {
 	return context.WithValue(ctx, pastCachesKey{}, true)
 }
 
-// askAbout sends a HEAD, with the parameter if ctx says so and the server allows.
+// askAbout sends a HEAD. If ctx says so and the server allows, it goes by the rule of readEntries.
 func (s *httpSource) askAbout(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
-	if ctx.Value(pastCachesKey{}) != nil && s.takesFresh.Load() {
-		resp, err := s.do(ctx, http.MethodHead, withFresh(u), header.Clone())
-		if err == nil {
-			forgetFresh(ctx, resp)
-		}
-		if !Fatal(err) || Absent(err) {
-			return resp, err
-		}
+	if ctx.Value(pastCachesKey{}) == nil || !s.takesFresh.Load() {
+		return s.do(ctx, http.MethodHead, u, header)
 	}
-	return s.do(ctx, http.MethodHead, u, header)
+	resp, refusal := s.do(ctx, http.MethodHead, withFresh(u), header.Clone())
+	if refusal == nil {
+		forgetFresh(ctx, resp)
+	}
+	if !Fatal(refusal) || Absent(refusal) {
+		return resp, suspectFresh(refusal)
+	}
+	resp, err := s.do(ctx, http.MethodHead, u, header)
+	if err == nil && mayBeCached(resp.Header) {
+		resp.Body.Close()
+		return nil, refusal
+	}
+	return resp, err
 }
 
 // forgetFresh takes the parameter out of the URL that an answer came from.

@@ -125,16 +125,124 @@ func TestAFaultThatPassesLeavesNoListingToACache(t *testing.T) {
 	}
 }
 
+// The vault refuses everything for a while, and nginx's cache, or one that gives an Age, still answers for the plain names.
 func TestADenialThatPassesLeavesNoListingToACache(t *testing.T) {
-	var fault atomic.Pointer[http.HandlerFunc]
-	fault.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })))
-	var mixed error
-	if l, err := behindCache(t, &fault).List(t.Context()); err == nil {
-		if f, _ := dataset.Find(l.Files, "a/x"); f.Version != `"2"` {
-			mixed = fmt.Errorf("a/x is listed as %+v", f)
+	for name, h := range map[string]http.HandlerFunc{
+		"403": status(http.StatusForbidden), "404": status(http.StatusNotFound), "a page": body("<html>"), "nothing": body("[]"),
+	} {
+		for header, value := range map[string]string{"Server": "nginx/1.22.1", "Age": "0"} {
+			synctest.Test(t, func(t *testing.T) {
+				var over atomic.Bool
+				src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+					if w.Header().Set(header, value); r.URL.RequestURI() == "/ref/a/" {
+						listRelease(w, r, 1)
+					} else if r.URL.RawQuery != "" && !over.Load() {
+						h(w, r)
+					} else {
+						listRelease(w, r, 2)
+					}
+				})
+				wantsTrustCache(t, name+" with "+header, src)
+				over.Store(true)
+				must(t, listsRelease(t, src, 2, "/ref/"))
+			})
 		}
 	}
-	knownbug.Expect(t, "fresh-listing-falls-back-to-cache", mixed)
+}
+
+// wantsTrustCache demands that a listing ends, and names the flag.
+func wantsTrustCache(t *testing.T, name string, src Source) {
+	t.Helper()
+	if _, err := listToTheEnd(t, src); !Fatal(err) || !strings.Contains(err.Error(), "--trust-cache") {
+		t.Errorf("%s: the listing ends with %v", name, err)
+	}
+}
+
+// trusting is a source under --trust-cache.
+func trusting(src Source) Source {
+	src.(*httpSource).trustCache = true
+	return src
+}
+
+func status(code int) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
+}
+
+func body(text string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, text) }
+}
+
+// The URL, or the one that it is redirected to, has a query of its own. A cache keeps a folder of release 1 under that for a minute.
+func TestAQueryOfItsOwnLeavesNoListingToACache(t *testing.T) {
+	for _, url := range []string{"/ref/?v=7", "/to/v=7/ref/", "/to/token=t/ref/"} {
+		synctest.Test(t, func(t *testing.T) {
+			expires := time.Now().Add(time.Minute)
+			l, err := listToTheEnd(t, inMemory(t, url, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Server", "nginx")
+				if rest, ok := strings.CutPrefix(r.URL.Path, "/to/"); ok {
+					query, path, _ := strings.Cut(rest, "/")
+					http.Redirect(w, r, "/"+path+"?"+query, http.StatusFound)
+				} else if r.URL.Path == "/ref/a/" && len(r.URL.Query()) == 1 && time.Now().Before(expires) {
+					listRelease(w, r, 1)
+				} else {
+					listRelease(w, r, 2)
+				}
+			}))
+			if f, _ := dataset.Find(l.Files, "a/x"); err != nil || f.Version != `"2"` {
+				t.Errorf("%s: a/x is listed as %+v: %v", url, f, err)
+			}
+		})
+	}
+}
+
+func TestACachesRedirectLeadsNoListingToAnOldRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wantsTrustCache(t, "redirected", inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Host == "other" {
+				listRelease(w, r, 1)
+			} else if w.Header().Set("Server", "nginx"); r.URL.RawQuery != "" {
+				w.WriteHeader(http.StatusForbidden)
+			} else {
+				http.Redirect(w, r, "http://other/v1"+r.URL.Path, http.StatusFound)
+			}
+		}))
+	})
+}
+
+func TestAListingThatACacheOwnsToHavingKeptIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		vault := func(age string) Source {
+			return inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+				time.Sleep(5 * time.Second)
+				w.Header().Set("Age", age)
+				listRelease(w, r, 1)
+			})
+		}
+		wantsTrustCache(t, "old", vault("60"))
+		must(t, listsRelease(t, trusting(vault("60")), 1, "/ref/"))
+		must(t, listsRelease(t, vault("6"), 1, "/ref/")) // as long as the vault took
+	})
+}
+
+func TestATreeWithAQueryIsListedThoughNoTwoRequestsInARowAreAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var busy atomic.Bool
+		_, err := listToTheEnd(t, inMemory(t, "/ref/a/?v=7", func(w http.ResponseWriter, r *http.Request) {
+			if busy.Swap(!busy.Load()) {
+				w.WriteHeader(http.StatusTooManyRequests)
+			} else {
+				listRelease(w, r, 1)
+			}
+		}))
+		must(t, err)
+	})
+}
+
+func TestAnEmptyTreeOnNginxIsListed(t *testing.T) {
+	mustList(t, inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Server", "nginx")
+		fmt.Fprint(w, "[]")
+	}))
 }
 
 func TestARedirectToAnotherHostLeavesNoListingToACache(t *testing.T) {
@@ -158,12 +266,6 @@ func TestARedirectToAnotherHostLeavesNoListingToACache(t *testing.T) {
 }
 
 func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
-	status := func(code int) http.HandlerFunc {
-		return func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(code) }
-	}
-	body := func(text string) http.HandlerFunc {
-		return func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, text) }
-	}
 	for name, c := range map[string]struct {
 		query     string
 		otherwise http.HandlerFunc
@@ -177,23 +279,32 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 		"a fallback page":  {"", body("<html>")},
 		"another release":  {"v1", func(w http.ResponseWriter, r *http.Request) { listRelease(w, r, 2) }},
 	} {
-		src := inMemory(t, strings.TrimSuffix("/ref/?"+c.query, "?"), func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.RawQuery == c.query {
-				listRelease(w, r, 1)
-			} else {
-				c.otherwise(w, r)
+		vault := func(server string) Source {
+			return inMemory(t, strings.TrimSuffix("/ref/?"+c.query, "?"), func(w http.ResponseWriter, r *http.Request) {
+				if w.Header().Set("Server", server); r.URL.RawQuery == c.query {
+					listRelease(w, r, 1)
+				} else {
+					c.otherwise(w, r)
+				}
+			})
+		}
+		if err := listsRelease(t, vault("plain"), 1, "/ref/"); name == "a fault" { // which may pass
+			if err == nil || Fatal(err) || !strings.Contains(err.Error(), "--trust-cache") {
+				t.Errorf("%s: %v", name, err)
 			}
-		})
-		if err := listsRelease(t, src, 1, "/ref/"); name == "a fault" {
-			t.Run(name, func(t *testing.T) { knownbug.Expect(t, "fresh-query-always-fails", err) })
 		} else if err != nil {
 			t.Errorf("%s: %v", name, err)
+		} else {
+			synctest.Test(t, func(t *testing.T) { wantsTrustCache(t, name, vault("nginx")) })
+		}
+		if err := listsRelease(t, trusting(vault("nginx")), 1, "/ref/"); err != nil {
+			t.Errorf("%s, with the flag: %v", name, err)
 		}
 	}
 }
 
 func TestAFolderThatMindsAQueryIsListedWithout(t *testing.T) {
-	for _, status := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusMovedPermanently} {
+	for _, status := range []int{http.StatusForbidden, http.StatusMovedPermanently} {
 		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/ref/a/" && r.URL.RawQuery != "" {
 				w.Header().Set("Location", r.URL.Path)
@@ -204,11 +315,27 @@ func TestAFolderThatMindsAQueryIsListedWithout(t *testing.T) {
 				listRelease(w, r, 2)
 			}
 		})
-		if err := listsRelease(t, src, 2, "/ref/"); status == http.StatusNotFound {
-			t.Run("not found", func(t *testing.T) { knownbug.Expect(t, "subfolder-minds-fresh-query", err) })
-		} else if err != nil {
+		if err := listsRelease(t, src, 2, "/ref/"); err != nil {
 			t.Errorf("%d: %v", status, err)
 		}
+	}
+}
+
+// So does a folder answer that has just gone, or is now denied, while a cache still has its listing.
+func TestAFolderThatMindsAQueryOnNginxIsListedOnTheOperatorsWord(t *testing.T) {
+	for _, status := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusMovedPermanently} {
+		synctest.Test(t, func(t *testing.T) {
+			src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+				if w.Header().Set("Server", "nginx"); r.URL.Path == "/ref/a/" && r.URL.RawQuery != "" {
+					w.Header().Set("Location", r.URL.Path)
+					w.WriteHeader(status)
+				} else {
+					listRelease(w, r, 2)
+				}
+			})
+			wantsTrustCache(t, fmt.Sprint(status), src)
+			must(t, listsRelease(t, trusting(src), 2, "/ref/"))
+		})
 	}
 }
 
@@ -270,17 +397,18 @@ func TestAFileThatDeniesAQueryIsAskedForWithout(t *testing.T) {
 	}
 }
 
-func TestAFileThatIsNotFoundWithAQueryIsAskedForWithout(t *testing.T) {
+func TestAFileThatTheVaultDeniesIsNotTakenFromACache(t *testing.T) {
 	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/") {
+		if w.Header().Set("Server", "nginx"); strings.HasSuffix(r.URL.Path, "/") {
 			listRelease(w, r, 1)
 		} else if r.URL.RawQuery != "" {
-			http.NotFound(w, r)
+			w.WriteHeader(http.StatusForbidden)
 		} else {
 			asNginx(w, 22, 1)
 		}
 	})
 	mustList(t, src)
-	_, err := src.Stat(PastCaches(t.Context()), ".done")
-	knownbug.Expect(t, "marker-minds-fresh-query", err)
+	if f, err := src.Stat(PastCaches(t.Context()), ".done"); !errors.Is(err, ErrDenied) {
+		t.Errorf("%+v, %v", f, err)
+	}
 }

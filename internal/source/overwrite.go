@@ -181,7 +181,7 @@ func (s *httpSource) lists(ctx context.Context, folder *url.URL) (bool, error) {
 	if resp.Request.URL.Path != folder.Path || resp.Header.Get("ETag") != "" || !strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json") {
 		return false, nil
 	}
-	if _, _, err = s.readEntries(ctx, folder); Fatal(err) { // some other JSON
+	if _, _, err = s.getEntries(ctx, folder); Fatal(err) { // some other JSON
 		return false, nil
 	}
 	return err == nil, err
