@@ -12,5 +12,11 @@
 
 **Test.** `TestAnOldSealThatACacheKeepsHidesNothingThatTheNewOneAdds`, which fails without the fix.
 
-**Left.** A publisher's first seal with `--from` can be hidden in the same way, like any first seal. The copy is then what the vault lists, with the usual warning. `--rule seal` waits for it.
+**Second fix.** A publisher's first seal with `--from` could be hidden in the same way, by a cache that remembered a 404, or a seal made without. So if the listing has gaps and no seal fits, the seal is asked for once more,
+with `mete-fresh`. If that shows another, the tree is refused until the cache lets go, unless `--skip-unfit-seal` is given. That costs one `HEAD` in each such look, for which a cache fetches the whole of any seal that is there.
+`TestASealThatAProxysCacheHidesIsMissed` fails without it.
+
+**Left; no fix is possible.** A cache that the query does not pass, such as `open_file_cache` with `open_file_cache_errors on`. No listing shows a name with a dot, and each request for the seal gets the cache's 404.
+So do they all from an nginx with the same listed files and no seal, whose tree must be copied. Waiting does not help, as no answer says how long the cache lasts. The copy is then what the vault lists, with the usual warning. `--rule seal` waits for the seal.
+A kept seal that still fits is believed too: the copy is then the version that it sealed. To ask past the cache for that would have the vault send the whole seal for each peer.
 `TestASealThatIsHiddenCostsTheCopyNoFile` is expected to fail.

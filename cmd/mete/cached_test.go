@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -57,6 +59,37 @@ func TestAnOldSealThatACacheKeepsHidesNothingThatTheNewOneAdds(t *testing.T) {
 	s.publish(".index", []byte("of tuesday"))
 	s.getAlone(1, s.url, "--trust-mtime").await(t, "a cache may hide a newer one.*add --skip-unfit-seal", 1)
 	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
+}
+
+func TestASealThatAProxysCacheHidesIsMissed(t *testing.T) {
+	for _, kept := range []string{"that there was none", "the last"} {
+		t.Run(kept, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("monday", []byte("acgt"))
+			s.seal()
+			last, err := os.ReadFile(filepath.Join(s.data, ".mete.seal"))
+			check(t, err)
+			s.publish("tuesday", []byte("tgca"))
+			s.publish(".index", []byte("of it"))
+			s.seal("--from", "data")
+			s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.RequestURI() != "/.mete.seal" {
+					return false
+				} else if kept == "the last" {
+					w.Header().Set("ETag", fmt.Sprintf(`"1-%x"`, len(last)))
+					http.ServeContent(w, r, "", time.Unix(1, 0), bytes.NewReader(last))
+				} else {
+					http.NotFound(w, r)
+				}
+				return true
+			}))
+			s.getAlone(1, s.url, "--trust-mtime").await(t, "a cache hides the vault's seal.*--skip-unfit-seal", 1)
+			s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
+			s.mend()
+			s.getAlone(0, s.url, "--trust-mtime")
+			s.mustHold(".index", []byte("of it"))
+		})
+	}
 }
 
 // The release has a hidden file, and a seal that says so. A fresh peer is not shown that seal.
