@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -149,7 +150,12 @@ func TestAMaintenancePageOfAnyKindReplacesNoFile(t *testing.T) {
 			if s.succeeds(s.url+c.file, "--trust-mtime") && s.holds("p0", []byte(page)) {
 				broken = errors.New("done, with the page in place of the file")
 			}
-			knownbug.Expect(t, "fallback-page-replaces-file", broken)
+			if c.only != "" {
+				knownbug.Expect(t, "fallback-page-replaces-file", broken)
+				return
+			}
+			check(t, broken)
+			s.getAlone(0, s.url+c.file, "--sha256", fmt.Sprintf("%x", sha256.Sum256([]byte(page)))) // if that is the data
 		})
 	}
 }
