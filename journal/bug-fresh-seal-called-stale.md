@@ -15,7 +15,8 @@
 **Kin.** So it was with `--marker ./READY`, with a marker that was named through the link, and if the linked folder was empty when it was sealed. The name is now cleaned and followed, and the empty folder is put back under all its names.
 Each case of `TestAMarkerLeavesTheSealGoodByAnyName` fails without that.
 
-**Left.** A seal that was made without `--from` still does not fit if `--checksums` names a hidden file, since it has no hash for that. Seal with `--from`.
-It is also still called stale if the marker's folder, or the marker, is reached by a link that no seal carries, such as an absolute one. The copy must then hold the marker a second time, as a file of its own that came after the seal,
-and a job has room for one such file. To leave it out would make the copy inexact, and to allow more would change the format of a job; that was not tried. Put the marker at the top, or make the link relative.
-`TestAMarkerThatALinkCopiesLeavesTheSealGood` is expected to fail.
+**Second fix.** The seal was still called stale if the marker, or its folder, was also reached by a link that no seal carries, such as an absolute one. The copy must then hold the marker twice, and a job had room for one file that came after the seal.
+Now a job has room for several (`MoreMarkers` in its record). If the seal fits without the files that have the marker's version and size, each peer reads each of them for itself. Together they may hold 64 KiB, and be up to 100.
+`TestAMarkerThatALinkCopiesLeavesTheSealGood` and `TestEachCopyOfAMarkerIsPassedOverByTheSealsTable` fail without it.
+
+**Limit.** A seal that was made without `--from` does not fit if `--checksums` names a hidden file, since it has no hash for that. Seal with `--from`.

@@ -186,10 +186,10 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*
 // inTable reports whether the seal, as far as its table has come, has a piece's root.
 func (r *Replica) inTable(table []byte, piece int) bool {
 	root := r.settled[piece]
-	marker, roots := r.Job.MarkerRoots()
-	at, listed := job.TableOffset(piece, marker, len(roots))
+	at, listed := r.Job.TableOffset(piece)
 	if !listed {
-		return root == roots[piece-marker]
+		markers, roots := r.Job.MarkerRoots()
+		return root == roots[slices.Index(markers, piece)]
 	}
 	return bytes.HasPrefix(table[min(at, len(table)):], root[:])
 }

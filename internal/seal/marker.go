@@ -13,16 +13,41 @@ import (
 // A publisher writes its marker last, and so after the seal. Each peer reads the marker
 // for itself, and adds its hashes to those that it has from the trailer.
 
-// MaxMarker is the most bytes that such a marker may have, since every peer pays for them.
+// MaxMarker is the most bytes that such a marker may have, under all its names together, since every peer pays for them.
 const MaxMarker = 64 << 10
 
-// FitBefore is Fit for the tree as it was before one of its files was written. It returns nil if that does not fit either.
-func (t *Trailer) FitBefore(marker string, listed []dataset.File, file dataset.File, chunkSize int) *Fit {
-	follow := t.Follower() // a web server lists it again below each link to its folder
+// maxMarkerNames is how many files of a copy it may be.
+const maxMarkerNames = 100
+
+// FitBefore is Fit for the tree as it was before its marker was written. It returns nil if that does not fit either, and else the files
+// that came since, in order. A link that the seal does not carry shows the marker again, as a file of its own with the same version.
+func (t *Trailer) FitBefore(marker dataset.File, listed []dataset.File, file dataset.File, chunkSize int) (*Fit, []dataset.File) {
+	follow := t.Follower()
+	alike := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool {
+		return f.Name != marker.Name && (!f.Mode.IsRegular() || f.Version != marker.Version || f.Size != marker.Size || follow(f.Name) != f.Name)
+	})
+	namesakes := slices.DeleteFunc(slices.Clone(alike), func(f dataset.File) bool { return path.Base(f.Name) != path.Base(marker.Name) })
+	// A file that was sealed may have that version too.
+	for _, late := range slices.CompactFunc([][]dataset.File{{marker}, namesakes, alike}, slices.Equal) {
+		if len(late) > maxMarkerNames {
+			break
+		} else if fit := t.fitWithout(late, listed, file, chunkSize); fit != nil {
+			return fit, late
+		}
+	}
+	return nil, nil
+}
+
+func (t *Trailer) fitWithout(late, listed []dataset.File, file dataset.File, chunkSize int) *Fit {
+	follow := t.Follower() // a web server lists them again below each link to their folders
+	names := map[string]bool{}
+	for _, f := range late {
+		names[f.Name] = true
+	}
 	var rest []dataset.File
-	ways := map[string]bool{} // the folders above it, under all their names
+	ways := map[string]bool{} // the folders above them, under all their names
 	for _, f := range listed {
-		if f.Name != marker && !(f.Mode.IsRegular() && follow(f.Name) == marker) {
+		if !names[f.Name] && !(f.Mode.IsRegular() && names[follow(f.Name)]) {
 			rest = append(rest, f)
 			continue
 		}
@@ -30,7 +55,7 @@ func (t *Trailer) FitBefore(marker string, listed []dataset.File, file dataset.F
 			ways[dir] = true
 		}
 	}
-	for dir := path.Dir(marker); ; dir = path.Dir(dir) { // any folder on the way to it may have been there, and empty
+	for { // any folder on the way to them may have been there, and empty
 		before := slices.Clip(rest)
 		for name := range ways {
 			before = append(before, dataset.File{Name: name, Mode: fs.ModeDir})
@@ -38,17 +63,23 @@ func (t *Trailer) FitBefore(marker string, listed []dataset.File, file dataset.F
 		before, err := dataset.Tree(before)
 		if fit, unfit := t.Fit(before, file, chunkSize); err == nil && unfit == nil {
 			return fit
-		} else if dir == "." {
+		}
+		dirs := map[string]bool{}
+		for name := range names {
+			dirs[path.Dir(name)] = true
+		}
+		if delete(dirs, "."); len(dirs) == 0 {
 			return nil
 		}
-		maps.DeleteFunc(ways, func(name string, _ bool) bool { return follow(name) == dir })
+		names = dirs
+		maps.DeleteFunc(ways, func(name string, _ bool) bool { return dirs[follow(name)] })
 	}
 }
 
-// AddMarker completes a fit from FitBefore with the marker and its bytes.
+// AddMarker completes a fit from FitBefore with the next of its files, and the bytes of that.
 func (f *Fit) AddMarker(marker dataset.File, data []byte, chunkSize int) (err error) {
 	if f.Files, err = dataset.Tree(append(slices.Clip(f.Files), marker)); len(data) > 0 {
-		f.Marker = marker.Name
+		f.Markers = append(f.Markers, marker.Name)
 	}
 	for piece := range slices.Chunk(data, f.PieceChunks*chunkSize) {
 		f.MarkerRoots = append(f.MarkerRoots, sha256.Sum256(piece))

@@ -184,8 +184,8 @@ type Fit struct {
 	// Pages holds the SHA-256 of each piece of the table. An entry of the table
 	// may straddle two pages.
 	Pages []dataset.Hash
-	// Marker names the one of Files that has bytes and is not in the table, if any. MarkerRoots are the hashes of its pieces.
-	Marker      string
+	// Markers name those of Files that have bytes and are not in the table, in order. MarkerRoots are the hashes of their pieces.
+	Markers     []string
 	MarkerRoots []dataset.Hash
 }
 
