@@ -183,6 +183,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [get-replaces-running-agent](bug-get-replaces-running-agent.md): `get` and an agent did not know of each other on one path
 - [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
 - [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
+- [hang-up-on-dot-names-hangs](bug-hang-up-on-dot-names-hangs.md): A server that hung up on names with a dot was asked for ever
 - [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever (open in part)
 - [hidden-file-mixes-versions](bug-hidden-file-mixes-versions.md): Hidden files could be of a later version than the listed ones
 - [hidden-link-makes-seal-stale](bug-hidden-link-makes-seal-stale.md): A checksum for a hidden link to another disk made every seal stale

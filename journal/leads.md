@@ -27,6 +27,9 @@ would otherwise take last night's data for tonight's. An agent's versions can ea
 **An I/O error while the older copy is deleted sets mete's own file aside.** With `EIO` put into one `unlinkat`, `get` exited with 0 and an exact copy, and that file was in `PATH.set-aside-1`, with the usual warning. Nothing is lost.
 To fail instead would let one file that cannot be deleted stop every later version.
 
+**A hidden link to a file that keeps changing, such as a log, makes each seal stale.** The vault serves that file, so it is part of the tree, and any file that changes does the same. Leaving it out unasked was
+[a bug](bug-dropped-link-loses-hidden.md). Have the vault deny it, and seal with `--skip-denied-links`.
+
 ## Leads of the outside tests of 0790001
 
 | Lead | What became of it |

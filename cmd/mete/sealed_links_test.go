@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -152,4 +153,51 @@ func TestADenialBehindALinkLeavesNoFileOutOfASeal(t *testing.T) {
 	s.seal("--from", "data")
 	s.getAlone(0, s.url)
 	s.mustHold(".far/.sums", []byte("sums"))
+}
+
+// nginx hangs up for "return 444".
+func hangUp(http.ResponseWriter) { panic(http.ErrAbortHandler) }
+
+func TestADenialOfAnyKindBehindALinkCanBeSkipped(t *testing.T) {
+	for name, deny := range map[string]func(http.ResponseWriter){
+		"400": func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadRequest) }, "444": hangUp,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			replaceFile(t, filepath.Join(s.dir, "disk"), "log", []byte("log"))
+			check(t, os.Symlink(filepath.Join(s.dir, "disk"), filepath.Join(s.data, ".far")))
+			s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == "/.far/log" {
+					deny(w)
+				}
+				return r.URL.Path == "/.far/log"
+			}))
+			p := spawn(s, s.dir, "denied", "seal", s.url, "--out", "denied.seal", "--from", "data")
+			if p.await(t, "/.far/log: .*\n", 1); !bytes.Contains(p.output(), []byte("--skip-denied-links")) {
+				t.Fatalf("it names no way on:\n%s", p.output())
+			}
+			s.seal("--from", "data", "--skip-denied-links")
+			s.getAlone(0, s.url)
+			s.mustHold("a", []byte("a"))
+		})
+	}
+}
+
+func TestATreeIsSyncedThoughItsServerHangsUpOnNamesWithADot(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.HasPrefix(r.URL.Path, "/.") {
+			hangUp(w)
+		}
+		return false
+	}))
+	agent := s.startAgent("--trust-mtime")
+	if agent.await(t, "did not answer.*\n", 1); !bytes.Contains(agent.output(), []byte("--skip-unfit-seal")) {
+		t.Fatalf("it names no way on:\n%s", agent.output())
+	}
+	agent.kill()
+	s.startAgent("--trust-mtime", "--skip-unfit-seal", "--settle", "10ms").await(t, `"switched"`, 1)
+	s.mustHold("current/a", []byte("a"))
 }

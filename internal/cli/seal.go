@@ -71,6 +71,7 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 			if err := cmp.Or(s.cut.check(), s.readTwice.check()); err != nil {
 				return err
 			}
+			s.vault.options.HangUpsDeny = s.skipDenied
 			if s.source, err = s.vault.open(cmd.Context(), args[0]); err != nil {
 				return err
 			}
@@ -223,7 +224,7 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 			all, missing, err = source.IfServed(ctx, s.source, tree, names, s.skipDenied)
 			return err
 		})
-		if errors.Is(err, source.ErrDenied) {
+		if source.Denied(err) {
 			return nil, fmt.Errorf("%w; if the vault is meant to deny what lies behind a link, add --skip-denied-links", err)
 		}
 		if len(missing) > 0 {

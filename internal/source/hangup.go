@@ -1,0 +1,41 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"syscall"
+)
+
+// nginx denies a name by hanging up, if a rule says "return 444", and such a rule is common for names with a dot.
+// A vault that is failing hangs up too. So that is waited out, unless the operator allows it to count as a denial.
+
+const (
+	statusHungUp = 444
+	// hangUpsToDeny is how often the vault must hang up on the name, and answer for the URL itself straight after.
+	hangUpsToDeny = 3
+)
+
+func hungUp(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) }
+
+// do is send, but a vault may deny a HEAD for a hidden name by hanging up.
+func (s *httpSource) do(ctx context.Context, method string, u *url.URL, header http.Header) (*http.Response, error) {
+	hidden := method == http.MethodHead && s.tree && u.Host == s.base.Host && strings.Contains("/"+strings.TrimPrefix(u.Path, s.base.Path), "/.")
+	for range hangUpsToDeny {
+		resp, err := s.send(ctx, method, u, header.Clone())
+		if !hidden || !hungUp(err) {
+			return resp, err
+		} else if !s.hangUpsDeny {
+			return nil, fmt.Errorf("%w (if the server is meant to hang up on this name, add --skip-unfit-seal, or to 'mete seal' --skip-denied-links)", err)
+		}
+		if resp, _ = s.send(ctx, method, s.at(""), http.Header{}); resp == nil {
+			return nil, err
+		}
+		resp.Body.Close()
+	}
+	return nil, &refusal{status: statusHungUp, code: "it hangs up", fatal: ErrDenied}
+}
