@@ -9,7 +9,7 @@
 **Fix.** If the marker is served only by its plain name, the agent says so, names `--trust-cache`, and looks again later. With that flag it switches.
 A denial of the query no longer sends it to nginx's cache either: it goes by [the listings' rule](bug-fresh-listing-falls-back-to-cache.md).
 
-**Cost.** That flag, on such a server. A removed marker that a cache keeps gives the same answers. While a cache does keep one, the tree is listed again at gaps that double.
+**Cost.** That flag, on such a server. A removed marker that a cache keeps gives the same answers.
 
 **Rejected.** Trying the query on a listed file. A cache then fetches that whole file from the vault, and that is billed.
 

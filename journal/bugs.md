@@ -138,6 +138,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
 - [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly (open in part)
 - [agent-trusts-planted-state](bug-agent-trusts-planted-state.md): An agent published bytes that another user had planted beside its folder
+- [blip-sticks-hidden-marker](bug-blip-sticks-hidden-marker.md): One refusal of a hidden marker stopped an agent until the next release
 - [btrfs-stays-full](bug-btrfs-stays-full.md): On btrfs the disk stayed full after room had been made
 - [cached-hidden-file-mixes](bug-cached-hidden-file-mixes.md): Behind a cache, a copy had one release's listed files and the last one's hidden files
 - [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal (open in part)

@@ -196,3 +196,15 @@ func TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord(t *testi
 	s.startAgent("--marker", ".done", "--trust-cache").await(t, `"switched"`, 1)
 	s.mustHold("current/a", []byte("the whole"))
 }
+
+func TestARefusalOfAHiddenMarkerThatPassesStopsNoAgent(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.seal()
+	s.publish(".done", nil)
+	var refused atomic.Bool
+	s.refuse(http.StatusNotFound, func(r *http.Request) bool {
+		return r.URL.Path == "/.done" && r.URL.RawQuery != "" && !refused.Swap(true)
+	})
+	s.startAgent("--marker", ".done").await(t, `"switched"`, 1)
+}
