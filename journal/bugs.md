@@ -266,6 +266,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [unread-jotting-is-rebought](bug-unread-jotting-is-rebought.md): A passing error at the start cost the pieces that had only been jotted down
 - [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads (open in part)
 - [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere
+- [sealed-link-hides-other-bytes](bug-sealed-link-hides-other-bytes.md): A sealed link stood for other bytes than the vault served there
 - [second-done-lacks-saved](bug-second-done-lacks-saved.md): The second done of a late seal came with nothing called saved
 - [second-read-is-not-kept](bug-second-read-is-not-kept.md): A stop in a second read cost that read again
 - [shared-file-keeps-wrong-mode](bug-shared-file-keeps-wrong-mode.md): A program that had lost its mode was published so, if it was a hard link

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // These tests are of the links that a seal carries, and that a web server shows as what they lead to.
@@ -200,4 +201,19 @@ func TestATreeIsSyncedThoughItsServerHangsUpOnNamesWithADot(t *testing.T) {
 	agent.kill()
 	s.startAgent("--trust-mtime", "--skip-unfit-seal", "--settle", "10ms").await(t, `"switched"`, 1)
 	s.mustHold("current/a", []byte("a"))
+}
+
+// The publisher's own copy has the same files as the vault, but its link is a release behind.
+func TestASealedLinkLeadsToTheBytesThatTheVaultServesThere(t *testing.T) {
+	s := newWebServer(t, 1)
+	for i, release := range []string{"1", "2"} {
+		s.publish(release+"/genome", []byte(release))
+		check(t, os.Chtimes(filepath.Join(s.data, release, "genome"), time.Unix(1e9, 0), time.Unix(1e9+int64(i), 0)))
+	}
+	check(t, os.CopyFS(filepath.Join(s.dir, "own"), os.DirFS(s.data)))
+	check(t, os.Symlink("1", filepath.Join(s.dir, "own", "latest")))
+	check(t, os.Symlink("2", filepath.Join(s.data, "latest")))
+	s.seal("--from", "own")
+	s.getAlone(0, s.url)
+	s.mustHold("latest/genome", []byte("2"))
 }

@@ -71,16 +71,31 @@ func (t *Trailer) Follower() func(name string) string {
 	return func(name string) string { return dataset.Follow(links, name) }
 }
 
-// dangling returns the links by which something that the vault serves could no longer be reached in the amended tree.
-// The way to it goes through a link that leaves the tree, and whose own name the vault does not serve.
+// dangling returns the links by which something that the vault serves could no longer be reached in the amended tree. The way to it goes
+// through a link that leaves the tree, and whose own name the vault does not serve; or the publisher's link leads to something else.
 func (n Notes) dangling(listed, amended []dataset.File) (names []string) {
 	for _, f := range listed {
-		if link := n.linkAbove(f.Name); link != "" && f.Mode&fs.ModeSymlink == 0 && !has(amended, dataset.Follow(amended, f.Name)) {
+		if link := n.linkAbove(f.Name); link != "" && !reaches(amended, f) {
 			names = append(names, link)
 		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// reaches reports whether a listed entry's name leads, in a tree, to what the vault has under it.
+func reaches(tree []dataset.File, f dataset.File) bool {
+	name := dataset.Follow(tree, f.Name)
+	found, isEntry := dataset.Find(tree, name)
+	switch {
+	case f.Mode&fs.ModeSymlink != 0:
+		own, ok := dataset.Find(tree, f.Name)
+		return !ok || own.Link == f.Link
+	case f.Mode.IsDir():
+		return has(tree, name) && (!isEntry || found.Mode.IsDir())
+	}
+	return isEntry && found.Mode.IsRegular() && found.Size == f.Size &&
+		(f.Size == 0 || found.Version == f.Version || f.Checksum.Trusted() && found.Checksum == f.Checksum)
 }
 
 // has reports whether a tree has a name, be it only as the folder of others.
