@@ -254,6 +254,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md): Behind nginx's `proxy_cache`, agents switched to a mix of two releases (open in part)
 - [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
 - [role-keys-never-renewed](bug-role-keys-never-renewed.md): An agent that assumed an AWS role never read its rotated keys
+- [role-outage-ends-get](bug-role-outage-ends-get.md): An outage at the start was taken for a denial, if the keys came from a role
 - [rollback-publishes-blend](bug-rollback-publishes-blend.md): After an overwrite and a rollback, chunks of the withdrawn version were published
 - [rollback-reopens-copy](bug-rollback-reopens-copy.md): A rollback gave back access that had been revoked
 - [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good

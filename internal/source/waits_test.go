@@ -242,3 +242,29 @@ func TestRotatedKeysBehindARoleAreTakenUp(t *testing.T) {
 	}
 	mustList(t, src)
 }
+
+func TestARoleThatCannotBeHadYetIsWaitedFor(t *testing.T) {
+	for _, c := range []struct {
+		status int // 0 hangs up
+		code   string
+		fatal  bool
+	}{{0, "", false}, {503, "Unavailable", false}, {400, "Throttling", false}, {403, "AccessDenied", true}} {
+		serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if c.status == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			w.WriteHeader(c.status)
+			fmt.Fprintf(w, "<ErrorResponse><Error><Code>%s</Code></Error></ErrorResponse>", c.code)
+		}))
+		t.Setenv("AWS_ENDPOINT_URL_STS", os.Getenv("AWS_ENDPOINT_URL"))
+		t.Setenv("AWS_MAX_ATTEMPTS", "1")
+		file := filepath.Join(t.TempDir(), "credentials")
+		const text = "[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\naws_access_key_id=A\naws_secret_access_key=x\n"
+		must(t, os.WriteFile(file, []byte(text), 0o600))
+		src, err := New(t.Context(), "s3://bucket/file", Options{CredentialsFile: file})
+		must(t, err)
+		if _, err := src.List(t.Context()); err == nil || Fatal(err) != c.fatal {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
