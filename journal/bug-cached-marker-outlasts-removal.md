@@ -13,5 +13,9 @@ unless a seal fits it, a new marker comes, or an operator orders the sync.
 
 **Test.** `TestAHiddenMarkerThatACacheKeepsDoesNotEndAnUpload`, which fails without the fix.
 
-**Left.** A cache that keeps it for over two minutes, like any that outlasts [that limit](../docs/sources.md#trees).
+**Left; no fix is possible.** A cache that `mete-fresh` does not pass, and that keeps the marker for over two minutes. Take an upload that has paused half-way behind it, and a vault with no cache whose finished release
+is that half, with that marker. An agent that starts then gets the same answers from both for as long as the cache lasts, and must sync the second. No answer says how long that is. The files' times do not tell, as `rsync -t` keeps old ones.
+
+**Rejected.** Having an agent that knew the marker before wait for a new one without end. One that restarts would still take the half, so the fleet would split, and a publisher who forgets the marker would never be synced.
+A marker without a dot, or a seal with `--rule seal`, has none of this.
 `TestAHiddenMarkerThatACacheKeepsForLongDoesNotEndAnUpload` is expected to fail.

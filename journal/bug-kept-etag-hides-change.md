@@ -20,7 +20,7 @@ the unchanged files. `--checksums` needs a line for every file, its own publishe
 (it writes the old seal again). `TestAPublisherWhoKeepsMtimes` expected a night with only a warning; it now expects the refusal
 first, and then all that it did before, with the flag.
 
-**Left.** Last night's bytes are still called done if the word of `--trust-mtime` is false, if a hash or seal is not renewed beside a kept
+**Left; no fix is possible.** Last night's bytes are still called done if the word of `--trust-mtime` is false, if a hash or seal is not renewed beside a kept
 ETag, or if the ETag is a hash of an mtime that the server never shows. In each, every answer but a read of the changed chunk is the same
 as from an unchanged vault, so the argument above holds: to notice is to read it all again, every night.
 `TestAChangeThatTheVaultDoesNotShowIsNoticed` shows all three, and is expected to fail.

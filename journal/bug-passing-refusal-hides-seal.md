@@ -13,5 +13,7 @@ the seal counts as denied: the look is made three times, and then fails unless `
 
 **Test.** `TestARefusalThatPassesDoesNotHideATreesSeal`, which fails without the fix.
 
-**Left.** A vault that serves the listing and refuses all three `HEAD`s looks like [one that denies every name with a dot](leads.md). `--rule seal` refuses both.
+**Left; no fix is possible.** A vault that serves the listing and refuses all three `HEAD`s gives the answers of one that denies every name with a dot, and such a vault gives the same answers with a seal as with none:
+the rule answers before the disk is looked at, and no listing shows those names. [That was tried on nginx](leads.md). So a new peer must treat all three alike. To refuse them would shut out every unsealed tree behind that common rule,
+from which the copy is exact. It warns that the listing has gaps, and `--rule seal` refuses all three.
 `TestASealThatIsHiddenCostsTheCopyNoFile` is expected to fail.
