@@ -163,7 +163,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy
 - [denied-seal-ends-fresh-agent](bug-denied-seal-ends-fresh-agent.md): An agent that started while the seal was denied exited
 - [dropped-link-loses-hidden](bug-dropped-link-loses-hidden.md): A link that a seal did not carry took the hidden files behind it along
-- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (open)
+- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [emptied-version-reopens-folder](bug-emptied-version-reopens-folder.md): An emptied version came back with its private folders open
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
@@ -174,7 +174,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
 - [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (open in part)
-- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (open)
+- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (open in part)
 - [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar (open in part)
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
 - [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache

@@ -119,11 +119,9 @@ func TestChecksumsThatCameBeforeTheirDataStopNoLaterRun(t *testing.T) {
 	if s.publish("genome", monday); !night() {
 		t.Fatal("the old data passed for the new")
 	}
-	var broken error
 	if s.publish("genome", tuesday); night() {
-		broken = errors.New("it fails, though the vault and the checksums are right")
+		t.Error("it fails, though the vault and the checksums are right")
 	}
-	knownbug.Expect(t, "early-checksums-stick", broken)
 	if night("--seed", "another") {
 		t.Error("a new seed does not help")
 	}
