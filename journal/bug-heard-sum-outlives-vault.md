@@ -19,7 +19,8 @@ the pieces that rely on them travel on too.
 **Left.** A peer that is stopped before it has the whole file keeps the sum, and so one more run fails. That is the known issue stopped-run-passes-sum-back, and
 `TestAWrongSumDoesNotOutliveAStoppedRun` is expected to fail. Such a peer cannot tell a wrong sum that was taken back from a right one that is now hidden. To
 forget it unseen [keeps a flipped bit](bug-vanished-sum-keeps-flip.md), and to drop its pieces too pays again for saved ones, at each restart of a peer whose host hides sums.
-To begin again by itself after the failure would say done where the sum is right and another peer, now gone, still sees it.
+We built the third way, to begin again by itself after the failure. That test then passed, and `TestARightSumThatIsHiddenAfterAStopStillFailsTheRun` said done with a damaged copy.
+No rule passes both: in each the peer has noted a sum that it is no longer shown, and reads bytes that fail it, alike every time. So it fails once, and says why.
 
 **Test.** `TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault`. With the sum kept, "removed" and "corrected" fail. With the pieces kept,
 "was right" fails.

@@ -12,7 +12,7 @@ raised the level counted as fruitful, and halved the limit. So every other circl
 **Cost.** Liars that are needed to make up k-f can keep the limit where it is. They could already, by giving nothing.
 
 **Test.** `TestAWrongChecksumIsBlamedOverLongLinks` is a smaller night of that kind, with a limit of 25 minutes. It takes 18, and took 33 at 0790001.
-`TestAWrongChecksumIsBlamedOverLongLinksInABadNight` is the first night written out, with its limit as it was. It takes over two minutes of a processor, so it runs with `-long-links`.
+`TestAWrongChecksumIsBlamedOverLongLinksInABadNight` is the first night written out, with its limit as it was. It takes over two minutes of a processor, so it runs with `-long-links`. It passes.
 
 **Tried.** [The work that did not land](unlanded-work.md) also had gossip judge lateness by a link's length. Here that changed nothing in the smaller night's first 15 minutes, and was left out.
 The night is still slow: each doubling of the level takes a circle of visits, even those that the fast path has read past.

@@ -142,6 +142,23 @@ func TestAWrongSumDoesNotOutliveAStoppedRun(t *testing.T) {
 	knownbug.Expect(t, "stopped-run-passes-sum-back", broken)
 }
 
+// Until it fails, this peer sees all that it does in the last test. But here the sum was right, and the vault now only hides it.
+func TestARightSumThatIsHiddenAfterAStopStillFailsTheRun(t *testing.T) {
+	s, v, data, f, shown := summedSite(t)
+	shown.Store(new(md5.Sum(data)))
+	v.holdAfter(0)
+	s.start("p0", "get", v.url("p0"))
+	s.peers["p0"].await(t, `"event":"start"`, 1)
+	s.peers["p0"].kill()
+	shown.Store(nil)
+	f.always("", 0)
+	v.resume()
+	s.start("p0", "get", v.url("p0"))
+	if s.peers["p0"].await(t, `"event":"(done|failed)"`, 1); bytes.Contains(s.peers["p0"].output(), []byte(`"event":"done"`)) {
+		t.Errorf("it says done, though every read was damaged:\n%s", s.peers["p0"].output())
+	}
+}
+
 // summedSite has one peer and a vault that shows whatever sum is stored, if any.
 func summedSite(t *testing.T) (s *site, v *testVault, data []byte, f *flipper, shown *atomic.Pointer[[md5.Size]byte]) {
 	t.Parallel()
