@@ -1,6 +1,6 @@
 # Leaving out a hash that failed brought back damage from before it was given
 
-**Showed.** In a test: a job with no sum saves a damaged read, and is stopped. The next is given the right hash, and fails by it. The third has no hash, and takes the damaged piece from the first.
+**Showed.** On four real peers, and in a test: a job with no sum saves a damaged read, and is stopped. The next is given the right hash, and fails by it. The third has no hash, and takes the damaged piece from the first.
 
 **Found by.** The tester who found [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md), as the price of mending that.
 

@@ -9,7 +9,10 @@
 **Fix, in part.** Under a seal, where reads are made twice, a piece is now called saved only once its page of the table is saved too. So what was called saved there is kept.
 That saves no read: a chunk that was read before its page came is still bought again. `TestUnderASealOneReadIsNotCalledSavedBeforeItsPage` fails without it.
 
-**Left.** A file's sum comes too late to wait for. With its guard gone, only a second read can verify such a chunk. The one way round is to hold the next job to the hash that was taken away. That was not built: a hash is mostly taken
-away because it is wrong, and the run would then fail by it, on every peer that was told it.
+**Tried.** To hold the next job to the hash that was taken away, as a weak sum. The case above then bought nothing again. But a hash is mostly taken away because it is wrong. One peer of four was given a wrong one for
+a moment, and told it to the rest: all four failed, and each bought 36 sound, saved chunks again, where they now finish and buy none. That is worse, so it was taken out.
+
+**Left.** A file's sum comes too late to wait for. If the hash was wrong, only a second read can verify such a chunk, so no program avoids that. If it was right, a peer could keep those chunks to itself
+until the file is whole, and then try it. That needs a new kind of piece in the core, and was not built.
 
 **Test.** `TestDroppingAHashInMidSyncKeepsWhatWasSaved` is expected to fail.
