@@ -206,6 +206,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (open)
 - [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
 - [long-etag-passes-guard](bug-long-etag-passes-guard.md): A long hash of mtime and size passed for a true version
+- [local-peer-launders-flip](bug-local-peer-launders-flip.md): A peer with a safe way to the vault handed an unchecked flip back to the fleet
 - [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
 - [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)

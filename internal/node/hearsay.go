@@ -295,6 +295,8 @@ func (n *Node) askForSums(l *mesh.Link) {
 func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
 	switch h := &n.hearsay; {
 	case m.Job != n.job.ID:
+	case len(m.List) == 0 && m.More:
+		n.hearExposure()
 	case len(m.List) > 0 && h.asks:
 		n.takeAnswer(l, m)
 		n.step(step.Trickle{Link: step.LinkID(l.ID)}) // heartbeats wait behind a long answer

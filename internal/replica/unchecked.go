@@ -19,7 +19,7 @@ import (
 //
 // A job saves a piece before its sum or seal has judged it. So a piece of an unfinished job is in doubt, until one has, if
 //
-//   - it was read once on the strength of that sum or seal, where reads are made twice;
+//   - it was read once on the strength of that sum or seal, where this peer makes reads twice, or one of that job did;
 //   - its file has failed a sum, though where its own job had no sum or seal, only a later job's counts; or
 //   - its file now has another hash, or the fleet is at a later try, and so it may have changed under its ETag.
 //
@@ -46,7 +46,7 @@ func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) 
 	had, sealed := was.Checksum, r.Job.Rule == job.Seal
 	failed, disputed := r.sharesFailure(was, p, jobs)
 	s := standing{
-		once:       p.ReadTwice && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
+		once:       (p.ReadTwice || r.exposed && !p.ReadOnce) && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
 		failed:     failed,
 		disputed:   disputed,
 		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want || want.Trusted() && j.Try > r.Job.Try,
