@@ -309,4 +309,5 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes (open, for one that is lost)
 - [witnesses-keep-silent](bug-witnesses-keep-silent.md): A member that was killed in mid-roll held those whom it had yet to call
 - [wrong-command-unfinishes-peer](bug-wrong-command-unfinishes-peer.md): After a wrong command, a finished peer whose fleet had left never said done, or never exited
+- [no-liars-job-rebuys-under-seal](bug-no-liars-job-rebuys-under-seal.md): Under `--liars 0`, a late seal had saved chunks bought again
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved

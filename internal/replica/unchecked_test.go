@@ -389,3 +389,20 @@ func TestAReadRoundBorrowedChunksStaysAReadInTheNextJob(t *testing.T) {
 		t.Errorf("a job with no seal took %d bytes that were read once", e.Bytes)
 	}
 }
+
+// The seal's pieces are twice as large, so what is saved fills only part of one.
+func TestALateSealKeepsWhatAJobWithNoLiarsHadSaved(t *testing.T) {
+	for liars, want := range map[float64]bool{0: true, 0.3: false} {
+		out := save(t, newJob(t, func(s *job.Spec) { s.Declaration.Liars = 0 }), 1, true)
+		sealed := newJob(t, func(s *job.Spec) {
+			s.Rule, s.Declaration.Liars, s.PieceChunks, s.SealPages = job.Seal, liars, 20, make([]dataset.Hash, 2)
+			s.Files = append(s.Files, dataset.File{Size: 11 * sha256.Size, Seal: true})
+		})
+		succeed(t, out, sealed)
+		work(t, out, sealed, func(d *depot.Depot) {
+			if kept := d.Chunk(0) != nil; kept != want {
+				t.Errorf("with --liars %v it has the saved chunks: %t", liars, kept)
+			}
+		})
+	}
+}
