@@ -299,3 +299,55 @@ func TestAnAgentWhoseFolderGoesAwayInMidSyncWaitsForIt(t *testing.T) {
 	agent.await(t, `"switched"`, 1)
 	k.expect("out/p0/current/db", "A")
 }
+
+// The operator copies the folder to a new disk, and turns the link that leads to it.
+func TestAnAgentFollowsItsFolderToAnotherPlace(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", randomBytes("a", 5*chunkSize))
+	billed := s.meter()
+	s.shell("mkdir old && ln -s old out")
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	s.shell("cp -a old new")
+	s.turn("out", "new")
+	s.publish("b", []byte("b"))
+	if !until(func() bool {
+		return s.holds("p0/current/b", []byte("b")) || !s.holds("p0/current/a", randomBytes("a", 5*chunkSize))
+	}) {
+		t.Fatalf("it took no release:\n%s", agent.output())
+	}
+	if s.mustHold("current/b", []byte("b")); billed.Load() != 6 {
+		t.Errorf("%d chunks were read", billed.Load())
+	}
+	second := s.beside("agent")
+	second.await(t, "in use by another mete process", 1)
+}
+
+// Whoever may write to the folder can do this, so that link is not followed until a restart.
+func TestAnAgentWhoseVersionsLeadElsewhereSaysSoAndKeepsItsLink(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.shell("mkdir -p old out/p0 && ln -s ../../old out/p0/versions")
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	s.shell("cp -a old new")
+	s.turn("out/p0/versions", "../../new")
+	s.publish("b", []byte("b"))
+	agent.await(t, `"event":"(failed|switched)"`, 3)
+	s.mustHold("current/a", []byte("a"))
+	agent.await(t, "no longer leads to", 1)
+	agent.kill()
+	s.startAgent("--trust-mtime").await(t, `"switched"`, 1)
+	s.mustHold("current/b", []byte("b"))
+}
+
+func (s *site) shell(script string) {
+	spawnProgram(s, "sh", s.dir, "shell", "-c", script).exits(s, 0)
+}
+
+// turn gives a link another target, in one step.
+func (s *site) turn(link, target string) {
+	link = filepath.Join(s.dir, link)
+	check(s, os.Symlink(target, link+".new"))
+	check(s, os.Rename(link+".new", link))
+}

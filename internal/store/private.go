@@ -77,40 +77,71 @@ func RemoveEarlier(out string, j EarlierJob) error {
 	return removeAll(h.fs, StateDir(j.Out))
 }
 
-// pinned has, for each folder that is, where it led at the time.
+// pinned has the Pinned of each folder that is.
 var pinned sync.Map
 
-// Pin is for a folder of outputs that is mete's and not the operator's, so that others may be able to put a link in
-// its place. Until release, no link is followed there but one that this user or root has made by now.
-func Pin(dir string) (release func(), err error) {
-	target, err := Locate(dir)
+// A Pinned is a folder of outputs, and where it led at the time.
+type Pinned struct {
+	dir    string
+	Name   string // dir, as Locate gave it
+	Target string // the same, unless that is a link
+}
+
+// Pin is for a folder of outputs that is mete's and not the operator's, so that others may be able to put a link in its
+// place. Until Release or the next Pin, no link is followed there but one that this user or root has made by now.
+func Pin(dir string) (*Pinned, error) {
+	name, err := Locate(dir)
 	if err != nil {
 		return nil, err
 	}
-	if link, _ := OS.Stat(target); link.Type == fs.ModeSymlink {
-		a, err := OS.Access(target)
-		if again, _ := OS.Stat(target); err != nil || again != link || a.Owner != 0 && a.Owner != os.Geteuid() {
-			return nil, fmt.Errorf("%s is a link that another user has made; remove it", dir)
-		}
-		if !filepath.IsAbs(link.Link) {
-			link.Link = filepath.Dir(target) + "/" + link.Link
-		}
-		if target, err = OS.Resolve(link.Link); err != nil {
-			return nil, err
-		}
+	target, err := follow(name)
+	if err != nil {
+		return nil, err
 	}
-	pinned.Store(dir, target)
-	pinned.Store(target, target)
-	return func() {
-		pinned.Delete(dir)
-		pinned.Delete(target)
-	}, nil
+	p := &Pinned{dir, name, target}
+	pinned.Store(dir, p)
+	pinned.Store(target, p)
+	return p, nil
+}
+
+// follow returns where a name leads, if it is no link, or one that this user or root has made.
+func follow(name string) (string, error) {
+	link, _ := OS.Stat(name)
+	if link.Type != fs.ModeSymlink {
+		return name, nil
+	}
+	a, err := OS.Access(name)
+	if again, _ := OS.Stat(name); err != nil || again != link || a.Owner != 0 && a.Owner != os.Geteuid() {
+		return "", fmt.Errorf("%s is a link that another user has made; remove it", name)
+	}
+	if !filepath.IsAbs(link.Link) {
+		link.Link = filepath.Dir(name) + "/" + link.Link
+	}
+	return OS.Resolve(link.Link)
+}
+
+// Moved reports whether the operator's links, which lead to the folder above, have been turned.
+func (p *Pinned) Moved() bool {
+	name, err := Locate(p.dir)
+	return err == nil && name != p.Name
+}
+
+// Turned reports whether the folder's own name leads elsewhere than it did.
+func (p *Pinned) Turned() bool {
+	target, err := follow(p.Name)
+	return err == nil && target != p.Target
+}
+
+// Release undoes the Pin, as far as no later one has replaced it.
+func (p *Pinned) Release() {
+	pinned.CompareAndDelete(p.dir, p)
+	pinned.CompareAndDelete(p.Target, p)
 }
 
 // resolve follows the links that lead to the folder of an output.
 func resolve(fsys FS, dir string) (string, error) {
-	if target, ok := pinned.Load(dir); ok {
-		return target.(string), nil
+	if p, ok := pinned.Load(dir); ok {
+		return p.(*Pinned).Target, nil
 	}
 	return fsys.Resolve(dir)
 }
