@@ -351,3 +351,35 @@ func (s *site) turn(link, target string) {
 	check(s, os.Symlink(target, link+".new"))
 	check(s, os.Rename(link+".new", link))
 }
+
+func TestAnAgentWaitsForADiskThatHoldsOnlyItsVersions(t *testing.T) {
+	if exec.Command("unshare", "-Urm", "sh", "-c", `nsenter -V && mount --bind "$0" "$0"`, t.TempDir()).Run() != nil {
+		t.Skip("needs unshare, nsenter, and the right to mount in a namespace")
+	}
+	for point, prepare := range map[string]string{
+		"out/p0/versions": "mkdir -p disk out/p0/versions",
+		"big":             "mkdir -p disk/v big out/p0 && ln -s ../../big/v out/p0/versions",
+	} {
+		t.Run(point, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			billed := s.meter()
+			s.shell(prepare)
+			mount := "mount --bind " + filepath.Join(s.dir, "disk") + " " + filepath.Join(s.dir, point)
+			agent := spawnProgram(t, "unshare", s.dir, "p0",
+				slices.Concat([]string{"-Urm", "sh", "-c", mount + ` && exec mete "$@"`, "sh", "agent", s.url, "--trust-mtime"}, quickly, peerArgs("p0"))...)
+			t.Cleanup(agent.kill)
+			agent.await(t, `"switched"`, 1)
+			inside := fmt.Sprintf("nsenter -t %d -U -m --preserve-credentials ", agent.cmd.Process.Pid)
+			s.shell(inside + "umount -l " + filepath.Join(s.dir, point))
+			if agent.await(t, `"failed"`, 1); !bytes.Contains(agent.output(), []byte("is away")) {
+				t.Fatalf("it does not wait:\n%s", agent.output())
+			}
+			s.shell(inside + mount)
+			agent.await(t, `"switched"`, 2)
+			if beneath, _ := os.ReadDir(filepath.Join(s.dir, point)); len(beneath) > 0 || billed.Load() != 1 {
+				t.Errorf("%d chunks were read, and %v lies beneath the mount point", billed.Load(), beneath)
+			}
+		})
+	}
+}
