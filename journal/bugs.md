@@ -260,6 +260,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [rollback-publishes-blend](bug-rollback-publishes-blend.md): After an overwrite and a rollback, chunks of the withdrawn version were published
 - [rollback-reopens-copy](bug-rollback-reopens-copy.md): A rollback gave back access that had been revoked
 - [same-second-write-is-missed](bug-same-second-write-is-missed.md): A file that was written twice in one second was kept wrong for good
+- [scrub-misses-appended-file](bug-scrub-misses-appended-file.md): The scrub did not see that a file had grown
 - [scrub-misses-empty-file](bug-scrub-misses-empty-file.md): The scrub did not notice that an empty file had been deleted
 - [seal-keeps-flipped-bit](bug-seal-keeps-flipped-bit.md): A bit that flipped on its way to `mete seal` was sealed in
 - [seal-overwrites-data](bug-seal-overwrites-data.md): `mete seal` wrote its seal over a file that was no seal
