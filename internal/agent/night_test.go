@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -105,4 +106,33 @@ func TestNothingIsWrittenWhereAFolderHasJustGoneAway(t *testing.T) {
 		broken = errors.New("the sync was begun anew beneath the mount point")
 	}
 	knownbug.Expect(t, "agent-misses-lost-folder", broken)
+}
+
+// The host was given another member's key, and then its own.
+func TestANewKeyIsTakenUpThoughTheRosterIsTheSame(t *testing.T) {
+	started := make(chan ed25519.PrivateKey, 2)
+	a := loneAgent(t, func(cfg node.Config) (*node.Node, func(), error) {
+		started <- cfg.Key
+		return nil, nil, errors.New("no node is needed")
+	})
+	a.ordered = true
+	if err := a.step(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	<-started
+	load, key := a.Load, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	a.Load = func(ctx context.Context) (node.Config, node.Terms, error) {
+		peer, terms, err := load(ctx)
+		peer.Key = key
+		return peer, terms, err
+	}
+	if !a.filesChanged(t.Context()) {
+		t.Error("the new key brings on no look")
+	}
+	if err := a.step(t.Context()); err != nil || !a.syncing.peer.Key.Equal(key) || !key.Equal(<-started) {
+		t.Errorf("the job goes on with the old key (%v)", err)
+	}
+	if a.filesChanged(t.Context()) {
+		t.Error("the key still counts as new")
+	}
 }
