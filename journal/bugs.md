@@ -305,6 +305,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [upgrade-still-replaces-copy](bug-upgrade-still-replaces-copy.md): In two plain cases the upgrade still replaced an exact copy
 - [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
+- [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md): `mete verify` failed with a raw error as the next `get` began
 - [versions-disk-is-refilled](bug-versions-disk-is-refilled.md): The unmount of a disk that held only an agent's `versions` was taken for a deletion
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
 - [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down

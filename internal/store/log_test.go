@@ -2,6 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"os"
+	"path/filepath"
 	"reflect"
 	"testing"
 
@@ -92,4 +95,35 @@ func FuzzEntries(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A restlessDisk lets something happen just after a file has been opened.
+type restlessDisk struct {
+	FS
+	then func(name string)
+}
+
+func (d restlessDisk) OpenFile(name string, flag int) (File, error) {
+	defer d.then(name)
+	return d.FS.OpenFile(name, flag)
+}
+
+// Verify reads the record with no lock, while the next sync may be putting it by.
+func TestARecordIsReadWholeThoughItsNameGoesToAnother(t *testing.T) {
+	for what, then := range map[string]func(string){
+		"moved":    func(name string) { os.Rename(name, name+".old") },
+		"replaced": func(name string) { os.Rename(name, name+".old"); os.WriteFile(name, nil, 0o600) },
+	} {
+		h, err := newHome(OS, filepath.Join(t.TempDir(), "out"))
+		if err == nil {
+			err = cmp.Or(h.create(), h.writeMemo(jobName, memo{body: []byte("body")}))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		h.fs = restlessDisk{OS, then}
+		if m, err := h.readMemo(jobName); m == nil || string(m.body) != "body" {
+			t.Errorf("%s: read %v (%v)", what, m, err)
+		}
+	}
 }

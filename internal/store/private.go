@@ -147,14 +147,14 @@ func resolve(fsys FS, dir string) (string, error) {
 }
 
 func readFile(fsys FS, name string) ([]byte, error) {
-	info, err := fsys.Stat(name)
-	if err != nil {
-		return nil, err
-	}
 	f, err := fsys.OpenFile(name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	return io.ReadAll(io.NewSectionReader(f, 0, info.Size))
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(f, 0, size))
 }

@@ -100,6 +100,14 @@ func (f *file) WriteAt(data []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+func (f *file) Size() (size int64, err error) {
+	err = f.do("stat", false, func() error {
+		size = int64(len(f.node.data))
+		return nil
+	})
+	return size, err
+}
+
 func (f *file) Truncate(size int64) error {
 	return f.do("truncate", true, func() error {
 		return f.alter(int(size), max(0, len(f.node.data)-int(size)), int(size))
