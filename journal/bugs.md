@@ -220,6 +220,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [new-key-goes-unread](bug-new-key-goes-unread.md): An agent never took up a new key unless the roster changed too
 - [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
+- [new-secret-ends-get](bug-new-secret-ends-get.md): A new secret for the same key ended `get`
 - [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
 - [notice-refuses-restart](bug-notice-refuses-restart.md): A restart was refused while the stopped run gave notice
 - [offers-close-link](bug-offers-close-link.md): The offers of millions of pieces closed each new link

@@ -5,9 +5,12 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/smithy-go/middleware"
 )
 
 // A keyring holds AWS credentials, and reads them again when they are refused, or cannot be renewed. The SDK
@@ -25,12 +28,32 @@ func newKeyring(provider aws.CredentialsProvider, options []func(*config.LoadOpt
 	return &keyring{provider: provider, options: options}
 }
 
+type signedWithKey struct{}
+
+// noteKeys gives each request's context a place for the keys that sign it, since the request does not show its secret.
+func noteKeys(stack *middleware.Stack) error {
+	return stack.Initialize.Add(middleware.InitializeMiddlewareFunc("noteKeys",
+		func(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
+			return next.HandleInitialize(context.WithValue(ctx, signedWithKey{}, new(aws.Credentials)), in)
+		}), middleware.Before)
+}
+
+// A forgetfulSigner keeps nothing between requests. The SDK's keeps what it derives from a secret until the key's ID changes.
+type forgetfulSigner struct{}
+
+func (forgetfulSigner) SignHTTP(ctx context.Context, keys aws.Credentials, r *http.Request, payloadHash, service, region string, at time.Time, options ...func(*v4.SignerOptions)) error {
+	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }).SignHTTP(ctx, keys, r, payloadHash, service, region, at, options...)
+}
+
 // Retrieve makes a keyring an aws.CredentialsProvider.
 func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	k.mu.Lock()
 	provider := k.provider
 	k.mu.Unlock()
 	keys, err := provider.Retrieve(ctx)
+	if signed, ok := ctx.Value(signedWithKey{}).(*aws.Credentials); ok {
+		*signed = keys
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.inFile = strings.HasPrefix(keys.Source, "SharedConfigCredentials")
@@ -67,10 +90,9 @@ func (k *keyring) renewedSince(req *http.Request) bool {
 	if !k.inFile {
 		return false
 	}
-	was, _ := k.provider.Retrieve(context.Background())
+	was, ok := req.Context().Value(signedWithKey{}).(*aws.Credentials)
 	now := k.reload()
-	return now.HasKeys() && (now.SecretAccessKey != was.SecretAccessKey || now.SessionToken != req.Header.Get("X-Amz-Security-Token") ||
-		!strings.Contains(req.Header.Get("Authorization"), "="+now.AccessKeyID+"/"))
+	return ok && was.HasKeys() && now.HasKeys() && (now.AccessKeyID != was.AccessKeyID || now.SecretAccessKey != was.SecretAccessKey || now.SessionToken != was.SessionToken)
 }
 
 // reload takes up the keys that the file has now. If it has none, as while it is being written, the old ones stay.

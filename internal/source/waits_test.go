@@ -7,12 +7,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"mete/internal/dataset"
 )
@@ -267,4 +271,57 @@ func TestARoleThatCannotBeHadYetIsWaitedFor(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+func TestANewSecretForTheSameKeyExcusesEveryRequestUnderWay(t *testing.T) {
+	const underWay = 2
+	arrived, renewed := make(chan struct{}, 10), make(chan struct{})
+	serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if signedBy(r, "right") {
+			canned(200, "x", "ETag", `"v"`, "Content-Length", "1")(w, r)
+			return
+		}
+		arrived <- struct{}{}
+		<-renewed
+		canned(403, "<Error><Code>SignatureDoesNotMatch</Code></Error>")(w, r)
+	}))
+	file := filepath.Join(t.TempDir(), "credentials")
+	renew := func(secret string) {
+		must(t, os.WriteFile(file, []byte("[default]\naws_access_key_id=KEY\naws_secret_access_key="+secret+"\n"), 0o600))
+	}
+	renew("old")
+	src, err := New(t.Context(), "s3://bucket/file", Options{CredentialsFile: file})
+	must(t, err)
+	ended := make(chan error)
+	for range underWay {
+		go func() { _, err := src.List(t.Context()); ended <- err }()
+		<-arrived
+	}
+	renew("new")
+	close(renewed)
+	for range underWay {
+		if err := <-ended; Fatal(err) {
+			t.Error(err)
+		}
+	}
+	if _, err := src.List(t.Context()); !errors.Is(err, ErrDenied) {
+		t.Errorf("with a new secret that is wrong too: %v", err)
+	}
+	renew("right")
+	must(t, Retry(t.Context(), nil, func() error { _, err := src.List(t.Context()); return err }))
+}
+
+// signedBy checks a request's signature, as a store does.
+func signedBy(r *http.Request, secret string) bool {
+	auth := r.Header.Get("Authorization")
+	parts := regexp.MustCompile(`Credential=(\w+)/\d+/([^/]+)/.*SignedHeaders=([^,]+)`).FindStringSubmatch(auth)
+	again, _ := http.NewRequest(r.Method, "http://"+r.Host+r.RequestURI, nil)
+	for name := range strings.SplitSeq(parts[3], ";") {
+		if name != "host" {
+			again.Header.Set(name, r.Header.Get(name))
+		}
+	}
+	at, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))
+	v4.NewSigner().SignHTTP(r.Context(), aws.Credentials{AccessKeyID: parts[1], SecretAccessKey: secret}, again, r.Header.Get("X-Amz-Content-Sha256"), "s3", parts[2], at)
+	return again.Header.Get("Authorization") == auth
 }
