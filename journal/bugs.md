@@ -269,6 +269,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [rerun-at-ceiling-fails](bug-rerun-at-ceiling-fails.md): A rerun of a finished job failed once --max-reads was used up
 - [late-seal-fails-capped-get](bug-late-seal-fails-capped-get.md): A `get` with no read left for a late seal failed, where it should wait
 - [chunk-size-sets-seal-aside](bug-chunk-size-sets-seal-aside.md): A mistyped --chunk-size set a fresh seal aside, and a blend of two versions was called done
+- [session-lapse-ends-get](bug-session-lapse-ends-get.md): A sync that outlasted its role's session ended as denied
 - [unread-jotting-is-rebought](bug-unread-jotting-is-rebought.md): A passing error at the start cost the pieces that had only been jotted down
 - [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads (open in part)
 - [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere

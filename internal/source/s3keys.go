@@ -79,6 +79,17 @@ func (k *keyring) expire() {
 	}
 }
 
+// lapsed reports whether the session that signed a request was over when that was answered, by either clock. Not every store says so, and no answer to a HEAD can.
+func lapsed(resp *http.Response) bool {
+	if resp.Request == nil {
+		return false
+	}
+	keys, ok := resp.Request.Context().Value(signedWithKey{}).(*aws.Credentials)
+	answered, _ := http.ParseTime(resp.Header.Get("Date"))
+	const rounding = 2 * time.Second
+	return ok && keys.CanExpire && (keys.Expires.Before(time.Now().Add(rounding)) || keys.Expires.Before(answered.Add(rounding)))
+}
+
 // renewedSince reports whether the file now has other keys than a request was signed with.
 // Keys from elsewhere are left alone: they may differ each time, and then no denial would be final.
 func (k *keyring) renewedSince(req *http.Request) bool {

@@ -325,3 +325,36 @@ func signedBy(r *http.Request, secret string) bool {
 	v4.NewSigner().SignHTTP(r.Context(), aws.Credentials{AccessKeyID: parts[1], SecretAccessKey: secret}, again, r.Header.Get("X-Amz-Content-Sha256"), "s3", parts[2], at)
 	return again.Header.Get("Authorization") == auth
 }
+
+// The store's clock is ahead, so the first session lapses there while this peer still takes it for good.
+func TestASessionThatLapsesIsRenewed(t *testing.T) {
+	var sessions atomic.Int64
+	var revoked atomic.Bool
+	start := time.Now().UTC()
+	serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Date", start.Add(90*time.Minute).Format(http.TimeFormat))
+		if r.Method == http.MethodPost {
+			n := sessions.Add(1)
+			fmt.Fprintf(w, "<AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>ROLE%d</AccessKeyId><SecretAccessKey>x</SecretAccessKey><SessionToken>x</SessionToken>"+
+				"<Expiration>%s</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>", n, start.Add(time.Duration(n)*time.Hour).Format(time.RFC3339))
+		} else if revoked.Load() || strings.Contains(r.Header.Get("Authorization"), "=ROLE1/") {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			canned(200, "x", "ETag", `"v"`, "Content-Length", "1")(w, r)
+		}
+	}))
+	t.Setenv("AWS_ENDPOINT_URL_STS", os.Getenv("AWS_ENDPOINT_URL"))
+	file := filepath.Join(t.TempDir(), "credentials")
+	const text = "[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\naws_access_key_id=A\naws_secret_access_key=x\n"
+	must(t, os.WriteFile(file, []byte(text), 0o600))
+	src, err := New(t.Context(), "s3://bucket/file", Options{CredentialsFile: file})
+	must(t, err)
+	if _, err := src.List(t.Context()); Fatal(err) {
+		t.Fatal(err)
+	}
+	mustList(t, src)
+	revoked.Store(true)
+	if _, err := src.List(t.Context()); !errors.Is(err, ErrDenied) {
+		t.Errorf("a session that is denied while it lasts: %v", err)
+	}
+}
