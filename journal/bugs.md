@@ -317,4 +317,5 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [witnesses-keep-silent](bug-witnesses-keep-silent.md): A member that was killed in mid-roll held those whom it had yet to call
 - [wrong-command-unfinishes-peer](bug-wrong-command-unfinishes-peer.md): After a wrong command, a finished peer whose fleet had left never said done, or never exited
 - [no-liars-job-rebuys-under-seal](bug-no-liars-job-rebuys-under-seal.md): Under `--liars 0`, a late seal had saved chunks bought again
+- [newer-seal-called-stale](bug-newer-seal-called-stale.md): A single file's seal that was newer than the listing was taken for stale
 - [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved

@@ -201,3 +201,24 @@ func TestAnotherChunkSizeIsNoLeaveToGoWithoutTheSeal(t *testing.T) {
 	s.seal(fmt.Sprint("--chunk-size=", chunkSize+1))
 	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
 }
+
+// The release comes between the listing of a single file and the first request for its seal.
+func TestASealThatIsNewerThanTheListingIsNotTakenForStale(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.url += "genome"
+	tuesday := randomBytes("tuesday", 2*chunkSize)
+	s.publish("genome", tuesday)
+	s.publish("genome.seal", s.makeSeal())
+	check(t, os.Rename(filepath.Join(s.data, "genome"), filepath.Join(s.data, "next")))
+	s.publish("genome", randomBytes("monday", chunkSize))
+	s.spoil.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/genome.seal" {
+			_ = os.Rename(filepath.Join(s.data, "next"), filepath.Join(s.data, "genome")) // only the first finds it
+		}
+		return false
+	}))
+	s.getAlone(0, s.url, "--trust-mtime").await(t, `"rule":"seal"`, 1)
+	if !s.holds("p0", tuesday) {
+		t.Error("a wrong copy")
+	}
+}
