@@ -30,6 +30,9 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	if _, records := depot.Left(past.Job, past.Records); verify.Testify(past.Job, records).Refuted {
 		return j // it must begin again, as itself
 	}
+	if _, err := os.Lstat(store.StagePath(out)); err == nil && len(past.Fickle) > 0 {
+		return j // a repair may be a damaged read, which only an heir leaves behind
+	}
 	host := *past.Job
 	host.StoreID, host.Spoilt = past.ID, j.Spoilt
 	return &host

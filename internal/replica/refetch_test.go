@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"mete/internal/job"
+	"mete/internal/node"
 	"mete/internal/store"
 )
 
@@ -60,6 +61,20 @@ func TestWhatAJobTakesOfACopyThatWasBeingFetchedAgain(t *testing.T) {
 					}
 				}
 			})
+		}
+	}
+}
+
+// A guest would take up the repairs as they are, and may have no sum to judge them by.
+func TestACopyWithARepairThatDiffersTakesNoGuest(t *testing.T) {
+	kinds := jobKinds()
+	was, is := newJob(t, kinds["crash+weak"]), newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "next" }))
+	for _, flipped := range []bool{false, true} {
+		out := save(t, was, was.Layout.Pieces(), true)
+		check(t, os.Remove(filepath.Join(out, was.Files[0].Name)))
+		stopped(t, out, was, 5, flipped, false)
+		if guest := node.StoredAs(out, is) != is; guest == flipped {
+			t.Errorf("where a repair is flipped is %t, the next job is a guest is %t", flipped, guest)
 		}
 	}
 }
