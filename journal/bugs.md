@@ -270,6 +270,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [late-seal-fails-capped-get](bug-late-seal-fails-capped-get.md): A `get` with no read left for a late seal failed, where it should wait
 - [chunk-size-sets-seal-aside](bug-chunk-size-sets-seal-aside.md): A mistyped --chunk-size set a fresh seal aside, and a blend of two versions was called done
 - [session-lapse-ends-get](bug-session-lapse-ends-get.md): A sync that outlasted its role's session ended as denied
+- [unpacked-single-file-rebuys](bug-unpacked-single-file-rebuys.md): A single file that a hook consumed was bought again
 - [unread-jotting-is-rebought](bug-unread-jotting-is-rebought.md): A passing error at the start cost the pieces that had only been jotted down
 - [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads (open in part)
 - [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere

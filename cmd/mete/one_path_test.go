@@ -383,3 +383,21 @@ func TestAnAgentWaitsForADiskThatHoldsOnlyItsVersions(t *testing.T) {
 		})
 	}
 }
+
+func TestASingleFileThatAHookConsumesIsNotBoughtAgain(t *testing.T) {
+	for name, hook := range map[string]string{"succeeds": `mv "$1" "$1.unpacked"`, "fails": `mv "$1" "$1.unpacked"; false`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			url, publish := serveDB(t)
+			publish("A", "first")
+			k := &keeper{site: newSite(t, 1), url: url, flags: []string{"--hook", hook}}
+			agent := k.agent()
+			agent.await(t, "the hook (succeeded|failed)", 1)
+			// The link is put back by the same looks that would find the version gone.
+			check(t, os.Remove(filepath.Join(k.dir, "out/p0/current")))
+			if agent.await(t, `"switched"|"failed"`, 2); bytes.Contains(agent.output(), []byte("will be fetched again")) {
+				t.Errorf("the version counted as removed:\n%s", agent.output())
+			}
+		})
+	}
+}
