@@ -228,6 +228,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
+- [orphan-hook-runs-beside-next](bug-orphan-hook-runs-beside-next.md): A killed agent's hook ran on beside the next agent's
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
 - [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
 - [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (open)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -245,6 +246,40 @@ func TestTheHookRunsAgainAfterARollback(t *testing.T) {
 			k.expect("runs", "ABA")
 		})
 	}
+}
+
+// The first run has a child, and is slow to end.
+func TestTheHookOfAKilledAgentEndsBeforeTheNextBegins(t *testing.T) {
+	if _, err := exec.LookPath("ps"); err != nil {
+		t.Skip("needs ps")
+	}
+	k := newKeeper(t, "--hook", `if mkdir first; then
+		trap 'sleep 0.5; exit 1' TERM
+		echo $$ > group; sleep 600 & echo begun; wait
+	else
+		ps -A -o pgid= -o stat= -o args= | grep "^ *$(cat group)  *[^Z ]" > beside; true
+	fi`)
+	p := k.agent()
+	p.await(t, "begun", 1)
+	p.kill()
+	k.agent().await(t, "the hook succeeded", 1)
+	if beside := k.read("beside"); beside != "" {
+		group, _ := strconv.Atoi(strings.TrimSpace(k.read("group")))
+		syscall.Kill(-group, syscall.SIGKILL)
+		t.Errorf("the second ran beside:\n%s", beside)
+	}
+}
+
+func TestAJobThatAHookLeavesRunningHoldsNothingUpAndOutlivesTheAgent(t *testing.T) {
+	k := newKeeper(t, "--hook", `(until [ -e go ] || [ ! -e hosts ]; do sleep 0.05; done; printf . >> jobs) &`)
+	p := k.agent()
+	p.await(t, "the hook succeeded", 1)
+	p.kill()
+	k.publish("B")
+	k.agent().await(t, "the hook succeeded", 1)
+	k.shell("touch go")
+	until(func() bool { return len(k.read("jobs")) >= 2 })
+	k.expect("jobs", "..")
 }
 
 func TestChangesOfTheRosterLeaveOnlyAFewFolders(t *testing.T) {

@@ -40,6 +40,19 @@ func RemoveState(out, name string) error {
 	return h.fs.Remove(h.path(name))
 }
 
+// LockState locks a file of an output's state folder, until it is closed by this process and by all that inherit it.
+func LockState(out, name string) (*os.File, error) {
+	h, err := newHome(OS, out)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := h.fs.Lock(h.path(name))
+	if err != nil {
+		return nil, err
+	}
+	return lock.(osFile).File, nil
+}
+
 // WritePrivate replaces a file at any depth in a folder that only this user can enter, and makes
 // the folders that are missing. It is atomic. Unless it is durable, a power cut may leave the file empty.
 func WritePrivate(dir, name string, data []byte, durable bool) error {
