@@ -158,6 +158,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [cut-listing-is-fatal](bug-cut-listing-is-fatal.md): A listing that was cut off behind a proxy ended the run
 - [damaged-seal-drops-hidden](bug-damaged-seal-drops-hidden.md): A seal that could not be read gave a copy without its hidden files and links
 - [default-acl-breaks-links](bug-default-acl-breaks-links.md): Under a default access list an agent copied every renamed file
+- [deleted-lock-jams-agent](bug-deleted-lock-jams-agent.md): An agent whose lock had been deleted never started
 - [deleted-version-stays-done](bug-deleted-version-stays-done.md): An agent said done after its versions had been deleted
 - [denied-link-leaves-seal](bug-denied-link-leaves-seal.md): A passing denial left a file behind a link out of the seal
 - [denied-seal-drops-hidden](bug-denied-seal-drops-hidden.md): A seal that the vault denied took hidden files and links out of the copy

@@ -401,3 +401,16 @@ func TestASingleFileThatAHookConsumesIsNotBoughtAgain(t *testing.T) {
 		})
 	}
 }
+
+// Somebody has taken it for a stale one.
+func TestAnAgentStartsThoughItsLockWasDeleted(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.seal("--from", "data")
+	for range 2 {
+		agent := s.startAgent("--hook", "true")
+		agent.await(t, `"switched"`, 1)
+		agent.kill()
+		s.shell("find out -name lock -delete")
+	}
+}
