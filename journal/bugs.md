@@ -254,6 +254,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
 - [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads (open in part)
 - [restarted-last-server-leaves](bug-restarted-last-server-leaves.md): A last server that was restarted left a member that it had been serving
+- [restless-vault-shows-done](bug-restless-vault-shows-done.md): An agent whose vault never stood still showed as done
 - [restore-jams-put-by](bug-restore-jams-put-by.md): A restore after a kill could jam an output for good
 - [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
 - [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again

@@ -136,3 +136,20 @@ func TestANewKeyIsTakenUpThoughTheRosterIsTheSame(t *testing.T) {
 		t.Error("the key still counts as new")
 	}
 }
+
+func TestAnAgentWhoseVaultNeverStandsStillIsPostponed(t *testing.T) {
+	a := loneAgent(t, func(node.Config) (*node.Node, func(), error) { return nil, nil, errors.New("no node is needed") })
+	if err := a.step(t.Context()); err != nil {
+		t.Errorf("one change is a reason to complain: %v", err)
+	}
+	a.seen.listing.Files[0].Size++ // so the next look finds another
+	if err := a.step(t.Context()); err == nil || a.syncing != nil {
+		t.Error("it does not say that the vault has changed again")
+	}
+	if a.retry(source.ErrUnsteady) == nil {
+		t.Error("it does not say that the vault changed while it was listed")
+	}
+	if err := a.step(t.Context()); err != nil || a.syncing == nil {
+		t.Errorf("it does not sync what has stood still: %v", err)
+	}
+}
