@@ -15,5 +15,6 @@ Between the peers' end and that lock the copy is free, so the script checks that
 
 **Test.** `TestASlurmJobsCopyStaysWhileItsCommandRuns` and `TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped` fail without the fix.
 
-**Later.** At first the command itself held the lock, and gave it up if it closed its descriptors. Now a shell stays beside it, which holds the lock and ignores the signals that Slurm sends to both.
-So a command that a signal kills has status 128 plus that signal. `TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors` fails without that, and `TestASlurmCommandOutlivesASignalThatItHandles` guards the signals.
+**Later.** At first the command alone held the lock, and gave it up if it closed its descriptors. Now a second process holds it too, until the command ends.
+`TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors` fails without that. A shell that stayed as the command's parent was tried first. A tester of that mend found that it kept
+signals from the command wherever Slurm sends them to the task alone, as it does with cgroups (`TestASlurmCommandGetsItsSignals`).

@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
 
 	"mete/internal/knownbug"
+	"mete/internal/source"
 	"mete/internal/vault"
 )
 
@@ -21,9 +23,10 @@ import (
 var slurmCommands = map[string]string{
 	// Once there is a file "down", n3 is dead: its task has no status, and a new step waits for it.
 	"srun": `while [[ $1 == --* ]]; do
-	case $1 in --no-kill) tolerant=1 ;; --no-kill=off) tolerant= ;; --immediate=*) hasty=1 ;; esac
+	case $1 in --no-kill) tolerant=1 ;; --no-kill=off) tolerant= ;; --immediate=*) hasty=1 ;; --ntasks=*) SLURM_NTASKS=${1#*=} ;; esac
 	shift
 done
+if ((${SLURM_NTASKS:-4} != 4)); then echo "several tasks on a node" >&2; exit 1; fi
 while [[ -e $ROOT/down ]]; do [[ $hasty ]] && exit 1; sleep 0.05; done
 set -m
 for node in n0 n1 n2 n3; do
@@ -36,9 +39,11 @@ wait "${tasks[3]}" || [[ -e $ROOT/down ]] || status=1
 rm -f "$ROOT/task-$SLURM_JOB_ID-${tasks[3]}"
 if [[ -e $ROOT/down && ! $tolerant ]]; then kill -KILL -- "${tasks[@]/#/-}"; status=1; fi
 for task in "${tasks[@]:0:3}"; do wait "$task" || status=1; rm -f "$ROOT/task-$SLURM_JOB_ID-$task"; done
+kill -KILL -- "${tasks[@]/#/-}" 2>/dev/null # what a step leaves behind ends with it
 exit "${status:-0}"`,
-	"scancel": `echo "$2" >>"$ROOT/signalled"; for task in "$ROOT/task-${2%_*}"-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done; true`,
-	"sinfo":   `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
+	"scancel": `echo "$2" >>"$ROOT/signalled"; for task in "$ROOT/task-${2%_*}"-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done
+while [[ -e $ROOT/pending ]]; do sleep 0.05; done`,
+	"sinfo": `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
 	// It waits until all the jobs have their rosters ready.
 	"sbcast": `touch "$ROOT/ready-$SLURM_JOB_ID"
 for job in $JOBS; do until [[ -e $ROOT/ready-$job ]]; do sleep 0.05; done; done
@@ -338,10 +343,49 @@ func TestASlurmJobsCopyStaysThoughItsCommandClosesDescriptors(t *testing.T) {
 	}
 }
 
-// Slurm signals every process of a task. A command may take that as a word to save its work, and go on.
-func TestASlurmCommandOutlivesASignalThatItHandles(t *testing.T) {
+// A command may take a signal as the word to save its work, and go on. Slurm sends it to every process of a task, or only to the first.
+func TestASlurmCommandGetsItsSignals(t *testing.T) {
+	for name, target := range map[string]string{"to all": "0", "to the task": `"$(cut -d " " -f 5 /proc/$$/stat)"`} {
+		t.Run(name, func(t *testing.T) {
+			if runtime.GOOS != "linux" {
+				t.Skip("it needs /proc")
+			}
+			c := newCluster(t)
+			c.command = []string{"bash", "-c", `trap 'touch warned' USR1; kill -USR1 ` + target + `
+[[ -e warned ]] && exec 200<&- && ! flock --nonblock scratch/.1.mete/readers true && touch ran-1`}
+			c.submit("1").exits(t, 0)
+			c.ranEverywhere("1")
+		})
+	}
+}
+
+func TestASlurmJobOfSeveralTasksANodeHasOnePeerOnEach(t *testing.T) {
 	c := newCluster(t)
-	c.command = []string{"bash", "-c", `trap 'touch warned' USR1 TERM; kill -USR1 0; kill -TERM 0; [[ -e warned ]] && touch ran-1`}
+	c.env = []string{"SLURM_NTASKS=8"}
+	c.submit("1").exits(t, 0)
+	c.ranEverywhere("1")
+}
+
+// While other tasks of an array are pending, scancel delivers its signal and then goes on trying.
+func TestASlurmJobDoesNotWaitForScancelToGiveUp(t *testing.T) {
+	c := newCluster(t)
+	pending := filepath.Join(c.dir, "pending")
+	check(t, os.WriteFile(pending, nil, 0o644))
+	defer os.Remove(pending)
+	c.submit("1").exits(t, 0)
+	c.ranEverywhere("1")
+}
+
+func TestASlurmJobStagesAgainIfAReleaseComesWhileANodeReads(t *testing.T) {
+	c := newCluster(t)
+	program, err := exec.LookPath("mete")
+	check(t, err)
+	replaceFile(t, c.dir, "overtaken.sh", fmt.Appendf(nil, `#!/usr/bin/env bash
+[[ $1 == get && $SLURMD_NODENAME == n3 ]] && mkdir once 2>/dev/null || exec %q "$@"
+echo 'mete: a: %s: version 1 became 2' >&2
+exit 1`, program, source.ErrChanged))
+	check(t, exec.Command("install", filepath.Join(c.dir, "overtaken.sh"), filepath.Join(c.dir, "bin/overtaken")).Run())
+	c.env = []string{"REAL_METE=overtaken"}
 	c.submit("1").exits(t, 0)
 	c.ranEverywhere("1")
 }
