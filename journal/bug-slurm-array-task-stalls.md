@@ -8,6 +8,6 @@
 
 **Fix.** It is given four seconds, and is run again only while a peer is left. In the background its retries would have signalled the command.
 
-**Cost.** Such a task still waits five seconds.
+**Cost.** Such a task can still wait five seconds.
 
 **Test.** `TestASlurmJobDoesNotWaitForScancelToGiveUp` fails without the fix, under stand-ins. The finder's case was run again on real Slurm.

@@ -289,6 +289,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [slurm-tasks-start-two-peers](bug-slurm-tasks-start-two-peers.md): A Slurm job with several tasks a node always failed
 - [slurm-array-task-stalls](bug-slurm-array-task-stalls.md): Each task of a Slurm array stalled for 95 s before its command
 - [slurm-release-fails-reading-job](bug-slurm-release-fails-reading-job.md): A release that came while a node read failed its Slurm job
+- [slurm-late-signal-kills-command](bug-slurm-late-signal-kills-command.md): The signal that was to stop the peers cut a Slurm job's command short
 - [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED
 - [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
 - [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command

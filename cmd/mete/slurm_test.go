@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"syscall"
@@ -23,7 +24,7 @@ import (
 var slurmCommands = map[string]string{
 	// Once there is a file "down", n3 is dead: its task has no status, and a new step waits for it.
 	"srun": `while [[ $1 == --* ]]; do
-	case $1 in --no-kill) tolerant=1 ;; --no-kill=off) tolerant= ;; --immediate=*) hasty=1 ;; --ntasks=*) SLURM_NTASKS=${1#*=} ;; esac
+	case $1 in --no-kill) tolerant=1 ;; --no-kill=off) tolerant= ;; --immediate=*) hasty=1 ;; --ntasks=*) SLURM_NTASKS=${1#*=} ;; --job-name=*) name=${1#*=} ;; esac
 	shift
 done
 if ((${SLURM_NTASKS:-4} != 4)); then echo "several tasks on a node" >&2; exit 1; fi
@@ -32,17 +33,24 @@ set -m
 for node in n0 n1 n2 n3; do
 	(cd "$ROOT/$node" && SLURMD_NODENAME=$node exec "$@") &
 	tasks+=($!)
-	touch "$ROOT/task-$SLURM_JOB_ID-$!"
+	echo "$name" >"$ROOT/task-$SLURM_JOB_ID.$$-$!"
 done
 set +m
 wait "${tasks[3]}" || [[ -e $ROOT/down ]] || status=1
-rm -f "$ROOT/task-$SLURM_JOB_ID-${tasks[3]}"
+rm -f "$ROOT/task-$SLURM_JOB_ID.$$-${tasks[3]}"
 if [[ -e $ROOT/down && ! $tolerant ]]; then kill -KILL -- "${tasks[@]/#/-}"; status=1; fi
-for task in "${tasks[@]:0:3}"; do wait "$task" || status=1; rm -f "$ROOT/task-$SLURM_JOB_ID-$task"; done
+for task in "${tasks[@]:0:3}"; do wait "$task" || status=1; rm -f "$ROOT/task-$SLURM_JOB_ID.$$-$task"; done
 kill -KILL -- "${tasks[@]/#/-}" 2>/dev/null # what a step leaves behind ends with it
 exit "${status:-0}"`,
-	"scancel": `echo "$2" >>"$ROOT/signalled"; for task in "$ROOT/task-${2%_*}"-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done
+	// It takes jobs, as 1 or 1_2, and their steps, as 1.3 or 1_2.3.
+	"scancel": `for id in "${@:2}"; do
+	echo "$id" >>"$ROOT/signalled"
+	step='*'; [[ $id == *.* ]] && step=${id#*.}
+	for task in "$ROOT/task-${id%%[_.]*}".$step-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done
+done
 while [[ -e $ROOT/pending ]]; do sleep 0.05; done`,
+	"squeue": `for arg; do [[ $arg == --jobs=* ]] && job=${arg#*=}; done
+for task in "$ROOT/task-${job%_*}".*; do step=${task##*.}; read -r name <"$task" && echo "$name $job.${step%-*}"; done 2>/dev/null | sort -u`,
 	"sinfo": `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
 	// It waits until all the jobs have their rosters ready.
 	"sbcast": `touch "$ROOT/ready-$SLURM_JOB_ID"
@@ -168,7 +176,7 @@ func TestATaskOfASlurmArraySignalsNoOther(t *testing.T) {
 	c.env = []string{"SLURM_ARRAY_JOB_ID=1", "SLURM_ARRAY_TASK_ID=2"}
 	c.submit("1").exits(t, 0)
 	signalled, err := os.ReadFile(filepath.Join(c.dir, "signalled"))
-	if check(t, err); strings.ReplaceAll(string(signalled), "1_2\n", "") != "" {
+	if check(t, err); !regexp.MustCompile(`^(1_2\.\d+\n)+$`).Match(signalled) {
 		t.Errorf("it signalled %q", signalled)
 	}
 }
@@ -182,7 +190,7 @@ func TestAJobThatAnArrayTaskSubmitsDoesNotSignalThatTask(t *testing.T) {
 		signalled, _ = os.ReadFile(filepath.Join(c.dir, "signalled"))
 		return len(signalled) > 0
 	})
-	if !strings.HasPrefix(string(signalled), "1\n") {
+	if !strings.HasPrefix(string(signalled), "1.") {
 		t.Fatalf("it signalled %q", signalled)
 	}
 	job.exits(t, 0)
@@ -372,6 +380,15 @@ func TestASlurmJobDoesNotWaitForScancelToGiveUp(t *testing.T) {
 	pending := filepath.Join(c.dir, "pending")
 	check(t, os.WriteFile(pending, nil, 0o644))
 	defer os.Remove(pending)
+	c.submit("1").exits(t, 0)
+	c.ranEverywhere("1")
+}
+
+// Slurm keeps a signal for a node that does not answer, and delivers it when the node is back.
+func TestASignalForThePeersThatComesLateSparesTheCommand(t *testing.T) {
+	c := newCluster(t)
+	c.command = []string{"bash", "-c", `until [[ $(echo "$ROOT"/task-*-$$) != *'*'* ]]; do sleep 0.05; done
+scancel --signal=TERM $(<"$ROOT/signalled"); touch ran-1`}
 	c.submit("1").exits(t, 0)
 	c.ranEverywhere("1")
 }
