@@ -270,6 +270,24 @@ func TestTheHookOfAKilledAgentEndsBeforeTheNextBegins(t *testing.T) {
 	}
 }
 
+// The hook's shell ends at once, and its child does not.
+func TestTheHookOfAStoppedAgentEndsBeforeTheNextBegins(t *testing.T) {
+	if _, err := exec.LookPath("ps"); err != nil {
+		t.Skip("needs ps")
+	}
+	k := newKeeper(t, "--hook", `if mkdir first; then
+		echo $$ > group; (trap 'sleep 2; exit 1' TERM; sleep 600 & echo begun; wait); true
+	else
+		ps -A -o pgid= -o stat= -o args= | grep "^ *$(cat group)  *[^Z ]" > beside; true
+	fi`)
+	p := k.agent()
+	p.await(t, "begun", 1)
+	p.signal(syscall.SIGTERM)
+	p.exits(t, 0)
+	k.agent().await(t, "the hook succeeded", 1)
+	k.expect("beside", "")
+}
+
 func TestAJobThatAHookLeavesRunningHoldsNothingUpAndOutlivesTheAgent(t *testing.T) {
 	k := newKeeper(t, "--hook", `(until [ -e go ] || [ ! -e hosts ]; do sleep 0.05; done; printf . >> jobs) &`)
 	p := k.agent()

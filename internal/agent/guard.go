@@ -17,8 +17,9 @@ import (
 const guardLock = "hook-lock"
 
 // guardScript reads the command's process group, and then a line that says it has ended. If its input ends
-// before that, the agent has died. It then ends the group as the agent would have, with a grace of $1 seconds.
-const guardScript = `read group && [ -n "$group" ] || exit
+// before that, the agent has died or is stopping. It then ends the group, with a grace of $1 seconds.
+const guardScript = `trap '' HUP INT TERM
+read group && [ -n "$group" ] || exit
 read ended && exit
 kill -TERM "-$group"
 left=$1
@@ -58,12 +59,12 @@ func runGuarded(ctx context.Context, command, arg, out string) error {
 		cmd := exec.CommandContext(ctx, "/bin/sh", "-c", guardedScript, "mete-hook", command, arg)
 		cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stderr, os.Stderr, []*os.File{tell} // standard output is for events
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
+		cmd.Cancel = tell.Close // so a stop is the same as a kill
 		cmd.WaitDelay = hookGrace
 		err = cmd.Run()
 		fmt.Fprintln(tell)
 	}
 	tell.Close()
-	_ = guard.Wait() // it has nothing to report
+	go guard.Wait() // it may outlast the agent
 	return err
 }
