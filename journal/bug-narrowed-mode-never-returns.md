@@ -1,4 +1,4 @@
-# A mode that one release had narrowed was never widened again
+# A mode that one release had narrowed is never widened again
 
 **Showed.** A program was published as 755, as 700 by a slip, and as 755 again. Every later copy kept 700, and was called intact.
 
@@ -6,12 +6,10 @@
 
 **Cause.** Each copy takes the last one's access, and nothing told what the source had narrowed from what the operator had.
 
-**Fix.** A note beside the copy has the bits that the source's mode took from each entry, and the access that this left. If the entry still has exactly that, the next copy gets back those that the source allows.
-To take the source's mode whenever it changes would undo the operator's `chmod`.
+**Tried.** 8d09272 noted the bits that the source's mode took from each entry, and gave them back if the entry's access was unchanged. It worked, and was undone: a new copy was then more open than the last,
+and an operator's `chmod 700` of a file that was 700 at the time was lost.
 
-**Cost.** A new copy can be more open than the last, though only by what that entry had before; no fix could avoid this. A `chmod` that changes nothing, while the mode is narrowed, is not seen, and so is not kept.
-An unchanged file that was shared by a hard link is copied when it is widened.
+**Left.** It is open. Two promises meet here: a tree keeps its programs' modes, and a new copy is no more open than the last. On the third night any mode breaks one of them. mete keeps the second,
+since a `chmod` mends a mode that is too narrow, and nothing calls back what others have read.
 
-**Left.** On the safe side, a mode stays narrow if the file was so from its first release, if the note is lost or was never written, or if `get` is cut off between dropping the note and the switch.
-
-**Test.** `TestWhatTheSourceTookFromAModeComesBackButNotWhatTheOperatorDid`, which fails without the fix.
+**Test.** Two cases of `TestWhatTheSourceTookFromAModeComesBackButNotWhatTheOperatorDid` are expected to fail. All check that the copy is never too open.

@@ -218,7 +218,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
 - [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
 - [moved-link-dangles-current](bug-moved-link-dangles-current.md): An agent whose folder had moved switched `current` to nothing
-- [narrowed-mode-never-returns](bug-narrowed-mode-never-returns.md): A mode that one release had narrowed was never widened again
+- [narrowed-mode-never-returns](bug-narrowed-mode-never-returns.md): A mode that one release has narrowed is never widened again (open)
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [new-key-goes-unread](bug-new-key-goes-unread.md): An agent never took up a new key unless the roster changed too
 - [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk

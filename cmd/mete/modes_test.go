@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -30,6 +31,7 @@ func TestWhatTheSourceTookFromAModeComesBackButNotWhatTheOperatorDid(t *testing.
 				if command[0] == "agent" {
 					tool, flags, event = filepath.Join(s.dir, "out/p0/current/tool"), []string{"--settle=0s"}, `"switched"`
 				}
+				var stuck error
 				for night, modes := range nights {
 					s.put("other", 100+night, fmt.Sprint(night))
 					check(t, os.Chmod(filepath.Join(s.data, "tool"), modes[0]))
@@ -39,12 +41,19 @@ func TestWhatTheSourceTookFromAModeComesBackButNotWhatTheOperatorDid(t *testing.
 					info, err := os.Stat(tool)
 					check(t, err)
 					// The first is the umask's, and a file that versions share is read-only.
-					if night > 0 && info.Mode()|0o200 != modes[1] {
-						t.Fatalf("on night %d it has mode %o, not %o", night, info.Mode(), modes[1])
+					if mode := info.Mode() | 0o200; night > 0 && mode != modes[1] {
+						if stuck = fmt.Errorf("on night %d it has mode %o, not %o", night, mode, modes[1]); mode&^modes[1] != 0 {
+							t.Fatal(stuck) // it must never be too open
+						}
 					}
 					if modes[2] != 0 {
 						check(t, os.Chmod(tool, modes[2]))
 					}
+				}
+				if name == "a slip" || name == "a chmod before" {
+					knownbug.Expect(t, "narrowed-mode-never-returns", stuck)
+				} else {
+					check(t, stuck)
 				}
 			})
 		}
