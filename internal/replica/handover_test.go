@@ -211,6 +211,35 @@ func TestDeadJobsGiveUpTheirRoomWhenTheDiskIsFull(t *testing.T) {
 	}
 }
 
+// On a disk that has run out of inodes, there may be none even to put the dead job by.
+func TestADeadJobGivesUpItsEmptyFilesFirst(t *testing.T) {
+	for _, putBy := range []bool{false, true} {
+		dead := newJob(t, func(s *job.Spec) {
+			s.Files = append(s.Files, dataset.File{Name: "edited", Version: "1"}, dataset.File{Name: "many/a/empty", Version: "1"},
+				dataset.File{Name: "many/folder", Mode: os.ModeDir}, dataset.File{Name: "many/link", Mode: os.ModeSymlink, Link: "a"})
+		})
+		out := save(t, dead, 12, true)
+		stage := store.StagePath(out)
+		check(t, errors.Join(os.MkdirAll(stage+"/many/a", 0o755), os.Mkdir(stage+"/many/folder", 0o755), os.Symlink("a", stage+"/many/link"),
+			os.WriteFile(stage+"/many/a/empty", nil, 0o644), os.WriteFile(stage+"/edited", []byte("mine"), 0o644)))
+		next := newJob(t, func(s *job.Spec) { s.Files[1].Version = "2" })
+		if putBy {
+			inherit(t, out, next)
+			donors, err := before(out)
+			check(t, err)
+			stage = donors[0].root
+		}
+		if !MakeRoom(syscall.ENOSPC, out, next, nil, putBy) || exists(stage+"/many") {
+			t.Errorf("put by %t: the dead job keeps what is empty", putBy)
+		}
+		for _, name := range []string{"a", "b/c", "edited"} {
+			if !exists(filepath.Join(stage, name)) {
+				t.Errorf("put by %t: %s has gone too", putBy, name)
+			}
+		}
+	}
+}
+
 func TestDeadJobsKeepAtMostTwoCopies(t *testing.T) {
 	out := filepath.Join(t.TempDir(), "out")
 	for n := range 6 {
