@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -288,5 +290,31 @@ func TestAnEarlyReleaseCannotParseARecordThatItWouldMisread(t *testing.T) {
 		if err := json.Unmarshal(meta, new(job.Spec)); (err != nil) != misread {
 			t.Errorf("under the %s rule, parsing gives %v", rule, err)
 		}
+	}
+}
+
+// The last pass makes such a copy of a file that a program has mapped, on a disk with no direct reads.
+func TestARestoredFileThatIsReplacedByItsCopyIsNotSetAside(t *testing.T) {
+	j := newJob(t, nil)
+	out := save(t, j, j.Layout.Pieces(), true)
+	check(t, os.WriteFile(out+"/a.new", content(j.Files[0]), 0o644))
+	check(t, os.Rename(out+"/a.new", out+"/a"))
+	rot(t, out+"/b/c", 0)
+	check(t, os.Chtimes(out+"/b/c", time.Time{}, time.Unix(1, 0))) // as somebody's edit
+
+	estate, err := Inherit(t.Context(), out, j, store.Policy{}, nil)
+	check(t, err)
+	var aside []string
+	st, _, err := node.OpenStore(out, j, store.Policy{SetAside: func(_ string, names []string) { aside = names }})
+	check(t, err)
+	defer st.Close()
+	for _, piece := range []int{0, 10} {
+		st.Drop(piece)
+		check(t, st.WritePiece(truth(j, piece)))
+	}
+	_, err = st.Sync()
+	check(t, errors.Join(err, estate.Reclaim(t.Context()), st.Publish()))
+	if !slices.Equal(aside, []string{"b/c"}) {
+		t.Errorf("it sets aside %q, and only b/c was edited", aside)
 	}
 }
