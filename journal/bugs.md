@@ -331,3 +331,4 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [empty-files-keep-disk-full](bug-empty-files-keep-disk-full.md): A dead job whose empty files had used up the inodes was never cleared away
 - [dirty-pages-pass-for-mapped](bug-dirty-pages-pass-for-mapped.md): A copy that had just been restored was taken for mapped, and was left on the disk twice
 - [private-folder-blocks-force](bug-private-folder-blocks-force.md): Another user's private folder in the copy stopped every later version, even with `--force`
+- [overdraft-advice-falls-short](bug-overdraft-advice-falls-short.md): The advised `--overdraft` was too small once a read had been retried

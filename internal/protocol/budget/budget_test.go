@@ -181,6 +181,25 @@ func TestAnOverdraftHasAnEnd(t *testing.T) {
 	}
 }
 
+func TestTheAdvisedOverdraftAllowsForRetries(t *testing.T) {
+	const retries = 20
+	p := NewStage(Config(job.Crash, 8, 3, 64)).NewPeer(0).Start()
+	count := readAll(p) + retries
+	p.Step(step.Tick{Reads: count})
+	p.Config.Overdraft = p.Budget.Everything()
+
+	p.Config.Reads, p.Budget = count, nil // as the disk has it
+	p.Start()
+	for i := range p.Disk {
+		if p.Disk[i].Version == None {
+			p.Do(func() { p.Budget.Overdraw(i) })
+		}
+	}
+	if spent := p.Budget.Spent(); spent != 64+retries || spent != p.Config.Overdraft {
+		t.Errorf("on the advised %d it came to %d of %d chunks", p.Config.Overdraft, spent, 64+retries)
+	}
+}
+
 func TestALiarInTwoDisputesCostsOneRead(t *testing.T) {
 	p := broke(NewStage(Config(job.Quorum, 8, 3, 4)))
 	p.Slow = true
