@@ -362,6 +362,23 @@ func TestANeedThatHasBeenMetHoldsNoLaterRun(t *testing.T) {
 	}
 }
 
+func TestOnlyANeedThatStandsHoldsTheServer(t *testing.T) {
+	const refilled = rigPeers - 1
+	for _, again := range []bool{false, true} {
+		r := readyRig(t, job.Crash)
+		for range 2 {
+			r.polledBy(refilled)
+			r.leavesWithin(10*time.Second, refilled, &wire.Roll{Job: r.Job.ID, Finished: true})
+		}
+		if again {
+			r.polledBy(refilled)
+		}
+		if left := r.leavesBeside(2*time.Minute, func(int) bool { return false }); left == again {
+			t.Errorf("in need for a third time: %t; the server leaves: %t", again, left)
+		}
+	}
+}
+
 func TestAMemberCannotFillTheJournalByChangingItsMind(t *testing.T) {
 	r := readyRig(t, job.Quorum)
 	before := len(r.cfg.Records)
