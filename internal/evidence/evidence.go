@@ -34,11 +34,17 @@ type dossier struct {
 	Evidence []byte `json:"evidence"` // a wire.Evidence
 }
 
+// A description is what jobFile holds.
+type description struct {
+	job.Spec
+	Raw dataset.Raws `json:",omitempty"`
+}
+
 // Write files evidence under dir, which only this user may enter, and returns the dossier's path.
 func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, error) {
 	folder := fmt.Sprintf("%x", j.ID[:4])
 	if _, err := os.Lstat(filepath.Join(dir, folder, jobFile)); err != nil {
-		spec, err := json.Marshal(j.Spec)
+		spec, err := json.Marshal(description{j.Spec, dataset.RawsOf(j.Files)})
 		if err == nil {
 			err = store.WritePrivate(dir, filepath.Join(folder, jobFile), spec, true)
 		}
@@ -118,14 +124,15 @@ func (c *Court) jobIn(dir string) (*job.Job, error) {
 	if j := c.jobs[dir]; j != nil {
 		return j, nil
 	}
-	var spec job.Spec
+	var spec description
 	if err := readJSON(filepath.Join(dir, jobFile), &spec); err != nil {
 		return nil, fmt.Errorf("%w; keep each dossier in a folder with the %s that it came with", err, jobFile)
 	}
 	if spec.Roster != c.Roster.ID() || spec.Peers != len(c.Roster.Peers) {
 		return nil, errors.New("it is from a job with another roster; give --fleet the roster of that night")
 	}
-	j, err := job.New(spec)
+	spec.Raw.Restore(spec.Files)
+	j, err := job.New(spec.Spec)
 	if err != nil {
 		return nil, err
 	}

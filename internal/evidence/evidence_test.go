@@ -119,6 +119,26 @@ func TestCheck(t *testing.T) {
 	}
 }
 
+func TestADossierProvesThoughAPathOrAnETagIsNotUTF8(t *testing.T) {
+	for _, words := range [][2]string{{"/caf\xe9/full", "1"}, {"/full", "\xe9"}} {
+		n := newNight(t, 1, "")
+		n.job.Files[1].Object, n.job.Files[1].Version = words[0], words[1]
+		odd, err := job.New(n.job.Spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		*n.job = *odd
+		path, err := Write(t.TempDir(), n.job, "ann", n.charge(bytes.ToUpper(truth), truth))
+		if err != nil {
+			t.Fatal(err)
+		}
+		court := Court{Roster: n.roster, Vault: vault(n.job.Files)}
+		if _, err := court.Check(t.Context(), path); err != nil {
+			t.Errorf("%q: %v", words, err)
+		}
+	}
+}
+
 func TestAnotherRosterIsRefused(t *testing.T) {
 	n := newNight(t, 0, "")
 	path, err := Write(t.TempDir(), n.job, "ann", n.charge(bytes.ToUpper(truth), truth))

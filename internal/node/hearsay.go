@@ -71,8 +71,8 @@ func (h heardSums) newTo(j *job.Job) map[int]dataset.Checksum {
 // A notedSum is a file in the note. One with no sum has been seen to fail by one, which may have been wrong or right.
 type notedSum struct {
 	dataset.File
-	Raw     raw  `json:",omitzero"`  // only on the disk
-	Dropped bool `json:",omitempty"` // the pieces that failed are gone from the job's own store, but earlier jobs may have them
+	Raw     dataset.Raw `json:",omitzero"`  // only on the disk
+	Dropped bool        `json:",omitempty"` // the pieces that failed are gone from the job's own store, but earlier jobs may have them
 }
 
 func (was notedSum) failedAs(f dataset.File) bool {
@@ -86,8 +86,8 @@ func readSums(home string) (noted map[string]notedSum, err error) {
 		return nil, err
 	}
 	for name, f := range noted {
-		f.Raw.restore(&f.File)
-		f.Raw = raw{}
+		f.Raw.Restore(&f.File)
+		f.Raw = dataset.Raw{}
 		noted[name] = f
 	}
 	return noted, nil
@@ -105,7 +105,7 @@ func editSums(home string, edit func(noted map[string]notedSum)) error {
 		return nil
 	}
 	for name, f := range noted {
-		f.Raw = rawOf(f.File)
+		f.Raw = dataset.RawOf(f.File)
 		noted[name] = f
 	}
 	body, _ := json.Marshal(noted)
