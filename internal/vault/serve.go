@@ -4,12 +4,16 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"path"
 	"strconv"
 	"strings"
+
+	"mete/internal/dataset"
 )
 
 // An entry is an item of a folder: nginx's fields, two that spare a reader a HEAD
@@ -24,11 +28,44 @@ type entry struct {
 	Target string `json:"target,omitempty"`
 }
 
-func (v *Vault) serveFolder(w http.ResponseWriter, prefix string) error {
-	files, folders, err := v.config.Data.Folder(prefix)
+// depthHeader says how far a folder is below the top of the reader's tree, which need not be the vault's.
+const depthHeader = "Mete-Depth"
+
+// folderAt lists a folder for a reader to whom it is so deep. A link that would leave the reader's tree is followed.
+func (v *Vault) folderAt(prefix string, depth int) (files []dataset.File, folders []string, err error) {
+	data := v.config.Data
+	listed, folders, err := data.Folder(prefix)
+	for _, f := range listed {
+		if f.Link == "" || dataset.SafeLink(strings.Repeat("/", depth), f.Link) {
+			files = append(files, f)
+			continue
+		}
+		o, err := data.Open(f.Name)
+		if err == nil {
+			files = append(files, o.File)
+			o.Close()
+		} else if errors.Is(err, fs.ErrNotExist) {
+			if _, _, err = data.Folder(f.Name + "/"); err == nil {
+				folders = append(folders, f.Name+"/")
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, nil, err
+		}
+	}
+	return files, folders, err
+}
+
+func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix string) error {
+	depth := strings.Count(prefix, "/")
+	if said, err := strconv.Atoi(r.Header.Get(depthHeader)); err == nil && said >= 0 {
+		depth = min(depth, said)
+	}
+	files, folders, err := v.folderAt(prefix, depth)
 	if err != nil {
 		return err
 	}
+	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}
 	for _, folder := range folders {
 		entries = append(entries, entry{Name: path.Base(folder), Type: "directory"})

@@ -149,7 +149,7 @@ func (v *Vault) serveData(w http.ResponseWriter, r *http.Request, reader string)
 	}
 	var err error
 	if name := strings.TrimPrefix(r.URL.Path, "/"); name == "" || strings.HasSuffix(name, "/") {
-		err = v.serveFolder(w, name)
+		err = v.serveFolder(w, r, name)
 	} else {
 		err = v.serveFile(w, r, reader, name)
 	}

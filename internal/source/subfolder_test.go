@@ -1,0 +1,46 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"mete/internal/vault"
+)
+
+func TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes(t *testing.T) {
+	dir := t.TempDir()
+	must(t, errors.Join(os.MkdirAll(dir+"/v1/d", 0o755), os.MkdirAll(dir+"/v2/sub", 0o755), os.WriteFile(dir+"/v1/d/f", []byte("old"), 0o644)))
+	for name, target := range map[string]string{"file": "../v1/d/f", "folder": "../v1/d", "broken": "../v1/gone", "sub/in": "../file", "sub/out": "../../v1/d/f"} {
+		must(t, os.Symlink(target, filepath.Join(dir, "v2", name)))
+	}
+	data, err := vault.OnDisk(dir)
+	must(t, err)
+	v, err := vault.New(vault.Config{Data: data})
+	must(t, err)
+	top := serve(t, v)
+	for folder, want := range map[string][]string{
+		"v2/": {"file 3 ", "folder/f 3 ", "sub/in 0 ../file", "sub/out 3 "},
+		"":    {"v1/d/f 3 ", "v2/broken 0 ../v1/gone", "v2/file 0 ../v1/d/f", "v2/folder 0 ../v1/d", "v2/sub/in 0 ../file", "v2/sub/out 0 ../../v1/d/f"},
+	} {
+		s, err := New(t.Context(), top+folder, Options{})
+		must(t, err)
+		l, err := s.List(t.Context())
+		must(t, err)
+		var got []string
+		for _, f := range l.Files {
+			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("/%s is listed as %q, want %q", folder, got, want)
+		}
+		for _, page := range l.Pages {
+			if sum, err := s.Peek(t.Context(), page); err != nil || sum != page.Sum {
+				t.Errorf("%s%s seems to have changed (%v)", folder, page.Name, err)
+			}
+		}
+	}
+}
