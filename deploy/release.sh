@@ -23,7 +23,7 @@ for platform in "${platforms[@]}"; do
 	mkdir "$work/$name"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
 		go build -trimpath -ldflags "-s -w -X mete/internal/cli.release=$version" -o "$work/$name/mete" ./cmd/mete
-	cp -r LICENSE docs deploy "$work/completions" "$work/$name"
+	cp -r LICENSE README.md docs journal deploy "$work/completions" "$work/$name"
 	# With the order, owners, modes and dates fixed, one commit always gives the same bytes.
 	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX \
 		--mtime="@$(git log -1 --format=%ct)" -c "$name" | gzip -n >"dist/$name.tar.gz"

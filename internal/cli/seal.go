@@ -52,7 +52,8 @@ Each file is held to the vault's own sum. One that has none is read twice, if it
 comes over plain HTTP from another machine; see --read-twice.
 
 A seal is bound to the version that was read, so seal after the upload, and again
-whenever the data changes. Peers treat a seal of another version as absent.
+whenever the data changes. Peers treat a seal of another version as absent, or refuse
+the job if the copy could then lack links, modes or hidden files.
 
 With --reuse, a file whose name, size and version are as in the last seal is not
 read. The seal then misses a change that the vault's ETag misses. So a file whose
