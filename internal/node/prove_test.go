@@ -261,3 +261,34 @@ func TestAPeerThatIsDoneServesOnThoughItsDiskIsFull(t *testing.T) {
 		t.Errorf("done is %t, and the run ended with: %v", done, err)
 	}
 }
+
+// On a crampedDisk no file can be made, once full is set.
+type crampedDisk struct {
+	store.FS
+	full atomic.Bool
+}
+
+func (d *crampedDisk) OpenFile(name string, flag int) (store.File, error) {
+	if flag&os.O_CREATE != 0 && d.full.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.OpenFile(name, flag)
+}
+
+func TestDamageThatTheScrubCannotMendFailsTheRun(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	disk := &crampedDisk{FS: l.disk}
+	l.cfg.Disk = disk
+	done, err := l.run(time.Hour, func(n *Node, stop func()) {
+		defer stop()
+		disk.full.Store(true)
+		if err := os.Truncate(l.cfg.Out, int64(len(l.data))+1); err != nil {
+			t.Error(err)
+		}
+		n.disk.scrubShapes()
+	})
+	if !done || err == nil {
+		t.Errorf("done is %t, and the run ended with: %v", done, err)
+	}
+}
