@@ -336,3 +336,4 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [latin1-dossier-proves-nothing](bug-latin1-dossier-proves-nothing.md): If a path or an ETag was not UTF-8, no dossier proved anything
 - [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling
 - [failed-mend-exits-zero](bug-failed-mend-exits-zero.md): A `get` whose scrub found damage that it could not mend exited with 0
+- [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,11 +33,18 @@ done`
 // guardedScript names its group to the guard, and then becomes the command. The agent could die before it had done so itself.
 const guardedScript = `echo $$ >&3 && exec /bin/sh -c "$1" mete-hook "$2" 3>&-`
 
+func newGuard(shell string) *exec.Cmd {
+	guard := exec.Command(shell, "-c", guardScript, "mete-hook-guard", strconv.Itoa(int(hookGrace/time.Second)))
+	guard.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of a kill of the agent's group
+	// What is meant for the operator's shells must not reach this one: bash would take TMOUT for the limit of its read.
+	guard.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return !strings.HasPrefix(v, "PATH=") })
+	return guard
+}
+
 // runGuarded runs a command in a process group of its own, and sees to it that no later one runs beside it, though this process be killed.
 // The lock is a guard's and not the command's, since that would hand it on to any job that it leaves running.
 func runGuarded(ctx context.Context, command, arg, out string) error {
-	guard := exec.Command("/bin/sh", "-c", guardScript, "mete-hook-guard", strconv.Itoa(int(hookGrace/time.Second)))
-	guard.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of a kill of the agent's group
+	guard := newGuard("/bin/sh")
 	lock, err := store.LockState(out, guardLock)
 	for ; errors.Is(err, store.ErrLocked); lock, err = store.LockState(out, guardLock) {
 		select {
