@@ -337,3 +337,4 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling
 - [failed-mend-exits-zero](bug-failed-mend-exits-zero.md): A `get` whose scrub found damage that it could not mend exited with 0
 - [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended
+- [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed

@@ -414,3 +414,17 @@ func TestAnAgentStartsThoughItsLockWasDeleted(t *testing.T) {
 		s.shell("find out -name lock -delete")
 	}
 }
+
+func TestTheScrubBuysNoFileThatAHookHasConsumed(t *testing.T) {
+	t.Parallel()
+	url, publish := serveDB(t)
+	publish("A", "first")
+	k := &keeper{site: newSite(t, 1), url: url, flags: []string{"--hook", `mv "$1" "$1.unpacked"`, "--scrub=1ms"}}
+	agent := k.agent()
+	agent.await(t, "the hook succeeded", 1)
+	// By the time that the link is put back, the scrub has made many rounds.
+	check(t, os.Remove(filepath.Join(k.dir, "out/p0/current")))
+	if agent.await(t, `"switched"|"failed"`, 2); bytes.Contains(agent.output(), []byte("fetching the piece again")) {
+		t.Errorf("the file counted as rotten:\n%s", agent.output())
+	}
+}
