@@ -320,3 +320,15 @@ func TestChangesOfTheRosterLeaveOnlyAFewFolders(t *testing.T) {
 		t.Errorf("want the first folder and the last two, got %v", folders)
 	}
 }
+
+func TestAHookRunsAgainIfItsFolderWasMovedMeanwhile(t *testing.T) {
+	k := newKeeper(t, "--hook", `exec > "$1/index"; printf half; echo begun >&2; until [ -e go ] || [ ! -e hosts ]; do sleep 0.05; done; printf ' rest'`)
+	k.shell("mkdir old && ln -s old out")
+	agent := k.agent()
+	agent.await(t, "begun\n", 1)
+	k.shell("cp -a old new")
+	k.turn("out", "new")
+	k.shell("touch go")
+	agent.await(t, "the hook succeeded", 1)
+	k.expect("out/p0/current/index", "half rest")
+}
