@@ -8,6 +8,6 @@
 
 **Fix.** It signals the steps of the peers and their watchers, by their numbers.
 
-**Cost.** It needs `squeue`.
+**Cost.** It needs `squeue`. At first that lacked `--all`, and a tester of this mend saw a job in a hidden partition wait for good. The stand-in now hides every job.
 
 **Test.** `TestASignalForThePeersThatComesLateSparesTheCommand` fails without the fix, under stand-ins. The finder's case was run again on real Slurm.

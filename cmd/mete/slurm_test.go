@@ -49,7 +49,9 @@ exit "${status:-0}"`,
 	for task in "$ROOT/task-${id%%[_.]*}".$step-*; do kill -TERM -- "-${task##*-}" 2>/dev/null; done
 done
 while [[ -e $ROOT/pending ]]; do sleep 0.05; done`,
-	"squeue": `for arg; do [[ $arg == --jobs=* ]] && job=${arg#*=}; done
+	// The job's partition is a hidden one.
+	"squeue": `[[ " $* " == *" --all "* ]] || exit 0
+for arg; do [[ $arg == --jobs=* ]] && job=${arg#*=}; done
 for task in "$ROOT/task-${job%_*}".*; do step=${task##*.}; read -r name <"$task" && echo "$name $job.${step%-*}"; done 2>/dev/null | sort -u`,
 	"sinfo": `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
 	// It waits until all the jobs have their rosters ready.
@@ -359,8 +361,8 @@ func TestASlurmCommandGetsItsSignals(t *testing.T) {
 				t.Skip("it needs /proc")
 			}
 			c := newCluster(t)
-			c.command = []string{"bash", "-c", `trap 'touch warned' USR1; kill -USR1 ` + target + `
-[[ -e warned ]] && exec 200<&- && ! flock --nonblock scratch/.1.mete/readers true && touch ran-1`}
+			c.command = []string{"bash", "-c", `trap 'touch warned' USR1; trap 'touch told' TERM; for signal in USR1 TERM; do kill -$signal ` + target + `; done
+[[ -e warned && -e told ]] && exec 200<&- && ! flock --nonblock scratch/.1.mete/readers true && touch ran-1`}
 			c.submit("1").exits(t, 0)
 			c.ranEverywhere("1")
 		})
