@@ -178,6 +178,7 @@ func TestADenialOfAnyKindBehindALinkCanBeSkipped(t *testing.T) {
 			if p.await(t, "/.far/log: .*\n", 1); !bytes.Contains(p.output(), []byte("--skip-denied-links")) {
 				t.Fatalf("it names no way on:\n%s", p.output())
 			}
+			p.kill() // one that is hung up on goes on asking
 			s.seal("--from", "data", "--skip-denied-links")
 			s.getAlone(0, s.url)
 			s.mustHold("a", []byte("a"))
