@@ -1,8 +1,10 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 	"time"
 
@@ -23,6 +25,8 @@ const (
 	contradictionsBorne = 2
 	// CacheLife is how long a cache is given to catch up. nginx's open_file_cache takes a minute unless told otherwise.
 	CacheLife = 2 * time.Minute
+	// folderOutwait is the least that one folder is given, since many reads may ask for it at once.
+	folderOutwait = 20 * time.Second
 )
 
 func (c *contradiction) Error() string { return ErrUnsteady.Error() + ": " + c.what }
@@ -60,6 +64,23 @@ type doubt struct {
 	since time.Time
 }
 
+type doubts map[dataset.Hash]doubt
+
+// add counts a contradiction, and returns a fatal error if that has lasted.
+func (all *doubts) add(key dataset.Hash, what string, outwait time.Duration) error {
+	if *all == nil {
+		*all = doubts{}
+	}
+	d, known := (*all)[key]
+	if d.times++; !known {
+		d.since = time.Now()
+	}
+	if (*all)[key] = d; d.times > contradictionsBorne && time.Since(d.since) >= outwait {
+		return fmt.Errorf("%w: %s", ErrInconsistent, what)
+	}
+	return nil
+}
+
 // conclude takes the outcome of a listing, and makes a contradiction fatal once it has lasted.
 func (m *memory) conclude(l Listing, err error) (Listing, error) {
 	m.mu.Lock()
@@ -71,15 +92,18 @@ func (m *memory) conclude(l Listing, err error) (Listing, error) {
 	if !ok {
 		return l, err
 	}
-	if m.doubts == nil {
-		m.doubts = map[dataset.Hash]doubt{}
+	return l, cmp.Or(m.doubts.add(c.listing, c.what, c.outwait), err)
+}
+
+// concludeFolder is conclude for one folder, which is also asked for outside a listing, as to confirm a read.
+func (m *memory) concludeFolder(folder *url.URL, err error) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	key := sumOf(folder.Host, folder.Path)
+	if c, ok := errors.AsType[*contradiction](err); ok {
+		return cmp.Or(m.folderDoubts.add(key, c.what, max(c.outwait, folderOutwait)), err)
+	} else if err == nil {
+		delete(m.folderDoubts, key)
 	}
-	d, known := m.doubts[c.listing]
-	if d.times++; !known {
-		d.since = time.Now()
-	}
-	if m.doubts[c.listing] = d; d.times > contradictionsBorne && time.Since(d.since) >= c.outwait {
-		return l, fmt.Errorf("%w: %s", ErrInconsistent, c.what)
-	}
-	return l, err
+	return err
 }

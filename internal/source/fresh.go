@@ -61,14 +61,14 @@ func ledByCache(resp *http.Response) bool {
 
 // readEntries lists a folder. The answer to the parameter counts, unless the server may have minded that. Then the plain
 // name's does, if it is the same or comes from no cache: a vault that is failing behind one looks just like a server that minds.
-func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) (entries []entry, resp *http.Response, err error) {
 	if !s.tree || s.trustCache || folder.Host != s.base.Host || folder.RawQuery != "" && folder.RawQuery != s.base.RawQuery {
 		return s.getEntries(ctx, folder)
 	}
+	defer func() { err = s.memory.concludeFolder(folder, err) }()
 	var fresh []entry
 	refusal := errMinded
 	if !s.mindsFresh.Load() {
-		var resp *http.Response
 		fresh, resp, refusal = s.getFresh(ctx, folder)
 		// A server may take the parameter for part of the name and find nothing, or for part of a query that chooses the tree.
 		if refusal == nil && len(choiceIn(resp.Request.URL)) == 0 && (len(fresh) > 0 || s.takesFresh.Load()) {
@@ -78,9 +78,7 @@ func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) ([]entry,
 			return nil, nil, refusal
 		}
 	}
-	var entries []entry
-	var resp *http.Response
-	err := persist(ctx, func() (err error) { // a vault that throttles may never answer two requests in a row
+	err = persist(ctx, func() (err error) { // a vault that throttles may never answer two requests in a row
 		entries, resp, err = s.getEntries(ctx, folder)
 		return err
 	})
