@@ -55,3 +55,60 @@ func TestWhatWaitsForAListingPastACacheEnds(t *testing.T) {
 		}
 	}
 }
+
+// A cache reckons an Age from the vault's Date, even for an answer that it has only passed on.
+func TestASlowClockIsToldFromACache(t *testing.T) {
+	const slow = time.Minute
+	for name, c := range map[string]struct {
+		headers func(path string, since time.Duration) (dated, age time.Duration)
+		sound   bool
+	}{
+		"a slow clock": {func(string, time.Duration) (_, _ time.Duration) { return slow, slow }, true},
+		"and rounding": {func(_ string, since time.Duration) (_, _ time.Duration) {
+			return slow, slow + since.Truncate(time.Second)%(2*time.Second)
+		}, true},
+		"a kept answer":                 {func(_ string, since time.Duration) (_, _ time.Duration) { return slow + since, slow + since }, false},
+		"which a proxy dates anew":      {func(_ string, since time.Duration) (_, _ time.Duration) { return 0, slow + since }, false},
+		"by a slow clock":               {func(_ string, since time.Duration) (_, _ time.Duration) { return time.Hour, slow + since }, false},
+		"or keeps, with the Age it had": {func(string, time.Duration) (_, _ time.Duration) { return 0, slow }, false},
+		"a slow clock, and one folder that is kept": {func(path string, since time.Duration) (_, _ time.Duration) {
+			if path == "/ref/a/" {
+				return slow + since, slow + since
+			}
+			return slow, slow
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+					dated, age := c.headers(r.URL.Path, time.Since(began))
+					aged(w, dated, age)
+					listRelease(w, r, 1)
+				})
+				if !c.sound {
+					wantsTrustCache(t, name, src)
+				} else if must(t, listsRelease(t, src, 1, "/ref/")); time.Since(began) > 5*time.Second {
+					t.Errorf("it took %v", time.Since(began))
+				}
+			})
+		})
+	}
+}
+
+func TestAClockThatHasBeenSetExcusesNoAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			if since := time.Since(began); since < time.Minute {
+				aged(w, time.Hour, time.Hour)
+			} else if r.URL.Path == "/ref/a/" {
+				aged(w, since, since)
+			}
+			listRelease(w, r, 1)
+		})
+		mustList(t, src)
+		time.Sleep(time.Minute)
+		wantsTrustCache(t, "kept", src)
+	})
+}

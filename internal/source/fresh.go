@@ -100,19 +100,52 @@ func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) (entries 
 
 var errMinded = errors.New("the server has minded the parameter")
 
+const (
+	ageRounding = 2 * time.Second
+	// A slow clock is believed after so many answers, so far apart. A kept answer would by then have aged by more than the rounding.
+	clockAnswers = 5
+	clockPause   = 1100 * time.Millisecond
+)
+
 // getFresh is getEntries with the parameter. It takes no answer that is older than the request.
+//
+// A cache reckons Age from the vault's Date, so a slow clock makes even a new answer seem old.
+// But then Date is that far behind and moves on, while Age stands still.
 func (s *httpSource) getFresh(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
-	asked := time.Now()
-	entries, resp, err := s.getEntries(ctx, withFresh(folder))
-	if err != nil {
-		return nil, nil, suspectFresh(err)
+	var lastDate time.Time
+	var least, most time.Duration // that the clock can be slow by, to go by each answer
+	for n := 1; ; n++ {
+		asked := time.Now()
+		entries, resp, err := s.getEntries(ctx, withFresh(folder))
+		if err != nil {
+			return nil, nil, suspectFresh(err)
+		}
+		seconds, _ := strconv.ParseUint(resp.Header.Get("Age"), 10, 32)
+		age := time.Duration(seconds) * time.Second
+		before := age - time.Since(asked) - ageRounding // how old it surely seemed before it was asked for
+		if slow := time.Duration(s.slowBy.Load()); before <= slow {
+			s.slowBy.CompareAndSwap(int64(slow), int64(min(slow, age))) // the clock may have been set
+			return entries, resp, nil
+		}
+		if n == 1 {
+			most = age
+		}
+		least, most = max(least, before), min(most, age)
+		date, err := http.ParseTime(resp.Header.Get("Date"))
+		if err != nil || !date.After(lastDate) || time.Since(date) < before || least > most {
+			return nil, nil, &contradiction{what: fmt.Sprintf("%s is listed by a cache, as it was %d s ago, so two releases could be mixed; "+
+				"have listings bypass the cache, and check the vault's clock, or if the tree has a seal or does not change, add --trust-cache", Redact(folder.String()), seconds)}
+		} else if n == clockAnswers {
+			s.slowBy.Store(int64(most))
+			return entries, resp, nil
+		}
+		lastDate = date
+		select {
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		case <-time.After(clockPause):
+		}
 	}
-	const rounding = 2 // seconds
-	if age, _ := strconv.Atoi(resp.Header.Get("Age")); float64(age) > time.Since(asked).Seconds()+rounding {
-		return nil, nil, &contradiction{what: fmt.Sprintf("%s is listed by a cache, as it was %d s ago, so two releases could be mixed; "+
-			"have listings bypass the cache, or if the tree has a seal or does not change, add --trust-cache", Redact(folder.String()), age)}
-	}
-	return entries, resp, nil
 }
 
 // suspectFresh adds the advice to an error that may pass, or that a server may always answer the parameter with.
