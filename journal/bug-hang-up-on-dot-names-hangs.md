@@ -6,7 +6,7 @@
 
 **Cause.** A hang-up always counted as a fault that may pass, and only 401, 403 and 407 as a denial.
 
-**Fix.** `--skip-denied-links` takes any lasting refusal for a denial. Under that flag or `--skip-unfit-seal`, so is a hang-up on a `HEAD` for a name with a dot, if it comes three times and the tree's top is answered after each.
+**Fix.** `--skip-denied-links` takes any lasting refusal for a denial. Under that flag or `--skip-unfit-seal`, so is a hang-up on a `HEAD` for a name with a dot, if it [keeps coming](bug-dead-backend-passes-for-444.md) while the tree's top is answered.
 
 **Cost.** The flag. Without it mete still waits, and each warning names it: a vault that is failing hangs up too, and to go on would lose what the seal adds.
 

@@ -16,8 +16,9 @@ import (
 
 const (
 	statusHungUp = 444
-	// hangUpsToDeny is how often the vault must hang up on the name, and answer for the URL itself straight after.
-	hangUpsToDeny = 3
+	// To deny a name, the vault must hang up on it once and answer for the URL itself, then twice and answer, and so on
+	// for so many rounds. A balancer that gives some dead backends their turn keeps no such time.
+	hangUpRounds = 4
 )
 
 func hungUp(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) }
@@ -25,12 +26,15 @@ func hungUp(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, sy
 // do is send, but a vault may deny a HEAD for a hidden name by hanging up.
 func (s *httpSource) do(ctx context.Context, method string, u *url.URL, header http.Header) (*http.Response, error) {
 	hidden := method == http.MethodHead && s.tree && u.Host == s.base.Host && strings.Contains("/"+strings.TrimPrefix(u.Path, s.base.Path), "/.")
-	for range hangUpsToDeny {
-		resp, err := s.send(ctx, method, u, header.Clone())
-		if !hidden || !hungUp(err) {
-			return resp, err
-		} else if !s.hangUpsDeny {
-			return nil, fmt.Errorf("%w (if the server is meant to hang up on this name, add --skip-unfit-seal, or to 'mete seal' --skip-denied-links)", err)
+	for round := range hangUpRounds {
+		var resp *http.Response
+		var err error
+		for range round + 1 {
+			if resp, err = s.send(ctx, method, u, header.Clone()); !hidden || !hungUp(err) {
+				return resp, err
+			} else if !s.hangUpsDeny {
+				return nil, fmt.Errorf("%w (if the server is meant to hang up on this name, add --skip-unfit-seal, or to 'mete seal' --skip-denied-links)", err)
+			}
 		}
 		if resp, _ = s.send(ctx, method, s.at(""), http.Header{}); resp == nil {
 			return nil, err
