@@ -11,6 +11,9 @@ A denial of the query no longer sends it to nginx's cache either: it goes by [th
 
 **Cost.** That flag, on such a server. A removed marker that a cache keeps gives the same answers.
 
+**Kin.** After a denial of the query, a redirect that nginx may have kept could still lead to the last release's marker on another server. Now every answer on the way is judged, as for a listing.
+A tester saw that by reading. `TestACachesRedirectVouchesForNoMarker` fails without it.
+
 **Rejected.** Trying the query on a listed file. A cache then fetches that whole file from the vault, and that is billed.
 
 **Test.** `TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord` and `TestAFileThatTheVaultDeniesIsNotTakenFromACache`, which fail without the fix.

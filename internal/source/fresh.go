@@ -46,18 +46,13 @@ func keepFresh(req, first *http.Request) {
 // TrustCacheAdvice ends an error that may come of the parameter.
 const TrustCacheAdvice = "if the server minds mete-fresh in a query, and no cache keeps its answers, add --trust-cache"
 
-// mayBeCached reports whether an answer does not show that it is the vault's own. HTTP has a cache give its Age, but nginx's gives no sign.
-func mayBeCached(h http.Header) bool {
-	return h.Get("Age") != "" || nginxKin.MatchString(h.Get("Server"))
+// mayBeCached reports whether an answer, or some redirect on the way to it, does not show that it is the vault's own.
+// HTTP has a cache give its Age, but nginx's gives no sign.
+func mayBeCached(resp *http.Response) bool {
+	return resp != nil && (resp.Header.Get("Age") != "" || nginxKin.MatchString(resp.Header.Get("Server")) || mayBeCached(resp.Request.Response))
 }
 
 var nginxKin = regexp.MustCompile(`(?i)nginx|openresty|tengine|angie`)
-
-// ledByCache reports whether some redirect on the way to an answer may have been a cache's, and so lead to an old release.
-func ledByCache(resp *http.Response) bool {
-	hop := resp.Request.Response
-	return hop != nil && (mayBeCached(hop.Header) || ledByCache(hop))
-}
 
 // readEntries lists a folder. The answer to the parameter counts, unless the server may have minded that. Then the plain
 // name's does, if it is the same or comes from no cache: a vault that is failing behind one looks just like a server that minds.
@@ -87,7 +82,7 @@ func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) (entries 
 		return nil, nil, err
 	case refusal == nil && s.folderPage("", folder, fresh) == s.folderPage("", folder, entries):
 		s.takesFresh.CompareAndSwap(false, len(fresh) > 0)
-	case !mayBeCached(resp.Header) && !ledByCache(resp):
+	case !mayBeCached(resp):
 		s.mindsFresh.Store(!s.takesFresh.Load())
 	case refusal == nil:
 		return nil, nil, &contradiction{outwait: CacheLife, what: fmt.Sprintf("%s is listed otherwise past any cache; clear the cache and run again, or %s", Redact(folder.String()), TrustCacheAdvice)}
@@ -177,7 +172,7 @@ func (s *httpSource) askAbout(ctx context.Context, u *url.URL, header http.Heade
 		return resp, suspectFresh(refusal)
 	}
 	resp, err := s.do(ctx, http.MethodHead, u, header)
-	if err == nil && mayBeCached(resp.Header) {
+	if err == nil && mayBeCached(resp) {
 		resp.Body.Close()
 		return nil, refusal
 	}

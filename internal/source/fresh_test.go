@@ -412,3 +412,22 @@ func TestAFileThatTheVaultDeniesIsNotTakenFromACache(t *testing.T) {
 		t.Errorf("%+v, %v", f, err)
 	}
 }
+
+// The cache has kept a redirect to the last release, which has its marker.
+func TestACachesRedirectVouchesForNoMarker(t *testing.T) {
+	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Host == "other" {
+			asNginx(w, 22, 1)
+		} else if w.Header().Set("Server", "nginx"); strings.HasSuffix(r.URL.Path, "/") {
+			listRelease(w, r, 2)
+		} else if r.URL.RawQuery != "" {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			http.Redirect(w, r, "http://other/v1"+r.URL.Path, http.StatusFound)
+		}
+	})
+	mustList(t, src)
+	if f, err := src.Stat(PastCaches(t.Context()), ".done"); !errors.Is(err, ErrDenied) {
+		t.Errorf("%+v, %v", f, err)
+	}
+}
