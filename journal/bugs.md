@@ -179,6 +179,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar (open in part)
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
 - [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache
+- [loose-name-refuses-small-file](bug-loose-name-refuses-small-file.md): A sound file of up to 1 MiB was refused as a maintenance page
 - [dead-backend-passes-for-444](bug-dead-backend-passes-for-444.md): With `--skip-unfit-seal`, one dead backend of two passed for a denial
 - [slow-clock-passes-for-cache](bug-slow-clock-passes-for-cache.md): A vault whose clock was slow was refused behind a sound proxy
 - [aged-listing-stalls-reads](bug-aged-listing-stalls-reads.md): Behind a cache that ignores the query, `get` began and then stood still

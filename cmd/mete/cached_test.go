@@ -160,6 +160,45 @@ func TestAMaintenancePageOfAnyKindReplacesNoFile(t *testing.T) {
 	}
 }
 
+func TestASmallFileThatIsServedInItsSealsPlaceTooCanBeSynced(t *testing.T) {
+	const data = "acgt"
+	mirror := []string{"--canonical", "/pub/v2.db"}
+	for name, c := range map[string]struct {
+		path    string
+		flags   []string
+		refused bool
+	}{
+		"a query chooses it at a mirror": {"download?id=v2", mirror, false},
+		"a mirror redirects to it":       {"moved", mirror, false},
+		"any name gets it":               {"latest", nil, true},
+		"any name gets it at a mirror":   {"latest", mirror, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+				if strings.HasPrefix(r.URL.Path, "/moved") {
+					http.Redirect(w, r, "/v2.db", http.StatusFound)
+					return true
+				}
+				w.Header().Set("ETag", `"v2"`)
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader(data))
+				return true
+			}))
+			if s.succeeds(s.url+c.path, c.flags...) == c.refused {
+				t.Fatalf("refused should be %v:\n%s", c.refused, s.peers["p0"].output())
+			} else if c.refused {
+				if out := s.peers["p0"].output(); !bytes.Contains(out, []byte("--skip-unfit-seal")) {
+					t.Fatalf("it names no way on:\n%s", out)
+				}
+				s.getAlone(0, s.url+c.path, append([]string{"--skip-unfit-seal"}, c.flags...)...)
+			}
+			if !s.holds("p0", []byte(data)) {
+				t.Error("the copy is wrong")
+			}
+		})
+	}
+}
+
 func TestAHiddenMarkerIsAskedForPastAProxysCache(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("half"))

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"net/url"
@@ -27,12 +28,23 @@ func (s *httpSource) object(f dataset.File, u *url.URL) string {
 	if s.canonical != "" {
 		return s.canonical + suffix(f, s.tree)
 	}
+	return objectAt(u)
+}
+
+func objectAt(u *url.URL) string {
 	choice := choiceIn(u)
 	if len(choice) == 0 {
 		return u.Path
 	}
 	sum := sha256.Sum256([]byte(choice.Encode())) // it is logged and stored, and may be a secret all the same
 	return fmt.Sprintf("%s?%x", u.Path, sum[:16])
+}
+
+type asServedKey struct{}
+
+// AsServed has a web server's Stat and Seal under ctx name the object that answered, and not the canonical one.
+func AsServed(ctx context.Context) context.Context {
+	return context.WithValue(ctx, asServedKey{}, true)
 }
 
 // choiceIn returns the parameters that may choose the object.
