@@ -20,4 +20,10 @@ which must be waited for, so there the flag is named in each warning. A tree who
 
 **Rejected.** No fallback at all. Simple servers take a query for part of the name, and each would need the flag.
 
-**Left.** A cache that gives no `Age` and does not call itself nginx passes for the vault. That is what is open of [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md).
+**Left.** A cache that gives no `Age` and does not call itself nginx passes for the vault. [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md) says why no client can tell.
+`TestADenialThatPassesLeavesNoListingToACacheThatGivesNoSign` is expected to fail.
+
+A server that always fails on the parameter is waited for without end, unless the flag is given (fresh-query-always-fails). So is a tree with no seal whose files alone fail on it, as the seal is asked for so.
+After a 429, or a redirect to a host that is down, the warnings do not name the flag.
+A vault that is down behind a cache gives the same answers for as long as it is down: to list without the parameter is the bug above, and to give up fails a night that waiting would save.
+One case of `TestAServerThatMindsAQueryIsListedWithout` is expected to fail, as is `TestATreeIsNotWaitedForBecauseItsFilesFailOnAQuery`.

@@ -17,3 +17,5 @@ A tester saw that by reading. `TestACachesRedirectVouchesForNoMarker` fails with
 **Rejected.** Trying the query on a listed file. A cache then fetches that whole file from the vault, and that is billed.
 
 **Test.** `TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord` and `TestAFileThatTheVaultDeniesIsNotTakenFromACache`, which fail without the fix.
+
+**Left.** Without the flag the agent waits for ever, where 0790001 switched. `TestAFileThatIsNotFoundWithAQueryIsAskedForWithout` is expected to fail.

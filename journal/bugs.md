@@ -178,7 +178,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (open in part)
 - [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar (open in part)
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
-- [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache
+- [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache (open in part)
 - [loose-name-refuses-small-file](bug-loose-name-refuses-small-file.md): A sound file of up to 1 MiB was refused as a maintenance page
 - [dead-backend-passes-for-444](bug-dead-backend-passes-for-444.md): With `--skip-unfit-seal`, one dead backend of two passed for a denial
 - [slow-clock-passes-for-cache](bug-slow-clock-passes-for-cache.md): A vault whose clock was slow was refused behind a sound proxy
@@ -216,7 +216,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
 - [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)
 - [marker-link-to-folder](bug-marker-link-to-folder.md): An agent never saw a marker that was a link to a folder
-- [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker was never seen on a server whose files answer a query with 404
+- [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker was never seen on a server whose files answer a query with 404 (open in part)
 - [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
@@ -306,7 +306,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [stopped-blamer-holds-fleet](bug-stopped-blamer-holds-fleet.md): A peer that was stopped after it had found the hash wrong kept the others from exiting
 - [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
-- [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one
+- [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one (open in part)
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
 - [tight-repair-drops-acl](bug-tight-repair-drops-acl.md): A repair with no room for a second copy dropped the access list
 - [timed-out-notice-is-dropped](bug-timed-out-notice-is-dropped.md): A parting notice to a silent member was given up

@@ -150,6 +150,19 @@ func TestADenialThatPassesLeavesNoListingToACache(t *testing.T) {
 	}
 }
 
+// This cache sends neither Server nor Age.
+func TestADenialThatPassesLeavesNoListingToACacheThatGivesNoSign(t *testing.T) {
+	var fault atomic.Pointer[http.HandlerFunc]
+	fault.Store(new(status(http.StatusForbidden)))
+	var mixed error
+	if l, err := behindCache(t, &fault).List(t.Context()); err == nil {
+		if f, _ := dataset.Find(l.Files, "a/x"); f.Version != `"2"` {
+			mixed = fmt.Errorf("a/x is listed as %+v", f)
+		}
+	}
+	knownbug.Expect(t, "fresh-listing-falls-back-to-cache", mixed)
+}
+
 // wantsTrustCache demands that a listing ends, and names the flag.
 func wantsTrustCache(t *testing.T, name string, src Source) {
 	t.Helper()
@@ -292,6 +305,7 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 			if err == nil || Fatal(err) || !strings.Contains(err.Error(), "--trust-cache") {
 				t.Errorf("%s: %v", name, err)
 			}
+			t.Run(name, func(t *testing.T) { knownbug.Expect(t, "fresh-query-always-fails", err) })
 		} else if err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else {
@@ -304,7 +318,7 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 }
 
 func TestAFolderThatMindsAQueryIsListedWithout(t *testing.T) {
-	for _, status := range []int{http.StatusForbidden, http.StatusMovedPermanently} {
+	for _, status := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusMovedPermanently} {
 		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/ref/a/" && r.URL.RawQuery != "" {
 				w.Header().Set("Location", r.URL.Path)
@@ -315,7 +329,9 @@ func TestAFolderThatMindsAQueryIsListedWithout(t *testing.T) {
 				listRelease(w, r, 2)
 			}
 		})
-		if err := listsRelease(t, src, 2, "/ref/"); err != nil {
+		if err := listsRelease(t, src, 2, "/ref/"); status == http.StatusNotFound {
+			t.Run("not found", func(t *testing.T) { knownbug.Expect(t, "subfolder-minds-fresh-query", err) })
+		} else if err != nil {
 			t.Errorf("%d: %v", status, err)
 		}
 	}
@@ -395,6 +411,35 @@ func TestAFileThatDeniesAQueryIsAskedForWithout(t *testing.T) {
 			t.Errorf("denies %v: %+v, %v", denies, f, err)
 		}
 	}
+}
+
+func TestAFileThatIsNotFoundWithAQueryIsAskedForWithout(t *testing.T) {
+	_, err := filesAnswerAQuery(t, http.StatusNotFound).Stat(PastCaches(t.Context()), ".done")
+	knownbug.Expect(t, "marker-minds-fresh-query", err)
+}
+
+// A look at a tree with no seal asks for one so, and waits for as long as the error may pass.
+func TestATreeIsNotWaitedForBecauseItsFilesFailOnAQuery(t *testing.T) {
+	_, err := filesAnswerAQuery(t, http.StatusInternalServerError).Stat(PastCaches(t.Context()), ".mete.seal")
+	if Fatal(err) {
+		err = nil
+	}
+	knownbug.Expect(t, "fresh-query-always-fails", err)
+}
+
+// filesAnswerAQuery has listed a tree whose folders take a query, and whose files answer one with this status.
+func filesAnswerAQuery(t *testing.T, status int) Source {
+	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/") {
+			listRelease(w, r, 1)
+		} else if r.URL.RawQuery != "" {
+			w.WriteHeader(status)
+		} else {
+			asNginx(w, 22, 1)
+		}
+	})
+	mustList(t, src)
+	return src
 }
 
 func TestAFileThatTheVaultDeniesIsNotTakenFromACache(t *testing.T) {
