@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestDamageThatTheScrubCannotMendFailsTheRun` fails without the fix.
+
+**Second fix.** If the file grew again just after the mend, `get` stayed past its `--linger`, waiting for a repair that was not running (writer-outlasts-linger, found by the same tester).
+It now waits only for a repair of pieces, and exits with 1. `TestAFileThatGrowsAgainAtEachMendDoesNotOutlastTheLinger` hangs without that.

@@ -292,3 +292,33 @@ func TestDamageThatTheScrubCannotMendFailsTheRun(t *testing.T) {
 		t.Errorf("done is %t, and the run ended with: %v", done, err)
 	}
 }
+
+// On a busyDisk another program adds to a file at each sync of a folder, once grow is set.
+type busyDisk struct {
+	store.FS
+	grow atomic.Pointer[func()]
+}
+
+func (d *busyDisk) SyncDir(name string) error {
+	if grow := d.grow.Load(); grow != nil {
+		(*grow)()
+	}
+	return d.FS.SyncDir(name)
+}
+
+func TestAFileThatGrowsAgainAtEachMendDoesNotOutlastTheLinger(t *testing.T) {
+	t.Parallel()
+	l := newLoner(t)
+	disk := &busyDisk{FS: l.disk}
+	l.cfg.Disk = disk
+	grow := func() { _ = os.Truncate(l.cfg.Out, int64(len(l.data))+1) } // the mend takes the name away for a moment
+	done, err := l.run(time.Hour, func(n *Node, _ func()) {
+		grow()
+		disk.grow.Store(&grow)
+		n.disk.scrubShapes()
+		n.leave()
+	})
+	if !done || err == nil {
+		t.Errorf("done is %t, and the run ended with: %v", done, err)
+	}
+}
