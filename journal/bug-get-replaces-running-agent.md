@@ -19,4 +19,7 @@ An agent on the output of a `get` bought everything again, also while that ran. 
 **Later.** An agent also takes what an unfinished `get` had saved, and the copy before that, with its count of reads (`TestAnAgentBuysNothingThatAnUnfinishedGetHadSaved`, which fails without).
 Unless the disk can clone, that takes room for a second copy.
 
-**Left.** `get` takes nothing from an agent. A version that is named by way of a `versions` that is a link is not known for the agent's.
+**Second fix.** Where `versions` was a link, `get` still put another dataset behind `current`, as nothing leads from such a version back to its agent. It now refuses any output that has a version's name,
+so also that of an agent that is stopped. `TestGetLeavesAnAgentsVersionAloneWhereverItLies` fails without that.
+
+**Left.** `get` takes nothing from an agent. That breaks no promise: an agent's versions are other outputs than the one that `get` is given.

@@ -42,6 +42,24 @@ func TestGetLeavesARunningAgentsFolderAlone(t *testing.T) {
 	s.getAlone(0, s.url, "--trust-mtime", "--force")
 }
 
+func TestGetLeavesAnAgentsVersionAloneWhereverItLies(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.shell("mkdir -p big out/p0 && ln -s ../../big out/p0/versions")
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	version, err := os.Readlink(filepath.Join(s.dir, "out/p0/current"))
+	check(t, err)
+	s.publish("other/b", []byte("b"))
+	s.url += "other/"
+	for _, out := range []string{"out/p0/" + version, "big/" + filepath.Base(version)} {
+		get := s.beside("get", "--force", "--out", out)
+		get.exits(t, 1)
+		get.await(t, "a version that an agent keeps", 1)
+		s.mustHold("current/a", []byte("a"))
+	}
+}
+
 func TestAnAgentLeavesARunningGetsOutputAlone(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))
