@@ -86,7 +86,11 @@ func (d *Depot) takeJotted(j store.Jotting) error {
 	} else if err != nil {
 		return err
 	}
-	if jotted(d.job, j, data) {
+	switch {
+	case !jotted(d.job, j, data):
+	case j.Was != dataset.Hash{} && j.Was != dataset.Hash(j.Note[1:]): // one of the two is damaged, so this counts as a first read
+		d.parts[j.Piece] = data
+	default:
 		d.remnants[j.Piece] = []remnant{{uint32(j.Piece), 0, uint32(len(data)), sha256.Sum256(data)}}
 		delete(d.parts, j.Piece) // which a second read may have corrected
 	}

@@ -6,11 +6,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"mete/internal/depot"
+	"mete/internal/protocol"
 	"mete/internal/source"
+	"mete/internal/store"
 )
 
 // The vault stalls before the last chunk of the first piece's second read, and the peer is stopped.
@@ -56,4 +61,26 @@ func TestAStopInASecondReadCostsNoThird(t *testing.T) {
 	if reads > 2 {
 		t.Errorf("the first chunk was paid for %d times", reads)
 	}
+}
+
+// A finished copy was deleted. Under a weak sum its first piece was read once, damaged, and only jotted down. The next run has no sum.
+func TestAJottedPieceThatDiffersFromWhatWasSavedIsReadASecondTime(t *testing.T) {
+	l := newLoner(t)
+	size, j := int64(len(l.data)), l.cfg.Job
+	l.finishes(size)
+	l.must(os.Remove(l.cfg.Out))
+	s, recovered, err := OpenStore(l.cfg.Out, j, store.Policy{})
+	l.must(err)
+	d := depot.New(s, recovered, &protocol.Config{Job: j})
+	for piece, data := range slices.Collect(slices.Chunk(slices.Clone(l.data), int(l.pieceSize())))[:2] {
+		if piece == 0 {
+			data[0] ^= 1
+		}
+		d.JotPiece(piece, j.Root(piece, data))
+		l.must(s.WriteRemnant(piece, 0, data))
+	}
+	l.must(s.Close())
+
+	l.cfg.ReadTwice = true
+	l.finishes(2*size - 3*l.pieceSize() + int64(j.ChunkSize)) // and a third read of the damaged chunk
 }

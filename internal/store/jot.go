@@ -16,6 +16,7 @@ import (
 type Jotting struct {
 	Piece int
 	Note  []byte
+	Was   dataset.Hash // in Recovered, the root that the piece was last settled with, if any
 }
 
 type jotter struct {
@@ -44,10 +45,13 @@ func (s *Store) Jot(piece int, note []byte) {
 }
 
 // readJottings returns those on pieces that are not saved.
-func (s *Store) readJottings() (jotted []Jotting) {
+func (s *Store) readJottings(past *history) (jotted []Jotting) {
 	s.jotter.size, _ = s.scanJottings(s.framer, s.layout, func(j Jotting) {
 		if !s.pieces[j.Piece].saved {
-			jotted = append(jotted, Jotting{j.Piece, bytes.Clone(j.Note)})
+			if j.Note, j.Was = bytes.Clone(j.Note), past.lost[j.Piece]; past.pieces[j.Piece].Settled {
+				j.Was = past.pieces[j.Piece].Root
+			}
+			jotted = append(jotted, j)
 		}
 	})
 	return jotted
@@ -66,7 +70,7 @@ func (h home) scanJottings(f framer, layout *dataset.Layout, each func(Jotting))
 	const head = 4
 	return f.scanFile(h.fs, h.path(jottingsName), head+layout.PieceSize()+64, func(entry []byte) {
 		if len(entry) > head && binary.BigEndian.Uint32(entry) < uint32(layout.Pieces()) {
-			each(Jotting{int(binary.BigEndian.Uint32(entry)), entry[head:]})
+			each(Jotting{Piece: int(binary.BigEndian.Uint32(entry)), Note: entry[head:]})
 		}
 	})
 }
