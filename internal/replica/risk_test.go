@@ -2,13 +2,17 @@ package replica
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/node"
+	"mete/internal/protocol/verify"
+	"mete/internal/store"
 )
 
 // all makes one change of several.
@@ -84,5 +88,36 @@ func TestACopyOfAnEarlierReleaseTakesAGuestThatTrustsItsOrders(t *testing.T) {
 	host.StoreID = dataset.Hash{1} // such a release gave the job another name
 	if j := newJob(t, trustingOrders); node.StoredAs(save(t, host, 21, true), j) == j {
 		t.Error("the copy would be replaced")
+	}
+}
+
+// A seal job keeps the chunks of an earlier one that do not fill its larger pieces. Its table may never come to judge them.
+func TestASealJobInBetweenDoesNotVouchForChunksThatItOnlyBorrowed(t *testing.T) {
+	wary := func(s *job.Spec) { s.Peers = 200 }
+	sealed := newJob(t, all(wary, trustingOrders, func(s *job.Spec) {
+		s.Rule, s.PieceChunks, s.SealPages = job.Seal, 20, make([]dataset.Hash, 2)
+		s.Files = append(s.Files, dataset.File{Size: 11 * sha256.Size, Seal: true})
+	}))
+	for _, readRound := range []bool{false, true} {
+		out := save(t, newJob(t, all(wary, trustingOrders)), 5, true)
+		if succeed(t, out, sealed); len(open(t, out).remnants[2]) == 0 {
+			t.Fatal("the seal job keeps no half piece")
+		}
+		if readRound {
+			st, _, err := node.OpenStore(out, sealed, store.Policy{})
+			check(t, err)
+			p, data := truth(sealed, 2)
+			check(t, st.WritePiece(p, data))
+			depot.KeepRecord(st, verify.OwnRead(2, p.Root))
+			_, err = st.Sync()
+			check(t, errors.Join(err, st.Close()))
+		}
+		succeed(t, out, newJob(t, wary))
+		if r := open(t, out); r.holds(4) {
+			t.Errorf("where the rest of that piece was read is %t, a job that trusts no orders has what they settled", readRound)
+		}
+		if succeed(t, out, newJob(t, all(wary, trustingOrders))); len(open(t, out).settled) < 5 {
+			t.Error("the first job has lost some of what it saved")
+		}
 	}
 }

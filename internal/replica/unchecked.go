@@ -152,11 +152,18 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*
 	sure.settled, sure.remnants, sure.owed, sure.barred = maps.Clone(r.settled), maps.Clone(r.remnants), map[int]bool{}, map[int]bool{}
 	sure.borrowed = maps.Clone(r.borrowed)
 	rest.settled, rest.remnants, rest.unsure = map[int]dataset.Hash{}, nil, true
+	if sealed && signs(j) { // what it borrowed is no better for that, and the job that it came from speaks for itself
+		for piece := range r.borrowed {
+			if delete(sure.remnants, piece); !r.Finished && r.wasRead(piece) && !r.inTable(table, piece) {
+				delete(sure.settled, piece)
+			}
+		}
+	}
 	for _, f := range pairs(j, r) {
 		s, want := r.standing(j, f, p, donors), j.Files[f.file].Checksum
 		barred := s.bars(j, f.file)
 		sure.barred[f.old] = barred
-		switch _, whole := r.roots(f.old); {
+		switch _, whole := sure.roots(f.old); {
 		case whole && want.Known() && !want.Presumed: // mayHave tries it
 		case whole && (s.sum || barred && !sealed): // it may have failed though no record says so, as earlier releases kept none
 			sure.owed[f.old] = true
