@@ -192,13 +192,22 @@ type verdicts struct {
 	sync.Mutex              // also for any other writer of the note, while the node runs
 	failing    map[int]bool // by file, of those that have ever failed
 	unnoted    bool
-	noted      time.Time
+	untold     []dataset.File // that have failed since the last sync began
+	hurried    time.Time      // when a verdict last had a sync of its own
 }
 
-// judged follows the trying of a file's sum. If many fail together, all but the first are noted with the next sync.
-func (n *Node) judged(file int, match bool) {
+func (v *verdicts) takeUntold() (files []dataset.File) {
+	v.Lock()
+	defer v.Unlock()
+	files, v.untold = v.untold, nil
+	return files
+}
+
+// judged follows the trying of a file's sum, and reports whether to sync at once. If many fail together, all but the first wait for the next sync.
+func (n *Node) judged(file int, match bool) (now bool) {
 	v := &n.verdicts
 	v.Lock()
+	defer v.Unlock()
 	news := v.failing[file] == match
 	if news {
 		if v.failing[file], v.unnoted = !match, true; !match {
@@ -208,10 +217,13 @@ func (n *Node) judged(file int, match bool) {
 			depot.NoteMismatch(n.disk.depot.Store, file)
 		}
 	}
-	now := news && time.Since(v.noted) > syncEvery
-	if v.Unlock(); now {
-		n.noteVerdicts()
+	if !match {
+		v.untold = append(v.untold, n.job.Files[file])
 	}
+	if now = (news || !match) && time.Since(v.hurried) > syncEvery; now {
+		v.hurried = time.Now()
+	}
+	return now
 }
 
 func (n *Node) noteVerdicts() {
@@ -221,7 +233,7 @@ func (n *Node) noteVerdicts() {
 	if !v.unnoted || n.cfg.home == "" || !keepsSums(n.job) {
 		return
 	}
-	defer func() { v.unnoted, v.noted = false, time.Now() }()
+	v.unnoted = false
 	err := editSums(n.cfg.home, func(noted map[string]notedSum) {
 		for file, failing := range v.failing {
 			f := n.job.Files[file]
