@@ -167,6 +167,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [jotted-repair-keeps-flip](bug-jotted-repair-keeps-flip.md): A damaged repair that was only jotted down outlived its sum
 - [seal-job-launders-remnants](bug-seal-job-launders-remnants.md): A seal job in between vouched for chunks that it had only borrowed
 - [kill-forgets-failed-hash](bug-kill-forgets-failed-hash.md): A kill just after a hash had failed forgot that
+- [wrong-command-rejudges-seed](bug-wrong-command-rejudges-seed.md): A wrong command overwrote the verdict on the seed's age
 - [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [emptied-version-reopens-folder](bug-emptied-version-reopens-folder.md): An emptied version came back with its private folders open

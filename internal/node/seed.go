@@ -2,6 +2,8 @@ package node
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"mete/internal/store"
@@ -11,6 +13,7 @@ import (
 // that has begun. The verdict is on the disk before the first vote is counted, and stands until the peer is done.
 // Whoever then loses the copy begins a new night, and liars may have had weeks to take their places.
 
+// seedNote has a line for each job since the last done, so that a wrong command overwrites none.
 const seedNote = "seed"
 
 // seedIsOld reports whether this peer must suppose that the liars chose their places.
@@ -26,17 +29,18 @@ func seedIsOld(cfg Config) (bool, error) {
 	}
 	// By the later of two clocks, so that one that is slow admits no forgery.
 	old := !j.FreshAt(time.Now().Add(max(cfg.vaultAhead, 0)))
-	switch string(noted) {
-	case verdict(true):
+	lines := strings.FieldsFunc(string(noted), func(r rune) bool { return r == '\n' })
+	switch {
+	case slices.Contains(lines, verdict(true)):
 		return true, nil
-	case verdict(false):
+	case slices.Contains(lines, verdict(false)):
 		if drawn, _ := j.Drawn(); old {
 			cfg.Log.Warn("going on with a night that began while its seed was fresh; if chosen machines may have been broken into since, "+
 				"give the fleet a new seed, which keeps what is saved", "drawn", drawn.UTC())
 		}
 		return false, nil
 	}
-	return old, store.WriteNote(cfg.Out, seedNote, []byte(verdict(old)))
+	return old, store.WriteNote(cfg.Out, seedNote, []byte(strings.Join(append(lines, verdict(old)), "\n")))
 }
 
 // warnOfOldSeed comes before the wait that the core will explain. A peer that has all its pieces has no such wait.
