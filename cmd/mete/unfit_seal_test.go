@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"os"
@@ -221,4 +222,13 @@ func TestASealThatIsNewerThanTheListingIsNotTakenForStale(t *testing.T) {
 	if !s.holds("p0", tuesday) {
 		t.Error("a wrong copy")
 	}
+}
+
+func TestHashesAreLeaveToGoWithoutASealOfAnotherChunkSize(t *testing.T) {
+	s, data := newWebServer(t, 1), randomBytes("monday", 4*chunkSize)
+	s.publish("genome", data)
+	s.seal(fmt.Sprint("--chunk-size=", chunkSize+1))
+	replaceFile(t, s.dir, "sums", fmt.Appendf(nil, "%x  genome\n", sha256.Sum256(data)))
+	s.getAlone(0, s.url, "--checksums", "sums")
+	s.mustHold("genome", data)
 }
