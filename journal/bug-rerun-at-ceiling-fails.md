@@ -8,7 +8,8 @@
 
 **Fix.** The check that a run begins with is no longer held to that. It is still counted, and data, idle checks and waits keep their limits. Runs that never get as far as their job share one ceiling.
 
-**Cost.** Each such run passes the ceiling by a trailer, mostly one chunk, unless it has `--trust-mtime`. That is the older bug again, and the lesser.
+**Cost.** Each such run passes the ceiling by the seal's footer, a chunk or two, unless it has `--trust-mtime`. That is the older bug again, and the lesser.
+A tester found that at first it bought the whole trailer, whose hash is in the footer, and also passed the ceiling for a damaged seal with a strong ETag. `TestARerunAtTheCeilingReadsNoMoreOfTheSealThanShowsWhetherItIsNew` holds both.
 
 No program avoids both. Take a night with no change, and one with new data and a new seal, all under the old ETags. Until a chunk is read, a peer that runs alone sees the same in both.
 If it says done without a read, it is wrong in the second. If it fails or waits, it does not finish the second, which has a whole ceiling to spend. So it reads in both, at every run, and enough runs pass any ceiling.

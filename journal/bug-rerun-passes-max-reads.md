@@ -18,7 +18,7 @@ The first form of this fix let idle checks use all the room, and held a new rost
 Nothing unbilled tells a rerun from a night that kept every mtime and size.
 
 **Left.** The fix also refused a rerun with no read to spare. That was [rerun-at-ceiling-fails](bug-rerun-at-ceiling-fails.md), which is worse, and so that part is undone; its entry shows that no program avoids both.
-So each run that begins at the ceiling pays for a trailer, and an agent for one at each look before its job starts. No data is read, and `--trust-mtime` spares the trailer too.
+So each run that begins at the ceiling pays for the seal's footer, and an agent for one at each look before its job starts. No data is read, and `--trust-mtime` spares the trailer too.
 
 **Test.** `TestRerunsOfAFinishedJobDoNotPassTheCeiling` is expected to fail without that flag. `TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease` fails without the fix.
 `TestAFinishedJobAtItsCeilingHoldsUpNoOther` has each way on, and `TestAnIdleAgentsChecksLeaveItRoomToStartAgain` the half.

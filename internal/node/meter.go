@@ -52,6 +52,7 @@ const firstWait = 10
 type payment struct {
 	sealReader
 	part   string
+	afresh bool // other bytes may have its version
 	again  bool // this version of it has been read before
 	inVain bool // and is read again only in the hope of another: by a SealWatch, or by a look after one that found it unfit
 	chunks int  // that have been paid for
@@ -77,7 +78,7 @@ func (p *payment) charge(chunks int) error {
 		most -= *p.reserve
 	} else if p.waits && !p.check {
 		most = (most + firstWait - 1) / firstWait
-	} else if p.check && !p.waits && m.node == nil && !p.terms.TrustMtime {
+	} else if p.check && !p.waits && m.node == nil && !p.terms.TrustMtime && (p.afresh || p.part != "trailer") {
 		p.spent = 0 // a run can't say done without this check, and it may be the next night's first read
 	}
 	if n := m.node; n != nil && (p.waits || sameData(p.listed, n.job.Files) && (p.check || most > 0 && !n.Status().Complete)) {

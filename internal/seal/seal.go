@@ -91,6 +91,11 @@ var errDamaged = errors.New("the seal is damaged or is not a seal; publish a new
 // ReadTrailer returns the bytes for Parse, from a seal of sealSize bytes. It calls
 // readAt at most twice, at chunk boundaries and for no chunk twice, and fails only if that does.
 func ReadTrailer(sealSize int64, chunkSize int, readAt func(off int64, buf []byte) error) ([]byte, error) {
+	return RereadTrailer(nil, sealSize, chunkSize, readAt)
+}
+
+// RereadTrailer is ReadTrailer where a sound trailer may be known. If the footer, which has its hash, is still that one's, it reads no more.
+func RereadTrailer(known []byte, sealSize int64, chunkSize int, readAt func(off int64, buf []byte) error) ([]byte, error) {
 	if sealSize < footerSize {
 		return nil, nil
 	}
@@ -98,6 +103,9 @@ func ReadTrailer(sealSize int64, chunkSize int, readAt func(off int64, buf []byt
 	tail := make([]byte, sealSize-chunkOf(footerSize))
 	if err := readAt(chunkOf(footerSize), tail); err != nil {
 		return nil, err
+	}
+	if bytes.HasSuffix(known, tail[len(tail)-footerSize:]) {
+		return known, nil
 	}
 	foot, err := parseFooter(tail)
 	size := int64(foot.TrailerSize)
