@@ -406,3 +406,34 @@ func TestALateSealKeepsWhatAJobWithNoLiarsHadSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestOneDamagedByteAndAFirstHashCostOnePiece(t *testing.T) {
+	kinds := jobKinds()
+	for _, c := range []struct {
+		was, is              string
+		mtime                bool // then the file may well have changed
+		settled, provisional int
+	}{
+		{was: "crash", is: "crash+hash", settled: 10}, // of which the node checks each
+		{was: "quorum", is: "checksum", provisional: 10},
+		{was: "crash", is: "crash+hash", mtime: true},
+		{was: "crash+stale", is: "crash+hash"},
+	} {
+		kinds["crash+stale"] = all(kinds["crash+hash"], func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" })
+		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }
+		out := save(t, newJob(t, all(kinds[c.was], dated)), 21, true)
+		rot(t, filepath.Join(out, "a"), 0)
+		succeed(t, out, newJob(t, all(kinds[c.is], dated)))
+		r, settled, provisional := open(t, out), 0, 0
+		for piece := range 10 {
+			if _, ok := r.settled[piece]; ok {
+				settled++
+			} else if r.holds(piece) {
+				provisional++
+			}
+		}
+		if settled != c.settled || provisional != c.provisional {
+			t.Errorf("%+v: %d pieces are settled and %d provisional", c, settled, provisional)
+		}
+	}
+}
