@@ -7,17 +7,19 @@ So did every later try, without reading, though the vault and the list were then
 
 **Cause.** What a quorum has settled stays settled in that job, and nothing in the job's name changes when the data does under its old ETag.
 
-**Fix.** The job gets another name: its next [try](../docs/checksums.md#a-file-that-changes-under-its-hash). A peer that has blamed a hash, and is run again, first reads one piece in k of that file.
-If one differs twice from what was settled, it notes the next try and goes on with that. Its greeting says so. Any other that has failed follows on one member's word, and the rest on that of more than can lie.
-What they hold of an unfinished file is then provisional. The name of a first try is as it was, and so is the protocol.
+**Tried.** To read again within the job will not do: a peer's signed claims of the old bytes stay valid, and would convict it. So we gave the job a *try* number, as part of its name.
+A peer that had blamed a hash read its share of that file again at each start, and went on to the next try if it had changed. So did one that found too many liars in a second run.
+Those that had failed followed on one member's word, and the rest on that of more than can lie. That mended this case. But testers found four new bugs on real peers, and it was undone:
 
-**Cost.** While a hash is simply wrong, each further run reads the file once more, shared among the fleet. A liar can make such a run cost what the first did.
-A peer that sees the change may say `start` twice, and one that does not may say `failed` before it follows.
+- While a hash was simply wrong, each restart bought a share of saved chunks again: 177 reads became 405 in four restarts. That breaks the fourth promise in plain use.
+- Two of seven agents behind a cache that was stale for 25 s went on alone, and never came back. One liar could lure a peer that had failed once. Without tries, they finish.
+- One liar's word began every honest peer's count again, at each run: 827 reads under `--max-reads 300`.
+- A peer missed the try of members that it had first met on another job.
 
-**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun`, `TestAFleetThatBlamedAHashBeginsAgainOnlyOnceTheDataHasChanged` and `TestAgentsFinishOnceTheDataOfTheirHashHasCome` fail without the fix.
-`TestLiarsAloneLeadNoPeerOutOfAJobThatHasNotFailed` holds the following. Ten real peers also finished where two had been absent, had part of the old file or stayed down, and where all began again one by one.
+We mended the last, and built a way back for the second: a greeting said if its sender was done, and a peer returned to a try at which half of the fleet was. The two agents stayed stranded all the same,
+as the others had convicted them, and so did not greet them. The first has no mend. A vault that has changed under its ETag and one that has not give the same answer to all that is not billed,
+and every chunk of the file is saved. So a peer either reads saved chunks again where nothing has changed, or misses the change.
 
-**Tried.** On paper, a new try after every failure. A stale list would then cost a quorum's reads at each of an agent's attempts.
+**Left.** It is open. Only the operator knows that the data has come. Publish the data before the list, or give a new seed, which agents take from `--seed-file`.
 
-**Left.** A small change is missed by a run in which its piece falls to a peer that is away; the next has another read it. A pinned `--rule quorum` has no tries, and needs the new seed.
-If the data comes in mid-run, that is [first-hash-blames-fleet](bug-first-hash-blames-fleet.md).
+**Test.** `TestChecksumsThatCameBeforeTheirDataStopNoLaterRun` is expected to fail. It also shows that a new seed helps.

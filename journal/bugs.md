@@ -169,7 +169,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [kill-forgets-failed-hash](bug-kill-forgets-failed-hash.md): A kill just after a hash had failed forgot that
 - [wrong-command-rejudges-seed](bug-wrong-command-rejudges-seed.md): A wrong command overwrote the verdict on the seed's age
 - [rot-and-first-hash-rebuy](bug-rot-and-first-hash-rebuy.md): One damaged byte and a first hash cost the whole file
-- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try
+- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (open)
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [emptied-version-reopens-folder](bug-emptied-version-reopens-folder.md): An emptied version came back with its private folders open
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
@@ -180,7 +180,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
 - [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (open in part)
-- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (open in part)
+- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (open)
 - [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar (open in part)
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
 - [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache (open in part)

@@ -12,7 +12,7 @@ func (s *shelf) storedAs(versions []version, j *job.Job) *job.Job {
 		return j
 	}
 	first, spec := node.StoredAs(s.path(versions[0]), j), j.Spec
-	spec.Seed, spec.Try = first.Seed, first.Try
+	spec.Seed = first.Seed
 	if reseeded, err := job.New(spec); err == nil && reseeded.ID == first.StoreID { // a version's name has its job's
 		return first
 	}

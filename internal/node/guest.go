@@ -94,11 +94,7 @@ func GuestNotes(out string, j *job.Job) [][]byte {
 
 // remember keeps a record of the core's. The lock is held.
 func (n *Node) remember(r step.Record) {
-	refuted := verify.Refutes(r.Data)
-	if refuted {
-		n.refuted()
-	}
-	if n.guest == nil || refuted { // which speaks against the copy too
+	if n.guest == nil || verify.Testify(n.job, [][]byte{r.Data}).Refuted { // which speaks against the copy too
 		n.disk.depot.Remember(r)
 	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
 		n.guest.adding.Lock()

@@ -21,7 +21,7 @@ import (
 //
 //   - it was read once on the strength of that sum or seal, where this peer makes reads twice, or one of that job did;
 //   - its file has failed a sum, though where its own job had no sum or seal, only a later job's counts; or
-//   - its file now has another hash, or the fleet is at a later try, and so it may have changed under its ETag.
+//   - its file now has another hash, and so may have changed under its ETag.
 //
 // No job signs a piece in doubt, or says done on it. What can be judged at once, is: a whole file by the heir's sum, or else by
 // the donor's, and a piece by the donor's seal, as far as its table came. Any other piece in doubt is taken
@@ -49,7 +49,7 @@ func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) 
 		once:       (p.ReadTwice || r.exposed && !p.ReadOnce) && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
 		failed:     failed,
 		disputed:   disputed,
-		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want || want.Trusted() && j.Try > r.Job.Try,
+		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want,
 		sum:        counts(had, p) && !had.Presumed,
 		heirChecks: want.Known() && (!want.Presumed || want == had),
 	}

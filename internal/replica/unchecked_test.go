@@ -133,7 +133,7 @@ func jobKinds() map[string]func(*job.Spec) {
 		"crash": crash, "crash+weak": all(crash, weak), "crash+presumed": all(crash, weak, presumed),
 		"crash+hash": all(withHashes, crash), "crash+stale": all(withHashes, crash, stale),
 		"quorum": all(), "quorum+weak": weak, "quorum+hash": all(withHashes, func(s *job.Spec) { s.Rule = job.Quorum }),
-		"checksum": withHashes, "checksum+stale": all(withHashes, stale), "checksum+try": all(withHashes, func(s *job.Spec) { s.Try = 1 }),
+		"checksum": withHashes, "checksum+stale": all(withHashes, stale),
 		"seal": func(s *job.Spec) {
 			s.Rule, s.SealPages = job.Seal, make([]dataset.Hash, 7)
 			s.Files = append(s.Files, dataset.File{Size: 21 * sha256.Size, Seal: true})
@@ -202,9 +202,6 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 		// It has another hash.
 		{"crash+stale", "crash+hash", 0, 5, 0},
 		{"checksum+stale", "checksum", 0, 0, 5},
-		{"checksum", "checksum+try", 0, 0, 5},
-		{"checksum", "checksum+try", whole, 10, 0},
-		{"checksum", "checksum+try", whole | flipped, 0, 0},
 		{"checksum+stale", "checksum", failed | whole, 10, 0},
 		{"checksum+stale", "checksum", whole | flipped, 0, 0},
 		{"checksum+stale", "quorum+hash", 0, 0, 0},
