@@ -11,5 +11,6 @@
 **Cost.** What another user's `get` saved is bought again, also by root.
 
 **Left.** State of its own user's stops a new agent, as it would `get`, if its data cannot be read, or came from another host with only a time and a size to go by. That is meant: an error is not an absence, and to go on would buy those chunks again. The error names the path or the flag, and removing that state is another way on.
+It breaks no promise, as nothing is lost, and the agent goes on once the cause is gone.
 
 **Test.** `TestAnAgentTakesNothingFromStateThatIsNotItsUsers` fails without the fix, in its case of another user, which needs root.

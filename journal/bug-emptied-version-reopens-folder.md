@@ -13,5 +13,6 @@
 **Tried.** Doing so only in a repair, which changed nothing: an emptied output is published whole.
 
 **Left.** mete keeps no record of a `chmod`. One that no kept version shows goes with what was deleted, and so does one on a folder that is deleted while others stay.
+That breaks no promise: the copy that the new one must be no more open than is gone.
 
 **Test.** `TestAnEmptiedVersionsFoldersComeBackAsPrivateAsInTheOneBefore` fails without the fix.

@@ -11,5 +11,6 @@
 **Cost.** One more try, if it is bytes that are lacking.
 
 **Left.** The job that does not fit keeps the inodes until another takes its place, as it does its bytes.
+That breaks no promise: a full disk is an error, and what was saved must stay.
 
 **Test.** `TestADeadJobGivesUpItsEmptyFilesFirst` fails without the fix.

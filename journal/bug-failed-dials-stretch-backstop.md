@@ -16,3 +16,4 @@ And 32 visits in a row that connect, gain nothing and run out of time double the
 **Test.** `TestDialsThatFailAtOnceStretchNeitherTheRestNorTheLimit` and `TestTheLimitGrowsWithinACircleIfEveryVisitRunsOutOfTime`. Both fail without the fix.
 
 **Left.** Liars that end their visits at once break the row. If all honest visits need longer, the limit then still doubles only once in a circle.
+That costs only time, and speed under attack is not promised.

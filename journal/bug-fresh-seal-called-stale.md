@@ -19,4 +19,5 @@ Each case of `TestAMarkerLeavesTheSealGoodByAnyName` fails without that.
 Now a job has room for several (`MoreMarkers` in its record). If the seal fits without the files that have the marker's version and size, each peer reads each of them for itself. Together they may hold 64 KiB, and be up to 100.
 `TestAMarkerThatALinkCopiesLeavesTheSealGood` and `TestEachCopyOfAMarkerIsPassedOverByTheSealsTable` fail without it.
 
-**Limit.** A seal that was made without `--from` does not fit if `--checksums` names a hidden file, since it has no hash for that. Seal with `--from`.
+**Left.** A seal that was made without `--from` does not fit if `--checksums` names a hidden file, since it has no hash for that. Seal with `--from`.
+`TestASealOfTheListingFitsThoughChecksumsNameAHiddenFile` is expected to fail.

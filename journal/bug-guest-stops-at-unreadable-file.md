@@ -15,3 +15,4 @@
 
 **Left.** The very same job still stops with that error, as in 0790001: a file that is denied for a moment must not be paid for again
 (open-error-drops-saved). And `get` replaces no output with a folder that it may not list.
+Neither breaks a promise: nothing is lost, and the same command resumes once the file can be read.

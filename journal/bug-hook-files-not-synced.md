@@ -11,5 +11,6 @@
 **Cost.** One `fsync` for each of the hook's files, beside the syncing of data.
 
 **Left.** What the command writes elsewhere, or after it has returned, or where the agent may not read, is the command's to sync.
+No promise covers those files.
 
 **Test.** `TestAHooksFilesAreDurableBeforeItsSuccessIs`, which fails without the fix.

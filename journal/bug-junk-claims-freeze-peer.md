@@ -21,3 +21,4 @@ The peer that first showed it is now done in 25 s, and `attack-800` [ends under 
 `TestLongTicksLeaveHalfTheTimeToMessages` failed without the rest. The planted bugs of the gate, the level and visitors' complaints were moved to the new code.
 
 **Left.** A start, and a checksum that matches, still go over all their pieces in one step. Neither comes again and again.
+So no liar can stretch them, and no promise is broken.

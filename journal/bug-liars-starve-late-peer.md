@@ -17,3 +17,4 @@ now it is done in 7 to 12 s. Each case of `TestAPeerThatIsDoneDoesNotRationForAL
 
 **Left.** The limit on a visit still grows only at the end of a circle, which at 800 peers can take most of an hour if every visit runs out of time.
 We saw no rule for growing it sooner that liars could not either trigger or block, and tried none.
+That costs only time, and speed under attack is not promised.

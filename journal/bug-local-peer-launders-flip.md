@@ -15,3 +15,4 @@ It travels as a `Sums` that has `More` and no list, which earlier builds take fo
 **Test.** `TestAFlipThatReliedOnAHashIsKeptByNoPeerOnceThatIsGone` fails without the fix.
 
 **Left.** State that an earlier build wrote has no mark, and is judged by this peer's way as before.
+A flip in it is what is open of [unsummed-flip-spreads](bug-unsummed-flip-spreads.md).

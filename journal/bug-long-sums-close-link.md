@@ -18,3 +18,4 @@ its own link's queue by a few bytes. That queue now has room for it.
 **Test.** `TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces` and `TestAPollAboutTheLargestJobIsDelivered` fail without the fix. `TestTheLongestOfEachMessageFitsAFrame` holds the rest.
 
 **Left.** The whole list is sent on each new link for as long as two peers' sums differ. [offers-close-link](bug-offers-close-link.md) was its kin.
+That costs only bytes on the link, and breaks no promise.

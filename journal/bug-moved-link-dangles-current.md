@@ -11,4 +11,7 @@ If `versions` itself is turned, which others may be able to do, the sync fails a
 
 **Cost.** A few more calls of `lstat` at each look at the folder. After a move the copy is read once, and nothing is bought.
 
+**Left.** So an agent whose `versions` is turned takes no release until it is restarted. To follow would let whoever can turn that link choose where a root agent writes.
+`TestAnAgentGoesOnWhereItsVersionsLinkIsTurnedTo` is expected to fail.
+
 **Test.** `TestAnAgentFollowsItsFolderToAnotherPlace` and `TestAnAgentWhoseVersionsLeadElsewhereSaysSoAndKeepsItsLink`. Both fail without the fix.

@@ -18,3 +18,4 @@ An agent does so only for a new seed.
 
 **Left.** As in 0790001, the tree is replaced under another rule or declaration, if a fleet of another size cuts other pieces, and under a new roster
 if it rests on votes: that roster may be there to be rid of liars.
+That breaks no promise, as it is then another job, and the swap is atomic.

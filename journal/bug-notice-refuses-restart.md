@@ -11,5 +11,6 @@
 **Cost.** None in the usual case. If the file is left, and an agent or an older build then holds the lock, a `get` is refused two minutes later than it was.
 
 **Left.** A `get` that starts before the first has seen its signal is refused, as it always was.
+That is as promised for two processes on one output.
 
 **Test.** `TestTheNextRunWaitsForOneThatIsGivingNotice`.

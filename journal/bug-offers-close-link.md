@@ -17,3 +17,4 @@ The protocol is as it was, and a job of up to 65,536 pieces sends just what it d
 **Tried.** On paper, a queue whose bound grows with the job. Each liar could then hold that much of a peer's memory.
 
 **Left.** News of single pieces does not wait for room. A neighbour that falls 4 MiB behind with that is cut off as before, and its next link gets the short list.
+That is the promised bound on a neighbour that does not read.

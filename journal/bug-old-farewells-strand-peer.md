@@ -9,8 +9,10 @@ sixth waited for good.
 
 **Fix.** [The roll call](roll-call.md): a peer leaves only on each member's own word in this run.
 
-**Cost.** See there. A member that is over ten minutes late on such a night is still left behind, since it cannot be told from one that has
-left.
+**Cost.** See there.
+
+**Left.** A member that is over ten minutes late on such a night is still left behind, or 30 s if most are. Its port refuses every call, as does that of one that has finished and left.
+Whatever waits for the first waits for the second for ever, and so a peer that is run again alone would never exit. `TestARerunStaysForAReinstalledMemberThatIsAnHourLate` is expected to fail.
 
 **Test.** `TestWhoIsWaitedFor` and `TestARestartedPeerLeavesOnlyIfTheOthersRefuse`. Both fail if a peer may leave on farewells alone. The
-second replaces `TestARestartedPeerDoesNotLeaveWhileItDials`, which asked for the bug.
+second replaces a test that asked for the bug.

@@ -13,5 +13,6 @@
 **Tried.** Each of the two guesses, one after the other.
 
 **Left.** Only a peer that has the failure on record asks. Any other goes on, and makes the copy that it would have made had the hash never been given.
+Damage in that is what is open of [unsummed-flip-spreads](bug-unsummed-flip-spreads.md).
 
 **Test.** `TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage` and `TestBothWaysOnFromAWrongHashKeepWhatWasSaved` fail without the fix.

@@ -14,5 +14,6 @@ A lock that the hook inherits would be held for good by a server that it starts,
 **Tried.** At first a stop did not go through the guard. The hook's shell ended at once, and a child that was still winding down deleted the next hook's index (stopped-hook-outlives-agent, found by the same tester).
 
 **Left.** The hook lives on if the guard is killed too, or if it has left its process group.
+`timeout` does that, unless it has `--foreground`. Only a cgroup holds all of a command's children, and an agent need not have one of its own. `TestAStepOfAHookUnderTimeoutEndsBeforeTheNextHookBegins` is expected to fail.
 
 **Test.** `TestTheHookOfAKilledAgentEndsBeforeTheNextBegins` and `TestTheHookOfAStoppedAgentEndsBeforeTheNextBegins`, which fail without the fix. `TestAJobThatAHookLeavesRunningHoldsNothingUpAndOutlivesTheAgent` shows what must not change.

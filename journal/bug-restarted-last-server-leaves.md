@@ -17,7 +17,8 @@ If it falls silent instead, the server stays, in later runs of that job too; a `
 
 **Not built.** Recording the words. Every peer that was killed in mid-roll, or left by its `--linger`, would then wait ten minutes when it is run again alone.
 
-**Left.** A member that never reached this peer, or only within half a second of its kill. To the restarted peer that is the night on which it runs alone, which the README's limits describe.
+**Left.** A member that never reached this peer, or only within half a second of its kill. To the restarted peer that is the night on which it runs alone.
+It is what is open of [old-farewells-strand-peer](bug-old-farewells-strand-peer.md).
 
 **Test.** `TestARestartedLastServerStaysForAMemberThatIsRestarting`, `TestAnOnlyServerStaysForAMemberThatIsRestarting` and `TestAPeerThatIsDoneServesOnThoughItsDiskIsFull` fail without the fix.
 `TestANeedThatHasBeenMetHoldsNoLaterRun` and `TestAMemberCannotFillTheJournalByChangingItsMind` bound its cost.

@@ -11,5 +11,7 @@
 **Cost.** None.
 
 **Left.** Where a tree keeps any visible name, the scrub still restores a file that is missing, whoever took it.
+So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. To leave it out would keep a copy that is not the vault's, so that was not built.
+`TestTheScrubBuysNoFileThatAHookHasUnpackedInATree` is expected to fail.
 
 **Test.** `TestTheScrubBuysNoFileThatAHookHasConsumed` fails without the fix.

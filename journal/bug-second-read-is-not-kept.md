@@ -12,5 +12,6 @@ A peer that is restarted more often than one such read takes never saves that pi
 **Cost.** Some 50 bytes of journal at each sync, for each second read that is under way.
 
 **Left.** What follows a chunk whose two reads differ is not kept. Nor is this record jotted down, so a kill in a slow sync still costs the second reads since the last one.
+The first is the price of a damaged read, which no promise rules out. The second is what is open of [slow-sync-pays-twice](bug-slow-sync-pays-twice.md).
 
 **Test.** `TestAStopInASecondReadCostsNoThird` fails without the fix.

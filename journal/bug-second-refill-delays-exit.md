@@ -11,5 +11,6 @@
 **Cost.** None.
 
 **Left.** If the server is restarted after the second refill and before it has left, it waits the ten minutes.
+`TestANeedThatHasBeenMetTwiceHoldsNoLaterRun` is expected to fail.
 
 **Test.** `TestOnlyANeedThatStandsHoldsTheServer` fails without the fix, and shows too that a third need still holds the server.

@@ -11,5 +11,6 @@
 **Cost.** An alert on `mete_waiting` now also fires for a vault that is down.
 
 **Left.** [Before its job begins](leads.md), `get` is silent.
+That breaks no promise, since it is not shown as working.
 
 **Test.** `TestStatusSaysThatReadsOfTheVaultFail` fails without the fix.

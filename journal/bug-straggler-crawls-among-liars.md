@@ -34,7 +34,7 @@ The backstop also rested for longer and longer: see [failed-dials-stretch-backst
 **Tried.** The third fix came first, and alone did not mend it. To ask *any* far neighbour for such pieces, finished or not, took the
 simulated night of all attacks from 1.67 floors to 2.14. To go by hunger alone missed a peer that was fed a drip from its first second.
 
-**Left.** A peer that has no honest link, and to or from which no connection can be made, is cut off, and waits until one can. Among 96 that
+**Left.** A peer that has no honest link, and to or from which no connection can be made, is cut off, and waits until one can. That breaks no promise, as no message can reach it. Among 96 that
 happens: the relay there can go for minutes without a free place. These are all our runs of 96, on a busy machine, with a deadline of 300 s:
 
 | Open files | Code | Outcome |

@@ -17,3 +17,4 @@ A peer that learns a sum says `start` again.
 `TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob` has the note.
 
 **Left.** A peer under `--skip-weak-checksums` asks for none, as it was told.
+To it the file has no sum, and a flip is then what is open of [unsummed-flip-spreads](bug-unsummed-flip-spreads.md).

@@ -13,5 +13,8 @@ chunk. TLS and loopback are trusted. The README's trial vault now gives a SHA-25
 **Cost.** Twice the bill for such files: 1.41 shares for 0.70 among four peers, in the trial of the design. `mete plan` prints
 both prices. Damage that every read sees alike is still found only by a sum.
 
+**Left.** A flip in a read that is trusted, or in one that 0790001 made, still reaches the copy. By the argument above only a second read can show it, and that doubles the bill, or buys again what was saved.
+So the operator chooses, with `--read-twice always`. `TestABitThatFlipsInATrustedReadOfAFileWithNoSumIsNoticed` is expected to fail.
+
 **Test.** `TestAFlippedBitInAFileWithNoSumReachesNobody`; 0790001, made to ignore the flag, says done with a wrong copy.
 `TestOnlyPlainHTTPFromAnotherMachineIsExposed` has the default.

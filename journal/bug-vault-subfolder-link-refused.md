@@ -11,5 +11,6 @@
 **Cost.** One header, which other servers ignore. The vault must be of this release too. Only listings that were refused have changed.
 
 **Left.** Below a link, such as `/latest/`, the vault still follows every link, so those arrive as exact copies of what it serves. To list them as links would change datasets that sync today, and make their seals stale.
+`TestALinkBelowALinkedFolderOfOurVaultStaysALink` is expected to fail.
 
 **Test.** `TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes` fails without the fix.

@@ -11,5 +11,6 @@
 **Cost.** One more `lstat` at each look at the folder.
 
 **Left.** An agent that is started while the disk is away cannot know of it, as with its whole folder. Nor is it noticed if one mount is taken off another at the same point.
+Only a record of the mount, kept on another disk, could tell the first from a deletion. That was not built. `TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing` is expected to fail.
 
 **Test.** `TestAnAgentWaitsForADiskThatHoldsOnlyItsVersions`, which fails without the fix. It is skipped where no mount can be made in a namespace.

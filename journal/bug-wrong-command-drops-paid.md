@@ -17,3 +17,4 @@ failed its sum or the job was refuted. Each trailer that is replaced stays until
 **Tried.** At first only the last seal but one was kept, so two wrong URLs in a row still cost the trailer. To rename the job back would have been whole, but needs a second path through the crash-safe renames.
 
 **Left.** Another job, as for a new version, does not get the beginnings of pieces or the spot checks.
+None of that was called saved. `TestANewVersionHasWhatWasPaidForOfAnUnchangedFile` is expected to fail.

@@ -22,7 +22,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [new-seal-goes-unread](bug-new-seal-goes-unread.md): A new seal with the old one's mtime and size was never read
 - [overwrite-blends-two-versions](bug-overwrite-blends-two-versions.md): A file that was overwritten in place was published as a blend
 - [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes (open in part)
-- [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy
+- [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy (open in part)
 - [other-host-keeps-old-copy](bug-other-host-keeps-old-copy.md): `get` from another host said done with the first host's file
 - [index-file-empties-folder](bug-index-file-empties-folder.md): A folder whose index file held `[]` was copied as empty
 - [empty-head-empties-copy](bug-empty-head-empties-copy.md): A HEAD with a length of 0 replaced a sound copy with an empty file
@@ -70,7 +70,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [large-chunk-panics](bug-large-chunk-panics.md): With chunks of 8 MiB, every peer panicked at its first spot check
 
 **The fleet leaves a peer behind, or never leaves**
-- [old-farewells-strand-peer](bug-old-farewells-strand-peer.md): A second run left at once, on its old farewells
+- [old-farewells-strand-peer](bug-old-farewells-strand-peer.md): A second run left at once, on its old farewells (open in part)
 - [farewell-before-saved](bug-farewell-before-saved.md): A peer said farewell before its copy was saved
 - [mended-vault-strands-peer](bug-mended-vault-strands-peer.md): After a failed checksum, the next run left a late peer behind
 - [slurm-strands-slow-node](bug-slurm-strands-slow-node.md): One node that stalled for a minute hung a Slurm job
@@ -188,7 +188,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [dead-backend-passes-for-444](bug-dead-backend-passes-for-444.md): With `--skip-unfit-seal`, one dead backend of two passed for a denial
 - [slow-clock-passes-for-cache](bug-slow-clock-passes-for-cache.md): A vault whose clock was slow was refused behind a sound proxy
 - [aged-listing-stalls-reads](bug-aged-listing-stalls-reads.md): Behind a cache that ignores the query, `get` began and then stood still
-- [fresh-seal-called-stale](bug-fresh-seal-called-stale.md): A link to a folder made a fresh seal count as stale
+- [fresh-seal-called-stale](bug-fresh-seal-called-stale.md): A link to a folder made a fresh seal count as stale (open in part)
 - [full-disk-blames-vault](bug-full-disk-blames-vault.md): With a seal, a full disk was retried for ever as the vault's fault
 - [garbled-key-is-copied](bug-garbled-key-is-copied.md): On versitygw an empty file with a control character in its name was copied under another
 - [get-replaces-running-agent](bug-get-replaces-running-agent.md): `get` and an agent did not know of each other on one path
@@ -226,7 +226,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
 - [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
-- [moved-link-dangles-current](bug-moved-link-dangles-current.md): An agent whose folder had moved switched `current` to nothing
+- [moved-link-dangles-current](bug-moved-link-dangles-current.md): An agent whose folder had moved switched `current` to nothing (open in part)
 - [narrowed-mode-never-returns](bug-narrowed-mode-never-returns.md): A mode that one release has narrowed is never widened again (open)
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [new-key-goes-unread](bug-new-key-goes-unread.md): An agent never took up a new key unless the roster changed too
@@ -239,7 +239,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
-- [orphan-hook-runs-beside-next](bug-orphan-hook-runs-beside-next.md): A killed agent's hook ran on beside the next agent's
+- [orphan-hook-runs-beside-next](bug-orphan-hook-runs-beside-next.md): A killed agent's hook ran on beside the next agent's (open in part)
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
 - [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
 - [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (open)
@@ -326,7 +326,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
 - [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md): `mete verify` failed with a raw error as the next `get` began
-- [versions-disk-is-refilled](bug-versions-disk-is-refilled.md): The unmount of a disk that held only an agent's `versions` was taken for a deletion
+- [versions-disk-is-refilled](bug-versions-disk-is-refilled.md): The unmount of a disk that held only an agent's `versions` was taken for a deletion (open in part)
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
 - [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down
 - [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
@@ -336,15 +336,17 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [wrong-command-unfinishes-peer](bug-wrong-command-unfinishes-peer.md): After a wrong command, a finished peer whose fleet had left never said done, or never exited
 - [no-liars-job-rebuys-under-seal](bug-no-liars-job-rebuys-under-seal.md): Under `--liars 0`, a late seal had saved chunks bought again
 - [newer-seal-called-stale](bug-newer-seal-called-stale.md): A single file's seal that was newer than the listing was taken for stale
-- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved
+- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)
 - [empty-files-keep-disk-full](bug-empty-files-keep-disk-full.md): A dead job whose empty files had used up the inodes was never cleared away
 - [dirty-pages-pass-for-mapped](bug-dirty-pages-pass-for-mapped.md): A copy that had just been restored was taken for mapped, and was left on the disk twice
 - [private-folder-blocks-force](bug-private-folder-blocks-force.md): Another user's private folder in the copy stopped every later version, even with `--force`
 - [overdraft-advice-falls-short](bug-overdraft-advice-falls-short.md): The advised `--overdraft` was too small once a read had been retried
-- [second-refill-delays-exit](bug-second-refill-delays-exit.md): A server that refilled one member twice in a run left ten minutes late
+- [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
+- [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)
+- [second-refill-delays-exit](bug-second-refill-delays-exit.md): A server that refilled one member twice in a run left ten minutes late (open in part)
 - [latin1-dossier-proves-nothing](bug-latin1-dossier-proves-nothing.md): If a path or an ETag was not UTF-8, no dossier proved anything
-- [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling
+- [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling (open in part)
 - [failed-mend-exits-zero](bug-failed-mend-exits-zero.md): A `get` whose scrub found damage that it could not mend exited with 0
 - [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended
-- [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed
+- [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (open in part)
 - [move-keeps-half-index](bug-move-keeps-half-index.md): A folder that was moved while the hook ran kept half an index, on record as a success

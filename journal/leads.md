@@ -1,9 +1,7 @@
 # Leads that were followed, and not mended
 
-**A vault whose clock is over `--seed-life` fast makes every seed old.** A peer judges by the later of its own clock and the vault's, and
-cannot tell a fast vault from its own slow clock, which would admit a forgery. So it waits, reads next to nothing, and warns with both clocks and
-the two ways out. No copy is wrong. A mend would need a third clock that can be trusted, or `mete fleet seed` to date its line by the vault,
-which it does not contact. This is from reading the code; it was not run.
+**`mete status --web` reads its roster and key only as it starts.** After a change it shows a rekeyed member as silent, lacks a new one, and hears no accusations if the places differ.
+It shows nobody as convicted or differing for that, so no promise is broken. Restart it. This is from reading the code.
 
 **An agent whose data was emptied bought a share again, after quick restarts.** That was made to happen among four agents, the sixth time that one was emptied, with restarts or without. A neighbour
 serves one member at most two copies in one run (`serve` in `protocol/swarm`), and pieces that a kill loses count too. After that it hangs up, so the peer sees a fleet that is silent. It read 0.6 shares,

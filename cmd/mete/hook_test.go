@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -331,4 +333,30 @@ func TestAHookRunsAgainIfItsFolderWasMovedMeanwhile(t *testing.T) {
 	k.shell("touch go")
 	agent.await(t, "the hook succeeded", 1)
 	k.expect("out/p0/current/index", "half rest")
+}
+
+// timeout puts itself and its command into a process group of their own.
+func TestAStepOfAHookUnderTimeoutEndsBeforeTheNextHookBegins(t *testing.T) {
+	for _, tool := range []string{"ps", "timeout"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skip("needs ", tool)
+		}
+	}
+	k := newKeeper(t, "--hook", `if mkdir first; then
+		timeout 600 sh -c 'echo $$ > step; echo begun; exec sleep 600'; true
+	else
+		ps -o stat= -p "$(cat step)" | grep -v Z > beside; true
+	fi`)
+	p := k.agent()
+	p.await(t, "begun", 1)
+	p.kill()
+	k.agent().await(t, "the hook succeeded", 1)
+	var broken error
+	if k.read("beside") != "" {
+		step, err := strconv.Atoi(strings.TrimSpace(k.read("step")))
+		check(t, err)
+		syscall.Kill(step, syscall.SIGKILL)
+		broken = errors.New("the next hook ran beside it")
+	}
+	knownbug.Expect(t, "orphan-hook-runs-beside-next", broken)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,7 +11,9 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -445,4 +448,43 @@ func TestTheScrubBuysNoFileThatAHookHasConsumed(t *testing.T) {
 	if agent.await(t, `"switched"|"failed"`, 2); bytes.Contains(agent.output(), []byte("fetching the piece again")) {
 		t.Errorf("the file counted as rotten:\n%s", agent.output())
 	}
+}
+
+func TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing(t *testing.T) {
+	if exec.Command("unshare", "-Urm", "mount", "--bind", t.TempDir(), t.TempDir()).Run() != nil {
+		t.Skip("needs unshare, and the right to mount in a namespace")
+	}
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	billed := s.meter()
+	s.shell("mkdir -p disk out/p0/versions")
+	for _, mount := range []string{"mount --bind disk out/p0/versions", "true"} {
+		agent := spawnProgram(t, "unshare", s.dir, "p0",
+			slices.Concat([]string{"-Urm", "sh", "-c", mount + ` && exec mete "$@"`, "sh", "agent", s.url, "--trust-mtime"}, quickly, peerArgs("p0"))...)
+		t.Cleanup(agent.kill)
+		agent.await(t, `"switched"|"failed"|"postponed"`, 1)
+		agent.kill()
+	}
+	var broken error
+	if billed.Load() > 1 {
+		broken = errors.New("the dataset was bought again, and lies beneath the mount point")
+	}
+	knownbug.Expect(t, "versions-disk-is-refilled", broken)
+}
+
+func TestTheScrubBuysNoFileThatAHookHasUnpackedInATree(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	billed := s.meter()
+	agent := s.startAgent("--trust-mtime", "--scrub=1ms", "--hook", `mv "$1/a" "$1/unpacked"`)
+	agent.await(t, "the hook succeeded", 1)
+	// The scrub makes a round in a millisecond, so only a mended one lets this time pass.
+	for limit := time.Now().Add(3 * time.Minute); billed.Load() == 1 && !agent.gone() && time.Now().Before(limit); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	var broken error
+	if billed.Load() > 1 {
+		broken = errors.New("the file was bought again")
+	}
+	knownbug.Expect(t, "scrub-rebuys-consumed-file", broken)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 // These tests are of the links that a seal carries, and that a web server shows as what they lead to.
@@ -217,4 +220,19 @@ func TestASealedLinkLeadsToTheBytesThatTheVaultServesThere(t *testing.T) {
 	s.seal("--from", "own")
 	s.getAlone(0, s.url)
 	s.mustHold("latest/genome", []byte("2"))
+}
+
+func TestASealOfTheListingFitsThoughChecksumsNameAHiddenFile(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.publish(".meta", []byte("meta"))
+	s.seal()
+	replaceFile(t, s.dir, "sums", fmt.Appendf(nil, "%x  .meta\n", sha256.Sum256([]byte("meta"))))
+	get := s.beside("get", "--checksums", "sums")
+	until(get.gone)
+	var broken error
+	if !bytes.Contains(get.output(), []byte(`"rule":"seal"`)) {
+		broken = errors.New("the seal is not used")
+	}
+	knownbug.Expect(t, "fresh-seal-called-stale", broken)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -276,4 +278,22 @@ func TestANewRosterOrReleaseLeavesACopyWhereItIs(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFastClockHoldsUpNoNightWithANewSeed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5)
+	s.put("a", chunkSize, "")
+	v, ahead := s.datedVault()
+	ahead.Store(int64(pastLongLife))
+	seed := job.NewSeed(time.Now())
+	for _, name := range s.names {
+		s.start(name, append([]string{"get", v.url(name), longLife, "--seed", seed}, smallQuorums...)...)
+	}
+	var broken error
+	const stalled = "waits for 3 peers"
+	if s.peers["p0"].await(t, `"event":"done"|`+stalled, 1); bytes.Contains(s.peers["p0"].output(), []byte(stalled)) {
+		broken = errors.New("each peer takes the seed for old, and waits for the others' copies")
+	}
+	knownbug.Expect(t, "fast-clock-stalls-fleet", broken)
 }

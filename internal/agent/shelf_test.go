@@ -1,9 +1,12 @@
 package agent
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/store"
 )
 
@@ -35,4 +38,21 @@ func TestWhatLiesBesideAPrunedFileIsDeletedOrNamed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnAgentGoesOnWhereItsVersionsLinkIsTurnedTo(t *testing.T) {
+	dir := t.TempDir()
+	link := filepath.Join(dir, versionsDir)
+	if err := os.Symlink(t.TempDir(), link); err != nil {
+		t.Fatal(err)
+	}
+	s, err := openShelf(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	if err := errors.Join(s.rejoin(), os.Remove(link), os.Symlink(t.TempDir(), link)); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "moved-link-dangles-current", s.rejoin())
 }

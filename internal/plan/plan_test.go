@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"fmt"
+	"math"
 	"testing"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/protocol/budget"
 )
 
@@ -26,4 +29,20 @@ func TestTheCeilingIsTheBudgetsAndNoNightPassesIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The forecast stands in for the night, which takes 800 peers: small fleets stay within the aim.
+func TestWithAChecksumANightWithLiarsCostsAFewSharesAndALogarithm(t *testing.T) {
+	p, err := Make(Question{Files: []dataset.File{{Size: 40e9}}, Peers: 800, ChunkSize: 10_000, LinkRate: 1,
+		Declaration: job.Declaration{Byzantine: true, Beta: 0.375, Liars: 0.375, Risk: 1e-9}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	for _, f := range p.Rules {
+		if f.Rule == job.Checksum && float64(f.Bad.Peer) > 5*p.Share+4*math.Log2(float64(p.Chunks)) {
+			broken = fmt.Errorf("the worst peer reads %.1f shares, where the aim allows about 5", float64(f.Bad.Peer)/p.Share)
+		}
+	}
+	knownbug.Expect(t, "checksum-liars-cost-many-shares", broken)
 }

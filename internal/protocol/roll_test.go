@@ -548,3 +548,23 @@ func TestAPeerThatStaysGivesNoticeIfTheNightGoesOn(t *testing.T) {
 		t.Errorf("it gives %d notices in four minutes, %d in the next two, and %d after that, to %d members", early, later, again, rigPeers-1)
 	}
 }
+
+// A member's need is struck from the record only once in a run.
+func TestANeedThatHasBeenMetTwiceHoldsNoLaterRun(t *testing.T) {
+	const refilled = rigPeers - 1
+	r := readyRig(t, job.Crash)
+	for range 2 {
+		r.polledBy(refilled)
+		r.giveWord(refilled)
+	}
+	r.restart()
+	r.mustFinish()
+	var broken error
+	if nobody := func(int) bool { return false }; !r.leavesBeside(2*time.Minute, nobody) {
+		broken = errors.New("the peer waits for a member that it saw finish")
+		if !r.leavesBeside(10*time.Minute, nobody) {
+			t.Fatal("the peer stays for good")
+		}
+	}
+	knownbug.Expect(t, "second-refill-delays-exit", broken)
+}

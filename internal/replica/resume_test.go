@@ -2,10 +2,13 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/depot"
+	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/store"
 )
 
@@ -143,4 +146,24 @@ func TestAJobThatComesBackKnowsWhatItHadReadAlike(t *testing.T) {
 		p.Settled = false
 		check(t, d.WritePiece(p, data))
 	})
+}
+
+func TestANewVersionHasWhatWasPaidForOfAnUnchangedFile(t *testing.T) {
+	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
+	_, data := truth(j, 1)
+	const begun = 10 // a chunk of piece 1, in the first file
+	work(t, out, j, func(d *depot.Depot) {
+		write(t, d, j, 0, 1)
+		d.Charge(12, 100)
+		d.SavePart(1, data[:20])
+	})
+	next := newJob(t, func(s *job.Spec) { s.Files[1].Version = "2" })
+	inherit(t, out, next)
+	var broken error
+	work(t, out, next, func(d *depot.Depot) {
+		if d.Chunk(begun) == nil {
+			broken = errors.New("the beginning of a piece must be bought again")
+		}
+	})
+	knownbug.Expect(t, "wrong-command-drops-paid", broken)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -43,4 +44,24 @@ func TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestALinkBelowALinkedFolderOfOurVaultStaysALink(t *testing.T) {
+	dir := t.TempDir()
+	must(t, errors.Join(os.Mkdir(dir+"/v1", 0o755), os.WriteFile(dir+"/v1/f", []byte("f"), 0o644), os.Symlink("f", dir+"/v1/link"), os.Symlink("v1", dir+"/latest")))
+	data, err := vault.OnDisk(dir)
+	must(t, err)
+	v, err := vault.New(vault.Config{Data: data})
+	must(t, err)
+	s, err := New(t.Context(), serve(t, v)+"latest/", Options{})
+	must(t, err)
+	l, err := s.List(t.Context())
+	if must(t, err); len(l.Files) != 2 {
+		t.Fatalf("it lists %v", l.Files)
+	}
+	var broken error
+	if l.Files[1].Link != "f" {
+		broken = errors.New("it is listed as a file")
+	}
+	knownbug.Expect(t, "vault-subfolder-link-refused", broken)
 }
