@@ -14,3 +14,6 @@
 That breaks no promise: a full disk is an error, and what was saved must stay.
 
 **Test.** `TestADeadJobGivesUpItsEmptyFilesFirst` fails without the fix.
+
+**Second fix.** With just one inode free, the dead job was moved into `leaving`, and then `earlier` could not be made. No room was made from it there (one-inode-strands-agent, found by a tester of the store).
+Now both folders are made before it moves. `TestAJobIsNotLeftHalfWayForWantOfAnInode` fails without that.
