@@ -12,3 +12,6 @@ If the folder is one of the dataset's own, the modes in it cannot be handed on, 
 **Cost.** A mount inside such a folder is not refused, but set aside with it, still mounted. Files that became private stay so until somebody opens them.
 
 **Test.** `TestForceSetsAsideAFolderThatCannotBeLookedInto` and `TestWhatReplacesAFileInAClosedFolderIsPrivate` fail without the fix.
+
+**Second fix.** If the output itself was such a folder, `--force` bought everything, and then could not move it (force-buys-for-closed-output, found by a tester of the store). That is refused before any read again.
+`TestForceIsRefusedAtOnceIfTheOutputItselfCannotBeLookedInto` fails without that.

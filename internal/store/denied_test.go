@@ -60,3 +60,15 @@ func TestWhatReplacesAFileInAClosedFolderIsPrivate(t *testing.T) {
 	equal(t, "shown", at.shows(version("2")), true)
 	equal(t, "open to others", at.access("theirs/x").Perm&0o077, 0)
 }
+
+// Such a folder cannot be moved to another, so the refusal would otherwise come when all had been bought.
+func TestForceIsRefusedAtOnceIfTheOutputItselfCannotBeLookedInto(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		at, disk := inMemory(t)
+		at.finish(tree("1")) // which makes the folder above
+		out := filepath.Join(filepath.Dir(at.out), "theirs")
+		must(t, disk.Mkdir(out))
+		must(t, disk.Symlink("their work", filepath.Join(out, "x")))
+		refused(t, site{t, privateDisk{disk, listed}, out}.force(tree("1")), "choose another output")
+	}
+}
