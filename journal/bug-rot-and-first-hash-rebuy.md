@@ -8,7 +8,7 @@
 
 **Fix.** If such a file fails, and some piece has lost its root, the others are taken, and the hash judges the mended file. A job that signs takes them as provisional, and only under the checksum rule.
 
-**Cost.** A file that fails its first hash is read from the disk once more. One that has both rotted and changed fails the hash a second time before it is fetched.
+**Cost.** A file that fails its first hash is read from the disk once more. One that has both rotted and changed [can be paid for twice](bug-rot-and-change-pay-twice.md).
 
 **Tried.** To take the pieces as settled under every rule. Where peers may lie and the file had changed too, that blamed a true hash.
 

@@ -169,6 +169,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [kill-forgets-failed-hash](bug-kill-forgets-failed-hash.md): A kill just after a hash had failed forgot that
 - [wrong-command-rejudges-seed](bug-wrong-command-rejudges-seed.md): A wrong command overwrote the verdict on the seed's age
 - [rot-and-first-hash-rebuy](bug-rot-and-first-hash-rebuy.md): One damaged byte and a first hash cost the whole file
+- [rot-and-change-pay-twice](bug-rot-and-change-pay-twice.md): A file that has rotted and changed is paid for twice under its first hash (open)
 - [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (open)
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [emptied-version-reopens-folder](bug-emptied-version-reopens-folder.md): An emptied version came back with its private folders open

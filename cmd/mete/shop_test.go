@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/knownbug"
 	"mete/internal/node"
 )
 
@@ -227,3 +229,24 @@ func (s *shop) finished(command string) {
 
 // forgetSaved is for when "big" changes, or may rightly be read again.
 func (s *shop) forgetSaved() { s.with(func() { clear(s.saved) }) }
+
+func TestAFileThatHasRottedAndChangedUnderItsETagIsBoughtOnce(t *testing.T) {
+	s, tuesday := newShop(t), text("tuesday", bigChunks)
+	s.with(func() { s.etags["big"] = `"kept"` })
+	s.finish("get")
+	copy, err := os.OpenFile(filepath.Join(s.out(), "big"), os.O_WRONLY, 0)
+	check(t, err)
+	_, err = copy.WriteString("rot")
+	check(t, errors.Join(err, copy.Close()))
+	s.set("big", tuesday)
+	replaceFile(t, s.dir, "sums", fmt.Appendf(nil, "%x  big\n", sha256.Sum256(tuesday)))
+	before := s.bill()
+	if s.getAlone(0, s.url, "--checksums", "sums"); !s.holds("p0/big", tuesday) {
+		t.Error("the copy is wrong")
+	}
+	var broken error
+	if bought := s.bill() - before; bought > bigChunks {
+		broken = fmt.Errorf("it bought %d chunks of %d", bought, bigChunks)
+	}
+	knownbug.Expect(t, "rot-and-change-pay-twice", broken)
+}
