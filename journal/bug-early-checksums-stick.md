@@ -12,7 +12,7 @@ A peer that had blamed a hash read its share of that file again at each start, a
 Those that had failed followed on one member's word, and the rest on that of more than can lie. That mended this case. But testers found four new bugs on real peers, and it was undone:
 
 - While a hash was simply wrong, each restart bought a share of saved chunks again: 177 reads became 405 in four restarts. That breaks the fourth promise in plain use.
-- Two of seven agents behind a cache that was stale for 25 s went on alone, and never came back. One liar could lure a peer that had failed once. Without tries, they finish.
+- Two of seven agents behind a cache that was stale for 25 s went on alone, and never came back. One liar could lure a peer that had failed once. Without tries they sometimes finish; in six runs of seven the two had been convicted, and were not done at 100 s, much as before the attempt.
 - One liar's word began every honest peer's count again, at each run: 827 reads under `--max-reads 300`.
 - A peer missed the try of members that it had first met on another job.
 
