@@ -65,3 +65,30 @@ func TestALinkBelowALinkedFolderOfOurVaultStaysALink(t *testing.T) {
 	}
 	knownbug.Expect(t, "vault-subfolder-link-refused", broken)
 }
+
+func TestALoopOfLinksOutOfAFolderOfOurVaultIsRefused(t *testing.T) {
+	for name, links := range map[string]map[string]string{
+		"to the parent": {"v2/up": ".."},
+		"to its folder": {"v2/self": "../v2"},
+		"to itself":     {"v2/loop": "../v2/loop"},
+		"by a sibling":  {"v2/old": "../v1", "v1/new": "../v2"},
+		"branching":     {"v2/up": "..", "latest": "v2", "v1/up": ".."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			must(t, errors.Join(os.Mkdir(dir+"/v1", 0o755), os.Mkdir(dir+"/v2", 0o755), os.WriteFile(dir+"/v2/f", []byte("f"), 0o644)))
+			for link, target := range links {
+				must(t, os.Symlink(target, filepath.Join(dir, link)))
+			}
+			data, err := vault.OnDisk(dir)
+			must(t, err)
+			v, err := vault.New(vault.Config{Data: data})
+			must(t, err)
+			s, err := New(t.Context(), serve(t, v)+"v2/", Options{})
+			must(t, err)
+			if _, err := s.List(t.Context()); !Fatal(err) {
+				t.Errorf("the listing ended with %v, which is not final", err)
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"mete/internal/dataset"
 )
@@ -44,6 +45,8 @@ func (v *Vault) folderAt(prefix string, depth int) (files []dataset.File, folder
 		if err == nil {
 			files = append(files, o.File)
 			o.Close()
+		} else if errors.Is(err, syscall.ELOOP) { // the reader refuses it by name
+			files, err = append(files, f), nil
 		} else if errors.Is(err, fs.ErrNotExist) {
 			if _, _, err = data.Folder(f.Name + "/"); err == nil {
 				folders = append(folders, f.Name+"/")
@@ -62,7 +65,11 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 		depth = min(depth, said)
 	}
 	files, folders, err := v.folderAt(prefix, depth)
-	if err != nil {
+	if errors.Is(err, syscall.ELOOP) { // asking again would not help
+		v.config.Log.Error("cannot serve", "path", r.URL.Path, "error", err)
+		http.Error(w, "a loop of links; see the vault's log", http.StatusForbidden)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	w.Header().Set("Vary", depthHeader)
