@@ -6,12 +6,15 @@
 
 **Cause.** Only the agent's own look at the version allowed for the hook. The scrub took the missing pieces for rot.
 
-**Fix.** An agent's scrub leaves alone a version that is gone or emptied. The agent's look decides about that.
+**Fix.** An agent's scrub leaves alone a version that is gone, or that was emptied while no hook ran. The agent's look decides about that.
 
-**Cost.** None.
+**Cost.** A single file that somebody else deletes while the hook runs stays away until a restart or the next release.
 
-**Left.** Where a tree keeps any visible name, the scrub still restores a file that is missing, whoever took it.
+**Tried.** Sparing an emptied tree too, which caused [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md).
+
+**Left.** In a tree the scrub still restores a file that is missing, whoever took it, and once if the hook took them all.
 So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. To leave it out would keep a copy that is not the vault's, so that was not built.
+If that hook fails, it runs again after each repair, so the file is bought without end, at the scrub's pace.
 `TestTheScrubBuysNoFileThatAHookHasUnpackedInATree` is expected to fail.
 
 **Test.** `TestTheScrubBuysNoFileThatAHookHasConsumed` fails without the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** A version is emptied only if no visible name is left in it, and it did not become so while the hook ran.
 
-**Cost.** A version that keeps its empty folders, or that somebody empties while the hook runs, is not fetched again for that. Remove its folder, or restart the agent.
+**Cost.** A version that keeps its empty folders, or that somebody empties while the hook runs, is not fetched again until the scrub comes to it. Remove its folder, or restart the agent.
 
 **Tried.** On paper, never running a failed hook twice for a version. One that failed because the version was deleted under it would then not run on the new copy.
 

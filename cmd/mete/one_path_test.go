@@ -488,3 +488,25 @@ func TestTheScrubBuysNoFileThatAHookHasUnpackedInATree(t *testing.T) {
 	}
 	knownbug.Expect(t, "scrub-rebuys-consumed-file", broken)
 }
+
+func TestTheScrubRestoresATreeThatWasEmptiedWhileAHookRan(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	// To the agent, this is what a hook that only reads looks like when somebody empties the tree beside it.
+	agent := s.startAgent("--trust-mtime", "--scrub=1ms", "--hook", `rm "$1/a"; until test -e "$1/a"; do sleep 0.01; done`)
+	agent.await(t, "the hook succeeded", 1)
+	s.mustHold("current/a", []byte("a"))
+}
+
+func TestATreeThatAFailingHookEmptiesIsRestoredOnlyOnce(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	billed := s.meter()
+	agent := s.startAgent("--trust-mtime", "--scrub=1ms", "--hook", `rm "$1/a"; false`)
+	agent.await(t, "the hook failed", 2)
+	// By the time that the link is put back, the scrub has made many rounds.
+	check(t, os.Remove(filepath.Join(s.dir, "out/p0/current")))
+	if agent.await(t, `is put back|(?s:the hook failed.*){3}`, 1); billed.Load() > 2 {
+		t.Errorf("it was bought %d times", billed.Load())
+	}
+}
