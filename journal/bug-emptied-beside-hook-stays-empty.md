@@ -14,3 +14,5 @@ If the version was repaired before, and is then emptied beside a hook, it stays 
 **Tried.** Restoring it every time. A hook that empties the tree and fails runs again after each repair: 15 copies in ten seconds, with `--scrub 2s`.
 
 **Test.** `TestTheScrubRestoresATreeThatWasEmptiedWhileAHookRan` fails without the fix, and `TestATreeThatAFailingHookEmptiesIsRestoredOnlyOnce` without its limit.
+The second failed once in 160 runs on a starved core. With delays put in, an older race gave the same failure: the scrub judged a piece again while it was being replaced,
+and that verdict came after the repair. The scrub now passes over a piece that is already condemned.

@@ -507,6 +507,6 @@ func TestATreeThatAFailingHookEmptiesIsRestoredOnlyOnce(t *testing.T) {
 	// By the time that the link is put back, the scrub has made many rounds.
 	check(t, os.Remove(filepath.Join(s.dir, "out/p0/current")))
 	if agent.await(t, `is put back|(?s:the hook failed.*){3}`, 1); billed.Load() > 2 {
-		t.Errorf("it was bought %d times", billed.Load())
+		t.Errorf("it was bought %d times:\n%s", billed.Load(), agent.output())
 	}
 }
