@@ -10,4 +10,6 @@
 
 **Cost.** Where reads are made twice, one more read of such a piece.
 
+**Left.** Where reads are made once, that first read is believed once the sum is waived. That is what is open of [unsummed-flip-spreads](bug-unsummed-flip-spreads.md).
+
 **Test.** `TestAJottedPieceThatDiffersFromWhatWasSavedIsReadASecondTime` fails without the fix.

@@ -2,14 +2,18 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"mete/internal/knownbug"
 )
@@ -40,4 +44,40 @@ func TestABitThatFlipsInATrustedReadOfAFileWithNoSumIsNoticed(t *testing.T) {
 		broken = errors.New("it said done with the flipped bit")
 	}
 	knownbug.Expect(t, "unsummed-flip-spreads", broken)
+}
+
+// One peer reads through a cache that has last night's bytes under tonight's ETag.
+func TestAPeerBehindAStaleCacheIsNotTakenForALiar(t *testing.T) {
+	s := newWebServer(t, 4)
+	monday, tuesday := randomBytes("monday", 100*chunkSize), randomBytes("tuesday", 100*chunkSize)
+	s.publish("a", tuesday)
+	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if user, _, _ := r.BasicAuth(); user != "cached" || r.URL.Path != "/a" {
+			return false
+		}
+		written := time.Unix(1e9, 0)
+		w.Header().Set("ETag", fmt.Sprintf(`"%x-%x"`, written.Unix(), len(monday)))
+		http.ServeContent(w, r, "", written, bytes.NewReader(monday))
+		return true
+	}))
+	flags := []string{"--faults=byzantine", "--beta=0.3", "--linger=1h", "--patience=1s", fmt.Sprintf("--sha256=%x", sha256.Sum256(tuesday))}
+	s.start("p0", append([]string{"get", strings.Replace(s.url, "//", "//cached:x@", 1) + "a"}, flags...)...)
+	s.peers["p0"].await(t, `"event":"saved"`, 1)
+	for _, name := range s.names[1:] {
+		s.start(name, append([]string{"get", s.url + "a"}, flags...)...)
+	}
+	var broken error
+	if !until(func() bool {
+		done := 0
+		for name, p := range s.peers {
+			if p.gone() || bytes.Contains(p.output(), []byte(`"event":"convicted"`)) {
+				broken = fmt.Errorf("no peer lies, but %s has convicted one, or failed", name)
+			}
+			done += bytes.Count(p.output(), []byte(`"event":"done"`))
+		}
+		return broken != nil || done == len(s.peers)
+	}) {
+		t.Fatal("the night does not end")
+	}
+	knownbug.Expect(t, "stale-cache-convicts-peer", broken)
 }
