@@ -9,7 +9,8 @@
 **Fix.** The scrub restores a tree that was emptied while the hook ran, unless this run has repaired that version before.
 
 **Cost.** A tree that the hook itself empties is bought once more. The agent cannot tell who emptied it.
-If the version was repaired before, and is then emptied beside a hook, it stays so until a restart or the next release.
+
+**Left.** If the version was repaired before, and is then emptied beside a hook, it stays so until a restart or the next release. The end of the second test below shows that, and is expected to fail.
 
 **Tried.** Restoring it every time. A hook that empties the tree and fails runs again after each repair: 15 copies in ten seconds, with `--scrub 2s`.
 

@@ -15,4 +15,4 @@ sixth waited for good.
 Whatever waits for the first waits for the second for ever, and so a peer that is run again alone would never exit. `TestARerunStaysForAReinstalledMemberThatIsAnHourLate` is expected to fail.
 
 **Test.** `TestWhoIsWaitedFor` and `TestARestartedPeerLeavesOnlyIfTheOthersRefuse`. Both fail if a peer may leave on farewells alone. The
-second replaces a test that asked for the bug.
+second replaces `TestARestartedPeerDoesNotLeaveWhileItDials`, which asked for the bug.

@@ -509,4 +509,10 @@ func TestATreeThatAFailingHookEmptiesIsRestoredOnlyOnce(t *testing.T) {
 	if agent.await(t, `is put back|(?s:the hook failed.*){3}`, 1); billed.Load() > 2 {
 		t.Errorf("it was bought %d times:\n%s", billed.Load(), agent.output())
 	}
+	// It would look just the same if somebody else had emptied it both times.
+	var broken error
+	if kept, _ := filepath.Glob(filepath.Join(s.dir, "out/p0/versions/*/a")); kept == nil {
+		broken = errors.New("the version in use stays empty")
+	}
+	knownbug.Expect(t, "emptied-beside-hook-stays-empty", broken)
 }
