@@ -31,7 +31,22 @@ Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A w
 
 ## Where it stands
 
-The last check at full size was at 2536d49. **No promise was broken, and every run passed.** Nothing was run again to make it pass.
+**The last whole audit, `cmd/audit/all.sh 41000` at 6ae72c8, failed in one fleet of 245.** It ran once, and its checker wrote none of mete. No fleet had a wrong copy, a loss or a read above its ceiling.
+
+| Run at 6ae72c8 | Result |
+|---|---|
+| 200 fleets and 40 weeks: 3,240 peers, 7,561 launches, 4,242 `done`s, with every fault staged | Passed |
+| 800 peers under the checksum rule (41001, 5005), the crash rule (41004) and the seal rule (5007) | Passed, in 160, 169, 105 and 118 s; 13.4, 15.5, 1.1 and 3.0 shares at worst |
+| 800 peers under the quorum rule, with 300 liars (5022) | **`finishes` broke.** Five of 500 honest peers were not done at 304 s; 137 shares |
+| At 303982b, 35,000 new simulated nights from 391000000; 2,000 with no fast path (392000000); 2,000 with a hostile one (393000000) | Passed |
+
+Those five have thin downlinks, and were still saving some 100 chunks a second. Other tests shared the machine, at a load of 580, and the first peer was done only at 285 s.
+Two more runs of that seed were made to find the cause, and do not replace the failure. 0790001 failed alike under that load, on 12 cores. 6ae72c8 passed in 142 s on 24. Each took some 3,500 core-seconds.
+So we infer a lack of processor. The whole audit has not been run on a quiet machine since the core was rebuilt.
+
+## The check at 2536d49
+
+This was the last at full size before that. **No promise was broken, and every run passed.** Nothing was run again to make it pass.
 The two checks just before it, at [69c9e35](#the-check-at-69c9e35) and [18ff472](#the-check-at-18ff472), both failed, and each was followed by a fix.
 The checker wrote none of mete, but did mend the audit's listeners and draft one of those fixes.
 

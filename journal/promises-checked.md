@@ -17,6 +17,7 @@ minutes, on new seeds and a busy machine. Its self-test caught all 50 planted vi
 | e9fd80d | 238469000 | 90 | 344 | 4,262 | 3,183 | 120 | 393,846 | 2 | 0 |
 | 1606765 | 242792000 | 111 | 437 | 4,953 | 3,644 | 167 | 568,365 | 2 | 0 |
 | 0e5050d | 243998000 | 119 | 464 | 5,128 | 4,103 | 193 | 477,429 | 1 | 0 |
+| c41cdf9 | 249080000 | 114 | 439 | 4,613 | 3,656 | 176 | 444,761 | 0 | 0 |
 
 The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
 1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
@@ -29,7 +30,7 @@ and forgets the fresh reads of a damaged file. A second reader found it right, a
 **The run at e9fd80d failed,** with no wrong copy and no loss. P19 broke in seed 238469041: a peer that had used all of its `--max-reads` failed each rerun. That is mete's doing, and the known issue
 [rerun-at-ceiling-fails](bug-rerun-passes-max-reads.md). P12 in seed 238469040 was the check's late note of damage again; the record is clean with that line moved.
 
-**The runs at 1606765 and 0e5050d failed,** again with no wrong copy and no loss. At the first, P19 broke as before (242792091), and P28 in seed 242792051, which was verify-trips-on-moved-record.
+**The runs at 1606765 and 0e5050d failed,** again with no wrong copy and no loss. At the first, P19 broke as before (242792091), and P28 in seed 242792051, which was [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md).
 At the second, P14 in seed 243998099 was the judge's kept read; the corrected judge passes that record. The self-test at 1606765 missed one of its 50 plants, that of P26. Its record is gone, but in eight new ones
 the judge named that plant P6 whenever it fell on a restarted peer. `bugs/run` went as at e9fd80d. A stranger then ran the demo, the three hosts, three nights of agents behind nginx and seven Slurm jobs, and each worked as written.
 
@@ -45,6 +46,9 @@ the carrying of the count; `TestTheJobOfALateSealGoesOnWithTheCount` does.
 
 On a swamped machine at 9d17dc6, two more could not tell, and held when run alone. That of liar-jams-rate-limits said that the machine was too busy. That of moved-copy-is-set-aside
 said that its first night had failed, and kept no log; 186 more such nights passed, and the cause was not found.
+
+At c41cdf9, at a load of up to 620, the self-test caught all 50, and `edges.sh` held. Of the 97, 94 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement was not run there.
+Nor could disk-damage-is-published, whose script opened a log before its shell had made it, and so planted no damage. Run once more, alone, it held.
 
 ## 800 peers, to the last exit
 
