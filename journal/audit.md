@@ -31,7 +31,18 @@ Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A w
 
 ## Where it stands
 
-**The last whole audit, `cmd/audit/all.sh 41000` at 6ae72c8, failed in one fleet of 245.** It ran once, and its checker wrote none of mete. No fleet had a wrong copy, a loss or a read above its ceiling.
+**`cmd/audit/all.sh 42000` at 3e77f07, alone on the machine, failed in one fleet of 245, by the checker's own fault.** It ran once.
+
+| Run at 3e77f07 | Result |
+|---|---|
+| 200 fleets and 40 weeks: 3,237 peers, 7,754 launches, 4,341 `done`s, with every fault staged | **Week 42019 raised `right-rule`:** "p2 did not read chunk 112 itself". Its copy was exact |
+| 800 peers under the checksum rule (42001, 5005), the crash rule (42004), the seal rule (5007) and the quorum rule (5022) | Passed, in 118, 155, 96, 115 and 142 s; 10.9, 8.4, 1.9, 3.1 and 130.6 shares at worst |
+
+The record shows that chunk served to p2 after the last release, in a process that began before it. At the next launch the checker forgot that read.
+It now forgets a peer's reads only at a release, or when an older backup is restored, and the vault marks old bytes that leave it after a release, so that they do not count.
+`TestTheDirectRuleCountsEachReadForTheVersionThatWasServed` failed first. The same record now raises nothing; the seed was not run again.
+
+**The audit before that, `cmd/audit/all.sh 41000` at 6ae72c8, failed in one fleet of 245.** It ran once, and its checker wrote none of mete. No fleet had a wrong copy, a loss or a read above its ceiling.
 
 | Run at 6ae72c8 | Result |
 |---|---|
@@ -42,7 +53,7 @@ Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A w
 
 Those five have thin downlinks, and were still saving some 100 chunks a second. Other tests shared the machine, at a load of 580, and the first peer was done only at 285 s.
 Two more runs of that seed were made to find the cause, and do not replace the failure. 0790001 failed alike under that load, on 12 cores. 6ae72c8 passed in 142 s on 24. Each took some 3,500 core-seconds.
-So we infer a lack of processor. The whole audit has not been run on a quiet machine since the core was rebuilt.
+So we infer a lack of processor.
 
 ## The check at 2536d49
 

@@ -173,6 +173,7 @@ func (h *history) take(e Entry) {
 	case Published:
 		h.versions = append(h.versions, e.Text)
 		h.forgetVersion()
+		h.forgetReads()
 	case Deadline:
 		h.deadline()
 	case Launched:
@@ -225,6 +226,9 @@ func (h *history) take(e Entry) {
 	case RolledBack:
 		h.disk = h.copied.clone()
 		h.disk.needy = true
+		if h.disk.version < len(h.versions)-1 {
+			h.forgetReads()
+		}
 	case Damaged:
 		version := h.disk.version
 		h.disk = newDiskHistory()
@@ -239,9 +243,13 @@ func (h *history) outdated() bool { return h.run.version < len(h.versions)-1 }
 func (h *history) forgetVersion() {
 	d := &h.disk
 	maps.DeleteFunc(d.saved, func(chunk int, _ time.Duration) bool { return chunk >= h.terms.Steady })
-	maps.DeleteFunc(h.everServed, func(chunk int, _ bool) bool { return chunk >= h.terms.Steady })
 	clear(h.run.fresh)
 	d.paid, d.served, d.reads = map[int]time.Duration{}, map[int]bool{}, 0
+}
+
+// forgetReads has the peer owe a read of its own for each chunk of the file that changes.
+func (h *history) forgetReads() {
+	maps.DeleteFunc(h.everServed, func(chunk int, _ bool) bool { return chunk >= h.terms.Steady })
 }
 
 func (h *history) deadline() {
@@ -286,7 +294,10 @@ func (h *history) served(e Entry) {
 	if h.run.fresh != nil && e.Asked > h.run.began && !h.outdated() { // and not by a process that is now dead
 		h.run.fresh[e.N], h.run.last[e.N] = moment{e.At, h.run.reports}, e
 	}
-	d.served[e.N], h.everServed[e.N] = true, true
+	if e.Text != replaced || e.N < h.terms.Steady {
+		h.everServed[e.N] = true
+	}
+	d.served[e.N] = true
 	d.reads++
 	h.verdict.MostReads = max(h.verdict.MostReads, d.reads)
 	// A read that a fault cut short may be repeated; PaidOnce limits that.

@@ -33,7 +33,7 @@ const (
 	Published  Kind = "published"   // the vault has a new version; Text is its SHA-256
 	Signalled  Kind = "signalled"   // Text is kill or term
 	Exited     Kind = "exited"      // N is the exit status, or -1 after a signal
-	Served     Kind = "served"      // the vault gave out chunk N, which was asked for at Asked
+	Served     Kind = "served"      // the vault gave out chunk N, which was asked for at Asked; Text may be replaced
 	Output     Kind = "output"      // Text is the SHA-256 of what is at the output path, N its modification time
 	OnDisk     Kind = "on-disk"     // Ranges are the chunks whose true bytes are in the peer's folder
 	Memory     Kind = "memory"      // N is the process's peak, in bytes
@@ -54,6 +54,9 @@ const (
 	Convicted Kind = "convicted" // Text is the accused
 	Done      Kind = "done"
 )
+
+// replaced marks a chunk that was served of a version which the vault no longer has.
+const replaced = "replaced"
 
 // Ranges are chunks, end exclusive.
 type Ranges [][2]int

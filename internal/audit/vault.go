@@ -24,6 +24,7 @@ type Dataset struct {
 	Bytes     []byte
 	ChunkSize int
 	Steady    int // in a tree, the chunks of the first file, which no version changes
+	release   int // how many versions came before it
 }
 
 type file struct {
@@ -47,6 +48,7 @@ func (d Dataset) files() []file {
 
 // next returns a tree's next version, whose second file has other bytes.
 func (d Dataset) next() Dataset {
+	d.release++
 	d.Bytes = slices.Clone(d.Bytes)
 	rand.NewChaCha8(sha256.Sum256(d.Bytes)).Read(d.Bytes[d.Steady*d.ChunkSize:])
 	return d
@@ -103,6 +105,16 @@ func (v *Vault) version() (data Dataset, seal []byte) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.Data, v.Seal
+}
+
+// noteServed records a chunk of data, which may have been replaced since it was asked for.
+func (v *Vault) noteServed(data Dataset, e Entry) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if data.release != v.Data.release {
+		e.Text = replaced
+	}
+	v.Record.Add(e)
 }
 
 // withhold makes reads of these chunks hang, until the next call.
@@ -199,7 +211,7 @@ func (v *Vault) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 				sleep(r.Context(), 20*time.Millisecond)
 			}
 			v.await(r.Context(), throttle)
-			v.Record.Add(Entry{Peer: reader, Kind: Served, N: firstChunk + from/size, Asked: asked})
+			v.noteServed(data, Entry{Peer: reader, Kind: Served, N: firstChunk + from/size, Asked: asked})
 			end := min((from/size+1)*size, last+1)
 			w.Write(body[from:end])
 			http.NewResponseController(w).Flush()

@@ -105,3 +105,28 @@ func TestPlantedViolationsOfAWeekAreCaught(t *testing.T) {
 		}
 	}
 }
+
+// A process that began just before a release can find that release, and what it reads of it is kept.
+func TestTheDirectRuleCountsEachReadForTheVersionThatWasServed(t *testing.T) {
+	terms := Terms{Rule: "direct", Chunks: 2, Steady: 1, SHA256: "first", Bound: 4, Honest: []string{"a"}}
+	launch, release, read := Entry{Kind: Launched}, Entry{Kind: Published, Text: "second"}, Entry{Kind: Served, N: 1}
+	for name, c := range map[string]struct {
+		entries []Entry
+		broken  bool
+	}{
+		"read by the next process":     {[]Entry{release, launch, read}, false},
+		"read by one that had begun":   {[]Entry{release, read, launch}, false},
+		"read before the release":      {[]Entry{read, release, launch}, true},
+		"the old bytes came after it":  {[]Entry{release, {Kind: Served, N: 1, Text: replaced}, launch}, true},
+		"an older backup was restored": {[]Entry{{Kind: Copied}, release, launch, read, {Kind: RolledBack}, launch}, true},
+	} {
+		entries := slices.Concat([]Entry{launch, {Kind: Served}}, c.entries, []Entry{{Kind: Done}})
+		for i := range entries {
+			entries[i].Peer = "a"
+		}
+		found := Check(terms, entries).Violations
+		if slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == RightRule }) != c.broken {
+			t.Errorf("%s breaks %v", name, found)
+		}
+	}
+}
