@@ -6,14 +6,14 @@
 
 **Cause.** The scrub left every emptied version to the agent's own look, which spares one that was emptied while the hook ran. So nobody restored it.
 
-**Fix.** The scrub restores a tree that was emptied while the hook ran, unless this run has repaired that version before.
+**Fix.** The scrub restores a tree that was emptied while the hook ran, every time. What is limited is the hook: after two failures, a repair does not start it again.
 
-**Cost.** A tree that the hook itself empties is bought once more. The agent cannot tell who emptied it.
+**Cost.** A tree that the hook itself empties is bought once more, and twice if the hook fails. The agent cannot tell who emptied it.
+A hook that has failed twice for somebody else's damage waits for a restart or the next release, and the log says so.
 
-**Left.** If the version was repaired before, and is then emptied beside a hook, it stays so until a restart or the next release. The end of the second test below shows that, and is expected to fail.
+**Tried.** No limit at all. A hook that empties the tree and fails runs again after each repair: 15 copies in ten seconds, with `--scrub 2s`.
+Then a limit of one repair, which left a version empty if it had been repaired before. Its test asked for two copies at most, and for a file that had been removed twice to be there; no program can do both.
 
-**Tried.** Restoring it every time. A hook that empties the tree and fails runs again after each repair: 15 copies in ten seconds, with `--scrub 2s`.
-
-**Test.** `TestTheScrubRestoresATreeThatWasEmptiedWhileAHookRan` fails without the fix, and `TestATreeThatAFailingHookEmptiesIsRestoredOnlyOnce` without its limit.
-The second failed once in 160 runs on a starved core. With delays put in, an older race gave the same failure: the scrub judged a piece again while it was being replaced,
+**Test.** `TestTheScrubRestoresATreeThatWasEmptiedWhileAHookRan` and `TestWhatAFailingHookTakesIsRestoredAndTheHookIsNotRunAThirdTime`, which fail without the fix.
+A forerunner of the second failed once in 160 runs on a starved core. With delays put in, an older race gave the same failure: the scrub judged a piece again while it was being replaced,
 and that verdict came after the repair. The scrub now passes over a piece that is already condemned.

@@ -12,9 +12,10 @@
 
 **Tried.** Sparing an emptied tree too, which caused [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md).
 
-**Left.** In a tree the scrub still restores a file that is missing, whoever took it, and once if the hook took them all.
-So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. To leave it out would keep a copy that is not the vault's, so that was not built.
-If that hook fails, it runs again after each repair, so the file is bought without end, at the scrub's pace.
+**Left.** In a tree the scrub still restores a file that is missing, whoever took it.
+So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. A hook that then fails has it bought twice; that used to go on without end.
+The agent sees the same when somebody else deletes a file while a hook only reads. To leave the file out would then keep a copy that is not the vault's, and that `mete verify` fails.
+To keep a hard link to each file while the hook runs would save the read, but `gunzip` refuses a file that has a second name.
 `TestTheScrubBuysNoFileThatAHookHasUnpackedInATree` is expected to fail.
 
 **Test.** `TestTheScrubBuysNoFileThatAHookHasConsumed` fails without the fix.

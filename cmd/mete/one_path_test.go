@@ -498,21 +498,36 @@ func TestTheScrubRestoresATreeThatWasEmptiedWhileAHookRan(t *testing.T) {
 	s.mustHold("current/a", []byte("a"))
 }
 
-func TestATreeThatAFailingHookEmptiesIsRestoredOnlyOnce(t *testing.T) {
+// To the agent, this is also what a hook that only reads looks like when somebody takes its data twice.
+func TestWhatAFailingHookTakesIsRestoredAndTheHookIsNotRunAThirdTime(t *testing.T) {
+	for name, hook := range map[string]string{
+		"empties":                `rm "$1/a"; false`,
+		"unpacks":                `mv "$1/a" "$1/unpacked"; false`,
+		"outlasts the restoring": `rm "$1/a"; until test -e "$1/a"; do sleep 0.01; done; false`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			billed := s.meter()
+			agent := s.startAgent("--trust-mtime", "--scrub=1ms", "--hook", hook)
+			agent.await(t, `is not run again|(?s:the hook failed.*){3}`, 1)
+			if runs := bytes.Count(agent.output(), []byte("the hook failed")); runs != 2 || billed.Load() > 3 {
+				t.Fatalf("the hook ran %d times, and the file was bought %d times:\n%s", runs, billed.Load(), agent.output())
+			}
+			if !until(func() bool { return s.holds("p0/current/a", []byte("a")) }) {
+				t.Fatalf("the file stays away:\n%s", agent.output())
+			}
+		})
+	}
+}
+
+func TestAHookThatHasFailedTwiceRunsAgainOnceItsVersionIsRemoved(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))
-	billed := s.meter()
-	agent := s.startAgent("--trust-mtime", "--scrub=1ms", "--hook", `rm "$1/a"; false`)
+	agent := s.startAgent("--trust-mtime", "--hook", "test -e go")
+	agent.await(t, "the hook failed", 1)
+	s.shell("rm out/p0/current")
 	agent.await(t, "the hook failed", 2)
-	// By the time that the link is put back, the scrub has made many rounds.
-	check(t, os.Remove(filepath.Join(s.dir, "out/p0/current")))
-	if agent.await(t, `is put back|(?s:the hook failed.*){3}`, 1); billed.Load() > 2 {
-		t.Errorf("it was bought %d times:\n%s", billed.Load(), agent.output())
-	}
-	// It would look just the same if somebody else had emptied it both times.
-	var broken error
-	if kept, _ := filepath.Glob(filepath.Join(s.dir, "out/p0/versions/*/a")); kept == nil {
-		broken = errors.New("the version in use stays empty")
-	}
-	knownbug.Expect(t, "emptied-beside-hook-stays-empty", broken)
+	s.shell("touch go && mv out/p0/versions/0001-* old")
+	agent.await(t, "the hook succeeded", 1)
 }
