@@ -335,28 +335,40 @@ func TestAHookRunsAgainIfItsFolderWasMovedMeanwhile(t *testing.T) {
 	k.expect("out/p0/current/index", "half rest")
 }
 
-// timeout puts itself and its command into a process group of their own.
-func TestAStepOfAHookUnderTimeoutEndsBeforeTheNextHookBegins(t *testing.T) {
-	for _, tool := range []string{"ps", "timeout"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skip("needs ", tool)
-		}
+// stepBeside ends an agent while its hook is in a step, which runs under the given command.
+// It returns an error if that step is still there when the next agent's hook runs.
+func stepBeside(t *testing.T, under, prelude string, end syscall.Signal) error {
+	if err := exec.Command("sh", "-c", "ps -p $$ && test -e /proc/$$/task/$$/children && "+under+" true").Run(); err != nil {
+		t.Skip("needs ps, Linux's lists of children, and ", under)
 	}
 	k := newKeeper(t, "--hook", `if mkdir first; then
-		timeout 600 sh -c 'echo $$ > step; echo begun; exec sleep 600'; true
+		`+under+` sh -c '`+prelude+` echo $$ > step; echo begun; exec sleep 600'; true
 	else
 		ps -o stat= -p "$(cat step)" | grep -v Z > beside; true
 	fi`)
 	p := k.agent()
 	p.await(t, "begun", 1)
-	p.kill()
+	p.signal(end)
+	until(p.gone)
 	k.agent().await(t, "the hook succeeded", 1)
-	var broken error
-	if k.read("beside") != "" {
-		step, err := strconv.Atoi(strings.TrimSpace(k.read("step")))
-		check(t, err)
-		syscall.Kill(step, syscall.SIGKILL)
-		broken = errors.New("the next hook ran beside it")
+	if k.read("beside") == "" {
+		return nil
 	}
-	knownbug.Expect(t, "orphan-hook-runs-beside-next", broken)
+	step, err := strconv.Atoi(strings.TrimSpace(k.read("step")))
+	check(t, err)
+	syscall.Kill(step, syscall.SIGKILL)
+	return errors.New("the next hook ran beside it")
+}
+
+// timeout puts itself and its command into a process group of their own.
+func TestAStepOfAHookUnderTimeoutEndsBeforeTheNextHookBegins(t *testing.T) {
+	t.Run("killed", func(t *testing.T) { check(t, stepBeside(t, "timeout 600", "", syscall.SIGKILL)) })
+	t.Run("stopped", func(t *testing.T) { check(t, stepBeside(t, "timeout 600", "", syscall.SIGTERM)) })
+	t.Run("nested and deaf", func(t *testing.T) {
+		check(t, stepBeside(t, "timeout 600 timeout 600", `trap "" TERM;`, syscall.SIGKILL))
+	})
+}
+
+func TestAStepOfAHookInASessionOfItsOwnEndsBeforeTheNextHookBegins(t *testing.T) {
+	knownbug.Expect(t, "orphan-hook-runs-beside-next", stepBeside(t, "setsid -w", "", syscall.SIGKILL))
 }

@@ -20,13 +20,31 @@ const guardLock = "hook-lock"
 
 // guardScript reads the command's process group, and then a line that says it has ended. If its input ends
 // before that, the agent has died or is stopping. It then ends the group, with a grace of $1 seconds.
+//
+// A step may have made a group of its own, as timeout does. Where Linux lists each process's children, such groups are
+// ended too. One in another session is not: that is how a server detaches itself.
 const guardScript = `trap '' HUP INT TERM
 read group && [ -n "$group" ] || exit
 read ended && exit
-kill -TERM "-$group"
-left=$1
-while kill -0 "-$group"; do
-	[ $((left -= 1)) -ge 0 ] || { kill -KILL "-$group"; sleep 1; exit; }
+groups=$group left=$1 session=
+read -r stat < /proc/self/stat && [ "${stat%% *}" = $$ ] && set -- ${stat##*) } && session=$4
+gather() {
+	for child in $(cat /proc/"$1"/task/*/children); do
+		read -r stat < /proc/"$child"/stat && set -- ${stat##*) } && [ $# -gt 20 ] && [ "$4" = "$session" ] && [ "$3" -gt 1 ] || continue
+		case " $groups " in *" $3 "*) ;; *) groups="$groups $3" ;; esac
+		gather "$child"
+	done
+}
+signal() {
+	[ -z "$session" ] || for group in $groups; do gather "$group"; done
+	living=
+	for group in $groups; do kill "$1" "-$group" && living="$living $group"; done
+	groups=$living
+	[ -n "$groups" ]
+}
+signal -TERM
+while signal -0; do
+	[ $((left -= 1)) -ge 0 ] || { signal -KILL; sleep 1; exit; }
 	sleep 1
 done`
 
