@@ -18,5 +18,5 @@ A tester saw that by reading. `TestACachesRedirectVouchesForNoMarker` fails with
 
 **Test.** `TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord` and `TestAFileThatTheVaultDeniesIsNotTakenFromACache`, which fail without the fix.
 
-**Left.** Without the flag the agent waits for ever, where 0790001 switched. Since the mend under Kin, so it does where nginx redirects to signed URLs that allow no further parameter
-(signed-redirect-hides-marker, found by a tester). `TestAFileThatIsNotFoundWithAQueryIsAskedForWithout` is expected to fail.
+**Left.** Without the flag the agent waits for ever, where 0790001 switched. The mend under Kin had it wait [behind signed URLs](bug-signed-redirect-hides-marker.md) too, which is mended.
+`TestAFileThatIsNotFoundWithAQueryIsAskedForWithout` is expected to fail.

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"mete/internal/dataset"
 )
 
 // A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
@@ -49,7 +51,11 @@ const TrustCacheAdvice = "if the server minds mete-fresh in a query, and no cach
 // mayBeCached reports whether an answer, or some redirect on the way to it, does not show that it is the vault's own.
 // HTTP has a cache give its Age, but nginx's gives no sign.
 func mayBeCached(resp *http.Response) bool {
-	return resp != nil && (resp.Header.Get("Age") != "" || nginxKin.MatchString(resp.Header.Get("Server")) || mayBeCached(resp.Request.Response))
+	return resp != nil && (mayBeCache(resp.Header) || mayBeCached(resp.Request.Response))
+}
+
+func mayBeCache(h http.Header) bool {
+	return h.Get("Age") != "" || nginxKin.MatchString(h.Get("Server"))
 }
 
 var nginxKin = regexp.MustCompile(`(?i)nginx|openresty|tengine|angie`)
@@ -172,11 +178,19 @@ func (s *httpSource) askAbout(ctx context.Context, u *url.URL, header http.Heade
 		return resp, suspectFresh(refusal)
 	}
 	resp, err := s.do(ctx, http.MethodHead, u, header)
-	if err == nil && mayBeCached(resp) {
+	if err == nil && mayBeCached(resp) && (mayBeCache(resp.Header) || !s.ledAlike(refusal, resp)) {
 		resp.Body.Close()
 		return nil, refusal
 	}
 	return resp, err
+}
+
+// ledAlike reports whether a request with the parameter was refused at the very object that has answered for the plain name,
+// as at a signed URL. Then the redirects on the way there are as the vault makes them now.
+func (s *httpSource) ledAlike(fresh error, plain *http.Response) bool {
+	r, ok := errors.AsType[*refusal](fresh)
+	return ok && r.at != nil && r.at.Host == plain.Request.URL.Host &&
+		s.object(dataset.File{}, withoutFresh(r.at)) == s.object(dataset.File{}, plain.Request.URL)
 }
 
 // forgetFresh takes the parameter out of the URL that an answer came from.

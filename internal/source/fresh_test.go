@@ -476,3 +476,42 @@ func TestACachesRedirectVouchesForNoMarker(t *testing.T) {
 		t.Errorf("%+v, %v", f, err)
 	}
 }
+
+// nginx redirects each file to a signed URL, on a store that refuses any further parameter.
+func TestAMarkerIsSeenBehindASignedRedirect(t *testing.T) {
+	const now = "http://store/v2"
+	for name, c := range map[string]struct {
+		plainTo       string // where the plain name is redirected
+		header, value string // of the store's answers
+		seen          bool
+	}{
+		"with no cache":                     {now, "Server", "AmazonS3", true},
+		"by a kept redirect":                {"http://store/v1", "Server", "AmazonS3", false},
+		"by a kept redirect to other hosts": {"http://old/v2", "Server", "AmazonS3", false},
+		"from the store's cache":            {now, "Age", "0", false},
+		"from a store that is nginx":        {now, "Server", "nginx", false},
+	} {
+		var signatures atomic.Int64
+		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Host != "vault" {
+				if w.Header().Set(c.header, c.value); len(r.URL.Query()) > 1 {
+					w.WriteHeader(http.StatusForbidden)
+				} else {
+					asNginx(w, 22, 1)
+				}
+			} else if w.Header().Set("Server", "nginx"); strings.HasSuffix(r.URL.Path, "/") {
+				listRelease(w, r, 2)
+			} else {
+				to := now
+				if r.URL.RawQuery == "" {
+					to = c.plainTo
+				}
+				http.Redirect(w, r, fmt.Sprintf("%s%s?X-Amz-Signature=%d", to, r.URL.Path, signatures.Add(1)), http.StatusFound)
+			}
+		})
+		mustList(t, src)
+		if f, err := src.Stat(PastCaches(t.Context()), ".done"); c.seen && err != nil || !c.seen && !errors.Is(err, ErrDenied) {
+			t.Errorf("%s: %+v, %v", name, f, err)
+		}
+	}
+}

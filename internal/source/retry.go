@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strconv"
 	"time"
 )
@@ -87,7 +88,8 @@ type refusal struct {
 	status     int
 	code       string // the vault's own name for the error, if it has one
 	retryAfter time.Duration
-	fatal      error // nil if the refusal may pass
+	fatal      error    // nil if the refusal may pass
+	at         *url.URL // where any redirects ended, if a web server refused
 }
 
 // statusCalledOff is how MinIO ends the requests that are under way when it is stopped.
