@@ -19,5 +19,12 @@ Each case of `TestAMarkerLeavesTheSealGoodByAnyName` fails without that.
 Now a job has room for several (`MoreMarkers` in its record). If the seal fits without the files that have the marker's version and size, each peer reads each of them for itself. Together they may hold 64 KiB, and be up to 100.
 `TestAMarkerThatALinkCopiesLeavesTheSealGood` and `TestEachCopyOfAMarkerIsPassedOverByTheSealsTable` fail without it.
 
-**Left.** A seal that was made without `--from` does not fit if `--checksums` names a hidden file, since it has no hash for that. Seal with `--from`.
-`TestASealOfTheListingFitsThoughChecksumsNameAHiddenFile` is expected to fail.
+**Third fix.** A seal that was made without `--from` was called stale if `--checksums` named any hidden file. Now it is tried on the listing alone, and the hidden files join the job as a marker does.
+That takes no read, since the SHA-256 of a file of one piece is the hash of that piece. The tree is listed once more, as it is with no seal.
+Such a seal now counts as any other does: a coarse one is refused, and one that is left in place after a change that kept its ETag fails the job.
+`TestASealOfTheListingFitsThoughChecksumsNameAHiddenFile` and `TestAHiddenFileBesideASealIsHeldToTheVaultAndToItsChecksum` fail without it.
+
+**Rejected.** Having each peer read the hidden files, as it does a marker. That would cover files of some more pieces, but every peer would pay for them in full.
+
+**Left.** The seal is still not used if a hidden file is larger than a piece, or has only an MD5, or there are over 100. Those would need a job that is partly under the checksum rule.
+The warning now names the file, and says to seal with `--from`. `TestASealOfTheListingFitsThoughChecksumsNameALargeHiddenFile` is expected to fail.

@@ -222,16 +222,66 @@ func TestASealedLinkLeadsToTheBytesThatTheVaultServesThere(t *testing.T) {
 	s.mustHold("latest/genome", []byte("2"))
 }
 
+// sumUp writes the SHA-256 of some of the vault's files to "sums".
+func (s *webServer) sumUp(names ...string) {
+	var sums []byte
+	for _, name := range names {
+		data, err := os.ReadFile(filepath.Join(s.data, name))
+		check(s, err)
+		sums = fmt.Appendf(sums, "%x  %s\n", sha256.Sum256(data), name)
+	}
+	replaceFile(s, s.dir, "sums", sums)
+}
+
 func TestASealOfTheListingFitsThoughChecksumsNameAHiddenFile(t *testing.T) {
+	for _, flags := range []string{"--rule seal", "--rule direct", "--rule seal --marker m", "--rule direct --marker m"} {
+		t.Run(flags, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			files := map[string][]byte{".a": []byte("first"), ".empty": nil, "a": randomBytes("a", 3*chunkSize), "d/.only": []byte("only"), "z/.last": randomBytes("z", chunkSize), "z/z": []byte("z")}
+			for name, data := range files {
+				s.publish(name, data)
+			}
+			s.seal("--piece-size", fmt.Sprint(chunkSize))
+			if strings.Contains(flags, "--marker") {
+				files["m"] = randomBytes("m", chunkSize+1)
+				s.publish("m", files["m"])
+			}
+			s.sumUp(".a", ".empty", "d/.only", "z/.last")
+			s.getAlone(0, s.url, strings.Fields("--checksums sums "+flags)...) // with no seal, it would want --trust-mtime
+			for name, data := range files {
+				s.mustHold(name, data)
+			}
+		})
+	}
+}
+
+func TestAHiddenFileBesideASealIsHeldToTheVaultAndToItsChecksum(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))
-	s.publish(".meta", []byte("meta"))
+	s.publish(".meta", []byte("old"))
 	s.seal()
-	replaceFile(t, s.dir, "sums", fmt.Appendf(nil, "%x  .meta\n", sha256.Sum256([]byte("meta"))))
+	s.sumUp(".meta")
+	flags := []string{"--checksums", "sums", "--rule", "seal"}
+	s.getAlone(0, s.url, flags...)
+	s.publish(".meta", []byte("new"))
+	check(t, os.Chtimes(filepath.Join(s.data, ".meta"), time.Time{}, time.Unix(2e9, 0)))
+	s.getAlone(1, s.url, flags...).await(t, `\.meta is not in the seal, and does not match its checksum`, 1) // though last night's copy has bytes with that sum
+	s.sumUp(".meta")
+	s.getAlone(0, s.url, flags...)
+	s.mustHold(".meta", []byte("new"))
+}
+
+func TestASealOfTheListingFitsThoughChecksumsNameALargeHiddenFile(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.publish(".meta", randomBytes("meta", chunkSize+1))
+	s.seal("--piece-size", fmt.Sprint(chunkSize))
+	s.sumUp(".meta")
 	get := s.beside("get", "--checksums", "sums")
-	until(get.gone)
+	get.exits(t, 0)
 	var broken error
 	if !bytes.Contains(get.output(), []byte(`"rule":"seal"`)) {
+		get.await(t, "mete seal' again with --from", 1)
 		broken = errors.New("the seal is not used")
 	}
 	knownbug.Expect(t, "fresh-seal-called-stale", broken)

@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"cmp"
+	"encoding/hex"
 	"strconv"
 	"strings"
 )
@@ -71,6 +72,13 @@ func (c Checksum) And(given Checksum) (Checksum, bool) {
 		both.Algorithm = MD5
 	}
 	return both, agree(sha, givenSHA) && agree(md, givenMD)
+}
+
+// SHA256 returns that of the whole file, if c has it.
+func (c Checksum) SHA256() (sum Hash, ok bool) {
+	sha, _ := c.hashes()
+	n, err := hex.Decode(sum[:], []byte(sha))
+	return sum, err == nil && n == len(sum)
 }
 
 // hashes returns the trusted SHA-256 and MD5 that c has, if any.

@@ -2,6 +2,7 @@ package seal
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"io/fs"
 	"maps"
 	"path"
@@ -80,9 +81,36 @@ func (t *Trailer) fitWithout(late, listed []dataset.File, file dataset.File, chu
 func (f *Fit) AddMarker(marker dataset.File, data []byte, chunkSize int) (err error) {
 	if f.Files, err = dataset.Tree(append(slices.Clip(f.Files), marker)); len(data) > 0 {
 		f.Markers = append(f.Markers, marker.Name)
+		f.MarkerChunks += dataset.CountChunks([]dataset.File{marker}, chunkSize)
 	}
 	for piece := range slices.Chunk(data, f.PieceChunks*chunkSize) {
 		f.MarkerRoots = append(f.MarkerRoots, sha256.Sum256(piece))
 	}
+	return err
+}
+
+// AddHidden completes a fit with files that the listing hid, in order, and that have checksums. It takes no read,
+// as the SHA-256 of a file of one piece is the hash of that piece.
+func (f *Fit) AddHidden(hidden []dataset.File, sums map[string]dataset.Checksum, chunkSize int) (err error) {
+	if len(hidden) > maxMarkerNames {
+		return fmt.Errorf("they are more than %d", maxMarkerNames)
+	}
+	pieceSize := int64(f.PieceChunks * chunkSize)
+	for _, file := range hidden {
+		root, known := sums[file.Name].SHA256()
+		if file.Size == 0 {
+			continue
+		} else if !known || file.Size > pieceSize {
+			return fmt.Errorf("%q has no SHA-256, or more than %d bytes", file.Name, pieceSize)
+		}
+		at, _ := slices.BinarySearch(f.Markers, file.Name)
+		after := 0 // the pieces of the markers that come later
+		for _, name := range f.Markers[at:] {
+			marker, _ := dataset.Find(f.Files, name)
+			after += int((marker.Size + pieceSize - 1) / pieceSize)
+		}
+		f.Markers, f.MarkerRoots = slices.Insert(f.Markers, at, file.Name), slices.Insert(f.MarkerRoots, len(f.MarkerRoots)-after, root)
+	}
+	f.Files, err = dataset.Tree(slices.Concat(f.Files, hidden))
 	return err
 }

@@ -195,6 +195,8 @@ type Fit struct {
 	// Markers name those of Files that have bytes and are not in the table, in order. MarkerRoots are the hashes of their pieces.
 	Markers     []string
 	MarkerRoots []dataset.Hash
+	// MarkerChunks is how many of their chunks each peer reads for itself.
+	MarkerChunks int64
 }
 
 // Fit checks that the seal, which the vault has as file, was made for these very
