@@ -6,7 +6,7 @@
 
 **Cause.** `deploy/stage.sbatch` stops the peers, and so frees the output, before it runs the command.
 
-**Fix.** The command shares a lock on the state's file `readers`. `get` takes that for itself only to replace a copy, and fails if it cannot. So a second job with the same version still runs, if it can use the copy as it stands ([not all can](bug-slurm-same-version-refused.md)).
+**Fix.** The command shares a lock on the state's file `readers`. `get` takes that for itself only to replace a copy, and fails if it cannot. So a second job with the same version still runs ([at first not all did](bug-slurm-same-version-refused.md)).
 Between the peers' end and that lock the copy is free, so the script checks that it is still the one that it staged.
 
 **Cost.** The later job fails, with its copy ready, and must be submitted again.

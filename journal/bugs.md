@@ -305,7 +305,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [slurm-job-mixes-versions](bug-slurm-job-mixes-versions.md): A Slurm job ran its command on two releases, or lost a node in it, and ended as COMPLETED
 - [slurm-job-outlives-its-node](bug-slurm-job-outlives-its-node.md): A Slurm job held its nodes after one task was killed, or one node died
 - [slurm-job-swaps-running-copy](bug-slurm-job-swaps-running-copy.md): A second Slurm job replaced the copy under the first one's command
-- [slurm-same-version-refused](bug-slurm-same-version-refused.md): A second Slurm job is refused though the data has not changed (open)
+- [slurm-same-version-refused](bug-slurm-same-version-refused.md): A second Slurm job was refused though the data had not changed
 - [spot-check-rests-on-one-read](bug-spot-check-rests-on-one-read.md): After a restart a spot check could rest on one read, where reads are made twice
 - [stale-listing-fails-file](bug-stale-listing-fails-file.md): An old listing in a cache failed a single file that was sound
 - [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy

@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"testing"
 
-	"mete/internal/knownbug"
 	"mete/internal/source"
 	"mete/internal/vault"
 )
@@ -314,16 +313,18 @@ func TestASecondSlurmJobRunsOnTheSameVersionThoughPeersMayLie(t *testing.T) {
 	c.command = []string{"bash", "-c", `echo reading; until [[ -e $ROOT/go ]]; do sleep 0.05; done`}
 	first := c.submit("1")
 	first.await(t, "reading\n", 4)
-	job := second.submit("2")
-	var broken error
-	if until(job.gone) && !job.cmd.ProcessState.Success() {
-		job.await(t, "another job's command is at work", 1)
-		broken = errors.New("the job was refused, though the data had not changed")
+	copyOf := func() os.FileInfo {
+		info, err := os.Stat(filepath.Join(c.dir, "n0", c.out))
+		check(t, err)
+		return info
+	}
+	before := copyOf()
+	if second.submit("2").exits(t, 0); !os.SameFile(before, copyOf()) {
+		t.Error("the folder that the command is in was replaced")
 	}
 	check(t, os.WriteFile(filepath.Join(c.dir, "go"), nil, 0o644))
 	first.exits(t, 0)
 	second.submit("3").exits(t, 0)
-	knownbug.Expect(t, "slurm-same-version-refused", broken)
 }
 
 func TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped(t *testing.T) {
