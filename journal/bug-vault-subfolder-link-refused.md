@@ -10,7 +10,11 @@
 
 **Cost.** One header, which other servers ignore. The vault must be of this release too. Only listings that were refused have changed.
 
-**Left.** Below a link, such as `/latest/`, the vault still follows every link, so those arrive as exact copies of what it serves. To list them as links would change datasets that sync today, and make their seals stale.
-`TestALinkBelowALinkedFolderOfOurVaultStaysALink` is expected to fail.
-
 **Test.** `TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes` fails without the fix.
+
+**Second fix.** Below a link, such as `/latest/`, the vault still followed every link, so those arrived as copies. Now only a link between the reader's top and a folder counts, and `/latest/` is listed as the real folder is.
+That alone made the seals of such trees stale, and those with links were refused. So a seal that does not fit is also tried on the listing with its links followed (`dataset.Flat`), and then gives the copy that it always did.
+
+**Cost.** In a copy of such a tree with no seal, or a new one, links take the place of copies. A stale seal of a tree with links is tried twice, with no request.
+
+**Test.** `TestALinkBelowALinkedFolderOfOurVaultStaysALink` fails without the first half, and `TestASealFromBeforeOurVaultListedItsLinksStillFits` without the second.

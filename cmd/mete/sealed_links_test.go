@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"mete/internal/knownbug"
+	"mete/internal/vault"
 )
 
 // These tests are of the links that a seal carries, and that a web server shows as what they lead to.
@@ -285,4 +287,44 @@ func TestASealOfTheListingFitsThoughChecksumsNameALargeHiddenFile(t *testing.T) 
 		broken = errors.New("the seal is not used")
 	}
 	knownbug.Expect(t, "fresh-seal-called-stale", broken)
+}
+
+// Release 0790001 did not say where its tree begins, and so was shown no links below /latest/.
+func TestASealFromBeforeOurVaultListedItsLinksStillFits(t *testing.T) {
+	for _, from := range []string{"", "--from data/latest"} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1)
+			v1 := filepath.Join(s.data, "v1")
+			replaceFile(t, v1, "d/f", []byte("f"))
+			check(t, errors.Join(os.Mkdir(v1+"/empty", 0o755), os.Mkdir(v1+"/bare", 0o755), os.Symlink("v1", filepath.Join(s.data, "latest"))))
+			for name, target := range map[string]string{"file": "d/f", "folder": "d", "d/again": "../file", "far": "folder/again", "none": "empty", "bare/broken": "gone", "also": "bare"} {
+				check(t, os.Symlink(target, filepath.Join(v1, name)))
+			}
+			var old atomic.Bool
+			v := startVault(s, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if old.Load() {
+						r.Header.Del("Mete-Depth")
+					}
+					h.ServeHTTP(w, r)
+				})
+			})
+			s.Cleanup(v.stop)
+			url := v.url("p0") + "latest/"
+			old.Store(true)
+			s.run(append([]string{"seal", url, "--out", "data/v1/.mete.seal", "--chunk-size", fmt.Sprint(chunkSize)}, strings.Fields(from)...)...)
+			old.Store(false)
+			replaceFile(t, v1, "d/READY", []byte("ready"))
+			s.getAlone(0, url, "--rule", "seal", "--marker", "d/READY")
+			for name, want := range map[string]string{"far": "f", "folder/again": "f", "folder/READY": "ready"} {
+				if !s.holds("p0/"+name, []byte(want)) {
+					t.Errorf("%s is missing or wrong", name)
+				}
+			}
+
+			check(t, os.Symlink(".", v1+"/d/loop"))
+			s.getAlone(1, url, "--rule", "seal", "--marker", "d/READY")
+		})
+	}
 }

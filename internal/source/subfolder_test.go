@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -48,22 +47,27 @@ func TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes(t *testing.T) {
 
 func TestALinkBelowALinkedFolderOfOurVaultStaysALink(t *testing.T) {
 	dir := t.TempDir()
-	must(t, errors.Join(os.Mkdir(dir+"/v1", 0o755), os.WriteFile(dir+"/v1/f", []byte("f"), 0o644), os.Symlink("f", dir+"/v1/link"), os.Symlink("v1", dir+"/latest")))
+	must(t, errors.Join(os.MkdirAll(dir+"/v1/d", 0o755), os.Mkdir(dir+"/v0", 0o755), os.WriteFile(dir+"/v1/f", []byte("f"), 0o644), os.WriteFile(dir+"/v0/f", []byte("old"), 0o644)))
+	for name, target := range map[string]string{"latest": "v1", "v1/link": "f", "v1/d/up": "../f", "v1/old": "../v0", "v0/link": "f"} {
+		must(t, os.Symlink(target, filepath.Join(dir, name)))
+	}
 	data, err := vault.OnDisk(dir)
 	must(t, err)
 	v, err := vault.New(vault.Config{Data: data})
 	must(t, err)
-	s, err := New(t.Context(), serve(t, v)+"latest/", Options{})
-	must(t, err)
-	l, err := s.List(t.Context())
-	if must(t, err); len(l.Files) != 2 {
-		t.Fatalf("it lists %v", l.Files)
+	top := serve(t, v)
+	for _, folder := range []string{"v1/", "latest/"} {
+		s, err := New(t.Context(), top+folder, Options{})
+		must(t, err)
+		var got []string
+		l, err := s.List(t.Context())
+		for _, f := range l.Files {
+			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link))
+		}
+		if want := []string{"d/up 0 ../f", "f 1 ", "link 0 f", "old/f 3 ", "old/link 3 "}; err != nil || !slices.Equal(got, want) {
+			t.Errorf("/%s is listed as %q, want %q (%v)", folder, got, want, err)
+		}
 	}
-	var broken error
-	if l.Files[1].Link != "f" {
-		broken = errors.New("it is listed as a file")
-	}
-	knownbug.Expect(t, "vault-subfolder-link-refused", broken)
 }
 
 func TestALoopOfLinksOutOfAFolderOfOurVaultIsRefused(t *testing.T) {

@@ -22,7 +22,8 @@ type Data interface {
 	Open(name string) (*Object, error)
 	// Folder lists the part of a tree at "" or at a prefix such as "a/b/":
 	// its files and links by full name, and its subfolders as prefixes.
-	Folder(prefix string) (files []dataset.File, folders []string, err error)
+	// top is that prefix or one above it, at which the reader's tree begins.
+	Folder(top, prefix string) (files []dataset.File, folders []string, err error)
 }
 
 // An Object is one version of one file.
@@ -52,7 +53,7 @@ func Files(d Data) ([]dataset.File, error) {
 	}
 	var all []dataset.File
 	for todo := []string{""}; len(todo) > 0; todo = todo[1:] {
-		files, folders, err := d.Folder(todo[0])
+		files, folders, err := d.Folder("", todo[0])
 		if err != nil {
 			return nil, err
 		}

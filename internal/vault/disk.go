@@ -54,7 +54,7 @@ func (d *disk) Open(name string) (*Object, error) {
 	return &Object{File: f, ReaderAt: pinned{file, f}, close: file.Close}, nil
 }
 
-func (d *disk) Folder(prefix string) (files []dataset.File, folders []string, err error) {
+func (d *disk) Folder(top, prefix string) (files []dataset.File, folders []string, err error) {
 	if d.single != "" || prefix != "" && !fs.ValidPath(strings.TrimSuffix(prefix, "/")) {
 		return nil, nil, fs.ErrNotExist
 	}
@@ -65,7 +65,7 @@ func (d *disk) Folder(prefix string) (files []dataset.File, folders []string, er
 	for _, e := range entries {
 		name := prefix + e.Name()
 		path := filepath.Join(d.folder, name)
-		if target, err := os.Readlink(path); err == nil && dataset.SafeLink(name, target) && d.unlinked(prefix) {
+		if target, err := os.Readlink(path); err == nil && dataset.SafeLink(name, target) && d.unlinked(top, prefix) {
 			files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
 			continue
 		}
@@ -85,12 +85,12 @@ func (d *disk) Folder(prefix string) (files []dataset.File, folders []string, er
 	return files, folders, nil
 }
 
-// unlinked reports whether a folder is reached through no link. Beyond one, a
+// unlinked reports whether a folder is reached from top through no link. Beyond one, a
 // link's target means something else here than it would in a copy.
-func (d *disk) unlinked(prefix string) bool {
-	top, _ := filepath.EvalSymlinks(d.folder)
+func (d *disk) unlinked(top, prefix string) bool {
+	realTop, _ := filepath.EvalSymlinks(filepath.Join(d.folder, top))
 	real, err := filepath.EvalSymlinks(filepath.Join(d.folder, prefix))
-	return err == nil && real == filepath.Join(top, prefix)
+	return err == nil && real == filepath.Join(realTop, prefix[len(top):])
 }
 
 func notExist(err error) error {

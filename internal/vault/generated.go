@@ -73,7 +73,7 @@ func (g *generated) add(name string, size int64) {
 
 func (g *generated) Single() string { return g.single }
 
-func (g *generated) Folder(prefix string) ([]dataset.File, []string, error) {
+func (g *generated) Folder(_, prefix string) ([]dataset.File, []string, error) {
 	files, ok := g.inside[prefix]
 	if !ok || g.single != "" {
 		return nil, nil, fs.ErrNotExist

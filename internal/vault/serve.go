@@ -35,7 +35,9 @@ const depthHeader = "Mete-Depth"
 // folderAt lists a folder for a reader to whom it is so deep. A link that would leave the reader's tree is followed.
 func (v *Vault) folderAt(prefix string, depth int) (files []dataset.File, folders []string, err error) {
 	data := v.config.Data
-	listed, folders, err := data.Folder(prefix)
+	steps := strings.SplitAfter(prefix, "/") // of which the last is empty
+	top := strings.Join(steps[:len(steps)-1-depth], "")
+	listed, folders, err := data.Folder(top, prefix)
 	for _, f := range listed {
 		if f.Link == "" || dataset.SafeLink(strings.Repeat("/", depth), f.Link) {
 			files = append(files, f)
@@ -48,7 +50,7 @@ func (v *Vault) folderAt(prefix string, depth int) (files []dataset.File, folder
 		} else if errors.Is(err, syscall.ELOOP) { // the reader refuses it by name
 			files, err = append(files, f), nil
 		} else if errors.Is(err, fs.ErrNotExist) {
-			if _, _, err = data.Folder(f.Name + "/"); err == nil {
+			if _, _, err = data.Folder(top, f.Name+"/"); err == nil {
 				folders = append(folders, f.Name+"/")
 			}
 		}
