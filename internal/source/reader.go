@@ -163,7 +163,10 @@ var errDropped = errors.New("the vault dropped the connection without answering"
 
 func (d *delivery) trace(ctx context.Context) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GetConn: func(string) { d.dialled.Store(true) },
+		GetConn: func(string) {
+			d.dialled.Store(true)
+			d.connected.Store(d.unanswered.Load()) // what was answered before, as by a redirect, had no chunks
+		},
 		GotConn: func(info httptrace.GotConnInfo) {
 			d.connected.Store(true)
 			// When a kept connection dies, net/http quietly sends the request

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -97,6 +98,35 @@ func TestRefusalsAreRefunded(t *testing.T) {
 			t.Errorf("%s: charged %d, error %v", name, books.Load(), err)
 		}
 		cancel()
+	}
+}
+
+// The store dies with a request in hand, which it may have billed, and then stays down.
+func TestARedirectToAStoreThatIsDownIsRefunded(t *testing.T) {
+	v, _ := generatedVault(t, chunk, vault.Faults{})
+	var store *httptest.Server
+	store = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			store.Listener.Close()
+			panic(http.ErrAbortHandler)
+		}
+		v.ServeHTTP(w, r)
+	}))
+	store.Start()
+	defer store.Close()
+	src := mustNew(t, serve(t, http.RedirectHandler(store.URL+"/"+vault.GeneratedName, http.StatusFound))+vault.GeneratedName)
+	f := mustList(t, src)[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	r, books := countingReader(src)
+	failures := 0
+	r.OnRetry = func(error, time.Duration) {
+		if failures++; failures == 3 {
+			cancel()
+		}
+	}
+	if err := r.Read(ctx, f, 0, make([]byte, chunk), nil); !errors.Is(err, context.Canceled) || books.Load() != 1 {
+		t.Errorf("one request reached the store, and %d were charged (%v)", books.Load(), err)
 	}
 }
 
