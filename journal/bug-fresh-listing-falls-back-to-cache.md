@@ -27,3 +27,9 @@ A server that always fails on the parameter is waited for without end, unless th
 After a 429, or a redirect to a host that is down, the warnings do not name the flag.
 A vault that is down behind a cache gives the same answers for as long as it is down: to list without the parameter is the bug above, and to give up fails a night that waiting would save.
 One case of `TestAServerThatMindsAQueryIsListedWithout` is expected to fail, as is `TestATreeIsNotWaitedForBecauseItsFilesFailOnAQuery`.
+
+**Tried for that.** Asking by the plain name after a 500, under the rule for a denial. `TestAFaultThatPassesLeavesNoListingToACache` then fails, and nginx still needs the flag.
+
+**No probe helps.** Two real nginx were given the same rule against a query: 500 to any, 404 for files, or 404 in one folder. One had no cache. The other had `proxy_cache`, keyed on `$uri$is_args$args`,
+and behind that the marker was removed or a file added. Both gave the same status, headers and body for the plain names, for the query on folders and files, for a name never asked before, and for other spellings of the path (`//%2Edone`).
+So a client that goes on with the first takes old data from the second. Only the operator can tell them apart, which is what `--trust-cache` says.

@@ -16,6 +16,8 @@ A tester saw that by reading. `TestACachesRedirectVouchesForNoMarker` fails with
 
 **Rejected.** Trying the query on a listed file. A cache then fetches that whole file from the vault, and that is billed.
 
+**Tried.** Asking by the plain name after a 404 too. `TestAHiddenMarkerIsAskedForPastAProxysCache` then takes half an upload. And on nginx [no probe](bug-fresh-listing-falls-back-to-cache.md) tells such a server from one with a cache.
+
 **Test.** `TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord` and `TestAFileThatTheVaultDeniesIsNotTakenFromACache`, which fail without the fix.
 
 **Left.** Without the flag the agent waits for ever, where 0790001 switched. The mend under Kin had it wait [behind signed URLs](bug-signed-redirect-hides-marker.md) too, which is mended.

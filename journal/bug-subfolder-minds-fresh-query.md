@@ -14,5 +14,6 @@ On nginx, or after a 404, the error names `--trust-cache`, and with that the tre
 **Test.** `TestAFolderThatMindsAQueryIsListedWithout` and `TestAFolderThatMindsAQueryOnNginxIsListedOnTheOperatorsWord`, which fail without the fix.
 
 **Tried.** Asking again after a 404 too. That doubled the requests for a folder that is really missing, which `TestWhatIsListedButNeverServedIsAnError` forbids. And a 404 is how a switch of releases shows, when a cache would give the old listing.
+It would not help nginx either, where [no probe](bug-fresh-listing-falls-back-to-cache.md) tells such a folder from one behind a cache.
 
 **Left.** Without the flag such a tree is not synced. One case of `TestAFolderThatMindsAQueryIsListedWithout` is expected to fail.
