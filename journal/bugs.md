@@ -225,6 +225,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker was never seen on a server whose files answer a query with 404 (open in part)
 - [signed-redirect-hides-marker](bug-signed-redirect-hides-marker.md): An agent never saw a hidden marker where nginx redirects files to signed URLs
 - [redirect-outage-spends-ceiling](bug-redirect-outage-spends-ceiling.md): An outage of the store behind a redirect used up `--max-reads`
+- [seal-misses-folder-group](bug-seal-misses-folder-group.md): A seal did not get the group that its folder hands down
 - [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`

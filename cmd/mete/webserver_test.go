@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -438,5 +439,21 @@ func TestAFlippedBitInAnObjectWhoseETagIsNoMD5ReachesNobody(t *testing.T) {
 				t.Errorf("%d bits were flipped, and so many bytes served: %v", len(flipped), served)
 			}
 		})
+	}
+}
+
+// A web server may read the tree through that group alone.
+func TestASealGetsTheGroupThatItsFolderHandsDown(t *testing.T) {
+	const group = 4321
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	if err := os.Chown(s.data, -1, group); err != nil {
+		t.Skip("this user cannot give a folder to another group")
+	}
+	check(t, os.Chmod(s.data, 0o750|os.ModeSetgid))
+	s.run("seal", s.url, "--out", "data/.mete.seal")
+	info, err := os.Stat(filepath.Join(s.data, ".mete.seal"))
+	if check(t, err); info.Sys().(*syscall.Stat_t).Gid != group {
+		t.Error("the seal has another group")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -133,7 +134,8 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if seal.Versions(listing.Files) != sealed {
 		return errors.New("the data changed while it was being sealed; seal it once it is complete")
 	}
-	if err := renameio.WriteFile(s.out, b.Bytes(), 0o644); err != nil {
+	// It is made in its own folder, so as to get the group and the access list that this hands down.
+	if err := renameio.WriteFile(s.out, b.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(s.out))); err != nil {
 		return err
 	}
 	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. Publish it beside the data.\n",
