@@ -1,7 +1,7 @@
 # With liars and no hash, a quiet night costs many shares (open)
 
 **Showed.** 60 honest peers, β = 0.375 and no fault. The median peer read 12.1 shares. The aim is a small factor of a share, plus a
-logarithm.
+logarithm. At 3e77f07 it read 14.5, which fits the cost of mending [known-readers-forge-copy](bug-known-readers-forge-copy.md).
 
 **Found by.** An outside test of 0790001.
 

@@ -18,6 +18,7 @@ minutes, on new seeds and a busy machine. Its self-test caught all 50 planted vi
 | 1606765 | 242792000 | 111 | 437 | 4,953 | 3,644 | 167 | 568,365 | 2 | 0 |
 | 0e5050d | 243998000 | 119 | 464 | 5,128 | 4,103 | 193 | 477,429 | 1 | 0 |
 | c41cdf9 | 249080000 | 114 | 439 | 4,613 | 3,656 | 176 | 444,761 | 0 | 0 |
+| 3e77f07 | 253997000 | 134 | 533 | 5,274 | 4,112 | 192 | 498,919 | 0 | 0 |
 
 The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
 1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
@@ -50,11 +51,14 @@ said that its first night had failed, and kept no log; 186 more such nights pass
 At c41cdf9, at a load of up to 620, the self-test caught all 50, and `edges.sh` held. Of the 97, 94 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement was not run there.
 Nor could disk-damage-is-published, whose script opened a log before its shell had made it, and so planted no damage. Run once more, alone, it held.
 
+At 3e77f07, 95 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement held, at 45 MiB. The self-test and `edges.sh` held.
+The check of wiped-peer-crawls passed on its simulated nights alone, there and at 1606765: its real fleet did not draw the night that it needs, which the check allows.
+
 ## 800 peers, to the last exit
 
 At ce5b46a, 800 real peers with no `--linger` and no fault fetched 8 MB, once each under the crash, seal and checksum rules. Every copy was exact, and every
 process exited with 0. The last was done after 10 to 14 s, and left after 40 to 42.
-At e9fd80d it went the same, and the last left after 33 to 37 s.
+At e9fd80d it went the same, and the last left after 33 to 37 s. So it did at 0b7dbf6, after 33 to 38 s.
 
 ## The simulator, and 300 nights
 
