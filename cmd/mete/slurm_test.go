@@ -52,7 +52,8 @@ while [[ -e $ROOT/pending ]]; do sleep 0.05; done`,
 	"squeue": `[[ " $* " == *" --all "* ]] || exit 0
 for arg; do [[ $arg == --jobs=* ]] && job=${arg#*=}; done
 for task in "$ROOT/task-${job%_*}".*; do step=${task##*.}; read -r name <"$task" && echo "$name $job.${step%-*}"; done 2>/dev/null | sort -u`,
-	"sinfo": `cat "$ROOT/hosts-$SLURM_JOB_ID"`,
+	"sinfo": `[[ " $* " == *" --all "* && ! $SINFO_PARTITION ]] || exit 0
+cat "$ROOT/hosts-$SLURM_JOB_ID"`,
 	// It waits until all the jobs have their rosters ready.
 	"sbcast": `touch "$ROOT/ready-$SLURM_JOB_ID"
 for job in $JOBS; do until [[ -e $ROOT/ready-$job ]]; do sleep 0.05; done; done
@@ -169,6 +170,13 @@ func TestSlurmJobsThatStartTogetherKeepTheirRosters(t *testing.T) {
 		job.exits(t, 0)
 		c.ranEverywhere(fmt.Sprint(i + 1))
 	}
+}
+
+func TestASlurmJobFindsItsNodesWhateverSinfoShowsByDefault(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"SINFO_PARTITION=another"}
+	c.submit("1").exits(t, 0)
+	c.ranEverywhere("1")
 }
 
 // The last task of an array has the array's number for its own, and to scancel that number means every task.
