@@ -23,5 +23,5 @@ stand, or a liar could take its own back. `--read-twice always` covers that. `Te
 
 No rule for convictions can mend that. Take a night in which an honest peer reads a flipped bit and signs it, and one in which a liar signs the same bytes, and then does just what
 the honest one would. Every other peer sees the same in both. So a pardon for one, be it only for a single bit or a first offence, pardons the other, and a single bit is all that a forger needs.
-Only the signer can tell, before it signs, and only by a second read. To make that the default would double the bill of every such fleet over HTTPS, where the way itself damages nothing.
+Only the signer can tell, before it signs, and only by a second read. To make that the default doubles the bill of every such fleet over HTTPS, where the way itself damages nothing; it [was tried](bug-unsummed-flip-spreads.md), and broke other promises.
 A fleet that fears flips at the vault or in memory can instead declare one more liar for each.

@@ -18,14 +18,11 @@ import (
 	"mete/internal/knownbug"
 )
 
-// The vault is on loopback, so its answers are trusted, as they are over HTTPS.
-func TestABitThatFlipsInATrustedReadOfAFileWithNoSumIsNoticed(t *testing.T) {
-	s := newWebServer(t, 1)
-	data := randomBytes("a", chunkSize)
-	s.publish("a", data)
+// flipOnce flips a bit in the next read of a file.
+func (s *webServer) flipOnce(path string) {
 	var flipped atomic.Bool
 	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path != "/a" || r.Method != http.MethodGet || flipped.Swap(true) {
+		if r.URL.Path != path || r.Method != http.MethodGet || flipped.Swap(true) {
 			return false
 		}
 		answer := httptest.NewRecorder()
@@ -36,6 +33,14 @@ func TestABitThatFlipsInATrustedReadOfAFileWithNoSumIsNoticed(t *testing.T) {
 		w.Write(answer.Body.Bytes())
 		return true
 	}))
+}
+
+// The vault is on loopback, so its answers are trusted, as they are over HTTPS.
+func TestABitThatFlipsInATrustedReadOfAFileWithNoSumIsNoticed(t *testing.T) {
+	s := newWebServer(t, 1)
+	data := randomBytes("a", chunkSize)
+	s.publish("a", data)
+	s.flipOnce("/a")
 	s.getAlone(0, s.url, "--trust-mtime")
 	got, err := os.ReadFile(filepath.Join(s.dir, "out/p0/a"))
 	check(t, err)
@@ -44,6 +49,37 @@ func TestABitThatFlipsInATrustedReadOfAFileWithNoSumIsNoticed(t *testing.T) {
 		broken = errors.New("it said done with the flipped bit")
 	}
 	knownbug.Expect(t, "unsummed-flip-spreads", broken)
+}
+
+// 0.0.0.0 leads to this machine, but is no address of the loopback.
+func TestAReadThatIsRedirectedAwayFromLoopbackIsMadeTwice(t *testing.T) {
+	for _, command := range []string{"get", "agent", "never"} {
+		t.Run(command, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			data := randomBytes("a", chunkSize)
+			s.publish("a", data)
+			s.flipOnce("/a")
+			far := strings.Replace(s.url, "127.0.0.1", "0.0.0.0", 1)
+			near := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				http.Redirect(w, r, far+r.URL.Path[1:], http.StatusFound)
+			}))
+			t.Cleanup(near.Close)
+			s.url = near.URL + "/"
+			copy := "p0/a"
+			switch command {
+			case "get":
+				s.getAlone(0, s.url, "--trust-mtime")
+			case "never":
+				s.getAlone(0, s.url, "--trust-mtime", "--read-twice", "never")
+			case "agent":
+				s.startAgent("--trust-mtime").await(t, `"switched"`, 1)
+				copy = "p0/current/a"
+			}
+			if exact := s.holds(copy, data); exact != (command != "never") {
+				t.Errorf("the copy is exact: %t", exact)
+			}
+		})
+	}
 }
 
 // One peer reads through a cache that has last night's bytes under tonight's ETag.
