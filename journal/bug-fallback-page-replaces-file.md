@@ -17,5 +17,12 @@
 **Second fix.** A page of another type, or for a name that ends in `.html`, still passed. Now a single file of up to 1 MiB is refused, whatever its type, if the server gives the same in the seal's place, unless you give its hash.
 That costs no request, and a hash or [a flag](bug-loose-name-refuses-small-file.md) where a server really gives one small file for every name. Two cases of `TestAMaintenancePageOfAnyKindReplacesNoFile` fail without it.
 
+**Third fix.** A page that is not HTML still passed if it was over 1 MiB, or all names were redirected to it, or a query chose the file. A sound server may answer just so, but it seldom begins to on the night of a new version.
+So a peer notes that a URL's server tells names apart (`node/fallback.go`). If a new version is then served in the seal's place too, and as `mete-absent` in the same folder, it is refused, and the copy stays.
+All four cases of `TestAServerThatBeginsToGiveOnePageForEveryNameReplacesNoCopy` fail without it. `TestASoundServerThatGivesOneFileForManyNamesIsFollowed` holds what worked before.
+
+It costs a note, and one `HEAD` in each look at a file that is served in its seal's place. A server that is really changed to give one file for every name, along with a new version, needs the hash or `--skip-unfit-seal` for one run.
+
 **Left.** A page that is served for that one name alone. No fix is possible: a vault whose file has really been replaced by those bytes gives the same answers to every request, and must be copied. That case of the test is expected to fail.
-A page that is not HTML also passes if it is over 1 MiB, or all names are redirected to it, or the URL has a query that chooses the file. Sound servers answer just so, such as one with `location /latest { return 302 ...; }`. A hash shows them all.
+A page of the third fix still passes at a peer that has no such note: a new one, one whose last look was by an earlier release, or one that has ever taken a file from that URL while it was served for every name.
+Take a host that has always redirected every name to its one release. That peer gets the same answers from it, and has the same note or none, and must copy it. A hash shows them all.

@@ -160,6 +160,73 @@ func TestAMaintenancePageOfAnyKindReplacesNoFile(t *testing.T) {
 	}
 }
 
+// serveForNames answers those names that start with prefix with one body, after a redirect if there is somewhere to go.
+func (s *webServer) serveForNames(prefix, to string, body []byte) {
+	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case to != "" && r.URL.Path != to && strings.HasPrefix(r.URL.Path, prefix):
+			http.Redirect(w, r, to, http.StatusFound)
+		case r.URL.Path == to || strings.HasPrefix(r.URL.Path, prefix):
+			w.Header().Set("ETag", fmt.Sprintf(`"v%x"`, sha256.Sum256(body)))
+			w.Header().Set("Content-Type", "application/octet-stream")
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
+		default:
+			return false
+		}
+		return true
+	}))
+}
+
+func TestAServerThatBeginsToGiveOnePageForEveryNameReplacesNoCopy(t *testing.T) {
+	data, small, large := []byte("acgt"), []byte("Back soon."), bytes.Repeat([]byte("Back soon."), 110_000)
+	for name, c := range map[string]struct {
+		path, to string
+		page     []byte
+		latest   bool // the sound server matches the name by its beginning
+	}{
+		"it is large":                      {"ref.tar", "", large, false},
+		"all names are redirected to it":   {"ref.tar", "/down.txt", small, false},
+		"a query chooses the file":         {"ref.tar?id=7", "", small, false},
+		"the file had been a redirect too": {"latest", "/down.txt", small, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			if s.publish("ref.tar", data); c.latest {
+				s.serveForNames("/latest", "/v1.db", data)
+			}
+			s.getAlone(0, s.url+c.path, "--trust-mtime")
+			s.serveForNames("/", c.to, c.page)
+			for range 2 {
+				if s.succeeds(s.url+c.path, "--trust-mtime") || !s.holds("p0", data) || !bytes.Contains(s.peers["p0"].output(), []byte("--skip-unfit-seal")) {
+					t.Fatalf("it should keep the copy, and name the way on:\n%s", s.peers["p0"].output())
+				}
+			}
+			s.getAlone(0, s.url+c.path, "--skip-unfit-seal") // if that is the data, once is enough
+			next := append([]byte("next"), c.page...)
+			s.serveForNames("/", c.to, next)
+			if s.getAlone(0, s.url+c.path); !s.holds("p0", next) {
+				t.Error("the copy is wrong")
+			}
+		})
+	}
+}
+
+func TestASoundServerThatGivesOneFileForManyNamesIsFollowed(t *testing.T) {
+	s := newWebServer(t, 1)
+	for night, c := range []struct{ path, prefix string }{
+		{"latest", "/v1.db"}, {"latest", "/latest"}, // the name is now matched by its beginning
+		{"other", "/"}, {"other", "/"}, // this URL has always been like that
+		{"other", "/v1.db"}, {"other", "/"}, // though not for a moment
+	} {
+		data := randomBytes(fmt.Sprint(night), 10+night)
+		s.publish(c.path, data)
+		s.serveForNames(c.prefix, "/v1.db", data)
+		if s.getAlone(0, s.url+c.path, "--trust-mtime"); !s.holds("p0", data) {
+			t.Fatalf("night %d: the copy is wrong", night)
+		}
+	}
+}
+
 func TestASmallFileThatIsServedInItsSealsPlaceTooCanBeSynced(t *testing.T) {
 	const data = "acgt"
 	mirror := []string{"--canonical", "/pub/v2.db"}

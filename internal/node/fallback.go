@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source"
+	"mete/internal/store"
+)
+
+// A server that is down for maintenance may answer every name with one page, and status 200. That must not replace a single file.
+
+// takesAnyPage reports whether a hash will judge the file, or the operator has.
+func (t Terms) takesAnyPage() bool { return t.Checksums[""].Algorithm != "" || t.SkipUnfitSeal }
+
+// largestPage is more than a maintenance page takes.
+const largestPage = 1 << 20
+
+// checkNoFallback refuses a single file that is small, and is also what the server gives for another name. It is not
+// if the two are redirected to one, or a query chooses the file.
+func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error {
+	if !l.single() || l.trailer != (dataset.Hash{}) {
+		return nil
+	}
+	f, other := l.Files[0], l.SealFile
+	if f.Size > largestPage || other.Size != f.Size || other.Version != f.Version || other.Object != f.Object+seal.Suffix {
+		return nil
+	}
+	ctx = source.AsServed(ctx) // --canonical hides a redirect or a query
+	served, err := src.Stat(ctx, "")
+	if err != nil {
+		return err
+	}
+	beside, found, err := src.Seal(ctx)
+	if err != nil || found && served.Version == f.Version && beside.Object != served.Object+seal.Suffix {
+		return err
+	}
+	return fmt.Errorf("%w: it serves this same small file in the seal's place too, as it would a maintenance page for every name; "+
+		"try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal", source.ErrUnsupported)
+}
+
+// namesNote has a single file's address and, on a second line, the version that it had when its server
+// last told names apart. That line is empty, and stays so, once a file has been taken from one that did not.
+const namesNote = "names"
+
+// checkNoNewFallback refuses a new version that is served for every name, by a server that used to tell names apart.
+// A sound server may never have done so, which is why a peer with no such memory cannot refuse it.
+func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t Terms, out string) error {
+	if l.address == "" {
+		return nil
+	}
+	note, _, err := store.ReadNote(out, namesNote)
+	last, known := strings.CutPrefix(string(note), l.address+"\n")
+	if err != nil || known && last == "" {
+		return nil
+	}
+	f := l.Files[0]
+	same := func(other dataset.File) bool { return other.Version == f.Version && other.Size == f.Size }
+	version := f.Version
+	if same(l.SealFile) {
+		// It is asked only once, as a sound server may hang up on names that it does not have.
+		switch other, err := src.Stat(ctx, source.Stranger); {
+		case same(other) && known && last != f.Version && !t.takesAnyPage():
+			return fmt.Errorf("%w: it has begun to serve one new file for every name, as it would a maintenance page; "+
+				"try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal for one run", source.ErrUnsupported)
+		case same(other):
+			version = ""
+		case err != nil && !source.Fatal(err):
+			return nil
+		}
+	}
+	if !known || last != version {
+		_ = store.WriteNote(out, namesNote, []byte(l.address+"\n"+version)) // or else it is as a new peer
+	}
+	return nil
+}
