@@ -25,6 +25,9 @@ A peer that has all of a folder of over 900 files needs the vault to answer once
 listing taken out. `TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt`; all seven cases failed under the first fix. On nginx, three peers of that build also published blends
 of a redirected file, of a redirected tree, of a single file among 1,500, and of one that was renamed before they began. Now none is published.
 
+**Kin.** A small file that was redirected into a crowded folder, apart from its own, had neither a listing for each read nor a last one. On nginx three peers published a blend of it. Now only a file that the last listing speaks for is spared.
+Such a tree pays the square: 5,000 files of 2 kB took 17 s for 9, and 369 MB of listings for 2. A hash or a seal spares that. One more case of `TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt` fails without it.
+
 **Tried.** Dropping only the pieces. The chunks that had been kept as they arrived made the same blend after a rollback, in 14 runs of 40.
 
 Taking a folder for listed by its path alone. A tree whose files were redirected to a host with no listings then failed, as a tester found (`TestATreesFilesMayBeRedirectedToAHostThatListsNothing`).
@@ -39,4 +42,4 @@ Listing every folder after each read. For 20,000 files of 2 kB three peers then 
   Nor does a sample, as the write may be to any one chunk. That leaves reading every chunk again after the fleet's last read. A peer that restarts could then
   not keep its promise to read nothing saved again, and a second write would defeat it all the same.
 - *The write is undone, mtime and all, between a read and the next listing.* The same argument holds, as no answer shows it. That is about a second, or for a small file in a crowded folder the whole sync.
-  A small file that is redirected apart from its crowded folder has no last listing either. Only the cost above stands in the way of those two.
+  To list after each read, at the cost above, would only shorten that time.

@@ -41,6 +41,8 @@ type witness struct {
 	serves  bool // the server is known to list this folder
 	excused bool // it does not
 
+	standsFor map[string]bool // by the path of each of the tree's folders that has a file redirected here: its last listing will do for this one's
+
 	agreed   map[string]string // the version that a listing has shown, of each file that the tree's own listing did not
 	failures int               // to find out whether it is served
 	failing  time.Time         // since
@@ -54,9 +56,27 @@ func (w *witness) givesUp() bool {
 	return w.failures >= folderTries && time.Since(w.failing) >= folderPatience
 }
 
-// spares reports whether a tree's file is too small to have its crowded folder listed for it.
-func (w *witness) spares(f dataset.File) bool {
-	return len(w.files) > crowd && f.Size < bytesPerEntry*int64(len(w.files))
+// spares reports whether a tree's file, which is served from at, is too small to have its crowded folder listed for it.
+// It must be one that Overwritten will speak for, and so not be redirected apart from the tree's own folder.
+func (s *httpSource) spares(ctx context.Context, w *witness, f dataset.File, at *url.URL) (bool, error) {
+	if !s.tree || len(w.files) <= crowd || f.Size >= bytesPerEntry*int64(len(w.files)) {
+		return false, nil
+	}
+	own := s.locate(f)
+	if own.Host == at.Host && own.Path == at.Path || strings.Contains("/"+f.Name, "/.") { // a hidden file's folder may not be listed
+		return true, nil
+	}
+	folder := folderOf(own)
+	stands, known := w.standsFor[folder.Path]
+	if !known {
+		files, ends, err := s.filesIn(ctx, folder)
+		if err != nil {
+			return false, err
+		}
+		stands = len(files) > crowd && (ends.Path == folderOf(at).Path || folder.Path == folderOf(at).Path)
+		w.standsFor[folder.Path] = stands
+	}
+	return stands && path.Base(at.Path) == path.Base(own.Path), nil
 }
 
 // confirmBoth asks the file and then its folder, each until it answers, and both again while the folder leaves a doubt.
@@ -114,7 +134,7 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File, at *url.
 	folder, name := folderOf(at), path.Base(at.Path)
 	// A tree's folders have been listed before, apart from hidden ones.
 	wasListed := s.tree && !strings.Contains("/"+f.Name, "/.") && at.Host == s.base.Host && at.Path == s.locate(f).Path
-	known, _ := s.witnesses.LoadOrStore(folder.Host+folder.Path, &witness{serves: wasListed, agreed: map[string]string{}})
+	known, _ := s.witnesses.LoadOrStore(folder.Host+folder.Path, &witness{serves: wasListed, agreed: map[string]string{}, standsFor: map[string]bool{}})
 	w := known.(*witness)
 	tooOld := w.begun.Load()
 	w.mu.Lock()
@@ -126,8 +146,8 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File, at *url.
 		}
 		w.excused = !w.serves
 	}
-	if w.excused || s.tree && w.spares(f) {
-		return nil
+	if spared, err := s.spares(ctx, w, f, at); w.excused || spared || err != nil {
+		return err
 	}
 	if w.last <= tooOld {
 		this := w.begun.Add(1)
@@ -135,8 +155,9 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File, at *url.
 		if err != nil {
 			return err
 		}
-		if w.last, w.files = this, files; s.tree && w.spares(f) {
-			return nil
+		w.last, w.files = this, files
+		if spared, err := s.spares(ctx, w, f, at); spared || err != nil {
+			return err
 		}
 	}
 	if !wasListed && w.agreed[name] != f.Version {

@@ -154,6 +154,36 @@ func TestReadsShareAListingAndACrowdedFolderIsSpared(t *testing.T) {
 	}
 }
 
+func TestACrowdedFolderIsSparedThoughTheWholeTreeIsRedirected(t *testing.T) {
+	var entries []string
+	for n := range crowd + 1 {
+		entries = append(entries, listed(fmt.Sprint(n), 1, 1))
+	}
+	var listings atomic.Int64
+	src := inMemory(t, "/latest/", func(w http.ResponseWriter, r *http.Request) {
+		if rest, moved := strings.CutPrefix(r.URL.Path, "/latest/"); moved {
+			w.Header().Set("Location", "http://mirror/ref/"+rest)
+			w.WriteHeader(http.StatusFound)
+		} else if r.URL.Path == "/ref/" {
+			listings.Add(1)
+			w.Header().Set("Content-Type", "application/json")
+			fmt.Fprintf(w, "[%s]", strings.Join(entries, ","))
+		} else if asNginx(w, 1, 1); r.Method == http.MethodGet {
+			w.Write([]byte{1})
+		}
+	})
+	files := mustList(t, src)
+	reader, _ := countingReader(src)
+	must(t, reader.Read(t.Context(), files[0], 0, make([]byte, 1), nil))
+	listings.Store(0)
+	for _, f := range files[1:20] {
+		must(t, reader.Read(t.Context(), f, 0, make([]byte, 1), nil))
+	}
+	if n := listings.Load(); n > 0 {
+		t.Errorf("it was listed %d more times", n)
+	}
+}
+
 // As under nginx's "limit_conn 1", a request is refused until the last one's answer has been taken.
 func TestAnEncodedFileIsReadThoughOnlyOneRequestIsAllowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -207,6 +237,7 @@ type cachedFile struct {
 	renamed  bool          // in the same moment
 	restored time.Duration // when it gets its old bytes and time back, if ever
 	life     time.Duration
+	apart    bool // the tree has a listing of its own, and only the file is redirected
 }
 
 func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
@@ -220,6 +251,8 @@ func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
 	folder := path.Dir(c.path) + "/"
 	src := inMemory(t, c.at, func(w http.ResponseWriter, r *http.Request) {
 		switch rest, moved := strings.CutPrefix(r.URL.Path, "/latest/"); {
+		case moved && rest == "" && c.apart:
+			fmt.Fprintf(w, "[%s]", listed("a", size, 1))
 		case moved:
 			w.Header().Set("Location", folder+rest)
 			w.WriteHeader(http.StatusFound)
@@ -268,6 +301,7 @@ func TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt(t *testing.T) {
 		"a file is redirected":                       {at: "/latest/a", written: late},
 		"a tree is redirected":                       {at: "/latest/", written: late},
 		"a crowded tree is redirected":               {at: "/latest/", written: late, others: crowd},
+		"a tree's file is redirected into a crowd":   {at: "/latest/", written: late, others: crowd, apart: true},
 		"a single file is in a crowd":                {at: "/ref/a", written: late, others: crowd},
 		"a large file in a crowd gets its time back": {at: "/ref/", written: late, restored: late + time.Minute, others: crowd, size: 2 << 20},
 	} {
