@@ -152,6 +152,28 @@ func TestAStoreThatSkipsKeysIsListedFromTheStart(t *testing.T) {
 	}
 }
 
+// One backend of a balancer answers with a page, and status 200. The second listing asks for its ranges side by side.
+func TestAWebPageIsNotTakenForAPageOfKeys(t *testing.T) {
+	for _, page := range []string{"", "Back soon.", "<html><body>Back soon.</body></html>", "<Error><Code>InternalError</Code></Error>"} {
+		for _, query := range []string{"continuation-token=1000", "start-after=0949"} {
+			var c cannedS3
+			var spoilt atomic.Int64
+			serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.Contains(r.URL.RawQuery, query) && spoilt.Add(1) == 1 {
+					fmt.Fprint(w, page)
+				} else {
+					c.ServeHTTP(w, r)
+				}
+			}))
+			src, err := New(t.Context(), "s3://bucket/", Options{NoLiars: true})
+			must(t, err)
+			if files := mustList(t, src); len(files) != 3000 || spoilt.Load() == 0 {
+				t.Errorf("with %q for %s, it listed %d files", page, query, len(files))
+			}
+		}
+	}
+}
+
 // The server lists no folder until it has been asked for several.
 func TestFoldersAreListedSideBySide(t *testing.T) {
 	var waiting atomic.Int64

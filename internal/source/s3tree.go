@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -226,13 +227,20 @@ func (s *s3Source) listRange(ctx context.Context, after, last string, retry bool
 	return nil, "", errTooLarge
 }
 
+// errNoListing is for an answer with none of a listing's fields. The SDK takes any such for an empty last page.
+var errNoListing = errors.New("it answers with something other than a listing, as during maintenance; if that lasts, check AWS_ENDPOINT_URL")
+
 func (s *s3Source) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry bool) (page *s3.ListObjectsV2Output, err error) {
 	request := func() error {
 		if err := s.haveKeys(ctx); err != nil {
 			return err
 		}
-		page, err = s.client.ListObjectsV2(ctx, in)
-		return s.explain(err)
+		if page, err = s.client.ListObjectsV2(ctx, in); err != nil {
+			return s.explain(err)
+		} else if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && len(page.Contents) == 0 {
+			return errNoListing
+		}
+		return nil
 	}
 	if retry {
 		err = persist(ctx, request)
