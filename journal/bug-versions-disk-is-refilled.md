@@ -7,10 +7,11 @@
 **Cause.** The folder counted as away only if its lock and its link were gone, and both had stayed.
 
 **Fix.** The agent notes the mount point that its versions lie beneath. If that is none any more, and the version in use is gone, it waits. Devices are not compared: a bind mount has its parent's, and a disk may come back as another.
+If the folder itself lies on another disk, the mount point is noted in its state, so an agent that starts while the disk is away waits too.
 
-**Cost.** One more `lstat` at each look at the folder.
+**Cost.** One more `lstat` at each look at the folder. If the disk is gone for good, and nothing is mounted in its place, a restart is not enough: the operator removes `current` first, as the message says.
 
-**Left.** An agent that is started while the disk is away cannot know of it, as with its whole folder. Nor is it noticed if one mount is taken off another at the same point.
-Only a record of the mount, kept on another disk, could tell the first from a deletion. That was not built. `TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing` is expected to fail.
+**Left.** An agent that is started while the disk of its whole folder is away cannot know of it. All that it has written is on that disk, so it sees just what a first start sees, and that must fetch.
+`TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing` is expected to fail. Nor does a start wait before the first switch, and it is not noticed if one mount is taken off another at the same point.
 
-**Test.** `TestAnAgentWaitsForADiskThatHoldsOnlyItsVersions`, which fails without the fix. It is skipped where no mount can be made in a namespace.
+**Test.** `TestAnAgentWaitsForADiskThatHoldsOnlyItsVersions` and `TestAnAgentThatStartsWhileTheDiskOfItsVersionsIsAwayWaitsForIt`, which fail without the fix. `TestAnAgentDoesNotWaitForADiskThatWasGivenUp` shows what must not change. They are skipped where no mount can be made in a namespace.

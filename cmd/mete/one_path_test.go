@@ -450,20 +450,71 @@ func TestTheScrubBuysNoFileThatAHookHasConsumed(t *testing.T) {
 	}
 }
 
-func TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing(t *testing.T) {
-	if exec.Command("unshare", "-Urm", "mount", "--bind", t.TempDir(), t.TempDir()).Run() != nil {
-		t.Skip("needs unshare, and the right to mount in a namespace")
+// startWith starts an agent in a mount namespace of its own, after a script, and returns it once it has switched or failed.
+func (s *webServer) startWith(t *testing.T, script string) *process {
+	if exec.Command("unshare", "-Urm", "sh", "-c", `nsenter -V && mount --bind "$0" "$0"`, t.TempDir()).Run() != nil {
+		t.Skip("needs unshare, nsenter, and the right to mount in a namespace")
 	}
+	agent := spawnProgram(t, "unshare", s.dir, "p0",
+		slices.Concat([]string{"-Urm", "sh", "-c", script + ` && exec mete "$@"`, "sh", "agent", s.url, "--trust-mtime"}, quickly, peerArgs("p0"))...)
+	t.Cleanup(agent.kill)
+	agent.await(t, `"switched"|"failed"|"postponed"`, 1)
+	return agent
+}
+
+func TestAnAgentThatStartsWhileTheDiskOfItsVersionsIsAwayWaitsForIt(t *testing.T) {
+	for point, prepare := range map[string]string{
+		"out/p0/versions": "mkdir -p disk out/p0/versions",
+		"big":             "mkdir -p disk/v big out/p0 && ln -s ../../big/v out/p0/versions",
+	} {
+		t.Run(point, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			billed := s.meter()
+			s.shell(prepare)
+			mount := "mount --bind " + filepath.Join(s.dir, "disk") + " " + filepath.Join(s.dir, point)
+			s.startWith(t, mount).kill()
+			s.startWith(t, "true").kill() // which must not make it forget
+			agent := s.startWith(t, "true")
+			if !bytes.Contains(agent.output(), []byte("is away")) {
+				t.Fatalf("it does not wait:\n%s", agent.output())
+			}
+			s.shell(fmt.Sprintf("nsenter -t %d -U -m --preserve-credentials %s", agent.cmd.Process.Pid, mount))
+			agent.await(t, `"switched"`, 1)
+			if beneath, _ := os.ReadDir(filepath.Join(s.dir, point)); len(beneath) > 0 || billed.Load() != 1 {
+				t.Errorf("%d chunks were read, and %v lies beneath the mount point", billed.Load(), beneath)
+			}
+		})
+	}
+}
+
+func TestAnAgentDoesNotWaitForADiskThatWasGivenUp(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"its link is removed":          {"rm out/p0/current"},
+		"another disk is in its place": {"mkdir new && mount --bind new out/p0/versions"},
+		"versions leads elsewhere":     {"mkdir new && rmdir out/p0/versions && ln -s ../../new out/p0/versions"},
+		"the data has left it":         {"cp -a disk/. out/p0/versions", "rm -r out/p0/versions"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.publish("a", []byte("a"))
+			for _, step := range append([]string{"mkdir -p disk out/p0/versions && mount --bind disk out/p0/versions"}, steps...) {
+				agent := s.startWith(t, step)
+				if agent.kill(); !bytes.Contains(agent.output(), []byte(`"switched"`)) {
+					t.Fatalf("after %q:\n%s", step, agent.output())
+				}
+			}
+		})
+	}
+}
+
+func TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))
 	billed := s.meter()
-	s.shell("mkdir -p disk out/p0/versions")
-	for _, mount := range []string{"mount --bind disk out/p0/versions", "true"} {
-		agent := spawnProgram(t, "unshare", s.dir, "p0",
-			slices.Concat([]string{"-Urm", "sh", "-c", mount + ` && exec mete "$@"`, "sh", "agent", s.url, "--trust-mtime"}, quickly, peerArgs("p0"))...)
-		t.Cleanup(agent.kill)
-		agent.await(t, `"switched"|"failed"|"postponed"`, 1)
-		agent.kill()
+	s.shell("mkdir -p disk out")
+	for _, mount := range []string{"mount --bind disk out", "true"} {
+		s.startWith(t, mount).kill()
 	}
 	var broken error
 	if billed.Load() > 1 {
