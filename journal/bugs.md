@@ -359,4 +359,5 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [move-keeps-half-index](bug-move-keeps-half-index.md): A folder that was moved while the hook ran kept half an index, on record as a success
 - [vault-link-to-parent-hangs](bug-vault-link-to-parent-hangs.md): A loop of links out of a folder of `mete vault` made `get` retry without end
 - [shared-rot-jams-tight-disk](bug-shared-rot-jams-tight-disk.md): Rot in a file that versions share stopped every release on a tight disk (open)
+- [sync-leaves-failed-agent-resting](bug-sync-leaves-failed-agent-resting.md): `mete sync` did not wake an agent whose sync had failed
 - [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md): A tree that somebody emptied while a hook ran stayed empty

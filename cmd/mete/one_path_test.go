@@ -582,3 +582,18 @@ func TestAHookThatHasFailedTwiceRunsAgainOnceItsVersionIsRemoved(t *testing.T) {
 	s.shell("touch go && mv out/p0/versions/0001-* old")
 	agent.await(t, "the hook succeeded", 1)
 }
+
+func TestAnOrderToLookEndsTheWaitAfterAFailedSync(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	agent := s.startAgent("--trust-mtime", "--every=24h")
+	agent.await(t, `"switched"`, 1)
+	s.shell("rm out/p0/current && mkdir out/p0/current") // which fails the next switch
+	s.publish("b", []byte("b"))
+	agent.signal(syscall.SIGUSR1)
+	agent.await(t, `"failed"`, 1)
+	s.shell("rmdir out/p0/current")
+	agent.signal(syscall.SIGUSR1)
+	agent.await(t, `"switched"`, 2)
+	s.mustHold("current/b", []byte("b"))
+}
