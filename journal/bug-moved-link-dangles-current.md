@@ -11,6 +11,9 @@ If `versions` itself is turned, which others may be able to do, the sync fails a
 
 **Cost.** A few more calls of `lstat` at each look at the folder. After a move the copy is read once, and nothing is bought.
 
+**Tried.** Taking a turned `versions` for a move, which is one line. A user who owned the folder that root's link led into then had a running root agent write a version into a folder that was closed to that user.
+And when the link was merely removed, the dataset was bought again, onto the folder's own disk.
+
 **Left.** So an agent whose `versions` is turned takes no release until it is restarted. To follow would let whoever can turn that link choose where a root agent writes.
 `TestAnAgentGoesOnWhereItsVersionsLinkIsTurnedTo` is expected to fail.
 
