@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"syscall"
 	"testing"
 
 	"mete/internal/dataset"
@@ -36,4 +37,14 @@ func TestASharedFileWithNoRoomForACopyNamesTheWayOn(t *testing.T) {
 func TestASharedFileIsMendedWithNoRoomForACopy(t *testing.T) {
 	_, s, _, _ := sharedRot(t)
 	knownbug.Expect(t, "shared-rot-jams-tight-disk", s.MakeRoom(0))
+}
+
+func TestARottenFileIsMendedInPlaceIfAQuotaLeavesNoRoomForACopy(t *testing.T) {
+	at, disk := inMemory(t)
+	j := newJob("1", dataset.File{Name: "big", Size: 5000}, dataset.File{Name: "small", Size: 10})
+	at.finish(j)
+	must(t, disk.Rot(at.out+"/big", seeded(1)))
+	failOn(disk, "write", "/0.tmp", syscall.EDQUOT)
+	equal(t, "fetched", at.finish(j), 1)
+	equal(t, "shown", at.shows(j), true)
 }
