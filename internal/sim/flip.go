@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"mete/internal/job"
 )
@@ -16,6 +17,13 @@ type Flip struct {
 	After int64 // chunks that have reached it intact
 }
 
+// A Stale cache has other bytes than the vault for one chunk in so many. Its readers sign them, and belong in Liars.
+type Stale struct {
+	Peers []int
+	Until time.Duration
+	OneIn int64
+}
+
 // served returns a chunk as it reaches this peer. It follows bill.
 func (p *process) served(chunk int64) []byte {
 	w := p.w
@@ -24,6 +32,9 @@ func (p *process) served(chunk int64) []byte {
 		data[0] ^= 1
 		piece, _ := w.Job.Layout.Locate(chunk)
 		w.flips = append(w.flips, piece)
+	}
+	if s := w.cfg.Stale; w.now < s.Until && chunk%s.OneIn == 0 && slices.Contains(s.Peers, p.host.id) {
+		data[0] ^= 2
 	}
 	return data
 }

@@ -292,12 +292,41 @@ func (s *State) convict(e *wire.Evidence) {
 	s.review(i)
 }
 
+// grounds returns, by piece, what this peer has said of the vault's chunks to convict others.
+func (v *View) grounds() map[int][]wire.Testimony {
+	grounds := map[int][]wire.Testimony{}
+	for peer := range v.Job.Peers {
+		if e := v.Ledger.Evidence(peer); e != nil && e.Offence != wire.Equivocation {
+			i, _ := v.Job.Layout.Locate(e.Truth.Chunk)
+			grounds[i] = append(grounds[i], e.Truth)
+		}
+	}
+	return grounds
+}
+
+// belies reports whether a new read of a piece differs from any of those.
+func (s *State) belies(i int, data []byte) bool {
+	leaves, first := s.leaves(i, data), s.Job.Layout.Piece(i).FirstChunk
+	return slices.ContainsFunc(s.grounds()[i], func(t wire.Testimony) bool { return t.Leaf != leaves[t.Chunk-first] })
+}
+
 // countLiars stops the job if the declaration has proved false.
 func (s *State) countLiars() {
 	if s.ledger.Convicts() <= s.Job.Liars || s.failed {
 		return
 	}
 	s.fail("%d peers are proven liars, but at most %d were declared, so no result can be trusted; raise --beta and --liars", s.ledger.Convicts(), s.Job.Liars)
+	s.retract()
+}
+
+// CountExposed is for a peer that is at a standstill. If it has seen more peers lie than were declared, its own reads may be
+// the cause, and it would wait for ever, since it no longer listens to them.
+func (s *State) CountExposed() {
+	if s.ledger.Liars() <= s.Job.Liars || s.failed || !s.allTrusted {
+		return
+	}
+	s.fail("%d peers have voted against what this one has read, but at most %d may lie; if a cache in front of the vault had old bytes, "+
+		"run it again once that is right, and otherwise raise --beta and --liars", s.ledger.Liars(), s.Job.Liars)
 	s.retract()
 }
 

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"mete/internal/job"
+)
+
+// staleNight has some peers read through a cache that is stale for up to two minutes. They are run again thrice once it is right.
+func staleNight(seed uint64) Config {
+	r := rand.New(rand.NewPCG(seed, 1))
+	k := []int{4, 7, 7, 10, 16}[r.IntN(5)]
+	c := Quiet(seed, job.Checksum, k, 200+r.IntN(400))
+	c.PieceChunks = 1 + r.IntN(8)
+	if r.IntN(3) == 0 {
+		c.Files = append(c.Files, File{Size: 6400, Checksum: true})
+	}
+	c.Patience = time.Duration(1+r.IntN(8)) * time.Second
+	c.Liars = first(1 + r.IntN(int(0.375*float64(k))))
+	until := time.Duration(1+r.IntN(120)) * time.Second
+	c.Stale = Stale{Peers: c.Liars, Until: until, OneIn: []int64{1, 1, 5, 30}[r.IntN(4)]}
+	for _, at := range []time.Duration{until / 2, until + 3*time.Minute, until + 8*time.Minute, until + 13*time.Minute}[r.IntN(2):] {
+		c.Faults = append(c.Faults, Fault{Kind: Kill, At: at, For: time.Second, Peers: c.Liars})
+	}
+	c.Faults = append(c.Faults, Fault{Kind: Outage, At: until + 18*time.Minute, For: time.Second}) // only to keep the night going
+	return c
+}
+
+func TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight(t *testing.T) {
+	t.Parallel()
+	for trouble, seeds := range map[string][]uint64{
+		"its convicts made quorums for old bytes":      {1, 4, 31},
+		"it convicted them by a chunk that stood":      {8, 32},
+		"it took all for liars, and convicted few":     {38, 45},
+		"what they settled contradicts a truer quorum": {183},
+		"its own old votes are the one liar too many":  {1163},
+		"its record alone fails the next run":          {1927},
+	} {
+		if raceDetector {
+			seeds = seeds[:1]
+		}
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(trouble, " ", seed), func(t *testing.T) {
+				c := staleNight(seed)
+				r := run(t, c)
+				for _, peer := range c.Stale.Peers {
+					if o := r.Peers[peer]; o.Done == 0 {
+						t.Errorf("peer %d is not done: %v; %s", peer, o.Fail, o.Waiting)
+					}
+				}
+			})
+		}
+	}
+}
