@@ -8,7 +8,7 @@
 so a peer whose fleet was not running that night left the one member that it served as soon as that restarted.
 
 **Fix.** A peer that has finished records each member that shows need, by a poll, a heartbeat or an answer, though its farewell has come. That most of the fleet is gone is then no reason to leave, until that member has
-said in a call that it has finished, or has refused for ten minutes. Leaving by the roll strikes all such records out. A member's is struck out only once in a run before that, so a liar can cause three records at most.
+said in a call that it has finished, or has refused for ten minutes. Leaving by the roll strikes all such records out. Before that a member's is struck out [ever more seldom](bug-second-refill-delays-exit.md), so a liar can cause few records.
 
 A record that found no room would have stopped the very peer that it should keep. So a `get` that is done now serves on when its disk is full, and tries the write again at each sync.
 

@@ -350,7 +350,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): Peers behind a stale cache are taken for liars, and never finished (open in part)
 - [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
 - [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)
-- [second-refill-delays-exit](bug-second-refill-delays-exit.md): A server that refilled one member twice in a run left ten minutes late (open in part)
+- [second-refill-delays-exit](bug-second-refill-delays-exit.md): A server that refilled one member twice in a run left ten minutes late
 - [latin1-dossier-proves-nothing](bug-latin1-dossier-proves-nothing.md): If a path or an ETag was not UTF-8, no dossier proved anything
 - [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling
 - [failed-mend-exits-zero](bug-failed-mend-exits-zero.md): A `get` whose scrub found damage that it could not mend exited with 0

@@ -549,22 +549,36 @@ func TestAPeerThatStaysGivesNoticeIfTheNightGoesOn(t *testing.T) {
 	}
 }
 
-// A member's need is struck from the record only once in a run.
+// The last comes too soon after the others to be struck from the record at once.
 func TestANeedThatHasBeenMetTwiceHoldsNoLaterRun(t *testing.T) {
 	const refilled = rigPeers - 1
-	r := readyRig(t, job.Crash)
-	for range 2 {
-		r.polledBy(refilled)
-		r.giveWord(refilled)
-	}
-	r.restart()
-	r.mustFinish()
-	var broken error
-	if nobody := func(int) bool { return false }; !r.leavesBeside(2*time.Minute, nobody) {
-		broken = errors.New("the peer waits for a member that it saw finish")
-		if !r.leavesBeside(10*time.Minute, nobody) {
-			t.Fatal("the peer stays for good")
+	for _, again := range []bool{false, true} {
+		r := readyRig(t, job.Crash)
+		for range 2 {
+			r.polledBy(refilled)
+			r.giveWord(refilled)
+		}
+		if again {
+			r.polledBy(refilled)
+		}
+		r.wait(2 * time.Second)
+		r.restart()
+		r.mustFinish()
+		if left := r.leavesBeside(2*time.Minute, func(int) bool { return false }); left == again {
+			t.Errorf("in need for a third time: %t; the server leaves: %t", again, left)
 		}
 	}
-	knownbug.Expect(t, "second-refill-delays-exit", broken)
+}
+
+func TestAMemberThatKeepsChangingItsMindCausesEverFewerRecords(t *testing.T) {
+	r := readyRig(t, job.Quorum)
+	before := len(r.cfg.Records)
+	for range 512 {
+		r.polledBy(1)
+		r.giveWord(1)
+		r.wait(time.Second)
+	}
+	if n := len(r.cfg.Records) - before; n > 2*10+1 {
+		t.Errorf("it has caused %d records", n)
+	}
 }
