@@ -297,3 +297,62 @@ func TestAFastClockHoldsUpNoNightWithANewSeed(t *testing.T) {
 	}
 	knownbug.Expect(t, "fast-clock-stalls-fleet", broken)
 }
+
+// The vault answers nothing until the seed is old.
+func TestAnOutageBeforeTheFirstListingDoesNotAgeTheSeed(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"get", "agent"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 5)
+			s.put("a", chunkSize, "")
+			var down atomic.Bool
+			var late atomic.Int64
+			v := startVault(s, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if down.Load() {
+						w.WriteHeader(http.StatusServiceUnavailable)
+						return
+					}
+					w.Header().Set("Date", time.Now().Add(time.Duration(late.Load())).UTC().Format(http.TimeFormat))
+					h.ServeHTTP(w, r)
+				})
+			})
+			s.Cleanup(v.stop)
+			down.Store(true)
+			const life = 240 * time.Hour // as in longLife
+			seed := time.Now()
+			flags := append([]string{command, v.url("p0"), longLife, "--seed", job.NewSeed(seed)}, smallQuorums...)
+			if command == "agent" {
+				flags = append(flags, "--every=1s", "--settle=0s")
+			}
+			s.start("p0", flags...)
+			s.peers["p0"].await(t, "the vault did not answer", 1)
+			// However slow this machine is, the vault's clock has the seed grow old three seconds from now. Each clock drops up to one.
+			late.Store(int64(time.Until(seed.Add(life)) - 3*time.Second))
+			time.Sleep(6 * time.Second)
+			down.Store(false)
+			if s.peers["p0"].await(t, `"event":"start"`, 1); bytes.Contains(s.peers["p0"].output(), []byte(oldSeedWarning)) {
+				t.Error("the seed was fresh when the peer began, but is taken for old")
+			}
+		})
+	}
+}
+
+// To each of them, liars might have had all that time to take their places.
+func TestAFleetThatStartsLateFinishes(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5)
+	s.put("a", chunkSize, "")
+	v, _ := s.datedVault()
+	seed := job.NewSeed(time.Now().Add(-pastLongLife))
+	for _, name := range s.names {
+		s.start(name, append([]string{"get", v.url(name), longLife, "--seed", seed}, smallQuorums...)...)
+	}
+	var broken error
+	const stalled = "waits for 3 peers"
+	if s.peers["p0"].await(t, `"event":"done"|`+stalled, 1); bytes.Contains(s.peers["p0"].output(), []byte(stalled)) {
+		broken = errors.New("each peer waits for the others' copies")
+	}
+	knownbug.Expect(t, "vault-outage-ages-seed", broken)
+}

@@ -9,7 +9,7 @@ import (
 	"mete/internal/store"
 )
 
-// A seed's age is judged once, when a peer begins the job, so that no pause, partition or restart changes a night
+// A seed's age is judged once, as of when a peer began the night, so that no outage, pause, partition or restart changes a night
 // that has begun. The verdict is on the disk before the first vote is counted, and stands until the peer is done.
 // Whoever then loses the copy begins a new night, and liars may have had weeks to take their places.
 
@@ -28,7 +28,11 @@ func seedIsOld(cfg Config) (bool, error) {
 		return false, err
 	}
 	// By the later of two clocks, so that one that is slow admits no forgery.
-	old := !j.FreshAt(time.Now().Add(max(cfg.vaultAhead, 0)))
+	began := time.Now().Add(max(cfg.vaultAhead, 0))
+	if !cfg.Began.IsZero() { // by the time that has passed, since the clock may have been set meanwhile
+		began = began.Add(-time.Since(cfg.Began))
+	}
+	old := !j.FreshAt(began)
 	lines := strings.FieldsFunc(string(noted), func(r rune) bool { return r == '\n' })
 	switch {
 	case slices.Contains(lines, verdict(true)):
