@@ -15,7 +15,7 @@ others failed over that. So an unfinished job's votes also lapse when one of its
 no keys and no refutation. Its unfinished jobs count as purged under another roster, and as refuted if they took verdicts back.
 
 **Cost.** The rest is fetched again, also if the cause was this peer's own bad reads, or if the member was removed in mid-sync for another
-reason. Adding a member costs nothing. The job's record grows by 20 bytes a peer.
+reason, [unless it took no part](bug-removed-member-drops-saved.md). Adding a member costs nothing. The job's record grows by 20 bytes a peer.
 
 **Test.** `TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied`, `TestAnUnfinishedJobsVotesDoNotOutlastAMember`,
 `TestAJobThatAnEarlierReleaseRefutedIsNotBelieved`, `TestARefutedCopyDoesNotStandForANewSeed` and `TestAGuestThatFindsTooManyLiarsTellsItsHost`.

@@ -164,3 +164,56 @@ func TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved(t *testing.T) {
 	}
 	knownbug.Expect(t, "old-forgery-is-inherited", broken)
 }
+
+// heard puts the claims of some members on a job's record.
+func heard(t *testing.T, out string, j *job.Job, signers ...int) {
+	p := coretest.NewStage(coretest.Config(job.Quorum, 7, 1, 4)).NewPeer(0).Start()
+	for _, signer := range signers {
+		p.Note(signer, p.Notary(signer).SignClaims(0, []wire.Claim{{Piece: 3, Root: p.Root(3, coretest.True)}}))
+	}
+	work(t, out, j, func(d *depot.Depot) {
+		for _, record := range p.Config.Records {
+			depot.KeepRecord(d.Store, record)
+		}
+	})
+}
+
+func TestRemovingAMemberThatHadNoHandInAJobCostsNothing(t *testing.T) {
+	seven := func(s *job.Spec) { s.Keys = []uint64{0, 1, 2, 3, 4, 5, 6} }
+	reseeded := func(s *job.Spec) { seven(s); s.Seed = "2" }
+	six := func(s *job.Spec) { s.Roster[0], s.Keys = 1, []uint64{0, 1, 2, 3, 4, 5} }
+	for name, c := range map[string]struct {
+		first, second []int
+		want          int
+	}{
+		"it was dead":                  {[]int{1, 2, 3}, nil, 700},
+		"it was dead under both seeds": {[]int{1, 2, 3}, []int{1, 2, 3}, 700},
+		"it had signed":                {[]int{1, 2, 3, 6}, nil, 0},
+		"it had under the first seed":  {[]int{1, 2, 3, 6}, []int{1, 2, 3}, 0},
+		"too few were heard to tell":   {[]int{1, 2}, nil, 0},
+	} {
+		j := newJob(t, seven)
+		out := save(t, j, 7, true)
+		if heard(t, out, j, c.first...); c.second != nil {
+			follow(t, out, reseeded)
+			heard(t, out, newJob(t, reseeded), c.second...)
+		}
+		for run := range 2 {
+			if got := follow(t, out, six); got != c.want {
+				t.Errorf("%s, run %d: it holds %d bytes, not %d", name, run, got, c.want)
+			}
+		}
+	}
+}
+
+// Had it been one liar too many, the record would be the same.
+func TestRemovingAMemberThatDiedInMidSyncCostsNothing(t *testing.T) {
+	j := newJob(t, func(s *job.Spec) { s.Keys = []uint64{0, 1, 2, 3, 4, 5, 6} })
+	out := save(t, j, 7, true)
+	heard(t, out, j, 1, 2, 3, 6)
+	var broken error
+	if follow(t, out, func(s *job.Spec) { s.Roster[0], s.Keys = 1, j.Keys[:6] }) != 700 {
+		broken = errors.New("saved pieces are dropped")
+	}
+	knownbug.Expect(t, "removed-member-drops-saved", broken)
+}
