@@ -6,6 +6,7 @@
 
 **Cause.** A sum shows that its file is wrong, but not where. So each piece needs further readers until one is honest, and the unluckiest piece needs many.
 
-**Fix.** None was tried. A seal names the wrong piece, and keeps such a night near one share.
+**Fix.** None. To allow fewer readers [was tried](bug-delays-and-liars-raise-bill.md), and leaves peers unfinished. A seal names the wrong piece, and keeps such a night near one share.
 
-**Test.** `TestWithAChecksumANightWithLiarsCostsAFewSharesAndALogarithm` is expected to fail. It goes by the forecast for 800, since simulated fleets of 40 to 100 stayed within the aim, at up to 5.1 shares.
+**Test.** `TestWithAChecksumANightWithLiarsReadsAFewSharesAndALogarithm` is expected to fail. By the simulator's meter the worst of 64 peers reads 6.3 shares, where the aim allows 5.1. That is a bad night for so few: most stay within it.
+`TestWithAChecksumANightWithLiarsCostsAFewSharesAndALogarithm` is expected to fail too, and has the forecast for 800.

@@ -14,5 +14,8 @@ sixth waited for good.
 **Left.** A member that is over ten minutes late on such a night is still left behind, or 30 s if most are. Its port refuses every call, as does that of one that has finished and left.
 Whatever waits for the first waits for the second for ever, and so a peer that is run again alone would never exit. `TestARerunStaysForAReinstalledMemberThatIsAnHourLate` is expected to fail.
 
+**Tried.** To wait without end for a member that has not been heard from in this run. The late one is then served. But a rerun that leaves out one member, or beside one that has been switched off, never exits:
+two cases of `TestWhoIsWaitedFor` hung. Up to the moment when the late one starts, the others see the same in both nights, so any limit only moves the hour. `--linger` lets the operator choose it.
+
 **Test.** `TestWhoIsWaitedFor` and `TestARestartedPeerLeavesOnlyIfTheOthersRefuse`. Both fail if a peer may leave on farewells alone. The
 second replaces `TestARestartedPeerDoesNotLeaveWhileItDials`, which asked for the bug.

@@ -15,6 +15,9 @@ failed its sum or the job was refuted. Each trailer that is replaced stays until
 **Test.** `TestAJobThatComesBackHasAllThatItPaidFor`, `TestWrongURLsInARowDoNotCostTheTrailerAgain` and `TestAWeekOfAnOperatorsMishapsBreaksNoPromise`. All failed before.
 
 **Tried.** At first only the last seal but one was kept, so two wrong URLs in a row still cost the trailer. To rename the job back would have been whole, but needs a second path through the crash-safe renames.
+To hand the beginnings of pieces to any job with the same file, in 20 lines, passed the test below. But it brought back bytes that the job had let go as damaged, and handed unjudged bytes to a job with a first hash,
+which [would sign them](bug-first-hash-blames-fleet.md), and did nothing where the piece size changes. Each needs a case of its own, and it was left out. The gain is small: the new job has other samples and, unless it keeps the night's seed, other orders,
+so a peer is a begun piece's reader again only as often as any other peer is.
 
 **Left.** Another job, as for a new version, does not get the beginnings of pieces or the spot checks.
 None of that was called saved. `TestANewVersionHasWhatWasPaidForOfAnUnchangedFile` is expected to fail.

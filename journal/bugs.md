@@ -352,6 +352,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again (open in part)
 - [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
 - [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)
+- [delays-and-liars-raise-bill](bug-delays-and-liars-raise-bill.md): With liars and no seal, whoever controls the delays can set off a wave of reading (open)
 - [second-refill-delays-exit](bug-second-refill-delays-exit.md): A server that refilled one member twice in a run left ten minutes late
 - [latin1-dossier-proves-nothing](bug-latin1-dossier-proves-nothing.md): If a path or an ETag was not UTF-8, no dossier proved anything
 - [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling

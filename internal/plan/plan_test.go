@@ -31,7 +31,7 @@ func TestTheCeilingIsTheBudgetsAndNoNightPassesIt(t *testing.T) {
 	}
 }
 
-// The forecast stands in for the night, which takes 800 peers: small fleets stay within the aim.
+// The forecast stands in for a night of 800 peers. Package sim plays one of 64.
 func TestWithAChecksumANightWithLiarsCostsAFewSharesAndALogarithm(t *testing.T) {
 	p, err := Make(Question{Files: []dataset.File{{Size: 40e9}}, Peers: 800, ChunkSize: 10_000, LinkRate: 1,
 		Declaration: job.Declaration{Byzantine: true, Beta: 0.375, Liars: 0.375, Risk: 1e-9}})

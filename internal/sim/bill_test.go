@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
+	"mete/internal/adversary"
 	"mete/internal/job"
 	"mete/internal/knownbug"
 )
@@ -32,4 +34,39 @@ func TestAReaderOfAFlippedBitIsNotTakenForALiar(t *testing.T) {
 		t.Fatal(r.Err)
 	}
 	knownbug.Expect(t, "flip-convicts-honest-peer", r.Err)
+}
+
+// overTheAim plays a night under the checksum rule, and says how the worst bill by the vault's meter passes the aim.
+func overTheAim(t *testing.T, seed uint64, peers int, delay time.Duration) error {
+	if t.Parallel(); testing.Short() || raceDetector {
+		t.Skip("a large fleet")
+	}
+	night, err := Named("aim", job.Checksum, peers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := night(seed)
+	if delay > 0 {
+		c.Declaration.Risk = 0 // as job.Guarded has it
+		stage, err := c.Stage()
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Faults = append(c.Faults, Fault{Kind: Partition, For: delay, Peers: adversary.Targets(stage.Job, c.Liars, len(c.Liars))})
+	}
+	r := run(t, c)
+	if most := 5 + 4*math.Log2(float64(r.Job.Layout.Chunks()))/r.Job.Share(); r.WorstShares() > most {
+		return fmt.Errorf("the worst of %d peers read %.1f shares, where the aim allows %.1f", peers, r.WorstShares(), most)
+	}
+	return nil
+}
+
+// The liars forge the one piece whose first readers hold the most of them. Nothing else goes wrong.
+func TestWithAChecksumANightWithLiarsReadsAFewSharesAndALogarithm(t *testing.T) {
+	knownbug.Expect(t, "checksum-liars-cost-many-shares", overTheAim(t, 2, 64, 0))
+}
+
+// That piece's first honest readers are also cut off for a while.
+func TestWithAChecksumDelaysSetOffNoWaveOfReading(t *testing.T) {
+	knownbug.Expect(t, "delays-and-liars-raise-bill", overTheAim(t, 2, 40, 3*time.Minute))
 }
