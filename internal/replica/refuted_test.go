@@ -217,3 +217,13 @@ func TestRemovingAMemberThatDiedInMidSyncCostsNothing(t *testing.T) {
 	}
 	knownbug.Expect(t, "removed-member-drops-saved", broken)
 }
+
+// Such a release recorded no keys.
+func TestARosterThatHasGrownSinceAnEarlierReleaseCostsNothing(t *testing.T) {
+	for more, want := range map[int]int{1: 700, 0: 0, -1: 0} {
+		out := save(t, newJob(t, nil), 7, true)
+		if got := follow(t, out, func(s *job.Spec) { s.Roster[0], s.Peers = 1, s.Peers+more }); got != want {
+			t.Errorf("with %d more members it holds %d bytes, not %d", more, got, want)
+		}
+	}
+}
