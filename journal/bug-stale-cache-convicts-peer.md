@@ -16,7 +16,7 @@ Under `get` they mostly failed with "more than 2 peers lie", and a rerun was not
 - A peer that has ever pardoned then has each piece of the file made sure afresh. Until the hash has matched, a root from before the pardon gives way to a quorum.
 - One that has exposed more than can lie, and has gained nothing for 30 s, fails and takes its verdicts back, as if it had convicted them. So does one whose records contradict each other.
 
-So an agent finishes by itself once the cache is right, and `get` when it is run again while the fleet serves. Of 12 real fleets, 7 had such a peer unfinished after 200 s, and none has now. Of 200 simulated nights it was 122, and is none of 1,000.
+So an agent finishes by itself once the cache is right, and `get` when it is run again, at times more than once, while the fleet serves. Of 12 real fleets, 7 had such a peer unfinished after 200 s, and none has now. Of 200 simulated nights it was 122, and is none of 1,000.
 
 **Cost.** If a hash is wrong and liars have been convicted, each run reads up to one more piece for each of them. If it is wrong and the peer has ever pardoned, each run may read the file's pieces as the first did.
 
@@ -24,6 +24,8 @@ So an agent finishes by itself once the cache is right, and `get` when it is run
 
 **Left.** They are still convicted. To the others, a signed claim of bytes that the vault does not hold is just what a liar sends, and a signature must stand. A second read gets the cache's bytes again.
 The fleet does not wait for a convict that has failed, which then needs `--overdraft` or the fleet's next run.
+In a tree the first rerun often blames the hash once more: a tester saw that in 12 of 30, and once five times in a row, but never with a single file. With no `--linger` the fleet then leaves, and 12 of some 150 did not finish.
+The likely cause, not traced, is that only the convictions which rest on the failing file are read again. No mend of that was tried.
 
 If some file has no hash, nothing is changed, since nothing would find each old read. Such a peer fails, waits, or says done with the old bytes that it read itself, as one did under the quorum rule when it was run again.
 That is [kept-etag-hides-change](bug-kept-etag-hides-change.md). Give each version a new ETag.

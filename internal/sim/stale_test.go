@@ -30,7 +30,9 @@ func staleNight(seed uint64) Config {
 }
 
 func TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); raceDetector {
+		t.Skip("a night has one goroutine, and these would take minutes")
+	}
 	for trouble, seeds := range map[string][]uint64{
 		"its convicts made quorums for old bytes":      {1, 4, 31},
 		"it convicted them by a chunk that stood":      {8, 32},
@@ -39,9 +41,6 @@ func TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight(t *testing.T) {
 		"its own old votes are the one liar too many":  {1163},
 		"its record alone fails the next run":          {1927},
 	} {
-		if raceDetector {
-			seeds = seeds[:1]
-		}
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(trouble, " ", seed), func(t *testing.T) {
 				c := staleNight(seed)
