@@ -227,6 +227,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [signed-redirect-hides-marker](bug-signed-redirect-hides-marker.md): An agent never saw a hidden marker where nginx redirects files to signed URLs
 - [redirect-outage-spends-ceiling](bug-redirect-outage-spends-ceiling.md): An outage of the store behind a redirect used up `--max-reads`
 - [seal-misses-folder-group](bug-seal-misses-folder-group.md): A seal did not get the group that its folder hands down
+- [slurm-export-loses-path](bug-slurm-export-loses-path.md): A Slurm job always failed under `sbatch --export`, or where a task prolog prints
 - [slurm-hidden-nodes-fail](bug-slurm-hidden-nodes-fail.md): A Slurm job always failed if its nodes were only in a hidden partition
 - [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night

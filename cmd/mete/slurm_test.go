@@ -23,13 +23,15 @@ import (
 var slurmCommands = map[string]string{
 	// Once there is a file "down", n3 is dead: its task has no status, and a new step waits for it.
 	"srun": `while [[ $1 == --* ]]; do
-	case $1 in --no-kill) tolerant=1 ;; --no-kill=off) tolerant= ;; --immediate=*) hasty=1 ;; --ntasks=*) SLURM_NTASKS=${1#*=} ;; --job-name=*) name=${1#*=} ;; esac
+	case $1 in --no-kill) tolerant=1 ;; --no-kill=off) tolerant= ;; --immediate=*) hasty=1 ;; --ntasks=*) SLURM_NTASKS=${1#*=} ;; --job-name=*) name=${1#*=} ;; --export=*) SLURM_EXPORT_ENV=${1#*=} ;; esac
 	shift
 done
+if [[ ${SLURM_EXPORT_ENV:-ALL} != ALL ]]; then echo "execve(): $1: No such file or directory" >&2; exit 2; fi
 if ((${SLURM_NTASKS:-4} != 4)); then echo "several tasks on a node" >&2; exit 1; fi
 while [[ -e $ROOT/down ]]; do [[ $hasty ]] && exit 1; sleep 0.05; done
 set -m
 for node in n0 n1 n2 n3; do
+	[[ $PROLOG ]] && echo "$PROLOG"
 	(cd "$ROOT/$node" && SLURMD_NODENAME=$node exec "$@") &
 	tasks+=($!)
 	echo "$name" >"$ROOT/task-$SLURM_JOB_ID.$$-$!"
@@ -175,6 +177,22 @@ func TestSlurmJobsThatStartTogetherKeepTheirRosters(t *testing.T) {
 func TestASlurmJobFindsItsNodesWhateverSinfoShowsByDefault(t *testing.T) {
 	c := newCluster(t)
 	c.env = []string{"SINFO_PARTITION=another"}
+	c.submit("1").exits(t, 0)
+	c.ranEverywhere("1")
+}
+
+// Steps inherit the job's --export, and would then have no PATH. The script's own may be the shell's default, which is not exported.
+func TestASlurmJobRunsThoughItExportsOnlySomeVariables(t *testing.T) {
+	c := newCluster(t)
+	replaceFile(t, c.dir, "start.sh", []byte("export -n PATH BASH_ENV"))
+	c.env = []string{"SLURM_EXPORT_ENV=METE_BETA", "BASH_ENV=" + filepath.Join(c.dir, "start.sh")}
+	c.submit("1").exits(t, 0)
+	c.ranEverywhere("1")
+}
+
+func TestASlurmJobRunsThoughATaskPrologPrints(t *testing.T) {
+	c := newCluster(t)
+	c.env = []string{"PROLOG=n0 has 3 GB of scratch"}
 	c.submit("1").exits(t, 0)
 	c.ranEverywhere("1")
 }
