@@ -254,6 +254,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [passing-refusal-hides-seal](bug-passing-refusal-hides-seal.md): A refusal that passed made a fresh peer take a tree to have no seal (open in part)
 - [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
 - [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal
+- [plan-prints-negative-time](bug-plan-prints-negative-time.md): `mete plan` gave a negative time for a night of centuries
 - [polled-leaver-holds-fleet](bug-polled-leaver-holds-fleet.md): A peer that had polled, and left by its `--linger`, held the fleet for good
 - [protected-copy-never-publishes](bug-protected-copy-never-publishes.md): A write-protected copy with a hard-linked snapshot could never be replaced
 - [proxy-cache-keeps-hidden-marker](bug-proxy-cache-keeps-hidden-marker.md): Behind `proxy_cache` a removed marker vouched for half an upload

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"testing"
 
 	"mete/internal/dataset"
@@ -28,6 +29,16 @@ func TestTheCeilingIsTheBudgetsAndNoNightPassesIt(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestANightOfCenturiesTakesNoNegativeTime(t *testing.T) {
+	p, err := Make(Question{Files: []dataset.File{{Size: 40e9}}, Peers: 3, ChunkSize: 10_000, LinkRate: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if negative := regexp.MustCompile(`-\d+h`).FindString(p.String()); negative != "" {
+		t.Errorf("a night takes %s", negative)
 	}
 }
 
