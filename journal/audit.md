@@ -41,6 +41,7 @@ Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A w
 The record shows that chunk served to p2 after the last release, in a process that began before it. At the next launch the checker forgot that read.
 It now forgets a peer's reads only at a release, or when an older backup is restored, and the vault marks old bytes that leave it after a release, so that they do not count.
 `TestTheDirectRuleCountsEachReadForTheVersionThatWasServed` failed first. The same record now raises nothing; the seed was not run again.
+A second reader found the alarm false, and the new checker as strict.
 
 **The audit before that, `cmd/audit/all.sh 41000` at 6ae72c8, failed in one fleet of 245.** It ran once, and its checker wrote none of mete. No fleet had a wrong copy, a loss or a read above its ceiling.
 

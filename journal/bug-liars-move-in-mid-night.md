@@ -16,5 +16,13 @@ of it. A new seed ends the exposure, and keeps what is saved.
 **Tried.** Letting the seed expire in mid-night. A peer that then reads for ℓ+1 votes pays three times the bill for a pause of six seconds, among 80.
 One that does not read never finishes. Either way a clock would decide what a slow night costs, or whether it ends.
 
-**Left.** There is no proof that it cannot be mended. Each peer could draw its places in secret, with a verifiable random function, and sign with keys that it erases after use. An attacker would then learn of a reader only when
-it can no longer vote. That needs new keys on every roster, new claims, and a way to pass over dead readers without knowing who they are. It was not built.
+**No protocol mends it against an attacker who sees who reads what,** as on the way to a plain HTTP vault, or in its log. Take a night with no fault, on which the vault holds X′ and some chunk has at most ℓ readers.
+Now let the vault hold X, which differs in that chunk alone. The attacker takes over each machine as it asks for that chunk, and has it go on as if it had got X′. That takes at most ℓ machines, and all the others
+see the first night to the bit. So they say done with X′. No secret draw and no erased key helps, since each machine is taken before it signs. So every chunk needs ℓ+1 readers, and that is `--risk 0`.
+
+**Left.** For an attacker who sees only what peers send each other there is no such proof. We worked out three designs on paper, for 300 liars of 800 and 16,000 pieces, and built none:
+
+- Each peer draws its places in secret, with a verifiable random function. Independent draws need 71 votes, so a quiet night costs 45 shares, where it now costs some 20. And it is not enough:
+  a vote shows its reader, so the attacker holds the votes up, takes over their signers, and signs again.
+- The same, with keys that are erased after use. That stops it, but only if no old key can be had from the disk or a backup. It needs new keys on every roster.
+- A secret draw for each root, so that a reader of the true one has no say on another. Liars can then try out forgeries offline. To stand 2⁶⁴ tries takes 148 votes, or 93 shares, which is half of what `--risk 0` costs.
