@@ -224,6 +224,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)
 - [marker-link-to-folder](bug-marker-link-to-folder.md): An agent never saw a marker that was a link to a folder
 - [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker was never seen on a server whose files answer a query with 404 (open in part)
+- [canonical-trusts-kept-redirect](bug-canonical-trusts-kept-redirect.md): With `--canonical`, a redirect that a cache had kept vouched for a marker
 - [signed-redirect-hides-marker](bug-signed-redirect-hides-marker.md): An agent never saw a hidden marker where nginx redirects files to signed URLs
 - [redirect-outage-spends-ceiling](bug-redirect-outage-spends-ceiling.md): An outage of the store behind a redirect used up `--max-reads`
 - [seal-misses-folder-group](bug-seal-misses-folder-group.md): A seal did not get the group that its folder hands down

@@ -13,8 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"mete/internal/dataset"
 )
 
 // A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
@@ -178,19 +176,25 @@ func (s *httpSource) askAbout(ctx context.Context, u *url.URL, header http.Heade
 		return resp, suspectFresh(refusal)
 	}
 	resp, err := s.do(ctx, http.MethodHead, u, header)
-	if err == nil && mayBeCached(resp) && (mayBeCache(resp.Header) || !s.ledAlike(refusal, resp)) {
+	if now := ledNow(refusal, resp); now != nil { // a cache may have kept the plain name's redirect, but not this one
+		resp.Body.Close()
+		resp, err = s.do(ctx, http.MethodHead, now, header)
+	}
+	if err == nil && mayBeCached(resp) {
 		resp.Body.Close()
 		return nil, refusal
 	}
 	return resp, err
 }
 
-// ledAlike reports whether a request with the parameter was refused at the very object that has answered for the plain name,
-// as at a signed URL. Then the redirects on the way there are as the vault makes them now.
-func (s *httpSource) ledAlike(fresh error, plain *http.Response) bool {
+// ledNow returns the URL at which a request with the parameter was refused, less that, as at a signed URL. It is nil unless
+// the plain name's answer came from the same path, and only the redirects on its way there are in doubt.
+func ledNow(fresh error, plain *http.Response) *url.URL {
 	r, ok := errors.AsType[*refusal](fresh)
-	return ok && r.at != nil && r.at.Host == plain.Request.URL.Host &&
-		s.object(dataset.File{}, withoutFresh(r.at)) == s.object(dataset.File{}, plain.Request.URL)
+	if !ok || r.at == nil || !mayBeCached(plain) || mayBeCache(plain.Header) || r.at.Host != plain.Request.URL.Host || r.at.Path != plain.Request.URL.Path {
+		return nil
+	}
+	return withoutFresh(r.at)
 }
 
 // forgetFresh takes the parameter out of the URL that an answer came from.

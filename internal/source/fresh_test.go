@@ -515,3 +515,36 @@ func TestAMarkerIsSeenBehindASignedRedirect(t *testing.T) {
 		}
 	}
 }
+
+// The vault now leads to release 2, which has no marker yet. The cache has kept the way to release 1.
+func TestAKeptRedirectToAPlaceThatLooksAlikeVouchesForNoMarker(t *testing.T) {
+	for name, c := range map[string]struct{ to, canonical string }{
+		"--canonical hides the path":       {"http://store/v%d/.done?X-Amz-Signature=s", "/ref/"},
+		"--canonical hides the query":      {"http://store/.done?release=%d", "/ref/"},
+		"a token also chooses the release": {"http://store/.done?token=%d", ""},
+	} {
+		src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Host == "store" && len(r.URL.Query()) > 1:
+				w.WriteHeader(http.StatusForbidden)
+			case r.URL.String() == fmt.Sprintf(c.to, 1):
+				asNginx(w, 22, 1)
+			case r.URL.Host == "store":
+				w.WriteHeader(http.StatusNotFound)
+			default:
+				if w.Header().Set("Server", "nginx"); strings.HasSuffix(r.URL.Path, "/") {
+					listRelease(w, r, 2)
+				} else if r.URL.RawQuery == "" {
+					http.Redirect(w, r, fmt.Sprintf(c.to, 1), http.StatusFound)
+				} else {
+					http.Redirect(w, r, fmt.Sprintf(c.to, 2), http.StatusFound)
+				}
+			}
+		})
+		src.(*httpSource).canonical = c.canonical
+		mustList(t, src)
+		if f, err := src.Stat(PastCaches(t.Context()), ".done"); !Absent(err) && !Denied(err) {
+			t.Errorf("%s: %+v, %v", name, f, err)
+		}
+	}
+}
