@@ -271,6 +271,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [renamed-overwrite-blends](bug-renamed-overwrite-blends.md): A file that was overwritten and then renamed still blended
 - [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
+- [refused-part-size-fails-sum](bug-refused-part-size-fails-sum.md): One refused request for a part's size made a sound copy fail its sum
 - [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads (open in part)
 - [restarted-last-server-leaves](bug-restarted-last-server-leaves.md): A last server that was restarted left a member that it had been serving
 - [restless-vault-shows-done](bug-restless-vault-shows-done.md): An agent whose vault never stood still showed as done

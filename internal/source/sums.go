@@ -188,8 +188,10 @@ func (s *s3Source) partSizes(ctx context.Context, f dataset.File, count int, exa
 	}
 	if errors.Is(err, errNoParts) {
 		return "", false, nil
+	} else if err != nil {
+		return "", false, err
 	}
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(sizes), "[]"), " ", ","), false, err
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(sizes), "[]"), " ", ","), false, nil
 }
 
 func (s *s3Source) partSize(ctx context.Context, f dataset.File, part, count int) (int64, error) {

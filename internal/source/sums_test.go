@@ -126,3 +126,20 @@ func TestWatchingAnObjectTakesOneRequestWhateverItsParts(t *testing.T) {
 		t.Errorf("%d requests: %v", requests.Load(), err)
 	}
 }
+
+func TestAPartsSizeThatWasRefusedIsAskedForAgain(t *testing.T) {
+	var asked atomic.Int64
+	serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch etag := `"` + someMD5 + `-3"`; {
+		case r.FormValue("partNumber") == "":
+			canned(200, "", "ETag", etag, "Content-Length", "25")(w, r)
+		case asked.Add(1) == 1:
+			w.WriteHeader(http.StatusInternalServerError)
+		default:
+			canned(200, "", "ETag", etag, "Content-Length", "10", "X-Amz-Mp-Parts-Count", "3")(w, r)
+		}
+	}))
+	if l, err := listToTheEnd(t, mustNew(t, "s3://bucket/key")); err != nil || l.Files[0].Checksum.Parts != "10" {
+		t.Errorf("%+v, %v", l.Files, err)
+	}
+}
