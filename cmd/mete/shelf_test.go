@@ -30,3 +30,22 @@ func TestAnAgentWhoseLinkIsPointedElsewhereIsNotShownAsDone(t *testing.T) {
 	k.shows(k.names, status.Done, "")
 	k.expect("out/p0/current/db", "B")
 }
+
+func TestTheVersionInWhichTheHookIsAtWorkIsPrunedOnlyAfterwards(t *testing.T) {
+	k := newKeeper(t, "--keep", "1", "--hook", `echo begun; until [ -e go ] || [ ! -e hosts ]; do sleep 0.05; done; cat "$1/db" >> runs; echo ended`)
+	p := k.agent()
+	p.await(t, "begun\n", 1)
+	for n, db := range []string{"B", "C"} {
+		k.publish(db)
+		p.await(t, `"switched"`, n+2)
+	}
+	if folders := k.folders(); len(folders) != 2 {
+		t.Fatalf("want the hook's folder and the one in use, got %v", folders)
+	}
+	k.shell("touch go")
+	p.await(t, "ended\n", 2)
+	k.expect("runs", "AC")
+	if !until(func() bool { return len(k.folders()) == 1 }) {
+		t.Errorf("--keep 1 has kept %v", k.folders())
+	}
+}
