@@ -366,6 +366,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (open in part)
 - [turned-current-stays-done](bug-turned-current-stays-done.md): An agent was shown as done while its `current` led elsewhere
 - [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook was at work in was pruned under it
+- [lost-receipt-rebuys-copy](bug-lost-receipt-rebuys-copy.md): One bad block in the receipt had a whole sound copy bought again
 - [move-keeps-half-index](bug-move-keeps-half-index.md): A folder that was moved while the hook ran kept half an index, on record as a success
 - [vault-link-to-parent-hangs](bug-vault-link-to-parent-hangs.md): A loop of links out of a folder of `mete vault` made `get` retry without end
 - [shared-rot-jams-tight-disk](bug-shared-rot-jams-tight-disk.md): Rot in a file that versions share stopped every release on a tight disk (open)

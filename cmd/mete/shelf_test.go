@@ -49,3 +49,18 @@ func TestTheVersionInWhichTheHookIsAtWorkIsPrunedOnlyAfterwards(t *testing.T) {
 		t.Errorf("--keep 1 has kept %v", k.folders())
 	}
 }
+
+func TestABadBlockInAVersionsReceiptCostsNoReads(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", randomBytes("a", 5*chunkSize))
+	billed := s.meter()
+	agent := s.startAgent("--trust-mtime")
+	agent.await(t, `"switched"`, 1)
+	agent.kill()
+	s.shell("dd if=/dev/zero of=$(echo out/p0/versions/.0001-*/published) bs=4096 count=1 conv=notrunc")
+	s.publish("b", []byte("b"))
+	s.startAgent("--trust-mtime").await(t, `"switched"`, 1)
+	if s.mustHold("current/b", []byte("b")); billed.Load() != 6 {
+		t.Errorf("the bill is %d chunks, not 6", billed.Load())
+	}
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/store"
+)
+
+// loseReceipt zeroes a receipt. Both copies of a small one lie in one block.
+func loseReceipt(t *testing.T, out string) {
+	check(t, os.WriteFile(filepath.Join(store.StateDir(out), "published"), make([]byte, 4096), 0o600))
+}
+
+func TestACopyWhoseReceiptIsLostIsKnownByItsBytes(t *testing.T) {
+	for name, change := range map[string]func(*job.Spec){"the same job": nil, "the next": func(s *job.Spec) { s.Seed = "next" }} {
+		t.Run(name, func(t *testing.T) {
+			out, j := save(t, newJob(t, nil), 21, true), newJob(t, change)
+			loseReceipt(t, out)
+			if kept := inherit(t, out, j); kept != 2001 {
+				t.Fatalf("it kept %d bytes of 2001", kept)
+			}
+			st, _, err := node.OpenStore(out, j, store.Policy{SetAside: func(_ string, names []string) { t.Errorf("%v are set aside", names) }})
+			check(t, err)
+			defer st.Close()
+			check(t, st.Publish())
+		})
+	}
+}
+
+func TestANewReceiptDoesNotVouchForAUsersWork(t *testing.T) {
+	out := save(t, newJob(t, nil), 21, true)
+	loseReceipt(t, out)
+	rot(t, filepath.Join(out, "a"), 0)
+	next := newJob(t, func(s *job.Spec) { s.Files = s.Files[1:] })
+	inherit(t, out, next)
+	st, _, err := node.OpenStore(out, next, store.Policy{})
+	check(t, err)
+	defer st.Close()
+	check(t, st.Publish())
+	if !exists(filepath.Join(out+store.AsideInfix+"1", "a")) {
+		t.Error("the file that was changed is gone")
+	}
+}
+
+func TestAJobThatHasYetToPublishDoesNotGetALostReceipt(t *testing.T) {
+	for _, staged := range []bool{true, false} {
+		out, next := save(t, newJob(t, nil), 21, true), newJob(t, func(s *job.Spec) { s.Seed = "next" })
+		inherit(t, out, next) // which then has every piece
+		if loseReceipt(t, out); !staged {
+			check(t, os.RemoveAll(store.StagePath(out)))
+		}
+		if inherit(t, out, next); open(t, out).Finished {
+			t.Errorf("where its stage is there is %t, it counts as finished", staged)
+		}
+	}
+}
