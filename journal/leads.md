@@ -21,6 +21,12 @@ Any sum finds both kinds; [checksums.md](../docs/checksums.md#files-with-no-sum)
 
 **`mete verify` refuses a sound older copy while the next sync at that path is unfinished.** It does, and says that the last sync has not finished, as it always has. That is true, and a script that runs `verify` after `get`
 would otherwise take last night's data for tonight's. An agent's versions can each be verified at any time.
+A `get` that is refused for its flags, its key, a user's file or an empty listing has begun no sync, and `verify` still passed after each. It refused after one that found its port taken, or failed a wrong hash.
+Those had begun, and the command without the slip ended that. It never passes a copy that it should not.
+
+**After an upgrade from 0790001, a small fleet with liars declared reuses nothing, not even its own reads.** Fleets of two, of three, and of four with `--liars 0.1` bought all 310 chunks again, twice over; four with the default bought none.
+That is the price of [small-fleet-trusts-liar](bug-small-fleet-trusts-liar.md), and no fix is possible. That release ran such a fleet under the crash rule, which leaves the same record for a read as for a liar's piece.
+To keep any piece would be to keep a possible forgery. A seal spares that, and so does a finished copy whose files all had hashes.
 
 **An I/O error while the older copy is deleted sets mete's own file aside.** With `EIO` put into one `unlinkat`, `get` exited with 0 and an exact copy, and that file was in `PATH.set-aside-1`, with the usual warning. Nothing is lost.
 To fail instead would let one file that cannot be deleted stop every later version.
