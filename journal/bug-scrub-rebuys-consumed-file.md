@@ -13,7 +13,7 @@
 **Tried.** Sparing an emptied tree too, which caused [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md).
 
 **Left.** In a tree the scrub still restores a file that is missing, whoever took it.
-So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. A hook that then fails has it bought twice; that used to go on without end.
+So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. If the hook then failed, that used to go on without end.
 The agent sees the same when somebody else deletes a file while a hook only reads. To leave the file out would then keep a copy that is not the vault's, and that `mete verify` fails.
 To keep a hard link to each file while the hook runs would save the read, but `gunzip` refuses a file that has a second name.
 `TestTheScrubBuysNoFileThatAHookHasUnpackedInATree` is expected to fail.

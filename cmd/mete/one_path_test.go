@@ -549,8 +549,8 @@ func TestTheScrubRestoresATreeThatWasEmptiedWhileAHookRan(t *testing.T) {
 	s.mustHold("current/a", []byte("a"))
 }
 
-// To the agent, this is also what a hook that only reads looks like when somebody takes its data twice.
-func TestWhatAFailingHookTakesIsRestoredAndTheHookIsNotRunAThirdTime(t *testing.T) {
+// To the agent, this is also what a hook that only reads looks like when somebody takes its data.
+func TestWhatAFailingHookTakesIsRestoredAndTheHookIsNotRunAgain(t *testing.T) {
 	for name, hook := range map[string]string{
 		"empties":                `rm "$1/a"; false`,
 		"unpacks":                `mv "$1/a" "$1/unpacked"; false`,
@@ -561,8 +561,11 @@ func TestWhatAFailingHookTakesIsRestoredAndTheHookIsNotRunAThirdTime(t *testing.
 			s.publish("a", []byte("a"))
 			billed := s.meter()
 			agent := s.startAgent("--trust-mtime", "--scrub=1ms", "--hook", hook)
-			agent.await(t, `is not run again|(?s:the hook failed.*){3}`, 1)
-			if runs := bytes.Count(agent.output(), []byte("the hook failed")); runs != 2 || billed.Load() > 3 {
+			agent.await(t, `is not run again|(?s:the hook failed.*){2}`, 1)
+			// By the time that the link is put back, the scrub has made many rounds.
+			s.shell("rm out/p0/current")
+			agent.await(t, `is put back`, 1)
+			if runs := bytes.Count(agent.output(), []byte("the hook failed")); runs != 1 || billed.Load() > 2 {
 				t.Fatalf("the hook ran %d times, and the file was bought %d times:\n%s", runs, billed.Load(), agent.output())
 			}
 			if !until(func() bool { return s.holds("p0/current/a", []byte("a")) }) {
@@ -572,13 +575,11 @@ func TestWhatAFailingHookTakesIsRestoredAndTheHookIsNotRunAThirdTime(t *testing.
 	}
 }
 
-func TestAHookThatHasFailedTwiceRunsAgainOnceItsVersionIsRemoved(t *testing.T) {
+func TestAHookThatHasFailedRunsAgainOnceItsVersionIsRemoved(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("a", []byte("a"))
 	agent := s.startAgent("--trust-mtime", "--hook", "test -e go")
 	agent.await(t, "the hook failed", 1)
-	s.shell("rm out/p0/current")
-	agent.await(t, "the hook failed", 2)
 	s.shell("touch go && mv out/p0/versions/0001-* old")
 	agent.await(t, "the hook succeeded", 1)
 }
