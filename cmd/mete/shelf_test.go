@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -63,4 +64,16 @@ func TestABadBlockInAVersionsReceiptCostsNoReads(t *testing.T) {
 	if s.mustHold("current/b", []byte("b")); billed.Load() != 6 {
 		t.Errorf("the bill is %d chunks, not 6", billed.Load())
 	}
+}
+
+func TestAHookThatRemovesItsVersionAndFailsIsNotRunWithoutEnd(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	billed := s.meter()
+	agent := s.startAgent("--trust-mtime", "--hook", `rm -rf "$1"; false`)
+	agent.await(t, `is not run again|(?s:the hook failed.*){3}`, 1)
+	if runs := bytes.Count(agent.output(), []byte("the hook failed")); runs != 2 || billed.Load() > 3 {
+		t.Fatalf("the hook ran %d times, and the file was bought %d times:\n%s", runs, billed.Load(), agent.output())
+	}
+	s.mustHold("current/a", []byte("a"))
 }

@@ -1,0 +1,13 @@
+# A hook that removed its version and failed had it bought without end
+
+**Showed.** With the hook `rm -r "$1"; false`, 100 chunks cost 400 in 22 s, and more at doubling waits.
+
+**Found by.** A tester of the agent.
+
+**Cause.** A version that is fetched anew gives a failed hook another try.
+
+**Fix.** Not if it has vanished twice while the hook was at work in it. The data then stays, and the log says that the hook is not run again.
+
+**Cost.** Such a hook still costs three copies of each version, and two more at each restart. Its first removal cannot be told from somebody else's, after which a sound hook has to run.
+
+**Test.** `TestAHookThatRemovesItsVersionAndFailsIsNotRunWithoutEnd` fails without the fix.
