@@ -24,10 +24,10 @@ So an agent finishes by itself once the cache is right, and `get` when it is run
 
 **Left.** They are still convicted. To the others, a signed claim of bytes that the vault does not hold is just what a liar sends, and a signature must stand. A second read gets the cache's bytes again.
 The fleet does not wait for a convict that has failed, which then needs `--overdraft` or the fleet's next run.
-In a tree the first rerun often blames the hash once more: a tester saw that in 12 of 30, and once five times in a row, but never with a single file. With no `--linger` the fleet then leaves, and 12 of some 150 did not finish.
-The likely cause, not traced, is that only the convictions which rest on the failing file are read again. No mend of that was tried.
+The first rerun can fail too, since old reads that are still on its disk set it against the fleet once more. With no `--linger` the fleet then leaves.
+In 150 simulated trees that befell 26 peers, and two of them needed a third run. It was 60 before [stale-tree-blames-again](bug-stale-tree-blames-again.md) was mended.
 
 If some file has no hash, nothing is changed, since nothing would find each old read. Such a peer fails, waits, or says done with the old bytes that it read itself, as one did under the quorum rule when it was run again.
 That is [kept-etag-hides-change](bug-kept-etag-hides-change.md). Give each version a new ETag.
 
-**Test.** `TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight` fails without any one part of the fix. `TestAPeerBehindAStaleCacheIsNotTakenForALiar` shows the conviction, and is expected to fail.
+**Test.** `TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight` fails without any one part of the fix. `TestAPeerBehindAStaleCacheIsNotTakenForALiar` shows the conviction, and `TestOneRerunIsEnoughAfterAStaleCache` the rerun. Both are expected to fail.

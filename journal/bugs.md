@@ -352,6 +352,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [private-folder-blocks-force](bug-private-folder-blocks-force.md): Another user's private folder in the copy stopped every later version, even with `--force`
 - [overdraft-advice-falls-short](bug-overdraft-advice-falls-short.md): The advised `--overdraft` was too small once a read had been retried
 - [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): Peers behind a stale cache are taken for liars, and never finished (open in part)
+- [stale-tree-blames-again](bug-stale-tree-blames-again.md): After a stale cache, a tree's rerun blamed a sound hash again
 - [vault-outage-ages-seed](bug-vault-outage-ages-seed.md): An outage of the vault at the start of a night made the seed old (open in part)
 - [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again (open in part)
 - [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 )
 
 // staleNight has some peers read through a cache that is stale for up to two minutes. They are run again thrice once it is right.
@@ -53,4 +54,58 @@ func TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight(t *testing.T) {
 			})
 		}
 	}
+}
+
+// staleTree is such a night with many files, on which those peers are run again only once after the cache is right.
+func staleTree(seed uint64) Config {
+	c, r := staleNight(seed), rand.New(rand.NewPCG(seed, 2))
+	c.Files = nil
+	for range 2 + r.IntN(10) {
+		c.Files = append(c.Files, File{Size: int64(64 * (5 + r.IntN(100))), Checksum: true})
+	}
+	c.Faults = c.Faults[:len(c.Faults)-2]
+	c.Faults[len(c.Faults)-1] = Fault{Kind: Outage, At: c.Stale.Until + 8*time.Minute, For: time.Second}
+	return c
+}
+
+// unfinishedAfter plays a night, and names a peer that has read through the cache and is not done.
+func unfinishedAfter(t *testing.T, c Config) error {
+	r := run(t, c)
+	for _, peer := range c.Stale.Peers {
+		if o := r.Peers[peer]; o.Done == 0 {
+			return fmt.Errorf("peer %d is not done: %v; %s", peer, o.Fail, o.Waiting)
+		}
+	}
+	return nil
+}
+
+func TestARerunAfterAStaleCacheBlamesNoHashOfATree(t *testing.T) {
+	if t.Parallel(); raceDetector {
+		t.Skip("a night has one goroutine, and these would take minutes")
+	}
+	for ground, seed := range map[string]uint64{
+		"a piece that is being read again":      3,
+		"a file that has yet to be tried again": 88,
+		"a chunk of a file that has matched":    39,
+	} {
+		t.Run("a conviction rests on "+ground, func(t *testing.T) {
+			if err := unfinishedAfter(t, staleTree(seed)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// Old reads that are still on its disk set it against the fleet once more. Any change to the core gives a seed another course, so it tries several.
+func TestOneRerunIsEnoughAfterAStaleCache(t *testing.T) {
+	if t.Parallel(); raceDetector {
+		t.Skip("a night has one goroutine, and these would take minutes")
+	}
+	var broken error
+	for _, seed := range []uint64{1, 16, 20, 22, 28, 48} {
+		if broken = unfinishedAfter(t, staleTree(seed)); broken != nil {
+			break
+		}
+	}
+	knownbug.Expect(t, "stale-cache-convicts-peer", broken)
 }

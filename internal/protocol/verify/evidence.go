@@ -3,6 +3,7 @@ package verify
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"iter"
 	"maps"
 	"math/bits"
 	"math/rand/v2"
@@ -292,14 +293,24 @@ func (s *State) convict(e *wire.Evidence) {
 	s.review(i)
 }
 
-// grounds returns, by piece, what this peer has said of the vault's chunks to convict others.
+// testimonies yields what this peer has said of the vault's chunks to convict others, each with its piece.
+func (v *View) testimonies() iter.Seq2[int, wire.Testimony] {
+	return func(yield func(int, wire.Testimony) bool) {
+		for peer := range v.Job.Peers {
+			if e := v.Ledger.Evidence(peer); e != nil && e.Offence != wire.Equivocation {
+				if i, _ := v.Job.Layout.Locate(e.Truth.Chunk); !yield(i, e.Truth) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// grounds returns those by piece.
 func (v *View) grounds() map[int][]wire.Testimony {
 	grounds := map[int][]wire.Testimony{}
-	for peer := range v.Job.Peers {
-		if e := v.Ledger.Evidence(peer); e != nil && e.Offence != wire.Equivocation {
-			i, _ := v.Job.Layout.Locate(e.Truth.Chunk)
-			grounds[i] = append(grounds[i], e.Truth)
-		}
+	for i, t := range v.testimonies() {
+		grounds[i] = append(grounds[i], t)
 	}
 	return grounds
 }
