@@ -1,6 +1,6 @@
 # An agent was shown as done while its `current` led elsewhere
 
-**Showed.** `ln -sfn` pointed `current` at last night's version, or at nothing. Users read that, and `mete status` said done with tonight's digest.
+**Showed.** `ln -sfn` pointed `current` at last night's version, or at nothing. A restore from backup under the running agent did the same. Users read that, and `mete status` said done with tonight's digest.
 
 **Found by.** A lead from a tester, and then on real processes.
 

@@ -375,4 +375,5 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [shared-rot-jams-tight-disk](bug-shared-rot-jams-tight-disk.md): Rot in a file that versions share stopped every release on a tight disk (open)
 - [sync-leaves-failed-agent-resting](bug-sync-leaves-failed-agent-resting.md): `mete sync` did not wake an agent whose sync had failed
 - [quota-blocks-repair](bug-quota-blocks-repair.md): Under a quota, a rotten file was not mended in place
+- [unread-record-skips-seal-wait](bug-unread-record-skips-seal-wait.md): An agent did not wait for the next seal after a full or unmounted disk
 - [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md): A tree that somebody emptied while a hook ran stayed empty

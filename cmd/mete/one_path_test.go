@@ -598,3 +598,42 @@ func TestAnOrderToLookEndsTheWaitAfterAFailedSync(t *testing.T) {
 	agent.await(t, `"switched"`, 2)
 	s.mustHold("current/b", []byte("b"))
 }
+
+func TestAnAgentWaitsForTheNextSealThoughTheLastRecordCannotBeRead(t *testing.T) {
+	const release = "rm data/.mete.seal && echo b > data/b"
+	for name, fault := range map[string]func(*testing.T, *webServer) *process{
+		"a full disk kept it from being written": func(t *testing.T, s *webServer) *process {
+			agent := s.startAgent("--trust-mtime")
+			agent.await(t, `"switched"`, 1)
+			agent.kill()
+			s.shell("mkdir -m 700 out/p0/versions/.0002-000000000000-00000000.mete && " + release)
+			return s.startAgent("--trust-mtime")
+		},
+		"the folder goes away": func(t *testing.T, s *webServer) *process {
+			agent := s.startAgent("--trust-mtime")
+			agent.await(t, `"switched"`, 1)
+			s.shell("mv out/p0 away && " + release)
+			agent.await(t, `lists no modes`, 1)
+			s.shell("mv away out/p0")
+			return agent
+		},
+		"the disk is mounted late": func(t *testing.T, s *webServer) *process {
+			s.shell("mkdir -p disk out/p0/versions")
+			mount := "mount --bind " + filepath.Join(s.dir, "disk") + " " + filepath.Join(s.dir, "out/p0/versions")
+			s.startWith(t, mount).kill()
+			s.shell(release)
+			agent := s.startWith(t, "true")
+			s.shell(fmt.Sprintf("nsenter -t %d -U -m --preserve-credentials %s", agent.cmd.Process.Pid, mount))
+			return agent
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newWebServer(t, 1)
+			s.linked()
+			agent := fault(t, s)
+			if agent.await(t, `seal-wait|syncing.*version=000[23]`, 1); !bytes.Contains(agent.output(), []byte("seal-wait")) {
+				t.Fatalf("it goes on without the seal:\n%s", agent.output())
+			}
+		})
+	}
+}
