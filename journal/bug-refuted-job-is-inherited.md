@@ -12,10 +12,10 @@ a checksum. If it is run again, it is put by and begins afresh.
 
 That alone was not enough. A peer that had met no liar kept its forgeries and passed them on, and in two of four reruns of the case
 others failed over that. So an unfinished job's votes also lapse when one of its members is removed or gets a new key (`purgedBy`). 0790001 recorded
-no keys and no refutation. Its unfinished jobs count as purged under another roster that is no larger, and as refuted if they took verdicts back.
+no keys and no refutation. Its unfinished jobs count as purged under another roster, and as refuted if they took verdicts back.
 
 **Cost.** The rest is fetched again, also if the cause was this peer's own bad reads, or if the member was removed in mid-sync for another
-reason, [unless it took no part](bug-removed-member-drops-saved.md). Adding a member costs nothing. The job's record grows by 20 bytes a peer.
+reason ([removed-member-drops-saved](bug-removed-member-drops-saved.md)). Adding a member costs nothing. The job's record grows by 20 bytes a peer.
 
 **Test.** `TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied`, `TestAnUnfinishedJobsVotesDoNotOutlastAMember`,
 `TestAJobThatAnEarlierReleaseRefutedIsNotBelieved`, `TestARefutedCopyDoesNotStandForANewSeed` and `TestAGuestThatFindsTooManyLiarsTellsItsHost`.

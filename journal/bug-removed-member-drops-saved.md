@@ -1,4 +1,4 @@
-# To remove a dead machine in mid-sync had saved chunks bought again (open in part)
+# To remove a dead machine in mid-sync had saved chunks bought again (open)
 
 **Showed.** Seven honest peers under the quorum rule, one dead from the start. At 75% it was removed, or rekeyed. Each of the rest dropped most of what it had saved, and bought 160 to 540 of 1,500 saved chunks again.
 
@@ -6,11 +6,10 @@
 
 **Cause.** Any member that leaves an unfinished job was taken for one liar too many, so all that votes had settled was dropped.
 
-**Fix.** That is kept if no unfinished job has a claim or a farewell of that member on record, or has seen it lie, while each has heard from more members than may lie.
+**Tried.** To keep that if no unfinished job had a claim or a farewell of that member on record, while each had heard from more members than may lie. It was undone, since it [kept a forgery](bug-purge-keeps-forgery.md).
+It also failed for any peer that had been run for a moment under another seed or roster, as a tester of the core found.
 
-**Cost.** Vouches are not recorded. So if more peers lie than were declared, and those that are then removed have only ever vouched, what they settled is kept. Nothing is promised for such a night.
-
-**Left.** A member that had signed something. Honest peers sign what a quorum has settled, so a forgery can have a quorum without the votes of those who made it, and it is not enough to count the rest.
+To record vouchers, or to count only the votes of those who stay, would not do either. Honest peers sign what a quorum has settled, so a forgery can have a quorum without the votes of those who made it.
 A peer that has met no lie has the same record in both cases, and a wrong copy is the worse outcome. Let the sync finish first: a dead machine counts among the f.
 
-**Test.** `TestRemovingAMemberThatHadNoHandInAJobCostsNothing` fails without the fix. `TestRemovingAMemberThatDiedInMidSyncCostsNothing` is expected to fail.
+**Test.** `TestRemovingAMemberThatDiedInMidSyncCostsNothing` is expected to fail.

@@ -1,4 +1,4 @@
-# An upgrade that also added a member dropped an unfinished sync
+# An upgrade that also added a member dropped an unfinished sync (open)
 
 **Showed.** Four peers of 0790001 under the quorum rule were stopped at 40%. They were upgraded, and a fifth was added. Each reused none of some 330 saved chunks. Either step alone kept them.
 
@@ -6,10 +6,6 @@
 
 **Cause.** 0790001 recorded no keys, so any other roster counted as one from which liars had been removed.
 
-**Fix.** One that has grown does not.
+**Tried.** To spare a roster that has grown. It was undone, since such a roster may have lost its liars too, and it then [kept their forgery](bug-purge-keeps-forgery.md). Upgrade, let the sync finish, and then add members.
 
-**Cost.** If more peers lied than were declared, and the upgrade replaces them by still more members, a peer that saw no sign of that keeps what they settled. Nothing is promised for such a night.
-
-**Left.** Under any other new roster such a job is still dropped, as in [removed-member-drops-saved](bug-removed-member-drops-saved.md).
-
-**Test.** `TestARosterThatHasGrownSinceAnEarlierReleaseCostsNothing` fails without the fix.
+**Test.** `TestARosterThatHasGrownSinceAnEarlierReleaseCostsNothing` is expected to fail.

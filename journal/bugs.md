@@ -354,8 +354,9 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): Peers behind a stale cache are taken for liars, and never finished (open in part)
 - [stale-tree-blames-again](bug-stale-tree-blames-again.md): After a stale cache, a tree's rerun blamed a sound hash again
 - [vault-outage-ages-seed](bug-vault-outage-ages-seed.md): An outage of the vault at the start of a night made the seed old (open in part)
-- [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again (open in part)
-- [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync
+- [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again (open)
+- [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync (open)
+- [purge-keeps-forgery](bug-purge-keeps-forgery.md): To remove the liars no longer purged their forgery
 - [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
 - [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)
 - [delays-and-liars-raise-bill](bug-delays-and-liars-raise-bill.md): With liars and no seal, whoever controls the delays can set off a wave of reading (open)

@@ -178,30 +178,14 @@ func heard(t *testing.T, out string, j *job.Job, signers ...int) {
 	})
 }
 
-func TestRemovingAMemberThatHadNoHandInAJobCostsNothing(t *testing.T) {
-	seven := func(s *job.Spec) { s.Keys = []uint64{0, 1, 2, 3, 4, 5, 6} }
-	reseeded := func(s *job.Spec) { seven(s); s.Seed = "2" }
-	six := func(s *job.Spec) { s.Roster[0], s.Keys = 1, []uint64{0, 1, 2, 3, 4, 5} }
-	for name, c := range map[string]struct {
-		first, second []int
-		want          int
-	}{
-		"it was dead":                  {[]int{1, 2, 3}, nil, 700},
-		"it was dead under both seeds": {[]int{1, 2, 3}, []int{1, 2, 3}, 700},
-		"it had signed":                {[]int{1, 2, 3, 6}, nil, 0},
-		"it had under the first seed":  {[]int{1, 2, 3, 6}, []int{1, 2, 3}, 0},
-		"too few were heard to tell":   {[]int{1, 2}, nil, 0},
-	} {
-		j := newJob(t, seven)
-		out := save(t, j, 7, true)
-		if heard(t, out, j, c.first...); c.second != nil {
-			follow(t, out, reseeded)
-			heard(t, out, newJob(t, reseeded), c.second...)
-		}
-		for run := range 2 {
-			if got := follow(t, out, six); got != c.want {
-				t.Errorf("%s, run %d: it holds %d bytes, not %d", name, run, got, c.want)
-			}
+// A liar can settle pieces by vouches alone, and those leave no record.
+func TestAnUnfinishedJobsVotesDoNotOutlastAMemberThatSignedNothing(t *testing.T) {
+	j := newJob(t, func(s *job.Spec) { s.Keys = []uint64{0, 1, 2, 3, 4, 5, 6} })
+	out := save(t, j, 7, true)
+	heard(t, out, j, 1, 2, 3)
+	for run := range 2 {
+		if got := follow(t, out, func(s *job.Spec) { s.Roster[0], s.Keys = 1, j.Keys[:6] }); got != 0 {
+			t.Errorf("run %d: it holds %d bytes", run, got)
 		}
 	}
 }
@@ -218,12 +202,22 @@ func TestRemovingAMemberThatDiedInMidSyncCostsNothing(t *testing.T) {
 	knownbug.Expect(t, "removed-member-drops-saved", broken)
 }
 
-// Such a release recorded no keys.
-func TestARosterThatHasGrownSinceAnEarlierReleaseCostsNothing(t *testing.T) {
-	for more, want := range map[int]int{1: 700, 0: 0, -1: 0} {
+// Such a release recorded no keys, and a roster can lose its liars as it grows.
+func TestAnEarlierReleasesVotesDoNotOutlastItsRoster(t *testing.T) {
+	for _, more := range []int{1, 0, -1} {
 		out := save(t, newJob(t, nil), 7, true)
-		if got := follow(t, out, func(s *job.Spec) { s.Roster[0], s.Peers = 1, s.Peers+more }); got != want {
-			t.Errorf("with %d more members it holds %d bytes, not %d", more, got, want)
+		if got := follow(t, out, func(s *job.Spec) { s.Roster[0], s.Peers = 1, s.Peers+more }); got != 0 {
+			t.Errorf("with %d more members it holds %d bytes", more, got)
 		}
 	}
+}
+
+// Had liars been swapped for more newcomers, the record would be the same.
+func TestARosterThatHasGrownSinceAnEarlierReleaseCostsNothing(t *testing.T) {
+	out := save(t, newJob(t, nil), 7, true)
+	var broken error
+	if follow(t, out, func(s *job.Spec) { s.Roster[0], s.Peers = 1, s.Peers+1 }) != 700 {
+		broken = errors.New("saved pieces are dropped")
+	}
+	knownbug.Expect(t, "upgrade-and-add-drops-saved", broken)
 }
