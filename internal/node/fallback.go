@@ -34,8 +34,8 @@ func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error 
 	if err != nil {
 		return err
 	}
-	beside, found, err := src.Seal(ctx)
-	if err != nil || found && served.Version == f.Version && beside.Object != served.Object+seal.Suffix {
+	beside, err := sealNext(ctx, src)
+	if err != nil || beside.Seal && served.Version == f.Version && beside.Object != served.Object+seal.Suffix {
 		return err
 	}
 	return fmt.Errorf("%w: it serves this same small file in the seal's place too, as it would a maintenance page for every name; "+
@@ -61,8 +61,8 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 	same := func(other dataset.File) bool { return other.Version == f.Version && other.Size == f.Size }
 	version := f.Version
 	if same(l.SealFile) {
-		// It is asked only once, as a sound server may hang up on names that it does not have.
-		switch other, err := src.Stat(ctx, source.Stranger); {
+		// Only a throttle is waited out, as a sound server may hang up on names that it does not have.
+		switch other, err := statNext(ctx, src, source.Stranger); {
 		case same(other) && known && last != f.Version && !t.takesAnyPage():
 			return fmt.Errorf("%w: it has begun to serve one new file for every name, as it would a maintenance page; "+
 				"try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal for one run", source.ErrUnsupported)

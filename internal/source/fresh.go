@@ -175,10 +175,10 @@ func (s *httpSource) askAbout(ctx context.Context, u *url.URL, header http.Heade
 	if !Fatal(refusal) || Absent(refusal) {
 		return resp, suspectFresh(refusal)
 	}
-	resp, err := s.do(ctx, http.MethodHead, u, header)
+	resp, err := s.followUp(ctx, http.MethodHead, u, header)
 	if now := ledNow(refusal, resp); now != nil { // a cache may have kept the plain name's redirect, but not this one
 		resp.Body.Close()
-		resp, err = s.do(ctx, http.MethodHead, now, header)
+		resp, err = s.followUp(ctx, http.MethodHead, now, header)
 	}
 	if err == nil && mayBeCached(resp) {
 		resp.Body.Close()

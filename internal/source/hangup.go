@@ -36,7 +36,7 @@ func (s *httpSource) do(ctx context.Context, method string, u *url.URL, header h
 				return nil, fmt.Errorf("%w (if the server is meant to hang up on this name, add --skip-unfit-seal, or to 'mete seal' --skip-denied-links)", err)
 			}
 		}
-		if resp, _ = s.send(ctx, method, s.at(""), http.Header{}); resp == nil {
+		if resp, _ = FollowUp(ctx, func() (*http.Response, error) { return s.send(ctx, method, s.at(""), http.Header{}) }); resp == nil {
 			return nil, err
 		}
 		resp.Body.Close()

@@ -192,8 +192,7 @@ func (s *httpSource) lists(ctx context.Context, folder *url.URL) (bool, error) {
 	resp, err := s.do(ctx, http.MethodHead, folder, http.Header{"Accept": {"application/json"}})
 	if err != nil {
 		_, refused := errors.AsType[*refusal](err)
-		busy := refusedWith(err, http.StatusTooManyRequests) || refusedWith(err, http.StatusServiceUnavailable)
-		if Fatal(err) || refused && !busy {
+		if Fatal(err) || refused && !busy(err) {
 			return false, nil
 		}
 		return false, err
@@ -202,7 +201,11 @@ func (s *httpSource) lists(ctx context.Context, folder *url.URL) (bool, error) {
 	if resp.Request.URL.Path != folder.Path || resp.Header.Get("ETag") != "" || !strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json") {
 		return false, nil
 	}
-	if _, _, err = s.getEntries(ctx, folder); Fatal(err) { // some other JSON
+	_, err = FollowUp(ctx, func() ([]entry, error) {
+		entries, _, err := s.getEntries(ctx, folder)
+		return entries, err
+	})
+	if Fatal(err) { // some other JSON
 		return false, nil
 	}
 	return err == nil, err

@@ -57,6 +57,25 @@ func persist(ctx context.Context, request func() error) error {
 	return ctx.Err()
 }
 
+// longestThrottle is the longest that nginx's limit_req can want between two requests.
+const longestThrottle = time.Minute
+
+// FollowUp makes a request that follows another within one attempt. A throttle may refuse every such request, and to begin
+// the attempt again would not help. So it is repeated while the vault says that it is busy, until any throttle would have let it through.
+func FollowUp[T any](ctx context.Context, request func() (T, error)) (T, error) {
+	for failures, began := 0, time.Now(); ; failures++ {
+		last := time.Since(began) > longestThrottle
+		answer, err := request()
+		if r, _ := errors.AsType[*refusal](err); !busy(err) || last || r.retryAfter > longestThrottle || pause(ctx, OnRetry(ctx), err, failures) != nil {
+			return answer, err
+		}
+	}
+}
+
+func busy(err error) bool {
+	return refusedWith(err, http.StatusTooManyRequests) || refusedWith(err, http.StatusServiceUnavailable)
+}
+
 // pause waits out the failure err, which follows some earlier ones in a row.
 func pause(ctx context.Context, onRetry func(error, time.Duration), err error, earlier int) error {
 	if ctx.Err() != nil {

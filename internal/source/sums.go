@@ -170,7 +170,8 @@ func (s *s3Source) partSizes(ctx context.Context, f dataset.File, count int, exa
 		return "", false, nil
 	}
 	sizes := make([]int64, count)
-	if sizes[0], err = s.partSize(ctx, f, 1, count); err == nil && !exact && (f.Size-1)/sizes[0] == int64(count-1) {
+	sizes[0], err = FollowUp(ctx, func() (int64, error) { return s.partSize(ctx, f, 1, count) })
+	if err == nil && !exact && (f.Size-1)/sizes[0] == int64(count-1) {
 		return fmt.Sprint(sizes[0]), count > 2, nil
 	}
 	if err == nil {

@@ -41,11 +41,19 @@ func AskSigns(ctx context.Context, src source.Source, marker string) (signs []so
 	}
 	signs = append(signs, source.Page{Kind: source.SealPage})
 	for i, p := range signs {
-		if signs[i].Sum, err = src.Peek(ctx, p); err != nil {
+		if signs[i].Sum, err = inTurn(ctx, i, func() (dataset.Hash, error) { return src.Peek(ctx, p) }); err != nil {
 			return nil, err
 		}
 	}
 	return signs, nil
+}
+
+// inTurn asks for the nth sign. A vault that throttles would never answer for one that came right after another.
+func inTurn[T any](ctx context.Context, n int, ask func() (T, error)) (T, error) {
+	if n == 0 {
+		return ask()
+	}
+	return source.FollowUp(ctx, ask)
 }
 
 // New watches some signs, and the pages of a listing, which may be none.
@@ -115,7 +123,7 @@ func (w *Watcher) Check(ctx context.Context, now time.Time) (changed bool, err e
 // CheckSigns reports whether the marker or the seal has changed.
 func (w *Watcher) CheckSigns(ctx context.Context) (changed bool, err error) {
 	for page := 0; page < w.signs && !changed && err == nil; page++ {
-		changed, err = w.CheckPage(ctx, page)
+		changed, err = inTurn(ctx, page, func() (bool, error) { return w.CheckPage(ctx, page) })
 	}
 	return changed, err
 }

@@ -1,0 +1,76 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mete/internal/dataset"
+)
+
+// throttled answers one request in each gap at most, as nginx's limit_req does with no burst.
+func throttled(gap time.Duration, h http.HandlerFunc) http.HandlerFunc {
+	var mu sync.Mutex
+	var last time.Time
+	return func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		allowed := time.Since(last) >= gap
+		if allowed {
+			last = time.Now()
+		}
+		if mu.Unlock(); allowed {
+			h(w, r)
+		} else {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func TestAStepOfSeveralRequestsOutlastsAThrottle(t *testing.T) {
+	f := dataset.File{Name: "a/x", Size: 1, Version: `"old"`}
+	for name, c := range map[string]struct {
+		step func(context.Context, *httpSource) error
+		want error
+	}{
+		"a denied seal": {func(ctx context.Context, s *httpSource) error { _, _, err := s.Seal(ctx); return err }, nil},
+		"an empty file": {func(ctx context.Context, s *httpSource) error { _, err := s.Stat(ctx, "empty"); return err }, nil},
+		"a file that denies a query": {func(ctx context.Context, s *httpSource) error {
+			_, err := s.Stat(PastCaches(ctx), "marker")
+			return err
+		}, nil},
+		"a folder that may be listed":   {func(ctx context.Context, s *httpSource) error { _, err := s.lists(ctx, s.at("a/")); return err }, nil},
+		"a read of a file that changed": {func(ctx context.Context, s *httpSource) error { _, err := s.Open(ctx, f, 0, 1); return err }, ErrChanged},
+	} {
+		for _, gap := range []time.Duration{time.Millisecond, time.Minute} {
+			t.Run(name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					src := inMemory(t, "/ref/", throttled(gap, func(w http.ResponseWriter, r *http.Request) {
+						switch {
+						case strings.HasSuffix(r.URL.Path, "/"):
+							w.Header().Set("Content-Type", "application/json")
+							listRelease(w, r, 1)
+						case strings.Contains(r.URL.Path, "/.") || r.URL.RawQuery != "":
+							w.WriteHeader(http.StatusForbidden)
+						case r.Header.Get("If-Match") != "":
+							w.WriteHeader(http.StatusPreconditionFailed)
+						default:
+							asNginx(w, 0, 1)
+						}
+					}))
+					_, err := listToTheEnd(t, src)
+					must(t, err)
+					ctx, cancel := context.WithTimeout(t.Context(), time.Hour) // on the fake clock
+					defer cancel()
+					if err := Retry(ctx, nil, func() error { return c.step(ctx, src.(*httpSource)) }); !errors.Is(err, c.want) {
+						t.Errorf("at one request in %v: %v", gap, err)
+					}
+				})
+			})
+		}
+	}
+}
