@@ -27,6 +27,8 @@ of a redirected file, of a redirected tree, of a single file among 1,500, and of
 
 **Kin.** A small file that was redirected into a crowded folder, apart from its own, had neither a listing for each read nor a last one. On nginx three peers published a blend of it. Now only a file that the last listing speaks for is spared.
 Such a tree pays the square: 5,000 files of 2 kB took 17 s for 9, and 369 MB of listings for 2. A hash or a seal spares that. One more case of `TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt` fails without it.
+That compared only paths, so a file that was redirected to its own path with a query, or on a mirror, still blended (same-path-redirect-blends, found by a tester of the connectors).
+Now the host and the query count too. Such trees pay that square as well, as does one that is spread over several mirrors. Two more cases of that test fail without it.
 
 **Tried.** Dropping only the pieces. The chunks that had been kept as they arrived made the same blend after a rollback, in 14 runs of 40.
 

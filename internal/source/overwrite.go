@@ -63,7 +63,7 @@ func (s *httpSource) spares(ctx context.Context, w *witness, f dataset.File, at 
 		return false, nil
 	}
 	own := s.locate(f)
-	if own.Host == at.Host && own.Path == at.Path || strings.Contains("/"+f.Name, "/.") { // a hidden file's folder may not be listed
+	if own.Host == at.Host && objectAt(own) == objectAt(at) || strings.Contains("/"+f.Name, "/.") { // a hidden file's folder may not be listed
 		return true, nil
 	}
 	folder := folderOf(own)
@@ -73,7 +73,7 @@ func (s *httpSource) spares(ctx context.Context, w *witness, f dataset.File, at 
 		if err != nil {
 			return false, err
 		}
-		stands = len(files) > crowd && (ends.Path == folderOf(at).Path || folder.Path == folderOf(at).Path)
+		stands = len(files) > crowd && ends.Host == at.Host && objectAt(ends) == objectAt(folderOf(at))
 		w.standsFor[folder.Path] = stands
 	}
 	return stands && path.Base(at.Path) == path.Base(own.Path), nil

@@ -237,7 +237,8 @@ type cachedFile struct {
 	renamed  bool          // in the same moment
 	restored time.Duration // when it gets its old bytes and time back, if ever
 	life     time.Duration
-	apart    bool // the tree has a listing of its own, and only the file is redirected
+	apart    bool   // the tree has a listing of its own, and only the file is redirected
+	aside    string // where the file alone is redirected under its own path: a host or a query
 }
 
 func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
@@ -253,11 +254,16 @@ func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
 		switch rest, moved := strings.CutPrefix(r.URL.Path, "/latest/"); {
 		case moved && rest == "" && c.apart:
 			fmt.Fprintf(w, "[%s]", listed("a", size, 1))
+		case c.aside != "" && r.URL.String() == "http://vault"+c.path:
+			http.Redirect(w, r, c.aside, http.StatusFound)
 		case moved:
 			w.Header().Set("Location", folder+rest)
 			w.WriteHeader(http.StatusFound)
 		case r.URL.Path == folder:
 			entries := []string{listed(map[bool]string{false: "a", true: "b"}[c.renamed && version() == 2], size, version())}
+			if strings.HasPrefix(c.aside, "http://mirror") && r.URL.Host == "vault" { // which has not been written to
+				entries[0] = listed("a", size, 1)
+			}
 			for n := range c.others {
 				entries = append(entries, listed(fmt.Sprint("z", n), 1, 1))
 			}
@@ -302,6 +308,8 @@ func TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt(t *testing.T) {
 		"a tree is redirected":                       {at: "/latest/", written: late},
 		"a crowded tree is redirected":               {at: "/latest/", written: late, others: crowd},
 		"a tree's file is redirected into a crowd":   {at: "/latest/", written: late, others: crowd, apart: true},
+		"a file in a crowd gets a query":             {at: "/ref/", written: late, others: crowd, aside: "/ref/a?dl=1"},
+		"a file in a crowd is read from a mirror":    {at: "/ref/", written: late, others: crowd, aside: "http://mirror/ref/a"},
 		"a single file is in a crowd":                {at: "/ref/a", written: late, others: crowd},
 		"a large file in a crowd gets its time back": {at: "/ref/", written: late, restored: late + time.Minute, others: crowd, size: 2 << 20},
 	} {
