@@ -68,6 +68,33 @@ func TestAnAgentFindsItsMarkerOnAVaultThatNeverAnswersTwoRequestsInARow(t *testi
 	s.startAgent("--marker", ".done", "--trust-mtime", "--every", "1h").await(t, `"switched"`, 1) // or its checks would take all that the throttle allows
 }
 
+func TestAFailingProbeLetsNoMaintenancePageThrough(t *testing.T) {
+	const page = "Back soon."
+	s := newWebServer(t, 1)
+	s.publish("ref.tar", []byte("acgt"))
+	s.getAlone(0, s.url+"ref.tar", "--trust-mtime")
+	failing := func(body string) {
+		s.serveForNames("/", "/down.txt", []byte(body))
+		next := *s.spoil.Load()
+		s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != "/mete-absent" {
+				return next(w, r)
+			}
+			w.WriteHeader(http.StatusBadGateway)
+			return true
+		}))
+	}
+	failing(page)
+	s.start("p0", "get", s.url+"ref.tar")
+	s.peers["p0"].await(t, `"done"|502.*--skip-unfit-seal`, 1)
+	if s.peers["p0"].kill(); !s.holds("p0", []byte("acgt")) {
+		t.Fatalf("it should keep the copy:\n%s", s.peers["p0"].output())
+	}
+	s.getAlone(0, s.url+"ref.tar", "--skip-unfit-seal") // if that is the data, once is enough
+	failing("next")
+	s.getAlone(0, s.url+"ref.tar")
+}
+
 func TestAThrottleLetsNoMaintenancePageThrough(t *testing.T) {
 	s := newWebServer(t, 1)
 	s.publish("ref.tar", []byte("acgt"))

@@ -61,12 +61,15 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 	same := func(other dataset.File) bool { return other.Version == f.Version && other.Size == f.Size }
 	version := f.Version
 	if same(l.SealFile) {
-		// Only a throttle is waited out, as a sound server may hang up on names that it does not have.
-		switch other, err := statNext(ctx, src, source.Stranger); {
-		case same(other) && known && last != f.Version && !t.takesAnyPage():
+		renewed := known && last != f.Version
+		suspect := renewed && !t.takesAnyPage()
+		switch other, err := askStranger(ctx, src, suspect); {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case same(other) && suspect:
 			return fmt.Errorf("%w: it has begun to serve one new file for every name, as it would a maintenance page; "+
 				"try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal for one run", source.ErrUnsupported)
-		case same(other):
+		case same(other), renewed && t.SkipUnfitSeal && err != nil && !source.Fatal(err):
 			version = ""
 		case err != nil && !source.Fatal(err):
 			return nil
@@ -76,4 +79,18 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 		_ = store.WriteNote(out, namesNote, []byte(l.address+"\n"+version)) // or else it is as a new peer
 	}
 	return nil
+}
+
+// askStranger asks for a name that should not be there. It outlasts a failure only if the file is suspect, as a sound server may always hang up on such names.
+func askStranger(ctx context.Context, src source.Source, suspect bool) (other dataset.File, err error) {
+	if !suspect {
+		return statNext(ctx, src, source.Stranger)
+	}
+	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
+		if other, err = src.Stat(ctx, source.Stranger); err != nil {
+			return fmt.Errorf("%w (the new file may be a maintenance page; if the server is meant to fail on this name, add --skip-unfit-seal for one run)", err)
+		}
+		return nil
+	})
+	return other, err
 }
