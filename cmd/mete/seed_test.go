@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -334,6 +335,8 @@ func TestAnOutageBeforeTheFirstListingDoesNotAgeTheSeed(t *testing.T) {
 			down.Store(false)
 			if s.peers["p0"].await(t, `"event":"start"`, 1); bytes.Contains(s.peers["p0"].output(), []byte(oldSeedWarning)) {
 				t.Error("the seed was fresh when the peer began, but is taken for old")
+			} else if !bytes.Contains(s.peers["p0"].output(), []byte("began while its seed was fresh")) {
+				t.Error("it does not warn that the seed has grown old since")
 			}
 		})
 	}
@@ -355,4 +358,35 @@ func TestAFleetThatStartsLateFinishes(t *testing.T) {
 		broken = errors.New("each peer waits for the others' copies")
 	}
 	knownbug.Expect(t, "vault-outage-ages-seed", broken)
+}
+
+// An outage can make a look last for days. Here the second seed is an old one, only so that it shows which the job has.
+func TestAnAgentBeginsNoJobUnderASeedThatWasReplacedWhileItLooked(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5)
+	s.put("a", chunkSize, "")
+	s.put("READY", 1, "")
+	asked, replaced := make(chan struct{}), make(chan struct{})
+	ask := sync.OnceFunc(func() { close(asked) })
+	v := startVault(s, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			ask()
+			<-replaced
+			h.ServeHTTP(w, r)
+		})
+	})
+	s.Cleanup(v.stop)
+	handOut := func(drawn time.Time) {
+		replaceFile(t, filepath.Join(s.dir, "seeds"), "seed", []byte(job.NewSeed(drawn)+"\n"))
+	}
+	handOut(time.Now())
+	s.start("p0", append([]string{"agent", v.url("p0"), longLife, "--seed-file=seeds/seed", "--marker=READY", "--every=1h"}, smallQuorums...)...)
+	<-asked
+	handOut(time.Now().Add(-pastLongLife))
+	close(replaced)
+	const start = `"event":"start"`
+	s.peers["p0"].await(t, start, 1)
+	if before, _, _ := bytes.Cut(s.peers["p0"].output(), []byte(start)); !bytes.Contains(before, []byte(oldSeedWarning)) {
+		t.Error("its first job is under the seed that was withdrawn")
+	}
 }

@@ -28,7 +28,8 @@ func seedIsOld(cfg Config) (bool, error) {
 		return false, err
 	}
 	// By the later of two clocks, so that one that is slow admits no forgery.
-	began := time.Now().Add(max(cfg.vaultAhead, 0))
+	now := time.Now().Add(max(cfg.vaultAhead, 0))
+	began := now
 	if !cfg.Began.IsZero() { // by the time that has passed, since the clock may have been set meanwhile
 		began = began.Add(-time.Since(cfg.Began))
 	}
@@ -38,13 +39,20 @@ func seedIsOld(cfg Config) (bool, error) {
 	case slices.Contains(lines, verdict(true)):
 		return true, nil
 	case slices.Contains(lines, verdict(false)):
-		if drawn, _ := j.Drawn(); old {
-			cfg.Log.Warn("going on with a night that began while its seed was fresh; if chosen machines may have been broken into since, "+
-				"give the fleet a new seed, which keeps what is saved", "drawn", drawn.UTC())
-		}
+		warnIfAged(cfg, now)
 		return false, nil
+	case !old:
+		warnIfAged(cfg, now)
 	}
 	return old, store.WriteNote(cfg.Out, seedNote, []byte(strings.Join(append(lines, verdict(old)), "\n")))
+}
+
+// warnIfAged is for a night that goes on as under a fresh seed.
+func warnIfAged(cfg Config, now time.Time) {
+	if drawn, _ := cfg.Job.Drawn(); !cfg.Job.FreshAt(now) {
+		cfg.Log.Warn("going on with a night that began while its seed was fresh; if chosen machines may have been broken into since, "+
+			"give the fleet a new seed, which keeps what is saved", "drawn", drawn.UTC())
+	}
 }
 
 // warnOfOldSeed comes before the wait that the core will explain. A peer that has all its pieces has no such wait.
