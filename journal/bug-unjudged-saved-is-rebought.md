@@ -1,4 +1,4 @@
-# Taking a sum away in mid-sync costs what was read once on its strength (open)
+# Taking a sum away in mid-sync costs what was read once on its strength (open in part)
 
 **Showed.** Under `--read-twice always`, with no damage, a peer saved 75 chunks and was stopped. Then its seal went stale, or `--checksums` was left out. It bought 15 to 24 of them again.
 
@@ -9,13 +9,21 @@
 **Fix, in part.** Under a seal, where reads are made twice, a piece is now called saved only once its page of the table is saved too. So what was called saved there is kept.
 That saves no read: a chunk that was read before its page came is still bought again. `TestUnderASealOneReadIsNotCalledSavedBeforeItsPage` fails without it.
 
+After a sum, those pieces are now *private*: they stay in the earlier job's file, and are neither offered nor read. When the rest of the file has come, the node tries the old sum on the whole (`node/private.go`).
+If it matches, the core gets the very bytes that were summed. If not, they are read, and nothing fails. Peers can wait for each other's private pieces, so one that has gained nothing for a minute gives them up.
+With the right hash, 12 peers that had saved about 3,000 chunks of 3,600 each bought 2,392 of those again. They now buy none, and the bill falls from 7,200 to about 4,000. With 1, 4 and 64 peers it is none too.
+`TestDroppingAHashInMidSyncKeepsWhatWasSaved` fails without it, and `TestAFlipThatWasSavedUnderADroppedHashReachesNoCopy` guards it.
+
+**Cost.** Time, and an uneven bill, on such a night alone. A piece that its readers keep private is read by another peer, after some patiences. With a wrong hash, 12 peers took 14 to 29 s where they took 4, and 64 took 28 to 60 s
+where they took 16. The fleet paid up to 8% more, and the worst peer up to half as much again. With the right hash, a peer that had saved nothing paid 1,072 where it would have paid 608. The file is hashed once more.
+
 **Tried.** To hold the next job to the hash that was taken away, as a weak sum. The case above then bought nothing again. But a hash is mostly taken away because it is wrong. One peer of four was given a wrong one for
 a moment, and told it to the rest: all four failed, and each bought 36 sound, saved chunks again, where they now finish and buy none. That is worse, so it was taken out.
 
 To stop and ask for the hash, or for `--hash-was-wrong`, as after a hash that has failed. The case above then bought nothing again, but the peer was refused where it now finishes with an exact copy.
 So it was where the hash had been the vault's own, and no operator had taken it away. That trades 30 reads for the night, so it was taken out too.
 
-**Left.** A file's sum comes too late to wait for. If the hash was wrong, only a second read can verify such a chunk, so no program avoids that. If it was right, a peer could keep those chunks to itself
-until the file is whole, and then try it. That needs a new kind of piece in the core, and was not built.
+**Left.** If the hash was wrong, only a second read can verify such a chunk, so no program avoids that. With the right one, they are still read again if one of them is damaged, if the ETag is only an mtime, since the file may have changed,
+if the pieces have another size now, as they may where the checksum rule gives way to quorums of one, if the disk has no room for both jobs' files, or if the wait is given up. That may well happen in a large fleet, where the sum takes longer than a minute. It has not been run there.
 
-**Test.** `TestDroppingAHashInMidSyncKeepsWhatWasSaved` is expected to fail.
+**Test.** `TestDroppingAWrongHashInMidSyncKeepsWhatWasSaved` is expected to fail.

@@ -329,7 +329,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
 - [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md): A single read outlived the seal or hash that had spared its second
 - [unit-filter-pins-every-file](bug-unit-filter-pins-every-file.md): Without `cachestat`, every file on ext4 with data=journal counted as mapped
-- [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): Taking a sum away in mid-sync costs what was read once on its strength (open)
+- [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): Taking a sum away in mid-sync costs what was read once on its strength (open in part)
 - [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer
 - [unpacking-hook-rebuys](bug-unpacking-hook-rebuys.md): A hook that unpacked the data in place had it bought again
 - [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version

@@ -28,7 +28,7 @@ import (
 //
 //   - as settled, by a job that has a sum for it and signs nothing that the doubt could make false;
 //   - as provisional, by one whose hash or seal can settle it without a signature;
-//   - and otherwise not at all.
+//   - and otherwise not at all, though the node may yet prove it by the donor's sum (private.go).
 //
 // But a hash that the operator gave may be a slip, which must not cost what was saved before it. Only the operator
 // can tell. So where nothing else is against such pieces, and the job has no sum to judge them, it stops and asks.

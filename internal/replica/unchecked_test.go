@@ -13,7 +13,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/node"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
@@ -340,14 +339,31 @@ func TestBothWaysOnFromAWrongHashKeepWhatWasSaved(t *testing.T) {
 	}
 }
 
-func TestDroppingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
-	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
-	stopped(t, out, newJob(t, kinds["crash+hash"]), 5, false, false)
-	e, err := Inherit(t.Context(), out, newJob(t, kinds["crash"]), store.Policy{ReadTwice: true}, nil)
-	if check(t, err); e.Bytes < 500 {
-		err = fmt.Errorf("it kept %d of the 500 bytes that were saved", e.Bytes)
+func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
+	for name, c := range map[string]struct {
+		failed, mtime, wasWrong bool
+		want                    int
+	}{
+		"nothing is against it":   {want: 5},
+		"it has failed":           {failed: true},
+		"the file may be another": {mtime: true},
+		"the operator owns up":    {wasWrong: true},
+	} {
+		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
+		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }
+		stopped(t, out, newJob(t, all(kinds["crash+hash"], dated)), 5, false, c.failed)
+		for range 2 { // a restart changes nothing
+			e, err := Inherit(t.Context(), out, newJob(t, all(kinds["crash"], dated)), store.Policy{ReadTwice: true, HashWasWrong: c.wasWrong}, nil)
+			check(t, err)
+			private := 0
+			for _, p := range e.Private {
+				private += len(p.Roots)
+			}
+			if e.Bytes > 0 || private != c.want {
+				t.Errorf("where %s, it took %d bytes, and keeps %d pieces private", name, e.Bytes, private)
+			}
+		}
 	}
-	knownbug.Expect(t, "unjudged-saved-is-rebought", err)
 }
 
 // The second job has larger pieces, and reads the rest of one that the first had begun. The third allows for more liars.

@@ -90,6 +90,7 @@ type Advisor struct {
 	draft    []duty // what the survey under way has found
 	left     int    // and how many pieces it has yet to look at
 	judged   int64  // the work that Changed has done since the last tick
+	released int    // private pieces, as of that tick
 
 	awake    time.Duration         // when this peer started or woke; never, once it has looked around
 	started  bool                  // it has looked around at least once
@@ -128,6 +129,9 @@ func (a *Advisor) SetTime(now time.Duration, woke bool) {
 // Tick does the work that time brings on.
 func (a *Advisor) Tick() {
 	a.judged = 0
+	if n := a.View.Released(); n != a.released { // their readers were not late: nobody was reading them
+		a.released, a.stale, a.stalled = n, true, 0
+	}
 	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
 		a.updated = a.now
 		a.updatePace()
@@ -316,7 +320,7 @@ func (a *Advisor) urgency(x, y duty) int {
 // duty reports whether it falls to this peer to read or sign for a piece.
 func (a *Advisor) duty(i int) (duty, bool) {
 	v := a.View
-	if v.Retrying(i) {
+	if v.Retrying(i) || v.Private(i) {
 		return duty{}, false
 	}
 	wantsClaim, lacks := a.wantsClaim(i), v.Missing(i) || v.Wanted().Has(i)

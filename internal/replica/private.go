@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"mete/internal/dataset"
+	"mete/internal/node"
+	"mete/internal/source"
+	"mete/internal/store"
+)
+
+// private returns the pieces that were not taken only because they were read once, with the sum that could still bear them out.
+func (h *heir) private(donors []*Replica, p store.Policy) (files []node.Private) {
+	j, found := h.job, map[int]bool{}
+	for _, r := range donors {
+		if r.Finished || r.judged(j) || signs(j) || p.HashWasWrong || !j.HashesLike(r.Job) {
+			continue
+		}
+		for _, f := range pairs(j, r) {
+			s, is := r.standing(j, f, p, donors), j.Files[f.file]
+			// Under an mtime, the sum may have been taken away because the file has changed.
+			if found[f.file] || !s.once || !s.sum || s.failed || s.disputed || is.Checksum.Known() || source.VersionIsMtime(is) {
+				continue
+			}
+			if roots := h.untaken(r, f); len(roots) > 0 && plain(r.path(f.old)) {
+				files, found[f.file] = append(files, node.Private{File: f.file, Path: r.path(f.old), Sum: r.Job.Files[f.old].Checksum, Roots: roots}), true
+			}
+		}
+	}
+	return files
+}
+
+// untaken returns the roots of a file's pieces that a donor has settled, and the heir lacks.
+func (h *heir) untaken(donor *Replica, f pair) map[int]dataset.Hash {
+	first, _ := h.job.Layout.FilePieces(f.file)
+	all, _ := donor.roots(f.old)
+	roots := map[int]dataset.Hash{}
+	for n, root := range all {
+		if root != (dataset.Hash{}) && !h.held[first+n] {
+			roots[first+n] = root
+		}
+	}
+	return roots
+}
