@@ -1,4 +1,4 @@
-# One bad block in the receipt had a whole sound copy bought again
+# One bad block in the receipt had a whole sound copy bought again (open in part)
 
 **Showed.** The first block of `published` was zeroed. The same `get` again read all 310 chunks, and set the sound copy aside. So did the next version's, for files that had not changed.
 
@@ -10,6 +10,7 @@
 
 **Cost.** One more read of the copy from the disk. `mete verify` refuses the copy until that run.
 
-**Left.** A receipt that is lost in the midst of a repair or a switch is not written again. A bad block in the journal, or in the job's own record, still costs what that recorded.
+**Left.** A receipt that is lost in the midst of a repair or a switch is not written again. A bad block in the journal still costs what that recorded. So does one in the job's own record, if another job comes next: nothing else says which version the files are.
+To write that record's second copy in another block would mostly prevent this, and was not built. `TestTheNextJobReusesACopyWhoseJobRecordIsLost` is expected to fail.
 
 **Test.** `TestACopyWhoseReceiptIsLostIsKnownByItsBytes` and `TestABadBlockInAVersionsReceiptCostsNoReads` fail without the fix.

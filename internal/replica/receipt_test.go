@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/node"
 	"mete/internal/store"
 )
@@ -57,4 +59,14 @@ func TestAJobThatHasYetToPublishDoesNotGetALostReceipt(t *testing.T) {
 			t.Errorf("where its stage is there is %t, it counts as finished", staged)
 		}
 	}
+}
+
+func TestTheNextJobReusesACopyWhoseJobRecordIsLost(t *testing.T) {
+	out := save(t, newJob(t, nil), 21, true)
+	check(t, os.WriteFile(filepath.Join(store.StateDir(out), "job"), make([]byte, 4096), 0o600))
+	var rebought error
+	if kept := inherit(t, out, newJob(t, func(s *job.Spec) { s.Seed = "next" })); kept != 2001 {
+		rebought = fmt.Errorf("it kept %d bytes of 2001", kept)
+	}
+	knownbug.Expect(t, "lost-receipt-rebuys-copy", rebought)
 }
