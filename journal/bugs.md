@@ -252,6 +252,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
 - [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (open)
 - [oversized-seal-pieces](bug-oversized-seal-pieces.md): A seal whose pieces are larger than a share cost many shares
+- [listed-seal-is-missed](bug-listed-seal-is-missed.md): On S3, one wrong answer for the seal left a copy without its links
 - [passing-refusal-hides-seal](bug-passing-refusal-hides-seal.md): A refusal that passed made a fresh peer take a tree to have no seal (open in part)
 - [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
 - [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal

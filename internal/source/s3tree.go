@@ -67,7 +67,7 @@ func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
 			return Listing{}, ErrUnsteady
 		}
 	}
-	l := Listing{Files: files, Pages: pages, Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}
+	l := Listing{Files: files, Pages: pages, HasSeal: s.sealListed.Load(), Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + mendGaps}}
 	for _, f := range files {
 		if _, described := entries[f.Name]; described {
 			l.Heads += heads(f)
@@ -156,6 +156,7 @@ func sumOfKeys(keys []key) dataset.Hash {
 
 // listKeys lists the whole prefix: the last listing's pages side by side, if there was one.
 func (s *s3Source) listKeys(ctx context.Context, retry bool) (keys []key, err error) {
+	s.sealListed.Store(false)
 	if pages := s.memory.last(); len(pages) > 1 {
 		parts, next := make([][]key, len(pages)), make([]string, len(pages))
 		group, ctx := errgroup.WithContext(ctx)
@@ -207,7 +208,10 @@ func (s *s3Source) listRange(ctx context.Context, after, last string, retry bool
 			switch {
 			case err != nil:
 				return nil, "", err
-			case name == seal.TreeName, after != "" && name <= after:
+			case name == seal.TreeName:
+				s.sealListed.Store(true)
+				continue
+			case after != "" && name <= after:
 				continue
 			case last != "" && name > last:
 				return keys, name, nil
