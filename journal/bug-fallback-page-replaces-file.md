@@ -26,6 +26,8 @@ It costs a note, and one `HEAD` in each look at a file that is served in its sea
 **Kin.** The third fix took the page if its request for `mete-absent` failed, as by one 429 or 502 (throttled-probe-takes-page, found by a tester of the connectors). For such a suspect version that request is now repeated until it is answered.
 A server that is changed to match names by their beginning, and always fails on others, is waited for until one run with `--skip-unfit-seal`. `TestAFailingProbeLetsNoMaintenancePageThrough` fails without it.
 
+Nor did it cover a single object on S3, whose endpoint may have such a server before it. Now it does, at the same cost. `TestAnS3EndpointThatBeginsToGiveOnePageForEveryNameReplacesNoCopy` fails without that.
+
 **Left.** A page that is served for that one name alone. No fix is possible: a vault whose file has really been replaced by those bytes gives the same answers to every request, and must be copied. That case of the test is expected to fail.
 A page of the third fix still passes at a peer that has no such note: a new one, one whose last look was by an earlier release, or one that has ever taken a file from that URL while it was served for every name.
 Take a host that has always redirected every name to its one release. That peer gets the same answers from it, and has the same note or none, and must copy it. A hash shows them all.

@@ -68,3 +68,13 @@ func TestASealThatS3ListsIsNotDoneWithout(t *testing.T) {
 		})
 	}
 }
+
+func TestAnS3EndpointThatBeginsToGiveOnePageForEveryNameReplacesNoCopy(t *testing.T) {
+	s, put := newBucket(t)
+	put("ref.tar", []byte("acgt"))
+	s.getAlone(0, s.url+"ref.tar")
+	s.serveForNames("/", "", bytes.Repeat([]byte("Back soon."), 110_000))
+	if s.succeeds(s.url+"ref.tar") || !s.holds("p0", []byte("acgt")) {
+		t.Errorf("it should keep the copy:\n%s", s.peers["p0"].output())
+	}
+}
