@@ -296,6 +296,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [session-lapse-ends-get](bug-session-lapse-ends-get.md): A sync that outlasted its role's session ended as denied
 - [unpacked-single-file-rebuys](bug-unpacked-single-file-rebuys.md): A single file that a hook consumed was bought again
 - [unread-jotting-is-rebought](bug-unread-jotting-is-rebought.md): A passing error at the start cost the pieces that had only been jotted down
+- [s3-key-misses-checksum](bug-s3-key-misses-checksum.md): `--checksums` was refused for a single S3 key with `#`, `?` or `%`
 - [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads (open in part)
 - [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere
 - [sealed-link-hides-other-bytes](bug-sealed-link-hides-other-bytes.md): A sealed link stood for other bytes than the vault served there

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -76,5 +77,15 @@ func TestAnS3EndpointThatBeginsToGiveOnePageForEveryNameReplacesNoCopy(t *testin
 	s.serveForNames("/", "", bytes.Repeat([]byte("Back soon."), 110_000))
 	if s.succeeds(s.url+"ref.tar") || !s.holds("p0", []byte("acgt")) {
 		t.Errorf("it should keep the copy:\n%s", s.peers["p0"].output())
+	}
+}
+
+func TestChecksumsNameAnS3KeyAsItIsWritten(t *testing.T) {
+	for _, key := range []string{"a#b", "a?b", "100%", "a%20b"} {
+		s, put := newBucket(t)
+		put("ref/"+key, []byte("acgt"))
+		sums := filepath.Join(t.TempDir(), "sums")
+		check(t, os.WriteFile(sums, fmt.Appendf(nil, "%x  %s\n", sha256.Sum256([]byte("acgt")), key), 0o644))
+		s.getAlone(0, s.url+"ref/"+key, "--checksums", sums)
 	}
 }
