@@ -11,3 +11,5 @@
 **Cost.** So is one whose address is wrong, with a warning each time.
 
 **Test.** `TestARoleThatCannotBeHadYetIsWaitedFor`, which fails without the fix.
+
+**Kin.** So it was if the endpoint that gives a container its keys answered 503 or 429, or was not up yet. That is waited for too, at the same cost. `TestAContainersKeysThatCannotBeHadYetAreWaitedFor` fails without it.

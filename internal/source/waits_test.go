@@ -358,3 +358,20 @@ func TestASessionThatLapsesIsRenewed(t *testing.T) {
 		t.Errorf("a session that is denied while it lasts: %v", err)
 	}
 }
+
+func TestAContainersKeysThatCannotBeHadYetAreWaitedFor(t *testing.T) {
+	for status, fatal := range map[int]bool{0: false, 503: false, 429: false, 403: true} { // 0 hangs up
+		serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if status == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			w.WriteHeader(status)
+		}))
+		t.Setenv("AWS_ACCESS_KEY_ID", "")
+		t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+		t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", strings.Replace(os.Getenv("AWS_ENDPOINT_URL"), "localhost", "127.0.0.1", 1))
+		if _, err := mustNew(t, "s3://bucket/file").List(t.Context()); err == nil || Fatal(err) != fatal {
+			t.Errorf("%d: %v", status, err)
+		}
+	}
+}
