@@ -323,6 +323,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [stopped-blamer-holds-fleet](bug-stopped-blamer-holds-fleet.md): A peer that was stopped after it had found the hash wrong kept the others from exiting
 - [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
+- [skewed-head-is-denied](bug-skewed-head-is-denied.md): On S3, a wrong clock had a single object denied
 - [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one (open in part)
 - [throttled-look-never-ends](bug-throttled-look-never-ends.md): Behind a throttle with no burst, a look never ended
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing

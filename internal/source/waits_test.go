@@ -375,3 +375,21 @@ func TestAContainersKeysThatCannotBeHadYetAreWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+// The answer to a HEAD has no body, and so cannot say RequestTimeTooSkewed.
+func TestAHeadThatIsDeniedForThisMachinesClockIsSignedAgain(t *testing.T) {
+	for _, denied := range []bool{false, true} {
+		serveS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			now := time.Now().Add(3 * time.Hour).UTC()
+			w.Header().Set("Date", now.Format(http.TimeFormat))
+			if signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")); denied || now.Sub(signed) > 15*time.Minute {
+				w.WriteHeader(http.StatusForbidden)
+			} else {
+				canned(200, "x", "ETag", `"v"`, "Content-Length", "1")(w, r)
+			}
+		}))
+		if _, err := listToTheEnd(t, mustNew(t, "s3://bucket/file")); denied && !errors.Is(err, ErrDenied) || !denied && err != nil {
+			t.Errorf("denied %v: %v", denied, err)
+		}
+	}
+}
