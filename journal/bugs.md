@@ -232,6 +232,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [slurm-hidden-nodes-fail](bug-slurm-hidden-nodes-fail.md): A Slurm job always failed if its nodes were only in a hidden partition
 - [marker-only-seal-hangs](bug-marker-only-seal-hangs.md): A sealed tree whose only bytes were its marker's never finished
 - [max-reads-adds-up-over-nights](bug-max-reads-adds-up-over-nights.md): In a sealed archive that grew, reads added up from night to night
+- [minio-copy-fails-crc](bug-minio-copy-fails-crc.md): An object that MinIO had copied and compressed failed its CRC
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
 - [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
 - [moved-link-dangles-current](bug-moved-link-dangles-current.md): An agent whose folder had moved switched `current` to nothing (open in part)

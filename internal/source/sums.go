@@ -67,7 +67,12 @@ func offers(h http.Header, etag string, fromS3 bool) (all []offer) {
 		all = append(all, offer{Checksum: sum})
 	}
 	md5, inParts := etagSum(etag)
+	// MinIO makes up a CRC for a copy, and takes it of the compressed bytes. The ETag is then right.
+	etagIsBetter := h.Get("X-Minio-Compressed") != "" && md5 != "" && inParts == 0 && fromS3 && etagIsMD5(h) && h.Get("X-Amz-Server-Side-Encryption") == ""
 	for _, kind := range amzSums {
+		if etagIsBetter && kind.algorithm != dataset.SHA256 { // which the rule may rest on
+			continue
+		}
 		encoded, suffix, _ := strings.Cut(h.Get("X-Amz-Checksum-"+kind.algorithm), "-")
 		parts, _ := strconv.Atoi(suffix)
 		// Not every store marks a sum of parts as such, but the ETag shows an upload in parts.

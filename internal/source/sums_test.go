@@ -143,3 +143,18 @@ func TestAPartsSizeThatWasRefusedIsAskedForAgain(t *testing.T) {
 		t.Errorf("%+v, %v", l.Files, err)
 	}
 }
+
+// MinIO gives a copy that it has compressed the CRC of the compressed bytes.
+func TestTheETagOfAnObjectThatMinIOHasCompressedComesBeforeItsCRC(t *testing.T) {
+	for _, c := range []struct{ etag, compressed, encrypted, want string }{
+		{someMD5, "s2", "", dataset.VaultMD5},
+		{someMD5, "", "", dataset.CRC64NVME},
+		{someMD5, "s2", "AES256", dataset.CRC64NVME},
+		{someMD5 + "-3", "s2", "", dataset.CRC64NVME},
+	} {
+		h := http.Header{"X-Amz-Checksum-Crc64nvme": {"AQIDBAUGBwg="}, "X-Minio-Compressed": {c.compressed}, "X-Amz-Server-Side-Encryption": {c.encrypted}}
+		if got := offers(h, `"`+c.etag+`"`, true)[0].Algorithm; got != c.want {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}
