@@ -23,6 +23,7 @@ Now a job has room for several (`MoreMarkers` in its record). If the seal fits w
 That takes no read, since the SHA-256 of a file of one piece is the hash of that piece. The tree is listed once more, as it is with no seal.
 Such a seal now counts as any other does: a coarse one is refused, and one that is left in place after a change that kept its ETag fails the job.
 `TestASealOfTheListingFitsThoughChecksumsNameAHiddenFile` and `TestAHiddenFileBesideASealIsHeldToTheVaultAndToItsChecksum` fail without it.
+Its error at first said to renew `--checksums` for a marker that had changed, too, though that has none (`TestAMarkerThatChangesUnderItsETagIsNotBlamedOnAChecksum`).
 
 **Rejected.** Having each peer read the hidden files, as it does a marker. That would cover files of some more pieces, but every peer would pay for them in full.
 

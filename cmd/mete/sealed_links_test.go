@@ -328,3 +328,25 @@ func TestASealFromBeforeOurVaultListedItsLinksStillFits(t *testing.T) {
 		})
 	}
 }
+
+func TestAMarkerThatChangesUnderItsETagIsNotBlamedOnAChecksum(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	s.seal()
+	s.publish("READY", []byte("one"))
+	reads := make(chan struct{}, 2) // that a look makes of it
+	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/READY" && r.Method == http.MethodGet {
+			select {
+			case reads <- struct{}{}:
+			default:
+				s.publish("READY", []byte("two"))
+			}
+		}
+		return false
+	}))
+	agent := s.startAgent("--marker", "READY", "--every", "1h")
+	if agent.await(t, "READY is not in the seal", 1); strings.Contains(string(agent.output()), "renew --checksums") {
+		t.Errorf("it has no checksum:\n%s", agent.output())
+	}
+}
