@@ -13,6 +13,9 @@ Then the step fails as before, so nothing waits without end that did not. A read
 **Kin.** Two checks took a throttle for a reason to give up: whether a server [gives one page for every name](bug-fallback-page-replaces-file.md), and whether a single file's folder is listed. So one 429 let a maintenance page replace a copy (throttled-probe-takes-page, which that tester saw too).
 
 **Cost.** Where only a later request gets 429 or 503, and always does, the step takes that minute. An agent then heeds an order so much later.
-A throttle that refuses by another status, or asks for a wait of over a minute, must allow a burst of four requests.
 
 **Test.** `TestAVaultThatNeverAnswersTwoRequestsInARowIsSynced`, `TestAnAgentFindsItsMarkerOnAVaultThatNeverAnswersTwoRequestsInARow`, `TestAThrottleLetsNoMaintenancePageThrough` and `TestAStepOfSeveralRequestsOutlastsAThrottle` fail without the fix.
+
+**Left.** A throttle that hangs up (`limit_req_status 444`), refuses by another status, or asks for a wait of over a minute. The request that every tree with no seal needs outlasts those too (`TestATreeIsSyncedWhateverAThrottleRefusesWith`).
+The rarer steps do not. To repeat on any failure was not tried: a server that always hangs up on some name would then hold up each look, and an agent's watch, for a minute.
+`TestAStepOutlastsAThrottleThatRefusesWithAnotherStatus` is expected to fail.

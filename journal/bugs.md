@@ -326,7 +326,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [skewed-head-is-denied](bug-skewed-head-is-denied.md): On S3, a wrong clock had a single object denied
 - [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one (open in part)
-- [throttled-look-never-ends](bug-throttled-look-never-ends.md): Behind a throttle with no burst, a look never ended
+- [throttled-look-never-ends](bug-throttled-look-never-ends.md): Behind a throttle with no burst, a look never ended (open in part)
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
 - [tight-repair-drops-acl](bug-tight-repair-drops-acl.md): A repair with no room for a second copy dropped the access list
 - [timed-out-notice-is-dropped](bug-timed-out-notice-is-dropped.md): A parting notice to a silent member was given up

@@ -10,14 +10,16 @@ import (
 )
 
 // throttle refuses each request that follows one that was answered, as nginx's limit_req does with no burst. It comes before any other spoiling.
-func (s *webServer) throttle() {
+func (s *webServer) throttle() { s.throttleBy(http.StatusServiceUnavailable) }
+
+func (s *webServer) throttleBy(status int) {
 	var asked atomic.Int64
 	next := *s.spoil.Load()
 	s.spoil.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
 		if asked.Add(1)%2 == 1 {
 			return next(w, r)
 		}
-		w.WriteHeader(http.StatusServiceUnavailable)
+		w.WriteHeader(status)
 		return true
 	}))
 }
@@ -52,6 +54,13 @@ func TestAVaultThatNeverAnswersTwoRequestsInARowIsSynced(t *testing.T) {
 			s.getAlone(0, args[0], args[1:]...)
 		})
 	}
+}
+
+func TestATreeIsSyncedWhateverAThrottleRefusesWith(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("genome", []byte("acgt"))
+	s.throttleBy(http.StatusBadGateway)
+	s.getAlone(0, s.url, "--trust-mtime")
 }
 
 func TestAnAgentFindsItsMarkerOnAVaultThatNeverAnswersTwoRequestsInARow(t *testing.T) {

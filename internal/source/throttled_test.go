@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/knownbug"
 )
 
 // throttled answers one request in each gap at most, as nginx's limit_req does with no burst.
@@ -73,4 +75,20 @@ func TestAStepOfSeveralRequestsOutlastsAThrottle(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAStepOutlastsAThrottleThatRefusesWithAnotherStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int64
+		src := inMemory(t, "/empty", func(w http.ResponseWriter, r *http.Request) {
+			if asked.Add(1)%2 == 0 {
+				w.WriteHeader(http.StatusBadGateway)
+			} else {
+				asNginx(w, 0, 1)
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour) // on the fake clock
+		defer cancel()
+		knownbug.Expect(t, "throttled-look-never-ends", Retry(ctx, nil, func() error { _, err := src.List(ctx); return err }))
+	})
 }
