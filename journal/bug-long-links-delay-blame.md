@@ -16,4 +16,4 @@ raised the level counted as fruitful, and halved the limit. So every other circl
 
 **Tried.** [The work that did not land](unlanded-work.md) also had gossip judge lateness by a link's length. Here that changed nothing in the smaller night's first 15 minutes, and was left out.
 The night is still slow: each doubling of the level takes a circle of visits, even those that the fast path has read past.
-So about one drawn night in 10,000 passes its limit. Seed 41100258 does, with round trips of over three seconds: at 15 minutes the last peer has just begun its second try.
+Seed 41100258 passed its limit for another reason: [own-reads-cut-visits-short](bug-own-reads-cut-visits-short.md).

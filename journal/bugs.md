@@ -362,6 +362,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again (open)
 - [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync (open)
 - [replaced-seed-passes-for-fresh](bug-replaced-seed-passes-for-fresh.md): An agent began a job under a seed that the operator had replaced
+- [own-reads-cut-visits-short](bug-own-reads-cut-visits-short.md): A peer's own reads kept its visits too short for long links
 - [purge-keeps-forgery](bug-purge-keeps-forgery.md): To remove the liars no longer purged their forgery
 - [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
 - [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)

@@ -47,3 +47,25 @@ func TestAWrongChecksumIsBlamedOverLongLinksInABadNight(t *testing.T) {
 		Liars: []int{2, 12, 16, 22, 24, 26, 28, 29, 30, 31, 32, 36}, Attacks: []string{"silent", "drip-pages"}, Limit: 45 * time.Minute,
 	})
 }
+
+// Seed 41100258 drew this night. Each pass of the fast path reads a little, and a visit needs a limit of 16 s.
+func TestOwnReadsDoNotKeepVisitsTooShortForLongLinks(t *testing.T) {
+	if raceDetector {
+		t.Skip("it would take minutes, and a night has one goroutine")
+	}
+	t.Parallel()
+	run(t, Config{
+		Seed: 41100258, Peers: 35, Regions: 5, Zones: 1, Rule: job.Checksum,
+		Declaration: job.Declaration{Byzantine: true, Beta: 0.375, Liars: 0.375, Risk: 1e-9},
+		Files:       []File{{Size: 17865, Checksum: true}}, ChunkSize: 64, WrongHash: true, Leave: true,
+		LinkRate: 4000, Near: 1611 * ms, Far: 1803 * ms, Jitter: 2 * ms, VaultRate: 8, DiskLag: 2 * time.Second,
+		Faults: []Fault{
+			{Kind: Partition, At: 1590 * ms, For: 2132 * ms, Peers: []int{28}},
+			{Kind: Starve, At: 1299 * ms, For: 4932 * ms, Peers: []int{26}, Amount: 1},
+			{Kind: Starve, At: 10650 * ms, For: 13404 * ms, Peers: []int{0, 1, 2, 3, 4, 5, 8, 11, 13, 15, 16, 17, 18, 19, 21, 22, 25, 28, 32}, Amount: 5},
+			{Kind: Kill, At: 5494 * ms, For: 2789 * ms, Peers: []int{0, 8, 11, 16, 19, 20, 30, 31}},
+			{Kind: Mute, At: 11782 * ms, For: 661 * ms, Peers: []int{0, 1, 6, 8, 14, 16, 17, 21, 23, 26, 28, 30, 31, 34}},
+		},
+		Liars: []int{5, 8, 9, 13, 14, 16, 20, 23, 24, 27, 28, 31, 34}, Attacks: []string{"tease", "flip-bit"}, Limit: 15 * time.Minute,
+	})
+}

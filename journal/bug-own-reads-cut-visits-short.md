@@ -1,0 +1,15 @@
+# A peer's own reads kept its visits too short for long links
+
+**Showed.** Simulator seed 41100258 has a wrong checksum, 13 liars of 35, and round trips of over three seconds. It passed its limit of 15 minutes. The peer that was traced had no answer to a visit in its first 14.
+
+**Found by.** A sweep of the simulator.
+
+**Cause.** A visit there needs a limit of 16 s. Once a minute a pass of the fast path read a few pieces from the vault. That ended the stall, and put the limit back to 4 s, so it never got past 8.
+
+**Fix.** A read from the vault still ends a stall, but only a gain from peers puts the limit back. The night now ends after 12.5 minutes.
+
+**Cost.** A limit that grew in a partition can stay long until a peer delivers, or fruitful circles halve it, and silent liars are waited for that long. Of 3,000 drawn nights 13 took another course; the worst lost 4 s.
+
+**Left.** Such nights are [still slow](bug-long-links-delay-blame.md). Visits that run out of time are made one at a time, and it takes 32 of them to double the limit within a circle.
+
+**Test.** `TestOwnReadsDoNotKeepVisitsTooShortForLongLinks` is that night written out, with its limit as it was.
