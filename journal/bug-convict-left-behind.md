@@ -6,7 +6,7 @@
 
 **Cause.** Nobody waited for a convict, though its polls are served, and would have let it finish.
 
-**Fix.** [The roll call](roll-call.md) calls convicts too. One that answers that it is unfinished is waited for. One that does not answer is not, unless it has asked for something.
+**Fix.** [The roll call](roll-call.md) calls convicts too. One that answers that it is unfinished is waited for. One that does not answer is [given ten minutes](bug-silent-convict-left-behind.md), unless it has asked for something.
 
 **Cost.** A convicted liar can keep the fleet from exiting, as one that was never caught could already. The convict gets no farewells, so it stays after `done`
 until the next run takes over. The conviction itself stands.

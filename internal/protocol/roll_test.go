@@ -110,6 +110,52 @@ func TestAConvictIsServedUntilItHasFinished(t *testing.T) {
 	}
 }
 
+// besideConvict has every word but that of member 1, which is convicted and has said nothing since.
+func besideConvict(t *testing.T) *rig {
+	r := readyRig(t, job.Quorum)
+	l, leaves := r.connect(1, false, false), r.leaves(5, r.Piece(5))
+	r.note(l, &wire.Evidence{Claims: []wire.Claims{*r.as(6).SignClaims(0, []wire.Claim{{Piece: 5, Root: r.root(5)}})},
+		Leaf: leaves[0], Proof: merkle.Prove(leaves, 0), Truth: r.as(1).Testify(10, r.leaves(5, r.forgery(5))[0])})
+	if r.wait(time.Second); !r.view.Ledger.Convicted(1) {
+		t.Fatal("nobody was convicted")
+	}
+	r.step(step.LinkDown{Link: l.Link})
+	for peer := 2; peer < rigPeers; peer++ {
+		r.giveWord(peer)
+	}
+	return r
+}
+
+// leavesItWithin has that member's dials fail, by a refusal or not.
+func (r *rig) leavesItWithin(d time.Duration, refusing bool) bool {
+	r.refusing = refusing
+	for range d / time.Second {
+		r.answerDials(func(peer int, visit bool) bool { return visit && peer != 1 })
+		r.wait(time.Second)
+	}
+	return r.parted
+}
+
+func TestAConvictThatIsCutOffOrRestartingIsWaitedFor(t *testing.T) {
+	for name, refusing := range map[string]bool{"cut off": false, "restarting": true} {
+		r := besideConvict(t)
+		if r.leavesItWithin(9*time.Minute, refusing) {
+			t.Errorf("%s: the peer leaves it behind", name)
+		} else if !r.leavesItWithin(2*time.Minute, refusing) {
+			t.Errorf("%s: the peer stays for one that never comes back", name)
+		}
+	}
+}
+
+// A liar that has been switched off looks the same.
+func TestAConvictThatIsCutOffForAnHourIsWaitedFor(t *testing.T) {
+	var broken error
+	if besideConvict(t).leavesItWithin(time.Hour, false) {
+		broken = errors.New("the peer leaves it behind")
+	}
+	knownbug.Expect(t, "silent-convict-left-behind", broken)
+}
+
 // Where peers may lie, its neighbours alone could not vouch that it has finished.
 func TestAPeerThatLeavesEarlyGivesNotice(t *testing.T) {
 	leaver := newRig(t, job.Quorum, fuzzPieces)
