@@ -364,6 +364,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [replaced-seed-passes-for-fresh](bug-replaced-seed-passes-for-fresh.md): An agent began a job under a seed that the operator had replaced
 - [own-reads-cut-visits-short](bug-own-reads-cut-visits-short.md): A peer's own reads kept its visits too short for long links
 - [silent-convict-left-behind](bug-silent-convict-left-behind.md): The fleet left an honest convict that was away for ten seconds (open in part)
+- [rollback-leaver-holds-fleet](bug-rollback-leaver-holds-fleet.md): After a rollback, one early peer keeps the fleet from exiting (open)
 - [purge-keeps-forgery](bug-purge-keeps-forgery.md): To remove the liars no longer purged their forgery
 - [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
 - [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)

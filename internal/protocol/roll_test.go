@@ -628,3 +628,20 @@ func TestAMemberThatKeepsChangingItsMindCausesEverFewerRecords(t *testing.T) {
 		t.Errorf("it has caused %d records", n)
 	}
 }
+
+// It still had this job's farewells from before a rollback, and left before the others began. One that has yet to start looks the same.
+func TestAMemberThatLeftBeforeTheOthersBeganHoldsNobody(t *testing.T) {
+	const early = rigPeers - 1
+	r := newRig(t, job.Crash, fuzzPieces)
+	r.mustFinish()
+	l := r.connect(1, false, false)
+	for peer := 1; peer < early; peer++ {
+		r.note(l, r.farewell(peer, r.truth.Contents()))
+	}
+	r.step(step.LinkDown{Link: l.Link})
+	var broken error
+	if !r.leavesBeside(time.Hour, func(peer int) bool { return peer != early }) {
+		broken = errors.New("the peer stays, though every member has its copy")
+	}
+	knownbug.Expect(t, "rollback-leaver-holds-fleet", broken)
+}

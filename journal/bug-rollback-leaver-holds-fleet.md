@@ -1,0 +1,12 @@
+# After a rollback, one early peer keeps the fleet from exiting (open)
+
+**Showed.** Seven peers had synced one version, and all but one a second. The vault went back to the first, with its old ETags. That one peer started 45 s before the rest, said done and left.
+The six got their copies, and were still running 750 s later.
+
+**Found by.** A tester of the core. Release 0790001 has it too.
+
+**Cause.** By reading: it still had the first version's farewells, and left once most ports had refused for 30 s. The others had dropped that record, so to them it has never finished.
+
+**Left.** No mend was tried. To the six it is just what a member is that has yet to start, and to leave without such a one would strand it. Give `--linger`, or start the peers together.
+
+**Test.** `TestAMemberThatLeftBeforeTheOthersBeganHoldsNobody` shows the wait in one core, and is expected to fail.
