@@ -5,6 +5,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 
 **What keeps work from landing**
 - [plan-test-fails-busy](bug-plan-test-fails-busy.md): A long patience was not kept, so a test of `mete plan` failed on a busy machine
+- [wiretap-test-sees-no-forgery](bug-wiretap-test-sees-no-forgery.md): A test of the wiretap failed now and then under a seal
 
 **`done` is said of bytes that the disk does not hold**
 - [rotten-copy-called-done](bug-rotten-copy-called-done.md): A file that had rotted since an earlier night was called done

@@ -63,7 +63,7 @@ These came with its features. Their tests are brought over where they fit, and p
 
 - A member can learn what last night's copy held. That is how recipes work, and [security.md](../docs/security.md#assumptions-that-matter) now says so.
 - The digest's values take 256 bytes for each piece, which matters only far beyond 40 GB.
-- The wiretap leaves out the pages of a seal, and a test once saw no forgery, perhaps for that reason. `TestNoForgeryIsRelayed` passed 20 times of 20 under a seal on one core, and is left as it is.
+- The wiretap left out the pages of a seal, and a test once saw no forgery for that reason. It came again, and [is mended](bug-wiretap-test-sees-no-forgery.md).
 
 ## Tests that were owed
 

@@ -11,7 +11,7 @@ Only the last was built.
 - *Every receiver logs.* With `"wiretap": true` honest peers run as the hidden `mete-lab peer`, which is `get` with a tap in front of the core. For each piece that arrives, wanted or not, the tap writes the sender, the
   bytes' place in the dataset and their plain SHA-256. Afterwards the lab hashes the same bytes of its own data.
 
-The tap trusts the job's layout and the mesh's word on who is at the other end. It does not see a piece that was cut off on its way, or the pages of a seal.
+The tap trusts the job's layout, the seal's trailer, and the mesh's word on who is at the other end. It does not see a piece that was cut off on its way.
 
 ## That it can fail
 | Run | Forged pieces from honest peers | Verdict |

@@ -35,7 +35,9 @@ func (r *run) readTaps() error {
 	for _, to := range r.peers {
 		for start := range to.starts {
 			err := readTap(to.tapPath(start), func(d wiretap.Delivery) (err error) {
-				if sums[d.Span] == nil {
+				if d.Sealed != nil {
+					sums[d.Span] = d.Sealed
+				} else if sums[d.Span] == nil {
 					if sums[d.Span], err = r.truth.sum(d.Span); err != nil {
 						return err
 					}

@@ -30,6 +30,8 @@ type Delivery struct {
 	From int    `json:"from"` // on the roster
 	Span        // what it claimed to be; zero if there is no such piece
 	Sum  []byte `json:"sha256"` // of what it was
+	// Sealed is what the seal's trailer gives for it, if it claimed to be a page of the seal's table.
+	Sealed []byte `json:"sealed,omitempty"`
 }
 
 type tap struct {
@@ -41,7 +43,7 @@ type tap struct {
 }
 
 // Wrap has each piece that reaches m written to log first, as a line of JSON.
-// Pages of a seal are left out. broken is told if a line cannot be written.
+// broken is told if a line cannot be written.
 func Wrap(m step.Machine, j *job.Job, log io.Writer, broken func(error)) step.Machine {
 	return &tap{Machine: m, job: j, log: json.NewEncoder(log), senders: map[step.LinkID]int{}, broken: broken}
 }
@@ -63,10 +65,11 @@ func (t *tap) Step(now time.Duration, event step.Event) []step.Effect {
 
 func (t *tap) record(link step.LinkID, piece *wire.Piece) {
 	var at dataset.Piece
-	if firstPage, end := t.job.Pages(); piece.Index < firstPage {
-		at = t.job.Layout.Piece(piece.Index)
-	} else if piece.Index < end {
-		return
+	var sealed []byte
+	if firstPage, end := t.job.Pages(); piece.Index < end {
+		if at = t.job.Layout.Piece(piece.Index); piece.Index >= firstPage {
+			sealed = t.job.SealPages[piece.Index-firstPage][:]
+		}
 	}
 	from, up := t.senders[link]
 	if !up {
@@ -74,7 +77,7 @@ func (t *tap) record(link step.LinkID, piece *wire.Piece) {
 		return
 	}
 	sum := sha256.Sum256(piece.Data)
-	if err := t.log.Encode(Delivery{from, Span{at.File, at.Offset, at.Size}, sum[:]}); err != nil {
+	if err := t.log.Encode(Delivery{from, Span{at.File, at.Offset, at.Size}, sum[:], sealed}); err != nil {
 		t.broken(fmt.Errorf("wiretap: %w", err))
 	}
 }
