@@ -13,4 +13,4 @@ that match are removed. Nothing else reads that record, so the exchange has no n
 
 **Cost.** One more rename for each version, and a read of the old one in this rare case.
 
-**Test.** `TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside`, which was expected to fail until now. It also checks that an edited file is still set aside.
+**Test.** `TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside`, which fails without the fix. It also checks that an edited file is still set aside.

@@ -15,7 +15,7 @@ A lock that the hook inherits would be held for good by a server that it starts,
 **Tried.** At first a stop did not go through the guard. The hook's shell ended at once, and a child that was still winding down deleted the next hook's index (stopped-hook-outlives-agent, found by the same tester).
 On paper, a session for each hook. It would take the operator's terminal from the hook, and finding its members means reading about every process on the machine.
 
-**Left.** The hook lives on if the guard is killed too. A step lives on if it has a session of its own, which is also how a server detaches itself on purpose; or a group of its own, if its parent has ended or the kernel lists no children.
+**Left.** The hook lives on if the guard is killed too. A step lives on if it has a session of its own, which is also how a server detaches itself on purpose; or a group of its own, if any process between it and the hook has ended, or the kernel lists no children.
 Only a cgroup holds all of a command's children, and an agent need not have one of its own. `TestAStepOfAHookInASessionOfItsOwnEndsBeforeTheNextHookBegins` is expected to fail.
 
 **Test.** `TestTheHookOfAKilledAgentEndsBeforeTheNextBegins`, `TestTheHookOfAStoppedAgentEndsBeforeTheNextBegins` and `TestAStepOfAHookUnderTimeoutEndsBeforeTheNextHookBegins`, which fail without the fix. `TestAJobThatAHookLeavesRunningHoldsNothingUpAndOutlivesTheAgent` shows what must not change.

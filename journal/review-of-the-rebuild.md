@@ -18,7 +18,7 @@ The reviewer wrote none of the code. The old tests are those of d013375.
 | `awaitsRepair` | As strict: it excuses only rot that the simulator made, in that file, before `done` |
 | The store's damage and crash tests, `get-repair.txtar`, the rotten receipt | Stricter: the output must stay as it was until it is repaired |
 | `get-wrong-seal.txtar`, `TestAgentsOnNginx`, trailer reads | As strict. A stale seal now counts as absent, which `seal.txtar` checks |
-| Tests of the mesh's queues | As strict. `TestSilentStrangers` now sets its own room, so it no longer holds the shipped number |
+| Tests of the mesh's queues | As strict. `TestSilentStrangersDoNotCrowdOutTheRoster` now sets its own room, so it no longer holds the shipped number |
 | A batch that says nothing new | Weaker by design: it is kept, within a quota, which the new test and the simulator's bound on records hold |
 | Attacks, from `hostile` to `adversary` | More of them, but a liar no longer does an honest peer's work besides |
 | Tests that name a drawn seed | **Those with liars no longer play the nights that failed,** and the rest meet another core. They are only more drawn nights now |
