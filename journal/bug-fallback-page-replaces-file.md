@@ -25,6 +25,8 @@ It costs a note, and one `HEAD` in each look at a file that is served in its sea
 
 **Kin.** The third fix took the page if its request for `mete-absent` failed, as by one 429 or 502 (throttled-probe-takes-page, found by a tester of the connectors). For such a suspect version that request is now repeated until it is answered.
 A server that is changed to match names by their beginning, and always fails on others, is waited for until one run with `--skip-unfit-seal`. `TestAFailingProbeLetsNoMaintenancePageThrough` fails without it.
+That wait at first outlived the page, so on a server that always fails on other names an agent never synced again (found by a tester of the fix).
+Now the file is asked for about once a minute, which costs no read, and the look begins again if it has changed (`TestALookThatWaitsOnAMaintenancePageSeesItGo`).
 
 Nor did it cover a single object on S3, whose endpoint may have such a server before it. Now it does, at the same cost. `TestAnS3EndpointThatBeginsToGiveOnePageForEveryNameReplacesNoCopy` fails without that.
 

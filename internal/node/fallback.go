@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -63,9 +64,11 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 	if same(l.SealFile) {
 		renewed := known && last != f.Version
 		suspect := renewed && !t.takesAnyPage()
-		switch other, err := askStranger(ctx, src, suspect); {
+		switch other, err := askStranger(ctx, src, f, suspect); {
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case errors.Is(err, errMovedOn):
+			return err
 		case same(other) && suspect:
 			return fmt.Errorf("%w: it has begun to serve one new file for every name, as it would a maintenance page; "+
 				"try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal for one run", source.ErrUnsupported)
@@ -81,16 +84,30 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 	return nil
 }
 
-// askStranger asks for a name that should not be there. It outlasts a failure only if the file is suspect, as a sound server may always hang up on such names.
-func askStranger(ctx context.Context, src source.Source, suspect bool) (other dataset.File, err error) {
+var errMovedOn = errors.New("what may have been a maintenance page is no longer served")
+
+// askStranger asks for a name that should not be there. A sound server may always hang up on such names,
+// so it outlasts a failure only if f is suspect, and only while f is served.
+func askStranger(ctx context.Context, src source.Source, f dataset.File, suspect bool) (other dataset.File, err error) {
 	if !suspect {
 		return statNext(ctx, src, source.Stranger)
 	}
-	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
-		if other, err = src.Stat(ctx, source.Stranger); err != nil {
-			return fmt.Errorf("%w (the new file may be a maintenance page; if the server is meant to fail on this name, add --skip-unfit-seal for one run)", err)
+	_ = source.Retry(ctx, source.OnRetry(ctx), func() error { // it ends with err or ctx
+		other, err = source.Insist(ctx, func() (other dataset.File, err error) {
+			if other, err = src.Stat(ctx, source.Stranger); err != nil {
+				err = fmt.Errorf("%w (the new file may be a maintenance page; if the server is meant to fail on this name, add --skip-unfit-seal for one run)", err)
+			}
+			return other, err
+		})
+		if err == nil || source.Fatal(err) {
+			return nil
 		}
-		return nil
+		now, failure := source.Insist(ctx, func() (dataset.File, error) { return src.Stat(ctx, "") })
+		if source.Fatal(failure) || failure == nil && now.Version != f.Version {
+			err = errMovedOn
+			return nil
+		}
+		return err
 	})
 	return other, err
 }

@@ -72,6 +72,18 @@ func FollowUp[T any](ctx context.Context, request func() (T, error)) (T, error) 
 	}
 }
 
+// Insist is FollowUp for a request that is repeated whatever it fails with. It too gives up,
+// since the vault may always fail it, and may meanwhile have changed so that it is no longer needed.
+func Insist[T any](ctx context.Context, request func() (T, error)) (T, error) {
+	for failures, began := 0, time.Now(); ; failures++ {
+		last := time.Since(began) > longestThrottle
+		answer, err := request()
+		if err == nil || Fatal(err) || last || pause(ctx, OnRetry(ctx), err, failures) != nil {
+			return answer, err
+		}
+	}
+}
+
 func busy(err error) bool {
 	return refusedWith(err, http.StatusTooManyRequests) || refusedWith(err, http.StatusServiceUnavailable)
 }
