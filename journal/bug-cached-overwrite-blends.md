@@ -29,6 +29,9 @@ of a redirected file, of a redirected tree, of a single file among 1,500, and of
 Such a tree pays the square: 5,000 files of 2 kB took 17 s for 9, and 369 MB of listings for 2. A hash or a seal spares that. One more case of `TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt` fails without it.
 That compared only paths, so a file that was redirected to its own path with a query, or on a mirror, still blended (same-path-redirect-blends, found by a tester of the connectors).
 Now the host and the query count too. Such trees pay that square as well, as does one that is spread over several mirrors. Two more cases of that test fail without it.
+A tree that was redirected whole to one mirror still blended, if its last listing was led to another (turning-mirror-blends, found by a tester of that fix).
+Now each mirror that this run read from is listed too. One that does not answer costs a minute, and then no listing speaks for it, nor for a mirror that only an earlier run read from. One more case fails without it.
+To spare no file on another host was tried: 10,000 files then took 100 s for 7, and 1 GB of listings for 5 MB.
 
 **Tried.** Dropping only the pieces. The chunks that had been kept as they arrived made the same blend after a rollback, in 14 runs of 40.
 

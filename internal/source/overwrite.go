@@ -1,12 +1,14 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,6 +44,8 @@ type witness struct {
 	excused bool // it does not
 
 	standsFor map[string]bool // by the path of each of the tree's folders that has a file redirected here: its last listing will do for this one's
+	spared    map[string]bool // by their names in the tree
+	at        *url.URL        // the folder, as the last of them was led to it
 
 	agreed   map[string]string // the version that a listing has shown, of each file that the tree's own listing did not
 	failures int               // to find out whether it is served
@@ -58,7 +62,12 @@ func (w *witness) givesUp() bool {
 
 // spares reports whether a tree's file, which is served from at, is too small to have its crowded folder listed for it.
 // It must be one that Overwritten will speak for, and so not be redirected apart from the tree's own folder.
-func (s *httpSource) spares(ctx context.Context, w *witness, f dataset.File, at *url.URL) (bool, error) {
+func (s *httpSource) spares(ctx context.Context, w *witness, f dataset.File, at *url.URL) (spared bool, err error) {
+	defer func() {
+		if spared {
+			w.spared[f.Name], w.at = true, folderOf(at)
+		}
+	}()
 	if !s.tree || len(w.files) <= crowd || f.Size >= bytesPerEntry*int64(len(w.files)) {
 		return false, nil
 	}
@@ -134,7 +143,7 @@ func (s *httpSource) confirmListed(ctx context.Context, f dataset.File, at *url.
 	folder, name := folderOf(at), path.Base(at.Path)
 	// A tree's folders have been listed before, apart from hidden ones.
 	wasListed := s.tree && !strings.Contains("/"+f.Name, "/.") && at.Host == s.base.Host && at.Path == s.locate(f).Path
-	known, _ := s.witnesses.LoadOrStore(folder.Host+folder.Path, &witness{serves: wasListed, agreed: map[string]string{}, standsFor: map[string]bool{}})
+	known, _ := s.witnesses.LoadOrStore(folder.Host+folder.Path, &witness{serves: wasListed, agreed: map[string]string{}, standsFor: map[string]bool{}, spared: map[string]bool{}})
 	w := known.(*witness)
 	tooOld := w.begun.Load()
 	w.mu.Lock()
@@ -280,5 +289,38 @@ func Overwritten(ctx context.Context, src Source, files []dataset.File, folder [
 			changed, err = append(changed, n), naming(u, differs)
 		}
 	}
-	return changed, err
+	for _, w := range s.witnesses.Range { // the listing may have been led to another mirror than the reads were
+		mirror, read := w.(*witness).sparedOf(files, folder)
+		if len(read) == 0 || mirror.Host == at.Host {
+			continue
+		}
+		listed, failure := Insist(ctx, func() (map[string]entry, error) {
+			listed, _, err := s.filesIn(ctx, mirror)
+			return listed, err
+		})
+		if ctx.Err() != nil {
+			return changed, cmp.Or(err, ctx.Err())
+		} else if failure != nil {
+			continue // it may be gone for good, which is why the vault leads elsewhere
+		}
+		for _, n := range read {
+			if differs := heldTo(listed, path.Base(files[n].Name), files[n]); differs != nil {
+				changed, err = append(changed, n), naming(mirror, differs)
+			}
+		}
+	}
+	slices.Sort(changed)
+	return slices.Compact(changed), err
+}
+
+// sparedOf returns those of some files that were read from w's folder with no listing to confirm them.
+func (w *witness) sparedOf(files []dataset.File, some []int) (at *url.URL, spared []int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, n := range some {
+		if w.spared[files[n].Name] {
+			spared = append(spared, n)
+		}
+	}
+	return w.at, spared
 }

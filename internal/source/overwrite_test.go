@@ -239,6 +239,7 @@ type cachedFile struct {
 	life     time.Duration
 	apart    bool   // the tree has a listing of its own, and only the file is redirected
 	aside    string // where the file alone is redirected under its own path: a host or a query
+	turns    bool   // all is redirected to one mirror, and after the read to another that has not been written to
 }
 
 func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
@@ -250,18 +251,21 @@ func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
 		return 1
 	}
 	folder := path.Dir(c.path) + "/"
+	var read atomic.Bool
 	src := inMemory(t, c.at, func(w http.ResponseWriter, r *http.Request) {
 		switch rest, moved := strings.CutPrefix(r.URL.Path, "/latest/"); {
 		case moved && rest == "" && c.apart:
 			fmt.Fprintf(w, "[%s]", listed("a", size, 1))
 		case c.aside != "" && r.URL.String() == "http://vault"+c.path:
 			http.Redirect(w, r, c.aside, http.StatusFound)
+		case c.turns && r.URL.Host == "vault":
+			http.Redirect(w, r, map[bool]string{false: "http://mirror", true: "http://other"}[read.Load()]+r.URL.RequestURI(), http.StatusFound)
 		case moved:
 			w.Header().Set("Location", folder+rest)
 			w.WriteHeader(http.StatusFound)
 		case r.URL.Path == folder:
 			entries := []string{listed(map[bool]string{false: "a", true: "b"}[c.renamed && version() == 2], size, version())}
-			if strings.HasPrefix(c.aside, "http://mirror") && r.URL.Host == "vault" { // which has not been written to
+			if strings.HasPrefix(c.aside, "http://mirror") && r.URL.Host == "vault" || r.URL.Host == "other" { // which has not been written to
 				entries[0] = listed("a", size, 1)
 			}
 			for n := range c.others {
@@ -290,6 +294,7 @@ func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
 	buf := make([]byte, 4*chunk)
 	files := mustList(t, src)
 	err = reader.Read(t.Context(), files[0], 0, buf, func(n int) { kept = buf[:n] })
+	read.Store(true)
 	if folders := Crowded(src, files); err == nil && len(folders) > 0 {
 		if _, err = Overwritten(t.Context(), src, files, folders[0]); err != nil {
 			kept = nil // as the node drops it
@@ -310,6 +315,7 @@ func TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt(t *testing.T) {
 		"a tree's file is redirected into a crowd":   {at: "/latest/", written: late, others: crowd, apart: true},
 		"a file in a crowd gets a query":             {at: "/ref/", written: late, others: crowd, aside: "/ref/a?dl=1"},
 		"a file in a crowd is read from a mirror":    {at: "/ref/", written: late, others: crowd, aside: "http://mirror/ref/a"},
+		"a crowd is read from mirrors in turn":       {at: "/ref/", written: late, others: crowd, turns: true},
 		"a single file is in a crowd":                {at: "/ref/a", written: late, others: crowd},
 		"a large file in a crowd gets its time back": {at: "/ref/", written: late, restored: late + time.Minute, others: crowd, size: 2 << 20},
 	} {
