@@ -68,7 +68,7 @@ func offers(h http.Header, etag string, fromS3 bool) (all []offer) {
 	}
 	md5, inParts := etagSum(etag)
 	// MinIO makes up a CRC for a copy, and takes it of the compressed bytes. The ETag is then right.
-	etagIsBetter := h.Get("X-Minio-Compressed") != "" && md5 != "" && inParts == 0 && fromS3 && etagIsMD5(h) && h.Get("X-Amz-Server-Side-Encryption") == ""
+	etagIsBetter := h.Get("X-Minio-Compressed") != "" && md5 != "" && inParts == 0 && fromS3 && etagIsMD5(h)
 	for _, kind := range amzSums {
 		if etagIsBetter && kind.algorithm != dataset.SHA256 { // which the rule may rest on
 			continue

@@ -149,7 +149,8 @@ func TestTheETagOfAnObjectThatMinIOHasCompressedComesBeforeItsCRC(t *testing.T) 
 	for _, c := range []struct{ etag, compressed, encrypted, want string }{
 		{someMD5, "s2", "", dataset.VaultMD5},
 		{someMD5, "", "", dataset.CRC64NVME},
-		{someMD5, "s2", "AES256", dataset.CRC64NVME},
+		{someMD5, "s2", "AES256", dataset.VaultMD5},
+		{someMD5, "s2", "aws:kms", dataset.CRC64NVME},
 		{someMD5 + "-3", "s2", "", dataset.CRC64NVME},
 	} {
 		h := http.Header{"X-Amz-Checksum-Crc64nvme": {"AQIDBAUGBwg="}, "X-Minio-Compressed": {c.compressed}, "X-Amz-Server-Side-Encryption": {c.encrypted}}
