@@ -13,3 +13,5 @@
 **Test.** `TestARoleThatCannotBeHadYetIsWaitedFor`, which fails without the fix.
 
 **Kin.** So it was if the endpoint that gives a container its keys answered 503 or 429, or was not up yet. That is waited for too, at the same cost. `TestAContainersKeysThatCannotBeHadYetAreWaitedFor` fails without it.
+
+That fix missed an answer that is cut short, or is said to be JSON and is not (found by a tester of the fix). The SDK keeps no status of those, so all are waited for. `TestAContainersKeysAreWaitedForThoughTheAnswerIsCutShort` fails without it.

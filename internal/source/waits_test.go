@@ -393,3 +393,15 @@ func TestAHeadThatIsDeniedForThisMachinesClockIsSignedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAContainersKeysAreWaitedForThoughTheAnswerIsCutShort(t *testing.T) {
+	for _, status := range []int{200, 503} {
+		serveS3(t, canned(status, `{"Acc`, "Content-Type", "application/json"))
+		t.Setenv("AWS_ACCESS_KEY_ID", "")
+		t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+		t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", strings.Replace(os.Getenv("AWS_ENDPOINT_URL"), "localhost", "127.0.0.1", 1))
+		if _, err := mustNew(t, "s3://bucket/file").List(t.Context()); !errors.Is(err, errNoKeys) || Fatal(err) {
+			t.Errorf("%d: %v", status, err)
+		}
+	}
+}
