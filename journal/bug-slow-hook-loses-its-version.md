@@ -1,13 +1,13 @@
-# The version that a slow hook was at work in was pruned under it
+# The version that a slow hook is at work in is pruned under it (open)
 
 **Showed.** With `--keep 1`, a release came while the hook ran. Its files vanished, and it failed. One that walks the tree and loads what it finds would have loaded half.
 
 **Found by.** A lead from a tester, and then on real processes.
 
-**Cause.** The hook's folder was spared only among folders of data that `--keep` kept anyway.
+**Cause.** The hook's folder is spared only among folders of data that `--keep` keeps anyway.
 
-**Fix.** It is spared for as long as the hook runs, and pruned within five seconds of its end, or at the next switch if a sync is under way.
+**Tried.** To spare it for as long as the hook runs. A tester of that found two new bugs. On a tight disk the hook's next run began beside the spared version, ran out of room, and left half an index in `current`.
+And with `--keep 1` the spared version shared hard links with `current`, even for root, so a hook that edits a file in place changed the copy in use. To copy those files would let a hook that hangs jam a tight disk.
+A changed copy is worse than a hook that fails and then runs on the newest version, so it was undone.
 
-**Cost.** Room for one more version meanwhile. A sync that finds the disk full prunes it all the same, and is tried again: a hook that hangs must not stop the data.
-
-**Test.** `TestTheVersionInWhichTheHookIsAtWorkIsPrunedOnlyAfterwards` fails without the fix.
+**Test.** `TestTheVersionInWhichTheHookIsAtWorkIsPrunedOnlyAfterwards` is expected to fail.

@@ -377,7 +377,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended
 - [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (open in part)
 - [turned-current-stays-done](bug-turned-current-stays-done.md): An agent was shown as done while its `current` led elsewhere
-- [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook was at work in was pruned under it
+- [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it (open)
 - [lost-receipt-rebuys-copy](bug-lost-receipt-rebuys-copy.md): One bad block in the receipt had a whole sound copy bought again (open in part)
 - [hook-removes-version-rebuys](bug-hook-removes-version-rebuys.md): A hook that removed its version and failed had it bought without end
 - [tree-absent-without-exchange](bug-tree-absent-without-exchange.md): On a disk that cannot exchange two folders, a tree is absent for a moment (open)
