@@ -363,6 +363,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again (open)
 - [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync (open)
 - [replaced-seed-passes-for-fresh](bug-replaced-seed-passes-for-fresh.md): An agent began a job under a seed that the operator had replaced
+- [withdrawn-seed-runs-on](bug-withdrawn-seed-runs-on.md): An agent went on under a seed that the operator had replaced
 - [own-reads-cut-visits-short](bug-own-reads-cut-visits-short.md): A peer's own reads kept its visits too short for long links
 - [silent-convict-left-behind](bug-silent-convict-left-behind.md): The fleet left an honest convict that was away for ten seconds (open in part)
 - [rollback-leaver-holds-fleet](bug-rollback-leaver-holds-fleet.md): After a rollback, one early peer keeps the fleet from exiting (open)

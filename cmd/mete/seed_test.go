@@ -390,3 +390,38 @@ func TestAnAgentBeginsNoJobUnderASeedThatWasReplacedWhileItLooked(t *testing.T) 
 		t.Error("its first job is under the seed that was withdrawn")
 	}
 }
+
+// The job under the new seed cannot begin until the vault is back.
+func TestAnAgentStopsAJobWhoseSeedIsReplacedDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5)
+	s.put("a", chunkSize, "")
+	var down atomic.Bool
+	v := startVault(s, s.data, vault.Config{}, func(h http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if down.Load() {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			h.ServeHTTP(w, r)
+		})
+	})
+	s.Cleanup(v.stop)
+	handOut := func(seed string) { replaceFile(t, filepath.Join(s.dir, "seeds"), "seed", []byte(seed+"\n")) }
+	const start, stops = `"event":"start"`, "the sync under the old one stops"
+	first := job.NewSeed(time.Now())
+	handOut(first)
+	s.start("p0", append([]string{"agent", v.url("p0"), longLife, "--seed-file=seeds/seed", "--every=200ms", "--settle=0s"}, smallQuorums...)...)
+	s.peers["p0"].await(t, start, 1)
+
+	down.Store(true)
+	handOut(job.NewSeed(time.Now()))
+	s.peers["p0"].await(t, stops, 1)
+	handOut(first)
+	s.peers["p0"].await(t, start, 2)
+
+	handOut(job.NewSeed(time.Now()))
+	s.peers["p0"].await(t, stops, 2)
+	down.Store(false)
+	s.peers["p0"].await(t, start, 3)
+}

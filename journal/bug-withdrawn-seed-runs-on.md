@@ -1,0 +1,16 @@
+# An agent went on under a seed that the operator had replaced
+
+**Showed.** The vault went down while 64 agents were at work. Their seed grew old, and the operator handed out a new one. Only then did 20 readers of one piece turn liar.
+When the vault was back, all 44 honest agents finished under the old seed, warned of nothing, and switched to the forgery.
+
+**Found by.** A tester of [replaced-seed-passes-for-fresh](bug-replaced-seed-passes-for-fresh.md).
+
+**Cause.** A job was stopped only when the next began. That takes two listings, and `--settle` between them.
+
+**Fix.** An unfinished job that needs a fresh seed stops within `--every` of its seed's replacement. It goes on if that seed is put back.
+
+**Cost.** Such a job rests until the next begins, and the agent reads the operator's files once more in each `--every`.
+
+**Left.** What liars settle before it stops is kept. That is [liars-move-in-mid-night](bug-liars-move-in-mid-night.md).
+
+**Test.** `TestAnAgentStopsAJobWhoseSeedIsReplacedDuringAnOutage`.
