@@ -46,5 +46,7 @@ Listing every folder after each read. For 20,000 files of 2 kB three peers then 
   So no check of those answers can help, and more would have to be asked. Waiting does not do: the server does not say how long its cache lasts, and for any wait there is a longer one.
   Nor does a sample, as the write may be to any one chunk. That leaves reading every chunk again after the fleet's last read. A peer that restarts could then
   not keep its promise to read nothing saved again, and a second write would defeat it all the same.
+- *Its folder is crowded, and the mirror that it was read from is dead by the last listing,* or only an earlier run read from that. The mirror that answers then need not have been written to.
+  To wait for the first would stall a sync whose vault has rightly left it. That test has a case for the dead mirror.
 - *The write is undone, mtime and all, between a read and the next listing.* The same argument holds, as no answer shows it. That is about a second, or for a small file in a crowded folder the whole sync.
   To list after each read, at the cost above, would only shorten that time.

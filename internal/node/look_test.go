@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/knownbug"
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/store"
@@ -103,5 +105,34 @@ func TestALookThatWaitsPastCachesSeesTheSealCome(t *testing.T) {
 		if l := v.look(t, 1); l.Seal == nil {
 			t.Errorf("it found no seal: %q", l.Warnings)
 		}
+	})
+}
+
+func TestALookThatWaitsPastCachesSeesTheRestOfAnUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := func(version string) []dataset.File {
+			return []dataset.File{{Name: "a", Object: "/a", Version: version}}
+		}
+		var whole bytes.Buffer
+		if err := seal.Write(&whole, seal.Subject{Listed: files(`"2"`), ChunkSize: 1000, PieceChunks: 1}, nil); err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		v := &curtVault{seal: whole.Bytes(), now: func() (l source.Listing, beside dataset.File) {
+			l = source.Listing{Files: files(`"1"`), Gaps: []string{"it hides names"}, PastCaches: true}
+			if time.Since(began) > time.Hour {
+				l.Files, beside = files(`"2"`), dataset.File{Name: seal.TreeName, Seal: true, Size: int64(whole.Len()), Version: `"seal"`}
+			}
+			return l, beside
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+		defer cancel()
+		var broken error
+		if l, err := Glance(ctx, v, Terms{ChunkSize: 1000}, slog.New(slog.DiscardHandler)); ctx.Err() != nil {
+			broken = errors.New("the look went on for a day")
+		} else if err != nil || l.Seal == nil {
+			t.Fatalf("it found no seal: %v", err)
+		}
+		knownbug.Expect(t, "fresh-query-always-fails", broken)
 	})
 }

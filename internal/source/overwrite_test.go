@@ -61,14 +61,29 @@ func TestAnOverwriteThatACacheHidesIsSeenInTheListing(t *testing.T) {
 }
 
 func TestAnOverwriteThatACacheHidesIsSeenWithNoListing(t *testing.T) {
+	for name, read := range map[string]func(*testing.T) ([]byte, error){
+		"its folder is not listed": func(t *testing.T) ([]byte, error) { return readCached(t, "/ref/a%20file", false) },
+		"its crowd's mirror is dead by the last listing": cachedFile{
+			at: "/ref/", path: "/ref/a", written: 90 * time.Second, others: crowd, turns: true, dies: true}.read,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { knownbug.Expect(t, "cached-overwrite-blends", blended(read(t))) })
+		})
+	}
+}
+
+func TestAnOverwriteInACrowdIsSeenThoughLatestThenLeadsToAnotherRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		kept, err := readCached(t, "/ref/a%20file", false)
-		var broken error
-		if err == nil && slices.Contains(kept, 1) && slices.Contains(kept, 2) {
-			broken = errors.New("a read gave chunks of two versions")
-		}
-		knownbug.Expect(t, "cached-overwrite-blends", broken)
+		c := cachedFile{at: "/latest/", path: "/ref/a", written: 90 * time.Second, others: crowd, released: true}
+		knownbug.Expect(t, "turning-latest-blends", blended(c.read(t)))
 	})
+}
+
+func blended(kept []byte, err error) error {
+	if err == nil && slices.Contains(kept, 1) && slices.Contains(kept, 2) {
+		return errors.New("a read gave chunks of two versions")
+	}
+	return nil
 }
 
 func TestWhatAFoldersListingSaysOfAFileThatIsServedAsBefore(t *testing.T) {
@@ -240,6 +255,8 @@ type cachedFile struct {
 	apart    bool   // the tree has a listing of its own, and only the file is redirected
 	aside    string // where the file alone is redirected under its own path: a host or a query
 	turns    bool   // all is redirected to one mirror, and after the read to another that has not been written to
+	dies     bool   // and the first then only fails
+	released bool   // after the read, /latest/ leads to another release
 }
 
 func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
@@ -260,6 +277,12 @@ func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
 			http.Redirect(w, r, c.aside, http.StatusFound)
 		case c.turns && r.URL.Host == "vault":
 			http.Redirect(w, r, map[bool]string{false: "http://mirror", true: "http://other"}[read.Load()]+r.URL.RequestURI(), http.StatusFound)
+		case c.dies && r.URL.Host == "mirror" && read.Load():
+			w.WriteHeader(http.StatusBadGateway)
+		case moved && c.released && read.Load():
+			http.Redirect(w, r, "/next/"+rest, http.StatusFound)
+		case r.URL.Path == "/next/":
+			fmt.Fprintf(w, "[%s]", listed("a", size, 3))
 		case moved:
 			w.Header().Set("Location", folder+rest)
 			w.WriteHeader(http.StatusFound)
