@@ -24,3 +24,7 @@ first, and then all that it did before, with the flag.
 ETag, or if the ETag is a hash of an mtime that the server never shows. In each, every answer but a read of the changed chunk is the same
 as from an unchanged vault, so the argument above holds: to notice is to read it all again, every night.
 `TestAChangeThatTheVaultDoesNotShowIsNoticed` shows all three, and is expected to fail.
+
+So they are if a hash is taken away in mid-sync where reads are made twice, and the file has changed under a kept ETag, only in chunks that were saved. The old hash then bears those out.
+That is a cost of [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): before it they were bought again, which showed the change.
+`TestAChangeUnderAKeptETagIsNoticedWhenAHashIsDroppedInMidSync` is expected to fail.

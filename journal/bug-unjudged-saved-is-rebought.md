@@ -15,7 +15,8 @@ With the right hash, 12 peers that had saved about 3,000 chunks of 3,600 each bo
 `TestDroppingAHashInMidSyncKeepsWhatWasSaved` fails without it, and `TestAFlipThatWasSavedUnderADroppedHashReachesNoCopy` guards it.
 
 **Cost.** Time, and an uneven bill, on such a night alone. A piece that its readers keep private is read by another peer, after some patiences. With a wrong hash, 12 peers took 14 to 29 s where they took 4, and 64 took 28 to 60 s
-where they took 16. The fleet paid up to 8% more, and the worst peer up to half as much again. With the right hash, a peer that had saved nothing paid 1,072 where it would have paid 608. The file is hashed once more.
+where they took 16. With 7 of 24 dead it was 125 s where it had been 8. The fleet paid up to 8% more, and the worst peer up to half as much again. With the right hash, a peer that had saved nothing paid 1,072 where it would have paid 608. The file is hashed once more.
+It also widens [kept-etag-hides-change](bug-kept-etag-hides-change.md). If the file has meanwhile changed only in saved chunks, and has kept an ETag that does not look like an mtime, peers say done with the old bytes. To buy those again had shown the change.
 
 **Tried.** To hold the next job to the hash that was taken away, as a weak sum. The case above then bought nothing again. But a hash is mostly taken away because it is wrong. One peer of four was given a wrong one for
 a moment, and told it to the rest: all four failed, and each bought 36 sound, saved chunks again, where they now finish and buy none. That is worse, so it was taken out.

@@ -381,7 +381,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [turned-current-stays-done](bug-turned-current-stays-done.md): An agent was shown as done while its `current` led elsewhere
 - [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it (open)
 - [lost-receipt-rebuys-copy](bug-lost-receipt-rebuys-copy.md): One bad block in the receipt had a whole sound copy bought again (open in part)
-- [hook-removes-version-rebuys](bug-hook-removes-version-rebuys.md): A hook that removed its version and failed had it bought without end
+- [hook-removes-version-rebuys](bug-hook-removes-version-rebuys.md): A hook that removed its version and failed had it bought without end (open in part)
 - [tree-absent-without-exchange](bug-tree-absent-without-exchange.md): On a disk that cannot exchange two folders, a tree is absent for a moment (open)
 - [move-keeps-half-index](bug-move-keeps-half-index.md): A folder that was moved while the hook ran kept half an index, on record as a success
 - [vault-link-to-parent-hangs](bug-vault-link-to-parent-hangs.md): A loop of links out of a folder of `mete vault` made `get` retry without end

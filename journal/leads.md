@@ -34,6 +34,9 @@ To fail instead would let one file that cannot be deleted stop every later versi
 **A hidden link to a file that keeps changing, such as a log, makes each seal stale.** The vault serves that file, so it is part of the tree, and any file that changes does the same. Leaving it out unasked was
 [a bug](bug-dropped-link-loses-hidden.md). Have the vault deny it, and seal with `--skip-denied-links`.
 
+**`mete fleet rekey` on a full disk retires the old key before it fails.** It exits with 1, and the roster is unchanged, so it names a key that is now in `retired/`. Nothing is lost, and the same command mends it once there is room.
+That was run on a full tmpfs, with no room for the new key, and with room for that but not for the roster. `TestAnInterruptedRekeyCanBeRunAgain` covers the second.
+
 ## Leads of the outside tests of 0790001
 
 | Lead | What became of it |

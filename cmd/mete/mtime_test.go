@@ -85,6 +85,34 @@ func TestAChangeThatTheVaultDoesNotShowIsNoticed(t *testing.T) {
 	}
 }
 
+// Only chunks that were saved change, so the hash that was taken away bears out the old bytes.
+func TestAChangeUnderAKeptETagIsNoticedWhenAHashIsDroppedInMidSync(t *testing.T) {
+	t.Parallel()
+	monday := text("monday", bigChunks)
+	s := &shop{site: newSite(t, 1), etags: map[string]string{"big": `"kept"`}, files: map[string][]byte{"big": monday}}
+	get := []string{"get", s.host() + "/ref/big", "--read-twice=always"}
+	s.allow(bigChunks * 3 / 4)
+	s.start("p0", append(get, "--sha256", fmt.Sprintf("%x", sha256.Sum256(monday)))...)
+	s.peers["p0"].await(t, `"event":"saved"`, 1)
+	s.peers["p0"].kill()
+
+	tuesday := bytes.Clone(monday)
+	for _, chunk := range savedChunks(s.peers["p0"]) {
+		tuesday[chunk*chunkSize] ^= 1
+	}
+	s.set("big", tuesday)
+	s.allow(-1)
+	s.start("p0", get...)
+	s.peers["p0"].exits(t, 0)
+	got, err := os.ReadFile(filepath.Join(s.dir, "out", "p0"))
+	check(t, err)
+	var broken error
+	if bytes.Equal(got, monday) {
+		broken = errors.New("done, with the bytes from before the change")
+	}
+	knownbug.Expect(t, "kept-etag-hides-change", broken)
+}
+
 func TestAListOfChecksumsThatLacksAFileSaysWhatToAdd(t *testing.T) {
 	s := newWebServer(t, 1)
 	line := func(name, data string) string { return fmt.Sprintf("%x  %s\n", sha256.Sum256([]byte(data)), name) }

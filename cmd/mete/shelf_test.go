@@ -77,3 +77,22 @@ func TestAHookThatRemovesItsVersionAndFailsIsNotRunWithoutEnd(t *testing.T) {
 	}
 	s.mustHold("current/a", []byte("a"))
 }
+
+// The hook's job takes the version away, in one step, only once the hook has failed. It then looks like anybody else's doing.
+func TestAHookWhoseJobRemovesItsVersionLaterIsNotRunWithoutEnd(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("a"))
+	billed := s.meter()
+	agent := s.startAgent("--trust-mtime", "--hook", `(until rm go 2>/dev/null || [ ! -e hosts ]; do sleep 0.05; done; mv "$1" "gone$$") & false`)
+	const outcome, barred = `the hook failed|is not run again`, "is not run again"
+	agent.await(t, outcome, 1)
+	for run := 2; run <= 4 && !bytes.Contains(agent.output(), []byte(barred)); run++ {
+		check(t, os.WriteFile(filepath.Join(s.dir, "go"), nil, 0o644))
+		agent.await(t, outcome, run)
+	}
+	var broken error
+	if billed.Load() > 3 {
+		broken = fmt.Errorf("the file was bought %d times", billed.Load())
+	}
+	knownbug.Expect(t, "hook-removes-version-rebuys", broken)
+}
