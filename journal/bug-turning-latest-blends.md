@@ -6,8 +6,10 @@ After the last read `/latest/` turned to another release. `get` said done with a
 **Found by.** A tester of the fixes of [cached-overwrite-blends](bug-cached-overwrite-blends.md).
 
 **Cause.** Only the last listing speaks for a small file in a crowded folder. That is now of the other release, so `source.Overwritten` takes the file for one that is redirected apart from its folder, and skips it.
-The folder that it was read from is listed too only if that is on another host.
+The folder that it was read from was listed too only if that was on another host.
 
-**Open.** It was found too late to mend. To compare the path as well as the host would have that folder listed. A hash or a seal shows the blend, and a URL that names the release prevents it.
+**Fix.** The path and the query count as well as the host.
 
-**Test.** `TestAnOverwriteInACrowdIsSeenThoughLatestThenLeadsToAnotherRelease` is expected to fail.
+**Cost.** One more listing of each crowded folder after such a turn, or a minute if that keeps failing. If the old release is gone by then, no listing speaks for it, as for a dead mirror.
+
+**Test.** `TestAnOverwriteInACrowdIsSeenThoughLatestThenLeadsToAnotherRelease` fails without the fix.

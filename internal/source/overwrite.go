@@ -289,9 +289,9 @@ func Overwritten(ctx context.Context, src Source, files []dataset.File, folder [
 			changed, err = append(changed, n), naming(u, differs)
 		}
 	}
-	for _, w := range s.witnesses.Range { // the listing may have been led to another mirror than the reads were
+	for _, w := range s.witnesses.Range { // the listing may have been led to another mirror or release than the reads were
 		mirror, read := w.(*witness).sparedOf(files, folder)
-		if len(read) == 0 || mirror.Host == at.Host {
+		if len(read) == 0 || mirror.Host == at.Host && objectAt(mirror) == objectAt(at) {
 			continue
 		}
 		listed, failure := Insist(ctx, func() (map[string]entry, error) {

@@ -75,7 +75,9 @@ func TestAnOverwriteThatACacheHidesIsSeenWithNoListing(t *testing.T) {
 func TestAnOverwriteInACrowdIsSeenThoughLatestThenLeadsToAnotherRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := cachedFile{at: "/latest/", path: "/ref/a", written: 90 * time.Second, others: crowd, released: true}
-		knownbug.Expect(t, "turning-latest-blends", blended(c.read(t)))
+		if kept, err := c.read(t); !errors.Is(err, ErrChanged) || slices.Contains(kept, 2) {
+			t.Errorf("kept %d bytes, with the error %v", len(kept), err)
+		}
 	})
 }
 
