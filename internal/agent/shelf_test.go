@@ -56,3 +56,31 @@ func TestAnAgentGoesOnWhereItsVersionsLinkIsTurnedTo(t *testing.T) {
 	}
 	knownbug.Expect(t, "moved-link-dangles-current", s.rejoin())
 }
+
+// The agent died before it had switched to the second version, and the third found the disk full.
+func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T) {
+	s, err := openShelf(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	old, inUse := version{1, "aaaaaaaaaaaa", "01234567"}, version{2, "bbbbbbbbbbbb", "01234567"}
+	unswitched, working := version{3, "cccccccccccc", "01234567"}, version{4, "dddddddddddd", "01234567"}
+	for _, v := range []version{old, inUse, unswitched} {
+		if err := os.MkdirAll(s.path(v), 0o755); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := s.setCurrent(inUse); err != nil {
+		t.Fatal(err)
+	}
+	for _, inherited := range []bool{false, true} {
+		if err := s.prune(t.Context(), 1, working, version{}, inherited, store.Policy{}); err != nil {
+			t.Fatal(err)
+		}
+		if !gone(s.path(old)) || gone(s.path(inUse)) || gone(s.path(unswitched)) != inherited {
+			left, _ := s.versions()
+			t.Errorf("with inherited %t, it left %v", inherited, left)
+		}
+	}
+}
