@@ -24,8 +24,8 @@ which must be waited for, so there the flag is named in each warning. A tree who
 `TestADenialThatPassesLeavesNoListingToACacheThatGivesNoSign` is expected to fail.
 
 A server that always fails on the parameter is waited for without end, unless the flag is given (fresh-query-always-fails). So is a tree with no seal whose files alone fail on it, as the seal is asked for so.
-There a look that began in mid-upload never ends either, even once a seal has come that was made without `--from` (found by a tester of the fixes). That seal does not fit the old listing,
-and the tree is listed again only after the request that fails. `TestALookThatWaitsPastCachesSeesTheRestOfAnUpload` is expected to fail.
+There a look that began in mid-upload once never ended either, even when a seal had come that was made without `--from` (found by a tester of the fixes). That seal did not fit the old listing,
+and the tree was listed again only after the request that fails. Now that comes first (`TestALookThatWaitsPastCachesSeesTheRestOfAnUpload`).
 After a 429, or a redirect to a host that is down, the warnings do not name the flag.
 A vault that is down behind a cache gives the same answers for as long as it is down: to list without the parameter is the bug above, and to give up fails a night that waiting would save.
 One case of `TestAServerThatMindsAQueryIsListedWithout` is expected to fail, as is `TestATreeIsNotWaitedForBecauseItsFilesFailOnAQuery`.

@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/knownbug"
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/store"
@@ -127,12 +125,8 @@ func TestALookThatWaitsPastCachesSeesTheRestOfAnUpload(t *testing.T) {
 		}}
 		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
 		defer cancel()
-		var broken error
-		if l, err := Glance(ctx, v, Terms{ChunkSize: 1000}, slog.New(slog.DiscardHandler)); ctx.Err() != nil {
-			broken = errors.New("the look went on for a day")
-		} else if err != nil || l.Seal == nil {
+		if l, err := Glance(ctx, v, Terms{ChunkSize: 1000}, slog.New(slog.DiscardHandler)); err != nil || l.Seal == nil {
 			t.Fatalf("it found no seal: %v", err)
 		}
-		knownbug.Expect(t, "fresh-query-always-fails", broken)
 	})
 }
