@@ -153,3 +153,16 @@ func TestAnAgentWhoseVaultNeverStandsStillIsPostponed(t *testing.T) {
 		t.Errorf("it does not sync what has stood still: %v", err)
 	}
 }
+
+func TestAnEmptySeedFileDoesNotPutAWithdrawnSeedBack(t *testing.T) {
+	files := []string{"new", "", "new", "old"}
+	a := &agent{Config: Config{Every: time.Millisecond, Load: func(context.Context) (_ node.Config, terms node.Terms, err error) {
+		if terms.Seed, files = files[0], files[1:]; terms.Seed == "" {
+			err = errors.New("the seed file is empty")
+		}
+		return node.Config{}, terms, err
+	}}}
+	if !a.awaitSeed(t.Context(), &sighting{terms: node.Terms{Seed: "old"}}) || len(files) > 0 {
+		t.Errorf("it went on before the file had %q", files)
+	}
+}
