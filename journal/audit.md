@@ -31,6 +31,10 @@ Weeks have no liars, partitions, dead peers or agents, and at most 12 peers. A w
 
 ## Where it stands
 
+**The audit from seed 43000 at 6e1bfd7 passed.** The six commands of `cmd/audit/all.sh` ran once each, one after another, on 32 idle cores: 200 fleets and 40 weeks with every fault staged, and five fleets of 800.
+Later commits change the agent, the look and the sources, and not the protocol. At 2b0eb1c, **one of 20,000 new simulated nights [failed](bug-pestering-delays-blame.md)** (from 510000000).
+2,000 with no fast path (520000000) and 2,000 with a hostile one (530000000) passed.
+
 **`cmd/audit/all.sh 42000` at 3e77f07, alone on the machine, failed in one fleet of 245, by the checker's own fault.** It ran once.
 
 | Run at 3e77f07 | Result |

@@ -8,6 +8,6 @@
 
 **Fix.** A version that is newer than the one in use stays until the working one has inherited.
 
-**Cost.** If the disk is too full even for that, the agent waits for room, where it used to make some and pay again.
+**Cost.** If the disk is too full even for that, the agent waits for room, where it used to make some and pay again. A tester saw that with no byte free, also where there was nothing to inherit; 100 kB ended it. With `--keep 2` it always waited.
 
 **Test.** `TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom` fails without the fix. On a real full disk the agent now reads only the two bytes that are new.

@@ -378,6 +378,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended
 - [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (open in part)
 - [turning-latest-blends](bug-turning-latest-blends.md): A redirect that turned to another release hid an overwrite in a crowded folder
+- [pestering-delays-blame](bug-pestering-delays-blame.md): Liars that pester thin links delay the blame of a wrong checksum (open)
 - [full-disk-prunes-unswitched](bug-full-disk-prunes-unswitched.md): A full disk had a version pruned that the next had yet to inherit from
 - [turned-current-stays-done](bug-turned-current-stays-done.md): An agent was shown as done while its `current` led elsewhere
 - [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it (open)

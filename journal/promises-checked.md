@@ -19,6 +19,10 @@ minutes, on new seeds and a busy machine. Its self-test caught all 50 planted vi
 | 0e5050d | 243998000 | 119 | 464 | 5,128 | 4,103 | 193 | 477,429 | 1 | 0 |
 | c41cdf9 | 249080000 | 114 | 439 | 4,613 | 3,656 | 176 | 444,761 | 0 | 0 |
 | 3e77f07 | 253997000 | 134 | 533 | 5,274 | 4,112 | 192 | 498,919 | 0 | 0 |
+| 6293f17 | 287328000 | 71 | 271 | 2,662 | 2,045 | 105 | 322,531 | 1 | 0 |
+| 6e1bfd7 | 291982000 | 65 | 256 | 3,259 | 2,456 | 80 | 383,290 | 2 | 0 |
+| 2b0eb1c | 293050000 | 77 | 318 | 3,829 | 2,844 | 122 | 445,507 | 1 | 0 |
+| 62d3a91 | 294304000 | 69 | 287 | 3,348 | 2,541 | 114 | 272,795 | 1 | 0 |
 
 The alarm at a34e16a came of how the check was launched: a paused agent got SIGHUP when the tester's shell ended. A developer's run of five minutes at
 1fd57f3 broke P13 in one fleet of 24, which was [second-done-lacks-saved](bug-second-done-lacks-saved.md).
@@ -34,6 +38,15 @@ and forgets the fresh reads of a damaged file. A second reader found it right, a
 **The runs at 1606765 and 0e5050d failed,** again with no wrong copy and no loss. At the first, P19 broke as before (242792091), and P28 in seed 242792051, which was [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md).
 At the second, P14 in seed 243998099 was the judge's kept read; the corrected judge passes that record. The self-test at 1606765 missed one of its 50 plants, that of P26. Its record is gone, but in eight new ones
 the judge named that plant P6 whenever it fell on a restarted peer. `bugs/run` went as at e9fd80d. A stranger then ran the demo, the three hosts, three nights of agents behind nginx and seven Slurm jobs, and each worked as written.
+
+**The runs at 6293f17 and 6e1bfd7 failed,** with no wrong copy and no loss, and their testers traced each alarm to the check. P22 in seed 287328008 was one chunk: the vault noted a request of an abandoned job 0.2 s after the next had started.
+The record is clean with that line moved. P14 in 291982019 was the judge's kept read, and P7 in 291982023 its late note of damage. At 6e1bfd7 a stranger ran the demo, the three hosts, three nights behind nginx and two Slurm jobs, and each worked as written.
+
+**The run at 2b0eb1c failed by mete's doing.** P7 in seed 293050029 was [full-disk-prunes-unswitched](bug-full-disk-prunes-unswitched.md), since mended. P14 in the same fleet was the judge's kept read.
+
+**The last run, at 62d3a91, failed too,** on P14 in seed 294304059, with no wrong copy and no loss. That was the judge's kept read once more, and the corrected judge passes the record. Seed 293050029 raised nothing there.
+
+The check's proxy never reports a refused port, so it does not try the rules for leaving that rest on refusals.
 
 **A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs.md) in it. So it went with de096ca. The check aims no liars, uses no real web
 server, and mixes no `--linger` into a fleet.
@@ -53,12 +66,13 @@ Nor could disk-damage-is-published, whose script opened a log before its shell h
 
 At 3e77f07, 95 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement held, at 45 MiB. The self-test and `edges.sh` held.
 The check of wiped-peer-crawls passed on its simulated nights alone, there and at 1606765: its real fleet did not draw the night that it needs, which the check allows.
+So it went at 6293f17, 6e1bfd7, 2b0eb1c and 62d3a91, where the replacement held at 47 to 54 MiB.
 
 ## 800 peers, to the last exit
 
 At ce5b46a, 800 real peers with no `--linger` and no fault fetched 8 MB, once each under the crash, seal and checksum rules. Every copy was exact, and every
 process exited with 0. The last was done after 10 to 14 s, and left after 40 to 42.
-At e9fd80d it went the same, and the last left after 33 to 37 s. So it did at 0b7dbf6, after 33 to 38 s.
+At e9fd80d it went the same, and the last left after 33 to 37 s. So it did at 0b7dbf6, after 33 to 38 s, and at 2b0eb1c, after 34 to 39.
 
 ## The simulator, and 300 nights
 

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"testing"
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 )
 
 // Off, since a smaller night of the same kind always runs. Give it after a change to the visits. See
@@ -68,4 +70,17 @@ func TestOwnReadsDoNotKeepVisitsTooShortForLongLinks(t *testing.T) {
 		},
 		Liars: []int{5, 8, 9, 13, 14, 16, 20, 23, 24, 27, 28, 31, 34}, Attacks: []string{"tease", "flip-bit"}, Limit: 15 * time.Minute,
 	})
+}
+
+// Nine liars of 36 pester every peer over links of 36 kB/s.
+func TestAWrongChecksumIsBlamedInTimeThoughLiarsPester(t *testing.T) {
+	if raceDetector {
+		t.Skip("it would take minutes, and a night has one goroutine")
+	}
+	t.Parallel()
+	r := Run(Draw(510012541, 0))
+	if r.Err != nil && !errors.Is(r.Err, ErrStuck) {
+		t.Fatal(r.Err)
+	}
+	knownbug.Expect(t, "pestering-delays-blame", r.Err)
 }
