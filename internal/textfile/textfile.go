@@ -1,0 +1,28 @@
+// Package textfile decodes the text files that people write for mete: lists of hosts and checksums, seeds and credentials.
+//
+// They are UTF-8, unless a byte order mark says that they are UTF-16. The mark is never part of the text.
+package textfile
+
+import (
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// NewReader returns r's text as UTF-8, without a byte order mark.
+// Text that has no mark passes unchanged, since a file's name need not be valid UTF-8.
+func NewReader(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+}
+
+// Read returns a file's text, as NewReader decodes it.
+func Read(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(NewReader(f))
+}
