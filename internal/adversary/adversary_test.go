@@ -17,6 +17,7 @@ import (
 	"mete/internal/order"
 	"mete/internal/quorum"
 	"mete/internal/sim"
+	"mete/internal/testsize"
 	"mete/internal/wire"
 )
 
@@ -42,6 +43,8 @@ func holdHonest(c *sim.Config, until time.Duration) {
 // The simulator's checkers judge each night: exact copies, no forgery relayed
 // where it could be told, no honest peer convicted, and reads within their bounds.
 func TestHonestPeersOutlastEveryAttack(t *testing.T) {
+	testsize.OnlyFull(t) // TestEveryAttackOnASmallFleet, in sim, is its small size
+	t.Parallel()
 	caught := []string{"flip-bit", "forge-all", "collude", "one-at-a-time", "single-victim", "equivocate", "accuse"}
 	for n, name := range append(adversary.Names(), adversary.Mixed, adversary.All) {
 		t.Run(name, func(t *testing.T) {
@@ -67,6 +70,8 @@ func TestHonestPeersOutlastEveryAttack(t *testing.T) {
 // An attack that changed nothing would pass the test above too. Some need a night that
 // brings the backstop on, so here the vault is down at first.
 func TestEveryAttackLeavesAMarkAndReplays(t *testing.T) {
+	testsize.OnlyFull(t)
+	t.Parallel()
 	course := func(name string) uint64 {
 		c := night(1, job.Quorum, 32, name)
 		c.Faults = []sim.Fault{{Kind: sim.Outage, At: 300 * time.Millisecond, For: 30 * time.Second}}
@@ -87,7 +92,8 @@ func TestEveryAttackLeavesAMarkAndReplays(t *testing.T) {
 
 // Honest peers hear the forgers first, so the forgeries are surely taken.
 func TestBuriedForgeriesConvictTheirSigners(t *testing.T) {
-	for seed := range uint64(10) {
+	t.Parallel()
+	for seed := range testsize.Pick[uint64](1, 10) {
 		c := sim.Quiet(seed, job.Checksum, 12, 4*334)
 		c.PieceChunks, c.Attacks = 4, []string{"bury", "squat"}
 		c.Liars = rand.New(rand.NewPCG(seed, 0)).Perm(c.Peers)[:2]
@@ -120,6 +126,7 @@ func exposed(j *job.Job, liars []int) bool {
 }
 
 func TestTheRiskIsReal(t *testing.T) {
+	testsize.OnlyFull(t)
 	t.Parallel()
 	const jobs, risk = 120, 0.25
 	chances, wins := 0, 0

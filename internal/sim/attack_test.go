@@ -6,6 +6,7 @@ import (
 
 	"mete/internal/adversary"
 	"mete/internal/job"
+	"mete/internal/testsize"
 )
 
 // The checkers hold every one of these nights to exact copies, finishing, the bill and the
@@ -18,8 +19,8 @@ func underEachRule(t *testing.T, name string, peers int, then func(*testing.T, *
 	t.Parallel()
 	for _, rule := range rulesWithLiars {
 		t.Run(string(rule), func(t *testing.T) {
-			if raceDetector && (peers > 16 || rule != job.Checksum) {
-				t.Skip("it would take long, and a night has one goroutine")
+			if peers > 16 || testsize.Race && rule != job.Checksum {
+				testsize.OnlyFull(t)
 			}
 			t.Parallel()
 			r := run(t, named(t, name, 1, rule, peers))
@@ -49,9 +50,7 @@ func TestAnAttackReplaysExactly(t *testing.T) {
 
 // It takes 32 liars to fill a peer's places.
 func TestSquattersKeepNobodyOut(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the fleet is large")
-	}
+	testsize.OnlyFull(t)
 	underEachRule(t, "squat", 86, nil)
 }
 
@@ -73,18 +72,15 @@ func TestAPeerThatIsAloneWithLiarsDoesNotBloat(t *testing.T) {
 
 // A smaller fleet's ceiling is the whole dataset.
 func TestAnAimedDelayStaysUnderTheCeiling(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("the fleet is large")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	run(t, named(t, "aimed-delay", 1, job.Checksum, 96))
 }
 
 // Each stands for a class: liars that only take, that only promise, and that feed the fleet at their own pace.
 func TestABadNightTakesUnderTwoFloors(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("the fleet is large")
-	}
+	t.Parallel()
+	testsize.OnlyFull(t)
 	for _, name := range []string{"glutton", "withhold", adversary.All} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/testsize"
 	"mete/internal/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 // alone is a named night with no fast path.
 func alone(t *testing.T, name string, rule job.Rule, peers int) Config {
 	t.Helper()
-	if t.Parallel(); raceDetector {
+	if t.Parallel(); testsize.Race {
 		t.Skip("it would take long, and a night has one goroutine")
 	}
 	return None.In(func(seed uint64) Config { return named(t, name, seed, rule, peers) })(1)
@@ -73,6 +74,7 @@ func lastToCome(c *Config, paused int) (late int, awake []int) {
 
 // Were any vouch to pay a debt, the liars' would open the latecomer's gate.
 func TestJunkVotesOpenNoGate(t *testing.T) {
+	testsize.OnlyFull(t)
 	c := alone(t, "junk-votes", job.Quorum, 48)
 	c.Declaration.Risk, c.LinkRate = 1e-2, 10*c.LinkRate
 	late, _ := lastToCome(&c, len(c.Liars))
@@ -84,6 +86,7 @@ func TestJunkVotesOpenNoGate(t *testing.T) {
 // Were forgeries dropped once found out, they would go missing one by one, and each open the gate.
 // One honest peer tells the latecomer the true roots, but its pieces are held up.
 func TestForgeriesThatAreFoundOutOpenNoGate(t *testing.T) {
+	testsize.OnlyFull(t)
 	c := alone(t, "smuggle", job.Checksum, 24)
 	c.LinkRate *= 10
 	late, awake := lastToCome(&c, len(honest(&c))-2)

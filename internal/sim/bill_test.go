@@ -10,6 +10,7 @@ import (
 	"mete/internal/adversary"
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/testsize"
 )
 
 // The aim is a small factor of a share, plus a logarithm. With liars and no hash no protocol can meet it: see docs/security.md.
@@ -38,9 +39,8 @@ func TestAReaderOfAFlippedBitIsNotTakenForALiar(t *testing.T) {
 
 // overTheAim plays a night under the checksum rule, and says how the worst bill by the vault's meter passes the aim.
 func overTheAim(t *testing.T, seed uint64, peers int, delay time.Duration) error {
-	if t.Parallel(); testing.Short() || raceDetector {
-		t.Skip("a large fleet")
-	}
+	testsize.OnlyFull(t)
+	t.Parallel()
 	night, err := Named("aim", job.Checksum, peers)
 	if err != nil {
 		t.Fatal(err)

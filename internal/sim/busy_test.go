@@ -4,13 +4,12 @@ import (
 	"testing"
 
 	"mete/internal/job"
+	"mete/internal/testsize"
 )
 
 // Nobody fails on these nights, so the fleet should read about what it does on a quiet one.
 func TestALateFleetReadsNoMore(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would take long, and a night has one goroutine")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	for _, rule := range []job.Rule{job.Crash, job.Quorum} {
 		quiet := run(t, named(t, "quiet", 1, rule, 32)).Copies()

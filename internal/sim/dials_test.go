@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/testsize"
 	"mete/internal/wire"
 )
 
@@ -28,6 +29,7 @@ func TestPeersKeepTheirNeighboursUntilTheyCanDialOthers(t *testing.T) {
 // A latecomer's whole region lies: its neighbours there offer everything, and drip. Its first dials have
 // reached finished peers abroad, and no later one connects.
 func TestOffersThatAreNotKeptDoNotHideNeighboursAbroad(t *testing.T) {
+	testsize.OnlyFull(t)
 	t.Parallel()
 	const late = time.Minute
 	for _, rule := range []job.Rule{job.Checksum, job.Seal, job.Quorum} {

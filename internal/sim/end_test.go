@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/testsize"
 )
 
 // atTheEnd is a drawn night with nothing in it that would excuse the fleet from leaving. Its faulty peers
@@ -44,10 +45,7 @@ func atTheEnd(seed uint64) Config {
 
 func TestFaultsAtTheEndOfANight(t *testing.T) {
 	t.Parallel()
-	count := uint64(100)
-	if testing.Short() || raceDetector {
-		count = 3
-	}
+	count := testsize.Pick[uint64](3, 100)
 	Sweep(t.Context(), 1, count, atTheEnd, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if r.Err != nil {
 			t.Errorf("%v\n%v", r.Err, c)

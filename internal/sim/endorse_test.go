@@ -9,6 +9,7 @@ import (
 
 	"mete/internal/adversary"
 	"mete/internal/job"
+	"mete/internal/testsize"
 	"mete/internal/wire"
 )
 
@@ -40,6 +41,7 @@ func lateNight(seed uint64, attacks ...string) (c Config, late []int) {
 }
 
 func TestLatecomersOutlastEveryAttackOnEndorsement(t *testing.T) {
+	t.Parallel()
 	for _, name := range endorsers {
 		t.Run(name, func(t *testing.T) {
 			seeds(t, 2, func(t *testing.T, seed uint64) {
@@ -123,18 +125,14 @@ func TestDrawnNightsOfAttacksOnEndorsement(t *testing.T) {
 
 // A peer with a downlink of 4 kB/s starts over. It looks silent, so everyone calls it, and their pulses leave no room for pieces.
 func TestPulsesDoNotFillAThinDownlink(t *testing.T) {
-	if raceDetector {
-		t.Skip("one goroutine, and slow")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	run(t, drawEndorsed(220001362))
 }
 
 // An attack that changed nothing would pass the tests above too.
 func TestEveryAttackOnEndorsementLeavesAMark(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would only be slow, as a night has one goroutine")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	idle, _ := lateNight(0, "silent")
 	harmless := run(t, idle).Fingerprint

@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/testsize"
 )
 
 // Off, since a smaller night of the same kind always runs. Give it after a change to the visits. See
@@ -16,9 +17,7 @@ var longLinks = flag.Bool("long-links", false, "also play the night of seed 1281
 
 // It takes a quorum for every piece to blame the checksum, with the faulty silent and six seconds to a round trip.
 func TestAWrongChecksumIsBlamedOverLongLinks(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would take minutes, and a night has one goroutine")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	c := Quiet(0, job.Checksum, 24, 192)
 	c.WrongHash, c.Patience, c.Regions, c.Near, c.Far = true, 0, 2, 500*ms, 3*time.Second
@@ -52,9 +51,7 @@ func TestAWrongChecksumIsBlamedOverLongLinksInABadNight(t *testing.T) {
 
 // Seed 41100258 drew this night. Each pass of the fast path reads a little, and a visit needs a limit of 16 s.
 func TestOwnReadsDoNotKeepVisitsTooShortForLongLinks(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would take minutes, and a night has one goroutine")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	run(t, Config{
 		Seed: 41100258, Peers: 35, Regions: 5, Zones: 1, Rule: job.Checksum,
@@ -74,9 +71,7 @@ func TestOwnReadsDoNotKeepVisitsTooShortForLongLinks(t *testing.T) {
 
 // Nine liars of 36 pester every peer over links of 36 kB/s.
 func TestAWrongChecksumIsBlamedInTimeThoughLiarsPester(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would take minutes, and a night has one goroutine")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	r := Run(Draw(510012541, 0))
 	if r.Err != nil && !errors.Is(r.Err, ErrStuck) {

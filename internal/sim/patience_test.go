@@ -22,6 +22,7 @@ func TestALongPatienceIsKept(t *testing.T) {
 
 // With one peer behind, the others lack so little that they would once wait only a quarter of their patience.
 func TestALongPatienceIsKeptForTheLastPieces(t *testing.T) {
+	t.Parallel()
 	for _, rule := range []job.Rule{job.Crash, job.Seal, job.Checksum, job.Quorum} {
 		t.Run(string(rule), func(t *testing.T) {
 			seeds(t, 2, func(t *testing.T, seed uint64) {

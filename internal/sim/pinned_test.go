@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/testsize"
 )
 
 // Each of these is a drawn night that once failed, as it was drawn then. What a seed draws changes with
@@ -179,9 +180,7 @@ func TestAPeerThatWaitsToLeaveKeepsItsLinkToASuspect(t *testing.T) {
 
 // Each of a peer's neighbours opened piece after piece for it, which filled its 2 kB/s.
 func TestThinDownlinksAreNotDrownedByOpenings(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would take minutes, and a night has one goroutine")
-	}
+	testsize.OnlyFull(t)
 	t.Parallel()
 	run(t, Config{
 		Seed: 236023, Peers: 41, Regions: 3, Zones: 2, Rule: job.Checksum,
@@ -265,7 +264,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{417589, 551425, 713928, 715821, 1215929, 60014762, 60065464, 200073429, 70078611} {
 		nights = append(nights, drawPassing(seed, 0))
 	}
-	if !raceDetector { // it would take minutes
+	if testsize.Full {
 		nights = append(nights, Draw(236023, 0))
 	}
 	for _, c := range nights {

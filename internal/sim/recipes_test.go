@@ -10,6 +10,7 @@ import (
 // Pieces that come as recipes set a pace that no link can keep up once the rest comes raw, and
 // the other way round. Neither is a stall. With a checksum, pieces are fetched roughly in order.
 func TestRecipesThatRunOutAreNoStall(t *testing.T) {
+	t.Parallel()
 	for _, rule := range []job.Rule{job.Crash, job.Checksum} {
 		for _, cheapFirst := range []bool{true, false} {
 			t.Run(fmt.Sprint(rule, cheapFirst), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"mete/internal/adversary"
 	"mete/internal/job"
 	"mete/internal/order"
+	"mete/internal/testsize"
 )
 
 // Each of these is a night that once failed; journal/simulator.md has the stories.
@@ -185,9 +186,7 @@ func TestNobodyLeavesBeforeTheLastFarewellIsOut(t *testing.T) {
 
 // Claims and the offers of them are several times the data here, and one link's window is seconds of a thin downlink.
 func TestThinDownlinksAreNotDrownedByClaims(t *testing.T) {
-	if raceDetector {
-		t.Skip("it would take minutes, and a night has one goroutine")
-	}
+	testsize.OnlyFull(t)
 	seeds(t, 2, func(t *testing.T, seed uint64) {
 		c := Quiet(seed, job.Checksum, 64, 0)
 		c.Files[0].Size, c.ChunkSize, c.Regions, c.LinkRate, c.VaultRate = 256*200, 200, 3, 5e6, 2

@@ -12,6 +12,7 @@ import (
 	"mete/internal/job"
 	"mete/internal/order"
 	"mete/internal/protocol/verify"
+	"mete/internal/testsize"
 	"mete/internal/wire"
 )
 
@@ -28,8 +29,10 @@ func run(t *testing.T, c Config) *Result {
 // seeds runs a test on the first few seeds.
 func seeds(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) {
 	t.Parallel()
-	if raceDetector {
+	if testsize.Race {
 		count = 1 // a night has one goroutine, so more would only cost time
+	} else if !testsize.Full {
+		count = min(count, 2)
 	}
 	for seed := range count {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { test(t, seed) })
@@ -38,10 +41,7 @@ func seeds(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) {
 
 func TestDrawnNights(t *testing.T) {
 	t.Parallel()
-	count := uint64(300)
-	if testing.Short() || raceDetector {
-		count = 25
-	}
+	count := testsize.Pick[uint64](25, 300)
 	var tooLate []uint64
 	Sweep(t.Context(), 1, count, func(seed uint64) Config { return Draw(seed, 0) }, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if r.Err != nil {
@@ -56,10 +56,11 @@ func TestDrawnNights(t *testing.T) {
 }
 
 func TestDrawnNightsWithoutTheFastPath(t *testing.T) {
+	t.Parallel()
 	for fast, count := range map[FastPath]uint64{None: 300, Hostile: 60} {
 		t.Run(string(fast), func(t *testing.T) {
 			t.Parallel()
-			if testing.Short() || raceDetector {
+			if !testsize.Full {
 				count /= 12
 			}
 			nights := fast.In(func(seed uint64) Config { return Draw(seed, 0) })
@@ -73,10 +74,7 @@ func TestDrawnNightsWithoutTheFastPath(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	count := uint64(30)
-	if testing.Short() {
-		count = 3
-	}
+	count := testsize.Pick[uint64](3, 30)
 	seeds(t, count, func(t *testing.T, seed uint64) {
 		a, b := Run(Draw(seed, 0)), Run(Draw(seed, 0))
 		if a.Fingerprint != b.Fingerprint || fmt.Sprint(a.Peers) != fmt.Sprint(b.Peers) {

@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/testsize"
 )
 
 // staleNight has some peers read through a cache that is stale for up to two minutes. They are run again thrice once it is right.
@@ -31,9 +32,8 @@ func staleNight(seed uint64) Config {
 }
 
 func TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight(t *testing.T) {
-	if t.Parallel(); raceDetector {
-		t.Skip("a night has one goroutine, and these would take minutes")
-	}
+	testsize.OnlyFull(t)
+	t.Parallel()
 	for trouble, seeds := range map[string][]uint64{
 		"its convicts made quorums for old bytes":      {1, 4, 31},
 		"it convicted them by a chunk that stood":      {8, 32},
@@ -80,9 +80,8 @@ func unfinishedAfter(t *testing.T, c Config) error {
 }
 
 func TestARerunAfterAStaleCacheBlamesNoHashOfATree(t *testing.T) {
-	if t.Parallel(); raceDetector {
-		t.Skip("a night has one goroutine, and these would take minutes")
-	}
+	testsize.OnlyFull(t)
+	t.Parallel()
 	for ground, seed := range map[string]uint64{
 		"a piece that is being read again":      3,
 		"a file that has yet to be tried again": 88,
@@ -98,9 +97,8 @@ func TestARerunAfterAStaleCacheBlamesNoHashOfATree(t *testing.T) {
 
 // Old reads that are still on its disk set it against the fleet once more. Any change to the core gives a seed another course, so it tries several.
 func TestOneRerunIsEnoughAfterAStaleCache(t *testing.T) {
-	if t.Parallel(); raceDetector {
-		t.Skip("a night has one goroutine, and these would take minutes")
-	}
+	testsize.OnlyFull(t)
+	t.Parallel()
 	var broken error
 	for _, seed := range []uint64{1, 16, 20, 22, 28, 48} {
 		if broken = unfinishedAfter(t, staleTree(seed)); broken != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/testsize"
 )
 
 // The slices are small, so that this job needs many, as one of 40 GB does. The checkers judge each step.
@@ -12,7 +13,7 @@ func TestJunkClaimsDoNotMakeAnyStepLong(t *testing.T) {
 	const peers, liars, pieces = 16, 6, 1500
 	for name, rule := range map[string]job.Rule{"checksum": job.Checksum, "quorum": job.Quorum} {
 		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); raceDetector && rule == job.Quorum {
+			if t.Parallel(); testsize.Race && rule == job.Quorum {
 				t.Skip("it has one goroutine, and would take half a minute")
 			}
 			c := Quiet(1, rule, peers, pieces)

@@ -15,6 +15,7 @@ import (
 	. "mete/internal/protocol/coretest"
 	"mete/internal/protocol/verify"
 	"mete/internal/sim"
+	"mete/internal/testsize"
 	"mete/internal/wire"
 )
 
@@ -217,10 +218,16 @@ func (n *night) unlucky() bool {
 	return false
 }
 
+// small reports whether the fleet is searched in every run of the tests.
+func (f fleet) small() bool { return f.peers*f.pieces <= 4 }
+
 // each searches as many of a fleet's nights as this run has time for.
 func (f fleet) each(t *testing.T, search func(*night) (states int)) {
-	if t.Parallel(); raceDetector {
+	if t.Parallel(); testsize.Race {
 		t.Skip("it would take long, and a search has one goroutine")
+	}
+	if *castings == 0 && !f.small() {
+		testsize.OnlyFull(t)
 	}
 	if max(f.castings, *castings) == 0 {
 		t.Skip("it takes minutes; ask for it with -castings")
@@ -234,6 +241,7 @@ func (f fleet) each(t *testing.T, search func(*night) (states int)) {
 }
 
 func TestSmallFleets(t *testing.T) {
+	t.Parallel()
 	for _, f := range fleets {
 		t.Run(f.String(), func(t *testing.T) { f.each(t, func(n *night) int { return n.search(t) }) })
 	}

@@ -186,6 +186,7 @@ func (n *night) searchVisits(t *testing.T, self, periods int) int {
 }
 
 func TestVisitsInEveryOrder(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		fleet
 		periods int // the first has passed at the start, and reading begins with the third

@@ -1,0 +1,31 @@
+package planted
+
+import "mete/internal/sim"
+
+// These lie outside the core, in the code that reads the vault and writes the disk.
+var outsideTheCore = []mutant{
+	{"recovered bytes believed", "depot/depot.go", "root := d.job.Root(piece, data); d.Holds(", "root := d.SavedRoots(piece, piece+1)[piece]; d.Holds(",
+		"sim.TestDamagedDisksAreRepaired", sim.ErrWrongBytes.Error()},
+	{"the count of reads forgotten", "depot/reading.go", "\td.SetReads(d.Reads())\n", "",
+		"sim.TestRestartsDoNotPassTheCeiling", sim.ErrSavedLost.Error()},
+
+	{"record before data", "store/sync.go",
+		"if err := s.files.sync(s.journal.file); err != nil {\n\t\treturn err\n\t}\n\tif err := s.journal.append(s.encode(&b)); err != nil {",
+		"if err := errors.Join(s.journal.append(s.encode(&b)), s.files.sync(s.journal.file)); err != nil {",
+		"sim.TestPowerLossAtAnyMoment", sim.ErrSavedLost.Error()},
+	{"parts of pieces forgotten", "depot/depot.go", "\td.saveParts()\n", "",
+		"sim.TestPowerLossAtAnyMoment", sim.ErrPaidTwice.Error()},
+
+	{"evidence filed all at once", "node/report.go", "\tn.filing.Lock()\n\tdefer n.filing.Unlock()\n", "",
+		"node.TestConvictionsDoNotTakeAThreadEach", "more threads"},
+	{"a read that is called off keeps nothing", "depot/reading.go", "arrived > 0 {", "false && arrived > 0 {",
+		"depot.TestWhatArrivedOfAnAbandonedReadSurvives", "must read from byte 0"},
+	{"a request abandoned on its way", "source/reader.go", "err != nil && !d.unanswered.Load()", "err != nil",
+		"source.TestAReadThatIsCalledOffEndsWithTheVaultsAnswer", "may be on its way"},
+	{"saved ahead of the vault's answer", "node/disk.go", "d.chunkRanges(d.withhold(saved))", "d.chunkRanges(saved)",
+		"node.TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay", "saved, want"},
+	{"a request sent after it was called off", "source/reader.go", " || d.wanted.Err() != nil {", " {",
+		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
+	{"a rotten receipt disowns the output", "store/receipt.go", "return &receipt{lost: true}, err", "return nil, err",
+		"store.TestALostReceiptSetsTheCopyAside", "mete did not put"},
+}

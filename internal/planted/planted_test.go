@@ -1,0 +1,78 @@
+// Package planted shows that the tests can fail. It plants one known bug at a time in the shipped code,
+// and expects a named test to notice. See journal/simulator.md.
+package planted
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// Off, since it builds the code again for each planted bug, which takes minutes. .ci/run turns it on,
+// and so should whoever changes the core.
+var withMutants = flag.Bool("mutants", false, "break the shipped code in each known way, and expect a test to notice")
+
+// A mutant is a bug planted in one file under internal/, and the test that must catch it.
+type mutant struct {
+	name       string
+	file       string
+	old, new   string
+	test, says string // test is "package.Name"; says is part of its complaint
+}
+
+var mutants = slices.Concat(caughtByAFleet, caughtByOnePeer, caughtByTheSearch, simplerRules, undoneFixes, outsideTheCore)
+
+// TestMutants shows that the checkers bite. It compiles each mutant, so it runs
+// only with: go test ./internal/planted -mutants
+func TestMutants(t *testing.T) {
+	if !*withMutants {
+		t.Skip("it takes a minute or two; ask for it with -mutants")
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			pkg, test, _ := strings.Cut(m.test, ".")
+			cmd := exec.Command("go", "test", "-vet=off", "-tags=full", "-ldflags=-s -w", "-run", "^"+test+"$", "../"+pkg)
+			cmd.Env = append(os.Environ(), "GOFLAGS=-overlay="+m.overlay(t)) // so that it reaches a program that the test builds
+			out, err := cmd.CombinedOutput()
+			if err == nil || !strings.Contains(string(out), m.says) {
+				t.Errorf("%s should have failed with %q, but gave:\n%s", m.test, m.says, out)
+			}
+		})
+	}
+}
+
+// Planting the bugs takes minutes. That each still has its place is seen at once.
+func TestEveryPlantedBugFitsTheCode(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) { m.overlay(t) })
+	}
+}
+
+// overlay returns a file that has the go command compile the mutant in place of the original.
+func (m mutant) overlay(t *testing.T) string {
+	t.Helper()
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	original, err := filepath.Abs(filepath.Join("..", m.file))
+	check(err)
+	source, err := os.ReadFile(original)
+	check(err)
+	if n := strings.Count(string(source), m.old); n != 1 {
+		t.Fatalf("%s has %q %d times; bring this mutant up to date", m.file, m.old, n)
+	}
+	mutated, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+	check(os.WriteFile(mutated, []byte(strings.Replace(string(source), m.old, m.new, 1)), 0o644))
+	text, err := json.Marshal(map[string]any{"Replace": map[string]string{original: mutated}})
+	check(err)
+	check(os.WriteFile(overlay, text, 0o644))
+	return overlay
+}

@@ -1,0 +1,5 @@
+//go:build full
+
+package testsize
+
+const tagged = true

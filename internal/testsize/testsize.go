@@ -1,0 +1,27 @@
+// Package testsize tells a test how large it should be.
+//
+// 'go test ./...' runs the small sizes, and 'go test -tags full ./...' the full ones, as .ci/run does.
+// The tag is off by default because the full sizes take several times the processor time. Give it after
+// a change to the core. See journal/quick-tests.md.
+package testsize
+
+import "testing"
+
+// Full reports whether this run takes the full sizes. Under the race detector they would take hours.
+const Full = tagged && !Race
+
+// Pick returns the size for this run.
+func Pick[T any](small, full T) T {
+	if Full {
+		return full
+	}
+	return small
+}
+
+// OnlyFull skips a test that has no small size, unless this run takes the full sizes.
+func OnlyFull(t testing.TB) {
+	t.Helper()
+	if !Full {
+		t.Skip("this test is large; it runs with -tags full, and without -race")
+	}
+}
