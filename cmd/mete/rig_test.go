@@ -114,17 +114,26 @@ func (p *process) kill() {
 	<-p.ended
 }
 
-var portsTried atomic.Int64
+var (
+	portsTried   atomic.Int64
+	reservations sync.Map // keeps each UDP socket from being closed by the collector
+)
 
-// freeAddress keeps below the ports that the kernel hands out, any of which a
-// connection could take before the peer listens on it.
+// freeAddress returns an address that stays free while its peer is down. The port is below those that the kernel
+// gives to connections, and its UDP twin is held, which tells other runs of these tests that it is taken.
 func freeAddress() string {
 	for {
 		addr := fmt.Sprint("127.0.0.1:", 10000+(int64(os.Getpid())*700+portsTried.Add(1))%20000)
+		reservation, err := net.ListenPacket("udp", addr)
+		if err != nil {
+			continue
+		}
 		if l, err := net.Listen("tcp", addr); err == nil {
 			l.Close()
+			reservations.Store(addr, reservation)
 			return addr
 		}
+		reservation.Close()
 	}
 }
 
