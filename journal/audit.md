@@ -1,7 +1,7 @@
 # The audit
 
 Every test so far was written with the code that it tests. The audit was not: `internal/audit` has its own vault,
-network, recorder and checker, and drives the shipped program. [docs/promises.md](../docs/promises.md) lists what it checks.
+network, recorder and checker, and drives the shipped program. [docs/design/promises.md](../docs/design/promises.md) lists what it checks.
 
 ## Weeks
 
@@ -91,7 +91,7 @@ The draws for the two endorsement rows are scratch code that is not in the repos
 
 - **Memory.** Two reviews took a peer to about 3 GiB, with a stranger's certificate and with liars that ask and do not read. The audit had missed both, since its liars do neither. They are fixed: see [queues-for-liars.md](queues-for-liars.md).
   Liars can still have a slow honest reader cut off, as that page says; the check at 18ff472 saw the same.
-- **Starved fleets read too much,** by suspecting honest peers: see [starved-fleets.md](starved-fleets.md). The outside harness's results are in [performance.md](../docs/performance.md#the-latest-runs-of-the-first-core).
+- **Starved fleets read too much,** by suspecting honest peers: see [starved-fleets.md](starved-fleets.md). The outside harness's results are in [performance-history.md](performance-history.md#the-latest-runs-of-the-first-core).
 - **A called-off read was paid for twice,** and **the audit ran out of descriptors:** see [the check at 69c9e35](#the-check-at-69c9e35).
 - **Pulses filled a thin downlink:** see [the check at 18ff472](#the-check-at-18ff472).
 - `TestPlanIsBorneOut`'s crash cases and `TestThreeNights` were seen to fail at a load average over 600, on 32 cores. The checker did not look into that.
@@ -631,7 +631,7 @@ I first "found" that two pulses could overflow a date and keep the dead alive. T
 Four *guises* in `internal/hostile` now lie in the pulse's new fields, and `FuzzStep` does too. One simulated night in eight with liars has a guise, and so does one liar in four in the audit.
 2,395 such simulated nights passed, and so did 45 s of `FuzzStep`, at a13105a. The field for a swamped peer came later, and gives a liar nothing that silence does not.
 
-Left as they are, and now in [security.md](../docs/security.md#what-liars-can-still-do): liars can run up the bytes between regions, through couriers as they could without; they can keep peers from exiting; and under
+Left as they are, and now in [security.md](../docs/design/security.md#what-liars-can-still-do): liars can run up the bytes between regions, through couriers as they could without; they can keep peers from exiting; and under
 the seal rule their gossip can shorten the patience to its floor. Two more cost only time, and I did not try them. A courier's receipt leaves a moment before the piece is on its disk, so a request
 that came at once would be answered with `Lost`. And `nearQuorum` passes over a quorum that is three quarters convicts, which then waits for a stall to bring more readers.
 

@@ -1,7 +1,7 @@
 # The baseline
 
 `cd9b088`, tagged `baseline`, is the first commit that does the nightly sync from start to finish. All five
-rules are in it. Later versions are measured against it in [docs/performance.md](../docs/performance.md).
+rules are in it. Later versions are measured against it in [journal/performance-history.md](performance-history.md).
 
 Its first runs under the outside harness, once each, on 32 cores with disks on `/dev/shm` and other work on the machine:
 

@@ -1,6 +1,6 @@
 # With only a checksum, a night on which many lie costs many shares (open)
 
-**Showed.** Among 800 real peers of which 300 lied, the worst read [10.5 shares](../docs/performance.md#300-liars-of-800-with-all-attacks-at-once). `mete plan` quotes 12, and with other faults [the audits](audit.md) reached 19.2. The aim is a small factor of a share, plus a logarithm.
+**Showed.** Among 800 real peers of which 300 lied, the worst read [10.5 shares](performance-history.md#300-liars-of-800-with-all-attacks-at-once). `mete plan` quotes 12, and with other faults [the audits](audit.md) reached 19.2. The aim is a small factor of a share, plus a logarithm.
 
 **Found by.** An outside test of 0790001.
 

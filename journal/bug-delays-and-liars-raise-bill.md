@@ -6,7 +6,7 @@ Under a seal it is 9, and with crashes only 7. The aim is a small factor of a sh
 
 **Found by.** A reader of the README, which had the ceiling under "Limits".
 
-**Cause.** A sum does not say which piece is wrong. While it fails, the [level](../docs/protocol.md#the-bill) doubles, and each piece gets more readers. A reader that is cut off may be dead, so the others cannot wait for it.
+**Cause.** A sum does not say which piece is wrong. While it fails, the [level](../docs/design/protocol.md#the-bill) doubles, and each piece gets more readers. A reader that is cut off may be dead, so the others cannot wait for it.
 
 **Tried.** To stop the level at the depth of the planned bad night. Then a piece whose first readers all lie is never read by an honest one: in one of the first 400 drawn nights a peer never finished.
 That trades the bill for the third promise, as `--max-reads` does for whoever chooses it.

@@ -12,7 +12,7 @@ job's name, which is public, and lasts as long as the roster and the version.
 judges that once, by the later of its own clock and the vault's `Date`, and keeps the verdict on its disk until it is done. Under an old
 seed it wants ℓ+1 vouchers, reads no piece for a quorum, and says why. With no seed a job takes ℓ+1 votes if that at most doubles the bill,
 and is refused otherwise. `--trust-orders` does as before; it is part of the job's name, and jobs without it do not reuse what its quorums
-settled. A finished copy serves a new seed as it stands (`node.StoredAs`). [security.md](../docs/security.md#assumptions-that-matter) has
+settled. A finished copy serves a new seed as it stands (`node.StoredAs`). [security.md](../docs/design/security.md#assumptions-that-matter) has
 the argument, and the attacker that is left.
 
 **Cost.** A large fleet with no hash needs a seed each night, or a flag. Fleets of about 40 to 150 with no seed read up to twice as much.

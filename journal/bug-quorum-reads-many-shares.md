@@ -7,7 +7,7 @@ logarithm. At 3e77f07 it read 14.5, which fits the cost of mending [known-reader
 
 **Cause.** If all who read a chunk lie, the honest see just what they would see had the vault held the forgery. So each chunk needs r
 readers with β^r at most the risk, and the logarithm multiplies the share.
-[security.md](../docs/security.md#why-the-quorum-rule-costs-what-it-does) has the proof. It holds for any protocol.
+[security.md](../docs/design/security.md#why-the-quorum-rule-costs-what-it-does) has the proof. It holds for any protocol.
 
 **Fix.** None is possible that keeps the copy exact. A checksum or a seal brings the bill down to about one share. The README says so near
 its top.

@@ -29,7 +29,7 @@ The backstop also rested for longer and longer: see [failed-dials-stretch-backst
 
 **Test.** `TestOffersThatAreNotKeptDoNotHideNeighboursAbroad`, `TestAFinishedPeerStaysWithOneThatItHasFoundAtWork` and
 `TestPeersKeepTheirNeighboursUntilTheyCanDialOthers`, with the simulator's fault `no-dials`. Each fails without its fix, and each fix is a planted bug.
-[docs/performance.md](../docs/performance.md#300-liars-of-800-with-all-attacks-at-once) has every night of 800.
+[journal/performance-history.md](performance-history.md#300-liars-of-800-with-all-attacks-at-once) has every night of 800.
 
 **Tried.** The third fix came first, and alone did not mend it. To ask *any* far neighbour for such pieces, finished or not, took the
 simulated night of all attacks from 1.67 floors to 2.14. To go by hunger alone missed a peer that was fed a drip from its first second.

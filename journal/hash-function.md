@@ -38,6 +38,6 @@ It was there for rot. MB/s on one core, in cache, median of three:
 
 **Chosen for the crash rule: XXH3-128** (`1f3d7c1`). Hashing fell from 21% of the profile to 1%. CRC-32C needs no dependency, but lets one damaged piece in 2³² through, where the wire's check had 64 bits.
 
-The price is that `mete verify` on such a copy finds accidents but not a crafted change, unless the job had a checksum; [security.md](../docs/security.md) says so. The other rules keep SHA-256.
+The price is that `mete verify` on such a copy finds accidents but not a crafted change, unless the job had a checksum; [security.md](../docs/design/security.md) says so. The other rules keep SHA-256.
 The choice is a term of the job and is recorded with it. So peers of the two builds refuse each other, a copy that the older build left is still checked by SHA-256, and
 a night that inherits across the change hashes each piece both ways from one read. Only crash jobs changed their names, so earlier evidence stays good.

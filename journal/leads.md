@@ -17,7 +17,7 @@ Once the job has begun [it does say so](bug-status-hides-vault-wait.md).
 **A bit that flips alike in both reads is accepted.** Two reads that agree are all that a peer can ask of a vault with no sum. A vault whose cache always gives the flipped bit
 answers every request as does one whose file has that bit, so no number of reads can tell them apart, and the copy is what the vault serves.
 For damage that strikes each read anew, both must be hit, at the same one of a chunk's bits, and both must pass TCP's sum. A third read would add half to the bill, and do nothing against the cache.
-Any sum finds both kinds; [checksums.md](../docs/checksums.md#files-with-no-sum) and the README's limits say so. This is an argument, and was not run.
+Any sum finds both kinds; [checksums.md](../docs/design/checksums.md#files-with-no-sum) and the README's limits say so. This is an argument, and was not run.
 
 **`mete verify` refuses a sound older copy while the next sync at that path is unfinished.** It does, and says that the last sync has not finished, as it always has. That is true, and a script that runs `verify` after `get`
 would otherwise take last night's data for tonight's. An agent's versions can each be verified at any time.
@@ -49,7 +49,7 @@ That was run on a full tmpfs, with no room for the new key, and with room for th
 | Loads that a visitor or a comparison queues | [visitor-thrashes-disk](bug-visitor-thrashes-disk.md); `onCompare` allows each member one at a time |
 | JSON passes C1 control characters | [json-steers-terminal](bug-json-steers-terminal.md) |
 | Before Linux 5.8, `syncfs` reports no write error | [fuse-disk-never-synced](bug-fuse-disk-never-synced.md) |
-| Never run: systemd, a kubelet, AWS, macOS, and a fleet on 40 GB | No bug, but a gap; see [what has been run](../docs/operations.md#what-has-been-run), and the README's limits |
+| Never run: systemd, a kubelet, AWS, macOS, and a fleet on 40 GB | No bug, but a gap; see [what has been run](deployment-trials.md), and the README's limits |
 
 **A vault that denies every name with a dot hides its seal from a fresh peer,** which then says done with what the vault serves, and warns that the listing has gaps.
 nginx was set up so, first with a seal and a hidden file, and then with neither. Its answers to 40 requests, of five kinds and for eight names, were the same byte for byte but for the date, and so was the copy.

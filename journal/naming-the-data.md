@@ -61,7 +61,7 @@ is done for an unfinished copy, would move each stamp twice, and copy everything
 
 Those figures are from before stamps on tmpfs were [found wanting](review-of-the-rebuild.md#as-a-careless-operator): a copy in memory is now hashed
 every night, and only one on a disk is spared. The 347 MiB miss the bound of 256. The program has since been given a soft limit
-of 200 MiB on its heap, and that night [now takes 201](../docs/performance.md#a-tree-of-40-gb).
+of 200 MiB on its heap, and that night [now takes 201](performance-history.md#a-tree-of-40-gb).
 
 On those two passes `done` still said that 40 GB had not been hashed again. It now counts them.
 

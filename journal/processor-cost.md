@@ -84,7 +84,7 @@ TLS already chooses AES-128, which ran at 4.7 GB/s against 4.3 for AES-256. This
 **Wrong guesses.** `O_DIRECT` looked the best of all, since the page cache's filling, write-back and eviction were a third of the profile on ext4. But pieces do not end on blocks, so each took three calls and a copy, and every one waited for the disk.
 And one processor seemed to save 18% in a mixed fleet, which was more than twice the truth.
 
-**Where it stands.** [performance.md](../docs/performance.md#the-true-size-and-the-processor) has the runs: 3.2 s per GB on `fast-links`, 3.0 on the loopback and 3.5 on ext4 at the median, from 3.6, 3.2 and 4.3 in the same hour. **The goal of 2.5 is still missed.**
+**Where it stands.** [performance-history.md](performance-history.md#the-true-size-and-the-processor) has the runs: 3.2 s per GB on `fast-links`, 3.0 on the loopback and 3.5 on ext4 at the median, from 3.6, 3.2 and 4.3 in the same hour. **The goal of 2.5 is still missed.**
 The newer commit has other work in it too, on choosing neighbours. Two more runs of it on `fast-links` took 3.2 each; one, with the load at 120, missed its time at 1.52 times the floor.
 Of what is left, tmpfs is 30% (23 writing, 7 reading), AES-GCM 17%, packets 15%, socket calls 11% and copying 5%. The core is 2%.
 

@@ -1,7 +1,7 @@
 # The promises, checked from outside
 
 **2027-01-06.** An outside check plays fleets of 3 to 24 real processes under faults and load, records all that happens, and holds each record against 36
-of [the promises](../docs/promise-list.md). It is no part of this repository, and was run by testers who wrote none of the code. Each run took twelve
+of [the promises](../docs/design/promise-list.md). It is no part of this repository, and was run by testers who wrote none of the code. Each run took twelve
 minutes, on new seeds and a busy machine. Its self-test caught all 50 planted violations.
 
 | Commit | First seed | Fleets | Nights | Processes | `done`s | Power cuts | Chunks served | Fleets that broke a promise | Untold |

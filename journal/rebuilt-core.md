@@ -12,7 +12,7 @@ has those figures. Each earlier stall had been mended by one more rule.
 
 ## What was built
 
-[docs/protocol.md](../docs/protocol.md) describes it. The plan had eight steps, each to land alone. It landed as one,
+[docs/design/protocol.md](../docs/design/protocol.md) describes it. The plan had eight steps, each to land alone. It landed as one,
 because moving the old code first would have meant porting depths, excuses, histories and quotas only to delete them.
 The price is that no figure belongs to any one of those deletions. What we have is the old core against the first
 build of the new one, simulated at 48 peers. Times are over the floor: the median of five seeds, and their range.

@@ -1,7 +1,7 @@
 # Recipes
 
 5 January 2027. A changed file travels as copies from last night's version and literals, under zstd. All of it lies between the
-links and the core. Stands. [docs/recipes.md](../docs/recipes.md) says what it does, and has the figures on real data.
+links and the core. Stands. [docs/design/deltas.md](../docs/design/deltas.md) says what it does, and has the figures on real data.
 
 ## The problem
 

@@ -5,7 +5,7 @@ receiver grants a window in bytes. A piece still comes whole from one neighbour.
 and the relays stay. This stands.*
 
 Times are the outside harness's, over the floor: the median peer's, then the worst's. Each is one run,
-on a machine of 32 cores with BBR. The harness's scenarios are in [performance.md](../docs/performance.md).
+on a machine of 32 cores with BBR. The harness's scenarios are in [performance-history.md](performance-history.md).
 
 ## The problem
 
@@ -106,7 +106,7 @@ singly. It now asks until it is full. A simulated night with 3,000 of them went 
 
 ## The result
 
-[performance.md](../docs/performance.md#pieces-of-their-true-size) has the scenarios at full size.
+[performance-history.md](performance-history.md#pieces-of-their-true-size) has the scenarios at full size.
 `fast-links` varied too much to call: 1.20, 1.05 and 1.03 with parts, 1.43 just before them, and 1.08 and 1.06 at `d013375`.
 On the shortened `uneven-links` above, three seeds of four were 0.03 to 0.05 slower than `d013375`, on a busy
 machine. At full size, with three fleets side by side and processor time being stolen, the worst of the 190 faster peers took

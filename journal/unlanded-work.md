@@ -26,7 +26,7 @@ they hash, and its work on speed. Nobody had tested those from outside. This sta
 | A disk that damages everything ran up a bill without end | [failing-disk-endless-bill](bug-failing-disk-endless-bill.md) |
 | An idle agent asked for the sizes of parts at every check | [idle-agent-asks-for-parts](bug-idle-agent-asks-for-parts.md) |
 | Reads, their parts and read-backs were bounded by count, and not in bytes | [large-pieces-pass-memory](bug-large-pieces-pass-memory.md), [slow-disk-fills-memory](bug-slow-disk-fills-memory.md) |
-| The first night of a 40 GB tree took 347 MiB | Probably the same. Run to its end, it [now takes 201](../docs/performance.md#a-tree-of-40-gb) |
+| The first night of a 40 GB tree took 347 MiB | Probably the same. Run to its end, it [now takes 201](performance-history.md#a-tree-of-40-gb) |
 | A goroutine waited for each file's checksum | [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md) |
 | On XFS a single file shared nothing with its last version | Gone since the handover was rewritten. With 2 MB of 200 changed, `get` took 3 MB more of the disk, where 0790001 took 191. Run by hand; no test has clones |
 | The simulator's checker worked out the credit for other pieces than the core | [sweep-reports-false-overspend](bug-sweep-reports-false-overspend.md) |
@@ -61,7 +61,7 @@ These came with its features. Their tests are brought over where they fit, and p
 
 ## Others
 
-- A member can learn what last night's copy held. That is how recipes work, and [security.md](../docs/security.md#assumptions-that-matter) now says so.
+- A member can learn what last night's copy held. That is how recipes work, and [security.md](../docs/design/security.md#assumptions-that-matter) now says so.
 - The digest's values take 256 bytes for each piece, which matters only far beyond 40 GB.
 - The wiretap left out the pages of a seal, and a test once saw no forgery for that reason. It came again, and [is mended](bug-wiretap-test-sees-no-forgery.md).
 

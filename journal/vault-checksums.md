@@ -5,7 +5,7 @@ costs the fleet one more share, not each peer the file. This stands.**
 
 **Problem.** One bit flipped between S3 and one reader reached every peer, and all said done. Only a whole-object
 SHA-256 was ever checked, which awscli does not send unless asked. With a hash, the same bit failed that run and every later one,
-as the bad piece was on record as settled. [docs/checksums.md](../docs/checksums.md) says what happens now.
+as the bad piece was on record as settled. [docs/design/checksums.md](../docs/design/checksums.md) says what happens now.
 
 ## Choices
 

@@ -23,5 +23,5 @@ The tap trusts the job's layout, the seal's trailer, and the mesh's word on who 
 The planted bug spoils the copies too, so other checks would catch it. The last row shows the tap seeing relayed forgeries that leave no trace in the copies, which were all exact.
 
 ## At 800 peers
-Three seeds of `scenarios/hostile-800.json` on 32 cores: none forged of 2,556,603 pieces from honest peers, and 14,890 of 471,350 from liars. [performance.md](../docs/performance.md#300-mixed-liars-of-800) has each run.
+Three seeds of `scenarios/hostile-800.json` on 32 cores: none forged of 2,556,603 pieces from honest peers, and 14,890 of 471,350 from liars. [performance-history.md](performance-history.md#300-mixed-liars-of-800) has each run.
 They took 111 to 134 s, where untapped runs of earlier code took 112 and 127; we did not measure the tap's cost apart.

@@ -3,7 +3,7 @@
 The main figure, "worst over floor", is the time until the slowest undisturbed honest peer is done, over its **floor**: the longer of one copy
 through its link, and the reads that any protocol needs through the vault's throttle. Reads are the worst honest
 peer's, in shares of n/((1-β)k), from the vault's meter. Every copy was checked by hash. Each figure is one run.
-[glossary.md](glossary.md) has the other terms.
+[glossary.md](../docs/glossary.md) has the other terms.
 
     bench/run.sh baseline                 # the lab's scenarios: the commit tagged baseline against this one
     bench/true-size.sh FOLDER FOLDER...   # 40 GB
@@ -104,7 +104,7 @@ Small fleets ran two or three at a time. **At `2536d49` all 18 held.** Before th
 | `three-hundred-liars` | 1.33 | 20.6 | 1.39 | **31.1, a miss** | 1.39 | 22.8 |
 
 - **`three-hundred-liars` missed its limit of 28.2 shares at `f2c2511`, and again at `9ffc984`, with 28.9.** Peers that were short of processors suspected honest ones.
-  The faster machine hides that, so the mend was measured on 11 of its cores: 22.5 to 25.6 shares, against 27.2 to 33.6 before. On 9 cores it still misses; see [starved-fleets](../journal/starved-fleets.md).
+  The faster machine hides that, so the mend was measured on 11 of its cores: 22.5 to 25.6 shares, against 27.2 to 33.6 before. On 9 cores it still misses; see [starved-fleets](starved-fleets.md).
 - `smoke` varies: it has taken 1.15 to 1.66 of its floor in the runs on this page.
 - At `c057b03`, `quiet` ran beside two other fleets with the machine 83% busy, and the host withheld 2,137 core-seconds during the three runs that included `thousand`.
   Alone, and taking turns with `b5bc4eb` on three new seeds, `thousand` took 1.11, 1.10 and 1.13 against 1.11, 1.12 and 1.20. For `quiet` alone, see [the baseline](#against-the-baseline).
@@ -140,7 +140,7 @@ The README quotes the runs at `2536d49`. In the first runs of this table, 2.2 co
 7.1 on `slow-looks-dead`, whose worst peer read 1.15 shares; and 13.4 on `three-hundred-liars`.
 
 On `quiet` the slowest peer is within 2% of the median. In the lab, killing the busiest tenth of the uploaders, or a region's importers,
-[adds under 1%](../journal/not-waiting.md).
+[adds under 1%](not-waiting.md).
 
 **Thin margins and misses.**
 - Reads in `three-hundred-liars` vary from 20 to 26 shares, and the limit is 28.2. Some runs of earlier commits were stopped at 35 s;
@@ -148,19 +148,19 @@ On `quiet` the slowest peer is within 2% of the median. In the lab, killing the 
 - Peers that are short of processor time suspect each other, and read more. At `8cfc8e2`, on a virtual machine that was getting only two thirds of its
   processors' time, `thousand` took **1.43 times the floor and 1.05 shares**, and missed both limits. It also took about 1.4 when fourteen
   other programs kept the processors busy for its first seconds. On freshly booted machines, where the first use of each page of memory is slow, older code took 1.26 to 1.62.
-- Two harsher mixes of [uneven links](../journal/uneven-links.md) took 1.54 and 1.59.
+- Two harsher mixes of [uneven links](uneven-links.md) took 1.54 and 1.59.
 - Two scenarios were faster at `a381487`: `liars-silent` took 1.22 to 1.24, and `three-hundred-liars` 1.25 in one run. We have not found out why.
 
 **Worse runs of earlier commits.**
 - At `a381487`, on 8 cores, `uneven-links` missed on one seed of three (1.33). `smoke` took up to 3.13, `checksum-needles` 1.40 and `checksum-quiet` 1.22.
-- Before that, `liars-declared` missed in about half of some forty runs on 8 cores, with up to 1.84 times the floor and 24 shares, partly because of [a bug](../journal/stragglers.md).
+- Before that, `liars-declared` missed in about half of some forty runs on 8 cores, with up to 1.84 times the floor and 24 shares, partly because of [a bug](stragglers.md).
   `fast-links` once took 1.59, as the first run on a fresh machine.
-- At `65ce0c8` up to 263 honest peers of `three-hundred-liars` exited, in 4 runs of 8, because [the machine ran out of threads](../journal/claims-at-scale.md#the-machine-ran-out-of-threads). That is fixed.
-- At `c29c63d`, `thousand` took 1.22 and 1.78, the second because [peers dialled too many neighbours](../journal/uneven-links.md#what-it-cost-an-even-fleet).
+- At `65ce0c8` up to 263 honest peers of `three-hundred-liars` exited, in 4 runs of 8, because [the machine ran out of threads](claims-at-scale.md#the-machine-ran-out-of-threads). That is fixed.
+- At `c29c63d`, `thousand` took 1.22 and 1.78, the second because [peers dialled too many neighbours](uneven-links.md#what-it-cost-an-even-fleet).
 
 ## 300 liars of 800, with all attacks at once
 
-`mete-lab run scenarios/attack-800.json`, unchanged, on 32 idle cores with disks in memory, one run each, once [steps were bounded](../journal/bug-junk-claims-freeze-peer.md).
+`mete-lab run scenarios/attack-800.json`, unchanged, on 32 idle cores with disks in memory, one run each, once [steps were bounded](bug-junk-claims-freeze-peer.md).
 All 500 honest copies were exact each time. **Three of the four missed the scenario's goal of two floors,** and no other limit.
 
 | Flags | Last done | Floors: median, worst | Worst reads, shares | Memory, MiB | Processors busy |
@@ -173,10 +173,10 @@ All 500 honest copies were exact each time. **Three of the four missed the scena
 In the third, 494 were done at 160 s. We have not traced what held the last six. The lab turned away 0.3 to 2.6 million dials a night for want of open files.
 
 Three of them were run again at 1fd57f3, once handshakes were paced. The quorum night took 157 s (3.58, 3.93), and `bloat` 223 s (5.31, 5.57).
-**The checksum night did not end:** 494 were done at 200 s, five more by 550, and [one was at 68%](../journal/bug-straggler-crawls-among-liars.md) at the deadline of 600.
+**The checksum night did not end:** 494 were done at 200 s, five more by 550, and [one was at 68%](bug-straggler-crawls-among-liars.md) at the deadline of 600.
 After a mend, at 272d0e2, it ended in 172 s (3.59, 4.30) with 500 exact copies. That is one run.
 
-We then [traced the straggler](../journal/bug-straggler-crawls-among-liars.md), and mended it. These are the nights that followed. **Each ended with 500 exact copies, and each missed the goal of two floors.**
+We then [traced the straggler](bug-straggler-crawls-among-liars.md), and mended it. These are the nights that followed. **Each ended with 500 exact copies, and each missed the goal of two floors.**
 The first four ran with a log of links and dials patched in.
 
 | Code | Flags | Last done | Floors: median, worst | Dials turned away, millions |
@@ -217,13 +217,13 @@ The outside harness played `0790001` and `9868af7` in turn, three times each, on
 
 The host withheld at most 1% of the processors. Nothing else ran, except that the next fleet of 800 was being set up during `second-night` and the end of `quiet`.
 
-A real disk pays more, for [the last pass](digest.md#the-last-pass): a night with no change took 2.5 s for 2 GB, where it took 0.05.
-For [40 GB](#a-tree-of-40-gb), at 9d17dc6, the pass took at most 16 and 25 s on a disk that gives 2 GB/s. [upgrading.md](upgrading.md) has the other costs, such as reading twice.
+A real disk pays more, for [the last pass](../docs/design/verification.md#the-last-pass): a night with no change took 2.5 s for 2 GB, where it took 0.05.
+For [40 GB](#a-tree-of-40-gb), at 9d17dc6, the pass took at most 16 and 25 s on a disk that gives 2 GB/s. [README.md](../docs/upgrading/from-0790001/README.md) has the other costs, such as reading twice.
 
 ## 300 mixed liars of 800
 
 `mete-lab run scenarios/hostile-800.json` at `ae8d7d3`, on an idle 32-core machine that it kept 85% busy. Each liar draws two ways of lying at random.
-Every peer [logged the pieces that it was sent](../journal/wiretap.md), and these were compared with the vault's bytes.
+Every peer [logged the pieces that it was sent](wiretap.md), and these were compared with the vault's bytes.
 No honest peer was convicted. The scenario sets no limit on time or reads.
 
 | Seed | Exact copies | Forged pieces from honest peers | From liars | Worst copies received (limit 1.5) | Liars convicted | Last done |
@@ -235,7 +235,7 @@ No honest peer was convicted. The scenario sets no limit on time or reads.
 
 ## Against the baseline
 
-The [first version that worked](../journal/baseline.md), `cd9b088`, and `5c1ad65` took turns on `quiet`, on an idle 32-core machine and three new seeds.
+The [first version that worked](baseline.md), `cd9b088`, and `5c1ad65` took turns on `quiet`, on an idle 32-core machine and three new seeds.
 
 | | Baseline | `5c1ad65` |
 |---|---|---|
@@ -272,14 +272,14 @@ libtorrent 2.0.8 with four neighbours and pieces of 128 KiB. It is given the pie
 | `slow-looks-dead`; likewise | 32 | none done at 200, 151 | 14.0 by then, 1.15 | 435 by then, 7.2 |
 | `smoke`, the median of five | 8 | 4.6, 4.5 | 5.31, 0.85 | 6.1, 2.0 |
 
-`smoke` is a [draw on time](../journal/not-waiting.md); before that work mete took 9.5 s. In the first three rows, and at 800 and 1,000 peers, libtorrent had the
+`smoke` is a [draw on time](not-waiting.md); before that work mete took 9.5 s. In the first three rows, and at 800 and 1,000 peers, libtorrent had the
 processors 91 to 100% busy, so those say little of its time on real links. Its piece sizes other than 128 KiB are our guesses.
 mete's figures in the first five rows are from older code, and in the next six from `8cfc8e2`. Kraken and Dragonfly were not run.
 
 ## Pieces of their true size
 
 Most scenarios above have pieces of 2 to 30 KB, and the 40 GB archive has 640. With those `d013375` was
-slower than libtorrent. Long pieces now travel [in parts](../journal/true-pieces.md). Each figure is one
+slower than libtorrent. Long pieces now travel [in parts](true-pieces.md). Each figure is one
 run's worst over floor, on 32 cores that were under half busy, some of them side by side. `d013375`
 forces cubic; the others had the host's BBR. A star marks a run from earlier that day; libtorrent's on `small-fleet` had 150 MB.
 
@@ -343,20 +343,20 @@ At 203 peers every goal held in both series, taking the time as above. Every hon
 - **The crash night** at `4a33417` is harder than the earlier ones. The vault paced each reader, and the victims were hit at 6 s with about 0.27 of their 0.7 shares read, so their work was really taken over.
   The fleet read 1.02 copies. The 20 that lost power were restarted at 30 s and done by 67 s (1.68 floors); the 20 that were paused woke at 44 s and were done by 80 s (2.01). Neither kind read a saved chunk again.
   At `c29c63d` the faults came after the victims had read their shares.
-- **The checksum night** went from 1.88 to 1.71 once [pieces that liars hold up](../journal/checksum-rounds.md) got spare readers. It may still miss its goal at 1,000. In the simulator, nights
+- **The checksum night** went from 1.88 to 1.71 once [pieces that liars hold up](checksum-rounds.md) got spare readers. It may still miss its goal at 1,000. In the simulator, nights
   with a long run of liars at the head of one order take up to 2.3.
 - **The night with no hash** went from 1.28 to 1.42, and processor time rose by half or more on all four nights. But the second set of machines was slower:
   they took half as long again to hash a file. One run cannot tell whether the machines or the code made the difference.
 
 The run at 184 peers used those of 200 machines that started properly. It came before the work on processor cost, windows and
-[liars that withhold](../journal/withholders.md). Those that lost power had exact copies at 59 s. The paused ones woke at 45 s, and were stopped at 72 s,
+[liars that withhold](withholders.md). Those that lost power had exact copies at 59 s. The paused ones woke at 45 s, and were stopped at 72 s,
 before they had finished. No honest peer was convicted, there or at 30 peers.
 
 In the lab, with 18 peers at 200 Mbit/s, adding the same round trips and the same slow vault took the worst peer from 1.07 to 1.10.
 
 ## A tree of 40 GB
 
-This first night once [took 347 MiB](../journal/naming-the-data.md#measured). It was run again at 9d17dc6, to `done`, with the same set-up: three peers and nginx on the loopback of an
+This first night once [took 347 MiB](naming-the-data.md#measured). It was run again at 9d17dc6, to `done`, with the same set-up: three peers and nginx on the loopback of an
 idle machine of 32 cores, a thousand files of 40 MB, and the checksum rule. One copy is on a virtual disk with ext4, and two are in memory.
 
     RULES=checksum NIGHTS=1 scenarios/one-file-changed.sh ./mete 40 /disk/a /dev/shm/b /dev/shm/c
@@ -393,5 +393,5 @@ The commits took turns, on 10 cores of a machine that was heavily loaded with ot
 | Loopback, 6 peers, all on one ext4 disk | 4.22, 4.31, 4.85 | 3.49, 3.36, 4.03 |
 
 The machine's state matters as much as the code: on `fast-links` the older code has also taken 4.2 and 4.9. About three quarters of what is left is the kernel
-and AES-GCM; see [processor-cost](../journal/processor-cost.md). The other rules, and any file with a checksum, add about 0.7 for each pass of SHA-256.
-A finished or waiting peer uses 0.3% of a core. [journal/scaling.md](../journal/scaling.md) has what grows with the fleet.
+and AES-GCM; see [processor-cost](processor-cost.md). The other rules, and any file with a checksum, add about 0.7 for each pass of SHA-256.
+A finished or waiting peer uses 0.3% of a core. [journal/scaling.md](scaling.md) has what grows with the fleet.
