@@ -23,7 +23,7 @@ func (n *Node) noteExposure(st *store.Store, r *store.Recovered) {
 
 // tellExposure is for a new link, or a new mark. A host takes nothing from its visitor. The lock is held.
 func (n *Node) tellExposure(l *mesh.Link) {
-	if n.exposed && sharesSums(n.job) && !(l.Visit && l.Dialed) {
+	if n.exposed && depot.SharesSums(n.job) && !(l.Visit && l.Dialed) {
 		l.Send(&wire.Sums{Job: n.job.ID, Known: n.hearsay.known, More: true})
 		l.Flush()
 	}
@@ -33,7 +33,7 @@ func (n *Node) tellExposure(l *mesh.Link) {
 func (n *Node) hearExposure() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.exposed || n.stopping || !sharesSums(n.job) || n.done {
+	if n.exposed || n.stopping || !depot.SharesSums(n.job) || n.done {
 		return
 	}
 	n.exposed = true

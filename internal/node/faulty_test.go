@@ -18,8 +18,10 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/fleet"
 	"mete/internal/job"
+	"mete/internal/resolve"
 	"mete/internal/source"
 	"mete/internal/store"
 )
@@ -146,10 +148,10 @@ func newLoner(t *testing.T) *loner {
 	l.cfg.Network.Listen = "127.0.0.1:0"
 	l.cfg.Source, err = source.New(t.Context(), vault.URL+"/data", source.Options{})
 	l.must(err)
-	terms := Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 1000}
-	listing, err := Look(t.Context(), l.cfg.Source, terms, l.cfg.Out, l.cfg.Log)
+	terms := resolve.Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 1000}
+	listing, err := resolve.Look(t.Context(), l.cfg.Source, terms, l.cfg.Out, l.cfg.Log)
 	l.must(err)
-	l.cfg.Resolved, err = Resolve(t.Context(), l.cfg.Source, listing, terms, l.cfg.Roster, l.cfg.Out)
+	l.cfg.Resolved, err = resolve.Resolve(t.Context(), l.cfg.Source, listing, terms, l.cfg.Roster, l.cfg.Out)
 	l.must(err)
 	l.served.Store(0)
 	return l
@@ -173,7 +175,7 @@ func (l *loner) run(linger time.Duration, then func(n *Node, stop func())) (done
 	var n *Node
 	var after sync.WaitGroup
 	cfg := l.cfg
-	cfg.Linger, cfg.Report = linger, func(e Event) {
+	cfg.Linger, cfg.Report = linger, func(e event.Event) {
 		if e.Event == "done" && !done && then != nil {
 			after.Go(func() { then(n, stop) })
 		}

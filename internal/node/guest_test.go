@@ -30,7 +30,7 @@ func TestAGuestThatFindsTooManyLiarsTellsItsHost(t *testing.T) {
 	}
 	l := newLoner(t)
 	j := l.cfg.Job
-	st, recovered, err := OpenStore(l.cfg.Out, j, l.cfg.Policy)
+	st, recovered, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
 	l.must(err)
 	defer st.Close()
 	n := &Node{job: j, guest: &guestNotes{}, disk: &disk{depot: depot.New(st, recovered, &protocol.Config{Job: j})}}
@@ -39,7 +39,7 @@ func TestAGuestThatFindsTooManyLiarsTellsItsHost(t *testing.T) {
 	}
 	_, err = st.Sync()
 	l.must(err)
-	past, err := ReadPast(l.cfg.Out)
+	past, err := depot.ReadPast(l.cfg.Out)
 	l.must(err)
 	if _, records := depot.Left(j, past.Records); len(records) != 1 || !verify.Testify(j, records).Refuted {
 		t.Errorf("the host's journal has %q", records)
@@ -50,7 +50,7 @@ func TestAGuestThatFindsTooManyLiarsTellsItsHost(t *testing.T) {
 func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {
 	p := coretest.NewStage(coretest.Config(job.Crash, 4, 1, 4)).NewPeer(0).Start()
 	l := newLoner(t)
-	st, recovered, err := OpenStore(l.cfg.Out, l.cfg.Job, l.cfg.Policy)
+	st, recovered, err := depot.OpenStore(l.cfg.Out, l.cfg.Job, l.cfg.Policy)
 	l.must(err)
 	defer st.Close()
 	cfg := l.cfg
@@ -78,7 +78,7 @@ func TestAGuestOnAFullDiskKeepsItsFarewells(t *testing.T) {
 	cfg := l.cfg
 	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
 	n := &Node{cfg: cfg, job: cfg.Job, guest: loadGuestNotes(cfg)}
-	full := filepath.Join(store.StateDir(cfg.Out), "note-"+guestNote)
+	full := filepath.Join(store.StateDir(cfg.Out), "note-"+"guest")
 	l.must(os.MkdirAll(filepath.Join(full, "x"), 0o755))
 	p.Note(1, p.Notary(1).SignFarewell(dataset.Hash{}))
 	for _, record := range p.Config.Records {

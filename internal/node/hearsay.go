@@ -13,7 +13,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
-	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
@@ -29,140 +28,20 @@ import (
 // ErrNewSums stops a node that has learnt of checksums. Resolve now gives the same job with them; run that at once.
 var ErrNewSums = errors.New("other peers see checksums that the vault hides from this one; going on with theirs")
 
-const sumsNote = "sums"
-
 // maxSumText bounds one file's entry in an answer, and so the memory of a link. An answer may have any number of them.
 const maxSumText = 1 << 20
-
-// heardSums are the weak sums of a job, by file.
-type heardSums struct {
-	Job  dataset.Hash
-	Sums map[int]dataset.Checksum
-}
-
-// sharesSums reports whether one peer's read can settle a piece for another, with only a sum to check it.
-func sharesSums(j *job.Job) bool { return j.Rule == job.Crash || j.Rule.Signed() && j.Liars == 0 }
-
-// keepsSums reports whether a saved piece may rest on one read and a weak sum. That sum must then outlast a restart, though the vault hides it.
-func keepsSums(j *job.Job) bool {
-	return sharesSums(j) || j.Rule == job.Direct && len(j.SealPages) == 0
-}
-
-// weakSums returns those that another peer may lack. A presumed one is in the listing, for all to see.
-func weakSums(j *job.Job) heardSums {
-	h := heardSums{j.ID, map[int]dataset.Checksum{}}
-	for n, f := range j.Files {
-		if f.Size > 0 && f.Checksum.Known() && !f.Checksum.Trusted() && !f.Checksum.Presumed {
-			h.Sums[n] = f.Checksum
-		}
-	}
-	return h
-}
-
-// newTo returns those of the sums that a job lacks.
-func (h heardSums) newTo(j *job.Job) map[int]dataset.Checksum {
-	sums := maps.Clone(h.Sums)
-	maps.DeleteFunc(sums, func(n int, sum dataset.Checksum) bool {
-		return h.Job != j.ID || n < 0 || n >= len(j.Files) || j.Files[n].Checksum.Known() || !sum.Known() || sum.Trusted() || sum.Presumed
-	})
-	return sums
-}
-
-// A notedSum is a file in the note. One with no sum has been seen to fail by one, which may have been wrong or right.
-type notedSum struct {
-	dataset.File
-	Raw     dataset.Raw `json:",omitzero"`  // only on the disk
-	Dropped bool        `json:",omitempty"` // the pieces that failed are gone from the job's own store, but earlier jobs may have them
-}
-
-func (was notedSum) failedAs(f dataset.File) bool {
-	return was.Same(f) && !was.Checksum.Known() && !f.Checksum.Known()
-}
-
-// readSums returns the files in the note, by name.
-func readSums(home string) (noted map[string]notedSum, err error) {
-	body, _, err := store.ReadNote(home, sumsNote)
-	if err != nil || json.Unmarshal(body, &noted) != nil {
-		return nil, err
-	}
-	for name, f := range noted {
-		f.Raw.Restore(&f.File)
-		f.Raw = dataset.Raw{}
-		noted[name] = f
-	}
-	return noted, nil
-}
-
-// editSums writes the note if edit has changed it.
-func editSums(home string, edit func(noted map[string]notedSum)) error {
-	was, err := readSums(home)
-	if err != nil {
-		return err
-	}
-	noted := map[string]notedSum{}
-	maps.Copy(noted, was)
-	if edit(noted); maps.Equal(noted, was) {
-		return nil
-	}
-	for name, f := range noted {
-		f.Raw = dataset.RawOf(f.File)
-		noted[name] = f
-	}
-	body, _ := json.Marshal(noted)
-	return store.WriteNote(home, sumsNote, body)
-}
-
-// withHeardSums returns a job with the sums that were learnt of its files. They are no part of its name.
-// They outlast the job that heard them, as the pieces that rely on them do.
-func withHeardSums(j *job.Job, home string) (*job.Job, error) {
-	noted, err := readSums(home)
-	if len(noted) == 0 || len(j.SealPages) > 0 && !keepsSums(j) {
-		return j, err
-	}
-	spec, spoilt := j.Spec, map[int]bool{}
-	spec.Files = slices.Clone(spec.Files)
-	for n, f := range spec.Files {
-		switch was, ok := noted[f.Name]; {
-		case ok && was.failedAs(f):
-			spoilt[n] = true
-		case ok && was.Same(f) && !f.Checksum.Known() && keepsSums(j):
-			spec.Files[n].Checksum = was.Checksum
-		}
-	}
-	if j, err = job.New(spec); err == nil {
-		j.Spoilt = spoilt
-	}
-	return j, err
-}
-
-// noteSums keeps the weak sums that a job has, and some fresh ones. Of the rest it keeps only that the job's Spoilt files are so.
-func noteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
-	sums := weakSums(j).Sums
-	maps.Copy(sums, fresh)
-	return editSums(home, func(noted map[string]notedSum) {
-		clear(noted)
-		for n := range j.Spoilt {
-			noted[j.Files[n].Name] = notedSum{File: j.Files[n], Dropped: true}
-		}
-		for n, sum := range sums {
-			f := j.Files[n]
-			f.Checksum = sum
-			noted[f.Name] = notedSum{File: f}
-		}
-	})
-}
 
 // dropUnjudged comes before a job's store is taken up. It lets go of the files that failed by a sum which the vault does not show
 // this peer now: that may have been right, and nothing else would speak against them. Whoever still sees it tells it again.
 func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 	j := cfg.Job
-	if cfg.home == "" || cfg.sumsWaived || !keepsSums(j) {
+	if cfg.Home == "" || cfg.SumsWaived || !depot.KeepsSums(j) {
 		return nil
 	}
-	noted, err := readSums(cfg.home)
+	noted, err := depot.ReadSums(cfg.Home)
 	dropped := false
 	for n, f := range j.Files {
-		if was, ok := noted[f.Name]; ok && was.failedAs(f) && !was.Dropped {
+		if was, ok := noted[f.Name]; ok && was.FailedAs(f) && !was.Dropped {
 			cfg.Log.Warn("the vault no longer shows this peer the checksum that this file failed, or never did; fetching it afresh", "file", f.Name)
 			dropped = true
 			first, end := j.Layout.FilePieces(n)
@@ -175,15 +54,15 @@ func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 	if _, err := st.Sync(); err != nil {
 		return err
 	}
-	return noteSums(j, cfg.home, nil)
+	return depot.NoteSums(j, cfg.Home, nil)
 }
 
 // noteOwnSums comes before a job's first read. A job that waives the sums leaves none for the next.
 func noteOwnSums(cfg Config) error {
-	if cfg.home == "" || !keepsSums(cfg.Job) || len(weakSums(cfg.Job).Sums) == 0 && !cfg.sumsWaived {
+	if cfg.Home == "" || !depot.KeepsSums(cfg.Job) || len(depot.WeakSums(cfg.Job).Sums) == 0 && !cfg.SumsWaived {
 		return nil
 	}
-	return noteSums(cfg.Job, cfg.home, nil)
+	return depot.NoteSums(cfg.Job, cfg.Home, nil)
 }
 
 // verdicts are the sums that have been tried in this run. One that does not match is struck from the note at once,
@@ -211,7 +90,7 @@ func (n *Node) judged(file int, match bool) (now bool) {
 	news := v.failing[file] == match
 	if news {
 		if v.failing[file], v.unnoted = !match, true; !match {
-			if !n.cfg.sumsGiven {
+			if !n.cfg.SumsGiven {
 				depot.NoteVaultSum(n.disk.depot.Store, file)
 			}
 			depot.NoteMismatch(n.disk.depot.Store, file)
@@ -230,18 +109,18 @@ func (n *Node) noteVerdicts() {
 	v := &n.verdicts
 	v.Lock()
 	defer v.Unlock()
-	if !v.unnoted || n.cfg.home == "" || !keepsSums(n.job) {
+	if !v.unnoted || n.cfg.Home == "" || !depot.KeepsSums(n.job) {
 		return
 	}
 	v.unnoted = false
-	err := editSums(n.cfg.home, func(noted map[string]notedSum) {
+	err := depot.EditSums(n.cfg.Home, func(noted map[string]depot.NotedSum) {
 		for file, failing := range v.failing {
 			f := n.job.Files[file]
 			if failing {
 				f.Checksum = dataset.Checksum{}
 			}
 			if _, ok := noted[f.Name]; ok {
-				noted[f.Name] = notedSum{File: f}
+				noted[f.Name] = depot.NotedSum{File: f}
 			}
 		}
 	})
@@ -257,8 +136,8 @@ func (n *Node) forgetSpoilt() {
 	}
 	n.verdicts.Lock()
 	defer n.verdicts.Unlock()
-	err := editSums(n.cfg.home, func(noted map[string]notedSum) {
-		maps.DeleteFunc(noted, func(_ string, f notedSum) bool { return !f.Checksum.Known() })
+	err := depot.EditSums(n.cfg.Home, func(noted map[string]depot.NotedSum) {
+		maps.DeleteFunc(noted, func(_ string, f depot.NotedSum) bool { return !f.Checksum.Known() })
 	})
 	if err != nil {
 		n.cfg.Log.Warn("could not note that the files which had failed are sound; the next job may fetch them afresh", "err", err)
@@ -279,10 +158,10 @@ type hearsay struct {
 
 func newHearsay(cfg Config) (h hearsay) {
 	j := cfg.Job
-	if !sharesSums(j) || cfg.sumsWaived {
+	if !depot.SharesSums(j) || cfg.SumsWaived {
 		return h
 	}
-	own := weakSums(j)
+	own := depot.WeakSums(j)
 	list, _ := json.Marshal(own)
 	if h.known = wire.CheckOf(sha256.Sum256(list)); len(own.Sums) > 0 {
 		left := len(list)
@@ -291,7 +170,7 @@ func newHearsay(cfg Config) (h hearsay) {
 			h.answer = wire.AppendFrame(h.answer, &wire.Sums{Job: j.ID, More: left > 0, List: part})
 		}
 	}
-	h.asks = cfg.home != "" && slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Known() })
+	h.asks = cfg.Home != "" && slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Known() })
 	h.answers, h.fresh = map[step.LinkID][]byte{}, map[int]dataset.Checksum{}
 	return h
 }
@@ -329,7 +208,7 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 		l.Close()
 		return
 	}
-	if maps.Copy(h.fresh, theirs.newTo(n.job)); m.More {
+	if maps.Copy(h.fresh, theirs.NewTo(n.job)); m.More {
 		h.answers[id] = rest
 		return
 	}
@@ -338,7 +217,7 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 	}
 	n.verdicts.Lock()
 	defer n.verdicts.Unlock()
-	if err := noteSums(n.job, n.cfg.home, h.fresh); err != nil {
+	if err := depot.NoteSums(n.job, n.cfg.Home, h.fresh); err != nil {
 		n.stop(fmt.Errorf("noting the checksums that other peers see: %w", err))
 	} else {
 		n.stop(ErrNewSums)
@@ -346,9 +225,9 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 	n.stopping = true
 }
 
-// parseSums takes the entries that are whole from the start of a heardSums in JSON, of which there may be more to come.
+// parseSums takes the entries that are whole from the start of a depot.HeardSums in JSON, of which there may be more to come.
 // The rest is such a start again. No string in an entry has a brace.
-func parseSums(text []byte, more bool) (h heardSums, rest []byte, err error) {
+func parseSums(text []byte, more bool) (h depot.HeardSums, rest []byte, err error) {
 	if more {
 		head, _, _ := bytes.Cut(text, []byte(`"Sums":{`))
 		end := bytes.LastIndex(text, []byte("},"))

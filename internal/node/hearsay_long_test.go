@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
+	"mete/internal/resolve"
 	"mete/internal/store"
 	"mete/internal/wire"
 )
@@ -71,8 +73,8 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 				l.must(err)
 				identity, err := fleet.NewIdentity(roster, key)
 				l.must(err)
-				cfg := Config{Resolved: Resolved{Job: j, home: filepath.Join(dir, name)}, Log: slog.New(slog.DiscardHandler)}
-				lock, err := store.Lock(nil, cfg.home)
+				cfg := Config{Resolved: resolve.Resolved{Job: j, Home: filepath.Join(dir, name)}, Log: slog.New(slog.DiscardHandler)}
+				lock, err := store.Lock(nil, cfg.Home)
 				l.must(err)
 				t.Cleanup(func() { lock.Close() })
 				e := teller{&Node{cfg: cfg, job: j, hearsay: newHearsay(cfg), stop: stop}, stop}
@@ -98,9 +100,9 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 			if <-ctx.Done(); context.Cause(ctx) != ErrNewSums {
 				t.Fatal(context.Cause(ctx))
 			}
-			j, err := withHeardSums(asks.job, asks.cfg.home)
-			if l.must(err); !maps.Equal(weakSums(j).Sums, weakSums(tells.job).Sums) {
-				t.Errorf("it has noted %d sums of %d, or wrong ones", len(weakSums(j).Sums), len(spec.Files))
+			j, err := depot.WithHeardSums(asks.job, asks.cfg.Home)
+			if l.must(err); !maps.Equal(depot.WeakSums(j).Sums, depot.WeakSums(tells.job).Sums) {
+				t.Errorf("it has noted %d sums of %d, or wrong ones", len(depot.WeakSums(j).Sums), len(spec.Files))
 			}
 		})
 	}

@@ -5,16 +5,17 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/job"
 )
 
 func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 	l := newLoner(t)
 	j, sum := l.cfg.Job, dataset.Checksum{Algorithm: dataset.CRC32, Sum: "01020304"}
-	st, _, err := OpenStore(l.cfg.Out, j, l.cfg.Policy)
+	st, _, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
 	l.must(err)
 	l.must(st.Close())
-	l.must(noteSums(j, l.cfg.Out, map[int]dataset.Checksum{0: sum}))
+	l.must(depot.NoteSums(j, l.cfg.Out, map[int]dataset.Checksum{0: sum}))
 	for name, c := range map[string]struct {
 		change func(*job.Spec)
 		want   dataset.Checksum
@@ -28,7 +29,7 @@ func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 		c.change(&spec)
 		next, err := job.New(spec)
 		l.must(err)
-		got, err := withHeardSums(next, l.cfg.Out)
+		got, err := depot.WithHeardSums(next, l.cfg.Out)
 		if l.must(err); got.ID != next.ID || got.Files[0].Checksum != c.want {
 			t.Errorf("%s: it has %+v, or another name", name, got.Files[0].Checksum)
 		}
@@ -42,15 +43,15 @@ func TestAPathOrETagThatIsNotUTF8OutlastsTheRecords(t *testing.T) {
 	spec.Files[0].Object, spec.Files[0].Version = "/caf\xe9", "\"\xff\""
 	j, err := job.New(spec)
 	l.must(err)
-	st, _, err := OpenStore(l.cfg.Out, j, l.cfg.Policy)
+	st, _, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
 	l.must(err)
 	l.must(st.Close())
-	past, err := ReadPast(l.cfg.Out)
+	past, err := depot.ReadPast(l.cfg.Out)
 	if l.must(err); past.Job.ID != j.ID || !past.Job.Files[0].Same(j.Files[0]) {
 		t.Errorf("the record is of another file: %+v", past.Job.Files[0])
 	}
-	l.must(noteSums(j, l.cfg.Out, map[int]dataset.Checksum{0: sum}))
-	got, err := withHeardSums(j, l.cfg.Out)
+	l.must(depot.NoteSums(j, l.cfg.Out, map[int]dataset.Checksum{0: sum}))
+	got, err := depot.WithHeardSums(j, l.cfg.Out)
 	if l.must(err); got.Files[0].Checksum != sum {
 		t.Error("its sum is forgotten")
 	}

@@ -21,11 +21,11 @@ func TestAFileThatFailsItsHashIsOnRecordForLaterJobs(t *testing.T) {
 		var err error
 		l.cfg.Job, err = job.New(spec)
 		l.must(err)
-		l.cfg.sumsGiven = given
+		l.cfg.SumsGiven = given
 		if done, err := l.run(0, nil); done || err == nil {
 			t.Fatalf("done is %t, and the run ended with: %v", done, err)
 		}
-		past, err := ReadPast(l.cfg.Out)
+		past, err := depot.ReadPast(l.cfg.Out)
 		if l.must(err); len(depot.Mismatched(past.Job, past.Records)) != 1 {
 			t.Error("the record does not say so")
 		}
@@ -60,7 +60,7 @@ func TestAMismatchIsOnTheDiskBeforeItIsTold(t *testing.T) {
 	var told atomic.Bool
 	l.cfg.Log = slog.New(slog.NewTextHandler(onWarning{"does not match", func() {
 		told.Store(true)
-		if past, err := ReadPast(l.cfg.Out); err != nil || len(depot.Mismatched(past.Job, past.Records)) != 1 {
+		if past, err := depot.ReadPast(l.cfg.Out); err != nil || len(depot.Mismatched(past.Job, past.Records)) != 1 {
 			t.Errorf("a kill would now lose it (%v)", err)
 		}
 	}}, nil))

@@ -1,6 +1,9 @@
 package node
 
-import "mete/internal/source"
+import (
+	"mete/internal/depot"
+	"mete/internal/source"
+)
 
 // stillListed is the last look at the folders that are too large to list after each read. A file that has been
 // written to since may be a blend, so it stops the node, and nothing of it stays saved under its old version.
@@ -12,7 +15,7 @@ func (d *disk) stillListed() bool {
 	folders := source.Crowded(n.cfg.Source, n.job.Files)
 	if len(folders) == 0 {
 		return true
-	} else if past, err := ReadPast(n.cfg.Out); err == nil && past.Published {
+	} else if past, err := depot.ReadPast(n.cfg.Out); err == nil && past.Published {
 		return true // it has had that look, and may well outlive its version
 	}
 	for _, folder := range folders {

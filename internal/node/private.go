@@ -8,7 +8,7 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/checksum"
-	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
 )
@@ -16,14 +16,6 @@ import (
 // An earlier job may have saved pieces on one read, because a sum was to check them. If this job lacks that sum, they
 // stay in that job's file, and the core knows only that it is to read them last. Once the rest of the file is here, the
 // sum is tried after all. It may be wrong, so its failure means nothing but that those pieces are read again.
-
-// A Private is such pieces of one file.
-type Private struct {
-	File  int
-	Path  string // of the earlier job's file
-	Sum   dataset.Checksum
-	Roots map[int]dataset.Hash // by this job's piece
-}
 
 func (n *Node) privatePieces() bitset.Set {
 	pieces := bitset.New(n.job.Layout.Pieces())
@@ -44,7 +36,7 @@ func (d *disk) tryPrivate() {
 			return
 		case <-time.After(step.TickEvery):
 		}
-		left = slices.DeleteFunc(left, func(p Private) bool {
+		left = slices.DeleteFunc(left, func(p depot.Private) bool {
 			ready := d.hasAllBut(p)
 			if ready {
 				d.takePrivate(p)
@@ -55,7 +47,7 @@ func (d *disk) tryPrivate() {
 	}
 }
 
-func (d *disk) hasAllBut(p Private) bool {
+func (d *disk) hasAllBut(p depot.Private) bool {
 	for piece, end := d.node.job.Layout.FilePieces(p.File); piece < end; piece++ {
 		if _, private := p.Roots[piece]; !private && !d.depot.Saved(piece) {
 			return false
@@ -65,7 +57,7 @@ func (d *disk) hasAllBut(p Private) bool {
 }
 
 // takePrivate gives the core the pieces that it still lacks, if the file has its sum with them.
-func (d *disk) takePrivate(p Private) {
+func (d *disk) takePrivate(p depot.Private) {
 	n := d.node
 	first, end := n.job.Layout.FilePieces(p.File)
 	saved := d.depot.SavedRoots(first, end)
@@ -103,7 +95,7 @@ func (d *disk) takePrivate(p Private) {
 }
 
 // readPrivate holds each reading to the piece's root, so the core gets the very bytes that were summed.
-func (d *disk) readPrivate(p Private, from io.ReaderAt, piece int, data []byte) bool {
+func (d *disk) readPrivate(p depot.Private, from io.ReaderAt, piece int, data []byte) bool {
 	j := d.node.job
 	_, err := from.ReadAt(data, j.Layout.Piece(piece).Offset)
 	return err == nil && j.Root(piece, data) == p.Roots[piece]

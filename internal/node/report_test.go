@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/event"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
@@ -32,7 +33,7 @@ func TestConvictionsDoNotTakeAThreadEach(t *testing.T) {
 	defer syscall.Close(pipe[0])
 	reported, log := 0, &blockedLog{Handler: slog.DiscardHandler, pipe: pipe[0]}
 	n := &Node{job: &job.Job{}, cfg: Config{Out: filepath.Join(t.TempDir(), "out"), Roster: &fleet.Roster{},
-		Log: slog.New(log), Report: func(Event) { reported++ }}}
+		Log: slog.New(log), Report: func(event.Event) { reported++ }}}
 	proof := &wire.Evidence{Offence: wire.Perjury}
 	if err := os.WriteFile(EvidenceDir(n.cfg.Out), nil, 0o600); err != nil {
 		t.Fatal(err)

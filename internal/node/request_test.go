@@ -11,6 +11,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
@@ -61,7 +62,7 @@ func newStandoff(t *testing.T, read, callOff step.Effect) *standoff {
 	must(t, err)
 	kept := depot.New(st, recovered, &protocol.Config{Job: j})
 
-	s.Node = &Node{job: j, cfg: Config{Source: src, Log: slog.Default(), Report: func(e Event) { s.said += fmt.Sprint(e.Ranges) }}}
+	s.Node = &Node{job: j, cfg: Config{Source: src, Log: slog.Default(), Report: func(e event.Event) { s.said += fmt.Sprint(e.Ranges) }}}
 	s.ctx, s.stop = context.WithCancelCause(t.Context())
 	s.disk, s.vault = newDisk(s.Node, kept), newVault(s.Node, kept)
 	s.start(read)
@@ -129,7 +130,7 @@ func TestUnderASealOneReadIsNotCalledSavedBeforeItsPage(t *testing.T) {
 	st, recovered, err := store.Open(store.Options{FS: memfs.New(), Out: "/out", Job: j.ID, Layout: j.Layout})
 	must(t, err)
 	kept, s := depot.New(st, recovered, &protocol.Config{Job: j}), &standoff{t: t}
-	s.Node = &Node{job: j, cfg: Config{ReadTwice: true, Report: func(e Event) { s.said += fmt.Sprint(e.Ranges) }}}
+	s.Node = &Node{job: j, cfg: Config{ReadTwice: true, Report: func(e event.Event) { s.said += fmt.Sprint(e.Ranges) }}}
 	s.disk, s.vault = newDisk(s.Node, kept), newVault(s.Node, kept)
 	for piece, want := range []string{"", "", "[[0 1]]", "[[0 1]][[1 2]]"} {
 		data := make([]byte, j.Layout.Piece(piece).Size)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"mete/internal/depot"
+	"mete/internal/event"
 	"mete/internal/protocol"
 	"mete/internal/source"
 	"mete/internal/store"
@@ -50,7 +51,7 @@ func TestAStopInASecondReadCostsNoThird(t *testing.T) {
 	var err error
 	l.cfg.Source, err = source.New(t.Context(), vault.URL+"/data", source.Options{})
 	l.must(err)
-	l.cfg.ReadTwice, l.cfg.Report = true, func(Event) {}
+	l.cfg.ReadTwice, l.cfg.Report = true, func(event.Event) {}
 	n, err := New(l.cfg)
 	l.must(err)
 	_ = n.Run(ctx)
@@ -69,7 +70,7 @@ func TestAJottedPieceThatDiffersFromWhatWasSavedIsReadASecondTime(t *testing.T) 
 	size, j := int64(len(l.data)), l.cfg.Job
 	l.finishes(size)
 	l.must(os.Remove(l.cfg.Out))
-	s, recovered, err := OpenStore(l.cfg.Out, j, store.Policy{})
+	s, recovered, err := depot.OpenStore(l.cfg.Out, j, store.Policy{})
 	l.must(err)
 	d := depot.New(s, recovered, &protocol.Config{Job: j})
 	for piece, data := range slices.Collect(slices.Chunk(slices.Clone(l.data), int(l.pieceSize())))[:2] {

@@ -28,7 +28,7 @@ func seedIsOld(cfg Config) (bool, error) {
 		return false, err
 	}
 	// By the later of two clocks, so that one that is slow admits no forgery.
-	now := time.Now().Add(max(cfg.vaultAhead, 0))
+	now := time.Now().Add(max(cfg.VaultAhead, 0))
 	began := now
 	if !cfg.Began.IsZero() { // by the time that has passed, since the clock may have been set meanwhile
 		began = began.Add(-time.Since(cfg.Began))
@@ -60,7 +60,7 @@ func (n *Node) warnOfOldSeed(saved int) {
 	if drawn, _ := n.job.Drawn(); saved < n.job.Layout.Pieces() {
 		n.cfg.Log.Warn("the seed was not within --seed-life when this peer began, so it takes the data only from a fleet that has it already; "+
 			"if the seed is new, a clock is wrong: set it and give every peer a new seed, as this one stays old; or raise --seed-life on every peer",
-			"drawn", drawn.UTC(), "now", time.Now().UTC().Truncate(time.Second), "vault_ahead", n.cfg.vaultAhead.Round(time.Second), "vouchers", n.job.Liars+1)
+			"drawn", drawn.UTC(), "now", time.Now().UTC().Truncate(time.Second), "vault_ahead", n.cfg.VaultAhead.Round(time.Second), "vouchers", n.job.Liars+1)
 	}
 }
 

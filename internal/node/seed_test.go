@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/resolve"
 	"mete/internal/store"
 )
 
@@ -29,7 +30,7 @@ func TestAWrongCommandLeavesTheVerdictOnTheSeedsAge(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		old, err := seedIsOld(Config{Resolved: Resolved{Job: j, vaultAhead: c.later}, Out: out, Log: slog.New(slog.DiscardHandler)})
+		old, err := seedIsOld(Config{Resolved: resolve.Resolved{Job: j, VaultAhead: c.later}, Out: out, Log: slog.New(slog.DiscardHandler)})
 		if err != nil || old != c.old {
 			t.Errorf("in run %d, the seed is old is %t (%v)", n+1, old, err)
 		}

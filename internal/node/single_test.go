@@ -50,7 +50,7 @@ func TestASpotCheckDoesNotRestOnAPartThatWasReadOnce(t *testing.T) {
 	l := newLoner(t)
 	l.cfg.ReadTwice = true
 	j := l.cfg.Job
-	s, recovered, err := OpenStore(l.cfg.Out, j, store.Policy{})
+	s, recovered, err := depot.OpenStore(l.cfg.Out, j, store.Policy{})
 	l.must(err)
 	defer s.Close()
 	sound := l.data[:j.ChunkSize]

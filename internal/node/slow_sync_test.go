@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/knownbug"
 	"mete/internal/store"
 )
@@ -45,7 +46,7 @@ func (l *loner) inASlowSync(readAll bool, during func(n *Node)) {
 	stalled := make(chan struct{})
 	disk := stalledDisk{l.disk, sync.OnceFunc(func() { close(stalled) }), make(chan struct{})}
 	cfg := l.cfg
-	cfg.Disk, cfg.Report = disk, func(Event) {}
+	cfg.Disk, cfg.Report = disk, func(event.Event) {}
 	n, err := New(cfg)
 	l.must(err)
 	ended := make(chan error, 1)

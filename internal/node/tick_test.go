@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 )
@@ -34,7 +35,7 @@ func TestLongTicksLeaveHalfTheTimeToMessages(t *testing.T) {
 	t.Parallel()
 	l, rests := newLoner(t), make(chan time.Duration, 5)
 	cfg := l.cfg
-	cfg.Linger, cfg.Report = Forever, func(Event) {}
+	cfg.Linger, cfg.Report = Forever, func(event.Event) {}
 	cfg.Wrap = func(_ protocol.Config, core step.Machine) step.Machine { return &sluggard{Machine: core, rests: rests} }
 	n, err := New(cfg)
 	l.must(err)

@@ -1,4 +1,4 @@
-package node
+package resolve
 
 import (
 	"cmp"
@@ -44,7 +44,7 @@ type Listing struct {
 	SealWatch *SealWatch
 
 	trailer      dataset.Hash // of the seal's, if a sound one was read
-	ledAway      bool         // as in source.Listing
+	LedAway      bool         // as in source.Listing
 	address      string       // likewise
 	gappy        bool         // the vault's listing may leave out something that a seal would add
 	sealListed   bool         // so no answer to a HEAD means that there is none
@@ -153,7 +153,7 @@ func look(ctx context.Context, src source.Source, t Terms, log *slog.Logger, rea
 	if err != nil {
 		return l, err
 	}
-	l.VaultAhead, l.ledAway, l.address = src.Ahead(), listed.LedAway, listed.Address
+	l.VaultAhead, l.LedAway, l.address = src.Ahead(), listed.LedAway, listed.Address
 	l.Heads += len(l.Pages) - len(listed.Pages)
 	if l.Seal == nil || !l.Seal.Whole {
 		l.Warnings = append(l.Warnings, listed.Gaps...)

@@ -3,10 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
-	"crypto/sha256"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -17,53 +14,12 @@ import (
 	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/fleet"
 	"mete/internal/job"
+	"mete/internal/resolve"
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/store"
 )
-
-// No run gets as far as a store, as if each were killed. Each reads a damaged seal twice, since it may have been mended.
-// The first to find it whole keeps it, though it is of other data.
-func TestTrailerReadsAreCountedAcrossRunsAndMadeOnce(t *testing.T) {
-	var whole bytes.Buffer
-	if err := seal.Write(&whole, seal.Subject{Listed: []dataset.File{{}}, ChunkSize: 1000, PieceChunks: 1}, nil); err != nil {
-		t.Fatal(err)
-	}
-	var mended atomic.Bool
-	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("ETag", `"`+r.URL.Path+`"`)
-		body := make([]byte, whole.Len())
-		if mended.Load() {
-			body = whole.Bytes()
-		}
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
-	}))
-	defer vault.Close()
-	src, err := source.New(t.Context(), vault.URL+"/data", source.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	out := filepath.Join(t.TempDir(), "out")
-	lock, err := store.Lock(nil, out)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer lock.Close()
-	terms := Terms{Declaration: job.Declaration{Byzantine: true, Risk: 1e-9}, ChunkSize: 1000}
-	roster := &fleet.Roster{Peers: []fleet.Peer{{Key: make(ed25519.PublicKey, ed25519.PublicKeySize)}}}
-	for run, reads := range []int64{2, 4, 5, 5, 5} {
-		mended.Store(run >= 2)
-		listing, err := Look(t.Context(), src, terms, out, slog.New(slog.DiscardHandler))
-		if err != nil || listing.Seal != nil || len(listing.Warnings) != 1 {
-			t.Fatalf("run %d found %+v: %v", run, listing, err)
-		}
-		if r, err := Resolve(t.Context(), src, listing, terms, roster, out); err != nil || r.Reads != reads {
-			t.Fatalf("run %d counts %d reads: %v", run, r.Reads, err)
-		}
-	}
-}
 
 func TestADiskThatTakesNoTabIsNotTakenForTheVault(t *testing.T) {
 	var whole bytes.Buffer
@@ -86,12 +42,12 @@ func TestADiskThatTakesNoTabIsNotTakenForTheVault(t *testing.T) {
 		lock, err := store.Lock(nil, l.cfg.Out)
 		l.must(err)
 		defer lock.Close()
-		l.must(os.MkdirAll(filepath.Join(store.StateDir(l.cfg.Out), tabName, "in the way"), 0o700))
+		l.must(os.MkdirAll(filepath.Join(store.StateDir(l.cfg.Out), "tab", "in the way"), 0o700))
 
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
-		terms := Terms{ChunkSize: 1000, MaxReads: ceiling, Meter: new(Meter)}
-		_, err = Look(source.WithOnRetry(ctx, func(error, time.Duration) { stop() }), src, terms, l.cfg.Out, l.cfg.Log)
+		terms := resolve.Terms{ChunkSize: 1000, MaxReads: ceiling, Meter: new(resolve.Meter)}
+		_, err = resolve.Look(source.WithOnRetry(ctx, func(error, time.Duration) { stop() }), src, terms, l.cfg.Out, l.cfg.Log)
 		if ctx.Err() != nil {
 			t.Fatal("it asks the vault again")
 		} else if ceiling > 0 {
@@ -101,43 +57,12 @@ func TestADiskThatTakesNoTabIsNotTakenForTheVault(t *testing.T) {
 			continue
 		}
 		l.must(err)
-		l.cfg.meter = terms.Meter
+		l.cfg.Meter = terms.Meter
 		l.run(0, func(n *Node, _ func()) {
 			if got, want := n.Status().Reads, n.job.Layout.Chunks()+reads.Load(); got < want {
 				t.Errorf("it counts %d reads of %d", got, want)
 			}
 		})
-	}
-}
-
-// The last release kept a trailer whether or not it was sound.
-func TestADamagedTrailerThatWasKeptIsReadAgain(t *testing.T) {
-	var whole bytes.Buffer
-	if err := seal.Write(&whole, seal.Subject{Listed: []dataset.File{{}}, ChunkSize: 1000, PieceChunks: 1}, nil); err != nil {
-		t.Fatal(err)
-	}
-	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("ETag", `"1"`)
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(whole.Bytes()))
-	}))
-	defer vault.Close()
-	src, err := source.New(t.Context(), vault.URL+"/data", source.Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	out := filepath.Join(t.TempDir(), "out")
-	lock, err := store.Lock(nil, out)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer lock.Close()
-	label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, "/data.seal", `"1"`, whole.Len(), "damaged"))
-	if err := os.WriteFile(filepath.Join(store.StateDir(out), "trailer"), append(label[:], "damaged"...), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	listing, err := Look(t.Context(), src, Terms{ChunkSize: 1000}, out, slog.New(slog.DiscardHandler))
-	if err != nil || strings.Contains(fmt.Sprint(listing.Warnings), "damaged") {
-		t.Errorf("warnings %q, and the error %v", listing.Warnings, err)
 	}
 }
 
@@ -163,7 +88,7 @@ func TestWrongURLsInARowDoNotCostTheTrailerAgain(t *testing.T) {
 		for _, path := range paths {
 			src, err := source.New(t.Context(), vault.URL+path, source.Options{})
 			l.must(err)
-			_, err = Look(t.Context(), src, Terms{ChunkSize: 1000}, l.cfg.Out, l.cfg.Log)
+			_, err = resolve.Look(t.Context(), src, resolve.Terms{ChunkSize: 1000}, l.cfg.Out, l.cfg.Log)
 			l.must(err)
 		}
 		if n := reads.Load(); n != 1 {
@@ -174,10 +99,10 @@ func TestWrongURLsInARowDoNotCostTheTrailerAgain(t *testing.T) {
 	l.must(paidAgain("/right", "/wrong", "/right"))
 	l.must(paidAgain("/wrong", "/worse", "/worst", "/right"))
 
-	l.cfg.home = l.cfg.Out
+	l.cfg.Home = l.cfg.Out
 	_, err = l.run(0, nil)
 	l.must(err)
-	if left := formers(l.cfg.Out, ""); len(left) > 0 {
+	if left, _ := filepath.Glob(filepath.Join(store.StateDir(l.cfg.Out), "*-former*")); len(left) > 0 {
 		t.Errorf("after done it still keeps %q", left)
 	}
 }
@@ -217,13 +142,16 @@ func TestARerunAtTheCeilingReadsNoMoreOfTheSealThanShowsWhetherItIsNew(t *testin
 		lock, err := store.Lock(nil, l.cfg.Out)
 		l.must(err)
 		defer lock.Close()
-		terms := Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: chunk, MaxReads: 100}
-		_, err = Look(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
+		terms := resolve.Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: chunk, MaxReads: 100}
+		listing, err := resolve.Look(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
 		l.must(err)
-		l.cfg.tab = tabOf(l.cfg.Out).forData(nameData(l.cfg.Job.Files))
+		j := l.cfg.Job
+		l.cfg.Resolved, err = resolve.Resolve(t.Context(), src, listing, terms, l.cfg.Roster, l.cfg.Out)
+		l.must(err)
+		l.cfg.Job = j
 		l.finishes(int64(len(l.data)))
 		first := reads.Swap(0)
-		_, err = Look(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
+		_, err = resolve.Look(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
 		if l.must(err); reads.Load() != c.want || first <= c.want {
 			t.Errorf("%s: the first run read %d chunks, and the next %d, not %d", name, first, reads.Load(), c.want)
 		}

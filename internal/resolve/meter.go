@@ -1,4 +1,4 @@
-package node
+package resolve
 
 import (
 	"cmp"
@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/source"
 )
 
@@ -14,31 +16,43 @@ import (
 // A Meter joins the looks of one process to the node that it is running, if any. A nil one joins nothing.
 type Meter struct {
 	mu        sync.Mutex
-	node      *Node
-	unwritten int64 // chunks that the disk would not take on a tab
+	node      Account
+	job       *job.Job // that node runs
+	unwritten int64    // chunks that the disk would not take on a tab
 }
 
-// follow has a node count the reads of a seal, those on its tabs first, until stop is called.
-func (m *Meter) follow(n *Node) (stop func()) {
+// An Account is the count of reads that a running job keeps.
+type Account interface {
+	// Charge adds chunks to the count, unless that would pass a ceiling other than 0.
+	Charge(chunks, ceiling int64) bool
+	// Sync makes the count durable.
+	Sync() error
+	// Complete reports whether the job is done.
+	Complete() bool
+}
+
+// Follow has a node count the reads of a seal, those on its tabs first, until stop is called.
+func (r Resolved) Follow(n Account) (stop func()) {
+	m := r.Meter
 	if m == nil {
 		m = new(Meter)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	onTab, checks := n.cfg.tab.count(), n.cfg.checks.count()
+	onTab, checks := r.tab.count(), r.checks.count()
 	if owed := onTab + checks; owed > 0 {
-		n.disk.depot.Charge(max(owed-n.cfg.Reads, 0), 0)
-		if n.disk.sync() == nil { // the store has the count now
-			n.cfg.tab.refund(int(onTab))
-			n.cfg.checks.refund(int(checks))
+		n.Charge(max(owed-r.Reads, 0), 0)
+		if n.Sync() == nil { // the store has the count now
+			r.tab.refund(int(onTab))
+			r.checks.refund(int(checks))
 		}
 	}
-	n.disk.depot.Charge(m.unwritten, 0)
-	m.node, m.unwritten = n, 0
+	n.Charge(m.unwritten, 0)
+	m.node, m.job, m.unwritten = n, r.Job, 0
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.node = nil
+		m.node, m.job = nil, nil
 	}
 }
 
@@ -81,12 +95,12 @@ func (p *payment) charge(chunks int) error {
 	} else if p.check && !p.waits && m.node == nil && !p.terms.TrustMtime && (p.afresh || p.part != "trailer") {
 		p.spent = 0 // a run can't say done without this check, and it may be the next night's first read
 	}
-	if n := m.node; n != nil && (p.waits || sameData(p.listed, n.job.Files) && (p.check || most > 0 && !n.Status().Complete)) {
-		if !n.disk.depot.Charge(int64(chunks), most) {
+	if n := m.node; n != nil && (p.waits || depot.SameData(p.listed, m.job.Files) && (p.check || most > 0 && !n.Complete())) {
+		if !n.Charge(int64(chunks), most) {
 			return p.refusal()
 		}
 		p.chunks += chunks
-		return p.uncounted(n.disk.sync())
+		return p.uncounted(n.Sync())
 	}
 	if most > 0 && p.spent+p.tab.count()+int64(chunks) > most {
 		return p.refusal()
@@ -135,12 +149,12 @@ func (p *payment) judge() {
 	if p.terms.LastOut != nil {
 		out = p.terms.LastOut()
 	}
-	var last Night
-	past, err := ReadPast(out)
+	var last depot.Night
+	past, err := depot.ReadPast(out)
 	if err == nil {
-		last = NightOf(out, past.Job, past.Finished)
+		last = depot.NightOf(out, past.Job, past.Finished)
 	}
-	same := err == nil && sameData(p.listed, past.Job.Files)
+	same := err == nil && depot.SameData(p.listed, past.Job.Files)
 	switch {
 	case same && !last.Over:
 		p.spent = past.Reads

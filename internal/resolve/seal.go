@@ -1,4 +1,4 @@
-package node
+package resolve
 
 import (
 	"bytes"
@@ -43,12 +43,13 @@ func formers(out, part string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, part+formerSuffix) })
 }
 
-func (n *Node) dropFormers() {
-	if n.cfg.home == "" {
+// DropFormers removes what is kept of earlier seals. It follows done.
+func (r Resolved) DropFormers() {
+	if r.Home == "" {
 		return
 	}
-	for _, name := range formers(n.cfg.home, "") {
-		_ = store.RemoveState(n.cfg.home, name) // or else after the next done
+	for _, name := range formers(r.Home, "") {
+		_ = store.RemoveState(r.Home, name) // or else after the next done
 	}
 }
 
@@ -85,11 +86,11 @@ func (s sealReader) marker(ctx context.Context, n int, f dataset.File) ([]byte, 
 		name = fmt.Sprintf("marker-%d", n+1)
 	}
 	return s.once(ctx, name, f, source.VersionIsMtime(f), func(read readAt, _ []byte) ([]byte, error) {
-		return readAlike(f, read)
+		return ReadAlike(f, read)
 	}, func([]byte) bool { return true })
 }
 
-func (s sealReader) table(ctx context.Context, fit *seal.Fit) (sealTable, error) {
+func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error) {
 	b, err := s.once(ctx, "table", fit.Table, false, func(read readAt, _ []byte) ([]byte, error) {
 		b := make([]byte, fit.Table.Size)
 		return b, read(0, b)
@@ -167,37 +168,22 @@ func (s sealReader) lastTrailer() (t *seal.Trailer, path string) {
 	return t, filepath.Join(store.StateDir(s.out), "trailer")
 }
 
-// A sealTable is the hash of every piece, end to end. It is nil except under the direct
+// A SealTable is the hash of every piece, end to end. It is nil except under the direct
 // rule, where no fleet passes the table round and so the core never sees it.
-type sealTable []byte
+type SealTable []byte
 
-func (t sealTable) allows(piece int, root dataset.Hash) bool {
+// Allows reports whether a piece may have this root.
+func (t SealTable) Allows(piece int, root dataset.Hash) bool {
 	return t == nil || dataset.Hash(t[piece*sha256.Size:]) == root
 }
 
-// weed drops the pieces on record that the seal contradicts.
-func (t sealTable) weed(st *store.Store, r *store.Recovered) {
+// Weed drops the pieces on record that the seal contradicts.
+func (t SealTable) Weed(st *store.Store, r *store.Recovered) {
 	r.Pieces = slices.DeleteFunc(r.Pieces, func(p store.Piece) bool {
-		if t.allows(p.Index, p.Root) {
+		if t.Allows(p.Index, p.Root) {
 			return false
 		}
 		st.Drop(p.Index)
 		return true
 	})
-}
-
-// checkSeal compares a piece that was just read with the table, and gives it a second read.
-func (v *vault) checkSeal(r *pieceRead) error {
-	j := v.node.job
-	sound := func() bool { return v.node.cfg.table.allows(r.Piece, j.Root(r.Piece, r.Data)) }
-	if sound() {
-		return nil
-	}
-	at := j.Layout.Piece(r.Piece)
-	r.Arrived(0)
-	v.depot.End(r.Reading) // so that no sync looks at its bytes meanwhile
-	if err := v.reader.ReadWhile(r.request.ctx, r.request.wanted, j.Files[at.File], at.Offset, r.Data, nil); err != nil || sound() {
-		return err
-	}
-	return errors.New(j.SealMisfit(r.Piece))
 }

@@ -1,11 +1,10 @@
-package node
+// Package resolve turns a listing, a seal and checksums into a job, and counts the reads that this takes.
+package resolve
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // Terms are the operator's side of a job. All peers must give the same.
@@ -53,34 +51,34 @@ type Resolved struct {
 	Why   string // the reason for its rule
 	Reads int64  // chunks that were read before the job began, and that no store has counted
 
-	meter       *Meter
+	Meter       *Meter
 	tab, checks tab // keep Reads across a kill
-	table       sealTable
-	home        string // the output whose state folder outlasts the job
+	Table       SealTable
+	Home        string // the output whose state folder outlasts the job
 
-	vaultAhead time.Duration // as in Listing
-	sumsWaived bool          // Terms.SkipWeakChecksums
-	sumsGiven  bool          // there are Terms.Checksums
+	VaultAhead time.Duration // as in Listing
+	SumsWaived bool          // Terms.SkipWeakChecksums
+	SumsGiven  bool          // there are Terms.Checksums
 }
 
 // Resolve turns what a Look for this output found into a job.
 func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster *fleet.Roster, out string) (Resolved, error) {
 	j, why, err := JobOf(l, t, roster)
 	if err == nil && !t.SkipWeakChecksums {
-		j, err = withHeardSums(j, out)
+		j, err = depot.WithHeardSums(j, out)
 	}
 	if err != nil {
 		return Resolved{}, err
 	}
-	r := Resolved{Job: j, Why: why, tab: tabOf(out).forData(l.Data), home: out, meter: t.Meter, vaultAhead: l.VaultAhead,
-		sumsWaived: t.SkipWeakChecksums, sumsGiven: len(t.Checksums) > 0}
+	r := Resolved{Job: j, Why: why, tab: tabOf(out).forData(l.Data), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
+		SumsWaived: t.SkipWeakChecksums, SumsGiven: len(t.Checksums) > 0}
 	if j.Rule == job.Direct && len(j.SealPages) > 0 {
-		if r.table, err = (sealReader{source: src, chunkSize: t.ChunkSize, out: out, terms: t, tab: r.tab, listed: l.Files}).table(ctx, l.Seal); err != nil {
+		if r.Table, err = (sealReader{source: src, chunkSize: t.ChunkSize, out: out, terms: t, tab: r.tab, listed: l.Files}).table(ctx, l.Seal); err != nil {
 			return r, err
 		}
 		markers, roots := j.MarkerRoots()
 		for n, root := range roots {
-			r.table = slices.Insert(r.table, markers[n]*len(root), root[:]...)
+			r.Table = slices.Insert(r.Table, markers[n]*len(root), root[:]...)
 		}
 	}
 	r.checks = checksOf(out, j.ID)
@@ -151,69 +149,4 @@ func CheckUnsealed(l Listing, t Terms) error {
 	}
 	return fmt.Errorf("the ETag of %s is only its mtime and size, for all that mete can tell, and no hash backs it up, so %w. If every change gets a new mtime, add --trust-mtime; otherwise %s",
 		cmp.Or(l.Files[i].Name, "the file"), ErrMtime, better)
-}
-
-// A storedJob is the record of a job beside its output.
-type storedJob struct {
-	job.Spec
-	RootsByFile bool         // early builds bound a signed chunk's place in the whole dataset
-	Host        string       // where the vault was last reached; earlier releases did not say
-	Raw         dataset.Raws `json:",omitempty"`
-}
-
-// placesMatter reports whether early builds gave a job's pieces other roots.
-func placesMatter(s job.Spec) bool { return s.Rule.Signed() && len(s.Files) > 1 }
-
-// ErrBadRecord means that the record of a job was read whole, but makes no sense to this build.
-var ErrBadRecord = errors.New("damaged, or from a later release")
-
-// OpenStore opens a job's store, and leaves there what Stored needs.
-func OpenStore(out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
-	return openStore(nil, out, j, p)
-}
-
-func openStore(disk store.FS, out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
-	stored := storedJob{j.Spec, true, p.Host, dataset.RawsOf(j.Files)}
-	var record any = stored
-	if placesMatter(j.Spec) {
-		record = []any{record} // which early builds cannot parse, and so cannot misread
-	}
-	meta, err := json.Marshal(record)
-	if err != nil {
-		return nil, nil, err
-	}
-	return store.Open(store.Options{FS: disk, Out: out, Job: storeID(j), Layout: j.Layout, Meta: meta, Policy: p, AliasFrom: aliasFrom(out)})
-}
-
-// A Past is what is on record of the last job that was opened for an output.
-type Past struct {
-	store.Past
-	Job  *job.Job
-	Host string
-}
-
-// Stored is ReadPast, in part.
-func Stored(out string) (j *job.Job, pieces []store.Piece, published bool, err error) {
-	p, err := ReadPast(out)
-	return p.Job, p.Pieces, p.Published, err
-}
-
-// ReadPast reads an output's record.
-func ReadPast(out string) (Past, error) {
-	past, err := store.ReadPast(nil, out)
-	if err != nil {
-		return Past{}, err
-	}
-	var spec storedJob
-	if err := json.Unmarshal(bytes.Trim(past.Meta, "[]"), &spec); err != nil {
-		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
-	}
-	spec.Raw.Restore(spec.Files)
-	spec.OldPlaces = !spec.RootsByFile && placesMatter(spec.Spec)
-	j, err := job.New(spec.Spec)
-	if err != nil {
-		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
-	}
-	j.AtRisk = depot.AtRisk(past.Records)
-	return Past{past, j, spec.Host}, nil
 }

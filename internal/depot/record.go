@@ -1,0 +1,88 @@
+package depot
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/readback"
+	"mete/internal/store"
+	"mete/internal/tripwire"
+)
+
+// A storedJob is the record of a job beside its output.
+type storedJob struct {
+	job.Spec
+	RootsByFile bool         // early builds bound a signed chunk's place in the whole dataset
+	Host        string       // where the vault was last reached; earlier releases did not say
+	Raw         dataset.Raws `json:",omitempty"`
+}
+
+// placesMatter reports whether early builds gave a job's pieces other roots.
+func placesMatter(s job.Spec) bool { return s.Rule.Signed() && len(s.Files) > 1 }
+
+// ErrBadRecord means that the record of a job was read whole, but makes no sense to this build.
+var ErrBadRecord = errors.New("damaged, or from a later release")
+
+// OpenStore opens a job's store, and leaves there what Stored needs.
+func OpenStore(out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
+	return OpenStoreOn(nil, out, j, p)
+}
+
+// OpenStoreOn is OpenStore on a given file system. A nil one is the real one.
+func OpenStoreOn(disk store.FS, out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
+	stored := storedJob{j.Spec, true, p.Host, dataset.RawsOf(j.Files)}
+	var record any = stored
+	if placesMatter(j.Spec) {
+		record = []any{record} // which early builds cannot parse, and so cannot misread
+	}
+	meta, err := json.Marshal(record)
+	if err != nil {
+		return nil, nil, err
+	}
+	return store.Open(store.Options{FS: disk, Out: out, Job: StoreID(j), Layout: j.Layout, Meta: meta, Policy: p, AliasFrom: aliasFrom(out)})
+}
+
+// A Past is what is on record of the last job that was opened for an output.
+type Past struct {
+	store.Past
+	Job  *job.Job
+	Host string
+}
+
+// Stored is ReadPast, in part.
+func Stored(out string) (j *job.Job, pieces []store.Piece, published bool, err error) {
+	p, err := ReadPast(out)
+	return p.Job, p.Pieces, p.Published, err
+}
+
+// ReadPast reads an output's record.
+func ReadPast(out string) (Past, error) {
+	past, err := store.ReadPast(nil, out)
+	if err != nil {
+		return Past{}, err
+	}
+	var spec storedJob
+	if err := json.Unmarshal(bytes.Trim(past.Meta, "[]"), &spec); err != nil {
+		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
+	}
+	spec.Raw.Restore(spec.Files)
+	spec.OldPlaces = !spec.RootsByFile && placesMatter(spec.Spec)
+	j, err := job.New(spec.Spec)
+	if err != nil {
+		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
+	}
+	j.AtRisk = AtRisk(past.Records)
+	return Past{past, j, spec.Host}, nil
+}
+
+// aliasFrom has the store keep its own writes from the watches on large files.
+func aliasFrom(out string) int64 {
+	if tripwire.CanWatch(store.StateDir(out)) {
+		return readback.LargeFile
+	}
+	return 0
+}

@@ -1,0 +1,42 @@
+// Package event defines what a peer reports to its operator, and the JSON form of that.
+package event
+
+import "slices"
+
+// An Event is something that the operator, or a program, may want to know.
+// Its JSON form is a line of `mete get --json`.
+type Event struct {
+	// Event is start, progress, saved, convicted, waiting, mismatch, set_aside, failed or done.
+	// An agent adds switched and postponed.
+	Event string `json:"event"`
+
+	Digest     string     `json:"digest,omitempty"` // of the content alone; see package digest
+	Rule       string     `json:"rule,omitempty"`
+	Why        string     `json:"why,omitempty"`
+	HeldBytes  int64      `json:"held_bytes,omitempty"`
+	TotalBytes int64      `json:"total_bytes,omitempty"`
+	Reads      int64      `json:"reads,omitempty"`
+	Ranges     [][2]int64 `json:"ranges,omitempty"` // chunks, end exclusive
+	Peer       string     `json:"peer,omitempty"`
+	Reason     string     `json:"reason,omitempty"`
+	Evidence   string     `json:"evidence,omitempty"` // the file that holds it
+	Path       string     `json:"path,omitempty"`     // the version switched to, or what was set aside
+	Names      []string   `json:"names,omitempty"`    // what was set aside, below Path
+
+	// With done: where this run's bytes came from.
+	ReusedBytes       int64 `json:"reused_bytes,omitempty"`       // this machine, in whole pieces
+	RecalledBytes     int64 `json:"recalled_bytes,omitempty"`     // those of them that were hashed only in the last pass
+	ReadBytes         int64 `json:"read_bytes,omitempty"`         // the vault
+	MovedBytes        int64 `json:"moved_bytes,omitempty"`        // other peers, as sent; recipes spared them the next two
+	CopiedBytes       int64 `json:"copied_bytes,omitempty"`       // from last night's version of a file
+	DecompressedBytes int64 `json:"decompressed_bytes,omitempty"` // gained by compression
+
+	Job string `json:"job,omitempty"` // that is done; peers with the same job and digest have the same links and modes too
+}
+
+// ReportAside returns a store.Policy's SetAside that reports an Event.
+func ReportAside(report func(Event)) func(path string, names []string) {
+	return func(path string, names []string) {
+		report(Event{Event: "set_aside", Path: path, Names: slices.DeleteFunc(names, func(name string) bool { return name == "" })})
+	}
+}
