@@ -9,7 +9,6 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"mete/internal/textfile"
 	"mete/internal/vault"
 )
 
@@ -127,7 +127,7 @@ func (f *vaultFlags) configure(args []string) (c vault.Config, err error) {
 }
 
 func readVaultReaders(path string) (map[string]string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/textfile"
 )
 
 var (
@@ -26,7 +27,7 @@ var (
 // that has both kinds is held to both.
 func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 	sums := map[string]dataset.Checksum{}
-	lines := bufio.NewScanner(r)
+	lines := bufio.NewScanner(textfile.NewReader(r))
 	for n := 1; lines.Scan(); n++ {
 		line := lines.Text()
 		if strings.TrimSpace(line) == "" || strings.HasPrefix(line, "#") {

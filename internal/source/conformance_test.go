@@ -36,6 +36,7 @@ func TestConformance(t *testing.T) {
 		"many files": conformManyFiles, "seal": conformSeal, "change": conformChange,
 		"missing": conformMissing, "concurrent reads": conformConcurrent,
 		"hidden files": conformHidden, "empty folders": conformEmptyFolders, "pages": conformPages, "signs": conformSigns,
+		"unpinned reads": conformUnpinned,
 	}
 	for kind, start := range stores {
 		for name, check := range checks {
@@ -157,6 +158,24 @@ func conformChange(t *testing.T, st store) {
 	checkFile(t, st, src, fresh, "", []byte("friday"))
 	st.remove("file")
 	if _, err := src.Open(t.Context(), fresh, 1, 3); !errors.Is(err, ErrChanged) {
+		t.Errorf("reading a removed file: %v", err)
+	}
+}
+
+func conformUnpinned(t *testing.T, st store) {
+	src, f := mustNew(t, st.url+"tree/"), dataset.File{Name: "a/b", Size: 6}
+	for _, day := range []string{"monday", "friday"} {
+		st.put("tree/a/b", []byte(day))
+		if got := mustRead(t, src, f, 0, 3); string(got) != day[:3] {
+			t.Errorf("%s reads %q", day, got)
+		}
+	}
+	st.put("tree/a/b", []byte("saturday"))
+	if _, err := src.Open(t.Context(), f, 0, 3); !errors.Is(err, ErrChanged) {
+		t.Errorf("reading a file of another size: %v", err)
+	}
+	st.remove("tree/a/b")
+	if _, err := src.Open(t.Context(), f, 0, 3); !errors.Is(err, ErrChanged) {
 		t.Errorf("reading a removed file: %v", err)
 	}
 }

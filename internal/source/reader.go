@@ -147,7 +147,9 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 }
 
 // unchecked reports whether no hash or seal will judge a file's bytes.
-func (r *Reader) unchecked(f dataset.File) bool { return !r.Sealed && !f.Seal && !f.Checksum.Trusted() }
+func (r *Reader) unchecked(f dataset.File) bool {
+	return pinned(f) && !r.Sealed && !f.Seal && !f.Checksum.Trusted()
+}
 
 // A delivery follows one request through net/http.
 type delivery struct {
