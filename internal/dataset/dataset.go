@@ -30,12 +30,15 @@ type File struct {
 	Version string
 	// Dated says that Version may be made of the file's mtime, by the vault's other headers, though its form does not show that.
 	Dated bool `json:",omitempty"`
+	// WebPage says that a web server called this HTML though its name does not, as it would a maintenance page. It is not kept on record.
+	WebPage bool `json:"-"`
 	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum
-	// Mode is fs.ModeDir for an empty folder and fs.ModeSymlink for a link, neither of
-	// which has bytes. Its permission bits are 0 where the source does not say.
+	// Mode is fs.ModeDir for a folder and fs.ModeSymlink for a link, neither of which has bytes.
+	// Its permission bits are 0 where the source does not say. A folder has an entry only if it is
+	// empty or its permissions are known; the top folder never has one.
 	Mode fs.FileMode `json:",omitempty"`
-	// Link is a symbolic link's target.
+	// Link is a symbolic link's target, which may be absolute or lead out of the tree.
 	Link string `json:",omitempty"`
 	// Seal marks the published table of piece hashes. It travels like any
 	// other file, comes last in the list, and is not part of the output.

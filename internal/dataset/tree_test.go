@@ -6,11 +6,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// Whatever links Tree accepts are made for real, and the kernel is asked where they lead.
+// Whatever links SafeLink accepts are made for real, and the kernel is asked where they lead.
 func TestAcceptedLinksStayInside(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	draw := func(parts ...string) string {
@@ -28,7 +29,7 @@ func TestAcceptedLinksStayInside(t *testing.T) {
 			entries = append(entries, File{Name: draw("a", "b"), Mode: fs.ModeSymlink, Link: draw("a", "b", ".", "..", "..")})
 		}
 		tree, err := Tree(entries)
-		if err != nil {
+		if err != nil || slices.ContainsFunc(tree, func(f File) bool { return !SafeLink(f.Name, f.Link) }) {
 			continue
 		}
 		root := filepath.Join(top, fmt.Sprint(n))
@@ -51,5 +52,24 @@ func TestAcceptedLinksStayInside(t *testing.T) {
 	}
 	if resolved < 100 {
 		t.Errorf("only %d links led anywhere", resolved)
+	}
+}
+
+func TestTreeKeepsFolderModesAndOutwardLinks(t *testing.T) {
+	t.Parallel()
+	private, empty := File{Name: "a", Mode: fs.ModeDir | 0o700}, File{Name: "e", Mode: fs.ModeDir | 0o750}
+	link := File{Name: "a/b/python", Mode: fs.ModeSymlink, Link: "/usr/bin/python3"}
+	tree, err := Tree([]File{link, empty, {Name: "a/b", Mode: fs.ModeDir}, private})
+	if err != nil || !slices.Equal(tree, []File{private, link, empty}) {
+		t.Fatalf("got %+v, %v", tree, err)
+	}
+	if bare := WithoutFolderModes(tree); !slices.Equal(bare, []File{link, {Name: "e", Mode: fs.ModeDir}}) {
+		t.Errorf("without folder modes: %+v", bare)
+	}
+	if got := Follow(tree, link.Name+"/x"); got != link.Name {
+		t.Errorf("followed a link out of the tree, to %q", got)
+	}
+	if _, err := Tree(append(tree, File{Name: link.Name + "/x"})); err == nil {
+		t.Error("accepted a file below a link")
 	}
 }

@@ -22,13 +22,54 @@ type Notes struct {
 	// Links has targets by name. Each replaces whatever the vault shows through it.
 	Links   map[string]string `json:"links,omitempty"`
 	Folders []string          `json:"folders,omitempty"` // empty ones
-	// Modes has the permissions of each entry of the amended tree, in order.
+	// Modes has the permissions of each entry of the amended tree, in order, less the folders that are not empty.
 	Modes []fs.FileMode `json:"modes,omitempty"`
+	// FolderModes has the permissions of every folder, in order of name. Seals of earlier releases lack it.
+	FolderModes []fs.FileMode `json:"folderModes,omitempty"`
 }
 
 // Apply amends what the vault listed.
 func (n Notes) Apply(listed []dataset.File) ([]dataset.File, error) {
-	files := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool { return n.linkAbove(f.Name) != "" })
+	files, err := n.amend(listed)
+	if err != nil {
+		return nil, err
+	}
+	names := foldersOf(files)
+	if n.FolderModes != nil && len(n.FolderModes) != len(names) {
+		return nil, fmt.Errorf("it has modes for %d folders, not %d", len(n.FolderModes), len(names))
+	} else if len(names) == 0 {
+		return files, nil
+	}
+	files = slices.DeleteFunc(files, func(f dataset.File) bool { return f.Mode.IsDir() })
+	for i, name := range names {
+		folder, _ := dataset.Find(listed, name)
+		if n.FolderModes != nil {
+			folder.Mode = n.FolderModes[i]
+		}
+		folder.Name, folder.Mode = name, fs.ModeDir|folder.Mode.Perm()
+		files = append(files, folder)
+	}
+	return dataset.Tree(files)
+}
+
+// foldersOf names every folder of a tree but the top one, in order.
+func foldersOf(tree []dataset.File) []string {
+	folders := map[string]bool{}
+	for _, f := range tree {
+		dir := f.Name
+		if !f.Mode.IsDir() {
+			dir = path.Dir(dir)
+		}
+		for ; dir != "." && !folders[dir]; dir = path.Dir(dir) {
+			folders[dir] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(folders))
+}
+
+// amend is Apply without the modes of folders.
+func (n Notes) amend(listed []dataset.File) ([]dataset.File, error) {
+	files := slices.DeleteFunc(dataset.WithoutFolderModes(listed), func(f dataset.File) bool { return n.linkAbove(f.Name) != "" })
 	for name, target := range n.Links {
 		files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
 	}
@@ -101,8 +142,7 @@ func reaches(tree []dataset.File, f dataset.File) bool {
 // has reports whether a tree has a name, be it only as the folder of others.
 func has(tree []dataset.File, name string) bool {
 	_, ok := dataset.Find(tree, name)
-	i, _ := slices.BinarySearchFunc(tree, name+"/", func(f dataset.File, name string) int { return strings.Compare(f.Name, name) })
-	return ok || name == "." || i < len(tree) && strings.HasPrefix(tree[i].Name, name+"/")
+	return ok || name == "." || dataset.HasBelow(tree, name)
 }
 
 // A Folder is the publisher's own copy of the data: a tree, or a single file.
@@ -236,9 +276,16 @@ func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []datas
 			n.Hidden = append(n.Hidden, file.Name)
 		}
 	}
-	files, err := n.Apply(served)
+	files, err := n.amend(served)
 	if err != nil {
 		return n, nil, err
+	}
+	for _, name := range foldersOf(files) {
+		var mode fs.FileMode // an empty folder that only the vault has keeps none
+		if info, err := os.Stat(filepath.Join(f.root, name)); err == nil && info.IsDir() {
+			mode = info.Mode().Perm()
+		}
+		n.FolderModes = append(n.FolderModes, mode)
 	}
 	unlisted := func(name string) bool { _, ok := dataset.Find(served, name); return !ok }
 	n.Folders, n.Modes = nil, make([]fs.FileMode, len(files))
