@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"mete/internal/textfile"
 )
 
 // NewPeer makes a peer, as yet without a key, from the fields of a hosts line.
@@ -18,7 +20,7 @@ func NewPeer(name, addr, place string) (Peer, error) {
 // parseHosts reads a line per peer: "name host:port region". A # starts a comment.
 func parseHosts(hosts io.Reader) ([]Peer, error) {
 	var peers []Peer
-	lines := bufio.NewScanner(hosts)
+	lines := bufio.NewScanner(textfile.NewReader(hosts))
 	for n := 1; lines.Scan(); n++ {
 		line, _, _ := strings.Cut(lines.Text(), "#")
 		fields := strings.Fields(line)

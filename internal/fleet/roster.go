@@ -12,11 +12,11 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"strconv"
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/textfile"
 )
 
 // MaxPeers lets a peer's index fit in two bytes.
@@ -49,7 +49,7 @@ type Roster struct {
 
 // Load reads and checks a roster file.
 func Load(path string) (*Roster, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w; name the fleet.json that 'mete fleet init' wrote", err)
 	}
