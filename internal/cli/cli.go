@@ -28,7 +28,16 @@ const (
 func Run(root *cobra.Command, args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	return operatingSystem().Run(ctx, root, args)
+}
 
+// Run runs a command on this System, and returns the exit status. The end of ctx stops it as SIGTERM would.
+func (s System) Run(ctx context.Context, root *cobra.Command, args []string) int {
+	ctx = context.WithValue(ctx, systemKey{}, s)
+	if s.Stdout != os.Stdout { // SetOut would also move cobra's notices from standard error
+		root.SetOut(s.Stdout)
+	}
+	root.SetErr(s.Stderr)
 	root.SetArgs(args)
 	started := false // errors before a command starts come from parsing its line
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
@@ -50,9 +59,9 @@ func Run(root *cobra.Command, args []string) int {
 		logger(cmd).Error("failed", "err", err, "status", status)
 		return status
 	}
-	fmt.Fprintln(os.Stderr, "mete:", escaped(err.Error()))
+	fmt.Fprintln(s.Stderr, "mete:", escaped(err.Error()))
 	if status == exitUsage {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		fmt.Fprintf(s.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
 	return status
 }
@@ -65,9 +74,9 @@ func logsJSON(cmd *cobra.Command) bool {
 // logger is for what must be said before or after a command runs.
 func logger(cmd *cobra.Command) *slog.Logger {
 	if logsJSON(cmd) {
-		return slog.New(slog.NewJSONHandler(jsonWriter{os.Stderr}, nil))
+		return slog.New(slog.NewJSONHandler(jsonWriter{cmd.ErrOrStderr()}, nil))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, nil))
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }
 
 // commands is filled by the file that defines each command.

@@ -68,6 +68,7 @@ func (s *statusFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	s.options.Transport = systemOf(cmd.Context()).Transport
 	watcher, err := status.NewWatcher(roster, key, s.options)
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ lie, no agent takes another's word for that: only a new marker or seal skips --s
 				return err
 			}
 			name := roster.Peers[id.Self].Name
-			caller := nudge.Caller{Roster: roster, Identity: id, Proxy: proxy}
+			caller := nudge.Caller{Roster: roster, Identity: id, Proxy: proxy, Transport: systemOf(cmd.Context()).Transport}
 			if err := caller.Call(cmd.Context(), id.Self, nudge.TagsOf(nil), nudge.Ordered); err != nil {
 				return fmt.Errorf("no agent answers as %s; start it, or give the key of one that runs: %w", name, err)
 			}

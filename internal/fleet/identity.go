@@ -45,6 +45,9 @@ func NewIdentity(r *Roster, key ed25519.PrivateKey) (*Identity, error) {
 	return &Identity{Self: self, roster: r, cert: tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}}, nil
 }
 
+// Peer returns the member with an index in the roster.
+func (id *Identity) Peer(index int) Peer { return id.roster.Peers[index] }
+
 // Server returns fresh settings that admit every key on the roster, this
 // peer's own included, and no other.
 func (id *Identity) Server() *tls.Config {

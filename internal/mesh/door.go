@@ -27,7 +27,7 @@ const (
 type door struct {
 	mu              sync.Mutex
 	silent, unknown room
-	seats           map[int]*caller // by member
+	seats           map[string]*caller // by member
 }
 
 // A caller is in at most one room or seat, and in none once it has been ousted or has left.
@@ -42,7 +42,7 @@ type caller struct {
 
 // A pass is a knock that has been checked.
 type pass struct {
-	member int
+	member string // its key
 	visit  bool
 	stamp  int64
 }
@@ -61,12 +61,13 @@ func newDoor() *door {
 	if limit := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, limit) == nil {
 		silent = int(min(maxSilent, limit.Cur/4)) // strangers must not take the descriptors
 	}
-	return &door{silent: newRoom(silent), unknown: newRoom(maxHandshakes), seats: map[int]*caller{}}
+	return &door{silent: newRoom(silent), unknown: newRoom(maxHandshakes), seats: map[string]*caller{}}
 }
 
 // arrive takes in a new connection.
 func (d *door) arrive(s *socket) *caller {
-	c := &caller{socket: s, from: s.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()}
+	addr, _ := s.RemoteAddr().(*net.TCPAddr) // callers with no IP address count as one
+	c := &caller{socket: s, from: addr.AddrPort().Addr()}
 	d.mu.Lock()
 	ousted := d.silent.add(c)
 	d.mu.Unlock()
@@ -181,14 +182,14 @@ func Client(id *fleet.Identity, peer int, purpose string) *tls.Config {
 }
 
 // passOf checks the knock in a hello from a Client.
-func (m *Mesh) passOf(hello *tls.ClientHelloInfo) *pass {
+func passOf(id *fleet.Identity, hello *tls.ClientHelloInfo) *pass {
 	names := hello.SupportedProtos
 	if len(names) != 2 {
 		return nil
 	}
-	member, stamp, ok := m.cfg.Identity.WhoKnocked([]byte(names[1]), names[0])
+	member, stamp, ok := id.WhoKnocked([]byte(names[1]), names[0])
 	if !ok {
 		return nil
 	}
-	return &pass{member: member, visit: names[0] == VisitProtocol || names[0] == TwinProtocol, stamp: stamp}
+	return &pass{member: string(id.Peer(member).Key), visit: names[0] == VisitProtocol || names[0] == TwinProtocol, stamp: stamp}
 }

@@ -13,7 +13,7 @@ import (
 // halfway begins a handshake with host, and returns once that has answered the hello.
 // finish goes on, and reports whether the connection was still there.
 func halfway(t *testing.T, host *end, config *tls.Config) (finish func() bool) {
-	conn, err := net.Dial("tcp", host.listener.Addr().String())
+	conn, err := net.Dial("tcp", host.addr().String())
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	answered, resume, alive := make(chan struct{}), make(chan struct{}), make(chan bool, 1)
@@ -65,9 +65,9 @@ func TestNobodyElseCanOustAVisitorFromItsSeat(t *testing.T) {
 		"its own calls for the swarm": func() *tls.Config { return Client(honest, 0, SwarmProtocol) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			host.door.mu.Lock()
-			host.door.unknown.size = 1
-			host.door.mu.Unlock()
+			host.host.door.mu.Lock()
+			host.host.door.unknown.size = 1
+			host.host.door.mu.Unlock()
 			finish := halfway(t, host, Client(honest, 0, VisitProtocol))
 			for range 4 {
 				halfway(t, host, config())

@@ -43,7 +43,7 @@ func bloated(t *testing.T, names int) *tls.Config {
 
 func TestAStrangersLongCertificateIsNotParsed(t *testing.T) {
 	victim, config := newEnds(t, 1)[0], bloated(t, 125_000)
-	conn, err := net.Dial("tcp", victim.listener.Addr().String())
+	conn, err := net.Dial("tcp", victim.addr().String())
 	must(t, err)
 	defer conn.Close()
 	var before, after runtime.MemStats
@@ -90,7 +90,7 @@ func TestAMembersEnvelopeMustBePlainToo(t *testing.T) {
 
 func TestAHostTakesNoLongRecordFromAVisitor(t *testing.T) {
 	ends := newEnds(t, 2)
-	secure, err := tls.Dial("tcp", ends[0].listener.Addr().String(), Client(ends[1].cfg.Identity, 0, VisitProtocol))
+	secure, err := tls.Dial("tcp", ends[0].addr().String(), Client(ends[1].cfg.Identity, 0, VisitProtocol))
 	must(t, err)
 	defer secure.Close()
 	secure.NetConn().Write([]byte{23, 3, 3, 0x40, 0})
@@ -102,7 +102,7 @@ func TestNoCertificateIsGatheredAfterTheHandshake(t *testing.T) {
 	var keyLog bytes.Buffer
 	config := Client(ends[1].cfg.Identity, 0, SwarmProtocol)
 	config.KeyLogWriter = &keyLog
-	secure, err := tls.Dial("tcp", ends[0].listener.Addr().String(), config)
+	secure, err := tls.Dial("tcp", ends[0].addr().String(), config)
 	must(t, err)
 	defer secure.Close()
 	if secure.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {

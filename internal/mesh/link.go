@@ -217,7 +217,7 @@ func (m *Mesh) run(l *Link, entered func()) {
 	l.ID, l.mesh = m.lastID.Add(1), m
 	l.wake, l.paid = make(chan struct{}, 1), make(chan struct{}, 1)
 	s := l.socket
-	s.born, s.beats = time.Now(), !l.Visit
+	s.mesh, s.born, s.beats = m, time.Now(), !l.Visit
 	if l.hosting() {
 		s.fitGuest()
 	} else {

@@ -33,7 +33,7 @@ func queue(l *Link, size int) {
 }
 
 func TestTheTailOfALongQueueDoesNotKeepTheRestAlive(t *testing.T) {
-	l := bareLink(t, &Mesh{beat: newBeat()})
+	l := bareLink(t, &Mesh{host: new(Host), beat: newBeat()})
 	queue(l, maxQueuedBytes*3/4)
 	want, array := bytes.Clone(l.messages), weak.Make(&l.messages[0])
 	var got []byte
@@ -54,7 +54,7 @@ func TestTheTailOfALongQueueDoesNotKeepTheRestAlive(t *testing.T) {
 
 func TestOnlyTheLatestClosedLinksLinger(t *testing.T) {
 	const extra = 3
-	m := &Mesh{beat: newBeat()}
+	m := &Mesh{host: new(Host), beat: newBeat()}
 	var links []*Link
 	for range maxLingering + extra {
 		l := bareLink(t, m)
@@ -73,7 +73,7 @@ func TestOnlyTheLatestClosedLinksLinger(t *testing.T) {
 func TestALinkThatIsCutOffDoesNotWaitForTheUploadLimit(t *testing.T) {
 	ends := newEnds(t, 2)
 	a := ends[0]
-	a.upload = limiter(1)
+	a.host.upload = limiter(1)
 	out, _ := connect(t, a, ends[1])
 	queue(out, batchSize/2) // most of a day's worth
 	out.Close()
@@ -86,7 +86,7 @@ func TestALinkThatIsCutOffDoesNotWaitForTheUploadLimit(t *testing.T) {
 
 func TestTheQueueThatStandsStillIsCutOffFirst(t *testing.T) {
 	const modest, window = 512 << 10, 1100 << 10 // what each liar asks for, and an honest peer
-	m := &Mesh{beat: newBeat()}
+	m := &Mesh{host: new(Host), beat: newBeat()}
 	short, slow, newcomer := bareLink(t, m), bareLink(t, m), bareLink(t, m)
 	queue(short, batchSize/2)
 	queue(slow, window)

@@ -75,7 +75,7 @@ func newEndsWith(t testing.TB, count int, adjust func(*end, *Config)) (ends []*e
 		adjust(e, &cfg)
 		e.Mesh, err = Listen(cfg)
 		must(t, err)
-		roster.Peers[i].Addr = e.listener.Addr().String()
+		roster.Peers[i].Addr = e.addr().String()
 		e.beat.grace = 0
 		t.Cleanup(func() {
 			close(e.over)
@@ -85,9 +85,15 @@ func newEndsWith(t testing.TB, count int, adjust func(*end, *Config)) (ends []*e
 		ends = append(ends, e)
 	}
 	for _, e := range ends {
-		e.workers.Go(e.listen)
+		close(e.started)
 	}
 	return ends
+}
+
+func (m *Mesh) addr() net.Addr {
+	m.host.mu.Lock()
+	defer m.host.mu.Unlock()
+	return m.host.port.Addr()
 }
 
 func must(t testing.TB, err error) {
@@ -237,7 +243,7 @@ func TestTheWrongPeerAtAnAddressFailsTheDial(t *testing.T) {
 func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 	t.Run("a small room", func(t *testing.T) {
 		ends := newEnds(t, 2)
-		door := ends[1].door
+		door := ends[1].host.door
 		door.mu.Lock()
 		door.silent.size = 128
 		door.mu.Unlock()
@@ -252,9 +258,9 @@ func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 
 // crowd sends the second of two ends more silent callers than it has room for, and then the first.
 func crowd(t *testing.T, ends []*end, room int) {
-	door := ends[1].door
+	door := ends[1].host.door
 	for range room + 10 {
-		conn, err := net.Dial("tcp", ends[1].listener.Addr().String())
+		conn, err := net.Dial("tcp", ends[1].addr().String())
 		must(t, err)
 		defer conn.Close()
 	}
@@ -268,7 +274,7 @@ func crowd(t *testing.T, ends []*end, room int) {
 
 // What the writer has taken no longer counts against the link, and a closed link no longer counts against its caller.
 func TestALongQueueIsNeitherDoubledNorLeftBehind(t *testing.T) {
-	l := bareLink(t, &Mesh{beat: newBeat()})
+	l := bareLink(t, &Mesh{host: new(Host), beat: newBeat()})
 	for len(l.messages) < maxQueuedBytes/2 {
 		l.Send(&wire.Heartbeat{Ages: make([]byte, 1<<15)})
 	}

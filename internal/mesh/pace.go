@@ -18,7 +18,7 @@ const (
 // at a common pace, which a fleet with no liars seldom uses up. None is refused.
 type pace struct {
 	mu      sync.Mutex
-	members map[int]*allowance
+	members map[string]*allowance
 
 	// turn is held while waiting for common. So the rest wait in order, and one that is ousted leaves no debt.
 	turn   chan struct{}
@@ -31,7 +31,14 @@ type allowance struct {
 }
 
 func newPace() *pace {
-	return &pace{members: map[int]*allowance{}, turn: make(chan struct{}, 1), common: rate.NewLimiter(rate.Every(commonPace), commonBurst)}
+	return &pace{members: map[string]*allowance{}, turn: make(chan struct{}, 1), common: rate.NewLimiter(rate.Every(commonPace), commonBurst)}
+}
+
+// forgetMembers drops the keys that have left the roster, and the stamps of clocks that have since been set back.
+func (p *pace) forgetMembers() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	clear(p.members)
 }
 
 // await returns when a caller, with a pass or without, may be answered.

@@ -19,7 +19,7 @@ func TestCallersCannotUseUpAStarvedProcessor(t *testing.T) {
 			} else {
 				config.NextProtos = []string{StatusProtocol}
 			}
-			conn, err := net.Dial("tcp", host.listener.Addr().String())
+			conn, err := net.Dial("tcp", host.addr().String())
 			must(t, err)
 			must(t, tls.Client(conn, config).Handshake())
 			conn.Close()
@@ -33,18 +33,18 @@ func TestCallersCannotUseUpAStarvedProcessor(t *testing.T) {
 
 func TestAMemberIsAnsweredWhileOthersUseUpTheCommonPace(t *testing.T) {
 	ends := newEnds(t, 2)
-	ends[1].pace.turn <- struct{}{} // for good
+	ends[1].host.pace.turn <- struct{}{} // for good
 	connect(t, ends[0], ends[1])
 }
 
 func TestOnlyItsOwnCallsUseUpAMembersPace(t *testing.T) {
 	p := newPace()
 	for n := range int64(1000) {
-		p.allows(&pass{member: 1, stamp: 1})
-		p.allows(&pass{member: 2, stamp: 1 + n})
+		p.allows(&pass{member: "a", stamp: 1})
+		p.allows(&pass{member: "b", stamp: 1 + n})
 	}
 	for n := range int64(memberBurst - 1) {
-		if !p.allows(&pass{member: 1, stamp: 2 + n}) {
+		if !p.allows(&pass{member: "a", stamp: 2 + n}) {
 			t.Fatalf("call %d must wait, after a replayed knock and another member's flood", n)
 		}
 	}

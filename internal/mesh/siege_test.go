@@ -320,7 +320,7 @@ func playHost(t *testing.T) {
 	must(t, err)
 	m.Start()
 	defer m.Close()
-	fmt.Println(m.listener.Addr())
+	fmt.Println(m.addr())
 	io.Copy(io.Discard, os.Stdin)
 }
 

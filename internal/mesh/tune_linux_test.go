@@ -29,7 +29,7 @@ func TestAStuckVisitorHoldsNoBatchAndLittleOfTheKernel(t *testing.T) {
 			disk.end, cfg.Handler = e, disk
 		}
 	})
-	deaf, err := tls.Dial("tcp", ends[0].listener.Addr().String(), Client(ends[1].cfg.Identity, 0, VisitProtocol))
+	deaf, err := tls.Dial("tcp", ends[0].addr().String(), Client(ends[1].cfg.Identity, 0, VisitProtocol))
 	must(t, err)
 	defer deaf.Close()
 	in := next(t, ends[0].up)

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -67,8 +66,6 @@ func (m *Mesh) awaitStanding(peer int, limit time.Duration) error {
 		switch {
 		case s.clear.Err() != nil: // a call has reached this very process
 			return nil
-		case err != nil && !s.twin.Load() && strings.HasSuffix(err.Error(), "no application protocol"): // an earlier build
-			return nil
 		case err != nil:
 			return err
 		case seen == vacant || seen == noSign && !s.twin.Load():
@@ -92,17 +89,11 @@ func (m *Mesh) awaitStanding(peer int, limit time.Duration) error {
 
 // askForTwin has a member try this peer's address.
 func (m *Mesh) askForTwin(ctx context.Context, peer int) (sighting, error) {
-	conn, err := m.dialer.DialContext(ctx, "tcp", m.cfg.Roster.Peers[peer].Addr)
-	if err != nil {
-		return noSign, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	var answer [1]byte
-	secure, err := Handshake(ctx, tls.Client, conn, Client(m.cfg.Identity, peer, TwinProtocol))
-	if err == nil {
-		_, err = io.ReadFull(recordReader{secure: secure}, answer[:])
-	}
+	err := Request(ctx, m.host.dialer, m.cfg.Roster.Peers[peer].Addr, Client(m.cfg.Identity, peer, TwinProtocol), func(secure *tls.Conn) error {
+		_, err := io.ReadFull(recordReader{secure: secure}, answer[:])
+		return err
+	})
 	return sighting(answer[0]), err
 }
 
@@ -112,7 +103,7 @@ func (m *Mesh) lookAt(ctx context.Context, peer int) sighting {
 	defer cancel()
 	connecting, stop := context.WithTimeout(ctx, twinConnect)
 	defer stop()
-	conn, err := m.dialer.DialContext(connecting, "tcp", m.cfg.Roster.Peers[peer].Addr)
+	conn, err := m.host.dialer.DialContext(connecting, "tcp", m.cfg.Roster.Peers[peer].Addr)
 	if err != nil && m.cfg.Refused(err) {
 		return vacant
 	} else if err != nil {

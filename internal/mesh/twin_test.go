@@ -56,7 +56,7 @@ func TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled(t *testing.
 			if how == "gone" {
 				paused.Close()
 			} else {
-				conn, err := net.Dial("tcp", caller.listener.Addr().String())
+				conn, err := net.Dial("tcp", caller.addr().String())
 				must(t, err)
 				defer conn.Close()
 				Handshake(t.Context(), tls.Client, conn, Client(callee.cfg.Identity, 0, StatusProtocol))
@@ -76,7 +76,7 @@ func TestACloneWhoseNameResolvesToItselfDoesNotCallTheRoll(t *testing.T) {
 	theirs := *member.cfg.Roster
 	theirs.Peers = slices.Clone(theirs.Peers)
 	theirs.Peers[0].Addr, member.cfg.Roster = listenAt(t).Addr().String(), &theirs
-	clone.cfg.Roster.Peers[0].Addr = fmt.Sprint("localhost:", clone.listener.Addr().(*net.TCPAddr).Port)
+	clone.cfg.Roster.Peers[0].Addr = fmt.Sprint("localhost:", clone.addr().(*net.TCPAddr).Port)
 	clone.Call(1, 2*time.Minute)
 	select {
 	case <-member.up:
@@ -100,22 +100,6 @@ func TestAPeerThatNobodyHasCalledHearsOfRefusals(t *testing.T) {
 	}
 }
 
-// Earlier builds know no such question, and end the handshake.
-func TestAMemberThatCannotLookForATwinIsCalledAllTheSame(t *testing.T) {
-	ends := newEndsWith(t, 2, func(*end, *Config) {})
-	earlier, config := listenAt(t), ends[1].cfg.Identity.Server()
-	config.NextProtos = []string{VisitProtocol}
-	go func() {
-		for conn, err := earlier.Accept(); err == nil; conn, err = earlier.Accept() {
-			defer conn.Close()
-			tls.Server(conn, config).Handshake()
-		}
-	}()
-	ends[0].cfg.Roster.Peers[1].Addr = earlier.Addr().String()
-	ends[0].Call(1, time.Hour)
-	next(t, ends[0].up)
-}
-
 func TestOneMemberThatCannotReachTheOriginalDoesNotSpeakForAll(t *testing.T) {
 	t.Parallel()
 	twins := make(chan struct{}, 1)
@@ -123,7 +107,7 @@ func TestOneMemberThatCannotReachTheOriginalDoesNotSpeakForAll(t *testing.T) {
 	clone, cutOff, member := ends[0], ends[1], ends[2]
 	theirs := *cutOff.cfg.Roster
 	theirs.Peers = slices.Clone(theirs.Peers)
-	theirs.Peers[0].Addr, cutOff.cfg.Roster = member.listener.Addr().String(), &theirs // which has another key
+	theirs.Peers[0].Addr, cutOff.cfg.Roster = member.addr().String(), &theirs // which has another key
 	member.cfg.Roster.Peers[0].Addr = listenAt(t).Addr().String()
 	clone.Call(1, time.Hour)
 	next(t, cutOff.up)

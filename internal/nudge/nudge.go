@@ -110,9 +110,10 @@ func Say(conn io.ReadWriter, mine *Tags, flags Flags) error {
 
 // A Caller nudges the peers of a roster.
 type Caller struct {
-	Roster   *fleet.Roster
-	Identity *fleet.Identity
-	Proxy    string // a socks5:// URL to dial through, or ""
+	Roster    *fleet.Roster
+	Identity  *fleet.Identity
+	Proxy     string         // a socks5:// URL to dial through, or ""
+	Transport mesh.Transport // nil is TCP
 }
 
 // Spread nudges so many other peers, drawn at random. Whoever does not answer is left out.
@@ -129,19 +130,10 @@ func (c Caller) Spread(ctx context.Context, count int, tags *Tags, flags Flags) 
 func (c Caller) Call(ctx context.Context, peer int, tags *Tags, flags Flags) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	dialer, err := mesh.NewDialer(c.Proxy)
+	dialer, err := mesh.Network{Proxy: c.Proxy, Transport: c.Transport}.Dialer()
 	if err != nil {
 		return err
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", c.Roster.Peers[peer].Addr)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	secure, err := mesh.Handshake(ctx, tls.Client, conn, mesh.Client(c.Identity, peer, mesh.NudgeProtocol))
-	if err != nil {
-		return err
-	}
-	return Say(secure, tags, flags)
+	config := mesh.Client(c.Identity, peer, mesh.NudgeProtocol)
+	return mesh.Request(ctx, dialer, c.Roster.Peers[peer].Addr, config, func(conn *tls.Conn) error { return Say(conn, tags, flags) })
 }

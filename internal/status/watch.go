@@ -34,9 +34,10 @@ const (
 
 // Options say how a Watcher asks.
 type Options struct {
-	Every   time.Duration // the least time between questions to one peer
-	Timeout time.Duration // for one answer
-	Proxy   string        // a socks5:// URL to dial peers through
+	Every     time.Duration  // the least time between questions to one peer
+	Timeout   time.Duration  // for one answer
+	Proxy     string         // a socks5:// URL to dial peers through
+	Transport mesh.Transport // nil is TCP
 }
 
 // A Watcher keeps the latest word of every peer. It asks only when it is
@@ -74,7 +75,7 @@ func NewWatcher(roster *fleet.Roster, key ed25519.PrivateKey, o Options) (*Watch
 	if err != nil {
 		return nil, err
 	}
-	dialer, err := mesh.NewDialer(o.Proxy)
+	dialer, err := mesh.Network{Proxy: o.Proxy, Transport: o.Transport}.Dialer()
 	if err != nil {
 		return nil, err
 	}
@@ -155,17 +156,11 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 			err = errno // "connection refused" says it all
 		}
 	}()
-	conn, err := w.dialer.DialContext(ctx, "tcp", w.roster.Peers[peer].Addr)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	secure, err := mesh.Handshake(ctx, tls.Client, conn, mesh.Client(w.identity, peer, mesh.StatusProtocol))
-	if err != nil {
-		return nil, err
-	}
-	return readReport(secure)
+	err = mesh.Request(ctx, w.dialer, w.roster.Peers[peer].Addr, mesh.Client(w.identity, peer, mesh.StatusProtocol), func(conn *tls.Conn) (err error) {
+		report, err = readReport(conn)
+		return err
+	})
+	return report, err
 }
 
 func (p *witness) hear(r *Report, err error) {

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+
+	"mete/internal/mesh"
+)
+
+// A System is what a command takes from its process. Tests give each peer its own, and so run a fleet in one process.
+type System struct {
+	Stdout, Stderr io.Writer
+	// Transport, if not nil, replaces TCP, both to peers and to the vault.
+	Transport mesh.Transport
+	// Notify relays a signal to c until stop is called.
+	Notify func(c chan<- os.Signal, sig os.Signal) (stop func())
+}
+
+func operatingSystem() System {
+	return System{Stdout: os.Stdout, Stderr: os.Stderr, Notify: func(c chan<- os.Signal, sig os.Signal) func() {
+		signal.Notify(c, sig)
+		return func() { signal.Stop(c) }
+	}}
+}
+
+type systemKey struct{}
+
+// systemOf returns the System that a command's context came from.
+func systemOf(ctx context.Context) System {
+	if s, ok := ctx.Value(systemKey{}).(System); ok {
+		return s
+	}
+	return operatingSystem()
+}
