@@ -3,12 +3,28 @@ package event
 
 import "slices"
 
+// A Kind says what an Event is about. Scripts match these strings, so they never change.
+type Kind string
+
+// The kinds, each with the fields that it sets.
+const (
+	Start     Kind = "start"     // a job has begun: Rule, Why, TotalBytes
+	Progress  Kind = "progress"  // HeldBytes, TotalBytes, Reads
+	Saved     Kind = "saved"     // the chunks in Ranges are verified and durable, and will not be read again
+	Convicted Kind = "convicted" // Peer has been proved to lie: Reason, Evidence
+	Waiting   Kind = "waiting"   // the job makes no progress: Reason
+	Mismatch  Kind = "mismatch"  // Peer works on another job: Reason
+	SetAside  Kind = "set_aside" // files that were in the way have been moved: Path, Names
+	Failed    Kind = "failed"    // the job cannot succeed: Reason
+	Done      Kind = "done"      // the copy is complete and in place: Digest, Job, Reads and the counts of bytes
+	Switched  Kind = "switched"  // an agent has made the version at Path current
+	Postponed Kind = "postponed" // an agent has put off a sync: Reason
+)
+
 // An Event is something that the operator, or a program, may want to know.
 // Its JSON form is a line of `mete get --json`.
 type Event struct {
-	// Event is start, progress, saved, convicted, waiting, mismatch, set_aside, failed or done.
-	// An agent adds switched and postponed.
-	Event string `json:"event"`
+	Event Kind `json:"event"`
 
 	Digest     string     `json:"digest,omitempty"` // of the content alone; see package digest
 	Rule       string     `json:"rule,omitempty"`
@@ -37,6 +53,6 @@ type Event struct {
 // ReportAside returns a store.Policy's SetAside that reports an Event.
 func ReportAside(report func(Event)) func(path string, names []string) {
 	return func(path string, names []string) {
-		report(Event{Event: "set_aside", Path: path, Names: slices.DeleteFunc(names, func(name string) bool { return name == "" })})
+		report(Event{Event: SetAside, Path: path, Names: slices.DeleteFunc(names, func(name string) bool { return name == "" })})
 	}
 }

@@ -176,10 +176,10 @@ func (l *loner) run(linger time.Duration, then func(n *Node, stop func())) (done
 	var after sync.WaitGroup
 	cfg := l.cfg
 	cfg.Linger, cfg.Report = linger, func(e event.Event) {
-		if e.Event == "done" && !done && then != nil {
+		if e.Event == event.Done && !done && then != nil {
 			after.Go(func() { then(n, stop) })
 		}
-		done = done || e.Event == "done"
+		done = done || e.Event == event.Done
 	}
 	n, err = New(cfg)
 	l.must(err)
