@@ -1,16 +1,70 @@
-// Package knownbug marks tests that are expected to fail. Each shows a bug that is still open, and that
-// README.md describes under "Known issues".
+// Package knownbug marks tests whose outcome is a documented shortfall: an open issue, a case that one of
+// mete's assumptions excludes, or a safe stop. Each has a slug, which the manual lists on the page for its kind.
 package knownbug
 
 import "testing"
 
-// Expect takes the outcome of a test of the bug called name: broken says how the promise was broken, and is
-// nil if it held. While the bug shows, the test passes and logs it. Once it no longer does, the test fails,
-// so that the mark and the README's entry go when the bug does.
-func Expect(t testing.TB, name string, broken error) {
-	t.Helper()
-	if broken == nil {
-		t.Fatalf("THE KNOWN BUG %s NO LONGER SHOWS. If it is mended, make this an ordinary test, and take it out of README.md.", name)
+// A kind is a reason why a shortfall stands, with the place where the manual lists it.
+type kind struct {
+	name string
+	page string // relative to the repository's root
+	// heading is how the heading of the section that lists the slug begins. It may be an enclosing section's.
+	heading string
+}
+
+var (
+	// An openIssue is a bug that has yet to be fixed.
+	openIssue = kind{"open issue", "docs/known-issues.md", "Open issues"}
+	// A safeStop loses nothing, and its message says how to continue.
+	safeStop = kind{"safe stop", "docs/errors.md", "Messages"}
+)
+
+// assumption is the kind of a case that no program could get right, and that the assumption with this ID excludes.
+func assumption(id string) kind {
+	return kind{"case outside assumption " + id, "docs/known-issues.md", id + "."}
+}
+
+// notBugs has every slug that is not an open issue.
+var notBugs = map[string]kind{
+	"kept-etag-hides-change":            assumption("A1"),
+	"unsummed-flip-spreads":             assumption("A1"),
+	"rot-and-change-pay-twice":          assumption("A1"),
+	"early-checksums-stick":             assumption("A1"),
+	"first-hash-blames-fleet":           assumption("A1"),
+	"fallback-page-replaces-file":       assumption("A1"),
+	"reverse-cache-mixes-tree":          assumption("A1"),
+	"fresh-listing-falls-back-to-cache": assumption("A1"),
+	"cached-overwrite-blends":           assumption("A1"),
+	"cached-marker-outlasts-removal":    assumption("A1"),
+	"cached-seal-drops-new-hidden":      assumption("A1"),
+	"passing-refusal-hides-seal":        assumption("A1"),
+	"liars-move-in-mid-night":           assumption("A3"),
+	"scrub-rebuys-consumed-file":        assumption("A4"),
+	"unjudged-saved-is-rebought":        assumption("A5"),
+	"slow-sync-loses-its-first-reads":   assumption("A5"),
+	"wrong-command-drops-paid":          assumption("A5"),
+
+	"moved-link-dangles-current":  safeStop,
+	"mapped-file-is-taken-away":   safeStop,
+	"shared-rot-jams-tight-disk":  safeStop,
+	"overlay-copy-never-replaced": safeStop,
+}
+
+func kindOf(slug string) kind {
+	if k, ok := notBugs[slug]; ok {
+		return k
 	}
-	t.Logf("expected failure, known bug %s: %v", name, broken)
+	return openIssue
+}
+
+// Expect takes the outcome of a test of the shortfall called slug: broken says how mete fell short, and is nil if it
+// did not. While the shortfall shows, the test passes and logs it. Once it no longer does, the test fails, so that the
+// mark and the manual's entry are removed with it. Spell slug out in the calling function, where this package's test looks for it.
+func Expect(t testing.TB, slug string, broken error) {
+	t.Helper()
+	k := kindOf(slug)
+	if broken == nil {
+		t.Fatalf("%s (%s) NO LONGER SHOWS. If it is fixed, make this an ordinary test, and take it out of %s.", slug, k.name, k.page)
+	}
+	t.Logf("expected failure, %s (%s): %v", slug, k.name, broken)
 }
