@@ -13,11 +13,15 @@ import (
 // This file is how other packages keep small files in mete's private folders. Whoever may write to the folder
 // above one can swap it at any time, so nothing may reach into it by a plain path: see osFS.
 
-// ReadState returns a small file of an output's state folder.
+// ReadState returns a small file of an output's state folder. The caller checks the bytes: if the
+// file is no intact memo, as those of release 991d55c are not, it is returned as it is.
 func ReadState(out, name string) ([]byte, error) {
 	h, err := newHome(OS, out)
 	if err != nil {
 		return nil, err
+	}
+	if m, _ := h.readMemo(name); m != nil {
+		return m.body, nil
 	}
 	return readFile(h.fs, h.path(name))
 }
@@ -28,7 +32,7 @@ func WriteState(out, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return explain(writeFile(h.fs, h.path(name), data))
+	return explain(h.writeMemo(name, memo{body: data}))
 }
 
 // RemoveState removes a file of an output's state folder, and fails if there is none.
