@@ -40,7 +40,7 @@ func (h home) checkCase(l *dataset.Layout) error {
 func (h home) takesForOne(a, b string) (same bool, err error) {
 	probe := h.path("case" + tempSuffix)
 	if err = removeAll(h.fs, probe); err == nil {
-		err = makeFolders(h.fs, filepath.Join(probe, a))
+		err = h.makeFolders(filepath.Join(probe, a))
 	}
 	if err == nil {
 		_, same, err = stat(h.fs, filepath.Join(probe, b))

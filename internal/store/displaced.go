@@ -15,7 +15,7 @@ func displacedPath(dir string, piece int) string {
 
 // Displace keeps a second version of a piece's bytes until the next Publish. It is durable at once.
 func (s *Store) Displace(piece int, data []byte) error {
-	if err := makeFolders(s.fs, s.path(displacedName)); err != nil {
+	if err := s.makeFolders(s.path(displacedName)); err != nil {
 		return explain(err)
 	}
 	if err := s.fs.SyncDir(s.dir); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 )
 
 // This file is how other packages keep small files in mete's private folders. Whoever may write to the folder
@@ -68,7 +69,7 @@ func WritePrivate(dir, name string, data []byte, durable bool) error {
 	if err := fsys.Private(dir); err != nil {
 		return err
 	}
-	if err := makeFolders(fsys, filepath.Dir(name)); err != nil {
+	if err := makeFolders(fsys, dir, filepath.Dir(name)); err != nil {
 		return err
 	}
 	if durable {
@@ -100,8 +101,9 @@ var pinned sync.Map
 // A Pinned is a folder of outputs, and where it led at the time.
 type Pinned struct {
 	dir    string
-	Name   string // dir, as Locate gave it
-	Target string // the same, unless that is a link
+	Name   string       // dir, as Locate gave it
+	Target string       // the same, unless that is a link
+	mount  atomic.Value // the mount point above Target, when that was last found in place
 }
 
 // Pin is for a folder of outputs that is mete's and not the operator's, so that others may be able to put a link in its
@@ -115,10 +117,39 @@ func Pin(dir string) (*Pinned, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pinned{dir, name, target}
+	p := &Pinned{dir: dir, Name: name, Target: target}
+	p.mount.Store(MountPoint(target))
 	pinned.Store(dir, p)
 	pinned.Store(target, p)
 	return p, nil
+}
+
+// MountPoint returns the innermost one at or above a path that has no links, and need not exist.
+func MountPoint(path string) string {
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if info, _ := OS.Stat(path); info.Mount {
+			break
+		}
+	}
+	return path
+}
+
+// checkNotAway refuses to begin an output in a pinned folder whose disk has gone: it would fill the disk beneath
+// the mount point. A folder that was only deleted, while the one above it stays on its disk, may be made again.
+func checkNotAway(out string) error {
+	found, ok := pinned.Load(filepath.Dir(out))
+	if !ok {
+		return nil
+	}
+	p := found.(*Pinned)
+	now := MountPoint(p.Target)
+	_, here, _ := stat(OS, p.Target)
+	_, err := OS.Stat(filepath.Dir(p.Target))
+	if unmounted := len(now) < len(p.mount.Load().(string)); !here && (unmounted || missing(err)) {
+		return fmt.Errorf("%s has gone, as if its disk were unmounted: %w", p.Target, fs.ErrNotExist)
+	}
+	p.mount.Store(now)
+	return nil
 }
 
 // follow returns where a name leads, if it is no link, or one that this user or root has made.

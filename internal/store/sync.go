@@ -65,6 +65,7 @@ func (s *Store) sync() error {
 		return err
 	}
 	s.commit(b)
+	s.files.followRelinked()
 	if partsErr != nil {
 		return partsErr
 	}

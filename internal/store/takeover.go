@@ -24,6 +24,7 @@ func (s *Store) takeOver() error {
 		return err
 	}
 	r.job = s.job
+	shared := s.sharedFiles(r)
 	err = s.files.move(func() error {
 		if err := s.writeReceipt(publishedName, r); err != nil {
 			return err
@@ -32,8 +33,10 @@ func (s *Store) takeOver() error {
 	})
 	if err != nil {
 		s.broken = err // only Open can tell whose the output is
+		return err
 	}
-	return err
+	s.followSince(shared)
+	return nil
 }
 
 // compareWithOutput demands that the output is as mete left it, and has what the stage has and no more.

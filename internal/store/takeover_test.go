@@ -52,6 +52,7 @@ func TestACopyThatIsInUseIsTakenOverAsItStands(t *testing.T) {
 			equal(t, "fetched again", at.finish(next), 0)
 			after, err := at.fs.Stat(at.out)
 			must(t, err)
+			after.Changed = before.Changed // which the link from the stage has moved
 			equal(t, "the output", after, before)
 		})
 

@@ -1,0 +1,92 @@
+package store_test
+
+import (
+	"mete/internal/dataset"
+	"mete/internal/store"
+	"mete/internal/store/memfs"
+	"path/filepath"
+	"testing"
+)
+
+// reclaim runs Reclaim as for files that have all lost their bytes, and returns how many it would have hashed.
+func (at site) reclaim() (asked int) {
+	must(at.t, store.Reclaim(at.fs, at.out, func(string) bool {
+		asked++
+		return false
+	}))
+	return asked
+}
+
+// finishLinked publishes a job at a site, with its first file hard-linked from an older copy.
+func (at site) finishLinked(j *job, older string) {
+	s, _ := at.open(j)
+	_, err := s.Adopt(0, filepath.Join(older, j.layout.Files[0].Name), true)
+	must(at.t, err)
+	for piece, end := j.layout.FilePieces(0); piece < end; piece++ {
+		s.Record(j.piece(piece))
+	}
+	at.sync(s)
+	must(at.t, s.Close())
+	s, r := at.open(j)
+	for piece := range j.layout.Pieces() {
+		if piece >= len(r.Pieces) || !j.intact(s, j.piece(piece)) {
+			must(at.t, s.WritePiece(j.piece(piece), j.data(piece)))
+		}
+	}
+	at.sync(s)
+	equal(at.t, "files of the older copy in doubt", at.reclaim(), 0)
+	must(at.t, s.Publish())
+	must(at.t, s.Close())
+}
+
+func TestTheStoresOwnLinksAndRenamesPutNoFileInDoubt(t *testing.T) {
+	t.Parallel()
+	for name, history := range map[string]func(at site, disk *memfs.FS){
+		"one file": func(at site, _ *memfs.FS) {
+			at.finish(oneFile("1"))
+			at.finish(oneFile("2"))
+		},
+		"a repair": func(at site, disk *memfs.FS) {
+			at.finish(tree("1"))
+			must(at.t, disk.Rot(at.out+"/same/old", seeded(1)))
+			equal(at.t, "fetched", at.finish(tree("1")), 1)
+		},
+		"an unchanged file": func(at site, _ *memfs.FS) {
+			at.finish(tree("1"))
+			at.finishLinked(tree("2"), at.out)
+		},
+		"an unchanged file that has rotted": func(at site, disk *memfs.FS) {
+			at.finish(tree("1"))
+			must(at.t, disk.Rot(at.out+"/same/old", seeded(1)))
+			at.finishLinked(tree("2"), at.out)
+		},
+		"an older version is removed": func(at site, disk *memfs.FS) {
+			older := site{at.t, disk, at.out + "0"}
+			older.finish(tree("1"))
+			at.finishLinked(tree("2"), older.out)
+			store.Unlinking(disk, at.out, func() { must(at.t, store.Discard(disk, older.out, store.Policy{})) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			at, disk := inMemory(t)
+			history(at, disk)
+			equal(t, "in doubt", at.reclaim(), 0)
+			equal(t, "set aside", len(at.setAside()), 0)
+		})
+	}
+}
+
+// On this disk, rot and then a chmod leave what an edit does that puts the mtime back.
+func TestAFileThatMayHaveBeenEditedIsNotRepairedInPlace(t *testing.T) {
+	t.Parallel()
+	at, disk := inMemory(t)
+	j := newJob("1", dataset.File{Name: "big", Size: 5000})
+	at.finish(j)
+	must(t, disk.Rot(at.out+"/big", seeded(1)))
+	must(t, disk.SetAccess(at.out+"/big", at.access("big")))
+	edited := string(at.read()["big"])
+	disk.SetLimit(disk.Used() + 4000)
+	s, _ := at.open(j)
+	refused(t, s.WritePiece(j.piece(0), j.data(0)), "may have been edited")
+	equal(t, "untouched", string(at.read()["big"]) == edited, true)
+}

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"mete/internal/dataset"
+	"path/filepath"
+)
+
+// This file works out, for everything on the stage, the access that it will have at the output: that of what it
+// replaces, or else what its folder hands down, narrowed to the source's mode. That is done just before the
+// move, so the latest chmod counts. Until then the state folder keeps everyone else out.
+
+// A grant is the access that something on the stage is to have.
+type grant struct {
+	path string
+	Access
+}
+
+// An accessPlan is made in one walk of the stage.
+type accessPlan struct {
+	*Store
+	repair   bool
+	last     home            // of the copy whose access is handed on
+	receipt  *receipt        // that copy's, or an empty one
+	lastIDs  map[uint64]bool // that copy's files, under whatever name
+	anyNoted bool            // some of them have left it, and noteAccess has their access
+	listed   map[string]int  // the dataset's entries
+	folders  map[string]Access
+
+	grants   []grant
+	withheld map[string]withheld
+}
+
+// planAccess sets no access, since it may have to copy a file into a folder that is to be read-only.
+func (s *Store) planAccess(repair bool) (*accessPlan, error) {
+	before := s.lastCopy()
+	if repair {
+		before = s.out
+	}
+	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: StateDir(before)}, lastIDs: map[uint64]bool{},
+		listed: make(map[string]int, len(s.layout.Files)), folders: map[string]Access{}, withheld: map[string]withheld{}}
+	for file, f := range s.output() {
+		p.listed[f.Name] = file
+	}
+	_, p.anyNoted, _ = stat(s.fs, p.last.path(takenName))
+	if p.receipt, _ = p.last.readReceipt(publishedName); p.receipt == nil {
+		p.receipt = &receipt{}
+	} else if !repair {
+		for _, e := range p.receipt.entries {
+			p.lastIDs[e.ID] = true
+		}
+	}
+	return p, walk(s.fs, s.path(stageName), p.add)
+}
+
+// add plans for one entry of the stage, after its folder.
+func (p *accessPlan) add(name string, info Info) error {
+	if info.Type == fs.ModeSymlink {
+		return nil
+	}
+	path, isFolder := filepath.Join(p.path(stageName), name), info.Type.IsDir()
+	have, err := p.fs.Access(path)
+	if err != nil {
+		return err
+	}
+	want, owed, replaced, err := p.handedOn(name, isFolder, have)
+	if err != nil {
+		return err
+	}
+	var entry dataset.File
+	file, isListed := p.listed[name]
+	if isListed {
+		entry = p.layout.Files[file]
+	}
+	regained := owed & entry.Mode.Perm() &^ write
+	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
+
+	known := 1 // of the file's names: this one, and any in the copy before
+	if p.lastIDs[info.ID] || replaced == info.ID {
+		known++
+	}
+	switch {
+	case isFolder:
+		p.folders[name] = want
+	case info.Links <= 1 || info.Links == known && p.last.out == p.out: // the other name is about to go
+	default:
+		// The file is shared. It must not be opened up, nor an agent's other versions be written through this one.
+		shared := have
+		if shared.Perm &= want.Perm; p.last.out != p.out {
+			shared.Perm &^= write
+		}
+		sameUsers := have.Owner == want.Owner && have.Group == want.Group && beyondMode(have.ACL) == beyondMode(want.ACL)
+		if sameUsers && fits(shared.Perm, entry) && regained&^shared.Perm == 0 && (shared == have || info.Links == known) {
+			want = shared
+		} else if !isListed {
+			return nil
+		} else if have, err = p.ownCopy(file); err != nil { // a name that may be the user's keeps its mode
+			return err
+		}
+	}
+	if replaced != 0 && owed != 0 {
+		p.withheld[name] = withheld{owed, fingerprint(want)}
+	}
+	if want != have {
+		p.grants = append(p.grants, grant{path, want})
+	}
+	return nil
+}
+
+// handedOn returns the access that an entry would get if the source gave no mode, the bits that
+// earlier modes have withheld from it, and the ID of what it replaces, or 0.
+func (p *accessPlan) handedOn(name string, isFolder bool, have Access) (want Access, owed fs.FileMode, replaced uint64, err error) {
+	model := filepath.Join(p.last.out, name)
+	old, exists, err := stat(p.fs, model)
+	if err == nil && !exists && p.policy.Kept != "" {
+		model = filepath.Join(p.policy.Kept, name)
+		old, exists, _ = stat(p.fs, model) // it is only a guide
+	}
+	switch want = have; {
+	case errors.Is(err, fs.ErrPermission) && !p.repair && name != "": // its folder is closed to this user, and it may be anybody's secret
+		want = have.within(p.folders[parent(name)], isFolder)
+		want.Perm, want.ACL, want.DefaultACL = want.Perm&^0o077, "", ""
+	case err != nil:
+		return want, 0, 0, err
+	case exists && old.Type&^fs.ModeDir == 0:
+		if want, err = p.fs.Access(model); old.Type.IsDir() == isFolder {
+			owed = p.receipt.entries[name].Withheld.from(want)
+		}
+		return want.succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
+	case name != "":
+		want = have.within(p.folders[parent(name)], isFolder)
+	}
+	if p.anyNoted && !exists {
+		if had, ok := p.last.notedAccess(name); ok {
+			want = had.succeeding(false, isFolder)
+		}
+	}
+	return want, 0, 0, nil
+}
