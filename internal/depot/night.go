@@ -29,7 +29,8 @@ type Night struct {
 	Job    dataset.Hash
 	Roster dataset.Hash
 	Seed   string
-	Over   bool // that job has said done
+	Keys   []uint64 // as in job.Spec
+	Over   bool     // that job has said done
 }
 
 const nightNote = "night"
@@ -41,7 +42,7 @@ func NightOf(out string, stored *job.Job, finished bool) Night {
 	if finished && gob.NewDecoder(bytes.NewReader(body)).Decode(&noted) == nil && noted.Store == stored.ID {
 		return noted
 	}
-	return Night{stored.ID, stored.ID, stored.Roster, stored.Seed, finished}
+	return Night{stored.ID, stored.ID, stored.Roster, stored.Seed, stored.Keys, finished}
 }
 
 // GoesOn reports whether j is of the night whose count the stored job has.

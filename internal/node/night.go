@@ -20,7 +20,7 @@ func takeOverCount(cfg Config, st *store.Store, r *store.Recovered) error {
 			return err
 		}
 	}
-	return depot.Night{Store: stored.ID, Job: j.ID, Roster: j.Roster, Seed: j.Seed}.Note(cfg.Out)
+	return depot.Night{Store: stored.ID, Job: j.ID, Roster: j.Roster, Seed: j.Seed, Keys: j.Keys}.Note(cfg.Out)
 }
 
 // endCount follows done. Only a guest needs a note for that: a store says itself that its own job is finished.
@@ -29,7 +29,7 @@ func (n *Node) endCount() {
 	if j, stored := n.job, n.cfg.stored(); stored.ID == j.ID {
 		err = depot.ForgetNight(n.cfg.Out)
 	} else {
-		err = depot.Night{Store: stored.ID, Job: j.ID, Roster: j.Roster, Seed: j.Seed, Over: true}.Note(n.cfg.Out)
+		err = depot.Night{Store: stored.ID, Job: j.ID, Roster: j.Roster, Seed: j.Seed, Keys: j.Keys, Over: true}.Note(n.cfg.Out)
 	}
 	if err != nil {
 		n.cfg.Log.Warn("could not note that the night is over; its reads may count towards the next one's --max-reads", "err", err)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe/exchange"
@@ -26,24 +27,29 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 		spare := int64(disk.Bavail)*int64(disk.Bsize) - cfg.Job.Layout.Bytes()
 		room = min(max(spare/4, leastRoom), mostRoom)
 	}
-	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadPiece, OpenBase: baseOpener(cfg.Base), Folder: folder, Room: room})
+	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadPiece, OpenBase: baseOpener(cfg.Base, cfg.Job), Folder: folder, Room: room})
 }
 
-// baseOpener opens only regular files, and follows no link in the copy: by sending
-// recipes, a neighbour can find out what a base holds.
-func baseOpener(base string) func(name string) (exchange.File, int64, error) {
+// baseOpener opens the files of the previous copy, to encode and decode deltas against. A member can find out what a base
+// holds by sending deltas. So it opens only files that every member of j was entitled to, and follows no link in the copy.
+func baseOpener(base string, j *job.Job) func(name string) (exchange.File, int64, error) {
+	var sizes map[string]int64
 	top, err := store.Locate(base)
+	if err == nil {
+		sizes = depot.ShareableFiles(base, j)
+	}
 	return func(name string) (exchange.File, int64, error) {
-		if err != nil {
+		size, shareable := sizes[name]
+		if !shareable {
 			return nil, 0, fs.ErrNotExist
 		}
 		path := filepath.Join(top, filepath.FromSlash(name))
 		info, err := store.OS.Stat(path)
-		if err != nil || !info.Type.IsRegular() || info.Size == 0 {
+		if err != nil || !info.Type.IsRegular() || info.Size != size {
 			return nil, 0, fs.ErrNotExist
 		}
 		f, err := store.OS.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK)
-		return f, info.Size, err
+		return f, size, err
 	}
 }
 
