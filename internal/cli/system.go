@@ -7,6 +7,7 @@ import (
 	"os/signal"
 
 	"mete/internal/mesh"
+	"mete/internal/source"
 )
 
 // A System is what a command takes from its process. Tests give each peer its own, and so run a fleet in one process.
@@ -23,6 +24,14 @@ func operatingSystem() System {
 		signal.Notify(c, sig)
 		return func() { signal.Stop(c) }
 	}}
+}
+
+// openSource is source.New on this System's network.
+func (s System) openSource(ctx context.Context, rawURL string, o source.Options) (source.Source, error) {
+	if s.Transport != nil {
+		o.Dial = s.Transport.DialContext
+	}
+	return source.New(ctx, rawURL, o)
 }
 
 type systemKey struct{}

@@ -10,6 +10,7 @@ package status
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"unicode"
 
 	"mete/internal/job"
+	"mete/internal/mesh"
 	"mete/internal/protocol"
 )
 
@@ -219,8 +221,8 @@ func (r *Reporter) current() (Report, bool) {
 	return now, r.look != nil || now.Failed != "" || now.Postponed != ""
 }
 
-// Answer writes a Report to a member of the fleet. It is meant for node.Config.Status.
-func (r *Reporter) Answer(conn net.Conn) {
+// Answer writes a Report to a member of the fleet. It is the mesh.Service for mesh.StatusProtocol.
+func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
 	if report, ok := r.current(); ok {
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	}

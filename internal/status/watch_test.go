@@ -27,7 +27,7 @@ func must[T any](value T, err error) T {
 }
 
 // serveFleet starts the real mesh's port for each way of answering. A nil one is a peer that is down.
-func serveFleet(t *testing.T, answers ...func(net.Conn)) (*fleet.Roster, ed25519.PrivateKey) {
+func serveFleet(t *testing.T, answers ...mesh.Service) (*fleet.Roster, ed25519.PrivateKey) {
 	roster := &fleet.Roster{}
 	var keys []ed25519.PrivateKey
 	var ports []net.Listener
@@ -39,11 +39,12 @@ func serveFleet(t *testing.T, answers ...func(net.Conn)) (*fleet.Roster, ed25519
 	}
 	for i, answer := range answers {
 		if ports[i].Close(); answer != nil {
-			m := must(mesh.Listen(mesh.Config{Network: mesh.Network{Listen: roster.Peers[i].Addr},
-				Roster: roster, Identity: must(fleet.NewIdentity(roster, keys[i])), Status: answer,
-				Handler: struct{ mesh.Handler }{}})) // a port with no job answers only nudges
-			m.Start()
-			t.Cleanup(m.Close)
+			host := must(mesh.NewHost(mesh.Network{Listen: roster.Peers[i].Addr}))
+			t.Cleanup(host.Close)
+			host.Handle(mesh.StatusProtocol, answer)
+			if err := host.Stay(must(fleet.NewIdentity(roster, keys[i]))); err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 	return roster, keys[0]
@@ -63,7 +64,7 @@ func watch(t *testing.T, roster *fleet.Roster, key ed25519.PrivateKey, o Options
 }
 
 func TestAsksOverThePeersOwnPorts(t *testing.T) {
-	endless := func(c net.Conn) {
+	endless := func(_ context.Context, _ mesh.Remote, c net.Conn) {
 		for spaces := strings.Repeat(" ", 4096); ; {
 			if _, err := io.WriteString(c, spaces); err != nil {
 				return
@@ -83,7 +84,7 @@ func TestAsksOverThePeersOwnPorts(t *testing.T) {
 
 func TestAStrangerIsToldNothing(t *testing.T) {
 	var asked atomic.Bool
-	roster, _ := serveFleet(t, func(net.Conn) { asked.Store(true) })
+	roster, _ := serveFleet(t, func(context.Context, mesh.Remote, net.Conn) { asked.Store(true) })
 	public, key, _ := ed25519.GenerateKey(nil)
 	theirs := &fleet.Roster{Peers: []fleet.Peer{roster.Peers[0], {Name: "stranger", Addr: roster.Peers[0].Addr, Key: public}}}
 	v := watch(t, theirs, key, Options{Timeout: time.Minute}).Refresh(t.Context())
@@ -93,7 +94,7 @@ func TestAStrangerIsToldNothing(t *testing.T) {
 }
 
 func TestAPeerThatHangsIsWaitedForOnlyOnce(t *testing.T) {
-	roster, key := serveFleet(t, func(c net.Conn) { io.Copy(io.Discard, c) })
+	roster, key := serveFleet(t, func(_ context.Context, _ mesh.Remote, c net.Conn) { io.Copy(io.Discard, c) })
 	w := watch(t, roster, key, Options{Every: time.Nanosecond, Timeout: 100 * time.Millisecond})
 	if note := w.Refresh(t.Context()).Peers[0].Note; note != "no answer in 100ms" {
 		t.Errorf("the note is %q", note)
@@ -105,7 +106,7 @@ func TestAPeerThatHangsIsWaitedForOnlyOnce(t *testing.T) {
 
 func TestManyViewersCostOneQuestion(t *testing.T) {
 	var asked atomic.Int32
-	roster, key := serveFleet(t, func(net.Conn) { asked.Add(1) })
+	roster, key := serveFleet(t, func(context.Context, mesh.Remote, net.Conn) { asked.Add(1) })
 	w := watch(t, roster, key, Options{Every: time.Hour, Timeout: time.Minute})
 	impatient, cancel := context.WithCancel(t.Context())
 	cancel()
