@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
 
@@ -21,9 +20,9 @@ type Data interface {
 	// Open returns the present version of a file.
 	Open(name string) (*Object, error)
 	// Folder lists the part of a tree at "" or at a prefix such as "a/b/":
-	// its files and links by full name, and its subfolders as prefixes.
+	// its files, links and subfolders, by full name.
 	// top is that prefix or one above it, at which the reader's tree begins.
-	Folder(top, prefix string) (files []dataset.File, folders []string, err error)
+	Folder(top, prefix string) ([]dataset.File, error)
 }
 
 // An Object is one version of one file.
@@ -53,13 +52,15 @@ func Files(d Data) ([]dataset.File, error) {
 	}
 	var all []dataset.File
 	for todo := []string{""}; len(todo) > 0; todo = todo[1:] {
-		files, folders, err := d.Folder("", todo[0])
+		files, err := d.Folder("", todo[0])
 		if err != nil {
 			return nil, err
 		}
-		all, todo = append(all, files...), append(todo, folders...)
-		for _, folder := range folders {
-			all = append(all, dataset.File{Name: strings.TrimSuffix(folder, "/"), Mode: fs.ModeDir})
+		all = append(all, files...)
+		for _, f := range files {
+			if f.Mode.IsDir() {
+				todo = append(todo, f.Name+"/")
+			}
 		}
 	}
 	return dataset.Tree(slices.DeleteFunc(all, func(f dataset.File) bool { return f.Name == seal.TreeName }))

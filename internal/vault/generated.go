@@ -9,6 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
+	"strings"
 
 	"mete/internal/dataset"
 )
@@ -73,15 +75,18 @@ func (g *generated) add(name string, size int64) {
 
 func (g *generated) Single() string { return g.single }
 
-func (g *generated) Folder(_, prefix string) ([]dataset.File, []string, error) {
+func (g *generated) Folder(_, prefix string) ([]dataset.File, error) {
 	files, ok := g.inside[prefix]
 	if !ok || g.single != "" {
-		return nil, nil, fs.ErrNotExist
+		return nil, fs.ErrNotExist
 	}
 	if prefix == "" {
-		return files, g.folders, nil
+		files = slices.Clip(files)
+		for _, folder := range g.folders {
+			files = append(files, dataset.File{Name: strings.TrimSuffix(folder, "/"), Mode: fs.ModeDir})
+		}
 	}
-	return files, nil, nil
+	return files, nil
 }
 
 func (g *generated) Open(name string) (*Object, error) {

@@ -6,15 +6,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"path"
 	"strconv"
 	"strings"
 	"syscall"
-
-	"mete/internal/dataset"
 )
 
 // An entry is an item of a folder: nginx's fields, two that spare a reader a HEAD
@@ -32,41 +29,13 @@ type entry struct {
 // depthHeader says how far a folder is below the top of the reader's tree, which need not be the vault's.
 const depthHeader = "Mete-Depth"
 
-// folderAt lists a folder for a reader to whom it is so deep. A link that would leave the reader's tree is followed.
-func (v *Vault) folderAt(prefix string, depth int) (files []dataset.File, folders []string, err error) {
-	data := v.config.Data
-	steps := strings.SplitAfter(prefix, "/") // of which the last is empty
-	top := strings.Join(steps[:len(steps)-1-depth], "")
-	listed, folders, err := data.Folder(top, prefix)
-	for _, f := range listed {
-		if f.Link == "" || dataset.SafeLink(strings.Repeat("/", depth), f.Link) {
-			files = append(files, f)
-			continue
-		}
-		o, err := data.Open(f.Name)
-		if err == nil {
-			files = append(files, o.File)
-			o.Close()
-		} else if errors.Is(err, syscall.ELOOP) { // the reader refuses it by name
-			files, err = append(files, f), nil
-		} else if errors.Is(err, fs.ErrNotExist) {
-			if _, _, err = data.Folder(top, f.Name+"/"); err == nil {
-				folders = append(folders, f.Name+"/")
-			}
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, nil, err
-		}
-	}
-	return files, folders, err
-}
-
 func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix string) error {
 	depth := strings.Count(prefix, "/")
 	if said, err := strconv.Atoi(r.Header.Get(depthHeader)); err == nil && said >= 0 {
 		depth = min(depth, said)
 	}
-	files, folders, err := v.folderAt(prefix, depth)
+	steps := strings.SplitAfter(prefix, "/") // of which the last is empty
+	files, err := v.config.Data.Folder(strings.Join(steps[:len(steps)-1-depth], ""), prefix)
 	if errors.Is(err, syscall.ELOOP) { // asking again would not help
 		v.config.Log.Error("cannot serve", "path", r.URL.Path, "error", err)
 		http.Error(w, "a loop of links; see the vault's log", http.StatusForbidden)
@@ -76,15 +45,15 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	}
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}
-	for _, folder := range folders {
-		entries = append(entries, entry{Name: path.Base(folder), Type: "directory"})
-	}
 	for _, f := range files {
 		e := entry{Name: path.Base(f.Name), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link}
 		if f.Link != "" {
 			e.Type = "link"
-		} else if f.Mode != 0 {
-			e.Mode = fmt.Sprintf("%o", uint32(f.Mode))
+		} else if f.Mode.IsDir() {
+			e.Type = "directory"
+		}
+		if f.Mode.Perm() != 0 {
+			e.Mode = fmt.Sprintf("%o", uint32(f.Mode.Perm()))
 		}
 		sum, err := v.digest(f)
 		if err != nil {
