@@ -18,6 +18,8 @@ type answer struct {
 	encoded bool
 	// overwritable says that the server may go on sending a file that is written to after the headers have left.
 	overwritable bool
+	// plaintext says that it came from another machine over plain HTTP.
+	plaintext bool
 	// confirm asks whether the file has, as of now, the version and the encoding that the answer began with.
 	confirm func(context.Context) error
 	// confirmListed asks the same of the file's folder, which no cache answers for. asked is from before the last confirm.
@@ -125,7 +127,7 @@ func (in *intake) pass(to int) {
 // ask confirms the answer. It outlasts refusals, since to give up would be to pay for the chunks again.
 func (in *intake) ask(ctx context.Context) (err error) {
 	in.dog.offDuty(func() {
-		if in.doubted {
+		if in.doubted && in.confirmListed != nil {
 			err = confirmBoth(ctx, in.reader.OnRetry, in.confirm, in.confirmListed)
 		} else {
 			err = Retry(ctx, in.reader.OnRetry, func() error { return in.confirm(ctx) })

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -36,7 +37,7 @@ func TestConformance(t *testing.T) {
 		"many files": conformManyFiles, "seal": conformSeal, "change": conformChange,
 		"missing": conformMissing, "concurrent reads": conformConcurrent,
 		"hidden files": conformHidden, "empty folders": conformEmptyFolders, "pages": conformPages, "signs": conformSigns,
-		"unpinned reads": conformUnpinned,
+		"unpinned reads": conformUnpinned, "documents": conformDocument,
 	}
 	for kind, start := range stores {
 		for name, check := range checks {
@@ -180,6 +181,24 @@ func conformUnpinned(t *testing.T, st store) {
 	}
 }
 
+func conformDocument(t *testing.T, st store) {
+	d, err := NewDocument(t.Context(), st.url+"SUMS", st.url+"tree/", Options{})
+	must(t, err)
+	if _, err := d.Fetch(t.Context(), 6); !errors.Is(err, ErrNotFound) {
+		t.Errorf("before it is there: %v", err)
+	}
+	for _, day := range []string{"monday", "friday"} {
+		st.put("SUMS", []byte(day))
+		if got, err := d.Fetch(t.Context(), 6); err != nil || string(got) != day {
+			t.Errorf("%s reads %q: %v", day, got, err)
+		}
+	}
+	st.put("SUMS", []byte("saturday"))
+	if _, err := d.Fetch(t.Context(), 6); !errors.Is(err, ErrUnsupported) {
+		t.Errorf("over the limit: %v", err)
+	}
+}
+
 func conformMissing(t *testing.T, st store) {
 	for _, path := range []string{"nothing", "nothing/"} {
 		_, err := mustNew(t, st.url+path).List(t.Context())
@@ -196,6 +215,7 @@ func conformConcurrent(t *testing.T, st store) {
 	src := mustNew(t, st.url+"file")
 	f := mustList(t, src)[0]
 	r, books := countingReader(src)
+	r.Bytes = new(atomic.Int64)
 	got := make([]byte, len(data))
 	var group errgroup.Group
 	for off := 0; off < len(data); off += piece {
@@ -204,8 +224,8 @@ func conformConcurrent(t *testing.T, st store) {
 	if err := group.Wait(); err != nil || !bytes.Equal(got, data) {
 		t.Fatalf("wrong bytes, or error %v", err)
 	}
-	if got, want := books.Load(), dataset.CountChunks([]dataset.File{f}, chunk); got != want {
-		t.Errorf("charged %d chunks, want %d", got, want)
+	if got, want := books.Load(), dataset.CountChunks([]dataset.File{f}, chunk); got != want || r.Bytes.Load() != f.Size {
+		t.Errorf("charged %d chunks and %d bytes, want %d and %d", got, r.Bytes.Load(), want, f.Size)
 	}
 }
 
@@ -240,7 +260,7 @@ func mustList(t *testing.T, src Source) []dataset.File {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return listing.Files
+	return dataset.WithoutFolderModes(listing.Files)
 }
 
 func mustRead(t *testing.T, src Source, f dataset.File, off, n int64) []byte {

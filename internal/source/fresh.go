@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -13,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"mete/internal/backoff"
 )
 
 // A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
@@ -73,7 +74,7 @@ func (s *httpSource) readEntries(ctx context.Context, folder *url.URL) (entries 
 		if refusal == nil && len(choiceIn(resp.Request.URL)) == 0 && (len(fresh) > 0 || s.takesFresh.Load()) {
 			s.takesFresh.Store(true)
 			return fresh, resp, nil
-		} else if refusal != nil && !Fatal(refusal) || Absent(refusal) && s.takesFresh.Load() { // the folder has most likely just gone
+		} else if refusal != nil && !Fatal(refusal) || errors.Is(refusal, ErrQueryFails) || Absent(refusal) && s.takesFresh.Load() { // the folder has most likely just gone
 			return nil, nil, refusal
 		}
 	}
@@ -116,8 +117,8 @@ func (s *httpSource) getFresh(ctx context.Context, folder *url.URL) ([]entry, *h
 	for n := 1; ; n++ {
 		asked := time.Now()
 		entries, resp, err := s.getEntries(ctx, withFresh(folder))
-		if err != nil {
-			return nil, nil, suspectFresh(err)
+		if err = s.judgeQuery(ctx, folder, err); err != nil {
+			return nil, nil, err
 		}
 		seconds, _ := strconv.ParseUint(resp.Header.Get("Age"), 10, 32)
 		age := time.Duration(seconds) * time.Second
@@ -139,21 +140,10 @@ func (s *httpSource) getFresh(ctx context.Context, folder *url.URL) ([]entry, *h
 			return entries, resp, nil
 		}
 		lastDate = date
-		select {
-		case <-ctx.Done():
-			return nil, nil, ctx.Err()
-		case <-time.After(clockPause):
+		if err := backoff.Sleep(ctx, clockPause); err != nil {
+			return nil, nil, err
 		}
 	}
-}
-
-// suspectFresh adds the advice to an error that may pass, or that a server may always answer the parameter with.
-func suspectFresh(err error) error {
-	dial, _ := errors.AsType[*net.OpError](err)
-	if err == nil || Fatal(err) || dial != nil && dial.Op == "dial" || refusedWith(err, http.StatusTooManyRequests) {
-		return err
-	}
-	return fmt.Errorf("%w (%s)", err, TrustCacheAdvice)
 }
 
 type pastCachesKey struct{}
@@ -169,11 +159,14 @@ func (s *httpSource) askAbout(ctx context.Context, u *url.URL, header http.Heade
 		return s.do(ctx, http.MethodHead, u, header)
 	}
 	resp, refusal := s.do(ctx, http.MethodHead, withFresh(u), header.Clone())
-	if refusal == nil {
+	switch refusal = s.judgeQuery(ctx, u, refusal); {
+	case refusal == nil:
 		forgetFresh(ctx, resp)
-	}
-	if !Fatal(refusal) || Absent(refusal) {
-		return resp, suspectFresh(refusal)
+		return resp, nil
+	case Absent(refusal):
+		return nil, fmt.Errorf("%w; or %s", refusal, TrustCacheAdvice)
+	case !Fatal(refusal), errors.Is(refusal, ErrQueryFails):
+		return nil, refusal
 	}
 	resp, err := s.followUp(ctx, http.MethodHead, u, header)
 	if now := ledNow(refusal, resp); now != nil { // a cache may have kept the plain name's redirect, but not this one

@@ -305,7 +305,6 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 			if err == nil || Fatal(err) || !strings.Contains(err.Error(), "--trust-cache") {
 				t.Errorf("%s: %v", name, err)
 			}
-			t.Run(name, func(t *testing.T) { knownbug.Expect(t, "fresh-query-always-fails", err) })
 		} else if err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else {
@@ -330,7 +329,7 @@ func TestAFolderThatMindsAQueryIsListedWithout(t *testing.T) {
 			}
 		})
 		if err := listsRelease(t, src, 2, "/ref/"); status == http.StatusNotFound {
-			t.Run("not found", func(t *testing.T) { knownbug.Expect(t, "subfolder-minds-fresh-query", err) })
+			wantsTrustCache(t, "not found", src) // so answers a folder that has just gone, while a cache still lists it
 		} else if err != nil {
 			t.Errorf("%d: %v", status, err)
 		}
@@ -413,23 +412,9 @@ func TestAFileThatDeniesAQueryIsAskedForWithout(t *testing.T) {
 	}
 }
 
-func TestAFileThatIsNotFoundWithAQueryIsAskedForWithout(t *testing.T) {
-	_, err := filesAnswerAQuery(t, http.StatusNotFound).Stat(PastCaches(t.Context()), ".done")
-	knownbug.Expect(t, "marker-minds-fresh-query", err)
-}
-
-// A look at a tree with no seal asks for one so, and waits for as long as the error may pass.
-func TestATreeIsNotWaitedForBecauseItsFilesFailOnAQuery(t *testing.T) {
-	_, err := filesAnswerAQuery(t, http.StatusInternalServerError).Stat(PastCaches(t.Context()), ".mete.seal")
-	if Fatal(err) {
-		err = nil
-	}
-	knownbug.Expect(t, "fresh-query-always-fails", err)
-}
-
 // filesAnswerAQuery has listed a tree whose folders take a query, and whose files answer one with this status.
-func filesAnswerAQuery(t *testing.T, status int) Source {
-	src := inMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+func filesAnswerAQuery(t *testing.T, o Options, status int) Source {
+	src := inMemoryWith(t, "/ref/", o, func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/") {
 			listRelease(w, r, 1)
 		} else if r.URL.RawQuery != "" {
@@ -547,4 +532,13 @@ func TestAKeptRedirectToAPlaceThatLooksAlikeVouchesForNoMarker(t *testing.T) {
 			t.Errorf("%s: %+v, %v", name, f, err)
 		}
 	}
+}
+
+// So answers a marker that has been removed, while a cache still has it.
+func TestAFileThatIsNotFoundWithAQueryIsTakenOnlyOnTheOperatorsWord(t *testing.T) {
+	if _, err := filesAnswerAQuery(t, Options{}, http.StatusNotFound).Stat(PastCaches(t.Context()), ".done"); !Absent(err) || !strings.Contains(err.Error(), "--trust-cache") {
+		t.Error(err)
+	}
+	_, err := filesAnswerAQuery(t, Options{TrustCache: true}, http.StatusNotFound).Stat(PastCaches(t.Context()), ".done")
+	must(t, err)
 }

@@ -114,7 +114,7 @@ func TestHostileListings(t *testing.T) {
 		"endless folders": `[{"type":"directory","name":"again and again"}]`,
 		"negative size":   `[{"type":"file","name":"a","size":-1}]`,
 		"some other JSON": `[{"name":"a"}]`,
-		"link out":        `[{"type":"link","name":"a","target":"../a"}]`,
+		"link to nothing": `[{"type":"link","name":"a","target":""}]`,
 		"link and folder": `[{"type":"link","name":"a","target":"b"},` + file("a") + "]",
 		"HTML":            "<html>",
 	} {

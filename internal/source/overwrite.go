@@ -210,7 +210,7 @@ func (s *httpSource) lists(ctx context.Context, folder *url.URL) (bool, error) {
 	if resp.Request.URL.Path != folder.Path || resp.Header.Get("ETag") != "" || !strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json") {
 		return false, nil
 	}
-	_, err = FollowUp(ctx, func() ([]entry, error) {
+	_, err = Insist(ctx, func() ([]entry, error) {
 		entries, _, err := s.getEntries(ctx, folder)
 		return entries, err
 	})

@@ -228,7 +228,7 @@ func TestAnEncodedFileIsReadThoughOnlyOneRequestIsAllowed(t *testing.T) {
 }
 
 func TestAnETagThatLooksLikeAHashIsDoubtedFromAServerOfPlainFiles(t *testing.T) {
-	md5 := `"` + strings.Repeat("ab", 16) + `"`
+	md5 := `"` + someMD5 + `"`
 	for name, c := range map[string]struct {
 		headers []string
 		want    bool

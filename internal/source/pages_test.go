@@ -92,7 +92,7 @@ func (c *cannedS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodHead {
 		c.heads.Add(1)
 		fmt.Sscanf(r.URL.Path, "/bucket/%d", &from)
-		w.Header().Set("ETag", `"e"`)
+		w.Header().Set("ETag", fmt.Sprintf(`"%s%d"`, someMD5, from))
 		w.Header().Set("Content-Length", fmt.Sprint(from+1))
 		w.Header().Set("Last-Modified", time.Unix(c.written.Load(), 0).UTC().Format(http.TimeFormat))
 		w.Header().Set("X-Amz-Checksum-Sha256", someDigest)
@@ -110,8 +110,8 @@ func (c *cannedS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if n == objects-1 {
 			written = c.written.Load()
 		}
-		fmt.Fprintf(w, "<Contents><Key>%04d</Key><Size>%d</Size><ETag>e</ETag><LastModified>%s</LastModified><ChecksumAlgorithm>SHA256</ChecksumAlgorithm></Contents>",
-			n, n+1, time.Unix(written, 0).UTC().Format(time.RFC3339))
+		fmt.Fprintf(w, "<Contents><Key>%04d</Key><Size>%d</Size><ETag>%s%d</ETag><LastModified>%s</LastModified><ChecksumAlgorithm>SHA256</ChecksumAlgorithm></Contents>",
+			n, n+1, someMD5, n, time.Unix(written, 0).UTC().Format(time.RFC3339))
 	}
 	fmt.Fprint(w, "</ListBucketResult>")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http/httptrace"
 	"sync/atomic"
@@ -25,11 +26,16 @@ type Reader struct {
 	ChunkSize int
 	// Sealed says that a seal will judge the bytes, so that no request need confirm them.
 	Sealed bool
+	// RefusePlaintext refuses bytes that come from another machine over plain HTTP, unless a sum or a seal
+	// will check them. It is for a caller that reads only once because it expects a protected path.
+	RefusePlaintext bool
 	// Charge is called before every attempt, with the chunks that it may be
 	// billed. It may block, and an error from it ends the Read.
 	Charge func(ctx context.Context, chunks int) error
 	// Refund is called after an attempt that was surely not billed.
-	Refund  func(chunks int)
+	Refund func(chunks int)
+	// Bytes, if not nil, counts in bytes what Charge and Refund count in chunks.
+	Bytes   *atomic.Int64
 	OnRetry func(err error, wait time.Duration)
 	// IdleTimeout is how long a request may first stay silent before it is
 	// abandoned. It doubles each time. Zero means 20 seconds.
@@ -69,6 +75,7 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 				return err
 			}
 		}
+		r.count(len(part))
 		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), maxIdleTimeout)
 		billed, err := r.attempt(ctx, wanted, f, off+int64(have), part, idle, func(n int) {
 			have, failures = have+n, 0
@@ -76,8 +83,10 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 				progress(have)
 			}
 		})
-		if !billed && r.Refund != nil {
-			r.Refund(chunks)
+		if !billed {
+			if r.count(-len(part)); r.Refund != nil {
+				r.Refund(chunks)
+			}
 		}
 		if err == nil {
 			continue
@@ -96,6 +105,12 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 		failures++
 	}
 	return nil
+}
+
+func (r *Reader) count(bytes int) {
+	if r.Bytes != nil {
+		r.Bytes.Add(int64(bytes))
+	}
 }
 
 // streamBytes is about how much of a file a Stream asks for at a time.
@@ -142,6 +157,9 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 	if !ok {
 		a = &answer{ReadCloser: body}
 	}
+	if a.plaintext && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed) {
+		return true, errPlaintext
+	}
 	in := intake{answer: a, reader: r, dog: &dog, buf: buf, arrived: arrived}
 	return true, in.take(ctx, r.unchecked(f))
 }
@@ -160,6 +178,9 @@ type delivery struct {
 	connected  atomic.Bool
 	unanswered atomic.Bool // set before the request is written
 }
+
+var errPlaintext = fmt.Errorf("%w: it has begun to redirect reads to another machine over plain HTTP, where nothing would show damage; "+
+	"run again with --read-twice always, or give --checksums", ErrUnsupported)
 
 var errDropped = errors.New("the vault dropped the connection without answering")
 

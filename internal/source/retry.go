@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"mete/internal/backoff"
 )
 
 const (
@@ -93,25 +95,19 @@ func pause(ctx context.Context, onRetry func(error, time.Duration), err error, e
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	wait := backoff(err, earlier)
+	wait := waitAfter(err, earlier)
 	if onRetry != nil {
 		onRetry(err, wait)
 	}
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(wait):
-		return nil
-	}
+	return backoff.Sleep(ctx, wait)
 }
 
-// backoff is jittered so that a fleet refused together does not return together.
-func backoff(err error, earlier int) time.Duration {
+// waitAfter is jittered so that a fleet refused together does not return together.
+func waitAfter(err error, earlier int) time.Duration {
 	if r, ok := errors.AsType[*refusal](err); ok && r.retryAfter > 0 {
 		return r.retryAfter + rand.N(r.retryAfter/4+1)
 	}
-	limit := min(firstBackoff<<min(earlier, 16), maxBackoff)
-	return limit/2 + rand.N(limit/2)
+	return backoff.Jitter(backoff.Doubled(firstBackoff, maxBackoff, earlier))
 }
 
 // A refusal is an answer with an error status. It carries no chunks, so it is not billed.
@@ -129,7 +125,9 @@ const statusCalledOff = 499
 func refused(resp *http.Response) *refusal {
 	r := &refusal{status: resp.StatusCode, retryAfter: retryAfter(resp.Header.Get("Retry-After"))}
 	switch r.status {
-	case http.StatusUnauthorized, http.StatusForbidden, http.StatusProxyAuthRequired:
+	case http.StatusProxyAuthRequired:
+		r.fatal = errProxyDenied
+	case http.StatusUnauthorized, http.StatusForbidden:
 		r.fatal = fmt.Errorf("%w; check this peer's credentials", ErrDenied)
 	case http.StatusNotFound, http.StatusGone:
 		r.fatal = fmt.Errorf(`%w; check the URL (a folder's must end in "/")`, ErrNotFound)

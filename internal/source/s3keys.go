@@ -1,11 +1,19 @@
 package source
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
 	"net/http"
+	"net/url"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"mete/internal/textfile"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -17,15 +25,11 @@ import (
 // renews those that it fetches itself, but reads a credentials file only once.
 // The methods that take no context may be called on nil.
 type keyring struct {
-	options []func(*config.LoadOptions) error
+	load func(context.Context) (aws.Config, error)
 
 	mu       sync.Mutex
 	provider aws.CredentialsProvider
 	inFile   bool // the last keys came from a file
-}
-
-func newKeyring(provider aws.CredentialsProvider, options []func(*config.LoadOptions) error) *keyring {
-	return &keyring{provider: provider, options: options}
 }
 
 type signedWithKey struct{}
@@ -58,7 +62,7 @@ func (k *keyring) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	defer k.mu.Unlock()
 	k.inFile = strings.HasPrefix(keys.Source, "SharedConfigCredentials")
 	if err != nil && ctx.Err() == nil { // a role may be asked for with keys from a file, which have been replaced
-		if c, err := config.LoadDefaultConfig(ctx, k.options...); err == nil {
+		if c, err := k.load(ctx); err == nil {
 			k.provider = c.Credentials
 		}
 	}
@@ -108,7 +112,7 @@ func (k *keyring) renewedSince(req *http.Request) bool {
 
 // reload takes up the keys that the file has now. If it has none, as while it is being written, the old ones stay.
 func (k *keyring) reload() aws.Credentials {
-	c, err := config.LoadDefaultConfig(context.Background(), k.options...)
+	c, err := k.load(context.Background())
 	if err != nil {
 		return aws.Credentials{}
 	}
@@ -119,4 +123,49 @@ func (k *keyring) reload() aws.Credentials {
 		}
 	}
 	return aws.Credentials{}
+}
+
+// loadConfig loads the AWS configuration, with a credentials file if one is named. The SDK takes only
+// a path and knows no byte order marks, so it reads the decoded text from a pipe, which leaves no secret on disk.
+func loadConfig(ctx context.Context, file string, options []func(*config.LoadOptions) error) (aws.Config, error) {
+	if file == "" {
+		return config.LoadDefaultConfig(ctx, options...)
+	}
+	raw, err := os.ReadFile(file)
+	if err != nil { // the SDK would pass over it
+		return aws.Config{}, unreadableCredentials(err)
+	}
+	if text, err := io.ReadAll(textfile.NewReader(bytes.NewReader(raw))); err == nil && !bytes.Equal(text, raw) || !isRegular(file) {
+		out, in, err := os.Pipe()
+		if err != nil {
+			return aws.Config{}, err
+		}
+		defer out.Close()
+		go func() {
+			defer in.Close()
+			in.Write(text)
+		}()
+		file = fmt.Sprintf("/dev/fd/%d", out.Fd())
+	}
+	return config.LoadDefaultConfig(ctx, append(slices.Clip(options), config.WithSharedCredentialsFiles([]string{file}))...)
+}
+
+// isRegular is false for a pipe, which cannot be read a second time.
+func isRegular(file string) bool {
+	info, err := os.Stat(file)
+	return err == nil && info.Mode().IsRegular()
+}
+
+// stayAtOrigin keeps requests for credentials, which have secrets in headers and bodies, from being redirected to another origin.
+// The SDK's client has no hook for redirects, but its transport asks for each request's proxy.
+func stayAtOrigin(t *http.Transport) {
+	proxy := t.Proxy
+	t.Proxy = func(req *http.Request) (*url.URL, error) {
+		if req.Response != nil && origin(req.URL) != origin(req.Response.Request.URL) {
+			return nil, fmt.Errorf("%w: a request for credentials is redirected to %s", ErrUnsupported, origin(req.URL))
+		} else if proxy == nil {
+			return nil, nil
+		}
+		return proxy(req)
+	}
 }

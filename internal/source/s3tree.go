@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -96,8 +97,12 @@ func (s *s3Source) checkSpelling(ctx context.Context, keys []key) error {
 
 func (s *s3Source) filesOf(keys []key) ([]dataset.File, error) {
 	var tree listing
+	s.sharedETags.Store(new(sharedETags(keys)))
 	for _, k := range keys {
 		f := dataset.File{Name: k.name, Size: k.size, Version: k.etag}
+		if s.hasPlaceholder(f) {
+			f = withTime(f, time.Unix(k.modified, 0))
+		}
 		f.Object, f.Checksum = s.object(f), presumedSum(f)
 		if f.Size == 0 && k.name == "" {
 			continue // the marker of the tree's own folder
@@ -113,6 +118,25 @@ func (s *s3Source) filesOf(keys []key) ([]dataset.File, error) {
 		return nil, fmt.Errorf("%w: no key has this prefix; check the URL", ErrNotFound)
 	}
 	return tree.finish()
+}
+
+// sharedETags returns the ETags of more than one size, which therefore say nothing about the bytes. Empty keys, such as folders, do not count.
+func sharedETags(keys []key) map[string]bool {
+	sizes, shared := map[string]int64{}, map[string]bool{}
+	for _, k := range keys {
+		if size := sizes[k.etag]; size == 0 {
+			sizes[k.etag] = k.size
+		} else if k.size != size && k.size > 0 && strong(k.etag) {
+			shared[k.etag] = true
+		}
+	}
+	return shared
+}
+
+// hasPlaceholder reports whether the ETag that is f's Version says nothing about its bytes.
+func (s *s3Source) hasPlaceholder(f dataset.File) bool {
+	shared := s.sharedETags.Load()
+	return isPlaceholder(f.Version, f.Size) || f.Size > 0 && shared != nil && (*shared)[f.Version]
 }
 
 // worthAsking returns the hash of each key that is to get a HEAD. All peers choose the same.

@@ -147,6 +147,7 @@ func serveS3(t *testing.T, h http.Handler) {
 		}
 	}
 	t.Setenv("AWS_ENDPOINT_URL", strings.Replace(server.URL, "127.0.0.1", "localhost", 1))
+	t.Setenv("AWS_ENDPOINT_URL_STS", os.Getenv("AWS_ENDPOINT_URL"))
 	t.Setenv("AWS_ACCESS_KEY_ID", "KEYFROMENV")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
 	t.Setenv("AWS_CONFIG_FILE", os.DevNull)

@@ -8,13 +8,14 @@ import (
 	"slices"
 	"testing"
 
+	"mete/internal/dataset"
 	"mete/internal/vault"
 )
 
 func TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes(t *testing.T) {
 	dir := t.TempDir()
 	must(t, errors.Join(os.MkdirAll(dir+"/v1/d", 0o755), os.MkdirAll(dir+"/v2/sub", 0o755), os.WriteFile(dir+"/v1/d/f", []byte("old"), 0o644)))
-	for name, target := range map[string]string{"file": "../v1/d/f", "folder": "../v1/d", "broken": "../v1/gone", "sub/in": "../file", "sub/out": "../../v1/d/f"} {
+	for name, target := range map[string]string{"file": "../v1/d/f", "folder": "../v1/d", "broken": "../v1/gone", "loop": "../v2/loop", "sub/in": "../file", "sub/out": "../../v1/d/f"} {
 		must(t, os.Symlink(target, filepath.Join(dir, "v2", name)))
 	}
 	data, err := vault.OnDisk(dir)
@@ -23,15 +24,15 @@ func TestALinkOutOfAFolderOfOurVaultArrivesAsWhatItServes(t *testing.T) {
 	must(t, err)
 	top := serve(t, v)
 	for folder, want := range map[string][]string{
-		"v2/": {"file 3 ", "folder/f 3 ", "sub/in 0 ../file", "sub/out 3 "},
-		"":    {"v1/d/f 3 ", "v2/broken 0 ../v1/gone", "v2/file 0 ../v1/d/f", "v2/folder 0 ../v1/d", "v2/sub/in 0 ../file", "v2/sub/out 0 ../../v1/d/f"},
+		"v2/": {"broken 0 ../v1/gone", "file 3 ", "folder/f 3 ", "loop 0 ../v2/loop", "sub/in 0 ../file", "sub/out 3 "},
+		"":    {"v1/d/f 3 ", "v2/broken 0 ../v1/gone", "v2/file 0 ../v1/d/f", "v2/folder 0 ../v1/d", "v2/loop 0 ../v2/loop", "v2/sub/in 0 ../file", "v2/sub/out 0 ../../v1/d/f"},
 	} {
 		s, err := New(t.Context(), top+folder, Options{})
 		must(t, err)
 		l, err := s.List(t.Context())
 		must(t, err)
 		var got []string
-		for _, f := range l.Files {
+		for _, f := range dataset.WithoutFolderModes(l.Files) {
 			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link))
 		}
 		if !slices.Equal(got, want) {
@@ -61,7 +62,7 @@ func TestALinkBelowALinkedFolderOfOurVaultStaysALink(t *testing.T) {
 		must(t, err)
 		var got []string
 		l, err := s.List(t.Context())
-		for _, f := range l.Files {
+		for _, f := range dataset.WithoutFolderModes(l.Files) {
 			got = append(got, fmt.Sprint(f.Name, " ", f.Size, " ", f.Link))
 		}
 		if want := []string{"d/up 0 ../f", "f 1 ", "link 0 f", "old/f 3 ", "old/link 3 "}; err != nil || !slices.Equal(got, want) {
@@ -74,7 +75,6 @@ func TestALoopOfLinksOutOfAFolderOfOurVaultIsRefused(t *testing.T) {
 	for name, links := range map[string]map[string]string{
 		"to the parent": {"v2/up": ".."},
 		"to its folder": {"v2/self": "../v2"},
-		"to itself":     {"v2/loop": "../v2/loop"},
 		"by a sibling":  {"v2/old": "../v1", "v1/new": "../v2"},
 		"branching":     {"v2/up": "..", "latest": "v2", "v1/up": ".."},
 	} {

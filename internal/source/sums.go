@@ -100,8 +100,8 @@ func etagIsMD5(h http.Header) bool {
 }
 
 // webSum picks a sum from a web server's headers. That may be S3, but cannot be asked for parts.
-func webSum(h http.Header) dataset.Checksum {
-	for _, o := range offers(h, h.Get("ETag"), h.Get("X-Amz-Request-Id") != "") {
+func webSum(h http.Header, version string) dataset.Checksum {
+	for _, o := range offers(h, version, h.Get("X-Amz-Request-Id") != "") {
 		if o.parts == 0 {
 			return o.Checksum
 		}
@@ -112,7 +112,7 @@ func webSum(h http.Header) dataset.Checksum {
 // presumedSum is all that a listing says of an object's sum. Where the ETag is plainly
 // no MD5 nothing matches it, so that the question is left to Confirm.
 func presumedSum(f dataset.File) dataset.Checksum {
-	if f.Size == 0 {
+	if f.Size == 0 || f.Dated {
 		return dataset.Checksum{}
 	}
 	sum, _ := etagSum(f.Version)
@@ -175,7 +175,7 @@ func (s *s3Source) partSizes(ctx context.Context, f dataset.File, count int, exa
 		return "", false, nil
 	}
 	sizes := make([]int64, count)
-	sizes[0], err = FollowUp(ctx, func() (int64, error) { return s.partSize(ctx, f, 1, count) })
+	sizes[0], err = Insist(ctx, func() (int64, error) { return s.partSize(ctx, f, 1, count) })
 	if err == nil && !exact && (f.Size-1)/sizes[0] == int64(count-1) {
 		return fmt.Sprint(sizes[0]), count > 2, nil
 	}
@@ -234,8 +234,16 @@ func VersionIsMtime(f dataset.File) bool {
 // ofPlainFile reports whether an answer is from a server of plain files. That says when they were modified.
 // So does an object store, but it gives each upload a version of its own, which never changes.
 func ofPlainFile(h http.Header) bool {
-	return h.Get("Last-Modified") != "" && h.Get("X-Amz-Request-Id")+h.Get("X-Ms-Request-Id")+h.Get("X-Goog-Generation") == "" &&
-		h.Get("X-Amz-Server-Side-Encryption") == "" // which a CDN passes on from S3
+	return h.Get("Last-Modified") != "" && !ofObjectStore(h)
+}
+
+func ofObjectStore(h http.Header) bool {
+	return speaksS3(h) || h.Get("X-Ms-Request-Id")+h.Get("X-Goog-Generation") != ""
+}
+
+// speaksS3 also knows S3 behind a CDN, which passes on only the header about encryption.
+func speaksS3(h http.Header) bool {
+	return h.Get("X-Amz-Request-Id")+h.Get("X-Amz-Server-Side-Encryption") != ""
 }
 
 // mayBeDated reports whether an ETag of no known form may be made of its file's mtime. A server

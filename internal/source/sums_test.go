@@ -94,11 +94,11 @@ func TestConfirmAsksForEveryPart(t *testing.T) {
 
 func TestAWebServersETagIsAnMD5OnlyIfItIsS3(t *testing.T) {
 	h := http.Header{"Etag": {`"` + someMD5 + `"`}}
-	if sum := webSum(h); sum.Known() {
+	if sum := webSum(h, h.Get("ETag")); sum.Known() {
 		t.Errorf("any server: %+v", sum)
 	}
-	if h.Set("X-Amz-Request-Id", "1"); webSum(h).Sum != someMD5 {
-		t.Errorf("S3: %+v", webSum(h))
+	if h.Set("X-Amz-Request-Id", "1"); webSum(h, h.Get("ETag")).Sum != someMD5 {
+		t.Errorf("S3: %+v", webSum(h, h.Get("ETag")))
 	}
 }
 

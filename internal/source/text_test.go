@@ -43,3 +43,13 @@ func TestCredentialsMayHaveAByteOrderMark(t *testing.T) {
 		mustList(t, src)
 	}
 }
+
+func TestAnAWSCredentialsFileMayHaveAByteOrderMark(t *testing.T) {
+	serveS3(t, canned(200, "x", "ETag", `"v"`, "Content-Length", "1"))
+	for _, marked := range byteOrderMarks {
+		text, _ := marked.NewEncoder().String("[default]\r\naws_access_key_id=A\r\naws_secret_access_key=x\r\n")
+		src, err := New(t.Context(), "s3://bucket/file", Options{CredentialsFile: tempFile(t, text)})
+		must(t, err)
+		mustList(t, src)
+	}
+}

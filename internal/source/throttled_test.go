@@ -12,11 +12,10 @@ import (
 	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/knownbug"
 )
 
 // throttled answers one request in each gap at most, as nginx's limit_req does with no burst.
-func throttled(gap time.Duration, h http.HandlerFunc) http.HandlerFunc {
+func throttled(gap time.Duration, refuse, h http.HandlerFunc) http.HandlerFunc {
 	var mu sync.Mutex
 	var last time.Time
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -28,7 +27,7 @@ func throttled(gap time.Duration, h http.HandlerFunc) http.HandlerFunc {
 		if mu.Unlock(); allowed {
 			h(w, r)
 		} else {
-			w.WriteHeader(http.StatusServiceUnavailable)
+			refuse(w, r)
 		}
 	}
 }
@@ -48,10 +47,17 @@ func TestAStepOfSeveralRequestsOutlastsAThrottle(t *testing.T) {
 		"a folder that may be listed":   {func(ctx context.Context, s *httpSource) error { _, err := s.lists(ctx, s.at("a/")); return err }, nil},
 		"a read of a file that changed": {func(ctx context.Context, s *httpSource) error { _, err := s.Open(ctx, f, 0, 1); return err }, ErrChanged},
 	} {
-		for _, gap := range []time.Duration{time.Millisecond, time.Minute} {
+		for _, throttle := range []struct {
+			gap    time.Duration
+			refuse http.HandlerFunc
+		}{
+			{time.Millisecond, status(503)}, {time.Minute, status(503)}, {time.Millisecond, status(502)}, {time.Minute, status(502)},
+			{5 * time.Minute, canned(429, "", "Retry-After", "300")},
+		} {
+			gap := throttle.gap
 			t.Run(name, func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					src := inMemory(t, "/ref/", throttled(gap, func(w http.ResponseWriter, r *http.Request) {
+					src := inMemory(t, "/ref/", throttled(gap, throttle.refuse, func(w http.ResponseWriter, r *http.Request) {
 						switch {
 						case strings.HasSuffix(r.URL.Path, "/"):
 							w.Header().Set("Content-Type", "application/json")
@@ -89,6 +95,6 @@ func TestAStepOutlastsAThrottleThatRefusesWithAnotherStatus(t *testing.T) {
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour) // on the fake clock
 		defer cancel()
-		knownbug.Expect(t, "throttled-look-never-ends", Retry(ctx, nil, func() error { _, err := src.List(ctx); return err }))
+		must(t, Retry(ctx, nil, func() error { _, err := src.List(ctx); return err }))
 	})
 }

@@ -25,7 +25,16 @@ func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { retur
 
 // inMemory returns a source that needs no socket, and so can run on the fake clock. Bodies flow as they are written.
 func inMemory(t *testing.T, path string, h http.HandlerFunc) Source {
-	src := mustNew(t, "http://vault"+path)
+	return inMemoryWith(t, path, Options{}, h)
+}
+
+func inMemoryWith(t *testing.T, path string, o Options, h http.HandlerFunc) Source {
+	return inMemoryAt(t, "http://vault"+path, o, h)
+}
+
+func inMemoryAt(t *testing.T, url string, o Options, h http.HandlerFunc) Source {
+	src, err := New(t.Context(), url, o)
+	must(t, err)
 	src.(*httpSource).client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
 		out, in := io.Pipe()
 		w := &flowing{ResponseRecorder: httptest.NewRecorder(), body: in, begun: make(chan *http.Response, 1)}
@@ -65,6 +74,8 @@ func (w *flowing) Write(b []byte) (int, error) {
 	w.WriteHeader(http.StatusOK)
 	return w.body.Write(b)
 }
+
+func (w *flowing) WriteString(s string) (int, error) { return w.Write([]byte(s)) }
 
 // takes lets time pass in a handler, and reports whether the client is still there.
 func takes(r *http.Request, d time.Duration) bool {

@@ -229,7 +229,6 @@ func TestRotatedKeysBehindARoleAreTakenUp(t *testing.T) {
 			canned(403, "<ErrorResponse><Error><Code>InvalidClientTokenId</Code></Error></ErrorResponse>")(w, r)
 		}
 	}))
-	t.Setenv("AWS_ENDPOINT_URL_STS", os.Getenv("AWS_ENDPOINT_URL"))
 	file := filepath.Join(t.TempDir(), "credentials")
 	rotate := func(key string) {
 		const text = "[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\naws_access_key_id=%s\naws_secret_access_key=x\n"
@@ -260,7 +259,6 @@ func TestARoleThatCannotBeHadYetIsWaitedFor(t *testing.T) {
 			w.WriteHeader(c.status)
 			fmt.Fprintf(w, "<ErrorResponse><Error><Code>%s</Code></Error></ErrorResponse>", c.code)
 		}))
-		t.Setenv("AWS_ENDPOINT_URL_STS", os.Getenv("AWS_ENDPOINT_URL"))
 		t.Setenv("AWS_MAX_ATTEMPTS", "1")
 		file := filepath.Join(t.TempDir(), "credentials")
 		const text = "[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\naws_access_key_id=A\naws_secret_access_key=x\n"
@@ -343,7 +341,6 @@ func TestASessionThatLapsesIsRenewed(t *testing.T) {
 			canned(200, "x", "ETag", `"v"`, "Content-Length", "1")(w, r)
 		}
 	}))
-	t.Setenv("AWS_ENDPOINT_URL_STS", os.Getenv("AWS_ENDPOINT_URL"))
 	file := filepath.Join(t.TempDir(), "credentials")
 	const text = "[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\naws_access_key_id=A\naws_secret_access_key=x\n"
 	must(t, os.WriteFile(file, []byte(text), 0o600))
