@@ -34,7 +34,9 @@ type key struct {
 // two agree did it stand still. With nothing to ask, the last listing counts as one.
 func (s *s3Source) listTree(ctx context.Context) (Listing, error) {
 	keys, err := s.listKeys(ctx, false)
-	if err != nil {
+	if Denied(err) {
+		return Listing{}, marked{err, ErrNoListing}
+	} else if err != nil {
 		return Listing{}, err
 	}
 	if err := s.checkSpelling(ctx, keys); err != nil {
