@@ -102,7 +102,7 @@ func TestASumThatSparedASecondReadOutlastsARestart(t *testing.T) {
 		})
 	})
 	t.Cleanup(v.stop)
-	f.set(func(_ string, from, _ int) (int, bool) { return from, len(f.readers) == 0 })
+	f.once("", 1, anySize)
 	s.start("p0", "get", v.url("p0"), "--read-twice", "always")
 	s.peers["p0"].await(t, `"event":"saved"`, 1)
 	s.peers["p0"].kill()

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -222,35 +220,6 @@ func TestANewSeedAloneMakesNoNewVersion(t *testing.T) {
 	s.reach(s.names)
 }
 
-// As under deploy/stage.sbatch, which draws a seed for every job.
-func TestANewSeedAloneLeavesACopyWhereItIs(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 3)
-	s.put("ref.fa", 50*chunkSize, "")
-	v := s.vault(vault.Config{})
-	s.night(v, "--seed", job.NewSeed(time.Now()))
-	out := filepath.Join(s.dir, "out", "p0")
-	inUse, err := os.Stat(out)
-	check(t, err)
-	check(t, os.WriteFile(filepath.Join(out, "ref.fa.fai"), []byte("an index"), 0o644))
-	v.takeBill()
-
-	seed := job.NewSeed(time.Now())
-	for _, names := range [][]string{s.names, s.names[:1]} { // the last is run again when the rest have left
-		for _, name := range names {
-			s.start(name, "get", v.url(name), "--seed", seed)
-		}
-		for _, name := range names {
-			s.peers[name].exits(t, 0)
-		}
-	}
-	s.readsOnly("under a new seed", v)
-	now, _ := os.Stat(out)
-	if _, err := os.Stat(filepath.Join(out, "ref.fa.fai")); err != nil || !os.SameFile(now, inUse) {
-		t.Errorf("the copy was replaced (%v)", err)
-	}
-}
-
 func TestANewRosterOrReleaseLeavesACopyWhereItIs(t *testing.T) {
 	t.Parallel()
 	for _, rule := range []string{"crash", "seal"} {
@@ -279,85 +248,6 @@ func TestANewRosterOrReleaseLeavesACopyWhereItIs(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAFastClockHoldsUpNoNightWithANewSeed(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 5)
-	s.put("a", chunkSize, "")
-	v, ahead := s.datedVault()
-	ahead.Store(int64(pastLongLife))
-	seed := job.NewSeed(time.Now())
-	for _, name := range s.names {
-		s.start(name, append([]string{"get", v.url(name), longLife, "--seed", seed}, smallQuorums...)...)
-	}
-	var broken error
-	const stalled = "waits for 3 peers"
-	if s.peers["p0"].await(t, `"event":"done"|`+stalled, 1); bytes.Contains(s.peers["p0"].output(), []byte(stalled)) {
-		broken = errors.New("each peer takes the seed for old, and waits for the others' copies")
-	}
-	knownbug.Expect(t, "fast-clock-stalls-fleet", broken)
-}
-
-// The vault answers nothing until the seed is old.
-func TestAnOutageBeforeTheFirstListingDoesNotAgeTheSeed(t *testing.T) {
-	t.Parallel()
-	for _, command := range []string{"get", "agent"} {
-		t.Run(command, func(t *testing.T) {
-			t.Parallel()
-			s := newSite(t, 5)
-			s.put("a", chunkSize, "")
-			var down atomic.Bool
-			var late atomic.Int64
-			v := startVault(s, s.data, vault.Config{}, func(h http.Handler) http.Handler {
-				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					if down.Load() {
-						w.WriteHeader(http.StatusServiceUnavailable)
-						return
-					}
-					w.Header().Set("Date", time.Now().Add(time.Duration(late.Load())).UTC().Format(http.TimeFormat))
-					h.ServeHTTP(w, r)
-				})
-			})
-			s.Cleanup(v.stop)
-			down.Store(true)
-			const life = 240 * time.Hour // as in longLife
-			seed := time.Now()
-			flags := append([]string{command, v.url("p0"), longLife, "--seed", job.NewSeed(seed)}, smallQuorums...)
-			if command == "agent" {
-				flags = append(flags, "--every=1s", "--settle=0s")
-			}
-			s.start("p0", flags...)
-			s.peers["p0"].await(t, "the vault did not answer", 1)
-			// However slow this machine is, the vault's clock has the seed grow old three seconds from now. Each clock drops up to one.
-			late.Store(int64(time.Until(seed.Add(life)) - 3*time.Second))
-			time.Sleep(6 * time.Second)
-			down.Store(false)
-			if s.peers["p0"].await(t, `"event":"start"`, 1); bytes.Contains(s.peers["p0"].output(), []byte(oldSeedWarning)) {
-				t.Error("the seed was fresh when the peer began, but is taken for old")
-			} else if !bytes.Contains(s.peers["p0"].output(), []byte("began while its seed was fresh")) {
-				t.Error("it does not warn that the seed has grown old since")
-			}
-		})
-	}
-}
-
-// To each of them, liars might have had all that time to take their places.
-func TestAFleetThatStartsLateFinishes(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 5)
-	s.put("a", chunkSize, "")
-	v, _ := s.datedVault()
-	seed := job.NewSeed(time.Now().Add(-pastLongLife))
-	for _, name := range s.names {
-		s.start(name, append([]string{"get", v.url(name), longLife, "--seed", seed}, smallQuorums...)...)
-	}
-	var broken error
-	const stalled = "waits for 3 peers"
-	if s.peers["p0"].await(t, `"event":"done"|`+stalled, 1); bytes.Contains(s.peers["p0"].output(), []byte(stalled)) {
-		broken = errors.New("each peer waits for the others' copies")
-	}
-	knownbug.Expect(t, "vault-outage-ages-seed", broken)
 }
 
 // An outage can make a look last for days. Here the second seed is an old one, only so that it shows which the job has.

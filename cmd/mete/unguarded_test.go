@@ -72,8 +72,11 @@ func TestAPeerThatSeesNoSumTakesItFromTheOthers(t *testing.T) {
 				})
 			})
 			t.Cleanup(v.stop)
+			flipped := false
 			f.set(func(_ string, from, to int) (int, bool) {
-				return from, len(f.readers) == 0 && *damaged.Load() == fmt.Sprintf("bytes=%d-%d", from, to-1)
+				hit := !flipped && *damaged.Load() == fmt.Sprintf("bytes=%d-%d", from, to-1)
+				flipped = flipped || hit
+				return from, hit
 			})
 			for _, name := range s.names {
 				s.start(name, append([]string{command, v.url(name), "--patience", "1m"}, map[string][]string{"agent": quickly}[command]...)...)

@@ -1,0 +1,126 @@
+package fleettest
+
+import (
+	"context"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+
+	"mete/internal/cli"
+)
+
+// A Process is one run of mete's command line.
+type Process struct {
+	fleet   *Fleet
+	machine string
+	output  lockedBuffer
+	signals sync.Map // of chan<- os.Signal, by os.Signal
+	stop    context.CancelFunc
+	exited  chan struct{}
+	status  int // set before exited is closed
+}
+
+func (f *Fleet) start(machine string, args []string) *Process {
+	ctx, stop := context.WithCancel(f.Context())
+	p := &Process{fleet: f, machine: machine, stop: stop, exited: make(chan struct{})}
+	system := cli.System{Stdout: &p.output, Stderr: &p.output, Transport: f.Net.Machine(machine), Notify: p.notify}
+	go func() {
+		defer close(p.exited)
+		defer stop()
+		p.status = system.Run(ctx, cli.Root(), args)
+	}()
+	f.Cleanup(func() { <-p.exited })
+	return p
+}
+
+func (p *Process) notify(c chan<- os.Signal, sig os.Signal) (stop func()) {
+	p.signals.Store(sig, c)
+	return func() { p.signals.Delete(sig) }
+}
+
+// Signal delivers a signal that the command listens for, such as an agent's SIGUSR1.
+func (p *Process) Signal(sig os.Signal) {
+	p.fleet.Helper()
+	c, ok := p.signals.Load(sig)
+	if !ok {
+		p.fatalf("does not listen for %v", sig)
+	}
+	select {
+	case c.(chan<- os.Signal) <- sig:
+	default:
+	}
+}
+
+// Stop acts as SIGTERM does, and waits for the exit.
+func (p *Process) Stop() {
+	p.fleet.Helper()
+	if p.stop(); !Until(p.Exited) {
+		p.fatalf("does not stop")
+	}
+}
+
+// Exited reports whether the command has returned.
+func (p *Process) Exited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// Output returns the events and log lines so far, interleaved.
+func (p *Process) Output() string { return p.output.String() }
+
+// Count returns how often a regular expression matches the output so far.
+func (p *Process) Count(pattern string) int {
+	return len(regexp.MustCompile(pattern).FindAllStringIndex(p.Output(), -1))
+}
+
+// Await waits for the output to match a regular expression.
+func (p *Process) Await(pattern string) {
+	p.fleet.Helper()
+	p.AwaitCount(pattern, 1)
+}
+
+// AwaitCount waits for so many matches.
+func (p *Process) AwaitCount(pattern string, count int) {
+	p.fleet.Helper()
+	if Until(func() bool { return p.Exited() || p.Count(pattern) >= count }); p.Count(pattern) < count {
+		p.fatalf("has not said %q %d times", pattern, count)
+	}
+}
+
+// AwaitExit waits for the command to return, and checks its exit status.
+func (p *Process) AwaitExit(status int) {
+	p.fleet.Helper()
+	if !Until(p.Exited) {
+		p.fatalf("does not exit")
+	} else if p.status != status {
+		p.fatalf("exited with %d, want %d", p.status, status)
+	}
+}
+
+// fatalf fails the test, and shows the output.
+func (p *Process) fatalf(format string, args ...any) {
+	p.fleet.Helper()
+	p.fleet.Fatalf(p.machine+" "+format+":\n%s", append(args, p.Output())...)
+}
+
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (b *lockedBuffer) Write(text []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(text)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.String()
+}
