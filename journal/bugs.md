@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how the bug showed, who found it, its cause, the fix, what that cost, and the test. The first 97 were found in 0790001 by
-outside tests, and are here worst first. Those that are marked as open, wholly or in part, are in the [README](../README.md#known-issues).
+outside tests, and are here worst first. Those that are marked as open, wholly or in part, are in the [README](../docs/known-issues.md).
 
 **What keeps work from landing**
 - [plan-test-fails-busy](bug-plan-test-fails-busy.md): A long patience was not kept, so a test of `mete plan` failed on a busy machine
