@@ -1,4 +1,4 @@
-# A hook that removed its version and failed had it bought without end (open in part)
+# A hook that removed its version and failed had it bought without end
 
 **Showed.** With the hook `rm -r "$1"; false`, 100 chunks cost 400 in 22 s, and more at doubling waits.
 
@@ -10,7 +10,6 @@
 
 **Cost.** Such a hook still costs three copies of each version, and two more at each restart. Its first removal cannot be told from somebody else's, after which a sound hook has to run.
 
-**Left.** A job that the hook leaves behind can remove the version after the hook has failed, as with `(sleep 1; rm -r "$1") & false`. That looks like an operator's removal, so the hook runs again,
-and the version is still bought without end, at growing waits.
+**Later.** A job that the hook leaves behind can remove the version after the hook has failed, as with `(sleep 1; rm -r "$1") & false`. So every removal after a failure counts, whoever made it.
 
-**Test.** `TestAHookThatRemovesItsVersionAndFailsIsNotRunWithoutEnd` fails without the fix. `TestAHookWhoseJobRemovesItsVersionLaterIsNotRunWithoutEnd` is expected to fail.
+**Test.** `TestAHookThatRemovesItsVersionAndFailsIsNotRunWithoutEnd` and `TestAHookWhoseJobRemovesItsVersionLaterIsNotRunWithoutEnd` fail without the fix.

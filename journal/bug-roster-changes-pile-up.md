@@ -7,12 +7,8 @@ MiB.
 
 **Cause.** Pruning kept every folder of data that it kept, on the view that links take no space. But each has records of its own.
 
-**Fix.** Of one kind of data it keeps the first folder, in which an analysis may still be running, the one that the hook was given, and the
-last `--keep`, at least two.
+**First fix.** Of one kind of data it kept the first folder, the one that the hook was given, and the last `--keep`. An analysis that began in a middle folder then lost it.
 
-**Cost.** An analysis that began in a middle folder loses it after that many further changes.
+**Fix.** `current` no longer moves while the data stays the same, so there are no such folders: [same-data-same-folder](same-data-same-folder.md).
 
-**Test.** `TestChangesOfTheRosterLeaveOnlyAFewFolders` fails on 0790001, with six folders for three.
-
-**Tried.** Supposing that the hook ran in the first folder. After a rollback it did not, and a tester of this fix saw its links dangle
-(`TestTheFolderInWhichTheHookRanIsKept`).
+**Test.** `TestChangesOfTheRosterLeaveOnlyAFewFolders` fails on 0790001, with six folders for one.

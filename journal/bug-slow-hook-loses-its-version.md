@@ -1,4 +1,4 @@
-# The version that a slow hook is at work in is pruned under it (open)
+# The version that a slow hook is at work in was pruned under it
 
 **Showed.** With `--keep 1`, a release came while the hook ran. Its files vanished, and it failed. One that walks the tree and loads what it finds would have loaded half.
 
@@ -10,4 +10,9 @@
 And with `--keep 1` the spared version shared hard links with `current`, even for root, so a hook that edits a file in place changed the copy in use. To copy those files would let a hook that hangs jam a tight disk.
 A changed copy is worse than a hook that fails and then runs on the newest version, so it was undone.
 
-**Test.** `TestTheVersionInWhichTheHookIsAtWorkIsPrunedOnlyAfterwards` is expected to fail.
+**Fix.** A run pins its version, under the same lock as it reads the link. Pruning leaves a pinned version to the hook, which removes it when the run ends and before the next begins, so that has the room.
+No sync inherits from a version that waits for this. While a hook runs, `--keep 1` is no reason to share files by hard links. That answers both bugs of the first try.
+
+**Cost.** A hook that hangs holds one more version on the disk. If that fills it, the sync fails and says so; no copy is changed.
+
+**Test.** `TestTheVersionInWhichTheHookIsAtWorkIsPrunedOnlyAfterwards` fails without the fix. `TestAHookThatEditsItsOldVersionLeavesTheNewOneAlone` guards against the first try's bug.

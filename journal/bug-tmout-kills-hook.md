@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAShellsTimeoutEndsNoHook` fails without the fix.
+
+**Since.** The guard is no longer a shell, so no `TMOUT` can reach it. `TestAShellsTimeoutEndsNoHook` went with the script; `TestAGuardPassesOnHowTheHookEnded` holds the new guard.

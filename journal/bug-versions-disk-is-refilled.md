@@ -11,7 +11,9 @@ If the folder itself lies on another disk, the mount point is noted in its state
 
 **Cost.** One more `lstat` at each look at the folder. If the disk is gone for good, and nothing is mounted in its place, a restart is not enough: the operator removes `current` first, as the message says.
 
-**Left.** An agent that is started while the disk of its whole folder is away cannot know of it. All that it has written is on that disk, so it sees just what a first start sees, and that must fetch.
-`TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing` is expected to fail. Nor does a start wait before the first switch, and it is not noticed if one mount is taken off another at the same point.
+**The whole folder.** An agent that starts while the disk of its whole folder is away sees just what a first start sees. So that mount point is noted off the disk: in `$STATE_DIRECTORY`, `$XDG_STATE_HOME/mete` or `~/.local/state/mete`.
+The agent waits before it takes its lock, so nothing is written beneath the mount point. The message names the note, whose removal ends the wait. `TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing` fails without that.
+
+**Left.** A user with no state folder that lasts and can be written has no note; the agent warns at its start if it cannot write one. It is not noticed if one mount is taken off another at the same point.
 
 **Test.** `TestAnAgentWaitsForADiskThatHoldsOnlyItsVersions` and `TestAnAgentThatStartsWhileTheDiskOfItsVersionsIsAwayWaitsForIt`, which fail without the fix. `TestAnAgentDoesNotWaitForADiskThatWasGivenUp` shows what must not change. They are skipped where no mount can be made in a namespace.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"mete/internal/knownbug"
@@ -75,12 +76,12 @@ func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T)
 		t.Fatal(err)
 	}
 	for _, inherited := range []bool{false, true} {
-		if err := s.prune(t.Context(), 1, working, version{}, inherited, store.Policy{}); err != nil {
-			t.Fatal(err)
+		want := []version{old}
+		if inherited {
+			want = []version{unswitched, old}
 		}
-		if !gone(s.path(old)) || gone(s.path(inUse)) || gone(s.path(unswitched)) != inherited {
-			left, _ := s.versions()
-			t.Errorf("with inherited %t, it left %v", inherited, left)
+		if expired, err := s.expired(t.Context(), 1, working, inherited); err != nil || !slices.Equal(expired, want) {
+			t.Errorf("with inherited %t, it prunes %v (%v)", inherited, expired, err)
 		}
 	}
 }

@@ -1,0 +1,60 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+
+	"mete/internal/replica"
+	"mete/internal/store"
+)
+
+// A new roster, seed, rule or seal makes a new job of the same data. Programs may be at work in any folder that
+// Current has led to, so none of those is pruned while its data is kept. To keep them few, Current moves only
+// when what it shows would change:
+//
+//   - A job whose pieces are those of the latest version is served from that folder as it stands.
+//   - Any other job needs records, and so a folder, of its own. If that turns out to hold just what the version in use
+//     does, it is a standby: it serves the fleet, nobody is shown it, and it goes when the next job is done.
+
+// standbyNote marks a finished version that Current has never led to.
+const standbyNote = "standby"
+
+func (s *shelf) hasNote(v version, name string) bool {
+	note, _, _ := store.ReadNote(s.path(v), name)
+	return note != nil
+}
+
+// finish records the digest of v, whose job is done, and returns the version that Current is to lead to.
+func (s *shelf) finish(ctx context.Context, v version, digest string, log *slog.Logger) (version, error) {
+	inUse, wasStandby := s.current(), s.hasNote(v, standbyNote)
+	neverShown := inUse != v && (wasStandby || !s.hasNote(v, digestNote))
+	standby := neverShown && inUse.data == v.data && s.digest(ctx, inUse) == digest && s.intact(ctx, inUse)
+	if ctx.Err() != nil {
+		return v, ctx.Err()
+	}
+	if standby && !wasStandby {
+		standby = store.WriteNote(s.path(v), standbyNote, []byte(inUse.String())) == nil
+	} else if wasStandby && !standby {
+		if err := store.RemoveNote(s.path(v), standbyNote); err != nil {
+			return v, err
+		}
+	}
+	// This also makes the removal above durable.
+	if err := store.WriteNote(s.path(v), digestNote, []byte(digest)); err != nil {
+		log.Warn("could not note the digest", "err", err)
+	}
+	if standby {
+		return inUse, nil
+	}
+	return v, nil
+}
+
+// intact reads a finished version from the disk, and reports whether it is as on record.
+func (s *shelf) intact(ctx context.Context, v version) bool {
+	r, err := replica.Open(s.path(v))
+	if err != nil || !r.Published {
+		return false
+	}
+	damage, _, err := r.Verify(ctx)
+	return err == nil && len(damage) == 0
+}
