@@ -8,12 +8,14 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
 	"mete/internal/replica"
+	"mete/internal/runner"
 	"mete/internal/store"
 )
 
@@ -23,23 +25,24 @@ import (
 
 var errOutdated = errors.New("a seal that came after done describes other content than this copy has; run again to sync that")
 
-// moveToSecondCopy points a job at the second copy, and returns what that is to be filled from.
-func (f *Fetch) moveToSecondCopy(ctx context.Context, peer *node.Config) ([]*replica.Replica, error) {
+// moveToSecondCopy points a job at the second copy, which is filled from the output.
+func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Place) error {
 	output, err := replica.Open(f.Peer.Out) // which is not Linkable: a link would share its mode, and any repair
 	if err != nil {
-		return nil, err
+		return err
 	}
-	peer.Out, peer.StandsFor = store.ServingPath(f.Peer.Out), f.Peer.Out
-	peer.Report = func(e node.Event) {
+	p.Out, p.StandsFor, p.Older = store.ServingPath(f.Peer.Out), f.Peer.Out, []*replica.Replica{output}
+	p.Base = p.Out
+	p.Report = func(e event.Event) {
 		switch e.Event {
-		case "saved": // it is about to be thrown away
+		case event.Saved: // it is about to be thrown away
 			return
-		case "failed": // which is true of the output only if the seal speaks against its bytes
+		case event.Failed: // which is true of the output only if the seal speaks against its bytes
 			if !f.node.Load().FoundWrong() {
 				return
 			}
 			f.unfit = errOutdated
-		case "done": // the node has read only the second copy
+		case event.Done: // the node has read only the second copy
 			switch {
 			case e.Digest != f.digest:
 				f.unfit = errOutdated
@@ -51,14 +54,14 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, peer *node.Config) ([]*rep
 				f.unfit = errDamaged
 			}
 			if f.unfit != nil {
-				e = node.Event{Event: "failed", Reason: f.unfit.Error()}
-			} else if chunks := dataChunks(peer.Job); chunks > 0 { // which is true of the output, and comes before every done
-				f.report(node.Event{Event: "saved", Ranges: [][2]int64{{0, chunks}}})
+				e = event.Event{Event: event.Failed, Reason: f.unfit.Error()}
+			} else if chunks := dataChunks(j); chunks > 0 { // which is true of the output, and comes before every done
+				f.report(event.Event{Event: event.Saved, Ranges: [][2]int64{{0, chunks}}})
 			}
 		}
 		f.report(e)
 	}
-	return []*replica.Replica{output}, nil
+	return nil
 }
 
 // dataChunks leaves out those of a seal's table.
@@ -94,14 +97,14 @@ func (f *Fetch) dropSecondCopy() {
 }
 
 func (f *Fetch) noteServed(second string) error {
-	past, err := node.ReadPast(second)
+	past, err := depot.ReadPast(second)
 	if store.Missing(err) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	j := past.Job
-	st, found, err := node.OpenStore(second, j, f.Peer.Policy)
+	st, found, err := depot.OpenStore(second, j, f.Peer.Policy)
 	if err != nil {
 		return err
 	}
@@ -129,7 +132,7 @@ func (f *Fetch) takeUpServed(peer node.Config) error {
 	if err != nil || gob.NewDecoder(bytes.NewReader(body)).Decode(&s) != nil || s.Job != peer.Job.ID {
 		return err
 	}
-	st, found, err := node.OpenStore(peer.Out, peer.Job, peer.Policy)
+	st, found, err := depot.OpenStore(peer.Out, peer.Job, peer.Policy)
 	if err != nil {
 		return err
 	}
@@ -150,5 +153,5 @@ func (f *Fetch) takeUpServed(peer node.Config) error {
 	return err
 }
 
-// forgetServed follows the first done, after which the output's own record has all that is of use.
+// forgetServed follows done, after which the output's own record has all that is of use.
 func (f *Fetch) forgetServed() { _ = store.RemoveNote(f.Peer.Out, servedNote) }

@@ -1,0 +1,234 @@
+// Package runner takes one version of a dataset from its listing to done. 'mete get' and 'mete agent' both use it.
+//
+// Each try resolves the listing to a job, asks the Target where the copy goes, inherits what older copies hold, and
+// runs a node. If the try fails in a way that can be mended at once, as by making room, the next follows.
+//
+//	runner.go  the tries
+//	target.go  what each command does in its own way
+//	watch.go   notices a new seal or new data while a job runs
+//
+// The package has no state of its own, so a process may have any number of Runners.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/depot"
+	"mete/internal/event"
+	"mete/internal/node"
+	"mete/internal/replica"
+	"mete/internal/resolve"
+	"mete/internal/source"
+)
+
+// Start makes a job's node. The function that it returns is called once the node has stopped.
+type Start func(node.Config) (*node.Node, func(), error)
+
+// A Runner works on one version. Its caller holds the lock of Home.
+type Runner struct {
+	// Peer has this peer's settings. The runner fills in the job, and all that follows from the Target's Place.
+	Peer  node.Config
+	Terms resolve.Terms
+	// Listing is the version, as resolve.Look found it. Run replaces it before it returns ErrResealed.
+	Listing resolve.Listing
+	// Home is the output whose state folder outlasts the job, and keeps what has been read of the seal.
+	Home   string
+	Start  Start
+	Target Target
+	// Follow makes Run watch the vault for a new seal and for new data. A caller that watches the vault itself leaves it off.
+	Follow bool
+}
+
+// ErrResealed ends a Run that follows the vault. The next Run joins the new seal's job, with all that was saved.
+var ErrResealed = errors.New("the seal has changed; joining the peers that have seen that")
+
+// Run works until the copy is done and the peer has lingered, or it fails, or ctx ends. It returns nil if the copy is complete.
+func (r *Runner) Run(ctx context.Context) error {
+	for {
+		t := &try{Runner: r, peer: r.Peer}
+		err := t.run(ctx)
+		if t.stage == Serving {
+			r.Peer.Began = time.Time{} // the seed has had its job, so its age now counts for any later one
+		}
+		if err == nil || ctx.Err() != nil || !t.again {
+			return err
+		}
+		r.Peer.Log.Warn(err.Error())
+	}
+}
+
+// Resolve turns a listing into a job.
+func (r *Runner) Resolve(ctx context.Context, l resolve.Listing) (resolve.Resolved, error) {
+	return resolve.Resolve(ctx, r.Peer.Source, l, r.Terms, r.Peer.Roster, r.Home)
+}
+
+// A try is one node's life, and the work before it.
+type try struct {
+	*Runner
+	peer  node.Config
+	place Place
+	stage Stage
+	again bool // what made it fail has been mended
+}
+
+func (t *try) run(ctx context.Context) error {
+	if err := t.prepare(ctx); err != nil {
+		return t.recover(ctx, Failure{Err: err})
+	}
+	events := newEvents()
+	report := t.peer.Report
+	t.peer.Report = func(e event.Event) {
+		report(e)
+		events.note(e)
+	}
+	n, stopped, err := t.Start(t.peer)
+	if err != nil {
+		return t.recover(ctx, Failure{Err: err})
+	}
+	found, err := t.attend(ctx, n, events)
+	stopped()
+	if t.Follow && found.resealed == nil && errors.Is(err, source.ErrChanged) && t.Listing.SealWatch.Prompted(ctx) {
+		found.resealed = t.resealed(ctx, t.peer.Job) // it may be only the seal that changed in mid-read
+	}
+	if err != nil {
+		err = t.recover(ctx, Failure{Err: cmp.Or(found.replaced, err), FoundWrong: n.FoundWrong()})
+	}
+	if found.resealed != nil {
+		t.Listing, t.again = *found.resealed, false
+		return ErrResealed
+	}
+	return err
+}
+
+// prepare completes the node's configuration, and fills its store with all that this machine has of the job.
+func (t *try) prepare(ctx context.Context) (err error) {
+	peer := &t.peer
+	peer.FollowRedirects(t.Listing)
+	if peer.Resolved, err = t.Resolve(ctx, t.Listing); err != nil {
+		return err
+	}
+	began := time.Now()
+	t.place = Place{Out: peer.Out, Base: peer.Out, Policy: peer.Policy, Report: peer.Report}
+	t.place.Policy.SetAside = event.ReportAside(peer.Report)
+	t.stage = Inheriting
+	err = t.Target.Prepare(ctx, peer.Job, &t.place)
+	p := t.place
+	peer.Out, peer.Base, peer.StandsFor, peer.Policy, peer.Report, peer.Vacant = p.Out, p.Base, p.StandsFor, p.Policy, p.Report, p.Vacant
+	if peer.StoredAs = peer.Job; err != nil {
+		return err
+	}
+	peer.StoredAs = depot.StoredAs(peer.Out, peer.Job)
+	estate, err := replica.Inherit(ctx, peer.Out, peer.StoredAs, peer.Policy, p.Older)
+	if err != nil {
+		return err
+	}
+	t.stage = Syncing
+	estate.Warn(peer.Log)
+	peer.Legacy, peer.Halt = estate.Legacy, ctx.Done()
+	err = t.Target.Begin(*peer, estate)
+	// The other peers are doing the same, some on slower disks, and are silent until they finish.
+	peer.Patience += time.Since(began)
+	return err
+}
+
+// attend runs the node, and calls the target and the watchers beside it. It returns once all have stopped.
+func (t *try) attend(ctx context.Context, n *node.Node, events *events) (found findings, err error) {
+	running, stop := context.WithCancel(ctx)
+	var (
+		workers  sync.WaitGroup
+		finished bool // the node has ended by itself, with a complete copy
+	)
+	workers.Go(func() {
+		err = n.Run(running)
+		finished = err == nil && running.Err() == nil
+		stop()
+	})
+	if t.Follow {
+		workers.Go(func() {
+			found = t.follow(running, n, events)
+			stop()
+		})
+	}
+	objection := t.tend(running, events.done)
+	if running.Err() != nil { // the target was only cut short
+		objection = nil
+	}
+	stop()
+	workers.Wait()
+	if events.wasDone.Load() {
+		t.stage = Serving
+	}
+	if finished {
+		found = findings{}
+		if len(events.done) > 0 { // it did not linger
+			objection = t.Target.Commit(ctx, <-events.done)
+		}
+	}
+	return found, cmp.Or(objection, err)
+}
+
+// tend calls the target's Commit and Check, until one fails or ctx ends.
+func (t *try) tend(ctx context.Context, done <-chan string) error {
+	for {
+		wait, err := t.Target.Check(ctx)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(wait):
+		case digest := <-done:
+			if err := t.Target.Commit(ctx, digest); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// recover mends what it can of a failure, and notes whether another try should follow at once. It returns the error to report.
+func (t *try) recover(ctx context.Context, f Failure) error {
+	f.Stage = t.stage
+	t.again = t.Target.Recover(ctx, f) || errors.Is(f.Err, node.ErrNewSums)
+	if t.stage >= Inheriting && t.place.Out != "" && replica.MakeRoom(f.Err, t.place.Out, t.peer.StoredAs, t.place.Older, t.stage > Inheriting) {
+		t.again = true
+		return replica.ErrRoomMade
+	}
+	return f.Err
+}
+
+// events holds what a try steers by, of all that its node reports.
+type events struct {
+	done      chan string   // the digest of the latest Done that has yet to be committed
+	strangers chan struct{} // a peer works on another job
+
+	wasDone, failed, metStranger atomic.Bool
+}
+
+func newEvents() *events {
+	return &events{done: make(chan string, 1), strangers: make(chan struct{}, 1)}
+}
+
+// note never blocks. A node reports one event at a time.
+func (s *events) note(e event.Event) {
+	switch e.Event {
+	case event.Done:
+		s.wasDone.Store(true)
+		select {
+		case <-s.done:
+		default:
+		}
+		s.done <- e.Digest
+	case event.Failed:
+		s.failed.Store(true)
+	case event.Mismatch:
+		if s.metStranger.Store(true); len(s.strangers) == 0 {
+			s.strangers <- struct{}{}
+		}
+	}
+}
