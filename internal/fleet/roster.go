@@ -41,7 +41,7 @@ func (p Peer) Place() string {
 
 // A Roster lists the fleet. The protocol knows a peer by its index here.
 type Roster struct {
-	// Seed is drawn at random after the seats and keys are fixed. It decides who reads
+	// Seed is drawn at random after the members and keys are fixed. It decides who reads
 	// what, so no member can choose that. A roster from before mete/5 has none.
 	Seed  string `json:"seed,omitempty"`
 	Peers []Peer `json:"peers"`

@@ -21,7 +21,7 @@ func (h *Host) acceptAll(p *port) {
 			}
 			continue
 		}
-		c := h.door.arrive(newSocket(p.ctx, conn))
+		c := h.admission.arrive(newSocket(p.ctx, conn))
 		h.workers.Go(func() { h.accept(c) })
 	}
 }
@@ -29,7 +29,7 @@ func (h *Host) acceptAll(p *port) {
 // accept sets no time limit on the handshake: a visitor's own may have grown to hours, and admission control bounds slow callers.
 func (h *Host) accept(c *caller) {
 	defer c.hangUp()
-	defer h.door.leave(c)
+	defer h.admission.leave(c)
 	if c.hello = readHello(c.Conn); c.hello == nil {
 		return
 	}
@@ -64,11 +64,11 @@ func (h *Host) serverConfig(c *caller, r routes) *tls.Config {
 	}
 	config.NextProtos = slices.AppendSeq(config.NextProtos, maps.Keys(r.services))
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		pass := passOf(r.identity(), hello)
-		h.door.greet(c, pass)
+		token := tokenOf(r.identity(), hello)
+		h.admission.greet(c, token)
 		if r.job != nil {
-			if pass != nil {
-				r.job.standing.admit()
+			if token != nil {
+				r.job.identityCheck.pass()
 			}
 			if names := hello.SupportedProtos; len(names) == 0 || r.services[names[0]] == nil {
 				if err := r.job.awaitStart(c.ctx); err != nil {
@@ -76,7 +76,7 @@ func (h *Host) serverConfig(c *caller, r routes) *tls.Config {
 				}
 			}
 		}
-		return nil, h.pace.await(c.ctx, pass)
+		return nil, h.pace.await(c.ctx, token)
 	}
 	return config
 }

@@ -173,7 +173,7 @@ func (b *beat) play(again bool, due <-chan time.Time) (late bool) {
 	defer b.mu.Unlock()
 	for l := range b.links {
 		if l.held.Swap(false) {
-			l.rouse()
+			l.wakeWriter()
 		}
 	}
 	return late

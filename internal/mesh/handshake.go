@@ -30,7 +30,7 @@ var errLongHandshake = errors.New("its handshake is far longer than a peer's; ch
 // Handshake secures conn, and reads little from it until the other end has
 // proved who it is. side is tls.Client or tls.Server.
 func Handshake(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, conn net.Conn, config *tls.Config) (*tls.Conn, error) {
-	c := &rationed{Conn: conn, left: maxHandshakeBytes, strict: true}
+	c := &limitedConn{Conn: conn, left: maxHandshakeBytes, strict: true}
 	secure := side(c, config)
 	err := secure.HandshakeContext(ctx)
 	if err == nil {
@@ -39,19 +39,19 @@ func Handshake(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, 
 	return secure, err
 }
 
-// A rationed connection yields only so many bytes.
-type rationed struct {
+// A limitedConn yields only so many bytes.
+type limitedConn struct {
 	net.Conn
 	left int
 
 	// While strict, it yields nothing beyond the current record, and refuses one that is longer
-	// than the ration. TLS makes room for a record as soon as it has seen its length.
+	// than what is left. TLS makes room for a record as soon as it has seen its length.
 	strict bool
 	head   []byte // of the next record, so far
 	body   int    // bytes still to come of the current record
 }
 
-func (c *rationed) Read(b []byte) (int, error) {
+func (c *limitedConn) Read(b []byte) (int, error) {
 	if c.left == 0 {
 		return 0, errLongHandshake
 	}
@@ -87,7 +87,7 @@ type recordReader struct {
 }
 
 func (r recordReader) Read(b []byte) (int, error) {
-	c := r.secure.NetConn().(*rationed)
+	c := r.secure.NetConn().(*limitedConn)
 	if c.left, c.strict = maxRecordBytes, r.visitor; r.visitor {
 		c.left = 2 * visitorRecordBytes
 	}

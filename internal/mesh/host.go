@@ -23,7 +23,7 @@ type Host struct {
 	network          Network
 	dialer           proxy.ContextDialer
 	upload, download *throttle // nil if unlimited
-	door             *door
+	admission        *admission
 	pace             *pace
 	workers          sync.WaitGroup // accept loops and inbound connections
 
@@ -73,7 +73,7 @@ func NewHost(n Network) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{network: n, dialer: dialer, upload: limiter(n.Upload), download: limiter(n.Download), door: newDoor(), pace: newPace()}
+	h := &Host{network: n, dialer: dialer, upload: limiter(n.Upload), download: limiter(n.Download), admission: newAdmission(), pace: newPace()}
 	// Every peer completes these handshakes, even with nothing to say. The check for twins relies on the first.
 	hangUp := func(context.Context, Remote, net.Conn) {}
 	h.routes.services = map[string]Service{StatusProtocol: hangUp, NudgeProtocol: hangUp}

@@ -12,13 +12,13 @@ import (
 
 const (
 	batchSize  = 128 << 10 // bytes in one write, unless the link is fast
-	guestBatch = 40 << 10  // the same from a host to a visitor; it holds the longest answer to a poll
+	visitBatch = 40 << 10  // the same from a host to a visitor; it holds the longest answer to a poll
 	// A neighbour that lets more than this pile up is not reading, and is cut off.
 	maxQueuedBytes  = 4 << 20
 	maxQueuedPieces = 4096
 	maxQueuedInAll  = 16 << 20    // in the swarm; beyond this, its stalest long queue is cut off
-	lastWords       = time.Second // for what was queued before Close
-	maxLingering    = 64          // closed links at their last words; one more cuts off the oldest
+	drainTimeout    = time.Second // for sending what was queued before Close
+	maxLingering    = 64          // closed links that are still draining; one more cuts off the oldest
 )
 
 // A Link is a connection to one peer. Its methods never block.
@@ -28,12 +28,12 @@ type Link struct {
 	Dialed bool // by this side
 	Visit  bool // it was made by a Visit, of this side or the other
 
-	mesh   *Mesh
-	socket *socket
-	secure *tls.Conn
-	wake   chan struct{} // for the writer
-	paid   chan struct{} // for a host's reader, when owing is cleared
-	held   atomic.Bool   // a Flush waits for the beat
+	mesh    *Mesh
+	socket  *socket
+	secure  *tls.Conn
+	wake    chan struct{} // for the writer
+	allSent chan struct{} // for a host's reader, when unsent is cleared
+	held    atomic.Bool   // a Flush waits for the beat
 
 	allowed atomic.Int64 // the other end's latest grant; see parts.go
 
@@ -43,7 +43,7 @@ type Link struct {
 	taken    int       // bytes cut from the front of messages, which its array may still hold
 	moved    time.Time // when the queue became long, or the writer last took from it since
 	pieces   []queuedPiece
-	owing    bool // from when anything is queued until the writer, with nothing in hand, finds no more
+	unsent   bool // from when anything is queued until the writer, with nothing in hand, finds no more
 	closing  bool
 	window   window
 }
@@ -75,7 +75,7 @@ func (l *Link) SendShared(frames []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closing && len(l.ahead) == 0 {
-		l.ahead, l.taken, l.owing = [][]byte{l.messages, frames}, 0, true
+		l.ahead, l.taken, l.unsent = [][]byte{l.messages, frames}, 0, true
 		l.setQueue(nil)
 	}
 }
@@ -84,7 +84,7 @@ func (l *Link) SendShared(frames []byte) {
 func (l *Link) enqueue(messages []byte) {
 	wasLong := l.long()
 	l.setQueue(messages)
-	l.owing = true
+	l.unsent = true
 	if l.long() && !wasLong {
 		l.moved = time.Now()
 	}
@@ -131,7 +131,7 @@ func (l *Link) Serve(piece, size int, check wire.Check) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closing {
-		l.pieces, l.owing = append(l.pieces, queuedPiece{piece, size, check}), true
+		l.pieces, l.unsent = append(l.pieces, queuedPiece{piece, size, check}), true
 		l.checkBounds()
 	}
 }
@@ -163,11 +163,11 @@ func (l *Link) cutOffLocked() {
 func (l *Link) Flush() {
 	l.held.Store(true) // first, in case the beat is just ending
 	if !l.socket.onBeat() && l.held.Swap(false) {
-		l.rouse()
+		l.wakeWriter()
 	}
 }
 
-func (l *Link) rouse() { signal(l.wake) }
+func (l *Link) wakeWriter() { signal(l.wake) }
 
 func signal(c chan<- struct{}) {
 	select {
@@ -180,15 +180,15 @@ func signal(c chan<- struct{}) {
 func (l *Link) Close() {
 	l.mu.Lock()
 	if l.long() {
-		l.cutOffLocked() // too much for last words
+		l.cutOffLocked() // too much to drain
 	}
 	lingers := !l.closing
 	if lingers {
 		l.closing, l.pieces = true, nil
-		l.socket.SetDeadline(time.Now().Add(lastWords))
+		l.socket.SetDeadline(time.Now().Add(drainTimeout))
 	}
 	l.mu.Unlock()
-	l.rouse()
+	l.wakeWriter()
 	if lingers {
 		l.mesh.linger(l)
 	}
@@ -215,11 +215,11 @@ func (m *Mesh) forget(l *Link) {
 // run returns when the link has ended. It calls entered once the Handler knows of the link.
 func (m *Mesh) run(l *Link, entered func()) {
 	l.ID, l.mesh = m.lastID.Add(1), m
-	l.wake, l.paid = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.wake, l.allSent = make(chan struct{}, 1), make(chan struct{}, 1)
 	s := l.socket
 	s.mesh, s.born, s.beats = m, time.Now(), !l.Visit
 	if l.hosting() {
-		s.fitGuest()
+		s.fitVisitor()
 	} else {
 		s.readAhead(min(max(2*m.cfg.PieceSize, 32<<10), batchSize))
 	}
@@ -238,7 +238,7 @@ func (m *Mesh) run(l *Link, entered func()) {
 	l.read()
 	s.paced.round.leave()
 	l.cutOff()
-	l.rouse()
+	l.wakeWriter()
 	writing.Wait()
 	m.cfg.Handler.Down(l)
 }
@@ -257,8 +257,8 @@ func (l *Link) next(out []byte, size int) (_ []byte, piece queuedPiece, found, c
 	}
 	l.pieces = nil
 	if len(out) == 0 {
-		l.owing = false
-		signal(l.paid)
+		l.unsent = false
+		signal(l.allSent)
 	}
 	return out, piece, false, l.closing
 }
@@ -313,19 +313,19 @@ func (l *Link) read() {
 	}
 }
 
-// awaitPaid holds back a visitor's request until the kernel has taken all earlier answers, and has
+// awaitAllSent holds back a visitor's request until the kernel has taken all earlier answers, and has
 // room for another. So answers cannot pile up, and no visitor need be cut off for reading slowly.
 // It reports false if the link ended first.
-func (l *Link) awaitPaid() bool {
+func (l *Link) awaitAllSent() bool {
 	for {
 		l.mu.Lock()
-		owing := l.owing
+		unsent := l.unsent
 		l.mu.Unlock()
-		if !owing {
+		if !unsent {
 			return true
 		}
 		select {
-		case <-l.paid:
+		case <-l.allSent:
 		case <-l.socket.ctx.Done():
 			return false
 		}

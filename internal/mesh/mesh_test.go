@@ -243,10 +243,10 @@ func TestTheWrongPeerAtAnAddressFailsTheDial(t *testing.T) {
 func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 	t.Run("a small room", func(t *testing.T) {
 		ends := newEnds(t, 2)
-		door := ends[1].host.door
-		door.mu.Lock()
-		door.silent.size = 128
-		door.mu.Unlock()
+		admission := ends[1].host.admission
+		admission.mu.Lock()
+		admission.silent.size = 128
+		admission.mu.Unlock()
 		crowd(t, ends, 128)
 	})
 	t.Run("as shipped", func(t *testing.T) {
@@ -258,16 +258,16 @@ func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 
 // crowd sends the second of two ends more silent callers than it has room for, and then the first.
 func crowd(t *testing.T, ends []*end, room int) {
-	door := ends[1].host.door
+	admission := ends[1].host.admission
 	for range room + 10 {
 		conn, err := net.Dial("tcp", ends[1].addr().String())
 		must(t, err)
 		defer conn.Close()
 	}
 	connect(t, ends[0], ends[1])
-	door.mu.Lock()
-	defer door.mu.Unlock()
-	if n := len(door.silent.callers); n > room {
+	admission.mu.Lock()
+	defer admission.mu.Unlock()
+	if n := len(admission.silent.callers); n > room {
 		t.Errorf("%d handshakes are under way", n)
 	}
 }

@@ -20,14 +20,14 @@ type pace struct {
 	mu      sync.Mutex
 	members map[string]*allowance
 
-	// turn is held while waiting for common. So the rest wait in order, and one that is ousted leaves no debt.
+	// turn is held while waiting for common. So the rest wait in order, and one that is evicted leaves no debt.
 	turn   chan struct{}
 	common *rate.Limiter
 }
 
 type allowance struct {
 	*rate.Limiter
-	latest int64 // stamp
+	latest int64 // the newest token's stamp
 }
 
 func newPace() *pace {
@@ -41,8 +41,8 @@ func (p *pace) forgetMembers() {
 	clear(p.members)
 }
 
-// await returns when a caller, with a pass or without, may be answered.
-func (p *pace) await(ctx context.Context, with *pass) error {
+// await returns when a caller, with a token or without, may be answered.
+func (p *pace) await(ctx context.Context, with *token) error {
 	if with != nil && p.allows(with) {
 		return ctx.Err()
 	}
@@ -55,8 +55,8 @@ func (p *pace) await(ctx context.Context, with *pass) error {
 	}
 }
 
-// allows charges a member only for a new knock, or whoever overheard one could use up its calls.
-func (p *pace) allows(with *pass) bool {
+// allows charges a member only for a new token, or whoever overheard a token could use up its calls.
+func (p *pace) allows(with *token) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	a := p.members[with.member]

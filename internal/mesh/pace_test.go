@@ -8,13 +8,13 @@ import (
 )
 
 func TestCallersCannotUseUpAStarvedProcessor(t *testing.T) {
-	for _, knocks := range []bool{true, false} {
+	for _, signed := range []bool{true, false} {
 		ends := newEnds(t, 2)
 		host, liar := ends[0], ends[1].cfg.Identity
 		began, calls := time.Now(), memberBurst+commonBurst+50
 		for range calls {
 			config := liar.Client(0)
-			if knocks {
+			if signed {
 				config = Client(liar, 0, StatusProtocol)
 			} else {
 				config.NextProtos = []string{StatusProtocol}
@@ -26,7 +26,7 @@ func TestCallersCannotUseUpAStarvedProcessor(t *testing.T) {
 		}
 		took := time.Since(began)
 		if most := memberBurst + commonBurst + int(took/memberPace+took/commonPace) + 2; calls > most {
-			t.Errorf("knocks %t: %d calls were answered in %v", knocks, calls, took)
+			t.Errorf("signed %t: %d calls were answered in %v", signed, calls, took)
 		}
 	}
 }
@@ -40,12 +40,12 @@ func TestAMemberIsAnsweredWhileOthersUseUpTheCommonPace(t *testing.T) {
 func TestOnlyItsOwnCallsUseUpAMembersPace(t *testing.T) {
 	p := newPace()
 	for n := range int64(1000) {
-		p.allows(&pass{member: "a", stamp: 1})
-		p.allows(&pass{member: "b", stamp: 1 + n})
+		p.allows(&token{member: "a", stamp: 1})
+		p.allows(&token{member: "b", stamp: 1 + n})
 	}
 	for n := range int64(memberBurst - 1) {
-		if !p.allows(&pass{member: "a", stamp: 2 + n}) {
-			t.Fatalf("call %d must wait, after a replayed knock and another member's flood", n)
+		if !p.allows(&token{member: "a", stamp: 2 + n}) {
+			t.Fatalf("call %d must wait, after a replayed token and another member's flood", n)
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (p *partReader) Read(b []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if l.hosting() && !l.awaitPaid() {
+		if l.hosting() && !l.awaitAllSent() {
 			return 0, io.ErrClosedPipe
 		}
 		if err := p.frames.body(l.socket.ctx, size, p.take); err != nil {
@@ -99,7 +99,7 @@ func (p *partReader) take(body []byte) error {
 	return nil
 }
 
-// takeLong handles one that did.
+// takeLong handles a frame that came in parts.
 func (p *partReader) takeLong(body []byte) error {
 	m, err := wire.Decode(body)
 	if err != nil {

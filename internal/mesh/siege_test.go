@@ -142,7 +142,7 @@ func (c *slowConn) Close() error {
 	return c.Conn.Close()
 }
 
-// unsigned is the purpose of a call with no knock.
+// unsigned is the purpose of a call with no token.
 const unsigned = "none"
 
 // call connects, but leaves the handshake to the first read or write. If it fails, so do they.
@@ -316,7 +316,7 @@ func playHost(t *testing.T) {
 	roster, err := fleet.Load(fleet.RosterPath(*siegeFleet))
 	must(t, err)
 	m, err := Listen(Config{Network: Network{Listen: "127.0.0.1:0"}, Roster: roster, Identity: identityOf(t, *siegeFleet, roster, 0),
-		PieceSize: *siegePiece, MaxPoll: *siegePoll, Handler: &innkeeper{guests: map[int]*Link{}, swarm: map[*Link]bool{}}})
+		PieceSize: *siegePiece, MaxPoll: *siegePoll, Handler: &visitHandler{visitors: map[int]*Link{}, swarm: map[*Link]bool{}}})
 	must(t, err)
 	m.Start()
 	defer m.Close()
@@ -324,23 +324,23 @@ func playHost(t *testing.T) {
 	io.Copy(io.Discard, os.Stdin)
 }
 
-// An innkeeper is the least that a core may do. It keeps one visit for each member and 64 links of
+// An visitHandler is the least that a core may do. It keeps one visit for each member and 64 links of
 // the swarm, and answers everything at once. A Widen stands for a poll that has the longest answer.
-type innkeeper struct {
-	mu     sync.Mutex
-	guests map[int]*Link
-	swarm  map[*Link]bool
+type visitHandler struct {
+	mu       sync.Mutex
+	visitors map[int]*Link
+	swarm    map[*Link]bool
 }
 
-func (k *innkeeper) Up(l *Link) {
+func (k *visitHandler) Up(l *Link) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
 	case l.Visit:
-		if old := k.guests[l.Peer]; old != nil {
+		if old := k.visitors[l.Peer]; old != nil {
 			old.Close()
 		}
-		k.guests[l.Peer] = l
+		k.visitors[l.Peer] = l
 	case len(k.swarm) < 64:
 		k.swarm[l] = true
 	default:
@@ -348,18 +348,18 @@ func (k *innkeeper) Up(l *Link) {
 	}
 }
 
-func (k *innkeeper) Down(l *Link) {
+func (k *visitHandler) Down(l *Link) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	delete(k.swarm, l)
-	if k.guests[l.Peer] == l {
-		delete(k.guests, l.Peer)
+	if k.visitors[l.Peer] == l {
+		delete(k.visitors, l.Peer)
 	}
 }
 
 var longestAnswer = &wire.Piece{Data: make([]byte, 39<<10)}
 
-func (k *innkeeper) Message(l *Link, m wire.Message) {
+func (k *visitHandler) Message(l *Link, m wire.Message) {
 	switch m.(type) {
 	case *wire.Want:
 		l.Serve(1, *siegePiece, wire.Check{})
@@ -371,10 +371,10 @@ func (k *innkeeper) Message(l *Link, m wire.Message) {
 	l.Flush()
 }
 
-func (*innkeeper) ReadPiece(_, _ int, buf []byte) bool {
+func (*visitHandler) ReadPiece(_, _ int, buf []byte) bool {
 	clear(buf)
 	return true
 }
 
-func (*innkeeper) Trickle(*Link, float64)      {}
-func (*innkeeper) DialFailed(int, bool, error) {}
+func (*visitHandler) Trickle(*Link, float64)      {}
+func (*visitHandler) DialFailed(int, bool, error) {}

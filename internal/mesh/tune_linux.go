@@ -51,8 +51,8 @@ func (r rawSocket) set(level, option, value int) (ok bool) {
 	return ok
 }
 
-// muffle keeps arriving packets from waking this process, or lets them again.
-func (r rawSocket) muffle(on bool) bool {
+// suppressWakeups keeps arriving packets from waking this process, or lets them again.
+func (r rawSocket) suppressWakeups(on bool) bool {
 	least := 1
 	if on {
 		least = 48 << 10

@@ -9,7 +9,7 @@ type rawSocket struct{}
 
 func tune(net.Conn) rawSocket { return rawSocket{} }
 
-func (rawSocket) muffle(bool) bool { return false }
+func (rawSocket) suppressWakeups(bool) bool { return false }
 
 func (rawSocket) readReady([]byte) (int, bool) { return 0, false }
 

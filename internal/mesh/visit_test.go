@@ -68,7 +68,7 @@ func TestTheLongestPollArrives(t *testing.T) {
 
 // A visitor that asks without reading is made to wait, and is neither cut off nor charged to the swarm.
 func TestAnswersDoNotPileUp(t *testing.T) {
-	const asks = 4 * maxQueuedBytes / guestBatch
+	const asks = 4 * maxQueuedBytes / visitBatch
 	ends := newEnds(t, 2)
 	visitor, host := ends[0], ends[1]
 	out, in := visit(t, visitor, host)
@@ -84,7 +84,7 @@ func TestAnswersDoNotPileUp(t *testing.T) {
 			in.mu.Unlock()
 			in.Send(longestAnswer)
 			// This test answers a moment after the Handler has returned, so one more may slip in.
-			if waiting > 2*guestBatch || host.queued.Load() > 0 {
+			if waiting > 2*visitBatch || host.queued.Load() > 0 {
 				t.Fatalf("%d bytes were waiting, and %d count for the swarm", waiting, host.queued.Load())
 			}
 			in.Flush()

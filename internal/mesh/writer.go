@@ -16,7 +16,7 @@ type writer struct {
 	offset int         // of its next slice
 	lost   bool        // the disk failed on one of its slices
 
-	recipe *io.SectionReader // goes in its place, if not nil
+	delta *io.SectionReader // is sent in place of the piece, if not nil
 
 	sent int64 // bytes, in all parts
 }
@@ -46,7 +46,7 @@ func (w *writer) run() {
 }
 
 // fill appends about size bytes to out, or all that may be sent.
-// It reports whether they are the last words of a closed link.
+// It reports whether they are the last bytes of a closed link.
 func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 	for len(out) < size {
 		var ready bool
@@ -77,21 +77,21 @@ func (w *writer) inParts() bool { return w.piece.size > wire.LongPiece && !w.lin
 func (w *writer) begin(p queuedPiece) {
 	w.piece, w.offset, w.lost = p, 0, false
 	if encode := w.link.mesh.cfg.Encode; encode != nil {
-		w.recipe = encode(w.link, p.index, p.check)
+		w.delta = encode(w.link, p.index, p.check)
 	}
-	if w.recipe == nil {
+	if w.delta == nil {
 		w.head = wire.AppendPieceHead(w.head[:0], p.index, p.check, p.size)
 		return
 	}
-	w.piece.size = int(w.recipe.Size())
+	w.piece.size = int(w.delta.Size())
 	w.head = wire.AppendRecipeHead(w.head[:0], p.index, p.check, w.piece.size)
 }
 
 func (w *writer) read(slice []byte) bool {
-	if w.recipe == nil {
+	if w.delta == nil {
 		return w.link.mesh.cfg.Handler.ReadPiece(w.piece.index, w.offset, slice)
 	}
-	_, err := io.ReadFull(w.recipe, slice)
+	_, err := io.ReadFull(w.delta, slice)
 	return err == nil
 }
 
@@ -106,7 +106,7 @@ func (w *writer) appendSlice(out []byte, n int) []byte {
 	slice := out[len(out)-n:]
 	w.lost = w.lost || !w.read(slice)
 	switch {
-	case w.lost && w.offset == 0 && w.recipe == nil:
+	case w.lost && w.offset == 0 && w.delta == nil:
 		w.offset = w.piece.size
 		return wire.AppendFrame(out[:start], &wire.Lost{Piece: w.piece.index})
 	case w.lost:

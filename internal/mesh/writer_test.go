@@ -30,7 +30,7 @@ func TestLongPiecesGoInSlices(t *testing.T) {
 	for name, c := range map[string]struct {
 		link  func(*testing.T, *end, *end) (out, in *Link)
 		slice int64
-	}{"swarm": {connect, batchSize}, "visit": {visit, guestBatch}} {
+	}{"swarm": {connect, batchSize}, "visit": {visit, visitBatch}} {
 		t.Run(name, func(t *testing.T) {
 			disk := &longPieces{data: make([]byte, 1_000_003)}
 			rand.NewChaCha8([32]byte{}).Read(disk.data)

@@ -1,6 +1,7 @@
-// Package nudge lets agents tell each other where to look in the vault.
+// Package nudge carries notifications, by which agents tell each other where to look in the vault.
+// It is named after their protocol, mete-nudge.
 //
-// A nudge is a call of its own to a peer's port, and no part of any job. The caller
+// A notification is a separate call to a peer's port, and no part of any job. The caller
 // sends a short tag for each page of its listing, and the callee finds the first that
 // differs from its own. That is all that it learns: it must ask the vault for itself.
 //
@@ -36,7 +37,7 @@ const (
 	timeout = 10 * time.Second
 )
 
-// Flags say why the caller calls. They are its word, and no more.
+// Flags say why the caller calls. The receiver cannot verify them.
 type Flags byte
 
 const (
@@ -64,7 +65,7 @@ func TagsOf(pages []source.Page) *Tags {
 	return t
 }
 
-// None is the page of a nudge whose caller agrees, as far as both listings go.
+// None is the page of a notification whose tags all match the receiver's, as far as both listings go.
 const None = -1
 
 type head struct {
@@ -73,8 +74,8 @@ type head struct {
 	All   [tagSize]byte
 }
 
-// Hear takes a call, and returns the first of the pages behind mine on which the caller differs.
-func Hear(conn io.ReadWriter, mine *Tags) (page int, flags Flags, err error) {
+// Receive reads a notification, and returns the index of the first page whose tag differs from mine.
+func Receive(conn io.ReadWriter, mine *Tags) (page int, flags Flags, err error) {
 	var h head
 	if err := binary.Read(conn, binary.BigEndian, &h); err != nil {
 		return None, 0, err
@@ -95,8 +96,8 @@ func Hear(conn io.ReadWriter, mine *Tags) (page int, flags Flags, err error) {
 	return None, h.Flags, nil
 }
 
-// Say is the caller's side of Hear.
-func Say(conn io.ReadWriter, mine *Tags, flags Flags) error {
+// Send is the caller's side of Receive.
+func Send(conn io.ReadWriter, mine *Tags, flags Flags) error {
 	if err := binary.Write(conn, binary.BigEndian, head{flags, uint32(len(mine.each) / tagSize), mine.all}); err != nil {
 		return err
 	}
@@ -108,7 +109,7 @@ func Say(conn io.ReadWriter, mine *Tags, flags Flags) error {
 	return nil
 }
 
-// A Caller nudges the peers of a roster.
+// A Caller notifies the peers of a roster.
 type Caller struct {
 	Roster    *fleet.Roster
 	Identity  *fleet.Identity
@@ -116,7 +117,7 @@ type Caller struct {
 	Transport mesh.Transport // nil is TCP
 }
 
-// Spread nudges so many other peers, drawn at random. Whoever does not answer is left out.
+// Spread notifies so many other peers, drawn at random. Whoever does not answer is left out.
 func (c Caller) Spread(ctx context.Context, count int, tags *Tags, flags Flags) {
 	others := slices.DeleteFunc(rand.Perm(len(c.Roster.Peers)), func(peer int) bool { return peer == c.Identity.Self })
 	var calls sync.WaitGroup
@@ -126,7 +127,7 @@ func (c Caller) Spread(ctx context.Context, count int, tags *Tags, flags Flags) 
 	calls.Wait()
 }
 
-// Call nudges one peer.
+// Call notifies one peer.
 func (c Caller) Call(ctx context.Context, peer int, tags *Tags, flags Flags) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -135,5 +136,5 @@ func (c Caller) Call(ctx context.Context, peer int, tags *Tags, flags Flags) err
 		return err
 	}
 	config := mesh.Client(c.Identity, peer, mesh.NudgeProtocol)
-	return mesh.Request(ctx, dialer, c.Roster.Peers[peer].Addr, config, func(conn *tls.Conn) error { return Say(conn, tags, flags) })
+	return mesh.Request(ctx, dialer, c.Roster.Peers[peer].Addr, config, func(conn *tls.Conn) error { return Send(conn, tags, flags) })
 }

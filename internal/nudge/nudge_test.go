@@ -20,22 +20,22 @@ func tagsOf(names string) *Tags {
 func TestTheCalleeLearnsTheFirstDifference(t *testing.T) {
 	for theirs, want := range map[string]int{"abcd": None, "ab": None, "abcde": None, "": None, "xbcd": 0, "abxy": 2, "abcx": 3} {
 		caller, callee := net.Pipe()
-		go Say(caller, tagsOf(theirs), Started)
-		if page, flags, err := Hear(callee, tagsOf("abcd")); page != want || flags != Started || err != nil {
+		go Send(caller, tagsOf(theirs), Started)
+		if page, flags, err := Receive(callee, tagsOf("abcd")); page != want || flags != Started || err != nil {
 			t.Errorf("%q: page %d, flags %d, %v", theirs, page, flags, err)
 		}
 		callee.Close()
 	}
 }
 
-func FuzzHear(f *testing.F) {
+func FuzzReceive(f *testing.F) {
 	f.Add([]byte("\x00\xff\xff\xff\xff12345678abcdefgh"))
 	f.Fuzz(func(t *testing.T, said []byte) {
 		conn := struct {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(said), io.Discard}
-		if page, _, _ := Hear(conn, tagsOf("abcd")); page < None || page > 3 {
+		if page, _, _ := Receive(conn, tagsOf("abcd")); page < None || page > 3 {
 			t.Errorf("page %d", page)
 		}
 	})

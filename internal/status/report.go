@@ -56,9 +56,9 @@ type Report struct {
 	Convicted peerSet `json:"convicted,omitempty"`
 
 	// These may come with no Job, from an agent that has yet to begin one.
-	Failed    string  `json:"failed,omitempty"`             // why its last sync did
+	Failed    string  `json:"failed,omitempty"`             // why its last sync failed
 	Postponed string  `json:"postponed,omitempty"`          // why an agent could not sync a new version now
-	SinceLook float64 `json:"seconds_since_look,omitempty"` // that an agent made, and found nothing amiss
+	SinceLook float64 `json:"seconds_since_look,omitempty"` // since an agent last checked the vault without trouble
 }
 
 // Bounds on what a Report may make its reader hold.
@@ -152,24 +152,24 @@ type Reporter struct {
 	Version string
 
 	mu     sync.Mutex
-	look   func() protocol.Status // nil until the first job
+	poll   func() protocol.Status // nil until the first job
 	began  time.Time
 	report Report
 	made   time.Time
 
 	failure, postponed string
-	looked             time.Time // zero but in an agent
+	looked             time.Time // zero except in an agent
 }
 
 // reportLife is how long a Report is reused, so that no flood of questions keeps the peer from its work.
 const reportLife = 200 * time.Millisecond
 
-// Follow makes j the job that is reported on. The last job stays so until the next.
-func (r *Reporter) Follow(j *job.Job, look func() protocol.Status) {
+// Follow makes j the job that is reported on. It stays so, even after it ends, until the next Follow.
+func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.look, r.began, r.made, r.failure = look, time.Now(), time.Time{}, ""
-	r.report = Report{Version: r.Version, Resumed: look().HeldBytes, Job: Job{
+	r.poll, r.began, r.made, r.failure = poll, time.Now(), time.Time{}, ""
+	r.report = Report{Version: r.Version, Resumed: poll().HeldBytes, Job: Job{
 		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars,
 	}}
@@ -182,14 +182,14 @@ func (r *Reporter) SetDigest(digest string) {
 	r.report.Digest, r.made = digest, time.Time{}
 }
 
-// SetFailure says why a sync has failed. That stands until the next is followed.
+// SetFailure says why a sync has failed. The next Follow clears it.
 func (r *Reporter) SetFailure(reason string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.failure = reason
 }
 
-// Looked follows each time that an agent has asked the vault. trouble is why it could not sync a new version, if so.
+// Looked records that an agent has checked the vault. trouble is why it could not sync a new version, if so.
 func (r *Reporter) Looked(trouble string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -202,8 +202,8 @@ func (r *Reporter) Looked(trouble string) {
 func (r *Reporter) current() (Report, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.look != nil && time.Since(r.made) > reportLife {
-		s, to := r.look(), &r.report
+	if r.poll != nil && time.Since(r.made) > reportLife {
+		s, to := r.poll(), &r.report
 		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, printable(cmp.Or(s.Vault, s.Waiting), maxText)
 		to.Reused, to.Moved, to.Failed = s.ReusedBytes, s.MovedBytes, s.Failed
 		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
@@ -218,7 +218,7 @@ func (r *Reporter) current() (Report, bool) {
 	if !r.looked.IsZero() {
 		now.SinceLook = time.Since(r.looked).Seconds()
 	}
-	return now, r.look != nil || now.Failed != "" || now.Postponed != ""
+	return now, r.poll != nil || now.Failed != "" || now.Postponed != ""
 }
 
 // Answer writes a Report to a member of the fleet. It is the mesh.Service for mesh.StatusProtocol.

@@ -19,7 +19,7 @@ const (
 	Differs   State = "differs"   // it is done, with another digest than most
 	Left      State = "left"      // it was done, and no longer answers
 	Silent    State = "silent"
-	Failed    State = "failed"    // its last sync has, and it says why
+	Failed    State = "failed"    // its last sync failed, and it says why
 	Postponed State = "postponed" // an agent that is not syncing, and could not sync a new version now
 	Astray    State = "astray"    // it works on another job than most
 	Done      State = "done"
@@ -79,7 +79,7 @@ type Reads struct {
 	Direct float64 `json:"direct"`
 }
 
-// A Peer is one line of the roster, with its latest word and what others say of it.
+// A Peer is one line of the roster, with its latest report and what others say of it.
 type Peer struct {
 	Name    string  `json:"name"`
 	Region  string  `json:"region"`
@@ -100,15 +100,15 @@ type Peer struct {
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 }
 
-func newView(roster *fleet.Roster, witnesses []witness) *View {
+func newView(roster *fleet.Roster, witnesses []peerRecord) *View {
 	v := &View{Peers: make([]Peer, len(witnesses))}
 	for i, p := range roster.Peers {
 		v.Peers[i] = Peer{Name: p.Name, Region: p.Region, Zone: p.Zone}
 	}
 	v.chooseJob(witnesses)
-	// Places in another roster name other peers.
+	// A peer with another roster numbers the members differently, so its accusations cannot be read.
 	if v.Job != nil && v.Job.Roster == short(roster.ID()) {
-		v.hearAccusations(witnesses)
+		v.countAccusations(witnesses)
 	}
 	for i := range witnesses {
 		v.describe(&v.Peers[i], &witnesses[i])
@@ -119,8 +119,8 @@ func newView(roster *fleet.Roster, witnesses []witness) *View {
 	return v
 }
 
-// chooseJob follows the peers that answer, and only failing those the last words of the rest.
-func (v *View) chooseJob(witnesses []witness) {
+// chooseJob takes the job from the peers that answer now. If none does, it uses the last reports of the rest.
+func (v *View) chooseJob(witnesses []peerRecord) {
 	answering, all := map[Job]int{}, map[Job]int{}
 	for _, w := range witnesses {
 		if !w.report.hasJob() {
@@ -138,15 +138,15 @@ func (v *View) chooseJob(witnesses []witness) {
 	v.Agreed = v.Job != nil && all[*v.Job] > len(witnesses)/2
 }
 
-func (v *View) onJob(w *witness) bool { return w.report.hasJob() && w.report.Job == *v.Job }
+func (v *View) onJob(w *peerRecord) bool { return w.report.hasJob() && w.report.Job == *v.Job }
 
-// Answered reports whether any peer has, with a job or without.
+// Answered reports whether any peer has answered, with a job or without.
 func (v *View) Answered() bool { return v.Job != nil || v.States[Failed]+v.States[Postponed] > 0 }
 
 func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.Liars }
 
-// hearAccusations counts who accuses whom, and then again without the word of the convicted.
-func (v *View) hearAccusations(witnesses []witness) {
+// countAccusations counts who accuses whom, and then again without the accusations that convicted peers made.
+func (v *View) countAccusations(witnesses []peerRecord) {
 	for i := range witnesses {
 		if w := &witnesses[i]; v.onJob(w) {
 			w.report.Convicted.each(len(v.Peers), func(accused int) { v.Peers[accused].AccusedBy++ })
@@ -177,7 +177,7 @@ func (v *View) hearAccusations(witnesses []witness) {
 	}
 }
 
-func (v *View) describe(p *Peer, w *witness) {
+func (v *View) describe(p *Peer, w *peerRecord) {
 	r := w.report
 	if r != nil {
 		p.Version = r.Version
@@ -255,7 +255,7 @@ func (v *View) findSlow() {
 	}
 }
 
-func (v *View) sumUp(witnesses []witness) {
+func (v *View) sumUp(witnesses []peerRecord) {
 	regions := map[string]*Group{}
 	var reads, credits, reused, moved []int64
 	var left []float64

@@ -32,13 +32,13 @@ func newNight(peers, liars int) *night {
 	return n
 }
 
-func (n *night) witnesses() []witness {
-	all := make([]witness, len(n.reports))
+func (n *night) witnesses() []peerRecord {
+	all := make([]peerRecord, len(n.reports))
 	for i, r := range n.reports {
 		if r == nil {
-			all[i].hear(nil, errors.New("connection refused"))
+			all[i].record(nil, errors.New("connection refused"))
 		} else {
-			all[i].hear(r, nil)
+			all[i].record(r, nil)
 		}
 	}
 	return all
@@ -154,13 +154,13 @@ func TestAPeerThatFinishesAndLeavesIsNotSilent(t *testing.T) {
 	n := newNight(4, 0)
 	n.reports[0].Done = true
 	all := n.witnesses()
-	all[0].hear(nil, io.EOF)
-	all[1].hear(nil, io.EOF)
+	all[0].record(nil, io.EOF)
+	all[1].record(nil, io.EOF)
 	wantStates(t, newView(n.roster, all), Left, Silent, Working)
 }
 
 func TestRateIsRecentAndLeavesOutWhatWasResumed(t *testing.T) {
-	var w witness
+	var w peerRecord
 	for _, step := range []struct {
 		report Report
 		rate   float64
@@ -169,7 +169,7 @@ func TestRateIsRecentAndLeavesOutWhatWasResumed(t *testing.T) {
 		{Report{Seconds: 30, Resumed: 500, Held: 640}, 2},
 		{Report{Seconds: 2, Resumed: 640, Held: 650}, 5}, // restarted
 	} {
-		if w.hear(&step.report, nil); w.rate() != step.rate {
+		if w.record(&step.report, nil); w.rate() != step.rate {
 			t.Errorf("after %+v the rate is %v, want %v", step.report, w.rate(), step.rate)
 		}
 	}

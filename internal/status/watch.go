@@ -40,7 +40,7 @@ type Options struct {
 	Transport mesh.Transport // nil is TCP
 }
 
-// A Watcher keeps the latest word of every peer. It asks only when it is
+// A Watcher keeps the latest report of every peer. It asks only when it is
 // refreshed, so a page that nobody looks at costs the fleet nothing.
 type Watcher struct {
 	options  Options
@@ -55,16 +55,16 @@ type Watcher struct {
 	askers sync.WaitGroup
 
 	mu     sync.Mutex
-	peers  []witness
+	peers  []peerRecord
 	asking []chan struct{} // for each peer, nil or closed by its answer
 }
 
-// A witness is what a Watcher knows of one peer.
-type witness struct {
+// A peerRecord is what a Watcher knows of one peer.
+type peerRecord struct {
 	report *Report // the latest; nil if there has been none
 	err    error   // of the latest question
 	asked  time.Time
-	tardy  bool
+	slow   bool
 	// Earlier reports of the same run, against which its rate is taken.
 	older, old *Report
 }
@@ -82,7 +82,7 @@ func NewWatcher(roster *fleet.Roster, key ed25519.PrivateKey, o Options) (*Watch
 	o.Every, o.Timeout = cmp.Or(o.Every, DefaultEvery), cmp.Or(o.Timeout, DefaultTimeout)
 	w := &Watcher{options: o, roster: roster, identity: identity, dialer: dialer,
 		fast: make(chan struct{}, laneWidth), slow: make(chan struct{}, laneWidth),
-		peers: make([]witness, len(roster.Peers)), asking: make([]chan struct{}, len(roster.Peers))}
+		peers: make([]peerRecord, len(roster.Peers)), asking: make([]chan struct{}, len(roster.Peers))}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
 	return w, nil
 }
@@ -105,7 +105,7 @@ func (w *Watcher) Refresh(ctx context.Context) *View {
 		}
 	}
 	w.mu.Lock()
-	peers := append([]witness(nil), w.peers...)
+	peers := append([]peerRecord(nil), w.peers...)
 	w.mu.Unlock()
 	return newView(w.roster, peers)
 }
@@ -119,24 +119,24 @@ func (w *Watcher) askDue() (answers []chan struct{}) {
 			w.asking[i] = make(chan struct{})
 			w.askers.Go(func() { w.update(i, p) })
 		}
-		if w.asking[i] != nil && !p.tardy {
+		if w.asking[i] != nil && !p.slow {
 			answers = append(answers, w.asking[i])
 		}
 	}
 	return answers
 }
 
-func (w *Watcher) update(peer int, p witness) {
+func (w *Watcher) update(peer int, p peerRecord) {
 	lane := w.fast
-	if p.tardy {
+	if p.slow {
 		lane = w.slow
 	}
 	lane <- struct{}{}
 	p.asked = time.Now()
 	report, err := w.ask(peer)
 	<-lane
-	p.tardy = time.Since(p.asked) > min(prompt, w.options.Timeout/2)
-	p.hear(report, err)
+	p.slow = time.Since(p.asked) > min(prompt, w.options.Timeout/2)
+	p.record(report, err)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -163,7 +163,7 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 	return report, err
 }
 
-func (p *witness) hear(r *Report, err error) {
+func (p *peerRecord) record(r *Report, err error) {
 	p.err = err
 	if err != nil {
 		return
@@ -178,7 +178,7 @@ func (p *witness) hear(r *Report, err error) {
 }
 
 // rate is in bytes a second, by the peer's own clock.
-func (p *witness) rate() float64 {
+func (p *peerRecord) rate() float64 {
 	return float64(max(p.report.Held-p.older.Held, 0)) / max(p.report.Seconds-p.older.Seconds, 0.1)
 }
 

@@ -46,34 +46,34 @@ func halfway(t *testing.T, host *end, config *tls.Config) (finish func() bool) {
 func TestNobodyElseCanOustAVisitorFromItsSeat(t *testing.T) {
 	ends := newEnds(t, 3)
 	host, honest, liar := ends[0], ends[1].cfg.Identity, ends[2].cfg.Identity
-	knocking := func(knock []byte) *tls.Config {
+	withToken := func(token []byte) *tls.Config {
 		config := liar.Client(0)
-		config.NextProtos = []string{VisitProtocol, string(knock)}
+		config.NextProtos = []string{VisitProtocol, string(token)}
 		return config
 	}
 	const future = 1 << 62
-	overheard := honest.Knock(0, VisitProtocol, 1)
-	forged := honest.Knock(0, VisitProtocol, 1)
+	overheard := honest.Token(0, VisitProtocol, 1)
+	forged := honest.Token(0, VisitProtocol, 1)
 	forged[32] = 0x7f // the stamp
 	for name, config := range map[string]func() *tls.Config{
-		"a liar's own knocks":         func() *tls.Config { return Client(liar, 0, VisitProtocol) },
-		"no knock":                    func() *tls.Config { return liar.Client(0) },
-		"an earlier knock":            func() *tls.Config { return knocking(overheard) },
-		"one with its stamp changed":  func() *tls.Config { return knocking(forged) },
-		"one made for the liar":       func() *tls.Config { return knocking(honest.Knock(2, VisitProtocol, future)) },
-		"one made for the swarm":      func() *tls.Config { return knocking(honest.Knock(0, SwarmProtocol, future)) },
+		"a liar's own tokens":         func() *tls.Config { return Client(liar, 0, VisitProtocol) },
+		"no token":                    func() *tls.Config { return liar.Client(0) },
+		"an earlier token":            func() *tls.Config { return withToken(overheard) },
+		"one with its stamp changed":  func() *tls.Config { return withToken(forged) },
+		"one made for the liar":       func() *tls.Config { return withToken(honest.Token(2, VisitProtocol, future)) },
+		"one made for the swarm":      func() *tls.Config { return withToken(honest.Token(0, SwarmProtocol, future)) },
 		"its own calls for the swarm": func() *tls.Config { return Client(honest, 0, SwarmProtocol) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			host.host.door.mu.Lock()
-			host.host.door.unknown.size = 1
-			host.host.door.mu.Unlock()
+			host.host.admission.mu.Lock()
+			host.host.admission.unknown.size = 1
+			host.host.admission.mu.Unlock()
 			finish := halfway(t, host, Client(honest, 0, VisitProtocol))
 			for range 4 {
 				halfway(t, host, config())
 			}
 			if !finish() {
-				t.Fatal("the visitor was ousted")
+				t.Fatal("the visitor was evicted")
 			}
 			next(t, host.up)
 		})
@@ -88,7 +88,7 @@ func TestAMemberHasOneSeat(t *testing.T) {
 		finishes = append(finishes, halfway(t, host, Client(member, 0, VisitProtocol)))
 	}
 	if !finishes[len(finishes)-1]() {
-		t.Error("its latest call was ousted")
+		t.Error("its latest call was evicted")
 	}
 	alive := 0
 	for _, finish := range finishes[:len(finishes)-1] {
@@ -106,22 +106,22 @@ func TestAMemberHasOneSeat(t *testing.T) {
 func TestAFloodOustsMostlyItself(t *testing.T) {
 	const size, rounds = 100, 1000
 	crowded, quiet := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
-	// Of those from the flood's address, a third outlast one roomful. The oldest never would.
+	// Of those from the flood's address, a third outlast one poolful. The oldest never would.
 	for from, least := range map[netip.Addr]int{crowded: rounds / 5, quiet: rounds} {
-		r, stayed := newRoom(size), 0
+		r, stayed := newPool(size), 0
 		for range rounds {
 			slow := &caller{from: from}
 			r.add(slow)
 			for range size {
 				r.add(&caller{from: crowded})
 			}
-			if slow.room != nil {
+			if slow.pool != nil {
 				stayed++
 				r.remove(slow)
 			}
 		}
 		if stayed < least || len(r.from) != 1 || len(r.callers) > size {
-			t.Errorf("from %v, %d of %d stayed; the room has %d, from %v", from, stayed, rounds, len(r.callers), r.from)
+			t.Errorf("from %v, %d of %d stayed; the pool has %d, from %v", from, stayed, rounds, len(r.callers), r.from)
 		}
 	}
 }
