@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/node"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
@@ -26,7 +27,7 @@ func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 		return !h.job.Spoilt[file] && !barred[file]
 	}
 	table, err := store.ReadTable(self.out)
-	if err != nil && !store.Missing(err) {
+	if err != nil && !disk.Missing(err) {
 		return err
 	}
 	err = depot.Resume(h.store, h.job, self.out, wanted, func(piece int) ([]byte, error) {
@@ -62,7 +63,7 @@ func (h *heir) resumeFinished(donors []*Replica) error {
 		depot.KeepRecord(h.store, note)
 	}
 	table, err := store.ReadTable(self.out)
-	if err != nil && !store.Missing(err) {
+	if err != nil && !disk.Missing(err) {
 		return err
 	}
 	return h.takeTable(self, table)

@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/node"
 	"mete/internal/store"
 )
 
 // dying ends its goroutine just after the older copy has left the output.
-type dying struct{ store.FS }
+type dying struct{ disk.FS }
 
 func (d dying) Move(from, to string) error {
 	err := d.FS.Move(from, to)
@@ -29,7 +30,7 @@ func TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside(t *testing.T) {
 	work(t, out, j, func(d *depot.Depot) { write(t, d, j, 0, 21) })
 	meta, _, _, err := store.Inspect(nil, out)
 	check(t, err)
-	st, _, err := store.Open(store.Options{FS: dying{store.OS}, Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+	st, _, err := store.Open(store.Options{FS: dying{disk.OS}, Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
 	check(t, err)
 	killed := make(chan struct{})
 	go func() {
@@ -57,7 +58,7 @@ func TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside(t *testing.T) {
 
 // A mortal ends its goroutine after so many changes to names.
 type mortal struct {
-	store.FS
+	disk.FS
 	left     *int
 	exchange bool // the disk can
 }
@@ -91,7 +92,7 @@ func TestARerunAfterAKillAtAnyStepOfPublishingKeepsAUsersEdit(t *testing.T) {
 			meta, _, _, err := store.Inspect(nil, out)
 			check(t, err)
 			left := -1
-			st, _, err := store.Open(store.Options{FS: mortal{store.OS, &left, exchange}, Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
+			st, _, err := store.Open(store.Options{FS: mortal{disk.OS, &left, exchange}, Out: out, Job: j.ID, Layout: j.Layout, Meta: meta})
 			check(t, err)
 			left = steps
 			over := make(chan struct{})

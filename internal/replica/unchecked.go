@@ -11,6 +11,7 @@ import (
 
 	"mete/internal/checksum"
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/store"
 )
@@ -144,7 +145,7 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*
 	sealed := r.Job.Rule == job.Seal
 	if sealed {
 		var err error
-		if table, err = store.ReadTable(r.out); err != nil && !store.Missing(err) {
+		if table, err = store.ReadTable(r.out); err != nil && !disk.Missing(err) {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"mete/internal/disk"
 	"mete/internal/intact"
 	"mete/internal/job"
 	"mete/internal/node"
@@ -61,10 +62,10 @@ func TestVerifyWritesNothing(t *testing.T) {
 	out := save(t, newJob(t, nil), 21, true)
 	hashedAs(t, out)
 	rot(t, filepath.Join(out, "a"), 444)
-	state := func() map[string]store.Info {
-		infos := map[string]store.Info{}
+	state := func() map[string]disk.Info {
+		infos := map[string]disk.Info{}
 		check(t, filepath.WalkDir(filepath.Dir(open(t, out).out), func(path string, _ os.DirEntry, err error) error {
-			infos[path], _ = store.OS.Stat(path)
+			infos[path], _ = disk.OS.Stat(path)
 			return err
 		}))
 		return infos

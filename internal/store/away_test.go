@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"mete/internal/disk"
 	"mete/internal/store"
 	"os"
 	"path/filepath"
@@ -10,7 +11,7 @@ import (
 func TestAPinnedFolderIsMadeAgainOnlyIfTheOneAboveIsThere(t *testing.T) {
 	t.Parallel()
 	top := filepath.Join(t.TempDir(), "ref")
-	at := site{t, store.OS, filepath.Join(top, "versions/1")}
+	at := site{t, disk.OS, filepath.Join(top, "versions/1")}
 	must(t, os.Mkdir(top, 0o755))
 	pin, err := store.Pin(filepath.Dir(at.out))
 	must(t, err)
@@ -21,7 +22,7 @@ func TestAPinnedFolderIsMadeAgainOnlyIfTheOneAboveIsThere(t *testing.T) {
 	_, _, err = at.tryOpen(tree("1"))
 	refused(t, err, "unmounted")
 	_, err = os.Lstat(top)
-	equal(t, "still away", store.Missing(err), true)
+	equal(t, "still away", disk.Missing(err), true)
 }
 
 // It would be made open to all, with no lock in it, and perhaps on the wrong disk.
@@ -33,6 +34,6 @@ func TestAStateFolderThatGoesInMidSyncIsNotMadeAgain(t *testing.T) {
 		must(t, at.fs.Move(at.state(""), at.out+".away"))
 		equal(t, "the write failed", s.WritePiece(j.piece(0), j.data(0)) != nil, true)
 		_, err := at.fs.Stat(at.state(""))
-		equal(t, "still away", store.Missing(err), true)
+		equal(t, "still away", disk.Missing(err), true)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/store"
 )
 
@@ -13,7 +14,7 @@ import (
 func openSized(b *testing.B, pieces, size int) (site, *job, *store.Store) {
 	layout, err := dataset.NewLayout([]dataset.File{{Size: int64(pieces) * int64(size)}}, size, 1)
 	must(b, err)
-	at, j := site{b, store.OS, filepath.Join(b.TempDir(), "out")}, &job{layout: layout}
+	at, j := site{b, disk.OS, filepath.Join(b.TempDir(), "out")}, &job{layout: layout}
 	s, _ := at.open(j)
 	return at, j, s
 }

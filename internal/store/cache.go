@@ -1,6 +1,7 @@
 package store
 
 import (
+	"mete/internal/disk"
 	"os"
 	"sync"
 )
@@ -80,5 +81,5 @@ func (c *cache) evict(piece int) {
 	// The kernel keeps pages that the range covers only in part.
 	page := int64(os.Getpagesize())
 	start, end := at.Offset/page*page, (at.Offset+int64(at.Size)+page-1)/page*page
-	h.Advise(Evict, start, end-start)
+	h.Advise(disk.Evict, start, end-start)
 }

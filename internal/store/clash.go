@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 )
 
 // Some disks take two names for one. Such a disk can't hold a dataset that has both.
@@ -20,8 +21,8 @@ func errClash(name string) error {
 func (h home) checkCase(l *dataset.Layout) error {
 	seen := map[string]string{}
 	for _, f := range l.Files {
-		for name := f.Name; name != "" && !f.Seal; name = parent(name) {
-			folded := path.Join(parent(name), strings.ToLower(path.Base(name)))
+		for name := f.Name; name != "" && !f.Seal; name = disk.Parent(name) {
+			folded := path.Join(disk.Parent(name), strings.ToLower(path.Base(name)))
 			twin, met := seen[folded]
 			if seen[folded] = name; twin == name {
 				break
@@ -29,7 +30,7 @@ func (h home) checkCase(l *dataset.Layout) error {
 				continue
 			}
 			if same, err := h.takesForOne(path.Base(twin), path.Base(name)); err != nil || !same {
-				return explain(err) // it tells case, and checkSpelling sees to any exception
+				return disk.Explain(err) // it tells case, and checkSpelling sees to any exception
 			}
 			return errClash(filepath.Join(h.out, name))
 		}
@@ -38,19 +39,19 @@ func (h home) checkCase(l *dataset.Layout) error {
 }
 
 func (h home) takesForOne(a, b string) (same bool, err error) {
-	probe := h.path("case" + tempSuffix)
-	if err = removeAll(h.fs, probe); err == nil {
+	probe := h.path("case" + disk.TempSuffix)
+	if err = disk.RemoveAll(h.fs, probe); err == nil {
 		err = h.makeFolders(filepath.Join(probe, a))
 	}
 	if err == nil {
-		_, same, err = stat(h.fs, filepath.Join(probe, b))
+		_, same, err = disk.Stat(h.fs, filepath.Join(probe, b))
 	}
-	return same, errors.Join(err, removeAll(h.fs, probe))
+	return same, errors.Join(err, disk.RemoveAll(h.fs, probe))
 }
 
 // checkSpelling finds any other kind of clash on the stage: more of our names can be looked up than are listed.
 // It only counts, since a disk may list a name in another spelling than it was given.
-func checkSpelling(fsys FS, stage string, ours, listed map[string]bool) error {
+func checkSpelling(fsys disk.FS, stage string, ours, listed map[string]bool) error {
 	respelled := 0
 	for name := range listed {
 		if !ours[name] {
@@ -61,7 +62,7 @@ func checkSpelling(fsys FS, stage string, ours, listed map[string]bool) error {
 		if listed[name] {
 			continue
 		}
-		if _, found, err := stat(fsys, filepath.Join(stage, name)); err != nil {
+		if _, found, err := disk.Stat(fsys, filepath.Join(stage, name)); err != nil {
 			return err
 		} else if found {
 			if respelled--; respelled < 0 {

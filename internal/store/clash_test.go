@@ -5,23 +5,24 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/store"
 )
 
 // A foldingDisk keeps every name in its own spelling, and so takes some different names for one.
 type foldingDisk struct {
-	store.FS
+	disk.FS
 	fold func(string) string
 }
 
-func (d foldingDisk) OpenFile(name string, flag int) (store.File, error) {
+func (d foldingDisk) OpenFile(name string, flag int) (disk.File, error) {
 	return d.FS.OpenFile(d.fold(name), flag)
 }
-func (d foldingDisk) Stat(name string) (store.Info, error)     { return d.FS.Stat(d.fold(name)) }
-func (d foldingDisk) ReadDir(name string) ([]string, error)    { return d.FS.ReadDir(d.fold(name)) }
-func (d foldingDisk) Access(name string) (store.Access, error) { return d.FS.Access(d.fold(name)) }
-func (d foldingDisk) Mkdir(name string) error                  { return d.FS.Mkdir(d.fold(name)) }
-func (d foldingDisk) SyncDir(name string) error                { return d.FS.SyncDir(d.fold(name)) }
+func (d foldingDisk) Stat(name string) (disk.Info, error)     { return d.FS.Stat(d.fold(name)) }
+func (d foldingDisk) ReadDir(name string) ([]string, error)   { return d.FS.ReadDir(d.fold(name)) }
+func (d foldingDisk) Access(name string) (disk.Access, error) { return d.FS.Access(d.fold(name)) }
+func (d foldingDisk) Mkdir(name string) error                 { return d.FS.Mkdir(d.fold(name)) }
+func (d foldingDisk) SyncDir(name string) error               { return d.FS.SyncDir(d.fold(name)) }
 
 func folding(t *testing.T, fold func(string) string) site {
 	at, _ := inMemory(t)

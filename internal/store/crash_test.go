@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk/memfs"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
 // A night is a peer's run, with a record of all that the store promised it.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"mete/internal/disk"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,12 +17,12 @@ func displacedPath(dir string, piece int) string {
 // Displace keeps a second version of a piece's bytes until the next Publish. It is durable at once.
 func (s *Store) Displace(piece int, data []byte) error {
 	if err := s.makeFolders(s.path(displacedName)); err != nil {
-		return explain(err)
+		return disk.Explain(err)
 	}
 	if err := s.fs.SyncDir(s.dir); err != nil {
-		return fatal(err)
+		return disk.Fatal(err)
 	}
-	return explain(writeFile(s.fs, displacedPath(s.dir, piece), data))
+	return disk.Explain(disk.WriteFile(s.fs, displacedPath(s.dir, piece), data))
 }
 
 // ReadDisplaced fills buf with what Displace has kept of a piece, and reports whether there is any.
@@ -32,12 +33,12 @@ func (s *Store) ReadDisplaced(piece int, buf []byte) (bool, error) {
 
 // ReadDisplaced is Store.ReadDisplaced for a job that is not open.
 func ReadDisplaced(out string, piece int, buf []byte) (bool, error) {
-	return readDisplaced(OS, StateDir(out), piece, buf)
+	return readDisplaced(disk.OS, StateDir(out), piece, buf)
 }
 
-func readDisplaced(fsys FS, dir string, piece int, buf []byte) (bool, error) {
+func readDisplaced(fsys disk.FS, dir string, piece int, buf []byte) (bool, error) {
 	f, err := fsys.OpenFile(displacedPath(dir, piece), os.O_RDONLY)
-	if missing(err) {
+	if disk.Missing(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"maps"
+	"mete/internal/disk"
 	"path/filepath"
 )
 
@@ -15,7 +16,7 @@ import (
 // Reclaim asks intact about each file at the output that may have been written to. A file that still has
 // mete's bytes, as after a touch, a chmod or a restore from backup, need not be set aside. The receipt no
 // longer vouches for any other. It comes before an output is replaced or removed. The caller holds its Lock.
-func Reclaim(fsys FS, out string, intact func(name string) bool) error {
+func Reclaim(fsys disk.FS, out string, intact func(name string) bool) error {
 	h, err := newHome(fsys, out)
 	if err != nil {
 		return err
@@ -28,7 +29,7 @@ func Reclaim(fsys FS, out string, intact func(name string) bool) error {
 }
 
 // ReclaimReplaced is Reclaim for what has left the output, and was not swept.
-func ReclaimReplaced(fsys FS, out string, intact func(name string) bool) error {
+func ReclaimReplaced(fsys disk.FS, out string, intact func(name string) bool) error {
 	h, err := newHome(fsys, out)
 	if err != nil {
 		return err
@@ -64,25 +65,27 @@ func (h home) reclaim(memo, root string, intact func(name string) bool) error {
 		}
 	}
 	if verdicts > 0 {
-		return explain(h.writeReceipt(memo, r))
+		return disk.Explain(h.writeReceipt(memo, r))
 	} else if times > 0 {
-		return unlessFull(h.writeReceipt(memo, r))
+		return disk.UnlessFull(h.writeReceipt(memo, r))
 	}
 	return nil
 }
 
 // restamped returns the entry of a file that is known to have mete's bytes as it stands now.
-func (e entry) restamped(info Info) entry {
+func (e entry) restamped(info disk.Info) entry {
 	e.stamp, e.Changed, e.Perm = entryOf(info).stamp, info.Changed, info.Perm
 	return e
 }
 
 // unexplained reports whether a file's change time has moved, though its mode shows no chmod.
-func (e entry) unexplained(info Info) bool { return e.Changed != info.Changed && e.Perm == info.Perm }
+func (e entry) unexplained(info disk.Info) bool {
+	return e.Changed != info.Changed && e.Perm == info.Perm
+}
 
 // keptElsewhere reports whether a file has a second name that will outlast this one, as in the next version. To
 // remove this one then destroys nothing, so unchanged files are not read. The stages of earlier jobs do not last.
-func (h home) keptElsewhere(name string, info Info, earlier []EarlierJob) bool {
+func (h home) keptElsewhere(name string, info disk.Info, earlier []EarlierJob) bool {
 	for _, j := range earlier {
 		if other, _ := h.fs.Stat(filepath.Join(StagePath(j.Out), name)); other.ID == info.ID {
 			info.Links--
@@ -99,7 +102,7 @@ func (h home) receiptOfOutput() (string, error) {
 	} else if next != nil {
 		return publishingName, nil
 	}
-	if _, unswept, err := stat(h.fs, h.path(replacedName)); unswept || err != nil {
+	if _, unswept, err := disk.Stat(h.fs, h.path(replacedName)); unswept || err != nil {
 		return "", err
 	}
 	return publishedName, nil
@@ -112,7 +115,7 @@ type ctimeMove struct{ from, to int64 }
 type ctimeMoves map[uint64]ctimeMove
 
 // add takes how a file stood before and after one such operation.
-func (m ctimeMoves) add(before, after Info) {
+func (m ctimeMoves) add(before, after disk.Info) {
 	if last, ok := m[before.ID]; ok && last.to == before.Changed {
 		before.Changed = last.from
 	}
@@ -160,15 +163,15 @@ func (t *files) followRelinked() {
 	t.relinked = ctimeMoves{}
 	t.mu.Unlock()
 	last := StateDir(t.lastCopy())
-	home{fs: guarding(t.fs, last), dir: last}.follow(moves)
+	home{fs: disk.Guarding(t.fs, last), dir: last}.follow(moves)
 }
 
 // lastCopy returns the copy that a new one follows: an agent's last version, or else the one that it replaces.
 func (h home) lastCopy() string { return cmp.Or(h.policy.Like, h.out) }
 
 // sharedFiles returns, by name, the output's files that have other names too.
-func (h home) sharedFiles(r *receipt) map[string]Info {
-	files := map[string]Info{}
+func (h home) sharedFiles(r *receipt) map[string]disk.Info {
+	files := map[string]disk.Info{}
 	for name := range r.entries {
 		if info, err := h.fs.Stat(filepath.Join(h.out, name)); err == nil && info.Type == 0 && info.Links > 1 {
 			files[name] = info
@@ -178,7 +181,7 @@ func (h home) sharedFiles(r *receipt) map[string]Info {
 }
 
 // followSince takes how some files stood before mete moved them to the output, or removed other names of theirs.
-func (h home) followSince(before map[string]Info) {
+func (h home) followSince(before map[string]disk.Info) {
 	moves := ctimeMoves{}
 	for name, was := range before {
 		now, _ := h.fs.Stat(filepath.Join(h.out, name))
@@ -189,8 +192,8 @@ func (h home) followSince(before map[string]Info) {
 
 // Unlinking runs remove, which may take away other names of an output's files, and keeps the
 // receipt true. The caller keeps other processes away. A nil fsys means OS.
-func Unlinking(fsys FS, out string, remove func()) {
-	var shared map[string]Info
+func Unlinking(fsys disk.FS, out string, remove func()) {
+	var shared map[string]disk.Info
 	h, err := newHome(fsys, out)
 	if err == nil {
 		if r, _ := h.readReceipt(publishedName); r != nil {
@@ -198,7 +201,7 @@ func Unlinking(fsys FS, out string, remove func()) {
 		}
 	}
 	remove()
-	maps.DeleteFunc(shared, func(name string, was Info) bool {
+	maps.DeleteFunc(shared, func(name string, was disk.Info) bool {
 		now, _ := h.fs.Stat(filepath.Join(h.out, name))
 		return now.Links == was.Links
 	})

@@ -2,8 +2,8 @@ package store_test
 
 import (
 	"mete/internal/dataset"
+	"mete/internal/disk/memfs"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 	"path/filepath"
 	"testing"
 )

@@ -14,8 +14,9 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
+	"mete/internal/disk/memfs"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
 // A job is a small dataset with known contents, in pieces of 64 bytes.
@@ -83,18 +84,18 @@ func (j *job) output() map[string][]byte {
 // A site is an output path on some disk.
 type site struct {
 	t   testing.TB
-	fs  store.FS
+	fs  disk.FS
 	out string
 }
 
 func inMemory(t testing.TB) (site, *memfs.FS) {
-	disk := memfs.New()
-	return site{t, disk, "/srv/ref/out"}, disk
+	mem := memfs.New()
+	return site{t, mem, "/srv/ref/out"}, mem
 }
 
 // onBothDisks holds the real disk and the simulated one to the same test.
 func onBothDisks(t *testing.T, test func(t *testing.T, at site)) {
-	t.Run("os", func(t *testing.T) { test(t, site{t, store.OS, filepath.Join(t.TempDir(), "ref", "out")}) })
+	t.Run("os", func(t *testing.T) { test(t, site{t, disk.OS, filepath.Join(t.TempDir(), "ref", "out")}) })
 	t.Run("memfs", func(t *testing.T) {
 		at, _ := inMemory(t)
 		test(t, at)
@@ -198,7 +199,7 @@ func (at site) shows(j *job) bool {
 }
 
 // edit changes a file behind the store's back, creating it if need be.
-func (at site) edit(name string, change func(f store.File) error) {
+func (at site) edit(name string, change func(f disk.File) error) {
 	at.t.Helper()
 	f, err := at.fs.OpenFile(name, os.O_RDWR|os.O_CREATE)
 	must(at.t, err)
@@ -206,12 +207,12 @@ func (at site) edit(name string, change func(f store.File) error) {
 }
 
 func (at site) scribble(name string, offset int64) {
-	at.edit(name, func(f store.File) error {
+	at.edit(name, func(f disk.File) error {
 		_, err := f.WriteAt([]byte("rot"), offset)
 		return err
 	})
 }
 
 func (at site) truncate(name string, size int64) {
-	at.edit(name, func(f store.File) error { return f.Truncate(size) })
+	at.edit(name, func(f disk.File) error { return f.Truncate(size) })
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"path/filepath"
 )
 
@@ -14,7 +15,7 @@ import (
 // A grant is the access that something on the stage is to have.
 type grant struct {
 	path string
-	Access
+	disk.Access
 }
 
 // An accessPlan is made in one walk of the stage.
@@ -26,7 +27,7 @@ type accessPlan struct {
 	lastIDs  map[uint64]bool // that copy's files, under whatever name
 	anyNoted bool            // some of them have left it, and noteAccess has their access
 	listed   map[string]int  // the dataset's entries
-	folders  map[string]Access
+	folders  map[string]disk.Access
 
 	grants   []grant
 	withheld map[string]withheld
@@ -39,11 +40,11 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 		before = s.out
 	}
 	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: StateDir(before)}, lastIDs: map[uint64]bool{},
-		listed: make(map[string]int, len(s.layout.Files)), folders: map[string]Access{}, withheld: map[string]withheld{}}
+		listed: make(map[string]int, len(s.layout.Files)), folders: map[string]disk.Access{}, withheld: map[string]withheld{}}
 	for file, f := range s.output() {
 		p.listed[f.Name] = file
 	}
-	_, p.anyNoted, _ = stat(s.fs, p.last.path(takenName))
+	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(takenName))
 	if p.receipt, _ = p.last.readReceipt(publishedName); p.receipt == nil {
 		p.receipt = &receipt{}
 	} else if !repair {
@@ -51,11 +52,11 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 			p.lastIDs[e.ID] = true
 		}
 	}
-	return p, walk(s.fs, s.path(stageName), p.add)
+	return p, disk.Walk(s.fs, s.path(stageName), p.add)
 }
 
 // add plans for one entry of the stage, after its folder.
-func (p *accessPlan) add(name string, info Info) error {
+func (p *accessPlan) add(name string, info disk.Info) error {
 	if info.Type == fs.ModeSymlink {
 		return nil
 	}
@@ -73,7 +74,7 @@ func (p *accessPlan) add(name string, info Info) error {
 	if isListed {
 		entry = p.layout.Files[file]
 	}
-	regained := owed & entry.Mode.Perm() &^ write
+	regained := owed & entry.Mode.Perm() &^ disk.AllWrite
 	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
 
 	known := 1 // of the file's names: this one, and any in the copy before
@@ -88,9 +89,9 @@ func (p *accessPlan) add(name string, info Info) error {
 		// The file is shared. It must not be opened up, nor an agent's other versions be written through this one.
 		shared := have
 		if shared.Perm &= want.Perm; p.last.out != p.out {
-			shared.Perm &^= write
+			shared.Perm &^= disk.AllWrite
 		}
-		sameUsers := have.Owner == want.Owner && have.Group == want.Group && beyondMode(have.ACL) == beyondMode(want.ACL)
+		sameUsers := have.Owner == want.Owner && have.Group == want.Group && disk.BeyondMode(have.ACL) == disk.BeyondMode(want.ACL)
 		if sameUsers && fits(shared.Perm, entry) && regained&^shared.Perm == 0 && (shared == have || info.Links == known) {
 			want = shared
 		} else if !isListed {
@@ -110,16 +111,16 @@ func (p *accessPlan) add(name string, info Info) error {
 
 // handedOn returns the access that an entry would get if the source gave no mode, the bits that
 // earlier modes have withheld from it, and the ID of what it replaces, or 0.
-func (p *accessPlan) handedOn(name string, isFolder bool, have Access) (want Access, owed fs.FileMode, replaced uint64, err error) {
+func (p *accessPlan) handedOn(name string, isFolder bool, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
 	model := filepath.Join(p.last.out, name)
-	old, exists, err := stat(p.fs, model)
+	old, exists, err := disk.Stat(p.fs, model)
 	if err == nil && !exists && p.policy.Kept != "" {
 		model = filepath.Join(p.policy.Kept, name)
-		old, exists, _ = stat(p.fs, model) // it is only a guide
+		old, exists, _ = disk.Stat(p.fs, model) // it is only a guide
 	}
 	switch want = have; {
 	case errors.Is(err, fs.ErrPermission) && !p.repair && name != "": // its folder is closed to this user, and it may be anybody's secret
-		want = have.within(p.folders[parent(name)], isFolder)
+		want = have.Within(p.folders[disk.Parent(name)], isFolder)
 		want.Perm, want.ACL, want.DefaultACL = want.Perm&^0o077, "", ""
 	case err != nil:
 		return want, 0, 0, err
@@ -127,13 +128,13 @@ func (p *accessPlan) handedOn(name string, isFolder bool, have Access) (want Acc
 		if want, err = p.fs.Access(model); old.Type.IsDir() == isFolder {
 			owed = p.receipt.entries[name].Withheld.from(want)
 		}
-		return want.succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
+		return want.Succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
 	case name != "":
-		want = have.within(p.folders[parent(name)], isFolder)
+		want = have.Within(p.folders[disk.Parent(name)], isFolder)
 	}
 	if p.anyNoted && !exists {
 		if had, ok := p.last.notedAccess(name); ok {
-			want = had.succeeding(false, isFolder)
+			want = had.Succeeding(false, isFolder)
 		}
 	}
 	return want, 0, 0, nil

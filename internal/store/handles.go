@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"mete/internal/disk"
 	"slices"
 	"sync"
 )
@@ -11,7 +12,7 @@ const maxOpen = 64
 
 // A handle is an open data file. It is closed when its last user releases it.
 type handle struct {
-	File
+	disk.File
 	writable bool // and so not shared
 	shared   bool // hard-linked to another version of the dataset
 	users    int  // guarded by files.mu; the table counts as one
@@ -70,7 +71,7 @@ func (t *files) acquire(file int, write bool) (*handle, error) {
 	}
 	h.users = 2
 	if t.layout.Bytes() > cacheBytes {
-		h.Advise(NoReadAhead, 0, 0) // what is read ahead would never be evicted
+		h.Advise(disk.NoReadAhead, 0, 0) // what is read ahead would never be evicted
 	}
 	t.install(file, h)
 	return h, nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 )
 
 // A sync may take many seconds, and the journal must wait for it. A kill, unlike a power cut, leaves the page
@@ -21,7 +22,7 @@ type Jotting struct {
 
 type jotter struct {
 	mu   sync.Mutex
-	file File // nil until the first jotting
+	file disk.File // nil until the first jotting
 	size int64
 }
 
@@ -31,7 +32,7 @@ func (s *Store) Jot(piece int, note []byte) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.file == nil {
-		if unshare(s.fs, s.path(jottingsName)) != nil {
+		if disk.Unshare(s.fs, s.path(jottingsName)) != nil {
 			return
 		}
 		file, err := s.fs.OpenFile(s.path(jottingsName), os.O_RDWR|os.O_CREATE)
@@ -59,7 +60,7 @@ func (s *Store) readJottings(past *history) (jotted []Jotting) {
 
 // ScanJottings gives each that a job left beside an output, in order. A Note is valid only during the call. It changes nothing.
 func ScanJottings(out string, job dataset.Hash, layout *dataset.Layout, each func(Jotting)) error {
-	h, err := newHome(OS, out)
+	h, err := newHome(disk.OS, out)
 	if err == nil {
 		_, err = h.scanJottings(newFramer(job), layout, each)
 	}
@@ -78,7 +79,7 @@ func (h home) scanJottings(f framer, layout *dataset.Layout, each func(Jotting))
 // dropJottings follows a sync after which nothing more is read.
 func (s *Store) dropJottings() error {
 	s.jotter.close()
-	return removeAll(s.fs, s.path(jottingsName))
+	return disk.RemoveAll(s.fs, s.path(jottingsName))
 }
 
 func (j *jotter) close() {

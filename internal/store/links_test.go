@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/store"
 )
 
@@ -102,7 +103,7 @@ func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
 		at, _ = inMemory(t)
 		at.finish(j)
 		file := filepath.Join(at.out, j.layout.Files[0].Name)
-		must(t, errors.Join(at.fs.SetAccess(file, store.Access{Perm: 0o644}), at.fs.Link(file, "/srv/backup")))
+		must(t, errors.Join(at.fs.SetAccess(file, disk.Access{Perm: 0o644}), at.fs.Link(file, "/srv/backup")))
 		return at, func() fs.FileMode {
 			a, err := at.fs.Access("/srv/backup")
 			must(t, err)
@@ -126,7 +127,7 @@ func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
 	})
 	t.Run("in the place of a more private file", func(t *testing.T) {
 		at, backup := begin(t, tree("1"))
-		must(t, at.fs.SetAccess(at.out+"/a/b/big", store.Access{Perm: 0o600}))
+		must(t, at.fs.SetAccess(at.out+"/a/b/big", disk.Access{Perm: 0o600}))
 		renamed := newJob("2", dataset.File{Name: "a/b/big", Size: 130})
 		renamed.contents[0] = tree("1").contents[0]
 		at.followOn(renamed, at.out+"/same/old", "")
@@ -158,7 +159,7 @@ func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
 }
 
 // A protectingDisk lets nobody rename a file into a read-only folder, as a real one does for all but root.
-type protectingDisk struct{ store.FS }
+type protectingDisk struct{ disk.FS }
 
 func (d protectingDisk) Rename(from, to string) error {
 	if a, err := d.Access(filepath.Dir(to)); err == nil && a.Perm&0o200 == 0 {
@@ -168,23 +169,23 @@ func (d protectingDisk) Rename(from, to string) error {
 }
 
 func TestAWriteProtectedCopyWithASnapshotIsFollowed(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	at.finish(tree("1"))
-	must(t, errors.Join(disk.Link(at.out+"/same/old", "/srv/backup"), disk.SetAccess(at.out+"/same", store.Access{Perm: 0o555})))
-	next := site{t, protectingDisk{disk}, at.out + "2"}
+	must(t, errors.Join(mem.Link(at.out+"/same/old", "/srv/backup"), mem.SetAccess(at.out+"/same", disk.Access{Perm: 0o555})))
+	next := site{t, protectingDisk{mem}, at.out + "2"}
 	next.followOn(tree("2"), at.out+"/same/old", at.out)
 	equal(t, "the folder", next.access("same").Perm, 0o555)
 }
 
 // The publisher goes back to a release that an agent still has, from before somebody was shut out.
 func TestARollbackGivesNoAccessBack(t *testing.T) {
-	for name, open := range map[string]store.Access{"group": {Perm: 0o440, Group: 44}, "owner": {Perm: 0o440, Owner: 44}, "list": {Perm: 0o440, ACL: "list"}} {
+	for name, open := range map[string]disk.Access{"group": {Perm: 0o440, Group: 44}, "owner": {Perm: 0o440, Owner: 44}, "list": {Perm: 0o440, ACL: "list"}} {
 		t.Run(name, func(t *testing.T) {
 			first, _ := inMemory(t)
 			second, third := site{t, first.fs, first.out + "2"}, site{t, first.fs, first.out + "3"}
 			first.finish(tree("1"))
 			second.finish(tree("2"))
-			closed := store.Access{Perm: 0o440}
+			closed := disk.Access{Perm: 0o440}
 			must(t, errors.Join(first.fs.SetAccess(first.out+"/same/old", open), first.fs.SetAccess(second.out+"/same/old", closed)))
 			third.followOn(tree("1"), first.out+"/same/old", second.out)
 			equal(t, "the new version", third.access("same/old"), closed)
@@ -214,8 +215,8 @@ func TestARenamedFileIsLinkedUnderADefaultList(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			first, _ := inMemory(t)
 			first.finish(newJob("1", dataset.File{Name: "old", Size: 100}))
-			must(t, errors.Join(first.fs.SetAccess(first.out, store.Access{Perm: 0o750, ACL: c.folder, DefaultACL: c.folder}),
-				first.fs.SetAccess(first.out+"/old", store.Access{Perm: 0o640, ACL: c.file})))
+			must(t, errors.Join(first.fs.SetAccess(first.out, disk.Access{Perm: 0o750, ACL: c.folder, DefaultACL: c.folder}),
+				first.fs.SetAccess(first.out+"/old", disk.Access{Perm: 0o640, ACL: c.file})))
 			next := site{t, first.fs, first.out + "2"}
 			s, _, err := store.Open(store.Options{FS: next.fs, Out: next.out, Layout: newJob("2", dataset.File{Name: "new", Size: 100}).layout, Policy: store.Policy{Like: first.out}})
 			must(t, err)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 )
 
 var testFramer = newFramer(dataset.Hash{1})
@@ -99,11 +100,11 @@ func FuzzEntries(f *testing.F) {
 
 // A restlessDisk lets something happen just after a file has been opened.
 type restlessDisk struct {
-	FS
+	disk.FS
 	then func(name string)
 }
 
-func (d restlessDisk) OpenFile(name string, flag int) (File, error) {
+func (d restlessDisk) OpenFile(name string, flag int) (disk.File, error) {
 	defer d.then(name)
 	return d.FS.OpenFile(name, flag)
 }
@@ -114,14 +115,14 @@ func TestARecordIsReadWholeThoughItsNameGoesToAnother(t *testing.T) {
 		"moved":    func(name string) { os.Rename(name, name+".old") },
 		"replaced": func(name string) { os.Rename(name, name+".old"); os.WriteFile(name, nil, 0o600) },
 	} {
-		h, err := newHome(OS, filepath.Join(t.TempDir(), "out"))
+		h, err := newHome(disk.OS, filepath.Join(t.TempDir(), "out"))
 		if err == nil {
 			err = cmp.Or(h.create(), h.writeMemo(jobName, memo{body: []byte("body")}))
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
-		h.fs = restlessDisk{OS, then}
+		h.fs = restlessDisk{disk.OS, then}
 		if m, err := h.readMemo(jobName); m == nil || string(m.body) != "body" {
 			t.Errorf("%s: read %v (%v)", what, m, err)
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"io"
+	"mete/internal/disk"
 	"os"
 	"sync/atomic"
 )
@@ -10,14 +11,14 @@ import (
 // A SavedFile is read to take over its bytes. It tells a block that is lost from a disk that is out of
 // service. Reads of both fail alike, but only the first may be passed over: the vault bills for what is.
 type SavedFile struct {
-	File
+	disk.File
 	home    home // a state folder on the same disk
 	failure atomic.Pointer[error]
 }
 
 // OpenSaved opens a file of the job whose state is beside out.
 func OpenSaved(out, name string) (*SavedFile, error) {
-	return home{fs: OS, out: out, dir: StateDir(out)}.openSaved(name)
+	return home{fs: disk.OS, out: out, dir: StateDir(out)}.openSaved(name)
 }
 
 func (h home) openSaved(name string) (*SavedFile, error) {
@@ -37,7 +38,7 @@ func (f *SavedFile) ReadAt(buf []byte, offset int64) (n int, err error) {
 		if n, err = f.File.ReadAt(buf, offset); err == nil || err == io.EOF {
 			return n, err
 		}
-		if !damaged(err) || !f.home.answers() {
+		if !disk.Damaged(err) || !f.home.answers() {
 			f.failure.Store(&err)
 			break
 		}
@@ -55,6 +56,6 @@ func (f *SavedFile) Outage() error {
 
 // answers reads a little of the job's memo from the disk itself.
 func (h home) answers() bool {
-	_, err := h.fs.ReadStored(h.path(jobName), StoredBuffer(0)[:block], 0)
+	_, err := h.fs.ReadStored(h.path(jobName), disk.StoredBuffer(0)[:disk.Block], 0)
 	return err == nil
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
-	"mete/internal/store/memfs"
+	"mete/internal/disk/memfs"
 )
 
 // failReads has the disk fail to read every file with one of these endings.

@@ -12,11 +12,12 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
+	"mete/internal/disk/memfs"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
-func onDisk(t *testing.T) site { return site{t, store.OS, filepath.Join(t.TempDir(), "out")} }
+func onDisk(t *testing.T) site { return site{t, disk.OS, filepath.Join(t.TempDir(), "out")} }
 
 // run needs a program that not every machine has, or may use on its disk.
 func run(t *testing.T, program string, args ...string) string {
@@ -28,7 +29,7 @@ func run(t *testing.T, program string, args ...string) string {
 	return string(said)
 }
 
-func (at site) access(name string) store.Access {
+func (at site) access(name string) disk.Access {
 	at.t.Helper()
 	a, err := at.fs.Access(filepath.Join(at.out, name))
 	must(at.t, err)
@@ -36,7 +37,7 @@ func (at site) access(name string) store.Access {
 }
 
 func (at site) put(name, text string) {
-	at.edit(name, func(f store.File) error {
+	at.edit(name, func(f disk.File) error {
 		_, err := f.WriteAt([]byte(text), 0)
 		return errors.Join(err, f.Truncate(int64(len(text))))
 	})
@@ -60,9 +61,9 @@ func (at site) force(j *job) error {
 }
 
 // keeps returns the name of a file that holds the text.
-func keeps(disk *memfs.FS, text string) (name string) {
-	for _, name := range disk.Files() {
-		if data, _ := disk.ReadFile(name); string(data) == text {
+func keeps(mem *memfs.FS, text string) (name string) {
+	for _, name := range mem.Files() {
+		if data, _ := mem.ReadFile(name); string(data) == text {
 			return name
 		}
 	}
@@ -95,41 +96,41 @@ func TestNoCrashLosesAUsersFile(t *testing.T) {
 			}
 			for ops, crashed := 0, true; crashed; ops++ {
 				for seed := range 6 {
-					disk, rng := start.Clone(), seeded(100*ops+seed)
-					at := site{trial{t, ops, seed}, disk, at.out}
-					work := func() error { return store.Discard(disk, at.out, store.Policy{}) }
+					mem, rng := start.Clone(), seeded(100*ops+seed)
+					at := site{trial{t, ops, seed}, mem, at.out}
+					work := func() error { return store.Discard(mem, at.out, store.Policy{}) }
 					if c.job != nil {
 						work = func() error { return at.force(c.job) }
 					}
-					failOn(disk, c.refused, "", errors.ErrUnsupported)
+					failOn(mem, c.refused, "", errors.ErrUnsupported)
 					for i, fuse := range []int{ops, rng.IntN(40), -1} {
-						disk.CrashAfter(fuse)
-						if err := work(); !disk.Stopped() {
+						mem.CrashAfter(fuse)
+						if err := work(); !mem.Stopped() {
 							must(at.t, err)
 							crashed = crashed && i > 0
 						}
 						if rng.IntN(3) == 0 {
-							disk.Kill()
+							mem.Kill()
 						} else {
-							disk.Crash(rng)
+							mem.Crash(rng)
 						}
-						if _, err := disk.Stat(at.out); c.job != nil && c.refused == "" && err != nil {
+						if _, err := mem.Stat(at.out); c.job != nil && c.refused == "" && err != nil {
 							at.t.Fatal("the output vanished")
 						}
 					}
 					for _, name := range c.theirs {
-						if kept := keeps(disk, "theirs "+name); kept == "" || strings.Contains(kept, ".mete") {
+						if kept := keeps(mem, "theirs "+name); kept == "" || strings.Contains(kept, ".mete") {
 							at.t.Fatalf("the user's %q is now %q", name, kept)
 						}
 					}
-					if kept := keeps(disk, string(c.older.data(0))+string(c.older.data(1))+string(c.older.data(2))); strings.Contains(kept, "aside") {
+					if kept := keeps(mem, string(c.older.data(0))+string(c.older.data(1))+string(c.older.data(2))); strings.Contains(kept, "aside") {
 						at.t.Fatalf("%s is mete's own", kept)
 					}
 					if c.job == nil {
 						continue
 					}
 					if notes := at.out + "/a/notes"; c.job.id == c.older.id && len(c.theirs) > 1 {
-						must(at.t, disk.Remove(notes)) // which a repair leaves in place
+						must(at.t, mem.Remove(notes)) // which a repair leaves in place
 					}
 					equal(at.t, "fetched afterwards", at.finish(c.job), 0)
 				}
@@ -139,12 +140,12 @@ func TestNoCrashLosesAUsersFile(t *testing.T) {
 }
 
 func TestRotIsNotSetAside(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	for _, j := range []*job{tree("1"), tree("1"), tree("1"), tree("2")} {
 		at.finish(j)
-		must(t, disk.Rot(at.out+"/a/b/big", seeded(1)))
+		must(t, mem.Rot(at.out+"/a/b/big", seeded(1)))
 	}
-	names, err := disk.ReadDir(filepath.Dir(at.out))
+	names, err := mem.ReadDir(filepath.Dir(at.out))
 	must(t, err)
 	equal(t, "beside the output", names, []string{".out.mete", "out"})
 }
@@ -163,51 +164,51 @@ func TestALostReceiptSetsTheCopyAside(t *testing.T) {
 }
 
 func TestRepairWithNoRoomForACopy(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	j := newJob("1", dataset.File{Name: "big", Size: 5000}, dataset.File{Name: "small", Size: 10})
 	at.finish(j)
-	disk.SetLimit(disk.Used() + 1000)
-	must(t, disk.Rot(at.out+"/big", seeded(1)))
+	mem.SetLimit(mem.Used() + 1000)
+	must(t, mem.Rot(at.out+"/big", seeded(1)))
 	equal(t, "fetched", at.finish(j), 1)
 }
 
 func TestARepairWithNoRoomForACopyKeepsTheFilesAccess(t *testing.T) {
 	files := []dataset.File{{Name: "big", Size: 5000}, {Name: "small", Size: 10}}
 	for _, next := range []string{"1", "2"} { // the job that goes on after a crash
-		at, disk := inMemory(t)
-		j, closed := newJob("1", files...), store.Access{Perm: 0o540, Group: 44, ACL: "list"}
+		at, mem := inMemory(t)
+		j, closed := newJob("1", files...), disk.Access{Perm: 0o540, Group: 44, ACL: "list"}
 		at.finish(j)
-		must(t, disk.SetAccess(at.out+"/big", closed))
-		disk.SetLimit(disk.Used() + 1000)
-		must(t, disk.Rot(at.out+"/big", seeded(1)))
+		must(t, mem.SetAccess(at.out+"/big", closed))
+		mem.SetLimit(mem.Used() + 1000)
+		must(t, mem.Rot(at.out+"/big", seeded(1)))
 		s, _ := at.open(j)
 		at.write(s, j, 0)
 		at.sync(s)
-		if _, err := disk.Stat(at.out + "/big"); err == nil {
+		if _, err := mem.Stat(at.out + "/big"); err == nil {
 			t.Fatal("there was room for a copy")
 		}
-		if _, err := disk.Stat(store.StateDir(at.out) + "/taken"); err == nil {
+		if _, err := mem.Stat(store.StateDir(at.out) + "/taken"); err == nil {
 			t.Error("the note has the name by which a get is told to give way")
 		}
-		disk.Crash(seeded(1))
-		disk.SetLimit(0)
+		mem.Crash(seeded(1))
+		mem.SetLimit(0)
 		at.finish(newJob(next, files...))
 		equal(t, "its access under job "+next, at.access("big"), closed)
 	}
 }
 
 func TestAnUnreadableSectorIsFetchedAgain(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	j := oneFile("1")
 	at.finish(j)
 	s, _ := at.open(j)
-	failOn(disk, "read", "/out", syscall.EIO)
+	failOn(mem, "read", "/out", syscall.EIO)
 	at.write(s, j, 1)
 	var lost *store.LostError
 	if err := s.Publish(); !errors.As(err, &lost) {
 		t.Fatalf("got %v", err)
 	}
-	disk.SetHook(nil)
+	mem.SetHook(nil)
 	at.write(s, j, lost.Pieces...)
 	must(t, s.Publish())
 	equal(t, "shown", at.shows(j), true)
@@ -255,7 +256,7 @@ func TestFoldersLinksAndModesAreMadeAndMended(t *testing.T) {
 
 func TestNoLinkLeadsOutOfTheCopy(t *testing.T) {
 	at, j := onDisk(t), tree("1")
-	elsewhere := site{t, store.OS, filepath.Join(t.TempDir(), "a")}
+	elsewhere := site{t, disk.OS, filepath.Join(t.TempDir(), "a")}
 	at.finish(j)
 	// The files beyond the link are mete's very own, with their stamps.
 	must(t, os.Rename(at.out+"/a", elsewhere.out))
@@ -280,7 +281,7 @@ func TestNoLinkLeadsOutOfTheCopy(t *testing.T) {
 func TestTheOperatorsOwnLinksAreFollowed(t *testing.T) {
 	dir := t.TempDir()
 	must(t, os.Symlink(t.TempDir(), dir+"/data"))
-	must(t, site{t, store.OS, dir + "/data/new/out"}.force(oneFile("1")))
+	must(t, site{t, disk.OS, dir + "/data/new/out"}.force(oneFile("1")))
 	_, err := os.Stat(dir + "/data/new/out")
 	must(t, err)
 }
@@ -311,11 +312,11 @@ func TestOtherUsers(t *testing.T) {
 	at.finish(tree("1"))
 	must(t, syscall.Chmod(filepath.Dir(at.out), 0o1777))
 	at.finish(tree("2"))
-	equal(t, "the output", at.access(""), store.Access{Perm: 0o2750, Owner: nobody, Group: nobody})
+	equal(t, "the output", at.access(""), disk.Access{Perm: 0o2750, Owner: nobody, Group: nobody})
 	equal(t, "a new file's group", at.access("odd \xff\n2").Group, nobody)
 
 	must(t, os.Chown(at.state(""), nobody, nobody))
-	if _, err := store.Lock(nil, at.out); !errors.Is(err, store.ErrForeign) {
+	if _, err := store.Lock(nil, at.out); !errors.Is(err, disk.ErrForeign) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -333,7 +334,7 @@ func TestAccessListsAreHandedOn(t *testing.T) {
 	must(t, os.Remove(at.out+"/native"))
 
 	kept := []string{"", "a", "a/b/big", "same/old"}
-	before := map[string]store.Access{}
+	before := map[string]disk.Access{}
 	for _, name := range kept {
 		before[name] = at.access(name)
 	}

@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"mete/internal/disk"
 	"os"
 	"path/filepath"
 	"sync"
@@ -17,28 +17,28 @@ import (
 // ReadState returns a small file of an output's state folder. The caller checks the bytes: if the
 // file is no intact memo, as those of release 991d55c are not, it is returned as it is.
 func ReadState(out, name string) ([]byte, error) {
-	h, err := newHome(OS, out)
+	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return nil, err
 	}
 	if m, _ := h.readMemo(name); m != nil {
 		return m.body, nil
 	}
-	return readFile(h.fs, h.path(name))
+	return disk.ReadFile(h.fs, h.path(name))
 }
 
 // WriteState replaces a small file of an output's state folder, atomically and durably.
 func WriteState(out, name string, data []byte) error {
-	h, err := newHome(OS, out)
+	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return err
 	}
-	return explain(h.writeMemo(name, memo{body: data}))
+	return disk.Explain(h.writeMemo(name, memo{body: data}))
 }
 
 // RemoveState removes a file of an output's state folder, and fails if there is none.
 func RemoveState(out, name string) error {
-	h, err := newHome(OS, out)
+	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func RemoveState(out, name string) error {
 
 // LockState locks a file of an output's state folder, until it is closed by this process and by all that inherit it.
 func LockState(out, name string) (*os.File, error) {
-	h, err := newHome(OS, out)
+	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func LockState(out, name string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return lock.(osFile).File, nil
+	return disk.LockFile(lock), nil
 }
 
 // WritePrivate replaces a file at any depth in a folder that only this user can enter, and makes
@@ -65,17 +65,17 @@ func WritePrivate(dir, name string, data []byte, durable bool) error {
 	if err != nil {
 		return err
 	}
-	fsys, name := guarding(OS, dir), filepath.Join(dir, name)
+	fsys, name := disk.Guarding(disk.OS, dir), filepath.Join(dir, name)
 	if err := fsys.Private(dir); err != nil {
 		return err
 	}
-	if err := makeFolders(fsys, dir, filepath.Dir(name)); err != nil {
+	if err := disk.MakeFolders(fsys, dir, filepath.Dir(name)); err != nil {
 		return err
 	}
 	if durable {
-		return writeFile(fsys, name, data)
+		return disk.WriteFile(fsys, name, data)
 	}
-	f, err := create(fsys, name+tempSuffix)
+	f, err := disk.Create(fsys, name+disk.TempSuffix)
 	if err != nil {
 		return err
 	}
@@ -83,16 +83,16 @@ func WritePrivate(dir, name string, data []byte, durable bool) error {
 	if err = errors.Join(err, f.Close()); err != nil {
 		return err
 	}
-	return fsys.Rename(name+tempSuffix, name)
+	return fsys.Rename(name+disk.TempSuffix, name)
 }
 
 // RemoveEarlier removes a job that was put by beside an output, with all its files.
 func RemoveEarlier(out string, j EarlierJob) error {
-	h, err := newHome(OS, out)
+	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return err
 	}
-	return removeAll(h.fs, StateDir(j.Out))
+	return disk.RemoveAll(h.fs, StateDir(j.Out))
 }
 
 // pinned has the Pinned of each folder that is.
@@ -118,20 +118,10 @@ func Pin(dir string) (*Pinned, error) {
 		return nil, err
 	}
 	p := &Pinned{dir: dir, Name: name, Target: target}
-	p.mount.Store(MountPoint(target))
+	p.mount.Store(disk.MountPoint(target))
 	pinned.Store(dir, p)
 	pinned.Store(target, p)
 	return p, nil
-}
-
-// MountPoint returns the innermost one at or above a path that has no links, and need not exist.
-func MountPoint(path string) string {
-	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
-		if info, _ := OS.Stat(path); info.Mount {
-			break
-		}
-	}
-	return path
 }
 
 // checkNotAway refuses to begin an output in a pinned folder whose disk has gone: it would fill the disk beneath
@@ -142,10 +132,10 @@ func checkNotAway(out string) error {
 		return nil
 	}
 	p := found.(*Pinned)
-	now := MountPoint(p.Target)
-	_, here, _ := stat(OS, p.Target)
-	_, err := OS.Stat(filepath.Dir(p.Target))
-	if unmounted := len(now) < len(p.mount.Load().(string)); !here && (unmounted || missing(err)) {
+	now := disk.MountPoint(p.Target)
+	_, here, _ := disk.Stat(disk.OS, p.Target)
+	_, err := disk.OS.Stat(filepath.Dir(p.Target))
+	if unmounted := len(now) < len(p.mount.Load().(string)); !here && (unmounted || disk.Missing(err)) {
 		return fmt.Errorf("%s has gone, as if its disk were unmounted: %w", p.Target, fs.ErrNotExist)
 	}
 	p.mount.Store(now)
@@ -154,18 +144,18 @@ func checkNotAway(out string) error {
 
 // follow returns where a name leads, if it is no link, or one that this user or root has made.
 func follow(name string) (string, error) {
-	link, _ := OS.Stat(name)
+	link, _ := disk.OS.Stat(name)
 	if link.Type != fs.ModeSymlink {
 		return name, nil
 	}
-	a, err := OS.Access(name)
-	if again, _ := OS.Stat(name); err != nil || again != link || a.Owner != 0 && a.Owner != os.Geteuid() {
+	a, err := disk.OS.Access(name)
+	if again, _ := disk.OS.Stat(name); err != nil || again != link || a.Owner != 0 && a.Owner != os.Geteuid() {
 		return "", fmt.Errorf("%s is a link that another user has made; remove it", name)
 	}
 	if !filepath.IsAbs(link.Link) {
 		link.Link = filepath.Dir(name) + "/" + link.Link
 	}
-	return OS.Resolve(link.Link)
+	return disk.OS.Resolve(link.Link)
 }
 
 // Moved reports whether the operator's links, which lead to the folder above, have been turned.
@@ -187,22 +177,16 @@ func (p *Pinned) Release() {
 }
 
 // resolve follows the links that lead to the folder of an output.
-func resolve(fsys FS, dir string) (string, error) {
+func resolve(fsys disk.FS, dir string) (string, error) {
 	if p, ok := pinned.Load(dir); ok {
 		return p.(*Pinned).Target, nil
 	}
 	return fsys.Resolve(dir)
 }
 
-func readFile(fsys FS, name string) ([]byte, error) {
-	f, err := fsys.OpenFile(name, os.O_RDONLY)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	return io.ReadAll(io.NewSectionReader(f, 0, size))
+// OwnsState reports whether an output has a state folder that is this user's, and no link.
+// Whoever may write beside the output can have put any other there, with any bytes in it.
+func OwnsState(out string) bool {
+	h, err := newHome(disk.OS, out)
+	return err == nil && disk.OwnsFolder(h.dir)
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 )
 
 // This file has what a caller needs to check the bytes as stored.
@@ -59,7 +60,7 @@ func (s *Store) ReadRange(piece, offset int, buf []byte) error {
 // openStaged opens a file for writing, and creates it if need be. From
 // Options.AliasFrom up it goes through a second name, where the disk has those.
 // The caller holds opening.
-func (t *files) openStaged(file int, name string) (File, error) {
+func (t *files) openStaged(file int, name string) (disk.File, error) {
 	const flag = os.O_RDWR | os.O_CREATE
 	if t.aliasFrom == 0 || t.layout.Files[file].Size < t.aliasFrom {
 		return t.fs.OpenFile(name, flag)
@@ -67,7 +68,7 @@ func (t *files) openStaged(file int, name string) (File, error) {
 	if f, err := t.fs.OpenFile(name, flag|os.O_EXCL); err == nil {
 		f.Close()
 	}
-	alias := t.path(strconv.Itoa(file) + ".alias" + tempSuffix)
+	alias := t.path(strconv.Itoa(file) + ".alias" + disk.TempSuffix)
 	if t.fs.Link(name, alias) != nil {
 		return t.fs.OpenFile(name, flag)
 	}

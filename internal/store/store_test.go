@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/store"
 )
 
@@ -99,7 +100,7 @@ func TestSecondProcessIsRefused(t *testing.T) {
 		must(t, err)
 		at.finish(tree("1"))
 		at.finish(tree("2"))
-		if _, err := store.Lock(at.fs, at.out+"/"); !errors.Is(err, store.ErrLocked) {
+		if _, err := store.Lock(at.fs, at.out+"/"); !errors.Is(err, disk.ErrLocked) {
 			t.Fatalf("got %v", err)
 		}
 		must(t, lock.Close())
@@ -166,7 +167,7 @@ func TestOtherPeoplesFilesAreNeverReplaced(t *testing.T) {
 }
 
 func TestNamesCannotEscape(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	for _, names := range [][]string{
 		{"../x"}, {"/x"}, {"a/../../x"}, {"a/../b"}, {"."}, {"a/"}, {"a//b"}, {"a\x00"},
 		{"a", ""}, {"", "a"}, {"a", "a"}, {"a/b/c", "a"},
@@ -178,24 +179,24 @@ func TestNamesCannotEscape(t *testing.T) {
 		_, _, err := at.tryOpen(newJob("1", files...))
 		refused(t, err, "the listing")
 	}
-	equal(t, "operations", disk.Ops(), 0)
+	equal(t, "operations", mem.Ops(), 0)
 }
 
 func TestSymbolicLinksAreNotWrittenThrough(t *testing.T) {
-	at, elsewhere, j := site{t, store.OS, filepath.Join(t.TempDir(), "out")}, t.TempDir(), tree("1")
+	at, elsewhere, j := site{t, disk.OS, filepath.Join(t.TempDir(), "out")}, t.TempDir(), tree("1")
 	s, _ := at.open(j)
 	at.write(s, j, 0)
 	must(t, s.Close())
 	must(t, os.Symlink(elsewhere, at.state("data/a")))
 	at.finish(j)
-	equal(t, "files elsewhere", len(site{t, store.OS, elsewhere}.read()), 0)
+	equal(t, "files elsewhere", len(site{t, disk.OS, elsewhere}.read()), 0)
 }
 
 func TestPublishedOutputIsLeftAlone(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	j := tree("1")
 	at.finish(j)
-	disk.SetHook(func(op, name string) error {
+	mem.SetHook(func(op, name string) error {
 		if strings.HasPrefix(name, at.out) && !slices.Contains([]string{"stat", "readdir", "open", "read"}, op) {
 			t.Errorf("%s %s", op, name)
 		}
@@ -236,18 +237,18 @@ func TestAdoptedFilesAreNeverWritten(t *testing.T) {
 	}
 	onBothDisks(t, func(t *testing.T, at site) { test(t, at, 2) })
 	t.Run("no links", func(t *testing.T) {
-		at, disk := inMemory(t)
-		failOn(disk, "link", "", errors.ErrUnsupported)
+		at, mem := inMemory(t)
+		failOn(mem, "link", "", errors.ErrUnsupported)
 		test(t, at, 1)
 	})
 }
 
 func TestCosts(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	j := manyFiles("1", 2000)
 	s, _ := at.open(j)
 	calls := map[string]int{}
-	disk.SetHook(func(op, _ string) error {
+	mem.SetHook(func(op, _ string) error {
 		calls[op]++
 		return nil
 	})
@@ -261,11 +262,11 @@ func TestCosts(t *testing.T) {
 	for i := range j.layout.Pieces() {
 		j.intact(s, j.piece(i))
 	}
-	if disk.OpenFiles() > 100 {
-		t.Errorf("%d files are open", disk.OpenFiles())
+	if mem.OpenFiles() > 100 {
+		t.Errorf("%d files are open", mem.OpenFiles())
 	}
 	must(t, s.Close())
-	equal(t, "files left open", disk.OpenFiles(), 0)
+	equal(t, "files left open", mem.OpenFiles(), 0)
 
 	j = oneFile("2")
 	s, _ = at.open(j)
@@ -280,7 +281,7 @@ func TestCosts(t *testing.T) {
 }
 
 func TestPartsStayBounded(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	const size = 64 << 10
 	layout, err := dataset.NewLayout([]dataset.File{{Size: 100 * size}}, 1024, 64)
 	must(t, err)
@@ -293,27 +294,27 @@ func TestPartsStayBounded(t *testing.T) {
 			at.sync(s)
 		}
 		at.write(s, j, i)
-		if info, _ := disk.Stat(at.state("parts")); info.Size > 2<<20 {
+		if info, _ := mem.Stat(at.state("parts")); info.Size > 2<<20 {
 			t.Fatalf("the parts take %d bytes", info.Size)
 		}
 	}
 	s.SavePart(99, j.data(99)[:4096])
 	at.sync(s)
-	disk.Crash(seeded(1))
+	mem.Crash(seeded(1))
 	_, r := at.open(j)
 	equal(t, "parts", r.Parts, map[int][]byte{99: j.data(99)[:4096]})
 }
 
 // The hook runs inside Sync, so this deadlocks if Sync blocks other calls.
 func TestWorkDuringSyncIsLeftForTheNext(t *testing.T) {
-	at, disk := inMemory(t)
+	at, mem := inMemory(t)
 	j := oneFile("1")
 	s, _ := at.open(j)
 	at.write(s, j, 0, 1)
 	must(t, s.WritePiece(store.Piece{Index: 2}, make([]byte, 64)))
-	disk.SetHook(func(op, name string) error {
+	mem.SetHook(func(op, name string) error {
 		if op == "syncdir" { // the data is synced, the journal not yet written
-			disk.SetHook(nil)
+			mem.SetHook(nil)
 			at.write(s, j, 2, 3)
 			s.Drop(1)
 			equal(t, "intact", j.intact(s, j.piece(3)), true)
@@ -321,7 +322,7 @@ func TestWorkDuringSyncIsLeftForTheNext(t *testing.T) {
 		return nil
 	})
 	equal(t, "saved", at.sync(s), []int{0})
-	_, r := site{t, disk.Clone(), at.out}.open(j)
+	_, r := site{t, mem.Clone(), at.out}.open(j)
 	equal(t, "on record", r.Pieces, []store.Piece{j.piece(0)})
 	equal(t, "saved next", at.sync(s), []int{2, 3})
 }

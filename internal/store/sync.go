@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"mete/internal/disk"
 	"slices"
 )
 
@@ -29,8 +30,8 @@ func (s *Store) guard(step func() error) error {
 	if s.broken != nil {
 		return s.broken
 	}
-	err := explain(step())
-	if errors.Is(err, ErrBroken) {
+	err := disk.Explain(step())
+	if errors.Is(err, disk.ErrBroken) {
 		s.broken = err
 	}
 	return err
@@ -53,7 +54,7 @@ func (s *Store) sync() error {
 	// Parts go first, as they were paid for and the data may take a while.
 	// If there is no room for them, the journal may still have some.
 	partsErr := s.parts.flush()
-	if errors.Is(partsErr, ErrBroken) {
+	if errors.Is(partsErr, disk.ErrBroken) {
 		return partsErr
 	}
 	b := s.takeBatch()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"mete/internal/disk"
 	"os"
 	"path/filepath"
 )
@@ -41,8 +42,8 @@ func (s *Store) takeOver() error {
 
 // compareWithOutput demands that the output is as mete left it, and has what the stage has and no more.
 func (s *Store) compareWithOutput(r *receipt) error {
-	stage, standing := s.path(stageName), map[string]Info{}
-	err := walk(s.fs, s.out, func(name string, info Info) error {
+	stage, standing := s.path(stageName), map[string]disk.Info{}
+	err := disk.Walk(s.fs, s.out, func(name string, info disk.Info) error {
 		if standing[name] = info; !r.vouches(name, info) {
 			return errUnlike
 		}
@@ -57,7 +58,7 @@ func (s *Store) compareWithOutput(r *receipt) error {
 		}
 	}
 	var twins []string // files that the stage has as a clone or a copy
-	err = walk(s.fs, stage, func(name string, info Info) error {
+	err = disk.Walk(s.fs, stage, func(name string, info disk.Info) error {
 		if info.Type == 0 && info.ID != standing[name].ID {
 			twins = append(twins, name)
 		}
@@ -75,7 +76,7 @@ func (s *Store) compareWithOutput(r *receipt) error {
 }
 
 func (s *Store) compareFiles(a, b string, buffers [2][]byte) error {
-	var files [2]File
+	var files [2]disk.File
 	for i, name := range []string{a, b} {
 		f, err := s.fs.OpenFile(name, os.O_RDONLY)
 		if err != nil {

@@ -1,4 +1,4 @@
-package store
+package disk
 
 import (
 	"errors"
@@ -20,8 +20,8 @@ var OS FS = osFS{}
 // user's. It asks that of the very descriptor through which it makes the change, so a swap gains nothing.
 type osFS struct{ private string }
 
-// guarding returns fsys with dir as its private folder.
-func guarding(fsys FS, dir string) FS {
+// Guarding returns an FS that changes nothing in dir unless that folder is this user's.
+func Guarding(fsys FS, dir string) FS {
 	if _, real := fsys.(osFS); real {
 		return osFS{dir}
 	}
@@ -29,6 +29,9 @@ func guarding(fsys FS, dir string) FS {
 }
 
 type osFile struct{ *os.File }
+
+// LockFile returns the open file behind a lock that OS has taken, so that a child process can inherit it.
+func LockFile(lock io.Closer) *os.File { return lock.(osFile).File }
 
 // persist repeats a system call that a signal interrupted.
 func persist(call func() error) error {
@@ -132,10 +135,10 @@ func (osFS) ReadStored(name string, buf []byte, offset int64) (n int, err error)
 	defer f.Close()
 	err = f.call("read", func(fd int) error {
 		bypassCache(fd, offset, int64(len(buf)))
-		for at := 0; at < len(buf); at += block {
+		for at := 0; at < len(buf); at += Block {
 			buf[at] = 1 // btrfs quietly uses the cache if a page of buf has yet to be touched
 		}
-		for n < len(buf) && n%block == 0 {
+		for n < len(buf) && n%Block == 0 {
 			more, err := unix.Pread(fd, buf[n:], offset+int64(n))
 			if errors.Is(err, unix.EINVAL) && evictInstead(fd, offset, int64(len(buf))) {
 				more, err = unix.Pread(fd, buf[n:], offset+int64(n))

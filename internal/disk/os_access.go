@@ -1,4 +1,4 @@
-package store
+package disk
 
 import (
 	"crypto/rand"
@@ -32,14 +32,6 @@ func (osFS) Private(name string) error {
 		}
 		return nil
 	})
-}
-
-// OwnsState reports whether an output has a state folder that is this user's, and no link.
-// Whoever may write beside the output can have put any other there, with any bytes in it.
-func OwnsState(out string) bool {
-	var st unix.Stat_t
-	h, err := newHome(OS, out)
-	return err == nil && unix.Lstat(h.dir, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR && owns(&st, h.dir)
 }
 
 // checkOwner fails with ErrForeign unless an open folder is this user's.
@@ -124,7 +116,7 @@ func (o osFS) Unprotect(name string) (restore func()) {
 		return func() {}
 	}
 	info, err := f.Stat()
-	if err != nil || info.Mode()&ownerWrite != 0 || f.Chmod(info.Mode()|ownerWrite) != nil {
+	if err != nil || info.Mode()&OwnerWrite != 0 || f.Chmod(info.Mode()|OwnerWrite) != nil {
 		f.Close()
 		return func() {}
 	}
@@ -132,4 +124,10 @@ func (o osFS) Unprotect(name string) (restore func()) {
 		_ = f.Chmod(info.Mode()) // it has just worked
 		f.Close()
 	}
+}
+
+// OwnsFolder reports whether name is a folder of this user's, and no link.
+func OwnsFolder(name string) bool {
+	var st unix.Stat_t
+	return unix.Lstat(name, &st) == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR && owns(&st, name)
 }

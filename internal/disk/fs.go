@@ -1,17 +1,13 @@
-package store
+// Package disk is mete's way to the file system. It follows no symbolic link, says what is durable when,
+// reads past the page cache, and handles permissions. Package memfs has an FS in memory that can lose power.
+package disk
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path"
-	"path/filepath"
-	"syscall"
 )
 
-// An FS is the part of a filesystem that the store needs. No method but Resolve
+// An FS is the part of a filesystem that mete needs. No method but Resolve
 // and SyncDir follows a symbolic link in any part of a name: what lies beyond
 // one is missing. A change to a folder is durable only after SyncDir, and a
 // change to a file only after Sync.
@@ -96,125 +92,4 @@ type Info struct {
 	Links    int
 	Link     string // a symbolic link's target
 	Mount    bool   // something is mounted here
-}
-
-// stat is FS.Stat for callers to whom absence is not an error.
-func stat(fsys FS, name string) (info Info, exists bool, err error) {
-	info, err = fsys.Stat(name)
-	if missing(err) {
-		return info, false, nil
-	}
-	return info, err == nil, err
-}
-
-func missing(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
-}
-
-// makeFolders creates dir and its parents up to top, which it never creates. It does not make them durable.
-func makeFolders(fsys FS, top, dir string) error {
-	if dir == top {
-		return nil
-	}
-	if _, exists, err := stat(fsys, dir); exists || err != nil {
-		return err
-	}
-	if err := makeFolders(fsys, top, filepath.Dir(dir)); err != nil {
-		return err
-	}
-	if err := fsys.Mkdir(dir); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
-}
-
-// removeAll removes name and whatever is below it, if it exists. It is only for
-// what has never left the state folder; sweep removes what has.
-func removeAll(fsys FS, name string) error {
-	info, exists, err := stat(fsys, name)
-	switch {
-	case !exists:
-		return err
-	case info.Mount:
-		return fmt.Errorf("%s is a mount point; unmount it", name)
-	case info.Type.IsDir():
-		defer fsys.Unprotect(name)()
-		children, err := fsys.ReadDir(name)
-		for i := 0; i < len(children) && err == nil; i++ {
-			err = removeAll(fsys, filepath.Join(name, children[i]))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return fsys.Remove(name)
-}
-
-// walk visits everything at or below root, by the name that it would have in a
-// dataset: root itself is "". A folder comes before its contents, which are
-// passed over if visit returns fs.SkipDir.
-func walk(fsys FS, root string, visit func(name string, info Info) error) error {
-	var descend func(name string) error
-	descend = func(name string) error {
-		info, exists, err := stat(fsys, filepath.Join(root, name))
-		if !exists {
-			return err
-		}
-		switch err := visit(name, info); {
-		case errors.Is(err, fs.SkipDir):
-			return nil
-		case err != nil || !info.Type.IsDir():
-			return err
-		}
-		children, err := fsys.ReadDir(filepath.Join(root, name))
-		for i := 0; i < len(children) && err == nil; i++ {
-			err = descend(path.Join(name, children[i]))
-		}
-		return err
-	}
-	return descend("")
-}
-
-// parent returns the folder that holds a name of walk's.
-func parent(name string) string {
-	dir, _ := path.Split(name)
-	return dir[:max(len(dir)-1, 0)]
-}
-
-// tempSuffix marks files in the state folder that Open may remove.
-const tempSuffix = ".tmp"
-
-// create makes an empty file, never reusing one that has the name already.
-func create(fsys FS, name string) (File, error) {
-	if err := removeAll(fsys, name); err != nil {
-		return nil, err
-	}
-	return fsys.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
-}
-
-// replace gives name new contents, atomically and durably, by way of temp.
-func replace(fsys FS, name, temp string, fill func(File) error) error {
-	f, err := create(fsys, temp)
-	if err != nil {
-		return err
-	}
-	if err = fill(f); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err == nil {
-		err = fsys.Rename(temp, name)
-	}
-	if err != nil {
-		_ = fsys.Remove(temp) // or else the next Open does
-		return err
-	}
-	return fatal(fsys.SyncDir(filepath.Dir(name)))
-}
-
-// writeFile replaces a file in the state folder.
-func writeFile(fsys FS, name string, data []byte) error {
-	return replace(fsys, name, name+tempSuffix, func(f File) error {
-		_, err := f.WriteAt(data, 0)
-		return err
-	})
 }

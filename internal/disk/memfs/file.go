@@ -5,10 +5,9 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"mete/internal/disk"
 	"slices"
 	"syscall"
-
-	"mete/internal/store"
 )
 
 type file struct {
@@ -149,9 +148,9 @@ func (m *FS) syncAll() {
 	m.written, m.renames = nil, nil
 }
 
-func (*file) Clone(store.File) error { return errors.ErrUnsupported }
+func (*file) Clone(disk.File) error { return errors.ErrUnsupported }
 
-func (*file) Advise(store.Advice, int64, int64) {}
+func (*file) Advise(disk.Advice, int64, int64) {}
 
 func (f *file) Close() error {
 	f.fs.mu.Lock()

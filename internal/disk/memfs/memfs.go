@@ -12,14 +12,13 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"mete/internal/disk"
 	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
-
-	"mete/internal/store"
 )
 
 // An FS is one machine's disk. It is safe for concurrent use.
@@ -39,7 +38,7 @@ type FS struct {
 	hook    func(op, name string) error
 }
 
-var _ store.FS = (*FS)(nil)
+var _ disk.FS = (*FS)(nil)
 
 // A node is a file or a folder.
 type node struct {
@@ -50,7 +49,7 @@ type node struct {
 	target   string           // of a symbolic link, which is never followed
 
 	// A crash takes back none of these.
-	access   store.Access
+	access   disk.Access
 	modified int64 // counts writes
 	touched  int64 // counts links, unlinks, renames and changes of access
 
@@ -163,7 +162,7 @@ func (m *FS) link(n *node, by int) {
 
 func (m *FS) newNode(children map[string]*node) *node {
 	m.lastID++
-	n := &node{id: m.lastID, children: children, access: store.Access{Perm: 0o644}}
+	n := &node{id: m.lastID, children: children, access: disk.Access{Perm: 0o644}}
 	if children != nil {
 		n.access.Perm = 0o755
 	}
@@ -191,10 +190,10 @@ func (m *FS) openNode(name string, flag int) (*node, error) {
 	return e.before, nil
 }
 
-// Pinned implements store.FS.
+// Pinned implements disk.FS.
 func (*FS) Pinned(string) bool { return false }
 
-// ReadStored implements store.FS. There is no cache to pass.
+// ReadStored implements disk.FS. There is no cache to pass.
 func (m *FS) ReadStored(name string, buf []byte, offset int64) (int, error) {
 	f, err := m.OpenFile(name, os.O_RDONLY)
 	if err != nil {
@@ -208,8 +207,8 @@ func (m *FS) ReadStored(name string, buf []byte, offset int64) (int, error) {
 	return n, err
 }
 
-// OpenFile implements store.FS.
-func (m *FS) OpenFile(name string, flag int) (f store.File, err error) {
+// OpenFile implements disk.FS.
+func (m *FS) OpenFile(name string, flag int) (f disk.File, err error) {
 	err = m.do("open", name, flag&os.O_CREATE != 0, func() error {
 		n, err := m.openNode(name, flag)
 		if err == nil {
@@ -221,7 +220,7 @@ func (m *FS) OpenFile(name string, flag int) (f store.File, err error) {
 	return f, err
 }
 
-// Lock implements store.FS.
+// Lock implements disk.FS.
 func (m *FS) Lock(name string) (lock io.Closer, err error) {
 	err = m.do("lock", name, true, func() error {
 		n, err := m.openNode(name, os.O_CREATE)
@@ -229,7 +228,7 @@ func (m *FS) Lock(name string) (lock io.Closer, err error) {
 			return err
 		}
 		if n.lockBoot == m.boot {
-			return store.ErrLocked
+			return disk.ErrLocked
 		}
 		n.lockBoot = m.boot
 		m.open++
@@ -239,15 +238,15 @@ func (m *FS) Lock(name string) (lock io.Closer, err error) {
 	return lock, err
 }
 
-// Stat implements store.FS.
-func (m *FS) Stat(name string) (info store.Info, err error) {
+// Stat implements disk.FS.
+func (m *FS) Stat(name string) (info disk.Info, err error) {
 	err = m.do("stat", name, false, func() error {
 		e, err := m.existing(name)
 		if err != nil {
 			return err
 		}
 		n := e.before
-		info = store.Info{Perm: n.access.Perm, Size: int64(len(n.data)), Modified: n.modified, Changed: n.modified + n.touched,
+		info = disk.Info{Perm: n.access.Perm, Size: int64(len(n.data)), Modified: n.modified, Changed: n.modified + n.touched,
 			ID: n.id, Links: n.links, Link: n.target}
 		if n.children != nil {
 			info.Type = fs.ModeDir
@@ -259,7 +258,7 @@ func (m *FS) Stat(name string) (info store.Info, err error) {
 	return info, err
 }
 
-// ReadDir implements store.FS.
+// ReadDir implements disk.FS.
 func (m *FS) ReadDir(name string) (names []string, err error) {
 	err = m.do("readdir", name, false, func() error {
 		e, err := m.existing(name)
@@ -275,16 +274,16 @@ func (m *FS) ReadDir(name string) (names []string, err error) {
 	return names, err
 }
 
-// Mkdir implements store.FS.
+// Mkdir implements disk.FS.
 func (m *FS) Mkdir(name string) error {
 	return m.do("mkdir", name, true, func() error { return m.add(name, m.newNode(map[string]*node{})) })
 }
 
-// Private implements store.FS, for a disk with one user.
+// Private implements disk.FS, for a disk with one user.
 func (m *FS) Private(name string) error {
 	return m.do("mkdir", name, true, func() error {
 		if e, err := m.existing(name); err == nil && e.before.children == nil {
-			return store.ErrForeign
+			return disk.ErrForeign
 		} else if err == nil {
 			return nil
 		}
@@ -294,7 +293,7 @@ func (m *FS) Private(name string) error {
 	})
 }
 
-// Symlink implements store.FS.
+// Symlink implements disk.FS.
 func (m *FS) Symlink(target, name string) error {
 	return m.do("symlink", name, true, func() error {
 		n := m.newNode(nil)
@@ -303,11 +302,11 @@ func (m *FS) Symlink(target, name string) error {
 	})
 }
 
-// Resolve implements store.FS.
+// Resolve implements disk.FS.
 func (*FS) Resolve(name string) (string, error) { return name, nil }
 
-// Access implements store.FS.
-func (m *FS) Access(name string) (a store.Access, err error) {
+// Access implements disk.FS.
+func (m *FS) Access(name string) (a disk.Access, err error) {
 	err = m.do("stat", name, false, func() error {
 		e, err := m.existing(name)
 		if err == nil {
@@ -318,8 +317,8 @@ func (m *FS) Access(name string) (a store.Access, err error) {
 	return a, err
 }
 
-// SetAccess implements store.FS. Access is kept, but not enforced.
-func (m *FS) SetAccess(name string, a store.Access) error {
+// SetAccess implements disk.FS. Access is kept, but not enforced.
+func (m *FS) SetAccess(name string, a disk.Access) error {
 	return m.do("chmod", name, true, func() error {
 		e, err := m.existing(name)
 		if err == nil {
@@ -330,7 +329,7 @@ func (m *FS) SetAccess(name string, a store.Access) error {
 	})
 }
 
-// Unprotect implements store.FS.
+// Unprotect implements disk.FS.
 func (*FS) Unprotect(string) (restore func()) { return func() {} }
 
 func (m *FS) add(name string, n *node) error {
@@ -345,7 +344,7 @@ func (m *FS) add(name string, n *node) error {
 	return nil
 }
 
-// Link implements store.FS.
+// Link implements disk.FS.
 func (m *FS) Link(from, to string) error {
 	return m.do("link", to, true, func() error {
 		e, err := m.existing(from)
@@ -359,7 +358,7 @@ func (m *FS) Link(from, to string) error {
 	})
 }
 
-// Remove implements store.FS.
+// Remove implements disk.FS.
 func (m *FS) Remove(name string) error {
 	return m.do("remove", name, true, func() error {
 		e, err := m.existing(name)
@@ -374,7 +373,7 @@ func (m *FS) Remove(name string) error {
 	})
 }
 
-// Rename implements store.FS. Like os.Rename, it never replaces a folder.
+// Rename implements disk.FS. Like os.Rename, it never replaces a folder.
 func (m *FS) Rename(from, to string) error {
 	return m.do("rename", to, true, func() error {
 		source, err1 := m.existing(from)
@@ -392,7 +391,7 @@ func (m *FS) Rename(from, to string) error {
 	})
 }
 
-// Move implements store.FS.
+// Move implements disk.FS.
 func (m *FS) Move(from, to string) error {
 	return m.do("rename", to, true, func() error {
 		source, err1 := m.existing(from)
@@ -408,7 +407,7 @@ func (m *FS) Move(from, to string) error {
 	})
 }
 
-// Exchange implements store.FS.
+// Exchange implements disk.FS.
 func (m *FS) Exchange(a, b string) error {
 	return m.do("exchange", b, true, func() error {
 		x, err1 := m.existing(a)
@@ -421,7 +420,7 @@ func (m *FS) Exchange(a, b string) error {
 	})
 }
 
-// SyncDir implements store.FS.
+// SyncDir implements disk.FS.
 func (m *FS) SyncDir(name string) error {
 	return m.do("syncdir", name, true, func() error {
 		dir, err := m.existing(name)

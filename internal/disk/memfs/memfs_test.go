@@ -5,11 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"mete/internal/disk"
 	"os"
 	"slices"
 	"testing"
-
-	"mete/internal/store"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -19,7 +18,7 @@ func must(t *testing.T, errs ...error) {
 	}
 }
 
-func put(t *testing.T, m *FS, name, text string, offset int64) store.File {
+func put(t *testing.T, m *FS, name, text string, offset int64) disk.File {
 	f, err := m.OpenFile(name, os.O_RDWR|os.O_CREATE)
 	must(t, err)
 	_, err = f.WriteAt([]byte(text), offset)

@@ -1,4 +1,4 @@
-package store
+package disk
 
 import (
 	"errors"
@@ -136,7 +136,7 @@ func (f osFile) Advise(advice Advice, offset, length int64) {
 func bypassCache(fd int, offset, length int64) {
 	var st unix.Statx_t
 	known := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &st) == nil && st.Mask&unix.STATX_DIOALIGN != 0
-	if !known || st.Dio_offset_align != 0 && max(st.Dio_offset_align, st.Dio_mem_align) <= block {
+	if !known || st.Dio_offset_align != 0 && max(st.Dio_offset_align, st.Dio_mem_align) <= Block {
 		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT); err == nil && known {
 			return
 		}
