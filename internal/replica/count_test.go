@@ -9,6 +9,7 @@ import (
 )
 
 func TestDataThatComesBackDoesNotBringItsOldCount(t *testing.T) {
+	t.Parallel()
 	j := newJob(t, nil)
 	monday := save(t, j, j.Layout.Pieces(), true)
 	work(t, monday, j, func(d *depot.Depot) { d.Charge(77, 0) })

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnotherHostsCopyIsNoObstacleOnceItIsNotNeeded(t *testing.T) {
+	t.Parallel()
 	dated := func(s *job.Spec) {
 		for n, f := range s.Files {
 			s.Files[n].Version = fmt.Sprintf(`"1-%x"`, f.Size)

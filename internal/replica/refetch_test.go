@@ -13,6 +13,7 @@ import (
 
 // A copy was finished, and it or its first file was deleted. The same job is stopped with half of that file again.
 func TestWhatAJobTakesOfACopyThatWasBeingFetchedAgain(t *testing.T) {
+	t.Parallel()
 	kinds := jobKinds()
 	for _, c := range []struct {
 		was, is              string
@@ -67,6 +68,7 @@ func TestWhatAJobTakesOfACopyThatWasBeingFetchedAgain(t *testing.T) {
 
 // A guest would take up the repairs as they are, and may have no sum to judge them by.
 func TestACopyWithARepairThatDiffersTakesNoGuest(t *testing.T) {
+	t.Parallel()
 	kinds := jobKinds()
 	was, is := newJob(t, kinds["crash+weak"]), newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "next" }))
 	for _, flipped := range []bool{false, true} {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
+	t.Parallel()
 	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
 	_, data := truth(j, 1)
 	const begun, checked, forgotten = 10, 25, 35 // chunks, of pieces 1, 2 and 3
@@ -47,6 +48,7 @@ func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
 }
 
 func TestAJobThatComesBackAfterAWrongHashHasItsSpotChecksAndItsCount(t *testing.T) {
+	t.Parallel()
 	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 	j, wrong := newJob(t, kinds["quorum"]), newJob(t, kinds["checksum+stale"])
 	work(t, out, j, func(d *depot.Depot) {
@@ -71,6 +73,7 @@ func TestAJobThatComesBackAfterAWrongHashHasItsSpotChecksAndItsCount(t *testing.
 }
 
 func TestAJobThatLosesItsSumHasNoChunksOfAFileThatFailedIt(t *testing.T) {
+	t.Parallel()
 	for _, pieces := range []int{2, 10} {
 		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 		summed, j := newJob(t, kinds["quorum+weak"]), newJob(t, kinds["quorum"])
@@ -87,6 +90,7 @@ func TestAJobThatLosesItsSumHasNoChunksOfAFileThatFailedIt(t *testing.T) {
 
 // The job was killed in a slow sync, so its journal has none of this.
 func TestAJobThatComesBackHasWhatItHadJotted(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"quorum", "seal"} {
 		out, j := filepath.Join(t.TempDir(), "out"), newJob(t, jobKinds()[kind])
 		const read, forgotten, unwritten, begun, checked = 1, 2, 3, 4, 5
@@ -126,6 +130,7 @@ func TestAJobThatComesBackHasWhatItHadJotted(t *testing.T) {
 }
 
 func TestAJobThatComesBackKnowsWhatItHadReadAlike(t *testing.T) {
+	t.Parallel()
 	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
 	p, data := truth(j, 1)
 	work(t, out, j, func(d *depot.Depot) {
@@ -149,6 +154,7 @@ func TestAJobThatComesBackKnowsWhatItHadReadAlike(t *testing.T) {
 }
 
 func TestANewVersionHasWhatWasPaidForOfAnUnchangedFile(t *testing.T) {
+	t.Parallel()
 	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, nil)
 	_, data := truth(j, 1)
 	const begun = 10 // a chunk of piece 1, in the first file

@@ -25,6 +25,7 @@ func (d dying) Move(from, to string) error {
 }
 
 func TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside(t *testing.T) {
+	t.Parallel()
 	out, j := save(t, newJob(t, nil), 21, true), newJob(t, versioned(2))
 	inherit(t, out, j)
 	work(t, out, j, func(d *depot.Depot) { write(t, d, j, 0, 21) })
@@ -82,6 +83,7 @@ func (m mortal) Exchange(a, b string) error {
 }
 
 func TestARerunAfterAKillAtAnyStepOfPublishingKeepsAUsersEdit(t *testing.T) {
+	t.Parallel()
 	const edit = "the user's work"
 	for _, exchange := range []bool{true, false} {
 		for steps, ended := 1, false; !ended; steps++ {

@@ -12,6 +12,7 @@ import (
 
 // What 'mete plan' counts as reused, it promises will not be read.
 func TestUnchangedCountsNoGuess(t *testing.T) {
+	t.Parallel()
 	const mtimeAndSize = `"6553f100-3e8"`
 	seal := func(name string) func(*job.Spec) {
 		return func(s *job.Spec) {

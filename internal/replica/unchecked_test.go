@@ -20,6 +20,7 @@ import (
 
 // The first job read once, as a hash or a seal was to check it. It is stopped, and the next has neither.
 func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testing.T) {
+	t.Parallel()
 	plain := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
 	sealed := func(s *job.Spec) {
 		s.Rule, s.SealPages = job.Seal, make([]dataset.Hash, 7)
@@ -78,6 +79,7 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 }
 
 func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
+	t.Parallel()
 	for _, mtime := range []bool{false, true} {
 		dated := func(s *job.Spec) { s.Files[0].Dated = mtime }
 		stale := func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" }
@@ -142,6 +144,7 @@ func jobKinds() map[string]func(*job.Spec) {
 
 // The first job is stopped with half of a file, or all. The next has a new seed, unless it is the same.
 func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
+	t.Parallel()
 	type given int
 	const (
 		twice given = 1 << iota // reads are made twice
@@ -266,6 +269,7 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 }
 
 func TestAJobInBetweenDoesNotClearAFileThatHasFailed(t *testing.T) {
+	t.Parallel()
 	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 	stopped(t, out, newJob(t, kinds["crash+hash"]), 5, true, true)
 	for n, c := range []struct {
@@ -280,6 +284,7 @@ func TestAJobInBetweenDoesNotClearAFileThatHasFailed(t *testing.T) {
 }
 
 func TestAJobInBetweenDoesNotLetPiecesFromBeforeANewHashBeSigned(t *testing.T) {
+	t.Parallel()
 	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 	stopped(t, out, newJob(t, kinds["checksum+stale"]), 5, false, false)
 	succeed(t, out, newJob(t, kinds["no liars"]))
@@ -290,6 +295,7 @@ func TestAJobInBetweenDoesNotLetPiecesFromBeforeANewHashBeSigned(t *testing.T) {
 }
 
 func TestAFileThatHasFailedIsKeptOnceItIsReadAfresh(t *testing.T) {
+	t.Parallel()
 	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 	stopped(t, out, newJob(t, kinds["crash+weak"]), 10, true, true)
 	afresh := newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "afresh" }))
@@ -303,6 +309,7 @@ func TestAFileThatHasFailedIsKeptOnceItIsReadAfresh(t *testing.T) {
 
 // The records are those of a wrong hash. But the one that the operator gave is right, and the first job's read was damaged.
 func TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage(t *testing.T) {
+	t.Parallel()
 	for _, recorded := range []bool{true, false} {
 		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 		plain, hashed := newJob(t, kinds["crash"]), newJob(t, kinds["crash+hash"])
@@ -323,6 +330,7 @@ func TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage(t *testing.T) {
 }
 
 func TestBothWaysOnFromAWrongHashKeepWhatWasSaved(t *testing.T) {
+	t.Parallel()
 	for kind, p := range map[string]store.Policy{"crash": {HashWasWrong: true}, "crash+hash": {}, "crash+weak": {}} {
 		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 		plain, wrong := newJob(t, kinds["crash"]), newJob(t, kinds["crash+stale"])
@@ -340,6 +348,7 @@ func TestBothWaysOnFromAWrongHashKeepWhatWasSaved(t *testing.T) {
 }
 
 func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		failed, mtime, wasWrong bool
 		want                    int
@@ -368,6 +377,7 @@ func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
 
 // The second job has larger pieces, and reads the rest of one that the first had begun. The third allows for more liars.
 func TestChunksThatVotesSettledDoNotBecomeAnOwnRead(t *testing.T) {
+	t.Parallel()
 	for own, want := range map[bool]int64{false: 0, true: 200} {
 		first, out := newJob(t, nil), filepath.Join(t.TempDir(), "out")
 		if own {
@@ -389,6 +399,7 @@ func TestChunksThatVotesSettledDoNotBecomeAnOwnRead(t *testing.T) {
 
 // Under a seal, a piece that is settled and no read of this peer's has been held to the table. This one has not.
 func TestAReadRoundBorrowedChunksStaysAReadInTheNextJob(t *testing.T) {
+	t.Parallel()
 	kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 	first := newJob(t, kinds["seal"])
 	work(t, out, first, func(d *depot.Depot) { depot.NoteBorrowed(d.Store, 0) })
@@ -405,6 +416,7 @@ func TestAReadRoundBorrowedChunksStaysAReadInTheNextJob(t *testing.T) {
 
 // The seal's pieces are twice as large, so what is saved fills only part of one.
 func TestALateSealKeepsWhatAJobWithNoLiarsHadSaved(t *testing.T) {
+	t.Parallel()
 	for liars, want := range map[float64]bool{0: true, 0.3: false} {
 		out := save(t, newJob(t, func(s *job.Spec) { s.Declaration.Liars = 0 }), 1, true)
 		sealed := newJob(t, func(s *job.Spec) {
@@ -421,6 +433,7 @@ func TestALateSealKeepsWhatAJobWithNoLiarsHadSaved(t *testing.T) {
 }
 
 func TestOneDamagedByteAndAFirstHashCostOnePiece(t *testing.T) {
+	t.Parallel()
 	kinds := jobKinds()
 	for _, c := range []struct {
 		was, is              string

@@ -28,6 +28,7 @@ func publishOver(t *testing.T, out string, j *job.Job) {
 }
 
 func TestVerifyBlamesNoCopyForASyncThatOvertookIt(t *testing.T) {
+	t.Parallel()
 	for name, sync := range map[string]func(t *testing.T, out string){
 		"a file changed": func(t *testing.T, out string) {
 			publishOver(t, out, newJob(t, func(s *job.Spec) { s.Files[0].Version = "2" }))
@@ -59,6 +60,7 @@ func hashedAs(t *testing.T, out string) {
 
 // A sync may be at work on the same notes, and verify holds no lock.
 func TestVerifyWritesNothing(t *testing.T) {
+	t.Parallel()
 	out := save(t, newJob(t, nil), 21, true)
 	hashedAs(t, out)
 	rot(t, filepath.Join(out, "a"), 444)
@@ -82,6 +84,7 @@ func TestVerifyWritesNothing(t *testing.T) {
 }
 
 func TestVerifyComparesTheDigest(t *testing.T) {
+	t.Parallel()
 	out := save(t, newJob(t, nil), 21, true)
 	hashedAs(t, out)
 	if flaws, _, err := open(t, out).Verify(t.Context()); err != nil || len(flaws) != 1 || filepath.Base(flaws[0].Path) != "a" {

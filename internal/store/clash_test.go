@@ -37,6 +37,7 @@ func twoFiles(a, b string) *job {
 func isClash(err error) bool { return err != nil && strings.Contains(err.Error(), "takes") }
 
 func TestNamesThatDifferInCaseAreRefusedBeforeAnyRead(t *testing.T) {
+	t.Parallel()
 	for _, j := range []*job{twoFiles("d/README", "d/readme"), twoFiles("D/a", "d/b")} {
 		if _, _, err := folding(t, strings.ToLower).tryOpen(j); !isClash(err) {
 			t.Errorf("%s: got %v", j.layout.Files[0].Name, err)
@@ -48,6 +49,7 @@ func TestNamesThatDifferInCaseAreRefusedBeforeAnyRead(t *testing.T) {
 
 // This disk takes é and e for one, as others do with two encodings of é.
 func TestNoRunPublishesTwoNamesAsOne(t *testing.T) {
+	t.Parallel()
 	for _, j := range []*job{twoFiles("e", "é"), twoFiles("e/a", "é/b")} {
 		at := folding(t, strings.NewReplacer("é", "e").Replace)
 		for run := range 3 {
@@ -71,6 +73,7 @@ func TestNoRunPublishesTwoNamesAsOne(t *testing.T) {
 }
 
 func TestADiskThatRespellsNamesKeepsWhatWasSaved(t *testing.T) {
+	t.Parallel()
 	at, j := folding(t, strings.ToLower), twoFiles("A", "b")
 	s, _ := at.open(j)
 	at.write(s, j, 0)

@@ -12,6 +12,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/disk/memfs"
 	"mete/internal/store"
+	"mete/internal/testsize"
 )
 
 // A night is a peer's run, with a record of all that the store promised it.
@@ -207,6 +208,7 @@ func (t trial) Fatalf(format string, args ...any) {
 }
 
 func TestCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	for name, plan := range map[string]night{
 		"file":                     {job: oneFile("2"), repair: true},
 		"file over a file":         {job: oneFile("2"), older: oneFile("1")},
@@ -226,7 +228,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				at.finish(plan.older)
 			}
 			for ops, crashed := 0, true; crashed; ops++ {
-				for seed := range 12 {
+				for seed := range testsize.Pick(2, 12) {
 					n := plan
 					n.disk, n.saved, n.parts = start.Clone(), map[int]bool{}, map[int]int{}
 					n.site = site{trial{t, ops, seed}, n.disk, at.out}

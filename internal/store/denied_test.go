@@ -32,6 +32,7 @@ func (d privateDisk) Stat(name string) (disk.Info, error) {
 }
 
 func TestForceSetsAsideAFolderThatCannotBeLookedInto(t *testing.T) {
+	t.Parallel()
 	for _, listed := range []bool{false, true} {
 		at, mem := inMemory(t)
 		at.finish(tree("1"))
@@ -49,6 +50,7 @@ func TestForceSetsAsideAFolderThatCannotBeLookedInto(t *testing.T) {
 }
 
 func TestWhatReplacesAFileInAClosedFolderIsPrivate(t *testing.T) {
+	t.Parallel()
 	version := func(v string) *job { return newJob(v, dataset.File{Name: "theirs/x", Size: 10, Version: v}) }
 	at, mem := inMemory(t)
 	at.finish(version("1"))
@@ -64,6 +66,7 @@ func TestWhatReplacesAFileInAClosedFolderIsPrivate(t *testing.T) {
 
 // Such a folder cannot be moved to another, so the refusal would otherwise come when all had been bought.
 func TestForceIsRefusedAtOnceIfTheOutputItselfCannotBeLookedInto(t *testing.T) {
+	t.Parallel()
 	for _, listed := range []bool{false, true} {
 		at, mem := inMemory(t)
 		at.finish(tree("1")) // which makes the folder above

@@ -9,6 +9,7 @@ import (
 )
 
 func TestATreeIsNeverAbsentOnADiskThatCannotExchangeFolders(t *testing.T) {
+	t.Parallel()
 	at, disk := inMemory(t)
 	at.finish(tree("1"))
 	var absent error

@@ -15,6 +15,7 @@ import (
 
 // Whoever may write to the output's folder can swap the state folder for another, long after that was checked.
 func TestASwappedStateFolderIsNotWrittenTo(t *testing.T) {
+	t.Parallel()
 	for name, swap := range map[string]func(t *testing.T, dir, other string){
 		"a link": func(t *testing.T, dir, other string) { must(t, os.Symlink(other, dir)) },
 		"another user's": func(t *testing.T, dir, other string) {
@@ -51,6 +52,7 @@ func TestASwappedStateFolderIsNotWrittenTo(t *testing.T) {
 }
 
 func TestNothingIsWrittenThroughAHardLinkInTheStateFolder(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"journal", "parts", "job", "job.tmp", "data", "lock", "publishing.tmp"} {
 		t.Run(name, func(t *testing.T) {
 			at, j := onDisk(t), oneFile("1")
@@ -69,6 +71,7 @@ func TestNothingIsWrittenThroughAHardLinkInTheStateFolder(t *testing.T) {
 }
 
 func TestAPipeInAFilesPlaceHoldsNothingUp(t *testing.T) {
+	t.Parallel()
 	at := onDisk(t)
 	must(t, os.Mkdir(store.StateDir(at.out), 0o700))
 	must(t, syscall.Mkfifo(at.state("tab"), 0o600))
@@ -99,6 +102,7 @@ func (at site) followOn(j *job, from, like string) {
 
 // The user keeps last night with cp -al. The disk in memory has no clones, so mete links too.
 func TestAUsersOwnLinkKeepsItsMode(t *testing.T) {
+	t.Parallel()
 	begin := func(t *testing.T, j *job) (at site, backup func() fs.FileMode) {
 		at, _ = inMemory(t)
 		at.finish(j)
@@ -169,6 +173,7 @@ func (d protectingDisk) Rename(from, to string) error {
 }
 
 func TestAWriteProtectedCopyWithASnapshotIsFollowed(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	at.finish(tree("1"))
 	must(t, errors.Join(mem.Link(at.out+"/same/old", "/srv/backup"), mem.SetAccess(at.out+"/same", disk.Access{Perm: 0o555})))
@@ -179,6 +184,7 @@ func TestAWriteProtectedCopyWithASnapshotIsFollowed(t *testing.T) {
 
 // The publisher goes back to a release that an agent still has, from before somebody was shut out.
 func TestARollbackGivesNoAccessBack(t *testing.T) {
+	t.Parallel()
 	for name, open := range map[string]disk.Access{"group": {Perm: 0o440, Group: 44}, "owner": {Perm: 0o440, Owner: 44}, "list": {Perm: 0o440, ACL: "list"}} {
 		t.Run(name, func(t *testing.T) {
 			first, _ := inMemory(t)
@@ -196,6 +202,7 @@ func TestARollbackGivesNoAccessBack(t *testing.T) {
 
 // A file's list is its folder's default, cut down by its mode. One that the mode says in full is not kept at all.
 func TestARenamedFileIsLinkedUnderADefaultList(t *testing.T) {
+	t.Parallel()
 	list := func(tagsAndPerms ...byte) string {
 		acl := []byte{2, 0, 0, 0}
 		for i := 0; i < len(tagsAndPerms); i += 2 {

@@ -24,6 +24,7 @@ func payloads(t *testing.T, f framer, data []byte, maxPayload int) (all [][]byte
 
 // A peer chooses what is in some records, and knows the job.
 func TestRecordCannotSmuggleAnEntry(t *testing.T) {
+	t.Parallel()
 	forged := testFramer.appendPiece(nil, 0, &pieceState{held: true, settled: true})
 	frame := testFramer.append(nil, []byte{entryRecord}, bytes.Repeat(forged, 2))
 	for from := range frame {
@@ -38,6 +39,7 @@ func TestRecordCannotSmuggleAnEntry(t *testing.T) {
 }
 
 func TestFramesAreBoundToTheirJobAndSize(t *testing.T) {
+	t.Parallel()
 	data := testFramer.append(nil, []byte("r"), make([]byte, 100_000))
 	data = testFramer.append(data, []byte("small"), nil)
 	if all, _ := payloads(t, newFramer(dataset.Hash{2}), data, 1<<20); all != nil {
@@ -111,6 +113,7 @@ func (d restlessDisk) OpenFile(name string, flag int) (disk.File, error) {
 
 // Verify reads the record with no lock, while the next sync may be putting it by.
 func TestARecordIsReadWholeThoughItsNameGoesToAnother(t *testing.T) {
+	t.Parallel()
 	for what, then := range map[string]func(string){
 		"moved":    func(name string) { os.Rename(name, name+".old") },
 		"replaced": func(name string) { os.Rename(name, name+".old"); os.WriteFile(name, nil, 0o600) },

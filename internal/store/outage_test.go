@@ -22,6 +22,7 @@ func failReads(disk *memfs.FS, endings ...string) {
 }
 
 func TestAJournalIsGivenUpOnlyIfItStaysUnreadableOnADiskThatAnswers(t *testing.T) {
+	t.Parallel()
 	at, disk := inMemory(t)
 	j := oneFile("1")
 	s, _ := at.open(j)
@@ -47,6 +48,7 @@ func TestAJournalIsGivenUpOnlyIfItStaysUnreadableOnADiskThatAnswers(t *testing.T
 }
 
 func TestAnOutageCostsNoPieceOfAFileThatIsBeingCopied(t *testing.T) {
+	t.Parallel()
 	at, disk := inMemory(t)
 	j := oneFile("1")
 	at.finish(j)
@@ -61,6 +63,7 @@ func TestAnOutageCostsNoPieceOfAFileThatIsBeingCopied(t *testing.T) {
 }
 
 func TestOpeningAJobTakesNoRoomForItsFile(t *testing.T) {
+	t.Parallel()
 	at, disk := inMemory(t)
 	disk.SetLimit(10_000)
 	s, _ := at.open(newJob("1", dataset.File{Size: 60_000}))
@@ -69,6 +72,7 @@ func TestOpeningAJobTakesNoRoomForItsFile(t *testing.T) {
 
 // A write of part of a block fails if the rest cannot be read. One of a whole block needs no read.
 func TestAWriteInAnOutageZeroesNoSavedPiece(t *testing.T) {
+	t.Parallel()
 	at, disk := inMemory(t)
 	j := oneFile("1")
 	s, _ := at.open(j)

@@ -71,6 +71,7 @@ func keeps(mem *memfs.FS, text string) (name string) {
 }
 
 func TestNoCrashLosesAUsersFile(t *testing.T) {
+	t.Parallel()
 	inTree := []string{"/a/b/big", "/a/notes", "/e/empty"}
 	for name, c := range map[string]struct {
 		older, job *job // with no job, the older is discarded
@@ -140,6 +141,7 @@ func TestNoCrashLosesAUsersFile(t *testing.T) {
 }
 
 func TestRotIsNotSetAside(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	for _, j := range []*job{tree("1"), tree("1"), tree("1"), tree("2")} {
 		at.finish(j)
@@ -151,6 +153,7 @@ func TestRotIsNotSetAside(t *testing.T) {
 }
 
 func TestALostReceiptSetsTheCopyAside(t *testing.T) {
+	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
 		at.finish(tree("1"))
 		must(t, at.fs.Remove(at.state("published")))
@@ -164,6 +167,7 @@ func TestALostReceiptSetsTheCopyAside(t *testing.T) {
 }
 
 func TestRepairWithNoRoomForACopy(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	j := newJob("1", dataset.File{Name: "big", Size: 5000}, dataset.File{Name: "small", Size: 10})
 	at.finish(j)
@@ -173,6 +177,7 @@ func TestRepairWithNoRoomForACopy(t *testing.T) {
 }
 
 func TestARepairWithNoRoomForACopyKeepsTheFilesAccess(t *testing.T) {
+	t.Parallel()
 	files := []dataset.File{{Name: "big", Size: 5000}, {Name: "small", Size: 10}}
 	for _, next := range []string{"1", "2"} { // the job that goes on after a crash
 		at, mem := inMemory(t)
@@ -198,6 +203,7 @@ func TestARepairWithNoRoomForACopyKeepsTheFilesAccess(t *testing.T) {
 }
 
 func TestAnUnreadableSectorIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	j := oneFile("1")
 	at.finish(j)
@@ -223,6 +229,7 @@ func withLinks(version string) *job {
 }
 
 func TestFoldersLinksAndModesAreMadeAndMended(t *testing.T) {
+	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
 		check := func(j *job) {
 			t.Helper()
@@ -255,6 +262,7 @@ func TestFoldersLinksAndModesAreMadeAndMended(t *testing.T) {
 }
 
 func TestNoLinkLeadsOutOfTheCopy(t *testing.T) {
+	t.Parallel()
 	at, j := onDisk(t), tree("1")
 	elsewhere := site{t, disk.OS, filepath.Join(t.TempDir(), "a")}
 	at.finish(j)
@@ -279,6 +287,7 @@ func TestNoLinkLeadsOutOfTheCopy(t *testing.T) {
 }
 
 func TestTheOperatorsOwnLinksAreFollowed(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	must(t, os.Symlink(t.TempDir(), dir+"/data"))
 	must(t, site{t, disk.OS, dir + "/data/new/out"}.force(oneFile("1")))
@@ -287,6 +296,7 @@ func TestTheOperatorsOwnLinksAreFollowed(t *testing.T) {
 }
 
 func TestAPlaceholderHandsOnItsMode(t *testing.T) {
+	t.Parallel()
 	at := onDisk(t)
 	must(t, os.WriteFile(at.out, nil, 0o600))
 	for _, j := range []*job{oneFile("1"), oneFile("2"), tree("3"), oneFile("4")} {
@@ -296,6 +306,7 @@ func TestAPlaceholderHandsOnItsMode(t *testing.T) {
 }
 
 func TestOtherUsers(t *testing.T) {
+	t.Parallel()
 	const nobody = 65534
 	at := onDisk(t)
 	must(t, os.Mkdir(at.out, 0o750))
@@ -322,6 +333,7 @@ func TestOtherUsers(t *testing.T) {
 }
 
 func TestAccessListsAreHandedOn(t *testing.T) {
+	t.Parallel()
 	at := onDisk(t)
 	run(t, "setfacl", "-d", "-m", "u:1111:rwx", filepath.Dir(at.out))
 	at.finish(tree("1"))
@@ -347,6 +359,7 @@ func TestAccessListsAreHandedOn(t *testing.T) {
 
 // Old kernels, sandboxes and NFS lack the calls that the store prefers.
 func TestWithoutModernSystemCalls(t *testing.T) {
+	t.Parallel()
 	lacking := []string{"-f", "-o", os.DevNull, "-e", "trace=openat2,statx,renameat2",
 		"-e", "inject=openat2,statx:error=ENOSYS", "-e", "inject=renameat2:error=EINVAL"}
 	run(t, "strace", append(lacking, "true")...)

@@ -14,6 +14,7 @@ type overlayDisk struct{ disk.FS }
 func (overlayDisk) Exchange(a, b string) error { return syscall.EXDEV }
 
 func TestAFolderThatCannotBeRenamedIsKeptAndTheWayOnIsNamed(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	at.finish(tree("1"))
 	at.fs = overlayDisk{mem}
@@ -28,6 +29,7 @@ func TestAFolderThatCannotBeRenamedIsKeptAndTheWayOnIsNamed(t *testing.T) {
 }
 
 func TestAFolderInALowerLayerIsReplaced(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	at.finish(tree("1"))
 	at.fs = overlayDisk{mem}

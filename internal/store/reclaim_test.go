@@ -18,6 +18,7 @@ func (at site) setAside() []string {
 
 // After a kill in the midst of a Publish, one receipt describes the output and another what has left it.
 func TestReclaimAfterAKilledPublishSetsNothingAside(t *testing.T) {
+	t.Parallel()
 	at, start := inMemory(t)
 	at.finish(tree("1"))
 	next := tree("2")

@@ -45,6 +45,7 @@ func (at site) writeAll(s *store.Store, j *job) {
 }
 
 func TestEveryShapeIsPublishedAndResumed(t *testing.T) {
+	t.Parallel()
 	for name, j := range map[string]*job{
 		"file":          oneFile("1"),
 		"empty file":    newJob("1", dataset.File{}),
@@ -67,6 +68,7 @@ func TestEveryShapeIsPublishedAndResumed(t *testing.T) {
 }
 
 func TestOnlySettledPiecesAreSavedOrPublished(t *testing.T) {
+	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
 		j := oneFile("1")
 		s, _ := at.open(j)
@@ -95,6 +97,7 @@ func TestOnlySettledPiecesAreSavedOrPublished(t *testing.T) {
 }
 
 func TestSecondProcessIsRefused(t *testing.T) {
+	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
 		lock, err := store.Lock(at.fs, at.out)
 		must(t, err)
@@ -111,6 +114,7 @@ func TestSecondProcessIsRefused(t *testing.T) {
 }
 
 func TestAnotherJobIsNeverTrusted(t *testing.T) {
+	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
 		if _, _, _, err := store.Inspect(at.fs, at.out); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("got %v", err)
@@ -138,6 +142,7 @@ func TestAnotherJobIsNeverTrusted(t *testing.T) {
 }
 
 func TestOtherPeoplesFilesAreNeverReplaced(t *testing.T) {
+	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
 		lock, err := store.Lock(at.fs, at.out) // for the parent folders
 		must(t, err)
@@ -167,6 +172,7 @@ func TestOtherPeoplesFilesAreNeverReplaced(t *testing.T) {
 }
 
 func TestNamesCannotEscape(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	for _, names := range [][]string{
 		{"../x"}, {"/x"}, {"a/../../x"}, {"a/../b"}, {"."}, {"a/"}, {"a//b"}, {"a\x00"},
@@ -183,6 +189,7 @@ func TestNamesCannotEscape(t *testing.T) {
 }
 
 func TestSymbolicLinksAreNotWrittenThrough(t *testing.T) {
+	t.Parallel()
 	at, elsewhere, j := site{t, disk.OS, filepath.Join(t.TempDir(), "out")}, t.TempDir(), tree("1")
 	s, _ := at.open(j)
 	at.write(s, j, 0)
@@ -193,6 +200,7 @@ func TestSymbolicLinksAreNotWrittenThrough(t *testing.T) {
 }
 
 func TestPublishedOutputIsLeftAlone(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	j := tree("1")
 	at.finish(j)
@@ -211,6 +219,7 @@ func TestPublishedOutputIsLeftAlone(t *testing.T) {
 }
 
 func TestAdoptedFilesAreNeverWritten(t *testing.T) {
+	t.Parallel()
 	test := func(t *testing.T, old site, links int) {
 		old.finish(tree("1"))
 		at, j, from := site{t, old.fs, old.out + "2"}, tree("2"), old.out+"/same/old"
@@ -244,6 +253,7 @@ func TestAdoptedFilesAreNeverWritten(t *testing.T) {
 }
 
 func TestCosts(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	j := manyFiles("1", 2000)
 	s, _ := at.open(j)
@@ -281,6 +291,7 @@ func TestCosts(t *testing.T) {
 }
 
 func TestPartsStayBounded(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	const size = 64 << 10
 	layout, err := dataset.NewLayout([]dataset.File{{Size: 100 * size}}, 1024, 64)
@@ -307,6 +318,7 @@ func TestPartsStayBounded(t *testing.T) {
 
 // The hook runs inside Sync, so this deadlocks if Sync blocks other calls.
 func TestWorkDuringSyncIsLeftForTheNext(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	j := oneFile("1")
 	s, _ := at.open(j)
@@ -328,6 +340,7 @@ func TestWorkDuringSyncIsLeftForTheNext(t *testing.T) {
 }
 
 func TestConcurrentUse(t *testing.T) {
+	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
 		j := manyFiles("1", 300)
 		s, _ := at.open(j)

@@ -40,6 +40,7 @@ func (at site) stage(j *job) *store.Store {
 }
 
 func TestACopyThatIsInUseIsTakenOverAsItStands(t *testing.T) {
+	t.Parallel()
 	for _, first := range []*job{oneFile("1"), tree("1"), withLinks("1")} {
 		next := first.again(slices.Clone)
 		onBothDisks(t, func(t *testing.T, at site) {
@@ -84,6 +85,7 @@ func TestACopyThatIsInUseIsTakenOverAsItStands(t *testing.T) {
 }
 
 func TestACopyThatIsInUseIsNotTakenForAnother(t *testing.T) {
+	t.Parallel()
 	first := withLinks("1")
 	for name, edit := range map[string]func([]dataset.File) []dataset.File{
 		"other bytes":    func(f []dataset.File) []dataset.File { f[2].Version = "2"; return f },

@@ -27,6 +27,7 @@ func sharedRot(t *testing.T) (at site, s *store.Store, j *job, other string) {
 }
 
 func TestASharedFileWithNoRoomForACopyNamesTheWayOn(t *testing.T) {
+	t.Parallel()
 	at, s, j, other := sharedRot(t)
 	refused(t, s.MakeRoom(0), "as it has other names")
 	must(t, s.Close())
@@ -35,11 +36,13 @@ func TestASharedFileWithNoRoomForACopyNamesTheWayOn(t *testing.T) {
 }
 
 func TestASharedFileIsMendedWithNoRoomForACopy(t *testing.T) {
+	t.Parallel()
 	_, s, _, _ := sharedRot(t)
 	knownbug.Expect(t, "shared-rot-jams-tight-disk", s.MakeRoom(0))
 }
 
 func TestARottenFileIsMendedInPlaceIfAQuotaLeavesNoRoomForACopy(t *testing.T) {
+	t.Parallel()
 	at, disk := inMemory(t)
 	j := newJob("1", dataset.File{Name: "big", Size: 5000}, dataset.File{Name: "small", Size: 10})
 	at.finish(j)

@@ -16,6 +16,7 @@ type pinningDisk struct {
 func (d pinningDisk) Pinned(name string) bool { return name == d.out }
 
 func TestASoundFileThatIsMappedNeverLeavesTheOutput(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	j := oneFile("1")
 	at.finish(j)
@@ -33,6 +34,7 @@ func TestASoundFileThatIsMappedNeverLeavesTheOutput(t *testing.T) {
 }
 
 func TestASoundFileThatIsMappedNeedsNoRoom(t *testing.T) {
+	t.Parallel()
 	at, mem := inMemory(t)
 	j := oneFile("1")
 	at.finish(j)
