@@ -206,7 +206,7 @@ func (w *week) mistake(peer, slip int, life time.Duration) {
 			err = wrong.listChecksums(NewDataset(w.Seed+1, w.Chunks, w.ChunkSize).asTree())
 		case 2:
 			wrong.ChunkSize *= 2
-		case 3: // --faults is left out, or given where it should not be
+		case 3: // --faults is the other one
 			wrong.Rule = cmp.Or(map[string]string{"crash": "quorum"}[w.Rule], "crash")
 		}
 		w.fleet[peer].Command = wrong.command(peer, mistaken)

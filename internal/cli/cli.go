@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mete/internal/fetch"
+	"mete/internal/resolve"
 )
 
 // Exit statuses. docs/operations.md has their table.
@@ -50,7 +51,7 @@ func (s System) Run(ctx context.Context, root *cobra.Command, args []string) int
 		return exitDone
 	}
 	status := exitFailed
-	if !started || errors.As(err, new(usageError)) {
+	if !started || errors.As(err, new(usageError)) || errors.Is(err, resolve.ErrNeedsFaults) {
 		status = exitUsage
 	} else if errors.Is(err, fetch.ErrGaveWay) {
 		status = exitGaveWay

@@ -28,54 +28,63 @@ func init() { commands = append(commands, sealCommand) }
 
 // A sealer writes the seal of what a vault holds now.
 type sealer struct {
-	cut                  sealFlags
-	vault                sourceFlags
-	out, from, reuse     string
-	trustMtime, skipWeak bool
-	skipDenied           bool
-	readTwice            twiceFlag
+	cut                    sealFlags
+	vault                  sourceFlags
+	out, from, reuse       string
+	trustMtime, skipWeak   bool
+	copyUnsafe, skipDenied bool
+	readTwice              twiceFlag
 
-	source source.Source
-	log    *slog.Logger
-	read   int64 // bytes
+	source  source.Source // nil with no URL
+	folder  *seal.Folder  // nil with no --from
+	doubted int           // files that --reuse would have spared, with --trust-mtime
+	log     *slog.Logger
+	read    int64 // bytes
 }
 
 func sealCommand() *cobra.Command {
 	var s sealer
 	cmd := &cobra.Command{
-		Use:   "seal URL --out FILE",
-		Short: "Write the piece hashes of what the vault holds, for publishing beside it",
-		Long: `Seal reads the data from the vault, and writes the hash of every piece. Serve
-FILE as URL` + seal.Suffix + `, or for a tree as ` + seal.TreeName + ` at its top. Peers then check
+		Use:   "seal [URL] --out FILE [--from PATH]",
+		Short: "Write a release's listing and piece hashes, for peers to go by",
+		Long: `Seal writes the listing of a release, and the hash of every piece. Peers then check
 each piece as it arrives, so liars cost them no more than crashes do.
 
-Each file is held to the vault's own sum. One that has none is read twice, if it
-comes over plain HTTP from another machine; see --read-twice.
+Give peers FILE, or its URL, as --seal. They then ask the vault for nothing but
+bytes, so no upload or cache can mix two releases. Or serve FILE as URL` + seal.Suffix + `, or
+for a tree as ` + seal.TreeName + ` at its top. Peers find it there, and compare it with the
+vault's listing. A stale seal then stops a tree; a single file's counts as absent.
 
-A seal is bound to the version that was read, so seal after the upload, and again
-whenever the data changes. Peers treat a seal of another version as absent, or refuse
-the job if the copy could then lack links, modes or hidden files.
+With --from, seal hashes your own copy and reads nothing from the vault. It also
+takes modes, mtimes, links, empty folders and hidden files from there, which most
+vaults do not list. With a URL too, the vault must already serve that copy. With
+none, you can seal before the upload.
+
+Without --from, seal reads the data from the vault. Each file is held to the vault's
+own sum. One that has none is read twice, if it comes over plain HTTP from another
+machine; see --read-twice.
 
 With --reuse, a file whose name, size and version are as in the last seal is not
 read. The seal then misses a change that the vault's ETag misses. So a file whose
-ETag is only its mtime and size is read all the same, unless --trust-mtime is given.
-
-Most vaults list no modes or symbolic links, and nginx no names that start with a
-dot. With --from, the seal takes these from your own copy, and peers recreate them.`,
-		Example: `  mete seal s3://archive/ref.tar --out ref.tar.seal --peers 800
+ETag is only its mtime and size, or that comes from --from, is read all the same,
+unless --trust-mtime is given.`,
+		Example: `  mete seal --from /data/ref --out ref.seal --peers 800
+  mete seal s3://archive/ref.tar --out ref.tar.seal --peers 800
   mete seal s3://archive/grch38/ --reuse last.seal --out last.seal
   mete seal https://vault.example/ref/ --from /srv/www/ref --out /srv/www/ref/.mete.seal`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if !strings.Contains(args[0], "://") || s.out == "" {
-				return usagef("give the data's URL, since a seal names the versions that the vault has, and --out FILE")
+			if len(args) == 0 && s.from == "" || len(args) > 0 && !strings.Contains(args[0], "://") || s.out == "" {
+				return usagef("give the data's URL, or --from with the path of your own copy, and --out FILE")
 			}
 			if err := cmp.Or(s.cut.check(), s.readTwice.check()); err != nil {
 				return err
 			}
 			s.vault.options.HangUpsDeny = s.skipDenied
-			if s.source, err = s.vault.open(cmd.Context(), args[0]); err != nil {
-				return err
+			if len(args) > 0 {
+				if s.source, err = s.vault.open(cmd.Context(), args[0]); err != nil {
+					return err
+				}
 			}
 			s.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return s.write(cmd.Context(), cmd.ErrOrStderr())
@@ -83,7 +92,10 @@ dot. With --from, the seal takes these from your own copy, and peers recreate th
 	}
 	f := cmd.Flags()
 	f.StringVar(&s.out, "out", "", "the `FILE` to write; one that exists must be empty or a seal")
-	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy, for its modes, links, empty folders and hidden files")
+	f.StringVar(&s.from, "from", "", "the `PATH` of your own copy: its bytes are hashed, and its modes, links, empty folders and hidden files sealed")
+	// Off by default, since a link such as a venv's python3 means the node's own file, and what lies outside the tree may be private.
+	// It gains no speed. Turn it on if such links bring in data from another disk. See journal/manifest.md.
+	f.BoolVar(&s.copyUnsafe, "copy-unsafe-links", false, "with --from, seal what a link leads to, and not the link, if it is absolute or leaves the tree")
 	// Spares reading the files that have not changed; the gain was not measured. Off, since it needs the last seal, and believes it. Give
 	// it when you seal each night. See journal/seal-format.md.
 	f.StringVar(&s.reuse, "reuse", "", "take the hashes of unchanged files from the last seal, in this `FILE`, which may be --out")
@@ -106,19 +118,16 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err := s.checkOut(); err != nil {
 		return err
 	}
-	var listing source.Listing
 	ctx = source.WithOnRetry(ctx, s.retrying)
-	list := func() (err error) {
-		listing, err = s.source.List(ctx)
-		return err
-	}
-	if err := source.Retry(ctx, s.retrying, list); err != nil {
+	listing, err := s.list(ctx)
+	if err != nil {
 		return err
 	}
 	subject, err := s.describe(ctx, listing)
 	if err != nil {
 		return err
 	}
+	subject.ChunkSize, subject.PieceChunks = s.cut.chunkSize, s.cut.pieceChunks(subject.Listed)
 	if err := s.reuseLast(&subject); err != nil {
 		return err
 	}
@@ -127,20 +136,49 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err := seal.Write(&b, subject, open); err != nil {
 		return err
 	}
-	sealed := seal.Versions(listing.Files)
-	if err := source.Retry(ctx, s.retrying, list); err != nil {
-		return err
+	if s.doubted > 0 {
+		s.log.Warn("some ETags are only mtime and size, so those files are read again; if every change gets a new mtime, add --trust-mtime", "files", s.doubted)
 	}
-	if seal.Versions(listing.Files) != sealed {
+	if changed, err := s.changedSince(ctx, listing); err != nil {
+		return err
+	} else if changed {
 		return errors.New("the data changed while it was being sealed; seal it once it is complete")
 	}
 	// It is made in its own folder, so as to get the group and the access list that this hands down.
 	if err := renameio.WriteFile(s.out, b.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(s.out))); err != nil {
 		return err
 	}
-	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. Publish it beside the data.\n",
+	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. Publish it beside the data, or give it to peers as --seal.\n",
 		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(s.read))
 	return nil
+}
+
+// orOffline ends an error that comes of comparing --from with the vault.
+const orOffline = "to seal --from as it is, whatever the vault shows, leave out the URL"
+
+// list returns an empty listing if there is no URL.
+func (s *sealer) list(ctx context.Context) (l source.Listing, err error) {
+	if s.source == nil {
+		return l, nil
+	}
+	err = source.Retry(ctx, s.retrying, func() (err error) {
+		l, err = s.source.List(ctx)
+		return err
+	})
+	if source.Fatal(err) && s.from != "" {
+		err = fmt.Errorf("%w; %s", err, orOffline)
+	}
+	return l, err
+}
+
+func (s *sealer) changedSince(ctx context.Context, before source.Listing) (bool, error) {
+	if s.folder != nil {
+		if changed, err := s.folder.Changed(); changed || err != nil {
+			return changed, err
+		}
+	}
+	now, err := s.list(ctx)
+	return seal.Versions(now.Files) != seal.Versions(before.Files), err
 }
 
 // checkOut refuses to write over what may be somebody's data.
@@ -180,47 +218,71 @@ func (s *sealer) reuseLast(subject *seal.Subject) error {
 		s.log.Warn("there is no seal to reuse, so every file is read", "why", err)
 		return nil
 	}
-	doubted := 0
-	for _, f := range subject.Listed {
-		if !s.trustMtime && source.VersionIsMtime(f) && subject.Last.Forget(f) {
-			doubted++
-		}
-	}
-	if doubted > 0 {
-		s.log.Warn("some ETags are only mtime and size, so those files are read again; if every change gets a new mtime, add --trust-mtime", "files", doubted)
-	}
+	subject.Last.Unchanged = s.unchanged
 	if s.cut.pieceSize == 0 {
 		subject.PieceChunks = subject.Last.PieceChunks(subject.PieceChunks, subject.ChunkSize)
 	}
 	return nil
 }
 
+// unchanged reports whether a file may keep the hashes that it had in the last seal.
+func (s *sealer) unchanged(was, is seal.Entry) bool {
+	switch {
+	case s.folder != nil: // a cache may have given the version
+		return s.trustMtime && is.Modified != 0 && was.Modified == is.Modified
+	case !was.Same(is.File):
+		return false
+	case !s.trustMtime && source.VersionIsMtime(is.File):
+		s.doubted++
+		return false
+	}
+	return true
+}
+
 // describe joins the vault's listing with what --from shows.
 func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.Subject, err error) {
-	subject = seal.Subject{Listed: l.Files, ChunkSize: s.cut.chunkSize, PieceChunks: s.cut.pieceChunks(l.Files)}
+	subject.Listed = l.Files
 	if s.from == "" {
 		for _, gap := range l.Gaps {
 			s.log.Warn(gap)
 		}
 		return subject, nil
 	}
-	folder, err := seal.Scan(s.from)
+	folder, err := seal.Scan(s.from, seal.ScanOptions{CopyUnsafeLinks: s.copyUnsafe, Out: s.out})
 	if err != nil {
 		return subject, fmt.Errorf("--from: %w", err)
 	}
 	for _, name := range folder.Skipped {
 		s.log.Warn("this is no plain file, nor a link that stays inside the tree; peers get what the vault serves for it, if anything", "name", name)
 	}
+	if links := folder.Outward; len(links) > 0 {
+		s.log.Warn("some links may lead out of the tree, and peers get them as links; to seal what they lead to, add --copy-unsafe-links", "links", len(links), "first", links[:min(len(links), 10)])
+	}
+	s.folder, subject.Folder, subject.Offline = folder, folder, s.source == nil
+	if subject.Offline {
+		subject.Notes, subject.Listed, err = folder.OfflineNotes()
+	} else if err = s.compare(ctx, l, &subject); err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("%w; %s", err, orOffline)
+	}
+	for _, name := range folder.Unseen {
+		s.log.Warn("this folder behind a link cannot be read, or leads in a circle; no hidden file in it is sealed", "name", name)
+	}
+	return subject, err
+}
+
+// compare finds each file of --from in the vault, and notes what the vault's listing lacks.
+func (s *sealer) compare(ctx context.Context, l source.Listing, subject *seal.Subject) error {
+	folder := subject.Folder
 	var missing []string
-	err = source.Retry(ctx, s.retrying, func() (err error) {
+	err := source.Retry(ctx, s.retrying, func() (err error) {
 		subject.Listed, missing, err = source.Unlisted(ctx, s.source, l.Files, folder.Files)
 		return err
 	})
 	if err != nil {
-		return subject, err
+		return err
 	}
 	if len(missing) > 0 {
-		return subject, fmt.Errorf("the vault lacks %d of the files in %s, such as %q", len(missing), s.from, missing[0])
+		return fmt.Errorf("the vault lacks %d of the files in %s, such as %q", len(missing), s.from, missing[0])
 	}
 	subject.Notes, subject.Listed, err = folder.Notes(l.Files, subject.Listed, func(tree []dataset.File, names []string) (all []dataset.File, err error) {
 		err = source.Retry(ctx, s.retrying, func() (err error) {
@@ -235,10 +297,7 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 		}
 		return all, err
 	})
-	for _, name := range folder.Unseen {
-		s.log.Warn("this folder behind a link cannot be read, or leads in a circle; no hidden file in it is sealed", "name", name)
-	}
-	return subject, err
+	return err
 }
 
 func (s *sealer) retrying(err error, wait time.Duration) {

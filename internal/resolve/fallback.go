@@ -111,3 +111,17 @@ func askStranger(ctx context.Context, src source.Source, f dataset.File, suspect
 	})
 	return other, err
 }
+
+// checkWebPages refuses a web page under a name that is not a page's, unless a seal or a hash will judge its bytes.
+func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error {
+	for i, f := range l.Files {
+		if !f.WebPage {
+			continue
+		} else if f.Size > 0 && !sums[f.Name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.SkipUnfitSeal {
+			return fmt.Errorf("%w: it serves %s as a web page, as it would during maintenance; try again later, or if that page is the data, "+
+				"give its hash with --sha256 or --checksums, or add --skip-unfit-seal", source.ErrUnsupported, f.Object)
+		}
+		l.Files[i].WebPage = false // so that the job's files are as its record has them
+	}
+	return nil
+}

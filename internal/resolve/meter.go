@@ -1,9 +1,8 @@
 package resolve
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"mete/internal/depot"
@@ -11,7 +10,7 @@ import (
 	"mete/internal/source"
 )
 
-// A seal is read before its job begins, and may be read again while that runs. This file puts those reads in their night's count.
+// A seal is read before its job begins, and may be read again while that runs. This file puts those reads in their job's count.
 
 // A Meter joins the looks of one process to the node that it is running, if any. A nil one joins nothing.
 type Meter struct {
@@ -39,12 +38,10 @@ func (r Resolved) Follow(n Account) (stop func()) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	onTab, checks := r.tab.count(), r.checks.count()
-	if owed := onTab + checks; owed > 0 {
+	if owed := r.tab.count(); owed > 0 {
 		n.Charge(max(owed-r.Reads, 0), 0)
 		if n.Sync() == nil { // the store has the count now
-			r.tab.refund(int(onTab))
-			r.checks.refund(int(checks))
+			r.tab.refund(int(owed))
 		}
 	}
 	n.Charge(m.unwritten, 0)
@@ -56,53 +53,39 @@ func (r Resolved) Follow(n Account) (stop func()) {
 	}
 }
 
-// errCannotCheck refuses a check, and with it the look: done would be a guess.
-var errCannotCheck = errors.New("it cannot tell whether the seal is new without reading that again, and the last copy stays as it is")
-
-// firstWait is what part of its ceiling a peer that has had no night yet may spend on waiting for a seal: a tenth.
-const firstWait = 10
-
 // A payment is for one reading of a part of the seal.
 type payment struct {
 	sealReader
-	part   string
-	afresh bool // other bytes may have its version
-	again  bool // this version of it has been read before
-	inVain bool // and is read again only in the hope of another: by a SealWatch, or by a look after one that found it unfit
-	chunks int  // that have been paid for
-	onTab  int  // and those of them that can be refunded there
-
-	// These are as they stood before it.
-	judged bool
-	spent  int64 // by the job whose night it belongs to
-	check  bool  // it is the last job's, as that is done or of other data, and this is nothing new. The tab is then that of its checks
-	waits  bool  // it only waits for a seal, and so is a check if there is a last job
+	part string
+	// check says that this version of a small part has been read before, and is read again only to see whether its ETag hides a change.
+	// That takes a chunk or two, and is in no count: any ceiling on checks would either be passed, or hide a new seal.
+	check  bool
+	chunks int // that have been paid for
+	onTab  int // and those of them that can be refunded there
 }
 
 // charge counts a read, durably, before it is made.
 func (p *payment) charge(chunks int) error {
+	if !p.terms.Manifests.sealIsBilled() && !strings.HasPrefix(p.part, markerPart) {
+		return nil
+	} else if p.check {
+		p.chunks += chunks
+		return nil
+	}
 	m, most := p.terms.Meter, p.terms.MaxReads
 	if m == nil {
 		m = new(Meter)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p.judge(); p.check && most > 0 && p.reserve != nil {
-		*p.reserve = cmp.Or(*p.reserve, max(most-p.spent-p.tab.count(), 0)/2)
-		most -= *p.reserve
-	} else if p.waits && !p.check {
-		most = (most + firstWait - 1) / firstWait
-	} else if p.check && !p.waits && m.node == nil && !p.terms.TrustMtime && (p.afresh || p.part != "trailer") {
-		p.spent = 0 // a run can't say done without this check, and it may be the next night's first read
-	}
-	if n := m.node; n != nil && (p.waits || depot.SameData(p.listed, m.job.Files) && (p.check || most > 0 && !n.Complete())) {
+	if n := m.node; n != nil && most > 0 && !n.Complete() && depot.SameData(p.listed, m.job.Files) {
 		if !n.Charge(int64(chunks), most) {
 			return p.refusal()
 		}
 		p.chunks += chunks
 		return p.uncounted(n.Sync())
 	}
-	if most > 0 && p.spent+p.tab.count()+int64(chunks) > most {
+	if most > 0 && p.spent()+p.tab.count()+int64(chunks) > most {
 		return p.refusal()
 	}
 	err := p.tab.charge(chunks)
@@ -123,49 +106,20 @@ func (p *payment) uncounted(err error) error {
 }
 
 func (p *payment) refusal() error {
-	past := fmt.Sprintf("the seal's %s would take this peer past its %d reads", p.part, p.terms.MaxReads)
-	if !p.check && !p.waits {
-		return fmt.Errorf("%s; %w", past, source.ErrCeiling)
-	}
-	if !p.check {
-		past = fmt.Sprintf("the wait for a seal has had its tenth of this peer's %d reads", p.terms.MaxReads)
-	} else if p.reserve != nil {
-		past = fmt.Sprintf("checks of the seal have had their half of what was left of this peer's %d reads", p.terms.MaxReads)
-	}
-	orElse := ""
-	if !p.terms.TrustMtime && !p.waits {
-		orElse = ", or add --trust-mtime if every change gets a new mtime"
-	}
-	return fmt.Errorf("%s, so %w; %w%s", past, errCannotCheck, source.ErrCeiling, orElse)
+	return fmt.Errorf("the seal's %s would take this peer past its %d reads; %w", p.part, p.terms.MaxReads, source.ErrCeiling)
 }
 
-// judge finds out whose night the read belongs to.
-func (p *payment) judge() {
-	if p.judged {
-		return
-	}
-	p.judged = true
+// spent is what an unfinished job on the same data has read. Any other job's reads are of another billing period.
+func (p *payment) spent() int64 {
 	out := p.out
 	if p.terms.LastOut != nil {
 		out = p.terms.LastOut()
 	}
-	var last depot.Night
 	past, err := depot.ReadPast(out)
-	if err == nil {
-		last = depot.NightOf(out, past.Job, past.Finished)
+	if err != nil || !depot.SameData(p.listed, past.Job.Files) || depot.NightOf(out, past.Job, past.Finished).Over {
+		return 0
 	}
-	same := err == nil && depot.SameData(p.listed, past.Job.Files)
-	switch {
-	case same && !last.Over:
-		p.spent = past.Reads
-	case p.tab.count() > 0:
-		p.check, p.waits = p.inVain && err == nil, p.inVain
-	default:
-		p.check = same && p.again && last.Seed == p.terms.Seed && last.Roster == cmp.Or(p.terms.Roster, last.Roster)
-	}
-	if p.check {
-		p.tab, p.spent = checksOf(p.out, last.Job), past.Reads
-	}
+	return past.Reads
 }
 
 // refund takes back what it can. In a store the count stays too high, which is the safe side.

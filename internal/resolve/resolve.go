@@ -1,4 +1,14 @@
 // Package resolve turns a listing, a seal and checksums into a job, and counts the reads that this takes.
+//
+// Look finds the release, and Resolve makes a job of it. Probe and SealWatch tell when to look again.
+//
+//	look.go       chooses how the release is found
+//	release.go    by a manifest alone
+//	fit.go        by the vault's listing, with the seal and checksums tried on that
+//	findseal.go   whether there is a seal; marker.go and fallback.go ask the like of markers and maintenance pages
+//	manifest.go   the operator's --seal and --checksums; elsewhere.go reads such a seal as if it were the vault's
+//	seal.go       reads each part of a seal once; meter.go and pending.go count those reads
+//	resolve.go    the job; faults.go and memory.go refuse some
 package resolve
 
 import (
@@ -29,7 +39,11 @@ type Terms struct {
 	Meter       *Meter        // through which it does so while a job runs
 	LastOut     func() string // where the last job is, if not at the output that is looked for
 	Roster      dataset.Hash  // the ID of the one in use, if that is known
-	// Checksums are hashes known from elsewhere, by file name. A single file's name is "".
+	// FaultsUnsaid means that the operator has not said what peers may do, so that Declaration holds only where hashes check every byte.
+	FaultsUnsaid bool
+	// Manifests names a seal and checksums that lie elsewhere. It may be nil.
+	Manifests *Manifests
+	// Checksums are hashes that are known beside those of Manifests, by file name. A single file's name is "".
 	Checksums map[string]dataset.Checksum
 	// SkipWeakChecksums is for a vault whose ETags or CRCs are not what they seem. Peers may differ in it.
 	SkipWeakChecksums bool
@@ -51,14 +65,19 @@ type Resolved struct {
 	Why   string // the reason for its rule
 	Reads int64  // chunks that were read before the job began, and that no store has counted
 
-	Meter       *Meter
-	tab, checks tab // keep Reads across a kill
-	Table       SealTable
-	Home        string // the output whose state folder outlasts the job
+	Meter *Meter
+	tab   tab // keeps Reads across a kill
+	Table SealTable
+	Home  string // the output whose state folder outlasts the job
 
 	VaultAhead time.Duration // as in Listing
 	SumsWaived bool          // Terms.SkipWeakChecksums
-	SumsGiven  bool          // there are Terms.Checksums
+	SumsGiven  bool          // there are checksums from the operator
+
+	// These are for Reading.
+	manifests *Manifests
+	sealFile  dataset.File
+	unpinned  bool
 }
 
 // Resolve turns what a Look for this output found into a job.
@@ -70,10 +89,10 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	if err != nil {
 		return Resolved{}, err
 	}
-	r := Resolved{Job: j, Why: why, tab: tabOf(out).forData(l.Data), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
-		SumsWaived: t.SkipWeakChecksums, SumsGiven: len(t.Checksums) > 0}
+	r := Resolved{Job: j, Why: why, tab: tabOf(out).forData(l.account), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
+		SumsWaived: t.SkipWeakChecksums, SumsGiven: len(l.checksums) > 0, manifests: t.Manifests, sealFile: l.SealFile, unpinned: l.unpinned}
 	if j.Rule == job.Direct && len(j.SealPages) > 0 {
-		if r.Table, err = (sealReader{source: src, chunkSize: t.ChunkSize, out: out, terms: t, tab: r.tab, listed: l.Files}).table(ctx, l.Seal); err != nil {
+		if r.Table, err = (sealReader{source: r.Reading(src), chunkSize: t.ChunkSize, out: out, terms: t, tab: r.tab, listed: l.Files}).table(ctx, l.Seal); err != nil {
 			return r, err
 		}
 		markers, roots := j.MarkerRoots()
@@ -81,8 +100,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 			r.Table = slices.Insert(r.Table, markers[n]*len(root), root[:]...)
 		}
 	}
-	r.checks = checksOf(out, j.ID)
-	r.Reads = r.tab.count() + r.checks.count()
+	r.Reads = r.tab.count()
 	return r, nil
 }
 
@@ -99,7 +117,11 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 	}
 	switch {
 	case rule == job.Seal:
-		spec.Files = append(spec.Files, l.Seal.Table)
+		table := l.Seal.Table
+		if t.Manifests.HasSeal() { // peers may have it from different places
+			table = l.Seal.PlacelessTable()
+		}
+		spec.Files = append(spec.Files, table)
 		fallthrough
 	case rule == job.Direct && l.Seal != nil:
 		spec.PieceChunks, spec.SealPages = l.Seal.PieceChunks, slices.Concat(l.Seal.Pages, l.Seal.MarkerRoots)
@@ -108,6 +130,8 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 		}
 	default:
 		if err := CheckUnsealed(l, t); err != nil {
+			return nil, "", err
+		} else if err := CheckFaults(l, t, len(roster.Peers)); err != nil {
 			return nil, "", err
 		}
 	}
@@ -131,8 +155,8 @@ var ErrUnfitSeal = errors.New("to go on all the same, add --skip-unfit-seal")
 
 // CheckUnsealed says why a listing will not do for a job that has no seal.
 func CheckUnsealed(l Listing, t Terms) error {
-	if l.misshapen != nil && !t.SkipUnfitSeal {
-		return fmt.Errorf("%w; %w", l.misshapen, ErrUnfitSeal)
+	if l.needsSeal != nil && !t.SkipUnfitSeal {
+		return fmt.Errorf("%w; %w", l.needsSeal, ErrUnfitSeal)
 	}
 	// A weak sum is no part of the version, so it does not help.
 	i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() && source.VersionIsMtime(f) })
@@ -142,7 +166,7 @@ func CheckUnsealed(l Listing, t Terms) error {
 	better := "give --checksums FILE with a line for each file, or have the publisher run 'mete seal'"
 	if l.Seal != nil {
 		better = fmt.Sprintf("leave out --rule %s, so that the seal is used", t.Rule)
-	} else if name := l.Files[i].Name; name != "" && len(t.Checksums) > 0 {
+	} else if name := l.Files[i].Name; name != "" && len(l.checksums) > 0 {
 		better = fmt.Sprintf("add a line for it, and for any other file that has none, to your copy of the --checksums list: in the tree, sha256sum %q >> COPY", name)
 	} else if name == "" {
 		better = "give --checksums FILE or --sha256 HEX, or have the publisher run 'mete seal'"

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,10 +25,15 @@ type sealReader struct {
 	terms     Terms
 	tab       tab
 	listed    []dataset.File // the data beside the seal
-	// reserve, if not nil, is for checks that nothing waits for. They leave half of the room that the first finds, for repairs and restarts.
-	reserve *int64
-	log     *slog.Logger
 }
+
+// What is read before a job begins, by the names under which it is kept.
+const (
+	trailerPart = "trailer"
+	listingPart = "listing"
+	tablePart   = "table"
+	markerPart  = "marker"
+)
 
 // unusableSuffix names the note of which version of a part was last read in vain.
 const unusableSuffix = "-unusable"
@@ -53,37 +57,27 @@ func (r Resolved) DropFormers() {
 	}
 }
 
-// unfitName is the note of which trailer a look last found unfit, and for which data.
-const unfitName = "unfit"
-
-func unfitNote(data, trailer dataset.Hash) []byte { return slices.Concat(data[:], trailer[:]) }
-
-// foundUnfit reports whether a look has found the kept trailer unfit for this data, or found none that it could keep.
-func (s sealReader) foundUnfit(kept []byte) bool {
-	var trailer dataset.Hash
-	if kept != nil {
-		trailer = sha256.Sum256(kept)
-	}
-	note, _ := store.ReadState(s.out, unfitName)
-	return bytes.Equal(note, unfitNote(s.tab.data, trailer))
-}
-
 type readAt = func(off int64, buf []byte) error
 
 // trailer returns the bytes for seal.Parse.
 func (s sealReader) trailer(ctx context.Context, f dataset.File) ([]byte, error) {
-	return s.once(ctx, "trailer", f, source.VersionIsMtime(f),
+	return s.once(ctx, trailerPart, f, source.VersionIsMtime(f),
 		func(read readAt, kept []byte) ([]byte, error) {
 			return seal.RereadTrailer(kept, f.Size, s.chunkSize, read)
 		},
 		func(b []byte) bool { _, err := seal.Parse(b); return err == nil })
 }
 
+// listing returns the bytes for seal.Trailer.Release.
+func (s sealReader) listing(ctx context.Context, f dataset.File, t *seal.Trailer) ([]byte, error) {
+	return s.once(ctx, listingPart, f, false, func(read readAt, _ []byte) ([]byte, error) { return t.ReadListing(f.Size, s.chunkSize, read) }, t.IsListing)
+}
+
 // marker returns the bytes of the nth file that was written after the seal. Only a second read can vouch for them.
 func (s sealReader) marker(ctx context.Context, n int, f dataset.File) ([]byte, error) {
-	name := "marker"
+	name := markerPart
 	if n > 0 {
-		name = fmt.Sprintf("marker-%d", n+1)
+		name = fmt.Sprintf("%s-%d", markerPart, n+1)
 	}
 	return s.once(ctx, name, f, source.VersionIsMtime(f), func(read readAt, _ []byte) ([]byte, error) {
 		return ReadAlike(f, read)
@@ -91,7 +85,7 @@ func (s sealReader) marker(ctx context.Context, n int, f dataset.File) ([]byte, 
 }
 
 func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error) {
-	b, err := s.once(ctx, "table", fit.Table, false, func(read readAt, _ []byte) ([]byte, error) {
+	b, err := s.once(ctx, tablePart, fit.Table, false, func(read readAt, _ []byte) ([]byte, error) {
 		b := make([]byte, fit.Table.Size)
 		return b, read(0, b)
 	}, func(b []byte) bool { return fit.Vouches(b, s.chunkSize) })
@@ -103,7 +97,7 @@ func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error)
 
 // once returns what fetch reads of this version of the seal, unless an earlier call has.
 // What is not sound is read a second time, in case a bit flipped on the way, and is never kept.
-// afresh is for a version that other bytes may have too. It has them read again; at the ceiling, a night that is under way goes by those that it has.
+// afresh is for a version that other bytes may have too. It has them read again.
 func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
 	labelled := func(b []byte) []byte { // so that neither another seal's bytes nor rotten ones are taken
 		label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, f.Object, f.Version, f.Size, b))
@@ -133,8 +127,8 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 		}
 	}
 	unusable, _ := store.ReadState(s.out, name+unusableSuffix)
-	paid := payment{sealReader: s, part: name, afresh: afresh, again: kept != nil || bytes.Equal(unusable, labelled(nil))}
-	paid.inVain = paid.again && name == "trailer" && (s.reserve != nil || s.foundUnfit(kept))
+	again := kept != nil || bytes.Equal(unusable, labelled(nil))
+	paid := payment{sealReader: s, part: name, check: again && name != tablePart && name != listingPart}
 	reader := source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: paid.refund,
 		Charge: func(_ context.Context, chunks int) error { return paid.charge(chunks) }}
 	read := func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) }
@@ -144,17 +138,12 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	}
 	good := err == nil && sound(b)
 	switch {
-	case errors.Is(err, source.ErrCeiling) && paid.waits && s.reserve == nil: // the look finds it unfit, as the last did
-		s.log.Warn("only a seal with a new ETag will be noticed", "why", err)
-		return kept, nil
-	case errors.Is(err, source.ErrCeiling) && (kept != nil && !paid.check && !paid.waits || paid.again && s.terms.TrustMtime || paid.check && !afresh && name == "trailer"):
-		return kept, nil
 	case good:
-		if paid.check && !bytes.Equal(b, kept) { // so a new night has begun
+		if paid.check && !bytes.Equal(b, kept) { // so it was the first read of a new version
 			_ = s.tab.charge(paid.chunks)
 		}
 		keep(b)
-	case err == nil && !paid.again:
+	case err == nil && !again:
 		_ = store.WriteState(s.out, name+unusableSuffix, labelled(nil))
 	}
 	return b, err
@@ -162,10 +151,10 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 
 // lastTrailer returns the trailer that was last kept, of whatever seal, and where it lies. It is nil if there is none.
 func (s sealReader) lastTrailer() (t *seal.Trailer, path string) {
-	if b, _ := store.ReadState(s.out, "trailer"); len(b) > sha256.Size {
+	if b, _ := store.ReadState(s.out, trailerPart); len(b) > sha256.Size {
 		t, _ = seal.Parse(b[sha256.Size:])
 	}
-	return t, filepath.Join(store.StateDir(s.out), "trailer")
+	return t, filepath.Join(store.StateDir(s.out), trailerPart)
 }
 
 // A SealTable is the hash of every piece, end to end. It is nil except under the direct

@@ -3,7 +3,6 @@ package resolve
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"time"
 
 	"mete/internal/dataset"
@@ -22,7 +21,7 @@ type SealWatch struct {
 	due time.Time
 	gap time.Duration
 
-	warned bool // that the ceiling allows no more checks
+	unused bool // the checksums name the release, so no seal matters
 }
 
 // InDoubt reports whether the seal can change with no sign of it in its ETag.
@@ -44,6 +43,9 @@ func (w *SealWatch) Prompted(ctx context.Context) bool {
 }
 
 func (w *SealWatch) changed(ctx context.Context, pay bool) bool {
+	if w.unused {
+		return false
+	}
 	now, _, err := w.reader.source.Seal(ctx)
 	if err != nil || now != w.file || !pay {
 		return err == nil && now != w.file
@@ -51,9 +53,6 @@ func (w *SealWatch) changed(ctx context.Context, pay bool) bool {
 	b, err := w.reader.trailer(ctx, now)
 	if err == nil {
 		_, err = seal.Parse(b)
-	} else if errors.Is(err, errCannotCheck) && !w.warned {
-		w.warned = true
-		w.reader.log.Warn("from now on only a change in the listing will be noticed", "why", err)
 	}
 	return err == nil && sha256.Sum256(b) != w.trailer
 }

@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,8 @@ const maxMarkerNames = 100
 // that came since, in order. A link that the seal does not carry shows the marker again, as a file of its own with the same version.
 func (t *Trailer) FitBefore(marker dataset.File, listed []dataset.File, file dataset.File, chunkSize int) (*Fit, []dataset.File) {
 	follow := t.Follower()
+	folders := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool { return !f.Mode.IsDir() })
+	listed = dataset.WithoutFolderModes(listed)
 	alike := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool {
 		return f.Name != marker.Name && (!f.Mode.IsRegular() || f.Version != marker.Version || f.Size != marker.Size || follow(f.Name) != f.Name)
 	})
@@ -33,6 +36,7 @@ func (t *Trailer) FitBefore(marker dataset.File, listed []dataset.File, file dat
 		if len(late) > maxMarkerNames {
 			break
 		} else if fit := t.fitWithout(late, listed, file, chunkSize); fit != nil {
+			fit.folders = folders
 			return fit, late
 		}
 	}
@@ -79,7 +83,15 @@ func (t *Trailer) fitWithout(late, listed []dataset.File, file dataset.File, chu
 
 // AddMarker completes a fit from FitBefore with the next of its files, and the bytes of that.
 func (f *Fit) AddMarker(marker dataset.File, data []byte, chunkSize int) (err error) {
-	if f.Files, err = dataset.Tree(append(slices.Clip(f.Files), marker)); len(data) > 0 {
+	if f.Files, err = dataset.Tree(append(slices.Clip(f.Files), marker)); err != nil {
+		return err
+	}
+	f.Files, err = withFolderModes(f.Files, func(_ int, name string) fs.FileMode {
+		sealed, _ := dataset.Find(f.Files, name)
+		listed, _ := dataset.Find(f.folders, name)
+		return cmp.Or(sealed.Mode.Perm(), listed.Mode)
+	})
+	if len(data) > 0 {
 		f.Markers = append(f.Markers, marker.Name)
 		f.MarkerChunks += dataset.CountChunks([]dataset.File{marker}, chunkSize)
 	}

@@ -1,16 +1,23 @@
 package seal
 
 import (
-	"crypto/sha256"
-	"slices"
+	"bytes"
 
 	"mete/internal/dataset"
 )
 
 // A Last is an earlier seal, from which a new one takes the hashes of unchanged files.
 type Last struct {
+	// Unchanged reports whether a file that has kept its name and size has kept its bytes. ParseLast sets it to go by the vault's word.
+	Unchanged func(was, is Entry) bool
+
 	pieceSize int
-	hashes    map[record][]byte
+	files     map[string]hashed
+}
+
+type hashed struct {
+	Entry
+	hashes []byte
 }
 
 // ParseLast checks and decodes the whole of a seal.
@@ -23,25 +30,56 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	at, size := t.index.Manifest, int64(len(b))
-	if at.Offset < 0 || at.Size < 0 || at.Offset > size || at.Size > size-at.Offset {
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, pieceSize: int(t.footer.PieceSize), files: map[string]hashed{}}
+	at, decode := t.index.Listing, collectListing
+	if at.Size == 0 {
+		at, decode = t.index.Records, importRecords
+	}
+	if at.Offset+at.Size > int64(len(b)) {
 		return nil, errDamaged
 	}
-	l := &Last{pieceSize: int(t.footer.PieceSize), hashes: map[record][]byte{}}
-	table, manifest := b[:at.Offset], b[at.Offset:][:at.Size]
-	var records []record
-	sum := sha256.Sum256(manifest)
-	if !slices.Equal(sum[:], at.SHA256) || !slices.Equal(hashPages(table, l.pieceSize), t.index.Pages) || unzip(manifest, &records) != nil {
+	table, listing := b[:at.Offset], b[at.Offset:][:at.Size]
+	if !at.holds(listing) || !bytes.Equal(hashPages(table, l.pieceSize), t.index.Pages) {
 		return nil, errDamaged
 	}
-	for _, r := range records {
-		pieces := (r.Size-1)/int64(l.pieceSize) + 1
-		if r.Size < 1 || pieces > int64(len(table)/hashSize) {
+	entries, err := decode(listing)
+	if err != nil {
+		return nil, errDamaged
+	}
+	for _, e := range entries {
+		if e.Size == 0 {
+			continue
+		}
+		pieces := (e.Size-1)/int64(l.pieceSize) + 1
+		if e.Size < 0 || pieces > int64(len(table)/hashSize) {
 			return nil, errDamaged
 		}
-		l.hashes[r], table = table[:pieces*hashSize], table[pieces*hashSize:]
+		l.files[e.Name], table = hashed{e, table[:pieces*hashSize]}, table[pieces*hashSize:]
 	}
 	return l, nil
+}
+
+func collectListing(b []byte) (entries []Entry, err error) {
+	for e, err := range decodeListing(bytes.NewReader(b)) {
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// importRecords reads what seals of 0790001 and 991d55c have in place of a listing: the files that have bytes, as gzipped JSON.
+func importRecords(b []byte) (entries []Entry, err error) {
+	var records []struct {
+		Name, Object, Version string
+		Size                  int64
+	}
+	err = unzip(b, &records)
+	for _, r := range records {
+		entries = append(entries, Entry{File: dataset.File{Name: r.Name, Size: r.Size, Object: r.Object, Version: r.Version}})
+	}
+	return entries, err
 }
 
 // PieceChunks returns the last seal's piece size, while that is within a factor of two of the
@@ -53,17 +91,13 @@ func (l *Last) PieceChunks(wanted, chunkSize int) int {
 	return wanted
 }
 
-// Forget has a file read again, and reports whether it would not have been.
-func (l *Last) Forget(f dataset.File) bool {
-	_, had := l.hashes[recordOf(f)]
-	delete(l.hashes, recordOf(f))
-	return had
-}
-
 // hashesOf returns nil unless the last seal has this version of a file, cut alike.
-func (l *Last) hashesOf(f dataset.File, pieceSize int) []byte {
+func (l *Last) hashesOf(e Entry, pieceSize int) []byte {
 	if l == nil || l.pieceSize != pieceSize {
 		return nil
 	}
-	return l.hashes[recordOf(f)]
+	if was, ok := l.files[e.Name]; ok && was.Size == e.Size && l.Unchanged(was.Entry, e) {
+		return was.hashes
+	}
+	return nil
 }

@@ -129,22 +129,6 @@ func TestSealFollowsItsObject(t *testing.T) {
 	}
 }
 
-func TestManifestSaysWhoseHashesAreWhere(t *testing.T) {
-	files := []dataset.File{{Name: "a", Size: 250, Version: "7"}, {Name: "b"}, {Name: "c", Size: 1, Version: "8"}}
-	seal, _ := sealOf(t, files, 50, 2)
-	trailer, err := Parse(trailerOf(seal))
-	if err != nil {
-		t.Fatal(err)
-	}
-	at := trailer.index.Manifest
-	manifest := seal[at.Offset:][:at.Size]
-	var records []record
-	if err := unzip(manifest, &records); err != nil || sha256.Sum256(manifest) != [32]byte(at.SHA256) ||
-		!slices.Equal(records, []record{{"a", 250, "", "7"}, {"c", 1, "", "8"}}) {
-		t.Errorf("the manifest has %v: %v", records, err)
-	}
-}
-
 func TestNotesCannotLeadOutOfTheTree(t *testing.T) {
 	for name, notes := range map[string]Notes{
 		"link with no target": {Links: map[string]string{"l": ""}},

@@ -23,7 +23,7 @@ import (
 	"mete/internal/store"
 )
 
-// No run gets as far as a store, as if each were killed. Each reads a damaged seal twice, since it may have been mended.
+// No run gets as far as a store, as if each were killed. Each reads a damaged seal twice, since it may have been mended, but only the first counts that.
 // The first to find it whole keeps it, though it is of other data.
 func TestTrailerReadsAreCountedAcrossRunsAndMadeOnce(t *testing.T) {
 	var whole bytes.Buffer
@@ -52,7 +52,7 @@ func TestTrailerReadsAreCountedAcrossRunsAndMadeOnce(t *testing.T) {
 	defer lock.Close()
 	terms := Terms{Declaration: job.Declaration{Byzantine: true, Risk: 1e-9}, ChunkSize: 1000}
 	roster := &fleet.Roster{Peers: []fleet.Peer{{Key: make(ed25519.PublicKey, ed25519.PublicKeySize)}}}
-	for run, reads := range []int64{2, 4, 5, 5, 5} {
+	for run, reads := range []int64{2, 2, 3, 3, 3} {
 		mended.Store(run >= 2)
 		listing, err := Look(t.Context(), src, terms, out, slog.New(slog.DiscardHandler))
 		if err != nil || listing.Seal != nil || len(listing.Warnings) != 1 {

@@ -21,9 +21,6 @@ func tabOf(out string) tab { return tab{out: out, name: tabName} }
 
 func (t tab) forData(data dataset.Hash) tab { return tab{t.out, t.name, data} }
 
-// checksOf returns the tab of a finished job, for the checks of its seal that are made while it does not run.
-func checksOf(out string, job dataset.Hash) tab { return tab{out, "checks", job} }
-
 // charge is durable when it returns. Where there is no state folder yet, it does nothing.
 func (t tab) charge(chunks int) error {
 	var marks []byte

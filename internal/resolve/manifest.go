@@ -1,0 +1,228 @@
+package resolve
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"mete/internal/dataset"
+	"mete/internal/source"
+)
+
+// Manifests says where the seal and the checksums are, if the operator has named them. Each is a
+// path or a URL, and is read again by every Look. A nil Manifests has neither.
+//
+// It keeps its connections between looks, and is safe for concurrent use. Its fields must not change once it is in use.
+type Manifests struct {
+	Seal, Checksums string
+	// ChecksumsAreWhole says that the release is exactly the files that Checksums names.
+	ChecksumsAreWhole bool
+	// Piped is the text of Checksums, if that is a pipe, which can be read only once.
+	Piped []byte
+	// Vault is the data's URL, and Access says how to reach it. Its credentials go to no other origin.
+	Vault  string
+	Access source.Options
+
+	opened sync.Map // of source.Source by a rangedURL, and of *source.Document by a wholeURL
+	hashed atomic.Pointer[hashedFile]
+}
+
+type (
+	rangedURL string
+	wholeURL  string
+)
+
+// maxDocument bounds a manifest that is fetched whole.
+const maxDocument = 256 << 20
+
+// IsURL reports whether a manifest's location is a URL, and not a path.
+func IsURL(location string) bool { return strings.Contains(location, "://") }
+
+// HasManifest reports whether the operator has named a seal or checksums, so that Probe has something to watch.
+func (t Terms) HasManifest() bool { return t.Manifests.HasSeal() || t.Manifests.hasChecksums() }
+
+// HasSeal reports whether the operator has named a seal. None is then looked for beside the data.
+func (m *Manifests) HasSeal() bool { return m != nil && m.Seal != "" }
+
+// NamesRelease reports whether the manifests say which files there are, so that a Look need not list the vault.
+// It still does for a seal of an earlier release, and under Terms.SkipUnfitSeal; Listing.Manifest tells.
+func (m *Manifests) NamesRelease() bool {
+	return m.HasSeal() || m.hasChecksums() && m.ChecksumsAreWhole
+}
+
+// Local reports whether Probe makes no request.
+func (m *Manifests) Local() bool { return m == nil || !IsURL(m.Seal) && !IsURL(m.Checksums) }
+
+func (m *Manifests) hasChecksums() bool { return m != nil && m.Checksums != "" }
+
+// openOnce returns what open made for a key, at the first call that succeeded.
+func openOnce[T any](m *Manifests, key any, open func() (T, error)) (T, error) {
+	known, ok := m.opened.Load(key)
+	if !ok {
+		made, err := open()
+		if err != nil {
+			return made, err
+		}
+		known, _ = m.opened.LoadOrStore(key, made)
+	}
+	return known.(T), nil
+}
+
+// fetch makes one attempt to read the whole of a manifest.
+func (m *Manifests) fetch(ctx context.Context, location string) ([]byte, error) {
+	if location == m.Checksums && m.Piped != nil {
+		return m.Piped, nil
+	} else if !IsURL(location) {
+		b, err := os.ReadFile(location)
+		return b, local(err)
+	}
+	document, err := openOnce(m, wholeURL(location), func() (*source.Document, error) { return source.NewDocument(ctx, location, m.Vault, m.Access) })
+	if err != nil {
+		return nil, final{err}
+	}
+	return document.Fetch(ctx, maxDocument)
+}
+
+// A final error is not the vault's, but source.Retry is to give up on it all the same.
+type final struct{ error }
+
+func (e final) Unwrap() []error { return []error{e.error, source.ErrInconsistent} }
+
+// local marks the error, if any, of reading a file on this machine.
+func local(err error) error {
+	if err == nil {
+		return nil
+	}
+	return final{err}
+}
+
+// readChecksums returns the terms' checksums, with those that the manifest has now.
+func (t Terms) readChecksums(ctx context.Context) (map[string]dataset.Checksum, error) {
+	m := t.Manifests
+	if !m.hasChecksums() {
+		return t.Checksums, nil
+	}
+	var text []byte
+	err := source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
+		text, err = m.fetch(ctx, m.Checksums)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("--checksums: %w", err)
+	}
+	sums, err := AddChecksums(t.Checksums, text, m.Vault)
+	if err != nil {
+		return nil, fmt.Errorf("--checksums %s: %w", shown(m.Checksums), err)
+	}
+	return sums, nil
+}
+
+// ErrOtherHash means that a single file has two hashes that differ.
+var ErrOtherHash = errors.New("--sha256 and --checksums give the file different hashes")
+
+// AddChecksums returns the known checksums with those of a list. If the URL is a single file's, its line also counts for the name "".
+func AddChecksums(known map[string]dataset.Checksum, list []byte, rawURL string) (map[string]dataset.Checksum, error) {
+	sums, err := source.ParseChecksums(bytes.NewReader(list))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(sums, known)
+	if name := fileIn(rawURL); name != "" && sums[name].Known() {
+		var agree bool
+		if sums[""], agree = known[""].And(sums[name]); !agree {
+			return nil, ErrOtherHash
+		}
+	}
+	return sums, nil
+}
+
+// fileIn returns the name of the single file at a URL, or "" for a tree.
+func fileIn(rawURL string) string {
+	where, isS3 := strings.CutPrefix(rawURL, "s3://") // whose key is not percent-encoded
+	if isS3 {
+		_, where, _ = strings.Cut(where, "/")
+	} else if u, err := url.Parse(rawURL); err == nil {
+		where = u.Path
+	} else {
+		return ""
+	}
+	_, name := path.Split(where)
+	return name
+}
+
+// shown returns a manifest's location without any secret in it.
+func shown(location string) string {
+	if IsURL(location) {
+		return source.Redact(location)
+	}
+	return location
+}
+
+// Probe returns a value that changes whenever the operator's seal or checksums do, and zero if there are none. Peers that have the same get the same.
+// For each it makes one attempt at one small request, and it reads none of the data.
+func Probe(ctx context.Context, t Terms) (dataset.Hash, error) {
+	if !t.HasManifest() {
+		return dataset.Hash{}, nil
+	}
+	m, h := t.Manifests, sha256.New()
+	if m.HasSeal() {
+		f, _, err := m.statSeal(ctx)
+		if err != nil {
+			return dataset.Hash{}, err
+		}
+		fmt.Fprintln(h, f.Size, f.Version)
+	}
+	if m.hasChecksums() {
+		sum, err := m.hashChecksums(ctx)
+		if err != nil {
+			return dataset.Hash{}, fmt.Errorf("--checksums: %w", err)
+		}
+		h.Write(sum[:])
+	}
+	return dataset.Hash(h.Sum(nil)), nil
+}
+
+// smallList is the most bytes of checksums that are worth reading from the disk at every Probe.
+const smallList = 1 << 20
+
+// A hashedFile is a local file as it was when it was last hashed.
+type hashedFile struct {
+	info fs.FileInfo
+	sum  dataset.Hash
+}
+
+func (m *Manifests) hashChecksums(ctx context.Context) (dataset.Hash, error) {
+	var info fs.FileInfo
+	if !IsURL(m.Checksums) {
+		info, _ = os.Stat(m.Checksums) // fetch gives the error
+	}
+	large := info != nil && info.Size() > smallList
+	if last := m.hashed.Load(); large && last != nil && os.SameFile(info, last.info) && info.Size() == last.info.Size() && info.ModTime().Equal(last.info.ModTime()) {
+		return last.sum, nil
+	}
+	text, err := m.fetch(ctx, m.Checksums)
+	sum := sha256.Sum256(text)
+	if err == nil && large {
+		m.hashed.Store(&hashedFile{info, sum})
+	}
+	return sum, err
+}
+
+// Serves reports whether the vault has a file of the release at its size. It takes one request, and reads no chunk.
+func Serves(ctx context.Context, src source.Source, f dataset.File) (bool, error) {
+	now, err := src.Stat(ctx, f.Name)
+	if source.Absent(err) {
+		return false, nil
+	}
+	return err == nil && now.Size == f.Size, err
+}

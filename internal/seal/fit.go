@@ -1,0 +1,137 @@
+package seal
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"mete/internal/dataset"
+)
+
+// A Fit is what a seal says of the data that it was made for.
+type Fit struct {
+	// Files are the vault's, as the seal's Notes amend them.
+	Files []dataset.File
+	// Whole says that the publisher's own folder was consulted for those notes.
+	Whole bool
+	// Table is the seal, cut down to its table.
+	Table       dataset.File
+	PieceChunks int
+	// Pages holds the SHA-256 of each piece of the table. An entry of the table
+	// may straddle two pages.
+	Pages []dataset.Hash
+	// Markers name those of Files that have bytes and are not in the table, in order. MarkerRoots are the hashes of their pieces.
+	Markers     []string
+	MarkerRoots []dataset.Hash
+	// MarkerChunks is how many of their chunks each peer reads for itself.
+	MarkerChunks int64
+
+	folders []dataset.File // as the vault lists them, for the modes that the seal lacks
+}
+
+// Fit checks that the seal, which the vault has as file, was made for these very
+// versions of the listed files, the hidden ones among them.
+func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (*Fit, error) {
+	files, err := t.index.Apply(listed)
+	if !t.madeFor(listed, files, file) {
+		return nil, errors.New("the seal was made for another version of the data; run 'mete seal' again")
+	} else if err != nil {
+		return nil, fmt.Errorf("the seal cannot be used: %w", err)
+	}
+	if lost := t.index.dangling(listed, files); len(lost) > 0 && !t.index.Offline { // earlier releases wrote such seals
+		return nil, fmt.Errorf("the seal makes a link of %q, which would not lead to all that the vault serves there; run 'mete seal' again", lost[0])
+	}
+	return t.fit(files, file, chunkSize)
+}
+
+// madeFor reports whether the vault lists what was sealed. amended is the listing with the seal's notes applied.
+func (t *Trailer) madeFor(listed, amended []dataset.File, file dataset.File) bool {
+	if t.index.Offline {
+		return t.footer.Versions == hashSizes(amended)
+	}
+	// Data and seal may move together. But if a redirect leads only the data
+	// elsewhere, equal versions mean nothing.
+	return t.footer.Versions == Versions(listed) && (bytes.Equal(t.index.Objects, hashObjects(listed)) || beside(listed, file))
+}
+
+// fit checks that the seal's table has a hash for each piece of the files.
+func (t *Trailer) fit(files []dataset.File, file dataset.File, chunkSize int) (*Fit, error) {
+	if err := t.CheckChunks(chunkSize); err != nil {
+		return nil, err
+	}
+	pieceSize := int(t.footer.PieceSize)
+	layout, err := dataset.NewLayout(files, chunkSize, pieceSize/chunkSize)
+	if err != nil {
+		return nil, errDamaged
+	}
+	fit := &Fit{Files: files, Whole: t.Whole(), Table: file, PieceChunks: layout.PieceChunks}
+	fit.Table.Size = int64(layout.Pieces()) * hashSize
+	if pages := (int(fit.Table.Size) + pieceSize - 1) / pieceSize; len(t.index.Pages) != pages*hashSize || fit.Table.Size > file.Size {
+		return nil, errDamaged
+	}
+	for page := range slices.Chunk(t.index.Pages, hashSize) {
+		fit.Pages = append(fit.Pages, dataset.Hash(page))
+	}
+	return fit, nil
+}
+
+// ErrChunkSize ends the error of CheckChunks.
+var ErrChunkSize = errors.New("give 'mete seal' and the peers the same --chunk-size")
+
+// CheckChunks says why the seal is of no use with this size of chunk, whatever version it is of.
+func (t *Trailer) CheckChunks(size int) error {
+	if int(t.footer.PieceSize)%size != 0 {
+		return fmt.Errorf("the seal's pieces of %d bytes are not whole chunks of %d; %w", t.footer.PieceSize, size, ErrChunkSize)
+	}
+	return nil
+}
+
+// Vouches reports whether these bytes are the seal's table.
+func (f *Fit) Vouches(table []byte, chunkSize int) bool {
+	pages := slices.Collect(slices.Chunk(table, f.PieceChunks*chunkSize))
+	return slices.EqualFunc(pages, f.Pages, func(page []byte, sum dataset.Hash) bool { return sha256.Sum256(page) == sum })
+}
+
+// beside reports whether each file's object is where the seal's would suggest.
+func beside(files []dataset.File, seal dataset.File) bool {
+	at := strings.LastIndex(seal.Object, Suffix)
+	if at < 0 {
+		return false
+	}
+	base, query := seal.Object[:at], seal.Object[at+len(Suffix):]
+	return !slices.ContainsFunc(files, func(f dataset.File) bool {
+		if f.Name == "" {
+			return f.Object != base+query
+		}
+		return f.Mode.IsRegular() && f.Object != strings.TrimSuffix(base+Suffix, TreeName)+f.Name+query
+	})
+}
+
+// Versions hashes what a vault says of its files, less their place in it and the modes of folders.
+func Versions(files []dataset.File) dataset.Hash {
+	h := sha256.New()
+	for _, f := range dataset.WithoutFolderModes(files) {
+		fmt.Fprintf(h, "%x %d %x %o %x\n", f.Name, f.Size, f.Version, uint32(f.Mode), f.Link)
+	}
+	return dataset.Hash(h.Sum(nil))
+}
+
+func hashObjects(files []dataset.File) []byte {
+	h := sha256.New()
+	for _, f := range dataset.WithoutFolderModes(files) {
+		fmt.Fprintf(h, "%x\n", f.Object)
+	}
+	return h.Sum(nil)
+}
+
+// hashSizes is Versions for a seal that was made without a vault.
+func hashSizes(files []dataset.File) dataset.Hash {
+	h := sha256.New()
+	for _, f := range files {
+		fmt.Fprintf(h, "%x %d %t\n", f.Name, f.Size, f.Mode.IsRegular())
+	}
+	return dataset.Hash(h.Sum(nil))
+}

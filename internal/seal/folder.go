@@ -1,0 +1,271 @@
+package seal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"mete/internal/dataset"
+)
+
+// A Folder is the publisher's own copy of the data: a tree, or a single file.
+type Folder struct {
+	root    string
+	options ScanOptions
+	seen    map[string]observation
+	// Files names the plain files of a tree, which the vault must have.
+	Files []string
+	// Skipped names what the seal does not carry: sockets, devices, and the links that ScanOptions has copied.
+	Skipped []string
+	// Outward names the links that are kept, though they may lead out of the tree.
+	Outward []string
+	// Unseen names the folders behind links that Notes did not search: they cannot be read, or lead in a circle.
+	Unseen []string
+
+	links   map[string]string
+	folders []string
+}
+
+// ScanOptions say what belongs to a release.
+type ScanOptions struct {
+	// CopyUnsafeLinks replaces each link that may leave the tree with what it leads to.
+	CopyUnsafeLinks bool
+	// Out is where the seal is to be written. That file is no part of the release, should it lie in the folder.
+	Out string
+}
+
+// Scan walks the publisher's copy at root. It reads no file.
+func Scan(root string, o ScanOptions) (*Folder, error) {
+	root, err := realPath(root)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{root: root, options: o, links: map[string]string{}, seen: map[string]observation{}}
+	out, _ := realPath(o.Out) // if it is not there, the walk does not meet it
+	return f, filepath.WalkDir(root, func(at string, e fs.DirEntry, err error) error {
+		name, _ := filepath.Rel(root, at)
+		if err != nil || name == TreeName || at == out && !e.IsDir() {
+			return err
+		}
+		info, err := e.Info()
+		if err != nil {
+			return err
+		}
+		f.seen[name] = observation{info.Mode(), info.Size(), info.ModTime().UnixNano()}
+		switch {
+		case name == "." && !e.IsDir() && !e.Type().IsRegular():
+			return fmt.Errorf("%s is neither a folder nor a plain file", at)
+		case name == ".":
+		case !dataset.ValidName(name):
+			return fmt.Errorf("%q is too long or is not UTF-8; rename it", at)
+		case e.IsDir():
+			f.folders = append(f.folders, name)
+		case e.Type().IsRegular():
+			f.Files = append(f.Files, name)
+		default:
+			if target, err := os.Readlink(at); err == nil && dataset.SafeLink(name, target) {
+				f.links[name] = target
+			} else if dataset.ValidLink(target) && !o.CopyUnsafeLinks {
+				f.links[name], f.Outward = target, append(f.Outward, name)
+			} else {
+				f.Skipped = append(f.Skipped, name)
+			}
+		}
+		return nil
+	})
+}
+
+// realPath returns the absolute path of a file, with no link in it.
+func realPath(name string) (string, error) {
+	if !filepath.IsAbs(name) {
+		dir, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		name = dir + "/" + name // Join would take "link/.." for "."
+	}
+	return filepath.EvalSymlinks(name)
+}
+
+// behind returns the files and the empty folders that each link leads to, named through the link as a web server names them.
+// It enters no folder that holds the way to it, since that has no end.
+func (f *Folder) behind(links []string) (files, folders map[string][]string) {
+	files, folders = map[string][]string{}, map[string][]string{}
+	var walk func(link, name, at string, way []string)
+	walk = func(link, name, at string, way []string) {
+		info, err := os.Stat(at)
+		if err == nil && info.Mode().IsRegular() {
+			files[link] = append(files[link], name)
+			return
+		} else if err == nil && !info.IsDir() || err != nil && !errors.Is(err, fs.ErrPermission) {
+			return // a socket, a device or a broken link
+		}
+		at, err = filepath.EvalSymlinks(at)
+		holds := func(dir string) bool { return strings.HasPrefix(dir+"/", strings.TrimSuffix(at, "/")+"/") }
+		if err != nil || !dataset.ValidName(name) || slices.ContainsFunc(way, holds) {
+			f.Unseen = append(f.Unseen, name)
+			return
+		}
+		entries, err := os.ReadDir(at)
+		if err != nil {
+			f.Unseen = append(f.Unseen, name)
+		} else if len(entries) == 0 {
+			folders[link] = append(folders[link], name)
+		}
+		for _, e := range entries {
+			walk(link, name+"/"+e.Name(), filepath.Join(at, e.Name()), append(way, at))
+		}
+	}
+	for _, link := range links {
+		at := filepath.Join(f.root, link)
+		walk(link, link, at, []string{filepath.Dir(at)})
+	}
+	return files, folders
+}
+
+// An Asker adds to a tree those of the names that the vault serves.
+type Asker func(tree []dataset.File, names []string) ([]dataset.File, error)
+
+// carry chooses the links and the empty folders of the notes. Any other link arrives as what the vault serves for it,
+// so the hidden files behind it are added to served.
+func (f *Folder) carry(served []dataset.File, ask Asker) (n Notes, _ []dataset.File, err error) {
+	n = Notes{Links: maps.Clone(f.links), Folders: slices.Clone(f.folders)}
+	for left := f.Skipped; ; {
+		files, folders := f.behind(left)
+		if served, err = ask(served, slices.Concat(slices.Collect(maps.Values(files))...)); err != nil {
+			return n, nil, err
+		}
+		for _, link := range left {
+			if has(served, link) || len(files[link]) == 0 { // or else the vault does not follow it
+				n.Folders = append(n.Folders, folders[link]...)
+			}
+		}
+		served = dataset.WithoutFolderModes(served)
+		n.Folders = slices.DeleteFunc(n.Folders, func(name string) bool { _, ok := dataset.Find(served, name); return ok })
+		amended, err := n.Apply(served)
+		if left = n.dangling(served, amended); err != nil || len(left) == 0 {
+			return n, served, err
+		}
+		for _, name := range left {
+			if !f.options.CopyUnsafeLinks {
+				return n, nil, fmt.Errorf("%s is not what the vault serves: the link %q leads to other files there", f.root, name)
+			}
+			delete(n.Links, name)
+		}
+	}
+}
+
+// Notes compares the folder with the vault. listed is the vault's listing, and served is that with those
+// of f.Files that it hid. It returns served with all the hidden files that the notes name.
+func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []dataset.File, error) {
+	n, served, err := f.carry(served, ask)
+	if err != nil {
+		return n, nil, err
+	}
+	for _, file := range served {
+		if _, ok := dataset.Find(listed, file.Name); !ok {
+			n.Hidden = append(n.Hidden, file.Name)
+		}
+	}
+	files, err := n.amend(served)
+	if err != nil {
+		return n, nil, err
+	}
+	for _, name := range foldersOf(files) {
+		var mode fs.FileMode // an empty folder that only the vault has keeps none
+		if info, err := os.Stat(filepath.Join(f.root, name)); err == nil && info.IsDir() {
+			mode = info.Mode().Perm()
+		}
+		n.FolderModes = append(n.FolderModes, mode)
+	}
+	unlisted := func(name string) bool { _, ok := dataset.Find(served, name); return !ok }
+	n.Folders, n.Modes = nil, make([]fs.FileMode, len(files))
+	for i, file := range files {
+		if file.Mode.IsDir() && unlisted(file.Name) {
+			n.Folders = append(n.Folders, file.Name)
+		}
+		if !file.Mode.IsRegular() {
+			continue
+		}
+		info, err := os.Stat(filepath.Join(f.root, file.Name))
+		if err == nil && (!info.Mode().IsRegular() || info.Size() != file.Size) {
+			err = errors.New("it is not the size that it is in the vault")
+		}
+		if err != nil {
+			return n, nil, fmt.Errorf("%s is not what the vault serves: %q: %w", f.root, file.Name, err)
+		}
+		n.Modes[i] = info.Mode().Perm()
+	}
+	return n, served, nil
+}
+
+// Stat describes a plain file of the folder, as a vault that follows links would.
+func (f *Folder) Stat(name string) (dataset.File, error) {
+	info, err := os.Stat(filepath.Join(f.root, name))
+	if err != nil {
+		return dataset.File{}, err
+	} else if !info.Mode().IsRegular() {
+		return dataset.File{}, fmt.Errorf("%s is no plain file", filepath.Join(f.root, name))
+	}
+	return dataset.File{Name: name, Size: info.Size()}, nil
+}
+
+// OfflineNotes is Notes where there is no vault to compare the folder with.
+func (f *Folder) OfflineNotes() (Notes, []dataset.File, error) {
+	if single, err := f.Stat(""); err == nil {
+		files := []dataset.File{single}
+		return f.Notes(files, files, func(files []dataset.File, _ []string) ([]dataset.File, error) { return files, nil })
+	}
+	add := func(tree []dataset.File, names []string) ([]dataset.File, error) {
+		for _, name := range names {
+			file, err := f.Stat(name)
+			if err != nil {
+				return nil, err
+			}
+			tree = append(tree, file)
+		}
+		return dataset.Tree(tree)
+	}
+	files, err := add(nil, f.Files)
+	if err != nil {
+		return Notes{}, nil, err
+	}
+	visible := slices.DeleteFunc(slices.Clone(files), func(f dataset.File) bool { return strings.Contains("/"+f.Name, "/.") })
+	return f.Notes(visible, files, add)
+}
+
+// Open returns the publisher's own bytes of a file.
+func (f *Folder) Open(name string) (*os.File, error) { return os.Open(filepath.Join(f.root, name)) }
+
+// modified returns the mtime of an entry. It is 0 for a nil Folder.
+func (f *Folder) modified(entry dataset.File) int64 {
+	if f == nil {
+		return 0
+	}
+	if seen, ok := f.seen[entry.Name]; ok && seen.mode.Type() == entry.Mode.Type() {
+		return seen.modified
+	} else if info, err := os.Stat(filepath.Join(f.root, entry.Name)); err == nil { // a single file, or one behind a link
+		return info.ModTime().UnixNano()
+	}
+	return 0
+}
+
+// An observation is what Scan saw of an entry.
+type observation struct {
+	mode           fs.FileMode
+	size, modified int64
+}
+
+// Changed walks the folder again, and reports whether any entry has come, gone or been written to since Scan.
+func (f *Folder) Changed() (bool, error) {
+	now, err := Scan(f.root, f.options)
+	if err != nil {
+		return false, err
+	}
+	return !maps.EqualFunc(f.seen, now.seen, func(a, b observation) bool { return a == b || a.mode.IsDir() && a.mode == b.mode }), nil
+}

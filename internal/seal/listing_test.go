@@ -1,0 +1,190 @@
+package seal
+
+import (
+	"bytes"
+	"compress/flate"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mete/internal/dataset"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// listingOf reads a seal as a peer that is given it does.
+func listingOf(t testing.TB, seal []byte) (*Trailer, []byte) {
+	trailer, err := Parse(trailerOf(seal))
+	must(t, err)
+	listing, _ := trailer.ReadListing(int64(len(seal)), 50, func(off int64, buf []byte) error { copy(buf, seal[off:]); return nil })
+	return trailer, listing
+}
+
+func sealOffline(t *testing.T, root string, o ScanOptions) []byte {
+	folder, err := Scan(root, o)
+	must(t, err)
+	s := Subject{Folder: folder, Offline: true, ChunkSize: 50, PieceChunks: 2}
+	s.Notes, s.Listed, err = folder.OfflineNotes()
+	must(t, err)
+	var b bytes.Buffer
+	must(t, Write(&b, s, func(f dataset.File) (io.ReadCloser, error) { return folder.Open(f.Name) }))
+	return b.Bytes()
+}
+
+func TestASealHoldsTheWholeListing(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	at := func(name string) string { return filepath.Join(root, name) }
+	written := time.Unix(1700000000, 123)
+	must(t, errors.Join(os.Mkdir(at("private"), 0o700), os.Mkdir(at("empty"), 0o700), os.Chmod(at("empty"), 0o750),
+		os.WriteFile(at("private/.key"), []byte("secret"), 0o600), os.Chtimes(at("private/.key"), written, written),
+		os.WriteFile(at("run"), make([]byte, 250), 0o700), os.Symlink("run", at("go")), os.Symlink("/no/such/python3", at("python"))))
+	seal := sealOffline(t, root, ScanOptions{})
+	trailer, listing := listingOf(t, seal)
+	var got []string
+	for e, err := range trailer.Entries(listing) {
+		must(t, err)
+		got = append(got, fmt.Sprintf("%s %v %d %s", e.Name, e.Mode, e.Size, e.Link))
+		if e.Modified == 0 || e.Name == "private/.key" && e.Modified != written.UnixNano() {
+			t.Errorf("%s has the mtime %d", e.Name, e.Modified)
+		}
+	}
+	want := []string{"empty drwxr-x--- 0 ", "go L--------- 0 run", "private drwx------ 0 ", "private/.key -rw------- 6 ",
+		"python L--------- 0 /no/such/python3", "run -rwx------ 250 "}
+	if !slices.Equal(got, want) {
+		t.Errorf("the listing has\n%s", strings.Join(got, "\n"))
+	}
+	release, err := trailer.Release(listing, 50)
+	if must(t, err); len(release.Files) != len(want) || !release.Vouches(seal[:release.Table.Size], 50) {
+		t.Errorf("the release is %+v", release)
+	}
+
+	// A web server shows a link as a copy, and has versions of its own.
+	served := []dataset.File{{Name: "empty", Mode: fs.ModeDir}, {Name: "go", Size: 250, Version: "1"}, {Name: "private/.key", Size: 6, Version: "2"}, {Name: "run", Size: 250, Version: "1"}}
+	if fit, _, err := read(t, seal, 50, served); err != nil || len(fit.Files) != len(want) {
+		t.Errorf("beside the data: %+v, %v", fit, err)
+	}
+	served[3].Size++
+	if _, _, err := read(t, seal, 50, served); err == nil {
+		t.Error("it fits a file of another size")
+	}
+}
+
+func TestAFileKeepsItsVersionWhileItKeepsItsBytes(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "data")
+	version := func(text string) string {
+		must(t, os.WriteFile(file, []byte(text), 0o644))
+		trailer, listing := listingOf(t, sealOffline(t, file, ScanOptions{}))
+		release, err := trailer.Release(listing, 50)
+		must(t, err)
+		return release.Files[0].Version
+	}
+	if a, b, c := version("one"), version("two"), version("one"); a == b || a != c {
+		t.Errorf("the versions are %s, %s and %s", a, b, c)
+	}
+}
+
+// testdata/991d55c.seal is that release's seal of tree, with the notes below.
+func TestASealOfAnEarlierReleaseFitsAndIsReused(t *testing.T) {
+	t.Parallel()
+	old, err := os.ReadFile("testdata/991d55c.seal")
+	must(t, err)
+	private := dataset.File{Name: "b", Mode: fs.ModeDir | 0o700} // which vaults did not list then
+	fit, _, err := read(t, old, 50, slices.Insert(slices.Clone(tree), 1, private))
+	if must(t, err); len(fit.Files) != 5 || fit.Files[0].Mode != 0o755 || fit.Files[1] != private || fit.Files[4].Link != "a" {
+		t.Errorf("the files are %+v", fit.Files)
+	}
+	s := Subject{Listed: tree, ChunkSize: 50, PieceChunks: 2, Notes: Notes{Links: map[string]string{"l": "a"}, Modes: []fs.FileMode{0o755, 0o644, 0o600, 0}}}
+	afresh := write(t, s)
+	s.Last, err = ParseLast(old)
+	must(t, err)
+	var reused bytes.Buffer
+	must(t, Write(&reused, s, func(f dataset.File) (io.ReadCloser, error) { return nil, fmt.Errorf("%s was read again", f.Name) }))
+	if !bytes.Equal(reused.Bytes(), afresh) {
+		t.Error("reuse made another seal")
+	}
+}
+
+func manyEntries(n int) func(func(Entry) bool) {
+	return func(yield func(Entry) bool) {
+		for i := range n {
+			name := fmt.Sprintf("shard-%04d/sample-%07d.json", i/1000, i)
+			f := dataset.File{Name: name, Object: "/ref/" + name, Mode: 0o644, Size: int64(i * 7919 % 100000), Version: contentVersion([]byte(name))}
+			if !yield(Entry{f, 17e17 + int64(i)*1e6 + int64(i*i%999983)}) {
+				return
+			}
+		}
+	}
+}
+
+func TestAListingIsCompact(t *testing.T) {
+	t.Parallel()
+	const n = 20000
+	b := encodeListing(manyEntries(n))
+	if got, err := collectListing(b); err != nil || !slices.Equal(got, slices.Collect(manyEntries(n))) || len(b) > 24*n {
+		t.Errorf("%d entries came back, from %d bytes: %v", len(got), len(b), err)
+	}
+}
+
+func BenchmarkAMillionEntries(b *testing.B) {
+	listing := encodeListing(manyEntries(1e6))
+	for b.Loop() {
+		for _, err := range decodeListing(bytes.NewReader(listing)) {
+			if err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	b.ReportMetric(float64(len(listing))/1e6, "bytes/entry")
+}
+
+// FuzzListing compresses each input and gives it its hash, to get past those checks.
+func FuzzListing(f *testing.F) {
+	for _, files := range [][]dataset.File{tree, {{Size: 5, Object: "/one"}}, {{Name: "d", Mode: fs.ModeDir | 0o700}, {Name: "d/l", Mode: fs.ModeSymlink, Link: "/etc"}, {Name: "e", Size: 1, Object: "/e?1", Dated: true}}} {
+		_, listing := listingOf(f, write(f, Subject{Listed: files, ChunkSize: 50, PieceChunks: 100}))
+		plain, _ := io.ReadAll(flate.NewReader(bytes.NewReader(listing)))
+		f.Add(plain)
+	}
+	f.Fuzz(func(t *testing.T, plain []byte) {
+		var listing bytes.Buffer
+		w, _ := flate.NewWriter(&listing, flate.NoCompression)
+		w.Write(plain)
+		w.Close()
+		entries, err := collectListing(listing.Bytes())
+		if err != nil {
+			return
+		}
+		// An object with a zero byte, or that long, is none that a vault could give.
+		if !slices.ContainsFunc(entries, func(e Entry) bool { return strings.Contains(e.Object, nameMark) || len(e.Object) >= maxText }) {
+			if again, err := collectListing(encodeListing(slices.Values(entries))); err != nil || !slices.Equal(again, entries) {
+				t.Fatalf("%+v came back as %+v: %v", entries, again, err)
+			}
+		}
+		sum := sha256.Sum256(listing.Bytes())
+		trailer := Trailer{footer{PieceSize: 5000}, index{Pages: sum[:], Listing: section{5000, int64(listing.Len()), sum[:]}}}
+		release, err := trailer.Release(listing.Bytes(), 50)
+		if err != nil {
+			return
+		}
+		for _, file := range release.Files {
+			single := len(release.Files) == 1 && file.Name == "" && file.Mode.IsRegular()
+			if !single && !dataset.ValidName(file.Name) || !file.Mode.IsDir() && dataset.HasBelow(release.Files, file.Name) {
+				t.Fatalf("accepted %+v", release.Files)
+			}
+		}
+	})
+}
