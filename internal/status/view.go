@@ -100,29 +100,29 @@ type Peer struct {
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 }
 
-func newView(roster *fleet.Roster, witnesses []peerRecord) *View {
-	v := &View{Peers: make([]Peer, len(witnesses))}
+func newView(roster *fleet.Roster, records []peerRecord) *View {
+	v := &View{Peers: make([]Peer, len(records))}
 	for i, p := range roster.Peers {
 		v.Peers[i] = Peer{Name: p.Name, Region: p.Region, Zone: p.Zone}
 	}
-	v.chooseJob(witnesses)
-	// A peer with another roster numbers the members differently, so its accusations cannot be read.
+	v.chooseJob(records)
+	// A job under another roster numbers the members differently, so its accusations cannot be read.
 	if v.Job != nil && v.Job.Roster == short(roster.ID()) {
-		v.countAccusations(witnesses)
+		v.countAccusations(records)
 	}
-	for i := range witnesses {
-		v.describe(&v.Peers[i], &witnesses[i])
+	for i := range records {
+		v.describe(&v.Peers[i], &records[i])
 	}
 	v.compareDigests()
 	v.findSlow()
-	v.sumUp(witnesses)
+	v.sumUp(records)
 	return v
 }
 
 // chooseJob takes the job from the peers that answer now. If none does, it uses the last reports of the rest.
-func (v *View) chooseJob(witnesses []peerRecord) {
+func (v *View) chooseJob(records []peerRecord) {
 	answering, all := map[Job]int{}, map[Job]int{}
-	for _, w := range witnesses {
+	for _, w := range records {
 		if !w.report.hasJob() {
 			continue
 		}
@@ -135,7 +135,7 @@ func (v *View) chooseJob(witnesses []peerRecord) {
 			v.Job = j
 		}
 	}
-	v.Agreed = v.Job != nil && all[*v.Job] > len(witnesses)/2
+	v.Agreed = v.Job != nil && all[*v.Job] > len(records)/2
 }
 
 func (v *View) onJob(w *peerRecord) bool { return w.report.hasJob() && w.report.Job == *v.Job }
@@ -146,9 +146,9 @@ func (v *View) Answered() bool { return v.Job != nil || v.States[Failed]+v.State
 func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.Liars }
 
 // countAccusations counts who accuses whom, and then again without the accusations that convicted peers made.
-func (v *View) countAccusations(witnesses []peerRecord) {
-	for i := range witnesses {
-		if w := &witnesses[i]; v.onJob(w) {
+func (v *View) countAccusations(records []peerRecord) {
+	for i := range records {
+		if w := &records[i]; v.onJob(w) {
 			w.report.Convicted.each(len(v.Peers), func(accused int) { v.Peers[accused].AccusedBy++ })
 		}
 	}
@@ -159,8 +159,8 @@ func (v *View) countAccusations(witnesses []peerRecord) {
 		}
 		p.AccusedBy = 0
 	}
-	for i := range witnesses {
-		w := &witnesses[i]
+	for i := range records {
+		w := &records[i]
 		if !v.onJob(w) || v.Peers[i].State == Convicted {
 			continue
 		}
@@ -255,7 +255,7 @@ func (v *View) findSlow() {
 	}
 }
 
-func (v *View) sumUp(witnesses []peerRecord) {
+func (v *View) sumUp(records []peerRecord) {
 	regions := map[string]*Group{}
 	var reads, credits, reused, moved []int64
 	var left []float64
@@ -269,8 +269,8 @@ func (v *View) sumUp(witnesses []peerRecord) {
 			left = append(left, p.Left)
 		}
 		if p.Counted {
-			reads, credits = append(reads, p.Reads), append(credits, witnesses[i].report.Credit)
-			reused, moved = append(reused, witnesses[i].report.Reused), append(moved, witnesses[i].report.Moved)
+			reads, credits = append(reads, p.Reads), append(credits, records[i].report.Credit)
+			reused, moved = append(reused, records[i].report.Reused), append(moved, records[i].report.Moved)
 			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
 			v.Reads.Direct += float64(v.Job.Chunks)
 		}

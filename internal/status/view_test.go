@@ -32,7 +32,7 @@ func newNight(peers, liars int) *night {
 	return n
 }
 
-func (n *night) witnesses() []peerRecord {
+func (n *night) records() []peerRecord {
 	all := make([]peerRecord, len(n.reports))
 	for i, r := range n.reports {
 		if r == nil {
@@ -44,7 +44,7 @@ func (n *night) witnesses() []peerRecord {
 	return all
 }
 
-func (n *night) view() *View { return newView(n.roster, n.witnesses()) }
+func (n *night) view() *View { return newView(n.roster, n.records()) }
 
 func (n *night) accuse(accused int, accusers ...int) {
 	for _, a := range accusers {
@@ -153,7 +153,7 @@ func TestPlacesInAnotherRosterNameNobody(t *testing.T) {
 func TestAPeerThatFinishesAndLeavesIsNotSilent(t *testing.T) {
 	n := newNight(4, 0)
 	n.reports[0].Done = true
-	all := n.witnesses()
+	all := n.records()
 	all[0].record(nil, io.EOF)
 	all[1].record(nil, io.EOF)
 	wantStates(t, newView(n.roster, all), Left, Silent, Working)

@@ -128,7 +128,7 @@ func (n *night) watcher(t *testing.T) *Watcher {
 func (n *night) show(w *Watcher) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.peers = n.witnesses()
+	w.peers = n.records()
 	for i := range w.peers {
 		w.peers[i].asked = time.Now()
 	}
