@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -44,12 +43,6 @@ func TestAGetThatWaitsGivesWay(t *testing.T) {
 			t.Errorf("%s has a wrong copy", name)
 		}
 	}
-}
-
-// offers reports whether p0 would give way.
-func (s *site) offers() bool {
-	_, err := os.Stat(filepath.Join(s.dir, "out/.p0.mete/offered"))
-	return err == nil
 }
 
 // To give up on a run that is slow to stop would leave the output with neither.

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -125,32 +124,6 @@ func TestALyingNudgeCostsOneRequest(t *testing.T) {
 	sum, _ := treeSum(filepath.Join(s.dir, "out/p0/current"))
 	if got := asked.Load() - before; got != 1 || sum != first || bytes.Count(s.peers["p0"].output(), []byte(`"event":"start"`)) != 1 {
 		t.Errorf("%d requests, and:\n%s", got, s.peers["p0"].output())
-	}
-}
-
-// The tree changes with every listing.
-func TestALongUploadIsListedLessAndLess(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.put("a", 1, "")
-	var uploading atomic.Bool
-	var walks atomic.Int64
-	uploading.Store(true)
-	v := startVault(s, s.data, vault.Config{}, func(h http.Handler) http.Handler {
-		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/" && uploading.Load() {
-				s.put(fmt.Sprint("part", walks.Add(1)), 1, "")
-			}
-			h.ServeHTTP(w, r)
-		})
-	})
-	defer v.stop()
-	s.startAgents(s.names, v, "--every", "100ms", "--settle", "50ms")
-	s.peers["p0"].await(t, `(?s)for=50ms.*for=100ms.*for=200ms.*for=400ms.*for=800ms.*for=800ms`, 1)
-	uploading.Store(false)
-	s.reach(s.names)
-	if waits := strings.Count(string(s.peers["p0"].output()), "waiting for it to settle"); walks.Load() > 2*int64(waits) {
-		t.Errorf("%d walks for %d waits", walks.Load(), waits)
 	}
 }
 

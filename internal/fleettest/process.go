@@ -2,12 +2,14 @@ package fleettest
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"regexp"
 	"strings"
 	"sync"
 
 	"mete/internal/cli"
+	"mete/internal/event"
 )
 
 // A Process is one run of mete's command line.
@@ -72,6 +74,17 @@ func (p *Process) Exited() bool {
 
 // Output returns the events and log lines so far, interleaved.
 func (p *Process) Output() string { return p.output.String() }
+
+// Events returns the events of one kind so far.
+func (p *Process) Events(kind event.Kind) (events []event.Event) {
+	for line := range strings.Lines(p.Output()) {
+		var e event.Event
+		if json.Unmarshal([]byte(line), &e) == nil && e.Event == kind {
+			events = append(events, e)
+		}
+	}
+	return events
+}
 
 // Count returns how often a regular expression matches the output so far.
 func (p *Process) Count(pattern string) int {

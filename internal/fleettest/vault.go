@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/vault"
@@ -117,4 +118,26 @@ func (v *Vault) TakeBill() Bill {
 	bill := v.bill
 	v.bill = Bill{ByReader: map[string]int{}, ByFile: map[string]int{}}
 	return bill
+}
+
+// HoldAfter lets so many more range requests through, and makes the rest wait until resume. Those
+// are then refused, so that one whose reader has gone is not billed. It replaces the Interceptor.
+func (v *Vault) HoldAfter(requests int64) (resume func()) {
+	var seen atomic.Int64
+	released := make(chan struct{})
+	v.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		if r.Header.Get("Range") == "" || seen.Add(1) <= requests {
+			vault.ServeHTTP(w, r)
+			return
+		}
+		select {
+		case <-released:
+		case <-r.Context().Done():
+		}
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	return func() {
+		v.Intercept(nil)
+		close(released)
+	}
 }
