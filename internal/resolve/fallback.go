@@ -90,7 +90,7 @@ var errMovedOn = errors.New("what may have been a maintenance page is no longer 
 // so it outlasts a failure only if f is suspect, and only while f is served.
 func askStranger(ctx context.Context, src source.Source, f dataset.File, suspect bool) (other dataset.File, err error) {
 	if !suspect {
-		return statNext(ctx, src, source.Stranger)
+		return source.FollowUp(ctx, func() (dataset.File, error) { return src.Stat(ctx, source.Stranger) })
 	}
 	_ = source.Retry(ctx, source.OnRetry(ctx), func() error { // it ends with err or ctx
 		other, err = source.Insist(ctx, func() (other dataset.File, err error) {

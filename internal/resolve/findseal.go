@@ -65,7 +65,10 @@ type sealProbe struct {
 // Seal tells an outage from a vault that fails on this name, by asking for the data after every second failure.
 // After each would not do, as a throttle may refuse whatever follows an answer.
 func (p *sealProbe) Seal(ctx context.Context) (dataset.File, bool, error) {
-	f, err := sealNext(ctx, p.Source)
+	f, err := source.FollowUp(ctx, func() (dataset.File, error) {
+		f, _, err := p.Source.Seal(ctx)
+		return f, err
+	})
 	if err == nil || source.Fatal(err) || len(p.pages) == 0 {
 		p.failures = 0
 		return f, err == nil && f.Seal, err

@@ -230,14 +230,14 @@ func list(ctx context.Context, vault source.Source) (listed source.Listing, err 
 	return listed, err
 }
 
-// statNext is Stat, right after another request.
+// statNext is Stat, for a step that cannot do without the answer.
 func statNext(ctx context.Context, src source.Source, name string) (dataset.File, error) {
-	return source.FollowUp(ctx, func() (dataset.File, error) { return src.Stat(ctx, name) })
+	return source.Insist(ctx, func() (dataset.File, error) { return src.Stat(ctx, name) })
 }
 
-// sealNext is Seal, right after another request.
+// sealNext is Seal, for a step that cannot do without the answer.
 func sealNext(ctx context.Context, src source.Source) (dataset.File, error) {
-	return source.FollowUp(ctx, func() (dataset.File, error) {
+	return source.Insist(ctx, func() (dataset.File, error) {
 		f, _, err := src.Seal(ctx)
 		return f, err
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"mete/internal/depot"
 	"mete/internal/job"
@@ -14,6 +15,9 @@ import (
 
 // A Meter joins the looks of one process to the node that it is running, if any. A nil one joins nothing.
 type Meter struct {
+	// Bytes counts what looks have read from the vault, checks included. The node resets it when it reports them.
+	Bytes atomic.Int64
+
 	mu        sync.Mutex
 	node      Account
 	job       *job.Job // that node runs
@@ -64,9 +68,14 @@ type payment struct {
 	onTab  int // and those of them that can be refunded there
 }
 
+// billed reports whether the part lies in the vault.
+func (p *payment) billed() bool {
+	return p.terms.Manifests.sealIsBilled() || strings.HasPrefix(p.part, markerPart)
+}
+
 // charge counts a read, durably, before it is made.
 func (p *payment) charge(chunks int) error {
-	if !p.terms.Manifests.sealIsBilled() && !strings.HasPrefix(p.part, markerPart) {
+	if !p.billed() {
 		return nil
 	} else if p.check {
 		p.chunks += chunks

@@ -131,6 +131,9 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	paid := payment{sealReader: s, part: name, check: again && name != tablePart && name != listingPart}
 	reader := source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: paid.refund,
 		Charge: func(_ context.Context, chunks int) error { return paid.charge(chunks) }}
+	if m := s.terms.Meter; m != nil && paid.billed() {
+		reader.Bytes = &m.Bytes
+	}
 	read := func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) }
 	b, err := fetch(read, kept)
 	if err == nil && !sound(b) {
