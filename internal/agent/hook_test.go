@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/node"
 	"mete/internal/store"
 )
 
@@ -61,13 +61,13 @@ func TestAHooksFilesAreDurableBeforeItsSuccessIs(t *testing.T) {
 	must(err)
 	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: []dataset.File{{Name: "g/a", Version: "1"}}})
 	must(err)
-	s, v := &shelf{dir: dir}, place(nil, j)
-	st, _, err := node.OpenStore(s.path(v), j, store.Policy{})
+	s, v := &versions{dir: dir}, place(nil, j)
+	st, _, err := depot.OpenStore(s.path(v), j, store.Policy{})
 	must(err)
 	must(st.Publish())
 	must(st.Close())
 
-	h := &hook{command: `cd "$1" && mkdir -p idx && touch idx/i g/a.fai && ln -sf nowhere idx/link`, shelf: s, log: slog.New(slog.DiscardHandler)}
+	h := &hook{command: `cd "$1" && mkdir -p idx && touch idx/i g/a.fai && ln -sf nowhere idx/link`, versions: s, log: slog.New(slog.DiscardHandler)}
 	h.disk = watchedDisk{store.OS, func(string) error { return syscall.EIO }}
 	if err := h.run(t.Context(), v); err == nil || h.last().in == v {
 		t.Fatal("the hook has succeeded, though the disk could not save its files")

@@ -12,7 +12,7 @@ import (
 func TestALinkInThePlaceOfVersionsIsFollowedOnlyIfItIsTheOperators(t *testing.T) {
 	v := version{1, "0123456789ab", "01234567"}
 	// writes reports whether a sync would write where the link leads.
-	writes := func(s *shelf, elsewhere string) bool {
+	writes := func(s *versions, elsewhere string) bool {
 		if lock, err := store.Lock(nil, s.path(v)); err == nil {
 			lock.Close()
 		}
@@ -26,8 +26,8 @@ func TestALinkInThePlaceOfVersionsIsFollowedOnlyIfItIsTheOperators(t *testing.T)
 		}
 		return elsewhere
 	}
-	open := func(t *testing.T, dir string) *shelf {
-		s, err := openShelf(dir)
+	open := func(t *testing.T, dir string) *versions {
+		s, err := openVersions(dir)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -46,7 +46,7 @@ func TestALinkInThePlaceOfVersionsIsFollowedOnlyIfItIsTheOperators(t *testing.T)
 		if os.Lchown(filepath.Join(dir, versionsDir), os.Geteuid()+1, -1) != nil {
 			t.Skip("only root can give a link away")
 		}
-		if _, err := openShelf(dir); err == nil {
+		if _, err := openVersions(dir); err == nil {
 			t.Error("it was accepted")
 		}
 	})

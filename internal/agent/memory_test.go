@@ -14,9 +14,11 @@ import (
 	"time"
 	"weak"
 
+	"mete/internal/event"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/node"
+	"mete/internal/resolve"
 	"mete/internal/source"
 	"mete/internal/vault"
 )
@@ -53,8 +55,8 @@ func TestAnAgentKeepsNoPastNightInMemory(t *testing.T) {
 	started, switched := make(chan weak.Pointer[node.Node], 100), make(chan struct{}, 100)
 	defer background(t.Context(), func(ctx context.Context) {
 		err := Run(ctx, Config{Dir: filepath.Join(dir, "out"), Every: 20 * time.Millisecond, Keep: 2, Log: slog.New(slog.DiscardHandler),
-			Load: func(context.Context) (node.Config, node.Terms, error) {
-				return peer, node.Terms{ChunkSize: 1000, Declaration: job.Declaration{Risk: 1e-9}}, nil
+			Load: func(context.Context) (node.Config, resolve.Terms, error) {
+				return peer, resolve.Terms{ChunkSize: 1000, Declaration: job.Declaration{Risk: 1e-9}}, nil
 			},
 			Roster: func() (*fleet.Roster, error) { return peer.Roster, nil },
 			Start: func(cfg node.Config) (*node.Node, func(), error) {
@@ -62,8 +64,8 @@ func TestAnAgentKeepsNoPastNightInMemory(t *testing.T) {
 				started <- weak.Make(n)
 				return n, func() {}, err
 			},
-			Report: func(e node.Event) {
-				if e.Event == "switched" {
+			Report: func(e event.Event) {
+				if e.Event == event.Switched {
 					switched <- struct{}{}
 				}
 			}})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"mete/internal/backoff"
 	"mete/internal/store"
 )
 
@@ -48,8 +49,8 @@ func homeDir() string {
 }
 
 // noteFolderDisk records the mount point that the agent's folder lies beneath now.
-func (s *shelf) noteFolderDisk() error {
-	note, disk := folderDiskNote(s.dir), mountPoint(filepath.Dir(s.pin.Name))
+func (s *versions) noteFolderDisk() error {
+	note, disk := folderDiskNote(s.dir), store.MountPoint(filepath.Dir(s.pin.Name))
 	noted, _ := os.ReadFile(note)
 	switch {
 	case string(noted) == disk || s.check() != nil: // the disk may have gone just now
@@ -69,10 +70,10 @@ func (s *shelf) noteFolderDisk() error {
 // checkFolderDisk returns errAway if the disk that an agent's folder was last on is not mounted. It writes nothing.
 func checkFolderDisk(dir string) error {
 	dir, _ = filepath.Abs(dir) // whatever is wrong with the path is said when the folder is opened
-	s, note := shelf{dir: dir}, folderDiskNote(dir)
+	s, note := versions{dir: dir}, folderDiskNote(dir)
 	located, _ := store.Locate(s.locked())
 	noted, _ := os.ReadFile(note)
-	if disk := string(noted); disk != "" && within(located, disk) && !within(mountPoint(located), disk) && s.current() == (version{}) {
+	if disk := string(noted); disk != "" && within(located, disk) && !within(store.MountPoint(located), disk) && s.current() == (version{}) {
 		return fmt.Errorf("%s is %w, so if %s is gone for good, remove %s", dir, errAway, disk, note)
 	}
 	return nil
@@ -81,9 +82,106 @@ func checkFolderDisk(dir string) error {
 // awaitDisk reports whether the disk of the agent's folder was there before ctx ended.
 func (a *agent) awaitDisk(ctx context.Context) bool {
 	for err := checkFolderDisk(a.Dir); err != nil; err = checkFolderDisk(a.Dir) {
-		if a.complain(err); !sleep(ctx, min(a.Every, time.Second)) {
+		if a.complain(err); backoff.Sleep(ctx, min(a.Every, time.Second)) != nil {
 			return false
 		}
 	}
 	return true
+}
+
+// errAway keeps the data from being fetched again onto whatever lies beneath a mount point.
+var errAway = errors.New("away, as if its disk were unmounted; waiting for it")
+
+// errMoved ends a sync, so that the next is made where the operator's links lead now.
+var errMoved = errors.New("has moved; going on in its new place")
+
+// diskNote names the mount point of the versions, if the folder lies on another disk, and so keeps this while that one is away.
+const diskNote = "disk"
+
+// recallDisk finds the mount point of the versions at the agent's start. If their disk is away, that is the one on record.
+func (s *versions) recallDisk() {
+	s.disk = store.MountPoint(s.pin.Target)
+	if last := s.notedDisk(); within(s.pin.Target, last) && within(last, s.disk) && s.current() != (version{}) {
+		s.disk = last
+	}
+}
+
+func (s *versions) notedDisk() string {
+	note, _, _ := store.ReadNote(s.locked(), diskNote)
+	return string(note)
+}
+
+// noteDisk records the mount points. It may fail in silence: the next start then takes a disk that is away for an empty one.
+func (s *versions) noteDisk() {
+	_ = s.noteFolderDisk()
+	disk := s.disk
+	if within(filepath.Dir(s.pin.Name), disk) {
+		disk = ""
+	}
+	if disk != s.notedDisk() {
+		_ = store.WriteNote(s.locked(), diskNote, []byte(disk))
+	}
+}
+
+// within reports whether a path is a folder, or lies beneath it.
+func within(path, folder string) bool {
+	rest, err := filepath.Rel(folder, path)
+	return err == nil && filepath.IsLocal(rest)
+}
+
+// unmounted reports whether the disk of the versions has gone, and the one in use with it. That may be another disk than the folder's.
+func (s *versions) unmounted() bool {
+	if s.disk == filepath.Dir(s.disk) {
+		return false
+	}
+	info, err := store.OS.Stat(s.disk)
+	return (err == nil && !info.Mount || store.Missing(err)) && gone(s.path(s.current()))
+}
+
+// check says why the folder is not where it was when it was last joined, if it is not.
+func (s *versions) check() error {
+	switch {
+	case s.unlocked() && s.current() == (version{}): // with its link there, only its state has been deleted, or the disk is back as another device
+		return fmt.Errorf("%s is %w, so restart the agent if it is gone for good", s.dir, errAway)
+	case s.pin.Moved():
+		return fmt.Errorf("%s %w", s.dir, errMoved)
+	case s.unmounted():
+		return fmt.Errorf("%s is %w, so if %s is gone for good, remove the link %s and restart the agent", s.pin.Target, errAway, s.disk, filepath.Join(s.dir, Current))
+	case s.pin.Turned():
+		return fmt.Errorf("%s no longer leads to %s; put it back, or restart the agent to use it as it is", s.locked(), s.pin.Target)
+	}
+	return nil
+}
+
+// unlocked reports whether the folder is no longer the one that was locked.
+func (s *versions) unlocked() bool {
+	now, err := os.Lstat(store.StateDir(s.locked()))
+	return err != nil || !os.SameFile(now, s.state)
+}
+
+// rejoin fails while the folder is away, and takes it up again if it has moved, or come back as another.
+func (s *versions) rejoin() error {
+	disk := store.MountPoint(s.pin.Target) // before the check, which an unmount could follow
+	if err := s.check(); errors.Is(err, errMoved) {
+		pin, err := store.Pin(s.locked())
+		if err != nil {
+			return err
+		}
+		s.pin.Release()
+		s.pin, disk = pin, store.MountPoint(pin.Target)
+	} else if err != nil {
+		return err
+	}
+	if s.disk = disk; !s.unlocked() {
+		return nil
+	}
+	s.lock.Close() // first, as it may be the very same file
+	lock, err := store.Lock(nil, s.locked())
+	if err != nil {
+		s.state = nil
+		return err
+	}
+	s.lock = lock
+	s.state, _ = os.Lstat(store.StateDir(s.locked()))
+	return nil
 }

@@ -1,33 +1,51 @@
 package agent
 
 import (
-	"math/rand/v2"
+	"context"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/dataset"
-	"mete/internal/node"
+	"mete/internal/resolve"
+	"mete/internal/runner"
 	"mete/internal/source"
 )
 
-// A sealCheck is for a seal whose sign may stay the same though a listing would not: one that was
-// refused or damaged, or whose successor may have its ETag. It is zero for any other.
+// A sealCheck watches a seal that may change with no sign of it in its ETag: one that was refused or damaged, or whose ETag is only an mtime.
 type sealCheck struct {
-	watch *node.SealWatch
-	due   time.Time
-	gap   backoff
+	strangers chan struct{} // prompts a check
+	changed   chan struct{}
+	stop      func()
 }
 
-// doubtSeal starts the checks that a new listing's seal needs. sign is the seal's page.
-func (a *agent) doubtSeal(l node.Listing, sign source.Page) {
+// startSealCheck starts one, if a new listing's seal needs it. sign is the seal's page.
+func (a *agent) startSealCheck(ctx context.Context, l resolve.Listing, sign source.Page) {
 	missed := !l.SealFile.Seal && sign.Sum != dataset.Hash{}
 	if !missed && !l.SealWatch.InDoubt() {
 		return
 	}
-	a.sealCheck = sealCheck{watch: l.SealWatch, gap: backoff(a.Every)}
+	gap, longest := a.Every, a.longestSealGap()
 	if l.Seal != nil { // nothing waits for another
-		a.sealCheck.gap = backoff(a.longestSealGap()/2 + rand.N(a.longestSealGap()/2))
+		gap = backoff.Jitter(longest)
 	}
-	a.putOffSealCheck()
+	c := &sealCheck{strangers: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	watcher := runner.SealWatcher{Strangers: c.strangers, Routine: func() (wait time.Duration) {
+		wait, gap = gap, backoff.Doubled(gap, longest, 1)
+		return wait
+	}}
+	c.stop = background(ctx, func(ctx context.Context) {
+		if watcher.Wait(ctx, l.SealWatch) {
+			poke(c.changed)
+		}
+	})
+	a.sealCheck = c
+}
+
+func (a *agent) stopSealCheck() {
+	if a.sealCheck != nil {
+		a.sealCheck.stop()
+		a.sealCheck = nil
+	}
 }
 
 // longestSealGap grows with the fleet, as a check is billed, and the first agent to find a new seal prompts the others.
@@ -38,18 +56,8 @@ func (a *agent) longestSealGap() time.Duration {
 // maxGap keeps a very slow pace from overflowing.
 const maxGap = 365 * 24 * time.Hour
 
-func (a *agent) putOffSealCheck() {
-	a.sealCheck.due = time.Now().Add(a.sealCheck.gap.next(a.Every, a.longestSealGap()))
-}
-
-// resealed brings on a look, which starts the checks anew.
-func (a *agent) resealed() {
-	a.sealCheck = sealCheck{}
-	a.raise(&a.signAlarm)
-}
-
 // billed has the reads of a seal count with those of the version that was begun last.
-func (s *shelf) billed(t node.Terms) node.Terms {
+func (s *versions) billed(t resolve.Terms) resolve.Terms {
 	t.LastOut = func() string { return s.path(s.latest()) }
 	return t
 }

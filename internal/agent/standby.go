@@ -19,13 +19,13 @@ import (
 // standbyNote marks a finished version that Current has never led to.
 const standbyNote = "standby"
 
-func (s *shelf) hasNote(v version, name string) bool {
+func (s *versions) hasNote(v version, name string) bool {
 	note, _, _ := store.ReadNote(s.path(v), name)
 	return note != nil
 }
 
 // finish records the digest of v, whose job is done, and returns the version that Current is to lead to.
-func (s *shelf) finish(ctx context.Context, v version, digest string, log *slog.Logger) (version, error) {
+func (s *versions) finish(ctx context.Context, v version, digest string, log *slog.Logger) (version, error) {
 	inUse, wasStandby := s.current(), s.hasNote(v, standbyNote)
 	neverShown := inUse != v && (wasStandby || !s.hasNote(v, digestNote))
 	standby := neverShown && inUse.data == v.data && s.digest(ctx, inUse) == digest && s.intact(ctx, inUse)
@@ -50,11 +50,42 @@ func (s *shelf) finish(ctx context.Context, v version, digest string, log *slog.
 }
 
 // intact reads a finished version from the disk, and reports whether it is as on record.
-func (s *shelf) intact(ctx context.Context, v version) bool {
+func (s *versions) intact(ctx context.Context, v version) bool {
 	r, err := replica.Open(s.path(v))
 	if err != nil || !r.Published {
 		return false
 	}
 	damage, _, err := r.Verify(ctx)
 	return err == nil && len(damage) == 0
+}
+
+// digestNote is written beside a version before it is switched to.
+const digestNote = "digest"
+
+// alike reports whether two finished versions hold the same data. Their listings cannot tell
+// that alone, since a file may change under its old ETag. In doubt, they differ.
+func (s *versions) alike(ctx context.Context, a, b version) bool {
+	if a == b || a.data != b.data {
+		return a == b
+	}
+	digest := s.digest(ctx, a)
+	return digest != "" && digest == s.digest(ctx, b)
+}
+
+// digest returns that of a finished version, or "" if it can't be had.
+// A version with no note, such as one of an earlier release, is read once.
+func (s *versions) digest(ctx context.Context, v version) string {
+	if note, _, _ := store.ReadNote(s.path(v), digestNote); note != nil {
+		return string(note)
+	}
+	r, err := replica.Open(s.path(v))
+	if err != nil || !r.Published {
+		return ""
+	}
+	_, sum, err := r.Verify(ctx)
+	if err != nil {
+		return ""
+	}
+	_ = store.WriteNote(s.path(v), digestNote, []byte(sum.String())) // or else it is read again
+	return sum.String()
 }

@@ -58,7 +58,9 @@ func (r *Runner) Run(ctx context.Context) error {
 		if err == nil || ctx.Err() != nil || !t.again {
 			return err
 		}
-		r.Peer.Log.Warn(err.Error())
+		if errors.Is(err, replica.ErrRoomMade) || errors.Is(err, node.ErrNewSums) { // the target explains its own remedies
+			r.Peer.Log.Warn(err.Error())
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/node"
@@ -64,9 +65,9 @@ type SealWatcher struct {
 	// Otherwise the first stranger is followed up at doubling gaps, as its cache may show a seal sooner than this peer's.
 	Routine func() time.Duration
 
-	due   <-chan time.Time
-	gap   time.Duration
-	asked time.Time
+	due       <-chan time.Time
+	followUps int
+	asked     time.Time
 }
 
 // Wait returns true when the seal is no longer what w knows, and false when ctx ends.
@@ -75,8 +76,8 @@ func (s *SealWatcher) Wait(ctx context.Context, w *resolve.SealWatch) bool {
 		if s.due == nil && s.Routine != nil {
 			s.due = time.After(s.Routine())
 		} else if s.due == nil && !s.asked.IsZero() {
-			s.gap = max(2*s.gap, leastGap)
-			s.due = time.After(s.gap)
+			s.due = time.After(backoff.Doubled(leastGap, Never, s.followUps))
+			s.followUps++
 		}
 		select {
 		case <-ctx.Done():
@@ -90,7 +91,7 @@ func (s *SealWatcher) Wait(ctx context.Context, w *resolve.SealWatch) bool {
 				continue
 			}
 		}
-		if !Sleep(ctx, time.Until(s.asked.Add(leastGap))) {
+		if backoff.Sleep(ctx, time.Until(s.asked.Add(leastGap))) != nil {
 			return false
 		}
 		changed := w.Prompted(ctx)
@@ -131,7 +132,7 @@ func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool
 		sum, err := r.Peer.Source.Peek(ctx, page)
 		return err == nil && sum != page.Sum || errors.Is(err, source.ErrNotFound)
 	}
-	for gap, since := leastGap, time.Now(); Sleep(ctx, gap); {
+	for gap, since := leastGap, time.Now(); backoff.Sleep(ctx, gap) == nil; {
 		if !waiting() {
 			since = time.Now()
 			continue
@@ -139,7 +140,7 @@ func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool
 		if !metStranger() && time.Since(since) < longWait {
 			continue
 		}
-		gap = min(2*gap, longestGap)
+		gap = backoff.Doubled(gap, longestGap, 1)
 		if !slices.ContainsFunc(pages, func(page source.Page) bool { return waiting() && differs(page) }) {
 			continue
 		}
@@ -153,13 +154,4 @@ func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool
 		}
 	}
 	return nil
-}
-
-// Sleep reports whether the time passed before ctx ended.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

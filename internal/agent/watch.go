@@ -1,22 +1,32 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/nudge"
 	"mete/internal/watch"
 )
 
-// A backoff is a wait that doubles.
-type backoff time.Duration
+// A streak counts the waits that have followed each other. The first is zero, and the rest double.
+type streak int
 
-// next returns the wait, and makes the one after it longer.
-func (b *backoff) next(least, most time.Duration) time.Duration {
-	wait := time.Duration(*b)
-	*b = backoff(min(max(2*wait, least), most))
+// peek returns the wait that comes next.
+func (s streak) peek(least, most time.Duration) time.Duration {
+	if s == 0 {
+		return 0
+	}
+	return backoff.Doubled(least, most, int(s)-1)
+}
+
+// next is peek, and counts that wait.
+func (s *streak) next(least, most time.Duration) time.Duration {
+	wait := s.peek(least, most)
+	*s++
 	return wait
 }
 
@@ -25,7 +35,7 @@ type schedule struct {
 	// due is zero while nothing is known to have changed.
 	due time.Time
 
-	unsettled, failing backoff
+	unsettled, failing streak
 
 	// Pages and signs have an alarm each, so that a page that flickers cannot hold up a new marker.
 	pageAlarm, signAlarm alarm
@@ -49,7 +59,7 @@ func (s *schedule) beginLook() { s.due, s.joined, s.joining = time.Time{}, s.joi
 // as there would be no end to them behind mirrors that disagree.
 type alarm struct {
 	notBefore time.Time
-	calm      backoff
+	calm      streak
 }
 
 func (a *agent) raise(by *alarm) {
@@ -62,7 +72,7 @@ func (a *agent) rest(ctx context.Context) {
 	// All peers load their files on the same second, so that they move to a new roster together.
 	nextLoad := func() <-chan time.Time { return time.After(time.Until(time.Now().Truncate(a.Every).Add(a.Every))) }
 	for load := nextLoad(); ; {
-		var look, check, reread <-chan time.Time
+		var look, check <-chan time.Time
 		if !a.due.IsZero() {
 			if !time.Now().Before(a.due) {
 				return
@@ -72,9 +82,7 @@ func (a *agent) rest(ctx context.Context) {
 		if a.watcher != nil {
 			check = time.After(time.Until(a.watcher.Due()))
 		}
-		if !a.sealCheck.due.IsZero() {
-			reread = time.After(time.Until(a.sealCheck.due))
-		}
+		seal := cmp.Or(a.sealCheck, new(sealCheck))
 		select {
 		case <-ctx.Done():
 			return
@@ -82,7 +90,7 @@ func (a *agent) rest(ctx context.Context) {
 		case <-a.Now:
 			a.urged = true
 			a.obey()
-		case <-a.port.orders:
+		case <-a.notifier.orders:
 			a.urged = true
 			a.obey()
 		case <-a.stale:
@@ -94,21 +102,18 @@ func (a *agent) rest(ctx context.Context) {
 			}
 		case <-check:
 			a.noticed(ctx, func() (bool, error) { return a.watcher.Check(ctx, time.Now()) })
-		case <-a.nudge:
-			changed := a.noticed(ctx, func() (bool, error) { return a.watcher.CheckSigns(ctx) })
-			if w := a.sealCheck.watch; !changed && w != nil && w.Prompted(ctx) {
-				a.resealed()
+		case <-a.strangers:
+			if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckSigns(ctx) }) {
+				poke(seal.strangers)
 			}
-		case <-reread:
-			if a.putOffSealCheck(); a.sealCheck.watch.Changed(ctx) {
-				a.resealed()
-			}
+		case <-seal.changed:
+			a.raise(&a.signAlarm)
 		case <-a.chat.C:
-			// For a peer that slept through the nudges. It costs the vault nothing if the two agree.
+			// For a peer that slept through the notifications. It costs the vault nothing if the two agree.
 			if a.due.IsZero() {
-				a.port.tell(ctx, 1, 0)
+				a.notifier.tell(ctx, 1, 0)
 			}
-		case h := <-a.port.hints:
+		case h := <-a.notifier.hints:
 			a.heed(ctx, h)
 		}
 	}
@@ -163,9 +168,9 @@ func (a *agent) noticed(ctx context.Context, check func() (bool, error)) bool {
 
 func (a *agent) setWatcher(w *watch.Watcher) {
 	if a.watcher = w; w != nil {
-		a.port.tags.Store(nudge.TagsOf(w.Pages()))
+		a.notifier.tags.Store(nudge.TagsOf(w.Pages()))
 	} else {
-		a.port.tags.Store(nudge.TagsOf(nil))
+		a.notifier.tags.Store(nudge.TagsOf(nil))
 	}
 }
 
@@ -173,10 +178,10 @@ func (a *agent) tell(ctx context.Context, flags nudge.Flags) {
 	if a.ordered {
 		flags |= nudge.Ordered
 	}
-	a.port.tell(ctx, nudge.Fanout, flags)
+	a.notifier.tell(ctx, nudge.Fanout, flags)
 }
 
-// heed acts on a nudge. At most that costs one request, or cuts one long wait short.
+// heed acts on a notification. At most that costs one request, or cuts one long wait short.
 func (a *agent) heed(ctx context.Context, h hint) {
 	if time.Now().Before(a.distrust[h.from]) {
 		return
@@ -186,9 +191,9 @@ func (a *agent) heed(ctx context.Context, h hint) {
 	case !idle && ordered:
 		a.obey()
 	case !idle && h.flags&nudge.Started != 0 && !a.joined && time.Until(a.due) > a.Settle && time.Now().After(a.joinAfter):
-		a.joining, a.joinAfter = true, time.Now().Add(max(time.Until(a.due), time.Duration(a.unsettled)))
+		a.joining, a.joinAfter = true, time.Now().Add(max(time.Until(a.due), a.unsettled.peek(a.settleRange())))
 		a.lookBy(time.Now())
-	case h.page != nudge.None && h.tags == a.port.tags.Load() && (idle || h.page < len(a.watcher.Signs())):
+	case h.page != nudge.None && h.tags == a.notifier.tags.Load() && (idle || h.page < len(a.watcher.Signs())):
 		a.ordered = ordered
 		if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {
 			a.ordered = false

@@ -13,7 +13,7 @@ import (
 
 func TestWhatLiesBesideAPrunedFileIsDeletedOrNamed(t *testing.T) {
 	for _, deleteForeign := range []bool{false, true} {
-		s, err := openShelf(t.TempDir())
+		s, err := openVersions(t.TempDir())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -47,7 +47,7 @@ func TestAnAgentGoesOnWhereItsVersionsLinkIsTurnedTo(t *testing.T) {
 	if err := os.Symlink(t.TempDir(), link); err != nil {
 		t.Fatal(err)
 	}
-	s, err := openShelf(dir)
+	s, err := openVersions(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +60,7 @@ func TestAnAgentGoesOnWhereItsVersionsLinkIsTurnedTo(t *testing.T) {
 
 // The agent died before it had switched to the second version, and the third found the disk full.
 func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T) {
-	s, err := openShelf(t.TempDir())
+	s, err := openVersions(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,10 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/mesh"
 	"mete/internal/node"
+	"mete/internal/resolve"
 	"mete/internal/source"
 )
 
@@ -53,18 +56,20 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 	peer.Source, err = source.New(t.Context(), server.URL+"/", source.Options{})
 	must(err)
 
-	a := &agent{port: newPort(nil), stopNight: func() {}, members: &members{read: func() (*fleet.Roster, error) { return peer.Roster, nil }}}
-	a.Config = Config{Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler), Report: func(node.Event) {}, Start: start,
-		Load: func(context.Context) (node.Config, node.Terms, error) {
-			return peer, node.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
+	host, err := mesh.NewHost(peer.Network)
+	must(err)
+	a := &agent{host: host, notifier: newNotifier(host), stopSync: func() {}, members: &members{read: func() (*fleet.Roster, error) { return peer.Roster, nil }}}
+	a.Config = Config{Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
+		Load: func(context.Context) (node.Config, resolve.Terms, error) {
+			return peer, resolve.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
 		}}
-	a.port.setLent(true) // so that it does not listen
-	a.shelf, err = openShelf(a.Dir)
+	a.versions, err = openVersions(a.Dir)
 	must(err)
 	t.Cleanup(func() {
-		a.stopNight()
-		a.port.close()
-		a.shelf.close()
+		a.stopSync()
+		a.notifier.close()
+		host.Close()
+		a.versions.close()
 	})
 	return a
 }
@@ -94,11 +99,11 @@ func TestNothingIsWrittenWhereAFolderHasJustGoneAway(t *testing.T) {
 		n, err := node.New(cfg)
 		return n, func() {}, err
 	})
-	s, err := a.look(t.Context())
+	s, err := a.observe(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := a.attempt(t.Context(), s.peer, s); err == nil || !errors.Is(a.shelf.check(), errAway) {
+	if err := a.attempt(t.Context(), s.peer, s); !errors.Is(err, errAway) {
 		t.Fatalf("the sync ended with %v", err)
 	}
 	if !gone(a.Dir) {
@@ -119,7 +124,7 @@ func TestANewKeyIsTakenUpThoughTheRosterIsTheSame(t *testing.T) {
 	}
 	<-started
 	load, key := a.Load, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	a.Load = func(ctx context.Context) (node.Config, node.Terms, error) {
+	a.Load = func(ctx context.Context) (node.Config, resolve.Terms, error) {
 		peer, terms, err := load(ctx)
 		peer.Key = key
 		return peer, terms, err
@@ -154,13 +159,13 @@ func TestAnAgentWhoseVaultNeverStandsStillIsPostponed(t *testing.T) {
 
 func TestAnEmptySeedFileDoesNotPutAWithdrawnSeedBack(t *testing.T) {
 	files := []string{"new", "", "new", "old"}
-	a := &agent{Config: Config{Every: time.Millisecond, Load: func(context.Context) (_ node.Config, terms node.Terms, err error) {
+	a := &agent{Config: Config{Every: time.Millisecond, Load: func(context.Context) (_ node.Config, terms resolve.Terms, err error) {
 		if terms.Seed, files = files[0], files[1:]; terms.Seed == "" {
 			err = errors.New("the seed file is empty")
 		}
 		return node.Config{}, terms, err
 	}}}
-	if !a.awaitSeed(t.Context(), &sighting{terms: node.Terms{Seed: "old"}}) || len(files) > 0 {
+	if !a.awaitSeed(t.Context(), &observation{terms: resolve.Terms{Seed: "old"}}) || len(files) > 0 {
 		t.Errorf("it went on before the file had %q", files)
 	}
 }

@@ -1,0 +1,276 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"mete/internal/replica"
+	"mete/internal/seal"
+	"mete/internal/store"
+)
+
+// This file keeps track of the files that the hook has made, such as an index. It makes them durable,
+// records them, and links them into any later folder of the same data, so that the hook need not run there.
+
+// longestRecord has room for the names of some hundred thousand files of the hook's.
+const longestRecord = 16 << 20
+
+// A work is what the command left in the version that it was given. On record it is a line for the version, and a quoted one for each name.
+type work struct {
+	in    version
+	names []string // of what is not the dataset's, as they follow the version's path: "/index" or ".fai"
+}
+
+// save makes the command's files durable. After a power cut the record would otherwise vouch for empty ones.
+func (h *hook) save(w work) error {
+	root, err := store.Locate(h.versions.path(w.in))
+	folders := map[string]bool{}
+	for _, name := range w.names {
+		err = cmp.Or(err, syncAll(h.disk, root+name))
+		folders[filepath.Dir(root+name)] = true
+	}
+	for folder := range folders {
+		err = cmp.Or(err, unlessOutOfReach(h.disk.SyncDir(folder)))
+	}
+	return err
+}
+
+// syncAll syncs a file, or a folder and all that is in it. It follows no link, and enters no mount.
+func syncAll(fsys store.FS, path string) error {
+	info, err := fsys.Stat(path)
+	if err != nil || info.Mount || info.Type != 0 && !info.Type.IsDir() {
+		return unlessOutOfReach(err)
+	}
+	var names []string
+	if info.Type.IsDir() {
+		names, err = fsys.ReadDir(path)
+	}
+	for _, name := range names {
+		err = cmp.Or(err, syncAll(fsys, filepath.Join(path, name)))
+	}
+	return unlessOutOfReach(cmp.Or(err, fsys.SyncDir(path)))
+}
+
+// unlessOutOfReach passes over what a job of the command's has removed since, and what this user may not open.
+func unlessOutOfReach(err error) error {
+	if store.Missing(err) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
+}
+
+// handOn gives v whatever the command has made in another folder of the same data.
+// It reports whether v holds the command's work now. If not, that has to run.
+func (h *hook) handOn(ctx context.Context, v version) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	last := h.last()
+	if last.in == (version{}) || !h.versions.alike(ctx, last.in, v) {
+		return false
+	}
+	err := h.link(last, v)
+	if err != nil {
+		h.log.Warn("what the hook has made is gone, or cannot be linked, so it runs again", "from", last.in, "to", v, "err", err)
+	}
+	return err == nil
+}
+
+// link fails if the work is gone. The command may have left a job running that has added to it since, or
+// renamed some of it. So it is gone only if some is, and nothing else is left but hidden files, as after rm *.
+func (h *hook) link(last work, v version) error {
+	from, err := store.Locate(h.versions.path(last.in))
+	if err != nil {
+		return err
+	}
+	var missing error
+	for i := 0; i < len(last.names) && missing == nil; i++ {
+		_, missing = store.OS.Stat(from + last.names[i])
+	}
+	if missing == nil && last.in == v {
+		return nil
+	}
+	now, err := h.survey(last.in)
+	switch {
+	case err != nil:
+		return err
+	case missing != nil && !slices.ContainsFunc(now.names, func(name string) bool { return !strings.Contains(name, "/.") }):
+		return missing
+	case last.in == v:
+		return nil
+	}
+	return linkAll(store.OS, from, filepath.Join(filepath.Dir(from), v.String()), now.names)
+}
+
+// survey lists what a version holds beside the dataset, or has beside it if it is one file. A version that has been pruned holds nothing.
+func (h *hook) survey(v version) (work, error) {
+	root, err := store.Locate(h.versions.path(v))
+	if err != nil {
+		return work{}, err
+	}
+	r, err := replica.Find(root)
+	if r == nil {
+		return work{}, err
+	}
+	isFolder := map[string]bool{seal.TreeName: false} // by the dataset's names
+	for _, f := range r.Job.Files {
+		isFolder[f.Name] = f.Mode.IsDir()
+		for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
+			isFolder[dir] = true
+		}
+	}
+	found := work{in: v}
+	if _, single := isFolder[""]; single {
+		names, err := store.OS.ReadDir(filepath.Dir(root))
+		for _, name := range names {
+			if suffix, ok := strings.CutPrefix(name, v.String()); ok && suffix != "" && !strings.HasPrefix(suffix, store.AsideInfix) {
+				found.names = append(found.names, suffix)
+			}
+		}
+		return found, err
+	}
+	for folders := []string{""}; len(folders) > 0; folders = folders[1:] {
+		names, err := store.OS.ReadDir(filepath.Join(root, folders[0]))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return work{}, err
+		}
+		for _, name := range names {
+			name = path.Join(folders[0], name)
+			if folder, ours := isFolder[name]; !ours {
+				found.names = append(found.names, "/"+name)
+			} else if folder {
+				folders = append(folders, name)
+			}
+		}
+	}
+	return found, nil
+}
+
+// last returns the work on record, or none.
+func (h *hook) last() (w work) {
+	var record []byte
+	if f, err := os.OpenFile(filepath.Join(h.versions.dir, hookedFile), syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
+		record, _ = io.ReadAll(io.NewSectionReader(f, 0, longestRecord)) // whatever somebody has put there
+		f.Close()
+	}
+	lines := strings.Split(string(record), "\n")
+	if v, ok := parseVersion(lines[0]); ok {
+		for _, line := range lines[1:] {
+			name, err := strconv.Unquote(line)
+			if err != nil {
+				return work{}
+			}
+			w.names = append(w.names, name)
+		}
+		return work{v, w.names}
+	}
+	// Earlier releases recorded only the data tag, and ran the command in the first folder that had it.
+	all, _ := h.versions.list()
+	for _, v := range all {
+		if v.data == lines[0] {
+			w.in = v
+		} else if w.in != (version{}) {
+			break
+		}
+	}
+	if w.in != (version{}) {
+		w, _ = h.survey(w.in)
+	}
+	return w
+}
+
+func (h *hook) record(w work) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.write(w)
+}
+
+// write replaces the record durably. With no work, it removes it.
+func (h *hook) write(w work) (err error) {
+	file, record := filepath.Join(h.versions.dir, hookedFile), w.in.String()
+	for _, name := range w.names {
+		record += "\n" + strconv.Quote(name)
+	}
+	if w.in != (version{}) {
+		err = renameio.WriteFile(file, []byte(record), 0o600) // the copy may be private, and so its names
+	} else if err = os.Remove(file); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return store.OS.SyncDir(h.versions.dir)
+}
+
+// linkAll links from+name to to+name, for all the names or for none: a command that runs again expects a clean folder.
+func linkAll(fsys store.FS, from, to string, names []string) error {
+	for _, name := range names {
+		if err := linkMissing(fsys, from+name, to+name); err != nil {
+			for _, name := range names {
+				unlinkShared(fsys, from+name, to+name)
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// linkMissing durably gives a file, or all that is in a folder, a second name, unless that is taken.
+// It follows no symbolic link, and may be repeated after a crash.
+func linkMissing(fsys store.FS, from, to string) error {
+	info, err := fsys.Stat(from)
+	if err != nil {
+		return err
+	}
+	if _, err = fsys.Stat(to); errors.Is(err, fs.ErrNotExist) {
+		restore := fsys.Unprotect(filepath.Dir(to))
+		if info.Type.IsDir() {
+			err = fsys.Mkdir(to)
+		} else {
+			err = fsys.Link(from, to)
+		}
+		restore()
+		err = cmp.Or(err, fsys.SyncDir(filepath.Dir(to)))
+	}
+	if err != nil || !info.Type.IsDir() {
+		return err
+	}
+	access, err := fsys.Access(from)
+	if err != nil {
+		return err
+	}
+	if err := fsys.SetAccess(to, access); err != nil {
+		return err
+	}
+	names, err := fsys.ReadDir(from)
+	for _, name := range names {
+		err = cmp.Or(err, linkMissing(fsys, filepath.Join(from, name), filepath.Join(to, name)))
+	}
+	return err
+}
+
+// unlinkShared undoes linkMissing, as far as it can. It removes only second names, and the folders that this empties.
+func unlinkShared(fsys store.FS, from, to string) {
+	was, err1 := fsys.Stat(from)
+	is, err2 := fsys.Stat(to)
+	if err1 != nil || err2 != nil || was.ID != is.ID && !(was.Type.IsDir() && is.Type.IsDir()) {
+		return
+	}
+	names, _ := fsys.ReadDir(to)
+	for _, name := range names {
+		unlinkShared(fsys, filepath.Join(from, name), filepath.Join(to, name))
+	}
+	defer fsys.Unprotect(filepath.Dir(to))()
+	_ = fsys.Remove(to)
+}

@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"context"
+	"slices"
+
+	"mete/internal/replica"
+	"mete/internal/store"
+)
+
+// This file finds what a new version takes from older copies: their bytes, owners and permissions.
+
+// gather returns the finished versions, and has v take in those that were left unfinished.
+// From there on a version is an output like any other.
+func (a *agent) gather(ctx context.Context, all []version, v version, p store.Policy) (donors []*replica.Replica, err error) {
+	for _, other := range all {
+		if other == v || a.hook.hasExpired(other) {
+			continue
+		}
+		path := a.versions.path(other)
+		r, err := replica.Recover(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		if r != nil && r.Finished { // its folder may be away, and come back
+			// A link can't spread damage to a version that is the same data, or is about to go.
+			r.Linkable = a.HardLinks || other.data == v.data || a.Keep == 1 && !a.hook.busy()
+			donors = append(donors, r)
+			continue
+		}
+		if r != nil {
+			err = r.Reclaim(ctx)
+		}
+		if err == nil {
+			err = store.TakeIn(nil, a.versions.path(v), path, p)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(donors) > 0 || !store.OwnsState(a.versions.dir) {
+		return donors, nil
+	}
+	donors, stands := a.versions.leftByGet()
+	if stands {
+		a.Log.Warn("this folder holds a copy that 'mete get' made; it is reused, but will not be kept up to date, so remove its files once the link is there", "link", Current)
+	} else if len(donors) > 0 {
+		a.Log.Warn("what an unfinished 'mete get' saved for this folder is reused; remove its state once the link is there", "state", store.StateDir(a.versions.dir), "link", Current)
+	}
+	return donors, nil
+}
+
+// leftByGet returns what 'get' has saved for this folder, and whether it has published a copy there.
+// A record that cannot be read must not stop the agent, as it is none of its own.
+// The jobs' data may be believed only after store.OwnsState.
+func (s *versions) leftByGet() (jobs []*replica.Replica, published bool) {
+	jobs = replica.All(s.dir)
+	return jobs, slices.ContainsFunc(jobs, func(r *replica.Replica) bool { return r.Published })
+}
+
+// model is the version whose owners and permissions a new one takes: that in use, or else the newest that is there.
+func (s *versions) model(all []version) version {
+	for _, v := range append([]version{s.current()}, all...) {
+		if !gone(s.path(v)) {
+			return v
+		}
+	}
+	return s.current()
+}
+
+// standIn returns the path of the newest other version, if v has been emptied, and its permissions have gone with its files.
+func (s *versions) standIn(all []version, v version) string {
+	i := slices.IndexFunc(all, func(other version) bool { return other != v && !gone(s.path(other)) })
+	if i < 0 || !bare(s.path(v)) {
+		return ""
+	}
+	if path, err := store.Locate(s.path(all[i])); err == nil {
+		return path
+	}
+	return ""
+}

@@ -1,0 +1,198 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/node"
+	"mete/internal/resolve"
+	"mete/internal/source"
+	"mete/internal/watch"
+)
+
+// An observation is what one look found: all that a job is made from.
+type observation struct {
+	peer    node.Config
+	terms   resolve.Terms
+	listing resolve.Listing
+	marker  dataset.Hash // the Sum of its page, if there is one
+	// cacheable says that only a HEAD shows the marker, and that a cache of open files may have answered it.
+	cacheable bool
+	dear      bool      // it has no seal, and some of it would need a quorum
+	since     time.Time // when it was first seen
+}
+
+// sameVault reports whether both found the same release in the vault.
+func (s *observation) sameVault(other *observation) bool {
+	return other != nil && slices.Equal(s.listing.Files, other.listing.Files) && reflect.DeepEqual(s.listing.Seal, other.listing.Seal)
+}
+
+// same reports whether both make the same job, under the same key.
+func (s *observation) same(other *observation) bool {
+	return s.sameVault(other) && reflect.DeepEqual(s.peer.Roster, other.peer.Roster) && s.peer.Key.Equal(other.peer.Key) && s.terms.Seed == other.terms.Seed
+}
+
+// An untilChanged error stands until the vault or the operator's files change, which is watched for.
+type untilChanged struct{ error }
+
+func (e untilChanged) Unwrap() error { return e.error }
+
+// observe loads the operator's files and lists the vault. It fails if what it finds cannot be synced.
+func (a *agent) observe(ctx context.Context) (*observation, error) {
+	a.stopSealCheck() // a listing starts it anew
+	peer, terms, err := a.Load(ctx)
+	if err != nil {
+		a.roster = nil
+		a.setWatcher(nil)
+		return nil, untilChanged{err}
+	}
+	a.roster, a.key, a.terms, a.source = peer.Roster, peer.Key, terms, cmp.Or(a.source, peer.Source)
+	a.members.refresh()
+	peer.Host = a.host
+	a.notifier.use(peer)
+	if a.syncing == nil { // only the disk knows what the last version was. Later the sync checks the folder.
+		if err := a.versions.check(); errors.Is(err, errAway) {
+			return nil, err
+		}
+	}
+	s := &observation{peer: peer, terms: terms}
+	if err = a.list(ctx, s); err != nil {
+		return nil, err
+	}
+	s.since = time.Now()
+	if err := a.judge(s); err != nil {
+		for _, warning := range s.listing.Warnings { // a stale seal may be the cause
+			a.Log.Warn(warning)
+		}
+		return nil, untilChanged{err}
+	}
+	return s, nil
+}
+
+// list lists the vault between two checks of the marker and the seal, and sets the watcher to it.
+func (a *agent) list(ctx context.Context, s *observation) error {
+	signs, err := a.signs(ctx)
+	if err != nil {
+		a.setWatcher(nil)
+		return err
+	}
+	a.setWatcher(watch.New(a.source, a.pace(), signs, nil, time.Now()))
+	if a.Marker != "" {
+		s.marker = signs[0].Sum
+		if a.firstMarker = cmp.Or(a.firstMarker, new(s.marker)); s.marker == (dataset.Hash{}) {
+			return untilChanged{a.lacksMarker()}
+		}
+	}
+	waiting := source.WithOnRetry(ctx, func(err error, _ time.Duration) { a.checked(err) })
+	l, err := resolve.Look(waiting, impatient{a.source}, a.versions.billed(a.terms), a.versions.locked(), a.Log)
+	if s.listing = l; err != nil {
+		return err
+	}
+	if after, err := a.signs(ctx); err != nil || !slices.Equal(signs, after) {
+		return cmp.Or(err, source.ErrUnsteady)
+	}
+	var lacking error
+	_, named := dataset.Find(l.Files, a.Marker) // it may be a link to a folder, and that has no entry
+	if _, reached := dataset.Find(l.Files, dataset.Follow(l.Files, a.Marker)); a.Marker != "" && !named && !reached {
+		marker, hidden, err := a.hidesMarker(ctx)
+		if err != nil {
+			return err
+		} else if !hidden {
+			lacking = untilChanged{a.lacksMarker()}
+		}
+		s.cacheable = source.VersionIsMtime(marker)
+	}
+	a.startSealCheck(ctx, l, signs[len(signs)-1])
+	a.setWatcher(watch.New(a.source, a.pace(), signs, l.Pages, time.Now()))
+	return lacking
+}
+
+// hidesMarker reports whether the vault has a marker that it does not list, as nginx lists no name that starts with a dot.
+func (a *agent) hidesMarker(ctx context.Context) (marker dataset.File, hidden bool, err error) {
+	if !strings.Contains("/"+a.Marker, "/.") {
+		return marker, false, nil
+	}
+	ctx = source.PastCaches(ctx) // or a marker from before the upload would vouch for a listing of now
+	marker, err = source.FollowUp(ctx, func() (dataset.File, error) { return a.source.Stat(ctx, a.Marker) })
+	if errors.Is(err, source.ErrNotFound) || source.Denied(err) { // the watcher has just seen it, and so may see no change when this passes
+		return marker, false, fmt.Errorf("%w. It was served a moment ago, perhaps by a cache; %s", a.lacksMarker(), source.TrustCacheAdvice)
+	} else if source.Fatal(err) {
+		return marker, false, nil
+	} else if err != nil {
+		return marker, false, err
+	}
+	fallbacks, err := source.Fallbacks(ctx, a.source, []dataset.File{marker})
+	return marker, len(fallbacks) == 0, err
+}
+
+func (a *agent) signs(ctx context.Context) (signs []source.Page, err error) {
+	retrying := func(err error, wait time.Duration) {
+		a.Log.Warn("the vault did not answer", "err", err, "retry_in", wait)
+		a.checked(err)
+	}
+	err = source.Retry(ctx, retrying, func() (err error) {
+		signs, err = watch.AskSigns(ctx, a.source, a.Marker)
+		return err
+	})
+	return signs, err
+}
+
+// An impatient source gives up on a tree that changes under it, which
+// would otherwise be listed every few seconds for as long as an upload lasts.
+type impatient struct{ source.Source }
+
+func (s impatient) List(ctx context.Context) (source.Listing, error) {
+	l, err := s.Source.List(ctx)
+	if errors.Is(err, source.ErrUnsteady) {
+		err = errors.Join(err, source.ErrChanged)
+	}
+	return l, err
+}
+
+func (a *agent) lacksMarker() error {
+	return fmt.Errorf("the tree lacks its marker %q, so an upload seems to be under way", a.Marker)
+}
+
+// judge says why an observation cannot be synced, or else notes whether it would be dear.
+func (a *agent) judge(s *observation) error {
+	files := s.listing.Files
+	if !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode.IsRegular() }) {
+		return errors.New("the vault lists no files")
+	}
+	j, _, err := resolve.JobOf(s.listing, s.terms, s.peer.Roster)
+	if (errors.Is(err, resolve.ErrMtime) || errors.Is(err, resolve.ErrUnfitSeal)) && a.missesSeal(s) {
+		return fmt.Errorf("the last version had a seal and this one has none yet; waiting for it, since %w", err)
+	} else if err != nil || s.same(a.syncing) {
+		return err
+	}
+	unsummed := slices.ContainsFunc(files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() })
+	s.dear = s.terms.Rule == "" && j.Rule.Signed() && unsummed
+	return a.checkSums(files)
+}
+
+// checkSums catches checksums that were not renewed with the data, where the
+// sizes give that away. For the fleet to find out would cost a quorum's reads.
+func (a *agent) checkSums(files []dataset.File) error {
+	current, _, _, err := depot.Stored(a.versions.path(a.versions.current()))
+	if err != nil {
+		return nil
+	}
+	sizes := map[dataset.Checksum]int64{}
+	for _, f := range current.Files {
+		sizes[f.Checksum] = f.Size
+	}
+	for _, f := range files {
+		if size, ok := sizes[f.Checksum]; ok && f.Checksum.Trusted() && size != f.Size {
+			return fmt.Errorf("%q has a new size but an old checksum; renew --checksums", f.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/replica"
+	"mete/internal/store"
+)
+
+// prune removes the expired versions. One in which the hook is at work goes when that ends.
+func (a *agent) prune(ctx context.Context, working version, inherited bool, p store.Policy) {
+	warn := func(ctx context.Context, err error) {
+		if err != nil && ctx.Err() == nil {
+			a.Log.Warn("could not remove an old version", "err", err)
+		}
+	}
+	remove := func(ctx context.Context, v version) {
+		if v != a.versions.current() { // the operator may have rolled back to it
+			replica.Unlinking(a.versions.path(working), func() { warn(ctx, a.versions.remove(ctx, v, p)) })
+		}
+	}
+	expired, err := a.versions.expired(ctx, a.Keep, working, inherited)
+	warn(ctx, err)
+	for _, v := range expired {
+		if !a.hook.deferPruning(v, func() { remove(context.WithoutCancel(ctx), v) }) {
+			remove(ctx, v)
+		}
+	}
+}
+
+// expired lists the finished versions that are due for pruning: the standbys, and those whose release is not among the last so many.
+// A version that is newer than the one in use stays until the working one has inherited from it.
+func (s *versions) expired(ctx context.Context, keep int, working version, inherited bool) (expired []version, err error) {
+	all, err := s.list()
+	current := s.current()
+	var releases [][]version // the one in use is first, and then the newest
+	if current != (version{}) {
+		releases = append(releases, []version{current})
+	}
+	for _, v := range all {
+		if v == current || v == working {
+			continue
+		}
+		if _, absent := os.Lstat(s.path(v)); absent != nil {
+			if r, _ := replica.Open(s.path(v)); r != nil && r.Finished { // only its state is left
+				expired = append(expired, v)
+			}
+		} else if !inherited && v.serial > current.serial {
+			continue
+		} else if s.hasNote(v, standbyNote) {
+			expired = append(expired, v)
+		} else if i := slices.IndexFunc(releases, func(r []version) bool { return s.sameRelease(ctx, r[0], v) }); i >= 0 {
+			releases[i] = append(releases[i], v)
+		} else {
+			releases = append(releases, []version{v})
+		}
+	}
+	if ctx.Err() != nil { // what is alike may have seemed to differ
+		return nil, ctx.Err()
+	}
+	return append(expired, slices.Concat(releases[min(keep, len(releases)):]...)...), err
+}
+
+// sameRelease reports whether two finished versions count as one for --keep. They do if they hold the same data,
+// or differ only in what a seal has told of one of them: modes, links and hidden files.
+func (s *versions) sameRelease(ctx context.Context, a, b version) bool {
+	if a.data == b.data {
+		return s.alike(ctx, a, b)
+	}
+	one, _, _, err1 := depot.Stored(s.path(a))
+	other, _, _, err2 := depot.Stored(s.path(b))
+	if err1 != nil || err2 != nil {
+		return false
+	}
+	sealTells := (len(one.SealPages) > 0) != (len(other.SealPages) > 0) || hasModes(one.Files) != hasModes(other.Files)
+	return sealTells && depot.SameData(one.Files, other.Files)
+}
+
+func hasModes(files []dataset.File) bool {
+	return slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode.Perm() != 0 })
+}
+
+// remove deletes what mete made of a version, and sets the rest aside.
+func (s *versions) remove(ctx context.Context, v version, p store.Policy) error {
+	if r, err := replica.Open(s.path(v)); err == nil {
+		if err := r.Reclaim(ctx); err != nil {
+			return err
+		}
+	}
+	beside := store.DiscardBeside(s.path(v), p)
+	return errors.Join(beside, store.Discard(nil, s.path(v), p))
+}

@@ -1,0 +1,182 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/nudge"
+	"mete/internal/source"
+)
+
+// step looks at the vault, starts on what it finds once that has settled, and
+// says when the next look is due, if one is.
+func (a *agent) step(ctx context.Context) error {
+	wasIdle := a.seen != nil && a.seen.same(a.syncing)
+	a.beginLook()
+	s, err := a.observe(ctx)
+	if err != nil {
+		if a.roster != nil { // otherwise the operator's files failed to load, which says nothing of the vault
+			a.seen = nil
+		}
+		return a.retry(err)
+	}
+	a.failing = 0
+	// An outage can make a look last for days, and the operator may have withdrawn its seed meanwhile.
+	if _, terms, err := a.Load(ctx); err != nil || terms.Seed != s.terms.Seed {
+		a.lookAt(time.Now())
+		return nil
+	}
+	// A tree is not listed in one instant, so only a second look shows that it stood still.
+	again := s.sameVault(a.seen)
+	if again {
+		s.since = a.seen.since
+	}
+	if s.same(a.seen) {
+		s.peer.Began = a.seen.peer.Began
+	}
+	if a.syncing != nil && a.syncing.terms.Seed == s.terms.Seed { // the seed has had its job, so its age now counts
+		s.peer.Began = time.Time{}
+	}
+	a.seen = s
+	if s.same(a.syncing) {
+		a.Log.Info("listed the vault; nothing has changed")
+		a.syncing.marker, a.unsettled = s.marker, 0
+		if a.urged {
+			poke(a.again)
+		}
+		if a.raised != nil {
+			a.raised.notBefore = time.Now().Add(a.raised.calm.next(a.Every, longestBackoff*a.Every))
+		}
+		return nil
+	}
+	a.pageAlarm, a.signAlarm = alarm{}, alarm{}
+	if !again {
+		for _, warning := range s.listing.Warnings {
+			a.Log.Warn(warning)
+		}
+	}
+	switch {
+	case time.Since(s.since) < a.SealWait && a.missesSeal(s):
+		a.lookAt(s.since.Add(a.SealWait))
+		err = fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) for it", a.SealWait)
+	case time.Since(s.since) < source.CacheLife && a.doubtsMarker(s):
+		a.lookAt(s.since.Add(source.CacheLife))
+		err = fmt.Errorf("the marker %q is not listed, and a cache may still show one that has been removed; waiting %v, or for a new one", a.Marker, source.CacheLife)
+	case again && time.Since(s.since) >= a.Settle, a.isWhole(s):
+		a.tell(ctx, nudge.Started)
+		a.stopSync()
+		a.syncing, a.stopSync = s, background(ctx, func(ctx context.Context) { a.sync(ctx, s) })
+		a.unsettled = 0
+		return nil
+	case again:
+		a.lookAt(s.since.Add(a.Settle))
+	default:
+		err = a.awaitStillness()
+	}
+	if wasIdle {
+		a.tell(ctx, 0)
+	}
+	return err
+}
+
+// isWhole reports whether something other than time shows that the upload is over.
+func (a *agent) isWhole(s *observation) bool {
+	switch {
+	case a.ordered, s.sameVault(a.syncing):
+		return true
+	case a.syncing == nil:
+		return s.listing.Seal != nil || a.Marker != "" || a.versions.latest().data == dataTag(s.listing.Files)
+	}
+	return s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile || s.marker != a.syncing.marker
+}
+
+// doubtsMarker reports whether new data has nothing to show that it is whole but a marker that may be the last version's.
+func (a *agent) doubtsMarker(s *observation) bool {
+	if !s.cacheable || s.listing.Seal != nil || a.ordered {
+		return false
+	} else if a.syncing != nil {
+		return s.marker == a.syncing.marker && s.listing.Data != a.syncing.listing.Data
+	}
+	return s.marker == *a.firstMarker && a.versions.latest().data != dataTag(s.listing.Files)
+}
+
+// missesSeal reports whether the job that was begun last had a seal, and s is the
+// worse for having none: it needs a quorum, rests on mtimes, or lacks the modes and links that the seal gave.
+func (a *agent) missesSeal(s *observation) bool {
+	if s.listing.Seal != nil {
+		return false
+	}
+	last, sealed := a.lastJob()
+	unsure := func(f dataset.File) bool { return f.Size > 0 && source.VersionIsMtime(f) && !f.Checksum.Trusted() }
+	return sealed &&
+		(s.dear || slices.ContainsFunc(s.listing.Files, unsure) || hasModes(last) && !hasModes(s.listing.Files))
+}
+
+// lastJob returns the files of the job that was begun last, and whether it had a seal.
+// A full disk may have kept one from being recorded, and the disk may be away.
+func (a *agent) lastJob() (files []dataset.File, sealed bool) {
+	all, _ := a.versions.list()
+	for _, v := range all {
+		if j, _, _, err := depot.Stored(a.versions.path(v)); err == nil {
+			return j.Files, len(j.SealPages) > 0
+		}
+	}
+	if a.syncing == nil {
+		return nil, false
+	}
+	return a.syncing.listing.Files, a.syncing.listing.Seal != nil
+}
+
+// lookAt sets the next look. Until then only a new marker or seal is of interest.
+func (a *agent) lookAt(t time.Time) {
+	if a.due = t; a.watcher != nil {
+		a.watcher.Pause()
+	}
+}
+
+// The longest waits between looks, in multiples of Every: at a tree that keeps changing, and
+// after looks that failed or found nothing.
+const longestSettle, longestBackoff = 8, 60
+
+// settleRange bounds the waits between looks at a tree that keeps changing.
+func (a *agent) settleRange() (least, most time.Duration) {
+	return max(2*a.Settle, a.Every/2), longestSettle * a.Every
+}
+
+var errRestless = errors.New("the vault keeps changing; waiting for it to stand still for --settle, or for a new --marker or seal")
+
+// awaitStillness waits longer each time that the vault is found to have changed again. The operator should hear of that.
+func (a *agent) awaitStillness() (err error) {
+	if a.unsettled > 0 {
+		err = errRestless
+	}
+	wait := a.Settle
+	if !a.joined {
+		wait = max(wait, a.unsettled.next(a.settleRange()))
+	}
+	a.lookAt(time.Now().Add(wait))
+	a.Log.Info("found a change; waiting for it to settle", "for", wait)
+	return err
+}
+
+// retry sets the look that follows a failed one. It returns what the operator should hear.
+func (a *agent) retry(err error) error {
+	switch {
+	case errors.Is(err, source.ErrUnsteady):
+		return a.awaitStillness()
+	case errors.As(err, new(untilChanged)):
+	case errors.Is(err, errAway):
+		a.lookAt(time.Now().Add(a.Every))
+	case errors.Is(err, source.ErrDenied), errors.Is(err, source.ErrNotFound):
+		a.source = nil // the credentials may have been renewed
+		a.lookAt(time.Now().Add(a.Every))
+	default:
+		a.lookAt(time.Now().Add(max(a.Every, a.failing.next(2*a.Every, longestBackoff*a.Every))))
+	}
+	return err
+}

@@ -1,0 +1,239 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/event"
+	"mete/internal/job"
+	"mete/internal/node"
+	"mete/internal/replica"
+	"mete/internal/runner"
+	"mete/internal/store"
+)
+
+const (
+	// checkWhileSyncing is how often a sync checks that the agent's folder is still there.
+	checkWhileSyncing = 100 * time.Millisecond
+	// checkWhileServing is the longest time between two checks of a finished version and its link.
+	checkWhileServing = 5 * time.Second
+)
+
+// A target is the runner.Target of one attempt at a release. It puts the copy among the
+// agent's versions, points Current at it, and then watches what others do to the two.
+type target struct {
+	*agent
+	release *observation
+	// disowned is a version whose record is lost. Its folder is left alone.
+	disowned version
+
+	placed
+}
+
+// placed is what a target knows of the present try.
+type placed struct {
+	job     *job.Job
+	policy  store.Policy
+	working version // where the job's copy is
+	resumed bool    // working was there before this try
+	// shown is what Current was pointed at: working, unless that is a standby. It is zero until the job is done.
+	shown  version
+	digest string // that the job was done with
+
+	// due is the next of the slower checks: of the seed until the job is done, and then of shown, if working is a standby.
+	due time.Time
+	// found is the result of the last check. A fault counts only when it is found twice
+	// running, since a repair, or an operator's ln -sfn, takes a name away for a moment.
+	found      condition
+	saidTurned bool // the agent is shown as failed because of linkTurned
+}
+
+// A condition is the state of a finished version and its link.
+type condition int
+
+const (
+	inPlace        condition = iota
+	workingRemoved           // the job's copy is gone
+	shownRemoved             // the version in use is gone, and its standby is there
+	linkRemoved
+	linkTurned // Current leads somewhere else
+)
+
+func (t *target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error {
+	t.placed, p.Out = placed{job: j}, ""
+	all, err := t.versions.list()
+	if err = cmp.Or(t.versions.check(), err); err != nil {
+		return err
+	}
+	v := t.versions.latest()
+	if depot.StoredAs(t.versions.path(v), j) == j {
+		v = place(all, j)
+	}
+	if v == t.disowned {
+		v = versionOf(v.serial+1, j)
+	}
+	p.Out = t.versions.path(v)
+	p.Policy.Like, p.Policy.Kept = t.versions.path(t.versions.model(all)), t.versions.standIn(all, v)
+	if t.versions.current() == (version{}) {
+		if _, published := t.versions.leftByGet(); published {
+			p.Policy.Like = t.versions.dir
+		}
+	}
+	t.working, t.resumed, t.policy = v, slices.Contains(all, v), p.Policy
+	out := p.Out
+	p.Base = p.Policy.Like
+	p.Vacant = func() bool { return gone(out) || emptied(out, j.Files) && !t.hook.took(v) } // see removed
+	p.Older, err = t.gather(ctx, all, v, p.Policy)
+	return err
+}
+
+func (t *target) Begin(_ node.Config, inherited replica.Estate) error {
+	t.Log.Info("syncing", "version", t.working, "unchanged", humanize.Bytes(uint64(inherited.Bytes)))
+	t.due = time.Now().Add(t.Every)
+	return nil
+}
+
+// Commit points Current at the finished data, prunes, and makes the hook due.
+func (t *target) Commit(ctx context.Context, digest string) error {
+	if err := t.versions.check(); err != nil {
+		return err
+	}
+	shown, err := t.versions.finish(ctx, t.working, digest, t.Log)
+	if err != nil {
+		return err
+	}
+	if t.shown == (version{}) {
+		t.hook.forgive(shown)
+	}
+	t.hook.handOn(ctx, shown) // first, so that an index is never missing from the data that it was built for
+	if err := t.versions.setCurrent(shown); err != nil {
+		return err
+	}
+	t.shown, t.digest, t.found, t.due = shown, digest, inPlace, time.Now().Add(t.release.peer.Scrub)
+	t.prune(ctx, t.working, true, t.policy)
+	t.Log.Info("switched", "version", shown)
+	t.Report(event.Event{Event: event.Switched, Path: t.versions.path(shown)})
+	poke(t.hook.due)
+	return nil
+}
+
+func (t *target) Check(ctx context.Context) (time.Duration, error) {
+	if t.shown != (version{}) {
+		return min(t.Every, checkWhileServing), t.checkServed(ctx)
+	}
+	if t.job.NeedsFreshSeed() && time.Now().After(t.due) {
+		if t.due = time.Now().Add(t.Every); t.withdrawn(ctx, t.release) {
+			return 0, errWithdrawn
+		}
+	}
+	return checkWhileSyncing, t.versions.check()
+}
+
+// checkServed acts on what others have done to a finished version, or to its link.
+func (t *target) checkServed(ctx context.Context) error {
+	before := t.found
+	t.found = t.condition()
+	if err := t.versions.check(); err != nil { // second, as a disk that goes away takes the version with it
+		return err
+	}
+	if t.saidTurned && t.versions.current() == t.shown {
+		t.Status.SetFailure("")
+		t.saidTurned = false
+	}
+	if t.found != before {
+		return nil
+	}
+	switch t.found {
+	case workingRemoved:
+		t.hook.lost(t.working)
+		return fmt.Errorf("%s has been removed, and will be fetched again", t.versions.path(t.working))
+	case shownRemoved:
+		t.Log.Warn("the version in use has been removed, so another folder with the same data takes its place", "version", t.shown)
+		return t.Commit(ctx, t.digest)
+	case linkRemoved:
+		t.Log.Warn("the link to the version in use has been removed, and is put back", "link", Current)
+		return t.Commit(ctx, t.digest)
+	case linkTurned: // which may be a rollback, so it is left alone. But the agent must not be shown as done.
+		if !t.saidTurned {
+			why := fmt.Sprintf("%s does not lead to the latest version, %s; remove that link to have it put back", filepath.Join(t.versions.dir, Current), t.shown)
+			t.Log.Error(why)
+			t.Report(event.Event{Event: event.Failed, Reason: why})
+			t.saidTurned = true
+		}
+	case inPlace: // the node scrubs only its own copy
+		if scrub := t.release.peer.Scrub; t.shown != t.working && scrub > 0 && time.Now().After(t.due) {
+			if t.due = time.Now().Add(scrub); !t.versions.intact(ctx, t.shown) {
+				return t.Commit(ctx, t.digest)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *target) condition() condition {
+	switch {
+	case t.removed(t.working, t.job.Files):
+		return workingRemoved
+	case t.shown != t.working && t.removed(t.shown, t.job.Files):
+		return shownRemoved
+	case gone(filepath.Join(t.versions.dir, Current)):
+		return linkRemoved
+	case t.versions.current() != t.shown:
+		return linkTurned
+	}
+	return inPlace
+}
+
+// Recover prunes if the disk is full, and leaves a folder that is in the way for a new one.
+func (t *target) Recover(ctx context.Context, f runner.Failure) bool {
+	if _, obstacle := errors.AsType[store.ObstacleError](f.Err); obstacle && f.Stage == runner.Inheriting && t.resumed && t.disowned == (version{}) {
+		t.Log.Warn("the record of this version is lost, so its folder is left alone, and the data goes into a new one", "version", t.working)
+		t.disowned = t.working
+		return true
+	}
+	if store.Full(f.Err) && f.Stage >= runner.Inheriting {
+		t.prune(ctx, t.working, f.Stage > runner.Inheriting, t.policy) // --keep may have been lowered
+	}
+	return false
+}
+
+// removed reports whether a version's data is gone, other than by the hook, which may consume files but not their folder.
+func (a *agent) removed(v version, files []dataset.File) bool {
+	root := a.versions.path(v)
+	if gone(root) {
+		single := len(files) > 0 && files[0].Name == ""
+		return !single || !a.hook.took(v)
+	}
+	return emptied(root, files) && !a.hook.took(v)
+}
+
+// emptied reports whether a version had visible files, and has nothing visible left, as after rm -r *.
+func emptied(root string, files []dataset.File) bool {
+	i := slices.IndexFunc(files, func(f dataset.File) bool { return f.Mode.IsRegular() && !f.Seal && visible(f.Name) })
+	return i >= 0 && gone(filepath.Join(root, files[i].Name)) && bare(root)
+}
+
+// bare reports whether a folder is there, and holds only hidden names.
+func bare(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return err == nil && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return visible(e.Name()) })
+}
+
+func visible(name string) bool { return !strings.HasPrefix(name, ".") }
+
+func gone(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}

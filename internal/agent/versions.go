@@ -1,0 +1,205 @@
+package agent
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/store"
+)
+
+// What an agent's folder holds.
+const (
+	// Current is the symbolic link to the version in use.
+	Current     = "current"
+	versionsDir = "versions"     // an output for each job, with its state beside it
+	nextLink    = ".current.tmp" // until it is renamed to Current
+	hookedFile  = ".hooked"      // names the version that holds the work of the hook's last success
+)
+
+// A version names one job's folder. The name holds all that the agent
+// needs to know, so there is no index to fall out of step with the disk.
+type version struct {
+	serial int    // counts up on this machine; clocks may not
+	data   string // the same on every peer, and for every job, with these files
+	job    string
+}
+
+func (v version) String() string { return fmt.Sprintf("%04d-%s-%s", v.serial, v.data, v.job) }
+
+var versionName = regexp.MustCompile(`^\.?(\d{4,9})-([0-9a-f]{12})-([0-9a-f]{8})(\.mete)?$`)
+
+// parseVersion takes the name of an output, or of its state folder.
+func parseVersion(name string) (version, bool) {
+	m := versionName.FindStringSubmatch(name)
+	if m == nil {
+		return version{}, false
+	}
+	serial, _ := strconv.Atoi(m[1])
+	return version{serial, m[2], m[3]}, true
+}
+
+func versionOf(serial int, j *job.Job) version {
+	return version{serial, dataTag(j.Files), fmt.Sprintf("%x", j.ID[:4])}
+}
+
+// dataTag is a short hash of a listing, without its seal.
+func dataTag(files []dataset.File) string {
+	h := sha256.New()
+	for _, f := range files {
+		if !f.Seal {
+			fmt.Fprintf(h, "%q %d %q %q %o %q\n", f.Name, f.Size, f.Object, f.Version, uint32(f.Mode), f.Link)
+		}
+	}
+	return fmt.Sprintf("%.6x", h.Sum(nil))
+}
+
+// versions is an agent's folder: the copies that it keeps, and the link to the one in use.
+type versions struct {
+	dir   string
+	lock  io.Closer
+	pin   *store.Pinned // where its versions are
+	disk  string        // the mount point that they lie beneath
+	state fs.FileInfo   // the folder that the lock is in
+}
+
+func openVersions(dir string) (*versions, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &versions{dir: dir}
+	if err := s.checkCurrent(); err != nil {
+		return nil, err
+	}
+	if store.InUse(dir) { // first, as the lock would be a stray file in a copy that 'get' is at
+		return nil, errInUse(dir)
+	}
+	if s.lock, err = store.Lock(nil, s.locked()); err != nil {
+		return nil, err
+	}
+	if store.InUse(dir) { // and again, for one that started meanwhile
+		s.lock.Close()
+		return nil, errInUse(dir)
+	}
+	if s.pin, err = store.Pin(s.locked()); err != nil {
+		s.lock.Close()
+		return nil, err
+	}
+	s.recallDisk()
+	s.state, _ = os.Lstat(store.StateDir(s.locked()))
+	return s, nil
+}
+
+// The lock of 'get' lies beside its output, where an agent may have no leave to write. So each takes its own, and then tries the other's.
+
+func errInUse(path string) error {
+	return fmt.Errorf("%s is %w; stop that one, or choose another output", path, store.ErrLocked)
+}
+
+// Spare refuses an output that is a running agent's folder or link, or any agent's version.
+func Spare(out string) error {
+	if store.InUse(filepath.Join(out, versionsDir)) || filepath.Base(out) == Current && store.InUse(filepath.Join(filepath.Dir(out), versionsDir)) {
+		return errInUse(out)
+	}
+	if versionName.MatchString(filepath.Base(out)) { // only the name tells: a link may lead here from any agent's folder
+		return fmt.Errorf("%s is named as a version that an agent keeps, and may be in use by another mete process; choose another output", out)
+	}
+	return nil
+}
+
+// VersionAt returns the version in use, if path is an agent's folder or its link.
+func VersionAt(path string) (string, bool) {
+	for _, link := range []string{filepath.Join(path, Current), path} {
+		s := versions{dir: filepath.Dir(link)}
+		if _, err := os.Lstat(store.StateDir(s.locked())); err == nil && filepath.Base(link) == Current && s.current() != (version{}) {
+			target, err := filepath.EvalSymlinks(link)
+			return target, err == nil
+		}
+	}
+	return "", false
+}
+
+// checkCurrent refuses to replace anything but a link to a version.
+func (s *versions) checkCurrent() error {
+	link := filepath.Join(s.dir, Current)
+	if _, err := os.Lstat(link); err == nil && s.current() == (version{}) {
+		return fmt.Errorf("won't replace %s, because mete did not put it there; move it away, or choose another --out", link)
+	}
+	return nil
+}
+
+func (s *versions) close() {
+	s.pin.Release()
+	s.lock.Close()
+}
+
+// locked is the path whose state folder holds the lock, and whatever outlasts a version.
+func (s *versions) locked() string { return filepath.Join(s.dir, versionsDir) }
+
+func (s *versions) path(v version) string { return filepath.Join(s.dir, versionsDir, v.String()) }
+
+// list returns the versions, newest first.
+func (s *versions) list() (list []version, err error) {
+	entries, err := os.ReadDir(filepath.Join(s.dir, versionsDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if v, ok := parseVersion(e.Name()); ok && !slices.Contains(list, v) {
+			list = append(list, v)
+		}
+	}
+	slices.SortFunc(list, func(a, b version) int { return cmp.Compare(b.serial, a.serial) })
+	return list, err
+}
+
+// latest is the version that was begun last, or the zero version.
+func (s *versions) latest() version {
+	list, _ := s.list()
+	return append(list, version{})[0]
+}
+
+// current is the version in use, or the zero version.
+func (s *versions) current() version {
+	target, _ := os.Readlink(filepath.Join(s.dir, Current))
+	v, _ := parseVersion(filepath.Base(target))
+	return v
+}
+
+// place resumes the latest version if that is this job's, and otherwise names a new one.
+func place(all []version, j *job.Job) version {
+	latest := append(slices.Clip(all), version{})[0]
+	v := versionOf(latest.serial, j)
+	if v != latest {
+		v.serial++
+	}
+	return v
+}
+
+// setCurrent switches atomically and durably.
+func (s *versions) setCurrent(v version) error {
+	if err := s.checkCurrent(); err != nil {
+		return err
+	}
+	dir := filepath.Dir(s.pin.Name) // where v was made, though a link may have been turned this moment
+	link, next := filepath.Join(dir, Current), filepath.Join(dir, nextLink)
+	_ = store.OS.Remove(next) // a kill may have left one
+	if err := store.OS.Symlink(filepath.Join(versionsDir, v.String()), next); err != nil {
+		return err
+	}
+	if err := store.OS.Rename(next, link); err != nil {
+		return err
+	}
+	return store.OS.SyncDir(dir)
+}
