@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 // There a write through a mapping leaves the stamp as it was.
@@ -16,7 +16,7 @@ func TestNothingIsIntactOnTmpfs(t *testing.T) {
 	}
 	defer os.RemoveAll(dir)
 	out := filepath.Join(dir, "out")
-	if err := os.Mkdir(store.StateDir(out), 0o700); err != nil {
+	if err := os.Mkdir(state.Dir(out), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	if err := Update(out, func(r Record) { r["a"] = File{} }); err != nil {

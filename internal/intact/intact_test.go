@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"mete/internal/store"
+	"mete/internal/state"
 	"mete/internal/tripwire"
 )
 
@@ -22,7 +22,7 @@ func TestUpdatesWaitForTheClockSideBySide(t *testing.T) {
 		for _, name := range []string{"a", "b", "c"} {
 			updates.Go(func() {
 				out := filepath.Join(dir, name)
-				err := os.Mkdir(store.StateDir(out), 0o700)
+				err := os.Mkdir(state.Dir(out), 0o700)
 				if err == nil {
 					err = Update(out, func(r Record) { r[name] = File{Stamp: tripwire.Stamp{Changed: began.UnixNano()}} })
 				}

@@ -10,7 +10,6 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/node"
 	"mete/internal/store"
 )
 
@@ -55,11 +54,11 @@ func TestACopyWithAFileThatMayNotBeOpenedTakesNoGuest(t *testing.T) {
 	}
 	out := save(t, newJob(t, nil), 21, true)
 	next := newJob(t, func(s *job.Spec) { s.Seed = "2" })
-	if node.StoredAs(out, next) == next {
+	if depot.StoredAs(out, next) == next {
 		t.Fatal("a sound copy takes no guest either")
 	}
 	check(t, os.Chmod(filepath.Join(out, "a"), 0))
-	if node.StoredAs(out, next) != next {
+	if depot.StoredAs(out, next) != next {
 		t.Fatal("the new job is a guest")
 	}
 	if got := inherit(t, out, next); got != 1001 {

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/node"
 	"mete/internal/store"
 )
 
@@ -19,7 +19,7 @@ func TestAnotherHostsCopyIsNoObstacleOnceItIsNotNeeded(t *testing.T) {
 	}
 	j := newJob(t, dated)
 	shelved := save(t, j, j.Layout.Pieces(), true)
-	st, _, err := node.OpenStore(shelved, j, store.Policy{Host: "a"})
+	st, _, err := depot.OpenStore(shelved, j, store.Policy{Host: "a"})
 	check(t, err)
 	check(t, st.Close())
 

@@ -2,13 +2,13 @@ package replica
 
 import (
 	"mete/internal/dataset"
-	"mete/internal/node"
+	"mete/internal/depot"
 	"mete/internal/source"
 	"mete/internal/store"
 )
 
 // private returns the pieces that were not taken only because they were read once, with the sum that could still bear them out.
-func (h *heir) private(donors []*Replica, p store.Policy) (files []node.Private) {
+func (h *heir) private(donors []*Replica, p store.Policy) (files []depot.Private) {
 	j, found := h.job, map[int]bool{}
 	for _, r := range donors {
 		if r.Finished || r.judged(j) || signs(j) || p.HashWasWrong || !j.HashesLike(r.Job) {
@@ -21,7 +21,7 @@ func (h *heir) private(donors []*Replica, p store.Policy) (files []node.Private)
 				continue
 			}
 			if roots := h.untaken(r, f); len(roots) > 0 && plain(r.path(f.old)) {
-				files, found[f.file] = append(files, node.Private{File: f.file, Path: r.path(f.old), Sum: r.Job.Files[f.old].Checksum, Roots: roots}), true
+				files, found[f.file] = append(files, depot.Private{File: f.file, Path: r.path(f.old), Sum: r.Job.Files[f.old].Checksum, Roots: roots}), true
 			}
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/node"
 	"mete/internal/store"
 )
 
@@ -75,7 +75,7 @@ func TestACopyWithARepairThatDiffersTakesNoGuest(t *testing.T) {
 		out := save(t, was, was.Layout.Pieces(), true)
 		check(t, os.Remove(filepath.Join(out, was.Files[0].Name)))
 		stopped(t, out, was, 5, flipped, false)
-		if guest := node.StoredAs(out, is) != is; guest == flipped {
+		if guest := depot.StoredAs(out, is) != is; guest == flipped {
 			t.Errorf("where a repair is flipped is %t, the next job is a guest is %t", flipped, guest)
 		}
 	}

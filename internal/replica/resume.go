@@ -5,7 +5,6 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/disk"
-	"mete/internal/node"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
@@ -50,9 +49,9 @@ func (h *heir) resumeFinished(donors []*Replica) error {
 		return nil
 	}
 	self := donors[at]
-	notes := node.GuestNotes(h.out, h.job)
+	notes := depot.GuestNotes(h.out, h.job)
 	if self.storeID == h.job.ID {
-		past, err := node.ReadPast(self.out)
+		past, err := depot.ReadPast(self.out)
 		if err != nil {
 			return err
 		}

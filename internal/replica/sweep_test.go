@@ -9,7 +9,7 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/disk"
-	"mete/internal/node"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -50,7 +50,7 @@ func TestACopyThatIsMovedAfterAKilledSweepIsNotSetAside(t *testing.T) {
 
 	edited := filepath.Join(t.TempDir(), "disk")
 	check(t, os.CopyFS(edited, os.DirFS(filepath.Dir(out))))
-	rot(t, filepath.Join(store.StateDir(edited+"/out"), "replaced/a"), 5)
+	rot(t, filepath.Join(state.Dir(edited+"/out"), "replaced/a"), 5)
 	inherit(t, filepath.Join(edited, "out"), j)
 	if aside, _ := filepath.Glob(edited + "/*set-aside*/*"); len(aside) != 1 || filepath.Base(aside[0]) != "a" {
 		t.Errorf("one file was edited, and %v were set aside", aside)
@@ -109,7 +109,7 @@ func TestARerunAfterAKillAtAnyStepOfPublishingKeepsAUsersEdit(t *testing.T) {
 			if kept := inherit(t, out, j); kept != 2001 {
 				t.Errorf("killed after %d steps, it has %d bytes left", steps, kept)
 			}
-			st, _, err = node.OpenStore(out, j, store.Policy{})
+			st, _, err = depot.OpenStore(out, j, store.Policy{})
 			check(t, err)
 			check(t, errors.Join(st.Publish(), st.Close()))
 			aside, _ := filepath.Glob(out + store.AsideInfix + "*/*")

@@ -2,9 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"slices"
+
 	"mete/internal/job"
 	"mete/internal/store"
-	"slices"
 )
 
 // rebuildTable restores pages of the seal's table that are damaged or missing, if a copy has been finished under this

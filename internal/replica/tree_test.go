@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
-	"mete/internal/dataset"
-	"mete/internal/depot"
-	"mete/internal/job"
-	"mete/internal/store"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
+	"mete/internal/state"
+	"mete/internal/store"
 )
 
 // syncTree does what a run of 'mete get' does for a tree with these entries, and returns how many pieces it had to fetch.
@@ -31,7 +33,7 @@ func syncTree(t *testing.T, out string, entries ...dataset.File) (fetched int) {
 			fetched++
 		}
 	}
-	if modeOf(t, store.StateDir(out))&0o077 != 0 {
+	if modeOf(t, state.Dir(out))&0o077 != 0 {
 		t.Error("others can reach the stage")
 	}
 	_, err = st.Sync()

@@ -13,6 +13,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/job"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -115,7 +116,7 @@ func (r *Replica) judged(j *job.Job) bool { return r.Published || len(j.SealPage
 func (r *Replica) outlivesSum(j *job.Job, p store.Policy) bool {
 	for piece := range r.fickle {
 		file := r.Job.Layout.Piece(piece).File
-		if r.Finished && r.Job.Files[file].Checksum.Known() && !j.Files[file].Checksum.Known() && exists(filepath.Join(store.StagePath(r.out), j.Files[file].Name)) {
+		if r.Finished && r.Job.Files[file].Checksum.Known() && !j.Files[file].Checksum.Known() && exists(filepath.Join(state.StagePath(r.out), j.Files[file].Name)) {
 			return true
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/node"
 	"mete/internal/protocol/verify"
 	"mete/internal/store"
 )
@@ -46,7 +45,7 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 					plain(s)
 				}
 			})), filepath.Join(t.TempDir(), "out")
-			st, _, err := node.OpenStore(out, was, store.Policy{})
+			st, _, err := depot.OpenStore(out, was, store.Policy{})
 			check(t, err)
 			var table []byte
 			first, _ := was.Pages()
@@ -96,7 +95,7 @@ func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 
 // stopped leaves the first pieces of a job at out, all of them its own reads. The first has a wrong bit if flipped.
 func stopped(t *testing.T, out string, j *job.Job, pieces int, flipped, failed bool) {
-	st, _, err := node.OpenStore(out, j, store.Policy{})
+	st, _, err := depot.OpenStore(out, j, store.Policy{})
 	check(t, err)
 	for piece := range pieces {
 		p, data := truth(j, piece)
@@ -250,7 +249,7 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 				succeed(t, out, between)
 				stopped(t, out, between, 10, has(flipped), !has(unrecorded))
 				if has(vaultFails) {
-					st, _, err := node.OpenStore(out, between, store.Policy{})
+					st, _, err := depot.OpenStore(out, between, store.Policy{})
 					check(t, err)
 					depot.NoteVaultSum(st, 0)
 					_, err = st.Sync()

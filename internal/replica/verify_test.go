@@ -6,16 +6,16 @@ import (
 	"path/filepath"
 	"testing"
 
+	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/intact"
 	"mete/internal/job"
-	"mete/internal/node"
 	"mete/internal/store"
 )
 
 // publishOver puts a whole job at an output.
 func publishOver(t *testing.T, out string, j *job.Job) {
-	st, _, err := node.OpenStore(out, j, store.Policy{})
+	st, _, err := depot.OpenStore(out, j, store.Policy{})
 	check(t, err)
 	defer st.Close()
 	for piece := range j.Layout.Pieces() {

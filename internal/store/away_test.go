@@ -1,11 +1,12 @@
 package store_test
 
 import (
-	"mete/internal/disk"
-	"mete/internal/store"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 func TestAPinnedFolderIsMadeAgainOnlyIfTheOneAboveIsThere(t *testing.T) {
@@ -13,7 +14,7 @@ func TestAPinnedFolderIsMadeAgainOnlyIfTheOneAboveIsThere(t *testing.T) {
 	top := filepath.Join(t.TempDir(), "ref")
 	at := site{t, disk.OS, filepath.Join(top, "versions/1")}
 	must(t, os.Mkdir(top, 0o755))
-	pin, err := store.Pin(filepath.Dir(at.out))
+	pin, err := state.Pin(filepath.Dir(at.out))
 	must(t, err)
 	defer pin.Release()
 	at.finish(tree("1"))

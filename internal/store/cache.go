@@ -1,9 +1,10 @@
 package store
 
 import (
-	"mete/internal/disk"
 	"os"
 	"sync"
+
+	"mete/internal/disk"
 )
 
 const (

@@ -41,7 +41,7 @@ func (h home) checkCase(l *dataset.Layout) error {
 func (h home) takesForOne(a, b string) (same bool, err error) {
 	probe := h.path("case" + disk.TempSuffix)
 	if err = disk.RemoveAll(h.fs, probe); err == nil {
-		err = h.makeFolders(filepath.Join(probe, a))
+		err = h.folder().MakeFolders(filepath.Join(probe, a))
 	}
 	if err == nil {
 		_, same, err = disk.Stat(h.fs, filepath.Join(probe, b))

@@ -11,6 +11,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk/memfs"
+	"mete/internal/state"
 	"mete/internal/store"
 	"mete/internal/testsize"
 )
@@ -33,7 +34,7 @@ type night struct {
 
 // run goes as far as the disk lets it.
 func (n *night) run() error {
-	if _, err := store.Lock(n.fs, n.out); err != nil {
+	if _, err := state.Lock(n.fs, n.out); err != nil {
 		return err
 	}
 	s, r, err := n.tryOpen(n.job)

@@ -1,22 +1,24 @@
 package store
 
 import (
-	"mete/internal/disk"
 	"os"
 	"path/filepath"
 	"strconv"
+
+	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // Chunks that an earlier job saved may fill only part of a piece of this one. They lie in their
 // place, where a peer's forgery of that piece would destroy them. So they are first copied aside.
 
 func displacedPath(dir string, piece int) string {
-	return filepath.Join(dir, displacedName, strconv.Itoa(piece))
+	return filepath.Join(state.Displaced.In(dir), strconv.Itoa(piece))
 }
 
 // Displace keeps a second version of a piece's bytes until the next Publish. It is durable at once.
 func (s *Store) Displace(piece int, data []byte) error {
-	if err := s.makeFolders(s.path(displacedName)); err != nil {
+	if err := s.folder().MakeFolders(s.path(state.Displaced)); err != nil {
 		return disk.Explain(err)
 	}
 	if err := s.fs.SyncDir(s.dir); err != nil {
@@ -33,7 +35,7 @@ func (s *Store) ReadDisplaced(piece int, buf []byte) (bool, error) {
 
 // ReadDisplaced is Store.ReadDisplaced for a job that is not open.
 func ReadDisplaced(out string, piece int, buf []byte) (bool, error) {
-	return readDisplaced(disk.OS, StateDir(out), piece, buf)
+	return readDisplaced(disk.OS, state.Dir(out), piece, buf)
 }
 
 func readDisplaced(fsys disk.FS, dir string, piece int, buf []byte) (bool, error) {

@@ -3,8 +3,10 @@ package store
 import (
 	"cmp"
 	"maps"
-	"mete/internal/disk"
 	"path/filepath"
+
+	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // This file tells a user's edit, which is set aside, from rot, which is removed with the rest of an old copy.
@@ -21,11 +23,11 @@ func Reclaim(fsys disk.FS, out string, intact func(name string) bool) error {
 	if err != nil {
 		return err
 	}
-	memo, err := h.receiptOfOutput()
-	if memo == "" {
+	which, err := h.receiptOfOutput()
+	if which == "" {
 		return err
 	}
-	return h.reclaim(memo, h.out, intact)
+	return h.reclaim(which, h.out, intact)
 }
 
 // ReclaimReplaced is Reclaim for what has left the output, and was not swept.
@@ -34,11 +36,11 @@ func ReclaimReplaced(fsys disk.FS, out string, intact func(name string) bool) er
 	if err != nil {
 		return err
 	}
-	return h.reclaim(publishedName, h.path(replacedName), intact)
+	return h.reclaim(state.Published, h.path(state.Replaced), intact)
 }
 
-func (h home) reclaim(memo, root string, intact func(name string) bool) error {
-	r, err := h.readReceipt(memo)
+func (h home) reclaim(which state.Name, root string, intact func(name string) bool) error {
+	r, err := h.readReceipt(which)
 	if r == nil {
 		return err
 	}
@@ -65,9 +67,9 @@ func (h home) reclaim(memo, root string, intact func(name string) bool) error {
 		}
 	}
 	if verdicts > 0 {
-		return disk.Explain(h.writeReceipt(memo, r))
+		return disk.Explain(h.writeReceipt(which, r))
 	} else if times > 0 {
-		return disk.UnlessFull(h.writeReceipt(memo, r))
+		return disk.UnlessFull(h.writeReceipt(which, r))
 	}
 	return nil
 }
@@ -87,7 +89,7 @@ func (e entry) unexplained(info disk.Info) bool {
 // remove this one then destroys nothing, so unchanged files are not read. The stages of earlier jobs do not last.
 func (h home) keptElsewhere(name string, info disk.Info, earlier []EarlierJob) bool {
 	for _, j := range earlier {
-		if other, _ := h.fs.Stat(filepath.Join(StagePath(j.Out), name)); other.ID == info.ID {
+		if other, _ := h.fs.Stat(filepath.Join(state.StagePath(j.Out), name)); other.ID == info.ID {
 			info.Links--
 		}
 	}
@@ -96,16 +98,16 @@ func (h home) keptElsewhere(name string, info disk.Info, earlier []EarlierJob) b
 
 // receiptOfOutput names the receipt that describes the output and nothing else, if there is one.
 // After a Publish that was cut short, the older receipt must still vouch for what has left the output.
-func (h home) receiptOfOutput() (string, error) {
+func (h home) receiptOfOutput() (state.Name, error) {
 	if next, err := h.arrived(); err != nil {
 		return "", err
 	} else if next != nil {
-		return publishingName, nil
+		return state.Publishing, nil
 	}
-	if _, unswept, err := disk.Stat(h.fs, h.path(replacedName)); unswept || err != nil {
+	if _, unswept, err := disk.Stat(h.fs, h.path(state.Replaced)); unswept || err != nil {
 		return "", err
 	}
-	return publishedName, nil
+	return state.Published, nil
 }
 
 // A ctimeMove is what mete's own links or renames did to a file's change time.
@@ -129,7 +131,7 @@ func (h home) follow(moves ctimeMoves) {
 	if len(moves) == 0 {
 		return
 	}
-	r, err := h.readReceipt(publishedName)
+	r, err := h.readReceipt(state.Published)
 	if r == nil || err != nil {
 		return
 	}
@@ -141,7 +143,7 @@ func (h home) follow(moves ctimeMoves) {
 		}
 	}
 	if followed {
-		_ = h.writeReceipt(publishedName, r) // or else those files are hashed
+		_ = h.writeReceipt(state.Published, r) // or else those files are hashed
 	}
 }
 
@@ -162,8 +164,7 @@ func (t *files) followRelinked() {
 	moves := t.relinked
 	t.relinked = ctimeMoves{}
 	t.mu.Unlock()
-	last := StateDir(t.lastCopy())
-	home{fs: disk.Guarding(t.fs, last), dir: last}.follow(moves)
+	homeIn(state.At(t.fs, t.lastCopy())).follow(moves)
 }
 
 // lastCopy returns the copy that a new one follows: an agent's last version, or else the one that it replaces.
@@ -196,7 +197,7 @@ func Unlinking(fsys disk.FS, out string, remove func()) {
 	var shared map[string]disk.Info
 	h, err := newHome(fsys, out)
 	if err == nil {
-		if r, _ := h.readReceipt(publishedName); r != nil {
+		if r, _ := h.readReceipt(state.Published); r != nil {
 			shared = h.sharedFiles(r)
 		}
 	}

@@ -1,11 +1,12 @@
 package store_test
 
 import (
+	"path/filepath"
+	"testing"
+
 	"mete/internal/dataset"
 	"mete/internal/disk/memfs"
 	"mete/internal/store"
-	"path/filepath"
-	"testing"
 )
 
 // reclaim runs Reclaim as for files that have all lost their bytes, and returns how many it would have hashed.

@@ -16,6 +16,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/disk/memfs"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -109,7 +110,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func (at site) state(name string) string { return filepath.Join(store.StateDir(at.out), name) }
+func (at site) state(name string) string { return filepath.Join(state.Dir(at.out), name) }
 
 func (at site) tryOpen(j *job) (*store.Store, *store.Recovered, error) {
 	return store.Open(store.Options{FS: at.fs, Out: at.out, Job: j.id, Layout: j.layout, Meta: j.id[:4]})

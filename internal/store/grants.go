@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"path/filepath"
+
 	"mete/internal/dataset"
 	"mete/internal/disk"
-	"path/filepath"
+	"mete/internal/state"
 )
 
 // This file works out, for everything on the stage, the access that it will have at the output: that of what it
@@ -39,20 +41,20 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 	if repair {
 		before = s.out
 	}
-	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: StateDir(before)}, lastIDs: map[uint64]bool{},
+	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: state.Dir(before)}, lastIDs: map[uint64]bool{},
 		listed: make(map[string]int, len(s.layout.Files)), folders: map[string]disk.Access{}, withheld: map[string]withheld{}}
 	for file, f := range s.output() {
 		p.listed[f.Name] = file
 	}
-	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(takenName))
-	if p.receipt, _ = p.last.readReceipt(publishedName); p.receipt == nil {
+	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(state.TakenAccess))
+	if p.receipt, _ = p.last.readReceipt(state.Published); p.receipt == nil {
 		p.receipt = &receipt{}
 	} else if !repair {
 		for _, e := range p.receipt.entries {
 			p.lastIDs[e.ID] = true
 		}
 	}
-	return p, disk.Walk(s.fs, s.path(stageName), p.add)
+	return p, disk.Walk(s.fs, s.path(state.Stage), p.add)
 }
 
 // add plans for one entry of the stage, after its folder.
@@ -60,7 +62,7 @@ func (p *accessPlan) add(name string, info disk.Info) error {
 	if info.Type == fs.ModeSymlink {
 		return nil
 	}
-	path, isFolder := filepath.Join(p.path(stageName), name), info.Type.IsDir()
+	path, isFolder := filepath.Join(p.path(state.Stage), name), info.Type.IsDir()
 	have, err := p.fs.Access(path)
 	if err != nil {
 		return err

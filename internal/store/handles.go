@@ -2,9 +2,10 @@ package store
 
 import (
 	"bytes"
-	"mete/internal/disk"
 	"slices"
 	"sync"
+
+	"mete/internal/disk"
 )
 
 // maxOpen bounds the descriptors kept for data files that are not in use.
@@ -47,9 +48,9 @@ func (t *files) acquire(file int, write bool) (*handle, error) {
 	if h := t.reuse(file, write); h != nil {
 		return h, nil
 	}
-	state := &t.each[file]
-	state.opening.Lock()
-	defer state.opening.Unlock()
+	slot := &t.each[file]
+	slot.opening.Lock()
+	defer slot.opening.Unlock()
 	if h := t.reuse(file, write); h != nil {
 		return h, nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -28,17 +29,17 @@ func TestASwappedStateFolderIsNotWrittenTo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			at, j := onDisk(t), tree("1")
 			s, _ := at.open(j)
-			dir, other := store.StateDir(at.out), filepath.Join(filepath.Dir(at.out), "other")
+			dir, other := state.Dir(at.out), filepath.Join(filepath.Dir(at.out), "other")
 			must(t, os.Mkdir(other, 0o777))
 			must(t, os.WriteFile(filepath.Join(other, "bait"), nil, 0o666))
 			must(t, os.Rename(dir, dir+"-moved"))
 			swap(t, dir, other)
 			for what, err := range map[string]error{
 				"a piece":   s.WritePiece(j.piece(0), j.data(0)),
-				"a note":    store.WriteNote(at.out, "note", nil),
-				"a file":    store.WriteState(at.out, "file", nil),
-				"a removal": store.RemoveState(at.out, "bait"),
-				"a dossier": store.WritePrivate(dir, "job/dossier", nil, false),
+				"a note":    state.Bytes(state.Seed).Write(at.out, nil),
+				"a file":    state.Bytes(state.Checks).Write(at.out, nil),
+				"a removal": state.Bytes("bait").Remove(at.out),
+				"a dossier": state.WritePrivate(dir, "job/dossier", nil, false),
 			} {
 				if err == nil {
 					t.Errorf("%s was not refused", what)
@@ -73,9 +74,9 @@ func TestNothingIsWrittenThroughAHardLinkInTheStateFolder(t *testing.T) {
 func TestAPipeInAFilesPlaceHoldsNothingUp(t *testing.T) {
 	t.Parallel()
 	at := onDisk(t)
-	must(t, os.Mkdir(store.StateDir(at.out), 0o700))
+	must(t, os.Mkdir(state.Dir(at.out), 0o700))
 	must(t, syscall.Mkfifo(at.state("tab"), 0o600))
-	if data, _ := store.ReadState(at.out, "tab"); len(data) > 0 {
+	if data, _ := state.Bytes(state.PendingReads).Read(at.out); len(data) > 0 {
 		t.Errorf("read %q", data)
 	}
 }

@@ -1,6 +1,12 @@
 package store
 
-import "mete/internal/disk"
+import (
+	"io"
+	"os"
+
+	"mete/internal/disk"
+	"mete/internal/state"
+)
 
 //go:fix inline
 type FS = disk.FS
@@ -49,4 +55,69 @@ func MountPoint(path string) string { return disk.MountPoint(path) }
 //go:fix inline
 func ReadStored(fsys disk.FS, name string, offset int64, size int, buf []byte) ([]byte, error) {
 	return disk.ReadStored(fsys, name, offset, size, buf)
+}
+
+//go:fix inline
+type Pinned = state.Pinned
+
+//go:fix inline
+func StateDir(out string) string { return state.Dir(out) }
+
+//go:fix inline
+func StagePath(out string) string { return state.StagePath(out) }
+
+//go:fix inline
+func ServingPath(out string) string { return state.ServingPath(out) }
+
+//go:fix inline
+func RemoveServing(out string) { state.RemoveServing(out) }
+
+//go:fix inline
+func Locate(out string) (string, error) { return state.Locate(out) }
+
+//go:fix inline
+func InUse(out string) bool { return state.InUse(out) }
+
+//go:fix inline
+func OwnsState(out string) bool { return state.Owned(out) }
+
+//go:fix inline
+func Pin(dir string) (*state.Pinned, error) { return state.Pin(dir) }
+
+//go:fix inline
+func Lock(fsys disk.FS, out string) (io.Closer, error) { return state.Lock(fsys, out) }
+
+//go:fix inline
+func WritePrivate(dir, name string, data []byte, durable bool) error {
+	return state.WritePrivate(dir, name, data, durable)
+}
+
+//go:fix inline
+func ReadState(out, name string) ([]byte, error) { return state.Bytes(state.Name(name)).Read(out) }
+
+//go:fix inline
+func WriteState(out, name string, data []byte) error {
+	return state.Bytes(state.Name(name)).Write(out, data)
+}
+
+//go:fix inline
+func LockState(out, name string) (*os.File, error) { return state.Name(name).Lock(out) }
+
+//go:fix inline
+func WriteNote(out, name string, body []byte) error {
+	return state.Bytes(state.Name("note-"+name)).Write(out, body)
+}
+
+//go:fix inline
+func RemoveNote(out, name string) error { return state.Bytes(state.Name("note-" + name)).Remove(out) }
+
+//go:fix inline
+func RemoveState(out, name string) error { return state.Bytes(state.Name(name)).Remove(out) }
+
+func ReadNote(out, name string) (body []byte, written int64, err error) {
+	body, err = state.Bytes(state.Name("note-" + name)).Read(out)
+	if disk.Missing(err) {
+		err = nil
+	}
+	return body, 0, err
 }

@@ -3,9 +3,11 @@ package store
 import (
 	"fmt"
 	"io"
-	"mete/internal/disk"
 	"os"
 	"sync/atomic"
+
+	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // A SavedFile is read to take over its bytes. It tells a block that is lost from a disk that is out of
@@ -18,7 +20,7 @@ type SavedFile struct {
 
 // OpenSaved opens a file of the job whose state is beside out.
 func OpenSaved(out, name string) (*SavedFile, error) {
-	return home{fs: disk.OS, out: out, dir: StateDir(out)}.openSaved(name)
+	return home{fs: disk.OS, out: out, dir: state.Dir(out)}.openSaved(name)
 }
 
 func (h home) openSaved(name string) (*SavedFile, error) {
@@ -56,6 +58,6 @@ func (f *SavedFile) Outage() error {
 
 // answers reads a little of the job's memo from the disk itself.
 func (h home) answers() bool {
-	_, err := h.fs.ReadStored(h.path(jobName), disk.StoredBuffer(0)[:disk.Block], 0)
+	_, err := h.fs.ReadStored(h.path(state.Job), disk.StoredBuffer(0)[:disk.Block], 0)
 	return err == nil
 }

@@ -14,6 +14,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/disk/memfs"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -192,7 +193,7 @@ func TestARepairWithNoRoomForACopyKeepsTheFilesAccess(t *testing.T) {
 		if _, err := mem.Stat(at.out + "/big"); err == nil {
 			t.Fatal("there was room for a copy")
 		}
-		if _, err := mem.Stat(store.StateDir(at.out) + "/taken"); err == nil {
+		if _, err := mem.Stat(state.Dir(at.out) + "/taken"); err == nil {
 			t.Error("the note has the name by which a get is told to give way")
 		}
 		mem.Crash(seeded(1))
@@ -327,7 +328,7 @@ func TestOtherUsers(t *testing.T) {
 	equal(t, "a new file's group", at.access("odd \xff\n2").Group, nobody)
 
 	must(t, os.Chown(at.state(""), nobody, nobody))
-	if _, err := store.Lock(nil, at.out); !errors.Is(err, disk.ErrForeign) {
+	if _, err := state.Lock(nil, at.out); !errors.Is(err, disk.ErrForeign) {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // This file has what a caller needs to check the bytes as stored.
@@ -68,7 +69,7 @@ func (t *files) openStaged(file int, name string) (disk.File, error) {
 	if f, err := t.fs.OpenFile(name, flag|os.O_EXCL); err == nil {
 		f.Close()
 	}
-	alias := t.path(strconv.Itoa(file) + ".alias" + disk.TempSuffix)
+	alias := t.path(state.Name(strconv.Itoa(file) + ".alias" + disk.TempSuffix))
 	if t.fs.Link(name, alias) != nil {
 		return t.fs.OpenFile(name, flag)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -99,15 +100,15 @@ func TestOnlySettledPiecesAreSavedOrPublished(t *testing.T) {
 func TestSecondProcessIsRefused(t *testing.T) {
 	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
-		lock, err := store.Lock(at.fs, at.out)
+		lock, err := state.Lock(at.fs, at.out)
 		must(t, err)
 		at.finish(tree("1"))
 		at.finish(tree("2"))
-		if _, err := store.Lock(at.fs, at.out+"/"); !errors.Is(err, disk.ErrLocked) {
+		if _, err := state.Lock(at.fs, at.out+"/"); !errors.Is(err, disk.ErrLocked) {
 			t.Fatalf("got %v", err)
 		}
 		must(t, lock.Close())
-		lock, err = store.Lock(at.fs, at.out)
+		lock, err = state.Lock(at.fs, at.out)
 		must(t, err)
 		must(t, lock.Close())
 	})
@@ -144,7 +145,7 @@ func TestAnotherJobIsNeverTrusted(t *testing.T) {
 func TestOtherPeoplesFilesAreNeverReplaced(t *testing.T) {
 	t.Parallel()
 	onBothDisks(t, func(t *testing.T, at site) {
-		lock, err := store.Lock(at.fs, at.out) // for the parent folders
+		lock, err := state.Lock(at.fs, at.out) // for the parent folders
 		must(t, err)
 		defer lock.Close()
 		must(t, at.fs.Mkdir(at.out))

@@ -2,8 +2,9 @@ package store
 
 import (
 	"errors"
-	"mete/internal/disk"
 	"slices"
+
+	"mete/internal/disk"
 )
 
 // Sync makes durable everything that was handed to the store before the call,
@@ -58,10 +59,10 @@ func (s *Store) sync() error {
 		return partsErr
 	}
 	b := s.takeBatch()
-	if err := s.files.sync(s.journal.file); err != nil {
+	if err := s.files.sync(s.journal.File()); err != nil {
 		return err
 	}
-	if err := s.journal.append(s.encode(&b)); err != nil {
+	if err := s.journal.Append(s.encode(&b)); err != nil {
 		s.returnBatch(b)
 		return err
 	}
@@ -99,7 +100,7 @@ func (s *Store) returnBatch(b batch) {
 func (s *Store) encode(b *batch) []byte {
 	frames := s.frames[:0]
 	if b.reads != s.savedReads {
-		frames = s.framer.appendReads(frames, b.reads)
+		frames = appendReads(s.framer, frames, b.reads)
 	}
 	// Records go before the pieces that they may justify.
 	frames = append(frames, b.records...)
@@ -110,7 +111,7 @@ func (s *Store) encode(b *batch) []byte {
 		if p.held && p.version != bp.version {
 			continue
 		}
-		frames = s.framer.appendPiece(frames, bp.index, p)
+		frames = appendPiece(s.framer, frames, bp.index, p)
 		b.pieces[i].settled = p.held && p.settled
 	}
 	if cap(frames) <= 256<<10 {

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"mete/internal/disk"
 	"os"
 	"path/filepath"
+
+	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // A copy that a command is at work on must stay where it is. But if it is just what a job has
@@ -17,7 +19,7 @@ var errUnlike = errors.New("the output is not what is on the stage")
 // takeOver makes the output this job's, or returns errUnlike and changes nothing. If it
 // is cut short, what is left on the stage passes for a repair.
 func (s *Store) takeOver() error {
-	r, err := s.readReceipt(publishedName)
+	r, err := s.readReceipt(state.Published)
 	if err != nil {
 		return err
 	}
@@ -27,10 +29,10 @@ func (s *Store) takeOver() error {
 	r.job = s.job
 	shared := s.sharedFiles(r)
 	err = s.files.move(func() error {
-		if err := s.writeReceipt(publishedName, r); err != nil {
+		if err := s.writeReceipt(state.Published, r); err != nil {
 			return err
 		}
-		return s.remove(stageName)
+		return s.folder().Remove(state.Stage)
 	})
 	if err != nil {
 		s.broken = err // only Open can tell whose the output is
@@ -42,7 +44,7 @@ func (s *Store) takeOver() error {
 
 // compareWithOutput demands that the output is as mete left it, and has what the stage has and no more.
 func (s *Store) compareWithOutput(r *receipt) error {
-	stage, standing := s.path(stageName), map[string]disk.Info{}
+	stage, standing := s.path(state.Stage), map[string]disk.Info{}
 	err := disk.Walk(s.fs, s.out, func(name string, info disk.Info) error {
 		if standing[name] = info; !r.vouches(name, info) {
 			return errUnlike

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"mete/internal/disk"
 	"slices"
 	"syscall"
+
+	"mete/internal/disk"
 )
 
 type file struct {

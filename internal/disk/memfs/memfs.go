@@ -12,13 +12,14 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"mete/internal/disk"
 	"os"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
+
+	"mete/internal/disk"
 )
 
 // An FS is one machine's disk. It is safe for concurrent use.

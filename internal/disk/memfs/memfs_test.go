@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"mete/internal/disk"
 	"os"
 	"slices"
 	"testing"
+
+	"mete/internal/disk"
 )
 
 func must(t *testing.T, errs ...error) {

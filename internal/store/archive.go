@@ -5,29 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"mete/internal/disk"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // A job that gives way to another is put by: its state moves, just as it is, into the folder
 // earlier. There it looks like the state of an output, which does not exist. It stays until
 // the next Publish. Only renames are used, so this takes no room and can lose nothing.
 
-// ofOneJob is what a state folder holds of its job alone.
-var ofOneJob = []string{jobName, journalName, partsName, jottingsName, stageName, sealName, displacedName, notePrefix + IntactNote,
-	jobName + unreadableSuffix, journalName + unreadableSuffix}
-
-// IntactNote names the one note that describes a job's files, and so is put by with it.
-const IntactNote = "intact"
-
 // standsSuffix ends the name of the earlier job whose files are those at the output.
 const standsSuffix = "-stands"
 
 // An EarlierJob is one that was put by.
 type EarlierJob struct {
-	Out    string // for Inspect, StagePath and ReadNote
+	Out    string // for Inspect, state.StagePath and any state.File
 	Stands bool   // it was the last to be published, so its files are the output's
 }
 
@@ -41,13 +36,13 @@ func Earlier(out string) ([]EarlierJob, error) {
 }
 
 func (h home) earlier() (jobs []EarlierJob, err error) {
-	names, err := h.fs.ReadDir(h.path(earlierName))
+	names, err := h.fs.ReadDir(h.path(state.Archive))
 	if disk.Missing(err) {
 		return nil, nil
 	}
 	for _, name := range slices.Backward(names) {
 		if out, ok := strings.CutSuffix(name[1:], ".mete"); ok {
-			jobs = append(jobs, EarlierJob{filepath.Join(h.path(earlierName), out), strings.HasSuffix(out, standsSuffix)})
+			jobs = append(jobs, EarlierJob{filepath.Join(h.path(state.Archive), out), strings.HasSuffix(out, standsSuffix)})
 		}
 	}
 	return jobs, err
@@ -72,8 +67,8 @@ func (h home) putBy() error {
 	if err := h.keepStaleLeaving(); err != nil {
 		return err
 	}
-	for _, name := range []string{earlierName, leavingName} { // in this order, so that a full disk stops no job between the two
-		if err := h.makeFolders(h.path(name)); err != nil {
+	for _, name := range []state.Name{state.Archive, state.Archiving} { // in this order, so that a full disk stops no job between the two
+		if err := h.folder().MakeFolders(h.path(name)); err != nil {
 			return err
 		}
 	}
@@ -83,12 +78,12 @@ func (h home) putBy() error {
 // keepStaleLeaving is for a job that has come to be in place while another was leaving, as by a restore from
 // backup. The two must not mix, so what had left is kept as it is, and the one in place stays.
 func (h home) keepStaleLeaving() error {
-	names, err := h.fs.ReadDir(h.path(leavingName))
+	names, err := h.fs.ReadDir(h.path(state.Archiving))
 	if disk.Missing(err) {
 		return nil
 	}
 	for _, name := range names {
-		if _, both, err := disk.Stat(h.fs, h.path(name)); err != nil {
+		if _, both, err := disk.Stat(h.fs, h.path(state.Name(name))); err != nil {
 			return err
 		} else if both {
 			return h.keepLeaving()
@@ -101,14 +96,14 @@ func (h home) finishLeaving() error {
 	if err := h.keepStaleLeaving(); err != nil {
 		return err
 	}
-	leaving := home{fs: h.fs, dir: h.path(leavingName)}
+	leaving := home{fs: h.fs, dir: h.path(state.Archiving)}
 	if _, begun, err := disk.Stat(h.fs, leaving.dir); !begun {
 		return err
 	}
 	if err := h.fs.SyncDir(h.dir); err != nil {
 		return disk.Fatal(err)
 	}
-	for _, name := range ofOneJob {
+	for _, name := range state.OfJob() {
 		restore := h.fs.Unprotect(h.path(name))
 		err := h.fs.Move(h.path(name), leaving.path(name))
 		if restore(); err != nil && !disk.Missing(err) {
@@ -122,16 +117,16 @@ func (h home) finishLeaving() error {
 }
 
 func (h home) keepLeaving() error {
-	leaving := home{fs: h.fs, dir: h.path(leavingName)}
-	left, err := leaving.readMemo(jobName)
+	leaving := home{fs: h.fs, dir: h.path(state.Archiving)}
+	left, err := leaving.folder().ReadMemo(state.Job)
 	if err != nil {
 		return err
 	}
-	delivered, err := h.readReceipt(publishedName)
+	delivered, err := h.readReceipt(state.Published)
 	if err != nil {
 		return err
 	}
-	if left != nil && delivered != nil && delivered.job == left.job {
+	if left != nil && delivered != nil && delivered.job == left.Job {
 		return h.keep(leaving.dir, standsSuffix)
 	}
 	return h.keep(leaving.dir, "")
@@ -149,11 +144,11 @@ func (h home) keep(dir, suffix string) error {
 		fmt.Sscanf(filepath.Base(j.Out), "n%d", &n) // earlier releases had one, "copy", which sorts first
 		last = max(last, n)
 	}
-	to := StateDir(filepath.Join(h.path(earlierName), fmt.Sprintf("n%09d%s", last+1, suffix)))
-	if err := h.makeFolders(filepath.Dir(to)); err != nil {
+	to := state.Dir(filepath.Join(h.path(state.Archive), fmt.Sprintf("n%09d%s", last+1, suffix)))
+	if err := h.folder().MakeFolders(filepath.Dir(to)); err != nil {
 		return err
 	}
-	if err := h.syncNames(); err != nil {
+	if err := h.folder().SyncNames(); err != nil {
 		return err
 	}
 	if err := h.fs.Move(dir, to); err != nil {
@@ -174,7 +169,7 @@ func TakeIn(fsys disk.FS, out, other string, p Policy) error {
 		return err
 	}
 	o.policy = p
-	for _, step := range []func() error{o.create, o.finishMove, o.finishLeaving} {
+	for _, step := range []func() error{o.folder().Create, o.finishMove, o.finishLeaving} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -183,14 +178,14 @@ func TakeIn(fsys disk.FS, out, other string, p Policy) error {
 		return err
 	}
 	if err := h.fs.Move(o.dir, h.dir); !errors.Is(err, fs.ErrExist) {
-		return cmp.Or(err, h.syncNames()) // the next Open puts it by
+		return cmp.Or(err, h.folder().SyncNames()) // the next Open puts it by
 	}
 	jobs, err := o.earlier()
-	if err = cmp.Or(err, h.create()); err != nil {
+	if err = cmp.Or(err, h.folder().Create()); err != nil {
 		return err
 	}
 	for _, j := range slices.Backward(jobs) {
-		if err := h.keep(StateDir(j.Out), ""); err != nil {
+		if err := h.keep(state.Dir(j.Out), ""); err != nil {
 			return err
 		}
 	}
@@ -199,10 +194,10 @@ func TakeIn(fsys disk.FS, out, other string, p Policy) error {
 
 // dropEarlier comes when the job has all its pieces, and nothing stands in the way of its output.
 func (s *Store) dropEarlier() error {
-	if err := disk.RemoveAll(s.fs, s.path(displacedName)); err != nil {
+	if err := disk.RemoveAll(s.fs, s.path(state.Displaced)); err != nil {
 		return err
 	}
-	if _, exists, err := disk.Stat(s.fs, s.path(earlierName)); !exists {
+	if _, exists, err := disk.Stat(s.fs, s.path(state.Archive)); !exists {
 		return err
 	}
 	if !s.files.published {
@@ -213,7 +208,7 @@ func (s *Store) dropEarlier() error {
 			return err
 		}
 	}
-	return s.remove(earlierName)
+	return s.folder().Remove(state.Archive)
 }
 
 // keepOutgoing spares the record of the copy that is about to be replaced, until that has been swept.
@@ -224,18 +219,18 @@ func (h home) keepOutgoing() error {
 	if at < 0 {
 		return err
 	}
-	if err := disk.RemoveAll(h.fs, StagePath(jobs[at].Out)); err != nil {
+	if err := disk.RemoveAll(h.fs, state.StagePath(jobs[at].Out)); err != nil {
 		return err
 	}
-	if err := h.remove(outgoingName); err != nil {
+	if err := h.folder().Remove(state.Outgoing); err != nil {
 		return err
 	}
-	return h.fs.Move(StateDir(jobs[at].Out), h.path(outgoingName))
+	return h.fs.Move(state.Dir(jobs[at].Out), h.path(state.Outgoing))
 }
 
 // Outgoing names, for Inspect, the job whose copy a Publish was replacing when it was cut short, and says where that copy is.
 func Outgoing(out string) (job, files string) {
-	return filepath.Join(StateDir(out), outgoingOut), filepath.Join(StateDir(out), replacedName)
+	return filepath.Join(state.Dir(out), "outgoing"), state.Replaced.In(state.Dir(out)) // the first has state.Outgoing as its state folder
 }
 
 // private reports whether a file has no names but on this job's stage and those of earlier ones.
@@ -249,4 +244,13 @@ func (t *files) private(file int, info disk.Info) bool {
 		}
 	}
 	return names == info.Links
+}
+
+// RemoveEarlier removes a job that was put by beside an output, with all its files.
+func RemoveEarlier(out string, j EarlierJob) error {
+	h, err := newHome(disk.OS, out)
+	if err != nil {
+		return err
+	}
+	return disk.RemoveAll(h.fs, state.Dir(j.Out))
 }

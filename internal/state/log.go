@@ -1,4 +1,4 @@
-package store
+package state
 
 import (
 	"bufio"
@@ -13,7 +13,7 @@ import (
 	"mete/internal/disk"
 )
 
-// The journal and the parts file are logs: runs of frames, each
+// The journal, the parts and the unsynced reads are logs: runs of frames, each
 //
 //	delimiter  escaped(payload, CRC-32C of the job and the payload)  delimiter
 //
@@ -28,13 +28,14 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A framer writes and reads the frames of one job.
-type framer struct{ seed uint32 }
+// A Framer writes and reads the frames of one job.
+type Framer struct{ seed uint32 }
 
-func newFramer(job dataset.Hash) framer { return framer{crc32.Checksum(job[:], castagnoli)} }
+// NewFramer returns the Framer whose checksums are seeded with a job, so that no other job takes its frames.
+func NewFramer(job dataset.Hash) Framer { return Framer{crc32.Checksum(job[:], castagnoli)} }
 
-// append adds to dst the frame whose payload is head followed by body.
-func (f framer) append(dst, head, body []byte) []byte {
+// Append adds to dst the frame whose payload is head followed by body.
+func (f Framer) Append(dst, head, body []byte) []byte {
 	var sum [crc32.Size]byte
 	binary.BigEndian.PutUint32(sum[:], crc32.Update(crc32.Update(f.seed, castagnoli, head), castagnoli, body))
 	dst = append(dst, delimiter)
@@ -53,8 +54,8 @@ func appendEscaped(dst, src []byte) []byte {
 	return append(dst, src[start:]...)
 }
 
-// decode undoes append, in place, for the bytes between two delimiters.
-func (f framer) decode(frame []byte) (payload []byte, ok bool) {
+// decode undoes Append, in place, for the bytes between two delimiters.
+func (f Framer) decode(frame []byte) (payload []byte, ok bool) {
 	plain := frame[:0]
 	for {
 		before, after, found := bytes.Cut(frame, []byte{escape})
@@ -74,10 +75,10 @@ func (f framer) decode(frame []byte) (payload []byte, ok bool) {
 	return plain[:n], binary.BigEndian.Uint32(plain[n:]) == crc32.Update(f.seed, castagnoli, plain[:n])
 }
 
-// scan visits the payload of every intact frame, and returns where the last
+// Scan visits the payload of every intact frame, and returns where the last
 // one ends. Its memory is bounded by maxPayload, whatever r holds. A payload is
 // valid only during its visit.
-func (f framer) scan(r io.Reader, maxPayload int, visit func(payload []byte)) (end int64, err error) {
+func (f Framer) Scan(r io.Reader, maxPayload int, visit func(payload []byte)) (end int64, err error) {
 	in := bufio.NewReaderSize(r, 16<<10)
 	longest := 2*(maxPayload+crc32.Size) + 1
 	var frame []byte
@@ -105,8 +106,8 @@ func (f framer) scan(r io.Reader, maxPayload int, visit func(payload []byte)) (e
 	}
 }
 
-// scanFile is scan for a file that may not exist.
-func (f framer) scanFile(fsys disk.FS, name string, maxPayload int, visit func(payload []byte)) (end int64, err error) {
+// ScanFile is Scan for a file that may not exist.
+func (f Framer) ScanFile(fsys disk.FS, name string, maxPayload int, visit func(payload []byte)) (end int64, err error) {
 	file, err := fsys.OpenFile(name, os.O_RDONLY)
 	if disk.Missing(err) {
 		return 0, nil
@@ -119,21 +120,21 @@ func (f framer) scanFile(fsys disk.FS, name string, maxPayload int, visit func(p
 		return 0, err
 	}
 	r := &forgiving{ReaderAt: file}
-	if end, err = f.scan(io.NewSectionReader(r, 0, size), maxPayload, visit); err != nil {
+	if end, err = f.Scan(io.NewSectionReader(r, 0, size), maxPayload, visit); err != nil {
 		return end, err
 	}
 	return end, giveUp(fsys, name, r.skipped)
 }
 
-// A log is a file of frames, open for appending.
-type log struct {
+// A Log is a file of frames, open for appending.
+type Log struct {
 	file disk.File
 	size int64 // of the durable frames
 }
 
-// openLog cuts off what follows the last intact frame, and syncs the rest: a
+// OpenLog cuts off what follows the last intact frame, and syncs the rest: a
 // process that was killed may have left frames that are only in memory.
-func openLog(fsys disk.FS, name string, end int64) (*log, error) {
+func OpenLog(fsys disk.FS, name string, end int64) (*Log, error) {
 	if err := disk.Unshare(fsys, name); err != nil {
 		return nil, err
 	}
@@ -148,11 +149,11 @@ func openLog(fsys disk.FS, name string, end int64) (*log, error) {
 		file.Close()
 		return nil, err
 	}
-	return &log{file: file, size: end}, nil
+	return &Log{file: file, size: end}, nil
 }
 
-// append makes frames durable.
-func (l *log) append(frames []byte) error {
+// Append makes frames durable.
+func (l *Log) Append(frames []byte) error {
 	if len(frames) == 0 {
 		return nil
 	}
@@ -166,3 +167,17 @@ func (l *log) append(frames []byte) error {
 	l.size += int64(len(frames))
 	return nil
 }
+
+// Size is that of the durable frames.
+func (l *Log) Size() int64 { return l.size }
+
+// File returns the open file, as for a sync of its whole disk.
+func (l *Log) File() disk.File { return l.file }
+
+// Padding returns bytes that readers pass over, and after which the next frame begins a new block.
+func (l *Log) Padding() []byte {
+	return bytes.Repeat([]byte{delimiter}, int(disk.Block-l.size%disk.Block))
+}
+
+// Close does not sync.
+func (l *Log) Close() error { return l.file.Close() }

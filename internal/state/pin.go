@@ -1,101 +1,19 @@
-package store
+package state
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
-	"mete/internal/disk"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+
+	"mete/internal/disk"
 )
 
-// This file is how other packages keep small files in mete's private folders. Whoever may write to the folder
-// above one can swap it at any time, so nothing may reach into it by a plain path: see osFS.
+// This file keeps an agent's folder of versions from being swapped for a link, or made anew on the wrong disk.
 
-// ReadState returns a small file of an output's state folder. The caller checks the bytes: if the
-// file is no intact memo, as those of release 991d55c are not, it is returned as it is.
-func ReadState(out, name string) ([]byte, error) {
-	h, err := newHome(disk.OS, out)
-	if err != nil {
-		return nil, err
-	}
-	if m, _ := h.readMemo(name); m != nil {
-		return m.body, nil
-	}
-	return disk.ReadFile(h.fs, h.path(name))
-}
-
-// WriteState replaces a small file of an output's state folder, atomically and durably.
-func WriteState(out, name string, data []byte) error {
-	h, err := newHome(disk.OS, out)
-	if err != nil {
-		return err
-	}
-	return disk.Explain(h.writeMemo(name, memo{body: data}))
-}
-
-// RemoveState removes a file of an output's state folder, and fails if there is none.
-func RemoveState(out, name string) error {
-	h, err := newHome(disk.OS, out)
-	if err != nil {
-		return err
-	}
-	return h.fs.Remove(h.path(name))
-}
-
-// LockState locks a file of an output's state folder, until it is closed by this process and by all that inherit it.
-func LockState(out, name string) (*os.File, error) {
-	h, err := newHome(disk.OS, out)
-	if err != nil {
-		return nil, err
-	}
-	lock, err := h.fs.Lock(h.path(name))
-	if err != nil {
-		return nil, err
-	}
-	return disk.LockFile(lock), nil
-}
-
-// WritePrivate replaces a file at any depth in a folder that only this user can enter, and makes
-// the folders that are missing. It is atomic. Unless it is durable, a power cut may leave the file empty.
-func WritePrivate(dir, name string, data []byte, durable bool) error {
-	dir, err := Locate(dir)
-	if err != nil {
-		return err
-	}
-	fsys, name := disk.Guarding(disk.OS, dir), filepath.Join(dir, name)
-	if err := fsys.Private(dir); err != nil {
-		return err
-	}
-	if err := disk.MakeFolders(fsys, dir, filepath.Dir(name)); err != nil {
-		return err
-	}
-	if durable {
-		return disk.WriteFile(fsys, name, data)
-	}
-	f, err := disk.Create(fsys, name+disk.TempSuffix)
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(data, 0)
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	return fsys.Rename(name+disk.TempSuffix, name)
-}
-
-// RemoveEarlier removes a job that was put by beside an output, with all its files.
-func RemoveEarlier(out string, j EarlierJob) error {
-	h, err := newHome(disk.OS, out)
-	if err != nil {
-		return err
-	}
-	return disk.RemoveAll(h.fs, StateDir(j.Out))
-}
-
-// pinned has the Pinned of each folder that is.
+// pinned has the Pinned of each pinned folder, by its name and by its target.
 var pinned sync.Map
 
 // A Pinned is a folder of outputs, and where it led at the time.
@@ -182,11 +100,4 @@ func resolve(fsys disk.FS, dir string) (string, error) {
 		return p.(*Pinned).Target, nil
 	}
 	return fsys.Resolve(dir)
-}
-
-// OwnsState reports whether an output has a state folder that is this user's, and no link.
-// Whoever may write beside the output can have put any other there, with any bytes in it.
-func OwnsState(out string) bool {
-	h, err := newHome(disk.OS, out)
-	return err == nil && disk.OwnsFolder(h.dir)
 }

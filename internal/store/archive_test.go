@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"mete/internal/disk"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -24,7 +25,7 @@ func (at site) kept(j *job) (most int) {
 		if err != nil || !slices.Equal(meta, j.id[:4]) {
 			continue
 		}
-		files := site{at.t, at.fs, store.StagePath(out)}.read()
+		files := site{at.t, at.fs, state.StagePath(out)}.read()
 		if strings.HasSuffix(out, "-stands") {
 			files = at.read()
 		}

@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // A sync may take many seconds, and the journal must wait for it. A kill, unlike a power cut, leaves the page
@@ -32,16 +33,16 @@ func (s *Store) Jot(piece int, note []byte) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.file == nil {
-		if disk.Unshare(s.fs, s.path(jottingsName)) != nil {
+		if disk.Unshare(s.fs, s.path(state.Unsynced)) != nil {
 			return
 		}
-		file, err := s.fs.OpenFile(s.path(jottingsName), os.O_RDWR|os.O_CREATE)
+		file, err := s.fs.OpenFile(s.path(state.Unsynced), os.O_RDWR|os.O_CREATE)
 		if err != nil {
 			return
 		}
 		j.file = file
 	}
-	n, _ := j.file.WriteAt(s.framer.append(nil, binary.BigEndian.AppendUint32(nil, uint32(piece)), note), j.size)
+	n, _ := j.file.WriteAt(s.framer.Append(nil, binary.BigEndian.AppendUint32(nil, uint32(piece)), note), j.size)
 	j.size += int64(n)
 }
 
@@ -62,14 +63,14 @@ func (s *Store) readJottings(past *history) (jotted []Jotting) {
 func ScanJottings(out string, job dataset.Hash, layout *dataset.Layout, each func(Jotting)) error {
 	h, err := newHome(disk.OS, out)
 	if err == nil {
-		_, err = h.scanJottings(newFramer(job), layout, each)
+		_, err = h.scanJottings(state.NewFramer(job), layout, each)
 	}
 	return err
 }
 
-func (h home) scanJottings(f framer, layout *dataset.Layout, each func(Jotting)) (end int64, err error) {
+func (h home) scanJottings(f state.Framer, layout *dataset.Layout, each func(Jotting)) (end int64, err error) {
 	const head = 4
-	return f.scanFile(h.fs, h.path(jottingsName), head+layout.PieceSize()+64, func(entry []byte) {
+	return f.ScanFile(h.fs, h.path(state.Unsynced), head+layout.PieceSize()+64, func(entry []byte) {
 		if len(entry) > head && binary.BigEndian.Uint32(entry) < uint32(layout.Pieces()) {
 			each(Jotting{Piece: int(binary.BigEndian.Uint32(entry)), Note: entry[head:]})
 		}
@@ -79,7 +80,7 @@ func (h home) scanJottings(f framer, layout *dataset.Layout, each func(Jotting))
 // dropJottings follows a sync after which nothing more is read.
 func (s *Store) dropJottings() error {
 	s.jotter.close()
-	return disk.RemoveAll(s.fs, s.path(jottingsName))
+	return disk.RemoveAll(s.fs, s.path(state.Unsynced))
 }
 
 func (j *jotter) close() {

@@ -1,0 +1,164 @@
+package state
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"mete/internal/disk"
+)
+
+// A Name is that of a file or folder in a state folder.
+type Name string
+
+// Of the folder itself.
+const (
+	LockFile Name = "lock"      // is locked by the process that works on the output
+	Readers  Name = "readers"   // is made by deploy/stage.sbatch, whose command shares a lock on it
+	Offered  Name = "offered"   // says that a run which only waits will give way to the next
+	Taken    Name = "taken"     // is Offered, once the next run has accepted
+	Stopping Name = "stopping"  // says that a run is about to end
+	HookLock Name = "hook-lock" // is locked while an agent's hook runs
+)
+
+// Of one job.
+const (
+	Job       Name = "job"         // a memo: the job's ID and description
+	Journal   Name = "journal"     // a log: pieces, records and the count of reads
+	Parts     Name = "parts"       // a log: the beginnings of pieces
+	Unsynced  Name = "jottings"    // a log, never synced: what was read from the vault
+	Stage     Name = "data"        // the output until it is published, and then any files under repair
+	SealTable Name = "seal"        // the seal's table, as far as it has come
+	Displaced Name = "displaced"   // a folder: saved chunks that an unproven piece was written over
+	Intact    Name = "note-intact" // the files that are untouched since they were hashed
+)
+
+// Of publishing.
+const (
+	Publishing  Name = "publishing"     // a receipt, written before the output is moved into place
+	Published   Name = "published"      // that receipt, once the move is made
+	Delivered   Name = "delivered"      // an empty folder, which cannot rot: there has been a receipt
+	TakenAccess Name = "access"         // a folder: the access of files that have left the output for a repair
+	Replaced    Name = "replaced"       // what has left the output, until it is swept
+	Archive     Name = "earlier"        // a folder: the jobs that have given way since the last publish
+	Archiving   Name = "leaving"        // a job on its way into Archive
+	Outgoing    Name = ".outgoing.mete" // the archived job whose copy is being replaced
+)
+
+// Of the seal and the bill.
+const (
+	Trailer      Name = "trailer"    // the seal's trailer
+	Marker       Name = "marker"     // a file that was written after the seal
+	DirectTable  Name = "table"      // the seal's table, under the direct rule
+	Unfit        Name = "unfit"      // the trailer that was last found unfit, and for which data
+	PendingReads Name = "tab"        // the count of reads that were made before there was a job
+	Checks       Name = "checks"     // the count of reads that checked a finished job's seal
+	Period       Name = "note-night" // the job that the store's count of reads belongs to
+)
+
+// Of a peer.
+const (
+	Seed     Name = "note-seed"     // whether each job began while its seed was fresh
+	PeerSums Name = "note-sums"     // the weak checksums that peers have told of
+	Names    Name = "note-names"    // whether a single file's server tells names apart
+	InPlace  Name = "note-guest"    // the done messages and evidence of a job that is served in place
+	Serving  Name = "serving"       // a folder: the second copy of a job that only serves
+	Served   Name = "note-served"   // what that job gained
+	Scrubbed Name = "note-scrubbed" // how far the scrub has come
+)
+
+// Of an agent.
+const (
+	Digest  Name = "note-digest"  // a version's digest
+	Standby Name = "note-standby" // marks a version that has never been current
+	Mount   Name = "note-disk"    // the mount point of the versions
+)
+
+// A lifetime says when a name goes.
+type lifetime int
+
+const (
+	withOutput lifetime = iota // it outlives jobs, until it is replaced or the output is discarded
+	withJob                    // it is archived with its job
+	withStep                   // it goes when the handover or publish that made it is complete
+	withRun                    // it means nothing once its process has ended
+)
+
+// A description says how long a name lives, and what it means to lose all of it.
+type description struct {
+	name  Name
+	lives lifetime
+	// identifies means that a folder with this name in it is taken for mete's. Names such as "data" could be anyone's.
+	identifies bool
+	ifLost     string
+}
+
+var catalog = []description{
+	{LockFile, withOutput, true, "a second process can start"},
+	{Readers, withOutput, false, "the output can be replaced under that command"},
+	{Offered, withRun, false, "the next run is refused"},
+	{Taken, withRun, false, "the first run does not give way"},
+	{Stopping, withRun, false, "the next run is refused, and does not wait"},
+	{HookLock, withOutput, true, "two hooks can overlap"},
+	{Job, withJob, true, "no other job can reuse the pieces"},
+	{Journal, withJob, true, "the pieces are fetched again"},
+	{Parts, withJob, true, "those chunks are read again"},
+	{Unsynced, withJob, false, "reads since the last sync are made again"},
+	{Stage, withJob, false, "the pieces are fetched again"},
+	{SealTable, withJob, false, "it is rebuilt, or fetched again"},
+	{Displaced, withJob, false, "those chunks are fetched again"},
+	{Intact, withJob, true, "they are hashed again"},
+	{Publishing, withStep, false, "the move is taken back, or the copy is judged by its bytes"},
+	{Published, withOutput, true, "it is written again, or else the copy is set aside"},
+	{Delivered, withOutput, false, "a copy with no receipt is taken for the user's"},
+	{TakenAccess, withStep, false, "they get what their folder hands down"},
+	{Replaced, withStep, false, "a user's edits in it are gone"},
+	{Archive, withStep, true, "their pieces are fetched again"},
+	{Archiving, withStep, true, "its pieces are fetched again"},
+	{Outgoing, withStep, false, "files that were only touched are set aside"},
+	{Trailer, withOutput, true, "it is read again"},
+	{Marker, withOutput, true, "it is read again"},
+	{DirectTable, withOutput, true, "it is read again"},
+	{Unfit, withOutput, true, "the next read of it is billed to the next job"},
+	{PendingReads, withOutput, true, "--max-reads does not count them"},
+	{Checks, withOutput, true, "--max-reads does not count them"},
+	{Period, withOutput, true, "they count towards the stored job"},
+	{Seed, withOutput, true, "the seed's age is judged anew"},
+	{PeerSums, withOutput, true, "they must be told again"},
+	{Names, withOutput, true, "it is judged as by a new peer"},
+	{InPlace, withOutput, true, "a rerun waits for its fleet"},
+	{Serving, withRun, false, "it is made again"},
+	{Served, withOutput, true, "the seal's table is fetched again, and a rerun waits for its fleet"},
+	{Scrubbed, withOutput, true, "it goes on from another place"},
+	{Digest, withOutput, true, "the version is read for it"},
+	{Standby, withOutput, true, "it counts among those to keep"},
+	{Mount, withOutput, true, "a disk that is away passes for an empty one"},
+	{Job + disk.TempSuffix, withRun, true, "it is written again"},
+	{Job + unreadableSuffix, withJob, false, "one more run stops at the bad block"},
+	{Journal + unreadableSuffix, withJob, false, "one more run stops at the bad block"},
+}
+
+// notePrefix begins the names of files that have been memos in every release.
+const notePrefix = "note-"
+
+// In returns where the name is in a state folder.
+func (n Name) In(dir string) string { return filepath.Join(dir, string(n)) }
+
+// OfJob returns the names that belong to one job alone.
+func OfJob() (names []Name) {
+	for _, d := range catalog {
+		if d.lives == withJob {
+			names = append(names, d.name)
+		}
+	}
+	return names
+}
+
+func (n Name) describe() description {
+	if at := slices.IndexFunc(catalog, func(d description) bool { return d.name == n }); at >= 0 {
+		return catalog[at]
+	}
+	return description{name: n, identifies: strings.HasPrefix(string(n), notePrefix)}
+}
+
+func identifies(name string) bool { return Name(name).describe().identifies }

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// This file reads the record of a job that is not open.
+
+// A Past is what is on record of the last job that was opened for an output.
+type Past struct {
+	ID        dataset.Hash // the name that it was opened under
+	Meta      []byte
+	Pieces    []Piece
+	Records   [][]byte
+	Reads     int64
+	Published bool // the output is that job's
+	Finished  bool // it has been, though it may be gone
+	// Lost has the last root of each piece that was settled, and has been dropped.
+	Lost map[int]dataset.Hash
+	// Fickle has the pieces that have been settled with more than one root.
+	Fickle map[int]bool
+}
+
+// Inspect is ReadPast without the records.
+func Inspect(fsys disk.FS, out string) (meta []byte, pieces []Piece, published bool, err error) {
+	p, err := ReadPast(fsys, out)
+	return p.Meta, p.Pieces, p.Published, err
+}
+
+// ReadPast reads an output's record. It changes nothing and checks no data. If there
+// is no state, the error wraps fs.ErrNotExist. A nil fsys means OS.
+func ReadPast(fsys disk.FS, out string) (Past, error) {
+	h, err := newHome(fsys, out)
+	if err != nil {
+		return Past{}, err
+	}
+	job, err := h.folder().ReadMemo(state.Job)
+	if errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("only the user who synced %s may read its record: %w", out, err)
+	}
+	if err != nil {
+		return Past{}, err
+	}
+	if job == nil {
+		for _, name := range []state.Name{state.Archiving, state.Archive} { // one job is giving way to the next
+			if _, exists, _ := disk.Stat(h.fs, h.path(name)); exists {
+				return Past{}, fmt.Errorf("the last sync of %s has not finished; the same command completes it: %w", out, os.ErrNotExist)
+			}
+		}
+		return Past{}, fmt.Errorf("no intact record of %s in %s; sync it with mete get first: %w", out, h.dir, os.ErrNotExist)
+	}
+	past, err := readJournal(h.fs, h.path(state.Journal), state.NewFramer(job.Job), dataset.MaxPieces)
+	if err != nil {
+		return Past{}, err
+	}
+	standing, err := h.standing()
+	p := Past{ID: job.Job, Meta: job.Body, Pieces: past.sortedPieces(), Records: past.records, Reads: past.reads, Lost: past.lost, Fickle: past.fickle}
+	p.Published = standing != nil && standing.job == job.Job
+	if p.Finished = p.Published; standing == nil && err == nil {
+		standing, err = h.readReceipt(state.Published)
+		p.Finished = standing != nil && standing.job == job.Job
+	}
+	return p, err
+}
+
+// ReadTable returns as much as an output's job has of the table of its seal.
+func ReadTable(out string) ([]byte, error) { return state.Bytes(state.SealTable).Read(out) }
