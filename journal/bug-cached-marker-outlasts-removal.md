@@ -19,3 +19,5 @@ is that half, with that marker. An agent that starts then gets the same answers 
 **Rejected.** Having an agent that knew the marker before wait for a new one without end. One that restarts would still take the half, so the fleet would split, and a publisher who forgets the marker would never be synced.
 A marker without a dot, or a seal with `--rule seal`, has none of this.
 `TestAHiddenMarkerThatACacheKeepsForLongDoesNotEndAnUpload` is expected to fail.
+
+**With a manifest.** Under `--seal` no marker is needed, and none can pass half an upload ([manifest.md](manifest.md); `TestAnAgentTakesANewSealOnlyOnceItsUploadIsWhole`).

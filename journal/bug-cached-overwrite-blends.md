@@ -50,3 +50,5 @@ Listing every folder after each read. For 20,000 files of 2 kB three peers then 
   To wait for the first would stall a sync whose vault has rightly left it. That test has a case for the dead mirror.
 - *The write is undone, mtime and all, between a read and the next listing.* The same argument holds, as no answer shows it. That is about a second, or for a small file in a crowded folder the whole sync.
   To list after each read, at the cost above, would only shorten that time.
+
+**With a manifest.** Under `--seal` the blend fails its hashes, and the old copy stays ([manifest.md](manifest.md); `TestBytesThatFailTheSealReplaceNothingAndLoseNothing`).

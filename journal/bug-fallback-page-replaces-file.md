@@ -33,3 +33,5 @@ Nor did it cover a single object on S3, whose endpoint may have such a server be
 **Left.** A page that is served for that one name alone. No fix is possible: a vault whose file has really been replaced by those bytes gives the same answers to every request, and must be copied. That case of the test is expected to fail.
 A page of the third fix still passes at a peer that has no such note: a new one, one whose last look was by an earlier release, or one that has ever taken a file from that URL while it was served for every name.
 Take a host that has always redirected every name to its one release. That peer gets the same answers from it, and has the same note or none, and must copy it. A hash shows them all.
+
+**HTML is now refused** under a name that is not a page's, unless a given hash or a seal vouches for it. Any other content that is served under the file's name alone cannot be told from the data, and keeps its case in `TestAMaintenancePageOfAnyKindReplacesNoFile`.

@@ -35,3 +35,5 @@ One case of `TestAServerThatMindsAQueryIsListedWithout` is expected to fail, as 
 **No probe helps.** Two real nginx were given the same rule against a query: 500 to any, 404 for files, or 404 in one folder. One had no cache. The other had `proxy_cache`, keyed on `$uri$is_args$args`,
 and behind that the marker was removed or a file added. Both gave the same status, headers and body for the plain names, for the query on folders and files, for a name never asked before, and for other spellings of the path (`//%2Edone`).
 So a client that goes on with the first takes old data from the second. Only the operator can tell them apart, which is what `--trust-cache` says.
+
+**With a manifest.** Under `--seal` the request that the cache or rule answers wrongly is never made ([manifest.md](manifest.md); `TestWithASealTheVaultIsAskedForBytesAlone`).

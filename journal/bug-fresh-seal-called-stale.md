@@ -29,3 +29,6 @@ Its error at first said to renew `--checksums` for a marker that had changed, to
 
 **Left.** The seal is still not used if a hidden file is larger than a piece, or has only an MD5, or there are over 100. Those would need a job that is partly under the checksum rule.
 The warning now names the file, and says to seal with `--from`. `TestASealOfTheListingFitsThoughChecksumsNameALargeHiddenFile` is expected to fail.
+
+**Closed.** A tree no longer goes on, at the price of another rule, beside a seal that it cannot use. It stops, names the hidden file, and says to seal with `--from`, which now costs no reads.
+`TestASealThatLacksALargeHiddenFileIsRefusedWithAWayOn` follows that advice.

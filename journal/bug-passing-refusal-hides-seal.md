@@ -17,3 +17,5 @@ the seal counts as denied: the look is made three times, and then fails unless `
 the rule answers before the disk is looked at, and no listing shows those names. [That was tried on nginx](leads.md). So a new peer must treat all three alike. To refuse them would shut out every unsealed tree behind that common rule,
 from which the copy is exact. It warns that the listing has gaps, and `--rule seal` refuses all three.
 `TestASealThatIsHiddenCostsTheCopyNoFile` is expected to fail.
+
+**With a manifest.** Under `--seal` the request that the cache or rule answers wrongly is never made ([manifest.md](manifest.md); `TestWithASealTheVaultIsAskedForBytesAlone`).

@@ -19,3 +19,5 @@ Take that cache with a mix, and a vault with no cache that holds the same mix. N
 Waiting does not help, as no answer says how long the cache lasts.
 `TestACacheThatIgnoresTheQueryTooMixesNoReleases` is expected to fail. Have listings bypass the cache, or publish a hash or a seal, and give no `--trust-mtime`.
 A single file has no listing, and is the version that the cache has.
+
+**With a manifest.** Under `--seal` the request that the cache or rule answers wrongly is never made ([manifest.md](manifest.md); `TestWithASealTheVaultIsAskedForBytesAlone`).

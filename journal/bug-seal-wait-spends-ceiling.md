@@ -21,3 +21,6 @@ A count of its own for the wait before the first job let that night pass the cei
 No program avoids both this and the cost above. Until its trailer is read, a seal that was mended under its old ETag looks just like one that was not, and it may come at any time.
 So a peer that is to see it must read without end, and passes any ceiling; and each read before the first night is one that the night may need. A rerun [may pass the ceiling](bug-rerun-at-ceiling-fails.md) as it reads once and is done. A wait has no such end.
 `TestALateSealUnderTheOldETagIsSeenThoughTheWaitHasUsedItsRoom` shows the cost above, and is expected to fail too.
+
+**Closed.** A check of a footer is outside `--max-reads`, so a wait takes nothing from the job and never stops looking. The half, the tenth and the `unfit` note are gone; see [manifest.md](manifest.md).
+`TestAFirstNightThatNeedsItsWholeCeilingOutlastsAWaitForItsSeal` and `TestALateSealUnderTheOldETagIsSeenHoweverLongTheWait` are ordinary tests.

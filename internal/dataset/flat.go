@@ -16,6 +16,7 @@ func Flat(tree []File) []File {
 	if !slices.ContainsFunc(tree, func(f File) bool { return f.Link != "" }) {
 		return nil
 	}
+	tree = WithoutFolderModes(tree)
 	var flat []File
 	folders, room := map[string]bool{}, maxFlat // of the links; one stays, though its link be broken
 	// show lists what is at or below real under another name. way has where the links before have led.
