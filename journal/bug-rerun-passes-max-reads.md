@@ -23,5 +23,5 @@ So each run that begins at the ceiling pays for the seal's footer, and an agent 
 **Test.** `TestRerunsOfAFinishedJobDoNotPassTheCeiling` is expected to fail without that flag. `TestAnIdleAgentKeepsToItsCeilingAndTakesTheNextRelease` fails without the fix.
 `TestAFinishedJobAtItsCeilingHoldsUpNoOther` has each way on, and `TestAnIdleAgentsChecksLeaveItRoomToStartAgain` the half.
 
-**Closed.** No ceiling can cover these checks, so they are now in no count: `--max-reads` covers the data and the first read of each part of a seal. A rerun costs one footer, or nothing under `--seal FILE`; see [manifest.md](manifest.md).
+**Closed.** No ceiling can cover these checks, so after `done` they are in no count: `--max-reads` covers all that a job reads until then. A rerun costs one footer, or nothing under `--seal FILE`; see [manifest.md](manifest.md).
 `TestARerunAtTheCeilingOnlyChecksTheSealsFooter` and `TestRerunsUnderALocalSealCostNothing` replace the tests above.

@@ -22,5 +22,5 @@ No program avoids both this and the cost above. Until its trailer is read, a sea
 So a peer that is to see it must read without end, and passes any ceiling; and each read before the first night is one that the night may need. A rerun [may pass the ceiling](bug-rerun-at-ceiling-fails.md) as it reads once and is done. A wait has no such end.
 `TestALateSealUnderTheOldETagIsSeenThoughTheWaitHasUsedItsRoom` shows the cost above, and is expected to fail too.
 
-**Closed.** A check of a footer is outside `--max-reads`, so a wait takes nothing from the job and never stops looking. The half, the tenth and the `unfit` note are gone; see [manifest.md](manifest.md).
+**Closed.** Between jobs a check of a footer is outside `--max-reads`, so a wait takes nothing from the job and never stops looking. The half, the tenth and the `unfit` note are gone; see [manifest.md](manifest.md).
 `TestAFirstNightThatNeedsItsWholeCeilingOutlastsAWaitForItsSeal` and `TestALateSealUnderTheOldETagIsSeenHoweverLongTheWait` are ordinary tests.

@@ -62,10 +62,10 @@ type payment struct {
 	sealReader
 	part string
 	// check says that this version of a small part has been read before, and is read again only to see whether its ETag hides a change.
-	// That takes a chunk or two, and is in no count: any ceiling on checks would either be passed, or hide a new seal.
-	check  bool
-	chunks int // that have been paid for
-	onTab  int // and those of them that can be refunded there
+	// An unfinished job counts that. Between jobs nothing does: any ceiling on those checks would either be passed, or hide a new seal.
+	check bool
+	free  int // chunks that are in no count
+	onTab int // chunks that can be refunded there
 }
 
 // billed reports whether the part lies in the vault.
@@ -77,8 +77,14 @@ func (p *payment) billed() bool {
 func (p *payment) charge(chunks int) error {
 	if !p.billed() {
 		return nil
-	} else if p.check {
-		p.chunks += chunks
+	}
+	var spent int64
+	underWay := false
+	if p.check || p.terms.MaxReads > 0 {
+		spent, underWay = p.unfinished()
+	}
+	if p.check && !underWay {
+		p.free += chunks
 		return nil
 	}
 	m, most := p.terms.Meter, p.terms.MaxReads
@@ -91,14 +97,13 @@ func (p *payment) charge(chunks int) error {
 		if !n.Charge(int64(chunks), most) {
 			return p.refusal()
 		}
-		p.chunks += chunks
 		return p.uncounted(n.Sync())
 	}
-	if most > 0 && p.spent()+p.tab.count()+int64(chunks) > most {
+	if most > 0 && spent+p.tab.count()+int64(chunks) > most {
 		return p.refusal()
 	}
 	err := p.tab.charge(chunks)
-	if p.chunks += chunks; err == nil {
+	if err == nil {
 		p.onTab += chunks
 	} else if most == 0 {
 		m.unwritten += int64(chunks)
@@ -118,22 +123,22 @@ func (p *payment) refusal() error {
 	return fmt.Errorf("the seal's %s would take this peer past its %d reads; %w", p.part, p.terms.MaxReads, source.ErrCeiling)
 }
 
-// spent is what an unfinished job on the same data has read. Any other job's reads are of another billing period.
-func (p *payment) spent() int64 {
+// unfinished returns what an unfinished job on the same data has read, if there is one. Any other job's reads are of another billing period.
+func (p *payment) unfinished() (reads int64, ok bool) {
 	out := p.out
 	if p.terms.LastOut != nil {
 		out = p.terms.LastOut()
 	}
 	past, err := depot.ReadPast(out)
 	if err != nil || !depot.SameData(p.listed, past.Job.Files) || depot.NightOf(out, past.Job, past.Finished).Over {
-		return 0
+		return 0, false
 	}
-	return past.Reads
+	return past.Reads, true
 }
 
 // refund takes back what it can. In a store the count stays too high, which is the safe side.
 func (p *payment) refund(chunks int) {
-	p.chunks -= chunks
+	p.free = max(p.free-chunks, 0)
 	if chunks = min(chunks, p.onTab); chunks > 0 {
 		p.onTab -= chunks
 		p.tab.refund(chunks)

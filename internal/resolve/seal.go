@@ -97,7 +97,7 @@ func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error)
 
 // once returns what fetch reads of this version of the seal, unless an earlier call has.
 // What is not sound is read a second time, in case a bit flipped on the way, and is never kept.
-// afresh is for a version that other bytes may have too. It has them read again.
+// afresh is for a version that other bytes may have too. It has them read again; at the ceiling, an unfinished job goes by those that it has.
 func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
 	labelled := func(b []byte) []byte { // so that neither another seal's bytes nor rotten ones are taken
 		label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, f.Object, f.Version, f.Size, b))
@@ -141,9 +141,11 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	}
 	good := err == nil && sound(b)
 	switch {
+	case errors.Is(err, source.ErrCeiling) && again && (kept != nil || name == trailerPart && s.terms.TrustMtime):
+		return kept, nil
 	case good:
-		if paid.check && !bytes.Equal(b, kept) { // so it was the first read of a new version
-			_ = s.tab.charge(paid.chunks)
+		if paid.free > 0 && !bytes.Equal(b, kept) { // so it was the first read of a new version
+			_ = s.tab.charge(paid.free)
 		}
 		keep(b)
 	case err == nil && !again:
