@@ -16,7 +16,7 @@ import (
 
 // findSeal returns the seal's trailer, if there is a seal, or why that is unfit for use.
 // It sets l.SealFile before it asks for a reader. Its error is one that may pass.
-func (l *Listing) findSeal(ctx context.Context, src source.Source, reader func() lookReader) (trailer *seal.Trailer, unfit, err error) {
+func (l *Listing) findSeal(ctx context.Context, src source.Source, reader func() partReader) (trailer *seal.Trailer, unfit, err error) {
 	var b []byte
 	file, found, err := src.Seal(ctx)
 	if found {

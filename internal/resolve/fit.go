@@ -16,8 +16,8 @@ import (
 
 // complete adds the files that the seal or the checksums name and the listing hid, and
 // then tries the seal, which it asks seals for. It returns the names in the checksums that the vault lacks.
-func (l *Listing) complete(ctx context.Context, src, seals source.Source, t Terms, read lookReader) (missing []string, err error) {
-	trailer, unfit, err := l.findSeal(ctx, seals, func() lookReader { return read })
+func (l *Listing) complete(ctx context.Context, src, seals source.Source, t Terms, read partReader) (missing []string, err error) {
+	trailer, unfit, err := l.findSeal(ctx, seals, func() partReader { return read })
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +118,7 @@ func (l *Listing) addNamed(ctx context.Context, src source.Source, hidden []stri
 }
 
 // fit tries a seal on the files. It returns why the seal is unfit, if it is.
-func (l *Listing) fit(ctx context.Context, trailer *seal.Trailer, t Terms, read lookReader) (unfit, err error) {
+func (l *Listing) fit(ctx context.Context, trailer *seal.Trailer, t Terms, read partReader) (unfit, err error) {
 	if l.Seal, unfit = trailer.Fit(l.Files, l.SealFile, t.ChunkSize); unfit != nil && t.Marker != "" {
 		if marker, ok := dataset.Find(l.Files, trailer.Follower()(t.Marker)); ok {
 			return l.fitAround(ctx, marker, trailer, unfit, t.ChunkSize, read)
@@ -128,7 +128,7 @@ func (l *Listing) fit(ctx context.Context, trailer *seal.Trailer, t Terms, read 
 }
 
 // fitListed is for a seal that was made without --from, and so of the listing alone. The checksums stand in for it on the hidden files that they name.
-func (l *Listing) fitListed(ctx context.Context, listed Listing, trailer *seal.Trailer, was error, t Terms, read lookReader) (unfit, err error) {
+func (l *Listing) fitListed(ctx context.Context, listed Listing, trailer *seal.Trailer, was error, t Terms, read partReader) (unfit, err error) {
 	hidden := l.beyond(listed)
 	if len(hidden) == 0 {
 		return was, nil
@@ -144,7 +144,7 @@ func (l *Listing) fitListed(ctx context.Context, listed Listing, trailer *seal.T
 }
 
 // fitFlat is for a seal that was made when our own vault still followed every link below a URL such as /latest/.
-func (l *Listing) fitFlat(ctx context.Context, trailer *seal.Trailer, was error, t Terms, read lookReader) (unfit, err error) {
+func (l *Listing) fitFlat(ctx context.Context, trailer *seal.Trailer, was error, t Terms, read partReader) (unfit, err error) {
 	flat := Listing{Files: dataset.Flat(l.Files), SealFile: l.SealFile}
 	if flat.Files == nil {
 		return was, nil
@@ -165,7 +165,7 @@ func (l *Listing) beyond(listed Listing) []dataset.File {
 }
 
 // fitAround tries a seal that does not fit the tree on all of it but the marker. It returns why the seal is still unfit, if it is.
-func (l *Listing) fitAround(ctx context.Context, marker dataset.File, trailer *seal.Trailer, was error, chunkSize int, read lookReader) (unfit, err error) {
+func (l *Listing) fitAround(ctx context.Context, marker dataset.File, trailer *seal.Trailer, was error, chunkSize int, read partReader) (unfit, err error) {
 	fit, late := trailer.FitBefore(marker, l.Files, l.SealFile, chunkSize)
 	if fit == nil {
 		return was, nil

@@ -20,7 +20,7 @@ import (
 )
 
 // Manifests says where the seal and the checksums are, if the operator has named them. Each is a
-// path or a URL, and is read again by every Look. A nil Manifests has neither.
+// path or a URL, and is read again by every call of Release. A nil Manifests has neither.
 //
 // It keeps its connections between looks, and is safe for concurrent use. Its fields must not change once it is in use.
 type Manifests struct {
@@ -54,7 +54,7 @@ func (t Terms) HasManifest() bool { return t.Manifests.HasSeal() || t.Manifests.
 // HasSeal reports whether the operator has named a seal. None is then looked for beside the data.
 func (m *Manifests) HasSeal() bool { return m != nil && m.Seal != "" }
 
-// NamesRelease reports whether the manifests say which files there are, so that a Look need not list the vault.
+// NamesRelease reports whether the manifests say which files there are, so that Release need not list the vault.
 // It still does for a seal of an earlier release, and under Terms.SkipUnfitSeal; Listing.Manifest tells.
 func (m *Manifests) NamesRelease() bool {
 	return m.HasSeal() || m.hasChecksums() && m.ChecksumsAreWhole

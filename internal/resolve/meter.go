@@ -21,7 +21,7 @@ type Meter struct {
 	mu        sync.Mutex
 	node      Account
 	job       *job.Job // that node runs
-	unwritten int64    // chunks that the disk would not take on a tab
+	unwritten int64    // chunks that the disk would not take as pending reads
 }
 
 // An Account is the count of reads that a running job keeps.
@@ -34,7 +34,7 @@ type Account interface {
 	Complete() bool
 }
 
-// Follow has a node count the reads of a seal, those on its tabs first, until stop is called.
+// Follow has a node count the reads of a seal, the pending ones first, until stop is called.
 func (r Resolved) Follow(n Account) (stop func()) {
 	m := r.Meter
 	if m == nil {
@@ -42,10 +42,10 @@ func (r Resolved) Follow(n Account) (stop func()) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if owed := r.tab.count(); owed > 0 {
+	if owed := r.pending.count(); owed > 0 {
 		n.Charge(max(owed-r.Reads, 0), 0)
 		if n.Sync() == nil { // the store has the count now
-			r.tab.refund(int(owed))
+			r.pending.refund(int(owed))
 		}
 	}
 	n.Charge(m.unwritten, 0)
@@ -63,9 +63,9 @@ type payment struct {
 	part string
 	// check says that this version of a small part has been read before, and is read again only to see whether its ETag hides a change.
 	// An unfinished job counts that. Between jobs nothing does: any ceiling on those checks would either be passed, or hide a new seal.
-	check bool
-	free  int // chunks that are in no count
-	onTab int // chunks that can be refunded there
+	check      bool
+	free       int // chunks that are in no count
+	refundable int // chunks that are pending, and so can be refunded
 }
 
 // billed reports whether the part lies in the vault.
@@ -99,12 +99,12 @@ func (p *payment) charge(chunks int) error {
 		}
 		return p.uncounted(n.Sync())
 	}
-	if most > 0 && spent+p.tab.count()+int64(chunks) > most {
+	if most > 0 && spent+p.pending.count()+int64(chunks) > most {
 		return p.refusal()
 	}
-	err := p.tab.charge(chunks)
+	err := p.pending.charge(chunks)
 	if err == nil {
-		p.onTab += chunks
+		p.refundable += chunks
 	} else if most == 0 {
 		m.unwritten += int64(chunks)
 	}
@@ -139,8 +139,8 @@ func (p *payment) unfinished() (reads int64, ok bool) {
 // refund takes back what it can. In a store the count stays too high, which is the safe side.
 func (p *payment) refund(chunks int) {
 	p.free = max(p.free-chunks, 0)
-	if chunks = min(chunks, p.onTab); chunks > 0 {
-		p.onTab -= chunks
-		p.tab.refund(chunks)
+	if chunks = min(chunks, p.refundable); chunks > 0 {
+		p.refundable -= chunks
+		p.pending.refund(chunks)
 	}
 }

@@ -8,21 +8,23 @@ import (
 	"mete/internal/store"
 )
 
-// A tab counts the reads that come before there is a job, and so a store, to count them in: parts of a seal.
+// pendingReads counts the reads that come before there is a job, and so a store, to count them in: parts of a seal.
 // It is a file in an output's state folder, with the name of the data and then a zero for each chunk.
-type tab struct {
+type pendingReads struct {
 	out, name string
-	data      dataset.Hash // a tab that was run up for other data counts for nothing
+	data      dataset.Hash // reads that were made for other data count for nothing
 }
 
-const tabName = "tab"
+const pendingName = "tab"
 
-func tabOf(out string) tab { return tab{out: out, name: tabName} }
+func pendingOf(out string) pendingReads { return pendingReads{out: out, name: pendingName} }
 
-func (t tab) forData(data dataset.Hash) tab { return tab{t.out, t.name, data} }
+func (t pendingReads) forData(data dataset.Hash) pendingReads {
+	return pendingReads{t.out, t.name, data}
+}
 
 // charge is durable when it returns. Where there is no state folder yet, it does nothing.
-func (t tab) charge(chunks int) error {
+func (t pendingReads) charge(chunks int) error {
 	var marks []byte
 	if count := t.count() + int64(chunks); count > 0 {
 		marks = slices.Concat(t.data[:], make([]byte, count))
@@ -34,7 +36,7 @@ func (t tab) charge(chunks int) error {
 	return err
 }
 
-func (t tab) count() int64 {
+func (t pendingReads) count() int64 {
 	marks, _ := store.ReadState(t.out, t.name)
 	marks = bytes.TrimPrefix(marks, t.data[:]) // earlier releases named no data
 	if slices.ContainsFunc(marks, func(b byte) bool { return b != 0 }) {
@@ -44,7 +46,7 @@ func (t tab) count() int64 {
 }
 
 // refund may fail: the count is then too high, which is the safe side.
-func (t tab) refund(chunks int) {
+func (t pendingReads) refund(chunks int) {
 	if chunks > 0 {
 		_ = t.charge(-chunks)
 	}

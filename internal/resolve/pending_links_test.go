@@ -22,8 +22,8 @@ func TestTheTabWritesThroughNoLink(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			tabOf(out).refund(3)
-			tabOf(out).charge(1)
+			pendingOf(out).refund(3)
+			pendingOf(out).charge(1)
 			if text, err := os.ReadFile(secret); string(text) != "secret" {
 				t.Errorf("the file now holds %q (%v)", text, err)
 			}

@@ -54,7 +54,7 @@ func TestTrailerReadsAreCountedAcrossRunsAndMadeOnce(t *testing.T) {
 	roster := &fleet.Roster{Peers: []fleet.Peer{{Key: make(ed25519.PublicKey, ed25519.PublicKeySize)}}}
 	for run, reads := range []int64{2, 2, 3, 3, 3} {
 		mended.Store(run >= 2)
-		listing, err := Look(t.Context(), src, terms, out, slog.New(slog.DiscardHandler))
+		listing, err := Release(t.Context(), src, terms, out, slog.New(slog.DiscardHandler))
 		if err != nil || listing.Seal != nil || len(listing.Warnings) != 1 {
 			t.Fatalf("run %d found %+v: %v", run, listing, err)
 		}
@@ -89,7 +89,7 @@ func TestADamagedTrailerThatWasKeptIsReadAgain(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(store.StateDir(out), "trailer"), append(label[:], "damaged"...), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	listing, err := Look(t.Context(), src, Terms{ChunkSize: 1000}, out, slog.New(slog.DiscardHandler))
+	listing, err := Release(t.Context(), src, Terms{ChunkSize: 1000}, out, slog.New(slog.DiscardHandler))
 	if err != nil || strings.Contains(fmt.Sprint(listing.Warnings), "damaged") {
 		t.Errorf("warnings %q, and the error %v", listing.Warnings, err)
 	}

@@ -1,112 +1,272 @@
 package resolve
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"mete/internal/dataset"
-	"mete/internal/job"
 	"mete/internal/seal"
 	"mete/internal/source"
 )
 
-// This file makes a Listing of a manifest alone. The vault is not listed, so no cache or upload can mix two releases.
+// slowListing is how long a listing may take before the operator hears of it.
+const slowListing = 15 * time.Second
 
-// errNoListing means that there is no seal, or one of an earlier release, which only amends the vault's listing.
-var errNoListing = errors.New("the seal has no listing")
+// A Listing is what one look at the vault found.
+type Listing struct {
+	// Files are the vault's listing, and whatever the seal and the checksums add to it.
+	Files []dataset.File
+	// Manifest says that a seal or the checksums named the whole release, and that the vault was not listed.
+	Manifest bool
+	// Marker is the tree's marker, if that is not among Files.
+	Marker dataset.File
+	// Seal is nil unless the vault has one for this very version.
+	Seal *seal.Fit
+	// SealFile is what lies in the seal's place, fit or not. It is zero if nothing does.
+	SealFile dataset.File
+	// Data names the version that the vault listed, whatever seal lay beside it.
+	Data dataset.Hash
+	// Pages let a watcher check the listing a little at a time. They leave out the seal.
+	Pages []source.Page
+	// Heads is how many HEADs the files take in a first look.
+	Heads int
+	// Warnings are for the operator, once for each listing.
+	Warnings []string
+	// VaultAhead is how far the vault's clock is ahead of this machine's.
+	VaultAhead time.Duration
+	// SealWatch tells when the seal is no longer as it was found. It is nil after a Preview.
+	SealWatch *SealWatch
 
-// usesSeal reports whether a seal, if there is one, will judge the job's bytes. Under other rules only the vault's versions can pin them.
-func (t Terms) usesSeal() bool { return t.Rule == "" || t.Rule == job.Seal || t.Rule == job.Direct }
+	checksums    map[string]dataset.Checksum // the operator's, as this look read them
+	missing      []string                    // those of them that the vault lacks
+	account      dataset.Hash                // what the reads of the seal were put down to; see pending.go
+	unpinned     bool                        // the files' versions are the seal's, and not the vault's
+	trailer      dataset.Hash                // of the seal's, if a sound one was read
+	LedAway      bool                        // as in source.Listing
+	address      string                      // likewise
+	gappy        bool                        // the vault's listing may leave out something that a seal would add
+	sealListed   bool                        // so no answer to a HEAD means that there is none
+	partlySealed bool                        // Seal fits, but was not made of the hidden files
+	unread       bool                        // needsSeal is for want of a trailer, which another try may bring
+	needsSeal    error                       // why the tree cannot do without its seal, which is unfit
+}
 
-// lookAtSeal returns the release that the seal describes.
-func lookAtSeal(ctx context.Context, src source.Source, t Terms, readerFor readerFor) (l Listing, err error) {
-	var unfit error
-	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
-		l = Listing{Manifest: true, unpinned: true}
-		unfit, err = l.readRelease(ctx, src, t, readerFor)
-		return err
+// Release asks the vault what it holds now, until it answers. It pays for a seal's trailer,
+// and keeps that beside the output, whose store.Lock the caller holds.
+func Release(ctx context.Context, src source.Source, t Terms, out string, log *slog.Logger) (Listing, error) {
+	reader := sealReader{source: t.Manifests.withSeal(src), chunkSize: t.ChunkSize, out: out, terms: t}
+	readerFor := func(account dataset.Hash, listed []dataset.File) partReader {
+		reader.listed, reader.pending = listed, pendingOf(out).forData(account)
+		return reader
+	}
+	var l Listing
+	var err error
+	tries := 0
+	unseen := source.Retry(ctx, warnOfRetries(ctx, log), func() error {
+		if l, err = find(ctx, src, t, log, readerFor); err != nil {
+			return nil // find has outlasted all that can pass
+		}
+		ctx := source.WithOnRetry(ctx, warnOfRetries(ctx, log))
+		err = l.checkMarker(ctx, src, t.Marker)
+		if err == source.ErrUnsteady {
+			return err
+		} else if err != nil || l.Manifest || t.Manifests.HasSeal() {
+			return nil
+		}
+		tries++
+		if err := l.checkSealGone(ctx, reader, tries >= sealTries); err != nil {
+			return err
+		}
+		t := t
+		t.Checksums = l.checksums
+		return l.checkNoNewFallback(ctx, src, t, out)
 	})
-	if err == nil && unfit != nil {
-		err = unfitSeal{unfit}
+	err = cmp.Or(unseen, err)
+	l.SealWatch = &SealWatch{reader: reader, file: l.SealFile, trailer: l.trailer, unused: l.Manifest && !l.unpinned}
+	return l, err
+}
+
+// Preview is Release for no output. It pays for a seal's trailer each time, and keeps nothing.
+func Preview(ctx context.Context, src source.Source, t Terms, log *slog.Logger) (Listing, error) {
+	return find(ctx, src, t, log, func(dataset.Hash, []dataset.File) partReader {
+		return previewReader{&source.Reader{Source: t.Manifests.withSeal(src), ChunkSize: t.ChunkSize}}
+	})
+}
+
+// A readerFor returns a partReader that puts its reads down to an account. listed is the data, if that is known.
+type readerFor func(account dataset.Hash, listed []dataset.File) partReader
+
+// A partReader makes the reads that a look needs.
+type partReader interface {
+	trailer(ctx context.Context, sealFile dataset.File) ([]byte, error)
+	listing(ctx context.Context, sealFile dataset.File, t *seal.Trailer) ([]byte, error)
+	marker(ctx context.Context, n int, f dataset.File) ([]byte, error)
+}
+
+type previewReader struct{ *source.Reader }
+
+func (p previewReader) trailer(ctx context.Context, f dataset.File) ([]byte, error) {
+	return seal.ReadTrailer(f.Size, p.ChunkSize, func(off int64, buf []byte) error { return p.Read(ctx, f, off, buf, nil) })
+}
+
+func (p previewReader) listing(ctx context.Context, f dataset.File, t *seal.Trailer) ([]byte, error) {
+	return t.ReadListing(f.Size, p.ChunkSize, func(off int64, buf []byte) error { return p.Read(ctx, f, off, buf, nil) })
+}
+
+func (p previewReader) marker(ctx context.Context, _ int, f dataset.File) ([]byte, error) {
+	b := make([]byte, f.Size)
+	return b, p.Read(ctx, f, 0, b, nil)
+}
+
+// warnOfRetries returns an onRetry that logs, and calls that of ctx. A busy vault may refuse thousands of a listing's requests, so it skips some.
+func warnOfRetries(ctx context.Context, log *slog.Logger) func(error, time.Duration) {
+	often := rate.Sometimes{First: 3, Interval: 10 * time.Second}
+	return func(err error, wait time.Duration) {
+		often.Do(func() {
+			log.Warn("the vault did not answer", "err", err, "retry_in", wait)
+			if tell := source.OnRetry(ctx); tell != nil {
+				tell(err, wait)
+			}
+		})
+	}
+}
+
+// find returns the release by the manifest, if there is one that names it, and else by the vault's listing.
+func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, readerFor readerFor) (l Listing, err error) {
+	slow := time.AfterFunc(slowListing, func() { log.Info("still listing the vault") })
+	defer slow.Stop()
+	ctx = source.WithOnRetry(ctx, warnOfRetries(ctx, log))
+	if t.Checksums, err = t.readChecksums(ctx); err != nil {
+		return l, err
+	}
+	switch m := t.Manifests; {
+	case m.HasSeal() && t.usesSeal() && !t.SkipUnfitSeal: // only a listing could show a seal to be stale in time to skip it
+		if l, err = bySeal(ctx, m.withSeal(vault), t, readerFor); errors.Is(err, errNoListing) {
+			l, err = byListing(ctx, vault, t, readerFor)
+		}
+	case m.hasChecksums() && m.ChecksumsAreWhole && fileIn(m.Vault) == "":
+		l, err = byChecksums(ctx, vault, t)
+	default:
+		l, err = byListing(ctx, vault, t, readerFor)
+	}
+	if err != nil {
+		return l, err
+	}
+	l.VaultAhead, l.checksums = vault.Ahead(), t.Checksums
+	if l.unpinned && !l.single() {
+		if missing := unreached(l.Files, t.Checksums); len(missing) > 0 {
+			return l, lacksSummed("the seal", missing)
+		}
+	}
+	sums, err := throughLinks(l.Files, t.Checksums)
+	if err == nil {
+		err = cmp.Or(l.checkWebPages(sums, t), addChecksums(l.Files, sums))
+	}
+	if err == nil && !t.takesAnyPage() {
+		err = source.Retry(ctx, source.OnRetry(ctx), func() error { return l.checkNoFallback(ctx, vault) })
+	}
+	if err == nil && len(l.missing) > 0 {
+		err = lacksSummed("the vault", l.missing)
 	}
 	return l, err
 }
 
-// An unfitSeal is an ErrUnfitSeal that keeps its own words.
-type unfitSeal struct{ error }
-
-func (e unfitSeal) Unwrap() []error { return []error{e.error, ErrUnfitSeal} }
-
-// readRelease makes one attempt. It returns why the seal is unfit, if it is.
-func (l *Listing) readRelease(ctx context.Context, src source.Source, t Terms, readerFor readerFor) (unfit, err error) {
-	var read lookReader
-	trailer, unfit, err := l.findSeal(ctx, src, func() lookReader {
-		l.account = sha256.Sum256(fmt.Append(nil, l.SealFile)) // the data is not known yet
-		read = readerFor(l.account, nil)
-		return read
-	})
-	if unfit != nil || err != nil {
-		return unfit, err
-	} else if trailer == nil {
-		return errNoListing, nil
-	} else if !trailer.HasListing() {
-		return errNoListing, nil
-	} else if unfit := trailer.CheckChunks(t.ChunkSize); unfit != nil {
-		return unfit, nil
-	}
-	listing, err := read.listing(ctx, l.SealFile, trailer)
-	if err != nil {
-		return sortSealError(err)
-	}
-	fit, unfit := trailer.Release(listing, t.ChunkSize)
-	if unfit != nil {
-		return unfit, nil
-	}
-	l.Seal, l.Files = fit, fit.Files
-	l.Data = sha256.Sum256(fmt.Append(nil, nameData(l.Files), fit.Pages))
-	if m := t.Manifests; m.HasSeal() && l.single() != (fileIn(m.Vault) != "") {
-		return errors.New(`of the seal and the URL, one is a tree's and the other a single file's; a tree's URL ends in "/"`), nil
-	}
-	return nil, nil
-}
-
-// lookAtChecksums returns the release that the checksums name. They give no sizes, so each file takes a HEAD.
-func lookAtChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, err error) {
-	var missing []string
-	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
-		l = Listing{Manifest: true}
-		missing, err = l.addUnlisted(ctx, src, slices.Collect(maps.Keys(t.Checksums)))
-		return err
-	})
-	if err != nil {
-		return l, fmt.Errorf("--checksums names a file that the vault does not serve: %w", err)
-	} else if len(missing) > 0 {
-		return l, uploading{lacksSummed("the vault", missing)}
-	}
-	l.Data, l.Heads = nameData(l.Files), len(l.Files)
-	return l, nil
-}
-
-// An uploading error is a source.ErrChanged that keeps its own words: the vault does not serve what a manifest names, but soon may.
-type uploading struct{ error }
-
-func (e uploading) Unwrap() []error { return []error{e.error, source.ErrChanged} }
-
-func lacksSummed(who string, missing []string) error {
-	return fmt.Errorf("%s lacks %d of the files in --checksums, such as %q; the copy would be incomplete", who, len(missing), missing[0])
-}
-
-// unreached returns the names that lead to no plain file of a tree, in order. One behind a link that leaves the tree is no part of the copy.
-func unreached(tree []dataset.File, sums map[string]dataset.Checksum) (missing []string) {
-	for _, name := range slices.Sorted(maps.Keys(sums)) {
-		f, ok := dataset.Find(tree, dataset.Follow(tree, name))
-		if outward := f.Link != "" && !dataset.SafeLink(f.Name, f.Link); (!ok || !f.Mode.IsRegular()) && !outward && name != seal.TreeName {
-			missing = append(missing, name)
+// byListing lists the vault, and tries the seal on that. If the vault gives no listing, a seal that has one stands alone.
+func byListing(ctx context.Context, vault source.Source, t Terms, readerFor readerFor) (l Listing, err error) {
+	listed, err := list(ctx, vault)
+	seals := t.Manifests.withSeal(vault)
+	if errors.Is(err, source.ErrNoListing) && t.usesSeal() {
+		sealed, failure := bySeal(ctx, seals, t, readerFor)
+		if failure == nil && !sealed.single() || errors.Is(failure, source.ErrCeiling) {
+			sealed.Warnings = append(sealed.Warnings, "going by the seal alone, as the vault cannot be listed: "+err.Error())
+			return sealed, failure
 		}
 	}
-	return missing
+	if err != nil {
+		return l, err
+	}
+	if !t.Manifests.HasSeal() {
+		seals = &sealProbe{Source: vault, pages: listed.Pages}
+	}
+	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
+		l = Listing{Files: listed.Files, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages), Heads: listed.Heads, gappy: len(listed.Gaps) > 0, sealListed: listed.HasSeal}
+		l.account = l.Data
+		if l.missing, err = l.complete(ctx, vault, seals, t, readerFor(l.account, listed.Files)); err != nil {
+			return err
+		}
+		// Hidden files are named and asked for after the listing. Unless a seal fits them all, only another shows that they are of its version.
+		// And a seal that seems stale may be newer than the listing.
+		if l.partlySealed || l.Seal == nil && (l.trailer != dataset.Hash{} || len(l.Pages) > len(listed.Pages)) {
+			if listed, err = list(ctx, vault); err != nil {
+				return err
+			} else if nameData(listed.Files) != l.Data {
+				return source.ErrUnsteady
+			}
+		}
+		if listed.PastCaches {
+			return l.checkSealNotHidden(ctx, vault)
+		}
+		return nil
+	})
+	l.LedAway, l.address = listed.LedAway, listed.Address
+	l.Heads += len(l.Pages) - len(listed.Pages)
+	return l, err
+}
+
+func list(ctx context.Context, vault source.Source) (listed source.Listing, err error) {
+	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
+		listed, err = vault.List(ctx)
+		return err
+	})
+	return listed, err
+}
+
+// statNext is Stat, for a step that cannot do without the answer.
+func statNext(ctx context.Context, src source.Source, name string) (dataset.File, error) {
+	return source.Insist(ctx, func() (dataset.File, error) { return src.Stat(ctx, name) })
+}
+
+// sealNext is Seal, for a step that cannot do without the answer.
+func sealNext(ctx context.Context, src source.Source) (dataset.File, error) {
+	return source.Insist(ctx, func() (dataset.File, error) {
+		f, _, err := src.Seal(ctx)
+		return f, err
+	})
+}
+
+func (l *Listing) single() bool { return len(l.Files) == 1 && l.Files[0].Name == "" }
+
+func nameData(files []dataset.File) dataset.Hash {
+	h := sha256.New()
+	fmt.Fprint(h, seal.Versions(files))
+	for _, f := range files {
+		fmt.Fprintf(h, "%q\n", f.Object)
+	}
+	return dataset.Hash(h.Sum(nil))
+}
+
+// throughLinks gives each checksum to the file that its name leads to, as sha256sum follows links.
+func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[string]dataset.Checksum, error) {
+	followed := map[string]dataset.Checksum{}
+	for _, name := range slices.Sorted(maps.Keys(sums)) {
+		target, sum := dataset.Follow(files, name), sums[name]
+		if f, _ := dataset.Find(files, target); f.Link != "" && !dataset.SafeLink(f.Name, f.Link) {
+			continue // what that leads to is no part of the copy
+		}
+		both, agree := followed[target].And(sum)
+		if !agree {
+			return nil, fmt.Errorf("%q is %q by a link, but --checksums gives them different checksums", name, target)
+		}
+		followed[target] = both
+	}
+	return followed, nil
 }

@@ -1,9 +1,9 @@
 // Package resolve turns a listing, a seal and checksums into a job, and counts the reads that this takes.
 //
-// Look finds the release, and Resolve makes a job of it. Probe and SealWatch tell when to look again.
+// Release finds the release, and Resolve makes a job of it. Probe and SealWatch tell when to look again.
 //
-//	look.go       chooses how the release is found
-//	release.go    by a manifest alone
+//	release.go    chooses how the release is found
+//	bymanifest.go by a manifest alone
 //	fit.go        by the vault's listing, with the seal and checksums tried on that
 //	findseal.go   whether there is a seal; marker.go and fallback.go ask the like of markers and maintenance pages
 //	manifest.go   the operator's --seal and --checksums; elsewhere.go reads such a seal as if it were the vault's
@@ -65,10 +65,10 @@ type Resolved struct {
 	Why   string // the reason for its rule
 	Reads int64  // chunks that were read before the job began, and that no store has counted
 
-	Meter *Meter
-	tab   tab // keeps Reads across a kill
-	Table SealTable
-	Home  string // the output whose state folder outlasts the job
+	Meter   *Meter
+	pending pendingReads // keeps Reads across a kill
+	Table   SealTable
+	Home    string // the output whose state folder outlasts the job
 
 	VaultAhead time.Duration // as in Listing
 	SumsWaived bool          // Terms.SkipWeakChecksums
@@ -80,7 +80,7 @@ type Resolved struct {
 	unpinned  bool
 }
 
-// Resolve turns what a Look for this output found into a job.
+// Resolve turns what Release found for this output into a job.
 func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster *fleet.Roster, out string) (Resolved, error) {
 	j, why, err := JobOf(l, t, roster)
 	if err == nil && !t.SkipWeakChecksums {
@@ -89,10 +89,10 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	if err != nil {
 		return Resolved{}, err
 	}
-	r := Resolved{Job: j, Why: why, tab: tabOf(out).forData(l.account), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
+	r := Resolved{Job: j, Why: why, pending: pendingOf(out).forData(l.account), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
 		SumsWaived: t.SkipWeakChecksums, SumsGiven: len(l.checksums) > 0, manifests: t.Manifests, sealFile: l.SealFile, unpinned: l.unpinned}
 	if j.Rule == job.Direct && len(j.SealPages) > 0 {
-		if r.Table, err = (sealReader{source: r.Reading(src), chunkSize: t.ChunkSize, out: out, terms: t, tab: r.tab, listed: l.Files}).table(ctx, l.Seal); err != nil {
+		if r.Table, err = (sealReader{source: r.Reading(src), chunkSize: t.ChunkSize, out: out, terms: t, pending: r.pending, listed: l.Files}).table(ctx, l.Seal); err != nil {
 			return r, err
 		}
 		markers, roots := j.MarkerRoots()
@@ -100,7 +100,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 			r.Table = slices.Insert(r.Table, markers[n]*len(root), root[:]...)
 		}
 	}
-	r.Reads = r.tab.count()
+	r.Reads = r.pending.count()
 	return r, nil
 }
 

@@ -23,7 +23,7 @@ type sealReader struct {
 	chunkSize int
 	out       string
 	terms     Terms
-	tab       tab
+	pending   pendingReads
 	listed    []dataset.File // the data beside the seal
 }
 
@@ -145,7 +145,7 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 		return kept, nil
 	case good:
 		if paid.free > 0 && !bytes.Equal(b, kept) { // so it was the first read of a new version
-			_ = s.tab.charge(paid.free)
+			_ = s.pending.charge(paid.free)
 		}
 		keep(b)
 	case err == nil && !again:

@@ -49,7 +49,7 @@ func (v *curtVault) Open(_ context.Context, _ dataset.File, off, n int64) (io.Re
 }
 
 // look makes n looks for one output, an hour apart on the fake clock, and returns the last.
-func (v *curtVault) look(t *testing.T, n int) (l Listing) {
+func (v *curtVault) find(t *testing.T, n int) (l Listing) {
 	out := filepath.Join(t.TempDir(), "out")
 	lock, err := store.Lock(nil, out)
 	if err != nil {
@@ -59,7 +59,7 @@ func (v *curtVault) look(t *testing.T, n int) (l Listing) {
 	ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
 	defer cancel()
 	for range n {
-		if l, err = Look(ctx, v, Terms{ChunkSize: 1000}, out, slog.New(slog.DiscardHandler)); err != nil {
+		if l, err = Release(ctx, v, Terms{ChunkSize: 1000}, out, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Hour)
@@ -80,7 +80,7 @@ func TestALookThatWaitsOnAMaintenancePageSeesItGo(t *testing.T) {
 			}
 			return source.Listing{Files: []dataset.File{f}, Address: "vault/ref"}, beside
 		}}
-		if l := v.look(t, 2); l.Files[0].Version != `"new"` || v.reads > 2 {
+		if l := v.find(t, 2); l.Files[0].Version != `"new"` || v.reads > 2 {
 			t.Errorf("it found %+v, for %d reads", l.Files, v.reads)
 		}
 	})
@@ -100,7 +100,7 @@ func TestALookThatWaitsPastCachesSeesTheSealCome(t *testing.T) {
 			}
 			return source.Listing{Files: files, Gaps: []string{"it hides names"}, PastCaches: true}, beside
 		}}
-		if l := v.look(t, 1); l.Seal == nil {
+		if l := v.find(t, 1); l.Seal == nil {
 			t.Errorf("it found no seal: %q", l.Warnings)
 		}
 	})
@@ -125,7 +125,7 @@ func TestALookThatWaitsPastCachesSeesTheRestOfAnUpload(t *testing.T) {
 		}}
 		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
 		defer cancel()
-		if l, err := Glance(ctx, v, Terms{ChunkSize: 1000}, slog.New(slog.DiscardHandler)); err != nil || l.Seal == nil {
+		if l, err := Preview(ctx, v, Terms{ChunkSize: 1000}, slog.New(slog.DiscardHandler)); err != nil || l.Seal == nil {
 			t.Fatalf("it found no seal: %v", err)
 		}
 	})
