@@ -22,5 +22,10 @@ forget it unseen [keeps a flipped bit](bug-vanished-sum-keeps-flip.md), and to d
 We built the third way, to begin again by itself after the failure. That test then passed, and `TestARightSumThatIsHiddenAfterAStopStillFailsTheRun` said done with a damaged copy.
 No rule passes both: in each the peer has noted a sum that it is no longer shown, and reads bytes that fail it, alike every time. So it fails once, and says why.
 
+The failure now says that the sum came from an earlier run or another peer, and that the next run goes without it (`TestAFailureByARememberedSumSaysToRunAgain`).
+
+**Not built.** Weak sums could be part of the job's name, so that nobody remembers or tells them. Or a sum could be kept only while some saved piece relies on it.
+Either passes the first test by forgetting the sum, and so, by the argument above, says done with a damaged copy in the second. That trades one safe stop for a wrong copy.
+
 **Test.** `TestAHeardSumThatHasFailedDoesNotOutliveTheVaultsFault`. With the sum kept, "removed" and "corrected" fail. With the pieces kept,
 "was right" fails.

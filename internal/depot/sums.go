@@ -98,6 +98,7 @@ func WithHeardSums(j *job.Job, home string) (*job.Job, error) {
 		return j, err
 	}
 	spec, spoilt := j.Spec, map[int]bool{}
+	var remembered []int
 	spec.Files = slices.Clone(spec.Files)
 	for n, f := range spec.Files {
 		switch was, ok := noted[f.Name]; {
@@ -105,10 +106,11 @@ func WithHeardSums(j *job.Job, home string) (*job.Job, error) {
 			spoilt[n] = true
 		case ok && was.Same(f) && !f.Checksum.Known() && KeepsSums(j):
 			spec.Files[n].Checksum = was.Checksum
+			remembered = append(remembered, n)
 		}
 	}
 	if j, err = job.New(spec); err == nil {
-		j.Spoilt = spoilt
+		j.Spoilt, j.Remembered = spoilt, remembered
 	}
 	return j, err
 }

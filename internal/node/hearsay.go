@@ -239,3 +239,9 @@ func parseSums(text []byte, more bool) (h depot.HeardSums, rest []byte, err erro
 	err = json.Unmarshal(text, &h)
 	return h, rest, err
 }
+
+func (v *verdicts) anyFailing(files []int) bool {
+	v.Lock()
+	defer v.Unlock()
+	return slices.ContainsFunc(files, func(file int) bool { return v.failing[file] })
+}
