@@ -37,7 +37,7 @@ func (n *Node) hearExposure() {
 		return
 	}
 	n.exposed = true
-	depot.NoteExposed(n.disk.depot.Store)
+	depot.NoteExposed(n.depot.Store)
 	for _, l := range n.links {
 		n.tellExposure(l)
 	}

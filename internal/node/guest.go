@@ -30,7 +30,7 @@ func loadGuestNotes(cfg Config) *guestNotes {
 // remember keeps a record of the core's. The lock is held.
 func (n *Node) remember(r step.Record) {
 	if n.guest == nil || verify.Testify(n.job, [][]byte{r.Data}).Refuted { // which speaks against the copy too
-		n.disk.depot.Remember(r)
+		n.depot.Remember(r)
 	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
 		n.guest.adding.Lock()
 		defer n.guest.adding.Unlock()

@@ -10,6 +10,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/knownbug"
+	"mete/internal/pipeline"
 	"mete/internal/protocol"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
@@ -33,7 +34,7 @@ func TestAGuestThatFindsTooManyLiarsTellsItsHost(t *testing.T) {
 	st, recovered, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
 	l.must(err)
 	defer st.Close()
-	n := &Node{job: j, guest: &guestNotes{}, disk: &disk{depot: depot.New(st, recovered, &protocol.Config{Job: j})}}
+	n := &Node{job: j, guest: &guestNotes{}, depot: depot.New(st, recovered, &protocol.Config{Job: j})}
 	for _, record := range p.Config.Records {
 		n.remember(step.Record{Data: record})
 	}
@@ -56,15 +57,16 @@ func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {
 	cfg := l.cfg
 	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
 	n := &Node{cfg: cfg, job: cfg.Job, guest: loadGuestNotes(cfg)}
-	kept := depot.New(st, recovered, &protocol.Config{Job: cfg.Job})
-	n.disk, n.vault = &disk{node: n, depot: kept}, &vault{}
+	n.depot = depot.New(st, recovered, &protocol.Config{Job: cfg.Job})
+	n.sums = pipeline.NewSumNotes(cfg.Resolved, cfg.Log)
+	n.openPipeline()
 	for heard := 1; heard <= 3; heard++ {
 		before := len(p.Config.Records)
 		p.Note(heard, p.Notary(heard).SignFarewell(dataset.Hash{}))
 		for _, record := range p.Config.Records[before:] {
 			n.remember(step.Record{Data: record})
 		}
-		l.must(n.disk.sync())
+		l.must(n.pieces.Sync())
 		if saved := len(loadGuestNotes(cfg).Records); saved != heard {
 			t.Fatalf("%d of %d farewells would outlive a kill", saved, heard)
 		}

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -63,85 +61,6 @@ func noteOwnSums(cfg Config) error {
 		return nil
 	}
 	return depot.NoteSums(cfg.Job, cfg.Home, nil)
-}
-
-// verdicts are the sums that have been tried in this run. One that does not match is struck from the note at once,
-// however the run then ends, since the vault may be mended without a new version. It is put back if it matches after all.
-type verdicts struct {
-	sync.Mutex              // also for any other writer of the note, while the node runs
-	failing    map[int]bool // by file, of those that have ever failed
-	unnoted    bool
-	untold     []dataset.File // that have failed since the last sync began
-	hurried    time.Time      // when a verdict last had a sync of its own
-}
-
-func (v *verdicts) takeUntold() (files []dataset.File) {
-	v.Lock()
-	defer v.Unlock()
-	files, v.untold = v.untold, nil
-	return files
-}
-
-// judged follows the trying of a file's sum, and reports whether to sync at once. If many fail together, all but the first wait for the next sync.
-func (n *Node) judged(file int, match bool) (now bool) {
-	v := &n.verdicts
-	v.Lock()
-	defer v.Unlock()
-	news := v.failing[file] == match
-	if news {
-		if v.failing[file], v.unnoted = !match, true; !match {
-			if !n.cfg.SumsGiven {
-				depot.NoteVaultSum(n.disk.depot.Store, file)
-			}
-			depot.NoteMismatch(n.disk.depot.Store, file)
-		}
-	}
-	if !match {
-		v.untold = append(v.untold, n.job.Files[file])
-	}
-	if now = (news || !match) && time.Since(v.hurried) > syncEvery; now {
-		v.hurried = time.Now()
-	}
-	return now
-}
-
-func (n *Node) noteVerdicts() {
-	v := &n.verdicts
-	v.Lock()
-	defer v.Unlock()
-	if !v.unnoted || n.cfg.Home == "" || !depot.KeepsSums(n.job) {
-		return
-	}
-	v.unnoted = false
-	err := depot.EditSums(n.cfg.Home, func(noted map[string]depot.NotedSum) {
-		for file, failing := range v.failing {
-			f := n.job.Files[file]
-			if failing {
-				f.Checksum = dataset.Checksum{}
-			}
-			if _, ok := noted[f.Name]; ok {
-				noted[f.Name] = depot.NotedSum{File: f}
-			}
-		}
-	})
-	if err != nil {
-		n.cfg.Log.Warn("could not note which checksums have failed; the next run may hold to them, or fetch their files afresh", "err", err)
-	}
-}
-
-// forgetSpoilt follows done, when the newest copy of each file is a sound one.
-func (n *Node) forgetSpoilt() {
-	if len(n.job.Spoilt) == 0 {
-		return
-	}
-	n.verdicts.Lock()
-	defer n.verdicts.Unlock()
-	err := depot.EditSums(n.cfg.Home, func(noted map[string]depot.NotedSum) {
-		maps.DeleteFunc(noted, func(_ string, f depot.NotedSum) bool { return !f.Checksum.Known() })
-	})
-	if err != nil {
-		n.cfg.Log.Warn("could not note that the files which had failed are sound; the next job may fetch them afresh", "err", err)
-	}
 }
 
 // hearsay is a node's part in all this.
@@ -215,9 +134,7 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 	if n.stopping || h.needless || len(h.fresh) == 0 {
 		return
 	}
-	n.verdicts.Lock()
-	defer n.verdicts.Unlock()
-	if err := depot.NoteSums(n.job, n.cfg.Home, h.fresh); err != nil {
+	if err := n.sums.Learn(h.fresh); err != nil {
 		n.stop(fmt.Errorf("noting the checksums that other peers see: %w", err))
 	} else {
 		n.stop(ErrNewSums)
@@ -238,10 +155,4 @@ func parseSums(text []byte, more bool) (h depot.HeardSums, rest []byte, err erro
 	}
 	err = json.Unmarshal(text, &h)
 	return h, rest, err
-}
-
-func (v *verdicts) anyFailing(files []int) bool {
-	v.Lock()
-	defer v.Unlock()
-	return slices.ContainsFunc(files, func(file int) bool { return v.failing[file] })
 }

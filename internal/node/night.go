@@ -39,6 +39,6 @@ func (n *Node) endCount() {
 // account lets package resolve charge reads of the seal to a running node.
 type account struct{ node *Node }
 
-func (a account) Charge(chunks, ceiling int64) bool { return a.node.disk.depot.Charge(chunks, ceiling) }
-func (a account) Sync() error                       { return a.node.disk.sync() }
+func (a account) Charge(chunks, ceiling int64) bool { return a.node.depot.Charge(chunks, ceiling) }
+func (a account) Sync() error                       { return a.node.pieces.Sync() }
 func (a account) Complete() bool                    { return a.node.Status().Complete }

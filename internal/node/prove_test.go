@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/pipeline"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
 )
@@ -165,7 +166,7 @@ func TestAnErrorAfterDoneDoesNotFailTheRun(t *testing.T) {
 					}
 					return noFlip, nil
 				})
-				n.disk.depot.Reopen(0)
+				n.depot.Reopen(0)
 				if (handler{n}).ReadPiece(0, 0, make([]byte, 10)) {
 					t.Error("a neighbour was served all the same")
 				}
@@ -247,7 +248,7 @@ func TestAPeerThatIsDoneServesOnThoughItsDiskIsFull(t *testing.T) {
 	done, err := l.run(time.Hour, func(n *Node, stop func()) {
 		defer stop()
 		disk.full.Store(true)
-		n.disk.depot.Remember(step.Record{Data: []byte("?")})
+		n.depot.Remember(step.Record{Data: []byte("?")})
 		for range 3 {
 			select {
 			case <-disk.refused:
@@ -286,7 +287,7 @@ func TestDamageThatTheScrubCannotMendFailsTheRun(t *testing.T) {
 		if err := os.Truncate(l.cfg.Out, int64(len(l.data))+1); err != nil {
 			t.Error(err)
 		}
-		n.disk.scrubShapes()
+		n.pieces.(*pipeline.Disk).CheckShapes()
 	})
 	if !done || err == nil {
 		t.Errorf("done is %t, and the run ended with: %v", done, err)
@@ -315,7 +316,7 @@ func TestAFileThatGrowsAgainAtEachMendDoesNotOutlastTheLinger(t *testing.T) {
 	done, err := l.run(time.Hour, func(n *Node, _ func()) {
 		grow()
 		disk.grow.Store(&grow)
-		n.disk.scrubShapes()
+		n.pieces.(*pipeline.Disk).CheckShapes()
 		n.leave()
 	})
 	if !done || err == nil {

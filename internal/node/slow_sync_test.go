@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 
 	"mete/internal/event"
 	"mete/internal/knownbug"
+	"mete/internal/pipeline"
 	"mete/internal/store"
 )
 
@@ -50,12 +50,11 @@ func (l *loner) inASlowSync(readAll bool, during func(n *Node)) {
 	n, err := New(cfg)
 	l.must(err)
 	ended := make(chan error, 1)
-	n.disk.syncing.Lock()
-	go func() { ended <- n.Run(l.Context()) }()
-	for readAll && n.Status().HeldBytes < int64(len(l.data)) {
-		time.Sleep(10 * time.Millisecond)
+	if readAll {
+		n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: cfg.Resolved, Source: cfg.Source, Out: cfg.Out, Log: cfg.Log, SyncEvery: time.Hour},
+			n.depot, n.sums, pipelineHost{n})
 	}
-	n.disk.syncing.Unlock()
+	go func() { ended <- n.Run(l.Context()) }()
 	select {
 	case err := <-ended:
 		l.Fatalf("the run ended with no sync: %v", err)
@@ -69,24 +68,13 @@ func (l *loner) inASlowSync(readAll bool, during func(n *Node)) {
 	during(n)
 }
 
-func TestNoReadBeginsWhileASyncLags(t *testing.T) {
-	t.Parallel()
-	newLoner(t).inASlowSync(false, func(n *Node) {
-		ctx, giveUp := context.WithCancel(t.Context())
-		giveUp()
-		if n.vault.charge(ctx, 1) == nil {
-			t.Error("a read may begin that a kill would have paid for again")
-		}
-	})
-}
-
 // paidAgain stops a node in a slow sync, with its files as they are but for the lost ones, and runs it again.
 func paidAgain(t *testing.T, lost ...string) error {
 	t.Parallel()
 	l, killed := newLoner(t), t.TempDir()
 	var unread int64
 	l.inASlowSync(len(lost) > 0, func(n *Node) {
-		for n.Status().HeldBytes < n.vault.count()*int64(n.job.ChunkSize) { // no new read can begin
+		for n.Status().HeldBytes < n.reads.Count()*int64(n.job.ChunkSize) { // no new read can begin
 			time.Sleep(10 * time.Millisecond)
 		}
 		unread = int64(len(l.data)) - n.Status().HeldBytes

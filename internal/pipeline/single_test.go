@@ -1,17 +1,14 @@
-package node
+package pipeline
 
 import (
 	"bytes"
 	"context"
 	"io"
-	"slices"
+	"strings"
 	"testing"
 
 	"mete/internal/dataset"
-	"mete/internal/depot"
-	"mete/internal/protocol"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // flipsOnce damages the first answer that it passes on.
@@ -33,37 +30,39 @@ func (s *flipsOnce) Open(ctx context.Context, f dataset.File, off, n int64) (io.
 
 // A spot check that was damaged would have this peer convict a sound one, and be convicted for that in turn.
 func TestASingleChunkIsReadTwiceWhereReadsMayBeDamaged(t *testing.T) {
-	l := newLoner(t)
-	l.cfg.ReadTwice = true
-	j := l.cfg.Job
+	j := twoPieces(t)
 	j.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256}
-	v := &vault{node: &Node{cfg: l.cfg, job: j}, reader: source.Reader{Source: &flipsOnce{Source: l.cfg.Source}, ChunkSize: j.ChunkSize}}
-	r, at := newRequest(t.Context(), 0), j.Layout.Chunk(1)
+	v := newRig(t, j, Config{ReadTwice: true, Source: &flipsOnce{Source: new(memorySource)}}, nil).vault
+	r := newRequest(t.Context(), 0)
 	defer r.end()
-	if data, err := v.readSingly(r, at); err != nil || !bytes.Equal(data, l.data[at.Offset:][:at.Size]) {
+	if data, err := v.readSingly(r, j.Layout.Chunk(1)); err != nil || string(data) != "tail" {
 		t.Errorf("the damaged read was believed (%v)", err)
 	}
 }
 
 // What a kill left of a piece has been read only once.
 func TestASpotCheckDoesNotRestOnAPartThatWasReadOnce(t *testing.T) {
-	l := newLoner(t)
-	l.cfg.ReadTwice = true
-	j := l.cfg.Job
-	s, recovered, err := depot.OpenStore(l.cfg.Out, j, store.Policy{})
-	l.must(err)
-	defer s.Close()
-	sound := l.data[:j.ChunkSize]
-	recovered.Parts = map[int][]byte{0: slices.Concat([]byte{sound[0] ^ 1}, sound[1:])}
-	v := &vault{node: &Node{cfg: l.cfg, job: j}, depot: depot.New(s, recovered, &protocol.Config{Job: j}), reader: source.Reader{Source: l.cfg.Source, ChunkSize: j.ChunkSize}}
+	j, src := twoPieces(t), new(memorySource)
+	v := newRig(t, j, Config{ReadTwice: true, Source: src}, map[int][]byte{0: []byte("iead")}).vault
 	r := newRequest(t.Context(), 0)
 	defer r.end()
 	for range 2 {
-		if data, err := v.chunk(r, 0); err != nil || !bytes.Equal(data, sound) {
+		if data, err := v.chunk(r, 0); err != nil || string(data) != "head" {
 			t.Errorf("the damaged part was believed (%v)", err)
 		}
 	}
-	if served := l.served.Load(); served > 2*int64(j.ChunkSize) {
-		t.Errorf("%d bytes were read", served)
+	if src.served > 2*int64(j.ChunkSize) {
+		t.Errorf("%d bytes were read", src.served)
 	}
+}
+
+// memorySource serves the file of twoPieces.
+type memorySource struct {
+	source.Source
+	served int64
+}
+
+func (s *memorySource) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
+	s.served += n
+	return io.NopCloser(strings.NewReader("headtail"[off : off+n])), nil
 }

@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"bytes"
@@ -10,17 +10,10 @@ import (
 	"mete/internal/source"
 )
 
-// FollowRedirects distrusts the way from the vault if a listing has shown that it is not the one that the URL says.
-func (c *Config) FollowRedirects(l Listing) {
-	if l.LedAway && !c.Policy.ReadOnce {
-		c.ReadTwice, c.Policy.ReadTwice = true, true
-	}
-}
-
 // readAgainIfUnguarded returns a piece's bytes, after readAgain if no sum will check them in time. An ETag that is presumed
 // to be an MD5 may be none, as under SSE-KMS. Unless the piece itself bears it out, the vault is asked.
-func (v *vault) readAgainIfUnguarded(r *pieceRead) ([]byte, error) {
-	j := v.node.job
+func (v *Vault) readAgainIfUnguarded(r *pieceRead) ([]byte, error) {
+	j := v.job
 	file := j.Layout.Piece(r.Piece).File
 	if j.Unguarded(file) {
 		return v.readAgain(r)
@@ -35,7 +28,7 @@ func (v *vault) readAgainIfUnguarded(r *pieceRead) ([]byte, error) {
 	none, asked := v.unsummed.Load(file)
 	if !asked {
 		err := source.Retry(r.request.wanted, v.retrying, func() (err error) {
-			sum, err = source.Confirm(r.request.wanted, v.node.cfg.Source, j.Files[file])
+			sum, err = source.Confirm(r.request.wanted, v.cfg.Source, j.Files[file])
 			return err
 		})
 		if err != nil {
@@ -52,8 +45,8 @@ func (v *vault) readAgainIfUnguarded(r *pieceRead) ([]byte, error) {
 
 // readAgain returns a piece of which each chunk has been read alike twice, for where
 // nothing else would show damage on the way. Chunks that an earlier job settled, or an earlier run read alike, are not read.
-func (v *vault) readAgain(r *pieceRead) ([]byte, error) {
-	j := v.node.job
+func (v *Vault) readAgain(r *pieceRead) ([]byte, error) {
+	j := v.job
 	at, settled := j.Layout.Piece(r.Piece), v.depot.Salvaged(r.Piece)
 	data := slices.Clone(r.Data)
 	read := func(from, to int, arrived func(int)) error {
@@ -79,10 +72,10 @@ func (v *vault) readAgain(r *pieceRead) ([]byte, error) {
 		same := func(earlier []byte) bool { return bytes.Equal(earlier, data[from:to]) }
 		for seen := [][]byte{r.Data[from:to]}; !slices.ContainsFunc(seen, same); {
 			if seen = append(seen, slices.Clone(data[from:to])); len(seen) == resolve.MaxReadings {
-				return nil, MismatchError{error: fmt.Errorf("%d reads of byte %d of %q all differ; the way from the vault keeps damaging the data",
+				return nil, MismatchError{Err: fmt.Errorf("%d reads of byte %d of %q all differ; the way from the vault keeps damaging the data",
 					resolve.MaxReadings, at.Offset+int64(from), j.Files[at.File].Name)}
 			}
-			v.node.cfg.Log.Warn("two reads of a chunk differ; reading it again", "file", j.Files[at.File].Name, "offset", at.Offset+int64(from))
+			v.cfg.Log.Warn("two reads of a chunk differ; reading it again", "file", j.Files[at.File].Name, "offset", at.Offset+int64(from))
 			if err := read(from, to, nil); err != nil {
 				return nil, err
 			}

@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"errors"
@@ -21,10 +21,12 @@ const (
 	scrubSaveEvery = 10 * time.Minute
 )
 
+// StartScrub follows done. Later calls do nothing.
+func (d *Disk) StartScrub() { d.scrubbing.Do(func() { d.workers.Go(d.scrub) }) }
+
 // scrub runs from done until the node stops. The core hears of a bad piece, and has it repaired.
-func (d *disk) scrub() {
-	n := d.node
-	layout, period := n.job.Layout, n.cfg.Scrub
+func (d *Disk) scrub() {
+	layout, period := d.job.Layout, d.cfg.Scrub
 	if period <= 0 {
 		return
 	}
@@ -33,7 +35,7 @@ func (d *disk) scrub() {
 	round := slot * slots
 
 	var reached time.Time
-	note, _, _ := store.ReadNote(n.cfg.Home, scrubNote)
+	note, _, _ := store.ReadNote(d.cfg.Home, scrubNote)
 	if now := time.Now(); reached.UnmarshalBinary(note) != nil || reached.After(now) {
 		reached = now
 	} else if now.Sub(reached) > round { // a round behind, in the same place
@@ -42,11 +44,11 @@ func (d *disk) scrub() {
 	saved := time.Now()
 	save := func() {
 		note, _ := reached.MarshalBinary()
-		_ = store.WriteNote(n.cfg.Home, scrubNote, note) // or else some is read twice
+		_ = store.WriteNote(d.cfg.Home, scrubNote, note) // or else some is read twice
 		saved = time.Now()
 	}
 	defer save()
-	vacant := func() bool { return n.cfg.Vacant != nil && n.cfg.Vacant() }
+	vacant := func() bool { return d.cfg.Vacant != nil && d.cfg.Vacant() }
 
 	for buf := store.StoredBuffer(layout.PieceSize()); ; {
 		piece := int(reached.UnixNano() % int64(round) / int64(slot))
@@ -56,19 +58,17 @@ func (d *disk) scrub() {
 		}
 		pause := min(slot/2, time.Duration(float64(at.Size)/scrubCatchUp*float64(time.Second)))
 		select {
-		case <-n.ctx.Done():
+		case <-d.ctx.Done():
 			return
 		case <-time.After(max(time.Until(reached.Add(slot)), pause)):
 		}
 		if piece == 0 && !vacant() {
-			d.scrubShapes()
+			d.CheckShapes()
 		}
 		// A second verdict on a piece that is being replaced could come after the repair, and have it bought again.
-		n.mu.Lock()
-		known := piece < layout.Pieces() && d.proof.condemned[piece].Load() && !n.core.Status().Complete
-		n.mu.Unlock()
+		known := piece < layout.Pieces() && d.proof.condemned[piece].Load() && !d.host.Complete()
 		if wrong, _ := d.inspect(piece, min(piece+1, layout.Pieces()), buf); len(wrong) > 0 && !known && !vacant() {
-			n.cfg.Log.Warn("the scrub found rot; fetching the piece again", "file", d.depot.Path(at.File), "offset", at.Offset)
+			d.cfg.Log.Warn("the scrub found rot; fetching the piece again", "file", d.depot.Path(at.File), "offset", at.Offset)
 			d.condemn(wrong)
 		}
 		if reached = reached.Add(slot); time.Since(saved) > scrubSaveEvery {
@@ -77,36 +77,39 @@ func (d *disk) scrub() {
 	}
 }
 
-// scrubShapes looks at what no piece covers: where a file ends, and a tree's empty files, empty folders and links. To publish again mends those that are amiss.
-func (d *disk) scrubShapes() {
-	n := d.node
-	for _, f := range n.job.Files {
-		if f.Seal || !n.amiss(f) {
+// CheckShapes looks at what no piece covers: where a file ends, and a tree's empty files, empty folders and links. To publish again mends those that are amiss.
+func (d *Disk) CheckShapes() {
+	for _, f := range d.job.Files {
+		if f.Seal || !d.isMisshapen(f) {
 			continue
 		}
-		n.mu.Lock()
-		complete := n.core.Status().Complete // or else a repair is under way, which ends by publishing
-		n.mu.Unlock()
-		if _, err := os.Stat(n.cfg.Out); err != nil || !complete { // a copy that was moved away, or whose disk was, is not filled again from here
+		complete := d.host.Complete()                              // or else a repair is under way, which ends by publishing
+		if _, err := os.Stat(d.cfg.Out); err != nil || !complete { // a copy that was moved away, or whose disk was, is not filled again from here
 			return
 		}
 		d.misshapen.Store(&f)
-		if n.finish(); !n.amiss(f) {
+		if d.host.Republish(); !d.isMisshapen(f) {
 			d.misshapen.Store(nil)
-			n.cfg.Log.Warn("the scrub has put back what was missing or changed", "file", filepath.Join(n.cfg.Out, f.Name))
+			d.cfg.Log.Warn("the scrub has put back what was missing or changed", "file", filepath.Join(d.cfg.Out, f.Name))
 		}
 		return
 	}
 }
 
-// amiss reports whether an entry of the output is wrong in a way that no piece shows.
-func (n *Node) amiss(f dataset.File) bool {
-	info, err := os.Lstat(filepath.Join(n.cfg.Out, f.Name))
+// isMisshapen reports whether an entry of the output is wrong in a way that no piece shows.
+func (s *shared) isMisshapen(f dataset.File) bool {
+	info, err := os.Lstat(filepath.Join(s.cfg.Out, f.Name))
 	if f.Size > 0 && f.Mode.IsRegular() { // its pieces show all else
 		return err == nil && info.Mode().IsRegular() && info.Size() > f.Size
 	} else if err != nil {
 		return errors.Is(err, fs.ErrNotExist)
 	}
-	target, _ := os.Readlink(filepath.Join(n.cfg.Out, f.Name))
+	target, _ := os.Readlink(filepath.Join(s.cfg.Out, f.Name))
 	return info.Mode().Type() != f.Mode.Type() || f.Mode.IsRegular() && info.Size() > 0 || target != f.Link
+}
+
+// Misshapen reports whether the scrub has found damage outside any piece, such as a missing empty file, that is still there.
+func (d *Disk) Misshapen() bool {
+	f := d.misshapen.Load()
+	return f != nil && d.isMisshapen(*f)
 }

@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"mete/internal/depot"
@@ -7,26 +7,25 @@ import (
 
 // stillListed is the last look at the folders that are too large to list after each read. A file that has been
 // written to since may be a blend, so it stops the node, and nothing of it stays saved under its old version.
-func (d *disk) stillListed() bool {
-	n := d.node
-	if len(n.job.SealPages) > 0 {
+func (d *Disk) stillListed() bool {
+	if len(d.job.SealPages) > 0 {
 		return true
 	}
-	folders := source.Crowded(n.cfg.Source, n.job.Files)
+	folders := source.Crowded(d.cfg.Source, d.job.Files)
 	if len(folders) == 0 {
 		return true
-	} else if past, err := depot.ReadPast(n.cfg.Out); err == nil && past.Published {
+	} else if past, err := depot.ReadPast(d.cfg.Out); err == nil && past.Published {
 		return true // it has had that look, and may well outlive its version
 	}
 	for _, folder := range folders {
 		var changed []int
-		err := source.Retry(n.ctx, n.vault.retrying, func() (err error) {
-			changed, err = source.Overwritten(n.ctx, n.cfg.Source, n.job.Files, folder)
+		err := source.Retry(d.ctx, d.vault.retrying, func() (err error) {
+			changed, err = source.Overwritten(d.ctx, d.cfg.Source, d.job.Files, folder)
 			return err
 		})
 		if err != nil {
 			d.overwritten = append(d.overwritten, changed...)
-			n.stop(err)
+			d.host.Stop(err)
 			return false
 		}
 	}
@@ -35,9 +34,9 @@ func (d *disk) stillListed() bool {
 
 // dropOverwritten waits until the workers have ended, or one could put a piece back. The
 // chunks that were kept as they arrived must go too, or the next run would make the same piece of them.
-func (d *disk) dropOverwritten() {
+func (d *Disk) dropOverwritten() {
 	for _, file := range d.overwritten {
-		first, end := d.node.job.Layout.FilePieces(file)
+		first, end := d.job.Layout.FilePieces(file)
 		d.depot.Forget(first, end)
 		for piece := first; piece < end; piece++ {
 			d.depot.Drop(piece)

@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"errors"
@@ -31,15 +31,15 @@ type proof struct {
 	failures  int           // under publishing
 }
 
-// changing follows the core's dropping or storing a piece.
-func (d *disk) changing(piece int) {
-	d.proof.files[d.node.job.Layout.Piece(piece).File].Store(nil)
+// Replacing follows the core's dropping or storing a piece.
+func (d *Disk) Replacing(piece int) {
+	d.proof.files[d.job.Layout.Piece(piece).File].Store(nil)
 	d.proof.condemned[piece].Store(false)
 	d.checker.Replacing(piece)
 }
 
 // proved reports whether a file has been read as it stands now, and how that is.
-func (d *disk) proved(file int) (now tripwire.Stamp, ok bool) {
+func (d *Disk) proved(file int) (now tripwire.Stamp, ok bool) {
 	now, _ = tripwire.StampOf(d.depot.Path(file))
 	now.Changed = 0 // publishing moves it; other programs' writes are for the tripwires
 	was := d.proof.files[file].Load()
@@ -47,11 +47,11 @@ func (d *disk) proved(file int) (now tripwire.Stamp, ok bool) {
 }
 
 // unpin comes before the pass that comes before publishing. An error stops the node.
-func (d *disk) unpin() bool {
-	for file, f := range d.node.job.Files {
+func (d *Disk) unpin() bool {
+	for file, f := range d.job.Files {
 		if _, ok := d.proved(file); !ok && !f.Seal && f.Size > 0 {
 			if err := d.depot.Unpin(file); err != nil {
-				d.node.stop(err)
+				d.host.Stop(err)
 				return false
 			}
 		}
@@ -61,8 +61,8 @@ func (d *disk) unpin() bool {
 
 // prove reads each file that has not been, and reports whether all are right. If not, either the node
 // stops, or the core has been told, and says Complete again. The caller has synced, and holds publishing.
-func (d *disk) prove() bool {
-	n, layout := d.node, d.node.job.Layout
+func (d *Disk) prove() bool {
+	layout := d.job.Layout
 	span := max(spanBytes/layout.PieceSize(), 1)
 	spans := make(chan [2]int)
 	var (
@@ -87,7 +87,7 @@ func (d *disk) prove() bool {
 	for file, f := range layout.Files {
 		if now, ok := d.proved(file); !ok && !f.Seal {
 			d.proof.files[file].Store(&now)
-			for first, end := layout.FilePieces(file); first < end && n.ctx.Err() == nil; first += span {
+			for first, end := layout.FilePieces(file); first < end && d.ctx.Err() == nil; first += span {
 				spans <- [2]int{first, min(first+span, end)}
 			}
 		}
@@ -101,10 +101,10 @@ func (d *disk) prove() bool {
 	if len(wrong) > 0 {
 		at := layout.Piece(slices.Min(wrong))
 		if d.proof.failures++; d.proof.failures >= maxFailures {
-			n.stop(fmt.Errorf("%s was wrong in %d passes, the last time at byte %d: %w", d.depot.Path(at.File), maxFailures, at.Offset, step.ErrBadDisk))
+			d.host.Stop(fmt.Errorf("%s was wrong in %d passes, the last time at byte %d: %w", d.depot.Path(at.File), maxFailures, at.Offset, step.ErrBadDisk))
 			return false
 		}
-		n.cfg.Log.Warn("the disk has other bytes than were written; fetching them again", "pieces", len(wrong), "file", d.depot.Path(at.File), "offset", at.Offset)
+		d.cfg.Log.Warn("the disk has other bytes than were written; fetching them again", "pieces", len(wrong), "file", d.depot.Path(at.File), "offset", at.Offset)
 	}
 	d.condemn(wrong)
 	d.doubt(unsaved)
@@ -113,12 +113,12 @@ func (d *disk) prove() bool {
 			return false
 		}
 	}
-	return n.ctx.Err() == nil
+	return d.ctx.Err() == nil
 }
 
 // inspect reads some pieces of one file from the disk itself. Once the node is stopping it may say nothing.
-func (d *disk) inspect(first, end int, buf []byte) (wrong, unsaved []int) {
-	j := d.node.job
+func (d *Disk) inspect(first, end int, buf []byte) (wrong, unsaved []int) {
+	j := d.job
 	roots := d.depot.SavedRoots(first, end) // first, so that the read comes after their sync
 	var span []byte
 	if end-first > 1 {
@@ -134,7 +134,7 @@ func (d *disk) inspect(first, end int, buf []byte) (wrong, unsaved []int) {
 		var err error
 		if span != nil {
 			data = span[(piece-first)*j.Layout.PieceSize():][:j.Layout.Piece(piece).Size]
-		} else if err = d.insist(piece, func() (err error) {
+		} else if err = d.readPatiently(piece, func() (err error) {
 			data, err = d.depot.ReadStored(piece, piece+1, buf)
 			return err
 		}); err != nil && !errors.Is(err, store.ErrLost) {
@@ -149,9 +149,9 @@ func (d *disk) inspect(first, end int, buf []byte) (wrong, unsaved []int) {
 }
 
 // condemn has pieces fetched and written again.
-func (d *disk) condemn(pieces []int) {
+func (d *Disk) condemn(pieces []int) {
 	for _, piece := range pieces {
-		file := d.node.job.Layout.Piece(piece).File
+		file := d.job.Layout.Piece(piece).File
 		d.proof.files[file].Store(nil)
 		d.proof.condemned[piece].Store(true)
 		d.depot.Distrust(file)

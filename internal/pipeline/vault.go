@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"context"
@@ -22,10 +22,9 @@ const maxParallelReads, maxReadingBytes = 16, 16 << 20
 // lastReads is how long the reads that have room on disk may go on, once one has none.
 const lastReads = time.Second
 
-// vault does the core's reading.
-type vault struct {
-	node   *Node
-	depot  *depot.Depot
+// A Vault makes the reads that the core asks for, and counts them.
+type Vault struct {
+	*shared
 	reader source.Reader
 	// unsummed says, by file, whether a presumed sum turned out to be none.
 	unsummed sync.Map
@@ -49,31 +48,32 @@ type pieceRead struct {
 	began   time.Time
 }
 
-func newVault(n *Node, d *depot.Depot) *vault {
-	v := &vault{node: n, depot: d, active: map[int]*pieceRead{}, chunks: map[int64]*request{}}
-	v.reader = source.Reader{Source: n.cfg.Reading(n.cfg.Source), ChunkSize: n.job.ChunkSize, Sealed: len(n.job.SealPages) > 0,
+func newVault(s *shared) *Vault {
+	v := &Vault{shared: s, active: map[int]*pieceRead{}, chunks: map[int64]*request{}}
+	v.reader = source.Reader{Source: s.cfg.Reading(s.cfg.Source), ChunkSize: s.job.ChunkSize, Sealed: len(s.job.SealPages) > 0,
 		Charge: v.charge, Refund: v.refund, OnRetry: v.retrying}
 	return v
 }
 
-func (v *vault) count() int64 { return v.depot.Reads() }
+// Count is the chunks that have been asked of the vault, in all runs of the job.
+func (v *Vault) Count() int64 { return v.depot.Reads() }
 
 // charge counts an attempt before it is made. Under a ceiling the count is made
 // durable first, so that not even a crash lets the bill pass it.
-func (v *vault) charge(ctx context.Context, chunks int) error {
+func (v *Vault) charge(ctx context.Context, chunks int) error {
 	v.onDisk.Add(1)
 	defer v.onDisk.Add(-1)
-	for v.node.disk.lagging() {
+	for v.disk.lagging() {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(50 * time.Millisecond):
 		}
 	}
-	ceiling := v.node.cfg.MaxReads
+	ceiling := v.cfg.MaxReads
 	for told := false; !v.depot.Charge(int64(chunks), ceiling); told = true {
 		if !told {
-			v.node.report(event.Event{Event: event.Waiting, Reason: fmt.Sprintf("retries have used up this peer's %d reads; raise --max-reads to go on", ceiling)})
+			v.host.Report(event.Event{Event: event.Waiting, Reason: fmt.Sprintf("retries have used up this peer's %d reads; raise --max-reads to go on", ceiling)})
 		}
 		select {
 		case <-ctx.Done():
@@ -82,14 +82,14 @@ func (v *vault) charge(ctx context.Context, chunks int) error {
 		}
 	}
 	if ceiling > 0 {
-		return v.node.disk.sync()
+		return v.disk.Sync()
 	}
 	return nil
 }
 
-func (v *vault) refund(chunks int) { v.depot.Charge(-int64(chunks), 0) }
+func (v *Vault) refund(chunks int) { v.depot.Charge(-int64(chunks), 0) }
 
-func (v *vault) retrying(err error, wait time.Duration) {
+func (v *Vault) retrying(err error, wait time.Duration) {
 	v.mu.Lock()
 	if v.trouble == nil {
 		v.since = time.Now()
@@ -101,15 +101,15 @@ func (v *vault) retrying(err error, wait time.Duration) {
 	}
 	v.mu.Unlock()
 	if !quiet {
-		v.node.cfg.Log.Warn("a read from the vault failed", "err", err, "retry_in", wait)
+		v.cfg.Log.Warn("a read from the vault failed", "err", err, "retry_in", wait)
 	}
 }
 
 // shortTrouble is how long reads may fail before that is a wait. A vault that throttles refuses some all the time.
 const shortTrouble = 5 * time.Second
 
-// troubled says why reads fail, if they have for a while, and one is still wanted.
-func (v *vault) troubled() string {
+// Trouble says why reads fail, if they have for a while, and one is still wanted.
+func (v *Vault) Trouble() string {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.trouble == nil || len(v.active) == 0 || time.Since(v.since) < shortTrouble {
@@ -118,27 +118,28 @@ func (v *vault) troubled() string {
 	return "a read from the vault failed, and is being tried again: " + v.trouble.Error()
 }
 
-func (v *vault) startRead(piece int) {
-	r := &pieceRead{Reading: v.depot.Begin(piece), request: newRequest(v.node.ctx, piece), began: time.Now()}
+// StartPiece begins to read a piece. The core gets step.PieceRead.
+func (v *Vault) StartPiece(piece int) {
+	r := &pieceRead{Reading: v.depot.Begin(piece), request: newRequest(v.ctx, piece), began: time.Now()}
 	v.mu.Lock()
 	v.active[piece] = r
 	v.mu.Unlock()
 
-	v.node.workers.Go(func() {
+	v.workers.Go(func() {
 		defer r.request.end()
 		v.onDisk.Add(1)
 		err := v.depot.Prepare(r.Reading)
 		v.onDisk.Add(-1)
 		if err != nil {
-			time.AfterFunc(lastReads, func() { v.node.stop(err) })
+			time.AfterFunc(lastReads, func() { v.host.Stop(err) })
 			return
 		}
 		parallel, err := v.fill(r)
-		if err == nil && v.node.cfg.Table != nil {
+		if err == nil && v.cfg.Table != nil {
 			err = v.checkSeal(r)
 		}
 		read := step.PieceRead{Piece: piece, Data: r.Data, Parallel: parallel}
-		if err == nil && v.node.cfg.ReadTwice {
+		if err == nil && v.cfg.ReadTwice {
 			read.Data, err = v.readAgainIfUnguarded(r)
 		}
 		if err == nil {
@@ -150,25 +151,26 @@ func (v *vault) startRead(piece int) {
 			return
 		}
 		if err != nil {
-			v.node.stop(err)
+			v.host.Stop(err)
 			return
 		}
-		read.Root = v.node.job.Root(piece, read.Data)
+		read.Root = v.job.Root(piece, read.Data)
 		v.onDisk.Add(1)
 		v.depot.JotPiece(piece, read.Root)
-		v.node.step(read)
+		v.host.Step(read)
 		v.onDisk.Add(-1)
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.trouble = nil
-		if v.active[piece] == r && v.node.ctx.Err() == nil {
+		if v.active[piece] == r && v.ctx.Err() == nil {
 			v.depot.End(r.Reading)
 			delete(v.active, piece)
 		}
 	})
 }
 
-func (v *vault) cancelRead(piece int) {
+// CancelPiece calls off the read of a piece. What has arrived of it is kept.
+func (v *Vault) CancelPiece(piece int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if r := v.active[piece]; r != nil {
@@ -179,8 +181,8 @@ func (v *vault) cancelRead(piece int) {
 }
 
 // fill reads what is missing of a piece.
-func (v *vault) fill(r *pieceRead) (parallel int, err error) {
-	j := v.node.job
+func (v *Vault) fill(r *pieceRead) (parallel int, err error) {
+	j := v.job
 	at := j.Layout.Piece(r.Piece)
 	var first time.Time
 	for from, to := v.depot.Missing(r.Reading); from < to; from, to = v.depot.Missing(r.Reading) {
@@ -202,7 +204,7 @@ func (v *vault) fill(r *pieceRead) (parallel int, err error) {
 
 // pace returns how many reads must overlap to hide the vault's latency. More
 // would only share one throttle, and keep each piece from the fleet for longer.
-func (v *vault) pace(wait, took float64) int {
+func (v *Vault) pace(wait, took float64) int {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	each := took / float64(max(len(v.active), 1))
@@ -211,22 +213,24 @@ func (v *vault) pace(wait, took float64) int {
 	}
 	v.wait += (wait - v.wait) / 4
 	v.transfer += (each - v.transfer) / 4
-	return int(min(1+math.Ceil(1.25*v.wait/v.transfer), maxParallelReads, float64(max(maxReadingBytes/v.node.job.Layout.PieceSize(), 2))))
+	return int(min(1+math.Ceil(1.25*v.wait/v.transfer), maxParallelReads, float64(max(maxReadingBytes/v.job.Layout.PieceSize(), 2))))
 }
 
-func (v *vault) startChunk(chunk int64) {
-	piece, _ := v.node.job.Layout.Locate(chunk)
-	r := newRequest(v.node.ctx, piece)
+// StartChunk begins a spot check. The core gets step.ChunkRead.
+func (v *Vault) StartChunk(chunk int64) {
+	piece, _ := v.job.Layout.Locate(chunk)
+	r := newRequest(v.ctx, piece)
 	v.mu.Lock()
 	v.chunks[chunk] = r
 	v.mu.Unlock()
-	v.node.workers.Go(func() {
+	v.workers.Go(func() {
 		defer r.end()
 		v.readChunk(r, chunk)
 	})
 }
 
-func (v *vault) cancelChunk(chunk int64) {
+// CancelChunk calls off a spot check.
+func (v *Vault) CancelChunk(chunk int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if r := v.chunks[chunk]; r != nil {
@@ -236,31 +240,31 @@ func (v *vault) cancelChunk(chunk int64) {
 
 // readSingly reads one chunk. Peers are convicted by it before any sum could
 // show that it was damaged, so it is read twice wherever anything is, sum or no sum. earlier is any first read of it.
-func (v *vault) readSingly(r *request, at dataset.Piece, earlier ...[]byte) ([]byte, error) {
-	f := v.node.job.Files[at.File]
+func (v *Vault) readSingly(r *request, at dataset.Piece, earlier ...[]byte) ([]byte, error) {
+	f := v.job.Files[at.File]
 	read := func(_ int64, buf []byte) error { return v.reader.ReadWhile(r.ctx, r.wanted, f, at.Offset, buf, nil) }
-	if v.node.cfg.ReadTwice {
+	if v.cfg.ReadTwice {
 		return resolve.ReadAlike(dataset.File{Name: f.Name, Size: int64(at.Size)}, read, earlier...)
 	}
 	data := make([]byte, at.Size)
 	return data, read(0, data)
 }
 
-func (v *vault) readChunk(r *request, chunk int64) {
+func (v *Vault) readChunk(r *request, chunk int64) {
 	if data, err := v.chunk(r, chunk); err == nil {
-		v.node.step(step.ChunkRead{Chunk: chunk, Data: data})
+		v.host.Step(step.ChunkRead{Chunk: chunk, Data: data})
 	} else if r.wanted.Err() == nil {
-		v.node.stop(err)
+		v.host.Stop(err)
 	}
 }
 
 // chunk returns a spot check, and reads only what has not been paid for.
-func (v *vault) chunk(r *request, chunk int64) ([]byte, error) {
+func (v *Vault) chunk(r *request, chunk int64) ([]byte, error) {
 	kept, once := v.depot.KeptChunk(chunk)
-	if kept != nil && !(once && v.node.cfg.ReadTwice) {
+	if kept != nil && !(once && v.cfg.ReadTwice) {
 		return kept, nil
 	}
-	data, err := v.readSingly(r, v.node.job.Layout.Chunk(chunk), kept)
+	data, err := v.readSingly(r, v.job.Layout.Chunk(chunk), kept)
 	if err == nil {
 		v.depot.JotChunk(chunk, data)
 		v.depot.KeepChunk(chunk, data)
@@ -269,9 +273,9 @@ func (v *vault) chunk(r *request, chunk int64) ([]byte, error) {
 }
 
 // checkSeal compares a piece that was just read with the table, and gives it a second read.
-func (v *vault) checkSeal(r *pieceRead) error {
-	j := v.node.job
-	sound := func() bool { return v.node.cfg.Table.Allows(r.Piece, j.Root(r.Piece, r.Data)) }
+func (v *Vault) checkSeal(r *pieceRead) error {
+	j := v.job
+	sound := func() bool { return v.cfg.Table.Allows(r.Piece, j.Root(r.Piece, r.Data)) }
 	if sound() {
 		return nil
 	}
@@ -284,8 +288,8 @@ func (v *vault) checkSeal(r *pieceRead) error {
 	return errors.New(j.SealMisfit(r.Piece))
 }
 
-// heldByDisk reports whether there are reads, and all of them wait for the disk.
-func (v *vault) heldByDisk() bool {
+// HeldByDisk reports whether there are reads, and all of them wait for the disk.
+func (v *Vault) HeldByDisk() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return len(v.active) > 0 && v.onDisk.Load() >= int64(len(v.active))

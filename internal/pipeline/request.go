@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"context"
@@ -35,9 +35,9 @@ func (r *request) end() {
 	close(r.ended)
 }
 
-func (r *request) over() bool {
+func closed(c <-chan struct{}) bool {
 	select {
-	case <-r.ended:
+	case <-c:
 		return true
 	default:
 		return false
@@ -45,26 +45,26 @@ func (r *request) over() bool {
 }
 
 // callOff is called with v.mu held.
-func (v *vault) callOff(r *request) {
+func (v *Vault) callOff(r *request) {
 	r.unwanted()
 	v.calledOff = append(v.calledOff, r)
 }
 
 // unanswered returns the requests that were called off and may still be on their way.
-func (v *vault) unanswered() []*request {
+func (v *Vault) unanswered() []*request {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	// One that ended because the node is stopping was abandoned, not answered.
-	v.calledOff = slices.DeleteFunc(v.calledOff, func(r *request) bool { return r.over() && v.node.ctx.Err() == nil })
+	v.calledOff = slices.DeleteFunc(v.calledOff, func(r *request) bool { return closed(r.ended) && v.ctx.Err() == nil })
 	return slices.Clone(v.calledOff)
 }
 
 // awaitAnswers waits for those requests, and abandons them after lastAnswers.
 // It reports false if the node is stopped first.
-func (v *vault) awaitAnswers() bool {
+func (v *Vault) awaitAnswers() bool {
 	deadline := time.Now().Add(lastAnswers)
 	for waiting := v.unanswered(); len(waiting) > 0; waiting = v.unanswered() {
-		if v.node.ctx.Err() != nil {
+		if v.ctx.Err() != nil {
 			return false
 		}
 		timer := time.AfterFunc(time.Until(deadline), waiting[0].abandon)

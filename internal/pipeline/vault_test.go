@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ func TestReadsAreBoundedInBytes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	v := &vault{node: &Node{job: j}}
+	v := &Vault{shared: &shared{job: j}}
 	if reads := v.pace(10, 0.001); reads > 2 {
 		t.Errorf("a slow vault gets %d reads of 8 MiB at once", reads)
 	}

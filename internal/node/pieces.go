@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+
+	"mete/internal/bitset"
+	"mete/internal/digest"
+	"mete/internal/event"
+	"mete/internal/pipeline"
+	"mete/internal/protocol/step"
+	"mete/internal/store"
+)
+
+// Pieces is the copy on disk, as the event loop sees it. pipeline.Disk is the real one.
+// Results come back as events, through pipeline.Host, so any method is free to leave its work to other goroutines.
+type Pieces interface {
+	// KeepIntact comes first, and returns the pieces of files that need not be hashed again.
+	KeepIntact(halt <-chan struct{}) bitset.Set
+	Start(context.Context)
+	Close() error
+
+	// These are called under the node's lock. They neither wait nor call the Host.
+	Replacing(piece int) // a Put of the piece is about to follow
+	Settle(piece int)
+	Drop(piece int)
+	Load(step.Load)
+	Hash(step.Hash)
+	Doubted() bool
+	Misshapen() bool
+
+	// These may wait for the disk, which slows the link or read that calls them.
+	Put(p store.Piece, data []byte) (ok bool) // data is lent only for the call
+	ReadAt(piece, offset int, buf []byte) error
+	Sync() error
+	SyncOrStop()
+	Publish() (sum digest.Sum, ok bool)
+
+	// These follow a Publish that succeeded.
+	KeptBytes() int64
+	StartScrub()
+}
+
+// Reads is the vault, as the event loop sees it. pipeline.Vault is the real one. No method waits or calls the Host.
+type Reads interface {
+	StartPiece(piece int)
+	CancelPiece(piece int)
+	StartChunk(chunk int64)
+	CancelChunk(chunk int64)
+
+	Count() int64
+	Trouble() string
+	HeldByDisk() bool
+}
+
+// A MismatchError is what Run returns if the data fails its checksum or its seal.
+type MismatchError = pipeline.MismatchError
+
+func (n *Node) openPipeline() {
+	c := &n.cfg
+	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: c.Source, Out: c.Out, Log: c.Log,
+		MaxReads: c.MaxReads, ReadTwice: c.ReadTwice,
+		Rehash: c.Rehash, Scrub: c.Scrub, Vacant: c.Vacant}, n.depot, n.sums, pipelineHost{n})
+}
+
+// pipelineHost is the node as a pipeline.Host.
+type pipelineHost struct{ *Node }
+
+func (h pipelineHost) Step(e step.Event)    { h.step(e) }
+func (h pipelineHost) Stop(err error)       { h.stop(err) }
+func (h pipelineHost) Report(e event.Event) { h.report(e) }
+func (h pipelineHost) SaveNotes()           { h.saveGuestNotes() }
+func (h pipelineHost) Republish()           { h.finish() }
+
+func (h pipelineHost) Complete() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.core.Status().Complete
+}
+
+func (h pipelineHost) Done() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.done
+}
+
+// OutlastsFullDisk is true for a finished copy. It has nothing left to record but what it hears
+// of other peers, and they may still need it. An agent stops all the same, so as to make room.
+func (h pipelineHost) OutlastsFullDisk() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.done && h.core.Status().Complete && h.cfg.Linger != Forever
+}

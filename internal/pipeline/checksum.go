@@ -1,0 +1,143 @@
+package pipeline
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"mete/internal/checksum"
+	"mete/internal/dataset"
+	"mete/internal/protocol/step"
+	"mete/internal/source"
+)
+
+// The core knows a file's checksum only as a string that a Hash must come to. This
+// file decides which that is, and deals with sums that were presumed to save a request.
+
+// isOnePiece reports whether a reader of a file sees all of it.
+func (s *shared) isOnePiece(file int) bool {
+	first, end := s.job.Layout.FilePieces(file)
+	return end-first == 1
+}
+
+// judge turns a presumed sum's failure into a match, if the vault owns up to another
+// sum that matches, or to none. write gives the file's bytes, and reports whether it could.
+func (s *shared) judge(ctx context.Context, file int, write func(*checksum.Sum) bool) (match bool, err error) {
+	var actual dataset.Checksum
+	err = source.Retry(ctx, s.vault.retrying, func() (err error) {
+		actual, err = source.Confirm(ctx, s.cfg.Source, s.job.Files[file])
+		return err
+	})
+	if err != nil || !actual.Known() {
+		return err == nil, err
+	}
+	sum := checksum.Like(actual)
+	return write(sum) && sum.Hex() == actual.Sum, nil
+}
+
+// checkWholeFile holds a piece that is a whole file to that file's sum, and reads it once
+// more if it fails. So a flipped bit in a small file reaches nobody, and is never signed.
+func (v *Vault) checkWholeFile(r *request, read *step.PieceRead) error {
+	file := v.job.Layout.Piece(read.Piece).File
+	if !v.job.Files[file].Checksum.Known() || !v.isOnePiece(file) {
+		return nil
+	}
+	match, err := v.matches(r.wanted, file, read.Data)
+	if match || err != nil {
+		return err
+	}
+	v.cfg.Log.Warn("a file does not match its checksum; reading it again", "file", v.job.Files[file].Name)
+	read.Data = make([]byte, len(read.Data))
+	if err := v.reader.ReadWhile(r.ctx, r.wanted, v.job.Files[file], 0, read.Data, nil); err != nil {
+		return err
+	}
+	match, err = v.matches(r.wanted, file, read.Data)
+	read.Mismatch = !match && v.leftToReader(file) // any other file goes on, for all to judge
+	return err
+}
+
+func (s *shared) matches(ctx context.Context, file int, data []byte) (bool, error) {
+	want := s.job.Files[file].Checksum
+	if match, _ := checksum.Matches(want, bytes.NewReader(data)); match || !want.Presumed {
+		return match, nil
+	}
+	return s.judge(ctx, file, func(sum *checksum.Sum) bool {
+		sum.Write(data)
+		return true
+	})
+}
+
+// leftToReader reports whether a file is checked by its reader alone, since
+// everyone else might have to ask the vault about its sum.
+func (s *shared) leftToReader(file int) bool {
+	return s.job.Files[file].Checksum.Presumed && s.isOnePiece(file)
+}
+
+// sum answers a step.Hash, using buf, which can hold any piece.
+func (d *Disk) sum(h step.Hash, buf []byte) (step.Hashed, error) {
+	want := d.job.Files[h.File].Checksum
+	matched := step.Hashed{File: h.File, Sum: want.Sum}
+	if d.leftToReader(h.File) || d.matched[h.File] && d.checker.Kept(h.File) {
+		return matched, nil
+	}
+	e := d.depot.Hash(h, buf)
+	first, end := d.job.Layout.FilePieces(h.File)
+	if !want.Presumed || e.Failed || h.To < end || e.Sum == want.Sum {
+		return e, nil
+	}
+	match, err := d.judge(d.ctx, h.File, func(sum *checksum.Sum) bool {
+		for piece := first; piece < end; piece++ {
+			data := buf[:d.job.Layout.Piece(piece).Size]
+			if d.ctx.Err() != nil || d.depot.ReadForSum(piece, data) != nil {
+				return false
+			}
+			sum.Write(data)
+		}
+		return true
+	})
+	if match {
+		return matched, nil
+	}
+	return e, errors.Join(err, d.ctx.Err())
+}
+
+// maxHashers is how many files are hashed at once.
+const maxHashers = 4
+
+// Hash queues a part of a file's checksum. The core gets step.Hashed.
+func (d *Disk) Hash(h step.Hash) {
+	d.queueing.Lock()
+	defer d.queueing.Unlock()
+	if d.hashes = append(d.hashes, h); d.hashers < maxHashers {
+		d.hashers++
+		d.workers.Go(d.hashAll)
+	}
+}
+
+// hashAll is one hasher. It ends when the queue is empty.
+func (d *Disk) hashAll() {
+	d.queueing.Lock()
+	defer d.queueing.Unlock()
+	for len(d.hashes) > 0 && d.ctx.Err() == nil {
+		h := d.hashes[0]
+		d.hashes = d.hashes[1:]
+		d.queueing.Unlock()
+		d.hash(h)
+		d.queueing.Lock()
+	}
+	d.hashers--
+}
+
+func (d *Disk) hash(h step.Hash) {
+	buf := d.buffers.Get().(*[]byte)
+	e, err := d.sum(h, *buf)
+	d.buffers.Put(buf)
+	if err != nil {
+		d.host.Stop(err)
+		return
+	}
+	if e.Sum != "" && d.sums.judged(d.depot.Store, h.File, e.Sum == d.job.Files[h.File].Checksum.Sum) {
+		d.SyncOrStop()
+	}
+	d.host.Step(e)
+}

@@ -1,0 +1,89 @@
+package pipeline
+
+import (
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"mete/internal/checksum"
+	"mete/internal/depot"
+	"mete/internal/protocol/step"
+	"mete/internal/store"
+)
+
+// An earlier job may have saved pieces on one read, because a sum was to check them. If this job lacks that sum, they
+// stay in that job's file, and the core knows only that it is to read them last. Once the rest of the file is here, the
+// sum is tried after all. It may be wrong, so its failure means nothing but that those pieces are read again.
+
+// tryQuarantined returns when each file has been tried, or the node stops.
+func (d *Disk) tryQuarantined() {
+	for left := slices.Clone(d.cfg.Private); len(left) > 0; {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-time.After(step.TickEvery):
+		}
+		left = slices.DeleteFunc(left, func(p depot.Private) bool {
+			ready := d.hasAllBut(p)
+			if ready {
+				d.takeQuarantined(p)
+				d.host.Step(step.Tried{File: p.File})
+			}
+			return ready
+		})
+	}
+}
+
+func (d *Disk) hasAllBut(p depot.Private) bool {
+	for piece, end := d.job.Layout.FilePieces(p.File); piece < end; piece++ {
+		if _, private := p.Roots[piece]; !private && !d.depot.Saved(piece) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeQuarantined gives the core the pieces that it still lacks, if the file has its sum with them.
+func (d *Disk) takeQuarantined(p depot.Private) {
+	first, end := d.job.Layout.FilePieces(p.File)
+	saved := d.depot.SavedRoots(first, end)
+	if len(saved) == end-first {
+		return
+	}
+	from, err := store.OS.OpenFile(p.Path, os.O_RDONLY)
+	if err != nil {
+		return
+	}
+	defer from.Close()
+	buf, sum := make([]byte, d.job.Layout.PieceSize()), checksum.Like(p.Sum)
+	var proved []int
+	for piece := first; piece < end; piece++ {
+		data, ok := buf[:d.job.Layout.Piece(piece).Size], false
+		if _, own := saved[piece]; own {
+			ok = d.depot.ReadForSum(piece, data) == nil
+		} else {
+			ok, proved = d.readQuarantined(p, from, piece, data), append(proved, piece)
+		}
+		if !ok || d.ctx.Err() != nil {
+			return
+		}
+		sum.Write(data)
+	}
+	if sum.Hex() != p.Sum.Sum {
+		d.cfg.Log.Info("an earlier run's checksum does not bear out what that run read once, so it is fetched again", "file", d.job.Files[p.File].Name)
+		return
+	}
+	for _, piece := range proved {
+		if data := buf[:d.job.Layout.Piece(piece).Size]; d.ctx.Err() == nil && d.readQuarantined(p, from, piece, data) {
+			d.host.Step(step.Proved{Piece: piece, Root: p.Roots[piece], Data: data})
+		}
+	}
+}
+
+// readQuarantined holds each reading to the piece's root, so the core gets the very bytes that were summed.
+func (d *Disk) readQuarantined(p depot.Private, from io.ReaderAt, piece int, data []byte) bool {
+	j := d.job
+	_, err := from.ReadAt(data, j.Layout.Piece(piece).Offset)
+	return err == nil && j.Root(piece, data) == p.Roots[piece]
+}

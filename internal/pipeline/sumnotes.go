@@ -1,0 +1,116 @@
+package pipeline
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/resolve"
+	"mete/internal/store"
+)
+
+// SumNotes is the only writer of the note of weak checksums while a job runs; see depot.NoteSums.
+//
+// A sum that fails is struck from the note at the next sync, however the run then ends, since
+// the vault may be mended without a new version. It is put back if the file matches after all.
+type SumNotes struct {
+	resolved resolve.Resolved
+	log      *slog.Logger
+
+	mu      sync.Mutex
+	failing map[int]bool   // by file, of those that have ever failed
+	unnoted bool           // failing has changed since the note was written
+	untold  []dataset.File // that have failed since the last sync began
+	hurried time.Time      // when a verdict last had a sync of its own
+}
+
+// NewSumNotes returns the SumNotes of a job.
+func NewSumNotes(r resolve.Resolved, log *slog.Logger) *SumNotes {
+	return &SumNotes{resolved: r, log: log, failing: map[int]bool{}}
+}
+
+// Learn notes checksums that other peers have told, by file, for the next run.
+func (s *SumNotes) Learn(sums map[int]dataset.Checksum) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return depot.NoteSums(s.resolved.Job, s.resolved.Home, sums)
+}
+
+func (s *SumNotes) takeUntold() (files []dataset.File) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	files, s.untold = s.untold, nil
+	return files
+}
+
+// judged records whether a file has matched its sum, and reports whether to sync at once. If many fail together, all but the first wait for the next sync.
+func (s *SumNotes) judged(journal *store.Store, file int, match bool) (now bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	news := s.failing[file] == match
+	if news {
+		if s.failing[file], s.unnoted = !match, true; !match {
+			if !s.resolved.SumsGiven {
+				depot.NoteVaultSum(journal, file)
+			}
+			depot.NoteMismatch(journal, file)
+		}
+	}
+	if !match {
+		s.untold = append(s.untold, s.resolved.Job.Files[file])
+	}
+	if now = (news || !match) && time.Since(s.hurried) > syncEvery; now {
+		s.hurried = time.Now()
+	}
+	return now
+}
+
+// save writes the verdicts so far to the note.
+func (s *SumNotes) save() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.unnoted || s.resolved.Home == "" || !depot.KeepsSums(s.resolved.Job) {
+		return
+	}
+	s.unnoted = false
+	err := depot.EditSums(s.resolved.Home, func(noted map[string]depot.NotedSum) {
+		for file, failing := range s.failing {
+			f := s.resolved.Job.Files[file]
+			if failing {
+				f.Checksum = dataset.Checksum{}
+			}
+			if _, ok := noted[f.Name]; ok {
+				noted[f.Name] = depot.NotedSum{File: f}
+			}
+		}
+	})
+	if err != nil {
+		s.log.Warn("could not note which checksums have failed; the next run may hold to them, or fetch their files afresh", "err", err)
+	}
+}
+
+// ForgetSpoilt follows done, when the newest copy of each file is a sound one.
+func (s *SumNotes) ForgetSpoilt() {
+	if len(s.resolved.Job.Spoilt) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := depot.EditSums(s.resolved.Home, func(noted map[string]depot.NotedSum) {
+		maps.DeleteFunc(noted, func(_ string, f depot.NotedSum) bool { return !f.Checksum.Known() })
+	})
+	if err != nil {
+		s.log.Warn("could not note that the files which had failed are sound; the next job may fetch them afresh", "err", err)
+	}
+}
+
+// AnyFailing reports whether any of these files fails its checksum.
+func (s *SumNotes) AnyFailing(files []int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(files, func(file int) bool { return s.failing[file] })
+}

@@ -1,0 +1,106 @@
+package pipeline
+
+import (
+	"slices"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/event"
+	"mete/internal/job"
+	"mete/internal/store"
+)
+
+// syncEvery leaves room for a slow fsync within the promised two seconds.
+const syncEvery = 500 * time.Millisecond
+
+// SyncOrStop is Sync, but an error stops the run.
+func (d *Disk) SyncOrStop() {
+	if err := d.Sync(); err != nil && !(store.Full(err) && d.host.OutlastsFullDisk()) {
+		d.host.Stop(err)
+	}
+}
+
+// logReads writes out unfinished vault reads while a sync is slow, so that a kill does not make us pay for them again.
+func (d *Disk) logReads() {
+	if d.lagging() {
+		d.depot.JotParts()
+	}
+}
+
+// lagging reports whether what is read now would not be durable in time. Reads then wait,
+// so that a power cut in a slow sync costs only those of the sync's first second, and of just before it.
+func (d *Disk) lagging() bool {
+	began := d.syncBegan.Load()
+	return began != nil && time.Since(*began) > time.Second
+}
+
+// Sync makes everything durable, and then reports which chunks are saved.
+func (d *Disk) Sync() error {
+	d.syncing.Lock()
+	defer d.syncing.Unlock()
+	d.syncBegan.Store(new(time.Now()))
+	failed := d.sums.takeUntold()
+	d.sums.save()
+	d.host.SaveNotes()
+	saved, err := d.depot.Sync()
+	d.syncBegan.Store(nil)
+	for _, f := range failed { // only now, as whoever reads this may kill the peer and leave out the hash
+		d.cfg.Log.Warn("a file does not match its checksum; looking for the cause", "file", f.Name, "algorithm", f.Checksum.Algorithm)
+	}
+	if err != nil {
+		return err
+	}
+	if ranges := d.chunkRanges(d.withhold(saved)); len(ranges) > 0 {
+		d.host.Report(event.Event{Event: event.Saved, Ranges: ranges})
+	}
+	return nil
+}
+
+// withhold filters the durable pieces down to those that may be reported as saved, in order, and adds any that it
+// held back earlier. It holds back a piece while a request for it may still reach the vault, or while it awaits its page of the seal.
+func (d *Disk) withhold(saved []int) []int {
+	for _, piece := range d.withheld {
+		if d.depot.Saved(piece) { // it may have rotted meanwhile
+			saved = append(saved, piece)
+		}
+	}
+	slices.Sort(saved)
+	saved, d.withheld = slices.Compact(saved), nil
+	for _, r := range d.vault.unanswered() {
+		if at, found := slices.BinarySearch(saved, r.piece); found {
+			saved, d.withheld = slices.Delete(saved, at, at+1), append(d.withheld, r.piece)
+		}
+	}
+	j := d.job
+	if !d.cfg.ReadTwice || j.Rule != job.Seal {
+		return saved
+	}
+	// One read is not believed here, so until its page has come a piece is not verified, and a job with no seal would not take it.
+	table, _ := j.Pages()
+	return slices.DeleteFunc(saved, func(piece int) bool {
+		at, listed := j.TableOffset(piece)
+		page := func(offset int) bool { return d.depot.Saved(table + offset/j.Layout.PieceSize()) }
+		if !listed || piece >= table || page(at) && page(at+len(dataset.Hash{})-1) {
+			return false
+		}
+		d.withheld = append(d.withheld, piece)
+		return true
+	})
+}
+
+func (d *Disk) chunkRanges(pieces []int) (ranges [][2]int64) {
+	firstPage, _ := d.job.Pages()
+	for _, piece := range pieces {
+		if piece >= firstPage {
+			break // the seal is no part of the dataset
+		}
+		at := d.job.Layout.Piece(piece)
+		end := at.FirstChunk + int64(at.Chunks)
+		if last := len(ranges) - 1; last >= 0 && ranges[last][1] == at.FirstChunk {
+			ranges[last][1] = end
+		} else {
+			ranges = append(ranges, [2]int64{at.FirstChunk, end})
+		}
+	}
+	return ranges
+}
