@@ -58,7 +58,7 @@ type MismatchError = pipeline.MismatchError
 func (n *Node) openPipeline() {
 	c := &n.cfg
 	n.pieces, n.reads = pipeline.New(pipeline.Config{Resolved: c.Resolved, Legacy: c.Legacy, Source: c.Source, Out: c.Out, Log: c.Log,
-		MaxReads: c.MaxReads, ReadTwice: c.ReadTwice,
+		MaxReads: c.MaxReads, ReadTwice: c.ReadTwice, RefusePlaintext: !c.ReadTwice && !c.Policy.ReadOnce,
 		Rehash: c.Rehash, Scrub: c.Scrub, Vacant: c.Vacant}, n.depot, n.sums, pipelineHost{n})
 }
 

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ type pieceRead struct {
 func newVault(s *shared) *Vault {
 	v := &Vault{shared: s, active: map[int]*pieceRead{}, chunks: map[int64]*request{}}
 	v.reader = source.Reader{Source: s.cfg.Reading(s.cfg.Source), ChunkSize: s.job.ChunkSize, Sealed: len(s.job.SealPages) > 0,
-		Charge: v.charge, Refund: v.refund, OnRetry: v.retrying}
+		Charge: v.charge, Refund: v.refund, OnRetry: v.retrying, Bytes: &cmp.Or(s.cfg.Meter, new(resolve.Meter)).Bytes, RefusePlaintext: s.cfg.RefusePlaintext}
 	return v
 }
 
