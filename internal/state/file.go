@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
@@ -104,7 +105,10 @@ func (f File[T]) Remove(out string) error {
 	if err != nil {
 		return err
 	}
-	return disk.RemoveAll(s.FS, s.Path(f.name))
+	if err := s.FS.Remove(s.Path(f.name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Written returns when the file was last written, in nanoseconds by the disk's clock.
