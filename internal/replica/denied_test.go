@@ -38,11 +38,11 @@ func TestAFileOfTheOldCopyThatMayNotBeOpenedStopsNoLaterJob(t *testing.T) {
 		return
 	}
 	for name, want := range map[string]int{"a": 1001, "b": 1000} { // a file, and a folder
-		donor := save(t, newJob(t, nil), 21, true)
-		check(t, os.Chmod(filepath.Join(donor, name), 0))
-		t.Cleanup(func() { os.Chmod(filepath.Join(donor, name), 0o700) })
+		base := save(t, newJob(t, nil), 21, true)
+		check(t, os.Chmod(filepath.Join(base, name), 0))
+		t.Cleanup(func() { os.Chmod(filepath.Join(base, name), 0o700) })
 		next := newJob(t, func(s *job.Spec) { s.Seed = "2" })
-		if got := inherit(t, filepath.Join(t.TempDir(), "out"), next, donor); got != want {
+		if got := inherit(t, filepath.Join(t.TempDir(), "out"), next, base); got != want {
 			t.Errorf("with %s closed it holds %d bytes, want %d", name, got, want)
 		}
 	}
@@ -78,13 +78,13 @@ func TestAJobThatComesBackToAFileThatCannotBeOpenedKeepsWhatItHadJotted(t *testi
 		check(t, d.WriteRemnant(1, 0, data))
 	})
 	inherit(t, out, newJob(t, moreLiars))
-	donors, err := before(out)
+	bases, err := before(out)
 	check(t, err)
-	check(t, os.Chmod(donors[0].path(0), 0))
-	if _, err := Inherit(t.Context(), out, j, store.Policy{}, nil); !errors.Is(err, os.ErrPermission) {
+	check(t, os.Chmod(bases[0].path(0), 0))
+	if _, err := Import(t.Context(), out, j, store.Policy{}, nil); !errors.Is(err, os.ErrPermission) {
 		t.Errorf("it goes on without the piece (%v)", err)
 	}
-	check(t, os.Chmod(donors[0].path(0), 0o600))
+	check(t, os.Chmod(bases[0].path(0), 0o600))
 	inherit(t, out, j)
 	work(t, out, j, func(d *depot.Depot) {
 		if d.Chunk(j.Layout.Piece(1).FirstChunk) == nil {

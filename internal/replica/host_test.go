@@ -25,7 +25,7 @@ func TestAnotherHostsCopyIsNoObstacleOnceItIsNotNeeded(t *testing.T) {
 
 	out := filepath.Join(t.TempDir(), "out")
 	move := func(mirror bool) error {
-		_, err := Inherit(t.Context(), out, j, store.Policy{Host: "b", Mirror: mirror}, []*Replica{open(t, shelved)})
+		_, err := Import(t.Context(), out, j, store.Policy{Host: "b", Mirror: mirror}, []*Replica{open(t, shelved)})
 		return err
 	}
 	if move(false) == nil {

@@ -10,17 +10,17 @@ import (
 )
 
 // resume is for a job that gave way unfinished, as to a wrong command, and has come back. Its earlier self had paid
-// for more than its saved pieces: for the beginnings of others, for spot checks, for what a slow sync had only jotted down, and for the seal's table.
+// for more than its saved pieces: for the beginnings of others, for spot checks, for what a slow sync had only logged, and for the seal's table.
 // They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
-func (h *heir) resume(donors []*Replica, policy store.Policy) error {
-	at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Finished || r.Job.ID == h.job.ID })
-	if at < 0 || donors[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
+func (h *importer) resume(bases []*Replica, policy store.Policy) error {
+	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Finished || r.Job.ID == h.job.ID })
+	if at < 0 || bases[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
 		return nil
-	} else if donors[at].Finished {
-		return h.resumeFinished(donors[at:])
+	} else if bases[at].Finished {
+		return h.resumeFinished(bases[at:])
 	}
-	self, layout := donors[at], h.job.Layout
-	barred := self.barredTo(h.job, policy, donors)
+	self, layout := bases[at], h.job.Layout
+	barred := self.barredTo(h.job, policy, bases)
 	wanted := func(piece int) bool {
 		file := layout.Piece(piece).File
 		return !h.job.Spoilt[file] && !barred[file]
@@ -43,12 +43,12 @@ func (h *heir) resume(donors []*Replica, policy store.Policy) error {
 
 // resumeFinished is for a job that was done in the copy that stands at the output, as itself or as a guest. Its fleet may have
 // left. Without the seal's table it would then wait, and without the farewells it would never leave.
-func (h *heir) resumeFinished(donors []*Replica) error {
-	at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Published && r.root == h.out && r.night.Job == h.job.ID })
-	if at < 0 || !slices.Equal(donors[at].Job.SealPages, h.job.SealPages) {
+func (h *importer) resumeFinished(bases []*Replica) error {
+	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published && r.root == h.out && r.night.Job == h.job.ID })
+	if at < 0 || !slices.Equal(bases[at].Job.SealPages, h.job.SealPages) {
 		return nil
 	}
-	self := donors[at]
+	self := bases[at]
 	notes := depot.GuestNotes(h.out, h.job)
 	if self.storeID == h.job.ID {
 		past, err := depot.ReadPast(self.out)
@@ -69,7 +69,7 @@ func (h *heir) resumeFinished(donors []*Replica) error {
 }
 
 // takeTable takes the pages that an earlier self had settled.
-func (h *heir) takeTable(self *Replica, table []byte) error {
+func (h *importer) takeTable(self *Replica, table []byte) error {
 	for piece, end := h.job.Pages(); piece < end; piece++ {
 		page, _ := self.inPlace(piece, table)
 		if root := self.settled[piece]; page != nil && !h.held[piece] && h.job.Root(piece, page) == root {

@@ -10,10 +10,10 @@ import (
 
 // rebuildTable restores pages of the seal's table that are damaged or missing, if a copy has been finished under this
 // seal. The table only lists the pieces' roots, which are on record too. A page counts only if it has the seal's hash.
-func (h *heir) rebuildTable(donors []*Replica) error {
+func (h *importer) rebuildTable(bases []*Replica) error {
 	j := h.job
 	finishedAlike := func(r *Replica) bool { return r.Finished && slices.Equal(r.Job.SealPages, j.SealPages) }
-	if j.Rule != job.Seal || !h.finished && !slices.ContainsFunc(donors, finishedAlike) {
+	if j.Rule != job.Seal || !h.finished && !slices.ContainsFunc(bases, finishedAlike) {
 		return nil
 	}
 	first, end := j.Pages()

@@ -21,7 +21,7 @@ import (
 func syncTree(t *testing.T, out string, entries ...dataset.File) (fetched int) {
 	t.Helper()
 	j := newJob(t, func(s *job.Spec) { s.Files = entries })
-	estate, err := Inherit(t.Context(), out, j, store.Policy{}, nil)
+	imported, err := Import(t.Context(), out, j, store.Policy{}, nil)
 	check(t, err)
 	st, _, err := depot.OpenStore(out, j, store.Policy{})
 	check(t, err)
@@ -37,7 +37,7 @@ func syncTree(t *testing.T, out string, entries ...dataset.File) (fetched int) {
 		t.Error("others can reach the stage")
 	}
 	_, err = st.Sync()
-	check(t, errors.Join(err, estate.Reclaim(t.Context()), st.Publish()))
+	check(t, errors.Join(err, imported.Reclaim(t.Context()), st.Publish()))
 	if flaws, _, err := open(t, out).Verify(t.Context()); err != nil || len(flaws) > 0 {
 		t.Fatalf("the copy has the flaws %v: %v", flaws, err)
 	}

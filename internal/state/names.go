@@ -35,14 +35,15 @@ const (
 
 // Of publishing.
 const (
-	Publishing  Name = "publishing"     // a receipt, written before the output is moved into place
-	Published   Name = "published"      // that receipt, once the move is made
-	Delivered   Name = "delivered"      // an empty folder, which cannot rot: there has been a receipt
-	TakenAccess Name = "access"         // a folder: the access of files that have left the output for a repair
-	Replaced    Name = "replaced"       // what has left the output, until it is swept
-	Archive     Name = "earlier"        // a folder: the jobs that have given way since the last publish
-	Archiving   Name = "leaving"        // a job on its way into Archive
-	Outgoing    Name = ".outgoing.mete" // the archived job whose copy is being replaced
+	Publishing  Name = "publishing"      // a receipt, written before the output is moved into place
+	Published   Name = "published"       // that receipt, once the move is made
+	Delivered   Name = "delivered"       // an empty folder, which cannot rot: there has been a receipt
+	TakenAccess Name = "access"          // a folder: the access of files that have left the output for a repair
+	Replaced    Name = "replaced"        // what has left the output, until it is swept
+	Archive     Name = "earlier"         // a folder: the jobs that have given way since the last publish
+	Archiving   Name = "leaving"         // a job on its way into Archive
+	Outgoing    Name = ".outgoing.mete"  // the archived job whose copy is being replaced
+	LastNight   Name = "note-last-night" // what release 0790001 kept in place of Archive
 )
 
 // Of the seal and the bill.
@@ -50,6 +51,7 @@ const (
 	Trailer      Name = "trailer"    // the seal's trailer
 	Marker       Name = "marker"     // a file that was written after the seal
 	DirectTable  Name = "table"      // the seal's table, under the direct rule
+	Listing      Name = "listing"    // the seal's list of files
 	Unfit        Name = "unfit"      // the trailer that was last found unfit, and for which data
 	PendingReads Name = "tab"        // the count of reads that were made before there was a job
 	Checks       Name = "checks"     // the count of reads that checked a finished job's seal
@@ -116,9 +118,11 @@ var catalog = []description{
 	{Archive, withStep, true, "their pieces are fetched again"},
 	{Archiving, withStep, true, "its pieces are fetched again"},
 	{Outgoing, withStep, false, "files that were only touched are set aside"},
+	{LastNight, withStep, true, "the published copy is not reused"},
 	{Trailer, withOutput, true, "it is read again"},
 	{Marker, withOutput, true, "it is read again"},
 	{DirectTable, withOutput, true, "it is read again"},
+	{Listing, withOutput, true, "it is read again"},
 	{Unfit, withOutput, true, "the next read of it is billed to the next job"},
 	{PendingReads, withOutput, true, "--max-reads does not count them"},
 	{Checks, withOutput, true, "--max-reads does not count them"},

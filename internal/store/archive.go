@@ -13,44 +13,44 @@ import (
 	"mete/internal/state"
 )
 
-// A job that gives way to another is put by: its state moves, just as it is, into the folder
+// A job that gives way to another is archived: its state moves, just as it is, into the folder
 // earlier. There it looks like the state of an output, which does not exist. It stays until
 // the next Publish. Only renames are used, so this takes no room and can lose nothing.
 
 // standsSuffix ends the name of the earlier job whose files are those at the output.
 const standsSuffix = "-stands"
 
-// An EarlierJob is one that was put by.
-type EarlierJob struct {
+// An ArchivedJob is one that was archived.
+type ArchivedJob struct {
 	Out    string // for Inspect, state.StagePath and any state.File
 	Stands bool   // it was the last to be published, so its files are the output's
 }
 
-// Earlier lists the jobs that were put by beside an output, newest first.
-func Earlier(out string) ([]EarlierJob, error) {
+// Archived lists the jobs that were archived beside an output, newest first.
+func Archived(out string) ([]ArchivedJob, error) {
 	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return nil, err
 	}
-	return h.earlier()
+	return h.archived()
 }
 
-func (h home) earlier() (jobs []EarlierJob, err error) {
+func (h home) archived() (jobs []ArchivedJob, err error) {
 	names, err := h.fs.ReadDir(h.path(state.Archive))
 	if disk.Missing(err) {
 		return nil, nil
 	}
 	for _, name := range slices.Backward(names) {
 		if out, ok := strings.CutSuffix(name[1:], ".mete"); ok {
-			jobs = append(jobs, EarlierJob{filepath.Join(h.path(state.Archive), out), strings.HasSuffix(out, standsSuffix)})
+			jobs = append(jobs, ArchivedJob{filepath.Join(h.path(state.Archive), out), strings.HasSuffix(out, standsSuffix)})
 		}
 	}
 	return jobs, err
 }
 
-// PutBy makes the job at an output an earlier one, so that the next Open starts afresh
+// Archive makes the job at an output an earlier one, so that the next Open starts afresh
 // though it is of the same job. The caller holds the output's Lock. A nil fsys means OS.
-func PutBy(fsys disk.FS, out string, p Policy) error {
+func Archive(fsys disk.FS, out string, p Policy) error {
 	h, err := newHome(fsys, out)
 	if err != nil {
 		return err
@@ -59,12 +59,12 @@ func PutBy(fsys disk.FS, out string, p Policy) error {
 	if err := h.finishMove(); err != nil {
 		return err
 	}
-	return h.putBy()
+	return h.archive()
 }
 
-// putBy may be cut short: once the folder leaving exists, finishLeaving does the rest.
-func (h home) putBy() error {
-	if err := h.keepStaleLeaving(); err != nil {
+// archive may be cut short: once the folder leaving exists, finishArchiving does the rest.
+func (h home) archive() error {
+	if err := h.keepStaleArchiving(); err != nil {
 		return err
 	}
 	for _, name := range []state.Name{state.Archive, state.Archiving} { // in this order, so that a full disk stops no job between the two
@@ -72,12 +72,12 @@ func (h home) putBy() error {
 			return err
 		}
 	}
-	return h.finishLeaving()
+	return h.finishArchiving()
 }
 
-// keepStaleLeaving is for a job that has come to be in place while another was leaving, as by a restore from
+// keepStaleArchiving is for a job that has come to be in place while another was leaving, as by a restore from
 // backup. The two must not mix, so what had left is kept as it is, and the one in place stays.
-func (h home) keepStaleLeaving() error {
+func (h home) keepStaleArchiving() error {
 	names, err := h.fs.ReadDir(h.path(state.Archiving))
 	if disk.Missing(err) {
 		return nil
@@ -86,14 +86,14 @@ func (h home) keepStaleLeaving() error {
 		if _, both, err := disk.Stat(h.fs, h.path(state.Name(name))); err != nil {
 			return err
 		} else if both {
-			return h.keepLeaving()
+			return h.keepArchiving()
 		}
 	}
 	return err
 }
 
-func (h home) finishLeaving() error {
-	if err := h.keepStaleLeaving(); err != nil {
+func (h home) finishArchiving() error {
+	if err := h.keepStaleArchiving(); err != nil {
 		return err
 	}
 	leaving := home{fs: h.fs, dir: h.path(state.Archiving)}
@@ -113,10 +113,10 @@ func (h home) finishLeaving() error {
 	if err := errors.Join(h.fs.SyncDir(leaving.dir), h.fs.SyncDir(h.dir)); err != nil {
 		return disk.Fatal(err)
 	}
-	return h.keepLeaving()
+	return h.keepArchiving()
 }
 
-func (h home) keepLeaving() error {
+func (h home) keepArchiving() error {
 	leaving := home{fs: h.fs, dir: h.path(state.Archiving)}
 	left, err := leaving.folder().ReadMemo(state.Job)
 	if err != nil {
@@ -134,7 +134,7 @@ func (h home) keepLeaving() error {
 
 // keep makes a state folder the newest of the earlier jobs.
 func (h home) keep(dir, suffix string) error {
-	jobs, err := h.earlier()
+	jobs, err := h.archived()
 	if err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func TakeIn(fsys disk.FS, out, other string, p Policy) error {
 		return err
 	}
 	o.policy = p
-	for _, step := range []func() error{o.folder().Create, o.finishMove, o.finishLeaving} {
+	for _, step := range []func() error{o.folder().Create, o.finishMove, o.finishArchiving} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -180,7 +180,7 @@ func TakeIn(fsys disk.FS, out, other string, p Policy) error {
 	if err := h.fs.Move(o.dir, h.dir); !errors.Is(err, fs.ErrExist) {
 		return cmp.Or(err, h.folder().SyncNames()) // the next Open puts it by
 	}
-	jobs, err := o.earlier()
+	jobs, err := o.archived()
 	if err = cmp.Or(err, h.folder().Create()); err != nil {
 		return err
 	}
@@ -192,8 +192,8 @@ func TakeIn(fsys disk.FS, out, other string, p Policy) error {
 	return h.keep(o.dir, "")
 }
 
-// dropEarlier comes when the job has all its pieces, and nothing stands in the way of its output.
-func (s *Store) dropEarlier() error {
+// dropArchive comes when the job has all its pieces, and nothing stands in the way of its output.
+func (s *Store) dropArchive() error {
 	if err := disk.RemoveAll(s.fs, s.path(state.Displaced)); err != nil {
 		return err
 	}
@@ -214,8 +214,8 @@ func (s *Store) dropEarlier() error {
 // keepOutgoing spares the record of the copy that is about to be replaced, until that has been swept.
 // Nothing depends on it but ReclaimReplaced, so no crash can leave it in a state that matters.
 func (h home) keepOutgoing() error {
-	jobs, err := h.earlier()
-	at := slices.IndexFunc(jobs, func(j EarlierJob) bool { return j.Stands })
+	jobs, err := h.archived()
+	at := slices.IndexFunc(jobs, func(j ArchivedJob) bool { return j.Stands })
 	if at < 0 {
 		return err
 	}
@@ -246,8 +246,8 @@ func (t *files) private(file int, info disk.Info) bool {
 	return names == info.Links
 }
 
-// RemoveEarlier removes a job that was put by beside an output, with all its files.
-func RemoveEarlier(out string, j EarlierJob) error {
+// RemoveArchived removes a job that was archived beside an output, with all its files.
+func RemoveArchived(out string, j ArchivedJob) error {
 	h, err := newHome(disk.OS, out)
 	if err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"mete/internal/store"
 )
 
-// kept returns how many sound pieces of a job are on record, whether it is at work or put by.
+// kept returns how many sound pieces of a job are on record, whether it is at work or archived.
 func (at site) kept(j *job) (most int) {
 	outs := []string{at.out}
 	names, _ := at.fs.ReadDir(at.state("earlier"))
@@ -121,7 +121,7 @@ func TestAJobThatIsBothLeavingAndInPlaceJamsNothing(t *testing.T) {
 		next := tree("2")
 		if sameAgain {
 			next = tree("1")
-			must(t, store.PutBy(at.fs, at.out, store.Policy{}))
+			must(t, store.Archive(at.fs, at.out, store.Policy{}))
 		}
 		s, r := at.open(next)
 		equal(t, "pieces taken up", len(r.Pieces), 0)
@@ -154,9 +154,9 @@ func TestAJobIsNotLeftHalfWayForWantOfAnInode(t *testing.T) {
 	for free := range 3 {
 		at, mem := inMemory(t)
 		at.finish(tree("1"))
-		failure := store.PutBy(scantDisk{mem, new(free)}, at.out, store.Policy{})
+		failure := store.Archive(scantDisk{mem, new(free)}, at.out, store.Policy{})
 		if _, err := mem.Stat(at.state("job")); (failure != nil) != (free < 2) || (err == nil) != (failure != nil) {
-			t.Errorf("with %d free, putting it by gave %v, and looking for it in its place %v", free, failure, err)
+			t.Errorf("with %d free, archiving it gave %v, and looking for it in its place %v", free, failure, err)
 		}
 	}
 }

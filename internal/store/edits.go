@@ -44,7 +44,7 @@ func (h home) reclaim(which state.Name, root string, intact func(name string) bo
 	if r == nil {
 		return err
 	}
-	earlier, err := h.earlier()
+	earlier, err := h.archived()
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (e entry) unexplained(info disk.Info) bool {
 
 // keptElsewhere reports whether a file has a second name that will outlast this one, as in the next version. To
 // remove this one then destroys nothing, so unchanged files are not read. The stages of earlier jobs do not last.
-func (h home) keptElsewhere(name string, info disk.Info, earlier []EarlierJob) bool {
+func (h home) keptElsewhere(name string, info disk.Info, earlier []ArchivedJob) bool {
 	for _, j := range earlier {
 		if other, _ := h.fs.Stat(filepath.Join(state.StagePath(j.Out), name)); other.ID == info.ID {
 			info.Links--

@@ -121,3 +121,10 @@ func ReadNote(out, name string) (body []byte, written int64, err error) {
 	}
 	return body, 0, err
 }
+
+//go:fix inline
+type Jotting = UnsyncedEntry
+
+var ScanJottings = ScanUnsynced
+
+var Earlier = Archived

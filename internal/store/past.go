@@ -59,12 +59,12 @@ func ReadPast(fsys disk.FS, out string) (Past, error) {
 	if err != nil {
 		return Past{}, err
 	}
-	standing, err := h.standing()
+	current, err := h.currentReceipt()
 	p := Past{ID: job.Job, Meta: job.Body, Pieces: past.sortedPieces(), Records: past.records, Reads: past.reads, Lost: past.lost, Fickle: past.fickle}
-	p.Published = standing != nil && standing.job == job.Job
-	if p.Finished = p.Published; standing == nil && err == nil {
-		standing, err = h.readReceipt(state.Published)
-		p.Finished = standing != nil && standing.job == job.Job
+	p.Published = current != nil && current.job == job.Job
+	if p.Finished = p.Published; current == nil && err == nil {
+		current, err = h.readReceipt(state.Published)
+		p.Finished = current != nil && current.job == job.Job
 	}
 	return p, err
 }

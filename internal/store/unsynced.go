@@ -12,24 +12,24 @@ import (
 )
 
 // A sync may take many seconds, and the journal must wait for it. A kill, unlike a power cut, leaves the page
-// cache as it was. So what was paid for is also jotted down at once, in a log that is never synced.
+// cache as it was. So what was paid for is also logged at once, in a log that is never synced.
 
-// A Jotting is what Jot was given.
-type Jotting struct {
+// An UnsyncedEntry is one entry of that log.
+type UnsyncedEntry struct {
 	Piece int
 	Note  []byte
 	Was   dataset.Hash // in Recovered, the root that the piece was last settled with, if any
 }
 
-type jotter struct {
+type unsyncedLog struct {
 	mu   sync.Mutex
-	file disk.File // nil until the first jotting
+	file disk.File // nil until the first entry
 	size int64
 }
 
 // Jot keeps a note on a piece, of at most its size and 64 bytes, for Recovered.Jotted. It fails silently.
 func (s *Store) Jot(piece int, note []byte) {
-	j := &s.jotter
+	j := &s.unsyncedLog
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.file == nil {
@@ -46,44 +46,44 @@ func (s *Store) Jot(piece int, note []byte) {
 	j.size += int64(n)
 }
 
-// readJottings returns those on pieces that are not saved.
-func (s *Store) readJottings(past *history) (jotted []Jotting) {
-	s.jotter.size, _ = s.scanJottings(s.framer, s.layout, func(j Jotting) {
+// readUnsynced returns the entries on pieces that are not saved.
+func (s *Store) readUnsynced(past *history) (unsynced []UnsyncedEntry) {
+	s.unsyncedLog.size, _ = s.scanUnsynced(s.framer, s.layout, func(j UnsyncedEntry) {
 		if !s.pieces[j.Piece].saved {
 			if j.Note, j.Was = bytes.Clone(j.Note), past.lost[j.Piece]; past.pieces[j.Piece].Settled {
 				j.Was = past.pieces[j.Piece].Root
 			}
-			jotted = append(jotted, j)
+			unsynced = append(unsynced, j)
 		}
 	})
-	return jotted
+	return unsynced
 }
 
-// ScanJottings gives each that a job left beside an output, in order. A Note is valid only during the call. It changes nothing.
-func ScanJottings(out string, job dataset.Hash, layout *dataset.Layout, each func(Jotting)) error {
+// ScanUnsynced gives each entry that a job left beside an output, in order. A Note is valid only during the call. It changes nothing.
+func ScanUnsynced(out string, job dataset.Hash, layout *dataset.Layout, each func(UnsyncedEntry)) error {
 	h, err := newHome(disk.OS, out)
 	if err == nil {
-		_, err = h.scanJottings(state.NewFramer(job), layout, each)
+		_, err = h.scanUnsynced(state.NewFramer(job), layout, each)
 	}
 	return err
 }
 
-func (h home) scanJottings(f state.Framer, layout *dataset.Layout, each func(Jotting)) (end int64, err error) {
+func (h home) scanUnsynced(f state.Framer, layout *dataset.Layout, each func(UnsyncedEntry)) (end int64, err error) {
 	const head = 4
 	return f.ScanFile(h.fs, h.path(state.Unsynced), head+layout.PieceSize()+64, func(entry []byte) {
 		if len(entry) > head && binary.BigEndian.Uint32(entry) < uint32(layout.Pieces()) {
-			each(Jotting{Piece: int(binary.BigEndian.Uint32(entry)), Note: entry[head:]})
+			each(UnsyncedEntry{Piece: int(binary.BigEndian.Uint32(entry)), Note: entry[head:]})
 		}
 	})
 }
 
-// dropJottings follows a sync after which nothing more is read.
-func (s *Store) dropJottings() error {
-	s.jotter.close()
+// dropUnsynced removes the log. It follows a sync after which nothing more is read.
+func (s *Store) dropUnsynced() error {
+	s.unsyncedLog.close()
 	return disk.RemoveAll(s.fs, s.path(state.Unsynced))
 }
 
-func (j *jotter) close() {
+func (j *unsyncedLog) close() {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.file != nil {

@@ -47,8 +47,8 @@ func plain(path string) bool {
 	return err == nil && info.Type == 0
 }
 
-// index returns what the donors may have of the pieces that a sealed job still lacks, or nil.
-func (h *heir) index(ctx context.Context, donors []*Replica) depot.Earlier {
+// index returns what the bases may have of the pieces that a sealed job still lacks, or nil.
+func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
 	lacking := map[string]bool{}
 	for file, f := range h.job.Files {
 		if first, end := h.job.Layout.FilePieces(file); !f.Seal && slices.Contains(h.held[first:end], false) {
@@ -59,20 +59,20 @@ func (h *heir) index(ctx context.Context, donors []*Replica) depot.Earlier {
 		return nil
 	}
 	e := earlier{}
-	for _, donor := range donors {
-		for old, f := range donor.Job.Files {
-			path := donor.path(old)
-			// A job that was killed as it published is the only donor left, so unfinished ones count too.
-			if !donor.Published && !h.job.HashesLike(donor.Job) || f.Seal || !plain(path) {
+	for _, base := range bases {
+		for old, f := range base.Job.Files {
+			path := base.path(old)
+			// A job that was killed as it published is the only base left, so unfinished ones count too.
+			if !base.Published && !h.job.HashesLike(base.Job) || f.Seal || !plain(path) {
 				continue
 			}
 			var roots []dataset.Hash
-			if h.job.HashesLike(donor.Job) {
-				roots, _ = donor.roots(old)
+			if h.job.HashesLike(base.Job) {
+				roots, _ = base.roots(old)
 			} else if lacking[f.Name] { // and only its latest version is worth a pass
 				roots = h.hashAnew(ctx, path, f.Size)
 			}
-			if donor.Published {
+			if base.Published {
 				delete(lacking, f.Name)
 			}
 			for n, root := range roots {
@@ -89,7 +89,7 @@ func (h *heir) index(ctx context.Context, donors []*Replica) depot.Earlier {
 }
 
 // hashAnew cuts an old file as this job would. What it can't read gets a zero root.
-func (h *heir) hashAnew(ctx context.Context, path string, size int64) []dataset.Hash {
+func (h *importer) hashAnew(ctx context.Context, path string, size int64) []dataset.Hash {
 	f, err := disk.OS.OpenFile(path, os.O_RDONLY)
 	if err != nil {
 		return nil

@@ -21,8 +21,10 @@ import (
 // for all their bytes, so only a record that is absent or damaged counts as none.
 
 // Find is Open for an output that may have no record, in which case it returns nil.
-func Find(out string) (*Replica, error) {
-	r, err := Open(out)
+func Find(out string) (*Replica, error) { return find(out, "") }
+
+func find(out, publishedAt string) (*Replica, error) {
+	r, err := load(out, publishedAt)
 	if err != nil && !disk.Missing(err) && !errors.Is(err, depot.ErrBadRecord) {
 		return nil, fmt.Errorf("can't read what is saved of %s, which is kept for the next try: %w", out, err)
 	}
@@ -54,7 +56,7 @@ func (r *Replica) hasAll() bool {
 	return len(r.settled) > 0
 }
 
-// makeWay readies the last job at out to be resumed, or to be put by if it is another than j.
+// makeWay readies the last job at out to be resumed, or to be archived if it is another than j.
 // If it is j, and finished, makeWay returns it.
 func makeWay(ctx context.Context, out string, j *job.Job, p store.Policy) (*Replica, error) {
 	if err := reclaimReplaced(ctx, out); err != nil {
@@ -71,15 +73,15 @@ func makeWay(ctx context.Context, out string, j *job.Job, p store.Policy) (*Repl
 		return nil, err
 	}
 	if last.Published {
-		err = store.RemoveNote(out, lastNote)
+		err = lastNight.Remove(out)
 	} else {
 		err = last.Reclaim(ctx)
 	}
 	switch {
 	case err != nil || last.Job.ID != j.ID:
 		return nil, err
-	case last.refuted() || last.outlivesSum(j, p): // it begins again, as the heir of no more than it can prove
-		return nil, store.PutBy(nil, out, p)
+	case last.refuted() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
+		return nil, store.Archive(nil, out, p)
 	case !last.Published:
 		return nil, nil
 	}
@@ -119,52 +121,54 @@ func (r *Replica) strays() (names []string) {
 	return names
 }
 
-// reclaimLast has the copy that stands at an output reclaimed, by the record that was put by for it.
+// reclaimLast has the copy that stands at an output reclaimed, by the record that was archived for it.
 // If the job at work has finished, in this run or before, that is its own copy, of which a file may be replaced though it is sound: see store.Unpin.
 func reclaimLast(ctx context.Context, out string, finished bool) error {
-	donors, err := before(out)
-	if err == nil && (finished || len(donors) == 0) && exists(out) && exists(state.StagePath(out)) {
+	bases, err := before(out)
+	if err == nil && (finished || len(bases) == 0) && exists(out) && exists(state.StagePath(out)) {
 		var own *Replica
 		if own, err = Find(out); own != nil {
-			donors = append(donors, own)
+			bases = append(bases, own)
 		}
 	}
-	for _, donor := range donors {
-		if donor.Published && err == nil {
-			err = donor.Reclaim(ctx)
+	for _, base := range bases {
+		if base.Published && err == nil {
+			err = base.Reclaim(ctx)
 		}
 	}
 	return err
 }
 
-// before returns the jobs that have been put by beside an output, newest first.
-func before(out string) (donors []*Replica, err error) {
-	jobs, err := store.Earlier(out)
+// before returns the jobs that have been archived beside an output, newest first.
+func before(out string) (bases []*Replica, err error) {
+	jobs, err := store.Archived(out)
 	if err != nil {
 		return nil, err
 	}
 	for _, earlier := range jobs {
-		r, err := Find(earlier.Out)
+		publishedAt := ""
+		if earlier.Stands {
+			publishedAt = out
+		}
+		r, err := find(earlier.Out, publishedAt)
 		switch {
 		case err != nil:
 			return nil, err
 		case r == nil:
 		case earlier.Stands:
-			r.Published, r.root, r.night = true, out, depot.NightOf(out, r.Job, true)
-			r.finish()
-			donors = append(donors, r.withRepairs()...)
+			bases = append(bases, r.withRepairs()...)
 		default:
-			donors = append(donors, r)
+			bases = append(bases, r)
 		}
 	}
 	last, err := recall(out)
 	if last != nil {
-		donors = append(donors, last)
+		bases = append(bases, last)
 	}
-	return donors, err
+	return bases, err
 }
 
-// withRepairs makes two donors of a published job that has files under repair: those, and the output.
+// withRepairs makes two bases of a published job that has files under repair: those, and the output.
 func (r *Replica) withRepairs() []*Replica {
 	repairs := *r
 	repairs.Published, repairs.root = false, state.StagePath(r.out)
@@ -178,9 +182,9 @@ func (r *Replica) withRepairs() []*Replica {
 func Last(out string) *Replica {
 	last, _ := Open(out)
 	if out, err := state.Locate(out); err == nil && (last == nil || !last.Published) {
-		donors, _ := before(out)
-		if at := slices.IndexFunc(donors, func(r *Replica) bool { return r.Published }); at >= 0 && exists(out) {
-			return donors[at]
+		bases, _ := before(out)
+		if at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published }); at >= 0 && exists(out) {
+			return bases[at]
 		}
 	}
 	return last
@@ -202,7 +206,7 @@ func All(out string) (jobs []*Replica) {
 // size say so. To read it afresh instead would make a peer pay for moving to a true mirror.
 // held, if not nil, has the pieces that j needs no more.
 func (r *Replica) checkHost(j *job.Job, p store.Policy, held []bool) error {
-	if p.Mirror || r.early() || r.host == p.Host || len(j.SealPages) > 0 {
+	if p.Mirror || r.host == "" || r.host == p.Host || len(j.SealPages) > 0 {
 		return nil
 	}
 	for _, pair := range pairs(j, r) {
@@ -218,7 +222,7 @@ func (r *Replica) checkHost(j *job.Job, p store.Policy, held []bool) error {
 	return nil
 }
 
-// present returns what is at a donor's path, or nothing if the donor has lost it.
+// present returns what is at a base's path, or nothing if the base has lost it.
 func present(path string) (info disk.Info, ok bool, err error) {
 	info, err = disk.OS.Stat(path)
 	if disk.Missing(err) {

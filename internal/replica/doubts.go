@@ -25,40 +25,49 @@ import (
 //   - its file has failed a sum, though where its own job had no sum or seal, only a later job's counts; or
 //   - its file now has another hash, and so may have changed under its ETag.
 //
-// No job signs a piece in doubt, or says done on it. What can be judged at once, is: a whole file by the heir's sum, or else by
-// the donor's, and a piece by the donor's seal, as far as its table came. Any other piece in doubt is taken
+// No job signs a piece in doubt, or says done on it. What can be judged at once, is: a whole file by the importer's sum, or else by
+// the base's, and a piece by the base's seal, as far as its table came. Any other piece in doubt is taken
 //
 //   - as settled, by a job that has a sum for it and signs nothing that the doubt could make false;
 //   - as provisional, by one whose hash or seal can settle it without a signature;
-//   - and otherwise not at all, though the node may yet prove it by the donor's sum (private.go).
+//   - and otherwise not at all, though the node may yet prove it by the base's sum (quarantine.go).
 //
 // But a hash that the operator gave may be a slip, which must not cost what was saved before it. Only the operator
 // can tell. So where nothing else is against such pieces, and the job has no sum to judge them, it stops and asks.
 
-// A standing is what is known of an unfinished donor's file.
-type standing struct {
-	once, failed, rehashed bool // the three doubts
-	sum                    bool // the donor had a sum, and a mismatch would count
-	disputed               bool // a later job failed by a hash that may have been a slip
-	heirChecks             bool // the heir has one, which will not turn out to be none
+// A sumFailure says how far a failed checksum tells against the saved pieces of a file.
+type sumFailure int
+
+const (
+	noFailure sumFailure = iota
+	disputed             // a later job failed by a hash that the operator gave, which may have been a slip
+	failed               // the pieces may be the ones that failed
+)
+
+// doubts are what is known against an unfinished base's file, and what could clear it.
+type doubts struct {
+	readOnce bool
+	failure  sumFailure
+	newHash  bool
+
+	baseChecks bool // the base had a sum, and a mismatch would count
+	jobChecks  bool // the importing job has a sum, which will not turn out to be none
 }
 
-func (r *Replica) standing(j *job.Job, f pair, p store.Policy, jobs []*Replica) standing {
+func (r *Replica) doubts(j *job.Job, f pair, p store.Policy, jobs []*Replica) doubts {
 	was, want := r.Job.Files[f.old], j.Files[f.file].Checksum
 	had, sealed := was.Checksum, r.Job.Rule == job.Seal
-	failed, disputed := r.sharesFailure(was, p, jobs)
-	s := standing{
-		once:       (p.ReadTwice || r.exposed && !p.ReadOnce) && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
-		failed:     failed,
-		disputed:   disputed,
-		rehashed:   had.Trusted() && had.Algorithm == want.Algorithm && had != want,
-		sum:        counts(had, p) && !had.Presumed,
-		heirChecks: want.Known() && (!want.Presumed || want == had),
+	d := doubts{
+		readOnce:   (p.ReadTwice || r.exposed && !p.ReadOnce) && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
+		failure:    r.sharesFailure(was, p, jobs),
+		newHash:    had.Trusted() && had.Algorithm == want.Algorithm && had != want,
+		baseChecks: counts(had, p) && !had.Presumed,
+		jobChecks:  want.Known() && (!want.Presumed || want == had),
 	}
 	if r.Finished { // it offers only what has the roots that it was done with
-		s.once, s.failed, s.disputed, s.sum = false, false, false, false
+		d.readOnce, d.failure, d.baseChecks = false, noFailure, false
 	}
-	return s
+	return d
 }
 
 func counts(sum dataset.Checksum, p store.Policy) bool {
@@ -68,20 +77,21 @@ func counts(sum dataset.Checksum, p store.Policy) bool {
 // sharesFailure reports whether a file's failure in any of the jobs, which are newest first, tells against this one's pieces.
 // With a sum or seal it may have taken what failed. With neither it did not, but may have handed it on. The
 // vault's own sum settles that, and a hash that the operator gave only disputes it.
-func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica) (shares, disputed bool) {
+func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica) (found sumFailure) {
 	checked, later := r.Job.Rule == job.Seal || f.Checksum.Known(), true
 	for _, other := range jobs {
 		later = later && other.out != r.out
-		was, failed := other.mismatched[f.Name]
+		was, mismatched := other.mismatched[f.Name]
 		vaults := other.vaultSums[f.Name] || !was.Checksum.Trusted()
-		if !failed || other.Finished || !was.Same(f) || !counts(was.Checksum, p) {
+		if !mismatched || other.Finished || !was.Same(f) || !counts(was.Checksum, p) {
 			continue
 		} else if checked || later && vaults {
-			return true, false
+			return failed
+		} else if later {
+			found = disputed
 		}
-		disputed = disputed || later
 	}
-	return false, disputed
+	return found
 }
 
 // checkUndisputed refuses to choose between taking what may be damage, and buying again what may be sound.
@@ -93,7 +103,7 @@ func (r *Replica) checkUndisputed(j *job.Job, p store.Policy, jobs []*Replica, h
 	for _, f := range pairs(j, r) {
 		first, end := j.Layout.FilePieces(f.file)
 		begun := r.holdsAny(f.old) || r.Job.ID == j.ID // which would resume its parts too
-		if s := r.standing(j, f, p, jobs); s.disputed && !s.heirChecks && begun && slices.Contains(held[first:end], false) {
+		if d := r.doubts(j, f, p, jobs); d.failure == disputed && !d.jobChecks && begun && slices.Contains(held[first:end], false) {
 			return fmt.Errorf("%s has failed a hash that this run lacks, so either that was wrong, or what was saved before it is damaged. "+
 				"Give the right hash, or if you are sure that it was wrong, add --hash-was-wrong; nothing saved is lost", cmp.Or(j.Files[f.file].Name, "the file"))
 		}
@@ -102,8 +112,8 @@ func (r *Replica) checkUndisputed(j *job.Job, p store.Policy, jobs []*Replica, h
 }
 
 // bars reports whether j may not take the file's pieces as settled before they are judged.
-func (s standing) bars(j *job.Job, file int) bool {
-	return !s.heirChecks && (s.once || s.failed) || s.once && j.Unguarded(file) || s.rehashed && signs(j)
+func (d doubts) bars(j *job.Job, file int) bool {
+	return !d.jobChecks && (d.readOnce || d.failure == failed) || d.readOnce && j.Unguarded(file) || d.newHash && signs(j)
 }
 
 // signs is false too for a job that allows for no liars. That runs as the crash rule, which would never settle a provisional piece.
@@ -130,15 +140,15 @@ func (r *Replica) barredTo(j *job.Job, p store.Policy, jobs []*Replica) map[int]
 	}
 	files := map[int]bool{}
 	for _, f := range pairs(j, r) {
-		if r.standing(j, f, p, jobs).bars(j, f.file) {
+		if r.doubts(j, f, p, jobs).bars(j, f.file) {
 			files[f.file] = true
 		}
 	}
 	return files
 }
 
-// checkedFor returns a donor with what j may take as settled, and then with anything that it may take as provisional.
-func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*Replica, error) {
+// checkedFor returns a base with what j may take as settled, and then with anything that it may take as provisional.
+func (r *Replica) checkedFor(j *job.Job, p store.Policy, bases []*Replica) ([]*Replica, error) {
 	if r.judged(j) {
 		return []*Replica{r}, nil
 	}
@@ -162,25 +172,25 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, donors []*Replica) ([]*
 		}
 	}
 	for _, f := range pairs(j, r) {
-		s, want := r.standing(j, f, p, donors), j.Files[f.file].Checksum
-		barred := s.bars(j, f.file)
+		d, want := r.doubts(j, f, p, bases), j.Files[f.file].Checksum
+		barred := d.bars(j, f.file)
 		sure.barred[f.old] = barred
 		switch _, whole := sure.roots(f.old); {
 		case whole && want.Known() && !want.Presumed: // mayHave tries it
-		case whole && (s.sum || barred && !sealed): // it may have failed though no record says so, as earlier releases kept none
+		case whole && (d.baseChecks || barred && !sealed): // it may have failed though no record says so, as earlier releases kept none
 			sure.owed[f.old] = true
 		case barred:
 			for piece, end := r.Job.Layout.FilePieces(f.old); piece < end; piece++ {
 				delete(sure.remnants, piece)
 				root, ok := r.settled[piece]
-				if !ok || sealed && !s.rehashed && (!r.wasRead(piece) || r.inTable(table, piece)) {
+				if !ok || sealed && !d.newHash && (!r.wasRead(piece) || r.inTable(table, piece)) {
 					continue
 				}
 				if delete(sure.settled, piece); j.Rule == job.Checksum && signs(j) && want.Trusted() {
 					rest.settled[piece] = root
 				}
 			}
-		case s.rehashed: // a later job must not sign them as this peer's reads under the new hash
+		case d.newHash: // a later job must not sign them as this peer's reads under the new hash
 			for piece, end := r.Job.Layout.FilePieces(f.old); piece < end; piece++ {
 				sure.borrowed[piece] = true
 			}
@@ -203,7 +213,7 @@ func (r *Replica) inTable(table []byte, piece int) bool {
 	return bytes.HasPrefix(table[min(at, len(table)):], root[:])
 }
 
-// bearsOut reports whether a file, open as from, matches the donor's own sum, if it has to.
+// bearsOut reports whether a file, open as from, matches the base's own sum, if it has to.
 func (r *Replica) bearsOut(file int, from io.ReaderAt) bool {
 	return !r.owed[file] || r.passes(file, from, r.Job.Files[file].Checksum)
 }

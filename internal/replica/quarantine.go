@@ -7,17 +7,17 @@ import (
 	"mete/internal/store"
 )
 
-// private returns the pieces that were not taken only because they were read once, with the sum that could still bear them out.
-func (h *heir) private(donors []*Replica, p store.Policy) (files []depot.Private) {
+// quarantined returns the pieces that were not taken only because they were read once, with the sum that could still bear them out.
+func (h *importer) quarantined(bases []*Replica, p store.Policy) (files []depot.Private) {
 	j, found := h.job, map[int]bool{}
-	for _, r := range donors {
+	for _, r := range bases {
 		if r.Finished || r.judged(j) || signs(j) || p.HashWasWrong || !j.HashesLike(r.Job) {
 			continue
 		}
 		for _, f := range pairs(j, r) {
-			s, is := r.standing(j, f, p, donors), j.Files[f.file]
+			d, is := r.doubts(j, f, p, bases), j.Files[f.file]
 			// Under an mtime, the sum may have been taken away because the file has changed.
-			if found[f.file] || !s.once || !s.sum || s.failed || s.disputed || is.Checksum.Known() || source.VersionIsMtime(is) {
+			if found[f.file] || !d.readOnce || !d.baseChecks || d.failure != noFailure || is.Checksum.Known() || source.VersionIsMtime(is) {
 				continue
 			}
 			if roots := h.untaken(r, f); len(roots) > 0 && plain(r.path(f.old)) {
@@ -28,10 +28,10 @@ func (h *heir) private(donors []*Replica, p store.Policy) (files []depot.Private
 	return files
 }
 
-// untaken returns the roots of a file's pieces that a donor has settled, and the heir lacks.
-func (h *heir) untaken(donor *Replica, f pair) map[int]dataset.Hash {
+// untaken returns the roots of a file's pieces that a base has settled, and the importer lacks.
+func (h *importer) untaken(base *Replica, f pair) map[int]dataset.Hash {
 	first, _ := h.job.Layout.FilePieces(f.file)
-	all, _ := donor.roots(f.old)
+	all, _ := base.roots(f.old)
 	roots := map[int]dataset.Hash{}
 	for n, root := range all {
 		if root != (dataset.Hash{}) && !h.held[first+n] {

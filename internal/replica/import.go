@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"mete/internal/depot"
+	"mete/internal/intact"
+	"mete/internal/job"
+	"mete/internal/state"
+	"mete/internal/store"
+)
+
+// spanBytes is about how much of a file one worker takes at a time.
+const spanBytes = 8 << 20
+
+// Imported is what a job has gained from earlier ones.
+type Imported struct {
+	Bytes int64 // that are now on its record
+	depot.Legacy
+	// Strays are the files in the job's own finished output that are no part of the dataset. They are left there.
+	Strays []string
+
+	denied []string
+}
+
+// Warn tells the operator of files that must be fetched again, though they may be here.
+func (e Imported) Warn(log *slog.Logger) {
+	if len(e.denied) > 0 {
+		log.Warn("this user may not read some files of an older copy, so they are not reused", "files", len(e.denied), "first", e.denied[0])
+	}
+}
+
+// Import archives the last job at out, if that is another than j. Then it saves, as pieces of j,
+// whatever the jobs before it and the other bases hold of files that are unchanged or only renamed.
+// The newest are preferred. It comes before each run of j, and may be cut short at any point:
+// bases keep all that they had. The caller keeps other processes away from all these outputs.
+func Import(ctx context.Context, out string, j *job.Job, p store.Policy, others []*Replica) (e Imported, err error) {
+	if out, err = state.Locate(out); err != nil {
+		return e, err
+	}
+	resumed, err := makeWay(ctx, out, j, p)
+	if err != nil {
+		return e, err
+	} else if resumed != nil {
+		e.Strays = resumed.strays()
+	}
+	st, recovered, err := depot.OpenStore(out, j, p)
+	if err != nil {
+		return e, err
+	}
+	defer st.Close()
+	own, err := before(out)
+	if err != nil {
+		return e, err
+	}
+	// They are all about to go, and share files only with copies that might be linked to.
+	linkable := len(others) == 0 || slices.ContainsFunc(others, func(r *Replica) bool { return r.Linkable })
+	for _, base := range own {
+		base.Linkable = linkable
+	}
+	bases := slices.Clone(own)
+	for _, other := range others {
+		bases = append(bases, other.withRepairs()...)
+	}
+
+	if slices.ContainsFunc(bases, func(r *Replica) bool { return r.passesRiskTo(j) }) {
+		if err := depot.NoteRisk(st, recovered); err != nil {
+			return e, err
+		}
+	}
+	if !depot.Exposed(recovered.Records) && resumed == nil && slices.ContainsFunc(bases, func(r *Replica) bool { return r.exposed && !r.Finished && len(pairs(j, r)) > 0 }) {
+		depot.NoteExposed(st)
+	}
+	h := newImporter(j, st, recovered)
+	h.out, h.finished = out, resumed != nil
+	had := h.heldBytes()
+	if resumed != nil && len(resumed.lost) > 0 { // they may be back at the output
+		if err := h.importFrom(ctx, resumed); err != nil {
+			return e, err
+		}
+	}
+	if err := h.importAll(ctx, bases, p); err != nil {
+		return e, err
+	}
+	if err := h.rebuildTable(bases); err != nil {
+		return e, err
+	}
+	if err := intact.Update(out, func(r intact.Record) { maps.Copy(r, h.intact) }); err != nil {
+		return e, err
+	}
+	trim(out, j, own)
+	e.Bytes, e.denied = h.heldBytes()-had, h.denied
+	finished := resumed != nil
+	e.Legacy = depot.Legacy{Earlier: h.index(ctx, bases), Private: h.quarantined(bases, p), Recut: h.recut,
+		Reclaim: func(ctx context.Context) error { return reclaimLast(ctx, out, finished) }}
+	return e, ctx.Err()
+}
+
+// An importer is the job that is being filled.
+type importer struct {
+	job    *job.Job
+	out    string
+	store  *store.Store
+	reads  int64  // that it had counted before
+	held   []bool // by piece; each worker writes only those of its span
+	begun  []bool // by file: it has bytes on record, so no other may take its place
+	failed []bool // by file: a base has all of it, but not with this job's checksum
+
+	finished bool // it has been, and its count is its own
+
+	mu     sync.Mutex
+	taken  map[uint64]bool // the bases' files that were adopted: two files of one copy must not be one inode
+	intact intact.Record   // the files that came over untouched since they were hashed
+	recut  int64           // and the bytes of those that needed new roots
+	denied []string        // the published files that could not be taken for lack of permission
+}
+
+func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *importer {
+	h := &importer{job: j, store: st, reads: recovered.Reads, held: make([]bool, j.Layout.Pieces()), begun: make([]bool, len(j.Files)),
+		failed: make([]bool, len(j.Files)), intact: intact.Record{}, taken: map[uint64]bool{}}
+	for _, p := range recovered.Pieces {
+		h.held[p.Index], h.begun[j.Layout.Piece(p.Index).File] = true, true
+	}
+	remnants, _ := depot.Left(j, recovered.Records)
+	for piece := range remnants {
+		h.begun[j.Layout.Piece(piece).File] = true
+	}
+	return h
+}
+
+// importAll durably takes the bases' pieces, and their count of reads.
+func (h *importer) importAll(ctx context.Context, bases []*Replica, p store.Policy) error {
+	for _, base := range bases {
+		for _, offer := range base.offers(h.job, bases) {
+			if err := offer.checkUndisputed(h.job, p, bases, h.held); err != nil {
+				return err
+			}
+			checked, err := offer.checkedFor(h.job, p, bases)
+			if err != nil {
+				return err
+			}
+			for _, part := range checked {
+				if err := part.checkHost(h.job, p, h.held); err != nil {
+					return err
+				}
+				if err := h.importFrom(ctx, part); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := h.resume(bases, p); err != nil {
+		return err
+	}
+	// Each job's count includes those before it. To read a file again that has failed is new work.
+	for _, base := range bases {
+		if h.finished || slices.Contains(h.failed, true) {
+			break
+		}
+		if base.continuedBy(h.job) {
+			h.reads = max(h.reads, base.reads)
+		}
+		if base.Finished { // any older job is of an earlier night, though the vault may have gone back to its data
+			break
+		}
+	}
+	h.store.SetReads(h.reads)
+	_, err := h.store.Sync()
+	return err
+}
+
+func (h *importer) heldBytes() (n int64) {
+	for piece, held := range h.held {
+		if held {
+			n += int64(h.job.Layout.Piece(piece).Size)
+		}
+	}
+	return n
+}
+
+func (h *importer) importFrom(ctx context.Context, base *Replica) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if group.SetLimit(workers); !h.job.HashesLike(base.Job) {
+		group.SetLimit(1) // each file then has workers of its own
+	}
+	for _, p := range pairs(h.job, base) {
+		b := fileImport{importer: h, base: base, pair: p, settled: settles(h.job, base, p)}
+		group.Go(func() error { return b.take(ctx) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,6 @@
+package replica
+
+//go:fix inline
+type Estate = Imported
+
+var Inherit = Import

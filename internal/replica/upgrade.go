@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"mete/internal/dataset"
+	"mete/internal/disk"
+	"mete/internal/intact"
+	"mete/internal/job"
+	"mete/internal/state"
+)
+
+// This file converts what releases d013375 and 0790001 recorded, once, as it is read.
+// Release 991d55c wrote what this one does.
+
+// upgrade restates the record of one of those releases, which is known by its naming no host.
+func (r *Replica) upgrade() {
+	t := &r.testimony
+	for piece, root := range t.Read {
+		// Such a release noted that it had read a piece, but not what, and votes may have overturned the read.
+		if root == (dataset.Hash{}) && (r.Published || r.Job.Rule == job.Seal) {
+			t.Read[piece] = r.settled[piece]
+		}
+	}
+	if r.host != "" {
+		return
+	}
+	t.Misfits = t.Reported                             // it did not say who had found a misfit
+	t.Refuted = t.Refuted || t.Pardoned && !r.Finished // on meeting too many liars it only took its verdicts back
+	r.readAll = false                                  // its direct rule took over what peers had sent
+}
+
+// lastNight is where release 0790001 kept the record of a published job while the next was under way.
+var lastNight = state.Gob[remembered](state.LastNight)
+
+type remembered struct {
+	Spec    job.Spec
+	Settled map[int]dataset.Hash
+	Intact  intact.Record
+}
+
+// recall returns the copy that lastNight describes, or nil.
+func recall(out string) (*Replica, error) {
+	was, err := lastNight.Read(out)
+	if disk.Missing(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	j, err := job.New(was.Spec)
+	if err != nil {
+		return nil, nil
+	}
+	return &Replica{Job: j, Published: true, Finished: true, out: out, root: out, settled: was.Settled, intact: was.Intact}, nil
+}
