@@ -143,7 +143,7 @@ func newLoner(t *testing.T) *loner {
 	t.Cleanup(vault.Close)
 	public, key, err := ed25519.GenerateKey(nil)
 	l.must(err)
-	l.cfg = Config{Key: key, Out: filepath.Join(t.TempDir(), "out"), Disk: l.disk, Patience: time.Second, Log: slog.New(slog.DiscardHandler),
+	l.cfg = Config{Key: key, Out: filepath.Join(t.TempDir(), "out"), TestHooks: TestHooks{Disk: l.disk}, Patience: time.Second, Log: slog.New(slog.DiscardHandler),
 		Roster: &fleet.Roster{Peers: []fleet.Peer{{Name: "p", Addr: "127.0.0.1:1", Region: "r", Key: public}}}}
 	l.cfg.Network.Listen = "127.0.0.1:0"
 	l.cfg.Source, err = source.New(t.Context(), vault.URL+"/data", source.Options{})

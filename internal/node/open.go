@@ -1,8 +1,131 @@
 package node
 
-import "mete/internal/bitset"
+import (
+	"cmp"
+	"crypto/rand"
+	"slices"
+	"time"
 
-func (n *Node) privatePieces() bitset.Set {
+	"mete/internal/bitset"
+	"mete/internal/depot"
+	"mete/internal/event"
+	"mete/internal/fleet"
+	"mete/internal/mesh"
+	"mete/internal/pipeline"
+	"mete/internal/protocol"
+	"mete/internal/protocol/step"
+	"mete/internal/resolve"
+	"mete/internal/store"
+	"mete/internal/wire"
+)
+
+// New opens the store, joins the mesh, and builds the core from what earlier runs have left.
+func New(cfg Config) (*Node, error) {
+	identity, err := fleet.NewIdentity(cfg.Roster, cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Meter = cmp.Or(cfg.Meter, new(resolve.Meter))
+	n := &Node{cfg: cfg, job: cfg.Job, links: map[step.LinkID]*mesh.Link{}, peerSums: newPeerSums(cfg),
+		sums: pipeline.NewSumNotes(cfg.Resolved, cfg.Log), publishing: make(chan struct{}, 1)}
+	cfg.Policy.SetAside = event.ReportAside(n.report)
+	st, recovered, err := depot.OpenStoreOn(cfg.Disk, cfg.Out, cfg.stored(), cfg.Policy)
+	if err != nil {
+		return nil, err
+	}
+	oldSeed, err := seedIsOld(cfg)
+	if err == nil {
+		err = prepareStore(cfg, st, recovered)
+	}
+	if err == nil && oldSeed {
+		n.warnOfOldSeed(len(recovered.Pieces))
+	}
+	if err == nil {
+		err = n.joinMesh(identity)
+	}
+	if err != nil {
+		st.Close()
+		return nil, err
+	}
+	core := protocol.Config{Job: cfg.Job, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads,
+		Overdraft: cfg.Overdraft, ReadTwice: cfg.ReadTwice, Stays: cfg.Linger != UntilFleetDone, OldSeed: oldSeed}
+	n.resume(st, recovered, &core)
+	n.buildCore(core)
+	return n, nil
+}
+
+// prepareStore makes the changes to the saved state that must be durable before the job's first read.
+func prepareStore(cfg Config, st *store.Store, recovered *store.Recovered) error {
+	if err := takeOverCount(cfg, st, recovered); err != nil {
+		return err
+	}
+	if err := dropUnjudged(cfg, st, recovered); err != nil {
+		return err
+	}
+	if err := noteOwnSums(cfg); err != nil {
+		return err
+	}
+	if cfg.Job.RestsOnOrders() && !cfg.stored().RestsOnOrders() { // a job that serves a copy in place may repair it
+		return depot.NoteRisk(st, recovered)
+	}
+	return nil
+}
+
+func (n *Node) joinMesh(identity *fleet.Identity) (err error) {
+	cfg, layout := &n.cfg, n.job.Layout
+	join := mesh.Listen
+	if cfg.Host != nil {
+		join = cfg.Host.Join
+	}
+	n.mesh, err = join(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
+		PieceSize: layout.PieceSize(), MaxPoll: wire.MaxPoll(layout.Pieces()), Spool: store.StateDir(cfg.Out),
+		Handler: handler{n}, Encode: n.encode, Twin: n.warnOfTwin})
+	return err
+}
+
+// resume builds the data path on the store, and tells the core's config what that holds already.
+func (n *Node) resume(st *store.Store, recovered *store.Recovered, core *protocol.Config) {
+	cfg, j := n.cfg, n.job
+	recovered.Reads += cfg.Reads
+	cfg.Table.Weed(st, recovered)
+	n.markReadOnce(st, recovered)
+	n.depot = depot.New(st, recovered, core)
+	if n.inPlace = loadInPlaceNotes(cfg); n.inPlace != nil {
+		core.Records = slices.Clone(n.inPlace.Records)
+	}
+	n.openPipeline()
+	n.exchange = newExchange(cfg, n.depot)
+
+	n.fetched.pieces = bitset.New(j.Layout.Pieces())
+	for _, p := range recovered.Pieces {
+		if at := j.Layout.Piece(p.Index); j.Files[at.File].Seal { // the seal's table is not reused data
+			n.fetched.add(p.Index, at.Size)
+		}
+	}
+	began := time.Now()
+	core.Reuse.Intact = n.pieces.KeepIntact(cfg.Halt)
+	core.Patience += time.Since(began) // the other peers are doing the same, some on slower disks
+	if len(cfg.Private) > 0 {
+		core.Reuse.Private = n.quarantinedPieces()
+	}
+	if cfg.Earlier != nil {
+		core.Reuse.Earlier = cfg.Earlier.Has
+	}
+}
+
+func (n *Node) buildCore(core protocol.Config) {
+	rand.Read(core.Seed[:])
+	for _, p := range n.cfg.Roster.Peers {
+		core.Members = append(core.Members, protocol.Member{Key: p.Key, Region: p.Region, Zone: p.Zone})
+	}
+	n.core = protocol.New(core)
+	n.machine = n.core
+	if n.cfg.Wrap != nil {
+		n.machine = n.cfg.Wrap(core, n.core)
+	}
+}
+
+func (n *Node) quarantinedPieces() bitset.Set {
 	pieces := bitset.New(n.job.Layout.Pieces())
 	for _, p := range n.cfg.Private {
 		for piece := range p.Roots {

@@ -13,7 +13,9 @@ import (
 func TestAFailureByARememberedSumSaysToRunAgain(t *testing.T) {
 	t.Parallel()
 	l := newLoner(t)
-	l.cfg.Wrap = hurry
+	core := new(hurriedCore)
+	core.hurry.Store(true)
+	l.cfg.Wrap = core.wrap
 	listed := l.cfg.Job
 	st, _, err := depot.OpenStore(l.cfg.Out, listed, l.cfg.Policy)
 	l.must(err)

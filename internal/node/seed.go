@@ -9,9 +9,9 @@ import (
 	"mete/internal/store"
 )
 
-// A seed's age is judged once, as of when a peer began the night, so that no outage, pause, partition or restart changes a night
-// that has begun. The verdict is on the disk before the first vote is counted, and stands until the peer is done.
-// Whoever then loses the copy begins a new night, and liars may have had weeks to take their places.
+// A seed's age is judged once, as of when the peer began the job, so that no outage, pause or restart changes a job under way.
+// The verdict is on the disk before the first vote is counted, and stands until the peer is done. A peer that
+// then loses its copy judges the seed again, since liars may have had weeks to take their places.
 
 // seedNote has a line for each job since the last done, so that a wrong command overwrites none.
 const seedNote = "seed"
@@ -64,8 +64,8 @@ func (n *Node) warnOfOldSeed(saved int) {
 	}
 }
 
-// endNight has the next run judge the seed afresh.
-func (n *Node) endNight() {
+// forgetSeedAge has the next run judge the seed's age afresh.
+func (n *Node) forgetSeedAge() {
 	if err := store.RemoveNote(n.cfg.Out, seedNote); err != nil {
 		n.cfg.Log.Warn("could not note that the night is over; should this copy be lost, give a new --seed", "err", err)
 	}

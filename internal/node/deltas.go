@@ -17,7 +17,7 @@ import (
 	"mete/internal/wire"
 )
 
-// The room on disk for recipes that are to be passed on.
+// The room on disk for deltas that are to be passed on.
 const leastRoom, mostRoom = 16 << 20, 256 << 20
 
 func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {

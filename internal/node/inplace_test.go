@@ -34,7 +34,7 @@ func TestAGuestThatFindsTooManyLiarsTellsItsHost(t *testing.T) {
 	st, recovered, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
 	l.must(err)
 	defer st.Close()
-	n := &Node{job: j, guest: &guestNotes{}, depot: depot.New(st, recovered, &protocol.Config{Job: j})}
+	n := &Node{job: j, inPlace: &inPlaceNotes{}, depot: depot.New(st, recovered, &protocol.Config{Job: j})}
 	for _, record := range p.Config.Records {
 		n.remember(step.Record{Data: record})
 	}
@@ -56,7 +56,7 @@ func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {
 	defer st.Close()
 	cfg := l.cfg
 	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
-	n := &Node{cfg: cfg, job: cfg.Job, guest: loadGuestNotes(cfg)}
+	n := &Node{cfg: cfg, job: cfg.Job, inPlace: loadInPlaceNotes(cfg)}
 	n.depot = depot.New(st, recovered, &protocol.Config{Job: cfg.Job})
 	n.sums = pipeline.NewSumNotes(cfg.Resolved, cfg.Log)
 	n.openPipeline()
@@ -67,7 +67,7 @@ func TestAGuestSavesWhatItHearsAtEachSync(t *testing.T) {
 			n.remember(step.Record{Data: record})
 		}
 		l.must(n.pieces.Sync())
-		if saved := len(loadGuestNotes(cfg).Records); saved != heard {
+		if saved := len(loadInPlaceNotes(cfg).Records); saved != heard {
 			t.Fatalf("%d of %d farewells would outlive a kill", saved, heard)
 		}
 	}
@@ -79,7 +79,7 @@ func TestAGuestOnAFullDiskKeepsItsFarewells(t *testing.T) {
 	l := newLoner(t)
 	cfg := l.cfg
 	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
-	n := &Node{cfg: cfg, job: cfg.Job, guest: loadGuestNotes(cfg)}
+	n := &Node{cfg: cfg, job: cfg.Job, inPlace: loadInPlaceNotes(cfg)}
 	full := filepath.Join(store.StateDir(cfg.Out), "note-"+"guest")
 	l.must(os.MkdirAll(filepath.Join(full, "x"), 0o755))
 	p.Note(1, p.Notary(1).SignFarewell(dataset.Hash{}))
@@ -87,11 +87,11 @@ func TestAGuestOnAFullDiskKeepsItsFarewells(t *testing.T) {
 		n.remember(step.Record{Data: record})
 	}
 	var broken error
-	if n.saveGuestNotes(); len(loadGuestNotes(cfg).Records) == 0 {
+	if n.saveInPlaceNotes(); len(loadInPlaceNotes(cfg).Records) == 0 {
 		broken = errors.New("a run that comes after the fleet has left would lack a farewell, and stay")
 	}
 	l.must(os.RemoveAll(full))
-	if n.saveGuestNotes(); len(loadGuestNotes(cfg).Records) != 1 {
+	if n.saveInPlaceNotes(); len(loadInPlaceNotes(cfg).Records) != 1 {
 		t.Error("the farewell is not saved once there is room")
 	}
 	knownbug.Expect(t, "full-disk-loses-farewells", broken)

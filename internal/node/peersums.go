@@ -17,11 +17,11 @@ import (
 	"mete/internal/wire"
 )
 
-// A host or a permission can hide a file's weak sum from one peer. The others read that file only once, since the sum
-// will show any damage, and so that peer needs the sum too. Where nobody lies, it takes their word for it.
+// A mirror or a permission can hide a file's weak checksum from one peer. The other peers read that file only once, since
+// the sum will show any damage, so whoever takes their pieces needs the sum too. Where nobody lies, peers tell each other.
 //
-// It asks first thing on every link, and the answer goes out ahead of any piece. If that tells it a new sum, it
-// takes nothing more, and begins the job again with the sum. So no piece that relies on a sum travels without it.
+// A peer asks first thing on every link, and the answer goes out ahead of any piece. If the answer has a new sum, the peer
+// takes nothing more, and begins the job again with that sum. So no piece that relies on a sum travels without it.
 
 // ErrNewSums stops a node that has learnt of checksums. Resolve now gives the same job with them; run that at once.
 var ErrNewSums = errors.New("other peers see checksums that the vault hides from this one; going on with theirs")
@@ -29,8 +29,8 @@ var ErrNewSums = errors.New("other peers see checksums that the vault hides from
 // maxSumText bounds one file's entry in an answer, and so the memory of a link. An answer may have any number of them.
 const maxSumText = 1 << 20
 
-// dropUnjudged comes before a job's store is taken up. It lets go of the files that failed by a sum which the vault does not show
-// this peer now: that may have been right, and nothing else would speak against them. Whoever still sees it tells it again.
+// dropUnjudged drops the pieces of each file that once failed a checksum which the vault no longer shows this peer.
+// The sum may have been right, and nothing else would catch the damage. A peer that still sees the sum tells it again.
 func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 	j := cfg.Job
 	if cfg.Home == "" || cfg.SumsWaived || !depot.KeepsSums(j) {
@@ -63,8 +63,8 @@ func noteOwnSums(cfg Config) error {
 	return depot.NoteSums(cfg.Job, cfg.Home, nil)
 }
 
-// hearsay is a node's part in all this.
-type hearsay struct {
+// peerSums is a node's state in the exchange of weak checksums.
+type peerSums struct {
 	answer []byte // the frames that list its own weak sums, or nil if it tells none
 	known  wire.Check
 	asks   bool
@@ -75,7 +75,7 @@ type hearsay struct {
 	needless bool                     // the copy was complete without new sums, so it took nothing that relies on one
 }
 
-func newHearsay(cfg Config) (h hearsay) {
+func newPeerSums(cfg Config) (h peerSums) {
 	j := cfg.Job
 	if !depot.SharesSums(j) || cfg.SumsWaived {
 		return h
@@ -94,19 +94,19 @@ func newHearsay(cfg Config) (h hearsay) {
 	return h
 }
 
-// askForSums comes before the core knows of a link. A host takes nothing from its visitor.
+// askForSums comes before the core knows of a link. It skips inbound visits, which bring this peer no pieces.
 func (n *Node) askForSums(l *mesh.Link) {
-	if n.hearsay.asks && (l.Dialed || !l.Visit) {
-		l.Send(&wire.Sums{Job: n.job.ID, Known: n.hearsay.known})
+	if n.peerSums.asks && (l.Dialed || !l.Visit) {
+		l.Send(&wire.Sums{Job: n.job.ID, Known: n.peerSums.known})
 	}
 }
 
 // takeSums answers a question, or takes part of an answer.
 func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
-	switch h := &n.hearsay; {
+	switch h := &n.peerSums; {
 	case m.Job != n.job.ID:
 	case len(m.List) == 0 && m.More:
-		n.hearExposure()
+		n.hearReadOnce()
 	case len(m.List) > 0 && h.asks:
 		n.takeAnswer(l, m)
 		n.step(step.Trickle{Link: step.LinkID(l.ID)}) // heartbeats wait behind a long answer
@@ -121,7 +121,7 @@ func (n *Node) takeAnswer(l *mesh.Link, m *wire.Sums) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	id := step.LinkID(l.ID)
-	h := &n.hearsay
+	h := &n.peerSums
 	theirs, rest, err := parseSums(append(h.answers[id], m.List...), m.More)
 	if delete(h.answers, id); err != nil || len(rest) > maxSumText {
 		l.Close()

@@ -5,8 +5,8 @@ import (
 	"mete/internal/store"
 )
 
-// takeOverCount makes a store's count that of the job that is about to run in it. A kill
-// may have it done twice, but nothing is read in between.
+// takeOverCount gives a store's count of reads to the job that is about to run in it, and resets the count if that job
+// begins a new billing period. After a kill this may happen twice, but nothing is read in between.
 func takeOverCount(cfg Config, st *store.Store, r *store.Recovered) error {
 	j, stored := cfg.Job, cfg.stored()
 	last := depot.NightOf(cfg.Out, stored, true)
@@ -23,8 +23,9 @@ func takeOverCount(cfg Config, st *store.Store, r *store.Recovered) error {
 	return depot.Night{Store: stored.ID, Job: j.ID, Roster: j.Roster, Seed: j.Seed, Keys: j.Keys}.Note(cfg.Out)
 }
 
-// endCount follows done. Only a guest needs a note for that: a store says itself that its own job is finished.
-func (n *Node) endCount() {
+// endBilling closes the billing period at done. Only a job that serves a copy in place needs a note
+// for that, since a store records by itself that its own job has finished.
+func (n *Node) endBilling() {
 	var err error
 	if j, stored := n.job, n.cfg.stored(); stored.ID == j.ID {
 		err = depot.ForgetNight(n.cfg.Out)

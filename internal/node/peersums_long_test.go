@@ -78,7 +78,7 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 				lock, err := store.Lock(nil, cfg.Home)
 				l.must(err)
 				t.Cleanup(func() { lock.Close() })
-				e := teller{&Node{cfg: cfg, job: j, hearsay: newHearsay(cfg), sums: pipeline.NewSumNotes(cfg.Resolved, cfg.Log), stop: stop}, stop}
+				e := teller{&Node{cfg: cfg, job: j, peerSums: newPeerSums(cfg), sums: pipeline.NewSumNotes(cfg.Resolved, cfg.Log), stop: stop}, stop}
 				e.machine = e
 				e.mesh, err = mesh.Listen(mesh.Config{Network: mesh.Network{Listen: listen}, Roster: roster, Identity: identity,
 					PieceSize: 1, MaxPoll: wire.MaxPoll(len(spec.Files)), Handler: e})

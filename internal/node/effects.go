@@ -1,0 +1,135 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mete/internal/event"
+	"mete/internal/mesh"
+	"mete/internal/protocol/step"
+	"mete/internal/store"
+	"mete/internal/wire"
+)
+
+// step gives the core an event, and carries out what it asks.
+func (n *Node) step(e step.Event) {
+	for _, s := range n.stepLocked(e) {
+		if !n.pieces.Put(store.Piece(s.Held), s.Data) {
+			return
+		}
+	}
+}
+
+// stepLocked starts every effect but the writes, which it returns.
+func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopping {
+		return nil
+	}
+	var room [16]*mesh.Link
+	touched := room[:0]
+	on := func(id step.LinkID) *mesh.Link {
+		l := n.links[id]
+		if l != nil && !slices.Contains(touched, l) {
+			touched = append(touched, l)
+		}
+		return l
+	}
+	_, reused := e.(step.Proved)
+	for _, effect := range n.machine.Step(time.Since(n.began), e) {
+		switch e := effect.(type) {
+		case step.Send:
+			if l := on(e.Link); l != nil {
+				if want, ok := e.Message.(*wire.Want); ok {
+					n.exchange.Asked(e.Link, want)
+				}
+				l.Send(e.Message)
+			}
+		case step.Serve:
+			if l := on(e.Link); l != nil {
+				l.Serve(e.Piece, n.job.Layout.Piece(e.Piece).Size, e.Check)
+			}
+		case step.Window:
+			if l := on(e.Link); l != nil {
+				l.SetWindow(e.Bytes)
+			}
+		case step.Hangup:
+			if l := on(e.Link); l != nil {
+				l.Close()
+			}
+		case step.Store:
+			if !reused {
+				n.fetched.add(e.Index, len(e.Data))
+			}
+			n.pieces.Replacing(e.Index)
+			writes = append(writes, e)
+		default:
+			n.start(effect)
+		}
+	}
+	for _, l := range touched {
+		l.Flush()
+	}
+	return writes
+}
+
+// start begins an effect that is rare beside the traffic on links. The lock is held.
+func (n *Node) start(effect step.Effect) {
+	switch e := effect.(type) {
+	case step.Dial:
+		n.mesh.Dial(e.Peer)
+	case step.Visit:
+		if e.Roll {
+			n.mesh.Call(e.Peer, e.Limit)
+		} else {
+			n.mesh.Visit(e.Peer, e.Limit)
+		}
+	case step.Read:
+		n.reads.StartPiece(e.Piece)
+	case step.CancelRead:
+		n.reads.CancelPiece(e.Piece)
+	case step.ReadChunk:
+		n.reads.StartChunk(e.Chunk)
+	case step.CancelChunk:
+		n.reads.CancelChunk(e.Chunk)
+	case step.Forget:
+		n.depot.Forget(e.From, e.To)
+	case step.Settle:
+		n.pieces.Settle(e.Piece)
+	case step.Drop:
+		n.done, n.dropped = false, true
+		n.pieces.Drop(e.Piece)
+	case step.Load:
+		n.pieces.Load(e)
+	case step.Hash:
+		n.pieces.Hash(e)
+	case step.Record:
+		n.remember(e)
+	case step.Complete:
+		n.peerSums.needless = true
+		n.workers.Go(n.finish)
+	case step.FleetDone:
+		if n.failure != nil {
+			n.stop(n.failure)
+		} else if n.cfg.Linger == UntilFleetDone {
+			n.workers.Go(n.leave)
+		}
+	case step.Convicted:
+		n.workers.Go(func() { n.convicted(e) })
+	case step.Waiting:
+		n.workers.Go(func() { n.report(event.Event{Event: event.Waiting, Reason: n.whyWaiting(e.Reason)}) })
+		if n.cfg.Linger == Forever && n.core.InSecondTry() {
+			n.endTry(errors.New("a file does not match its checksum, and the second try has come to a halt: "+e.Reason),
+				func() bool { return n.failure == nil && n.core.InSecondTry() && n.core.Status().Waiting == e.Reason })
+		}
+	case step.Stranger:
+		n.workers.Go(func() { n.stranger(e) })
+	case step.Fail:
+		n.fail(e)
+	default:
+		panic(fmt.Sprintf("node: unknown effect %T", effect))
+	}
+}

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"mete/internal/event"
+	"mete/internal/protocol/step"
+)
+
+// noticeAhead is how long before its Linger ends a peer begins to tell the others that it is leaving.
+const noticeAhead = 30 * time.Second
+
+// PartingLimit is the longest that a stopping peer stays to tell the others that it had finished. Only tests change it.
+var PartingLimit = 3 * time.Second
+
+// minFailedLinger is the shortest Linger for a peer that has found the hash wrong.
+const minFailedLinger = 5 * time.Second
+
+// errFinished stops a node that has nothing more to do.
+var errFinished = errors.New("finished")
+
+// finish publishes the output, and reports done.
+func (n *Node) finish() {
+	n.publishing <- struct{}{}
+	defer func() { <-n.publishing }()
+	n.exchange.Retire()
+	sum, ok := n.pieces.Publish()
+	if !ok {
+		return
+	}
+	n.step(step.Published{})
+	n.mu.Lock()
+	done := !n.done && n.failure == nil && n.core.Status().Complete
+	if done {
+		n.done = true
+		n.reportedBytes += n.cfg.Meter.Bytes.Swap(0)
+	}
+	n.mu.Unlock()
+	if !done {
+		return
+	}
+	n.forgetSeedAge()
+	n.endBilling()
+	n.sums.ForgetSpoilt()
+	n.cfg.DropFormers()
+	s, t := n.Status(), n.exchange.Totals()
+	n.report(event.Event{Event: event.Done, Digest: sum.String(), Job: fmt.Sprintf("%x", n.job.ID[:16]), Reads: s.Reads, ReadBytes: s.ReadBytes,
+		ReusedBytes: s.ReusedBytes, RecalledBytes: max(n.pieces.KeptBytes()-n.cfg.Recut, 0),
+		MovedBytes: t.Moved, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed})
+	n.pieces.StartScrub()
+	if n.cfg.Linger >= 0 {
+		n.after(n.cfg.Linger, n.leave)
+		n.after(n.cfg.Linger-noticeAhead, n.giveNotice)
+	}
+}
+
+// fail reports at once that the job cannot succeed. If the other peers need this one's pieces
+// to find that out too, it lingers as if it were done. The lock is held.
+func (n *Node) fail(e step.Fail) {
+	if e.Stay {
+		e.Err = MismatchError{Err: n.explainRemembered(e.Err)}
+	}
+	n.failure = e.Err
+	if !e.Stay {
+		n.stop(e.Err)
+		return
+	}
+	n.workers.Go(func() {
+		n.pieces.SyncOrStop()
+		n.cfg.Log.Error("the job cannot succeed; serving until the other peers know that too", "err", e.Err)
+		n.report(event.Event{Event: event.Failed, Reason: e.Err.Error()})
+	})
+	if n.cfg.Linger == Forever { // an agent must get to try again, though some peer is down for good
+		n.endTry(e.Err, func() bool { return true })
+	} else if n.cfg.Linger != UntilFleetDone {
+		n.after(max(n.cfg.Linger, minFailedLinger), func() { n.stop(e.Err) })
+	}
+}
+
+// endTry stops an agent's node after its FailedLinger, if it is still stuck then. The other agents end their tries too,
+// so a node that stayed would wait for them in vain, and spoil their next try with its bytes. stuck is called under the lock.
+func (n *Node) endTry(why error, stuck func() bool) {
+	stay := max(n.cfg.FailedLinger, minFailedLinger)
+	n.after(stay, func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if !n.stopping && stuck() {
+			n.failure = MismatchError{Err: why, Rest: stay}
+			n.stop(why)
+		}
+	})
+}
+
+// leave stops the node, but not while it is repairing its copy, unless that has come to a halt.
+func (n *Node) leave() {
+	for n.ctx.Err() == nil {
+		n.publishing <- struct{}{} // so that done has been said in full
+		n.mu.Lock()
+		idle := n.piecesIntact()
+		n.mu.Unlock()
+		if s := n.Status(); idle || s.Waiting != "" || s.Failed != "" {
+			n.stop(errFinished)
+		}
+		<-n.publishing
+		select {
+		case <-n.ctx.Done():
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+// announceLeaving tells the other peers that this one had finished, or they would wait for it as if it were late. Agents wait for nobody.
+func (n *Node) announceLeaving() {
+	if n.cfg.Linger == Forever {
+		return
+	}
+	n.giveNotice()
+	for began := time.Now(); n.owesNotice() && time.Since(began) < PartingLimit; time.Sleep(step.TickEvery / 5) {
+		n.step(step.Tick{})
+	}
+}
+
+func (n *Node) giveNotice() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.core.GiveNotice()
+}
+
+// owesNotice reports whether some member has yet to be called.
+func (n *Node) owesNotice() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.OwesNotice() && (n.copyIntact() || n.failure != nil)
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"mete/internal/mesh"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// handler turns the mesh's calls into events.
+type handler struct{ *Node }
+
+func (h handler) Up(l *mesh.Link) {
+	h.mu.Lock()
+	h.links[step.LinkID(l.ID)] = l
+	h.tellReadOnce(l)
+	h.mu.Unlock()
+	if !l.Visit {
+		h.exchange.Up(step.LinkID(l.ID))
+	}
+	h.askForSums(l)
+	h.step(step.LinkUp{Link: step.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed, Visit: l.Visit})
+}
+
+func (h handler) Down(l *mesh.Link) {
+	h.step(step.LinkDown{Link: step.LinkID(l.ID)})
+	h.exchange.Down(step.LinkID(l.ID))
+	h.mu.Lock()
+	delete(h.links, step.LinkID(l.ID))
+	delete(h.peerSums.answers, step.LinkID(l.ID))
+	h.mu.Unlock()
+}
+
+func (h handler) Message(l *mesh.Link, m wire.Message) {
+	if sums, ok := m.(*wire.Sums); ok {
+		h.takeSums(l, sums)
+		return
+	}
+	h.exchange.Receive(step.LinkID(l.ID), l, m, h.step)
+}
+
+func (h handler) Trickle(l *mesh.Link, fraction float64) {
+	h.step(step.Trickle{Link: step.LinkID(l.ID), Fraction: fraction})
+}
+
+func (h handler) DialFailed(peer int, visit bool, err error) {
+	h.cfg.Log.Debug("could not reach a peer", "peer", h.cfg.Roster.Peers[peer].Name, "err", err)
+	h.step(step.DialFailed{Peer: peer, Visit: visit, Refused: h.cfg.Network.Refused(err)})
+}
+
+func (h handler) ReadPiece(piece, offset int, buf []byte) bool {
+	return h.pieces.ReadAt(piece, offset, buf) == nil
+}
+
+func (n *Node) clogged() (links []step.LinkID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for id, l := range n.links {
+		if l.Clogged() {
+			links = append(links, id)
+		}
+	}
+	return links
+}
