@@ -65,6 +65,15 @@ func (f File[T]) Read(out string) (zero T, err error) {
 	return v, nil
 }
 
+// ReadIfAny is Read, but a file that is missing or beyond repair holds the zero value.
+func (f File[T]) ReadIfAny(out string) (T, error) {
+	v, err := f.Read(out)
+	if disk.Missing(err) {
+		err = nil
+	}
+	return v, err
+}
+
 func (s Folder) readBody(name Name) ([]byte, error) {
 	if name.bare() {
 		return disk.ReadFile(s.FS, s.Path(name))
