@@ -67,7 +67,7 @@ func TestAFileThatCannotBeOpenedHasNotLostItsRemnants(t *testing.T) {
 func TestAFileThatCannotBeOpenedHasNotLostWhatWasJotted(t *testing.T) {
 	disk := memfs.New()
 	j, s, recovered := open(t, disk)
-	New(s, recovered, &protocol.Config{Job: j}).JotPiece(0, j.Root(0, []byte("good")))
+	New(s, recovered, &protocol.Config{Job: j}).LogPiece(0, j.Root(0, []byte("good")))
 	if err := s.WriteRemnant(0, 0, []byte("good")); err != nil {
 		t.Fatal(err)
 	}

@@ -23,7 +23,8 @@ type Earlier interface {
 	Read(root dataset.Hash, buf []byte) bool
 }
 
-// A Private is such pieces of one file.
+// A Private is the quarantined pieces of one file. An earlier job read them only once, relying on a checksum
+// that this job lacks, so they are used only if that checksum bears them out.
 type Private struct {
 	File  int
 	Path  string // of the earlier job's file

@@ -46,13 +46,15 @@ func (h HeardSums) NewTo(j *job.Job) map[int]dataset.Checksum {
 	return sums
 }
 
-// A NotedSum is a file in the note. One with no sum has been seen to fail by one, which may have been wrong or right.
+// A NotedSum is one file's entry in the note of weak checksums. An entry with no checksum
+// means that the file has failed one, which may itself have been wrong.
 type NotedSum struct {
 	dataset.File
 	Raw     dataset.Raw `json:",omitzero"`  // only on the disk
 	Dropped bool        `json:",omitempty"` // the pieces that failed are gone from the job's own store, but earlier jobs may have them
 }
 
+// FailedAs reports whether this version of f has failed a checksum, and has none now.
 func (was NotedSum) FailedAs(f dataset.File) bool {
 	return was.Same(f) && !was.Checksum.Known() && !f.Checksum.Known()
 }
@@ -115,7 +117,7 @@ func WithHeardSums(j *job.Job, home string) (*job.Job, error) {
 	return j, err
 }
 
-// NoteSums keeps the weak sums that a job has, and some fresh ones. Of the rest it keeps only that the job's Spoilt files are so.
+// NoteSums replaces the note with the job's weak checksums, the fresh ones, and an entry for each of its Spoilt files.
 func NoteSums(j *job.Job, home string, fresh map[int]dataset.Checksum) error {
 	sums := WeakSums(j).Sums
 	maps.Copy(sums, fresh)

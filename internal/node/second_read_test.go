@@ -77,7 +77,7 @@ func TestAJottedPieceThatDiffersFromWhatWasSavedIsReadASecondTime(t *testing.T) 
 		if piece == 0 {
 			data[0] ^= 1
 		}
-		d.JotPiece(piece, j.Root(piece, data))
+		d.LogPiece(piece, j.Root(piece, data))
 		l.must(s.WriteRemnant(piece, 0, data))
 	}
 	l.must(s.Close())

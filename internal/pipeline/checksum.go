@@ -20,8 +20,8 @@ func (s *shared) isOnePiece(file int) bool {
 	return end-first == 1
 }
 
-// judge turns a presumed sum's failure into a match, if the vault owns up to another
-// sum that matches, or to none. write gives the file's bytes, and reports whether it could.
+// judge follows the failure of a checksum that was only presumed from an ETag. It asks the vault for the file's real checksum, and reports
+// a match if there is none, or if the file has that one. write feeds it the file's bytes, and reports whether it could.
 func (s *shared) judge(ctx context.Context, file int, write func(*checksum.Sum) bool) (match bool, err error) {
 	var actual dataset.Checksum
 	err = source.Retry(ctx, s.vault.retrying, func() (err error) {

@@ -5,8 +5,8 @@ import (
 	"mete/internal/source"
 )
 
-// stillListed is the last look at the folders that are too large to list after each read. A file that has been
-// written to since may be a blend, so it stops the node, and nothing of it stays saved under its old version.
+// stillListed lists, one last time, the folders that are too large to list after each read. A file that has changed
+// since may be a blend of two versions, so it stops the run, and none of it stays saved.
 func (d *Disk) stillListed() bool {
 	if len(d.job.SealPages) > 0 {
 		return true

@@ -28,10 +28,10 @@ type proof struct {
 	// cleared by anything that speaks against it, so a change in mid-pass is not lost.
 	files     []atomic.Pointer[tripwire.Stamp]
 	condemned []atomic.Bool // by piece: the disk has it wrong, whatever the page cache has
-	failures  int           // under publishing
+	failures  int           // passes in a row that found damage; only Publish uses it
 }
 
-// Replacing follows the core's dropping or storing a piece.
+// Replacing says that a piece is about to be written or dropped, so that what was proved of its file no longer holds.
 func (d *Disk) Replacing(piece int) {
 	d.proof.files[d.job.Layout.Piece(piece).File].Store(nil)
 	d.proof.condemned[piece].Store(false)
@@ -46,7 +46,7 @@ func (d *Disk) proved(file int) (now tripwire.Stamp, ok bool) {
 	return now, was != nil && *was == now
 }
 
-// unpin comes before the pass that comes before publishing. An error stops the node.
+// unpin prepares each unproved file to be read past the page cache; see store.Store.Unpin. An error stops the run.
 func (d *Disk) unpin() bool {
 	for file, f := range d.job.Files {
 		if _, ok := d.proved(file); !ok && !f.Seal && f.Size > 0 {
@@ -59,8 +59,8 @@ func (d *Disk) unpin() bool {
 	return true
 }
 
-// prove reads each file that has not been, and reports whether all are right. If not, either the node
-// stops, or the core has been told, and says Complete again. The caller has synced, and holds publishing.
+// prove reads each file that is not proved yet, and reports whether all are right. If not, either the run
+// stops, or the core has been told, and says Complete again after the repair. Only Publish calls it, after a sync.
 func (d *Disk) prove() bool {
 	layout := d.job.Layout
 	span := max(spanBytes/layout.PieceSize(), 1)

@@ -12,9 +12,9 @@ import (
 	"mete/internal/store"
 )
 
-// An earlier job may have saved pieces on one read, because a sum was to check them. If this job lacks that sum, they
-// stay in that job's file, and the core knows only that it is to read them last. Once the rest of the file is here, the
-// sum is tried after all. It may be wrong, so its failure means nothing but that those pieces are read again.
+// An earlier job may have saved pieces after one read, because a checksum was to check them. If this job lacks that checksum,
+// the pieces are quarantined: they stay in the earlier job's file, and the core reads them last. Once the rest of the
+// file is here, the old checksum is tried. It may itself be wrong, so a failure only means that those pieces are read again.
 
 // tryQuarantined returns when each file has been tried, or the node stops.
 func (d *Disk) tryQuarantined() {

@@ -77,7 +77,8 @@ func (d *Disk) scrub() {
 	}
 }
 
-// CheckShapes looks at what no piece covers: where a file ends, and a tree's empty files, empty folders and links. To publish again mends those that are amiss.
+// CheckShapes checks what no piece covers: each file's length, and a tree's empty files,
+// empty folders and links. If one is wrong it has the copy published again, which repairs them all.
 func (d *Disk) CheckShapes() {
 	for _, f := range d.job.Files {
 		if f.Seal || !d.isMisshapen(f) {

@@ -23,7 +23,7 @@ func (d *Disk) SyncOrStop() {
 // logReads writes out unfinished vault reads while a sync is slow, so that a kill does not make us pay for them again.
 func (d *Disk) logReads() {
 	if d.lagging() {
-		d.depot.JotParts()
+		d.depot.LogParts()
 	}
 }
 

@@ -49,8 +49,8 @@ func (d *Disk) reread(piece int, read func() error) (err error) {
 	return fmt.Errorf("%w: %w", store.ErrLost, err)
 }
 
-// outlast follows an error that says nothing of the data. It stops a node that has work to do. One that
-// is done would leave with status 0, and the fleet may still need it, so that waits and tries again.
+// outlast handles an I/O error that does not show damage, and reports whether to try the read again. Before done it
+// stops the run. After done it waits instead: the peer would exit with status 0, and the fleet may still need it.
 func (d *Disk) outlast(err error) (again bool) {
 	if !d.host.Done() || d.ctx.Err() != nil {
 		d.host.Stop(err)

@@ -147,7 +147,7 @@ func (v *Vault) StartPiece(piece int) {
 			err = v.checkWholeFile(r.request, &read)
 		}
 		if r.request.wanted.Err() != nil {
-			v.depot.JotPart(r.Reading)
+			v.depot.LogPart(r.Reading)
 			v.depot.Abandon(r.Reading) // more may have arrived since it was called off
 			return
 		}
@@ -157,7 +157,7 @@ func (v *Vault) StartPiece(piece int) {
 		}
 		read.Root = v.job.Root(piece, read.Data)
 		v.onDisk.Add(1)
-		v.depot.JotPiece(piece, read.Root)
+		v.depot.LogPiece(piece, read.Root)
 		v.host.Step(read)
 		v.onDisk.Add(-1)
 		v.mu.Lock()
@@ -239,8 +239,8 @@ func (v *Vault) CancelChunk(chunk int64) {
 	}
 }
 
-// readSingly reads one chunk. Peers are convicted by it before any sum could
-// show that it was damaged, so it is read twice wherever anything is, sum or no sum. earlier is any first read of it.
+// readSingly reads one chunk for a spot check. Peers are convicted by it before any checksum could show that it was
+// damaged, so under ReadTwice it is read twice even if its file has a checksum. earlier is any first read of it.
 func (v *Vault) readSingly(r *request, at dataset.Piece, earlier ...[]byte) ([]byte, error) {
 	f := v.job.Files[at.File]
 	read := func(_ int64, buf []byte) error { return v.reader.ReadWhile(r.ctx, r.wanted, f, at.Offset, buf, nil) }
@@ -267,7 +267,7 @@ func (v *Vault) chunk(r *request, chunk int64) ([]byte, error) {
 	}
 	data, err := v.readSingly(r, v.job.Layout.Chunk(chunk), kept)
 	if err == nil {
-		v.depot.JotChunk(chunk, data)
+		v.depot.LogChunk(chunk, data)
 		v.depot.KeepChunk(chunk, data)
 	}
 	return data, err

@@ -13,14 +13,14 @@ import (
 
 const (
 	maxOpen    = 64      // bases that stay open while unused
-	maxAnchors = 1 << 18 // in all indexes, if last night's files are as large as tonight's
+	maxAnchors = 1 << 18 // in all indexes, if the old files are as large as the new
 	// indexWait is how long pieces wait for an index. After that they go without, until it is ready.
 	indexWait = time.Second
 	// retiredFor is how long a peer that is done can still make recipes for those that are not.
 	retiredFor = time.Minute
 )
 
-// bases are last night's versions of tonight's files.
+// bases are the previous versions of the job's files.
 type bases struct {
 	ctx    context.Context
 	layout *dataset.Layout

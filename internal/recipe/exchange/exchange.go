@@ -10,8 +10,8 @@
 //	exchange.go  receiving
 //	send.go      choosing a form for each link, and encoding
 //	link.go      what is remembered of a neighbour
-//	bases.go     last night's files
-//	shelf.go     the recipes that are kept
+//	bases.go     the previous version's files
+//	cache.go     the recipes that are kept
 package exchange
 
 import (
@@ -32,9 +32,9 @@ import (
 // Config is what an Exchange works with.
 type Config struct {
 	Job *job.Job
-	// ReadPiece fills buf with a piece of tonight's copy.
+	// ReadPiece fills buf with a piece of the new copy.
 	ReadPiece func(piece int, buf []byte) error
-	// OpenBase opens last night's version of a file, for reading.
+	// OpenBase opens the previous version of a file, for reading.
 	OpenBase func(name string) (f File, size int64, err error)
 	// Recipes are kept in a file with no name, in this folder, of at most this many bytes.
 	Folder string
@@ -50,7 +50,7 @@ type File interface {
 // Totals says how the bytes that came from other peers were had.
 type Totals struct {
 	Moved        int64 // on the wire, failed recipes included
-	Copied       int64 // from last night's copy
+	Copied       int64 // from the previous version
 	Decompressed int64 // gained over the bytes on the wire
 }
 
@@ -59,7 +59,7 @@ type Exchange struct {
 	job       *job.Job
 	readPiece func(int, []byte) error
 	bases     *bases
-	shelf     *shelf
+	cache     *cache
 	stop      context.CancelFunc
 
 	encoders    chan *encoder
@@ -88,7 +88,7 @@ func New(cfg Config) *Exchange {
 	workers := max(min(cores, 8, workspace/(8*cfg.Job.Layout.PieceSize())), 1)
 	pace := compressPerCore * max(cores/4, 1)
 	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg.Job.Layout, cfg.OpenBase), stop: stop,
-		shelf: newShelf(cfg.Folder, cfg.Room), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
+		cache: newCache(cfg.Folder, cfg.Room), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
 	for range cap(x.encoders) {
 		x.encoders <- &encoder{}
@@ -99,7 +99,7 @@ func New(cfg Config) *Exchange {
 	return x
 }
 
-// Retire comes before tonight's copy is published, which may be in last night's place. No more
+// Retire comes before the new copy is published, which may be in the old one's place. No more
 // bases are opened, and those that are open soon give up their room on disk.
 func (x *Exchange) Retire() { x.bases.retire() }
 
@@ -107,7 +107,7 @@ func (x *Exchange) Retire() { x.bases.retire() }
 func (x *Exchange) Close() {
 	x.stop()
 	x.bases.close()
-	x.shelf.close()
+	x.cache.close()
 }
 
 // Totals is the count so far.
@@ -186,7 +186,7 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	if m, ok := message.(*wire.Piece); ok {
 		x.count(len(m.Data), 0, 0)
 		if e.Copy.Intact() && !recipe.Compressible(m.Data) {
-			x.shelf.keep(key{m.Index, compressed}, m.Check, nil) // so that it need not be read to find that out
+			x.cache.keep(key{m.Index, compressed}, m.Check, nil) // so that it need not be read to find that out
 		}
 	}
 	core(e)
@@ -218,7 +218,7 @@ func (x *Exchange) decode(id step.LinkID, m *wire.Recipe, core func(step.Event))
 	if b != nil {
 		b.luck.hit()
 	}
-	x.shelf.keep(key{m.Index, form}, m.Check, m.Data)
+	x.cache.keep(key{m.Index, form}, m.Check, m.Data)
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))
 	e.Wire = len(m.Data)
 	core(e)

@@ -49,7 +49,7 @@ func (oldFile) Close() error { return nil }
 
 var lastID step.LinkID
 
-// newPeer has last night's copy if old is not nil, and tonight's if held is not.
+// newPeer has the previous version if old is not nil, and tonight's if held is not.
 func newPeer(t *testing.T, old, held []byte, room int64) *peer {
 	size := max(len(held), pieces*pieceSize)
 	j, err := job.New(job.Spec{Files: []dataset.File{{Size: int64(size)}}, Peers: 3, ChunkSize: pieceSize, PieceChunks: 1, Rule: job.Crash,

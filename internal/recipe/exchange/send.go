@@ -81,9 +81,9 @@ func (x *Exchange) Encode(id step.LinkID, piece int, check wire.Check) *io.Secti
 	return r
 }
 
-// recipe takes a recipe from the shelf, or makes it. It returns nil if there is none to be had.
+// recipe takes a recipe from the cache, or makes it. It returns nil if there is none to be had.
 func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
-	if r, known := x.shelf.find(k, check); known {
+	if r, known := x.cache.find(k, check); known {
 		return r
 	}
 	var b *base
@@ -96,18 +96,18 @@ func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
 	turn := &x.encoding[k.piece%len(x.encoding)]
 	turn.Lock()
 	defer turn.Unlock()
-	if _, known := x.shelf.find(k, check); !known {
+	if _, known := x.cache.find(k, check); !known {
 		x.encode(k, check, b)
 	}
-	r, _ := x.shelf.find(k, check)
+	r, _ := x.cache.find(k, check)
 	return r
 }
 
-// encode shelves a recipe, or the word that none is worth having, unless a later try may do better.
+// encode caches a recipe, or the word that none is worth having, unless a later try may do better.
 func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	at := x.job.Layout.Piece(k.piece)
 	if k.form == delta && !b.luck.worthTrying() {
-		x.shelf.keep(k, check, nil)
+		x.cache.keep(k, check, nil)
 		return
 	}
 	if k.form == compressed && !x.compressing.AllowN(time.Now(), at.Size) {
@@ -133,6 +133,6 @@ func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	}
 	// A rotten piece goes raw, for the receiver to complain of. Its recipe would outlive the repair.
 	if made == nil || wire.CheckOf(x.job.Root(k.piece, e.piece)) == check {
-		x.shelf.keep(k, check, made)
+		x.cache.keep(k, check, made)
 	}
 }

@@ -11,19 +11,17 @@ import (
 	"mete/internal/store"
 )
 
-// This file says what the count behind --max-reads covers. That is one night: the work on one version of the data.
+// The count behind --max-reads covers one billing period: the work on one version of the data.
 //
-//   - It begins with the first read of anything new, which may be a seal's trailer.
+//   - The period begins with the first read of anything new, which may be a seal's trailer.
 //   - Until the peer is done it goes on, through restarts and any new seal, seed, roster or flag that keeps the work.
 //   - It ends at once when the data changes.
-//   - After done, only the same job goes on with it, or that job under a late seal. Any other begins at nought.
-//   - After done, to read the same seal's trailer again is a check, and is in that night's count. One that finds news begins the next.
-//     The check that a run begins with is the one read that may pass the ceiling; see journal/bug-rerun-at-ceiling-fails.md.
-//   - So is every read that only waits for a seal, after the first look at new data. Only a peer with no last night spends some of the next on it.
+//   - After done, only the same job continues it, or that job under a late seal. Any other job starts from zero.
 //
-// The count is in the job's store. What is read before there is one waits on a tab; see package resolve.
+// The count is in the job's store. Package resolve holds the reads that come before there is a store, and says which reads of a seal count.
 
-// A Night says whose the count in a store is: that of the job that it is named for, or of a guest.
+// A Night is a billing period. It says which job the count of reads in a store belongs to: the job
+// that the store is named for, or a later one that serves its copy in place.
 type Night struct {
 	Store  dataset.Hash
 	Job    dataset.Hash
@@ -45,7 +43,7 @@ func NightOf(out string, stored *job.Job, finished bool) Night {
 	return Night{stored.ID, stored.ID, stored.Roster, stored.Seed, stored.Keys, finished}
 }
 
-// GoesOn reports whether j is of the night whose count the stored job has.
+// GoesOn reports whether job j continues this billing period, and so inherits the stored job's count of reads.
 func (n Night) GoesOn(stored, j *job.Job) bool {
 	lateSeal := n.Roster == j.Roster && n.Seed == j.Seed && len(stored.SealPages) == 0 && len(j.SealPages) > 0
 	return n.Job == j.ID || SameData(stored.Files, j.Files) && (!n.Over || lateSeal)

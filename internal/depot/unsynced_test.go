@@ -33,21 +33,21 @@ func TestWhatWasJottedOutlastsAKillBeforeAnySync(t *testing.T) {
 	data := []byte("the forty bytes that each piece here has")
 	damaged := d.Begin(0) // a first read, which the second corrects
 	damaged.Arrived(10)
-	d.JotParts()
+	d.LogParts()
 	d.End(damaged)
-	d.JotPiece(0, j.Root(0, data))
+	d.LogPiece(0, j.Root(0, data))
 	must(d.WritePiece(store.Piece{Index: 0, Root: j.Root(0, data), Settled: true}, data))
-	d.JotPiece(1, j.Root(1, data)) // and never written
+	d.LogPiece(1, j.Root(1, data)) // and never written
 	going, calledOff := d.Begin(2), d.Begin(3)
 	copy(going.Data, data)
 	copy(calledOff.Data, data)
 	for _, arrived := range []int{10, 30} {
 		going.Arrived(arrived)
-		d.JotParts()
+		d.LogParts()
 	}
 	calledOff.Arrived(20)
-	d.JotPart(calledOff)
-	d.JotChunk(16, data[:10])
+	d.LogPart(calledOff)
+	d.LogChunk(16, data[:10])
 
 	want := func(kept ...int) {
 		t.Helper()

@@ -9,9 +9,9 @@ import (
 	"mete/internal/wire"
 )
 
-// A shelf keeps recipes in a ring on disk, where the newest replace the oldest. Nothing on it
+// A cache keeps recipes in a ring on disk, where the newest replace the oldest. Nothing in it
 // needs to last or be right: a recipe that is spoilt while it is being sent comes back as a Redo.
-type shelf struct {
+type cache struct {
 	folder string
 	room   int64
 
@@ -34,12 +34,12 @@ type entry struct {
 	size  int   // 0 says that this form gains nothing
 }
 
-func newShelf(folder string, room int64) *shelf {
-	return &shelf{folder: folder, room: room, entries: map[key]entry{}}
+func newCache(folder string, room int64) *cache {
+	return &cache{folder: folder, room: room, entries: map[key]entry{}}
 }
 
 // find returns a recipe, or nil; and whether that is the last word.
-func (s *shelf) find(k key, check wire.Check) (recipe *io.SectionReader, known bool) {
+func (s *cache) find(k key, check wire.Check) (recipe *io.SectionReader, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e, ok := s.entries[k]
@@ -54,8 +54,8 @@ func (s *shelf) find(k key, check wire.Check) (recipe *io.SectionReader, known b
 	return io.NewSectionReader(s.ring, e.at%s.room, int64(e.size)), true
 }
 
-// keep shelves a recipe. If it is nil, or the disk will not have it, the piece is to go in another form.
-func (s *shelf) keep(k key, check wire.Check, recipe []byte) {
+// keep caches a recipe. If it is nil, or the disk will not have it, the piece is to go in another form.
+func (s *cache) keep(k key, check wire.Check, recipe []byte) {
 	e := entry{check: check}
 	if ring, at := s.reserve(len(recipe)); ring != nil {
 		if _, err := ring.WriteAt(recipe, at%s.room); err == nil {
@@ -68,7 +68,7 @@ func (s *shelf) keep(k key, check wire.Check, recipe []byte) {
 }
 
 // reserve returns no file if there is no room.
-func (s *shelf) reserve(size int) (ring *os.File, at int64) {
+func (s *cache) reserve(size int) (ring *os.File, at int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if size == 0 || int64(size) > s.room/2 || s.closed {
@@ -88,7 +88,7 @@ func (s *shelf) reserve(size int) (ring *os.File, at int64) {
 	return s.ring, s.head - int64(size)
 }
 
-func (s *shelf) close() {
+func (s *cache) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed = true; s.ring != nil {

@@ -16,34 +16,36 @@ import (
 )
 
 // A new seed, roster or release makes a new job of the same data. A finished copy serves such a job as it
-// stands: no file moves, and an analysis that is running there sees nothing. The new job is a guest in the old one's store.
+// stands: no file moves, and an analysis that is running there sees nothing. The store keeps the old job's name.
 
-// StoredAs returns the job under whose name j's copy is kept at out. That is j, or one that was finished with the same pieces.
+// StoredAs returns the job under whose name j's copy is kept at out: a finished job with the same pieces, or else j itself.
 func StoredAs(out string, j *job.Job) *job.Job {
 	past, err := ReadPast(out)
-	if err != nil || !past.Published || past.ID == j.ID || !admits(past, j) || closed(out, past.Job) {
+	if err != nil || !past.Published || past.ID == j.ID || !canServe(past, j) || hasUnreadableFile(out, past.Job) {
 		return j
 	}
 	if _, records := Left(past.Job, past.Records); verify.Testify(past.Job, records).Refuted {
-		return j // it must begin again, as itself
+		return j // the copy was found to rest on too many liars
 	}
 	if _, err := os.Lstat(store.StagePath(out)); err == nil && len(past.Fickle) > 0 {
-		return j // a repair may be a damaged read, which only an heir leaves behind
+		return j // a repaired piece has a new hash, so its read may have been corrupt; a new store imports no such piece
 	}
 	host := *past.Job
 	host.StoreID, host.Spoilt = past.ID, j.Spoilt
 	return &host
 }
 
-// admits is MayStayIn. An earlier release trusted its orders, though its record does not say so.
-func admits(past Past, j *job.Job) bool {
+// canServe reports whether job j may serve this finished copy in place. Old records
+// lack TrustOrders, but their release acted as if it were set.
+func canServe(past Past, j *job.Job) bool {
 	host := *past.Job
 	host.TrustOrders = host.TrustOrders || j.TrustOrders && past.ID != host.ID
 	return j.MayStayIn(&host)
 }
 
-// closed reports whether this user may not read some file of a copy. That would stop a guest, where an heir fetches it again.
-func closed(out string, j *job.Job) bool {
+// hasUnreadableFile reports whether this user may not read some file of a copy. Serving in place would
+// fail on that file, whereas a job with a store of its own fetches it again.
+func hasUnreadableFile(out string, j *job.Job) bool {
 	return slices.ContainsFunc(j.Files, func(f dataset.File) bool {
 		if f.Seal || f.Size == 0 {
 			return false
@@ -61,7 +63,7 @@ func StoreID(j *job.Job) dataset.Hash { return cmp.Or(j.StoreID, j.ID) }
 
 const guestNote = "guest"
 
-// GuestNotes returns the records that j has left as a guest at out, if any.
+// GuestNotes returns the core's records that j saved while it served the copy at out in place.
 func GuestNotes(out string, j *job.Job) [][]byte {
 	var g guestNotes
 	body, _, _ := store.ReadNote(out, guestNote)

@@ -1,0 +1,118 @@
+package depot
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/store"
+)
+
+// What the vault has served goes to the store's unsynced log until a sync has it, so that a kill during a slow sync loses none of it.
+
+// The first byte of an entry says what follows it.
+const (
+	pieceEntry = 'w' // the root of the whole piece, whose bytes should be in their place
+	partEntry  = 'b' // an offset in 4 bytes, and the bytes of the piece's beginning from there
+	chunkEntry = 'c' // the same for a spot check
+)
+
+// LogPiece logs the root of a piece that has been read, and is about to be written.
+func (d *Depot) LogPiece(piece int, root dataset.Hash) {
+	d.Jot(piece, append([]byte{pieceEntry}, root[:]...))
+}
+
+// LogChunk logs a spot check.
+func (d *Depot) LogChunk(chunk int64, data []byte) {
+	piece, index := d.job.Layout.Locate(chunk)
+	d.logBytes(chunkEntry, piece, index*d.job.ChunkSize, data)
+}
+
+// LogPart logs what had arrived of a Reading that was called off.
+func (d *Depot) LogPart(r *Reading) {
+	d.logBytes(partEntry, r.Piece, 0, r.Data[:r.arrived.Load()])
+}
+
+// LogParts logs what has arrived of every Reading under way. It is for when a Sync takes long. Calls must not overlap.
+func (d *Depot) LogParts() {
+	var writes []func()
+	d.mu.Lock()
+	for piece, r := range d.active {
+		if from, to := r.logged, int(r.arrived.Load()); to > from {
+			data := slices.Clone(r.Data[from:to])
+			r.logged, writes = to, append(writes, func() { d.logBytes(partEntry, piece, from, data) })
+		}
+	}
+	d.mu.Unlock()
+	for _, write := range writes {
+		write()
+	}
+}
+
+func (d *Depot) logBytes(kind byte, piece, offset int, data []byte) {
+	if len(data) > 0 {
+		d.Jot(piece, append(binary.BigEndian.AppendUint32([]byte{kind}, uint32(offset)), data...))
+	}
+}
+
+func (d *Depot) recoverEntry(j store.Jotting) {
+	const head = 1 + 4
+	if len(j.Note) <= head {
+		return
+	}
+	at, part := d.job.Layout.Piece(j.Piece), d.parts[j.Piece]
+	offset, data := int(binary.BigEndian.Uint32(j.Note[1:])), j.Note[head:]
+	switch kind, end := j.Note[0], offset+len(data); {
+	case kind == pieceEntry:
+		if d.takeLogged(j) != nil {
+			d.unread[j.Piece] = append(d.unread[j.Piece], j)
+		}
+	case end > at.Size:
+	case kind == chunkEntry:
+		d.chunks[at.FirstChunk+int64(offset/d.job.ChunkSize)] = data
+	case kind == partEntry && offset <= len(part) && end > len(part):
+		d.parts[j.Piece] = append(part[:offset], data...)
+	}
+}
+
+// takeLogged keeps a logged piece as a partial, if its bytes did reach their place. An error means
+// that the disk could not be read, and says nothing of the piece. The lock is held.
+func (d *Depot) takeLogged(j store.Jotting) error {
+	data := make([]byte, d.job.Layout.Piece(j.Piece).Size)
+	if err := d.ReadPiece(j.Piece, data); errors.Is(err, store.ErrLost) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	switch {
+	case !logged(d.job, j, data):
+	case j.Was != dataset.Hash{} && j.Was != dataset.Hash(j.Note[1:]): // one of the two is damaged, so this counts as a first read
+		d.parts[j.Piece] = data
+	default:
+		d.partials[j.Piece] = []partial{{uint32(j.Piece), 0, uint32(len(data)), sha256.Sum256(data)}}
+		delete(d.parts, j.Piece) // which a second read may have corrected
+	}
+	return nil
+}
+
+// retryLogged is for a piece that could not be read back at the start. It is given up only if it fails again on a disk that answers.
+func (d *Depot) retryLogged(piece int) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, j := range d.unread[piece] {
+		if err := d.takeLogged(j); err != nil && !(errors.Is(err, store.ErrUnreadable) && d.Answers(piece)) {
+			return err
+		}
+	}
+	delete(d.unread, piece)
+	return nil
+}
+
+// logged reports whether data is the piece that a pieceEntry names.
+func logged(j *job.Job, entry store.Jotting, data []byte) bool {
+	root := j.Root(entry.Piece, data)
+	return slices.Equal(root[:], entry.Note[1:])
+}
