@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -318,4 +320,30 @@ func TestASeedFileMayHaveAByteOrderMark(t *testing.T) {
 	seed := fmt.Sprintf("\ufeff%d-%032x\r\n", time.Now().Unix(), 7)
 	check(t, os.WriteFile(filepath.Join(dir, "seed"), []byte(seed), 0o644))
 	spawn(t, dir, "plan", "plan", "--size=1MB", "--peers=800", "--faults=byzantine", "--seed-file=seed").await(t, "Seed +fresh", 1)
+}
+
+func TestASealThatIsGivenInMidSyncCostsNoSavedChunk(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("genome", randomBytes("genome", 128*chunkSize))
+	billed := s.meter()
+	s.start("p0", "get", s.url, "--trust-mtime", "--max-reads=64")
+	first := s.peers["p0"]
+	first.await(t, "raise --max-reads", 1)
+	first.await(t, `"event":"saved"`, 1)
+	first.signal(syscall.SIGTERM)
+	first.exits(t, 1)
+	var saved int64
+	for line := range bytes.Lines(first.output()) {
+		var e struct{ Ranges [][2]int64 }
+		json.Unmarshal(line, &e) // other lines have none
+		for _, r := range e.Ranges {
+			saved += r[1] - r[0]
+		}
+	}
+	s.sealOffline("data")
+	billed.Store(0)
+	s.getAlone(0, s.url, bySeal...)
+	if s.exact(s.names); saved == 0 || billed.Load() > 128-saved {
+		t.Errorf("%d of 128 chunks were saved, and then %d were read", saved, billed.Load())
+	}
 }
