@@ -114,13 +114,13 @@ func TestARerunAtTheCeilingReadsNoMoreOfTheSealThanShowsWhetherItIsNew(t *testin
 	if err := seal.Write(&whole, seal.Subject{Listed: []dataset.File{{}}, ChunkSize: 1000, PieceChunks: 1}, nil); err != nil {
 		t.Fatal(err)
 	}
+	footer := int64((whole.Len()-1)/chunk - (whole.Len()-84)/chunk + 1) // chunks
 	for name, c := range map[string]struct {
 		etag string
 		seal []byte
-		want int64 // chunks
 	}{
-		"a long trailer under an mtime": {fmt.Sprintf(`"65920080-%x"`, whole.Len()), whole.Bytes(), int64((whole.Len()-1)/chunk - (whole.Len()-84)/chunk + 1)}, // its footer
-		"damage under a strong ETag":    {`"1"`, make([]byte, whole.Len()), 0},
+		"a long trailer under an mtime": {fmt.Sprintf(`"65920080-%x"`, whole.Len()), whole.Bytes()},
+		"damage under a strong ETag":    {`"1"`, make([]byte, whole.Len())},
 	} {
 		l := newLoner(t)
 		var reads atomic.Int64
@@ -152,8 +152,8 @@ func TestARerunAtTheCeilingReadsNoMoreOfTheSealThanShowsWhetherItIsNew(t *testin
 		l.finishes(int64(len(l.data)))
 		first := reads.Swap(0)
 		_, err = resolve.Look(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
-		if l.must(err); reads.Load() != c.want || first <= c.want {
-			t.Errorf("%s: the first run read %d chunks, and the next %d, not %d", name, first, reads.Load(), c.want)
+		if l.must(err); reads.Load() != footer || first <= footer {
+			t.Errorf("%s: the first run read %d chunks, and the next %d, not %d", name, first, reads.Load(), footer)
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error)
 }
 
 // once returns what fetch reads of this version of the seal, unless an earlier call has.
-// What is not sound is read a second time, in case a bit flipped on the way, and is never kept.
+// What is not sound is read a second time, in case a bit flipped on the way, unless it was known to be damaged. It is never kept.
 // afresh is for a version that other bytes may have too. It has them read again; at the ceiling, an unfinished job goes by those that it has.
 func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
 	labelled := func(b []byte) []byte { // so that neither another seal's bytes nor rotten ones are taken
@@ -136,7 +136,7 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 	}
 	read := func(off int64, buf []byte) error { return reader.Read(ctx, f, off, buf, nil) }
 	b, err := fetch(read, kept)
-	if err == nil && !sound(b) {
+	if err == nil && !sound(b) && (!paid.check || kept != nil) {
 		b, err = fetch(read, kept)
 	}
 	good := err == nil && sound(b)
