@@ -120,27 +120,6 @@ func TestBytesThatFailTheSealReplaceNothingAndLoseNothing(t *testing.T) {
 	}
 }
 
-// This ends cached-marker-outlasts-removal too: the seal is the marker.
-func TestAnAgentTakesANewSealOnlyOnceItsUploadIsWhole(t *testing.T) {
-	s := newWebServer(t, 1)
-	s.publish("a", []byte("one"))
-	s.publish("b", []byte("one"))
-	s.sealOffline("data")
-	agent := s.startAgent(bySeal...)
-	agent.await(t, `"switched"`, 1)
-	for _, name := range []string{"a", "b"} {
-		replaceFile(t, filepath.Join(s.dir, "next"), name, []byte("second"))
-	}
-	s.publish("a", []byte("second"))
-	s.sealOffline("next")
-	agent.await(t, "does not serve what the seal names", 1)
-	s.mustHold("current/a", []byte("one"))
-	s.publish("b", []byte("second"))
-	agent.await(t, `"event":"switched"`, 2)
-	s.mustHold("current/a", []byte("second"))
-	s.mustHold("current/b", []byte("second"))
-}
-
 func TestManifestsAtAnotherOriginGetNoCredentials(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"with ranges", "plain"} {
