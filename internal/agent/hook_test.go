@@ -10,12 +10,13 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/store"
 )
 
 // An othersDisk has files, named "z", that this user may not link.
-type othersDisk struct{ store.FS }
+type othersDisk struct{ disk.FS }
 
 func (d othersDisk) Link(from, to string) error {
 	if filepath.Base(from) == "z" {
@@ -37,15 +38,15 @@ func TestAHandOnThatFailsLeavesACleanFolder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = linkAll(othersDisk{store.OS}, filepath.Join(dir, "old"), filepath.Join(dir, "new"), []string{"/.built", "/notes", "/idx"})
-	if left, _ := store.OS.ReadDir(filepath.Join(dir, "new")); err == nil || !slices.Equal(left, []string{"notes"}) {
+	err = linkAll(othersDisk{disk.OS}, filepath.Join(dir, "old"), filepath.Join(dir, "new"), []string{"/.built", "/notes", "/idx"})
+	if left, _ := disk.OS.ReadDir(filepath.Join(dir, "new")); err == nil || !slices.Equal(left, []string{"notes"}) {
 		t.Errorf("the error is %v, and the new folder holds %q", err, left)
 	}
 }
 
 // A watchedDisk is asked before each sync.
 type watchedDisk struct {
-	store.FS
+	disk.FS
 	sync func(name string) error
 }
 
@@ -68,12 +69,12 @@ func TestAHooksFilesAreDurableBeforeItsSuccessIs(t *testing.T) {
 	must(st.Close())
 
 	h := &hook{command: `cd "$1" && mkdir -p idx && touch idx/i g/a.fai && ln -sf nowhere idx/link`, versions: s, log: slog.New(slog.DiscardHandler)}
-	h.disk = watchedDisk{store.OS, func(string) error { return syscall.EIO }}
+	h.disk = watchedDisk{disk.OS, func(string) error { return syscall.EIO }}
 	if err := h.run(t.Context(), v); err == nil || h.last().in == v {
 		t.Fatal("the hook has succeeded, though the disk could not save its files")
 	}
 	var synced []string
-	h.disk = watchedDisk{store.OS, func(name string) error {
+	h.disk = watchedDisk{disk.OS, func(name string) error {
 		if h.last().in != v {
 			synced = append(synced, name[len(s.path(v)):])
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"mete/internal/disk"
 	"mete/internal/replica"
 	"mete/internal/seal"
 	"mete/internal/store"
@@ -48,7 +49,7 @@ func (h *hook) save(w work) error {
 }
 
 // syncAll syncs a file, or a folder and all that is in it. It follows no link, and enters no mount.
-func syncAll(fsys store.FS, path string) error {
+func syncAll(fsys disk.FS, path string) error {
 	info, err := fsys.Stat(path)
 	if err != nil || info.Mount || info.Type != 0 && !info.Type.IsDir() {
 		return unlessOutOfReach(err)
@@ -65,7 +66,7 @@ func syncAll(fsys store.FS, path string) error {
 
 // unlessOutOfReach passes over what a job of the command's has removed since, and what this user may not open.
 func unlessOutOfReach(err error) error {
-	if store.Missing(err) || errors.Is(err, fs.ErrPermission) {
+	if disk.Missing(err) || errors.Is(err, fs.ErrPermission) {
 		return nil
 	}
 	return err
@@ -96,7 +97,7 @@ func (h *hook) link(last work, v version) error {
 	}
 	var missing error
 	for i := 0; i < len(last.names) && missing == nil; i++ {
-		_, missing = store.OS.Stat(from + last.names[i])
+		_, missing = disk.OS.Stat(from + last.names[i])
 	}
 	if missing == nil && last.in == v {
 		return nil
@@ -110,7 +111,7 @@ func (h *hook) link(last work, v version) error {
 	case last.in == v:
 		return nil
 	}
-	return linkAll(store.OS, from, filepath.Join(filepath.Dir(from), v.String()), now.names)
+	return linkAll(disk.OS, from, filepath.Join(filepath.Dir(from), v.String()), now.names)
 }
 
 // survey lists what a version holds beside the dataset, or has beside it if it is one file. A version that has been pruned holds nothing.
@@ -132,7 +133,7 @@ func (h *hook) survey(v version) (work, error) {
 	}
 	found := work{in: v}
 	if _, single := isFolder[""]; single {
-		names, err := store.OS.ReadDir(filepath.Dir(root))
+		names, err := disk.OS.ReadDir(filepath.Dir(root))
 		for _, name := range names {
 			if suffix, ok := strings.CutPrefix(name, v.String()); ok && suffix != "" && !strings.HasPrefix(suffix, store.AsideInfix) {
 				found.names = append(found.names, suffix)
@@ -141,7 +142,7 @@ func (h *hook) survey(v version) (work, error) {
 		return found, err
 	}
 	for folders := []string{""}; len(folders) > 0; folders = folders[1:] {
-		names, err := store.OS.ReadDir(filepath.Join(root, folders[0]))
+		names, err := disk.OS.ReadDir(filepath.Join(root, folders[0]))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return work{}, err
 		}
@@ -210,11 +211,11 @@ func (h *hook) write(w work) (err error) {
 	if err != nil {
 		return err
 	}
-	return store.OS.SyncDir(h.versions.dir)
+	return disk.OS.SyncDir(h.versions.dir)
 }
 
 // linkAll links from+name to to+name, for all the names or for none: a command that runs again expects a clean folder.
-func linkAll(fsys store.FS, from, to string, names []string) error {
+func linkAll(fsys disk.FS, from, to string, names []string) error {
 	for _, name := range names {
 		if err := linkMissing(fsys, from+name, to+name); err != nil {
 			for _, name := range names {
@@ -228,7 +229,7 @@ func linkAll(fsys store.FS, from, to string, names []string) error {
 
 // linkMissing durably gives a file, or all that is in a folder, a second name, unless that is taken.
 // It follows no symbolic link, and may be repeated after a crash.
-func linkMissing(fsys store.FS, from, to string) error {
+func linkMissing(fsys disk.FS, from, to string) error {
 	info, err := fsys.Stat(from)
 	if err != nil {
 		return err
@@ -261,7 +262,7 @@ func linkMissing(fsys store.FS, from, to string) error {
 }
 
 // unlinkShared undoes linkMissing, as far as it can. It removes only second names, and the folders that this empties.
-func unlinkShared(fsys store.FS, from, to string) {
+func unlinkShared(fsys disk.FS, from, to string) {
 	was, err1 := fsys.Stat(from)
 	is, err2 := fsys.Stat(to)
 	if err1 != nil || err2 != nil || was.ID != is.ID && !(was.Type.IsDir() && is.Type.IsDir()) {

@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"mete/internal/backoff"
+	"mete/internal/disk"
 	"mete/internal/store"
 )
 
@@ -50,12 +51,12 @@ func homeDir() string {
 
 // noteFolderDisk records the mount point that the agent's folder lies beneath now.
 func (s *versions) noteFolderDisk() error {
-	note, disk := folderDiskNote(s.dir), store.MountPoint(filepath.Dir(s.pin.Name))
+	note, mount := folderDiskNote(s.dir), disk.MountPoint(filepath.Dir(s.pin.Name))
 	noted, _ := os.ReadFile(note)
 	switch {
-	case string(noted) == disk || s.check() != nil: // the disk may have gone just now
+	case string(noted) == mount || s.check() != nil: // the disk may have gone just now
 		return nil
-	case disk == "/" || within(note, disk):
+	case mount == "/" || within(note, mount):
 		_ = os.Remove(note) // there is seldom one
 		return nil
 	case note == "":
@@ -64,7 +65,7 @@ func (s *versions) noteFolderDisk() error {
 	if err := os.MkdirAll(filepath.Dir(note), 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(note, []byte(disk), 0o600)
+	return renameio.WriteFile(note, []byte(mount), 0o600)
 }
 
 // checkFolderDisk returns errAway if the disk that an agent's folder was last on is not mounted. It writes nothing.
@@ -73,8 +74,8 @@ func checkFolderDisk(dir string) error {
 	s, note := versions{dir: dir}, folderDiskNote(dir)
 	located, _ := store.Locate(s.locked())
 	noted, _ := os.ReadFile(note)
-	if disk := string(noted); disk != "" && within(located, disk) && !within(store.MountPoint(located), disk) && s.current() == (version{}) {
-		return fmt.Errorf("%s is %w, so if %s is gone for good, remove %s", dir, errAway, disk, note)
+	if mount := string(noted); mount != "" && within(located, mount) && !within(disk.MountPoint(located), mount) && s.current() == (version{}) {
+		return fmt.Errorf("%s is %w, so if %s is gone for good, remove %s", dir, errAway, mount, note)
 	}
 	return nil
 }
@@ -100,7 +101,7 @@ const diskNote = "disk"
 
 // recallDisk finds the mount point of the versions at the agent's start. If their disk is away, that is the one on record.
 func (s *versions) recallDisk() {
-	s.disk = store.MountPoint(s.pin.Target)
+	s.disk = disk.MountPoint(s.pin.Target)
 	if last := s.notedDisk(); within(s.pin.Target, last) && within(last, s.disk) && s.current() != (version{}) {
 		s.disk = last
 	}
@@ -114,12 +115,12 @@ func (s *versions) notedDisk() string {
 // noteDisk records the mount points. It may fail in silence: the next start then takes a disk that is away for an empty one.
 func (s *versions) noteDisk() {
 	_ = s.noteFolderDisk()
-	disk := s.disk
-	if within(filepath.Dir(s.pin.Name), disk) {
-		disk = ""
+	mount := s.disk
+	if within(filepath.Dir(s.pin.Name), mount) {
+		mount = ""
 	}
-	if disk != s.notedDisk() {
-		_ = store.WriteNote(s.locked(), diskNote, []byte(disk))
+	if mount != s.notedDisk() {
+		_ = store.WriteNote(s.locked(), diskNote, []byte(mount))
 	}
 }
 
@@ -134,14 +135,14 @@ func (s *versions) unmounted() bool {
 	if s.disk == filepath.Dir(s.disk) {
 		return false
 	}
-	info, err := store.OS.Stat(s.disk)
-	return (err == nil && !info.Mount || store.Missing(err)) && gone(s.path(s.current()))
+	info, err := disk.OS.Stat(s.disk)
+	return (err == nil && !info.Mount || disk.Missing(err)) && gone(s.path(s.current()))
 }
 
 // check says why the folder is not where it was when it was last joined, if it is not.
 func (s *versions) check() error {
 	switch {
-	case s.unlocked() && s.current() == (version{}): // with its link there, only its state has been deleted, or the disk is back as another device
+	case s.unlocked() && s.current() == (version{}): // with its link there, only its state has been deleted, or the mount is back as another device
 		return fmt.Errorf("%s is %w, so restart the agent if it is gone for good", s.dir, errAway)
 	case s.pin.Moved():
 		return fmt.Errorf("%s %w", s.dir, errMoved)
@@ -161,18 +162,18 @@ func (s *versions) unlocked() bool {
 
 // rejoin fails while the folder is away, and takes it up again if it has moved, or come back as another.
 func (s *versions) rejoin() error {
-	disk := store.MountPoint(s.pin.Target) // before the check, which an unmount could follow
+	mount := disk.MountPoint(s.pin.Target) // before the check, which an unmount could follow
 	if err := s.check(); errors.Is(err, errMoved) {
 		pin, err := store.Pin(s.locked())
 		if err != nil {
 			return err
 		}
 		s.pin.Release()
-		s.pin, disk = pin, store.MountPoint(pin.Target)
+		s.pin, mount = pin, disk.MountPoint(pin.Target)
 	} else if err != nil {
 		return err
 	}
-	if s.disk = disk; !s.unlocked() {
+	if s.disk = mount; !s.unlocked() {
 		return nil
 	}
 	s.lock.Close() // first, as it may be the very same file

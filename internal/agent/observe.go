@@ -24,10 +24,8 @@ type observation struct {
 	terms   resolve.Terms
 	listing resolve.Listing
 	marker  dataset.Hash // the Sum of its page, if there is one
-	// cacheable says that only a HEAD shows the marker, and that a cache of open files may have answered it.
-	cacheable bool
-	dear      bool      // it has no seal, and some of it would need a quorum
-	since     time.Time // when it was first seen
+	dear    bool         // it has no seal, and some of it would need a quorum
+	since   time.Time    // when it was first seen
 }
 
 // sameVault reports whether both found the same release in the vault.
@@ -77,69 +75,59 @@ func (a *agent) observe(ctx context.Context) (*observation, error) {
 	return s, nil
 }
 
-// list lists the vault between two checks of the marker and the seal, and sets the watcher to it.
+// list finds the release between two checks of the signs, and sets the watcher to it.
 func (a *agent) list(ctx context.Context, s *observation) error {
 	signs, err := a.signs(ctx)
 	if err != nil {
 		a.setWatcher(nil)
 		return err
 	}
-	a.setWatcher(watch.New(a.source, a.pace(), signs, nil, time.Now()))
+	watched := withManifest{a.source, a.terms}
+	a.setWatcher(watch.New(watched, a.pace(), signs, nil, time.Now()))
 	if a.Marker != "" {
 		s.marker = signs[0].Sum
-		if a.firstMarker = cmp.Or(a.firstMarker, new(s.marker)); s.marker == (dataset.Hash{}) {
-			return untilChanged{a.lacksMarker()}
+		if a.firstMarker = cmp.Or(a.firstMarker, new(s.marker)); s.marker == (dataset.Hash{}) { // which spares the listing
+			return untilChanged{fmt.Errorf("the tree lacks its marker %q, %w", a.Marker, resolve.ErrNoMarker)}
 		}
 	}
 	waiting := source.WithOnRetry(ctx, func(err error, _ time.Duration) { a.checked(err) })
-	l, err := resolve.Look(waiting, impatient{a.source}, a.versions.billed(a.terms), a.versions.locked(), a.Log)
-	if s.listing = l; err != nil {
+	l, refusal := resolve.Look(waiting, impatient{a.source}, a.versions.billed(a.terms), a.versions.locked(), a.Log)
+	// A marker that is not listed has only its sign, which has just been seen, and so may not change when the refusal passes.
+	if errors.Is(refusal, resolve.ErrNoMarker) && !l.Manifest && !strings.Contains("/"+a.Marker, "/.") {
+		refusal = untilChanged{refusal}
+	} else if refusal != nil {
+		return refusal
+	}
+	switch after, err := a.signs(ctx); {
+	case err != nil:
 		return err
+	case slices.Equal(signs, after):
+	case signs[len(signs)-1].Sum == watch.Unanswered: // an outage has ended, which is no change to wait out
+		return a.list(ctx, s)
+	default:
+		return source.ErrUnsteady
 	}
-	if after, err := a.signs(ctx); err != nil || !slices.Equal(signs, after) {
-		return cmp.Or(err, source.ErrUnsteady)
-	}
-	var lacking error
-	_, named := dataset.Find(l.Files, a.Marker) // it may be a link to a folder, and that has no entry
-	if _, reached := dataset.Find(l.Files, dataset.Follow(l.Files, a.Marker)); a.Marker != "" && !named && !reached {
-		marker, hidden, err := a.hidesMarker(ctx)
-		if err != nil {
-			return err
-		} else if !hidden {
-			lacking = untilChanged{a.lacksMarker()}
-		}
-		s.cacheable = source.VersionIsMtime(marker)
-	}
+	s.listing = l
 	a.startSealCheck(ctx, l, signs[len(signs)-1])
-	a.setWatcher(watch.New(a.source, a.pace(), signs, l.Pages, time.Now()))
-	return lacking
+	a.setWatcher(watch.New(watched, a.pace(), signs, l.Pages, time.Now()))
+	return refusal
 }
 
-// hidesMarker reports whether the vault has a marker that it does not list, as nginx lists no name that starts with a dot.
-func (a *agent) hidesMarker(ctx context.Context) (marker dataset.File, hidden bool, err error) {
-	if !strings.Contains("/"+a.Marker, "/.") {
-		return marker, false, nil
-	}
-	ctx = source.PastCaches(ctx) // or a marker from before the upload would vouch for a listing of now
-	marker, err = source.FollowUp(ctx, func() (dataset.File, error) { return a.source.Stat(ctx, a.Marker) })
-	if errors.Is(err, source.ErrNotFound) || source.Denied(err) { // the watcher has just seen it, and so may see no change when this passes
-		return marker, false, fmt.Errorf("%w. It was served a moment ago, perhaps by a cache; %s", a.lacksMarker(), source.TrustCacheAdvice)
-	} else if source.Fatal(err) {
-		return marker, false, nil
-	} else if err != nil {
-		return marker, false, err
-	}
-	fallbacks, err := source.Fallbacks(ctx, a.source, []dataset.File{marker})
-	return marker, len(fallbacks) == 0, err
-}
+// sealPatience is how long the vault may fail to say whether it has a seal. Some always do, and resolve.Look decides what that means.
+const sealPatience = 10 * time.Second
 
+// signs asks for the signs until it has them.
 func (a *agent) signs(ctx context.Context) (signs []source.Page, err error) {
 	retrying := func(err error, wait time.Duration) {
 		a.Log.Warn("the vault did not answer", "err", err, "retry_in", wait)
 		a.checked(err)
 	}
+	pages, began := a.signPages(), time.Now()
 	err = source.Retry(ctx, retrying, func() (err error) {
-		signs, err = watch.AskSigns(ctx, a.source, a.Marker)
+		signs, err = watch.AskSigns(ctx, withManifest{a.source, a.terms}, pages)
+		if err != nil && !source.Fatal(err) && pages[len(signs)] == (source.Page{Kind: source.SealPage}) && time.Since(began) > sealPatience {
+			signs, err = append(signs, source.Page{Kind: source.SealPage, Sum: watch.Unanswered}), nil // it is the last
+		}
 		return err
 	})
 	return signs, err
@@ -155,10 +143,6 @@ func (s impatient) List(ctx context.Context) (source.Listing, error) {
 		err = errors.Join(err, source.ErrChanged)
 	}
 	return l, err
-}
-
-func (a *agent) lacksMarker() error {
-	return fmt.Errorf("the tree lacks its marker %q, so an upload seems to be under way", a.Marker)
 }
 
 // judge says why an observation cannot be synced, or else notes whether it would be dear.

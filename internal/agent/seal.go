@@ -18,9 +18,9 @@ type sealCheck struct {
 	stop      func()
 }
 
-// startSealCheck starts one, if a new listing's seal needs it. sign is the seal's page.
+// startSealCheck starts one, if a new listing's seal needs it. sign is the last of the signs.
 func (a *agent) startSealCheck(ctx context.Context, l resolve.Listing, sign source.Page) {
-	missed := !l.SealFile.Seal && sign.Sum != dataset.Hash{}
+	missed := !l.SealFile.Seal && !isManifestSign(sign) && sign.Sum != dataset.Hash{}
 	if !missed && !l.SealWatch.InDoubt() {
 		return
 	}

@@ -69,8 +69,7 @@ func (a *agent) step(ctx context.Context) error {
 		err = fmt.Errorf("the marker %q is not listed, and a cache may still show one that has been removed; waiting %v, or for a new one", a.Marker, source.CacheLife)
 	case again && time.Since(s.since) >= a.Settle, a.isWhole(s):
 		a.tell(ctx, nudge.Started)
-		a.stopSync()
-		a.syncing, a.stopSync = s, background(ctx, func(ctx context.Context) { a.sync(ctx, s) })
+		a.begin(ctx, s)
 		a.unsettled = 0
 		return nil
 	case again:
@@ -87,7 +86,7 @@ func (a *agent) step(ctx context.Context) error {
 // isWhole reports whether something other than time shows that the upload is over.
 func (a *agent) isWhole(s *observation) bool {
 	switch {
-	case a.ordered, s.sameVault(a.syncing):
+	case a.ordered, s.bySealAlone(), s.sameVault(a.syncing):
 		return true
 	case a.syncing == nil:
 		return s.listing.Seal != nil || a.Marker != "" || a.versions.latest().data == dataTag(s.listing.Files)
@@ -96,8 +95,9 @@ func (a *agent) isWhole(s *observation) bool {
 }
 
 // doubtsMarker reports whether new data has nothing to show that it is whole but a marker that may be the last version's.
+// That is so only if the marker is not listed, and a cache of open files may have answered the HEAD for it.
 func (a *agent) doubtsMarker(s *observation) bool {
-	if !s.cacheable || s.listing.Seal != nil || a.ordered {
+	if !source.VersionIsMtime(s.listing.Marker) || s.listing.Seal != nil || a.ordered {
 		return false
 	} else if a.syncing != nil {
 		return s.marker == a.syncing.marker && s.listing.Data != a.syncing.listing.Data
@@ -139,9 +139,12 @@ func (a *agent) lookAt(t time.Time) {
 	}
 }
 
-// The longest waits between looks, in multiples of Every: at a tree that keeps changing, and
-// after looks that failed or found nothing.
-const longestSettle, longestBackoff = 8, 60
+// The longest waits between looks, in multiples of Every.
+const (
+	longestRefused = 2  // at a tree that has changed, and could not be synced last time
+	longestSettle  = 8  // at a tree that keeps changing
+	longestBackoff = 60 // after looks that failed or found nothing
+)
 
 // settleRange bounds the waits between looks at a tree that keeps changing.
 func (a *agent) settleRange() (least, most time.Duration) {
@@ -170,7 +173,14 @@ func (a *agent) retry(err error) error {
 	case errors.Is(err, source.ErrUnsteady):
 		return a.awaitStillness()
 	case errors.As(err, new(untilChanged)):
+		// During an upload each file changes a page, and each look that this brings on is refused again. A new sign is not put off.
+		if a.raised == &a.pageAlarm {
+			a.pageAlarm.notBefore = time.Now().Add(a.pageAlarm.calm.next(a.Every/4, longestRefused*a.Every))
+		}
 	case errors.Is(err, errAway):
+		a.lookAt(time.Now().Add(a.Every))
+	case errors.Is(err, source.ErrChanged) && a.terms.Manifests.NamesRelease(): // the list of checksums is ahead of the upload
+		a.lookAt(time.Now().Add(max(a.Every/4, a.failing.next(a.Every/2, longestRefused*a.Every))))
 		a.lookAt(time.Now().Add(a.Every))
 	case errors.Is(err, source.ErrDenied), errors.Is(err, source.ErrNotFound):
 		a.source = nil // the credentials may have been renewed

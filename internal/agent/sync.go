@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/backoff"
+	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/node"
 	"mete/internal/protocol/step"
@@ -42,59 +43,124 @@ func (a *agent) awaitSeed(ctx context.Context, s *observation) bool {
 	}
 }
 
-// sync syncs and serves one version until ctx ends, whatever goes wrong.
+// begin starts on a release, in place of the last. That one is served for as long as the new one waits for its upload.
+func (a *agent) begin(ctx context.Context, s *observation) {
+	start := func() {
+		a.stopSync()
+		a.stopSync = background(ctx, func(ctx context.Context) { a.sync(ctx, s) })
+	}
+	a.stopHold()
+	if a.syncing = s; !s.bySealAlone() {
+		start()
+		return
+	}
+	a.stopHold = background(ctx, func(hold context.Context) {
+		if a.awaitUpload(hold, s); hold.Err() == nil {
+			start()
+		}
+	})
+}
+
+// end stops all that begin has started.
+func (a *agent) end() {
+	a.stopHold()
+	a.stopSync()
+}
+
+// sync fetches and serves one release until ctx ends, whatever goes wrong.
 func (a *agent) sync(ctx context.Context, s *observation) {
-	peer := s.peer
-	for wait := a.Every; ; wait *= 2 {
-		err := a.attempt(ctx, peer, s)
+	peer, r := s.peer, retries{wait: a.Every, least: firstEarlyRetry}
+	for {
+		t := &target{agent: a, release: s}
+		switch err := t.attempt(ctx, peer); {
+		case ctx.Err() != nil:
+		case errors.Is(err, errWithdrawn):
+			a.Log.Warn(err.Error())
+			a.awaitSeed(ctx, s)
+		case errors.Is(err, errMoved):
+			a.Log.Warn(err.Error())
+		default:
+			t.backOff(ctx, err, &r)
+			if fresh, _, err := a.Load(ctx); err == nil {
+				peer.Source = fresh.Source // the credentials may have been renewed
+			}
+		}
 		if ctx.Err() != nil {
 			return
 		}
 		peer.Began = time.Time{} // the next attempt may follow a done
-		if errors.Is(err, errWithdrawn) {
-			if a.Log.Warn(err.Error()); !a.awaitSeed(ctx, s) {
-				return
-			}
-			wait /= 2
-			continue
+	}
+}
+
+// retries paces the attempts at one release.
+type retries struct {
+	// wait is the pause after the next failure, unless the vault is seen to change. It doubles each time that it runs out.
+	wait time.Duration
+	// least is the shortest pause even then. It grows too, as mirrors that disagree seem to change without end.
+	least time.Duration
+}
+
+const firstEarlyRetry = 250 * time.Millisecond
+
+// backOff reports a failed attempt, and returns when the next is due.
+func (t *target) backOff(ctx context.Context, err error, r *retries) {
+	mismatch, dear := errors.AsType[node.MismatchError](err)
+	longest := max(longestRetry, t.Every)
+	if dear && t.release.bySealAlone() { // such a try stops at its first wrong piece, and no peer's bytes can spoil it
+		mismatch.Rest, dear, longest = 0, false, longestHold*t.Every
+	}
+	var urged chan struct{} // nil where a try is dear, or needs the others
+	if !dear && !errors.Is(err, step.ErrBadDisk) {
+		r.wait, urged = min(r.wait, longest), t.again
+	}
+	select {
+	case <-t.again: // from before the failure
+	default:
+	}
+	pause := r.wait
+	if mismatch.Rest > 0 {
+		r.wait, pause = together(time.Now(), t.Every, r.wait, mismatch.Rest)
+	}
+	if errors.Is(err, source.ErrChanged) {
+		t.Log.Info("the version changed in mid-sync; what is unchanged will be kept")
+		poke(t.stale)
+	} else {
+		t.Log.Error("the sync failed", "err", err, "retry_in", pause)
+	}
+	t.Report(event.Event{Event: event.Failed, Reason: err.Error()})
+
+	mended, least := make(chan struct{}, 1), r.least
+	defer background(ctx, func(ctx context.Context) {
+		if t.awaitVault(ctx, err) && backoff.Sleep(ctx, least) == nil {
+			poke(mended)
 		}
-		if errors.Is(err, errMoved) {
-			a.Log.Warn(err.Error())
-			wait /= 2
-			continue
-		}
-		mismatch, isMismatch := errors.AsType[node.MismatchError](err)
-		var urged chan struct{} // nil where a try is dear, or needs the others
-		if !isMismatch && !errors.Is(err, step.ErrBadDisk) {
-			wait, urged = min(wait, max(longestRetry, a.Every)), a.again
-		}
+	})()
+	for again := true; again; again = errors.Is(err, errAway) && errors.Is(t.versions.check(), errAway) {
 		select {
-		case <-a.again: // from before the failure
-		default:
-		}
-		pause := wait
-		if mismatch.Rest > 0 {
-			wait, pause = together(time.Now(), a.Every, wait, mismatch.Rest)
-		}
-		if errors.Is(err, source.ErrChanged) {
-			a.Log.Info("the version changed in mid-sync; what is unchanged will be kept")
-			poke(a.stale)
-		} else {
-			a.Log.Error("the sync failed", "err", err, "retry_in", pause)
-		}
-		a.Report(event.Event{Event: event.Failed, Reason: err.Error()})
-		for again := true; again; again = errors.Is(err, errAway) && errors.Is(a.versions.check(), errAway) {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(pause):
-			case <-urged:
-			}
-		}
-		if fresh, _, err := a.Load(ctx); err == nil {
-			peer.Source = fresh.Source // the credentials may have been renewed
+		case <-ctx.Done():
+			return
+		case <-mended:
+			r.least += r.least / 2
+			return
+		case <-time.After(pause):
+		case <-urged:
 		}
 	}
+	r.wait *= 2
+}
+
+// awaitVault is for a sealed job that may have failed because the vault was behind its seal.
+// It returns true once the vault seems to have caught up, or false if nothing would show that.
+func (t *target) awaitVault(ctx context.Context, failure error) bool {
+	if t.release.listing.Seal == nil || len(t.misfits) == 0 && !errors.Is(failure, source.ErrChanged) {
+		return false
+	}
+	if len(t.misfits) > 0 {
+		t.upload.AwaitChange(ctx, t.misfits)
+	}
+	waited := t.upload.AwaitFiles(ctx, runner.Lacking(t.versions.path(t.working)), func(dataset.File) {})
+	// Under a seal alone, a file that was missing may have come just now, or be outside the sample. A try that finds it missing costs no read.
+	return waited || len(t.misfits) > 0 || t.release.bySealAlone()
 }
 
 // together times the next try after a mismatch that the fleet did not see out. One that an agent makes alone fails, and so does
@@ -108,21 +174,26 @@ func together(now time.Time, every, wait, rest time.Duration) (longer, pause tim
 }
 
 // attempt syncs and serves a release. It returns only with an error, or when ctx has ended.
-func (a *agent) attempt(ctx context.Context, peer node.Config, s *observation) error {
-	if err := a.versions.rejoin(); err != nil {
+func (t *target) attempt(ctx context.Context, peer node.Config) error {
+	if err := t.versions.rejoin(); err != nil {
 		return err
 	}
-	a.versions.noteDisk()
-	peer.Linger, peer.FailedLinger, peer.Log = node.Forever, failedPatiences*peer.Patience, a.Log
+	t.versions.noteDisk()
+	peer.Linger, peer.FailedLinger, peer.Log = node.Forever, failedPatiences*peer.Patience, t.Log
+	s := t.release
+	if t.upload = t.uploadOf(s, peer.Source); s.bySealAlone() {
+		peer.FailedLinger = 0 // the least: a misfit is then most likely an upload, which the others need not hear of
+	}
 	peer.Report = func(e event.Event) {
-		if a.Report(e); e.Event == event.Mismatch {
-			poke(a.strangers)
+		if t.Report(e); e.Event == event.Mismatch {
+			poke(t.strangers)
+		} else if e.Event == event.Failed {
+			t.failed.Store(true)
 		}
 	}
-	r := runner.Runner{Peer: peer, Terms: a.versions.billed(s.terms), Listing: s.listing, Home: a.versions.locked(), Start: a.Start,
-		Target: &target{agent: a, release: s}}
+	r := runner.Runner{Peer: peer, Terms: t.versions.billed(s.terms), Listing: s.listing, Home: t.versions.locked(), Start: t.Start, Target: t}
 	err := r.Run(ctx)
-	if away := a.versions.check(); err != nil && errors.Is(away, errAway) { // which is then the cause
+	if away := t.versions.check(); err != nil && errors.Is(away, errAway) { // which is then the cause
 		return away
 	}
 	return err

@@ -58,7 +58,7 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 
 	host, err := mesh.NewHost(peer.Network)
 	must(err)
-	a := &agent{host: host, notifier: newNotifier(host), stopSync: func() {}, members: &members{read: func() (*fleet.Roster, error) { return peer.Roster, nil }}}
+	a := &agent{host: host, notifier: newNotifier(host), stopHold: func() {}, stopSync: func() {}, members: &members{read: func() (*fleet.Roster, error) { return peer.Roster, nil }}}
 	a.Config = Config{Dir: filepath.Join(dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler), Report: func(event.Event) {}, Start: start,
 		Load: func(context.Context) (node.Config, resolve.Terms, error) {
 			return peer, resolve.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
@@ -66,7 +66,7 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 	a.versions, err = openVersions(a.Dir)
 	must(err)
 	t.Cleanup(func() {
-		a.stopSync()
+		a.end()
 		a.notifier.close()
 		host.Close()
 		a.versions.close()
@@ -103,7 +103,7 @@ func TestNothingIsWrittenWhereAFolderHasJustGoneAway(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := a.attempt(t.Context(), s.peer, s); !errors.Is(err, errAway) {
+	if err := (&target{agent: a, release: s}).attempt(t.Context(), s.peer); !errors.Is(err, errAway) {
 		t.Fatalf("the sync ended with %v", err)
 	}
 	if !gone(a.Dir) {

@@ -10,12 +10,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/node"
@@ -38,6 +40,10 @@ type target struct {
 	release *observation
 	// disowned is a version whose record is lost. Its folder is left alone.
 	disowned version
+
+	upload  runner.Upload
+	failed  atomic.Bool    // the node has just reported that its job cannot succeed
+	misfits []dataset.File // the files that failed the seal, as the vault described them then
 
 	placed
 }
@@ -130,6 +136,9 @@ func (t *target) Commit(ctx context.Context, digest string) error {
 }
 
 func (t *target) Check(ctx context.Context) (time.Duration, error) {
+	if t.failed.Swap(false) && t.release.listing.Seal != nil { // at once, as the vault may be mended while the node lingers
+		t.misfits = t.upload.Misfits(ctx, t.versions.path(t.working))
+	}
 	if t.shown != (version{}) {
 		return min(t.Every, checkWhileServing), t.checkServed(ctx)
 	}
@@ -203,7 +212,7 @@ func (t *target) Recover(ctx context.Context, f runner.Failure) bool {
 		t.disowned = t.working
 		return true
 	}
-	if store.Full(f.Err) && f.Stage >= runner.Inheriting {
+	if disk.Full(f.Err) && f.Stage >= runner.Inheriting {
 		t.prune(ctx, t.working, f.Stage > runner.Inheriting, t.policy) // --keep may have been lowered
 	}
 	return false

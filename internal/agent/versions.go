@@ -14,6 +14,7 @@ import (
 	"strconv"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/store"
 )
@@ -104,7 +105,7 @@ func openVersions(dir string) (*versions, error) {
 // The lock of 'get' lies beside its output, where an agent may have no leave to write. So each takes its own, and then tries the other's.
 
 func errInUse(path string) error {
-	return fmt.Errorf("%s is %w; stop that one, or choose another output", path, store.ErrLocked)
+	return fmt.Errorf("%s is %w; stop that one, or choose another output", path, disk.ErrLocked)
 }
 
 // Spare refuses an output that is a running agent's folder or link, or any agent's version.
@@ -194,12 +195,12 @@ func (s *versions) setCurrent(v version) error {
 	}
 	dir := filepath.Dir(s.pin.Name) // where v was made, though a link may have been turned this moment
 	link, next := filepath.Join(dir, Current), filepath.Join(dir, nextLink)
-	_ = store.OS.Remove(next) // a kill may have left one
-	if err := store.OS.Symlink(filepath.Join(versionsDir, v.String()), next); err != nil {
+	_ = disk.OS.Remove(next) // a kill may have left one
+	if err := disk.OS.Symlink(filepath.Join(versionsDir, v.String()), next); err != nil {
 		return err
 	}
-	if err := store.OS.Rename(next, link); err != nil {
+	if err := disk.OS.Rename(next, link); err != nil {
 		return err
 	}
-	return store.OS.SyncDir(dir)
+	return disk.OS.SyncDir(dir)
 }

@@ -9,6 +9,7 @@ import (
 
 	"mete/internal/backoff"
 	"mete/internal/nudge"
+	"mete/internal/source"
 	"mete/internal/watch"
 )
 
@@ -34,6 +35,8 @@ func (s *streak) next(least, most time.Duration) time.Duration {
 type schedule struct {
 	// due is zero while nothing is known to have changed.
 	due time.Time
+	// looked is when the last look began.
+	looked time.Time
 
 	unsettled, failing streak
 
@@ -53,7 +56,9 @@ type schedule struct {
 	joinAfter time.Time
 }
 
-func (s *schedule) beginLook() { s.due, s.joined, s.joining = time.Time{}, s.joining, false }
+func (s *schedule) beginLook() {
+	s.due, s.looked, s.joined, s.joining = time.Time{}, time.Now(), s.joining, false
+}
 
 // An alarm brings on a look. Each false one puts the next off for longer,
 // as there would be no end to them behind mirrors that disagree.
@@ -71,6 +76,10 @@ func (a *agent) raise(by *alarm) {
 func (a *agent) rest(ctx context.Context) {
 	// All peers load their files on the same second, so that they move to a new roster together.
 	nextLoad := func() <-chan time.Time { return time.After(time.Until(time.Now().Truncate(a.Every).Add(a.Every))) }
+	var localSeal <-chan time.Time
+	if m := a.terms.Manifests; m.HasSeal() && m.Local() {
+		localSeal = time.Tick(checkLocalSeal)
+	}
 	for load := nextLoad(); ; {
 		var look, check <-chan time.Time
 		if !a.due.IsZero() {
@@ -102,6 +111,10 @@ func (a *agent) rest(ctx context.Context) {
 			}
 		case <-check:
 			a.noticed(ctx, func() (bool, error) { return a.watcher.Check(ctx, time.Now()) })
+		case <-localSeal:
+			a.noticed(ctx, func() (bool, error) {
+				return a.watcher.CheckPage(ctx, slices.IndexFunc(a.watcher.Signs(), isManifestSign))
+			})
 		case <-a.strangers:
 			if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckSigns(ctx) }) {
 				poke(seal.strangers)
@@ -158,10 +171,15 @@ func (a *agent) noticed(ctx context.Context, check func() (bool, error)) bool {
 	a.watcher.Pause()
 	a.setWatcher(a.watcher)
 	a.tell(ctx, 0)
-	if slices.Equal(signs, a.watcher.Signs()) {
+	// New checksums do not show that an upload is over, and may still be being written. So they bring on one look in Every at most.
+	sameOrChecksums := func(was, is source.Page) bool { return was == is || isManifestSign(is) && !a.terms.Manifests.HasSeal() }
+	switch {
+	case slices.Equal(signs, a.watcher.Signs()):
 		a.raise(&a.pageAlarm)
-	} else {
+	case !slices.EqualFunc(signs, a.watcher.Signs(), sameOrChecksums):
 		a.raise(&a.signAlarm)
+	default:
+		a.lookBy(a.looked.Add(a.Every))
 	}
 	return true
 }
@@ -197,7 +215,9 @@ func (a *agent) heed(ctx context.Context, h hint) {
 		a.ordered = ordered
 		if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {
 			a.ordered = false
-			a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
+			if !isManifestSign(a.watcher.Pages()[h.page]) || !a.terms.Manifests.Local() { // a file may reach that peer first, and its check is free
+				a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
+			}
 		}
 	}
 }

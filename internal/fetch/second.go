@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/node"
@@ -98,7 +99,7 @@ func (f *Fetch) dropSecondCopy() {
 
 func (f *Fetch) noteServed(second string) error {
 	past, err := depot.ReadPast(second)
-	if store.Missing(err) {
+	if disk.Missing(err) {
 		return nil
 	} else if err != nil {
 		return err

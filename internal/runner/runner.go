@@ -6,6 +6,7 @@
 //	runner.go  the tries
 //	target.go  what each command does in its own way
 //	watch.go   notices a new seal or new data while a job runs
+//	upload.go  waits until the vault serves what a seal names
 //
 // The package has no state of its own, so a process may have any number of Runners.
 package runner

@@ -132,6 +132,7 @@ func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool
 		sum, err := r.Peer.Source.Peek(ctx, page)
 		return err == nil && sum != page.Sum || errors.Is(err, source.ErrNotFound)
 	}
+	var manifest dataset.Hash // as of the last look here. So the first round looks, if there is one.
 	for gap, since := leastGap, time.Now(); backoff.Sleep(ctx, gap) == nil; {
 		if !waiting() {
 			since = time.Now()
@@ -141,14 +142,15 @@ func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool
 			continue
 		}
 		gap = backoff.Doubled(gap, longestGap, 1)
-		if !slices.ContainsFunc(pages, func(page source.Page) bool { return waiting() && differs(page) }) {
+		probed, err := resolve.Probe(ctx, r.Terms)
+		if (err != nil || probed == manifest) && !slices.ContainsFunc(pages, func(page source.Page) bool { return waiting() && differs(page) }) {
 			continue
 		}
 		// A page may differ where the data does not, as between mirrors. Only a listing tells.
 		switch l, err := r.Look(ctx); {
 		case ctx.Err() != nil || !waiting():
 		case l.Data == r.Listing.Data:
-			pages = l.Pages
+			pages, manifest = l.Pages, probed
 		case l.Data != dataset.Hash{} || errors.Is(err, source.ErrNotFound):
 			return fmt.Errorf("%w while this peer waited; run again to sync the new version", source.ErrChanged)
 		}

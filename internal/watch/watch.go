@@ -1,7 +1,7 @@
 // Package watch notices that a vault has changed, for a few requests a minute.
 //
 // It keeps the pages of the last listing, and checks one at a time. The signs, which are
-// the marker and the seal, come first and are checked often. Each agent starts at a place
+// the marker, any manifest and the seal, come first and are checked often. Each agent starts at a place
 // and a moment of its own, so a fleet covers the tree far sooner than any one of them.
 package watch
 
@@ -15,9 +15,14 @@ import (
 	"mete/internal/source"
 )
 
+// A Peeker returns the Sum that a page has now, as a source.Source does.
+type Peeker interface {
+	Peek(ctx context.Context, p source.Page) (dataset.Hash, error)
+}
+
 // A Watcher is for one goroutine.
 type Watcher struct {
-	source source.Source
+	source Peeker
 	pace   Pace
 	pages  []source.Page // the signs, then the listing's; never written in place
 	signs  int
@@ -34,30 +39,30 @@ type round struct {
 	due       time.Time
 }
 
-// AskSigns asks for the marker, if there is a name for one, and the seal.
-func AskSigns(ctx context.Context, src source.Source, marker string) (signs []source.Page, err error) {
-	if marker != "" {
-		signs = append(signs, source.Page{Kind: source.MarkerPage, Name: marker})
-	}
-	signs = append(signs, source.Page{Kind: source.SealPage})
-	for i, p := range signs {
-		if signs[i].Sum, err = inTurn(ctx, i, func() (dataset.Hash, error) { return src.Peek(ctx, p) }); err != nil {
-			return nil, err
+// AskSigns returns the signs with the Sums that they have now. If it fails, it returns those that it has got.
+func AskSigns(ctx context.Context, src Peeker, pages []source.Page) (signs []source.Page, err error) {
+	for i, p := range pages {
+		if p.Sum, err = inTurn(ctx, i, source.Insist, func() (dataset.Hash, error) { return src.Peek(ctx, p) }); err != nil {
+			return signs, err
 		}
+		signs = append(signs, p)
 	}
 	return signs, nil
 }
 
-// inTurn asks for the nth sign. A vault that throttles would never answer for one that came right after another.
-func inTurn[T any](ctx context.Context, n int, ask func() (T, error)) (T, error) {
+// Unanswered is the Sum of a sign that the vault keeps failing to answer for. Further failures are no news.
+var Unanswered = dataset.Hash{0: 2}
+
+// inTurn asks for the nth sign. A vault that throttles would never answer for one that came right after another, so that is repeated.
+func inTurn[T any](ctx context.Context, n int, repeat func(context.Context, func() (T, error)) (T, error), ask func() (T, error)) (T, error) {
 	if n == 0 {
 		return ask()
 	}
-	return source.FollowUp(ctx, ask)
+	return repeat(ctx, ask)
 }
 
 // New watches some signs, and the pages of a listing, which may be none.
-func New(src source.Source, pace Pace, signs, pages []source.Page, now time.Time) *Watcher {
+func New(src Peeker, pace Pace, signs, pages []source.Page, now time.Time) *Watcher {
 	w := &Watcher{source: src, pace: pace, pages: slices.Concat(signs, pages), signs: len(signs), signsDue: now.Add(rand.N(pace.Signs()))}
 	from := len(signs)
 	lists, files := Rounds(pages)
@@ -86,7 +91,7 @@ func (w *Watcher) advance(r *round) {
 // Pages returns the signs and the pages as they were last seen. The caller may keep them.
 func (w *Watcher) Pages() []source.Page { return w.pages }
 
-// Signs returns those of Pages that are the marker's and the seal's. They come first.
+// Signs returns those of Pages that are signs. They come first.
 func (w *Watcher) Signs() []source.Page { return w.pages[:w.signs] }
 
 // Pause ends the rounds, for a listing that is known to be out of date. The signs go on.
@@ -120,10 +125,10 @@ func (w *Watcher) Check(ctx context.Context, now time.Time) (changed bool, err e
 	return false, nil
 }
 
-// CheckSigns reports whether the marker or the seal has changed.
+// CheckSigns reports whether a sign has changed.
 func (w *Watcher) CheckSigns(ctx context.Context) (changed bool, err error) {
 	for page := 0; page < w.signs && !changed && err == nil; page++ {
-		changed, err = inTurn(ctx, page, func() (bool, error) { return w.CheckPage(ctx, page) })
+		changed, err = inTurn(ctx, page, source.FollowUp, func() (bool, error) { return w.CheckPage(ctx, page) })
 	}
 	return changed, err
 }
@@ -138,6 +143,8 @@ func (w *Watcher) CheckPage(ctx context.Context, page int) (changed bool, err er
 		sum, err = dataset.Hash{}, nil
 	} else if source.Fatal(err) {
 		sum, err = refused, nil
+	} else if err != nil && w.pages[page].Sum == Unanswered {
+		return false, nil
 	}
 	if err != nil || sum == w.pages[page].Sum {
 		return false, err
