@@ -165,17 +165,24 @@ func (a *agent) judge(s *observation) error {
 // checkSums catches checksums that were not renewed with the data, where the
 // sizes give that away. For the fleet to find out would cost a quorum's reads.
 func (a *agent) checkSums(files []dataset.File) error {
-	current, _, _, err := depot.Stored(a.versions.path(a.versions.current()))
-	if err != nil {
-		return nil
-	}
 	sizes := map[dataset.Checksum]int64{}
-	for _, f := range current.Files {
+	for _, f := range a.lastFinished() {
 		sizes[f.Checksum] = f.Size
 	}
 	for _, f := range files {
 		if size, ok := sizes[f.Checksum]; ok && f.Checksum.Trusted() && size != f.Size {
 			return fmt.Errorf("%q has a new size but an old checksum; renew --checksums", f.Name)
+		}
+	}
+	return nil
+}
+
+// lastFinished returns the files of the newest job that was done, if any. That may be a standby's.
+func (a *agent) lastFinished() []dataset.File {
+	all, _ := a.versions.list()
+	for _, v := range all {
+		if j, _, published, err := depot.Stored(a.versions.path(v)); err == nil && published {
+			return j.Files
 		}
 	}
 	return nil

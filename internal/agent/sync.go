@@ -106,8 +106,8 @@ const firstEarlyRetry = 250 * time.Millisecond
 func (t *target) backOff(ctx context.Context, err error, r *retries) {
 	mismatch, dear := errors.AsType[node.MismatchError](err)
 	longest := max(longestRetry, t.Every)
-	if dear && t.release.bySealAlone() { // such a try stops at its first wrong piece, and no peer's bytes can spoil it
-		mismatch.Rest, dear, longest = 0, false, longestHold*t.Every
+	if errors.As(err, new(misfitError)) { // such a try costs only a few pieces, and a cache may hide the change
+		longest = longestHold * t.Every
 	}
 	var urged chan struct{} // nil where a try is dear, or needs the others
 	if !dear && !errors.Is(err, step.ErrBadDisk) {
@@ -152,15 +152,15 @@ func (t *target) backOff(ctx context.Context, err error, r *retries) {
 // awaitVault is for a sealed job that may have failed because the vault was behind its seal.
 // It returns true once the vault seems to have caught up, or false if nothing would show that.
 func (t *target) awaitVault(ctx context.Context, failure error) bool {
-	if t.release.listing.Seal == nil || len(t.misfits) == 0 && !errors.Is(failure, source.ErrChanged) {
+	if t.release.listing.Seal == nil || t.misfit == nil && !errors.Is(failure, source.ErrChanged) {
 		return false
 	}
-	if len(t.misfits) > 0 {
-		t.upload.AwaitChange(ctx, t.misfits)
+	if t.misfit != nil {
+		t.upload.AwaitChange(ctx, t.misfit, t.Settle)
 	}
 	waited := t.upload.AwaitFiles(ctx, runner.Lacking(t.versions.path(t.working)), func(dataset.File) {})
 	// Under a seal alone, a file that was missing may have come just now, or be outside the sample. A try that finds it missing costs no read.
-	return waited || len(t.misfits) > 0 || t.release.bySealAlone()
+	return waited || t.misfit != nil || t.release.bySealAlone()
 }
 
 // together times the next try after a mismatch that the fleet did not see out. One that an agent makes alone fails, and so does
@@ -173,6 +173,11 @@ func together(now time.Time, every, wait, rest time.Duration) (longer, pause tim
 	return longer, now.Add(rest).Truncate(longer).Add(longer).Sub(now).Round(time.Millisecond)
 }
 
+// A misfitError ends a try under a seal alone that has read a wrong piece twice. The upload is then most likely under way.
+type misfitError string
+
+func (e misfitError) Error() string { return string(e) }
+
 // attempt syncs and serves a release. It returns only with an error, or when ctx has ended.
 func (t *target) attempt(ctx context.Context, peer node.Config) error {
 	if err := t.versions.rejoin(); err != nil {
@@ -181,10 +186,14 @@ func (t *target) attempt(ctx context.Context, peer node.Config) error {
 	t.versions.noteDisk()
 	peer.Linger, peer.FailedLinger, peer.Log = node.Forever, failedPatiences*peer.Patience, t.Log
 	s := t.release
-	if t.upload = t.uploadOf(s, peer.Source); s.bySealAlone() {
-		peer.FailedLinger = 0 // the least: a misfit is then most likely an upload, which the others need not hear of
-	}
+	t.upload = t.uploadOf(s, peer.Source)
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	peer.Report = func(e event.Event) {
+		if e.Event == event.Failed && s.bySealAlone() { // a node that lingered would go on to read all the other stale pieces, twice each
+			stop(misfitError(e.Reason))
+			return
+		}
 		if t.Report(e); e.Event == event.Mismatch {
 			poke(t.strangers)
 		} else if e.Event == event.Failed {
@@ -192,7 +201,10 @@ func (t *target) attempt(ctx context.Context, peer node.Config) error {
 		}
 	}
 	r := runner.Runner{Peer: peer, Terms: t.versions.billed(s.terms), Listing: s.listing, Home: t.versions.locked(), Start: t.Start, Target: t}
-	err := r.Run(ctx)
+	err := r.Run(running)
+	if misfit, ok := context.Cause(running).(misfitError); ok {
+		err, t.misfit = misfit, t.upload.Snapshot(ctx, t.versions.path(t.working))
+	}
 	if away := t.versions.check(); err != nil && errors.Is(away, errAway) { // which is then the cause
 		return away
 	}

@@ -41,9 +41,9 @@ type target struct {
 	// disowned is a version whose record is lost. Its folder is left alone.
 	disowned version
 
-	upload  runner.Upload
-	failed  atomic.Bool    // the node has just reported that its job cannot succeed
-	misfits []dataset.File // the files that failed the seal, as the vault described them then
+	upload runner.Upload
+	failed atomic.Bool      // the node has just reported that its job cannot succeed
+	misfit *runner.Snapshot // nil unless it has failed on bytes that are not the seal's
 
 	placed
 }
@@ -137,7 +137,7 @@ func (t *target) Commit(ctx context.Context, digest string) error {
 
 func (t *target) Check(ctx context.Context) (time.Duration, error) {
 	if t.failed.Swap(false) && t.release.listing.Seal != nil { // at once, as the vault may be mended while the node lingers
-		t.misfits = t.upload.Misfits(ctx, t.versions.path(t.working))
+		t.misfit = t.upload.Snapshot(ctx, t.versions.path(t.working))
 	}
 	if t.shown != (version{}) {
 		return min(t.Every, checkWhileServing), t.checkServed(ctx)

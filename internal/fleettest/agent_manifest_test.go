@@ -15,7 +15,11 @@ import (
 
 // These tests are of agents whose release is named by a manifest. All run at the default --every and --settle.
 
-const releaseFiles = 12
+const (
+	releaseFiles = 12
+	// releaseRate is in chunks a second for each reader. With none, a whole share would be read before the virtual clock moved.
+	releaseRate = 20
+)
 
 // A publisher makes releases in a folder of its own, seals them there, and uploads them file by file.
 type publisher struct {
@@ -31,6 +35,7 @@ type publisher struct {
 
 func newPublisher(f *Fleet, listable bool) *publisher {
 	p := &publisher{Fleet: f, stage: filepath.Join(f.Dir, "stage"), seal: filepath.Join(f.Dir, "release.seal")}
+	f.Vault.Config.Rate = releaseRate
 	serve := func(w http.ResponseWriter, r *http.Request, data []byte) {
 		w.Header().Set("ETag", fmt.Sprintf(`"v%.6x"`, sha256.Sum256(data)))
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
@@ -95,10 +100,12 @@ func (p *publisher) expectShown(want string) {
 	}
 }
 
-// expectTaken requires all to show the latest release in time, and the fleet to have read at most so many copies of it.
+// expectTaken requires all to show the latest release in time, beyond what its reads take,
+// and the fleet to have read at most so many copies of it.
 func (p *publisher) expectTaken(within time.Duration, copies float64) {
 	p.Helper()
 	began := time.Now()
+	within += time.Duration(p.chunks/len(p.Peers)) * time.Second / releaseRate
 	p.Peers.AwaitCurrent(p.sums[:len(p.sums)-1]...)
 	took, read := time.Since(began), float64(p.Vault.TakeBill().Total)/float64(p.chunks)
 	if p.Logf("release %d took %v, and %.2f copies", len(p.sums), took, read); took > within || read > copies {
@@ -164,7 +171,7 @@ func TestAgentsWaitOutAStaleCache(t *testing.T) {
 				time.Sleep(5 * time.Minute)
 				p.expectShown(p.sums[0])
 				p.cached.Store(nil)
-				p.expectTaken(20*time.Second, 1.5)
+				p.expectTaken(map[int]time.Duration{41: 20 * time.Second, 40: 50 * time.Second}[chunks], 1.5) // the latter waits for --settle
 			})
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/protocol/verify"
 	"mete/internal/resolve"
 	"mete/internal/source"
@@ -30,8 +31,7 @@ const smallSample, largeSample = 8, 256
 // AwaitFiles returns when the vault serves a sample of the files, or ctx ends. It calls waiting
 // for each that it waits for, and reports whether there was any. It reorders files.
 func (u Upload) AwaitFiles(ctx context.Context, files []dataset.File, waiting func(dataset.File)) (waited bool) {
-	rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
-	for i, f := range files[:min(len(files), largeSample)] {
+	for i, f := range sample(files, largeSample) {
 		if i == smallSample && !waited || ctx.Err() != nil {
 			break
 		}
@@ -58,34 +58,65 @@ func (u Upload) serves(ctx context.Context, f dataset.File) (bool, error) {
 	return now.Size == f.Size && now.Version == f.Version, err
 }
 
-// AwaitChange returns when the vault no longer describes one of the files as Misfits did, or ctx ends.
-func (u Upload) AwaitChange(ctx context.Context, misfits []dataset.File) {
-	for i := 0; backoff.Sleep(ctx, u.Gap) == nil; i++ {
-		was := misfits[i%len(misfits)]
-		if now, err := u.Source.Stat(ctx, was.Name); err == nil && now.Version != was.Version {
-			return
-		}
-	}
+// A Snapshot is how the vault described some files just after a job had found bytes there, of the right size, that fail the seal.
+type Snapshot struct {
+	misfit dataset.File   // the file at fault
+	others []dataset.File // a sample of those that the job lacks too. Only a read could tell which are stale.
 }
 
-// Misfits is for a job at out that has just found bytes of the right size which fail the seal.
-// It returns the files at fault, as the vault describes them now.
-func (u Upload) Misfits(ctx context.Context, out string) (files []dataset.File) {
+const snapshotSample = 32
+
+// Snapshot is for a job at out that has just failed. It returns nil if that was not for such bytes.
+func (u Upload) Snapshot(ctx context.Context, out string) *Snapshot {
 	past, lacks := readProgress(out)
 	if lacks == nil {
 		return nil
 	}
 	_, records := depot.Left(past.Job, past.Records)
-	asked := map[int]bool{}
-	for _, piece := range slices.Backward(verify.Testify(past.Job, records).Misfits) {
-		if n := past.Job.Layout.Piece(piece).File; lacks[piece] && !asked[n] && len(asked) < smallSample {
-			asked[n] = true
-			if f, err := u.Source.Stat(ctx, past.Job.Files[n].Name); err == nil {
-				files = append(files, f)
-			}
+	misfits := slices.DeleteFunc(verify.Testify(past.Job, records).Misfits, func(piece int) bool { return !lacks[piece] })
+	if len(misfits) == 0 {
+		return nil
+	}
+	stat := func(name string) (dataset.File, error) {
+		return source.FollowUp(ctx, func() (dataset.File, error) { return u.Source.Stat(ctx, name) })
+	}
+	misfit, err := stat(past.Job.Files[past.Job.Layout.Piece(misfits[len(misfits)-1]).File].Name)
+	if err != nil {
+		return nil
+	}
+	s, others := &Snapshot{misfit: misfit}, lackingFiles(past.Job, lacks)
+	for _, f := range sample(others, snapshotSample) {
+		if now, err := stat(f.Name); err == nil {
+			s.others = append(s.others, now)
 		}
 	}
-	return files
+	return s
+}
+
+// AwaitChange returns when the vault seems to have moved on from a snapshot, or ctx ends. The file at fault must have
+// changed. So must all the others, unless none of them has for the time of settle, since each try at a stale file is paid for.
+func (u Upload) AwaitChange(ctx context.Context, s *Snapshot, settle time.Duration) {
+	changed := func(was dataset.File) bool {
+		now, err := u.Source.Stat(ctx, was.Name)
+		return err == nil && now.Version != was.Version
+	}
+	for backoff.Sleep(ctx, u.Gap) == nil && !changed(s.misfit) {
+	}
+	for left, last := slices.Clone(s.others), time.Now(); ; {
+		before := len(left)
+		if left = slices.DeleteFunc(left, changed); len(left) < before {
+			last = time.Now()
+		}
+		if len(left) == 0 || time.Since(last) >= settle || backoff.Sleep(ctx, settle/4) != nil {
+			return
+		}
+	}
+}
+
+// sample reorders files, and returns up to so many of them.
+func sample(files []dataset.File, most int) []dataset.File {
+	rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+	return files[:min(len(files), most)]
 }
 
 // Lacking returns the files of which the job at out has yet to save some piece.
@@ -94,8 +125,12 @@ func Lacking(out string) (files []dataset.File) {
 	if lacks == nil {
 		return nil
 	}
-	for n, f := range past.Job.Files {
-		if first, end := past.Job.Layout.FilePieces(n); !f.Seal && slices.Contains(lacks[first:end], true) {
+	return lackingFiles(past.Job, lacks)
+}
+
+func lackingFiles(j *job.Job, lacks []bool) (files []dataset.File) {
+	for n, f := range j.Files {
+		if first, end := j.Layout.FilePieces(n); !f.Seal && slices.Contains(lacks[first:end], true) {
 			files = append(files, f)
 		}
 	}
