@@ -47,8 +47,8 @@ func (w withManifest) Peek(ctx context.Context, p source.Page) (dataset.Hash, er
 
 // signPages returns the signs that are to be watched. The marker, if any, is first.
 func (a *agent) signPages() (signs []source.Page) {
-	if a.Marker != "" {
-		signs = append(signs, source.Page{Kind: source.MarkerPage, Name: a.Marker})
+	if a.terms.Marker != "" {
+		signs = append(signs, source.Page{Kind: source.MarkerPage, Name: a.terms.Marker})
 	}
 	if a.terms.HasManifest() {
 		signs = append(signs, manifestSign)

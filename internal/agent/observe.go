@@ -84,16 +84,16 @@ func (a *agent) list(ctx context.Context, s *observation) error {
 	}
 	watched := withManifest{a.source, a.terms}
 	a.setWatcher(watch.New(watched, a.pace(), signs, nil, time.Now()))
-	if a.Marker != "" {
+	if a.terms.Marker != "" {
 		s.marker = signs[0].Sum
 		if a.firstMarker = cmp.Or(a.firstMarker, new(s.marker)); s.marker == (dataset.Hash{}) { // which spares the listing
-			return untilChanged{fmt.Errorf("the tree lacks its marker %q, %w", a.Marker, resolve.ErrNoMarker)}
+			return untilChanged{fmt.Errorf("the tree lacks its marker %q, %w", a.terms.Marker, resolve.ErrNoMarker)}
 		}
 	}
 	waiting := source.WithOnRetry(ctx, func(err error, _ time.Duration) { a.checked(err) })
 	l, refusal := resolve.Look(waiting, impatient{a.source}, a.versions.billed(a.terms), a.versions.locked(), a.Log)
 	// A marker that is not listed has only its sign, which has just been seen, and so may not change when the refusal passes.
-	if errors.Is(refusal, resolve.ErrNoMarker) && !l.Manifest && !strings.Contains("/"+a.Marker, "/.") {
+	if errors.Is(refusal, resolve.ErrNoMarker) && !l.Manifest && !strings.Contains("/"+a.terms.Marker, "/.") {
 		refusal = untilChanged{refusal}
 	} else if refusal != nil {
 		return refusal

@@ -66,7 +66,7 @@ func (a *agent) step(ctx context.Context) error {
 		err = fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) for it", a.SealWait)
 	case time.Since(s.since) < source.CacheLife && a.doubtsMarker(s):
 		a.lookAt(s.since.Add(source.CacheLife))
-		err = fmt.Errorf("the marker %q is not listed, and a cache may still show one that has been removed; waiting %v, or for a new one", a.Marker, source.CacheLife)
+		err = fmt.Errorf("the marker %q is not listed, and a cache may still show one that has been removed; waiting %v, or for a new one", a.terms.Marker, source.CacheLife)
 	case again && time.Since(s.since) >= a.Settle, a.isWhole(s):
 		a.tell(ctx, nudge.Started)
 		a.begin(ctx, s)
@@ -89,7 +89,7 @@ func (a *agent) isWhole(s *observation) bool {
 	case a.ordered, s.bySealAlone(), s.sameVault(a.syncing):
 		return true
 	case a.syncing == nil:
-		return s.listing.Seal != nil || a.Marker != "" || a.versions.latest().data == dataTag(s.listing.Files)
+		return s.listing.Seal != nil || a.terms.Marker != "" || a.versions.latest().data == dataTag(s.listing.Files)
 	}
 	return s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile || s.marker != a.syncing.marker
 }

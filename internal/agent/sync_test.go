@@ -77,7 +77,12 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 // The publisher has removed the marker and paused in mid-upload. A cache goes on showing it.
 func TestAHiddenMarkerThatACacheKeepsForLongDoesNotEndAnUpload(t *testing.T) {
 	a := loneAgent(t, func(node.Config) (*node.Node, func(), error) { return nil, nil, errors.New("no node is needed") })
-	a.Marker = ".done"
+	load := a.Load
+	a.Load = func(ctx context.Context) (node.Config, resolve.Terms, error) {
+		peer, terms, err := load(ctx)
+		terms.Marker = ".done"
+		return peer, terms, err
+	}
 	if err := a.step(t.Context()); a.seen == nil || a.syncing != nil {
 		t.Fatalf("it does not wait for the cache: %v", err)
 	}

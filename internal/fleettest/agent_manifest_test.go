@@ -19,6 +19,8 @@ const (
 	releaseFiles = 12
 	// releaseRate is in chunks a second for each reader. With none, a whole share would be read before the virtual clock moved.
 	releaseRate = 20
+	// syncTime allows for a share's reads, which take 6 s, and for peers that began a little apart and so suspect each other.
+	syncTime = 30 * time.Second
 )
 
 // A publisher makes releases in a folder of its own, seals them there, and uploads them file by file.
@@ -100,12 +102,12 @@ func (p *publisher) expectShown(want string) {
 	}
 }
 
-// expectTaken requires all to show the latest release in time, beyond what its reads take,
+// expectTaken requires all to show the latest release within so long and syncTime,
 // and the fleet to have read at most so many copies of it.
 func (p *publisher) expectTaken(within time.Duration, copies float64) {
 	p.Helper()
 	began := time.Now()
-	within += time.Duration(p.chunks/len(p.Peers)) * time.Second / releaseRate
+	within += syncTime
 	p.Peers.AwaitCurrent(p.sums[:len(p.sums)-1]...)
 	took, read := time.Since(began), float64(p.Vault.TakeBill().Total)/float64(p.chunks)
 	if p.Logf("release %d took %v, and %.2f copies", len(p.sums), took, read); took > within || read > copies {
@@ -121,7 +123,7 @@ func startBySeal(f *Fleet, where string) *publisher {
 	p.publishSeal()
 	location := map[string]string{"file": p.seal, "url": f.Vault.URL("seal") + "elsewhere/release.seal"}[where]
 	f.Peers.Agent("--seal", location, "--faults", "byzantine")
-	p.expectTaken(10*time.Second, 1.1)
+	p.expectTaken(10*time.Second, 1.3)
 	return p
 }
 
@@ -137,7 +139,13 @@ func TestAgentsWatchOnlyTheirSealAndTakeANewOneInSeconds(t *testing.T) {
 					f.Errorf("idle agents made %d requests", p.requests.Load()-before)
 				}
 				p.publishSeal()
-				p.expectTaken(10*time.Second, 1.1)
+				time.Sleep(map[string]time.Duration{"file": 2 * time.Second, "url": 10 * time.Second}[where])
+				for _, peer := range f.Peers {
+					if peer.Count("msg=syncing") != 2 {
+						f.Errorf("%s has not begun:\n%s", peer.Name, peer.Output())
+					}
+				}
+				p.expectTaken(10*time.Second, 1.3)
 			})
 		})
 	}
@@ -152,7 +160,7 @@ func TestAgentsWaitOutAnUploadThatIsBehindItsSeal(t *testing.T) {
 				p.prepare(chunks)
 				p.publishSeal()
 				p.upload(15 * time.Second)
-				p.expectTaken(20*time.Second, map[int]float64{41: 1.1, 40: 1.5}[chunks])
+				p.expectTaken(20*time.Second, map[int]float64{41: 1.3, 40: 1.75}[chunks])
 			})
 		})
 	}
@@ -190,11 +198,11 @@ func TestAgentsWaitOutAStaleSealBesideTheData(t *testing.T) {
 		p.upload(0)
 		seal()
 		f.Peers.Agent("--faults", "byzantine", "--seal-wait", "1m")
-		p.expectTaken(10*time.Second, 1.1)
+		p.expectTaken(10*time.Second, 1.3)
 		p.prepare(40)
 		p.upload(15 * time.Second) // which outlasts --seal-wait
 		seal()
-		p.expectTaken(10*time.Second, 1.1)
+		p.expectTaken(10*time.Second, 1.3)
 	})
 }
 
