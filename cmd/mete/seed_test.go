@@ -226,7 +226,9 @@ func TestANewRosterOrReleaseLeavesACopyWhereItIs(t *testing.T) {
 		t.Run(rule, func(t *testing.T) {
 			s, faults := newShop(t), "--faults=crash"
 			if rule == "seal" {
-				s.seal()
+				published, err := os.ReadFile("testdata/0790001/shop.seal") // which the copy was made under
+				check(t, err)
+				s.set(".mete.seal", published)
 				faults = "--faults=byzantine"
 			}
 			recorded, err := filepath.Abs("testdata/0790001/get-" + rule + "-finished.tgz")
