@@ -11,7 +11,7 @@ import (
 // It is empty unless each of them was on the roster of a job that synced that copy.
 func ShareableFiles(out string, j *job.Job) map[string]int64 {
 	old := publishedJob(out)
-	if old == nil {
+	if old == nil || len(j.Keys) == 0 {
 		return nil
 	}
 	entitled := map[uint64]bool{}
