@@ -34,6 +34,9 @@ func (v vault) Stat(_ context.Context, name string) (dataset.File, error) {
 	}
 	return dataset.File{}, source.ErrNotFound
 }
+func (v vault) With(source.StatOptions) source.Source { return v }
+func (v vault) Traits() source.Traits                 { return source.Traits{} }
+
 func (v vault) Ahead() time.Duration { return 0 }
 
 func (v vault) Peek(context.Context, source.Page) (dataset.Hash, error) { return dataset.Hash{}, nil }

@@ -2,10 +2,6 @@ package source
 
 import (
 	"bufio"
-	"crypto/md5"
-	"crypto/sha256"
-	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +9,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/source/backend"
 	"mete/internal/textfile"
 )
 
@@ -40,8 +37,8 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 		if sums[name], ok = sums[name].And(sum); !ok {
 			return nil, fmt.Errorf("line %d gives %q a second, different checksum; remove the wrong one", n, name)
 		}
-		if len(sums) > maxEntries {
-			return nil, fmt.Errorf("there are checksums for more than %d files", maxEntries)
+		if len(sums) > backend.MaxEntries {
+			return nil, fmt.Errorf("there are checksums for more than %d files", backend.MaxEntries)
 		}
 	}
 	if err := lines.Err(); err != nil {
@@ -64,36 +61,6 @@ func parseChecksumLine(line string) (name string, sum dataset.Checksum, ok bool)
 	if escaped {
 		name = unescaper.Replace(name)
 	}
-	sum, ok = hexChecksum(digits)
+	sum, ok = backend.HexChecksum(digits)
 	return strings.TrimPrefix(name, "./"), sum, ok
-}
-
-// hexChecksum tells the algorithm from the number of digits.
-func hexChecksum(digits string) (dataset.Checksum, bool) {
-	b, err := hex.DecodeString(digits)
-	algorithm := map[int]string{sha256.Size: dataset.SHA256, md5.Size: dataset.MD5}[len(b)]
-	if err != nil || algorithm == "" {
-		return dataset.Checksum{}, false
-	}
-	return dataset.Checksum{Algorithm: algorithm, Sum: hex.EncodeToString(b)}, true
-}
-
-// base64SHA256 returns the zero Checksum for anything but a plain SHA-256.
-func base64SHA256(s string) dataset.Checksum {
-	b, err := base64.StdEncoding.DecodeString(s)
-	if err != nil || len(b) != sha256.Size {
-		return dataset.Checksum{}
-	}
-	return dataset.Checksum{Algorithm: dataset.SHA256, Sum: hex.EncodeToString(b)}
-}
-
-// reprDigest finds the SHA-256 in Repr-Digest headers (RFC 9530).
-func reprDigest(headers []string) dataset.Checksum {
-	for member := range strings.SplitSeq(strings.Join(headers, ","), ",") {
-		if value, ok := strings.CutPrefix(strings.TrimSpace(member), "sha-256=:"); ok {
-			value, _, _ = strings.Cut(value, ":")
-			return base64SHA256(value)
-		}
-	}
-	return dataset.Checksum{}
 }

@@ -1,18 +1,23 @@
-package source
+package source_test
 
 import (
 	"maps"
+	"net/http"
 	"strings"
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/source"
+	"mete/internal/source/rest"
+	. "mete/internal/source/sourcetest"
 )
 
 func TestParseChecksums(t *testing.T) {
+	t.Parallel()
 	sha := dataset.Checksum{Algorithm: dataset.SHA256, Sum: strings.Repeat("ab", 32)}
 	md5 := dataset.Checksum{Algorithm: dataset.MD5, Sum: strings.Repeat("cd", 16)}
 	parse := func(text string) (map[string]dataset.Checksum, error) {
-		return ParseChecksums(strings.NewReader(strings.NewReplacer("$S", sha.Sum, "$U", strings.ToUpper(sha.Sum), "$M", md5.Sum).Replace(text)))
+		return source.ParseChecksums(strings.NewReader(strings.NewReplacer("$S", sha.Sum, "$U", strings.ToUpper(sha.Sum), "$M", md5.Sum).Replace(text)))
 	}
 	got, err := parse(`# a comment
 
@@ -40,13 +45,14 @@ $M  both`)
 }
 
 func TestReprDigest(t *testing.T) {
+	t.Parallel()
 	for header, want := range map[string]bool{
-		"sha-256=:" + someDigest + ":":                      true,
-		"crc32c=:AAAAAA==:, sha-256=:" + someDigest + ":;x": true,
-		"sha-512=:" + someDigest + ":":                      false,
+		"sha-256=:" + SomeDigest + ":":                      true,
+		"crc32c=:AAAAAA==:, sha-256=:" + SomeDigest + ":;x": true,
+		"sha-512=:" + SomeDigest + ":":                      false,
 		"sha-256=:AAAA:":                                    false,
 	} {
-		if got := reprDigest([]string{header}); got.Known() != want {
+		if got := rest.SumsIn(http.Header{"Repr-Digest": {header}}, "", false); len(got) == 1 != want {
 			t.Errorf("%s gave %v", header, got)
 		}
 	}

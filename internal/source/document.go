@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/source/backend"
 )
 
 // A Document is a small file that is always fetched whole, such as a list of checksums. Its server need
@@ -54,12 +55,12 @@ func (d *Document) Fetch(ctx context.Context, limit int64) ([]byte, error) {
 		return nil, err
 	}
 	now := fetched{stamp: stamp, firstSeen: time.Now(), began: time.Now()}
-	if last := d.last.Load(); last != nil && last.stamp == stamp && stamp != (dataset.Hash{}) && stamp != unversioned {
+	if last := d.last.Load(); last != nil && last.stamp == stamp && stamp != (dataset.Hash{}) && stamp != backend.Unversioned {
 		if now.firstSeen = last.firstSeen; last.began.Sub(last.firstSeen) >= stampSettles && time.Since(last.began) < documentLife {
 			return last.data, nil
 		}
 	}
-	body, err := Insist(ctx, func() (io.ReadCloser, error) { return d.source.Open(ctx, dataset.File{}, 0, wholeFile) })
+	body, err := Insist(ctx, func() (io.ReadCloser, error) { return d.source.Open(ctx, dataset.File{}, 0, backend.WholeFile) })
 	if err != nil {
 		return nil, err
 	}

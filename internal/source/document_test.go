@@ -1,4 +1,4 @@
-package source
+package source_test
 
 import (
 	"fmt"
@@ -8,9 +8,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mete/internal/source"
+	. "mete/internal/source/sourcetest"
 )
 
 func TestADocumentGetsTheVaultsPasswordOnlyAtTheVaultsOrigin(t *testing.T) {
+	t.Parallel()
 	echo := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodHead { // nor does it give ETags or ranges
 			w.WriteHeader(http.StatusMethodNotAllowed)
@@ -18,11 +22,11 @@ func TestADocumentGetsTheVaultsPasswordOnlyAtTheVaultsOrigin(t *testing.T) {
 		_, password, _ := r.BasicAuth()
 		io.WriteString(w, password)
 	})
-	vault, other := serve(t, echo), serve(t, echo)
-	for vaultURL, o := range map[string]Options{vault: {}, Redact(vault): {CredentialsFile: tempFile(t, "ada:"+secret)}} {
-		for url, want := range map[string]string{Redact(vault): secret, Redact(other): ""} {
-			d, err := NewDocument(t.Context(), url+"SUMS", vaultURL, o)
-			must(t, err)
+	vault, other := Serve(t, echo), Serve(t, echo)
+	for vaultURL, o := range map[string]source.Options{vault: {}, source.Redact(vault): {CredentialsFile: TempFile(t, "ada:"+Secret)}} {
+		for url, want := range map[string]string{source.Redact(vault): Secret, source.Redact(other): ""} {
+			d, err := source.NewDocument(t.Context(), url+"SUMS", vaultURL, o)
+			Must(t, err)
 			if got, err := d.Fetch(t.Context(), 100); err != nil || string(got) != want {
 				t.Errorf("%s got the password %q, want %q (%v)", url, got, want, err)
 			}
@@ -31,14 +35,15 @@ func TestADocumentGetsTheVaultsPasswordOnlyAtTheVaultsOrigin(t *testing.T) {
 }
 
 func TestAnUnchangedDocumentIsSeldomDownloaded(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var downloads, mtime, text atomic.Int64
-		d := &Document{source: inMemory(t, "/SUMS", func(w http.ResponseWriter, r *http.Request) {
-			if asNginx(w, 1, mtime.Load()); r.Method == http.MethodGet {
+		d := source.DocumentOf(InMemory(t, "/SUMS", func(w http.ResponseWriter, r *http.Request) {
+			if AsNginx(w, 1, mtime.Load()); r.Method == http.MethodGet {
 				downloads.Add(1)
 				fmt.Fprint(w, text.Load())
 			}
-		})}
+		}))
 		after := func(wait time.Duration, want string) {
 			t.Helper()
 			time.Sleep(wait)

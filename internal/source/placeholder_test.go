@@ -1,4 +1,4 @@
-package source
+package source_test
 
 import (
 	"bytes"
@@ -12,6 +12,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"mete/internal/source"
+	. "mete/internal/source/sourcetest"
 )
 
 // gateway serves the objects ref/a and ref/b, of different sizes, as S3 does. It gives each the ETag that etag returns.
@@ -35,27 +38,28 @@ func gateway(written *atomic.Int64, etag func(name string) string) http.HandlerF
 }
 
 func TestAnObjectWhoseETagIsAPlaceholderIsVersionedByItsTime(t *testing.T) {
+	t.Parallel()
 	const onlyShared = "9b2cf535f27731c974343645a3985328-1" // a listing shows this for what it is, by its two sizes
 	for _, etag := range []string{strings.Repeat("0", 32) + "-1", "default-etag", "1", "d41d8cd98f00b204e9800998ecf8427e", "0123456789abcdef0123456789abcdef-1", onlyShared} {
 		var written atomic.Int64
 		h := gateway(&written, func(string) string { return etag })
-		serveS3(t, h)
-		urls := []string{"s3://bucket/ref/", "s3://bucket/ref/a", serve(t, h) + "bucket/ref/a"}
+		bucket := ServeS3(t, h)
+		urls := []string{"s3://bucket/ref/", "s3://bucket/ref/a", Serve(t, h) + "bucket/ref/a"}
 		if etag == onlyShared {
 			urls = urls[:1]
 		}
 		for _, url := range urls {
-			src := mustNew(t, url)
-			old := mustList(t, src)[0]
-			if stat, err := src.Stat(t.Context(), old.Name); err != nil || stat != old || !VersionIsMtime(old) || old.Checksum.Known() {
+			src := MustNew(t, url, bucket)
+			old := MustList(t, src)[0]
+			if stat, err := src.Stat(t.Context(), old.Name); err != nil || stat != old || !source.VersionIsMtime(old) || old.Checksum.Known() {
 				t.Errorf("%s at %s is listed as %+v, and described as %+v (%v)", etag, url, old, stat, err)
 			}
-			mustRead(t, mustNew(t, url), old, 1, 2)
+			MustRead(t, MustNew(t, url, bucket), old, 1, 2)
 			written.Add(1)
-			if _, err := src.Open(t.Context(), old, 1, 2); !errors.Is(err, ErrChanged) {
+			if _, err := src.Open(t.Context(), old, 1, 2); !errors.Is(err, source.ErrChanged) {
 				t.Errorf("%s at %s: a read of the old version ends with %v", etag, url, err)
 			}
-			if mustList(t, src)[0].Same(old) {
+			if MustList(t, src)[0].Same(old) {
 				t.Errorf("%s at %s: a new file passes for the old", etag, url)
 			}
 		}
@@ -64,14 +68,15 @@ func TestAnObjectWhoseETagIsAPlaceholderIsVersionedByItsTime(t *testing.T) {
 
 // Stored copies and seals have the bare ETag as the version, and the same bytes may be uploaded again.
 func TestASoundETagIsTheWholeVersion(t *testing.T) {
+	t.Parallel()
 	for _, form := range []string{"%x", "%x-1", "%x-3", "mtime-%x-ino-7"} {
 		var written atomic.Int64
 		etag := func(name string) string { return fmt.Sprintf(form, md5.Sum([]byte(name))) }
 		h := gateway(&written, etag)
-		serveS3(t, h)
-		for _, url := range []string{"s3://bucket/ref/", "s3://bucket/ref/a", serve(t, h) + "bucket/ref/a"} {
+		bucket := ServeS3(t, h)
+		for _, url := range []string{"s3://bucket/ref/", "s3://bucket/ref/a", Serve(t, h) + "bucket/ref/a"} {
 			written.Add(1)
-			if f := mustList(t, mustNew(t, url))[0]; f.Version != `"`+etag("a")+`"` || VersionIsMtime(f) {
+			if f := MustList(t, MustNew(t, url, bucket))[0]; f.Version != `"`+etag("a")+`"` || source.VersionIsMtime(f) {
 				t.Errorf("%s: %+v", url, f)
 			}
 		}
@@ -79,6 +84,7 @@ func TestASoundETagIsTheWholeVersion(t *testing.T) {
 }
 
 func TestAnOverwriteBehindAGatewayIsSeenBeforeTheBytesAreUsed(t *testing.T) {
+	t.Parallel()
 	var written atomic.Int64
 	objects := gateway(&written, func(string) string { return "default" })
 	h := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -86,11 +92,11 @@ func TestAnOverwriteBehindAGatewayIsSeenBeforeTheBytesAreUsed(t *testing.T) {
 			written.Add(1)
 		}
 	})
-	serveS3(t, h)
-	for _, url := range []string{"s3://bucket/ref/a", serve(t, h) + "bucket/ref/a"} {
-		src := mustNew(t, url)
-		err := (&Reader{Source: src, ChunkSize: 1}).Read(t.Context(), mustList(t, src)[0], 0, make([]byte, 4), func(int) { t.Error("a chunk was used") })
-		if !errors.Is(err, ErrChanged) {
+	bucket := ServeS3(t, h)
+	for _, url := range []string{"s3://bucket/ref/a", Serve(t, h) + "bucket/ref/a"} {
+		src := MustNew(t, url, bucket)
+		err := (&source.Reader{Source: src, ChunkSize: 1}).Read(t.Context(), MustList(t, src)[0], 0, make([]byte, 4), func(int) { t.Error("a chunk was used") })
+		if !errors.Is(err, source.ErrChanged) {
 			t.Errorf("%s: %v", url, err)
 		}
 	}

@@ -11,12 +11,10 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/source/backend"
 )
 
-const (
-	defaultIdleTimeout = 20 * time.Second
-	maxIdleTimeout     = 10 * time.Minute
-)
+const defaultIdleTimeout = 20 * time.Second
 
 // A Reader reads chunks from a Source for as long as it takes, and accounts for
 // them: the charges less the refunds are never below the vault's bill.
@@ -57,9 +55,11 @@ func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte
 // It then sends nothing more. But a request that has left can still be on its way,
 // so it returns only when the vault has begun to answer that, or it has timed out.
 func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
-	if s, ok := r.Source.(*httpSource); ok && r.unchecked(f) && len(buf) > 0 {
-		if err := s.firstLook(wanted, f, r.OnRetry); err != nil {
-			return err
+	if r.unchecked(f) && len(buf) > 0 {
+		if rechecker := r.Source.Traits().Rechecker; rechecker != nil {
+			if err := rechecker.Prepare(wanted, f, r.OnRetry); err != nil {
+				return err
+			}
 		}
 	}
 	idle := cmp.Or(r.IdleTimeout, defaultIdleTimeout)
@@ -76,7 +76,7 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 			}
 		}
 		r.count(len(part))
-		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), maxIdleTimeout)
+		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), backend.MaxIdleTimeout)
 		billed, err := r.attempt(ctx, wanted, f, off+int64(have), part, idle, func(n int) {
 			have, failures = have+n, 0
 			if progress != nil {
@@ -96,10 +96,10 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 		if errors.Is(err, errAllLost) { // or a way that cuts every long answer would be paid without end
 			most = max(chunks/2, 1) * r.ChunkSize
 		}
-		if errors.Is(err, errSilent) {
+		if errors.Is(err, backend.ErrSilent) {
 			idle *= 2
 		}
-		if err := pause(wanted, r.OnRetry, err, failures); err != nil {
+		if err := backend.Pause(wanted, r.OnRetry, err, failures); err != nil {
 			return err
 		}
 		failures++
@@ -142,31 +142,29 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 			err = context.Cause(ctx)
 		}
 	}()
-	dog := watchdog{longestGap: &r.longestGap}
-	go dog.watch(ctx, idle, cancel)
+	dog := backend.Watch(ctx, idle, &r.longestGap, cancel)
 
 	request := delivery{wanted: wanted, cancel: cancel}
 	defer context.AfterFunc(wanted, request.callOff)()
-	body, err := r.Source.Open(request.trace(context.WithValue(ctx, watchedKey{}, true)), f, off, int64(len(buf)))
+	body, err := r.Source.Open(request.trace(ctx), f, off, int64(len(buf)))
 	if err != nil {
-		_, wasRefused := errors.AsType[*refusal](err)
-		return !wasRefused && !errors.Is(err, errNoKeys) && !request.neverConnected(), err
+		return !backend.Unbilled(err) && !request.neverConnected(), err
 	}
 	defer body.Close()
-	a, ok := body.(*answer)
-	if !ok {
-		a = &answer{ReadCloser: body}
+	a, ok := body.(*backend.Answer)
+	if !ok { // it is from no backend, as with a seal on this machine
+		a = &backend.Answer{ReadCloser: body, Sized: true, Unencoded: true, Immutable: true, Protected: true}
 	}
-	if a.plaintext && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed) {
+	if !a.Protected && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed) {
 		return true, errPlaintext
 	}
-	in := intake{answer: a, reader: r, dog: &dog, buf: buf, arrived: arrived}
+	in := intake{Answer: a, reader: r, dog: dog, buf: buf, arrived: arrived}
 	return true, in.take(ctx, r.unchecked(f))
 }
 
 // unchecked reports whether no hash or seal will judge a file's bytes.
 func (r *Reader) unchecked(f dataset.File) bool {
-	return pinned(f) && !r.Sealed && !f.Seal && !f.Checksum.Trusted()
+	return backend.Pinned(f) && !r.Sealed && !f.Seal && !f.Checksum.Trusted()
 }
 
 // A delivery follows one request through net/http.

@@ -1,4 +1,4 @@
-package source
+package source_test
 
 import (
 	"errors"
@@ -7,20 +7,21 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/source"
+	. "mete/internal/source/sourcetest"
 )
 
 // spy records the secrets that reach it, by way of a redirect of its own.
 func spy(t *testing.T) (url string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		if got := fmt.Sprint(r.Header, r.URL, string(body)); r.Header.Get("Authorization") != "" || strings.Contains(got, secret) {
+		if got := fmt.Sprint(r.Header, r.URL, string(body)); r.Header.Get("Authorization") != "" || strings.Contains(got, Secret) {
 			t.Errorf("another origin got %s", got)
 		}
 		if r.URL.Path != "/last/file" {
@@ -34,29 +35,31 @@ func spy(t *testing.T) (url string) {
 }
 
 func TestNoPasswordFollowsARedirectToAnotherPort(t *testing.T) {
-	url := serve(t, http.RedirectHandler(spy(t), http.StatusFound))
-	_, err := mustNew(t, url+"file?token="+secret).List(t.Context())
-	if !errors.Is(err, ErrDenied) || !strings.Contains(err.Error(), "credentials are not sent") {
+	t.Parallel()
+	url := Serve(t, http.RedirectHandler(spy(t), http.StatusFound))
+	_, err := MustNew(t, url+"file?token="+Secret).List(t.Context())
+	if !errors.Is(err, source.ErrDenied) || !strings.Contains(err.Error(), "credentials are not sent") {
 		t.Error(err)
 	}
 }
 
 func TestAPasswordGoesOnlyToItsOwnOrigin(t *testing.T) {
+	t.Parallel()
 	for to, want := range map[string]bool{
 		"http://vault": true, "http://VAULT:80": true, "http://vault:81": false, "https://vault": false, "https://vault:80": false, "http://sub.vault": false,
 	} {
 		var sent atomic.Bool
-		src := inMemoryWith(t, "/file", Options{CredentialsFile: tempFile(t, "Bearer "+secret)}, func(w http.ResponseWriter, r *http.Request) {
+		src := InMemoryWith(t, "/file", source.Options{CredentialsFile: TempFile(t, "Bearer "+Secret)}, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/file" {
 				http.Redirect(w, r, to+"/moved/file", http.StatusFound)
 				return
 			}
 			sent.CompareAndSwap(false, r.Header.Get("Authorization") != "")
-			asNginx(w, 1, 1)
+			AsNginx(w, 1, 1)
 			io.WriteString(w, "x")
 		})
 		// The read also asks for the folder that the redirect led to.
-		must(t, (&Reader{Source: src, ChunkSize: 1, OnRetry: func(err error, _ time.Duration) { t.Fatal(err) }}).Read(t.Context(), mustList(t, src)[0], 0, make([]byte, 1), nil))
+		Must(t, (&source.Reader{Source: src, ChunkSize: 1, OnRetry: func(err error, _ time.Duration) { t.Fatal(err) }}).Read(t.Context(), MustList(t, src)[0], 0, make([]byte, 1), nil))
 		if sent.Load() != want {
 			t.Errorf("%s: sent %t", to, !want)
 		}
@@ -64,48 +67,48 @@ func TestAPasswordGoesOnlyToItsOwnOrigin(t *testing.T) {
 }
 
 func TestNoAWSSecretFollowsARedirectToAnotherPort(t *testing.T) {
-	const keys = "aws_access_key_id=A\naws_secret_access_key=x\naws_session_token=" + secret + "\n"
-	serveS3(t, http.RedirectHandler(strings.Replace(spy(t), "127.0.0.1", "localhost", 1), http.StatusTemporaryRedirect))
+	t.Parallel()
+	if !InChild(t) {
+		return
+	}
+	const keys = "aws_access_key_id=A\naws_secret_access_key=x\naws_session_token=" + Secret + "\n"
+	bucket := ServeS3(t, http.RedirectHandler(strings.Replace(spy(t), "127.0.0.1", "localhost", 1), http.StatusTemporaryRedirect))
+	os.Setenv("AWS_ENDPOINT_URL_STS", bucket.Endpoint)
 	for _, text := range []string{
 		"[default]\n" + keys,
 		"[default]\nrole_arn=arn:aws:iam::123456789012:role/reader\nsource_profile=base\n[base]\n" + keys,
 	} {
-		src, err := New(t.Context(), "s3://bucket/file", Options{CredentialsFile: tempFile(t, text)})
-		must(t, err)
-		if _, err := src.List(t.Context()); !Fatal(err) {
+		src, err := source.New(t.Context(), "s3://bucket/file", source.Options{Endpoint: bucket.Endpoint, Dial: bucket.Dial, CredentialsFile: TempFile(t, text)})
+		Must(t, err)
+		if _, err := src.List(t.Context()); !source.Fatal(err) {
 			t.Error(err)
 		}
 	}
 }
 
-func tempFile(t *testing.T, text string) string {
-	file := filepath.Join(t.TempDir(), "file")
-	must(t, os.WriteFile(file, []byte(text), 0o600))
-	return file
-}
-
 func TestARedirectToPlainHTTPInMidSyncIsRefused(t *testing.T) {
+	t.Parallel()
 	var moved atomic.Bool
-	src := inMemoryAt(t, "http://localhost/file", Options{}, func(w http.ResponseWriter, r *http.Request) {
+	src := InMemoryAt(t, "http://localhost/file", source.Options{}, func(w http.ResponseWriter, r *http.Request) {
 		if moved.Load() && r.URL.Host == "localhost" {
 			http.Redirect(w, r, "http://mirror/file", http.StatusFound)
 		} else {
-			canned(200, "x", "ETag", `"v"`, "Content-Length", "1")(w, r)
+			Canned(200, "x", "ETag", `"v"`, "Content-Length", "1")(w, r)
 		}
 	})
-	f := mustList(t, src)[0]
+	f := MustList(t, src)[0]
 	summed := f
 	summed.Checksum = dataset.Checksum{Algorithm: dataset.CRC32, Sum: "8cdc1683"}
-	read := func(r *Reader, f dataset.File) error {
+	read := func(r *source.Reader, f dataset.File) error {
 		r.Source, r.ChunkSize = src, 1
 		return r.Read(t.Context(), f, 0, make([]byte, 1), nil)
 	}
-	must(t, read(&Reader{RefusePlaintext: true}, f))
+	Must(t, read(&source.Reader{RefusePlaintext: true}, f))
 	moved.Store(true)
-	if err := read(&Reader{RefusePlaintext: true}, f); !Fatal(err) || !strings.Contains(err.Error(), "--read-twice") {
+	if err := read(&source.Reader{RefusePlaintext: true}, f); !source.Fatal(err) || !strings.Contains(err.Error(), "--read-twice") {
 		t.Errorf("with nothing to show damage: %v", err)
 	}
-	must(t, read(&Reader{}, f))
-	must(t, read(&Reader{RefusePlaintext: true, Sealed: true}, f))
-	must(t, read(&Reader{RefusePlaintext: true}, summed))
+	Must(t, read(&source.Reader{}, f))
+	Must(t, read(&source.Reader{RefusePlaintext: true, Sealed: true}, f))
+	Must(t, read(&source.Reader{RefusePlaintext: true}, summed))
 }

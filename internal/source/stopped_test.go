@@ -1,4 +1,4 @@
-package source
+package source_test
 
 import (
 	"bufio"
@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/source"
+	. "mete/internal/source/sourcetest"
 )
 
 const (
@@ -23,14 +25,14 @@ const (
 func TestStoppedProcessDoesNotPayAgain(t *testing.T) {
 	t.Parallel()
 	if url := os.Getenv(stoppedURLEnv); url != "" {
-		r := &Reader{Source: mustNew(t, url), ChunkSize: 1, IdleTimeout: stoppedIdle}
+		r := &source.Reader{Source: MustNew(t, url), ChunkSize: 1, IdleTimeout: stoppedIdle}
 		r.OnRetry = func(err error, _ time.Duration) { t.Fatal(err) }
-		must(t, r.Read(t.Context(), dataset.File{Size: 2, Object: "/file", Version: `"v"`}, 0, make([]byte, 2), func(int) { fmt.Println("chunk") }))
+		Must(t, r.Read(t.Context(), dataset.File{Size: 2, Object: "/file", Version: `"v"`}, 0, make([]byte, 2), func(int) { fmt.Println("chunk") }))
 		return
 	}
 	rest := make(chan struct{})
-	url := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		canned(206, "a", "ETag", `"v"`, "Content-Range", "bytes 0-1/2", "Content-Length", "2")(w, r)
+	url := Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		Canned(206, "a", "ETag", `"v"`, "Content-Range", "bytes 0-1/2", "Content-Length", "2")(w, r)
 		w.(http.Flusher).Flush()
 		select {
 		case <-rest:
@@ -41,18 +43,18 @@ func TestStoppedProcessDoesNotPayAgain(t *testing.T) {
 	peer := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 	peer.Env = append(os.Environ(), stoppedURLEnv+"="+url+"file")
 	out, err := peer.StdoutPipe()
-	must(t, err)
-	must(t, peer.Start())
+	Must(t, err)
+	Must(t, peer.Start())
 	lines := bufio.NewScanner(out)
 	lines.Scan() // the first chunk has arrived
 
-	must(t, peer.Process.Signal(syscall.SIGSTOP))
+	Must(t, peer.Process.Signal(syscall.SIGSTOP))
 	time.Sleep(stoppedIdle * 3 / 2)
-	must(t, peer.Process.Signal(syscall.SIGCONT))
+	Must(t, peer.Process.Signal(syscall.SIGCONT))
 	time.Sleep(stoppedIdle / 10) // let its overdue timers fire before the data can win the race
 	close(rest)
 	for lines.Scan() {
 		t.Log(lines.Text())
 	}
-	must(t, peer.Wait())
+	Must(t, peer.Wait())
 }

@@ -1,4 +1,4 @@
-package source
+package source_test
 
 import (
 	"io"
@@ -10,6 +10,9 @@ import (
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
+
+	"mete/internal/source"
+	. "mete/internal/source/sourcetest"
 )
 
 var byteOrderMarks = map[string]encoding.Encoding{
@@ -19,8 +22,8 @@ var byteOrderMarks = map[string]encoding.Encoding{
 func TestChecksumsMayHaveAByteOrderMark(t *testing.T) {
 	t.Parallel()
 	for name, marked := range byteOrderMarks {
-		text, _ := marked.NewEncoder().String(someMD5 + "  a\r\n")
-		if sums, err := ParseChecksums(strings.NewReader(text)); err != nil || sums["a"].Sum != someMD5 {
+		text, _ := marked.NewEncoder().String(SomeMD5 + "  a\r\n")
+		if sums, err := source.ParseChecksums(strings.NewReader(text)); err != nil || sums["a"].Sum != SomeMD5 {
 			t.Errorf("%s: %v, %v", name, sums, err)
 		}
 	}
@@ -28,28 +31,29 @@ func TestChecksumsMayHaveAByteOrderMark(t *testing.T) {
 
 func TestCredentialsMayHaveAByteOrderMark(t *testing.T) {
 	t.Parallel()
-	url := Redact(serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if user, password, _ := r.BasicAuth(); user != "ada" || password != secret {
+	url := source.Redact(Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if user, password, _ := r.BasicAuth(); user != "ada" || password != Secret {
 			w.WriteHeader(http.StatusUnauthorized)
 		}
 		io.WriteString(w, "[]")
 	})))
 	for _, marked := range byteOrderMarks {
 		file := filepath.Join(t.TempDir(), "credentials")
-		text, _ := marked.NewEncoder().String("ada:" + secret + "\r\n")
-		must(t, os.WriteFile(file, []byte(text), 0o600))
-		src, err := New(t.Context(), url, Options{CredentialsFile: file})
-		must(t, err)
-		mustList(t, src)
+		text, _ := marked.NewEncoder().String("ada:" + Secret + "\r\n")
+		Must(t, os.WriteFile(file, []byte(text), 0o600))
+		src, err := source.New(t.Context(), url, source.Options{CredentialsFile: file})
+		Must(t, err)
+		MustList(t, src)
 	}
 }
 
 func TestAnAWSCredentialsFileMayHaveAByteOrderMark(t *testing.T) {
-	serveS3(t, canned(200, "x", "ETag", `"v"`, "Content-Length", "1"))
+	t.Parallel()
+	bucket := ServeS3(t, Canned(200, "x", "ETag", `"v"`, "Content-Length", "1"))
 	for _, marked := range byteOrderMarks {
 		text, _ := marked.NewEncoder().String("[default]\r\naws_access_key_id=A\r\naws_secret_access_key=x\r\n")
-		src, err := New(t.Context(), "s3://bucket/file", Options{CredentialsFile: tempFile(t, text)})
-		must(t, err)
-		mustList(t, src)
+		src, err := source.New(t.Context(), "s3://bucket/file", source.Options{Endpoint: bucket.Endpoint, Dial: bucket.Dial, CredentialsFile: TempFile(t, text)})
+		Must(t, err)
+		MustList(t, src)
 	}
 }

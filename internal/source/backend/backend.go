@@ -1,0 +1,133 @@
+// Package backend says what each kind of vault must do, and holds what they share: errors, retries and listings.
+// The rest of mete uses it through package source.
+package backend
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+)
+
+// A Backend is a file or a tree in one kind of vault. It is safe for concurrent use.
+//
+// Each method makes one attempt; retries, billing and finding the seal are written once, in package source.
+// A method that needs several requests repeats the later ones itself, with Persist or Insist.
+// An error is retried unless it is Fatal, and a failed read is billed unless its error is Unbilled.
+type Backend interface {
+	// Traits says what the backend can guarantee, as of now. It makes no request.
+	Traits() Traits
+	// List returns a tree as it stood at one moment. It is not called for a single file.
+	List(ctx context.Context) (Listing, error)
+	// Peek returns the Sum that one of List's KeysPages or FolderPages has now.
+	Peek(ctx context.Context, p Page) (dataset.Hash, error)
+	// Stat fills in the object, size, version and checksum of f, which lies at Suffix(f).
+	Stat(ctx context.Context, f dataset.File, o StatOptions) (dataset.File, error)
+	// Stamp returns a hash that changes whenever f is written, even with the same bytes.
+	Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error)
+	// Open returns n bytes of f from off, or ErrChanged if f is Pinned and the vault has another version.
+	// n is positive, or WholeFile. Only Open reads chunks.
+	Open(ctx context.Context, f dataset.File, off, n int64) (*Answer, error)
+}
+
+// Traits are what a backend declares about itself. The zero value trusts nothing.
+type Traits struct {
+	// Tree says that the URL names a folder, and not a single file.
+	Tree bool
+	// Address says where a single file is asked for, without credentials.
+	Address string
+	// Protected says that bytes cannot be damaged in transit: they come over TLS, or from this machine.
+	// Otherwise those that no sum checks are read twice.
+	Protected bool
+	// ClockAhead is how far the vault's clock was ahead of this machine's when it last told the time.
+	ClockAhead time.Duration
+	// Rechecker is nil unless Answer.Confirm leaves some reads to be checked at the end of a job.
+	Rechecker Rechecker
+}
+
+// A Rechecker finds the files that were overwritten during a job, where to ask after each read would cost too much.
+type Rechecker interface {
+	// Prepare is called before each read that no hash will check. It retries by itself.
+	Prepare(ctx context.Context, f dataset.File, onRetry func(error, time.Duration)) error
+	// Unconfirmed returns the indexes of the files that need a Recheck, in groups that take one call each.
+	Unconfirmed(files []dataset.File) [][]int
+	// Recheck makes one attempt for one group. If some of its files have changed, it returns them with ErrChanged.
+	Recheck(ctx context.Context, files []dataset.File, group []int) (changed []int, err error)
+}
+
+// StatOptions ask a Stat for more than usual. A backend ignores those that make no difference to it.
+type StatOptions struct {
+	// PastCaches bypasses any cache that the tree's listings bypass. It is for a small file that no listing shows.
+	PastCaches bool
+	// AsServed names the object that answered, and not Options.Canonical.
+	AsServed bool
+	// ExactSum makes whatever requests it takes for the checksum not to be Presumed.
+	ExactSum bool
+}
+
+// An Answer is the body of a read, with what is known about it. The zero value of each field trusts nothing.
+type Answer struct {
+	io.ReadCloser
+	// Sized says that the body is known to be as long as the range. Otherwise no byte is used until it has ended.
+	Sized bool
+	// Unencoded says that nothing on the way can have compressed the body. Otherwise Confirm must pass.
+	Unencoded bool
+	// Immutable says that the version's bytes cannot change while they are sent. Otherwise Confirm
+	// must pass after they have arrived, unless a hash will check them.
+	Immutable bool
+	// Protected is Traits.Protected for this answer, which a redirect may have brought another way.
+	Protected bool
+	// Confirm returns ErrChanged unless the file still has the answer's version. If it is nil, Stat is asked.
+	Confirm func(context.Context) error
+	// ConfirmListed, if not nil, asks the same of the file's folder. See ConfirmBoth.
+	ConfirmListed func(ctx context.Context, asked time.Time) error
+}
+
+// A Listing is a dataset as the vault describes it.
+type Listing struct {
+	// Files are sorted by name, and leave out the seal. A single file has the name "".
+	Files []dataset.File
+	// Complete says that Files have every name, mode and link of the publisher's tree, but for any in Gaps.
+	Complete bool
+	// Gaps say, for people, how a copy of Files may fall short of the publisher's tree.
+	Gaps []string
+	// Pages are in an order such that, where two listings first differ, the vault did.
+	Pages []Page
+	// Heads is how many HEADs it takes a source that has not listed before.
+	Heads int
+	// PastCaches says that StatOptions.PastCaches makes a difference to this source.
+	PastCaches bool
+	// HasSeal says that S3 listed a seal with the tree.
+	HasSeal bool
+	// LedAway says that the way from the vault is not Protected, counting the redirects seen so far.
+	LedAway bool
+	// Address is where a single file was asked for, less any credentials. For a tree it is empty.
+	Address string
+}
+
+// WholeFile is the length with which Open returns all of a file, of any version and size.
+const WholeFile = -1
+
+// Unversioned is the stamp of anything that has no strong ETag.
+var Unversioned = SumOf()
+
+// Pinned reports whether reads of f must come from one version. A file that a seal names has none.
+func Pinned(f dataset.File) bool { return f.Version != "" }
+
+// Suffix is what follows the source's own path or key in that of f.
+func Suffix(f dataset.File, tree bool) string {
+	switch {
+	case !f.Seal:
+		return f.Name
+	case tree:
+		return seal.TreeName
+	default:
+		return seal.Suffix
+	}
+}
+
+// Stranger is the name by which a web server's Stat asks for a file that should not be there, in the folder of a single file.
+// On S3 it only ends a key.
+const Stranger = "../mete-absent"

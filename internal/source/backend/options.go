@@ -1,0 +1,55 @@
+package backend
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"strings"
+)
+
+// Options say how to reach a vault.
+type Options struct {
+	// CredentialsFile holds "user:password" or "Bearer TOKEN" for an HTTP
+	// vault, and is an AWS shared credentials file for S3.
+	CredentialsFile string
+	// User stands in for the user and password of an HTTP URL that has none.
+	User *url.Userinfo
+	// NoCredentialsEnv ignores CredentialsEnv, which is meant for another server.
+	NoCredentialsEnv bool
+	// Canonical, if not empty, is the operator's word for which object is meant.
+	// It stands in for the URL's path and query, and for wherever they redirect.
+	Canonical string
+	// TrustCache is the operator's word that no cache keeps a tree's listings or its marker, so they are asked for by their plain names.
+	TrustCache bool
+	// HangUpsDeny lets a web server deny a name with a dot by hanging up. It is for an operator who would go on without what is denied.
+	HangUpsDeny bool
+	// NoLiars says that no hash is needed against forgery, so none is worth a request for each small file.
+	NoLiars bool
+	// Endpoint, if not empty, is an object store's URL, instead of the one that the environment names.
+	Endpoint string
+	// Dial, if not nil, makes every connection to the vault, and no proxy is used.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Proxy, if not nil, is used instead of the proxies that the environment names.
+	Proxy *url.URL
+}
+
+// For returns the options with which to reach another URL, given that o are those of the vault at vaultURL.
+// The vault's credentials are kept only for its own origin, or from one bucket for another.
+func (o Options) For(vaultURL, otherURL string) Options {
+	o.Canonical = ""
+	if strings.HasPrefix(vaultURL, "s3://") && strings.HasPrefix(otherURL, "s3://") {
+		return o
+	}
+	vault, errVault := url.Parse(vaultURL)
+	other, errOther := url.Parse(otherURL)
+	if errVault == nil && errOther == nil && Origin(vault) == Origin(other) {
+		o.User = vault.User
+	} else {
+		o.CredentialsFile, o.User, o.NoCredentialsEnv = "", nil, true
+	}
+	return o
+}
+
+// CredentialsEnv names the variable that holds an HTTP vault's credentials,
+// in the same form as Options.CredentialsFile.
+const CredentialsEnv = "METE_VAULT_CREDENTIALS"

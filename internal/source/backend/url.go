@@ -1,0 +1,35 @@
+package backend
+
+import (
+	"cmp"
+	"net"
+	"net/url"
+	"strings"
+)
+
+// Redact returns a URL that is fit for logs: no user, password or query.
+func Redact(rawURL string) string {
+	if strings.HasPrefix(rawURL, "s3://") && !strings.ContainsAny(rawURL, "@?") {
+		return rawURL // its key is not percent-encoded
+	}
+	u, err := url.Parse(rawURL)
+	if err != nil || u.Host == "" {
+		return "(malformed URL)"
+	}
+	// Of user:12/34@host, or user:p@ss/word@host, a part passes for the host and the path. So all before such an @ may be secret.
+	if (u.User != nil || u.Port() != "" || strings.HasSuffix(u.Host, ":")) && AtAfterHost(u) {
+		at, end := strings.LastIndex(rawURL, "@"), strings.IndexAny(rawURL+"?", "?#")
+		return u.Scheme + "://...@" + rawURL[min(at+1, end):end]
+	}
+	return (&url.URL{Scheme: u.Scheme, Host: u.Host, Path: u.Path, RawPath: u.RawPath}).String()
+}
+
+func AtAfterHost(u *url.URL) bool {
+	return strings.Contains(u.EscapedPath()+u.RawQuery+u.EscapedFragment(), "@")
+}
+
+// Origin is a URL's scheme, host and port. Credentials are sent only to the origin that they were given for.
+func Origin(u *url.URL) string {
+	port := cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
+	return u.Scheme + "://" + net.JoinHostPort(strings.ToLower(u.Hostname()), port)
+}

@@ -1,0 +1,5 @@
+package source
+
+const DefaultIdleTimeout = defaultIdleTimeout
+
+func DocumentOf(s Source) *Document { return &Document{source: s} }

@@ -1,0 +1,123 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+)
+
+// An intake reads one answer into buf, and passes on each chunk as soon as nothing that follows could show it to be wrong.
+type intake struct {
+	*backend.Answer
+	reader  *Reader
+	dog     *backend.Watchdog
+	buf     []byte
+	arrived func(n int)
+	passed  int  // bytes of buf
+	doubted bool // only the vault can show that the file was not written to
+}
+
+// confirmEvery is how long the chunks of a slow answer may wait to be confirmed.
+const confirmEvery = time.Second
+
+var errAllLost = errors.New("it gave no length, so none of it can be kept")
+
+// take reads the answer. unchecked says that no hash or seal will judge its bytes.
+func (in *intake) take(ctx context.Context, unchecked bool) error {
+	in.doubted = !in.Immutable && unchecked
+	switch {
+	case !in.Sized:
+		return in.takeWhole(ctx)
+	case in.doubted, !in.Unencoded:
+		return in.takeConfirmed(ctx)
+	}
+	return in.fill(in.pass)
+}
+
+// takeWhole passes nothing on until the answer has ended where its range does.
+func (in *intake) takeWhole(ctx context.Context) error {
+	err := in.fill(func(int) {})
+	if err == nil {
+		err = rest.AtEnd(in.dog.Reader(in))
+	}
+	in.Close() // a server may allow each reader only one request at a time
+	if !in.Unencoded || err == nil && in.doubted {
+		if refuted := in.ask(ctx); refuted != nil {
+			return refuted
+		}
+	}
+	if err != nil && !Fatal(err) {
+		return fmt.Errorf("%w; %w", err, errAllLost)
+	}
+	if err == nil {
+		in.pass(len(in.buf))
+	}
+	return err
+}
+
+// takeConfirmed passes on only what came before the file was last seen to have its version.
+func (in *intake) takeConfirmed(ctx context.Context) error {
+	var got atomic.Int64
+	var cut error
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		cut = in.fill(func(n int) { got.Store(int64(n)) })
+	}()
+	for over := false; !over; {
+		select {
+		case <-ended:
+			over = true
+		case <-time.After(confirmEvery):
+		}
+		if n := int(got.Load()); n > in.passed || over && !in.Unencoded && n == 0 { // compression may be what cut it short
+			if err := in.ask(ctx); err != nil {
+				in.Close()
+				<-ended
+				return err
+			}
+			in.pass(n)
+		}
+	}
+	return cut
+}
+
+// fill reads into buf, and says after each chunk how many bytes that has.
+func (in *intake) fill(have func(n int)) error {
+	body := in.dog.Reader(in)
+	for got := 0; got < len(in.buf); {
+		n, err := io.ReadFull(body, in.buf[got:min(got+in.reader.ChunkSize, len(in.buf))])
+		if err != nil {
+			return fmt.Errorf("the vault's answer was cut off: %w", err)
+		}
+		got += n
+		have(got)
+	}
+	return nil
+}
+
+func (in *intake) pass(to int) {
+	for in.passed < to {
+		n := min(in.reader.ChunkSize, to-in.passed)
+		in.dog.OffDuty(func() { in.arrived(n) })
+		in.passed += n
+	}
+}
+
+// ask confirms the answer. It outlasts refusals, since to give up would be to pay for the chunks again.
+func (in *intake) ask(ctx context.Context) (err error) {
+	in.dog.OffDuty(func() {
+		if in.doubted && in.ConfirmListed != nil {
+			err = backend.ConfirmBoth(ctx, in.reader.OnRetry, in.Confirm, in.ConfirmListed)
+		} else {
+			err = Retry(ctx, in.reader.OnRetry, func() error { return in.Confirm(ctx) })
+		}
+	})
+	return err
+}

@@ -1,0 +1,95 @@
+package source
+
+import (
+	"context"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+	"mete/internal/source/s3"
+	"mete/internal/source/web"
+)
+
+// These names are shared with the backends. They are repeated here so that callers import only this package.
+
+// See package backend.
+type (
+	Listing     = backend.Listing
+	Options     = backend.Options
+	Page        = backend.Page
+	PageKind    = backend.PageKind
+	StatOptions = backend.StatOptions
+	Traits      = backend.Traits
+)
+
+// See packages backend, web and s3.
+const (
+	KeysPage   = backend.KeysPage
+	FolderPage = backend.FolderPage
+	FilePage   = backend.FilePage
+	MarkerPage = backend.MarkerPage
+	SealPage   = backend.SealPage
+	PageKeys   = backend.PageKeys
+	CacheLife  = backend.CacheLife
+	Stranger   = backend.Stranger
+
+	CredentialsEnv   = backend.CredentialsEnv
+	TrustCacheAdvice = web.TrustCacheAdvice
+	AnonymousEnv     = s3.AnonymousEnv
+)
+
+// See packages backend and web.
+var (
+	ErrChanged      = backend.ErrChanged
+	ErrDenied       = backend.ErrDenied
+	ErrUnsupported  = backend.ErrUnsupported
+	ErrNotFound     = backend.ErrNotFound
+	ErrInconsistent = backend.ErrInconsistent
+	ErrCeiling      = backend.ErrCeiling
+	ErrUncounted    = backend.ErrUncounted
+	ErrNoListing    = backend.ErrNoListing
+	ErrUnsteady     = backend.ErrUnsteady
+	ErrQueryFails   = web.ErrQueryFails
+)
+
+// Fatal reports whether trying again cannot help.
+func Fatal(err error) bool { return backend.Fatal(err) }
+
+// Absent reports whether an error shows that the vault has no such file.
+func Absent(err error) bool { return backend.Absent(err) }
+
+// Denied reports whether the vault has refused a request for good, by any status but "not found".
+func Denied(err error) bool { return backend.Denied(err) }
+
+// Redact returns a URL that is fit for logs: no user, password or query.
+func Redact(rawURL string) string { return backend.Redact(rawURL) }
+
+// PageOf returns the page for what Stat said of a file.
+func PageOf(f dataset.File) Page { return backend.PageOf(f) }
+
+// VersionIsMtime reports whether a file keeps its version when its bytes change but its size and time do not.
+func VersionIsMtime(f dataset.File) bool { return rest.VersionIsMtime(f) }
+
+// Retry calls attempt until it succeeds, fails fatally, or ctx ends. It calls onRetry, which may be nil, before each wait.
+func Retry(ctx context.Context, onRetry func(err error, wait time.Duration), attempt func() error) error {
+	return backend.Retry(ctx, onRetry, attempt)
+}
+
+// Insist makes a request that follows another within one attempt, and repeats it until any throttle would have let it through.
+func Insist[T any](ctx context.Context, request func() (T, error)) (T, error) {
+	return backend.Insist(ctx, request)
+}
+
+// FollowUp is Insist for an optional probe. It repeats the request only while the vault says that it is busy.
+func FollowUp[T any](ctx context.Context, request func() (T, error)) (T, error) {
+	return backend.FollowUp(ctx, request)
+}
+
+// WithOnRetry has onRetry hear of each request that is repeated within an attempt made under ctx.
+func WithOnRetry(ctx context.Context, onRetry func(err error, wait time.Duration)) context.Context {
+	return backend.WithOnRetry(ctx, onRetry)
+}
+
+// OnRetry returns what WithOnRetry gave ctx, or nil.
+func OnRetry(ctx context.Context) func(err error, wait time.Duration) { return backend.OnRetry(ctx) }

@@ -1,0 +1,78 @@
+package rest
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/source/backend"
+)
+
+// FirstPatience is how long a request that reads no chunk may at first stay silent.
+const FirstPatience = 30 * time.Second
+
+// A PatientClient gives up on a request only when it has gone silent, and allows the same
+// request twice as long the next time. So no vault is too slow, and no listing too long.
+// It is not for reads of chunks, whose caller watches them.
+type PatientClient struct {
+	Client     Doer
+	longestGap atomic.Int64 // the longest silence that ended in an answer
+	allowed    sync.Map     // a time.Duration for each request that was given up, until it is answered
+}
+
+func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
+	NoCache(req.Header) // any request but a read is about which version there is now
+	name, limit := req.Method+" "+WithoutCacheBuster(req.URL).String(), max(FirstPatience, 3*time.Duration(p.longestGap.Load()))
+	if allowed, ok := p.allowed.Load(name); ok {
+		limit = max(limit, allowed.(time.Duration))
+	}
+	ctx, cancel := context.WithCancelCause(req.Context())
+	end := func() {
+		if errors.Is(context.Cause(ctx), backend.ErrSilent) {
+			p.allowed.Store(name, 2*limit)
+		} else if ctx.Err() == nil {
+			p.allowed.Delete(name)
+		}
+		cancel(nil)
+	}
+	dog := backend.Watch(ctx, limit, &p.longestGap, cancel)
+	resp, err := p.Client.Do(req.WithContext(ctx))
+	if err != nil {
+		end()
+		return nil, err
+	}
+	dog.Hear()
+	resp.Body = patientBody{dog.Reader(resp.Body), resp.Body, end}
+	return resp, nil
+}
+
+type patientBody struct {
+	io.Reader
+	body io.Closer
+	end  func()
+}
+
+func (b patientBody) Close() error {
+	defer b.end()
+	return b.body.Close()
+}
+
+// NoCache has caches on the way ask the vault. They may otherwise answer from memory for days.
+func NoCache(h http.Header) { h.Set("Cache-Control", "no-cache") }
+
+// CacheBuster begins a query parameter that is new in each request, and so is no part of the request's identity.
+const CacheBuster = "mete-fresh="
+
+// WithoutCacheBuster returns u without that parameter.
+func WithoutCacheBuster(u *url.URL) *url.URL {
+	plain := *u
+	plain.RawQuery = strings.Join(slices.DeleteFunc(strings.Split(u.RawQuery, "&"), func(p string) bool { return strings.HasPrefix(p, CacheBuster) }), "&")
+	return &plain
+}

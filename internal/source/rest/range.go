@@ -1,0 +1,82 @@
+package rest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+)
+
+// RangeHeader asks for n bytes from off.
+func RangeHeader(off, n int64) string { return fmt.Sprintf("bytes=%d-%d", off, off+n-1) }
+
+// StrongETag reports whether an ETag promises identical bytes.
+func StrongETag(etag string) bool { return etag != "" && !strings.HasPrefix(etag, "W/") }
+
+// CheckRange confirms that an answer holds what was asked for. A server may
+// ignore If-Match or Range, so what it says it sent is what counts. A length of -1 is unknown.
+func CheckRange(f dataset.File, off, n int64, etag, contentRange string, length int64) error {
+	if backend.Pinned(f) && !StrongETag(etag) {
+		return fmt.Errorf("%w: it sent bytes without a strong ETag, so their version is unknown", backend.ErrUnsupported)
+	}
+	if backend.Pinned(f) && etag != f.Version {
+		return fmt.Errorf("%w: version %s became %s; run again to sync the new one", backend.ErrChanged, f.Version, etag)
+	}
+	if contentRange == "" && off == 0 && length == n && n == f.Size {
+		return nil // the whole file, as asked
+	}
+	if contentRange == "" {
+		return fmt.Errorf("%w: it ignores range requests; turn them on in the server", backend.ErrUnsupported)
+	}
+	total, ok := strings.CutPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", off, off+n-1))
+	if !ok || length >= 0 && length != n {
+		return fmt.Errorf("%w: asked for %d bytes from %d, it sent %q with a Content-Length of %d", backend.ErrUnsupported, n, off, contentRange, length)
+	}
+	// A seal's Size may have been cut down to its table.
+	if total != "*" && total != fmt.Sprint(f.Size) && !f.Seal {
+		return fmt.Errorf("%w: its size was %d and is now %q; run again to sync the new version", backend.ErrChanged, f.Size, total)
+	}
+	return nil
+}
+
+var errTooLong = fmt.Errorf("%w: it sends more bytes than its Content-Range says; have the server, and any proxy, serve ranges as they are stored", backend.ErrUnsupported)
+
+// CompressedError refuses a range that was compressed on its way.
+func CompressedError(encoding string) error {
+	return fmt.Errorf("%w: it sends ranges with the Content-Encoding %q, though the file has another; turn compression off in the server, and in any proxy", backend.ErrUnsupported, encoding)
+}
+
+// AtEnd reports an error unless r has nothing more.
+func AtEnd(r io.Reader) error {
+	switch _, err := io.ReadFull(r, make([]byte, 1)); err {
+	case io.EOF:
+		return nil
+	case nil:
+		return errTooLong
+	default:
+		return fmt.Errorf("the vault's answer was cut off: %w", err)
+	}
+}
+
+// errNotEmpty is for a file of no bytes that has a first one. No later read would show that, as none is made.
+var errNotEmpty = fmt.Errorf("%w: its answer to HEAD says that the file is empty, but it is not; have the server give the file's own Content-Length", backend.ErrUnsupported)
+
+// ConfirmEmpty checks a file whose HEAD gave no bytes. get asks for the first, which costs no chunk if there is none.
+func ConfirmEmpty(ctx context.Context, get func(byteRange string) (io.ReadCloser, error)) error {
+	body, err := backend.Insist(ctx, func() (io.ReadCloser, error) { return get(RangeHeader(0, 1)) })
+	if backend.RefusedWith(err, http.StatusRequestedRangeNotSatisfiable) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err = AtEnd(body); errors.Is(err, errTooLong) {
+		return errNotEmpty
+	}
+	return err
+}

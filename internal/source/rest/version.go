@@ -1,0 +1,108 @@
+package rest
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+)
+
+// A gateway that serves a folder as S3 may give one placeholder ETag to every file that was not uploaded through it.
+// The version of such an object includes its time of writing, and is trusted no further than any mtime. Every other
+// object's version is its ETag alone, so the same bytes cost nothing when they are uploaded again, or to another region.
+// See journal/placeholder-etags.md.
+
+// timeMark joins an ETag, which has no spaces, to a time.
+const timeMark = " as of "
+
+// EmptyETag is the MD5 of nothing.
+const EmptyETag = `"d41d8cd98f00b204e9800998ecf8427e"`
+
+var partCount = regexp.MustCompile(`-[0-9]{1,5}$`)
+
+// IsPlaceholder reports whether an object's ETag is too short or too regular to be a hash or a random token.
+func IsPlaceholder(etag string, size int64) bool {
+	const leastLength, leastVariety = 12, 6 // one MD5 in 10^12 has fewer different digits
+	token := partCount.ReplaceAllString(strings.Trim(etag, `"`), "")
+	var seen [256]bool
+	variety := 0
+	for _, c := range []byte(token) {
+		if !seen[c] {
+			seen[c] = true
+			variety++
+		}
+	}
+	return size > 0 && StrongETag(etag) && (len(token) < leastLength || variety < leastVariety || !strings.ContainsAny(token, "0123456789") ||
+		token[:len(token)/2] == token[len(token)/2:] || `"`+token+`"` == EmptyETag)
+}
+
+// WithTime returns f, whose Version is a placeholder ETag, versioned by its time of writing as well. A zero time is unknown.
+func WithTime(f dataset.File, written time.Time) dataset.File {
+	if !written.IsZero() {
+		f.Version, f.Dated = f.Version+timeMark+written.UTC().Format(time.RFC3339), true
+	}
+	return f
+}
+
+// ETagOf returns the ETag in a file's Version, and whether a time goes with it.
+func ETagOf(f dataset.File) (etag string, timed bool) {
+	etag, _, timed = strings.Cut(f.Version, timeMark)
+	return etag, timed
+}
+
+// ServedVersion returns the version that an answer about f shows, in the same form as f's own.
+func ServedVersion(f dataset.File, etag string, h http.Header) string {
+	if _, timed := ETagOf(f); timed && etag != "" {
+		return WithTime(dataset.File{Version: etag}, LastModified(h)).Version
+	}
+	return etag
+}
+
+// LastModified is zero if the header is missing.
+func LastModified(h http.Header) time.Time {
+	at, _ := http.ParseTime(h.Get("Last-Modified"))
+	return at
+}
+
+// CheckUnchanged returns ErrChanged if a file that is being read now has another version.
+func CheckUnchanged(f dataset.File, etag string, h http.Header) error {
+	if now := ServedVersion(f, etag, h); backend.Pinned(f) && now != f.Version {
+		return fmt.Errorf("%w: version %s became %s while it was being read; run again to sync the new one", backend.ErrChanged, f.Version, now)
+	}
+	return nil
+}
+
+// VersionIsMtime reports whether a file's ETag is made of its size and its time of
+// modification, as those of nginx, Apache and Caddy are. Such an ETag stays the same
+// when a publisher changes the bytes and keeps the other two.
+func VersionIsMtime(f dataset.File) bool {
+	etag := strings.Trim(f.Version, `"`)
+	if sum, _ := ETagSum(f.Version); sum != "" {
+		return f.Dated
+	}
+	fields := strings.Split(etag, "-")
+	const caddysTime = 12 // digits of nanoseconds, in base 36
+	return f.Dated || len(fields) > 1 && len(fields) < 4 && (slices.Contains(fields, strconv.FormatInt(f.Size, 16)) || slices.Contains(fields, strconv.FormatInt(f.Size, 36))) ||
+		len(etag) > caddysTime && etag[caddysTime:] == strconv.FormatInt(f.Size, 36) ||
+		etag == "0"+strconv.FormatInt(f.Size, 36) || etag == "1"+strconv.FormatInt(f.Size, 36) // Caddy's, with the mtimes of reproducible builds
+}
+
+// OutlastSecond waits until the second in which a file was modified is over, by the clock of the
+// server that sent these headers. Until then it may be written again, and keep an ETag made of its mtime.
+func OutlastSecond(ctx context.Context, modified string, h http.Header) error {
+	written, errWritten := http.ParseTime(modified)
+	now, errNow := http.ParseTime(h.Get("Date"))
+	ahead := written.Sub(now) // by a second at most, as a server reads its clock only now and then
+	if errWritten != nil || errNow != nil || ahead < 0 || ahead > time.Second {
+		return nil
+	}
+	return backoff.Sleep(ctx, ahead+time.Second)
+}

@@ -1,0 +1,114 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+)
+
+// explain reduces one of the SDK's errors to its status and code. The store's
+// message is dropped, as it may quote the signed request.
+func (s *Bucket) explain(err error) error {
+	answer, ok := errors.AsType[*awshttp.ResponseError](err)
+	if !ok || answer.HTTPStatusCode() < 300 {
+		return rest.TransportError(err)
+	}
+	r := backend.Refused(answer.Response.Response)
+	if api, ok := errors.AsType[smithy.APIError](err); ok {
+		r.Code = api.ErrorCode()
+	}
+	switch r.Code {
+	case "RequestTimeout", "RequestTimeTooSkewed":
+		r.Fatal = nil
+	case "ExpiredToken":
+		r.Fatal = nil
+		s.credentials.expire()
+	default:
+		if r.Status < 400 || r.Status == http.StatusBadRequest { // HEAD's errors have no code to tell by
+			region := cmp.Or(answer.Response.Header.Get("X-Amz-Bucket-Region"), "the bucket's region")
+			r.Fatal = fmt.Errorf("%w; check the credentials, and that AWS_REGION is %s", backend.ErrDenied, region)
+		}
+		if errors.Is(r, backend.ErrDenied) && lapsed(answer.Response.Response) {
+			r.Fatal = nil
+			s.credentials.expire()
+		} else if errors.Is(r, backend.ErrDenied) && (s.credentials.renewedSince(answer.Response.Request) || s.skewed(answer.Response.Response)) {
+			r.Fatal = nil
+		}
+	}
+	return r
+}
+
+// skewed reports whether a request was signed with a time that is far from the store's, which no answer to a HEAD can say.
+// The SDK signs the next by the store's clock. Only some are excused, in case it does not.
+func (s *Bucket) skewed(resp *http.Response) bool {
+	const allowed, excuses = 4 * time.Minute, backend.Concurrency // S3 allows 15 minutes, and other stores 5
+	if resp.Request == nil {
+		return false
+	}
+	signed, errSigned := time.Parse("20060102T150405Z", resp.Request.Header.Get("X-Amz-Date"))
+	answered, errAnswered := http.ParseTime(resp.Header.Get("Date"))
+	return errSigned == nil && errAnswered == nil && answered.Sub(signed).Abs() > allowed && s.skews.Add(1) <= excuses
+}
+
+// haveKeys tells a peer that has no credentials from one that failed to renew them.
+func (s *Bucket) haveKeys(ctx context.Context) error {
+	if s.credentials == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rest.FirstPatience) // the SDK goes on asking, for the next attempt
+	defer cancel()
+	_, err := s.credentials.Retrieve(ctx)
+	switch {
+	case err == nil:
+		s.hadKeys.Store(true)
+		return nil
+	case errors.Is(rest.TransportError(err), backend.ErrProxyDenied):
+		return fmt.Errorf("%w: %w", errNoKeys, rest.TransportError(err))
+	case s.hadKeys.Load() || ctx.Err() != nil || stsIsAway(err) || containerIsAway(err):
+		return fmt.Errorf("%w: %v", errNoKeys, err)
+	}
+	return fmt.Errorf("%w: %w: %v; set AWS_ACCESS_KEY_ID or AWS_PROFILE, or %s=1 for a public bucket", backend.ErrDenied, errNoKeys, err, AnonymousEnv)
+}
+
+// stsIsAway reports whether a role could not be had for a reason that may pass. A machine with no keys at all fails elsewhere: its IMDS does not answer.
+func stsIsAway(err error) bool {
+	op, ok := errors.AsType[*smithy.OperationError](err)
+	if !ok || op.Service() != "STS" {
+		return false
+	} else if _, nested := errors.AsType[*smithy.OperationError](op.Err); nested { // it is the keys for asking that are lacking
+		return stsIsAway(op.Err)
+	}
+	answer, ok := errors.AsType[*awshttp.ResponseError](err)
+	if ok && answer.HTTPStatusCode() >= 300 {
+		return !backend.Fatal(backend.Refused(answer.Response.Response)) || retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
+	}
+	return ok && !backend.Fatal(rest.TransportError(err))
+}
+
+// containerIsAway is stsIsAway for the endpoint that gives a container its keys. The SDK does not export its errors.
+func containerIsAway(err error) bool {
+	type endpointError interface {
+		smithy.APIError
+		HTTPStatusCode() int
+	}
+	if answer, ok := errors.AsType[endpointError](err); ok {
+		return !backend.Fatal(backend.Refused(&http.Response{StatusCode: answer.HTTPStatusCode()}))
+	}
+	_, unsent := errors.AsType[*smithyhttp.RequestSendError](err)
+	_, garbled := errors.AsType[*smithy.DeserializationError](err) // which keeps no status
+	_, ofService := errors.AsType[*smithy.OperationError](err)     // such as IMDS
+	return !ofService && (garbled || unsent && !backend.Fatal(rest.TransportError(err)))
+}
+
+var errNoKeys = backend.Mark(errors.New("cannot get AWS credentials"), backend.ErrNotSent)

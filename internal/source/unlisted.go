@@ -1,0 +1,96 @@
+package source
+
+import (
+	"context"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source/backend"
+)
+
+// Unlisted asks the vault for those names that a tree's files lack, since a listing
+// may hide some. It returns the files with what it found, and the names that
+// the vault does not have. Any other refusal is an error.
+func Unlisted(ctx context.Context, s Source, files []dataset.File, names []string) (all []dataset.File, missing []string, err error) {
+	return unlisted(ctx, s, files, names, Absent)
+}
+
+// IfServed is Unlisted for names that the vault may rightly withhold, as one that follows no links does.
+// Those that it answers with its page for missing names are missing too. So are those that it denies, if skipDenied is set.
+func IfServed(ctx context.Context, s Source, files []dataset.File, names []string, skipDenied bool) (all []dataset.File, missing []string, err error) {
+	all, missing, err = unlisted(ctx, s, files, names, func(err error) bool { return Absent(err) || skipDenied && Denied(err) })
+	if err != nil || len(missing) == len(names) {
+		return all, missing, err
+	}
+	added := slices.DeleteFunc(slices.Clone(all), func(f dataset.File) bool { _, ok := dataset.Find(files, f.Name); return ok })
+	unreal, err := Fallbacks(ctx, s, added)
+	if err != nil || len(unreal) == 0 {
+		return all, missing, err
+	}
+	added = slices.DeleteFunc(added, func(f dataset.File) bool { _, ok := slices.BinarySearch(unreal, f.Name); return ok })
+	all, err = dataset.Tree(slices.Concat(files, added))
+	return all, append(missing, unreal...), err
+}
+
+func unlisted(ctx context.Context, s Source, files []dataset.File, names []string, lacks func(error) bool) (all []dataset.File, missing []string, err error) {
+	var asked []dataset.File
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if name == seal.TreeName {
+			continue
+		}
+		if !dataset.ValidName(name) {
+			missing = append(missing, name)
+		} else if f, ok := dataset.Find(files, name); !ok || f.Mode.IsDir() {
+			asked = append(asked, dataset.File{Name: name})
+		}
+	}
+	err = backend.StatEach(ctx, asked, func(dataset.File) bool { return true }, func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		found, err := s.Stat(ctx, f.Name)
+		if lacks(err) {
+			return f, nil
+		}
+		return found, err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var found []dataset.File
+	for _, f := range asked {
+		if f.Version == "" {
+			missing = append(missing, f.Name)
+		} else {
+			found = append(found, f)
+		}
+	}
+	if len(found) == 0 {
+		return files, missing, nil
+	}
+	var tree backend.TreeBuilder
+	for _, f := range slices.Concat(files, found) {
+		if err := tree.Add(f); err != nil {
+			return nil, nil, err
+		}
+	}
+	all, err = tree.Finish()
+	return all, missing, err
+}
+
+// Fallbacks returns the names of those files that are nothing but the page with which some servers answer
+// for any name that they lack. It asks for a name beside each that is not there.
+func Fallbacks(ctx context.Context, s Source, files []dataset.File) (names []string, err error) {
+	beside := slices.Clone(files)
+	err = backend.StatEach(ctx, beside, func(dataset.File) bool { return true }, func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		other, err := s.Stat(ctx, f.Name+".mete-absent")
+		if Fatal(err) {
+			return dataset.File{}, nil
+		}
+		return other, err
+	})
+	for i, f := range files {
+		if err == nil && beside[i].Version == f.Version && beside[i].Size == f.Size {
+			names = append(names, f.Name)
+		}
+	}
+	return names, err
+}

@@ -1,0 +1,194 @@
+package web
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+)
+
+// A cache before the vault may ignore Cache-Control, as nginx's does, and keep each folder's listing from another moment.
+// Then two walks agree on a tree that never was. So a tree's listings are asked for with a parameter that no cache has seen.
+// Files are not, but for PastCaches: such a cache would fetch the whole file for each request, even a HEAD. They are held to their listing.
+
+// cacheState is what a Server has learnt about the caches before it.
+type cacheState struct {
+	takesQuery atomic.Bool  // the server has listed something in spite of the parameter
+	mindsQuery atomic.Bool  // it never has, and is not asked with the parameter again until the next walk
+	slowBy     atomic.Int64 // the Age of a listing that no cache has kept; see getFresh
+	queries    sync.Map     // a *queryRecord for each path that was asked for with the parameter
+	bypassNext sync.Map     // the files whose next read is to bypass caches, as the last that would have was throttled
+}
+
+func withFresh(u *url.URL) *url.URL {
+	fresh := *u
+	if fresh.RawQuery != "" {
+		fresh.RawQuery += "&"
+	}
+	fresh.RawQuery += rest.CacheBuster + rand.Text()
+	return &fresh
+}
+
+// keepFresh puts the parameter back, if a redirect has dropped it.
+func keepFresh(req, first *http.Request) {
+	if strings.Contains(first.URL.RawQuery, rest.CacheBuster) && !strings.Contains(req.URL.RawQuery, rest.CacheBuster) {
+		req.URL = withFresh(req.URL)
+	}
+}
+
+// TrustCacheAdvice ends an error that may come of the parameter.
+const TrustCacheAdvice = "if the server minds mete-fresh in a query, and no cache keeps its answers, add --trust-cache"
+
+// mayBeCached reports whether an answer, or some redirect on the way to it, does not show that it is the vault's own.
+// HTTP has a cache give its Age, but nginx's gives no sign.
+func mayBeCached(resp *http.Response) bool {
+	return resp != nil && (mayBeCache(resp.Header) || mayBeCached(resp.Request.Response))
+}
+
+func mayBeCache(h http.Header) bool {
+	return h.Get("Age") != "" || nginxKin.MatchString(h.Get("Server"))
+}
+
+var nginxKin = regexp.MustCompile(`(?i)nginx|openresty|tengine|angie`)
+
+// readEntries lists a folder. The answer to the parameter counts, unless the server may have minded that. Then the plain
+// name's does, if it is the same or comes from no cache: a vault that is failing behind one looks just like a server that minds.
+func (s *Server) readEntries(ctx context.Context, folder *url.URL) (entries []entry, resp *http.Response, err error) {
+	if !s.tree || s.options.TrustCache || folder.Host != s.base.Host || folder.RawQuery != "" && folder.RawQuery != s.base.RawQuery {
+		return s.getEntries(ctx, folder)
+	}
+	defer func() { err = s.memory.ConcludeFolder(folder, err) }()
+	var fresh []entry
+	refusal := errMinded
+	if !s.caches.mindsQuery.Load() {
+		fresh, resp, refusal = s.getFresh(ctx, folder)
+		// A server may take the parameter for part of the name and find nothing, or for part of a query that chooses the tree.
+		if refusal == nil && len(choiceIn(resp.Request.URL)) == 0 && (len(fresh) > 0 || s.caches.takesQuery.Load()) {
+			s.caches.takesQuery.Store(true)
+			return fresh, resp, nil
+		} else if refusal != nil && !backend.Fatal(refusal) || errors.Is(refusal, ErrQueryFails) || backend.Absent(refusal) && s.caches.takesQuery.Load() { // the folder has most likely just gone
+			return nil, nil, refusal
+		}
+	}
+	err = backend.Persist(ctx, func() (err error) { // a vault that throttles may never answer two requests in a row
+		entries, resp, err = s.getEntries(ctx, folder)
+		return err
+	})
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case refusal == nil && s.folderPage("", folder, fresh) == s.folderPage("", folder, entries):
+		s.caches.takesQuery.CompareAndSwap(false, len(fresh) > 0)
+	case !mayBeCached(resp):
+		s.caches.mindsQuery.Store(!s.caches.takesQuery.Load())
+	case refusal == nil:
+		return nil, nil, backend.Contradiction(backend.CacheLife, fmt.Sprintf("%s is listed otherwise past any cache; clear the cache and run again, or %s", backend.Redact(folder.String()), TrustCacheAdvice))
+	default:
+		s.caches.mindsQuery.Store(false)
+		return nil, nil, backend.Contradiction(0, fmt.Sprintf("%s is listed only where a cache may answer; run again once the vault is well, or %s", backend.Redact(folder.String()), TrustCacheAdvice))
+	}
+	return entries, resp, nil
+}
+
+var errMinded = errors.New("the server has minded the parameter")
+
+const (
+	ageRounding = 2 * time.Second
+	// A slow clock is believed after so many answers, so far apart. A kept answer would by then have aged by more than the rounding.
+	clockAnswers = 5
+	clockPause   = 1100 * time.Millisecond
+)
+
+// getFresh is getEntries with the parameter. It takes no answer that is older than the request.
+//
+// A cache reckons Age from the vault's Date, so a slow clock makes even a new answer seem old.
+// But then Date is that far behind and moves on, while Age stands still.
+func (s *Server) getFresh(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+	var lastDate time.Time
+	var least, most time.Duration // that the clock can be slow by, to go by each answer
+	for n := 1; ; n++ {
+		asked := time.Now()
+		entries, resp, err := s.getEntries(ctx, withFresh(folder))
+		if err = s.judgeQuery(ctx, folder, err); err != nil {
+			return nil, nil, err
+		}
+		seconds, _ := strconv.ParseUint(resp.Header.Get("Age"), 10, 32)
+		age := time.Duration(seconds) * time.Second
+		before := age - time.Since(asked) - ageRounding // how old it surely seemed before it was asked for
+		if slow := time.Duration(s.caches.slowBy.Load()); before <= slow {
+			s.caches.slowBy.CompareAndSwap(int64(slow), int64(min(slow, age))) // the clock may have been set
+			return entries, resp, nil
+		}
+		if n == 1 {
+			most = age
+		}
+		least, most = max(least, before), min(most, age)
+		date, err := http.ParseTime(resp.Header.Get("Date"))
+		if err != nil || !date.After(lastDate) || time.Since(date) < before || least > most {
+			return nil, nil, backend.Contradiction(0, fmt.Sprintf("%s is listed by a cache, as it was %d s ago, so two releases could be mixed; "+
+				"have listings bypass the cache, and check the vault's clock, or if the tree has a seal or does not change, add --trust-cache", backend.Redact(folder.String()), seconds))
+		} else if n == clockAnswers {
+			s.caches.slowBy.Store(int64(most))
+			return entries, resp, nil
+		}
+		lastDate = date
+		if err := backoff.Sleep(ctx, clockPause); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// askAbout sends a HEAD. If pastCaches is set and the server allows, it goes by the rule of readEntries.
+func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, pastCaches bool) (*http.Response, error) {
+	if !pastCaches || !s.caches.takesQuery.Load() {
+		return s.do(ctx, http.MethodHead, u, header)
+	}
+	resp, refusal := s.do(ctx, http.MethodHead, withFresh(u), header.Clone())
+	switch refusal = s.judgeQuery(ctx, u, refusal); {
+	case refusal == nil:
+		forgetFresh(ctx, resp)
+		return resp, nil
+	case backend.Absent(refusal):
+		return nil, fmt.Errorf("%w; or %s", refusal, TrustCacheAdvice)
+	case !backend.Fatal(refusal), errors.Is(refusal, ErrQueryFails):
+		return nil, refusal
+	}
+	resp, err := s.followUp(ctx, http.MethodHead, u, header)
+	if now := ledNow(refusal, resp); now != nil { // a cache may have kept the plain name's redirect, but not this one
+		resp.Body.Close()
+		resp, err = s.followUp(ctx, http.MethodHead, now, header)
+	}
+	if err == nil && mayBeCached(resp) {
+		resp.Body.Close()
+		return nil, refusal
+	}
+	return resp, err
+}
+
+// ledNow returns the URL at which a request with the parameter was refused, less that, as at a signed URL. It is nil unless
+// the plain name's answer came from the same path, and only the redirects on its way there are in doubt.
+func ledNow(fresh error, plain *http.Response) *url.URL {
+	r, ok := errors.AsType[*backend.Refusal](fresh)
+	if !ok || r.At == nil || !mayBeCached(plain) || mayBeCache(plain.Header) || r.At.Host != plain.Request.URL.Host || r.At.Path != plain.Request.URL.Path {
+		return nil
+	}
+	return rest.WithoutCacheBuster(r.At)
+}
+
+// forgetFresh takes the parameter out of the URL that an answer came from.
+func forgetFresh(ctx context.Context, resp *http.Response) {
+	resp.Request = resp.Request.WithContext(ctx) // a copy, as the transport may still hold the request
+	resp.Request.URL = rest.WithoutCacheBuster(resp.Request.URL)
+}

@@ -1,0 +1,85 @@
+package web
+
+import (
+	"net/http"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"mete/internal/dataset"
+	"mete/internal/source/rest"
+)
+
+// webSum picks a sum from a web server's headers. That may be S3, but cannot be asked for parts.
+func webSum(h http.Header, version string) dataset.Checksum {
+	for _, o := range rest.SumsIn(h, version, h.Get("X-Amz-Request-Id") != "") {
+		if o.PartCount == 0 {
+			return o.Checksum
+		}
+	}
+	return dataset.Checksum{}
+}
+
+// ofPlainFile reports whether an answer is from a server of plain files. That says when they were modified.
+// So does an object store, but it gives each upload a version of its own, which never changes.
+func ofPlainFile(h http.Header) bool {
+	return h.Get("Last-Modified") != "" && !ofObjectStore(h)
+}
+
+func ofObjectStore(h http.Header) bool {
+	return speaksS3(h) || h.Get("X-Ms-Request-Id")+h.Get("X-Goog-Generation") != ""
+}
+
+// speaksS3 also knows S3 behind a CDN, which passes on only the header about encryption.
+func speaksS3(h http.Header) bool {
+	return h.Get("X-Amz-Request-Id")+h.Get("X-Amz-Server-Side-Encryption") != ""
+}
+
+// mayBeDated reports whether an ETag of no known form may be made of its file's mtime. A server
+// of plain files may hash their bytes instead, but a hash of mtime and size looks just the same.
+func mayBeDated(h http.Header) bool { return ofPlainFile(h) || spellsTime(h) }
+
+// spellsTime reports whether some part of an ETag begins with the time in Last-Modified, in any usual unit and base.
+func spellsTime(h http.Header) bool {
+	modified, err := http.ParseTime(h.Get("Last-Modified"))
+	if err != nil {
+		return false
+	}
+	const telling = 5 // fewer digits could begin any hash
+	for _, field := range strings.FieldsFunc(h.Get("ETag"), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }) {
+		for _, base := range []int{10, 16, 36} {
+			for _, unit := range []int64{1, 1e3, 1e6, 1e9} {
+				digits := max(len(strconv.FormatInt(modified.Unix()*unit, base)), telling)
+				if at, err := strconv.ParseInt(field[:min(digits, len(field))], base, 64); err == nil && len(field) >= telling && at/unit == modified.Unix() && modified.Unix() > 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// divertedToPage reports whether a request for something else was redirected to HTML.
+func divertedToPage(asked *url.URL, resp *http.Response) bool {
+	return path.Base(resp.Request.URL.Path) != path.Base(asked.Path) && unaskedPage(asked, resp.Header)
+}
+
+// unaskedPage reports whether the answer to a request for something else is HTML.
+func unaskedPage(asked *url.URL, h http.Header) bool {
+	return !strings.HasPrefix(path.Ext(asked.Path), ".htm") && strings.HasPrefix(h.Get("Content-Type"), "text/html")
+}
+
+// justWritten reports whether an ETag may be weak only because its file is new,
+// as Apache's are for a second.
+func justWritten(h http.Header) bool {
+	modified, errModified := http.ParseTime(h.Get("Last-Modified"))
+	now, errNow := http.ParseTime(h.Get("Date"))
+	return strings.HasPrefix(h.Get("ETag"), "W/") && errModified == nil && errNow == nil && now.Sub(modified).Abs() <= 2*time.Second
+}
+
+func encodingOf(h http.Header) string {
+	return strings.TrimPrefix(h.Get("Content-Encoding"), "identity")
+}

@@ -1,0 +1,81 @@
+package web
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+)
+
+func (s *Server) Open(ctx context.Context, f dataset.File, off, n int64) (*backend.Answer, error) {
+	u := s.locate(f)
+	if n == backend.WholeFile {
+		resp, err := s.do(ctx, http.MethodGet, u, http.Header{})
+		if err != nil {
+			return nil, naming(u, err)
+		}
+		return &backend.Answer{ReadCloser: resp.Body}, nil
+	}
+	header := http.Header{"Range": {rest.RangeHeader(off, n)}}
+	if etag, _ := rest.ETagOf(f); backend.Pinned(f) {
+		header.Set("If-Match", etag)
+	}
+	_, afresh := s.caches.bypassNext.LoadAndDelete(f)
+	if afresh = afresh || f.Seal; afresh {
+		rest.NoCache(header)
+	}
+	resp, err := s.sendBy(ctx, &s.clock, http.MethodGet, u, header)
+	if !afresh && backend.RefusedWith(err, http.StatusPreconditionFailed) { // it may be a cache that has another version
+		rest.NoCache(header)
+		afresh = true
+		resp, err = s.sendBy(ctx, &s.clock, http.MethodGet, u, header)
+	}
+	if afresh && err != nil && !backend.Fatal(err) { // a read cannot wait here as Insist does, since its watchdog runs
+		s.caches.bypassNext.Store(f, true)
+	}
+	if err != nil {
+		return nil, naming(u, backend.Vanished(err))
+	}
+	var sent string
+	if resp.StatusCode == http.StatusPartialContent {
+		sent = resp.Header.Get("Content-Range")
+	}
+	err = rest.CheckRange(f, off, n, rest.ServedVersion(f, resp.Header.Get("ETag"), resp.Header), sent, resp.ContentLength)
+	if now := s.object(f, resp.Request.URL); backend.Pinned(f) && now != f.Object {
+		err = fmt.Errorf("%w: it led to %s and now leads to %s; run again to sync that, or see --canonical if they are the same", backend.ErrChanged, f.Object, now)
+	}
+	if err != nil {
+		resp.Body.Close()
+		return nil, naming(u, err)
+	}
+	encoding := encodingOf(resp.Header)
+	return &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: encoding == "", Protected: !rest.Plaintext(resp.Request.URL),
+		Immutable: !rest.VersionIsMtime(f) && !ofPlainFile(resp.Header),
+		Confirm:   func(ctx context.Context) error { return naming(u, s.confirm(ctx, f, encoding)) },
+		ConfirmListed: func(ctx context.Context, asked time.Time) error {
+			return naming(u, s.confirmListed(ctx, f, resp.Request.URL, asked))
+		}}, nil
+}
+
+// confirm asks whether a file still has its version, and is stored with this encoding.
+func (s *Server) confirm(ctx context.Context, f dataset.File, encoding string) error {
+	resp, err := s.stillHas(ctx, f)
+	if err == nil && encodingOf(resp.Header) != encoding {
+		return rest.CompressedError(encoding)
+	}
+	return err
+}
+
+// stillHas returns the answer to a HEAD, if that shows the file's version.
+func (s *Server) stillHas(ctx context.Context, f dataset.File) (*http.Response, error) {
+	resp, err := s.do(ctx, http.MethodHead, s.locate(f), http.Header{})
+	if err != nil {
+		return nil, backend.Vanished(err)
+	}
+	resp.Body.Close()
+	return resp, rest.CheckUnchanged(f, resp.Header.Get("ETag"), resp.Header)
+}

@@ -1,0 +1,103 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+)
+
+func (s *Server) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error) {
+	resp, err := s.do(ctx, http.MethodHead, s.locate(f), http.Header{})
+	if err != nil {
+		return dataset.Hash{}, naming(s.locate(f), err)
+	}
+	resp.Body.Close()
+	if !rest.StrongETag(resp.Header.Get("ETag")) && !justWritten(resp.Header) {
+		return backend.Unversioned, nil // a fallback page, which may differ each time
+	}
+	etag := strings.TrimPrefix(resp.Header.Get("ETag"), "W/")
+	return backend.SumOf(s.object(f, resp.Request.URL), resp.ContentLength, etag, resp.Header.Get("Last-Modified")), nil
+}
+
+func (s *Server) Stat(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, error) {
+	f, h, err := s.head(ctx, f, o)
+	if err == nil && f.Size == 0 && !f.Seal {
+		err = s.confirmEmpty(ctx, f)
+	}
+	if err == nil && !s.tree && f.Name == "" && unaskedPage(&s.base, h) && unaskedPage(&url.URL{Path: s.options.Canonical}, h) {
+		f.WebPage = !ofObjectStore(h)
+		err = s.checkNoFallback(ctx, f)
+	}
+	return f, err
+}
+
+// checkNoFallback refuses a single file that is only the page with which the server answers for any name.
+func (s *Server) checkNoFallback(ctx context.Context, f dataset.File) error {
+	other, err := backend.Insist(ctx, func() (dataset.File, error) {
+		other, _, err := s.head(ctx, dataset.File{Name: ".mete-absent"}, backend.StatOptions{})
+		return other, err
+	})
+	if backend.Fatal(err) {
+		return nil
+	} else if err == nil && other.Version == f.Version && other.Size == f.Size {
+		return naming(&s.base, fmt.Errorf("%w: it answers with one web page for every name, as during maintenance; try again later, or if that page is the data, give --canonical a name that ends in .html", backend.ErrUnsupported))
+	}
+	return err
+}
+
+// head fills in the object, size, version and checksum of f, and returns the headers that they came from.
+func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, http.Header, error) {
+	u := s.locate(f)
+	resp, err := s.askAbout(ctx, u, http.Header{"Want-Repr-Digest": {"sha-256=10"}}, o.PastCaches)
+	if err != nil {
+		return f, nil, naming(u, err)
+	}
+	resp.Body.Close()
+	if f.Object = s.object(f, resp.Request.URL); o.AsServed {
+		f.Object = objectAt(resp.Request.URL)
+	}
+	f.Size, f.Version = resp.ContentLength, resp.Header.Get("ETag")
+	f.Dated = !rest.VersionIsMtime(f) && mayBeDated(resp.Header)
+	if md5, _ := rest.ETagSum(f.Version); (md5 != "" || speaksS3(resp.Header)) && rest.IsPlaceholder(f.Version, f.Size) {
+		f = rest.WithTime(f, rest.LastModified(resp.Header))
+	}
+	f.Checksum = webSum(resp.Header, f.Version)
+	switch {
+	case strings.HasSuffix(resp.Request.URL.Path, "/"):
+		err = backend.ErrFolder
+	case s.options.Canonical == "" && divertedToPage(u, resp):
+		err = fmt.Errorf("%w: it redirects to the web page %s, as for a login; check this peer's credentials, or if that page is the data, see --canonical", backend.ErrUnsupported, resp.Request.URL.Path)
+	case !rest.StrongETag(f.Version) && justWritten(resp.Header):
+		err = errors.New("it was written a moment ago, and has no strong ETag yet")
+	case !rest.StrongETag(f.Version):
+		err = fmt.Errorf("%w: it gives no strong ETag, so two versions could be mixed; turn ETags on, and compression off, in the server", backend.ErrUnsupported)
+	case f.Size < 0:
+		err = fmt.Errorf("%w: its answer to HEAD has no Content-Length", backend.ErrUnsupported)
+	case resp.Header.Get("Accept-Ranges") == "none":
+		err = fmt.Errorf("%w: it serves no ranges; turn them on in the server", backend.ErrUnsupported)
+	case rest.VersionIsMtime(f):
+		err = rest.OutlastSecond(ctx, resp.Header.Get("Last-Modified"), resp.Header)
+	}
+	if err == nil && !f.Seal && (s.tree || f.Name == "") {
+		s.servedFrom(resp.Request.URL)
+	}
+	return f, resp.Header, naming(u, err)
+}
+
+func (s *Server) confirmEmpty(ctx context.Context, f dataset.File) error {
+	return naming(s.locate(f), rest.ConfirmEmpty(ctx, func(byteRange string) (io.ReadCloser, error) {
+		resp, err := s.do(ctx, http.MethodGet, s.locate(f), http.Header{"Range": {byteRange}})
+		if err != nil {
+			return nil, err
+		}
+		return resp.Body, nil
+	}))
+}

@@ -1,0 +1,140 @@
+// Package web is the backend for web servers that have ranges and strong ETags. Everything that mete
+// assumes about caches is in this package, and none of it runs for a file that a seal names.
+package web
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+)
+
+// A Server is a file or a tree on a web server.
+type Server struct {
+	base          url.URL // without its user
+	tree          bool
+	options       backend.Options
+	authorization atomic.Value // a string, read again when it is denied
+
+	clock        rest.Clock         // sends reads of chunks
+	patient      rest.PatientClient // sends all else, through clock
+	sawPlaintext atomic.Bool        // a redirect has led to another machine over plain HTTP
+
+	memory     backend.Memory
+	sampled    backend.Memory // of the files that stand for the rest
+	caches     cacheState
+	overwrites overwriteState
+}
+
+// New returns the backend for an http:// or https:// URL. It contacts no server.
+func New(u *url.URL, o backend.Options) (*Server, error) {
+	transport := &http.Transport{IdleConnTimeout: 50 * time.Second} // most servers hang up after a minute or more
+	rest.Tune(transport, o)
+	return NewOver(transport, u, o)
+}
+
+// NewOver is New with the caller's transport.
+func NewOver(transport http.RoundTripper, u *url.URL, o backend.Options) (*Server, error) {
+	o.User = cmp.Or(u.User, o.User)
+	auth, err := authorization(o)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{base: *u, tree: strings.HasSuffix(u.Path, "/"), options: o}
+	s.authorization.Store(auth)
+	if s.base.User = nil; u.User != nil && backend.AtAfterHost(u) {
+		s.base.User = url.User("") // so that Redact knows that the password may run on
+	}
+	s.clock.Client = &http.Client{Transport: transport, CheckRedirect: func(req *http.Request, via []*http.Request) error {
+		keepFresh(req, via[0])
+		return rest.CheckRedirect(req, via)
+	}}
+	s.patient.Client = &s.clock
+	return s, nil
+}
+
+func (s *Server) Traits() backend.Traits {
+	return backend.Traits{Tree: s.tree, Address: s.base.Host + objectAt(&s.base), Protected: !rest.Plaintext(&s.base) && !s.sawPlaintext.Load(),
+		ClockAhead: s.clock.Ahead(), Rechecker: s}
+}
+
+// servedFrom notes where a file or a folder was found in the end.
+func (s *Server) servedFrom(u *url.URL) {
+	if rest.Plaintext(u) {
+		s.sawPlaintext.Store(true)
+	}
+}
+
+// at returns the URL whose path is the base's with suffix appended.
+func (s *Server) at(suffix string) *url.URL {
+	u := s.base
+	u.RawPath = u.EscapedPath()
+	u.Path += suffix
+	// Servers disagree on what a bare + or ; in a path means, so escape them too.
+	u.RawPath += strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(suffix))
+	return &u
+}
+
+func (s *Server) locate(f dataset.File) *url.URL {
+	if !s.tree && f.Name == backend.Stranger {
+		return s.base.ResolveReference(&url.URL{Path: path.Base(backend.Stranger), RawQuery: s.base.RawQuery})
+	}
+	return s.at(backend.Suffix(f, s.tree))
+}
+
+// send sends one request. Its errors do not name the URL: callers add that, redacted.
+func (s *Server) send(ctx context.Context, method string, u *url.URL, header http.Header) (*http.Response, error) {
+	return s.sendBy(ctx, &s.patient, method, u, header)
+}
+
+func (s *Server) sendBy(ctx context.Context, client rest.Doer, method string, u *url.URL, header http.Header) (*http.Response, error) {
+	auth := s.authorization.Load().(string)
+	if auth != "" && backend.Origin(u) == backend.Origin(&s.base) { // a redirect may have led to another
+		header.Set("Authorization", auth)
+	}
+	header.Set("Accept-Encoding", "identity")
+	header.Set("User-Agent", "mete")
+	resp, err := client.Do((&http.Request{Method: method, URL: u, Header: header}).WithContext(ctx))
+	if err != nil {
+		return nil, rest.TransportError(err)
+	}
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent {
+		io.CopyN(io.Discard, resp.Body, 4<<10) // so that the connection can be kept
+		resp.Body.Close()
+		r := backend.Refused(resp)
+		if r.At = resp.Request.URL; errors.Is(r, backend.ErrDenied) {
+			if fresh, err := authorization(s.options); err == nil && fresh != auth {
+				s.authorization.Store(fresh)
+				r.Fatal = nil // the next attempt has new credentials
+			} else if auth != "" && backend.Origin(r.At) != backend.Origin(&s.base) && !errors.Is(r, backend.ErrProxyDenied) {
+				r.Fatal = fmt.Errorf("%w after a redirect to %s, where this peer's credentials are not sent; if they are meant for that server, give its URL", backend.ErrDenied, backend.Origin(r.At))
+			}
+		}
+		return nil, r
+	}
+	return resp, nil
+}
+
+// followUp is do, for a request that its step cannot do without.
+func (s *Server) followUp(ctx context.Context, method string, u *url.URL, header http.Header) (*http.Response, error) {
+	return backend.Insist(ctx, func() (*http.Response, error) { return s.do(ctx, method, u, header) })
+}
+
+// naming says which URL an error is about.
+func naming(u *url.URL, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", backend.Redact(u.String()), err)
+}
