@@ -1,4 +1,6 @@
-# Performance
+# The history of the measurements
+
+This was the performance page up to release 991d55c, with every series of runs and its commit. [The manual](../docs/performance.md) has the current figures.
 
 The main figure, "worst over floor", is the time until the slowest undisturbed honest peer is done, over its **floor**: the longer of one copy
 through its link, and the reads that any protocol needs through the vault's throttle. Reads are the worst honest
@@ -136,7 +138,7 @@ The last four scenarios ran alone, and the others two or three at a time.
 | `slow-looks-dead` | 800 | 1.12, 1.12, 1.13 | 1.19 | not run |
 | `three-hundred-liars` | 800 | 1.29, 1.30, 1.28 | 23.3 | not run |
 
-The README quotes the runs at `2536d49`. In the first runs of this table, 2.2 copies crossed between regions on `quiet`, where 2 is the least; 7.2 on `thousand`;
+In the first runs of this table, 2.2 copies crossed between regions on `quiet`, where 2 is the least; 7.2 on `thousand`;
 7.1 on `slow-looks-dead`, whose worst peer read 1.15 shares; and 13.4 on `three-hundred-liars`.
 
 On `quiet` the slowest peer is within 2% of the median. In the lab, killing the busiest tenth of the uploaders, or a region's importers,

@@ -48,6 +48,7 @@ var notBugs = map[string]kind{
 	"mapped-file-is-taken-away":   safeStop,
 	"shared-rot-jams-tight-disk":  safeStop,
 	"overlay-copy-never-replaced": safeStop,
+	"stopped-run-passes-sum-back": safeStop,
 }
 
 func kindOf(slug string) kind {
