@@ -22,6 +22,7 @@ var idleAgents = flag.Int("idle-agents", 0, "measure what this many idle agents 
 
 // TestAnIdleFleet runs at the default pace, in real time. Most objects are empty, to spare the disk.
 func TestAnIdleFleet(t *testing.T) {
+	t.Parallel()
 	if *idleAgents == 0 {
 		t.Skip("give -idle-agents, and -timeout 1h")
 	}

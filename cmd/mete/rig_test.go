@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -19,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"mete/internal/fleettest"
 	"mete/internal/vault"
 )
 
@@ -33,7 +33,10 @@ const (
 )
 
 // A tester is a testing.T or a testscript.TestScript.
-type tester interface{ Fatalf(string, ...any) }
+type tester interface {
+	Fatalf(string, ...any)
+	Name() string
+}
 
 func check(t tester, err error) {
 	if err != nil {
@@ -68,7 +71,7 @@ func spawnProgram(t tester, program, dir, name string, args ...string) *process 
 	check(t, err)
 	defer log.Close()
 	p.cmd.Dir, p.cmd.Stdout, p.cmd.Stderr = dir, log, log
-	p.cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "GORACE="+os.Getenv("GORACE")+" atexit_sleep_ms=0 halt_on_error=1")
+	p.cmd.Env = append(environment(t), "GOMAXPROCS=2", "GORACE="+os.Getenv("GORACE")+" atexit_sleep_ms=0 halt_on_error=1")
 	check(t, p.cmd.Start())
 	go func() {
 		p.cmd.Wait()
@@ -265,29 +268,4 @@ func replaceFile(t tester, dir, name string, data []byte) {
 	check(t, os.Rename(temp, path))
 }
 
-// eachFile calls f with every plain file at or below root.
-func eachFile(root string, f func(name string, data []byte)) error {
-	return filepath.WalkDir(root, func(path string, e fs.DirEntry, err error) error {
-		if err != nil || !e.Type().IsRegular() {
-			return err
-		}
-		data, err := os.ReadFile(path)
-		f(strings.TrimPrefix(path, root), data)
-		return err
-	})
-}
-
-// treeSum hashes the names and bytes of a tree, less its seal. It shares no code with the program.
-func treeSum(root string) (string, error) {
-	root, err := filepath.EvalSymlinks(root)
-	if err != nil {
-		return "", err
-	}
-	h := sha256.New()
-	err = eachFile(root, func(name string, data []byte) {
-		if name != "/.mete.seal" {
-			fmt.Fprintf(h, "%q %x\n", name, sha256.Sum256(data))
-		}
-	})
-	return fmt.Sprintf("%x", h.Sum(nil)), err
-}
+var eachFile, treeSum = fleettest.EachFile, fleettest.TreeSum

@@ -36,8 +36,10 @@ func newBucket(t *testing.T) (s *webServer, put func(key string, data []byte)) {
 }
 
 func TestASealThatS3ListsIsNotDoneWithout(t *testing.T) {
+	t.Parallel()
 	for _, status := range []int{http.StatusOK, http.StatusNotFound, http.StatusForbidden} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			t.Parallel()
 			s, put := newBucket(t)
 			s.publish("genome", []byte("acgt"))
 			check(t, os.Symlink("genome", filepath.Join(s.data, "latest")))
@@ -71,6 +73,7 @@ func TestASealThatS3ListsIsNotDoneWithout(t *testing.T) {
 }
 
 func TestAnS3EndpointThatBeginsToGiveOnePageForEveryNameReplacesNoCopy(t *testing.T) {
+	t.Parallel()
 	s, put := newBucket(t)
 	put("ref.tar", []byte("acgt"))
 	s.getAlone(0, s.url+"ref.tar")
@@ -81,6 +84,7 @@ func TestAnS3EndpointThatBeginsToGiveOnePageForEveryNameReplacesNoCopy(t *testin
 }
 
 func TestChecksumsNameAnS3KeyAsItIsWritten(t *testing.T) {
+	t.Parallel()
 	for _, key := range []string{"a#b", "a?b", "100%", "a%20b"} {
 		s, put := newBucket(t)
 		put("ref/"+key, []byte("acgt"))

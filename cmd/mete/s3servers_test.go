@@ -42,14 +42,18 @@ func startS3(t *testing.T, program string) *url.URL {
 	dir := filepath.Join(t.TempDir(), "store")
 	check(t, os.Mkdir(dir, 0o755))
 	server := exec.Command(program, s3Servers[program](endpoint.Host, dir)...)
-	server.Env = append(os.Environ(), "ROOT_ACCESS_KEY=ada", "ROOT_SECRET_KEY="+password,
+	server.Env = append(environment(t), "ROOT_ACCESS_KEY=ada", "ROOT_SECRET_KEY="+password,
 		"MINIO_ROOT_USER=ada", "MINIO_ROOT_PASSWORD="+password, "MINIO_BROWSER=off", "MINIO_UPDATE=off")
 	check(t, server.Start())
 	t.Cleanup(func() {
 		server.Process.Kill()
 		server.Wait()
 	})
-	if !until(func() bool { return exec.Command("aws", "s3", "mb", "s3://vault").Run() == nil }) {
+	if !until(func() bool {
+		makeBucket := exec.Command("aws", "s3", "mb", "s3://vault")
+		makeBucket.Env = environment(t)
+		return makeBucket.Run() == nil
+	}) {
 		t.Fatal(program, "did not start")
 	}
 	return endpoint
@@ -62,7 +66,7 @@ type uploader func(t *testing.T, path, key string)
 func shell(t *testing.T, format string, args ...any) string {
 	cmd := exec.Command("sh", "-c", fmt.Sprintf(format, args...))
 	var complaint strings.Builder
-	cmd.Stderr = &complaint
+	cmd.Env, cmd.Stderr = environment(t), &complaint
 	out, err := cmd.Output()
 	if err != nil {
 		t.Errorf("%s: %v\n%s", cmd, err, &complaint)
@@ -120,8 +124,10 @@ var uploaders = map[string]uploader{
 
 // One bit of every object flips, on its way to the first peer that reads from it.
 func TestFlippedBitsFromRealS3Servers(t *testing.T) {
+	t.Parallel()
 	for program := range s3Servers {
 		t.Run(program, func(t *testing.T) {
+			t.Parallel()
 			s := newSite(t, 4)
 			endpoint := startS3(t, program)
 			sizes := map[string]int{}

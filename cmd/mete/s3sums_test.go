@@ -17,20 +17,6 @@ import (
 	"time"
 )
 
-// useS3 points every program that the test starts at an S3 endpoint.
-func useS3(t *testing.T, endpoint string) {
-	for name, value := range map[string]string{
-		"AWS_ENDPOINT_URL": endpoint, "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "ada", "AWS_SECRET_ACCESS_KEY": password,
-		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
-	} {
-		t.Setenv(name, value)
-	}
-	for _, name := range []string{"AWS_PROFILE", "AWS_CA_BUNDLE"} {
-		t.Setenv(name, "") // so that it is restored
-		os.Unsetenv(name)
-	}
-}
-
 // An object is what a made-up S3 says of some bytes, where no server at hand can be made to.
 type object struct {
 	data    []byte
@@ -124,6 +110,7 @@ func (s *site) startGets(url string, flags ...string) {
 }
 
 func TestASmallFileIsCheckedByItsReader(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		like  object
 		flags string
@@ -134,6 +121,7 @@ func TestASmallFileIsCheckedByItsReader(t *testing.T) {
 		"by its CRC under KMS": {object{kms: true, crc: true}, "", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s, b := newSite(t, 7), smallObjects(c.like)
 			f := b.serve(s)
 			f.once("small200", 1, anySize)
@@ -148,6 +136,7 @@ func TestASmallFileIsCheckedByItsReader(t *testing.T) {
 }
 
 func TestASmallFileThatFailsEveryReader(t *testing.T) {
+	t.Parallel()
 	s, b := newSite(t, 4), smallObjects(object{})
 	b["small200"] = object{data: b["small200"].data, wrongly: true}
 	b.serve(s)
@@ -157,6 +146,7 @@ func TestASmallFileThatFailsEveryReader(t *testing.T) {
 
 // None of these sums is what it seems. That must not be taken for damage, nor hide any.
 func TestAPresumedSumIsConfirmedBeforeItCounts(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 4)
 	b := bucket{
 		"encrypted":         {data: randomBytes("a", 200_000), kms: true},
