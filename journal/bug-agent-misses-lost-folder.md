@@ -18,7 +18,11 @@ it switches. A folder that comes back as another is locked again.
 
 **Left.** What a sync does in the tenth of a second after an unmount can still land beneath the mount point, or be taken for lost. If the user deletes the only version, its permissions go with it, as with any deleted file ([output.md](../docs/output.md)).
 An agent whose disk comes back as another device before its first switch must be restarted, as its message says.
-`TestNothingIsWrittenWhereAFolderHasJustGoneAway` shows the writes beneath the mount point, and is expected to fail.
+`TestNothingIsWrittenWhereAFolderHasJustGoneAway` shows the writes beneath the mount point, and was expected to fail.
 
 **Test.** `TestAnAgentPutsBackALinkOrAllFilesThatWereRemoved`, `TestAVersionThatIsFetchedAgainIsNoMoreOpenThanTheOneBefore`, `TestAnAgentWhoseFolderGoesAwayInMidSyncWaitsForIt` and
 `TestAnAgentTakesUpItsFolderThoughThatComesBackAsAnother`. Each fails without the fix.
+
+**Mended.** The store made every missing folder above whatever it wrote. Now it makes none at or above the state folder once a job is open; before, that came back with mode 755 and no lock.
+It opens no job in an agent's folder of versions if that is missing along with its parent or its mount. One that was only deleted is still made again.
+That test is now an ordinary one, beside `TestAStateFolderThatGoesInMidSyncIsNotMadeAgain` and `TestAPinnedFolderIsMadeAgainOnlyIfTheOneAboveIsThere`.

@@ -9,7 +9,11 @@
 **Tried.** 8d09272 noted the bits that the source's mode took from each entry, and gave them back if the entry's access was unchanged. It worked, and was undone: a new copy was then more open than the last,
 and an operator's `chmod 700` of a file that was 700 at the time was lost.
 
-**Left.** It is open. Two promises meet here: a tree keeps its programs' modes, and a new copy is no more open than the last. On the third night any mode breaks one of them. mete keeps the second,
+**Left.** It was left open. Two promises meet here: a tree keeps its programs' modes, and a new copy is no more open than the last. On the third night any mode breaks one of them. mete keeps the second,
 since a `chmod` mends a mode that is too narrow, and nothing calls back what others have read.
 
-**Test.** Two cases of `TestWhatTheSourceTookFromAModeComesBackButNotWhatTheOperatorDid` are expected to fail. All check that the copy is never too open.
+**Test.** Two cases of `TestWhatTheSourceTookFromAModeComesBackButNotWhatTheOperatorDid` were expected to fail. All check that the copy is never too open.
+
+**Mended.** The idea of 8d09272 is back, for folders too. The withheld bits are in the receipt, not in a file of their own, so they change with the output in one step.
+It loses only a `chmod` that changed nothing; for privacy, close the top folder. What was first published narrow has had nothing taken, and stays narrow.
+The two cases are now ordinary, and `TestFoldersTakeTheSourcesModes` covers folders.

@@ -16,4 +16,9 @@ Which promise gives way is the operator's choice. `--checksums` or a seal shows 
 That was tried on 64 real peers, of which 20 had forged every copy under 0790001. One such night cleared all 44 honest copies, whether the liars lied on, had stopped or were wiped, also after a seeded night in between, and under `agent` too.
 A machine that lied keeps the forgery, as its own read, until its copy and state are wiped.
 
-**Test.** `TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved` is expected to fail.
+**Test.** `TestWhatAnEarlierReleasesQuorumsSettledIsNotBelieved` was expected to fail.
+
+**Mended.** The fourth promise covers only verified chunks, and these never were. A job whose quorums rest on orders, with no drawn seed, now counts as made under `--trust-orders` (`ordersKnown` in `job`).
+No later release makes such a job unasked, so the record needs no new field, and the rule still holds after a later build has rewritten the record. It costs one sync by quorum. The test is now an ordinary one.
+
+It misses a copy that a later build has already imported under a drawn seed. For those, use `--risk 0` for one night.

@@ -12,3 +12,5 @@ So they did if the first run was 0790001's, and the upgrade removed the three an
 **Cost.** Those two bugs are open again. They cost reads, where this gave a wrong copy.
 
 **Test.** `TestAnUnfinishedJobsVotesDoNotOutlastAMemberThatSignedNothing` and `TestAnEarlierReleasesVotesDoNotOutlastItsRoster`.
+
+**Since.** Removing a member no longer drops anything, and the tests of that rule are gone. Raising `--liars` does; see [removed-member-drops-saved](bug-removed-member-drops-saved.md).

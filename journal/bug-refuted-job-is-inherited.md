@@ -24,3 +24,5 @@ Each fails with its part of the fix taken out.
 **Left.** A peer that said done on a night with more liars than were declared, and noticed nothing, keeps that copy. Its record is that of a
 sound night. So raise `--liars` too, as the error says; then no peer reuses a quorum's word.
 Nothing is promised for such a night.
+
+**Since.** Removing a member no longer drops anything, and the tests of that rule are gone. Raising `--liars` does; see [removed-member-drops-saved](bug-removed-member-drops-saved.md).

@@ -1,4 +1,4 @@
-# To remove a dead machine in mid-sync had saved chunks bought again (open)
+# To remove a dead machine in mid-sync had saved chunks bought again
 
 **Showed.** Seven honest peers under the quorum rule, one dead from the start. At 75% it was removed, or rekeyed. Each of the rest dropped most of what it had saved, and bought 160 to 540 of 1,500 saved chunks again.
 
@@ -12,4 +12,10 @@ It also failed for any peer that had been run for a moment under another seed or
 To record vouchers, or to count only the votes of those who stay, would not do either. Honest peers sign what a quorum has settled, so a forgery can have a quorum without the votes of those who made it.
 A peer that has met no lie has the same record in both cases, and a wrong copy is the worse outcome. Let the sync finish first: a dead machine counts among the f.
 
-**Test.** `TestRemovingAMemberThatDiedInMidSyncCostsNothing` is expected to fail.
+**Test.** `TestRemovingAMemberThatDiedInMidSyncCostsNothing` was expected to fail.
+
+**Mended.** `purgedBy` is deleted. Within the declaration, a settled piece is true whoever leaves the roster. The rule broke the fourth promise on ordinary nights, to soften a night
+for which nothing is promised. An operator who fears more liars raises `--liars`, which drops what votes settled (`TestVotesDoNotOutlastAStrongerDeclaration`). A peer that has itself met too many still drops it.
+
+Three tests of the deleted rule are gone: `TestAnUnfinishedJobsVotesDoNotOutlastAMember`, `TestAnUnfinishedJobsVotesDoNotOutlastAMemberThatSignedNothing` and
+`TestAnEarlierReleasesVotesDoNotOutlastItsRoster`. The two tests above and `TestWhatVotesSettledIsNotBelievedOnceTooManyHaveLied` hold what is left.
