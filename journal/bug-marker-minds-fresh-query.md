@@ -20,5 +20,5 @@ A tester saw that by reading. `TestACachesRedirectVouchesForNoMarker` fails with
 
 **Test.** `TestAHiddenMarkerThatIsNotFoundWithAQueryIsTakenOnTheOperatorsWord` and `TestAFileThatTheVaultDeniesIsNotTakenFromACache`, which fail without the fix.
 
-**Left.** Without the flag the agent waits for ever, where 0790001 switched. The mend under Kin had it wait [behind signed URLs](bug-signed-redirect-hides-marker.md) too, which is mended.
-`TestAFileThatIsNotFoundWithAQueryIsAskedForWithout` is expected to fail.
+**A safe stop.** Without the flag the sync is refused, and the error names the flag. No client can do better, as a removed marker in a cache gives the same answers. The mend under Kin had it stop [behind signed URLs](bug-signed-redirect-hides-marker.md) too, which is mended.
+`TestAFileThatIsNotFoundWithAQueryIsTakenOnlyOnTheOperatorsWord` holds the refusal and the way on. It replaces `TestAFileThatIsNotFoundWithAQueryIsAskedForWithout`.

@@ -16,4 +16,4 @@ On nginx, or after a 404, the error names `--trust-cache`, and with that the tre
 **Tried.** Asking again after a 404 too. That doubled the requests for a folder that is really missing, which `TestWhatIsListedButNeverServedIsAnError` forbids. And a 404 is how a switch of releases shows, when a cache would give the old listing.
 It would not help nginx either, where [no probe](bug-fresh-listing-falls-back-to-cache.md) tells such a folder from one behind a cache.
 
-**Left.** Without the flag such a tree is not synced. One case of `TestAFolderThatMindsAQueryIsListedWithout` is expected to fail.
+**A safe stop.** Without the flag or `--seal` such a tree is refused. `TestAFolderThatMindsAQueryIsListedWithout` now demands that refusal after a 404, and that it names the flag.

@@ -19,6 +19,5 @@ Then the step fails as before, so nothing waits without end that did not. A read
 That request for the seal was at first repeated without end. On a server that always fails a file's query, an agent that looked before the seal was published then never saw it come (found by a tester of the fix).
 Now the step is begun again after that minute (`TestALookThatWaitsPastCachesSeesTheSealCome`).
 
-**Left.** A throttle that hangs up (`limit_req_status 444`), refuses by another status, or asks for a wait of over a minute. The request that every tree with no seal needs outlasts those too (`TestATreeIsSyncedWhateverAThrottleRefusesWith`).
-The rarer steps do not. To repeat on any failure was not tried: a server that always hangs up on some name would then hold up each look, and an agent's watch, for a minute.
-`TestAStepOutlastsAThrottleThatRefusesWithAnotherStatus` is expected to fail.
+**Other throttles.** One may hang up, refuse by another status, or ask for a wait of over a minute. So each later request that its step cannot do without goes through `Insist`, which repeats it on any failure.
+Only optional probes keep `FollowUp`, since a sound server may always hang up on those. `TestAStepOutlastsAThrottleThatRefusesWithAnotherStatus` is now an ordinary test.

@@ -8,10 +8,11 @@ import (
 // stillListed lists, one last time, the folders that are too large to list after each read. A file that has changed
 // since may be a blend of two versions, so it stops the run, and none of it stays saved.
 func (d *Disk) stillListed() bool {
-	if len(d.job.SealPages) > 0 {
+	rechecker := d.cfg.Source.Traits().Rechecker
+	if rechecker == nil || len(d.job.SealPages) > 0 {
 		return true
 	}
-	folders := source.Crowded(d.cfg.Source, d.job.Files)
+	folders := rechecker.Unconfirmed(d.job.Files)
 	if len(folders) == 0 {
 		return true
 	} else if past, err := depot.ReadPast(d.cfg.Out); err == nil && past.Published {
@@ -20,7 +21,7 @@ func (d *Disk) stillListed() bool {
 	for _, folder := range folders {
 		var changed []int
 		err := source.Retry(d.ctx, d.vault.retrying, func() (err error) {
-			changed, err = source.Overwritten(d.ctx, d.cfg.Source, d.job.Files, folder)
+			changed, err = rechecker.Recheck(d.ctx, d.job.Files, folder)
 			return err
 		})
 		if err != nil {

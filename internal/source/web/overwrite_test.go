@@ -331,8 +331,8 @@ func (c cachedFile) read(t *testing.T) (kept []byte, err error) {
 	files := MustList(t, src)
 	err = reader.Read(t.Context(), files[0], 0, buf, func(n int) { kept = buf[:n] })
 	read.Store(true)
-	if folders := source.Crowded(src, files); err == nil && len(folders) > 0 {
-		if _, err = source.Overwritten(t.Context(), src, files, folders[0]); err != nil {
+	if folders := src.Traits().Rechecker.Unconfirmed(files); err == nil && len(folders) > 0 {
+		if _, err = src.Traits().Rechecker.Recheck(t.Context(), files, folders[0]); err != nil {
 			kept = nil // as the node drops it
 		}
 	}
