@@ -1,0 +1,79 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// This file publishes repaired files into an output that is in place already.
+
+// publishRepairs moves what is on the stage into the output, entry by entry.
+func (s *Store) publishRepairs(plan *accessPlan) error {
+	_, staged, err := disk.Stat(s.fs, s.path(state.Stage))
+	if err != nil || !staged {
+		return errors.Join(err, s.refit())
+	}
+	var moving map[string]disk.Info
+	r, err := s.readReceipt(state.Published)
+	if err == nil && r != nil {
+		moving, err = s.stampStage(r, plan)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.files.move(s.graft); err != nil {
+		s.broken = err // some files may have moved, and only Open can tell which
+		return err
+	}
+	// The damaged files are judged by the old receipt. A crash before the new one is
+	// written leaves the repaired files in doubt, which is the safe side.
+	if err := s.sweep(); err != nil {
+		return disk.Fatal(err)
+	}
+	if r != nil {
+		if err := s.writeReceipt(state.Published, r); err != nil {
+			return err
+		}
+	}
+	if err := s.folder().Remove(state.Stage); err != nil {
+		return err
+	}
+	s.followSince(moving)
+	return s.refit()
+}
+
+// graft durably moves each staged entry to its place in the output.
+func (s *Store) graft() error {
+	stage := s.path(state.Stage)
+	changed := []string{filepath.Dir(s.out), s.dir}
+	err := disk.Walk(s.fs, stage, func(name string, info disk.Info) error {
+		place := filepath.Join(s.out, name)
+		old, _, err := disk.Stat(s.fs, place)
+		switch {
+		case err != nil:
+			return err
+		case old.Mount:
+			return fmt.Errorf("won't repair %s, because %s is a mount point; unmount it", s.out, place)
+		case old.Type.IsDir() && info.Type.IsDir():
+			// Even if nothing moves now: a process that was killed may have moved it.
+			changed = append(changed, place, filepath.Join(stage, name))
+			return nil
+		case name != "":
+			defer s.fs.Unprotect(filepath.Dir(place))()
+			defer s.fs.Unprotect(filepath.Join(stage, disk.Parent(name)))()
+		}
+		if err := s.retire(name); err != nil {
+			return err
+		}
+		return fs.SkipDir
+	})
+	for _, dir := range changed {
+		err = errors.Join(err, s.fs.SyncDir(dir))
+	}
+	return err
+}
