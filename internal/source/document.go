@@ -50,10 +50,7 @@ func NewDocument(ctx context.Context, rawURL, vaultURL string, o Options) (*Docu
 // Fetch makes one attempt to get the document, and refuses one of over limit bytes. While the
 // server shows no change, most calls cost only a HEAD. The caller must not change the result.
 func (d *Document) Fetch(ctx context.Context, limit int64) ([]byte, error) {
-	stamp, err := d.source.Peek(ctx, Page{Kind: MarkerPage})
-	if err != nil && !Fatal(err) {
-		return nil, err
-	}
+	stamp, _ := d.source.Peek(ctx, Page{Kind: MarkerPage}) // zero if HEAD fails, and then GET decides
 	now := fetched{stamp: stamp, firstSeen: time.Now(), began: time.Now()}
 	if last := d.last.Load(); last != nil && last.stamp == stamp && stamp != (dataset.Hash{}) && stamp != backend.Unversioned {
 		if now.firstSeen = last.firstSeen; last.began.Sub(last.firstSeen) >= stampSettles && time.Since(last.began) < documentLife {

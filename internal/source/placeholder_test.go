@@ -101,3 +101,16 @@ func TestAnOverwriteBehindAGatewayIsSeenBeforeTheBytesAreUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestAListingOutlastsTheSecondOfAnObjectThatIsVersionedByItsTime(t *testing.T) {
+	t.Parallel()
+	var written atomic.Int64
+	objects := gateway(&written, func(string) string { return "default" })
+	bucket := ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		written.CompareAndSwap(0, time.Now().Unix()-1_700_000_000)
+		objects(w, r)
+	}))
+	if MustList(t, MustNew(t, "s3://bucket/ref/", bucket)); time.Now().Unix()-1_700_000_000 == written.Load() {
+		t.Error("an object could still be written again, and keep its version")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"mete/internal/dataset"
@@ -27,19 +28,22 @@ func CheckRange(f dataset.File, off, n int64, etag, contentRange string, length 
 	if backend.Pinned(f) && etag != f.Version {
 		return fmt.Errorf("%w: version %s became %s; run again to sync the new one", backend.ErrChanged, f.Version, etag)
 	}
+	_, total, _ := strings.Cut(contentRange, "/")
+	size, err := strconv.ParseInt(total, 10, 64)
+	if contentRange == "" && length == 0 { // nginx ignores the range of an empty file
+		size, err = 0, nil
+	}
+	if err == nil && size != f.Size && !f.Seal { // a seal's Size may have been cut down to its table
+		return fmt.Errorf("%w: its size was %d and is now %d; run again to sync the new version", backend.ErrChanged, f.Size, size)
+	}
 	if contentRange == "" && off == 0 && length == n && n == f.Size {
 		return nil // the whole file, as asked
 	}
 	if contentRange == "" {
 		return fmt.Errorf("%w: it ignores range requests; turn them on in the server", backend.ErrUnsupported)
 	}
-	total, ok := strings.CutPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", off, off+n-1))
-	if !ok || length >= 0 && length != n {
+	if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", off, off+n-1)) || err != nil && total != "*" || length >= 0 && length != n {
 		return fmt.Errorf("%w: asked for %d bytes from %d, it sent %q with a Content-Length of %d", backend.ErrUnsupported, n, off, contentRange, length)
-	}
-	// A seal's Size may have been cut down to its table.
-	if total != "*" && total != fmt.Sprint(f.Size) && !f.Seal {
-		return fmt.Errorf("%w: its size was %d and is now %q; run again to sync the new version", backend.ErrChanged, f.Size, total)
 	}
 	return nil
 }

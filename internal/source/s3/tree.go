@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
+	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source/backend"
@@ -46,6 +47,9 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 	}
 	files, err := s.filesOf(keys)
 	if err != nil {
+		return backend.Listing{}, err
+	}
+	if err := s.outlastNewest(ctx, keys); err != nil {
 		return backend.Listing{}, err
 	}
 	listed, pages, entries := slices.Clone(files), paginate(keys), s.worthAsking(keys)
@@ -141,6 +145,17 @@ func sharedETags(keys []key) map[string]bool {
 func (s *Bucket) hasPlaceholder(f dataset.File) bool {
 	shared := s.sharedETags.Load()
 	return rest.IsPlaceholder(f.Version, f.Size) || f.Size > 0 && shared != nil && (*shared)[f.Version]
+}
+
+// outlastNewest waits until no object that is versioned by its time can be written again under the same one.
+func (s *Bucket) outlastNewest(ctx context.Context, keys []key) error {
+	now := time.Now().Add(s.clock.Ahead()).Unix()
+	if slices.ContainsFunc(keys, func(k key) bool {
+		return (k.modified == now || k.modified == now+1) && s.hasPlaceholder(dataset.File{Size: k.size, Version: k.etag})
+	}) {
+		return backoff.Sleep(ctx, 2*time.Second)
+	}
+	return nil
 }
 
 // worthAsking returns the hash of each key that is to get a HEAD. All peers choose the same.

@@ -172,9 +172,11 @@ func conformUnpinned(t *testing.T, st Store) {
 			t.Errorf("%s reads %q", day, got)
 		}
 	}
-	st.Put("tree/a/b", []byte("saturday"))
-	if _, err := src.Open(t.Context(), f, 0, 3); !errors.Is(err, source.ErrChanged) {
-		t.Errorf("reading a file of another size: %v", err)
+	for _, other := range []string{"saturday", "sa", ""} {
+		st.Put("tree/a/b", []byte(other))
+		if _, err := src.Open(t.Context(), f, 0, 3); !errors.Is(err, source.ErrChanged) {
+			t.Errorf("reading a file of %d bytes: %v", len(other), err)
+		}
 	}
 	st.Remove("tree/a/b")
 	if _, err := src.Open(t.Context(), f, 0, 3); !errors.Is(err, source.ErrChanged) {
