@@ -27,6 +27,10 @@ func (m *Manifests) withSeal(vault source.Source) source.Source {
 	return sealedVault{vault, m}
 }
 
+func (v sealedVault) With(o source.StatOptions) source.Source {
+	return sealedVault{v.Source.With(o), v.manifests}
+}
+
 func (v sealedVault) Seal(ctx context.Context) (dataset.File, bool, error) {
 	return v.manifests.statSeal(ctx)
 }

@@ -30,7 +30,7 @@ func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error 
 	if f.Size > largestPage || other.Size != f.Size || other.Version != f.Version || other.Object != f.Object+seal.Suffix {
 		return nil
 	}
-	ctx = source.AsServed(ctx) // --canonical hides a redirect or a query
+	src = src.With(source.StatOptions{AsServed: true}) // --canonical hides a redirect or a query
 	served, err := src.Stat(ctx, "")
 	if err != nil {
 		return err

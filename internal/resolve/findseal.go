@@ -90,7 +90,9 @@ func (l *Listing) checkSealNotHidden(ctx context.Context, src source.Source) err
 		return nil
 	}
 	l.Heads++
-	fresh, err := source.Insist(ctx, func() (dataset.File, error) { return src.Stat(source.PastCaches(ctx), seal.TreeName) })
+	fresh, err := source.Insist(ctx, func() (dataset.File, error) {
+		return src.With(source.StatOptions{PastCaches: true}).Stat(ctx, seal.TreeName)
+	})
 	if source.Fatal(err) && !errors.Is(err, source.ErrQueryFails) || err == nil && fresh.Version == l.SealFile.Version {
 		return nil
 	} else if err != nil {

@@ -29,18 +29,19 @@ func (l *Listing) checkMarker(ctx context.Context, src source.Source, name strin
 	} else if !l.Manifest && !mayBeUnlisted(name) {
 		return lacksMarker(name)
 	}
-	fresh := ctx
 	if !l.Manifest {
-		fresh = source.PastCaches(ctx) // or a marker from before the upload would vouch for a listing of now
+		src = src.With(source.StatOptions{PastCaches: true}) // or a marker from before the upload would vouch for a listing of now
 	}
 	var fallbacks []string
 	err := source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
-		if l.Marker, err = statNext(fresh, src, name); err == nil && !l.Manifest {
-			fallbacks, err = source.Fallbacks(fresh, src, []dataset.File{l.Marker})
+		if l.Marker, err = statNext(ctx, src, name); err == nil && !l.Manifest {
+			fallbacks, err = source.Fallbacks(ctx, src, []dataset.File{l.Marker})
 		}
 		return err
 	})
 	switch {
+	case errors.Is(err, source.ErrQueryFails):
+		return err
 	case source.Fatal(err) && !l.Manifest:
 		return fmt.Errorf("%w; %s", lacksMarker(name), source.TrustCacheAdvice)
 	case source.Fatal(err) || len(fallbacks) > 0:

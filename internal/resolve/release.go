@@ -219,6 +219,9 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 	})
 	l.LedAway, l.address = listed.LedAway, listed.Address
 	l.Heads += len(l.Pages) - len(listed.Pages)
+	if l.Seal == nil || !l.Seal.Whole {
+		l.Warnings = append(l.Warnings, listed.Gaps...)
+	}
 	return l, err
 }
 

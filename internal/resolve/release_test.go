@@ -24,6 +24,8 @@ type curtVault struct {
 	reads int
 }
 
+func (v *curtVault) With(source.StatOptions) source.Source { return v }
+
 func (v *curtVault) Ahead() time.Duration { return 0 }
 
 func (v *curtVault) List(context.Context) (source.Listing, error) {
