@@ -12,7 +12,6 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/job"
-	"mete/internal/store"
 )
 
 // An othersDisk has files, named "z", that this user may not link.
@@ -63,7 +62,7 @@ func TestAHooksFilesAreDurableBeforeItsSuccessIs(t *testing.T) {
 	j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: []dataset.File{{Name: "g/a", Version: "1"}}})
 	must(err)
 	s, v := &versions{dir: dir}, place(nil, j)
-	st, _, err := depot.OpenStore(s.path(v), j, store.Policy{})
+	st, _, err := depot.OpenStore(s.path(v), j, depot.Policy{})
 	must(err)
 	must(st.Publish())
 	must(st.Close())

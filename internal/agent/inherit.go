@@ -22,7 +22,7 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 		if err != nil {
 			return nil, err
 		}
-		if r != nil && r.Finished { // its folder may be away, and come back
+		if r != nil && r.Finished() { // its folder may be away, and come back
 			// A link can't spread damage to a version that is the same data, or is about to go.
 			r.Linkable = a.HardLinks || other.data == v.data || a.Keep == 1 && !a.hook.busy()
 			donors = append(donors, r)
@@ -55,7 +55,7 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 // The jobs' data may be believed only after store.OwnsState.
 func (s *versions) leftByGet() (jobs []*replica.Replica, published bool) {
 	jobs = replica.All(s.dir)
-	return jobs, slices.ContainsFunc(jobs, func(r *replica.Replica) bool { return r.Published })
+	return jobs, slices.ContainsFunc(jobs, func(r *replica.Replica) bool { return r.Published() })
 }
 
 // model is the version whose owners and permissions a new one takes: that in use, or else the newest that is there.

@@ -15,6 +15,7 @@ import (
 
 	"mete/internal/backoff"
 	"mete/internal/disk"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -97,7 +98,7 @@ var errAway = errors.New("away, as if its disk were unmounted; waiting for it")
 var errMoved = errors.New("has moved; going on in its new place")
 
 // diskNote names the mount point of the versions, if the folder lies on another disk, and so keeps this while that one is away.
-const diskNote = "disk"
+var diskNote = state.Bytes(state.Mount)
 
 // recallDisk finds the mount point of the versions at the agent's start. If their disk is away, that is the one on record.
 func (s *versions) recallDisk() {
@@ -108,7 +109,7 @@ func (s *versions) recallDisk() {
 }
 
 func (s *versions) notedDisk() string {
-	note, _, _ := store.ReadNote(s.locked(), diskNote)
+	note, _ := diskNote.Read(s.locked())
 	return string(note)
 }
 
@@ -120,7 +121,7 @@ func (s *versions) noteDisk() {
 		mount = ""
 	}
 	if mount != s.notedDisk() {
-		_ = store.WriteNote(s.locked(), diskNote, []byte(mount))
+		_ = diskNote.Write(s.locked(), []byte(mount))
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 
 	"mete/internal/replica"
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 // A new roster, seed, rule or seal makes a new job of the same data. Programs may be at work in any folder that
@@ -17,10 +17,10 @@ import (
 //     does, it is a standby: it serves the fleet, nobody is shown it, and it goes when the next job is done.
 
 // standbyNote marks a finished version that Current has never led to.
-const standbyNote = "standby"
+var standbyNote = state.Bytes(state.Standby)
 
-func (s *versions) hasNote(v version, name string) bool {
-	note, _, _ := store.ReadNote(s.path(v), name)
+func (s *versions) hasNote(v version, file state.File[[]byte]) bool {
+	note, _ := file.Read(s.path(v))
 	return note != nil
 }
 
@@ -33,14 +33,14 @@ func (s *versions) finish(ctx context.Context, v version, digest string, log *sl
 		return v, ctx.Err()
 	}
 	if standby && !wasStandby {
-		standby = store.WriteNote(s.path(v), standbyNote, []byte(inUse.String())) == nil
+		standby = standbyNote.Write(s.path(v), []byte(inUse.String())) == nil
 	} else if wasStandby && !standby {
-		if err := store.RemoveNote(s.path(v), standbyNote); err != nil {
+		if err := standbyNote.Remove(s.path(v)); err != nil {
 			return v, err
 		}
 	}
 	// This also makes the removal above durable.
-	if err := store.WriteNote(s.path(v), digestNote, []byte(digest)); err != nil {
+	if err := digestNote.Write(s.path(v), []byte(digest)); err != nil {
 		log.Warn("could not note the digest", "err", err)
 	}
 	if standby {
@@ -52,7 +52,7 @@ func (s *versions) finish(ctx context.Context, v version, digest string, log *sl
 // intact reads a finished version from the disk, and reports whether it is as on record.
 func (s *versions) intact(ctx context.Context, v version) bool {
 	r, err := replica.Open(s.path(v))
-	if err != nil || !r.Published {
+	if err != nil || !r.Published() {
 		return false
 	}
 	damage, _, err := r.Verify(ctx)
@@ -60,7 +60,7 @@ func (s *versions) intact(ctx context.Context, v version) bool {
 }
 
 // digestNote is written beside a version before it is switched to.
-const digestNote = "digest"
+var digestNote = state.Bytes(state.Digest)
 
 // alike reports whether two finished versions hold the same data. Their listings cannot tell
 // that alone, since a file may change under its old ETag. In doubt, they differ.
@@ -75,17 +75,17 @@ func (s *versions) alike(ctx context.Context, a, b version) bool {
 // digest returns that of a finished version, or "" if it can't be had.
 // A version with no note, such as one of an earlier release, is read once.
 func (s *versions) digest(ctx context.Context, v version) string {
-	if note, _, _ := store.ReadNote(s.path(v), digestNote); note != nil {
+	if note, _ := digestNote.Read(s.path(v)); note != nil {
 		return string(note)
 	}
 	r, err := replica.Open(s.path(v))
-	if err != nil || !r.Published {
+	if err != nil || !r.Published() {
 		return ""
 	}
 	_, sum, err := r.Verify(ctx)
 	if err != nil {
 		return ""
 	}
-	_ = store.WriteNote(s.path(v), digestNote, []byte(sum.String())) // or else it is read again
+	_ = digestNote.Write(s.path(v), []byte(sum.String())) // or else it is read again
 	return sum.String()
 }

@@ -97,11 +97,11 @@ func (t *target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error
 			p.Policy.Like = t.versions.dir
 		}
 	}
-	t.working, t.resumed, t.policy = v, slices.Contains(all, v), p.Policy
+	t.working, t.resumed, t.policy = v, slices.Contains(all, v), p.Policy.Output
 	out := p.Out
 	p.Base = p.Policy.Like
 	p.Vacant = func() bool { return gone(out) || emptied(out, j.Files) && !t.hook.took(v) } // see removed
-	p.Older, err = t.gather(ctx, all, v, p.Policy)
+	p.Older, err = t.gather(ctx, all, v, p.Policy.Output)
 	return err
 }
 

@@ -1,14 +1,12 @@
 package depot
 
 import (
-	"bytes"
-	"encoding/gob"
 	"slices"
 	"strings"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 // The count behind --max-reads covers one billing period: the work on one version of the data.
@@ -31,13 +29,12 @@ type Night struct {
 	Over   bool     // that job has said done
 }
 
-const nightNote = "night"
+var nightNote = state.Gob[Night](state.Period)
 
 // NightOf returns the night of the job that is, or was last, stored at out.
 func NightOf(out string, stored *job.Job, finished bool) Night {
-	var noted Night
-	body, _, _ := store.ReadNote(out, nightNote)
-	if finished && gob.NewDecoder(bytes.NewReader(body)).Decode(&noted) == nil && noted.Store == stored.ID {
+	noted, err := nightNote.Read(out)
+	if finished && err == nil && noted.Store == stored.ID {
 		return noted
 	}
 	return Night{stored.ID, stored.ID, stored.Roster, stored.Seed, stored.Keys, finished}
@@ -51,11 +48,7 @@ func (n Night) GoesOn(stored, j *job.Job) bool {
 
 // Note records the night, for NightOf.
 func (n Night) Note(out string) error {
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(n); err != nil {
-		return err
-	}
-	return store.WriteNote(out, nightNote, body.Bytes())
+	return nightNote.Write(out, n)
 }
 
 // SameData reports whether two lists have the same files in the same versions, but for
@@ -74,4 +67,4 @@ func listsAll(files, others []dataset.File) bool {
 }
 
 // ForgetNight removes what Note recorded.
-func ForgetNight(out string) error { return store.RemoveNote(out, nightNote) }
+func ForgetNight(out string) error { return nightNote.Remove(out) }

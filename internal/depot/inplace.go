@@ -1,9 +1,7 @@
 package depot
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/gob"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,6 +10,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -61,13 +60,12 @@ func hasUnreadableFile(out string, j *job.Job) bool {
 // StoreID returns the name of the store that holds a job.
 func StoreID(j *job.Job) dataset.Hash { return cmp.Or(j.StoreID, j.ID) }
 
-const guestNote = "guest"
+var guestNote = state.Gob[guestNotes](state.InPlace)
 
 // GuestNotes returns the core's records that j saved while it served the copy at out in place.
 func GuestNotes(out string, j *job.Job) [][]byte {
-	var g guestNotes
-	body, _, _ := store.ReadNote(out, guestNote)
-	if gob.NewDecoder(bytes.NewReader(body)).Decode(&g) != nil || g.Job != j.ID {
+	g, err := guestNote.Read(out)
+	if err != nil || g.Job != j.ID {
 		return nil
 	}
 	return g.Records
@@ -80,9 +78,5 @@ type guestNotes struct {
 
 // WriteGuestNotes replaces what GuestNotes returns.
 func WriteGuestNotes(out string, j *job.Job, records [][]byte) error {
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(guestNotes{j.ID, records}); err != nil {
-		return err
-	}
-	return store.WriteNote(out, guestNote, body.Bytes())
+	return guestNote.Write(out, guestNotes{j.ID, records})
 }

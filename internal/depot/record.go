@@ -28,12 +28,12 @@ func placesMatter(s job.Spec) bool { return s.Rule.Signed() && len(s.Files) > 1 
 var ErrBadRecord = errors.New("damaged, or from a later release")
 
 // OpenStore opens a job's store, and leaves there what Stored needs.
-func OpenStore(out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
+func OpenStore(out string, j *job.Job, p Policy) (*store.Store, *store.Recovered, error) {
 	return OpenStoreOn(nil, out, j, p)
 }
 
 // OpenStoreOn is OpenStore on a given file system. A nil one is the real one.
-func OpenStoreOn(disk store.FS, out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
+func OpenStoreOn(disk store.FS, out string, j *job.Job, p Policy) (*store.Store, *store.Recovered, error) {
 	stored := storedJob{j.Spec, true, p.Host, dataset.RawsOf(j.Files)}
 	var record any = stored
 	if placesMatter(j.Spec) {
@@ -43,7 +43,7 @@ func OpenStoreOn(disk store.FS, out string, j *job.Job, p store.Policy) (*store.
 	if err != nil {
 		return nil, nil, err
 	}
-	return store.Open(store.Options{FS: disk, Out: out, Job: StoreID(j), Layout: j.Layout, Meta: meta, Policy: p, AliasFrom: aliasFrom(out)})
+	return store.Open(store.Options{FS: disk, Out: out, Job: StoreID(j), Layout: j.Layout, Meta: meta, Policy: p.Output, AliasFrom: aliasFrom(out)})
 }
 
 // A Past is what is on record of the last job that was opened for an output.

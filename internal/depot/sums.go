@@ -7,10 +7,10 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
-const sumsNote = "sums"
+var sumsNote = state.Bytes(state.PeerSums)
 
 // HeardSums are the weak sums of a job, by file.
 type HeardSums struct {
@@ -61,7 +61,7 @@ func (was NotedSum) FailedAs(f dataset.File) bool {
 
 // ReadSums returns the files in the note, by name.
 func ReadSums(home string) (noted map[string]NotedSum, err error) {
-	body, _, err := store.ReadNote(home, sumsNote)
+	body, err := sumsNote.ReadIfAny(home)
 	if err != nil || json.Unmarshal(body, &noted) != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func EditSums(home string, edit func(noted map[string]NotedSum)) error {
 		noted[name] = f
 	}
 	body, _ := json.Marshal(noted)
-	return store.WriteNote(home, sumsNote, body)
+	return sumsNote.Write(home, body)
 }
 
 // WithHeardSums returns a job with the sums that were learnt of its files. They are no part of its name.

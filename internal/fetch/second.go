@@ -1,9 +1,7 @@
 package fetch
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
 
 	"mete/internal/dataset"
@@ -17,6 +15,7 @@ import (
 	"mete/internal/protocol/verify"
 	"mete/internal/replica"
 	"mete/internal/runner"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -87,7 +86,7 @@ type page struct {
 	Data  []byte
 }
 
-const servedNote = "served"
+var servedNote = state.Gob[served](state.Served)
 
 // dropSecondCopy removes the second copy, if there is one, and keeps a note of what it gained.
 func (f *Fetch) dropSecondCopy() {
@@ -119,18 +118,13 @@ func (f *Fetch) noteServed(second string) error {
 			}
 		}
 	}
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(s); err != nil {
-		return err
-	}
-	return store.WriteNote(f.Peer.Out, servedNote, body.Bytes())
+	return servedNote.Write(f.Peer.Out, s)
 }
 
 // takeUpServed gives a job what an earlier run gained for it with a second copy. It may be repeated.
 func (f *Fetch) takeUpServed(peer node.Config) error {
-	var s served
-	body, _, err := store.ReadNote(f.Peer.Out, servedNote)
-	if err != nil || gob.NewDecoder(bytes.NewReader(body)).Decode(&s) != nil || s.Job != peer.Job.ID {
+	s, err := servedNote.ReadIfAny(f.Peer.Out)
+	if err != nil || s.Job != peer.Job.ID {
 		return err
 	}
 	st, found, err := depot.OpenStore(peer.Out, peer.Job, peer.Policy)
@@ -155,4 +149,4 @@ func (f *Fetch) takeUpServed(peer node.Config) error {
 }
 
 // forgetServed follows done, after which the output's own record has all that is of use.
-func (f *Fetch) forgetServed() { _ = store.RemoveNote(f.Peer.Out, servedNote) }
+func (f *Fetch) forgetServed() { _ = servedNote.Remove(f.Peer.Out) }

@@ -30,7 +30,7 @@ type Config struct {
 	resolve.Resolved
 	Source source.Source
 	Out    string
-	Policy store.Policy
+	Policy depot.Policy
 	Handover
 
 	Roster *fleet.Roster

@@ -58,7 +58,7 @@ func ReportAside(report func(Event)) func(path string, names []string) {
 }
 
 //go:fix inline
-func OpenStore(out string, j *job.Job, p store.Policy) (*store.Store, *store.Recovered, error) {
+func OpenStore(out string, j *job.Job, p depot.Policy) (*store.Store, *store.Recovered, error) {
 	return depot.OpenStore(out, j, p)
 }
 

@@ -16,7 +16,6 @@ import (
 	"mete/internal/event"
 	"mete/internal/protocol"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // The vault stalls before the last chunk of the first piece's second read, and the peer is stopped.
@@ -70,7 +69,7 @@ func TestAJottedPieceThatDiffersFromWhatWasSavedIsReadASecondTime(t *testing.T) 
 	size, j := int64(len(l.data)), l.cfg.Job
 	l.finishes(size)
 	l.must(os.Remove(l.cfg.Out))
-	s, recovered, err := depot.OpenStore(l.cfg.Out, j, store.Policy{})
+	s, recovered, err := depot.OpenStore(l.cfg.Out, j, depot.Policy{})
 	l.must(err)
 	d := depot.New(s, recovered, &protocol.Config{Job: j})
 	for piece, data := range slices.Collect(slices.Chunk(slices.Clone(l.data), int(l.pieceSize())))[:2] {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 // A seed's age is judged once, as of when the peer began the job, so that no outage, pause or restart changes a job under way.
@@ -14,7 +14,7 @@ import (
 // then loses its copy judges the seed again, since liars may have had weeks to take their places.
 
 // seedNote has a line for each job since the last done, so that a wrong command overwrites none.
-const seedNote = "seed"
+var seedNote = state.Bytes(state.Seed)
 
 // seedIsOld reports whether this peer must suppose that the liars chose their places.
 func seedIsOld(cfg Config) (bool, error) {
@@ -23,7 +23,7 @@ func seedIsOld(cfg Config) (bool, error) {
 		return false, nil
 	}
 	verdict := func(old bool) string { return fmt.Sprintf("%x old=%t", j.ID, old) }
-	noted, _, err := store.ReadNote(cfg.Out, seedNote)
+	noted, err := seedNote.ReadIfAny(cfg.Out)
 	if err != nil {
 		return false, err
 	}
@@ -44,7 +44,7 @@ func seedIsOld(cfg Config) (bool, error) {
 	case !old:
 		warnIfAged(cfg, now)
 	}
-	return old, store.WriteNote(cfg.Out, seedNote, []byte(strings.Join(append(lines, verdict(old)), "\n")))
+	return old, seedNote.Write(cfg.Out, []byte(strings.Join(append(lines, verdict(old)), "\n")))
 }
 
 // warnIfAged is for a night that goes on as under a fresh seed.
@@ -66,7 +66,7 @@ func (n *Node) warnOfOldSeed(saved int) {
 
 // forgetSeedAge has the next run judge the seed's age afresh.
 func (n *Node) forgetSeedAge() {
-	if err := store.RemoveNote(n.cfg.Out, seedNote); err != nil {
+	if err := seedNote.Remove(n.cfg.Out); err != nil {
 		n.cfg.Log.Warn("could not note that the night is over; should this copy be lost, give a new --seed", "err", err)
 	}
 }

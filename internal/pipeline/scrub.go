@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -16,10 +17,11 @@ import (
 // Each piece has its moment in the period. All that a peer keeps is the moment up to which it
 // has come, so the scrub goes on across restarts and versions. When it is behind it catches up.
 const (
-	scrubNote      = "scrubbed"
 	scrubCatchUp   = 20e6 // bytes a second
 	scrubSaveEvery = 10 * time.Minute
 )
+
+var scrubNote = state.Bytes(state.Scrubbed)
 
 // StartScrub follows done. Later calls do nothing.
 func (d *Disk) StartScrub() { d.scrubbing.Do(func() { d.workers.Go(d.scrub) }) }
@@ -35,7 +37,7 @@ func (d *Disk) scrub() {
 	round := slot * slots
 
 	var reached time.Time
-	note, _, _ := store.ReadNote(d.cfg.Home, scrubNote)
+	note, _ := scrubNote.Read(d.cfg.Home)
 	if now := time.Now(); reached.UnmarshalBinary(note) != nil || reached.After(now) {
 		reached = now
 	} else if now.Sub(reached) > round { // a round behind, in the same place
@@ -44,7 +46,7 @@ func (d *Disk) scrub() {
 	saved := time.Now()
 	save := func() {
 		note, _ := reached.MarshalBinary()
-		_ = store.WriteNote(d.cfg.Home, scrubNote, note) // or else some is read twice
+		_ = scrubNote.Write(d.cfg.Home, note) // or else some is read twice
 		saved = time.Now()
 	}
 	defer save()

@@ -34,7 +34,7 @@ func find(out, publishedAt string) (*Replica, error) {
 // Recover is Find for the holder of the output's lock. It gives a finished copy a new receipt, if that has been lost.
 func Recover(ctx context.Context, out string) (*Replica, error) {
 	r, err := Find(out)
-	if r == nil || r.Finished || !r.hasAll() {
+	if r == nil || r.Finished() || !r.hasAll() {
 		return r, err
 	}
 	if reissued, err := store.Reissue(r.out, r.storeID, r.Job.Files); err != nil || !reissued {
@@ -58,11 +58,11 @@ func (r *Replica) hasAll() bool {
 
 // makeWay readies the last job at out to be resumed, or to be archived if it is another than j.
 // If it is j, and finished, makeWay returns it.
-func makeWay(ctx context.Context, out string, j *job.Job, p store.Policy) (*Replica, error) {
+func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (*Replica, error) {
 	if err := reclaimReplaced(ctx, out); err != nil {
 		return nil, err
 	}
-	if err := store.FinishPublish(nil, out, p); err != nil {
+	if err := store.FinishPublish(nil, out, p.Output); err != nil {
 		return nil, err
 	}
 	last, err := Recover(ctx, out)
@@ -72,7 +72,7 @@ func makeWay(ctx context.Context, out string, j *job.Job, p store.Policy) (*Repl
 	if err := last.checkHost(j, p, nil); err != nil {
 		return nil, err
 	}
-	if last.Published {
+	if last.Published() {
 		err = lastNight.Remove(out)
 	} else {
 		err = last.Reclaim(ctx)
@@ -81,8 +81,8 @@ func makeWay(ctx context.Context, out string, j *job.Job, p store.Policy) (*Repl
 	case err != nil || last.Job.ID != j.ID:
 		return nil, err
 	case last.refuted() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
-		return nil, store.Archive(nil, out, p)
-	case !last.Published:
+		return nil, store.Archive(nil, out, p.Output)
+	case !last.Published():
 		return nil, nil
 	}
 	return last, last.dropFalseRepairs(ctx)
@@ -132,7 +132,7 @@ func reclaimLast(ctx context.Context, out string, finished bool) error {
 		}
 	}
 	for _, base := range bases {
-		if base.Published && err == nil {
+		if base.Published() && err == nil {
 			err = base.Reclaim(ctx)
 		}
 	}
@@ -171,8 +171,8 @@ func before(out string) (bases []*Replica, err error) {
 // withRepairs makes two bases of a published job that has files under repair: those, and the output.
 func (r *Replica) withRepairs() []*Replica {
 	repairs := *r
-	repairs.Published, repairs.root = false, state.StagePath(r.out)
-	if _, err := disk.OS.Stat(repairs.root); !r.Published || disk.Missing(err) {
+	repairs.phase, repairs.root = refetching, state.StagePath(r.out)
+	if _, err := disk.OS.Stat(repairs.root); !r.Published() || disk.Missing(err) {
 		return []*Replica{r}
 	}
 	return []*Replica{&repairs, r}
@@ -181,9 +181,9 @@ func (r *Replica) withRepairs() []*Replica {
 // Last returns the copy that stands at an output, or else the job that is under way there, or nil.
 func Last(out string) *Replica {
 	last, _ := Open(out)
-	if out, err := state.Locate(out); err == nil && (last == nil || !last.Published) {
+	if out, err := state.Locate(out); err == nil && (last == nil || !last.Published()) {
 		bases, _ := before(out)
-		if at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published }); at >= 0 && exists(out) {
+		if at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published() }); at >= 0 && exists(out) {
 			return bases[at]
 		}
 	}
@@ -205,7 +205,7 @@ func All(out string) (jobs []*Replica) {
 // checkHost refuses to take a file for the one that another host had, if only a time and a
 // size say so. To read it afresh instead would make a peer pay for moving to a true mirror.
 // held, if not nil, has the pieces that j needs no more.
-func (r *Replica) checkHost(j *job.Job, p store.Policy, held []bool) error {
+func (r *Replica) checkHost(j *job.Job, p depot.Policy, held []bool) error {
 	if p.Mirror || r.host == "" || r.host == p.Host || len(j.SealPages) > 0 {
 		return nil
 	}

@@ -10,7 +10,6 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/store"
 )
 
 // unprivileged reports whether this process is to run the test. Root may open anything, so it has another do so as nobody.
@@ -81,7 +80,7 @@ func TestAJobThatComesBackToAFileThatCannotBeOpenedKeepsWhatItHadJotted(t *testi
 	bases, err := before(out)
 	check(t, err)
 	check(t, os.Chmod(bases[0].path(0), 0))
-	if _, err := Import(t.Context(), out, j, store.Policy{}, nil); !errors.Is(err, os.ErrPermission) {
+	if _, err := Import(t.Context(), out, j, depot.Policy{}, nil); !errors.Is(err, os.ErrPermission) {
 		t.Errorf("it goes on without the piece (%v)", err)
 	}
 	check(t, os.Chmod(bases[0].path(0), 0o600))

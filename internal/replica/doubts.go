@@ -11,6 +11,7 @@ import (
 
 	"mete/internal/checksum"
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/state"
@@ -54,7 +55,7 @@ type doubts struct {
 	jobChecks  bool // the importing job has a sum, which will not turn out to be none
 }
 
-func (r *Replica) doubts(j *job.Job, f pair, p store.Policy, jobs []*Replica) doubts {
+func (r *Replica) doubts(j *job.Job, f pair, p depot.Policy, jobs []*Replica) doubts {
 	was, want := r.Job.Files[f.old], j.Files[f.file].Checksum
 	had, sealed := was.Checksum, r.Job.Rule == job.Seal
 	d := doubts{
@@ -64,26 +65,26 @@ func (r *Replica) doubts(j *job.Job, f pair, p store.Policy, jobs []*Replica) do
 		baseChecks: counts(had, p) && !had.Presumed,
 		jobChecks:  want.Known() && (!want.Presumed || want == had),
 	}
-	if r.Finished { // it offers only what has the roots that it was done with
+	if r.Finished() { // it offers only what has the roots that it was done with
 		d.readOnce, d.failure, d.baseChecks = false, noFailure, false
 	}
 	return d
 }
 
-func counts(sum dataset.Checksum, p store.Policy) bool {
+func counts(sum dataset.Checksum, p depot.Policy) bool {
 	return sum.Trusted() || sum.Known() && !p.SumsWaived
 }
 
 // sharesFailure reports whether a file's failure in any of the jobs, which are newest first, tells against this one's pieces.
 // With a sum or seal it may have taken what failed. With neither it did not, but may have handed it on. The
 // vault's own sum settles that, and a hash that the operator gave only disputes it.
-func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica) (found sumFailure) {
+func (r *Replica) sharesFailure(f dataset.File, p depot.Policy, jobs []*Replica) (found sumFailure) {
 	checked, later := r.Job.Rule == job.Seal || f.Checksum.Known(), true
 	for _, other := range jobs {
 		later = later && other.out != r.out
 		was, mismatched := other.mismatched[f.Name]
 		vaults := other.vaultSums[f.Name] || !was.Checksum.Trusted()
-		if !mismatched || other.Finished || !was.Same(f) || !counts(was.Checksum, p) {
+		if !mismatched || other.Finished() || !was.Same(f) || !counts(was.Checksum, p) {
 			continue
 		} else if checked || later && vaults {
 			return failed
@@ -96,7 +97,7 @@ func (r *Replica) sharesFailure(f dataset.File, p store.Policy, jobs []*Replica)
 
 // checkUndisputed refuses to choose between taking what may be damage, and buying again what may be sound.
 // held has the pieces that j needs no more.
-func (r *Replica) checkUndisputed(j *job.Job, p store.Policy, jobs []*Replica, held []bool) error {
+func (r *Replica) checkUndisputed(j *job.Job, p depot.Policy, jobs []*Replica, held []bool) error {
 	if r.judged(j) || p.HashWasWrong {
 		return nil
 	}
@@ -120,13 +121,13 @@ func (d doubts) bars(j *job.Job, file int) bool {
 func signs(j *job.Job) bool { return j.Rule.Signed() && j.Liars > 0 }
 
 // judged reports whether j need not ask what is in doubt: nothing is, or it has a seal to hold every piece to.
-func (r *Replica) judged(j *job.Job) bool { return r.Published || len(j.SealPages) > 0 }
+func (r *Replica) judged(j *job.Job) bool { return r.Published() || len(j.SealPages) > 0 }
 
 // outlivesSum reports whether j, which has this job's name, lacks a weak sum that some of its pieces wait for.
-func (r *Replica) outlivesSum(j *job.Job, p store.Policy) bool {
+func (r *Replica) outlivesSum(j *job.Job, p depot.Policy) bool {
 	for piece := range r.fickle {
 		file := r.Job.Layout.Piece(piece).File
-		if r.Finished && r.Job.Files[file].Checksum.Known() && !j.Files[file].Checksum.Known() && exists(filepath.Join(state.StagePath(r.out), j.Files[file].Name)) {
+		if r.Finished() && r.Job.Files[file].Checksum.Known() && !j.Files[file].Checksum.Known() && exists(filepath.Join(state.StagePath(r.out), j.Files[file].Name)) {
 			return true
 		}
 	}
@@ -134,7 +135,7 @@ func (r *Replica) outlivesSum(j *job.Job, p store.Policy) bool {
 }
 
 // barredTo returns the files of j in which this job has pieces that j may not take as settled.
-func (r *Replica) barredTo(j *job.Job, p store.Policy, jobs []*Replica) map[int]bool {
+func (r *Replica) barredTo(j *job.Job, p depot.Policy, jobs []*Replica) map[int]bool {
 	if r.judged(j) {
 		return nil
 	}
@@ -148,7 +149,7 @@ func (r *Replica) barredTo(j *job.Job, p store.Policy, jobs []*Replica) map[int]
 }
 
 // checkedFor returns a base with what j may take as settled, and then with anything that it may take as provisional.
-func (r *Replica) checkedFor(j *job.Job, p store.Policy, bases []*Replica) ([]*Replica, error) {
+func (r *Replica) checkedFor(j *job.Job, p depot.Policy, bases []*Replica) ([]*Replica, error) {
 	if r.judged(j) {
 		return []*Replica{r}, nil
 	}
@@ -166,7 +167,7 @@ func (r *Replica) checkedFor(j *job.Job, p store.Policy, bases []*Replica) ([]*R
 	rest.settled, rest.remnants, rest.unsure = map[int]dataset.Hash{}, nil, true
 	if sealed && signs(j) { // what it borrowed is no better for that, and the job that it came from speaks for itself
 		for piece := range r.borrowed {
-			if delete(sure.remnants, piece); !r.Finished && r.wasRead(piece) && !r.inTable(table, piece) {
+			if delete(sure.remnants, piece); !r.Finished() && r.wasRead(piece) && !r.inTable(table, piece) {
 				delete(sure.settled, piece)
 			}
 		}

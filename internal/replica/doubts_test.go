@@ -45,7 +45,7 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 					plain(s)
 				}
 			})), filepath.Join(t.TempDir(), "out")
-			st, _, err := depot.OpenStore(out, was, store.Policy{})
+			st, _, err := depot.OpenStore(out, was, depot.Policy{})
 			check(t, err)
 			var table []byte
 			first, _ := was.Pages()
@@ -69,7 +69,7 @@ func TestAReadThatNothingHasCheckedIsNotInheritedWhereReadsAreMadeTwice(t *testi
 			check(t, st.Close())
 
 			is := newJob(t, all(plain, func(s *job.Spec) { s.Seed = "next" }))
-			e, err := Import(t.Context(), out, is, store.Policy{ReadTwice: !c.once}, nil)
+			e, err := Import(t.Context(), out, is, depot.Policy{ReadTwice: !c.once}, nil)
 			if check(t, err); e.Bytes != int64(c.want*size) {
 				t.Errorf("it took %d pieces, not %d", e.Bytes/size, c.want)
 			}
@@ -86,7 +86,7 @@ func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 		if mtime { // then the hash is all that shows a change
 			want = 0
 		}
-		e, err := Import(t.Context(), out, newJob(t, all(withHashes, dated)), store.Policy{}, nil)
+		e, err := Import(t.Context(), out, newJob(t, all(withHashes, dated)), depot.Policy{}, nil)
 		if check(t, err); e.Bytes != int64(want) {
 			t.Errorf("where the ETag is an mtime is %t, it kept %d bytes, not %d", mtime, e.Bytes, want)
 		}
@@ -95,7 +95,7 @@ func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 
 // stopped leaves the first pieces of a job at out, all of them its own reads. The first has a wrong bit if flipped.
 func stopped(t *testing.T, out string, j *job.Job, pieces int, flipped, failed bool) {
-	st, _, err := depot.OpenStore(out, j, store.Policy{})
+	st, _, err := depot.OpenStore(out, j, depot.Policy{})
 	check(t, err)
 	for piece := range pieces {
 		p, data := truth(j, piece)
@@ -115,7 +115,7 @@ func stopped(t *testing.T, out string, j *job.Job, pieces int, flipped, failed b
 
 // succeed is inherit where the bases may have damage.
 func succeed(t *testing.T, out string, j *job.Job) {
-	_, err := Import(t.Context(), out, j, store.Policy{}, nil)
+	_, err := Import(t.Context(), out, j, depot.Policy{}, nil)
 	check(t, err)
 }
 
@@ -249,7 +249,7 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 				succeed(t, out, between)
 				stopped(t, out, between, 10, has(flipped), !has(unrecorded))
 				if has(vaultFails) {
-					st, _, err := depot.OpenStore(out, between, store.Policy{})
+					st, _, err := depot.OpenStore(out, between, depot.Policy{})
 					check(t, err)
 					depot.NoteVaultSum(st, 0)
 					_, err = st.Sync()
@@ -257,7 +257,7 @@ func TestWhatAJobTakesOfPiecesThatNothingHasJudged(t *testing.T) {
 				}
 			}
 			for range 2 { // a restart changes nothing
-				_, err := Import(t.Context(), out, is, store.Policy{ReadTwice: has(twice), SumsWaived: has(waived), HashWasWrong: has(slip)}, nil)
+				_, err := Import(t.Context(), out, is, depot.Policy{ReadTwice: has(twice), SumsWaived: has(waived), HashWasWrong: has(slip)}, nil)
 				check(t, err)
 				if r := open(t, out); len(r.settled) != c.settled || len(r.provisional) != c.provisional {
 					t.Fatalf("%d pieces are settled and %d provisional, not %d and %d", len(r.settled), len(r.provisional), c.settled, c.provisional)
@@ -275,7 +275,7 @@ func TestAJobInBetweenDoesNotClearAFileThatHasFailed(t *testing.T) {
 		kind string
 		want int
 	}{{"crash+hash", 5}, {"crash", 0}} {
-		_, err := Import(t.Context(), out, newJob(t, all(kinds[c.kind], func(s *job.Spec) { s.Seed = fmt.Sprint(n) })), store.Policy{}, nil)
+		_, err := Import(t.Context(), out, newJob(t, all(kinds[c.kind], func(s *job.Spec) { s.Seed = fmt.Sprint(n) })), depot.Policy{}, nil)
 		if check(t, err); len(open(t, out).settled) != c.want {
 			t.Errorf("%s has %d pieces, not %d", c.kind, len(open(t, out).settled), c.want)
 		}
@@ -316,7 +316,7 @@ func TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage(t *testing.T) {
 		succeed(t, out, hashed)
 		stopped(t, out, hashed, 10, true, recorded)
 		for _, j := range []*job.Job{plain, plain, newJob(t, all(kinds["crash"], func(s *job.Spec) { s.Seed = "next" }))} {
-			if _, err := Import(t.Context(), out, j, store.Policy{}, nil); err == nil || !strings.Contains(err.Error(), "--hash-was-wrong") {
+			if _, err := Import(t.Context(), out, j, depot.Policy{}, nil); err == nil || !strings.Contains(err.Error(), "--hash-was-wrong") {
 				t.Fatalf("it does not ask whether the hash was wrong: %v", err)
 			} else if _, ok := open(t, out).settled[0]; ok {
 				t.Fatal("the damaged piece is settled")
@@ -330,13 +330,13 @@ func TestLeavingOutAHashThatFailedDoesNotBringBackOlderDamage(t *testing.T) {
 
 func TestBothWaysOnFromAWrongHashKeepWhatWasSaved(t *testing.T) {
 	t.Parallel()
-	for kind, p := range map[string]store.Policy{"crash": {HashWasWrong: true}, "crash+hash": {}, "crash+weak": {}} {
+	for kind, p := range map[string]depot.Policy{"crash": {HashWasWrong: true}, "crash+hash": {}, "crash+weak": {}} {
 		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 		plain, wrong := newJob(t, kinds["crash"]), newJob(t, kinds["crash+stale"])
 		stopped(t, out, plain, 5, false, false)
 		succeed(t, out, wrong)
 		stopped(t, out, wrong, 7, false, true)
-		if _, err := Import(t.Context(), out, plain, store.Policy{}, nil); err == nil {
+		if _, err := Import(t.Context(), out, plain, depot.Policy{}, nil); err == nil {
 			t.Fatal("it does not ask whether the hash was wrong")
 		}
 		_, err := Import(t.Context(), out, newJob(t, kinds[kind]), p, nil)
@@ -361,7 +361,7 @@ func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
 		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }
 		stopped(t, out, newJob(t, all(kinds["crash+hash"], dated)), 5, false, c.failed)
 		for range 2 { // a restart changes nothing
-			e, err := Import(t.Context(), out, newJob(t, all(kinds["crash"], dated)), store.Policy{ReadTwice: true, HashWasWrong: c.wasWrong}, nil)
+			e, err := Import(t.Context(), out, newJob(t, all(kinds["crash"], dated)), depot.Policy{ReadTwice: true, HashWasWrong: c.wasWrong}, nil)
 			check(t, err)
 			private := 0
 			for _, p := range e.Private {
@@ -386,10 +386,10 @@ func TestChunksThatVotesSettledDoNotBecomeAnOwnRead(t *testing.T) {
 		}
 		larger := func(s *job.Spec) { s.PieceChunks = 20 }
 		second := newJob(t, larger)
-		_, err := Import(t.Context(), out, second, store.Policy{}, nil)
+		_, err := Import(t.Context(), out, second, depot.Policy{}, nil)
 		check(t, err)
 		stopped(t, out, second, 1, false, false)
-		e, err := Import(t.Context(), out, newJob(t, all(larger, func(s *job.Spec) { s.Declaration.Liars = 0.3 })), store.Policy{}, nil)
+		e, err := Import(t.Context(), out, newJob(t, all(larger, func(s *job.Spec) { s.Declaration.Liars = 0.3 })), depot.Policy{}, nil)
 		if check(t, err); e.Bytes != want {
 			t.Errorf("where the first job had read them itself is %t, the third took %d bytes, not %d", own, e.Bytes, want)
 		}
@@ -407,7 +407,7 @@ func TestAReadRoundBorrowedChunksStaysAReadInTheNextJob(t *testing.T) {
 	if r := open(t, out); !r.wasRead(0) || r.firsthand(0) || !r.firsthand(1) {
 		t.Errorf("the piece is a read: %t, and all its own: %t; the next is: %t", r.wasRead(0), r.firsthand(0), r.firsthand(1))
 	}
-	e, err := Import(t.Context(), out, newJob(t, kinds["crash"]), store.Policy{ReadTwice: true}, nil)
+	e, err := Import(t.Context(), out, newJob(t, kinds["crash"]), depot.Policy{ReadTwice: true}, nil)
 	if check(t, err); e.Bytes > 0 {
 		t.Errorf("a job with no seal took %d bytes that were read once", e.Bytes)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/store"
 )
 
 func TestAnotherHostsCopyIsNoObstacleOnceItIsNotNeeded(t *testing.T) {
@@ -19,13 +18,13 @@ func TestAnotherHostsCopyIsNoObstacleOnceItIsNotNeeded(t *testing.T) {
 	}
 	j := newJob(t, dated)
 	shelved := save(t, j, j.Layout.Pieces(), true)
-	st, _, err := depot.OpenStore(shelved, j, store.Policy{Host: "a"})
+	st, _, err := depot.OpenStore(shelved, j, depot.Policy{Host: "a"})
 	check(t, err)
 	check(t, st.Close())
 
 	out := filepath.Join(t.TempDir(), "out")
 	move := func(mirror bool) error {
-		_, err := Import(t.Context(), out, j, store.Policy{Host: "b", Mirror: mirror}, []*Replica{open(t, shelved)})
+		_, err := Import(t.Context(), out, j, depot.Policy{Host: "b", Mirror: mirror}, []*Replica{open(t, shelved)})
 		return err
 	}
 	if move(false) == nil {

@@ -40,7 +40,7 @@ func (e Imported) Warn(log *slog.Logger) {
 // whatever the jobs before it and the other bases hold of files that are unchanged or only renamed.
 // The newest are preferred. It comes before each run of j, and may be cut short at any point:
 // bases keep all that they had. The caller keeps other processes away from all these outputs.
-func Import(ctx context.Context, out string, j *job.Job, p store.Policy, others []*Replica) (e Imported, err error) {
+func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others []*Replica) (e Imported, err error) {
 	if out, err = state.Locate(out); err != nil {
 		return e, err
 	}
@@ -74,7 +74,7 @@ func Import(ctx context.Context, out string, j *job.Job, p store.Policy, others 
 			return e, err
 		}
 	}
-	if !depot.Exposed(recovered.Records) && resumed == nil && slices.ContainsFunc(bases, func(r *Replica) bool { return r.exposed && !r.Finished && len(pairs(j, r)) > 0 }) {
+	if !depot.Exposed(recovered.Records) && resumed == nil && slices.ContainsFunc(bases, func(r *Replica) bool { return r.exposed && !r.Finished() && len(pairs(j, r)) > 0 }) {
 		depot.NoteExposed(st)
 	}
 	h := newImporter(j, st, recovered)
@@ -135,7 +135,7 @@ func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *impor
 }
 
 // importAll durably takes the bases' pieces, and their count of reads.
-func (h *importer) importAll(ctx context.Context, bases []*Replica, p store.Policy) error {
+func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Policy) error {
 	for _, base := range bases {
 		for _, offer := range base.offers(h.job, bases) {
 			if err := offer.checkUndisputed(h.job, p, bases, h.held); err != nil {
@@ -166,7 +166,7 @@ func (h *importer) importAll(ctx context.Context, bases []*Replica, p store.Poli
 		if base.continuedBy(h.job) {
 			h.reads = max(h.reads, base.reads)
 		}
-		if base.Finished { // any older job is of an earlier night, though the vault may have gone back to its data
+		if base.Finished() { // any older job is of an earlier night, though the vault may have gone back to its data
 			break
 		}
 	}

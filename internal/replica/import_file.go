@@ -37,7 +37,7 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 	}
 	// What the base has lost comes from the fleet instead.
 	info, ok, err := present(path)
-	if !ok || info.Size > is.Size || info.Size < is.Size && base.Published {
+	if !ok || info.Size > is.Size || info.Size < is.Size && base.Published() {
 		return b.unlessDenied(path, err)
 	}
 	if b.from, err = store.OpenSaved(base.out, path); err != nil {
@@ -88,7 +88,7 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 	checked, still := checked.Relinked(path)
 
 	// An unfinished file is hashed now, while an older base can still make up for any damage.
-	if b.job.HashesLike(base.Job) && (base.Published || untouched) {
+	if b.job.HashesLike(base.Job) && (base.Published() || untouched) {
 		b.keepRoots(first, end)
 	}
 	if err := b.rehashAll(ctx, first, end); err != nil {
@@ -108,7 +108,7 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 
 // unlessDenied passes over a published file that somebody has closed to this user. That does not pass by itself, as other errors may.
 func (b *fileImport) unlessDenied(path string, err error) error {
-	if !b.base.Published || !errors.Is(err, fs.ErrPermission) {
+	if !b.base.Published() || !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	b.mu.Lock()

@@ -63,7 +63,7 @@ func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
 		for old, f := range base.Job.Files {
 			path := base.path(old)
 			// A job that was killed as it published is the only base left, so unfinished ones count too.
-			if !base.Published && !h.job.HashesLike(base.Job) || f.Seal || !plain(path) {
+			if !base.Published() && !h.job.HashesLike(base.Job) || f.Seal || !plain(path) {
 				continue
 			}
 			var roots []dataset.Hash
@@ -72,7 +72,7 @@ func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
 			} else if lacking[f.Name] { // and only its latest version is worth a pass
 				roots = h.hashAnew(ctx, path, f.Size)
 			}
-			if base.Published {
+			if base.Published() {
 				delete(lacking, f.Name)
 			}
 			for n, root := range roots {

@@ -4,14 +4,13 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // quarantined returns the pieces that were not taken only because they were read once, with the sum that could still bear them out.
-func (h *importer) quarantined(bases []*Replica, p store.Policy) (files []depot.Private) {
+func (h *importer) quarantined(bases []*Replica, p depot.Policy) (files []depot.Private) {
 	j, found := h.job, map[int]bool{}
 	for _, r := range bases {
-		if r.Finished || r.judged(j) || signs(j) || p.HashWasWrong || !j.HashesLike(r.Job) {
+		if r.Finished() || r.judged(j) || signs(j) || p.HashWasWrong || !j.HashesLike(r.Job) {
 			continue
 		}
 		for _, f := range pairs(j, r) {

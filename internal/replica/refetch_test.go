@@ -8,7 +8,6 @@ import (
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/store"
 )
 
 // A copy was finished, and it or its first file was deleted. The same job is stopped with half of that file again.
@@ -44,7 +43,7 @@ func TestWhatAJobTakesOfACopyThatWasBeingFetchedAgain(t *testing.T) {
 				}
 				stopped(t, out, was, 5, c.flipped, false)
 				for range 2 { // a restart changes nothing
-					_, err := Import(t.Context(), out, is, store.Policy{ReadTwice: true, SumsWaived: c.same}, nil)
+					_, err := Import(t.Context(), out, is, depot.Policy{ReadTwice: true, SumsWaived: c.same}, nil)
 					check(t, err)
 					r, settled, provisional := open(t, out), 0, 0
 					for piece, end := is.Layout.FilePieces(0); piece < end; piece++ {

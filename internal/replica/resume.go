@@ -12,11 +12,11 @@ import (
 // resume is for a job that gave way unfinished, as to a wrong command, and has come back. Its earlier self had paid
 // for more than its saved pieces: for the beginnings of others, for spot checks, for what a slow sync had only logged, and for the seal's table.
 // They are taken once, along with its count of reads, so that none comes back which the job has since let go of.
-func (h *importer) resume(bases []*Replica, policy store.Policy) error {
-	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Finished || r.Job.ID == h.job.ID })
+func (h *importer) resume(bases []*Replica, policy depot.Policy) error {
+	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Finished() || r.Job.ID == h.job.ID })
 	if at < 0 || bases[at].refuted() || h.reads > 0 || h.finished || slices.Contains(h.failed, true) {
 		return nil
-	} else if bases[at].Finished {
+	} else if bases[at].Finished() {
 		return h.resumeFinished(bases[at:])
 	}
 	self, layout := bases[at], h.job.Layout
@@ -44,7 +44,7 @@ func (h *importer) resume(bases []*Replica, policy store.Policy) error {
 // resumeFinished is for a job that was done in the copy that stands at the output, as itself or as a guest. Its fleet may have
 // left. Without the seal's table it would then wait, and without the farewells it would never leave.
 func (h *importer) resumeFinished(bases []*Replica) error {
-	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published && r.root == h.out && r.night.Job == h.job.ID })
+	at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published() && r.root == h.out && r.night.Job == h.job.ID })
 	if at < 0 || !slices.Equal(bases[at].Job.SealPages, h.job.SealPages) {
 		return nil
 	}

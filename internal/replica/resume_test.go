@@ -9,7 +9,6 @@ import (
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/knownbug"
-	"mete/internal/store"
 )
 
 func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
@@ -57,10 +56,10 @@ func TestAJobThatComesBackAfterAWrongHashHasItsSpotChecksAndItsCount(t *testing.
 	})
 	inherit(t, out, wrong)
 	stopped(t, out, wrong, 10, false, true)
-	if _, err := Import(t.Context(), out, j, store.Policy{}, nil); err == nil {
+	if _, err := Import(t.Context(), out, j, depot.Policy{}, nil); err == nil {
 		t.Fatal("it does not ask whether the hash was wrong")
 	}
-	_, err := Import(t.Context(), out, j, store.Policy{HashWasWrong: true}, nil)
+	_, err := Import(t.Context(), out, j, depot.Policy{HashWasWrong: true}, nil)
 	check(t, err)
 	if reads := open(t, out).reads; reads != 14 {
 		t.Errorf("it counts %d reads, not 14", reads)

@@ -109,7 +109,7 @@ func TestARerunAfterAKillAtAnyStepOfPublishingKeepsAUsersEdit(t *testing.T) {
 			if kept := inherit(t, out, j); kept != 2001 {
 				t.Errorf("killed after %d steps, it has %d bytes left", steps, kept)
 			}
-			st, _, err = depot.OpenStore(out, j, store.Policy{})
+			st, _, err = depot.OpenStore(out, j, depot.Policy{})
 			check(t, err)
 			check(t, errors.Join(st.Publish(), st.Close()))
 			aside, _ := filepath.Glob(out + store.AsideInfix + "*/*")

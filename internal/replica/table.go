@@ -12,7 +12,7 @@ import (
 // seal. The table only lists the pieces' roots, which are on record too. A page counts only if it has the seal's hash.
 func (h *importer) rebuildTable(bases []*Replica) error {
 	j := h.job
-	finishedAlike := func(r *Replica) bool { return r.Finished && slices.Equal(r.Job.SealPages, j.SealPages) }
+	finishedAlike := func(r *Replica) bool { return r.Finished() && slices.Equal(r.Job.SealPages, j.SealPages) }
 	if j.Rule != job.Seal || !h.finished && !slices.ContainsFunc(bases, finishedAlike) {
 		return nil
 	}

@@ -21,9 +21,9 @@ import (
 func syncTree(t *testing.T, out string, entries ...dataset.File) (fetched int) {
 	t.Helper()
 	j := newJob(t, func(s *job.Spec) { s.Files = entries })
-	imported, err := Import(t.Context(), out, j, store.Policy{}, nil)
+	imported, err := Import(t.Context(), out, j, depot.Policy{}, nil)
 	check(t, err)
-	st, _, err := depot.OpenStore(out, j, store.Policy{})
+	st, _, err := depot.OpenStore(out, j, depot.Policy{})
 	check(t, err)
 	defer st.Close()
 	for piece := range j.Layout.Pieces() {

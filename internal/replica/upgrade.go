@@ -16,16 +16,16 @@ func (r *Replica) upgrade() {
 	t := &r.testimony
 	for piece, root := range t.Read {
 		// Such a release noted that it had read a piece, but not what, and votes may have overturned the read.
-		if root == (dataset.Hash{}) && (r.Published || r.Job.Rule == job.Seal) {
+		if root == (dataset.Hash{}) && (r.Published() || r.Job.Rule == job.Seal) {
 			t.Read[piece] = r.settled[piece]
 		}
 	}
 	if r.host != "" {
 		return
 	}
-	t.Misfits = t.Reported                             // it did not say who had found a misfit
-	t.Refuted = t.Refuted || t.Pardoned && !r.Finished // on meeting too many liars it only took its verdicts back
-	r.readAll = false                                  // its direct rule took over what peers had sent
+	t.Misfits = t.Reported                               // it did not say who had found a misfit
+	t.Refuted = t.Refuted || t.Pardoned && !r.Finished() // on meeting too many liars it only took its verdicts back
+	r.readAll = false                                    // its direct rule took over what peers had sent
 }
 
 // lastNight is where release 0790001 kept the record of a published job while the next was under way.
@@ -49,5 +49,5 @@ func recall(out string) (*Replica, error) {
 	if err != nil {
 		return nil, nil
 	}
-	return &Replica{Job: j, Published: true, Finished: true, out: out, root: out, settled: was.Settled, intact: was.Intact}, nil
+	return &Replica{Job: j, phase: published, out: out, root: out, settled: was.Settled, intact: was.Intact}, nil
 }

@@ -15,7 +15,7 @@ import (
 
 // publishOver puts a whole job at an output.
 func publishOver(t *testing.T, out string, j *job.Job) {
-	st, _, err := depot.OpenStore(out, j, store.Policy{})
+	st, _, err := depot.OpenStore(out, j, depot.Policy{})
 	check(t, err)
 	defer st.Close()
 	for piece := range j.Layout.Pieces() {

@@ -9,7 +9,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source"
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 // A server that is down for maintenance may answer every name with one page, and status 200. That must not replace a single file.
@@ -45,7 +45,7 @@ func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error 
 
 // namesNote has a single file's address and, on a second line, the version that it had when its server
 // last told names apart. That line is empty, and stays so, once a file has been taken from one that did not.
-const namesNote = "names"
+var namesNote = state.Bytes(state.Names)
 
 // checkNoNewFallback refuses a new version that is served for every name, by a server that used to tell names apart.
 // A sound server may never have done so, which is why a peer with no such memory cannot refuse it.
@@ -53,7 +53,7 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 	if l.address == "" {
 		return nil
 	}
-	note, _, err := store.ReadNote(out, namesNote)
+	note, err := namesNote.ReadIfAny(out)
 	last, known := strings.CutPrefix(string(note), l.address+"\n")
 	if err != nil || known && last == "" {
 		return nil
@@ -79,7 +79,7 @@ func (l *Listing) checkNoNewFallback(ctx context.Context, src source.Source, t T
 		}
 	}
 	if !known || last != version {
-		_ = store.WriteNote(out, namesNote, []byte(l.address+"\n"+version)) // or else it is as a new peer
+		_ = namesNote.Write(out, []byte(l.address+"\n"+version)) // or else it is as a new peer
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -29,7 +30,7 @@ func (t pendingReads) charge(chunks int) error {
 	if count := t.count() + int64(chunks); count > 0 {
 		marks = slices.Concat(t.data[:], make([]byte, count))
 	}
-	err := store.WriteState(t.out, t.name, marks)
+	err := state.Bytes(state.Name(t.name)).Write(t.out, marks)
 	if store.Missing(err) {
 		return nil
 	}
@@ -37,7 +38,7 @@ func (t pendingReads) charge(chunks int) error {
 }
 
 func (t pendingReads) count() int64 {
-	marks, _ := store.ReadState(t.out, t.name)
+	marks, _ := state.Bytes(state.Name(t.name)).Read(t.out)
 	marks = bytes.TrimPrefix(marks, t.data[:]) // earlier releases named no data
 	if slices.ContainsFunc(marks, func(b byte) bool { return b != 0 }) {
 		return 0

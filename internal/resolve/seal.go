@@ -13,6 +13,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -53,7 +54,7 @@ func (r Resolved) DropFormers() {
 		return
 	}
 	for _, name := range formers(r.Home, "") {
-		_ = store.RemoveState(r.Home, name) // or else after the next done
+		_ = state.Bytes(state.Name(name)).Remove(r.Home) // or else after the next done
 	}
 }
 
@@ -107,12 +108,12 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 		return len(b) >= sha256.Size && bytes.Equal(b, labelled(b[sha256.Size:])) && sound(b[sha256.Size:])
 	}
 	var kept []byte
-	last, _ := store.ReadState(s.out, name)
+	last, _ := state.Bytes(state.Name(name)).Read(s.out)
 	keep := func(b []byte) { // if this fails, the next run pays again
 		if last != nil && kept == nil {
-			_ = store.WriteState(s.out, fmt.Sprintf("%s%s-%.8x", name, formerSuffix, last), last)
+			_ = state.Bytes(state.Name(fmt.Sprintf("%s%s-%.8x", name, formerSuffix, last))).Write(s.out, last)
 		}
-		_ = store.WriteState(s.out, name, labelled(b))
+		_ = state.Bytes(state.Name(name)).Write(s.out, labelled(b))
 	}
 	if fits(last) {
 		if kept = last[sha256.Size:]; !afresh {
@@ -120,13 +121,13 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 		}
 	} else if !afresh {
 		for _, file := range formers(s.out, name) {
-			if former, _ := store.ReadState(s.out, file); fits(former) {
+			if former, _ := state.Bytes(state.Name(file)).Read(s.out); fits(former) {
 				keep(former[sha256.Size:])
 				return former[sha256.Size:], nil
 			}
 		}
 	}
-	unusable, _ := store.ReadState(s.out, name+unusableSuffix)
+	unusable, _ := state.Bytes(state.Name(name + unusableSuffix)).Read(s.out)
 	again := kept != nil || bytes.Equal(unusable, labelled(nil))
 	paid := payment{sealReader: s, part: name, check: again && name != tablePart && name != listingPart}
 	reader := source.Reader{Source: s.source, ChunkSize: s.chunkSize, Refund: paid.refund,
@@ -149,14 +150,14 @@ func (s sealReader) once(ctx context.Context, name string, f dataset.File, afres
 		}
 		keep(b)
 	case err == nil && !again:
-		_ = store.WriteState(s.out, name+unusableSuffix, labelled(nil))
+		_ = state.Bytes(state.Name(name+unusableSuffix)).Write(s.out, labelled(nil))
 	}
 	return b, err
 }
 
 // lastTrailer returns the trailer that was last kept, of whatever seal, and where it lies. It is nil if there is none.
 func (s sealReader) lastTrailer() (t *seal.Trailer, path string) {
-	if b, _ := store.ReadState(s.out, trailerPart); len(b) > sha256.Size {
+	if b, _ := state.Bytes(state.Name(trailerPart)).Read(s.out); len(b) > sha256.Size {
 		t, _ = seal.Parse(b[sha256.Size:])
 	}
 	return t, filepath.Join(store.StateDir(s.out), trailerPart)

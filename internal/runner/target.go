@@ -5,11 +5,11 @@ import (
 	"math"
 	"time"
 
+	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/replica"
-	"mete/internal/store"
 )
 
 // A Target is where a version goes: all that the commands do differently.
@@ -34,7 +34,7 @@ const Never time.Duration = math.MaxInt64
 // A Place is where a job's copy goes. The fields that node.Config also has mean the same there.
 type Place struct {
 	Out, Base, StandsFor string
-	Policy               store.Policy
+	Policy               depot.Policy
 	Report               func(event.Event)
 	Vacant               func() bool
 	// Older are the copies to inherit from, besides any at Out.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"io"
-	"os"
 
 	"mete/internal/disk"
 	"mete/internal/state"
@@ -90,36 +89,6 @@ func Lock(fsys disk.FS, out string) (io.Closer, error) { return state.Lock(fsys,
 //go:fix inline
 func WritePrivate(dir, name string, data []byte, durable bool) error {
 	return state.WritePrivate(dir, name, data, durable)
-}
-
-//go:fix inline
-func ReadState(out, name string) ([]byte, error) { return state.Bytes(state.Name(name)).Read(out) }
-
-//go:fix inline
-func WriteState(out, name string, data []byte) error {
-	return state.Bytes(state.Name(name)).Write(out, data)
-}
-
-//go:fix inline
-func LockState(out, name string) (*os.File, error) { return state.Name(name).Lock(out) }
-
-//go:fix inline
-func WriteNote(out, name string, body []byte) error {
-	return state.Bytes(state.Name("note-"+name)).Write(out, body)
-}
-
-//go:fix inline
-func RemoveNote(out, name string) error { return state.Bytes(state.Name("note-" + name)).Remove(out) }
-
-//go:fix inline
-func RemoveState(out, name string) error { return state.Bytes(state.Name(name)).Remove(out) }
-
-func ReadNote(out, name string) (body []byte, written int64, err error) {
-	body, err = state.Bytes(state.Name("note-" + name)).Read(out)
-	if disk.Missing(err) {
-		err = nil
-	}
-	return body, 0, err
 }
 
 //go:fix inline

@@ -1,0 +1,23 @@
+package depot
+
+import "mete/internal/store"
+
+// Output is the part of a Policy that the store needs: how the output may be replaced.
+type Output = store.Policy
+
+// A Policy is the operator's say in how a job is stored, and in what it believes of earlier jobs.
+type Policy struct {
+	Output
+	// Host is where the vault is reached. It goes on the job's record.
+	Host string
+	// Mirror is the operator's word that other hosts have the same objects.
+	Mirror bool
+	// ReadTwice says that one read of the vault is not believed unless a sum or a seal checks it.
+	ReadTwice bool
+	// ReadOnce is the operator's word that one read is believed, whoever made it and however.
+	ReadOnce bool
+	// SumsWaived says that it means nothing if a weak sum fails.
+	SumsWaived bool
+	// HashWasWrong says that a hash which an earlier run was given, and failed, tells nothing against what was saved before it.
+	HashWasWrong bool
+}
