@@ -1,4 +1,4 @@
-// Audit holds a build of mete to docs/promises.md, from the outside.
+// Audit holds a build of mete to docs/design/promises.md, from the outside.
 package main
 
 import (

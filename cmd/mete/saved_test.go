@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 // These hold one peer to the promise that what it has saved is never read again, whatever comes between two runs.
@@ -304,7 +304,7 @@ func TestAnAgentThatHasLostItsStateSyncsIntoANewFolder(t *testing.T) {
 	s.finish("agent")
 	was, err := filepath.EvalSymlinks(filepath.Join(s.out(), "current"))
 	check(t, err)
-	check(t, os.RemoveAll(store.StateDir(was)))
+	check(t, os.RemoveAll(state.Dir(was)))
 	s.forgetSaved()
 	p := s.begin("agent")
 	p.await(t, `"switched"|"failed"`, 1)

@@ -19,8 +19,9 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/event"
+
 	"mete/internal/knownbug"
-	"mete/internal/node"
 )
 
 // A shop is a site of one peer, with a vault that knows which chunks it has served, and which the peer had
@@ -157,7 +158,7 @@ func (s *shop) noteSaved() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for line := range bytes.Lines(s.peers["p0"].output()) {
-		var e node.Event
+		var e event.Event
 		if json.Unmarshal(line, &e) != nil || e.Event != "saved" {
 			continue
 		}

@@ -68,7 +68,7 @@ func (s raider) attack(ctx context.Context, names []string) {
 func (s raider) raid(ctx context.Context, r raid, peer int) error {
 	ctx, cancel := context.WithTimeout(ctx, raidLasts)
 	defer cancel()
-	dialer, err := mesh.NewDialer(s.proxy)
+	dialer, err := mesh.Network{Proxy: s.proxy}.Dialer()
 	if err != nil {
 		return err
 	}

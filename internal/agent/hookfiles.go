@@ -14,6 +14,8 @@ import (
 	"strings"
 	"syscall"
 
+	"mete/internal/state"
+
 	"github.com/google/renameio/v2"
 
 	"mete/internal/disk"
@@ -36,7 +38,7 @@ type work struct {
 
 // save makes the command's files durable. After a power cut the record would otherwise vouch for empty ones.
 func (h *hook) save(w work) error {
-	root, err := store.Locate(h.versions.path(w.in))
+	root, err := state.Locate(h.versions.path(w.in))
 	folders := map[string]bool{}
 	for _, name := range w.names {
 		err = cmp.Or(err, syncAll(h.disk, root+name))
@@ -91,7 +93,7 @@ func (h *hook) handOn(ctx context.Context, v version) bool {
 // link fails if the work is gone. The command may have left a job running that has added to it since, or
 // renamed some of it. So it is gone only if some is, and nothing else is left but hidden files, as after rm *.
 func (h *hook) link(last work, v version) error {
-	from, err := store.Locate(h.versions.path(last.in))
+	from, err := state.Locate(h.versions.path(last.in))
 	if err != nil {
 		return err
 	}
@@ -116,7 +118,7 @@ func (h *hook) link(last work, v version) error {
 
 // survey lists what a version holds beside the dataset, or has beside it if it is one file. A version that has been pruned holds nothing.
 func (h *hook) survey(v version) (work, error) {
-	root, err := store.Locate(h.versions.path(v))
+	root, err := state.Locate(h.versions.path(v))
 	if err != nil {
 		return work{}, err
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"mete/internal/state"
+
 	"mete/internal/replica"
 	"mete/internal/store"
 )
@@ -38,14 +40,14 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			return nil, err
 		}
 	}
-	if len(donors) > 0 || !store.OwnsState(a.versions.dir) {
+	if len(donors) > 0 || !state.Owned(a.versions.dir) {
 		return donors, nil
 	}
 	donors, stands := a.versions.leftByGet()
 	if stands {
 		a.Log.Warn("this folder holds a copy that 'mete get' made; it is reused, but will not be kept up to date, so remove its files once the link is there", "link", Current)
 	} else if len(donors) > 0 {
-		a.Log.Warn("what an unfinished 'mete get' saved for this folder is reused; remove its state once the link is there", "state", store.StateDir(a.versions.dir), "link", Current)
+		a.Log.Warn("what an unfinished 'mete get' saved for this folder is reused; remove its state once the link is there", "state", state.Dir(a.versions.dir), "link", Current)
 	}
 	return donors, nil
 }
@@ -74,7 +76,7 @@ func (s *versions) standIn(all []version, v version) string {
 	if i < 0 || !bare(s.path(v)) {
 		return ""
 	}
-	if path, err := store.Locate(s.path(all[i])); err == nil {
+	if path, err := state.Locate(s.path(all[i])); err == nil {
 		return path
 	}
 	return ""

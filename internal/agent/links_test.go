@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 // Whoever may write to the agent's folder can put a link in the place of versions, which could lead to another agent's.
@@ -13,7 +13,7 @@ func TestALinkInThePlaceOfVersionsIsFollowedOnlyIfItIsTheOperators(t *testing.T)
 	v := version{1, "0123456789ab", "01234567"}
 	// writes reports whether a sync would write where the link leads.
 	writes := func(s *versions, elsewhere string) bool {
-		if lock, err := store.Lock(nil, s.path(v)); err == nil {
+		if lock, err := state.Lock(nil, s.path(v)); err == nil {
 			lock.Close()
 		}
 		names, _ := os.ReadDir(elsewhere)

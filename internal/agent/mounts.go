@@ -16,7 +16,6 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/disk"
 	"mete/internal/state"
-	"mete/internal/store"
 )
 
 // An unmounted disk looks like an empty one, and to fill that would buy the dataset again. So an agent notes
@@ -73,7 +72,7 @@ func (s *versions) noteFolderDisk() error {
 func checkFolderDisk(dir string) error {
 	dir, _ = filepath.Abs(dir) // whatever is wrong with the path is said when the folder is opened
 	s, note := versions{dir: dir}, folderDiskNote(dir)
-	located, _ := store.Locate(s.locked())
+	located, _ := state.Locate(s.locked())
 	noted, _ := os.ReadFile(note)
 	if mount := string(noted); mount != "" && within(located, mount) && !within(disk.MountPoint(located), mount) && s.current() == (version{}) {
 		return fmt.Errorf("%s is %w, so if %s is gone for good, remove %s", dir, errAway, mount, note)
@@ -157,7 +156,7 @@ func (s *versions) check() error {
 
 // unlocked reports whether the folder is no longer the one that was locked.
 func (s *versions) unlocked() bool {
-	now, err := os.Lstat(store.StateDir(s.locked()))
+	now, err := os.Lstat(state.Dir(s.locked()))
 	return err != nil || !os.SameFile(now, s.state)
 }
 
@@ -165,7 +164,7 @@ func (s *versions) unlocked() bool {
 func (s *versions) rejoin() error {
 	mount := disk.MountPoint(s.pin.Target) // before the check, which an unmount could follow
 	if err := s.check(); errors.Is(err, errMoved) {
-		pin, err := store.Pin(s.locked())
+		pin, err := state.Pin(s.locked())
 		if err != nil {
 			return err
 		}
@@ -178,12 +177,12 @@ func (s *versions) rejoin() error {
 		return nil
 	}
 	s.lock.Close() // first, as it may be the very same file
-	lock, err := store.Lock(nil, s.locked())
+	lock, err := state.Lock(nil, s.locked())
 	if err != nil {
 		s.state = nil
 		return err
 	}
 	s.lock = lock
-	s.state, _ = os.Lstat(store.StateDir(s.locked()))
+	s.state, _ = os.Lstat(state.Dir(s.locked()))
 	return nil
 }

@@ -51,7 +51,7 @@ func (n *notifier) use(peer node.Config) {
 func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn) {
 	h := hint{from: string(from.Key), tags: n.tags.Load()}
 	var err error
-	if h.page, h.flags, err = nudge.Hear(conn, h.tags); err != nil || h.page == nudge.None && h.flags == 0 {
+	if h.page, h.flags, err = nudge.Receive(conn, h.tags); err != nil || h.page == nudge.None && h.flags == 0 {
 		return
 	}
 	if h.flags&nudge.Ordered != 0 && from.Self {

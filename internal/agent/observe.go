@@ -91,7 +91,7 @@ func (a *agent) list(ctx context.Context, s *observation) error {
 		}
 	}
 	waiting := source.WithOnRetry(ctx, func(err error, _ time.Duration) { a.checked(err) })
-	l, refusal := resolve.Look(waiting, impatient{a.source}, a.versions.billed(a.terms), a.versions.locked(), a.Log)
+	l, refusal := resolve.Release(waiting, impatient{a.source}, a.versions.billed(a.terms), a.versions.locked(), a.Log)
 	// A marker that is not listed has only its sign, which has just been seen, and so may not change when the refusal passes.
 	if errors.Is(refusal, resolve.ErrNoMarker) && !l.Manifest && !strings.Contains("/"+a.terms.Marker, "/.") {
 		refusal = untilChanged{refusal}

@@ -105,7 +105,7 @@ func (t *target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error
 	return err
 }
 
-func (t *target) Begin(_ node.Config, inherited replica.Estate) error {
+func (t *target) Begin(_ node.Config, inherited replica.Imported) error {
 	t.Log.Info("syncing", "version", t.working, "unchanged", humanize.Bytes(uint64(inherited.Bytes)))
 	t.due = time.Now().Add(t.Every)
 	return nil

@@ -13,10 +13,11 @@ import (
 	"slices"
 	"strconv"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/job"
-	"mete/internal/store"
 )
 
 // What an agent's folder holds.
@@ -69,7 +70,7 @@ func dataTag(files []dataset.File) string {
 type versions struct {
 	dir   string
 	lock  io.Closer
-	pin   *store.Pinned // where its versions are
+	pin   *state.Pinned // where its versions are
 	disk  string        // the mount point that they lie beneath
 	state fs.FileInfo   // the folder that the lock is in
 }
@@ -83,22 +84,22 @@ func openVersions(dir string) (*versions, error) {
 	if err := s.checkCurrent(); err != nil {
 		return nil, err
 	}
-	if store.InUse(dir) { // first, as the lock would be a stray file in a copy that 'get' is at
+	if state.InUse(dir) { // first, as the lock would be a stray file in a copy that 'get' is at
 		return nil, errInUse(dir)
 	}
-	if s.lock, err = store.Lock(nil, s.locked()); err != nil {
+	if s.lock, err = state.Lock(nil, s.locked()); err != nil {
 		return nil, err
 	}
-	if store.InUse(dir) { // and again, for one that started meanwhile
+	if state.InUse(dir) { // and again, for one that started meanwhile
 		s.lock.Close()
 		return nil, errInUse(dir)
 	}
-	if s.pin, err = store.Pin(s.locked()); err != nil {
+	if s.pin, err = state.Pin(s.locked()); err != nil {
 		s.lock.Close()
 		return nil, err
 	}
 	s.recallDisk()
-	s.state, _ = os.Lstat(store.StateDir(s.locked()))
+	s.state, _ = os.Lstat(state.Dir(s.locked()))
 	return s, nil
 }
 
@@ -110,7 +111,7 @@ func errInUse(path string) error {
 
 // Spare refuses an output that is a running agent's folder or link, or any agent's version.
 func Spare(out string) error {
-	if store.InUse(filepath.Join(out, versionsDir)) || filepath.Base(out) == Current && store.InUse(filepath.Join(filepath.Dir(out), versionsDir)) {
+	if state.InUse(filepath.Join(out, versionsDir)) || filepath.Base(out) == Current && state.InUse(filepath.Join(filepath.Dir(out), versionsDir)) {
 		return errInUse(out)
 	}
 	if versionName.MatchString(filepath.Base(out)) { // only the name tells: a link may lead here from any agent's folder
@@ -123,7 +124,7 @@ func Spare(out string) error {
 func VersionAt(path string) (string, bool) {
 	for _, link := range []string{filepath.Join(path, Current), path} {
 		s := versions{dir: filepath.Dir(link)}
-		if _, err := os.Lstat(store.StateDir(s.locked())); err == nil && filepath.Base(link) == Current && s.current() != (version{}) {
+		if _, err := os.Lstat(state.Dir(s.locked())); err == nil && filepath.Base(link) == Current && s.current() != (version{}) {
 			target, err := filepath.EvalSymlinks(link)
 			return target, err == nil
 		}

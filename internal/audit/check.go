@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A Promise is one of those in docs/promises.md.
+// A Promise is one of those in docs/design/promises.md.
 type Promise string
 
 // The promises that a record can break.

@@ -17,7 +17,7 @@ import (
 	"mete/internal/resolve"
 )
 
-// Exit statuses. docs/operations.md has their table.
+// Exit statuses. docs/errors.md has their table.
 const (
 	exitDone    = 0 // also when stopped by a signal after done
 	exitFailed  = 1

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"unicode"
 
-	"mete/internal/node"
+	"mete/internal/event"
 )
 
 // A member on another job says in its own words what that is, and the operator is shown them.
@@ -23,7 +23,7 @@ func TestAPeerCannotSteerATerminalThroughJSON(t *testing.T) {
 		*stream = file
 		s, err := (&screenFlags{json: stream == &os.Stdout, logFormat: "json"}).newScreen()
 		if err == nil {
-			s.report(node.Event{Event: "mismatch", Peer: "p1", Reason: about})
+			s.report(event.Event{Event: "mismatch", Peer: "p1", Reason: about})
 		}
 		*stream = was
 		file.Close()

@@ -35,7 +35,7 @@ func ShareableFiles(out string, j *job.Job) map[string]int64 {
 
 // publishedJob returns the job whose copy is at out, even if a later job has begun there. It is nil if no record says.
 func publishedJob(out string) *job.Job {
-	archived, _ := store.Earlier(out)
+	archived, _ := store.Archived(out)
 	for _, earlier := range archived {
 		if earlier.Stands {
 			past, _ := ReadPast(earlier.Out)

@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/disk/memfs"
 	"mete/internal/job"
 	"mete/internal/protocol"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
 func TestASpotCheckOfALargeChunkIsKept(t *testing.T) {

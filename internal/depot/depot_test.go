@@ -4,15 +4,17 @@ import (
 	"slices"
 	"testing"
 
+	"mete/internal/disk"
+
 	"mete/internal/dataset"
+	"mete/internal/disk/memfs"
 	"mete/internal/job"
 	"mete/internal/protocol"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
 // open returns a job of one piece, in four chunks of a byte, and its store on this disk.
-func open(t *testing.T, disk store.FS) (*job.Job, *store.Store, *store.Recovered) {
+func open(t *testing.T, disk disk.FS) (*job.Job, *store.Store, *store.Recovered) {
 	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Size: 4}}, ChunkSize: 1, PieceChunks: 4, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
 	if err != nil {
 		t.Fatal(err)

@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"testing"
 
+	"mete/internal/disk/memfs"
 	"mete/internal/protocol"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
 // reopened returns a depot that has yet to open its file, on a disk where that fails until it is told otherwise.

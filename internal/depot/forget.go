@@ -39,7 +39,7 @@ func (d *Depot) forget(from, to int) {
 	among := func(piece int) bool { return from <= piece && piece < to }
 	maps.DeleteFunc(d.parts, func(piece int, _ []byte) bool { return among(piece) })
 	maps.DeleteFunc(d.partials, func(piece int, _ []partial) bool { return among(piece) })
-	maps.DeleteFunc(d.unread, func(piece int, _ []store.Jotting) bool { return among(piece) })
+	maps.DeleteFunc(d.unread, func(piece int, _ []store.UnsyncedEntry) bool { return among(piece) })
 	maps.DeleteFunc(d.chunks, func(chunk int64, _ []byte) bool {
 		piece, _ := d.job.Layout.Locate(chunk)
 		return among(piece)

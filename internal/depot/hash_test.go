@@ -3,11 +3,11 @@ package depot
 import (
 	"testing"
 
+	"mete/internal/disk/memfs"
 	"mete/internal/job"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
 // Rot that undoes a forgery is rare. Another program that writes the true file need not be.

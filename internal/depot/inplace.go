@@ -8,10 +8,10 @@ import (
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
 	"mete/internal/state"
-	"mete/internal/store"
 )
 
 // A new seed, roster or release makes a new job of the same data. A finished copy serves such a job as it
@@ -26,7 +26,7 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	if _, records := Left(past.Job, past.Records); verify.Testify(past.Job, records).Refuted {
 		return j // the copy was found to rest on too many liars
 	}
-	if _, err := os.Lstat(store.StagePath(out)); err == nil && len(past.Fickle) > 0 {
+	if _, err := os.Lstat(state.StagePath(out)); err == nil && len(past.Fickle) > 0 {
 		return j // a repaired piece has a new hash, so its read may have been corrupt; a new store imports no such piece
 	}
 	host := *past.Job
@@ -49,7 +49,7 @@ func hasUnreadableFile(out string, j *job.Job) bool {
 		if f.Seal || f.Size == 0 {
 			return false
 		}
-		file, err := store.OS.OpenFile(filepath.Join(out, f.Name), os.O_RDONLY)
+		file, err := disk.OS.OpenFile(filepath.Join(out, f.Name), os.O_RDONLY)
 		if err == nil {
 			file.Close()
 		}

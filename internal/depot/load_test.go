@@ -3,9 +3,9 @@ package depot
 import (
 	"testing"
 
+	"mete/internal/disk/memfs"
 	"mete/internal/protocol"
 	"mete/internal/store"
-	"mete/internal/store/memfs"
 )
 
 // The gap in a file that was cut short is filled with zeros, which may be the very bytes that were lost.

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"mete/internal/disk"
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/readback"
@@ -33,7 +36,7 @@ func OpenStore(out string, j *job.Job, p Policy) (*store.Store, *store.Recovered
 }
 
 // OpenStoreOn is OpenStore on a given file system. A nil one is the real one.
-func OpenStoreOn(disk store.FS, out string, j *job.Job, p Policy) (*store.Store, *store.Recovered, error) {
+func OpenStoreOn(disk disk.FS, out string, j *job.Job, p Policy) (*store.Store, *store.Recovered, error) {
 	stored := storedJob{j.Spec, true, p.Host, dataset.RawsOf(j.Files)}
 	var record any = stored
 	if placesMatter(j.Spec) {
@@ -81,7 +84,7 @@ func ReadPast(out string) (Past, error) {
 
 // aliasFrom has the store keep its own writes from the watches on large files.
 func aliasFrom(out string) int64 {
-	if tripwire.CanWatch(store.StateDir(out)) {
+	if tripwire.CanWatch(state.Dir(out)) {
 		return readback.LargeFile
 	}
 	return 0

@@ -43,7 +43,7 @@ func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool
 	}
 
 	gone := forgotten(j, past.Records)
-	scanErr := store.ScanJottings(from, past.ID, j.Layout, func(entry store.Jotting) {
+	scanErr := store.ScanUnsynced(from, past.ID, j.Layout, func(entry store.UnsyncedEntry) {
 		if err != nil || gone[entry.Piece] || !wanted(entry.Piece) {
 			return
 		}

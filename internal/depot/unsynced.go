@@ -58,7 +58,7 @@ func (d *Depot) logBytes(kind byte, piece, offset int, data []byte) {
 	}
 }
 
-func (d *Depot) recoverEntry(j store.Jotting) {
+func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 	const head = 1 + 4
 	if len(j.Note) <= head {
 		return
@@ -80,7 +80,7 @@ func (d *Depot) recoverEntry(j store.Jotting) {
 
 // takeLogged keeps a logged piece as a partial, if its bytes did reach their place. An error means
 // that the disk could not be read, and says nothing of the piece. The lock is held.
-func (d *Depot) takeLogged(j store.Jotting) error {
+func (d *Depot) takeLogged(j store.UnsyncedEntry) error {
 	data := make([]byte, d.job.Layout.Piece(j.Piece).Size)
 	if err := d.ReadPiece(j.Piece, data); errors.Is(err, store.ErrLost) {
 		return nil
@@ -112,7 +112,7 @@ func (d *Depot) retryLogged(piece int) error {
 }
 
 // logged reports whether data is the piece that a pieceEntry names.
-func logged(j *job.Job, entry store.Jotting, data []byte) bool {
+func logged(j *job.Job, entry store.UnsyncedEntry, data []byte) bool {
 	root := j.Root(entry.Piece, data)
 	return slices.Equal(root[:], entry.Note[1:])
 }

@@ -12,12 +12,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/ledger"
 	"mete/internal/source"
-	"mete/internal/store"
 	"mete/internal/wire"
 )
 
@@ -46,7 +47,7 @@ func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, er
 	if _, err := os.Lstat(filepath.Join(dir, folder, jobFile)); err != nil {
 		spec, err := json.Marshal(description{j.Spec, dataset.RawsOf(j.Files)})
 		if err == nil {
-			err = store.WritePrivate(dir, filepath.Join(folder, jobFile), spec, true)
+			err = state.WritePrivate(dir, filepath.Join(folder, jobFile), spec, true)
 		}
 		if err != nil {
 			return "", err
@@ -58,7 +59,7 @@ func Write(dir string, j *job.Job, accused string, e *wire.Evidence) (string, er
 	}
 	// No sync: the store has the conviction, and a restart writes this again.
 	name := filepath.Join(folder, accused+Suffix)
-	return filepath.Join(dir, name), store.WritePrivate(dir, name, append(text, '\n'), false)
+	return filepath.Join(dir, name), state.WritePrivate(dir, name, append(text, '\n'), false)
 }
 
 // A Court checks dossiers. It lists the vault once, and reads at most one chunk for each.

@@ -31,7 +31,7 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 	if err != nil {
 		return err
 	}
-	p.Out, p.StandsFor, p.Older = store.ServingPath(f.Peer.Out), f.Peer.Out, []*replica.Replica{output}
+	p.Out, p.StandsFor, p.Older = state.ServingPath(f.Peer.Out), f.Peer.Out, []*replica.Replica{output}
 	p.Base = p.Out
 	p.Report = func(e event.Event) {
 		switch e.Event {
@@ -90,10 +90,10 @@ var servedNote = state.Gob[served](state.Served)
 
 // dropSecondCopy removes the second copy, if there is one, and keeps a note of what it gained.
 func (f *Fetch) dropSecondCopy() {
-	if err := f.noteServed(store.ServingPath(f.Peer.Out)); err != nil {
+	if err := f.noteServed(state.ServingPath(f.Peer.Out)); err != nil {
 		f.Peer.Log.Warn("could not keep what was learnt under the late seal; the next run will ask for it again", "err", err)
 	}
-	store.RemoveServing(f.Peer.Out)
+	state.RemoveServing(f.Peer.Out)
 }
 
 func (f *Fetch) noteServed(second string) error {

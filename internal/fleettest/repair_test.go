@@ -7,10 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"mete/internal/state"
+
 	"lukechampine.com/blake3"
 
 	"mete/internal/event"
-	"mete/internal/store"
 )
 
 func savedChunks(p *Peer) (chunks []int64) {
@@ -49,7 +50,7 @@ func repairStrayWrite(f *Fleet, chunks int, faults string) {
 	}) {
 		f.Fatalf("the peers saved no chunk in common:\n%s", p0.Output())
 	}
-	staged, err := os.OpenFile(store.StagePath(p0.Out), os.O_WRONLY, 0)
+	staged, err := os.OpenFile(state.StagePath(p0.Out), os.O_WRONLY, 0)
 	f.Must(err)
 	at := common[0] * ChunkSize
 	_, err = staged.WriteAt([]byte{data[at] ^ 1}, at)

@@ -252,7 +252,7 @@ func TestSilentStrangersDoNotCrowdOutTheRoster(t *testing.T) {
 	t.Run("as shipped", func(t *testing.T) {
 		var files syscall.Rlimit
 		must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files))
-		crowd(t, newEnds(t, 2), int(min(2048, files.Cur/4))) // as docs/security.md says
+		crowd(t, newEnds(t, 2), int(min(2048, files.Cur/4))) // as docs/design/security.md says
 	})
 }
 

@@ -7,6 +7,8 @@ import (
 	"math"
 	"time"
 
+	"mete/internal/disk"
+
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/fleet"
@@ -16,7 +18,6 @@ import (
 	"mete/internal/protocol/step"
 	"mete/internal/resolve"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // UntilFleetDone is the Linger that serves until no peer needs anything more.
@@ -77,14 +78,14 @@ type TestHooks struct {
 	// Wrap stands between the node and its core, for instance to make it lie.
 	Wrap func(protocol.Config, step.Machine) step.Machine
 	// Disk stands in for the real file system, for instance to make it fail.
-	Disk store.FS
+	Disk disk.FS
 }
 
 // stored returns the job under whose name the copy is kept.
 func (c *Config) stored() *job.Job { return cmp.Or(c.StoredAs, c.Job) }
 
 // FollowRedirects distrusts the way from the vault if a listing has shown that it is not the one that the URL says.
-func (c *Config) FollowRedirects(l Listing) {
+func (c *Config) FollowRedirects(l resolve.Listing) {
 	if l.LedAway && !c.Policy.ReadOnce {
 		c.ReadTwice, c.Policy.ReadTwice = true, true
 	}

@@ -6,14 +6,16 @@ import (
 	"os"
 	"path/filepath"
 
+	"mete/internal/state"
+
 	"golang.org/x/sys/unix"
 
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe/exchange"
-	"mete/internal/store"
 	"mete/internal/wire"
 )
 
@@ -21,7 +23,7 @@ import (
 const leastRoom, mostRoom = 16 << 20, 256 << 20
 
 func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
-	folder, room := store.StateDir(cfg.Out), int64(leastRoom)
+	folder, room := state.Dir(cfg.Out), int64(leastRoom)
 	var disk unix.Statfs_t
 	if unix.Statfs(folder, &disk) == nil { // the copy comes first
 		spare := int64(disk.Bavail)*int64(disk.Bsize) - cfg.Job.Layout.Bytes()
@@ -34,7 +36,7 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 // holds by sending deltas. So it opens only files that every member of j was entitled to, and follows no link in the copy.
 func baseOpener(base string, j *job.Job) func(name string) (exchange.File, int64, error) {
 	var sizes map[string]int64
-	top, err := store.Locate(base)
+	top, err := state.Locate(base)
 	if err == nil {
 		sizes = depot.ShareableFiles(base, j)
 	}
@@ -44,11 +46,11 @@ func baseOpener(base string, j *job.Job) func(name string) (exchange.File, int64
 			return nil, 0, fs.ErrNotExist
 		}
 		path := filepath.Join(top, filepath.FromSlash(name))
-		info, err := store.OS.Stat(path)
+		info, err := disk.OS.Stat(path)
 		if err != nil || !info.Type.IsRegular() || info.Size != size {
 			return nil, 0, fs.ErrNotExist
 		}
-		f, err := store.OS.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK)
+		f, err := disk.OS.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK)
 		return f, size, err
 	}
 }

@@ -18,12 +18,12 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/disk"
 	"mete/internal/event"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/resolve"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // This file has a fleet of one, on a disk that can be made to fail.
@@ -35,13 +35,13 @@ type fault func(op string, from, to int64) (flip int64, err error)
 const noFlip = -1
 
 type faultyDisk struct {
-	store.FS
+	disk.FS
 	mu    sync.Mutex
 	fault fault
 }
 
 type faultyFile struct {
-	store.File
+	disk.File
 	disk *faultyDisk
 }
 
@@ -81,7 +81,7 @@ func (d *faultyDisk) ReadStored(name string, buf []byte, offset int64) (int, err
 	return d.do("stored", buf, offset, real)
 }
 
-func (d *faultyDisk) OpenFile(name string, flag int) (f store.File, err error) {
+func (d *faultyDisk) OpenFile(name string, flag int) (f disk.File, err error) {
 	if !isCopy(name) {
 		return d.FS.OpenFile(name, flag)
 	}
@@ -108,15 +108,15 @@ func (f faultyFile) Sync() error {
 	return err
 }
 
-func (f faultyFile) Advise(advice store.Advice, offset, length int64) {
-	if advice == store.Evict {
+func (f faultyFile) Advise(advice disk.Advice, offset, length int64) {
+	if advice == disk.Evict {
 		f.disk.do("evict", make([]byte, length), offset, func() (int, error) { return 0, nil })
 	}
 	f.File.Advise(advice, offset, length)
 }
 
 // Clone declines, as a real file can't be cloned from one that is wrapped.
-func (faultyFile) Clone(store.File) error { return errors.ErrUnsupported }
+func (faultyFile) Clone(disk.File) error { return errors.ErrUnsupported }
 
 type loner struct {
 	*testing.T
@@ -127,7 +127,7 @@ type loner struct {
 }
 
 func newLoner(t *testing.T) *loner {
-	l := &loner{T: t, disk: &faultyDisk{FS: store.OS}, data: make([]byte, 200_000)}
+	l := &loner{T: t, disk: &faultyDisk{FS: disk.OS}, data: make([]byte, 200_000)}
 	rand.NewChaCha8([32]byte{}).Read(l.data)
 	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var from, to int64
@@ -149,7 +149,7 @@ func newLoner(t *testing.T) *loner {
 	l.cfg.Source, err = source.New(t.Context(), vault.URL+"/data", source.Options{})
 	l.must(err)
 	terms := resolve.Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 1000}
-	listing, err := resolve.Look(t.Context(), l.cfg.Source, terms, l.cfg.Out, l.cfg.Log)
+	listing, err := resolve.Release(t.Context(), l.cfg.Source, terms, l.cfg.Out, l.cfg.Log)
 	l.must(err)
 	l.cfg.Resolved, err = resolve.Resolve(t.Context(), l.cfg.Source, listing, terms, l.cfg.Roster, l.cfg.Out)
 	l.must(err)

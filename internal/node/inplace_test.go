@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
@@ -15,7 +17,7 @@ import (
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
-	"mete/internal/store"
+
 	"mete/internal/wire"
 )
 
@@ -80,7 +82,7 @@ func TestAGuestOnAFullDiskKeepsItsFarewells(t *testing.T) {
 	cfg := l.cfg
 	cfg.StoredAs = &job.Job{ID: dataset.Hash{1}}
 	n := &Node{cfg: cfg, job: cfg.Job, inPlace: loadInPlaceNotes(cfg)}
-	full := filepath.Join(store.StateDir(cfg.Out), "note-"+"guest")
+	full := filepath.Join(state.Dir(cfg.Out), "note-"+"guest")
 	l.must(os.MkdirAll(filepath.Join(full, "x"), 0o755))
 	p.Note(1, p.Notary(1).SignFarewell(dataset.Hash{}))
 	for _, record := range p.Config.Records {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/state"
+
 	"mete/internal/bitset"
 	"mete/internal/depot"
 	"mete/internal/event"
@@ -78,7 +80,7 @@ func (n *Node) joinMesh(identity *fleet.Identity) (err error) {
 		join = cfg.Host.Join
 	}
 	n.mesh, err = join(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
-		PieceSize: layout.PieceSize(), MaxPoll: wire.MaxPoll(layout.Pieces()), Spool: store.StateDir(cfg.Out),
+		PieceSize: layout.PieceSize(), MaxPoll: wire.MaxPoll(layout.Pieces()), Spool: state.Dir(cfg.Out),
 		Handler: handler{n}, Encode: n.encode, Twin: n.warnOfTwin})
 	return err
 }

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/fleet"
@@ -21,7 +23,7 @@ import (
 	"mete/internal/pipeline"
 	"mete/internal/protocol/step"
 	"mete/internal/resolve"
-	"mete/internal/store"
+
 	"mete/internal/wire"
 )
 
@@ -75,7 +77,7 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 				identity, err := fleet.NewIdentity(roster, key)
 				l.must(err)
 				cfg := Config{Resolved: resolve.Resolved{Job: j, Home: filepath.Join(dir, name)}, Log: slog.New(slog.DiscardHandler)}
-				lock, err := store.Lock(nil, cfg.Home)
+				lock, err := state.Lock(nil, cfg.Home)
 				l.must(err)
 				t.Cleanup(func() { lock.Close() })
 				e := teller{&Node{cfg: cfg, job: j, peerSums: newPeerSums(cfg), sums: pipeline.NewSumNotes(cfg.Resolved, cfg.Log), stop: stop}, stop}

@@ -11,9 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/disk"
+
 	"mete/internal/pipeline"
 	"mete/internal/protocol/step"
-	"mete/internal/store"
 )
 
 // rotBelowTheCache has the disk itself give a wrong bit at an offset, until so many writes have covered that.
@@ -210,17 +211,17 @@ func TestACopyThatIsMadeAtTheSwitchIsReadBeforeIt(t *testing.T) {
 
 // fullJournal is a disk on which the journal cannot grow, once full is set.
 type fullJournal struct {
-	store.FS
+	disk.FS
 	full    atomic.Bool
 	refused chan struct{}
 }
 
 type fullFile struct {
-	store.File
+	disk.File
 	disk *fullJournal
 }
 
-func (d *fullJournal) OpenFile(name string, flag int) (store.File, error) {
+func (d *fullJournal) OpenFile(name string, flag int) (disk.File, error) {
 	f, err := d.FS.OpenFile(name, flag)
 	if err != nil || !strings.HasPrefix(filepath.Base(name), "journal") {
 		return f, err
@@ -265,11 +266,11 @@ func TestAPeerThatIsDoneServesOnThoughItsDiskIsFull(t *testing.T) {
 
 // On a crampedDisk no file can be made, once full is set.
 type crampedDisk struct {
-	store.FS
+	disk.FS
 	full atomic.Bool
 }
 
-func (d *crampedDisk) OpenFile(name string, flag int) (store.File, error) {
+func (d *crampedDisk) OpenFile(name string, flag int) (disk.File, error) {
 	if flag&os.O_CREATE != 0 && d.full.Load() {
 		return nil, syscall.ENOSPC
 	}
@@ -296,7 +297,7 @@ func TestDamageThatTheScrubCannotMendFailsTheRun(t *testing.T) {
 
 // On a busyDisk another program adds to a file at each sync of a folder, once grow is set.
 type busyDisk struct {
-	store.FS
+	disk.FS
 	grow atomic.Pointer[func()]
 }
 

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/state"
+
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/resolve"
 	"mete/internal/seal"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 func TestDoneCountsAllThatTheVaultServed(t *testing.T) {
@@ -48,11 +49,11 @@ func TestDoneCountsAllThatTheVaultServed(t *testing.T) {
 			var err error
 			l.cfg.Source, err = source.New(t.Context(), vault.URL+"/data", source.Options{})
 			l.must(err)
-			lock, err := store.Lock(nil, l.cfg.Out)
+			lock, err := state.Lock(nil, l.cfg.Out)
 			l.must(err)
 			defer lock.Close()
 			terms := resolve.Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: 1000, Meter: new(resolve.Meter)}
-			listing, err := resolve.Look(t.Context(), l.cfg.Source, terms, l.cfg.Out, l.cfg.Log)
+			listing, err := resolve.Release(t.Context(), l.cfg.Source, terms, l.cfg.Out, l.cfg.Log)
 			l.must(err)
 			l.cfg.Resolved, err = resolve.Resolve(t.Context(), l.cfg.Source, listing, terms, l.cfg.Roster, l.cfg.Out)
 			l.must(err)

@@ -13,12 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/resolve"
 	"mete/internal/seal"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 func TestADiskThatTakesNoTabIsNotTakenForTheVault(t *testing.T) {
@@ -39,15 +40,15 @@ func TestADiskThatTakesNoTabIsNotTakenForTheVault(t *testing.T) {
 		l := newLoner(t)
 		src, err := source.New(t.Context(), vault.URL+"/data", source.Options{})
 		l.must(err)
-		lock, err := store.Lock(nil, l.cfg.Out)
+		lock, err := state.Lock(nil, l.cfg.Out)
 		l.must(err)
 		defer lock.Close()
-		l.must(os.MkdirAll(filepath.Join(store.StateDir(l.cfg.Out), "tab", "in the way"), 0o700))
+		l.must(os.MkdirAll(filepath.Join(state.Dir(l.cfg.Out), "tab", "in the way"), 0o700))
 
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		terms := resolve.Terms{ChunkSize: 1000, MaxReads: ceiling, Meter: new(resolve.Meter)}
-		_, err = resolve.Look(source.WithOnRetry(ctx, func(error, time.Duration) { stop() }), src, terms, l.cfg.Out, l.cfg.Log)
+		_, err = resolve.Release(source.WithOnRetry(ctx, func(error, time.Duration) { stop() }), src, terms, l.cfg.Out, l.cfg.Log)
 		if ctx.Err() != nil {
 			t.Fatal("it asks the vault again")
 		} else if ceiling > 0 {
@@ -81,14 +82,14 @@ func TestWrongURLsInARowDoNotCostTheTrailerAgain(t *testing.T) {
 	}))
 	defer vault.Close()
 	l := newLoner(t)
-	lock, err := store.Lock(nil, l.cfg.Out)
+	lock, err := state.Lock(nil, l.cfg.Out)
 	l.must(err)
 	defer lock.Close()
 	paidAgain := func(paths ...string) error {
 		for _, path := range paths {
 			src, err := source.New(t.Context(), vault.URL+path, source.Options{})
 			l.must(err)
-			_, err = resolve.Look(t.Context(), src, resolve.Terms{ChunkSize: 1000}, l.cfg.Out, l.cfg.Log)
+			_, err = resolve.Release(t.Context(), src, resolve.Terms{ChunkSize: 1000}, l.cfg.Out, l.cfg.Log)
 			l.must(err)
 		}
 		if n := reads.Load(); n != 1 {
@@ -102,7 +103,7 @@ func TestWrongURLsInARowDoNotCostTheTrailerAgain(t *testing.T) {
 	l.cfg.Home = l.cfg.Out
 	_, err = l.run(0, nil)
 	l.must(err)
-	if left, _ := filepath.Glob(filepath.Join(store.StateDir(l.cfg.Out), "*-former*")); len(left) > 0 {
+	if left, _ := filepath.Glob(filepath.Join(state.Dir(l.cfg.Out), "*-former*")); len(left) > 0 {
 		t.Errorf("after done it still keeps %q", left)
 	}
 }
@@ -139,11 +140,11 @@ func TestARerunAtTheCeilingReadsNoMoreOfTheSealThanShowsWhetherItIsNew(t *testin
 		defer vault.Close()
 		src, err := source.New(t.Context(), vault.URL+"/data", source.Options{})
 		l.must(err)
-		lock, err := store.Lock(nil, l.cfg.Out)
+		lock, err := state.Lock(nil, l.cfg.Out)
 		l.must(err)
 		defer lock.Close()
 		terms := resolve.Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: chunk, MaxReads: 100}
-		listing, err := resolve.Look(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
+		listing, err := resolve.Release(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
 		l.must(err)
 		j := l.cfg.Job
 		l.cfg.Resolved, err = resolve.Resolve(t.Context(), src, listing, terms, l.cfg.Roster, l.cfg.Out)
@@ -151,7 +152,7 @@ func TestARerunAtTheCeilingReadsNoMoreOfTheSealThanShowsWhetherItIsNew(t *testin
 		l.cfg.Job = j
 		l.finishes(int64(len(l.data)))
 		first := reads.Swap(0)
-		_, err = resolve.Look(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
+		_, err = resolve.Release(t.Context(), src, terms, l.cfg.Out, l.cfg.Log)
 		if l.must(err); reads.Load() != footer || first <= footer {
 			t.Errorf("%s: the first run read %d chunks, and the next %d, not %d", name, first, reads.Load(), footer)
 		}

@@ -6,15 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/resolve"
-	"mete/internal/store"
 )
 
 func TestAWrongCommandLeavesTheVerdictOnTheSeedsAge(t *testing.T) {
 	out, seed := filepath.Join(t.TempDir(), "out"), job.NewSeed(time.Now())
-	lock, err := store.Lock(nil, out)
+	lock, err := state.Lock(nil, out)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,25 +8,27 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/disk"
+	"mete/internal/state"
+
 	"mete/internal/event"
 	"mete/internal/knownbug"
 	"mete/internal/pipeline"
-	"mete/internal/store"
 )
 
 // A stalledDisk holds up every sync of the copy until it is released.
 type stalledDisk struct {
-	store.FS
+	disk.FS
 	stalled  func()
 	released chan struct{}
 }
 
 type stalledFile struct {
-	store.File
+	disk.File
 	disk stalledDisk
 }
 
-func (d stalledDisk) OpenFile(name string, flag int) (store.File, error) {
+func (d stalledDisk) OpenFile(name string, flag int) (disk.File, error) {
 	f, err := d.FS.OpenFile(name, flag)
 	if err == nil && isCopy(name) {
 		f = stalledFile{f, d}
@@ -83,7 +85,7 @@ func paidAgain(t *testing.T, lost ...string) error {
 	l.served.Store(-unread)
 	l.cfg.Out = filepath.Join(killed, "out")
 	for _, name := range lost {
-		l.must(os.Remove(filepath.Join(store.StateDir(l.cfg.Out), name)))
+		l.must(os.Remove(filepath.Join(state.Dir(l.cfg.Out), name)))
 	}
 	_, err := l.run(0, nil)
 	l.must(err)

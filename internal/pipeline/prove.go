@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"mete/internal/disk"
+
 	"mete/internal/protocol/step"
 	"mete/internal/store"
 	"mete/internal/tripwire"
@@ -75,7 +77,7 @@ func (d *Disk) prove() bool {
 			var buf []byte
 			for s := range spans {
 				if buf == nil {
-					buf = store.StoredBuffer(span * layout.PieceSize())
+					buf = disk.StoredBuffer(span * layout.PieceSize())
 				}
 				w, u := d.inspect(s[0], s[1], buf)
 				mu.Lock()

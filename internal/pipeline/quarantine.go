@@ -8,8 +8,8 @@ import (
 
 	"mete/internal/checksum"
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/protocol/step"
-	"mete/internal/store"
 )
 
 // An earlier job may have saved pieces after one read, because a checksum was to check them. If this job lacks that checksum,
@@ -51,7 +51,7 @@ func (d *Disk) takeQuarantined(p depot.Private) {
 	if len(saved) == end-first {
 		return
 	}
-	from, err := store.OS.OpenFile(p.Path, os.O_RDONLY)
+	from, err := disk.OS.OpenFile(p.Path, os.O_RDONLY)
 	if err != nil {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/digest"
+	"mete/internal/disk"
 	"mete/internal/intact"
 	"mete/internal/store"
 )
@@ -20,7 +21,7 @@ func (d *Disk) KeepIntact(halt <-chan struct{}) bitset.Set {
 	if d.cfg.Rehash || len(record) == 0 {
 		return pieces
 	}
-	buf := store.StoredBuffer(max(spanBytes, j.Layout.PieceSize()))
+	buf := disk.StoredBuffer(max(spanBytes, j.Layout.PieceSize()))
 	for file, f := range j.Files {
 		was, ok := record[f.Name]
 		if !ok || f.Size == 0 || !digest.Covers(f) || was.Roots != d.roots(file) || !was.At(d.depot.Path(file)) {

@@ -7,9 +7,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"mete/internal/disk"
+
 	"mete/internal/dataset"
 	"mete/internal/state"
-	"mete/internal/store"
 )
 
 // The scrub reads the copy slowly, round and round, to find the rot that no stamp shows.
@@ -52,7 +53,7 @@ func (d *Disk) scrub() {
 	defer save()
 	vacant := func() bool { return d.cfg.Vacant != nil && d.cfg.Vacant() }
 
-	for buf := store.StoredBuffer(layout.PieceSize()); ; {
+	for buf := disk.StoredBuffer(layout.PieceSize()); ; {
 		piece := int(reached.UnixNano() % int64(round) / int64(slot))
 		var at dataset.Piece
 		if piece < layout.Pieces() {

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/disk"
+
 	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/job"
-	"mete/internal/store"
 )
 
 // syncEvery leaves room for a slow fsync within the promised two seconds.
@@ -15,7 +16,7 @@ const syncEvery = 500 * time.Millisecond
 
 // SyncOrStop is Sync, but an error stops the run.
 func (d *Disk) SyncOrStop() {
-	if err := d.Sync(); err != nil && !(store.Full(err) && d.host.OutlastsFullDisk()) {
+	if err := d.Sync(); err != nil && !(disk.Full(err) && d.host.OutlastsFullDisk()) {
 		d.host.Stop(err)
 	}
 }

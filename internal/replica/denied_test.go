@@ -73,7 +73,7 @@ func TestAJobThatComesBackToAFileThatCannotBeOpenedKeepsWhatItHadJotted(t *testi
 	p, data := truth(j, 1)
 	work(t, out, j, func(d *depot.Depot) {
 		d.Charge(1, 0)
-		d.JotPiece(1, p.Root)
+		d.LogPiece(1, p.Root)
 		check(t, d.WriteRemnant(1, 0, data))
 	})
 	inherit(t, out, newJob(t, moreLiars))

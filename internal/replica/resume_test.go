@@ -104,15 +104,15 @@ func TestAJobThatComesBackHasWhatItHadJotted(t *testing.T) {
 		work(t, out, j, func(d *depot.Depot) {
 			d.Charge(1, 0)
 			for _, piece := range []int{read, forgotten, unwritten, last} {
-				if d.JotPiece(piece, j.Root(piece, data(piece))); piece != unwritten {
+				if d.LogPiece(piece, j.Root(piece, data(piece))); piece != unwritten {
 					check(t, d.WriteRemnant(piece, 0, data(piece)))
 				}
 			}
 			d.Forget(forgotten, forgotten+1)
 			r := d.Begin(begun)
 			r.Arrived(copy(r.Data, data(begun)[:20]))
-			d.JotPart(r)
-			d.JotChunk(j.Layout.Piece(checked).FirstChunk, data(checked)[:10])
+			d.LogPart(r)
+			d.LogChunk(j.Layout.Piece(checked).FirstChunk, data(checked)[:10])
 		})
 		inherit(t, out, newJob(t, moreLiars))
 		for range 2 { // and a restart

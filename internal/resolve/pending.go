@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"mete/internal/disk"
+
 	"mete/internal/dataset"
 	"mete/internal/state"
-	"mete/internal/store"
 )
 
 // pendingReads counts the reads that come before there is a job, and so a store, to count them in: parts of a seal.
@@ -31,7 +32,7 @@ func (t pendingReads) charge(chunks int) error {
 		marks = slices.Concat(t.data[:], make([]byte, count))
 	}
 	err := state.Bytes(state.Name(t.name)).Write(t.out, marks)
-	if store.Missing(err) {
+	if disk.Missing(err) {
 		return nil
 	}
 	return err

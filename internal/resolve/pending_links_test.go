@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"mete/internal/store"
+	"mete/internal/state"
 )
 
 func TestTheTabWritesThroughNoLink(t *testing.T) {
@@ -15,8 +15,8 @@ func TestTheTabWritesThroughNoLink(t *testing.T) {
 			out, secret := filepath.Join(dir, "out"), filepath.Join(dir, "secret")
 			for _, err := range []error{
 				os.WriteFile(secret, []byte("secret"), 0o600),
-				os.Mkdir(store.StateDir(out), 0o700),
-				link(secret, filepath.Join(store.StateDir(out), "tab")),
+				os.Mkdir(state.Dir(out), 0o700),
+				link(secret, filepath.Join(state.Dir(out), "tab")),
 			} {
 				if err != nil {
 					t.Fatal(err)

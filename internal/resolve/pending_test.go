@@ -15,12 +15,13 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/seal"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // No run gets as far as a store, as if each were killed. Each reads a damaged seal twice, since it may have been mended, but only the first counts that.
@@ -45,7 +46,7 @@ func TestTrailerReadsAreCountedAcrossRunsAndMadeOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	out := filepath.Join(t.TempDir(), "out")
-	lock, err := store.Lock(nil, out)
+	lock, err := state.Lock(nil, out)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,13 +81,13 @@ func TestADamagedTrailerThatWasKeptIsReadAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	out := filepath.Join(t.TempDir(), "out")
-	lock, err := store.Lock(nil, out)
+	lock, err := state.Lock(nil, out)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer lock.Close()
 	label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, "/data.seal", `"1"`, whole.Len(), "damaged"))
-	if err := os.WriteFile(filepath.Join(store.StateDir(out), "trailer"), append(label[:], "damaged"...), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(state.Dir(out), "trailer"), append(label[:], "damaged"...), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	listing, err := Release(t.Context(), src, Terms{ChunkSize: 1000}, out, slog.New(slog.DiscardHandler))

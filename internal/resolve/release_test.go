@@ -10,10 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mete/internal/state"
+
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source"
-	"mete/internal/store"
 )
 
 // A curtVault hangs up on a Stat of anything but its single file.
@@ -53,7 +54,7 @@ func (v *curtVault) Open(_ context.Context, _ dataset.File, off, n int64) (io.Re
 // look makes n looks for one output, an hour apart on the fake clock, and returns the last.
 func (v *curtVault) find(t *testing.T, n int) (l Listing) {
 	out := filepath.Join(t.TempDir(), "out")
-	lock, err := store.Lock(nil, out)
+	lock, err := state.Lock(nil, out)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/state"
@@ -44,7 +45,7 @@ const formerSuffix = "-former"
 
 // formers returns the names of those that are kept of one part, or with "" of any.
 func formers(out, part string) []string {
-	names, _ := store.OS.ReadDir(store.StateDir(out)) // if this fails, the part is paid for again
+	names, _ := disk.OS.ReadDir(state.Dir(out)) // if this fails, the part is paid for again
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, part+formerSuffix) })
 }
 
@@ -160,7 +161,7 @@ func (s sealReader) lastTrailer() (t *seal.Trailer, path string) {
 	if b, _ := state.Bytes(state.Name(trailerPart)).Read(s.out); len(b) > sha256.Size {
 		t, _ = seal.Parse(b[sha256.Size:])
 	}
-	return t, filepath.Join(store.StateDir(s.out), trailerPart)
+	return t, filepath.Join(state.Dir(s.out), trailerPart)
 }
 
 // A SealTable is the hash of every piece, end to end. It is nil except under the direct

@@ -126,7 +126,7 @@ func (t *try) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	peer.StoredAs = depot.StoredAs(peer.Out, peer.Job)
-	estate, err := replica.Inherit(ctx, peer.Out, peer.StoredAs, peer.Policy, p.Older)
+	estate, err := replica.Import(ctx, peer.Out, peer.StoredAs, peer.Policy, p.Older)
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ type Target interface {
 	// Prepare chooses the place for a job. p comes filled in for a plain copy at the peer's Out.
 	Prepare(ctx context.Context, j *job.Job, p *Place) error
 	// Begin is called when the job has inherited all that it can, just before its node starts.
-	Begin(peer node.Config, inherited replica.Estate) error
+	Begin(peer node.Config, inherited replica.Imported) error
 	// Check is called while the node runs: at first, after each Commit, and once the wait that it returns is over. An error stops the node.
 	Check(ctx context.Context) (wait time.Duration, err error)
 	// Commit is called when the copy is done, and again after each repair. An error stops the node.

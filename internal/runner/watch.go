@@ -118,7 +118,7 @@ func (r *Runner) resealed(ctx context.Context, j *job.Job) *resolve.Listing {
 
 // Look asks the vault what it holds now.
 func (r *Runner) Look(ctx context.Context) (resolve.Listing, error) {
-	return resolve.Look(ctx, r.Peer.Source, r.Terms, r.Home, r.Peer.Log)
+	return resolve.Release(ctx, r.Peer.Source, r.Terms, r.Home, r.Peer.Log)
 }
 
 // WatchData returns an error if the data is replaced while the peer waits, and nil when ctx ends.

@@ -13,7 +13,7 @@ import (
 	"mete/internal/testsize"
 )
 
-// The aim is a small factor of a share, plus a logarithm. With liars and no hash no protocol can meet it: see docs/security.md.
+// The aim is a small factor of a share, plus a logarithm. With liars and no hash no protocol can meet it: see docs/design/security.md.
 func TestWithNoHashAQuietNightCostsAFewSharesAndALogarithm(t *testing.T) {
 	const peers, chunks = 40, 12_000
 	c := Quiet(1, job.Quorum, peers, chunks)

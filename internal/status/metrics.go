@@ -7,7 +7,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 )
 
-// A scrape is one answer to Prometheus. docs/status.md says what each metric means.
+// A scrape is one answer to Prometheus. docs/operations.md says what each metric means.
 type scrape struct{ *metrics.Set }
 
 func (s scrape) gauge(name string, value float64) { s.NewGauge(name, nil).Set(value) }

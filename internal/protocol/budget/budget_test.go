@@ -20,7 +20,7 @@ func broke(s *Stage) *Peer {
 	return p.Start()
 }
 
-// ranksByDefinition is the gate as docs/protocol.md defines it. paid says who owes nothing on a piece.
+// ranksByDefinition is the gate as docs/design/protocol.md defines it. paid says who owes nothing on a piece.
 func ranksByDefinition(p *Peer, lacking []int, paid func(i, peer int) bool) int {
 	for rank := 1; rank < p.Job.Peers; rank++ {
 		debtors := map[int]bool{}

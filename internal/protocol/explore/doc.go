@@ -1,7 +1,7 @@
 // Package explore has no code but its tests, which search small fleets exhaustively. They run
 // the real protocol.Peer, and look for wrong bytes, reads beyond the bound, and standstills.
 //
-// No search of a whole fleet's states would end, so the proof of docs/protocol.md is checked a step at a time:
+// No search of a whole fleet's states would end, so the proof of docs/design/protocol.md is checked a step at a time:
 //
 //  1. One peer, with its clock stopped, is given every input in every order: whatever a liar could
 //     say, whatever an honest member may, and whatever a fast path could propose (peer_test.go).

@@ -26,7 +26,7 @@ func read(p *Peer, i int, v Version) {
 	p.Do(func() { p.State.Read(step.PieceRead{Piece: i, Root: c.Root(), Data: c.Data()}) })
 }
 
-// A twin is the rules as docs/protocol.md states them, worked out from scratch each time.
+// A twin is the rules as docs/design/protocol.md states them, worked out from scratch each time.
 type twin struct {
 	rule    job.Rule
 	held    []Version

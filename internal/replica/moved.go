@@ -1,6 +1,0 @@
-package replica
-
-//go:fix inline
-type Estate = Imported
-
-var Inherit = Import
