@@ -1,7 +1,6 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,7 @@ var ErrSealDenied = fmt.Errorf("%w to the seal", ErrDenied)
 
 func (s *vault) Seal(ctx context.Context) (dataset.File, bool, error) {
 	head := func(f dataset.File) (dataset.File, error) {
-		return s.backend.Stat(ctx, f, cmp.Or(s.options, statOptions(ctx)))
+		return s.backend.Stat(ctx, f, s.options)
 	}
 	f, err := head(dataset.File{Name: seal.TreeName, Seal: true})
 	followUp := func(f dataset.File) (dataset.File, error) {
