@@ -34,6 +34,21 @@ func TestEachMarkedSlugIsOnThePageOfItsKind(t *testing.T) {
 	}
 }
 
+func TestEachListedSlugHasATest(t *testing.T) {
+	t.Parallel()
+	marked := markedSlugs(t)
+	for slug, kinds := range listedSlugs(t) {
+		if marked[slug] == "" {
+			t.Errorf("%s lists %s, but no test marks it; if it is fixed, take it off that page", kinds[0].page, slug)
+		}
+	}
+	for slug := range notBugs {
+		if marked[slug] == "" {
+			t.Errorf("notBugs has %s, but no test marks it", slug)
+		}
+	}
+}
+
 // listedSlugs finds the slugs that the manual links to the journal, and the kinds under which it lists each.
 func listedSlugs(t *testing.T) map[string][]kind {
 	listed := map[string][]kind{}
