@@ -62,6 +62,8 @@ type memorySource struct {
 	served int64
 }
 
+func (memorySource) Traits() source.Traits { return source.Traits{} }
+
 func (s *memorySource) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
 	s.served += n
 	return io.NopCloser(strings.NewReader("headtail"[off : off+n])), nil
