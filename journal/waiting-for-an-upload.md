@@ -31,6 +31,16 @@ The third row is the worst case: that vault is infinitely fast, so a whole share
 
 Reads from the cache are not on the vault's meter.
 
+Twelve real agents, at the default flags, kept Go's `src/net` (3.9 MB) from nginx behind a `proxy_cache` of 15 s, with the seal on another port. Each release changed 150 files over 18 s, and two agents were killed in each. None showed a mix. One run, with no liars:
+
+| Release | Copies of what changed, as the cache served them | From the end of the upload |
+|---|---|---|
+| The seal comes last | 1.00 | 6 s |
+| The seal comes first | 1.00 | 19 s |
+| The seal comes first, and sizes stay | 2.15 | 51 s |
+
+In the last case agents come back up to `--settle` apart, and the early ones say that they wait for peers.
+
 **Left.** If the right bytes come under the old ETag, only the timer finds them: it doubles from `--every` to ten times that. Checksums cannot show a stale file of the right size before all of it has been read.
 
 **What stays.** `--seal-wait` is still needed for a seal that is removed before an upload, and for a single file. The wait for a hidden marker is still needed where there is no seal. The agent's own request for such a marker is gone; `resolve.Look` makes it for both commands.

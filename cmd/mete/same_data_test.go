@@ -28,7 +28,7 @@ func TestNewTermsForTheSameDataCostNoJobItsFiles(t *testing.T) {
 	k := newKeeper(t)
 	rekey := func() { k.run("fleet", "rekey", "p0") }
 	flags := func(flags ...string) func() {
-		return func() { k.flags = append([]string{"--keep", "1"}, flags...) }
+		return func() { k.flags = append([]string{"--keep", "1", "--hook", indexing}, flags...) }
 	}
 	unseal := func() { check(t, os.Remove(filepath.Join(k.data, ".mete.seal"))) }
 	var jobs []*os.Root
@@ -36,8 +36,12 @@ func TestNewTermsForTheSameDataCostNoJobItsFiles(t *testing.T) {
 		flags("--faults", "byzantine"), rekey, rekey, rekey, flags("--faults", "byzantine", "--rule", "direct"), flags()} {
 		change()
 		p := k.agent()
-		p.await(t, `"switched"`, 1)
+		if p.await(t, `"switched"`, 1); n == 0 {
+			p.await(t, "the hook succeeded", 1)
+		}
 		p.kill()
+		k.expect("out/p0/current/idx/db.idx", "A")
+		k.expect("runs", "A")
 		job, err := os.OpenRoot(k.inUse())
 		check(t, err)
 		defer job.Close()

@@ -3,7 +3,10 @@ package agent
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
+	"slices"
 
+	"mete/internal/dataset"
 	"mete/internal/replica"
 	"mete/internal/state"
 )
@@ -49,14 +52,22 @@ func (s *versions) finish(ctx context.Context, v version, digest string, log *sl
 	return v, nil
 }
 
-// intact reads a finished version from the disk, and reports whether it is as on record.
+// intact reads a finished version from the disk, and reports whether all its files are as on record. It may hold others too, such as the hook's.
 func (s *versions) intact(ctx context.Context, v version) bool {
-	r, err := replica.Open(s.path(v))
+	root, err := state.Locate(s.path(v))
+	if err != nil {
+		return false
+	}
+	r, err := replica.Open(root)
 	if err != nil || !r.Published() {
 		return false
 	}
-	damage, _, err := r.Verify(ctx)
-	return err == nil && len(damage) == 0
+	flaws, _, err := r.Verify(ctx)
+	flawed := map[string]bool{}
+	for _, flaw := range flaws {
+		flawed[flaw.Path] = true
+	}
+	return err == nil && !slices.ContainsFunc(r.Job.Files, func(f dataset.File) bool { return !f.Seal && flawed[filepath.Join(root, f.Name)] })
 }
 
 // digestNote is written beside a version before it is switched to.
