@@ -181,7 +181,6 @@ func (a *agent) retry(err error) error {
 		a.lookAt(time.Now().Add(a.Every))
 	case errors.Is(err, source.ErrChanged) && a.terms.Manifests.NamesRelease(): // the list of checksums is ahead of the upload
 		a.lookAt(time.Now().Add(max(a.Every/4, a.failing.next(a.Every/2, longestRefused*a.Every))))
-		a.lookAt(time.Now().Add(a.Every))
 	case errors.Is(err, source.ErrDenied), errors.Is(err, source.ErrNotFound):
 		a.source = nil // the credentials may have been renewed
 		a.lookAt(time.Now().Add(a.Every))
