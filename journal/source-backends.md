@@ -12,6 +12,6 @@ What can differ between answers is declared on the `Answer`, since one URL may r
 - `Recheck` as a method of every backend. Only nginx's crowded folders need it, so it is a trait.
 - A `List` that streams entries. Both backends compare two whole walks, so it would save nothing yet.
 
-**Left.** `WithOnRetry` still rides in a context; it only observes. `Reader` asks whether a body is an `Answer`, because a seal on this machine comes from no backend.
+**Left.** `WithOnRetry` still rides in a context; it only observes.
 
 **Tests.** They took 29 s in series on three cores. In parallel the slowest of the three packages takes under 4 s. Those of the AWS SDK's own variables run in a child process.

@@ -41,8 +41,8 @@ func (v vault) Ahead() time.Duration { return 0 }
 
 func (v vault) Peek(context.Context, source.Page) (dataset.Hash, error) { return dataset.Hash{}, nil }
 func (v vault) Seal(context.Context) (dataset.File, bool, error)        { return dataset.File{}, false, nil }
-func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
-	return io.NopCloser(bytes.NewReader(truth[off : off+n])), nil
+func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (*source.Answer, error) {
+	return source.Local(io.NopCloser(bytes.NewReader(truth[off : off+n]))), nil
 }
 
 type night struct {

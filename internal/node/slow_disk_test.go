@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -76,7 +75,7 @@ type gatedSource struct {
 	asked atomic.Bool
 }
 
-func (s *gatedSource) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {
+func (s *gatedSource) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
 	if s.asked.Swap(true) {
 		<-s.open
 	}

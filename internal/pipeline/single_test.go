@@ -17,7 +17,7 @@ type flipsOnce struct {
 	flipped bool
 }
 
-func (s *flipsOnce) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {
+func (s *flipsOnce) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
 	body, err := s.Source.Open(ctx, f, off, n)
 	if err != nil || s.flipped {
 		return body, err
@@ -25,7 +25,7 @@ func (s *flipsOnce) Open(ctx context.Context, f dataset.File, off, n int64) (io.
 	defer body.Close()
 	data, err := io.ReadAll(body)
 	data[0], s.flipped = data[0]^1, true
-	return io.NopCloser(bytes.NewReader(data)), err
+	return source.Local(io.NopCloser(bytes.NewReader(data))), err
 }
 
 // A spot check that was damaged would have this peer convict a sound one, and be convicted for that in turn.
@@ -64,7 +64,7 @@ type memorySource struct {
 
 func (memorySource) Traits() source.Traits { return source.Traits{} }
 
-func (s *memorySource) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
+func (s *memorySource) Open(_ context.Context, _ dataset.File, off, n int64) (*source.Answer, error) {
 	s.served += n
-	return io.NopCloser(strings.NewReader("headtail"[off : off+n])), nil
+	return source.Local(io.NopCloser(strings.NewReader("headtail"[off : off+n]))), nil
 }

@@ -35,7 +35,7 @@ func (v sealedVault) Seal(ctx context.Context) (dataset.File, bool, error) {
 	return v.manifests.statSeal(ctx)
 }
 
-func (v sealedVault) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {
+func (v sealedVault) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
 	if f.Seal {
 		return v.manifests.openSeal(ctx, f, off, n)
 	}
@@ -81,7 +81,7 @@ func (m *Manifests) statRanged(ctx context.Context) (dataset.File, error) {
 	return src.Stat(ctx, "")
 }
 
-func (m *Manifests) openSeal(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {
+func (m *Manifests) openSeal(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
 	if f.Object != "" {
 		src, err := m.ranged(ctx)
 		if err != nil {
@@ -100,7 +100,7 @@ func (m *Manifests) openSeal(ctx context.Context, f dataset.File, off, n int64) 
 		return nil, errSealReplaced
 	}
 	whole.SectionReader = io.NewSectionReader(whole.SectionReader, off, n)
-	return whole, nil
+	return source.Local(whole), nil
 }
 
 var errSealReplaced = fmt.Errorf("%w: --seal has been replaced; run again to sync the new version", source.ErrChanged)
@@ -147,7 +147,7 @@ type jobVault struct {
 	unpinned bool // the files' versions come from a seal, and may not be this vault's
 }
 
-func (v jobVault) Open(ctx context.Context, f dataset.File, off, n int64) (io.ReadCloser, error) {
+func (v jobVault) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
 	if f.Seal {
 		f = v.sealFile
 	} else if v.unpinned {

@@ -46,9 +46,9 @@ func (v *curtVault) Stat(_ context.Context, name string) (dataset.File, error) {
 	return dataset.File{}, io.EOF
 }
 
-func (v *curtVault) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
+func (v *curtVault) Open(_ context.Context, _ dataset.File, off, n int64) (*source.Answer, error) {
 	v.reads++
-	return io.NopCloser(bytes.NewReader(v.seal[off : off+n])), nil
+	return source.Local(io.NopCloser(bytes.NewReader(v.seal[off : off+n]))), nil
 }
 
 // look makes n looks for one output, an hour apart on the fake clock, and returns the last.

@@ -57,7 +57,7 @@ func (d *Document) Fetch(ctx context.Context, limit int64) ([]byte, error) {
 			return last.data, nil
 		}
 	}
-	body, err := Insist(ctx, func() (io.ReadCloser, error) { return d.source.Open(ctx, dataset.File{}, 0, backend.WholeFile) })
+	body, err := Insist(ctx, func() (*Answer, error) { return d.source.Open(ctx, dataset.File{}, 0, backend.WholeFile) })
 	if err != nil {
 		return nil, err
 	}

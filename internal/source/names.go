@@ -15,6 +15,7 @@ import (
 
 // See package backend.
 type (
+	Answer      = backend.Answer
 	Listing     = backend.Listing
 	Options     = backend.Options
 	Page        = backend.Page

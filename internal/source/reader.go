@@ -146,15 +146,11 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 
 	request := delivery{wanted: wanted, cancel: cancel}
 	defer context.AfterFunc(wanted, request.callOff)()
-	body, err := r.Source.Open(request.trace(ctx), f, off, int64(len(buf)))
+	a, err := r.Source.Open(request.trace(ctx), f, off, int64(len(buf)))
 	if err != nil {
 		return !backend.Unbilled(err) && !request.neverConnected(), err
 	}
-	defer body.Close()
-	a, ok := body.(*backend.Answer)
-	if !ok { // it is from no backend, as with a seal on this machine
-		a = &backend.Answer{ReadCloser: body, Sized: true, Unencoded: true, Immutable: true, Protected: true}
-	}
+	defer a.Close()
 	if !a.Protected && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed) {
 		return true, errPlaintext
 	}

@@ -176,7 +176,7 @@ type script struct {
 	starts   []int64
 }
 
-func (s *script) Open(ctx context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
+func (s *script) Open(ctx context.Context, _ dataset.File, off, n int64) (*source.Answer, error) {
 	s.starts = append(s.starts, off)
 	if s.cutAfter > 0 {
 		n = min(n, s.cutAfter)
@@ -193,7 +193,7 @@ func (s *script) Open(ctx context.Context, _ dataset.File, off, n int64) (io.Rea
 			}
 		}
 	}()
-	return r, nil
+	return source.Local(r), nil
 }
 
 func TestResumesAtFirstMissingChunk(t *testing.T) {
