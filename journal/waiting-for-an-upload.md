@@ -27,7 +27,7 @@ The third row is the worst case: that vault is infinitely fast, so a whole share
 | A cache keeps one file of another size for 5 minutes | 1.02 to 1.04 | 13 to 20 s |
 | The same, of the same size | 1.00 | 39 s, of which 30 are `--settle` |
 | A stale seal beside the data | 1.02 to 1.07 | 9 to 15 s |
-| `--files-from-checksums`, and new files come late | 1.00 | 97 s |
+| `--files-from-checksums`, and new files come late | 1.00 | 142 s: looks are up to two `--every` apart, and then comes `--settle` |
 
 Reads from the cache are not on the vault's meter.
 
@@ -44,3 +44,5 @@ In the last case agents come back up to `--settle` apart, and the early ones say
 **Left.** If the right bytes come under the old ETag, only the timer finds them: it doubles from `--every` to ten times that. Checksums cannot show a stale file of the right size before all of it has been read.
 
 **What stays.** `--seal-wait` is still needed for a seal that is removed before an upload, and for a single file. The wait for a hidden marker is still needed where there is no seal. The agent's own request for such a marker is gone; `resolve.Look` makes it for both commands.
+
+**Tests.** Two expected a stale seal to count as absent. `TestASealThatGoesStaleCostsNothingSaved` now gives `--skip-unfit-seal`, and `TestAnAgentGivesUpWaitingForASeal` removes the seal once it has seen the stop. Their bills are as before.

@@ -43,7 +43,7 @@ func TestASealThatGoesStaleCostsNothingSaved(t *testing.T) {
 		s.half(command).await(s, `"rule":"seal"`, 1)
 		s.stop()
 		s.set("notes", []byte("one, two\n"))
-		s.finish(command)
+		s.finish(command, "--skip-unfit-seal") // without which a stale seal stops a tree
 	})
 }
 
