@@ -21,9 +21,24 @@ The job is made of the seal's contents alone, so peers agree on it wherever each
 | Checks of a known seal's footer | A half and a tenth of `--max-reads`, as before; in no count; or in no count between jobs | The last. The first either passed the ceiling or hid a new seal. The second was tried: four restarts of an unfinished job were billed 13 chunks under a ceiling of 10 |
 | A vault that fails on the seal's name | Ask for ever; or ask for the data in between, and give up | Give up after eight failures. Asking for the data after each one was tried: a throttle that refuses every second request then looked the same |
 
+## On a real tree
+
+Twelve agents, on four shared cores, kept the Go toolchain (15,022 files, 233 MB) from nginx with no index, behind nginx's cache (45 s), with the seal on another port. Three served forged pieces, and one or two others were killed in each release.
+The flags were `--faults byzantine --beta 0.42 --patience 30s`. Each later release rewrote 300 files in place over 20 s, half of them at the same size. Every version that an honest agent switched to was a whole release, and nobody asked for a listing. This is one run.
+
+| Release | Sealed | Changed | Copies of that read by the fleet | Seconds from the upload's end |
+|---|---|---|---|---|
+| First | after its upload | 232.5 MB | 1.31 | 91 |
+| Second | after | 5.2 MB | 1.49 | 98 |
+| Third | before | 5.0 MB | 1.35 | 141 |
+| Fourth | before | 14.3 MB | 1.31 | 138 |
+
+The liars' quarter is read twice, so 1.25 copies is the least. The times include waiting out the liars and the cache, and hashing each copy to check it.
+
 ## What went wrong on the way
 
 - At first any unusable listing let a found seal stand alone. A file whose name is not UTF-8 then hid a stale seal.
+- A seal made without a URL was first fitted to a listing by names and sizes. New bytes of the same size then went unnoticed. It now fits no listing, and serves only where it names the release.
 - An unfinished job that was then given `--seal` bought all 64 of its saved chunks again, as the seal's versions are not ETags. Files of the same name and size are now offered to the seal.
 - Folders that have entries broke `dataset.Flat`, which took any folder's entry for an empty one.
 

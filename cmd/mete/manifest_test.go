@@ -120,6 +120,27 @@ func TestBytesThatFailTheSealReplaceNothingAndLoseNothing(t *testing.T) {
 	}
 }
 
+// This ends cached-marker-outlasts-removal too: the seal is the marker.
+func TestAnAgentTakesANewSealOnlyOnceItsUploadIsWhole(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("a", []byte("one"))
+	s.publish("b", []byte("one"))
+	s.sealOffline("data")
+	agent := s.startAgent(bySeal...)
+	agent.await(t, `"switched"`, 1)
+	for _, name := range []string{"a", "b"} {
+		replaceFile(t, filepath.Join(s.dir, "next"), name, []byte("second"))
+	}
+	s.publish("a", []byte("second"))
+	s.sealOffline("next")
+	agent.await(t, "does not serve what the seal names", 1)
+	s.mustHold("current/a", []byte("one"))
+	s.publish("b", []byte("second"))
+	agent.await(t, `"event":"switched"`, 2)
+	s.mustHold("current/a", []byte("second"))
+	s.mustHold("current/b", []byte("second"))
+}
+
 func TestManifestsAtAnotherOriginGetNoCredentials(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"with ranges", "plain"} {
@@ -325,4 +346,16 @@ func TestASealThatIsGivenInMidSyncCostsNoSavedChunk(t *testing.T) {
 	if s.exact(s.names); saved == 0 || billed.Load() > 128-saved {
 		t.Errorf("%d of 128 chunks were saved, and then %d were read", saved, billed.Load())
 	}
+}
+
+// New bytes of the same size would fit such a seal's listing.
+func TestASealMadeWithoutAURLServesOnlyWhereItJudgesEveryByte(t *testing.T) {
+	s := newWebServer(t, 1)
+	s.publish("genome", []byte("monday"))
+	s.sealOffline("data")
+	s.getAlone(0, s.url, append([]string{"--skip-unfit-seal"}, bySeal...)...).await(t, `"rule":"seal"`, 1)
+	s.publish("genome", []byte("friday"))
+	s.getAlone(1, s.url, append([]string{"--trust-mtime", "--rule=crash"}, bySeal...)...).await(t, "made without a URL", 1)
+	check(t, os.Rename(filepath.Join(s.dir, "release.seal"), filepath.Join(s.data, ".mete.seal")))
+	s.getAlone(1, s.url, "--trust-mtime").await(t, "made without a URL", 1)
 }

@@ -58,7 +58,7 @@ vault's listing. A stale seal then stops a tree; a single file's counts as absen
 With --from, seal hashes your own copy and reads nothing from the vault. It also
 takes modes, mtimes, links, empty folders and hidden files from there, which most
 vaults do not list. With a URL too, the vault must already serve that copy. With
-none, you can seal before the upload.
+none, you can seal before the upload, but peers must be given the seal as --seal.
 
 Without --from, seal reads the data from the vault. Each file is held to the vault's
 own sum. One that has none is read twice, if it comes over plain HTTP from another
@@ -148,8 +148,12 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err := renameio.WriteFile(s.out, b.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(s.out))); err != nil {
 		return err
 	}
-	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. Publish it beside the data, or give it to peers as --seal.\n",
-		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(s.read))
+	next := "Publish it beside the data, or give it to peers as --seal."
+	if subject.Offline {
+		next = "Give it to peers as --seal FILE|URL; to be found beside the data, a seal must be made with the data's URL."
+	}
+	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. %s\n",
+		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(s.read), next)
 	return nil
 }
 

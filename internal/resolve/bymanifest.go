@@ -55,6 +55,8 @@ func (l *Listing) readRelease(ctx context.Context, src source.Source, t Terms, r
 		return errNoListing, nil
 	} else if !trailer.HasListing() {
 		return errNoListing, nil
+	} else if t.SkipUnfitSeal && !trailer.Offline() {
+		return errors.New("only the vault's listing can show whether the seal is stale, and so to be skipped"), nil
 	} else if unfit := trailer.CheckChunks(t.ChunkSize); unfit != nil {
 		return unfit, nil
 	}

@@ -83,7 +83,7 @@ func (l *Listing) weighUnfit(ctx context.Context, src source.Source, t Terms, tr
 		return f.Size > 0 && !t.Checksums[f.Name].Trusted() && (!f.Checksum.Trusted() || f.Checksum.Presumed)
 	})
 	switch {
-	case t.Manifests.HasSeal():
+	case t.Manifests.HasSeal(), trailer != nil && trailer.Offline() && !l.single():
 		l.needsSeal = unfit
 	case errors.Is(unfit, errSealFails):
 		if unhashed || !l.single() {

@@ -149,8 +149,8 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 		return l, err
 	}
 	switch m := t.Manifests; {
-	case m.HasSeal() && t.usesSeal() && !t.SkipUnfitSeal: // only a listing could show a seal to be stale in time to skip it
-		if l, err = bySeal(ctx, m.withSeal(vault), t, readerFor); errors.Is(err, errNoListing) {
+	case m.HasSeal() && t.usesSeal():
+		if l, err = bySeal(ctx, m.withSeal(vault), t, readerFor); errors.Is(err, errNoListing) || t.SkipUnfitSeal && errors.Is(err, ErrUnfitSeal) {
 			l, err = byListing(ctx, vault, t, readerFor)
 		}
 	case m.hasChecksums() && m.ChecksumsAreWhole && fileIn(m.Vault) == "":
@@ -185,6 +185,7 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 	listed, err := list(ctx, vault)
 	seals := t.Manifests.withSeal(vault)
 	if errors.Is(err, source.ErrNoListing) && t.usesSeal() {
+		t.SkipUnfitSeal = false // as there is nothing else to go by
 		sealed, failure := bySeal(ctx, seals, t, readerFor)
 		if failure == nil && !sealed.single() || errors.Is(failure, source.ErrCeiling) {
 			sealed.Warnings = append(sealed.Warnings, "going by the seal alone, as the vault cannot be listed: "+err.Error())

@@ -35,23 +35,29 @@ type Fit struct {
 // Fit checks that the seal, which the vault has as file, was made for these very
 // versions of the listed files, the hidden ones among them.
 func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (*Fit, error) {
+	if t.Offline() {
+		return nil, errOffline
+	}
 	files, err := t.index.Apply(listed)
-	if !t.madeFor(listed, files, file) {
+	if !t.madeFor(listed, file) {
 		return nil, errors.New("the seal was made for another version of the data; run 'mete seal' again")
 	} else if err != nil {
 		return nil, fmt.Errorf("the seal cannot be used: %w", err)
 	}
-	if lost := t.index.dangling(listed, files); len(lost) > 0 && !t.index.Offline { // earlier releases wrote such seals
+	if lost := t.index.dangling(listed, files); len(lost) > 0 { // earlier releases wrote such seals
 		return nil, fmt.Errorf("the seal makes a link of %q, which would not lead to all that the vault serves there; run 'mete seal' again", lost[0])
 	}
 	return t.fit(files, file, chunkSize)
 }
 
-// madeFor reports whether the vault lists what was sealed. amended is the listing with the seal's notes applied.
-func (t *Trailer) madeFor(listed, amended []dataset.File, file dataset.File) bool {
-	if t.index.Offline {
-		return t.footer.Versions == hashSizes(amended)
-	}
+var errOffline = errors.New("the seal was made without a URL, so no listing can show whether it is stale; " +
+	"give it as --seal with no --rule, or run 'mete seal' again with the data's URL")
+
+// Offline reports whether the seal was made without a vault. It then fits no listing, and serves only for Release.
+func (t *Trailer) Offline() bool { return t.index.Offline }
+
+// madeFor reports whether the vault lists what was sealed.
+func (t *Trailer) madeFor(listed []dataset.File, file dataset.File) bool {
 	// Data and seal may move together. But if a redirect leads only the data
 	// elsewhere, equal versions mean nothing.
 	return t.footer.Versions == Versions(listed) && (bytes.Equal(t.index.Objects, hashObjects(listed)) || beside(listed, file))
@@ -125,13 +131,4 @@ func hashObjects(files []dataset.File) []byte {
 		fmt.Fprintf(h, "%x\n", f.Object)
 	}
 	return h.Sum(nil)
-}
-
-// hashSizes is Versions for a seal that was made without a vault.
-func hashSizes(files []dataset.File) dataset.Hash {
-	h := sha256.New()
-	for _, f := range files {
-		fmt.Fprintf(h, "%x %d %t\n", f.Name, f.Size, f.Mode.IsRegular())
-	}
-	return dataset.Hash(h.Sum(nil))
 }

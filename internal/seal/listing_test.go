@@ -72,14 +72,8 @@ func TestASealHoldsTheWholeListing(t *testing.T) {
 		t.Errorf("the release is %+v", release)
 	}
 
-	// A web server shows a link as a copy, and has versions of its own.
-	served := []dataset.File{{Name: "empty", Mode: fs.ModeDir}, {Name: "go", Size: 250, Version: "1"}, {Name: "private/.key", Size: 6, Version: "2"}, {Name: "run", Size: 250, Version: "1"}}
-	if fit, _, err := read(t, seal, 50, served); err != nil || len(fit.Files) != len(want) {
-		t.Errorf("beside the data: %+v, %v", fit, err)
-	}
-	served[3].Size++
-	if _, _, err := read(t, seal, 50, served); err == nil {
-		t.Error("it fits a file of another size")
+	if _, _, err := read(t, seal, 50, release.Files); !errors.Is(err, errOffline) {
+		t.Errorf("no listing can show that it is not stale, but: %v", err)
 	}
 }
 

@@ -77,9 +77,7 @@ func (n Notes) amend(listed []dataset.File) ([]dataset.File, error) {
 		files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
 	}
 	for _, name := range n.Folders {
-		if f, ok := dataset.Find(listed, name); !ok || !f.Mode.IsDir() { // a seal that was made without a vault names them all
-			files = append(files, dataset.File{Name: name, Mode: fs.ModeDir})
-		}
+		files = append(files, dataset.File{Name: name, Mode: fs.ModeDir})
 	}
 	if len(n.Links)+len(n.Folders) > 0 {
 		var err error
