@@ -1,5 +1,5 @@
-// Package doclinks checks that the links in the project's Markdown pages lead somewhere.
-package doclinks
+// Package doctest checks the documents: their links, and what they say of the packages.
+package doctest
 
 import (
 	"fmt"
