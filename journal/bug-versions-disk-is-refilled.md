@@ -13,6 +13,7 @@ If the folder itself lies on another disk, the mount point is noted in its state
 
 **The whole folder.** An agent that starts while the disk of its whole folder is away sees just what a first start sees. So that mount point is noted off the disk: in `$STATE_DIRECTORY`, `$XDG_STATE_HOME/mete` or `~/.local/state/mete`.
 The agent waits before it takes its lock, so nothing is written beneath the mount point. The message names the note, whose removal ends the wait. `TestAnAgentThatStartsWhileItsDiskIsAwayBuysNothing` fails without that.
+The note is found by where `--out` leads, even through a link that dangles meanwhile (`TestAnAgentWaitsForItsDiskHoweverItsFolderIsNamed`).
 
 **Left.** A user with no state folder that lasts and can be written has no note; the agent warns at its start if it cannot write one. It is not noticed if one mount is taken off another at the same point.
 

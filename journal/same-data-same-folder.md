@@ -18,6 +18,7 @@ A seal that brings modes, links or hidden files does need a new folder in use. T
 **Result.** Twelve changes of roster, seed, rule and seal under `--keep 1` leave at most two folders, and every program keeps its files (`TestNewTermsForTheSameDataCostNoJobItsFiles`).
 
 **Wrong at first.** The hook's own files counted as damage, so with a hook the link moved and the folders piled up again. And stale checksums were compared with the record of the folder in use, which a standby leaves old.
+For the same reason the release after a new member got no deltas, until the standby became their base (`TestTheReleaseAfterANewMemberStillTravelsAsDeltas`).
 
 **Cost.** One more read of the local copy for each standby. Folders that 991d55c left stay until their release is pruned. A publisher who takes such a seal away and puts it back adds a folder each time, until the next release.
 

@@ -1,13 +1,16 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,9 +52,40 @@ func homeDir() string {
 	return ""
 }
 
+// folderNames returns the paths that a folder's disk is noted under: where it leads, and how it was given, if that differs.
+// The second is for a path through a link that is itself on the disk.
+func folderNames(dir string) []string { return slices.Compact([]string{realPath(dir, maxLinks), dir}) }
+
+const maxLinks = 40
+
+// realPath follows up to so many links in an absolute path, even those that lead to nothing while a disk is away.
+func realPath(path string, links int) string {
+	if real, err := filepath.EvalSymlinks(path); err == nil {
+		return real
+	} else if !errors.Is(err, fs.ErrNotExist) || links == 0 {
+		return path
+	}
+	dir := realPath(filepath.Dir(path), links)
+	path = filepath.Join(dir, filepath.Base(path))
+	target, err := os.Readlink(path)
+	if err != nil {
+		return path
+	} else if !filepath.IsAbs(target) {
+		target = filepath.Join(dir, target)
+	}
+	return realPath(target, links-1)
+}
+
 // noteFolderDisk records the mount point that the agent's folder lies beneath now.
-func (s *versions) noteFolderDisk() error {
-	note, mount := folderDiskNote(s.dir), disk.MountPoint(filepath.Dir(s.pin.Name))
+func (s *versions) noteFolderDisk() (err error) {
+	for _, name := range folderNames(s.dir) {
+		err = cmp.Or(err, s.writeDiskNote(folderDiskNote(name)))
+	}
+	return err
+}
+
+func (s *versions) writeDiskNote(note string) error {
+	mount := disk.MountPoint(filepath.Dir(s.pin.Name))
 	noted, _ := os.ReadFile(note)
 	switch {
 	case string(noted) == mount || s.check() != nil: // the disk may have gone just now
@@ -71,11 +105,13 @@ func (s *versions) noteFolderDisk() error {
 // checkFolderDisk returns errAway if the disk that an agent's folder was last on is not mounted. It writes nothing.
 func checkFolderDisk(dir string) error {
 	dir, _ = filepath.Abs(dir) // whatever is wrong with the path is said when the folder is opened
-	s, note := versions{dir: dir}, folderDiskNote(dir)
-	located, _ := state.Locate(s.locked())
-	noted, _ := os.ReadFile(note)
-	if mount := string(noted); mount != "" && within(located, mount) && !within(disk.MountPoint(located), mount) && s.current() == (version{}) {
-		return fmt.Errorf("%s is %w, so if %s is gone for good, remove %s", dir, errAway, mount, note)
+	s, names := versions{dir: dir}, folderNames(dir)
+	for _, name := range names {
+		note := folderDiskNote(name)
+		noted, _ := os.ReadFile(note)
+		if mount := string(noted); mount != "" && within(names[0], mount) && !within(disk.MountPoint(names[0]), mount) && s.current() == (version{}) {
+			return fmt.Errorf("%s is %w, so if %s is gone for good, remove %s", dir, errAway, mount, note)
+		}
 	}
 	return nil
 }

@@ -27,6 +27,17 @@ func (s *versions) hasNote(v version, file state.File[[]byte]) bool {
 	return note != nil
 }
 
+// standbyPath returns that of the newest standby, or "". It is the better base for deltas, since
+// only its record shows that the members who have joined lately were entitled to the data.
+func (s *versions) standbyPath(all []version) string {
+	for _, v := range all {
+		if s.hasNote(v, standbyNote) && !gone(s.path(v)) {
+			return s.path(v)
+		}
+	}
+	return ""
+}
+
 // finish records the digest of v, whose job is done, and returns the version that Current is to lead to.
 func (s *versions) finish(ctx context.Context, v version, digest string, log *slog.Logger) (version, error) {
 	inUse, wasStandby := s.current(), s.hasNote(v, standbyNote)

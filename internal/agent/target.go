@@ -99,7 +99,7 @@ func (t *target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error
 	}
 	t.working, t.resumed, t.policy = v, slices.Contains(all, v), p.Policy.Output
 	out := p.Out
-	p.Base = p.Policy.Like
+	p.Base = cmp.Or(t.versions.standbyPath(all), p.Policy.Like)
 	p.Vacant = func() bool { return gone(out) || emptied(out, j.Files) && !t.hook.took(v) } // see removed
 	p.Older, err = t.gather(ctx, all, v, p.Policy.Output)
 	return err
