@@ -99,6 +99,7 @@ func TestAFolderThatStaysInUseUnderANewJobIsStillLookedAfter(t *testing.T) {
 func TestARosterThatKeepsChangingHoldsUpNoSync(t *testing.T) {
 	k := newKeeper(t, "--settle", "2s")
 	p := k.agent()
+	p.await(t, "waiting for it to settle", 1) // an agent that starts between the new key and the new roster rightly exits
 	for !bytes.Contains(p.output(), []byte("syncing")) {
 		if bytes.Contains(p.output(), []byte("keeps changing")) || p.gone() {
 			t.Fatalf("the vault is blamed:\n%s", p.output())
