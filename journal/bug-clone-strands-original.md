@@ -1,4 +1,4 @@
-# A clone of a machine stranded its paused original (open, for one that is not there)
+# A clone of a machine stranded its paused original
 
 **Showed.** A member was paused, and a second process with its key ran at another address. The fleet took that one's word, and left. The original had no copy, and nobody to ask.
 
@@ -23,3 +23,5 @@ fleet for that firewalled member, and the second stops every peer behind a route
 
 **Test.** `TestTheFleetWaitsForAPausedOriginalThoughItsCloneIsDone` fails without the fix. `TestAPeerThatIsAloneAtItsAddressCallsTheRoll` and
 `TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled` show who is not held. `TestACloneStrandsAnOriginalThatHasYetToStart` is expected to fail.
+
+**Since then.** Mended by [partners](partners.md): only an answer from the roster address counts, so the fleet waits while the clone runs, and for ten minutes after. A member behind a closed port now keeps its partners too. `TestTheFleetWaitsForAnOriginalThatStartsAfterItsClone` holds that.

@@ -1,4 +1,4 @@
-# A peer that was killed under a new seed forgot that its fleet had finished (open, on a full disk)
+# A peer that was killed under a new seed forgot that its fleet had finished
 
 **Showed.** Three peers ran again on unchanged data, with a new seed. Two left, and the third was killed as it lingered. Run again, it was done at once and
 had not exited after 100 s. After SIGTERM in place of the kill it took 34 s.
@@ -16,3 +16,5 @@ full-disk-loses-farewells, and it holds for farewells that find no room in a jou
 under that seed, and sees the same refusals as one whose fleet is late. That one must stay, since a member that never finished is waited for. Stopping the run instead would only take a server away.
 
 **Test.** `TestAGuestSavesWhatItHearsAtEachSync`, which failed before the fix. `TestAGuestOnAFullDiskKeepsItsFarewells` is expected to fail.
+
+**Since then.** With [partners](partners.md) the rerun names whom it waits for, and `--linger`. It is a safe stop.

@@ -19,3 +19,5 @@ two cases of `TestWhoIsWaitedFor` hung. Up to the moment when the late one start
 
 **Test.** `TestWhoIsWaitedFor` and `TestARestartedPeerLeavesOnlyIfTheOthersRefuse`. Both fail if a peer may leave on farewells alone. The
 second replaces `TestARestartedPeerDoesNotLeaveWhileItDials`, which asked for the bug.
+
+**Since then.** [Partners](partners.md) keep both clocks, so the case under "Left" stands. It is a safe stop: the peer names `--overdraft`, and `--overdraft all` can be given beforehand.

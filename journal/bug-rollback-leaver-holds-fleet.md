@@ -1,4 +1,4 @@
-# After a rollback, one early peer keeps the fleet from exiting (open)
+# After a rollback, one early peer keeps the fleet from exiting
 
 **Showed.** Seven peers had synced one version, and all but one a second. The vault went back to the first, with its old ETags. That one peer started 45 s before the rest, said done and left.
 The six got their copies, and were still running 750 s later.
@@ -10,3 +10,5 @@ The six got their copies, and were still running 750 s later.
 **Left.** No mend was tried. To the six it is just what a member is that has yet to start, and to leave without such a one would strand it. Give `--linger`, or start the peers together.
 
 **Test.** `TestAMemberThatLeftBeforeTheOthersBeganHoldsNobody` shows the wait in one core, and is expected to fail.
+
+**Since then.** With [partners](partners.md) only 32 peers wait, and they name the member and `--linger`. It is a safe stop.

@@ -1,4 +1,4 @@
-# The fleet left an honest convict that was away for ten seconds (open in part)
+# The fleet left an honest convict that was away for ten seconds
 
 **Showed.** One of seven peers under the checksum rule read a flipped bit, and was convicted. It was cut off, paused or down when the others finished. They left within 10 s, and it waited for good, in six runs of six.
 
@@ -14,3 +14,5 @@
 from exiting whenever one is caught and stopped. `--linger` lets the operator choose the time.
 
 **Test.** `TestAConvictThatIsCutOffOrRestartingIsWaitedFor` fails without the fix. `TestAConvictThatIsCutOffForAnHourIsWaitedFor` is expected to fail.
+
+**Since then.** Mended by [partners](partners.md): a convict is waited for like any partner. `TestAConvictIsWaitedForLikeAnyPartner` holds that.

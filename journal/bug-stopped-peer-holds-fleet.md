@@ -1,4 +1,4 @@
-# A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
+# A peer that was stopped after its `done` kept the others from exiting
 
 **Showed.** A peer finished, and went before the last one did. The others never exited: in a large fleet with liars declared, if a signal stopped it; in any fleet, if its
 `--linger` was under 3 s; and those that it had polled, if it had fetched a lost copy again.
@@ -27,3 +27,5 @@ So all that is left is to give up after some time on a member that nobody truste
 `TestFaultsAtTheEndOfANight` aims stops, cuts and damage at the roll call. `TestAMemberKilledJustAfterDoneHoldsALargeFleetWithLiars` is expected to fail.
 Two cases were mended later: [witnesses-keep-silent](bug-witnesses-keep-silent.md) and [stopped-blamer-holds-fleet](bug-stopped-blamer-holds-fleet.md).
 Of 48 real peers with liars declared, one was stopped 5 s after its `done`, before the last had begun. It took 0.09 s to exit, and the rest exited 610 s after the last `done`.
+
+**Since then.** Mended by [partners](partners.md), which hear of a `done` within a round trip. `TestAMemberStoppedAfterDoneHoldsNobodyForGood` now kills one after 100 ms. A peer with `--linger` tells partners that are still far behind only after 5 s.

@@ -1,4 +1,4 @@
-# A slow answer to the roll cost ten minutes (open, for one that is lost)
+# A slow answer to the roll cost ten minutes
 
 **Showed.** Once in 80 weeks of the audit, at a load of 350 on 32 cores, one peer of 12 was still running 160 s after the others. Its copy was exact.
 
@@ -20,3 +20,5 @@ must be the last. Only a shorter wait would help, and that would leave such a me
 A peer that is restarted in mid-roll loses the answers that it had, with the same result: of five real peers, one exited after 606 s.
 
 **Test.** `TestASlowAnswerToTheRollIsNotLost`. `TestALostAnswerToTheRollCostsLittle` is expected to fail.
+
+**Since then.** Mended by [partners](partners.md): a lost last answer, or a restart while the others leave, costs 30 s. `TestAFinishedPartnerHoldsAPeerOnlyForAWhile` and `TestAPeerThatIsRestartedWhileTheOthersLeaveFollowsSoon` hold that.

@@ -1,5 +1,7 @@
 # The roll call
 
+[Partners](partners.md) have replaced it.
+
 A peer used to leave once it held every member's farewell. A farewell is signed, relayed and recorded, so it outlives the run that it speaks of:
 it may be last night's, from a disk or from a liar. And whoever missed the last one stayed for ever. [leaving.md](leaving.md) has the earlier rules,
 and [docs/design/leaving.md](../docs/design/leaving.md) the present ones.

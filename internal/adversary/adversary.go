@@ -72,8 +72,8 @@ var attacks = []attack{
 	{"flood-claims", "signs a root of its own for every piece", floodClaims},
 	{"flood-links", "dials and visits, promises and hangs up, over and over", floodLinks},
 
-	{"replay", "hands out the farewells of an earlier run of the same job", replay},
-	{"feign-parting", "signs its farewell at once, and tells only some that it has all the others", feignParting},
+	{"replay", "hands out the farewells of an earlier run of the same job, and says that it saw them signed", replay},
+	{"feign-parting", "tells only some partners that it has finished, and keeps changing its story", feignParting},
 	{"endorse-forgery", "endorses a false list of roots with its allies, and serves its pages and pieces", endorseForgery},
 	{"two-farewells", "endorses the true list to half of the fleet, and a false one to the rest", twoFarewells},
 	{"endorse-to-some", "shows its allies' farewells to half of the fleet only, and gives no page", endorseToSome},

@@ -10,22 +10,7 @@ import (
 	"mete/internal/wire"
 )
 
-// replay sends peers away before a latecomer arrives. A second run of the same
-// version is the same job, so the farewell that the latecomer signed in the first looks new.
-func replay(l *liar) {
-	for _, farewell := range append([]*wire.Farewell{l.notary.SignFarewell(dataset.Hash{})}, l.farewells...) {
-		l.publish(farewellOf(farewell.Peer), always(farewell))
-	}
-	l.onPulse = append(l.onPulse, func(_ *Link, m *wire.Heartbeat) { m.Parting = true })
-}
-
-// feignParting keeps half of the fleet waiting for it.
-func feignParting(l *liar) {
-	l.publish(farewellOf(l.self), always(l.notary.SignFarewell(dataset.Hash{})))
-	l.onPulse = append(l.onPulse, func(c *Link, m *wire.Heartbeat) { m.Parting = c.peer%2 == 0 })
-}
-
-// The rest prey on a peer that is behind, and would settle every piece on the farewells of
+// These prey on a peer that is behind, and would settle every piece on the farewells of
 // the others. They do nothing more than their part but under the quorum rule.
 
 // pageDrip is a little less than a source of pages is waited for.

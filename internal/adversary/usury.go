@@ -31,6 +31,7 @@ func (l *liar) giveThenAsk(atOnce int) {
 	}
 	finished, states := map[int]bool{}, perLink[state](&l.swarm)
 	l.claim(l.part(l.self), l.trueRoot)
+	l.answerCalls(letGo) // its partners must not take that for the end of its asking, or of anyone else's
 	l.besiege(&l.swarm, squatters-placesSpared, time.Second)
 	l.swarm.onOpen = append(l.swarm.onOpen, func(c *Link) {
 		if states(c).asking = l.now >= lendsFor; l.now < lendsFor {

@@ -52,6 +52,9 @@ func TestAPeerThatCanOnlyDialOutFinishes(t *testing.T) {
 		f.Net.Refuse("p2")
 		f.Peers.Get("--beta", "0.34")
 		f.Peers.AwaitDone()
+		// It looks just like a clone whose original has yet to start. So all wait, and say why.
+		f.Peers.Await(`"waiting".*roster address; open that port`)
+		f.Net.Heal()
 		f.Peers.AwaitExit(0)
 	})
 }

@@ -1,13 +1,10 @@
 package fleettest
 
 import (
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 // These tests are about a get that only waits, and the next one on its output.
@@ -87,18 +84,5 @@ func TestAGetThatWaitsForAReplacedVersionStops(t *testing.T) {
 		early.Get(flags...)
 		f.Peers.AwaitExit(0)
 		f.Peers.AwaitDone()
-	})
-}
-
-// Nothing is at the original's address, so the clone is just like a member whose port cannot be reached.
-func TestACloneStrandsAnOriginalThatHasYetToStart(t *testing.T) {
-	Run(t, 3, func(f *Fleet) {
-		f.Vault.Put("a", Chunks(300, "a"))
-		Peers{f.Peers[0], f.Peers[1], f.Peers[2].Clone("clone")}.Get("--beta", "0.34", "--patience", "1s")
-		var broken error
-		if Until(func() bool { return f.Peers[0].Exited() && f.Peers[1].Exited() }) {
-			broken = errors.New("the fleet has left, and the member at p2's address has no copy")
-		}
-		knownbug.Expect(f.T, "clone-strands-original", broken)
 	})
 }

@@ -44,6 +44,9 @@ var notBugs = map[string]kind{
 	"slow-sync-loses-its-first-reads":   assumption("A5"),
 	"wrong-command-drops-paid":          assumption("A5"),
 
+	"old-farewells-strand-peer":   safeStop,
+	"rollback-leaver-holds-fleet": safeStop,
+	"full-disk-loses-farewells":   safeStop,
 	"moved-link-dangles-current":  safeStop,
 	"mapped-file-is-taken-away":   safeStop,
 	"shared-rot-jams-tight-disk":  safeStop,

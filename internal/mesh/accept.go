@@ -60,16 +60,13 @@ func (h *Host) accept(c *caller) {
 func (h *Host) serverConfig(c *caller, r routes) *tls.Config {
 	config := r.identity().Server()
 	if r.job != nil {
-		config.NextProtos = []string{SwarmProtocol, VisitProtocol, TwinProtocol}
+		config.NextProtos = []string{SwarmProtocol, VisitProtocol}
 	}
 	config.NextProtos = slices.AppendSeq(config.NextProtos, maps.Keys(r.services))
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		token := tokenOf(r.identity(), hello)
 		h.admission.greet(c, token)
 		if r.job != nil {
-			if token != nil {
-				r.job.identityCheck.pass()
-			}
 			if names := hello.SupportedProtos; len(names) == 0 || r.services[names[0]] == nil {
 				if err := r.job.awaitStart(c.ctx); err != nil {
 					return nil, err

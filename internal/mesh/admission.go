@@ -191,5 +191,5 @@ func tokenOf(id *fleet.Identity, hello *tls.ClientHelloInfo) *token {
 	if !ok {
 		return nil
 	}
-	return &token{member: string(id.Peer(member).Key), visit: names[0] == VisitProtocol || names[0] == TwinProtocol, stamp: stamp}
+	return &token{member: string(id.Peer(member).Key), visit: names[0] == VisitProtocol, stamp: stamp}
 }

@@ -74,7 +74,7 @@ func NewHost(n Network) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{network: n, dialer: dialer, upload: limiter(n.Upload), download: limiter(n.Download), admission: newAdmission(), pace: newPace()}
-	// Every peer completes these handshakes, even with nothing to say. The check for twins relies on the first.
+	// Every peer completes these handshakes, even with nothing to say.
 	hangUp := func(context.Context, Remote, net.Conn) {}
 	h.routes.services = map[string]Service{StatusProtocol: hangUp, NudgeProtocol: hangUp}
 	return h, nil

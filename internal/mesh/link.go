@@ -31,6 +31,7 @@ type Link struct {
 	mesh    *Mesh
 	socket  *socket
 	secure  *tls.Conn
+	written chan struct{} // closed when the writer has ended
 	wake    chan struct{} // for the writer
 	allSent chan struct{} // for a host's reader, when unsent is cleared
 	held    atomic.Bool   // a Flush waits for the beat
@@ -205,6 +206,21 @@ func (m *Mesh) linger(l *Link) {
 	}
 }
 
+// drainVisits returns once the visits that are closed have sent what was queued, or have had the time for that.
+func (m *Mesh) drainVisits() {
+	m.mu.Lock()
+	visits := slices.DeleteFunc(slices.Clone(m.lingering), func(l *Link) bool { return !l.Visit })
+	m.mu.Unlock()
+	limit := time.After(drainTimeout)
+	for _, l := range visits {
+		select {
+		case <-l.written:
+		case <-limit:
+			return
+		}
+	}
+}
+
 func (m *Mesh) forget(l *Link) {
 	m.beat.remove(l)
 	m.mu.Lock()
@@ -216,6 +232,7 @@ func (m *Mesh) forget(l *Link) {
 func (m *Mesh) run(l *Link, entered func()) {
 	l.ID, l.mesh = m.lastID.Add(1), m
 	l.wake, l.allSent = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.written = make(chan struct{})
 	s := l.socket
 	s.mesh, s.born, s.beats = m, time.Now(), !l.Visit
 	if l.hosting() {
@@ -232,6 +249,7 @@ func (m *Mesh) run(l *Link, entered func()) {
 	writing.Go(func() {
 		(&writer{link: l}).run()
 		s.hangUp()
+		close(l.written)
 	})
 	m.cfg.Handler.Up(l)
 	entered()

@@ -40,10 +40,11 @@ type Config struct {
 	Host    *mesh.Host
 	Network mesh.Network
 
-	Patience  time.Duration // how long a peer may be silent before others take over its reads
-	MaxReads  int64         // the ceiling on chunks read from the vault; 0 is none
-	Overdraft int64         // chunks that may be read beyond the promised bound, so as to finish
-	ReadTwice bool          // read twice the files that are job.Unguarded
+	Patience       time.Duration // how long a peer may be silent before others take over its reads
+	MaxReads       int64         // the ceiling on chunks read from the vault; 0 is none
+	Overdraft      int64         // chunks that may be read beyond the promised bound, so as to finish
+	OverdraftAfter time.Duration // for which the peer must have gained nothing first; 0 means any stall
+	ReadTwice      bool          // read twice the files that are job.Unguarded
 
 	// Began is when this peer took up the job's seed, before it asked the vault. Zero is now.
 	Began        time.Time

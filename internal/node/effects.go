@@ -82,11 +82,7 @@ func (n *Node) start(effect step.Effect) {
 	case step.Dial:
 		n.mesh.Dial(e.Peer)
 	case step.Visit:
-		if e.Roll {
-			n.mesh.Call(e.Peer, e.Limit)
-		} else {
-			n.mesh.Visit(e.Peer, e.Limit)
-		}
+		n.mesh.Visit(e.Peer, e.Limit)
 	case step.Read:
 		n.reads.StartPiece(e.Piece)
 	case step.CancelRead:
@@ -111,12 +107,10 @@ func (n *Node) start(effect step.Effect) {
 	case step.Complete:
 		n.peerSums.needless = true
 		n.workers.Go(n.finish)
+	case step.Flush:
+		n.workers.Go(n.flush)
 	case step.FleetDone:
-		if n.failure != nil {
-			n.stop(n.failure)
-		} else if n.cfg.Linger == UntilFleetDone {
-			n.workers.Go(n.leave)
-		}
+		n.onFleetDone()
 	case step.Convicted:
 		n.workers.Go(func() { n.convicted(e) })
 	case step.Waiting:

@@ -9,12 +9,6 @@ import (
 	"mete/internal/protocol/step"
 )
 
-// noticeAhead is how long before its Linger ends a peer begins to tell the others that it is leaving.
-const noticeAhead = 30 * time.Second
-
-// PartingLimit is the longest that a stopping peer stays to tell the others that it had finished. Only tests change it.
-var PartingLimit = 3 * time.Second
-
 // minFailedLinger is the shortest Linger for a peer that has found the hash wrong.
 const minFailedLinger = 5 * time.Second
 
@@ -52,7 +46,6 @@ func (n *Node) finish() {
 	n.pieces.StartScrub()
 	if n.cfg.Linger >= 0 {
 		n.after(n.cfg.Linger, n.leave)
-		n.after(n.cfg.Linger-noticeAhead, n.giveNotice)
 	}
 }
 
@@ -91,46 +84,4 @@ func (n *Node) endTry(why error, stuck func() bool) {
 			n.stop(why)
 		}
 	})
-}
-
-// leave stops the node, but not while it is repairing its copy, unless that has come to a halt.
-func (n *Node) leave() {
-	for n.ctx.Err() == nil {
-		n.publishing <- struct{}{} // so that done has been said in full
-		n.mu.Lock()
-		idle := n.piecesIntact()
-		n.mu.Unlock()
-		if s := n.Status(); idle || s.Waiting != "" || s.Failed != "" {
-			n.stop(errFinished)
-		}
-		<-n.publishing
-		select {
-		case <-n.ctx.Done():
-		case <-time.After(20 * time.Millisecond):
-		}
-	}
-}
-
-// announceLeaving tells the other peers that this one had finished, or they would wait for it as if it were late. Agents wait for nobody.
-func (n *Node) announceLeaving() {
-	if n.cfg.Linger == Forever {
-		return
-	}
-	n.giveNotice()
-	for began := time.Now(); n.owesNotice() && time.Since(began) < PartingLimit; time.Sleep(step.TickEvery / 5) {
-		n.step(step.Tick{})
-	}
-}
-
-func (n *Node) giveNotice() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.core.GiveNotice()
-}
-
-// owesNotice reports whether some member has yet to be called.
-func (n *Node) owesNotice() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.core.OwesNotice() && (n.copyIntact() || n.failure != nil)
 }

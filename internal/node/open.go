@@ -28,7 +28,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	cfg.Meter = cmp.Or(cfg.Meter, new(resolve.Meter))
-	n := &Node{cfg: cfg, job: cfg.Job, links: map[step.LinkID]*mesh.Link{}, peerSums: newPeerSums(cfg),
+	n := &Node{cfg: cfg, unneeded: make(chan struct{}), job: cfg.Job, links: map[step.LinkID]*mesh.Link{}, peerSums: newPeerSums(cfg),
 		sums: pipeline.NewSumNotes(cfg.Resolved, cfg.Log), publishing: make(chan struct{}, 1)}
 	cfg.Policy.SetAside = event.ReportAside(n.report)
 	st, recovered, err := depot.OpenStoreOn(cfg.Disk, cfg.Out, cfg.stored(), cfg.Policy)
@@ -50,7 +50,7 @@ func New(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	core := protocol.Config{Job: cfg.Job, Self: identity.Self, Key: cfg.Key, Patience: cfg.Patience, MaxReads: cfg.MaxReads,
-		Overdraft: cfg.Overdraft, ReadTwice: cfg.ReadTwice, Stays: cfg.Linger != UntilFleetDone, OldSeed: oldSeed}
+		Overdraft: cfg.Overdraft, OverdraftAfter: cfg.OverdraftAfter, ReadTwice: cfg.ReadTwice, Stays: cfg.Linger != UntilFleetDone, OldSeed: oldSeed}
 	n.resume(st, recovered, &core)
 	n.buildCore(core)
 	return n, nil
@@ -81,7 +81,7 @@ func (n *Node) joinMesh(identity *fleet.Identity) (err error) {
 	}
 	n.mesh, err = join(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
 		PieceSize: layout.PieceSize(), MaxPoll: wire.MaxPoll(layout.Pieces()), Spool: state.Dir(cfg.Out),
-		Handler: handler{n}, Encode: n.encode, Twin: n.warnOfTwin})
+		Handler: handler{n}, Encode: n.encode})
 	return err
 }
 
@@ -118,7 +118,7 @@ func (n *Node) resume(st *store.Store, recovered *store.Recovered, core *protoco
 func (n *Node) buildCore(core protocol.Config) {
 	rand.Read(core.Seed[:])
 	for _, p := range n.cfg.Roster.Peers {
-		core.Members = append(core.Members, protocol.Member{Key: p.Key, Region: p.Region, Zone: p.Zone})
+		core.Members = append(core.Members, protocol.Member{Name: p.Name, Key: p.Key, Region: p.Region, Zone: p.Zone})
 	}
 	n.core = protocol.New(core)
 	n.machine = n.core

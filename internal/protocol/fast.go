@@ -21,7 +21,11 @@ type Core struct {
 		gossip.Notary
 	}
 	Account advice.Account
-	Out     *step.Out
+	Leaver  interface {
+		Satisfied() bool
+		IsPartner(peer int) bool
+	}
+	Out *step.Out
 
 	Rand     *rand.Rand
 	Members  []Member
@@ -66,9 +70,10 @@ func NewFastPath(c Core) FastPath {
 		places[peer] = swarm.Place{Region: m.Region, Zone: m.Zone}
 	}
 	f := &fastPath{view: c.View}
-	f.swarm = swarm.New(swarm.Config{View: c.View, Store: c.Door, Out: c.Out, Rand: c.Rand, Places: places, Patience: c.Patience})
+	f.swarm = swarm.New(swarm.Config{View: c.View, Store: c.Door, Out: c.Out, Rand: c.Rand, Places: places, Patience: c.Patience,
+		Satisfied: c.Leaver.Satisfied})
 	f.gossip = gossip.New(gossip.Config{View: c.View, Notary: c.Door, Links: f.swarm, Out: c.Out, Rand: c.Rand,
-		Patience: max(c.Patience, time.Second), Reads: c.Account.Reads})
+		Patience: max(c.Patience, time.Second), Reads: c.Account.Reads, IsPartner: c.Leaver.IsPartner})
 	f.advisor = advice.New(advice.Config{View: c.View, Account: c.Account, Swarm: f.swarm, Gossip: f.gossip, Patience: c.Patience})
 	f.swarm.Join(f.advisor, f.gossip)
 	return f
@@ -121,6 +126,7 @@ func (f *fastPath) Changed(c verify.Changes) {
 			f.swarm.Convicted(id.Peer)
 		}
 	}
+	f.swarm.Announce()
 }
 
 func (f *fastPath) Unneeded() bool { return f.swarm.Unneeded() }

@@ -17,17 +17,19 @@ var mayImport = map[string][]string{
 	"verify": {"step", "rand"}, // its samples are drawn from the key
 	"budget": {"step", "verify"},
 	"poll":   {"step", "verify", "budget", "time", "rand"},
+	"leave":  {"step", "verify", "time"},
 	"flow":   {"step", "time"},
 	"swarm":  {"step", "verify", "flow", "time", "rand"},
 	"gossip": {"step", "verify", "time", "rand"},
 	"advice": {"verify", "swarm", "time"},
 }
 
-// owners has the effects that only one part may make.
+// owners has the effects that only some parts may make.
 var owners = map[string][]string{
-	"verify": {"Store", "Settle", "Drop", "Forget", "Load", "Hash", "Record", "Complete", "FleetDone", "Convicted", "Fail"},
-	"budget": {"Read", "CancelRead", "ReadChunk", "CancelChunk"},
-	"poll":   {"Visit", "Waiting"},
+	"verify":     {"Store", "Settle", "Drop", "Forget", "Load", "Hash", "Record", "Complete", "Convicted", "Fail"},
+	"budget":     {"Read", "CancelRead", "ReadChunk", "CancelChunk"},
+	"leave":      {"Flush", "FleetDone"},
+	"poll leave": {"Visit", "Waiting"},
 }
 
 func eachFile(t *testing.T, visit func(part, name string, f *ast.File)) {
@@ -67,7 +69,7 @@ func TestEachEffectHasOneAuthor(t *testing.T) {
 				continue
 			}
 			for owner, effects := range owners {
-				if kind, ok := literal.Type.(*ast.SelectorExpr); ok && owner != part && kind.X.(*ast.Ident).Name == "step" && slices.Contains(effects, kind.Sel.Name) {
+				if kind, ok := literal.Type.(*ast.SelectorExpr); ok && !slices.Contains(strings.Fields(owner), part) && kind.X.(*ast.Ident).Name == "step" && slices.Contains(effects, kind.Sel.Name) {
 					t.Errorf("%s makes a %s, which is for %s alone", name, kind.Sel.Name, owner)
 				}
 			}

@@ -32,12 +32,11 @@ var fastPaths = map[FastPath]func(protocol.Core) protocol.FastPath{
 func (f FastPath) Known() bool { return fastPaths[f] != nil }
 
 // In gives nights this fast path. The backstop alone is slow, so it is given six hours.
-// It carries no farewells, so those nights end when the last peer is done.
 func (f FastPath) In(night func(seed uint64) Config) func(seed uint64) Config {
 	return func(seed uint64) Config {
 		c := night(seed)
 		if c.FastPath = f; f != Shipped {
-			c.Limit, c.Brief = 6*time.Hour, true
+			c.Limit = 6 * time.Hour
 		}
 		return c
 	}
@@ -113,7 +112,6 @@ func (s *saboteur) sabotage() {
 	}
 	s.Account.Read(piece)
 	s.Door.Sign([]int{piece, piece})
-	s.Door.SayFarewell()
 	if !s.loading {
 		s.loading = true
 		s.Door.Open(piece, func(*wire.Opening) { s.loading = false })

@@ -105,8 +105,12 @@ func honest(c *Config) []int {
 func farewellsOf(c Config) (farewells []*wire.Farewell) {
 	seen := map[int]bool{}
 	c.Hold = func(_ time.Duration, _, _ int, m wire.Message) time.Duration {
-		if f, ok := m.(*wire.Farewell); ok && !seen[f.Peer] {
-			seen[f.Peer], farewells = true, append(farewells, f)
+		if done, ok := m.(*wire.Done); ok {
+			for _, f := range done.Farewells {
+				if !seen[f.Peer] {
+					seen[f.Peer], farewells = true, append(farewells, &f)
+				}
+			}
 		}
 		return 0
 	}

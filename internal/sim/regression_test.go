@@ -171,6 +171,8 @@ func TestAWrongHashIsFoundAgainWhenTheOthersHaveLeft(t *testing.T) {
 			c.Faults = append(c.Faults, Fault{Kind: Kill, At: time.Duration(2+peer) * time.Minute, For: time.Second, Peers: []int{peer}})
 		}
 		run(t, c)
+		c.FastPath = None // or credit that is left over would pay for the piece
+		run(t, c)
 	})
 }
 

@@ -25,7 +25,8 @@ func examples() []Message {
 		&Evidence{Offence: Equivocation, Claims: []Claims{claims, claims}}, &Evidence{Offence: Perjury, Lie: word, Truth: word},
 		&Farewell{Peer: 8, Contents: hash, Signature: Signature{1}}, &WantRoots{Page: 2}, &Roots{Page: 2, Roots: []dataset.Hash{hash}, Proof: []dataset.Hash{hash}},
 		&Compare{Versions: []Version{{1, Check{2}}}}, &Opening{Piece: 1, Leaves: []dataset.Hash{hash, hash}, Claims: []Claims{claims}}, &Opening{},
-		&Sums{Job: hash, Known: Check{1}, More: true, List: []byte("{}")}, &Roll{Job: hash, Ready: true, Finished: true, Seen: []int{3, 700}}, &Roll{Finished: true}, &Roll{Ready: true},
+		&Sums{Job: hash, Known: Check{1}, More: true, List: []byte("{}")},
+		&Done{Job: hash, Finished: true, Farewells: []Farewell{{Peer: 700, Contents: hash, Signature: Signature{1}}}}, &Done{Release: true},
 		&Poll{Job: hash, Start: 70, Most: 64, Missing: bitset.Set{1, 1 << 63}, Unsure: bitset.Set{0, 5}},
 		&Answer{Holdings: []Holding{{7, hash, true}, {2, hash, false}}, Misfits: []int{4}},
 	}
@@ -39,8 +40,12 @@ func TestEveryKindSurvivesTheWire(t *testing.T) {
 			t.Errorf("%+v came back as %+v, %v", m, got, err)
 		}
 	}
-	if len(seen) != len(kinds) {
-		t.Errorf("only %d of %d kinds have an example", len(seen), len(kinds))
+	for n, kind := range kinds {
+		if _, err := Decode([]byte{byte(n)}); kind == nil && err == nil {
+			t.Errorf("the retired type %d is decoded", n)
+		} else if kind != nil && !seen[byte(n)] {
+			t.Errorf("%T has no example", kind)
+		}
 	}
 }
 
@@ -82,6 +87,6 @@ func TestTheLongestOfEachMessageFitsAFrame(t *testing.T) {
 		&Opening{Piece: far, Leaves: hashes, Claims: []Claims{claims}}, &Roots{Roots: hashes, Proof: hashes[:30]},
 		&Compare{Versions: slices.Repeat([]Version{{Piece: far}}, MaxVersions)},
 		&Answer{Holdings: slices.Repeat([]Holding{{Piece: far}}, MaxHoldings), Misfits: []int{far}})
-	fits(MaxPoll(1), want, &Roll{Seen: slices.Repeat([]int{maxPeers}, MaxSeen)})
+	fits(MaxPoll(1), want, &Done{Farewells: slices.Repeat([]Farewell{{Peer: maxPeers}}, MaxFarewells)})
 	fits(MaxPoll(far), &Poll{Start: far, Most: MaxHoldings - 1, Missing: bitset.New(far), Unsure: bitset.New(far)})
 }

@@ -248,6 +248,8 @@ func (p *Peer) Step(e step.Event) {
 			if load, ok := effect.(step.Load); ok {
 				c := p.Copy(load.Piece, p.Disk[load.Piece].Version)
 				events = append(events, step.Loaded{Piece: load.Piece, Root: c.Root(), Data: c.Data()})
+			} else if call, ok := effect.(step.Visit); ok && call.Partner { // leaving is for the simulator
+				events = append(events, step.DialFailed{Peer: call.Peer, Visit: true})
 			} else {
 				p.begin(effect)
 			}

@@ -16,6 +16,7 @@ import (
 	"mete/internal/job"
 	"mete/internal/ledger"
 	"mete/internal/order"
+	"mete/internal/protocol/leave"
 	"mete/internal/protocol/step"
 	"mete/internal/quorum"
 )
@@ -111,9 +112,9 @@ func (s *search[S]) tell(p path) string {
 // field, so whatever is added to the core is part of its state without anybody saying so.
 type key = xxh3.Uint128
 
-// These never change, or are caches of what never changes, or are scratch.
+// These never change, or are caches of what never changes, or are scratch. The leaver bears on nothing that is searched for.
 var constants = []reflect.Type{reflect.TypeFor[*job.Job](), reflect.TypeFor[*order.Order](), reflect.TypeFor[*quorum.Table](),
-	reflect.TypeFor[*ledger.Notary](), reflect.TypeFor[*step.Out]()}
+	reflect.TypeFor[*ledger.Notary](), reflect.TypeFor[*step.Out](), reflect.TypeFor[*leave.Leaver]()}
 
 var scratch = reflect.TypeFor[step.Out]()
 

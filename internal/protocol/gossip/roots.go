@@ -29,8 +29,8 @@ type paging struct {
 	served  map[int]bool  // pages that it has been sent
 }
 
-// seeksEndorsement reports whether this peer has a use for farewells before it is done.
-func (g *Gossip) seeksEndorsement() bool { return g.job.Rule == job.Quorum && !g.View.Endorsed() }
+// seeksEndorsement reports whether this peer has a use for any member's farewell.
+func (g *Gossip) seeksEndorsement() bool { return g.job.Rule.Signed() && !g.View.Endorsed() }
 
 // sparesClaims reports whether claims should wait, since this peer can expect to need none.
 func (g *Gossip) sparesClaims() bool {

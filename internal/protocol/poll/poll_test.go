@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"mete/internal/bitset"
-	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/protocol/budget"
 	. "mete/internal/protocol/coretest"
@@ -371,34 +370,5 @@ func TestADoubtedFileIsReadBack(t *testing.T) {
 	}
 	if run(p, 2*time.Minute, hosts); !p.State.Complete() {
 		t.Errorf("the rot is never found: %v", p.Disk)
-	}
-}
-
-// The first builds of mete/7 refuse a Roll that names over 128 members. They bring no farewell.
-func TestARollNamesNoMoreThanItsHearerTakes(t *testing.T) {
-	const peers = 140
-	s := NewStage(Config(job.Crash, peers, 3, 1))
-	p, link := s.NewPeer(0).Start(), step.LinkID(1000)
-	p.Offer(0, True)
-	p.Do(p.State.Published)
-	sent := watch[step.Send](p)
-	call := func(peer int, farewell bool) (named int) {
-		link++
-		p.Step(step.LinkUp{Link: link, Peer: peer, Visit: true})
-		if farewell {
-			p.Step(step.Receive(s.Job, link, s.Notary(peer).SignFarewell(dataset.Hash{})))
-		}
-		p.Step(step.Receive(s.Job, link, &wire.Roll{Job: s.Job.ID, Finished: true}))
-		p.Step(step.LinkDown{Link: link})
-		return len((*sent)[len(*sent)-1].Message.(*wire.Roll).Seen)
-	}
-	for peer := 1; peer < peers; peer++ {
-		call(peer, true)
-	}
-	for range 20 {
-		p.Tick(500 * time.Millisecond)
-	}
-	if early, late := call(1, false), call(2, true); early != 128 || late != peers-1 {
-		t.Errorf("it names %d members to an early build, and %d to a later one", early, late)
 	}
 }

@@ -265,12 +265,12 @@ func (s *Swarm) call(peer int) bool {
 func (s *Swarm) explore() {
 	starved := s.starved > 2*time.Second && !s.view.Complete()
 	every := reviewEvery
-	if len(s.links) == 0 && s.now-s.woke > settleIn {
+	if len(s.links) == 0 && s.now-s.woke > settleIn && !s.parting {
 		every = firstBackoff
 	} else if starved {
 		every = max(3*time.Second, min(20*s.flow.Delay(), longestWait/2))
 	}
-	if s.now-s.explored < every || s.Unneeded() {
+	if s.now-s.explored < every {
 		return
 	}
 	s.explored = s.now

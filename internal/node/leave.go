@@ -1,0 +1,72 @@
+package node
+
+import (
+	"time"
+
+	"mete/internal/protocol/step"
+)
+
+// This file carries out what package leave decides.
+
+// PartingLimit is the longest that a finished peer stays, once it is told to stop, for its partners to call and hear that
+// it has finished. It matters only within a round trip or two of done, or beside a partner that is silent. Only tests change it.
+var PartingLimit = 3 * time.Second
+
+// announceLeaving comes before the port closes, or they would wait for this peer as for one that is late. Agents wait for nobody.
+func (n *Node) announceLeaving() {
+	if n.cfg.Linger == Forever {
+		return
+	}
+	n.step(step.Leaving{})
+	for limit := time.After(PartingLimit); ; n.step(step.Tick{}) {
+		select {
+		case <-n.unneeded:
+			return
+		case <-limit:
+			return
+		case <-time.After(step.TickEvery):
+		}
+	}
+}
+
+// closeVisits lets the last messages to partners out, which closing the mesh alone would drop. The lock is held.
+func (n *Node) closeVisits() {
+	for _, l := range n.links {
+		if l.Visit {
+			l.Close()
+		}
+	}
+}
+
+func (n *Node) flush() {
+	n.pieces.SyncOrStop()
+	n.step(step.Flushed{})
+}
+
+// onFleetDone ends a run that was only waiting for others. The lock is held.
+func (n *Node) onFleetDone() {
+	close(n.unneeded)
+	if n.failure != nil {
+		n.stop(n.failure)
+	} else if n.cfg.Linger == UntilFleetDone {
+		n.workers.Go(n.leave)
+	}
+}
+
+// leave stops the node, but not while it is repairing its copy, unless that has come to a halt.
+func (n *Node) leave() {
+	for n.ctx.Err() == nil {
+		n.publishing <- struct{}{} // so that done has been said in full
+		n.mu.Lock()
+		idle := n.piecesIntact()
+		n.mu.Unlock()
+		if s := n.Status(); idle || s.Waiting != "" || s.Failed != "" {
+			n.stop(errFinished)
+		}
+		<-n.publishing
+		select {
+		case <-n.ctx.Done():
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package leave
+
+import (
+	"time"
+
+	"mete/internal/protocol/step"
+)
+
+// A partner that has left looks like one that has lost its disk and is late, so two clocks tell them apart.
+// Neither applies to a partner that is not known to have finished this job once.
+const (
+	// goneAfter allows for a restart, where all else says that the partner has left.
+	goneAfter = 30 * time.Second
+	// absentAfter allows for a machine to be reinstalled.
+	absentAfter = 10 * time.Minute
+
+	// longestTick is the most that one gap between ticks counts for. A longer one is this process's own pause.
+	longestTick = time.Second
+)
+
+// progress is the last that a partner has said of itself in this run.
+type progress int
+
+const (
+	unheard progress = iota
+	working          // it has not finished, or has asked for pieces since
+	// claimed means that it says it has finished, but only on calls that it made.
+	// Those may come from a copy of its machine, which has the key and another address.
+	claimed
+	finished // it has said so on a call to its roster address
+)
+
+// reach is what came of the last call to a partner's roster address.
+type reach int
+
+const (
+	untried   reach = iota
+	connected       // the call is open
+	dropped         // it was, and has ended
+	refusing        // the machine answered that nothing listens at the port
+	silent          // anything else: it may be paused, cut off or without power
+)
+
+// proof is how this peer knows for itself that a partner has finished this job once. A farewell that
+// others pass on is less: liars may have kept it from a run of which no honest disk has a trace.
+type proof int
+
+const (
+	unproven  proof = iota
+	witnessed       // the partner has said so in this run
+	recorded        // an earlier run left its farewell on this disk
+)
+
+type partner struct {
+	peer      int
+	progress  progress
+	releases  bool // it needs nothing more of this peer; see wire.Done
+	proof     proof
+	witnesses []int // other partners that say they have proof for it
+	flush     int   // the number of the step.Flush that covers its farewell, or 0 if none is needed
+
+	reach   reach
+	refused time.Duration // when its port last did
+	down    time.Duration // the time between refusals in a row, summed since its last sign of life
+	silence time.Duration // for which this process has run since the partner last answered
+
+	call
+	in            *line       // its call to this peer, if one is open
+	visit, nearby step.LinkID // its latest inbound visit, and its latest link of the swarm
+	oldVisit      step.LinkID // a visit from before it said that it had finished. Its polls may be older than that, too
+}
+
+// alive notes a sign of a process with the partner's key.
+func (p *partner) alive() {
+	if p.down = 0; p.reach == refusing {
+		p.reach = untried
+	}
+}
+
+func (p *partner) refusedFor(d time.Duration) bool { return p.reach == refusing && p.down >= d }
+
+// uninformed reports whether a partner may yet come to hear, by a call of its own, that this peer has finished.
+func (p *partner) uninformed() bool {
+	return !p.releases && p.in == nil && (p.reach == untried || p.reach == connected)
+}
+
+// awaitsPartner reports whether this peer must stay for a partner.
+func (l *Leaver) awaitsPartner(p *partner) bool {
+	if p.progress == finished { // all that it can still need is to hear the same of this peer
+		return !p.releases && !p.refusedFor(goneAfter) && p.silence < absentAfter
+	}
+	if p.reach != refusing && p.reach != silent || p.proof == unproven && l.State.Farewell(p.peer) == nil {
+		return true
+	}
+	c := l.circleOf(p)
+	switch {
+	case p.reach == silent:
+		return p.progress != unheard || !c.most(c.absent) // only a run that is repeated alone gives up on silence
+	case p.progress == unheard && c.most(c.gone):
+		return !p.refusedFor(goneAfter)
+	}
+	believed := p.proof != unproven || !l.State.Job.Declaration.Byzantine || len(p.witnesses) > c.liars || c.most(c.gone)
+	return !believed || !p.refusedFor(absentAfter)
+}
+
+// A circle is a partner together with those of this peer's partners that wait for it too. In a small fleet that is all the others.
+type circle struct {
+	size          int
+	faulty, liars int // how many of them are taken to be, at most
+	gone          int // whose ports have refused for goneAfter
+	absent        int // of those, the ones that this run has never heard from
+}
+
+func (l *Leaver) circleOf(p *partner) (c circle) {
+	for _, other := range l.partners {
+		if other != p && !l.ring.arePartners(other.peer, p.peer) {
+			continue
+		}
+		if c.size++; other.refusedFor(goneAfter) {
+			if c.gone++; other.progress == unheard {
+				c.absent++
+			}
+		}
+	}
+	j := l.State.Job
+	c.faulty, c.liars = (j.Faulty*(c.size+1)+j.Peers-1)/j.Peers, min(j.Liars, (c.size+1)/2)
+	return c
+}
+
+// most reports whether so many are all of the circle, or include most of its sound members whatever the faulty do.
+func (c circle) most(members int) bool { return members == c.size || 2*members > c.size+1+c.faulty }

@@ -1,0 +1,51 @@
+package poll
+
+import (
+	"slices"
+	"time"
+)
+
+// roundAfter is how long a peer that overdraws must have gained nothing before it picks more pieces.
+const roundAfter = 5 * time.Second
+
+// overdraft reads past the gate, if the operator allows that. Peers that are stalled together cannot agree on who reads
+// what. So each picks one lacking piece at random, and twice as many each time that it has again gained nothing.
+// Between them they then read little more than one copy.
+type overdraft struct {
+	got    int64         // bytes from anywhere, as of the last tick
+	gotAt  time.Duration // when the peer last gained, read, or picked
+	round  int           // how many pieces the last round picked; 0 before the first
+	picked []int         // yet to be read
+}
+
+// overdraw picks the next round of pieces, if it is time.
+func (p *Poller) overdraw() {
+	s := p.state
+	if !p.budget.HasOverdraft() || p.alone() {
+		return
+	}
+	if got := s.Progress().FromPeers + s.Progress().FromVault; got != p.got || len(p.budget.Reads()) > 0 || !p.lacking() {
+		p.got, p.gotAt = got, p.now
+		return
+	}
+	if len(p.picked) > 0 || !p.roundIsDue() {
+		return
+	}
+	p.budget.OpenOverdraft()
+	lacking := slices.DeleteFunc(slices.Collect(s.Unfinished()), func(i int) bool { return !s.Readable(i) || !s.Missing(i) && !s.Failed(i) })
+	p.rand.Shuffle(len(lacking), func(a, b int) { lacking[a], lacking[b] = lacking[b], lacking[a] })
+	if p.round = min(max(2*p.round, 1), s.Pieces()); p.reached == 1 { // there is nobody to share with
+		p.round = s.Pieces()
+	}
+	p.picked, p.gotAt = lacking[:min(p.round, len(lacking))], p.now
+}
+
+func (p *Poller) roundIsDue() bool {
+	switch quiet := p.now - p.gotAt; {
+	case p.round > 0:
+		return quiet >= roundAfter
+	case p.OverdraftAfter > 0:
+		return quiet >= p.OverdraftAfter
+	}
+	return p.lean >= p.leanEnough() && p.idle > 0 && p.draft == nil && len(p.queue) == 0
+}

@@ -1,0 +1,91 @@
+# Leaving by partners
+
+**The problem.** [The roll call](roll-call.md) made one call for each pair of peers, after two fixed waits of 3 s. Three peers took 6.2 s to exit after a sync of 0.3 s, and 1,000 made half a million calls.
+One dead member kept the whole fleet, and nothing said why. Its state was 15 booleans for each member, and seven known issues were open in it.
+[docs/design/leaving.md](../docs/design/leaving.md) has the rules that replace it.
+
+| From the last `done` to the last exit | 991d55c | Now |
+|---|--:|--:|
+| 3 real peers, 3 MB, loopback, five shared cores (medians) | 6.25 s | 0.010 s |
+| 12 | 6.39 s | 0.034 s |
+| 30 | 6.36 s | 0.075 s |
+| 120 | 8.35 s | 0.24 s |
+
+**The cost.** Each peer ends 64 handshakes, and now does so before `done`. Where all share five cores that shows: the last of 30 was done after 0.9 s for 0.63, and of 120 after 3.7 s for 2.3. That is about 50 ms of processor for each peer.
+Peers with `--linger` and agents call only 5 s after `done`, once for each pair, so that they take nothing from the stragglers.
+
+## Choices
+
+- **Both partners dial, and only the answer counts.** One call for each pair would halve the handshakes, but a host cannot tell where a caller is: source addresses mean nothing behind NAT or on one machine. So the roll call needed a protocol to probe for twins, and still
+  lost to a clone whose original had yet to start. The price is that a member which can only dial out now keeps its partners, as it looks just like that clone. The manual always asked for open ports, and both sides name the cause.
+- **Calls stay open, and are made ahead.** Dialling at completion took 3.5 round trips when all finish together. Dialling at three quarters takes under 2. Dialling at the start was not built: it would hold 64 sockets all night.
+- **`Release`.** Without it a peer could go before its partner's call had come, and that partner would wait for ever. It also replaces the 3 s that let done messages reach the disk: `step.Flush` asks for a sync, and `Release` follows `step.Flushed`.
+- **A poll takes a word back only on a new connection.** At first any poll did. In 2 of 1,000 nights a poll arrived after the `Done` that was sent later, which could have cost ten minutes.
+- **Witnesses stay,** though the design had none. Without them liars who replay an old done message send the fleet away from a member that is ten minutes late, which `TestAFleetThatHadWorkWaitsWhateverLiarsReplay` forbids. Two partners share only 15 to 30 others,
+  so in a large fleet a majority of those stands in for ℓ+1. That is weaker than before: liars that hold such a majority can send that one partner away after ten minutes.
+- **"Most are gone" counts common partners.** Counted over all of a peer's partners, the outermost of those that wait for a reinstalled member see half of theirs leave, and follow, and so on inwards.
+- **A finished partner that vanishes is given 30 s, or ten minutes if it is silent.** The roll call waited ten minutes, or for ever. The price: if it comes back later than that, when peers that it never saw finish have left, it has its copy but waits, and says for whom.
+  Letting such a rerun leave after ten minutes was rejected: peers with nothing to fetch would then leave a fleet that is merely late, and a clock would bear on finishing.
+- **Done messages are no longer flooded to all.** A peer fetches its partners', and where claims are signed, others until it holds ℓ+1. They now endorse the list of roots under the checksum rule too.
+- **A stop still waits up to 3 s** (`PartingLimit`), since a peer with `--linger 0s` must be called back. It ends as soon as that has happened.
+- **The job's name keeps `mete/7`,** though the protocol is `mete/8`. Pieces, claims and records mean what they did, so stored state opens as the same job.
+
+## The overdraft
+
+Only so many of 100 simulated peers run, with `--overdraft all` and a quick vault. Copies read between them, and the time to the last `done`:
+
+| Running | Shipped | Backstop alone |
+|--:|--:|--:|
+| 1 | 1.00; 19 s | 1.00; 31 s |
+| 4 | 1.07; 10 s | 1.62; 72 s |
+| 24 | 1.12; 12 s | 1.76; 57 s |
+
+The fast path's doubling by rank was there already, and does nearly all the work. The backstop used to read all that it lacked in a random order, and now doubles too. Its last rounds overlap, so it misses the 1.09 of the model; my first limit of 1.5 for its test was a wrong guess.
+Polling again just before each round gave 1.67 and 1.64, and was dropped.
+
+## The known issues
+
+| Issue | Now |
+|---|---|
+| silent-convict-left-behind | Mended. A convict is a partner like any other |
+| clone-strands-original | Mended while the clone runs. If it has `--linger` and goes, the original has ten minutes, as after a lost disk |
+| stopped-peer-holds-fleet | Mended. Partners hear within a round trip of `done` |
+| lost-answer-delays-exit | Mended. It costs 30 s, not ten minutes |
+| old-farewells-strand-peer, rollback-leaver-holds-fleet, full-disk-loses-farewells | Not mended: each looks just like a night on which the opposite is right. They keep their tests. The peer now names the way on |
+
+## The simulator
+
+With faults aimed at the last `done`, 1,000 nights ended with a peer that still waits, for these reasons:
+
+| It waits for | Roll call | Partners |
+|---|--:|--:|
+| A silent member | 53 | 57 |
+| An unfinished member | 30 | 22 |
+| A lost done message | 48 | 15 |
+| A member that too few saw finish | 6 | 13 |
+| Data that it lost after the first exit | 10 | 38 |
+
+The last row is the price of leaving at once: a disk that is wiped in the six seconds after the last `done` used to find the fleet still there.
+
+Five planted bugs were not caught at first. Two showed that the replay nights had lost their teeth, as they collected old done messages only from gossip. The other three got harder tests.
+
+## Tests that were replaced
+
+| Gone | What holds it now |
+|---|---|
+| `TestAWordIsGivenLastAndTakenBack` | `TestAPeerLeavesOnceItsPartnersHaveFinished`, `TestANewRequestTakesAWordBack`, `TestAPeerStaysWhileOthersFetchFromIt` |
+| `TestAConvictIsServedUntilItHasFinished`, `TestAConvictThatIsCutOffOrRestartingIsWaitedFor`, `TestAConvictThatIsCutOffForAnHourIsWaitedFor` | `TestAConvictIsWaitedForLikeAnyPartner` |
+| `TestAPeerThatLeavesEarlyGivesNotice`, `TestAPeerThatWasRefilledGivesNotice`, `TestANoticeThatMayHaveBeenLostIsGivenAgain`, `TestADialThatWasGivenUpDoesNotEndTheNextNotice`, `TestAPeerThatStaysGivesNoticeIfTheNightGoesOn` | `TestAPeerThatStaysTellsEachPartnerOnce`, `TestAPeerThatIsStoppedWaitsToBeCalledBack`, `TestAPeerThatStopsAtDoneSaysThatItHasFinished` |
+| `TestARollNamesMembersThatHaveGivenTheirWord` | `TestAPeerIsAWitnessOnlyOfWhatItHasHeardItself` |
+| `TestMembersThatLeaveAfterTheirWordCountAsGone`, `TestALostAnswerToTheRollCostsLittle` | `TestAPeerThatIsRestartedWhileTheOthersLeaveFollowsSoon`, `TestAFinishedPartnerHoldsAPeerOnlyForAWhile` |
+| `TestASlowAnswerToTheRollIsNotLost` | `TestASlowAnswerIsNotLost` |
+| `TestTheLastServerStaysForAMemberThatIsSilentOrRestarting`, `TestTheLastServerStaysThoughItHasRepairedItsCopy`, `TestAnOnlyServerStaysForAMemberThatIsRestarting`, `TestOnlyANeedThatStandsHoldsTheServer` | `TestTheLastServerStaysForAMemberThatIsSilent`, `TestAPeerStaysForAMemberInNeedThoughMostAreGone`. **Less than before:** when most are gone, a member that has shown no need gets 30 s |
+| `TestARestartedLastServerStaysForAMemberThatIsRestarting`, `TestANeedThatHasBeenMetHoldsNoLaterRun`, `TestANeedThatHasBeenMetTwiceHoldsNoLaterRun` | **Nothing:** needs are no longer recorded, so a restarted server forgets them |
+| `TestWitnessesOutweighOnlyAPollThatCameBeforeTheFarewell`, `TestARefusedNoticeStartsNoClock` | **Nothing:** a partner that finished once gets ten minutes of refusals, whatever it last said and whenever they began |
+| `TestAMemberCannotFillTheJournalByChangingItsMind`, `TestAMemberThatKeepsChangingItsMindCausesEverFewerRecords` | `TestAPartnerThatKeepsChangingItsMindCostsOneRecordAndOneSync` |
+| `TestAMemberKilledJustAfterDoneHoldsALargeFleetWithLiars` | A case of `TestAMemberStoppedAfterDoneHoldsNobodyForGood` |
+| `TestTheRollTakesAboutOneCallForEachPair` | `TestALargeFleetIsGoneAtOnceAfterOneCallToEachPartner` |
+| `TestACloneStrandsAnOriginalThatHasYetToStart`, `TestAPeerThatIsAloneAtItsAddressCallsTheRoll`, `TestAPeerWithATwinCallsTheRollOnceThatHasGoneOrAMemberHasCalled`, `TestACloneWhoseNameResolvesToItselfDoesNotCallTheRoll`, `TestAPeerThatNobodyHasCalledHearsOfRefusals`, `TestOneMemberThatCannotReachTheOriginalDoesNotSpeakForAll` | `TestOnlyAnAnswerFromTheRosterAddressCounts`, `TestTheFleetWaitsForAnOriginalThatStartsAfterItsClone` |
+| `TestAMemberThatHangsUpOnAFarewellIsCalledAgainWithout`, `TestARollNamesNoMoreThanItsHearerTakes` | Nothing: they served builds that were never released |
+
+`TestAPeerThatCanOnlyDialOutFinishes` wanted the fleet to exit too. It now wants all to name the closed port, and to exit once it opens.
