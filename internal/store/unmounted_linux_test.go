@@ -1,0 +1,43 @@
+package store_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// The mount point stays, so only the mount itself tells this from a folder that was deleted.
+func TestNoOutputIsBegunBeneathAMountPointWhoseDiskHasGone(t *testing.T) {
+	t.Parallel()
+	const child = "STORE_TEST_IN_NAMESPACE"
+	if os.Getenv(child) == "" {
+		if said, err := exec.Command("unshare", "-Urm", "mount", "-t", "tmpfs", "none", t.TempDir()).CombinedOutput(); err != nil {
+			t.Skipf("cannot mount in a namespace: %v: %s", err, said)
+		}
+		cmd := exec.Command("unshare", "-Urm", os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), child+"=1")
+		if said, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, said)
+		}
+		return
+	}
+	top := t.TempDir()
+	must(t, syscall.Mount("none", top, "tmpfs", 0, ""))
+	at := site{t, disk.OS, filepath.Join(top, "versions/1")}
+	pin, err := state.Pin(filepath.Dir(at.out))
+	must(t, err)
+	defer pin.Release()
+	at.finish(tree("1"))
+
+	must(t, syscall.Unmount(top, syscall.MNT_DETACH))
+	_, _, err = at.tryOpen(tree("1"))
+	refused(t, err, "unmounted")
+	beneath, err := os.ReadDir(top)
+	must(t, err)
+	equal(t, "entries beneath the mount point", len(beneath), 0)
+}
