@@ -15,5 +15,9 @@ since a `chmod` mends a mode that is too narrow, and nothing calls back what oth
 **Test.** Two cases of `TestWhatTheSourceTookFromAModeComesBackButNotWhatTheOperatorDid` were expected to fail. All check that the copy is never too open.
 
 **Mended.** The idea of 8d09272 is back, for folders too. The withheld bits are in the receipt, not in a file of their own, so they change with the output in one step.
-It loses only a `chmod` that changed nothing; for privacy, close the top folder. What was first published narrow has had nothing taken, and stays narrow.
+It loses only a `chmod` that changed nothing; for privacy, close the top folder.
 The two cases are now ordinary, and `TestFoldersTakeTheSourcesModes` covers folders.
+
+**Second fix.** What was *first* published narrow still stayed so, though a new file with a wrong mode is the commonest slip, and a peer that joined later got the wider mode. For folders that was worse than 991d55c,
+which made them 755. Bits withheld from a new entry are now recorded too, within the umask and the folder's default list. The case "never more open" expected 600 and then 644 to give 600 with no `chmod` by anyone.
+That is now "a slip at first", and "never more open" has the operator's `chmod` on the first night. `TestAFolderThatArrivedClosedOpensWithTheSources` failed first.

@@ -102,7 +102,7 @@ func (p *accessPlan) add(name string, info disk.Info) error {
 			return err
 		}
 	}
-	if replaced != 0 && owed != 0 {
+	if owed != 0 {
 		p.withheld[name] = withheld{owed, fingerprint(want)}
 	}
 	if want != have {
