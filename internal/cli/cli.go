@@ -101,6 +101,7 @@ func Root() *cobra.Command {
 		root.AddCommand(command())
 	}
 	offerChoices(root)
+	showCommonFlagsFirst(root)
 	return root
 }
 

@@ -33,10 +33,35 @@ A subcommand's names are METE_FLEET_INIT_DIR and [fleet.init]. An empty variable
 counts as unset. Relative paths are taken from the working directory, wherever
 they were given.
 
+A few flags have the name of another command's, but not its meaning. They are set
+only with their command's name, as in METE_VAULT_SEED or under [vault]:
+
+` + listHomonyms() + `
 These are errors: a key in the file that is no flag, a variable that is nearly a
 real one, such as METE_FAULT, and an empty value for a flag. Any other METE_
 variable is ignored with a warning, or in silence if Kubernetes set it.`,
 	}
+}
+
+// homonyms lists, by command, the flags that mean something else than another command's flag of the same name.
+// A setting that names no command is not meant for them. An entry covers the command's subcommands too.
+var homonyms = map[string][]string{
+	"demo":   {"seed", "web"},
+	"seal":   {"out"},
+	"status": {"timeout"},
+	"vault":  {"listen", "seal", "seed"},
+}
+
+func listHomonyms() (text string) {
+	for _, command := range slices.Sorted(maps.Keys(homonyms)) {
+		text += fmt.Sprintf("  mete %s --%s\n", command, strings.Join(homonyms[command], ", --"))
+	}
+	return text
+}
+
+// reaches reports whether a setting that names the first n words of a command's path applies to its flag.
+func reaches(path []string, n int, flag string) bool {
+	return n > 0 || len(path) == 0 || !slices.Contains(homonyms[path[0]], flag)
 }
 
 // applySettings fills in the flags that the command line left out. They then
@@ -86,7 +111,7 @@ func applyFile(cmd *cobra.Command, path []string) error {
 	if err := checkSection(cmd.Root(), file); err != nil {
 		return fmt.Errorf("--config %s: %w; see 'mete help settings'", name, err)
 	}
-	if err := applySection(flags, file, path); err != nil {
+	if err := applySection(flags, file, path, 0); err != nil {
 		return fmt.Errorf("--config %s: %w", name, err)
 	}
 	return nil
@@ -101,7 +126,7 @@ func applyEnvironment(flags *pflag.FlagSet, environment map[string]string, path 
 	flags.VisitAll(func(f *pflag.Flag) {
 		for n := len(path); n >= 0 && settable(f) && err == nil; n-- {
 			variable := variableName(path[:n], f.Name)
-			if value := environment[variable]; value != "" {
+			if value := environment[variable]; value != "" && reaches(path, n, f.Name) {
 				if err = flags.Set(f.Name, value); err != nil {
 					err = fmt.Errorf("$%s: %w", variable, err)
 				}
@@ -111,16 +136,16 @@ func applyEnvironment(flags *pflag.FlagSet, environment map[string]string, path 
 	return err
 }
 
-// applySection follows path into the file, and applies the innermost section first.
-func applySection(flags *pflag.FlagSet, section map[string]any, path []string) error {
-	if len(path) > 0 {
-		inner, _ := section[path[0]].(map[string]any)
-		if err := applySection(flags, inner, path[1:]); err != nil {
+// applySection follows path into the file, and applies the innermost section first. section is that of path[:depth].
+func applySection(flags *pflag.FlagSet, section map[string]any, path []string, depth int) error {
+	if depth < len(path) {
+		inner, _ := section[path[depth]].(map[string]any)
+		if err := applySection(flags, inner, path, depth+1); err != nil {
 			return err
 		}
 	}
 	for key, value := range section {
-		if _, heading := value.(map[string]any); !heading && settable(flags.Lookup(key)) {
+		if _, heading := value.(map[string]any); !heading && settable(flags.Lookup(key)) && reaches(path, depth, key) {
 			if err := flags.Set(key, fmt.Sprint(value)); err != nil {
 				return err
 			}

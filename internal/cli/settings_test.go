@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+func TestASettingForOneCommandLeavesAnotherAlone(t *testing.T) {
+	for _, c := range []struct{ command, flag, general, own string }{
+		{"vault", "seed", "2027-01-08T09:00:00Z/abc", "7"},
+		{"vault sum", "seed", "2027-01-08T09:00:00Z/abc", "7"},
+		{"demo", "seed", "2027-01-08T09:00:00Z/abc", "7"},
+		{"vault", "seal", "release.seal", "true"},
+		{"vault", "listen", "0.0.0.0:7946", ":8401"},
+		{"seal", "out", "/data/copy", "release.seal"},
+		{"status", "timeout", "2h0m0s", "1s"},
+	} {
+		path := strings.Fields(c.command)
+		config := func(text string) string {
+			name := filepath.Join(t.TempDir(), "mete.toml")
+			if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			return name
+		}
+		for _, s := range []struct{ variable, value, want string }{
+			{variableName(nil, c.flag), c.general, ""},
+			{variableName(path[:1], c.flag), c.own, c.own},
+			{"METE_CONFIG", config(c.flag + "='" + c.general + "'"), ""},
+			{"METE_CONFIG", config("[" + path[0] + "]\n" + c.flag + "='" + c.own + "'"), c.own},
+		} {
+			t.Run(c.command+" "+s.variable, func(t *testing.T) {
+				t.Setenv(s.variable, s.value)
+				cmd, _, _ := Root().Find(path)
+				cmd.ParseFlags(nil)
+				if err := applySettings(cmd); err != nil {
+					t.Fatal(err)
+				}
+				if f := cmd.Flag(c.flag); f.Changed != (s.want != "") || f.Changed && f.Value.String() != s.want {
+					t.Errorf("--%s is %q", c.flag, f.Value)
+				}
+			})
+		}
+	}
+}
+
+// A new flag that takes another kind of value than its namesake belongs in homonyms.
+func TestFlagsThatShareAVariableShareAType(t *testing.T) {
+	t.Parallel()
+	type use struct{ command, kind string }
+	first := map[string]use{}
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+			if !reaches(strings.Fields(cmd.CommandPath())[1:], 0, f.Name) {
+				return
+			}
+			this := use{cmd.CommandPath(), f.Value.Type()}
+			if other, ok := first[f.Name]; !ok {
+				first[f.Name] = this
+			} else if other.kind != this.kind {
+				t.Errorf("--%s is both %v and %v", f.Name, other, this)
+			}
+		})
+		for _, sub := range cmd.Commands() {
+			visit(sub)
+		}
+	}
+	visit(Root())
+}
+
+func TestHelpShowsTenCommonFlagsFirstAndHidesNone(t *testing.T) {
+	t.Parallel()
+	flagLine := regexp.MustCompile(`(?m)^ +(-\w, )?--\S+`)
+	for name := range commonFlags {
+		cmd, _, _ := Root().Find([]string{name})
+		_, help, _ := strings.Cut(cmd.UsageString(), "Common flags:")
+		common, _, _ := strings.Cut(help, "Other flags:")
+		if n := len(flagLine.FindAllString(common, -1)); n != 10 {
+			t.Errorf("%s shows %d flags first:\n%s", name, n, common)
+		}
+		flags := 0
+		cmd.Flags().VisitAll(func(f *pflag.Flag) {
+			if !f.Hidden {
+				flags++
+			}
+		})
+		if n := len(flagLine.FindAllString(help, -1)); n != flags {
+			t.Errorf("%s shows %d of its %d flags", name, n, flags)
+		}
+	}
+}
