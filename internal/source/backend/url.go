@@ -7,8 +7,24 @@ import (
 	"strings"
 )
 
+// LocalPath returns the path on this machine that a source's URL names, if it names one. A bare
+// path must start with "/", "./" or "../", so that a URL with no scheme, which may hold a password, is never taken for one.
+func LocalPath(rawURL string) (string, bool) {
+	if strings.HasPrefix(rawURL, "/") || strings.HasPrefix(rawURL, "./") || strings.HasPrefix(rawURL, "../") {
+		return rawURL, true
+	}
+	u, err := url.Parse(rawURL)
+	if err != nil || u.Scheme != "file" || u.Host != "" && u.Host != "localhost" || u.User != nil || u.Path == "" || strings.ContainsAny(rawURL, "?#") {
+		return "", false
+	}
+	return u.Path, true
+}
+
 // Redact returns a URL that is fit for logs: no user, password or query.
 func Redact(rawURL string) string {
+	if _, ok := LocalPath(rawURL); ok {
+		return rawURL
+	}
 	if strings.HasPrefix(rawURL, "s3://") && !strings.ContainsAny(rawURL, "@?") {
 		return rawURL // its key is not percent-encoded
 	}
