@@ -53,7 +53,7 @@ func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func())
 			return err
 		}
 	}
-	cfg := adversary.Config{Job: j, Victims: plot.Victims, Piece: func(i int) []byte {
+	cfg := adversary.Config{Job: j, Victims: plot.Victims, AmongAgents: plot.AmongAgents, Piece: func(i int) []byte {
 		at := j.Layout.Piece(i)
 		return data[at.File][at.Offset:][:at.Size]
 	}}

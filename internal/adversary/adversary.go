@@ -154,6 +154,8 @@ type Config struct {
 	Victims int
 	// Farewells are those that honest peers signed in an earlier run of the job.
 	Farewells []*wire.Farewell
+	// AmongAgents has Serve hang up on a peer with another job, and not end, as agents come to a release one by one.
+	AmongAgents bool
 }
 
 // A Liar is a member whose key the adversary holds.

@@ -15,7 +15,7 @@ import (
 // until ctx ends. It calls ready once all the ports are open.
 func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[int]mesh.Network, ready func()) error {
 	ctx, stop := context.WithCancelCause(ctx)
-	s := &sockets{began: time.Now(), stop: stop, meshes: map[int]*mesh.Mesh{}, links: map[*mesh.Link]*Link{}}
+	s := &sockets{amongAgents: cfg.AmongAgents, began: time.Now(), stop: stop, meshes: map[int]*mesh.Mesh{}, links: map[*mesh.Link]*Link{}}
 	var err error
 	if s.adversary, err = New(cfg, s); err != nil {
 		return err
@@ -48,9 +48,10 @@ func Serve(ctx context.Context, cfg Config, roster *fleet.Roster, networks map[i
 
 // sockets is the Network of real connections.
 type sockets struct {
-	began  time.Time
-	stop   context.CancelCauseFunc
-	meshes map[int]*mesh.Mesh // by liar
+	began       time.Time
+	stop        context.CancelCauseFunc
+	meshes      map[int]*mesh.Mesh // by liar
+	amongAgents bool
 
 	mu        sync.Mutex
 	adversary *Adversary
@@ -93,6 +94,10 @@ func (p port) Up(l *mesh.Link) {
 
 func (p port) Message(l *mesh.Link, m wire.Message) {
 	if hello, ok := m.(*wire.Hello); ok && hello.Job != p.adversary.job.ID {
+		if p.amongAgents {
+			socket{l}.Close()
+			return
+		}
 		// Its victims would ignore it, and seem to have withstood the attack.
 		p.stop(fmt.Errorf("the adversary's job is %v, but a peer's is %s", p.adversary.job, hello.About))
 	}

@@ -21,8 +21,10 @@ import (
 
 // A Plot is what `mete-lab adversary` is told, beside the flags of a peer.
 type Plot struct {
-	Liars   []Plotter
-	Victims int // see adversary.Config
+	Liars []Plotter
+	// These are as in adversary.Config.
+	Victims     int
+	AmongAgents bool
 }
 
 // A Plotter is one liar of a Plot.
