@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math"
@@ -30,14 +31,15 @@ func (j *Job) TableOffset(piece int) (at int, listed bool) {
 
 // SealMisfit says what it means that the vault has a piece with another root than the job has for it.
 func (j *Job) SealMisfit(piece int) string {
+	f := j.Files[j.Layout.Piece(piece).File]
 	if _, listed := j.TableOffset(piece); !listed {
-		f := j.Files[j.Layout.Piece(piece).File]
 		if !f.Checksum.Trusted() { // a marker, whose roots come of the look's own read
 			return fmt.Sprintf("%s is not in the seal, and has changed since this sync began; run again", f.Name)
 		}
 		return fmt.Sprintf("%s is not in the seal, and does not match its checksum or has changed; renew --checksums, and run again", f.Name)
 	}
-	return fmt.Sprintf("piece %d in the vault does not match the seal; have the publisher run 'mete seal' again", piece)
+	return fmt.Sprintf("piece %d in the vault does not match the seal, in %s; unless an upload is under way or a cache is stale, have the publisher run 'mete seal' again",
+		piece, cmp.Or(f.Name, "the file"))
 }
 
 // TablePiece returns the piece whose root the seal's table has at an offset.

@@ -49,7 +49,7 @@ func (m *Manifests) sealIsBilled() bool {
 
 // statSeal describes the named seal. One that is absent is an error. Its Object is empty unless it is read by ranges.
 func (m *Manifests) statSeal(ctx context.Context) (f dataset.File, found bool, err error) {
-	if f, err = m.statRanged(ctx); errors.Is(err, source.ErrUnsupported) {
+	if f, err = m.statRanged(ctx); errors.Is(err, source.ErrUnsupported) || source.Denied(err) { // a URL may be signed for GET alone
 		var whole wholeSeal
 		if whole, err = m.openWhole(ctx); err == nil {
 			f = dataset.File{Size: whole.Size(), Version: whole.version}
@@ -69,7 +69,7 @@ func (m *Manifests) ranged(ctx context.Context) (source.Source, error) {
 	})
 }
 
-// statRanged fails with source.ErrUnsupported if the seal is a local file, or its server has no ETags or ranges.
+// statRanged fails with source.ErrUnsupported if the seal is a local file, or its server has no ETags.
 func (m *Manifests) statRanged(ctx context.Context) (dataset.File, error) {
 	if !IsURL(m.Seal) {
 		return dataset.File{}, source.ErrUnsupported
@@ -88,7 +88,11 @@ func (m *Manifests) openSeal(ctx context.Context, f dataset.File, off, n int64) 
 			return nil, err
 		}
 		f.Name, f.Seal = "", false // to that source, it is the data
-		return src.Open(ctx, f, off, n)
+		body, err := src.Open(ctx, f, off, n)
+		if errors.Is(err, source.ErrUnsupported) {
+			return m.openUnranged(ctx, src, f, off, n)
+		}
+		return body, err
 	}
 	whole, err := m.openWhole(ctx)
 	if errors.Is(err, os.ErrNotExist) {
@@ -101,6 +105,20 @@ func (m *Manifests) openSeal(ctx context.Context, f dataset.File, off, n int64) 
 	}
 	whole.SectionReader = io.NewSectionReader(whole.SectionReader, off, n)
 	return source.Local(whole), nil
+}
+
+// openUnranged reads part of a seal whose server gives ETags, but has ignored a range.
+func (m *Manifests) openUnranged(ctx context.Context, src source.Source, f dataset.File, off, n int64) (*source.Answer, error) {
+	b, err := m.fetch(ctx, m.Seal)
+	if err != nil {
+		return nil, fmt.Errorf("--seal: %w", err)
+	}
+	if now, err := statNext(ctx, src, ""); err != nil {
+		return nil, fmt.Errorf("--seal: %w", err)
+	} else if now.Version != f.Version || int64(len(b)) < off+n {
+		return nil, errSealReplaced
+	}
+	return source.Local(io.NopCloser(bytes.NewReader(b[off:][:n]))), nil
 }
 
 var errSealReplaced = fmt.Errorf("%w: --seal has been replaced; run again to sync the new version", source.ErrChanged)
