@@ -178,6 +178,7 @@ func TestASealThatCannotBeUsedIsAnError(t *testing.T) {
 		s.getAlone(1, s.url, "--trust-mtime", "--seal", location).await(t, says, 1)
 	}
 	s.getAlone(1, s.url+"genome", bySeal...).await(t, "a single file's", 1)
+	s.getAlone(1, strings.TrimSuffix(s.url, "/"), bySeal...).await(t, "a single file's", 1)
 	s.getAlone(2, s.url, "--files-from-checksums").await(t, "needs --checksums", 1)
 }
 

@@ -70,7 +70,7 @@ func (l *Listing) readRelease(ctx context.Context, src source.Source, t Terms, r
 	}
 	l.Seal, l.Files = fit, fit.Files
 	l.Data = sha256.Sum256(fmt.Append(nil, nameData(l.Files), fit.Pages))
-	if m := t.Manifests; m.HasSeal() && l.single() != (fileIn(m.Vault) != "") {
+	if t.Manifests.HasSeal() && l.single() == src.Traits().Tree {
 		return errors.New(`of the seal and the URL, one is a tree's and the other a single file's; a tree's URL ends in "/"`), nil
 	}
 	return nil, nil

@@ -153,7 +153,7 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 		if l, err = bySeal(ctx, m.withSeal(vault), t, readerFor); errors.Is(err, errNoListing) || t.SkipUnfitSeal && errors.Is(err, ErrUnfitSeal) {
 			l, err = byListing(ctx, vault, t, readerFor)
 		}
-	case m.hasChecksums() && m.ChecksumsAreWhole && fileIn(m.Vault) == "":
+	case m.hasChecksums() && m.ChecksumsAreWhole && vault.Traits().Tree:
 		l, err = byChecksums(ctx, vault, t)
 	default:
 		l, err = byListing(ctx, vault, t, readerFor)

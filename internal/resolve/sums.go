@@ -3,6 +3,7 @@ package resolve
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"mete/internal/dataset"
@@ -28,6 +29,12 @@ func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error 
 		return errors.New("none of the checksums given is for a file of this dataset; --sha256 is for a single file, and names in --checksums are relative to the URL")
 	}
 	return nil
+}
+
+// HasOtherChecksums reports whether the operator's checksums have changed since an earlier listing, in a way that bears on its files.
+func (l Listing) HasOtherChecksums(earlier Listing) bool {
+	return !maps.Equal(l.checksums, earlier.checksums) &&
+		!slices.EqualFunc(l.Files, earlier.Files, func(a, b dataset.File) bool { return a.Checksum == b.Checksum })
 }
 
 // filesToCheck returns a copy of files, without any sums that the operator has waived.

@@ -149,6 +149,8 @@ func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool
 		// A page may differ where the data does not, as between mirrors. Only a listing tells.
 		switch l, err := r.Look(ctx); {
 		case ctx.Err() != nil || !waiting():
+		case err == nil && l.HasOtherChecksums(r.Listing):
+			return fmt.Errorf("%w: --checksums was replaced while this peer waited; run again to sync the new version", source.ErrChanged)
 		case l.Data == r.Listing.Data:
 			pages, manifest = l.Pages, probed
 		case l.Data != dataset.Hash{} || errors.Is(err, source.ErrNotFound):
