@@ -245,7 +245,7 @@ func (s *sealer) unchanged(was, is seal.Entry) bool {
 
 // describe joins the vault's listing with what --from shows.
 func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.Subject, err error) {
-	subject.Listed = l.Files
+	subject.Listed, subject.TopMode = l.Files, l.TopMode
 	if s.from == "" {
 		for _, gap := range l.Gaps {
 			s.log.Warn(gap)
@@ -262,7 +262,7 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 	if links := folder.Outward; len(links) > 0 {
 		s.log.Warn("some links may lead out of the tree, and peers get them as links; to seal what they lead to, add --copy-unsafe-links", "links", len(links), "first", links[:min(len(links), 10)])
 	}
-	s.folder, subject.Folder, subject.Offline = folder, folder, s.source == nil
+	s.folder, subject.Folder, subject.TopMode, subject.Offline = folder, folder, folder.TopMode(), s.source == nil
 	if subject.Offline {
 		subject.Notes, subject.Listed, err = folder.OfflineNotes()
 	} else if err = s.compare(ctx, l, &subject); err != nil && ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"path"
@@ -19,6 +20,9 @@ const (
 func (f File) Same(other File) bool {
 	return f.Object == other.Object && f.Version == other.Version && f.Size == other.Size
 }
+
+// KnownPerm returns the permissions of a file on disk, for File.Mode. None at all would mean "unknown" there, and so become its owner's to read.
+func KnownPerm(mode fs.FileMode) fs.FileMode { return cmp.Or(mode.Perm(), 0o400) }
 
 // ValidName reports whether a name can be written below an output folder.
 func ValidName(name string) bool {

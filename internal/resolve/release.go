@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -25,6 +26,8 @@ const slowListing = 15 * time.Second
 type Listing struct {
 	// Files are the vault's listing, and whatever the seal and the checksums add to it.
 	Files []dataset.File
+	// TopMode has the permissions of a tree's top folder, or 0 if neither the vault nor the seal says.
+	TopMode fs.FileMode
 	// Manifest says that a seal or the checksums named the whole release, and that the vault was not listed.
 	Manifest bool
 	// Marker is the tree's marker, if that is not among Files.
@@ -162,6 +165,9 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 		return l, err
 	}
 	l.VaultAhead, l.checksums = vault.Ahead(), t.Checksums
+	if l.Seal != nil && l.Seal.TopMode != 0 { // either may close the folder, since a chmod of it leaves a seal fit
+		l.TopMode = dataset.KnownPerm(l.Seal.TopMode & cmp.Or(l.TopMode, fs.ModePerm))
+	}
 	if l.unpinned && !l.single() {
 		if missing := unreached(l.Files, t.Checksums); len(missing) > 0 {
 			return l, lacksSummed("the seal", missing)
@@ -199,7 +205,7 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 		seals = &sealProbe{Source: vault, pages: listed.Pages}
 	}
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
-		l = Listing{Files: listed.Files, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages), Heads: listed.Heads, gappy: len(listed.Gaps) > 0, sealListed: listed.HasSeal}
+		l = Listing{Files: listed.Files, TopMode: listed.TopMode, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages), Heads: listed.Heads, gappy: len(listed.Gaps) > 0, sealListed: listed.HasSeal}
 		l.account = l.Data
 		if l.missing, err = l.complete(ctx, vault, seals, t, readerFor(l.account, listed.Files)); err != nil {
 			return err

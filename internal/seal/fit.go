@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -15,6 +16,8 @@ import (
 type Fit struct {
 	// Files are the vault's, as the seal's Notes amend them.
 	Files []dataset.File
+	// TopMode has the permissions of the tree's top folder, or 0 if they are unknown.
+	TopMode fs.FileMode
 	// Whole says that the publisher's own folder was consulted for those notes.
 	Whole bool
 	// Table is the seal, cut down to its table.
@@ -73,7 +76,7 @@ func (t *Trailer) fit(files []dataset.File, file dataset.File, chunkSize int) (*
 	if err != nil {
 		return nil, errDamaged
 	}
-	fit := &Fit{Files: files, Whole: t.Whole(), Table: file, PieceChunks: layout.PieceChunks}
+	fit := &Fit{Files: files, TopMode: t.index.TopMode.Perm(), Whole: t.Whole(), Table: file, PieceChunks: layout.PieceChunks}
 	fit.Table.Size = int64(layout.Pieces()) * hashSize
 	if pages := (int(fit.Table.Size) + pieceSize - 1) / pieceSize; len(t.index.Pages) != pages*hashSize || fit.Table.Size > file.Size {
 		return nil, errDamaged

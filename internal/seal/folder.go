@@ -1,7 +1,6 @@
 package seal
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -180,7 +179,7 @@ func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []datas
 	for _, name := range foldersOf(files) {
 		var mode fs.FileMode // an empty folder that only the vault has keeps none
 		if info, err := os.Stat(filepath.Join(f.root, name)); err == nil && info.IsDir() {
-			mode = permOf(info)
+			mode = dataset.KnownPerm(info.Mode())
 		}
 		n.FolderModes = append(n.FolderModes, mode)
 	}
@@ -200,13 +199,18 @@ func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []datas
 		if err != nil {
 			return n, nil, fmt.Errorf("%s is not what the vault serves: %q: %w", f.root, file.Name, err)
 		}
-		n.Modes[i] = permOf(info)
+		n.Modes[i] = dataset.KnownPerm(info.Mode())
 	}
 	return n, served, nil
 }
 
-// permOf returns a file's permissions. None at all would mean "unknown", and so become its owner's to read.
-func permOf(info fs.FileInfo) fs.FileMode { return cmp.Or(info.Mode().Perm(), 0o400) }
+// TopMode returns the permissions of a tree's top folder, and 0 for a single file.
+func (f *Folder) TopMode() fs.FileMode {
+	if top := f.seen["."].mode; top.IsDir() {
+		return dataset.KnownPerm(top)
+	}
+	return 0
+}
 
 // Stat describes a plain file of the folder, as a vault that follows links would.
 func (f *Folder) Stat(name string) (dataset.File, error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -23,6 +24,8 @@ type Data interface {
 	// its files, links and subfolders, by full name.
 	// top is that prefix or one above it, at which the reader's tree begins.
 	Folder(top, prefix string) ([]dataset.File, error)
+	// FolderMode returns the permissions of a folder that Folder has listed, or 0 if it has none.
+	FolderMode(prefix string) (fs.FileMode, error)
 }
 
 // An Object is one version of one file.

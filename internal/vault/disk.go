@@ -137,12 +137,20 @@ func (d *disk) Folder(top, prefix string) (files []dataset.File, err error) {
 		case err != nil:
 			return nil, &fs.PathError{Op: "stat", Path: path, Err: err}
 		case st.Mode&unix.S_IFMT == unix.S_IFDIR:
-			files = append(files, dataset.File{Name: name, Mode: fs.ModeDir | fs.FileMode(st.Mode).Perm()})
+			files = append(files, dataset.File{Name: name, Mode: fs.ModeDir | dataset.KnownPerm(fs.FileMode(st.Mode))})
 		case st.Mode&unix.S_IFMT == unix.S_IFREG:
 			files = append(files, describe(name, &st))
 		}
 	}
 	return files, nil
+}
+
+func (d *disk) FolderMode(prefix string) (fs.FileMode, error) {
+	info, err := os.Stat(d.folder + "/" + prefix)
+	if err != nil {
+		return 0, notExist(err)
+	}
+	return dataset.KnownPerm(info.Mode()), nil
 }
 
 // serves reports whether a name leads to a file or a folder that may be served.
@@ -165,7 +173,7 @@ func notExist(err error) error {
 // describe puts the change time in the version, since copying tools set the
 // modification time back.
 func describe(name string, st *unix.Stat_t) dataset.File {
-	return dataset.File{Name: name, Size: st.Size, Mode: fs.FileMode(st.Mode).Perm(), Version: etag(st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano())}
+	return dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: etag(st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano())}
 }
 
 // pinned reads a file only as long as it keeps its version, so that a write in

@@ -73,6 +73,8 @@ func (g *generated) add(name string, size int64) {
 	g.files[name], g.inside[folder] = f, append(g.inside[folder], f)
 }
 
+func (g *generated) FolderMode(string) (fs.FileMode, error) { return 0, nil }
+
 func (g *generated) Single() string { return g.single }
 
 func (g *generated) Folder(_, prefix string) ([]dataset.File, error) {

@@ -29,6 +29,9 @@ type entry struct {
 // depthHeader says how far a folder is below the top of the reader's tree, which need not be the vault's.
 const depthHeader = "Mete-Depth"
 
+// modeHeader has a listed folder's own permissions, in octal. No listing of the reader's has an entry for its top folder.
+const modeHeader = "Mete-Mode"
+
 func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix string) error {
 	depth := strings.Count(prefix, "/")
 	if said, err := strconv.Atoi(r.Header.Get(depthHeader)); err == nil && said >= 0 {
@@ -42,6 +45,11 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if mode, err := v.config.Data.FolderMode(prefix); err != nil {
+		return err
+	} else if mode != 0 {
+		w.Header().Set(modeHeader, fmt.Sprintf("%o", uint32(mode)))
 	}
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}

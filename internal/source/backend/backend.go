@@ -5,6 +5,7 @@ package backend
 import (
 	"context"
 	"io"
+	"io/fs"
 	"time"
 
 	"mete/internal/dataset"
@@ -89,6 +90,8 @@ type Answer struct {
 type Listing struct {
 	// Files are sorted by name, and leave out the seal. A single file has the name "".
 	Files []dataset.File
+	// TopMode has the permissions of a tree's top folder, or 0 if the source does not say.
+	TopMode fs.FileMode
 	// Complete says that Files have every name, mode and link of the publisher's tree, but for any in Gaps.
 	Complete bool
 	// Gaps say, for people, how a copy of Files may fall short of the publisher's tree.

@@ -31,6 +31,8 @@ type entry struct {
 	SHA256 string `json:"sha256"`
 	Mode   string `json:"mode"` // octal
 	Target string `json:"target"`
+
+	isTop bool // it stands for the tree's top folder, and has only a Mode
 }
 
 // permissions are 0 if the server does not say.

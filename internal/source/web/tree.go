@@ -79,7 +79,7 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 		}
 	}
 
-	l := backend.Listing{Files: files, Pages: slices.Clone(first.pages), Heads: len(described), PastCaches: s.caches.takesQuery.Load()}
+	l := backend.Listing{Files: files, TopMode: first.topMode, Pages: slices.Clone(first.pages), Heads: len(described), PastCaches: s.caches.takesQuery.Load()}
 	for _, f := range files {
 		if _, ok := described[f.Name]; ok && f != first.guesses[f.Name] {
 			f.Mode = 0 // which HEAD does not give
@@ -149,6 +149,7 @@ type walk struct {
 	others []string       // names of what is neither file, folder nor link
 	// guesses are what nginx would answer to HEAD, for each file that was listed with no ETag.
 	guesses map[string]dataset.File
+	topMode fs.FileMode
 }
 
 // head asks about a file that has a guess, and holds the answer to the time in the listing.
@@ -288,6 +289,9 @@ func repeats(listings []dataset.Hash) bool {
 func (w *walk) add(prefix string, at *url.URL, e entry) error {
 	f := dataset.File{Name: prefix + e.Name}
 	switch {
+	case e.isTop:
+		w.topMode = e.permissions()
+		return nil
 	case strings.Contains(e.Name, "/"):
 		return backend.UnsafeName(f.Name)
 	case f.Name == seal.TreeName:
@@ -323,6 +327,9 @@ func (s *Server) readFolder(ctx context.Context, folder string) ([]entry, *url.U
 		return nil, nil, err
 	}
 	s.servedFrom(resp.Request.URL)
+	if mode := resp.Header.Get("Mete-Mode"); folder == "" && mode != "" { // as an entry, it is watched like any other
+		entries = append(entries, entry{Mode: mode, isTop: true})
+	}
 	for _, e := range entries {
 		if e.Type == "file" && !rest.StrongETag(e.ETag) && e.Modified == resp.Header.Get("Date") { // it may get no HEAD
 			return entries, resp.Request.URL, rest.OutlastSecond(ctx, e.Modified, resp.Header)
