@@ -22,6 +22,7 @@ const (
 	exitDone    = 0 // also when stopped by a signal after done
 	exitFailed  = 1
 	exitUsage   = 2
+	exitTimeout = 3
 	exitGaveWay = 4
 )
 
@@ -50,9 +51,14 @@ func (s System) Run(ctx context.Context, root *cobra.Command, args []string) int
 	if err == nil {
 		return exitDone
 	}
+	if relayed, ok := errors.AsType[relayedStatus](err); ok {
+		return int(relayed)
+	}
 	status := exitFailed
-	if !started || errors.As(err, new(usageError)) || errors.Is(err, resolve.ErrNeedsFaults) {
+	if !started || isUsage(err) {
 		status = exitUsage
+	} else if errors.Is(err, errTimeout) {
+		status = exitTimeout
 	} else if errors.Is(err, fetch.ErrGaveWay) {
 		status = exitGaveWay
 	}
@@ -107,6 +113,10 @@ func Root() *cobra.Command {
 
 // A usageError is a mistake on the command line.
 type usageError struct{ error }
+
+func isUsage(err error) bool {
+	return errors.As(err, new(usageError)) || errors.Is(err, resolve.ErrNeedsFaults)
+}
 
 // Usagef returns an error that ends the program with the status for bad usage.
 func Usagef(format string, args ...any) error { return usagef(format, args...) }
