@@ -10,8 +10,9 @@ import (
 
 // commonFlags are the flags that most people need, for each command that has too many to read through.
 var commonFlags = map[string][]string{
-	"get":   {"out", "fleet", "key", "faults", "beta", "seal", "checksums", "credentials", "linger", "json"},
+	"get":   {"out", "fleet", "key", "faults", "beta", "seal", "checksums", "credentials", "timeout", "json"},
 	"agent": {"out", "fleet", "key", "faults", "beta", "seal", "credentials", "keep", "hook", "metrics"},
+	"stage": {"out", "hosts", "launcher", "port", "faults", "seal", "checksums", "credentials", "timeout", "json"},
 }
 
 func init() { cobra.AddTemplateFunc("flagSections", flagSections) }

@@ -109,6 +109,12 @@ func (r *Roster) ID() dataset.Hash {
 	return sha256.Sum256(text)
 }
 
+// NewRoster checks a roster that comes from no file.
+func NewRoster(seed string, peers []Peer) (*Roster, error) {
+	r := &Roster{Seed: seed, Peers: peers}
+	return r, r.check()
+}
+
 func (r *Roster) check() error {
 	if err := checkPeers(r.Peers); err != nil {
 		return err

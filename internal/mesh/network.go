@@ -33,7 +33,9 @@ type Transport interface {
 	DialContext(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
-// tcp is the system's Transport. It sends no keep-alives, because the protocol has its own heartbeats.
+// TCP is the system's Transport. It sends no keep-alives, because the protocol has its own heartbeats.
+var TCP Transport = tcp{}
+
 type tcp struct{}
 
 func (tcp) Listen(addr string) (net.Listener, error) {

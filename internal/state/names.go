@@ -67,6 +67,7 @@ const (
 	Serving  Name = "serving"       // a folder: the second copy of a job that only serves
 	Served   Name = "note-served"   // what that job gained
 	Scrubbed Name = "note-scrubbed" // how far the scrub has come
+	StageKey Name = "note-key"      // the secret from which 'mete stage' derives this host's key
 )
 
 // Of an agent.
@@ -134,6 +135,7 @@ var catalog = []description{
 	{Serving, withRun, false, "it is made again"},
 	{Served, withOutput, true, "the seal's table is fetched again, and a rerun waits for its fleet"},
 	{Scrubbed, withOutput, true, "it goes on from another place"},
+	{StageKey, withOutput, true, "the next version travels between hosts without deltas"},
 	{Digest, withOutput, true, "the version is read for it"},
 	{Standby, withOutput, true, "it counts among those to keep"},
 	{Mount, withOutput, true, "a disk that is away passes for an empty one"},

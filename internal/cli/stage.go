@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"mete/internal/resolve"
+	"mete/internal/source"
+	"mete/internal/stage"
+)
+
+func init() { commands = append(commands, stageCommand) }
+
+var (
+	// notStaged are the flags of get whose work stage does itself.
+	notStaged = []string{"fleet", "key", "listen", "linger"}
+	// notSent are those that act on the coordinator alone, or have their own place in a Task.
+	notSent = []string{"out", "timeout", "json", "log-format"}
+	// fileFlags name a file on this machine, which the hosts are sent.
+	fileFlags = []string{"credentials", "checksums", "seal", "seed-file"}
+	// sentVariables are those that a source with this scheme needs. ssh would not pass them on.
+	sentVariables = map[string][]string{
+		"http":  {source.CredentialsEnv},
+		"https": {source.CredentialsEnv},
+		"s3": {source.AnonymousEnv, "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN",
+			"AWS_REGION", "AWS_DEFAULT_REGION", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_EC2_METADATA_DISABLED"},
+	}
+)
+
+// slowLogin is the least that the hosts wait for one more to be launched, however small --patience is.
+const slowLogin = 5 * time.Second
+
+// maxSentFile bounds each of fileFlags.
+const maxSentFile = 256 << 20
+
+type stageFlags struct {
+	getFlags
+	hosts, launcher string
+	port            uint16
+}
+
+func stageCommand() *cobra.Command {
+	var flags stageFlags
+	cmd := &cobra.Command{
+		Use:   "stage URL --out PATH [--hosts LIST]",
+		Short: "Copy a file or a tree to many hosts, through ssh or Slurm",
+		Long: `Stage starts a peer on each host, and returns when all have the same copy at PATH.
+They share the reads of the vault. There is no roster, key or port to arrange, and a
+host that lacks this version of mete is sent it for the run. Inside a Slurm job the
+hosts are the job's nodes, unless --hosts is given.
+
+The hosts must reach the vault and each other, and PATH must be on each one's own
+disk. The flags are those of 'mete get'. Files that they name are read here, and sent
+along with the vault's credentials through the launcher's standard input.
+
+A host that fails holds up no other, and is named. One that cannot be reached is
+tried three times, or until --timeout. One that is silent is waited for. The same
+command resumes. The status is 0 when every host is done, 1 if some failed, 2 for a
+mistake in the flags, and 3 if some are not done at --timeout.`,
+		Example: `  mete stage https://vault.example/ref/ --out /data/ref --hosts 'n[1-40]' --faults crash
+  mete stage s3://archive/grch38/ --out /scratch/grch38 --seal grch38.seal --timeout 1h
+  mete stage s3://archive/ref.tar --out ref.tar --hosts 'a[1-9]=eu,ada@b1=us' \
+      --launcher 'ssh -o BatchMode=yes -J bastion' --port 7946 --faults crash`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return flags.stage(cmd.Context(), args[0], cmd.Flags().Changed("launcher"))
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&flags.hosts, "hosts", "", "a `list` such as 'n[1-40],gpu1', of [USER@]HOST[=REGION[/ZONE]] (default the nodes of this Slurm job)")
+	f.StringVar(&flags.launcher, "launcher", "ssh -o BatchMode=yes", "the `command` that is given a host and what to run there; with no --hosts it is srun, unless given")
+	f.Uint16Var(&flags.port, "port", 0, "the TCP `port` at which the hosts reach each other (default any that is free)")
+	ofGet := pflag.NewFlagSet("get", pflag.ContinueOnError)
+	flags.register(ofGet)
+	ofGet.VisitAll(func(flag *pflag.Flag) {
+		if !slices.Contains(notStaged, flag.Name) {
+			f.AddFlag(flag)
+		}
+	})
+	return cmd
+}
+
+func (s *stageFlags) stage(ctx context.Context, rawURL string, ownLauncher bool) error {
+	if err := s.check(); err != nil {
+		return err
+	} else if strings.TrimSpace(s.launcher) == "" {
+		return usagef("--launcher is empty; give it a command, or leave it out")
+	}
+	if s.timeout > 0 {
+		var cancel func()
+		ctx, cancel = context.WithTimeoutCause(ctx, s.timeout, errTimeout)
+		defer cancel()
+	}
+	cfg := stage.Config{Launcher: stage.Launcher(s.launcher), Version: version(), Port: int(s.port), Patience: max(s.patience, slowLogin), OwnSeed: s.seed != "" || s.seedFile != ""}
+	var err error
+	if nodes := os.Getenv(stage.SlurmNodes); s.hosts != "" {
+		if cfg.Hosts, err = stage.ParseHosts(s.hosts); err != nil {
+			return usagef("--hosts: %w", err)
+		}
+	} else if nodes == "" {
+		return usagef("--hosts is needed outside a Slurm job")
+	} else if cfg.Hosts, err = stage.SlurmHosts(ctx, nodes); err != nil {
+		return usageError{err}
+	} else if !ownLauncher {
+		cfg.Launcher = stage.Srun
+	}
+	cfg.MayLie, cfg.Tolerated = s.faults == "byzantine", int(s.beta*float64(len(cfg.Hosts))+1e-9)
+	if s.set.Changed("overdraft") {
+		cfg.Tolerated = len(cfg.Hosts)
+	}
+	if cfg.Task, err = s.task(rawURL); err != nil {
+		return err
+	}
+	if err := checkTask(cfg.Task); err != nil {
+		return err
+	}
+	s.stdout, s.stderr = systemOf(ctx).Stdout, systemOf(ctx).Stderr
+	screen, err := s.newScreen()
+	if err != nil {
+		return err
+	}
+	defer screen.close()
+	view := newStageScreen(screen, s.verbose)
+	cfg.Log, cfg.Event, cfg.PeerLog, cfg.Progress = screen.log, view.event, view.peerLog, view.progress
+
+	err = stage.Run(ctx, cfg)
+	incomplete, _ := errors.AsType[*stage.Incomplete](err)
+	switch {
+	case err == nil:
+		view.done(len(cfg.Hosts))
+	case incomplete != nil && incomplete.Misused:
+		return usageError{err}
+	case context.Cause(ctx) == errTimeout:
+		return fmt.Errorf("%w: after --timeout %v %w", errTimeout, s.timeout, err)
+	}
+	return err
+}
+
+// task gathers what the hosts need of this machine's flags, settings, files and environment.
+func (s *stageFlags) task(rawURL string) (task stage.Task, err error) {
+	task = stage.Task{URL: rawURL, Out: s.out, Files: map[string]stage.File{}, Env: map[string]string{}}
+	s.set.VisitAll(func(f *pflag.Flag) {
+		values := []string{f.Value.String()}
+		switch list, repeated := f.Value.(pflag.SliceValue); {
+		case !f.Changed || slices.Contains(notSent, f.Name) || err != nil:
+			return
+		case repeated:
+			values = list.GetSlice()
+		case slices.Contains(fileFlags, f.Name) && !resolve.IsURL(values[0]):
+			if task.Files[f.Name], err = readToSend(values[0]); err != nil {
+				err = fmt.Errorf("--%s: %w", f.Name, err)
+			}
+			return
+		}
+		for _, value := range values {
+			task.Flags = append(task.Flags, "--"+f.Name+"="+value)
+		}
+	})
+	for _, location := range []string{rawURL, s.seal, s.checksums} {
+		scheme, _, _ := strings.Cut(location, "://")
+		for _, name := range sentVariables[strings.ToLower(scheme)] {
+			if value := os.Getenv(name); value != "" {
+				task.Env[name] = value
+			}
+		}
+	}
+	return task, err
+}
+
+func readToSend(path string) (stage.File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return stage.File{}, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxSentFile+1))
+	if len(data) > maxSentFile {
+		err = fmt.Errorf("%s is over the %d MiB that stage sends to each host; serve it, and give its URL", path, maxSentFile>>20)
+	}
+	return stage.File{Path: path, Data: data}, err
+}
+
+// checkTask finds the mistakes that every host would, before any is launched.
+func checkTask(task stage.Task) error {
+	g, files, err := flagsOf(task)
+	defer files.close()
+	if err == nil {
+		_, err = g.terms(task.URL)
+	}
+	return files.explain(err)
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"mete/internal/node"
+	"mete/internal/source"
+	"mete/internal/stage"
+)
+
+func init() { commands = append(commands, stagePeerCommand) }
+
+func stagePeerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    stage.PeerCommand,
+		Short:  "Take orders from 'mete stage' on standard input",
+		Hidden: true,
+		Args:   cobra.MaximumNArgs(1),
+		// All settings come from the coordinator. A host's own could give it another job than the rest.
+		PersistentPreRun: func(*cobra.Command, []string) {},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			system := systemOf(cmd.Context())
+			defer system.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)() // so that it saves its work when the coordinator is killed
+			peer := &stage.Peer{Version: version(), In: cmd.InOrStdin(), Out: system.Stdout, Work: workOn}
+			if len(args) > 0 {
+				peer.Unpacked = args[0]
+			}
+			return peer.Serve(cmd.Context())
+		},
+	}
+}
+
+// workOn runs 'mete get' for one round.
+func workOn(ctx context.Context, a stage.Assignment) stage.End {
+	for name, value := range a.Env {
+		os.Setenv(name, value)
+	}
+	g, files, err := flagsOf(a.Task)
+	defer files.close()
+	if err == nil {
+		g.member, g.observe = &member{a.Roster, a.Key, a.Transport}, a.Report
+		if a.Seed != "" {
+			g.seed = a.Seed
+		}
+		system := systemOf(ctx)
+		system.Stderr = a
+		err = g.get(context.WithValue(ctx, systemKey{}, system), a.URL, func(cfg *node.Config) error {
+			a.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
+			return nil
+		})
+	}
+	cause := stage.Failed
+	switch {
+	case err == nil:
+		return stage.End{Cause: stage.Stopped}
+	case errors.Is(err, source.ErrChanged):
+		cause = stage.Changed
+	case isUsage(err):
+		cause = stage.Misused
+	}
+	return stage.End{Cause: cause, Reason: files.explain(err).Error()}
+}
+
+// flagsOf returns the flags of the get that carries out a task. That serves until it is stopped, since the coordinator knows when all are done.
+func flagsOf(task stage.Task) (*getFlags, sentFiles, error) {
+	args, files := slices.Concat(task.Flags, []string{"--out=" + task.Out, "--linger=8760h", "--log-format=json"}), sentFiles{}
+	for flag, sent := range task.Files {
+		file, err := sent.Open()
+		if err != nil {
+			return nil, files, fmt.Errorf("--%s: %w", flag, err)
+		}
+		path := fmt.Sprint("/dev/fd/", file.Fd())
+		files[path], args = sentFile{file, sent.Path}, append(args, "--"+flag+"="+path)
+	}
+	g, set := new(getFlags), pflag.NewFlagSet("get", pflag.ContinueOnError)
+	g.register(set)
+	return g, files, set.Parse(args)
+}
+
+// sentFiles holds a task's files open, by the paths that the flags now give.
+type sentFiles map[string]sentFile
+
+type sentFile struct {
+	*os.File
+	given string // the operator's path
+}
+
+func (files sentFiles) close() {
+	for _, f := range files {
+		f.Close()
+	}
+}
+
+var descriptorPath = regexp.MustCompile(`/dev/fd/\d+`)
+
+// explain makes an error name the files as the operator did.
+func (files sentFiles) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	renamed := errors.New(descriptorPath.ReplaceAllStringFunc(err.Error(), func(path string) string { return cmp.Or(files[path].given, path) }))
+	if isUsage(err) {
+		return usageError{renamed}
+	}
+	return renamed
+}

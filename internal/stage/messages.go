@@ -1,0 +1,142 @@
+package stage
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"mete/internal/event"
+	"mete/internal/fleet"
+)
+
+// The coordinator and a peer talk over the launcher's standard input and output, in lines of JSON:
+//
+//	peer         Build
+//	coordinator  the Task and a post, if that build is its own
+//	peer         Ready
+//	coordinator  a Round, any number of times
+//	peer         Job, Event, Log and End, each with its round's number
+//	coordinator  closes the input, on which the peer stops and exits
+//
+// Only the first line must keep its form, since both sides run the same build after that.
+
+// A Task is what every host is to do. It may hold secrets, so it travels only on standard input.
+type Task struct {
+	URL, Out string
+	Flags    []string        // of 'mete get', each as --name=value
+	Files    map[string]File // by the flag that names each
+	Env      map[string]string
+}
+
+// A File is one of the coordinator's that every host needs.
+type File struct {
+	Path string // on the coordinator
+	Data []byte
+}
+
+// Open returns a copy that has no name, and so cannot outlive this process.
+func (f File) Open() (*os.File, error) {
+	file, err := namelessFile()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.WriteAt(f.Data, 0); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// A post tells a peer who it is.
+type post struct {
+	Host
+	Port int // 0 is any
+}
+
+// A Round is one attempt at the copy, among the hosts that were ready when it began.
+type Round struct {
+	Number int // from 1
+	Roster *fleet.Roster
+	Seed   string // as --seed; empty if the Task gives one
+}
+
+// A report is a line from a peer. An empty one is a heartbeat.
+type report struct {
+	Build    string `json:",omitempty"`
+	Platform string `json:",omitempty"` // from the script that receives the program: what 'uname -sm' prints
+	Ready    *seat  `json:",omitempty"`
+
+	Round int             `json:",omitempty"`
+	Job   *Job            `json:",omitempty"`
+	Event *event.Event    `json:",omitempty"`
+	Log   json.RawMessage `json:",omitempty"` // as slog writes it
+	End   *End            `json:",omitempty"` // with no Round: the peer could not get ready
+}
+
+// A seat is what the roster needs to know of a peer.
+type seat struct {
+	Key  ed25519.PublicKey
+	Addr string
+}
+
+// A Job names the version of the data that a peer has found.
+type Job struct{ ID, Description string }
+
+// An End says why a peer's work on a round is over.
+type End struct {
+	Cause  Cause
+	Reason string
+}
+
+// A Cause is a kind of End.
+type Cause string
+
+const (
+	Stopped Cause = "stopped" // the copy is done and intact
+	Changed Cause = "changed" // the vault has another version now
+	Misused Cause = "misused" // the flags are wrong
+	Failed  Cause = "failed"
+)
+
+// marker begins each report. Login scripts and Slurm's prologs may print on the same stream.
+const marker = "mete-stage "
+
+// maxReport bounds a line from a host, which may be broken or hostile.
+const maxReport = 16 << 20
+
+type reportReader struct{ lines *bufio.Scanner }
+
+func newReportReader(r io.Reader) reportReader {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(nil, maxReport)
+	return reportReader{lines}
+}
+
+// next skips what is no report. It returns io.EOF at the end.
+func (r reportReader) next() (report report, err error) {
+	for r.lines.Scan() {
+		if at := bytes.Index(r.lines.Bytes(), []byte(marker+"{")); at >= 0 {
+			if err = json.Unmarshal(r.lines.Bytes()[at+len(marker):], &report); err != nil {
+				err = fmt.Errorf("its output is garbled: %w", err)
+			}
+			return report, err
+		}
+	}
+	if err = r.lines.Err(); err != nil {
+		return report, fmt.Errorf("reading its output: %w", err)
+	}
+	return report, io.EOF
+}
+
+// jsonLine encodes a message.
+func jsonLine(message any) []byte {
+	line, err := json.Marshal(message)
+	if err != nil {
+		panic(err) // every message is plain data
+	}
+	return append(line, '\n')
+}

@@ -1,0 +1,261 @@
+package stage
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+
+	"mete/internal/event"
+	"mete/internal/fleet"
+	"mete/internal/job"
+)
+
+// A roster is fixed, so whatever needs another one begins a new round: a host that comes late or comes back, the loss of more
+// hosts than the rest can do without, or a release that gives them different versions. Peers keep all that they have saved.
+
+// maxSplits is how often the hosts begin again because they differ about the data. After that, those in the minority fail.
+const maxSplits = 2
+
+// A phase is where a host stands.
+type phase int
+
+const (
+	launching phase = iota // for the first time
+	down                   // it has no peer, and will be launched again
+	ready                  // it has a key and a port, and waits for a round
+	working                // on this round
+	stalled                // its peer says that it waits
+	done                   // in this round, and serving the others
+	failed                 // for good
+	phases
+)
+
+// member reports whether a host in this phase has a running peer on this round's roster.
+func (p phase) member() bool { return p == working || p == stalled || p == done }
+
+// A host is the coordinator's record of one. Other goroutines read only its Host.
+type host struct {
+	Host
+	stop   context.CancelFunc
+	phase  phase
+	seat   fleet.Peer
+	rounds chan []byte
+	end    End // why it is down, stalled or failed
+
+	round      int // the last that it was given
+	job        Job
+	digest     string
+	held, size int64
+
+	heard, warned time.Time
+}
+
+// apply takes in news of a host. stopping says that all peers have been told to stop.
+func (c *coordinator) apply(u update, stopping bool) {
+	h := u.host
+	if h.phase == failed {
+		return
+	}
+	h.heard = time.Now()
+	current := u.Round == c.round && h.phase.member()
+	switch {
+	case u.lost != nil && u.final:
+		c.fail(h, End{Failed, u.lost.Error()})
+	case u.lost != nil:
+		if h.phase != down {
+			c.Log.Warn("going on without a host, and trying it again", "host", h.Name, "err", u.lost)
+		}
+		h.phase, h.end = down, End{Failed, u.lost.Error()}
+	case u.Ready != nil && (h.phase == launching || h.phase == down):
+		c.admit(h, *u.Ready, u.rounds)
+	case u.Log != nil:
+		c.PeerLog(h.Name, u.Log)
+	case u.Event != nil:
+		if c.Event(h.Name, *u.Event); current {
+			h.note(*u.Event)
+		}
+	case u.Job != nil && current:
+		h.job, h.digest, h.phase = *u.Job, "", working
+	case u.End == nil || !current && u.Round != 0:
+	case stopping && (h.phase != done || u.End.Cause == Stopped): // as it was told to
+	case !stopping && current && c.splits < maxSplits && (u.End.Cause == Changed || u.End.Cause == Stopped):
+		c.outdated = fmt.Sprintf("%s stopped: %s", h.Name, cmp.Or(u.End.Reason, "its copy is no longer the vault's version"))
+	default:
+		c.fail(h, *u.End)
+	}
+}
+
+func (h *host) note(e event.Event) {
+	switch e.Event {
+	case event.Start:
+		h.size = e.TotalBytes
+	case event.Progress:
+		if h.phase == stalled && e.HeldBytes > h.held {
+			h.phase, h.end = working, End{}
+		}
+		h.held = e.HeldBytes
+	case event.Waiting:
+		if h.phase != done {
+			h.phase, h.end = stalled, End{Failed, e.Reason}
+		}
+	case event.Failed: // its peer serves on, so that the others need not read what it has
+		h.phase, h.end = failed, End{Failed, e.Reason}
+	case event.Done:
+		h.phase, h.end, h.digest, h.held = done, End{}, e.Digest, h.size
+	}
+}
+
+// admit makes a host ready, unless its key or address would spoil the roster.
+func (c *coordinator) admit(h *host, s seat, rounds chan []byte) {
+	p, err := h.peer(s.Addr)
+	if strings.Contains(strings.ToLower(s.Addr), absentDomain) {
+		err = fmt.Errorf("%q is no address", s.Addr)
+	}
+	if p.Key = s.Key; err == nil {
+		_, err = fleet.NewRoster("", append(c.seats(), p))
+	}
+	if err != nil {
+		c.fail(h, End{Failed, err.Error()})
+		return
+	}
+	h.phase, h.end, h.seat, h.rounds, c.lastReady = ready, End{}, p, rounds, h.heard
+}
+
+// seats lists the peers that are running.
+func (c *coordinator) seats() (peers []fleet.Peer) {
+	for _, h := range c.hosts {
+		if h.phase == ready || h.phase.member() {
+			peers = append(peers, h.seat)
+		}
+	}
+	return peers
+}
+
+// allSeats lists every host. One that has no peer gets an address that refuses calls, and a key that nobody holds.
+// The declared liars are a fraction of the roster, so on a shorter one they could win a quorum by being the first to come.
+func (c *coordinator) allSeats() (peers []fleet.Peer) {
+	for i, h := range c.hosts {
+		p := h.seat
+		if h.phase != ready && !h.phase.member() {
+			p, _ = h.peer(fmt.Sprint(i, absentDomain, "1")) // ParseHosts has checked the rest
+			p.Key, _, _ = ed25519.GenerateKey(nil)
+		}
+		peers = append(peers, p)
+	}
+	return peers
+}
+
+func (c *coordinator) fail(h *host, end End) {
+	h.phase, h.end = failed, end
+	h.stop()
+	c.Event(h.Name, event.Event{Event: event.Failed, Reason: end.Reason})
+}
+
+// failSplit fails the members that are picked.
+func (c *coordinator) failSplit(why string, picked func(*host) bool) {
+	for _, h := range c.hosts {
+		if h.phase.member() && picked(h) {
+			c.fail(h, End{Failed, "the hosts do not find the same version in the vault: " + why})
+		}
+	}
+}
+
+// outvote fails the members whose answer differs from that of most, or all of them if it is clear that none has a majority.
+// An empty answer is still to come.
+func (c *coordinator) outvote(why string, answer func(*host) string) {
+	votes, members, winner := map[string]int{}, 0, ""
+	for _, h := range c.hosts {
+		if h.phase.member() {
+			votes[answer(h)]++
+			members++
+		}
+	}
+	for given, count := range votes {
+		if 2*count > members {
+			winner = given
+		}
+	}
+	if winner != "" || votes[""] == 0 {
+		c.failSplit(why, func(h *host) bool { return answer(h) != "" && answer(h) != winner })
+	}
+}
+
+// advance begins a round if one is due, and reports whether the run is over.
+func (c *coordinator) advance(now time.Time) (over bool) {
+	if why := c.split(); why != "" && c.splits < maxSplits {
+		c.splits++
+		c.Log.Warn("the hosts have found different versions of the data; they all look again", "how", why)
+		c.beginRound()
+	} else if why != "" {
+		c.outvote(why, func(h *host) string { return h.job.ID })
+		c.outvote(why, func(h *host) string { return h.digest })
+	}
+	var count [phases]int
+	var lost int // of this round's roster
+	for _, h := range c.hosts {
+		if count[h.phase]++; h.round == c.round && !h.phase.member() {
+			lost++
+		}
+	}
+	switch {
+	case count[done]+count[failed] == len(c.hosts):
+		return true
+	case count[stalled] > 0 && (count[ready] > 0 || lost > 0 && !c.MayLie):
+		c.beginRound()
+	case c.MayLie && count[failed] > c.Tolerated && count[stalled]+count[done]+count[failed] == len(c.hosts):
+		return true
+	case count[ready] == 0 || count[working]+count[stalled] > 0:
+	// To begin among a few would have each of them read much. So patience alone is not enough, until half have come.
+	case count[launching] == 0 || now.Sub(c.lastReady) >= c.Patience && count[ready]+count[done] >= count[launching]:
+		c.beginRound()
+	}
+	return false
+}
+
+// split says how this round's members differ about the data, if they do. The job covers names, links and modes, and the digest the bytes.
+func (c *coordinator) split() string {
+	var begun, finished *host
+	for _, h := range c.hosts {
+		if !h.phase.member() || h.job.ID == "" {
+			continue
+		}
+		if begun = cmp.Or(begun, h); h.job.ID != begun.job.ID {
+			return fmt.Sprintf("%s has %s, and %s has %s", begun.Name, begun.job.Description, h.Name, h.job.Description)
+		}
+	}
+	for _, h := range c.hosts {
+		if h.phase != done {
+			continue
+		}
+		if finished = cmp.Or(finished, h); h.digest != finished.digest {
+			return fmt.Sprintf("%s has the digest %s, and %s has %s", finished.Name, finished.digest, h.Name, h.digest)
+		}
+	}
+	return c.outdated
+}
+
+func (c *coordinator) beginRound() {
+	c.round, c.outdated = c.round+1, ""
+	// Who reads what must be drawn after the hosts have chosen their keys. Either seed will do for that,
+	// but under a steady roster a finished copy can be served where it stands.
+	r := Round{Number: c.round, Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now())}
+	present := len(r.Roster.Peers)
+	if c.MayLie {
+		r.Roster.Peers = c.allSeats()
+	}
+	if c.OwnSeed {
+		r.Roster.Seed, r.Seed = rand.Text(), ""
+	}
+	c.Log.Info("starting", "hosts", present, "of", len(c.hosts), "round", c.round)
+	line := jsonLine(r)
+	for _, h := range c.hosts {
+		if h.phase == ready || h.phase.member() {
+			h.phase, h.end, h.round, h.job, h.digest = working, End{}, c.round, Job{}, ""
+			replace(h.rounds, line)
+		}
+	}
+}
