@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 // These guards each span several packages, whose own tests pass even if the parts are not connected.
@@ -48,4 +50,28 @@ func TestAGetStopsWhenItsReadsAreRedirectedToPlainHTTPElsewhere(t *testing.T) {
 		f.Peers.Get("--read-twice", "always")
 		f.Peers.AwaitDone()
 	})
+}
+
+func TestAMaintenancePageIsKnownByAnySpellingOfItsType(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"text/html", "TEXT/HTML; charset=utf-8", "application/xhtml+xml"} {
+		t.Run(kind, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				f.Vault.Put("a", Chunks(1, "a"))
+				for name, status := range map[string]int{"ref.tar": 1, "page.html": 0, "PAGE.HTM": 0, "page.xhtml": 0} {
+					f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+						if r.URL.Path != "/"+name {
+							vault.ServeHTTP(w, r)
+							return
+						}
+						w.Header().Set("ETag", `"page"`)
+						w.Header().Set("Content-Type", kind)
+						http.ServeContent(w, r, "", time.Time{}, strings.NewReader("Back soon."))
+					})
+					p := f.Peers[0]
+					p.Start("get", p.URL()+name).AwaitExit(status)
+				}
+			})
+		})
+	}
 }

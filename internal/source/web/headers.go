@@ -69,7 +69,9 @@ func divertedToPage(asked *url.URL, resp *http.Response) bool {
 
 // unaskedPage reports whether the answer to a request for something else is HTML.
 func unaskedPage(asked *url.URL, h http.Header) bool {
-	return !strings.HasPrefix(path.Ext(asked.Path), ".htm") && strings.HasPrefix(h.Get("Content-Type"), "text/html")
+	kind := strings.ToLower(h.Get("Content-Type"))
+	isPage := strings.HasPrefix(kind, "text/html") || strings.HasPrefix(kind, "application/xhtml+xml")
+	return isPage && !strings.Contains(strings.ToLower(path.Ext(asked.Path)), "htm")
 }
 
 // justWritten reports whether an ETag may be weak only because its file is new,
