@@ -12,7 +12,12 @@
 Such an object's version is its ETag and its time. That is no better than nginx's, so it needs a hash, a seal or `--trust-mtime`, and a read that no hash checks is confirmed afterwards.
 Every other version is spelled as before, so stored copies and seals stay good.
 
-**Left.** A constant that looks random is not seen on a single file, or in a tree whose files have one size. That vault breaks the assumption that new bytes get a new ETag.
+**A constant that looks random** passed all that: on a single file, or if each object has its own. `get` said done with the old bytes in 10 of 12 such trials.
+So a peer now remembers the time of each object whose ETag no sum checks, and stops if that moves while the ETag and size stay. `--trust-mtime` puts the time into those versions, on every peer alike.
+To fetch the object again without asking would not be safe: the job would keep its name, so a peer that has yet to notice would serve the old bytes.
+A sound store is stopped wrongly if it gets the same bytes twice, and has neither MD5s for ETags, nor sizes of parts, nor any other sum. `TestAChangeUnderAConstantETagThatLooksRandomIsNotCalledDone` fails without the check.
+
+**Left.** An ETag that counts two parts or more is believed, since it was made from an upload, and stores that hide their parts are common. A peer with no memory of the old time cannot see the change, and nor can `mete seal --reuse`.
 A sound store whose ETags are short counters is doubted wrongly. None is known.
 
 **Tests.** `TestAnObjectWhoseETagIsAPlaceholderIsVersionedByItsTime` and `TestAnOverwriteBehindAGatewayIsSeenBeforeTheBytesAreUsed` failed first. `TestASoundETagIsTheWholeVersion` holds the other side.

@@ -32,6 +32,8 @@ type File struct {
 	Dated bool `json:",omitempty"`
 	// WebPage says that a web server called this HTML though its name does not, as it would a maintenance page. It is not kept on record.
 	WebPage bool `json:"-"`
+	// Written is an object store's time of writing, in Unix seconds, if no sum is known to tie Version to the bytes. It is not kept on record.
+	Written int64 `json:"-"`
 	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum
 	// Mode is fs.ModeDir for a folder and fs.ModeSymlink for a link, neither of which has bytes.

@@ -50,6 +50,8 @@ type Listing struct {
 	SealWatch *SealWatch
 
 	checksums    map[string]dataset.Checksum // the operator's, as this look read them
+	written      map[objectVersion]int64     // see rewritten.go
+	rewritten    error                       // why one of those objects cannot be taken for unchanged
 	missing      []string                    // those of them that the vault lacks
 	account      dataset.Hash                // what the reads of the seal were put down to; see pending.go
 	unpinned     bool                        // the files' versions are the seal's, and not the vault's
@@ -91,6 +93,9 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 		}
 		t := t
 		t.Checksums = l.checksums
+		if err := l.findRewritten(ctx, src, out); err != nil {
+			return err
+		}
 		return l.checkNoNewFallback(ctx, src, t, out)
 	})
 	err = cmp.Or(unseen, err)
@@ -176,6 +181,7 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 	sums, err := throughLinks(l.Files, t.Checksums)
 	if err == nil {
 		err = cmp.Or(l.checkWebPages(sums, t), addChecksums(l.Files, sums))
+		l.takeWriteTimes(t)
 	}
 	if err == nil && !t.takesAnyPage() {
 		err = source.Retry(ctx, source.OnRetry(ctx), func() error { return l.checkNoFallback(ctx, vault) })

@@ -158,6 +158,9 @@ func CheckUnsealed(l Listing, t Terms) error {
 	if l.needsSeal != nil && !t.SkipUnfitSeal {
 		return fmt.Errorf("%w; %w", l.needsSeal, ErrUnfitSeal)
 	}
+	if l.rewritten != nil {
+		return l.rewritten
+	}
 	// A weak sum is no part of the version, so it does not help.
 	i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() && source.VersionIsMtime(f) })
 	if i < 0 || t.TrustMtime {

@@ -72,6 +72,12 @@ func PageOf(f dataset.File) Page { return backend.PageOf(f) }
 // VersionIsMtime reports whether a file keeps its version when its bytes change but its size and time do not.
 func VersionIsMtime(f dataset.File) bool { return rest.VersionIsMtime(f) }
 
+// VersionedByTime returns f with its time of writing as part of its version, to which reads are then pinned.
+func VersionedByTime(f dataset.File) dataset.File {
+	f.Checksum = dataset.Checksum{} // it was only presumed from the ETag
+	return rest.WithTime(f, time.Unix(f.Written, 0))
+}
+
 // Retry calls attempt until it succeeds, fails fatally, or ctx ends. It calls onRetry, which may be nil, before each wait.
 func Retry(ctx context.Context, onRetry func(err error, wait time.Duration), attempt func() error) error {
 	return backend.Retry(ctx, onRetry, attempt)

@@ -52,6 +52,16 @@ func WithTime(f dataset.File, written time.Time) dataset.File {
 	return f
 }
 
+// NoteTime sets f.Written if no sum is known to tie an object's ETag to its bytes. An ETag that counts several parts was made from an upload.
+func NoteTime(f dataset.File, written time.Time) dataset.File {
+	md5, parts := ETagSum(f.Version)
+	summed := f.Checksum.Known() && !f.Checksum.Presumed
+	if (md5 == "" || parts == 1) && !summed && f.Size > 0 && !f.Seal && !VersionIsMtime(f) && written.Unix() > 0 {
+		f.Written = written.Unix()
+	}
+	return f
+}
+
 // ETagOf returns the ETag in a file's Version, and whether a time goes with it.
 func ETagOf(f dataset.File) (etag string, timed bool) {
 	etag, _, timed = strings.Cut(f.Version, timeMark)

@@ -200,7 +200,7 @@ func (s *Bucket) describe(ctx context.Context, f dataset.File, exact bool) (data
 		}
 	}
 	f.Checksum, err = s.objectSum(ctx, f, answer.Header, exact)
-	return f, s.naming(key, err)
+	return rest.NoteTime(f, aws.ToTime(object.LastModified)), s.naming(key, err)
 }
 
 func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backend.Answer, error) {

@@ -112,6 +112,7 @@ func (s *Bucket) filesOf(keys []key) ([]dataset.File, error) {
 			f = rest.WithTime(f, time.Unix(k.modified, 0))
 		}
 		f.Object, f.Checksum = s.object(f), presumedSum(f)
+		f = rest.NoteTime(f, time.Unix(k.modified, 0))
 		if f.Size == 0 && k.name == "" {
 			continue // the marker of the tree's own folder
 		}

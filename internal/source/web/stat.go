@@ -70,6 +70,9 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		f = rest.WithTime(f, rest.LastModified(resp.Header))
 	}
 	f.Checksum = webSum(resp.Header, f.Version)
+	if speaksS3(resp.Header) {
+		f = rest.NoteTime(f, rest.LastModified(resp.Header))
+	}
 	switch {
 	case strings.HasSuffix(resp.Request.URL.Path, "/"):
 		err = backend.ErrFolder
