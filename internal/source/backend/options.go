@@ -27,6 +27,12 @@ type Options struct {
 	NoLiars bool
 	// Endpoint, if not empty, is an object store's URL, instead of the one that the environment names.
 	Endpoint string
+	// RequesterPays accepts the bill for requests to a bucket that charges its readers.
+	RequesterPays bool
+	// BucketInHost asks a store other than AWS for BUCKET.ENDPOINT/KEY, and not for ENDPOINT/BUCKET/KEY.
+	BucketInHost bool
+	// SkipUnusableKeys leaves out the keys that no file can be named after, such as "a//b", and reports them in Listing.Gaps.
+	SkipUnusableKeys bool
 	// Dial, if not nil, makes every connection to the vault, and no proxy is used.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Proxy, if not nil, is used instead of the proxies that the environment names.

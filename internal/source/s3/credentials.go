@@ -47,6 +47,10 @@ func noteKeys(stack *middleware.Stack) error {
 type forgetfulSigner struct{}
 
 func (forgetfulSigner) SignHTTP(ctx context.Context, keys aws.Credentials, r *http.Request, payloadHash, service, region string, at time.Time, options ...func(*v4.SignerOptions)) error {
+	if encodings, ok := r.Header["Accept-Encoding"]; ok { // it is sent unsigned, since a front end may rewrite it
+		delete(r.Header, "Accept-Encoding")
+		defer func() { r.Header["Accept-Encoding"] = encodings }()
+	}
 	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }).SignHTTP(ctx, keys, r, payloadHash, service, region, at, options...)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
@@ -28,16 +29,17 @@ func (s *Bucket) explain(err error) error {
 	if api, ok := errors.AsType[smithy.APIError](err); ok {
 		r.Code = api.ErrorCode()
 	}
-	switch r.Code {
-	case "RequestTimeout", "RequestTimeTooSkewed":
+	_, throttled := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(r.Code, "KMS.")]
+	_, passing := retry.DefaultRetryableErrorCodes[r.Code]
+	switch {
+	case throttled, passing, r.Code == "RequestTimeTooSkewed":
 		r.Fatal = nil
-	case "ExpiredToken":
+	case r.Code == "ExpiredToken":
 		r.Fatal = nil
 		s.credentials.expire()
 	default:
-		if r.Status < 400 || r.Status == http.StatusBadRequest { // HEAD's errors have no code to tell by
-			region := cmp.Or(answer.Response.Header.Get("X-Amz-Bucket-Region"), "the bucket's region")
-			r.Fatal = fmt.Errorf("%w; check the credentials, and that AWS_REGION is %s", backend.ErrDenied, region)
+		if r.Status <= http.StatusForbidden {
+			r.Fatal = fmt.Errorf("%w; %s", backend.ErrDenied, s.advice(r, answer.Response.Response))
 		}
 		if errors.Is(r, backend.ErrDenied) && lapsed(answer.Response.Response) {
 			r.Fatal = nil
@@ -47,6 +49,37 @@ func (s *Bucket) explain(err error) error {
 		}
 	}
 	return r
+}
+
+// advice says what to do about a denial. An answer to HEAD has no code, so it gets every likely cause.
+func (s *Bucket) advice(r *backend.Refusal, resp *http.Response) string {
+	const inHost = "the store wants the bucket in the host name, add --bucket-in-host"
+	switch code, _, _ := strings.Cut(r.Code, "."); code {
+	case "InvalidObjectState":
+		return "the object is archived; restore it, as with 'aws s3api restore-object', and run again"
+	case "InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken":
+		return "check this peer's credentials"
+	case "KMS":
+		return "the object's KMS key cannot be used; ask its owner"
+	case "AllAccessDisabled", "AccountProblem":
+		return "the store has closed this bucket or account; ask its owner"
+	case "InvalidBucketName":
+		return "check the bucket's name"
+	case "InvalidRequest":
+		return "the store does not take this request, as when an object is encrypted with a customer's own key, which mete cannot send"
+	case "SecondLevelDomainForbidden", "PathStyleDomainForbidden":
+		return "as " + inHost
+	}
+	advice := "check this peer's credentials"
+	if r.Status <= http.StatusBadRequest {
+		advice = "check the credentials, and that AWS_REGION is " + cmp.Or(regionIn(resp), "the bucket's region")
+	} else if !s.options.RequesterPays {
+		advice += "; or if the bucket bills its readers and you accept that, add --requester-pays"
+	}
+	if s.client.Options().UsePathStyle && r.Code != "AccessDenied" {
+		advice += "; or if " + inHost
+	}
+	return advice
 }
 
 // skewed reports whether a request was signed with a time that is far from the store's, which no answer to a HEAD can say.

@@ -40,10 +40,11 @@ type Bucket struct {
 	protected   bool
 	client      *s3.Client
 	bucket, key string
-	canonical   string
+	options     backend.Options
+	region      atomic.Pointer[string] // the configured one, until the store names another
 	tree        bool
-	noLiars     bool
-	credentials *keyring // nil when anonymous
+	byMarker    atomic.Bool // the store knows only the first form of ListObjects
+	credentials *keyring    // nil when anonymous
 	hadKeys     atomic.Bool
 	sealListed  atomic.Bool  // since the last listing of all keys began
 	skews       atomic.Int64 // see skewed
@@ -81,8 +82,8 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 	}
 	transport := c.HTTPClient.(*awshttp.BuildableClient).GetTransport() // a copy, with any AWS_CA_BUNDLE
 	rest.Tune(transport, o)
-	clock := &rest.Clock{Client: &http.Client{Transport: transport, CheckRedirect: checkS3Redirect}}
-	endpoint := o.Endpoint
+	clock := &rest.Clock{Client: &rest.AsStored{Client: &http.Client{Transport: transport, CheckRedirect: checkRedirect}}}
+	endpoint, bucketInHost, requesterPays := o.Endpoint, o.BucketInHost, o.RequesterPays
 	client := s3.NewFromConfig(c, func(o *s3.Options) {
 		if endpoint != "" {
 			o.BaseEndpoint = &endpoint
@@ -91,23 +92,20 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 		o.APIOptions, o.HTTPSignerV4 = append(o.APIOptions, noteKeys), forgetfulSigner{}
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 		o.HTTPClient = &rest.PatientClient{Client: clock}
-		o.UsePathStyle = o.BaseEndpoint != nil // other stores seldom have a host name per bucket
+		o.UsePathStyle = o.BaseEndpoint != nil && !bucketInHost // other stores seldom have a host name per bucket
+		if requesterPays {
+			o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Request-Payer", "requester"))
+		}
 	})
 	if endpoint := client.Options().BaseEndpoint; endpoint != nil && !plainEndpoint(*endpoint) { // the SDK's errors would quote it
 		return nil, fmt.Errorf("%w: write the S3 endpoint (AWS_ENDPOINT_URL) as https://HOST or http://HOST, with no user, password or query; "+
 			"credentials go in AWS_ACCESS_KEY_ID or a file", backend.ErrUnsupported)
 	}
 	at, _ := url.Parse(cmp.Or(aws.ToString(client.Options().BaseEndpoint), "https:"))
-	return &Bucket{clock: clock, protected: !rest.Plaintext(at), noLiars: o.NoLiars, client: client, bucket: bucket, key: key,
-		canonical: o.Canonical, tree: key == "" || strings.HasSuffix(key, "/"), credentials: keys}, nil
-}
-
-// checkS3Redirect follows only 307 and 308, as the SDK does. S3's 301 is an error that names the bucket's region.
-func checkS3Redirect(req *http.Request, via []*http.Request) error {
-	if status := req.Response.StatusCode; status != http.StatusTemporaryRedirect && status != http.StatusPermanentRedirect {
-		return http.ErrUseLastResponse
-	}
-	return rest.CheckRedirect(req, via)
+	s := &Bucket{clock: clock, protected: !rest.Plaintext(at), options: o, client: client, bucket: bucket, key: key,
+		tree: key == "" || strings.HasSuffix(key, "/"), credentials: keys}
+	s.region.Store(&c.Region)
+	return s, nil
 }
 
 func plainEndpoint(endpoint string) bool {
@@ -119,7 +117,7 @@ func (s *Bucket) keyOf(f dataset.File) string { return s.key + backend.Suffix(f,
 
 // object leaves the bucket out, as a host would be: each region may have its own.
 func (s *Bucket) object(f dataset.File) string {
-	return cmp.Or(s.canonical, "/"+s.key) + backend.Suffix(f, s.tree)
+	return cmp.Or(s.options.Canonical, "/"+s.key) + backend.Suffix(f, s.tree)
 }
 
 func (s *Bucket) naming(key string, err error) error {
@@ -144,9 +142,9 @@ func (s *Bucket) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 		return f, err
 	}
 	return f, s.naming(s.keyOf(f), rest.ConfirmEmpty(ctx, func(byteRange string) (io.ReadCloser, error) {
-		object, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), Range: &byteRange})
+		object, err := call(ctx, s, (*s3.Client).GetObject, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), Range: &byteRange})
 		if err != nil {
-			return nil, s.explain(err)
+			return nil, err
 		}
 		return object.Body, nil
 	}))
@@ -209,9 +207,9 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		return nil, err
 	}
 	if n == backend.WholeFile {
-		object, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: &key})
+		object, err := call(ctx, s, (*s3.Client).GetObject, &s3.GetObjectInput{Bucket: &s.bucket, Key: &key})
 		if err != nil {
-			return nil, s.naming(key, s.explain(err))
+			return nil, s.naming(key, err)
 		}
 		return &backend.Answer{ReadCloser: object.Body}, nil
 	}
@@ -220,9 +218,9 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 	if backend.Pinned(f) {
 		in.IfMatch = &etag
 	}
-	object, err := s.client.GetObject(ctx, in, func(o *s3.Options) { o.HTTPClient = s.clock })
+	object, err := call(ctx, s, (*s3.Client).GetObject, in, func(o *s3.Options) { o.HTTPClient = s.clock })
 	if err != nil {
-		return nil, s.naming(key, backend.Vanished(s.explain(err)))
+		return nil, s.naming(key, backend.Vanished(err))
 	}
 	length := int64(-1)
 	if object.ContentLength != nil {
@@ -244,8 +242,8 @@ func (s *Bucket) headObject(ctx context.Context, f dataset.File, sums types.Chec
 	if err := s.haveKeys(ctx); err != nil {
 		return nil, err
 	}
-	object, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), ChecksumMode: sums})
-	return object, s.naming(s.keyOf(f), s.explain(err))
+	object, err := call(ctx, s, (*s3.Client).HeadObject, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), ChecksumMode: sums})
+	return object, s.naming(s.keyOf(f), err)
 }
 
 func rawResponse(m middleware.Metadata) *http.Response {

@@ -104,10 +104,7 @@ func (s *Bucket) partSizes(ctx context.Context, f dataset.File, count int, exact
 }
 
 func (s *Bucket) partSize(ctx context.Context, f dataset.File, part, count int) (int64, error) {
-	answer, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), PartNumber: new(int32(part))})
-	if err != nil {
-		err = s.explain(err)
-	}
+	answer, err := call(ctx, s, (*s3.Client).HeadObject, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), PartNumber: new(int32(part))})
 	switch {
 	case err == nil && quoted(answer.ETag) != f.Version:
 		return 0, backend.ErrUnsteady

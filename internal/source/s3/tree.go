@@ -4,22 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/backoff"
 	"mete/internal/dataset"
-	"mete/internal/seal"
 	"mete/internal/source/backend"
 	"mete/internal/source/rest"
 )
@@ -42,10 +36,14 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 	} else if err != nil {
 		return backend.Listing{}, err
 	}
-	if err := s.checkSpelling(ctx, keys); err != nil {
+	usable, gaps, err := s.usableKeys(keys)
+	if err != nil {
 		return backend.Listing{}, err
 	}
-	files, err := s.filesOf(keys)
+	if err := s.checkSpelling(ctx, usable); err != nil {
+		return backend.Listing{}, err
+	}
+	files, err := s.filesOf(usable)
 	if err != nil {
 		return backend.Listing{}, err
 	}
@@ -76,7 +74,7 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 			return backend.Listing{}, backend.ErrUnsteady
 		}
 	}
-	l := backend.Listing{Files: files, Pages: pages, HasSeal: s.sealListed.Load(), Gaps: []string{"S3 lists no modes and no symbolic links, so the copy has none" + backend.SealAdvice}}
+	l := backend.Listing{Files: files, Pages: pages, HasSeal: s.sealListed.Load(), Gaps: append(gaps, "S3 lists no modes and no symbolic links, so the copy has none"+backend.SealAdvice)}
 	for _, f := range files {
 		if _, described := entries[f.Name]; described {
 			l.Heads += backend.HeadsFor(f)
@@ -116,8 +114,8 @@ func (s *Bucket) filesOf(keys []key) ([]dataset.File, error) {
 		if f.Size == 0 && k.name == "" {
 			continue // the marker of the tree's own folder
 		}
-		if folder, marker := strings.CutSuffix(k.name, "/"); marker && f.Size == 0 {
-			f = dataset.File{Name: folder, Mode: fs.ModeDir}
+		if k.isFolder() {
+			f = dataset.File{Name: strings.TrimSuffix(k.name, "/"), Mode: fs.ModeDir}
 		}
 		if err := tree.Add(f); err != nil {
 			return nil, err
@@ -170,7 +168,7 @@ func (s *Bucket) worthAsking(keys []key) map[string]dataset.Hash {
 			hashed++
 		}
 		_, parts := rest.ETagSum(k.etag)
-		if k.hashed && !s.noLiars && hashed <= backend.MaxOptionalHeads || !rest.StrongETag(k.etag) || k.size > smallObject || parts > 1 {
+		if k.hashed && !s.options.NoLiars && hashed <= backend.MaxOptionalHeads || !rest.StrongETag(k.etag) || k.size > smallObject || parts > 1 {
 			chosen[k.name] = backend.SumOf(k)
 		}
 	}
@@ -232,81 +230,4 @@ func joined(parts [][]key, next []string) bool {
 		}
 	}
 	return true
-}
-
-// listRange returns the keys after one name and up to another, less the seal, and the
-// name that follows them. retry says that this is not a listing's first request.
-func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys []key, next string, err error) {
-	in := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.key, EncodingType: types.EncodingTypeUrl} // XML cannot carry every key
-	if after != "" {
-		in.StartAfter = new(s.key + after)
-	}
-	bytes := 0
-	for range backend.MaxEntries / 16 { // a store may send empty pages without end
-		page, err := s.listPage(ctx, in, retry || in.ContinuationToken != nil)
-		if err != nil {
-			return nil, "", err
-		}
-		for _, object := range page.Contents {
-			name, err := s.nameOf(aws.ToString(object.Key), page.EncodingType)
-			switch {
-			case err != nil:
-				return nil, "", err
-			case name == seal.TreeName:
-				s.sealListed.Store(true)
-				continue
-			case after != "" && name <= after:
-				continue
-			case last != "" && name > last:
-				return keys, name, nil
-			}
-			keys = append(keys, key{name, aws.ToInt64(object.Size), quoted(object.ETag), aws.ToTime(object.LastModified).Unix(),
-				slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
-			bytes += len(name) + len(aws.ToString(object.ETag))
-		}
-		if len(keys) > backend.MaxEntries || bytes > backend.MaxListingBytes {
-			break
-		}
-		if !aws.ToBool(page.IsTruncated) {
-			return keys, "", nil
-		}
-		in.StartAfter, in.ContinuationToken = nil, page.NextContinuationToken
-	}
-	return nil, "", backend.ErrTooLarge
-}
-
-// errNoListing is for an answer with none of a listing's fields. The SDK takes any such for an empty last page.
-var errNoListing = errors.New("it answers with something other than a listing, as during maintenance; if that lasts, check AWS_ENDPOINT_URL")
-
-func (s *Bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry bool) (page *s3.ListObjectsV2Output, err error) {
-	request := func() error {
-		if err := s.haveKeys(ctx); err != nil {
-			return err
-		}
-		if page, err = s.client.ListObjectsV2(ctx, in); err != nil {
-			return s.explain(err)
-		} else if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && len(page.Contents) == 0 {
-			return errNoListing
-		}
-		return nil
-	}
-	if retry {
-		err = backend.Persist(ctx, request)
-	} else {
-		err = request()
-	}
-	return page, err
-}
-
-// nameOf returns the part of a listed key below the prefix.
-func (s *Bucket) nameOf(listed string, encoding types.EncodingType) (string, error) {
-	key, err := listed, error(nil)
-	if encoding == types.EncodingTypeUrl {
-		key, err = url.QueryUnescape(listed)
-	}
-	name, inside := strings.CutPrefix(key, s.key)
-	if err != nil || !inside {
-		return "", backend.UnsafeName(listed)
-	}
-	return name, nil
 }

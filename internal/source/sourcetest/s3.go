@@ -37,6 +37,7 @@ func ServeS3(t *testing.T, h http.Handler) source.Options {
 		Endpoint:        strings.Replace(server.URL, "127.0.0.1", "localhost", 1),
 		CredentialsFile: TempFile(t, "[default]\naws_access_key_id=KEY\naws_secret_access_key="+Secret+"\n"),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			address = strings.TrimPrefix(address, "bucket.") // for Options.BucketInHost
 			if host, _, _ := net.SplitHostPort(address); host != "localhost" && host != "127.0.0.1" {
 				t.Errorf("the test tried to reach %s", address)
 				return nil, source.ErrUnsupported

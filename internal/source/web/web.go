@@ -56,10 +56,10 @@ func NewOver(transport http.RoundTripper, u *url.URL, o backend.Options) (*Serve
 	if s.base.User = nil; u.User != nil && backend.AtAfterHost(u) {
 		s.base.User = url.User("") // so that Redact knows that the password may run on
 	}
-	s.clock.Client = &http.Client{Transport: transport, CheckRedirect: func(req *http.Request, via []*http.Request) error {
+	s.clock.Client = &rest.AsStored{Client: &http.Client{Transport: transport, CheckRedirect: func(req *http.Request, via []*http.Request) error {
 		keepFresh(req, via[0])
 		return rest.CheckRedirect(req, via)
-	}}
+	}}}
 	s.patient.Client = &s.clock
 	return s, nil
 }

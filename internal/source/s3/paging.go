@@ -1,0 +1,131 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"mete/internal/seal"
+	"mete/internal/source/backend"
+)
+
+// listRange returns the keys after one name and up to another, less the seal, and the
+// name that follows them. retry says that this is not a listing's first request.
+func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys []key, next string, err error) {
+	in := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.key, EncodingType: types.EncodingTypeUrl} // XML cannot carry every key
+	if after != "" {
+		in.StartAfter = new(s.key + after)
+	}
+	bytes, seen := 0, map[string]bool{}      // the last key of each page
+	for n := range backend.MaxEntries / 16 { // a store may send empty pages without end
+		page, err := s.listPage(ctx, in, retry || n > 0)
+		if err != nil {
+			return nil, "", err
+		}
+		for _, object := range page.Contents {
+			name, err := s.nameOf(aws.ToString(object.Key), page.EncodingType)
+			switch {
+			case err != nil:
+				return nil, "", err
+			case name == seal.TreeName:
+				s.sealListed.Store(true)
+				continue
+			case after != "" && name <= after:
+				continue
+			case last != "" && name > last:
+				return keys, name, nil
+			}
+			keys = append(keys, key{name, aws.ToInt64(object.Size), quoted(object.ETag), aws.ToTime(object.LastModified).Unix(),
+				slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
+			bytes += len(name) + len(aws.ToString(object.ETag))
+		}
+		if len(keys) > backend.MaxEntries || bytes > backend.MaxListingBytes {
+			break
+		}
+		if !aws.ToBool(page.IsTruncated) {
+			return keys, "", nil
+		}
+		if err := s.turnPage(in, page, seen); err != nil {
+			return nil, "", err
+		}
+	}
+	return nil, "", backend.ErrTooLarge
+}
+
+var errStuck = fmt.Errorf("%w: it lists the same page of keys again and again; give --seal, or --checksums with --files-from-checksums, which need no listing", backend.ErrUnsupported)
+
+// turnPage makes in ask for what follows a truncated page. A store that gives no token is asked by marker from then on.
+func (s *Bucket) turnPage(in *s3.ListObjectsV2Input, page *s3.ListObjectsV2Output, seen map[string]bool) error {
+	token, was := aws.ToString(page.NextContinuationToken), aws.ToString(in.ContinuationToken)
+	in.StartAfter, in.ContinuationToken = nil, &token
+	if len(page.Contents) == 0 {
+		if token == "" || token == was {
+			return errStuck
+		}
+		return nil
+	}
+	last, err := s.nameOf(aws.ToString(page.Contents[len(page.Contents)-1].Key), page.EncodingType)
+	if seen[last] {
+		return errStuck
+	}
+	if seen[last] = true; token == "" {
+		s.byMarker.Store(true)
+		in.StartAfter, in.ContinuationToken = new(s.key+last), nil
+	}
+	return err
+}
+
+// listObjects is ListObjectsV2, or the same by the first form of that request.
+func (s *Bucket) listObjects(ctx context.Context, in *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
+	if !s.byMarker.Load() || in.ContinuationToken != nil {
+		return call(ctx, s, (*s3.Client).ListObjectsV2, in)
+	}
+	page, err := call(ctx, s, (*s3.Client).ListObjects, &s3.ListObjectsInput{Bucket: in.Bucket, Prefix: in.Prefix, EncodingType: in.EncodingType, Marker: in.StartAfter})
+	if err != nil {
+		return nil, err
+	}
+	return &s3.ListObjectsV2Output{Name: page.Name, Contents: page.Contents, EncodingType: page.EncodingType, IsTruncated: page.IsTruncated}, nil
+}
+
+// errNoListing is for an answer with none of a listing's fields. The SDK takes any such for an empty last page.
+var errNoListing = errors.New("it answers with something other than a listing, as during maintenance; if that lasts, check AWS_ENDPOINT_URL")
+
+func (s *Bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry bool) (page *s3.ListObjectsV2Output, err error) {
+	request := func() error {
+		if err := s.haveKeys(ctx); err != nil {
+			return err
+		}
+		if page, err = s.listObjects(ctx, in); err != nil {
+			return err
+		} else if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && len(page.Contents) == 0 {
+			return errNoListing
+		}
+		return nil
+	}
+	if retry {
+		err = backend.Persist(ctx, request)
+	} else {
+		err = request()
+	}
+	return page, err
+}
+
+// nameOf returns the part of a listed key below the prefix.
+func (s *Bucket) nameOf(listed string, encoding types.EncodingType) (string, error) {
+	key, err := listed, error(nil)
+	if encoding == types.EncodingTypeUrl {
+		key, err = url.QueryUnescape(listed)
+	}
+	name, inside := strings.CutPrefix(key, s.key)
+	if err != nil || !inside {
+		return "", backend.UnsafeName(listed)
+	}
+	return name, nil
+}
