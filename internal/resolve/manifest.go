@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net/url"
 	"os"
 	"path"
 	"strings"
@@ -148,15 +147,7 @@ func AddChecksums(known map[string]dataset.Checksum, list []byte, rawURL string)
 
 // fileIn returns the name of the single file at a URL, or "" for a tree.
 func fileIn(rawURL string) string {
-	where, isS3 := strings.CutPrefix(rawURL, "s3://") // whose key is not percent-encoded
-	if isS3 {
-		_, where, _ = strings.Cut(where, "/")
-	} else if u, err := url.Parse(rawURL); err == nil {
-		where = u.Path
-	} else {
-		return ""
-	}
-	_, name := path.Split(where)
+	_, name := path.Split(source.PathIn(rawURL))
 	return name
 }
 

@@ -66,6 +66,9 @@ func Denied(err error) bool { return backend.Denied(err) }
 // Redact returns a URL that is fit for logs: no user, password or query.
 func Redact(rawURL string) string { return backend.Redact(rawURL) }
 
+// LocalPath returns the path on this machine that a source's URL names, if it names one.
+func LocalPath(rawURL string) (string, bool) { return backend.LocalPath(rawURL) }
+
 // PageOf returns the page for what Stat said of a file.
 func PageOf(f dataset.File) Page { return backend.PageOf(f) }
 

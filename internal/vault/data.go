@@ -11,6 +11,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
+	"mete/internal/source/folder"
 )
 
 // Data is what a vault serves: one file, or a tree of them. Names are
@@ -54,17 +55,12 @@ func Files(d Data) ([]dataset.File, error) {
 		return []dataset.File{{Size: o.Size, Version: o.Version}}, o.Close()
 	}
 	var all []dataset.File
-	for todo := []string{""}; len(todo) > 0; todo = todo[1:] {
-		files, err := d.Folder("", todo[0])
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, files...)
-		for _, f := range files {
-			if f.Mode.IsDir() {
-				todo = append(todo, f.Name+"/")
-			}
-		}
+	err := folder.Walk(func(prefix string) ([]dataset.File, error) { return d.Folder("", prefix) }, func(f dataset.File) error {
+		all = append(all, f)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return dataset.Tree(slices.DeleteFunc(all, func(f dataset.File) bool { return f.Name == seal.TreeName }))
 }
@@ -78,16 +74,12 @@ func Read(d Data, f dataset.File) (io.ReadCloser, error) {
 	}
 	if o.Version != f.Version {
 		o.Close()
-		return nil, changed(name)
+		return nil, folder.Changed(name)
 	}
 	return struct {
 		io.Reader
 		io.Closer
 	}{io.NewSectionReader(o, 0, o.Size), o}, nil
-}
-
-func changed(name string) error {
-	return fmt.Errorf("%q changed while it was being read; try again once it is complete", name)
 }
 
 // Sum returns the SHA-256 of one of Files(d).
@@ -140,10 +132,4 @@ func sealName(d Data) string {
 		return d.Single() + seal.Suffix
 	}
 	return seal.TreeName
-}
-
-// etag derives a strong ETag from whatever identifies a version.
-func etag(identity ...any) string {
-	sum := sha256.Sum256(fmt.Appendln(nil, identity...))
-	return fmt.Sprintf(`"%x"`, sum[:12])
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/source/folder"
 )
 
 // GeneratedName is the name of a generated single file.
@@ -68,7 +69,7 @@ func newGenerated(seed uint64) *generated {
 }
 
 func (g *generated) add(name string, size int64) {
-	f := dataset.File{Name: name, Size: size, Version: etag(g.seed, size, name)}
+	f := dataset.File{Name: name, Size: size, Version: folder.ETag(g.seed, size, name)}
 	folder, _ := path.Split(name)
 	g.files[name], g.inside[folder] = f, append(g.inside[folder], f)
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"mete/internal/dataset"
+	"mete/internal/source/folder"
 )
 
 // published holds the hashes that the vault gives out. Each is computed once
@@ -91,7 +92,7 @@ func (v *Vault) currentSeal() (*Object, error) {
 		if err := WriteSeal(&b, v.config.Data, files, v.config.ChunkSize, v.config.SealPieceChunks); err != nil {
 			return nil, err
 		}
-		f := dataset.File{Name: sealName(v.config.Data), Size: int64(b.Len()), Version: etag(sha256.Sum256(b.Bytes()))}
+		f := dataset.File{Name: sealName(v.config.Data), Size: int64(b.Len()), Version: folder.ETag(sha256.Sum256(b.Bytes()))}
 		p.sealed = files
 		p.seal.Store(&Object{File: f, ReaderAt: bytes.NewReader(b.Bytes())})
 	}

@@ -1,0 +1,215 @@
+// Package folder reads a file or a tree from a mounted file system. Root does so for both 'mete vault' and Path, the backend.
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+)
+
+// A Root is a file or a folder, looked at afresh for each call. It shows nothing outside that, but for a single file's seal.
+// Names are slash-separated, and a missing one gives fs.ErrNotExist. It is safe for concurrent use.
+type Root struct {
+	folder string // which may be a link that the publisher switches
+	single string
+
+	settledAt atomic.Int64 // in Unix nanoseconds; see settle
+	devices   sync.Map     // whether each has change times
+}
+
+// Links says what Folder does with a symbolic link.
+type Links int
+
+const (
+	// KeepLinks lists every link as a link.
+	KeepLinks Links = iota
+	// FollowWithinRoot lists what a link leads to, if that is outside the reader's tree but inside the Root.
+	FollowWithinRoot
+)
+
+// NewRoot returns the tree or the single file at path, which need not exist yet.
+func NewRoot(path string, tree bool) (*Root, error) {
+	if !filepath.IsAbs(path) {
+		here, err := os.Getwd()
+		if err != nil {
+			return nil, err
+		}
+		path = here + "/" + path // not cleaned, since ".." may follow a link
+	}
+	if tree {
+		return &Root{folder: path}, nil
+	}
+	folder, single := filepath.Split(path)
+	return &Root{folder: folder, single: single}, nil
+}
+
+// locate follows the links in a name. It returns a folder that may be served, and a path inside that which has no links.
+func (r *Root) locate(name string) (root, inside string, err error) {
+	if root, err = filepath.EvalSymlinks(r.folder); err != nil {
+		return "", "", err
+	}
+	real, err := filepath.EvalSymlinks(filepath.Join(root, name))
+	if _, ofSystem := errors.AsType[syscall.Errno](err); err != nil && !ofSystem { // a loop of links
+		return "", "", fs.ErrNotExist
+	} else if err != nil {
+		return "", "", notExist(err)
+	}
+	if r.single != "" { // the operator named it, wherever it leads, and its seal may lie beside it there
+		if given, err := filepath.EvalSymlinks(r.folder + r.single); err == nil && real == given+strings.TrimPrefix(name, r.single) {
+			return filepath.Dir(real), filepath.Base(real), nil
+		}
+	}
+	if inside, err = filepath.Rel(root, real); err != nil || !filepath.IsLocal(inside) {
+		return "", "", fs.ErrNotExist
+	}
+	return root, inside, nil
+}
+
+// open cannot be led outside by a link that is made after locate has looked.
+func (r *Root) open(name string) (*os.File, error) {
+	folder, inside, err := r.locate(name)
+	if err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	file, err := root.OpenFile(inside, os.O_RDONLY|syscall.O_NONBLOCK, 0) // a FIFO would block
+	return file, notExist(err)
+}
+
+// Single returns the name of the only file, or "" for a tree.
+func (r *Root) Single() string { return r.single }
+
+// Open returns the present version of a plain file.
+func (r *Root) Open(name string) (*File, error) {
+	if !fs.ValidPath(name) || strings.ContainsRune(name, 0) || r.single != "" && name != r.single && name != r.single+seal.Suffix {
+		return nil, fs.ErrNotExist
+	}
+	file, err := r.open(name)
+	if err != nil {
+		return nil, err
+	}
+	var st unix.Stat_t
+	if err = unix.Fstat(int(file.Fd()), &st); err == nil && st.Mode&unix.S_IFMT != unix.S_IFREG {
+		err = fs.ErrNotExist
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &File{r.describe(name, file.Name(), &st), file}, nil
+}
+
+// Folder lists the part of a tree at "" or at a prefix such as "a/b/", by full name and in order. top is that prefix or one
+// above it, at which the reader's tree begins. Sockets, pipes and devices have the mode fs.ModeIrregular.
+func (r *Root) Folder(top, prefix string, links Links) (files []dataset.File, err error) {
+	if r.single != "" || prefix != "" && !fs.ValidPath(strings.TrimSuffix(prefix, "/")) {
+		return nil, fs.ErrNotExist
+	}
+	if _, err := os.Stat(r.folder + "/" + prefix); err != nil { // the system's limit on links ends a walk that goes in circles
+		return nil, notExist(err)
+	}
+	root, inside, err := r.locate(prefix)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(filepath.Join(root, inside))
+	if err != nil {
+		return nil, notExist(err)
+	}
+	// Beyond a followed link, a relative target means something else here than it would in a copy.
+	_, realTop, _ := r.locate(top)
+	unlinked := inside == filepath.Join(realTop, prefix[len(top):])
+	for _, e := range entries {
+		name, path := prefix+e.Name(), filepath.Join(root, inside, e.Name())
+		if !fs.ValidPath(name) {
+			return nil, &fs.PathError{Op: "list", Path: path, Err: errNameNotUTF8}
+		}
+		stat := unix.Lstat
+		if e.Type() == fs.ModeSymlink {
+			if target, err := os.Readlink(path); err == nil && (links == KeepLinks || unlinked && dataset.SafeLink(name[len(top):], target) || !r.serves(name)) {
+				if !dataset.ValidLink(target) {
+					return nil, &fs.PathError{Op: "list", Path: path, Err: errTargetNotUTF8}
+				}
+				files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
+				continue
+			}
+			stat = unix.Stat
+		}
+		var st unix.Stat_t
+		switch err := stat(path, &st); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, &fs.PathError{Op: "stat", Path: path, Err: err}
+		case st.Mode&unix.S_IFMT == unix.S_IFDIR:
+			files = append(files, dataset.File{Name: name, Mode: fs.ModeDir | dataset.KnownPerm(fs.FileMode(st.Mode))})
+		case st.Mode&unix.S_IFMT == unix.S_IFREG:
+			files = append(files, r.describe(name, path, &st))
+		default:
+			files = append(files, dataset.File{Name: name, Mode: fs.ModeIrregular})
+		}
+	}
+	return files, nil
+}
+
+// FolderMode returns the permissions of the folder at "" or at a prefix.
+func (r *Root) FolderMode(prefix string) (fs.FileMode, error) {
+	info, err := os.Stat(r.folder + "/" + prefix)
+	if err != nil {
+		return 0, notExist(err)
+	}
+	return dataset.KnownPerm(info.Mode()), nil
+}
+
+var (
+	errNameNotUTF8   = errors.New("the name is not UTF-8; rename it")
+	errTargetNotUTF8 = errors.New("the link's target is not UTF-8")
+)
+
+// serves reports whether a name leads to a file or a folder that may be served.
+func (r *Root) serves(name string) bool {
+	root, inside, err := r.locate(name)
+	if err != nil {
+		return false
+	}
+	info, err := os.Lstat(filepath.Join(root, inside))
+	return err == nil && (info.IsDir() || info.Mode().IsRegular())
+}
+
+func notExist(err error) error {
+	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG) {
+		return fs.ErrNotExist
+	}
+	return err
+}
+
+// Walk calls visit for each entry of a tree, given a function that lists its folder at "" or at a prefix such as "a/b/".
+func Walk(list func(prefix string) ([]dataset.File, error), visit func(dataset.File) error) error {
+	for todo := []string{""}; len(todo) > 0; todo = todo[1:] {
+		files, err := list(todo[0])
+		if err != nil {
+			return err
+		}
+		for _, f := range files {
+			if err := visit(f); err != nil {
+				return err
+			} else if f.Mode.IsDir() {
+				todo = append(todo, f.Name+"/")
+			}
+		}
+	}
+	return nil
+}

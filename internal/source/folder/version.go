@@ -1,0 +1,86 @@
+package folder
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"mete/internal/backoff"
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+)
+
+// ETag derives a strong ETag from whatever identifies a version.
+func ETag(identity ...any) string {
+	sum := sha256.Sum256(fmt.Appendln(nil, identity...))
+	return fmt.Sprintf(`"%x"`, sum[:12])
+}
+
+// version includes the change time, since copying tools set the modification time back. It leaves
+// out the device, whose number differs between the machines that mount one file system.
+func version(st *unix.Stat_t) string { return ETag(st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano()) }
+
+// describe returns the plain file of this name, which lies at path.
+func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
+	sound, known := r.devices.Load(st.Dev)
+	if !known {
+		var err error
+		if sound, err = hasChangeTimes(path); err == nil {
+			r.devices.Store(st.Dev, sound)
+		}
+	}
+	r.noteChange(time.Unix(st.Ctim.Unix()))
+	return dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !sound.(bool)}
+}
+
+// Two writes within one tick of a file system's clock get the same change time. Lustre's tick is a second, and most others' is the kernel's.
+const fineTick, coarseTick = 20 * time.Millisecond, 2 * time.Second
+
+func (r *Root) noteChange(at time.Time) {
+	tick := fineTick
+	if at.Nanosecond() == 0 {
+		tick = coarseTick
+	}
+	over := min(at.UnixNano(), time.Now().UnixNano()) + int64(tick) // a server's clock may be ahead
+	for was := r.settledAt.Load(); was < over && !r.settledAt.CompareAndSwap(was, over); was = r.settledAt.Load() {
+	}
+}
+
+// settle waits until no file that has been described can be written again under the same version.
+func (r *Root) settle(ctx context.Context) error {
+	if wait := time.Until(time.Unix(0, r.settledAt.Load())); wait > 0 {
+		return backoff.Sleep(ctx, min(wait, coarseTick))
+	}
+	return nil
+}
+
+// A File is one version of a plain file, open for reading.
+type File struct {
+	dataset.File
+	file *os.File
+}
+
+// ReadAt reads the file only as long as it keeps its version, so that a write in mid-answer cannot put new bytes under an old one.
+func (f *File) ReadAt(b []byte, off int64) (int, error) {
+	n, err := f.file.ReadAt(b, off)
+	var st unix.Stat_t
+	if err := unix.Fstat(int(f.file.Fd()), &st); err != nil {
+		return 0, &fs.PathError{Op: "stat", Path: f.Name, Err: err}
+	} else if version(&st) != f.Version {
+		return 0, Changed(f.Name)
+	}
+	return n, err
+}
+
+// Close releases the file.
+func (f *File) Close() error { return f.file.Close() }
+
+// Changed is the backend.ErrChanged of a file that was written to during a read.
+func Changed(name string) error {
+	return backend.Mark(fmt.Errorf("%q changed while it was being read; try again once it is complete", name), backend.ErrChanged)
+}
