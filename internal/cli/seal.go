@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -74,7 +73,7 @@ unless --trust-mtime is given.`,
   mete seal https://vault.example/ref/ --from /srv/www/ref --out /srv/www/ref/.mete.seal`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if len(args) == 0 && s.from == "" || len(args) > 0 && !strings.Contains(args[0], "://") || s.out == "" {
+			if len(args) == 0 && s.from == "" || len(args) > 0 && !namesSource(args[0]) || s.out == "" {
 				return usagef("give the data's URL, or --from with the path of your own copy, and --out FILE")
 			}
 			if err := cmp.Or(s.cut.check(), s.readTwice.check()); err != nil {
@@ -324,8 +323,8 @@ func untilStopped(cmd *cobra.Command, work func() error) error {
 type sealFlags struct{ chunkSize, pieceSize, peers int }
 
 func (s *sealFlags) register(flags *pflag.FlagSet) {
-	flags.IntVar(&s.chunkSize, "chunk-size", dataset.DefaultChunkSize, "the vault's billing unit, in `BYTES`")
-	flags.IntVar(&s.pieceSize, "piece-size", 0, "`BYTES` in a sealed piece, rounded down to whole chunks (default: chosen from --peers)")
+	sizeVar(flags, &s.chunkSize, "chunk-size", dataset.DefaultChunkSize, "the vault's billing unit, in `BYTES`")
+	sizeVar(flags, &s.pieceSize, "piece-size", 0, "`BYTES` in a sealed piece, rounded down to whole chunks (default: chosen from --peers)")
 	flags.IntVar(&s.peers, "peers", 1000, "size sealed pieces for a fleet of about `K` peers")
 }
 

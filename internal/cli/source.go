@@ -2,11 +2,12 @@ package cli
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/pflag"
 
 	"mete/internal/source"
-	"mete/internal/source/backend"
+	"mete/internal/source/folder"
 )
 
 // sourceFlags say how to reach the vault. They may differ between peers.
@@ -20,6 +21,12 @@ func (s *sourceFlags) register(f *pflag.FlagSet) {
 	// Lets a tree be synced from a server that minds a query, or through a cache that ignores it; it gains no speed. Off, since a cache may keep
 	// each folder's listing from another release. Give it where none does, or with --rule seal. See journal/bug-fresh-listing-falls-back-to-cache.md.
 	f.BoolVar(&s.options.TrustCache, "trust-cache", false, "ask for a tree's listings and marker without ?mete-fresh, for a server that minds that; a cache that keeps them can then mix two releases")
+	// These three gain no speed; see journal/ordinary-sources.md. The first is off since it accepts a bill: give it for a bucket that you mean to pay for.
+	f.BoolVar(&s.options.RequesterPays, "requester-pays", false, "accept the bill of an S3 bucket that charges its readers")
+	// Off, since few stores have a host name for each bucket. Give it for one that insists on that.
+	f.BoolVar(&s.options.BucketInHost, "bucket-in-host", false, "ask the store at AWS_ENDPOINT_URL for BUCKET.HOST/KEY, and not for HOST/BUCKET/KEY")
+	// Off, since such a key may hold data. Give it once you have looked at the keys that the refusal counts.
+	f.BoolVar(&s.options.SkipUnusableKeys, "skip-unusable-keys", false, "leave out, with a warning, S3 keys that no file can be named after, such as a//b")
 }
 
 func (s *sourceFlags) open(ctx context.Context, rawURL string) (source.Source, error) {
@@ -28,8 +35,14 @@ func (s *sourceFlags) open(ctx context.Context, rawURL string) (source.Source, e
 
 // checkApart refuses an output that would change a source on this machine, or replace it.
 func checkApart(rawURL, out string) error {
-	if path, ok := backend.LocalPath(rawURL); ok && overlap(path, out) {
+	if path, ok := source.LocalPath(rawURL); ok && folder.Overlap(path, out) {
 		return usagef("--out %s overlaps the source %s; put the copy elsewhere", out, path)
 	}
 	return nil
+}
+
+// namesSource reports whether an argument is a URL or a source's path.
+func namesSource(arg string) bool {
+	_, isPath := source.LocalPath(arg)
+	return isPath || strings.Contains(arg, "://")
 }

@@ -132,11 +132,13 @@ var ErrOtherHash = errors.New("--sha256 and --checksums give the file different 
 // AddChecksums returns the known checksums with those of a list. If the URL is a single file's, its line also counts for the name "".
 func AddChecksums(known map[string]dataset.Checksum, list []byte, rawURL string) (map[string]dataset.Checksum, error) {
 	sums, err := source.ParseChecksums(bytes.NewReader(list))
-	if err != nil {
+	if bare, ok := source.BareChecksum(bytes.NewReader(list)); ok && fileIn(rawURL) != "" {
+		sums = map[string]dataset.Checksum{fileIn(rawURL): bare}
+	} else if err != nil {
 		return nil, err
 	}
 	maps.Copy(sums, known)
-	if name := fileIn(rawURL); name != "" && sums[name].Known() {
+	if name := lineFor(sums, source.PathIn(rawURL)); name != "" {
 		var agree bool
 		if sums[""], agree = known[""].And(sums[name]); !agree {
 			return nil, ErrOtherHash

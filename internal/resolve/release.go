@@ -169,10 +169,13 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 	if err != nil {
 		return l, err
 	}
-	l.VaultAhead, l.checksums = vault.Ahead(), t.Checksums
 	if l.Seal != nil && l.Seal.TopMode != 0 { // either may close the folder, since a chmod of it leaves a seal fit
 		l.TopMode = dataset.KnownPerm(l.Seal.TopMode & cmp.Or(l.TopMode, fs.ModePerm))
 	}
+	if l.Manifest {
+		l.checksums = t.Manifests.forTree(t.Checksums, l.Files)
+	}
+	l.VaultAhead, t.Checksums = vault.Ahead(), l.checksums
 	if l.unpinned && !l.single() {
 		if missing := unreached(l.Files, t.Checksums); len(missing) > 0 {
 			return l, lacksSummed("the seal", missing)
@@ -212,7 +215,9 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 	}
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Files: listed.Files, TopMode: listed.TopMode, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages), Heads: listed.Heads, gappy: len(listed.Gaps) > 0, sealListed: listed.HasSeal}
-		l.account = l.Data
+		t := t
+		t.Checksums = t.Manifests.forTree(t.Checksums, listed.Files)
+		l.account, l.checksums = l.Data, t.Checksums
 		if l.missing, err = l.complete(ctx, vault, seals, t, readerFor(l.account, listed.Files)); err != nil {
 			return err
 		}

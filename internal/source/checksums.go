@@ -14,12 +14,13 @@ import (
 )
 
 var (
-	plainLine  = regexp.MustCompile(`^([[:xdigit:]]+) [ *]?(.+)$`)
-	taggedLine = regexp.MustCompile(`^(?:SHA256|MD5) \((.+)\) = ([[:xdigit:]]+)$`)
+	plainLine  = regexp.MustCompile(`^([[:xdigit:]]+)[ \t][ *]?(.+)$`)
+	taggedLine = regexp.MustCompile(`^([\w/-]+) ?\((.+)\) ?= ?([[:xdigit:]]+)\s*$`)
+	sumLine    = regexp.MustCompile(`^[0-9]{1,10} +[0-9]+ `)
 	unescaper  = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
 )
 
-// ParseChecksums reads what sha256sum or md5sum prints, with or without --tag,
+// ParseChecksums reads what sha256sum or md5sum prints, with or without --tag, or openssl does,
 // and returns the checksums by name. A leading "./" is dropped from names. A file
 // that has both kinds is held to both.
 func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
@@ -30,10 +31,11 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 		if strings.TrimSpace(line) == "" || strings.HasPrefix(line, "#") {
 			continue
 		}
-		name, sum, ok := parseChecksumLine(line)
-		if !ok {
-			return nil, fmt.Errorf(`line %d is not "HASH  NAME" as sha256sum or md5sum prints it`, n)
+		name, sum, err := parseChecksumLine(line)
+		if err != nil {
+			return nil, fmt.Errorf("line %d %w", n, err)
 		}
+		var ok bool
 		if sums[name], ok = sums[name].And(sum); !ok {
 			return nil, fmt.Errorf("line %d gives %q a second, different checksum; remove the wrong one", n, name)
 		}
@@ -50,17 +52,39 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 	return sums, nil
 }
 
-func parseChecksumLine(line string) (name string, sum dataset.Checksum, ok bool) {
-	line, escaped := strings.CutPrefix(line, `\`)
-	var digits string
-	if m := plainLine.FindStringSubmatch(line); m != nil {
-		digits, name = m[1], m[2]
+var (
+	// hashOfLength names the usual hash that has so many digits.
+	hashOfLength = map[int]string{32: "MD5", 40: "SHA-1", 56: "SHA-224", 64: "SHA256", 96: "SHA-384", 128: "SHA-512 or BLAKE2"}
+	leadingDots  = regexp.MustCompile(`^(\./+)+`)
+)
+
+// parseChecksumLine returns an error that reads on from "line N".
+func parseChecksumLine(line string) (name string, sum dataset.Checksum, err error) {
+	line, escaped := strings.CutPrefix(strings.TrimLeft(line, " \t"), `\`)
+	var kind, digits string
+	if sumLine.MatchString(line) {
+		kind = "sum or cksum"
+	} else if m := plainLine.FindStringSubmatch(line); m != nil {
+		kind, digits, name = hashOfLength[len(m[1])], m[1], m[2]
 	} else if m := taggedLine.FindStringSubmatch(line); m != nil {
-		name, digits = m[1], m[2]
+		kind, name, digits = strings.Replace(m[1], "SHA2-256", "SHA256", 1), m[2], m[3]
 	}
 	if escaped {
 		name = unescaper.Replace(name)
 	}
-	sum, ok = backend.HexChecksum(digits)
-	return strings.TrimPrefix(name, "./"), sum, ok
+	switch sum, ok := backend.HexChecksum(digits); {
+	case ok && kind == hashOfLength[len(digits)]:
+		return leadingDots.ReplaceAllString(name, ""), sum, nil
+	case kind != "" && kind != "MD5" && kind != "SHA256":
+		return "", dataset.Checksum{}, fmt.Errorf("was made by %.40s, which mete cannot check; give a list of SHA-256 or MD5 hashes, or a seal", kind)
+	}
+	return "", sum, errors.New(`is not "HASH  NAME" as sha256sum or md5sum prints it`)
+}
+
+// BareChecksum reads a file that holds one hash and no name, as a NAME.md5 may.
+func BareChecksum(r io.Reader) (dataset.Checksum, bool) {
+	const longest = 256 // with any white space
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(r), longest))
+	sum, ok := backend.HexChecksum(strings.TrimSpace(string(text)))
+	return sum, ok && err == nil && len(text) < longest
 }

@@ -94,7 +94,7 @@ func (p *Path) walk(ctx context.Context) (l backend.Listing, err error) {
 func (p *Path) readFolder(prefix string) ([]dataset.File, backend.Page, error) {
 	files, err := p.root.Folder("", prefix, KeepLinks)
 	files = slices.DeleteFunc(files, func(f dataset.File) bool { return f.Name == seal.TreeName })
-	return files, backend.Page{Kind: backend.FolderPage, Name: prefix, Entries: len(files), Sum: seal.Versions(files)}, p.explain(prefix, err)
+	return files, backend.Page{Kind: backend.FolderPage, Name: prefix, Entries: len(files), Sum: backend.SumOf(files)}, p.explain(prefix, err)
 }
 
 func (p *Path) Peek(_ context.Context, page backend.Page) (dataset.Hash, error) {
