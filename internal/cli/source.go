@@ -21,6 +21,9 @@ func (s *sourceFlags) register(f *pflag.FlagSet) {
 	// Lets a tree be synced from a server that minds a query, or through a cache that ignores it; it gains no speed. Off, since a cache may keep
 	// each folder's listing from another release. Give it where none does, or with --rule seal. See journal/bug-fresh-listing-falls-back-to-cache.md.
 	f.BoolVar(&s.options.TrustCache, "trust-cache", false, "ask for a tree's listings and marker without ?mete-fresh, for a server that minds that; a cache that keeps them can then mix two releases")
+	// Lets servers with ETags of their own, or none, serve one job; it gains no speed. Off, since a file that changes in mid-sync then shows
+	// only when its hash fails, after it was paid for. Give it where the refusal advises it. See journal/ordinary-sources.md.
+	f.BoolVar(&s.options.IgnoreETags, "ignore-etags", false, "know each file by its hash alone, for web servers that give the same bytes different ETags; every file needs a hash")
 	// These three gain no speed; see journal/ordinary-sources.md. The first is off since it accepts a bill: give it for a bucket that you mean to pay for.
 	f.BoolVar(&s.options.RequesterPays, "requester-pays", false, "accept the bill of an S3 bucket that charges its readers")
 	// Off, since few stores have a host name for each bucket. Give it for one that insists on that.

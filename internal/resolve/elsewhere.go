@@ -78,7 +78,11 @@ func (m *Manifests) statRanged(ctx context.Context) (dataset.File, error) {
 	if err != nil {
 		return dataset.File{}, err
 	}
-	return src.Stat(ctx, "")
+	f, err := src.Stat(ctx, "")
+	if err == nil && !source.HasETag(f) {
+		err = source.ErrUnsupported
+	}
+	return f, err
 }
 
 func (m *Manifests) openSeal(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -76,6 +77,8 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 	var l Listing
 	var err error
 	tries := 0
+	var probes atomic.Int64 // they come before the data is known, and so can be put down to it only afterwards
+	ctx = source.WithProbeMeter(ctx, source.ProbeMeter{Charge: func(context.Context) error { probes.Add(1); return nil }, Refund: func() { probes.Add(-1) }})
 	unseen := source.Retry(ctx, warnOfRetries(ctx, log), func() error {
 		if l, err = find(ctx, src, t, log, readerFor); err != nil {
 			return nil // find has outlasted all that can pass
@@ -99,6 +102,9 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 		return l.checkNoNewFallback(ctx, src, t, out)
 	})
 	err = cmp.Or(unseen, err)
+	if n := probes.Load(); n > 0 && l.account != (dataset.Hash{}) {
+		_ = pendingOf(out).forData(l.account).charge(int(n)) // the job reports a disk that fails
+	}
 	l.SealWatch = &SealWatch{reader: reader, file: l.SealFile, trailer: l.trailer, unused: l.Manifest && !l.unpinned}
 	return l, err
 }

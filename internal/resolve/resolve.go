@@ -107,6 +107,9 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 // JobOf returns a listing's job and the reason for its rule, or why no job could keep the promises. It reads nothing.
 func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, err error) {
 	rule, why, err := job.Choose(t.Declaration, l.Files, l.Seal != nil, t.Rule)
+	if err == nil && !l.unpinned {
+		err = checkNamed(l.Files, t)
+	}
 	if err != nil {
 		return nil, "", err
 	}
@@ -145,6 +148,18 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 		err = j.CheckSealPieces()
 	}
 	return j, j.Why(rule, why), err
+}
+
+// checkNamed refuses the files whose reads no version pins, unless a hash will judge them and nobody can be blamed for them.
+func checkNamed(files []dataset.File, t Terms) error {
+	for _, f := range files {
+		if err := source.CheckNamed(f); err != nil {
+			return err
+		} else if t.Declaration.Byzantine && source.AnyVersion(f) {
+			return errors.New("under --ignore-etags, a change in mid-sync would have honest readers taken for liars; give --seal instead, which needs no ETags")
+		}
+	}
+	return nil
 }
 
 // ErrMtime refuses a job that could not tell a changed file from last night's; see journal/bug-kept-etag-hides-change.md.

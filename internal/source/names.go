@@ -19,6 +19,7 @@ type (
 	Listing     = backend.Listing
 	Options     = backend.Options
 	Page        = backend.Page
+	ProbeMeter  = backend.ProbeMeter
 	PageKind    = backend.PageKind
 	StatOptions = backend.StatOptions
 	Traits      = backend.Traits
@@ -79,6 +80,23 @@ func VersionIsMtime(f dataset.File) bool { return rest.VersionIsMtime(f) }
 func VersionedByTime(f dataset.File) dataset.File {
 	f.Checksum = dataset.Checksum{} // it was only presumed from the ETag
 	return rest.WithTime(f, time.Unix(f.Written, 0))
+}
+
+// CheckNamed refuses a file if neither the vault nor a hash says which bytes are meant.
+func CheckNamed(f dataset.File) error { return rest.CheckNamed(f) }
+
+// HasETag reports whether the vault gave a file's version, which is otherwise made up.
+func HasETag(f dataset.File) bool {
+	_, ok := rest.Matchable(f)
+	return ok
+}
+
+// AnyVersion reports whether reads of a file take whatever version the vault has, as under Options.IgnoreETags.
+func AnyVersion(f dataset.File) bool { return f.Version == rest.AnyETag }
+
+// WithProbeMeter has m count the chunks that it takes to describe files under ctx. Only a vault that refuses HEAD bills any.
+func WithProbeMeter(ctx context.Context, m ProbeMeter) context.Context {
+	return backend.WithProbeMeter(ctx, m)
 }
 
 // Retry calls attempt until it succeeds, fails fatally, or ctx ends. It calls onRetry, which may be nil, before each wait.

@@ -55,9 +55,10 @@ func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte
 // It then sends nothing more. But a request that has left can still be on its way,
 // so it returns only when the vault has begun to answer that, or it has timed out.
 func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
+	ctx = r.meterProbes(ctx)
 	if r.unchecked(f) && len(buf) > 0 {
 		if rechecker := r.Source.Traits().Rechecker; rechecker != nil {
-			if err := rechecker.Prepare(wanted, f, r.OnRetry); err != nil {
+			if err := rechecker.Prepare(r.meterProbes(wanted), f, r.OnRetry); err != nil {
 				return err
 			}
 		}
@@ -70,12 +71,9 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 		}
 		part := buf[have:min(have+most, len(buf))]
 		chunks := (len(part) + r.ChunkSize - 1) / r.ChunkSize
-		if r.Charge != nil {
-			if err := r.Charge(wanted, chunks); err != nil {
-				return err
-			}
+		if err := r.charge(wanted, chunks, len(part)); err != nil {
+			return err
 		}
-		r.count(len(part))
 		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), backend.MaxIdleTimeout)
 		billed, err := r.attempt(ctx, wanted, f, off+int64(have), part, idle, func(n int) {
 			have, failures = have+n, 0
@@ -84,9 +82,7 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 			}
 		})
 		if !billed {
-			if r.count(-len(part)); r.Refund != nil {
-				r.Refund(chunks)
-			}
+			r.refund(chunks, len(part))
 		}
 		if err == nil {
 			continue
@@ -105,6 +101,27 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 		failures++
 	}
 	return nil
+}
+
+func (r *Reader) charge(ctx context.Context, chunks, bytes int) error {
+	if r.Charge != nil {
+		if err := r.Charge(ctx, chunks); err != nil {
+			return err
+		}
+	}
+	r.count(bytes)
+	return nil
+}
+
+func (r *Reader) refund(chunks, bytes int) {
+	if r.count(-bytes); r.Refund != nil {
+		r.Refund(chunks)
+	}
+}
+
+// meterProbes counts what it costs to confirm a read, where the vault refuses HEAD.
+func (r *Reader) meterProbes(ctx context.Context) context.Context {
+	return WithProbeMeter(ctx, ProbeMeter{Charge: func(ctx context.Context) error { return r.charge(ctx, 1, 1) }, Refund: func() { r.refund(1, 1) }})
 }
 
 func (r *Reader) count(bytes int) {

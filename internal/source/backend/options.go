@@ -21,6 +21,8 @@ type Options struct {
 	Canonical string
 	// TrustCache is the operator's word that no cache keeps a tree's listings or its marker, so they are asked for by their plain names.
 	TrustCache bool
+	// IgnoreETags gives every file on a web server the same version, and reads it only if a hash or a seal will judge the bytes.
+	IgnoreETags bool
 	// HangUpsDeny lets a web server deny a name with a dot by hanging up. It is for an operator who would go on without what is denied.
 	HangUpsDeny bool
 	// NoLiars says that no hash is needed against forgery, so none is worth a request for each small file.

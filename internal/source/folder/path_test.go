@@ -21,7 +21,9 @@ func TestConformance(t *testing.T) {
 	t.Parallel()
 	Suite(t, func(t *testing.T) Store {
 		dir := t.TempDir()
-		return FolderStore(t, dir, dir+"/")
+		st := FolderStore(t, dir, dir+"/")
+		st.Dated = true // by the file system
+		return st
 	})
 }
 

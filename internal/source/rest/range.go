@@ -40,12 +40,24 @@ func CheckRange(f dataset.File, off, n int64, etag, contentRange string, length 
 		return nil // the whole file, as asked
 	}
 	if contentRange == "" {
-		return fmt.Errorf("%w: it ignores range requests; turn them on in the server", backend.ErrUnsupported)
+		return rangesIgnored(f)
 	}
 	if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-%d/", off, off+n-1)) || err != nil && total != "*" || length >= 0 && length != n {
 		return fmt.Errorf("%w: asked for %d bytes from %d, it sent %q with a Content-Length of %d", backend.ErrUnsupported, n, off, contentRange, length)
 	}
 	return nil
+}
+
+// NoRangesAdvice is the way on from a server that serves only whole files, of any size.
+const NoRangesAdvice = "turn them on in the server, or download the data once and serve it with 'mete vault'"
+
+// rangesIgnored offers to make the file one chunk, if a peer can hold that. One peer then reads it whole, for all.
+func rangesIgnored(f dataset.File) error {
+	err := fmt.Errorf("%w: it ignores range requests; %s", backend.ErrUnsupported, NoRangesAdvice)
+	if f.Size <= dataset.HugePiece && !f.Seal {
+		return fmt.Errorf("%w; or if no file is larger than this one, give every peer --chunk-size=%d, and each file is read whole", err, f.Size)
+	}
+	return err
 }
 
 var errTooLong = fmt.Errorf("%w: it sends more bytes than its Content-Range says; have the server, and any proxy, serve ranges as they are stored", backend.ErrUnsupported)

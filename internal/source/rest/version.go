@@ -70,7 +70,11 @@ func ETagOf(f dataset.File) (etag string, timed bool) {
 
 // ServedVersion returns the version that an answer about f shows, in the same form as f's own.
 func ServedVersion(f dataset.File, etag string, h http.Header) string {
-	if _, timed := ETagOf(f); timed && etag != "" {
+	own, timed := ETagOf(f)
+	if own == NoETag || own == AnyETag {
+		etag = own
+	}
+	if timed && etag != "" {
 		return WithTime(dataset.File{Version: etag}, LastModified(h)).Version
 	}
 	return etag

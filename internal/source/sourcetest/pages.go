@@ -14,7 +14,9 @@ import (
 func conformPages(t *testing.T, st Store) {
 	name := func(n int) string { return fmt.Sprintf("tree/%d/%04d", n/500, n) }
 	for n := range 2 * source.PageKeys {
-		st.Put(name(n), []byte("a"))
+		if !st.Bare || (n+1)%50 == 0 {
+			st.Put(name(n), []byte("a"))
+		}
 	}
 	src := MustNew(t, st.URL+"tree/", st.Options)
 	was, err := src.List(t.Context())

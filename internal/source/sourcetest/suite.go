@@ -28,6 +28,9 @@ type Store struct {
 	Remove  func(name string)
 	Mkdir   func(name string)
 	Digests bool // it publishes each file's SHA-256
+	Dated   bool // its versions may be Dated
+	// Bare says that it lists only names. Each file is then a page, so the suite needs far fewer.
+	Bare bool
 }
 
 // Suite holds every backend to the same behaviour. start returns an empty vault.
@@ -234,7 +237,7 @@ func conformConcurrent(t *testing.T, st Store) {
 
 func checkFile(t *testing.T, st Store, src source.Source, f dataset.File, name string, data []byte) {
 	t.Helper()
-	want := dataset.File{Name: name, Size: int64(len(data)), Object: f.Object, Version: f.Version, Mode: f.Mode.Perm()}
+	want := dataset.File{Name: name, Size: int64(len(data)), Object: f.Object, Version: f.Version, Mode: f.Mode.Perm(), Dated: f.Dated && st.Dated}
 	if st.Digests {
 		want.Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(data))}
 	} else if f.Checksum.Known() {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"mime"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -33,6 +34,20 @@ type entry struct {
 	Target string `json:"target"`
 
 	isTop bool // it stands for the tree's top folder, and has only a Mode
+	bare  bool // the listing gave only Name and Type, so a file takes a HEAD
+}
+
+// bareEntry takes a name that ends in "/" for a folder's.
+func bareEntry(name string) entry {
+	if folder, ok := strings.CutSuffix(name, "/"); ok {
+		return entry{Name: folder, Type: "directory", bare: true}
+	}
+	return entry{Name: name, Type: "file", bare: true}
+}
+
+// plainName reports whether a name can be that of an entry in a folder.
+func plainName(name string) bool {
+	return name != "" && name != "." && name != ".." && !strings.Contains(name, "/")
 }
 
 // permissions are 0 if the server does not say.
@@ -41,17 +56,18 @@ func (e entry) permissions() fs.FileMode {
 	return fs.FileMode(mode).Perm()
 }
 
-var errNotJSON = fmt.Errorf("%w: this is not a JSON listing", backend.ErrUnsupported)
+var errNoIndex = fmt.Errorf("%w: this is neither a JSON listing nor a server's HTML index", backend.ErrUnsupported)
+
+const listingAdvice = `in nginx, set "autoindex on; autoindex_format json;"; or give --seal, or --checksums with --files-from-checksums, which need no listing`
 
 func (s *Server) getEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
-	const advice = `in nginx, set "autoindex on; autoindex_format json;"`
-	header := http.Header{"Accept": {"application/json"}}
+	header := http.Header{"Accept": {"application/json, text/html;q=0.5"}}
 	if below, ok := strings.CutPrefix(folder.Path, s.base.Path); ok && s.tree {
 		header.Set("Mete-Depth", strconv.Itoa(strings.Count(below, "/"))) // by which our own vault tells the links that leave this tree
 	}
 	resp, err := s.do(ctx, http.MethodGet, folder, header)
 	if backend.RefusedWith(err, http.StatusForbidden) {
-		return nil, nil, fmt.Errorf("%w, and that folders can be listed: %s", err, advice)
+		return nil, nil, fmt.Errorf("%w, and that folders can be listed: %s", err, listingAdvice)
 	} else if err != nil {
 		return nil, nil, err
 	}
@@ -64,19 +80,65 @@ func (s *Server) getEntries(ctx context.Context, folder *url.URL) ([]entry, *htt
 	if len(body) > maxFolderBytes {
 		return nil, nil, backend.ErrTooLarge
 	}
-	var entries []entry
-	if err := json.Unmarshal(body, &entries); err != nil && isCutOff(resp.Header, body) {
-		return nil, nil, errors.New("its listing was cut off")
-	} else if err != nil || entries == nil {
-		return nil, nil, fmt.Errorf("%w; %s", errNotJSON, advice)
+	entries, err := parseListing(resp, body)
+	if err != nil {
+		return nil, nil, err
 	}
-	if len(entries) == 0 && isFile(resp.Header, body) {
-		return nil, nil, fmt.Errorf(`%w: an index file hides the listing of this folder; in nginx, set "index .none;"`, backend.ErrUnsupported)
-	}
-	if !utf8.Valid(body) { // decoding would have changed the name
-		return nil, nil, fmt.Errorf("%w: a name in this folder is not UTF-8; rename it", backend.ErrUnsupported)
+	for i, e := range entries {
+		if s.options.IgnoreETags { // each server may have its own times too
+			entries[i] = entry{Name: e.Name, Type: e.Type, Size: e.Size, Mode: e.Mode, Target: e.Target, bare: true}
+		}
 	}
 	return entries, resp, nil
+}
+
+// parseListing reads the answer for a folder, in whichever form the server gave it.
+func parseListing(resp *http.Response, body []byte) ([]entry, error) {
+	h := resp.Header
+	if kind, _, _ := mime.ParseMediaType(h.Get("Content-Type")); kind != "text/html" || json.Valid(body) {
+		return parseJSON(h, body)
+	}
+	entries, err := parseIndex(body, resp.Request.URL)
+	if h.Get("ETag")+h.Get("Last-Modified") != "" {
+		err = errors.New("it is a stored page, such as index.html, and need not name every file")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w; %s", errNoIndex, err, listingAdvice)
+	}
+	return entries, nil
+}
+
+// parseJSON reads the listings of nginx, Caddy and our own vault.
+func parseJSON(h http.Header, body []byte) ([]entry, error) {
+	var items []struct {
+		entry
+		Mode  any   `json:"mode"`   // Caddy's is a number, and for a link is not that of what it serves
+		IsDir *bool `json:"is_dir"` // only Caddy has this
+	}
+	if err := json.Unmarshal(body, &items); err != nil && isCutOff(h, body) {
+		return nil, errors.New("its listing was cut off")
+	} else if err != nil || items == nil {
+		return nil, fmt.Errorf("%w; %s", errNoIndex, listingAdvice)
+	}
+	if len(items) == 0 && isFile(h, body) {
+		return nil, fmt.Errorf(`%w: an index file hides the listing of this folder; in nginx, set "index .none;"`, backend.ErrUnsupported)
+	}
+	if !utf8.Valid(body) { // decoding would have changed the name
+		return nil, fmt.Errorf("%w: a name in this folder is not UTF-8; rename it", backend.ErrUnsupported)
+	}
+	entries := make([]entry, len(items))
+	for i, item := range items {
+		item.entry.Mode, _ = item.Mode.(string)
+		switch {
+		case item.IsDir == nil:
+			entries[i] = item.entry
+		case *item.IsDir:
+			entries[i] = bareEntry(strings.TrimSuffix(item.Name, "/") + "/")
+		default:
+			entries[i] = bareEntry(item.Name)
+		}
+	}
+	return entries, nil
 }
 
 // isCutOff reports whether an answer is the beginning of a listing. A proxy may pass one on as whole, if the vault gave no length.

@@ -1,13 +1,16 @@
 package web
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"net/url"
 	"regexp"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
+	"mete/internal/source/rest"
 )
 
 // A query may choose the object (?id=7), or admit the reader (?token=...). A parameter
@@ -27,8 +30,28 @@ var (
 func (s *Server) object(f dataset.File, u *url.URL) string {
 	if s.options.Canonical != "" {
 		return s.options.Canonical + backend.Suffix(f, s.tree)
+	} else if s.options.IgnoreETags {
+		return objectAt(s.locate(f))
 	}
 	return objectAt(u)
+}
+
+// steadyObject returns f's Object without the query, if a redirect brought that and brings another for the same version.
+// at is where f was found.
+func (s *Server) steadyObject(ctx context.Context, f dataset.File, at *url.URL) (string, error) {
+	asked := s.locate(f)
+	if query := choiceIn(at).Encode(); f.Object != objectAt(at) || query == "" || query == choiceIn(asked).Encode() {
+		return f.Object, nil
+	}
+	resp, err := s.followUp(ctx, http.MethodHead, asked, http.Header{})
+	if err != nil {
+		return "", err
+	}
+	resp.Body.Close()
+	if again := resp.Request.URL; again.Path == at.Path && objectAt(again) != f.Object && rest.CheckUnchanged(f, resp.Header.Get("ETag"), resp.Header) == nil {
+		return at.Path + rest.AnyQuery, nil
+	}
+	return f.Object, nil
 }
 
 func objectAt(u *url.URL) string {

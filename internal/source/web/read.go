@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -20,8 +21,11 @@ func (s *Server) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		}
 		return &backend.Answer{ReadCloser: resp.Body}, nil
 	}
+	if err := rest.CheckNamed(f); err != nil {
+		return nil, backend.Mark(err, backend.ErrNotSent)
+	}
 	header := http.Header{"Range": {rest.RangeHeader(off, n)}}
-	if etag, _ := rest.ETagOf(f); backend.Pinned(f) {
+	if etag, ok := rest.Matchable(f); ok {
 		header.Set("If-Match", etag)
 	}
 	_, afresh := s.caches.bypassNext.LoadAndDelete(f)
@@ -38,19 +42,19 @@ func (s *Server) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		s.caches.bypassNext.Store(f, true)
 	}
 	if err != nil {
-		return nil, naming(u, backend.Vanished(err))
+		return nil, naming(u, backend.Vanished(orBalanced(f, err)))
 	}
 	var sent string
 	if resp.StatusCode == http.StatusPartialContent {
 		sent = resp.Header.Get("Content-Range")
 	}
 	err = rest.CheckRange(f, off, n, rest.ServedVersion(f, resp.Header.Get("ETag"), resp.Header), sent, resp.ContentLength)
-	if now := s.object(f, resp.Request.URL); backend.Pinned(f) && now != f.Object {
+	if now := s.object(f, resp.Request.URL); backend.Pinned(f) && now != f.Object && f.Object != resp.Request.URL.Path+rest.AnyQuery {
 		err = fmt.Errorf("%w: it led to %s and now leads to %s; run again to sync that, or see --canonical if they are the same", backend.ErrChanged, f.Object, now)
 	}
 	if err != nil {
 		resp.Body.Close()
-		return nil, naming(u, err)
+		return nil, naming(u, orBalanced(f, err))
 	}
 	encoding := encodingOf(resp.Header)
 	return &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: encoding == "", Protected: !rest.Plaintext(resp.Request.URL),
@@ -59,6 +63,14 @@ func (s *Server) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		ConfirmListed: func(ctx context.Context, asked time.Time) error {
 			return naming(u, s.confirmListed(ctx, f, resp.Request.URL, asked))
 		}}, nil
+}
+
+// orBalanced adds advice to the news that a file has changed, if its hash could stand in for its version.
+func orBalanced(f dataset.File, err error) error {
+	if !errors.Is(err, backend.ErrChanged) || !f.Checksum.Trusted() || !backend.Pinned(f) || f.Version == rest.AnyETag {
+		return err
+	}
+	return fmt.Errorf("%w; if several servers answer for this URL, each with its own ETags, add --ignore-etags", err)
 }
 
 // confirm asks whether a file still has its version, and is stored with this encoding.

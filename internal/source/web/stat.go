@@ -65,12 +65,19 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		f.Object = objectAt(resp.Request.URL)
 	}
 	f.Size, f.Version = resp.ContentLength, resp.Header.Get("ETag")
+	if f.Size < 0 && mayBeEmpty(resp.Header) {
+		if err := s.confirmEmpty(ctx, f); err == nil {
+			f.Size = 0
+		} else if !backend.Fatal(err) {
+			return f, nil, err
+		}
+	}
 	f.Dated = !rest.VersionIsMtime(f) && mayBeDated(resp.Header)
 	if md5, _ := rest.ETagSum(f.Version); (md5 != "" || speaksS3(resp.Header)) && rest.IsPlaceholder(f.Version, f.Size) {
 		f = rest.WithTime(f, rest.LastModified(resp.Header))
 	}
 	f.Checksum = webSum(resp.Header, f.Version)
-	if speaksS3(resp.Header) {
+	if f = s.withoutETag(f, resp.Header); speaksS3(resp.Header) {
 		f = rest.NoteTime(f, rest.LastModified(resp.Header))
 	}
 	switch {
@@ -81,18 +88,37 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 	case !rest.StrongETag(f.Version) && justWritten(resp.Header):
 		err = errors.New("it was written a moment ago, and has no strong ETag yet")
 	case !rest.StrongETag(f.Version):
-		err = fmt.Errorf("%w: it gives no strong ETag, so two versions could be mixed; turn ETags on, and compression off, in the server", backend.ErrUnsupported)
+		err = fmt.Errorf("%w: it gives no strong ETag, so two versions could be mixed; turn ETags on, and compression off, in the server, or give every file a hash and add --ignore-etags", backend.ErrUnsupported)
 	case f.Size < 0:
 		err = fmt.Errorf("%w: its answer to HEAD has no Content-Length", backend.ErrUnsupported)
 	case resp.Header.Get("Accept-Ranges") == "none":
-		err = fmt.Errorf("%w: it serves no ranges; turn them on in the server", backend.ErrUnsupported)
+		err = fmt.Errorf("%w: it serves no ranges; %s", backend.ErrUnsupported, rest.NoRangesAdvice)
 	case rest.VersionIsMtime(f):
 		err = rest.OutlastSecond(ctx, resp.Header.Get("Last-Modified"), resp.Header)
 	}
 	if err == nil && !f.Seal && (s.tree || f.Name == "") {
 		s.servedFrom(resp.Request.URL)
+		f.Object, err = s.steadyObject(ctx, f, resp.Request.URL)
 	}
 	return f, resp.Header, naming(u, err)
+}
+
+// mayBeEmpty reports whether an answer to HEAD may lack a length only because that is 0, as Apache's do. Its ETags have the size.
+func mayBeEmpty(h http.Header) bool {
+	etag := strings.TrimPrefix(h.Get("ETag"), "W/")
+	return strings.HasPrefix(etag, `"0-`) || strings.Contains(etag, "-0-") || etag == "" && h.Get("Accept-Ranges") == "bytes"
+}
+
+// withoutETag gives a file another version, if its ETag is to be ignored or its server gives only a time.
+func (s *Server) withoutETag(f dataset.File, h http.Header) dataset.File {
+	switch modified := rest.LastModified(h); {
+	case s.options.IgnoreETags && !f.Seal:
+		f.Version, f.Dated = rest.AnyETag, true
+	case !rest.StrongETag(f.Version) && !justWritten(h) && !modified.IsZero() && encodingOf(h) == "" && (!f.Seal || f.Version == ""):
+		f.Version = rest.NoETag
+		f = rest.WithTime(f, modified)
+	}
+	return f
 }
 
 func (s *Server) confirmEmpty(ctx context.Context, f dataset.File) error {

@@ -36,12 +36,12 @@ http {
 	server {
 		listen %s;
 		root data;
-		autoindex on; autoindex_format json;
+		autoindex on; autoindex_format %s;
 		auth_basic vault; auth_basic_user_file readers;
 	}
 }`
 
-func startNginx(t *testing.T) Store {
+func startNginx(t *testing.T, format string) Store {
 	nginx, err := exec.LookPath("nginx")
 	if err != nil {
 		t.Skip("nginx is not installed")
@@ -55,7 +55,7 @@ func startNginx(t *testing.T) Store {
 
 	dir := t.TempDir()
 	Must(t, os.Mkdir(filepath.Join(dir, "data"), 0o755))
-	Must(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, listener.Addr()), 0o644))
+	Must(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, listener.Addr(), format), 0o644))
 	Must(t, os.WriteFile(filepath.Join(dir, "readers"), []byte("ada:{PLAIN}"+Secret+"\n"), 0o644))
 	cmd := exec.Command(nginx, "-p", dir, "-c", filepath.Join(dir, "nginx.conf"), "-e", "stderr")
 	if os.Getuid() == 0 { // or its worker would become a user who cannot enter dir
@@ -73,13 +73,15 @@ func startNginx(t *testing.T) Store {
 			t.Logf("nginx: %v\n%s", err, &log)
 		}
 	})
-	return FolderStore(t, filepath.Join(dir, "data"), fmt.Sprintf("http://ada:%s@%s/", Secret, listener.Addr()))
+	st := FolderStore(t, filepath.Join(dir, "data"), fmt.Sprintf("http://ada:%s@%s/", Secret, listener.Addr()))
+	st.Bare = format == "html"
+	return st
 }
 
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	t.Run("vault", func(t *testing.T) { Suite(t, startVault) })
-	t.Run("nginx", func(t *testing.T) { Suite(t, startNginx) })
+	t.Run("nginx", func(t *testing.T) { Suite(t, func(t *testing.T) Store { return startNginx(t, "json") }) })
 }
 
 func TestMain(m *testing.M) { Main(m) }

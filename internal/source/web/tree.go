@@ -60,6 +60,9 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 		return backend.Listing{}, naming(&s.base, err)
 	}
 	described, asked, err := s.describe(ctx, files, first)
+	if err == nil {
+		err = first.headAgain(ctx, files)
+	}
 	if err != nil {
 		return backend.Listing{}, backend.Against(backend.SumOf(first.pages), err)
 	}
@@ -79,10 +82,10 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 		}
 	}
 
-	l := backend.Listing{Files: files, TopMode: first.topMode, Pages: slices.Clone(first.pages), Heads: len(described), PastCaches: s.caches.takesQuery.Load()}
+	l := backend.Listing{Files: files, TopMode: first.topMode, Pages: slices.Clone(first.pages), Heads: len(described) + len(first.bare), PastCaches: s.caches.takesQuery.Load()}
 	for _, f := range files {
 		if _, ok := described[f.Name]; ok && f != first.guesses[f.Name] {
-			f.Mode = 0 // which HEAD does not give
+			f.Mode, f.WebPage = 0, false // which Stat does not give
 			l.Pages = append(l.Pages, backend.PageOf(f))
 		}
 	}
@@ -101,7 +104,11 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 func (s *Server) describe(ctx context.Context, files []dataset.File, w *walk) (entries map[string]dataset.Hash, asked bool, err error) {
 	guesses := w.guesses
 	foreseen := func(f dataset.File) bool { return f == guesses[f.Name] }
-	if entries = sample(guesses); len(entries) < len(guesses) {
+	entries = sample(guesses)
+	for name := range w.bare {
+		entries[name] = backend.SumOf(guesses[name])
+	}
+	if len(entries) < len(guesses) {
 		tried := slices.Clone(files)
 		if asked, err = s.sampled.Describe(ctx, tried, entries, w.head, foreseen); err != nil {
 			return nil, asked, err
@@ -150,6 +157,7 @@ type walk struct {
 	// guesses are what nginx would answer to HEAD, for each file that was listed with no ETag.
 	guesses map[string]dataset.File
 	topMode fs.FileMode
+	bare    map[string]bool // the files that were listed by name alone
 }
 
 // head asks about a file that has a guess, and holds the answer to the time in the listing.
@@ -159,6 +167,7 @@ func (w *walk) head(ctx context.Context, f dataset.File) (dataset.File, error) {
 	if err != nil {
 		return f, err
 	}
+	served.WebPage = w.bare[f.Name] && unaskedPage(w.source.locate(f), h) // no listed size would show an error page for what it is
 	guess := w.guesses[f.Name]
 	listedAt, listed := nginxTime(guess)
 	servedAt, said := nginxTime(served)
@@ -174,6 +183,17 @@ func (w *walk) head(ctx context.Context, f dataset.File) (dataset.File, error) {
 	return served, err
 }
 
+// headAgain returns ErrUnsteady if a file that was listed by name alone has changed since its HEAD. A second walk would not show that.
+func (w *walk) headAgain(ctx context.Context, files []dataset.File) error {
+	return backend.StatEach(ctx, files, func(f dataset.File) bool { return w.bare[f.Name] }, func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		now, _, err := w.source.head(ctx, dataset.File{Name: f.Name}, backend.StatOptions{})
+		if backend.Absent(err) || err == nil && !now.Same(f) {
+			err = backend.Contradiction(backend.CacheLife, fmt.Sprintf("%q keeps changing; run again once the upload is over, or see --ignore-etags if several servers answer for it", f.Name))
+		}
+		return f, err
+	})
+}
+
 var nginxETag = regexp.MustCompile(`^"([0-9a-f]{1,9})-([0-9a-f]+)"$`)
 
 // nginxTime returns the mtime in an ETag, if that has nginx's form.
@@ -187,7 +207,7 @@ func nginxTime(f dataset.File) (time.Time, bool) {
 }
 
 func (s *Server) walk(ctx context.Context, retryTop bool) (*walk, error) {
-	w := &walk{source: s, retryTop: retryTop, guesses: map[string]dataset.File{}}
+	w := &walk{source: s, retryTop: retryTop, guesses: map[string]dataset.File{}, bare: map[string]bool{}}
 	s.caches.mindsQuery.Store(false)
 	w.workers, ctx = errgroup.WithContext(ctx)
 	w.workers.SetLimit(backend.Concurrency)
@@ -208,13 +228,13 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 	}
 	var err error
 	if prefix == "" && !w.retryTop {
-		if err = read(); backend.Denied(err) || backend.Absent(err) || errors.Is(err, errNotJSON) {
+		if err = read(); backend.Denied(err) || backend.Absent(err) || errors.Is(err, errNoIndex) {
 			err = backend.Mark(err, backend.ErrNoListing)
 		}
 	} else {
 		err = backend.Against(backend.SumOf(prefix, above), backend.Unserved(prefix, backend.Persist(ctx, read), TrustCacheAdvice))
 	}
-	deadEnd := backend.Fatal(err) || errors.Is(err, backend.ErrUnsteady) || slices.ContainsFunc(entries, func(e entry) bool { return e.Type == "other" })
+	deadEnd := backend.Fatal(err) || errors.Is(err, backend.ErrUnsteady) || slices.ContainsFunc(entries, func(e entry) bool { return e.Type == "other" || e.bare }) // an index of names alone shows no dead end
 	if deadEnd && repeats(above) {
 		return naming(&s.base, fmt.Errorf("%w: its listing has no end, as a link leads back to a folder above it: %.100q; remove that link", backend.ErrUnsupported, prefix))
 	}
@@ -313,6 +333,9 @@ func (w *walk) add(prefix string, at *url.URL, e entry) error {
 			modified, _ := http.ParseTime(e.Modified)
 			guess.Version = fmt.Sprintf(`"%x-%x"`, modified.Unix(), e.Size)
 			w.guesses[f.Name] = guess
+		}
+		if e.bare {
+			w.bare[f.Name] = true
 		}
 	default:
 		return fmt.Errorf("%w: %q has the unknown type %q", backend.ErrUnsupported, f.Name, e.Type)

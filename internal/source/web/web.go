@@ -1,4 +1,4 @@
-// Package web is the backend for web servers that have ranges and strong ETags. Everything that mete
+// Package web is the backend for web servers that serve ranges. Everything that mete
 // assumes about caches is in this package, and none of it runs for a file that a seal names.
 package web
 
@@ -56,7 +56,7 @@ func NewOver(transport http.RoundTripper, u *url.URL, o backend.Options) (*Serve
 	if s.base.User = nil; u.User != nil && backend.AtAfterHost(u) {
 		s.base.User = url.User("") // so that Redact knows that the password may run on
 	}
-	s.clock.Client = &rest.AsStored{Client: &http.Client{Transport: transport, CheckRedirect: func(req *http.Request, via []*http.Request) error {
+	s.clock.Client = &rest.AsStored{Client: &http.Client{Transport: &cookieKeeper{next: transport}, CheckRedirect: func(req *http.Request, via []*http.Request) error {
 		keepFresh(req, via[0])
 		return rest.CheckRedirect(req, via)
 	}}}
@@ -95,6 +95,9 @@ func (s *Server) locate(f dataset.File) *url.URL {
 
 // send sends one request. Its errors do not name the URL: callers add that, redacted.
 func (s *Server) send(ctx context.Context, method string, u *url.URL, header http.Header) (*http.Response, error) {
+	if method == http.MethodHead {
+		return s.sendHead(ctx, u, header)
+	}
 	return s.sendBy(ctx, &s.patient, method, u, header)
 }
 
