@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"mete/internal/source"
-	"mete/internal/source/folder"
 )
 
 // sourceFlags say how to reach the vault. They may differ between peers.
@@ -38,7 +37,7 @@ func (s *sourceFlags) open(ctx context.Context, rawURL string) (source.Source, e
 
 // checkApart refuses an output that would change a source on this machine, or replace it.
 func checkApart(rawURL, out string) error {
-	if path, ok := source.LocalPath(rawURL); ok && folder.Overlap(path, out) {
+	if path, ok := source.LocalPath(rawURL); ok && overlap(path, out) {
 		return usagef("--out %s overlaps the source %s; put the copy elsewhere", out, path)
 	}
 	return nil

@@ -13,7 +13,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source"
-	"mete/internal/source/folder"
 	. "mete/internal/source/sourcetest"
 )
 
@@ -107,17 +106,5 @@ func TestABareMountPointIsNoRelease(t *testing.T) {
 	t.Parallel()
 	if _, err := MustNew(t, t.TempDir()+"/").List(t.Context()); !errors.Is(err, source.ErrNotFound) {
 		t.Error(err)
-	}
-}
-
-func TestOverlap(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	FolderStore(t, dir, "").Mkdir("ref/deep")
-	Must(t, os.Symlink("ref/deep", dir+"/link"))
-	for out, want := range map[string]bool{"ref": true, "ref/new/er": true, "link/new": true, ".": true, "reference": false, "new/ref": false} {
-		if got := folder.Overlap(dir+"/ref/", dir+"/"+out); got != want {
-			t.Errorf("%s: %v", out, got)
-		}
 	}
 }
