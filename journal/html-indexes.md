@@ -14,7 +14,8 @@ listing:
 - No link into the folder has a query other than for sorting, which might be a next page.
 - No entry leads to another folder or host, and an empty index has no script.
 
-Caddy answers in JSON when asked, so its HTML is never parsed.
+Caddy answers in JSON when asked, so its HTML is never parsed. Its source shows that it reads only
+10,000 entries of a folder and says nothing, so a listing of about that many is refused.
 
 **Sizes and times** in an index are rounded and in no fixed zone, so they are not read. Every file
 takes a `HEAD`. A second walk would not show a file that was replaced in between, so every file

@@ -56,9 +56,12 @@ func (e entry) permissions() fs.FileMode {
 	return fs.FileMode(mode).Perm()
 }
 
-var errNoIndex = fmt.Errorf("%w: this is neither a JSON listing nor a server's HTML index", backend.ErrUnsupported)
+var errNoIndex = fmt.Errorf("%w: this is not a JSON listing or an HTML index that surely names every file", backend.ErrUnsupported)
 
-const listingAdvice = `in nginx, set "autoindex on; autoindex_format json;"; or give --seal, or --checksums with --files-from-checksums, which need no listing`
+const (
+	manifestAdvice = "or give --seal, or --checksums with --files-from-checksums, which need no listing"
+	listingAdvice  = `in nginx, set "autoindex on; autoindex_format json;"; ` + manifestAdvice
+)
 
 func (s *Server) getEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
 	header := http.Header{"Accept": {"application/json, text/html;q=0.5"}}
@@ -108,6 +111,9 @@ func parseListing(resp *http.Response, body []byte) ([]entry, error) {
 	return entries, nil
 }
 
+// Caddy reads only so many of a folder's entries, gives no sign of that, and may hide a few of them.
+const caddyLimit, caddyHidden = 10000, 100
+
 // parseJSON reads the listings of nginx, Caddy and our own vault.
 func parseJSON(h http.Header, body []byte) ([]entry, error) {
 	var items []struct {
@@ -125,6 +131,9 @@ func parseJSON(h http.Header, body []byte) ([]entry, error) {
 	}
 	if !utf8.Valid(body) { // decoding would have changed the name
 		return nil, fmt.Errorf("%w: a name in this folder is not UTF-8; rename it", backend.ErrUnsupported)
+	}
+	if n := len(items); n > caddyLimit-caddyHidden && n <= caddyLimit && items[0].IsDir != nil {
+		return nil, fmt.Errorf("%w: Caddy may have cut it off at %d entries; raise its file_limit, %s", errNoIndex, caddyLimit, manifestAdvice)
 	}
 	entries := make([]entry, len(items))
 	for i, item := range items {

@@ -143,3 +143,34 @@ func TestAFileThatIsReplacedWhileAnHTMLIndexIsListed(t *testing.T) {
 		t.Errorf("listed %+v", f)
 	}
 }
+
+func TestANewMarkerShowsWithNoETag(t *testing.T) {
+	t.Parallel()
+	var day atomic.Int64
+	src := MustNew(t, Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Unix(1e9+86400*day.Load(), 0), strings.NewReader("ready"))
+	})))
+	marker := source.Page{Kind: source.MarkerPage, Name: "READY"}
+	monday := MustPeek(t, src, marker)
+	if day.Add(1); MustPeek(t, src, marker) == monday {
+		t.Error("the marker seems unchanged")
+	}
+}
+
+func TestCaddysListingIsRefusedAtItsLimit(t *testing.T) {
+	t.Parallel()
+	items := make([]string, 9999) // it hides its own configuration file
+	for n := range items {
+		items[n] = fmt.Sprintf(`{"name":"%d/","is_dir":true,"mode":2147484141}`, n)
+	}
+	src := MustNew(t, Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/" {
+			fmt.Fprintf(w, "[%s]", strings.Join(items, ","))
+		} else {
+			fmt.Fprint(w, "[]")
+		}
+	})))
+	if _, err := src.List(t.Context()); !source.Fatal(err) || !strings.Contains(err.Error(), "file_limit") {
+		t.Error(err)
+	}
+}

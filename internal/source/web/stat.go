@@ -20,7 +20,8 @@ func (s *Server) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error
 		return dataset.Hash{}, naming(s.locate(f), err)
 	}
 	resp.Body.Close()
-	if !rest.StrongETag(resp.Header.Get("ETag")) && !justWritten(resp.Header) {
+	dated := resp.Header.Get("Last-Modified") != "" && !unaskedPage(s.locate(f), resp.Header)
+	if !rest.StrongETag(resp.Header.Get("ETag")) && !justWritten(resp.Header) && !dated {
 		return backend.Unversioned, nil // a fallback page, which may differ each time
 	}
 	etag := strings.TrimPrefix(resp.Header.Get("ETag"), "W/")
