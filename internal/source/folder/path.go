@@ -62,12 +62,14 @@ func (p *Path) walk(ctx context.Context) (l backend.Listing, err error) {
 	var tree backend.TreeBuilder
 	var others []string
 	err = Walk(func(prefix string) ([]dataset.File, error) {
-		files, page, err := p.readFolder(prefix)
-		if prefix != "" && backend.Absent(err) {
+		v, err := p.readFolder(prefix)
+		if prefix == "" {
+			l.TopMode = v.mode
+		} else if backend.Absent(err) {
 			err = p.explain(prefix, backend.ErrUnsteady)
 		}
-		l.Pages = append(l.Pages, page)
-		return files, cmp.Or(ctx.Err(), err)
+		l.Pages = append(l.Pages, backend.Page{Kind: backend.FolderPage, Name: prefix, Entries: len(v.files), Sum: backend.SumOf(v)})
+		return v.files, cmp.Or(ctx.Err(), err)
 	}, func(f dataset.File) error {
 		if f.Mode == fs.ModeIrregular {
 			others = append(others, f.Name)
@@ -90,16 +92,26 @@ func (p *Path) walk(ctx context.Context) (l backend.Listing, err error) {
 	return l, err
 }
 
-// readFolder leaves out the seal, which is watched apart.
-func (p *Path) readFolder(prefix string) ([]dataset.File, backend.Page, error) {
-	files, err := p.root.Folder("", prefix, KeepLinks)
-	files = slices.DeleteFunc(files, func(f dataset.File) bool { return f.Name == seal.TreeName })
-	return files, backend.Page{Kind: backend.FolderPage, Name: prefix, Entries: len(files), Sum: backend.SumOf(files)}, p.explain(prefix, err)
+// A view is one folder at one moment. It leaves out the seal, which is watched apart.
+type view struct {
+	mode  fs.FileMode
+	files []dataset.File
+}
+
+func (p *Path) readFolder(prefix string) (v view, err error) {
+	if v.mode, err = p.root.FolderMode(prefix); err == nil {
+		v.files, err = p.root.Folder("", prefix, KeepLinks)
+	}
+	v.files = slices.DeleteFunc(v.files, func(f dataset.File) bool { return f.Name == seal.TreeName })
+	return v, p.explain(prefix, err)
 }
 
 func (p *Path) Peek(_ context.Context, page backend.Page) (dataset.Hash, error) {
-	_, now, err := p.readFolder(page.Name)
-	return now.Sum, err
+	v, err := p.readFolder(page.Name)
+	if err != nil {
+		return dataset.Hash{}, err
+	}
+	return backend.SumOf(v), nil
 }
 
 // Stat opens the file, since only that makes an NFS client ask its server.

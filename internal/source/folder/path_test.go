@@ -79,6 +79,7 @@ func TestLinksStayLinksAndNothingIsOpenedUp(t *testing.T) {
 	st.Put("private/key", []byte("key"))
 	st.Put("tree/closed", []byte("a"))
 	Must(t, os.Chmod(dir+"/tree/closed", 0))
+	Must(t, os.Chmod(dir+"/tree", 0o700))
 	links := map[string]string{"up": "../private", "absolute": dir + "/private/key", "loop": dir + "/tree", "near": "closed"}
 	for name, target := range links {
 		Must(t, os.Symlink(target, dir+"/tree/"+name))
@@ -86,7 +87,7 @@ func TestLinksStayLinksAndNothingIsOpenedUp(t *testing.T) {
 	Must(t, syscall.Mkfifo(dir+"/tree/pipe", 0o644))
 	src := MustNew(t, dir+"/tree/")
 	l, err := src.List(t.Context())
-	if Must(t, err); len(l.Files) != 5 || len(l.Gaps) != 1 || !strings.Contains(l.Gaps[0], `"pipe"`) {
+	if Must(t, err); l.TopMode != 0o700 || len(l.Files) != 5 || len(l.Gaps) != 1 || !strings.Contains(l.Gaps[0], `"pipe"`) {
 		t.Fatalf("listed %+v", l)
 	}
 	for _, f := range l.Files {
