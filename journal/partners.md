@@ -10,6 +10,7 @@ One dead member kept the whole fleet, and nothing said why. Its state was 15 boo
 | 12 | 6.39 s | 0.034 s |
 | 30 | 6.36 s | 0.075 s |
 | 120 | 8.35 s | 0.24 s |
+| 1,000 simulated, 80 ms between regions | 18 s, 518 calls each | 0.09 s, 32 calls each |
 
 **The cost.** Each peer ends 64 handshakes, and now does so before `done`. Where all share five cores that shows: the last of 30 was done after 0.9 s for 0.63, and of 120 after 3.7 s for 2.3. That is about 50 ms of processor for each peer.
 Peers with `--linger` and agents call only 5 s after `done`, once for each pair, so that they take nothing from the stragglers.
@@ -54,6 +55,8 @@ Polling again just before each round gave 1.67 and 1.64, and was dropped.
 | old-farewells-strand-peer, rollback-leaver-holds-fleet, full-disk-loses-farewells | Not mended: each looks just like a night on which the opposite is right. They keep their tests. The peer now names the way on |
 
 ## The simulator
+
+6,000 newly drawn nights kept every promise, as did 3,000 with faults aimed at the end, and 300 of 36 to 80 peers with one that comes when only its partners are left. Nights with no fast path, or a hostile one, must now end in an exit too.
 
 With faults aimed at the last `done`, 1,000 nights ended with a peer that still waits, for these reasons:
 
