@@ -42,6 +42,17 @@ Trials, with every host on three shared cores of one busy machine, and copies in
 | The same, with one slurmd frozen for 25 s | The rest began at 9 s; all were done at 25 s, for 43 MB read |
 | The same, with the coordinator killed | No step or peer left 5 s later |
 
+**It does not yet beat `sbcast` and `tar`.** A conda environment of 14,000 entries and 453 MB went to four Slurm nodes, which shared those
+three cores with the vault. The archive and the seal were made beforehand. Every copy was compared. Two runs each:
+
+| Links | `sbcast` and `tar x` | `mete stage`, with a seal |
+|---|--:|--:|
+| Unlimited | 7.8 s, 11.5 s | 17.5 s, 18.2 s |
+| 1 Gbit/s | 16.6 s, 16.3 s | 15.9 s, 19.4 s |
+
+Launching took half a second of that. Since the links made no difference to mete, the rest is probably processor time in the data path and
+the vault; it was not profiled, nor tried with cores for each node.
+
 **`deploy/stage.sbatch` stays as it is.** Beyond staging, it notes which copy each node has while the peer still holds the output, and then
 locks that copy for its command. It also fails the job at the first failed node. `stage` does neither, and a script around it would reopen
 [a mended bug](bug-slurm-job-swaps-running-copy.md). The way on is for `stage` to run the command itself, with its peers holding that lock.

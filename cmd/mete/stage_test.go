@@ -148,6 +148,18 @@ func (f oneFile) stopsAndResumes(signal syscall.Signal, status int, stage func(.
 	f.leavesNothing()
 }
 
+func TestStageFindsASharedFolderFromWhereItWasStarted(t *testing.T) {
+	f := serveOneFile(t)
+	f.write("fake ssh", fakeSSH)
+	f.start("stage", "stage", "./vault/", "--out", "tree", "--hosts", "127.0.0.1", "--launcher", "sh 'fake ssh'", "--trust-mtime").exits(t, 0)
+	f.isAt("127.0.0.1/tree/data")
+
+	f.start("inside", "stage", "./vault/", "--out", "../vault/tree", "--hosts", "127.0.0.1", "--launcher", "sh 'fake ssh'").exits(t, 2)
+	if entries, _ := os.ReadDir(filepath.Join(f.dir, "vault")); len(entries) != 1 {
+		t.Errorf("an output inside the source left it with %v", entries)
+	}
+}
+
 func TestStageNamesTheHostsThatFail(t *testing.T) {
 	f := serveOneFile(t)
 	f.write("127.0.0.4.sh", "echo 'No route to host' >&2; exit 255")

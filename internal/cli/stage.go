@@ -148,6 +148,13 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, ownLauncher bool)
 
 // task gathers what the hosts need of this machine's flags, settings, files and environment.
 func (s *stageFlags) task(rawURL string) (task stage.Task, err error) {
+	if strings.HasPrefix(rawURL, "./") || strings.HasPrefix(rawURL, "../") { // a shared folder, and the hosts start elsewhere
+		here, err := os.Getwd()
+		if err != nil {
+			return task, err
+		}
+		rawURL = here + "/" + rawURL
+	}
 	task = stage.Task{URL: rawURL, Out: s.out, Files: map[string]stage.File{}, Env: map[string]string{}}
 	s.set.VisitAll(func(f *pflag.Flag) {
 		values := []string{f.Value.String()}

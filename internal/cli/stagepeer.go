@@ -32,6 +32,7 @@ func stagePeerCommand() *cobra.Command {
 			system := systemOf(cmd.Context())
 			defer system.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)() // so that it saves its work when the coordinator is killed
 			peer := &stage.Peer{Version: version(), In: cmd.InOrStdin(), Out: system.Stdout, Work: workOn}
+			peer.Check = func(task stage.Task) error { return checkApart(task.URL, task.Out) }
 			if len(args) > 0 {
 				peer.Unpacked = args[0]
 			}

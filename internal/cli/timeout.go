@@ -49,7 +49,7 @@ func within(ctx context.Context, limit time.Duration, work func(ctx context.Cont
 	var why string
 	if last.Event == event.Waiting {
 		why = ". It last waited because: " + last.Reason
-	} else if !errors.Is(err, context.DeadlineExceeded) || last.Event == "" { // with no job yet, err names the request that hung
+	} else if !errors.Is(err, context.DeadlineExceeded) {
 		why = ". " + err.Error()
 	}
 	return fmt.Errorf("%w: not done after --timeout %v; what was saved is kept, and the same command resumes%s", errTimeout, limit, why)

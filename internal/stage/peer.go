@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/event"
 	"mete/internal/mesh"
 	"mete/internal/state"
@@ -34,6 +35,8 @@ type Peer struct {
 	Out     io.Writer
 	// Unpacked, if not empty, is the temporary folder that this program was sent to.
 	Unpacked string
+	// Check refuses a task that is a mistake on this host. It is called before anything is written.
+	Check func(Task) error
 	// Work makes the copy, and serves it until ctx ends.
 	Work func(ctx context.Context, a Assignment) End
 
@@ -95,7 +98,8 @@ func (p *Peer) Serve(ctx context.Context) error {
 		}
 	}()
 	go func() {
-		for ; sleep(ctx, heartbeat); p.send(report{}) {
+		for backoff.Sleep(ctx, heartbeat) == nil {
+			p.send(report{})
 		}
 	}()
 	<-ctx.Done()
@@ -129,6 +133,10 @@ func readOrders(in io.Reader, setups chan setup, rounds chan Round) {
 }
 
 func (p *Peer) work(ctx context.Context, s setup, rounds <-chan Round) {
+	if err := p.Check(s.task); err != nil {
+		p.send(report{End: &End{Misused, err.Error()}})
+		return
+	}
 	key, err := loadKey(s.task.Out, s.post.Name)
 	var port *heldPort
 	if err == nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"mete/internal/backoff"
 )
 
 const (
@@ -29,14 +31,14 @@ type update struct {
 // attend keeps a peer running on a host, and passes on its reports, until ctx ends or the host is given up.
 func (c *coordinator) attend(ctx context.Context, h *host) {
 	_, persistent := ctx.Deadline()
-	for try, pause := 1, time.Second; ; try, pause = try+1, min(2*pause, longestPause) {
+	for try := 1; ; try++ {
 		err := c.session(ctx, h)
 		if ctx.Err() != nil {
 			return
 		}
 		final := errors.Is(err, errForeign) || try >= launchTries && !persistent
 		c.updates <- update{host: h, lost: err, final: final}
-		if final || !sleep(ctx, pause) {
+		if final || backoff.Sleep(ctx, backoff.Doubled(time.Second, longestPause, try-1)) != nil {
 			return
 		}
 	}
@@ -77,16 +79,6 @@ func (c *coordinator) session(ctx context.Context, h *host) error {
 			return l.close(err)
 		}
 		c.updates <- update{host: h, report: r, rounds: rounds}
-	}
-}
-
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 
