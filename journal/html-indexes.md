@@ -23,6 +23,10 @@ takes a second `HEAD` too. With no listed size to contradict it, an error page w
 pass for a file, so HTML under another name needs a hash. The check for nginx's `open_file_cache`
 needs listed times, and so still needs the JSON index.
 
+**Denied names.** Apache leaves out of its index whatever it would answer with 403, so a folder with a
+wrong mode was at first deleted from the copy. A peer now asks for each file or folder that its last
+job had and the index lacks, and stops if that is denied.
+
 **Found with real servers.** Apache 2.4 gives no `Content-Length` in its answer to `HEAD` for an
 empty file. That is now confirmed with a `GET`, which costs no chunk. The shared suite runs against
 nginx, Apache and Caddy, and `FuzzIndex` covers the parser.

@@ -17,6 +17,7 @@ out, since it differs between clients. Three things could still hide a write:
 - A file system that reports the mtime as the change time. Only a list of known ones is believed;
   on any other the file is `Dated`, and needs a hash or `--trust-mtime`. To compare the two times
   was the first idea, but they are equal for any file that was simply written.
+- tmpfs was on that list, until a write through `mmap` there changed no time even after `msync`.
 - NFS's attribute cache. Each read checks `fstat`, and a read that no hash judges is confirmed by
   opening the file again, which asks the server.
 

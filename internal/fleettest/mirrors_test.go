@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -152,6 +153,43 @@ func TestAServerWithNoRangesIsReadOnce(t *testing.T) {
 		f.Peers.Get("--chunk-size=90000")
 		if f.Peers.AwaitDone(); gets.Load() != 1 {
 			f.Errorf("the fleet read the file %d times", gets.Load())
+		}
+	})
+}
+
+func TestWhatAnIndexHidesBecauseItIsDeniedStaysInTheCopy(t *testing.T) {
+	fleettest.Run(t, 1, func(f *fleettest.Fleet) {
+		f.Vault.Put("a", mirrored)
+		f.Vault.Put("sub/b", mirrored)
+		var refusal atomic.Int64 // of sub/, which Apache then leaves out
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			links, inSub := `<a href="a">a</a>`, strings.Contains(r.URL.Path, "/sub/")
+			switch status := int(refusal.Load()); {
+			case inSub && status != 0:
+				w.WriteHeader(status)
+				return
+			case !strings.HasSuffix(r.URL.Path, "/"):
+				vault.ServeHTTP(w, r)
+				return
+			case inSub:
+				links = `<a href="b">b</a>`
+			case status == 0:
+				links += `<a href="sub/">sub/</a>`
+			}
+			fmt.Fprintf(w, "<html><title>Index of %s</title><pre>%s</pre></html>", r.URL.Path, links)
+		})
+		p := f.Peers[0]
+		for _, status := range []int64{0, http.StatusForbidden, http.StatusForbidden, http.StatusNotFound} {
+			refusal.Store(status)
+			if p.Get(); status == http.StatusForbidden {
+				p.AwaitExit(1)
+				p.Await(`sub/b.*--skip-unfit-seal`)
+			} else {
+				p.AwaitExit(0)
+			}
+			if _, err := os.Stat(p.Out + "/sub/b"); (err == nil) != (status != http.StatusNotFound) {
+				f.Fatalf("after a status of %d: %v", status, err)
+			}
 		}
 	})
 }

@@ -59,6 +59,7 @@ type Listing struct {
 	trailer      dataset.Hash                // of the seal's, if a sound one was read
 	LedAway      bool                        // as in source.Listing
 	address      string                      // likewise
+	hidesDenied  bool                        // likewise
 	gappy        bool                        // the vault's listing may leave out something that a seal would add
 	sealListed   bool                        // so no answer to a HEAD means that there is none
 	partlySealed bool                        // Seal fits, but was not made of the hidden files
@@ -89,6 +90,9 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 			return err
 		} else if err != nil || l.Manifest || t.Manifests.HasSeal() {
 			return nil
+		}
+		if err := l.checkNoneDenied(ctx, src, t, out); err != nil {
+			return err
 		}
 		tries++
 		if err := l.checkSealGone(ctx, reader, tries >= sealTries); err != nil {
@@ -241,7 +245,7 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 		}
 		return nil
 	})
-	l.LedAway, l.address = listed.LedAway, listed.Address
+	l.LedAway, l.address, l.hidesDenied = listed.LedAway, listed.Address, listed.HidesDenied
 	l.Heads += len(l.Pages) - len(listed.Pages)
 	if l.Seal == nil || !l.Seal.Whole {
 		l.Warnings = append(l.Warnings, listed.Gaps...)

@@ -80,7 +80,7 @@ func (m *Manifests) forTree(sums map[string]dataset.Checksum, tree []dataset.Fil
 		return sums
 	}
 	for _, folder := range tails(source.PathIn(m.Vault)) {
-		if _, isEntry := dataset.Find(tree, path.Clean(folder)); isEntry || dataset.HasBelow(tree, path.Clean(folder)) {
+		if hasFolder(tree, path.Clean(folder)) {
 			continue
 		}
 		below, fits := map[string]dataset.Checksum{}, false

@@ -102,6 +102,8 @@ type Listing struct {
 	Heads int
 	// PastCaches says that StatOptions.PastCaches makes a difference to this source.
 	PastCaches bool
+	// HidesDenied says that the listing may leave out what this reader is denied, as if that were gone.
+	HidesDenied bool
 	// HasSeal says that S3 listed a seal with the tree.
 	HasSeal bool
 	// LedAway says that the way from the vault is not Protected, counting the redirects seen so far.

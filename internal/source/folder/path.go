@@ -120,7 +120,12 @@ func (p *Path) Stat(ctx context.Context, f dataset.File, _ backend.StatOptions) 
 	if err != nil {
 		return f, err
 	}
-	file.Close()
+	defer file.Close()
+	if file.Size == 0 { // no later read would show that to be false, as it is in /proc
+		if n, _ := file.ReadAt(make([]byte, 1), 0); n > 0 {
+			return f, p.explain(backend.Suffix(f, p.tree), fmt.Errorf("%w: its file system calls it empty, but it is not; copy it to a disk first", backend.ErrUnsupported))
+		}
+	}
 	f.Object, f.Size, f.Version, f.Dated = p.object+backend.Suffix(f, p.tree), file.Size, file.Version, file.Dated
 	if !f.Seal {
 		f.Mode = file.Mode

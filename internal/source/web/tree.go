@@ -92,7 +92,7 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 	if l.Complete = !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode == 0 }); !l.Complete {
 		l.Gaps = append(l.Gaps, "this server lists no modes and no symbolic links, and if it is nginx no names that start with a dot, so the copy has none"+backend.SealAdvice)
 	}
-	if len(first.bare) > 0 && !s.options.IgnoreETags {
+	if l.HidesDenied = len(first.bare) > 0; l.HidesDenied && !s.options.IgnoreETags {
 		l.Gaps = append(l.Gaps, "a server's index leaves out whatever it is set to hide or deny; with --checksums, every file named there must arrive")
 	}
 	if n := len(first.others); n > 0 {

@@ -1,0 +1,49 @@
+package resolve
+
+import (
+	"context"
+	"fmt"
+	"path"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/source"
+)
+
+// checkNoneDenied keeps a denial from passing for a removal. Apache's index leaves out whatever it would deny,
+// so the vault is asked for what the last job had and the listing lacks. One file stands for each folder that has gone.
+func (l *Listing) checkNoneDenied(ctx context.Context, src source.Source, t Terms, out string) error {
+	if !l.hidesDenied || l.Seal != nil || t.SkipUnfitSeal {
+		return nil
+	}
+	if t.LastOut != nil {
+		out = t.LastOut()
+	}
+	past, err := depot.ReadPast(out)
+	if err != nil {
+		return nil // this peer then judges as a new one would
+	}
+	var names []string
+	asked := map[string]bool{}
+	for _, f := range past.Job.Files {
+		if _, listed := dataset.Find(l.Files, f.Name); listed || f.Seal || !f.Mode.IsRegular() {
+			continue
+		}
+		gone := f.Name
+		for dir := path.Dir(gone); dir != "." && !hasFolder(l.Files, dir); dir = path.Dir(dir) {
+			gone = dir
+		}
+		if !asked[gone] {
+			asked[gone], names = true, append(names, f.Name)
+		}
+	}
+	if _, _, err = source.Unlisted(ctx, src, l.Files, names); source.Fatal(err) {
+		return fmt.Errorf("the index leaves out a file of the last version that may be denied, and not gone: %w; to drop such files from the copy, add --skip-unfit-seal for one run", err)
+	}
+	return err
+}
+
+func hasFolder(tree []dataset.File, name string) bool {
+	_, isEntry := dataset.Find(tree, name)
+	return isEntry || dataset.HasBelow(tree, name)
+}
