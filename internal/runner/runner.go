@@ -112,6 +112,7 @@ func (t *try) run(ctx context.Context) error {
 func (t *try) prepare(ctx context.Context) (err error) {
 	peer := &t.peer
 	peer.FollowRedirects(t.Listing)
+	peer.Policy.TopMode = t.Listing.TopMode
 	if peer.Resolved, err = t.Resolve(ctx, t.Listing); err != nil {
 		return err
 	}

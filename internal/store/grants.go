@@ -75,6 +75,8 @@ func (p *accessPlan) add(name string, info disk.Info) error {
 	file, isListed := p.listed[name]
 	if isListed {
 		entry = p.layout.Files[file]
+	} else if name == "" {
+		entry = p.topFolder()
 	}
 	regained := owed & entry.Mode.Perm() &^ disk.AllWrite
 	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
