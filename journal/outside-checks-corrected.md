@@ -1,0 +1,63 @@
+# Outside checks that no longer fitted the code
+
+The outside checks of mended bugs are not part of this repository, but some of them compile against it or run its tests.
+After the packages moved, three could no longer tell whether their bug shows. Each was corrected in a copy, with the same
+limits, timing and workload, and each then held. The correction of btrfs-rot-never-repaired is in [state-package](state-package.md).
+
+Keeping aliases in `node` would have spared one of these corrections, but would have been code for no user.
+
+**junk-claims-freeze-peer** names two types that left `node`, and has a fake source from before backends declared their traits.
+
+```diff
+@@ -24,0 +25 @@
++	"mete/internal/event"
+@@ -30,0 +32 @@
++	"mete/internal/resolve"
+@@ -182 +184,8 @@
+-func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (io.ReadCloser, error) {
++func (vault) Traits() source.Traits { return source.Traits{} }
++
++func (v vault) Open(_ context.Context, _ dataset.File, off, n int64) (*source.Answer, error) {
++	body, err := v.open(off, n)
++	return source.Local(body), err
++}
++
++func (v vault) open(off, n int64) (io.ReadCloser, error) {
+@@ -249 +258 @@
+-	peer, err := node.New(node.Config{Resolved: node.Resolved{Job: s.job}, Source: vault{data: s.data}, Roster: roster, Key: s.keys[0],
++	peer, err := node.New(node.Config{Resolved: resolve.Resolved{Job: s.job}, Source: vault{data: s.data}, Roster: roster, Key: s.keys[0],
+@@ -251 +260 @@
+-		Log: slog.New(slog.DiscardHandler), Report: func(e node.Event) { done.CompareAndSwap(false, e.Event == "done") }})
++		Log: slog.New(slog.DiscardHandler), Report: func(e event.Event) { done.CompareAndSwap(false, e.Event == "done") }})
+```
+
+**mended-vault-strands-peer** stops one process of a test that now runs in one process, in `fleettest`. The copy lays the
+test as it was over `cmd/mete`.
+
+```diff
+@@ -4 +4,2 @@
+-go test -c -o "$work/mete.test" ./cmd/mete || exit 2
++echo "{\"Replace\": {\"$PWD/cmd/mete/zz_mended_test.go\": \"$here/mended_test.go\"}}" > "$work/overlay.json"
++go test -overlay "$work/overlay.json" -vet=off -c -o "$work/mete.test" ./cmd/mete || exit 2
+```
+
+This is `mended_test.go`:
+
+```go
+package main
+
+import "testing"
+
+func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
+	t.Run("crash, --sha256", func(t *testing.T) {
+		s := newFlipSite(t, flipCase{peers: 6, flags: "--sha256 SUM"}, nil)
+		s.always("data", 123_456)
+		s.startAll(s.names)
+		s.refuse(s.names)
+		s.paidAtMost(2)
+		s.set(nil)
+		s.startAll(s.names)
+		s.exact(s.names)
+	})
+}
+```
