@@ -41,7 +41,7 @@ night() {
 	fi
 	began=$(date +%s%3N)
 	for n in "${!outs[@]}"; do
-		"$mete" get "$url" --fleet fleet.json --key "keys/p$n.key" --out "${outs[n]}/ref" --linger 1h "$@" 2>"p$n.log" &
+		"$mete" get "$url" --fleet fleet.json --key "keys/p$n.key" --out "${outs[n]}/ref" --linger 1h -v "$@" 2>"p$n.log" &
 		pids+=($!)
 	done
 	for n in "${!outs[@]}"; do

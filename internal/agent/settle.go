@@ -89,7 +89,7 @@ func (a *agent) isWhole(s *observation) bool {
 	case a.ordered, s.bySealAlone(), s.sameVault(a.syncing):
 		return true
 	case a.syncing == nil:
-		return s.listing.Seal != nil || a.terms.Marker != "" || a.versions.latest().data == dataTag(s.listing.Files)
+		return s.listing.Seal != nil || a.terms.Marker != "" || a.versions.latest().data == dataset.Tag(s.listing.Files)
 	}
 	return s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile || s.marker != a.syncing.marker
 }
@@ -102,7 +102,7 @@ func (a *agent) doubtsMarker(s *observation) bool {
 	} else if a.syncing != nil {
 		return s.marker == a.syncing.marker && s.listing.Data != a.syncing.listing.Data
 	}
-	return s.marker == *a.firstMarker && a.versions.latest().data != dataTag(s.listing.Files)
+	return s.marker == *a.firstMarker && a.versions.latest().data != dataset.Tag(s.listing.Files)
 }
 
 // missesSeal reports whether the job that was begun last had a seal, and s is the

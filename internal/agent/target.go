@@ -131,6 +131,7 @@ func (t *target) Commit(ctx context.Context, digest string) error {
 	t.prune(ctx, t.working, true, t.policy)
 	t.Log.Info("switched", "version", shown)
 	t.Report(event.Event{Event: event.Switched, Path: t.versions.path(shown)})
+	t.freshness.unswitched.CompareAndSwap(t.release, nil)
 	poke(t.hook.due)
 	return nil
 }

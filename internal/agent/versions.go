@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -52,18 +51,7 @@ func parseVersion(name string) (version, bool) {
 }
 
 func versionOf(serial int, j *job.Job) version {
-	return version{serial, dataTag(j.Files), fmt.Sprintf("%x", j.ID[:4])}
-}
-
-// dataTag is a short hash of a listing, without its seal.
-func dataTag(files []dataset.File) string {
-	h := sha256.New()
-	for _, f := range files {
-		if !f.Seal {
-			fmt.Fprintf(h, "%q %d %q %q %o %q\n", f.Name, f.Size, f.Object, f.Version, uint32(f.Mode), f.Link)
-		}
-	}
-	return fmt.Sprintf("%.6x", h.Sum(nil))
+	return version{serial, dataset.Tag(j.Files), fmt.Sprintf("%x", j.ID[:4])}
 }
 
 // versions is an agent's folder: the copies that it keeps, and the link to the one in use.

@@ -102,6 +102,8 @@ func (a *agent) rest(ctx context.Context) {
 		case <-a.notifier.orders:
 			a.urged = true
 			a.obey()
+		case <-a.freshness.wanted:
+			a.lookBy(time.Now())
 		case <-a.stale:
 			a.raise(&a.pageAlarm)
 		case <-load:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -17,18 +16,20 @@ import (
 // A stageScreen shows many hosts' work as one.
 type stageScreen struct {
 	*screen
-	verbose    bool
-	began      time.Time
-	ticks      int
-	repeats    map[string]int // how often each warning has come, by its message
-	last       event.Event    // the latest done
-	size       int64
-	read       int64 // bytes from the vault, by the hosts that are done
-	unfinished int   // jobs that were started and not done, whose bytes read lacks
+	verbose bool
+	began   time.Time
+	sum     progress // of all hosts
+	ticks   int
+	repeats map[string]int // how often each warning has come, by its message
+	last    event.Event    // the latest done
+	size    int64
+
+	read, requests, moved int64          // the sums of the hosts' cost events
+	unbilled              map[string]int // for each host, the jobs that began and that no cost event has followed
 }
 
 func newStageScreen(s *screen, verbose bool) *stageScreen {
-	return &stageScreen{screen: s, verbose: verbose, began: time.Now(), repeats: map[string]int{}}
+	return &stageScreen{screen: s, verbose: verbose, began: time.Now(), repeats: map[string]int{}, unbilled: map[string]int{}}
 }
 
 func (s *stageScreen) event(host string, e event.Event) {
@@ -41,10 +42,14 @@ func (s *stageScreen) event(host string, e event.Event) {
 	switch e.Event {
 	case event.Start:
 		s.size = e.TotalBytes
-		s.unfinished++
+		s.unbilled[host]++
 	case event.Done:
-		s.last, s.read = e, s.read+e.ReadBytes
-		s.unfinished--
+		s.last = e
+	case event.Cost:
+		s.read, s.requests, s.moved = s.read+e.ReadBytes, s.requests+e.Requests, s.moved+e.MovedBytes
+		if s.unbilled[host]--; s.unbilled[host] <= 0 {
+			delete(s.unbilled, host)
+		}
 	case event.Failed:
 		s.warn(slog.LevelWarn, "a host is not done", "host", host, "why", e.Reason)
 	}
@@ -84,10 +89,9 @@ func (s *stageScreen) warn(level slog.Level, message string, args ...any) {
 }
 
 func (s *stageScreen) progress(p stage.Progress) {
-	part := float64(p.Held) / max(float64(p.Size)*float64(p.Hosts-p.Failed), 1)
-	part = min(max(part, 0), 1) // whatever the hosts say
+	s.sum.note(time.Now(), p.Held, p.Size*int64(p.Hosts-p.Failed))
 	if s.ticks++; s.terminal {
-		bar := fmt.Sprintf("%s  %d of %d hosts done", progressBar(part, p.Size, s.began), p.Done, p.Hosts)
+		bar := fmt.Sprintf("%s  %d of %d hosts done", s.sum.bar(), p.Done, p.Hosts)
 		if p.Size == 0 {
 			bar = fmt.Sprintf("starting on %d hosts  %s", p.Hosts, time.Since(s.began).Round(time.Second))
 		}
@@ -96,14 +100,14 @@ func (s *stageScreen) progress(p stage.Progress) {
 		}
 		s.setBar(bar)
 	} else if s.ticks%5 == 0 {
-		s.log.Info("progress", "percent", math.Floor(1000*part)/10, "done", p.Done, "failed", p.Failed, "hosts", p.Hosts)
+		s.log.Info("progress", s.sum.attrs("done", p.Done, "failed", p.Failed, "hosts", p.Hosts)...)
 	}
 }
 
 func (s *stageScreen) done(hosts int) {
 	facts := []any{"hosts", hosts, "size", size(s.size), "took", time.Since(s.began).Round(100 * time.Millisecond)}
-	if s.unfinished == 0 {
-		facts = append(facts, "read", size(s.read))
+	if len(s.unbilled) == 0 { // otherwise the sums may be too low
+		facts = append(facts, "from_vault", size(s.read), "requests", s.requests, "from_peers", size(s.moved))
 	}
 	s.log.Info("done on every host", append(facts, "digest", s.last.Digest)...)
 }

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +18,7 @@ func init() { commands = append(commands, statusCommand) }
 type statusFlags struct {
 	fleet, key, web string
 	options         status.Options
+	wait            time.Duration
 	all, json       bool
 }
 
@@ -29,9 +32,11 @@ progress by region, who is slow, silent, failed or convicted, the reads, and the
 Peers answer only to a key on the roster; any peer's will do, even one in use.
 
 With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
-Otherwise it fails if no peer answers.`,
+With --wait it exits with 0 once every peer is done with the vault's latest version,
+or with 3 if the time runs out first. Otherwise it fails only if no peer answers.`,
 		Example: `  mete status --fleet fleet.json --key a1.key
   mete status --fleet fleet.json --key a1.key --web 7947
+  mete status --config /etc/mete/mete.toml --wait 2h && analyse
   mete status --config /etc/mete/mete.toml --json | jq .states`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return s.run(cmd) },
@@ -43,6 +48,9 @@ Otherwise it fails if no peer answers.`,
 	// Shows the fleet live, and gains no speed. Off, since it opens a port that needs no key. Turn it on to watch a night, or to scrape
 	// the whole fleet at one address. See journal/status.md.
 	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")
+	// Lets a script go on only when the whole fleet has the data. Off, since it blocks, and costs one listing of the vault.
+	// Give it after publishing a release. See journal/knowing-how-it-went.md.
+	f.DurationVar(&s.wait, "wait", 0, "wait up to this long for every peer to be done, and exit with status 3 if some are not")
 	// These two only choose what is printed, so there is no gain to measure. They are off so that 800 peers fit on a screen. Give --all to
 	// look for one peer, and --json to a program. See journal/status.md.
 	f.BoolVar(&s.all, "all", false, "list every peer, not only some that need attention")
@@ -59,6 +67,8 @@ func (s *statusFlags) run(cmd *cobra.Command) error {
 		return usagef("--fleet and --key are both needed")
 	case s.options.Timeout <= 0 || s.options.Every <= 0:
 		return usagef("--timeout and --refresh must be above 0")
+	case cmd.Flags().Changed("wait") && (s.wait <= 0 || s.web != ""):
+		return usagef("--wait must be above 0, and cannot go with --web")
 	}
 	roster, err := fleet.Load(s.fleet)
 	if err != nil {
@@ -68,7 +78,7 @@ func (s *statusFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	s.options.Transport = systemOf(cmd.Context()).Transport
+	s.options.Transport, s.options.Fresh = systemOf(cmd.Context()).Transport, s.wait > 0
 	watcher, err := status.NewWatcher(roster, key, s.options)
 	if err != nil {
 		return err
@@ -86,11 +96,24 @@ func (s *statusFlags) run(cmd *cobra.Command) error {
 		<-ctx.Done()
 		return nil
 	}
-	view := watcher.Refresh(ctx)
+	var view *status.View
+	if s.wait > 0 {
+		waiting, cancel := context.WithTimeout(ctx, s.wait)
+		defer cancel()
+		view = watcher.Await(waiting)
+	} else {
+		view = watcher.Refresh(ctx)
+	}
 	if s.json {
 		err = json.NewEncoder(jsonWriter{out}).Encode(view)
 	} else {
 		err = view.WriteText(out, s.all)
+	}
+	if rest := view.Unfinished(); err == nil && s.wait > 0 && rest != "" {
+		if ctx.Err() != nil {
+			return errors.New("stopped while " + rest)
+		}
+		return fmt.Errorf("%w: after --wait %v, %s", errTimeout, s.wait, rest)
 	}
 	if err == nil && !view.Answered() {
 		err = errors.New("no peer answered; the fleet has not started, has finished and left, or is behind a firewall")

@@ -3,6 +3,7 @@
 package dataset
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -157,4 +158,15 @@ func CountChunks(files []File, chunkSize int) (n int64) {
 		n += ceilDiv(f.Size, int64(chunkSize))
 	}
 	return n
+}
+
+// Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.
+func Tag(files []File) string {
+	h := sha256.New()
+	for _, f := range files {
+		if !f.Seal {
+			fmt.Fprintf(h, "%q %d %q %q %o %q\n", f.Name, f.Size, f.Object, f.Version, uint32(f.Mode), f.Link)
+		}
+	}
+	return fmt.Sprintf("%.6x", h.Sum(nil))
 }

@@ -19,6 +19,7 @@ const (
 	Done      Kind = "done"      // the copy is complete and in place: Digest, Job, Reads and the counts of bytes
 	Switched  Kind = "switched"  // an agent has made the version at Path current
 	Postponed Kind = "postponed" // an agent has put off a sync: Reason
+	Cost      Kind = "cost"      // what was taken since the last such event: ReadBytes, Reads, Requests, MovedBytes
 )
 
 // An Event is something that the operator, or a program, may want to know.
@@ -32,7 +33,8 @@ type Event struct {
 	HeldBytes  int64      `json:"held_bytes,omitempty"`
 	TotalBytes int64      `json:"total_bytes,omitempty"`
 	Reads      int64      `json:"reads,omitempty"`
-	Ranges     [][2]int64 `json:"ranges,omitempty"` // chunks, end exclusive
+	Requests   int64      `json:"requests,omitempty"` // to the vault
+	Ranges     [][2]int64 `json:"ranges,omitempty"`   // chunks, end exclusive
 	Peer       string     `json:"peer,omitempty"`
 	Reason     string     `json:"reason,omitempty"`
 	Evidence   string     `json:"evidence,omitempty"` // the file that holds it

@@ -3,19 +3,51 @@ package status
 import (
 	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 
 	"github.com/VictoriaMetrics/metrics"
+
+	"mete/internal/job"
 )
 
-// A scrape is one answer to Prometheus. docs/operations.md says what each metric means.
-type scrape struct{ *metrics.Set }
+// A scrape is one answer to Prometheus. It writes the text itself, since package metrics cannot give a metric its help.
+type scrape struct {
+	text strings.Builder
+	last string // the name of the latest metric
+}
 
-func (s scrape) gauge(name string, value float64) { s.NewGauge(name, nil).Set(value) }
+// add writes one series. Those of one metric must be added together. A name that ends in _total is a counter's.
+func (s *scrape) add(series string, value float64, help string) {
+	if name, _, _ := strings.Cut(series, "{"); name != s.last {
+		kind := "gauge"
+		if strings.HasSuffix(name, "_total") {
+			kind = "counter"
+		}
+		fmt.Fprintf(&s.text, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, help, kind)
+		s.last = name
+	}
+	fmt.Fprintln(&s.text, series, strconv.FormatFloat(value, 'f', -1, 64))
+}
 
-func (s scrape) send(w http.ResponseWriter) {
-	metrics.ExposeMetadata(true)
+// label quotes a label's value. Prometheus knows fewer escapes than Go, but printable text needs no others.
+func label(value string) string { return strconv.Quote(printable(value, maxText)) }
+
+func (s *scrape) send(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	s.WritePrometheus(w)
+	fmt.Fprint(w, &s.text)
+}
+
+// process adds the usual metrics of a process.
+func (s *scrape) process() {
+	var text strings.Builder
+	metrics.WriteProcMetrics(&text)
+	for line := range strings.Lines(text.String()) {
+		name, number, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if value, err := strconv.ParseFloat(number, 64); err == nil {
+			s.add(name, value, "The kernel's figure for "+strings.ReplaceAll(name, "_", " ")+".")
+		}
+	}
 }
 
 func oneIf(set bool) float64 {
@@ -29,59 +61,74 @@ func oneIf(set bool) float64 {
 func (r *Reporter) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
-		s := scrape{metrics.NewSet()}
-		s.gauge(fmt.Sprintf("mete_build_info{version=%q}", r.Version), 1)
-		if now, ok := r.current(); ok {
+		s := new(scrape)
+		s.add(fmt.Sprintf("mete_build_info{version=%s,protocol=%s}", label(r.Version), label(job.Version)), 1, "Always 1. The labels name the build and its protocol.")
+		now, ok := r.current()
+		if ok {
 			s.peer(&now)
 		}
+		r.mu.Lock()
+		spent := r.spent()
+		r.mu.Unlock()
+		s.add("mete_last_success_timestamp_seconds", float64(now.Succeeded), "When this process last put a verified copy in place, or 0.")
+		s.add("mete_vault_bytes_total", float64(spent.Bytes), "Bytes of files received from the vault.")
+		s.add("mete_vault_requests_total", float64(spent.Requests), "Requests of every kind sent to the vault.")
+		s.add("mete_peer_bytes_total", float64(spent.Moved), "Bytes of pieces received from other peers, as sent.")
+		s.process()
 		s.send(w)
-		metrics.WriteProcMetrics(w)
 	})
 	return mux
 }
 
-func (s scrape) peer(r *Report) {
+func (s *scrape) peer(r *Report) {
 	count := func(set peerSet) (n float64) {
 		set.each(8*len(set), func(int) { n++ })
 		return n
 	}
-	s.gauge("mete_failed", oneIf(r.Failed != ""))
-	s.gauge("mete_postponed", oneIf(r.Postponed != ""))
+	s.add("mete_failed", oneIf(r.Failed != ""), "1 if the last sync failed.")
+	s.add("mete_postponed", oneIf(r.Postponed != ""), "1 if the agent cannot sync a new version yet.")
 	if r.SinceLook > 0 {
-		s.gauge("mete_seconds_since_look", r.SinceLook)
+		s.add("mete_seconds_since_look", r.SinceLook, "Time since the agent last checked the vault successfully.")
 	}
 	if !r.hasJob() {
 		return
 	}
-	s.gauge(fmt.Sprintf("mete_job_info{id=%q,rule=%q}", r.Job.ID, r.Job.Rule), 1)
-	s.gauge("mete_dataset_bytes", float64(r.Job.Bytes))
-	s.gauge("mete_held_bytes", float64(r.Held))
-	s.gauge("mete_done", oneIf(r.Done))
-	s.gauge("mete_waiting", oneIf(r.Waiting != ""))
-	s.NewCounter("mete_read_chunks_total").Set(uint64(r.Reads))
-	s.gauge("mete_share_chunks", r.Job.Share)
-	s.gauge("mete_credit_chunks", float64(r.Credit))
-	s.gauge("mete_links", float64(r.Links))
-	s.gauge("mete_suspected_peers", count(r.Suspects))
-	s.gauge("mete_convicted_peers", count(r.Convicted))
+	s.add(fmt.Sprintf("mete_job_info{id=%s,rule=%s,dataset=%s,data_version=%s}",
+		label(r.Job.ID), label(r.Job.Rule), label(r.Dataset), label(r.DataVersion)), 1, "Always 1. The labels name the job.")
+	s.add("mete_dataset_bytes", float64(r.Job.Bytes), "The size of the job's data.")
+	s.add("mete_held_bytes", float64(r.Held), "How much of the job's data is here.")
+	s.add("mete_done", oneIf(r.Done), "1 if the copy is complete and verified.")
+	s.add("mete_waiting", oneIf(r.Waiting != ""), "1 if the peer cannot continue.")
+	s.add("mete_read_chunks_total", float64(r.Reads), "Chunks read for this job, across restarts.")
+	s.add("mete_share_chunks", r.Job.Share, "One copy divided among the healthy peers.")
+	s.add("mete_credit_chunks", float64(r.Credit), "What this peer may read on suspicion alone.")
+	s.add("mete_links", float64(r.Links), "Open links to other peers.")
+	s.add("mete_suspected_peers", count(r.Suspects), "Peers that seem slow or dead from here.")
+	s.add("mete_convicted_peers", count(r.Convicted), "Peers that this one can prove to have lied.")
 }
 
 // fleet takes no label from a Report, so a liar cannot make up series.
-func (s scrape) fleet(v *View) {
+func (s *scrape) fleet(v *View) {
 	for _, g := range v.Regions {
 		for _, state := range states {
-			s.gauge(fmt.Sprintf("mete_fleet_peers{region=%q,state=%q}", g.Name, state), float64(g.States[state]))
+			s.add(fmt.Sprintf("mete_fleet_peers{region=%s,state=%q}", label(g.Name), state), float64(g.States[state]), "Peers in each state.")
 		}
-		s.gauge(fmt.Sprintf("mete_fleet_held_ratio{region=%q}", g.Name), g.Part)
 	}
-	s.gauge("mete_fleet_agreed", oneIf(v.Agreed))
+	for _, g := range v.Regions {
+		s.add(fmt.Sprintf("mete_fleet_held_ratio{region=%s}", label(g.Name)), g.Part, "Mean fraction of the data held by peers that answer or have left.")
+	}
+	s.add("mete_fleet_agreed", oneIf(v.Agreed), "1 if a majority of the roster reports the same job.")
+	s.add("mete_fleet_last_success_timestamp_seconds", float64(v.Succeeded), "The oldest last success among the peers that have answered, or 0.")
 	if v.Job == nil {
 		return
 	}
-	s.gauge("mete_fleet_dataset_bytes", float64(v.Job.Bytes))
-	s.gauge("mete_fleet_read_chunks", float64(v.Reads.Total))
-	s.gauge("mete_fleet_most_read_chunks", float64(v.Reads.Most))
-	s.gauge("mete_fleet_share_chunks", v.Job.Share)
-	s.gauge("mete_fleet_credit_chunks", float64(v.Reads.Credit))
-	s.gauge("mete_fleet_remaining_seconds", v.LastLeft)
+	s.add("mete_fleet_vault_bytes", float64(v.Cost.Bytes), "Bytes that the peers received from the vault in this sync.")
+	s.add("mete_fleet_vault_requests", float64(v.Cost.Requests), "Requests that the peers sent to the vault in this sync.")
+	s.add("mete_fleet_peer_bytes", float64(v.Cost.Moved), "Bytes that the peers received from each other in this sync.")
+	s.add("mete_fleet_dataset_bytes", float64(v.Job.Bytes), "The size of the job's data.")
+	s.add("mete_fleet_read_chunks", float64(v.Reads.Total), "The sum of the peers' reads for this job.")
+	s.add("mete_fleet_most_read_chunks", float64(v.Reads.Most), "The most that one peer has read for this job.")
+	s.add("mete_fleet_share_chunks", v.Job.Share, "One copy divided among the healthy peers.")
+	s.add("mete_fleet_credit_chunks", float64(v.Reads.Credit), "What the median peer may read on suspicion alone.")
+	s.add("mete_fleet_remaining_seconds", v.LastLeft, "Estimated time for the last peer that is moving, or 0.")
 }

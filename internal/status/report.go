@@ -20,9 +20,11 @@ import (
 	"time"
 	"unicode"
 
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol"
+	"mete/internal/source/backend"
 )
 
 // A Job is what all peers of one sync say alike.
@@ -39,21 +41,27 @@ type Job struct {
 
 // A Report is what a peer says of itself and of the others.
 type Report struct {
-	Version   string  `json:"version"`
-	Job       Job     `json:"job"`
-	Seconds   float64 `json:"seconds"`       // since this run of the job began
-	Resumed   int64   `json:"resumed_bytes"` // held at that time
-	Held      int64   `json:"held_bytes"`
-	Reused    int64   `json:"reused_bytes"` // found on its own machine
-	Moved     int64   `json:"moved_bytes"`  // taken from peers
-	Reads     int64   `json:"reads"`
-	Credit    int64   `json:"credit"`
-	Links     int     `json:"links"`
-	Done      bool    `json:"done"`
-	Digest    string  `json:"digest,omitempty"` // of its copy, once it is done
-	Waiting   string  `json:"waiting,omitempty"`
-	Suspects  peerSet `json:"suspects,omitempty"`
-	Convicted peerSet `json:"convicted,omitempty"`
+	Version     string  `json:"version"`
+	Protocol    string  `json:"protocol,omitempty"` // job.Version; builds before mete/8 do not say
+	Dataset     string  `json:"dataset,omitempty"`
+	DataVersion string  `json:"data_version,omitempty"` // dataset.Tag of the job's files
+	Cost        Cost    `json:"cost"`                   // of this sync, since the process began
+	Succeeded   int64   `json:"last_success,omitempty"` // Unix time
+	Behind      string  `json:"behind,omitempty"`       // why an agent that is done may not show the latest version
+	Job         Job     `json:"job"`
+	Seconds     float64 `json:"seconds"`       // since this run of the job began
+	Resumed     int64   `json:"resumed_bytes"` // held at that time
+	Held        int64   `json:"held_bytes"`
+	Reused      int64   `json:"reused_bytes"` // found on its own machine
+	Moved       int64   `json:"moved_bytes"`  // taken from peers
+	Reads       int64   `json:"reads"`
+	Credit      int64   `json:"credit"`
+	Links       int     `json:"links"`
+	Done        bool    `json:"done"`
+	Digest      string  `json:"digest,omitempty"` // of its copy, once it is done
+	Waiting     string  `json:"waiting,omitempty"`
+	Suspects    peerSet `json:"suspects,omitempty"`
+	Convicted   peerSet `json:"convicted,omitempty"`
 
 	// These may come with no Job, from an agent that has yet to begin one.
 	Failed    string  `json:"failed,omitempty"`             // why its last sync failed
@@ -70,6 +78,8 @@ const (
 	maxNumber = 1 << 52 // exact in a browser, too
 )
 
+var errNoJob = errors.New("it has no job to report on")
+
 var errGarbled = errors.New("its answer makes no sense; it may run another version of mete, or lie")
 
 // readReport takes nothing on trust: whatever it returns is safe to show and to compute with.
@@ -79,7 +89,7 @@ func readReport(from io.Reader) (*Report, error) {
 		return nil, err
 	}
 	if len(text) == 0 {
-		return nil, errors.New("it has no job to report on")
+		return nil, errNoJob
 	}
 	r := new(Report)
 	if len(text) > maxReport || json.Unmarshal(text, r) != nil {
@@ -87,17 +97,19 @@ func readReport(from io.Reader) (*Report, error) {
 	}
 	j := &r.Job
 	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars),
-		r.Seconds, r.SinceLook, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links)} {
+		r.Seconds, r.SinceLook, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links),
+		float64(r.Cost.Bytes), float64(r.Cost.Chunks), float64(r.Cost.Requests), float64(r.Cost.Moved), float64(r.Succeeded)} {
 		if n < 0 || n > maxNumber {
 			return nil, errGarbled
 		}
 	}
 	r.Held = min(r.Held, j.Bytes)
-	for _, word := range []*string{&r.Version, &j.ID, &j.Roster, &j.Rule} {
+	for _, word := range []*string{&r.Version, &r.Protocol, &r.Dataset, &r.DataVersion, &j.ID, &j.Roster, &j.Rule} {
 		*word = printable(*word, maxWord)
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
 	r.Failed, r.Postponed = printable(r.Failed, maxText), printable(r.Postponed, maxText)
+	r.Behind = printable(r.Behind, maxText)
 	return r, nil
 }
 
@@ -149,7 +161,11 @@ func (s peerSet) each(limit int, visit func(peer int)) {
 
 // A Reporter speaks for one peer, through any number of jobs.
 type Reporter struct {
-	Version string
+	Version string           // of the build
+	Dataset string           // a short name, which is no secret
+	Traffic *backend.Traffic // may be nil
+	// Behind, if not nil, gives Report.Behind.
+	Behind func() string
 
 	mu     sync.Mutex
 	poll   func() protocol.Status // nil until the first job
@@ -159,6 +175,8 @@ type Reporter struct {
 
 	failure, postponed string
 	looked             time.Time // zero except in an agent
+	succeeded          int64     // Unix time
+	bills              bills
 }
 
 // reportLife is how long a Report is reused, so that no flood of questions keeps the peer from its work.
@@ -168,8 +186,9 @@ const reportLife = 200 * time.Millisecond
 func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.bills.movedEarlier, r.bills.last = r.spent().Moved, nil
 	r.poll, r.began, r.made, r.failure = poll, time.Now(), time.Time{}, ""
-	r.report = Report{Version: r.Version, Resumed: poll().HeldBytes, Job: Job{
+	r.report = Report{DataVersion: dataset.Tag(j.Files), Resumed: poll().HeldBytes, Job: Job{
 		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars,
 	}}
@@ -205,13 +224,14 @@ func (r *Reporter) current() (Report, bool) {
 	if r.poll != nil && time.Since(r.made) > reportLife {
 		s, to := r.poll(), &r.report
 		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, printable(cmp.Or(s.Vault, s.Waiting), maxText)
-		to.Reused, to.Moved, to.Failed = s.ReusedBytes, s.MovedBytes, s.Failed
+		to.Reused, to.Moved, to.Failed, to.Cost = s.ReusedBytes, s.MovedBytes, s.Failed, r.cost()
 		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
 		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
 	}
 	now := r.report
 	// A long reason would push the whole Report past what its reader takes.
 	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed), maxText), printable(r.postponed, maxText)
+	now.Protocol, now.Dataset, now.Succeeded = job.Version, printable(r.Dataset, maxWord), r.succeeded
 	if now.Failed != "" {
 		now.Done, now.Waiting = false, ""
 	}
@@ -223,7 +243,12 @@ func (r *Reporter) current() (Report, bool) {
 
 // Answer writes a Report to a member of the fleet. It is the mesh.Service for mesh.StatusProtocol.
 func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
+	var behind string
+	if r.Behind != nil {
+		behind = r.Behind() // first, or it might vouch for a later job than the one reported
+	}
 	if report, ok := r.current(); ok {
+		report.Behind = behind
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	}
 }

@@ -36,9 +36,13 @@ func (v *View) WriteText(w io.Writer, all bool) error {
 
 func (v *View) writeSummary(out io.Writer) {
 	j := v.Job
+	fmt.Fprintf(out, "Dataset\t%s, version %s\n", cmp.Or(v.Dataset, unknown), cmp.Or(v.DataVersion, unknown))
 	fmt.Fprintf(out, "Job\t%s: %s under the %s rule; %d of %d peers may fail, %d may lie\n", j.ID, humanize.Bytes(uint64(j.Bytes)), j.Rule, j.Faulty, v.Size, j.Liars)
 	if !v.Agreed {
 		fmt.Fprintln(out, "\tNo majority of the roster says so, so all of this is doubtful.")
+	}
+	if v.OtherProtocols > 0 {
+		fmt.Fprintf(out, "Protocol\t%s, but it differs on %d of %d peers; run one release on all of them\n", v.Protocol, v.OtherProtocols, v.Size)
 	}
 	fmt.Fprintf(out, "Held\t%s; %s\n", percent(v.Part), v.census())
 	if v.Digest != "" {
@@ -52,11 +56,14 @@ func (v *View) writeSummary(out io.Writer) {
 	}
 	fmt.Fprintf(out, "Reads\t%.2f shares for the median peer, %.2f at most, against a credit of %.2f\n", j.shares(v.Reads.Median), j.shares(v.Reads.Most), j.shares(v.Reads.Credit))
 	fmt.Fprintf(out, "Bill\t%s chunks so far; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
+	if c := v.Cost; c != (Cost{}) {
+		fmt.Fprintf(out, "Cost\t%s from the vault in %s requests; %s between peers\n", humanize.Bytes(uint64(c.Bytes)), humanize.Comma(c.Requests), humanize.Bytes(uint64(c.Moved)))
+	}
 }
 
 func (v *View) writePeers(out io.Writer, all bool) {
 	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool {
-		return !all && p.AccusedBy == 0 && (p.State == Done || p.State == Left || p.State == Working)
+		return !all && p.AccusedBy == 0 && p.Note == "" && (p.State == Done || p.State == Left || p.State == Working)
 	})
 	if len(peers) == 0 {
 		return

@@ -46,6 +46,16 @@ type View struct {
 	Agreed bool `json:"agreed"`
 	// Digest is the one that more than half of the peers that are done report, if any.
 	Digest string `json:"digest,omitempty"`
+	// Dataset, DataVersion and Protocol are what most of the peers on Job say.
+	Dataset     string `json:"dataset,omitempty"`
+	DataVersion string `json:"data_version,omitempty"`
+	Protocol    string `json:"protocol,omitempty"`
+	// OtherProtocols counts the peers that speak another.
+	OtherProtocols int `json:"peers_on_other_protocols"`
+	// Cost sums what the peers have spent on Job since they last started.
+	Cost Cost `json:"cost"`
+	// Succeeded is the oldest of the Unix times at which the peers that have answered last finished a sync. It is 0 if one never has.
+	Succeeded int64 `json:"last_success"`
 	Group
 	Regions []Group `json:"regions"`
 	Reads   Reads   `json:"reads"`
@@ -81,19 +91,21 @@ type Reads struct {
 
 // A Peer is one line of the roster, with its latest report and what others say of it.
 type Peer struct {
-	Name    string  `json:"name"`
-	Region  string  `json:"region"`
-	Zone    string  `json:"zone,omitempty"`
-	State   State   `json:"state"`
-	Note    string  `json:"note,omitempty"`
-	Version string  `json:"version,omitempty"`
-	Digest  string  `json:"digest,omitempty"`
-	Counted bool    `json:"counted"` // in the View's figures
-	Part    float64 `json:"part"`
-	Rate    float64 `json:"bytes_per_second"`
-	Left    float64 `json:"seconds_left"` // zero if unknown
-	Reads   int64   `json:"reads"`
-	Links   int     `json:"links"`
+	Name     string  `json:"name"`
+	Region   string  `json:"region"`
+	Zone     string  `json:"zone,omitempty"`
+	State    State   `json:"state"`
+	Note     string  `json:"note,omitempty"`
+	Version  string  `json:"version,omitempty"`
+	Protocol string  `json:"protocol,omitempty"`
+	Behind   bool    `json:"behind,omitempty"` // it is done, but may not show the latest version; see Note
+	Digest   string  `json:"digest,omitempty"`
+	Counted  bool    `json:"counted"` // in the View's figures
+	Part     float64 `json:"part"`
+	Rate     float64 `json:"bytes_per_second"`
+	Left     float64 `json:"seconds_left"` // zero if unknown
+	Reads    int64   `json:"reads"`
+	Links    int     `json:"links"`
 
 	SuspectedBy int      `json:"suspected_by"`
 	AccusedBy   int      `json:"accused_by"`
@@ -116,6 +128,7 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 	v.compareDigests()
 	v.findSlow()
 	v.sumUp(records)
+	v.name(records)
 	return v
 }
 
@@ -180,12 +193,12 @@ func (v *View) countAccusations(records []peerRecord) {
 func (v *View) describe(p *Peer, w *peerRecord) {
 	r := w.report
 	if r != nil {
-		p.Version = r.Version
+		p.Version, p.Protocol = r.Version, r.protocol()
 	}
 	if v.onJob(w) {
 		p.Counted, p.Part, p.Reads, p.Links = p.State != Convicted, r.part(), r.Reads, r.Links
 		if r.Done {
-			p.Digest = r.Digest
+			p.Digest, p.Behind, p.Note = r.Digest, r.Behind != "", r.Behind
 		}
 	}
 	switch {
@@ -202,7 +215,8 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		p.State, p.Note = Postponed, fmt.Sprintf("for %v: %s", duration(r.SinceLook), r.Postponed)
 	case !v.onJob(w):
 		p.State = Astray
-		p.Note = fmt.Sprintf("it describes job %s (rule %s, %d bytes, roster %s)", r.Job.ID, r.Job.Rule, r.Job.Bytes, r.Job.Roster)
+		p.Note = fmt.Sprintf("it describes job %s (version %s of %s, rule %s, %d bytes, roster %s)",
+			r.Job.ID, cmp.Or(r.DataVersion, unknown), cmp.Or(r.Dataset, unknown), r.Job.Rule, r.Job.Bytes, r.Job.Roster)
 	case r.Done:
 		p.State = Done
 	case r.Waiting != "":
@@ -257,7 +271,7 @@ func (v *View) findSlow() {
 
 func (v *View) sumUp(records []peerRecord) {
 	regions := map[string]*Group{}
-	var reads, credits, reused, moved []int64
+	var reads, credits, reused, moved, succeeded []int64
 	var left []float64
 	for i, p := range v.Peers {
 		if regions[p.Region] == nil {
@@ -268,7 +282,11 @@ func (v *View) sumUp(records []peerRecord) {
 		if p.Left > 0 {
 			left = append(left, p.Left)
 		}
+		if r := records[i].report; r != nil && p.State != Convicted {
+			succeeded = append(succeeded, r.Succeeded)
+		}
 		if p.Counted {
+			v.Cost = v.Cost.plus(records[i].report.Cost)
 			reads, credits = append(reads, p.Reads), append(credits, records[i].report.Credit)
 			reused, moved = append(reused, records[i].report.Reused), append(moved, records[i].report.Moved)
 			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
@@ -277,6 +295,9 @@ func (v *View) sumUp(records []peerRecord) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(regions)) {
 		v.Regions = append(v.Regions, *regions[name])
+	}
+	if len(succeeded) > 0 {
+		v.Succeeded = slices.Min(succeeded)
 	}
 	v.Reads.Median, v.Reads.Most = medianAndMost(reads)
 	v.Reads.Credit, _ = medianAndMost(credits)

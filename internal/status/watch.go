@@ -26,6 +26,9 @@ const (
 	rateSpan  = 15 * time.Second // a peer's rate is taken over one to two of these
 )
 
+// FreshProtocol is mesh.StatusProtocol, but an agent that is asked with its own key also checks the vault.
+const FreshProtocol = "mete-status-fresh"
+
 // What zero Options mean.
 const (
 	DefaultEvery   = 2 * time.Second
@@ -38,6 +41,8 @@ type Options struct {
 	Timeout   time.Duration  // for one answer
 	Proxy     string         // a socks5:// URL to dial peers through
 	Transport mesh.Transport // nil is TCP
+	// Fresh has the agent whose key is used check the vault once, so that the View shows whether a newer version is due.
+	Fresh bool
 }
 
 // A Watcher keeps the latest report of every peer. It asks only when it is
@@ -61,10 +66,11 @@ type Watcher struct {
 
 // A peerRecord is what a Watcher knows of one peer.
 type peerRecord struct {
-	report *Report // the latest; nil if there has been none
-	err    error   // of the latest question
-	asked  time.Time
-	slow   bool
+	report  *Report // the latest; nil if there has been none
+	err     error   // of the latest question
+	asked   time.Time
+	slow    bool
+	reached bool // it has taken some question
 	// Earlier reports of the same run, against which its rate is taken.
 	older, old *Report
 }
@@ -133,7 +139,11 @@ func (w *Watcher) update(peer int, p peerRecord) {
 	}
 	lane <- struct{}{}
 	p.asked = time.Now()
-	report, err := w.ask(peer)
+	purpose := mesh.StatusProtocol
+	if w.options.Fresh && peer == w.identity.Self && !p.reached {
+		purpose = FreshProtocol
+	}
+	report, err := w.ask(peer, purpose)
 	<-lane
 	p.slow = time.Since(p.asked) > min(prompt, w.options.Timeout/2)
 	p.record(report, err)
@@ -144,7 +154,7 @@ func (w *Watcher) update(peer int, p peerRecord) {
 	w.peers[peer], w.asking[peer] = p, nil
 }
 
-func (w *Watcher) ask(peer int) (report *Report, err error) {
+func (w *Watcher) ask(peer int, purpose string) (report *Report, err error) {
 	ctx, cancel := context.WithTimeout(w.ctx, w.options.Timeout)
 	defer cancel()
 	defer func() {
@@ -156,7 +166,7 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 			err = errno // "connection refused" says it all
 		}
 	}()
-	err = mesh.Request(ctx, w.dialer, w.roster.Peers[peer].Addr, mesh.Client(w.identity, peer, mesh.StatusProtocol), func(conn *tls.Conn) (err error) {
+	err = mesh.Request(ctx, w.dialer, w.roster.Peers[peer].Addr, mesh.Client(w.identity, peer, purpose), func(conn *tls.Conn) (err error) {
 		report, err = readReport(conn)
 		return err
 	})
@@ -164,7 +174,7 @@ func (w *Watcher) ask(peer int) (report *Report, err error) {
 }
 
 func (p *peerRecord) record(r *Report, err error) {
-	p.err = err
+	p.err, p.reached = err, p.reached || err == nil || errors.Is(err, errNoJob)
 	if err != nil {
 		return
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	BucketInHost bool
 	// SkipUnusableKeys leaves out the keys that no file can be named after, such as "a//b", and reports them in Listing.Gaps.
 	SkipUnusableKeys bool
+	// Traffic, if not nil, counts what is asked of the vault.
+	Traffic *Traffic
 	// Dial, if not nil, makes every connection to the vault, and no proxy is used.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Proxy, if not nil, is used instead of the proxies that the environment names.
@@ -54,6 +56,7 @@ func (o Options) For(vaultURL, otherURL string) Options {
 		o.User = vault.User
 	} else {
 		o.CredentialsFile, o.User, o.NoCredentialsEnv = "", nil, true
+		o.Traffic = nil // another server is not on the vault's bill
 	}
 	return o
 }

@@ -82,7 +82,7 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 	}
 	transport := c.HTTPClient.(*awshttp.BuildableClient).GetTransport() // a copy, with any AWS_CA_BUNDLE
 	rest.Tune(transport, o)
-	clock := &rest.Clock{Client: &rest.AsStored{Client: &http.Client{Transport: transport, CheckRedirect: checkRedirect}}}
+	clock := &rest.Clock{Client: &rest.AsStored{Client: &http.Client{Transport: rest.Counted(transport, o), CheckRedirect: checkRedirect}}}
 	endpoint, bucketInHost, requesterPays := o.Endpoint, o.BucketInHost, o.RequesterPays
 	client := s3.NewFromConfig(c, func(o *s3.Options) {
 		if endpoint != "" {

@@ -41,7 +41,7 @@ func (s *Server) sendHead(ctx context.Context, u *url.URL, header http.Header) (
 	} else if err != nil || resp.StatusCode != http.StatusPartialContent {
 		return resp, err
 	}
-	io.CopyN(io.Discard, resp.Body, 2) // to its end, so that the connection is kept
+	io.CopyN(io.Discard, s.options.Traffic.Body(resp.Body, 0), 2) // to its end, so that the connection is kept
 	total, _ := strings.CutPrefix(resp.Header.Get("Content-Range"), "bytes 0-0/")
 	if resp.ContentLength, err = strconv.ParseInt(total, 10, 64); err != nil {
 		resp.ContentLength = -1

@@ -41,7 +41,7 @@ type Server struct {
 func New(u *url.URL, o backend.Options) (*Server, error) {
 	transport := &http.Transport{IdleConnTimeout: 50 * time.Second} // most servers hang up after a minute or more
 	rest.Tune(transport, o)
-	return NewOver(transport, u, o)
+	return NewOver(rest.Counted(transport, o), u, o)
 }
 
 // NewOver is New with the caller's transport.

@@ -69,7 +69,9 @@ function drawFigures() {
   }
   warn(view.agreed || view.states.unasked ? "" : "No majority of the roster describes the same job, so all of this is doubtful.");
   document.title = `${percent(view.part)} · mete`;
-  say("job", `${bytes(job.bytes)} to ${count(view.size)} peers · ${job.rule} rule · ${count(job.faulty)} may fail, ${count(job.liars)} may lie · job ${job.id}`);
+  const named = view.dataset ? `${view.dataset}, version ${view.data_version} · ` : "";
+  const mixed = view.peers_on_other_protocols ? ` · the protocol differs on ${count(view.peers_on_other_protocols)}` : "";
+  say("job", `${named}${bytes(job.bytes)} to ${count(view.size)} peers · ${job.rule} rule · ${count(job.faulty)} may fail, ${count(job.liars)} may lie · job ${job.id}${mixed}`);
   say("digest", view.digest ?? "");
 
   const done = (view.states.done ?? 0) + (view.states.left ?? 0);

@@ -1,0 +1,27 @@
+package rest
+
+import (
+	"net/http"
+	"net/http/httptrace"
+
+	"mete/internal/source/backend"
+)
+
+// Counted adds a transport's requests to the options' Traffic, if they have one.
+func Counted(transport http.RoundTripper, o backend.Options) http.RoundTripper {
+	if o.Traffic == nil {
+		return transport
+	}
+	return counted{transport, o.Traffic}
+}
+
+type counted struct {
+	transport http.RoundTripper
+	traffic   *backend.Traffic
+}
+
+// RoundTrip counts a request as it is written. So one that found no server costs nothing, and one that net/http repeats counts twice.
+func (c counted) RoundTrip(r *http.Request) (*http.Response, error) {
+	trace := &httptrace.ClientTrace{WroteHeaders: func() { c.traffic.Requests.Add(1) }}
+	return c.transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
+}
