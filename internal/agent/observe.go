@@ -14,6 +14,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/node"
 	"mete/internal/resolve"
+	"mete/internal/selection"
 	"mete/internal/source"
 	"mete/internal/watch"
 )
@@ -94,7 +95,7 @@ func (a *agent) list(ctx context.Context, s *observation) error {
 	waiting := source.WithOnRetry(ctx, func(err error, _ time.Duration) { a.checked(err) })
 	l, refusal := resolve.Release(waiting, impatient{a.source}, a.versions.billed(a.terms), a.versions.locked(), a.Log)
 	// A marker that is not listed has only its sign, which has just been seen, and so may not change when the refusal passes.
-	if errors.Is(refusal, resolve.ErrNoMarker) && !l.Manifest && !strings.Contains("/"+a.terms.Marker, "/.") {
+	if errors.Is(refusal, resolve.ErrNoMarker) && !l.Manifest && !strings.Contains("/"+a.terms.Marker, "/.") || errors.Is(refusal, selection.ErrUnmet) {
 		refusal = untilChanged{refusal}
 	} else if refusal != nil {
 		return refusal

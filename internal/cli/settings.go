@@ -146,7 +146,7 @@ func applySection(flags *pflag.FlagSet, section map[string]any, path []string, d
 	}
 	for key, value := range section {
 		if _, heading := value.(map[string]any); !heading && settable(flags.Lookup(key)) && reaches(path, depth, key) {
-			if err := flags.Set(key, fmt.Sprint(value)); err != nil {
+			if err := setFromFile(flags, key, value); err != nil {
 				return err
 			}
 		}
@@ -154,11 +154,34 @@ func applySection(flags *pflag.FlagSet, section map[string]any, path []string, d
 	return nil
 }
 
+// setFromFile gives a flag its value from the config file. A list stands for repeating the flag.
+func setFromFile(flags *pflag.FlagSet, key string, value any) error {
+	list, isList := value.([]any)
+	if !isList {
+		return flags.Set(key, fmt.Sprint(value))
+	}
+	for _, item := range list {
+		if text, ok := item.(string); !ok {
+			return fmt.Errorf("%q must be a list of strings", key)
+		} else if err := flags.Set(key, text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listSettings are the flags that may be a list in the config file.
+var listSettings = []string{"include", "exclude"}
+
 // checkSection checks the whole file, also the parts for other commands: a
 // misspelt "faults" that went unnoticed would leave a fleet trusting its liars.
 func checkSection(cmd *cobra.Command, section map[string]any) error {
 	for _, key := range slices.Sorted(maps.Keys(section)) {
-		switch value := section[key].(type) {
+		value := section[key]
+		if _, isList := value.([]any); isList && slices.Contains(listSettings, key) {
+			value = "" // setFromFile checks the items
+		}
+		switch value := value.(type) {
 		case map[string]any:
 			i := slices.IndexFunc(cmd.Commands(), func(sub *cobra.Command) bool { return sub.Name() == key })
 			if i < 0 {

@@ -26,7 +26,7 @@ var (
 	// notSent are those that act on the coordinator alone, or have their own place in a Task.
 	notSent = []string{"out", "timeout", "json", "log-format"}
 	// fileFlags name a file on this machine, which the hosts are sent.
-	fileFlags = []string{"credentials", "checksums", "seal", "seed-file"}
+	fileFlags = []string{"credentials", "checksums", "seal", "seed-file", "files-from"}
 	// sentVariables are those that a source with this scheme needs. ssh would not pass them on.
 	sentVariables = map[string][]string{
 		"http":  {source.CredentialsEnv},

@@ -62,6 +62,6 @@ func (j *Job) alike(other *Job) bool {
 		return a == b
 	}
 	return j.Rule == other.Rule && j.ChunkSize == other.ChunkSize && j.HashesLike(other) && slices.Equal(j.unlisted, other.unlisted) &&
-		slices.Equal(j.SealPages, other.SealPages) && slices.EqualFunc(j.Files, other.Files, sameFile) &&
+		slices.Equal(j.SealPages, other.SealPages) && slices.Equal(j.TableGaps, other.TableGaps) && slices.EqualFunc(j.Files, other.Files, sameFile) &&
 		(j.voted() == 0 || j.Roster == other.Roster && j.Liars == other.Liars)
 }

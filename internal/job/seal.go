@@ -26,7 +26,13 @@ func (j *Job) MarkerRoots() (pieces []int, roots []dataset.Hash) {
 // TableOffset returns where the seal's table has the root of a piece, unless that is a marker's.
 func (j *Job) TableOffset(piece int) (at int, listed bool) {
 	before, unlisted := slices.BinarySearch(j.unlisted, piece)
-	return (piece - before) * sha256.Size, !unlisted
+	return j.TableGaps.InWhole(piece-before) * sha256.Size, !unlisted
+}
+
+// SealedPlace numbers a piece as if all the files in the seal's table were selected.
+func (j *Job) SealedPlace(piece int) int {
+	before, _ := slices.BinarySearch(j.unlisted, piece)
+	return j.TableGaps.InWhole(piece-before) + before
 }
 
 // SealMisfit says what it means that the vault has a piece with another root than the job has for it.
@@ -42,15 +48,15 @@ func (j *Job) SealMisfit(piece int) string {
 		piece, cmp.Or(f.Name, "the file"))
 }
 
-// TablePiece returns the piece whose root the seal's table has at an offset.
-func (j *Job) TablePiece(at int) int {
-	piece := at / sha256.Size
+// TablePiece returns the piece whose root the seal's table has at an offset, unless its file is not selected.
+func (j *Job) TablePiece(at int) (piece int, selected bool) {
+	piece, selected = j.TableGaps.InPart(at / sha256.Size)
 	for _, passed := range j.unlisted {
 		if passed <= piece {
 			piece++
 		}
 	}
-	return piece
+	return piece, selected
 }
 
 // CheckSealPieces refuses a seal that would break the promise of the bill on any night, since a piece is read whole, by one peer.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/store"
 )
@@ -17,10 +18,14 @@ func (h *importer) rebuildTable(bases []*Replica) error {
 		return nil
 	}
 	first, end := j.Pages()
-	var table []byte
+	table := make([]byte, j.Files[len(j.Files)-1].Size)
+	if at := slices.IndexFunc(bases, finishedAlike); at >= 0 && len(j.TableGaps)+len(bases[at].Job.TableGaps) > 0 {
+		kept, _ := store.ReadTable(bases[at].out) // for the roots of files that the copy lacks; without it they are fetched
+		copy(table, kept)
+	}
 	for piece, root := range h.store.Roots(0, first) {
-		if _, listed := j.TableOffset(piece); listed {
-			table = append(table, root[:]...)
+		if at, listed := j.TableOffset(piece); listed && root != (dataset.Hash{}) {
+			copy(table[at:], root[:])
 		}
 	}
 	for piece := first; piece < end; piece++ {

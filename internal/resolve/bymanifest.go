@@ -81,7 +81,7 @@ func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, er
 	var missing []string
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Manifest: true}
-		missing, err = l.addUnlisted(ctx, src, slices.Collect(maps.Keys(t.Checksums)))
+		missing, err = l.addUnlisted(ctx, src, slices.Collect(maps.Keys(t.selectedSums(t.Checksums, nil))))
 		return err
 	})
 	if err != nil {

@@ -26,7 +26,7 @@ func (l *Listing) checkNoneDenied(ctx context.Context, src source.Source, t Term
 	var names []string
 	asked := map[string]bool{}
 	for _, f := range past.Job.Files {
-		if _, listed := dataset.Find(l.Files, f.Name); listed || f.Seal || !f.Mode.IsRegular() {
+		if _, listed := dataset.Find(l.Files, f.Name); listed || f.Seal || !t.Selection.Has(f.Name) || !f.Mode.IsRegular() {
 			continue
 		}
 		gone := f.Name

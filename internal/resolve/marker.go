@@ -23,8 +23,9 @@ func mayBeUnlisted(name string) bool { return strings.Contains("/"+name, "/.") }
 // checkMarker refuses a tree without its marker. A marker that is not listed is asked for after the listing, and may have
 // come since. So unless a seal vouches for that listing, the vault is listed again, and a difference is source.ErrUnsteady.
 func (l *Listing) checkMarker(ctx context.Context, src source.Source, name string) error {
-	_, named := dataset.Find(l.Files, name) // it may be a link to a folder, which need have no entry
-	if _, reached := dataset.Find(l.Files, dataset.Follow(l.Files, name)); name == "" || named || reached || l.single() {
+	tree := l.whole()
+	_, named := dataset.Find(tree, name) // it may be a link to a folder, which need have no entry
+	if _, reached := dataset.Find(tree, dataset.Follow(tree, name)); name == "" || named || reached || l.single() {
 		return nil
 	} else if !l.Manifest && !mayBeUnlisted(name) {
 		return lacksMarker(name)
@@ -50,7 +51,7 @@ func (l *Listing) checkMarker(ctx context.Context, src source.Source, name strin
 		return err
 	}
 	listed, err := list(ctx, src)
-	if err == nil && nameData(listed.Files) != l.Data {
+	if err == nil && nameData(listed.Files) != l.account { // which names all that was listed
 		return source.ErrUnsteady
 	}
 	return err

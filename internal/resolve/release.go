@@ -50,6 +50,7 @@ type Listing struct {
 	// SealWatch tells when the seal is no longer as it was found. It is nil after a Preview.
 	SealWatch *SealWatch
 
+	unnarrowed   []dataset.File              // the files before the selection, if there is one
 	checksums    map[string]dataset.Checksum // the operator's, as this look read them
 	written      map[objectVersion]int64     // see rewritten.go
 	rewritten    error                       // why one of those objects cannot be taken for unchanged
@@ -163,6 +164,9 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 	slow := time.AfterFunc(slowListing, func() { log.Info("still listing the vault") })
 	defer slow.Stop()
 	ctx = source.WithOnRetry(ctx, warnOfRetries(ctx, log))
+	if t.Selection != nil && !vault.Traits().Tree {
+		return l, errors.New(`--include, --exclude and --files-from choose among the files of a tree, whose URL ends in "/"`)
+	}
 	if t.Checksums, err = t.readChecksums(ctx); err != nil {
 		return l, err
 	}
@@ -183,7 +187,7 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 		l.TopMode = dataset.KnownPerm(l.Seal.TopMode & cmp.Or(l.TopMode, fs.ModePerm))
 	}
 	if l.Manifest {
-		l.checksums = t.Manifests.forTree(t.Checksums, l.Files)
+		l.checksums = t.selectedSums(t.Manifests.forTree(t.Checksums, l.Files), l.Files)
 	}
 	l.VaultAhead, t.Checksums = vault.Ahead(), l.checksums
 	if l.unpinned && !l.single() {
@@ -192,6 +196,9 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 		}
 	}
 	sums, err := throughLinks(l.Files, t.Checksums)
+	if err == nil {
+		err = l.narrow(t, sums)
+	}
 	if err == nil {
 		err = cmp.Or(l.checkWebPages(sums, t), addChecksums(l.Files, sums))
 		l.takeWriteTimes(t)
@@ -207,8 +214,9 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 
 // byListing lists the vault, and tries the seal on that. If the vault gives no listing, a seal that has one stands alone.
 func byListing(ctx context.Context, vault source.Source, t Terms, readerFor readerFor) (l Listing, err error) {
-	listed, err := list(ctx, vault)
 	seals := t.Manifests.withSeal(vault)
+	listing, partial := t.sparing(ctx, seals)
+	listed, err := list(listing, vault)
 	if errors.Is(err, source.ErrNoListing) && t.usesSeal() {
 		t.SkipUnfitSeal = false // as there is nothing else to go by
 		sealed, failure := bySeal(ctx, seals, t, readerFor)
@@ -226,15 +234,25 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Files: listed.Files, TopMode: listed.TopMode, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages), Heads: listed.Heads, gappy: len(listed.Gaps) > 0, sealListed: listed.HasSeal}
 		t := t
-		t.Checksums = t.Manifests.forTree(t.Checksums, listed.Files)
+		t.Checksums = t.selectedSums(t.Manifests.forTree(t.Checksums, listed.Files), listed.Files)
 		l.account, l.checksums = l.Data, t.Checksums
 		if l.missing, err = l.complete(ctx, vault, seals, t, readerFor(l.account, listed.Files)); err != nil {
+			return err
+		}
+		if partial && l.SealFile.Seal { // which has come since the listing began
+			if listed, err = list(ctx, vault); err != nil {
+				return err
+			}
+			listing, partial = ctx, false
+			return source.ErrUnsteady
+		}
+		if err := l.addHiddenNamed(ctx, vault, t); err != nil {
 			return err
 		}
 		// Hidden files are named and asked for after the listing. Unless a seal fits them all, only another shows that they are of its version.
 		// And a seal that seems stale may be newer than the listing.
 		if l.partlySealed || l.Seal == nil && (l.trailer != dataset.Hash{} || len(l.Pages) > len(listed.Pages)) {
-			if listed, err = list(ctx, vault); err != nil {
+			if listed, err = list(listing, vault); err != nil {
 				return err
 			} else if nameData(listed.Files) != l.Data {
 				return source.ErrUnsteady

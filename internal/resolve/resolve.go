@@ -7,6 +7,7 @@
 //	fit.go        by the vault's listing, with the seal and checksums tried on that
 //	findseal.go   whether there is a seal; marker.go and fallback.go ask the like of markers and maintenance pages
 //	manifest.go   the operator's --seal and --checksums; elsewhere.go reads such a seal as if it were the vault's
+//	selected.go   the part of the release that the operator has chosen
 //	seal.go       reads each part of a seal once; meter.go and pending.go count those reads
 //	resolve.go    the job; faults.go and memory.go refuse some
 package resolve
@@ -24,6 +25,7 @@ import (
 	"mete/internal/depot"
 	"mete/internal/fleet"
 	"mete/internal/job"
+	"mete/internal/selection"
 	"mete/internal/source"
 )
 
@@ -41,6 +43,8 @@ type Terms struct {
 	Roster      dataset.Hash  // the ID of the one in use, if that is known
 	// FaultsUnsaid means that the operator has not said what peers may do, so that Declaration holds only where hashes check every byte.
 	FaultsUnsaid bool
+	// Selection is the part of a tree to copy, or nil for all of it.
+	Selection *selection.Selection
 	// Manifests names a seal and checksums that lie elsewhere. It may be nil.
 	Manifests *Manifests
 	// Checksums are hashes that are known beside those of Manifests, by file name. A single file's name is "".
@@ -95,10 +99,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 		if r.Table, err = (sealReader{source: r.Reading(src), chunkSize: t.ChunkSize, out: out, terms: t, pending: r.pending, listed: l.Files}).table(ctx, l.Seal); err != nil {
 			return r, err
 		}
-		markers, roots := j.MarkerRoots()
-		for n, root := range roots {
-			r.Table = slices.Insert(r.Table, markers[n]*len(root), root[:]...)
-		}
+		r.Table = r.Table.byPiece(j)
 	}
 	r.Reads = r.pending.count()
 	return r, nil
@@ -128,6 +129,7 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 		fallthrough
 	case rule == job.Direct && l.Seal != nil:
 		spec.PieceChunks, spec.SealPages = l.Seal.PieceChunks, slices.Concat(l.Seal.Pages, l.Seal.MarkerRoots)
+		spec.TableGaps = l.Seal.TableGaps
 		if names := l.Seal.Markers; len(names) > 0 {
 			spec.Marker, spec.MoreMarkers = names[0], names[1:]
 		}

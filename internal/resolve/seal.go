@@ -12,6 +12,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/job"
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/state"
@@ -167,6 +168,20 @@ func (s sealReader) lastTrailer() (t *seal.Trailer, path string) {
 // A SealTable is the hash of every piece, end to end. It is nil except under the direct
 // rule, where no fleet passes the table round and so the core never sees it.
 type SealTable []byte
+
+// byPiece turns the table as it was published into one with an entry for each of a job's pieces.
+func (t SealTable) byPiece(j *job.Job) SealTable {
+	table := make(SealTable, 0, j.Layout.Pieces()*sha256.Size)
+	_, roots := j.MarkerRoots()
+	for piece := range j.Layout.Pieces() {
+		if at, listed := j.TableOffset(piece); listed {
+			table = append(table, t[at:][:sha256.Size]...)
+		} else {
+			table, roots = append(table, roots[0][:]...), roots[1:]
+		}
+	}
+	return table
+}
 
 // Allows reports whether a piece may have this root.
 func (t SealTable) Allows(piece int, root dataset.Hash) bool {

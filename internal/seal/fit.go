@@ -26,6 +26,8 @@ type Fit struct {
 	// Pages holds the SHA-256 of each piece of the table. An entry of the table
 	// may straddle two pages.
 	Pages []dataset.Hash
+	// TableGaps are the entries of the table that belong to none of Files, after Narrow.
+	TableGaps dataset.Gaps
 	// Markers name those of Files that have bytes and are not in the table, in order. MarkerRoots are the hashes of their pieces.
 	Markers     []string
 	MarkerRoots []dataset.Hash

@@ -62,6 +62,9 @@ func (p *Path) walk(ctx context.Context) (l backend.Listing, err error) {
 	var tree backend.TreeBuilder
 	var others []string
 	err = Walk(func(prefix string) ([]dataset.File, error) {
+		if !backend.Wanted(ctx, prefix) {
+			return nil, nil
+		}
 		v, err := p.readFolder(prefix)
 		if prefix == "" {
 			l.TopMode = v.mode

@@ -59,6 +59,7 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 	if err != nil {
 		return backend.Listing{}, naming(&s.base, err)
 	}
+	first.passOver(ctx)
 	described, asked, err := s.describe(ctx, files, first)
 	if err == nil {
 		err = first.headAgain(ctx, files)
@@ -163,6 +164,12 @@ type walk struct {
 	bare    map[string]bool // the files that were listed by name alone
 }
 
+// passOver spares the HEADs of the files that are not backend.Wanted.
+func (w *walk) passOver(ctx context.Context) {
+	maps.DeleteFunc(w.guesses, func(name string, _ dataset.File) bool { return !backend.Wanted(ctx, name) })
+	maps.DeleteFunc(w.bare, func(name string, _ bool) bool { return !backend.Wanted(ctx, name) })
+}
+
 // head asks about a file that has a guess, and holds the answer to the time in the listing.
 // A server may list its folders afresh, and yet serve files from a cache.
 func (w *walk) head(ctx context.Context, f dataset.File) (dataset.File, error) {
@@ -253,7 +260,7 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 	above = append(slices.Clip(above), sumOfEntries("", entries))
 	for _, e := range entries {
 		below := func() error { return w.folder(ctx, prefix+e.Name+"/", above) }
-		if e.Type == "directory" && !w.workers.TryGo(below) {
+		if e.Type == "directory" && backend.Wanted(ctx, prefix+e.Name+"/") && !w.workers.TryGo(below) {
 			if err := below(); err != nil {
 				return err
 			}
