@@ -25,7 +25,7 @@ func init() { commands = append(commands, simCommand) }
 func simCommand() *cobra.Command {
 	var seed, count uint64
 	var peers, workers int
-	var trace bool
+	var trace, places bool
 	var name, rule, fast string
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -46,7 +46,11 @@ The kinds are:
 				return cli.Usagef("--count and --workers must be at least 1, --peers at most %d, and --trace is for a single seed", fleet.MaxPeers)
 			}
 			night := func(seed uint64) sim.Config { return sim.Draw(seed, peers) }
-			if name != "" {
+			if places && name != "" {
+				return cli.Usagef("--places is for drawn nights; leave out --night, or give --night racks alone")
+			} else if places {
+				night = func(seed uint64) sim.Config { return sim.DrawPlaces(seed, peers) }
+			} else if name != "" {
 				var err error
 				if night, err = sim.Named(name, job.Rule(rule), cmp.Or(peers, 48)); err != nil {
 					return cli.Usagef("%v", err)
@@ -66,6 +70,7 @@ The kinds are:
 	f.Uint64Var(&seed, "seed", 1, "start at seed `N`")
 	f.Uint64Var(&count, "count", 1, "run `N` seeds")
 	f.IntVar(&peers, "peers", 0, "give every fleet `N` peers (default 1 to 41, by the seed, or 48 with --night)")
+	f.BoolVar(&places, "places", false, "also draw uneven zones and racks, and faults of whole ones; fleets then have 8 to 24 peers")
 	f.StringVar(&name, "night", "", "play nights of this `kind`, not drawn ones")
 	f.StringVar(&rule, "rule", "seal", "the `rule` of those nights")
 	f.StringVar(&fast, "fast-path", "shipped", "what the honest peers run beside the backstop: shipped, none or hostile")

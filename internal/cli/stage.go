@@ -77,7 +77,7 @@ mistake in the flags, and 3 if some are not done at --timeout.`,
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&flags.hosts, "hosts", "", "a `list` such as 'n[1-40],gpu1', of [USER@]HOST[=REGION[/ZONE]] (default the nodes of this Slurm job)")
+	f.StringVar(&flags.hosts, "hosts", "", "a `list` such as 'n[1-40],gpu1', of [USER@]HOST[=REGION[/ZONE[/RACK]]] (default the nodes of this Slurm job)")
 	f.StringVar(&flags.launcher, "launcher", "ssh -o BatchMode=yes", "the `command` that is given a host and what to run there; with no --hosts it is srun, unless given")
 	f.Uint16Var(&flags.port, "port", 0, "the TCP `port` at which the hosts reach each other (default any that is free)")
 	ofGet := pflag.NewFlagSet("get", pflag.ContinueOnError)

@@ -6,13 +6,14 @@ import (
 	"io"
 	"strings"
 
+	"mete/internal/place"
 	"mete/internal/textfile"
 )
 
 // NewPeer makes a peer, as yet without a key, from the fields of a hosts line.
-func NewPeer(name, addr, place string) (Peer, error) {
-	region, zone, _ := strings.Cut(place, "/")
-	p := Peer{Name: name, Addr: addr, Region: region, Zone: zone}
+func NewPeer(name, addr, where string) (Peer, error) {
+	at := place.Parse(where)
+	p := Peer{Name: name, Addr: addr, Region: at.Region, Zone: at.Zone, Rack: at.Rack}
 	_, err := p.check()
 	return p, err
 }

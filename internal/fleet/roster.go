@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"mete/internal/dataset"
+	"mete/internal/place"
 	"mete/internal/textfile"
 )
 
@@ -28,15 +29,13 @@ type Peer struct {
 	Addr   string            `json:"addr"` // host:port
 	Region string            `json:"region"`
 	Zone   string            `json:"zone,omitempty"`
+	Rack   string            `json:"rack,omitempty"` // only with a zone
 	Key    ed25519.PublicKey `json:"key"`
 }
 
-// Place is the region and zone as a hosts file gives them, such as "eu-west/b".
+// Place is the region, zone and rack as a hosts file gives them, such as "eu-west/b/r7".
 func (p Peer) Place() string {
-	if p.Zone == "" {
-		return p.Region
-	}
-	return p.Region + "/" + p.Zone
+	return place.Place{Region: p.Region, Zone: p.Zone, Rack: p.Rack}.String()
 }
 
 // A Roster lists the fleet. The protocol knows a peer by its index here.
@@ -180,8 +179,8 @@ func (p Peer) check() (at endpoint, err error) {
 	if !isWord(p.Name, maxName) {
 		return at, fmt.Errorf("%q cannot be a peer's name; %s", p.Name, wordRule)
 	}
-	if !isWord(p.Region, maxName) || p.Zone != "" && !isWord(p.Zone, maxName) {
-		return at, fmt.Errorf("%s: %q is not a region or region/zone; for each, %s", p.Name, p.Place(), wordRule)
+	if !isWord(p.Region, maxName) || p.Zone+p.Rack != "" && !isWord(p.Zone, maxName) || p.Rack != "" && !isWord(p.Rack, maxName) {
+		return at, fmt.Errorf("%s: %q is not a region, region/zone or region/zone/rack; for each, %s", p.Name, p.Place(), wordRule)
 	}
 	host, port, err := net.SplitHostPort(p.Addr)
 	if err != nil {

@@ -28,8 +28,9 @@ func wantError(t *testing.T, err error, text string) {
 }
 
 func TestHosts(t *testing.T) {
-	got, err := parseHosts(strings.NewReader("# the fleet\n\nann  a.example:1\teu-west/b # first\r\nbob [::1]:65535 us"))
-	want := []Peer{{Name: "ann", Addr: "a.example:1", Region: "eu-west", Zone: "b"}, {Name: "bob", Addr: "[::1]:65535", Region: "us"}}
+	got, err := parseHosts(strings.NewReader("# the fleet\n\nann  a.example:1\teu-west/b # first\r\nbob [::1]:65535 us\ncy h:2 us/a/r7"))
+	want := []Peer{{Name: "ann", Addr: "a.example:1", Region: "eu-west", Zone: "b"}, {Name: "bob", Addr: "[::1]:65535", Region: "us"},
+		{Name: "cy", Addr: "h:2", Region: "us", Zone: "a", Rack: "r7"}}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, %v", got, err)
 	}
@@ -50,7 +51,9 @@ func TestBadHosts(t *testing.T) {
 		"a :1 r":                                 "cannot dial",
 		"a 0.0.0.0:1 r":                          "cannot dial",
 		"a h:1 /z":                               "not a region",
-		"a h:1 r/z/z":                            "not a region",
+		"a h:1 r//k":                             "not a region",
+		"a h:1 r/z/<k>":                          "not a region",
+		"a h:1 r/z/k/k":                          "not a region",
 		"a h:1 r\nA h:2 r":                       "same name",
 		"a h:1 r\nb H:01 r":                      "both listen",
 		"a 1.2.3.4:1 r\nb [::ffff:1.2.3.4]:1 r":  "both listen",

@@ -118,7 +118,7 @@ func (n *Node) resume(st *store.Store, recovered *store.Recovered, core *protoco
 func (n *Node) buildCore(core protocol.Config) {
 	rand.Read(core.Seed[:])
 	for _, p := range n.cfg.Roster.Peers {
-		core.Members = append(core.Members, protocol.Member{Name: p.Name, Key: p.Key, Region: p.Region, Zone: p.Zone})
+		core.Members = append(core.Members, protocol.Member{Name: p.Name, Key: p.Key, Region: p.Region, Zone: p.Zone, Rack: p.Rack})
 	}
 	n.core = protocol.New(core)
 	n.machine = n.core

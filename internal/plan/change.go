@@ -6,6 +6,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/place"
 )
 
 // A Change is something that the operator could do. None weakens the declaration.
@@ -64,12 +65,10 @@ func (q Question) changes(j *job.Job, now Bill) (changes []Change) {
 func (q Question) mayMirror() bool { return q.Prices.Chunks == 0 && q.abroad() > 0 }
 
 // zonesAsRegions fails if some zone is too small to be sent exports, as a region.
-func zonesAsRegions(places []Place) (split []Place, ok bool) {
-	const smallRegion = 16
-	peers := map[Place]int{}
+func zonesAsRegions(places []place.Place) (split []place.Place, ok bool) {
 	for _, p := range places {
-		peers[p]++
-		split = append(split, Place{Region: p.Region + "/" + p.Zone})
+		split = append(split, place.Place{Region: p.WholeZone().String()})
 	}
-	return split, !slices.ContainsFunc(places, func(p Place) bool { return peers[p]*smallRegion < len(places) })
+	regions := place.NewMap(split, false, place.Sizes{})
+	return split, !slices.ContainsFunc(split, func(p place.Place) bool { return regions.Small(p.Region) })
 }

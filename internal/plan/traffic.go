@@ -6,17 +6,15 @@ import (
 	"slices"
 
 	"mete/internal/job"
+	"mete/internal/place"
 )
 
-// A Place is where a peer is.
-type Place struct{ Region, Zone string }
-
 // What crosses a border is a matter of the swarm's heuristics, so these are fitted
-// to runs, not derived; journal/whole-bill.md has the figures.
+// to runs, not derived; journal/whole-bill.md and zones.md have the figures.
 const (
 	// perCrossing is the copies that it takes to bring one into a region or zone.
 	perCrossing = 1.1
-	// straying is the part of its data that a peer takes from its region at large, though its zone has it.
+	// straying is the part of its data that a peer takes from its site at large, though its zone has it.
 	straying = 0.05
 )
 
@@ -67,13 +65,22 @@ func (q Question) crossings(j *job.Job) (zones, regions float64) {
 	bytes, k, readers := float64(q.bytes()), float64(q.Peers), j.QuorumTable().Quiet()
 	// unread is how much of what goes by quorum has no reader among so many peers.
 	unread := func(peers float64) float64 { return voted * math.Pow(1-peers/k, float64(readers)) }
-	all := q.regions()
+	entering := func(peers float64) float64 { return perCrossing * (bytes - voted + unread(peers)) }
+	all, sites := q.regions(), place.NewMap(q.Places, j.Liars > 0, place.Sizes{})
+	inSite := map[place.Place]float64{}
+	for _, p := range q.Places {
+		inSite[sites.Site(p)]++
+	}
 	for _, name := range slices.Sorted(maps.Keys(all)) { // so that the sums come out the same each time
 		peers := float64(sum(all[name]))
 		regions += perCrossing * ((bytes-voted)*(1-peers/k) + unread(peers))
-		for _, n := range slices.Sorted(maps.Values(all[name])) {
-			entering := perCrossing * (bytes - voted + unread(float64(n)))
-			zones += (1 - float64(n)/peers) * (entering + straying*float64(n)*bytes)
+		for _, zone := range slices.Sorted(maps.Keys(all[name])) {
+			at, n := place.Place{Region: name, Zone: zone}, float64(all[name][zone])
+			site := sites.Site(at)
+			zones += (1 - n/inSite[site]) * (entering(n) + straying*n*bytes)
+			if at == site { // once for each site: what the region's other sites export to it
+				zones += (1 - inSite[site]/peers) * entering(inSite[site])
+			}
 		}
 	}
 	return zones, regions

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/place"
 	"mete/internal/protocol/advice"
 	"mete/internal/protocol/gossip"
 	"mete/internal/protocol/step"
@@ -30,6 +31,7 @@ type Core struct {
 	Rand     *rand.Rand
 	Members  []Member
 	Patience time.Duration
+	Sizes    place.Sizes
 }
 
 // A FastPath does early, and better, what the backstop would do in the end.
@@ -65,12 +67,12 @@ type fastPath struct {
 
 // NewFastPath returns the swarm, gossip and advice, working together.
 func NewFastPath(c Core) FastPath {
-	places := make([]swarm.Place, len(c.Members))
+	places := make([]place.Place, len(c.Members))
 	for peer, m := range c.Members {
-		places[peer] = swarm.Place{Region: m.Region, Zone: m.Zone}
+		places[peer] = place.Place{Region: m.Region, Zone: m.Zone, Rack: m.Rack}
 	}
 	f := &fastPath{view: c.View}
-	f.swarm = swarm.New(swarm.Config{View: c.View, Store: c.Door, Out: c.Out, Rand: c.Rand, Places: places, Patience: c.Patience,
+	f.swarm = swarm.New(swarm.Config{View: c.View, Store: c.Door, Out: c.Out, Rand: c.Rand, Places: places, Sizes: c.Sizes, Patience: c.Patience,
 		Satisfied: c.Leaver.Satisfied})
 	f.gossip = gossip.New(gossip.Config{View: c.View, Notary: c.Door, Links: f.swarm, Out: c.Out, Rand: c.Rand,
 		Patience: max(c.Patience, time.Second), Reads: c.Account.Reads, IsPartner: c.Leaver.IsPartner})

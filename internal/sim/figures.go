@@ -73,6 +73,17 @@ func (r *Result) sum(of func(Outcome) int64, unit int64) (sum float64) {
 	return sum / float64(max(unit, 1))
 }
 
+// zoneCopies is what crossed between zones, those of different regions included.
+func (r *Result) zoneCopies() float64 {
+	return r.sum(func(o Outcome) int64 { return o.FarBytes + o.ZoneBytes }, r.Job.Layout.Bytes())
+}
+
+// leavingRacks is the part of all traffic that left its rack, or its zone if that has no racks.
+func (r *Result) leavingRacks() float64 {
+	all := r.sum(func(o Outcome) int64 { return o.PieceBytes + o.ControlBytes }, 1)
+	return r.sum(func(o Outcome) int64 { return o.FarBytes + o.ZoneBytes + o.RackBytes }, int64(all))
+}
+
 // figures are what a heuristic is judged by.
 var figures = []struct {
 	name string
@@ -89,6 +100,8 @@ var figures = []struct {
 	{"between regions, copies", func(r *Result) float64 {
 		return r.sum(func(o Outcome) int64 { return o.FarBytes }, r.Job.Layout.Bytes())
 	}},
+	{"between zones, copies", (*Result).zoneCopies},
+	{"leaving a rack, percent", func(r *Result) float64 { return 100 * r.leavingRacks() }},
 	{"worst control, kB", func(r *Result) float64 { return r.worst(func(o Outcome) int64 { return o.ControlBytes }) / 1e3 }},
 	{"visits, by all", func(r *Result) (n float64) {
 		for _, o := range r.Peers {

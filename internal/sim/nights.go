@@ -21,6 +21,11 @@ type night struct {
 
 var nights = []night{
 	{"quiet", "nothing goes wrong", func(*Config, []int) {}},
+	{"zones", "each region has three zones", func(c *Config, _ []int) { c.Zones = 3 }},
+	{"racks", "and those have racks of 12, whose uplinks are oversubscribed five times", func(c *Config, _ []int) {
+		c.Zones = 3
+		c.inRacks(12, 5)
+	}},
 	{"dead", "f peers never start", func(c *Config, faulty []int) {
 		c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: faulty}}
 	}},

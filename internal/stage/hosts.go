@@ -25,7 +25,7 @@ var errTooMany = fmt.Errorf("there are more than %d hosts; stage them in several
 // A Host is a machine that is to have a copy.
 type Host struct {
 	Name    string // as the launcher knows it, perhaps as USER@HOST
-	Place   string // REGION or REGION/ZONE
+	Place   string // REGION[/ZONE[/RACK]]
 	Address string // the name or IP address by which the other hosts should reach it
 }
 

@@ -3,12 +3,13 @@ package swarm
 import (
 	"slices"
 
+	"mete/internal/place"
 	"mete/internal/protocol/flow"
 )
 
 // The rings give every peer the same number of neighbours, whatever their links
 // can carry. So a peer may find itself among slow ones, and a wide uplink may
-// have too few takers. Either calls a few more peers of its zone.
+// have too few takers. Either calls a few more peers of its rack, or of its zone if it has none.
 
 // balance makes such a link, if there is need and room for one.
 func (s *Swarm) balance() {
@@ -21,11 +22,11 @@ func (s *Swarm) balance() {
 	}
 	var strangers []int
 	extra := 0
-	for _, peer := range s.region {
+	for _, peer := range s.site {
 		switch c := &s.contacts[peer]; {
 		case s.now < c.extra && (c.out != nil || c.dialing):
 			extra++
-		case c.out == nil && c.in == nil && s.distanceTo(peer) == sameZone && !s.advice.Suspect(peer) && s.now >= c.shunned && !s.unwelcome(peer):
+		case c.out == nil && c.in == nil && s.distanceTo(peer) == place.SameRack && !s.advice.Suspect(peer) && s.now >= c.shunned && !s.unwelcome(peer):
 			strangers = append(strangers, peer)
 		}
 	}
@@ -42,12 +43,12 @@ func (s *Swarm) generous() bool { return s.flow.Ample() && s.flow.Out.Rate > 1.5
 // favour is what a link's window gets beyond the usual. A neighbour that says it has uplink
 // to spare is believed while it answers as soon as most others.
 func (s *Swarm) favour(l *link) float64 {
-	if !l.ample || l.distance == far || !s.reliable(l) {
+	if !l.ample || l.remote() || !s.reliable(l) {
 		return 0
 	}
 	quicker, others := 0, 0
 	for _, other := range s.links {
-		if other.distance != far && !other.ample && !other.thin && other.stream.latency > 0 {
+		if !other.remote() && !other.ample && !other.thin && other.stream.latency > 0 {
 			others++
 			if other.stream.latency*4/3 < l.stream.latency {
 				quicker++
@@ -74,7 +75,7 @@ func (s *Swarm) amongSlow() bool {
 // givers counts the near links that are new, or bring half of what each would among the usual number.
 func (s *Swarm) givers() (n int) {
 	for _, l := range s.links {
-		if l.distance != far && (l.stream.Rate*4*nearRings > s.flow.In.Rate || s.now-l.born < 2*settleIn) {
+		if !l.remote() && (l.stream.Rate*4*nearRings > s.flow.In.Rate || s.now-l.born < 2*settleIn) {
 			n++
 		}
 	}
@@ -93,7 +94,7 @@ func (s *Swarm) trailsBy() float64 {
 // leads returns how many seconds each near neighbour is ahead, in ascending order.
 func (s *Swarm) leads() (seconds []float64) {
 	for _, l := range s.links {
-		if l.briefed && l.distance != far && s.flow.In.Rate > 0 {
+		if l.briefed && !l.remote() && s.flow.In.Rate > 0 {
 			seconds = append(seconds, float64(l.stream.lead)*float64(s.job.Layout.PieceSize())/s.flow.In.Rate)
 		}
 	}

@@ -5,20 +5,21 @@ import (
 	"time"
 
 	"mete/internal/bitset"
+	"mete/internal/place"
 	"mete/internal/protocol/verify"
 	"mete/internal/wire"
 )
 
 // offers is what this peer has yet to tell one neighbour.
 //
-// Near neighbours hear of every piece. One in another region hears only of the
+// Near neighbours hear of every piece. One in another site hears only of the
 // pieces that this peer exports, unless it asks for more, so that a piece
-// crosses to each region about once.
+// crosses to each site about once.
 type offers struct {
 	wide      bool          // it hears of everything
-	exporting bool          // it is this peer's importer in its region
+	exporting bool          // it is this peer's importer in its region or site
 	plain     []int         // pieces to announce
-	fresh     []int         // and to announce as new to its region
+	fresh     []int         // and to announce as new to its site
 	since     time.Duration // when the oldest of those was queued
 	held      []int         // pieces that it asked for, and has not earned; see takers.go
 	owed      []int         // pieces that it asked for, held back by the uplink's limit
@@ -35,6 +36,7 @@ func (s *Swarm) Export(i int) {
 	if s.pulls.fresh.Has(i) {
 		return
 	}
+	s.pulls.onward.Add(i)
 	if s.pulls.fresh.Add(i); s.uplink.thin {
 		s.uplink.unsent = append(s.uplink.unsent, i)
 	}
@@ -43,6 +45,14 @@ func (s *Swarm) Export(i int) {
 			s.queueOffer(l, i)
 		}
 	}
+}
+
+// exportsTo returns the pieces that this peer is to send to an importer.
+func (s *Swarm) exportsTo(l *link) bitset.Set {
+	if l.distance == place.OtherSite {
+		return s.pulls.onward
+	}
+	return s.pulls.fresh
 }
 
 // readIn reports whether a piece's quorum has readers enough in a region to need no import.
@@ -89,11 +99,11 @@ func (s *Swarm) queueOffer(l *link, i int) {
 		o.since = s.now
 	}
 	fresh := s.pulls.fresh.Has(i) || s.pulls.imported.Has(i)
-	if l.distance == far {
-		fresh = o.exporting && s.pulls.fresh.Has(i) && !s.readIn(i, s.members[l.peer].Region)
+	if l.remote() {
+		fresh = o.exporting && s.exportsTo(l).Has(i) && !s.readIn(i, s.members[l.peer].Region)
 	}
 	if fresh && !s.uplink.thin {
-		if o.fresh = append(o.fresh, i); l.distance == far {
+		if o.fresh = append(o.fresh, i); l.remote() {
 			s.contacts[l.peer].taken -= int64(s.job.Layout.PieceSize()) // an import is a service
 		}
 	} else if o.wide {
@@ -115,7 +125,7 @@ func (s *Swarm) startExporting(l *link) {
 		return
 	}
 	l.offers.exporting = true
-	l.offers.unexported = s.list(l, s.pulls.fresh, len(s.offered))
+	l.offers.unexported = s.list(l, s.exportsTo(l), len(s.offered))
 }
 
 // list queues the offers in the last words of a set, as far as they come to listRuns, and returns how many words are left.
@@ -141,7 +151,7 @@ func beginsRun(list []int, i int) bool {
 func (s *Swarm) listOn(l *link) {
 	o := &l.offers
 	if !o.clogged && o.unlisted+o.unexported > 0 {
-		o.unlisted, o.unexported = s.list(l, s.offered, o.unlisted), s.list(l, s.pulls.fresh, o.unexported)
+		o.unlisted, o.unexported = s.list(l, s.offered, o.unlisted), s.list(l, s.exportsTo(l), o.unexported)
 		s.tell(l)
 	}
 	o.clogged = false

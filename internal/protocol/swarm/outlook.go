@@ -27,7 +27,7 @@ func (s *Swarm) measureHunger() {
 func (s *Swarm) Drained() bool {
 	chosen, idle := 0, 0
 	for _, l := range s.links {
-		if l.dialed && l.distance != far && !l.thin {
+		if l.dialed && !l.remote() && !l.thin {
 			onTime := l.briefed && s.now-l.heard < 5*beatEvery/2 && l.lateness() < flow.Bloated
 			if chosen++; onTime && (l.stream.dry || !s.reliable(l)) {
 				idle++
@@ -99,7 +99,7 @@ func (s *Swarm) Offered(i int) (bySome, byAll bool) {
 	chosen, offering := 0, 0
 	for _, l := range s.links {
 		bySome = bySome || l.have.Has(i) && s.reliable(l)
-		if l.dialed && l.briefed && (l.distance != far || l.stream.widened) {
+		if l.dialed && l.briefed && (!l.remote() || l.stream.widened) {
 			if chosen++; l.have.Has(i) {
 				offering++
 			}
@@ -131,7 +131,7 @@ func (s *Swarm) Greeting() Greeting {
 			briefed++
 		}
 		if l.finished {
-			if finished++; l.distance == far {
+			if finished++; l.remote() {
 				s.widen(l)
 			}
 		}

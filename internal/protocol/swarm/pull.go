@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/bitset"
 	"mete/internal/job"
+	"mete/internal/place"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
@@ -18,7 +19,8 @@ type pulls struct {
 	awaited bitset.Set // those that have any, or have just been picked
 
 	fresh    bitset.Set // this peer exports them
-	imported bitset.Set // it brought them into its region
+	onward   bitset.Set // it exports them within its region: the fresh ones, and those from other regions
+	imported bitset.Set // it brought them into its site
 
 	// missed counts how long a piece has been offered abroad but not nearby;
 	// overdue pieces have waited long enough to be fetched from there.
@@ -41,7 +43,7 @@ type pulls struct {
 
 func (s *Swarm) initPulls() {
 	n := s.view.Pieces()
-	s.pulls = pulls{awaited: bitset.New(n), asked: make([]uint8, n), fresh: bitset.New(n), imported: bitset.New(n),
+	s.pulls = pulls{awaited: bitset.New(n), asked: make([]uint8, n), fresh: bitset.New(n), onward: bitset.New(n), imported: bitset.New(n),
 		missed: make([]uint8, n), overdue: bitset.New(n), broken: bitset.New(n), salt: s.rand.Uint64(), urgency: 1}
 }
 
@@ -53,7 +55,7 @@ func (s *Swarm) onHave(l *link, m *wire.Have) bool {
 		l.have.AddRange(r.From, r.To)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
-			if i := r.From; l.thin && l.distance != far && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
+			if i := r.From; l.thin && !l.remote() && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
 				s.carry(l, i)
 			}
 		} else {
@@ -156,7 +158,7 @@ func (s *Swarm) pull(l *link) {
 func (s *Swarm) pick(l *link, count int) []int {
 	s.pulls.near = s.pulls.near[:0]
 	for _, other := range s.links {
-		if other.peer != l.peer && other.distance <= max(l.distance-1, sameZone) && s.reliable(other) && !other.thin {
+		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin {
 			s.pulls.near = append(s.pulls.near, other.have)
 		}
 	}
@@ -200,9 +202,9 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		}
 		broken := offered & s.pulls.broken[w]
 		switch l.distance { // near beats far
-		case sameRegion:
+		case place.SameZone, place.SameSite:
 			offered &^= once
-		case far:
+		case place.OtherSite, place.OtherRegion:
 			if s.uplink.thin { // its exporters will find another importer
 				offered &= s.pulls.overdue[w] | urgent[w]
 			}
@@ -231,7 +233,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 
 // hedge asks an idle link for pieces that slower ones are sitting on.
 func (s *Swarm) hedge(l *link, picks []int, count int) []int {
-	if l.distance == far || l.thin {
+	if l.remote() || l.thin {
 		return picks
 	}
 	for _, other := range s.links {
@@ -306,7 +308,10 @@ func (s *Swarm) take(l *link, piece step.Copy) bool {
 		s.bar(l, i)
 		return false
 	}
-	if l.distance == far {
+	if l.distance == place.OtherRegion {
+		s.pulls.onward.Add(i)
+	}
+	if l.remote() {
 		s.pulls.imported.Add(i)
 	} else if l.thin && l.fresh.Has(i) {
 		s.carry(l, i)
@@ -338,10 +343,10 @@ func (s *Swarm) widen(l *link) {
 }
 
 // ageFarOffers is the fallback for imports that don't come. The longer a piece
-// is offered abroad but not nearby, the more of the region's peers fetch it, so
+// is offered abroad but not nearby, the more of the site's peers fetch it, so
 // usually one or two do.
 func (s *Swarm) ageFarOffers() {
-	alone := s.small || !slices.ContainsFunc(s.links, func(l *link) bool { return l.distance != far })
+	alone := s.small || !slices.ContainsFunc(s.links, func(l *link) bool { return !l.remote() })
 	hungry := s.starved >= time.Second || s.dripFed()
 	if s.view.Complete() || s.job.Rule == job.Direct || !(hungry || alone && s.now > settleIn) {
 		s.doubtOffers(nil, false)
@@ -350,7 +355,7 @@ func (s *Swarm) ageFarOffers() {
 	abroad, nearby := bitset.New(s.view.Pieces()), bitset.New(s.view.Pieces())
 	for _, l := range s.links {
 		into := nearby
-		if l.distance == far {
+		if l.remote() {
 			if into = abroad; l.greeted {
 				s.widen(l)
 			}
@@ -365,7 +370,7 @@ func (s *Swarm) ageFarOffers() {
 	for w := range abroad {
 		for i := range bitset.Members(w, abroad[w]&s.wanted(w)&^nearby[w]&^s.pulls.overdue[w]) {
 			s.pulls.missed[i]++
-			draw := (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(s.region))
+			draw := (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(s.site))
 			if s.pulls.missed[i] >= farPatience && draw < 1<<(s.pulls.missed[i]-farPatience) {
 				s.pulls.overdue.Add(i)
 			}
@@ -390,9 +395,9 @@ func (s *Swarm) doubtOffers(nearby bitset.Set, hungry bool) {
 	}
 }
 
-// outrun reports whether peers may lie, and a neighbour outside this zone says that it is done.
+// outrun reports whether peers may lie, and a neighbour outside this rack says that it is done.
 func (s *Swarm) outrun() bool {
-	return s.job.Declaration.Byzantine && slices.ContainsFunc(s.links, func(l *link) bool { return l.finished && l.distance != sameZone })
+	return s.job.Declaration.Byzantine && slices.ContainsFunc(s.links, func(l *link) bool { return l.finished && l.distance != place.SameRack })
 }
 
 // dripFed stands in for hunger where a drip is the best that this peer has known: it has

@@ -1,22 +1,20 @@
 package swarm
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"mete/internal/job"
-	"mete/internal/order"
+	"mete/internal/place"
 	"mete/internal/protocol/step"
 )
 
 // A topology chooses the neighbours.
 //
-// The peers of a zone stand in a few seeded rings, and each dials the next one
+// The peers of a rack or zone stand in a few seeded rings, and each dials the next one
 // that answers on every ring. That gives everyone the same number of links,
 // however many are dead, which matters when uplinks are as narrow as downlinks.
-// One more ring per foreign region leads to the peer that imports what this one
-// reads. A lease keeps a link outside the rings for a while; see explore.
+// Further rings lead to other racks, zones and regions; see layout.go.
+// A lease keeps a link outside the rings for a while; see explore.
 type topology struct {
 	links    []*link
 	byID     map[step.LinkID]*link
@@ -24,9 +22,9 @@ type topology struct {
 	rings    []ring
 	dials    int // under way
 
-	region   []int         // this peer's, itself included
+	site     []int         // this peer's, itself included
 	small    bool          // the region is so small that nobody exports to it
-	tours    [2][]int      // whom to explore next: in the region, and anywhere
+	tours    [2][]int      // whom to explore next: in the site, and anywhere
 	tour     int           // counts the explorations, so that the two tours take turns
 	explored time.Duration // when explore last ran
 	reviewed time.Duration // and reviewLinks
@@ -36,107 +34,7 @@ type topology struct {
 // A ring lists whom to dial, best first.
 type ring struct {
 	peers   []int
-	exports bool // it leads to an importer abroad
-}
-
-// distance is how far away a peer is, in terms of the bill.
-type distance int
-
-const (
-	sameZone distance = iota
-	sameRegion
-	far
-)
-
-func (s *Swarm) distanceTo(peer int) distance {
-	switch us, them := s.members[s.self], s.members[peer]; {
-	case us.Region != them.Region:
-		return far
-	case us.Zone != them.Zone:
-		return sameRegion
-	}
-	return sameZone
-}
-
-// layRings lays out the rings and the tours. A peer that takes nothing from others has none.
-func (s *Swarm) layRings() {
-	k := s.job.Peers
-	s.byID, s.contacts = map[step.LinkID]*link{}, slices.Repeat([]contact{{seat: k}}, k)
-	if s.job.Rule == job.Direct || k == 1 {
-		return
-	}
-	var everyone, zone []int
-	var names []string
-	regions := map[string][]int{}
-	for peer, member := range s.members {
-		if regions[member.Region] == nil {
-			names = append(names, member.Region)
-		}
-		regions[member.Region] = append(regions[member.Region], peer)
-		everyone = append(everyone, peer)
-		if s.distanceTo(peer) == sameZone {
-			zone = append(zone, peer)
-		}
-	}
-	home := s.members[s.self].Region
-	s.region, s.small = regions[home], len(regions[home])*smallRegion < k
-
-	for range nearRings {
-		s.addRing(zone)
-	}
-	if len(zone) < len(s.region) {
-		s.addRing(s.region)
-	}
-	if s.small {
-		s.addRing(everyone)
-		s.addRing(everyone)
-	}
-	place := slices.Index(s.region, s.self)
-	for _, name := range names {
-		if abroad := regions[name]; name != home && len(abroad)*smallRegion >= k {
-			s.addExportRing(abroad)
-		}
-		for n, peer := range regions[name] {
-			if name != home {
-				start := importerOf(n, len(regions[name]), len(s.region))
-				s.seat(peer, (place-start+len(s.region))%len(s.region))
-			}
-		}
-	}
-	s.tours = [2][]int{s.shuffled(s.region), s.shuffled(everyone)}
-}
-
-func (s *Swarm) shuffled(peers []int) []int {
-	peers = slices.Clone(peers)
-	s.rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
-	return peers
-}
-
-// addExportRing leads to another region. Each peer of this one starts at its own
-// place in that, so the work of importing is spread evenly.
-func (s *Swarm) addExportRing(abroad []int) {
-	start := importerOf(slices.Index(s.region, s.self), len(s.region), len(abroad))
-	s.rings = append(s.rings, ring{peers: slices.Concat(abroad[start:], abroad[:start]), exports: true})
-}
-
-// importerOf maps a place among the peers of one region to a place among those of another.
-func importerOf(place, from, to int) int { return place * to / from }
-
-// seat notes that one of a peer's rings leads to this one after so many others.
-func (s *Swarm) seat(peer, after int) { s.contacts[peer].seat = min(s.contacts[peer].seat, after) }
-
-// addRing seats peers in an order that all of them derive alike.
-func (s *Swarm) addRing(peers []int) {
-	seats := order.Shuffle(s.job.ID, fmt.Sprint("ring ", len(s.rings)), len(peers))
-	for n, seat := range seats {
-		seats[n] = peers[seat]
-	}
-	own := slices.Index(seats, s.self)
-	r := ring{peers: slices.Concat(seats[own+1:], seats[:own])}
-	for n, peer := range r.peers {
-		s.seat(peer, len(r.peers)-1-n)
-	}
-	s.rings = append(s.rings, r)
+	exports bool // it leads to an importer in another site
 }
 
 // tendLinks closes the links that are dead or unwanted, and dials better ones.
@@ -314,7 +212,7 @@ func (s *Swarm) passOver() {
 		if s.now-t.began < s.Allowing(reviewEvery) || fed-t.fed < 64*size {
 			continue
 		}
-		if l.dialed && l.distance == sameZone && !l.thin && (c.given-t.given)*8*2*nearRings < fed-t.fed && s.hasChoice() {
+		if l.dialed && l.distance == place.SameRack && !l.thin && (c.given-t.given)*8*2*nearRings < fed-t.fed && s.hasChoice() {
 			c.shunned = s.now + shunFor
 		}
 		*t = trial{s.now, fed, c.given}
@@ -332,10 +230,10 @@ type yield struct {
 	links, bytes int
 }
 
-// nearYield is the yield of the links in this zone that were up all that time, and are not thin.
+// nearYield is the yield of the links in this rack that were up all that time, and are not thin.
 func (s *Swarm) nearYield() (y yield) {
 	for _, l := range s.links {
-		if l.distance == sameZone && l.born < s.reviewed && !l.thin {
+		if l.distance == place.SameRack && l.born < s.reviewed && !l.thin {
 			y.links++
 			y.bytes += l.stream.recent
 		}
@@ -373,8 +271,8 @@ func (s *Swarm) rescues() (n int) {
 	return n
 }
 
-// hasChoice reports whether the region is large enough to pass a neighbour over for another.
-func (s *Swarm) hasChoice() bool { return len(s.region) > 4*nearRings }
+// hasChoice reports whether the site is large enough to pass a neighbour over for another.
+func (s *Swarm) hasChoice() bool { return len(s.site) > 4*nearRings }
 
 func (s *Swarm) endDial(c *contact) {
 	if c.dialing {

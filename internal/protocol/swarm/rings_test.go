@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/place"
 	"mete/internal/protocol/coretest"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/swarm"
@@ -25,7 +26,7 @@ func (doubter) Down(step.LinkID) {}
 
 func newSwarm(d doubter) (*swarm.Swarm, *coretest.Peer) {
 	p := coretest.NewStage(coretest.Config(job.Crash, 4, 1, 1)).NewPeer(0).Start()
-	s := swarm.New(swarm.Config{View: &p.State.View, Out: new(step.Out), Rand: rand.New(rand.NewPCG(1, 1)), Places: make([]swarm.Place, 4)})
+	s := swarm.New(swarm.Config{View: &p.State.View, Out: new(step.Out), Rand: rand.New(rand.NewPCG(1, 1)), Places: make([]place.Place, 4)})
 	s.Join(d, d)
 	return s, p
 }
