@@ -58,7 +58,7 @@ func TestAMaintenancePageIsKnownByAnySpellingOfItsType(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			Run(t, 1, func(f *Fleet) {
 				f.Vault.Put("a", Chunks(1, "a"))
-				for name, status := range map[string]int{"ref.tar": 1, "page.html": 0, "PAGE.HTM": 0, "page.xhtml": 0} {
+				for name, status := range map[string]int{"ref.tar": 1, "alps.heightmap": 1, "page.shtml": 0, "page.html": 0, "PAGE.HTM": 0, "page.xhtml": 0} {
 					f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
 						if r.URL.Path != "/"+name {
 							vault.ServeHTTP(w, r)

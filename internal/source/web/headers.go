@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -71,8 +72,11 @@ func divertedToPage(asked *url.URL, resp *http.Response) bool {
 func unaskedPage(asked *url.URL, h http.Header) bool {
 	kind := strings.ToLower(h.Get("Content-Type"))
 	isPage := strings.HasPrefix(kind, "text/html") || strings.HasPrefix(kind, "application/xhtml+xml")
-	return isPage && !strings.Contains(strings.ToLower(path.Ext(asked.Path)), "htm")
+	return isPage && !pageName.MatchString(asked.Path)
 }
+
+// pageName matches .htm, .html, .xhtml and their like, but not .heightmap.
+var pageName = regexp.MustCompile(`(?i)\.[a-z]?htm[^./]*$`)
 
 // justWritten reports whether an ETag may be weak only because its file is new,
 // as Apache's are for a second.
