@@ -56,6 +56,9 @@ func (h home) reclaim(which state.Name, root string, intact func(name string) bo
 		if err != nil || e.Type != 0 || info.Type != 0 || vouched && (e.Changed == info.Changed || h.keptElsewhere(name, info, earlier)) {
 			continue
 		}
+		if name == "" { // the new change time would hide a chmod from receipt.owed
+			e.Withheld = withheld{}
+		}
 		switch ours := intact(name); {
 		case ours && vouched:
 			r.entries[name], times = e.restamped(info), times+1

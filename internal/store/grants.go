@@ -130,7 +130,7 @@ func (p *accessPlan) handedOn(name string, isFolder bool, have disk.Access) (wan
 		return want, 0, 0, err
 	case exists && old.Type&^fs.ModeDir == 0:
 		if want, err = p.fs.Access(model); old.Type.IsDir() == isFolder {
-			owed = p.receipt.entries[name].Withheld.from(want)
+			owed = p.receipt.owed(name, old, want)
 		}
 		return want.Succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
 	case name != "":
