@@ -15,7 +15,7 @@
 | A maintenance page typed `TEXT/HTML` or XHTML | It replaced the file | Refused |
 | `plan --seal URL` in a fleet of one process | It dialled real TCP | `TestManifestsAreFetchedOverTheFleetsNetworkAlone` |
 
-**Left.** The hook of a killed agent has five seconds to end, and the next agent may prune its version meanwhile. State that 991d55c wrote gains its second copies only when this build opens it:
+**Left.** The next agent could prune the version of a killed agent's hook; that is [mended since](mends-rechecked.md). State that 991d55c wrote gains its second copies only when this build opens it:
 before that, 2 of 10 bad blocks cost the whole copy. A settings file in UTF-16 is refused, clearly, as TOML requires.
 
 ## What held

@@ -22,6 +22,10 @@ func TestACopyThatTheOperatorClosedTooNeverOpens(t *testing.T) {
 		for operator, want := range map[string]fs.FileMode{"chmod": 0o700, "no chmod": 0o755} {
 			t.Run(name+"/"+operator, func(t *testing.T) {
 				k := newKeeper(t)
+				if c.file != "" { // a web server tells no single file's mode
+					k.url = filepath.Join(k.data, c.file)
+					k.flags = []string{"--trust-mtime"} // for a disk whose times are not trusted
+				}
 				top := filepath.Join(k.dir, "out/p0", c.link)
 				release := func(db string, mode fs.FileMode) {
 					if db != "" {
@@ -31,7 +35,7 @@ func TestACopyThatTheOperatorClosedTooNeverOpens(t *testing.T) {
 						k.agent().await(t, `"switched"`, 1)
 						k.peers["p0"].kill()
 					} else {
-						k.start("p0", "get", k.url+c.file)
+						k.start("p0", append([]string{"get", k.url}, k.flags...)...)
 						k.peers["p0"].exits(t, 0)
 					}
 				}

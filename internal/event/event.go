@@ -44,7 +44,7 @@ type Event struct {
 	// With done: where this run's bytes came from.
 	ReusedBytes       int64 `json:"reused_bytes,omitempty"`       // this machine, in whole pieces
 	RecalledBytes     int64 `json:"recalled_bytes,omitempty"`     // those of them that were hashed only in the last pass
-	ReadBytes         int64 `json:"read_bytes,omitempty"`         // the vault
+	ReadBytes         int64 `json:"read_bytes,omitempty"`         // the vault, as asked for: an answer that was cut counts whole
 	MovedBytes        int64 `json:"moved_bytes,omitempty"`        // other peers, as sent; recipes spared them the next two
 	CopiedBytes       int64 `json:"copied_bytes,omitempty"`       // from last night's version of a file
 	DecompressedBytes int64 `json:"decompressed_bytes,omitempty"` // gained by compression
