@@ -92,6 +92,12 @@ func (l *Link) enqueue(messages []byte) {
 	l.checkBounds()
 }
 
+func (l *Link) closed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.closing
+}
+
 // hosting reports whether the other end is a visitor.
 func (l *Link) hosting() bool { return l.Visit && !l.Dialed }
 
@@ -248,7 +254,12 @@ func (m *Mesh) run(l *Link, entered func()) {
 	var writing sync.WaitGroup
 	writing.Go(func() {
 		(&writer{link: l}).run()
-		s.hangUp()
+		if l.Visit && l.Dialed && !l.closed() {
+			// The write failed, as the other end has gone. Its last message may still be unread, and cannot be asked for again.
+			s.SetDeadline(time.Now().Add(handshakeTimeout))
+		} else {
+			s.hangUp()
+		}
 		close(l.written)
 	})
 	m.cfg.Handler.Up(l)
