@@ -25,11 +25,20 @@ Peers with `--linger` and agents call only 5 s after `done`, once for each pair,
 - **Witnesses stay,** though the design had none. Without them liars who replay an old done message send the fleet away from a member that is ten minutes late, which `TestAFleetThatHadWorkWaitsWhateverLiarsReplay` forbids. Two partners share only 15 to 30 others,
   so in a large fleet a majority of those stands in for ℓ+1. That is weaker than before: liars that hold such a majority can send that one partner away after ten minutes.
 - **"Most are gone" counts common partners.** Counted over all of a peer's partners, the outermost of those that wait for a reinstalled member see half of theirs leave, and follow, and so on inwards.
-- **A finished partner that vanishes is given 30 s, or ten minutes if it is silent.** The roll call waited ten minutes, or for ever. The price: if it comes back later than that, when peers that it never saw finish have left, it has its copy but waits, and says for whom.
+- **A finished partner that vanishes is given ten minutes, or 30 s if it may have left by the rule.** The roll call waited ten minutes, or for ever. The price: if it comes back later than that, when peers that it never saw finish have left, it has its copy but waits, and says for whom.
   Letting such a rerun leave after ten minutes was rejected: peers with nothing to fetch would then leave a fleet that is merely late, and a clock would bear on finishing.
 - **Done messages are no longer flooded to all.** A peer fetches its partners', and where claims are signed, others until it holds ℓ+1. They now endorse the list of roots under the checksum rule too.
 - **A stop still waits up to 3 s** (`PartingLimit`), since a peer with `--linger 0s` must be called back. It ends as soon as that has happened.
 - **The job's name keeps `mete/7`,** though the protocol is `mete/8`. Pieces, claims and records mean what they did, so stored state opens as the same job.
+
+## A reboot while the fleet waits
+
+At first every finished partner whose port refused got 30 s. A second reader played the same 68 simulated nights of eight peers on that and on 991d55c, and 24 ended worse, under all four rules.
+A peer was done, and went down for one to five minutes while all waited for a straggler. On its return it never exited, or with an empty disk it never got a copy. Four real processes showed both.
+The sweeps had not, since their checker restated the 30 s, and excuses a peer that finds its disk empty after the first exit.
+
+Such a peer cannot have left by the rule, as it never heard the straggler finish. So the straggler now stays ten minutes for it, and the checker demands that of a straggler that had its word.
+The price is one idle process for those minutes if it never returns. In a fleet of four, the refilled peer also idles that long, since too few have refused throughout for "most are gone". A peer that loses power just before the last `done`, and whose port refuses before any call has gone unanswered, still gets 30 s.
 
 ## The overdraft
 

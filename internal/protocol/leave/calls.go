@@ -277,6 +277,7 @@ func (l *Leaver) tend(p *partner) {
 	if p.in != nil {
 		l.say(p, p.in, false)
 	}
+	p.told = l.phase == serving && (p.reach == connected || p.told && p.reach != silent)
 }
 
 func (l *Leaver) ask(p *partner) {

@@ -54,6 +54,8 @@ type Leaver struct {
 	since    time.Duration // when the phase began
 	stopping bool          // it has had step.Leaving
 
+	rerun bool // an earlier run finished on this disk, so partners may have left on its word
+
 	flushes, flushed int // how many step.Flush were asked for, and answered
 
 	awaits   bool          // some partner is waited for, as of the last review
@@ -118,6 +120,7 @@ func (l *Leaver) followPhase() bool {
 		return false
 	}
 	if l.phase == starting {
+		l.rerun = s.Farewell(s.Self) != nil
 		for _, p := range l.partners {
 			if s.Farewell(p.peer) != nil {
 				p.proof = recorded

@@ -55,6 +55,7 @@ type partner struct {
 	peer      int
 	progress  progress
 	releases  bool // it needs nothing more of this peer; see wire.Done
+	told      bool // it was sent word that this peer has finished, and has not been silent since. So it may have left on that
 	proof     proof
 	witnesses []int // other partners that say they have proof for it
 	flush     int   // the number of the step.Flush that covers its farewell, or 0 if none is needed
@@ -87,7 +88,7 @@ func (p *partner) uninformed() bool {
 // awaitsPartner reports whether this peer must stay for a partner.
 func (l *Leaver) awaitsPartner(p *partner) bool {
 	if p.progress == finished { // all that it can still need is to hear the same of this peer
-		return !p.releases && !p.refusedFor(goneAfter) && p.silence < absentAfter
+		return !p.releases && !(p.told && p.refusedFor(goneAfter)) && p.silence < absentAfter
 	}
 	if p.reach != refusing && p.reach != silent || p.proof == unproven && l.State.Farewell(p.peer) == nil {
 		return true
@@ -96,7 +97,8 @@ func (l *Leaver) awaitsPartner(p *partner) bool {
 	switch {
 	case p.reach == silent:
 		return p.progress != unheard || !c.most(c.absent) // only a run that is repeated alone gives up on silence
-	case p.progress == unheard && c.most(c.gone):
+	// Those that left once this peer had finished say nothing of a partner that was down by then.
+	case p.progress == unheard && (c.most(c.absent) || l.rerun && c.most(c.gone)):
 		return !p.refusedFor(goneAfter)
 	}
 	believed := p.proof != unproven || !l.State.Job.Declaration.Byzantine || len(p.witnesses) > c.liars || c.most(c.gone)
