@@ -14,11 +14,12 @@ import (
 
 	"mete/internal/seal"
 	"mete/internal/source/backend"
+	"mete/internal/source/objects"
 )
 
 // listRange returns the keys after one name and up to another, less the seal, and the
 // name that follows them. retry says that this is not a listing's first request.
-func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys []key, next string, err error) {
+func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys []objects.Key, next string, err error) {
 	in := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.key, EncodingType: types.EncodingTypeUrl} // XML cannot carry every key
 	if after != "" {
 		in.StartAfter = new(s.key + after)
@@ -42,8 +43,8 @@ func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) 
 			case last != "" && name > last:
 				return keys, name, nil
 			}
-			keys = append(keys, key{name, aws.ToInt64(object.Size), quoted(object.ETag), aws.ToTime(object.LastModified).Unix(),
-				slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
+			keys = append(keys, objects.Key{Name: name, Size: aws.ToInt64(object.Size), ETag: quoted(object.ETag), Modified: aws.ToTime(object.LastModified).Unix(),
+				Hashed: slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
 			bytes += len(name) + len(aws.ToString(object.ETag))
 		}
 		if len(keys) > backend.MaxEntries || bytes > backend.MaxListingBytes {

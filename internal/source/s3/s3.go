@@ -26,6 +26,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
+	"mete/internal/source/objects"
 	"mete/internal/source/rest"
 )
 
@@ -152,7 +153,7 @@ func (s *Bucket) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 
 func (s *Bucket) Peek(ctx context.Context, p backend.Page) (dataset.Hash, error) {
 	keys, _, err := s.listRange(ctx, p.Name, p.Last, false)
-	return sumOfKeys(keys), s.naming(s.key, err)
+	return objects.SumOfKeys(keys), s.naming(s.key, err)
 }
 
 func (s *Bucket) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error) {
