@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"mete/internal/source/sourcetest"
 )
 
 // s3Endpoints holds the endpoint of each test that uses S3, by the test's name.
@@ -28,6 +30,9 @@ func environment(t tester) []string {
 		}
 	}
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "AWS_") })
+	for name, value := range sourcetest.NoClouds {
+		inherited = append(inherited, name+"="+value)
+	}
 	return append(inherited, "AWS_EC2_METADATA_DISABLED=true", "AWS_ENDPOINT_URL="+endpoint, "AWS_ENDPOINT_URL_STS="+endpoint, "AWS_REGION=us-east-1",
 		"AWS_ACCESS_KEY_ID=ada", "AWS_SECRET_ACCESS_KEY="+password, "AWS_CONFIG_FILE="+os.DevNull, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull)
 }

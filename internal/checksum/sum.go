@@ -24,6 +24,11 @@ type Sum struct {
 
 // Like returns a fresh Sum of a checksum's kind.
 func Like(c dataset.Checksum) *Sum {
+	if header, ok := c.GitHeader(); ok {
+		s := Like(dataset.Checksum{Algorithm: dataset.SHA1})
+		s.Write([]byte(header))
+		return s
+	}
 	s := &Sum{algorithm: c.Algorithm, hashes: hashesOf(c.Algorithm), room: math.MaxInt64, parts: c.PartSizes()}
 	if s.parts != nil {
 		s.room = s.parts[0]

@@ -24,11 +24,11 @@ func (s *sourceFlags) register(f *pflag.FlagSet) {
 	// only when its hash fails, after it was paid for. Give it where the refusal advises it. See journal/ordinary-sources.md.
 	f.BoolVar(&s.options.IgnoreETags, "ignore-etags", false, "know each file by its hash alone, for web servers that give the same bytes different ETags; every file needs a hash")
 	// These three gain no speed; see journal/ordinary-sources.md. The first is off since it accepts a bill: give it for a bucket that you mean to pay for.
-	f.BoolVar(&s.options.RequesterPays, "requester-pays", false, "accept the bill of an S3 bucket that charges its readers")
+	f.BoolVar(&s.options.RequesterPays, "requester-pays", false, "accept the bill of an S3 or Google bucket that charges its readers")
 	// Off, since few stores have a host name for each bucket. Give it for one that insists on that.
 	f.BoolVar(&s.options.BucketInHost, "bucket-in-host", false, "ask the store at AWS_ENDPOINT_URL for BUCKET.HOST/KEY, and not for HOST/BUCKET/KEY")
 	// Off, since such a key may hold data. Give it once you have looked at the keys that the refusal counts.
-	f.BoolVar(&s.options.SkipUnusableKeys, "skip-unusable-keys", false, "leave out, with a warning, S3 keys that no file can be named after, such as a//b")
+	f.BoolVar(&s.options.SkipUnusableKeys, "skip-unusable-keys", false, "leave out, with a warning, a store's keys that no file can be named after, such as a//b")
 }
 
 func (s *sourceFlags) open(ctx context.Context, rawURL string) (source.Source, error) {

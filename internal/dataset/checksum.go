@@ -39,6 +39,18 @@ const (
 	VaultMD5  = "vault-md5" // an ETag, or a header that nobody chose to rely on
 )
 
+// GitSHA1 returns the algorithm by which Git names a file of this size: the SHA-1 of a header that has the size, and then of the bytes.
+// It catches only accidents.
+func GitSHA1(size int64) string { return gitSHA1 + strconv.FormatInt(size, 10) }
+
+const gitSHA1 = "git-sha1/"
+
+// GitHeader returns what is hashed ahead of the file, if the algorithm is a GitSHA1.
+func (c Checksum) GitHeader() (header string, ok bool) {
+	size, ok := strings.CutPrefix(c.Algorithm, gitSHA1)
+	return "blob " + size + "\x00", ok
+}
+
 // Known reports whether there is a sum to check.
 func (c Checksum) Known() bool { return c.Algorithm != "" }
 

@@ -10,7 +10,7 @@ import (
 // Options say how to reach a vault.
 type Options struct {
 	// CredentialsFile holds "user:password" or "Bearer TOKEN" for an HTTP
-	// vault, and is an AWS shared credentials file for S3.
+	// vault. For a store it is an AWS shared credentials file, Google's JSON, an Azure connection string or a Hugging Face token.
 	CredentialsFile string
 	// User stands in for the user and password of an HTTP URL that has none.
 	User *url.Userinfo
@@ -44,10 +44,10 @@ type Options struct {
 }
 
 // For returns the options with which to reach another URL, given that o are those of the vault at vaultURL.
-// The vault's credentials are kept only for its own origin, or from one bucket for another.
+// The vault's credentials are kept only for its own origin, or from one bucket for another in the same store.
 func (o Options) For(vaultURL, otherURL string) Options {
 	o.Canonical = ""
-	if strings.HasPrefix(vaultURL, "s3://") && strings.HasPrefix(otherURL, "s3://") {
+	if scheme, _ := InStore(vaultURL); scheme != "" && strings.HasPrefix(otherURL, scheme+"://") {
 		return o
 	}
 	vault, errVault := url.Parse(vaultURL)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -20,12 +21,21 @@ func LocalPath(rawURL string) (string, bool) {
 	return u.Path, true
 }
 
+// InStore splits the URL of an object store at its "://". Such a URL names no host, and its key is not percent-encoded.
+// The scheme is empty for any other URL.
+func InStore(rawURL string) (scheme, location string) {
+	if scheme, location, ok := strings.Cut(rawURL, "://"); ok && slices.Contains([]string{"s3", "gs", "az", "hf"}, scheme) {
+		return scheme, location
+	}
+	return "", rawURL
+}
+
 // Redact returns a URL that is fit for logs: no user, password or query.
 func Redact(rawURL string) string {
 	if _, ok := LocalPath(rawURL); ok {
 		return rawURL
 	}
-	if strings.HasPrefix(rawURL, "s3://") && !strings.ContainsAny(rawURL, "@?") {
+	if scheme, _ := InStore(rawURL); scheme != "" && !strings.ContainsAny(rawURL, "@?") {
 		return rawURL // its key is not percent-encoded
 	}
 	u, err := url.Parse(rawURL)

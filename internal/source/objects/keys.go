@@ -21,7 +21,8 @@ type Key struct {
 	Size     int64
 	ETag     string // or whatever else the store calls a version
 	Modified int64
-	Hashed   bool // it has a SHA-256 of the whole, which only HEAD gives
+	Hashed   bool             // it has a SHA-256 of the whole, which only HEAD gives
+	Checksum dataset.Checksum // if the listing gives one
 }
 
 // Tree turns usable keys into a dataset.Tree. describe is called for those that mark no folder.

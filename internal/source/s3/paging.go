@@ -3,7 +3,6 @@ package s3
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -60,21 +59,19 @@ func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) 
 	return nil, "", backend.ErrTooLarge
 }
 
-var errStuck = fmt.Errorf("%w: it lists the same page of keys again and again; give --seal, or --checksums with --files-from-checksums, which need no listing", backend.ErrUnsupported)
-
 // turnPage makes in ask for what follows a truncated page. A store that gives no token is asked by marker from then on.
 func (s *Bucket) turnPage(in *s3.ListObjectsV2Input, page *s3.ListObjectsV2Output, seen map[string]bool) error {
 	token, was := aws.ToString(page.NextContinuationToken), aws.ToString(in.ContinuationToken)
 	in.StartAfter, in.ContinuationToken = nil, &token
 	if len(page.Contents) == 0 {
 		if token == "" || token == was {
-			return errStuck
+			return objects.ErrStuck
 		}
 		return nil
 	}
 	last, err := s.nameOf(aws.ToString(page.Contents[len(page.Contents)-1].Key), page.EncodingType)
 	if seen[last] {
-		return errStuck
+		return objects.ErrStuck
 	}
 	if seen[last] = true; token == "" {
 		s.byMarker.Store(true)

@@ -110,8 +110,8 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 }
 
 func plainEndpoint(endpoint string) bool {
-	u, err := url.Parse(endpoint)
-	return err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != "" && !strings.ContainsAny(endpoint, "@?#")
+	_, ok := objects.ParseEndpoint(endpoint)
+	return ok
 }
 
 func (s *Bucket) keyOf(f dataset.File) string { return s.key + backend.Suffix(f, s.tree) }

@@ -21,7 +21,9 @@ func Main(m *testing.M) {
 			os.Unsetenv(name)
 		}
 	}
-	const closedPort = "http://127.0.0.1:1"
+	for name, value := range NoClouds {
+		os.Setenv(name, value)
+	}
 	for name, value := range map[string]string{"AWS_EC2_METADATA_DISABLED": "true", "AWS_ENDPOINT_URL": closedPort, "AWS_ENDPOINT_URL_STS": closedPort,
 		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull} {
 		os.Setenv(name, value)
@@ -36,14 +38,19 @@ func ServeS3(t *testing.T, h http.Handler) source.Options {
 	return source.Options{
 		Endpoint:        strings.Replace(server.URL, "127.0.0.1", "localhost", 1),
 		CredentialsFile: TempFile(t, "[default]\naws_access_key_id=KEY\naws_secret_access_key="+Secret+"\n"),
-		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-			address = strings.TrimPrefix(address, "bucket.") // for Options.BucketInHost
-			if host, _, _ := net.SplitHostPort(address); host != "localhost" && host != "127.0.0.1" {
-				t.Errorf("the test tried to reach %s", address)
-				return nil, source.ErrUnsupported
-			}
-			return new(net.Dialer).DialContext(ctx, network, address)
-		},
+		Dial:            OnlyLoopback(t),
+	}
+}
+
+// OnlyLoopback is an Options.Dial that fails the test rather than reach another machine.
+func OnlyLoopback(t *testing.T) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		address = strings.TrimPrefix(address, "bucket.") // for Options.BucketInHost
+		if host, _, _ := net.SplitHostPort(address); host != "localhost" && host != "127.0.0.1" {
+			t.Errorf("the test tried to reach %s", address)
+			return nil, source.ErrUnsupported
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
 	}
 }
 

@@ -26,11 +26,14 @@ type Store struct {
 	Options source.Options
 	Put     func(name string, data []byte)
 	Remove  func(name string)
-	Mkdir   func(name string)
-	Digests bool // it publishes each file's SHA-256
-	Dated   bool // its versions may be Dated
+	Mkdir   func(name string)                  // nil if it cannot hold an empty folder
+	Digests bool                               // it publishes each file's SHA-256
+	Sum     func(data []byte) dataset.Checksum // if not nil, the other sum that it publishes of each file
+	Dated   bool                               // its versions may be Dated
 	// Bare says that it lists only names. Each file is then a page, so the suite needs far fewer.
 	Bare bool
+	// NoBackslash says that no name can have one: the store makes it a slash when the file is put.
+	NoBackslash bool
 }
 
 // Suite holds every backend to the same behaviour. start returns an empty vault.
@@ -79,7 +82,9 @@ func conformTree(t *testing.T, st Store) {
 		"plain", "a/b/c/deep", "a.b", "a/b-c", "with space/and another", "100%", "%41", "a#b", "what?", "a+b", "a;b&c=d",
 		"naïve/日本語", "line\nbreak", `quo"te`, `back\slash`, "co:lon", "plain.seal", "<xml>",
 	} {
-		want[name] = RandomBytes(100 + i)
+		if !st.NoBackslash || !strings.Contains(name, `\`) {
+			want[name] = RandomBytes(100 + i)
+		}
 	}
 	for name, data := range want {
 		st.Put("tree/"+name, data)
@@ -108,6 +113,9 @@ func conformHidden(t *testing.T, st Store) {
 }
 
 func conformEmptyFolders(t *testing.T, st Store) {
+	if st.Mkdir == nil {
+		return
+	}
 	for _, name := range []string{"tree", "tree/full", "tree/spool", "tree/spool/in"} {
 		st.Mkdir(name)
 	}
@@ -240,6 +248,8 @@ func checkFile(t *testing.T, st Store, src source.Source, f dataset.File, name s
 	want := dataset.File{Name: name, Size: int64(len(data)), Object: f.Object, Version: f.Version, Mode: f.Mode.Perm(), Dated: f.Dated && st.Dated}
 	if st.Digests {
 		want.Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(data))}
+	} else if st.Sum != nil {
+		want.Checksum = st.Sum(data)
 	} else if f.Checksum.Known() {
 		want.Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(data)), Presumed: f.Checksum.Presumed}
 	}

@@ -1,0 +1,110 @@
+package azure_test
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
+
+	"mete/internal/dataset"
+	"mete/internal/source"
+	. "mete/internal/source/sourcetest"
+)
+
+func TestMain(m *testing.M) { Main(m) }
+
+func contentMD5(o Object) string {
+	sum := md5.Sum(o.Data)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+func md5Of(data []byte) dataset.Checksum {
+	return dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(data))}
+}
+
+var mock = Mock{
+	Store: func(t *testing.T, s *Objects, endpoint string) Store {
+		connection := "BlobEndpoint=" + endpoint + ";SharedAccessSignature=sig=" + Secret + "\r\n"
+		st := s.Store("az://box/", source.Options{CredentialsFile: TempFile(t, connection), Dial: OnlyLoopback(t)})
+		st.Sum, st.Bare = md5Of, true // Bare spares files, as the listing is one page however long
+		return st
+	},
+	Handler: func(_ *testing.T, s *Objects) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch o, found := s.Get(strings.TrimPrefix(r.URL.Path, "/box/")); {
+			case r.FormValue("sig") != Secret:
+				w.WriteHeader(403)
+			case r.FormValue("comp") == "list":
+				page, next := s.Page(r.FormValue("prefix"), r.FormValue("marker"))
+				fmt.Fprint(w, "<EnumerationResults><Blobs>")
+				for _, o := range page {
+					fmt.Fprintf(w, `<Blob><Name Encoded="true">%s</Name><Properties><Etag>0x%X</Etag><Content-Length>%d</Content-Length><Content-MD5>%s</Content-MD5><BlobType>BlockBlob</BlobType></Properties></Blob>`,
+						url.QueryEscape(o.Name), o.Generation, len(o.Data), contentMD5(o))
+				}
+				fmt.Fprintf(w, "</Blobs><NextMarker>%s</NextMarker></EnumerationResults>", next)
+			case !found:
+				w.WriteHeader(404)
+			default:
+				w.Header().Set("ETag", fmt.Sprintf(`"0x%X"`, o.Generation))
+				w.Header().Set("Content-MD5", contentMD5(o))
+				w.Header().Set("X-Ms-Blob-Type", "BlockBlob")
+				r.Header.Set("Range", r.Header.Get("X-Ms-Range"))
+				s.Serve(w, r, o)
+			}
+		})
+	},
+}
+
+func TestConformance(t *testing.T) {
+	t.Parallel()
+	mock.Suite(t)
+}
+
+// Azurite checks signatures. Its folders are made as Data Lake Storage shows them.
+func TestEmulator(t *testing.T) {
+	t.Parallel()
+	key := base64.StdEncoding.EncodeToString([]byte(Secret))
+	address := StartEmulator(t, []string{"AZURITE_ACCOUNTS=test:" + key}, "azurite-blob",
+		"--inMemoryPersistence", "--silent", "--skipApiVersionCheck", "--disableTelemetry", "--blobHost", "127.0.0.1", "--blobPort")
+	connection := "AccountName=test;AccountKey=" + key + ";BlobEndpoint=http://" + address + "/test"
+	var containers atomic.Int64
+	Suite(t, func(t *testing.T) Store {
+		name := fmt.Sprint("box", containers.Add(1))
+		c, err := container.NewClientFromConnectionString(connection, name, nil)
+		Must(t, err)
+		must := func(_ any, err error) { Must(t, err) }
+		must(c.Create(t.Context(), nil))
+		folder := &blockblob.UploadBufferOptions{Metadata: map[string]*string{"hdi_isfolder": new("true")}}
+		return Store{URL: "az://" + name + "/", Options: source.Options{CredentialsFile: TempFile(t, connection), Dial: OnlyLoopback(t)}, Sum: md5Of, Bare: true, NoBackslash: true,
+			Put:    func(name string, data []byte) { must(c.NewBlockBlobClient(name).UploadBuffer(t.Context(), data, nil)) },
+			Mkdir:  func(name string) { must(c.NewBlockBlobClient(name).UploadBuffer(t.Context(), nil, folder)) },
+			Remove: func(name string) { must(c.NewBlobClient(name).Delete(t.Context(), nil)) }}
+	})
+}
+
+func TestArchivedBlobIsNotRetried(t *testing.T) {
+	t.Parallel()
+	_, err := mock.At(t, "a", Canned(409, "", "X-Ms-Error-Code", "BlobArchived")).Open(t.Context(), dataset.File{Size: 1}, 0, 1)
+	if !source.Fatal(err) || !strings.Contains(err.Error(), "rehydrate") {
+		t.Error(err)
+	}
+}
+
+func TestBadConnectionStringsAreNotQuoted(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"%s", "BlobEndpoint=http://127.0.0.1:1;AccountName=a;AccountKey=%s", "BlobEndpoint=http://a:%s@127.0.0.1:1;SharedAccessSignature=a",
+		"BlobEndpoint=127.0.0.1:1;SharedAccessSignature=%s", "BlobEndpoint=http://127.0.0.1:1;SharedAccessSignature=%s\nmore"} {
+		_, err := source.New(t.Context(), "az://box/a", source.Options{CredentialsFile: TempFile(t, fmt.Sprintf(format, Secret)), Dial: OnlyLoopback(t)})
+		if !errors.Is(err, source.ErrUnsupported) || strings.Contains(err.Error(), Secret) {
+			t.Errorf("%s: %v", format, err)
+		}
+	}
+}

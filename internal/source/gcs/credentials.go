@@ -1,0 +1,90 @@
+package gcs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"sync"
+
+	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/google"
+
+	"mete/internal/source/backend"
+	"mete/internal/source/objects"
+	"mete/internal/source/rest"
+	"mete/internal/textfile"
+)
+
+const scope = "https://www.googleapis.com/auth/devstorage.read_only"
+
+// tokens finds where a peer's tokens come from. It returns nil if the peer has no credentials, which a public bucket does not need.
+type tokens func() oauth2.TokenSource
+
+// newTokens takes credentials from a file. With none it uses Google's default credentials, but only for Google's own endpoint.
+func newTokens(file string, atGoogle bool, client *http.Client) (tokens, error) {
+	ctx := context.WithValue(context.Background(), oauth2.HTTPClient, client)
+	if file == "" && atGoogle {
+		file = os.Getenv("GOOGLE_APPLICATION_CREDENTIALS")
+	}
+	if file == "" {
+		return sync.OnceValue(func() oauth2.TokenSource {
+			if !atGoogle {
+				return nil
+			} else if found, err := google.FindDefaultCredentials(ctx, scope); err == nil {
+				return found.TokenSource
+			}
+			return nil
+		}), nil
+	}
+	text, err := textfile.Read(file)
+	if err != nil {
+		return nil, backend.UnreadableCredentials(err)
+	}
+	found, err := google.CredentialsFromJSON(ctx, text, scope) // of any type, since the file is the operator's own
+	if err != nil {
+		return nil, errors.New("the file in --credentials or GOOGLE_APPLICATION_CREDENTIALS must hold Google's JSON credentials, such as a service account's key")
+	}
+	return func() oauth2.TokenSource { return found.TokenSource }, nil
+}
+
+// get returns a fresh token, or nil if there are no credentials. The library takes no context, so its request may outlive the call.
+func (t tokens) get(ctx context.Context) (*oauth2.Token, error) {
+	var token *oauth2.Token
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		if source := t(); source != nil {
+			token, err = source.Token()
+		}
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case err := <-done:
+		if err != nil {
+			return nil, fmt.Errorf("cannot get a Google token: %w", explainToken(err))
+		}
+		return token, nil
+	}
+}
+
+// statusInText matches the library's words for a refusal of federated or impersonated credentials, which has no type.
+var statusInText = regexp.MustCompile(`status code (\d{3})`)
+
+// explainToken reduces an issuer's refusal to its status, as the rest may quote the request.
+func explainToken(err error) error {
+	var status int
+	if refused, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		status = refused.Response.StatusCode
+	} else if m := statusInText.FindStringSubmatch(err.Error()); m != nil {
+		status, _ = strconv.Atoi(m[1])
+	} else {
+		return rest.TransportError(err)
+	}
+	return objects.IssuerRefused(status)
+}

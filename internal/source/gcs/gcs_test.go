@@ -1,0 +1,150 @@
+package gcs_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/source"
+	"mete/internal/source/backend"
+	. "mete/internal/source/sourcetest"
+)
+
+func TestMain(m *testing.M) {
+	os.Setenv("GOOGLE_CLOUD_PROJECT", "payer")
+	Main(m)
+}
+
+// credentials returns a file whose tokens come from an issuer.
+func credentials(t *testing.T, issuer http.Handler) string {
+	return TempFile(t, "\uFEFF"+fmt.Sprintf(`{"type":"authorized_user","client_id":"a","client_secret":"b","refresh_token":%q,"token_uri":%q}`, Secret, Listen(t, issuer)))
+}
+
+func crcOf(data []byte) dataset.Checksum {
+	return dataset.Checksum{Algorithm: dataset.CRC32C, Sum: fmt.Sprintf("%08x", crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))}
+}
+
+var mock = Mock{
+	Store: func(t *testing.T, s *Objects, endpoint string) Store {
+		issuer := Canned(200, `{"access_token":"`+Secret+`","expires_in":3600}`, "Content-Type", "application/json")
+		st := s.Store("gs://bucket/", source.Options{Endpoint: endpoint, CredentialsFile: credentials(t, issuer), Dial: OnlyLoopback(t)})
+		st.Sum = crcOf
+		return st
+	},
+	Handler: func(_ *testing.T, s *Objects) http.Handler {
+		type resource struct {
+			Name       string `json:"name"`
+			Size       int    `json:"size,string"`
+			Generation int64  `json:"generation,string"`
+			CRC        []byte `json:"crc32c"`
+		}
+		describe := func(o Object) resource {
+			return resource{o.Name, len(o.Data), o.Generation, binary.BigEndian.AppendUint32(nil, crc32.Checksum(o.Data, crc32.MakeTable(crc32.Castagnoli)))}
+		}
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			name, one := strings.CutPrefix(r.URL.Path, "/storage/v1/b/bucket/o/")
+			o, found := s.Get(name)
+			switch q := r.URL.Query(); {
+			case r.Header.Get("Authorization") != "Bearer "+Secret:
+				w.WriteHeader(401)
+			case !one:
+				page, next := s.Page(q.Get("prefix"), max(q.Get("startOffset"), q.Get("pageToken")))
+				var items []resource
+				for _, o := range page {
+					items = append(items, describe(o))
+				}
+				json.NewEncoder(w).Encode(map[string]any{"kind": "storage#objects", "items": items, "nextPageToken": next})
+			case !found:
+				w.WriteHeader(404)
+			case q.Get("alt") != "media":
+				json.NewEncoder(w).Encode(describe(o))
+			case q.Has("ifGenerationMatch") && q.Get("ifGenerationMatch") != fmt.Sprint(o.Generation):
+				w.WriteHeader(412)
+			default:
+				w.Header().Set("X-Goog-Generation", fmt.Sprint(o.Generation))
+				s.Serve(w, r, o)
+			}
+		})
+	},
+}
+
+func TestConformance(t *testing.T) {
+	t.Parallel()
+	mock.Suite(t)
+}
+
+// The emulator ignores ifGenerationMatch, so a change shows only in the answer.
+func TestEmulator(t *testing.T) {
+	t.Parallel()
+	address := StartEmulator(t, nil, "fake-gcs-server", "-scheme", "http", "-backend", "memory", "-host", "127.0.0.1", "-port")
+	send := func(t *testing.T, method, path string, body []byte) {
+		req, _ := http.NewRequest(method, "http://"+address+path, bytes.NewReader(body))
+		resp, err := http.DefaultClient.Do(req)
+		Must(t, err)
+		if resp.Body.Close(); resp.StatusCode >= 300 {
+			t.Fatalf("%s %s: %s", method, path, resp.Status)
+		}
+	}
+	var buckets atomic.Int64
+	start := func(t *testing.T, encoding string) Store {
+		bucket := fmt.Sprint("bucket", buckets.Add(1))
+		send(t, "POST", "/storage/v1/b", fmt.Appendf(nil, `{"name":%q}`, bucket))
+		put := func(name string, data []byte) {
+			send(t, "POST", "/upload/storage/v1/b/"+bucket+"/o?uploadType=media&contentEncoding="+encoding+"&name="+url.QueryEscape(name), data)
+		}
+		return Store{URL: "gs://" + bucket + "/", Options: source.Options{Endpoint: address, Dial: OnlyLoopback(t)}, Sum: crcOf, Put: put,
+			Mkdir:  func(name string) { put(name+"/", nil) },
+			Remove: func(name string) { send(t, "DELETE", "/storage/v1/b/"+bucket+"/o/"+url.PathEscape(name), nil) }}
+	}
+	Suite(t, func(t *testing.T) Store { return start(t, "") })
+
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	w.Write(RandomBytes(1000))
+	w.Close()
+	st := start(t, "gzip")
+	st.Put("packed", packed.Bytes())
+	src := MustNew(t, st.URL+"packed", st.Options)
+	if !bytes.Equal(MustRead(t, src, MustList(t, src)[0], 5, 500), packed.Bytes()[5:505]) {
+		t.Error("a compressed object does not come as it is stored")
+	}
+}
+
+func TestRequesterPays(t *testing.T) {
+	t.Parallel()
+	o := source.Options{Dial: OnlyLoopback(t), Endpoint: Listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("userProject") != "payer" {
+			http.Error(w, "Bucket is a requester pays bucket but no user project provided.", 400)
+			return
+		}
+		fmt.Fprint(w, `{"name":"a","size":"1","generation":"1"}`)
+	}))}
+	if _, err := MustNew(t, "gs://bucket/a", o).List(t.Context()); !source.Fatal(err) || !strings.Contains(err.Error(), "--requester-pays") {
+		t.Errorf("without the flag: %v", err)
+	}
+	o.RequesterPays = true
+	MustList(t, MustNew(t, "gs://bucket/a", o))
+}
+
+func TestReadWithoutAToken(t *testing.T) {
+	t.Parallel()
+	unreached := Listen(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("sent %s %s", r.Method, r.URL) }))
+	for status, final := range map[int]bool{307: true, 400: true, 429: false, 503: false} {
+		o := source.Options{Endpoint: unreached, Dial: OnlyLoopback(t), CredentialsFile: credentials(t, Canned(status, Secret, "Location", unreached))}
+		_, err := MustNew(t, "gs://bucket/a", o).Open(t.Context(), dataset.File{Size: 1}, 0, 1)
+		if !backend.Unbilled(err) || errors.Is(err, source.ErrDenied) != final || strings.Contains(err.Error(), Secret) {
+			t.Errorf("%d: %v", status, err)
+		}
+	}
+}
