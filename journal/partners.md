@@ -29,6 +29,8 @@ Peers with `--linger` and agents call only 5 s after `done`, once for each pair,
   Letting such a rerun leave after ten minutes was rejected: peers with nothing to fetch would then leave a fleet that is merely late, and a clock would bear on finishing.
 - **Done messages are no longer flooded to all.** A peer fetches its partners', and where claims are signed, others until it holds ℓ+1. They now endorse the list of roots under the checksum rule too.
 - **A stop still waits up to 3 s** (`PartingLimit`), since a peer with `--linger 0s` must be called back. It ends as soon as that has happened.
+- **A failed write no longer closes a call before it is read.** A peer with `--linger 0s` says that it has finished, and goes. If its partner wrote at that moment, the error threw the unread message away.
+  Under load `TestAPeerThatStopsAtDoneSaysThatItHasFinished` failed 320 of 1,500 runs, and then none of 600.
 - **The job's name keeps `mete/7`,** though the protocol is `mete/8`. Pieces, claims and records mean what they did, so stored state opens as the same job.
 
 ## A reboot while the fleet waits
