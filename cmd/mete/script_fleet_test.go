@@ -37,7 +37,12 @@ var stageCommands = map[string]struct {
 	"flip": {2, func(ts *testscript.TestScript, _ *stage, args []string) {
 		data := []byte(ts.ReadFile(args[0]))
 		data[number(ts, args[1])] ^= 1
-		ts.Check(os.WriteFile(ts.MkAbs(args[0]), data, 0o644))
+		path := ts.MkAbs(args[0])
+		info, err := os.Stat(path)
+		ts.Check(err)
+		ts.Check(os.Chmod(path, info.Mode()|0o200)) // an agent's files are read-only
+		ts.Check(os.WriteFile(path, data, 0))
+		ts.Check(os.Chmod(path, info.Mode()))
 	}},
 	// fleet N makes a fleet of the peers p0, p1 and so on.
 	"fleet": {1, func(ts *testscript.TestScript, _ *stage, args []string) {
