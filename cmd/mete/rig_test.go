@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,11 +13,11 @@ import (
 	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"mete/internal/fleettest"
+	"mete/internal/testport"
 	"mete/internal/vault"
 )
 
@@ -117,28 +116,7 @@ func (p *process) kill() {
 	<-p.ended
 }
 
-var (
-	portsTried   atomic.Int64
-	reservations sync.Map // keeps each UDP socket from being closed by the collector
-)
-
-// freeAddress returns an address that stays free while its peer is down. The port is below those that the kernel
-// gives to connections, and its UDP twin is held, which tells other runs of these tests that it is taken.
-func freeAddress() string {
-	for {
-		addr := fmt.Sprint("127.0.0.1:", 10000+(int64(os.Getpid())*700+portsTried.Add(1))%20000)
-		reservation, err := net.ListenPacket("udp", addr)
-		if err != nil {
-			continue
-		}
-		if l, err := net.Listen("tcp", addr); err == nil {
-			l.Close()
-			reservations.Store(addr, reservation)
-			return addr
-		}
-		reservation.Close()
-	}
-}
+var freeAddress = testport.Reserve
 
 // initFleet writes fleet.json and keys/ for the peers p0, p1 and so on, and returns their names.
 func initFleet(t tester, dir string, peers int) (names []string) {

@@ -3,13 +3,13 @@ package adversary
 import (
 	"crypto/ed25519"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"mete/internal/fleet"
 	"mete/internal/mesh"
+	"mete/internal/testport"
 	"mete/internal/wire"
 )
 
@@ -29,15 +29,9 @@ func (*doorman) ReadPiece(int, int, []byte) bool    { return false }
 // besieged starts a victim, peer 0, and its friend, peer 1. The attacker is peer 2.
 func besieged(t *testing.T) (attacker raider, victim *doorman, friend *mesh.Mesh) {
 	roster, keys := &fleet.Roster{}, make([]ed25519.PrivateKey, 3)
-	var ports []net.Listener // held until all are drawn, or two could be the same
 	for i := range keys {
 		public, key, _ := ed25519.GenerateKey(nil)
-		port, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		ports = append(ports, port)
-		keys[i], roster.Peers = key, append(roster.Peers, fleet.Peer{Name: fmt.Sprint("p", i), Addr: port.Addr().String(), Key: public})
+		keys[i], roster.Peers = key, append(roster.Peers, fleet.Peer{Name: fmt.Sprint("p", i), Addr: testport.Reserve(), Key: public})
 	}
 	start := func(i int) (*mesh.Mesh, *doorman) {
 		identity, err := fleet.NewIdentity(roster, keys[i])
@@ -45,7 +39,6 @@ func besieged(t *testing.T) (attacker raider, victim *doorman, friend *mesh.Mesh
 			t.Fatal(err)
 		}
 		d := &doorman{up: make(chan int, 100)}
-		ports[i].Close()
 		m, err := mesh.Listen(mesh.Config{Network: mesh.Network{Listen: roster.Peers[i].Addr}, Roster: roster, Identity: identity, PieceSize: 1000, Handler: d})
 		if err != nil {
 			t.Fatal(err)
@@ -54,7 +47,6 @@ func besieged(t *testing.T) (attacker raider, victim *doorman, friend *mesh.Mesh
 		t.Cleanup(m.Close)
 		return m, d
 	}
-	ports[2].Close()
 	_, victim = start(0)
 	friend, _ = start(1)
 	return raider{roster: roster, key: keys[2]}, victim, friend

@@ -17,6 +17,7 @@ import (
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol"
+	"mete/internal/testport"
 )
 
 func must[T any](value T, err error) T {
@@ -30,15 +31,13 @@ func must[T any](value T, err error) T {
 func serveFleet(t *testing.T, answers ...mesh.Service) (*fleet.Roster, ed25519.PrivateKey) {
 	roster := &fleet.Roster{}
 	var keys []ed25519.PrivateKey
-	var ports []net.Listener
 	for i := range answers {
 		public, key, _ := ed25519.GenerateKey(nil)
-		port := must(net.Listen("tcp", "127.0.0.1:0"))
-		roster.Peers = append(roster.Peers, fleet.Peer{Name: fmt.Sprint("p", i), Addr: port.Addr().String(), Region: "eu", Key: public})
-		keys, ports = append(keys, key), append(ports, port)
+		roster.Peers = append(roster.Peers, fleet.Peer{Name: fmt.Sprint("p", i), Addr: testport.Reserve(), Region: "eu", Key: public})
+		keys = append(keys, key)
 	}
 	for i, answer := range answers {
-		if ports[i].Close(); answer != nil {
+		if answer != nil {
 			host := must(mesh.NewHost(mesh.Network{Listen: roster.Peers[i].Addr}))
 			t.Cleanup(host.Close)
 			host.Handle(mesh.StatusProtocol, answer)

@@ -19,6 +19,7 @@ import (
 
 	"mete/internal/source"
 	"mete/internal/source/backend"
+	"mete/internal/testport"
 )
 
 // NoClouds are the variables that point gs://, az:// and hf:// at a closed port, with no search for credentials.
@@ -206,19 +207,18 @@ func StartEmulator(t *testing.T, env []string, program string, args ...string) s
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skip(err)
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	Must(t, err)
-	free.Close()
-	cmd := exec.CommandContext(t.Context(), program, append(args, fmt.Sprint(free.Addr().(*net.TCPAddr).Port))...)
+	address := testport.Reserve()
+	_, port, _ := net.SplitHostPort(address)
+	cmd := exec.CommandContext(t.Context(), program, append(args, port)...)
 	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), env...)
 	Must(t, cmd.Start())
 	ended := make(chan struct{})
 	go func() { cmd.Wait(); close(ended) }()
 	t.Cleanup(func() { <-ended })
 	for {
-		if conn, err := net.Dial("tcp", free.Addr().String()); err == nil {
+		if conn, err := net.Dial("tcp", address); err == nil {
 			conn.Close()
-			return free.Addr().String()
+			return address
 		}
 		select {
 		case <-ended:

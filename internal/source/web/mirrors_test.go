@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,9 +16,10 @@ import (
 
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
+	"mete/internal/testport"
 )
 
-// startMirror runs a real server on dir/data. command makes its arguments for an address, which another test may take first.
+// startMirror runs a real server on dir/data. command makes its arguments for an address.
 func startMirror(t *testing.T, program string, command func(dir, address string) []string) Store {
 	if _, err := exec.LookPath(program); err != nil {
 		t.Skip(program + " is not installed")
@@ -33,22 +33,17 @@ func startMirror(t *testing.T, program string, command func(dir, address string)
 	st.Put(filepath.Base(dir), nil)
 	defer st.Remove(filepath.Base(dir))
 	var log bytes.Buffer
-	for range 5 {
-		free, err := net.Listen("tcp", "127.0.0.1:0")
-		Must(t, err)
-		free.Close()
-		st.URL = fmt.Sprintf("http://%s/", free.Addr())
-		cmd := exec.Command(program, command(dir, free.Addr().String())...)
-		cmd.Env, cmd.Stderr, cmd.SysProcAttr = []string{"HOME=" + dir}, &log, &syscall.SysProcAttr{Setpgid: true} // Apache signals its whole group
-		Must(t, cmd.Start())
-		exited := make(chan struct{})
-		go func() { cmd.Wait(); close(exited) }()
-		t.Cleanup(func() { cmd.Process.Signal(syscall.SIGTERM); <-exited })
-		if comesUp(st.URL+filepath.Base(dir), exited) {
-			return st
-		}
+	address := testport.Reserve()
+	st.URL = "http://" + address + "/"
+	cmd := exec.Command(program, command(dir, address)...)
+	cmd.Env, cmd.Stderr, cmd.SysProcAttr = []string{"HOME=" + dir}, &log, &syscall.SysProcAttr{Setpgid: true} // Apache signals its whole group
+	Must(t, cmd.Start())
+	exited := make(chan struct{})
+	go func() { cmd.Wait(); close(exited) }()
+	t.Cleanup(func() { cmd.Process.Signal(syscall.SIGTERM); <-exited })
+	if !comesUp(st.URL+filepath.Base(dir), exited) {
+		t.Fatalf("%s does not start:\n%s", program, &log)
 	}
-	t.Fatalf("%s does not start:\n%s", program, &log)
 	return st
 }
 
