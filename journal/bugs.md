@@ -1,7 +1,13 @@
 # Bugs
 
 Each entry says how the bug showed, who found it, its cause, the fix, what that cost, and the test. The first 97 were found in 0790001 by
-outside tests, and are here worst first. Those that are marked as open, wholly or in part, are in the [README](../docs/known-issues.md).
+outside tests, and are here worst first. A bug with no mark is mended, and its entry names any limit of the mend.
+
+| Mark | Meaning |
+|---|---|
+| open, open in part | It is among the [open issues](../docs/known-issues.md#open-issues). |
+| see assumption | What remains of it falls under that [assumption](../docs/known-issues.md#assumptions). |
+| a safe stop remains | In the case that remains, mete stops or waits, and [its message](../docs/errors.md#messages) names the way on. |
 
 **What keeps work from landing**
 - [plan-test-fails-busy](bug-plan-test-fails-busy.md): A long patience was not kept, so a test of `mete plan` failed on a busy machine
@@ -22,8 +28,8 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [mix-before-seal-arrives](bug-mix-before-seal-arrives.md): An agent switched to a mix of two releases before the seal came
 - [new-seal-goes-unread](bug-new-seal-goes-unread.md): A new seal with the old one's mtime and size was never read
 - [overwrite-blends-two-versions](bug-overwrite-blends-two-versions.md): A file that was overwritten in place was published as a blend
-- [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes (open in part)
-- [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy (open in part)
+- [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes (see assumption A1)
+- [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy (see assumption A1)
 - [other-host-keeps-old-copy](bug-other-host-keeps-old-copy.md): `get` from another host said done with the first host's file
 - [index-file-empties-folder](bug-index-file-empties-folder.md): A folder whose index file held `[]` was copied as empty
 - [empty-head-empties-copy](bug-empty-head-empties-copy.md): A HEAD with a length of 0 replaced a sound copy with an empty file
@@ -71,7 +77,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [large-chunk-panics](bug-large-chunk-panics.md): With chunks of 8 MiB, every peer panicked at its first spot check
 
 **The fleet leaves a peer behind, or never leaves**
-- [old-farewells-strand-peer](bug-old-farewells-strand-peer.md): A second run left at once, on its old farewells (open in part)
+- [old-farewells-strand-peer](bug-old-farewells-strand-peer.md): A second run left at once, on its old farewells (a safe stop remains)
 - [farewell-before-saved](bug-farewell-before-saved.md): A peer said farewell before its copy was saved
 - [mended-vault-strands-peer](bug-mended-vault-strands-peer.md): After a failed checksum, the next run left a late peer behind
 - [slurm-strands-slow-node](bug-slurm-strands-slow-node.md): One node that stalled for a minute hung a Slurm job
@@ -111,7 +117,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [seal-table-passes-max-reads](bug-seal-table-passes-max-reads.md): A seal's reads were not held to --max-reads
 - [seal-pages-pass-ceiling](bug-seal-pages-pass-ceiling.md): A seal's table that came page by page let a peer pass its ceiling
 - [plan-guesses-seal-pieces](bug-plan-guesses-seal-pieces.md): mete plan guessed what was in a seal
-- [slow-sync-pays-twice](bug-slow-sync-pays-twice.md): While a sync was slow a peer read on, and a kill made it pay again for all of that (open in part)
+- [slow-sync-pays-twice](bug-slow-sync-pays-twice.md): While a sync was slow a peer read on, and a kill made it pay again for all of that (see assumption A5)
 - [nudges-multiply-listings](bug-nudges-multiply-listings.md): One liar could have a changing tree listed twice in each `--settle`
 - [sweep-reports-false-overspend](bug-sweep-reports-false-overspend.md): The core and the simulator counted a mixed tree's pieces differently
 
@@ -137,21 +143,21 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [adversary-test-races](bug-adversary-test-races.md): A test of real fleets wanted a conviction that is not always due
 - [agent-confirms-by-cached-listing](bug-agent-confirms-by-cached-listing.md): Behind a cache an agent failed each release that added a file, and bought it again
 - [agent-disowns-returned-version](bug-agent-disowns-returned-version.md): An agent disowned a version that had been away
-- [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly (open in part)
+- [agent-misses-lost-folder](bug-agent-misses-lost-folder.md): Four ways in which an agent took the loss of its files badly
 - [agent-trusts-planted-state](bug-agent-trusts-planted-state.md): An agent published bytes that another user had planted beside its folder
 - [blip-sticks-hidden-marker](bug-blip-sticks-hidden-marker.md): One refusal of a hidden marker stopped an agent until the next release
 - [btrfs-stays-full](bug-btrfs-stays-full.md): On btrfs the disk stayed full after room had been made
 - [cached-hidden-file-mixes](bug-cached-hidden-file-mixes.md): Behind a cache, a copy had one release's listed files and the last one's hidden files
-- [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal (open in part)
-- [cached-overwrite-blends](bug-cached-overwrite-blends.md): Behind nginx's open_file_cache, an overwritten file was published as a blend (open in part)
-- [cached-seal-drops-new-hidden](bug-cached-seal-drops-new-hidden.md): An old seal in a cache hid what the new release added (open in part)
+- [cached-marker-outlasts-removal](bug-cached-marker-outlasts-removal.md): Behind a cache, a hidden marker was believed after its removal (see assumption A1)
+- [cached-overwrite-blends](bug-cached-overwrite-blends.md): Behind nginx's open_file_cache, an overwritten file was published as a blend (see assumption A1)
+- [cached-seal-drops-new-hidden](bug-cached-seal-drops-new-hidden.md): An old seal in a cache hid what the new release added (see assumption A1)
 - [caddy-etag-passes-guard](bug-caddy-etag-passes-guard.md): Some servers' ETags were not known for mtimes
 - [callers-use-up-processor](bug-callers-use-up-processor.md): Members that called again at once could use up a starved peer's processor
 - [certain-job-launders-risk](bug-certain-job-launders-risk.md): A job that took no risk passed on what a risky one had settled, as if it were certain
 - [changed-file-proves-charge](bug-changed-file-proves-charge.md): `evidence check` proved a charge against an honest peer, once the file had changed under its ETag
 - [checksum-vouches-for-forgery](bug-checksum-vouches-for-forgery.md): A checksum's match could make a false root sure
 - [clone-resolves-to-itself](bug-clone-resolves-to-itself.md): A clone whose roster name led to itself spoke for its paused original
-- [clone-strands-original](bug-clone-strands-original.md): A clone of a machine stranded its paused original (open, for one that is not there)
+- [clone-strands-original](bug-clone-strands-original.md): A clone of a machine stranded its paused original
 - [convict-left-behind](bug-convict-left-behind.md): The fleet left without an honest peer that it had convicted
 - [corrected-hash-drops-saved](bug-corrected-hash-drops-saved.md): Correcting a wrong hash in mid-sync threw away what was saved of the file
 - [borrowed-read-passes-for-sealed](bug-borrowed-read-passes-for-sealed.md): A read that went round borrowed chunks passed for one that the seal had confirmed
@@ -170,8 +176,8 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [kill-forgets-failed-hash](bug-kill-forgets-failed-hash.md): A kill just after a hash had failed forgot that
 - [wrong-command-rejudges-seed](bug-wrong-command-rejudges-seed.md): A wrong command overwrote the verdict on the seed's age
 - [rot-and-first-hash-rebuy](bug-rot-and-first-hash-rebuy.md): One damaged byte and a first hash cost the whole file
-- [rot-and-change-pay-twice](bug-rot-and-change-pay-twice.md): A file that has rotted and changed is paid for twice under its first hash (open)
-- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (open)
+- [rot-and-change-pay-twice](bug-rot-and-change-pay-twice.md): A file that has rotted and changed is paid for twice under its first hash (see assumption A1)
+- [early-checksums-stick](bug-early-checksums-stick.md): Checksums that came before their data failed every later try (see assumption A1)
 - [early-leaver-holds-fleet](bug-early-leaver-holds-fleet.md): A peer that left by its `--linger` kept the others from exiting
 - [emptied-version-reopens-folder](bug-emptied-version-reopens-folder.md): An emptied version came back with its private folders open
 - [encoded-answer-stalls](bug-encoded-answer-stalls.md): An encoded file was never read where a reader may have only one request
@@ -181,24 +187,24 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [failed-open-fails-done-run](bug-failed-open-fails-done-run.md): A peer that had run out of descriptors exited with 1 after done
 - [failed-sum-then-hidden-keeps-flip](bug-failed-sum-then-hidden-keeps-flip.md): Bytes that had failed their sum were called done once the vault stopped showing it
 - [fallback-page-becomes-hidden-file](bug-fallback-page-becomes-hidden-file.md): A fallback page came back as a hidden file
-- [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (open in part)
+- [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (see assumption A1)
 - [s3-page-ends-listing](bug-s3-page-ends-listing.md): On S3, a maintenance page ended a listing early
-- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (open)
+- [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (see assumption A1)
 - [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar (open in part)
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
-- [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache (open in part)
+- [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache (see assumption A1)
 - [loose-name-refuses-small-file](bug-loose-name-refuses-small-file.md): A sound file of up to 1 MiB was refused as a maintenance page
 - [dead-backend-passes-for-444](bug-dead-backend-passes-for-444.md): With `--skip-unfit-seal`, one dead backend of two passed for a denial
 - [slow-clock-passes-for-cache](bug-slow-clock-passes-for-cache.md): A vault whose clock was slow was refused behind a sound proxy
 - [aged-listing-stalls-reads](bug-aged-listing-stalls-reads.md): Behind a cache that ignores the query, `get` began and then stood still
-- [fresh-seal-called-stale](bug-fresh-seal-called-stale.md): A link to a folder made a fresh seal count as stale (open in part)
+- [fresh-seal-called-stale](bug-fresh-seal-called-stale.md): A link to a folder made a fresh seal count as stale
 - [full-disk-blames-vault](bug-full-disk-blames-vault.md): With a seal, a full disk was retried for ever as the vault's fault
 - [garbled-key-is-copied](bug-garbled-key-is-copied.md): On versitygw an empty file with a control character in its name was copied under another
 - [get-replaces-running-agent](bug-get-replaces-running-agent.md): `get` and an agent did not know of each other on one path
 - [guest-inherits-read-count](bug-guest-inherits-read-count.md): Under new seeds the count of reads added up from one finished job to the next
 - [guest-stops-at-unreadable-file](bug-guest-stops-at-unreadable-file.md): A file that this user may not read stopped every new seed on unchanged data
 - [hang-up-on-dot-names-hangs](bug-hang-up-on-dot-names-hangs.md): A server that hung up on names with a dot was asked for ever
-- [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever (open in part)
+- [heard-sum-outlives-vault](bug-heard-sum-outlives-vault.md): A wrong sum that a peer had heard failed it for ever (a safe stop remains)
 - [hidden-file-mixes-versions](bug-hidden-file-mixes-versions.md): Hidden files could be of a later version than the listed ones
 - [hidden-link-makes-seal-stale](bug-hidden-link-makes-seal-stale.md): A checksum for a hidden link to another disk made every seal stale
 - [hook-files-not-synced](bug-hook-files-not-synced.md): A hook's success was made durable, and its files were not
@@ -207,7 +213,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [idle-seal-checks-fill-ceiling](bug-idle-seal-checks-fill-ceiling.md): An idle agent's checks of the seal used up --max-reads
 - [inherited-flip-is-signed](bug-inherited-flip-is-signed.md): A sealed job's single read was inherited by the checksum rule, and signed
 - [json-steers-terminal](bug-json-steers-terminal.md): A peer could put a terminal's control characters into the JSON output
-- [killed-guest-never-exits](bug-killed-guest-never-exits.md): A peer that was killed under a new seed forgot that its fleet had finished (open, on a full disk)
+- [killed-guest-never-exits](bug-killed-guest-never-exits.md): A peer that was killed under a new seed forgot that its fleet had finished (a safe stop remains)
 - [killed-publish-sets-copy-aside](bug-killed-publish-sets-copy-aside.md): A kill just after the exchange had the older copy set aside
 - [killed-sweep-then-moved](bug-killed-sweep-then-moved.md): A copy that was moved after a kill in the sweep was set aside
 - [killed-switch-deletes-edit](bug-killed-switch-deletes-edit.md): A kill just after the switch made the rerun delete a user's edited file
@@ -216,15 +222,15 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [last-server-forgets-words](bug-last-server-forgets-words.md): A last server that had repaired its copy left a member that was restarting
 - [late-fleet-reads-more](bug-late-fleet-reads-more.md): A fleet that was late all together read for peers that were only slow
 - [latin1-url-rereads](bug-latin1-url-rereads.md): If a path was not UTF-8, every unchanged file was bought again
-- [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (open)
+- [liars-move-in-mid-night](bug-liars-move-in-mid-night.md): Liars who take their places while a peer is at work can forge its copy (see assumption A3)
 - [listed-folder-404-lists-forever](bug-listed-folder-404-lists-forever.md): A folder that was listed but not served had the tree listed for ever
 - [long-etag-passes-guard](bug-long-etag-passes-guard.md): A long hash of mtime and size passed for a true version
 - [local-peer-launders-flip](bug-local-peer-launders-flip.md): A peer with a safe way to the vault handed an unchecked flip back to the fleet
-- [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed
+- [long-links-delay-blame](bug-long-links-delay-blame.md): Over long links a wrong checksum took most of an hour to be blamed (open)
 - [long-sums-close-link](bug-long-sums-close-link.md): A long list of sums closed every link that asked for it
-- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (open in part)
+- [mapped-file-is-taken-away](bug-mapped-file-is-taken-away.md): The last pass took a sound file out of the output (a safe stop remains)
 - [marker-link-to-folder](bug-marker-link-to-folder.md): An agent never saw a marker that was a link to a folder
-- [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker was never seen on a server whose files answer a query with 404 (open in part)
+- [marker-minds-fresh-query](bug-marker-minds-fresh-query.md): A hidden marker was never seen on a server whose files answer a query with 404 (a safe stop remains)
 - [canonical-trusts-kept-redirect](bug-canonical-trusts-kept-redirect.md): With `--canonical`, a redirect that a cache had kept vouched for a marker
 - [signed-redirect-hides-marker](bug-signed-redirect-hides-marker.md): An agent never saw a hidden marker where nginx redirects files to signed URLs
 - [redirect-outage-spends-ceiling](bug-redirect-outage-spends-ceiling.md): An outage of the store behind a redirect used up `--max-reads`
@@ -236,8 +242,8 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [minio-copy-fails-crc](bug-minio-copy-fails-crc.md): An object that MinIO had copied and compressed failed its CRC
 - [minio-restart-ends-get](bug-minio-restart-ends-get.md): An orderly restart of MinIO ended `get`
 - [mixed-fleet-drops-notice](bug-mixed-fleet-drops-notice.md): Earlier builds of `mete/7` hung up on a notice
-- [moved-link-dangles-current](bug-moved-link-dangles-current.md): An agent whose folder had moved switched `current` to nothing (open in part)
-- [narrowed-mode-never-returns](bug-narrowed-mode-never-returns.md): A mode that one release has narrowed is never widened again (open)
+- [moved-link-dangles-current](bug-moved-link-dangles-current.md): An agent whose folder had moved switched `current` to nothing (a safe stop remains)
+- [narrowed-mode-never-returns](bug-narrowed-mode-never-returns.md): A mode that one release has narrowed is never widened again
 - [neighbour-counts-as-gone](bug-neighbour-counts-as-gone.md): A member that had come back as a neighbour still counted as gone
 - [new-key-goes-unread](bug-new-key-goes-unread.md): An agent never took up a new key unless the roster changed too
 - [new-seal-blames-sound-disk](bug-new-seal-blames-sound-disk.md): A new seal over a kept mtime made mete blame a sound disk
@@ -245,17 +251,17 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [new-seed-replaces-copy](bug-new-seed-replaces-copy.md): A new seed, roster or release had get replace a copy of unchanged data
 - [notice-refuses-restart](bug-notice-refuses-restart.md): A restart was refused while the stopped run gave notice
 - [offers-close-link](bug-offers-close-link.md): The offers of millions of pieces closed each new link
-- [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited (open)
+- [old-forgery-is-inherited](bug-old-forgery-is-inherited.md): A forgery in a copy that 0790001 made is inherited
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
 - [orphan-hook-runs-beside-next](bug-orphan-hook-runs-beside-next.md): A killed agent's hook ran on beside the next agent's (open in part)
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
 - [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
-- [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (open)
+- [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (a safe stop remains)
 - [oversized-seal-pieces](bug-oversized-seal-pieces.md): A seal whose pieces are larger than a share cost many shares
 - [listed-seal-is-missed](bug-listed-seal-is-missed.md): On S3, one wrong answer for the seal left a copy without its links
-- [passing-refusal-hides-seal](bug-passing-refusal-hides-seal.md): A refusal that passed made a fresh peer take a tree to have no seal (open in part)
+- [passing-refusal-hides-seal](bug-passing-refusal-hides-seal.md): A refusal that passed made a fresh peer take a tree to have no seal (see assumption A1)
 - [patient-fleet-rereads-seal](bug-patient-fleet-rereads-seal.md): A slow fleet read the seal's table many times, whatever its patience
 - [pinned-rule-strips-links](bug-pinned-rule-strips-links.md): With a rule pinned, a stale seal still took links out of the copy, and `mete plan` did not foresee the refusal
 - [plan-prints-negative-time](bug-plan-prints-negative-time.md): `mete plan` gave a negative time for a night of centuries
@@ -275,13 +281,13 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [renewed-hash-convicts-fleet](bug-renewed-hash-convicts-fleet.md): A renewed hash under a kept ETag had honest peers convicted
 - [renumbered-files-blame-seal](bug-renumbered-files-blame-seal.md): After shards were renumbered, the fleet blamed a sound seal
 - [refused-part-size-fails-sum](bug-refused-part-size-fails-sum.md): One refused request for a part's size made a sound copy fail its sum
-- [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads (open in part)
+- [rerun-passes-max-reads](bug-rerun-passes-max-reads.md): Reruns of a finished job passed --max-reads
 - [restarted-last-server-leaves](bug-restarted-last-server-leaves.md): A last server that was restarted left a member that it had been serving
 - [restless-vault-shows-done](bug-restless-vault-shows-done.md): An agent whose vault never stood still showed as done
 - [restore-jams-put-by](bug-restore-jams-put-by.md): A restore after a kill could jam an output for good
 - [restore-without-state](bug-restore-without-state.md): Restores that left out the hidden state
 - [restored-file-called-damaged](bug-restored-file-called-damaged.md): A file that was put back was called damaged, and paid for again
-- [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md): Behind nginx's `proxy_cache`, agents switched to a mix of two releases (open in part)
+- [reverse-cache-mixes-tree](bug-reverse-cache-mixes-tree.md): Behind nginx's `proxy_cache`, agents switched to a mix of two releases (see assumption A1)
 - [risk-0-rereads-own-reads](bug-risk-0-rereads-own-reads.md): A stronger declaration threw away the peer's own reads
 - [role-keys-never-renewed](bug-role-keys-never-renewed.md): An agent that assumed an AWS role never read its rotated keys
 - [role-outage-ends-get](bug-role-outage-ends-get.md): An outage at the start was taken for a denial, if the keys came from a role
@@ -299,7 +305,7 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [unpacked-single-file-rebuys](bug-unpacked-single-file-rebuys.md): A single file that a hook consumed was bought again
 - [unread-jotting-is-rebought](bug-unread-jotting-is-rebought.md): A passing error at the start cost the pieces that had only been jotted down
 - [s3-key-misses-checksum](bug-s3-key-misses-checksum.md): `--checksums` was refused for a single S3 key with `#`, `?` or `%`
-- [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads (open in part)
+- [seal-wait-spends-ceiling](bug-seal-wait-spends-ceiling.md): To wait for a late seal used up the night's --max-reads
 - [sealed-link-dangles](bug-sealed-link-dangles.md): A seal turned a file that the vault served into a link that led nowhere
 - [sealed-link-hides-other-bytes](bug-sealed-link-hides-other-bytes.md): A sealed link stood for other bytes than the vault served there
 - [second-done-lacks-saved](bug-second-done-lacks-saved.md): The second done of a late seal came with nothing called saved
@@ -323,18 +329,18 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [stale-seal-strips-links](bug-stale-seal-strips-links.md): A stale seal took links and modes out of the copy
 - [status-hides-vault-wait](bug-status-hides-vault-wait.md): `mete status` did not say that a peer waited for the vault
 - [stopped-blamer-holds-fleet](bug-stopped-blamer-holds-fleet.md): A peer that was stopped after it had found the hash wrong kept the others from exiting
-- [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting (open, for one that is killed at once)
+- [stopped-peer-holds-fleet](bug-stopped-peer-holds-fleet.md): A peer that was stopped after its `done` kept the others from exiting
 - [straggler-crawls-among-liars](bug-straggler-crawls-among-liars.md): One peer of 500 crawled among liars while the rest were done
 - [skewed-head-is-denied](bug-skewed-head-is-denied.md): On S3, a wrong clock had a single object denied
-- [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one (open in part)
-- [throttled-look-never-ends](bug-throttled-look-never-ends.md): Behind a throttle with no burst, a look never ended (open in part)
+- [subfolder-minds-fresh-query](bug-subfolder-minds-fresh-query.md): A folder that refused a query ended the run, if the top of the tree took one (a safe stop remains)
+- [throttled-look-never-ends](bug-throttled-look-never-ends.md): Behind a throttle with no burst, a look never ended
 - [throttled-vault-acquits-liar](bug-throttled-vault-acquits-liar.md): One 503 made a true dossier prove nothing
 - [tight-repair-drops-acl](bug-tight-repair-drops-acl.md): A repair with no room for a second copy dropped the access list
 - [timed-out-notice-is-dropped](bug-timed-out-notice-is-dropped.md): A parting notice to a silent member was given up
 - [unchecked-peer-keeps-flip](bug-unchecked-peer-keeps-flip.md): A peer that could not see a file's sum said done with a flipped bit
 - [unchecked-read-outlives-seal](bug-unchecked-read-outlives-seal.md): A single read outlived the seal or hash that had spared its second
 - [unit-filter-pins-every-file](bug-unit-filter-pins-every-file.md): Without `cachestat`, every file on ext4 with data=journal counted as mapped
-- [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): Taking a sum away in mid-sync costs what was read once on its strength (open in part)
+- [unjudged-saved-is-rebought](bug-unjudged-saved-is-rebought.md): Taking a sum away in mid-sync costs what was read once on its strength (see assumption A5)
 - [unlisted-folder-hangs-file](bug-unlisted-folder-hangs-file.md): A single file never finished if its folder's URL did not answer
 - [unpacking-hook-rebuys](bug-unpacking-hook-rebuys.md): A hook that unpacked the data in place had it bought again
 - [unreadable-file-blocks-new-version](bug-unreadable-file-blocks-new-version.md): One file of the old copy that could not be opened stopped every later version
@@ -342,17 +348,17 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [vanished-sum-keeps-flip](bug-vanished-sum-keeps-flip.md): A restart forgot the sum that had spared a second read
 - [verify-ignores-digest](bug-verify-ignores-digest.md): `mete verify` did not compare the digest, nor read the disk itself
 - [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md): `mete verify` failed with a raw error as the next `get` began
-- [versions-disk-is-refilled](bug-versions-disk-is-refilled.md): The unmount of a disk that held only an agent's `versions` was taken for a deletion (open in part)
+- [versions-disk-is-refilled](bug-versions-disk-is-refilled.md): The unmount of a disk that held only an agent's `versions` was taken for a deletion
 - [waiting-checksums-fill-memory](bug-waiting-checksums-fill-memory.md): Each checksum that waited for its turn had a goroutine
 - [week-test-flakes-on-slow-sync](bug-week-test-flakes-on-slow-sync.md): A kill in a slow sync, and then a wrong command, cost what had only been jotted down
 - [wrong-hash-slip-wipes-saved](bug-wrong-hash-slip-wipes-saved.md): A wrong hash that had failed cost all that the right job had saved
 - [waived-sum-keeps-flip](bug-waived-sum-keeps-flip.md): `--skip-weak-checksums` published what was read once on the strength of a weak sum
-- [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes (open, for one that is lost)
+- [week-peer-never-leaves](bug-week-peer-never-leaves.md): A slow answer to the roll cost ten minutes
 - [witnesses-keep-silent](bug-witnesses-keep-silent.md): A member that was killed in mid-roll held those whom it had yet to call
 - [wrong-command-unfinishes-peer](bug-wrong-command-unfinishes-peer.md): After a wrong command, a finished peer whose fleet had left never said done, or never exited
 - [no-liars-job-rebuys-under-seal](bug-no-liars-job-rebuys-under-seal.md): Under `--liars 0`, a late seal had saved chunks bought again
 - [newer-seal-called-stale](bug-newer-seal-called-stale.md): A single file's seal that was newer than the listing was taken for stale
-- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (open in part)
+- [wrong-command-drops-paid](bug-wrong-command-drops-paid.md): A wrong command cost what had been paid for but not called saved (see assumption A5)
 - [empty-files-keep-disk-full](bug-empty-files-keep-disk-full.md): A dead job whose empty files had used up the inodes was never cleared away
 - [dirty-pages-pass-for-mapped](bug-dirty-pages-pass-for-mapped.md): A copy that had just been restored was taken for mapped, and was left on the disk twice
 - [private-folder-blocks-force](bug-private-folder-blocks-force.md): Another user's private folder in the copy stopped every later version, even with `--force`
@@ -360,13 +366,13 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): Peers behind a stale cache are taken for liars, and never finished (open in part)
 - [stale-tree-blames-again](bug-stale-tree-blames-again.md): After a stale cache, a tree's rerun blamed a sound hash again
 - [vault-outage-ages-seed](bug-vault-outage-ages-seed.md): An outage of the vault at the start of a night made the seed old (open in part)
-- [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again (open)
-- [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync (open)
+- [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again
+- [upgrade-and-add-drops-saved](bug-upgrade-and-add-drops-saved.md): An upgrade that also added a member dropped an unfinished sync
 - [replaced-seed-passes-for-fresh](bug-replaced-seed-passes-for-fresh.md): An agent began a job under a seed that the operator had replaced
 - [withdrawn-seed-runs-on](bug-withdrawn-seed-runs-on.md): An agent went on under a seed that the operator had replaced
 - [own-reads-cut-visits-short](bug-own-reads-cut-visits-short.md): A peer's own reads kept its visits too short for long links
-- [silent-convict-left-behind](bug-silent-convict-left-behind.md): The fleet left an honest convict that was away for ten seconds (open in part)
-- [rollback-leaver-holds-fleet](bug-rollback-leaver-holds-fleet.md): After a rollback, one early peer keeps the fleet from exiting (open)
+- [silent-convict-left-behind](bug-silent-convict-left-behind.md): The fleet left an honest convict that was away for ten seconds
+- [rollback-leaver-holds-fleet](bug-rollback-leaver-holds-fleet.md): After a rollback, one early peer keeps the fleet from exiting (a safe stop remains)
 - [purge-keeps-forgery](bug-purge-keeps-forgery.md): To remove the liars no longer purged their forgery
 - [fast-clock-stalls-fleet](bug-fast-clock-stalls-fleet.md): A clock that is far ahead stalls a job that needs a seed (open)
 - [checksum-liars-cost-many-shares](bug-checksum-liars-cost-many-shares.md): With only a checksum, a night on which many lie costs many shares (open)
@@ -376,19 +382,29 @@ outside tests, and are here worst first. Those that are marked as open, wholly o
 - [vault-subfolder-link-refused](bug-vault-subfolder-link-refused.md): A folder of `mete vault` could not be synced if a link in it led to its sibling
 - [failed-mend-exits-zero](bug-failed-mend-exits-zero.md): A `get` whose scrub found damage that it could not mend exited with 0
 - [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended
-- [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (open in part)
+- [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (see assumption A4)
 - [turning-latest-blends](bug-turning-latest-blends.md): A redirect that turned to another release hid an overwrite in a crowded folder
 - [pestering-delays-blame](bug-pestering-delays-blame.md): Liars that pester thin links delay the blame of a wrong checksum (open)
 - [full-disk-prunes-unswitched](bug-full-disk-prunes-unswitched.md): A full disk had a version pruned that the next had yet to inherit from
 - [turned-current-stays-done](bug-turned-current-stays-done.md): An agent was shown as done while its `current` led elsewhere
-- [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it (open)
-- [lost-receipt-rebuys-copy](bug-lost-receipt-rebuys-copy.md): One bad block in the receipt had a whole sound copy bought again (open in part)
-- [hook-removes-version-rebuys](bug-hook-removes-version-rebuys.md): A hook that removed its version and failed had it bought without end (open in part)
+- [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it
+- [lost-receipt-rebuys-copy](bug-lost-receipt-rebuys-copy.md): One bad block in the receipt had a whole sound copy bought again
+- [hook-removes-version-rebuys](bug-hook-removes-version-rebuys.md): A hook that removed its version and failed had it bought without end
 - [tree-absent-without-exchange](bug-tree-absent-without-exchange.md): On a disk that cannot exchange two folders, a tree is absent for a moment (open)
 - [move-keeps-half-index](bug-move-keeps-half-index.md): A folder that was moved while the hook ran kept half an index, on record as a success
 - [vault-link-to-parent-hangs](bug-vault-link-to-parent-hangs.md): A loop of links out of a folder of `mete vault` made `get` retry without end
-- [shared-rot-jams-tight-disk](bug-shared-rot-jams-tight-disk.md): Rot in a file that versions share stopped every release on a tight disk (open)
+- [shared-rot-jams-tight-disk](bug-shared-rot-jams-tight-disk.md): Rot in a file that versions share stopped every release on a tight disk (a safe stop remains)
 - [sync-leaves-failed-agent-resting](bug-sync-leaves-failed-agent-resting.md): `mete sync` did not wake an agent whose sync had failed
 - [quota-blocks-repair](bug-quota-blocks-repair.md): Under a quota, a rotten file was not mended in place
 - [unread-record-skips-seal-wait](bug-unread-record-skips-seal-wait.md): An agent did not wait for the next seal after a full or unmounted disk
 - [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md): A tree that somebody emptied while a hook ran stayed empty
+
+**Found in 991d55c**
+- [edit-passes-for-rot](bug-edit-passes-for-rot.md): An edit that kept a file's size and mtime was destroyed as rot
+- [recipes-reveal-last-night](bug-recipes-reveal-last-night.md): A new member could read the previous version through deltas
+- [read-bytes-understated](bug-read-bytes-understated.md): `done` understated the bytes read from the vault
+- [slow-disk-blames-vault](bug-slow-disk-blames-vault.md): A slow disk was reported as a slow vault
+
+Its other bugs are recorded with the decisions that mended them: [manifest](manifest.md), [placeholder-etags](placeholder-etags.md),
+[same-data-same-folder](same-data-same-folder.md) and [source-leaks-and-waits](source-leaks-and-waits.md). The bugs that were found in those mends are in
+[fixes-tested-from-outside](fixes-tested-from-outside.md), [manifest-trial](manifest-trial.md) and [mends-rechecked](mends-rechecked.md).

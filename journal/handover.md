@@ -1,6 +1,6 @@
 # One handover for `get` and `agent`
 
-The brief promises that a peer never reads again what it has saved. 0790001 kept that within one job. But a new version, seal, roster,
+mete promises that a peer never reads again what it has saved. 0790001 kept that within one job. But a new version, seal, roster,
 seed or flag makes a new job, and each command had its own way of converting the last job into the next, and then deleting it.
 Whatever the conversion did not carry was lost. [reuse.md](../docs/design/reuse.md#a-job-that-gives-way) has the rules that replaced those.
 

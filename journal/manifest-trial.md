@@ -1,6 +1,6 @@
 # Manifests, tried from outside
 
-**Question.** Do agents that go by `--seal` ever show a mix of two releases, and does the fleet read about one copy of what changed? The tester wrote none of the code that was tried.
+**Question.** Do agents that go by `--seal` ever show a mix of two releases, and does the fleet read about one copy of what changed? The trial was made independently of the code.
 
 ## Method
 

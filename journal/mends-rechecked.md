@@ -1,4 +1,4 @@
-# The testers' own mends, rechecked
+# The trials' own mends, rechecked
 
 **Problem.** Two trials ([fixes](fixes-tested-from-outside.md), [manifests](manifest-trial.md)) mended what they found, so those mends had only their authors' tests.
 

@@ -65,7 +65,7 @@ of 200 MiB on its heap, and that night [now takes 201](performance-history.md#a-
 
 On those two passes `done` still said that 40 GB had not been hashed again. It now counts them.
 
-The referee's `second-night-sealed` (64 peers, 24 liars, 0.91% new) held twice, at 0.17 and 0.14 of a whole copy's floor, with 0.04 and 0.05 of
+The outside harness's `second-night-sealed` (64 peers, 24 liars, 0.91% new) held twice, at 0.17 and 0.14 of a whole copy's floor, with 0.04 and 0.05 of
 the chunks read. The bill is above 0.01 because a stretch of 48 kB spoils one or two pieces of 120 kB. On an overloaded machine,
 and before readers were replaced sooner, it took 0.62: the local copy is then the whole cost, and no reader is replaced until it is over.
 

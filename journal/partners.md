@@ -35,7 +35,7 @@ Peers with `--linger` and agents call only 5 s after `done`, once for each pair,
 
 ## A reboot while the fleet waits
 
-At first every finished partner whose port refused got 30 s. A second reader played the same 68 simulated nights of eight peers on that and on 991d55c, and 24 ended worse, under all four rules.
+At first every finished partner whose port refused got 30 s. An independent check played the same 68 simulated nights of eight peers on that and on 991d55c, and 24 ended worse, under all four rules.
 A peer was done, and went down for one to five minutes while all waited for a straggler. On its return it never exited, or with an empty disk it never got a copy. Four real processes showed both.
 The sweeps had not, since their checker restated the 30 s, and excuses a peer that finds its disk empty after the first exit.
 
