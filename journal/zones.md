@@ -82,7 +82,18 @@ These are from the outside checks, on eleven cores that other work kept busy. Th
 | Night | 991d55c: floors; copies between zones; regions | Now |
 |---|--:|--:|
 | 72 peers in three zones of one region, in racks of 12 oversubscribed four times | 1.29; 3.66 | 1.18; 2.16 |
-| 216 peers in nine zones | 2.11; 17.83; 2.49 | none done by 2.5; 9.00; 2.45 |
-| The same in such racks, at half the speed | not run | 57 done by 2.4; 9.34; 2.62 |
+| 216 peers in nine zones | 2.11; 17.83; 2.49 | twice none done by 2.5; 9.00 and 9.02; 2.45 |
+| The same in such racks | not run | 2.48; 9.02; 2.46 |
+| And at half the speed | not run | 57 done by 2.4; 9.34; 2.62 |
 
-With 216 the processors were over 90% busy and set the pace, so those times say little. They have yet to be taken on an idle machine.
+The goals of 1.4 floors and 9 copies are thus not shown. With 216 peers the processors were over 90% busy and set the pace, and the other load
+changed between runs. So we ran three builds by turns, twice, on the nine zones with a sixth of the data:
+
+| Build | Seconds | Core-seconds a GB | Copies between zones |
+|---|--:|--:|--:|
+| 991d55c | 21.3, 22.7 | 21.0, 25.8 | 18.3, 17.8 |
+| Just before this change | 22.5, 23.0 | 25.3, 25.1 | 19.1, 18.8 |
+| With it | 23.7, 22.6 | 26.2, 28.5 | 9.7, 9.7 |
+
+Where processors set the pace, the change may cost 1% of the time and 9% more of their work; two runs cannot settle that. Each peer has two
+more links. The times have yet to be taken on an idle machine.
