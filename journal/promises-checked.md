@@ -51,6 +51,31 @@ The check's proxy never reports a refused port, so it does not try the rules for
 **A clean run does not clear a build.** 142d0af passed, and testers then found dozens of [bugs](bugs.md) in it. So it went with de096ca. The check aims no liars, uses no real web
 server, and mixes no `--linger` into a fleet.
 
+## Since leaving by partners
+
+**2027-01-08.** Three runs on new seeds, eight fleets at a time, on seven shared cores of a swamped machine.
+
+| Commit | First seed | Fleets | Nights | Processes | `done`s | Power cuts | Chunks served | Fleets that broke a promise | Untold |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 622cc95 | 400476000 | 93 | 357 | 3,888 | 2,894 | 134 | 300,628 | 0 | 0 |
+| d331e4f | 401275000 | 80 | 311 | 3,429 | 2,545 | 138 | 244,481 | 1 | 1 |
+| c24108b with the change of 5d127fe; corrected check, 10 minutes | 401821000 | 79 | 305 | 2,868 | 2,047 | 131 | 259,714 | 0 | 0 |
+
+**The run at d331e4f failed,** on P19 in seed 401275038, whose record has no end. The fault is the check's. It killed an agent 10 ms after a switch, reaped it, and closed its standard output.
+The hook's line on standard error then made it read that closed pipe, and the exception kept it from noting the exit. The corrected copy drains both pipes first, and judges as before:
+
+```diff
+         for pipe in (run.process.stdout, run.process.stderr):
+             self.hear(p, run, pipe)
++        for pipe in (run.process.stdout, run.process.stderr):
+             self.loop.remove_reader(pipe)
+             pipe.close()
+```
+
+622cc95 passed although it [left a rebooting peer behind](partners.md#a-reboot-while-the-fleet-waits), since that takes a refused port. The tester wrote that mend, so the third run is not independent of it.
+
+The same tester read the three [corrected checks of bugs](outside-checks-corrected.md), and found them as strict. That of btrfs-rot-never-repaired still fails on 0790001, in three cases of four.
+
 ## The 97 bugs' own checks
 
 At c095bd6, at 272d0e2 and at e9fd80d, 95 held, and [quorum-reads-many-shares](bug-quorum-reads-many-shares.md) showed, as it must. That of closed-links-fill-memory could not tell: it wants
