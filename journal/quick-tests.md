@@ -1,0 +1,36 @@
+# Tests that are quick, and steady on a busy machine
+
+## Sizes
+
+`cmd/mete` took 430 s on two cores, near the 600 s that `go test` allows. Most of its tests wait; few compute.
+`-tags full`, which `.ci/run` gives, still runs all that there was.
+
+| Test | Processor time at full size | Small size |
+|---|---|---|
+| `TestThreeNights` | 62 s under the crash rule, one of four | the quorum rule alone |
+| `TestPlanIsBorneOut` | 55 s, and two nights that wait a minute | the five quiet nights of ten |
+| `TestAgentKilledAtRandom` | 11 s, and many syncs | 8 kills of 40 |
+| `TestKilledWhileMovingToASeal` | over 5 s, and many syncs | 5 kills of 20 |
+
+Smaller fleets would have kept every case. They were not tried, since the bounds on reads were set for these fleets.
+
+## Tests that failed now and then
+
+| Test | Cause | Mend |
+|---|---|---|
+| `TestAnOverwriteInACrowdedFolderIsSeenBeforeDone` | Its server truncated the file before it wrote. A request in between got a 412, which rightly ended the run. A pause there made it fail each time. | The file is replaced in one step. |
+| `TestAStrangerCostsFewLooks` | A peer that gets nothing begins to wait, and then rightly lists the vault. `--patience 1h` did not put that off. | It moved from `cmd/mete` to `fleettest`, with the same bounds. |
+| `TestConformanceOfMirrors` | By reading: its port was only free a moment ago, so another test's server could have it. | `testport.Reserve`, there and wherever a port was drawn and closed. |
+| `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |
+| `TestScripts/get-full-disk`, unless root | `mount -o remount` repeats the old options, with a uid from outside the namespace. | It names the source, so none are repeated. |
+
+## A stray SIGTERM
+
+One agent of `TestThreeNights` once stopped cleanly in mid-sync, on a machine with 32,768 process ids and a load of 400.
+The sender was not found. That agent led no group, so only a signal to one id fits, and the id of any of its threads would do.
+
+- The hook's guard was the only code that sent SIGTERM to a bare id, after a scan of `/proc` that can take seconds.
+  It now opens a pidfd, checks the parent again, and signals through the pidfd.
+- The stand-ins for Slurm signalled groups whose leaders had been reaped. A process now stays in each group, unless a test kills the group.
+- `stage` can signal a launcher's group for a second after reaping it. The id would have to lead another group by then, so that is left.
+- `lab` and `audit` signal through `os.Process`, or their own group.
