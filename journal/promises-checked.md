@@ -37,7 +37,7 @@ and forgets the fresh reads of a damaged file. A second reader found it right, a
 
 **The runs at 1606765 and 0e5050d failed,** again with no wrong copy and no loss. At the first, P19 broke as before (242792091), and P28 in seed 242792051, which was [verify-trips-on-moved-record](bug-verify-trips-on-moved-record.md).
 At the second, P14 in seed 243998099 was the judge's kept read; the corrected judge passes that record. The self-test at 1606765 missed one of its 50 plants, that of P26. Its record is gone, but in eight new ones
-the judge named that plant P6 whenever it fell on a restarted peer. `bugs/run` went as at e9fd80d. A stranger then ran the demo, the three hosts, three nights of agents behind nginx and seven Slurm jobs, and each worked as written.
+the judge named that plant P6 whenever it fell on a restarted peer. The outside checks of mended bugs went as at e9fd80d. A stranger then ran the demo, the three hosts, three nights of agents behind nginx and seven Slurm jobs, and each worked as written.
 
 **The runs at 6293f17 and 6e1bfd7 failed,** with no wrong copy and no loss, and their testers traced each alarm to the check. P22 in seed 287328008 was one chunk: the vault noted a request of an abandoned job 0.2 s after the next had started.
 The record is clean with that line moved. P14 in 291982019 was the judge's kept read, and P7 in 291982023 its late note of damage. At 6e1bfd7 a stranger ran the demo, the three hosts, three nights behind nginx and two Slurm jobs, and each worked as written.
@@ -86,10 +86,10 @@ the carrying of the count; `TestTheJobOfALateSealGoesOnWithTheCount` does.
 On a swamped machine at 9d17dc6, two more could not tell, and held when run alone. That of liar-jams-rate-limits said that the machine was too busy. That of moved-copy-is-set-aside
 said that its first night had failed, and kept no log; 186 more such nights passed, and the cause was not found.
 
-At c41cdf9, at a load of up to 620, the self-test caught all 50, and `edges.sh` held. Of the 97, 94 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement was not run there.
+At c41cdf9, at a load of up to 620, the self-test caught all 50, and the outside checks of edge cases held. Of the 97, 94 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement was not run there.
 Nor could disk-damage-is-published, whose script opened a log before its shell had made it, and so planted no damage. Run once more, alone, it held.
 
-At 3e77f07, 95 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement held, at 45 MiB. The self-test and `edges.sh` held.
+At 3e77f07, 95 held, quorum-reads-many-shares showed, and closed-links-fill-memory could not tell; its replacement held, at 45 MiB. The self-test and the outside checks of edge cases held.
 The check of wiped-peer-crawls passed on its simulated nights alone, there and at 1606765: its real fleet did not draw the night that it needs, which the check allows.
 So it went at 6293f17, 6e1bfd7, 2b0eb1c and 62d3a91, where the replacement held at 47 to 54 MiB.
 
