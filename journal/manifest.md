@@ -16,7 +16,7 @@ The job is made of the seal's contents alone, so peers agree on it wherever each
 | A file's version, with no vault | None; or 80 bits of the hash of its piece hashes | The hash. An unchanged file is then the same file in the next release, and is linked, not read |
 | Pinning reads under `--seal` | By the publisher's ETags; or not at all | Not at all. Mirrors have other ETags, and a seal from before the upload has none. The price is that old bytes of the right size are bought twice before they are refused, where a 412 was free |
 | Bytes that fail the seal | A new state that waits; or the core's misfit | The misfit. Such a piece is never relayed, so nobody is convicted; it is read twice in a run; and an agent's waits double |
-| Links that leave the tree | Copy what the vault serves, as before; or keep them | Keep, as `rsync -a` does, and name them. A venv's `python3` had become a copy of the publisher's. `--copy-unsafe-links` is the old way |
+| Links that leave the tree | Copy what the vault serves, as before; or keep them | Keep, as `rsync -a` does, and name them. A venv's `python3` had become a copy of the publisher's. `--copy-unsafe-links` is the old way. Where the vault follows one, [the publisher must choose](outward-links.md) |
 | `--checksums` as the whole release | Always; or by a flag | `--files-from-checksums`. A partial list would otherwise drop files in silence |
 | Checks of a known seal's footer | A half and a tenth of `--max-reads`, as before; in no count; or in no count between jobs | The last. The first either passed the ceiling or hid a new seal. The second was tried: four restarts of an unfinished job were billed 13 chunks under a ceiling of 10 |
 | A vault that fails on the seal's name | Ask for ever; or ask for the data in between, and give up | Give up after eight failures. Asking for the data after each one was tried: a throttle that refuses every second request then looked the same |

@@ -31,7 +31,8 @@ type sealer struct {
 	vault                  sourceFlags
 	out, from, reuse       string
 	trustMtime, skipWeak   bool
-	copyUnsafe, skipDenied bool
+	copyUnsafe, keepUnsafe bool
+	skipDenied             bool
 	readTwice              twiceFlag
 
 	source  source.Source // nil with no URL
@@ -79,6 +80,9 @@ unless --trust-mtime is given.`,
 			if err := cmp.Or(s.cut.check(), s.readTwice.check()); err != nil {
 				return err
 			}
+			if s.copyUnsafe && s.keepUnsafe {
+				return usagef("give --copy-unsafe-links or --keep-unsafe-links, not both")
+			}
 			s.vault.options.HangUpsDeny = s.skipDenied
 			if len(args) > 0 {
 				if s.source, err = s.vault.open(cmd.Context(), args[0]); err != nil {
@@ -95,6 +99,9 @@ unless --trust-mtime is given.`,
 	// Off by default, since a link such as a venv's python3 means the node's own file, and what lies outside the tree may be private.
 	// It gains no speed. Turn it on if such links bring in data from another disk. See journal/manifest.md.
 	f.BoolVar(&s.copyUnsafe, "copy-unsafe-links", false, "with --from, seal what a link leads to, and not the link, if it is absolute or leaves the tree")
+	// Off by default, since data that the vault serves behind such a link would leave every copy. It gains no speed.
+	// Turn it on if the links mean each node's own files, and the vault follows them. See journal/outward-links.md.
+	f.BoolVar(&s.keepUnsafe, "keep-unsafe-links", false, "with --from, seal a link that is absolute or leaves the tree as a link, even if the vault serves what it leads to")
 	// Spares reading the files that have not changed; the gain was not measured. Off, since it needs the last seal, and believes it. Give
 	// it when you seal each night. See journal/seal-format.md.
 	f.StringVar(&s.reuse, "reuse", "", "take the hashes of unchanged files from the last seal, in this `FILE`, which may be --out")
@@ -258,14 +265,14 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 	for _, name := range folder.Skipped {
 		s.log.Warn("this is no plain file, nor a link that stays inside the tree; peers get what the vault serves for it, if anything", "name", name)
 	}
-	if links := folder.Outward; len(links) > 0 {
-		s.log.Warn("some links may lead out of the tree, and peers get them as links; to seal what they lead to, add --copy-unsafe-links", "links", len(links), "first", links[:min(len(links), 10)])
-	}
 	s.folder, subject.Folder, subject.TopMode, subject.Offline = folder, folder, folder.TopMode(), s.source == nil
 	if subject.Offline {
 		subject.Notes, subject.Listed, err = folder.OfflineNotes()
-	} else if err = s.compare(ctx, l, &subject); err != nil && ctx.Err() == nil {
+	} else if err = s.compare(ctx, l, &subject); err != nil && ctx.Err() == nil && !errors.Is(err, errLinksUnsaid) {
 		err = fmt.Errorf("%w; %s", err, orOffline)
+	}
+	if links := folder.Outward; len(links) > 0 && !s.keepUnsafe && err == nil {
+		s.log.Warn("some links may lead out of the tree, and peers get them as links; to seal what they lead to, add --copy-unsafe-links", "links", len(links), "first", links[:min(len(links), 10)])
 	}
 	for _, name := range folder.Unseen {
 		s.log.Warn("this folder behind a link cannot be read, or leads in a circle; no hidden file in it is sealed", "name", name)
@@ -287,7 +294,7 @@ func (s *sealer) compare(ctx context.Context, l source.Listing, subject *seal.Su
 	if len(missing) > 0 {
 		return fmt.Errorf("the vault lacks %d of the files in %s, such as %q", len(missing), s.from, missing[0])
 	}
-	subject.Notes, subject.Listed, err = folder.Notes(l.Files, subject.Listed, func(tree []dataset.File, names []string) (all []dataset.File, err error) {
+	ask := func(tree []dataset.File, names []string) (all []dataset.File, err error) {
 		err = source.Retry(ctx, s.retrying, func() (err error) {
 			all, missing, err = source.IfServed(ctx, s.source, tree, names, s.skipDenied)
 			return err
@@ -295,11 +302,35 @@ func (s *sealer) compare(ctx context.Context, l source.Listing, subject *seal.Su
 		if source.Denied(err) {
 			return nil, fmt.Errorf("%w; if the vault is meant to deny what lies behind a link, add --skip-denied-links", err)
 		}
+		return all, err
+	}
+	if err := s.checkOutwardLinks(subject.Listed, ask); err != nil {
+		return err
+	}
+	subject.Notes, subject.Listed, err = folder.Notes(l.Files, subject.Listed, func(tree []dataset.File, names []string) ([]dataset.File, error) {
+		all, err := ask(tree, names)
 		if len(missing) > 0 {
 			s.log.Warn("the vault does not serve some files behind links, so they are not sealed", "files", len(missing), "such_as", missing[0])
 		}
 		return all, err
 	})
+	return err
+}
+
+var errLinksUnsaid = errors.New("add --copy-unsafe-links to seal what such links lead to, as for data on another disk, " +
+	"or --keep-unsafe-links to seal them as links, as for a venv's python")
+
+// checkOutwardLinks refuses to guess whether a link that the vault follows out of the tree stands for itself or for the data behind it.
+func (s *sealer) checkOutwardLinks(served []dataset.File, ask seal.Asker) error {
+	if s.keepUnsafe {
+		return nil
+	}
+	followed, err := s.folder.Followed(served, ask)
+	if source.Fatal(err) {
+		return fmt.Errorf("cannot tell whether the vault follows the links that leave the tree: %w; or %w", err, errLinksUnsaid)
+	} else if len(followed) > 0 {
+		return fmt.Errorf("the vault serves files behind links that are absolute or leave the tree, such as %q; %w", followed[:min(len(followed), 10)], errLinksUnsaid)
+	}
 	return err
 }
 

@@ -108,10 +108,7 @@ func (n Notes) linkAbove(name string) string {
 
 // Follower returns what tells where a name comes to, by the seal's links.
 func (t *Trailer) Follower() func(name string) string {
-	var links []dataset.File
-	for _, name := range slices.Sorted(maps.Keys(t.index.Links)) {
-		links = append(links, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: t.index.Links[name]})
-	}
+	links := treeOfLinks(t.index.Links)
 	return func(name string) string { return dataset.Follow(links, name) }
 }
 
