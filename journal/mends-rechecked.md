@@ -28,7 +28,7 @@ The wait ends after a minute, or a hook on a hung mount would stop every release
 
 ## Left
 
-Both concern an object that was uploaded as one part (its ETag ends in `-1`), and then again with the same bytes.
+Both concern an object that was uploaded as one part (its ETag ends in `-1`), and then again with the same bytes. They have [since been mended](placeholder-etags.md).
 
 - Over plain HTTP, both sound stores now stop with `has been written again`. mete does not ask for parts there, so they look like a gateway with a constant ETag. An `s3://` URL, a manifest or `--trust-mtime` goes on.
 - In an `s3://` tree, `--trust-mtime` has it read again, and drops the sum that its ETag gives. To know better would take requests for each object at every look.

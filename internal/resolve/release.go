@@ -201,7 +201,9 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 	}
 	if err == nil {
 		err = cmp.Or(l.checkWebPages(sums, t), addChecksums(l.Files, sums))
-		l.takeWriteTimes(t)
+	}
+	if err == nil {
+		err = l.takeWriteTimes(ctx, vault, t)
 	}
 	if err == nil && !t.takesAnyPage() {
 		err = source.Retry(ctx, source.OnRetry(ctx), func() error { return l.checkNoFallback(ctx, vault) })

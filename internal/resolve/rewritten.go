@@ -31,13 +31,19 @@ func objectVersionOf(f dataset.File) objectVersion { return objectVersion{f.Name
 var writeTimesNote = state.Gob[writeTimes](state.Written)
 
 // takeWriteTimes moves the times out of the files, so that those are as a job's record has them. With TrustMtime they join the versions.
-func (l *Listing) takeWriteTimes(t Terms) {
+func (l *Listing) takeWriteTimes(ctx context.Context, src source.Source, t Terms) error {
+	sealed := l.Seal != nil && t.usesSeal()
+	if t.TrustMtime && !sealed { // all peers must come to the same versions, so this cannot wait until a time has moved
+		if err := source.Retry(ctx, source.OnRetry(ctx), func() error { return source.ConfirmOnePart(ctx, src, l.Files) }); err != nil {
+			return err
+		}
+	}
 	l.written = map[objectVersion]int64{}
 	for i, f := range l.Files {
 		switch {
 		case f.Written == 0:
 			continue
-		case f.Checksum.Trusted() || l.Seal != nil && t.usesSeal():
+		case f.Checksum.Trusted() || sealed:
 		case t.TrustMtime:
 			l.Files[i] = source.VersionedByTime(f)
 		default:
@@ -45,6 +51,7 @@ func (l *Listing) takeWriteTimes(t Terms) {
 		}
 		l.Files[i].Written = 0
 	}
+	return nil
 }
 
 // findRewritten looks for an object that has been written again since an earlier look, and has kept an ETag that nothing checks.
@@ -59,10 +66,10 @@ func (l *Listing) findRewritten(ctx context.Context, src source.Source, out stri
 		if was == 0 || is == 0 || was == is || last.Address != now.Address {
 			continue
 		}
-		sum, err := source.Insist(ctx, func() (dataset.Checksum, error) { return source.Confirm(ctx, src, f) })
+		summed, err := source.Insist(ctx, func() (bool, error) { return source.Summed(ctx, src, f) })
 		if err != nil {
 			return err
-		} else if !sum.Known() {
+		} else if !summed {
 			l.rewritten = fmt.Errorf("%s has been written again but has its old size and ETag, which no sum backs up, so %w. "+
 				"To read it again whenever its time changes, add --trust-mtime on every peer; otherwise give --seal", cmp.Or(f.Name, "the file"), ErrMtime)
 			return nil

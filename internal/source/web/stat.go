@@ -33,6 +33,9 @@ func (s *Server) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 	if err == nil && f.Size == 0 && !f.Seal {
 		err = s.confirmEmpty(ctx, f)
 	}
+	if err == nil && o.ExactSum && !f.Checksum.Known() {
+		f.Checksum, err = s.onePartSum(ctx, f, h)
+	}
 	if err == nil && !s.tree && f.Name == "" && unaskedPage(&s.base, h) && unaskedPage(&url.URL{Path: s.options.Canonical}, h) {
 		f.WebPage = !ofObjectStore(h)
 		err = s.checkNoFallback(ctx, f)
