@@ -8,7 +8,10 @@
 
 **Fix.** The program itself, under the name `mete-hook-guard`, is the parent of each run. It holds a lock and reads a pipe from the agent. If the pipe closes first, at a kill or a stop, it ends the hook and all its descendants: SIGTERM, and SIGKILL five seconds later. The next hook waits for the lock.
 On Linux it is a subreaper, so a step that calls `setsid` or whose parent ends stays its descendant. It exits, and frees the lock, only when it has no child left.
-A lock that the hook inherits would be held for good by a server that it starts, and a parent-death signal reaches only the hook's shell, and only on Linux.
+A parent-death signal would reach only the hook's shell, and only on Linux.
+
+The guard may be killed too, so the hook inherits the lock, as descriptor 19. That was first rejected, as a server that the hook starts would hold it for good. But an explicit unlock frees it for all who share it, and the guard does that when the hook returns.
+On Linux, an agent that finds the lock held and no guard ends the holders and their descendants in the same two steps. Elsewhere, or if they are another user's, the next hook waits for them.
 
 **Cost.** One idle process while a hook runs. After a kill the next hook may wait five seconds.
 
@@ -17,6 +20,7 @@ On paper, a session for each hook. It would take the operator's terminal from th
 
 The first guard was a shell script beside the hook, which walked `/proc` for process groups. It missed a step with a session of its own, and any whose parent had ended.
 
-**Left.** The hook lives on if the guard is killed too. Elsewhere than on Linux only the hook's process group is ended. A server that a hook has started is ended with it if the agent stops before the hook returns.
+**Left.** A step that both closes all its descriptors and leaves its parent has made itself a daemon. Only a living guard on Linux can end that. A server that a hook has started is ended with it if the agent stops before the hook returns.
 
 **Test.** `TestTheHookOfAKilledAgentEndsBeforeTheNextBegins`, `TestTheHookOfAStoppedAgentEndsBeforeTheNextBegins` and `TestAStepOfAHookUnderTimeoutEndsBeforeTheNextHookBegins`, `TestAStepOfAHookInASessionOfItsOwnEndsBeforeTheNextHookBegins` and `TestAGuardEndsAStepThatHasDetachedItself`, which fail without the fix. `TestAJobThatAHookLeavesRunningHoldsNothingUpAndOutlivesTheAgent` shows what must not change.
+`TestAHookWhoseGuardIsKilledEndsBeforeItsRunDoes` and `TestAHookWhoseGuardAndAgentAreKilledEndsBeforeTheNextBegins` failed before the hook inherited the lock.

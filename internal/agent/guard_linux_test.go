@@ -25,7 +25,8 @@ func TestAGuardSparesAProcessThatHasTakenADescendantsID(t *testing.T) {
 		t.Fatal(err)
 	}
 	var got []int
-	for _, p := range openDescendants(map[int][]int{os.Getpid(): {shell.Process.Pid}, shell.Process.Pid: {stranger, step}}) {
+	self, _ := os.FindProcess(os.Getpid())
+	for _, p := range openDescendants(self, map[int][]int{os.Getpid(): {shell.Process.Pid}, shell.Process.Pid: {stranger, step}}) {
 		got = append(got, p.Pid)
 	}
 	if want := []int{shell.Process.Pid, step}; !slices.Equal(got, want) {
