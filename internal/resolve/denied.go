@@ -6,7 +6,6 @@ import (
 	"path"
 
 	"mete/internal/dataset"
-	"mete/internal/depot"
 	"mete/internal/source"
 )
 
@@ -16,28 +15,19 @@ func (l *Listing) checkNoneDenied(ctx context.Context, src source.Source, t Term
 	if !l.hidesDenied || l.Seal != nil || t.SkipUnfitSeal {
 		return nil
 	}
-	if t.LastOut != nil {
-		out = t.LastOut()
-	}
-	past, err := depot.ReadPast(out)
-	if err != nil {
-		return nil // this peer then judges as a new one would
-	}
 	var names []string
 	asked := map[string]bool{}
-	for _, f := range past.Job.Files {
-		if _, listed := dataset.Find(l.Files, f.Name); listed || f.Seal || !t.Selection.Has(f.Name) || !f.Mode.IsRegular() {
-			continue
-		}
-		gone := f.Name
+	for _, name := range l.dropped(t, out) {
+		gone := name
 		for dir := path.Dir(gone); dir != "." && !hasFolder(l.Files, dir); dir = path.Dir(dir) {
 			gone = dir
 		}
 		if !asked[gone] {
-			asked[gone], names = true, append(names, f.Name)
+			asked[gone], names = true, append(names, name)
 		}
 	}
-	if _, _, err = source.Unlisted(ctx, src, l.Files, names); source.Fatal(err) {
+	_, _, err := source.Unlisted(ctx, src, l.Files, names)
+	if source.Fatal(err) {
 		return fmt.Errorf("the index leaves out a file of the last version that may be denied, and not gone: %w; to drop such files from the copy, add --skip-unfit-seal for one run", err)
 	}
 	return err

@@ -89,6 +89,8 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 		err = l.checkMarker(ctx, src, t.Marker)
 		if err == source.ErrUnsteady {
 			return err
+		} else if err == nil && l.Manifest && l.Seal == nil {
+			return l.checkListIsWhole(ctx, src, t, out)
 		} else if err != nil || l.Manifest || t.Manifests.HasSeal() {
 			return nil
 		}
