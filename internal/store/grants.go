@@ -33,6 +33,7 @@ type accessPlan struct {
 
 	grants   []grant
 	withheld map[string]withheld
+	narrowed map[uint64]narrowing // by ID, the files whose grant changes the last copy too
 }
 
 // planAccess sets no access, since it may have to copy a file into a folder that is to be read-only.
@@ -42,7 +43,7 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 		before = s.out
 	}
 	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: state.Dir(before)}, lastIDs: map[uint64]bool{},
-		listed: make(map[string]int, len(s.layout.Files)), folders: map[string]disk.Access{}, withheld: map[string]withheld{}}
+		listed: make(map[string]int, len(s.layout.Files)), folders: map[string]disk.Access{}, withheld: map[string]withheld{}, narrowed: map[uint64]narrowing{}}
 	for file, f := range s.output() {
 		p.listed[f.Name] = file
 	}
@@ -97,7 +98,9 @@ func (p *accessPlan) add(name string, info disk.Info) error {
 		}
 		sameUsers := have.Owner == want.Owner && have.Group == want.Group && disk.BeyondMode(have.ACL) == disk.BeyondMode(want.ACL)
 		if sameUsers && fits(shared.Perm, entry) && regained&^shared.Perm == 0 && (shared == have || info.Links == known) {
-			want = shared
+			if want = shared; want != have {
+				p.narrowed[info.ID] = narrowing{fingerprint(have), fingerprint(want)}
+			}
 		} else if !isListed {
 			return nil
 		} else if have, err = p.ownCopy(file); err != nil { // a name that may be the user's keeps its mode
