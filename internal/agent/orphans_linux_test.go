@@ -61,3 +61,18 @@ func outWithState(t *testing.T) string {
 	t.Cleanup(func() { lock.Close() })
 	return out
 }
+
+func TestAServerThatAnEarlierHookLeftOutlivesAKilledGuard(t *testing.T) {
+	t.Parallel()
+	dir, out, log := t.TempDir(), outWithState(t), slog.New(slog.DiscardHandler)
+	if err := runGuarded(t.Context(), `sleep 600 >/dev/null 2>&1 & echo $! > "$1/server"`, dir, out, log); err != nil {
+		t.Fatal(err)
+	}
+	if runGuarded(t.Context(), killsItsGuard, dir, out, log) == nil {
+		t.Error("the run counts as a success")
+	}
+	const stopServer = `server=$(cat "$1/server") && [ -e /proc/$server/fd/1 ] && kill -KILL $server`
+	if err := exec.Command("/bin/sh", "-c", stopServer, "check", dir).Run(); err != nil {
+		t.Errorf("the server was ended with the later hook: %v", err)
+	}
+}
