@@ -32,8 +32,9 @@ progress by region, who is slow, silent, failed or convicted, the reads, and the
 Peers answer only to a key on the roster; any peer's will do, even one in use.
 
 With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
-With --wait it exits with 0 once every peer is done with the vault's latest version,
-or with 3 if the time runs out first. Otherwise it fails only if no peer answers.`,
+With --wait it exits with 0 once every peer is done, or with 3 if the time runs out first.
+If --key is an agent's, they must be done with the vault's latest version.
+Without --wait it fails only if no peer answers.`,
 		Example: `  mete status --fleet fleet.json --key a1.key
   mete status --fleet fleet.json --key a1.key --web 7947
   mete status --config /etc/mete/mete.toml --wait 2h && analyse
