@@ -255,7 +255,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [old-verdict-outlasts-clock](bug-old-verdict-outlasts-clock.md): "A clock is wrong: set it" did not help
 - [older-damage-outlives-hash](bug-older-damage-outlives-hash.md): Leaving out a hash that failed brings back damage from before it was given
 - [opaque-mtime-etag-passes-guard](bug-opaque-mtime-etag-passes-guard.md): A short hash of mtime and size passed for a true version
-- [orphan-hook-runs-beside-next](bug-orphan-hook-runs-beside-next.md): A killed agent's hook ran on beside the next agent's (open in part)
+- [orphan-hook-runs-beside-next](bug-orphan-hook-runs-beside-next.md): A killed agent's hook ran on beside the next agent's
 - [outage-drops-saved](bug-outage-drops-saved.md): A short outage of the disk cost what was saved
 - [outage-zeroes-saved](bug-outage-zeroes-saved.md): A passing outage of the disk made mete write zeros over saved chunks
 - [overlay-copy-never-replaced](bug-overlay-copy-never-replaced.md): A tree in an overlay's lower layer failed every run, with no way on (a safe stop remains)
@@ -399,12 +399,14 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [unread-record-skips-seal-wait](bug-unread-record-skips-seal-wait.md): An agent did not wait for the next seal after a full or unmounted disk
 - [emptied-beside-hook-stays-empty](bug-emptied-beside-hook-stays-empty.md): A tree that somebody emptied while a hook ran stayed empty
 
-**Found in 991d55c**
+**Found since 991d55c was released**
 - [edit-passes-for-rot](bug-edit-passes-for-rot.md): An edit that kept a file's size and mtime was destroyed as rot
 - [recipes-reveal-last-night](bug-recipes-reveal-last-night.md): A new member could read the previous version through deltas
+- [cut-list-hides-new-files](bug-cut-list-hides-new-files.md): A list of checksums that was cut short passed for a smaller release (see assumption A1)
+- [imported-forgery-stays](bug-imported-forgery-stays.md): A forgery from 0790001 stays in a copy that 991d55c took over (see assumption A3)
 - [read-bytes-understated](bug-read-bytes-understated.md): `done` understated the bytes read from the vault
 - [slow-disk-blames-vault](bug-slow-disk-blames-vault.md): A slow disk was reported as a slow vault
 
-Its other bugs are recorded with the decisions that mended them: [manifest](manifest.md), [placeholder-etags](placeholder-etags.md),
+That release's other bugs are recorded with the decisions that mended them: [manifest](manifest.md), [placeholder-etags](placeholder-etags.md),
 [same-data-same-folder](same-data-same-folder.md) and [source-leaks-and-waits](source-leaks-and-waits.md). The bugs that were found in those mends are in
 [fixes-tested-from-outside](fixes-tested-from-outside.md), [manifest-trial](manifest-trial.md) and [mends-rechecked](mends-rechecked.md).
