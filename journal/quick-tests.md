@@ -3,7 +3,7 @@
 ## Sizes
 
 `cmd/mete` took 430 s on two cores, near the 600 s that `go test` allows. Most of its tests wait; few compute.
-`-tags full`, which `.ci/run` gives, still runs all that there was.
+`-tags full`, which `.ci/run` gives, still runs all that there was. The race detector gets every night too, but the fewer kills.
 
 | Test | Processor time at full size | Small size |
 |---|---|---|
