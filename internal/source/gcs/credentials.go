@@ -44,7 +44,8 @@ func newTokens(file string, atGoogle bool, client *http.Client) (tokens, error) 
 	if err != nil {
 		return nil, backend.UnreadableCredentials(err)
 	}
-	found, err := google.CredentialsFromJSON(ctx, text, scope) // of any type, since the file is the operator's own
+	//lint:ignore SA1019 The call is deprecated for files from strangers. This one is the operator's own, and may be of any type.
+	found, err := google.CredentialsFromJSON(ctx, text, scope)
 	if err != nil {
 		return nil, errors.New("the file in --credentials or GOOGLE_APPLICATION_CREDENTIALS must hold Google's JSON credentials, such as a service account's key")
 	}

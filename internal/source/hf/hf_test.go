@@ -54,9 +54,9 @@ func mockHub(large bool) Mock {
 				case large:
 					w.Header().Set("X-Linked-Etag", fmt.Sprintf(`"%x"`, sha256.Sum256(o.Data)))
 					w.Header().Set("X-Linked-Size", fmt.Sprint(len(o.Data)))
-					http.Redirect(w, r, storage+"?name="+url.QueryEscape(o.Name), 302)
+					http.Redirect(w, r, storage+"?name="+url.QueryEscape(o.Name), http.StatusFound)
 				case r.URL.RawQuery == "":
-					http.Redirect(w, r, r.URL.EscapedPath()+"?cached", 307)
+					http.Redirect(w, r, r.URL.EscapedPath()+"?cached", http.StatusTemporaryRedirect)
 				default:
 					w.Header().Set("ETag", `W/"`+gitSum(o.Data).Sum+`"`)
 					s.Serve(w, r, o)
