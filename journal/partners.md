@@ -12,6 +12,8 @@ One dead member kept the whole fleet, and nothing said why. Its state was 15 boo
 | 120 | 8.35 s | 0.24 s |
 | 1,000 simulated, 80 ms between regions | 18 s, 518 calls each | 0.09 s, 32 calls each |
 
+On 32 cores, in one run, 1,000 real peers were all gone 0.37 s after the last `done`.
+
 **The cost.** Each peer ends 64 handshakes, and now does so before `done`. Where all share five cores that shows: the last of 30 was done after 0.9 s for 0.63, and of 120 after 3.7 s for 2.3. That is about 50 ms of processor for each peer.
 Peers with `--linger` and agents call only 5 s after `done`, once for each pair, so that they take nothing from the stragglers.
 

@@ -1,5 +1,22 @@
 # Tests that are quick, and steady on a busy machine
 
+The suite took over eight minutes on 32 cores, and CI took 23. There were three causes.
+
+| Cause | Change | Afterwards |
+|---|---|---|
+| 421 of the 499 s of `cmd/mete` went on tests that ran one at a time, and mostly waited | They run in parallel, several to a core | 204 s, on seven cores |
+| Large simulated fleets and searches: 1,675 s, summed over tests | Their full sizes need `-tags full` | 178 s |
+| The race detector ran over the core and the simulator, whose nights have one goroutine | CI leaves those out of that step | Not timed alone |
+
+A build tag was chosen over a test flag, which every package would have had to declare, and over `-short`, which would have left the plain command slow.
+
+Running in parallel first made things worse under `-race`. Peers lower their priority to 10, so the simulator's tests starved them.
+The tests now give peers a niceness of 1. A busy disk does similar harm, since `syncfs` waits for other programs' writes, so CI does not compile the planted bugs beside the tests.
+
+With the new way of [leaving](partners.md), `go test ./...` took 93 s at 622cc95 on a fresh machine with 32 cores, and all the steps of CI took 635 s.
+
+The moves of packages left the fingerprints of simulator seeds 1 to 60 as they were. That of seed 22 changed with b237a04, a fix that makes two state files longer.
+
 ## Sizes
 
 `cmd/mete` took 430 s on two cores, near the 600 s that `go test` allows. Most of its tests wait; few compute.
@@ -11,6 +28,8 @@
 | `TestPlanIsBorneOut` | 55 s, and two nights that wait a minute | the five quiet nights of ten |
 | `TestAgentKilledAtRandom` | 11 s, and many syncs | 8 kills of 40 |
 | `TestKilledWhileMovingToASeal` | over 5 s, and many syncs | 5 kills of 20 |
+
+The race detector sees only the small sizes.
 
 Smaller fleets would have kept every case. They were not tried, since the bounds on reads were set for these fleets.
 

@@ -97,3 +97,16 @@ changed between runs. So we ran three builds by turns, twice, on the nine zones 
 
 Where processors set the pace, the change may cost 1% of the time and 9% more of their work; two runs cannot settle that. Each peer has two
 more links. The times have yet to be taken on an idle machine.
+
+## On an idle machine
+
+These are from 32 idle cores, with 991d55c and 8bc476d in turn, on the same three new seeds. The first run of 991d55c had 8% of its processors stolen.
+
+| 216 peers in nine zones | 991d55c | 8bc476d |
+|---|--:|--:|
+| Floors | 1.39, 1.07, 1.06 | 1.07, 1.07, 1.07 |
+| Seconds | 84.0, 64.4, 64.2 | 64.8, 64.9, 64.8 |
+| Copies between zones | 16.60, 14.13, 14.68 | 8.47, 8.48, 8.45 |
+| Copies between regions | 2.30, 2.16, 2.16 | 2.18, 2.18, 2.17 |
+
+In racks, one run of 8bc476d took 1.08 floors, with 8.47 copies between zones.
