@@ -105,3 +105,16 @@ Five planted bugs were not caught at first. Two showed that the replay nights ha
 | `TestAMemberThatHangsUpOnAFarewellIsCalledAgainWithout`, `TestARollNamesNoMoreThanItsHearerTakes` | Nothing: they served builds that were never released |
 
 `TestAPeerThatCanOnlyDialOutFinishes` wanted the fleet to exit too. It now wants all to name the closed port, and to exit once it opens.
+
+## A second reading
+
+A reader who wrote none of this found that test as strict on finishing as before. The exit that it gave up is no part of the four promises. The tests that nothing replaces bear on no copy, bill or saved chunk.
+They do narrow the third promise in practice: peers leave sooner, so one that loses its copy after `done` more often finds too few alive. The [upgrade page](../docs/upgrading/leaving.md) did not say so, and now lists the differences.
+
+The reader also played 96 simulated nights of the reboot above: 8 or 40 peers, the checksum or quorum rule, and five minutes down. The straggler or the rebooted peer had an old seed, or a stale cache that can get it convicted. The simulator's own checks all held, and an old seed changed nothing.
+In seven nights, all of 40 peers, an honest peer that came back with an empty disk got no copy:
+
+- In six it had already left by the rule, and so had its partners. 991d55c refilled it in the two of these that were played there, since its whole fleet waited for the straggler.
+- In one the straggler, which alone had stayed, was convicted. The peer named an `--overdraft`. 991d55c refilled it, though its fleet then did not exit. **Not mended.**
+
+Under the quorum rule, a peer whose cache was stale for the first 10 s stopped before `done` in 9 nights of 10, against 2 on 991d55c. In those that were read, it said that a quorum had vouched for wrong bytes. No copy was wrong. The difference was not traced.
