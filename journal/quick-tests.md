@@ -29,8 +29,6 @@ The moves of packages left the fingerprints of simulator seeds 1 to 60 as they w
 | `TestAgentKilledAtRandom` | 11 s, and many syncs | 8 kills of 40 |
 | `TestKilledWhileMovingToASeal` | over 5 s, and many syncs | 5 kills of 20 |
 
-The race detector sees only the small sizes.
-
 Smaller fleets would have kept every case. They were not tried, since the bounds on reads were set for these fleets.
 
 ## Tests that failed now and then

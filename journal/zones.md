@@ -86,7 +86,7 @@ These are from the outside checks, on eleven cores that other work kept busy. Th
 | The same in such racks | not run | 2.48; 9.02; 2.46 |
 | And at half the speed | not run | 57 done by 2.4; 9.34; 2.62 |
 
-The goals of 1.4 floors and 9 copies are thus not shown. With 216 peers the processors were over 90% busy and set the pace, and the other load
+The goals of 1.4 floors and 9 copies were thus not shown there. With 216 peers the processors were over 90% busy and set the pace, and the other load
 changed between runs. So we ran three builds by turns, twice, on the nine zones with a sixth of the data:
 
 | Build | Seconds | Core-seconds a GB | Copies between zones |
@@ -96,7 +96,7 @@ changed between runs. So we ran three builds by turns, twice, on the nine zones 
 | With it | 23.7, 22.6 | 26.2, 28.5 | 9.7, 9.7 |
 
 Where processors set the pace, the change may cost 1% of the time and 9% more of their work; two runs cannot settle that. Each peer has two
-more links. The times have yet to be taken on an idle machine.
+more links.
 
 ## On an idle machine
 
