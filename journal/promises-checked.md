@@ -53,13 +53,14 @@ server, and mixes no `--linger` into a fleet.
 
 ## Since leaving by partners
 
-**2027-01-08.** Three runs on new seeds, eight fleets at a time, on seven shared cores of a swamped machine.
+**2027-01-08.** Three runs on new seeds, eight fleets at a time, on seven shared cores of a swamped machine. The fourth had twelve at a time, on sixteen cores.
 
 | Commit | First seed | Fleets | Nights | Processes | `done`s | Power cuts | Chunks served | Fleets that broke a promise | Untold |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 622cc95 | 400476000 | 93 | 357 | 3,888 | 2,894 | 134 | 300,628 | 0 | 0 |
 | d331e4f | 401275000 | 80 | 311 | 3,429 | 2,545 | 138 | 244,481 | 1 | 1 |
 | c24108b with the change of 5d127fe; corrected check, 10 minutes | 401821000 | 79 | 305 | 2,868 | 2,047 | 131 | 259,714 | 0 | 0 |
+| 34135c1 | 403027000 | 177 | 693 | 7,793 | 5,838 | 266 | 860,074 | 0 | 0 |
 
 **The run at d331e4f failed,** on P19 in seed 401275038, whose record has no end. The fault is the check's. It killed an agent 10 ms after a switch, reaped it, and closed its standard output.
 The hook's line on standard error then made it read that closed pipe, and the exception kept it from noting the exit. The corrected copy drains both pipes first, and judges as before:
@@ -73,6 +74,8 @@ The hook's line on standard error then made it read that closed pipe, and the ex
 ```
 
 622cc95 passed although it [left a rebooting peer behind](partners.md#a-reboot-while-the-fleet-waits), since that takes a refused port. The tester wrote that mend, so the third run is not independent of it.
+
+**The run at 34135c1 passed,** with status 0, so every fault and promise came up. Its tester wrote none of the code, and ran the uncorrected check once. That tester also read the correction above: it changes only when the pipes are closed, and nothing that is judged.
 
 The same tester read the three [corrected checks of bugs](outside-checks-corrected.md), and found them as strict. That of btrfs-rot-never-repaired still fails on 0790001, in three cases of four.
 
