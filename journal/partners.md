@@ -117,4 +117,46 @@ In seven nights, all of 40 peers, an honest peer that came back with an empty di
 - In six it had already left by the rule, and so had its partners. 991d55c refilled it in the two of these that were played there, since its whole fleet waited for the straggler.
 - In one the straggler, which alone had stayed, was convicted. The peer named an `--overdraft`. 991d55c refilled it, though its fleet then did not exit. **Not mended.**
 
-Under the quorum rule, a peer whose cache was stale for the first 10 s stopped before `done` in 9 nights of 10, against 2 on 991d55c. In those that were read, it said that a quorum had vouched for wrong bytes. No copy was wrong. The difference was not traced.
+Under the quorum rule, a peer whose cache was stale for the first 10 s stopped before `done` in 9 nights of 10, against 2 on 991d55c. In those that were read, it said that a quorum had vouched for wrong bytes. The simulator found no wrong copy, but it does not check that peer's.
+
+### Why the stale peer stops more often
+
+It is not chance, and it has nothing to do with leaving. We played seeds 1 to 200 with 8 peers under the quorum rule, one of them 100 s late, and compared the stale peer's output with the vault:
+
+| The stale peer | 991d55c | Before e26cef7 | From e26cef7 on |
+|---|--:|--:|--:|
+| says that a quorum vouched for wrong bytes | 33 | 33 | 98 |
+| says that too many are proven liars | 45 | 45 | 45 |
+| is not done a minute after the last fault | 37 | 37 | 21 |
+| says `done` with a **wrong** copy | 85 | 85 | 36 |
+| says `done` with a right copy | 0 | 0 | 0 |
+
+The first row is also 33 on both sides of 524b8ec, which brought the partners.
+
+e26cef7 has a contradicted piece read again at once, where it used to wait behind the peer's share. So the second read now comes while the cache is still stale, contradicts the quorum again, and ends the job.
+Of the 65 nights that changed, 49 used to end in a wrong copy, and 16 in waiting. No night lost a right copy, so the change stays.
+
+The 36 wrong copies are the known limit in [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): with no hash, a peer believes its own reads. The simulator counts a stale peer as a liar, and so never looked at its output.
+
+### Why a convict may not refill a wiped peer
+
+These nights use the checksum rule. The straggler reads through the stale cache and is paused from 2 s to 102 s. Another peer is killed at 80 s, and returns five minutes later with an empty disk.
+
+| The wiped peer | 8 peers, 991d55c | 8 peers, now | 40 peers, 991d55c | 40 peers, now |
+|---|--:|--:|--:|--:|
+| is refilled | 50 | 50 | 10 | 5 |
+| had left by the rule, so nobody stayed | 0 | 0 | 0 | 3 |
+| finds only the convict, and takes nothing | 0 | 0 | 0 | 2 |
+
+The last row is a race. The wiped peer meets the straggler's old claims, convicts it, and hangs up. From then on it takes only those pieces from it whose roots are already sure.
+The endorsed list would make them all sure, but it travels only on the link that was just closed. In seeds 1 and 2 the conviction came 5 ms after the request for the list.
+In seed 5 the list came 0.3 s before the conviction, and the peer was refilled. One that loses the race waits, and names an `--overdraft`.
+
+**Not mended.** We weighed three ways, and built none:
+
+- Fetch the list from a convict on a visit. That changes what visits carry, and helps only if the convict is honest. A real liar would simply not stay.
+- Take a convict's bytes provisionally, and let the checksum judge. That has the same gap, and lets a proven liar spoil each try.
+- Keep ℓ+1 partners for a member that goes down while it waits. Only this mends the whole kind. But a peer would have to stay for partners that it has heard finish, until they may leave too.
+  That is another rule for leaving, under which a dead member holds its partners' partners as well.
+
+The copy and the bill are safe meanwhile. Agents, or a `--linger` that outlasts a reboot, keep honest peers there.
