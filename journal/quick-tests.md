@@ -38,6 +38,7 @@ Smaller fleets would have kept every case. They were not tried, since the bounds
 | `TestAnOverwriteInACrowdedFolderIsSeenBeforeDone` | Its server truncated the file before it wrote. A request in between got a 412, which rightly ended the run. A pause there made it fail each time. | The file is replaced in one step. |
 | `TestAStrangerCostsFewLooks` | A peer that gets nothing begins to wait, and then rightly lists the vault. `--patience 1h` did not put that off. | It moved from `cmd/mete` to `fleettest`, with the same bounds. |
 | `TestConformanceOfMirrors` | By reading: its port was only free a moment ago, so another test's server could have it. | `testport.Reserve`, there and wherever a port was drawn and closed. |
+| `TestDroppingAHashInMidSyncKeepsWhatWasSaved` | The test's vault got to the stopped run's last requests late, and billed them to the next run. That run had counted just the 1,168 reads that it should. | The vault is drained between the runs. The bound is the same. |
 | `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |
 | `TestScripts/get-full-disk`, unless root | `mount -o remount` repeats the old options, with a uid from outside the namespace. | It names the source, so none are repeated. |
 

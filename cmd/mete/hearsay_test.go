@@ -132,6 +132,7 @@ func TestAWrongSumDoesNotOutliveAStoppedRun(t *testing.T) {
 	s.start("p0", "get", v.url("p0"))
 	s.peers["p0"].await(t, `"event":"start"`, 1)
 	s.peers["p0"].kill()
+	v.drain(t)
 	mended.Store(true)
 	v.resume()
 	s.start("p0", "get", v.url("p0"))
@@ -150,6 +151,7 @@ func TestARightSumThatIsHiddenAfterAStopStillFailsTheRun(t *testing.T) {
 	s.start("p0", "get", v.url("p0"))
 	s.peers["p0"].await(t, `"event":"start"`, 1)
 	s.peers["p0"].kill()
+	v.drain(t)
 	shown.Store(nil)
 	f.always("", 0)
 	v.resume()
@@ -197,6 +199,7 @@ func TestASumThatWasSeenToFailDoesNotOutliveAKilledRun(t *testing.T) {
 		t.Fatalf("it makes no second try:\n%s", s.peers["p0"].output())
 	}
 	s.peers["p0"].kill()
+	v.drain(t)
 	shown.Store(nil)
 	v.resume()
 	if p := s.getAlone(0, v.url("p0")); !s.holds("p0", data) {
@@ -216,6 +219,7 @@ func TestAFileThatFailedItsSumIsNotInheritedOnceThatIsGone(t *testing.T) {
 	s.start("p0", "get", v.url("p0"), "--seed=2")
 	s.peers["p0"].await(t, `"event":"start"`, 1)
 	s.peers["p0"].kill()
+	v.drain(t)
 	v.resume()
 	if p := s.getAlone(0, v.url("p0"), "--seed=2"); !s.holds("p0", data) {
 		t.Errorf("it says done, and has a wrong copy:\n%s", p.output())

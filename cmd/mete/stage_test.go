@@ -124,6 +124,7 @@ func (f oneFile) stopsAndResumes(signal syscall.Signal, status int, stage func(.
 	p.exits(f, status)
 	f.leavesNothing()
 
+	f.vault.drain(f)
 	f.vault.resume()
 	earlier := hostEvents(p, event.Saved)
 	again := stage()
