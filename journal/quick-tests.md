@@ -39,8 +39,12 @@ Smaller fleets would have kept every case. They were not tried, since the bounds
 | `TestAStrangerCostsFewLooks` | A peer that gets nothing begins to wait, and then rightly lists the vault. `--patience 1h` did not put that off. | It moved from `cmd/mete` to `fleettest`, with the same bounds. |
 | `TestConformanceOfMirrors` | By reading: its port was only free a moment ago, so another test's server could have it. | `testport.Reserve`, there and wherever a port was drawn and closed. |
 | `TestDroppingAHashInMidSyncKeepsWhatWasSaved` | The test's vault got to the stopped run's last requests late, and billed them to the next run. That run had counted just the 1,168 reads that it should. | The vault is drained between the runs. The bound is the same. |
+| `TestAHookThatEditsItsOldVersionLeavesTheNewOneAlone` | By reading: the killed agent's hook made a folder while the test's own was being removed. | A site's folder is removed until it is empty. |
 | `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |
 | `TestScripts/get-full-disk`, unless root | `mount -o remount` repeats the old options, with a uid from outside the namespace. | It names the source, so none are repeated. |
+
+One is not mended. `TestFleets/liars_and_a_bare_vault`, in `lab`, once convicted no liar, on twelve crowded cores where its night took nine floors. All copies were exact.
+Whether a liar is caught seems to be a race: 64 more runs under load convicted three liars 47 times, two 16 times and one once.
 
 ## A stray SIGTERM
 
