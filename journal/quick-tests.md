@@ -43,8 +43,9 @@ Smaller fleets would have kept every case. They were not tried, since the bounds
 | `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |
 | `TestScripts/get-full-disk`, unless root | `mount -o remount` repeats the old options, with a uid from outside the namespace. | It names the source, so none are repeated. |
 
-One is not mended. `TestFleets/liars_and_a_bare_vault`, in `lab`, once convicted no liar, on twelve crowded cores where its night took nine floors. All copies were exact.
-Whether a liar is caught seems to be a race: 64 more runs under load convicted three liars 47 times, two 16 times and one once.
+One is not traced. `TestFleets/liars_and_a_bare_vault`, in `lab`, twice convicted no liar beside the other packages' tests. Its night took 18 and 22 s, where 3 is usual, and all copies were exact.
+In 80 runs with busy processors alone it never failed, so a stalled disk is the likelier cause. Its peers now run at normal priority, with their disks in memory. Its limits, seed and workload are the same.
+Why so slow a night convicts nobody, and whether 991d55c does the same, is still to be found.
 
 ## A stray SIGTERM
 

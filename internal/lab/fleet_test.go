@@ -3,6 +3,7 @@ package lab
 import (
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -17,10 +18,19 @@ func buildProgram(t *testing.T) string {
 	return program
 }
 
+// keepDisksInMemory spares the peers' syncs from waiting for other tests' writes, on a machine that has the room.
+func keepDisksInMemory(t *testing.T) {
+	var shm syscall.Statfs_t
+	if syscall.Statfs("/dev/shm", &shm) == nil && shm.Bavail*uint64(shm.Bsize) > 2<<30 {
+		t.Setenv("TMPDIR", "/dev/shm")
+	}
+}
+
 // TestFleets runs small fleets of the real program. Their steps wait for
 // progress, not for a clock, so the faults land mid-run on any machine.
 func TestFleets(t *testing.T) {
 	program := buildProgram(t)
+	keepDisksInMemory(t)
 	const common = `"seed": 1, "peers": 12, "link": {"down_mbit": 8, "up_mbit": 8}, "round_trips": ["20ms"], "deadline": "90s",`
 	for name, fields := range map[string]string{
 		"crashes": `"vault": {"bytes": 3000001, "chunk_bytes": 500, "chunks_per_s": 200, "refuse": 0.05, "cut": 0.05},
@@ -87,7 +97,9 @@ func TestFleets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report, err := Run(t.Context(), parse("{"+common+fields+"}"), Options{Program: program})
+			sc := parse("{" + common + fields + "}")
+			sc.Args = append(sc.Args, "--nice", "0") // at the default of 10, the tests of other packages would starve these peers
+			report, err := Run(t.Context(), sc, Options{Program: program})
 			if err != nil {
 				t.Fatal(err)
 			}
