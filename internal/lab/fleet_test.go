@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
@@ -18,19 +19,24 @@ func buildProgram(t *testing.T) string {
 	return program
 }
 
-// keepDisksInMemory spares the peers' syncs from waiting for other tests' writes, on a machine that has the room.
-func keepDisksInMemory(t *testing.T) {
+// folderInMemory names a new folder whose syncs do not wait for other tests' writes, or returns "" if the machine has no room for one.
+func folderInMemory(t *testing.T) string {
 	var shm syscall.Statfs_t
-	if syscall.Statfs("/dev/shm", &shm) == nil && shm.Bavail*uint64(shm.Bsize) > 2<<30 {
-		t.Setenv("TMPDIR", "/dev/shm")
+	if syscall.Statfs("/dev/shm", &shm) != nil || shm.Bavail*uint64(shm.Bsize) < 2<<30 {
+		return ""
 	}
+	dir, err := os.MkdirTemp("/dev/shm", "mete-test")
+	if err != nil {
+		return ""
+	}
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return filepath.Join(dir, "lab")
 }
 
 // TestFleets runs small fleets of the real program. Their steps wait for
 // progress, not for a clock, so the faults land mid-run on any machine.
 func TestFleets(t *testing.T) {
 	program := buildProgram(t)
-	keepDisksInMemory(t)
 	const common = `"seed": 1, "peers": 12, "link": {"down_mbit": 8, "up_mbit": 8}, "round_trips": ["20ms"], "deadline": "90s",`
 	for name, fields := range map[string]string{
 		"crashes": `"vault": {"bytes": 3000001, "chunk_bytes": 500, "chunks_per_s": 200, "refuse": 0.05, "cut": 0.05},
@@ -98,8 +104,11 @@ func TestFleets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sc := parse("{" + common + fields + "}")
-			sc.Args = append(sc.Args, "--nice", "0") // at the default of 10, the tests of other packages would starve these peers
-			report, err := Run(t.Context(), sc, Options{Program: program})
+			options := Options{Program: program}
+			if sc.Limits.Caught > 0 { // a conviction must come before the last done, so other packages' tests must not stall these peers
+				sc.Args, options.Keep = append(sc.Args, "--nice", "0"), folderInMemory(t)
+			}
+			report, err := Run(t.Context(), sc, options)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -117,13 +117,16 @@ func TestAWebPageIsNotTakenForAPageOfKeys(t *testing.T) {
 
 func TestS3PrefixThatChangesBetweenPages(t *testing.T) {
 	t.Parallel()
+	var changed atomic.Bool
 	var requests atomic.Int32
 	bucket := ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key, more := "z", ""
 		if !r.URL.Query().Has("continuation-token") {
 			key, more = "new", "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>"
 		}
-		if requests.Add(1) == 1 {
+		if requests.Add(1); key == "z" {
+			changed.Store(true)
+		} else if !changed.Load() { // however often the first page has to be asked for
 			key = "old"
 		}
 		fmt.Fprintf(w, `<ListBucketResult>%s<Contents><Key>%s</Key><Size>1</Size><ETag>e</ETag></Contents></ListBucketResult>`, more, key)
