@@ -4,11 +4,8 @@ package dataset
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io/fs"
-	"math/bits"
-	"sort"
 )
 
 // DefaultChunkSize is the vault's billing unit, unless another is declared.
@@ -46,118 +43,6 @@ type File struct {
 	// Seal marks the published table of piece hashes. It travels like any
 	// other file, comes last in the list, and is not part of the output.
 	Seal bool
-}
-
-// A Layout numbers the chunks and pieces of a list of files. Neither spans two
-// files, and an empty file has none. A Layout never changes once made.
-type Layout struct {
-	Files       []File
-	ChunkSize   int
-	PieceChunks int
-
-	firstPiece []int   // per file, then the total
-	firstChunk []int64 // likewise
-	bytes      int64
-}
-
-// A Piece is a run of whole chunks of one file.
-type Piece struct {
-	File       int
-	Offset     int64 // within the file
-	Size       int
-	FirstChunk int64 // within the dataset
-	Chunks     int
-}
-
-// Limits that keep a piece in memory and the tables of pieces small.
-const (
-	MaxPieceSize = 64 << 20
-	// HugePiece is about the largest with which a peer stays within its memory, so mete chooses none larger.
-	HugePiece = 8 << 20
-	MaxPieces = 1 << 24
-)
-
-// NewLayout cuts files into pieces of pieceChunks chunks of chunkSize bytes.
-func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
-	if chunkSize < 1 || pieceChunks < 1 || pieceChunks > MaxPieceSize/chunkSize {
-		return nil, fmt.Errorf("pieces of %d chunks of %d bytes: a piece must hold between 1 byte and %d MiB", pieceChunks, chunkSize, MaxPieceSize>>20)
-	}
-	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: pieceChunks, firstPiece: []int{0}, firstChunk: []int64{0}}
-	for i, f := range files {
-		if f.Size < 0 || f.Size/int64(l.PieceSize()) >= int64(MaxPieces-l.firstPiece[i]) {
-			return nil, errors.New("the dataset has more pieces than mete can track; sync it as several jobs")
-		}
-		chunks := ceilDiv(f.Size, int64(chunkSize))
-		l.firstChunk = append(l.firstChunk, l.firstChunk[i]+chunks)
-		l.firstPiece = append(l.firstPiece, l.firstPiece[i]+int(ceilDiv(chunks, int64(pieceChunks))))
-		l.bytes += f.Size
-	}
-	return l, nil
-}
-
-// Coarse rounds a piece's count of chunks to the nearest of 1, 2, 3, 4, 6, 8, 12, 16, 24 and so on.
-// A file's hashes are of use only while it is cut alike, so the cut must not follow
-// each small change in the data or the fleet.
-func Coarse(chunks int) int {
-	step := 1 << max(bits.Len(uint(chunks))-2, 0)
-	return max((chunks+(step-1)/2)/step*step, 1)
-}
-
-func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }
-
-// Pieces is the number of pieces.
-func (l *Layout) Pieces() int { return l.firstPiece[len(l.Files)] }
-
-// Chunks is the number of chunks.
-func (l *Layout) Chunks() int64 { return l.firstChunk[len(l.Files)] }
-
-// Bytes is the size of all files together.
-func (l *Layout) Bytes() int64 { return l.bytes }
-
-// PieceSize is the size of every piece but a file's last.
-func (l *Layout) PieceSize() int { return l.ChunkSize * l.PieceChunks }
-
-// FilePieces returns the pieces of a file, end exclusive.
-func (l *Layout) FilePieces(file int) (first, end int) {
-	return l.firstPiece[file], l.firstPiece[file+1]
-}
-
-// Piece locates piece p.
-func (l *Layout) Piece(p int) Piece {
-	file := sort.SearchInts(l.firstPiece, p+1) - 1
-	nth := int64(p - l.firstPiece[file])
-	offset := nth * int64(l.PieceSize())
-	size := min(int64(l.PieceSize()), l.Files[file].Size-offset)
-	return Piece{
-		File:       file,
-		Offset:     offset,
-		Size:       int(size),
-		FirstChunk: l.firstChunk[file] + nth*int64(l.PieceChunks),
-		Chunks:     int(ceilDiv(size, int64(l.ChunkSize))),
-	}
-}
-
-// Locate returns the piece that holds a chunk, and the chunk's place in it.
-func (l *Layout) Locate(chunk int64) (piece, index int) {
-	file := sort.Search(len(l.Files), func(i int) bool { return l.firstChunk[i+1] > chunk })
-	nth := chunk - l.firstChunk[file]
-	return l.firstPiece[file] + int(nth/int64(l.PieceChunks)), int(nth % int64(l.PieceChunks))
-}
-
-// Chunk locates one chunk, as if it were a piece of its own.
-func (l *Layout) Chunk(chunk int64) Piece {
-	p, index := l.Locate(chunk)
-	at := l.Piece(p)
-	skip := index * l.ChunkSize
-	return Piece{File: at.File, Offset: at.Offset + int64(skip), Size: min(l.ChunkSize, at.Size-skip), FirstChunk: chunk, Chunks: 1}
-}
-
-// CountChunks is the number of chunks that files would be cut into.
-func CountChunks(files []File, chunkSize int) (n int64) {
-	for _, f := range files {
-		n += ceilDiv(f.Size, int64(chunkSize))
-	}
-	return n
 }
 
 // Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.

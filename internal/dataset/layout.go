@@ -1,0 +1,180 @@
+package dataset
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"sort"
+)
+
+// A Layout numbers the chunks and pieces of a list of files. No chunk spans two files, and an empty
+// file has no chunk or piece. A Layout never changes once made.
+type Layout struct {
+	Files       []File
+	ChunkSize   int
+	PieceChunks int // the most chunks in a piece
+
+	firstPiece []int32 // per file
+	firstChunk []int64 // per file, then the total
+	groups     []group // in order, then one that holds the totals
+	bytes      int64
+	hasPacks   bool
+}
+
+// A group is a pack, or a file that has its pieces to itself.
+type group struct {
+	file, piece int32 // the first of each
+	packSize    int32 // 0 unless it is a pack
+}
+
+// A Piece is a run of consecutive chunks: a part of one file, or a pack of two or more whole files.
+// Layout.Extents says where its bytes lie in either case.
+type Piece struct {
+	File       int   // for a pack, only the first
+	Offset     int64 // within that file
+	Size       int
+	FirstChunk int64 // within the dataset
+	Chunks     int
+	// Pack says that the piece is whole files, one after the other with no padding. Any of its chunks may then be short.
+	Pack bool
+}
+
+// Limits that keep a piece in memory and the tables of pieces small.
+const (
+	MaxPieceSize = 64 << 20
+	// HugePiece is about the largest with which a peer stays within its memory, so mete chooses none larger.
+	HugePiece = 8 << 20
+	MaxPieces = 1 << 24
+)
+
+// NewLayout cuts each file into pieces of pieceChunks chunks of chunkSize bytes. It makes no packs.
+func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
+	return NewPackedLayout(files, chunkSize, pieceChunks, func(int) PackClass { return Alone })
+}
+
+// NewPackedLayout is NewLayout, but neighbours of one class share a piece where they fit.
+func NewPackedLayout(files []File, chunkSize, pieceChunks int, class func(file int) PackClass) (*Layout, error) {
+	if chunkSize < 1 || pieceChunks < 1 || pieceChunks > MaxPieceSize/chunkSize {
+		return nil, fmt.Errorf("pieces of %d chunks of %d bytes: a piece must hold between 1 byte and %d MiB", pieceChunks, chunkSize, MaxPieceSize>>20)
+	}
+	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: pieceChunks,
+		firstPiece: make([]int32, len(files)), firstChunk: make([]int64, len(files)+1)}
+	var unpacked int64 // pieces, if there were no packs
+	for i := range files {
+		size := files[i].Size
+		if size < 0 || size/int64(l.PieceSize()) >= MaxPieces-unpacked {
+			return nil, errors.New("the dataset has more pieces than mete can track; sync it as several jobs")
+		}
+		l.firstChunk[i+1] = l.firstChunk[i] + ceilDiv(size, int64(chunkSize))
+		unpacked += int64(l.countPieces(i))
+		l.bytes += size
+	}
+	joins, pieces := l.packing(class), int32(0)
+	for i := range files {
+		l.firstPiece[i] = pieces
+		switch {
+		case joins.Has(i):
+			pack := &l.groups[len(l.groups)-1]
+			pack.packSize = max(pack.packSize, int32(files[pack.file].Size)) + int32(files[i].Size)
+			l.firstPiece[i], l.hasPacks = pack.piece, true
+		case files[i].Size > 0:
+			l.groups = append(l.groups, group{file: int32(i), piece: pieces})
+			pieces += int32(l.countPieces(i))
+		}
+	}
+	l.groups = append(l.groups, group{file: int32(len(files)), piece: pieces})
+	return l, nil
+}
+
+// Coarse rounds a piece's count of chunks to the nearest of 1, 2, 3, 4, 6, 8, 12, 16, 24 and so on.
+// A file's hashes are of use only while it is cut alike, so the cut must not follow
+// each small change in the data or the fleet.
+func Coarse(chunks int) int {
+	step := 1 << max(bits.Len(uint(chunks))-2, 0)
+	return max((chunks+(step-1)/2)/step*step, 1)
+}
+
+func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }
+
+// Pieces is the number of pieces.
+func (l *Layout) Pieces() int { return int(l.groups[len(l.groups)-1].piece) }
+
+// Chunks is the number of chunks.
+func (l *Layout) Chunks() int64 { return l.firstChunk[len(l.Files)] }
+
+// Bytes is the size of all files together.
+func (l *Layout) Bytes() int64 { return l.bytes }
+
+// PieceSize is the size of every piece of a large file but its last. No piece is larger.
+func (l *Layout) PieceSize() int { return l.ChunkSize * l.PieceChunks }
+
+// HasPacks reports whether any piece is a pack.
+func (l *Layout) HasPacks() bool { return l.hasPacks }
+
+// chunksIn counts the chunks of some files, end exclusive.
+func (l *Layout) chunksIn(first, end int) int64 { return l.firstChunk[end] - l.firstChunk[first] }
+
+func (l *Layout) countPieces(file int) int {
+	return int(ceilDiv(l.chunksIn(file, file+1), int64(l.PieceChunks)))
+}
+
+// FilePieces returns the pieces that hold a file's bytes, end exclusive. A packed file has one, which other files have too.
+func (l *Layout) FilePieces(file int) (first, end int) {
+	first = int(l.firstPiece[file])
+	return first, first + l.countPieces(file)
+}
+
+// Packed reports whether a file shares its piece with others.
+func (l *Layout) Packed(file int) bool {
+	return l.hasPacks && l.countPieces(file) == 1 && l.groups[l.groupOf(int(l.firstPiece[file]))].packSize > 0
+}
+
+func (l *Layout) groupOf(piece int) int {
+	return sort.Search(len(l.groups), func(g int) bool { return int(l.groups[g].piece) > piece }) - 1
+}
+
+// Piece locates piece p.
+func (l *Layout) Piece(p int) Piece {
+	n := l.groupOf(p)
+	g := l.groups[n]
+	file := int(g.file)
+	if g.packSize > 0 {
+		return Piece{File: file, Size: int(g.packSize), FirstChunk: l.firstChunk[file], Chunks: int(l.chunksIn(file, int(l.groups[n+1].file))), Pack: true}
+	}
+	nth := int64(p) - int64(g.piece)
+	offset := nth * int64(l.PieceSize())
+	size := min(int64(l.PieceSize()), l.Files[file].Size-offset)
+	return Piece{
+		File:       file,
+		Offset:     offset,
+		Size:       int(size),
+		FirstChunk: l.firstChunk[file] + nth*int64(l.PieceChunks),
+		Chunks:     int(ceilDiv(size, int64(l.ChunkSize))),
+	}
+}
+
+func (l *Layout) fileOfChunk(chunk int64) int {
+	return sort.Search(len(l.Files), func(i int) bool { return l.firstChunk[i+1] > chunk })
+}
+
+// Locate returns the piece that holds a chunk, and how many of the piece's chunks come before it.
+func (l *Layout) Locate(chunk int64) (piece, index int) {
+	file := l.fileOfChunk(chunk)
+	piece = int(l.firstPiece[file]) + int((chunk-l.firstChunk[file])/int64(l.PieceChunks))
+	return piece, int(chunk - l.Piece(piece).FirstChunk)
+}
+
+// Chunk locates one chunk, as if it were a piece of its own.
+func (l *Layout) Chunk(chunk int64) Piece {
+	file := l.fileOfChunk(chunk)
+	offset := (chunk - l.firstChunk[file]) * int64(l.ChunkSize)
+	return Piece{File: file, Offset: offset, Size: int(min(int64(l.ChunkSize), l.Files[file].Size-offset)), FirstChunk: chunk, Chunks: 1}
+}
+
+// CountChunks is the number of chunks that files would be cut into.
+func CountChunks(files []File, chunkSize int) (n int64) {
+	for _, f := range files {
+		n += ceilDiv(f.Size, int64(chunkSize))
+	}
+	return n
+}
