@@ -4,18 +4,14 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -135,7 +131,7 @@ func initFleet(t tester, dir string, peers int) (names []string) {
 
 // A testVault serves a path on disk.
 type testVault struct {
-	*httptest.Server
+	*drainable
 	path string // in its URL
 
 	mu      sync.Mutex
@@ -143,8 +139,6 @@ type testVault struct {
 	allowed int               // range requests until the rest are held; negative holds none
 	held    int               // requests now waiting
 	release chan struct{}
-
-	connections atomic.Int64 // accepted, and not yet served to their end
 }
 
 // startVault serves path. spoil, if not nil, turns it into a worse server.
@@ -171,26 +165,12 @@ func startVault(t tester, path string, c vault.Config, spoil func(http.Handler) 
 	if spoil != nil {
 		handler = spoil(handler)
 	}
-	v.Server, v.path = httptest.NewUnstartedServer(handler), inner.Path()
-	v.Config.ConnState = func(_ net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			v.connections.Add(1)
-		case http.StateClosed, http.StateHijacked:
-			v.connections.Add(-1)
-		}
-	}
-	v.Start()
+	v.drainable, v.path = startDrainable(handler), inner.Path()
 	return v
 }
 
 func (v *testVault) url(reader string) string {
 	return strings.Replace(v.URL, "//", "//"+reader+":"+password+"@", 1) + v.path
-}
-
-func (v *testVault) stop() {
-	v.CloseClientConnections()
-	v.Close()
 }
 
 // holdAfter lets so many more reads through, and makes the rest wait for resume.
@@ -204,19 +184,6 @@ func (v *testVault) holding() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.held > 0
-}
-
-// drain waits until the vault has dealt with every request of its readers, which must all have exited.
-// On a busy machine such a request could otherwise be billed to the next run.
-func (v *testVault) drain(t tester) {
-	last, err := net.Dial("tcp", v.Listener.Addr().String()) // connections are accepted in order
-	check(t, err)
-	defer last.Close()
-	check(t, last.(*net.TCPConn).CloseWrite())
-	io.Copy(io.Discard, last)
-	if !until(func() bool { return v.connections.Load() == 0 }) {
-		t.Fatalf("a reader is still connected to the vault")
-	}
 }
 
 func (v *testVault) resume() {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +29,7 @@ type shop struct {
 	*site
 	url     string // of the tree
 	program string // to run as the peer, if not this build
+	servers []*drainable
 
 	mu     sync.Mutex
 	files  map[string][]byte
@@ -60,11 +60,9 @@ func newShop(t *testing.T) *shop {
 
 // host serves the shop's files at one more address.
 func (s *shop) host() string {
-	server := httptest.NewServer(s)
-	s.Cleanup(func() {
-		server.CloseClientConnections()
-		server.Close()
-	})
+	server := startDrainable(s)
+	s.Cleanup(server.stop)
+	s.servers = append(s.servers, server)
 	return server.URL
 }
 
@@ -186,6 +184,9 @@ func (s *shop) half(command string, flags ...string) *process {
 func (s *shop) stop() {
 	s.peers["p0"].signal(syscall.SIGTERM)
 	<-s.peers["p0"].ended
+	for _, server := range s.servers {
+		server.drain(s)
+	}
 	s.noteSaved()
 }
 

@@ -1,10 +1,8 @@
 package lab
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 )
 
@@ -17,20 +15,6 @@ func buildProgram(t *testing.T) string {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return program
-}
-
-// folderInMemory names a new folder whose syncs do not wait for other tests' writes, or returns "" if the machine has no room for one.
-func folderInMemory(t *testing.T) string {
-	var shm syscall.Statfs_t
-	if syscall.Statfs("/dev/shm", &shm) != nil || shm.Bavail*uint64(shm.Bsize) < 2<<30 {
-		return ""
-	}
-	dir, err := os.MkdirTemp("/dev/shm", "mete-test")
-	if err != nil {
-		return ""
-	}
-	t.Cleanup(func() { os.RemoveAll(dir) })
-	return filepath.Join(dir, "lab")
 }
 
 // TestFleets runs small fleets of the real program. Their steps wait for
@@ -103,12 +87,7 @@ func TestFleets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sc := parse("{" + common + fields + "}")
-			options := Options{Program: program}
-			if sc.Limits.Caught > 0 { // a conviction must come before the last done, so other packages' tests must not stall these peers
-				sc.Args, options.Keep = append(sc.Args, "--nice", "0"), folderInMemory(t)
-			}
-			report, err := Run(t.Context(), sc, options)
+			report, err := Run(t.Context(), parse("{"+common+fields+"}"), Options{Program: program})
 			if err != nil {
 				t.Fatal(err)
 			}
