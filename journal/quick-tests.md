@@ -39,14 +39,16 @@ Smaller fleets would have kept every case. They were not tried, since the bounds
 | `TestAStrangerCostsFewLooks` | A peer that gets nothing begins to wait, and then rightly lists the vault. `--patience 1h` did not put that off. | It moved from `cmd/mete` to `fleettest`, with the same bounds. |
 | `TestConformanceOfMirrors` | By reading: its port was only free a moment ago, so another test's server could have it. | `testport.Reserve`, there and wherever a port was drawn and closed. |
 | `TestDroppingAHashInMidSyncKeepsWhatWasSaved` | The test's vault got to the stopped run's last requests late, and billed them to the next run. That run had counted just the 1,168 reads that it should. | The vault is drained between the runs. The bound is the same. |
+| `TestACopyThatWasAwayIsKnownWhenItComesBack` | By reading: the same, in the rig of one peer. The last run had counted no read. | That rig drains its vault whenever it stops a peer. |
 | `TestAHookThatEditsItsOldVersionLeavesTheNewOneAlone` | By reading: the killed agent's hook made a folder while the test's own was being removed. | A site's folder is removed until it is empty. |
 | `TestS3PrefixThatChangesBetweenPages` | By reading: its bucket changed after the first request, so if that was retried, both listings rightly agreed. | The bucket changes when the second page is asked for. |
 | `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |
 | `TestScripts/get-full-disk`, unless root | `mount -o remount` repeats the old options, with a uid from outside the namespace. | It names the source, so none are repeated. |
 
-One is not traced. `TestFleets/liars_and_a_bare_vault`, in `lab`, twice convicted no liar beside the other packages' tests. Its night took 18 and 22 s, where 3 is usual, and all copies were exact.
-In 80 runs with busy processors alone it never failed, so a stalled disk is the likelier cause. The three cases that demand a conviction now run at normal priority, with their disks in memory. Their limits, seed and workload are the same, but their conditions are easier.
-Why so slow a night convicts nobody, and whether 991d55c does the same, is still to be found.
+`TestFleets/liars_and_a_bare_vault`, in `lab`, twice convicted no liar beside the other packages' tests. Its night took 18 and 22 s, where 3 is usual, and all copies were exact.
+In 80 runs with busy processors alone it never failed. The first mend ran the three cases that demand a conviction at normal priority, with their disks in memory, which only made them easier.
+The likely cause is that a peer reports a conviction once the evidence is synced, and the lab stopped every peer 50 ms after the last `done`. With 12 s added to that write, the case failed in the same way.
+The lab now waits for the reports that the scenario demands, up to its deadline, and passes with that delay. The three cases are back on the real disk, at the default priority.
 
 ## A stray SIGTERM
 

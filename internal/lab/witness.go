@@ -71,6 +71,12 @@ type Conviction struct {
 	Reason string `json:"reason"`
 }
 
+func (w *witness) convictions() []Conviction {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.convicted)
+}
+
 func newWitness(t *truth, output string, liars map[string]bool) *witness {
 	return &witness{truth: t, output: output, liars: liars, kept: bitset.New(0), saved: bitset.New(0), read: bitset.New(0)}
 }
