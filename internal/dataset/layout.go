@@ -47,6 +47,17 @@ const (
 	MaxPieces = 1 << 24
 )
 
+// LargestPiece is about the most bytes that mete puts in a piece of a dataset; journal/piece-size.md has the measurements.
+func LargestPiece(bytes int64, peers int) int64 {
+	const (
+		large       = 256 << 10 // still quick to pass on
+		fast        = 1 << 20   // halves the cost of a byte on the disk
+		fastPerPeer = 100       // but each peer needs this many, or the last few would show in the time
+		manyPieces  = 1 << 16
+	)
+	return min(max(large, min(fast, bytes/(int64(peers)*fastPerPeer)), bytes/manyPieces), HugePiece)
+}
+
 // NewLayout cuts each file into pieces of pieceChunks chunks of chunkSize bytes. It makes no packs.
 func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
 	return NewPackedLayout(files, chunkSize, pieceChunks, func(int) PackClass { return Alone })

@@ -118,3 +118,18 @@ func TestAnUntrustedSumChoosesNoRuleAndNamesNoJob(t *testing.T) {
 		}
 	}
 }
+
+func TestPiecesGrowWhileEachPeerStillGetsMany(t *testing.T) {
+	for _, c := range []struct {
+		bytes       int64
+		peers, want int
+	}{{1e6, 3, 20_000}, {1e8, 12, 240_000}, {1e9, 4, 960_000}, {40e9, 100, 960_000}, {40e9, 800, 640_000}, {3e12, 100, 7_680_000}} {
+		j, err := New(Spec{Peers: c.peers, Files: []dataset.File{{Size: c.bytes}}, ChunkSize: dataset.DefaultChunkSize, Rule: Crash})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := j.Layout.PieceSize(); got != c.want {
+			t.Errorf("%d bytes for %d peers have pieces of %d, want %d", c.bytes, c.peers, got, c.want)
+		}
+	}
+}
