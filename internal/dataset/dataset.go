@@ -2,56 +2,8 @@
 // chunks (the vault's billing unit) and pieces (the fleet's unit of work).
 package dataset
 
-import (
-	"crypto/sha256"
-	"fmt"
-	"io/fs"
-)
-
 // DefaultChunkSize is the vault's billing unit, unless another is declared.
 const DefaultChunkSize = 10000
 
 // A Hash is a SHA-256 value, or under the crash rule a piece's shorter root.
 type Hash [32]byte
-
-// A File is one version of one object in the vault.
-type File struct {
-	// Name is the slash-separated path below the output folder. It is empty
-	// when the dataset is a single file, which is then the output itself.
-	Name string
-	Size int64
-	// Object says which of the vault's objects this is: its path once redirects
-	// are followed. It has no host or credentials, which may differ between peers.
-	Object string `json:",omitempty"`
-	// Version is the vault's strong name for these bytes, such as an ETag. It
-	// tells them apart only from other versions of the same Object.
-	Version string
-	// Dated says that Version may be made of the file's mtime, by the vault's other headers, though its form does not show that.
-	Dated bool `json:",omitempty"`
-	// WebPage says that a web server called this HTML though its name does not, as it would a maintenance page. It is not kept on record.
-	WebPage bool `json:"-"`
-	// Written is an object store's time of writing, in Unix seconds, if no sum is known to tie Version to the bytes. It is not kept on record.
-	Written int64 `json:"-"`
-	// Checksum is what the whole file is checked against, if anything.
-	Checksum Checksum
-	// Mode is fs.ModeDir for a folder and fs.ModeSymlink for a link, neither of which has bytes.
-	// Its permission bits are 0 where the source does not say. A folder has an entry only if it is
-	// empty or its permissions are known; the top folder never has one.
-	Mode fs.FileMode `json:",omitempty"`
-	// Link is a symbolic link's target, which may be absolute or lead out of the tree.
-	Link string `json:",omitempty"`
-	// Seal marks the published table of piece hashes. It travels like any
-	// other file, comes last in the list, and is not part of the output.
-	Seal bool
-}
-
-// Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.
-func Tag(files []File) string {
-	h := sha256.New()
-	for _, f := range files {
-		if !f.Seal {
-			fmt.Fprintf(h, "%q %d %q %q %o %q\n", f.Name, f.Size, f.Object, f.Version, uint32(f.Mode), f.Link)
-		}
-	}
-	return fmt.Sprintf("%.6x", h.Sum(nil))
-}
