@@ -41,10 +41,12 @@ type FS interface {
 	// SetAccess keeps the owner if this user may not give files away. If it
 	// must keep the group too, that group gets no access.
 	SetAccess(name string, a Access) error
+	// SetTime sets the modification time of a file, a folder or a link itself, in nanoseconds.
+	SetTime(name string, modified int64) error
 	// Unprotect lets the owner write to a read-only folder, wherever that is
 	// moved, until restore is called. It does nothing to anything else.
 	Unprotect(name string) (restore func())
-	// SyncDir makes durable a folder's names, or the Access of a folder or file.
+	// SyncDir makes durable a folder's names, or the Access and time of a folder or file.
 	SyncDir(name string) error
 	// Lock creates and locks a file until it is closed or the process ends.
 	// It returns ErrLocked if someone else holds the lock.

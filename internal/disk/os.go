@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,12 +17,15 @@ var OS FS = osFS{}
 
 // An osFS follows no link. If it has a private folder, it changes nothing in that unless the folder is this
 // user's. It asks that of the very descriptor through which it makes the change, so a swap gains nothing.
-type osFS struct{ private string }
+type osFS struct {
+	private string
+	kept    *keptFolders // nil unless it is Keeping
+}
 
 // Guarding returns an FS that changes nothing in dir unless that folder is this user's.
 func Guarding(fsys FS, dir string) FS {
 	if _, real := fsys.(osFS); real {
-		return osFS{dir}
+		return osFS{private: dir}
 	}
 	return fsys
 }
@@ -52,7 +54,7 @@ func (o osFS) at(op, name string, do func(dir int, base string) error) error {
 		} else if err != nil {
 			return err
 		}
-		defer unix.Close(dir)
+		defer o.leave(dir)
 		return do(dir, filepath.Base(name))
 	})
 	if err != nil {
@@ -64,23 +66,6 @@ func (o osFS) at(op, name string, do func(dir int, base string) error) error {
 // at is for a call that changes nothing, and so may look into another user's folder.
 func at(op, name string, do func(dir int, base string) error) error { return osFS{}.at(op, name, do) }
 
-// enter opens a folder, by way of the private one if it is in that.
-func (o osFS) enter(folder string) (fd int, err error) {
-	rest, inside := strings.CutPrefix(folder+"/", o.private+"/")
-	if o.private == "" || !inside {
-		return openFolder(unix.AT_FDCWD, folder)
-	}
-	top, err := openFolder(unix.AT_FDCWD, o.private)
-	if err != nil {
-		return -1, err
-	}
-	defer unix.Close(top)
-	if err := checkOwner(top, o.private); err != nil {
-		return -1, err
-	}
-	return openFolder(top, filepath.Clean(rest))
-}
-
 // between is at for a call that takes two names.
 func (o osFS) between(op, from, to string, do func(fromDir int, from string, toDir int, to string) error) error {
 	return o.at(op, from, func(fromDir int, from string) error {
@@ -88,20 +73,31 @@ func (o osFS) between(op, from, to string, do func(fromDir int, from string, toD
 	})
 }
 
-// open does not wait for the other end of a pipe that was put in a file's place.
-func (o osFS) open(name string, flag int) (f osFile, err error) {
-	err = o.at("open", name, func(dir int, base string) error {
-		fd, err := unix.Openat(dir, base, flag|unix.O_NOFOLLOW|unix.O_CLOEXEC|unix.O_NONBLOCK, 0o666)
-		if errors.Is(err, unix.EWOULDBLOCK) { // a file server holds a lease on it, which is worth the wait
-			fd, err = unix.Openat(dir, base, flag|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o666)
+// openRaw does not wait for the other end of a pipe that was put in a file's place.
+func (o osFS) openRaw(name string, flag int) (fd int, err error) {
+	flag |= unix.O_NOFOLLOW | unix.O_CLOEXEC
+	if o == (osFS{}) && flag&os.O_CREATE == 0 {
+		if fd, err = openWhole(name, flag|unix.O_NONBLOCK); err == nil {
+			return fd, nil
 		}
-		if err == nil {
-			_ = unix.SetNonblock(fd, false) // it means nothing to a plain file
-			f.File = os.NewFile(uintptr(fd), name)
+	}
+	err = o.at("open", name, func(dir int, base string) (err error) {
+		fd, err = unix.Openat(dir, base, flag|unix.O_NONBLOCK, 0o666)
+		if errors.Is(err, unix.EWOULDBLOCK) { // a file server holds a lease on it, which is worth the wait
+			fd, err = unix.Openat(dir, base, flag, 0o666)
 		}
 		return err
 	})
-	return f, err
+	return fd, err
+}
+
+func (o osFS) open(name string, flag int) (f osFile, err error) {
+	fd, err := o.openRaw(name, flag)
+	if err != nil {
+		return f, err
+	}
+	_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flag) // O_NONBLOCK means nothing to a plain file
+	return osFile{os.NewFile(uintptr(fd), name)}, nil
 }
 
 // open is for reading, and so may look into another user's folder.
@@ -118,7 +114,7 @@ func (o osFS) Resolve(name string) (string, error) {
 
 func (o osFS) OpenFile(name string, flag int) (File, error) {
 	if flag&os.O_RDWR == 0 {
-		o = osFS{}
+		o = o.unguarded()
 	}
 	f, err := o.open(name, flag)
 	if err != nil {
@@ -153,14 +149,15 @@ func (osFS) ReadStored(name string, buf []byte, offset int64) (n int, err error)
 	return n, err
 }
 
-func (osFS) Stat(name string) (info Info, err error) {
-	err = at("stat", name, func(dir int, base string) error {
+func (o osFS) Stat(name string) (info Info, err error) {
+	err = o.unguarded().at("stat", name, func(dir int, base string) error {
 		var st unix.Stat_t
-		if err := unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		mountRoot, err := statAt(dir, base, &st)
+		if err != nil {
 			return err
 		}
 		info = Info{Perm: fs.FileMode(st.Mode & 0o7777), Size: st.Size, Modified: st.Mtim.Nano(), Changed: st.Ctim.Nano(),
-			ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot(dir, base)}
+			ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
 		case unix.S_IFDIR:
@@ -200,10 +197,24 @@ func (o osFS) Symlink(target, name string) error {
 	return o.at("symlink", name, func(dir int, base string) error { return unix.Symlinkat(target, dir, base) })
 }
 
+func (o osFS) SetTime(name string, modified int64) error {
+	// With both times set, a watch on the file does not take this for a write.
+	times := []unix.Timespec{unix.NsecToTimespec(time.Now().UnixNano()), unix.NsecToTimespec(modified)}
+	return o.at("set the time of", name, func(dir int, base string) error {
+		return unix.UtimesNanoAt(dir, base, times, unix.AT_SYMLINK_NOFOLLOW)
+	})
+}
+
 func (o osFS) Remove(name string) error {
+	wasFile := false
+	defer func() {
+		if !wasFile {
+			o.kept.forget()
+		}
+	}()
 	return o.at("remove", name, func(dir int, base string) error {
 		err := unix.Unlinkat(dir, base, 0)
-		if err == nil {
+		if wasFile = err == nil; wasFile {
 			return nil
 		}
 		if asFolder := unix.Unlinkat(dir, base, unix.AT_REMOVEDIR); !errors.Is(asFolder, unix.ENOTDIR) {
@@ -213,9 +224,13 @@ func (o osFS) Remove(name string) error {
 	})
 }
 
-func (o osFS) Rename(from, to string) error { return o.between("rename", from, to, unix.Renameat) }
+func (o osFS) Rename(from, to string) error {
+	defer o.kept.forget()
+	return o.between("rename", from, to, unix.Renameat)
+}
 
 func (o osFS) Move(from, to string) error {
+	defer o.kept.forget()
 	return o.between("move", from, to, func(fromDir int, from string, toDir int, to string) error {
 		if err := declined(renameNew(fromDir, from, toDir, to)); !errors.Is(err, errors.ErrUnsupported) {
 			return err
@@ -230,7 +245,10 @@ func (o osFS) Move(from, to string) error {
 	})
 }
 
-func (o osFS) Exchange(a, b string) error { return declined(o.between("exchange", a, b, exchange)) }
+func (o osFS) Exchange(a, b string) error {
+	defer o.kept.forget()
+	return declined(o.between("exchange", a, b, exchange))
+}
 
 // declined translates how NFS and others refuse a special kind of rename.
 func declined(err error) error {

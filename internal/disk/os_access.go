@@ -80,8 +80,8 @@ func makesFilesAs(dir int, other *unix.Stat_t) bool {
 	return unix.Fstat(fd, &st) == nil && st.Uid == other.Uid && st.Dev == other.Dev
 }
 
-func (osFS) Access(name string) (a Access, err error) {
-	err = at("stat", name, func(dir int, base string) error {
+func (o osFS) Access(name string) (a Access, err error) {
+	err = o.unguarded().at("stat", name, func(dir int, base string) error {
 		var st unix.Stat_t
 		if err := unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 			return err
@@ -111,6 +111,10 @@ func (o osFS) SetAccess(name string, a Access) error {
 }
 
 func (o osFS) Unprotect(name string) (restore func()) {
+	var st unix.Stat_t
+	if unix.Lstat(name, &st) == nil && st.Mode&OwnerWrite != 0 { // the common case, in one call
+		return func() {}
+	}
 	f, err := o.open(name, unix.O_DIRECTORY)
 	if err != nil {
 		return func() {}

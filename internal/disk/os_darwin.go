@@ -11,8 +11,12 @@ func openFolder(from int, name string) (fd int, err error) {
 	return unix.Openat(from, name, unix.O_DIRECTORY|unix.O_CLOEXEC|noFollowAny, 0)
 }
 
-// mountRoot has nothing to add: every mount here is a device of its own.
-func mountRoot(int, string) bool { return false }
+func openWhole(string, int) (fd int, err error) { return -1, errors.ErrUnsupported }
+
+// statAt has nothing to say of mounts: each is a device of its own here.
+func statAt(dir int, base string, st *unix.Stat_t) (mountRoot bool, err error) {
+	return false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
+}
 
 func exchange(dirA int, a string, dirB int, b string) error {
 	return unix.RenameatxNp(dirA, a, dirB, b, unix.RENAME_SWAP)

@@ -28,12 +28,27 @@ func openFolder(from int, name string) (fd int, err error) {
 	return unix.Openat(above, base, flags|unix.O_NOFOLLOW, 0)
 }
 
-// mountRoot also finds bind mounts within one filesystem, from Linux 5.8 on.
-func mountRoot(dir int, base string) bool {
-	var st unix.Statx_t
-	err := unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, 0, &st)
-	return err == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+// openWhole opens a name in one call that follows no link. If it fails, the caller goes by way of the folder.
+func openWhole(name string, flag int) (fd int, err error) {
+	return unix.Openat2(unix.AT_FDCWD, name, &unix.OpenHow{Flags: uint64(flag), Resolve: unix.RESOLVE_NO_SYMLINKS})
 }
+
+// statAt fills the fields of st that an Info needs. It finds bind mounts within one filesystem from Linux 5.8 on.
+func statAt(dir int, base string, st *unix.Stat_t) (mountRoot bool, err error) {
+	var x unix.Statx_t
+	err = unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS, &x)
+	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) { // as for openat2
+		return false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
+	}
+	st.Dev, st.Ino, st.Mode, st.Size = unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, uint32(x.Mode), int64(x.Size)
+	st.Mtim = unix.NsecToTimespec(x.Mtime.Sec*1e9 + int64(x.Mtime.Nsec))
+	st.Ctim = unix.NsecToTimespec(x.Ctime.Sec*1e9 + int64(x.Ctime.Nsec))
+	setLinks(&st.Nlink, x.Nlink)
+	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, err
+}
+
+// setLinks fills a field whose width depends on the processor.
+func setLinks[T uint32 | uint64](field *T, links uint32) { *field = T(links) }
 
 func exchange(dirA int, a string, dirB int, b string) error {
 	return unix.Renameat2(dirA, a, dirB, b, unix.RENAME_EXCHANGE)

@@ -41,6 +41,12 @@ func MakeFolders(fsys FS, top, dir string) error {
 // RemoveAll removes name and whatever is below it, if it exists. It is only for
 // what has never left the state folder, as it asks no receipt.
 func RemoveAll(fsys FS, name string) error {
+	Thin(fsys, name, func(string, Info) bool { return true })
+	return removeRest(fsys, name)
+}
+
+// removeRest removes entries one by one, and stops at the first that it cannot.
+func removeRest(fsys FS, name string) error {
 	info, exists, err := Stat(fsys, name)
 	switch {
 	case !exists:
@@ -51,7 +57,7 @@ func RemoveAll(fsys FS, name string) error {
 		defer fsys.Unprotect(name)()
 		children, err := fsys.ReadDir(name)
 		for i := 0; i < len(children) && err == nil; i++ {
-			err = RemoveAll(fsys, filepath.Join(name, children[i]))
+			err = removeRest(fsys, filepath.Join(name, children[i]))
 		}
 		if err != nil {
 			return err

@@ -59,7 +59,7 @@ func (f *file) alter(offset, length, size int) error {
 		u.old = bytes.Clone(old)
 	}
 	n.undo = append(n.undo, u)
-	n.modified++
+	n.modified, n.dated = n.modified+1, 0
 	if !n.listed {
 		n.listed = true
 		m.written = append(m.written, n)

@@ -52,6 +52,7 @@ type node struct {
 	// A crash takes back none of these.
 	access   disk.Access
 	modified int64 // counts writes
+	dated    int64 // the time that SetTime has given it since the last write, or 0
 	touched  int64 // counts links, unlinks, renames and changes of access
 
 	data     []byte
@@ -144,6 +145,7 @@ func (e entry) put(n *node) {
 func (m *FS) change(r ...entry) {
 	for _, e := range r {
 		e.put(e.after)
+		e.dir.dated = 0
 		m.link(e.after, +1)
 		m.link(e.before, -1)
 	}
@@ -247,7 +249,7 @@ func (m *FS) Stat(name string) (info disk.Info, err error) {
 			return err
 		}
 		n := e.before
-		info = disk.Info{Perm: n.access.Perm, Size: int64(len(n.data)), Modified: n.modified, Changed: n.modified + n.touched,
+		info = disk.Info{Perm: n.access.Perm, Size: int64(len(n.data)), Modified: cmp.Or(n.dated, n.modified), Changed: n.modified + n.touched,
 			ID: n.id, Links: n.links, Link: n.target}
 		if n.children != nil {
 			info.Type = fs.ModeDir
@@ -324,6 +326,18 @@ func (m *FS) SetAccess(name string, a disk.Access) error {
 		e, err := m.existing(name)
 		if err == nil {
 			e.before.access = a
+			e.before.touched++
+		}
+		return err
+	})
+}
+
+// SetTime implements disk.FS.
+func (m *FS) SetTime(name string, modified int64) error {
+	return m.do("utimes", name, true, func() error {
+		e, err := m.existing(name)
+		if err == nil {
+			e.before.dated = modified
 			e.before.touched++
 		}
 		return err
