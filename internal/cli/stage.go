@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -152,7 +153,7 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, ownLauncher bool)
 
 // task gathers what the hosts need of this machine's flags, settings, files and environment.
 func (s *stageFlags) task(rawURL string) (task stage.Task, err error) {
-	if strings.HasPrefix(rawURL, "./") || strings.HasPrefix(rawURL, "../") { // a shared folder, and the hosts start elsewhere
+	if path, ok := source.LocalPath(rawURL); ok && !filepath.IsAbs(path) { // a shared folder, and the hosts start elsewhere
 		here, err := os.Getwd()
 		if err != nil {
 			return task, err

@@ -4,15 +4,22 @@ import (
 	"cmp"
 	"net"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 )
 
-// LocalPath returns the path on this machine that a source's URL names, if it names one. A bare
-// path must start with "/", "./" or "../", so that a URL with no scheme, which may hold a password, is never taken for one.
+// LocalPath returns the path on this machine that a source's URL names, if it names one. A relative path must
+// start with a name that exists, so that a URL with no scheme, which may hold a password, is never taken for one.
 func LocalPath(rawURL string) (string, bool) {
-	if strings.HasPrefix(rawURL, "/") || strings.HasPrefix(rawURL, "./") || strings.HasPrefix(rawURL, "../") {
+	if strings.HasPrefix(rawURL, "/") {
 		return rawURL, true
+	}
+	if first, _, _ := strings.Cut(rawURL, "/"); !strings.Contains(first, ":") {
+		_, err := os.Lstat(first)
+		if err == nil {
+			return rawURL, true
+		}
 	}
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Scheme != "file" || u.Host != "" && u.Host != "localhost" || u.User != nil || u.Path == "" || strings.ContainsAny(rawURL, "?#") {
