@@ -91,7 +91,7 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 	}
 	take(inPlace) // or as much as the file has of it
 	if len(part) > 0 {
-		take(slices.Concat(part, make([]byte, max(size-len(part), 0))))
+		take(unfoldPart(d.job.Layout.Piece(piece), part))
 	}
 	ok, err := d.ReadDisplaced(piece, displaced)
 	if ok {

@@ -2,7 +2,6 @@ package depot
 
 import (
 	"errors"
-	"slices"
 
 	"mete/internal/job"
 	"mete/internal/store"
@@ -31,7 +30,7 @@ func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool
 			continue
 		}
 		s.SavePart(piece, part)
-		padded := slices.Concat(part, make([]byte, j.Layout.Piece(piece).Size-len(part)))
+		padded := unfoldPart(j.Layout.Piece(piece), part)
 		for start, end := range was.partials.Intact(piece, padded) { // what was read alike twice
 			KeepRemnant(s, piece, start, padded[start:end])
 		}

@@ -16,7 +16,7 @@ import (
 // The first byte of an entry says what follows it.
 const (
 	pieceEntry = 'w' // the root of the whole piece, whose bytes should be in their place
-	partEntry  = 'b' // an offset in 4 bytes, and the bytes of the piece's beginning from there
+	partEntry  = 'b' // an offset in 4 bytes, and the bytes that have arrived from there
 	chunkEntry = 'c' // the same for a spot check
 )
 
@@ -27,13 +27,16 @@ func (d *Depot) LogPiece(piece int, root dataset.Hash) {
 
 // LogChunk logs a spot check.
 func (d *Depot) LogChunk(chunk int64, data []byte) {
-	piece, index := d.job.Layout.Locate(chunk)
-	d.logBytes(chunkEntry, piece, index*d.job.ChunkSize, data)
+	piece, _ := d.job.Layout.Locate(chunk)
+	d.logBytes(chunkEntry, piece, d.job.Layout.ChunkOffset(chunk), data)
 }
 
 // LogPart logs what had arrived of a Reading that was called off.
 func (d *Depot) LogPart(r *Reading) {
-	d.logBytes(partEntry, r.Piece, 0, r.Data[:r.arrived.Load()])
+	for i := range r.extents {
+		e := &r.extents[i]
+		d.logBytes(partEntry, r.Piece, e.At, e.Of(r.Data)[:e.arrived.Load()])
+	}
 }
 
 // LogParts logs what has arrived of every Reading under way. It is for when a Sync takes long. Calls must not overlap.
@@ -41,9 +44,12 @@ func (d *Depot) LogParts() {
 	var writes []func()
 	d.mu.Lock()
 	for piece, r := range d.active {
-		if from, to := r.logged, int(r.arrived.Load()); to > from {
-			data := slices.Clone(r.Data[from:to])
-			r.logged, writes = to, append(writes, func() { d.logBytes(partEntry, piece, from, data) })
+		for i := range r.extents {
+			e := &r.extents[i]
+			if from, to := e.logged, int(e.arrived.Load()); to > from {
+				data := slices.Clone(e.Of(r.Data)[from:to])
+				e.logged, writes = to, append(writes, func() { d.logBytes(partEntry, piece, e.At+from, data) })
+			}
 		}
 	}
 	d.mu.Unlock()
@@ -72,7 +78,11 @@ func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 		}
 	case end > at.Size:
 	case kind == chunkEntry:
-		d.chunks[at.FirstChunk+int64(offset/d.job.ChunkSize)] = data
+		for e := range d.job.Layout.ExtentsIn(j.Piece, offset, end) {
+			d.chunks[e.FirstChunk] = data
+		}
+	case kind == partEntry && at.Pack:
+		d.parts[j.Piece] = appendRun(part, offset, data)
 	case kind == partEntry && offset <= len(part) && end > len(part):
 		d.parts[j.Piece] = append(part[:offset], data...)
 	}
@@ -90,7 +100,7 @@ func (d *Depot) takeLogged(j store.UnsyncedEntry) error {
 	switch {
 	case !logged(d.job, j, data):
 	case j.Was != dataset.Hash{} && j.Was != dataset.Hash(j.Note[1:]): // one of the two is damaged, so this counts as a first read
-		d.parts[j.Piece] = data
+		d.parts[j.Piece] = wholePart(d.job.Layout, j.Piece, data)
 	default:
 		d.partials[j.Piece] = []partial{{uint32(j.Piece), 0, uint32(len(data)), sha256.Sum256(data)}}
 		delete(d.parts, j.Piece) // which a second read may have corrected

@@ -18,7 +18,7 @@ var outsideTheCore = []mutant{
 
 	{"evidence filed all at once", "node/report.go", "\tn.filing.Lock()\n\tdefer n.filing.Unlock()\n", "",
 		"node.TestConvictionsDoNotTakeAThreadEach", "more threads"},
-	{"a read that is called off keeps nothing", "depot/reading.go", "arrived > 0 {", "false && arrived > 0 {",
+	{"a read that is called off keeps nothing", "depot/reading.go", "\td.savePart(r)\n\tif d.active", "\tif d.active",
 		"depot.TestWhatArrivedOfAnAbandonedReadSurvives", "must read from byte 0"},
 	{"a request abandoned on its way", "source/reader.go", "err != nil && !d.unanswered.Load()", "err != nil",
 		"source.TestAReadThatIsCalledOffEndsWithTheVaultsAnswer", "may be on its way"},
