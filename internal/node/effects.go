@@ -83,6 +83,8 @@ func (n *Node) start(effect step.Effect) {
 		n.mesh.Dial(e.Peer)
 	case step.Visit:
 		n.mesh.Visit(e.Peer, e.Limit)
+	case step.SetAlarm:
+		time.AfterFunc(e.After, func() { n.step(step.Alarm{}) })
 	case step.Read:
 		n.reads.StartPiece(e.Piece)
 	case step.CancelRead:

@@ -38,7 +38,7 @@ type Core struct {
 type FastPath interface {
 	// SetTime comes before each event.
 	SetTime(now time.Duration)
-	// Step takes a Tick, a PieceRead, or an event on one of its own links or dials.
+	// Step takes a Tick, an Alarm, a PieceRead, or an event on one of its own links or dials.
 	Step(e step.Event)
 	// Changed comes after each event.
 	Changed(verify.Changes)
@@ -61,6 +61,8 @@ type fastPath struct {
 	swarm   *swarm.Swarm
 	gossip  *gossip.Gossip
 	advisor *advice.Advisor
+	out     *step.Out
+	alarm   alarm
 
 	last, paused time.Duration // the time of the last event, and how much of it does not count
 }
@@ -71,7 +73,7 @@ func NewFastPath(c Core) FastPath {
 	for peer, m := range c.Members {
 		places[peer] = place.Place{Region: m.Region, Zone: m.Zone, Rack: m.Rack}
 	}
-	f := &fastPath{view: c.View}
+	f := &fastPath{view: c.View, out: c.Out, alarm: alarm{delay: shortestAlarm}}
 	f.swarm = swarm.New(swarm.Config{View: c.View, Store: c.Door, Out: c.Out, Rand: c.Rand, Places: places, Sizes: c.Sizes, Patience: c.Patience,
 		Satisfied: c.Leaver.Satisfied})
 	f.gossip = gossip.New(gossip.Config{View: c.View, Notary: c.Door, Links: f.swarm, Out: c.Out, Rand: c.Rand,
@@ -100,7 +102,14 @@ func (f *fastPath) Step(event step.Event) {
 			f.advisor.Tick()
 			f.swarm.Tick()
 			f.gossip.Tick()
+			f.alarm.round(f.view.Progress().HeldBytes)
 		}
+	case step.Alarm:
+		f.alarm.set = false
+		f.advisor.CatchUp()
+		f.swarm.CatchUp()
+		f.gossip.CatchUp(f.advisor.Duties() == 0)
+		f.alarm.round(f.view.Progress().HeldBytes)
 	case step.PieceRead:
 		if !f.idle() {
 			f.swarm.Fetched(len(e.Data))
@@ -129,6 +138,13 @@ func (f *fastPath) Changed(c verify.Changes) {
 		}
 	}
 	f.swarm.Announce()
+	if f.idle() {
+		return
+	}
+	f.advisor.Resume()
+	if len(c.Pieces)+len(c.Notes) > 0 || f.swarm.HasNews() {
+		f.alarm.request(f.out)
+	}
 }
 
 func (f *fastPath) Unneeded() bool { return f.swarm.Unneeded() }

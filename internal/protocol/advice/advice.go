@@ -44,6 +44,8 @@ type Account interface {
 // A Swarm is what the advisor sees of the neighbours.
 type Swarm interface {
 	SilentFor(peer int) time.Duration
+	Heard(peer int) bool
+	Gone(peer int) bool
 	Starving() (bool, time.Duration)
 	SecondsLeft() float64
 	Seen() bitset.Set
@@ -85,7 +87,9 @@ type Advisor struct {
 
 	queue    []duty        // as of the last survey, most urgent first
 	stale    bool          // guesses or holdings have changed since
-	surveyed time.Duration // when that was
+	pressing bool          // so much that the next survey should not wait for an update
+	blocked  bool          // the queue waits for room at the vault or the disk
+	surveyed time.Duration // when the last survey ended
 	updated  time.Duration
 	draft    []duty // what the survey under way has found
 	left     int    // and how many pieces it has yet to look at
@@ -132,12 +136,15 @@ func (a *Advisor) Tick() {
 	if n := a.View.Released(); n != a.released { // their readers were not late: nobody was reading them
 		a.released, a.stale, a.stalled = n, true, 0
 	}
+	a.findGone()
 	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
 		a.updated = a.now
 		a.updatePace()
 		a.updateSuspects()
 		a.updateStall(min(elapsed, 2*updateEvery))
 		a.updateDepth()
+		a.beginSurvey()
+	} else if a.pressing {
 		a.beginSurvey()
 	}
 	a.survey()
@@ -149,6 +156,30 @@ func (a *Advisor) Tick() {
 		a.Changed(i)
 	}
 	a.read()
+}
+
+// CatchUp is the part of Tick that a small job or a fast link cannot wait for.
+func (a *Advisor) CatchUp() {
+	if a.findGone(); a.pressing && a.left == 0 {
+		a.beginSurvey()
+		a.survey()
+		a.read()
+	} else if a.awake != never {
+		a.read()
+	}
+}
+
+// Resume goes on with the reads that have waited for room, once there is some.
+func (a *Advisor) Resume() {
+	if a.blocked && a.hasRoom() {
+		a.read()
+	}
+}
+
+// hasRoom reports whether to begin another read. Each link has a piece or so on its
+// way to the disk. Any more are reads that a slow disk has yet to take.
+func (a *Advisor) hasRoom() bool {
+	return a.Account.HasRoom() && a.View.Writing() <= a.Swarm.Links()+len(a.Account.Reads())+2
 }
 
 // PieceRead follows each read from the vault, whoever began it.
@@ -166,6 +197,9 @@ func (a *Advisor) PieceRead(i int) {
 
 // Changed follows a change to a piece, or to its claims. Beyond one slice between two ticks, the next survey sees to it.
 func (a *Advisor) Changed(i int) {
+	if first, end := a.job.Pages(); first <= i && i < end && a.View.Held().Has(i) {
+		a.stale, a.pressing = true, true
+	}
 	if a.View.Exceeds(a.judged) && a.View.Wanted().Has(i) {
 		a.stale = true
 		return
@@ -254,7 +288,7 @@ func (a *Advisor) beginSurvey() {
 		a.stale = true
 	}
 	if a.left == 0 && (a.stale || a.cutOff) && a.now-a.surveyed >= rest {
-		a.stale, a.left = false, a.View.Pieces()
+		a.stale, a.pressing, a.left = false, false, a.View.Pieces()
 	}
 }
 
@@ -371,7 +405,7 @@ func (a *Advisor) duty(i int) (duty, bool) {
 
 // read starts as many of the queued duties as the budget allows.
 func (a *Advisor) read() {
-	if !a.lookedAround() {
+	if a.blocked = false; !a.lookedAround() {
 		return
 	}
 	kept, slice := 0, a.View.Slice()
@@ -380,10 +414,10 @@ func (a *Advisor) read() {
 			a.queue = slices.Concat(a.queue[n:], a.queue[:kept])
 			return
 		}
-		// Each link has at most one piece on its way to the disk. Any more are reads that a slow disk has yet to take.
-		if !a.Account.HasRoom() || a.View.Writing() > a.Swarm.Links()+len(a.Account.Reads())+2 {
-			kept += copy(a.queue[kept:], a.queue[n:])
-			break
+		if a.blocked = !a.hasRoom(); a.blocked {
+			copy(a.queue[n-kept:], a.queue[:kept]) // the rest may be long, and stays where it is
+			a.queue = a.queue[n-kept:]
+			return
 		}
 		if !a.attend(d) {
 			a.queue[kept] = d

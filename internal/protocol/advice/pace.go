@@ -24,6 +24,10 @@ func (a *Advisor) patience() time.Duration { return max(a.Patience, time.Second,
 
 func (a *Advisor) updatePace() {
 	a.lag = max(crossing*min(a.Swarm.Echo(), a.Patience), a.lag*3/4) // liars can stretch an echo
+}
+
+// countArrivals finds out whether the fleet is still starting.
+func (a *Advisor) countArrivals() {
 	k, heard := a.job.Peers, 0
 	for peer := range k {
 		if a.heardOf(peer) {
@@ -36,10 +40,10 @@ func (a *Advisor) updatePace() {
 	// A trickle does not count, or liars could keep it up for long. The rate must be
 	// one at which the whole fleet would come in six patiences.
 	lately := min(a.now, a.Patience) / 2
-	before, _ := slices.BinarySearch(a.arrivals, a.now-lately)
+	before, _ := slices.BinarySearch(a.arrivals, a.now-lately*9/8) // word of them comes unevenly
 	a.gathering = heard < k && time.Duration(heard-before)*6*a.Patience > time.Duration(k)*lately
 }
 
 func (a *Advisor) heardOf(peer int) bool {
-	return peer == a.View.Self || a.Swarm.SilentFor(peer) < a.now
+	return peer == a.View.Self || a.Swarm.Heard(peer)
 }

@@ -23,6 +23,8 @@ type famine struct {
 
 func (*famine) Starving() (bool, time.Duration)         { return true, time.Hour }
 func (*famine) SilentFor(int) time.Duration             { return 0 }
+func (*famine) Heard(int) bool                          { return true }
+func (*famine) Gone(int) bool                           { return false }
 func (*famine) SecondsLeft() float64                    { return 1e9 }
 func (*famine) Echo() time.Duration                     { return 0 }
 func (f *famine) Seen() bitset.Set                      { return bitset.New(f.pieces) }

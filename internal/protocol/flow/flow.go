@@ -9,6 +9,7 @@ package flow
 import (
 	"time"
 
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -27,6 +28,7 @@ const (
 	nearMargin    = 1.5                    // round trips in a window, so that one which is too small grows geometrically
 	farMargin     = 6.0                    // a whole region waits for an import, and a lost packet stops it for a round trip or two
 	recipesAhead  = 6                      // further pieces are asked of a link on which they take next to no room
+	fastRate      = 20e6                   // bytes a second, from which a meter's memory is too slow a start
 	maxWindow     = 64 << 20
 	memory        = time.Minute // of the peak, of a long queue, and of a limit
 )
@@ -65,9 +67,12 @@ type Controller struct {
 	inPeak   float64 // of In.Rate, fading
 	wirePeak float64 // likewise, without what was spared: what the links are known to carry
 
+	pulled int // bytes from neighbours since the last tick
+
 	pieceSize int
 	liars     bool // the neighbours' word on delays may be false
 	now       time.Duration
+	measured  time.Duration // the last tick
 	downlink  downlink
 	uplink    uplink
 }
@@ -82,6 +87,7 @@ func (c *Controller) SetTime(now time.Duration) { c.now = now }
 
 // Measure brings the rates up to date.
 func (c *Controller) Measure(elapsed time.Duration) {
+	c.pulled, c.measured = 0, c.now
 	c.In.Tick(elapsed)
 	c.Out.Tick(elapsed)
 	c.Spared.Tick(elapsed)
@@ -90,6 +96,16 @@ func (c *Controller) Measure(elapsed time.Duration) {
 	c.inPeak, c.wirePeak = max(c.inPeak*fade, c.In.Rate), max(c.wirePeak*fade, wire)
 	if c.Peak = c.inPeak; wire > 0 {
 		c.Peak = min(c.inPeak, c.wirePeak*(c.In.Rate/wire))
+	}
+}
+
+// Pulled counts bytes that have come from a neighbour, of which recipes spared the wire some. What has come within one tick
+// proves a rate at once. Bytes from the vault prove nothing so soon, as a long read is counted only when it ends.
+func (c *Controller) Pulled(bytes, spared int) {
+	c.In.Pending += bytes
+	c.pulled += max(bytes-spared, 0)
+	if rate := float64(c.pulled) / max(c.now-c.measured, step.TickEvery).Seconds(); rate > max(fastRate, c.wirePeak) && c.pulled > 2*c.pieceSize {
+		c.wirePeak, c.inPeak, c.Peak = rate, max(c.inPeak, rate), max(c.Peak, rate)
 	}
 }
 

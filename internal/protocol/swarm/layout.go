@@ -91,30 +91,36 @@ func (s *Swarm) addRing(peers []int, reach place.Distance) {
 // addExportRings leads from this peer's part of a whole, home, to each other part.
 // Each peer starts at its own position there, so the work of importing is spread evenly.
 func (s *Swarm) addExportRings(home, whole []int, partOf func(place.Place) place.Place) {
-	var names []place.Place
+	var names []place.Place // in an order that all peers share
 	parts := map[place.Place][]int{}
 	for _, peer := range whole {
 		name := partOf(s.members[peer])
-		if parts[name] == nil && name != partOf(s.members[s.self]) {
+		if parts[name] == nil {
 			names = append(names, name)
 		}
 		parts[name] = append(parts[name], peer)
 	}
-	own := slices.Index(home, s.self)
-	for _, name := range names {
+	own, here := slices.Index(home, s.self), slices.Index(names, partOf(s.members[s.self]))
+	// importerOf maps a position in one part to a position in another. Where that part is
+	// larger, the exporting parts take turns within each stretch of it, so that no importer serves them all.
+	importerOf := func(position, from, to int) int {
+		turn, turns := (from-to+len(names))%len(names)-1, len(names)-1
+		return (position*turns + turn) * len(parts[names[to]]) / (len(parts[names[from]]) * turns)
+	}
+	for there, name := range names {
+		if there == here {
+			continue
+		}
 		others := parts[name]
 		if !s.sites.Small(name.Region) {
-			start := importerOf(own, len(home), len(others))
+			start := importerOf(own, here, there)
 			s.rings = append(s.rings, ring{peers: slices.Concat(others[start:], others[:start]), exports: true})
 		}
 		for n, peer := range others {
-			s.seat(peer, (own-importerOf(n, len(others), len(home))+len(home))%len(home))
+			s.seat(peer, (own-importerOf(n, there, here)+len(home))%len(home))
 		}
 	}
 }
-
-// importerOf maps a position among the peers of one part to a position among those of another.
-func importerOf(position, from, to int) int { return position * to / from }
 
 // seat notes that one of a peer's rings leads to this one after so many others.
 func (s *Swarm) seat(peer, after int) { s.contacts[peer].seat = min(s.contacts[peer].seat, after) }

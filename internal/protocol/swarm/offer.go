@@ -74,6 +74,7 @@ func (s *Swarm) readIn(i int, region string) bool {
 
 // Changed offers a piece to the neighbours, or withdraws it, and reports whether either was due.
 func (s *Swarm) Changed(i int) bool {
+	s.pulls.unlocked = s.pulls.unlocked || s.view.Wanted().Has(i)
 	relayed := s.view.Relayed().Has(i)
 	if relayed == s.offered.Has(i) {
 		return false
@@ -210,5 +211,6 @@ func (s *Swarm) onWant(l *link, m *wire.Want) bool {
 	}
 	l.offers.held = append(l.offers.held, m.Pieces...)
 	s.serveEarned(l)
+	s.news = s.news || len(l.offers.held) > 0
 	return true
 }

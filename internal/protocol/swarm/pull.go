@@ -18,6 +18,8 @@ type pulls struct {
 	asked   []uint8    // per piece, the requests that have not been given up on
 	awaited bitset.Set // those that have any, or have just been picked
 
+	unlocked bool // a piece that was on offer has become worth asking for, as by a claim
+
 	fresh    bitset.Set // this peer exports them
 	onward   bitset.Set // it exports them within its region: the fresh ones, and those from other regions
 	imported bitset.Set // it brought them into its site
@@ -62,7 +64,7 @@ func (s *Swarm) onHave(l *link, m *wire.Have) bool {
 			l.fresh.RemoveRange(r.From, r.To)
 		}
 	}
-	if l.stream.dry {
+	if l.stream.dry || l.stream.inFlight == 0 {
 		s.pull(l)
 	}
 	return true
@@ -258,7 +260,8 @@ func (s *Swarm) onPart(l *link, fraction float64) {
 		return
 	}
 	if more := int(fraction*float64(f.requests[0].size)) - f.partial; more > 0 {
-		f.partial, f.Pending, s.flow.In.Pending = f.partial+more, f.Pending+more, s.flow.In.Pending+more
+		f.partial, f.Pending = f.partial+more, f.Pending+more
+		s.flow.Pulled(more, f.spared)
 		if !f.dry {
 			s.pull(l)
 		}
@@ -292,7 +295,7 @@ func (s *Swarm) onPiece(l *link, m *wire.Piece, c step.Copy, spared int) bool {
 	f.spared += (spared - f.spared) / 4
 	s.flow.Spared.Pending += spared
 	if s.take(l, c) {
-		s.flow.In.Pending += rest
+		s.flow.Pulled(rest, spared)
 	}
 	s.pull(l)
 	return true
