@@ -79,6 +79,18 @@ func (f Framer) decode(frame []byte) (payload []byte, ok bool) {
 // one ends. Its memory is bounded by maxPayload, whatever r holds. A payload is
 // valid only during its visit.
 func (f Framer) Scan(r io.Reader, maxPayload int, visit func(payload []byte)) (end int64, err error) {
+	return f.scan(r, maxPayload, toTheEnd(visit))
+}
+
+func toTheEnd(visit func(payload []byte)) func([]byte) bool {
+	return func(payload []byte) bool {
+		visit(payload)
+		return true
+	}
+}
+
+// scan is Scan, but it ends early if visit wants no more.
+func (f Framer) scan(r io.Reader, maxPayload int, visit func(payload []byte) (more bool)) (end int64, err error) {
 	in := bufio.NewReaderSize(r, 16<<10)
 	longest := 2*(maxPayload+crc32.Size) + 1
 	var frame []byte
@@ -98,8 +110,9 @@ func (f Framer) Scan(r io.Reader, maxPayload int, visit func(payload []byte)) (e
 		}
 		if len(frame) <= longest {
 			if payload, ok := f.decode(frame[:len(frame)-1]); ok {
-				visit(payload)
-				end = offset
+				if end = offset; !visit(payload) {
+					return end, nil
+				}
 			}
 		}
 		frame = frame[:0]
@@ -108,6 +121,10 @@ func (f Framer) Scan(r io.Reader, maxPayload int, visit func(payload []byte)) (e
 
 // ScanFile is Scan for a file that may not exist.
 func (f Framer) ScanFile(fsys disk.FS, name string, maxPayload int, visit func(payload []byte)) (end int64, err error) {
+	return f.scanFile(fsys, name, maxPayload, toTheEnd(visit))
+}
+
+func (f Framer) scanFile(fsys disk.FS, name string, maxPayload int, visit func(payload []byte) (more bool)) (end int64, err error) {
 	file, err := fsys.OpenFile(name, os.O_RDONLY)
 	if disk.Missing(err) {
 		return 0, nil
@@ -120,7 +137,7 @@ func (f Framer) ScanFile(fsys disk.FS, name string, maxPayload int, visit func(p
 		return 0, err
 	}
 	r := &forgiving{ReaderAt: file}
-	if end, err = f.Scan(io.NewSectionReader(r, 0, size), maxPayload, visit); err != nil {
+	if end, err = f.scan(io.NewSectionReader(r, 0, size), maxPayload, visit); err != nil {
 		return end, err
 	}
 	return end, giveUp(fsys, name, r.skipped)

@@ -1,0 +1,70 @@
+package dataset
+
+import (
+	"slices"
+	"sort"
+	"strings"
+)
+
+// An Index finds a dataset's entries by name. It takes no memory if they are in order of name, as those of a Tree are.
+type Index struct {
+	files []File
+	order []int32 // the files by name, or nil if that is their own order
+}
+
+// NewIndex returns an Index of every entry but the seal.
+func NewIndex(files []File) Index {
+	if n := len(files); n > 0 && files[n-1].Seal {
+		files = files[:n-1]
+	}
+	x := Index{files: files}
+	for i := 1; i < len(files) && x.order == nil; i++ {
+		if files[i-1].Name > files[i].Name {
+			x.order = make([]int32, len(files))
+		}
+	}
+	for i := range x.order {
+		x.order[i] = int32(i)
+	}
+	slices.SortFunc(x.order, func(a, b int32) int { return strings.Compare(files[a].Name, files[b].Name) })
+	return x
+}
+
+// Len is the number of entries.
+func (x Index) Len() int { return len(x.files) }
+
+// Nth returns the number of the file that has this place in order of name.
+func (x Index) Nth(n int) (file int) {
+	if x.order == nil {
+		return n
+	}
+	return int(x.order[n])
+}
+
+// atOrAfter returns the file with the lowest name that is not below this one.
+func (x Index) atOrAfter(name string) (file int, ok bool) {
+	n := sort.Search(len(x.files), func(n int) bool { return x.files[x.Nth(n)].Name >= name })
+	if n == len(x.files) {
+		return 0, false
+	}
+	return x.Nth(n), true
+}
+
+// Find returns the number of the entry with this name.
+func (x Index) Find(name string) (file int, ok bool) {
+	file, ok = x.atOrAfter(name)
+	return file, ok && x.files[file].Name == name
+}
+
+// Has reports whether an entry has this name.
+func (x Index) Has(name string) bool {
+	_, ok := x.Find(name)
+	return ok
+}
+
+// HasBelow reports whether some entry lies inside this folder.
+func (x Index) HasBelow(folder string) bool {
+	folder += "/"
+	file, ok := x.atOrAfter(folder)
+	return ok && strings.HasPrefix(x.files[file].Name, folder)
+}

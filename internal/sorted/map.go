@@ -1,0 +1,186 @@
+// Package sorted has a map from file names to small values that takes few bytes for each entry.
+//
+// Entries lie in order of name, in pages. A page is kept encoded, with each name and value written as its difference
+// from the one before, and only the pages that were used last are decoded. So it is quick where each goroutine
+// goes through neighbouring names, and some fifty times slower at random. The encoded pages are also its form on disk.
+package sorted
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+)
+
+const (
+	pageEntries = 96  // a page with more is split
+	openPages   = 128 // how many stay decoded
+)
+
+// A Map is safe for concurrent use.
+type Map[V any] struct {
+	format Format[V]
+
+	mu    sync.RWMutex // held to change pages, and shared to use one
+	pages []*page[V]
+
+	openMu sync.Mutex // a leaf
+	open   []*page[V] // the decoded pages, oldest first
+}
+
+// An Entry is a name and its value.
+type Entry[V any] struct {
+	Name  string
+	Value V
+}
+
+type page[V any] struct {
+	from string // no name in it is lower, and every name in the page before is
+
+	mu      sync.Mutex
+	isOpen  bool
+	entries []Entry[V] // while it is open
+	encoded []byte     // nil if entries has changed since
+}
+
+// NewMap returns an empty Map.
+func NewMap[V any](format Format[V]) *Map[V] {
+	return &Map[V]{format: format, pages: []*page[V]{{}}}
+}
+
+// Get returns a name's value.
+func (m *Map[V]) Get(name string) (v V, ok bool) {
+	m.with(name, func(p *page[V], at int, found bool) {
+		if ok = found; found {
+			v = p.entries[at].Value
+		}
+	})
+	return v, ok
+}
+
+// Set gives a name a value.
+func (m *Map[V]) Set(name string, v V) {
+	full := false
+	m.with(name, func(p *page[V], at int, found bool) {
+		if p.encoded = nil; found {
+			p.entries[at].Value = v
+		} else {
+			p.entries = slices.Insert(p.entries, at, Entry[V]{name, v})
+		}
+		full = len(p.entries) > pageEntries
+	})
+	if full {
+		m.split(name)
+	}
+}
+
+// pageOf returns where a name belongs. The caller holds mu.
+func (m *Map[V]) pageOf(name string) int {
+	return sort.Search(len(m.pages), func(i int) bool { return m.pages[i].from > name }) - 1
+}
+
+// with calls use with a name's page, open and locked, and the name's place in it.
+func (m *Map[V]) with(name string, use func(p *page[V], at int, found bool)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	p := m.pages[m.pageOf(name)]
+	p.mu.Lock()
+	wasOpen := p.isOpen
+	if !wasOpen {
+		p.entries, p.isOpen = m.format.decode(p.encoded), true
+	}
+	at := sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Name >= name })
+	use(p, at, at < len(p.entries) && p.entries[at].Name == name)
+	p.mu.Unlock()
+	if !wasOpen {
+		m.opened(p)
+	}
+}
+
+// opened notes that a page has been decoded, and encodes the oldest if there are too many. The caller shares mu.
+func (m *Map[V]) opened(p *page[V]) {
+	m.openMu.Lock()
+	if m.open = append(m.open, p); len(m.open) <= openPages {
+		m.openMu.Unlock()
+		return
+	}
+	oldest := m.open[0]
+	m.open = m.open[1:]
+	m.openMu.Unlock()
+
+	oldest.mu.Lock()
+	defer oldest.mu.Unlock()
+	m.encode(oldest)
+	oldest.entries, oldest.isOpen = nil, false
+}
+
+// encode brings a page's encoded form up to date. The caller holds its lock.
+func (m *Map[V]) encode(p *page[V]) {
+	if p.encoded == nil {
+		p.encoded = m.format.encode(p.entries)
+	}
+}
+
+// split halves a name's page if that is too full.
+func (m *Map[V]) split(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	at := m.pageOf(name)
+	p := m.pages[at]
+	if len(p.entries) <= pageEntries {
+		return
+	}
+	// The upper half stays open, since names mostly come in rising order.
+	half := len(p.entries) / 2
+	lower := &page[V]{from: p.from, encoded: m.format.encode(p.entries[:half])}
+	p.from, p.encoded = strings.Clone(p.entries[half].Name), nil
+	p.entries = slices.Delete(p.entries, 0, half)
+	m.pages = slices.Insert(m.pages, at, lower)
+}
+
+// Pages is the number of pages. It changes only when a name is added.
+func (m *Map[V]) Pages() int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.pages)
+}
+
+// EncodedPage returns a page as AppendPage takes it. The caller must not change it.
+func (m *Map[V]) EncodedPage(n int) []byte {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	p := m.pages[n]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	m.encode(p)
+	return p.encoded
+}
+
+// Page returns a copy of one page's entries, so that goroutines can share out a pass over the map.
+func (m *Map[V]) Page(n int) []Entry[V] { return m.format.decode(m.EncodedPage(n)) }
+
+// All yields the entries in order. Meanwhile values may be set, but no name may be added.
+func (m *Map[V]) All() iter.Seq2[string, V] {
+	return func(yield func(string, V) bool) {
+		for n := range m.Pages() {
+			for _, e := range m.Page(n) {
+				if !yield(e.Name, e.Value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Empty reports whether there is no entry.
+func (m *Map[V]) Empty() bool { return len(m.EncodedPage(0)) == 0 }
+
+// AppendPage adds a copy of another Map's next page. It comes before any other use of the Map.
+func (m *Map[V]) AppendPage(encoded []byte) {
+	if encoded = slices.Clone(encoded); m.Empty() {
+		m.pages[0].encoded = encoded
+	} else if len(encoded) > 0 {
+		m.pages = append(m.pages, &page[V]{from: firstName(encoded), encoded: encoded})
+	}
+}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
+)
+
+// A table is a Memo with pages after it, for what has an entry for each file. It is written and read
+// a page at a time. Each page is a frame of its own, and the file has two copies of the whole.
+
+// Pages are what follows a table's Memo. A sorted.Map has them.
+type Pages interface {
+	Pages() int
+	EncodedPage(n int) []byte
+	AppendPage(encoded []byte)
+}
+
+// pageMark opens the frame of a page, where a Memo has its job. Then come the page's number and the count of pages, in 4 bytes each.
+const pageMark = "page\x00\xff\x00\xff"
+
+// WriteTable replaces a file, atomically and durably. There is at least one page.
+func (s Folder) WriteTable(name Name, head Memo, pages Pages) error {
+	write := func(align int) error {
+		return disk.Replace(s.FS, s.Path(name), s.Path(name)+disk.TempSuffix, func(f disk.File) error {
+			w := bufio.NewWriterSize(io.NewOffsetWriter(f, 0), 64<<10) // which keeps its first error
+			size := writeTableCopy(w, head, pages)
+			w.Write(make([]byte, (align-size%align)%align))
+			writeTableCopy(w, head, pages)
+			return w.Flush()
+		})
+	}
+	err := write(disk.Block)
+	if disk.Full(err) && !errors.Is(err, disk.ErrBroken) { // one bad block can then take both copies, but the run goes on
+		err = write(1)
+	}
+	return err
+}
+
+func writeTableCopy(w *bufio.Writer, head Memo, pages Pages) (size int) {
+	frame := head.frame()
+	size, _ = w.Write(frame)
+	for n, count := 0, pages.Pages(); n < count; n++ {
+		frame = memos.Append(frame[:0], binary.BigEndian.AppendUint64([]byte(pageMark), uint64(n)<<32|uint64(count)), pages.EncodedPage(n))
+		w.Write(frame)
+		size += len(frame)
+	}
+	return size
+}
+
+// ReadTable fills empty pages, and reports whether it found all of them. It also reads a plain Memo, which has
+// none. The head is nil if the file is missing or beyond repair.
+func (s Folder) ReadTable(name Name, pages Pages) (head *Memo, whole bool, err error) {
+	next := uint32(0)
+	_, err = memos.scanFile(s.FS, s.Path(name), maxMemo, func(payload []byte) (more bool) {
+		page, isPage := bytes.CutPrefix(payload, []byte(pageMark))
+		switch size := len(dataset.Hash{}); {
+		case !isPage && head == nil && len(payload) >= size:
+			head = &Memo{Job: dataset.Hash(payload), Body: bytes.Clone(payload[size:])}
+		case isPage && len(page) >= 8 && binary.BigEndian.Uint32(page) == next: // after a lost page, the second copy goes on from there
+			pages.AppendPage(page[8:])
+			next++
+			whole = next == binary.BigEndian.Uint32(page[4:])
+		}
+		return head == nil || !whole
+	})
+	if head != nil && whole {
+		err = nil // one copy is enough
+	}
+	return head, whole, err
+}
