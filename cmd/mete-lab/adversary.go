@@ -54,8 +54,7 @@ func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func())
 		}
 	}
 	cfg := adversary.Config{Job: j, Victims: plot.Victims, AmongAgents: plot.AmongAgents, Piece: func(i int) []byte {
-		at := j.Layout.Piece(i)
-		return data[at.File][at.Offset:][:at.Size]
+		return j.Layout.Gather(i, data)
 	}}
 	networks := map[int]mesh.Network{}
 	for _, liar := range plot.Liars {

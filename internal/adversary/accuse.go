@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"mete/internal/merkle"
 	"mete/internal/wire"
 )
 
@@ -14,9 +13,10 @@ func accuse(l *liar) {
 		piece := batch.Claims[0].Piece
 		leaves := l.leaves(version{piece, vault})
 		at := l.rand.IntN(len(leaves))
+		chunk := l.job.Layout.Piece(piece).FirstChunk + int64(at)
 		l.publish(wire.NoteID{Kind: wire.EvidenceNote, Peer: batch.Signer}, always(&wire.Evidence{
-			Offence: wire.Forgery, Claims: []wire.Claims{*batch}, Leaf: leaves[at], Proof: merkle.Prove(leaves, at),
-			Truth: l.notary.Testify(l.job.Layout.Piece(piece).FirstChunk+int64(at), l.job.ID),
+			Offence: wire.Forgery, Claims: []wire.Claims{*batch}, Leaf: leaves[at], Proof: l.job.Prove(chunk, leaves),
+			Truth: l.notary.Testify(chunk, l.job.ID),
 		}))
 	})
 }

@@ -1,6 +1,12 @@
 package dataset
 
-import "iter"
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+)
 
 // An Extent is the part of a piece that lies in one file. It is never empty.
 type Extent struct {
@@ -74,4 +80,63 @@ func (l *Layout) ChunkOffset(chunk int64) (at int) {
 		at = e.At + int(chunk-e.FirstChunk)*l.ChunkSize
 	}
 	return at
+}
+
+// Extent returns a file's share of one of its FilePieces.
+func (l *Layout) Extent(file, piece int) Extent {
+	for e := range l.Extents(piece) {
+		if e.File == file {
+			return e
+		}
+	}
+	panic("dataset: the piece holds nothing of the file")
+}
+
+// Gather returns the bytes of a piece, given those of every file. The result must not be changed.
+func (l *Layout) Gather(piece int, files [][]byte) (data []byte) {
+	for e := range l.Extents(piece) {
+		if part := files[e.File][e.Offset:][:e.Size]; data == nil {
+			data = slices.Clip(part)
+		} else {
+			data = append(data, part...)
+		}
+	}
+	return data
+}
+
+// Extents are numbered through the whole dataset. Packing does not change those numbers: without it they are the pieces'.
+
+// ExtentsBefore is the number of a piece's first extent. Given Pieces(), it counts them all.
+func (l *Layout) ExtentsBefore(piece int) int {
+	g := l.groups[l.groupOf(piece)]
+	return int(g.extent) + piece - int(g.piece)
+}
+
+// FirstExtent is the number of the first extent of a file that has bytes.
+func (l *Layout) FirstExtent(file int) int {
+	g := l.groups[l.groupOf(int(l.firstPiece[file]))]
+	extent := int(g.extent)
+	for before := int(g.file); before < file; before++ {
+		extent += int(min(l.chunksIn(before, before+1), 1))
+	}
+	return extent
+}
+
+// PieceOfExtent returns the piece that holds the extent with this number.
+func (l *Layout) PieceOfExtent(extent int) int {
+	g := l.groups[sort.Search(len(l.groups), func(g int) bool { return int(l.groups[g].extent) > extent })-1]
+	if g.packSize > 0 {
+		return int(g.piece)
+	}
+	return int(g.piece) + extent - int(g.extent)
+}
+
+// Describe names the files of a piece, for a message.
+func (l *Layout) Describe(piece int) string {
+	extents := slices.Collect(l.Extents(piece))
+	first, last := l.Files[extents[0].File].Name, l.Files[extents[len(extents)-1].File].Name
+	if len(extents) == 1 {
+		return cmp.Or(first, "the file")
+	}
+	return fmt.Sprintf("one of the %d files from %s to %s", len(extents), first, last)
 }

@@ -24,6 +24,7 @@ type Layout struct {
 // A group is a pack, or a file that has its pieces to itself.
 type group struct {
 	file, piece int32 // the first of each
+	extent      int32 // the first, counting those of all pieces
 	packSize    int32 // 0 unless it is a pack
 }
 
@@ -80,7 +81,7 @@ func NewPackedLayout(files []File, chunkSize, pieceChunks int, class func(file i
 		unpacked += int64(l.countPieces(i))
 		l.bytes += size
 	}
-	joins, pieces := l.packing(class), int32(0)
+	joins, pieces, extents := l.packing(class), int32(0), int32(0)
 	for i := range files {
 		l.firstPiece[i] = pieces
 		switch {
@@ -89,11 +90,12 @@ func NewPackedLayout(files []File, chunkSize, pieceChunks int, class func(file i
 			pack.packSize = max(pack.packSize, int32(files[pack.file].Size)) + int32(files[i].Size)
 			l.firstPiece[i], l.hasPacks = pack.piece, true
 		case files[i].Size > 0:
-			l.groups = append(l.groups, group{file: int32(i), piece: pieces})
+			l.groups = append(l.groups, group{file: int32(i), piece: pieces, extent: extents})
 			pieces += int32(l.countPieces(i))
 		}
+		extents += int32(l.countPieces(i))
 	}
-	l.groups = append(l.groups, group{file: int32(len(files)), piece: pieces})
+	l.groups = append(l.groups, group{file: int32(len(files)), piece: pieces, extent: extents})
 	return l, nil
 }
 

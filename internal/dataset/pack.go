@@ -12,6 +12,9 @@ type PackClass int
 // Alone is the class of a file that shares no piece.
 const Alone PackClass = 0
 
+// MaxPackFiles bounds the requests and open files that one piece takes, however small the chunks are.
+const MaxPackFiles = 256
+
 // packing returns the files that join the pack of the file before them. Entries with no bytes play no part.
 //
 // A run of small files is split at the name with the highest hash, and so are both halves, until each fits in a piece.
@@ -21,22 +24,25 @@ const Alone PackClass = 0
 func (l *Layout) packing(class func(file int) PackClass) bitset.Set {
 	// A split is a place where the run may be cut, and that no later name has outranked yet.
 	type split struct {
-		file  int
-		rank  uint64
-		start int // the first file of the stretch that it would cut in two
+		file   int
+		rank   uint64
+		nth    int // among the files that have bytes
+		before int // how many of those come before start
+		start  int // the first file of the stretch that it would cut in two
 	}
 	joins := bitset.New(len(l.Files))
+	seen := 0
 	var open []split // in falling order of rank
 	// closeBelow ends, at a file, the stretches of the splits up to a rank. A stretch that fits in a piece is not cut.
 	closeBelow := func(rank uint64, end int) {
 		for ; len(open) > 0 && open[len(open)-1].rank <= rank; open = open[:len(open)-1] {
-			if s := open[len(open)-1]; l.chunksIn(s.start, end) <= int64(l.PieceChunks) {
+			if s := open[len(open)-1]; l.chunksIn(s.start, end) <= int64(l.PieceChunks) && seen-s.before <= MaxPackFiles {
 				joins.Add(s.file)
 			}
 		}
 	}
 	const highest = ^uint64(0)
-	runStart, runClass := 0, Alone
+	runStart, runClass := split{}, Alone
 	for file := range l.Files {
 		kind := Alone
 		if pieces := l.countPieces(file); pieces == 0 {
@@ -44,16 +50,21 @@ func (l *Layout) packing(class func(file int) PackClass) bitset.Set {
 		} else if pieces == 1 {
 			kind = class(file)
 		}
+		s := split{file: file, nth: seen}
 		if kind == Alone || kind != runClass {
 			closeBelow(highest, file)
-			runStart, runClass = file, kind
-			continue
+			runStart, runClass = s, kind
+		} else {
+			s.rank = xxh3.HashString(l.Files[file].Name)
+			closeBelow(s.rank, file)
+			left := runStart
+			if len(open) > 0 {
+				left = open[len(open)-1]
+			}
+			s.start, s.before = left.file, left.nth
+			open = append(open, s)
 		}
-		s := split{file: file, rank: xxh3.HashString(l.Files[file].Name), start: runStart}
-		if closeBelow(s.rank, file); len(open) > 0 {
-			s.start = open[len(open)-1].file
-		}
-		open = append(open, s)
+		seen++
 	}
 	closeBelow(highest, len(l.Files))
 	return joins

@@ -16,11 +16,12 @@ type Legacy struct {
 	Reclaim func(context.Context) error
 }
 
-// Earlier finds pieces by their hash in the copies of earlier nights.
+// Earlier finds extents by their roots in the copies of earlier nights. Its methods may be called concurrently.
 type Earlier interface {
-	Has(root dataset.Hash) bool
-	// Read fills buf with bytes that once had this root, and reports whether it could.
-	Read(root dataset.Hash, buf []byte) bool
+	// Has takes note of the seal's roots for the extents of a piece, and reports whether it knows a place for each.
+	Has(piece int, roots []dataset.Hash) bool
+	// Read puts in buf, which has the piece's size, those of the extents that still have their root. It returns them.
+	Read(piece int, buf []byte) []dataset.Extent
 }
 
 // A Private is the quarantined pieces of one file. An earlier job read them only once, relying on a checksum

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/store"
 )
@@ -16,8 +17,14 @@ import (
 // The chunks lie in their place on disk, and only their hash is on record. Chunks that two reads
 // agreed on before a stop are recorded in the same way, but lie in the piece's saved beginning.
 type partial struct {
+	run
+	member bool // it is a whole file of a pack, and Sum is its root; see KeepMembers
+}
+
+// A run is the record of a partial.
+type run struct {
 	Piece, From, To uint32 // bytes of the piece
-	Sum             [sha256.Size]byte
+	Sum             dataset.Hash
 }
 
 // Remnants are the partial pieces of one job, by piece.
@@ -31,13 +38,44 @@ func Left(j *job.Job, records [][]byte) (Remnants, [][]byte) {
 }
 
 // Intact yields the ranges of a piece's bytes that are partials, and still as they were.
-func (rs Remnants) Intact(piece int, data []byte) iter.Seq2[int, int] {
+func (rs Remnants) Intact(j *job.Job, piece int, data []byte) iter.Seq2[int, int] {
+	return rs.IntactIn(j, piece, dataset.Extent{Size: len(data)}, data)
+}
+
+// IntactIn is Intact for the partials that lie within one extent, given its bytes. The ranges are of those.
+func (rs Remnants) IntactIn(j *job.Job, piece int, e dataset.Extent, data []byte) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
 		for _, r := range rs[piece] {
-			if sha256.Sum256(data[r.From:r.To]) == r.Sum && !yield(int(r.From), int(r.To)) {
+			from, to := int(r.From)-e.At, int(r.To)-e.At
+			if from >= 0 && to <= e.Size && r.holds(j, data[from:to]) && !yield(from, to) {
 				return
 			}
 		}
+	}
+}
+
+func (r partial) holds(j *job.Job, data []byte) bool {
+	if r.member {
+		for e := range j.Layout.ExtentsIn(int(r.Piece), int(r.From), int(r.To)) {
+			return j.ExtentRoot(e, data) == r.Sum
+		}
+	}
+	return sha256.Sum256(data) == r.Sum
+}
+
+// Touch reports whether any partial of a piece has bytes in one of its extents.
+func (rs Remnants) Touch(piece int, e dataset.Extent) bool {
+	return slices.ContainsFunc(rs[piece], func(r partial) bool { return int(r.From) < e.At+e.Size && int(r.To) > e.At })
+}
+
+// HasMember reports whether KeepMembers has recorded this root for an extent of a pack.
+func (rs Remnants) HasMember(piece int, e dataset.Extent, root dataset.Hash) bool {
+	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.member && int(r.From) == e.At && r.Sum == root })
+}
+
+func (rs Remnants) add(r partial) {
+	if piece := int(r.Piece); !slices.Contains(rs[piece], r) {
+		rs[piece] = append(rs[piece], r)
 	}
 }
 
@@ -45,16 +83,16 @@ func (rs Remnants) Intact(piece int, data []byte) iter.Seq2[int, int] {
 // lies at this offset of a piece, so that reading the piece will not pay for it.
 func KeepRemnant(s *store.Store, piece, offset int, data []byte) {
 	record, _ := binary.Append([]byte{partialRecord}, binary.BigEndian,
-		partial{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)})
+		run{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)})
 	s.Append(record)
 }
 
 func (d *Depot) recoverPartial(record []byte) {
-	var r partial
+	var r run
 	_, err := binary.Decode(record, binary.BigEndian, &r)
 	piece := int(r.Piece)
-	if err == nil && piece < d.job.Layout.Pieces() && r.From < r.To && int(r.To) <= d.job.Layout.Piece(piece).Size && !slices.Contains(d.partials[piece], r) {
-		d.partials[piece] = append(d.partials[piece], r)
+	if err == nil && piece < d.job.Layout.Pieces() && r.From < r.To && int(r.To) <= d.job.Layout.Piece(piece).Size {
+		d.partials.add(partial{run: r})
 	}
 }
 
@@ -72,15 +110,27 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 	d.mu.Lock()
 	partials, part := Remnants{piece: d.partials[piece]}, d.parts[piece]
 	d.mu.Unlock()
-	if len(partials[piece]) == 0 {
+	found, earlier := d.findEarlier(piece)
+	if len(partials[piece])+len(found) == 0 {
 		return nil, nil
 	}
 	chunks := map[int][]byte{}
+	takeExtent := func(e dataset.Extent, data []byte) {
+		for chunk := range slices.Chunk(e.Of(data), d.job.ChunkSize) {
+			chunks[e.At] = chunk
+			e.At += len(chunk)
+		}
+	}
+	for _, e := range found {
+		takeExtent(e, earlier)
+	}
+	if len(partials[piece]) == 0 {
+		return chunks, nil
+	}
 	take := func(data []byte) {
-		for offset, end := range partials.Intact(piece, data) {
-			for chunk := range slices.Chunk(data[offset:end], d.job.ChunkSize) {
-				chunks[offset] = chunk
-				offset += len(chunk)
+		for from, to := range partials.Intact(d.job, piece, data) {
+			for e := range d.job.Layout.ExtentsIn(piece, from, to) {
+				takeExtent(e, data)
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool
 		}
 		s.SavePart(piece, part)
 		padded := unfoldPart(j.Layout.Piece(piece), part)
-		for start, end := range was.partials.Intact(piece, padded) { // what was read alike twice
+		for start, end := range was.partials.Intact(j, piece, padded) { // what was read alike twice
 			KeepRemnant(s, piece, start, padded[start:end])
 		}
 	}

@@ -102,7 +102,7 @@ func (d *Depot) takeLogged(j store.UnsyncedEntry) error {
 	case j.Was != dataset.Hash{} && j.Was != dataset.Hash(j.Note[1:]): // one of the two is damaged, so this counts as a first read
 		d.parts[j.Piece] = wholePart(d.job.Layout, j.Piece, data)
 	default:
-		d.partials[j.Piece] = []partial{{uint32(j.Piece), 0, uint32(len(data)), sha256.Sum256(data)}}
+		d.partials[j.Piece] = []partial{{run: run{uint32(j.Piece), 0, uint32(len(data)), sha256.Sum256(data)}}}
 		delete(d.parts, j.Piece) // which a second read may have corrected
 	}
 	return nil

@@ -1,9 +1,12 @@
 package digest
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"math/bits"
+
+	"mete/internal/dataset"
 
 	"lukechampine.com/blake3/guts"
 )
@@ -56,6 +59,15 @@ func PartOf(fileSize, offset int64, data []byte) Part {
 		p = appendValue(p, guts.ChainingValue(subtree(data[int64(first)*guts.ChunkSize-offset:][:chunks*guts.ChunkSize], first)))
 	}
 	return append(p, data[len(data)-tail:]...)
+}
+
+// Entry is PartOf, with the hash that stands for those bytes in a seal's table: the Sum of a whole file, or else the SHA-256 of the Part.
+func Entry(fileSize, offset int64, data []byte) (dataset.Hash, Part) {
+	part := PartOf(fileSize, offset, data)
+	if int64(len(data)) == fileSize && offset == 0 {
+		return dataset.Hash(part), part
+	}
+	return sha256.Sum256(part), part
 }
 
 // edges returns how many bytes at each end of a range lie in chunks that it does not fill.

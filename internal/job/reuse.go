@@ -1,6 +1,7 @@
 package job
 
 import (
+	"math"
 	"slices"
 
 	"mete/internal/dataset"
@@ -36,9 +37,18 @@ func (j *Job) Risky() bool { return j.AtRisk || j.RestsOnOrders() }
 func (j *Job) Hashed() bool { return j.Rule == Checksum && j.voted() == 0 }
 
 // HashesLike reports whether a file that both jobs have gets the same roots in each.
-func (j *Job) HashesLike(other *Job) bool {
-	return j.OldPlaces == other.OldPlaces && j.Layout.PieceSize() == other.Layout.PieceSize() && (j.Rule == Crash) == (other.Rule == Crash) &&
-		j.Rule.Signed() == other.Rule.Signed() && (!j.Rule.Signed() || j.ChunkSize == other.ChunkSize)
+func (j *Job) HashesLike(other *Job) bool { return j.HashesSizeLike(other, math.MaxInt64) }
+
+// HashesSizeLike is HashesLike for files of some size. The size of pieces does not matter to a file that fits in one.
+func (j *Job) HashesSizeLike(other *Job, size int64) bool {
+	piece, otherPiece := j.Layout.PieceSize(), other.Layout.PieceSize()
+	return (piece == otherPiece || size <= int64(min(piece, otherPiece))) && j.dataRoots() == other.dataRoots() &&
+		j.OldPlaces == other.OldPlaces && (!j.Rule.Signed() || j.ChunkSize == other.ChunkSize)
+}
+
+// HashesFileLike is HashesLike for one file of each job.
+func (j *Job) HashesFileLike(file int, other *Job, otherFile int) bool {
+	return j.HashesSizeLike(other, j.Files[file].Size) && j.rootsOf(file) == other.rootsOf(otherFile)
 }
 
 // Interchangeable reports whether two jobs have the same files, pieces and roots, and each Covers the other.
@@ -61,7 +71,7 @@ func (j *Job) alike(other *Job) bool {
 		a.Dated = b.Dated // which earlier releases did not note
 		return a == b
 	}
-	return j.Rule == other.Rule && j.ChunkSize == other.ChunkSize && j.HashesLike(other) && slices.Equal(j.unlisted, other.unlisted) &&
+	return j.Rule == other.Rule && j.ChunkSize == other.ChunkSize && j.HashesLike(other) && j.Layout.HasPacks() == other.Layout.HasPacks() && slices.Equal(j.unlisted, other.unlisted) &&
 		slices.Equal(j.SealPages, other.SealPages) && slices.Equal(j.TableGaps, other.TableGaps) && slices.EqualFunc(j.Files, other.Files, sameFile) &&
 		(j.voted() == 0 || j.Roster == other.Roster && j.Liars == other.Liars)
 }

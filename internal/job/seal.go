@@ -1,9 +1,9 @@
 package job
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
@@ -23,40 +23,84 @@ func (j *Job) MarkerRoots() (pieces []int, roots []dataset.Hash) {
 	return j.unlisted, j.SealPages[len(j.SealPages)-len(j.unlisted):]
 }
 
-// TableOffset returns where the seal's table has the root of a piece, unless that is a marker's.
-func (j *Job) TableOffset(piece int) (at int, listed bool) {
-	before, unlisted := slices.BinarySearch(j.unlisted, piece)
-	return j.TableGaps.InWhole(piece-before) * sha256.Size, !unlisted
+// The seal's table has the root of each extent, but for the markers', and also those of the files that are not selected.
+
+// tableEntries returns the entries that a piece has among those of the selected files, end exclusive. A marker's piece has none.
+func (j *Job) tableEntries(piece int) (first, end int) {
+	markers, unlisted := slices.BinarySearch(j.unlisted, piece)
+	if unlisted {
+		return 0, 0
+	}
+	return j.Layout.ExtentsBefore(piece) - markers, j.Layout.ExtentsBefore(piece+1) - markers
 }
 
-// SealedPlace numbers a piece as if all the files in the seal's table were selected.
-func (j *Job) SealedPlace(piece int) int {
-	before, _ := slices.BinarySearch(j.unlisted, piece)
-	return j.TableGaps.InWhole(piece-before) + before
+// TableOffsets yields where the seal's table has the root of each extent of a piece. For a marker's piece it yields nothing.
+func (j *Job) TableOffsets(piece int) iter.Seq2[int, int] {
+	return func(yield func(nth, at int) bool) {
+		first, end := j.tableEntries(piece)
+		for entry := first; entry < end && yield(entry-first, j.TableGaps.InWhole(entry)*sha256.Size); entry++ {
+		}
+	}
+}
+
+// TablePages returns the pages of the seal's table that hold those roots, counting from 0, end exclusive.
+func (j *Job) TablePages(piece int) (first, end int) {
+	from, to := j.tableEntries(piece)
+	if from == to {
+		return 0, 0
+	}
+	size := j.Layout.PieceSize()
+	return j.TableGaps.InWhole(from) * sha256.Size / size, ((j.TableGaps.InWhole(to-1)+1)*sha256.Size-1)/size + 1
+}
+
+// SealedRoots returns what the seal says of the extents of a piece that is no page, or nil if table ends too soon.
+func (j *Job) SealedRoots(piece int, table []byte) (roots []dataset.Hash) {
+	if n, unlisted := slices.BinarySearch(j.unlisted, piece); unlisted {
+		_, roots = j.MarkerRoots()
+		return roots[n : n+1]
+	}
+	for _, at := range j.TableOffsets(piece) {
+		if at+sha256.Size > len(table) {
+			return nil
+		}
+		roots = append(roots, dataset.Hash(table[at:]))
+	}
+	return roots
+}
+
+// SealedPlace numbers the first extent of a file as if all the files in the seal's table were selected.
+func (j *Job) SealedPlace(file int) int {
+	piece, _ := j.Layout.FilePieces(file)
+	markers, _ := slices.BinarySearch(j.unlisted, piece)
+	return j.TableGaps.InWhole(j.Layout.FirstExtent(file)-markers) + markers
 }
 
 // SealMisfit says what it means that the vault has a piece with another root than the job has for it.
-func (j *Job) SealMisfit(piece int) string {
-	f := j.Files[j.Layout.Piece(piece).File]
-	if _, listed := j.TableOffset(piece); !listed {
-		if !f.Checksum.Trusted() { // a marker, whose roots come of the look's own read
-			return fmt.Sprintf("%s is not in the seal, and has changed since this sync began; run again", f.Name)
-		}
-		return fmt.Sprintf("%s is not in the seal, and does not match its checksum or has changed; renew --checksums, and run again", f.Name)
+func (j *Job) SealMisfit(piece int) string { return j.SealMisfitIn(piece, j.Layout.Describe(piece)) }
+
+// SealMisfitIn is SealMisfit for a caller who can name the file at fault.
+func (j *Job) SealMisfitIn(piece int, name string) string {
+	switch f := j.Files[j.Layout.Piece(piece).File]; {
+	case !j.isMarker(f):
+		return fmt.Sprintf("piece %d in the vault does not match the seal, in %s; unless an upload is under way or a cache is stale, have the publisher run 'mete seal' again", piece, name)
+	case f.Checksum.Trusted():
+		return fmt.Sprintf("%s is not in the seal, and does not match its checksum or has changed; renew --checksums, and run again", name)
 	}
-	return fmt.Sprintf("piece %d in the vault does not match the seal, in %s; unless an upload is under way or a cache is stale, have the publisher run 'mete seal' again",
-		piece, cmp.Or(f.Name, "the file"))
+	return fmt.Sprintf("%s is not in the seal, and has changed since this sync began; run again", name) // its roots come of this peer's own read
 }
 
-// TablePiece returns the piece whose root the seal's table has at an offset, unless its file is not selected.
+// TablePiece returns the piece of the extent whose root the seal's table has at an offset, unless its file is not selected.
 func (j *Job) TablePiece(at int) (piece int, selected bool) {
-	piece, selected = j.TableGaps.InPart(at / sha256.Size)
+	extent, selected := j.TableGaps.InPart(at / sha256.Size)
+	if !selected {
+		return 0, false
+	}
 	for _, passed := range j.unlisted {
-		if passed <= piece {
-			piece++
+		if j.Layout.ExtentsBefore(passed) <= extent {
+			extent++
 		}
 	}
-	return piece, selected
+	return j.Layout.PieceOfExtent(extent), true
 }
 
 // CheckSealPieces refuses a seal that would break the promise of the bill on any night, since a piece is read whole, by one peer.

@@ -67,14 +67,22 @@ func readTap(path string, f func(wiretap.Delivery) error) error {
 
 // sum hashes a span of the true dataset.
 func (t *truth) sum(s wiretap.Span) ([]byte, error) {
-	file, err := t.data.Open(t.data.Single() + t.files[s.File].Name)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
 	hash := sha256.New()
-	_, err = io.Copy(hash, io.NewSectionReader(file, s.Offset, int64(s.Size)))
-	return hash.Sum(nil), err
+	for left := int64(s.Size); left > 0; s.File, s.Offset = s.File+1, 0 {
+		if t.files[s.File].Size == 0 {
+			continue
+		}
+		file, err := t.data.Open(t.data.Single() + t.files[s.File].Name)
+		if err != nil {
+			return nil, err
+		}
+		n, err := io.Copy(hash, io.NewSectionReader(file, s.Offset, left))
+		if file.Close(); err != nil {
+			return nil, err
+		}
+		left -= n
+	}
+	return hash.Sum(nil), nil
 }
 
 // delivered takes one piece that another peer had from this one. A disk that the

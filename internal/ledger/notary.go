@@ -9,7 +9,6 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
-	"mete/internal/merkle"
 	"mete/internal/wire"
 )
 
@@ -147,9 +146,9 @@ func (n *Notary) Examine(e *wire.Evidence) error {
 	if len(e.Claims) != 1 {
 		return errors.New("it must hold one batch of claims")
 	}
-	piece, index := n.Job.Layout.Locate(e.Truth.Chunk)
+	piece, _ := n.Job.Layout.Locate(e.Truth.Chunk)
 	root, claimed := RootIn(&e.Claims[0], piece)
-	if !claimed || !merkle.Verify(root, e.Leaf, index, n.Job.Layout.Piece(piece).Chunks, e.Proof) {
+	if !claimed || !n.Job.Proves(root, e.Truth.Chunk, e.Leaf, e.Proof) {
 		return errors.New("its chunk does not lie under a root that the accused signed")
 	}
 	return nil

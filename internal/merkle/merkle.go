@@ -112,8 +112,14 @@ func Prove(leaves []dataset.Hash, index int) []dataset.Hash {
 // root. Any input is safe, but count must come from the dataset's layout and
 // never from the prover.
 func Verify(root, leaf dataset.Hash, index, count int, proof []dataset.Hash) bool {
+	found, rest, ok := Climb(leaf, index, count, proof)
+	return ok && len(rest) == 0 && found == root
+}
+
+// Climb is Verify for a proof that may go on above this tree. It returns the root that the proof leads to, and the rest of the proof.
+func Climb(leaf dataset.Hash, index, count int, proof []dataset.Hash) (root dataset.Hash, rest []dataset.Hash, ok bool) {
 	if index < 0 || index >= count {
-		return false
+		return root, nil, false
 	}
 	h := leaf
 	for last := count - 1; last > 0; index, last = index/2, last/2 {
@@ -121,7 +127,7 @@ func Verify(root, leaf dataset.Hash, index, count int, proof []dataset.Hash) boo
 		case index^1 > last:
 			continue // no sibling at this level
 		case len(proof) == 0:
-			return false
+			return root, nil, false
 		case index%2 == 0:
 			h = node(h, proof[0])
 		default:
@@ -129,5 +135,5 @@ func Verify(root, leaf dataset.Hash, index, count int, proof []dataset.Hash) boo
 		}
 		proof = proof[1:]
 	}
-	return len(proof) == 0 && h == root
+	return h, proof, true
 }

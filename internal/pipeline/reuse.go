@@ -67,7 +67,7 @@ func (d *Disk) roots(file int) dataset.Hash {
 // copyEarlier stores a piece from an earlier night's copy, if that still has it, using buf.
 func (d *Disk) copyEarlier(p store.Piece, buf []byte) (data []byte, ok bool) {
 	data = buf[:d.job.Layout.Piece(p.Index).Size]
-	if !d.cfg.Earlier.Read(p.Root, data) || d.job.Root(p.Index, data) != p.Root {
+	if len(d.cfg.Earlier.Read(p.Index, data)) == 0 || d.job.Root(p.Index, data) != p.Root {
 		return nil, false
 	}
 	err := d.depot.WritePiece(p, data)

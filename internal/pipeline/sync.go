@@ -6,7 +6,6 @@ import (
 
 	"mete/internal/disk"
 
-	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/job"
 )
@@ -79,9 +78,11 @@ func (d *Disk) withhold(saved []int) []int {
 	// One read is not believed here, so until its page has come a piece is not verified, and a job with no seal would not take it.
 	table, _ := j.Pages()
 	return slices.DeleteFunc(saved, func(piece int) bool {
-		at, listed := j.TableOffset(piece)
-		page := func(offset int) bool { return d.depot.Saved(table + offset/j.Layout.PieceSize()) }
-		if !listed || piece >= table || page(at) && page(at+len(dataset.Hash{})-1) {
+		page, end := j.TablePages(piece)
+		for piece < table && page < end && d.depot.Saved(table+page) {
+			page++
+		}
+		if piece >= table || page == end {
 			return false
 		}
 		d.withheld = append(d.withheld, piece)

@@ -204,13 +204,13 @@ func All(out string) (jobs []*Replica) {
 
 // checkHost refuses to take a file for the one that another host had, if only a time and a
 // size say so. To read it afresh instead would make a peer pay for moving to a true mirror.
-// held, if not nil, has the pieces that j needs no more.
-func (r *Replica) checkHost(j *job.Job, p depot.Policy, held []bool) error {
+// lacks, if not nil, reports whether j still needs a file.
+func (r *Replica) checkHost(j *job.Job, p depot.Policy, lacks func(file int) bool) error {
 	if p.Mirror || r.host == "" || r.host == p.Host || len(j.SealPages) > 0 {
 		return nil
 	}
 	for _, pair := range pairs(j, r) {
-		if first, end := j.Layout.FilePieces(pair.file); held != nil && !slices.Contains(held[first:end], false) {
+		if lacks != nil && !lacks(pair.file) {
 			continue
 		}
 		begun := r.holdsAny(pair.old) || r.Job.ID == j.ID // which would resume its parts too

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"path/filepath"
-	"slices"
 
 	"mete/internal/checksum"
 	"mete/internal/dataset"
@@ -96,15 +94,14 @@ func (r *Replica) sharesFailure(f dataset.File, p depot.Policy, jobs []*Replica)
 }
 
 // checkUndisputed refuses to choose between taking what may be damage, and buying again what may be sound.
-// held has the pieces that j needs no more.
-func (r *Replica) checkUndisputed(j *job.Job, p depot.Policy, jobs []*Replica, held []bool) error {
+// lacks reports whether j still needs a file.
+func (r *Replica) checkUndisputed(j *job.Job, p depot.Policy, jobs []*Replica, lacks func(file int) bool) error {
 	if r.judged(j) || p.HashWasWrong {
 		return nil
 	}
 	for _, f := range pairs(j, r) {
-		first, end := j.Layout.FilePieces(f.file)
 		begun := r.holdsAny(f.old) || r.Job.ID == j.ID // which would resume its parts too
-		if d := r.doubts(j, f, p, jobs); d.failure == disputed && !d.jobChecks && begun && slices.Contains(held[first:end], false) {
+		if d := r.doubts(j, f, p, jobs); d.failure == disputed && !d.jobChecks && begun && lacks(f.file) {
 			return fmt.Errorf("%s has failed a hash that this run lacks, so either that was wrong, or what was saved before it is damaged. "+
 				"Give the right hash, or if you are sure that it was wrong, add --hash-was-wrong; nothing saved is lost", cmp.Or(j.Files[f.file].Name, "the file"))
 		}
@@ -126,9 +123,10 @@ func (r *Replica) judged(j *job.Job) bool { return r.Published() || len(j.SealPa
 // outlivesSum reports whether j, which has this job's name, lacks a weak sum that some of its pieces wait for.
 func (r *Replica) outlivesSum(j *job.Job, p depot.Policy) bool {
 	for piece := range r.fickle {
-		file := r.Job.Layout.Piece(piece).File
-		if r.Finished() && r.Job.Files[file].Checksum.Known() && !j.Files[file].Checksum.Known() && exists(filepath.Join(state.StagePath(r.out), j.Files[file].Name)) {
-			return true
+		for e := range r.Job.Layout.Extents(piece) {
+			if r.Finished() && r.Job.Files[e.File].Checksum.Known() && !j.Files[e.File].Checksum.Known() && exists(filepath.Join(state.StagePath(r.out), j.Files[e.File].Name)) {
+				return true
+			}
 		}
 	}
 	return len(r.barredTo(j, p, []*Replica{r})) > 0
@@ -205,13 +203,8 @@ func (r *Replica) checkedFor(j *job.Job, p depot.Policy, bases []*Replica) ([]*R
 
 // inTable reports whether the seal, as far as its table has come, has a piece's root.
 func (r *Replica) inTable(table []byte, piece int) bool {
-	root := r.settled[piece]
-	at, listed := r.Job.TableOffset(piece)
-	if !listed {
-		markers, roots := r.Job.MarkerRoots()
-		return root == roots[slices.Index(markers, piece)]
-	}
-	return bytes.HasPrefix(table[min(at, len(table)):], root[:])
+	roots := r.Job.SealedRoots(piece, table)
+	return roots != nil && job.JoinRoots(roots) == r.settled[piece]
 }
 
 // bearsOut reports whether a file, open as from, matches the base's own sum, if it has to.

@@ -9,9 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/intact"
 	"mete/internal/job"
+	"mete/internal/protocol/verify"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -80,7 +82,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	h := newImporter(j, st, recovered)
 	h.out, h.finished = out, resumed != nil
 	had := h.heldBytes()
-	if resumed != nil && len(resumed.lost) > 0 { // they may be back at the output
+	if resumed != nil && (len(resumed.lost) > 0 || j.Layout.HasPacks() && slices.Contains(h.held, false)) { // lost files may be back, and the rest of their packs is still there
 		if err := h.importFrom(ctx, resumed); err != nil {
 			return e, err
 		}
@@ -112,6 +114,10 @@ type importer struct {
 	begun  []bool // by file: it has bytes on record, so no other may take its place
 	failed []bool // by file: a base has all of it, but not with this job's checksum
 
+	members  []arrival                          // by file, for those in packs; nil if there are none
+	packs    map[dataset.Hash]depot.MemberRoots // by root; complete only under a seal, for its table
+	remnants depot.Remnants                     // that earlier runs recorded
+
 	finished bool // it has been, and its count is its own
 
 	mu     sync.Mutex
@@ -124,12 +130,20 @@ type importer struct {
 func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *importer {
 	h := &importer{job: j, store: st, reads: recovered.Reads, held: make([]bool, j.Layout.Pieces()), begun: make([]bool, len(j.Files)),
 		failed: make([]bool, len(j.Files)), intact: intact.Record{}, taken: map[uint64]bool{}}
-	for _, p := range recovered.Pieces {
-		h.held[p.Index], h.begun[j.Layout.Piece(p.Index).File] = true, true
+	if h.packs = depot.Packs(recovered.Records); j.Layout.HasPacks() {
+		h.members = make([]arrival, len(j.Files))
 	}
-	remnants, _ := depot.Left(j, recovered.Records)
-	for piece := range remnants {
-		h.begun[j.Layout.Piece(piece).File] = true
+	for _, p := range recovered.Pieces {
+		h.held[p.Index] = true
+		for e := range j.Layout.Extents(p.Index) {
+			h.begun[e.File] = true
+		}
+	}
+	h.remnants, _ = depot.Left(j, recovered.Records)
+	for piece := range h.remnants {
+		for e := range j.Layout.Extents(piece) {
+			h.begun[e.File] = h.begun[e.File] || h.remnants.Touch(piece, e)
+		}
 	}
 	return h
 }
@@ -138,7 +152,7 @@ func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *impor
 func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Policy) error {
 	for _, base := range bases {
 		for _, offer := range base.offers(h.job, bases) {
-			if err := offer.checkUndisputed(h.job, p, bases, h.held); err != nil {
+			if err := offer.checkUndisputed(h.job, p, bases, h.lacksFile); err != nil {
 				return err
 			}
 			checked, err := offer.checkedFor(h.job, p, bases)
@@ -146,7 +160,7 @@ func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Poli
 				return err
 			}
 			for _, part := range checked {
-				if err := part.checkHost(h.job, p, h.held); err != nil {
+				if err := part.checkHost(h.job, p, h.lacksFile); err != nil {
 					return err
 				}
 				if err := h.importFrom(ctx, part); err != nil {
@@ -155,6 +169,7 @@ func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Poli
 			}
 		}
 	}
+	h.recordPacks()
 	if err := h.resume(bases, p); err != nil {
 		return err
 	}
@@ -175,10 +190,28 @@ func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Poli
 	return err
 }
 
+// hold follows a piece's arrival. What this peer had read itself stays its own read: no
+// more than that to the new job's votes, and no less to a later job that trusts no votes.
+func (h *importer) hold(piece int, a arrival) {
+	h.held[piece] = true
+	if !a.settled && h.job.Rule == job.Seal || h.job.Rule == job.Crash || h.job.Rule == job.Direct {
+		return
+	}
+	if a.read { // a settled piece that is no read passes for confirmed
+		if !a.firsthand {
+			depot.NoteBorrowed(h.store, piece)
+		}
+		depot.KeepRecord(h.store, verify.OwnRead(piece, a.root))
+	}
+}
+
+// heldBytes counts the files of incomplete packs too.
 func (h *importer) heldBytes() (n int64) {
-	for piece, held := range h.held {
-		if held {
-			n += int64(h.job.Layout.Piece(piece).Size)
+	for piece := range h.held {
+		for e := range h.job.Layout.Extents(piece) {
+			if h.has(e.File, piece) {
+				n += int64(e.Size)
+			}
 		}
 	}
 	return n

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/intact"
 	"mete/internal/job"
-	"mete/internal/protocol/verify"
 	"mete/internal/store"
 	"mete/internal/tripwire"
 )
@@ -32,7 +32,7 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 	base, path := b.base, b.base.path(b.old)
 	was, is := base.Job.Files[b.old], b.job.Files[b.file]
 	first, end := b.job.Layout.FilePieces(b.file)
-	if !slices.Contains(b.held[first:end], false) || !base.holdsAny(b.old) || ctx.Err() != nil {
+	if !b.lacksFile(b.file) || !base.holdsAny(b.old) || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	// What the base has lost comes from the fleet instead.
@@ -88,7 +88,8 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 	checked, still := checked.Relinked(path)
 
 	// An unfinished file is hashed now, while an older base can still make up for any damage.
-	if b.job.HashesLike(base.Job) && (base.Published() || untouched) {
+	alike := b.job.HashesFileLike(b.file, base.Job, b.old)
+	if alike && (base.Published() || untouched) {
 		b.keepRoots(first, end)
 	}
 	if err := b.rehashAll(ctx, first, end); err != nil {
@@ -99,7 +100,7 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.intact[is.Name] = checked
-		if !b.job.HashesLike(base.Job) {
+		if !alike {
 			b.recut += is.Size
 		}
 	}
@@ -118,12 +119,15 @@ func (b *fileImport) unlessDenied(path string, err error) error {
 }
 
 func (b *fileImport) rehashAll(ctx context.Context, first, end int) error {
+	if !b.lacks(b.file, first, end) {
+		return ctx.Err()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
 	for span := max(spanBytes/b.job.Layout.PieceSize(), 1); first < end; first += span {
 		from, to := first, min(first+span, end)
 		group.Go(func() error {
-			if ctx.Err() != nil || !slices.Contains(b.held[from:to], false) {
+			if ctx.Err() != nil || !b.lacks(b.file, from, to) {
 				return ctx.Err()
 			}
 			return b.rehash(from, to)
@@ -137,27 +141,27 @@ func (b *fileImport) keepRoots(first, end int) {
 	for piece := first; piece < end; piece++ {
 		old := b.oldFirst + piece - first
 		_, lost := b.base.lost[old]
-		if root, ok := b.base.settled[old]; ok && !lost {
-			p := store.Piece{Index: piece, Root: root, Settled: b.settled}
-			b.store.Record(p)
-			b.hold(p)
+		if root := b.base.rootOf(b.old, old); root != (dataset.Hash{}) && !lost {
+			b.record(piece, root)
 		}
 	}
 }
 
-// hold follows a piece's arrival. What this peer had read itself stays its own read: no
-// more than that to the new job's votes, and no less to a later job that trusts no votes.
-func (b *fileImport) hold(p store.Piece) {
-	b.held[p.Index] = true
-	if !p.Settled && b.job.Rule == job.Seal || b.job.Rule == job.Crash || b.job.Rule == job.Direct {
+// record takes over the file's extent in a piece, whose bytes are in their place.
+func (b *fileImport) record(piece int, root dataset.Hash) {
+	if b.job.Layout.Packed(b.file) {
+		b.members[b.file] = b.arrival(0, int(b.job.Files[b.file].Size), root)
 		return
 	}
-	if at := b.job.Layout.Piece(p.Index); b.every(at.Offset, at.Size, b.base.wasRead) { // a settled piece that is no read passes for confirmed
-		if !b.every(at.Offset, at.Size, b.base.firsthand) {
-			depot.NoteBorrowed(b.store, p.Index)
-		}
-		depot.KeepRecord(b.store, verify.OwnRead(p.Index, p.Root))
-	}
+	at := b.job.Layout.Piece(piece)
+	b.store.Record(store.Piece{Index: piece, Root: root, Settled: b.settled})
+	b.hold(piece, b.arrival(at.Offset, at.Size, root))
+}
+
+// arrival says how far the base vouches for some bytes of the file.
+func (b *fileImport) arrival(offset int64, size int, root dataset.Hash) arrival {
+	return arrival{root: root, settled: b.settled, read: b.every(offset, size, b.base.wasRead),
+		firsthand: b.every(offset, size, b.base.firsthand), ownChunks: b.every(offset, size, b.base.ownChunks)}
 }
 
 // every reports whether something holds for each of the base's pieces that some bytes of the file lie in.
@@ -182,24 +186,23 @@ func (r *Replica) ownChunks(piece int) bool {
 func (b *fileImport) rehash(first, end int) error {
 	layout, oldLayout := b.job.Layout, b.base.Job.Layout
 	oldSize := int64(oldLayout.PieceSize())
-	last := layout.Piece(end - 1)
-	start := layout.Piece(first).Offset / oldSize * oldSize
+	origin, last := layout.Extent(b.file, first).Offset, layout.Extent(b.file, end-1)
+	start := origin / oldSize * oldSize
 	stop := min((last.Offset+int64(last.Size)+oldSize-1)/oldSize*oldSize, layout.Files[last.File].Size)
 
 	var buf []byte
 	var intact runs
 	inPlace := b.linked
-	for at, origin, size := start, layout.Piece(first).Offset, int64(layout.PieceSize()); at < stop; at += oldSize {
+	for at, size := start, int64(layout.PieceSize()); at < stop; at += oldSize {
 		old, from := b.oldFirst+int(at/oldSize), int(at-start)
-		over := b.held[first+int(max(at-origin, 0)/size) : min(first+int((at+oldSize-1-origin)/size)+1, end)]
-		if !b.base.holds(old) || !slices.Contains(over, false) {
+		if !b.base.holds(old) || !b.lacks(b.file, first+int(max(at-origin, 0)/size), min(first+int((at+oldSize-1-origin)/size)+1, end)) {
 			continue // it would add nothing
 		}
 		if buf == nil {
 			buf = make([]byte, stop-start)
 		}
 		data := buf[from:min(from+int(oldSize), len(buf))]
-		if b.base.read(b.from, old, data) {
+		if b.base.read(b.from, b.old, old, data) {
 			intact = append(intact, [2]int{from, from + len(data)})
 		} else if len(b.base.remnants[old]) > 0 {
 			displaced, err := b.readRemnants(old, data)
@@ -207,42 +210,44 @@ func (b *fileImport) rehash(first, end int) error {
 				return err
 			}
 			inPlace = inPlace && !displaced
-			for a, z := range b.base.remnants.Intact(old, data) {
+			for a, z := range b.base.remnants.IntactIn(b.base.Job, old, oldLayout.Extent(b.old, old), data) {
 				intact = append(intact, [2]int{from + a, from + z})
 			}
 		}
 	}
 	slices.SortFunc(intact, func(a, b [2]int) int { return a[0] - b[0] })
 	for piece := first; piece < end && intact != nil; piece++ {
-		at := layout.Piece(piece)
+		at := layout.Extent(b.file, piece)
 		from, to := int(at.Offset-start), int(at.Offset-start)+at.Size
-		if b.held[piece] {
+		if b.has(b.file, piece) {
 			continue
 		}
 		if !intact.cover(from, to) {
-			if err := b.keepRemnants(piece, buf[from:to], inPlace, func(a, z int) bool { return intact.cover(from+a, from+z) }); err != nil {
+			if err := b.keepRemnants(piece, at, buf[from:to], inPlace, func(a, z int) bool { return intact.cover(from+a, from+z) }); err != nil {
 				return err
 			}
 			continue
 		}
-		p := store.Piece{Index: piece, Root: b.job.Root(piece, buf[from:to]), Settled: b.settled}
-		if inPlace {
-			b.store.Record(p)
-		} else if err := b.store.WritePiece(p, buf[from:to]); err != nil {
-			return err
+		if !inPlace {
+			if err := b.store.WriteRemnant(piece, at.At, buf[from:to]); err != nil {
+				return err
+			}
 		}
-		b.hold(p)
+		b.record(piece, b.job.ExtentRoot(at, buf[from:to]))
 	}
 	return nil
 }
 
-// readRemnants fills data with a piece that the base has only remnants of, and
+// readRemnants fills data with the file's extent in a piece that the base has only remnants of, and
 // reports whether any were not in their place. What can't be read fails its hash.
 func (b *fileImport) readRemnants(old int, data []byte) (displaced bool, err error) {
-	b.from.ReadAt(data, b.base.Job.Layout.Piece(old).Offset)
-	aside := make([]byte, len(data))
+	j := b.base.Job
+	e := j.Layout.Extent(b.old, old)
+	b.from.ReadAt(data, e.Offset)
+	aside := make([]byte, j.Layout.Piece(old).Size)
 	if displaced, err = store.ReadDisplaced(b.base.out, old, aside); displaced {
-		for from, to := range b.base.remnants.Intact(old, aside) {
+		aside = e.Of(aside)
+		for from, to := range b.base.remnants.IntactIn(j, old, e, aside) {
 			copy(data[from:to], aside[from:to])
 		}
 	}
@@ -263,7 +268,7 @@ func (rs runs) cover(from, to int) bool {
 
 // keepRemnants keeps the runs of intact chunks in a piece that the base, which cut
 // the file differently, has only part of.
-func (b *fileImport) keepRemnants(piece int, data []byte, inPlace bool, intact func(from, to int) bool) error {
+func (b *fileImport) keepRemnants(piece int, at dataset.Extent, data []byte, inPlace bool, intact func(from, to int) bool) error {
 	if !believes(b.job, b.base) || b.base.unsure || !b.base.Job.Files[b.old].Same(b.job.Files[b.file]) {
 		return nil // they would pass for this peer's own read
 	}
@@ -277,14 +282,14 @@ func (b *fileImport) keepRemnants(piece int, data []byte, inPlace bool, intact f
 			continue
 		}
 		if !inPlace {
-			if err := b.store.WriteRemnant(piece, from, data[from:to]); err != nil {
+			if err := b.store.WriteRemnant(piece, at.At+from, data[from:to]); err != nil {
 				return err
 			}
 		}
-		if !b.every(b.job.Layout.Piece(piece).Offset+int64(from), to-from, b.base.ownChunks) {
+		if !b.every(at.Offset+int64(from), to-from, b.base.ownChunks) {
 			depot.NoteBorrowed(b.store, piece)
 		}
-		depot.KeepRemnant(b.store, piece, from, data[from:to])
+		depot.KeepRemnant(b.store, piece, at.At+from, data[from:to])
 		from = to
 	}
 	return nil

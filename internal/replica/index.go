@@ -1,10 +1,16 @@
 package replica
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
+	"sort"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,33 +18,91 @@ import (
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/job"
+	"mete/internal/state"
 )
 
-// earlier is a depot.Earlier: the pieces of published copies, by the hash that a seal
-// would list for them. None is believed, as the node hashes what it copies.
-type earlier map[dataset.Hash]place
+// earlier is a depot.Earlier: the extents of older copies, by the root that a seal
+// would list for them. None is believed until it has been read and hashed.
+type earlier struct {
+	job    *job.Job
+	files  []earlierFile
+	places []place  // in order of key, and otherwise newest first
+	sealed sync.Map // by piece: the roots that Has was given, if any has a place
+}
 
+type earlierFile struct{ folder, name string }
+
+// A place is where an extent may be found.
 type place struct {
-	path   string
-	offset int64
+	key       uint64 // the start of its root
+	file, nth int32
 }
 
-func (e earlier) Has(root dataset.Hash) bool {
-	_, ok := e[root]
-	return ok
+// maxTries is how many places are read for one extent.
+const maxTries = 4
+
+func keyOf(root dataset.Hash) uint64 { return binary.BigEndian.Uint64(root[:]) }
+
+func (e *earlier) add(folder, name string, roots ...dataset.Hash) {
+	had := len(e.places)
+	for nth, root := range roots {
+		if root != (dataset.Hash{}) {
+			e.places = append(e.places, place{keyOf(root), int32(len(e.files)), int32(nth)})
+		}
+	}
+	if len(e.places) > had {
+		e.files = append(e.files, earlierFile{folder, name})
+	}
 }
 
-func (e earlier) Read(root dataset.Hash, buf []byte) bool {
-	at, ok := e[root]
-	if !ok || !plain(at.path) {
+func (e *earlier) find(root dataset.Hash) []place {
+	key := keyOf(root)
+	first, _ := slices.BinarySearchFunc(e.places, key, func(p place, key uint64) int { return cmp.Compare(p.key, key) })
+	end := first
+	for end < min(first+maxTries, len(e.places)) && e.places[end].key == key {
+		end++
+	}
+	return e.places[first:end]
+}
+
+func (e *earlier) Has(piece int, roots []dataset.Hash) bool {
+	found := 0
+	for _, root := range roots {
+		found += min(len(e.find(root)), 1)
+	}
+	if found > 0 {
+		e.sealed.Store(piece, roots)
+	}
+	return found == len(roots)
+}
+
+func (e *earlier) Read(piece int, buf []byte) (found []dataset.Extent) {
+	sealed, ok := e.sealed.Load(piece)
+	if !ok {
+		return nil
+	}
+	roots := sealed.([]dataset.Hash)
+	for extent := range e.job.Layout.Extents(piece) {
+		data := extent.Of(buf)
+		if slices.ContainsFunc(e.find(roots[0]), func(at place) bool { return e.readAt(at, data) && e.job.ExtentRoot(extent, data) == roots[0] }) {
+			found = append(found, extent)
+		}
+		roots = roots[1:]
+	}
+	return found
+}
+
+func (e *earlier) readAt(at place, buf []byte) bool {
+	path := filepath.Join(e.files[at.file].folder, e.files[at.file].name)
+	if !plain(path) {
 		return false
 	}
-	f, err := disk.OS.OpenFile(at.path, os.O_RDONLY)
+	f, err := disk.OS.OpenFile(path, os.O_RDONLY)
 	if err != nil {
 		return false
 	}
 	defer f.Close()
-	_, err = f.ReadAt(buf, at.offset)
+	_, err = f.ReadAt(buf, int64(at.nth)*int64(e.job.Layout.PieceSize()))
 	return err == nil
 }
 
@@ -49,47 +113,56 @@ func plain(path string) bool {
 
 // index returns what the bases may have of the pieces that a sealed job still lacks, or nil.
 func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
-	lacking := map[string]bool{}
-	for file, f := range h.job.Files {
-		if first, end := h.job.Layout.FilePieces(file); !f.Seal && slices.Contains(h.held[first:end], false) {
-			lacking[f.Name] = true
-		}
-	}
-	if h.job.Rule != job.Seal || len(lacking) == 0 {
+	j := h.job
+	if j.Rule != job.Seal || len(bases) == 0 {
 		return nil
 	}
-	e := earlier{}
+	e, lacking := &earlier{job: j}, map[string]int{}
+	for file, f := range j.Files {
+		if !f.Seal && h.lacksFile(file) {
+			lacking[f.Name] = file
+		} else if j.Layout.Packed(file) && !h.members[file].settled {
+			e.add(state.StagePath(h.out), f.Name, h.members[file].root) // it is in its place, and waits for the seal's word
+		}
+	}
+	if first, _ := j.Pages(); !slices.Contains(h.held[:first], false) && len(e.places) == 0 {
+		return nil
+	}
 	for _, base := range bases {
 		for old, f := range base.Job.Files {
-			path := base.path(old)
 			// A job that was killed as it published is the only base left, so unfinished ones count too.
-			if !base.Published() && !h.job.HashesLike(base.Job) || f.Seal || !plain(path) {
+			alike := j.HashesSizeLike(base.Job, f.Size)
+			if !base.Published() && !alike || f.Seal || f.Size == 0 || h.awaitsSeal(base, old) || !plain(base.path(old)) {
 				continue
 			}
 			var roots []dataset.Hash
-			if h.job.HashesLike(base.Job) {
+			if alike {
 				roots, _ = base.roots(old)
-			} else if lacking[f.Name] { // and only its latest version is worth a pass
-				roots = h.hashAnew(ctx, path, f.Size)
+			} else if file, ok := lacking[f.Name]; ok { // and only its latest version is worth a pass
+				roots = h.hashAnew(ctx, file, base.path(old), f.Size)
 			}
 			if base.Published() {
 				delete(lacking, f.Name)
 			}
-			for n, root := range roots {
-				if !e.Has(root) {
-					e[root] = place{path, int64(n) * int64(h.job.Layout.PieceSize())}
-				}
-			}
+			e.add(base.root, f.Name, roots...)
 		}
 	}
-	if len(e) == 0 {
+	if len(e.places) == 0 {
 		return nil
 	}
+	slices.SortFunc(e.places, func(a, b place) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.file, b.file)) })
 	return e
 }
 
-// hashAnew cuts an old file as this job would. What it can't read gets a zero root.
-func (h *importer) hashAnew(ctx context.Context, path string, size int64) []dataset.Hash {
+// awaitsSeal reports whether a base's file is in the index already, as a member of one of the job's packs.
+func (h *importer) awaitsSeal(base *Replica, old int) bool {
+	was, files := base.Job.Files[old], h.job.Files[:len(h.job.Files)-1]
+	file, ok := sort.Find(len(files), func(n int) int { return strings.Compare(was.Name, files[n].Name) })
+	return ok && h.members != nil && h.members[file].come() && !h.members[file].settled && files[file].Same(was)
+}
+
+// hashAnew cuts an old version of a file as this job would. What it can't read gets a zero root.
+func (h *importer) hashAnew(ctx context.Context, file int, path string, size int64) []dataset.Hash {
 	f, err := disk.OS.OpenFile(path, os.O_RDONLY)
 	if err != nil {
 		return nil
@@ -103,7 +176,7 @@ func (h *importer) hashAnew(ctx context.Context, path string, size int64) []data
 			buf := make([]byte, min(pieceSize, size))
 			for n := worker; n < len(roots) && ctx.Err() == nil; n += workers {
 				if got, err := f.ReadAt(buf, int64(n)*pieceSize); err == nil || err == io.EOF {
-					roots[n] = h.job.Root(0, buf[:got]) // a seal's hashes bind no place
+					roots[n] = h.job.ExtentRoot(dataset.Extent{File: file, Offset: int64(n) * pieceSize}, buf[:got])
 				}
 			}
 			return nil

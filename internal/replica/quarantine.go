@@ -15,8 +15,8 @@ func (h *importer) quarantined(bases []*Replica, p depot.Policy) (files []depot.
 		}
 		for _, f := range pairs(j, r) {
 			d, is := r.doubts(j, f, p, bases), j.Files[f.file]
-			// Under an mtime, the sum may have been taken away because the file has changed.
-			if found[f.file] || !d.readOnce || !d.baseChecks || d.failure != noFailure || is.Checksum.Known() || source.VersionIsMtime(is) {
+			// A packed file is whole, so its sum has been tried. Under an mtime, the sum may have been taken away because the file has changed.
+			if found[f.file] || j.Layout.Packed(f.file) || !d.readOnce || !d.baseChecks || d.failure != noFailure || is.Checksum.Known() || source.VersionIsMtime(is) {
 				continue
 			}
 			if roots := h.untaken(r, f); len(roots) > 0 && plain(r.path(f.old)) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/protocol/verify"
@@ -19,11 +20,10 @@ func (h *importer) resume(bases []*Replica, policy depot.Policy) error {
 	} else if bases[at].Finished() {
 		return h.resumeFinished(bases[at:])
 	}
-	self, layout := bases[at], h.job.Layout
+	self := bases[at]
 	barred := self.barredTo(h.job, policy, bases)
 	wanted := func(piece int) bool {
-		file := layout.Piece(piece).File
-		return !h.job.Spoilt[file] && !barred[file]
+		return self.everyFile(piece, func(file int) bool { return !h.job.Spoilt[file] && !barred[file] })
 	}
 	table, err := store.ReadTable(self.out)
 	if err != nil && !disk.Missing(err) {
@@ -90,17 +90,26 @@ func (r *Replica) inPlace(piece int, table []byte) ([]byte, error) {
 		}
 		return nil, nil
 	}
-	if _, ok, err := present(r.path(at.File)); !ok {
-		return nil, err
-	}
-	f, err := store.OpenSaved(r.out, r.path(at.File))
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
 	data := make([]byte, at.Size)
-	if n, _ := f.ReadAt(data, at.Offset); n < len(data) {
-		return nil, f.Outage()
+	for e := range r.Job.Layout.Extents(piece) {
+		if ok, err := r.readInPlace(e, e.Of(data)); !ok {
+			return nil, err
+		}
 	}
 	return data, nil
+}
+
+func (r *Replica) readInPlace(e dataset.Extent, buf []byte) (ok bool, err error) {
+	if _, ok, err := present(r.path(e.File)); !ok {
+		return false, err
+	}
+	f, err := store.OpenSaved(r.out, r.path(e.File))
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	if n, _ := f.ReadAt(buf, e.Offset); n < len(buf) {
+		return false, f.Outage()
+	}
+	return true, nil
 }

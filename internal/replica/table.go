@@ -24,8 +24,15 @@ func (h *importer) rebuildTable(bases []*Replica) error {
 		copy(table, kept)
 	}
 	for piece, root := range h.store.Roots(0, first) {
-		if at, listed := j.TableOffset(piece); listed && root != (dataset.Hash{}) {
-			copy(table[at:], root[:])
+		pack := j.Layout.Piece(piece).Pack
+		for nth, at := range j.TableOffsets(piece) {
+			entry := root
+			if pack {
+				entry = h.packs[root].Root(j, nth)
+			}
+			if entry != (dataset.Hash{}) {
+				copy(table[at:], entry[:])
+			}
 		}
 	}
 	for piece := first; piece < end; piece++ {

@@ -172,13 +172,9 @@ type SealTable []byte
 // byPiece turns the table as it was published into one with an entry for each of a job's pieces.
 func (t SealTable) byPiece(j *job.Job) SealTable {
 	table := make(SealTable, 0, j.Layout.Pieces()*sha256.Size)
-	_, roots := j.MarkerRoots()
 	for piece := range j.Layout.Pieces() {
-		if at, listed := j.TableOffset(piece); listed {
-			table = append(table, t[at:][:sha256.Size]...)
-		} else {
-			table, roots = append(table, roots[0][:]...), roots[1:]
-		}
+		root := job.JoinRoots(j.SealedRoots(piece, t))
+		table = append(table, root[:]...)
 	}
 	return table
 }

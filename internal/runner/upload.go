@@ -73,14 +73,19 @@ func (u Upload) Snapshot(ctx context.Context, out string) *Snapshot {
 		return nil
 	}
 	_, records := depot.Left(past.Job, past.Records)
-	misfits := slices.DeleteFunc(verify.Testify(past.Job, records).Misfits, func(piece int) bool { return !lacks[piece] })
+	testimony := verify.Testify(past.Job, records)
+	misfits := slices.DeleteFunc(testimony.Misfits, func(piece int) bool { return !lacks[piece] })
 	if len(misfits) == 0 {
 		return nil
 	}
 	stat := func(name string) (dataset.File, error) {
 		return source.FollowUp(ctx, func() (dataset.File, error) { return u.Source.Stat(ctx, name) })
 	}
-	misfit, err := stat(past.Job.Files[past.Job.Layout.Piece(misfits[len(misfits)-1]).File].Name)
+	suspects := testimony.Suspects(past.Job, misfits[len(misfits)-1])
+	if len(suspects) > 1 {
+		return nil
+	}
+	misfit, err := stat(past.Job.Files[suspects[0]].Name)
 	if err != nil {
 		return nil
 	}

@@ -18,7 +18,7 @@ import (
 	"mete/internal/wire"
 )
 
-// A Span is a run of bytes in one file of the dataset.
+// A Span is a run of bytes of the dataset. That of a pack goes on into the files that follow.
 type Span struct {
 	File   int   `json:"file"`
 	Offset int64 `json:"offset"`

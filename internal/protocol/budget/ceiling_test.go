@@ -23,7 +23,7 @@ func TestATableThatComesPageByPageKeepsTheCeiling(t *testing.T) {
 	c.ChunkSize, c.PieceChunks, c.Files[0].Size = chunk, 1, pieces*chunk
 	c.Declaration = job.Declaration{Beta: 0.3, Risk: 1e-9}
 	p := NewStage(c).NewPeer(0)
-	p.Config.Reuse.Earlier = func(dataset.Hash) bool { return false }
+	p.Config.Reuse.Earlier = func(int, []dataset.Hash) bool { return false }
 	p.Start()
 	ahead := make([][]int, pieces) // the readers before this peer
 	for i := range ahead {

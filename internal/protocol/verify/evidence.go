@@ -12,7 +12,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/merkle"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
@@ -108,7 +107,7 @@ func (s *State) compare(from int, m *wire.Opening) bool {
 		return false
 	}
 	batch := &m.Claims[0]
-	if root, ok := ledger.RootIn(batch, i); !ok || root != merkle.RootOf(m.Leaves) {
+	if root, ok := ledger.RootIn(batch, i); !ok || root != s.Job.RootOfLeaves(i, m.Leaves) {
 		return false
 	}
 	if e := s.ledger.Incriminates(batch); e != nil {
@@ -130,18 +129,20 @@ func (s *State) compare(from int, m *wire.Opening) bool {
 		if at == len(ours) {
 			return
 		}
-		chunk, theirs := s.Job.Layout.Piece(i).FirstChunk+int64(at), forgery(m.Leaves, at, batch)
+		chunk := s.Job.Layout.Piece(i).FirstChunk + int64(at)
+		theirs := s.forgery(m.Leaves, chunk, batch)
 		if s.good.Has(i) {
 			s.judge(theirs, chunk, ours[at])
 		} else if signer, ok := s.ledger.Signer(s.ledger.Tally(i, s.root[i])); ok {
-			s.ask(from, chunk, theirs, forgery(ours, at, s.ledger.BatchOn(i, signer)))
+			s.ask(from, chunk, theirs, s.forgery(ours, chunk, s.ledger.BatchOn(i, signer)))
 		}
 	})
 	return true
 }
 
-func forgery(leaves []dataset.Hash, at int, batch *wire.Claims) *wire.Evidence {
-	return ledger.Against(&wire.Evidence{Offence: wire.Forgery, Leaf: leaves[at], Proof: merkle.Prove(leaves, at)}, batch)
+func (s *State) forgery(leaves []dataset.Hash, chunk int64, batch *wire.Claims) *wire.Evidence {
+	_, at := s.Job.Layout.Locate(chunk)
+	return ledger.Against(&wire.Evidence{Offence: wire.Forgery, Leaf: leaves[at], Proof: s.Job.Prove(chunk, leaves)}, batch)
 }
 
 func (s *State) leaves(i int, data []byte) []dataset.Hash {
@@ -251,17 +252,19 @@ func (s *State) judge(e *wire.Evidence, chunk int64, truth dataset.Hash) {
 // passesChecks holds a version of a piece against the chunks that this peer has looked up.
 // One that fails convicts its signers.
 func (s *State) passesChecks(i int, root dataset.Hash, data []byte) bool {
-	at := s.Job.Layout.Piece(i)
-	for n := 0; n < at.Chunks && len(s.truths) > 0; n++ {
-		chunk := at.FirstChunk + int64(n)
+	if len(s.truths) == 0 {
+		return true
+	}
+	for c := range s.Job.Layout.ChunksOf(i) {
+		chunk := c.FirstChunk
 		truth, known := s.truths[chunk]
-		if !known || truth == s.Job.Leaf(chunk, data[n*s.Job.ChunkSize:min((n+1)*s.Job.ChunkSize, len(data))]) {
+		if !known || truth == s.Job.Leaf(chunk, c.Of(data)) {
 			continue
 		}
 		if s.sure.Has(i) && root == s.truth[i] {
 			s.contradict(i)
 		} else if signer, ok := s.ledger.Signer(s.ledger.Tally(i, root)); ok {
-			s.judge(forgery(s.leaves(i, data), n, s.ledger.BatchOn(i, signer)), chunk, truth)
+			s.judge(s.forgery(s.leaves(i, data), chunk, s.ledger.BatchOn(i, signer)), chunk, truth)
 		}
 		return false
 	}

@@ -40,6 +40,7 @@ type base struct {
 	size  int64
 	users int
 	luck  streak
+	pack  bool // see acquirePack
 
 	all      *bases
 	file     int
@@ -53,8 +54,13 @@ func newBases(ctx context.Context, l *dataset.Layout, open func(string) (File, i
 		stride: max(int64(l.PieceSize()/8), l.Bytes()/maxAnchors, recipe.SampleSize)}
 }
 
-// acquire returns nil if a file has no base.
-func (all *bases) acquire(file int) *base {
+// acquire returns nil if a piece has no base.
+func (all *bases) acquire(piece int) *base {
+	at := all.layout.Piece(piece)
+	if at.Pack {
+		return all.acquirePack(piece)
+	}
+	file := at.File
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	b, known := all.files[file]
@@ -82,7 +88,7 @@ func (all *bases) acquire(file int) *base {
 func (all *bases) release(b *base) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if b.users--; b.users == 0 && (all.open > maxOpen || all.files == nil) {
+	if b.users--; b.users == 0 && !b.pack && (all.open > maxOpen || all.files == nil) {
 		all.shut(b)
 	}
 }

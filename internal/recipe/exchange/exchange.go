@@ -198,7 +198,7 @@ func (x *Exchange) decode(id step.LinkID, m *wire.Recipe, core func(step.Event))
 	var old io.ReaderAt
 	var b *base
 	if recipe.UsesBase(m.Data) {
-		if b, form = x.bases.acquire(at.File), delta; b == nil {
+		if b, form = x.bases.acquire(m.Index), delta; b == nil {
 			return false
 		}
 		defer x.bases.release(b)

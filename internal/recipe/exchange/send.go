@@ -88,7 +88,7 @@ func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
 	}
 	var b *base
 	if k.form == delta {
-		if b = x.bases.acquire(x.job.Layout.Piece(k.piece).File); b == nil {
+		if b = x.bases.acquire(k.piece); b == nil {
 			return nil
 		}
 		defer x.bases.release(b)

@@ -1,0 +1,96 @@
+package depot
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/job"
+	"mete/internal/store"
+)
+
+// The store knows only the root of a pack. The journal also keeps the root of each of its members, so that
+// a file can be checked, reused or repaired though another file of its pack has changed or is lost.
+
+// MemberRoots are those of one pack, end to end, each cut to its job's RootSize.
+type MemberRoots []byte
+
+// EncodeMembers returns the MemberRoots of a pack whose extents have these roots.
+func EncodeMembers(j *job.Job, roots []dataset.Hash) MemberRoots {
+	m := make(MemberRoots, 0, len(roots)*j.RootSize())
+	for n := range roots {
+		m = append(m, roots[n][:j.RootSize()]...)
+	}
+	return m
+}
+
+// Root returns that of the pack's nth member, or zero if it is unknown.
+func (m MemberRoots) Root(j *job.Job, nth int) (root dataset.Hash) {
+	if size := j.RootSize(); (nth+1)*size <= len(m) {
+		copy(root[:size], m[nth*size:])
+	}
+	return root
+}
+
+// NotePack records the members of the pack that has this root. It is durable no later than any piece that follows.
+func NotePack(s *store.Store, root dataset.Hash, members MemberRoots) {
+	s.Append(slices.Concat([]byte{packRecord}, root[:], members))
+}
+
+// Packs returns what NotePack recorded, by root.
+func Packs(records [][]byte) map[dataset.Hash]MemberRoots {
+	const head = 1 + len(dataset.Hash{})
+	packs := map[dataset.Hash]MemberRoots{}
+	for _, record := range records {
+		if len(record) > head && record[0] == packRecord {
+			packs[dataset.Hash(record[1:])] = record[head:]
+		}
+	}
+	return packs
+}
+
+// KeepMembers is KeepRemnant for whole files of a pack, which need not have been read: they are held to their roots when they are used.
+// The members that are not kept have a zero root.
+func KeepMembers(s *store.Store, piece int, kept MemberRoots) {
+	s.Append(append(numbered(membersRecord, piece), kept...))
+}
+
+func (d *Depot) recoverMembers(record []byte) {
+	if piece := int64(binary.BigEndian.Uint32(record)); piece < int64(d.job.Layout.Pieces()) {
+		d.keepMembers(int(piece), record[4:])
+	}
+}
+
+// keepMembers makes a partial of each member that has a root. The lock is held.
+func (d *Depot) keepMembers(piece int, kept MemberRoots) {
+	nth := 0
+	for e := range d.job.Layout.Extents(piece) {
+		if root := kept.Root(d.job, nth); root != (dataset.Hash{}) {
+			d.partials.add(partial{run: run{uint32(piece), uint32(e.At), uint32(e.At + e.Size), root}, member: true})
+		}
+		nth++
+	}
+}
+
+// spareMembers follows a failed check of a recovered piece. If that is a settled pack, its files that
+// are still intact need not be read from the vault again. The lock is held.
+func (d *Depot) spareMembers(p store.Piece) {
+	if members := d.packs[p.Root]; members != nil && p.Settled {
+		NoteBorrowed(d.Store, p.Index)
+		d.keepMembers(p.Index, members)
+	}
+}
+
+// FindIn lets the depot complete a pack from older copies before it is read. Call it before any read.
+func (d *Depot) FindIn(e Earlier) { d.earlier = e }
+
+// findEarlier returns the members of a pack that older copies have, by the seal's word, and a piece's worth of bytes with those in their places.
+func (d *Depot) findEarlier(piece int) (found []dataset.Extent, data []byte) {
+	if at := d.job.Layout.Piece(piece); at.Pack && d.earlier != nil {
+		data = make([]byte, at.Size)
+		if found = d.earlier.Read(piece, data); len(found) > 0 {
+			NoteBorrowed(d.Store, piece)
+		}
+	}
+	return found, data
+}

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
+	"mete/internal/store"
+)
+
+// The files of a pack are imported one by one, perhaps from several bases. If all have come, the pack is recorded.
+// Otherwise those that have are kept as remnants, so that whoever reads the pack pays for the others alone.
+
+// An arrival is an extent that has been imported, and how far it may be believed.
+type arrival struct {
+	root      dataset.Hash // zero until it has come
+	settled   bool
+	read      bool // it has the root of this peer's own read; see Replica.wasRead
+	firsthand bool // and that read skipped nothing
+	ownChunks bool // see Replica.ownChunks
+}
+
+func (a arrival) come() bool { return a.root != dataset.Hash{} }
+
+// has reports whether the job needs no more of a file's extent in a piece.
+func (h *importer) has(file, piece int) bool {
+	return h.held[piece] || h.members != nil && h.members[file].come()
+}
+
+// lacks reports whether the job needs any of a file's extents in some pieces, end exclusive.
+func (h *importer) lacks(file, first, end int) bool {
+	for piece := first; piece < end; piece++ {
+		if !h.has(file, piece) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksFile reports whether the job needs any of a file.
+func (h *importer) lacksFile(file int) bool {
+	first, end := h.job.Layout.FilePieces(file)
+	return h.lacks(file, first, end)
+}
+
+// recordPacks follows the import from all bases.
+func (h *importer) recordPacks() {
+	for piece, held := range h.held {
+		if !held && h.members != nil && h.job.Layout.Piece(piece).Pack {
+			h.recordPack(piece)
+		}
+	}
+}
+
+func (h *importer) recordPack(piece int) {
+	var roots, kept []dataset.Hash
+	all, whole, news := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
+	for e := range h.job.Layout.Extents(piece) {
+		a := h.members[e.File]
+		whole, all.settled, all.read, all.firsthand = whole && a.come(), all.settled && a.settled, all.read && a.read, all.firsthand && a.firsthand
+		if roots, kept = append(roots, a.root), append(kept, dataset.Hash{}); a.settled { // any other would pass for this peer's own read
+			kept[len(kept)-1], all.ownChunks = a.root, all.ownChunks && a.ownChunks
+			news = news || !h.remnants.HasMember(piece, e, a.root)
+		}
+	}
+	if whole {
+		all.root = job.JoinRoots(roots)
+		members := depot.EncodeMembers(h.job, roots)
+		if depot.NotePack(h.store, all.root, members); h.job.Rule == job.Seal {
+			h.packs[all.root] = members
+		}
+		h.store.Record(store.Piece{Index: piece, Root: all.root, Settled: all.settled})
+		h.hold(piece, all)
+	} else if news {
+		if !all.ownChunks {
+			depot.NoteBorrowed(h.store, piece)
+		}
+		depot.KeepMembers(h.store, piece, depot.EncodeMembers(h.job, kept))
+	}
+}
