@@ -107,9 +107,13 @@ func (s Folder) SyncNames() error {
 
 // SyncParents makes the whole path to the output durable: any folder on it may
 // have been made by a process that was killed. Those that we may not read, or
-// that can't be synced, weren't made by us.
+// that can't be synced, weren't made by us. Nor was any above a mount point,
+// and a sync there would wait for other programs' writes to another disk.
 func (s Folder) SyncParents() error {
 	for dir := filepath.Dir(s.Out); dir != filepath.Dir(dir); {
+		if info, err := s.FS.Stat(dir); err == nil && info.Mount {
+			break
+		}
 		dir = filepath.Dir(dir)
 		err := s.FS.SyncDir(dir)
 		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, errors.ErrUnsupported) &&

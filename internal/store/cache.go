@@ -71,13 +71,16 @@ func (c *cache) spare(piece int) {
 
 func (c *cache) evict(piece int) {
 	at := c.files.layout.Piece(piece)
+	if at.Pack {
+		return // to open each of its files again would cost more than their few pages are worth
+	}
 	h, err := c.files.acquire(at.File, false)
 	if err != nil {
 		return
 	}
 	defer c.files.release(h)
-	if h.shared {
-		return // the real work may be reading this very file
+	if h.shared || h.bypasses() {
+		return // whatever the cache has of this file, the real work may have put there
 	}
 	// The kernel keeps pages that the range covers only in part.
 	page := int64(os.Getpagesize())

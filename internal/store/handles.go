@@ -14,9 +14,10 @@ const maxOpen = 64
 // A handle is an open data file. It is closed when its last user releases it.
 type handle struct {
 	disk.File
-	writable bool // and so not shared
-	shared   bool // hard-linked to another version of the dataset
-	users    int  // guarded by files.mu; the table counts as one
+	direct   *directFile // nil unless the file has direct I/O
+	writable bool        // and so not shared
+	shared   bool        // hard-linked to another version of the dataset
+	users    int         // guarded by files.mu; the table counts as one
 
 	writing sync.Mutex
 }
@@ -70,7 +71,7 @@ func (t *files) acquire(file int, write bool) (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.users = 2
+	h.users, h.direct = 2, t.openDirect(file, h.File)
 	if t.layout.Bytes() > cacheBytes {
 		h.Advise(disk.NoReadAhead, 0, 0) // what is read ahead would never be evicted
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"mete/internal/bitset"
+	"mete/internal/dataset"
 	"mete/internal/disk"
 )
 
@@ -14,6 +16,7 @@ import (
 func (s *Store) Sync() (saved []int, err error) {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
+	s.slots.age()
 	if err := s.guard(s.sync); err != nil {
 		return nil, err
 	}
@@ -23,6 +26,30 @@ func (s *Store) Sync() (saved []int, err error) {
 	s.unreported = nil
 	slices.Sort(saved)
 	return slices.Compact(saved), nil
+}
+
+// isSynced reports whether the piece is held, and its bytes are durable. Those of version 0 are from an earlier run, and Open has synced them.
+func (p *pieceState) isSynced() bool { return p.synced || p.held && p.version == 0 }
+
+// Synced returns the pieces whose bytes are durable, whether or not they are settled.
+func (s *Store) Synced() bitset.Set {
+	pieces := bitset.New(len(s.pieces))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for piece := range s.pieces {
+		pieces.Put(piece, s.pieces[piece].isSynced())
+	}
+	return pieces
+}
+
+// SyncedRoot returns the root of a piece, if that is among the Synced.
+func (s *Store) SyncedRoot(piece int) (root dataset.Hash, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p := &s.pieces[piece]; p.isSynced() {
+		return p.root, true
+	}
+	return root, false
 }
 
 // guard runs step unless the store is broken, and notes if step breaks it.
@@ -126,7 +153,9 @@ func (s *Store) commit(b batch) {
 	s.mu.Lock()
 	before := len(s.unreported)
 	for _, bp := range b.pieces {
-		if p := &s.pieces[bp.index]; bp.settled && p.version == bp.version && !p.saved {
+		p := &s.pieces[bp.index]
+		p.synced = p.held && p.version == bp.version
+		if bp.settled && p.version == bp.version && !p.saved {
 			p.saved = true
 			s.unreported = append(s.unreported, bp.index)
 		}

@@ -1,0 +1,5 @@
+package disk
+
+// A file here is no Director, so all writes go through the cache.
+
+func preferHugePages([]byte) {}

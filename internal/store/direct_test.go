@@ -1,0 +1,160 @@
+package store_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
+	"mete/internal/store"
+)
+
+// A bulkDisk offers direct I/O however small the job is. Once refuse is set, that fails as on a disk that needs larger blocks.
+type bulkDisk struct {
+	disk.FS
+	refuse atomic.Bool
+	calls  atomic.Int64 // direct reads and writes
+}
+
+type bulkFile struct {
+	disk.File
+	disk *bulkDisk
+}
+
+type countedFile bulkFile
+
+func (d *bulkDisk) OpenFile(name string, flag int) (disk.File, error) {
+	f, err := d.FS.OpenFile(name, flag)
+	if err != nil {
+		return nil, err
+	}
+	return bulkFile{f, d}, nil
+}
+
+func (bulkFile) Clone(disk.File) error { return syscall.EOPNOTSUPP }
+
+func (f bulkFile) Direct(bool) (direct *disk.Direct) {
+	if director, ok := f.File.(disk.Director); ok {
+		if direct = director.Direct(true); direct != nil {
+			direct.File = countedFile{direct.File, f.disk}
+		}
+	}
+	return direct
+}
+
+func (f countedFile) do(move func([]byte, int64) (int, error), buf []byte, offset int64) (int, error) {
+	if f.disk.calls.Add(1); f.disk.refuse.Load() {
+		return 0, syscall.EINVAL
+	}
+	return move(buf, offset)
+}
+
+func (f countedFile) ReadAt(buf []byte, offset int64) (int, error) {
+	return f.do(f.File.ReadAt, buf, offset)
+}
+
+func (f countedFile) WriteAt(buf []byte, offset int64) (int, error) {
+	return f.do(f.File.WriteAt, buf, offset)
+}
+
+func jobOfPieces(t *testing.T, size, pieceSize int) *job {
+	j := newJob("1", dataset.File{Size: int64(size)})
+	var err error
+	j.layout, err = dataset.NewLayout(j.layout.Files, pieceSize, 1)
+	must(t, err)
+	return j
+}
+
+// serves reports whether a piece comes out right, in two slices.
+func (j *job) serves(s *store.Store, piece int) bool {
+	buf := make([]byte, len(j.data(piece)))
+	half := len(buf) / 2
+	return s.ReadSlice(piece, 0, buf[:half]) == nil && s.ReadSlice(piece, half, buf[half:]) == nil && bytes.Equal(buf, j.data(piece))
+}
+
+func TestPiecesThatShareBlocksAreWrittenDirectlyAllAtOnce(t *testing.T) {
+	t.Parallel()
+	onBothDisks(t, func(t *testing.T, at site) {
+		folder := filepath.Dir(at.out)
+		for name, c := range map[string]struct {
+			size, pieceSize int
+			refuse          bool
+		}{
+			"unaligned": {400_003, 10_000, false}, "aligned": {40 * 8192, 8192, false}, "many to a block": {20_001, 300, false},
+			"a last piece of one byte": {40_961, 10_240, false}, "refused half-way": {400_003, 10_000, true},
+		} {
+			j, d := jobOfPieces(t, c.size, c.pieceSize), &bulkDisk{FS: at.fs}
+			at := site{t, d, filepath.Join(folder, name)}
+			s, _ := at.open(j)
+			var writers sync.WaitGroup
+			for n, piece := range rand.Perm(j.layout.Pieces()) {
+				writers.Go(func() {
+					d.refuse.CompareAndSwap(false, c.refuse && n == j.layout.Pieces()/2)
+					if err := s.WritePiece(j.piece(piece), j.data(piece)); err != nil || !j.serves(s, piece) {
+						t.Errorf("%s: piece %d is not served as it was written (%v)", name, piece, err)
+					}
+				})
+			}
+			writers.Wait()
+			at.sync(s)
+			must(t, s.Publish())
+			for piece := range j.layout.Pieces() {
+				if !j.serves(s, piece) {
+					t.Errorf("%s: piece %d is not served from the output", name, piece)
+				}
+			}
+			if !at.shows(j) {
+				t.Errorf("%s: the output is wrong", name)
+			} else if d.calls.Load() == 0 {
+				t.Skip("this disk has no direct I/O")
+			}
+		}
+	})
+}
+
+func TestAPieceIsServedFromItsSlotUntilItChangesOrIsDoubted(t *testing.T) {
+	t.Parallel()
+	at, mem := inMemory(t)
+	d, j := &bulkDisk{FS: mem}, oneFile("1")
+	at.fs = d
+	s, _ := at.open(j)
+	must(t, s.WritePiece(store.Piece{Index: 2}, make([]byte, 64))) // a forgery
+	must(t, s.WritePiece(j.piece(2), j.data(2)))
+	if before := d.calls.Load(); !j.serves(s, 2) || d.calls.Load() != before {
+		t.Error("the piece that was written last is not served from memory")
+	}
+	at.scribble(s.Path(0), 2*64)
+	if j.intact(s, j.piece(2)) || j.serves(s, 2) {
+		t.Error("a slot hides what the file holds from a caller who doubts the piece")
+	}
+}
+
+func TestAPowerCutInADirectWriteSparesItsSavedNeighbours(t *testing.T) {
+	t.Parallel()
+	j := oneFile("1")
+	for seed := range uint64(200) {
+		at, mem := inMemory(t)
+		s, _ := at.open(j)
+		for odd := range 2 {
+			at.sync(s)
+			for piece := odd; piece < j.layout.Pieces(); piece += 2 {
+				must(t, s.WritePiece(j.piece(piece), j.data(piece)))
+			}
+		}
+		if synced := s.Synced(); !synced.Has(0) || synced.Has(1) {
+			t.Fatalf("the pieces %b are called synced", synced)
+		}
+		mem.Crash(rand.New(rand.NewPCG(seed, 0)))
+		s, _ = at.open(j)
+		for piece := 0; piece < j.layout.Pieces(); piece += 2 {
+			if !s.Saved(piece) || !j.intact(s, j.piece(piece)) {
+				t.Fatalf("seed %d: piece %d was lost", seed, piece)
+			}
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"fmt"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
+)
+
+// This file moves the bytes of pieces to and from their files: by direct I/O where a file has that, and otherwise through the page cache.
+
+// A placed is some bytes in a slot, which must be released. Its zero value is none.
+type placed struct {
+	slot *slot
+	data []byte
+}
+
+// write puts data at an offset in a piece.
+func (s *Store) write(piece, offset int, data []byte) (placed, error) {
+	at := s.layout.Piece(piece)
+	if at.Pack {
+		return placed{}, s.files.writePack(piece, offset, data)
+	}
+	at.Offset, at.Size = at.Offset+int64(offset), len(data)
+	h, err := s.files.acquire(at.File, true)
+	if err != nil {
+		return placed{}, err
+	}
+	defer s.files.release(h)
+	var in placed
+	if h.direct != nil {
+		defer s.edges.lock(at, h.direct.Block)()
+		in.slot = s.slots.take(h.direct.Block)
+	}
+	in.data, err = s.writeTo(h, in.slot, at, data)
+	for try := 0; try < 3 && disk.Damaged(err); try++ { // another reader may bring the folio back meanwhile
+		err = h.writeOverRot(s.home, data, at.Offset, s.layout.Files[at.File].Size)
+	}
+	if err == nil {
+		s.files.changed(at.File)
+	}
+	return in, err
+}
+
+// writeTo returns the data as it lies in the slot, if it has passed through that.
+// It leaves alone a cloned file that has these bytes already, since writing would only end the sharing.
+func (s *Store) writeTo(h *handle, through *slot, at dataset.Piece, data []byte) ([]byte, error) {
+	cloned := s.files.each[at.File].cloned.Load()
+	if h.bypasses() {
+		if cloned && h.direct.has(through, data, at.Offset) {
+			return nil, nil
+		}
+		if inSlot, err := h.writeDirect(through, data, at.Offset, s.layout.Files[at.File].Size); !h.direct.refuses(err) {
+			return inSlot, err
+		}
+	}
+	if cloned && h.has(data, at.Offset) {
+		return nil, nil
+	}
+	_, err := h.WriteAt(data, at.Offset)
+	if err == nil && at.Size >= writeBackBytes {
+		h.Advise(disk.WriteBack, at.Offset, int64(at.Size))
+	}
+	return nil, err
+}
+
+// ReadPiece fills buf, which has the piece's size, with whatever is in the
+// piece's place. The caller checks it against the root. If the bytes are
+// gone the error wraps ErrLost, and if the device fails, ErrUnreadable.
+func (s *Store) ReadPiece(piece int, buf []byte) error {
+	size := s.layout.Piece(piece).Size
+	if len(buf) < size {
+		return fmt.Errorf("piece %d has %d bytes, not %d", piece, size, len(buf))
+	}
+	s.slots.forget(piece) // the caller may doubt the piece because of what a slot has served
+	return s.read(piece, 0, buf[:size], nil)
+}
+
+// ReadSlice fills buf from an offset in a piece, for a caller who wants the piece's bytes and does not ask what
+// the file holds now. They may come from memory. Its errors are those of ReadPiece.
+func (s *Store) ReadSlice(piece, offset int, buf []byte) error {
+	s.mu.Lock()
+	version, held := pieceVersion{piece, s.pieces[piece].version}, s.pieces[piece].held
+	s.mu.Unlock()
+	switch {
+	case s.slots.copyOut(version, offset, buf):
+		return nil
+	case held && offset == 0: // the other slices will follow. If the piece leaves its slot before they do, each is read by itself
+		return s.read(piece, 0, buf, &version)
+	}
+	return s.read(piece, offset, buf, nil)
+}
+
+// read fills buf from the file. With keep, offset is 0, and a direct read leaves the whole piece in a slot.
+func (s *Store) read(piece, offset int, buf []byte, keep *pieceVersion) error {
+	at := s.layout.Piece(piece)
+	if at.Pack {
+		return readError(piece, s.files.readPack(piece, offset, buf))
+	}
+	h, err := s.files.acquire(at.File, false)
+	if err != nil {
+		return readError(piece, err)
+	}
+	defer s.files.release(h)
+	if h.bypasses() {
+		if err := s.readDirect(h.direct, at, offset, buf, keep); !h.direct.refuses(err) {
+			return readError(piece, err)
+		}
+	}
+	if _, err := h.ReadAt(buf, at.Offset+int64(offset)); err != nil {
+		return readError(piece, err)
+	}
+	s.cache.add(piece)
+	return nil
+}
+
+func (s *Store) readDirect(d *directFile, at dataset.Piece, offset int, buf []byte, keep *pieceVersion) error {
+	through, size := s.slots.take(d.Block), len(buf)
+	defer s.slots.release(through)
+	if keep != nil {
+		size = at.Size
+	}
+	data, err := d.read(through, at.Offset+int64(offset), size)
+	if copy(buf, data); err == nil && keep != nil {
+		s.slots.keep(through, *keep, data)
+	}
+	return err
+}
