@@ -35,27 +35,6 @@ func (s *shared) judge(ctx context.Context, file int, write func(*checksum.Sum) 
 	return write(sum) && sum.Hex() == actual.Sum, nil
 }
 
-// checkWholeFile holds a piece that is a whole file to that file's sum, and reads it once
-// more if it fails. So a flipped bit in a small file reaches nobody, and is never signed.
-func (v *Vault) checkWholeFile(r *request, read *step.PieceRead) error {
-	file := v.job.Layout.Piece(read.Piece).File
-	if !v.job.Files[file].Checksum.Known() || !v.isOnePiece(file) {
-		return nil
-	}
-	match, err := v.matches(r.wanted, file, read.Data)
-	if match || err != nil {
-		return err
-	}
-	v.cfg.Log.Warn("a file does not match its checksum; reading it again", "file", v.job.Files[file].Name)
-	read.Data = make([]byte, len(read.Data))
-	if err := v.reader.ReadWhile(r.ctx, r.wanted, v.job.Files[file], 0, read.Data, nil); err != nil {
-		return err
-	}
-	match, err = v.matches(r.wanted, file, read.Data)
-	read.Mismatch = !match && v.leftToReader(file) // any other file goes on, for all to judge
-	return err
-}
-
 func (s *shared) matches(ctx context.Context, file int, data []byte) (bool, error) {
 	want := s.job.Files[file].Checksum
 	if match, _ := checksum.Matches(want, bytes.NewReader(data)); match || !want.Presumed {

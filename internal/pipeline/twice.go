@@ -6,80 +6,105 @@ import (
 	"slices"
 
 	"mete/internal/checksum"
+	"mete/internal/dataset"
 	"mete/internal/resolve"
 	"mete/internal/source"
 )
 
-// readAgainIfUnguarded returns a piece's bytes, after readAgain if no sum will check them in time. An ETag that is presumed
-// to be an MD5 may be none, as under SSE-KMS. Unless the piece itself bears it out, the vault is asked.
-func (v *Vault) readAgainIfUnguarded(r *pieceRead) ([]byte, error) {
-	j := v.job
-	file := j.Layout.Piece(r.Piece).File
-	if j.Unguarded(file) {
-		return v.readAgain(r)
-	}
-	sum := j.Files[file].Checksum
-	if !sum.Presumed || sum.Parts != "" || len(j.SealPages) > 0 {
-		return r.Data, nil
-	}
-	if match, _ := checksum.Matches(sum, bytes.NewReader(r.Data)); match {
-		return r.Data, nil
-	}
-	none, asked := v.unsummed.Load(file)
-	if !asked {
-		err := source.Retry(r.request.wanted, v.retrying, func() (err error) {
-			sum, err = source.Confirm(r.request.wanted, v.cfg.Source, j.Files[file])
-			return err
-		})
-		if err != nil {
+// readUnguardedAgain returns a piece's bytes, after readAgain for those of its files that no sum will check in time.
+func (v *Vault) readUnguardedAgain(r *pieceRead) ([]byte, error) {
+	var extents []dataset.Extent
+	for e := range v.job.Layout.Extents(r.Piece) {
+		if unguarded, err := v.unguarded(r, e); err != nil {
 			return nil, err
+		} else if unguarded {
+			extents = append(extents, e)
 		}
-		none = !sum.Known()
-		v.unsummed.Store(file, none)
 	}
-	if none.(bool) {
-		return v.readAgain(r)
+	if len(extents) == 0 {
+		return r.Data, nil
 	}
-	return r.Data, nil
+	v.readsTwice.Store(true)
+	return v.readAgain(r, extents)
 }
 
-// readAgain returns a piece of which each chunk has been read alike twice, for where
-// nothing else would show damage on the way. Chunks that an earlier job settled, or an earlier run read alike, are not read.
-func (v *Vault) readAgain(r *pieceRead) ([]byte, error) {
+// unguarded reports whether no sum will check an extent in time. An ETag that is presumed
+// to be an MD5 may be none, as under SSE-KMS. Unless the extent itself bears it out, the vault is asked.
+func (v *Vault) unguarded(r *pieceRead, e dataset.Extent) (bool, error) {
 	j := v.job
-	at, settled := j.Layout.Piece(r.Piece), v.depot.Salvaged(r.Piece)
-	data := slices.Clone(r.Data)
-	read := func(from, to int, arrived func(int)) error {
-		return v.reader.ReadWhile(r.request.ctx, r.request.wanted, j.Files[at.File], at.Offset+int64(from), data[from:to], arrived)
+	if j.Unguarded(e.File) {
+		return true, nil
 	}
-	alike := 0
-	for from, to := 0, 0; from < at.Size; from = to + j.ChunkSize {
-		for to = from; to < at.Size && !bytes.Equal(settled[to], data[to:min(to+j.ChunkSize, at.Size)]); {
-			to += j.ChunkSize
-		}
-		err := read(from, min(to, at.Size), func(n int) {
-			if end := from + n; end > alike && bytes.Equal(data[alike:end], r.Data[alike:end]) {
-				alike = end
-				r.Alike(alike)
-			}
-		})
-		if err != nil {
+	sum := j.Files[e.File].Checksum
+	if !sum.Presumed || sum.Parts != "" || len(j.SealPages) > 0 {
+		return false, nil
+	}
+	if match, _ := checksum.Matches(sum, bytes.NewReader(e.Of(r.Data))); match {
+		return false, nil
+	}
+	if none, asked := v.unsummed.Load(e.File); asked {
+		return none.(bool), nil
+	}
+	err := source.Retry(r.request.wanted, v.retrying, func() (err error) {
+		sum, err = source.Confirm(r.request.wanted, v.cfg.Source, j.Files[e.File])
+		return err
+	})
+	if err == nil {
+		v.unsummed.Store(e.File, !sum.Known())
+	}
+	return !sum.Known(), err
+}
+
+// readAgain returns a piece in which each chunk of some extents has been read alike twice, for where
+// nothing else would show damage on the way. Chunks that an earlier job settled, or an earlier run read alike, are not read.
+func (v *Vault) readAgain(r *pieceRead, extents []dataset.Extent) ([]byte, error) {
+	data := slices.Clone(r.Data)
+	for _, ranges := range v.secondReads(r, extents, data) {
+		if err := v.reader.ReadRanges(r.request.ctx, r.request.wanted, ranges...); err != nil {
 			return nil, err
 		}
 	}
-	for from := 0; from < at.Size; from += j.ChunkSize {
-		to := min(from+j.ChunkSize, at.Size)
-		same := func(earlier []byte) bool { return bytes.Equal(earlier, data[from:to]) }
-		for seen := [][]byte{r.Data[from:to]}; !slices.ContainsFunc(seen, same); {
-			if seen = append(seen, slices.Clone(data[from:to])); len(seen) == resolve.MaxReadings {
+	for chunk := range v.job.Layout.ChunksOf(r.Piece) {
+		name := v.job.Files[chunk.File].Name
+		same := func(earlier []byte) bool { return bytes.Equal(earlier, chunk.Of(data)) }
+		for seen := [][]byte{chunk.Of(r.Data)}; !slices.ContainsFunc(seen, same); {
+			if seen = append(seen, slices.Clone(chunk.Of(data))); len(seen) == resolve.MaxReadings {
 				return nil, MismatchError{Err: fmt.Errorf("%d reads of byte %d of %q all differ; the way from the vault keeps damaging the data",
-					resolve.MaxReadings, at.Offset+int64(from), j.Files[at.File].Name)}
+					resolve.MaxReadings, chunk.Offset, name)}
 			}
-			v.cfg.Log.Warn("two reads of a chunk differ; reading it again", "file", j.Files[at.File].Name, "offset", at.Offset+int64(from))
-			if err := read(from, to, nil); err != nil {
+			v.cfg.Log.Warn("two reads of a chunk differ; reading it again", "file", name, "offset", chunk.Offset)
+			if err := v.readExtents(r.request, []dataset.Extent{chunk}, data, nil); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return data, nil
+}
+
+// secondReads returns the ranges of data that readAgain must read, in rounds. A round has
+// at most one range of each extent, since only an extent's beginning can be recorded as read alike.
+func (v *Vault) secondReads(r *pieceRead, extents []dataset.Extent, data []byte) (rounds [][]source.Range) {
+	settled, size := v.depot.Salvaged(r.Piece), v.job.ChunkSize
+	for _, e := range extents {
+		alike, round, end := e.At, 0, e.At+e.Size
+		for from, to := e.At, 0; from < end; from = to + size {
+			for to = from; to < end && !bytes.Equal(settled[to], data[to:min(to+size, end)]); {
+				to = min(to+size, end)
+			}
+			if to == from {
+				continue
+			} else if round == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			compare := func(n int) {
+				if bytes.Equal(data[alike:from+n], r.Data[alike:from+n]) {
+					alike = from + n
+					r.Alike(alike)
+				}
+			}
+			rounds[round] = append(rounds[round], source.Range{File: v.job.Files[e.File], Offset: e.Offset + int64(from-e.At), Buf: data[from:to], Progress: compare})
+			round++
+		}
+	}
+	return rounds
 }

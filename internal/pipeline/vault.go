@@ -3,57 +3,69 @@ package pipeline
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
-	"mete/internal/depot"
 	"mete/internal/event"
+	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/resolve"
 	"mete/internal/source"
 )
 
-const maxParallelReads, maxReadingBytes = 16, 16 << 20
-
-// lastReads is how long the reads that have room on disk may go on, once one has none.
-const lastReads = time.Second
-
 // A Vault makes the reads that the core asks for, and counts them.
+//
+//	vault_queue.go  joins the pieces that wait into requests
+//	pace.go         chooses how many requests are out, and how long they are
+//	vault_piece.go  fills one piece, checks it, and gives it to the core
+//	request.go      calls reads off
 type Vault struct {
 	*shared
-	reader source.Reader
+	reader  source.Reader
+	buffers sync.Pool // each can hold any piece
 	// unsummed says, by file, whether a presumed sum turned out to be none.
-	unsummed sync.Map
-	// onDisk counts the reads that wait for the disk, and so have no request out.
+	unsummed   sync.Map
+	readsTwice atomic.Bool // some piece has needed a second read
+	// onDisk counts the requests that wait for the disk, and not for the vault.
 	onDisk atomic.Int64
+	woken  chan struct{} // see wake
 
-	mu        sync.Mutex
-	active    map[int]*pieceRead
-	chunks    map[int64]*request // spot checks so far
-	calledOff []*request         // that may still be on their way
-	warned    time.Time          // when a failed read was last logged
-	trouble   error              // of the last read, if that failed
-	since     time.Time          // and when the failures began
-
-	wait, transfer float64 // seconds for a read to begin, and per piece once it has
-}
-
-type pieceRead struct {
-	*depot.Reading
-	request *request
-	began   time.Time
+	mu          sync.Mutex
+	active      map[int]*pieceRead
+	queue       []*pieceRead // those of them that no request has taken yet
+	dispatching bool         // a goroutine is seeing to the queue
+	load        load
+	pacer       pacer
+	chunks      map[int64]*request // spot checks so far
+	calledOff   []*request         // that may still be on their way
+	warned      time.Time          // when a failed read was last logged
+	trouble     error              // of the last read, if that failed
+	since       time.Time          // and when the failures began
 }
 
 func newVault(s *shared) *Vault {
-	v := &Vault{shared: s, active: map[int]*pieceRead{}, chunks: map[int64]*request{}}
+	v := &Vault{shared: s, active: map[int]*pieceRead{}, chunks: map[int64]*request{}, woken: make(chan struct{}, 1)}
 	v.reader = source.Reader{Source: s.cfg.Reading(s.cfg.Source), ChunkSize: s.job.ChunkSize, Sealed: len(s.job.SealPages) > 0,
 		Charge: v.charge, Refund: v.refund, OnRetry: v.retrying, Bytes: &cmp.Or(s.cfg.Meter, new(resolve.Meter)).Bytes, RefusePlaintext: s.cfg.RefusePlaintext}
+	v.buffers.New = func() any { return new(make([]byte, s.job.Layout.PieceSize())) }
+	v.pacer = newPacer(s.job.Layout.PieceSize(), 2, mostAhead(s.job, s.cfg.MaxReads))
 	return v
+}
+
+// mostAhead bounds the window, in pieces. A request is counted in full before it is sent, so a kill adds
+// the window to the count. That must leave most of the peer's credit, and of any room that --max-reads gives.
+func mostAhead(j *job.Job, maxReads int64) int {
+	chunks := j.Share() / 4
+	if j.Peers == 1 { // it needs no credit
+		chunks = j.Share()
+	}
+	if maxReads > 0 {
+		chunks = min(chunks, (float64(maxReads)-float64(j.Layout.Chunks())/float64(j.Peers))/8)
+	}
+	return max(int(chunks*float64(j.Layout.Pieces())/float64(max(j.Layout.Chunks(), 1))), ampleRequests)
 }
 
 // Count is the chunks that have been asked of the vault, in all runs of the job.
@@ -119,104 +131,6 @@ func (v *Vault) Trouble() string {
 	return "a read from the vault failed, and is being tried again: " + v.trouble.Error()
 }
 
-// StartPiece begins to read a piece. The core gets step.PieceRead.
-func (v *Vault) StartPiece(piece int) {
-	r := &pieceRead{Reading: v.depot.Begin(piece), request: newRequest(v.ctx, piece), began: time.Now()}
-	v.mu.Lock()
-	v.active[piece] = r
-	v.mu.Unlock()
-
-	v.workers.Go(func() {
-		defer r.request.end()
-		v.onDisk.Add(1)
-		err := v.depot.Prepare(r.Reading)
-		v.onDisk.Add(-1)
-		if err != nil {
-			time.AfterFunc(lastReads, func() { v.host.Stop(err) })
-			return
-		}
-		parallel, err := v.fill(r)
-		if err == nil && v.cfg.Table != nil {
-			err = v.checkSeal(r)
-		}
-		read := step.PieceRead{Piece: piece, Data: r.Data, Parallel: parallel}
-		if err == nil && v.cfg.ReadTwice {
-			read.Data, err = v.readAgainIfUnguarded(r)
-		}
-		if err == nil {
-			err = v.checkWholeFile(r.request, &read)
-		}
-		if r.request.wanted.Err() != nil {
-			v.depot.LogPart(r.Reading)
-			v.depot.Abandon(r.Reading) // more may have arrived since it was called off
-			return
-		}
-		if err != nil {
-			v.host.Stop(err)
-			return
-		}
-		read.Root = v.job.Root(piece, read.Data)
-		v.onDisk.Add(1)
-		v.depot.LogPiece(piece, read.Root)
-		v.host.Step(read)
-		v.onDisk.Add(-1)
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.trouble = nil
-		if v.active[piece] == r && v.ctx.Err() == nil {
-			v.depot.End(r.Reading)
-			delete(v.active, piece)
-		}
-	})
-}
-
-// CancelPiece calls off the read of a piece. What has arrived of it is kept.
-func (v *Vault) CancelPiece(piece int) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if r := v.active[piece]; r != nil {
-		v.callOff(r.request)
-		v.depot.Abandon(r.Reading)
-		delete(v.active, piece)
-	}
-}
-
-// fill reads what is missing of a piece.
-func (v *Vault) fill(r *pieceRead) (parallel int, err error) {
-	j := v.job
-	at := j.Layout.Piece(r.Piece)
-	var first time.Time
-	for from, to := v.depot.Missing(r.Reading); from < to; from, to = v.depot.Missing(r.Reading) {
-		err := v.reader.ReadWhile(r.request.ctx, r.request.wanted, j.Files[at.File], at.Offset+int64(from), r.Data[from:to], func(n int) {
-			if first.IsZero() {
-				first = time.Now()
-			}
-			r.Arrived(from + n)
-		})
-		if err != nil {
-			return 0, err
-		}
-	}
-	if first.IsZero() {
-		return 0, nil
-	}
-	return v.pace(first.Sub(r.began).Seconds(), time.Since(r.began).Seconds()), nil
-}
-
-// pace returns how many reads must overlap to hide the vault's latency. More
-// would only share one throttle, and keep each piece from the fleet for longer.
-func (v *Vault) pace(wait, took float64) int {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	each := took / float64(max(len(v.active), 1))
-	if v.transfer == 0 {
-		v.wait, v.transfer = wait, each
-	}
-	v.wait += (wait - v.wait) / 4
-	v.transfer += (each - v.transfer) / 4
-	return int(min(1+math.Ceil(1.25*v.wait/v.transfer), maxParallelReads, float64(max(maxReadingBytes/v.job.Layout.PieceSize(), 2))))
-}
-
 // StartChunk begins a spot check. The core gets step.ChunkRead.
 func (v *Vault) StartChunk(chunk int64) {
 	piece, _ := v.job.Layout.Locate(chunk)
@@ -273,25 +187,9 @@ func (v *Vault) chunk(r *request, chunk int64) ([]byte, error) {
 	return data, err
 }
 
-// checkSeal compares a piece that was just read with the table, and gives it a second read.
-func (v *Vault) checkSeal(r *pieceRead) error {
-	j := v.job
-	sound := func() bool { return v.cfg.Table.Allows(r.Piece, j.Root(r.Piece, r.Data)) }
-	if sound() {
-		return nil
-	}
-	at := j.Layout.Piece(r.Piece)
-	r.Arrived(0)
-	v.depot.End(r.Reading) // so that no sync looks at its bytes meanwhile
-	if err := v.reader.ReadWhile(r.request.ctx, r.request.wanted, j.Files[at.File], at.Offset, r.Data, nil); err != nil || sound() {
-		return err
-	}
-	return errors.New(j.SealMisfit(r.Piece))
-}
-
 // HeldByDisk reports whether there are reads, and all of them wait for the disk.
 func (v *Vault) HeldByDisk() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return len(v.active) > 0 && v.onDisk.Load() >= int64(len(v.active))
+	return v.load.out > 0 && v.onDisk.Load() >= int64(v.load.out)
 }

@@ -15,12 +15,13 @@ import (
 // An intake reads one answer into buf, and passes on each chunk as soon as nothing that follows could show it to be wrong.
 type intake struct {
 	*backend.Answer
-	reader  *Reader
-	dog     *backend.Watchdog
-	buf     []byte
-	arrived func(n int)
-	passed  int  // bytes of buf
-	doubted bool // only the vault can show that the file was not written to
+	reader   *Reader
+	dog      *backend.Watchdog
+	buf      []byte
+	progress func(n int) // is told that buf[:n] may be used
+	passed   int         // bytes of buf
+	doubted  bool        // only the vault can show that the file was not written to
+	member   *member     // if buf ends a range that is read along with others
 }
 
 // confirmEvery is how long the chunks of a slow answer may wait to be confirmed.
@@ -28,16 +29,15 @@ const confirmEvery = time.Second
 
 var errAllLost = errors.New("it gave no length, so none of it can be kept")
 
-// take reads the answer. unchecked says that no hash or seal will judge its bytes.
-func (in *intake) take(ctx context.Context, unchecked bool) error {
-	in.doubted = !in.Immutable && unchecked
-	switch {
-	case !in.Sized:
-		return in.takeWhole(ctx)
-	case in.doubted, !in.Unencoded:
-		return in.takeConfirmed(ctx)
+// take fills buf from the answer.
+func (in *intake) take(ctx context.Context) error {
+	if in.passed = 0; in.Sized && in.Unencoded && !in.doubted {
+		return in.fill(in.pass)
 	}
-	return in.fill(in.pass)
+	if in.reader.heldBack.Store(true); !in.Sized {
+		return in.takeWhole(ctx)
+	}
+	return in.takeConfirmed(ctx)
 }
 
 // takeWhole passes nothing on until the answer has ended where its range does.
@@ -73,7 +73,9 @@ func (in *intake) takeConfirmed(ctx context.Context) error {
 	for over := false; !over; {
 		select {
 		case <-ended:
-			over = true
+			if over = true; cut == nil && in.member != nil {
+				in.member.awaitCohort(ctx)
+			}
 		case <-time.After(confirmEvery):
 		}
 		if n := int(got.Load()); n > in.passed || over && !in.Unencoded && n == 0 { // compression may be what cut it short
@@ -88,26 +90,31 @@ func (in *intake) takeConfirmed(ctx context.Context) error {
 	return cut
 }
 
-// fill reads into buf, and says after each chunk how many bytes that has.
+// fill reads into buf, and says as they come how many bytes that has in whole chunks.
 func (in *intake) fill(have func(n int)) error {
 	body := in.dog.Reader(in)
-	for got := 0; got < len(in.buf); {
-		n, err := io.ReadFull(body, in.buf[got:min(got+in.reader.ChunkSize, len(in.buf))])
+	for got := 0; ; {
+		n, err := body.Read(in.buf[got:])
+		if got += n; got == len(in.buf) {
+			have(got)
+			return nil
+		}
+		if have(got - got%in.reader.ChunkSize); err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
 		if err != nil {
 			return fmt.Errorf("the vault's answer was cut off: %w", err)
 		}
-		got += n
-		have(got)
 	}
-	return nil
 }
 
 func (in *intake) pass(to int) {
-	for in.passed < to {
-		n := min(in.reader.ChunkSize, to-in.passed)
-		in.dog.OffDuty(func() { in.arrived(n) })
-		in.passed += n
-	}
+	in.dog.OffDuty(func() {
+		for in.passed < to {
+			in.passed = min(in.passed+in.reader.ChunkSize, to)
+			in.progress(in.passed)
+		}
+	})
 }
 
 // ask confirms the answer. It outlasts refusals, since to give up would be to pay for the chunks again.

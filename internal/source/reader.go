@@ -18,7 +18,7 @@ const defaultIdleTimeout = 20 * time.Second
 
 // A Reader reads chunks from a Source for as long as it takes, and accounts for
 // them: the charges less the refunds are never below the vault's bill.
-// The callbacks may be nil. They run on the goroutine that called Read.
+// The callbacks may be nil. They may run concurrently.
 type Reader struct {
 	Source    Source
 	ChunkSize int
@@ -42,6 +42,8 @@ type Reader struct {
 	// longestGap is the longest silence that ended in data. It teaches later
 	// reads how slow the throttle is, so that each needn't pay to find out.
 	longestGap atomic.Int64
+	limiter    backend.Limiter
+	heldBack   atomic.Bool // see HoldsBack
 }
 
 // Read fills buf from f, starting at off, which is a multiple of ChunkSize. It
@@ -55,42 +57,47 @@ func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte
 // It then sends nothing more. But a request that has left can still be on its way,
 // so it returns only when the vault has begun to answer that, or it has timed out.
 func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
-	ctx = r.meterProbes(ctx)
-	if r.unchecked(f) && len(buf) > 0 {
-		if rechecker := r.Source.Traits().Rechecker; rechecker != nil {
-			if err := rechecker.Prepare(r.meterProbes(wanted), f, r.OnRetry); err != nil {
-				return err
-			}
-		}
+	return r.read(ctx, wanted, Range{f, off, buf, progress}, nil)
+}
+
+// read is ReadWhile. m is nil for a range that is read by itself.
+func (r *Reader) read(ctx, wanted context.Context, rg Range, m *member) error {
+	if len(rg.Buf) == 0 {
+		return nil
 	}
-	idle := cmp.Or(r.IdleTimeout, defaultIdleTimeout)
-	most := len(buf) // bytes to ask for at a time
-	for have, failures := 0, 0; have < len(buf); {
+	ctx = r.meterProbes(ctx)
+	if err := r.prepare(wanted, rg.File); err != nil {
+		return err
+	}
+	var idle time.Duration
+	most := len(rg.Buf) // bytes to ask for at a time
+	for have, failures := 0, 0; have < len(rg.Buf); {
 		if err := wanted.Err(); err != nil {
 			return err
 		}
-		part := buf[have:min(have+most, len(buf))]
-		chunks := (len(part) + r.ChunkSize - 1) / r.ChunkSize
-		if err := r.charge(wanted, chunks, len(part)); err != nil {
+		from, to := have, min(have+most, len(rg.Buf))
+		if err := r.charge(wanted, to-from); err != nil {
 			return err
 		}
-		idle = min(max(idle, 3*time.Duration(r.longestGap.Load())), backend.MaxIdleTimeout)
-		billed, err := r.attempt(ctx, wanted, f, off+int64(have), part, idle, func(n int) {
-			have, failures = have+n, 0
-			if progress != nil {
-				progress(have)
+		idle = r.patience(idle)
+		err := r.attempt(ctx, wanted, rg.File, rg.Offset+int64(from), to-from, idle, func(ctx context.Context, in intake) error {
+			if to == len(rg.Buf) {
+				in.member = m
 			}
+			in.buf, in.progress = rg.Buf[from:to], func(n int) {
+				if have, failures = from+n, 0; rg.Progress != nil {
+					rg.Progress(have)
+				}
+			}
+			return in.take(ctx)
 		})
-		if !billed {
-			r.refund(chunks, len(part))
-		}
 		if err == nil {
 			continue
 		} else if Fatal(err) {
 			return err
 		}
 		if errors.Is(err, errAllLost) { // or a way that cuts every long answer would be paid without end
-			most = max(chunks/2, 1) * r.ChunkSize
+			most = max(r.chunksIn(to-from)/2, 1) * r.ChunkSize
 		}
 		if errors.Is(err, backend.ErrSilent) {
 			idle *= 2
@@ -103,9 +110,25 @@ func (r *Reader) ReadWhile(ctx, wanted context.Context, f dataset.File, off int6
 	return nil
 }
 
-func (r *Reader) charge(ctx context.Context, chunks, bytes int) error {
+func (r *Reader) prepare(wanted context.Context, f dataset.File) error {
+	if r.unchecked(f) {
+		if rechecker := r.Source.Traits().Rechecker; rechecker != nil {
+			return rechecker.Prepare(r.meterProbes(wanted), f, r.OnRetry)
+		}
+	}
+	return nil
+}
+
+// patience returns how long the next request may stay silent, which is no less than least.
+func (r *Reader) patience(least time.Duration) time.Duration {
+	return min(max(least, cmp.Or(r.IdleTimeout, defaultIdleTimeout), 3*time.Duration(r.longestGap.Load())), backend.MaxIdleTimeout)
+}
+
+func (r *Reader) chunksIn(bytes int) int { return (bytes + r.ChunkSize - 1) / r.ChunkSize }
+
+func (r *Reader) charge(ctx context.Context, bytes int) error {
 	if r.Charge != nil {
-		if err := r.Charge(ctx, chunks); err != nil {
+		if err := r.Charge(ctx, r.chunksIn(bytes)); err != nil {
 			return err
 		}
 	}
@@ -113,15 +136,15 @@ func (r *Reader) charge(ctx context.Context, chunks, bytes int) error {
 	return nil
 }
 
-func (r *Reader) refund(chunks, bytes int) {
+func (r *Reader) refund(bytes int) {
 	if r.count(-bytes); r.Refund != nil {
-		r.Refund(chunks)
+		r.Refund(r.chunksIn(bytes))
 	}
 }
 
 // meterProbes counts what it costs to confirm a read, where the vault refuses HEAD.
 func (r *Reader) meterProbes(ctx context.Context) context.Context {
-	return WithProbeMeter(ctx, ProbeMeter{Charge: func(ctx context.Context) error { return r.charge(ctx, 1, 1) }, Refund: func() { r.refund(1, 1) }})
+	return WithProbeMeter(ctx, ProbeMeter{Charge: func(ctx context.Context) error { return r.charge(ctx, 1) }, Refund: func() { r.refund(1) }})
 }
 
 func (r *Reader) count(bytes int) {
@@ -150,8 +173,8 @@ func (r *Reader) Stream(ctx context.Context, f dataset.File) io.ReadCloser {
 	return out
 }
 
-// attempt makes one request, and calls arrived with the size of each chunk.
-func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64, buf []byte, idle time.Duration, arrived func(n int)) (billed bool, err error) {
+// attempt makes one request for n bytes that have been charged, and has take read the answer. It refunds them if they surely were not billed.
+func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64, n int, idle time.Duration, take func(context.Context, intake) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer func() {
@@ -163,16 +186,22 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 
 	request := delivery{wanted: wanted, cancel: cancel}
 	defer context.AfterFunc(wanted, request.callOff)()
-	a, err := r.Source.Open(request.trace(ctx), f, off, int64(len(buf)))
+	asked := time.Now()
+	a, err := r.Source.Open(request.trace(ctx), f, off, int64(n))
+	if wanted.Err() == nil {
+		r.limiter.Observe(time.Since(asked), err)
+	}
 	if err != nil {
-		return !backend.Unbilled(err) && !request.neverConnected(), err
+		if backend.Unbilled(err) || request.neverConnected() {
+			r.refund(n)
+		}
+		return err
 	}
 	defer a.Close()
 	if !a.Protected && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed) {
-		return true, errPlaintext
+		return errPlaintext
 	}
-	in := intake{Answer: a, reader: r, dog: dog, buf: buf, arrived: arrived}
-	return true, in.take(ctx, r.unchecked(f))
+	return take(ctx, intake{Answer: a, reader: r, dog: dog, doubted: !a.Immutable && r.unchecked(f)})
 }
 
 // unchecked reports whether no hash or seal will judge a file's bytes.

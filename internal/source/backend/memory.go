@@ -87,6 +87,3 @@ func (m *Memory) Last() []Page {
 	defer m.mu.Unlock()
 	return m.pages
 }
-
-// Concurrency is how many requests a listing makes at once, and how many connections are kept.
-const Concurrency = 16

@@ -33,7 +33,7 @@ func Tune(t *http.Transport, o backend.Options) {
 		t.DialContext, t.Proxy = o.Dial, nil
 	}
 	t.OnProxyConnectResponse = checkTunnel
-	t.MaxIdleConnsPerHost = backend.Concurrency
+	t.MaxIdleConns, t.MaxIdleConnsPerHost = 2*backend.MaxConcurrency, 2*backend.MaxConcurrency // reads, and what confirms them
 	t.MaxResponseHeaderBytes = maxHeaderBytes
 	// Under HTTP/2 all reads would share one connection, and its fate.
 	t.Protocols = new(http.Protocols)

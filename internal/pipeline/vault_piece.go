@@ -1,0 +1,171 @@
+package pipeline
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/protocol/step"
+	"mete/internal/source"
+)
+
+// A pieceRead is one step.Read. It is queued, then begun, filled and finished, by one goroutine.
+type pieceRead struct {
+	*depot.Reading
+	request  *request
+	queued   time.Time
+	buffer   *[]byte                   // nil until it has begun; set under Vault.mu
+	young    *time.Timer               // see quickRead
+	answered atomic.Pointer[time.Time] // when its first chunk came
+	err      error                     // why it could not be filled
+}
+
+func (r *pieceRead) arrived(n int) {
+	if r.answered.Load() == nil {
+		r.answered.Store(new(time.Now()))
+	}
+	r.Arrived(n)
+}
+
+// quickRead is how long a piece from a fast vault may take before syncs begin to keep what has arrived of it.
+// Most are whole by then, and so are written only once. With syncEvery, this must stay well within the promised two seconds.
+const quickRead = 250 * time.Millisecond
+
+// begin gives a read its buffer, unless it has one.
+func (v *Vault) begin(r *pieceRead) {
+	if r.buffer != nil {
+		return
+	}
+	buffer := v.buffers.Get().(*[]byte)
+	v.mu.Lock()
+	fast := v.pacer.rate*quickRead.Seconds() > float64(v.load.out)
+	v.mu.Unlock()
+	if r.Defer(fast); fast {
+		r.young = time.AfterFunc(quickRead, func() { r.Defer(false) })
+	}
+	v.depot.BeginIn(r.Reading, *buffer)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	r.buffer = buffer
+}
+
+// fill reads what is missing of a piece, with a request for each file.
+func (v *Vault) fill(r *pieceRead) error {
+	if err := r.request.wanted.Err(); err != nil {
+		return err
+	}
+	for v.begin(r); ; {
+		gaps := slices.Collect(v.depot.Gaps(r.Reading))
+		if len(gaps) == 0 {
+			return nil
+		} else if err := v.readExtents(r.request, gaps, r.Data, r.arrived); err != nil {
+			return err
+		}
+	}
+}
+
+// readExtents reads parts of a piece into their places in data, side by side. If arrived
+// is not nil, it is given the offset in the piece up to which each has come.
+func (v *Vault) readExtents(r *request, extents []dataset.Extent, data []byte, arrived func(int)) error {
+	ranges := make([]source.Range, len(extents))
+	for i, e := range extents {
+		if ranges[i] = (source.Range{File: v.job.Files[e.File], Offset: e.Offset, Buf: e.Of(data)}); arrived != nil {
+			ranges[i].Progress = func(n int) { arrived(e.At + n) }
+		}
+	}
+	return v.reader.ReadRanges(r.ctx, r.wanted, ranges...)
+}
+
+// finish checks a piece that has been filled, and gives it to the core.
+func (v *Vault) finish(r *pieceRead) {
+	defer r.request.end()
+	read, err := step.PieceRead{Piece: r.Piece, Data: r.Data}, r.err
+	if err == nil {
+		err = v.check(r, &read)
+	}
+	if r.request.wanted.Err() != nil {
+		v.depot.LogPart(r.Reading)
+		v.depot.Abandon(r.Reading) // more may have arrived since it was called off
+		return
+	}
+	if err != nil {
+		r.Defer(false)
+		v.host.Stop(err)
+		return
+	}
+	read.Parallel = v.parallel()
+	v.onDisk.Add(1)
+	v.depot.LogPiece(r.Piece, read.Root)
+	v.host.Step(read)
+	v.onDisk.Add(-1)
+	if v.ctx.Err() != nil { // the piece may not have been written, so the last sync must keep it
+		r.Defer(false)
+		return
+	}
+	v.mu.Lock()
+	if v.trouble = nil; v.active[r.Piece] == r {
+		delete(v.active, r.Piece)
+	}
+	v.mu.Unlock()
+	if v.depot.End(r.Reading); r.young != nil {
+		r.young.Stop()
+	}
+	v.buffers.Put(r.buffer)
+}
+
+// check holds a piece to the seal, to a second read and to its files' sums, as far as those apply. It sets the data and root of read.
+func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
+	read.Root = v.job.Root(r.Piece, r.Data)
+	if v.cfg.Table != nil && !v.cfg.Table.Allows(r.Piece, read.Root) {
+		v.depot.Discard(r.Reading)
+		if err := v.readExtents(r.request, slices.Collect(v.job.Layout.Extents(r.Piece)), r.Data, nil); err != nil {
+			return err
+		}
+		if read.Root = v.job.Root(r.Piece, r.Data); !v.cfg.Table.Allows(r.Piece, read.Root) {
+			return errors.New(v.job.SealMisfit(r.Piece))
+		}
+	}
+	if v.cfg.ReadTwice {
+		if read.Data, err = v.readUnguardedAgain(r); err != nil {
+			return err
+		}
+	}
+	if err = v.checkWholeFiles(r.request, read); &read.Data[0] != &r.Data[0] { // a later read may have corrected it
+		read.Root = v.job.Root(r.Piece, read.Data)
+	}
+	return err
+}
+
+// checkWholeFiles holds each file that lies wholly in a piece to its sum, and reads it once
+// more if it fails. So a flipped bit in a small file reaches nobody, and is never signed.
+func (v *Vault) checkWholeFiles(r *request, read *step.PieceRead) error {
+	var failed []dataset.Extent
+	for e := range v.job.Layout.Extents(read.Piece) {
+		if f := v.job.Files[e.File]; f.Checksum.Known() && int64(e.Size) == f.Size {
+			if match, err := v.matches(r.wanted, e.File, e.Of(read.Data)); err != nil {
+				return err
+			} else if !match {
+				v.cfg.Log.Warn("a file does not match its checksum; reading it again", "file", f.Name)
+				failed = append(failed, e)
+			}
+		}
+	}
+	if len(failed) == 0 {
+		return nil
+	}
+	read.Data = slices.Clone(read.Data) // a sync may be looking at the first read
+	if err := v.readExtents(r, failed, read.Data, nil); err != nil {
+		return err
+	}
+	for _, e := range failed {
+		match, err := v.matches(r.wanted, e.File, e.Of(read.Data))
+		if err != nil {
+			return err
+		}
+		read.Mismatch = read.Mismatch || !match && v.leftToReader(e.File) // any other file goes on, for all to judge
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package backend
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// How many requests may be out at once; journal/vault-speed.md has the measurements.
+const (
+	// Concurrency is the number at first, and the number for a vault that is near.
+	Concurrency = 16
+	// MaxConcurrency is the number for a vault that is far away.
+	MaxConcurrency = 256
+	minConcurrency = 2
+)
+
+// slowAnswer is how many times longer than the quickest answer one may take, before it counts as having queued.
+const slowAnswer = 4
+
+// A Limiter bounds the requests that are out at once. The bound rises while answers come promptly, since latency then
+// sets the rate. It falls when answers queue or fail. The zero value is ready, and it is safe for concurrent use.
+type Limiter struct {
+	mu       sync.Mutex
+	change   float64 // the bound, less Concurrency
+	out      int
+	waiting  []chan struct{} // oldest first
+	quickest time.Duration
+	refused  bool // some request has failed, so the bound rises only slowly
+}
+
+func (l *Limiter) full() bool { return float64(l.out+1) > Concurrency+l.change }
+
+// Acquire waits for a place. Callers get theirs in the order in which they asked.
+// A caller keeps its place while it waits to repeat a request, so that a busy vault is left in peace.
+func (l *Limiter) Acquire(ctx context.Context) error {
+	if err := ctx.Err(); err != nil || l.TryAcquire() {
+		return err
+	}
+	turn := make(chan struct{})
+	l.update(func() { l.waiting = append(l.waiting, turn) })
+	select {
+	case <-turn:
+		return nil
+	case <-ctx.Done():
+		l.update(func() {
+			if at := slices.Index(l.waiting, turn); at >= 0 {
+				l.waiting = slices.Delete(l.waiting, at, at+1)
+			} else {
+				l.out--
+			}
+		})
+		return ctx.Err()
+	}
+}
+
+// TryAcquire takes a place if one is free.
+func (l *Limiter) TryAcquire() (ok bool) {
+	l.update(func() {
+		if ok = !l.full(); ok {
+			l.out++
+		}
+	})
+	return ok
+}
+
+// Release gives a place back.
+func (l *Limiter) Release() { l.update(func() { l.out-- }) }
+
+// Observe takes the outcome of a request, and how long the vault took to begin its answer.
+func (l *Limiter) Observe(wait time.Duration, err error) {
+	l.update(func() {
+		if err == nil && (l.quickest == 0 || wait < l.quickest) {
+			l.quickest = wait
+		}
+		switch {
+		case Fatal(err):
+		case err != nil:
+			l.change, l.refused = min(l.change, float64(2*l.out-Concurrency))-1, true
+		case wait > slowAnswer*l.quickest && l.change >= 0:
+			l.change = max(l.change-0.5, 0)
+		case l.refused: // the bound settles where one request in nine fails, so rarer failures cost no speed
+			l.change += 1.0 / 8
+		default:
+			l.change += 2
+		}
+		l.change = min(max(l.change, minConcurrency-Concurrency), MaxConcurrency-Concurrency)
+	})
+}
+
+// update makes a change under the lock, and hands out the places that it frees.
+func (l *Limiter) update(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for change(); len(l.waiting) > 0 && !l.full(); l.waiting = l.waiting[1:] {
+		l.out++
+		close(l.waiting[0])
+	}
+}

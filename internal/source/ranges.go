@@ -1,0 +1,124 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+)
+
+// A Range is the arguments of one Read.
+type Range struct {
+	File     dataset.File
+	Offset   int64
+	Buf      []byte
+	Progress func(n int)
+}
+
+// ReadRanges is ReadWhile for several ranges side by side. All calls share one bound on the requests that are out,
+// which follows the vault (backend.Limiter). Files that need confirming are confirmed a folder at a time.
+func (r *Reader) ReadRanges(ctx, wanted context.Context, ranges ...Range) error {
+	folders := map[string]*cohort{}
+	for _, rg := range ranges {
+		folder := path.Dir(rg.File.Name)
+		if folders[folder] == nil {
+			folders[folder] = &cohort{complete: make(chan struct{})}
+		}
+		folders[folder].size++
+	}
+	group, wanted := errgroup.WithContext(wanted)
+	for _, rg := range ranges {
+		if err := r.limiter.Acquire(wanted); err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		group.Go(func() error {
+			m := &member{cohort: folders[path.Dir(rg.File.Name)], limiter: &r.limiter}
+			defer m.arrive()
+			return r.read(ctx, wanted, rg, m)
+		})
+	}
+	return group.Wait()
+}
+
+// A cohort is the ranges of one call that lie in one folder.
+type cohort struct {
+	size     int
+	arrived  atomic.Int64
+	complete chan struct{} // closed once all have arrived, or failed
+}
+
+// A member is one range of a cohort. It holds a place in the limiter until it has arrived.
+type member struct {
+	*cohort
+	limiter *backend.Limiter
+	once    sync.Once
+}
+
+func (m *member) arrive() {
+	m.once.Do(func() {
+		if m.limiter.Release(); m.arrived.Add(1) == int64(m.size) {
+			close(m.complete)
+		}
+	})
+}
+
+// awaitCohort follows the arrival of a member's last byte. It waits a while for the others, so that one request can confirm them all.
+func (m *member) awaitCohort(ctx context.Context) {
+	m.arrive()
+	select {
+	case <-m.complete:
+	case <-ctx.Done():
+	case <-time.After(confirmEvery / 2):
+	}
+}
+
+// HoldsBack reports whether the chunks of some answer could not be passed on as they came. ReadLong then gains nothing.
+func (r *Reader) HoldsBack() bool { return r.heldBack.Load() }
+
+var errUnsized = errors.New("the vault gave no length for a long range; asking for shorter ones")
+
+// ReadLong makes a single attempt to read n bytes of f from off, into one buffer after another, so that they need not be in memory
+// together. next returns each buffer, and its progress function, once the last is full. All but the last must be whole chunks.
+//
+// ReadLong returns nil even if the attempt fails in a way that may pass, but only after the pause that is due.
+// The caller then reads whatever it still wants with ReadRanges.
+func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64, n int, next func() ([]byte, func(n int))) error {
+	ctx = r.meterProbes(ctx)
+	if err := r.prepare(wanted, f); err != nil {
+		return err
+	}
+	if err := r.limiter.Acquire(wanted); err != nil {
+		return err
+	}
+	release := sync.OnceFunc(r.limiter.Release)
+	defer release()
+	if err := r.charge(wanted, n); err != nil {
+		return err
+	}
+	err := r.attempt(ctx, wanted, f, off, n, r.patience(0), func(ctx context.Context, in intake) error {
+		release() // since next may itself have to read something
+		if !in.Sized {
+			r.heldBack.Store(true)
+			return errUnsized
+		}
+		for left := n; left > 0; left -= len(in.buf) {
+			in.dog.OffDuty(func() { in.buf, in.progress = next() })
+			if err := in.take(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil || Fatal(err) {
+		return err
+	}
+	return backend.Pause(wanted, r.OnRetry, err, 0)
+}
