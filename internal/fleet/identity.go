@@ -5,24 +5,22 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"math/big"
-	"time"
 )
 
 // An Identity is one peer's means to prove who it is and to recognise the rest.
 //
-// A certificate here is only the envelope in which TLS carries a key. The
+// A member's certificate is only the envelope in which TLS carries a key. The
 // handshake proves that the other side holds that key, and the roster says
 // whose it is. Names, dates and issuers are never looked at, so a wrong clock
-// cannot cut a peer off.
+// cannot cut a member off. For other nodes, see followers.go.
 type Identity struct {
-	Self int // index in the roster
+	Self int // index in the roster, or NoMember
 
 	roster *Roster
-	cert   tls.Certificate
+	cert   tls.Certificate // a member's
+	access *Access         // may be nil at a member
 }
 
 // NewIdentity returns the identity of the peer that owns key.
@@ -32,12 +30,7 @@ func NewIdentity(r *Roster, key ed25519.PrivateKey) (*Identity, error) {
 	if !ok {
 		return nil, fmt.Errorf("this key (%s) is not on the roster; use a key and a roster of the same fleet, or enrol it with 'mete fleet add --public-key'", FormatPublicKey(public))
 	}
-	envelope := &x509.Certificate{
-		SerialNumber: big.NewInt(1),
-		Subject:      pkix.Name{CommonName: "mete"},
-		NotBefore:    time.Unix(0, 0),
-		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC), // "never", by RFC 5280
-	}
+	envelope := lasting("mete")
 	der, err := x509.CreateCertificate(rand.Reader, envelope, envelope, public, key)
 	if err != nil {
 		return nil, fmt.Errorf("making a certificate: %w", err)
@@ -85,8 +78,12 @@ func (id *Identity) PeerOf(s tls.ConnectionState) (int, bool) {
 }
 
 func (id *Identity) config() *tls.Config {
+	cert := id.cert
+	if id.Self == NoMember {
+		cert = id.access.credential.Load().pair
+	}
 	return &tls.Config{
-		Certificates:     []tls.Certificate{id.cert},
+		Certificates:     []tls.Certificate{cert},
 		MinVersion:       tls.VersionTLS13,
 		CurvePreferences: []tls.CurveID{tls.X25519},
 		// Every connection proves its key afresh.

@@ -1,5 +1,5 @@
-// Package fleet says who the peers are: the public roster, each peer's secret
-// key, and the TLS settings by which they know each other.
+// Package fleet says who the nodes are: the public roster, each member's secret key, the
+// authorities that admit followers and viewers, and the TLS settings by which all know each other.
 package fleet
 
 import (
@@ -12,8 +12,10 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"reflect"
 	"strconv"
 	"strings"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/place"
@@ -44,19 +46,42 @@ type Roster struct {
 	// what, so no member can choose that. A roster from before mete/5 has none.
 	Seed  string `json:"seed,omitempty"`
 	Peers []Peer `json:"peers"`
+	// Trust and Deny say who else is admitted. They are no part of the ID.
+	Trust []Authority `json:"trust,omitempty"`
+	Deny  []string    `json:"deny,omitempty"` // patterns, as in an Authority
 }
 
 // Load reads and checks a roster file.
-func Load(path string) (*Roster, error) {
-	text, err := textfile.Read(path)
-	if err != nil {
-		return nil, fmt.Errorf("%w; name the fleet.json that 'mete fleet init' wrote", err)
+func Load(path string) (*Roster, error) { return Loader(path)() }
+
+// Loader returns a function that loads a roster file. While the file's text stays the same, so does the Roster.
+func Loader(path string) func() (*Roster, error) {
+	var (
+		mu   sync.Mutex
+		sum  dataset.Hash
+		last *Roster
+	)
+	return func() (*Roster, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		text, err := textfile.Read(path)
+		if err != nil {
+			return nil, fmt.Errorf("%w; name the fleet.json that 'mete fleet init' wrote", err)
+		}
+		if now := sha256.Sum256(text); now != sum {
+			r, err := parseRoster(text)
+			if err != nil {
+				return nil, fmt.Errorf("roster %s: %w", path, err)
+			}
+			sum, last = now, r
+		}
+		return last, nil
 	}
-	r, err := parseRoster(text)
-	if err != nil {
-		return nil, fmt.Errorf("roster %s: %w", path, err)
-	}
-	return r, nil
+}
+
+// SameMembers reports whether two rosters differ at most in whom else they admit. other may be nil.
+func (r *Roster) SameMembers(other *Roster) bool {
+	return r == other || other != nil && r.Seed == other.Seed && reflect.DeepEqual(r.Peers, other.Peers)
 }
 
 func parseRoster(text []byte) (*Roster, error) {
@@ -76,14 +101,21 @@ func parseRoster(text []byte) (*Roster, error) {
 	return r, nil
 }
 
-// encode gives each peer a line, so that a change to the fleet is a small diff.
+// encode gives each entry a line, so that a change to the fleet is a small diff.
 func (r *Roster) encode() []byte {
-	lines := make([]string, len(r.Peers))
-	for i, p := range r.Peers {
-		line, _ := json.Marshal(p) // strings and bytes always encode
+	return fmt.Appendf(nil, "{\"seed\": %q%s%s%s}\n", r.Seed, encodeList("peers", r.Peers), encodeList("trust", r.Trust), encodeList("deny", r.Deny))
+}
+
+func encodeList[T any](field string, entries []T) string {
+	if len(entries) == 0 {
+		return ""
+	}
+	lines := make([]string, len(entries))
+	for i, entry := range entries {
+		line, _ := json.Marshal(entry) // strings and bytes always encode
 		lines[i] = "  " + string(line)
 	}
-	return fmt.Appendf(nil, "{\"seed\": %q, \"peers\": [\n%s\n]}\n", r.Seed, strings.Join(lines, ",\n"))
+	return fmt.Sprintf(", %q: [\n%s\n]", field, strings.Join(lines, ",\n"))
 }
 
 // Find returns the index of the peer with the given key.

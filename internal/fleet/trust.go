@@ -1,0 +1,115 @@
+package fleet
+
+// This file changes whom a roster admits beside its members. No such change alters the roster's ID, and so none starts a new job.
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+
+	"mete/internal/textfile"
+)
+
+// LoadAuthorities reads the certificates in a PEM file. As yet they admit nobody.
+func LoadAuthorities(path string) (found []Authority, err error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		if _, err := x509.ParseCertificate(block.Bytes); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		found = append(found, Authority{Certificate: block.Bytes})
+	}
+	if len(found) == 0 {
+		return nil, fmt.Errorf("%s has no PEM certificate; if it is a secret, give it as --secret", path)
+	}
+	return found, nil
+}
+
+// String names an authority for the operator.
+func (a Authority) String() string {
+	c, err := x509.ParseCertificate(a.Certificate)
+	switch {
+	case err != nil:
+		return "a damaged certificate"
+	case a.Secret:
+		return fmt.Sprintf("secret %x", c.SubjectKeyId)
+	}
+	return fmt.Sprintf("%q", c.Subject)
+}
+
+func (a Authority) sameCertificate(b Authority) bool {
+	return bytes.Equal(a.Certificate, b.Certificate)
+}
+
+// Trust makes dir's roster admit the authorities' followers and viewers. A list that is
+// not empty replaces the one that an authority had. If it then has neither, every name may follow.
+func Trust(dir string, authorities []Authority, followers, viewers []string) (*Roster, error) {
+	return edit(dir, func(r *Roster) error {
+		for _, a := range authorities {
+			i := slices.IndexFunc(r.Trust, a.sameCertificate)
+			if i < 0 {
+				i, r.Trust = len(r.Trust), append(r.Trust, a)
+			}
+			a := &r.Trust[i]
+			if len(followers) > 0 {
+				a.Followers = followers
+			}
+			if len(viewers) > 0 {
+				a.Viewers = viewers
+			}
+			if len(a.Followers)+len(a.Viewers) == 0 {
+				a.Followers = []string{"*"}
+			}
+		}
+		return nil
+	})
+}
+
+// Distrust undoes Trust.
+func Distrust(dir string, authorities []Authority) (*Roster, error) {
+	return edit(dir, func(r *Roster) error {
+		had := len(r.Trust)
+		r.Trust = slices.DeleteFunc(r.Trust, func(a Authority) bool { return slices.ContainsFunc(authorities, a.sameCertificate) })
+		if len(r.Trust) == had {
+			return errors.New("the roster does not trust that authority; 'mete fleet list' shows those that it does")
+		}
+		return nil
+	})
+}
+
+// Deny makes dir's roster refuse every certificate that has a name.
+func Deny(dir, name string) (*Roster, error) {
+	return edit(dir, func(r *Roster) error {
+		if _, err := r.named(name); err == nil {
+			return fmt.Errorf("%s is a member, which is known by its key; run 'mete fleet remove %[1]s' first", name)
+		}
+		if !slices.ContainsFunc(r.Trust, func(a Authority) bool { return !a.Secret }) && len(r.Trust) > 0 {
+			return errors.New("the roster trusts only secrets, whose holders choose their own names; to shut one out, trust a new secret and remove the old with 'mete fleet trust --remove'")
+		}
+		if !slices.Contains(r.Deny, name) {
+			r.Deny = append(r.Deny, name)
+		}
+		return nil
+	})
+}
+
+// Undeny undoes Deny.
+func Undeny(dir, name string) (*Roster, error) {
+	return edit(dir, func(r *Roster) error {
+		i := slices.Index(r.Deny, name)
+		if i < 0 {
+			return fmt.Errorf("the roster does not deny %q; 'mete fleet list' shows the names that it does", name)
+		}
+		r.Deny = slices.Delete(r.Deny, i, i+1)
+		return nil
+	})
+}
