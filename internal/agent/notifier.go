@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"mete/internal/fleet"
 	"mete/internal/mesh"
 	"mete/internal/node"
 	"mete/internal/nudge"
@@ -14,7 +13,7 @@ import (
 
 // A hint is a notification from another agent.
 type hint struct {
-	from  string // the caller's key
+	from  string // the caller's key. It is empty for all followers, who could make new ones without end
 	flags nudge.Flags
 	page  int
 	tags  *nudge.Tags // in which page is an index
@@ -25,6 +24,8 @@ type notifier struct {
 	hints  chan hint
 	orders chan struct{} // from a caller with this agent's own key, who is its operator
 	tags   atomic.Pointer[nudge.Tags]
+	// heedsFollowers is false at a member whose followers may lie, since a hint can cost it a request.
+	heedsFollowers atomic.Bool
 
 	host   *mesh.Host
 	caller *nudge.Caller // nil until a roster has been loaded
@@ -40,15 +41,19 @@ func newNotifier(host *mesh.Host) *notifier {
 
 // use switches to a freshly loaded roster and key, and keeps the port open between jobs.
 // It ignores errors: notifications only save time, and the next job reports what is wrong.
-func (n *notifier) use(peer node.Config) {
-	if id, err := fleet.NewIdentity(peer.Roster, peer.Key); err == nil {
-		n.caller = &nudge.Caller{Roster: peer.Roster, Identity: id, Proxy: peer.Network.Proxy, Transport: peer.Network.Transport}
+func (n *notifier) use(peer node.Config, liars bool) {
+	n.heedsFollowers.Store(peer.Follows() || !liars)
+	if id, err := peer.Identity(); err == nil {
+		n.caller = &nudge.Caller{Roster: peer.Roster, Identity: id, Dataset: n.host.Name(), Proxy: peer.Network.Proxy, Transport: peer.Network.Transport}
 		_ = n.host.Stay(id)
 	}
 }
 
 // receive is a mesh.Service. It waits until the agent takes the hint.
 func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn) {
+	if from.Viewer || from.Key == nil && !n.heedsFollowers.Load() {
+		return
+	}
 	h := hint{from: string(from.Key), tags: n.tags.Load()}
 	var err error
 	if h.page, h.flags, err = nudge.Receive(conn, h.tags); err != nil || h.page == nudge.None && h.flags == 0 {
@@ -64,10 +69,11 @@ func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn)
 	}
 }
 
-// tell notifies so many peers, and does not wait.
+// tell notifies so many members and as many followers, and does not wait.
 func (n *notifier) tell(ctx context.Context, count int, flags nudge.Flags) {
 	if caller, tags := n.caller, n.tags.Load(); caller != nil {
 		n.calls.Go(func() { caller.Spread(ctx, count, tags, flags) })
+		n.calls.Go(func() { caller.SpreadAmong(ctx, n.host.Followers(), count, tags, flags) })
 	}
 }
 

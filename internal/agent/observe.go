@@ -37,7 +37,7 @@ func (s *observation) sameVault(other *observation) bool {
 
 // same reports whether both make the same job, under the same key.
 func (s *observation) same(other *observation) bool {
-	return s.sameVault(other) && reflect.DeepEqual(s.peer.Roster, other.peer.Roster) && s.peer.Key.Equal(other.peer.Key) && s.terms.Seed == other.terms.Seed
+	return s.sameVault(other) && s.peer.Roster.SameMembers(other.peer.Roster) && s.peer.Key.Equal(other.peer.Key) && s.terms.Seed == other.terms.Seed
 }
 
 // An untilChanged error stands until the vault or the operator's files change, which is watched for.
@@ -55,9 +55,9 @@ func (a *agent) observe(ctx context.Context) (*observation, error) {
 		return nil, untilChanged{err}
 	}
 	a.roster, a.key, a.terms, a.source = peer.Roster, peer.Key, terms, cmp.Or(a.source, peer.Source)
-	a.members.refresh()
+	peer.Access.Refresh()
 	peer.Host = a.host
-	a.notifier.use(peer)
+	a.notifier.use(peer, terms.Declaration.Byzantine)
 	if a.syncing == nil { // only the disk knows what the last version was. Later the sync checks the folder.
 		if err := a.versions.check(); errors.Is(err, errAway) {
 			return nil, err

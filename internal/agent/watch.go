@@ -136,7 +136,7 @@ func (a *agent) rest(ctx context.Context) {
 
 func (a *agent) filesChanged(ctx context.Context) bool {
 	peer, terms, err := a.Load(ctx)
-	return err != nil || !reflect.DeepEqual(peer.Roster, a.roster) || !peer.Key.Equal(a.key) || !reflect.DeepEqual(terms, a.terms)
+	return err != nil || !peer.Roster.SameMembers(a.roster) || !peer.Key.Equal(a.key) || !reflect.DeepEqual(terms, a.terms)
 }
 
 // lookBy brings the next look forward.

@@ -16,10 +16,11 @@ import (
 func init() { commands = append(commands, statusCommand) }
 
 type statusFlags struct {
-	fleet, key, web string
-	options         status.Options
-	wait            time.Duration
-	all, json       bool
+	admissionFlags
+	web       string
+	options   status.Options
+	wait      time.Duration
+	all, json bool
 }
 
 func statusCommand() *cobra.Command {
@@ -29,7 +30,7 @@ func statusCommand() *cobra.Command {
 		Short: "Show how the whole fleet is doing, here or on a web page",
 		Long: `Status asks every peer how it is doing, at the peer's own port, and sums up:
 progress by region, who is slow, silent, failed or convicted, the reads, and the time left.
-Peers answer only to a key on the roster; any peer's will do, even one in use.
+Any peer's key will do, even one in use, or a --secret or --cert that the roster trusts.
 
 With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
 With --wait it exits with 0 once every peer is done, or with 3 if the time runs out first.
@@ -44,8 +45,7 @@ Without --wait it fails only if no peer answers.`,
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&s.fleet, "fleet", "", "the roster `file`")
-	f.StringVar(&s.key, "key", "", "the key `file` of any peer")
+	s.register(f, "the roster `file`", "the key `file` of any peer, or that of --cert")
 	// Shows the fleet live, and gains no speed. Off, since it opens a port that needs no key. Turn it on to watch a night, or to scrape
 	// the whole fleet at one address. See journal/status.md.
 	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")
@@ -64,21 +64,22 @@ Without --wait it fails only if no peer answers.`,
 
 func (s *statusFlags) run(cmd *cobra.Command) error {
 	switch {
-	case s.fleet == "" || s.key == "":
-		return usagef("--fleet and --key are both needed")
+	case s.fleet == "" || s.key+s.secret == "":
+		return usagef("--fleet and --key are both needed; --secret may stand for --key")
 	case s.options.Timeout <= 0 || s.options.Every <= 0:
 		return usagef("--timeout and --refresh must be above 0")
 	case cmd.Flags().Changed("wait") && (s.wait <= 0 || s.web != ""):
 		return usagef("--wait must be above 0, and cannot go with --web")
 	}
-	roster, err := fleet.Load(s.fleet)
+	if err := s.checkAdmission(); err != nil {
+		return err
+	}
+	roster, key, err := s.admit(true)
 	if err != nil {
 		return err
 	}
-	key, err := fleet.LoadKey(s.key)
-	if err != nil {
-		return err
-	}
+	s.options.Access = s.access
+	defer s.access.Follow(fleet.RefreshEvery, logger(cmd))()
 	s.options.Transport, s.options.Fresh = systemOf(cmd.Context()).Transport, s.wait > 0
 	watcher, err := status.NewWatcher(roster, key, s.options)
 	if err != nil {

@@ -9,6 +9,7 @@ type Kind string
 // The kinds, each with the fields that it sets.
 const (
 	Start     Kind = "start"     // a job has begun: Rule, Why, TotalBytes
+	Job       Kind = "job"       // this node's part in the job, at its start and whenever that changes: ID, Role, Members
 	Progress  Kind = "progress"  // HeldBytes, TotalBytes, Reads
 	Saved     Kind = "saved"     // the chunks in Ranges are verified and durable, and will not be read again
 	Convicted Kind = "convicted" // Peer has been proved to lie: Reason, Evidence
@@ -20,6 +21,15 @@ const (
 	Switched  Kind = "switched"  // an agent has made the version at Path current
 	Postponed Kind = "postponed" // an agent has put off a sync: Reason
 	Cost      Kind = "cost"      // what was taken since the last such event: ReadBytes, Reads, Requests, MovedBytes
+)
+
+// A Role is a node's part in a job.
+type Role string
+
+// The roles.
+const (
+	Member   Role = "member"   // shares the reads of the vault
+	Follower Role = "follower" // takes pieces from other nodes, and passes them on
 )
 
 // An Event is something that the operator, or a program, may want to know.
@@ -40,6 +50,10 @@ type Event struct {
 	Evidence   string     `json:"evidence,omitempty"` // the file that holds it
 	Path       string     `json:"path,omitempty"`     // the version switched to, or what was set aside
 	Names      []string   `json:"names,omitempty"`    // what was set aside, below Path
+
+	ID      string `json:"id,omitempty"` // of the job; nodes that work together have the same
+	Role    Role   `json:"role,omitempty"`
+	Members int    `json:"members,omitempty"`
 
 	// With done: where this run's bytes came from.
 	ReusedBytes       int64 `json:"reused_bytes,omitempty"`       // this machine, in whole pieces

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -24,6 +25,7 @@ const (
 // A nil Access never changes.
 type Access struct {
 	files      Files
+	instance   [][]byte // see certificate
 	roster     atomic.Pointer[Roster]
 	credential atomic.Pointer[Credential] // nil at a member
 	log        atomic.Pointer[slog.Logger]
@@ -52,7 +54,7 @@ type session struct {
 
 // NewAccess reads the files once. It fails if they would not let this node in.
 func NewAccess(files Files) (*Access, error) {
-	a := &Access{files: files, sessions: map[*session]struct{}{}, warned: map[string]time.Time{}}
+	a := &Access{files: files, instance: [][]byte{[]byte(rand.Text())}, sessions: map[*session]struct{}{}, warned: map[string]time.Time{}}
 	r, err := files.Roster()
 	if err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ const NoMember = -1
 // A Node is the other end of a connection, as its handshake has proved it.
 type Node struct {
 	Index int // in the roster, or NoMember
-	// Name is a member's name, or else the certificate's name, a # and the fingerprint of its key.
+	// Name is a member's name, or else the certificate's name, a # and its instanceTag.
 	Name string
 	Key  ed25519.PublicKey // of a member only
 
@@ -97,8 +97,7 @@ func (r *Roster) admit(chain []*x509.Certificate, usage x509.ExtKeyUsage, now ti
 				continue
 			}
 		}
-		key := sha256.Sum256(leaf.RawSubjectPublicKeyInfo)
-		n := Node{Index: NoMember, Name: fmt.Sprintf("%.200s#%x", name, key[:8]), Viewer: !follows, Authority: a.id(), chain: chain, usage: usage, expires: expires}
+		n := Node{Index: NoMember, Name: fmt.Sprintf("%.200s", name), Viewer: !follows, Authority: a.id(), chain: chain, usage: usage, expires: expires}
 		if follows {
 			return n, nil
 		}

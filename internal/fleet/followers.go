@@ -4,10 +4,14 @@ package fleet
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -70,7 +74,7 @@ func (id *Identity) recognise(s tls.ConnectionState, usage x509.ExtKeyUsage) (No
 	if err != nil {
 		return Node{Index: NoMember}, fmt.Errorf("its certificate %w", err)
 	}
-	n.admittedBy = r
+	n.Name, n.admittedBy = n.Name+"#"+instanceTag(n.chain[0], s.SignedCertificateTimestamps), r
 	return n, nil
 }
 
@@ -109,4 +113,26 @@ func (id *Identity) WhileAdmitted(ctx context.Context, n Node, end func()) bool 
 		delete(a.sessions, s)
 	})
 	return true
+}
+
+// Is reports whether n is this node itself.
+func (id *Identity) Is(n Node) bool {
+	if id.Self != NoMember || n.Index != NoMember {
+		return n.Index == id.Self
+	}
+	return strings.HasSuffix(n.Name, "#"+instanceTag(id.access.credential.Load().chain[0], id.access.instance))
+}
+
+// certificate returns what a node that is no member presents. Many nodes may share one certificate and key, as the pods of a
+// DaemonSet do. So each adds a random number, in the field for timestamps, which TLS 1.3 carries both ways and signs.
+func (a *Access) certificate() tls.Certificate {
+	pair := a.credential.Load().pair
+	pair.SignedCertificateTimestamps = a.instance
+	return pair
+}
+
+// instanceTag tells one running node from all others. It covers the key, so only a holder of that can take another's tag.
+func instanceTag(leaf *x509.Certificate, instance [][]byte) string {
+	sum := sha256.Sum256(slices.Concat(leaf.RawSubjectPublicKeyInfo, slices.Concat(instance...)))
+	return hex.EncodeToString(sum[:8])
 }

@@ -80,7 +80,7 @@ func (id *Identity) PeerOf(s tls.ConnectionState) (int, bool) {
 func (id *Identity) config() *tls.Config {
 	cert := id.cert
 	if id.Self == NoMember {
-		cert = id.access.credential.Load().pair
+		cert = id.access.certificate()
 	}
 	return &tls.Config{
 		Certificates:     []tls.Certificate{cert},

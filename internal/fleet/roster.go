@@ -211,15 +211,36 @@ func (p Peer) check() (at endpoint, err error) {
 	if !isWord(p.Name, maxName) {
 		return at, fmt.Errorf("%q cannot be a peer's name; %s", p.Name, wordRule)
 	}
-	if !isWord(p.Region, maxName) || p.Zone+p.Rack != "" && !isWord(p.Zone, maxName) || p.Rack != "" && !isWord(p.Rack, maxName) {
-		return at, fmt.Errorf("%s: %q is not a region, region/zone or region/zone/rack; for each, %s", p.Name, p.Place(), wordRule)
+	if err = CheckPlace(place.Place{Region: p.Region, Zone: p.Zone, Rack: p.Rack}); err == nil {
+		at, err = parseEndpoint(p.Addr)
 	}
-	host, port, err := net.SplitHostPort(p.Addr)
 	if err != nil {
-		return at, fmt.Errorf("%s: %q is not an address; write host:port, or [host]:port for IPv6", p.Name, p.Addr)
+		return at, fmt.Errorf("%s: %w", p.Name, err)
+	}
+	return at, nil
+}
+
+// CheckPlace refuses a place whose names are not plain words.
+func CheckPlace(p place.Place) error {
+	if !isWord(p.Region, maxName) || p.Zone+p.Rack != "" && !isWord(p.Zone, maxName) || p.Rack != "" && !isWord(p.Rack, maxName) {
+		return fmt.Errorf("%q is not a region, region/zone or region/zone/rack; for each, %s", p, wordRule)
+	}
+	return nil
+}
+
+// CheckAddress refuses what is not a HOST:PORT that another node could dial.
+func CheckAddress(addr string) error {
+	_, err := parseEndpoint(addr)
+	return err
+}
+
+func parseEndpoint(addr string) (at endpoint, err error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return at, fmt.Errorf("%q is not an address; write host:port, or [host]:port for IPv6", addr)
 	}
 	if at.port, err = strconv.ParseUint(port, 10, 16); err != nil || at.port == 0 {
-		return at, fmt.Errorf("%s: %q is not a port; use a number from 1 to 65535", p.Name, port)
+		return at, fmt.Errorf("%q is not a port; use a number from 1 to 65535", port)
 	}
 	ip, err := netip.ParseAddr(host)
 	switch {
@@ -228,7 +249,7 @@ func (p Peer) check() (at endpoint, err error) {
 	case err != nil && isWord(host, maxHost):
 		at.host = strings.ToLower(host)
 	default:
-		return at, fmt.Errorf("%s: other peers cannot dial %q; give the host's name or IP address", p.Name, host)
+		return at, fmt.Errorf("other peers cannot dial %q; give the host's name or IP address", host)
 	}
 	return at, nil
 }

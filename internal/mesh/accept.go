@@ -2,80 +2,112 @@ package mesh
 
 // An inbound connection passes through these steps, on one goroutine:
 //
-//	hello -> admission control -> pacing -> TLS handshake -> a Service, or the job
+//	hello -> its dataset's Host -> admission control -> pacing -> TLS handshake -> a Service, or the job
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
 	"maps"
 	"slices"
 	"time"
+
+	"mete/internal/fleet"
 )
 
-func (h *Host) acceptAll(p *port) {
-	for p.ctx.Err() == nil {
-		conn, err := p.Accept()
+func (p *process) acceptAll(port *port) {
+	for port.ctx.Err() == nil {
+		conn, err := port.Accept()
 		if err != nil { // most likely out of descriptors, for now
 			select {
-			case <-p.ctx.Done():
+			case <-port.ctx.Done():
 			case <-time.After(50 * time.Millisecond):
 			}
 			continue
 		}
-		c := h.admission.arrive(newSocket(p.ctx, conn))
-		h.workers.Go(func() { h.accept(c) })
+		c := p.admission.arrive(newSocket(port.ctx, conn))
+		p.workers.Go(func() { p.accept(c) })
 	}
+}
+
+// A call is a caller whose hello is being answered.
+type call struct {
+	*caller
+	routes
+	host  *Host       // nil until the hello has been routed
+	untie func() bool // from the host's life
+	open  *fleet.Node // who the caller is, if it came under FollowerProtocol
 }
 
 // accept sets no time limit on the handshake: a visitor's own may have grown to hours, and admission control bounds slow callers.
-func (h *Host) accept(c *caller) {
+func (p *process) accept(caller *caller) {
+	c := &call{caller: caller}
 	defer c.hangUp()
-	defer h.admission.leave(c)
+	defer p.admission.leave(caller)
 	if c.hello = readHello(c.Conn); c.hello == nil {
 		return
 	}
-	h.mu.Lock()
-	r := h.routes
-	h.mu.Unlock()
-	id := r.identity()
-	if id == nil {
+	secure, err := Handshake(c.ctx, tls.Server, c.socket, &tls.Config{
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return p.answer(c, hello) }})
+	if c.host == nil {
 		return
 	}
-	secure, err := Handshake(c.ctx, tls.Server, c.socket, h.serverConfig(c, r))
-	peer, known := id.PeerOf(secure.ConnectionState())
-	if err != nil || !known || !h.whileMember(id.Peer(peer), c.socket) {
+	defer c.host.calls.Done()
+	defer c.untie()
+	if err != nil {
+		return
+	}
+	id, from := c.identity(), c.open
+	if peer, known := id.PeerOf(secure.ConnectionState()); known {
+		from = new(id.Member(peer))
+	}
+	if from == nil || !id.WhileAdmitted(c.ctx, *from, c.cancel) {
 		return
 	}
 	purpose := secure.ConnectionState().NegotiatedProtocol
-	if serve := r.services[purpose]; serve != nil {
+	if serve := c.services[purpose]; serve != nil {
 		defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()
-		serve(c.ctx, Remote{Peer: id.Peer(peer), Self: peer == id.Self}, secure)
+		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember}, secure)
 		secure.Close()
-	} else if h.addWorker(r.job) {
-		defer r.job.workers.Done()
-		r.job.accept(c, secure, peer, purpose)
+	} else if !from.Viewer && c.host.addWorker(c.job) {
+		defer c.job.workers.Done()
+		c.job.accept(caller, secure, *from, purpose)
 	}
 }
 
-// serverConfig returns the TLS settings for one caller. They apply admission control before any costly cryptography.
-func (h *Host) serverConfig(c *caller, r routes) *tls.Config {
-	config := r.identity().Server()
-	if r.job != nil {
-		config.NextProtos = []string{SwarmProtocol, VisitProtocol}
+var errNoDataset = errors.New("no such dataset here")
+
+// answer returns the TLS settings for one caller. It applies admission control before any costly cryptography.
+func (p *process) answer(c *call, hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if c.host, c.routes = p.route(hello.ServerName); c.host == nil {
+		return nil, errNoDataset
 	}
-	config.NextProtos = slices.AppendSeq(config.NextProtos, maps.Keys(r.services))
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		token := tokenOf(r.identity(), hello)
-		h.admission.greet(c, token)
-		if r.job != nil {
-			if names := hello.SupportedProtos; len(names) == 0 || r.services[names[0]] == nil {
-				if err := r.job.awaitStart(c.ctx); err != nil {
-					return nil, err
-				}
+	c.untie = context.AfterFunc(c.host.life, c.cancel)
+	id, names := c.identity(), hello.SupportedProtos
+	config, pace, token := id.Server(), p.pace, tokenOf(id, hello)
+	if token != nil { // a member has a slot for each dataset
+		token.member += c.host.name
+	}
+	if slices.Contains(names, FollowerProtocol) {
+		config, c.open = id.OpenServer(c.RemoteAddr().String())
+	}
+	if c.open != nil && id.AdmitsOthers() {
+		allowChain(hello.Conn)
+		pace = p.openPace
+		p.admission.greetFollower(c.caller)
+	} else {
+		p.admission.greet(c.caller, token)
+	}
+	if c.job != nil {
+		config.NextProtos = []string{SwarmProtocol, VisitProtocol}
+		if len(names) == 0 || c.services[names[0]] == nil {
+			if err := c.job.awaitStart(c.ctx); err != nil {
+				return nil, err
 			}
 		}
-		return nil, h.pace.await(c.ctx, token)
 	}
-	return config
+	config.NextProtos = slices.AppendSeq(config.NextProtos, maps.Keys(c.services))
+	return config, pace.await(c.ctx, token)
 }
 
 // addWorker counts the calling goroutine among m's workers, unless m is nil or has left.

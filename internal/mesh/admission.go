@@ -11,12 +11,15 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"mete/internal/fleet"
 )
 
 const (
 	maxSilent     = 2048 // callers whose first TLS record has yet to come
 	maxHandshakes = 128  // callers that have sent it, and have no slot
+	maxFollowers  = 512  // the same, under FollowerProtocol
 	maxEntering   = 16   // links for which the Handler's Up has yet to return
 )
 
@@ -24,9 +27,11 @@ const (
 // whole fleet may share one, so a member puts a signed token in its first packet (see fleet.Identity.Token).
 // That earns the member its own slot, where its handshake may take any time and nobody else can evict it.
 // Every other caller waits in a pool of fixed size, and may be evicted by a newcomer.
+// Followers have a pool and a pace of their own, so that no number of them holds up a member.
 type admission struct {
 	mu              sync.Mutex
 	silent, unknown pool
+	followers       pool
 	slots           map[string]*caller // by member
 }
 
@@ -61,7 +66,7 @@ func newAdmission() *admission {
 	if limit := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, limit) == nil {
 		silent = int(min(maxSilent, limit.Cur/4)) // strangers must not take the descriptors
 	}
-	return &admission{silent: newPool(silent), unknown: newPool(maxHandshakes), slots: map[string]*caller{}}
+	return &admission{silent: newPool(silent), unknown: newPool(maxHandshakes), followers: newPool(min(maxFollowers, silent)), slots: map[string]*caller{}}
 }
 
 // arrive takes in a new connection.
@@ -93,6 +98,25 @@ func (d *admission) greet(c *caller, p *token) {
 	}
 	d.mu.Unlock()
 	evicted.evict()
+}
+
+// greetFollower moves a caller whose hello has arrived to the followers' pool.
+func (d *admission) greetFollower(c *caller) {
+	var evicted *caller
+	d.mu.Lock()
+	if c.pool == &d.silent {
+		d.silent.remove(c)
+		evicted = d.followers.add(c)
+	}
+	d.mu.Unlock()
+	evicted.evict()
+}
+
+// newOpenPace returns the pace of followers' handshakes. It lets 10,000 that start together each call four of 64 members within a second.
+func newOpenPace() *pace {
+	p := newPace()
+	p.common = rate.NewLimiter(250, maxFollowers)
+	return p
 }
 
 // leave frees a caller's place, if it has one.
@@ -174,10 +198,12 @@ func readHello(conn io.Reader) []byte {
 	return record
 }
 
-// Client returns the settings for one call to a peer. They offer two ALPN names: the purpose, and a token.
+// Client returns the settings for one call to a member. They offer two ALPN names: the purpose, and a token or FollowerProtocol.
 func Client(id *fleet.Identity, peer int, purpose string) *tls.Config {
 	config := id.Client(peer)
-	config.NextProtos = []string{purpose, string(id.Token(peer, purpose, time.Now().UnixNano()))}
+	if config.NextProtos = []string{purpose, FollowerProtocol}; id.Self != fleet.NoMember {
+		config.NextProtos[1] = string(id.Token(peer, purpose, time.Now().UnixNano()))
+	}
 	return config
 }
 

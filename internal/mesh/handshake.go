@@ -9,6 +9,8 @@ import (
 	"math"
 	"net"
 	"slices"
+
+	"mete/internal/fleet"
 )
 
 const (
@@ -31,6 +33,9 @@ var errLongHandshake = errors.New("its handshake is far longer than a peer's; ch
 // proved who it is. side is tls.Client or tls.Server.
 func Handshake(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, conn net.Conn, config *tls.Config) (*tls.Conn, error) {
 	c := &limitedConn{Conn: conn, left: maxHandshakeBytes, strict: true}
+	if slices.Contains(config.NextProtos, FollowerProtocol) {
+		allowChain(c)
+	}
 	secure := side(c, config)
 	err := secure.HandshakeContext(ctx)
 	if err == nil {
@@ -39,10 +44,14 @@ func Handshake(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, 
 	return secure, err
 }
 
+// allowChain makes room in a handshake for a follower's certificates. conn is the one that Handshake gave to TLS.
+func allowChain(conn net.Conn) { conn.(*limitedConn).left += fleet.MaxChainBytes }
+
 // A limitedConn yields only so many bytes.
 type limitedConn struct {
 	net.Conn
-	left int
+	left    int
+	failure error // of a recordReader's last Read
 
 	// While strict, it yields nothing beyond the current record, and refuses one that is longer
 	// than what is left. TLS makes room for a record as soon as it has seen its length.
@@ -91,7 +100,9 @@ func (r recordReader) Read(b []byte) (int, error) {
 	if c.left, c.strict = maxRecordBytes, r.visitor; r.visitor {
 		c.left = 2 * visitorRecordBytes
 	}
-	return r.secure.Read(b)
+	n, err := r.secure.Read(b)
+	c.failure = err
+	return n, err
 }
 
 // A visitorWriter writes to TLS in records that a host will take.

@@ -8,39 +8,55 @@ import (
 	"maps"
 	"net"
 	"sync"
+	"syscall"
 
 	"golang.org/x/net/proxy"
 
 	"mete/internal/fleet"
 )
 
-// A Host is one process's presence on the network: its port, its bandwidth limits and its
-// admission control. Jobs come and go on it by Join, and Handle adds services beside them.
+// A Host is one dataset's presence on the network. Jobs come and go on it by Join, one at a time,
+// and Handle adds services beside them. Dataset gives further Hosts, which share the port, the
+// bandwidth limits and the admission control, and each have their own roster.
 //
 // The port is open while a job has joined, or from Stay until Close. Otherwise it is closed,
 // because other peers take a refused connection to mean that this one has left.
 type Host struct {
+	*process
+	name      string
+	followers directory
+	calls     sync.WaitGroup  // inbound, that have been routed here
+	life      context.Context // ends those calls
+	end       context.CancelFunc
+
+	// These are under the process's lock.
+	routes routes
+	closed bool
+}
+
+// A process is what all Hosts from one NewHost share.
+type process struct {
 	network          Network
 	dialer           proxy.ContextDialer
 	upload, download *throttle // nil if unlimited
 	admission        *admission
-	pace             *pace
+	pace, openPace   *pace          // for members and strangers; for calls under FollowerProtocol
 	workers          sync.WaitGroup // accept loops and inbound connections
 
-	mu     sync.Mutex
-	routes routes
-	port   *port // nil while closed
-	closed bool
+	mu    sync.Mutex
+	hosts []*Host          // the first has no name
+	ports map[string]*port // by listenAddress
 }
 
-// A Remote is a caller that has proved its key.
+// A Remote is a caller that has proved who it is.
 type Remote struct {
-	fleet.Peer
+	fleet.Node
 	Self bool // it has the host's own key, so it is this peer's operator
 }
 
 // A Service answers one call. The Host hangs up when it returns, and ends ctx and conn if it takes over 20 seconds.
 // The caller keeps its admission slot meanwhile, so a Service may block without letting one member crowd out another.
+// Followers and viewers may call too.
 type Service func(ctx context.Context, from Remote, conn net.Conn)
 
 // routes says who answers calls. Each call works on a copy, taken when its hello arrives.
@@ -62,7 +78,6 @@ func (r routes) identity() *fleet.Identity {
 // A port is an open listener. Its connections end with ctx.
 type port struct {
 	net.Listener
-	asked  string // the address as it was given to Listen
 	ctx    context.Context
 	cancel context.CancelFunc
 }
@@ -73,12 +88,29 @@ func NewHost(n Network) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{network: n, dialer: dialer, upload: limiter(n.Upload), download: limiter(n.Download), admission: newAdmission(), pace: newPace()}
+	p := &process{network: n, dialer: dialer, upload: limiter(n.Upload), download: limiter(n.Download),
+		admission: newAdmission(), pace: newPace(), openPace: newOpenPace(), ports: map[string]*port{}}
+	return p.Dataset(""), nil
+}
+
+// Dataset adds a Host for another dataset. All nodes must give that the same name.
+func (p *process) Dataset(name string) *Host {
+	h := &Host{process: p, name: name}
+	h.life, h.end = context.WithCancel(context.Background())
 	// Every peer completes these handshakes, even with nothing to say.
 	hangUp := func(context.Context, Remote, net.Conn) {}
-	h.routes.services = map[string]Service{StatusProtocol: hangUp, NudgeProtocol: hangUp}
-	return h, nil
+	h.routes.services = map[string]Service{StatusProtocol: hangUp, NudgeProtocol: hangUp, DirectoryProtocol: h.followers.answer}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hosts = append(p.hosts, h)
+	return h
 }
+
+// Name is the one that was given to Dataset, if any.
+func (h *Host) Name() string { return h.name }
+
+// answers reports whether the Host takes calls. The lock is held.
+func (h *Host) answers() bool { return !h.closed && h.routes.identity() != nil }
 
 // Handle has serve answer the calls that ask for an ALPN name, whenever the port is open.
 func (h *Host) Handle(alpn string, serve Service) {
@@ -94,11 +126,11 @@ func (h *Host) Stay(id *fleet.Identity) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.routes.standby = id
-	return h.updatePort()
+	return h.updatePorts()
 }
 
-// ErrJoined refuses a second job on a Host. A TLS hello does not name its job, so two could not be told apart.
-var ErrJoined = errors.New("this peer's port already carries a job")
+// ErrJoined refuses a second job on a Host. Each Dataset may have one.
+var ErrJoined = errors.New("this dataset already has a job on the port")
 
 // Join adds a job to the host, and opens the port if need be. No link is accepted until Start.
 func (h *Host) Join(cfg Config) (*Mesh, error) {
@@ -111,12 +143,14 @@ func (h *Host) Join(cfg Config) (*Mesh, error) {
 	}
 	m := newMesh(h, cfg)
 	h.routes.job = m
-	if err := h.updatePort(); err != nil {
+	if err := h.updatePorts(); err != nil {
 		m.cancel()
 		h.dropJob()
 		return nil, err
 	}
+	m.listening = h.ports[h.listenAddress()].Addr()
 	h.pace.forgetMembers()
+	h.followers.beginJob(cfg.Job)
 	return m, nil
 }
 
@@ -131,51 +165,84 @@ func (h *Host) leave(m *Mesh) {
 
 func (h *Host) dropJob() {
 	h.routes.job = nil
-	_ = h.updatePort() // the next Stay or Join reports a port that stays taken
+	_ = h.updatePorts() // the next Stay or Join reports a port that stays taken
 }
 
-// updatePort opens, moves or closes the port to suit the routes. The lock is held.
-func (h *Host) updatePort() error {
-	var addr string
-	if id := h.routes.identity(); id != nil && !h.closed {
-		_, number, _ := net.SplitHostPort(id.Peer(id.Self).Addr)
-		addr = cmp.Or(h.network.Listen, ":"+number)
+// defaultPort is the listenAddress of a follower that was given none.
+const defaultPort = "default"
+
+// listenAddress returns where the Host should listen now, or "" if it should not. The lock is held.
+func (h *Host) listenAddress() string {
+	if !h.answers() {
+		return ""
 	}
-	if h.port != nil && h.port.asked != addr {
-		h.port.cancel()
-		h.port.Close()
-		h.port = nil
+	id := h.routes.identity()
+	if id.Self == fleet.NoMember {
+		return cmp.Or(h.network.Listen, defaultPort)
 	}
-	if h.port != nil || addr == "" {
+	_, number, _ := net.SplitHostPort(id.Peer(id.Self).Addr)
+	return cmp.Or(h.network.Listen, ":"+number)
+}
+
+// updatePorts closes the ports that no Host needs, and opens the one that h does. The lock is held.
+func (h *Host) updatePorts() error {
+	needed := map[string]bool{}
+	for _, host := range h.hosts {
+		needed[host.listenAddress()] = true
+	}
+	for addr, p := range h.ports {
+		if !needed[addr] {
+			p.cancel()
+			p.Close()
+			delete(h.ports, addr)
+		}
+	}
+	addr := h.listenAddress()
+	if h.ports[addr] != nil || addr == "" {
 		return nil
 	}
-	listener, err := h.network.transport().Listen(addr)
-	if err != nil {
+	listener, err := h.listen(addr)
+	if err != nil && h.network.Listen != "" {
+		return fmt.Errorf("%w; stop whatever holds that port, or give another --listen", err)
+	} else if err != nil {
 		return fmt.Errorf("%w; stop whatever holds that port, or give this peer another in the roster", err)
 	}
-	p := &port{Listener: listener, asked: addr}
+	p := &port{Listener: listener}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
-	h.port = p
+	h.ports[addr] = p
 	h.workers.Go(func() { h.acceptAll(p) })
 	return nil
 }
 
-// Close closes the port for good, and returns once every Service has. A job must be closed first.
-func (h *Host) Close() {
-	h.mu.Lock()
-	h.closed = true
-	_ = h.updatePort() // it can only close
-	h.mu.Unlock()
-	h.workers.Wait()
+// listen opens a listenAddress. The default is the port of the first name to join, if that is free, and otherwise any.
+func (p *process) listen(addr string) (net.Listener, error) {
+	transport := p.network.transport()
+	if addr != defaultPort {
+		return transport.Listen(addr)
+	}
+	if len(p.network.Join) > 0 {
+		_, number, _ := net.SplitHostPort(p.network.Join[0])
+		if l, err := transport.Listen(":" + number); !errors.Is(err, syscall.EADDRINUSE) && !errors.Is(err, syscall.EACCES) {
+			return l, err
+		}
+	}
+	return transport.Listen(":0")
 }
 
-// whileMember ends a socket when the peer's key is removed from the roster. It reports false if the key has been already.
-func (h *Host) whileMember(peer fleet.Peer, s *socket) bool {
-	if h.network.Membership == nil {
-		return true
+// Close takes the Host off the port for good, and returns once its Services have. A job must be closed first.
+// Closing the Host from NewHost closes every Dataset too.
+func (h *Host) Close() {
+	h.mu.Lock()
+	first := h == h.hosts[0]
+	for _, host := range h.hosts {
+		if first || host == h {
+			host.closed = true
+			host.end()
+		}
 	}
-	membership := h.network.Membership(peer.Key)
-	untie := context.AfterFunc(membership, s.cancel)
-	context.AfterFunc(s.ctx, func() { untie() })
-	return membership.Err() == nil
+	_ = h.updatePorts() // it can only close
+	h.mu.Unlock()
+	if h.calls.Wait(); first {
+		h.workers.Wait()
+	}
 }

@@ -67,7 +67,7 @@ func (s *site) join(peer int) *end {
 
 // ask calls a's service from a peer.
 func (s *site) ask(from int) (answer string, err error) {
-	err = Request(s.Context(), s.hosts[from].dialer, s.roster.Peers[0].Addr, Client(s.identity(from), 0, whoProtocol), func(conn *tls.Conn) error {
+	err = NewCall(s.identity(from), Member(0), whoProtocol).Request(s.Context(), s.hosts[from].dialer, "", func(conn *tls.Conn) error {
 		text, err := io.ReadAll(conn)
 		answer = string(text)
 		return err

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mete/internal/fleet"
 	"mete/internal/wire"
 )
 
@@ -23,10 +24,12 @@ const (
 
 // A Link is a connection to one peer. Its methods never block.
 type Link struct {
-	ID     uint64
-	Peer   int
-	Dialed bool // by this side
-	Visit  bool // it was made by a Visit, of this side or the other
+	ID      uint64
+	Peer    int // in the roster, or fleet.NoMember
+	Remote  fleet.Node
+	Address string // the Target's, or else the one that the call came from
+	Dialed  bool   // by this side
+	Visit   bool   // it was made by a Visit, of this side or the other
 
 	mesh    *Mesh
 	socket  *socket

@@ -91,9 +91,7 @@ func newEndsWith(t testing.TB, count int, adjust func(*end, *Config)) (ends []*e
 }
 
 func (m *Mesh) addr() net.Addr {
-	m.host.mu.Lock()
-	defer m.host.mu.Unlock()
-	return m.host.port.Addr()
+	return m.Addr()
 }
 
 func must(t testing.TB, err error) {

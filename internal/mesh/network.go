@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,16 +11,16 @@ import (
 	"syscall"
 
 	"golang.org/x/net/proxy"
+
+	"mete/internal/dataset"
 )
 
 // Network says how a process reaches its peers, and how they reach it.
 type Network struct {
-	Listen           string // default: all addresses, at this peer's roster port
-	Proxy            string // a socks5:// URL to dial peers through
-	Upload, Download int64  // bytes a second to and from all peers together; 0 is unlimited
-	// Membership, if not nil, returns a context that ends when a key is removed from the
-	// roster. Every connection with that key then ends, and no other is made.
-	Membership func(ed25519.PublicKey) context.Context
+	Listen           string   // default: all addresses, at this peer's roster port
+	Proxy            string   // a socks5:// URL to dial peers through
+	Upload, Download int64    // bytes a second to and from all peers together; 0 is unlimited
+	Join             []string // HOST:PORT of further nodes that a follower asks for neighbours
 	// Transport, if not nil, replaces the system's TCP.
 	Transport Transport
 }
@@ -45,7 +44,7 @@ func (tcp) Listen(addr string) (net.Listener, error) {
 }
 
 func (tcp) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, addr)
+	return (&net.Dialer{KeepAlive: -1, ControlContext: refuseSpecial}).DialContext(ctx, network, addr)
 }
 
 func (n Network) transport() Transport {
@@ -95,18 +94,24 @@ func (n Network) Refused(err error) bool {
 	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
-// Request makes one short call outside any job: it connects to addr with a config from Client,
+// Request makes one short call outside any job: it connects to the dataset of that name,
 // runs talk, and hangs up. The end of ctx cuts the call off.
-func Request(ctx context.Context, dialer proxy.ContextDialer, addr string, config *tls.Config, talk func(*tls.Conn) error) error {
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
+func (c Call) Request(ctx context.Context, dialer proxy.ContextDialer, name string, talk func(*tls.Conn) error) error {
+	ctx, err := c.guard(ctx)
+	if err != nil {
+		return err
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", c.Address)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	secure, err := Handshake(ctx, tls.Client, conn, config)
-	if err != nil {
-		return err
+	c.Config.ServerName = serverName(dataset.Hash{}, name)
+	secure, err := Handshake(ctx, tls.Client, conn, c.Config)
+	if err == nil {
+		err = talk(secure)
+		c.noteRefusal(err)
 	}
-	return talk(secure)
+	return err
 }

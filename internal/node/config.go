@@ -14,6 +14,7 @@ import (
 	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/mesh"
+	"mete/internal/place"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/resolve"
@@ -35,7 +36,11 @@ type Config struct {
 	Handover
 
 	Roster *fleet.Roster
-	Key    ed25519.PrivateKey
+	Key    ed25519.PrivateKey // nil at a follower
+	Access *fleet.Access      // may be nil at a member, if the roster never changes
+	// Place and Advertise say where a follower stands, and where others can call it. Each may be empty.
+	Place     place.Place
+	Advertise string
 	// Host is the process's port, which the job joins. If it is nil, the node opens its own by Network.
 	Host    *mesh.Host
 	Network mesh.Network

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
@@ -18,7 +20,7 @@ func (h handler) Up(l *mesh.Link) {
 		h.exchange.Up(step.LinkID(l.ID))
 	}
 	h.askForSums(l)
-	h.step(step.LinkUp{Link: step.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed, Visit: l.Visit})
+	h.step(step.LinkUp{Link: step.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed, Visit: l.Visit, Name: l.Remote.Name, Address: l.Address})
 }
 
 func (h handler) Down(l *mesh.Link) {
@@ -35,6 +37,9 @@ func (h handler) Message(l *mesh.Link, m wire.Message) {
 		h.takeSums(l, sums)
 		return
 	}
+	if peers, ok := m.(*wire.Peers); ok {
+		h.meet(l, peers)
+	}
 	h.exchange.Receive(step.LinkID(l.ID), l, m, h.step)
 }
 
@@ -43,8 +48,9 @@ func (h handler) Trickle(l *mesh.Link, fraction float64) {
 }
 
 func (h handler) DialFailed(peer int, visit bool, err error) {
-	h.cfg.Log.Debug("could not reach a peer", "peer", h.cfg.Roster.Peers[peer].Name, "err", err)
-	h.step(step.DialFailed{Peer: peer, Visit: visit, Refused: h.cfg.Network.Refused(err)})
+	at, _ := errors.AsType[mesh.AddressError](err)
+	h.cfg.Log.Debug("could not reach a peer", "peer", h.nameOf(peer, at.Address), "err", err)
+	h.step(step.DialFailed{Peer: peer, Address: at.Address, Visit: visit, Refused: h.cfg.Network.Refused(err)})
 }
 
 func (h handler) ReadPiece(piece, offset int, buf []byte) bool {

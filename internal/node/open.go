@@ -23,7 +23,7 @@ import (
 
 // New opens the store, joins the mesh, and builds the core from what earlier runs have left.
 func New(cfg Config) (*Node, error) {
-	identity, err := fleet.NewIdentity(cfg.Roster, cfg.Key)
+	identity, err := cfg.Identity()
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (n *Node) joinMesh(identity *fleet.Identity) (err error) {
 	if cfg.Host != nil {
 		join = cfg.Host.Join
 	}
-	n.mesh, err = join(mesh.Config{Network: cfg.Network, Roster: cfg.Roster, Identity: identity,
+	n.mesh, err = join(mesh.Config{Network: cfg.Network, Job: n.job.ID, Roster: cfg.Roster, Identity: identity,
 		PieceSize: layout.PieceSize(), MaxPoll: wire.MaxPoll(layout.Pieces()), Spool: state.Dir(cfg.Out),
 		Handler: handler{n}, Encode: n.encode})
 	return err
@@ -119,6 +119,9 @@ func (n *Node) buildCore(core protocol.Config) {
 	rand.Read(core.Seed[:])
 	for _, p := range n.cfg.Roster.Peers {
 		core.Members = append(core.Members, protocol.Member{Name: p.Name, Key: p.Key, Region: p.Region, Zone: p.Zone, Rack: p.Rack})
+	}
+	if n.cfg.Follows() {
+		core.Node = wire.Node{Address: n.ownAddress(), Place: n.cfg.Place}
 	}
 	n.core = protocol.New(core)
 	n.machine = n.core

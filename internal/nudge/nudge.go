@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -113,6 +114,7 @@ func Send(conn io.ReadWriter, mine *Tags, flags Flags) error {
 type Caller struct {
 	Roster    *fleet.Roster
 	Identity  *fleet.Identity
+	Dataset   string         // as in mesh.Host
 	Proxy     string         // a socks5:// URL to dial through, or ""
 	Transport mesh.Transport // nil is TCP
 }
@@ -127,14 +129,27 @@ func (c Caller) Spread(ctx context.Context, count int, tags *Tags, flags Flags) 
 	calls.Wait()
 }
 
+// SpreadAmong notifies so many of the followers at some addresses, drawn at random. It shuffles the list.
+func (c Caller) SpreadAmong(ctx context.Context, addresses []string, count int, tags *Tags, flags Flags) {
+	rand.Shuffle(len(addresses), reflect.Swapper(addresses))
+	var calls sync.WaitGroup
+	for _, address := range addresses[:min(count, len(addresses))] {
+		calls.Go(func() { c.call(ctx, mesh.At(address), tags, flags) })
+	}
+	calls.Wait()
+}
+
 // Call notifies one peer.
 func (c Caller) Call(ctx context.Context, peer int, tags *Tags, flags Flags) error {
+	return c.call(ctx, mesh.Member(peer), tags, flags)
+}
+
+func (c Caller) call(ctx context.Context, to mesh.Target, tags *Tags, flags Flags) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	dialer, err := mesh.Network{Proxy: c.Proxy, Transport: c.Transport}.Dialer()
 	if err != nil {
 		return err
 	}
-	config := mesh.Client(c.Identity, peer, mesh.NudgeProtocol)
-	return mesh.Request(ctx, dialer, c.Roster.Peers[peer].Addr, config, func(conn *tls.Conn) error { return Send(conn, tags, flags) })
+	return mesh.NewCall(c.Identity, to, mesh.NudgeProtocol).Request(ctx, dialer, c.Dataset, func(conn *tls.Conn) error { return Send(conn, tags, flags) })
 }

@@ -41,6 +41,8 @@ type Options struct {
 	Timeout   time.Duration  // for one answer
 	Proxy     string         // a socks5:// URL to dial peers through
 	Transport mesh.Transport // nil is TCP
+	Dataset   string         // which of an agent's datasets to ask about, as in mesh.Host
+	Access    *fleet.Access  // needed if there is no member's key
 	// Fresh has the agent whose key is used check the vault once, so that the View shows whether a newer version is due.
 	Fresh bool
 }
@@ -75,9 +77,9 @@ type peerRecord struct {
 	older, old *Report
 }
 
-// NewWatcher returns a Watcher that introduces itself with a key on the roster. It must be closed.
+// NewWatcher returns a Watcher that introduces itself with a key on the roster, or else by o.Access. It must be closed.
 func NewWatcher(roster *fleet.Roster, key ed25519.PrivateKey, o Options) (*Watcher, error) {
-	identity, err := fleet.NewIdentity(roster, key)
+	identity, err := o.Access.Identity(roster, key)
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +168,7 @@ func (w *Watcher) ask(peer int, purpose string) (report *Report, err error) {
 			err = errno // "connection refused" says it all
 		}
 	}()
-	err = mesh.Request(ctx, w.dialer, w.roster.Peers[peer].Addr, mesh.Client(w.identity, peer, purpose), func(conn *tls.Conn) (err error) {
+	err = mesh.NewCall(w.identity, mesh.Member(peer), purpose).Request(ctx, w.dialer, w.options.Dataset, func(conn *tls.Conn) (err error) {
 		report, err = readReport(conn)
 		return err
 	})

@@ -20,8 +20,9 @@ const Latency = 500 * time.Microsecond
 
 // A Net is a set of machines that can reach each other by name.
 type Net struct {
-	mu       sync.Mutex // guards every machine, listener and connection
-	machines map[string]*Machine
+	mu       sync.Mutex          // guards every machine, listener and connection
+	machines map[string]*Machine // by name, and by IP address
+	aliases  map[string][]string
 	changed  signal // when reachability may have
 }
 
@@ -36,7 +37,7 @@ type Machine struct {
 }
 
 // New returns a Net with no machines and no faults.
-func New() *Net { return &Net{machines: map[string]*Machine{}} }
+func New() *Net { return &Net{machines: map[string]*Machine{}, aliases: map[string][]string{}} }
 
 // Machine returns the machine with a host name, which exists from its first mention.
 func (n *Net) Machine(name string) *Machine {
@@ -47,8 +48,9 @@ func (n *Net) Machine(name string) *Machine {
 
 func (n *Net) machine(name string) *Machine {
 	if n.machines[name] == nil {
-		i := len(n.machines) + 1
+		i := len(n.machines)/2 + 1
 		n.machines[name] = &Machine{net: n, ip: netip.AddrFrom4([4]byte{10, byte(i >> 16), byte(i >> 8), byte(i)}), listeners: map[uint16]*listener{}}
+		n.machines[n.machines[name].ip.String()] = n.machines[name]
 	}
 	return n.machines[name]
 }
@@ -111,7 +113,30 @@ func splitAddr(addr string) (host string, port uint16, err error) {
 	return host, uint16(number), err
 }
 
-// Listen opens the port in addr, and ignores its host.
+// Alias makes a name stand for some machines in LookupHost, as a headless Service's does.
+func (n *Net) Alias(name string, machines ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.aliases[name] = machines
+}
+
+// LookupHost returns the IP addresses of a machine or an Alias.
+func (m *Machine) LookupHost(_ context.Context, host string) (addresses []string, _ error) {
+	m.net.mu.Lock()
+	defer m.net.mu.Unlock()
+	names, isAlias := m.net.aliases[host]
+	if !isAlias {
+		names = []string{host}
+	} else if len(names) == 0 {
+		return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
+	}
+	for _, name := range names {
+		addresses = append(addresses, m.net.machine(name).ip.String())
+	}
+	return addresses, nil
+}
+
+// Listen opens the port in addr, or any if that is 0, and ignores its host.
 func (m *Machine) Listen(addr string) (net.Listener, error) {
 	_, port, err := splitAddr(addr)
 	if err != nil {
@@ -119,6 +144,11 @@ func (m *Machine) Listen(addr string) (net.Listener, error) {
 	}
 	m.net.mu.Lock()
 	defer m.net.mu.Unlock()
+	for free := uint16(32768); port == 0; free++ {
+		if m.listeners[free] == nil {
+			port = free
+		}
+	}
 	if m.listeners[port] != nil {
 		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: m.addr(port), Err: syscall.EADDRINUSE}
 	}

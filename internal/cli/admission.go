@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"crypto/ed25519"
+	"os"
+	"sync"
+
+	"github.com/spf13/pflag"
+
+	"mete/internal/fleet"
+)
+
+// admissionFlags say which fleet a node is in, and what lets it in: a member's key, a secret, or a certificate.
+type admissionFlags struct {
+	fleet, key, secret, cert string
+
+	opened     sync.Once // an agent loads its files again and again, from several goroutines
+	loadRoster func() (*fleet.Roster, error)
+	access     *fleet.Access
+	unadmitted error
+}
+
+func (a *admissionFlags) register(f *pflag.FlagSet, fleetUsage, keyUsage string) {
+	f.StringVar(&a.fleet, "fleet", "", fleetUsage)
+	f.StringVar(&a.key, "key", "", keyUsage)
+	f.StringVar(&a.secret, "secret", "", "the `file` from 'mete fleet secret', which admits a node that is not on the roster")
+	f.StringVar(&a.cert, "cert", "", "a PEM certificate `file`, leaf first, which admits a node that is not on the roster; it and its --key may be renewed in place")
+}
+
+// offRoster reports whether the node has no member's key.
+func (a *admissionFlags) offRoster() bool { return a.secret != "" || a.cert != "" }
+
+func (a *admissionFlags) checkAdmission() error {
+	switch {
+	case a.secret != "" && a.key+a.cert != "":
+		return usagef("--secret takes the place of --key and --cert; give one or the other")
+	case a.cert != "" && a.key == "":
+		return usagef("--cert needs its --key")
+	}
+	return nil
+}
+
+// admit reads the roster and, at a member, the key. The first call also checks the secret or the certificate, and sets a.access.
+func (a *admissionFlags) admit(onlyViews bool) (roster *fleet.Roster, key ed25519.PrivateKey, err error) {
+	a.opened.Do(func() { a.unadmitted = a.openAccess(onlyViews) })
+	if a.unadmitted != nil {
+		return nil, nil, a.unadmitted
+	}
+	if roster, err = a.loadRoster(); err == nil && !a.offRoster() {
+		key, err = fleet.LoadKey(a.key)
+	}
+	return roster, key, err
+}
+
+func (a *admissionFlags) openAccess(onlyViews bool) (err error) {
+	a.loadRoster = fleet.Loader(a.fleet)
+	files := fleet.Files{Roster: a.loadRoster, OnlyViews: onlyViews}
+	if a.cert != "" {
+		files.Credential = func() (*fleet.Credential, error) { return fleet.LoadCredential(a.cert, a.key) }
+	} else if a.secret != "" {
+		secret, err := fleet.LoadSecret(a.secret)
+		if err != nil {
+			return err
+		}
+		host, _ := os.Hostname() // it is only a label
+		files.Credential = sync.OnceValues(func() (*fleet.Credential, error) { return secret.Issue(host) })
+	}
+	a.access, err = fleet.NewAccess(files)
+	return err
+}

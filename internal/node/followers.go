@@ -1,0 +1,100 @@
+package node
+
+// This file has what the shell does for nodes that are not on the roster: their addresses, and the names to join.
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"mete/internal/backoff"
+	"mete/internal/event"
+	"mete/internal/fleet"
+	"mete/internal/mesh"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// The gap between lookups of the names to join doubles. A name with many addresses may show others each time, so a change does not reset it.
+const leastLookupGap, longestLookupGap = time.Second, 30 * time.Second
+
+// Identity returns the means by which this node proves who it is.
+func (c *Config) Identity() (*fleet.Identity, error) { return c.Access.Identity(c.Roster, c.Key) }
+
+// Follows reports whether this node has no key on the roster.
+func (c *Config) Follows() bool { return c.Key == nil }
+
+// ownAddress is where others can call this follower. It has no host unless the operator has chosen one.
+func (n *Node) ownAddress() string {
+	at, _ := netip.ParseAddrPort(n.mesh.Addr().String())
+	if at.Addr().IsUnspecified() {
+		return cmp.Or(n.cfg.Advertise, fmt.Sprint(":", at.Port()))
+	}
+	return cmp.Or(n.cfg.Advertise, at.String())
+}
+
+// reportRole says which job this node works on, and as what.
+func (n *Node) reportRole(member bool) {
+	role := event.Follower
+	if member {
+		role = event.Member
+	}
+	n.report(event.Event{Event: event.Job, ID: n.jobName(), Role: role, Members: n.job.Peers})
+}
+
+func (n *Node) jobName() string { return fmt.Sprintf("%x", n.job.ID[:16]) }
+
+// lookUpJoin tells the core what the names to join stand for, whenever that changes.
+func (n *Node) lookUpJoin() {
+	var known []string
+	for gap := time.Duration(0); backoff.Sleep(n.ctx, gap) == nil; {
+		addresses, trouble := n.cfg.Network.JoinAddresses(n.ctx)
+		if gap = min(max(2*gap, leastLookupGap), longestLookupGap); slices.Equal(addresses, known) {
+			continue
+		}
+		if trouble != nil && n.ctx.Err() == nil {
+			n.cfg.Log.Warn("cannot look up a name in --join; trying again", "err", trouble)
+		}
+		known = addresses
+		n.step(step.Join{Addresses: slices.Clone(addresses)})
+	}
+}
+
+// meet puts a follower that has introduced itself in the host's directory.
+func (n *Node) meet(l *mesh.Link, m *wire.Peers) {
+	host, port, err := net.SplitHostPort(m.From.Address)
+	if l.Peer != fleet.NoMember || err != nil {
+		return
+	}
+	seen, _, _ := net.SplitHostPort(l.Address)
+	if address := net.JoinHostPort(cmp.Or(host, seen), port); fleet.CheckAddress(address) == nil {
+		n.mesh.Met(l, address)
+	}
+}
+
+// nameOf returns a member's name, or else other.
+func (n *Node) nameOf(peer int, other string) string {
+	if peer == step.Follower {
+		return other
+	}
+	return n.cfg.Roster.Peers[peer].Name
+}
+
+func (n *Node) dial(e step.Dial) {
+	if e.Peer == step.Follower {
+		n.mesh.DialAt(e.Address)
+	} else {
+		n.mesh.Dial(e.Peer)
+	}
+}
+
+func (n *Node) visit(e step.Visit) {
+	if e.Peer == step.Follower {
+		n.mesh.VisitAt(e.Address, e.Limit)
+	} else {
+		n.mesh.Visit(e.Peer, e.Limit)
+	}
+}
