@@ -58,7 +58,6 @@ func TestAnAgentKeepsNoPastNightInMemory(t *testing.T) {
 			Load: func(context.Context) (node.Config, resolve.Terms, error) {
 				return peer, resolve.Terms{ChunkSize: 1000, Declaration: job.Declaration{Risk: 1e-9}}, nil
 			},
-			Roster: func() (*fleet.Roster, error) { return peer.Roster, nil },
 			Start: func(cfg node.Config) (*node.Node, func(), error) {
 				n, err := node.New(cfg)
 				started <- weak.Make(n)

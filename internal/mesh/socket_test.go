@@ -34,7 +34,7 @@ func (r inRecords) Write(b []byte) (int, error) {
 func TestOnlyFastLinksGetLongWrites(t *testing.T) {
 	for bytesPerSecond, want := range map[int64]int{0: 5, 5e6: 5, 12e6: 3, 1e12: 2} {
 		conn := &recorder{}
-		l := bareLink(t, &Mesh{host: new(Host), beat: newBeat()})
+		l := bareLink(t, &Mesh{host: &Host{process: new(process)}, beat: newBeat()})
 		l.socket.Conn = conn
 		queue(l, 5*batchSize-16<<10)
 		data, size := bytes.Clone(l.messages), burstFor(bytesPerSecond, time.Second)

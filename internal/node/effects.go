@@ -80,9 +80,9 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 func (n *Node) start(effect step.Effect) {
 	switch e := effect.(type) {
 	case step.Dial:
-		n.mesh.Dial(e.Peer)
+		n.dial(e)
 	case step.Visit:
-		n.mesh.Visit(e.Peer, e.Limit)
+		n.visit(e)
 	case step.SetAlarm:
 		time.AfterFunc(e.After, func() { n.step(step.Alarm{}) })
 	case step.Read:
