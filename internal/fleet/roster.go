@@ -164,7 +164,7 @@ func (r *Roster) check() error {
 		}
 		owners[key] = p.Name
 	}
-	return nil
+	return r.checkTrust()
 }
 
 // checkPeers checks everything but the keys, so that it can run before any is made.
