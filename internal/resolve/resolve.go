@@ -128,6 +128,7 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 		spec.Files = append(spec.Files, table)
 		fallthrough
 	case rule == job.Direct && l.Seal != nil:
+		spec.SealBLAKE3 = l.Seal.BLAKE3
 		spec.PieceChunks, spec.SealPages = l.Seal.PieceChunks, slices.Concat(l.Seal.Pages, l.Seal.MarkerRoots)
 		spec.TableGaps = l.Seal.TableGaps
 		if names := l.Seal.Markers; len(names) > 0 {

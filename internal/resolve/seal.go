@@ -103,7 +103,7 @@ func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error)
 // afresh is for a version that other bytes may have too. It has them read again; at the ceiling, an unfinished job goes by those that it has.
 func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
 	labelled := func(b []byte) []byte { // so that neither another seal's bytes nor rotten ones are taken
-		label := sha256.Sum256(fmt.Appendf(nil, "%d %q %q %d %s", seal.Format, f.Object, f.Version, f.Size, b))
+		label := sha256.Sum256(fmt.Appendf(nil, "2 %q %q %d %s", f.Object, f.Version, f.Size, b))
 		return append(label[:], b...)
 	}
 	fits := func(b []byte) bool {

@@ -23,6 +23,8 @@ type Fit struct {
 	// Table is the seal, cut down to its table.
 	Table       dataset.File
 	PieceChunks int
+	// BLAKE3 says that the table is of the newest Format, and not of SHA-256 hashes.
+	BLAKE3 bool
 	// Pages holds the SHA-256 of each piece of the table. An entry of the table
 	// may straddle two pages.
 	Pages []dataset.Hash
@@ -78,7 +80,7 @@ func (t *Trailer) fit(files []dataset.File, file dataset.File, chunkSize int) (*
 	if err != nil {
 		return nil, errDamaged
 	}
-	fit := &Fit{Files: files, TopMode: t.index.TopMode.Perm(), Whole: t.Whole(), Table: file, PieceChunks: layout.PieceChunks}
+	fit := &Fit{Files: files, TopMode: t.index.TopMode.Perm(), Whole: t.Whole(), Table: file, PieceChunks: layout.PieceChunks, BLAKE3: t.footer.Format == Format}
 	fit.Table.Size = int64(layout.Pieces()) * hashSize
 	if pages := (int(fit.Table.Size) + pieceSize - 1) / pieceSize; len(t.index.Pages) != pages*hashSize || fit.Table.Size > file.Size {
 		return nil, errDamaged

@@ -103,13 +103,17 @@ func TestASealOfAnEarlierReleaseFitsAndIsReused(t *testing.T) {
 		t.Errorf("the files are %+v", fit.Files)
 	}
 	s := Subject{Listed: tree, ChunkSize: 50, PieceChunks: 2, Notes: Notes{Links: map[string]string{"l": "a"}, Modes: []fs.FileMode{0o755, 0o644, 0o600, 0}}}
-	afresh := write(t, s)
 	s.Last, err = ParseLast(old)
 	must(t, err)
 	var reused bytes.Buffer
 	must(t, Write(&reused, s, func(f dataset.File) (io.ReadCloser, error) { return nil, fmt.Errorf("%s was read again", f.Name) }))
-	if !bytes.Equal(reused.Bytes(), afresh) {
-		t.Error("reuse made another seal")
+	again, _, err := read(t, reused.Bytes(), 50, tree)
+	if must(t, err); fit.BLAKE3 || again.BLAKE3 || !slices.Equal(again.Pages, fit.Pages) {
+		t.Error("reuse made another table")
+	}
+	s.Last.Unchanged = func(was, is Entry) bool { return false }
+	if renewed, _, err := read(t, write(t, s), 50, tree); err != nil || !renewed.BLAKE3 {
+		t.Errorf("a seal that reused nothing kept the old format (%v)", err)
 	}
 }
 

@@ -11,6 +11,7 @@ type Last struct {
 	// Unchanged reports whether a file that has kept its name and size has kept its bytes. ParseLast sets it to go by the vault's word.
 	Unchanged func(was, is Entry) bool
 
+	format    uint32
 	pieceSize int
 	files     map[string]hashed
 }
@@ -30,7 +31,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, pieceSize: int(t.footer.PieceSize), files: map[string]hashed{}}
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), files: map[string]hashed{}}
 	at, decode := t.index.Listing, collectListing
 	if at.Size == 0 {
 		at, decode = t.index.Records, importRecords
@@ -82,10 +83,10 @@ func importRecords(b []byte) (entries []Entry, err error) {
 	return entries, err
 }
 
-// PieceChunks returns the last seal's piece size, while that is within a factor of two of the
-// one wanted. Another size would have the publisher read, and every peer hash, all the data.
+// PieceChunks returns the last seal's piece size, while that is between a quarter of the one
+// wanted and twice it. Another size would have the publisher read, and every peer hash, all the data.
 func (l *Last) PieceChunks(wanted, chunkSize int) int {
-	if had := l.pieceSize / chunkSize; l.pieceSize%chunkSize == 0 && had <= 2*wanted && wanted <= 2*had {
+	if had := l.pieceSize / chunkSize; l.pieceSize%chunkSize == 0 && had <= 2*wanted && wanted <= 4*had {
 		return had
 	}
 	return wanted

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
 )
 
 func contents(f dataset.File) []byte {
@@ -79,7 +80,7 @@ func TestRoundTrip(t *testing.T) {
 			}
 			for p := range layout.Pieces() {
 				at := layout.Piece(p)
-				if sha256.Sum256(contents(files[at.File])[at.Offset:][:at.Size]) != [32]byte(seal[32*p:]) {
+				if entry, _ := digest.Entry(files[at.File].Size, at.Offset, contents(files[at.File])[at.Offset:][:at.Size]); entry != [32]byte(seal[32*p:]) {
 					t.Fatalf("cut %v: piece %d has the wrong hash", cut, p)
 				}
 			}
@@ -201,7 +202,7 @@ func FuzzTrailer(f *testing.F) {
 			return
 		}
 		x.Objects = hashObjects(tree)
-		fit, _, err := read(t, append(make([]byte, 5000), x.trailer(int(pieceSize), Versions(tree))...), 50, tree)
+		fit, _, err := read(t, append(make([]byte, 5000), x.trailer(Format, int(pieceSize), Versions(tree))...), 50, tree)
 		if err != nil {
 			return
 		}

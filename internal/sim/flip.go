@@ -42,13 +42,15 @@ func (p *process) served(chunk int64) []byte {
 func (w *World) flipped(piece int) bool { return slices.Contains(w.flips, piece) }
 
 // mayReadAgain reports whether a piece can fail a hash though nobody lies.
-// A seal names the piece, and a checksum only its file.
+// A seal names the piece, and a checksum only its file or pack.
 func (w *World) mayReadAgain(piece int) bool {
 	if w.Job.Rule == job.Seal {
 		return w.cfg.WrongHash && w.spoilt == piece || w.flipped(piece)
 	}
-	file := w.Job.Layout.Piece(piece).File
-	return w.cfg.WrongHash && w.spoilt == file || slices.ContainsFunc(w.flips, func(i int) bool { return w.Job.Layout.Piece(i).File == file })
+	first, end := w.Job.Layout.FilePieces(w.Job.Layout.Piece(piece).File)
+	within := func(i int) bool { return first <= i && i < end }
+	spoilt, _ := w.Job.Layout.FilePieces(w.spoilt)
+	return w.cfg.WrongHash && within(spoilt) || slices.ContainsFunc(w.flips, within)
 }
 
 // checkReadAgain follows each read of such a piece. A run may make two, and one more for each piece that rots.

@@ -63,12 +63,12 @@ func (p *process) readNext() {
 	}
 
 	piece, data := r.reading.Piece, r.reading.Data
-	if from, to := p.depot.Missing(r.reading); from < to {
-		chunk := j.Layout.Piece(piece).FirstChunk + int64(from/j.ChunkSize)
-		if !p.bill(r, chunk, (to-from+j.ChunkSize-1)/j.ChunkSize) {
+	for gap := range p.depot.Gaps(r.reading) {
+		if !p.bill(r, gap.FirstChunk, gap.Chunks) {
 			return
 		}
-		r.reading.Arrived(from + copy(data[from:], p.served(chunk)))
+		r.reading.Arrived(gap.At + copy(gap.Of(data), p.served(gap.FirstChunk)))
+		break // one chunk a turn
 	}
 	if from, to := p.depot.Missing(r.reading); from == to {
 		finish()

@@ -19,6 +19,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"lukechampine.com/blake3"
+
 	"mete/internal/seal"
 )
 
@@ -251,9 +253,9 @@ func TestHashesFollowTheDisk(t *testing.T) {
 		must(t, os.WriteFile(path+".new", []byte(text), 0o644))
 		must(t, os.Chtimes(path+".new", time.Unix(1, 0), time.Unix(1, 0)))
 		must(t, os.Rename(path+".new", path))
-		sum := sha256.Sum256([]byte(text))
+		sum, entry := sha256.Sum256([]byte(text)), blake3.Sum256([]byte(text))
 		file, sealed := get(t, v, "/file", "r"), get(t, v, "/file.seal", "r")
-		if file.Header().Get("Repr-Digest") != "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":" || !bytes.HasPrefix(sealed.Body.Bytes(), sum[:]) {
+		if file.Header().Get("Repr-Digest") != "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":" || !bytes.HasPrefix(sealed.Body.Bytes(), entry[:]) {
 			t.Errorf("%s: the digest or the seal is stale", text)
 		}
 		etags = append(etags, file.Header().Get("ETag"), sealed.Header().Get("ETag"))
