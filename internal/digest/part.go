@@ -8,6 +8,7 @@ import (
 
 	"mete/internal/dataset"
 
+	"github.com/zeebo/xxh3"
 	"lukechampine.com/blake3/guts"
 )
 
@@ -61,13 +62,17 @@ func PartOf(fileSize, offset int64, data []byte) Part {
 	return append(p, data[len(data)-tail:]...)
 }
 
-// Entry is PartOf, with the hash that stands for those bytes in a seal's table: the Sum of a whole file, or else the SHA-256 of the Part.
+// Entry is PartOf, with the hash that stands for those bytes in a seal's table. For a whole file that is its Sum.
+// Otherwise it is 8 bytes of XXH3 and then 24 of the Part's SHA-256. The latter prove the bytes, but also bind
+// their offset. The former do not, so a piece that has moved can still be found in an older copy.
 func Entry(fileSize, offset int64, data []byte) (dataset.Hash, Part) {
 	part := PartOf(fileSize, offset, data)
 	if int64(len(data)) == fileSize && offset == 0 {
 		return dataset.Hash(part), part
 	}
-	return sha256.Sum256(part), part
+	entry := sha256.Sum256(part)
+	binary.BigEndian.PutUint64(entry[:], xxh3.Hash(data))
+	return entry, part
 }
 
 // edges returns how many bytes at each end of a range lie in chunks that it does not fill.

@@ -109,13 +109,21 @@ func (d *Disk) hashAll() {
 
 func (d *Disk) hash(h step.Hash) {
 	buf := d.buffers.Get().(*[]byte)
-	e, err := d.sum(h, *buf)
+	hurry := false
+	judged := func(file int, match bool) { hurry = d.sums.judged(d.depot.Store, file, match) || hurry }
+	var e step.Hashed
+	var err error
+	if d.job.Layout.Packed(h.File) {
+		e = d.depot.HashPack(h, *buf, judged)
+	} else if e, err = d.sum(h, *buf); err == nil && e.Sum != "" {
+		judged(h.File, e.Sum == d.job.Files[h.File].Checksum.Sum)
+	}
 	d.buffers.Put(buf)
 	if err != nil {
 		d.host.Stop(err)
 		return
 	}
-	if e.Sum != "" && d.sums.judged(d.depot.Store, h.File, e.Sum == d.job.Files[h.File].Checksum.Sum) {
+	if hurry {
 		d.SyncOrStop()
 	}
 	d.host.Step(e)

@@ -34,7 +34,7 @@ type earlierFile struct{ folder, name string }
 
 // A place is where an extent may be found.
 type place struct {
-	key       uint64 // the start of its root
+	key       uint64 // the start of its root, which does not depend on where the bytes lie
 	file, nth int32
 }
 
