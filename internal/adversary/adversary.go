@@ -9,6 +9,7 @@
 //	link.go       what a liar does on a link where no attack has a say
 //	notes.go      signing, and handing out what is signed
 //	knowledge.go  the truth, the forgeries, and where the liars stand in the orders
+//	rogue.go      hostile followers, which have no key
 //	sockets.go    Serve
 //	raids.go      attacks below the protocol, which only Serve can stage
 //
@@ -150,6 +151,8 @@ type Config struct {
 	Job   *job.Job
 	Piece func(int) []byte // the true bytes, which are never changed
 	Liars []Liar
+	// Rogues are the hostile followers, to which the liars send every follower that calls.
+	Rogues []wire.Node
 	// Victims, if not 0, is how many honest peers the liars call on. Each call costs an open file.
 	Victims int
 	// Farewells are those that honest peers signed in an earlier run of the job.
@@ -182,6 +185,7 @@ type Adversary struct {
 	knowledge
 	network Network
 	liars   []*liar
+	rogues  []wire.Node
 	byPeer  map[int]*liar
 	feeders map[int]*Link            // by honest peer; see lull
 	lists   map[int]*ledger.RootList // by author
@@ -190,7 +194,7 @@ type Adversary struct {
 
 // New mounts the attacks.
 func New(cfg Config, network Network) (*Adversary, error) {
-	a := &Adversary{knowledge: learn(cfg), network: network, byPeer: map[int]*liar{}, feeders: map[int]*Link{}, lists: map[int]*ledger.RootList{}}
+	a := &Adversary{knowledge: learn(cfg), network: network, rogues: cfg.Rogues, byPeer: map[int]*liar{}, feeders: map[int]*Link{}, lists: map[int]*ledger.RootList{}}
 	for n, spec := range cfg.Liars {
 		if err := Check(spec.Attacks); err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mete/internal/bitset"
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -27,15 +28,21 @@ type Link struct {
 	told          int        // how much of noteLog it has been offered
 }
 
-// Up takes a new connection between a liar and a peer.
+// Up takes a new connection between a liar and a peer, which may be step.Follower.
 func (a *Adversary) Up(liar, peer int, dialed, visit bool, conn Conn) *Link {
-	l := a.byPeer[liar]
+	l, follower := a.byPeer[liar], peer == step.Follower
+	if follower { // it gets whatever some member would
+		peer = l.rand.IntN(l.job.Peers)
+	}
 	c := &Link{liar: l, desk: l.desk(dialed, visit), conn: conn, peer: peer, dialed: dialed, born: l.now, have: bitset.New(l.pieces)}
 	c.desk.links = append(c.desk.links, c)
 	if visit {
 		c.begin()
 	} else {
 		c.send(&wire.Hello{Job: l.job.ID})
+	}
+	if follower && !visit {
+		c.send(&wire.Peers{Nodes: a.rogues[:min(len(a.rogues), wire.MaxNodes)]})
 	}
 	return c
 }

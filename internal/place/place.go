@@ -43,6 +43,19 @@ const (
 	OtherRegion                 // and so in another site too
 )
 
+// Apart is the distance between two places if every border counts.
+func Apart(a, b Place) Distance {
+	switch {
+	case a.Region != b.Region:
+		return OtherRegion
+	case a.Zone != b.Zone:
+		return OtherSite
+	case a.Rack != b.Rack:
+		return SameZone
+	}
+	return SameRack
+}
+
 // Sizes has the fewest members with which each kind of place is kept apart from those around it.
 type Sizes struct {
 	Region int // to be split into sites
@@ -63,6 +76,7 @@ const smallPart = 16
 type Map struct {
 	sizes        Sizes
 	liars        bool
+	followed     bool
 	members      int
 	regions      map[string]int
 	zones, racks map[Place]int
@@ -86,6 +100,14 @@ func NewMap(members []Place, liars bool, sizes Sizes) *Map {
 	return m
 }
 
+// NewFollowedMap is NewMap for a roster that admits followers. A few members may then stand for
+// thousands of nodes, so a zone needs only enough of them to share its imports, even among liars.
+func NewFollowedMap(members []Place, liars bool, sizes Sizes) *Map {
+	m := NewMap(members, liars, cmp.Or(sizes, Sizes{Zone: 3, Rack: defaultSizes.Rack}))
+	m.followed = true
+	return m
+}
+
 // Small reports whether a region is sent no exports, and so must fetch for itself.
 func (m *Map) Small(region string) bool { return m.regions[region]*smallPart < m.members }
 
@@ -93,7 +115,7 @@ func (m *Map) Small(region string) bool { return m.regions[region]*smallPart < m
 func (m *Map) Site(p Place) Place {
 	region, zone := m.regions[p.Region], m.zones[p.WholeZone()]
 	// In a split region a piece passes two importers, which gives liars two chances to hold it up.
-	split := !m.liars && region >= m.sizes.Region && !m.Small(p.Region)
+	split := (m.followed || !m.liars) && region >= m.sizes.Region && !m.Small(p.Region)
 	if split && zone >= m.sizes.Zone && zone*smallPart >= region {
 		return p.WholeZone()
 	}

@@ -58,7 +58,7 @@ var inLeaving = []mutant{
 		"sim.TestWhoIsWaitedFor", "is left behind"},
 	{"partners that wait for others counted as gone", leavePartner, "other != p && !l.ring.arePartners(other.peer, p.peer)", "false",
 		"sim.TestAllPartnersOfAReinstalledMemberWaitForIt", "left behind"},
-	{"leaving with too few farewells for a latecomer", leaveRule, "return s.Job.Rule.Signed() &&", "return false &&",
+	{"leaving with too few farewells for a latecomer", leaveRule, "needed := s.Job.Rule.Signed() &&", "needed := false &&",
 		"sim.TestAPeerWithTooFewFarewellsWaitsAWhileForMore", "too few farewells"},
 	{"32 partners whatever the risk", "protocol/leave/ring.go", "max((partners+1)/2, leastReach)", "leastReach",
 		"protocol/leave.TestPartnersAreMutualAndEnough", "has 32 partners"},

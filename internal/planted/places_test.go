@@ -18,7 +18,7 @@ var inPlaces = []mutant{
 		"sim.TestBytesStayInTheirRackThoughItsUplinkHasRoom", "that is more than"},
 	{"the near rings end with the rack", "protocol/swarm/layout.go", "append(near, rest...)", "near",
 		"sim.TestTheLastPeerOfARackKeepsUp", "that is more than"},
-	{"sites among liars", "place/place.go", "!m.liars && ", "",
+	{"sites among liars", "place/place.go", "(m.followed || !m.liars) && ", "",
 		"sim.TestPeersThatMayLieIgnoreRacksAndKeepTheirRegionWhole", "another course"},
 	{"racks among liars", "place/place.go", "m.liars || ", "",
 		"sim.TestPeersThatMayLieIgnoreRacksAndKeepTheirRegionWhole", "another course"},

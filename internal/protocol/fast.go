@@ -32,6 +32,8 @@ type Core struct {
 	Members  []Member
 	Patience time.Duration
 	Sizes    place.Sizes
+	Followed bool
+	Node     wire.Node
 }
 
 // A FastPath does early, and better, what the backstop would do in the end.
@@ -42,9 +44,38 @@ type FastPath interface {
 	Step(e step.Event)
 	// Changed comes after each event.
 	Changed(verify.Changes)
-	// Unneeded reports whether it has no reason to keep the peer from leaving.
+	// Unneeded reports whether it has no reason to keep the peer from leaving, followers aside.
 	Unneeded() bool
 	Describe(*Status)
+}
+
+// Followers is what a FastPath may know of the links that have a follower at either end; see package swarm.
+type Followers interface {
+	MetFollowers() bool
+	FollowersWant() bool
+	FinishedFollower() (address string)
+}
+
+// noFollowers speaks for a fast path that has no such links.
+type noFollowers struct{}
+
+func (noFollowers) MetFollowers() bool       { return false }
+func (noFollowers) FollowersWant() bool      { return false }
+func (noFollowers) FinishedFollower() string { return "" }
+
+// A reader is the part of the fast path that depends on whether this node is a member.
+type reader interface {
+	swarm.Advice
+	SetTime(now time.Duration, woke bool)
+	Tick()
+	CatchUp()
+	Resume()
+	PieceRead(piece int)
+	Changed(piece int)
+	Inherit(piece int)
+	Leads(piece int) bool
+	Signed(peer int)
+	Depth() int
 }
 
 const (
@@ -57,10 +88,11 @@ const (
 
 // fastPath is the one that is shipped.
 type fastPath struct {
+	Followers
 	view    *verify.View
 	swarm   *swarm.Swarm
 	gossip  *gossip.Gossip
-	advisor *advice.Advisor
+	advisor reader
 	out     *step.Out
 	alarm   alarm
 
@@ -71,14 +103,20 @@ type fastPath struct {
 func NewFastPath(c Core) FastPath {
 	places := make([]place.Place, len(c.Members))
 	for peer, m := range c.Members {
-		places[peer] = place.Place{Region: m.Region, Zone: m.Zone, Rack: m.Rack}
+		places[peer] = m.place()
 	}
 	f := &fastPath{view: c.View, out: c.Out, alarm: alarm{delay: shortestAlarm}}
 	f.swarm = swarm.New(swarm.Config{View: c.View, Store: c.Door, Out: c.Out, Rand: c.Rand, Places: places, Sizes: c.Sizes, Patience: c.Patience,
-		Satisfied: c.Leaver.Satisfied})
+		Followed: c.Followed, Node: c.Node, Satisfied: c.Leaver.Satisfied})
+	f.Followers = f.swarm
 	f.gossip = gossip.New(gossip.Config{View: c.View, Notary: c.Door, Links: f.swarm, Out: c.Out, Rand: c.Rand,
-		Patience: max(c.Patience, time.Second), Reads: c.Account.Reads, IsPartner: c.Leaver.IsPartner})
-	f.advisor = advice.New(advice.Config{View: c.View, Account: c.Account, Swarm: f.swarm, Gossip: f.gossip, Patience: c.Patience})
+		Patience: max(c.Patience, time.Second), Reads: c.Account.Reads, IsPartner: c.Leaver.IsPartner,
+		Leads: func(piece int) bool { return f.advisor.Leads(piece) }})
+	if c.View.Follows() {
+		f.advisor = advice.NewFollower(c.View)
+	} else {
+		f.advisor = advice.New(advice.Config{View: c.View, Account: c.Account, Swarm: f.swarm, Gossip: f.gossip, Patience: c.Patience})
+	}
 	f.swarm.Join(f.advisor, f.gossip)
 	return f
 }
@@ -93,7 +131,9 @@ func (f *fastPath) SetTime(clock time.Duration) {
 }
 
 // idle reports whether the backstop is left to do everything, as there is nobody to share with.
-func (f *fastPath) idle() bool { return f.view.Job.Rule == job.Direct || f.view.Job.Peers == 1 }
+func (f *fastPath) idle() bool {
+	return f.view.Job.Rule == job.Direct || f.view.Job.Peers == 1 && !f.MetFollowers()
+}
 
 func (f *fastPath) Step(event step.Event) {
 	switch e := event.(type) {

@@ -24,6 +24,8 @@ type Peers struct {
 	Nodes []Node
 	// Brief says that the sender closes the link after this exchange. The caller only wants addresses, or the callee is full.
 	Brief bool
+	// Hungry says that the caller gets next to nothing from the neighbours that it has.
+	Hungry bool
 }
 
 func (m *Peers) code(c *coder) {
@@ -33,6 +35,7 @@ func (m *Peers) code(c *coder) {
 		m.Nodes[i].code(c)
 	}
 	c.flag(&m.Brief)
+	c.flag(&m.Hungry)
 }
 
 func (n *Node) code(c *coder) {

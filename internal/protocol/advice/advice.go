@@ -189,7 +189,7 @@ func (a *Advisor) PieceRead(i int) {
 		a.Gossip.Claim(i)
 	}
 	// One reader sends a piece to the other regions: the first that seems alive, or one with news.
-	if v.Kind(i) != verify.Quorum && v.Ledger.Tally(i, v.Truth(i)) == nil || a.leads(i) {
+	if v.Kind(i) != verify.Quorum && v.Ledger.Tally(i, v.Truth(i)) == nil || a.Leads(i) {
 		a.Swarm.Export(i)
 	}
 	a.read()
@@ -316,13 +316,13 @@ func (a *Advisor) survey() {
 
 // Inherit has this peer send a held piece to the other regions, if those ahead of it seem to have died.
 func (a *Advisor) Inherit(i int) {
-	if a.count > 0 && !a.cutOff && a.View.Relayed().Has(i) && a.leads(i) {
+	if a.count > 0 && !a.cutOff && a.View.Relayed().Has(i) && a.Leads(i) {
 		a.Swarm.Export(i)
 	}
 }
 
-// leads reports whether this peer is the first of a piece's readers that is not suspect.
-func (a *Advisor) leads(i int) bool {
+// Leads reports whether this peer is the first of a piece's readers that is not suspect.
+func (a *Advisor) Leads(i int) bool {
 	for _, peer := range a.View.Order.Readers(i) {
 		if !a.Suspect(peer) {
 			return peer == a.View.Self

@@ -30,7 +30,7 @@ type paging struct {
 }
 
 // seeksEndorsement reports whether this peer has a use for any member's farewell.
-func (g *Gossip) seeksEndorsement() bool { return g.job.Rule.Signed() && !g.View.Endorsed() }
+func (g *Gossip) seeksEndorsement() bool { return g.usesClaims() && !g.View.Convincing() }
 
 // sparesClaims reports whether claims should wait, since this peer can expect to need none.
 func (g *Gossip) sparesClaims() bool {
@@ -42,7 +42,7 @@ func (g *Gossip) sparesClaims() bool {
 
 // askRoots keeps a few pages on their way. One that is overdue is asked for elsewhere too.
 func (g *Gossip) askRoots() {
-	if !g.View.Endorsed() || g.View.Concluded() {
+	if !g.View.Endorsed() || g.View.Concluded() || g.View.Attested() && !g.View.Follows() {
 		return
 	}
 	room := g.Links.Scaled(pagesAtOnce, 2)
@@ -52,7 +52,7 @@ func (g *Gossip) askRoots() {
 		}
 	}
 	for _, l := range g.links {
-		if room > 0 && !l.owes && g.Links.Finished(l.id) && (!l.refused || g.now-l.paged > noteTimeout) && g.askPage(l) {
+		if room > 0 && !l.owes && g.supplies(l) && g.Links.Finished(l.id) && (!l.refused || g.now-l.paged > noteTimeout) && g.askPage(l) {
 			room--
 		}
 	}

@@ -48,7 +48,7 @@ func (l *Leaver) reason() string {
 		causes[n] = fmt.Sprintf("%s (%s)", list(names[cause]), cause)
 	}
 	if len(causes) == 0 {
-		if !l.Serving() {
+		if !l.Serving() && !l.servesFollowers() {
 			return ""
 		}
 		causes = []string{"other peers that are still fetching from it"}

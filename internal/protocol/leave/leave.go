@@ -24,8 +24,12 @@ type Config struct {
 	// Stays says that something else decides when a peer with a copy exits, such as --linger. Such a peer
 	// waits for no partner, but still tells them that it has finished.
 	Stays bool
-	// Serving reports whether a neighbour or a visitor still wants something of this peer.
+	// Serving reports whether another member still wants something of this one, as a neighbour or a visitor.
 	Serving func() bool
+	// FollowersWant is the same for links that have a follower at either end.
+	FollowersWant func() bool
+	// MetFollowers reports whether this peer is a follower, or has been called by one.
+	MetFollowers func() bool
 }
 
 // A phase is how far this peer itself has come. A lost piece sets it back.
@@ -103,7 +107,11 @@ func (l *Leaver) MayLeave() bool { return l.mayLeave }
 
 // Satisfied reports whether this peer wants nothing more of its neighbours. One that waits for a
 // partner keeps them until it has the farewells that the partner may need.
-func (l *Leaver) Satisfied() bool { return l.phase == serving && !(l.awaits && l.lacksEndorsement()) }
+// A follower keeps them for a while to the same end, as it has no partners to get farewells from.
+func (l *Leaver) Satisfied() bool {
+	keeps := l.awaits || l.State.Follows() && l.now-l.since < goneAfter
+	return l.phase == serving && !(keeps && l.lacksEndorsement())
+}
 
 // IsPartner reports whether a member is one of this peer's partners.
 func (l *Leaver) IsPartner(peer int) bool { return l.byPeer[peer] != nil }
@@ -174,10 +182,11 @@ func (l *Leaver) releases(p *partner) bool {
 }
 
 // lacksEndorsement reports whether this peer has a copy, but too few farewells to convince a latecomer of
-// its roots. Where all are partners, all stay for a latecomer, and can vouch for themselves.
+// its roots. Where all are partners, all stay for a late member, and can vouch for themselves.
 func (l *Leaver) lacksEndorsement() bool {
 	s := l.State
-	return s.Job.Rule.Signed() && len(l.partners) < s.Job.Peers-1 && s.Complete() && s.Pieces() > 0 && !s.Endorsed()
+	needed := s.Job.Rule.Signed() && len(l.partners) < s.Job.Peers-1 || s.HasClaims() && l.MetFollowers()
+	return needed && s.Complete() && s.Pieces() > 0 && !s.Convincing()
 }
 
 // review applies the rule.
@@ -193,7 +202,7 @@ func (l *Leaver) review() {
 		l.mayLeave = false
 	default:
 		// A peer that no partner needs only passes farewells on, and a convict is sent none. So this wait has an end.
-		l.mayLeave = (!l.lacksEndorsement() || l.now-l.awaited >= goneAfter) && !l.Serving()
+		l.mayLeave = (!l.lacksEndorsement() || l.now-l.awaited >= goneAfter) && !l.Serving() && !l.servesFollowers()
 	}
 	if l.mayLeave && !l.released {
 		l.released = true

@@ -3,6 +3,7 @@ package leave
 import (
 	"mete/internal/job"
 	"mete/internal/order"
+	"mete/internal/protocol/step"
 )
 
 // leastReach is how many partners a member has on each side, at least.
@@ -38,7 +39,7 @@ func (r ring) arePartners(a, b int) bool {
 
 func (r ring) partnersOf(member int) (partners []int) {
 	for other := range r.place {
-		if r.arePartners(member, other) {
+		if member != step.Follower && r.arePartners(member, other) {
 			partners = append(partners, other)
 		}
 	}

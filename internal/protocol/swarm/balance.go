@@ -94,7 +94,7 @@ func (s *Swarm) trailsBy() float64 {
 // leads returns how many seconds each near neighbour is ahead, in ascending order.
 func (s *Swarm) leads() (seconds []float64) {
 	for _, l := range s.links {
-		if l.briefed && !l.remote() && s.flow.In.Rate > 0 {
+		if l.briefed && s.heeds(l) && !l.remote() && s.flow.In.Rate > 0 {
 			seconds = append(seconds, float64(l.stream.lead)*float64(s.job.Layout.PieceSize())/s.flow.In.Rate)
 		}
 	}

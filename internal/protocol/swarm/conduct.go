@@ -45,7 +45,7 @@ func (s *Swarm) muted(l *link) bool { return s.now < s.contacts[l.peer].muted }
 // Anyone can dial in and promise, so an inbound link must first deliver something.
 func (s *Swarm) reliable(l *link) bool {
 	proven := (l.dialed || l.stream.latency > 0) && s.contacts[l.peer].owed == 0
-	return proven && !s.muted(l) && l.stream.lag(s.now) < max(s.Allowing(sluggish), 4*s.pulls.quickest)
+	return proven && s.heeds(l) && !s.muted(l) && l.stream.lag(s.now) < max(s.Allowing(sluggish), 4*s.pulls.quickest)
 }
 
 // ban ends a link on which came something that no honest peer sends.
@@ -59,7 +59,7 @@ func (s *Swarm) ban(l *link) {
 
 // unwelcome reports whether there is to be no new link with a peer.
 func (s *Swarm) unwelcome(peer int) bool {
-	return peer == s.self || s.view.Ledger.Convicted(peer) || s.now < s.contacts[peer].banned
+	return peer == s.self || s.isMember(peer) && s.view.Ledger.Convicted(peer) || s.now < s.contacts[peer].banned
 }
 
 // onlySettled reports whether an honest peer passes a piece on only once it is settled.

@@ -116,13 +116,18 @@ func (s *Swarm) probe() {
 func (s *Swarm) starting() bool {
 	var first, last time.Duration // by this peer's clock, which began at 0
 	for _, l := range s.links {
-		first, last = min(first, l.leastGap), max(last, l.leastGap)
+		if !l.open {
+			first, last = min(first, l.leastGap), max(last, l.leastGap)
+		}
 	}
 	return s.clock < last+max(last-first, startGrace)
 }
 
 // tellGone passes on what probes have found.
 func (s *Swarm) tellGone(l *link) {
+	if l.open {
+		return
+	}
 	untold := slices.DeleteFunc(slices.Clone(s.absences.found[l.toldGone:]), func(peer int) bool { return !s.Gone(peer) })
 	l.toldGone = len(s.absences.found)
 	for some := range slices.Chunk(untold, wire.MaxGone) {

@@ -7,7 +7,6 @@ import (
 	"mete/internal/job"
 	"mete/internal/order"
 	"mete/internal/place"
-	"mete/internal/protocol/step"
 )
 
 // Where the rings lead. Package place divides the fleet into sites, and each peer has:
@@ -30,7 +29,6 @@ func (s *Swarm) distanceTo(peer int) place.Distance {
 // layRings lays out the rings and the tours. A peer that takes nothing from others has none.
 func (s *Swarm) layRings() {
 	k := s.job.Peers
-	s.byID, s.contacts = map[step.LinkID]*link{}, slices.Repeat([]contact{{seat: k}}, k)
 	if s.job.Rule == job.Direct || k == 1 {
 		return
 	}

@@ -49,7 +49,9 @@ func (s *Swarm) Export(i int) {
 
 // exportsTo returns the pieces that this peer is to send to an importer.
 func (s *Swarm) exportsTo(l *link) bitset.Set {
-	if l.distance == place.OtherSite {
+	if l.stripe != nil {
+		return l.stripe
+	} else if l.distance == place.OtherSite {
 		return s.pulls.onward
 	}
 	return s.pulls.fresh
@@ -75,6 +77,9 @@ func (s *Swarm) readIn(i int, region string) bool {
 // Changed offers a piece to the neighbours, or withdraws it, and reports whether either was due.
 func (s *Swarm) Changed(i int) bool {
 	s.pulls.unlocked = s.pulls.unlocked || s.view.Wanted().Has(i)
+	if s.view.Attested() {
+		s.open.claimed.Put(i, s.view.Sure(i) || len(s.view.Ledger.Tallies(i)) > 0)
+	}
 	relayed := s.view.Relayed().Has(i)
 	if relayed == s.offered.Has(i) {
 		return false
@@ -101,7 +106,7 @@ func (s *Swarm) queueOffer(l *link, i int) {
 	}
 	fresh := s.pulls.fresh.Has(i) || s.pulls.imported.Has(i)
 	if l.remote() {
-		fresh = o.exporting && s.exportsTo(l).Has(i) && !s.readIn(i, s.members[l.peer].Region)
+		fresh = o.exporting && s.exportsTo(l).Has(i) && (l.open || !s.readIn(i, s.members[l.peer].Region))
 	}
 	if fresh && !s.uplink.thin {
 		if o.fresh = append(o.fresh, i); l.remote() {

@@ -127,6 +127,9 @@ const (
 func (s *Swarm) Greeting() Greeting {
 	briefed, finished := 0, 0
 	for _, l := range s.links {
+		if l.open {
+			continue
+		}
 		if l.briefed {
 			briefed++
 		}
@@ -139,11 +142,11 @@ func (s *Swarm) Greeting() Greeting {
 	switch {
 	case len(s.rings) == 0:
 		return SomeAtWork
-	case briefed == 0 && s.dials+len(s.links) > 0:
+	case briefed == 0 && s.dials+s.ringLinks() > 0:
 		return Unanswered
 	case briefed > 0 && finished == briefed:
 		return AllFinished
-	case briefed == 0 || briefed < len(s.links) || s.dials > 0:
+	case briefed == 0 || briefed < s.ringLinks() || s.dials > 0:
 		return Incomplete
 	}
 	return SomeAtWork

@@ -195,6 +195,9 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		if l.thin && s.starved < 2*time.Second {
 			offered &= l.fresh[w]
 		}
+		if l.dependent && s.view.Attested() {
+			offered &= s.open.claimed[w]
+		}
 		if offered == 0 {
 			continue
 		}
@@ -373,7 +376,7 @@ func (s *Swarm) ageFarOffers() {
 	for w := range abroad {
 		for i := range bitset.Members(w, abroad[w]&s.wanted(w)&^nearby[w]&^s.pulls.overdue[w]) {
 			s.pulls.missed[i]++
-			draw := (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(len(s.site))
+			draw := (uint64(i) + s.pulls.salt) * 0x9e3779b97f4a7c15 >> 32 % uint64(s.siteSize())
 			if s.pulls.missed[i] >= farPatience && draw < 1<<(s.pulls.missed[i]-farPatience) {
 				s.pulls.overdue.Add(i)
 			}

@@ -12,8 +12,10 @@ import (
 // near neighbour only, its relay, which exports it as if it had read it.
 // Its plain offers stand, so a piece that a relay loses is still to be had.
 
-// relay reports whether a neighbour could take a thin peer's pieces further.
-func (l *link) relay() bool { return l.briefed && !l.remote() && !l.thin && !l.finished }
+// relay reports whether a neighbour could take a thin peer's pieces further. A follower exports nothing.
+func (l *link) relay() bool {
+	return l.briefed && !l.dependent && !l.remote() && !l.thin && !l.finished
+}
 
 // carry takes on a piece that a thin neighbour entrusted, and gives it a receipt.
 func (s *Swarm) carry(l *link, i int) {

@@ -39,19 +39,19 @@ type ring struct {
 
 // tendLinks closes the links that are dead or unwanted, and dials better ones.
 func (s *Swarm) tendLinks() {
-	if len(s.rings) == 0 {
-		return
-	}
 	s.reviewLinks()
 	s.passOver()
-	s.explore()
-	s.balance()
-	s.makeRoom()
+	if len(s.rings) > 0 {
+		s.explore()
+		s.balance()
+		s.makeRoom()
+	}
 	var taken []int
 	for _, r := range s.rings {
 		taken = s.tendRing(r, taken)
 	}
 	s.pruneLinks(taken)
+	s.tendOpenLinks()
 }
 
 // pruneLinks closes the links that have gone silent, and those that this peer dialled and has no more use for.
@@ -62,7 +62,7 @@ func (s *Swarm) pruneLinks(onRings []int) {
 		case s.now-l.heard > s.Allowing(linkTimeout<<c.patient):
 			c.patient = min(c.patient+1, 5)
 			s.expel(l)
-		case l.dialed && s.now > max(c.leased, c.extra) && !slices.Contains(onRings, l.peer):
+		case l.dialed && !l.open && s.now > max(c.leased, c.extra) && !slices.Contains(onRings, l.peer):
 			s.hangUp(l)
 		}
 	}
@@ -163,7 +163,7 @@ func (s *Swarm) call(peer int) bool {
 func (s *Swarm) explore() {
 	starved := s.starved > 2*time.Second && !s.view.Complete()
 	every := reviewEvery
-	if len(s.links) == 0 && s.now-s.woke > settleIn && !s.parting {
+	if s.ringLinks() == 0 && s.now-s.woke > settleIn && !s.parting {
 		every = firstBackoff
 	} else if starved {
 		every = max(3*time.Second, min(20*s.flow.Delay(), longestWait/2))
@@ -179,7 +179,7 @@ func (s *Swarm) explore() {
 		if s.unwelcome(peer) || s.contacts[peer].out != nil {
 			continue
 		}
-		if starved || len(s.links) == 0 || s.SilentFor(peer) > linkTimeout {
+		if starved || s.ringLinks() == 0 || s.SilentFor(peer) > linkTimeout {
 			if s.call(peer) {
 				copy(tour[n:], tour[n+1:])
 				tour[len(tour)-1] = peer
@@ -272,7 +272,10 @@ func (s *Swarm) rescues() (n int) {
 }
 
 // hasChoice reports whether the site is large enough to pass a neighbour over for another.
-func (s *Swarm) hasChoice() bool { return len(s.site) > 4*nearRings }
+func (s *Swarm) hasChoice() bool { return s.siteSize() > 4*nearRings }
+
+// siteSize is how many nodes share this peer's imports. A follower counts those that it knows of.
+func (s *Swarm) siteSize() int { return max(len(s.site), 1+s.seeker.known()) }
 
 func (s *Swarm) endDial(c *contact) {
 	if c.dialing {

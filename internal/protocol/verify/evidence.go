@@ -51,6 +51,9 @@ func SampleSize(j *job.Job) int {
 }
 
 func (s *State) drawSamples() {
+	if s.Follows() {
+		return
+	}
 	for _, chunk := range Samples(s.Job, s.notary.Key) {
 		s.questions = append(s.questions, &question{chunk: chunk, from: -1})
 	}

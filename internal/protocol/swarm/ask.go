@@ -1,0 +1,172 @@
+package swarm
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mete/internal/place"
+	"mete/internal/protocol/step"
+)
+
+// A follower asks its sponsors, the members that supply its zone, for addresses. All the followers of a rack ask the
+// same two first, which is how they find each other. Each asks again now and then, so that a member whose
+// followers have gone soon has new ones. Hunger always leads to asking again, and in the end to asking everybody.
+
+const (
+	firstAsks   = 2
+	maxJoin     = 64
+	routineAsks = 30 * time.Second // between the asks of a follower that lacks nothing, in a large zone
+	hungryAsks  = 8 * time.Second  // at most, between those of a hungry one
+	roamAfter   = 6 * time.Second  // of hunger, before a follower looks outside its zone
+)
+
+// An asker is how far a follower has come in asking.
+type asker struct {
+	join       []string // see step.Join
+	canvassed  []int    // the members that it has asked since it started, up to maxFeeders
+	answers    int
+	full       int           // of those, the ones that had no room
+	unanswered int           // asks since the last answer
+	refused    bool          // the last ask to end was refused, which costs nobody a handshake
+	urgent     int           // asks in a row for want of links or pieces
+	asked      time.Duration // when the last was made
+	turn       int           // counts the asks, so that the kinds of callee take turns
+	tour       []int         // members yet to be asked in this round of all
+}
+
+func (a *asker) answered(full bool) {
+	if a.answers, a.unanswered, a.refused = a.answers+1, 0, false; full {
+		a.full++
+	}
+}
+
+func (s *Swarm) setJoin(addresses []string) {
+	s.seeker.join = nil
+	for _, at := range s.rand.Perm(len(addresses))[:min(len(addresses), maxJoin)] {
+		s.seeker.join = append(s.seeker.join, addresses[at])
+	}
+}
+
+// ask makes the asks that are due. short says that the follower lacks links, and knows nobody else to call.
+func (s *Swarm) ask(short bool) {
+	k := &s.seeker
+	for s.canvass(short) {
+	}
+	known := k.known()
+	// The gap is each follower's own, or those that started together would ask together.
+	gap := max(routineAsks*time.Duration(min(known, maxCandidates))/maxCandidates, reviewEvery) * time.Duration(8+s.pulls.salt%48) / 32
+	switch {
+	case s.starving && k.refused: // the members may be about to start, and to be gone soon after
+		gap = min(backoff(firstBackoff, k.urgent+1), time.Second)
+	case s.hungry():
+		gap = min(backoff(freshCall, k.urgent+1), hungryAsks)
+	case short:
+		gap = min(backoff(freshCall, k.urgent+1), gap)
+	default:
+		k.urgent = 0
+	}
+	if s.now-k.asked < gap || len(k.calls) >= maxCalls {
+		return
+	}
+	k.asked, k.urgent, k.turn = s.now, k.urgent+1, k.turn+1
+	sponsors, inZone := s.idleSponsors()
+	if len(sponsors) > 0 {
+		s.askMember(sponsors[s.rand.IntN(len(sponsors))], short, inZone)
+	}
+	if s.hungry() && !s.callCandidate(place.SameZone) {
+		s.callCandidate(place.SameRack)
+	}
+	if s.starved >= roamAfter || k.unanswered > 2*firstAsks {
+		s.roam()
+	}
+}
+
+// canvass makes one of the first asks, which wait for no timer, and reports whether it did.
+// A zone's feeders are all asked, until it is likely that other followers have seen to that.
+func (s *Swarm) canvass(short bool) bool {
+	k, asking := &s.seeker, 0
+	for _, c := range k.calls {
+		if c.asks && s.isFresh(c) {
+			asking++
+		}
+	}
+	if len(k.canvassed) == maxFeeders || asking >= firstAsks || s.now > linkTimeout {
+		return false
+	}
+	sponsors, inZone := s.idleSponsors()
+	sponsors = slices.DeleteFunc(sponsors, func(peer int) bool { return slices.Contains(k.canvassed, peer) })
+	known := k.known()
+	wanted := k.answers+asking < firstAsks || short && known < usualLinks || !inZone && k.full*known < 6*maxFeeders
+	if !wanted || len(sponsors) == 0 {
+		return false
+	}
+	peer := sponsors[s.rand.IntN(len(sponsors))]
+	if rack := s.open.own.Place.Rack; rack != "" && k.answers+asking < firstAsks {
+		peer = slices.MinFunc(sponsors, func(a, b int) int { return cmp.Compare(s.rank(a, rack), s.rank(b, rack)) })
+	}
+	k.canvassed, k.asked = append(k.canvassed, peer), s.now
+	s.askMember(peer, short, inZone)
+	return true
+}
+
+// idleSponsors returns those of this follower's sponsors with which it has neither a link nor a call.
+// It passes over a member that has failed to answer, for longer each time.
+func (s *Swarm) idleSponsors() (sponsors []int, inZone bool) {
+	sponsors, inZone = s.sponsorsOf(s.open.own.Place, func(peer int) bool {
+		c, call := &s.contacts[peer], s.callTo(peer, "")
+		silent := call != nil && s.now-call.began > s.Allowing(slowDial)
+		return !silent && !s.unwelcome(peer) && (c.failures == 0 || s.now-c.failed >= backoff(time.Second, c.failures))
+	})
+	return slices.DeleteFunc(sponsors, s.engaged), inZone
+}
+
+func (s *Swarm) engaged(peer int) bool {
+	return s.contacts[peer].out != nil || s.callTo(peer, "") != nil
+}
+
+// askMember also offers to stay, unless this follower has links enough, and its part of those to members.
+func (s *Swarm) askMember(peer int, short, inZone bool) {
+	part := firstAsks
+	if !inZone {
+		part = max(part, 2*maxFeeders/(1+s.census().all))
+	}
+	brief := !short && !s.hungry() && s.count(func(l *link) bool { return s.isMember(l.peer) }) >= part
+	s.seeker.unanswered++
+	s.place(&call{peer: peer, asks: true, brief: brief || !s.makeRoomToAsk()})
+}
+
+// makeRoomToAsk reports whether a follower may keep one more link that it dials. A hungry one closes its oldest to that end.
+func (s *Swarm) makeRoomToAsk() bool {
+	if s.count(func(l *link) bool { return l.dialed }) < maxChosen+maxFeeders/2 {
+		return true
+	} else if s.hungry() {
+		s.hangUp(s.links[slices.IndexFunc(s.links, func(l *link) bool { return l.dialed })])
+	}
+	return s.hungry()
+}
+
+// roam asks beyond the sponsors: at the operator's addresses, followers in other zones, and every member in turn.
+func (s *Swarm) roam() {
+	k := &s.seeker
+	if len(k.join) > 0 && k.turn%2 == 0 {
+		if address := k.join[s.rand.IntN(len(k.join))]; !s.inTouch(address) && s.makeRoomToAsk() {
+			s.place(&call{peer: step.Follower, address: address, asks: true})
+			return
+		}
+	}
+	if k.turn%4 == 1 && s.makeRoomToAsk() && (s.callCandidate(place.OtherSite) || s.callCandidate(place.OtherRegion)) {
+		return
+	}
+	if len(k.tour) == 0 {
+		k.tour = s.rand.Perm(s.job.Peers)
+		slices.SortStableFunc(k.tour, func(a, b int) int { return int(s.openDistance(s.members[a]) - s.openDistance(s.members[b])) })
+	}
+	for len(k.tour) > 0 {
+		peer := k.tour[0]
+		if k.tour = k.tour[1:]; s.openDistance(s.members[peer]) > place.SameZone && !s.engaged(peer) && !s.unwelcome(peer) {
+			s.askMember(peer, true, false)
+			return
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package swarm
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"mete/internal/place"
+	"mete/internal/wire"
+)
+
+const (
+	maxCallers = 2048 // that a node remembers
+
+	// An answer names so many followers in the asker's rack, in the rest of its zone, and elsewhere.
+	namedInRack, namedInZone, namedAbroad = 8, 4, 1
+)
+
+// A directory has the followers that have called this node. It takes nobody's word for a third node, and a name has one entry.
+type directory struct {
+	entries []caller
+	byName  map[string]int
+}
+
+type caller struct {
+	wire.Node
+	name   string
+	called time.Duration
+}
+
+// add notes a call, and reports whether the caller is new. In a full directory a new one replaces one at random.
+func (d *directory) add(name string, node wire.Node, now time.Duration, random *rand.Rand) bool {
+	at, known := d.byName[name]
+	switch {
+	case known:
+	case len(d.entries) < maxCallers:
+		at, d.entries = len(d.entries), append(d.entries, caller{})
+	default:
+		at = random.IntN(maxCallers)
+		delete(d.byName, d.entries[at].name)
+	}
+	d.entries[at], d.byName[name] = caller{node, name, now}, at
+	return !known
+}
+
+// in counts the callers in a place's zone.
+func (d *directory) in(p place.Place) (n int) {
+	for i := range d.entries {
+		if d.entries[i].Place.WholeZone() == p.WholeZone() {
+			n++
+		}
+	}
+	return n
+}
+
+// referrals names followers for an asker to call: some of this node's callers, and of the neighbours that it dialled.
+func (s *Swarm) referrals(asker wire.Node) (nodes []wire.Node) {
+	var rack, zone, abroad []*caller
+	sort := func(c *caller) {
+		switch {
+		case c.Address == "" || c.Address == asker.Address:
+		case c.Place == asker.Place:
+			rack = append(rack, c)
+		case c.Place.WholeZone() == asker.Place.WholeZone():
+			zone = append(zone, c)
+		default:
+			abroad = append(abroad, c)
+		}
+	}
+	for i := range s.open.callers.entries {
+		sort(&s.open.callers.entries[i])
+	}
+	for _, l := range s.links {
+		if l.open && l.dialed {
+			sort(&caller{Node: l.node, called: s.now})
+		}
+	}
+	return slices.Concat(s.drawCallers(rack, namedInRack), s.drawCallers(zone, namedInZone+max(namedInRack-len(rack), 0)), s.drawCallers(abroad, namedAbroad))
+}
+
+// drawCallers picks some at random. Each is the later of two, which is likelier to be alive and to have room.
+func (s *Swarm) drawCallers(from []*caller, most int) (nodes []wire.Node) {
+	for len(from) > 0 && len(nodes) < most {
+		at := s.rand.IntN(len(from))
+		if other := s.rand.IntN(len(from)); from[other].called > from[at].called {
+			at = other
+		}
+		nodes = append(nodes, from[at].Node)
+		from[at], from = from[len(from)-1], from[:len(from)-1]
+	}
+	return nodes
+}
+
+// callable returns an address that another node has given, or "" if it is malformed or cannot be a node's.
+// One with no host takes that of source, the address from which the node called.
+func callable(address, source string) string {
+	host, port := splitAddress(address)
+	if host == "" {
+		host, _ = splitAddress(source)
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return ""
+	}
+	address = host + ":" + port
+	if at, err := netip.ParseAddrPort(address); err == nil {
+		if ip := at.Addr().Unmap(); ip.IsGlobalUnicast() || ip.IsLoopback() {
+			return address
+		}
+		return ""
+	}
+	const inNames = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
+	if host == "" || strings.Trim(host, inNames) != "" {
+		return ""
+	}
+	return address
+}
+
+func splitAddress(address string) (host, port string) {
+	at := strings.LastIndexByte(address, ':')
+	if at < 0 {
+		return "", ""
+	}
+	return address[:at], address[at+1:]
+}

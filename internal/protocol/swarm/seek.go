@@ -1,0 +1,257 @@
+package swarm
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mete/internal/place"
+	"mete/internal/protocol/flow"
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// A follower keeps one link to another rack of its zone, and the rest in its own rack if that has nodes enough.
+// It learns whom to dial from the answers to its calls, and asks the members when those run out (ask.go).
+
+const (
+	leastMates    = 3  // neighbours in a rack, for it to count
+	leastChosen   = 3  // links that a follower has dialled itself. Liars could be all of those that dial it
+	maxChosen     = 16 // likewise
+	maxCalls      = 24 // under way, of which most may be to machines that are gone
+	maxCandidates = 32 // at each distance
+	catchUpLinks  = 4  // more for each second by which a follower trails its neighbours
+	freshCall     = 500 * time.Millisecond
+	recallAfter   = 10 * time.Second // the least time between two calls to one candidate
+)
+
+// A seeker is a follower's search for neighbours.
+type seeker struct {
+	calls      []*call
+	candidates [place.OtherRegion + 1][]candidate // by distance
+	dialled    time.Duration                      // paces the calls to candidates
+	shed       time.Duration                      // when a link was last closed as one too many
+	asker
+}
+
+// A call is a dial that has yet to be answered with a wire.Peers.
+type call struct {
+	peer     int    // or step.Follower
+	address  string // if so
+	distance place.Distance
+	began    time.Duration
+	asks     bool // it is made for the addresses in the answer
+	brief    bool // and for nothing else
+}
+
+// A candidate is a follower that some answer has named.
+type candidate struct {
+	wire.Node
+	sponsored bool          // a member named it. Liars name only each other
+	due       time.Duration // when it may be called
+}
+
+// hungry reports whether this node's neighbours have brought next to nothing for a while.
+func (s *Swarm) hungry() bool { return s.starved >= 2*time.Second }
+
+// A census counts a follower's useful links in its zone, with the calls that are likely to add one soon.
+type census struct{ all, chosen, outward int }
+
+func (s *Swarm) census() (c census) {
+	add := func(d place.Distance, dialed bool) {
+		if c.all++; dialed {
+			c.chosen++
+		}
+		if d == place.SameZone {
+			c.outward++
+		}
+	}
+	for _, l := range s.links {
+		if !l.remote() && s.useful(l) {
+			add(s.openDistance(l.node.Place), l.dialed)
+		}
+	}
+	for _, call := range s.seeker.calls {
+		if !call.asks && s.isFresh(call) {
+			add(call.distance, true)
+		}
+	}
+	return c
+}
+
+func (s *Swarm) isFresh(c *call) bool { return s.now-c.began < s.Allowing(freshCall) }
+
+// useful reports whether a link counts towards the number that a follower needs.
+func (s *Swarm) useful(l *link) bool {
+	c := &s.contacts[l.peer]
+	return !l.thin && s.now >= c.shunned && s.now >= c.muted && s.now-l.heard < s.Allowing(5*beatEvery/2) && !s.barren(l)
+}
+
+// barren reports whether, where nodes may lie, a link has brought nothing while the others brought several pieces each.
+func (s *Swarm) barren(l *link) bool {
+	return s.job.Declaration.Byzantine && s.contacts[l.peer].given == l.trial.given && s.now-l.trial.began > s.Allowing(shortTrial) &&
+		s.view.Progress().FromPeers-l.trial.fed > 3*usualLinks*int64(s.job.Layout.PieceSize())
+}
+
+// wantedLinks is how many links a follower should have in its zone. One that trails needs more than
+// its neighbours have, unless its own downlink is full.
+func (s *Swarm) wantedLinks() int {
+	more := min(int(catchUpLinks*s.trailsBy()), usualLinks)
+	if more > 0 {
+		if _, in := s.flow.Queues(s.paths()); in >= flow.Bloated/4 {
+			return max(usualLinks, min(s.census().all, usualLinks+more))
+		}
+	}
+	return usualLinks + more
+}
+
+// seek dials until a follower has the links that it needs.
+func (s *Swarm) seek() {
+	if s.parting || !s.view.Follows() {
+		return
+	}
+	have, want := s.census(), s.wantedLinks()
+	if have.outward == 0 && s.callCandidate(place.SameZone) {
+		have.all++
+	}
+	// The first nodes of a rack know of no others there, but are about to be called by them.
+	spread := s.now > 2*settleIn || s.open.own.Place.Rack == ""
+	for (have.all < want || have.chosen < leastChosen && s.job.Declaration.Byzantine) && (s.callCandidate(place.SameRack) || spread && s.callCandidate(place.SameZone)) {
+		have.all, have.chosen = have.all+1, have.chosen+1
+	}
+	s.ask(have.all < usualLinks)
+}
+
+// callCandidate dials a follower at some distance, and reports whether there was one to dial.
+func (s *Swarm) callCandidate(d place.Distance) bool {
+	const each, burst = 250 * time.Millisecond, 24
+	k := &s.seeker
+	if k.dialled > s.now || len(k.calls) >= maxCalls || s.count(func(l *link) bool { return l.dialed && !l.remote() }) >= maxChosen {
+		return false
+	}
+	var best *candidate
+	list, start := k.candidates[d], s.rand.IntN(maxCandidates)
+	for n := range list {
+		c := &list[(start+n)%len(list)]
+		if s.now >= c.due && (best == nil || c.sponsored && !best.sponsored) && !s.inTouch(c.Address) {
+			best = c
+		}
+	}
+	if best == nil {
+		return false
+	}
+	best.due, k.dialled = s.now+recallAfter, max(k.dialled, s.now-burst*each)+each
+	s.place(&call{peer: step.Follower, address: best.Address, distance: d, asks: d > place.SameZone})
+	return true
+}
+
+func (s *Swarm) inTouch(address string) bool {
+	return slices.ContainsFunc(s.links, func(l *link) bool { return l.node.Address == address }) ||
+		slices.ContainsFunc(s.seeker.calls, func(c *call) bool { return c.address == address })
+}
+
+func (s *Swarm) place(c *call) {
+	c.began, s.seeker.calls = s.now, append(s.seeker.calls, c)
+	s.out.Emit(step.Dial{Peer: c.peer, Address: c.address})
+}
+
+// callTo returns the call that is under way to an address or, if that is empty, to a member.
+func (s *Swarm) callTo(peer int, address string) *call {
+	for _, c := range s.seeker.calls {
+		if c.address == address && (address != "" || c.peer == peer) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *Swarm) callOf(m *meeting) *call { return s.callTo(m.Peer, m.Address) }
+
+func (s *Swarm) endCall(c *call) {
+	s.seeker.calls = slices.DeleteFunc(s.seeker.calls, func(other *call) bool { return other == c })
+}
+
+// callFailed reports whether there was such a call.
+func (s *Swarm) callFailed(peer int, address string, refused bool) bool {
+	k, c := &s.seeker, s.callTo(peer, address)
+	if c == nil {
+		return false
+	}
+	if s.endCall(c); c.asks {
+		k.refused = refused
+	}
+	if s.isMember(c.peer) {
+		s.dialFailed(c.peer)
+	}
+	k.candidates[c.distance] = slices.DeleteFunc(k.candidates[c.distance], func(other candidate) bool { return other.Address == address })
+	return true
+}
+
+// callAnswered takes the addresses in an answer, and the callee's own.
+func (s *Swarm) callAnswered(m *meeting, callee wire.Node, answer *wire.Peers) {
+	c, nodes, sponsored := s.callOf(m), answer.Nodes, s.isMember(m.Peer)
+	if s.endCall(c); c.asks {
+		s.seeker.answered(answer.Brief)
+	}
+	if sponsored {
+		s.contacts[m.Peer].failures = 0
+	} else if s.job.Declaration.Byzantine && !c.asks {
+		nodes = nodes[:min(len(nodes), 2)]
+	}
+	s.consider(callee, false)
+	for _, node := range nodes {
+		s.consider(node, sponsored)
+	}
+}
+
+// consider makes a candidate of a node. In a full list it replaces one at random, but no follower's word displaces a member's.
+func (s *Swarm) consider(node wire.Node, sponsored bool) {
+	list := &s.seeker.candidates[s.openDistance(node.Place)]
+	sponsored = sponsored || !s.job.Declaration.Byzantine
+	switch at := slices.IndexFunc(*list, func(c candidate) bool { return c.Address == node.Address }); {
+	case callable(node.Address, "") == "":
+	case at >= 0:
+		(*list)[at].sponsored = (*list)[at].sponsored || sponsored
+	case len(*list) < maxCandidates:
+		*list = append(*list, candidate{Node: node, sponsored: sponsored})
+	default:
+		if old := &(*list)[s.rand.IntN(maxCandidates)]; sponsored || !old.sponsored {
+			*old = candidate{Node: node, sponsored: sponsored}
+		}
+	}
+}
+
+// shed closes the links that a follower has dialled and has no more use for. Otherwise the first to come would hold every place.
+func (s *Swarm) shed() {
+	k, have := &s.seeker, s.census()
+	sponsors := s.count(func(l *link) bool { return s.isMember(l.peer) })
+	var spare []*link
+	for _, l := range s.links {
+		switch {
+		case !l.dialed || s.now-l.born < shortTrial:
+		case l.remote():
+			imports := s.isMember(l.peer) && slices.ContainsFunc(l.fresh, func(word uint64) bool { return word != 0 })
+			if !imports && !s.starving && have.all > 0 && s.now-max(l.born, l.stream.moved) > s.Allowing(lease) {
+				s.hangUp(l)
+			}
+		case !s.useful(l) && !l.thin:
+			if have.all >= usualLinks || s.count(func(l *link) bool { return l.dialed }) >= maxChosen {
+				s.hangUp(l)
+			}
+		case s.isMember(l.peer) && sponsors <= 2, l.distance == place.SameZone && have.outward == 1:
+		default:
+			spare = append(spare, l)
+		}
+	}
+	if len(spare) > 0 && have.chosen > leastChosen && have.all > s.wantedLinks()+roomyLinks-usualLinks && s.now-k.shed >= balanceEvery {
+		k.shed = s.now
+		s.hangUp(slices.MinFunc(spare, func(a, b *link) int {
+			return cmp.Or(int(b.distance-a.distance), cmp.Compare(a.stream.Rate, b.stream.Rate))
+		}))
+	}
+}
+
+// known is how many followers of its own zone a follower can name.
+func (k *seeker) known() int {
+	return len(k.candidates[place.SameRack]) + len(k.candidates[place.SameZone])
+}
