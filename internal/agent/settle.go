@@ -60,7 +60,8 @@ func (a *agent) step(ctx context.Context) error {
 			a.Log.Warn(warning)
 		}
 	}
-	switch {
+	switch err = a.awaitHours(s); {
+	case err != nil:
 	case time.Since(s.since) < a.SealWait && a.missesSeal(s):
 		a.lookAt(s.since.Add(a.SealWait))
 		err = fmt.Errorf("the last version had a seal and this one has none yet; waiting up to %v (--seal-wait) for it", a.SealWait)

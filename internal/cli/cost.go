@@ -19,7 +19,7 @@ func datasetName(rawURL, canonical string) string {
 
 // trackVault tells the screen which data the peer works on, and has its source count for that screen.
 func (p *peerFlags) trackVault(rawURL string) {
-	p.dataset = datasetName(rawURL, p.options.Canonical)
+	p.dataset = cmp.Or(string(p.name), datasetName(rawURL, p.options.Canonical))
 	p.traffic.ChunkSize, p.options.Traffic = int64(p.chunkSize), &p.traffic
 }
 

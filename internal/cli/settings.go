@@ -33,6 +33,10 @@ A subcommand's names are METE_FLEET_INIT_DIR and [fleet.init]. An empty variable
 counts as unset. Relative paths are taken from the working directory, wherever
 they were given.
 
+A table [dataset.NAME] holds the url, the out and any other flags of one dataset.
+'mete agent' with no URL syncs them all, and 'mete status' and 'mete sync' cover
+them all; --dataset NAME picks one. Only the command line overrides such a table.
+
 A few flags have the name of another command's, but not its meaning. They are set
 only with their command's name, as in METE_VAULT_SEED or under [vault]:
 
@@ -47,6 +51,7 @@ variable is ignored with a warning, or in silence if Kubernetes set it.`,
 // A setting that names no command is not meant for them. An entry covers the command's subcommands too.
 var homonyms = map[string][]string{
 	"demo":   {"seed", "web"},
+	"fleet":  {"secret"},
 	"seal":   {"out"},
 	"status": {"timeout"},
 	"vault":  {"listen", "seal", "seed"},
@@ -65,11 +70,12 @@ func reaches(path []string, n int, flag string) bool {
 }
 
 // applySettings fills in the flags that the command line left out. They then
-// count as given, so no command can tell where a value came from.
+// count as given, and only typed tells where a value came from.
 func applySettings(cmd *cobra.Command) error {
 	if cmd.Name() == "help" {
 		return nil // it must work while the settings are wrong
 	}
+	cmd.Flags().Visit(func(f *pflag.Flag) { cmd.Flags().SetAnnotation(f.Name, typedNote, []string{}) })
 	path, environment := strings.Fields(cmd.CommandPath())[1:], variables(os.Environ())
 	if err := applyEnvironment(cmd.Flags(), environment, path); err != nil {
 		return err
@@ -98,24 +104,39 @@ func checkEmpty(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-func applyFile(cmd *cobra.Command, path []string) error {
-	flags := cmd.Flags()
-	name, _ := flags.GetString("config")
+// readConfig reads and checks the config file, if there is one. It returns the tables of datasets apart from the rest.
+func readConfig(cmd *cobra.Command) (file map[string]any, datasets map[string]map[string]any, err error) {
+	name, _ := cmd.Flags().GetString("config")
 	if name == "" {
-		return nil
+		return nil, nil, nil
 	}
-	var file map[string]any
 	if _, err := toml.DecodeFile(name, &file); err != nil {
-		return fmt.Errorf("--config %s: %w", name, err)
+		return nil, nil, fmt.Errorf("--config %s: %w", name, err)
 	}
-	if err := checkSection(cmd.Root(), file); err != nil {
-		return fmt.Errorf("--config %s: %w; see 'mete help settings'", name, err)
+	if datasets, err = datasetTables(file); err == nil {
+		err = checkSection(cmd.Root(), file)
 	}
-	if err := applySection(flags, file, path, 0); err != nil {
-		return fmt.Errorf("--config %s: %w", name, err)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--config %s: %w; see 'mete help settings'", name, err)
+	}
+	return file, datasets, nil
+}
+
+func applyFile(cmd *cobra.Command, path []string) error {
+	file, _, err := readConfig(cmd)
+	if err != nil {
+		return err
+	}
+	if err := applySection(cmd.Flags(), file, path, 0); err != nil {
+		return fmt.Errorf("--config %s: %w", cmd.Flag("config").Value, err)
 	}
 	return nil
 }
+
+// typedNote is the annotation of a flag that was given on the command line.
+const typedNote = "typed"
+
+func typed(f *pflag.Flag) bool { return f.Annotations[typedNote] != nil }
 
 func settable(f *pflag.Flag) bool { return f != nil && !f.Changed && !builtIn(f) }
 
@@ -171,7 +192,7 @@ func setFromFile(flags *pflag.FlagSet, key string, value any) error {
 }
 
 // listSettings are the flags that may be a list in the config file.
-var listSettings = []string{"include", "exclude"}
+var listSettings = []string{"include", "exclude", "join"}
 
 // checkSection checks the whole file, also the parts for other commands: a
 // misspelt "faults" that went unnoticed would leave a fleet trusting its liars.

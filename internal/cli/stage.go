@@ -23,7 +23,7 @@ func init() { commands = append(commands, stageCommand) }
 
 var (
 	// notStaged are the flags of get whose work stage does itself.
-	notStaged = []string{"fleet", "key", "listen", "linger"}
+	notStaged = []string{"fleet", "key", "listen", "linger", "secret", "cert", "join", "region", "advertise", "members", "dataset"}
 	// notSent are those that act on the coordinator alone, or have their own place in a Task.
 	notSent = []string{"out", "timeout", "json", "log-format"}
 	// fileFlags name a file on this machine, which the hosts are sent.
@@ -162,12 +162,10 @@ func (s *stageFlags) task(rawURL string) (task stage.Task, err error) {
 	}
 	task = stage.Task{URL: rawURL, Out: s.out, Files: map[string]stage.File{}, Env: map[string]string{}}
 	s.set.VisitAll(func(f *pflag.Flag) {
-		values := []string{f.Value.String()}
-		switch list, repeated := f.Value.(pflag.SliceValue); {
+		values := valuesOf(f)
+		switch {
 		case !f.Changed || slices.Contains(notSent, f.Name) || err != nil:
 			return
-		case repeated:
-			values = list.GetSlice()
 		case slices.Contains(fileFlags, f.Name) && !resolve.IsURL(values[0]):
 			if task.Files[f.Name], err = readToSend(values[0]); err != nil {
 				err = fmt.Errorf("--%s: %w", f.Name, err)

@@ -35,7 +35,8 @@ const (
 // An Event is something that the operator, or a program, may want to know.
 // Its JSON form is a line of `mete get --json`.
 type Event struct {
-	Event Kind `json:"event"`
+	Event   Kind   `json:"event"`
+	Dataset string `json:"dataset,omitempty"` // if the operator has named it
 
 	Digest     string     `json:"digest,omitempty"` // of the content alone; see package digest
 	Rule       string     `json:"rule,omitempty"`

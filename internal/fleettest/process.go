@@ -17,7 +17,7 @@ type Process struct {
 	fleet   *Fleet
 	machine string
 	output  lockedBuffer
-	signals sync.Map // of chan<- os.Signal, by os.Signal
+	signals sync.Map // of os.Signal, by the chan<- os.Signal that listens for it
 	stop    context.CancelFunc
 	exited  chan struct{}
 	status  int // set before exited is closed
@@ -37,20 +37,26 @@ func (f *Fleet) start(machine string, args []string) *Process {
 }
 
 func (p *Process) notify(c chan<- os.Signal, sig os.Signal) (stop func()) {
-	p.signals.Store(sig, c)
-	return func() { p.signals.Delete(sig) }
+	p.signals.Store(c, sig)
+	return func() { p.signals.Delete(c) }
 }
 
 // Signal delivers a signal that the command listens for, such as an agent's SIGUSR1.
 func (p *Process) Signal(sig os.Signal) {
 	p.fleet.Helper()
-	c, ok := p.signals.Load(sig)
-	if !ok {
-		p.fatalf("does not listen for %v", sig)
+	heard := false
+	for c, wanted := range p.signals.Range {
+		if wanted != sig {
+			continue
+		}
+		heard = true
+		select {
+		case c.(chan<- os.Signal) <- sig:
+		default:
+		}
 	}
-	select {
-	case c.(chan<- os.Signal) <- sig:
-	default:
+	if !heard {
+		p.fatalf("does not listen for %v", sig)
 	}
 }
 

@@ -13,21 +13,29 @@ import (
 
 // A scrape is one answer to Prometheus. It writes the text itself, since package metrics cannot give a metric its help.
 type scrape struct {
-	text strings.Builder
-	last string // the name of the latest metric
+	names   []string                    // of the metrics, in the order in which they were added
+	text    map[string]*strings.Builder // by name, since Prometheus wants the series of one metric together
+	dataset string                      // if not empty, a label for each series that is added
 }
 
-// add writes one series. Those of one metric must be added together. A name that ends in _total is a counter's.
+// add writes one series. A name that ends in _total is a counter's.
 func (s *scrape) add(series string, value float64, help string) {
-	if name, _, _ := strings.Cut(series, "{"); name != s.last {
+	name, _, labelled := strings.Cut(series, "{")
+	if s.text[name] == nil {
 		kind := "gauge"
 		if strings.HasSuffix(name, "_total") {
 			kind = "counter"
 		}
-		fmt.Fprintf(&s.text, "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, help, kind)
-		s.last = name
+		if s.text == nil {
+			s.text = map[string]*strings.Builder{}
+		}
+		s.names, s.text[name] = append(s.names, name), new(strings.Builder)
+		fmt.Fprintf(s.text[name], "# HELP %s %s\n# TYPE %[1]s %[3]s\n", name, help, kind)
 	}
-	fmt.Fprintln(&s.text, series, strconv.FormatFloat(value, 'f', -1, 64))
+	if s.dataset != "" && !labelled {
+		series += "{dataset=" + label(s.dataset) + "}"
+	}
+	fmt.Fprintln(s.text[name], series, strconv.FormatFloat(value, 'f', -1, 64))
 }
 
 // label quotes a label's value. Prometheus knows fewer escapes than Go, but printable text needs no others.
@@ -35,7 +43,9 @@ func label(value string) string { return strconv.Quote(printable(value, maxText)
 
 func (s *scrape) send(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	fmt.Fprint(w, &s.text)
+	for _, name := range s.names {
+		fmt.Fprint(w, s.text[name])
+	}
 }
 
 // process adds the usual metrics of a process.
@@ -57,27 +67,36 @@ func oneIf(set bool) float64 {
 	return 0
 }
 
-// Handler serves this peer's own /metrics.
-func (r *Reporter) Handler() http.Handler {
+// Handler serves this peer's own /metrics. If the process has other datasets, each series names its own.
+func (r *Reporter) Handler(others ...*Reporter) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) {
 		s := new(scrape)
 		s.add(fmt.Sprintf("mete_build_info{version=%s,protocol=%s}", label(r.Version), label(job.Version)), 1, "Always 1. The labels name the build and its protocol.")
-		now, ok := r.current()
-		if ok {
-			s.peer(&now)
+		for _, r := range append([]*Reporter{r}, others...) {
+			if len(others) > 0 {
+				s.dataset = r.Dataset
+			}
+			s.reporter(r)
 		}
-		r.mu.Lock()
-		spent := r.spent()
-		r.mu.Unlock()
-		s.add("mete_last_success_timestamp_seconds", float64(now.Succeeded), "When this process last put a verified copy in place, or 0.")
-		s.add("mete_vault_bytes_total", float64(spent.Bytes), "Bytes of files received from the vault.")
-		s.add("mete_vault_requests_total", float64(spent.Requests), "Requests of every kind sent to the vault.")
-		s.add("mete_peer_bytes_total", float64(spent.Moved), "Bytes of pieces received from other peers, as sent.")
 		s.process()
 		s.send(w)
 	})
 	return mux
+}
+
+func (s *scrape) reporter(r *Reporter) {
+	now, ok := r.current()
+	if ok {
+		s.peer(&now)
+	}
+	r.mu.Lock()
+	spent := r.spent()
+	r.mu.Unlock()
+	s.add("mete_last_success_timestamp_seconds", float64(now.Succeeded), "When this process last put a verified copy in place, or 0.")
+	s.add("mete_vault_bytes_total", float64(spent.Bytes), "Bytes of files received from the vault.")
+	s.add("mete_vault_requests_total", float64(spent.Requests), "Requests of every kind sent to the vault.")
+	s.add("mete_peer_bytes_total", float64(spent.Moved), "Bytes of pieces received from other peers, as sent.")
 }
 
 func (s *scrape) peer(r *Report) {
