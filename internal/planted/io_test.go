@@ -26,6 +26,6 @@ var outsideTheCore = []mutant{
 		"pipeline.TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay", "saved, want"},
 	{"a request sent after it was called off", "source/reader.go", " || d.wanted.Err() != nil {", " {",
 		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
-	{"a rotten receipt disowns the output", "store/receipt.go", "return &receipt{lost: true}, err", "return nil, err",
+	{"a rotten receipt disowns the output", "store/receipt.go", "return lostReceipt(), err", "return nil, err",
 		"store.TestALostReceiptSetsTheCopyAside", "mete did not put"},
 }

@@ -11,6 +11,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -60,20 +61,48 @@ func (m *Map[V]) Get(name string) (v V, ok bool) {
 }
 
 // Set gives a name a value.
-func (m *Map[V]) Set(name string, v V) {
+func (m *Map[V]) Set(name string, v V) { m.SetUnless(name, v, func(V) bool { return false }) }
+
+// SetUnless is Set, unless the name has a value that keep accepts. It reports whether it set the value.
+func (m *Map[V]) SetUnless(name string, v V, keep func(V) bool) (set bool) {
 	full := false
 	m.with(name, func(p *page[V], at int, found bool) {
-		if p.encoded = nil; found {
-			p.entries[at].Value = v
-		} else {
+		switch {
+		case !found:
 			p.entries = slices.Insert(p.entries, at, Entry[V]{name, v})
+		case keep(p.entries[at].Value):
+			return
+		default:
+			p.entries[at].Value = v
 		}
-		full = len(p.entries) > pageEntries
+		p.encoded, set, full = nil, true, len(p.entries) > pageEntries
 	})
 	if full {
 		m.split(name)
 	}
+	return set
 }
+
+// A Set is a Map with no values.
+type Set struct {
+	*Map[struct{}]
+	size *atomic.Int64
+}
+
+// NewSet returns an empty Set.
+func NewSet() Set { return Set{NewMap(func(*Coder, *struct{}, *struct{}) {}), new(atomic.Int64)} }
+
+// Add reports whether the name is new.
+func (s Set) Add(name string) bool {
+	added := s.SetUnless(name, struct{}{}, func(struct{}) bool { return true })
+	if added {
+		s.size.Add(1)
+	}
+	return added
+}
+
+// Len is the number of names that Add has added.
+func (s Set) Len() int { return int(s.size.Load()) }
 
 // pageOf returns where a name belongs. The caller holds mu.
 func (m *Map[V]) pageOf(name string) int {

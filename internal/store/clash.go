@@ -3,9 +3,14 @@ package store
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -18,24 +23,63 @@ func errClash(name string) error {
 }
 
 // checkCase tries on the disk each pair of names that differ only in case, before anything is paid for.
-func (h home) checkCase(l *dataset.Layout) error {
+func (h home) checkCase(l *dataset.Layout, index dataset.Index) error {
+	// Only a hash of each name is kept, and only the names whose hashes repeat are compared.
+	hashes, repeated := make([]uint64, 0, index.Len()+index.Len()/4), map[uint64]bool{}
+	for name := range everyName(l, index) {
+		hashes = append(hashes, xxh3.HashString(foldCase(name)))
+	}
+	slices.Sort(hashes)
+	for i := 1; i < len(hashes); i++ {
+		if hashes[i] == hashes[i-1] {
+			repeated[hashes[i]] = true
+		}
+	}
+	if len(repeated) == 0 {
+		return nil
+	}
 	seen := map[string]string{}
-	for _, f := range l.Files {
-		for name := f.Name; name != "" && !f.Seal; name = disk.Parent(name) {
-			folded := path.Join(disk.Parent(name), strings.ToLower(path.Base(name)))
-			twin, met := seen[folded]
-			if seen[folded] = name; twin == name {
-				break
-			} else if !met {
-				continue
-			}
+	for name := range everyName(l, index) {
+		folded := foldCase(name)
+		if twin, met := seen[folded]; met && twin != name {
 			if same, err := h.takesForOne(path.Base(twin), path.Base(name)); err != nil || !same {
-				return disk.Explain(err) // it tells case, and checkSpelling sees to any exception
+				return disk.Explain(err) // it tells case, and a spellingCount sees to any exception
 			}
 			return errClash(filepath.Join(h.out, name))
+		} else if repeated[xxh3.HashString(folded)] {
+			seen[folded] = name
 		}
 	}
 	return nil
+}
+
+// foldCase puts the last part of a name in lower case.
+func foldCase(name string) string {
+	folder, base := path.Split(name)
+	if lower := strings.ToLower(base); lower != base {
+		return folder + lower
+	}
+	return name
+}
+
+// everyName yields, once each, the names of the entries and of the folders that they imply.
+func everyName(l *dataset.Layout, index dataset.Index) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		last := ""
+		for n := range index.Len() {
+			name := l.Files[index.Nth(n)].Name
+			if !yield(name) {
+				return
+			}
+			// What a folder holds comes in one run, so a folder is new unless the last name was in it too.
+			for folder := disk.Parent(name); folder != "" && !strings.HasPrefix(last, name[:len(folder)+1]); folder = disk.Parent(folder) {
+				if !index.Has(folder) && !yield(folder) {
+					return
+				}
+			}
+			last = name
+		}
+	}
 }
 
 func (h home) takesForOne(a, b string) (same bool, err error) {
@@ -49,26 +93,12 @@ func (h home) takesForOne(a, b string) (same bool, err error) {
 	return same, errors.Join(err, disk.RemoveAll(h.fs, probe))
 }
 
-// checkSpelling finds any other kind of clash on the stage: more of our names can be looked up than are listed.
+// A spellingCount finds any other kind of clash on the stage: more of the dataset's names can be looked up than are listed.
 // It only counts, since a disk may list a name in another spelling than it was given.
-func checkSpelling(fsys disk.FS, stage string, ours, listed map[string]bool) error {
-	respelled := 0
-	for name := range listed {
-		if !ours[name] {
-			respelled++
-		}
-	}
-	for name := range ours {
-		if listed[name] {
-			continue
-		}
-		if _, found, err := disk.Stat(fsys, filepath.Join(stage, name)); err != nil {
-			return err
-		} else if found {
-			if respelled--; respelled < 0 {
-				return errClash(filepath.Join(stage, name))
-			}
-		}
-	}
-	return nil
-}
+type spellingCount struct{ respelled atomic.Int64 }
+
+// listedUnknown counts a listed name that is not the dataset's. All of these come first.
+func (c *spellingCount) listedUnknown() { c.respelled.Add(1) }
+
+// foundUnlisted counts a name of the dataset's that is there but not listed, and reports whether that proves a clash.
+func (c *spellingCount) foundUnlisted() (clash bool) { return c.respelled.Add(-1) < 0 }

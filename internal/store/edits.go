@@ -1,11 +1,11 @@
 package store
 
 import (
-	"cmp"
-	"maps"
 	"path/filepath"
+	"sync/atomic"
 
 	"mete/internal/disk"
+	"mete/internal/sorted"
 	"mete/internal/state"
 )
 
@@ -15,7 +15,7 @@ import (
 // not. But so do links, renames and chmod. So where either has moved, the bytes decide: see Reclaim. mete follows
 // its own links and renames in the receipt. If it misses one, the file is hashed, and at worst rot is set aside.
 
-// Reclaim asks intact about each file at the output that may have been written to. A file that still has
+// Reclaim asks intact, from several goroutines, about each file at the output that may have been written to. A file that still has
 // mete's bytes, as after a touch, a chmod or a restore from backup, need not be set aside. The receipt no
 // longer vouches for any other. It comes before an output is replaced or removed. The caller holds its Lock.
 func Reclaim(fsys disk.FS, out string, intact func(name string) bool) error {
@@ -48,33 +48,52 @@ func (h home) reclaim(which state.Name, root string, intact func(name string) bo
 	if err != nil {
 		return err
 	}
-	verdicts, times := 0, 0 // how many entries have gained or lost the receipt's word, and how many only a new change time
-	for name, e := range r.entries {
+	var verdicts, times atomic.Bool // some entry has gained or lost the receipt's word; some has only a new change time
+	_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, e entry) error {
+		if e.Type != 0 {
+			return nil
+		}
 		// The stamp is taken first, so a write during the check counts against the file.
-		info, err := h.fs.Stat(filepath.Join(root, name))
-		vouched := r.vouches(name, info)
-		if err != nil || e.Type != 0 || info.Type != 0 || vouched && (e.Changed == info.Changed || h.keptElsewhere(name, info, earlier)) {
-			continue
+		info, err := fsys.Stat(disk.Join(root, name))
+		vouched := e.describes(info)
+		if err != nil || info.Type != 0 || vouched && (e.Changed == info.Changed || h.keptElsewhere(name, info, earlier)) {
+			return nil
 		}
 		if name == "" { // the new change time would hide a chmod from receipt.owed
 			e.Withheld = withheld{}
 		}
 		switch ours := intact(name); {
 		case ours && vouched:
-			r.entries[name], times = e.restamped(info), times+1
+			r.entries.Set(name, e.restamped(info))
+			times.Store(true)
 		case ours:
-			r.entries[name], verdicts = e.restamped(info), verdicts+1
+			r.entries.Set(name, e.restamped(info))
+			verdicts.Store(true)
 		case vouched:
 			e.Size = -1 // which no file has
-			r.entries[name], verdicts = e, verdicts+1
+			r.entries.Set(name, e)
+			verdicts.Store(true)
 		}
-	}
-	if verdicts > 0 {
+		return nil
+	})
+	if verdicts.Load() {
 		return disk.Explain(h.writeReceipt(which, r))
-	} else if times > 0 {
+	} else if times.Load() {
 		return disk.UnlessFull(h.writeReceipt(which, r))
 	}
 	return nil
+}
+
+// eachEntry is disk.Each for the entries of a map.
+func eachEntry[V any](fsys disk.FS, m *sorted.Map[V], do func(fsys disk.FS, name string, v V) error) error {
+	return disk.Each(fsys, m.Pages(), func(fsys disk.FS, page int) error {
+		for _, e := range m.Page(page) {
+			if err := do(fsys, e.Name, e.Value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // restamped returns the entry of a file that is known to have mete's bytes as it stands now.
@@ -111,103 +130,4 @@ func (h home) receiptOfOutput() (state.Name, error) {
 		return "", err
 	}
 	return state.Published, nil
-}
-
-// A ctimeMove is what mete's own links or renames did to a file's change time.
-type ctimeMove struct{ from, to int64 }
-
-// ctimeMoves has them by the file's ID.
-type ctimeMoves map[uint64]ctimeMove
-
-// add takes how a file stood before and after one such operation.
-func (m ctimeMoves) add(before, after disk.Info) {
-	if last, ok := m[before.ID]; ok && last.to == before.Changed {
-		before.Changed = last.from
-	}
-	if before.ID == after.ID && before.Changed != after.Changed {
-		m[before.ID] = ctimeMove{before.Changed, after.Changed}
-	}
-}
-
-// follow brings the receipt's change times up to date, for the files that nobody else had touched.
-func (h home) follow(moves ctimeMoves) {
-	if len(moves) == 0 {
-		return
-	}
-	r, err := h.readReceipt(state.Published)
-	if r == nil || err != nil {
-		return
-	}
-	followed := false
-	for name, e := range r.entries {
-		if m, ok := moves[e.ID]; ok && m.from == e.Changed {
-			e.Changed, followed = m.to, true
-			r.entries[name] = e
-		}
-	}
-	if followed {
-		_ = h.writeReceipt(state.Published, r) // or else those files are hashed
-	}
-}
-
-// relinking runs op, which may give a file of the last copy another name, or take one away. The next sync follows that.
-func (t *files) relinking(path string, op func() error) error {
-	before, _ := t.fs.Stat(path)
-	err := op()
-	if after, _ := t.fs.Stat(path); after.Links != before.Links {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.relinked.add(before, after)
-	}
-	return err
-}
-
-func (t *files) followRelinked() {
-	t.mu.Lock()
-	moves := t.relinked
-	t.relinked = ctimeMoves{}
-	t.mu.Unlock()
-	homeIn(state.At(t.fs, t.lastCopy())).follow(moves)
-}
-
-// lastCopy returns the copy that a new one follows: an agent's last version, or else the one that it replaces.
-func (h home) lastCopy() string { return cmp.Or(h.policy.Like, h.out) }
-
-// sharedFiles returns, by name, the output's files that have other names too.
-func (h home) sharedFiles(r *receipt) map[string]disk.Info {
-	files := map[string]disk.Info{}
-	for name := range r.entries {
-		if info, err := h.fs.Stat(filepath.Join(h.out, name)); err == nil && info.Type == 0 && info.Links > 1 {
-			files[name] = info
-		}
-	}
-	return files
-}
-
-// followSince takes how some files stood before mete moved them to the output, or removed other names of theirs.
-func (h home) followSince(before map[string]disk.Info) {
-	moves := ctimeMoves{}
-	for name, was := range before {
-		now, _ := h.fs.Stat(filepath.Join(h.out, name))
-		moves.add(was, now)
-	}
-	h.follow(moves)
-}
-
-// Unlinking runs remove, which may take away other names of an output's files, and keeps the
-// receipt true. The caller keeps other processes away. A nil fsys means OS.
-func Unlinking(fsys disk.FS, out string, remove func()) {
-	var shared map[string]disk.Info
-	h, err := newHome(fsys, out)
-	if err == nil {
-		if r, _ := h.readReceipt(state.Published); r != nil {
-			shared = h.sharedFiles(r)
-		}
-	}
-	remove()
-	maps.DeleteFunc(shared, func(name string, was disk.Info) bool {
-		now, _ := h.fs.Stat(filepath.Join(h.out, name))
-		return now.Links == was.Links
-	})
-	h.followSince(shared)
 }

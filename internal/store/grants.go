@@ -4,9 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/sorted"
 	"mete/internal/state"
 )
 
@@ -16,24 +19,35 @@ import (
 
 // A grant is the access that something on the stage is to have.
 type grant struct {
-	path string
 	disk.Access
+	differs  bool // from what it has
+	withheld withheld
 }
 
-// An accessPlan is made in one walk of the stage.
+func grantFormat(c *sorted.Coder, g, before *grant) {
+	sorted.Number(c, &g.Perm, before.Perm)
+	sorted.Number(c, &g.Owner, before.Owner)
+	sorted.Number(c, &g.Group, before.Group)
+	c.Text(&g.ACL, before.ACL)
+	c.Text(&g.DefaultACL, before.DefaultACL)
+	c.Flag(&g.differs)
+	sorted.Number(c, &g.withheld.Bits, before.withheld.Bits)
+	sorted.Number(c, &g.withheld.Left, before.withheld.Left)
+}
+
+// An accessPlan is made in one parallel walk of the stage.
 type accessPlan struct {
 	*Store
 	repair   bool
 	last     home            // of the copy whose access is handed on
 	receipt  *receipt        // that copy's, or an empty one
-	lastIDs  map[uint64]bool // that copy's files, under whatever name
+	lastIDs  func() []uint64 // that copy's files, under whatever name, in order
 	anyNoted bool            // some of them have left it, and noteAccess has their access
-	listed   map[string]int  // the dataset's entries
-	folders  map[string]disk.Access
+	lastGone bool            // there is no such copy
 
-	grants   []grant
-	withheld map[string]withheld
-	narrowed map[uint64]narrowing // by ID, the files whose grant changes the last copy too
+	grants   *sorted.Map[grant] // for every folder, and each file whose access differs or is withheld
+	mu       sync.Mutex
+	narrowed inodeChanges // the files whose grant changes the last copy too
 }
 
 // planAccess sets no access, since it may have to copy a file into a folder that is to be read-only.
@@ -42,38 +56,74 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 	if repair {
 		before = s.out
 	}
-	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: state.Dir(before)}, lastIDs: map[uint64]bool{},
-		listed: make(map[string]int, len(s.layout.Files)), folders: map[string]disk.Access{}, withheld: map[string]withheld{}, narrowed: map[uint64]narrowing{}}
-	for file, f := range s.output() {
-		p.listed[f.Name] = file
-	}
+	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: state.Dir(before)}, grants: sorted.NewMap(grantFormat)}
+	_, err := s.fs.Stat(before)
+	p.lastGone = disk.Missing(err)
 	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(state.TakenAccess))
 	if p.receipt, _ = p.last.readReceipt(state.Published); p.receipt == nil {
-		p.receipt = &receipt{}
-	} else if !repair {
-		for _, e := range p.receipt.entries {
-			p.lastIDs[e.ID] = true
-		}
+		p.receipt = newReceipt(dataset.Hash{})
 	}
-	return p, disk.Walk(s.fs, s.path(state.Stage), p.add)
+	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
+		for _, e := range p.receipt.entries.All() {
+			ids = append(ids, e.ID)
+		}
+		slices.Sort(ids)
+		return ids
+	})
+	err = disk.WalkAll(s.fs, s.path(state.Stage), p.add)
+	p.receipt, p.lastIDs = nil, nil // they are large
+	return p, err
+}
+
+// inLastCopy reports whether a file of a new copy is also in the one before.
+func (p *accessPlan) inLastCopy(id uint64) bool {
+	if p.repair {
+		return false
+	}
+	_, found := slices.BinarySearch(p.lastIDs(), id)
+	return found
+}
+
+// apply gives everything on the stage its access. The next sync makes that durable.
+func (p *accessPlan) apply() error {
+	return eachEntry(p.fs, p.grants, func(fsys disk.FS, name string, g grant) error {
+		if !g.differs {
+			return nil
+		}
+		path := disk.Join(p.files.stage, name)
+		p.files.relisted(path)
+		return fsys.SetAccess(path, g.Access)
+	})
+}
+
+// withheld returns what the source's mode has taken from an entry.
+func (p *accessPlan) withheld(name string) withheld {
+	g, _ := p.grants.Get(name)
+	return g.withheld
+}
+
+// folderOf returns the access that an entry's folder is to have.
+func (p *accessPlan) folderOf(name string) disk.Access {
+	g, _ := p.grants.Get(disk.Parent(name))
+	return g.Access
 }
 
 // add plans for one entry of the stage, after its folder.
-func (p *accessPlan) add(name string, info disk.Info) error {
+func (p *accessPlan) add(fsys disk.FS, name string, info disk.Info) error {
 	if info.Type == fs.ModeSymlink {
 		return nil
 	}
-	path, isFolder := filepath.Join(p.path(state.Stage), name), info.Type.IsDir()
-	have, err := p.fs.Access(path)
+	path, isFolder := disk.Join(p.files.stage, name), info.Type.IsDir()
+	have, err := fsys.Access(path)
 	if err != nil {
 		return err
 	}
-	want, owed, replaced, err := p.handedOn(name, isFolder, have)
+	want, owed, replaced, err := p.handedOn(fsys, name, info, have)
 	if err != nil {
 		return err
 	}
 	var entry dataset.File
-	file, isListed := p.listed[name]
+	file, isListed := p.files.index.Find(name)
 	if isListed {
 		entry = p.layout.Files[file]
 	} else if name == "" {
@@ -83,12 +133,11 @@ func (p *accessPlan) add(name string, info disk.Info) error {
 	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
 
 	known := 1 // of the file's names: this one, and any in the copy before
-	if p.lastIDs[info.ID] || replaced == info.ID {
+	if replaced == info.ID || !isFolder && info.Links > 1 && p.inLastCopy(info.ID) {
 		known++
 	}
 	switch {
 	case isFolder:
-		p.folders[name] = want
 	case info.Links <= 1 || info.Links == known && p.last.out == p.out: // the other name is about to go
 	default:
 		// The file is shared. It must not be opened up, nor an agent's other versions be written through this one.
@@ -99,7 +148,10 @@ func (p *accessPlan) add(name string, info disk.Info) error {
 		sameUsers := have.Owner == want.Owner && have.Group == want.Group && disk.BeyondMode(have.ACL) == disk.BeyondMode(want.ACL)
 		if sameUsers && fits(shared.Perm, entry) && regained&^shared.Perm == 0 && (shared == have || info.Links == known) {
 			if want = shared; want != have {
-				p.narrowed[info.ID] = narrowing{fingerprint(have), fingerprint(want)}
+				narrowing := inodeChange{info.ID, fingerprint(have), fingerprint(want)}
+				p.mu.Lock()
+				p.narrowed = append(p.narrowed, narrowing)
+				p.mu.Unlock()
 			}
 		} else if !isListed {
 			return nil
@@ -107,37 +159,44 @@ func (p *accessPlan) add(name string, info disk.Info) error {
 			return err
 		}
 	}
+	g := grant{Access: want, differs: want != have}
 	if owed != 0 {
-		p.withheld[name] = withheld{owed, fingerprint(want)}
+		g.withheld = withheld{owed, fingerprint(want)}
 	}
-	if want != have {
-		p.grants = append(p.grants, grant{path, want})
+	if isFolder || g.differs || owed != 0 {
+		p.grants.Set(name, g)
 	}
 	return nil
 }
 
 // handedOn returns the access that an entry would get if the source gave no mode, the bits that
 // earlier modes have withheld from it, and the ID of what it replaces, or 0.
-func (p *accessPlan) handedOn(name string, isFolder bool, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
-	model := filepath.Join(p.last.out, name)
-	old, exists, err := disk.Stat(p.fs, model)
+func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
+	model, isFolder := disk.Join(p.last.out, name), info.Type.IsDir()
+	old, exists := disk.Info{}, false
+	if !p.lastGone {
+		old, exists, err = disk.Stat(fsys, model)
+	}
 	if err == nil && !exists && p.policy.Kept != "" {
 		model = filepath.Join(p.policy.Kept, name)
-		old, exists, _ = disk.Stat(p.fs, model) // it is only a guide
+		old, exists, _ = disk.Stat(fsys, model) // it is only a guide
 	}
 	switch want = have; {
 	case errors.Is(err, fs.ErrPermission) && !p.repair && name != "": // its folder is closed to this user, and it may be anybody's secret
-		want = have.Within(p.folders[disk.Parent(name)], isFolder)
+		want = have.Within(p.folderOf(name), isFolder)
 		want.Perm, want.ACL, want.DefaultACL = want.Perm&^0o077, "", ""
 	case err != nil:
 		return want, 0, 0, err
 	case exists && old.Type&^fs.ModeDir == 0:
-		if want, err = p.fs.Access(model); old.Type.IsDir() == isFolder {
+		if old != info || isFolder { // or else the two are one file
+			want, err = fsys.Access(model)
+		}
+		if old.Type.IsDir() == isFolder {
 			owed = p.receipt.owed(name, old, want)
 		}
 		return want.Succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
 	case name != "":
-		want = have.Within(p.folders[disk.Parent(name)], isFolder)
+		want = have.Within(p.folderOf(name), isFolder)
 	}
 	if p.anyNoted && !exists {
 		if had, ok := p.last.notedAccess(name); ok {

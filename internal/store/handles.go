@@ -82,7 +82,7 @@ func (t *files) acquire(file int, write bool) (*handle, error) {
 func (t *files) reuse(file int, write bool) *handle {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	h := t.each[file].handle
+	h := t.handles[file]
 	if h == nil || write && !h.writable {
 		return nil
 	}
@@ -106,17 +106,18 @@ func (t *files) release(h *handle) {
 // install makes h the file's handle, or with nil leaves it none.
 func (t *files) install(file int, h *handle) {
 	t.mu.Lock()
-	old := t.each[file].handle
-	t.each[file].handle = h
+	old := t.handles[file]
 	if old != nil {
+		delete(t.handles, file)
 		t.open = slices.DeleteFunc(t.open, func(f int) bool { return f == file })
 	}
 	if h != nil {
-		t.open = append(t.open, file)
+		t.handles[file], t.open = h, append(t.open, file)
 	}
 	if len(t.open) > maxOpen {
-		oldest := &t.each[t.open[0]]
-		old, oldest.handle, t.open = oldest.handle, nil, t.open[1:]
+		old = t.handles[t.open[0]]
+		delete(t.handles, t.open[0])
+		t.open = t.open[1:]
 	}
 	t.mu.Unlock()
 	t.release(old)

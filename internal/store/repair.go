@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,7 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	if err != nil || !staged {
 		return errors.Join(err, s.refit())
 	}
-	var moving map[string]disk.Info
+	moving := newInodeStates()
 	r, err := s.readReceipt(state.Published)
 	if err == nil && r != nil {
 		moving, err = s.stampStage(r, plan)
@@ -44,7 +45,7 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 		return err
 	}
 	s.followSince(moving)
-	return s.refit()
+	return cmp.Or(s.refit(), s.setFolderTimes(s.out))
 }
 
 // graft durably moves each staged entry to its place in the output.

@@ -6,49 +6,101 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
+	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/state"
 )
 
 // This file shares a file with an older copy, by a clone or a hard link, and ends that before a write.
 
-// adopt links a private file to the stage. Of any other it makes a clone, or else a link, or else a copy.
-func (t *files) adopt(file int, from string, link bool) (shared bool, err error) {
-	slot := &t.each[file]
-	slot.opening.Lock()
-	defer slot.opening.Unlock()
-	t.moving.RLock()
-	defer t.moving.RUnlock()
-	if from == t.name(file) {
-		return true, nil
-	}
-	name, size := t.stagedName(file), t.layout.Files[file].Size
-	t.lost(file, 0, size)
-	t.install(file, nil)
-	if slot.staged {
-		if err := disk.RemoveAll(t.fs, name); err != nil {
-			return false, err
-		}
-	}
-	if err := t.makeRoom(file); err != nil {
-		return false, err
-	}
-	slot.staged = true
-	defer t.changed(file)
-	info, err := t.fs.Stat(from)
+// Adopt brings in a file that has not changed since an earlier version, whose
+// output is as Locate names it. The file is cloned if the disk can do that, else
+// hard-linked if link and its time allow, and else copied. Its pieces are forgotten: the
+// caller checks the bytes and calls Record. The store never writes through a link to
+// an output, and Publish makes a linked file read-only, so that others don't either.
+// It reports whether the two now share their bytes, so that none was copied.
+func (s *Store) Adopt(file int, from string, link bool) (shared bool, err error) {
+	info, err := s.fs.Stat(from)
 	if err != nil {
 		return false, err
 	}
-	makeLink := func() error { return t.fs.Link(from, name) }
-	if t.private(file, info) && makeLink() == nil || t.clone(from, name) || link && t.relinking(from, makeLink) == nil {
-		return true, nil
+	_, shared, err = s.AdoptIn(s.fs, file, from, info, link)
+	return shared, err
+}
+
+// Each is disk.Each on the store's disk.
+func (s *Store) Each(n int, do func(fsys disk.FS, i int) error) error { return disk.Each(s.fs, n, do) }
+
+// AdoptIn is Adopt for a caller within Each who has just looked at the file. It also returns how the file then stands on the stage.
+func (s *Store) AdoptIn(fsys disk.FS, file int, from string, info disk.Info, link bool) (staged disk.Info, shared bool, err error) {
+	s.publishing.RLock()
+	defer s.publishing.RUnlock()
+	if want := s.layout.Files[file].Size; info.Type != 0 || info.Size != want {
+		return staged, false, fmt.Errorf("%s is not a file of %d bytes", from, want)
 	}
+	staged, shared, err = s.files.adopt(fsys, file, from, info, link)
+	return staged, shared, disk.Explain(err)
+}
+
+// adopt links a private file to the stage. Of any other it makes a clone, or else a link, or else a copy.
+// It returns how the file then stands on the stage.
+func (t *files) adopt(fsys disk.FS, file int, from string, info disk.Info, link bool) (staged disk.Info, shared bool, err error) {
+	err = t.using(file, func(current string) error {
+		if staged, shared = info, from == current; shared {
+			return nil
+		}
+		name, f := t.stagedName(file), t.layout.Files[file]
+		t.lost(file, 0, f.Size)
+		t.install(file, nil)
+		if t.each[file].staged {
+			if err := disk.RemoveAll(t.fs, name); err != nil {
+				return err
+			}
+		}
+		defer t.changed(file)
+		private := strings.HasPrefix(from, t.dir) && t.private(file, info)
+		link = private || link && t.mayLink(from, info, f)
+		makeLink := func() error { return fsys.Link(from, name) }
+		linked := (private || link && t.cloneless.Load()) && t.addName(fsys, file, makeLink) == nil
+		if !linked {
+			if err := t.makeRoom(file); err != nil {
+				return err
+			}
+			t.each[file].staged = true
+			shared = t.clone(from, name)
+			linked = !shared && link && makeLink() == nil
+		}
+		if !linked && !shared {
+			err = t.copyTo(name, file, from)
+		}
+		if !linked && err == nil {
+			err = setTime(fsys, name, f)
+		}
+		if shared = shared || linked; err == nil {
+			staged, err = fsys.Stat(name)
+		}
+		if linked && !private {
+			t.noteRelinked(info, staged)
+		}
+		return err
+	})
+	return staged, shared, err
+}
+
+// mayLink reports whether a hard link can give a file its time. Two names of one file have one time, and an older copy is never
+// changed. But if the only other name is about to go, a large file is not copied for that: it gets its time just after the switch.
+func (t *files) mayLink(from string, info disk.Info, f dataset.File) bool {
+	return hasTime(info, f) || f.Size > copyBytes && info.Links == 1 && strings.HasPrefix(from+"/", t.out+"/")
+}
+
+func (t *files) copyTo(name string, file int, from string) error {
 	to, err := disk.Create(t.fs, name)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return false, errors.Join(t.copy(file, to, from, size), to.Close())
+	return errors.Join(t.copy(file, to, from, t.layout.Files[file].Size), to.Close())
 }
 
 // clone reports whether it could make name a clone of from.
@@ -120,6 +172,9 @@ func (t *files) detach(file int) (disk.Info, error) {
 	}
 	t.each[file].staged = true
 	t.copies.Add(1)
+	if err := t.setStagedTime(file); err != nil {
+		return disk.Info{}, err
+	}
 	return t.fs.Stat(name)
 }
 
@@ -128,7 +183,7 @@ func (t *files) detach(file int) (disk.Info, error) {
 func (t *files) takeBack(file int, info disk.Info) bool {
 	r, _ := t.readReceipt(state.Published)
 	name := t.layout.Files[file].Name
-	if !r.vouches(name, info) || r.entries[name].unexplained(info) || info.Links > 1 || t.whole(file) && info.Size == t.layout.Files[file].Size {
+	if !r.vouches(name, info) || r.entry(name).unexplained(info) || info.Links > 1 || t.whole(file) && info.Size == t.layout.Files[file].Size {
 		return false
 	}
 	if t.noteAccess(name) != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"strings"
 )
@@ -11,6 +12,10 @@ import (
 // importOld fills a receipt from the body of one that an earlier release wrote.
 // Reclaim learns what it lacks from the files' bytes.
 func (r *receipt) importOld(body []byte) error {
+	// Commit 5224fb4 wrote all entries in one frame.
+	if body, detailed := bytes.CutPrefix(body, []byte("receipt 3\n")); detailed {
+		return r.decode(body, func(e *entry) []any { return []any{&e.stamp, &e.details} })
+	}
 	// Releases 0790001 and 991d55c had no details.
 	if body, stamped := bytes.CutPrefix(body, []byte("receipt 2\n")); stamped {
 		return r.decode(body, func(e *entry) []any { return []any{&e.stamp} })
@@ -21,4 +26,27 @@ func (r *receipt) importOld(body []byte) error {
 		r.add(name, entry{})
 	}
 	return nil
+}
+
+// decode reads what follows an old receipt's format line: the two IDs, and then each entry's fields of
+// a fixed size, its name and its link, the last two ending in a zero byte.
+func (r *receipt) decode(body []byte, fields func(*entry) []any) (err error) {
+	take := func(field any) {
+		n, failure := binary.Decode(body, binary.BigEndian, field)
+		body, err = body[n:], cmp.Or(err, failure)
+	}
+	take(&r.stage)
+	take(&r.older)
+	for err == nil && len(body) > 0 {
+		var e entry
+		var name, link []byte
+		for _, field := range fields(&e) {
+			take(field)
+		}
+		name, body, _ = bytes.Cut(body, []byte{0})
+		link, body, _ = bytes.Cut(body, []byte{0})
+		e.link = string(link)
+		r.entries.Set(string(name), e)
+	}
+	return err
 }

@@ -5,32 +5,7 @@ import (
 	"mete/internal/tripwire"
 )
 
-// This file reads and writes a pack, one of its files at a time.
-
-// eachExtent calls move for each file that a range of a pack touches, with that file's share of buf.
-func (t *files) eachExtent(piece, offset int, buf []byte, write bool, move func(h *handle, share []byte, offset int64) (int, error)) error {
-	for e := range t.layout.ExtentsIn(piece, offset, offset+len(buf)) {
-		h, err := t.acquire(e.File, write)
-		if err != nil {
-			return err
-		}
-		_, err = move(h, buf[e.At-offset:][:e.Size], e.Offset)
-		if t.release(h); err != nil {
-			return err
-		} else if write {
-			t.changed(e.File)
-		}
-	}
-	return nil
-}
-
-func (t *files) writePack(piece, offset int, data []byte) error {
-	return t.eachExtent(piece, offset, data, true, (*handle).WriteAt)
-}
-
-func (t *files) readPack(piece, offset int, buf []byte) error {
-	return t.eachExtent(piece, offset, buf, false, (*handle).ReadAt)
-}
+// This file has what the last pass needs to check a pack as the disk itself has it.
 
 // ReadPackStored is ReadStoredRange for a whole pack.
 func (s *Store) ReadPackStored(piece int, buf []byte) ([]byte, error) {
@@ -57,11 +32,14 @@ func (s *Store) UnpinPack(piece int) error {
 // PackStamp folds the stamps of a pack's files into one, field by field. It reports false if any is missing.
 func (s *Store) PackStamp(piece int) (all tripwire.Stamp, ok bool) {
 	const mix = 0x1e3779b97f4a7c15
+	fsys, release := disk.Keeping(disk.OS)
+	defer release()
 	for e := range s.layout.Extents(piece) {
-		one, ok := tripwire.StampOf(s.Path(e.File))
-		if !ok {
+		info, err := fsys.Stat(s.Path(e.File))
+		if err != nil {
 			return tripwire.Stamp{}, false
 		}
+		one := tripwire.StampFrom(info)
 		all = tripwire.Stamp{Inode: all.Inode*mix + one.Inode, Size: all.Size*mix + one.Size,
 			Modified: all.Modified*mix + one.Modified, Changed: all.Changed*mix + one.Changed}
 	}
@@ -70,8 +48,9 @@ func (s *Store) PackStamp(piece int) (all tripwire.Stamp, ok bool) {
 
 // EachStamp says how each file stands now. It may call found from many goroutines.
 func (s *Store) EachStamp(found func(file int, stamp tripwire.Stamp)) {
-	for file := range s.layout.Files {
-		stamp, _ := tripwire.StampOf(s.Path(file))
-		found(file, stamp)
-	}
+	_ = disk.Each(disk.OS, len(s.layout.Files), func(fsys disk.FS, file int) error {
+		info, _ := fsys.Stat(s.Path(file)) // a missing file has the zero stamp
+		found(file, tripwire.StampFrom(info))
+		return nil
+	})
 }

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
+)
+
+// This file writes and reads packs. Their files are small and many, so each is opened, used and closed in
+// one go, through folder descriptors that are kept for the whole pack.
+
+// writePack puts data at an offset in a pack.
+func (t *files) writePack(piece, offset int, data []byte) error {
+	fsys, release := disk.Keeping(t.fs)
+	defer release()
+	for e := range t.layout.ExtentsIn(piece, offset, offset+len(data)) {
+		part := data[e.At-offset:][:e.Size]
+		created, err := t.createWhole(fsys, e.File, part)
+		if err == nil && !created {
+			err = t.rewrite(e, part)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// using calls use with a file's present name, which stays so meanwhile.
+func (t *files) using(file int, use func(name string) error) error {
+	t.each[file].opening.Lock()
+	defer t.each[file].opening.Unlock()
+	t.moving.RLock()
+	defer t.moving.RUnlock()
+	if t.closed {
+		return errClosed
+	}
+	return use(t.name(file))
+}
+
+// createWhole makes a file on the stage, with its bytes and its time. It does nothing,
+// and reports false, if data is not the whole file or the file is somewhere already.
+func (t *files) createWhole(fsys disk.FS, file int, data []byte) (created bool, err error) {
+	err = t.using(file, func(name string) error {
+		if t.each[file].staged || t.published || int64(len(data)) != t.layout.Files[file].Size {
+			return nil
+		}
+		var f disk.File
+		err := t.addName(fsys, file, func() (err error) {
+			f, err = fsys.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if created = true; len(data) > 0 {
+			_, err = f.WriteAt(data, 0)
+		}
+		if err = cmp.Or(err, f.Close()); err != nil {
+			return err
+		}
+		t.changed(file)
+		return setTime(fsys, name, t.layout.Files[file])
+	})
+	return created, err
+}
+
+// addName puts on the stage a file that is not there. add makes its name, and is
+// called again if a folder had to be made first, or something else cleared away.
+// The caller holds opening and moving.
+func (t *files) addName(fsys disk.FS, file int, add func() error) error {
+	err := add()
+	if disk.Missing(err) {
+		if err = disk.MakeFolders(fsys, t.dir, filepath.Dir(t.stagedName(file))); err == nil {
+			err = add()
+		}
+	} else if errors.Is(err, fs.ErrExist) {
+		if err = t.makeRoom(file); err == nil {
+			err = add()
+		}
+	}
+	if err == nil {
+		t.each[file].staged = true
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.each[file].named = false
+	}
+	return err
+}
+
+// rewrite puts an extent's bytes in a file that may exist. It leaves alone one that
+// has them already, which may be published or shared with an older copy.
+func (t *files) rewrite(e dataset.Extent, data []byte) error {
+	if t.stores(e, data) {
+		t.changed(e.File)
+		return nil
+	}
+	h, err := t.acquire(e.File, true)
+	if err != nil {
+		return err
+	}
+	_, err = h.WriteAt(data, e.Offset)
+	if disk.Damaged(err) {
+		err = h.writeOverRot(t.home, data, e.Offset, t.layout.Files[e.File].Size)
+	}
+	t.release(h)
+	t.install(e.File, nil)
+	if err != nil {
+		return err
+	}
+	t.changed(e.File)
+	return t.setStagedTime(e.File)
+}
+
+// stores reports whether the disk itself has these bytes for an extent. The page cache could hide rot.
+func (t *files) stores(e dataset.Extent, data []byte) (same bool) {
+	_ = t.using(e.File, func(name string) error { // a file that can't be read is written
+		if !t.each[e.File].staged && !t.published {
+			return nil
+		}
+		stored, err := disk.ReadStored(t.fs, name, e.Offset, e.Size, disk.StoredBuffer(e.Size))
+		same = err == nil && bytes.Equal(stored, data)
+		return err
+	})
+	return same
+}
+
+// readPack fills buf from an offset in a pack. If some files can't be read, it still fills in the others.
+func (t *files) readPack(piece, offset int, buf []byte) (failure error) {
+	fsys, release := disk.Keeping(t.fs)
+	defer release()
+	for e := range t.layout.ExtentsIn(piece, offset, offset+len(buf)) {
+		err := t.using(e.File, func(name string) error {
+			f, err := fsys.OpenFile(name, os.O_RDONLY)
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			_, err = f.ReadAt(buf[e.At-offset:][:e.Size], e.Offset)
+			return err
+		})
+		failure = cmp.Or(failure, err)
+	}
+	return failure
+}

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"mete/internal/disk"
+	"mete/internal/sorted"
+	"mete/internal/state"
+)
+
+// This file keeps a receipt's change times true while mete itself links, renames and unlinks the files. See edits.go for why.
+
+// An inodeChange says that one of mete's own operations has changed a file's change time, or the fingerprint of its access.
+type inodeChange struct{ id, from, to uint64 }
+
+// inodeChanges must be sorted before they are looked up.
+type inodeChanges []inodeChange
+
+func (c inodeChanges) sort() {
+	slices.SortFunc(c, func(a, b inodeChange) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.from, b.from)) })
+}
+
+// after returns what the sorted changes have made of a file's value. A change by anybody else breaks the chain.
+func (c inodeChanges) after(id, value uint64) uint64 {
+	for at := sort.Search(len(c), func(i int) bool { return c[i].id >= id }); at < len(c) && c[at].id == id; at++ {
+		if c[at].from == value {
+			value = c[at].to
+		}
+	}
+	return value
+}
+
+// amend passes each file's entry in the output's receipt through change, in parallel. A failure is no error,
+// since it errs on the safe side: those files are hashed, or stay closed.
+func (h home) amend(change func(fsys disk.FS, name string, e entry) entry) {
+	r, err := h.readReceipt(state.Published)
+	if r == nil || err != nil {
+		return
+	}
+	var amended atomic.Bool
+	_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, e entry) error {
+		if e.Type != 0 {
+			return nil
+		}
+		if now := change(fsys, name, e); now != e {
+			r.entries.Set(name, now)
+			amended.Store(true)
+		}
+		return nil
+	})
+	if amended.Load() {
+		_ = h.writeReceipt(state.Published, r)
+	}
+}
+
+// relinking runs op, which may give a file of the last copy another name, or take one away.
+func (t *files) relinking(path string, op func() error) error {
+	before, _ := t.fs.Stat(path)
+	err := op()
+	after, _ := t.fs.Stat(path)
+	t.noteRelinked(before, after)
+	return err
+}
+
+// noteRelinked takes how a file stood before and after such an operation. The next sync follows it in the receipt.
+func (t *files) noteRelinked(before, after disk.Info) {
+	if before.ID == after.ID && before.Links != after.Links && before.Changed != after.Changed {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.relinked = append(t.relinked, inodeChange{before.ID, uint64(before.Changed), uint64(after.Changed)})
+	}
+}
+
+func (t *files) followRelinked() {
+	t.mu.Lock()
+	changes := t.relinked
+	t.relinked = nil
+	t.mu.Unlock()
+	if changes.sort(); len(changes) > 0 {
+		homeIn(state.At(t.fs, t.lastCopy())).amend(func(_ disk.FS, _ string, e entry) entry {
+			e.Changed = int64(changes.after(e.ID, uint64(e.Changed)))
+			return e
+		})
+	}
+}
+
+// lastCopy returns the copy that a new one follows: an agent's last version, or else the one that it replaces.
+func (h home) lastCopy() string { return cmp.Or(h.policy.Like, h.out) }
+
+// An inodeState is how a file stood before mete renamed it, or removed another name of it.
+type inodeState struct {
+	id      uint64
+	changed int64
+	links   int // or 0 if its change time is to move whether or not it loses a name
+}
+
+func newInodeStates() *sorted.Map[inodeState] {
+	return sorted.NewMap(func(c *sorted.Coder, s, before *inodeState) {
+		sorted.Number(c, &s.id, before.id)
+		sorted.Number(c, &s.changed, before.changed)
+		sorted.Number(c, &s.links, 0)
+	})
+}
+
+// sharedFiles returns the output's files that have other names too.
+func (h home) sharedFiles(r *receipt) *sorted.Map[inodeState] {
+	files := newInodeStates()
+	_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, _ entry) error {
+		if info, err := fsys.Stat(disk.Join(h.out, name)); err == nil && info.Type == 0 && info.Links > 1 {
+			files.Set(name, inodeState{info.ID, info.Changed, info.Links})
+		}
+		return nil
+	})
+	return files
+}
+
+// followSince takes how some files stood before mete moved them to the output, or removed other names of theirs.
+func (h home) followSince(before *sorted.Map[inodeState]) {
+	if before.Empty() {
+		return
+	}
+	h.amend(func(fsys disk.FS, name string, e entry) entry {
+		if was, ok := before.Get(name); ok && was.id == e.ID && was.changed == e.Changed {
+			if now, _ := fsys.Stat(disk.Join(h.out, name)); now.ID == was.id && now.Links != was.links {
+				e.Changed = now.Changed
+			}
+		}
+		return e
+	})
+}
+
+// Unlinking runs remove, which may take away other names of an output's files, and keeps the
+// receipt true. The caller keeps other processes away. A nil fsys means OS.
+func Unlinking(fsys disk.FS, out string, remove func()) {
+	shared := newInodeStates()
+	h, err := newHome(fsys, out)
+	if err == nil {
+		if r, _ := h.readReceipt(state.Published); r != nil {
+			shared = h.sharedFiles(r)
+		}
+	}
+	remove()
+	h.followSince(shared)
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"cmp"
+	"io/fs"
+	"slices"
+
+	"mete/internal/disk"
+	"mete/internal/sorted"
+)
+
+// A survey finds out where each of the dataset's files is, in one parallel walk of the stage and a look at the output.
+type survey struct {
+	*files
+	sizes []int64 // of each file where it is now, or -1 if it is missing
+
+	met      sorted.Set // the folders that the stage lists, and those that have been looked up since
+	spelling spellingCount
+}
+
+// survey returns the size of each file, or -1 if it is missing. It leaves
+// only plain files and writable folders on the stage, and gives the files their times.
+func (t *files) survey() ([]int64, error) {
+	t.moving.Lock()
+	defer t.moving.Unlock()
+	s := &survey{files: t, sizes: slices.Repeat([]int64{-1}, len(t.each)), met: sorted.NewSet()}
+	if err := disk.WalkAll(t.fs, t.stage, s.meet); err != nil {
+		return nil, err
+	}
+	if t.published && len(t.each) > 0 {
+		// An output that is gone or was emptied must come back whole, not file by file.
+		out, exists, err := disk.Stat(t.fs, t.out)
+		if err != nil {
+			return nil, err
+		}
+		children, err := t.fs.ReadDir(t.out)
+		t.published = exists && !(out.Type.IsDir() && err == nil && len(children) == 0)
+	}
+	if err := disk.Each(t.fs, len(t.each), s.locate); err != nil {
+		return nil, err
+	}
+	return s.sizes, nil
+}
+
+// meet takes an entry of the stage, under the name that the disk lists.
+func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
+	file, listed := s.index.Find(name)
+	ours, path := listed || name == "" || s.index.HasBelow(name), disk.Join(s.stage, name)
+	if !ours {
+		s.spelling.listedUnknown()
+	}
+	switch {
+	case s.published && !ours: // it is left from another job, and a repair must not publish it
+		return cmp.Or(disk.RemoveAll(s.fs, path), fs.SkipDir)
+	case info.Type.IsDir():
+		s.met.Add(name)
+		return s.letWrite(path, info)
+	case info.Type != 0:
+		return fsys.Remove(path)
+	case listed:
+		s.sizes[file] = info.Size
+		return s.mendTime(fsys, file, info)
+	}
+	s.met.Add(name)
+	return nil
+}
+
+// locate follows the walk. It looks up a file that the stage did not list, there and at the output.
+func (s *survey) locate(fsys disk.FS, file int) error {
+	f := &s.layout.Files[file]
+	lookUp := func(path string) (found bool, err error) {
+		info, found, err := disk.Stat(fsys, path)
+		if found && info.Type == 0 {
+			s.sizes[file] = info.Size
+		}
+		return found, err
+	}
+	if s.sizes[file] < 0 && (f.Seal || s.met.Len() > 0) {
+		found, err := lookUp(s.stagedName(file))
+		if err == nil && !f.Seal {
+			err = s.checkUnlisted(fsys, f.Name, found)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	staged := s.sizes[file] >= 0
+	if s.each[file].staged && !staged {
+		s.lost(file, 0, f.Size) // what is at the output is no repair
+		s.install(file, nil)
+	}
+	if s.each[file].staged = staged; staged || !s.published || f.Seal {
+		return nil
+	}
+	_, err := lookUp(s.name(file))
+	return err
+}
+
+// checkUnlisted counts a name, and the folders above it, if they can be looked up on the stage though it does not list them.
+func (s *survey) checkUnlisted(fsys disk.FS, name string, found bool) error {
+	if found && s.met.Add(name) && s.spelling.foundUnlisted() {
+		return errClash(disk.Join(s.stage, name))
+	}
+	for name = disk.Parent(name); s.met.Add(name); name = disk.Parent(name) {
+		if _, found, err := disk.Stat(fsys, disk.Join(s.stage, name)); err != nil {
+			return err
+		} else if found && s.spelling.foundUnlisted() {
+			return errClash(disk.Join(s.stage, name))
+		}
+	}
+	return nil
+}

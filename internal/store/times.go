@@ -1,0 +1,119 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/disk"
+)
+
+// This file gives files, folders and links the modification times that the source has for them.
+//
+// A file gets its time straight after its last write, and so before it is checked. Setting a time would hide
+// another program's write from that check, so a file that gets its time any later is checked again.
+
+// hasTime reports whether an entry has the source's time, as nearly as some disk can keep it.
+func hasTime(info disk.Info, f dataset.File) bool {
+	for _, step := range [...]time.Duration{1, 100, time.Microsecond, time.Millisecond, 10 * time.Millisecond, time.Second} {
+		if f.ModTime == 0 || info.Modified == f.ModTime-f.ModTime%int64(step) {
+			return true
+		}
+	}
+	return false
+}
+
+// setTime gives an entry the time that the source has for it, if there is one and the disk keeps times.
+func setTime(fsys disk.FS, path string, f dataset.File) error {
+	if f.ModTime == 0 {
+		return nil
+	}
+	err := fsys.SetTime(path, f.ModTime)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || disk.Missing(err) {
+		return nil // a file that has gone is found by other means
+	}
+	return err
+}
+
+// setStagedTime follows the last write to a file.
+func (t *files) setStagedTime(file int) error {
+	return setTime(t.fs, t.stagedName(file), t.layout.Files[file])
+}
+
+// setTimeIfWhole follows the write of a piece. It looks outwards from that, where it mostly soon meets one that is missing.
+func (s *Store) setTimeIfWhole(piece int) error {
+	at := s.layout.Piece(piece)
+	if at.Pack || s.layout.Files[at.File].ModTime == 0 {
+		return nil
+	}
+	first, end := s.layout.FilePieces(at.File)
+	whole := true
+	s.mu.Lock()
+	for below, above := piece-1, piece+1; whole && (below >= first || above < end); below, above = below-1, above+1 {
+		whole = (below < first || s.pieces[below].written()) && (above >= end || s.pieces[above].written())
+	}
+	s.pieces[piece].landed = true
+	s.mu.Unlock()
+	if !whole {
+		return nil
+	}
+	return s.files.setStagedTime(at.File)
+}
+
+func (p *pieceState) written() bool { return p.held || p.landed }
+
+// mendTime is for a file on the stage that lacks its time, as after a crash. It leaves alone one that an older copy has too.
+func (t *files) mendTime(fsys disk.FS, file int, info disk.Info) error {
+	name, f := t.stagedName(file), t.layout.Files[file]
+	if hasTime(info, f) || info.Size != f.Size {
+		return nil
+	} else if info.Links > 1 && !t.private(file, info) {
+		t.sharedMistimed.Store(true)
+		return nil
+	}
+	err := setTime(fsys, name, f)
+	if now, _ := fsys.Stat(name); now.Modified != info.Modified { // it stays the same on a disk that can't keep this time
+		t.copies.Add(1)
+	}
+	return err
+}
+
+// setFolderTimes gives the folders and links below root their times. It follows the last change to the names in them.
+func (s *Store) setFolderTimes(root string) error {
+	return s.eachOutput(func(fsys disk.FS, _ int, f dataset.File) error {
+		if regular(f) {
+			return nil
+		}
+		return setTime(fsys, disk.Join(root, f.Name), f)
+	})
+}
+
+// retimeOutput gives its time to each published file that lacks it, is just as mete left it, and has no other name.
+func (s *Store) retimeOutput() error {
+	var retimed atomic.Bool
+	s.amend(func(fsys disk.FS, name string, e entry) entry {
+		file, listed := s.files.index.Find(name)
+		if !listed || hasTime(disk.Info{Modified: e.Modified}, s.layout.Files[file]) {
+			return e
+		}
+		path := disk.Join(s.out, name)
+		info, err := fsys.Stat(path)
+		if err != nil || !e.describes(info) || info.Links > 1 || setTime(fsys, path, s.layout.Files[file]) != nil {
+			return e
+		}
+		if now, err := fsys.Stat(path); err == nil && now.ID == info.ID {
+			retimed.Store(true)
+			if e.Modified = now.Modified; e.Changed == info.Changed { // or else the file stays in doubt
+				e.Changed = now.Changed
+			}
+		}
+		return e
+	})
+	if !retimed.Load() {
+		return nil
+	}
+	return s.setFolderTimes(s.out)
+}
