@@ -99,7 +99,7 @@ func (p *process) answer(c *call, hello *tls.ClientHelloInfo) (*tls.Config, erro
 		p.admission.greet(c.caller, token)
 	}
 	if c.job != nil {
-		config.NextProtos = []string{SwarmProtocol, VisitProtocol}
+		config.NextProtos = []string{SwarmProtocol, VisitProtocol, LaneProtocol}
 		if len(names) == 0 || c.services[names[0]] == nil {
 			if err := c.job.awaitStart(c.ctx); err != nil {
 				return nil, err

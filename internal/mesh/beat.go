@@ -136,12 +136,17 @@ func (b *beat) keep(ctx context.Context) {
 
 // measure returns what each flow has moved since the last call, and fits each link's writes to that.
 func (b *beat) measure(elapsed time.Duration) (moved []int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for l := range b.links {
-		sent := l.socket.sent.Swap(0)
-		l.socket.setBurst(burstFor(sent, elapsed))
-		moved = append(moved, l.socket.received.Swap(0), sent)
+	for _, l := range b.all() {
+		sockets := l.sockets()
+		for _, s := range sockets {
+			sent := s.sent.Swap(0)
+			burst := burstFor(sent, elapsed)
+			if len(sockets) > 1 && sent < 8*batchSize {
+				burst = visitBatch // or one slow connection would take all the pieces that are asked for
+			}
+			s.setBurst(burst)
+			moved = append(moved, s.received.Swap(0), sent)
+		}
 	}
 	return moved
 }

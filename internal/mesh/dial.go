@@ -110,14 +110,15 @@ func (m *Mesh) dial(to Target, visit bool, toConnect, inAll time.Duration) {
 	if visit {
 		purpose = VisitProtocol
 	}
-	call := NewCall(m.cfg.Identity, to, purpose)
+	call, began := NewCall(m.cfg.Identity, to, purpose), time.Now()
 	s, secure, err := m.connect(m.ctx, call, toConnect, inAll)
 	if err != nil {
 		m.cfg.Handler.DialFailed(to.Peer, visit, AddressError{err, to.Address})
 		return
 	}
 	defer s.hangUp()
-	m.run(&Link{Peer: call.Callee.Index, Remote: *call.Callee, Address: to.Address, Dialed: true, Visit: visit, socket: s, secure: secure}, func() {})
+	m.run(&Link{Peer: call.Callee.Index, Remote: *call.Callee, Address: to.Address, Dialed: true, Visit: visit,
+		socket: s, secure: secure, dialTime: time.Since(began)}, func() {})
 	call.noteRefusal(secure.NetConn().(*limitedConn).failure)
 }
 

@@ -27,13 +27,17 @@ type intake struct {
 
 	spares chan []byte // nil until first used; never held while waiting for a peer
 
+	workers chan struct{} // holds a value for each that is busy
+
 	mu     sync.Mutex
+	ample  int                     // how much more may be lent before a quarter of the budget is left
 	unused int                     // the part of the budget that is in no buffer, lent or free
 	free   [bits.UintSize][][]byte // by class
 }
 
 func newIntake(longest, short, budget int, folder string) *intake {
-	in := &intake{longest: longest, short: short, folder: folder, unused: max(budget, longest)}
+	in := &intake{longest: longest, short: short, folder: folder, unused: max(budget, longest), ample: budget * 3 / 4}
+	in.workers = make(chan struct{}, maxWorkers)
 	in.spares = make(chan []byte, max(2, budget/4/max(longest, short)))
 	for range cap(in.spares) {
 		in.spares <- nil
@@ -50,6 +54,7 @@ func (in *intake) lend(size int) []byte {
 	capacity := min(1<<class, in.longest)
 	in.mu.Lock()
 	if buf := in.pop(class); buf != nil {
+		in.ample -= capacity
 		in.mu.Unlock()
 		return buf[:size]
 	}
@@ -60,7 +65,7 @@ func (in *intake) lend(size int) []byte {
 	}
 	fits := in.unused >= capacity
 	if fits {
-		in.unused -= capacity
+		in.unused, in.ample = in.unused-capacity, in.ample-capacity
 	}
 	in.mu.Unlock()
 	if !fits {
@@ -82,6 +87,21 @@ func (in *intake) takeBack(buf []byte) {
 	defer in.mu.Unlock()
 	class := classOf(cap(buf))
 	in.free[class] = append(in.free[class], buf)
+	in.ample += cap(buf)
+}
+
+// Hashing and writing a piece take as long as receiving it, so workers do that beside the reader.
+const maxWorkers, leastWork = 16, 128 << 10
+
+// hire reports whether it has found a worker. Each keeps a buffer, so it finds none while readers might run short of those.
+func (in *intake) hire() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.ample < in.longest || len(in.workers) == cap(in.workers) {
+		return false
+	}
+	in.workers <- struct{}{}
+	return true
 }
 
 // A frameReader splits a stream into frames. Between them it holds a short buffer at most.
@@ -89,6 +109,7 @@ type frameReader struct {
 	from    io.Reader
 	intake  *intake
 	trickle func() // called about once a second while a frame is coming in
+	workers *Link  // if not nil, workers may use long frames, and this link waits for them
 
 	own   []byte
 	one   [1]byte
@@ -116,11 +137,31 @@ func (r *frameReader) body(ctx context.Context, size int, use func([]byte) error
 	if size <= r.intake.short {
 		buf = r.ownBuffer(size)
 	} else if buf = r.intake.lend(size); buf != nil {
-		defer r.intake.takeBack(buf)
+		return r.lentBody(buf, use)
 	} else {
 		return r.spool(ctx, size, use)
 	}
 	if err := r.fill(buf, true); err != nil {
+		return err
+	}
+	return use(buf)
+}
+
+// lentBody is body in one of the intake's buffers. If no worker is free it uses the frame itself, so a slow disk still slows the sender.
+func (r *frameReader) lentBody(buf []byte, use func([]byte) error) error {
+	err := r.fill(buf, true)
+	if l, in := r.workers, r.intake; err == nil && l != nil && len(buf) >= leastWork && !l.socket.onBeat() && in.hire() {
+		l.working.Go(func() {
+			if use(buf) != nil {
+				l.cutOff()
+			}
+			in.takeBack(buf)
+			<-in.workers
+		})
+		return nil
+	}
+	defer r.intake.takeBack(buf)
+	if err != nil {
 		return err
 	}
 	return use(buf)

@@ -41,6 +41,14 @@ type Link struct {
 
 	allowed atomic.Int64 // the other end's latest grant; see parts.go
 
+	name       linkName
+	dialTime   time.Duration  // that it took to make, if this side dialled
+	traffic    atomic.Int64   // bytes, both ways and on all its connections
+	piecesWait chan struct{}  // for a lane's writer
+	delivered  watermark      // bytes of messages that have come and been dealt with; see lane.go
+	working    sync.WaitGroup // its lanes, and the workers that have its pieces
+	telling    sync.Mutex     // the Handler of its lanes
+
 	mu       sync.Mutex
 	ahead    [][]byte  // frames that go before messages, and count towards no bound; see SendShared
 	messages []byte    // framed; the queue is long if they are more than one batch
@@ -50,18 +58,21 @@ type Link struct {
 	unsent   bool // from when anything is queued until the writer, with nothing in hand, finds no more
 	closing  bool
 	window   window
+	lanes    []*lane
+	spoken   uint64 // bytes of messages that have been queued; the other end's delivered follows it
 }
 
 type queuedPiece struct {
 	index, size int
 	check       wire.Check
+	fence       uint64 // the link's spoken, when it was queued
 }
 
 // Send queues a message until the next Flush.
 func (l *Link) Send(m wire.Message) {
 	l.mu.Lock()
 	if !l.closing {
-		l.enqueue(wire.AppendFrame(l.messages, m))
+		l.enqueue(m)
 	}
 	l.mu.Unlock()
 	for l.mesh.queued.Load() > maxQueuedInAll {
@@ -80,14 +91,16 @@ func (l *Link) SendShared(frames []byte) {
 	defer l.mu.Unlock()
 	if !l.closing && len(l.ahead) == 0 {
 		l.ahead, l.taken, l.unsent = [][]byte{l.messages, frames}, 0, true
+		l.spoken += uint64(len(frames))
 		l.setQueue(nil)
 	}
 }
 
-// enqueue takes the queue of messages, with one more appended.
-func (l *Link) enqueue(messages []byte) {
-	wasLong := l.long()
-	l.setQueue(messages)
+func (l *Link) enqueue(m wire.Message) {
+	wasLong, before := l.long(), len(l.messages)
+	if l.setQueue(wire.AppendFrame(l.messages, m)); !carriesPiece(m) {
+		l.spoken += uint64(len(l.messages) - before)
+	}
 	l.unsent = true
 	if l.long() && !wasLong {
 		l.moved = time.Now()
@@ -141,7 +154,7 @@ func (l *Link) Serve(piece, size int, check wire.Check) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closing {
-		l.pieces, l.unsent = append(l.pieces, queuedPiece{piece, size, check}), true
+		l.pieces, l.unsent = append(l.pieces, queuedPiece{piece, size, check, l.spoken}), true
 		l.checkBounds()
 	}
 }
@@ -177,7 +190,28 @@ func (l *Link) Flush() {
 	}
 }
 
-func (l *Link) wakeWriter() { signal(l.wake) }
+func (l *Link) wakeWriter() {
+	signal(l.wake)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wakeLane()
+}
+
+// wakeLane has one lane look at the queue of pieces, if any wait. The lock is held.
+func (l *Link) wakeLane() {
+	if len(l.pieces) > 0 {
+		signal(l.piecesWait)
+	}
+}
+
+// takePiece removes the first piece of the queue. The lock is held.
+func (l *Link) takePiece() (piece queuedPiece, found bool) {
+	if found = len(l.pieces) > 0; found {
+		piece, l.pieces = l.pieces[0], l.pieces[1:]
+		l.wakeLane()
+	}
+	return piece, found
+}
 
 func signal(c chan<- struct{}) {
 	select {
@@ -243,13 +277,14 @@ func (m *Mesh) run(l *Link, entered func()) {
 	l.wake, l.allSent = make(chan struct{}, 1), make(chan struct{}, 1)
 	l.written = make(chan struct{})
 	s := l.socket
-	s.mesh, s.born, s.beats = m, time.Now(), !l.Visit
+	s.mesh, s.traffic, s.born, s.beats = m, &l.traffic, time.Now(), !l.Visit
 	if l.hosting() {
 		s.fitVisitor()
 	} else {
-		s.readAhead(min(max(2*m.cfg.PieceSize, 32<<10), batchSize))
+		s.readAhead(m.readAhead())
 	}
 	if s.beats {
+		l.name, l.piecesWait = nameOf(l.secure), make(chan struct{}, 1)
 		m.beat.add(l)
 	}
 	defer m.forget(l)
@@ -272,6 +307,7 @@ func (m *Mesh) run(l *Link, entered func()) {
 	l.cutOff()
 	l.wakeWriter()
 	writing.Wait()
+	l.working.Wait()
 	m.cfg.Handler.Down(l)
 }
 
@@ -283,8 +319,7 @@ func (l *Link) next(out []byte, size int) (_ []byte, piece queuedPiece, found, c
 	if out = l.takeMessages(out, size); !l.drained() {
 		return out, piece, false, false
 	}
-	if len(l.pieces) > 0 {
-		piece, l.pieces = l.pieces[0], l.pieces[1:]
+	if piece, found = l.takePiece(); found {
 		return out, piece, true, false
 	}
 	l.pieces = nil
@@ -334,12 +369,12 @@ func (l *Link) read() {
 	}
 	trickle := func() { handler.Trickle(l, 0) }
 	parts := &partReader{link: l, frames: frameReader{from: recordReader{l.secure, l.hosting()}, intake: intake, trickle: trickle}}
-	long := frameReader{from: parts, intake: intake, trickle: trickle}
+	long := frameReader{from: parts, intake: intake, trickle: trickle, workers: l}
 	for {
 		parts.size = 0
 		size, err := long.size()
 		parts.begun, parts.size = 0, size
-		if err != nil || long.body(l.socket.ctx, size, parts.takeLong) != nil {
+		if err != nil || long.body(l.socket.ctx, size, l.takeLong) != nil {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 
@@ -33,7 +34,7 @@ func (l *Link) grant() bool {
 		return false
 	}
 	w.granted = w.received + w.size
-	l.enqueue(wire.AppendFrame(l.messages, &wire.Grant{Total: w.granted}))
+	l.enqueue(&wire.Grant{Total: w.granted})
 	return true
 }
 
@@ -88,6 +89,10 @@ func (p *partReader) take(body []byte) error {
 		return err
 	}
 	l := p.link
+	if !carriesPiece(m) {
+		var length [binary.MaxVarintLen64]byte
+		defer l.delivered.add(binary.PutUvarint(length[:], uint64(len(body))) + len(body))
+	}
 	if part, ok := m.(*wire.Part); ok && !l.Visit {
 		p.left = part.Size
 	} else if grant, ok := m.(*wire.Grant); ok && !l.Visit {
@@ -99,17 +104,21 @@ func (p *partReader) take(body []byte) error {
 	return nil
 }
 
-// takeLong handles a frame that came in parts.
-func (p *partReader) takeLong(body []byte) error {
+// takeLong handles a frame that came in parts, or on a lane.
+func (l *Link) takeLong(body []byte) error {
 	m, err := wire.Decode(body)
 	if err != nil {
 		return err
+	} else if !carriesPiece(m) {
+		return fmt.Errorf("%w: %T in place of a piece", wire.ErrMalformed, m)
 	}
-	return p.link.deliver(m)
+	return l.deliver(m)
 }
 
 func (l *Link) deliver(m wire.Message) error {
-	switch m.(type) {
+	switch m := m.(type) {
+	case *wire.Piece:
+		l.notePiece(len(m.Data))
 	case *wire.Part, *wire.Grant:
 		return fmt.Errorf("%w: %T in a part or on a visit", wire.ErrMalformed, m)
 	}

@@ -39,6 +39,12 @@ func (r rawSocket) awaitRoom() error {
 	})
 }
 
+// unsent is the bytes that wait in the kernel for TCP to send them, or 0 if that is not known.
+func (r rawSocket) unsent() (bytes int) {
+	r.control(func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD) })
+	return bytes
+}
+
 // control runs f, unless there is no descriptor or it has been closed.
 func (r rawSocket) control(f func(fd int)) {
 	if r.conn != nil {

@@ -18,3 +18,5 @@ func (rawSocket) limitUnsent(int) {}
 func (rawSocket) limitBuffers(int, int) {}
 
 func (rawSocket) awaitRoom() error { return nil }
+
+func (rawSocket) unsent() int { return 0 }

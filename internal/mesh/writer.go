@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"encoding/binary"
 	"io"
 
 	"mete/internal/wire"
@@ -9,7 +10,8 @@ import (
 // A writer sends what is queued on a link, one batch at a time. Pieces are read from
 // disk in slices, straight into the batch, so a link never holds more than that.
 type writer struct {
-	link *Link
+	link   *Link
+	onLane bool // where pieces go whole, each after its fence
 
 	piece  queuedPiece // the latest to be begun; unless it goes in parts, messages wait until it has ended
 	head   []byte      // of its frame, until that is sent
@@ -30,7 +32,8 @@ func (w *writer) run() {
 	for range l.wake {
 		for more := true; more; {
 			// A visitor that does not read should hold no batch either.
-			if l.hosting() && l.socket.raw.awaitRoom() != nil {
+			// Nor should a full connection take pieces from the lanes.
+			if (l.hosting() || l.Lanes() > 0) && l.socket.raw.awaitRoom() != nil {
 				return
 			}
 			size := int(l.socket.burst.Load())
@@ -72,19 +75,23 @@ func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 	return out, false
 }
 
-func (w *writer) inParts() bool { return w.piece.size > wire.LongPiece && !w.link.Visit }
+func (w *writer) inParts() bool { return w.piece.size > wire.LongPiece && !w.link.Visit && !w.onLane }
 
 func (w *writer) begin(p queuedPiece) {
 	w.piece, w.offset, w.lost = p, 0, false
+	w.link.notePiece(p.size)
+	if w.head = w.head[:0]; w.onLane {
+		w.head = binary.AppendUvarint(w.head, p.fence)
+	}
 	if encode := w.link.mesh.cfg.Encode; encode != nil {
 		w.delta = encode(w.link, p.index, p.check)
 	}
 	if w.delta == nil {
-		w.head = wire.AppendPieceHead(w.head[:0], p.index, p.check, p.size)
+		w.head = wire.AppendPieceHead(w.head, p.index, p.check, p.size)
 		return
 	}
 	w.piece.size = int(w.delta.Size())
-	w.head = wire.AppendRecipeHead(w.head[:0], p.index, p.check, w.piece.size)
+	w.head = wire.AppendRecipeHead(w.head, p.index, p.check, w.piece.size)
 }
 
 func (w *writer) read(slice []byte) bool {
@@ -108,7 +115,9 @@ func (w *writer) appendSlice(out []byte, n int) []byte {
 	switch {
 	case w.lost && w.offset == 0 && w.delta == nil:
 		w.offset = w.piece.size
-		return wire.AppendFrame(out[:start], &wire.Lost{Piece: w.piece.index})
+		w.link.Send(&wire.Lost{Piece: w.piece.index})
+		w.link.wakeWriter()
+		return out[:start]
 	case w.lost:
 		// The frame's length has been sent. The piece will fail its check, as a rotten one
 		// does, or one that was replaced half-way, and the link carries on.
