@@ -57,6 +57,10 @@ func (h handler) ReadPiece(piece, offset int, buf []byte) bool {
 	return h.pieces.ReadAt(piece, offset, buf) == nil
 }
 
+func (n *Node) lanesChanged(l *mesh.Link) {
+	n.step(step.Lanes{Link: step.LinkID(l.ID), Count: l.Lanes()})
+}
+
 func (n *Node) clogged() (links []step.LinkID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

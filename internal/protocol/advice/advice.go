@@ -5,6 +5,7 @@
 //	advice.go    which pieces fall to this peer, and when to read them
 //	pace.go      how fast the fleet goes
 //	suspects.go  which readers are overdue, by that pace
+//	delegate.go  which reads a slow member leaves to its neighbours
 //	passes.go    under the checksum rule: whose claims to go by, and who reads again after a mismatch
 package advice
 
@@ -39,6 +40,8 @@ type Account interface {
 	Reading(piece int) bool
 	Reads() []int
 	HasRoom() bool
+	Credit() int64
+	Spent() int64
 }
 
 // A Swarm is what the advisor sees of the neighbours.
@@ -84,6 +87,7 @@ type Advisor struct {
 	pace
 	suspects
 	passes
+	delegation
 
 	queue    []duty        // as of the last survey, most urgent first
 	stale    bool          // guesses or holdings have changed since
@@ -119,7 +123,7 @@ func New(cfg Config) *Advisor {
 	n := cfg.View.Pieces()
 	a := &Advisor{Config: cfg, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
-	a.depth = 1
+	a.depth, a.shed, a.adopted = 1, bitset.New(n), bitset.New(n)
 	return a
 }
 
@@ -185,7 +189,7 @@ func (a *Advisor) hasRoom() bool {
 // PieceRead follows each read from the vault, whoever began it.
 func (a *Advisor) PieceRead(i int) {
 	v := a.View
-	if v.Sure(i) {
+	if a.reads++; v.Sure(i) {
 		a.Gossip.Claim(i)
 	}
 	// One reader sends a piece to the other regions: the first that seems alive, or one with news.
@@ -337,7 +341,7 @@ func (a *Advisor) Leads(i int) bool {
 func (a *Advisor) urgency(x, y duty) int {
 	key := func(d duty) (int, int) {
 		switch kind := a.View.Kind(d.piece); {
-		case kind == verify.Page:
+		case kind == verify.Page || a.adopted.Has(d.piece):
 			return -1, d.piece
 		case d.spare: // its rightful reader may be working towards it, so start from the far end
 			return a.job.Peers, -d.piece
@@ -372,6 +376,9 @@ func (a *Advisor) duty(i int) (duty, bool) {
 	byQuorum := v.Kind(i) == verify.Quorum && !v.Agreed(i) && (wantsClaim || !v.Sure(i))
 	if !wantsClaim && !lacks || v.Lost(i) && spare == 0 { // the neighbours get their chance to repair it
 		return duty{}, false
+	}
+	if a.adopted.Has(i) || a.shed.Has(i) && a.stall == 0 {
+		return duty{piece: i}, a.adopted.Has(i)
 	}
 	// A peer that seems cut off spends no credit. Signing for what is sure passes no gate,
 	// so there it trusts everyone instead, or a whole fleet would do that at once.
@@ -490,6 +497,9 @@ func (a *Advisor) lookedAround() bool {
 		return false // either end may only be short of a processor
 	case waited < 3*a.patience() && greeting == swarm.AllFinished && !a.View.Complete():
 		return false // liars can say so too, but one honest peer at work ends the wait
+	}
+	if !a.started {
+		a.firstRead = a.now
 	}
 	a.awake, a.started, a.stale, a.led = never, true, true, a.now
 	return true

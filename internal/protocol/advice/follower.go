@@ -47,3 +47,7 @@ func (f *Follower) Duties() int                            { return 0 }
 func (f *Follower) Pullable() bitset.Set                   { return f.pullable }
 func (f *Follower) Urgent() bitset.Set                     { return f.none }
 func (f *Follower) Credible(i int, root dataset.Hash) bool { return f.view.Backed(i, root) }
+func (f *Follower) Excess(time.Duration) int               { return 0 }
+func (f *Follower) Shed(int) []int                         { return nil }
+func (f *Follower) Reclaim([]int)                          {}
+func (f *Follower) Adopt([]int) bool                       { return false }

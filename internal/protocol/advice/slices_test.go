@@ -43,6 +43,8 @@ func (*famine) Ranks(int) int                           { return 1 }
 func (*famine) Reading(int) bool                        { return false }
 func (*famine) Reads() []int                            { return nil }
 func (*famine) HasRoom() bool                           { return true }
+func (*famine) Credit() int64                           { return 0 }
+func (*famine) Spent() int64                            { return 0 }
 
 // One liar has signed junk for every piece, and the starved peer looks down each order until it comes to that liar.
 func TestAStarvedAdvisorWorksInSlicesAndComesToEveryPiece(t *testing.T) {

@@ -19,6 +19,7 @@ type pulls struct {
 	awaited bitset.Set // those that have any, or have just been picked
 
 	unlocked bool // a piece that was on offer has become worth asking for, as by a claim
+	letDown  bool // a neighbour has failed to read what was delegated to it
 
 	fresh    bitset.Set // this peer exports them
 	onward   bitset.Set // it exports them within its region: the fresh ones, and those from other regions
@@ -123,7 +124,7 @@ func (s *Swarm) pull(l *link) {
 		}
 		window += size + f.partial // the next is asked for when the rest would not fill the window
 	}
-	room := window + s.flow.Ahead(f.spared) - f.inFlight
+	room := window + f.lanes*size + s.flow.Ahead(f.spared) - f.inFlight
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}

@@ -87,7 +87,7 @@ func (s *Swarm) entrust() {
 // then lets itself be suspected, so that the next readers share out its part.
 func (s *Swarm) swamped() bool {
 	u := &s.uplink
-	if !u.thin || s.job.Rule.Signed() {
+	if !u.thin || !s.flow.Thin() || s.job.Rule.Signed() {
 		return false
 	}
 	left := s.SecondsLeft() - s.trailsBy() // it is the others who would wait

@@ -29,6 +29,7 @@ type topology struct {
 	explored time.Duration // when explore last ran
 	reviewed time.Duration // and reviewLinks
 	balanced time.Duration // and balance
+	lacked   time.Duration // when the links were last tended with pieces still to come
 }
 
 // A ring lists whom to dial, best first.
@@ -39,6 +40,9 @@ type ring struct {
 
 // tendLinks closes the links that are dead or unwanted, and dials better ones.
 func (s *Swarm) tendLinks() {
+	if !s.view.Complete() {
+		s.lacked = s.now
+	}
 	s.reviewLinks()
 	s.passOver()
 	if len(s.rings) > 0 {
@@ -74,7 +78,8 @@ func (s *Swarm) pruneLinks(onRings []int) {
 // A neighbour that was passed over keeps its link until the ring has another. Dials may fail for
 // a long time, and a peer that had hung up first would be left with whoever drips to it.
 func (s *Swarm) tendRing(r ring, taken []int) []int {
-	trying, passed := false, -1
+	// Just after the last piece a fleet is likely to be leaving, and each link that ends would be replaced in vain.
+	trying, passed := s.view.Complete() && s.view.Progress().FromPeers > 0 && s.now-s.lacked < 2*settleIn && s.ringLinks() > 0, -1
 	for _, peer := range r.peers {
 		c := &s.contacts[peer]
 		switch {

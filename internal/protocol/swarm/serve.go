@@ -10,10 +10,11 @@ import (
 
 // uplink is how this peer serves under the limit that package flow sets.
 type uplink struct {
-	turn   int
-	busy   time.Duration // how long it has been serving
-	thin   bool          // it has relays pass its pieces on; see relay.go
-	unsent []int         // while thin, the exports that no relay has been given
+	turn    int
+	busy    time.Duration // how long it has been serving
+	thin    bool          // it has relays pass its pieces on; see relay.go
+	writing float64       // pieces that wait for the disk, on average
+	unsent  []int         // while thin, the exports that no relay has been given
 }
 
 // serve sends a piece that a neighbour asked for, or queues it behind the limit.
@@ -48,7 +49,8 @@ func (s *Swarm) paceUplink(elapsed time.Duration) {
 		u.busy += elapsed
 	}
 	s.flow.LimitUplink(elapsed, s.paths(), s.view.Complete(), u.thin)
-	s.setThin(s.flow.Thin() && slices.ContainsFunc(links, (*link).relay))
+	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed.Seconds(), 1)
+	s.setThin(s.flow.Thin() && slices.ContainsFunc(links, (*link).relay) || s.diskBound())
 	s.entrust()
 	for idle := 0; idle < len(links) && s.flow.MayServe(); idle++ {
 		u.turn++
