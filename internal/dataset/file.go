@@ -1,9 +1,11 @@
 package dataset
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
+	"time"
 )
 
 // A File is one version of one object in the vault.
@@ -18,26 +20,41 @@ type File struct {
 	// Version is the vault's strong name for these bytes, such as an ETag. It
 	// tells them apart only from other versions of the same Object.
 	Version string
-	// Dated says that Version may be made of the file's mtime, by the vault's other headers, though its form does not show that.
-	Dated bool `json:",omitempty"`
-	// WebPage says that a web server called this HTML though its name does not, as it would a maintenance page. It is not kept on record.
-	WebPage bool `json:"-"`
-	// Written is an object store's time of writing, in Unix seconds, if no sum is known to tie Version to the bytes. It is not kept on record.
-	Written int64 `json:"-"`
 	// Checksum is what the whole file is checked against, if anything.
 	Checksum Checksum
-	// Mode is fs.ModeDir for a folder and fs.ModeSymlink for a link, neither of which has bytes.
-	// Its permission bits are 0 where the source does not say. A folder has an entry only if it is
-	// empty or its permissions are known; the top folder never has one.
-	Mode fs.FileMode `json:",omitempty"`
 	// Link is a symbolic link's target, which may be absolute or lead out of the tree.
 	Link string `json:",omitempty"`
 	// ModTime is when the file, folder or link was last modified, in Unix nanoseconds, or 0 if the source does not say.
 	// Mirrors may disagree about it, so it is no part of a job's ID, a Tag, or any test of whether the bytes are the same.
 	ModTime int64 `json:",omitempty"`
+	// Mode is fs.ModeDir for a folder and fs.ModeSymlink for a link, neither of which has bytes.
+	// Its permission bits are 0 where the source does not say. A folder has an entry only if it is
+	// empty or its permissions are known; the top folder never has one.
+	Mode fs.FileMode `json:",omitempty"`
+	// Dated says that Version may be made of the file's mtime, by the vault's other headers, though its form does not show that.
+	Dated bool `json:",omitempty"`
+	// WebPage says that a web server called this HTML though its name does not, as it would a maintenance page. No job's file has it.
+	WebPage bool `json:"-"`
+	// Rewritable says that no sum is known to tie Version to the bytes, and that ModTime is an object store's time of writing. No job's file has it.
+	Rewritable bool `json:"-"`
 	// Seal marks the published table of piece hashes. It travels like any
 	// other file, comes last in the list, and is not part of the output.
 	Seal bool
+}
+
+// ModTimeOf returns a time as File.ModTime has it. The zero time is unknown, and so is one before 1678 or after 2261.
+// The start of 1970, which reproducible builds give every file, becomes the nanosecond after.
+func ModTimeOf(t time.Time) int64 {
+	if year := t.Year(); year < 1678 || year > 2261 {
+		return 0
+	}
+	return cmp.Or(t.UnixNano(), 1)
+}
+
+// EqualButTime reports whether two entries differ in nothing, or only in ModTime.
+func (f File) EqualButTime(other File) bool {
+	f.ModTime = other.ModTime
+	return f == other
 }
 
 // Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.

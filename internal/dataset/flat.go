@@ -50,7 +50,7 @@ func Flat(tree []File) []File {
 	for name := range folders {
 		flat = append(flat, File{Name: name, Mode: fs.ModeDir})
 	}
-	flat, _ = Tree(flat)
+	flat, _ = MakeTree(flat)
 	return flat
 }
 
@@ -62,7 +62,7 @@ func within(tree []File, name string) iter.Seq2[string, File] {
 			return
 		}
 		prefix := strings.TrimPrefix(name+"/", "./")
-		first, _ := slices.BinarySearchFunc(tree, prefix, func(f File, name string) int { return strings.Compare(f.Name, name) })
+		first, _ := Search(tree, prefix)
 		for _, f := range tree[first:] {
 			if rest, ok := strings.CutPrefix(f.Name, prefix); !ok || !yield(rest, f) {
 				return

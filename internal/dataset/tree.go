@@ -4,17 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"iter"
 	"path"
 	"slices"
+	"sort"
 	"strings"
 	"unicode/utf8"
 )
 
-const (
-	maxPathBytes = 2048
-	maxNameBytes = 255
-	maxLinkHops  = 40
-)
+const maxLinkHops = 40
 
 // Same reports whether the vault says that two files have the same bytes.
 func (f File) Same(other File) bool {
@@ -24,17 +22,9 @@ func (f File) Same(other File) bool {
 // KnownPerm returns the permissions of a file on disk, for File.Mode. None at all would mean "unknown" there, and so become its owner's to read.
 func KnownPerm(mode fs.FileMode) fs.FileMode { return cmp.Or(mode.Perm(), 0o400) }
 
-// ValidName reports whether a name can be written below an output folder.
-func ValidName(name string) bool {
-	if !fs.ValidPath(name) || name == "." || strings.ContainsRune(name, 0) || len(name) > maxPathBytes {
-		return false
-	}
-	return !slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return len(part) > maxNameBytes })
-}
-
 // ValidLink reports whether a symbolic link can have this target, wherever it leads.
 func ValidLink(target string) bool {
-	return target != "" && !strings.ContainsRune(target, 0) && len(target) <= maxPathBytes && utf8.ValidString(target)
+	return target != "" && !strings.ContainsRune(target, 0) && len(target) <= MaxPathBytes && utf8.ValidString(target)
 }
 
 // SafeLink reports whether a link at name stays inside its tree. The target may
@@ -62,34 +52,45 @@ func SafeLink(name, target string) bool {
 // Tree returns a tree's entries in order of name, less the folders that have no mode and that
 // other entries imply. It refuses any entry that could not be created safely. A link may lead
 // anywhere, since no entry lies below one and mete never follows one on disk.
-func Tree(entries []File) ([]File, error) {
-	implied := map[string]bool{}
-	for _, f := range entries {
-		if err := f.check(); err != nil {
+func Tree(entries []File) ([]File, error) { return MakeTree(slices.Clone(entries)) }
+
+// MakeTree is Tree in the memory of entries, which the caller must not use again.
+func MakeTree(entries []File) ([]File, error) {
+	for i := range entries {
+		if err := entries[i].check(); err != nil {
 			return nil, err
 		}
-		for dir := path.Dir(f.Name); dir != "." && !implied[dir]; dir = path.Dir(dir) {
-			implied[dir] = true
-		}
 	}
-	tree := slices.DeleteFunc(slices.Clone(entries), func(f File) bool { return f.Mode == fs.ModeDir && implied[f.Name] })
-	slices.SortFunc(tree, func(a, b File) int { return strings.Compare(a.Name, b.Name) })
-	for i, f := range tree {
-		if i > 0 && tree[i-1].Name == f.Name {
+	sort.Sort(byName(entries))
+	tree := entries[:0]
+	for i, f := range entries {
+		later := entries[i+1:]
+		switch implied := len(later) > 0 && strings.HasPrefix(later[0].Name, f.Name) && HasBelow(later, f.Name); {
+		case implied && f.Mode == fs.ModeDir:
+		case len(tree) > 0 && tree[len(tree)-1].Name == f.Name:
 			return nil, fmt.Errorf("%q is listed twice", f.Name)
-		}
-		if implied[f.Name] && !f.Mode.IsDir() {
+		case implied && !f.Mode.IsDir():
 			return nil, fmt.Errorf("%q is both a file and a folder; rename one", f.Name)
+		default:
+			tree = append(tree, f)
 		}
 	}
+	clear(entries[len(tree):])
 	return tree, nil
 }
 
-func (f File) check() error {
+// byName sorts files without copying two for each comparison, as package slices would.
+type byName []File
+
+func (s byName) Len() int           { return len(s) }
+func (s byName) Less(i, j int) bool { return s[i].Name < s[j].Name }
+func (s byName) Swap(i, j int)      { s[i], s[j] = s[j], s[i] }
+
+func (f *File) check() error {
 	kind := f.Mode &^ fs.ModePerm
 	switch {
 	case !ValidName(f.Name):
-		return fmt.Errorf("%.300q is not a usable path inside the output folder; rename it", f.Name)
+		return CheckName(f.Name)
 	case kind != 0 && kind != fs.ModeDir && kind != fs.ModeSymlink:
 		return fmt.Errorf("%q has the mode %v, but only permissions are copied", f.Name, f.Mode)
 	case f.Size < 0 || f.Size > 0 && kind != 0:
@@ -100,33 +101,47 @@ func (f File) check() error {
 	return nil
 }
 
+// Search returns where a name is, or would be, in files that are in order of name. A seal's table may follow them, and is never found.
+func Search(files []File, name string) (int, bool) {
+	if n := len(files) - 1; n >= 0 && files[n].Seal {
+		files = files[:n]
+	}
+	return sort.Find(len(files), func(i int) int { return strings.Compare(name, files[i].Name) })
+}
+
 // Find looks a name up in files that are in order of name.
 func Find(files []File, name string) (File, bool) {
-	i, ok := slices.BinarySearchFunc(files, name, func(f File, name string) int { return strings.Compare(f.Name, name) })
-	if !ok {
-		return File{}, false
+	if i, ok := Search(files, name); ok {
+		return files[i], true
 	}
-	return files[i], true
+	return File{}, false
 }
 
 // HasBelow reports whether files, which are in order of name, have an entry inside this folder.
 func HasBelow(files []File, folder string) bool {
-	i, _ := slices.BinarySearchFunc(files, folder+"/", func(f File, name string) int { return strings.Compare(f.Name, name) })
+	i, _ := Search(files, folder+"/")
 	return i < len(files) && strings.HasPrefix(files[i].Name, folder+"/")
 }
 
 // WithoutFolderModes returns a Tree as a source that knows no folder's mode would list it: only empty folders have entries.
 func WithoutFolderModes(tree []File) []File {
-	bare := make([]File, 0, len(tree))
-	for _, f := range tree {
-		if !f.Mode.IsDir() {
-			bare = append(bare, f)
-		} else if !HasBelow(tree, f.Name) {
-			f.Mode = fs.ModeDir
-			bare = append(bare, f)
+	return slices.AppendSeq(make([]File, 0, len(tree)), EachWithoutFolderModes(tree))
+}
+
+// EachWithoutFolderModes yields the entries of WithoutFolderModes.
+func EachWithoutFolderModes(tree []File) iter.Seq[File] {
+	return func(yield func(File) bool) {
+		for _, f := range tree {
+			if f.Mode.IsDir() {
+				if f.Mode = fs.ModeDir; HasBelow(tree, f.Name) {
+					continue
+				}
+			}
+			if !yield(f) {
+				return
+			}
 		}
 	}
-	return bare
 }
 
 // Follow returns what a name in a Tree comes to, once the links on its way are followed.

@@ -69,7 +69,7 @@ func (j *Job) alike(other *Job) bool {
 			a.Checksum = b.Checksum
 		}
 		a.Dated = b.Dated // which earlier releases did not note
-		return a == b
+		return a.EqualButTime(b)
 	}
 	return j.Rule == other.Rule && j.ChunkSize == other.ChunkSize && j.HashesLike(other) && j.Layout.HasPacks() == other.Layout.HasPacks() && slices.Equal(j.unlisted, other.unlisted) &&
 		slices.Equal(j.SealPages, other.SealPages) && slices.Equal(j.TableGaps, other.TableGaps) && slices.EqualFunc(j.Files, other.Files, sameFile) &&

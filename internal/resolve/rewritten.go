@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/source"
@@ -41,15 +42,15 @@ func (l *Listing) takeWriteTimes(ctx context.Context, src source.Source, t Terms
 	l.written = map[objectVersion]int64{}
 	for i, f := range l.Files {
 		switch {
-		case f.Written == 0:
+		case !f.Rewritable:
 			continue
 		case f.Checksum.Trusted() || sealed:
 		case t.TrustMtime:
 			l.Files[i] = source.VersionedByTime(f)
 		default:
-			l.written[objectVersionOf(f)] = f.Written
+			l.written[objectVersionOf(f)] = time.Unix(0, f.ModTime).Unix()
 		}
-		l.Files[i].Written = 0
+		l.Files[i].Rewritable = false
 	}
 	return nil
 }

@@ -56,13 +56,13 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 		if err != nil {
 			return err
 		}
-		f.seen[name] = observation{info.Mode(), info.Size(), info.ModTime().UnixNano()}
+		f.seen[name] = observation{info.Mode(), info.Size(), dataset.ModTimeOf(info.ModTime())}
 		switch {
 		case name == "." && !e.IsDir() && !e.Type().IsRegular():
 			return fmt.Errorf("%s is neither a folder nor a plain file", at)
 		case name == ".":
 		case !dataset.ValidName(name):
-			return fmt.Errorf("%q is too long or is not UTF-8; rename it", at)
+			return fmt.Errorf("in %s, %w", root, dataset.CheckName(name))
 		case e.IsDir():
 			f.folders = append(f.folders, name)
 		case e.Type().IsRegular():
@@ -201,7 +201,22 @@ func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []datas
 		}
 		n.Modes[i] = dataset.KnownPerm(info.Mode())
 	}
-	return n, served, nil
+	n.Times, err = f.times(n, served)
+	return n, served, err
+}
+
+// times returns Notes.Times, given the other notes.
+func (f *Folder) times(n Notes, served []dataset.File) ([]int64, error) {
+	files, err := n.Apply(served)
+	times, last, differ := make([]int64, len(files)), int64(0), false
+	for i, file := range files {
+		second := secondOf(f.modified(file))
+		times[i], last, differ = second-last, second, differ || second != secondOf(file.ModTime)
+	}
+	if !differ {
+		return nil, err
+	}
+	return times, nil
 }
 
 // TopMode returns the permissions of a tree's top folder, and 0 for a single file.
@@ -250,17 +265,17 @@ func (f *Folder) OfflineNotes() (Notes, []dataset.File, error) {
 // Open returns the publisher's own bytes of a file.
 func (f *Folder) Open(name string) (*os.File, error) { return os.Open(filepath.Join(f.root, name)) }
 
-// modified returns the mtime of an entry. It is 0 for a nil Folder.
+// modified returns the mtime of an entry. It is the vault's for a nil Folder, or one that lacks the entry.
 func (f *Folder) modified(entry dataset.File) int64 {
 	if f == nil {
-		return 0
+		return entry.ModTime
 	}
 	if seen, ok := f.seen[entry.Name]; ok && seen.mode.Type() == entry.Mode.Type() {
 		return seen.modified
 	} else if info, err := os.Stat(filepath.Join(f.root, entry.Name)); err == nil { // a single file, or one behind a link
-		return info.ModTime().UnixNano()
+		return dataset.ModTimeOf(info.ModTime())
 	}
-	return 0
+	return entry.ModTime
 }
 
 // An observation is what Scan saw of an entry.

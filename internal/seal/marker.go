@@ -25,11 +25,17 @@ const maxMarkerNames = 100
 // that came since, in order. A link that the seal does not carry shows the marker again, as a file of its own with the same version.
 func (t *Trailer) FitBefore(marker dataset.File, listed []dataset.File, file dataset.File, chunkSize int) (*Fit, []dataset.File) {
 	follow := t.Follower()
-	folders := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool { return !f.Mode.IsDir() })
-	listed = dataset.WithoutFolderModes(listed)
-	alike := slices.DeleteFunc(slices.Clone(listed), func(f dataset.File) bool {
-		return f.Name != marker.Name && (!f.Mode.IsRegular() || f.Version != marker.Version || f.Size != marker.Size || follow(f.Name) != f.Name)
-	})
+	var folders, alike []dataset.File
+	for _, f := range listed {
+		if f.Mode.IsDir() {
+			folders = append(folders, f)
+		}
+	}
+	for f := range dataset.EachWithoutFolderModes(listed) {
+		if f.Name == marker.Name || f.Mode.IsRegular() && f.Version == marker.Version && f.Size == marker.Size && follow(f.Name) == f.Name {
+			alike = append(alike, f)
+		}
+	}
 	namesakes := slices.DeleteFunc(slices.Clone(alike), func(f dataset.File) bool { return path.Base(f.Name) != path.Base(marker.Name) })
 	// A file that was sealed may have that version too.
 	for _, late := range slices.CompactFunc([][]dataset.File{{marker}, namesakes, alike}, slices.Equal) {
@@ -49,47 +55,47 @@ func (t *Trailer) fitWithout(late, listed []dataset.File, file dataset.File, chu
 	for _, f := range late {
 		names[f.Name] = true
 	}
-	var rest []dataset.File
+	isLate := func(f dataset.File) bool { return names[f.Name] || f.Mode.IsRegular() && names[follow(f.Name)] }
 	ways := map[string]bool{} // the folders above them, under all their names
-	for _, f := range listed {
-		if !names[f.Name] && !(f.Mode.IsRegular() && names[follow(f.Name)]) {
-			rest = append(rest, f)
-			continue
-		}
-		for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
-			ways[dir] = true
+	for f := range dataset.EachWithoutFolderModes(listed) {
+		if isLate(f) {
+			for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
+				ways[dir] = true
+			}
 		}
 	}
-	for { // any folder on the way to them may have been there, and empty
-		before := slices.Clip(rest)
+	room := make([]dataset.File, 0, len(listed)+len(ways))
+	for inner := names; ; { // any folder on the way to them may have been there, and empty
+		before := slices.DeleteFunc(slices.AppendSeq(room, dataset.EachWithoutFolderModes(listed)), isLate)
 		for name := range ways {
 			before = append(before, dataset.File{Name: name, Mode: fs.ModeDir})
 		}
-		before, err := dataset.Tree(before)
+		before, err := dataset.MakeTree(before)
 		if fit, unfit := t.Fit(before, file, chunkSize); err == nil && unfit == nil {
 			return fit
 		}
 		dirs := map[string]bool{}
-		for name := range names {
+		for name := range inner {
 			dirs[path.Dir(name)] = true
 		}
 		if delete(dirs, "."); len(dirs) == 0 {
 			return nil
 		}
-		names = dirs
+		inner = dirs
 		maps.DeleteFunc(ways, func(name string, _ bool) bool { return dirs[follow(name)] })
 	}
 }
 
 // AddMarker completes a fit from FitBefore with the next of its files, and the bytes of that.
 func (f *Fit) AddMarker(marker dataset.File, data []byte, chunkSize int) (err error) {
-	if f.Files, err = dataset.Tree(append(slices.Clip(f.Files), marker)); err != nil {
+	before := f.Files
+	if f.Files, err = dataset.MakeTree(append(append(make([]dataset.File, 0, len(before)+2), before...), marker)); err != nil {
 		return err
 	}
-	f.Files, err = withFolderModes(f.Files, func(_ int, name string) fs.FileMode {
-		sealed, _ := dataset.Find(f.Files, name)
+	f.Files, err = withFolders(f.Files, func(_ int, name string) dataset.File {
+		sealed, _ := dataset.Find(before, name)
 		listed, _ := dataset.Find(f.folders, name)
-		return cmp.Or(sealed.Mode.Perm(), listed.Mode)
+		return dataset.File{Mode: cmp.Or(sealed.Mode.Perm(), listed.Mode), ModTime: cmp.Or(sealed.ModTime, listed.ModTime)}
 	})
 	if len(data) > 0 {
 		f.Markers = append(f.Markers, marker.Name)
@@ -123,6 +129,6 @@ func (f *Fit) AddHidden(hidden []dataset.File, sums map[string]dataset.Checksum,
 		}
 		f.Markers, f.MarkerRoots = slices.Insert(f.Markers, at, file.Name), slices.Insert(f.MarkerRoots, len(f.MarkerRoots)-after, root)
 	}
-	f.Files, err = dataset.Tree(slices.Concat(f.Files, hidden))
+	f.Files, err = dataset.MakeTree(slices.Concat(f.Files, hidden))
 	return err
 }

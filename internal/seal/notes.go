@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"mete/internal/dataset"
 )
@@ -22,6 +23,9 @@ type Notes struct {
 	Modes []fs.FileMode `json:"modes,omitempty"`
 	// FolderModes has the permissions of every folder, in order of name. Seals of earlier releases lack it.
 	FolderModes []fs.FileMode `json:"folderModes,omitempty"`
+	// Times has the mtime of each entry that Apply returns, less that of the entry before. They are whole seconds,
+	// which neighbours mostly share. Seals of earlier releases lack it, and so do those whose vault lists the right times.
+	Times []int64 `json:"times,omitempty"`
 }
 
 // Apply amends what the vault listed.
@@ -33,26 +37,43 @@ func (n Notes) Apply(listed []dataset.File) ([]dataset.File, error) {
 	if folders := len(foldersOf(files)); n.FolderModes != nil && len(n.FolderModes) != folders {
 		return nil, fmt.Errorf("it has modes for %d folders, not %d", len(n.FolderModes), folders)
 	}
-	return withFolderModes(files, func(i int, name string) fs.FileMode {
-		if n.FolderModes != nil {
-			return n.FolderModes[i]
-		}
+	files, err = withFolders(files, func(i int, name string) dataset.File {
 		folder, _ := dataset.Find(listed, name)
-		return folder.Mode
+		if n.FolderModes != nil {
+			folder.Mode = n.FolderModes[i]
+		}
+		return folder
 	})
+	if err != nil {
+		return nil, err
+	} else if n.Times != nil && len(n.Times) != len(files) {
+		return nil, fmt.Errorf("it has times for %d entries, not %d", len(n.Times), len(files))
+	}
+	var second int64
+	for i, later := range n.Times {
+		if second += later; second != secondOf(files[i].ModTime) {
+			files[i].ModTime = dataset.ModTimeOf(time.Unix(second, 0))
+		}
+	}
+	return files, nil
 }
 
-// withFolderModes gives the ith folder of a tree the permissions of modeOf.
-func withFolderModes(tree []dataset.File, modeOf func(i int, name string) fs.FileMode) ([]dataset.File, error) {
+func secondOf(modTime int64) int64 { return time.Unix(0, modTime).Unix() }
+
+// withFolders gives the ith folder of a tree the permissions and the time of like. It reuses the tree's memory.
+func withFolders(tree []dataset.File, like func(i int, name string) dataset.File) ([]dataset.File, error) {
 	names := foldersOf(tree)
 	if len(names) == 0 { // as with a single file
 		return tree, nil
 	}
-	files := slices.DeleteFunc(slices.Clone(tree), func(f dataset.File) bool { return f.Mode.IsDir() })
+	files := slices.DeleteFunc(tree, func(f dataset.File) bool { return f.Mode.IsDir() })
+	others := files
 	for i, name := range names {
-		files = append(files, dataset.File{Name: name, Mode: fs.ModeDir | modeOf(i, name).Perm()})
+		if folder := like(i, name); folder.Mode.Perm() != 0 || !dataset.HasBelow(others, name) {
+			files = append(files, dataset.File{Name: name, Mode: fs.ModeDir | folder.Mode.Perm(), ModTime: folder.ModTime})
+		}
 	}
-	return dataset.Tree(files)
+	return dataset.MakeTree(files)
 }
 
 // foldersOf names every folder of a tree but the top one, in order.
@@ -72,7 +93,12 @@ func foldersOf(tree []dataset.File) []string {
 
 // amend is Apply without the modes of folders.
 func (n Notes) amend(listed []dataset.File) ([]dataset.File, error) {
-	files := slices.DeleteFunc(dataset.WithoutFolderModes(listed), func(f dataset.File) bool { return n.linkAbove(f.Name) != "" })
+	files := make([]dataset.File, 0, len(listed)+len(n.Links)+max(len(n.Folders), len(n.FolderModes))+1) // with room for the seal's table
+	for f := range dataset.EachWithoutFolderModes(listed) {
+		if n.linkAbove(f.Name) == "" {
+			files = append(files, f)
+		}
+	}
 	for name, target := range n.Links {
 		files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
 	}
@@ -81,7 +107,7 @@ func (n Notes) amend(listed []dataset.File) ([]dataset.File, error) {
 	}
 	if len(n.Links)+len(n.Folders) > 0 {
 		var err error
-		if files, err = dataset.Tree(files); err != nil {
+		if files, err = dataset.MakeTree(files); err != nil {
 			return nil, err
 		}
 	}

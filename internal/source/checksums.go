@@ -39,8 +39,8 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 		if sums[name], ok = sums[name].And(sum); !ok {
 			return nil, fmt.Errorf("line %d gives %q a second, different checksum; remove the wrong one", n, name)
 		}
-		if len(sums) > backend.MaxEntries {
-			return nil, fmt.Errorf("there are checksums for more than %d files", backend.MaxEntries)
+		if len(sums) > dataset.MaxEntries {
+			return nil, fmt.Errorf("there are checksums for more than %d files", dataset.MaxEntries)
 		}
 	}
 	if err := lines.Err(); err != nil {

@@ -79,7 +79,7 @@ func VersionIsMtime(f dataset.File) bool { return rest.VersionIsMtime(f) }
 // VersionedByTime returns f with its time of writing as part of its version, to which reads are then pinned.
 func VersionedByTime(f dataset.File) dataset.File {
 	f.Checksum = dataset.Checksum{} // it was only presumed from the ETag
-	return rest.WithTime(f, time.Unix(f.Written, 0))
+	return rest.WithTime(f, time.Unix(0, f.ModTime))
 }
 
 // CheckNamed refuses a file if neither the vault nor a hash says which bytes are meant.

@@ -15,13 +15,13 @@ func Summed(ctx context.Context, s Source, f dataset.File) (bool, error) {
 	return sum.Known(), err
 }
 
-// ConfirmOnePart clears Written in each object that the store confirms as an upload of one part, since its ETag is then a sum.
+// ConfirmOnePart clears Rewritable in each object that the store confirms as an upload of one part, since its ETag is then a sum.
 func ConfirmOnePart(ctx context.Context, s Source, files []dataset.File) error {
-	doubted := func(f dataset.File) bool { return f.Written != 0 && !f.Checksum.Trusted() && onePart(f) }
+	doubted := func(f dataset.File) bool { return f.Rewritable && !f.Checksum.Trusted() && onePart(f) }
 	return backend.StatEach(ctx, files, doubted, func(ctx context.Context, f dataset.File) (dataset.File, error) {
 		summed, err := Summed(ctx, s, f)
 		if summed && err == nil {
-			f.Written = 0
+			f.Rewritable = false
 		}
 		return f, err
 	})

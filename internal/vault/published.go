@@ -87,7 +87,7 @@ func (v *Vault) currentSeal() (*Object, error) {
 	p := &v.published
 	p.sealing.Lock()
 	defer p.sealing.Unlock()
-	if p.seal.Load() == nil || !slices.Equal(files, p.sealed) {
+	if p.seal.Load() == nil || !slices.EqualFunc(files, p.sealed, dataset.File.EqualButTime) {
 		var b bytes.Buffer
 		if err := WriteSeal(&b, v.config.Data, files, v.config.ChunkSize, v.config.SealPieceChunks); err != nil {
 			return nil, err

@@ -15,15 +15,16 @@ import (
 )
 
 // An entry is an item of a folder: nginx's fields, two that spare a reader a HEAD
-// for each file, and two for modes and links.
+// for each file, and three for modes, links and times.
 type entry struct {
-	Name   string `json:"name"`
-	Type   string `json:"type"`
-	Size   int64  `json:"size"`
-	ETag   string `json:"etag,omitempty"`
-	SHA256 string `json:"sha256,omitempty"`
-	Mode   string `json:"mode,omitempty"` // octal
-	Target string `json:"target,omitempty"`
+	Name    string `json:"name"`
+	Type    string `json:"type"`
+	Size    int64  `json:"size"`
+	ETag    string `json:"etag,omitempty"`
+	SHA256  string `json:"sha256,omitempty"`
+	Mode    string `json:"mode,omitempty"` // octal
+	Target  string `json:"target,omitempty"`
+	ModTime int64  `json:"mtime_ns,omitempty"`
 }
 
 // depthHeader says how far a folder is below the top of the reader's tree, which need not be the vault's.
@@ -31,6 +32,9 @@ const depthHeader = "Mete-Depth"
 
 // modeHeader has a listed folder's own permissions, in octal. No listing of the reader's has an entry for its top folder.
 const modeHeader = "Mete-Mode"
+
+// modTimeHeader has a file's time in Unix nanoseconds, where Last-Modified would have only seconds.
+const modTimeHeader = "Mete-Mtime"
 
 func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix string) error {
 	depth := strings.Count(prefix, "/")
@@ -54,7 +58,7 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}
 	for _, f := range files {
-		e := entry{Name: path.Base(f.Name), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link}
+		e := entry{Name: path.Base(f.Name), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link, ModTime: f.ModTime}
 		if f.Link != "" {
 			e.Type = "link"
 		} else if f.Mode.IsDir() {
@@ -103,6 +107,9 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 	}
 	if sum != nil {
 		h.Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum)+":")
+	}
+	if o.ModTime != 0 {
+		h.Set(modTimeHeader, strconv.FormatInt(o.ModTime, 10))
 	}
 	h.Set("ETag", o.Version)
 	h.Set("Accept-Ranges", "bytes")

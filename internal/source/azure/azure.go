@@ -2,6 +2,7 @@
 package azure
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/hex"
@@ -77,7 +78,7 @@ func version(etag *azcore.ETag) string {
 }
 
 func keyOf(name string, p container.BlobProperties, metadata map[string]*string) objects.Key {
-	k := objects.Key{Name: name, Size: -1, ETag: version(p.ETag)}
+	k := objects.Key{Name: name, Size: -1, ETag: version(p.ETag), ModTime: dataset.ModTimeOf(value(p.LastModified))}
 	if p.ContentLength != nil {
 		k.Size = *p.ContentLength
 	}
@@ -85,6 +86,7 @@ func keyOf(name string, p container.BlobProperties, metadata map[string]*string)
 		k.Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: hex.EncodeToString(p.ContentMD5)}
 	}
 	for field, text := range metadata {
+		k.ModTime = cmp.Or(backend.ModTimeIn(field, value(text)), k.ModTime)
 		if strings.EqualFold(field, "hdi_isfolder") && strings.EqualFold(value(text), "true") && k.Size == 0 { // a folder of Data Lake Storage, or of BlobFuse
 			k.Name = strings.TrimSuffix(name, "/") + "/"
 		}
@@ -114,7 +116,7 @@ func (s store) List(ctx context.Context, prefix, _, token string) (keys []object
 
 func (s store) Head(ctx context.Context, key string) (objects.Key, error) {
 	p, err := s.container.NewBlobClient(key).GetProperties(ctx, nil)
-	return keyOf(key, container.BlobProperties{ETag: p.ETag, ContentLength: p.ContentLength, ContentMD5: p.ContentMD5, BlobType: p.BlobType}, p.Metadata), explain(err)
+	return keyOf(key, container.BlobProperties{ETag: p.ETag, ContentLength: p.ContentLength, ContentMD5: p.ContentMD5, BlobType: p.BlobType, LastModified: p.LastModified}, p.Metadata), explain(err)
 }
 
 func (s store) Get(ctx context.Context, key, etag string, off, n int64) (resp *http.Response, served string, err error) {

@@ -1,29 +1,59 @@
 package backend
 
 import (
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"io/fs"
+	"slices"
 	"strings"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
+	"mete/internal/spool"
 )
 
-// Bounds on a listing.
-const (
-	MaxEntries      = 1 << 20
-	MaxListingBytes = 128 << 20
-)
+// MaxAnswerBytes bounds a part of a listing that is parsed whole: a page of keys, or a folder's index in HTML.
+const MaxAnswerBytes = 64 << 20
 
+// Errors for a listing that is past a limit.
 var (
-	ErrTooLarge = fmt.Errorf("%w: the listing has over %d entries or %d MiB; sync it as several jobs", ErrUnsupported, MaxEntries, MaxListingBytes>>20)
+	ErrTooLarge       = fmt.Errorf("%w: %w", ErrUnsupported, dataset.ErrTooMany)
+	ErrAnswerTooLarge = fmt.Errorf("%w: one page of its listing has over %d MiB; give --seal, which needs no listing", ErrUnsupported, MaxAnswerBytes>>20)
 )
 
 // MaxOptionalHeads is how many of a tree's files, the largest, are worth a HEAD that they could do without.
 // It costs every peer a request, where even a quorum's reads cost only a few dozen peers one.
 const MaxOptionalHeads = 1000
+
+// Largest keeps the MaxOptionalHeads largest of the items that it is given. Of two of one size, the earlier name is the larger.
+type Largest[T any] struct {
+	Size  func(T) (size int64, name string)
+	items []T
+}
+
+// Add offers an item.
+func (l *Largest[T]) Add(item T) {
+	if l.items = append(l.items, item); len(l.items) == 8*MaxOptionalHeads {
+		l.All()
+	}
+}
+
+// All returns the items that are kept.
+func (l *Largest[T]) All() []T {
+	slices.SortFunc(l.items, func(a, b T) int {
+		sizeA, nameA := l.Size(a)
+		sizeB, nameB := l.Size(b)
+		if sizeA != sizeB {
+			return cmp.Compare(sizeB, sizeA)
+		}
+		return strings.Compare(nameA, nameB)
+	})
+	l.items = l.items[:min(len(l.items), MaxOptionalHeads)]
+	return l.items
+}
 
 // SealAdvice ends a gap that a seal can fill.
 const SealAdvice = "; the publisher can add them with 'mete seal URL --from FOLDER'"
@@ -36,50 +66,84 @@ func HeadsFor(f dataset.File) int {
 	return 2 + strings.Count(f.Checksum.Parts, ",")
 }
 
-// A TreeBuilder gathers a tree's entries, and refuses any that could not be written
-// safely below the output folder.
+// A TreeBuilder gathers a tree's entries, and refuses any that could not be written safely below the
+// output folder. It spools them until Finish, so a listing without end is refused in little memory.
 type TreeBuilder struct {
-	files []dataset.File
-	bytes int
+	// Discard has the entries checked and counted, but not kept.
+	Discard bool
+
+	files *spool.List[dataset.File]
+	tally dataset.Tally
+	added int
+
+	others     int
+	firstOther string
 }
 
 // UnsafeName refuses a listed name that could not be written below the output folder.
 func UnsafeName(name string) error {
-	return fmt.Errorf("%w: it lists %.300q, which is not a usable path inside the output folder; rename it", ErrUnsupported, name)
+	if err := dataset.CheckName(name); err != nil {
+		return fmt.Errorf("%w: in its listing, %w", ErrUnsupported, err)
+	}
+	return fmt.Errorf("%w: in its listing, %.300q is not a usable path inside the output folder; rename it", ErrUnsupported, name)
 }
 
-// Add takes one entry. It skips the seal.
+// Add takes one entry. It skips the seal, and only counts an entry whose mode is fs.ModeIrregular.
 func (l *TreeBuilder) Add(f dataset.File) error {
-	if f.Name == seal.TreeName {
-		return nil
-	}
-	if !dataset.ValidName(f.Name) {
-		return UnsafeName(f.Name)
-	}
-	l.bytes += len(f.Name) + len(f.Version) + len(f.Link)
-	l.files = append(l.files, f)
-	if len(l.files) > MaxEntries || l.bytes > MaxListingBytes {
+	switch {
+	case l.tally.Count(len(f.Name)+len(f.Version)+len(f.Link)) != nil:
 		return ErrTooLarge
+	case f.Name == seal.TreeName:
+		return nil
+	case f.Mode == fs.ModeIrregular:
+		if l.others++; l.others == 1 || f.Name < l.firstOther {
+			l.firstOther = f.Name
+		}
+		return nil
+	case !dataset.ValidName(f.Name):
+		return UnsafeName(f.Name)
+	case l.files == nil:
+		l.files = spool.New((*dataset.File).Fields)
+	}
+	if l.added++; !l.Discard {
+		l.files.Add(f)
 	}
 	return nil
 }
 
-// Added returns the entries so far, in the order in which they came.
-func (l *TreeBuilder) Added() []dataset.File { return l.files }
+// Empty reports whether no file, folder or link has been added.
+func (l *TreeBuilder) Empty() bool { return l.added == 0 }
+
+// Gaps returns a gap for the irregular entries, if there are any. what says what those may be.
+func (l *TreeBuilder) Gaps(what string) []string {
+	if l.others == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d of the tree's entries, such as %q, are %s, and are left out", l.others, l.firstOther, what)}
+}
 
 // Finish returns the entries as a dataset.Tree.
 func (l *TreeBuilder) Finish() ([]dataset.File, error) {
-	files, err := dataset.Tree(l.files)
+	if l.files == nil {
+		return nil, nil
+	}
+	entries := dataset.NewCollector(l.files.Len())
+	if err := l.files.Each(func(f dataset.File) error { entries.Add(f); return nil }); err != nil {
+		return nil, err
+	}
+	files, err := dataset.MakeTree(entries.Files())
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
 	return files, nil
 }
 
+var hashOfSize = map[int]string{sha256.Size: dataset.SHA256, md5.Size: dataset.MD5}
+
 // HexChecksum tells the algorithm from the number of digits.
 func HexChecksum(digits string) (dataset.Checksum, bool) {
 	b, err := hex.DecodeString(digits)
-	algorithm := map[int]string{sha256.Size: dataset.SHA256, md5.Size: dataset.MD5}[len(b)]
+	algorithm := hashOfSize[len(b)]
 	if err != nil || algorithm == "" {
 		return dataset.Checksum{}, false
 	}

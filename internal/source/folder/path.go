@@ -10,13 +10,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source/backend"
+	"mete/internal/spool"
 )
 
 // A Path is the backend for a file or a tree that every node has mounted. See journal/path-sources.md.
@@ -45,76 +48,114 @@ func New(path string, o backend.Options) (*Path, error) {
 func (p *Path) Traits() backend.Traits { return backend.Traits{Tree: p.tree, Protected: true} }
 
 // List walks the tree twice, unless the first walk agrees with the last listing.
-func (p *Path) List(ctx context.Context) (backend.Listing, error) {
+func (p *Path) List(ctx context.Context) (l backend.Listing, err error) {
+	var w *walk
 	for range 2 {
-		l, err := p.walk(ctx)
+		if w, err = p.walk(ctx); err == nil {
+			l.Pages, err = backend.SortedPages(w.pages)
+		}
 		if err == nil {
 			err = p.root.settle(ctx)
 		}
-		if err != nil || p.memory.Swap(l.Pages) {
+		if err != nil {
+			return backend.Listing{}, err
+		} else if p.memory.Swap(l.Pages) {
+			l.TopMode, l.Complete, l.Gaps = w.topMode, true, w.tree.Gaps("sockets, pipes or devices")
+			l.Files, err = w.tree.Finish()
 			return l, err
 		}
 	}
 	return backend.Listing{}, p.explain("", backend.ErrUnsteady)
 }
 
-func (p *Path) walk(ctx context.Context) (l backend.Listing, err error) {
-	var tree backend.TreeBuilder
-	var others []string
-	err = Walk(func(prefix string) ([]dataset.File, error) {
-		if !backend.Wanted(ctx, prefix) {
-			return nil, nil
+// walkers is how many folders are listed at once. On a network file system each waits for its server.
+const walkers = 16
+
+// A walk lists a tree's folders, several at a time.
+type walk struct {
+	*Path
+	workers *errgroup.Group
+	topMode fs.FileMode
+
+	mu    sync.Mutex
+	tree  backend.TreeBuilder
+	pages *spool.List[backend.Page]
+}
+
+func (p *Path) walk(ctx context.Context) (*walk, error) {
+	w := &walk{Path: p, pages: backend.NewPageList()}
+	w.workers, ctx = errgroup.WithContext(ctx)
+	w.workers.SetLimit(walkers)
+	w.workers.Go(func() error { return w.folder(ctx, "") })
+	if err := w.workers.Wait(); err != nil {
+		return nil, err
+	} else if w.tree.Empty() {
+		return nil, p.explain("", fmt.Errorf("%w: the folder is empty; check that its file system is mounted", backend.ErrNotFound))
+	}
+	return w, nil
+}
+
+// folder adds all below a prefix.
+func (w *walk) folder(ctx context.Context, prefix string) error {
+	var folders []string
+	page, mode, err := w.readFolder(prefix, func(f dataset.File) error {
+		if f.Mode.IsRegular() {
+			f.Object = w.object + f.Name
+		} else if f.Mode.IsDir() && backend.Wanted(ctx, f.Name+"/") {
+			folders = append(folders, f.Name+"/")
 		}
-		v, err := p.readFolder(prefix)
-		if prefix == "" {
-			l.TopMode = v.mode
-		} else if backend.Absent(err) {
-			err = p.explain(prefix, backend.ErrUnsteady)
-		}
-		l.Pages = append(l.Pages, backend.Page{Kind: backend.FolderPage, Name: prefix, Entries: len(v.files), Sum: backend.SumOf(v)})
-		return v.files, cmp.Or(ctx.Err(), err)
-	}, func(f dataset.File) error {
-		if f.Mode == fs.ModeIrregular {
-			others = append(others, f.Name)
-			return nil
-		} else if f.Mode.IsRegular() {
-			f.Object = p.object + f.Name
-		}
-		return tree.Add(f)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return cmp.Or(ctx.Err(), w.tree.Add(f))
 	})
+	if prefix == "" {
+		w.topMode = mode
+	} else if backend.Absent(err) {
+		err = w.explain(prefix, backend.ErrUnsteady)
+	}
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	w.pages.Add(page)
+	w.mu.Unlock()
+	for _, name := range folders {
+		if below := func() error { return w.folder(ctx, name) }; !w.workers.TryGo(below) {
+			if err := below(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readFolder calls visit for each entry of a folder but the seal, which is watched apart. It returns the folder's page and its permissions.
+func (p *Path) readFolder(prefix string, visit func(dataset.File) error) (backend.Page, fs.FileMode, error) {
+	var set backend.SetSum
+	page := backend.Page{Kind: backend.FolderPage, Name: prefix}
+	mode, err := p.root.FolderMode(prefix)
+	if err == nil {
+		err = p.root.each("", prefix, KeepLinks, func(f dataset.File) error {
+			if f.Name == seal.TreeName {
+				return nil
+			}
+			watched := f
+			watched.ModTime = 0 // a file's is in its version, and a folder's changes whenever a file comes and goes
+			set.Add(watched.Fields)
+			page.Entries++
+			return visit(f)
+		})
+	}
 	if err != nil {
-		return l, err
-	} else if len(tree.Added()) == 0 {
-		return l, p.explain("", fmt.Errorf("%w: the folder is empty; check that its file system is mounted", backend.ErrNotFound))
+		return backend.Page{}, 0, p.explain(prefix, err)
 	}
-	if l.Complete = true; len(others) > 0 {
-		l.Gaps = []string{fmt.Sprintf("%d of the tree's entries, such as %q, are sockets, pipes or devices, and are left out", len(others), others[0])}
-	}
-	slices.SortFunc(l.Pages, func(a, b backend.Page) int { return strings.Compare(a.Name, b.Name) })
-	l.Files, err = tree.Finish()
-	return l, err
+	page.Sum = backend.SumOf(mode, set.Sum())
+	return page, mode, nil
 }
 
-// A view is one folder at one moment. It leaves out the seal, which is watched apart.
-type view struct {
-	mode  fs.FileMode
-	files []dataset.File
-}
-
-func (p *Path) readFolder(prefix string) (v view, err error) {
-	if v.mode, err = p.root.FolderMode(prefix); err == nil {
-		v.files, err = p.root.Folder("", prefix, KeepLinks)
-	}
-	v.files = slices.DeleteFunc(v.files, func(f dataset.File) bool { return f.Name == seal.TreeName })
-	return v, p.explain(prefix, err)
-}
-
-func (p *Path) Peek(_ context.Context, page backend.Page) (dataset.Hash, error) {
-	v, err := p.readFolder(page.Name)
-	if err != nil {
-		return dataset.Hash{}, err
-	}
-	return backend.SumOf(v), nil
+func (p *Path) Peek(ctx context.Context, page backend.Page) (dataset.Hash, error) {
+	page, _, err := p.readFolder(page.Name, func(dataset.File) error { return ctx.Err() })
+	return page.Sum, err
 }
 
 // Stat opens the file, since only that makes an NFS client ask its server.
@@ -131,7 +172,7 @@ func (p *Path) Stat(ctx context.Context, f dataset.File, _ backend.StatOptions) 
 	}
 	f.Object, f.Size, f.Version, f.Dated = p.object+backend.Suffix(f, p.tree), file.Size, file.Version, file.Dated
 	if !f.Seal {
-		f.Mode = file.Mode
+		f.Mode, f.ModTime = file.Mode, file.ModTime
 	}
 	return f, p.root.settle(ctx)
 }
@@ -191,7 +232,7 @@ func (p *Path) explain(suffix string, err error) error {
 		err = fmt.Errorf("%w; check the path, and that its file system is mounted", backend.ErrNotFound)
 	case errors.Is(err, fs.ErrPermission):
 		err = fmt.Errorf("%w; check that this user may read it", backend.ErrDenied)
-	case errors.Is(err, errNameNotUTF8), errors.Is(err, errTargetNotUTF8):
+	case errors.Is(err, errNameNotUTF8), errors.Is(err, errBadTarget):
 		err = fmt.Errorf("%w: %q", backend.ErrUnsupported, err)
 	}
 	return fmt.Errorf("%s: %w", p.path+suffix, err)

@@ -3,13 +3,17 @@ package folder
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -77,10 +81,19 @@ func (r *Root) locate(name string) (root, inside string, err error) {
 
 // open cannot be led outside by a link that is made after locate has looked.
 func (r *Root) open(name string) (*os.File, error) {
+	if r.single == "" { // most names need no locate, which takes two system calls for each part of the path
+		if file, err := openInside(r.folder, name); err == nil {
+			return file, nil
+		}
+	}
 	folder, inside, err := r.locate(name)
 	if err != nil {
 		return nil, err
 	}
+	return openInside(folder, inside)
+}
+
+func openInside(folder, inside string) (*os.File, error) {
 	root, err := os.OpenRoot(folder)
 	if err != nil {
 		return nil, err
@@ -116,53 +129,88 @@ func (r *Root) Open(name string) (*File, error) {
 // Folder lists the part of a tree at "" or at a prefix such as "a/b/", by full name and in order. top is that prefix or one
 // above it, at which the reader's tree begins. Sockets, pipes and devices have the mode fs.ModeIrregular.
 func (r *Root) Folder(top, prefix string, links Links) (files []dataset.File, err error) {
+	if err := r.each(top, prefix, links, func(f dataset.File) error { files = append(files, f); return nil }); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(files, func(a, b dataset.File) int { return strings.Compare(a.Name, b.Name) })
+	return files, nil
+}
+
+// entriesAtOnce is how many of a folder's names are in memory at a time.
+const entriesAtOnce = 1024
+
+// each calls visit for each entry of Folder, in no order.
+func (r *Root) each(top, prefix string, links Links, visit func(dataset.File) error) error {
 	if r.single != "" || prefix != "" && !fs.ValidPath(strings.TrimSuffix(prefix, "/")) {
-		return nil, fs.ErrNotExist
+		return fs.ErrNotExist
 	}
 	if _, err := os.Stat(r.folder + "/" + prefix); err != nil { // the system's limit on links ends a walk that goes in circles
-		return nil, notExist(err)
+		return notExist(err)
 	}
 	root, inside, err := r.locate(prefix)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	entries, err := os.ReadDir(filepath.Join(root, inside))
+	dir, err := os.OpenFile(filepath.Join(root, inside), os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
-		return nil, notExist(err)
+		return notExist(err)
 	}
-	// Beyond a followed link, a relative target means something else here than it would in a copy.
-	_, realTop, _ := r.locate(top)
-	unlinked := inside == filepath.Join(realTop, prefix[len(top):])
-	for _, e := range entries {
-		name, path := prefix+e.Name(), filepath.Join(root, inside, e.Name())
-		if !fs.ValidPath(name) {
-			return nil, &fs.PathError{Op: "list", Path: path, Err: errNameNotUTF8}
+	defer dir.Close()
+	keepLink := func(name, target string) bool { return true }
+	if links == FollowWithinRoot {
+		// Beyond a followed link, a relative target means something else here than it would in a copy.
+		_, realTop, _ := r.locate(top)
+		unlinked := inside == filepath.Join(realTop, prefix[len(top):])
+		keepLink = func(name, target string) bool {
+			return unlinked && dataset.SafeLink(name[len(top):], target) || !r.serves(name)
 		}
-		stat := unix.Lstat
-		if e.Type() == fs.ModeSymlink {
-			if target, err := os.Readlink(path); err == nil && (links == KeepLinks || unlinked && dataset.SafeLink(name[len(top):], target) || !r.serves(name)) {
-				if !dataset.ValidLink(target) {
-					return nil, &fs.PathError{Op: "list", Path: path, Err: errTargetNotUTF8}
-				}
-				files = append(files, dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target})
+	}
+	for {
+		names, err := dir.Readdirnames(entriesAtOnce)
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, name := range names {
+			f, err := r.entry(dir, prefix, name, keepLink)
+			if errors.Is(err, fs.ErrNotExist) {
 				continue
+			} else if err == nil {
+				err = visit(f)
 			}
-			stat = unix.Stat
-		}
-		var st unix.Stat_t
-		switch err := stat(path, &st); {
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil:
-			return nil, &fs.PathError{Op: "stat", Path: path, Err: err}
-		case st.Mode&unix.S_IFMT == unix.S_IFDIR:
-			files = append(files, dataset.File{Name: name, Mode: fs.ModeDir | dataset.KnownPerm(fs.FileMode(st.Mode))})
-		case st.Mode&unix.S_IFMT == unix.S_IFREG:
-			files = append(files, r.describe(name, path, &st))
-		default:
-			files = append(files, dataset.File{Name: name, Mode: fs.ModeIrregular})
+			if err != nil {
+				return err
+			}
 		}
 	}
-	return files, nil
+}
+
+// entry describes what has a name in an open folder, which is at prefix in the tree.
+func (r *Root) entry(dir *os.File, prefix, base string, keepLink func(name, target string) bool) (f dataset.File, err error) {
+	name, path := prefix+base, dir.Name()+"/"+base
+	if !utf8.ValidString(base) {
+		return f, &fs.PathError{Op: "list", Path: path, Err: errNameNotUTF8}
+	}
+	var st unix.Stat_t
+	if err = unix.Fstatat(int(dir.Fd()), base, &st, unix.AT_SYMLINK_NOFOLLOW); err == nil && st.Mode&unix.S_IFMT == unix.S_IFLNK {
+		if target, err := os.Readlink(path); err == nil && keepLink(name, target) {
+			if !dataset.ValidLink(target) {
+				return f, &fs.PathError{Op: "list", Path: path, Err: errBadTarget}
+			}
+			return dataset.File{Name: name, Mode: fs.ModeSymlink, Link: target, ModTime: modTime(&st)}, nil
+		}
+		err = unix.Stat(path, &st)
+	}
+	switch {
+	case err != nil:
+		return f, &fs.PathError{Op: "stat", Path: path, Err: err}
+	case st.Mode&unix.S_IFMT == unix.S_IFDIR:
+		return dataset.File{Name: name, Mode: fs.ModeDir | dataset.KnownPerm(fs.FileMode(st.Mode)), ModTime: modTime(&st)}, nil
+	case st.Mode&unix.S_IFMT == unix.S_IFREG:
+		return r.describe(name, path, &st), nil
+	}
+	return dataset.File{Name: name, Mode: fs.ModeIrregular}, nil
 }
 
 // FolderMode returns the permissions of the folder at "" or at a prefix.
@@ -175,8 +223,8 @@ func (r *Root) FolderMode(prefix string) (fs.FileMode, error) {
 }
 
 var (
-	errNameNotUTF8   = errors.New("the name is not UTF-8; rename it")
-	errTargetNotUTF8 = errors.New("the link's target is not UTF-8")
+	errNameNotUTF8 = errors.New("the name is not UTF-8; rename it")
+	errBadTarget   = fmt.Errorf("the link's target is not UTF-8, or has over %d bytes", dataset.MaxPathBytes)
 )
 
 // serves reports whether a name leads to a file or a folder that may be served.

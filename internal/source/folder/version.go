@@ -25,6 +25,8 @@ func ETag(identity ...any) string {
 // out the device, whose number differs between the machines that mount one file system.
 func version(st *unix.Stat_t) string { return ETag(st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano()) }
 
+func modTime(st *unix.Stat_t) int64 { return dataset.ModTimeOf(time.Unix(st.Mtim.Unix())) }
+
 // describe returns the plain file of this name, which lies at path.
 func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 	sound, known := r.devices.Load(st.Dev)
@@ -35,7 +37,7 @@ func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 		}
 	}
 	r.noteChange(time.Unix(st.Ctim.Unix()))
-	return dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !sound.(bool)}
+	return dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !sound.(bool), ModTime: modTime(st)}
 }
 
 // Two writes within one tick of a file system's clock get the same change time. Lustre's tick is a second, and most others' is the kernel's.

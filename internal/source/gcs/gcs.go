@@ -9,10 +9,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
@@ -60,17 +63,24 @@ func New(location string, o backend.Options) (backend.Backend, error) {
 
 // An object has the objectFields of the API's resource.
 type object struct {
-	Name       string
-	Size       int64 `json:",string"`
-	Generation string
-	CRC32C     []byte
+	Name        string
+	Size        int64 `json:",string"`
+	Generation  string
+	CRC32C      []byte
+	TimeCreated string // of this generation
+	Metadata    map[string]string
 }
 
-const objectFields = "name,size,generation,crc32c"
+const objectFields = "name,size,generation,crc32c,timeCreated,metadata"
 
 // key prefers the CRC to the MD5, which composite objects lack, and which is slower to check.
 func (o object) key() objects.Key {
 	k := objects.Key{Name: o.Name, Size: o.Size, ETag: version(o.Generation)}
+	created, _ := time.Parse(time.RFC3339Nano, o.TimeCreated)
+	k.ModTime = dataset.ModTimeOf(created)
+	for _, field := range slices.Sorted(maps.Keys(o.Metadata)) {
+		k.ModTime = cmp.Or(backend.ModTimeIn(field, o.Metadata[field]), k.ModTime)
+	}
 	if len(o.CRC32C) == crc32.Size {
 		k.Checksum = dataset.Checksum{Algorithm: dataset.CRC32C, Sum: hex.EncodeToString(o.CRC32C)}
 	}

@@ -55,6 +55,9 @@ func (b *Bucket) naming(key string, err error) error {
 func (b *Bucket) describe(f dataset.File, k Key) dataset.File {
 	f.Object = cmp.Or(b.Options.Canonical, "/"+b.Key) + backend.Suffix(f, b.isTree())
 	f.Size, f.Version, f.Checksum = k.Size, k.ETag, k.Checksum
+	if !f.Seal {
+		f.ModTime = k.ModTime
+	}
 	return f
 }
 

@@ -60,12 +60,12 @@ var ErrGarbled = errors.New("its answer is not in the store's format, as during 
 // DecodeJSON reads an answer into v, and closes it.
 func DecodeJSON(resp *http.Response, v any) error {
 	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, backend.MaxListingBytes+1))
+	body, err := io.ReadAll(io.LimitReader(resp.Body, backend.MaxAnswerBytes+1))
 	switch {
 	case err != nil:
 		return fmt.Errorf("the vault's answer was cut off: %w", err)
-	case len(body) > backend.MaxListingBytes:
-		return backend.ErrTooLarge
+	case len(body) > backend.MaxAnswerBytes:
+		return backend.ErrAnswerTooLarge
 	case json.Unmarshal(body, v) != nil:
 		return ErrGarbled
 	}

@@ -3,7 +3,6 @@ package objects
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -13,77 +12,144 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
+	"mete/internal/spool"
 )
 
 // A Key is an item of a store's listing.
 type Key struct {
 	Name     string // below the prefix
 	Size     int64
-	ETag     string // or whatever else the store calls a version
-	Modified int64
+	ETag     string           // or whatever else the store calls a version
+	Modified int64            // in Unix seconds, if the store may write again under the same ETag
+	ModTime  int64            // as in dataset.File
 	Hashed   bool             // it has a SHA-256 of the whole, which only HEAD gives
 	Checksum dataset.Checksum // if the listing gives one
 }
 
-// Tree turns usable keys into a dataset.Tree. describe is called for those that mark no folder.
-func Tree(keys []Key, describe func(Key) dataset.File) ([]dataset.File, error) {
-	var tree backend.TreeBuilder
-	for _, k := range keys {
-		f := dataset.File{Name: strings.TrimSuffix(k.Name, "/"), Mode: fs.ModeDir}
-		if !k.isFolder() {
-			f = describe(k)
-		} else if k.Name == "" {
-			continue // the marker of the tree's own folder
-		}
-		if err := tree.Add(f); err != nil {
-			return nil, err
+func (k *Key) fields(c *spool.Coder) {
+	k.watchedFields(c)
+	c.Int(&k.ModTime)
+	k.Checksum.Fields(c)
+}
+
+// watchedFields are those whose change is a change of the listing.
+func (k *Key) watchedFields(c *spool.Coder) {
+	c.Text(&k.Name, &k.ETag)
+	c.Int(&k.Size)
+	c.Int(&k.Modified)
+	c.Flags(&k.Hashed)
+}
+
+// Keys is a listing of keys, spooled. The zero value is empty.
+type Keys struct {
+	parts []*spool.List[Key]
+	first string // the first key's name
+	tally dataset.Tally
+}
+
+// Add appends a key, unless there are too many.
+func (keys *Keys) Add(k Key) error {
+	if keys.tally.Count(len(k.Name)+len(k.ETag)) != nil {
+		return backend.ErrTooLarge
+	} else if len(keys.parts) == 0 {
+		keys.parts, keys.first = append(keys.parts, spool.New((*Key).fields)), k.Name
+	}
+	keys.parts[len(keys.parts)-1].Add(k)
+	return nil
+}
+
+// Each calls visit for each key in order.
+func (keys *Keys) Each(visit func(Key) error) error {
+	for _, part := range keys.parts {
+		if err := part.Each(visit); err != nil {
+			return err
 		}
 	}
-	if len(tree.Added()) == 0 {
+	return nil
+}
+
+// Tree turns the usable keys into a dataset.Tree. describe is called for those that mark no folder.
+func Tree(keys Keys, describe func(Key) dataset.File) ([]dataset.File, error) {
+	var tree backend.TreeBuilder
+	err := keys.Each(func(k Key) error {
+		switch {
+		case k.Name == "" || !k.Usable(): // the first marks the tree's own folder
+			return nil
+		case k.isFolder():
+			return tree.Add(dataset.File{Name: strings.TrimSuffix(k.Name, "/"), Mode: fs.ModeDir, ModTime: k.ModTime})
+		}
+		return tree.Add(describe(k))
+	})
+	if err != nil {
+		return nil, err
+	} else if tree.Empty() {
 		return nil, fmt.Errorf("%w: no key has this prefix; check the URL", backend.ErrNotFound)
 	}
 	return tree.Finish()
 }
 
 // Paginate cuts a listing into pages. One that is not in order has no ranges, and stays whole.
-func Paginate(keys []Key) (pages []backend.Page) {
-	ordered := slices.IsSortedFunc(keys, func(a, b Key) int { return strings.Compare(a.Name, b.Name) })
-	after := ""
-	for ordered && len(keys) > backend.PageKeys {
-		last := keys[backend.PageKeys-1].Name
-		pages = append(pages, backend.Page{Kind: backend.KeysPage, Name: after, Last: last, Entries: backend.PageKeys, Sum: SumOfKeys(keys[:backend.PageKeys])})
-		after, keys = last, keys[backend.PageKeys:]
+func Paginate(keys Keys) (pages []backend.Page, err error) {
+	var set backend.SetSum
+	page, last, ordered := backend.Page{Kind: backend.KeysPage}, "", true
+	err = keys.Each(func(k Key) error {
+		if page.Entries == backend.PageKeys {
+			page.Last, page.Sum = last, set.Sum()
+			pages, page, set = append(pages, page), backend.Page{Kind: backend.KeysPage, Name: last}, backend.SetSum{}
+		}
+		set.Add(k.watchedFields)
+		page.Entries, ordered, last = page.Entries+1, ordered && k.Name >= last, k.Name
+		return nil
+	})
+	if page.Sum = set.Sum(); err == nil && !ordered {
+		pages = nil
+		page, err = OnePage(keys)
 	}
-	return append(pages, backend.Page{Kind: backend.KeysPage, Name: after, Entries: len(keys), Sum: SumOfKeys(keys)})
+	return append(pages, page), err
 }
 
-// SumOfKeys does not depend on their order.
-func SumOfKeys(keys []Key) dataset.Hash {
-	h := sha256.New()
-	for _, k := range slices.SortedFunc(slices.Values(keys), func(a, b Key) int { return strings.Compare(a.Name, b.Name) }) {
-		fmt.Fprintf(h, "%q %d %q %d %t\n", k.Name, k.Size, k.ETag, k.Modified, k.Hashed)
+// OnePage returns the page that has all the keys. Its sum does not depend on their order.
+func OnePage(keys Keys) (backend.Page, error) {
+	var set backend.SetSum
+	count := 0
+	err := keys.Each(func(k Key) error { set.Add(k.watchedFields); count++; return nil })
+	return backend.Page{Kind: backend.KeysPage, Entries: count, Sum: set.Sum()}, err
+}
+
+// Peek returns the Sum that a page has now.
+func Peek(ctx context.Context, listRange RangeLister, p backend.Page) (dataset.Hash, error) {
+	keys, _, err := listRange(ctx, p.Name, p.Last, false)
+	if err != nil {
+		return dataset.Hash{}, err
 	}
-	return dataset.Hash(h.Sum(nil))
+	p, err = OnePage(keys)
+	return p.Sum, err
 }
 
 // A RangeLister returns the keys after one name and up to another, and the name that follows them.
 // "" is no bound. retry says that this is not a listing's first request.
-type RangeLister func(ctx context.Context, after, last string, retry bool) (keys []Key, next string, err error)
+type RangeLister func(ctx context.Context, after, last string, retry bool) (keys Keys, next string, err error)
 
 // ListAll lists the whole prefix: the last listing's pages side by side, if there was one.
-func ListAll(ctx context.Context, listRange RangeLister, pages []backend.Page, retry bool) (keys []Key, err error) {
+func ListAll(ctx context.Context, listRange RangeLister, pages []backend.Page, retry bool) (keys Keys, err error) {
 	if len(pages) > 1 {
-		parts, next := make([][]Key, len(pages)), make([]string, len(pages))
+		parts, next := make([]Keys, len(pages)), make([]string, len(pages))
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(backend.Concurrency)
 		for i, p := range pages {
 			group.Go(func() (err error) {
 				parts[i], next[i], err = listRange(ctx, p.Name, p.Last, true)
+				for _, list := range parts[i].parts {
+					list.Shrink()
+				}
 				return err
 			})
 		}
 		if err := group.Wait(); err != nil || joined(parts, next) {
-			return slices.Concat(parts...), err
+			for _, part := range parts {
+				keys.parts = append(keys.parts, part.parts...)
+			}
+			return keys, err
 		}
 	}
 	keys, _, err = listRange(ctx, "", "", retry)
@@ -92,14 +158,14 @@ func ListAll(ctx context.Context, listRange RangeLister, pages []backend.Page, r
 
 // joined reports whether each part was followed by the key that the later ones begin with.
 // A store that skipped keys when told where to start would otherwise leave files out.
-func joined(parts [][]Key, next []string) bool {
+func joined(parts []Keys, next []string) bool {
 	following := ""
 	for i, part := range slices.Backward(parts) {
 		if next[i] != following {
 			return false
 		}
-		if len(part) > 0 {
-			following = part[0].Name
+		if len(part.parts) > 0 {
+			following = part.first
 		}
 	}
 	return true

@@ -20,11 +20,11 @@ func (b *Bucket) List(ctx context.Context) (l backend.Listing, err error) {
 	} else if err != nil {
 		return l, err
 	}
-	usable, gaps, err := Usable(keys, b.Key, b.Options.SkipUnusableKeys)
+	gaps, err := CheckUsable(keys, b.Key, b.Options.SkipUnusableKeys)
 	if err != nil {
 		return l, err
 	}
-	files, err := Tree(usable, func(k Key) dataset.File { return b.describe(dataset.File{Name: k.Name}, k) })
+	files, err := Tree(keys, func(k Key) dataset.File { return b.describe(dataset.File{Name: k.Name}, k) })
 	if err != nil {
 		return l, err
 	}
@@ -40,55 +40,63 @@ func (b *Bucket) List(ctx context.Context) (l backend.Listing, err error) {
 }
 
 func (b *Bucket) Peek(ctx context.Context, p backend.Page) (dataset.Hash, error) {
-	keys, _, err := b.listRange(ctx, p.Name, p.Last, false)
-	return SumOfKeys(keys), b.naming(b.Key, err)
+	sum, err := Peek(ctx, b.listRange, p)
+	return sum, b.naming(b.Key, err)
 }
 
-func (b *Bucket) listKeys(ctx context.Context, retry bool) ([]Key, []backend.Page, error) {
+func (b *Bucket) listKeys(ctx context.Context, retry bool) (keys Keys, pages []backend.Page, err error) {
 	b.sealListed.Store(false)
-	keys, err := ListAll(ctx, b.listRange, b.memory.Last(), retry)
-	if b.Seeks {
-		return keys, Paginate(keys), err
+	if keys, err = ListAll(ctx, b.listRange, b.memory.Last(), retry); err != nil {
+		return keys, nil, err
+	} else if b.Seeks {
+		pages, err = Paginate(keys)
+		return keys, pages, err
 	}
-	return keys, []backend.Page{{Kind: backend.KeysPage, Entries: len(keys), Sum: SumOfKeys(keys)}}, err
+	page, err := OnePage(keys)
+	return keys, []backend.Page{page}, err
 }
+
+// MaxPages bounds the requests of one listing, as a store may send empty pages without end.
+const MaxPages = dataset.MaxEntries / 100
 
 // ErrStuck is for a store whose listing never ends.
 var ErrStuck = fmt.Errorf("%w: it lists the same page of keys again and again; give --seal, or --checksums with --files-from-checksums, which need no listing", backend.ErrUnsupported)
 
 // listRange is a RangeLister. It leaves out the seal.
-func (b *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys []Key, next string, err error) {
-	from, token, bytes, seen := "", "", 0, map[string]bool{}
+func (b *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys Keys, next string, err error) {
+	from, token, seen := "", "", map[dataset.Hash]bool{}
 	if after != "" {
 		from = b.Key + after
 	}
-	for len(keys) <= backend.MaxEntries && bytes <= backend.MaxListingBytes && len(seen) < backend.MaxEntries/16 { // a store may send empty pages without end
+	for range MaxPages {
 		var page []Key
 		if page, token, err = b.listPage(ctx, from, token, retry || token != ""); err != nil {
-			return nil, "", err
+			return keys, "", err
 		}
 		for _, k := range page {
 			name, inside := strings.CutPrefix(k.Name, b.Key)
 			switch err := k.checkVersioned(); {
 			case err != nil || !inside:
-				return nil, "", cmp.Or(err, backend.UnsafeName(k.Name))
+				return keys, "", cmp.Or(err, backend.UnsafeName(k.Name))
 			case name == seal.TreeName:
 				b.sealListed.Store(true)
 			case last != "" && name > last:
 				return keys, name, nil
 			case after == "" || name > after:
 				k.Name = name
-				keys, bytes = append(keys, k), bytes+len(name)+len(k.ETag)
+				if err := keys.Add(k); err != nil {
+					return keys, "", err
+				}
 			}
 		}
 		if token == "" {
 			return keys, "", nil
-		} else if seen[token] {
-			return nil, "", ErrStuck
+		} else if seen[backend.SumOf(token)] {
+			return keys, "", ErrStuck
 		}
-		seen[token], bytes = true, bytes+len(token)
+		seen[backend.SumOf(token)] = true
 	}
-	return nil, "", backend.ErrTooLarge
+	return keys, "", backend.ErrTooLarge
 }
 
 func (b *Bucket) listPage(ctx context.Context, from, token string, retry bool) (keys []Key, next string, err error) {

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -52,12 +53,12 @@ func WithTime(f dataset.File, written time.Time) dataset.File {
 	return f
 }
 
-// NoteTime sets f.Written if no sum is known to tie an object's ETag to its bytes. An ETag that counts several parts was made from an upload.
+// NoteTime makes f Rewritable if no sum is known to tie an object's ETag to its bytes. An ETag that counts several parts was made from an upload.
 func NoteTime(f dataset.File, written time.Time) dataset.File {
 	md5, parts := ETagSum(f.Version)
 	summed := f.Checksum.Known() && !f.Checksum.Presumed
 	if (md5 == "" || parts == 1) && !summed && f.Size > 0 && !f.Seal && !VersionIsMtime(f) && written.Unix() > 0 {
-		f.Written = written.Unix()
+		f.Rewritable, f.ModTime = true, dataset.ModTimeOf(written.Truncate(time.Second))
 	}
 	return f
 }
@@ -84,6 +85,11 @@ func ServedVersion(f dataset.File, etag string, h http.Header) string {
 func LastModified(h http.Header) time.Time {
 	at, _ := http.ParseTime(h.Get("Last-Modified"))
 	return at
+}
+
+// ModTime returns the File.ModTime in the answer to a HEAD. The time that an uploader kept in S3's metadata comes before that of the upload.
+func ModTime(h http.Header) int64 {
+	return cmp.Or(backend.ModTimeIn("mtime", h.Get("X-Amz-Meta-Mtime")), dataset.ModTimeOf(LastModified(h)))
 }
 
 // CheckUnchanged returns ErrChanged if a file that is being read now has another version.

@@ -6,11 +6,13 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source/backend"
 	"mete/internal/source/objects"
@@ -18,22 +20,22 @@ import (
 
 // listRange returns the keys after one name and up to another, less the seal, and the
 // name that follows them. retry says that this is not a listing's first request.
-func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys []objects.Key, next string, err error) {
+func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys objects.Keys, next string, err error) {
 	in := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.key, EncodingType: types.EncodingTypeUrl} // XML cannot carry every key
 	if after != "" {
 		in.StartAfter = new(s.key + after)
 	}
-	bytes, seen := 0, map[string]bool{}      // the last key of each page
-	for n := range backend.MaxEntries / 16 { // a store may send empty pages without end
+	seen := map[string]bool{} // the last key of each page
+	for n := range objects.MaxPages {
 		page, err := s.listPage(ctx, in, retry || n > 0)
 		if err != nil {
-			return nil, "", err
+			return keys, "", err
 		}
 		for _, object := range page.Contents {
 			name, err := s.nameOf(aws.ToString(object.Key), page.EncodingType)
 			switch {
 			case err != nil:
-				return nil, "", err
+				return keys, "", err
 			case name == seal.TreeName:
 				s.sealListed.Store(true)
 				continue
@@ -42,21 +44,21 @@ func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) 
 			case last != "" && name > last:
 				return keys, name, nil
 			}
-			keys = append(keys, objects.Key{Name: name, Size: aws.ToInt64(object.Size), ETag: quoted(object.ETag), Modified: aws.ToTime(object.LastModified).Unix(),
+			modified := aws.ToTime(object.LastModified).Truncate(time.Second) // as HEAD gives it
+			err = keys.Add(objects.Key{Name: name, Size: aws.ToInt64(object.Size), ETag: quoted(object.ETag), Modified: modified.Unix(), ModTime: dataset.ModTimeOf(modified),
 				Hashed: slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
-			bytes += len(name) + len(aws.ToString(object.ETag))
-		}
-		if len(keys) > backend.MaxEntries || bytes > backend.MaxListingBytes {
-			break
+			if err != nil {
+				return keys, "", err
+			}
 		}
 		if !aws.ToBool(page.IsTruncated) {
 			return keys, "", nil
 		}
 		if err := s.turnPage(in, page, seen); err != nil {
-			return nil, "", err
+			return keys, "", err
 		}
 	}
-	return nil, "", backend.ErrTooLarge
+	return keys, "", backend.ErrTooLarge
 }
 
 // turnPage makes in ask for what follows a truncated page. A store that gives no token is asked by marker from then on.

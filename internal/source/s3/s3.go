@@ -152,8 +152,8 @@ func (s *Bucket) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 }
 
 func (s *Bucket) Peek(ctx context.Context, p backend.Page) (dataset.Hash, error) {
-	keys, _, err := s.listRange(ctx, p.Name, p.Last, false)
-	return objects.SumOfKeys(keys), s.naming(s.key, err)
+	sum, err := objects.Peek(ctx, s.listRange, p)
+	return sum, s.naming(s.key, err)
 }
 
 func (s *Bucket) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error) {
@@ -192,6 +192,9 @@ func (s *Bucket) describe(ctx context.Context, f dataset.File, exact bool) (data
 		return f, s.naming(key, fmt.Errorf("%w: it gives no size or no strong ETag, so two versions could be mixed", backend.ErrUnsupported))
 	}
 	answer := rawResponse(object.ResultMetadata)
+	if !f.Seal {
+		f.ModTime = rest.ModTime(answer.Header)
+	}
 	if wasTimed || s.hasPlaceholder(f) {
 		f = rest.WithTime(f, aws.ToTime(object.LastModified))
 		if err := rest.OutlastSecond(ctx, answer.Header.Get("Last-Modified"), answer.Header); err != nil {

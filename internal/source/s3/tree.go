@@ -1,12 +1,12 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"mete/internal/backoff"
 	"mete/internal/dataset"
@@ -24,21 +24,37 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 	} else if err != nil {
 		return backend.Listing{}, err
 	}
-	usable, gaps, err := objects.Usable(keys, s.key, s.options.SkipUnusableKeys)
+	gaps, err := objects.CheckUsable(keys, s.key, s.options.SkipUnusableKeys)
 	if err != nil {
 		return backend.Listing{}, err
 	}
-	if err := s.checkSpelling(ctx, usable); err != nil {
-		return backend.Listing{}, err
-	}
-	files, err := s.filesOf(usable)
+	shared, err := sharedETags(keys)
 	if err != nil {
 		return backend.Listing{}, err
 	}
-	if err := s.outlastNewest(ctx, keys); err != nil {
+	s.sharedETags.Store(&shared)
+	found, err := s.survey(keys)
+	if err == nil {
+		err = s.checkSpelling(ctx, found.misspelt)
+	}
+	if err != nil {
 		return backend.Listing{}, err
 	}
-	listed, pages, entries := slices.Clone(files), objects.Paginate(keys), s.worthAsking(keys)
+	files, err := objects.Tree(keys, s.fileOf)
+	if err == nil && found.justWritten { // wait until no object that is versioned by its time can be written again under the same one
+		err = backoff.Sleep(ctx, 2*time.Second)
+	}
+	if err != nil {
+		return backend.Listing{}, err
+	}
+	pages, err := objects.Paginate(keys)
+	if err != nil {
+		return backend.Listing{}, err
+	}
+	entries := map[string]dataset.Hash{}
+	for name, k := range found.worthAsking {
+		entries[name] = backend.SumOf(k)
+	}
 	head := func(ctx context.Context, f dataset.File) (dataset.File, error) {
 		served, err := s.head(ctx, dataset.File{Name: f.Name})
 		if err == nil && (rest.StrongETag(f.Version) && served.Version != f.Version || served.Size != f.Size) {
@@ -47,8 +63,7 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 		return served, err
 	}
 	asked, err := s.memory.Describe(ctx, files, entries, head, func(f dataset.File) bool {
-		was, _ := dataset.Find(listed, f.Name)
-		return f.Same(was)
+		return f.Same(s.fileOf(found.worthAsking[f.Name]))
 	})
 	if err != nil {
 		return backend.Listing{}, backend.Against(backend.SumOf(pages), err)
@@ -58,7 +73,9 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 		if err != nil {
 			return backend.Listing{}, err
 		}
-		if !s.memory.Swap(objects.Paginate(again)) {
+		if pages, err := objects.Paginate(again); err != nil {
+			return backend.Listing{}, err
+		} else if !s.memory.Swap(pages) {
 			return backend.Listing{}, backend.ErrUnsteady
 		}
 	}
@@ -71,15 +88,40 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 	return l, nil
 }
 
+// A survey is what one pass over the keys finds.
+type survey struct {
+	misspelt    []dataset.File         // perhaps; see checkSpelling
+	justWritten bool                   // some object that is versioned by its time was written in this second
+	worthAsking map[string]objects.Key // those that are to get a HEAD. All peers choose the same.
+}
+
+func (s *Bucket) survey(keys objects.Keys) (survey, error) {
+	found, now := survey{worthAsking: map[string]objects.Key{}}, time.Now().Add(s.clock.Ahead()).Unix()
+	hashed := backend.Largest[objects.Key]{Size: func(k objects.Key) (int64, string) { return k.Size, k.Name }}
+	err := keys.Each(func(k objects.Key) error {
+		if strings.Contains(k.Name, "\uFFFD") && k.Usable() {
+			found.misspelt = append(found.misspelt, dataset.File{Name: k.Name})
+		}
+		if (k.Modified == now || k.Modified == now+1) && s.hasPlaceholder(dataset.File{Size: k.Size, Version: k.ETag}) {
+			found.justWritten = true
+		}
+		if k.Hashed && !s.options.NoLiars {
+			hashed.Add(k)
+		}
+		if _, parts := rest.ETagSum(k.ETag); !rest.StrongETag(k.ETag) || k.Size > smallObject || parts > 1 {
+			found.worthAsking[k.Name] = k
+		}
+		return nil
+	})
+	for _, k := range hashed.All() {
+		found.worthAsking[k.Name] = k
+	}
+	return found, err
+}
+
 // checkSpelling asks for each key that has U+FFFD in it. A store that will not encode keys lists that
 // for a character which XML cannot carry. No read would show it of an empty file, or of a folder.
-func (s *Bucket) checkSpelling(ctx context.Context, keys []objects.Key) error {
-	var doubted []dataset.File
-	for _, k := range keys {
-		if strings.Contains(k.Name, "\uFFFD") {
-			doubted = append(doubted, dataset.File{Name: k.Name})
-		}
-	}
+func (s *Bucket) checkSpelling(ctx context.Context, doubted []dataset.File) error {
 	return backend.StatEach(ctx, doubted, func(dataset.File) bool { return true }, func(ctx context.Context, f dataset.File) (dataset.File, error) {
 		_, err := s.head(ctx, f)
 		if backend.Absent(err) {
@@ -89,29 +131,26 @@ func (s *Bucket) checkSpelling(ctx context.Context, keys []objects.Key) error {
 	})
 }
 
-func (s *Bucket) filesOf(keys []objects.Key) ([]dataset.File, error) {
-	s.sharedETags.Store(new(sharedETags(keys)))
-	return objects.Tree(keys, func(k objects.Key) dataset.File {
-		f := dataset.File{Name: k.Name, Size: k.Size, Version: k.ETag}
-		if s.hasPlaceholder(f) {
-			f = rest.WithTime(f, time.Unix(k.Modified, 0))
-		}
-		f.Object, f.Checksum = s.object(f), presumedSum(f)
-		return rest.NoteTime(f, time.Unix(k.Modified, 0))
-	})
+func (s *Bucket) fileOf(k objects.Key) dataset.File {
+	f := dataset.File{Name: k.Name, Size: k.Size, Version: k.ETag, ModTime: k.ModTime}
+	if s.hasPlaceholder(f) {
+		f = rest.WithTime(f, time.Unix(k.Modified, 0))
+	}
+	f.Object, f.Checksum = s.object(f), presumedSum(f)
+	return rest.NoteTime(f, time.Unix(k.Modified, 0))
 }
 
 // sharedETags returns the ETags of more than one size, which therefore say nothing about the bytes. Empty keys, such as folders, do not count.
-func sharedETags(keys []objects.Key) map[string]bool {
-	sizes, shared := map[string]int64{}, map[string]bool{}
-	for _, k := range keys {
-		if size := sizes[k.ETag]; size == 0 {
-			sizes[k.ETag] = k.Size
-		} else if k.Size != size && k.Size > 0 && rest.StrongETag(k.ETag) {
+func sharedETags(keys objects.Keys) (map[string]bool, error) {
+	sizes, shared := map[xxh3.Uint128]int64{}, map[string]bool{} // the first by a hash of the ETag, which takes less room
+	return shared, keys.Each(func(k objects.Key) error {
+		if etag := xxh3.HashString128(k.ETag); sizes[etag] == 0 {
+			sizes[etag] = k.Size
+		} else if k.Size != sizes[etag] && k.Size > 0 && rest.StrongETag(k.ETag) {
 			shared[k.ETag] = true
 		}
-	}
-	return shared
+		return nil
+	})
 }
 
 // hasPlaceholder reports whether the ETag that is f's Version says nothing about its bytes.
@@ -120,37 +159,8 @@ func (s *Bucket) hasPlaceholder(f dataset.File) bool {
 	return rest.IsPlaceholder(f.Version, f.Size) || f.Size > 0 && shared != nil && (*shared)[f.Version]
 }
 
-// outlastNewest waits until no object that is versioned by its time can be written again under the same one.
-func (s *Bucket) outlastNewest(ctx context.Context, keys []objects.Key) error {
-	now := time.Now().Add(s.clock.Ahead()).Unix()
-	if slices.ContainsFunc(keys, func(k objects.Key) bool {
-		return (k.Modified == now || k.Modified == now+1) && s.hasPlaceholder(dataset.File{Size: k.Size, Version: k.ETag})
-	}) {
-		return backoff.Sleep(ctx, 2*time.Second)
-	}
-	return nil
-}
-
-// worthAsking returns the hash of each key that is to get a HEAD. All peers choose the same.
-func (s *Bucket) worthAsking(keys []objects.Key) map[string]dataset.Hash {
-	bySize := slices.SortedFunc(slices.Values(keys), func(a, b objects.Key) int {
-		return cmp.Or(cmp.Compare(b.Size, a.Size), strings.Compare(a.Name, b.Name))
-	})
-	chosen, hashed := map[string]dataset.Hash{}, 0
-	for _, k := range bySize {
-		if k.Hashed {
-			hashed++
-		}
-		_, parts := rest.ETagSum(k.ETag)
-		if k.Hashed && !s.options.NoLiars && hashed <= backend.MaxOptionalHeads || !rest.StrongETag(k.ETag) || k.Size > smallObject || parts > 1 {
-			chosen[k.Name] = backend.SumOf(k)
-		}
-	}
-	return chosen
-}
-
 // listKeys lists the whole prefix.
-func (s *Bucket) listKeys(ctx context.Context, retry bool) ([]objects.Key, error) {
+func (s *Bucket) listKeys(ctx context.Context, retry bool) (objects.Keys, error) {
 	s.sealListed.Store(false)
 	return objects.ListAll(ctx, s.listRange, s.memory.Last(), retry)
 }

@@ -121,7 +121,7 @@ func conformEmptyFolders(t *testing.T, st Store) {
 	}
 	st.Put("tree/full/a", []byte("a"))
 	files := MustList(t, MustNew(t, st.URL+"tree/", st.Options))
-	if len(files) != 2 || files[0].Name != "full/a" || files[1] != (dataset.File{Name: "spool/in", Mode: fs.ModeDir}) {
+	if len(files) != 2 || files[0].Name != "full/a" || !files[1].EqualButTime(dataset.File{Name: "spool/in", Mode: fs.ModeDir}) {
 		t.Errorf("listed %+v", files)
 	}
 }
@@ -253,7 +253,7 @@ func checkFile(t *testing.T, st Store, src source.Source, f dataset.File, name s
 	} else if f.Checksum.Known() {
 		want.Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(data)), Presumed: f.Checksum.Presumed}
 	}
-	if f != want || f.Version == "" || !strings.HasSuffix(f.Object, name) {
+	if !f.EqualButTime(want) || f.Version == "" || !strings.HasSuffix(f.Object, name) {
 		t.Fatalf("listed %+v, want %+v", f, want)
 	}
 	if !bytes.Equal(MustRead(t, src, f, 0, f.Size), data) {

@@ -65,17 +65,17 @@ var nginxKin = regexp.MustCompile(`(?i)nginx|openresty|tengine|angie`)
 
 // readEntries lists a folder. The answer to the parameter counts, unless the server may have minded that. Then the plain
 // name's does, if it is the same or comes from no cache: a vault that is failing behind one looks just like a server that minds.
-func (s *Server) readEntries(ctx context.Context, folder *url.URL) (entries []entry, resp *http.Response, err error) {
+func (s *Server) readEntries(ctx context.Context, folder *url.URL) (entries index, resp *http.Response, err error) {
 	if !s.tree || s.options.TrustCache || folder.Host != s.base.Host || folder.RawQuery != "" && folder.RawQuery != s.base.RawQuery {
 		return s.getEntries(ctx, folder)
 	}
 	defer func() { err = s.memory.ConcludeFolder(folder, err) }()
-	var fresh []entry
+	var fresh index
 	refusal := errMinded
 	if !s.caches.mindsQuery.Load() {
 		fresh, resp, refusal = s.getFresh(ctx, folder)
 		// A server may take the parameter for part of the name and find nothing, or for part of a query that chooses the tree.
-		if refusal == nil && len(choiceIn(resp.Request.URL)) == 0 && (len(fresh) > 0 || s.caches.takesQuery.Load()) {
+		if refusal == nil && len(choiceIn(resp.Request.URL)) == 0 && (fresh.Len() > 0 || s.caches.takesQuery.Load()) {
 			s.caches.takesQuery.Store(true)
 			return fresh, resp, nil
 		} else if refusal != nil && !backend.Fatal(refusal) || errors.Is(refusal, ErrQueryFails) || backend.Absent(refusal) && s.caches.takesQuery.Load() { // the folder has most likely just gone
@@ -89,8 +89,8 @@ func (s *Server) readEntries(ctx context.Context, folder *url.URL) (entries []en
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case refusal == nil && s.folderPage("", folder, fresh) == s.folderPage("", folder, entries):
-		s.caches.takesQuery.CompareAndSwap(false, len(fresh) > 0)
+	case refusal == nil && sameEntries(fresh, entries):
+		s.caches.takesQuery.CompareAndSwap(false, fresh.Len() > 0)
 	case !mayBeCached(resp):
 		s.caches.mindsQuery.Store(!s.caches.takesQuery.Load())
 	case refusal == nil:
@@ -115,7 +115,7 @@ const (
 //
 // A cache reckons Age from the vault's Date, so a slow clock makes even a new answer seem old.
 // But then Date is that far behind and moves on, while Age stands still.
-func (s *Server) getFresh(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+func (s *Server) getFresh(ctx context.Context, folder *url.URL) (index, *http.Response, error) {
 	var lastDate time.Time
 	var least, most time.Duration // that the clock can be slow by, to go by each answer
 	for n := 1; ; n++ {

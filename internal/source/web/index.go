@@ -1,9 +1,10 @@
 package web
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,29 +14,39 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
-	"mete/internal/source/rest"
+	"mete/internal/spool"
 )
 
-// An entry is an item of a folder, as nginx's "autoindex_format json" gives it.
+// An entry is an item of a folder.
 type entry struct {
-	Name     string `json:"name"`
-	Type     string `json:"type"` // file, directory or other; our own vault adds link
-	Size     int64  `json:"size"`
-	Modified string `json:"mtime"`
+	Name     string
+	Type     string // file, directory or other; our own vault adds link
+	Size     int64
+	Modified string // as HTTP writes a time
 
 	// Our own vault adds these. The first two save a HEAD for each file.
-	ETag   string `json:"etag"`
-	SHA256 string `json:"sha256"`
-	Mode   string `json:"mode"` // octal
-	Target string `json:"target"`
+	ETag    string
+	SHA256  string
+	Mode    string // octal
+	Target  string
+	ModTime int64 // as in dataset.File
 
 	isTop bool // it stands for the tree's top folder, and has only a Mode
 	bare  bool // the listing gave only Name and Type, so a file takes a HEAD
 }
+
+func (e *entry) fields(c *spool.Coder) {
+	c.Text(&e.Name, &e.Type, &e.Modified, &e.ETag, &e.SHA256, &e.Mode, &e.Target)
+	c.Int(&e.Size)
+	c.Int(&e.ModTime)
+	c.Flags(&e.isTop, &e.bare)
+}
+
+// An index is a folder's entries, of which there may be millions.
+type index = *spool.List[entry]
 
 // bareEntry takes a name that ends in "/" for a folder's.
 func bareEntry(name string) entry {
@@ -63,7 +74,7 @@ const (
 	listingAdvice  = `in nginx, set "autoindex on; autoindex_format json;"; ` + manifestAdvice
 )
 
-func (s *Server) getEntries(ctx context.Context, folder *url.URL) ([]entry, *http.Response, error) {
+func (s *Server) getEntries(ctx context.Context, folder *url.URL) (index, *http.Response, error) {
 	header := http.Header{"Accept": {"application/json, text/html;q=0.5"}}
 	if below, ok := strings.CutPrefix(folder.Path, s.base.Path); ok && s.tree {
 		header.Set("Mete-Depth", strconv.Itoa(strings.Count(below, "/"))) // by which our own vault tells the links that leave this tree
@@ -76,93 +87,66 @@ func (s *Server) getEntries(ctx context.Context, folder *url.URL) ([]entry, *htt
 	}
 	defer resp.Body.Close()
 	forgetFresh(ctx, resp)
-	body, err := io.ReadAll(io.LimitReader(resp.Body, maxFolderBytes+1))
-	if err != nil {
-		return nil, nil, err
-	}
-	if len(body) > maxFolderBytes {
-		return nil, nil, backend.ErrTooLarge
-	}
-	entries, err := parseListing(resp, body)
-	if err != nil {
-		return nil, nil, err
-	}
-	for i, e := range entries {
+	entries, tally := spool.New((*entry).fields), dataset.Tally{}
+	defer func() { s.arriving.Add(-int64(entries.Len())) }()
+	err = parseListing(resp, func(e entry) error {
 		if s.options.IgnoreETags { // each server may have its own times too
-			entries[i] = entry{Name: e.Name, Type: e.Type, Size: e.Size, Mode: e.Mode, Target: e.Target, bare: true}
+			e = entry{Name: e.Name, Type: e.Type, Size: e.Size, Mode: e.Mode, Target: e.Target, bare: true}
 		}
+		if entries.Add(e); s.arriving.Add(1) > dataset.MaxEntries || tally.Count(len(e.Name)+len(e.Type)+len(e.Modified)+len(e.ETag)+len(e.SHA256)+len(e.Mode)+len(e.Target)) != nil {
+			return backend.ErrTooLarge
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
 	}
 	return entries, resp, nil
 }
 
-// parseListing reads the answer for a folder, in whichever form the server gave it.
-func parseListing(resp *http.Response, body []byte) ([]entry, error) {
-	h := resp.Header
-	if kind, _, _ := mime.ParseMediaType(h.Get("Content-Type")); kind != "text/html" || json.Valid(body) {
-		return parseJSON(h, body)
+// A watchedBody remembers why a read failed, so that a broken connection is not taken for a malformed listing.
+type watchedBody struct {
+	io.Reader
+	failure error
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	if err != nil && err != io.EOF {
+		b.failure = err
+	}
+	return n, err
+}
+
+// parseListing calls add for each entry in the answer for a folder, in whichever form the server gave it.
+func parseListing(resp *http.Response, add func(entry) error) (err error) {
+	watched := &watchedBody{Reader: resp.Body}
+	body := bufio.NewReader(watched)
+	start, _ := body.Peek(64)
+	if kind, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type")); kind != "text/html" || bytes.HasPrefix(bytes.TrimSpace(start), []byte("[")) {
+		err = parseJSON(resp.Header, body, add)
+	} else {
+		err = parseHTML(resp, body, add)
+	}
+	return cmp.Or(watched.failure, err)
+}
+
+func parseHTML(resp *http.Response, r io.Reader, add func(entry) error) error {
+	body, _ := io.ReadAll(io.LimitReader(r, backend.MaxAnswerBytes+1)) // the caller reports a failed read
+	if len(body) > backend.MaxAnswerBytes {
+		return backend.ErrAnswerTooLarge
 	}
 	entries, err := parseIndex(body, resp.Request.URL)
-	if h.Get("ETag")+h.Get("Last-Modified") != "" {
+	if resp.Header.Get("ETag")+resp.Header.Get("Last-Modified") != "" {
 		err = errors.New("it is a stored page, such as index.html, and need not name every file")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w; %s", errNoIndex, err, listingAdvice)
+		return fmt.Errorf("%w: %w; %s", errNoIndex, err, listingAdvice)
 	}
-	return entries, nil
-}
-
-// Caddy reads only so many of a folder's entries, gives no sign of that, and may hide a few of them.
-const caddyLimit, caddyHidden = 10000, 100
-
-// parseJSON reads the listings of nginx, Caddy and our own vault.
-func parseJSON(h http.Header, body []byte) ([]entry, error) {
-	var items []struct {
-		entry
-		Mode  any   `json:"mode"`   // Caddy's is a number, and for a link is not that of what it serves
-		IsDir *bool `json:"is_dir"` // only Caddy has this
-	}
-	if err := json.Unmarshal(body, &items); err != nil && isCutOff(h, body) {
-		return nil, errors.New("its listing was cut off")
-	} else if err != nil || items == nil {
-		return nil, fmt.Errorf("%w; %s", errNoIndex, listingAdvice)
-	}
-	if len(items) == 0 && isFile(h, body) {
-		return nil, fmt.Errorf(`%w: an index file hides the listing of this folder; in nginx, set "index .none;"`, backend.ErrUnsupported)
-	}
-	if !utf8.Valid(body) { // decoding would have changed the name
-		return nil, fmt.Errorf("%w: a name in this folder is not UTF-8; rename it", backend.ErrUnsupported)
-	}
-	if n := len(items); n > caddyLimit-caddyHidden && n <= caddyLimit && items[0].IsDir != nil {
-		return nil, fmt.Errorf("%w: Caddy may have cut it off at %d entries; raise its file_limit, %s", errNoIndex, caddyLimit, manifestAdvice)
-	}
-	entries := make([]entry, len(items))
-	for i, item := range items {
-		item.entry.Mode, _ = item.Mode.(string)
-		switch {
-		case item.IsDir == nil:
-			entries[i] = item.entry
-		case *item.IsDir:
-			entries[i] = bareEntry(strings.TrimSuffix(item.Name, "/") + "/")
-		default:
-			entries[i] = bareEntry(item.Name)
+	for _, e := range entries {
+		if err := add(e); err != nil {
+			return err
 		}
 	}
-	return entries, nil
-}
-
-// isCutOff reports whether an answer is the beginning of a listing. A proxy may pass one on as whole, if the vault gave no length.
-// What has an ETag is a file, and would be the same next time.
-func isCutOff(h http.Header, body []byte) bool {
-	if h.Get("ETag") != "" || !strings.HasPrefix(h.Get("Content-Type"), "application/json") {
-		return false
-	}
-	err := json.NewDecoder(bytes.NewReader(body)).Decode(new(json.RawMessage))
-	return len(body) == 0 || body[0] == '[' && errors.Is(err, io.ErrUnexpectedEOF)
-}
-
-// isFile reports whether an empty listing is really a file that holds "[]". A server gives a
-// time and an ETag only with a file. A cache may add them to a listing, but leaves nginx's own spelling of it.
-func isFile(h http.Header, body []byte) bool {
-	return rest.VersionIsMtime(dataset.File{Size: int64(len(body)), Version: strings.TrimPrefix(h.Get("ETag"), "W/")}) ||
-		h.Get("Last-Modified") != "" && string(body) != "[\r\n\r\n]"
+	return nil
 }

@@ -205,7 +205,7 @@ func (s *Server) lists(ctx context.Context, folder *url.URL) (bool, error) {
 	if resp.Request.URL.Path != folder.Path || resp.Header.Get("ETag") != "" || !strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json") {
 		return false, nil
 	}
-	_, err = backend.Insist(ctx, func() ([]entry, error) {
+	_, err = backend.Insist(ctx, func() (index, error) {
 		entries, _, err := s.getEntries(ctx, folder)
 		return entries, err
 	})
@@ -222,12 +222,13 @@ func (s *Server) filesIn(ctx context.Context, folder *url.URL) (map[string]entry
 		return nil, nil, naming(folder, backend.Vanished(err))
 	}
 	files := map[string]entry{}
-	for _, e := range entries {
+	err = entries.Each(func(e entry) error {
 		if e.Type == "file" {
 			files[e.Name] = e
 		}
-	}
-	return files, resp.Request.URL, nil
+		return nil
+	})
+	return files, resp.Request.URL, err
 }
 
 // heldTo compares a file that has been listed with its entry. One that has lost that may have been written to first, or under its new name.

@@ -109,7 +109,7 @@ func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
 			t.Errorf("%s: %d HEADs, not %d", odd, got, want)
 		}
 		for _, f := range files {
-			if served, err := src.Stat(t.Context(), f.Name); served != f {
+			if served, err := src.Stat(t.Context(), f.Name); !served.EqualButTime(f) {
 				t.Fatalf("%s: listed %+v, but served %+v (%v)", odd, f, served, err)
 			}
 		}

@@ -1,12 +1,14 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"mete/internal/dataset"
@@ -75,6 +77,10 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		} else if !backend.Fatal(err) {
 			return f, nil, err
 		}
+	}
+	if !f.Seal {
+		own, _ := strconv.ParseInt(resp.Header.Get("Mete-Mtime"), 10, 64)
+		f.ModTime = cmp.Or(own, rest.ModTime(resp.Header))
 	}
 	f.Dated = !rest.VersionIsMtime(f) && mayBeDated(resp.Header)
 	if md5, _ := rest.ETagSum(f.Version); (md5 != "" || speaksS3(resp.Header)) && rest.IsPlaceholder(f.Version, f.Size) {

@@ -33,6 +33,7 @@ type Server struct {
 
 	memory     backend.Memory
 	sampled    backend.Memory // of the files that stand for the rest
+	arriving   atomic.Int64   // the entries so far of the listings that are being read
 	caches     cacheState
 	overwrites overwriteState
 }
@@ -82,9 +83,11 @@ func (s *Server) at(suffix string) *url.URL {
 	u.RawPath = u.EscapedPath()
 	u.Path += suffix
 	// Servers disagree on what a bare + or ; in a path means, so escape them too.
-	u.RawPath += strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(suffix))
+	u.RawPath += pathEscapes.Replace(url.QueryEscape(suffix))
 	return &u
 }
+
+var pathEscapes = strings.NewReplacer("+", "%20", "%2F", "/")
 
 func (s *Server) locate(f dataset.File) *url.URL {
 	if !s.tree && f.Name == backend.Stranger {

@@ -1,0 +1,164 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+	"mete/internal/source/rest"
+)
+
+// nginx lists no ETags, but makes each from the time and the size that it does list. This file
+// guesses such files' versions, and checks the guesses with HEADs.
+
+// bareVersion is the Version of a file that was listed by its name alone, until a HEAD has described it. It is no strong ETag.
+const bareVersion = "W/unknown"
+
+// guessed reports whether a file, as a walk lists it, lacks a version that the caller wants.
+func guessed(ctx context.Context, f *dataset.File) bool {
+	return f.Mode.IsRegular() && !rest.StrongETag(f.Version) && backend.Wanted(ctx, f.Name)
+}
+
+// guess returns what nginx would answer to a HEAD for a listed file.
+func guess(f dataset.File) dataset.File {
+	if f.Version = `"unknown"`; f.ModTime != 0 {
+		f.Version = `"` + strconv.FormatInt(time.Unix(0, f.ModTime).Unix(), 16) + "-" + strconv.FormatInt(f.Size, 16) + `"`
+	}
+	return f
+}
+
+// A description is what the HEADs of one listing have found.
+type description struct {
+	heads int            // that a source makes which has not listed before
+	asked bool           // this one made any
+	bare  bool           // some file was listed by its name alone
+	pages []backend.Page // of the files whose guess was wrong
+	// misfit is the error for a file that is served with another size than it is listed with.
+	misfit error
+}
+
+// describe completes the files that were listed with no ETag. Of very many it asks about a sample, and if every guess
+// was right there, takes the other guesses too. A wrong one cannot spoil a copy, as each read checks its ETag and object.
+func (s *Server) describe(ctx context.Context, files []dataset.File) (d description, err error) {
+	picked, all := sample(ctx, files)
+	var answers []dataset.File
+	if len(picked) < len(all) {
+		if answers, d.asked, err = s.headEach(ctx, &s.sampled, files, picked); err != nil {
+			return d, err
+		}
+		if !slices.EqualFunc(picked, answers, func(n int32, f dataset.File) bool { return f.EqualButTime(guess(files[n])) }) {
+			picked = all
+		}
+	}
+	if len(picked) == len(all) {
+		asked := d.asked
+		if answers, d.asked, err = s.headEach(ctx, &s.memory, files, picked); err != nil {
+			return d, err
+		}
+		d.asked = d.asked || asked
+	}
+	listed := func(name string) dataset.File { f, _ := dataset.Find(files, name); return f }
+	err = backend.StatEach(ctx, answers, func(f dataset.File) bool { return listed(f.Name).Version == bareVersion }, s.headAgain)
+	for i, n := range picked {
+		d.add(s, files[n], answers[i])
+	}
+	for _, n := range all {
+		files[n] = guess(files[n])
+	}
+	for i, n := range picked {
+		files[n] = answers[i]
+	}
+	return d, err
+}
+
+func (d *description) add(s *Server, listed, served dataset.File) {
+	if d.heads++; listed.Version == bareVersion {
+		d.heads, d.bare = d.heads+1, true
+	}
+	// What answers for a file may be a fallback page, a compressed twin or a stale cache.
+	if listed.Size > 0 && served.Size != listed.Size && d.misfit == nil {
+		d.misfit = naming(s.locate(listed), fmt.Errorf("%w: it is listed with %d bytes, but served with %d; check the server, and run again", backend.ErrChanged, listed.Size, served.Size))
+	}
+	if !served.EqualButTime(guess(listed)) {
+		served.Mode, served.WebPage = 0, false // which Stat does not give
+		d.pages = append(d.pages, backend.PageOf(served))
+	}
+}
+
+// sample returns the indexes of all the guessed files. Of those it picks the largest of all, the largest
+// of each folder, and any that has no time to make a guess of. All peers pick the same.
+func sample(ctx context.Context, files []dataset.File) (picked, all []int32) {
+	largest, ofFolder := backend.Largest[int32]{Size: func(n int32) (int64, string) { return files[n].Size, files[n].Name }}, map[string]int32{}
+	for n := range int32(len(files)) {
+		f := &files[n]
+		if !guessed(ctx, f) {
+			continue
+		}
+		all = append(all, n)
+		largest.Add(n)
+		folder, _ := path.Split(f.Name)
+		if other, ok := ofFolder[folder]; !ok || f.Size > files[other].Size {
+			ofFolder[folder] = n
+		}
+		if f.ModTime == 0 {
+			picked = append(picked, n)
+		}
+	}
+	picked = slices.AppendSeq(append(picked, largest.All()...), maps.Values(ofFolder))
+	slices.Sort(picked)
+	return slices.Compact(picked), all
+}
+
+// headEach returns what HEAD says of each of the picked files. memory spares the requests whose guess was right last time.
+func (s *Server) headEach(ctx context.Context, memory *backend.Memory, files []dataset.File, picked []int32) (answers []dataset.File, asked bool, err error) {
+	answers = make([]dataset.File, len(picked))
+	entries := make(map[string]dataset.Hash, len(picked))
+	for i, n := range picked {
+		answers[i], entries[files[n].Name] = files[n], backend.SumOf(files[n])
+	}
+	asked, err = memory.Describe(ctx, answers, entries, s.headListed, func(f dataset.File) bool {
+		listed, _ := dataset.Find(files, f.Name)
+		return f.EqualButTime(guess(listed))
+	})
+	return answers, asked, err
+}
+
+// headListed asks about a guessed file, and holds the answer to the time in the listing.
+// A server may list its folders afresh, and yet serve files from a cache.
+func (s *Server) headListed(ctx context.Context, f dataset.File) (dataset.File, error) {
+	served, h, err := s.head(ctx, dataset.File{Name: f.Name}, backend.StatOptions{})
+	if err != nil {
+		return f, err
+	}
+	served.ModTime = cmp.Or(served.ModTime, f.ModTime)
+	served.WebPage = f.Version == bareVersion && unaskedPage(s.locate(f), h) // no listed size would show an error page for what it is
+	listedAt, listed := nginxTime(guess(f))
+	servedAt, said := nginxTime(served)
+	if at, err := http.ParseTime(h.Get("Last-Modified")); err == nil {
+		servedAt, said = at, true
+	}
+	if listed && said && served.Object == f.Object && !servedAt.Equal(listedAt) {
+		return f, backend.Stale(f.Name, listedAt, servedAt)
+	}
+	if !listed && served.Size == 0 { // the listing may not give sizes either
+		err = s.confirmEmpty(ctx, f)
+	}
+	return served, err
+}
+
+// headAgain returns ErrUnsteady if a file that was listed by name alone has changed since its HEAD. A second walk would not show that.
+func (s *Server) headAgain(ctx context.Context, f dataset.File) (dataset.File, error) {
+	now, _, err := s.head(ctx, dataset.File{Name: f.Name}, backend.StatOptions{})
+	if backend.Absent(err) || err == nil && !now.Same(f) {
+		err = backend.Contradiction(backend.CacheLife, fmt.Sprintf("%q keeps changing; run again once the upload is over, or see --ignore-etags if several servers answer for it", f.Name))
+	}
+	return f, err
+}

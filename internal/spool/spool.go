@@ -1,0 +1,118 @@
+// Package spool keeps a list of any length in little memory, by compressing it and moving it to a temporary file.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/klauspost/compress/s2"
+
+	"mete/internal/scratch"
+)
+
+const (
+	blockBytes  = 32 << 10  // before compression
+	memoryBytes = 256 << 10 // of compressed blocks; later ones go to the file
+)
+
+// A List is written once, from one goroutine at a time. It may then be read any number of times, by any number at once.
+// Its file has no name, and goes when the List is collected.
+type List[T any] struct {
+	fields Fields[T]
+	length int
+	blocks []block
+	tail   Coder // the values after the last block
+	value  T     // the one being added, which would otherwise be allocated
+
+	inMemory int      // bytes of blocks
+	file     *os.File // nil until it is needed
+	inFile   int64
+	noFile   bool // the file could not be made or written, so all further blocks stay in memory
+}
+
+// A block is some whole values, compressed.
+type block struct {
+	bytes  []byte // nil if it is in the file
+	offset int64
+	size   int
+}
+
+// New returns an empty list.
+func New[T any](fields Fields[T]) *List[T] { return &List[T]{fields: fields} }
+
+// Len is the number of values.
+func (l *List[T]) Len() int { return l.length }
+
+// Add appends a value.
+func (l *List[T]) Add(value T) {
+	l.value = value
+	l.fields(&l.value, &l.tail)
+	if l.length++; len(l.tail.bytes) >= blockBytes {
+		l.endBlock()
+	}
+}
+
+// Shrink frees the buffer that Add uses, for a caller that keeps many short lists.
+func (l *List[T]) Shrink() {
+	l.endBlock()
+	l.tail.bytes = nil
+}
+
+func (l *List[T]) endBlock() {
+	packed := s2.Encode(nil, l.tail.Take())
+	if l.inMemory >= memoryBytes && !l.noFile {
+		if l.noFile = l.write(packed) != nil; !l.noFile {
+			l.blocks = append(l.blocks, block{offset: l.inFile, size: len(packed)})
+			l.inFile += int64(len(packed))
+			return
+		}
+	}
+	l.blocks = append(l.blocks, block{bytes: append([]byte(nil), packed...)}) // without the spare capacity
+	l.inMemory += len(packed)
+}
+
+func (l *List[T]) write(packed []byte) (err error) {
+	if l.file == nil {
+		if l.file, err = scratch.File(""); err != nil {
+			return err
+		}
+	}
+	_, err = l.file.WriteAt(packed, l.inFile)
+	return err
+}
+
+// Each calls visit for each value in order, until that fails.
+func (l *List[T]) Each(visit func(T) error) (err error) {
+	var plain []byte
+	for _, b := range l.blocks {
+		if b.bytes == nil {
+			b.bytes = make([]byte, b.size)
+			_, err = l.file.ReadAt(b.bytes, b.offset)
+		}
+		if err == nil {
+			plain, err = s2.Decode(plain, b.bytes)
+		}
+		if err != nil {
+			return fmt.Errorf("reading a temporary file in %s: %w", os.TempDir(), err)
+		} else if err := decode(plain, l.fields, visit); err != nil {
+			return err
+		}
+	}
+	return decode(l.tail.bytes, l.fields, visit)
+}
+
+// ErrDamaged is for bytes that this package did not write.
+var ErrDamaged = errors.New("a stored list is damaged")
+
+func decode[T any](plain []byte, fields Fields[T], visit func(T) error) error {
+	var value, zero T
+	for c := (&Coder{bytes: plain, reading: true}); len(c.bytes) > 0; value = zero {
+		if fields(&value, c); c.damaged {
+			return ErrDamaged
+		} else if err := visit(value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package spool
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/flate"
+)
+
+// A stream is the form in which a list is stored for good: one DEFLATE stream of blocks, each after its length as a uvarint.
+
+// maxBlockBytes leaves room for one large value after a full block.
+const maxBlockBytes = 16 << 20
+
+// Write writes values as a stream.
+func Write[T any](w io.Writer, fields Fields[T], values []T) error {
+	zipped, _ := flate.NewWriter(w, flate.BestSpeed) // the level is valid
+	var c Coder
+	var value T // a copy, as fields may write to it
+	for i := range values {
+		value = values[i]
+		if fields(&value, &c); len(c.bytes) >= blockBytes || i == len(values)-1 {
+			zipped.Write(binary.AppendUvarint(nil, uint64(len(c.bytes)))) // Close returns any error
+			zipped.Write(c.Take())
+		}
+	}
+	return zipped.Close()
+}
+
+// Read calls visit for each value of a stream, until that fails.
+func Read[T any](r io.Reader, fields Fields[T], visit func(T) error) error {
+	plain := bufio.NewReader(flate.NewReader(r))
+	var block []byte
+	for {
+		size, err := binary.ReadUvarint(plain)
+		if err == io.EOF {
+			return nil
+		} else if err != nil || size > maxBlockBytes {
+			return ErrDamaged
+		}
+		block = slices.Grow(block[:0], int(size))[:size]
+		if _, err := io.ReadFull(plain, block); err != nil {
+			return ErrDamaged
+		} else if err := decode(block, fields, visit); err != nil {
+			return err
+		}
+	}
+}
