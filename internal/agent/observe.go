@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -31,8 +30,8 @@ type observation struct {
 
 // sameVault reports whether both found the same release in the vault.
 func (s *observation) sameVault(other *observation) bool {
-	return other != nil && slices.Equal(s.listing.Files, other.listing.Files) && s.listing.TopMode == other.listing.TopMode &&
-		reflect.DeepEqual(s.listing.Seal, other.listing.Seal)
+	return other != nil && slices.EqualFunc(s.listing.Files, other.listing.Files, dataset.File.EqualButTime) &&
+		s.listing.TopMode == other.listing.TopMode && s.listing.Seal.SameTable(other.listing.Seal)
 }
 
 // same reports whether both make the same job, under the same key.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -39,16 +40,27 @@ type Fit struct {
 	folders []dataset.File // as the vault lists them, for the modes that the seal lacks
 }
 
+// SameTable reports whether two fits, either of which may be nil, say the same apart from their Files.
+func (f *Fit) SameTable(other *Fit) bool {
+	if f == nil || other == nil {
+		return f == other
+	}
+	a, b := *f, *other
+	a.Files, a.folders, b.Files, b.folders = nil, nil, nil, nil
+	return reflect.DeepEqual(a, b)
+}
+
 // Fit checks that the seal, which the vault has as file, was made for these very
 // versions of the listed files, the hidden ones among them.
 func (t *Trailer) Fit(listed []dataset.File, file dataset.File, chunkSize int) (*Fit, error) {
 	if t.Offline() {
 		return nil, errOffline
 	}
-	files, err := t.index.Apply(listed)
 	if !t.madeFor(listed, file) {
 		return nil, errors.New("the seal was made for another version of the data; run 'mete seal' again")
-	} else if err != nil {
+	}
+	files, err := t.index.Apply(listed)
+	if err != nil {
 		return nil, fmt.Errorf("the seal cannot be used: %w", err)
 	}
 	if lost := t.index.dangling(listed, files); len(lost) > 0 { // earlier releases wrote such seals
@@ -126,7 +138,7 @@ func beside(files []dataset.File, seal dataset.File) bool {
 // Versions hashes what a vault says of its files, less their place in it and the modes of folders.
 func Versions(files []dataset.File) dataset.Hash {
 	h := sha256.New()
-	for _, f := range dataset.WithoutFolderModes(files) {
+	for f := range dataset.EachWithoutFolderModes(files) {
 		fmt.Fprintf(h, "%x %d %x %o %x\n", f.Name, f.Size, f.Version, uint32(f.Mode), f.Link)
 	}
 	return dataset.Hash(h.Sum(nil))
@@ -134,7 +146,7 @@ func Versions(files []dataset.File) dataset.Hash {
 
 func hashObjects(files []dataset.File) []byte {
 	h := sha256.New()
-	for _, f := range dataset.WithoutFolderModes(files) {
+	for f := range dataset.EachWithoutFolderModes(files) {
 		fmt.Fprintf(h, "%x\n", f.Object)
 	}
 	return h.Sum(nil)

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"mete/internal/scratch"
 )
@@ -60,7 +60,7 @@ func (l *List[T]) Shrink() {
 }
 
 func (l *List[T]) endBlock() {
-	packed := s2.Encode(nil, l.tail.Take())
+	packed := snappy.Encode(nil, l.tail.Take())
 	if l.inMemory >= memoryBytes && !l.noFile {
 		if l.noFile = l.write(packed) != nil; !l.noFile {
 			l.blocks = append(l.blocks, block{offset: l.inFile, size: len(packed)})
@@ -91,7 +91,7 @@ func (l *List[T]) Each(visit func(T) error) (err error) {
 			_, err = l.file.ReadAt(b.bytes, b.offset)
 		}
 		if err == nil {
-			plain, err = s2.Decode(plain, b.bytes)
+			plain, err = snappy.Decode(plain[:cap(plain)], b.bytes)
 		}
 		if err != nil {
 			return fmt.Errorf("reading a temporary file in %s: %w", os.TempDir(), err)
