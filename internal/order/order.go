@@ -10,6 +10,9 @@
 //   - Load is exactly even at rank 0, and nearly even over any prefix.
 //   - The pieces of one dead peer fall to many different successors.
 //
+// In a large job, runs of neighbouring pieces share their first draw (see InRuns), so that their
+// first reader can ask the vault for them together. All three properties still hold.
+//
 // All of this is protocol: peers that derive different orders cannot agree.
 package order
 
@@ -32,6 +35,8 @@ type Order struct {
 	draws [][]draw   // per stripe, as many as any walk has needed
 	spare [][]uint64 // cleared sets of peers, left by finished walks
 
+	run, inRuns int // the pieces before inRuns come in runs of this length
+
 	heads [][]uint16 // by piece, as far as a long walk has gone
 	kept  int        // the readers in all of them
 
@@ -50,8 +55,19 @@ func New(seed dataset.Hash, peers int) *Order {
 	if peers < 1 || peers > math.MaxUint16 {
 		panic("order: no fleet has that many peers")
 	}
-	return &Order{seed: seed, peers: peers, deck: newDeck(seed, peers)}
+	return &Order{seed: seed, peers: peers, deck: newDeck(seed, peers), run: 1}
 }
+
+// InRuns gives each run of so many pieces one first reader, among the job's first pieces. It does so only for whole rounds,
+// in which each peer gets one run, so the load stays exactly even. It must come before any walk, and returns o.
+func (o *Order) InRuns(run, pieces int) *Order {
+	o.run = run
+	o.inRuns = pieces - pieces%o.Round()
+	return o
+}
+
+// Round is how many pieces it takes, from the start, for every peer to have been first equally often.
+func (o *Order) Round() int { return o.run * o.peers }
 
 // Readers yields (rank, peer) for every peer, from the piece's first reader to
 // its last. Walks may nest. Steps get dearer as repeats get likelier: walking
@@ -118,7 +134,11 @@ func (o *Order) walk(piece, from int, yield func(rank, peer int) bool) (rank int
 			draws = o.drawsPast(stripe, next)
 		}
 		o.work++
-		peer := o.deck.deal(&draws[next], place)
+		draw, place := &draws[next], place
+		if next == 0 && piece < o.inRuns { // the round's first stripe deals out its runs
+			draw, place = &o.drawsPast(stripe-stripe%o.run, 0)[0], uint32(piece%o.Round()/o.run)
+		}
+		peer := o.deck.deal(draw, place)
 		word, bit := peer/64, uint64(1)<<(peer%64)
 		if seen[word]&bit != 0 {
 			continue

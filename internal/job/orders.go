@@ -1,0 +1,21 @@
+package job
+
+import "mete/internal/order"
+
+// How many neighbouring pieces have the same first reader, who can then ask for them in one range. See journal/vault-speed.md.
+const (
+	shortestRun, longestRun = 1 << 20, 16 << 20 // bytes
+	runsPerPeer             = 32                // at least, so that a change to a small part of the data still has many readers
+)
+
+// ReaderOrders returns the readers of each piece. A job in which any piece needs a quorum has no runs, nor has a seal's table.
+func (j *Job) ReaderOrders() *order.Order {
+	pieces, _ := j.Pages()
+	run := min(longestRun/j.Layout.PieceSize(), pieces/(runsPerPeer*j.Peers))
+	for n := 0; run > 1 && n < len(j.Files); n++ {
+		if j.ByQuorum(n) && j.Files[n].Size > 0 || run*j.Layout.PieceSize() < shortestRun {
+			run = 1
+		}
+	}
+	return order.New(j.Orders(), j.Peers).InRuns(max(run, 1), pieces)
+}

@@ -1,0 +1,23 @@
+package job
+
+import (
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+func TestOnlyLargeJobsWithNoQuorumsAreReadInRuns(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		rule       Rule
+		peers, run int
+	}{{Crash, 4, 16}, {Crash, 200, 6}, {Crash, 800, 1}, {Quorum, 4, 1}, {Checksum, 4, 1}} { // the file has no checksum
+		j, err := New(Spec{Peers: c.peers, Files: []dataset.File{{Size: 40e9}}, ChunkSize: 10000, PieceChunks: 100, Rule: c.rule})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := j.ReaderOrders().Round() / c.peers; got != c.run {
+			t.Errorf("%d peers under the %s rule read runs of %d pieces, want %d", c.peers, c.rule, got, c.run)
+		}
+	}
+}
