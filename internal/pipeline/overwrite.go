@@ -7,7 +7,12 @@ import (
 
 // stillListed lists, one last time, the folders that are too large to list after each read. A file that has changed
 // since may be a blend of two versions, so it stops the run, and none of it stays saved.
+// It also asks once more for the redirects that reads have bypassed.
 func (d *Disk) stillListed() bool {
+	if err := d.vault.reader.StillLeads(d.ctx); err != nil {
+		d.host.Stop(err)
+		return false
+	}
 	rechecker := d.cfg.Source.Traits().Rechecker
 	if rechecker == nil || len(d.job.SealPages) > 0 {
 		return true

@@ -48,7 +48,7 @@ func (in *intake) takeWhole(ctx context.Context) error {
 	}
 	in.Close() // a server may allow each reader only one request at a time
 	if !in.Unencoded || err == nil && in.doubted {
-		if refuted := in.ask(ctx); refuted != nil {
+		if refuted := in.ask(ctx, err == nil); refuted != nil {
 			return refuted
 		}
 	}
@@ -73,13 +73,11 @@ func (in *intake) takeConfirmed(ctx context.Context) error {
 	for over := false; !over; {
 		select {
 		case <-ended:
-			if over = true; cut == nil && in.member != nil {
-				in.member.awaitCohort(ctx)
-			}
+			over = true
 		case <-time.After(confirmEvery):
 		}
 		if n := int(got.Load()); n > in.passed || over && !in.Unencoded && n == 0 { // compression may be what cut it short
-			if err := in.ask(ctx); err != nil {
+			if err := in.ask(ctx, over && cut == nil); err != nil {
 				in.Close()
 				<-ended
 				return err
@@ -117,9 +115,22 @@ func (in *intake) pass(to int) {
 	})
 }
 
-// ask confirms the answer. It outlasts refusals, since to give up would be to pay for the chunks again.
-func (in *intake) ask(ctx context.Context) (err error) {
+// ask confirms what has arrived, which is all of buf if whole is set. It outlasts refusals, since to give up would be to pay for the chunks again.
+func (in *intake) ask(ctx context.Context, whole bool) (err error) {
 	in.dog.OffDuty(func() {
+		if in.Unencoded && in.ConfirmTogether != nil {
+			arrived, cohort := backend.Now(), 1
+			if whole && in.member != nil {
+				in.member.awaitCohort(ctx)
+				cohort = in.member.size
+			}
+			var confirmed bool
+			if confirmed, err = in.ConfirmTogether(ctx, arrived, cohort); confirmed || Fatal(err) {
+				return
+			} else if err != nil {
+				backend.Pause(ctx, in.reader.OnRetry, err, 0)
+			}
+		}
 		if in.doubted && in.ConfirmListed != nil {
 			err = backend.ConfirmBoth(ctx, in.reader.OnRetry, in.Confirm, in.ConfirmListed)
 		} else {

@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
+	"mete/internal/source/rest"
 )
 
 const defaultIdleTimeout = 20 * time.Second
@@ -44,6 +45,9 @@ type Reader struct {
 	longestGap atomic.Int64
 	limiter    backend.Limiter
 	heldBack   atomic.Bool // see HoldsBack
+	ahead      readAhead
+	shortcuts  rest.Shortcuts
+	redirected sync.Map // by name, the files that were read by a shortcut; see StillLeads
 }
 
 // Read fills buf from f, starting at off, which is a multiple of ChunkSize. It
@@ -153,26 +157,6 @@ func (r *Reader) count(bytes int) {
 	}
 }
 
-// streamBytes is about how much of a file a Stream asks for at a time.
-const streamBytes = 16 << 20
-
-// Stream returns all of f, read as Read would.
-func (r *Reader) Stream(ctx context.Context, f dataset.File) io.ReadCloser {
-	out, in := io.Pipe()
-	go func() {
-		buf := make([]byte, min(f.Size, int64(max(streamBytes/r.ChunkSize, 1)*r.ChunkSize)))
-		var err error
-		for off := int64(0); off < f.Size && err == nil; off += int64(len(buf)) {
-			buf = buf[:min(int64(len(buf)), f.Size-off)]
-			if err = r.Read(ctx, f, off, buf, nil); err == nil {
-				_, err = in.Write(buf)
-			}
-		}
-		in.CloseWithError(err)
-	}()
-	return out
-}
-
 // attempt makes one request for n bytes that have been charged, and has take read the answer. It refunds them if they surely were not billed.
 func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64, n int, idle time.Duration, take func(context.Context, intake) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -187,7 +171,7 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 	request := delivery{wanted: wanted, cancel: cancel}
 	defer context.AfterFunc(wanted, request.callOff)()
 	asked := time.Now()
-	a, err := r.Source.Open(request.trace(ctx), f, off, int64(n))
+	a, err := r.Source.Open(r.withShortcuts(request.trace(ctx), f), f, off, int64(n))
 	if wanted.Err() == nil {
 		r.limiter.Observe(time.Since(asked), err)
 	}

@@ -84,6 +84,9 @@ type Answer struct {
 	Confirm func(context.Context) error
 	// ConfirmListed, if not nil, asks the same of the file's folder. See ConfirmBoth.
 	ConfirmListed func(ctx context.Context, asked time.Time) error
+	// ConfirmTogether, if not nil, is a cheaper way to the outcome of both, for bytes that had arrived at some moment. It shares its
+	// requests with other reads, of which cohort are in the file's folder. If it reports false, and no fatal error, both must be asked.
+	ConfirmTogether func(ctx context.Context, arrived Moment, cohort int) (bool, error)
 }
 
 // A Listing is a dataset as the vault describes it.

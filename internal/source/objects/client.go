@@ -36,7 +36,7 @@ func NewClient(endpoint *url.URL, o backend.Options) *Client {
 func (c *Client) Send(req *http.Request, off, n int64) (*http.Response, error) {
 	client := c.Patient
 	if n != backend.WholeFile {
-		client = c.Reads
+		client = rest.Shortcutting{Client: c.Reads}
 		req.Header.Set("Range", rest.RangeHeader(off, n))
 	}
 	resp, err := client.Do(req)

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -25,7 +24,7 @@ const (
 func Tune(t *http.Transport, o backend.Options) {
 	t.DisableCompression = true // ranges and sizes are those of the stored bytes
 	// A request's watchdog decides when to give up. These only end what it leaves behind.
-	t.DialContext, t.TLSHandshakeTimeout = (&net.Dialer{Timeout: backend.MaxIdleTimeout}).DialContext, backend.MaxIdleTimeout
+	t.DialContext, t.TLSHandshakeTimeout = newDialer().DialContext, backend.MaxIdleTimeout
 	if t.Proxy = http.ProxyFromEnvironment; o.Proxy != nil {
 		t.Proxy = http.ProxyURL(o.Proxy)
 	}

@@ -32,11 +32,12 @@ func (s *Server) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 	if afresh = afresh || f.Seal; afresh {
 		rest.NoCache(header)
 	}
-	resp, err := s.sendBy(ctx, &s.clock, http.MethodGet, u, header)
+	client := rest.Shortcutting{Client: &s.clock}
+	resp, err := s.sendBy(ctx, client, http.MethodGet, u, header)
 	if !afresh && backend.RefusedWith(err, http.StatusPreconditionFailed) { // it may be a cache that has another version
 		rest.NoCache(header)
 		afresh = true
-		resp, err = s.sendBy(ctx, &s.clock, http.MethodGet, u, header)
+		resp, err = s.sendBy(ctx, client, http.MethodGet, u, header)
 	}
 	if afresh && err != nil && !backend.Fatal(err) { // a read cannot wait here as Insist does, since its watchdog runs
 		s.caches.bypassNext.Store(f, true)
@@ -62,6 +63,10 @@ func (s *Server) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		Confirm:   func(ctx context.Context) error { return naming(u, s.confirm(ctx, f, encoding)) },
 		ConfirmListed: func(ctx context.Context, asked time.Time) error {
 			return naming(u, s.confirmListed(ctx, f, resp.Request.URL, asked))
+		},
+		ConfirmTogether: func(ctx context.Context, arrived backend.Moment, cohort int) (bool, error) {
+			confirmed, err := s.confirmTogether(ctx, f, resp.Request.URL, arrived, cohort)
+			return confirmed, naming(u, err)
 		}}, nil
 }
 

@@ -36,6 +36,7 @@ type Server struct {
 	arriving   atomic.Int64   // the entries so far of the listings that are being read
 	caches     cacheState
 	overwrites overwriteState
+	shared     sharedChecks
 }
 
 // New returns the backend for an http:// or https:// URL. It contacts no server.
