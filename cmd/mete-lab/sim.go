@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -24,8 +25,8 @@ func init() { commands = append(commands, simCommand) }
 
 func simCommand() *cobra.Command {
 	var seed, count uint64
-	var peers, workers int
-	var trace, places bool
+	var peers, followers, workers int
+	var trace, places, trusted bool
 	var name, rule, fast string
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -36,13 +37,18 @@ and checks every promise against the true bytes. A seed and a commit replay a ni
 With --night it plays one kind of night on a standard fleet, and sums up what the seeds cost.
 The kinds are:
 
-` + sim.Nights(),
+` + sim.Nights() + `
+With --followers too, the fleet has nine zones of racks that are oversubscribed five times. The kinds are then:
+
+` + sim.Crowds(),
 		Example: `  mete-lab sim --count 10000
   mete-lab sim --seed 4711 --trace | grep 'peer 3 '
-  mete-lab sim --night dead --rule seal --peers 100 --count 10`,
+  mete-lab sim --night dead --rule seal --peers 100 --count 10
+  mete-lab sim --followers 24 --count 10000
+  mete-lab sim --night churn --rule crash --peers 64 --followers 9936`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if count < 1 || workers < 1 || peers < 0 || peers > fleet.MaxPeers || trace && count > 1 {
+			if count < 1 || workers < 1 || peers < 0 || followers < 0 || peers > fleet.MaxPeers || trace && count > 1 {
 				return cli.Usagef("--count and --workers must be at least 1, --peers at most %d, and --trace is for a single seed", fleet.MaxPeers)
 			}
 			night := func(seed uint64) sim.Config { return sim.Draw(seed, peers) }
@@ -50,17 +56,26 @@ The kinds are:
 				return cli.Usagef("--places is for drawn nights; leave out --night, or give --night racks alone")
 			} else if places {
 				night = func(seed uint64) sim.Config { return sim.DrawPlaces(seed, peers) }
-			} else if name != "" {
-				var err error
-				if night, err = sim.Named(name, job.Rule(rule), cmp.Or(peers, 48)); err != nil {
-					return cli.Usagef("%v", err)
-				}
+			}
+			var err error
+			switch drawn := night; {
+			case name != "" && followers > 0:
+				night, err = sim.Crowd(name, job.Rule(rule), cmp.Or(peers, 64), followers, trusted)
+			case trusted:
+				err = errors.New("--trusted needs --night and --followers")
+			case name != "":
+				night, err = sim.Named(name, job.Rule(rule), cmp.Or(peers, 48))
+			case followers > 0:
+				night = func(seed uint64) sim.Config { return sim.DrawFollowers(drawn(seed), followers) }
+			}
+			if err != nil {
+				return cli.Usagef("%v", err)
 			}
 			if !sim.FastPath(fast).Known() {
 				return cli.Usagef("--fast-path is %q, but must be shipped, none or hostile", fast)
 			}
 			night = sim.FastPath(fast).In(night)
-			if count == 1 {
+			if crowd := name != "" && followers > 0; count == 1 && (trace || !crowd) {
 				return replay(cmd.OutOrStdout(), night(seed), trace)
 			}
 			return sweep(cmd.Context(), cmd.OutOrStdout(), seed, count, night, workers, name != "")
@@ -70,6 +85,8 @@ The kinds are:
 	f.Uint64Var(&seed, "seed", 1, "start at seed `N`")
 	f.Uint64Var(&count, "count", 1, "run `N` seeds")
 	f.IntVar(&peers, "peers", 0, "give every fleet `N` peers (default 1 to 41, by the seed, or 48 with --night)")
+	f.IntVar(&followers, "followers", 0, "add `N` followers; to drawn nights, up to N, with churn and hostile ones")
+	f.BoolVar(&trusted, "trusted", false, "with --night and --followers, declare that no member lies")
 	f.BoolVar(&places, "places", false, "also draw uneven zones and racks, and faults of whole ones; fleets then have 8 to 24 peers")
 	f.StringVar(&name, "night", "", "play nights of this `kind`, not drawn ones")
 	f.StringVar(&rule, "rule", "seal", "the `rule` of those nights")
@@ -104,7 +121,9 @@ type late struct {
 func (l late) String() string { return fmt.Sprintf("%d:%.0fs", l.seed, l.by.Seconds()) }
 
 func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(uint64) sim.Config, workers int, alike bool) error {
-	debug.SetGCPercent(800) // a night leaves almost nothing alive
+	if !night(first).LightDisks {
+		debug.SetGCPercent(800) // a small night leaves almost nothing alive
+	}
 	began, ran, failed := time.Now(), 0, 0
 	var slowest []late
 	var results []*sim.Result

@@ -84,11 +84,13 @@ func (r *Result) leavingRacks() float64 {
 	return r.sum(func(o Outcome) int64 { return o.FarBytes + o.ZoneBytes + o.RackBytes }, int64(all))
 }
 
-// figures are what a heuristic is judged by.
-var figures = []struct {
+type figure struct {
 	name string
 	of   func(*Result) float64
-}{
+}
+
+// figures are what a heuristic is judged by.
+var figures = []figure{
 	{"time over floor", (*Result).OverFloor},
 	{"worst reads, shares", (*Result).WorstShares},
 	{"of the plan's ceiling", func(r *Result) float64 {
@@ -116,7 +118,11 @@ var figures = []struct {
 // Nights that broke a promise ended early, and are left out.
 func Summary(nights []*Result) (text string) {
 	kept := slices.DeleteFunc(slices.Clone(nights), func(r *Result) bool { return r.Err != nil })
-	for _, f := range figures {
+	all := figures
+	if len(kept) > 0 && len(kept[0].Peers) > kept[0].Job.Peers {
+		all = slices.Concat(figures, followerFigures)
+	}
+	for _, f := range all {
 		var values []float64
 		for _, r := range kept {
 			values = append(values, f.of(r))

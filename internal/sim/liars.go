@@ -12,7 +12,7 @@ import (
 
 // enlist hands the liars to the adversary, which acts for them whether or not their machines are paused.
 func (w *World) enlist() (err error) {
-	cfg := adversary.Config{Job: w.Job, Piece: w.Piece, Farewells: w.cfg.OldFarewells}
+	cfg := adversary.Config{Job: w.Job, Piece: w.Piece, Farewells: w.cfg.OldFarewells, Rogues: w.nodesOf(w.cfg.Rogues)}
 	for _, peer := range w.cfg.Liars {
 		cfg.Liars = append(cfg.Liars, adversary.Liar{Peer: peer, Key: w.hosts[peer].key, Attacks: w.cfg.Attacks})
 	}
@@ -33,7 +33,7 @@ type liarsNetwork struct{ w *World }
 func (n liarsNetwork) Dial(liar, peer int, visit bool) {
 	if p := n.w.hosts[liar].process; p != nil {
 		p.machine.(*puppet).dialing[call{peer, visit}] = true
-		p.dial(peer, visit, dialTimeout)
+		p.dial(step.Dial{Peer: peer}, visit, dialTimeout)
 	} else {
 		n.w.after(time.Second, func() { n.w.adversary.DialFailed(liar, peer, visit) })
 	}

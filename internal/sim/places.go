@@ -23,7 +23,7 @@ func placeAt(region, zone int) place.Place {
 
 // inRacks fills each zone's racks with so many peers, and gives the racks uplinks so many times too narrow.
 func (c *Config) inRacks(size int, oversubscribed float64) {
-	places, filled := make([]place.Place, c.Peers), map[place.Place]int{}
+	places, filled := make([]place.Place, c.nodes()), map[place.Place]int{}
 	for peer := range places {
 		zone := c.place(peer)
 		places[peer] = zone

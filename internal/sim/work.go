@@ -27,8 +27,11 @@ type toil struct {
 // checkWork follows each step.
 func (p *process) checkWork(event step.Event) {
 	w := p.w
-	before := p.toil
-	if p.toil = (toil{true, p.core.Work(), p.core.Signed()}); !before.begun {
+	before, signed := p.toil, 0
+	if !w.follows(p.host) {
+		signed = p.core.Signed()
+	}
+	if p.toil = (toil{true, p.core.Work(), signed}); !before.begun {
 		return // it takes up what the last run left, before it has any links
 	}
 	work, pieces := p.toil.work-before.work, overshoot+w.piecesIn(event)+p.toil.signed-before.signed
