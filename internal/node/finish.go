@@ -20,7 +20,7 @@ func (n *Node) finish() {
 	n.publishing <- struct{}{}
 	defer func() { <-n.publishing }()
 	n.exchange.Retire()
-	sum, ok := n.pieces.Publish()
+	published, ok := n.pieces.Publish()
 	if !ok {
 		return
 	}
@@ -40,10 +40,9 @@ func (n *Node) finish() {
 	n.sums.ForgetSpoilt()
 	n.cfg.DropFormers()
 	s, t := n.Status(), n.exchange.Totals()
-	n.report(event.Event{Event: event.Done, Digest: sum.String(), Job: fmt.Sprintf("%x", n.job.ID[:16]), Reads: s.Reads, ReadBytes: s.ReadBytes,
-		ReusedBytes: s.ReusedBytes, RecalledBytes: max(n.pieces.KeptBytes()-n.cfg.Recut, 0),
+	n.report(event.Event{Event: event.Done, Digest: published.Digest.String(), Job: fmt.Sprintf("%x", n.job.ID[:16]), Reads: s.Reads, ReadBytes: s.ReadBytes,
+		ReusedBytes: s.ReusedBytes, RecalledBytes: max(published.KeptBytes-n.cfg.Recut, 0),
 		MovedBytes: t.Moved, CopiedBytes: t.Copied, DecompressedBytes: t.Decompressed})
-	n.pieces.StartScrub()
 	if n.cfg.Linger >= 0 {
 		n.after(n.cfg.Linger, n.leave)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"mete/internal/bitset"
-	"mete/internal/digest"
 	"mete/internal/event"
 	"mete/internal/pipeline"
 	"mete/internal/protocol/step"
@@ -33,11 +32,7 @@ type Pieces interface {
 	ReadAt(piece, offset int, buf []byte) error
 	Sync() error
 	SyncOrStop()
-	Publish() (sum digest.Sum, ok bool)
-
-	// These follow a Publish that succeeded.
-	KeptBytes() int64
-	StartScrub()
+	Publish() (pipeline.Published, bool)
 }
 
 // Reads is the vault, as the event loop sees it. pipeline.Vault is the real one. No method waits or calls the Host.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -129,14 +130,14 @@ func TestAnOutageOfTheDiskDropsNothing(t *testing.T) {
 }
 
 func TestADiskThatKeepsLosingAPieceEndsTheRun(t *testing.T) {
-	for _, wrongIn := range []string{"read", "stored"} {
+	for _, wrongIn := range []string{"read and stored", "stored"} {
 		t.Run(wrongIn, func(t *testing.T) {
 			t.Parallel()
 			l := newLoner(t)
 			l.disk.set(func(op string, _, _ int64) (int64, error) {
 				if l.served.Load() > 2*int64(len(l.data)) {
 					return noFlip, errors.New("the bill has doubled")
-				} else if op == wrongIn {
+				} else if slices.Contains(strings.Fields(wrongIn), op) {
 					return 77_777, nil
 				}
 				return noFlip, nil

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -9,10 +8,12 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
+	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/readback"
+	"mete/internal/state"
 	"mete/internal/store"
-	"mete/internal/tripwire"
 )
 
 // A Disk writes, reads, checks and publishes the pieces of one copy.
@@ -22,8 +23,11 @@ type Disk struct {
 	checker *readback.Checker
 	buffers sync.Pool // each can hold any piece
 	matched []bool    // by file: it was kept from the last run, where it matched its checksum. Set before Start
-	proof   proof
-	doubted atomic.Bool // some piece has been found wrong or lost in this run
+	// recalled says that KeepIntact has made a pass, of which Start takes over the checks.
+	recalled bool
+	pass     lastPass
+	unhashed atomic.Int64 // about how many bytes have yet to go through their files' checksums
+	doubted  atomic.Bool  // some piece has been found wrong or lost in this run
 	// misshapen is the entry that the scrub has found wrong outside any piece, and has not seen mended.
 	misshapen atomic.Pointer[dataset.File]
 	scrubbing sync.Once
@@ -32,6 +36,7 @@ type Disk struct {
 	hashes   []step.Hash // that wait for a hasher; there may be one for each file
 	hashers  int
 
+	syncSoon  chan struct{}             // signals that the last pass is waiting for more pieces to be synced
 	syncBegan atomic.Pointer[time.Time] // of the sync under way, if any
 	syncing   sync.Mutex                // held until what was saved has been reported
 	withheld  []int                     // durable pieces that may not be reported as saved yet; under syncing
@@ -41,10 +46,11 @@ type Disk struct {
 
 func newDisk(s *shared, sums *SumNotes) *Disk {
 	layout := s.job.Layout
-	d := &Disk{shared: s, sums: sums, checker: readback.New(layout, s.depot)}
+	d := &Disk{shared: s, sums: sums, syncSoon: make(chan struct{}, 1)}
+	d.checker = readback.New(readback.Config{Layout: layout, Disk: s.depot, Hash: s.job.Hash, CheapRoots: s.job.Rule == job.Crash,
+		ErrLost: store.ErrLost, Retry: d.readPatiently, Found: d.found, Scratch: state.Dir(s.cfg.Out)})
+	d.pass.progress, d.pass.finish = make(chan struct{}, 1), make(chan struct{})
 	d.matched = make([]bool, len(layout.Files))
-	d.proof.files = make([]atomic.Pointer[tripwire.Stamp], len(layout.Files))
-	d.proof.condemned = make([]atomic.Bool, layout.Pieces())
 	d.buffers.New = func() any { return new(make([]byte, layout.PieceSize())) }
 	return d
 }
@@ -52,18 +58,32 @@ func newDisk(s *shared, sums *SumNotes) *Disk {
 // Start begins the background work, which goes on until ctx ends. Only KeepIntact and Sync may come before it.
 func (d *Disk) Start(ctx context.Context) {
 	d.ctx = ctx
-	d.workers.Go(func() { d.every(cmp.Or(d.cfg.SyncEvery, syncEvery), d.SyncOrStop) })
+	d.unhashed.Store(d.bytesToHash())
+	d.pass.running.Go(d.overlap)
+	d.workers.Go(d.syncOften)
 	d.workers.Go(func() { d.every(syncEvery, d.logReads) })
 	d.workers.Go(d.tryQuarantined)
 }
 
+// Replacing has nothing left to do, and is about to go.
+func (d *Disk) Replacing(int) {}
+
 // Put writes a piece, and gives the core step.Stored. It reports false if an error has stopped the run.
 func (d *Disk) Put(p store.Piece, data []byte) bool {
+	ok := d.write(p, data, nil)
+	if ok {
+		d.host.Step(step.Stored{Piece: p.Index})
+	}
+	return ok
+}
+
+func (d *Disk) write(p store.Piece, data []byte, part digest.Part) bool {
 	if err := d.depot.WritePiece(p, data); err != nil {
 		d.host.Stop(err)
 		return false
 	}
-	d.check(p.Index, data, step.Stored{Piece: p.Index})
+	d.checker.Stored(p.Index, data, part)
+	signal(d.pass.progress)
 	return true
 }
 
@@ -84,7 +104,7 @@ func (d *Disk) Settle(piece int) { d.depot.Settle(piece) }
 // Drop gives up a piece.
 func (d *Disk) Drop(piece int) {
 	d.depot.Drop(piece)
-	d.Replacing(piece)
+	d.checker.Drop(piece)
 }
 
 // Doubted reports whether any piece has been found wrong or lost in this run.
@@ -99,12 +119,12 @@ func (d *Disk) load(l step.Load) {
 	piece, settled := l.Piece, l.Truth != dataset.Hash{}
 	if p := (store.Piece{Index: piece, Root: l.Truth, Settled: true}); settled && d.cfg.Earlier != nil && !d.depot.Holds(p) {
 		if data, ok := d.copyEarlier(p, *buf); ok {
-			d.check(piece, data, step.Loaded{Piece: piece, Root: p.Root, Data: data})
+			d.host.Step(step.Loaded{Piece: piece, Root: p.Root, Data: data})
 			return
 		}
 	}
 	e := step.Loaded{Piece: piece}
-	if !d.proof.condemned[piece].Load() { // the page cache may hide what the disk has wrong
+	if !d.checker.Spoilt(piece) { // the page cache may hide what the disk has wrong
 		err := d.readPatiently(piece, func() (err error) {
 			e, err = d.depot.Load(piece, *buf)
 			return err
@@ -113,16 +133,17 @@ func (d *Disk) load(l step.Load) {
 			return
 		}
 	}
-	if e.Data != nil && d.checker.Lacks(piece) && d.depot.Holds(store.Piece{Index: piece, Root: e.Root}) {
-		d.check(piece, e.Data, e)
-	} else {
-		d.host.Step(e)
+	if e.Data != nil {
+		d.checker.Loaded(piece, e.Root, e.Data, nil)
+		signal(d.pass.progress)
 	}
+	d.host.Step(e)
 }
 
 // Close waits for the workers, once Start's context has ended. It makes a last sync and closes the depot.
 func (d *Disk) Close() error {
 	d.workers.Wait()
+	d.pass.running.Wait()
 	d.checker.Close()
 	d.dropOverwritten()
 	return errors.Join(d.Sync(), d.depot.Close())

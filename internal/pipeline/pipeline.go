@@ -5,10 +5,9 @@
 //
 //	vault.go       it is read from the vault (or a peer sends it); twice.go reads it again where the path is distrusted
 //	disk.go        it is written, and served to peers
-//	readback.go    it is read back, and added to the copy's digest
 //	checksum.go    its file's checksum is computed
 //	sync.go        it is made durable, and reported as saved
-//	prove.go       the last pass reads it from the disk itself, past the page cache
+//	lastpass.go    the last pass reads it from the disk itself, past the page cache
 //	publish.go     the copy is moved into place
 //	scrub.go       it is read again now and then, to find rot
 //
@@ -41,9 +40,10 @@ type Config struct {
 	ReadTwice       bool  // read twice whatever no checksum or seal would check in time
 	RefusePlaintext bool  // as in source.Reader
 
-	SyncEvery time.Duration // 0 is twice a second; only tests set it
-	Rehash    bool          // compute the digest and checksum even of files that are untouched since the last run
-	Scrub     time.Duration // how often to read the whole copy after done; 0 is never
+	SyncEvery     time.Duration // 0 is twice a second; only tests set it
+	AlwaysOverlap bool          // begin the last pass early however small the copy is; only tests set it
+	Rehash        bool          // compute the digest and checksum even of files that are untouched since the last run
+	Scrub         time.Duration // how often to read the whole copy after done; 0 is never
 	// Vacant, if not nil, reports that the output has been taken away. The scrub then repairs nothing.
 	Vacant func() bool
 }

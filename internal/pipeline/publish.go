@@ -9,22 +9,43 @@ import (
 	"mete/internal/tripwire"
 )
 
-// Publish makes the last pass, moves the copy into place, and returns its digest. If it reports false, either the run is
+// A Published describes a copy that has been checked and moved into place.
+type Published struct {
+	Digest    digest.Sum
+	KeptBytes int64 // of files whose digests were taken over from an earlier run
+}
+
+// Publish ends the last pass, moves the copy into place, and starts the scrub. If it reports false, either the run is
 // stopping, or the core has been told of bad pieces and says Complete again once it has them back. Calls must not overlap.
-func (d *Disk) Publish() (sum digest.Sum, ok bool) {
-	if !d.vault.awaitAnswers() || !d.stillListed() {
-		return sum, false
+func (d *Disk) Publish() (Published, bool) {
+	defer func() {
+		if !d.pass.succeeded {
+			d.checker.Forget() // the repair may take any time, and no check may be older than one pass
+		}
+	}()
+	if !d.vault.awaitAnswers() || !d.stillListed() || !d.checkAndMove() {
+		return Published{}, false
 	}
+	stamps := make([]tripwire.Stamp, len(d.job.Files))
+	d.depot.EachStamp(func(file int, stamp tripwire.Stamp) { stamps[file] = stamp })
+	sums, ok := d.digests()
+	if !ok {
+		return Published{}, false
+	}
+	d.pass.failures, d.pass.succeeded = 0, true
+	d.recordIntact(stamps, sums)
+	d.scrubbing.Do(func() { d.workers.Go(d.scrub) })
+	return Published{digest.Of(d.job.Files, func(file int) digest.Sum { return sums[file] }), d.checker.KeptBytes()}, true
+}
+
+// checkAndMove reports whether the copy was found right, and is now at the output.
+func (d *Disk) checkAndMove() bool {
 	err := store.ErrCopied
 	for tries := 0; errors.Is(err, store.ErrCopied) && tries < maxFailures; tries++ { // the second reads the copies, and makes none
 		if err = d.Sync(); err != nil {
 			break
-		}
-		if !d.unpin() || !d.prove() {
-			return sum, false
-		}
-		if _, ok := d.confirm(false); !ok {
-			return sum, false
+		} else if !d.finishPass(false) {
+			return false
 		}
 		err = d.replace()
 	}
@@ -33,18 +54,7 @@ func (d *Disk) Publish() (sum digest.Sum, ok bool) {
 	} else if err != nil {
 		d.host.Stop(err)
 	}
-	if err != nil {
-		return sum, false
-	}
-	stamps := d.stamps()
-	if !d.prove() { // which reads only what has been written since
-		return sum, false
-	}
-	if sum, ok = d.confirm(true); ok { // publishing waits for the disk, and so takes a while
-		d.proof.failures = 0
-		d.recordIntact(stamps)
-	}
-	return sum, ok
+	return err == nil
 }
 
 // replace publishes the copy in place of any older one.
@@ -57,26 +67,15 @@ func (d *Disk) replace() error {
 	return d.depot.PublishAsItIs()
 }
 
-// stamps says how each file stands now.
-func (d *Disk) stamps() []tripwire.Stamp {
-	stamps := make([]tripwire.Stamp, len(d.job.Files))
-	for file := range stamps {
-		stamps[file], _ = tripwire.StampOf(d.depot.Path(file))
-	}
-	return stamps
-}
-
-// recordIntact follows a check of the whole copy that began after the stamps were taken.
-func (d *Disk) recordIntact(stamps []tripwire.Stamp) {
-	err := intact.Update(d.cfg.Out, func(r intact.Record) {
-		clear(r)
-		for file, f := range d.job.Files {
-			if sum, ok := d.checker.FileDigest(file); ok && f.Size > 0 {
-				r[f.Name] = intact.File{Stamp: stamps[file], Roots: d.roots(file), Digest: sum, Checksum: f.Checksum}
-			}
+// recordIntact follows a look at every tripwire that began after the stamps were taken.
+func (d *Disk) recordIntact(stamps []tripwire.Stamp, sums []digest.Sum) {
+	record := intact.New()
+	for file, f := range d.job.Files {
+		if f.Size > 0 && digest.Covers(f) {
+			record.Set(f.Name, intact.File{Stamp: stamps[file], Roots: d.roots(file), Digest: sums[file], Checksum: f.Checksum})
 		}
-	})
-	if err != nil {
+	}
+	if err := intact.Save(d.cfg.Out, record); err != nil {
 		d.cfg.Log.Warn("could not record what was hashed; the next run will hash it again", "err", err)
 	}
 }

@@ -52,7 +52,7 @@ func newStandoff(t *testing.T, read, callOff func(*Vault)) *standoff {
 	callOff(s.vault)
 	for i := range 2 {
 		must(t, s.depot.WritePiece(store.Piece{Index: i, Root: j.Root(i, []byte("data")), Settled: true}, []byte("data")))
-		s.disk.checker.Add(i, []byte("data"))
+		s.disk.checker.Stored(i, []byte("data"), nil)
 	}
 	s.syncSays("[[1 2]]")
 	return s

@@ -1,10 +1,11 @@
 package pipeline
 
 import (
+	"context"
+
 	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/digest"
-	"mete/internal/disk"
 	"mete/internal/intact"
 	"mete/internal/store"
 )
@@ -12,52 +13,52 @@ import (
 // This file spares a night some work that an earlier one did: an untouched file is read and held to
 // its pieces' roots, but its digest and its checksum are not worked out again.
 
-// KeepIntact takes the files that nobody has touched since they were hashed as
-// checked, if the disk still has their roots. It returns their pieces. Closing halt cuts it short.
+// KeepIntact reads from the disk itself the files that nobody has touched since they were hashed, or the whole copy if that is all saved, and returns the
+// pieces that still have their roots. Rot changes no stamp, and what is called saved must be true. If nothing is missing, that is this run's last pass too.
+// It gives nothing up: the core looks at each piece that fails here. Closing halt cuts it short.
 func (d *Disk) KeepIntact(halt <-chan struct{}) bitset.Set {
 	j := d.job
-	pieces := bitset.New(j.Layout.Pieces())
-	record := intact.Load(d.cfg.Out)
-	if d.cfg.Rehash || len(record) == 0 {
-		return pieces
+	complete := true
+	for piece, _ := j.Pages(); piece > 0 && complete; piece-- {
+		complete = d.depot.Saved(piece - 1)
 	}
-	buf := disk.StoredBuffer(max(spanBytes, j.Layout.PieceSize()))
-	for file, f := range j.Files {
-		was, ok := record[f.Name]
-		if !ok || f.Size == 0 || !digest.Covers(f) || was.Roots != d.roots(file) || !was.At(d.depot.Path(file)) {
-			continue
+	record := intact.New()
+	if !d.cfg.Rehash {
+		record = intact.Load(d.cfg.Out)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-halt:
+			cancel()
+		case <-ctx.Done():
 		}
-		if !d.stillHolds(file, buf, halt) || !d.checker.Keep(file, was.Digest, was.At) {
-			continue
-		}
-		d.matched[file] = was.Checksum == f.Checksum
-		for piece, end := j.Layout.FilePieces(file); piece < end; piece++ {
-			pieces.Add(piece)
-			d.depot.Assume(piece)
-		}
+	}()
+	pieces := d.checker.Recall(ctx, d.depot.Synced(), complete, func(file int) (digest.Sum, bool) {
+		was, ok := record.Get(j.Files[file].Name)
+		ok = ok && was.Roots == d.roots(file) && was.At(d.depot.Path(file))
+		d.matched[file] = ok && was.Checksum == j.Files[file].Checksum
+		return was.Digest, ok
+	})
+	for piece := range pieces.All() {
+		d.recalled = true
+		d.depot.Assume(piece)
 	}
 	return pieces
 }
 
-// stillHolds reads a file from the disk itself. Rot changes no stamp, and what is called saved must be true.
-// It gives nothing up: the core looks at each piece of a file that fails here.
-func (d *Disk) stillHolds(file int, buf []byte, halt <-chan struct{}) bool {
-	j := d.job
-	size := j.Layout.PieceSize()
-	for first, end := j.Layout.FilePieces(file); first < end; {
-		stop := min(first+max(spanBytes/size, 1), end)
-		data, err := d.depot.ReadStored(first, stop, buf)
-		if err != nil || closed(halt) {
-			return false
+// stillMatches reports whether a file matched its checksum in an earlier run, and has been kept as it was then.
+func (d *Disk) stillMatches(file int) bool { return d.matched[file] && d.checker.Kept(file) }
+
+// bytesToHash is the size of the files whose checksums this run must compute.
+func (d *Disk) bytesToHash() (bytes int64) {
+	for file := range d.job.Files {
+		if f := &d.job.Files[file]; f.Checksum.Known() && !d.isOnePiece(file) && !d.stillMatches(file) {
+			bytes += f.Size
 		}
-		for n, root := range d.depot.Roots(first, stop) {
-			if j.Root(first+n, data[n*size:][:j.Layout.Piece(first+n).Size]) != root {
-				return false
-			}
-		}
-		first = stop
 	}
-	return true
+	return bytes
 }
 
 func (d *Disk) roots(file int) dataset.Hash {
@@ -67,15 +68,9 @@ func (d *Disk) roots(file int) dataset.Hash {
 // copyEarlier stores a piece from an earlier night's copy, if that still has it, using buf.
 func (d *Disk) copyEarlier(p store.Piece, buf []byte) (data []byte, ok bool) {
 	data = buf[:d.job.Layout.Piece(p.Index).Size]
-	if len(d.cfg.Earlier.Read(p.Index, data)) == 0 || d.job.Root(p.Index, data) != p.Root {
+	if len(d.cfg.Earlier.Read(p.Index, data)) == 0 {
 		return nil, false
 	}
-	err := d.depot.WritePiece(p, data)
-	if err != nil {
-		d.host.Stop(err)
-	}
-	return data, err == nil
+	root, part := d.job.Hash(p.Index, data)
+	return data, root == p.Root && d.write(p, data, part)
 }
-
-// KeptBytes is the size of the files that KeepIntact took, and that have not been read again since.
-func (d *Disk) KeptBytes() int64 { return d.checker.KeptBytes() }

@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"mete/internal/disk"
-
 	"mete/internal/dataset"
 	"mete/internal/state"
 )
@@ -23,9 +21,6 @@ const (
 )
 
 var scrubNote = state.Bytes(state.Scrubbed)
-
-// StartScrub follows done. Later calls do nothing.
-func (d *Disk) StartScrub() { d.scrubbing.Do(func() { d.workers.Go(d.scrub) }) }
 
 // scrub runs from done until the node stops. The core hears of a bad piece, and has it repaired.
 func (d *Disk) scrub() {
@@ -53,7 +48,7 @@ func (d *Disk) scrub() {
 	defer save()
 	vacant := func() bool { return d.cfg.Vacant != nil && d.cfg.Vacant() }
 
-	for buf := disk.StoredBuffer(layout.PieceSize()); ; {
+	for buf := d.checker.ScrubBuffer(); ; {
 		piece := int(reached.UnixNano() % int64(round) / int64(slot))
 		var at dataset.Piece
 		if piece < layout.Pieces() {
@@ -68,11 +63,9 @@ func (d *Disk) scrub() {
 		if piece == 0 && !vacant() {
 			d.CheckShapes()
 		}
-		// A second verdict on a piece that is being replaced could come after the repair, and have it bought again.
-		known := piece < layout.Pieces() && d.proof.condemned[piece].Load() && !d.host.Complete()
-		if wrong, _ := d.inspect(piece, min(piece+1, layout.Pieces()), buf); len(wrong) > 0 && !known && !vacant() {
+		if piece < layout.Pieces() && d.checker.Scrub(piece, buf, vacant) {
 			d.cfg.Log.Warn("the scrub found rot; fetching the piece again", "file", d.depot.Path(at.File), "offset", at.Offset)
-			d.condemn(wrong)
+			d.refetch([]int{piece})
 		}
 		if reached = reached.Add(slot); time.Since(saved) > scrubSaveEvery {
 			save()

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,26 @@ import (
 
 // syncEvery leaves room for a slow fsync within the promised two seconds.
 const syncEvery = 500 * time.Millisecond
+
+// hurriedSyncs is the shortest time between two syncs that the last pass asks for.
+const hurriedSyncs = 50 * time.Millisecond
+
+// syncOften syncs at an interval until the run ends, and sooner while the last pass needs that.
+func (d *Disk) syncOften() {
+	ticker := time.NewTicker(cmp.Or(d.cfg.SyncEvery, syncEvery))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-ticker.C:
+			d.SyncOrStop()
+		case <-d.syncSoon:
+			d.SyncOrStop()
+			d.pause(hurriedSyncs)
+		}
+	}
+}
 
 // SyncOrStop is Sync, but an error stops the run.
 func (d *Disk) SyncOrStop() {

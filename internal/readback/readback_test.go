@@ -25,9 +25,12 @@ import (
 type copying struct {
 	*Checker
 	*store.Store
-	t     *testing.T
-	truth [][]byte
-	read  atomic.Int64 // bytes of whole pieces
+	layout *dataset.Layout
+	t      *testing.T
+	truth  [][]byte
+	read   atomic.Int64 // bytes
+	// below, if set, sees each read of the disk itself, and may change what it gives.
+	below atomic.Pointer[func(file int, offset int64, data []byte)]
 }
 
 func must(t *testing.T, err error) {
@@ -46,8 +49,9 @@ func newCopying(t *testing.T, pieceSize int, alias bool, sizes ...int) *copying 
 		files, c.truth = append(files, dataset.File{Name: fmt.Sprint("f", i), Size: int64(size)}), append(c.truth, make([]byte, size))
 		rand.NewChaCha8([32]byte{byte(i)}).Read(c.truth[i])
 	}
-	layout, err := dataset.NewLayout(files, pieceSize, 1)
+	layout, err := dataset.NewPackedLayout(files, 1, pieceSize, func(int) dataset.PackClass { return dataset.Alone + 1 })
 	must(t, err)
+	c.layout = layout
 	options := store.Options{Out: filepath.Join(dir, "out"), Job: dataset.Hash{1}, Layout: layout}
 	if alias && tripwire.CanWatch(dir) {
 		options.AliasFrom = LargeFile
@@ -55,7 +59,9 @@ func newCopying(t *testing.T, pieceSize int, alias bool, sizes ...int) *copying 
 	if c.Store, _, err = store.Open(options); err != nil {
 		t.Fatal(err)
 	}
-	c.Checker = New(layout, c)
+	c.Checker = New(Config{Layout: layout, Disk: c, Scratch: dir, ErrLost: store.ErrLost, Found: func([]int) {},
+		Hash:  func(_ int, data []byte) (dataset.Hash, digest.Part) { return rootOf(data), nil },
+		Retry: func(_ int, read func() error) error { return read() }})
 	t.Cleanup(func() {
 		c.Checker.Close()
 		c.Store.Close()
@@ -63,20 +69,59 @@ func newCopying(t *testing.T, pieceSize int, alias bool, sizes ...int) *copying 
 	return c
 }
 
-func (c *copying) ReadPiece(piece int, buf []byte) error {
-	c.read.Add(int64(len(buf)))
-	return c.Store.ReadPiece(piece, buf)
+func rootOf(data []byte) dataset.Hash { return dataset.Hash(digest.SumOf(data)) }
+
+func (c *copying) ReadStoredRange(file int, offset int64, size int, buf []byte) ([]byte, error) {
+	data, err := c.Store.ReadStoredRange(file, offset, size, buf)
+	if below := c.below.Load(); below != nil {
+		(*below)(file, offset, data)
+	}
+	c.read.Add(int64(size))
+	return data, err
 }
 
-func (c *copying) true(piece int) []byte {
-	at := c.layout.Piece(piece)
-	return c.truth[at.File][at.Offset:][:at.Size]
+// rot has the disk give a wrong bit from now on. No tripwire sees that.
+func (c *copying) rot(file int, at int64) {
+	c.below.Store(new(func(read int, offset int64, data []byte) {
+		if read == file && offset <= at && at < offset+int64(len(data)) {
+			data[at-offset] ^= 1
+		}
+	}))
 }
 
-func (c *copying) put(piece int, data []byte) (wrong []int) {
-	must(c.t, c.WritePiece(store.Piece{Index: piece, Settled: true}, data))
-	wrong, _ = c.Add(piece, data)
-	return wrong
+func (c *copying) true(piece int) (data []byte) {
+	for e := range c.layout.Extents(piece) {
+		data = append(data, c.truth[e.File][e.Offset:][:e.Size]...)
+	}
+	return data
+}
+
+func (c *copying) put(piece int, data []byte) {
+	must(c.t, c.WritePiece(store.Piece{Index: piece, Root: rootOf(data), Settled: true}, data))
+	c.Stored(piece, data, nil)
+}
+
+func (c *copying) sync() {
+	_, err := c.Sync()
+	must(c.t, err)
+}
+
+// finish syncs and ends a pass, and returns every piece that it does not pass.
+func (c *copying) finish(published bool) []int {
+	c.sync()
+	wrong, unread, err := c.Finish(c.t.Context(), published)
+	must(c.t, err)
+	return append(wrong, unread...)
+}
+
+// checkEarly reads what an overlapping pass would now.
+func (c *copying) checkEarly() {
+	p := c.newPass(c.t.Context())
+	for s := range p.claimUnchecked(c.Synced(), false) {
+		p.send(s)
+	}
+	_, err := p.end()
+	must(c.t, err)
 }
 
 // fill stores pieces from several goroutines.
@@ -97,19 +142,23 @@ func (c *copying) everyPiece() []int { return rand.Perm(c.layout.Pieces()) }
 // repair does as a node would, and returns the pieces that it wrote again.
 func (c *copying) repair() []int {
 	c.t.Helper()
-	wrong := c.Sweep(c.t.Context(), false)
-	if _, ok := c.Digest(); ok != (wrong == nil) {
+	wrong := c.finish(false)
+	if _, ok := c.Digests(c.t.Context()); ok != (wrong == nil) {
 		c.t.Errorf("with the pieces %v wrong, there is a digest: %t", wrong, ok)
 	}
+	c.below.Store(nil)
+	for file := range c.truth {
+		c.Reopen(file)
+	}
 	c.fill(wrong)
-	if still := c.Sweep(c.t.Context(), false); still != nil {
+	if still := c.finish(false); still != nil {
 		c.t.Errorf("the pieces %v are wrong after their repair", still)
 	}
-	want := digest.Of(c.layout.Files, func(file int) digest.Sum { return blake3.Sum256(c.truth[file]) })
-	if got, ok := c.Digest(); !ok || got != want {
-		c.t.Errorf("the digest is %v, %t; want %v", got, ok, want)
-	}
+	sums, ok := c.Digests(c.t.Context())
 	for file, truth := range c.truth {
+		if !ok || sums[file] != blake3.Sum256(truth) {
+			c.t.Errorf("the digest of file %d is %v, %t", file, sums[file], ok)
+		}
 		if stored, _ := os.ReadFile(c.Path(file)); !bytes.Equal(stored, truth) {
 			c.t.Errorf("file %d passed with wrong bytes", file)
 		}
@@ -131,7 +180,7 @@ func tick() { time.Sleep(20 * time.Millisecond) }
 
 func TestTheDigestDependsOnNoPieceSize(t *testing.T) {
 	for _, pieceSize := range []int{1999, 16 << 10, 260_000, 5 << 20} {
-		c := newCopying(t, pieceSize, true, 0, 1, 16<<10, 100_000, LargeFile+12345)
+		c := newCopying(t, pieceSize, true, 0, 1, 20, 0, 700, 16<<10, 100_000, LargeFile+12345)
 		c.fill(c.everyPiece())
 		if wrong := c.repair(); wrong != nil {
 			t.Errorf("pieces of %d: %v were found wrong", pieceSize, wrong)
@@ -148,25 +197,25 @@ func TestAReplacedPieceIsHashedAgain(t *testing.T) {
 	c.repair()
 }
 
-func TestNothingIsLeftToReadAtTheEnd(t *testing.T) {
+// readOnce fails the test unless the copy has been read just once since the last call. The blocks at the ends of spans are read twice.
+func (c *copying) readOnce() {
+	c.t.Helper()
+	if read := c.read.Swap(0); read < c.layout.Bytes() || read > c.layout.Bytes()*21/20 {
+		c.t.Errorf("%d bytes were read of a copy of %d", read, c.layout.Bytes())
+	}
+}
+
+func TestTheCopyIsReadOnce(t *testing.T) {
 	c := newCopying(t, 100_000, true, 300_000, 3*LargeFile)
 	c.fill(c.everyPiece())
-	if !c.files[1].watched {
-		t.Skip("the kernel cannot watch this disk, or has no watch to spare")
-	}
-	before := c.read.Load()
-	_, err := c.Sync()
-	must(t, err)
-	c.Sweep(t.Context(), false)
+	c.finish(false)
 	must(t, c.Publish())
-	c.Sweep(t.Context(), true)
-	if after := c.read.Load(); before != c.layout.Bytes() || after != before {
-		t.Errorf("of %d bytes, %d were read back on the way and %d at the end", c.layout.Bytes(), before, after-before)
-	}
+	c.finish(true)
+	c.readOnce()
 	tick()
 	c.spoil(0, 0)
 	c.spoil(1, 0)
-	if wrong := c.Sweep(t.Context(), true); !slices.Equal(wrong, []int{0, 3}) {
+	if wrong := c.finish(true); !slices.Equal(wrong, []int{0, 3}) {
 		t.Errorf("after publishing, the pieces %v were found wrong", wrong)
 	}
 }
@@ -210,7 +259,8 @@ func TestDamageAfterThePieceWasReadBack(t *testing.T) {
 						early = 3
 					}
 					c.fill(pieces[:early])
-					c.Sweep(t.Context(), false)
+					c.sync()
+					c.checkEarly()
 					tick()
 					damage(c, c.Path(0))
 					c.fill(pieces[early:])
@@ -229,6 +279,8 @@ func TestDamageAmidTheStoresOwnWrites(t *testing.T) {
 		c := newCopying(t, 20_000, true, LargeFile)
 		pieces := c.everyPiece()
 		c.fill(pieces[:20])
+		c.sync()
+		c.checkEarly()
 		var writers sync.WaitGroup
 		writers.Go(func() { c.fill(pieces[20:]) })
 		time.Sleep(rand.N(2 * time.Millisecond))
@@ -243,8 +295,8 @@ func TestDamageAmidTheStoresOwnWrites(t *testing.T) {
 func TestAWriteThatTheDiskLost(t *testing.T) {
 	c := newCopying(t, 100_000, true, LargeFile)
 	c.fill(c.everyPiece())
-	must(t, c.WritePiece(store.Piece{Index: 7}, make([]byte, 100_000)))
-	c.Add(7, c.true(7))
+	must(t, c.WritePiece(store.Piece{Index: 7, Root: rootOf(c.true(7))}, make([]byte, 100_000)))
+	c.Stored(7, c.true(7), nil)
 	if wrong := c.repair(); !slices.Equal(wrong, []int{7}) {
 		t.Errorf("the pieces %v were found wrong", wrong)
 	}
@@ -253,14 +305,49 @@ func TestAWriteThatTheDiskLost(t *testing.T) {
 func TestAPieceThatIsBeingReplacedDoesNotSpeakAgainstTheDisk(t *testing.T) {
 	c := newCopying(t, 1000, false, 3000)
 	c.put(0, make([]byte, 1000)) // last night's
-	c.put(1, c.true(1))
-	c.Replacing(0)
-	must(t, c.WritePiece(store.Piece{Index: 0, Settled: true}, c.true(0)))
+	c.fill([]int{1, 2})
 	c.spoil(0, 1500)
-	if wrong := c.put(2, c.true(2)); !slices.Equal(wrong, []int{0, 1}) || c.Spoilt(0) || !c.Spoilt(1) {
-		t.Errorf("%v are wrong; the disk is blamed for the first: %t, and the second: %t", wrong, c.Spoilt(0), c.Spoilt(1))
+	replace := sync.OnceFunc(func() { c.put(0, c.true(0)) })
+	c.below.Store(new(func(_ int, offset int64, data []byte) {
+		if replace(); offset == 0 {
+			copy(data, c.true(0))
+		}
+	}))
+	c.finish(false)
+	if c.finish(false); c.Spoilt(0) || !c.Spoilt(1) {
+		t.Errorf("the disk is blamed for the piece that was replaced: %t, and for the one that was damaged: %t", c.Spoilt(0), c.Spoilt(1))
 	}
-	if c.Add(0, c.true(0)); c.Spoilt(0) {
-		t.Error("the disk is blamed for a piece that has been added since")
+}
+
+func TestNothingIsCheckedBeforeItsSync(t *testing.T) {
+	t.Parallel()
+	c := newCopying(t, 100_000, true, LargeFile)
+	c.fill(c.everyPiece())
+	c.checkEarly()
+	if _, unread, _ := c.Finish(t.Context(), false); len(unread) != c.layout.Pieces() {
+		t.Errorf("only %d of %d pieces are left to read", len(unread), c.layout.Pieces())
+	}
+}
+
+func TestRecallIsThePassOfACopyThatHasNotChanged(t *testing.T) {
+	t.Parallel()
+	for _, known := range []bool{true, false} {
+		c := newCopying(t, 100_000, true, 300_000, LargeFile)
+		c.fill(c.everyPiece())
+		c.sync()
+		recall := func() int {
+			c.Checker.Close()
+			c.Checker = New(c.Config)
+			return c.Recall(t.Context(), c.Synced(), true, func(file int) (digest.Sum, bool) { return blake3.Sum256(c.truth[file]), known }).Count(0, c.layout.Pieces())
+		}
+		if right := recall(); right != c.layout.Pieces() || c.repair() != nil || (c.KeptBytes() > 0) != known {
+			t.Errorf("%d pieces were recalled, and the digests of %d bytes", right, c.KeptBytes())
+		}
+		c.readOnce()
+
+		c.rot(1, 150_000)
+		if right, wrong := recall(), c.repair(); right != c.layout.Pieces()-1 || !slices.Equal(wrong, []int{4}) {
+			t.Errorf("with one rotten piece, %d were recalled, and %v were found wrong", right, wrong)
+		}
 	}
 }

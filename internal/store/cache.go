@@ -59,16 +59,6 @@ func (c *cache) add(piece int) {
 	}
 }
 
-// spare evicts a piece that was read once, unless it is waiting for its turn anyway.
-func (c *cache) spare(piece int) {
-	c.mu.Lock()
-	cold := c.queued != nil && !c.queued[piece]
-	c.mu.Unlock()
-	if cold {
-		c.evict(piece)
-	}
-}
-
 func (c *cache) evict(piece int) {
 	at := c.files.layout.Piece(piece)
 	if at.Pack {

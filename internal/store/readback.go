@@ -45,19 +45,6 @@ func (s *Store) Roots(first, end int) []dataset.Hash {
 	return roots
 }
 
-// ReadRange fills buf from an offset in a piece, and spares the page cache.
-func (s *Store) ReadRange(piece, offset int, buf []byte) error {
-	at := s.layout.Piece(piece)
-	h, err := s.files.acquire(at.File, false)
-	if err != nil {
-		return err
-	}
-	defer s.files.release(h)
-	defer s.cache.spare(piece)
-	_, err = h.ReadAt(buf, at.Offset+int64(offset))
-	return err
-}
-
 // openStaged opens a file for writing, and creates it if need be. From
 // Options.AliasFrom up it goes through a second name, where the disk has those.
 // The caller holds opening.

@@ -1,0 +1,136 @@
+package pipeline
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"mete/internal/digest"
+	"mete/internal/protocol/step"
+)
+
+// Nothing is published, called done or announced to the fleet until each of its bytes has been read from the disk
+// itself, in this run, after it was synced, and found right. Package readback makes that pass. This file runs it,
+// and tells the core what it finds. The core hears only that a piece is Unreadable, looks for itself, and repairs it.
+
+const (
+	maxFailures = 3 // passes in a row that may find damage; each may cost reads
+	// A copy with fewer bytes and fewer files than these is read too quickly for an overlap to matter.
+	overlapBytes, overlapFiles = 256 << 20, 10_000
+	// startGrace is how long the core may take to find that a copy which KeepIntact has just read is complete.
+	startGrace = time.Second
+)
+
+// A lastPass is the state of the pass that overlaps the download, and of those that Publish makes.
+type lastPass struct {
+	progress chan struct{} // signals that less remains to be done
+	finish   chan struct{} // closed by the first Publish
+	finished sync.Once
+	running  sync.WaitGroup // the overlap
+
+	// Only Publish uses these.
+	failures  int  // passes in a row that found damage
+	succeeded bool // in this run
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// remaining is the bytes that have yet to arrive, or to go through their file's checksum if those are more.
+func (d *Disk) remaining() int64 { return max(d.checker.Missing(), d.unhashed.Load()) }
+
+// overlap runs from Start until the first Publish.
+func (d *Disk) overlap() {
+	layout, pass := d.job.Layout, &d.pass
+	worthwhile := d.cfg.AlwaysOverlap || layout.Bytes() >= overlapBytes || len(layout.Files) >= overlapFiles
+	o := d.checker.NewOverlap(d.remaining, func() { signal(d.syncSoon) })
+	if d.recalled {
+		if d.remaining() == 0 && !awaits(d, time.After(startGrace)) {
+			return
+		} else if worthwhile {
+			o.Run(d.ctx, pass.finish)
+		} else {
+			d.checker.Forget()
+		}
+	}
+	for worthwhile && !closed(pass.finish) && awaits(d, pass.progress) {
+		if o.Due() {
+			o.Run(d.ctx, pass.finish)
+		}
+	}
+}
+
+// awaits reports false if the overlap is ended before the event comes.
+func awaits[T any](d *Disk, event <-chan T) bool {
+	select {
+	case <-event:
+		return true
+	case <-d.pass.finish:
+	case <-d.ctx.Done():
+	}
+	return false
+}
+
+// finishPass reads all that is not checked yet, and reports whether the whole copy is right. If not, either the run
+// stops, or the core has been told, and says Complete again after the repair. Only Publish calls it, after a sync.
+func (d *Disk) finishPass(published bool) bool {
+	d.pass.finished.Do(func() { close(d.pass.finish) })
+	d.pass.running.Wait()
+	wrong, unread, err := d.checker.Finish(d.ctx, published)
+	if err == nil && len(wrong) > 0 {
+		if d.pass.failures++; d.pass.failures >= maxFailures {
+			at := d.job.Layout.Piece(wrong[0])
+			err = fmt.Errorf("%s was wrong in %d passes, the last time at byte %d: %w", d.depot.Path(at.File), maxFailures, at.Offset, step.ErrBadDisk)
+		}
+	}
+	if err != nil {
+		d.host.Stop(err)
+		return false
+	}
+	d.found(wrong)
+	d.doubt(unread)
+	return len(wrong)+len(unread) == 0
+}
+
+// digests follows the move into place. It looks at the copy once more, since publishing takes a while, and returns each file's digest.
+func (d *Disk) digests() ([]digest.Sum, bool) {
+	for range maxFailures {
+		if !d.finishPass(true) {
+			return nil, false
+		} else if sums, ok := d.checker.Digests(d.ctx); ok {
+			return sums, true
+		}
+	}
+	d.host.Stop(fmt.Errorf("a temporary file beside %s keeps losing what was written to it: %w", d.cfg.Out, step.ErrBadDisk))
+	return nil, false
+}
+
+// found takes the pieces that a pass has found wrong.
+func (d *Disk) found(wrong []int) {
+	if len(wrong) > 0 {
+		at := d.job.Layout.Piece(wrong[0])
+		d.cfg.Log.Warn("the disk has other bytes than were written; fetching them again", "pieces", len(wrong), "file", d.depot.Path(at.File), "offset", at.Offset)
+		d.refetch(wrong)
+	}
+}
+
+// refetch has pieces that are spoilt fetched and written again.
+func (d *Disk) refetch(pieces []int) {
+	for _, piece := range pieces {
+		file := d.job.Layout.Piece(piece).File
+		d.depot.Distrust(file)
+		d.depot.Reopen(file) // another program may have put a new file in its place
+	}
+	d.doubt(pieces)
+}
+
+func (d *Disk) doubt(pieces []int) {
+	for _, piece := range pieces {
+		d.doubted.Store(true)
+		d.host.Step(step.Unreadable{Piece: piece})
+	}
+}

@@ -1,0 +1,281 @@
+package readback
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"mete/internal/bitset"
+	"mete/internal/digest"
+	"mete/internal/disk"
+)
+
+const (
+	spanBytes = 1 << 20 // read in one call, unless a piece is more
+	// A pass over large files is bound by the disk's bandwidth, and one over small files by its latency.
+	largeReaders, maxReaders = 8, 32
+	largeRoom, maxRoom       = 16 << 20, 32 << 20 // for all readers together
+	maxRounds                = 4                  // on some disks a wire trips for no reason, every time
+)
+
+// A pass is one goroutine that claims spans, and the readers that it hands them to.
+type pass struct {
+	*Checker
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	lenient bool // it gives up no piece, and repeats no read
+	length  int  // the most pieces in a span
+
+	spans   chan span
+	memory  disk.Buffer
+	readers sync.WaitGroup
+	bytes   atomic.Int64 // read so far
+
+	noting sync.Mutex
+	wrong  []int
+}
+
+func (c *Checker) newPass(ctx context.Context) *pass {
+	p := &pass{Checker: c, length: max(spanBytes/c.Layout.PieceSize(), 1)}
+	p.ctx, p.fail = context.WithCancelCause(ctx)
+	return p
+}
+
+func (p *pass) startReaders() {
+	size := (int(min(int64(p.length*p.Layout.PieceSize()), p.total))/disk.DirectBlock + 4) * disk.DirectBlock
+	count := min(largeReaders, largeRoom/size+1)
+	if p.total/int64(len(p.Layout.Files)) < spanBytes/4 {
+		count = min(maxReaders, maxRoom/size+1)
+	}
+	count = min(count, len(p.units)+len(p.pieces)/p.length)
+	p.spans, p.memory = make(chan span), disk.NewBuffer(count*size)
+	for buf := range slices.Chunk(p.memory.Bytes[:count*size], size) {
+		p.readers.Go(func() {
+			for s := range p.spans {
+				p.check(s, buf)
+			}
+		})
+	}
+}
+
+// end waits for the readers. It returns the pieces that they found wrong, or what cut them short.
+func (p *pass) end() (wrong []int, err error) {
+	if p.spans != nil {
+		close(p.spans)
+		p.readers.Wait()
+		p.memory.Free()
+	}
+	defer p.fail(nil)
+	return p.takeWrong(), context.Cause(p.ctx)
+}
+
+func (p *pass) takeWrong() (wrong []int) {
+	p.noting.Lock()
+	defer p.noting.Unlock()
+	wrong, p.wrong = p.wrong, nil
+	slices.Sort(wrong)
+	return wrong
+}
+
+// send waits for a reader to take a span.
+func (p *pass) send(s span) {
+	if p.spans == nil {
+		p.startReaders()
+	}
+	p.spans <- s
+}
+
+// claimUnchecked yields, in order, spans of the unchecked pieces among the wanted ones, once their units are guarded.
+// Unless complete, mete may have more to write, and so a unit that is not whole is read only if the kernel can watch it.
+func (p *pass) claimUnchecked(wanted bitset.Set, complete bool) func(yield func(span) bool) {
+	return func(yield func(span) bool) {
+		for i := range p.units {
+			u := &p.units[i]
+			p.mu.Lock()
+			whole, stamp := complete || u.absent == 0, u.guard == watched
+			first := p.nextUnchecked(u, int(u.first), wanted)
+			p.mu.Unlock()
+			if first == int(u.end) && !stamp || !whole && !p.readableEarly(u) {
+				continue
+			}
+			// Stamping a million small files is too much for one goroutine.
+			small := u.wire < 0 && int(u.end-u.first) <= p.length && wanted.Count(int(u.first), int(u.end)) == int(u.end-u.first)
+			if !small {
+				if err := p.lay(u, whole); err != nil && !p.lenient {
+					p.fail(err)
+				}
+			}
+			for p.ctx.Err() == nil {
+				s := p.claim(u, first, wanted, small)
+				if len(s.was) == 0 {
+					break
+				} else if first = s.end(); !yield(s) {
+					return
+				} else if s.lay {
+					break // no other reader may begin before this one has the stamp
+				}
+			}
+			if p.ctx.Err() != nil {
+				return
+			}
+		}
+	}
+}
+
+// readableEarly reports whether a unit may be read while it is still being written. The check of edges needs each block to lie in two pieces at most.
+func (c *Checker) readableEarly(u *unit) bool {
+	return u.wire >= 0 && c.Layout.PieceSize() >= disk.DirectBlock
+}
+
+// nextUnchecked returns u.end if there is none. The caller holds mu.
+func (c *Checker) nextUnchecked(u *unit, index int, wanted bitset.Set) int {
+	for index < int(u.end) && (c.pieces[index].state != unchecked || !wanted.Has(index)) {
+		index++
+	}
+	return index
+}
+
+// claim returns the next span of a unit, which is empty if there is none.
+func (p *pass) claim(u *unit, from int, wanted bitset.Set, small bool) span {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := span{unit: u, first: p.nextUnchecked(u, from, wanted), lay: !u.guard.guards()}
+	if s.first == int(u.end) || s.lay && !small {
+		return s
+	} else if s.lay {
+		u.guard = stamped
+	}
+	p.extend(&s, func(index int) bool { return p.pieces[index].state == unchecked && wanted.Has(index) })
+	return s
+}
+
+// extend claims pieces for a span for as long as they fit it. The caller holds mu.
+func (p *pass) extend(s *span, fits func(index int) bool) {
+	for index := s.first; index < int(s.unit.end) && len(s.was) < p.length && fits(index); index++ {
+		p.set(index, reading)
+		s.was = append(s.was, p.pieces[index])
+	}
+}
+
+// check is a reader's work on one span.
+func (p *pass) check(s span, buf []byte) {
+	retry := p.Retry
+	if p.lenient {
+		retry = func(_ int, read func() error) error { return read() }
+	}
+	err := p.stampFirst(s)
+	if err == nil {
+		err = p.inspect(s, buf, retry, func(index int, right bool, w window, part digest.Part) {
+			p.bytes.Add(p.size(index))
+			if was := s.was[index-s.first]; right {
+				p.accept(index, was, w, part)
+			} else if !p.lenient && p.reject(index, was) {
+				p.noting.Lock()
+				defer p.noting.Unlock()
+				p.wrong = append(p.wrong, index)
+			}
+		})
+	}
+	if err != nil && !p.lenient {
+		p.fail(err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, was := range s.was {
+		if p.pieces[s.first+i].turn == was.turn { // it has had no verdict
+			p.set(s.first+i, unchecked)
+		}
+	}
+}
+
+func (p *pass) stampFirst(s span) error {
+	if !s.lay {
+		return nil
+	}
+	stamp, err := p.prepare(s.unit)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil {
+		p.unguard(s.unit)
+	} else if p.pieces[s.first].turn == s.was[0].turn {
+		s.unit.stamp = stamp
+	}
+	return err
+}
+
+// Finish follows the last sync. It reads whatever is not checked, or may have changed since it was, and returns the pieces
+// that it found wrong, and any others that are still not checked. With published, the copy has just been moved into place.
+func (c *Checker) Finish(ctx context.Context, published bool) (wrong, unread []int, err error) {
+	if published {
+		c.sweep(ctx, published)
+	}
+	// Reading takes time, in which another file may be written. So look again.
+	for round := 1; ; round++ {
+		p := c.newPass(ctx)
+		for s := range p.claimUnchecked(c.Disk.Synced(), true) {
+			p.send(s)
+		}
+		found, err := p.end()
+		if err != nil {
+			return nil, nil, err
+		}
+		wrong, unread = append(wrong, found...), c.inState(unchecked)
+		idle := p.spans == nil
+		if published && idle || round == maxRounds || !c.sweep(ctx, published) && (idle || unread == nil) {
+			slices.Sort(wrong)
+			return wrong, slices.Concat(c.inState(unchecked), c.spoiltBut(wrong)), ctx.Err()
+		}
+	}
+}
+
+func (c *Checker) spoiltBut(known []int) []int {
+	return slices.DeleteFunc(c.inState(spoilt), func(index int) bool {
+		_, found := slices.BinarySearch(known, index)
+		return found
+	})
+}
+
+func (c *Checker) inState(s state) (pieces []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for index := range c.pieces {
+		if c.pieces[index].state == s {
+			pieces = append(pieces, index)
+		}
+	}
+	return pieces
+}
+
+// Recall comes before any other call. It reads the wanted pieces, which an earlier run stored, and returns those that are right.
+// It gives up none. known returns the digest that a file had in that run, if nobody has touched it; it is called from many goroutines.
+// Without all, only the files that it knows are read.
+func (c *Checker) Recall(ctx context.Context, wanted bitset.Set, all bool, known func(file int) (digest.Sum, bool)) bitset.Set {
+	c.eachUnit(ctx, func(u *unit) {
+		if wanted.Count(int(u.first), int(u.end)) == int(u.end-u.first) {
+			c.keep(u, known)
+		}
+	})
+	right := bitset.New(c.Layout.Pieces())
+	for index, p := range c.pieces {
+		right.Put(index, wanted.Has(index) && (all || c.units[p.unit].kept))
+	}
+	p := c.newPass(ctx)
+	p.lenient = true
+	for s := range p.claimUnchecked(right, true) {
+		p.send(s)
+	}
+	_, _ = p.end() // what was not read is not returned
+	for index, p := range c.pieces {
+		if u := &c.units[p.unit]; p.state != checked {
+			right.Remove(index)
+			u.kept, u.sum = false, nil
+		}
+	}
+	for i := range c.units {
+		if u := &c.units[i]; u.absent > 0 {
+			c.unguard(u) // its other pieces were read without taking their parts of the digest
+		}
+	}
+	return right
+}

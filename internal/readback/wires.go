@@ -1,0 +1,144 @@
+package readback
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"mete/internal/tripwire"
+)
+
+// LargeFile is the size from which a file is worth one of the kernel's watches.
+const LargeFile = 4 << 20
+
+// A guard is what would show that another program has written to a unit.
+type guard uint8
+
+const (
+	unguarded         guard = iota // and so none of its pieces is checked or being read
+	unwatchable                    // likewise, and the kernel has refused a watch: it must be whole before it is read
+	watched                        // by the kernel, which ignores mete's own writes; they may still go on
+	stamped                        // by its inode, size and times
+	watchedAndStamped              // the stamp adds writes through a memory map
+)
+
+func (g guard) guards() bool { return g >= watched }
+
+// unguard takes back the checks of a unit's pieces. The caller holds mu.
+func (c *Checker) unguard(u *unit) {
+	if !u.guard.guards() {
+		return
+	}
+	u.guard = unguarded
+	for index := int(u.first); index < int(u.end); index++ {
+		if c.pieces[index].state != spoilt {
+			c.set(index, unchecked)
+		}
+	}
+}
+
+func (c *Checker) path(u *unit) string { return c.Disk.Path(c.Layout.Piece(int(u.first)).File) }
+
+// stampOf returns how a unit stands now. That of a missing file is zero.
+func (c *Checker) stampOf(u *unit) (stamp tripwire.Stamp) {
+	if c.Layout.Piece(int(u.first)).Pack {
+		stamp, _ = c.Disk.PackStamp(int(u.first))
+	} else {
+		stamp, _ = tripwire.StampOf(c.path(u))
+	}
+	return stamp
+}
+
+// prepare readies a unit to be read past the page cache, and returns its stamp.
+func (c *Checker) prepare(u *unit) (stamp tripwire.Stamp, err error) {
+	c.mu.Lock()
+	private := u.private
+	c.mu.Unlock()
+	at := c.Layout.Piece(int(u.first))
+	switch {
+	case private:
+	case at.Pack:
+		err = c.Disk.UnpinPack(int(u.first))
+	default:
+		err = c.Disk.Unpin(at.File)
+	}
+	return c.stampOf(u), err
+}
+
+// lay guards a unit as well as it can. With whole, mete has no more to write to it. Only the goroutine that leads a pass calls it.
+func (c *Checker) lay(u *unit, whole bool) error {
+	c.mu.Lock()
+	was := u.guard
+	c.mu.Unlock()
+	if was >= stamped || was != unguarded && !whole {
+		return nil
+	}
+	stamp, err := c.prepare(u)
+	if err != nil {
+		return err
+	}
+	watch := was == watched || u.wire >= 0 && c.wires.Lay(int(u.wire), c.path(u), true)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch u.stamp = stamp; {
+	case u.guard != was: // a piece was dropped meanwhile
+	case watch && whole:
+		u.guard = watchedAndStamped
+	case watch:
+		u.guard = watched
+	case whole:
+		u.guard = stamped
+	default:
+		u.guard = unwatchable
+	}
+	return nil
+}
+
+// sweep takes back the checks of each unit whose wire has tripped, and reports whether there was one.
+// With published, the files have just been moved into place and given their modes.
+func (c *Checker) sweep(ctx context.Context, published bool) bool {
+	var found atomic.Bool
+	c.eachUnit(ctx, func(u *unit) {
+		if c.tripped(u, published) {
+			found.Store(true)
+		}
+	})
+	return found.Load()
+}
+
+func (c *Checker) tripped(u *unit, published bool) bool {
+	c.mu.Lock()
+	guard := u.guard
+	u.private = u.private && !published
+	c.mu.Unlock()
+	if !guard.guards() {
+		return true
+	}
+	now := c.stampOf(u)
+	fired := guard != stamped && c.wires.Tripped(int(u.wire), c.path(u), published)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if published || guard != stamped { // a rename or a new link moves this too
+		u.stamp.Changed = now.Changed
+	}
+	if !fired && now == u.stamp {
+		return false
+	}
+	u.kept, u.sum, u.private = false, nil, false
+	c.unguard(u)
+	return true
+}
+
+// eachUnit calls f for every unit, from several goroutines, unless ctx ends first.
+func (c *Checker) eachUnit(ctx context.Context, f func(*unit)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(len(c.units), maxReaders) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(c.units)) && ctx.Err() == nil; i = next.Add(1) - 1 {
+				f(&c.units[i])
+			}
+		})
+	}
+	workers.Wait()
+}
