@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -39,7 +40,10 @@ type sealer struct {
 	folder  *seal.Folder  // nil with no --from
 	doubted int           // files that --reuse would have spared, with --trust-mtime
 	log     *slog.Logger
-	read    int64 // bytes
+	read    atomic.Int64   // bytes
+	reader  *source.Reader // of source
+	// etagsAreSums says that the last presumed sum that the vault was asked about was right.
+	etagsAreSums atomic.Bool
 }
 
 func sealCommand() *cobra.Command {
@@ -138,6 +142,10 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 		return err
 	}
 	var b bytes.Buffer
+	if s.source != nil {
+		expectsTLS := s.readTwice == "auto" && !s.readTwice.from(s.source)
+		s.reader = &source.Reader{Source: s.source, ChunkSize: s.cut.chunkSize, OnRetry: s.retrying, RefusePlaintext: expectsTLS}
+	}
 	open := func(f dataset.File) (io.ReadCloser, error) { return s.openChecked(ctx, f) }
 	if err := seal.Write(&b, subject, open); err != nil {
 		return err
@@ -159,7 +167,7 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 		next = "Give it to peers as --seal FILE|URL; to be found beside the data, a seal must be made with the data's URL."
 	}
 	fmt.Fprintf(report, "Wrote %s (%s), for pieces of %s, after reading %s. %s\n",
-		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(s.read), next)
+		s.out, humanize.Bytes(uint64(b.Len())), humanize.Bytes(uint64(subject.PieceChunks*subject.ChunkSize)), size(s.read.Load()), next)
 	return nil
 }
 

@@ -48,6 +48,21 @@ func (r *Reader) ReadRanges(ctx, wanted context.Context, ranges ...Range) error 
 	return group.Wait()
 }
 
+// ConfirmSum is Confirm with retries, under the same bound.
+func (r *Reader) ConfirmSum(ctx context.Context, f dataset.File) (sum dataset.Checksum, err error) {
+	if err := r.limiter.Acquire(ctx); err != nil {
+		return sum, err
+	}
+	defer r.limiter.Release()
+	err = Retry(ctx, r.OnRetry, func() (err error) {
+		asked := time.Now()
+		sum, err = Confirm(ctx, r.Source, f)
+		r.limiter.Observe(time.Since(asked), err)
+		return err
+	})
+	return sum, err
+}
+
 // A cohort is the ranges of one call that lie in one folder.
 type cohort struct {
 	size     int

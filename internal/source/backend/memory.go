@@ -5,25 +5,24 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"mete/internal/dataset"
 )
 
-// StatEach replaces each wanted file with what head says of it, a few at a time.
+// StatEach replaces each wanted file with what head says of it, many at a time.
 func StatEach(ctx context.Context, files []dataset.File, wanted func(dataset.File) bool, head func(context.Context, dataset.File) (dataset.File, error)) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(Concurrency)
+	group, ctx := NewGroup(ctx)
 	for i, f := range files {
 		if !f.Mode.IsRegular() || !wanted(f) {
 			continue
 		}
-		group.Go(func() error {
-			return Persist(ctx, func() (err error) {
-				files[i], err = head(ctx, f)
-				return err
-			})
-		})
+		listed := f
+		ask := func() (err error) {
+			files[i], err = head(ctx, listed)
+			return err
+		}
+		if !group.Go(func() error { return Persist(ctx, ask) }) {
+			break
+		}
 	}
 	return group.Wait()
 }

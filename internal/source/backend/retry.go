@@ -48,7 +48,11 @@ func OnRetry(ctx context.Context) func(err error, wait time.Duration) {
 // many: if any number of refusals sent it back to its start, some busy vault could never be listed.
 func Persist(ctx context.Context, request func() error) error {
 	for failures := 0; ctx.Err() == nil; failures++ {
+		asked := time.Now()
 		err := request()
+		if l := limiterOf(ctx); l != nil {
+			l.Observe(time.Since(asked), err)
+		}
 		if err == nil || Fatal(err) || errors.Is(err, ErrUnsteady) {
 			return err
 		}

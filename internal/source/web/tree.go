@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source/backend"
@@ -44,7 +42,7 @@ func (s *Server) Peek(ctx context.Context, p backend.Page) (dataset.Hash, error)
 // the walks agree is all that it heard about one tree. With nothing to ask, the last
 // listing's walk counts as one.
 func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
-	first, err := s.walk(ctx, false)
+	first, err := s.walk(ctx, false, nil)
 	if err != nil {
 		return backend.Listing{}, err
 	}
@@ -57,7 +55,10 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 		return backend.Listing{}, backend.Against(backend.SumOf(first.pages), err)
 	}
 	if same := s.memory.Swap(first.pages); described.asked || !same {
-		second, err := s.walk(ctx, true)
+		second, err := s.walk(ctx, true, first.pages)
+		if err != nil { // a folder may have gone, which only the one above it can show
+			second, err = s.walk(ctx, true, nil)
+		}
 		if err != nil {
 			return backend.Listing{}, err
 		}
@@ -80,13 +81,14 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 	return l, nil
 }
 
-// A walk lists a tree's folders, several at a time. Each worker goes depth first, so that
+// A walk lists a tree's folders, many at a time. It goes depth first, so that
 // it meets the end of a loop at once: breadth first, two links to "." make 2^40 folders.
 type walk struct {
-	source  *Server
-	again   bool // it only checks an earlier walk, so the top folder is not the listing's first request
-	workers *errgroup.Group
-	pages   []backend.Page // by name, so that a folder comes before those in it; set at the end
+	source   *Server
+	again    bool // it only checks an earlier walk, so the top folder is not the listing's first request
+	descends bool // into the folders that it finds
+	workers  *backend.Group
+	pages    []backend.Page // by name, so that a folder comes before those in it; set at the end
 
 	mu      sync.Mutex
 	tree    backend.TreeBuilder
@@ -106,12 +108,19 @@ func nginxTime(f dataset.File) (time.Time, bool) {
 	return time.Unix(seconds, 0).UTC(), true
 }
 
-func (s *Server) walk(ctx context.Context, again bool) (*walk, error) {
-	w := &walk{source: s, again: again, tree: backend.TreeBuilder{Discard: again}, found: backend.NewPageList()}
+// walk lists the folders of an earlier walk's pages all at once, or with no pages finds them from the top.
+func (s *Server) walk(ctx context.Context, again bool, known []backend.Page) (*walk, error) {
+	w := &walk{source: s, again: again, descends: known == nil, tree: backend.TreeBuilder{Discard: again}, found: backend.NewPageList()}
 	s.caches.mindsQuery.Store(false)
-	w.workers, ctx = errgroup.WithContext(ctx)
-	w.workers.SetLimit(backend.Concurrency)
-	w.workers.Go(func() error { return w.folder(ctx, "", nil) })
+	w.workers, ctx = backend.NewGroup(ctx)
+	if w.descends {
+		known = []backend.Page{{Name: ""}}
+	}
+	for _, page := range known {
+		if !w.workers.Go(func() error { return w.folder(ctx, page.Name, nil) }) {
+			break
+		}
+	}
 	err := w.workers.Wait()
 	if err == nil {
 		w.pages, err = backend.SortedPages(w.found)
@@ -142,7 +151,7 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 	if err != nil {
 		return err
 	}
-	if err := w.addAll(listed); err != nil || !listed.hasFolders {
+	if err := w.addAll(listed); err != nil || !listed.hasFolders || !w.descends {
 		return naming(s.at(prefix), err)
 	}
 	above = append(slices.Clip(above), listed.sum)
@@ -150,10 +159,8 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 		if e.Type != "directory" {
 			return nil
 		}
-		name := prefix + e.Name + "/"
-		below := func() error { return w.folder(ctx, name, above) }
-		if backend.Wanted(ctx, name) && !w.workers.TryGo(below) {
-			return below()
+		if name := prefix + e.Name + "/"; backend.Wanted(ctx, name) {
+			w.workers.Push(func() error { return w.folder(ctx, name, above) })
 		}
 		return nil
 	})
