@@ -78,6 +78,18 @@ func WalkAll(fsys FS, root string, visit Visitor) error {
 	return err
 }
 
+// SkipIfClosed returns fs.SkipDir if this user may not list a folder, or not reach what is in it.
+func SkipIfClosed(fsys FS, folder string) error {
+	names, err := fsys.ReadDir(folder)
+	if len(names) > 0 {
+		_, err = fsys.Stat(Join(folder, names[0]))
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		return fs.SkipDir
+	}
+	return nil
+}
+
 // walkLevels walks a tree one depth at a time, and returns the folders that it has entered at each depth.
 // For each of them, around must call list, which visits what the folder holds.
 func walkLevels(fsys FS, root string, visit Visitor, around func(fsys FS, path string, list func() error) error) (levels [][]string, err error) {

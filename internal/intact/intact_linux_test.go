@@ -19,10 +19,10 @@ func TestNothingIsIntactOnTmpfs(t *testing.T) {
 	if err := os.Mkdir(state.Dir(out), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	if err := Update(out, func(r Record) { r["a"] = File{} }); err != nil {
+	if err := Update(out, func(r Record) { r.Set("a", File{}) }); err != nil {
 		t.Fatal(err)
 	}
-	if r := Load(out); len(r) > 0 {
-		t.Errorf("it trusts %v", r)
+	if f, ok := Load(out).Get("a"); ok {
+		t.Errorf("it trusts %v", f)
 	}
 }

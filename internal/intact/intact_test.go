@@ -24,9 +24,9 @@ func TestUpdatesWaitForTheClockSideBySide(t *testing.T) {
 				out := filepath.Join(dir, name)
 				err := os.Mkdir(state.Dir(out), 0o700)
 				if err == nil {
-					err = Update(out, func(r Record) { r[name] = File{Stamp: tripwire.Stamp{Changed: began.UnixNano()}} })
+					err = Update(out, func(r Record) { r.Set(name, File{Stamp: tripwire.Stamp{Changed: began.UnixNano()}}) })
 				}
-				if _, kept := Hashed(out)[name]; err != nil || !kept {
+				if _, kept := Hashed(out).Get(name); err != nil || !kept {
 					t.Errorf("%s is not on record: %v", name, err)
 				}
 			})

@@ -90,7 +90,7 @@ func (j *Job) Root(piece int, data []byte) dataset.Hash {
 func (j *Job) Hash(piece int, data []byte) (root dataset.Hash, part digest.Part) {
 	at := j.Layout.Piece(piece)
 	if !at.Pack || len(data) != at.Size {
-		return j.hashExtent(dataset.Extent{File: at.File, Offset: at.Offset, FirstChunk: at.FirstChunk}, data)
+		return j.HashExtent(dataset.Extent{File: at.File, Offset: at.Offset, FirstChunk: at.FirstChunk}, data)
 	}
 	roots := j.ExtentRoots(piece, data)
 	if j.dataRoots() == byBLAKE3 {
@@ -113,11 +113,12 @@ func (j *Job) ExtentRoots(piece int, data []byte) []dataset.Hash {
 
 // ExtentRoot hashes one whole extent, given its own bytes.
 func (j *Job) ExtentRoot(e dataset.Extent, data []byte) dataset.Hash {
-	root, _ := j.hashExtent(e, data)
+	root, _ := j.HashExtent(e, data)
 	return root
 }
 
-func (j *Job) hashExtent(e dataset.Extent, data []byte) (root dataset.Hash, part digest.Part) {
+// HashExtent is ExtentRoot, with the extent's part of the digest if that comes of the same pass.
+func (j *Job) HashExtent(e dataset.Extent, data []byte) (root dataset.Hash, part digest.Part) {
 	switch j.rootsOf(e.File) {
 	case byXXH3:
 		sum := xxh3.Hash128(data).Bytes()

@@ -4,11 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
-	"strings"
+	"sync"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/job"
@@ -95,10 +94,10 @@ func (r *Replica) dropFalseRepairs(ctx context.Context) error {
 	if len(both) == 1 {
 		return nil
 	}
-	repairs := both[0]
-	for _, file := range r.byName() {
+	repairs, output := both[0].newStoredReader(false), r.newStoredReader(false)
+	for file, f := range r.Job.Files {
 		_, staged, err := present(repairs.path(file))
-		if staged && !repairs.matches(ctx, file) && r.matches(ctx, file) {
+		if staged && !f.Seal && !repairs.matches(ctx, file) && output.matches(ctx, file) {
 			err = disk.OS.Remove(repairs.path(file))
 		}
 		if err != nil {
@@ -110,14 +109,19 @@ func (r *Replica) dropFalseRepairs(ctx context.Context) error {
 
 // strays returns what a published output holds besides its dataset, by name, apart from folders.
 func (r *Replica) strays() (names []string) {
-	ours := r.byName()
-	_ = filepath.WalkDir(r.root, func(path string, e fs.DirEntry, err error) error {
-		name := strings.TrimPrefix(path[len(r.root):], "/")
-		if _, ok := ours[name]; err == nil && !ok && !e.IsDir() {
+	var mu sync.Mutex
+	ours := dataset.NewIndex(r.Job.Files)
+	_ = disk.WalkAll(disk.OS, r.root, func(fsys disk.FS, name string, info disk.Info) error {
+		if info.Type.IsDir() {
+			return disk.SkipIfClosed(fsys, disk.Join(r.root, name))
+		} else if !ours.Has(name) {
+			mu.Lock()
+			defer mu.Unlock()
 			names = append(names, name)
 		}
 		return nil
 	})
+	slices.Sort(names)
 	return names
 }
 
@@ -223,8 +227,10 @@ func (r *Replica) checkHost(j *job.Job, p depot.Policy, lacks func(file int) boo
 }
 
 // present returns what is at a base's path, or nothing if the base has lost it.
-func present(path string) (info disk.Info, ok bool, err error) {
-	info, err = disk.OS.Stat(path)
+func present(path string) (info disk.Info, ok bool, err error) { return presentIn(disk.OS, path) }
+
+func presentIn(fsys disk.FS, path string) (info disk.Info, ok bool, err error) {
+	info, err = fsys.Stat(path)
 	if disk.Missing(err) {
 		return info, false, nil
 	}

@@ -3,14 +3,12 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/intact"
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
@@ -20,6 +18,9 @@ import (
 
 // spanBytes is about how much of a file one worker takes at a time.
 const spanBytes = 8 << 20
+
+// smallFile is the size up to which all workers may have a file in memory at once.
+const smallFile = 512 << 10
 
 // Imported is what a job has gained from earlier ones.
 type Imported struct {
@@ -93,7 +94,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	if err := h.rebuildTable(bases); err != nil {
 		return e, err
 	}
-	if err := intact.Update(out, func(r intact.Record) { maps.Copy(r, h.intact) }); err != nil {
+	if err := h.recordIntact(); err != nil {
 		return e, err
 	}
 	trim(out, j, own)
@@ -118,18 +119,20 @@ type importer struct {
 	packs    map[dataset.Hash]depot.MemberRoots // by root; complete only under a seal, for its table
 	remnants depot.Remnants                     // that earlier runs recorded
 
+	hashing chan struct{} // bounds the large spans that are in memory
+
 	finished bool // it has been, and its count is its own
 
 	mu     sync.Mutex
-	taken  map[uint64]bool // the bases' files that were adopted: two files of one copy must not be one inode
-	intact intact.Record   // the files that came over untouched since they were hashed
-	recut  int64           // and the bytes of those that needed new roots
-	denied []string        // the published files that could not be taken for lack of permission
+	taken  inodeSet      // the bases' files that were adopted: two files of one copy must not be one inode
+	intact intact.Record // the files that came over untouched since they were hashed
+	recut  int64         // and the bytes of those that needed new roots
+	denied []string      // the published files that could not be taken for lack of permission
 }
 
 func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *importer {
 	h := &importer{job: j, store: st, reads: recovered.Reads, held: make([]bool, j.Layout.Pieces()), begun: make([]bool, len(j.Files)),
-		failed: make([]bool, len(j.Files)), intact: intact.Record{}, taken: map[uint64]bool{}}
+		failed: make([]bool, len(j.Files)), intact: intact.New(), taken: inodeSet{}, hashing: make(chan struct{}, workers)}
 	if h.packs = depot.Packs(recovered.Records); j.Layout.HasPacks() {
 		h.members = make([]arrival, len(j.Files))
 	}
@@ -218,13 +221,30 @@ func (h *importer) heldBytes() (n int64) {
 }
 
 func (h *importer) importFrom(ctx context.Context, base *Replica) error {
-	group, ctx := errgroup.WithContext(ctx)
-	if group.SetLimit(workers); !h.job.HashesLike(base.Job) {
-		group.SetLimit(1) // each file then has workers of its own
+	all := pairs(h.job, base)
+	return h.store.Each(len(all), func(fsys disk.FS, n int) error {
+		b := fileImport{importer: h, base: base, pair: all[n], settled: settles(h.job, base, all[n])}
+		return b.take(ctx, fsys)
+	})
+}
+
+// recordIntact follows the import, when each file's pieces have their roots.
+func (h *importer) recordIntact() error {
+	for file, f := range h.job.Files {
+		if checked, ok := h.intact.Get(f.Name); ok && !f.Seal {
+			checked.Roots = intact.Roots(h.store.Roots(h.job.Layout.FilePieces(file)))
+			h.intact.Set(f.Name, checked)
+		}
 	}
-	for _, p := range pairs(h.job, base) {
-		b := fileImport{importer: h, base: base, pair: p, settled: settles(h.job, base, p)}
-		group.Go(func() error { return b.take(ctx) })
-	}
-	return group.Wait()
+	return intact.Add(h.out, h.intact)
+}
+
+// An inodeSet has a word for each run of 64 numbers, since the files of a tree mostly have neighbouring ones.
+type inodeSet map[uint64]uint64
+
+// add reports whether the number is new.
+func (s inodeSet) add(id uint64) bool {
+	had := s[id/64]
+	s[id/64] |= 1 << (id % 64)
+	return s[id/64] != had
 }

@@ -11,7 +11,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
-	"mete/internal/intact"
+	"mete/internal/disk"
 	"mete/internal/job"
 	"mete/internal/store"
 	"mete/internal/tripwire"
@@ -28,7 +28,7 @@ type fileImport struct {
 	linked   bool // the bytes are in place already
 }
 
-func (b *fileImport) take(ctx context.Context) (err error) {
+func (b *fileImport) take(ctx context.Context, fsys disk.FS) (err error) {
 	base, path := b.base, b.base.path(b.old)
 	was, is := base.Job.Files[b.old], b.job.Files[b.file]
 	first, end := b.job.Layout.FilePieces(b.file)
@@ -36,7 +36,7 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 		return ctx.Err()
 	}
 	// What the base has lost comes from the fleet instead.
-	info, ok, err := present(path)
+	info, ok, err := presentIn(fsys, path)
 	if !ok || info.Size > is.Size || info.Size < is.Size && base.Published() {
 		return b.unlessDenied(path, err)
 	}
@@ -74,18 +74,20 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 	}
 	b.linked, b.begun[b.file] = true, true
 
-	checked, untouched := base.untouched(b.old)
+	checked, untouched := base.untouched(b.old, info)
 	b.mu.Lock()
-	link := !b.taken[info.ID] && was.Mode == is.Mode && base.Linkable // two names of one file have one mode
-	b.taken[info.ID] = true
+	link := b.taken.add(info.ID) && was.Mode == is.Mode && base.Linkable // two names of one file have one mode
 	b.mu.Unlock()
-	shared, err := b.store.Adopt(b.file, path, link)
+	staged, shared, err := b.store.AdoptIn(fsys, b.file, path, info, link)
 	if err != nil {
 		return err
 	}
 	// A clone has a stamp of its own, which is good if the original's still is afterwards.
-	stamp, _ := tripwire.StampOf(b.store.Path(b.file))
-	checked, still := checked.Relinked(path)
+	original := staged
+	if staged.ID != info.ID {
+		original, _ = fsys.Stat(path)
+	}
+	checked, still := checked.Relinked(tripwire.StampFrom(original))
 
 	// An unfinished file is hashed now, while an older base can still make up for any damage.
 	alike := b.job.HashesFileLike(b.file, base.Job, b.old)
@@ -95,12 +97,11 @@ func (b *fileImport) take(ctx context.Context) (err error) {
 	if err := b.rehashAll(ctx, first, end); err != nil {
 		return err
 	}
-	if untouched && still && shared && !slices.Contains(b.held[first:end], false) {
-		checked.Stamp, checked.Roots = stamp, intact.Roots(b.store.Roots(first, end))
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.intact[is.Name] = checked
-		if !alike {
+	if untouched && still && shared && !b.lacksFile(b.file) {
+		checked.Stamp = tripwire.StampFrom(staged)
+		if b.intact.Set(is.Name, checked); !alike {
+			b.mu.Lock()
+			defer b.mu.Unlock()
 			b.recut += is.Size
 		}
 	}
@@ -129,6 +130,10 @@ func (b *fileImport) rehashAll(ctx context.Context, first, end int) error {
 		group.Go(func() error {
 			if ctx.Err() != nil || !b.lacks(b.file, from, to) {
 				return ctx.Err()
+			}
+			if b.job.Files[b.file].Size > smallFile {
+				b.hashing <- struct{}{}
+				defer func() { <-b.hashing }()
 			}
 			return b.rehash(from, to)
 		})

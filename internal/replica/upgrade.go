@@ -34,7 +34,7 @@ var lastNight = state.Gob[remembered](state.LastNight)
 type remembered struct {
 	Spec    job.Spec
 	Settled map[int]dataset.Hash
-	Intact  intact.Record
+	Intact  map[string]intact.File
 }
 
 // recall returns the copy that lastNight describes, or nil.
@@ -49,5 +49,5 @@ func recall(out string) (*Replica, error) {
 	if err != nil {
 		return nil, nil
 	}
-	return &Replica{Job: j, phase: published, out: out, root: out, settled: was.Settled, intact: was.Intact}, nil
+	return &Replica{Job: j, phase: published, out: out, root: out, settled: was.Settled, intact: intact.Of(was.Intact)}, nil
 }

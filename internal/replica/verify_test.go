@@ -55,7 +55,7 @@ func TestVerifyBlamesNoCopyForASyncThatOvertookIt(t *testing.T) {
 // hashedAs records, as a node would, that the first file was hashed and had a digest of zeros.
 func hashedAs(t *testing.T, out string) {
 	roots, _ := open(t, out).roots(0)
-	check(t, intact.Update(out, func(r intact.Record) { r["a"] = intact.File{Roots: intact.Roots(roots)} }))
+	check(t, intact.Update(out, func(r intact.Record) { r.Set("a", intact.File{Roots: intact.Roots(roots)}) }))
 }
 
 // A sync may be at work on the same notes, and verify holds no lock.
