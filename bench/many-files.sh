@@ -1,0 +1,94 @@
+#!/usr/bin/env bash
+# Times a tree of many small files to three peers, with mete and with rsync -c, and checks every copy.
+#
+#   bench/many-files.sh METE [FILES]
+#
+# FILES is 100000 by default. Their sizes are log-normal, ten to a folder. nginx serves mete, and an rsync
+# daemon serves rsync, both on loopback. It needs nginx, rsync, b3sum, python3 and GNU time.
+#
+#   WORK    where the source and the copies go (default /dev/shm). A million files need 40 GB.
+#   OUT     where the copies go instead
+#   MEDIAN  the median size in bytes (default 1000, for a mean of 4,600)
+#   TOOLS   default "mete rsync"
+#   NIGHTS  default "first same changed"; on the last, 1% of the files have changed
+#   PEERS   default 3
+#   PORT    the first of the ports to use (default 18400)
+set -euo pipefail
+mete=$(realpath "$1") files=${2:-100000} peers=${PEERS:-3} port=${PORT:-18400}
+work=$(mktemp -d -p "${WORK:-/dev/shm}")
+out=$(mktemp -d -p "${OUT:-$work}")
+servers=()
+remove() { find "$@" -mindepth 3 -maxdepth 3 -print0 | xargs -0r -n 1 -P 16 rm -rf && rm -rf "$@"; }
+trap 'kill "${servers[@]}"; remove "$out"; remove "$work"' EXIT
+cd "$work"
+
+# write STEP EXTRA writes every STEPth file with new bytes, and EXTRA more of them.
+write() {
+	python3 - "$files" "${MEDIAN:-1000}" "$@" <<-'PYTHON'
+		import math, os, random, sys, time
+		files, median, step, extra = map(int, sys.argv[1:])
+		folders, workers, then = ["source/tree/"], 8, time.time() - 3600
+		for i in range(1, files // 10):
+		    folders.append(f"{folders[(i - 1) // 6]}package{i}/")
+		for worker in range(workers):
+		    if os.fork() == 0:
+		        r = random.Random(worker)
+		        for i in range(worker, files, workers):
+		            folder, size = r.choice(folders), min(int(r.lognormvariate(math.log(median), 1.75)), 10**8)
+		            if i % step == 0:
+		                os.makedirs(folder, exist_ok=True)
+		                with open(f"{folder}module{i}.py", "wb", buffering=0) as f:
+		                    f.write(os.urandom(size + extra))
+		                    os.utime(f.fileno(), (then, then))
+		        os._exit(0)
+		sys.exit(any(os.wait()[1] for _ in range(workers)))
+	PYTHON
+}
+
+digest() { (cd "$1" && find . -type f -print0 | xargs -0 -n 500 -P 8 b3sum --no-mmap --num-threads 1 | LC_ALL=C sort | b3sum); }
+
+write 1 0
+cat >nginx.conf <<END
+user $(id -un); daemon off; worker_processes 3; pid nginx.pid; events { worker_connections 4096; }
+http { access_log off; root source; autoindex on; autoindex_format json; keepalive_requests 10000000; server { listen 127.0.0.1:$port reuseport; } }
+END
+printf 'use chroot = no\nreverse lookup = no\n[source]\npath = %s/source\n' "$work" >rsyncd.conf
+((EUID)) || echo 'uid = 0' >>rsyncd.conf
+nginx -p "$work" -c nginx.conf -e stderr &
+servers+=($!)
+rsync --daemon --no-detach --address 127.0.0.1 --port $((port + 1)) --config rsyncd.conf </dev/null &
+servers+=($!)
+for i in $(seq "$peers"); do echo "$i 127.0.0.1:$((port + 1 + i)) here"; done | "$mete" fleet init - --dir fleet &>/dev/null
+
+# copy TOOL PEER makes one durable copy.
+copy() {
+	local measure=(/usr/bin/time -o "used.$2" -f '%U %S %M')
+	if [[ $1 == mete ]]; then
+		"${measure[@]}" "$mete" get "http://127.0.0.1:$port/tree/" --out "$out/$2" --fleet fleet/fleet.json --key "fleet/keys/$2.key" \
+			--faults crash --beta 0.34 --trust-mtime --nice 0 &>"log.$2" || ! tail "log.$2"
+	else
+		"${measure[@]}" rsync -ac "rsync://127.0.0.1:$((port + 1))/source/tree/" "$out/$2" && sync -f "$out"
+	fi
+}
+
+want=$(digest source/tree) changes=0
+for tool in ${TOOLS:-mete rsync}; do
+	for night in ${NIGHTS:-first same changed}; do
+		if [[ $night == changed ]]; then
+			write 100 $((++changes))
+			want=$(digest source/tree)
+		fi
+		began=$EPOCHREALTIME copies=()
+		for i in $(seq "$peers"); do
+			copy "$tool" "$i" &
+			copies+=($!)
+		done
+		for copier in "${copies[@]}"; do wait "$copier"; done
+		awk -v what="$tool, $files files, $night:" -v began="$began" -v ended="$EPOCHREALTIME" '{ cpu += $1 + $2; if ($3 > peak) peak = $3 }
+			END { printf "%-32s %6.1f s, %6.1f processor s, %4d MiB at most\n", what, ended - began, cpu, peak / 1024 }' used.*
+		for i in $(seq "$peers"); do
+			[[ $(digest "$out/$i") == "$want" ]] || { echo "copy $i is wrong" >&2 && exit 1; }
+		done
+	done
+	remove "$out" && mkdir "$out"
+done
