@@ -23,6 +23,7 @@ type freshness struct {
 func (a *agent) serveStatus() {
 	f := &a.freshness
 	f.wanted, a.Status.Behind = make(chan struct{}, 1), f.behind
+	a.Status.Met = a.host.Followers
 	a.host.Handle(mesh.StatusProtocol, a.Status.Answer)
 	a.host.Handle(status.FreshProtocol, func(ctx context.Context, from mesh.Remote, conn net.Conn) {
 		if from.Self { // any other member could run up this one's bill

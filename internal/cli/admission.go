@@ -62,6 +62,11 @@ func (a *admissionFlags) openAccess(onlyViews bool) (err error) {
 		if err != nil {
 			return err
 		}
+		if a.fleet == "" {
+			roster := secret.Roster()
+			a.loadRoster = func() (*fleet.Roster, error) { return roster, nil }
+			files.Roster = a.loadRoster
+		}
 		host, _ := os.Hostname() // it is only a label
 		files.Credential = sync.OnceValues(func() (*fleet.Credential, error) { return secret.Issue(host) })
 	}

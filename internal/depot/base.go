@@ -14,11 +14,8 @@ func ShareableFiles(out string, j *job.Job) map[string]int64 {
 	if old == nil || len(j.Keys) == 0 {
 		return nil
 	}
-	entitled := map[uint64]bool{}
-	for _, key := range slices.Concat(old.Keys, NightOf(out, old, true).Keys) {
-		entitled[key] = true
-	}
-	for _, key := range j.Keys {
+	entitled := entitledTo(out, old)
+	for _, key := range j.Keys[:min(j.Peers, len(j.Keys))] { // authorities come after the members
 		if !entitled[key] {
 			return nil
 		}
@@ -31,6 +28,22 @@ func ShareableFiles(out string, j *job.Job) map[string]int64 {
 		}
 	}
 	return sizes
+}
+
+// Entitled returns the members and authorities, as in job.Spec.Keys, of the jobs that synced the finished copy at out.
+func Entitled(out string) map[uint64]bool {
+	if old := publishedJob(out); old != nil {
+		return entitledTo(out, old)
+	}
+	return nil
+}
+
+func entitledTo(out string, old *job.Job) map[uint64]bool {
+	entitled := map[uint64]bool{}
+	for _, key := range slices.Concat(old.Keys, NightOf(out, old, true).Keys) {
+		entitled[key] = true
+	}
+	return entitled
 }
 
 // publishedJob returns the job whose copy is at out, even if a later job has begun there. It is nil if no record says.

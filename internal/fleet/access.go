@@ -28,6 +28,7 @@ type Access struct {
 	instance   [][]byte // see certificate
 	roster     atomic.Pointer[Roster]
 	credential atomic.Pointer[Credential] // nil at a member
+	newcomer   atomic.Pointer[Roster]     // see HeardNewcomer
 	log        atomic.Pointer[slog.Logger]
 
 	refreshing sync.Mutex // held across a read, so that older files never follow newer ones
@@ -84,6 +85,19 @@ func (a *Access) Identity(r *Roster, key ed25519.PrivateKey) (*Identity, error) 
 
 // Roster returns the latest roster that could be read.
 func (a *Access) Roster() *Roster { return a.roster.Load() }
+
+// HeardNewcomer reports whether a caller has been turned away that is on r, but was not on the roster of the job.
+func (a *Access) HeardNewcomer(r *Roster) bool { return a.newcomer.Load() == r }
+
+func (a *Access) noteNewcomer(key ed25519.PublicKey) {
+	if a == nil {
+		return
+	}
+	r := a.Roster()
+	if _, ok := r.Find(key); ok {
+		a.newcomer.Store(r)
+	}
+}
 
 // Follow calls Refresh at intervals, and logs refusals, until stop is called.
 func (a *Access) Follow(every time.Duration, log *slog.Logger) (stop func()) {

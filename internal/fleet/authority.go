@@ -221,3 +221,8 @@ func (r *Roster) checkTrust() error {
 	}
 	return nil
 }
+
+// AdmitsFollowers reports whether any authority's nodes may follow.
+func (r *Roster) AdmitsFollowers() bool {
+	return slices.ContainsFunc(r.Trust, func(a Authority) bool { return len(a.Followers) > 0 })
+}

@@ -25,6 +25,9 @@ import (
 // MaxPeers lets a peer's index fit in two bytes.
 const MaxPeers = 1<<16 - 1
 
+// ManyFollowers is the number of followers for each member beyond which the operator is advised to add members.
+const ManyFollowers = 10
+
 // A Peer is one member of the fleet.
 type Peer struct {
 	Name   string            `json:"name"` // safe as a file name

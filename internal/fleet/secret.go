@@ -90,3 +90,10 @@ func (s *Secret) Issue(name string) (*Credential, error) {
 	}
 	return newCredential(tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key})
 }
+
+// Roster returns the roster of a fleet that has only this secret. It has no peers, and its ID covers the secret's public key.
+func (s *Secret) Roster() *Roster {
+	a := s.Authority()
+	a.Followers = []string{"*"}
+	return &Roster{Seed: fmt.Sprintf("%x", s.key.Public()), Trust: []Authority{a}}
+}

@@ -36,12 +36,15 @@ func (n *Node) ownAddress() string {
 	return cmp.Or(n.cfg.Advertise, at.String())
 }
 
-// reportRole says which job this node works on, and as what.
+// reportRole says which job this node works on, and as what. The lock is not held.
 func (n *Node) reportRole(member bool) {
 	role := event.Follower
 	if member {
 		role = event.Member
 	}
+	n.mu.Lock()
+	n.role = role
+	n.mu.Unlock()
 	n.report(event.Event{Event: event.Job, ID: n.jobName(), Role: role, Members: n.job.Peers})
 }
 
@@ -73,6 +76,12 @@ func (n *Node) meet(l *mesh.Link, m *wire.Peers) {
 	if address := net.JoinHostPort(cmp.Or(host, seen), port); fleet.CheckAddress(address) == nil {
 		n.mesh.Met(l, address)
 	}
+}
+
+// sharesBase reports whether deltas on a link may use the previous copy, which they can reveal. A follower
+// must come from an authority that was trusted for that copy. For members, see baseOpener.
+func (n *Node) sharesBase(l *mesh.Link) bool {
+	return l.Peer != fleet.NoMember || n.entitled()[l.Remote.Authority]
 }
 
 // nameOf returns a member's name, or else other.

@@ -105,6 +105,7 @@ func (n *Node) askForSums(l *mesh.Link) {
 func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
 	switch h := &n.peerSums; {
 	case m.Job != n.job.ID:
+	case l.Peer == step.Follower && n.job.Declaration.Byzantine && (len(m.List) > 0 || m.More): // only the members are trusted
 	case len(m.List) == 0 && m.More:
 		n.hearReadOnce()
 	case len(m.List) > 0 && h.asks:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"mete/internal/bitset"
+	"mete/internal/event"
 	"mete/internal/protocol"
 )
 
@@ -15,6 +16,7 @@ func (n *Node) Status() protocol.Status {
 	s.Reads, s.Complete = n.reads.Count(), s.Complete && n.done
 	s.ReadBytes = n.reportedBytes + n.cfg.Meter.Bytes.Load()
 	s.Vault, s.Waiting = n.reads.Trouble(), n.whyWaiting(s.Waiting)
+	s.Follower, s.Place = n.role == event.Follower, n.cfg.Place.String()
 	if n.failure != nil {
 		s.Failed = n.failure.Error()
 	}

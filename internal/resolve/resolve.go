@@ -15,7 +15,6 @@ package resolve
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -116,9 +115,7 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 	}
 	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: filesToCheck(l.Files, t), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	spec.SeedLife, spec.TrustOrders = t.SeedLife, t.TrustOrders
-	for _, p := range roster.Peers {
-		spec.Keys = append(spec.Keys, binary.BigEndian.Uint64(p.Key))
-	}
+	spec.Keys = roster.Entitled()
 	switch {
 	case rule == job.Seal:
 		table := l.Seal.Table

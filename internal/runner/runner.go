@@ -6,6 +6,7 @@
 //	runner.go  the tries
 //	target.go  what each command does in its own way
 //	watch.go   notices a new seal or new data while a job runs
+//	roster.go  notices a new roster
 //	upload.go  waits until the vault serves what a seal names
 //
 // The package has no state of its own, so a process may have any number of Runners.
@@ -41,7 +42,7 @@ type Runner struct {
 	Home   string
 	Start  Start
 	Target Target
-	// Follow makes Run watch the vault for a new seal and for new data. A caller that watches the vault itself leaves it off.
+	// Follow makes Run watch the vault for a new seal and for new data, and watch the roster. A caller that does so itself leaves it off.
 	Follow bool
 }
 
@@ -100,6 +101,10 @@ func (t *try) run(ctx context.Context) error {
 	}
 	if err != nil {
 		err = t.recover(ctx, Failure{Err: cmp.Or(found.replaced, err), FoundWrong: n.FoundWrong()})
+	}
+	if found.roster != nil && found.replaced == nil {
+		t.moveTo(found.roster, n)
+		err, t.again = ErrNewRoster, false
 	}
 	if found.resealed != nil {
 		t.Listing, t.again = *found.resealed, false

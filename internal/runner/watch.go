@@ -10,6 +10,7 @@ import (
 
 	"mete/internal/backoff"
 	"mete/internal/dataset"
+	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/resolve"
@@ -27,13 +28,14 @@ const (
 	longWait = 5 * time.Minute
 )
 
-// findings are the changes in the vault that have stopped a node.
+// findings are the changes that have stopped a node.
 type findings struct {
 	resealed *resolve.Listing // the same data, under a seal that makes another job
+	roster   *fleet.Roster    // a newer one, which some node uses
 	replaced error            // the data is no longer there
 }
 
-// follow watches the vault beside a node, and returns when it finds a change or ctx ends.
+// follow watches the vault and the roster beside a node, and returns when it finds a change or ctx ends.
 func (t *try) follow(ctx context.Context, n *node.Node, events *events) (found findings) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -46,6 +48,10 @@ func (t *try) follow(ctx context.Context, n *node.Node, events *events) (found f
 			stop()
 		})
 	}
+	data.Go(func() {
+		found.roster = t.awaitRoster(ctx, events)
+		stop()
+	})
 	seal := SealWatcher{Strangers: events.strangers}
 	for found.resealed == nil && seal.Wait(ctx, t.Listing.SealWatch) {
 		found.resealed = t.resealed(ctx, t.peer.Job)

@@ -19,6 +19,9 @@ func (v *View) name(records []peerRecord) {
 			if !v.Peers[i].Counted || field(w.report) == "" {
 				continue
 			}
+			if i >= v.voters && best != "" { // followers outvote nobody
+				break
+			}
 			word := field(w.report)
 			if votes[word]++; votes[word] > votes[best] {
 				best = word

@@ -15,12 +15,14 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 	"unicode"
 
 	"mete/internal/dataset"
+	"mete/internal/fleet"
 	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol"
@@ -62,6 +64,11 @@ type Report struct {
 	Waiting     string  `json:"waiting,omitempty"`
 	Suspects    peerSet `json:"suspects,omitempty"`
 	Convicted   peerSet `json:"convicted,omitempty"`
+
+	Follower bool     `json:"follower,omitempty"` // it takes no part in the reads
+	Place    string   `json:"place,omitempty"`    // of a node that is not on the roster
+	Met      []string `json:"met,omitempty"`      // the addresses of some followers
+	MetInAll int      `json:"met_in_all,omitempty"`
 
 	// These may come with no Job, from an agent that has yet to begin one.
 	Failed    string  `json:"failed,omitempty"`             // why its last sync failed
@@ -109,7 +116,8 @@ func readReport(from io.Reader) (*Report, error) {
 	}
 	r.Waiting, r.Digest = printable(r.Waiting, maxText), printable(r.Digest, maxDigest)
 	r.Failed, r.Postponed = printable(r.Failed, maxText), printable(r.Postponed, maxText)
-	r.Behind = printable(r.Behind, maxText)
+	r.Behind, r.Place = printable(r.Behind, maxText), printable(r.Place, maxText)
+	r.Met = slices.DeleteFunc(r.Met[:min(len(r.Met), maxMet)], func(address string) bool { return fleet.CheckAddress(address) != nil })
 	return r, nil
 }
 
@@ -166,6 +174,8 @@ type Reporter struct {
 	Traffic *backend.Traffic // may be nil
 	// Behind, if not nil, gives Report.Behind.
 	Behind func() string
+	// Met, if not nil, returns the addresses of the followers that this node has met.
+	Met func() []string
 
 	mu     sync.Mutex
 	poll   func() protocol.Status // nil until the first job
@@ -226,6 +236,7 @@ func (r *Reporter) current() (Report, bool) {
 		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, printable(cmp.Or(s.Vault, s.Waiting), maxText)
 		to.Reused, to.Moved, to.Failed, to.Cost = s.ReusedBytes, s.MovedBytes, s.Failed, r.cost()
 		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
+		to.Follower, to.Place = s.Follower, s.Place
 		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
 	}
 	now := r.report
@@ -248,7 +259,10 @@ func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
 		behind = r.Behind() // first, or it might vouch for a later job than the one reported
 	}
 	if report, ok := r.current(); ok {
-		report.Behind = behind
+		if report.Behind = behind; r.Met != nil {
+			met := r.Met()
+			report.Met, report.MetInAll = sampleMet(met), len(met)
+		}
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	}
 }

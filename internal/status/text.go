@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"mete/internal/fleet"
 )
 
 // listed is how many peers of each state the short form names.
@@ -19,25 +21,52 @@ const listed = 5
 // WriteText shows the View to a person: every peer if all is set, and otherwise a few of those that need attention.
 func (v *View) WriteText(w io.Writer, all bool) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	if !v.Answered() {
+	if v.Size == 0 {
+		fmt.Fprintln(out, "No node answers.")
+	} else if !v.Answered() {
 		fmt.Fprintf(out, "None of the %d peers answers.\n", v.Size)
 	} else if v.Job == nil {
 		fmt.Fprintf(out, "No peer has begun a job: %s.\n", v.census())
 	} else {
 		v.writeSummary(out)
-		fmt.Fprintln(out, "\nREGION\tHELD\tPEERS")
-		for _, g := range v.Regions {
-			fmt.Fprintf(out, "%s\t%s\t%s\n", g.Name, percent(g.Part), g.census())
-		}
+		v.writeZones(out)
 	}
 	v.writePeers(out, all)
 	return out.Flush()
 }
 
+func (v *View) writeZones(out io.Writer) {
+	heading := "REGION\tHELD\tPEERS"
+	if slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Zone != "" }) {
+		heading = "ZONE\tHELD\tPEERS"
+	}
+	if v.Slowest != "" {
+		heading += "\tSLOWEST"
+	}
+	fmt.Fprintln(out, "\n"+heading)
+	for _, g := range v.Zones {
+		fmt.Fprintf(out, "%s\t%s\t%s", g.Name, percent(g.Part), g.census())
+		if g.Slowest != "" {
+			fmt.Fprintf(out, "\t%s, at %s", g.Slowest, percent(g.SlowestPart))
+		}
+		fmt.Fprintln(out)
+	}
+}
+
+// writeFollowers gives a member's reads in the shares of the whole fleet, which is what they would be if every node read.
+func (v *View) writeFollowers(out io.Writer) {
+	members := max(v.Size-v.Followers, 1)
+	fmt.Fprintf(out, "Followers\t%s, which do not share the reads; the busiest member has read %.1f shares of a fleet of %s\n",
+		humanize.Comma(int64(v.Followers)), v.Job.shares(v.Reads.Most)*float64(v.Size)/float64(members), humanize.Comma(int64(v.Size)))
+	if v.Followers > fleet.ManyFollowers*members {
+		fmt.Fprintln(out, "\tFollowers far outnumber members; with more members, each would read less.")
+	}
+}
+
 func (v *View) writeSummary(out io.Writer) {
 	j := v.Job
 	fmt.Fprintf(out, "Dataset\t%s, version %s\n", cmp.Or(v.Dataset, unknown), cmp.Or(v.DataVersion, unknown))
-	fmt.Fprintf(out, "Job\t%s: %s under the %s rule; %d of %d peers may fail, %d may lie\n", j.ID, humanize.Bytes(uint64(j.Bytes)), j.Rule, j.Faulty, v.Size, j.Liars)
+	fmt.Fprintf(out, "Job\t%s: %s under the %s rule; %d of %d peers may fail, %d may lie\n", j.ID, humanize.Bytes(uint64(j.Bytes)), j.Rule, j.Faulty, v.Size-v.Followers, j.Liars)
 	if !v.Agreed {
 		fmt.Fprintln(out, "\tNo majority of the roster says so, so all of this is doubtful.")
 	}
@@ -55,6 +84,9 @@ func (v *View) writeSummary(out io.Writer) {
 		fmt.Fprintf(out, "Reused\t%s by the median peer, which took %s from others\n", humanize.Bytes(uint64(v.Reused)), humanize.Bytes(uint64(v.Moved)))
 	}
 	fmt.Fprintf(out, "Reads\t%.2f shares for the median peer, %.2f at most, against a credit of %.2f\n", j.shares(v.Reads.Median), j.shares(v.Reads.Most), j.shares(v.Reads.Credit))
+	if v.Followers > 0 {
+		v.writeFollowers(out)
+	}
 	fmt.Fprintf(out, "Bill\t%s chunks so far; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
 	if c := v.Cost; c != (Cost{}) {
 		fmt.Fprintf(out, "Cost\t%s from the vault in %s requests; %s between peers\n", humanize.Bytes(uint64(c.Bytes)), humanize.Comma(c.Requests), humanize.Bytes(uint64(c.Moved)))
@@ -83,7 +115,7 @@ func (v *View) writePeers(out io.Writer, all bool) {
 		if p.Counted {
 			held, reads = percent(p.Part), humanize.Comma(p.Reads)
 		}
-		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%s\n", p.Name, p.Region, p.State, held, reads, p.remarks())
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%s\n", p.Name, p.zone(), p.State, held, reads, p.remarks())
 	}
 	if hidden > 0 {
 		fmt.Fprintf(out, "and %d more; --all lists every peer\n", hidden)

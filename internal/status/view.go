@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"mete/internal/fleet"
+	"mete/internal/place"
 )
 
 // A State is the one word that best describes a peer.
@@ -58,22 +59,30 @@ type View struct {
 	Succeeded int64 `json:"last_success"`
 	Group
 	Regions []Group `json:"regions"`
-	Reads   Reads   `json:"reads"`
+	Zones   []Group `json:"zones"` // named REGION/ZONE, or REGION for the peers that have no zone
+	// Followers is how many of Size take no part in the reads. Only those that have answered are known.
+	Followers int   `json:"followers"`
+	Reads     Reads `json:"reads"`
 	// The bytes that the median peer found on its own machine, and took from other peers.
 	Reused int64 `json:"reused_bytes"`
 	Moved  int64 `json:"moved_bytes"`
 	// The time until the median and the last working peer are done, at their recent rates. Zero if unknown.
 	TypicalLeft float64 `json:"typical_seconds_left"`
 	LastLeft    float64 `json:"last_seconds_left"`
-	Peers       []Peer  `json:"peers"`
+	Peers       []Peer  `json:"peers"` // the roster's, and then the others
+
+	voters int // the first so many Peers decide the job and the digest: the roster's, or all if there is none
 }
 
-// A Group sums up a region, or the whole fleet.
+// A Group sums up a zone, a region, or the whole fleet.
 type Group struct {
 	Name   string        `json:"name,omitempty"`
 	Size   int           `json:"size"`
 	States map[State]int `json:"states"`
 	Part   float64       `json:"part"` // of the dataset, on average over the peers that are present or done
+	// Slowest names the peer that holds least, of those that are present and not done.
+	Slowest     string  `json:"slowest,omitempty"`
+	SlowestPart float64 `json:"slowest_part,omitempty"`
 
 	present int
 }
@@ -81,7 +90,7 @@ type Group struct {
 // Reads are in chunks, as the peers count them. Only the vault's meter is beyond doubt.
 type Reads struct {
 	Total  int64 `json:"total"`
-	Median int64 `json:"median"`
+	Median int64 `json:"median"` // among members, as is Credit
 	Most   int64 `json:"most"`
 	// Credit is what the median peer may read on hints alone. Beyond it, only its own progress permits more.
 	Credit int64 `json:"credit"`
@@ -89,11 +98,13 @@ type Reads struct {
 	Direct float64 `json:"direct"`
 }
 
-// A Peer is one line of the roster, with its latest report and what others say of it.
+// A Peer is one node, with its latest report and what others say of it.
 type Peer struct {
 	Name     string  `json:"name"`
 	Region   string  `json:"region"`
 	Zone     string  `json:"zone,omitempty"`
+	Follower bool    `json:"follower,omitempty"`
+	Address  string  `json:"address,omitempty"` // if it is not on the roster
 	State    State   `json:"state"`
 	Note     string  `json:"note,omitempty"`
 	Version  string  `json:"version,omitempty"`
@@ -113,14 +124,19 @@ type Peer struct {
 }
 
 func newView(roster *fleet.Roster, records []peerRecord) *View {
-	v := &View{Peers: make([]Peer, len(records))}
+	v := &View{Peers: make([]Peer, len(records)), voters: cmp.Or(len(roster.Peers), len(records))}
+	v.States = map[State]int{}
 	for i, p := range roster.Peers {
 		v.Peers[i] = Peer{Name: p.Name, Region: p.Region, Zone: p.Zone}
 	}
-	v.chooseJob(records)
+	v.placeFollowers(roster, records)
+	if v.chooseJob(records[:v.voters]); v.Job == nil { // the members may all have left
+		v.chooseJob(records)
+		v.Agreed = false
+	}
 	// A job under another roster numbers the members differently, so its accusations cannot be read.
 	if v.Job != nil && v.Job.Roster == short(roster.ID()) {
-		v.countAccusations(records)
+		v.countAccusations(records[:len(roster.Peers)])
 	}
 	for i := range records {
 		v.describe(&v.Peers[i], &records[i])
@@ -162,7 +178,7 @@ func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.
 func (v *View) countAccusations(records []peerRecord) {
 	for i := range records {
 		if w := &records[i]; v.onJob(w) {
-			w.report.Convicted.each(len(v.Peers), func(accused int) { v.Peers[accused].AccusedBy++ })
+			w.report.Convicted.each(len(records), func(accused int) { v.Peers[accused].AccusedBy++ })
 		}
 	}
 	for i := range v.Peers {
@@ -177,7 +193,7 @@ func (v *View) countAccusations(records []peerRecord) {
 		if !v.onJob(w) || v.Peers[i].State == Convicted {
 			continue
 		}
-		w.report.Convicted.each(len(v.Peers), func(accused int) {
+		w.report.Convicted.each(len(records), func(accused int) {
 			p := &v.Peers[accused]
 			p.AccusedBy++
 			if len(p.Accusers) < namedAccusers {
@@ -185,7 +201,7 @@ func (v *View) countAccusations(records []peerRecord) {
 			}
 		})
 		if w.err == nil && !w.report.Done { // suspicion goes stale, unlike a conviction
-			w.report.Suspects.each(len(v.Peers), func(suspect int) { v.Peers[suspect].SuspectedBy++ })
+			w.report.Suspects.each(len(records), func(suspect int) { v.Peers[suspect].SuspectedBy++ })
 		}
 	}
 }
@@ -232,7 +248,11 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 // compareDigests flags the peers whose copy is not the majority's, or all if there is none.
 func (v *View) compareDigests() {
 	votes, voters := map[string]int{}, 0
-	for _, p := range v.Peers {
+	electorate := v.Peers[:v.voters]
+	if !slices.ContainsFunc(electorate, func(p Peer) bool { return p.Counted && p.Digest != "" }) && !v.Agreed {
+		electorate = v.Peers
+	}
+	for _, p := range electorate {
 		if p.Counted && p.Digest != "" {
 			votes[p.Digest]++
 			voters++
@@ -244,7 +264,7 @@ func (v *View) compareDigests() {
 		}
 	}
 	for i := range v.Peers {
-		if p := &v.Peers[i]; p.Counted && p.Digest != "" && p.Digest != v.Digest {
+		if p := &v.Peers[i]; p.Counted && p.Digest != "" && p.Digest != v.Digest && voters > 0 {
 			p.State = Differs
 			p.Note = fmt.Sprintf("%d of the %d peers that are done report %s", votes[p.Digest], voters, p.Digest)
 		}
@@ -270,32 +290,32 @@ func (v *View) findSlow() {
 }
 
 func (v *View) sumUp(records []peerRecord) {
-	regions := map[string]*Group{}
+	regions, zones := groups{}, groups{}
 	var reads, credits, reused, moved, succeeded []int64
 	var left []float64
 	for i, p := range v.Peers {
-		if regions[p.Region] == nil {
-			regions[p.Region] = &Group{Name: p.Region}
+		regions.add(p.Region, &p)
+		zones.add(p.zone(), &p)
+		if v.Group.add(&p); p.Follower {
+			v.Followers++
 		}
-		regions[p.Region].add(&p)
-		v.Group.add(&p)
 		if p.Left > 0 {
 			left = append(left, p.Left)
 		}
-		if r := records[i].report; r != nil && p.State != Convicted {
+		if r := records[i].report; r != nil && p.State != Convicted && (i < v.voters || r.Succeeded > 0) {
 			succeeded = append(succeeded, r.Succeeded)
 		}
 		if p.Counted {
 			v.Cost = v.Cost.plus(records[i].report.Cost)
-			reads, credits = append(reads, p.Reads), append(credits, records[i].report.Credit)
+			if !p.Follower {
+				reads, credits = append(reads, p.Reads), append(credits, records[i].report.Credit)
+			}
 			reused, moved = append(reused, records[i].report.Reused), append(moved, records[i].report.Moved)
 			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
 			v.Reads.Direct += float64(v.Job.Chunks)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(regions)) {
-		v.Regions = append(v.Regions, *regions[name])
-	}
+	v.Regions, v.Zones = regions.sorted(), zones.sorted()
 	if len(succeeded) > 0 {
 		v.Succeeded = slices.Min(succeeded)
 	}
@@ -304,6 +324,25 @@ func (v *View) sumUp(records []peerRecord) {
 	v.Reused, _ = medianAndMost(reused)
 	v.Moved, _ = medianAndMost(moved)
 	v.TypicalLeft, v.LastLeft = medianAndMost(left)
+}
+
+func (p *Peer) zone() string { return place.Place{Region: p.Region, Zone: p.Zone}.String() }
+
+type groups map[string]*Group
+
+func (all groups) add(name string, p *Peer) {
+	if all[name] == nil {
+		all[name] = &Group{Name: name}
+	}
+	all[name].add(p)
+}
+
+func (all groups) sorted() []Group {
+	list := []Group{} // which is not null in JSON
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		list = append(list, *all[name])
+	}
+	return list
 }
 
 func (g *Group) add(p *Peer) {
@@ -315,6 +354,9 @@ func (g *Group) add(p *Peer) {
 	if p.present() {
 		g.present++
 		g.Part += (p.Part - g.Part) / float64(g.present)
+	}
+	if busy := p.State == Working || p.State == Slow || p.State == Waiting; busy && (g.Slowest == "" || p.Part < g.SlowestPart) {
+		g.Slowest, g.SlowestPart = p.Name, p.Part
 	}
 }
 

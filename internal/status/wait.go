@@ -13,9 +13,12 @@ import (
 func (p *Peer) finished() bool { return (p.State == Done || p.State == Left) && !p.Behind }
 
 // Unfinished says which peers have yet to finish, or is empty if all have, with the same job and digest.
+// A silent node that is not on the roster is taken to have gone.
 func (v *View) Unfinished() string {
-	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return p.finished() })
-	if len(peers) == 0 {
+	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return p.finished() || p.Address != "" && p.State == Silent })
+	if len(peers) == 0 && v.States[Done]+v.States[Left] == 0 {
+		return "no node answers"
+	} else if len(peers) == 0 {
 		return ""
 	}
 	var names []string

@@ -126,11 +126,16 @@ func (x *Exchange) count(moved, copied, decompressed int) {
 }
 
 // Up begins a link of the swarm.
-func (x *Exchange) Up(id step.LinkID) {
+func (x *Exchange) Up(id step.LinkID) { x.up(id, false) }
+
+// UpWithoutBase is Up for a neighbour that was not entitled to the previous version. Its pieces are compressed at most.
+func (x *Exchange) UpWithoutBase(id step.LinkID) { x.up(id, true) }
+
+func (x *Exchange) up(id step.LinkID, baseless bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.job.Layout.PieceSize() <= recipe.MaxPiece {
-		x.links[id] = &link{pieces: x.job.Layout.Pieces()}
+		x.links[id] = &link{pieces: x.job.Layout.Pieces(), baseless: baseless}
 	}
 }
 
@@ -168,7 +173,7 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	switch m := message.(type) {
 	case *wire.Recipe:
 		if l := x.link(id); l != nil && l.admit(m.Index) {
-			if !x.decode(id, m, core) {
+			if l.baseless && recipe.UsesBase(m.Data) || !x.decode(id, m, core) {
 				x.count(len(m.Data), 0, 0)
 				w.Send(&wire.Redo{Piece: m.Index, Check: m.Check})
 				w.Flush()

@@ -15,8 +15,9 @@ const (
 
 // A link is what is remembered of one neighbour.
 type link struct {
-	pieces int // in the job
-	pace   gauge
+	pieces   int  // in the job
+	baseless bool // the neighbour may not learn what the previous version holds
+	pace     gauge
 
 	mu      sync.Mutex
 	decodes []uint8    // per piece: how many more recipes the neighbour may send for it
@@ -70,7 +71,9 @@ func (l *link) accepts(piece int) (best form) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	best = delta
-	if l.doubt >= trusted {
+	if l.baseless {
+		best = compressed
+	} else if l.doubt >= trusted {
 		best, l.doubt = compressed, l.doubt-1
 	}
 	if l.last != nil && l.last[piece].failed {

@@ -40,6 +40,7 @@ function duration(seconds) {
   return `${Math.floor(s / 3600)} h ${Math.floor((s % 3600) / 60)} min`;
 }
 
+const zoneOf = (peer) => peer.zone ? `${peer.region}/${peer.zone}` : peer.region;
 const swatch = (state) => make("i", { className: `cell ${state}` });
 const census = (group) => states.filter((s) => group.states[s]).map((s) => `${count(group.states[s])} ${s}`).join(" · ");
 
@@ -50,6 +51,7 @@ function remarks(peer) {
     const who = peer.accusers.join(", ") + (more ? ` and ${count(more)} more` : "");
     said.push(peer.state === "convicted" ? `by ${who}` : `accused by ${who}, who may be lying`);
   }
+  if (peer.address) said.push(`${peer.follower ? "follows" : "member"} at ${peer.address}`);
   if (peer.note) said.push(peer.note);
   if (peer.seconds_left) said.push(`${bytes(peer.bytes_per_second)}/s, ${duration(peer.seconds_left)} left`);
   if (peer.suspected_by && peer.state !== "convicted") said.push(`suspected by ${count(peer.suspected_by)}`);
@@ -71,7 +73,8 @@ function drawFigures() {
   document.title = `${percent(view.part)} · mete`;
   const named = view.dataset ? `${view.dataset}, version ${view.data_version} · ` : "";
   const mixed = view.peers_on_other_protocols ? ` · the protocol differs on ${count(view.peers_on_other_protocols)}` : "";
-  say("job", `${named}${bytes(job.bytes)} to ${count(view.size)} peers · ${job.rule} rule · ${count(job.faulty)} may fail, ${count(job.liars)} may lie · job ${job.id}${mixed}`);
+  const following = view.followers ? `, of which ${count(view.followers)} follow` : "";
+  say("job", `${named}${bytes(job.bytes)} to ${count(view.size)} peers${following} · ${job.rule} rule · ${count(job.faulty)} may fail, ${count(job.liars)} may lie · job ${job.id}${mixed}`);
   say("digest", view.digest ?? "");
 
   const done = (view.states.done ?? 0) + (view.states.left ?? 0);
@@ -86,28 +89,29 @@ function drawFigures() {
     say("left-note", done && !busy ? "no peer that answers is still at work" : "no peer is moving");
   }
   say("most", `${shares(reads.most).toFixed(2)} shares`);
-  say("most-note", `median ${shares(reads.median).toFixed(2)}, against a credit of ${shares(reads.credit).toFixed(2)}`);
+  const ofAll = view.followers ? `; ${(shares(reads.most) * view.size / Math.max(view.size - view.followers, 1)).toFixed(1)} shares of the whole fleet` : "";
+  say("most-note", `median ${shares(reads.median).toFixed(2)}, against a credit of ${shares(reads.credit).toFixed(2)}${ofAll}`);
   say("bill", count(reads.total));
   say("bill-note", `${Number((100 * reads.total / Math.max(reads.direct, 1)).toPrecision(2))}% of a direct download`);
 }
 
 function layOutRegions() {
-  const largest = Math.max(...view.regions.map((r) => r.size));
-  $("regions").style.setProperty("--cell", `${Math.max(6, Math.min(26, Math.floor(230 / Math.sqrt(largest))))}px`);
+  const largest = Math.max(...view.zones.map((zone) => zone.size));
+  $("regions").style.setProperty("--cell", `${Math.max(4, Math.min(26, Math.floor(230 / Math.sqrt(largest))))}px`);
   cells = view.peers.map((peer) => make("i", { onclick: () => choose(null, peer.name) }));
-  $("regions").replaceChildren(...view.regions.map((region) => make("div", { className: "region" },
+  $("regions").replaceChildren(...view.zones.map((region) => make("div", { className: "region" },
     make("h3", {}, region.name, make("span")),
     make("div", { className: "bar" }),
-    make("div", { className: "cells" }, ...cells.filter((_, i) => view.peers[i].region === region.name)),
+    make("div", { className: "cells" }, ...cells.filter((_, i) => zoneOf(view.peers[i]) === region.name)),
     make("p"))));
 }
 
 function drawRegions() {
-  view.regions.forEach((region, i) => {
+  view.zones.forEach((region, i) => {
     const box = $("regions").children[i];
     box.querySelector("span").textContent = percent(region.part);
     box.querySelector(".bar").style.setProperty("--part", percent(region.part));
-    box.querySelector("p").textContent = census(region);
+    box.querySelector("p").textContent = census(region) + (region.slowest ? ` · slowest ${region.slowest}, at ${percent(region.slowest_part ?? 0)}` : "");
   });
   view.peers.forEach((peer, i) => {
     cells[i].className = `cell ${peer.state}`;
@@ -136,7 +140,7 @@ function drawPeers() {
   const search = $("search").value.trim().toLowerCase();
   const filtered = search || chosenState;
   const wanted = (peer) => filtered
-    ? (!chosenState || peer.state === chosenState) && `${peer.name} ${peer.region}`.toLowerCase().includes(search)
+    ? (!chosenState || peer.state === chosenState) && `${peer.name} ${zoneOf(peer)} ${peer.address ?? ""}`.toLowerCase().includes(search)
     : peer.accused_by || !untroubled.includes(peer.state);
 
   // The states take turns, worst first, so that 300 silent peers don't bury a slow one.
@@ -148,7 +152,7 @@ function drawPeers() {
   say("list-title", filtered ? "Peers" : "Peers that need attention");
   $("peers").replaceChildren(...rows.slice(0, maxRows).map(({ peer }) => make("tr", {},
     make("td", { title: `mete ${peer.version ?? "of an unknown version"}, ${peer.links} links` }, peer.name),
-    make("td", {}, peer.zone ? `${peer.region}/${peer.zone}` : peer.region),
+    make("td", {}, zoneOf(peer)),
     make("td", {}, swatch(peer.state), peer.state),
     make("td", { className: "number" }, peer.counted ? percent(peer.part) : "–"),
     make("td", { className: "number" }, peer.counted ? shares(peer.reads).toFixed(2) : "–"),
@@ -164,7 +168,7 @@ function drawReads() {
   const x = (value) => left + width * value / span;
   const heights = new Array(bins).fill(0);
   for (const peer of view.peers) {
-    if (peer.counted) heights[Math.min(bins - 1, Math.floor(bins * shares(peer.reads) / span))]++;
+    if (peer.counted && !peer.follower) heights[Math.min(bins - 1, Math.floor(bins * shares(peer.reads) / span))]++;
   }
   const tallest = Math.max(1, ...heights);
   const bars = heights.map((n, i) => {
@@ -191,11 +195,11 @@ async function refresh() {
   } catch {
     warn("mete no longer serves this page. This is the last that it showed.");
   }
-  setTimeout(refresh, 1000);
+  setTimeout(refresh, Math.max(1000, (next?.size ?? 0) / 3));
   document.body.classList.toggle("stale", !next);
   if (!next) return;
 
-  const roster = (v) => v?.peers.map((p) => `${p.name} ${p.region}`).join();
+  const roster = (v) => v?.peers.map((p) => `${p.name} ${zoneOf(p)}`).join();
   const sameRoster = roster(view) === roster(next);
   view = next;
   if (!sameRoster) layOutRegions();
