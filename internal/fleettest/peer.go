@@ -20,6 +20,7 @@ type Peer struct {
 
 	fleet *Fleet
 	key   string
+	proof []string // the flags that take the place of key, if that is empty
 }
 
 // Get starts 'mete get' on the vault's data. An earlier run goes on, if it has not exited.
@@ -31,10 +32,14 @@ func (p *Peer) Agent(flags ...string) *Process { return p.Start("agent", p.URL()
 
 // Start is Get or Agent with any URL.
 func (p *Peer) Start(command, url string, flags ...string) *Process {
-	p.Process = p.fleet.start(p.Name, slices.Concat([]string{command, url, "--fleet", fleet.RosterPath(p.fleet.Dir), "--key", p.key, "--out", p.Out,
+	proof := p.proof
+	if p.key != "" {
+		proof = []string{"--key", p.key}
+	}
+	p.Process = p.fleet.start(p.Name, slices.Concat([]string{command, url, "--fleet", fleet.RosterPath(p.fleet.Dir), "--out", p.Out,
 		"--chunk-size", strconv.Itoa(ChunkSize), "--json", "--faults", "crash",
 		"--nice", "0", // any other would renice the whole test
-	}, flags))
+	}, proof, flags))
 	return p.Process
 }
 

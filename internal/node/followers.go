@@ -81,7 +81,7 @@ func (n *Node) meet(l *mesh.Link, m *wire.Peers) {
 // sharesBase reports whether deltas on a link may use the previous copy, which they can reveal. A follower
 // must come from an authority that was trusted for that copy. For members, see baseOpener.
 func (n *Node) sharesBase(l *mesh.Link) bool {
-	return l.Peer != fleet.NoMember || n.entitled()[l.Remote.Authority]
+	return l.Peer != fleet.NoMember || n.entitled[l.Remote.Authority]
 }
 
 // nameOf returns a member's name, or else other.

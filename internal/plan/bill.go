@@ -104,7 +104,7 @@ func (q Question) idleDay() Bill {
 	lists, files := watch.Rounds(q.Pages)
 	a.add(lists, day/float64(pace.Round(lists)))
 	a.add(files, day/float64(pace.Round(files)))
-	return q.Prices.price(q.bill(a, q.Peers))
+	return q.Prices.price(q.bill(a, q.nodes()))
 }
 
 // downloadPart is how much the usual S3 clients ask for at a time.
@@ -115,7 +115,7 @@ func (q Question) download() Bill {
 	var a asking
 	lists, _ := watch.Rounds(q.Pages)
 	a.add(lists, 1)
-	b, k := q.bill(a, q.Peers), int64(q.Peers)
+	b, k := q.bill(a, q.nodes()), int64(q.nodes())
 	for _, f := range q.Files {
 		b.Reads += k * ((f.Size + downloadPart - 1) / downloadPart)
 	}

@@ -37,7 +37,7 @@ func (q Question) changes(j *job.Job, now Bill) (changes []Change) {
 	try("leave out --rule", 0, func(q *Question) { q.Rule = "" })
 	if !q.Sealed {
 		publisher := q
-		publisher.Peers, publisher.Places = 1, nil
+		publisher.Peers, publisher.Followers, publisher.Places = 1, 0, nil
 		try("publish a seal, with 'mete seal'", publisher.download().Cost.Total, func(q *Question) { q.Sealed = true })
 	}
 	try("give each file's SHA-256, with --sha256 or --checksums", 0, func(q *Question) {

@@ -67,6 +67,9 @@ func (q Question) crossings(j *job.Job) (zones, regions float64) {
 	unread := func(peers float64) float64 { return voted * math.Pow(1-peers/k, float64(readers)) }
 	entering := func(peers float64) float64 { return perCrossing * (bytes - voted + unread(peers)) }
 	all, sites := q.regions(), place.NewMap(q.Places, j.Liars > 0, place.Sizes{})
+	if q.Followers > 0 {
+		sites = place.NewFollowedMap(q.Places, j.Liars > 0, place.Sizes{})
+	}
 	inSite := map[place.Place]float64{}
 	for _, p := range q.Places {
 		inSite[sites.Site(p)]++
