@@ -25,6 +25,8 @@ type observation struct {
 	listing resolve.Listing
 	marker  dataset.Hash // the Sum of its page, if there is one
 	dear    bool         // it has no seal, and some of it would need a quorum
+	job     dataset.Hash // the ID of the job that it makes
+	liars   int          // in that job
 	since   time.Time    // when it was first seen
 }
 
@@ -158,6 +160,7 @@ func (a *agent) judge(s *observation) error {
 	} else if err != nil || s.same(a.syncing) {
 		return err
 	}
+	s.job, s.liars = j.ID, j.Liars
 	unsummed := slices.ContainsFunc(files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() })
 	s.dear = s.terms.Rule == "" && j.Rule.Signed() && unsummed
 	return a.checkSums(files)

@@ -50,6 +50,7 @@ func (a *agent) begin(ctx context.Context, s *observation) {
 		a.stopSync = background(ctx, func(ctx context.Context) { a.sync(ctx, s) })
 	}
 	a.stopHold()
+	a.begun.Store(new(s.job))
 	a.freshness.unswitched.Store(s)
 	if a.syncing = s; !s.bySealAlone() {
 		start()

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"mete/internal/fleet"
 	"mete/internal/status"
@@ -29,7 +31,8 @@ func statusCommand() *cobra.Command {
 		Use:   "status --fleet FILE --key FILE",
 		Short: "Show how the whole fleet is doing, here or on a web page",
 		Long: `Status asks every peer how it is doing, at the peer's own port, and sums up:
-progress by region, who is slow, silent, failed or convicted, the reads, and the time left.
+progress by zone, who is slow, silent, failed or convicted, the reads, and the time left.
+It finds the followers by asking each node whom it has met.
 Any peer's key will do, even one in use, or a --secret or --cert that the roster trusts.
 
 With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
@@ -41,11 +44,24 @@ Without --wait it fails only if no peer answers.`,
   mete status --config /etc/mete/mete.toml --wait 2h && analyse
   mete status --config /etc/mete/mete.toml --json | jq .states`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return s.run(cmd) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			began := time.Now()
+			return eachDataset(cmd, &s, (*statusFlags).register, func(d configured[statusFlags], datasets int) error {
+				if datasets > 1 && d.flags.web != "" {
+					return usagef("--web shows one dataset; choose it with --dataset")
+				}
+				d.flags.options.Dataset = d.name
+				return d.flags.run(cmd, began)
+			})
+		},
 	}
-	f := cmd.Flags()
+	s.register(cmd.Flags())
+	return cmd
+}
+
+func (s *statusFlags) register(f *pflag.FlagSet) {
 	f.SortFlags = false
-	s.register(f, "the roster `file`", "the key `file` of any peer, or that of --cert")
+	s.admissionFlags.register(f, "the roster `file`", "the key `file` of any peer, or that of --cert")
 	// Shows the fleet live, and gains no speed. Off, since it opens a port that needs no key. Turn it on to watch a night, or to scrape
 	// the whole fleet at one address. See journal/status.md.
 	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")
@@ -59,19 +75,20 @@ Without --wait it fails only if no peer answers.`,
 	f.DurationVar(&s.options.Timeout, "timeout", status.DefaultTimeout, "how long a peer may take to answer")
 	f.DurationVar(&s.options.Every, "refresh", status.DefaultEvery, "with --web, the least time between questions to a peer")
 	f.StringVar(&s.options.Proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
-	return cmd
+	f.Var(new(datasetFlag), "dataset", "the `name` of the dataset, where agents sync several (default all those of --config)")
 }
 
-func (s *statusFlags) run(cmd *cobra.Command) error {
+// run shows one dataset. --wait counts from began.
+func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 	switch {
-	case s.fleet == "" || s.key+s.secret == "":
-		return usagef("--fleet and --key are both needed; --secret may stand for --key")
+	case s.key+s.secret == "" || s.fleet == "" && (s.secret == "" || len(s.options.Join) == 0):
+		return usagef("--fleet and --key are both needed; --secret may stand for --key, and with --join for both")
 	case s.options.Timeout <= 0 || s.options.Every <= 0:
 		return usagef("--timeout and --refresh must be above 0")
 	case cmd.Flags().Changed("wait") && (s.wait <= 0 || s.web != ""):
 		return usagef("--wait must be above 0, and cannot go with --web")
 	}
-	if err := s.checkAdmission(); err != nil {
+	if err := cmp.Or(s.checkAdmission(), (&followerFlags{join: s.options.Join}).check(true)); err != nil {
 		return err
 	}
 	roster, key, err := s.admit(true)
@@ -100,7 +117,7 @@ func (s *statusFlags) run(cmd *cobra.Command) error {
 	}
 	var view *status.View
 	if s.wait > 0 {
-		waiting, cancel := context.WithTimeout(ctx, s.wait)
+		waiting, cancel := context.WithDeadline(ctx, began.Add(s.wait))
 		defer cancel()
 		view = watcher.Await(waiting)
 	} else {

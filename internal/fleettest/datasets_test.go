@@ -59,7 +59,12 @@ func TestADozenDatasetsShareAnAgent(t *testing.T) {
 		}
 		f.Vault.Put("Set_7/file", Chunks(16, "tuesday"))
 		f.Mete("sync", "--config", config, "--dataset", "Set_7")
-		awaitDataset(f.Peers, "Set_7")
+		said := f.Mete("status", "--config", config, "--wait", "1m").Output()
+		for name := range tables {
+			if !strings.Contains(said, name) || !shows(f.Peers[1], name) {
+				f.Errorf("%s is not shown, or is behind:\n%s", name, said)
+			}
+		}
 	})
 }
 

@@ -115,7 +115,7 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 	}
 	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: filesToCheck(l.Files, t), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	spec.SeedLife, spec.TrustOrders = t.SeedLife, t.TrustOrders
-	spec.Keys = roster.Entitled()
+	spec.Keys = roster.Entitled() // which has more than one entry if there may be more than one node
 	switch {
 	case rule == job.Seal:
 		table := l.Seal.Table
@@ -134,7 +134,7 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 	default:
 		if err := CheckUnsealed(l, t); err != nil {
 			return nil, "", err
-		} else if err := CheckFaults(l, t, len(roster.Peers)); err != nil {
+		} else if err := CheckFaults(l, t, len(spec.Keys)); err != nil {
 			return nil, "", err
 		}
 	}
