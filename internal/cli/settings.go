@@ -51,7 +51,7 @@ variable is ignored with a warning, or in silence if Kubernetes set it.`,
 // A setting that names no command is not meant for them. An entry covers the command's subcommands too.
 var homonyms = map[string][]string{
 	"demo":   {"seed", "web"},
-	"fleet":  {"secret"},
+	"fleet":  {"followers", "secret"},
 	"seal":   {"out"},
 	"status": {"timeout"},
 	"vault":  {"listen", "seal", "seed"},

@@ -62,6 +62,7 @@ Without --wait it fails only if no peer answers.`,
 func (s *statusFlags) register(f *pflag.FlagSet) {
 	f.SortFlags = false
 	s.admissionFlags.register(f, "the roster `file`", "the key `file` of any peer, or that of --cert")
+	f.StringSliceVar(&s.options.Join, "join", nil, "`HOST:PORT` of nodes that are not on a roster, from which to find the rest")
 	// Shows the fleet live, and gains no speed. Off, since it opens a port that needs no key. Turn it on to watch a night, or to scrape
 	// the whole fleet at one address. See journal/status.md.
 	f.StringVar(&s.web, "web", "", "serve a live page at this `address`; a port alone lets in only this machine")

@@ -36,15 +36,12 @@ func (n *Node) ownAddress() string {
 	return cmp.Or(n.cfg.Advertise, at.String())
 }
 
-// reportRole says which job this node works on, and as what. The lock is not held.
+// reportRole says which job this node works on, and as what.
 func (n *Node) reportRole(member bool) {
 	role := event.Follower
 	if member {
 		role = event.Member
 	}
-	n.mu.Lock()
-	n.role = role
-	n.mu.Unlock()
 	n.report(event.Event{Event: event.Job, ID: n.jobName(), Role: role, Members: n.job.Peers})
 }
 

@@ -16,8 +16,10 @@ func (h handler) Up(l *mesh.Link) {
 	h.links[step.LinkID(l.ID)] = l
 	h.tellReadOnce(l)
 	h.mu.Unlock()
-	if !l.Visit {
+	if !l.Visit && h.sharesBase(l) {
 		h.exchange.Up(step.LinkID(l.ID))
+	} else if !l.Visit {
+		h.exchange.UpWithoutBase(step.LinkID(l.ID))
 	}
 	h.askForSums(l)
 	h.step(step.LinkUp{Link: step.LinkID(l.ID), Peer: l.Peer, Dialed: l.Dialed, Visit: l.Visit, Name: l.Remote.Name, Address: l.Address})

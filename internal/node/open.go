@@ -98,6 +98,9 @@ func (n *Node) resume(st *store.Store, recovered *store.Recovered, core *protoco
 	}
 	n.openPipeline()
 	n.exchange = newExchange(cfg, n.depot)
+	if cfg.Roster.AdmitsFollowers() && cfg.Base != "" {
+		n.entitled = depot.Entitled(cfg.Base)
+	}
 
 	n.fetched.pieces = bitset.New(j.Layout.Pieces())
 	for _, p := range recovered.Pieces {
@@ -121,10 +124,12 @@ func (n *Node) buildCore(core protocol.Config) {
 	for _, p := range n.cfg.Roster.Peers {
 		core.Members = append(core.Members, protocol.Member{Name: p.Name, Key: p.Key, Region: p.Region, Zone: p.Zone, Rack: p.Rack})
 	}
+	core.Followed = n.cfg.Roster.AdmitsFollowers()
 	if n.cfg.Follows() {
 		core.Node = wire.Node{Address: n.ownAddress(), Place: n.cfg.Place}
 	}
 	n.core = protocol.New(core)
+	n.core.Excuse(n.cfg.Excused)
 	n.machine = n.core
 	if n.cfg.Wrap != nil {
 		n.machine = n.cfg.Wrap(core, n.core)

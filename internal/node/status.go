@@ -2,7 +2,6 @@ package node
 
 import (
 	"mete/internal/bitset"
-	"mete/internal/event"
 	"mete/internal/protocol"
 )
 
@@ -16,11 +15,17 @@ func (n *Node) Status() protocol.Status {
 	s.Reads, s.Complete = n.reads.Count(), s.Complete && n.done
 	s.ReadBytes = n.reportedBytes + n.cfg.Meter.Bytes.Load()
 	s.Vault, s.Waiting = n.reads.Trouble(), n.whyWaiting(s.Waiting)
-	s.Follower, s.Place = n.role == event.Follower, n.cfg.Place.String()
 	if n.failure != nil {
 		s.Failed = n.failure.Error()
 	}
 	return s
+}
+
+// Unfinished returns the partners that are not known to have finished.
+func (n *Node) Unfinished() []int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.Unfinished()
 }
 
 // FoundWrong reports whether this run has found wrong bytes on the disk, even if it has repaired them.

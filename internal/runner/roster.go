@@ -36,7 +36,7 @@ func (t *try) awaitRoster(ctx context.Context, events *events) *fleet.Roster {
 // moveTo makes next the roster of later tries. Members may have finished under the old one and left, and
 // no later job will see that. So of the old members it waits only for those that n was still waiting for.
 func (r *Runner) moveTo(next *fleet.Roster, n *node.Node) {
-	unfinished := n.Status().Unfinished
+	unfinished := n.Unfinished()
 	r.Peer.Excused = nil
 	for peer, p := range r.Peer.Roster.Peers {
 		if now, stays := next.Find(p.Key); stays && !slices.Contains(unfinished, peer) {

@@ -211,6 +211,20 @@ func (r *Reporter) SetDigest(digest string) {
 	r.report.Digest, r.made = digest, time.Time{}
 }
 
+// SetPlace says where a node that is not on the roster stands, in the job being followed.
+func (r *Reporter) SetPlace(place string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Place = place
+}
+
+// SetFollower says whether the node takes no part in the reads of the job being followed.
+func (r *Reporter) SetFollower(follower bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.report.Follower = follower
+}
+
 // SetFailure says why a sync has failed. The next Follow clears it.
 func (r *Reporter) SetFailure(reason string) {
 	r.mu.Lock()
@@ -236,7 +250,6 @@ func (r *Reporter) current() (Report, bool) {
 		to.Held, to.Reads, to.Credit, to.Links, to.Done, to.Waiting = s.HeldBytes, s.Reads, s.Credit, s.Links, s.Complete, printable(cmp.Or(s.Vault, s.Waiting), maxText)
 		to.Reused, to.Moved, to.Failed, to.Cost = s.ReusedBytes, s.MovedBytes, s.Failed, r.cost()
 		to.Suspects, to.Convicted = newPeerSet(s.Suspects), newPeerSet(s.Convicted)
-		to.Follower, to.Place = s.Follower, s.Place
 		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
 	}
 	now := r.report

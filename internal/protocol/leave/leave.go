@@ -24,8 +24,6 @@ type Config struct {
 	// Stays says that something else decides when a peer with a copy exits, such as --linger. Such a peer
 	// waits for no partner, but still tells them that it has finished.
 	Stays bool
-	// Excused are members that may have finished under an earlier roster, and left. They are waited for only while they answer.
-	Excused []int
 	// Serving reports whether another member still wants something of this one, as a neighbour or a visitor.
 	Serving func() bool
 	// FollowersWant is the same for links that have a follower at either end.
@@ -75,7 +73,7 @@ type Leaver struct {
 func New(cfg Config) *Leaver {
 	l := &Leaver{Config: cfg, ring: newRing(cfg.State.Job), byPeer: map[int]*partner{}, byLink: map[step.LinkID]*partner{}}
 	for _, peer := range l.ring.partnersOf(cfg.State.Self) {
-		p := &partner{peer: peer, excused: slices.Contains(cfg.Excused, peer), call: call{limit: firstLimit}}
+		p := &partner{peer: peer, call: call{limit: firstLimit}}
 		l.partners, l.byPeer[peer] = append(l.partners, p), p
 	}
 	return l
@@ -113,6 +111,13 @@ func (l *Leaver) MayLeave() bool { return l.mayLeave }
 func (l *Leaver) Satisfied() bool {
 	keeps := l.awaits || l.State.Follows() && l.now-l.since < goneAfter
 	return l.phase == serving && !(keeps && l.lacksEndorsement())
+}
+
+// Excuse names the members that may have finished under an earlier roster, and left. Each is waited for only if it answers.
+func (l *Leaver) Excuse(members []int) {
+	for _, p := range l.partners {
+		p.excused = slices.Contains(members, p.peer)
+	}
 }
 
 // Unfinished returns the partners that would be waited for without end, as they are not known to have finished.

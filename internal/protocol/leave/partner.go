@@ -53,7 +53,7 @@ const (
 
 type partner struct {
 	peer      int
-	excused   bool // see Config
+	excused   bool // see Excuse
 	progress  progress
 	releases  bool // it needs nothing more of this peer; see wire.Done
 	told      bool // it was sent word that this peer has finished, and has not been silent since. So it may have left on that
@@ -91,7 +91,7 @@ func (l *Leaver) awaitsPartner(p *partner) bool {
 	if p.progress == finished { // all that it can still need is to hear the same of this peer
 		return !p.releases && !(p.told && p.refusedFor(goneAfter)) && p.silence < absentAfter
 	}
-	if p.excused && p.progress == unheard && (p.reach == refusing || p.reach == silent) {
+	if p.progress == unheard && p.excused && (p.reach == refusing || p.reach == silent) {
 		return p.silence < goneAfter // its port is closed for a moment as it moves to the new roster
 	}
 	if p.reach != refusing && p.reach != silent || p.proof == unproven && l.State.Farewell(p.peer) == nil {
