@@ -57,7 +57,7 @@ func (f savedState) takeUp(t *testing.T, sameRoster bool) {
 	archive, err := filepath.Abs(filepath.Join("testdata/991d55c", f.name()+".tgz"))
 	check(t, err)
 	if *release991d55c != "" {
-		f.record(s, archive)
+		f.record(s, *release991d55c, archive)
 	}
 	s.shell("tar -xzf '" + archive + "' --no-same-owner")
 	if f.rule == "seal" {
@@ -76,16 +76,16 @@ func (f savedState) takeUp(t *testing.T, sameRoster bool) {
 	}
 }
 
-// record has release 991d55c work until the stage, and packs up what it leaves.
-func (f savedState) record(s *shop, archive string) {
+// record has an earlier build work until the stage, and packs up what it leaves.
+func (f savedState) record(s *shop, program, archive string) {
 	packed := "out p0.log seed"
 	if f.rule == "seal" {
-		spawnProgram(s, *release991d55c, s.dir, "run", "seal", s.url, "--out", "seal",
+		spawnProgram(s, program, s.dir, "run", "seal", s.url, "--out", "seal",
 			"--chunk-size", fmt.Sprint(chunkSize), "--piece-size", fmt.Sprint(4*chunkSize)).exits(s, 0)
 		s.set(".mete.seal", s.contents("seal"))
 		packed += " seal"
 	}
-	if s.program = *release991d55c; f.stage == "half" {
+	if s.program = program; f.stage == "half" {
 		s.half(f.command, f.faults())
 		s.stop()
 	} else {
@@ -93,7 +93,7 @@ func (f savedState) record(s *shop, archive string) {
 	}
 	s.program = ""
 	seed := rosterSeed.Find(s.contents("fleet.json"))
-	if seed == nil {
+	if seed == nil && !strings.HasSuffix(program, "d013375") {
 		s.Fatal("the roster has no seed")
 	}
 	check(s, os.WriteFile(filepath.Join(s.dir, "seed"), seed, 0o644))

@@ -84,6 +84,7 @@ type shared struct {
 // New returns the two ends of a pipeline. The Disk takes over the depot, and starts and closes both.
 func New(cfg Config, kept *depot.Depot, sums *SumNotes, host Host) (*Disk, *Vault) {
 	s := &shared{cfg: cfg, job: cfg.Job, depot: kept, host: host}
+	kept.FindIn(cfg.Earlier)
 	s.disk, s.vault = newDisk(s, sums), newVault(s)
 	return s.disk, s.vault
 }

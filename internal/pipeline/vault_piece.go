@@ -165,7 +165,9 @@ func (v *Vault) checkWholeFiles(r *request, read *step.PieceRead) error {
 		if err != nil {
 			return err
 		}
-		read.Mismatch = read.Mismatch || !match && v.leftToReader(e.File) // any other file goes on, for all to judge
+		if !match && v.leftToReader(e.File) { // any other file goes on, for all to judge
+			read.Mismatch, read.MismatchIn = true, e.File
+		}
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // This file converts what releases d013375 and 0790001 recorded, once, as it is read.
-// Release 991d55c wrote what this one does.
+// A record of release 991d55c needs nothing: it lacks job.Spec.Packed, and so keeps its layout.
 
 // upgrade restates the record of one of those releases, which is known by its naming no host.
 func (r *Replica) upgrade() {
@@ -26,6 +26,12 @@ func (r *Replica) upgrade() {
 	t.Misfits = t.Reported                               // it did not say who had found a misfit
 	t.Refuted = t.Refuted || t.Pardoned && !r.Finished() // on meeting too many liars it only took its verdicts back
 	r.readAll = false                                    // its direct rule took over what peers had sent
+}
+
+// sameButForObject is File.Same for a record of release d013375, which did not say which object a file was. Two
+// objects may have one version, so the file is taken only if there is a checksum to hold it to.
+func sameButForObject(was, is dataset.File) bool {
+	return was.Object == "" && was.Version == is.Version && was.Size == is.Size && is.Checksum.Known() && !is.Checksum.Presumed
 }
 
 // lastNight is where release 0790001 kept the record of a published job while the next was under way.
