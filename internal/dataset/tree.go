@@ -117,6 +117,16 @@ func Find(files []File, name string) (File, bool) {
 	return File{}, false
 }
 
+// Beyond returns the entries of one Tree whose names another lacks.
+func Beyond(tree, other []File) (more []File) {
+	for _, f := range tree {
+		if _, ok := Search(other, f.Name); !ok {
+			more = append(more, f)
+		}
+	}
+	return more
+}
+
 // HasBelow reports whether files, which are in order of name, have an entry inside this folder.
 func HasBelow(files []File, folder string) bool {
 	i, _ := Search(files, folder+"/")
@@ -144,9 +154,28 @@ func EachWithoutFolderModes(tree []File) iter.Seq[File] {
 	}
 }
 
+// ViaLink returns what reports whether a name in a Tree is a link, or lies behind one. It is much quicker than Follow on a large tree.
+func ViaLink(tree []File) func(name string) bool {
+	links := map[string]bool{}
+	for i := range tree {
+		if tree[i].Link != "" {
+			links[tree[i].Name] = true
+		}
+	}
+	return func(name string) bool {
+		for len(links) > 0 && name != "" && !links[name] {
+			name = name[:max(strings.LastIndexByte(name, '/'), 0)]
+		}
+		return links[name]
+	}
+}
+
 // Follow returns what a name in a Tree comes to, once the links on its way are followed.
 // If one of them may leave the tree, it returns the name of that link.
 func Follow(tree []File, name string) string {
+	if i, ok := Search(tree, name); len(tree) == 0 || ok && tree[i].Link == "" { // no entry lies behind a link
+		return name
+	}
 	for dir, hops := name, 0; ValidName(dir) && hops < maxLinkHops; {
 		if f, _ := Find(tree, dir); f.Mode&fs.ModeSymlink != 0 {
 			if !SafeLink(dir, f.Link) {

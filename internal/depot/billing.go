@@ -56,7 +56,6 @@ func (n Night) Note(out string) error {
 func SameData(a, b []dataset.File) bool { return listsAll(a, b) && listsAll(b, a) }
 
 func listsAll(files, others []dataset.File) bool {
-	files = slices.DeleteFunc(slices.Clone(files), func(f dataset.File) bool { return f.Seal })
 	return !slices.ContainsFunc(others, func(f dataset.File) bool {
 		now, ok := dataset.Find(files, f.Name)
 		if f.Seal || f.Size == 0 || dataset.Follow(files, f.Name) != f.Name {

@@ -1,8 +1,6 @@
 package depot
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -16,17 +14,6 @@ import (
 	"mete/internal/tripwire"
 )
 
-// A storedJob is the record of a job beside its output.
-type storedJob struct {
-	job.Spec
-	RootsByFile bool         // early builds bound a signed chunk's place in the whole dataset
-	Host        string       // where the vault was last reached; earlier releases did not say
-	Raw         dataset.Raws `json:",omitempty"`
-}
-
-// placesMatter reports whether early builds gave a job's pieces other roots.
-func placesMatter(s job.Spec) bool { return s.Rule.Signed() && len(s.Files) > 1 }
-
 // ErrBadRecord means that the record of a job was read whole, but makes no sense to this build.
 var ErrBadRecord = errors.New("damaged, or from a later release")
 
@@ -37,12 +24,7 @@ func OpenStore(out string, j *job.Job, p Policy) (*store.Store, *store.Recovered
 
 // OpenStoreOn is OpenStore on a given file system. A nil one is the real one.
 func OpenStoreOn(disk disk.FS, out string, j *job.Job, p Policy) (*store.Store, *store.Recovered, error) {
-	stored := storedJob{j.Spec, true, p.Host, dataset.RawsOf(j.Files)}
-	var record any = stored
-	if placesMatter(j.Spec) {
-		record = []any{record} // which early builds cannot parse, and so cannot misread
-	}
-	meta, err := json.Marshal(record)
+	meta, err := encodeRecord(j.Spec, p.Host)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,12 +50,11 @@ func ReadPast(out string) (Past, error) {
 	if err != nil {
 		return Past{}, err
 	}
-	var spec storedJob
-	if err := json.Unmarshal(bytes.Trim(past.Meta, "[]"), &spec); err != nil {
+	spec, err := decodeRecord(past.Meta)
+	if past.Meta = nil; err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}
-	spec.Raw.Restore(spec.Files)
-	spec.OldPlaces = !spec.RootsByFile && placesMatter(spec.Spec)
+	dataset.Share(spec.Files)
 	j, err := job.New(spec.Spec)
 	if err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)

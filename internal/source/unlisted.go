@@ -23,13 +23,13 @@ func IfServed(ctx context.Context, s Source, files []dataset.File, names []strin
 	if err != nil || len(missing) == len(names) {
 		return all, missing, err
 	}
-	added := slices.DeleteFunc(slices.Clone(all), func(f dataset.File) bool { _, ok := dataset.Find(files, f.Name); return ok })
+	added := dataset.Beyond(all, files)
 	unreal, err := Fallbacks(ctx, s, added)
 	if err != nil || len(unreal) == 0 {
 		return all, missing, err
 	}
 	added = slices.DeleteFunc(added, func(f dataset.File) bool { _, ok := slices.BinarySearch(unreal, f.Name); return ok })
-	all, err = dataset.Tree(slices.Concat(files, added))
+	all, err = dataset.MakeTree(slices.Concat(files, added))
 	return all, append(missing, unreal...), err
 }
 
@@ -55,21 +55,21 @@ func unlisted(ctx context.Context, s Source, files []dataset.File, names []strin
 	if err != nil {
 		return nil, nil, err
 	}
-	var found []dataset.File
 	for _, f := range asked {
 		if f.Version == "" {
 			missing = append(missing, f.Name)
-		} else {
-			found = append(found, f)
 		}
 	}
+	found := slices.DeleteFunc(asked, func(f dataset.File) bool { return f.Version == "" })
 	if len(found) == 0 {
 		return files, missing, nil
 	}
 	var tree backend.TreeBuilder
-	for _, f := range slices.Concat(files, found) {
-		if err := tree.Add(f); err != nil {
-			return nil, nil, err
+	for _, part := range [][]dataset.File{files, found} {
+		for _, f := range part {
+			if err := tree.Add(f); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
 	all, err = tree.Finish()
