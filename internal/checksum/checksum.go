@@ -46,10 +46,10 @@ func (f *Files) Note(piece int, data []byte) {
 	}
 }
 
-// Feed sums the pieces of a file from from to to-1, getting those that it needs by read
-// into buf. The pieces before from must have been fed, and be unchanged since. If to
+// Feed sums the pieces of a file from from to to-1, getting those that it needs from
+// read. The pieces before from must have been fed, and be unchanged since. If to
 // is the file's end it returns the checksum, in hex.
-func (f *Files) Feed(file, from, to int, buf []byte, read func(piece int, buf []byte) error) (string, error) {
+func (f *Files) Feed(file, from, to int, read func(piece int) ([]byte, error)) (string, error) {
 	r := &f.files[file]
 	first, end := f.layout.FilePieces(file)
 	if r.sum == nil {
@@ -68,14 +68,14 @@ func (f *Files) Feed(file, from, to int, buf []byte, read func(piece int, buf []
 			r.marks = append(r.marks[:r.fed/markEvery], mark)
 		}
 		piece := first + r.fed
-		data := buf[:f.layout.Piece(piece).Size]
 		f.mu.Lock()
 		value, noted := f.noted[piece]
 		f.mu.Unlock()
-		if noted && r.sum.splice(value, len(data)) {
+		if noted && r.sum.splice(value, f.layout.Piece(piece).Size) {
 			continue
 		}
-		if err := read(piece, data); err != nil {
+		data, err := read(piece)
+		if err != nil {
 			return "", err
 		}
 		r.sum.Write(data)

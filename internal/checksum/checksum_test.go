@@ -73,10 +73,9 @@ func TestFilesAgreeWithANaiveSumThroughRepairs(t *testing.T) {
 			sums, reads := New(layout), 0
 			bytesOf := func(piece int) []byte { return data[layout.Piece(piece).Offset:][:layout.Piece(piece).Size] }
 			feed := func(from, to int) string {
-				got, err := sums.Feed(1, from, to, make([]byte, 30), func(piece int, buf []byte) error {
+				got, err := sums.Feed(1, from, to, func(piece int) ([]byte, error) {
 					reads++
-					copy(buf, bytesOf(piece))
-					return nil
+					return bytesOf(piece), nil
 				})
 				if err != nil {
 					t.Fatal(err)

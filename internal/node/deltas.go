@@ -29,7 +29,8 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 		spare := int64(disk.Bavail)*int64(disk.Bsize) - cfg.Job.Layout.Bytes()
 		room = min(max(spare/4, leastRoom), mostRoom)
 	}
-	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: kept.ReadPiece, OpenBase: baseOpener(cfg.Base, cfg.Job), Folder: folder, Room: room})
+	read := func(piece int, buf []byte) error { return kept.ReadSlice(piece, 0, buf) }
+	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: read, OpenBase: baseOpener(cfg.Base, cfg.Job), Folder: folder, Room: room})
 }
 
 // baseOpener opens the files of the previous copy, to encode and decode deltas against. A member can find out what a base

@@ -9,14 +9,13 @@ import (
 	"mete/internal/event"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
-	"mete/internal/store"
 	"mete/internal/wire"
 )
 
 // step gives the core an event, and carries out what it asks.
 func (n *Node) step(e step.Event) {
 	for _, s := range n.stepLocked(e) {
-		if !n.pieces.Put(store.Piece(s.Held), s.Data) {
+		if !n.pieces.Put(s, e) {
 			return
 		}
 	}
@@ -64,7 +63,6 @@ func (n *Node) stepLocked(e step.Event) (writes []step.Store) {
 			if !reused {
 				n.fetched.add(e.Index, len(e.Data))
 			}
-			n.pieces.Replacing(e.Index)
 			writes = append(writes, e)
 		default:
 			n.start(effect)
@@ -95,15 +93,11 @@ func (n *Node) start(effect step.Effect) {
 		n.reads.CancelChunk(e.Chunk)
 	case step.Forget:
 		n.depot.Forget(e.From, e.To)
-	case step.Settle:
-		n.pieces.Settle(e.Piece)
+	case step.Settle, step.Load, step.Hash:
+		n.pieces.Do(e)
 	case step.Drop:
 		n.done, n.dropped = false, true
-		n.pieces.Drop(e.Piece)
-	case step.Load:
-		n.pieces.Load(e)
-	case step.Hash:
-		n.pieces.Hash(e)
+		n.pieces.Do(e)
 	case step.Record:
 		n.remember(e)
 	case step.Complete:

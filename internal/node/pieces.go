@@ -7,7 +7,6 @@ import (
 	"mete/internal/event"
 	"mete/internal/pipeline"
 	"mete/internal/protocol/step"
-	"mete/internal/store"
 )
 
 // Pieces is the copy on disk, as the event loop sees it. pipeline.Disk is the real one.
@@ -19,16 +18,12 @@ type Pieces interface {
 	Close() error
 
 	// These are called under the node's lock. They neither wait nor call the Host.
-	Replacing(piece int) // a Put of the piece is about to follow
-	Settle(piece int)
-	Drop(piece int)
-	Load(step.Load)
-	Hash(step.Hash)
+	Do(step.Effect) // a Settle, Drop, Load or Hash
 	Doubted() bool
 	Misshapen() bool
 
 	// These may wait for the disk, which slows the link or read that calls them.
-	Put(p store.Piece, data []byte) (ok bool) // data is lent only for the call
+	Put(s step.Store, cause step.Event) (ok bool) // the data is lent only for the call
 	ReadAt(piece, offset int, buf []byte) error
 	Sync() error
 	SyncOrStop()

@@ -56,11 +56,17 @@ func (s *shared) leftToReader(file int) bool {
 func (d *Disk) sum(h step.Hash, buf []byte) (step.Hashed, error) {
 	want := d.job.Files[h.File].Checksum
 	matched := step.Hashed{File: h.File, Sum: want.Sum}
-	if d.leftToReader(h.File) || d.matched[h.File] && d.checker.Kept(h.File) {
+	if d.leftToReader(h.File) || d.stillMatches(h.File) {
 		return matched, nil
 	}
-	e := d.depot.Hash(h, buf)
+	ahead := &readAhead{disk: d, end: h.To, own: buf}
+	e := d.depot.HashFrom(h, ahead.read)
+	ahead.discardBefore(h.To)
 	first, end := d.job.Layout.FilePieces(h.File)
+	if size := int64(d.job.Layout.PieceSize()); end-first > 1 {
+		d.unhashed.Add(int64(h.From-first)*size - min(int64(h.To-first)*size, d.job.Files[h.File].Size))
+		signal(d.pass.progress)
+	}
 	if !want.Presumed || e.Failed || h.To < end || e.Sum == want.Sum {
 		return e, nil
 	}
@@ -80,14 +86,14 @@ func (d *Disk) sum(h step.Hash, buf []byte) (step.Hashed, error) {
 	return e, errors.Join(err, d.ctx.Err())
 }
 
-// maxHashers is how many files are hashed at once.
-const maxHashers = 4
+// As many files are hashed at once as there are cores, within these bounds. Each hasher holds one piece.
+const minHashers, hashingBytes = 4, 16 << 20
 
-// Hash queues a part of a file's checksum. The core gets step.Hashed.
-func (d *Disk) Hash(h step.Hash) {
+// queueHash queues a part of a file's checksum. The core gets step.Hashed.
+func (d *Disk) queueHash(h step.Hash) {
 	d.queueing.Lock()
 	defer d.queueing.Unlock()
-	if d.hashes = append(d.hashes, h); d.hashers < maxHashers {
+	if d.hashes = append(d.hashes, h); d.hashers < d.maxHashers {
 		d.hashers++
 		d.workers.Go(d.hashAll)
 	}
@@ -113,7 +119,9 @@ func (d *Disk) hash(h step.Hash) {
 	judged := func(file int, match bool) { hurry = d.sums.judged(d.depot.Store, file, match) || hurry }
 	var e step.Hashed
 	var err error
-	if d.job.Layout.Packed(h.File) {
+	if d.job.Layout.Packed(h.File) && d.packStillMatches(h.File) {
+		e = step.Hashed{File: h.File, Sum: d.job.Files[h.File].Checksum.Sum}
+	} else if d.job.Layout.Packed(h.File) {
 		e = d.depot.HashPack(h, *buf, judged)
 	} else if e, err = d.sum(h, *buf); err == nil && e.Sum != "" {
 		judged(h.File, e.Sum == d.job.Files[h.File].Checksum.Sum)

@@ -3,9 +3,13 @@ package pipeline
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
@@ -32,9 +36,11 @@ type Disk struct {
 	misshapen atomic.Pointer[dataset.File]
 	scrubbing sync.Once
 
-	queueing sync.Mutex
-	hashes   []step.Hash // that wait for a hasher; there may be one for each file
-	hashers  int
+	queueing   sync.Mutex
+	hashes     []step.Hash // that wait for a hasher; there may be one for each file
+	hashers    int
+	maxHashers int
+	aheadRoom  *semaphore.Weighted // bytes; see readAhead
 
 	syncSoon  chan struct{}             // signals that the last pass is waiting for more pieces to be synced
 	syncBegan atomic.Pointer[time.Time] // of the sync under way, if any
@@ -50,6 +56,8 @@ func newDisk(s *shared, sums *SumNotes) *Disk {
 	d.checker = readback.New(readback.Config{Layout: layout, Disk: s.depot, Hash: s.job.Hash, CheapRoots: s.job.Rule == job.Crash,
 		ErrLost: store.ErrLost, Retry: d.readPatiently, Found: d.found, Scratch: state.Dir(s.cfg.Out)})
 	d.pass.progress, d.pass.finish = make(chan struct{}, 1), make(chan struct{})
+	d.depot.Matches, d.aheadRoom = d.checker.Matches, semaphore.NewWeighted(readAheadBytes)
+	d.maxHashers = max(min(runtime.NumCPU(), hashingBytes/layout.PieceSize()), minHashers)
 	d.matched = make([]bool, len(layout.Files))
 	d.buffers.New = func() any { return new(make([]byte, layout.PieceSize())) }
 	return d
@@ -65,14 +73,12 @@ func (d *Disk) Start(ctx context.Context) {
 	d.workers.Go(d.tryQuarantined)
 }
 
-// Replacing has nothing left to do, and is about to go.
-func (d *Disk) Replacing(int) {}
-
-// Put writes a piece, and gives the core step.Stored. It reports false if an error has stopped the run.
-func (d *Disk) Put(p store.Piece, data []byte) bool {
-	ok := d.write(p, data, nil)
+// Put writes a piece, and gives the core step.Stored. cause is the event for which the core asked
+// that, and may have some of the piece's hashes. Put reports false if an error has stopped the run.
+func (d *Disk) Put(s step.Store, cause step.Event) bool {
+	ok := d.write(store.Piece(s.Held), s.Data, nil)
 	if ok {
-		d.host.Step(step.Stored{Piece: p.Index})
+		d.host.Step(step.Stored{Piece: s.Index})
 	}
 	return ok
 }
@@ -98,21 +104,27 @@ func (d *Disk) ReadAt(piece, offset int, buf []byte) error {
 	return err
 }
 
-// Settle marks a piece as verified. It is saved after the next sync.
-func (d *Disk) Settle(piece int) { d.depot.Settle(piece) }
-
-// Drop gives up a piece.
-func (d *Disk) Drop(piece int) {
-	d.depot.Drop(piece)
-	d.checker.Drop(piece)
+// Do starts a step.Settle, Drop, Load or Hash. It neither waits nor calls the Host.
+func (d *Disk) Do(effect step.Effect) {
+	switch e := effect.(type) {
+	case step.Settle:
+		d.depot.Settle(e.Piece)
+	case step.Drop:
+		d.depot.Drop(e.Piece)
+		d.checker.Drop(e.Piece)
+	case step.Load:
+		d.workers.Go(func() { d.load(e) })
+	case step.Hash:
+		d.queueHash(e)
+	default:
+		panic(fmt.Sprintf("pipeline: %T is no effect on the disk", effect))
+	}
 }
 
 // Doubted reports whether any piece has been found wrong or lost in this run.
 func (d *Disk) Doubted() bool { return d.doubted.Load() }
 
-// Load starts to read a piece, from this copy or an earlier one. The core gets step.Loaded.
-func (d *Disk) Load(l step.Load) { d.workers.Go(func() { d.load(l) }) }
-
+// load reads a piece, from this copy or an earlier one. The core gets step.Loaded.
 func (d *Disk) load(l step.Load) {
 	buf := d.buffers.Get().(*[]byte)
 	defer d.buffers.Put(buf)
@@ -124,9 +136,10 @@ func (d *Disk) load(l step.Load) {
 		}
 	}
 	e := step.Loaded{Piece: piece}
+	var part digest.Part
 	if !d.checker.Spoilt(piece) { // the page cache may hide what the disk has wrong
 		err := d.readPatiently(piece, func() (err error) {
-			e, err = d.depot.Load(piece, *buf)
+			e, part, err = d.depot.LoadPart(piece, *buf)
 			return err
 		})
 		if err != nil && !errors.Is(err, store.ErrLost) {
@@ -134,7 +147,7 @@ func (d *Disk) load(l step.Load) {
 		}
 	}
 	if e.Data != nil {
-		d.checker.Loaded(piece, e.Root, e.Data, nil)
+		d.checker.Loaded(piece, e.Root, e.Data, part)
 		signal(d.pass.progress)
 	}
 	d.host.Step(e)

@@ -34,7 +34,7 @@ func TestChecksumsThatWaitTakeNoGoroutines(t *testing.T) {
 	core.Lock() // as in a step, so that none can end
 	before := runtime.NumGoroutine()
 	for n := range files {
-		s.disk.Hash(step.Hash{File: n, From: n, To: n + 1})
+		s.disk.Do(step.Hash{File: n, From: n, To: n + 1})
 	}
 	more := runtime.NumGoroutine() - before
 	core.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/protocol/step"
 	"mete/internal/source"
 	"mete/internal/store"
 )
@@ -98,7 +99,7 @@ func TestAStoppingNodeDoesNotTakeAnAbandonedRequestForAnswered(t *testing.T) {
 
 func TestAPieceThatRotsWhileItIsWithheldIsNotCalledSaved(t *testing.T) {
 	s := newStandoff(t, startPiece, cancelPiece)
-	s.disk.Drop(0)
+	s.disk.Do(step.Drop{Piece: 0})
 	close(s.answer)
 	s.workers.Wait()
 	s.syncSays("[[1 2]]")

@@ -51,6 +51,17 @@ func (d *Disk) KeepIntact(halt <-chan struct{}) bitset.Set {
 // stillMatches reports whether a file matched its checksum in an earlier run, and has been kept as it was then.
 func (d *Disk) stillMatches(file int) bool { return d.matched[file] && d.checker.Kept(file) }
 
+// packStillMatches is stillMatches for all files that have a checksum in a file's pack.
+func (d *Disk) packStillMatches(file int) bool {
+	piece, _ := d.job.Layout.FilePieces(file)
+	for e := range d.job.Layout.Extents(piece) {
+		if d.job.Files[e.File].Checksum.Known() && !d.matched[e.File] {
+			return false
+		}
+	}
+	return d.checker.Kept(file)
+}
+
 // bytesToHash is the size of the files whose checksums this run must compute.
 func (d *Disk) bytesToHash() (bytes int64) {
 	for file := range d.job.Files {

@@ -4,7 +4,7 @@ import "mete/internal/sim"
 
 // These lie outside the core, in the code that reads the vault and writes the disk.
 var outsideTheCore = []mutant{
-	{"recovered bytes believed", "depot/depot.go", "root := d.job.Root(piece, data); d.Holds(", "root := d.SavedRoots(piece, piece+1)[piece]; d.Holds(",
+	{"recovered bytes believed", "depot/depot.go", "root, made := d.job.Hash(piece, data); d.Holds(", "root, made := d.SavedRoots(piece, piece+1)[piece], part; d.Holds(",
 		"sim.TestDamagedDisksAreRepaired", sim.ErrWrongBytes.Error()},
 	{"the count of reads forgotten", "depot/reading.go", "\td.SetReads(d.Reads())\n", "",
 		"sim.TestRestartsDoNotPassTheCeiling", sim.ErrSavedLost.Error()},
