@@ -63,7 +63,7 @@ func (a *agent) signPages() (signs []source.Page) {
 func (s *observation) bySealAlone() bool { return s.listing.Manifest && s.listing.Seal != nil }
 
 func (a *agent) uploadOf(s *observation, vault source.Source) runner.Upload {
-	return runner.Upload{Source: vault, Listing: s.listing, Gap: watch.Pace{Every: a.Every, Peers: len(s.peer.Roster.Peers)}.Signs()}
+	return runner.Upload{Source: vault, Listing: s.listing, Gap: watch.Pace{Every: a.Every, Peers: s.peer.Roster.Members()}.Signs()}
 }
 
 // longestHold, in multiples of Every, is how long a release is held back for one of its files. It is then

@@ -26,6 +26,7 @@ type notifier struct {
 	tags   atomic.Pointer[nudge.Tags]
 	// heedsFollowers is false at a member whose followers may lie, since a hint can cost it a request.
 	heedsFollowers atomic.Bool
+	noRoster       atomic.Bool
 
 	host   *mesh.Host
 	caller *nudge.Caller // nil until a roster has been loaded
@@ -43,6 +44,7 @@ func newNotifier(host *mesh.Host) *notifier {
 // It ignores errors: notifications only save time, and the next job reports what is wrong.
 func (n *notifier) use(peer node.Config, liars bool) {
 	n.heedsFollowers.Store(peer.Follows() || !liars)
+	n.noRoster.Store(peer.Roster.Seats > 0)
 	if id, err := peer.Identity(); err == nil {
 		n.caller = &nudge.Caller{Roster: peer.Roster, Identity: id, Dataset: n.host.Name(), Proxy: peer.Network.Proxy, Transport: peer.Network.Transport}
 		_ = n.host.Stay(id)
@@ -59,7 +61,7 @@ func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn)
 	if h.page, h.flags, err = nudge.Receive(conn, h.tags); err != nil || h.page == nudge.None && h.flags == 0 {
 		return
 	}
-	if h.flags&nudge.Ordered != 0 && from.Self {
+	if h.flags&nudge.Ordered != 0 && from.Self || h.flags&nudge.Operator != 0 && n.noRoster.Load() {
 		poke(n.orders)
 		return
 	}

@@ -50,7 +50,7 @@ func (a *agent) stopSealCheck() {
 
 // longestSealGap grows with the fleet, as a check is billed, and the first agent to find a new seal prompts the others.
 func (a *agent) longestSealGap() time.Duration {
-	return a.Every * time.Duration(min(max(longestBackoff, len(a.roster.Peers)), int(maxGap/a.Every)+1))
+	return a.Every * time.Duration(min(max(longestBackoff, a.roster.Members()), int(maxGap/a.Every)+1))
 }
 
 // maxGap keeps a very slow pace from overflowing.

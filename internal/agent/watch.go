@@ -224,4 +224,4 @@ func (a *agent) heed(ctx context.Context, h hint) {
 	}
 }
 
-func (a *agent) pace() watch.Pace { return watch.Pace{Every: a.Every, Peers: len(a.roster.Peers)} }
+func (a *agent) pace() watch.Pace { return watch.Pace{Every: a.Every, Peers: a.roster.Members()} }

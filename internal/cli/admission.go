@@ -13,6 +13,7 @@ import (
 // admissionFlags say which fleet a node is in, and what lets it in: a member's key, a secret, or a certificate.
 type admissionFlags struct {
 	fleet, key, secret, cert string
+	members                  int // with no roster
 
 	opened     sync.Once // an agent loads its files again and again, from several goroutines
 	loadRoster func() (*fleet.Roster, error)
@@ -63,7 +64,7 @@ func (a *admissionFlags) openAccess(onlyViews bool) (err error) {
 			return err
 		}
 		if a.fleet == "" {
-			roster := secret.Roster()
+			roster := secret.Roster(a.members)
 			a.loadRoster = func() (*fleet.Roster, error) { return roster, nil }
 			files.Roster = a.loadRoster
 		}

@@ -14,9 +14,9 @@ type followerFlags struct {
 }
 
 func (o *followerFlags) register(f *pflag.FlagSet) {
-	f.StringSliceVar(&o.join, "join", nil, "`HOST:PORT` of further nodes for a follower to ask; a name stands for all its addresses, and the flag may be repeated")
-	f.StringVar(&o.region, "region", "", "a follower's `place`, as REGION, REGION/ZONE or REGION/ZONE/RACK")
-	f.StringVar(&o.advertise, "advertise", "", "the `HOST:PORT` at which others can call this follower (default as they see it)")
+	f.StringSliceVar(&o.join, "join", nil, "`HOST:PORT` of nodes to ask for the rest of the fleet; a name stands for all its addresses, and the flag may be repeated")
+	f.StringVar(&o.region, "region", "", "the `place` of a node that is not on the roster, as REGION, REGION/ZONE or REGION/ZONE/RACK")
+	f.StringVar(&o.advertise, "advertise", "", "the `HOST:PORT` at which others can call a node that is not on the roster (default as they see it)")
 }
 
 func (o *followerFlags) check(offRoster bool) error {
@@ -36,3 +36,30 @@ func (o *followerFlags) check(offRoster bool) error {
 	}
 	return nil
 }
+
+// checkSeats checks the flags of a fleet that has no roster.
+func (p *peerFlags) checkSeats() error {
+	switch seated := p.fleet == "" && p.offRoster(); {
+	case !seated && p.members != 0:
+		return usagef("--members goes with --join and --secret, in place of --fleet")
+	case !seated:
+		return nil
+	case p.cert != "":
+		return usagef("--cert needs the --fleet that trusts its authority")
+	case len(p.follower.join) == 0:
+		return usagef("--secret needs --fleet, or else --join and --members")
+	}
+	return checkMembers(p.members, p.faults)
+}
+
+func checkMembers(members int, faults string) error {
+	switch {
+	case members < 1 || members > maxSeats:
+		return usagef("with no --fleet, --members must say how many nodes can be counted on, from 1 to %d", maxSeats)
+	case faults != "crash":
+		return usagef("with no --fleet, every holder of the secret is trusted, so give --faults crash; nodes that may lie need a roster, from 'mete fleet init'")
+	}
+	return nil
+}
+
+const maxSeats = 1000

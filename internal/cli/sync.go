@@ -2,12 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"mete/internal/fleet"
+	"mete/internal/mesh"
 	"mete/internal/nudge"
 )
 
@@ -21,6 +25,7 @@ func syncCommand() *cobra.Command {
 		Long: `Sync tells the agent whose key is given to list the vault at once, as SIGUSR1 does.
 If anything has changed, that agent tells the others where, and the whole fleet starts.
 Run it when an upload is over. It does not wait; 'mete status' shows the rest.
+Where there is no roster, give --join and --secret.
 
 Under --faults crash the fleet does not wait for the change to settle. Where peers may
 lie, no agent takes another's word for that: only a new marker or seal skips --settle.`,
@@ -34,36 +39,60 @@ lie, no agent takes another's word for that: only a new marker or seal skips --s
 	return cmd
 }
 
-type syncFlags struct{ fleet, key, proxy string }
+type syncFlags struct {
+	admissionFlags
+	join  []string
+	proxy string
+}
 
 func (s *syncFlags) register(f *pflag.FlagSet) {
-	f.StringVar(&s.fleet, "fleet", "", "the roster `file`")
-	f.StringVar(&s.key, "key", "", "the key `file` of any agent that is running")
+	s.admissionFlags.register(f, "the roster `file`", "the key `file` of any agent that is running")
+	f.StringSliceVar(&s.join, "join", nil, "`HOST:PORT` of agents that have no roster; it goes with --secret")
+	f.MarkHidden("cert") // a follower's settings have it, and must get a clear refusal
 	f.StringVar(&s.proxy, "peer-proxy", "", "dial the agent through this socks5:// `URL`")
 	f.Var(new(datasetFlag), "dataset", "the `name` of the dataset, where agents sync several (default all those of --config)")
 }
 
 func (s *syncFlags) run(cmd *cobra.Command, dataset string) error {
-	if s.fleet == "" || s.key == "" {
-		return usagef("--fleet and --key are both needed")
+	if s.fleet != "" && s.offRoster() {
+		return usagef("only a member's --key can order a sync; SIGUSR1 has a follower's agent look for itself")
+	} else if (s.fleet == "" || s.key == "") && (s.secret == "" || len(s.join) == 0) {
+		return usagef("--fleet and --key are both needed, or else --join and --secret")
 	}
-	roster, err := fleet.Load(s.fleet)
+	if err := cmp.Or(s.checkAdmission(), (&followerFlags{join: s.join}).check(true)); err != nil {
+		return err
+	}
+	roster, key, err := s.admit(true)
 	if err != nil {
 		return err
 	}
-	key, err := fleet.LoadKey(s.key)
+	id, err := s.access.Identity(roster, key)
 	if err != nil {
 		return err
 	}
-	id, err := fleet.NewIdentity(roster, key)
-	if err != nil {
-		return err
+	name, err := s.order(cmd.Context(), nudge.Caller{Roster: roster, Identity: id, Dataset: dataset, Proxy: s.proxy, Transport: systemOf(cmd.Context()).Transport})
+	if err == nil {
+		fmt.Fprintln(cmd.OutOrStdout(), name, "is looking at", cmp.Or(dataset, "the vault"))
 	}
-	name := roster.Peers[id.Self].Name
-	caller := nudge.Caller{Roster: roster, Identity: id, Dataset: dataset, Proxy: s.proxy, Transport: systemOf(cmd.Context()).Transport}
-	if err := caller.Call(cmd.Context(), id.Self, nudge.TagsOf(nil), nudge.Ordered); err != nil {
-		return fmt.Errorf("no agent answers as %s; start it, or give the key of one that runs: %w", name, err)
+	return err
+}
+
+// order tells one agent, and returns its name or address.
+func (s *syncFlags) order(ctx context.Context, caller nudge.Caller) (name string, err error) {
+	if self := caller.Identity.Self; self != fleet.NoMember {
+		name = caller.Roster.Peers[self].Name
+		if err := caller.Call(ctx, self, nudge.TagsOf(nil), nudge.Ordered); err != nil {
+			return "", fmt.Errorf("no agent answers as %s; start it, or give the key of one that runs: %w", name, err)
+		}
+		return name, nil
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), name, "is looking at", cmp.Or(dataset, "the vault"))
-	return nil
+	const tries = 16
+	addresses, _ := mesh.Network{Join: s.join, Proxy: s.proxy, Transport: caller.Transport}.JoinAddresses(ctx) // the call reports a bad name
+	rand.Shuffle(len(addresses), reflect.Swapper(addresses))
+	for _, name = range addresses[:min(len(addresses), tries)] {
+		if err = caller.CallAt(ctx, name, nudge.TagsOf(nil), nudge.Ordered|nudge.Operator); err == nil {
+			return name, nil
+		}
+	}
+	return "", fmt.Errorf("no agent answers at --join: %w", err)
 }

@@ -52,7 +52,12 @@ type Roster struct {
 	// Trust and Deny say who else is admitted. They are no part of the ID.
 	Trust []Authority `json:"trust,omitempty"`
 	Deny  []string    `json:"deny,omitempty"` // patterns, as in an Authority
+	// Seats is the number of members of a fleet that has no Peers; see Secret.Roster.
+	Seats int `json:"-"`
 }
+
+// Members is how many nodes share the reads.
+func (r *Roster) Members() int { return len(r.Peers) + r.Seats }
 
 // Load reads and checks a roster file.
 func Load(path string) (*Roster, error) { return Loader(path)() }

@@ -92,8 +92,8 @@ func (s *Secret) Issue(name string) (*Credential, error) {
 }
 
 // Roster returns the roster of a fleet that has only this secret. It has no peers, and its ID covers the secret's public key.
-func (s *Secret) Roster() *Roster {
+func (s *Secret) Roster(seats int) *Roster {
 	a := s.Authority()
 	a.Followers = []string{"*"}
-	return &Roster{Seed: fmt.Sprintf("%x", s.key.Public()), Trust: []Authority{a}}
+	return &Roster{Seed: fmt.Sprintf("%x", s.key.Public()), Trust: []Authority{a}, Seats: seats}
 }

@@ -52,6 +52,7 @@ type Fleet struct {
 }
 
 // Run calls test with a fleet of idle peers, in parallel with other tests. Whatever still runs at the end is stopped.
+// A fleet of no peers has no roster; see Joiners.
 func Run(t *testing.T, peers int, test func(*Fleet)) {
 	t.Helper()
 	t.Parallel()
@@ -66,8 +67,10 @@ func Run(t *testing.T, peers int, test func(*Fleet)) {
 			f.Peers = append(f.Peers, &Peer{fleet: f, Name: name, Out: filepath.Join(f.Dir, "out", name), key: fleet.KeyPath(f.Dir, name)})
 			fmt.Fprintf(&hosts, "%s %[1]s:7946 region%d\n", name, i%3)
 		}
-		_, err := fleet.Init(strings.NewReader(hosts.String()), f.Dir)
-		f.Must(err)
+		if peers > 0 {
+			_, err := fleet.Init(strings.NewReader(hosts.String()), f.Dir)
+			f.Must(err)
+		}
 		test(f)
 	})
 }

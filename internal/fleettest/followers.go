@@ -38,6 +38,19 @@ func (f *Fleet) Followers(count int) (followers Peers) {
 	return followers
 }
 
+// JoinName stands for the addresses of all Joiners.
+const JoinName = "mete.svc:7946"
+
+// Joiners returns so many idle nodes that have --join and --secret, in a fleet of no peers. They are named n0, n1 and so on.
+func (f *Fleet) Joiners(count int) (nodes Peers) {
+	proof := append(f.NewSecret("secret"), "--join", JoinName)
+	for i := range count {
+		nodes = append(nodes, f.Follower(fmt.Sprint("n", i), proof...))
+	}
+	f.Net.Alias("mete.svc", nodes.Names()...)
+	return nodes
+}
+
 // An Authority issues certificates.
 type Authority struct {
 	File string // has its own certificate

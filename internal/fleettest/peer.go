@@ -36,7 +36,10 @@ func (p *Peer) Start(command, url string, flags ...string) *Process {
 	if p.key != "" {
 		proof = []string{"--key", p.key}
 	}
-	p.Process = p.fleet.start(p.Name, slices.Concat([]string{command, url, "--fleet", fleet.RosterPath(p.fleet.Dir), "--out", p.Out,
+	if len(p.fleet.Peers) > 0 {
+		proof = append([]string{"--fleet", fleet.RosterPath(p.fleet.Dir)}, proof...)
+	}
+	p.Process = p.fleet.start(p.Name, slices.Concat([]string{command, url, "--out", p.Out,
 		"--chunk-size", strconv.Itoa(ChunkSize), "--json", "--faults", "crash",
 		"--nice", "0", // any other would renice the whole test
 	}, proof, flags))

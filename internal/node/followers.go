@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"mete/internal/backoff"
@@ -43,6 +45,30 @@ func (n *Node) reportRole(member bool) {
 		role = event.Member
 	}
 	n.report(event.Event{Event: event.Job, ID: n.jobName(), Role: role, Members: n.job.Peers})
+}
+
+// seated reports a change of role, after any earlier one. The lock is held.
+func (n *Node) seated(e step.Seated) {
+	earlier, reported := n.roleReported, make(chan struct{})
+	n.roleReported = reported
+	n.workers.Go(func() {
+		if earlier != nil {
+			<-earlier
+		}
+		n.reportRole(e.Member)
+		close(reported)
+	})
+}
+
+var membersField = regexp.MustCompile(` members=(\d{1,4})$`)
+
+// otherMembers returns the --members in the description of another job, if this job has seats too, but not as many.
+func (n *Node) otherMembers(about string) (members string, differs bool) {
+	found := membersField.FindStringSubmatch(about)
+	if found == nil || !n.job.Seats {
+		return "", false
+	}
+	return found[1], found[1] != strconv.Itoa(n.job.Peers)
 }
 
 func (n *Node) jobName() string { return fmt.Sprintf("%x", n.job.ID[:16]) }
@@ -83,7 +109,7 @@ func (n *Node) sharesBase(l *mesh.Link) bool {
 
 // nameOf returns a member's name, or else other.
 func (n *Node) nameOf(peer int, other string) string {
-	if peer == step.Follower {
+	if peer == step.Follower || n.job.Seats {
 		return other
 	}
 	return n.cfg.Roster.Peers[peer].Name

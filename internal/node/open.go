@@ -124,6 +124,7 @@ func (n *Node) buildCore(core protocol.Config) {
 	for _, p := range n.cfg.Roster.Peers {
 		core.Members = append(core.Members, protocol.Member{Name: p.Name, Key: p.Key, Region: p.Region, Zone: p.Zone, Rack: p.Rack})
 	}
+	core.Members, core.Began = append(core.Members, make([]protocol.Member, n.cfg.Roster.Seats)...), time.Now()
 	core.Followed = n.cfg.Roster.AdmitsFollowers()
 	if n.cfg.Follows() {
 		core.Node = wire.Node{Address: n.ownAddress(), Place: n.cfg.Place}

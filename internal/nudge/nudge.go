@@ -46,6 +46,8 @@ const (
 	Started Flags = 1 << iota
 	// Ordered says that an operator wants a sync now.
 	Ordered
+	// Operator says that the caller is that operator. It counts only where there is no roster, and so no key to show that.
+	Operator
 )
 
 // Tags stand for the pages of a listing.
@@ -134,7 +136,7 @@ func (c Caller) SpreadAmong(ctx context.Context, addresses []string, count int, 
 	rand.Shuffle(len(addresses), reflect.Swapper(addresses))
 	var calls sync.WaitGroup
 	for _, address := range addresses[:min(count, len(addresses))] {
-		calls.Go(func() { c.call(ctx, mesh.At(address), tags, flags) })
+		calls.Go(func() { c.CallAt(ctx, address, tags, flags) })
 	}
 	calls.Wait()
 }
@@ -142,6 +144,11 @@ func (c Caller) SpreadAmong(ctx context.Context, addresses []string, count int, 
 // Call notifies one peer.
 func (c Caller) Call(ctx context.Context, peer int, tags *Tags, flags Flags) error {
 	return c.call(ctx, mesh.Member(peer), tags, flags)
+}
+
+// CallAt notifies whichever node is at an address.
+func (c Caller) CallAt(ctx context.Context, address string, tags *Tags, flags Flags) error {
+	return c.call(ctx, mesh.At(address), tags, flags)
 }
 
 func (c Caller) call(ctx context.Context, to mesh.Target, tags *Tags, flags Flags) error {

@@ -113,7 +113,7 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 	if err != nil {
 		return nil, "", err
 	}
-	spec := job.Spec{Roster: roster.ID(), Peers: len(roster.Peers), Files: filesToCheck(l.Files, t), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
+	spec := job.Spec{Roster: roster.ID(), Peers: roster.Members(), Seats: roster.Seats > 0, Files: filesToCheck(l.Files, t), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	spec.SeedLife, spec.TrustOrders = t.SeedLife, t.TrustOrders
 	spec.Keys = roster.Entitled() // which has more than one entry if there may be more than one node
 	switch {
