@@ -11,6 +11,7 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/job"
+	"mete/internal/protocol/budget"
 	"mete/internal/protocol/step"
 	"mete/internal/resolve"
 	"mete/internal/source"
@@ -51,7 +52,7 @@ func newVault(s *shared) *Vault {
 	v.reader = source.Reader{Source: s.cfg.Reading(s.cfg.Source), ChunkSize: s.job.ChunkSize, Sealed: len(s.job.SealPages) > 0,
 		Charge: v.charge, Refund: v.refund, OnRetry: v.retrying, Bytes: &cmp.Or(s.cfg.Meter, new(resolve.Meter)).Bytes, RefusePlaintext: s.cfg.RefusePlaintext}
 	v.buffers.New = func() any { return new(make([]byte, s.job.Layout.PieceSize())) }
-	v.pacer = newPacer(s.job.Layout.PieceSize(), 2, mostAhead(s.job, s.cfg.MaxReads))
+	v.pacer = newPacer(s.job.Layout.PieceSize(), budget.FirstReads(s.job), mostAhead(s.job, s.cfg.MaxReads))
 	return v
 }
 

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,28 +65,41 @@ func (in *intake) takeWhole(ctx context.Context) error {
 // takeConfirmed passes on only what came before the file was last seen to have its version.
 func (in *intake) takeConfirmed(ctx context.Context) error {
 	var got atomic.Int64
-	var cut error
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		cut = in.fill(func(n int) { got.Store(int64(n)) })
-	}()
-	for over := false; !over; {
-		select {
-		case <-ended:
-			over = true
-		case <-time.After(confirmEvery):
+	var refuted error
+	ended, watched := make(chan struct{}), make(chan struct{})
+	slow := time.AfterFunc(confirmEvery, func() {
+		defer close(watched)
+		if refuted = in.confirmMeanwhile(ctx, &got, ended); refuted != nil {
+			in.Close()
 		}
-		if n := int(got.Load()); n > in.passed || over && !in.Unencoded && n == 0 { // compression may be what cut it short
-			if err := in.ask(ctx, over && cut == nil); err != nil {
-				in.Close()
-				<-ended
+	})
+	cut := in.fill(func(n int) { got.Store(int64(n)) })
+	if close(ended); !slow.Stop() {
+		<-watched
+	}
+	if n := int(got.Load()); refuted == nil && (n > in.passed || !in.Unencoded && n == 0) { // compression may be what cut it short
+		if refuted = in.ask(ctx, cut == nil); refuted == nil {
+			in.pass(n)
+		}
+	}
+	return cmp.Or(refuted, cut)
+}
+
+// confirmMeanwhile confirms and passes on what a slow answer has got, at intervals, until it has ended.
+func (in *intake) confirmMeanwhile(ctx context.Context, got *atomic.Int64, ended <-chan struct{}) error {
+	for {
+		if n := int(got.Load()); n > in.passed {
+			if err := in.ask(ctx, false); err != nil {
 				return err
 			}
 			in.pass(n)
 		}
+		select {
+		case <-ended:
+			return nil
+		case <-time.After(confirmEvery):
+		}
 	}
-	return cut
 }
 
 // fill reads into buf, and says as they come how many bytes that has in whole chunks.
@@ -122,7 +136,7 @@ func (in *intake) ask(ctx context.Context, whole bool) (err error) {
 			arrived, cohort := backend.Now(), 1
 			if whole && in.member != nil {
 				in.member.awaitCohort(ctx)
-				cohort = in.member.size
+				cohort = max(in.member.size, 1)
 			}
 			var confirmed bool
 			if confirmed, err = in.ConfirmTogether(ctx, arrived, cohort); confirmed || Fatal(err) {

@@ -25,11 +25,14 @@ type Range struct {
 // ReadRanges is ReadWhile for several ranges side by side. All calls share one bound on the requests that are out,
 // which follows the vault (backend.Limiter). Files that need confirming are confirmed a folder at a time.
 func (r *Reader) ReadRanges(ctx, wanted context.Context, ranges ...Range) error {
+	if len(ranges) == 1 {
+		return r.readOne(ctx, wanted, ranges[0], 0)
+	}
 	folders := map[string]*cohort{}
 	for _, rg := range ranges {
 		folder := path.Dir(rg.File.Name)
 		if folders[folder] == nil {
-			folders[folder] = &cohort{complete: make(chan struct{})}
+			folders[folder] = &cohort{complete: make(chan struct{}), patience: confirmEvery / 2}
 		}
 		folders[folder].size++
 	}
@@ -46,6 +49,16 @@ func (r *Reader) ReadRanges(ctx, wanted context.Context, ranges ...Range) error 
 		})
 	}
 	return group.Wait()
+}
+
+// readOne is ReadRanges for one range. If that needs confirming, it first lingers, so that other calls' ranges can share the request.
+func (r *Reader) readOne(ctx, wanted context.Context, rg Range, linger time.Duration) error {
+	if err := r.limiter.Acquire(wanted); err != nil {
+		return err
+	}
+	m := &member{cohort: &cohort{patience: linger}, limiter: &r.limiter}
+	defer m.arrive()
+	return r.read(ctx, wanted, rg, m)
 }
 
 // ConfirmSum is Confirm with retries, under the same bound.
@@ -65,7 +78,8 @@ func (r *Reader) ConfirmSum(ctx context.Context, f dataset.File) (sum dataset.Ch
 
 // A cohort is the ranges of one call that lie in one folder.
 type cohort struct {
-	size     int
+	size     int           // 0 if they are not known
+	patience time.Duration // how long each waits for the rest
 	arrived  atomic.Int64
 	complete chan struct{} // closed once all have arrived, or failed
 }
@@ -87,11 +101,13 @@ func (m *member) arrive() {
 
 // awaitCohort follows the arrival of a member's last byte. It waits a while for the others, so that one request can confirm them all.
 func (m *member) awaitCohort(ctx context.Context) {
-	m.arrive()
+	if m.arrive(); m.patience == 0 {
+		return
+	}
 	select {
 	case <-m.complete:
 	case <-ctx.Done():
-	case <-time.After(confirmEvery / 2):
+	case <-time.After(m.patience):
 	}
 }
 

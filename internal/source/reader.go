@@ -167,6 +167,7 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 		}
 	}()
 	dog := backend.Watch(ctx, idle, &r.longestGap, cancel)
+	defer dog.Stop()
 
 	request := delivery{wanted: wanted, cancel: cancel}
 	defer context.AfterFunc(wanted, request.callOff)()

@@ -1,9 +1,11 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,7 +16,10 @@ const (
 	// blockBytes is about how much of a file a Stream asks for in one request.
 	blockBytes = 4 << 20
 	// streamBytes is how far all the streams of a Reader may read ahead together.
-	streamBytes = 128 << 20
+	streamBytes = 96 << 20
+	// A file of up to smallStream bytes is simply read whole. It waits a moment to be confirmed along with its neighbours.
+	smallStream       = 1 << 20
+	smallStreamLinger = 20 * time.Millisecond
 )
 
 // readAhead is the memory that a Reader's streams share.
@@ -34,6 +39,15 @@ type block struct {
 
 // Stream returns all of f, read as ReadRanges would. It reads ahead with many requests, and must be closed.
 func (r *Reader) Stream(ctx context.Context, f dataset.File) io.ReadCloser {
+	if f.Size <= smallStream {
+		data := make([]byte, f.Size)
+		if err := r.readOne(ctx, ctx, Range{File: f, Buf: data}, smallStreamLinger); err != nil {
+			out, in := io.Pipe()
+			in.CloseWithError(err)
+			return out
+		}
+		return io.NopCloser(bytes.NewReader(data))
+	}
 	ahead := &r.ahead
 	ahead.once.Do(func() {
 		ahead.size = int64(max(blockBytes/r.ChunkSize, 1) * r.ChunkSize)

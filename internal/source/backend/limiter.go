@@ -79,11 +79,11 @@ func (l *Limiter) Observe(wait time.Duration, err error) {
 		case err != nil:
 			l.change, l.refused = min(l.change, float64(2*l.out-Concurrency))-1, true
 		case wait > slowAnswer*l.quickest && l.change >= 0:
-			l.change = max(l.change-0.5, 0)
+			l.change = max(l.change-1.5, 0)
 		case l.refused: // the bound settles where one request in nine fails, so rarer failures cost no speed
 			l.change += 1.0 / 8
 		default:
-			l.change += 2
+			l.change += 6
 		}
 		l.change = min(max(l.change, minConcurrency-Concurrency), MaxConcurrency-Concurrency)
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -23,32 +24,25 @@ type Watchdog struct {
 	resting    atomic.Bool // the silence is ours, not the vault's
 	gap        atomic.Int64
 	longestGap *atomic.Int64
+	timer      *time.Timer
 }
 
 // Watch cancels a request once it has been silent for timeout. It keeps in longestGap the longest silence that ended in data.
 func Watch(ctx context.Context, timeout time.Duration, longestGap *atomic.Int64, cancel context.CancelCauseFunc) *Watchdog {
-	d := &Watchdog{longestGap: longestGap}
-	go d.watch(ctx, timeout, cancel)
+	d, tick := &Watchdog{longestGap: longestGap}, timeout/ticksPerTimeout
+	d.timer = time.AfterFunc(math.MaxInt64, func() {
+		if !d.heard.Swap(false) && !d.resting.Load() && d.gap.Add(int64(tick)) >= int64(tick*ticksPerTimeout) {
+			cancel(fmt.Errorf("%w for %v", ErrSilent, timeout))
+		} else if ctx.Err() == nil {
+			d.timer.Reset(tick)
+		}
+	})
+	d.timer.Reset(tick)
 	return d
 }
 
-func (d *Watchdog) watch(ctx context.Context, timeout time.Duration, cancel context.CancelCauseFunc) {
-	tick := timeout / ticksPerTimeout
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(tick):
-		}
-		if d.heard.Swap(false) || d.resting.Load() {
-			continue
-		}
-		if d.gap.Add(int64(tick)) >= int64(tick*ticksPerTimeout) {
-			cancel(fmt.Errorf("%w for %v", ErrSilent, timeout))
-			return
-		}
-	}
-}
+// Stop frees the watchdog of a request that has ended.
+func (d *Watchdog) Stop() { d.timer.Stop() }
 
 // Hear notes a sign of life.
 func (d *Watchdog) Hear() {

@@ -2,13 +2,9 @@
 package objects
 
 import (
-	"context"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
@@ -114,59 +110,4 @@ func OnePage(keys Keys) (backend.Page, error) {
 	count := 0
 	err := keys.Each(func(k Key) error { set.Add(k.watchedFields); count++; return nil })
 	return backend.Page{Kind: backend.KeysPage, Entries: count, Sum: set.Sum()}, err
-}
-
-// Peek returns the Sum that a page has now.
-func Peek(ctx context.Context, listRange RangeLister, p backend.Page) (dataset.Hash, error) {
-	keys, _, err := listRange(ctx, p.Name, p.Last, false)
-	if err != nil {
-		return dataset.Hash{}, err
-	}
-	p, err = OnePage(keys)
-	return p.Sum, err
-}
-
-// A RangeLister returns the keys after one name and up to another, and the name that follows them.
-// "" is no bound. retry says that this is not a listing's first request.
-type RangeLister func(ctx context.Context, after, last string, retry bool) (keys Keys, next string, err error)
-
-// ListAll lists the whole prefix: the last listing's pages side by side, if there was one.
-func ListAll(ctx context.Context, listRange RangeLister, pages []backend.Page, retry bool) (keys Keys, err error) {
-	if len(pages) > 1 {
-		parts, next := make([]Keys, len(pages)), make([]string, len(pages))
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(backend.Concurrency)
-		for i, p := range pages {
-			group.Go(func() (err error) {
-				parts[i], next[i], err = listRange(ctx, p.Name, p.Last, true)
-				for _, list := range parts[i].parts {
-					list.Shrink()
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil || joined(parts, next) {
-			for _, part := range parts {
-				keys.parts = append(keys.parts, part.parts...)
-			}
-			return keys, err
-		}
-	}
-	keys, _, err = listRange(ctx, "", "", retry)
-	return keys, err
-}
-
-// joined reports whether each part was followed by the key that the later ones begin with.
-// A store that skipped keys when told where to start would otherwise leave files out.
-func joined(parts []Keys, next []string) bool {
-	following := ""
-	for i, part := range slices.Backward(parts) {
-		if next[i] != following {
-			return false
-		}
-		if len(part.parts) > 0 {
-			following = part.first
-		}
-	}
-	return true
 }

@@ -46,7 +46,7 @@ func (b *Bucket) Peek(ctx context.Context, p backend.Page) (dataset.Hash, error)
 
 func (b *Bucket) listKeys(ctx context.Context, retry bool) (keys Keys, pages []backend.Page, err error) {
 	b.sealListed.Store(false)
-	if keys, err = ListAll(ctx, b.listRange, b.memory.Last(), retry); err != nil {
+	if keys, err = ListAll(ctx, b.listRange, b.memory.Last(), retry, b.Seeks); err != nil {
 		return keys, nil, err
 	} else if b.Seeks {
 		pages, err = Paginate(keys)
@@ -63,40 +63,38 @@ const MaxPages = dataset.MaxEntries / 100
 var ErrStuck = fmt.Errorf("%w: it lists the same page of keys again and again; give --seal, or --checksums with --files-from-checksums, which need no listing", backend.ErrUnsupported)
 
 // listRange is a RangeLister. It leaves out the seal.
-func (b *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys Keys, next string, err error) {
+func (b *Bucket) listRange(ctx context.Context, r *Range) (err error) {
 	from, token, seen := "", "", map[dataset.Hash]bool{}
-	if after != "" {
-		from = b.Key + after
+	if r.After != "" {
+		from = b.Key + r.After
 	}
 	for range MaxPages {
 		var page []Key
-		if page, token, err = b.listPage(ctx, from, token, retry || token != ""); err != nil {
-			return keys, "", err
+		if page, token, err = b.listPage(ctx, from, token, r.Retry || token != ""); err != nil {
+			return err
 		}
 		for _, k := range page {
 			name, inside := strings.CutPrefix(k.Name, b.Key)
 			switch err := k.checkVersioned(); {
 			case err != nil || !inside:
-				return keys, "", cmp.Or(err, backend.UnsafeName(k.Name))
+				return cmp.Or(err, backend.UnsafeName(k.Name))
 			case name == seal.TreeName:
 				b.sealListed.Store(true)
-			case last != "" && name > last:
-				return keys, name, nil
-			case after == "" || name > after:
+			default:
 				k.Name = name
-				if err := keys.Add(k); err != nil {
-					return keys, "", err
+				if more, err := r.Take(k); !more {
+					return err
 				}
 			}
 		}
 		if token == "" {
-			return keys, "", nil
+			return nil
 		} else if seen[backend.SumOf(token)] {
-			return keys, "", ErrStuck
+			return ErrStuck
 		}
 		seen[backend.SumOf(token)] = true
 	}
-	return keys, "", backend.ErrTooLarge
+	return backend.ErrTooLarge
 }
 
 func (b *Bucket) listPage(ctx context.Context, from, token string, retry bool) (keys []Key, next string, err error) {

@@ -34,7 +34,9 @@ func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
 		limit = max(limit, allowed.(time.Duration))
 	}
 	ctx, cancel := context.WithCancelCause(req.Context())
+	dog := backend.Watch(ctx, limit, &p.longestGap, cancel)
 	end := func() {
+		dog.Stop()
 		if errors.Is(context.Cause(ctx), backend.ErrSilent) {
 			p.allowed.Store(name, 2*limit)
 		} else if ctx.Err() == nil {
@@ -42,7 +44,6 @@ func (p *PatientClient) Do(req *http.Request) (*http.Response, error) {
 		}
 		cancel(nil)
 	}
-	dog := backend.Watch(ctx, limit, &p.longestGap, cancel)
 	resp, err := p.Client.Do(req.WithContext(ctx))
 	if err != nil {
 		end()

@@ -1,11 +1,11 @@
 package rest
 
 import (
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"net/http"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,16 +19,22 @@ var amzSums = []struct {
 	size      int
 }{{dataset.CRC64NVME, 8}, {dataset.CRC32C, 4}, {dataset.CRC32, 4}, {dataset.SHA256, 32}, {dataset.SHA1, 20}}
 
-var s3ETag = regexp.MustCompile(`^"([[:xdigit:]]{32})(?:-([1-9][0-9]{0,4}))?"$`)
-
 // ETagSum reads an ETag as S3 makes it: an MD5, or that of so many parts' MD5s.
 func ETagSum(etag string) (sum string, parts int) {
-	m := s3ETag.FindStringSubmatch(etag)
-	if m == nil {
+	const digits = 2 * md5.Size
+	if len(etag) < digits+2 || etag[0] != '"' || etag[len(etag)-1] != '"' {
 		return "", 0
 	}
-	parts, _ = strconv.Atoi(m[2])
-	return strings.ToLower(m[1]), parts
+	sum, count := strings.ToLower(etag[1:1+digits]), etag[1+digits:len(etag)-1]
+	if count != "" {
+		if parts, _ = strconv.Atoi(count[1:]); parts < 1 || parts > 99999 || count != "-"+strconv.Itoa(parts) {
+			return "", 0
+		}
+	}
+	if strings.Trim(sum, "0123456789abcdef") != "" {
+		return "", 0
+	}
+	return sum, parts
 }
 
 // An offer is a sum in a vault's headers.

@@ -18,47 +18,42 @@ import (
 	"mete/internal/source/objects"
 )
 
-// listRange returns the keys after one name and up to another, less the seal, and the
-// name that follows them. retry says that this is not a listing's first request.
-func (s *Bucket) listRange(ctx context.Context, after, last string, retry bool) (keys objects.Keys, next string, err error) {
+// listRange is an objects.RangeLister. It leaves out the seal.
+func (s *Bucket) listRange(ctx context.Context, r *objects.Range) error {
 	in := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &s.key, EncodingType: types.EncodingTypeUrl} // XML cannot carry every key
-	if after != "" {
-		in.StartAfter = new(s.key + after)
+	if r.After != "" {
+		in.StartAfter = new(s.key + r.After)
 	}
 	seen := map[string]bool{} // the last key of each page
 	for n := range objects.MaxPages {
-		page, err := s.listPage(ctx, in, retry || n > 0)
+		page, err := s.listPage(ctx, in, r.Retry || n > 0)
 		if err != nil {
-			return keys, "", err
+			return err
 		}
 		for _, object := range page.Contents {
 			name, err := s.nameOf(aws.ToString(object.Key), page.EncodingType)
 			switch {
 			case err != nil:
-				return keys, "", err
+				return err
 			case name == seal.TreeName:
 				s.sealListed.Store(true)
 				continue
-			case after != "" && name <= after:
-				continue
-			case last != "" && name > last:
-				return keys, name, nil
 			}
 			modified := aws.ToTime(object.LastModified).Truncate(time.Second) // as HEAD gives it
-			err = keys.Add(objects.Key{Name: name, Size: aws.ToInt64(object.Size), ETag: quoted(object.ETag), Modified: modified.Unix(), ModTime: dataset.ModTimeOf(modified),
+			more, err := r.Take(objects.Key{Name: name, Size: aws.ToInt64(object.Size), ETag: quoted(object.ETag), Modified: modified.Unix(), ModTime: dataset.ModTimeOf(modified),
 				Hashed: slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
-			if err != nil {
-				return keys, "", err
+			if !more {
+				return err
 			}
 		}
 		if !aws.ToBool(page.IsTruncated) {
-			return keys, "", nil
+			return nil
 		}
 		if err := s.turnPage(in, page, seen); err != nil {
-			return keys, "", err
+			return err
 		}
 	}
-	return keys, "", backend.ErrTooLarge
+	return backend.ErrTooLarge
 }
 
 // turnPage makes in ask for what follows a truncated page. A store that gives no token is asked by marker from then on.

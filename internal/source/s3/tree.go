@@ -162,5 +162,5 @@ func (s *Bucket) hasPlaceholder(f dataset.File) bool {
 // listKeys lists the whole prefix.
 func (s *Bucket) listKeys(ctx context.Context, retry bool) (objects.Keys, error) {
 	s.sealListed.Store(false)
-	return objects.ListAll(ctx, s.listRange, s.memory.Last(), retry)
+	return objects.ListAll(ctx, s.listRange, s.memory.Last(), retry, true)
 }

@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"net/url"
 	"path"
 	"slices"
@@ -22,7 +21,7 @@ const entriesPerFile = 100
 
 // sharedChecks are the requests that confirm several reads.
 type sharedChecks struct {
-	folders backend.Shared[map[string]entry]
+	folders backend.Shared[folderFiles]
 	files   backend.Shared[struct{}]
 }
 
@@ -52,7 +51,7 @@ func (s *Server) listingSuffices(f dataset.File, at *url.URL, cohort int) bool {
 }
 
 func (s *Server) confirmByListing(ctx context.Context, f dataset.File, folder *url.URL, arrived backend.Moment) (bool, error) {
-	files, err := s.shared.folders.After(ctx, folder.Path, arrived, func() (map[string]entry, error) {
+	files, err := s.shared.folders.After(ctx, folder.Path, arrived, func() (folderFiles, error) {
 		files, ends, err := s.filesIn(ctx, folder)
 		if err != nil || ends.Host != folder.Host || ends.Path != folder.Path {
 			return nil, err
@@ -66,6 +65,6 @@ func (s *Server) confirmByListing(ctx context.Context, f dataset.File, folder *u
 	if err := heldTo(files, name, f); err != nil {
 		return false, err
 	}
-	_, undated := http.ParseTime(files[name].Modified)
-	return undated == nil && files[name].Size == f.Size, nil
+	size, modified, _ := files.find(name)
+	return !modified.IsZero() && size == f.Size, nil
 }

@@ -15,7 +15,8 @@ var ObjectAt, SumIn = objectAt, webSum
 func (s *Server) Options() *backend.Options { return &s.options }
 
 func (s *Server) Lists(ctx context.Context, folder string) (bool, error) {
-	return s.lists(ctx, s.at(folder))
+	files, err := s.lists(ctx, s.at(folder))
+	return files != nil, err
 }
 
 func (s *Server) ConfirmListed(ctx context.Context, f dataset.File) error {

@@ -44,7 +44,7 @@ type folderCheck struct {
 
 	mu    sync.Mutex // held during a listing
 	last  int64      // which of them files is from
-	files map[string]entry
+	files folderFiles
 	state folderState
 
 	standsFor map[string]bool // by the path of each of the tree's folders that has a file redirected here: its last listing will do for this one's
@@ -108,7 +108,15 @@ func (s *Server) Prepare(ctx context.Context, f dataset.File, onRetry func(error
 	} else if _, seen := s.overwrites.prepared.Load(f.Version); seen {
 		return nil
 	}
-	var at *url.URL
+	at := s.locate(f)
+	if !s.redirected.Load() { // so the file and its folder can be asked at once, and by one read for all
+		if confirmed, err := s.confirmTogether(ctx, f, at, 0, 1); backend.Fatal(err) {
+			return naming(at, err)
+		} else if confirmed {
+			s.overwrites.prepared.Store(f.Version, true)
+			return nil
+		}
+	}
 	err := backend.ConfirmBoth(ctx, onRetry, func(ctx context.Context) error {
 		resp, err := s.stillHas(ctx, f)
 		if err == nil {
@@ -142,12 +150,16 @@ func (s *Server) confirmListed(ctx context.Context, f dataset.File, at *url.URL,
 	if w.state == untried && wasListed {
 		w.state = listable
 	} else if w.state == untried {
-		lists, err := s.lists(ctx, folder)
+		this := w.begun.Add(1)
+		files, err := s.lists(ctx, folder)
 		if err != nil && (errors.Is(ctx.Err(), context.Canceled) || !w.givesUp()) {
 			return err
 		}
-		if w.state = unlistable; lists {
+		if w.state = unlistable; files != nil {
 			w.state = listable
+		}
+		if files != nil && !s.tree { // a tree's listings must also bypass caches
+			w.last, w.files = this, files
 		}
 	}
 	if spared, err := s.spares(ctx, w, f, at); w.state == unlistable || spared || err != nil {
@@ -165,10 +177,9 @@ func (s *Server) confirmListed(ctx context.Context, f dataset.File, at *url.URL,
 		}
 	}
 	if !wasListed && w.agreed[name] != f.Version {
-		e, found := w.files[name]
-		listed, err := http.ParseTime(e.Modified)
+		_, listed, found := w.files.find(name)
 		switch {
-		case found && err != nil, !found && strings.HasPrefix(name, "."): // it gives no times, or hides the name
+		case found && listed.IsZero(), !found && strings.HasPrefix(name, "."): // it gives no times, or hides the name
 			return nil
 		case !found, listed.Before(served):
 			return s.outwait(asked)
@@ -191,54 +202,40 @@ func folderOf(file *url.URL) *url.URL {
 	return file.ResolveReference(&url.URL{Path: "./", RawQuery: file.RawQuery})
 }
 
-// lists reports whether a folder is served as a listing. It asks by HEAD, as what is there instead may be billed.
-func (s *Server) lists(ctx context.Context, folder *url.URL) (bool, error) {
+// lists returns a folder's files, or nil if it is not served as a listing. It asks by HEAD, as what is there instead may be billed.
+func (s *Server) lists(ctx context.Context, folder *url.URL) (folderFiles, error) {
 	resp, err := s.do(ctx, http.MethodHead, folder, http.Header{"Accept": {"application/json"}})
 	if err != nil {
 		_, refused := errors.AsType[*backend.Refusal](err)
 		if backend.Fatal(err) || refused && !backend.Busy(err) {
-			return false, nil
+			return nil, nil
 		}
-		return false, err
+		return nil, err
 	}
 	resp.Body.Close()
 	if resp.Request.URL.Path != folder.Path || resp.Header.Get("ETag") != "" || !strings.HasPrefix(resp.Header.Get("Content-Type"), "application/json") {
-		return false, nil
+		return nil, nil
 	}
-	_, err = backend.Insist(ctx, func() (index, error) {
+	entries, err := backend.Insist(ctx, func() (index, error) {
 		entries, _, err := s.getEntries(ctx, folder)
 		return entries, err
 	})
 	if backend.Fatal(err) { // some other JSON
-		return false, nil
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return err == nil, err
-}
-
-// filesIn returns a folder's files, and the URL that its listing came from in the end.
-func (s *Server) filesIn(ctx context.Context, folder *url.URL) (map[string]entry, *url.URL, error) {
-	entries, resp, err := s.readEntries(ctx, folder)
-	if err != nil {
-		return nil, nil, naming(folder, backend.Vanished(err))
-	}
-	files := map[string]entry{}
-	err = entries.Each(func(e entry) error {
-		if e.Type == "file" {
-			files[e.Name] = e
-		}
-		return nil
-	})
-	return files, resp.Request.URL, err
+	return filesOf(entries)
 }
 
 // heldTo compares a file that has been listed with its entry. One that has lost that may have been written to first, or under its new name.
-func heldTo(files map[string]entry, name string, f dataset.File) error {
-	e, ok := files[name]
+func heldTo(files folderFiles, name string, f dataset.File) error {
+	_, listed, ok := files.find(name)
 	if !ok {
 		return fmt.Errorf("%w: %q is still served, but is no longer listed; run again to sync the new version", backend.ErrChanged, name)
 	}
 	served, _ := nginxTime(f)
-	if listed, err := http.ParseTime(e.Modified); err == nil && !listed.Equal(served) {
+	if !listed.IsZero() && !listed.Equal(served) {
 		return fmt.Errorf("%w: %q is served as of %v, but is now listed as of %v; run again to sync the new version, once any cache has let go of the old",
 			backend.ErrChanged, name, served, listed)
 	}
@@ -286,7 +283,7 @@ func (s *Server) Recheck(ctx context.Context, files []dataset.File, folder []int
 		if len(read) == 0 || mirror.Host == at.Host && objectAt(mirror) == objectAt(at) {
 			continue
 		}
-		listed, failure := backend.Insist(ctx, func() (map[string]entry, error) {
+		listed, failure := backend.Insist(ctx, func() (folderFiles, error) {
 			listed, _, err := s.filesIn(ctx, mirror)
 			return listed, err
 		})

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -96,16 +95,15 @@ type walk struct {
 	topMode fs.FileMode
 }
 
-var nginxETag = regexp.MustCompile(`^"([0-9a-f]{1,9})-([0-9a-f]+)"$`)
-
 // nginxTime returns the mtime in an ETag, if that has nginx's form.
 func nginxTime(f dataset.File) (time.Time, bool) {
-	m := nginxETag.FindStringSubmatch(f.Version)
-	if m == nil || m[2] != strconv.FormatInt(f.Size, 16) {
+	digits, sized := strings.CutSuffix(f.Version, "-"+strconv.FormatInt(f.Size, 16)+`"`)
+	digits, quoted := strings.CutPrefix(digits, `"`)
+	if !sized || !quoted || len(digits) > 9 {
 		return time.Time{}, false
 	}
-	seconds, _ := strconv.ParseInt(m[1], 16, 64)
-	return time.Unix(seconds, 0).UTC(), true
+	seconds, err := strconv.ParseUint(digits, 16, 64)
+	return time.Unix(int64(seconds), 0).UTC(), err == nil && digits == strings.ToLower(digits)
 }
 
 // walk lists the folders of an earlier walk's pages all at once, or with no pages finds them from the top.

@@ -29,6 +29,7 @@ type Server struct {
 
 	clock        rest.Clock         // sends reads of chunks
 	patient      rest.PatientClient // sends all else, through clock
+	redirected   atomic.Bool        // a single file has been found at another URL
 	sawPlaintext atomic.Bool        // a redirect has led to another machine over plain HTTP
 
 	memory     backend.Memory
@@ -73,6 +74,9 @@ func (s *Server) Traits() backend.Traits {
 
 // servedFrom notes where a file or a folder was found in the end.
 func (s *Server) servedFrom(u *url.URL) {
+	if !s.tree && u.String() != s.at("").String() {
+		s.redirected.Store(true)
+	}
 	if rest.Plaintext(u) {
 		s.sawPlaintext.Store(true)
 	}
