@@ -111,6 +111,12 @@ func crowd(seed uint64, rule job.Rule, members, followers int) Config {
 		c.Downlinks[id] = c.LinkRate
 	}
 	c.inRacks(crowdRack, 5)
+	// Each member changes racks with some node of its zone.
+	d, zones := dice{rand.New(stream(seed, "racks"))}, c.Regions*c.Zones
+	for peer := range members {
+		other := peer + zones*d.IntN((c.nodes()-1-peer)/zones+1)
+		c.Places[peer], c.Places[other] = c.Places[other], c.Places[peer]
+	}
 	return c
 }
 

@@ -37,6 +37,9 @@ func (s *Swarm) admits(p place.Place, hungry, first bool) bool {
 		}
 	}
 	places := 0
+	if !s.view.Follows() { // its rings may have yet to connect
+		others = min(usualLinks, 2*(s.siteSize()-1))
+	}
 	if near {
 		places = max(roomyLinks-others, sponsorPlaces)
 	}
@@ -72,4 +75,17 @@ func (s *Swarm) evict(links []*link) bool {
 // gives reports whether a link brings a quarter of what each would among the usual number.
 func (s *Swarm) gives(l *link) bool {
 	return !s.view.Complete() && !s.starving && s.contacts[l.peer].given > 0 && l.stream.Rate*4*usualLinks > s.pulls.fed
+}
+
+// restingRings is how many of its near rings a member does without, while followers give it pieces in their place.
+// Its uplink is shared link by link, and a whole zone waits for what it exports and what it gives to followers.
+func (s *Swarm) restingRings() int {
+	givers := s.count(func(l *link) bool { return l.open && !l.remote() && (s.gives(l) || s.view.Complete() && !l.finished) })
+	if len(s.rings) == 0 || givers < sponsorPlaces-1 || s.hungry() {
+		return 0
+	}
+	if s.job.Liars > 0 { // the one neighbour left could be a liar
+		return nearRings / 2
+	}
+	return nearRings - 1
 }

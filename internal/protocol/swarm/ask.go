@@ -129,7 +129,7 @@ func (s *Swarm) engaged(peer int) bool {
 func (s *Swarm) askMember(peer int, short, inZone bool) {
 	part := firstAsks
 	if !inZone {
-		part = max(part, 2*maxFeeders/(1+s.census().all))
+		part = max(part, 2*feedLinks/(1+s.census().all))
 	}
 	brief := !short && !s.hungry() && s.count(func(l *link) bool { return s.isMember(l.peer) }) >= part
 	s.seeker.unanswered++

@@ -92,9 +92,10 @@ func (s *Swarm) trailsBy() float64 {
 }
 
 // leads returns how many seconds each near neighbour is ahead, in ascending order.
+// Members are ahead of followers by nature, so each goes by its own kind.
 func (s *Swarm) leads() (seconds []float64) {
 	for _, l := range s.links {
-		if l.briefed && s.heeds(l) && !l.remote() && s.flow.In.Rate > 0 {
+		if l.briefed && s.isMember(l.peer) != s.view.Follows() && !l.remote() && s.flow.In.Rate > 0 {
 			seconds = append(seconds, float64(l.stream.lead)*float64(s.job.Layout.PieceSize())/s.flow.In.Rate)
 		}
 	}

@@ -11,11 +11,12 @@ import (
 	"mete/internal/place"
 )
 
-// A zone with no live member is fed by the nearest members outside it. Each of those feeders takes one of the
-// zone's followers for its importer, and offers it one stripe of the pieces, so about one copy enters the zone.
+// A zone with no live member is fed by the nearest members outside it. Each of those feeders has one stripe of the
+// pieces, and deals it out among a few of the zone's followers, its importers. So about one copy enters the zone.
 const (
 	maxFeeders   = 16
-	maxImporters = 16 // zones that one member feeds
+	feedLinks    = 48 // into one zone. Each gets only a small part of a busy uplink
+	maxImporters = 32 // of one member
 )
 
 // rank orders the members differently for each name. All nodes derive it alike.
@@ -60,49 +61,78 @@ func (s *Swarm) stripeFor(p place.Place) (stripe, stripes int) {
 	return stripe, len(sponsors)
 }
 
-func (s *Swarm) importerIn(p place.Place) *link {
+// importersIn returns this member's importers in a place's zone.
+func (s *Swarm) importersIn(p place.Place) (importers []*link) {
 	for _, l := range s.links {
 		if l.stripe != nil && l.node.Place.WholeZone() == p.WholeZone() {
-			return l
+			importers = append(importers, l)
 		}
 	}
-	return nil
+	return importers
 }
 
-func (s *Swarm) importers() int { return s.count(func(l *link) bool { return l.stripe != nil }) }
+// wantsImporter reports whether a feeder, one of so many, has room for another importer beside those that it has in a zone.
+func (s *Swarm) wantsImporter(has, feeders int) bool {
+	return feeders > 0 && has < sponsorPlaces && has*feeders < feedLinks && s.count(func(l *link) bool { return l.stripe != nil }) < maxImporters
+}
 
-// takesImporter reports whether a caller is to be this member's importer in its zone, and dismisses any other. Each
+// takesImporter reports whether a caller is to be one of this member's importers, and dismisses another if need be. Each
 // of the zone's callers has the same chance, or the first would import for every feeder. Among liars nobody stays long.
 func (s *Swarm) takesImporter(p place.Place, first bool) bool {
-	if _, stripes := s.stripeFor(p); stripes == 0 {
-		return false
+	_, feeders := s.stripeFor(p)
+	importers := s.importersIn(p)
+	if wanted := s.wantsImporter(len(importers), feeders); wanted || feeders == 0 || len(importers) == 0 {
+		return wanted
 	}
-	l := s.importerIn(p)
-	if l == nil {
-		return s.importers() < maxImporters
-	}
-	if l.finished || first && s.rand.IntN(s.open.callers.in(p)) == 0 || s.job.Declaration.Byzantine && s.now-l.born > s.Allowing(lease) {
+	l := importers[s.rand.IntN(len(importers))]
+	if l.finished || first && s.rand.IntN(s.open.callers.in(p)) < len(importers) || s.job.Declaration.Byzantine && s.now-l.born > s.Allowing(lease) {
 		s.hangUp(l)
 		return true
 	}
 	return false
 }
 
-// feed offers a follower in another zone the stripe that is due to it now.
+// feed offers a follower in another zone its part of this member's stripe, if that has changed.
 func (s *Swarm) feed(l *link) {
-	if !l.remote() || l.stripe == nil && (s.importerIn(l.node.Place) != nil || s.importers() == maxImporters) {
+	if !l.remote() {
 		return
 	}
-	stripe, stripes := s.stripeFor(l.node.Place)
-	if stripes == 0 && l.stripe == nil {
-		return
+	stripe, feeders := s.stripeFor(l.node.Place)
+	importers := s.importersIn(l.node.Place)
+	if l.stripe == nil {
+		if !s.wantsImporter(len(importers), feeders) {
+			return
+		}
+		importers = append(importers, l)
 	}
 	pieces := bitset.New(s.view.Pieces())
-	for i := stripe; i < s.view.Pieces() && stripes > 0; i += stripes {
+	for i := stripe + feeders*slices.Index(importers, l); i < s.view.Pieces() && feeders > 0; i += feeders * len(importers) {
 		pieces.Add(i)
 	}
-	if !slices.Equal(pieces, l.stripe) {
-		l.stripe, l.offers.exporting = pieces, false
-		s.startExporting(l)
+	if slices.Equal(pieces, l.stripe) {
+		return
 	}
+	var withdrawn []int
+	for i := range l.stripe.All() {
+		if !pieces.Has(i) {
+			withdrawn = append(withdrawn, i)
+		}
+	}
+	s.sendHave(l, withdrawn, false)
+	l.stripe, l.offers.exporting = pieces, false
+	s.startExporting(l)
+}
+
+// dealtTo reports whether a piece that is new to this member's zone is for one of its followers there to fetch first.
+func (s *Swarm) dealtTo(l *link, i int) bool {
+	turn, turns := 0, 0
+	for _, other := range s.links {
+		if other == l {
+			turn = turns
+		}
+		if other.open && !other.remote() {
+			turns++
+		}
+	}
+	return turns > 0 && i%turns == turn
 }

@@ -18,7 +18,7 @@ import (
 const (
 	maxMeetings    = 256              // inbound links that have yet to introduce themselves
 	meetingTimeout = 30 * time.Second // for that
-	knownFollowers = 96               // whose conduct is remembered; more than can have links at once
+	knownFollowers = 112              // whose conduct is remembered; more than can have links at once
 	partingGrace   = time.Second      // for a follower that lost its link in mid-sync to call again
 	idleFor        = 10 * time.Second // after which a link between two finished nodes is closed
 )
@@ -134,7 +134,7 @@ func (s *Swarm) meet(e step.LinkUp) {
 	}
 	s.out.Send(e.Link, &wire.Hello{Job: s.job.ID, About: s.about()})
 	if e.Dialed {
-		s.out.Send(e.Link, &wire.Peers{From: o.own, Brief: c.brief, Hungry: s.hungry()})
+		s.out.Send(e.Link, &wire.Peers{From: o.own, Brief: c.brief, Hungry: s.hungry() || !c.asks && s.trailing()})
 	}
 }
 
@@ -239,12 +239,14 @@ func (s *Swarm) openDistance(p place.Place) place.Distance {
 }
 
 // regroup decides whether this node's rack counts, so that other racks are asked only for what it lacks. That takes
-// a few neighbours there. A member treats all of its zone's followers alike, since it needs back what it gives them.
+// a few neighbours there, which keep it from falling behind.
+// A member treats all of its zone's followers alike, since it needs back what it gives them.
 func (s *Swarm) regroup() {
 	mates := s.count(func(l *link) bool { return l.open && l.node.Place == s.open.own.Place })
+	behind := s.view.Follows() && s.trailsBy() > farBehind.Seconds()
 	for _, l := range s.links {
 		if l.open && !l.remote() {
-			if l.distance = place.SameRack; s.view.Follows() && mates >= leastMates {
+			if l.distance = place.SameRack; s.view.Follows() && mates >= leastMates && !behind {
 				l.distance = s.openDistance(l.node.Place)
 			}
 		}

@@ -105,6 +105,9 @@ func (s *Swarm) queueOffer(l *link, i int) {
 		o.since = s.now
 	}
 	fresh := s.pulls.fresh.Has(i) || s.pulls.imported.Has(i)
+	if fresh && l.dependent {
+		fresh = s.dealtTo(l, i)
+	}
 	if l.remote() {
 		fresh = o.exporting && s.exportsTo(l).Has(i) && (l.open || !s.readIn(i, s.members[l.peer].Region))
 	}

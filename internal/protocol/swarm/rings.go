@@ -51,7 +51,7 @@ func (s *Swarm) tendLinks() {
 		s.makeRoom()
 	}
 	var taken []int
-	for _, r := range s.rings {
+	for _, r := range s.rings[s.restingRings():] {
 		taken = s.tendRing(r, taken)
 	}
 	s.pruneLinks(taken)

@@ -31,6 +31,7 @@ type seeker struct {
 	candidates [place.OtherRegion + 1][]candidate // by distance
 	dialled    time.Duration                      // paces the calls to candidates
 	shed       time.Duration                      // when a link was last closed as one too many
+	widened    time.Duration                      // when a link was last sought beyond the usual number
 	asker
 }
 
@@ -53,6 +54,9 @@ type candidate struct {
 
 // hungry reports whether this node's neighbours have brought next to nothing for a while.
 func (s *Swarm) hungry() bool { return s.starved >= 2*time.Second }
+
+// trailing reports whether it is well behind them.
+func (s *Swarm) trailing() bool { return s.trailsBy() > farBehind.Seconds()/2 }
 
 // A census counts a follower's useful links in its zone, with the calls that are likely to add one soon.
 type census struct{ all, chosen, outward int }
@@ -110,7 +114,10 @@ func (s *Swarm) seek() {
 	if s.parting || !s.view.Follows() {
 		return
 	}
-	have, want := s.census(), s.wantedLinks()
+	k, have, want := &s.seeker, s.census(), usualLinks
+	if have.all >= want && s.now-k.widened >= balanceEvery && have.all < s.wantedLinks() {
+		k.widened, want = s.now, have.all+1
+	}
 	if have.outward == 0 && s.callCandidate(place.SameZone) {
 		have.all++
 	}
