@@ -47,7 +47,7 @@ func TestCheckValues(t *testing.T) {
 		dataset.SHA256AndMD5: "15e2b0d3c33891ebb0f1ef609ec419420c20e320ce94c65fbc8c3312448eb225" + "25f9e794323b453885f5181f1b624d0b",
 	} {
 		for data, want := range map[string]bool{"123456789": true, "123456788": false} {
-			if got, _ := Matches(dataset.Checksum{Algorithm: algorithm, Sum: sum}, strings.NewReader(data)); got != want {
+			if got, _ := Matches(dataset.NewChecksum(algorithm, sum), strings.NewReader(data)); got != want {
 				t.Errorf("%s of %s matches: %t", algorithm, data, got)
 			}
 		}
@@ -61,7 +61,7 @@ func TestFilesAgreeWithANaiveSumThroughRepairs(t *testing.T) {
 		for parts, sizes := range cuts {
 			data := make([]byte, 2995)
 			rand.NewChaCha8([32]byte{}).Read(data)
-			kind := dataset.Checksum{Algorithm: algorithm, Parts: parts, Sum: naive(algorithm, sizes, data)}
+			kind := dataset.NewChecksum(algorithm, naive(algorithm, sizes, data)).WithParts(parts)
 			if ok, _ := Matches(kind, bytes.NewReader(data)); !ok {
 				t.Errorf("%+v does not match", kind)
 			}
@@ -85,7 +85,7 @@ func TestFilesAgreeWithANaiveSumThroughRepairs(t *testing.T) {
 			for piece := first + 1; piece < end; piece++ {
 				sums.Note(piece, bytesOf(piece))
 			}
-			if feed(first, first+40) != "" || feed(first+40, end) != kind.Sum {
+			if feed(first, first+40) != "" || feed(first+40, end) != kind.Sum() {
 				t.Fatalf("%+v: wrong sum of a file fed in two goes", kind)
 			}
 			if strings.HasPrefix(algorithm, "crc") && reads > 6 {

@@ -25,11 +25,11 @@ type Sum struct {
 // Like returns a fresh Sum of a checksum's kind.
 func Like(c dataset.Checksum) *Sum {
 	if header, ok := c.GitHeader(); ok {
-		s := Like(dataset.Checksum{Algorithm: dataset.SHA1})
+		s := Like(dataset.NewChecksum(dataset.SHA1, ""))
 		s.Write([]byte(header))
 		return s
 	}
-	s := &Sum{algorithm: c.Algorithm, hashes: hashesOf(c.Algorithm), room: math.MaxInt64, parts: c.PartSizes()}
+	s := &Sum{algorithm: c.Algorithm(), hashes: hashesOf(c.Algorithm()), room: math.MaxInt64, parts: c.PartSizes()}
 	if s.parts != nil {
 		s.room = s.parts[0]
 	}
@@ -40,7 +40,7 @@ func Like(c dataset.Checksum) *Sum {
 func Matches(c dataset.Checksum, r io.Reader) (bool, error) {
 	s := Like(c)
 	_, err := io.Copy(s, r)
-	return err == nil && s.Hex() == c.Sum, err
+	return err == nil && s.Hex() == c.Sum(), err
 }
 
 func hashesOf(algorithm string) []hash.Cloner {
@@ -103,7 +103,7 @@ func (s *Sum) Hex() string {
 	if s.parts == nil {
 		return hex.EncodeToString(sum)
 	}
-	outer := Like(dataset.Checksum{Algorithm: s.algorithm})
+	outer := Like(dataset.NewChecksum(s.algorithm, ""))
 	outer.Write(sum)
 	return outer.Hex()
 }

@@ -12,15 +12,47 @@ import (
 // A trusted one is part of the job's name, and can settle pieces where peers may lie.
 // Any other only catches accidents. It is each peer's own last check, so peers need not
 // agree on it.
-type Checksum struct {
-	Algorithm string
-	Sum       string // lower-case hex
-	// Parts, if not empty, says that Sum is taken over the sums of the file's parts, as S3
-	// does for an upload in parts. It has their sizes, with commas between; the last repeats.
-	Parts string `json:",omitempty"`
-	// Presumed says that the vault was not asked all that it takes to be sure of what Sum
-	// means. A match is as good as any, but a mismatch counts only once the vault confirms it.
-	Presumed bool `json:",omitempty"`
+//
+// Every File has one, so it is packed into a single string. Equal checksums are ==.
+type Checksum struct{ packed string }
+
+// NewChecksum returns a checksum of a whole file. sum is in lower-case hex.
+func NewChecksum(algorithm, sum string) Checksum {
+	return ChecksumFields{Algorithm: algorithm, Sum: sum}.Pack()
+}
+
+// Algorithm is one of the constants below, or "" if no sum is known.
+func (c Checksum) Algorithm() string { algorithm, _, _ := c.split(); return algorithm }
+
+// Sum is in lower-case hex.
+func (c Checksum) Sum() string { return c.Unpack().Sum }
+
+// Parts, if not empty, says that Sum is taken over the sums of the file's parts, as S3
+// does for an upload in parts. It has their sizes, with commas between; the last repeats.
+func (c Checksum) Parts() string { _, parts, _ := c.split(); return parts }
+
+// Presumed says that the vault was not asked all that it takes to be sure of what Sum
+// means. A match is as good as any, but a mismatch counts only once the vault confirms it.
+func (c Checksum) Presumed() bool { return c.has(presumedBit) }
+
+// WithAlgorithm returns c with another Algorithm.
+func (c Checksum) WithAlgorithm(algorithm string) Checksum {
+	return c.with(func(f *ChecksumFields) { f.Algorithm = algorithm })
+}
+
+// WithSum returns c with another Sum.
+func (c Checksum) WithSum(sum string) Checksum {
+	return c.with(func(f *ChecksumFields) { f.Sum = sum })
+}
+
+// WithParts returns c with other Parts.
+func (c Checksum) WithParts(parts string) Checksum {
+	return c.with(func(f *ChecksumFields) { f.Parts = parts })
+}
+
+// WithPresumed returns c, Presumed or not.
+func (c Checksum) WithPresumed(presumed bool) Checksum {
+	return c.with(func(f *ChecksumFields) { f.Presumed = presumed })
 }
 
 // The algorithms that hold against a liar.
@@ -47,21 +79,22 @@ const gitSHA1 = "git-sha1/"
 
 // GitHeader returns what is hashed ahead of the file, if the algorithm is a GitSHA1.
 func (c Checksum) GitHeader() (header string, ok bool) {
-	size, ok := strings.CutPrefix(c.Algorithm, gitSHA1)
+	size, ok := strings.CutPrefix(c.Algorithm(), gitSHA1)
 	return "blob " + size + "\x00", ok
 }
 
 // Known reports whether there is a sum to check.
-func (c Checksum) Known() bool { return c.Algorithm != "" }
+func (c Checksum) Known() bool { return c.Algorithm() != "" }
 
 // Trusted reports whether a match rules out forgery as well as accident.
 func (c Checksum) Trusted() bool {
-	return c.Parts == "" && (c.Algorithm == SHA256 || c.Algorithm == MD5 || c.Algorithm == SHA256AndMD5)
+	algorithm, parts, _ := c.split()
+	return parts == "" && (algorithm == SHA256 || algorithm == MD5 || algorithm == SHA256AndMD5)
 }
 
 // PartSizes returns the sizes in Parts, or nil for a sum over the whole file.
 func (c Checksum) PartSizes() (sizes []int64) {
-	for field := range strings.SplitSeq(c.Parts, ",") {
+	for field := range strings.SplitSeq(c.Parts(), ",") {
 		if size, _ := strconv.ParseInt(field, 10, 64); size > 0 {
 			sizes = append(sizes, size)
 		}
@@ -73,17 +106,20 @@ func (c Checksum) PartSizes() (sizes []int64) {
 // An untrusted c gives way, as one sum is enough against accidents. It reports false
 // if the two contradict each other.
 func (c Checksum) And(given Checksum) (Checksum, bool) {
+	if !c.Trusted() && given.Trusted() && !given.Presumed() {
+		return given, true
+	}
 	sha, md := c.hashes()
 	givenSHA, givenMD := given.hashes()
 	agree := func(a, b string) bool { return a == "" || b == "" || a == b }
-	both := Checksum{Algorithm: SHA256AndMD5, Sum: cmp.Or(sha, givenSHA) + cmp.Or(md, givenMD)}
+	algorithm := SHA256AndMD5
 	switch {
 	case md+givenMD == "":
-		both.Algorithm = SHA256
+		algorithm = SHA256
 	case sha+givenSHA == "":
-		both.Algorithm = MD5
+		algorithm = MD5
 	}
-	return both, agree(sha, givenSHA) && agree(md, givenMD)
+	return NewChecksum(algorithm, cmp.Or(sha, givenSHA)+cmp.Or(md, givenMD)), agree(sha, givenSHA) && agree(md, givenMD)
 }
 
 // SHA256 returns that of the whole file, if c has it.
@@ -95,12 +131,13 @@ func (c Checksum) SHA256() (sum Hash, ok bool) {
 
 // hashes returns the trusted SHA-256 and MD5 that c has, if any.
 func (c Checksum) hashes() (sha, md string) {
+	sum := c.Sum()
 	switch {
 	case !c.Trusted():
 		return "", ""
-	case c.Algorithm == MD5:
-		return "", c.Sum
+	case c.Algorithm() == MD5:
+		return "", sum
 	}
-	digits := min(2*len(Hash{}), len(c.Sum))
-	return c.Sum[:digits], c.Sum[digits:]
+	digits := min(2*len(Hash{}), len(sum))
+	return sum[:digits], sum[digits:]
 }

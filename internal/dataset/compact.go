@@ -31,12 +31,6 @@ func (f *File) Fields(c *spool.Coder) {
 	}
 }
 
-// Fields shows a spool.Coder all of a checksum.
-func (sum *Checksum) Fields(c *spool.Coder) {
-	c.Text(&sum.Algorithm, &sum.Sum, &sum.Parts)
-	c.Flags(&sum.Presumed)
-}
-
 // A sharedList is a list that was given to Share. It does not keep the list alive.
 type sharedList struct {
 	first  weak.Pointer[File]
@@ -158,19 +152,15 @@ func (c *Collector) borrowStrings(f *File) bool {
 	return false
 }
 
-// packStrings moves f's strings into one allocation. The name is mostly the end of the object, and S3's sum a part of the version.
+// packStrings moves f's strings into one allocation. The name is mostly the end of the object.
 func (f *File) packStrings() {
-	name, sum := f.Name, f.Checksum.Sum
+	name := f.Name
 	if strings.HasSuffix(f.Object, name) {
 		name = ""
 	}
-	if strings.Contains(f.Version, sum) {
-		sum = ""
+	rest := f.Version + f.Checksum.packed + f.Link + f.Object + name
+	f.Name = rest[len(rest)-len(f.Name):]
+	for _, text := range []*string{&f.Version, &f.Checksum.packed, &f.Link, &f.Object} {
+		*text, rest = rest[:len(*text)], rest[len(*text):]
 	}
-	all := f.Object + name + f.Version + sum + f.Link
-	nameEnd := len(f.Object) + len(name)
-	rest := all[nameEnd:]
-	f.Object, f.Name = all[:len(f.Object)], all[nameEnd-len(f.Name):nameEnd]
-	f.Version, f.Link = rest[:len(f.Version)], rest[len(rest)-len(f.Link):]
-	f.Checksum.Sum = rest[strings.Index(rest, f.Checksum.Sum):][:len(f.Checksum.Sum)]
 }

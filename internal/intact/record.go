@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/digest"
 	"mete/internal/disk"
 	"mete/internal/sorted"
 	"mete/internal/state"
@@ -40,10 +41,12 @@ func fileFormat(c *sorted.Coder, f, before *File) {
 	c.Hash(f.Digest[:], before.Digest[:])
 	summed := f.Checksum != dataset.Checksum{}
 	if c.Flag(&summed); summed {
-		c.Text(&f.Checksum.Algorithm, before.Checksum.Algorithm)
-		c.Text(&f.Checksum.Sum, "")
-		c.Text(&f.Checksum.Parts, before.Checksum.Parts)
-		c.Flag(&f.Checksum.Presumed)
+		sum := f.Checksum.Unpack()
+		c.Text(&sum.Algorithm, before.Checksum.Algorithm())
+		c.Text(&sum.Sum, "")
+		c.Text(&sum.Parts, before.Checksum.Parts())
+		c.Flag(&sum.Presumed)
+		f.Checksum = sum.Pack()
 	}
 }
 
@@ -129,9 +132,18 @@ func read(out string) *sorted.Map[File] {
 		return files
 	}
 	head, _, _ := folder.ReadTable(state.Intact, files)
-	var old map[string]File // as earlier releases wrote it
+	var old map[string]struct { // as earlier releases wrote it
+		Stamp    tripwire.Stamp
+		Roots    dataset.Hash
+		Digest   digest.Sum
+		Checksum dataset.ChecksumFields
+	}
 	if head != nil && string(head.Body) != recordFormat && gob.NewDecoder(bytes.NewReader(head.Body)).Decode(&old) == nil {
-		return Of(old).table().files
+		files = newTable().files
+		for _, name := range slices.Sorted(maps.Keys(old)) {
+			f := old[name]
+			files.Set(name, File{Stamp: f.Stamp, Roots: f.Roots, Digest: f.Digest, Checksum: f.Checksum.Pack()})
+		}
 	}
 	return files
 }

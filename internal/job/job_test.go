@@ -10,7 +10,7 @@ import (
 
 func TestChoose(t *testing.T) {
 	bare := []dataset.File{{Size: 1}}
-	summed := []dataset.File{{Size: 1}, {Size: 1, Checksum: dataset.Checksum{Algorithm: dataset.SHA256, Sum: "00"}}}
+	summed := []dataset.File{{Size: 1}, {Size: 1, Checksum: dataset.NewChecksum(dataset.SHA256, "00")}}
 	crashes, liars, half := Declaration{Beta: 0.9}, Declaration{Byzantine: true, Beta: 0.49}, Declaration{Byzantine: true, Beta: 0.5, Liars: 0.01}
 	for _, c := range []struct {
 		d         Declaration
@@ -50,7 +50,7 @@ func TestEveryTermChangesTheID(t *testing.T) {
 		"name":     func(s *Spec) { s.Files[0].Name = "b" },
 		"size":     func(s *Spec) { s.Files[0].Size++ },
 		"version":  func(s *Spec) { s.Files[0].Version = "2" },
-		"checksum": func(s *Spec) { s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.MD5, Sum: "00"} },
+		"checksum": func(s *Spec) { s.Files[0].Checksum = dataset.NewChecksum(dataset.MD5, "00") },
 		"chunk":    func(s *Spec) { s.ChunkSize++ },
 		"piece":    func(s *Spec) { s.PieceChunks++ },
 		"rule":     func(s *Spec) { s.Rule = Checksum },
@@ -105,7 +105,7 @@ func TestAnUntrustedSumChoosesNoRuleAndNamesNoJob(t *testing.T) {
 	d := Declaration{Byzantine: true, Beta: 0.3, Liars: 0.3, Risk: 1e-9}
 	var ids []dataset.Hash
 	for _, sum := range []dataset.Checksum{
-		{}, {Algorithm: dataset.CRC64NVME, Sum: "ab"}, {Algorithm: dataset.VaultMD5, Sum: "ab"}, {Algorithm: dataset.SHA256, Sum: "ab", Parts: "5"},
+		{}, dataset.NewChecksum(dataset.CRC64NVME, "ab"), dataset.NewChecksum(dataset.VaultMD5, "ab"), dataset.NewChecksum(dataset.SHA256, "ab").WithParts("5"),
 	} {
 		files := []dataset.File{{Size: 1 << 20, Checksum: sum}}
 		rule, _, _ := Choose(d, files, false, "")

@@ -17,7 +17,7 @@ func TestAFileThatFailsItsHashIsOnRecordForLaterJobs(t *testing.T) {
 		l := newLoner(t)
 		spec := l.cfg.Job.Spec
 		spec.Files = slices.Clone(spec.Files)
-		spec.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: "aa"}
+		spec.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, "aa")
 		var err error
 		l.cfg.Job, err = job.New(spec)
 		l.must(err)
@@ -53,7 +53,7 @@ func TestAMismatchIsOnTheDiskBeforeItIsTold(t *testing.T) {
 	l := newLoner(t)
 	spec := l.cfg.Job.Spec
 	spec.Files = slices.Clone(spec.Files)
-	spec.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: "aa"}
+	spec.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, "aa")
 	var err error
 	l.cfg.Job, err = job.New(spec)
 	l.must(err)

@@ -92,7 +92,7 @@ func TestAListOfSumsOfAnyLengthArrivesAheadOfThePieces(t *testing.T) {
 			asks := start("asks", "127.0.0.1:0")
 			spec.Files = slices.Clone(spec.Files)
 			for n := range spec.Files {
-				spec.Files[n].Checksum = dataset.Checksum{Algorithm: dataset.CRC32, Sum: fmt.Sprintf("%08x", n), Parts: strings.Repeat("5242880,", 750) + "1"}
+				spec.Files[n].Checksum = dataset.NewChecksum(dataset.CRC32, fmt.Sprintf("%08x", n)).WithParts(strings.Repeat("5242880,", 750) + "1")
 			}
 			tells := start("tells", addr)
 			if visit {

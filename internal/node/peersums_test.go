@@ -11,7 +11,7 @@ import (
 
 func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 	l := newLoner(t)
-	j, sum := l.cfg.Job, dataset.Checksum{Algorithm: dataset.CRC32, Sum: "01020304"}
+	j, sum := l.cfg.Job, dataset.NewChecksum(dataset.CRC32, "01020304")
 	st, _, err := depot.OpenStore(l.cfg.Out, j, l.cfg.Policy)
 	l.must(err)
 	l.must(st.Close())
@@ -38,7 +38,7 @@ func TestAHeardSumHoldsForItsVersionOfTheFileInAnyJob(t *testing.T) {
 
 func TestAPathOrETagThatIsNotUTF8OutlastsTheRecords(t *testing.T) {
 	l := newLoner(t)
-	spec, sum := l.cfg.Job.Spec, dataset.Checksum{Algorithm: dataset.CRC32, Sum: "01020304"}
+	spec, sum := l.cfg.Job.Spec, dataset.NewChecksum(dataset.CRC32, "01020304")
 	spec.Files = slices.Clone(spec.Files)
 	spec.Files[0].Object, spec.Files[0].Version = "/caf\xe9", "\"\xff\""
 	j, err := job.New(spec)

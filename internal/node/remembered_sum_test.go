@@ -20,7 +20,7 @@ func TestAFailureByARememberedSumSaysToRunAgain(t *testing.T) {
 	st, _, err := depot.OpenStore(l.cfg.Out, listed, l.cfg.Policy)
 	l.must(err)
 	l.must(st.Close())
-	l.must(depot.NoteSums(listed, l.cfg.Out, map[int]dataset.Checksum{0: {Algorithm: dataset.CRC32, Sum: "01020304"}}))
+	l.must(depot.NoteSums(listed, l.cfg.Out, map[int]dataset.Checksum{0: dataset.NewChecksum(dataset.CRC32, "01020304")}))
 	run := func() (done bool, err error) {
 		l.cfg.Job, err = depot.WithHeardSums(listed, l.cfg.Out)
 		l.must(err)

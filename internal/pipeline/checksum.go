@@ -32,12 +32,12 @@ func (s *shared) judge(ctx context.Context, file int, write func(*checksum.Sum) 
 		return err == nil, err
 	}
 	sum := checksum.Like(actual)
-	return write(sum) && sum.Hex() == actual.Sum, nil
+	return write(sum) && sum.Hex() == actual.Sum(), nil
 }
 
 func (s *shared) matches(ctx context.Context, file int, data []byte) (bool, error) {
 	want := s.job.Files[file].Checksum
-	if match, _ := checksum.Matches(want, bytes.NewReader(data)); match || !want.Presumed {
+	if match, _ := checksum.Matches(want, bytes.NewReader(data)); match || !want.Presumed() {
 		return match, nil
 	}
 	return s.judge(ctx, file, func(sum *checksum.Sum) bool {
@@ -49,13 +49,13 @@ func (s *shared) matches(ctx context.Context, file int, data []byte) (bool, erro
 // leftToReader reports whether a file is checked by its reader alone, since
 // everyone else might have to ask the vault about its sum.
 func (s *shared) leftToReader(file int) bool {
-	return s.job.Files[file].Checksum.Presumed && s.isOnePiece(file)
+	return s.job.Files[file].Checksum.Presumed() && s.isOnePiece(file)
 }
 
 // sum answers a step.Hash, using buf, which can hold any piece.
 func (d *Disk) sum(h step.Hash, buf []byte) (step.Hashed, error) {
 	want := d.job.Files[h.File].Checksum
-	matched := step.Hashed{File: h.File, Sum: want.Sum}
+	matched := step.Hashed{File: h.File, Sum: want.Sum()}
 	if d.leftToReader(h.File) || d.stillMatches(h.File) {
 		return matched, nil
 	}
@@ -67,7 +67,7 @@ func (d *Disk) sum(h step.Hash, buf []byte) (step.Hashed, error) {
 		d.unhashed.Add(int64(h.From-first)*size - min(int64(h.To-first)*size, d.job.Files[h.File].Size))
 		signal(d.pass.progress)
 	}
-	if !want.Presumed || e.Failed || h.To < end || e.Sum == want.Sum {
+	if !want.Presumed() || e.Failed || h.To < end || e.Sum == want.Sum() {
 		return e, nil
 	}
 	match, err := d.judge(d.ctx, h.File, func(sum *checksum.Sum) bool {
@@ -120,11 +120,11 @@ func (d *Disk) hash(h step.Hash) {
 	var e step.Hashed
 	var err error
 	if d.job.Layout.Packed(h.File) && d.packStillMatches(h.File) {
-		e = step.Hashed{File: h.File, Sum: d.job.Files[h.File].Checksum.Sum}
+		e = step.Hashed{File: h.File, Sum: d.job.Files[h.File].Checksum.Sum()}
 	} else if d.job.Layout.Packed(h.File) {
 		e = d.depot.HashPack(h, *buf, judged)
 	} else if e, err = d.sum(h, *buf); err == nil && e.Sum != "" {
-		judged(h.File, e.Sum == d.job.Files[h.File].Checksum.Sum)
+		judged(h.File, e.Sum == d.job.Files[h.File].Checksum.Sum())
 	}
 	d.buffers.Put(buf)
 	if err != nil {

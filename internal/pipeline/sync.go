@@ -66,7 +66,7 @@ func (d *Disk) Sync() error {
 	saved, err := d.depot.Sync()
 	d.syncBegan.Store(nil)
 	for _, f := range failed { // only now, as whoever reads this may kill the peer and leave out the hash
-		d.cfg.Log.Warn("a file does not match its checksum; looking for the cause", "file", f.Name, "algorithm", f.Checksum.Algorithm)
+		d.cfg.Log.Warn("a file does not match its checksum; looking for the cause", "file", f.Name, "algorithm", f.Checksum.Algorithm())
 	}
 	if err != nil {
 		return err

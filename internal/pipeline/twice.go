@@ -36,7 +36,7 @@ func (v *Vault) unguarded(r *pieceRead, e dataset.Extent) (bool, error) {
 		return true, nil
 	}
 	sum := j.Files[e.File].Checksum
-	if !sum.Presumed || sum.Parts != "" || len(j.SealPages) > 0 {
+	if !sum.Presumed() || sum.Parts() != "" || len(j.SealPages) > 0 {
 		return false, nil
 	}
 	if match, _ := checksum.Matches(sum, bytes.NewReader(e.Of(r.Data))); match {

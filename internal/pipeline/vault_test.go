@@ -153,7 +153,7 @@ func TestOnlyTheDamagedPartOfAPackIsReadAgain(t *testing.T) {
 		"c 0+4": "a 0+3, a 0+3, b 0+1, b 0+1, c 0+4, c 0+4", // its sum does
 	} {
 		s := newPack(t, Config{ReadTwice: true})
-		s.job.Files[2].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256([]byte("ccCC")))}
+		s.job.Files[2].Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256([]byte("ccCC"))))
 		var once sync.Once
 		s.alter = func(request, body string) io.Reader {
 			if request == damaged {

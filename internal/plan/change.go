@@ -43,7 +43,7 @@ func (q Question) changes(j *job.Job, now Bill) (changes []Change) {
 	try("give each file's SHA-256, with --sha256 or --checksums", 0, func(q *Question) {
 		q.Files = slices.Clone(q.Files)
 		for i := range q.Files {
-			q.Files[i].Checksum = dataset.Checksum{Algorithm: dataset.SHA256}
+			q.Files[i].Checksum = dataset.NewChecksum(dataset.SHA256, "")
 		}
 	})
 	if places, ok := zonesAsRegions(q.Places); ok {

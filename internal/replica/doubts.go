@@ -59,9 +59,9 @@ func (r *Replica) doubts(j *job.Job, f pair, p depot.Policy, jobs []*Replica) do
 	d := doubts{
 		readOnce:   (p.ReadTwice || r.exposed && !p.ReadOnce) && !r.Job.Unguarded(f.old) && (sealed || len(r.Job.SealPages) == 0), // the direct rule holds each read to its seal at once
 		failure:    r.sharesFailure(was, p, jobs),
-		newHash:    had.Trusted() && had.Algorithm == want.Algorithm && had != want,
-		baseChecks: counts(had, p) && !had.Presumed,
-		jobChecks:  want.Known() && (!want.Presumed || want == had),
+		newHash:    had.Trusted() && had.Algorithm() == want.Algorithm() && had != want,
+		baseChecks: counts(had, p) && !had.Presumed(),
+		jobChecks:  want.Known() && (!want.Presumed() || want == had),
 	}
 	if r.Finished() { // it offers only what has the roots that it was done with
 		d.readOnce, d.failure, d.baseChecks = false, noFailure, false
@@ -175,7 +175,7 @@ func (r *Replica) checkedFor(j *job.Job, p depot.Policy, bases []*Replica) ([]*R
 		barred := d.bars(j, f.file)
 		sure.barred[f.old] = barred
 		switch _, whole := sure.roots(f.old); {
-		case whole && want.Known() && !want.Presumed: // mayHave tries it
+		case whole && want.Known() && !want.Presumed(): // mayHave tries it
 		case whole && (d.baseChecks || barred && !sealed): // it may have failed though no record says so, as earlier releases kept none
 			sure.owed[f.old] = true
 		case barred:

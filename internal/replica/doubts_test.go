@@ -81,7 +81,7 @@ func TestCorrectingAHashInMidSyncKeepsWhatWasSaved(t *testing.T) {
 	t.Parallel()
 	for _, mtime := range []bool{false, true} {
 		dated := func(s *job.Spec) { s.Files[0].Dated = mtime }
-		stale := func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" }
+		stale := func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithSum("aa") }
 		out, want := save(t, newJob(t, all(withHashes, dated, stale)), 5, true), 500
 		if mtime { // then the hash is all that shows a change
 			want = 0
@@ -123,10 +123,10 @@ func succeed(t *testing.T, out string, j *job.Job) {
 func jobKinds() map[string]func(*job.Spec) {
 	crash := func(s *job.Spec) { s.Rule, s.Declaration = job.Crash, job.Declaration{Beta: 0.3, Risk: 1e-9} }
 	weak := func(s *job.Spec) {
-		s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(content(s.Files[0])))}
+		s.Files[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(content(s.Files[0]))))
 	}
-	presumed := func(s *job.Spec) { s.Files[0].Checksum.Presumed = true }
-	stale := func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" }
+	presumed := func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithPresumed(true) }
+	stale := func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithSum("aa") }
 	noLiars := func(s *job.Spec) { s.Declaration.Liars = 0 }
 	return map[string]func(*job.Spec){
 		"no liars": all(withHashes, noLiars), "no liars+stale": all(withHashes, noLiars, stale), "no liars+presumed": all(withHashes, noLiars, presumed),
@@ -444,7 +444,7 @@ func TestOneDamagedByteAndAFirstHashCostOnePiece(t *testing.T) {
 		{was: "crash", is: "crash+hash", mtime: true},
 		{was: "crash+stale", is: "crash+hash"},
 	} {
-		kinds["crash+stale"] = all(kinds["crash+hash"], func(s *job.Spec) { s.Files[0].Checksum.Sum = "aa" })
+		kinds["crash+stale"] = all(kinds["crash+hash"], func(s *job.Spec) { s.Files[0].Checksum = s.Files[0].Checksum.WithSum("aa") })
 		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }
 		out := save(t, newJob(t, all(kinds[c.was], dated)), 21, true)
 		rot(t, filepath.Join(out, "a"), 0)

@@ -25,7 +25,7 @@ func TestUnchangedCountsNoGuess(t *testing.T) {
 	}
 	version := func(v string) func(*job.Spec) { return func(s *job.Spec) { s.Files[0].Version = v } }
 	summed := func(sum string) func(*job.Spec) {
-		return func(s *job.Spec) { s.Files[0].Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: sum} }
+		return func(s *job.Spec) { s.Files[0].Checksum = dataset.NewChecksum(dataset.SHA256, sum) }
 	}
 	moved := func(s *job.Spec) { s.Files[0].Name, s.Files[0].Object = "0102/a", "/0102/a" }
 	type changes []func(*job.Spec)

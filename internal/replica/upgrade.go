@@ -31,7 +31,7 @@ func (r *Replica) upgrade() {
 // sameButForObject is File.Same for a record of release d013375, which did not say which object a file was. Two
 // objects may have one version, so the file is taken only if there is a checksum to hold it to.
 func sameButForObject(was, is dataset.File) bool {
-	return was.Object == "" && was.Version == is.Version && was.Size == is.Size && is.Checksum.Known() && !is.Checksum.Presumed
+	return was.Object == "" && was.Version == is.Version && was.Size == is.Size && is.Checksum.Known() && !is.Checksum.Presumed()
 }
 
 // lastNight is where release 0790001 kept the record of a published job while the next was under way.

@@ -15,7 +15,7 @@ import (
 // A server that is down for maintenance may answer every name with one page, and status 200. That must not replace a single file.
 
 // takesAnyPage reports whether a hash will judge the file, or the operator has.
-func (t Terms) takesAnyPage() bool { return t.Checksums[""].Algorithm != "" || t.SkipUnfitSeal }
+func (t Terms) takesAnyPage() bool { return t.Checksums[""].Algorithm() != "" || t.SkipUnfitSeal }
 
 // largestPage is more than a maintenance page takes.
 const largestPage = 1 << 20

@@ -17,7 +17,7 @@ var ErrNeedsFaults = errors.New("say what peers may do")
 
 // CheckFaults returns ErrNeedsFaults, with both choices and their costs, if only the peers' honesty would keep some file of the copy right.
 func CheckFaults(l Listing, t Terms, peers int) error {
-	i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && (!f.Checksum.Trusted() || f.Checksum.Presumed) })
+	i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && (!f.Checksum.Trusted() || f.Checksum.Presumed()) })
 	if !t.FaultsUnsaid || peers < 2 || i < 0 || t.Rule == job.Direct || l.Seal != nil && t.usesSeal() {
 		return nil
 	}

@@ -80,7 +80,7 @@ func (l *Listing) complete(ctx context.Context, src, seals source.Source, t Term
 // A tree cannot, as it may be half uploaded. A single file cannot be a mix, so its stale seal counts as absent.
 func (l *Listing) weighUnfit(ctx context.Context, src source.Source, t Terms, trailer *seal.Trailer, unfit error) error {
 	unhashed := slices.ContainsFunc(l.Files, func(f dataset.File) bool {
-		return f.Size > 0 && !t.Checksums[f.Name].Trusted() && (!f.Checksum.Trusted() || f.Checksum.Presumed)
+		return f.Size > 0 && !t.Checksums[f.Name].Trusted() && (!f.Checksum.Trusted() || f.Checksum.Presumed())
 	})
 	switch {
 	case t.Manifests.HasSeal(), trailer != nil && trailer.Offline() && !l.single():

@@ -104,7 +104,7 @@ func TestACRCSettlesNothingWherePeersMayLie(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if j := stage.Job; j.Files[1].Checksum.Algorithm != dataset.CRC64NVME || !j.ByQuorum(1) {
+	if j := stage.Job; j.Files[1].Checksum.Algorithm() != dataset.CRC64NVME || !j.ByQuorum(1) {
 		t.Fatalf("a file with %+v does not go by quorum", j.Files[1].Checksum)
 	}
 	c.Liars, c.Attacks = first(4), []string{"forge-all"}

@@ -53,7 +53,7 @@ func (d *lightDisk) answer(e step.Event) { d.onDisk(func() { d.step(e) }) }
 func (d *lightDisk) hash(e step.Hash) step.Hashed {
 	hashed := step.Hashed{File: e.File}
 	if first, end := d.w.Job.Layout.FilePieces(e.File); e.To == end {
-		hashed.Sum = d.w.Job.Files[e.File].Checksum.Sum
+		hashed.Sum = d.w.Job.Files[e.File].Checksum.Sum()
 		for i := range d.wrong {
 			if first <= i && i < end {
 				hashed.Sum = "wrong"

@@ -102,7 +102,7 @@ func TestTrueSize(t *testing.T) {
 	c := Quiet(1, rule, peers, 0)
 	file := dataset.File{Size: gigabytes * 1e9}
 	if rule == job.Checksum {
-		file.Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: "unknown"}
+		file.Checksum = dataset.NewChecksum(dataset.SHA256, "unknown")
 	}
 	j, err := job.New(job.Spec{Peers: peers, Files: []dataset.File{file}, ChunkSize: 10_000, Rule: rule, Declaration: c.Declaration})
 	if err != nil {

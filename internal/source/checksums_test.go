@@ -14,10 +14,10 @@ import (
 
 func TestParseChecksums(t *testing.T) {
 	t.Parallel()
-	sha := dataset.Checksum{Algorithm: dataset.SHA256, Sum: strings.Repeat("ab", 32)}
-	md5 := dataset.Checksum{Algorithm: dataset.MD5, Sum: strings.Repeat("cd", 16)}
+	sha := dataset.NewChecksum(dataset.SHA256, strings.Repeat("ab", 32))
+	md5 := dataset.NewChecksum(dataset.MD5, strings.Repeat("cd", 16))
 	parse := func(text string) (map[string]dataset.Checksum, error) {
-		return source.ParseChecksums(strings.NewReader(strings.NewReplacer("$S", sha.Sum, "$U", strings.ToUpper(sha.Sum), "$M", md5.Sum).Replace(text)))
+		return source.ParseChecksums(strings.NewReader(strings.NewReplacer("$S", sha.Sum(), "$U", strings.ToUpper(sha.Sum()), "$M", md5.Sum()).Replace(text)))
 	}
 	got, err := parse(`# a comment
 
@@ -32,7 +32,7 @@ $S  both
 $M  both`)
 	want := map[string]dataset.Checksum{
 		"a/b c": sha, "binary": sha, "one space": md5, "new\nline\\n": sha, `back\nslash`: md5, "tagged (1)": sha,
-		"both": {Algorithm: dataset.SHA256AndMD5, Sum: sha.Sum + md5.Sum},
+		"both": dataset.NewChecksum(dataset.SHA256AndMD5, sha.Sum()+md5.Sum()),
 	}
 	if err != nil || !maps.Equal(got, want) {
 		t.Errorf("got %v, error %v", got, err)

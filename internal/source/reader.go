@@ -183,7 +183,7 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 		return err
 	}
 	defer a.Close()
-	if !a.Protected && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed) {
+	if !a.Protected && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed()) {
 		return errPlaintext
 	}
 	return take(ctx, intake{Answer: a, reader: r, dog: dog, doubted: !a.Immutable && r.unchecked(f)})

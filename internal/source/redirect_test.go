@@ -98,7 +98,7 @@ func TestARedirectToPlainHTTPInMidSyncIsRefused(t *testing.T) {
 	})
 	f := MustList(t, src)[0]
 	summed := f
-	summed.Checksum = dataset.Checksum{Algorithm: dataset.CRC32, Sum: "8cdc1683"}
+	summed.Checksum = dataset.NewChecksum(dataset.CRC32, "8cdc1683")
 	read := func(r *source.Reader, f dataset.File) error {
 		r.Source, r.ChunkSize = src, 1
 		return r.Read(t.Context(), f, 0, make([]byte, 1), nil)

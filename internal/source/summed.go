@@ -10,7 +10,7 @@ import (
 
 // Summed reports whether the vault has a sum that ties a file's version to its bytes. It makes one attempt, and reads no chunk.
 func Summed(ctx context.Context, s Source, f dataset.File) (bool, error) {
-	f.Checksum.Presumed = f.Checksum.Presumed || onePart(f) // a web server is asked about parts only now
+	f.Checksum = f.Checksum.WithPresumed(f.Checksum.Presumed() || onePart(f)) // a web server is asked about parts only now
 	sum, err := Confirm(ctx, s, f)
 	return sum.Known(), err
 }

@@ -23,7 +23,7 @@ func TestChecksumsMayHaveAByteOrderMark(t *testing.T) {
 	t.Parallel()
 	for name, marked := range byteOrderMarks {
 		text, _ := marked.NewEncoder().String(SomeMD5 + "  a\r\n")
-		if sums, err := source.ParseChecksums(strings.NewReader(text)); err != nil || sums["a"].Sum != SomeMD5 {
+		if sums, err := source.ParseChecksums(strings.NewReader(text)); err != nil || sums["a"].Sum() != SomeMD5 {
 			t.Errorf("%s: %v, %v", name, sums, err)
 		}
 	}

@@ -83,7 +83,7 @@ func keyOf(name string, p container.BlobProperties, metadata map[string]*string)
 		k.Size = *p.ContentLength
 	}
 	if len(p.ContentMD5) == md5.Size && value(p.BlobType) == blob.BlobTypeBlockBlob { // other kinds keep their MD5 when they are written to
-		k.Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: hex.EncodeToString(p.ContentMD5)}
+		k.Checksum = dataset.NewChecksum(dataset.VaultMD5, hex.EncodeToString(p.ContentMD5))
 	}
 	for field, text := range metadata {
 		k.ModTime = cmp.Or(backend.ModTimeIn(field, value(text)), k.ModTime)

@@ -27,7 +27,7 @@ func contentMD5(o Object) string {
 }
 
 func md5Of(data []byte) dataset.Checksum {
-	return dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(data))}
+	return dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(data)))
 }
 
 var mock = Mock{

@@ -60,10 +60,10 @@ const SealAdvice = "; the publisher can add them with 'mete seal URL --from FOLD
 
 // HeadsFor is how many requests it took to describe a file.
 func HeadsFor(f dataset.File) int {
-	if f.Checksum.Parts == "" {
+	if f.Checksum.Parts() == "" {
 		return 1
 	}
-	return 2 + strings.Count(f.Checksum.Parts, ",")
+	return 2 + strings.Count(f.Checksum.Parts(), ",")
 }
 
 // A TreeBuilder gathers a tree's entries, and refuses any that could not be written safely below the
@@ -147,5 +147,5 @@ func HexChecksum(digits string) (dataset.Checksum, bool) {
 	if err != nil || algorithm == "" {
 		return dataset.Checksum{}, false
 	}
-	return dataset.Checksum{Algorithm: algorithm, Sum: hex.EncodeToString(b)}, true
+	return dataset.NewChecksum(algorithm, hex.EncodeToString(b)), true
 }

@@ -82,7 +82,7 @@ func (o object) key() objects.Key {
 		k.ModTime = cmp.Or(backend.ModTimeIn(field, o.Metadata[field]), k.ModTime)
 	}
 	if len(o.CRC32C) == crc32.Size {
-		k.Checksum = dataset.Checksum{Algorithm: dataset.CRC32C, Sum: hex.EncodeToString(o.CRC32C)}
+		k.Checksum = dataset.NewChecksum(dataset.CRC32C, hex.EncodeToString(o.CRC32C))
 	}
 	return k
 }

@@ -32,7 +32,7 @@ func credentials(t *testing.T, issuer http.Handler) string {
 }
 
 func crcOf(data []byte) dataset.Checksum {
-	return dataset.Checksum{Algorithm: dataset.CRC32C, Sum: fmt.Sprintf("%08x", crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)))}
+	return dataset.NewChecksum(dataset.CRC32C, fmt.Sprintf("%08x", crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
 }
 
 var mock = Mock{

@@ -76,10 +76,10 @@ func describesLargeFile(resp *http.Response) bool {
 // keyOf takes a file's ID, which is its SHA-256 if it is large, and otherwise Git's hash.
 func keyOf(path string, size int64, id string) objects.Key {
 	k := objects.Key{Name: path, Size: size, ETag: id}
-	if sum, _ := backend.HexChecksum(id); sum.Algorithm == dataset.SHA256 {
+	if sum, _ := backend.HexChecksum(id); sum.Algorithm() == dataset.SHA256 {
 		k.Checksum = sum
 	} else if b, err := hex.DecodeString(id); err == nil && len(b) == sha1.Size {
-		k.Checksum = dataset.Checksum{Algorithm: dataset.GitSHA1(size), Sum: hex.EncodeToString(b)}
+		k.Checksum = dataset.NewChecksum(dataset.GitSHA1(size), hex.EncodeToString(b))
 	}
 	return k
 }

@@ -20,7 +20,7 @@ func TestMain(m *testing.M) { Main(m) }
 
 func gitSum(data []byte) dataset.Checksum {
 	sum := sha1.Sum(fmt.Appendf(nil, "blob %d\x00%s", len(data), data))
-	return dataset.Checksum{Algorithm: dataset.GitSHA1(int64(len(data))), Sum: fmt.Sprintf("%x", sum)}
+	return dataset.NewChecksum(dataset.GitSHA1(int64(len(data))), fmt.Sprintf("%x", sum))
 }
 
 // mockHub keeps all files in Git, or else all in storage at another origin.
@@ -58,7 +58,7 @@ func mockHub(large bool) Mock {
 				case r.URL.RawQuery == "":
 					http.Redirect(w, r, r.URL.EscapedPath()+"?cached", http.StatusTemporaryRedirect)
 				default:
-					w.Header().Set("ETag", `W/"`+gitSum(o.Data).Sum+`"`)
+					w.Header().Set("ETag", `W/"`+gitSum(o.Data).Sum()+`"`)
 					s.Serve(w, r, o)
 				}
 			})
@@ -69,7 +69,7 @@ func mockHub(large bool) Mock {
 func list(w http.ResponseWriter, page []Object, next string, large bool) {
 	entries := []map[string]any{{"type": "directory", "path": "folder"}}
 	for _, o := range page {
-		e := map[string]any{"type": "file", "path": o.Name, "size": len(o.Data), "oid": gitSum(o.Data).Sum}
+		e := map[string]any{"type": "file", "path": o.Name, "size": len(o.Data), "oid": gitSum(o.Data).Sum()}
 		if large {
 			e["lfs"] = map[string]any{"oid": fmt.Sprintf("%x", sha256.Sum256(o.Data))}
 		}

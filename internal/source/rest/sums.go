@@ -47,7 +47,7 @@ type offer struct {
 func SumsIn(h http.Header, etag string, fromS3 bool) (all []offer) {
 	add := func(algorithm string, size int, encoded string, parts int) {
 		if b, err := base64.StdEncoding.DecodeString(encoded); err == nil && len(b) == size {
-			all = append(all, offer{dataset.Checksum{Algorithm: algorithm, Sum: hex.EncodeToString(b)}, parts})
+			all = append(all, offer{dataset.NewChecksum(algorithm, hex.EncodeToString(b)), parts})
 		}
 	}
 	if sum := reprDigest(h.Values("Repr-Digest")); sum.Known() {
@@ -73,7 +73,7 @@ func SumsIn(h http.Header, etag string, fromS3 bool) (all []offer) {
 		}
 	}
 	if md5 != "" && fromS3 && etagIsMD5(h) {
-		all = append(all, offer{dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: md5}, inParts})
+		all = append(all, offer{dataset.NewChecksum(dataset.VaultMD5, md5), inParts})
 	}
 	add(dataset.VaultMD5, 16, h.Get("Content-Md5"), 0)
 	add(dataset.VaultMD5, 16, h.Get("X-Amz-Meta-Md5chksum"), 0) // rclone leaves it where the ETag is no MD5
@@ -92,7 +92,7 @@ func base64SHA256(s string) dataset.Checksum {
 	if err != nil || len(b) != sha256.Size {
 		return dataset.Checksum{}
 	}
-	return dataset.Checksum{Algorithm: dataset.SHA256, Sum: hex.EncodeToString(b)}
+	return dataset.NewChecksum(dataset.SHA256, hex.EncodeToString(b))
 }
 
 // reprDigest finds the SHA-256 in Repr-Digest headers (RFC 9530).

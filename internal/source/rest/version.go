@@ -56,7 +56,7 @@ func WithTime(f dataset.File, written time.Time) dataset.File {
 // NoteTime makes f Rewritable if no sum is known to tie an object's ETag to its bytes. An ETag that counts several parts was made from an upload.
 func NoteTime(f dataset.File, written time.Time) dataset.File {
 	md5, parts := ETagSum(f.Version)
-	summed := f.Checksum.Known() && !f.Checksum.Presumed
+	summed := f.Checksum.Known() && !f.Checksum.Presumed()
 	if (md5 == "" || parts == 1) && !summed && f.Size > 0 && !f.Seal && !VersionIsMtime(f) && written.Unix() > 0 {
 		f.Rewritable, f.ModTime = true, dataset.ModTimeOf(written.Truncate(time.Second))
 	}

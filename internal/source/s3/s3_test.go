@@ -66,7 +66,7 @@ func TestS3Listing(t *testing.T) {
 		object("p/hashed", 1, "<ChecksumAlgorithm>SHA256</ChecksumAlgorithm>"))
 	files := MustList(t, src)
 	if len(files) != 3 || !files[2].Mode.IsDir() || files[0] != (dataset.File{Name: "a b+\x01", Size: 1, Object: "/p/a b+\x01", Version: `"e"`,
-		Checksum: dataset.Checksum{Algorithm: dataset.VaultMD5, Presumed: true}}) || !files[1].Checksum.Trusted() {
+		Checksum: dataset.NewChecksum(dataset.VaultMD5, "").WithPresumed(true)}) || !files[1].Checksum.Trusted() {
 		t.Errorf("listed %+v", files)
 	}
 	for _, bad := range []string{"p/../x", "p//x", "p/./x", "p/x/", "q/x", "p/a/x", "p/a", "p/%00", "p/%ff", "p/%z"} {

@@ -33,7 +33,7 @@ func presumedSum(f dataset.File) dataset.Checksum {
 		return dataset.Checksum{}
 	}
 	sum, _ := rest.ETagSum(f.Version)
-	return dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: sum, Presumed: true}
+	return dataset.NewChecksum(dataset.VaultMD5, sum).WithPresumed(true)
 }
 
 // objectSum picks the best of an object's sums that can be computed.
@@ -44,7 +44,7 @@ func (s *Bucket) objectSum(ctx context.Context, f dataset.File, h http.Header, e
 		}
 		sizes, presumed, err := s.knownSizes(ctx, f, o.PartCount, exact)
 		if err != nil || sizes != "" {
-			o.Parts, o.Presumed = sizes, presumed
+			o.Checksum = o.Checksum.WithParts(sizes).WithPresumed(presumed)
 			return o.Checksum, err
 		}
 	}

@@ -71,7 +71,7 @@ func TestWhichSumOfAnObjectIsTaken(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sum := MustList(t, serveObject(t, &c.etag, c.headers, c.parts...))[0].Checksum
-			if got := fmt.Sprintf("%s %s %s %t", sum.Algorithm, sum.Sum, sum.Parts, sum.Presumed); got != c.want || sum.Trusted() {
+			if got := fmt.Sprintf("%s %s %s %t", sum.Algorithm(), sum.Sum(), sum.Parts(), sum.Presumed()); got != c.want || sum.Trusted() {
 				t.Errorf("got %q, want %q", got, c.want)
 			}
 		})
@@ -83,7 +83,7 @@ func TestConfirmAsksForEveryPart(t *testing.T) {
 	etag := SomeMD5 + "-4"
 	src := serveObject(t, &etag, "", 8, 6, 10, 8)
 	f := MustList(t, src)[0]
-	if sum, err := source.Confirm(t.Context(), src, f); f.Checksum.Parts != "8" || err != nil || sum.Parts != "8,6,10,8" || sum.Presumed {
+	if sum, err := source.Confirm(t.Context(), src, f); f.Checksum.Parts() != "8" || err != nil || sum.Parts() != "8,6,10,8" || sum.Presumed() {
 		t.Errorf("%+v was confirmed as %+v: %v", f.Checksum, sum, err)
 	}
 	f.Version = `"older"`
@@ -132,7 +132,7 @@ func TestAPartsSizeThatWasRefusedIsAskedForAgain(t *testing.T) {
 			Canned(200, "", "ETag", etag, "Content-Length", "10", "X-Amz-Mp-Parts-Count", "3")(w, r)
 		}
 	}))
-	if l, err := ListToTheEnd(t, MustNew(t, "s3://bucket/key", bucket)); err != nil || l.Files[0].Checksum.Parts != "10" {
+	if l, err := ListToTheEnd(t, MustNew(t, "s3://bucket/key", bucket)); err != nil || l.Files[0].Checksum.Parts() != "10" {
 		t.Errorf("%+v, %v", l.Files, err)
 	}
 }
@@ -148,7 +148,7 @@ func TestTheETagOfAnObjectThatMinIOHasCompressedComesBeforeItsCRC(t *testing.T) 
 		{SomeMD5 + "-3", "s2", "", dataset.CRC64NVME},
 	} {
 		h := http.Header{"X-Amz-Checksum-Crc64nvme": {"AQIDBAUGBwg="}, "X-Minio-Compressed": {c.compressed}, "X-Amz-Server-Side-Encryption": {c.encrypted}}
-		if got := rest.SumsIn(h, `"`+c.etag+`"`, true)[0].Algorithm; got != c.want {
+		if got := rest.SumsIn(h, `"`+c.etag+`"`, true)[0].Algorithm(); got != c.want {
 			t.Errorf("%+v: %s", c, got)
 		}
 	}

@@ -247,11 +247,11 @@ func checkFile(t *testing.T, st Store, src source.Source, f dataset.File, name s
 	t.Helper()
 	want := dataset.File{Name: name, Size: int64(len(data)), Object: f.Object, Version: f.Version, Mode: f.Mode.Perm(), Dated: f.Dated && st.Dated}
 	if st.Digests {
-		want.Checksum = dataset.Checksum{Algorithm: dataset.SHA256, Sum: fmt.Sprintf("%x", sha256.Sum256(data))}
+		want.Checksum = dataset.NewChecksum(dataset.SHA256, fmt.Sprintf("%x", sha256.Sum256(data)))
 	} else if st.Sum != nil {
 		want.Checksum = st.Sum(data)
 	} else if f.Checksum.Known() {
-		want.Checksum = dataset.Checksum{Algorithm: dataset.VaultMD5, Sum: fmt.Sprintf("%x", md5.Sum(data)), Presumed: f.Checksum.Presumed}
+		want.Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(data))).WithPresumed(f.Checksum.Presumed())
 	}
 	if !f.EqualButTime(want) || f.Version == "" || !strings.HasSuffix(f.Object, name) {
 		t.Fatalf("listed %+v, want %+v", f, want)

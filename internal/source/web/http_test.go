@@ -315,7 +315,7 @@ func TestAWebServersETagIsAnMD5OnlyIfItIsS3(t *testing.T) {
 	if sum := web.SumIn(h, h.Get("ETag")); sum.Known() {
 		t.Errorf("any server: %+v", sum)
 	}
-	if h.Set("X-Amz-Request-Id", "1"); web.SumIn(h, h.Get("ETag")).Sum != SomeMD5 {
+	if h.Set("X-Amz-Request-Id", "1"); web.SumIn(h, h.Get("ETag")).Sum() != SomeMD5 {
 		t.Errorf("S3: %+v", web.SumIn(h, h.Get("ETag")))
 	}
 }

@@ -32,6 +32,6 @@ func (s *Server) onePartSum(ctx context.Context, f dataset.File, h http.Header) 
 	} else if resp.Header.Get("ETag") != f.Version {
 		return dataset.Checksum{}, backend.ErrUnsteady
 	}
-	sums[0].Parts = strconv.FormatInt(f.Size, 10)
+	sums[0].Checksum = sums[0].Checksum.WithParts(strconv.FormatInt(f.Size, 10))
 	return sums[0].Checksum, nil
 }

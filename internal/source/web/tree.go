@@ -205,7 +205,7 @@ func (w *walk) add(prefix string, e entry, objectOf func(name string) string) er
 	case e.Type == "file":
 		f.Size, f.Version, f.Mode = e.Size, e.ETag, e.permissions()
 		f.Object = objectOf(e.Name)
-		if sum, _ := backend.HexChecksum(e.SHA256); sum.Algorithm == dataset.SHA256 {
+		if sum, _ := backend.HexChecksum(e.SHA256); sum.Algorithm() == dataset.SHA256 {
 			f.Checksum = sum
 		}
 		if e.bare {
