@@ -75,7 +75,10 @@ func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn)
 func (n *notifier) tell(ctx context.Context, count int, flags nudge.Flags) {
 	if caller, tags := n.caller, n.tags.Load(); caller != nil {
 		n.calls.Go(func() { caller.Spread(ctx, count, tags, flags) })
-		n.calls.Go(func() { caller.SpreadAmong(ctx, n.host.Followers(), count, tags, flags) })
+		followers, _ := n.host.Followers(count)
+		for _, address := range followers {
+			n.calls.Go(func() { caller.CallAt(ctx, address, tags, flags) })
+		}
 	}
 }
 

@@ -15,10 +15,9 @@ type admissionFlags struct {
 	fleet, key, secret, cert string
 	members                  int // with no roster
 
-	opened     sync.Once // an agent loads its files again and again, from several goroutines
+	opening    sync.Mutex // an agent loads its files again and again, from several goroutines
 	loadRoster func() (*fleet.Roster, error)
 	access     *fleet.Access
-	unadmitted error
 }
 
 func (a *admissionFlags) register(f *pflag.FlagSet, fleetUsage, keyUsage string) {
@@ -41,11 +40,10 @@ func (a *admissionFlags) checkAdmission() error {
 	return nil
 }
 
-// admit reads the roster and, at a member, the key. The first call also checks the secret or the certificate, and sets a.access.
+// admit reads the roster and, at a member, the key. Until it has succeeded once, it also checks the secret or the certificate, and sets a.access.
 func (a *admissionFlags) admit(onlyViews bool) (roster *fleet.Roster, key ed25519.PrivateKey, err error) {
-	a.opened.Do(func() { a.unadmitted = a.openAccess(onlyViews) })
-	if a.unadmitted != nil {
-		return nil, nil, a.unadmitted
+	if err := a.openAccess(onlyViews); err != nil {
+		return nil, nil, err
 	}
 	if roster, err = a.loadRoster(); err == nil && !a.offRoster() {
 		key, err = fleet.LoadKey(a.key)
@@ -53,7 +51,12 @@ func (a *admissionFlags) admit(onlyViews bool) (roster *fleet.Roster, key ed2551
 	return roster, key, err
 }
 
-func (a *admissionFlags) openAccess(onlyViews bool) (err error) {
+func (a *admissionFlags) openAccess(onlyViews bool) error {
+	a.opening.Lock()
+	defer a.opening.Unlock()
+	if a.access != nil {
+		return nil
+	}
 	a.loadRoster = fleet.Loader(a.fleet)
 	files := fleet.Files{Roster: a.loadRoster, OnlyViews: onlyViews}
 	if a.cert != "" {
@@ -71,6 +74,9 @@ func (a *admissionFlags) openAccess(onlyViews bool) (err error) {
 		host, _ := os.Hostname() // it is only a label
 		files.Credential = sync.OnceValues(func() (*fleet.Credential, error) { return secret.Issue(host) })
 	}
-	a.access, err = fleet.NewAccess(files)
+	access, err := fleet.NewAccess(files)
+	if err == nil {
+		a.access = access
+	}
 	return err
 }

@@ -17,6 +17,8 @@ const (
 	RefreshEvery = 5 * time.Second
 	// warnEvery is the least time between two warnings of one kind, so that callers cannot fill the log.
 	warnEvery = 10 * time.Minute
+	// troubleLife is longer than a node that has no link waits between calls.
+	troubleLife = 2 * time.Minute
 )
 
 // Access follows who may connect now, and with which certificate this node introduces itself.
@@ -37,6 +39,7 @@ type Access struct {
 	sessions map[*session]struct{}
 	warned   map[string]time.Time
 	trouble  string // the last refusal that kept this node from another
+	troubled time.Time
 }
 
 // Files reads the operator's files. Access calls each again and again.
@@ -198,15 +201,18 @@ func (a *Access) warn(message string, cause error, args ...any) {
 func (a *Access) setTrouble(err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.trouble = err.Error()
+	a.trouble, a.troubled = err.Error(), time.Now()
 }
 
-// Trouble describes the last refusal that kept this node from another, if there has been one.
+// Trouble describes the last refusal that kept this node from another, if there has been one lately.
 func (a *Access) Trouble() string {
 	if a == nil {
 		return ""
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if time.Since(a.troubled) > troubleLife {
+		return ""
+	}
 	return a.trouble
 }

@@ -4,11 +4,10 @@ import (
 	"bufio"
 	"context"
 	"io"
-	"maps"
 	"net"
-	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/fleet"
@@ -18,12 +17,17 @@ import (
 // MaxDirectory is the most followers that a Host remembers.
 const MaxDirectory = 1 << 14
 
+// textLife is how long all askers share one answer, so that a flood of them costs little memory or processor.
+const textLife = 5 * time.Second
+
 // A directory has the addresses of the followers that a Host has met in this job or the last. Nobody
 // has a list of all followers, so status and notifications find them through these. No promise depends on it.
 type directory struct {
 	mu        sync.Mutex
 	job       dataset.Hash
-	now, last map[string]string // addresses by proved name, so that one certificate gets one entry
+	now, last map[string]string // addresses by proved name
+	text      []byte            // the last answer
+	written   time.Time
 }
 
 func (d *directory) beginJob(job dataset.Hash) {
@@ -51,20 +55,35 @@ func (m *Mesh) Met(l *Link, address string) {
 	}
 }
 
-// Followers returns the addresses of the followers that this Host has met lately. Some may have gone.
-func (h *Host) Followers() []string { return h.followers.list() }
+// Followers returns the addresses of up to limit followers that this Host has met lately, and how many it has.
+// Each call picks others. Some may have gone.
+func (h *Host) Followers(limit int) (addresses []string, total int) {
+	h.followers.mu.Lock()
+	defer h.followers.mu.Unlock()
+	return h.followers.pick(limit), len(h.followers.now) + len(h.followers.last)
+}
 
-func (d *directory) list() []string {
-	d.mu.Lock()
-	all := slices.AppendSeq(slices.Collect(maps.Values(d.now)), maps.Values(d.last))
-	d.mu.Unlock()
-	slices.Sort(all)
-	return slices.Compact(all)
+func (d *directory) pick(limit int) (addresses []string) {
+	for _, entries := range []map[string]string{d.now, d.last} {
+		for _, address := range entries { // from a random start
+			if len(addresses) == limit {
+				break
+			}
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // answer is the Service for DirectoryProtocol. It writes an address on each line.
 func (d *directory) answer(_ context.Context, _ Remote, conn net.Conn) {
-	io.WriteString(conn, strings.Join(d.list(), "\n")) // an asker that has gone needs no answer
+	d.mu.Lock()
+	if time.Since(d.written) > textLife {
+		d.text, d.written = []byte(strings.Join(d.pick(MaxDirectory), "\n")), time.Now()
+	}
+	text := d.text
+	d.mu.Unlock()
+	conn.Write(text) // an asker that has gone needs no answer
 }
 
 // ReadDirectory reads the answer to a call under DirectoryProtocol, and keeps the addresses that are well formed.

@@ -115,6 +115,8 @@ func (n *Node) start(effect step.Effect) {
 			n.endTry(errors.New("a file does not match its checksum, and the second try has come to a halt: "+e.Reason),
 				func() bool { return n.failure == nil && n.core.InSecondTry() && n.core.Status().Waiting == e.Reason })
 		}
+	case step.Seated:
+		n.seated(e)
 	case step.Stranger:
 		n.workers.Go(func() { n.stranger(e) })
 	case step.Fail:

@@ -47,6 +47,19 @@ func (n *Node) reportRole(member bool) {
 	n.report(event.Event{Event: event.Job, ID: n.jobName(), Role: role, Members: n.job.Peers})
 }
 
+// seated reports a change of role, after any earlier one. The lock is held.
+func (n *Node) seated(e step.Seated) {
+	earlier, reported := n.roleReported, make(chan struct{})
+	n.roleReported = reported
+	n.workers.Go(func() {
+		if earlier != nil {
+			<-earlier
+		}
+		n.reportRole(e.Member)
+		close(reported)
+	})
+}
+
 var membersField = regexp.MustCompile(` members=(\d{1,4})$`)
 
 // otherMembers returns the --members in the description of another job, if this job has seats too, but not as many.

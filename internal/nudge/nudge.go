@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -127,16 +126,6 @@ func (c Caller) Spread(ctx context.Context, count int, tags *Tags, flags Flags) 
 	var calls sync.WaitGroup
 	for _, peer := range others[:min(count, len(others))] {
 		calls.Go(func() { c.Call(ctx, peer, tags, flags) })
-	}
-	calls.Wait()
-}
-
-// SpreadAmong notifies so many of the followers at some addresses, drawn at random. It shuffles the list.
-func (c Caller) SpreadAmong(ctx context.Context, addresses []string, count int, tags *Tags, flags Flags) {
-	rand.Shuffle(len(addresses), reflect.Swapper(addresses))
-	var calls sync.WaitGroup
-	for _, address := range addresses[:min(count, len(addresses))] {
-		calls.Go(func() { c.CallAt(ctx, address, tags, flags) })
 	}
 	calls.Wait()
 }

@@ -6,8 +6,6 @@ import (
 	"cmp"
 	"crypto/tls"
 	"maps"
-	"math/rand/v2"
-	"reflect"
 	"slices"
 	"time"
 
@@ -36,12 +34,6 @@ type follower struct {
 	asking chan struct{} // nil, or closed by its answer
 	joined bool          // it comes from --join
 	named  time.Time
-}
-
-// sampleMet returns up to maxMet of some addresses. It shuffles the list.
-func sampleMet(addresses []string) []string {
-	rand.Shuffle(len(addresses), reflect.Swapper(addresses))
-	return slices.Clone(addresses[:min(len(addresses), maxMet)])
 }
 
 // hearOf notes some followers' addresses. The lock is held.

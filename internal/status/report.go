@@ -174,8 +174,8 @@ type Reporter struct {
 	Traffic *backend.Traffic // may be nil
 	// Behind, if not nil, gives Report.Behind.
 	Behind func() string
-	// Met, if not nil, returns the addresses of the followers that this node has met.
-	Met func() []string
+	// Met, if not nil, returns some of the followers that this node has met, as mesh.Host.Followers does.
+	Met func(limit int) (addresses []string, total int)
 
 	mu     sync.Mutex
 	poll   func() protocol.Status // nil until the first job
@@ -273,8 +273,7 @@ func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
 	}
 	if report, ok := r.current(); ok {
 		if report.Behind = behind; r.Met != nil {
-			met := r.Met()
-			report.Met, report.MetInAll = sampleMet(met), len(met)
+			report.Met, report.MetInAll = r.Met(maxMet)
 		}
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	}
