@@ -104,11 +104,12 @@ func lacksSummed(who string, missing []string) error {
 
 // unreached returns the names that lead to no plain file of a tree, in order. One behind a link that leaves the tree is no part of the copy.
 func unreached(tree []dataset.File, sums map[string]dataset.Checksum) (missing []string) {
-	for _, name := range slices.Sorted(maps.Keys(sums)) {
+	for name := range sums {
 		f, ok := dataset.Find(tree, dataset.Follow(tree, name))
 		if outward := f.Link != "" && !dataset.SafeLink(f.Name, f.Link); (!ok || !f.Mode.IsRegular()) && !outward && name != seal.TreeName {
 			missing = append(missing, name)
 		}
 	}
+	slices.Sort(missing)
 	return missing
 }

@@ -33,6 +33,11 @@ func (l *Listing) checkNoneDenied(ctx context.Context, src source.Source, t Term
 	return err
 }
 
+func hasPlainFile(tree []dataset.File, name string) bool {
+	i, ok := dataset.Search(tree, name)
+	return ok && tree[i].Mode.IsRegular()
+}
+
 func hasFolder(tree []dataset.File, name string) bool {
 	_, isEntry := dataset.Find(tree, name)
 	return isEntry || dataset.HasBelow(tree, name)

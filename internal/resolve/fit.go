@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"mete/internal/dataset"
@@ -23,16 +22,11 @@ func (l *Listing) complete(ctx context.Context, src, seals source.Source, t Term
 	}
 	var hidden []string // even a stale seal shows that a copy without these would be incomplete
 	// A name that leads through one of its links was not sealed as such, and would make it seem stale.
-	direct, linked := maps.Clone(t.Checksums), map[string]dataset.Checksum{}
+	direct, linked := t.Checksums, map[string]dataset.Checksum{}
 	if trailer != nil {
 		hidden = trailer.Hidden()
 		follow := trailer.Follower()
-		for name, sum := range t.Checksums {
-			if follow(name) != name {
-				linked[name] = sum
-				delete(direct, name)
-			}
-		}
+		direct, linked = splitLinked(t.Checksums, func(name string) bool { return follow(name) != name })
 	}
 	listed := *l
 	if missing, err = l.addNamed(ctx, src, hidden, direct); err != nil {
@@ -109,7 +103,9 @@ func (l *Listing) addNamed(ctx context.Context, src source.Source, hidden []stri
 	}
 	var summed []string
 	for name := range sums {
-		summed = append(summed, dataset.Follow(l.Files, name))
+		if !hasPlainFile(l.Files, name) {
+			summed = append(summed, dataset.Follow(l.Files, name))
+		}
 	}
 	if missing, err = l.addUnlisted(ctx, src, summed); err != nil {
 		return nil, fmt.Errorf("--checksums names a file that the vault does not serve: %w", err)
@@ -158,10 +154,7 @@ func (l *Listing) fitFlat(ctx context.Context, trailer *seal.Trailer, was error,
 
 // beyond returns the files that have been added to what the vault listed.
 func (l *Listing) beyond(listed Listing) []dataset.File {
-	return slices.DeleteFunc(slices.Clone(l.Files), func(f dataset.File) bool {
-		_, ok := dataset.Find(listed.Files, f.Name)
-		return ok
-	})
+	return dataset.Beyond(l.Files, listed.Files)
 }
 
 // fitAround tries a seal that does not fit the tree on all of it but the marker. It returns why the seal is still unfit, if it is.
@@ -194,7 +187,10 @@ func (l *Listing) addUnlisted(ctx context.Context, src source.Source, names []st
 		return nil, err
 	}
 	for _, f := range l.Files {
-		if was, _ := dataset.Find(listed, f.Name); was != f {
+		for len(listed) > 0 && listed[0].Name < f.Name {
+			listed = listed[1:]
+		}
+		if len(listed) == 0 || listed[0] != f {
 			l.Pages = append(l.Pages, source.PageOf(f))
 		}
 	}

@@ -51,7 +51,8 @@ type Listing struct {
 	SealWatch *SealWatch
 
 	unnarrowed   []dataset.File              // the files before the selection, if there is one
-	checksums    map[string]dataset.Checksum // the operator's, as this look read them
+	checksums    map[string]dataset.Checksum // the operator's, as this look read them; nil once it is over
+	sumsName     dataset.Hash                // a hash of those, or zero if there were none
 	written      map[objectVersion]int64     // see rewritten.go
 	rewritten    error                       // why one of those objects cannot be taken for unchanged
 	missing      []string                    // those of them that the vault lacks
@@ -112,15 +113,27 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 	if n := probes.Load(); n > 0 && l.account != (dataset.Hash{}) {
 		_ = pendingOf(out).forData(l.account).charge(int(n)) // the job reports a disk that fails
 	}
+	l.trim()
+	if reader.listed != nil {
+		reader.listed = l.Files // the same data, so that the watch keeps no second list alive
+	}
 	l.SealWatch = &SealWatch{reader: reader, file: l.SealFile, trailer: l.trailer, unused: l.Manifest && !l.unpinned}
 	return l, err
 }
 
 // Preview is Release for no output. It pays for a seal's trailer each time, and keeps nothing.
 func Preview(ctx context.Context, src source.Source, t Terms, log *slog.Logger) (Listing, error) {
-	return find(ctx, src, t, log, func(dataset.Hash, []dataset.File) partReader {
+	l, err := find(ctx, src, t, log, func(dataset.Hash, []dataset.File) partReader {
 		return previewReader{&source.Reader{Source: t.Manifests.withSeal(src), ChunkSize: t.ChunkSize}}
 	})
+	l.trim()
+	return l, err
+}
+
+// trim frees all that only the look itself needed.
+func (l *Listing) trim() {
+	l.forgetChecksums()
+	l.unnarrowed, l.written = nil, nil
 }
 
 // A readerFor returns a partReader that puts its reads down to an account. listed is the data, if that is known.
@@ -198,7 +211,8 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 		}
 	}
 	sums, err := throughLinks(l.Files, t.Checksums)
-	if err == nil {
+	if err == nil && t.Selection != nil {
+		sums = maps.Clone(sums)
 		err = l.narrow(t, sums)
 	}
 	if err == nil {
@@ -213,6 +227,7 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 	if err == nil && len(l.missing) > 0 {
 		err = lacksSummed("the vault", l.missing)
 	}
+	l.makeJobFiles(t)
 	return l, err
 }
 
@@ -305,21 +320,4 @@ func nameData(files []dataset.File) dataset.Hash {
 		fmt.Fprintf(h, "%q\n", f.Object)
 	}
 	return dataset.Hash(h.Sum(nil))
-}
-
-// throughLinks gives each checksum to the file that its name leads to, as sha256sum follows links.
-func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[string]dataset.Checksum, error) {
-	followed := map[string]dataset.Checksum{}
-	for _, name := range slices.Sorted(maps.Keys(sums)) {
-		target, sum := dataset.Follow(files, name), sums[name]
-		if f, _ := dataset.Find(files, target); f.Link != "" && !dataset.SafeLink(f.Name, f.Link) {
-			continue // what that leads to is no part of the copy
-		}
-		both, agree := followed[target].And(sum)
-		if !agree {
-			return nil, fmt.Errorf("%q is %q by a link, but --checksums gives them different checksums", name, target)
-		}
-		followed[target] = both
-	}
-	return followed, nil
 }

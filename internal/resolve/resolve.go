@@ -92,8 +92,9 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	if err != nil {
 		return Resolved{}, err
 	}
+	dataset.Share(j.Files)
 	r := Resolved{Job: j, Why: why, pending: pendingOf(out).forData(l.account), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
-		SumsWaived: t.SkipWeakChecksums, SumsGiven: len(l.checksums) > 0, manifests: t.Manifests, sealFile: l.SealFile, unpinned: l.unpinned}
+		SumsWaived: t.SkipWeakChecksums, SumsGiven: l.sumsGiven(), manifests: t.Manifests, sealFile: l.SealFile, unpinned: l.unpinned}
 	if j.Rule == job.Direct && len(j.SealPages) > 0 {
 		if r.Table, err = (sealReader{source: r.Reading(src), chunkSize: t.ChunkSize, out: out, terms: t, pending: r.pending, listed: l.Files}).table(ctx, l.Seal); err != nil {
 			return r, err
@@ -113,18 +114,11 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 	if err != nil {
 		return nil, "", err
 	}
-	spec := job.Spec{Roster: roster.ID(), Peers: roster.Members(), Seats: roster.Seats > 0, Files: filesToCheck(l.Files, t), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
+	spec := job.Spec{Roster: roster.ID(), Peers: roster.Members(), Seats: roster.Seats > 0, Files: l.jobFiles(t, rule == job.Seal), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
 	spec.SeedLife, spec.TrustOrders = t.SeedLife, t.TrustOrders
 	spec.Keys = roster.Entitled() // which has more than one entry if there may be more than one node
 	switch {
-	case rule == job.Seal:
-		table := l.Seal.Table
-		if t.Manifests.HasSeal() { // peers may have it from different places
-			table = l.Seal.PlacelessTable()
-		}
-		spec.Files = append(spec.Files, table)
-		fallthrough
-	case rule == job.Direct && l.Seal != nil:
+	case rule == job.Seal, rule == job.Direct && l.Seal != nil:
 		spec.SealBLAKE3 = l.Seal.BLAKE3
 		spec.PieceChunks, spec.SealPages = l.Seal.PieceChunks, slices.Concat(l.Seal.Pages, l.Seal.MarkerRoots)
 		spec.TableGaps = l.Seal.TableGaps
@@ -184,7 +178,7 @@ func CheckUnsealed(l Listing, t Terms) error {
 	better := "give --checksums FILE with a line for each file, or have the publisher run 'mete seal'"
 	if l.Seal != nil {
 		better = fmt.Sprintf("leave out --rule %s, so that the seal is used", t.Rule)
-	} else if name := l.Files[i].Name; name != "" && len(l.checksums) > 0 {
+	} else if name := l.Files[i].Name; name != "" && l.sumsGiven() {
 		better = fmt.Sprintf("add a line for it, and for any other file that has none, to your copy of the --checksums list: in the tree, sha256sum %q >> COPY", name)
 	} else if name == "" {
 		better = "give --checksums FILE or --sha256 HEX, or have the publisher run 'mete seal'"

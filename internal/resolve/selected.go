@@ -15,9 +15,6 @@ import (
 
 // narrow leaves only the selected files in the listing, and in the checksums, which are by the names of plain files.
 func (l *Listing) narrow(t Terms, sums map[string]dataset.Checksum) error {
-	if t.Selection == nil {
-		return nil
-	}
 	part, warnings, err := t.Selection.Apply(l.Files)
 	if err != nil {
 		return err
@@ -67,7 +64,9 @@ func (l *Listing) addHiddenNamed(ctx context.Context, src source.Source, t Terms
 		return err
 	}
 	unreal, err := source.Fallbacks(ctx, src, l.beyond(listed))
-	l.Files = slices.DeleteFunc(slices.Clone(l.Files), func(f dataset.File) bool { _, ok := slices.BinarySearch(unreal, f.Name); return ok })
+	if len(unreal) > 0 { // so l.Files is no longer the vault's own list
+		l.Files = slices.DeleteFunc(l.Files, func(f dataset.File) bool { _, ok := slices.BinarySearch(unreal, f.Name); return ok })
+	}
 	return err
 }
 

@@ -10,7 +10,41 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source"
+	"mete/internal/source/backend"
+	"mete/internal/spool"
 )
+
+// throughLinks gives each checksum to the file that its name leads to, as sha256sum follows links. It may return sums itself.
+func throughLinks(files []dataset.File, sums map[string]dataset.Checksum) (map[string]dataset.Checksum, error) {
+	followed, linked := splitLinked(sums, dataset.ViaLink(files))
+	for _, name := range slices.Sorted(maps.Keys(linked)) {
+		target := dataset.Follow(files, name)
+		if f, _ := dataset.Find(files, target); f.Link != "" && !dataset.SafeLink(f.Name, f.Link) {
+			continue // what that leads to is no part of the copy
+		}
+		both, agree := followed[target].And(linked[name])
+		if !agree {
+			return nil, fmt.Errorf("%q is %q by a link, but --checksums gives them different checksums", name, target)
+		}
+		followed[target] = both
+	}
+	return followed, nil
+}
+
+// splitLinked sets apart the checksums whose names are links, or lie behind one. If there are none, direct is sums itself.
+func splitLinked(sums map[string]dataset.Checksum, viaLink func(name string) bool) (direct, linked map[string]dataset.Checksum) {
+	direct, linked = sums, map[string]dataset.Checksum{}
+	for name, sum := range sums {
+		if viaLink(name) {
+			linked[name] = sum
+		}
+	}
+	if len(linked) > 0 {
+		direct = maps.Clone(sums)
+		maps.DeleteFunc(direct, func(name string, _ dataset.Checksum) bool { _, ok := linked[name]; return ok })
+	}
+	return direct, linked
+}
 
 // addChecksums holds each file to the hashes that the user gave, as well as the vault's.
 func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error {
@@ -34,9 +68,23 @@ func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error 
 	return nil
 }
 
+// forgetChecksums frees the operator's checksums, which are in Files by now.
+func (l *Listing) forgetChecksums() {
+	if len(l.checksums) > 0 {
+		var set backend.SetSum
+		for name, sum := range l.checksums {
+			set.Add(func(c *spool.Coder) { c.Text(&name); sum.Fields(c) })
+		}
+		l.checksums, l.sumsName = nil, set.Sum()
+	}
+}
+
+// sumsGiven reports whether the operator has given any checksums.
+func (l *Listing) sumsGiven() bool { return l.sumsName != dataset.Hash{} }
+
 // HasOtherChecksums reports whether the operator's checksums have changed since an earlier listing, in a way that bears on its files.
 func (l Listing) HasOtherChecksums(earlier Listing) bool {
-	return !maps.Equal(l.checksums, earlier.checksums) &&
+	return l.sumsName != earlier.sumsName &&
 		!slices.EqualFunc(l.Files, earlier.Files, func(a, b dataset.File) bool { return a.Checksum == b.Checksum })
 }
 
@@ -98,13 +146,39 @@ func (m *Manifests) forTree(sums map[string]dataset.Checksum, tree []dataset.Fil
 	return sums
 }
 
-// filesToCheck returns a copy of files, without any sums that the operator has waived.
-func filesToCheck(files []dataset.File, t Terms) []dataset.File {
-	files = slices.Clone(files)
-	for i, f := range files {
-		if t.SkipWeakChecksums && !f.Checksum.Trusted() {
-			files[i].Checksum = dataset.Checksum{}
+// jobFiles returns the files of the listing's job, without any sums that the operator has waived. The seal's table follows, if
+// withTable is set. After makeJobFiles it takes no memory of its own.
+func (l *Listing) jobFiles(t Terms, withTable bool) []dataset.File {
+	files := l.Files
+	waived := func(f dataset.File) bool { return t.SkipWeakChecksums && f.Checksum.Known() && !f.Checksum.Trusted() }
+	if withTable {
+		table := l.table(t)
+		if files = files[:min(len(files)+1, cap(files))]; len(files) == len(l.Files) || files[len(l.Files)] != table {
+			files = append(slices.Clip(l.Files), table)
 		}
 	}
-	return files
+	if slices.ContainsFunc(files, waived) {
+		files = slices.Clone(files)
+		for i, f := range files {
+			if waived(f) {
+				files[i].Checksum = dataset.Checksum{}
+			}
+		}
+	}
+	return slices.Clip(files)
+}
+
+func (l *Listing) table(t Terms) dataset.File {
+	if t.Manifests.HasSeal() { // peers may have it from different places
+		return l.Seal.PlacelessTable()
+	}
+	return l.Seal.Table
+}
+
+// makeJobFiles puts the seal's table in the spare room after Files, so that the listing and its job are one array.
+func (l *Listing) makeJobFiles(t Terms) {
+	if l.Seal != nil {
+		l.Files = append(l.Files, l.table(t))[:len(l.Files)]
+		l.Seal.Files = l.Files
+	}
 }
