@@ -24,8 +24,10 @@ type Peers struct {
 	Nodes []Node
 	// Brief says that the sender closes the link after this exchange. The caller only wants addresses, or the callee is full.
 	Brief bool
-	// Hungry says that the caller gets next to nothing from the neighbours that it has.
+	// Hungry says that the caller needs the link more than most: it is starved, trails its neighbours, or has come from another zone.
 	Hungry bool
+	// Exports says that the caller holds a seat, and has chosen the callee to import its pieces.
+	Exports bool
 }
 
 func (m *Peers) code(c *coder) {
@@ -36,6 +38,7 @@ func (m *Peers) code(c *coder) {
 	}
 	c.flag(&m.Brief)
 	c.flag(&m.Hungry)
+	c.flag(&m.Exports)
 }
 
 func (n *Node) code(c *coder) {

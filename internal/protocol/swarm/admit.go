@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/place"
+	"mete/internal/wire"
 )
 
 // Followers have places of their own, so however many call, they take no link from a member.
@@ -20,8 +21,11 @@ const (
 
 // admits reports whether there is a place for a caller, and makes one if some link does not earn its own.
 // first says that the caller is new to this node.
-func (s *Swarm) admits(p place.Place, hungry, first bool) bool {
-	near := s.openDistance(p) <= place.SameZone
+func (s *Swarm) admits(p place.Place, said *wire.Peers, first bool) bool {
+	if said.Exports && s.job.Seats {
+		return s.count(func(l *link) bool { return l.imports }) < maxImporters
+	}
+	near, hungry := s.openDistance(p) <= place.SameZone, said.Hungry
 	if !near && s.takesImporter(p, first) {
 		return true
 	} else if !near && !hungry {
@@ -30,7 +34,7 @@ func (s *Swarm) admits(p place.Place, hungry, first bool) bool {
 	var rivals []*link
 	others := 0
 	for _, l := range s.links {
-		if l.open && !l.dialed && l.stripe == nil && l.remote() != near {
+		if l.open && !l.dialed && l.stripe == nil && !l.imports && l.remote() != near {
 			rivals = append(rivals, l)
 		} else if !l.remote() && !(l.parting && s.parting) {
 			others++

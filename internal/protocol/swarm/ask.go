@@ -79,6 +79,8 @@ func (s *Swarm) ask(short bool) {
 	}
 	if s.starved >= roamAfter || k.unanswered > 2*firstAsks {
 		s.roam()
+	} else if s.job.Seats && len(sponsors) == 0 && (short || s.hungry()) {
+		s.askJoin()
 	}
 }
 
@@ -98,7 +100,10 @@ func (s *Swarm) canvass(short bool) bool {
 	sponsors = slices.DeleteFunc(sponsors, func(peer int) bool { return slices.Contains(k.canvassed, peer) })
 	known := k.known()
 	wanted := k.answers+asking < firstAsks || short && known < usualLinks || !inZone && k.full*known < 6*maxFeeders
-	if !wanted || len(sponsors) == 0 {
+	if wanted && s.job.Seats && k.addresses == nil && len(k.canvassed) < min(len(k.join), maxFeeders/2) && s.askJoin() {
+		k.canvassed, k.asked = append(k.canvassed, step.Follower), s.now
+		return true
+	} else if !wanted || len(sponsors) == 0 {
 		return false
 	}
 	peer := sponsors[s.rand.IntN(len(sponsors))]
@@ -111,17 +116,22 @@ func (s *Swarm) canvass(short bool) bool {
 }
 
 // idleSponsors returns those of this follower's sponsors with which it has neither a link nor a call.
-// It passes over a member that has failed to answer, for longer each time.
 func (s *Swarm) idleSponsors() (sponsors []int, inZone bool) {
-	sponsors, inZone = s.sponsorsOf(s.open.own.Place, func(peer int) bool {
-		c, call := &s.contacts[peer], s.callTo(peer, "")
-		silent := call != nil && s.now-call.began > s.Allowing(slowDial)
-		return !silent && !s.unwelcome(peer) && (c.failures == 0 || s.now-c.failed >= backoff(time.Second, c.failures))
-	})
+	sponsors, inZone = s.sponsorsOf(s.open.own.Place, s.mayAnswer)
 	return slices.DeleteFunc(sponsors, s.engaged), inZone
 }
 
+// mayAnswer passes over a member that is slow to answer a call, or has failed to. That is for longer each time.
+func (s *Swarm) mayAnswer(peer int) bool {
+	c, call := &s.contacts[peer], s.callTo(peer, s.seatAddress(peer))
+	silent := call != nil && s.now-call.began > s.Allowing(slowDial)
+	return peer == s.self || !silent && !s.unwelcome(peer) && (c.failures == 0 || s.now-c.failed >= backoff(time.Second, c.failures))
+}
+
 func (s *Swarm) engaged(peer int) bool {
+	if s.job.Seats {
+		return peer == s.self || s.seatAddress(peer) == "" || s.inTouch(s.seatAddress(peer))
+	}
 	return s.contacts[peer].out != nil || s.callTo(peer, "") != nil
 }
 
@@ -131,9 +141,10 @@ func (s *Swarm) askMember(peer int, short, inZone bool) {
 	if !inZone {
 		part = max(part, 2*feedLinks/(1+s.census().all))
 	}
-	brief := !short && !s.hungry() && s.count(func(l *link) bool { return s.isMember(l.peer) }) >= part
+	sponsored := func(l *link) bool { return s.isMember(l.peer) || s.job.Seats && l.dialed && l.remote() != inZone }
+	brief := !short && !s.hungry() && s.count(sponsored) >= part
 	s.seeker.unanswered++
-	s.place(&call{peer: peer, asks: true, brief: brief || !s.makeRoomToAsk()})
+	s.place(&call{peer: peer, address: s.seatAddress(peer), roams: s.job.Seats && short && !inZone, asks: true, brief: brief || !s.makeRoomToAsk()})
 }
 
 // makeRoomToAsk reports whether a follower may keep one more link that it dials. A hungry one closes its oldest to that end.
@@ -149,17 +160,14 @@ func (s *Swarm) makeRoomToAsk() bool {
 // roam asks beyond the sponsors: at the operator's addresses, followers in other zones, and every member in turn.
 func (s *Swarm) roam() {
 	k := &s.seeker
-	if len(k.join) > 0 && k.turn%2 == 0 {
-		if address := k.join[s.rand.IntN(len(k.join))]; !s.inTouch(address) && s.makeRoomToAsk() {
-			s.place(&call{peer: step.Follower, address: address, asks: true})
-			return
-		}
+	if k.turn%2 == 0 && s.askJoin() {
+		return
 	}
 	if k.turn%4 == 1 && s.makeRoomToAsk() && (s.callCandidate(place.OtherSite) || s.callCandidate(place.OtherRegion)) {
 		return
 	}
 	if len(k.tour) == 0 {
-		k.tour = s.rand.Perm(s.job.Peers)
+		k.tour = s.rand.Perm(len(s.members))
 		slices.SortStableFunc(k.tour, func(a, b int) int { return int(s.openDistance(s.members[a]) - s.openDistance(s.members[b])) })
 	}
 	for len(k.tour) > 0 {
@@ -169,4 +177,16 @@ func (s *Swarm) roam() {
 			return
 		}
 	}
+}
+
+// askJoin asks at the next of the operator's addresses, and reports whether it did.
+func (s *Swarm) askJoin() bool {
+	k := &s.seeker
+	at := slices.IndexFunc(k.join, func(address string) bool { return !s.inTouch(address) })
+	if at < 0 || !s.makeRoomToAsk() {
+		return false
+	}
+	s.place(&call{peer: step.Follower, address: k.join[at], asks: true, roams: true})
+	k.join = slices.Concat(k.join[at+1:], k.join[:at+1])
+	return true
 }

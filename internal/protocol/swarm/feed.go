@@ -29,7 +29,7 @@ func (s *Swarm) sponsorsOf(p place.Place, live func(peer int) bool) (sponsors []
 	var zone, region, rest []int
 	for peer, at := range s.members {
 		switch {
-		case !live(peer):
+		case !s.supplies(peer) || !live(peer):
 		case at.Region != p.Region:
 			rest = append(rest, peer)
 		case at.Zone != p.Zone:
@@ -51,7 +51,7 @@ func (s *Swarm) sponsorsOf(p place.Place, live func(peer int) bool) (sponsors []
 
 // stripeFor returns which of how many stripes this node is to feed to a place. There are none if it is no feeder.
 func (s *Swarm) stripeFor(p place.Place) (stripe, stripes int) {
-	if s.view.Follows() {
+	if !s.isMember(s.self) {
 		return 0, 0
 	}
 	sponsors, inZone := s.sponsorsOf(p, func(peer int) bool { return !s.advice.Suspect(peer) })
@@ -94,7 +94,7 @@ func (s *Swarm) takesImporter(p place.Place, first bool) bool {
 
 // feed offers a follower in another zone its part of this member's stripe, if that has changed.
 func (s *Swarm) feed(l *link) {
-	if !l.remote() {
+	if !l.remote() || l.exports {
 		return
 	}
 	stripe, feeders := s.stripeFor(l.node.Place)

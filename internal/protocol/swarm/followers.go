@@ -18,7 +18,7 @@ import (
 const (
 	maxMeetings    = 256              // inbound links that have yet to introduce themselves
 	meetingTimeout = 30 * time.Second // for that
-	knownFollowers = 112              // whose conduct is remembered; more than can have links at once
+	knownFollowers = 144              // whose conduct is remembered; more than can have links at once
 	partingGrace   = time.Second      // for a follower that lost its link in mid-sync to call again
 	idleFor        = 10 * time.Second // after which a link between two finished nodes is closed
 )
@@ -45,11 +45,12 @@ type meeting struct {
 
 // An openEnd is what only an open link has.
 type openEnd struct {
-	open      bool
-	dependent bool          // this end is a member
-	node      wire.Node     // its other end
-	stripe    bitset.Set    // the pieces that this member feeds to that follower's zone, or nil; see feed.go
-	needed    time.Duration // when either end last wanted something
+	open             bool
+	dependent        bool          // this end is a member
+	node             wire.Node     // its other end
+	stripe           bitset.Set    // the pieces that this member feeds to that follower's zone, or nil; see feed.go
+	exports, imports bool          // it leads to this holder's importer, or from another's; see seats.go
+	needed           time.Duration // when either end last wanted something
 }
 
 func (s *Swarm) isMember(peer int) bool { return peer >= 0 && peer < s.job.Peers }
@@ -134,7 +135,7 @@ func (s *Swarm) meet(e step.LinkUp) {
 	}
 	s.out.Send(e.Link, &wire.Hello{Job: s.job.ID, About: s.about()})
 	if e.Dialed {
-		s.out.Send(e.Link, &wire.Peers{From: o.own, Brief: c.brief, Hungry: s.hungry() || !c.asks && s.trailing()})
+		s.out.Send(e.Link, &wire.Peers{From: o.own, Brief: c.brief, Exports: c.exports, Hungry: c.roams || s.hungry() || !c.asks && s.trailing()})
 	}
 }
 
@@ -188,27 +189,28 @@ func (s *Swarm) introduced(m *meeting, said *wire.Peers) {
 			answer.From = s.open.own
 		}
 		first := s.open.callers.add(m.Name, node, s.now, s.rand)
-		keep = keep && s.admits(node.Place, said.Hungry, first)
+		keep = keep && s.admits(node.Place, said, first)
 		answer.Brief = !keep
 		s.out.Send(m.Link, answer)
 	}
 	if keep {
 		s.endMeeting(m)
-		s.addOpenLink(m.LinkUp, node)
+		s.addOpenLink(m.LinkUp, node, said.Exports)
 	} else {
 		s.turnAway(m)
 	}
 	if m.Dialed {
+		s.tendExports()
 		s.seek()
 	}
 }
 
-func (s *Swarm) addOpenLink(e step.LinkUp, node wire.Node) {
+func (s *Swarm) addOpenLink(e step.LinkUp, node wire.Node, imports bool) {
 	if e.Peer == step.Follower {
 		e.Peer = s.number(e.Name)
 	}
 	l := s.addLink(e, s.openDistance(node.Place))
-	l.openEnd = openEnd{open: true, dependent: !s.view.Follows(), node: node, needed: s.now}
+	l.openEnd = openEnd{open: true, dependent: !s.view.Follows(), node: node, imports: imports && s.job.Seats, needed: s.now}
 	s.regroup()
 	s.feed(l)
 	s.brief(l)
@@ -281,6 +283,7 @@ func (s *Swarm) tendOpenLinks() {
 	}
 	if s.view.Follows() {
 		s.regroup()
+		s.tendExports()
 		s.shed()
 		s.seek()
 	}

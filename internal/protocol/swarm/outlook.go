@@ -125,12 +125,12 @@ const (
 // Greeting says what a peer that has just started or woken knows of the fleet. Finished neighbours
 // in other regions are asked for all that they hold, since unasked they offer only their exports.
 func (s *Swarm) Greeting() Greeting {
-	briefed, finished := 0, 0
+	links, dials, briefed, finished := 0, s.dials+len(s.seeker.calls), 0, 0
 	for _, l := range s.links {
-		if l.open {
+		if l.dependent {
 			continue
 		}
-		if l.briefed {
+		if links++; l.briefed {
 			briefed++
 		}
 		if l.finished {
@@ -140,13 +140,13 @@ func (s *Swarm) Greeting() Greeting {
 		}
 	}
 	switch {
-	case len(s.rings) == 0:
+	case len(s.rings) == 0 && !s.view.Follows():
 		return SomeAtWork
-	case briefed == 0 && s.dials+s.ringLinks() > 0:
+	case briefed == 0 && dials+links > 0:
 		return Unanswered
 	case briefed > 0 && finished == briefed:
 		return AllFinished
-	case briefed == 0 || briefed < s.ringLinks() || s.dials > 0:
+	case briefed == 0 || briefed < links || dials > 0:
 		return Incomplete
 	}
 	return SomeAtWork

@@ -33,16 +33,19 @@ type seeker struct {
 	shed       time.Duration                      // when a link was last closed as one too many
 	widened    time.Duration                      // when a link was last sought beyond the usual number
 	asker
+	seating
 }
 
 // A call is a dial that has yet to be answered with a wire.Peers.
 type call struct {
 	peer     int    // or step.Follower
-	address  string // if so
+	address  string // unless it is to a member of a roster
 	distance place.Distance
 	began    time.Duration
 	asks     bool // it is made for the addresses in the answer
 	brief    bool // and for nothing else
+	roams    bool // it is to a node that this one would not usually call; see roam
+	exports  bool // see wire.Peers
 }
 
 // A candidate is a follower that some answer has named.
@@ -126,7 +129,9 @@ func (s *Swarm) seek() {
 	for (have.all < want || have.chosen < leastChosen && s.job.Declaration.Byzantine) && (s.callCandidate(place.SameRack) || spread && s.callCandidate(place.SameZone)) {
 		have.all, have.chosen = have.all+1, have.chosen+1
 	}
-	s.ask(have.all < usualLinks)
+	if s.ask(have.all < usualLinks); s.job.Seats {
+		s.bridge()
+	}
 }
 
 // callCandidate dials a follower at some distance, and reports whether there was one to dial.
@@ -148,7 +153,7 @@ func (s *Swarm) callCandidate(d place.Distance) bool {
 		return false
 	}
 	best.due, k.dialled = s.now+recallAfter, max(k.dialled, s.now-burst*each)+each
-	s.place(&call{peer: step.Follower, address: best.Address, distance: d, asks: d > place.SameZone})
+	s.place(&call{peer: step.Follower, address: best.Address, distance: d, asks: d > place.SameZone, roams: d > place.SameZone})
 	return true
 }
 
@@ -159,7 +164,11 @@ func (s *Swarm) inTouch(address string) bool {
 
 func (s *Swarm) place(c *call) {
 	c.began, s.seeker.calls = s.now, append(s.seeker.calls, c)
-	s.out.Emit(step.Dial{Peer: c.peer, Address: c.address})
+	if c.address == "" {
+		s.out.Emit(step.Dial{Peer: c.peer})
+	} else {
+		s.out.Emit(step.Dial{Peer: step.Follower, Address: c.address})
+	}
 }
 
 // callTo returns the call that is under way to an address or, if that is empty, to a member.
@@ -200,9 +209,12 @@ func (s *Swarm) callAnswered(m *meeting, callee wire.Node, answer *wire.Peers) {
 	if s.endCall(c); c.asks {
 		s.seeker.answered(answer.Brief)
 	}
-	if sponsored {
-		s.contacts[m.Peer].failures = 0
-	} else if s.job.Declaration.Byzantine && !c.asks {
+	if c.exports && answer.Brief {
+		s.dialFailed(c.peer)
+	} else if s.isMember(c.peer) {
+		s.contacts[c.peer].failures = 0
+	}
+	if !sponsored && s.job.Declaration.Byzantine && !c.asks {
 		nodes = nodes[:min(len(nodes), 2)]
 	}
 	s.consider(callee, false)
@@ -237,8 +249,8 @@ func (s *Swarm) shed() {
 		switch {
 		case !l.dialed || s.now-l.born < shortTrial:
 		case l.remote():
-			imports := s.isMember(l.peer) && slices.ContainsFunc(l.fresh, func(word uint64) bool { return word != 0 })
-			if !imports && !s.starving && have.all > 0 && s.now-max(l.born, l.stream.moved) > s.Allowing(lease) {
+			imports := (s.isMember(l.peer) || s.job.Seats) && slices.ContainsFunc(l.fresh, func(word uint64) bool { return word != 0 })
+			if !imports && !l.exports && !s.starving && have.all > 0 && s.now-max(l.born, l.stream.moved) > s.Allowing(lease) {
 				s.hangUp(l)
 			}
 		case !s.useful(l) && !l.thin:
