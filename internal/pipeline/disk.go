@@ -76,7 +76,7 @@ func (d *Disk) Start(ctx context.Context) {
 // Put writes a piece, and gives the core step.Stored. cause is the event for which the core asked
 // that, and may have some of the piece's hashes. Put reports false if an error has stopped the run.
 func (d *Disk) Put(s step.Store, cause step.Event) bool {
-	ok := d.write(store.Piece(s.Held), s.Data, nil)
+	ok := d.write(store.Piece(s.Held), s.Data, step.DigestPart(cause, s.Held))
 	if ok {
 		d.host.Step(step.Stored{Piece: s.Index})
 	}

@@ -118,13 +118,13 @@ func (v *Vault) finish(r *pieceRead) {
 
 // check holds a piece to the seal, to a second read and to its files' sums, as far as those apply. It sets the data and root of read.
 func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
-	read.Root = v.job.Root(r.Piece, r.Data)
+	read.Root, read.Part = v.job.Hash(r.Piece, r.Data)
 	if v.cfg.Table != nil && !v.cfg.Table.Allows(r.Piece, read.Root) {
 		v.depot.Discard(r.Reading)
 		if err := v.readExtents(r.request, slices.Collect(v.job.Layout.Extents(r.Piece)), r.Data, nil); err != nil {
 			return err
 		}
-		if read.Root = v.job.Root(r.Piece, r.Data); !v.cfg.Table.Allows(r.Piece, read.Root) {
+		if read.Root, read.Part = v.job.Hash(r.Piece, r.Data); !v.cfg.Table.Allows(r.Piece, read.Root) {
 			return errors.New(v.job.SealMisfit(r.Piece))
 		}
 	}
@@ -134,7 +134,7 @@ func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
 		}
 	}
 	if err = v.checkWholeFiles(r.request, read); &read.Data[0] != &r.Data[0] { // a later read may have corrected it
-		read.Root = v.job.Root(r.Piece, read.Data)
+		read.Root, read.Part = v.job.Hash(r.Piece, read.Data)
 	}
 	return err
 }

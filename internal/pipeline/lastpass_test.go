@@ -1,0 +1,144 @@
+package pipeline
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/digest"
+	"mete/internal/disk"
+	"mete/internal/job"
+	"mete/internal/protocol"
+	"mete/internal/protocol/step"
+	"mete/internal/readback"
+)
+
+// A rottingDisk counts what is read past the page cache, and there gives a wrong first bit of each file in rotten.
+type rottingDisk struct {
+	disk.FS
+	rotten sync.Map // by base name
+	read   atomic.Int64
+	reads  chan struct{} // signals each read
+}
+
+func (d *rottingDisk) ReadStored(name string, buf []byte, offset int64) (int, error) {
+	n, err := d.FS.ReadStored(name, buf, offset)
+	if _, ok := d.rotten.Load(filepath.Base(name)); ok && offset == 0 {
+		buf[0] ^= 1
+	}
+	d.read.Add(int64(n))
+	signal(d.reads)
+	return n, err
+}
+
+// A passRig is a running pipeline on a real disk, for a job of the two files a and b.
+type passRig struct {
+	*rig
+	fs      *rottingDisk
+	data    []byte   // of both files
+	doubted sync.Map // by piece
+	close   func()
+}
+
+const passPieces = 2 * 32
+
+func newPassRig(t *testing.T, out string) *passRig {
+	const size = readback.LargeFile
+	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{{Name: "a", Size: size, Version: "1"}, {Name: "b", Size: size, Version: "1"}},
+		ChunkSize: 2 * size / passPieces, PieceChunks: 1, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
+	must(t, err)
+	r := &passRig{rig: &rig{t: t, onSync: func() {}}, fs: &rottingDisk{FS: disk.OS, reads: make(chan struct{}, 1)}, data: make([]byte, 2*size)}
+	rand.NewChaCha8([32]byte{}).Read(r.data)
+	r.onStep = func(e step.Event) {
+		if e, ok := e.(step.Unreadable); ok {
+			r.doubted.Store(e.Piece, true)
+		}
+	}
+	st, recovered, err := depot.OpenStoreOn(r.fs, out, j, depot.Policy{})
+	must(t, err)
+	cfg := Config{Out: out, Source: new(memorySource), Log: slog.New(slog.DiscardHandler), AlwaysOverlap: true}
+	cfg.Job = j
+	d, _ := New(cfg, depot.New(st, recovered, &protocol.Config{Job: j}), NewSumNotes(cfg.Resolved, cfg.Log), r)
+	r.shared = d.shared
+	r.ctx, r.stop = context.WithCancelCause(t.Context())
+	r.close = sync.OnceFunc(func() {
+		r.stop(nil)
+		must(t, d.Close())
+	})
+	t.Cleanup(r.close)
+	return r
+}
+
+func (r *passRig) put(from, to int) {
+	for piece := from; piece < to; piece++ {
+		data := r.data[piece*r.job.ChunkSize:][:r.job.ChunkSize]
+		r.disk.Put(step.Store{Held: step.Held{Index: piece, Root: r.job.Root(piece, data), Settled: true}, Data: data}, nil)
+	}
+}
+
+// refuses wants a Publish to fail for the first piece of a file, and then repairs that as the core would.
+func (r *passRig) refuses(name string, piece int) {
+	r.t.Helper()
+	if _, ok := r.disk.Publish(); ok {
+		r.t.Fatalf("a copy with rot in %s was published", name)
+	} else if _, told := r.doubted.Load(piece); !told {
+		r.t.Fatalf("the core was not told of piece %d (%v)", piece, context.Cause(r.ctx))
+	}
+	r.fs.rotten.Delete(name)
+	r.disk.Do(step.Drop{Piece: piece})
+	r.put(piece, piece+1)
+}
+
+func (r *passRig) publishes() {
+	r.t.Helper()
+	half := len(r.data) / 2
+	want := digest.Of(r.job.Files, func(file int) digest.Sum { return digest.SumOf(r.data[file*half:][:half]) })
+	if got, ok := r.disk.Publish(); !ok || got.Digest != want {
+		r.t.Fatalf("the digest is %v, %t (%v)", got.Digest, ok, context.Cause(r.ctx))
+	}
+}
+
+func TestTheLastPassBeginsBeforeTheDownloadEnds(t *testing.T) {
+	t.Parallel()
+	r := newPassRig(t, filepath.Join(t.TempDir(), "out"))
+	r.fs.rotten.Store("a", true)
+	r.put(0, passPieces-1)
+	must(t, r.disk.Sync())
+	r.disk.Start(r.ctx)
+	<-r.fs.reads
+	r.put(passPieces-1, passPieces)
+	r.refuses("a", 0)
+	r.publishes()
+}
+
+func TestRotInOneFileWhileAnotherIsRepairedIsFound(t *testing.T) {
+	t.Parallel()
+	r := newPassRig(t, filepath.Join(t.TempDir(), "out"))
+	r.put(0, passPieces)
+	r.fs.rotten.Store("a", true)
+	r.refuses("a", 0)
+	r.fs.rotten.Store("b", true)
+	r.refuses("b", passPieces/2)
+	r.publishes()
+}
+
+func TestANightWithNoChangeReadsTheCopyOnce(t *testing.T) {
+	t.Parallel()
+	out := filepath.Join(t.TempDir(), "out")
+	r := newPassRig(t, out)
+	r.put(0, passPieces)
+	r.publishes()
+	r.close()
+
+	r = newPassRig(t, out)
+	kept := r.disk.KeepIntact(nil).Count(0, passPieces)
+	if r.publishes(); kept != passPieces || r.fs.read.Load() != int64(len(r.data)) {
+		t.Errorf("%d pieces were kept, and %d bytes were read of %d", kept, r.fs.read.Load(), len(r.data))
+	}
+}

@@ -1,0 +1,19 @@
+package planted
+
+// These lie in direct I/O and in the last pass.
+var inTheDiskPath = []mutant{
+	{"a direct write does not read its first block", "store/direct.go", "if lead > 0 && len(blocks) > 0 {", "if false {",
+		"store.TestAPowerCutInADirectWriteSparesItsSavedNeighbours", "was lost"},
+	{"a slot outlives its piece's version", "store/slots.go", "s.holds == want", "s.holds.piece == want.piece",
+		"store.TestAPieceIsServedFromItsSlotUntilItChangesOrIsDoubted", "is not served from memory"},
+	{"a piece is checked before its sync", "store/sync.go", "return p.synced || p.held && p.version == 0", "return p.held",
+		"readback.TestNothingIsCheckedBeforeItsSync", "are left to read"},
+	{"a pass that gives up keeps its checks", "readback/overlap.go", "\t\to.Forget()\n", "",
+		"readback.TestAPassThatWouldEndLongBeforeTheDownloadStopsSoon", "kept the checks"},
+	{"a pass rests while the download stalls", "readback/overlap.go", "s, ok := r.claimOldest()", "s, ok := span{}, true; r.reread += spanBytes",
+		"readback.TestRotWhileTheDownloadStallsIsFound", "were found wrong"},
+	{"a neighbour's edge goes unchecked", "readback/inspect.go", "c.pieces[index-1].tail != tailBefore", "tailBefore == 0",
+		"readback.TestAWriteThatDamagesTheEdgeOfACheckedNeighbourIsFound", "were found wrong"},
+	{"checks outlast a repair before done", "pipeline/publish.go", "if !d.pass.succeeded {", "if false {",
+		"pipeline.TestRotInOneFileWhileAnotherIsRepairedIsFound", "was published"},
+}
