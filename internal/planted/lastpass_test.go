@@ -4,6 +4,8 @@ package planted
 var inTheDiskPath = []mutant{
 	{"a direct write does not read its first block", "store/direct.go", "if lead > 0 && len(blocks) > 0 {", "if false {",
 		"store.TestAPowerCutInADirectWriteSparesItsSavedNeighbours", "was lost"},
+	{"a direct write mixes used and fresh blocks", "store/direct.go", "return usedEdges{used(piece - 1), used(piece + 1)}", "return usedEdges{used(piece - 1), false}",
+		"store.TestPiecesThatShareBlocksAreWrittenDirectlyAllAtOnce", "ext4 locks the file"},
 	{"a slot outlives its piece's version", "store/slots.go", "s.holds == want", "s.holds.piece == want.piece",
 		"store.TestAPieceIsServedFromItsSlotUntilItChangesOrIsDoubted", "is not served from memory"},
 	{"a piece is checked before its sync", "store/sync.go", "return p.synced || p.held && p.version == 0", "return p.held",

@@ -17,7 +17,10 @@ import (
 // time, lets many writes into a file at once, and leaves the cache to the machine's real work.
 //
 // Pieces are not aligned to the disk's blocks. So a write first reads the two blocks that it shares with its neighbours,
-// and then writes them back with the piece, in one call. A power cut that tears it leaves the neighbours' bytes as they were.
+// and then writes them back with the piece. A power cut that tears it leaves the neighbours' bytes as they were.
+//
+// No call mixes blocks that have been written before with blocks that are only reserved. On Linux 6.18, ext4 would lock
+// every other read and write out of the file for as long as such a call takes. See journal/direct-io.md.
 
 // Direct I/O gains nothing below these sizes. Above the largest piece there would be too few slots.
 const (
@@ -93,8 +96,21 @@ func (d *directFile) has(s *slot, data []byte, offset int64) bool {
 	return true
 }
 
+// usedEdges says whether the first and the last block of a write may have been written before.
+type usedEdges struct{ first, last bool }
+
+// usedEdgesOf goes by whether the piece's neighbours have ever been written. The caller has locked the edges.
+func (s *Store) usedEdgesOf(piece int) usedEdges {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	used := func(other int) bool {
+		return 0 <= other && other < len(s.pieces) && (s.pieces[other].held || s.pieces[other].version > 0)
+	}
+	return usedEdges{used(piece - 1), used(piece + 1)}
+}
+
 // writeDirect puts data at an offset in a file of so many bytes, and returns it as it lies in the slot. The caller has locked its edges.
-func (h *handle) writeDirect(s *slot, data []byte, offset, fileSize int64) ([]byte, error) {
+func (h *handle) writeDirect(s *slot, data []byte, offset, fileSize int64, used usedEdges) ([]byte, error) {
 	d := h.direct
 	blocks, start, lead := d.span(s, offset, len(data))
 	// The file's last block is seldom whole, and a direct write of it would make the file longer.
@@ -109,15 +125,23 @@ func (h *handle) writeDirect(s *slot, data []byte, offset, fileSize int64) ([]by
 		return err
 	}
 	var err error
+	cuts := [4]int{0, 0, len(blocks), len(blocks)} // between the calls
 	if lead > 0 && len(blocks) > 0 {
-		err = readEdge(0)
+		if err = readEdge(0); used.first {
+			cuts[1] = d.Block
+		}
 	}
 	if err == nil && lead+len(data) < len(blocks) {
-		err = readEdge(len(blocks) - d.Block)
+		if err = readEdge(len(blocks) - d.Block); used.last {
+			cuts[2] = max(len(blocks)-d.Block, cuts[1])
+		}
 	}
 	placed := s.blocks[lead:][:len(data)]
-	if copy(placed, data); err == nil && len(blocks) > 0 {
-		_, err = d.WriteAt(blocks, start)
+	copy(placed, data)
+	for i := range 3 {
+		if run := blocks[cuts[i]:cuts[i+1]]; err == nil && len(run) > 0 {
+			_, err = d.WriteAt(run, start+int64(cuts[i]))
+		}
 	}
 	if written := max(len(blocks)-lead, 0); err == nil && written < len(data) {
 		_, err = h.WriteAt(data[written:], offset+int64(written))

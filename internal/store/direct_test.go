@@ -19,6 +19,8 @@ type bulkDisk struct {
 	disk.FS
 	refuse atomic.Bool
 	calls  atomic.Int64 // direct reads and writes
+	used   sync.Map     // the offsets of the blocks that have been written directly
+	mixed  atomic.Int64 // direct writes of both such blocks and others
 }
 
 type bulkFile struct {
@@ -26,7 +28,11 @@ type bulkFile struct {
 	disk *bulkDisk
 }
 
-type countedFile bulkFile
+type countedFile struct {
+	disk.File
+	disk  *bulkDisk
+	block int
+}
 
 func (d *bulkDisk) OpenFile(name string, flag int) (disk.File, error) {
 	f, err := d.FS.OpenFile(name, flag)
@@ -41,7 +47,7 @@ func (bulkFile) Clone(disk.File) error { return syscall.EOPNOTSUPP }
 func (f bulkFile) Direct(bool) (direct *disk.Direct) {
 	if director, ok := f.File.(disk.Director); ok {
 		if direct = director.Direct(true); direct != nil {
-			direct.File = countedFile{direct.File, f.disk}
+			direct.File = countedFile{direct.File, f.disk, direct.Block}
 		}
 	}
 	return direct
@@ -59,6 +65,15 @@ func (f countedFile) ReadAt(buf []byte, offset int64) (int, error) {
 }
 
 func (f countedFile) WriteAt(buf []byte, offset int64) (int, error) {
+	used := 0
+	for at := 0; at < len(buf); at += f.block {
+		if _, was := f.disk.used.Swap(offset+int64(at), true); was {
+			used += f.block
+		}
+	}
+	if 0 < used && used < len(buf) {
+		f.disk.mixed.Add(1)
+	}
 	return f.do(f.File.WriteAt, buf, offset)
 }
 
@@ -110,6 +125,8 @@ func TestPiecesThatShareBlocksAreWrittenDirectlyAllAtOnce(t *testing.T) {
 			}
 			if !at.shows(j) {
 				t.Errorf("%s: the output is wrong", name)
+			} else if mixed := d.mixed.Load(); mixed > 0 {
+				t.Errorf("%s: %d writes mixed used blocks with fresh ones, for which ext4 locks the file", name, mixed)
 			} else if d.calls.Load() == 0 {
 				t.Skip("this disk has no direct I/O")
 			}

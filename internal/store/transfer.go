@@ -32,7 +32,7 @@ func (s *Store) write(piece, offset int, data []byte) (placed, error) {
 		defer s.edges.lock(at, h.direct.Block)()
 		in.slot = s.slots.take(h.direct.Block)
 	}
-	in.data, err = s.writeTo(h, in.slot, at, data)
+	in.data, err = s.writeTo(h, in.slot, piece, at, data)
 	for try := 0; try < 3 && disk.Damaged(err); try++ { // another reader may bring the folio back meanwhile
 		err = h.writeOverRot(s.home, data, at.Offset, s.layout.Files[at.File].Size)
 	}
@@ -44,13 +44,13 @@ func (s *Store) write(piece, offset int, data []byte) (placed, error) {
 
 // writeTo returns the data as it lies in the slot, if it has passed through that.
 // It leaves alone a cloned file that has these bytes already, since writing would only end the sharing.
-func (s *Store) writeTo(h *handle, through *slot, at dataset.Piece, data []byte) ([]byte, error) {
+func (s *Store) writeTo(h *handle, through *slot, piece int, at dataset.Piece, data []byte) ([]byte, error) {
 	cloned := s.files.each[at.File].cloned.Load()
 	if h.bypasses() {
 		if cloned && h.direct.has(through, data, at.Offset) {
 			return nil, nil
 		}
-		if inSlot, err := h.writeDirect(through, data, at.Offset, s.layout.Files[at.File].Size); !h.direct.refuses(err) {
+		if inSlot, err := h.writeDirect(through, data, at.Offset, s.layout.Files[at.File].Size, s.usedEdgesOf(piece)); !h.direct.refuses(err) {
 			return inSlot, err
 		}
 	}
