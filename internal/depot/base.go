@@ -3,31 +3,48 @@ package depot
 import (
 	"slices"
 
+	"mete/internal/bitset"
+	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/store"
 )
 
-// ShareableFiles returns the files of the finished copy at out that all members of job j may see, with their sizes by name.
-// It is empty unless each of them was on the roster of a job that synced that copy.
-func ShareableFiles(out string, j *job.Job) map[string]int64 {
+// Previous says what a finished copy has under the names of a job's files. The zero value has nothing.
+type Previous struct {
+	sizes []int64 // by the job's file
+	same  bitset.Set
+}
+
+// Size returns that of a file's previous version, or 0 if there is none, and whether the vault says that it is still the same.
+func (p Previous) Size(file int) (size int64, same bool) {
+	if p.sizes == nil {
+		return 0, false
+	}
+	return p.sizes[file], p.same.Has(file)
+}
+
+// ShareableFiles returns the files of the finished copy at out that all members of job j may see.
+// There are none unless each member was on the roster of a job that synced that copy.
+func ShareableFiles(out string, j *job.Job) Previous {
 	old := publishedJob(out)
 	if old == nil || len(j.Keys) == 0 {
-		return nil
+		return Previous{}
 	}
 	entitled := entitledTo(out, old)
 	for _, key := range j.Keys[:min(j.Peers, len(j.Keys))] { // authorities come after the members
 		if !entitled[key] {
-			return nil
+			return Previous{}
 		}
 		delete(entitled, key) // the record has only the start of a key, so a second key that starts alike is a stranger's
 	}
-	sizes := map[string]int64{}
-	for _, f := range old.Files {
-		if !f.Seal && f.Size > 0 {
-			sizes[f.Name] = f.Size
+	p, byName := Previous{make([]int64, len(j.Files)), bitset.New(len(j.Files))}, dataset.NewIndex(old.Files)
+	for file, f := range j.Files {
+		if was, ok := byName.Find(f.Name); ok && !f.Seal {
+			p.sizes[file] = old.Files[was].Size
+			p.same.Put(file, old.Files[was].Same(f))
 		}
 	}
-	return sizes
+	return p
 }
 
 // Entitled returns the members and authorities, as in job.Spec.Keys, of the jobs that synced the finished copy at out.

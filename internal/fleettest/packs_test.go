@@ -18,6 +18,7 @@ type smallTree struct {
 	*Fleet
 	rule  string
 	files map[string][]byte
+	late  bool // the last peer starts when the others are done
 }
 
 func smallName(n int) string { return fmt.Sprintf("d%d/f%03d", n/100, n) }
@@ -34,9 +35,9 @@ func (s *smallTree) remove(name string) {
 
 // sync runs some peers to their end, and returns the chunks that they read of each file of the tree.
 func (s *smallTree) sync(peers Peers) map[string]int {
-	flags := []string{"--rule", s.rule}
+	flags := []string{"--rule", s.rule, "--beta", "0.34"}
 	if s.rule != "crash" {
-		flags = append(flags, "--faults", "byzantine", "--beta", "0.34")
+		flags = append(flags, "--faults", "byzantine")
 	}
 	if s.rule == "checksum" {
 		var sums []byte
@@ -48,7 +49,13 @@ func (s *smallTree) sync(peers Peers) map[string]int {
 	if len(peers) < len(s.Peers) {
 		flags = append(flags, "--linger", "0s", "--overdraft", "1000")
 	}
-	peers.Get(flags...)
+	early := peers
+	if s.late {
+		early = peers[:len(peers)-1]
+	}
+	early.Get(flags...)
+	early.AwaitDone()
+	peers[len(early):].Get(flags...)
 	peers.AwaitDone()
 	peers.AwaitExit(0)
 	read := s.Vault.TakeBill().ByFile
@@ -63,7 +70,7 @@ func (s *smallTree) sync(peers Peers) map[string]int {
 func withSmallTree(t *testing.T, rule string, test func(*smallTree)) {
 	t.Run(rule, func(t *testing.T) {
 		Run(t, 3, func(f *Fleet) {
-			s := &smallTree{f, rule, map[string][]byte{}}
+			s := &smallTree{Fleet: f, rule: rule, files: map[string][]byte{}}
 			if rule == "seal" || rule == "direct" {
 				f.Vault.Config.SealPieceChunks = 16
 			}
@@ -97,6 +104,7 @@ func TestAChangedPackCostsOnlyItsChangedFiles(t *testing.T) {
 			s.Must(os.Link(filepath.Join(s.Peers[0].Out, smallName(20)), kept))
 			was, err := os.ReadFile(kept)
 			s.Must(err)
+			s.late = true
 			for name, chunks := range s.sync(s.Peers) {
 				if !changed[name] {
 					s.Errorf("%d chunks of the unchanged %s were read", chunks, name)
@@ -105,11 +113,9 @@ func TestAChangedPackCostsOnlyItsChangedFiles(t *testing.T) {
 			if is, _ := os.ReadFile(kept); string(is) != string(was) {
 				s.Error("last night's copy was written to")
 			}
-			for _, p := range s.Peers {
-				if m := movedBytes.FindStringSubmatch(p.Output()); m != nil && rule != "seal" { // whose whole table is new
-					if moved, _ := strconv.Atoi(m[1]); moved > 2*500*len(changed) {
-						s.Errorf("%s was sent %d bytes for %d that changed", p.Name, moved, 500*len(changed))
-					}
+			if rule != "seal" && rule != "direct" { // the one sends its whole table, and the other nothing
+				if moved, _ := strconv.Atoi(movedBytes.FindStringSubmatch(s.Peers[2].Output())[1]); moved > 2*500*len(changed) {
+					s.Errorf("the late peer was sent %d bytes for %d that changed", moved, 500*len(changed))
 				}
 			}
 		})
@@ -130,4 +136,19 @@ func TestADamagedFileIsRepairedWithoutReadingTheRestOfItsPack(t *testing.T) {
 			s.Mete("verify", p.Out)
 		})
 	}
+}
+
+func TestAFileThatHasRottedIsNotReusedInAChangedPack(t *testing.T) {
+	t.Parallel()
+	withSmallTree(t, "crash", func(s *smallTree) {
+		for _, p := range s.Peers {
+			for _, n := range []int{249, 251} { // at least one shares the pack
+				s.Must(os.WriteFile(filepath.Join(p.Out, smallName(n)), make([]byte, len(s.files[smallName(n)])), 0o644))
+			}
+		}
+		s.put(smallName(250), []byte("changed"))
+		if read := s.sync(s.Peers); len(read) != 3 {
+			s.Errorf("the fleet read %v", read)
+		}
+	})
 }

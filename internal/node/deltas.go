@@ -30,23 +30,20 @@ func newExchange(cfg Config, kept *depot.Depot) *exchange.Exchange {
 		room = min(max(spare/4, leastRoom), mostRoom)
 	}
 	read := func(piece int, buf []byte) error { return kept.ReadSlice(piece, 0, buf) }
-	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: read, OpenBase: baseOpener(cfg.Base, cfg.Job), Folder: folder, Room: room})
+	previous := depot.ShareableFiles(cfg.Base, cfg.Job)
+	return exchange.New(exchange.Config{Job: cfg.Job, ReadPiece: read, Previous: previous.Size, OpenBase: baseOpener(cfg.Base, cfg.Job, previous), Folder: folder, Room: room})
 }
 
 // baseOpener opens the files of the previous copy, to encode and decode deltas against. A member can find out what a base
 // holds by sending deltas. So it opens only files that every member of j was entitled to, and follows no link in the copy.
-func baseOpener(base string, j *job.Job) func(name string) (exchange.File, int64, error) {
-	var sizes map[string]int64
-	top, err := state.Locate(base)
-	if err == nil {
-		sizes = depot.ShareableFiles(base, j)
-	}
-	return func(name string) (exchange.File, int64, error) {
-		size, shareable := sizes[name]
-		if !shareable {
+func baseOpener(base string, j *job.Job, shareable depot.Previous) func(file int) (exchange.File, int64, error) {
+	top, unlocated := state.Locate(base)
+	return func(file int) (exchange.File, int64, error) {
+		size, _ := shareable.Size(file)
+		if size == 0 || unlocated != nil {
 			return nil, 0, fs.ErrNotExist
 		}
-		path := filepath.Join(top, filepath.FromSlash(name))
+		path := filepath.Join(top, filepath.FromSlash(j.Files[file].Name))
 		info, err := disk.OS.Stat(path)
 		if err != nil || !info.Type.IsRegular() || info.Size != size {
 			return nil, 0, fs.ErrNotExist

@@ -22,10 +22,11 @@ const (
 
 // bases are the previous versions of the job's files.
 type bases struct {
-	ctx    context.Context
-	layout *dataset.Layout
-	opener func(name string) (File, int64, error)
-	stride int64 // between anchors
+	ctx      context.Context
+	layout   *dataset.Layout
+	opener   func(file int) (File, int64, error)
+	previous func(file int) (size int64, same bool)
+	stride   int64 // between anchors
 
 	mu      sync.Mutex
 	files   map[int]*base // nil for a file that has none
@@ -36,11 +37,12 @@ type bases struct {
 
 // A base is a recipe.Base. It may be used between acquire and release.
 type base struct {
-	File  // nil while it is closed
-	size  int64
-	users int
-	luck  streak
-	pack  bool // see acquirePack
+	File    // nil while it is closed
+	size    int64
+	users   int
+	luck    streak
+	pack    bool   // see acquirePack
+	current []byte // of a pack that is being sent: its new bytes
 
 	all      *bases
 	file     int
@@ -49,16 +51,17 @@ type base struct {
 	index    *recipe.Index
 }
 
-func newBases(ctx context.Context, l *dataset.Layout, open func(string) (File, int64, error)) *bases {
-	return &bases{ctx: ctx, layout: l, opener: open, files: map[int]*base{},
+func newBases(ctx context.Context, cfg Config) *bases {
+	l := cfg.Job.Layout
+	return &bases{ctx: ctx, layout: l, opener: cfg.OpenBase, previous: cfg.Previous, files: map[int]*base{},
 		stride: max(int64(l.PieceSize()/8), l.Bytes()/maxAnchors, recipe.SampleSize)}
 }
 
-// acquire returns nil if a piece has no base.
-func (all *bases) acquire(piece int) *base {
+// acquire returns nil if a piece has no base. A sender says how to read the piece; see acquirePack.
+func (all *bases) acquire(piece int, read func(piece int, buf []byte) error) *base {
 	at := all.layout.Piece(piece)
 	if at.Pack {
-		return all.acquirePack(piece)
+		return all.acquirePack(piece, read)
 	}
 	file := at.File
 	all.mu.Lock()
@@ -68,7 +71,7 @@ func (all *bases) acquire(piece int) *base {
 		if known && b == nil || all.retired || all.layout.Files[file].Seal {
 			return nil
 		}
-		f, size, err := all.opener(all.layout.Files[file].Name)
+		f, size, err := all.opener(file)
 		if err != nil {
 			if errors.Is(err, fs.ErrNotExist) {
 				all.files[file] = nil

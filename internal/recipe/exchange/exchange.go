@@ -11,6 +11,7 @@
 //	send.go      choosing a form for each link, and encoding
 //	link.go      what is remembered of a neighbour
 //	bases.go     the previous version's files
+//	pack.go      the base of a pack
 //	cache.go     the recipes that are kept
 package exchange
 
@@ -35,7 +36,9 @@ type Config struct {
 	// ReadPiece fills buf with a piece of the new copy.
 	ReadPiece func(piece int, buf []byte) error
 	// OpenBase opens the previous version of a file, for reading.
-	OpenBase func(name string) (f File, size int64, err error)
+	OpenBase func(file int) (f File, size int64, err error)
+	// Previous returns the size of that version, or 0, and whether the file is said to be unchanged. Only packs need it.
+	Previous func(file int) (size int64, same bool)
 	// Recipes are kept in a file with no name, in this folder, of at most this many bytes.
 	Folder string
 	Room   int64
@@ -87,7 +90,7 @@ func New(cfg Config) *Exchange {
 	cores := runtime.GOMAXPROCS(0)
 	workers := max(min(cores, 8, workspace/(8*cfg.Job.Layout.PieceSize())), 1)
 	pace := compressPerCore * max(cores/4, 1)
-	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg.Job.Layout, cfg.OpenBase), stop: stop,
+	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg), stop: stop,
 		cache: newCache(cfg.Folder, cfg.Room), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
 	for range cap(x.encoders) {
@@ -203,7 +206,7 @@ func (x *Exchange) decode(id step.LinkID, m *wire.Recipe, core func(step.Event))
 	var old io.ReaderAt
 	var b *base
 	if recipe.UsesBase(m.Data) {
-		if b, form = x.bases.acquire(m.Index), delta; b == nil {
+		if b, form = x.bases.acquire(m.Index, nil), delta; b == nil {
 			return false
 		}
 		defer x.bases.release(b)

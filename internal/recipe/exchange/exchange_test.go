@@ -66,7 +66,7 @@ func newPeer(t *testing.T, old, held []byte, room int64) *peer {
 			copy(buf, p.piece(i))
 			return nil
 		},
-		OpenBase: func(string) (File, int64, error) {
+		OpenBase: func(int) (File, int64, error) {
 			if old == nil {
 				return nil, 0, fs.ErrNotExist
 			}

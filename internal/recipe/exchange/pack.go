@@ -2,42 +2,49 @@ package exchange
 
 import (
 	"bytes"
-	"slices"
+
+	"mete/internal/dataset"
 )
 
-// acquirePack returns the base of a pack: the previous versions of its files, end to end, in memory. Those that
-// are new are left out. It serves one recipe, and is not kept.
-func (all *bases) acquirePack(piece int) *base {
-	l := all.layout
-	at := l.Piece(piece)
+// acquirePack returns the base of a pack, in memory: its unchanged files, and then the previous versions of those that have changed.
+// It serves one recipe, and is not kept.
+//
+// A sender takes the unchanged files from the new pack, with read. So it can spare a late peer those even after its own old copy is gone.
+func (all *bases) acquirePack(piece int, read func(piece int, buf []byte) error) *base {
+	var unchanged, changed []dataset.Extent
+	total := 0
 	all.mu.Lock()
-	_, none := all.files[at.File]
-	none = none || all.retired
+	retired := all.retired
 	all.mu.Unlock()
-	if none {
+	for e := range all.layout.Extents(piece) {
+		if size, same := all.previous(e.File); same {
+			unchanged, total = append(unchanged, e), total+e.Size
+		} else if size > 0 && !retired {
+			e.Size = int(min(size, 2*int64(e.Size))) // a file that has shrunk must not push the others out of reach
+			changed, total = append(changed, e), total+e.Size
+		}
+	}
+	if total == 0 || retired && read == nil {
 		return nil
 	}
-	var data []byte
-	for e := range l.Extents(piece) {
-		f, size, err := all.opener(l.Files[e.File].Name)
-		if err != nil {
-			continue
+	at := all.layout.Piece(piece)
+	data := make([]byte, total)
+	b := &base{File: inMemory{bytes.NewReader(data)}, size: int64(total), all: all, file: at.File, pack: true}
+	if read != nil {
+		if b.current = make([]byte, at.Size); read(piece, b.current) != nil {
+			return nil
 		}
-		size = min(size, 2*int64(e.Size)) // a file that has shrunk must not push the others out of reach
-		data = slices.Grow(data, int(size)+at.Size-e.At-e.Size)
-		n, _ := f.ReadAt(data[len(data):][:size], 0)
-		data = data[:len(data)+n]
-		f.Close()
 	}
-	if len(data) > 0 {
-		return &base{File: inMemory{bytes.NewReader(data)}, size: int64(len(data)), all: all, file: at.File, pack: true}
+	for n, e := range append(unchanged, changed...) {
+		if read != nil && n < len(unchanged) {
+			copy(data, e.Of(b.current))
+		} else if f, _, err := all.opener(e.File); err == nil {
+			f.ReadAt(data[:e.Size], 0) // what is missing only fails the recipe, as any wrong base does
+			f.Close()
+		}
+		data = data[e.Size:]
 	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if !all.retired {
-		all.files[at.File] = nil
-	}
-	return nil
+	return b
 }
 
 type inMemory struct{ *bytes.Reader }

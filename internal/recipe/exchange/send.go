@@ -88,7 +88,7 @@ func (x *Exchange) recipe(k key, check wire.Check) *io.SectionReader {
 	}
 	var b *base
 	if k.form == delta {
-		if b = x.bases.acquire(k.piece); b == nil {
+		if b = x.bases.acquire(k.piece, x.readPiece); b == nil {
 			return nil
 		}
 		defer x.bases.release(b)
@@ -116,7 +116,9 @@ func (x *Exchange) encode(k key, check wire.Check, b *base) {
 	e := <-x.encoders
 	defer func() { x.encoders <- e }()
 	e.piece = slices.Grow(e.piece[:0], at.Size)[:at.Size]
-	if x.readPiece(k.piece, e.piece) != nil {
+	if b != nil && b.pack {
+		copy(e.piece, b.current)
+	} else if x.readPiece(k.piece, e.piece) != nil {
 		return
 	}
 	var made []byte
