@@ -3,6 +3,7 @@ package depot
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
@@ -25,7 +26,7 @@ func encodeRecord(spec job.Spec, host string) ([]byte, error) {
 	if err := json.NewEncoder(record).Encode(recordHeader{spec, host, len(files)}); err != nil {
 		return nil, err
 	}
-	err := spool.Write(record, (*dataset.File).Fields, files)
+	err := spool.Write(record, (*dataset.File).Fields, slices.Values(files))
 	return record.Bytes(), err
 }
 

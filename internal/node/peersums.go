@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
 	"mete/internal/store"
@@ -36,10 +38,10 @@ func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 	if cfg.Home == "" || cfg.SumsWaived || !depot.KeepsSums(j) {
 		return nil
 	}
-	noted, err := depot.ReadSums(cfg.Home)
+	noted, err := depot.ReadSums(j, cfg.Home)
 	dropped := false
-	for n, f := range j.Files {
-		if was, ok := noted[f.Name]; ok && was.FailedAs(f) && !was.Dropped {
+	for n, was := range noted {
+		if f := j.Files[n]; was.FailedAs(f) && !was.Dropped {
 			cfg.Log.Warn("the vault no longer shows this peer the checksum that this file failed, or never did; fetching it afresh", "file", f.Name)
 			dropped = true
 			first, end := j.Layout.FilePieces(n)
@@ -57,7 +59,7 @@ func dropUnjudged(cfg Config, st *store.Store, r *store.Recovered) error {
 
 // noteOwnSums comes before a job's first read. A job that waives the sums leaves none for the next.
 func noteOwnSums(cfg Config) error {
-	if cfg.Home == "" || !depot.KeepsSums(cfg.Job) || len(depot.WeakSums(cfg.Job).Sums) == 0 && !cfg.SumsWaived {
+	if cfg.Home == "" || !depot.KeepsSums(cfg.Job) || !slices.ContainsFunc(cfg.Job.Files, depot.HasWeakSum) && !cfg.SumsWaived {
 		return nil
 	}
 	return depot.NoteSums(cfg.Job, cfg.Home, nil)
@@ -65,7 +67,7 @@ func noteOwnSums(cfg Config) error {
 
 // peerSums is a node's state in the exchange of weak checksums.
 type peerSums struct {
-	answer []byte // the frames that list its own weak sums, or nil if it tells none
+	answer func() []byte // the frames that list its own weak sums, which are made when a peer first needs them; nil if it tells none
 	known  wire.Check
 	asks   bool
 
@@ -80,18 +82,28 @@ func newPeerSums(cfg Config) (h peerSums) {
 	if !depot.SharesSums(j) || cfg.SumsWaived {
 		return h
 	}
-	own := depot.WeakSums(j)
-	list, _ := json.Marshal(own)
-	if h.known = wire.CheckOf(sha256.Sum256(list)); len(own.Sums) > 0 {
-		left := len(list)
-		for part := range slices.Chunk(list, wire.MaxSums) {
-			left -= len(part)
-			h.answer = wire.AppendFrame(h.answer, &wire.Sums{Job: j.ID, More: left > 0, List: part})
+	own := sha256.New()
+	for n, f := range j.Files {
+		if depot.HasWeakSum(f) {
+			fmt.Fprintln(own, n, f.Checksum)
 		}
+	}
+	if h.known = wire.CheckOf(dataset.Hash(own.Sum(nil))); slices.ContainsFunc(j.Files, depot.HasWeakSum) {
+		h.answer = sync.OnceValue(func() []byte { return sumFrames(j) })
 	}
 	h.asks = cfg.Home != "" && slices.ContainsFunc(j.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Known() })
 	h.answers, h.fresh = map[step.LinkID][]byte{}, map[int]dataset.Checksum{}
 	return h
+}
+
+func sumFrames(j *job.Job) (frames []byte) {
+	list, _ := json.Marshal(depot.WeakSums(j))
+	left := len(list)
+	for part := range slices.Chunk(list, wire.MaxSums) {
+		left -= len(part)
+		frames = wire.AppendFrame(frames, &wire.Sums{Job: j.ID, More: left > 0, List: part})
+	}
+	return frames
 }
 
 // askForSums comes before the core knows of a link. It skips inbound visits, which bring this peer no pieces.
@@ -111,8 +123,8 @@ func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
 	case len(m.List) > 0 && h.asks:
 		n.takeAnswer(l, m)
 		n.step(step.Trickle{Link: step.LinkID(l.ID)}) // heartbeats wait behind a long answer
-	case len(m.List) == 0 && m.Known != h.known:
-		l.SendShared(h.answer)
+	case len(m.List) == 0 && m.Known != h.known && h.answer != nil:
+		l.SendShared(h.answer())
 		l.Flush()
 	}
 }

@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -77,16 +76,17 @@ func (s *SumNotes) save() {
 		return
 	}
 	s.unnoted = false
-	err := depot.EditSums(s.resolved.Home, func(noted map[string]depot.NotedSum) {
-		for file, failing := range s.failing {
-			f := s.resolved.Job.Files[file]
-			if failing {
-				f.Checksum = dataset.Checksum{}
-			}
-			if _, ok := noted[f.Name]; ok {
-				noted[f.Name] = depot.NotedSum{File: f}
+	files, judged := s.resolved.Job.Files, map[string]int{}
+	for file := range s.failing {
+		judged[files[file].Name] = file
+	}
+	err := depot.EditSums(s.resolved.Home, func(noted *depot.NotedSum) bool {
+		if file, ok := judged[noted.Name]; ok {
+			if *noted = (depot.NotedSum{File: files[file]}); s.failing[file] {
+				noted.Checksum = dataset.Checksum{}
 			}
 		}
+		return true
 	})
 	if err != nil {
 		s.log.Warn("could not note which checksums have failed; the next run may hold to them, or fetch their files afresh", "err", err)
@@ -100,9 +100,7 @@ func (s *SumNotes) ForgetSpoilt() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := depot.EditSums(s.resolved.Home, func(noted map[string]depot.NotedSum) {
-		maps.DeleteFunc(noted, func(_ string, f depot.NotedSum) bool { return !f.Checksum.Known() })
-	})
+	err := depot.EditSums(s.resolved.Home, func(noted *depot.NotedSum) bool { return noted.Checksum.Known() })
 	if err != nil {
 		s.log.Warn("could not note that the files which had failed are sound; the next job may fetch them afresh", "err", err)
 	}

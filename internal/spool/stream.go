@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/klauspost/compress/flate"
@@ -15,17 +16,20 @@ import (
 const maxBlockBytes = 16 << 20
 
 // Write writes values as a stream.
-func Write[T any](w io.Writer, fields Fields[T], values []T) error {
+func Write[T any](w io.Writer, fields Fields[T], values iter.Seq[T]) error {
 	zipped, _ := flate.NewWriter(w, flate.BestSpeed) // the level is valid
 	var c Coder
-	var value T // a copy, as fields may write to it
-	for i := range values {
-		value = values[i]
-		if fields(&value, &c); len(c.bytes) >= blockBytes || i == len(values)-1 {
-			zipped.Write(binary.AppendUvarint(nil, uint64(len(c.bytes)))) // Close returns any error
-			zipped.Write(c.Take())
+	endBlock := func() {
+		zipped.Write(binary.AppendUvarint(nil, uint64(len(c.bytes)))) // Close returns any error
+		zipped.Write(c.Take())
+	}
+	var value T
+	for value = range values {
+		if fields(&value, &c); len(c.bytes) >= blockBytes {
+			endBlock()
 		}
 	}
+	endBlock()
 	return zipped.Close()
 }
 
