@@ -76,7 +76,9 @@ func (m *Memory) Describe(ctx context.Context, files []dataset.File, entries map
 func (m *Memory) Swap(pages []Page) (same bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	same, m.pages = slices.Equal(m.pages, pages), pages
+	if same = slices.Equal(m.pages, pages); !same { // or else an earlier Listing keeps the only copy alive
+		m.pages = pages
+	}
 	return same
 }
 

@@ -25,11 +25,12 @@ import (
 
 // cacheState is what a Server has learnt about the caches before it.
 type cacheState struct {
-	takesQuery atomic.Bool  // the server has listed something in spite of the parameter
-	mindsQuery atomic.Bool  // it never has, and is not asked with the parameter again until the next walk
-	slowBy     atomic.Int64 // the Age of a listing that no cache has kept; see getFresh
-	queries    sync.Map     // a *queryRecord for each path that was asked for with the parameter
-	bypassNext sync.Map     // the files whose next read is to bypass caches, as the last that would have was throttled
+	takesQuery atomic.Bool     // the server has listed something in spite of the parameter
+	mindsQuery atomic.Bool     // it never has, and is not asked with the parameter again until the next walk
+	slowBy     atomic.Int64    // the Age of a listing that no cache has kept; see getFresh
+	answered   hashSet[string] // the paths that were ever answered with the parameter; any failure of those is an outage
+	queries    sync.Map        // a *queryRecord for each path that has failed with it
+	bypassNext sync.Map        // the files whose next read is to bypass caches, as the last that would have was throttled
 }
 
 func withFresh(u *url.URL) *url.URL {

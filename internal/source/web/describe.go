@@ -49,21 +49,13 @@ type description struct {
 // was right there, takes the other guesses too. A wrong one cannot spoil a copy, as each read checks its ETag and object.
 func (s *Server) describe(ctx context.Context, files []dataset.File) (d description, err error) {
 	picked, all := sample(ctx, files)
-	var answers []dataset.File
-	if len(picked) < len(all) {
-		if answers, d.asked, err = s.headEach(ctx, &s.sampled, files, picked); err != nil {
-			return d, err
-		}
-		if !slices.EqualFunc(picked, answers, func(n int32, f dataset.File) bool { return f.EqualButTime(guess(files[n])) }) {
-			picked = all
-		}
+	answers, asked, err := s.headEach(ctx, files, picked)
+	if err == nil && len(picked) < len(all) && !slices.EqualFunc(picked, answers, func(n int32, f dataset.File) bool { return f.EqualButTime(guess(files[n])) }) {
+		picked = all
+		answers, _, err = s.headEach(ctx, files, all)
 	}
-	if len(picked) == len(all) {
-		asked := d.asked
-		if answers, d.asked, err = s.headEach(ctx, &s.memory, files, picked); err != nil {
-			return d, err
-		}
-		d.asked = d.asked || asked
+	if d.asked = asked; err != nil {
+		return d, err
 	}
 	listed := func(name string) dataset.File { f, _ := dataset.Find(files, name); return f }
 	err = backend.StatEach(ctx, answers, func(f dataset.File) bool { return listed(f.Name).Version == bareVersion }, s.headAgain)
@@ -117,16 +109,29 @@ func sample(ctx context.Context, files []dataset.File) (picked, all []int32) {
 	return slices.Compact(picked), all
 }
 
-// headEach returns what HEAD says of each of the picked files. memory spares the requests whose guess was right last time.
-func (s *Server) headEach(ctx context.Context, memory *backend.Memory, files []dataset.File, picked []int32) (answers []dataset.File, asked bool, err error) {
+// headEach returns what HEAD says of each of the picked files. It spares the requests whose guess was right last time.
+func (s *Server) headEach(ctx context.Context, files []dataset.File, picked []int32) (answers []dataset.File, asked bool, err error) {
+	right := new(hashSet[dataset.File])
+	last := s.rightGuesses.Swap(right)
 	answers = make([]dataset.File, len(picked))
-	entries := make(map[string]dataset.Hash, len(picked))
 	for i, n := range picked {
-		answers[i], entries[files[n].Name] = files[n], backend.SumOf(files[n])
+		if answers[i] = files[n]; last != nil && last.has(files[n]) {
+			answers[i] = guess(files[n])
+			right.add(files[n])
+		} else {
+			asked = true
+		}
 	}
-	asked, err = memory.Describe(ctx, answers, entries, s.headListed, func(f dataset.File) bool {
-		listed, _ := dataset.Find(files, f.Name)
-		return f.EqualButTime(guess(listed))
+	unknown := func(f dataset.File) bool { return !rest.StrongETag(f.Version) }
+	err = backend.StatEach(ctx, answers, unknown, func(ctx context.Context, f dataset.File) (dataset.File, error) {
+		served, err := s.headListed(ctx, f)
+		if served.Mode = f.Mode; err != nil {
+			return f, backend.Unserved(f.Name, err)
+		} else if foreseen := guess(f); served.EqualButTime(foreseen) {
+			right.add(f)
+			return foreseen, nil // which shares the listing's strings
+		}
+		return served, nil
 	})
 	return answers, asked, err
 }

@@ -29,25 +29,24 @@ const (
 
 // A queryRecord is how one URL has fared with the parameter.
 type queryRecord struct {
-	answered  atomic.Bool  // ever; any failure after that is an outage
 	lastTrial atomic.Int64 // or the first failure, in Unix nanoseconds
 	foundUp   atomic.Int64 // trials in a row
 }
 
 // judgeQuery takes the outcome of a request for u with the parameter. It returns ErrQueryFails if waiting will not help.
 func (s *Server) judgeQuery(ctx context.Context, u *url.URL, err error) error {
-	known, _ := s.caches.queries.LoadOrStore(u.Path, new(queryRecord))
-	record := known.(*queryRecord)
 	if err == nil || backend.Fatal(err) {
-		record.answered.Store(true)
+		s.caches.answered.add(u.Path)
 		return err
 	}
 	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
 		return err
 	}
+	known, _ := s.caches.queries.LoadOrStore(u.Path, new(queryRecord))
+	record := known.(*queryRecord)
 	now := time.Now().UnixNano()
 	record.lastTrial.CompareAndSwap(0, now)
-	if last := record.lastTrial.Load(); !record.answered.Load() && now-last >= int64(queryTrialGap) && record.lastTrial.CompareAndSwap(last, now) {
+	if last := record.lastTrial.Load(); !s.caches.answered.has(u.Path) && now-last >= int64(queryTrialGap) && record.lastTrial.CompareAndSwap(last, now) {
 		if !s.answers(ctx, s.at("mete-absent-"+rand.Text())) || !s.answers(ctx, u) {
 			record.foundUp.Store(0)
 		} else if record.foundUp.Add(1) >= queryTrials {

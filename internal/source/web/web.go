@@ -32,12 +32,12 @@ type Server struct {
 	redirected   atomic.Bool        // a single file has been found at another URL
 	sawPlaintext atomic.Bool        // a redirect has led to another machine over plain HTTP
 
-	memory     backend.Memory
-	sampled    backend.Memory // of the files that stand for the rest
-	arriving   atomic.Int64   // the entries so far of the listings that are being read
-	caches     cacheState
-	overwrites overwriteState
-	shared     sharedChecks
+	memory       backend.Memory
+	rightGuesses atomic.Pointer[hashSet[dataset.File]] // the files, as last listed, whose HEADs bore out their guesses
+	arriving     atomic.Int64                          // the entries so far of the listings that are being read
+	caches       cacheState
+	overwrites   overwriteState
+	shared       sharedChecks
 }
 
 // New returns the backend for an http:// or https:// URL. It contacts no server.
