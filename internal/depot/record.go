@@ -24,11 +24,11 @@ func OpenStore(out string, j *job.Job, p Policy) (*store.Store, *store.Recovered
 
 // OpenStoreOn is OpenStore on a given file system. A nil one is the real one.
 func OpenStoreOn(disk disk.FS, out string, j *job.Job, p Policy) (*store.Store, *store.Recovered, error) {
-	meta, err := encodeRecord(j.Spec, p.Host)
+	meta, err := encodeHeader(j.Spec, p.Host)
 	if err != nil {
 		return nil, nil, err
 	}
-	return store.Open(store.Options{FS: disk, Out: out, Job: StoreID(j), Layout: j.Layout, Meta: meta, Policy: p.Output, AliasFrom: aliasFrom(out)})
+	return store.Open(store.Options{FS: disk, Out: out, Job: StoreID(j), Layout: j.Layout, Meta: meta, MetaPages: filePages(j.Files), Policy: p.Output, AliasFrom: aliasFrom(out)})
 }
 
 // A Past is what is on record of the last job that was opened for an output.
@@ -46,11 +46,12 @@ func Stored(out string) (j *job.Job, pieces []store.Piece, published bool, err e
 
 // ReadPast reads an output's record.
 func ReadPast(out string) (Past, error) {
-	past, err := store.ReadPast(nil, out)
+	var files fileReader
+	past, err := store.ReadPastPages(nil, out, &files)
 	if err != nil {
 		return Past{}, err
 	}
-	spec, err := decodeRecord(past.Meta)
+	spec, err := decodeRecord(past.Meta, &files)
 	if past.Meta = nil; err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}

@@ -2,52 +2,81 @@ package depot
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/spool"
 )
 
-// A job's record is recordMagic, then a recordHeader as one line of JSON, and then the files as a spool stream.
-const recordMagic = "mete job 2\n"
+// A job's record is a state table. Its head is recordMagic and a recordHeader in JSON. Each of its pages
+// is the number of the job's files, as a uvarint, and then the next of them as a spool stream.
+const recordMagic = "mete job 3\n"
 
 // A recordHeader is all of a record but the files.
 type recordHeader struct {
 	job.Spec
-	Host      string // where the vault was last reached; earlier releases did not say
-	FileCount int
+	Host     string       // where the vault was last reached; earlier releases did not say
+	FilesSum xxh3.Uint128 // of all their fields
 }
 
-func encodeRecord(spec job.Spec, host string) ([]byte, error) {
-	files, record := spec.Files, bytes.NewBufferString(recordMagic)
-	spec.Files = nil
-	if err := json.NewEncoder(record).Encode(recordHeader{spec, host, len(files)}); err != nil {
-		return nil, err
+func encodeHeader(spec job.Spec, host string) ([]byte, error) {
+	h := recordHeader{spec, host, sumOfFiles(spec.Files)}
+	h.Files = nil
+	text, err := json.Marshal(h)
+	return append([]byte(recordMagic), text...), err
+}
+
+func sumOfFiles(files []dataset.File) xxh3.Uint128 {
+	var c spool.Coder
+	sum := xxh3.New()
+	for _, f := range files {
+		f.Fields(&c)
+		sum.Write(c.Take())
 	}
-	err := spool.Write(record, (*dataset.File).Fields, slices.Values(files))
-	return record.Bytes(), err
+	return sum.Sum128()
+}
+
+const filesPerPage = 2048
+
+// filePages are the state.Pages of a record.
+type filePages []dataset.File
+
+func (p filePages) Pages() int { return len(p)/filesPerPage + 1 }
+
+func (p filePages) EncodedPage(n int) []byte {
+	page := bytes.NewBuffer(binary.AppendUvarint(nil, uint64(len(p))))
+	_ = spool.Write(page, (*dataset.File).Fields, slices.Values(p[n*filesPerPage:min((n+1)*filesPerPage, len(p))])) // memory takes every write
+	return page.Bytes()
+}
+
+// A fileReader decodes filePages. The header's FilesSum shows whether it got them all.
+type fileReader struct{ files *dataset.Collector }
+
+func (r *fileReader) AppendPage(encoded []byte) {
+	page := bytes.NewReader(encoded)
+	if count, _ := binary.ReadUvarint(page); r.files == nil {
+		r.files = dataset.NewReadOnlyCollector(int(min(count, dataset.MaxEntries)))
+	}
+	_ = spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error { r.files.Add(f); return nil })
 }
 
 // decodeRecord returns the header with its files. Those may be another job's too, and must not be changed.
-func decodeRecord(record []byte) (h recordHeader, err error) {
-	body, current := bytes.CutPrefix(record, []byte(recordMagic))
+func decodeRecord(head []byte, pages *fileReader) (h recordHeader, err error) {
+	text, current := bytes.CutPrefix(head, []byte(recordMagic))
 	if !current {
-		return importRecord(record)
-	}
-	header, stream, _ := bytes.Cut(body, []byte("\n"))
-	if err := json.Unmarshal(header, &h); err != nil {
+		return importRecord(head)
+	} else if err := json.Unmarshal(text, &h); err != nil {
 		return h, err
-	} else if h.FileCount < 0 || h.FileCount > 2*dataset.MaxEntries {
+	} else if pages.files == nil || sumOfFiles(pages.files.Files()) != h.FilesSum {
 		return h, spool.ErrDamaged
 	}
-	files := dataset.NewReadOnlyCollector(h.FileCount)
-	err = spool.Read(bytes.NewReader(stream), (*dataset.File).Fields, func(f dataset.File) error { files.Add(f); return nil })
-	if h.Files = files.Files(); err == nil && len(h.Files) != h.FileCount {
-		err = spool.ErrDamaged
-	}
-	return h, err
+	h.Files = pages.files.Files()
+	return h, nil
 }
 
 // importRecord reads the record of an earlier release. That is one JSON object, which may be the only item of an array.

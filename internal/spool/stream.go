@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/flate"
 )
@@ -15,9 +16,16 @@ import (
 // maxBlockBytes leaves room for one large value after a full block.
 const maxBlockBytes = 16 << 20
 
+var compressors = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestSpeed) // the level is valid
+	return w
+}}
+
 // Write writes values as a stream.
 func Write[T any](w io.Writer, fields Fields[T], values iter.Seq[T]) error {
-	zipped, _ := flate.NewWriter(w, flate.BestSpeed) // the level is valid
+	zipped := compressors.Get().(*flate.Writer)
+	defer compressors.Put(zipped)
+	zipped.Reset(w)
 	var c Coder
 	endBlock := func() {
 		zipped.Write(binary.AppendUvarint(nil, uint64(len(c.bytes)))) // Close returns any error

@@ -57,12 +57,20 @@ func (s Folder) SpreadMemo(name Name, m Memo) error {
 	return disk.UnlessFull(s.WriteMemo(name, m))
 }
 
-// ReadMemo returns nil for a memo that is missing or beyond repair.
+// memoIn returns nil if a frame holds no Memo.
+func memoIn(payload []byte) *Memo {
+	size := len(dataset.Hash{})
+	if len(payload) < size || bytes.HasPrefix(payload, []byte(pageMark)) {
+		return nil
+	}
+	return &Memo{Job: dataset.Hash(payload), Body: bytes.Clone(payload[size:])}
+}
+
+// ReadMemo returns nil for a memo that is missing or beyond repair. Of a table it reads only the head.
 func (s Folder) ReadMemo(name Name) (m *Memo, err error) {
-	_, err = memos.ScanFile(s.FS, s.Path(name), maxMemo, func(payload []byte) {
-		if size := len(dataset.Hash{}); m == nil && len(payload) >= size {
-			m = &Memo{Job: dataset.Hash(payload), Body: bytes.Clone(payload[size:])}
-		}
+	_, err = memos.scanFile(s.FS, s.Path(name), maxMemo, func(payload []byte) (more bool) {
+		m = memoIn(payload)
+		return m == nil
 	})
 	if m != nil { // one copy is enough
 		return m, nil

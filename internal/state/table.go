@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 
-	"mete/internal/dataset"
 	"mete/internal/disk"
 )
 
@@ -18,8 +17,15 @@ import (
 type Pages interface {
 	Pages() int
 	EncodedPage(n int) []byte
-	AppendPage(encoded []byte)
 }
+
+// A PageReader is given the pages of a table in order. Each is valid only during the call.
+type PageReader interface{ AppendPage(encoded []byte) }
+
+// SkipPages is the PageReader that keeps nothing.
+type SkipPages struct{}
+
+func (SkipPages) AppendPage([]byte) {}
 
 // pageMark opens the frame of a page, where a Memo has its job. Then come the page's number and the count of pages, in 4 bytes each.
 const pageMark = "page\x00\xff\x00\xff"
@@ -55,13 +61,31 @@ func writeTableCopy(w *bufio.Writer, head Memo, pages Pages) (size int) {
 
 // ReadTable fills empty pages, and reports whether it found all of them. It also reads a plain Memo, which has
 // none. The head is nil if the file is missing or beyond repair.
-func (s Folder) ReadTable(name Name, pages Pages) (head *Memo, whole bool, err error) {
+func (s Folder) ReadTable(name Name, pages PageReader) (head *Memo, whole bool, err error) {
+	head, whole, _, err = s.readTable(name, pages)
+	return head, whole, err
+}
+
+// KeepTable is WriteTable, unless the file already has this head, and a sound first copy that shares no block with the second.
+// The head must so change whenever the pages do.
+func (s Folder) KeepTable(name Name, head Memo, pages Pages) error {
+	was, whole, end, err := s.readTable(name, SkipPages{})
+	if err != nil || !whole || was == nil || was.Job != head.Job || !bytes.Equal(was.Body, head.Body) {
+		return s.WriteTable(name, head, pages)
+	} else if info, err := s.FS.Stat(s.Path(name)); err != nil || info.Size == (end+disk.Block-1)/disk.Block*disk.Block+end {
+		return err
+	}
+	return disk.UnlessFull(s.WriteTable(name, head, pages))
+}
+
+// readTable also returns how far it had to read.
+func (s Folder) readTable(name Name, pages PageReader) (head *Memo, whole bool, end int64, err error) {
 	next := uint32(0)
-	_, err = memos.scanFile(s.FS, s.Path(name), maxMemo, func(payload []byte) (more bool) {
+	end, err = memos.scanFile(s.FS, s.Path(name), maxMemo, func(payload []byte) (more bool) {
 		page, isPage := bytes.CutPrefix(payload, []byte(pageMark))
-		switch size := len(dataset.Hash{}); {
-		case !isPage && head == nil && len(payload) >= size:
-			head = &Memo{Job: dataset.Hash(payload), Body: bytes.Clone(payload[size:])}
+		switch {
+		case !isPage && head == nil:
+			head = memoIn(payload)
 		case isPage && len(page) >= 8 && binary.BigEndian.Uint32(page) == next: // after a lost page, the second copy goes on from there
 			pages.AppendPage(page[8:])
 			next++
@@ -72,5 +96,5 @@ func (s Folder) ReadTable(name Name, pages Pages) (head *Memo, whole bool, err e
 	if head != nil && whole {
 		err = nil // one copy is enough
 	}
-	return head, whole, err
+	return head, whole, end, err
 }

@@ -35,12 +35,20 @@ func Inspect(fsys disk.FS, out string) (meta []byte, pieces []Piece, published b
 
 // ReadPast reads an output's record. It changes nothing and checks no data. If there
 // is no state, the error wraps fs.ErrNotExist. A nil fsys means OS.
-func ReadPast(fsys disk.FS, out string) (Past, error) {
+func ReadPast(fsys disk.FS, out string) (Past, error) { return ReadPastPages(fsys, out, nil) }
+
+// ReadPastPages is ReadPast, and gives pages as many of Options.MetaPages as can be read.
+func ReadPastPages(fsys disk.FS, out string, pages state.PageReader) (Past, error) {
 	h, err := newHome(fsys, out)
 	if err != nil {
 		return Past{}, err
 	}
-	job, err := h.folder().ReadMemo(state.Job)
+	var job *state.Memo
+	if pages == nil {
+		job, err = h.folder().ReadMemo(state.Job)
+	} else {
+		job, _, err = h.folder().ReadTable(state.Job, pages)
+	}
 	if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("only the user who synced %s may read its record: %w", out, err)
 	}
