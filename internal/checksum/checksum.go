@@ -7,6 +7,7 @@
 package checksum
 
 import (
+	"cmp"
 	"sync"
 
 	"mete/internal/dataset"
@@ -19,10 +20,10 @@ const markEvery = 16
 // be fed at once, but each by one goroutine at a time.
 type Files struct {
 	layout *dataset.Layout
-	files  []running
 
 	mu    sync.Mutex
-	noted map[int]uint64 // by piece: its CRC, if its file's checksum is one
+	files map[int]*running // those that have been fed
+	noted map[int]uint64   // by piece: its CRC, if its file's checksum is one
 }
 
 type running struct {
@@ -33,7 +34,7 @@ type running struct {
 
 // New starts every checksum at its file's beginning.
 func New(layout *dataset.Layout) *Files {
-	return &Files{layout: layout, files: make([]running, len(layout.Files)), noted: map[int]uint64{}}
+	return &Files{layout: layout, files: map[int]*running{}, noted: map[int]uint64{}}
 }
 
 // Note is told what a piece now holds, which may spare Feed from reading it.
@@ -50,7 +51,10 @@ func (f *Files) Note(piece int, data []byte) {
 // read. The pieces before from must have been fed, and be unchanged since. If to
 // is the file's end it returns the checksum, in hex.
 func (f *Files) Feed(file, from, to int, read func(piece int) ([]byte, error)) (string, error) {
-	r := &f.files[file]
+	f.mu.Lock()
+	r := cmp.Or(f.files[file], new(running))
+	f.files[file] = r
+	f.mu.Unlock()
 	first, end := f.layout.FilePieces(file)
 	if r.sum == nil {
 		r.sum = Like(f.layout.Files[file].Checksum)

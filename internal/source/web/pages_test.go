@@ -80,7 +80,7 @@ func TestAFileOfWhichTheListingSaysTooLittleIsWatched(t *testing.T) {
 func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
 	t.Parallel()
 	const each = backend.MaxOptionalHeads + 100
-	for odd, want := range map[string]int64{"none": backend.MaxOptionalHeads + 1, "small": backend.MaxOptionalHeads + 1 + 2*each} {
+	for odd, want := range map[string]int64{"none": backend.MaxOptionalHeads + 1, "small": 1 + 2*each} {
 		var heads atomic.Int64
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			folder, name, _ := strings.Cut(r.URL.Path[1:], "/")
