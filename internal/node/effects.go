@@ -111,6 +111,9 @@ func (n *Node) start(effect step.Effect) {
 		n.workers.Go(func() { n.convicted(e) })
 	case step.Waiting:
 		n.workers.Go(func() { n.report(event.Event{Event: event.Waiting, Reason: n.whyWaiting(e.Reason)}) })
+		if len(n.links) == 0 {
+			n.reads.StopIfUnreadable()
+		}
 		if n.cfg.Linger == Forever && n.core.InSecondTry() {
 			n.endTry(errors.New("a file does not match its checksum, and the second try has come to a halt: "+e.Reason),
 				func() bool { return n.failure == nil && n.core.InSecondTry() && n.core.Status().Waiting == e.Reason })

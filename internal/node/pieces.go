@@ -40,6 +40,7 @@ type Reads interface {
 	Count() int64
 	Trouble() string
 	HeldByDisk() bool
+	StopIfUnreadable()
 }
 
 // A MismatchError is what Run returns if the data fails its checksum or its seal.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,7 +28,7 @@ import (
 type Vault struct {
 	*shared
 	reader  source.Reader
-	buffers sync.Pool // each can hold any piece
+	buffers [bits.UintSize]sync.Pool // the nth has buffers of the largest piece's size, halved n times
 	// unsummed says, by file, whether a presumed sum turned out to be none.
 	unsummed   sync.Map
 	readsTwice atomic.Bool // some piece has needed a second read
@@ -51,7 +53,6 @@ func newVault(s *shared) *Vault {
 	v := &Vault{shared: s, active: map[int]*pieceRead{}, chunks: map[int64]*request{}, woken: make(chan struct{}, 1)}
 	v.reader = source.Reader{Source: s.cfg.Reading(s.cfg.Source), ChunkSize: s.job.ChunkSize, Sealed: len(s.job.SealPages) > 0,
 		Charge: v.charge, Refund: v.refund, OnRetry: v.retrying, Bytes: &cmp.Or(s.cfg.Meter, new(resolve.Meter)).Bytes, RefusePlaintext: s.cfg.RefusePlaintext}
-	v.buffers.New = func() any { return new(make([]byte, s.job.Layout.PieceSize())) }
 	v.pacer = newPacer(s.job.Layout.PieceSize(), budget.FirstReads(s.job), mostAhead(s.job, s.cfg.MaxReads))
 	return v
 }
@@ -193,4 +194,29 @@ func (v *Vault) HeldByDisk() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.load.out > 0 && v.onDisk.Load() >= int64(v.load.out)
+}
+
+// StopIfUnreadable ends the run if the vault cannot serve a file that is lacking. It is for a peer that is left alone, and may
+// read no more: the others may have left because of that very file, and nothing else would tell it so.
+func (v *Vault) StopIfUnreadable() {
+	unreadable := v.cfg.Source.Traits().Unreadable
+	if unreadable == nil {
+		return
+	}
+	v.workers.Go(func() {
+		err := unreadable(v.ctx, func(name string) bool {
+			file := slices.IndexFunc(v.job.Files, func(f dataset.File) bool { return f.Name == name })
+			if file < 0 {
+				return false
+			}
+			piece, end := v.job.Layout.FilePieces(file)
+			for piece < end && v.depot.Saved(piece) {
+				piece++
+			}
+			return piece < end
+		})
+		if err != nil {
+			v.host.Stop(err)
+		}
+	})
 }

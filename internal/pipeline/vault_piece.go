@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,11 @@ func (v *Vault) begin(r *pieceRead) {
 	if r.buffer != nil {
 		return
 	}
-	buffer := v.buffers.Get().(*[]byte)
+	halvings := v.halvings(r.Piece)
+	buffer, ok := v.buffers[halvings].Get().(*[]byte)
+	if !ok {
+		buffer = new(make([]byte, v.job.Layout.PieceSize()>>halvings))
+	}
 	v.mu.Lock()
 	fast := v.pacer.rate*quickRead.Seconds() > float64(v.load.out)
 	v.mu.Unlock()
@@ -50,6 +55,11 @@ func (v *Vault) begin(r *pieceRead) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	r.buffer = buffer
+}
+
+// halvings is how often a buffer for the largest piece can be halved, and still hold this one. A pack of tiny files is far smaller.
+func (v *Vault) halvings(piece int) int {
+	return bits.Len(uint(v.job.Layout.PieceSize()/v.job.Layout.Piece(piece).Size)) - 1
 }
 
 // fill reads what is missing of a piece, with a request for each file.
@@ -113,7 +123,7 @@ func (v *Vault) finish(r *pieceRead) {
 	if v.depot.End(r.Reading); r.young != nil {
 		r.young.Stop()
 	}
-	v.buffers.Put(r.buffer)
+	v.buffers[v.halvings(r.Piece)].Put(r.buffer)
 }
 
 // check holds a piece to the seal, to a second read and to its files' sums, as far as those apply. It sets the data and root of read.

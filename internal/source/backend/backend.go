@@ -46,6 +46,8 @@ type Traits struct {
 	ClockAhead time.Duration
 	// Rechecker is nil unless Answer.Confirm leaves some reads to be checked at the end of a job.
 	Rechecker Rechecker
+	// Unreadable, if not nil, returns the fatal error that a read of some needed file would meet, if it can tell without reading a chunk.
+	Unreadable func(ctx context.Context, needed func(name string) bool) error
 }
 
 // A Rechecker finds the files that were overwritten during a job, where to ask after each read would cost too much.

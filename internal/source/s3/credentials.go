@@ -47,11 +47,18 @@ func noteKeys(stack *middleware.Stack) error {
 type forgetfulSigner struct{}
 
 func (forgetfulSigner) SignHTTP(ctx context.Context, keys aws.Credentials, r *http.Request, payloadHash, service, region string, at time.Time, options ...func(*v4.SignerOptions)) error {
-	if encodings, ok := r.Header["Accept-Encoding"]; ok { // it is sent unsigned, since a front end may rewrite it
-		delete(r.Header, "Accept-Encoding")
-		defer func() { r.Header["Accept-Encoding"] = encodings }()
+	signer, skew := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }), time.Until(at)
+	sign := func(r *http.Request) error {
+		if encodings, ok := r.Header["Accept-Encoding"]; ok { // it is sent unsigned, since a front end may rewrite it
+			delete(r.Header, "Accept-Encoding")
+			defer func() { r.Header["Accept-Encoding"] = encodings }()
+		}
+		return signer.SignHTTP(r.Context(), keys, r, payloadHash, service, region, time.Now().Add(skew), options...)
 	}
-	return v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }).SignHTTP(ctx, keys, r, payloadHash, service, region, at, options...)
+	if p, ok := ctx.Value(patternKey{}).(*pattern); ok {
+		p.sign = sign
+	}
+	return sign(r)
 }
 
 // Retrieve makes a keyring an aws.CredentialsProvider.

@@ -56,7 +56,7 @@ func (s *Bucket) advice(r *backend.Refusal, resp *http.Response) string {
 	const inHost = "the store wants the bucket in the host name, add --bucket-in-host"
 	switch code, _, _ := strings.Cut(r.Code, "."); code {
 	case "InvalidObjectState":
-		return "the object is archived; restore it, as with 'aws s3api restore-object', and run again"
+		return archivedAdvice
 	case "InvalidAccessKeyId", "SignatureDoesNotMatch", "InvalidToken":
 		return "check this peer's credentials"
 	case "KMS":

@@ -117,16 +117,16 @@ func TestAWebPageIsNotTakenForAPageOfKeys(t *testing.T) {
 
 func TestS3PrefixThatChangesBetweenPages(t *testing.T) {
 	t.Parallel()
-	var changed atomic.Bool
-	var requests atomic.Int32
+	var begun atomic.Bool
+	var listings atomic.Int32 // that have reached their second page, however often each page was asked for
 	bucket := ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key, more := "z", ""
 		if !r.URL.Query().Has("continuation-token") {
 			key, more = "new", "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>"
 		}
-		if requests.Add(1); key == "z" {
-			changed.Store(true)
-		} else if !changed.Load() { // however often the first page has to be asked for
+		if begun.Swap(key != "z") && key == "z" {
+			listings.Add(1)
+		} else if key == "new" && listings.Load() == 0 {
 			key = "old"
 		}
 		fmt.Fprintf(w, `<ListBucketResult>%s<Contents><Key>%s</Key><Size>1</Size><ETag>e</ETag></Contents></ListBucketResult>`, more, key)
@@ -139,9 +139,9 @@ func TestS3PrefixThatChangesBetweenPages(t *testing.T) {
 		t.Errorf("listed %+v", files)
 	}
 	// An agent's later looks list once, as long as nothing changes.
-	requests.Store(1)
-	if MustList(t, src); requests.Load() != 1+2 {
-		t.Errorf("%d requests for two pages", requests.Load()-1)
+	before := listings.Load()
+	if MustList(t, src); listings.Load() != before+1 {
+		t.Errorf("it listed the prefix %d times", listings.Load()-before)
 	}
 }
 

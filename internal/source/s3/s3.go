@@ -51,7 +51,9 @@ type Bucket struct {
 	skews       atomic.Int64 // see skewed
 	memory      backend.Memory
 	sharedETags atomic.Pointer[map[string]bool] // those that the last listing gave to objects of different sizes
-	sized       atomic.Pointer[sizing]          // the last object whose parts were asked about
+	pattern     atomic.Pointer[pattern]
+	archived    archivedKeys
+	sized       atomic.Pointer[sizing] // the last object whose parts were asked about
 }
 
 // New takes "BUCKET/KEY". As in other S3 tools, the key is not percent-encoded.
@@ -129,7 +131,7 @@ func (s *Bucket) naming(key string, err error) error {
 }
 
 func (s *Bucket) Traits() backend.Traits {
-	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Protected: s.protected, ClockAhead: s.clock.Ahead()}
+	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable}
 }
 
 func (s *Bucket) List(ctx context.Context) (backend.Listing, error) {
@@ -217,29 +219,25 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		}
 		return &backend.Answer{ReadCloser: object.Body}, nil
 	}
-	in := &s3.GetObjectInput{Bucket: &s.bucket, Key: &key, Range: new(rest.RangeHeader(off, n))}
+	var ifMatch *string
 	etag, timed := rest.ETagOf(f)
 	if backend.Pinned(f) {
-		in.IfMatch = &etag
+		ifMatch = &etag
 	}
-	object, err := call(ctx, s, (*s3.Client).GetObject, in, func(o *s3.Options) { o.HTTPClient = s.clock })
+	resp, err := s.getRange(ctx, key, rest.RangeHeader(off, n), ifMatch)
 	if err != nil {
 		return nil, s.naming(key, backend.Vanished(err))
 	}
-	length := int64(-1)
-	if object.ContentLength != nil {
-		length = *object.ContentLength
-	}
-	resp := rawResponse(object.ResultMetadata)
-	err = rest.CheckRange(f, off, n, rest.ServedVersion(f, quoted(object.ETag), resp.Header), aws.ToString(object.ContentRange), length)
-	if err == nil && length < 0 && object.ContentEncoding != nil { // S3 itself always gives a length
-		err = rest.CompressedError(*object.ContentEncoding)
+	h := resp.Header
+	err = rest.CheckRange(f, off, n, rest.ServedVersion(f, quoted(new(h.Get("ETag"))), h), h.Get("Content-Range"), resp.ContentLength)
+	if encoding := h.Get("Content-Encoding"); err == nil && resp.ContentLength < 0 && encoding != "" { // S3 itself always gives a length
+		err = rest.CompressedError(encoding)
 	}
 	if err != nil {
-		object.Body.Close()
+		resp.Body.Close()
 		return nil, s.naming(key, err)
 	}
-	return &backend.Answer{ReadCloser: object.Body, Sized: length >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}, nil
+	return &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}, nil
 }
 
 func (s *Bucket) headObject(ctx context.Context, f dataset.File, sums types.ChecksumMode) (*s3.HeadObjectOutput, error) {

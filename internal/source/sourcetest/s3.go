@@ -50,7 +50,7 @@ func OnlyLoopback(t *testing.T) func(context.Context, string, string) (net.Conn,
 			t.Errorf("the test tried to reach %s", address)
 			return nil, source.ErrUnsupported
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return new(net.Dialer).DialContext(ctx, network, strings.Replace(address, "localhost", "127.0.0.1", 1)) // that port of ::1 may be another program's
 	}
 }
 
