@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"mete/internal/dataset"
@@ -75,12 +74,14 @@ const longestHold = 10
 func (a *agent) awaitUpload(ctx context.Context, s *observation) {
 	var had []dataset.File
 	if last, _, _, err := depot.Stored(a.versions.path(a.versions.latest())); err == nil {
-		had = slices.DeleteFunc(last.Files, func(f dataset.File) bool { return f.Seal })
+		had = last.Files
 	}
-	files := slices.DeleteFunc(slices.Clone(s.listing.Files), func(f dataset.File) bool {
-		was, _ := dataset.Find(had, f.Name)
-		return f.Size == 0 || f.Size == was.Size
-	})
+	var files []dataset.File
+	for _, f := range s.listing.Files {
+		if was, _ := dataset.Find(had, f.Name); f.Size > 0 && f.Size != was.Size {
+			files = append(files, f)
+		}
+	}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	limit := time.AfterFunc(longestHold*a.Every, giveUp)

@@ -23,6 +23,7 @@ type observation struct {
 	peer    node.Config
 	terms   resolve.Terms
 	listing resolve.Listing
+	files   dataset.Hash // the Fingerprint of the listing's
 	marker  dataset.Hash // the Sum of its page, if there is one
 	dear    bool         // it has no seal, and some of it would need a quorum
 	job     dataset.Hash // the ID of the job that it makes
@@ -30,10 +31,15 @@ type observation struct {
 	since   time.Time    // when it was first seen
 }
 
+// withoutFiles returns a copy that serves only to compare the next observation with, and so keeps no list of files in memory.
+func (s observation) withoutFiles() *observation {
+	s.listing = resolve.Listing{TopMode: s.listing.TopMode, Seal: s.listing.Seal.WithoutFiles()}
+	return &s
+}
+
 // sameVault reports whether both found the same release in the vault.
 func (s *observation) sameVault(other *observation) bool {
-	return other != nil && slices.EqualFunc(s.listing.Files, other.listing.Files, dataset.File.EqualButTime) &&
-		s.listing.TopMode == other.listing.TopMode && s.listing.Seal.SameTable(other.listing.Seal)
+	return other != nil && s.files == other.files && s.listing.TopMode == other.listing.TopMode && s.listing.Seal.SameTable(other.listing.Seal)
 }
 
 // same reports whether both make the same job, under the same key.
@@ -110,7 +116,7 @@ func (a *agent) list(ctx context.Context, s *observation) error {
 	default:
 		return source.ErrUnsteady
 	}
-	s.listing = l
+	s.listing, s.files = l, dataset.Fingerprint(l.Files)
 	a.startSealCheck(ctx, l, signs[len(signs)-1])
 	a.setWatcher(watch.New(watched, a.pace(), signs, l.Pages, time.Now()))
 	return refusal
@@ -169,6 +175,9 @@ func (a *agent) judge(s *observation) error {
 // checkSums catches checksums that were not renewed with the data, where the
 // sizes give that away. For the fleet to find out would cost a quorum's reads.
 func (a *agent) checkSums(files []dataset.File) error {
+	if !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Checksum.Trusted() }) {
+		return nil
+	}
 	sizes := map[dataset.Checksum]int64{}
 	for _, f := range a.lastFinished() {
 		sizes[f.Checksum] = f.Size

@@ -42,7 +42,7 @@ func (a *agent) step(ctx context.Context) error {
 	if a.syncing != nil && a.syncing.terms.Seed == s.terms.Seed { // the seed has had its job, so its age now counts
 		s.peer.Began = time.Time{}
 	}
-	a.seen = s
+	a.seen = s.withoutFiles()
 	if s.same(a.syncing) {
 		a.Log.Info("listed the vault; nothing has changed")
 		a.syncing.marker, a.unsettled = s.marker, 0

@@ -150,7 +150,7 @@ func TestAnAgentWhoseVaultNeverStandsStillIsPostponed(t *testing.T) {
 	if err := a.step(t.Context()); err != nil {
 		t.Errorf("one change is a reason to complain: %v", err)
 	}
-	a.seen.listing.Files[0].Size++ // so the next look finds another
+	a.seen.files[0]++ // so the next look finds another
 	if err := a.step(t.Context()); err == nil || a.syncing != nil {
 		t.Error("it does not say that the vault has changed again")
 	}

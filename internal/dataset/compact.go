@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"crypto/sha256"
 	"io/fs"
 	"slices"
 	"strings"
@@ -29,6 +30,18 @@ func (f *File) Fields(c *spool.Coder) {
 	} else if f.Object == "" {
 		f.Object = prefix + f.Name
 	}
+}
+
+// Fingerprint hashes all that a list says of its files, apart from their times.
+func Fingerprint(files []File) Hash {
+	var c spool.Coder
+	h := sha256.New()
+	for _, f := range files {
+		f.ModTime = 0
+		f.Fields(&c)
+		h.Write(c.Take())
+	}
+	return Hash(h.Sum(nil))
 }
 
 // A sharedList is a list that was given to Share. It does not keep the list alive.

@@ -40,14 +40,19 @@ type Fit struct {
 	folders []dataset.File // as the vault lists them, for the modes that the seal lacks
 }
 
+// WithoutFiles returns a copy that has no Files, or nil for a nil fit.
+func (f *Fit) WithoutFiles() *Fit {
+	if f == nil {
+		return nil
+	}
+	rest := *f
+	rest.Files, rest.folders = nil, nil
+	return &rest
+}
+
 // SameTable reports whether two fits, either of which may be nil, say the same apart from their Files.
 func (f *Fit) SameTable(other *Fit) bool {
-	if f == nil || other == nil {
-		return f == other
-	}
-	a, b := *f, *other
-	a.Files, a.folders, b.Files, b.folders = nil, nil, nil, nil
-	return reflect.DeepEqual(a, b)
+	return reflect.DeepEqual(f.WithoutFiles(), other.WithoutFiles())
 }
 
 // Fit checks that the seal, which the vault has as file, was made for these very
