@@ -106,13 +106,15 @@ func TestAPieceOnALaneWaitsForEarlierMessages(t *testing.T) {
 		network := memnet.New().Machine("127.0.0.1")
 		ends := newEndsWith(t, 2, func(_ *end, cfg *Config) { cfg.Transport, cfg.Listen = network, "" })
 		out, _ := connect(t, ends[0], ends[1])
-		out.dialLane()
+		if out.dialLane() == nil {
+			t.Fatal("the lane was refused")
+		}
 		synctest.Wait()
 		out.SendShared(wire.AppendFrame(nil, &wire.Sums{}))
 		out.Send(&wire.Widen{})
 		out.Serve(1, testPieceSize, wire.Check{})
 		signal(out.piecesWait) // but not the first connection's writer
-		synctest.Wait()
+		time.Sleep(time.Second)
 		select {
 		case m := <-ends[1].messages:
 			t.Fatalf("a %T overtook two messages", m)
@@ -195,9 +197,9 @@ func TestALinkKeepsOnlyTheLanesThatRaiseItsRate(t *testing.T) {
 			})
 			ends[0].workers.Go(ends[0].nearLinks.run)
 			out, _ := connect(t, ends[0], ends[1])
-			serve(out, 0, 1000)
+			serve(out, 0, 4000)
 			most, last := 0, 0
-			for began := time.Now(); last == most && time.Since(began) < 3*time.Second; most = max(most, last) { // until a trial has failed
+			for began := time.Now(); last == most && time.Since(began) < 20*longestTrial; most = max(most, last) { // until a trial has failed
 				time.Sleep(leastTrial)
 				last = out.Lanes()
 			}

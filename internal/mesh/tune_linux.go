@@ -3,6 +3,7 @@ package mesh
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,6 +44,16 @@ func (r rawSocket) awaitRoom() error {
 func (r rawSocket) unsent() (bytes int) {
 	r.control(func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD) })
 	return bytes
+}
+
+// queueing is by how much TCP's round trip is above its shortest, or 0 if that is not known.
+func (r rawSocket) queueing() (delay time.Duration) {
+	r.control(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > info.Min_rtt {
+			delay = time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
+		}
+	})
+	return delay
 }
 
 // control runs f, unless there is no descriptor or it has been closed.

@@ -2,7 +2,10 @@
 
 package mesh
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // A rawSocket does nothing here, so only writes follow the beat.
 type rawSocket struct{}
@@ -20,3 +23,5 @@ func (rawSocket) limitBuffers(int, int) {}
 func (rawSocket) awaitRoom() error { return nil }
 
 func (rawSocket) unsent() int { return 0 }
+
+func (rawSocket) queueing() time.Duration { return 0 }

@@ -13,20 +13,25 @@ import (
 // part of a full path, so the rate that counts is that of all such links together, whoever dialled them.
 
 const (
-	farDial    = 40 * time.Millisecond // a link that took longer to make, which is two round trips, is far
-	leastTrial = 100 * time.Millisecond
-	worthwhile = 1.12 // times the rate before
+	farDial = 40 * time.Millisecond // a link that took longer to make, which is two round trips, is far
+	// A rate is measured over so many bytes of the fastest link, within these times.
+	trialBytes               = 64 << 20
+	leastTrial, longestTrial = 100 * time.Millisecond, time.Second
+	steady                   = 1.08                 // times the rate before; one that still rises by itself would make any lane look good
+	worthwhile               = 1.2                  // likewise
+	fullQueue                = 5 * time.Millisecond // where packets queue for longer, the path itself is full
 	// A near link that moves fewer bytes a second is held back by something else than its one connection.
 	leastNearRate          = 10e6
-	firstRest, longestRest = 500 * time.Millisecond, time.Minute // after a trial that failed
+	firstRest, longestRest = 4, 256 // periods, after a trial that failed
 )
 
 // A widener adds lanes to the near links of a mesh, or to the far ones. Those are judged
 // apart, as a whole region may wait for a far link that carries little of this peer's traffic.
 type widener struct {
-	mesh   *Mesh
-	far    bool
-	active chan struct{} // a piece has passed on a link that this side dialled
+	mesh    *Mesh
+	far     bool
+	active  chan struct{} // a piece has passed on a link that this side dialled
+	fastest float64       // bytes a second of any such link, as last measured
 }
 
 func (l *Link) far() bool { return l.dialTime > farDial }
@@ -50,15 +55,18 @@ func (w *widener) run() {
 			return
 		}
 		rate, busy := w.measure()
-		steady := rate <= before*worthwhile
-		if before = rate; len(busy) == 0 || !steady {
+		rising := rate > before*steady
+		if before = rate; len(busy) == 0 && !rising {
+			w.sleep(longestTrial) // slow links should not pay for wake-ups
+		}
+		if len(busy) == 0 || rising {
 			continue
 		}
 		for w.try(busy, &rate) {
 			rest = firstRest
 		}
-		w.sleep(rest)
-		rest = min(3*rest, longestRest)
+		w.sleep(time.Duration(rest) * w.period())
+		rest = min(4*rest, longestRest)
 	}
 }
 
@@ -92,9 +100,12 @@ func (w *widener) links() []*Link {
 	return slices.DeleteFunc(w.mesh.beat.all(), func(l *Link) bool { return w.far && !l.far() })
 }
 
-// period is how long it takes to measure a rate: eight round trips or so.
+// period is how long it takes to measure a rate. On far links that is eight round trips or so.
 func (w *widener) period() time.Duration {
 	period := leastTrial
+	if w.fastest > leastNearRate {
+		period = min(max(time.Duration(trialBytes/w.fastest*float64(time.Second)), leastTrial), longestTrial)
+	}
 	for _, l := range w.links() {
 		if w.far {
 			period = max(period, min(4*l.dialTime, 4*time.Second))
@@ -129,7 +140,11 @@ func (w *widener) measure() (rate float64, busy []*Link) {
 			fastest = max(fastest, moved[i])
 		}
 	}
+	w.fastest = float64(fastest) / seconds
 	for i, l := range links {
+		if l.socket.raw.queueing() > max(fullQueue, l.dialTime/16) {
+			continue
+		}
 		if backlogs[i] > looks/2 || l.Dialed && 3*moved[i] >= fastest && float64(moved[i]) > leastNearRate*seconds {
 			busy = append(busy, l)
 		}

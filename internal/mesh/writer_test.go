@@ -44,21 +44,21 @@ func TestLongPiecesGoInSlices(t *testing.T) {
 			for i := range count {
 				in.Serve(i, len(disk.data), wire.Check{})
 			}
-			for i := 0; i < count; {
+			for seen := map[int]bool{}; len(seen) < count; { // workers may hand them over in any order
 				in.Send(&wire.Widen{}) // it must not land inside a piece
 				in.Flush()
 				p, ok := next(t, ends[1].messages).(*wire.Piece)
 				if !ok {
 					continue
 				}
-				half := len(disk.data) / 2
-				if p.Index != i || !bytes.Equal(p.Data[:half], disk.data[:half]) || bytes.Equal(p.Data, disk.data) == (i == 1) {
-					t.Fatalf("piece %d came wrong, as piece %d", i, p.Index)
+				i, half := p.Index, len(disk.data)/2
+				if i >= count || seen[i] || !bytes.Equal(p.Data[:half], disk.data[:half]) || bytes.Equal(p.Data, disk.data) == (i == 1) {
+					t.Fatalf("piece %d came wrong, or twice", i)
 				}
 				if i == 1 && !bytes.HasSuffix(p.Data, make([]byte, half-batchSize)) {
 					t.Error("what could not be read was filled with leftovers")
 				}
-				i++
+				seen[i] = true
 			}
 			if disk.longest.Load() > c.slice || disk.failures.Load() != 1 {
 				t.Errorf("the longest read was of %d bytes, and %d failed", disk.longest.Load(), disk.failures.Load())

@@ -8,7 +8,7 @@ var caughtByAFleet = []mutant{
 		"sim.TestDrawnNightsWithoutTheFastPath/hostile", sim.ErrOverspent.Error()},
 	{"a neighbour dropped before there is another", "protocol/swarm/rings.go", "if passed >= 0 {", "if false {",
 		"sim.TestPeersKeepTheirNeighboursUntilTheyCanDialOthers", sim.ErrStuck.Error()},
-	{"a near offer hides the far ones for good", "protocol/swarm/pull.go", "offered |= broken", "_ = broken",
+	{"a near offer hides the far ones for good", "protocol/swarm/pick.go", "offered |= broken", "_ = broken",
 		"sim.TestOffersThatAreNotKeptDoNotHideNeighboursAbroad", sim.ErrStuck.Error()},
 	{"a finished peer hangs up on one at work", "protocol/swarm/rings.go", "if l.rescue && !l.finished {\n\t\tc.leased", "if false {\n\t\tc.leased",
 		"sim.TestAFinishedPeerStaysWithOneThatItHasFoundAtWork", sim.ErrStuck.Error()},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (p *process) readNext() {
 		p.after(time.Second, p.readNext)
 		return
 	}
-	p.after(time.Duration(float64(time.Second)/w.cfg.VaultRate), p.readNext)
+	p.after(time.Duration(float64(time.Second)/cmp.Or(w.cfg.VaultRates[p.host.id], w.cfg.VaultRate)), p.readNext)
 	r := p.requests[0]
 	p.requests = append(p.requests[1:], r)
 	finish := func() { p.requests = p.requests[:len(p.requests)-1] }

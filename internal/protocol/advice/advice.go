@@ -3,6 +3,7 @@
 // Package budget bounds what that can cost.
 //
 //	advice.go    which pieces fall to this peer, and when to read them
+//	schedule.go  spreading those reads over the job
 //	pace.go      how fast the fleet goes
 //	suspects.go  which readers are overdue, by that pace
 //	delegate.go  which reads a slow member leaves to its neighbours
@@ -57,6 +58,9 @@ type Swarm interface {
 	Drained() bool
 	Echo() time.Duration
 	Links() int
+	HasMoreToPull() bool
+	Furthest() int
+	Abreast() bool
 	Export(piece int)
 }
 
@@ -92,7 +96,7 @@ type Advisor struct {
 	queue    []duty        // as of the last survey, most urgent first
 	stale    bool          // guesses or holdings have changed since
 	pressing bool          // so much that the next survey should not wait for an update
-	blocked  bool          // the queue waits for room at the vault or the disk
+	blocked  bool          // the queue waits for the vault, the disk or the schedule
 	surveyed time.Duration // when the last survey ended
 	updated  time.Duration
 	draft    []duty // what the survey under way has found
@@ -100,13 +104,14 @@ type Advisor struct {
 	judged   int64  // the work that Changed has done since the last tick
 	released int    // private pieces, as of that tick
 
-	awake    time.Duration         // when this peer started or woke; never, once it has looked around
-	started  bool                  // it has looked around at least once
-	led      time.Duration         // when it last did, or began a piece that it reads first
-	began    map[int]time.Duration // reads under way
-	deferred map[int]time.Duration // duties that a neighbour has offered to make needless, and since when
-	urgent   bitset.Set            // the same pieces
-	pullable bitset.Set
+	awake            time.Duration         // when this peer started or woke; never, once it has looked around
+	started          bool                  // it has looked around at least once
+	led              time.Duration         // when it last did, or began a piece that it reads first
+	began            map[int]time.Duration // reads under way
+	begun, lastBegun int                   // how many reads it has begun, and the piece of the last
+	deferred         map[int]time.Duration // duties that a neighbour has offered to make needless, and since when
+	urgent           bitset.Set            // the same pieces
+	pullable         bitset.Set
 
 	stalled float64 // for how many patiences this peer has gone short with nothing to read
 	stall   int     // the same, in whole ones
@@ -175,7 +180,7 @@ func (a *Advisor) CatchUp() {
 
 // Resume goes on with the reads that have waited for room, once there is some.
 func (a *Advisor) Resume() {
-	if a.blocked && a.hasRoom() {
+	if a.blocked && a.hasRoom() && !a.early(-1) {
 		a.read()
 	}
 }
@@ -421,7 +426,7 @@ func (a *Advisor) read() {
 			a.queue = slices.Concat(a.queue[n:], a.queue[:kept])
 			return
 		}
-		if a.blocked = !a.hasRoom(); a.blocked {
+		if a.blocked = !a.hasRoom() || a.early(d.piece); a.blocked {
 			copy(a.queue[n-kept:], a.queue[:kept]) // the rest may be long, and stays where it is
 			a.queue = a.queue[n-kept:]
 			return
@@ -452,6 +457,7 @@ func (a *Advisor) attend(d duty) (done bool) {
 	if !a.Account.Read(i) && (a.stall == 0 || !a.Account.Overdraw(i)) {
 		return false
 	}
+	a.begun, a.lastBegun = a.begun+1, i
 	if a.began[i] = a.now; d.rank == 0 {
 		a.led = a.now
 	}

@@ -21,6 +21,9 @@ type delegation struct {
 // leastBacklog is the reading time that is not worth handing over.
 const leastBacklog = 250 * time.Millisecond
 
+// Reading reports whether this peer has duties, or reads under way.
+func (a *Advisor) Reading() bool { return len(a.queue)+len(a.Account.Reads()) > 0 }
+
 // Excess is how many of its duties this peer would not have read within some time, at its pace so far.
 func (a *Advisor) Excess(within time.Duration) int {
 	if a.job.Rule.Signed() || a.reads == 0 || a.stall > 0 {

@@ -51,3 +51,4 @@ func (f *Follower) Excess(time.Duration) int               { return 0 }
 func (f *Follower) Shed(int) []int                         { return nil }
 func (f *Follower) Reclaim([]int)                          {}
 func (f *Follower) Adopt([]int) bool                       { return false }
+func (f *Follower) Reading() bool                          { return false }

@@ -109,6 +109,9 @@ func (c *Controller) Pulled(bytes, spared int) {
 	}
 }
 
+// Fast reports whether this peer's links carry a great deal between two ticks.
+func (c *Controller) Fast() bool { return c.wirePeak > fastRate }
+
 // Window is how many bytes may be on their way on one of so many links: what the round trip holds
 // at the rate seen, and weight times a constant more. Each link thus keeps the same few bytes queued
 // at its narrowest point. Links stay full, share evenly, and no queue holds up requests for long.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"mete/internal/protocol/step"
 	"mete/internal/wire"
 )
 
@@ -21,10 +22,21 @@ const (
 // A race compares a neighbour's progress with this peer's, over the time in which both have been gaining.
 type race struct {
 	began        time.Duration
-	theirs, ours int // pieces held then
-	faster       bool
+	theirs, ours int      // pieces held then
+	standing     standing // as two verdicts in a row have it
+	last         standing
+	judged       time.Duration
 	finish       time.Duration // when the neighbour would be done, if it is faster
 }
+
+// A standing is a neighbour's pace beside this peer's.
+type standing uint8
+
+const (
+	level standing = iota
+	faster
+	slower
+)
 
 // A favour is what has been delegated to a neighbour.
 type favour struct {
@@ -40,15 +52,29 @@ func (s *Swarm) onProgress(l *link, theirs int) {
 	if r.theirs == 0 || r.ours == 0 {
 		*r = race{began: s.now, theirs: theirs, ours: ours}
 	}
-	if gained, elapsed := theirs-r.theirs, s.now-r.began; gained >= paceSample && elapsed >= paceTime && theirs < s.view.Pieces() {
-		r.faster = gained > outpacing*(ours-r.ours) && theirs > ours
-		r.finish = s.now + time.Duration(float64(elapsed)*float64(s.view.Pieces()-theirs)/float64(gained))
+	gained, own, elapsed := theirs-r.theirs, ours-r.ours, s.now-r.began
+	if elapsed < paceTime || s.now-r.judged < step.TickEvery || max(theirs, ours) >= s.view.Pieces() {
+		return
 	}
+	gap, verdict := max(gained-own, own-gained), level
+	// A busy processor can hold a peer up for seconds, but a small job then loses little by waiting.
+	telling := gap >= paceSample && (elapsed > stuckAfter || int64(gap)*s.job.Layout.Bytes()/int64(s.view.Pieces()) > batchBytes/2)
+	if telling && gained > outpacing*max(own, 0) && theirs > ours {
+		verdict = faster
+		r.finish = s.now + time.Duration(float64(elapsed)*float64(s.view.Pieces()-theirs)/float64(gained))
+	} else if telling && own > outpacing*gained {
+		verdict = slower
+	}
+	if verdict == r.last || verdict == level {
+		r.standing = verdict
+	}
+	r.last, r.judged = verdict, s.now
 }
 
-// mayHelp reports whether a neighbour is worth asking. Liars choose whom they dial, but not who dials them.
-func (s *Swarm) mayHelp(l *link) bool {
-	return l.stream.race.faster && l.relay() && !l.open && !l.stream.favour.refused &&
+// outpacedBy reports whether a member is believed to be faster, and so to wait for what this peer reads.
+// Liars choose whom they dial, but not who dials them.
+func (s *Swarm) outpacedBy(l *link) bool {
+	return l.stream.race.standing == faster && l.relay() && !l.open &&
 		(!s.job.Declaration.Byzantine || l.dialed && s.reliable(l) && !s.pulls.letDown)
 }
 
@@ -57,10 +83,11 @@ func (s *Swarm) delegate() {
 	var helpers []*link
 	var finishes []time.Duration
 	for _, l := range s.links {
-		if s.reviewFavour(l); s.mayHelp(l) {
+		if s.reviewFavour(l); s.outpacedBy(l) && !l.stream.favour.refused {
 			helpers, finishes = append(helpers, l), append(finishes, l.stream.race.finish)
 		}
 	}
+	s.pulls.yielding = s.advice.Reading() && slices.ContainsFunc(s.links, s.outpacedBy)
 	if len(helpers) == 0 {
 		return
 	}
@@ -113,15 +140,15 @@ func (s *Swarm) onDelegate(l *link, m *wire.Delegate) bool {
 // diskBound reports whether this peer's disk holds it back, and others could serve in its place.
 // Each piece that it served would then take the disk away from its own copy.
 func (s *Swarm) diskBound() bool {
-	near, faster := 0, 0
+	near, ahead := 0, 0
 	for _, l := range s.links {
 		if l.briefed && !l.remote() && s.heeds(l) {
-			if near++; l.stream.race.faster {
-				faster++
+			if near++; l.stream.race.standing == faster {
+				ahead++
 			}
 		}
 	}
-	return s.uplink.writing > diskQueue && 2*faster > near && !s.view.Complete()
+	return s.uplink.writing > diskQueue && 2*ahead > near && !s.view.Complete()
 }
 
 // diskQueue is how many pieces wait for the disk, on average, when that is slower than the link.

@@ -93,7 +93,7 @@ func (s *Swarm) probe() {
 	if len(a.doubted) == 0 || s.view.Complete() || !(seconds < s.patience.Seconds()) {
 		return
 	}
-	grace := max(time.Duration(seconds/4*float64(time.Second)), s.patience-UsualPatience)
+	grace := max(time.Duration(seconds/4*float64(time.Second)), s.patience-usualPatience)
 	starting := s.starting()
 	a.probes = slices.DeleteFunc(a.probes, func(peer int) bool { return a.of[peer].presence != probed })
 	a.doubted = slices.DeleteFunc(a.doubted, func(peer int) bool {

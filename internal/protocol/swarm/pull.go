@@ -1,8 +1,6 @@
 package swarm
 
 import (
-	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -20,6 +18,7 @@ type pulls struct {
 
 	unlocked bool // a piece that was on offer has become worth asking for, as by a claim
 	letDown  bool // a neighbour has failed to read what was delegated to it
+	yielding bool // faster neighbours wait for its reads, so those come first on the downlink and the disk
 
 	fresh    bitset.Set // this peer exports them
 	onward   bitset.Set // it exports them within its region: the fresh ones, and those from other regions
@@ -117,6 +116,11 @@ func (s *Swarm) pull(l *link) {
 		return
 	}
 	window := s.flow.Window(s.path(l), s.pulls.urgency+s.favour(l), len(s.links))
+	if s.pulls.yielding && !l.remote() {
+		if window = min(window, wire.LongPiece); s.view.Writing() > diskQueue {
+			return
+		}
+	}
 	if size > wire.LongPiece {
 		if change := window - f.granted; max(change, -change) > window/16 {
 			f.granted = window
@@ -124,7 +128,10 @@ func (s *Swarm) pull(l *link) {
 		}
 		window += size + f.partial // the next is asked for when the rest would not fill the window
 	}
-	room := window + f.lanes*size + s.flow.Ahead(f.spared) - f.inFlight
+	if f.lanes > 0 {
+		window = max(window, (f.lanes+1)*size)
+	}
+	room := window + s.flow.Ahead(f.spared) - f.inFlight
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}
@@ -154,107 +161,6 @@ func (s *Swarm) pull(l *link) {
 	if size > wire.LongPiece && !f.dry {
 		s.pull(l) // they may have been small files, which leave room
 	}
-}
-
-// pick returns up to count wanted pieces that l offers: fresh and urgent ones first, then
-// those that the fewest other neighbours offer.
-func (s *Swarm) pick(l *link, count int) []int {
-	s.pulls.near = s.pulls.near[:0]
-	for _, other := range s.links {
-		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin {
-			s.pulls.near = append(s.pulls.near, other.have)
-		}
-	}
-	// With a checksum to compute, go through the file in waves; otherwise anywhere.
-	words, waves := len(s.pulls.awaited), 1
-	if s.view.Unchecked() > 0 {
-		waves = max(min(hashWindows, s.view.Pieces()/(2*s.job.Peers)), 1)
-	}
-	var picks []int
-	if waves > 1 {
-		picks = s.pickAmong(l, 0, words, picks, count, 1)
-	}
-	for wave := 0; wave < waves && len(picks) < count; wave++ {
-		picks = s.pickAmong(l, words*wave/waves, words*(wave+1)/waves, picks, count, len(s.pulls.classes))
-	}
-	return picks
-}
-
-// pickAmong adds to picks from some words of the sets, and from the best few classes.
-func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int) []int {
-	for c := range s.pulls.classes {
-		s.pulls.classes[c] = s.pulls.classes[c][:0]
-	}
-	wanted, pullable, urgent := s.view.Wanted(), s.advice.Pullable(), s.advice.Urgent()
-	start, turn := s.rand.IntN(to-from+1), s.rand.IntN(64)
-	for n := range to - from {
-		w := from + start + n
-		if w >= to {
-			w -= to - from
-		}
-		offered := l.have[w] & wanted[w] & pullable[w] &^ s.pulls.awaited[w]
-		if l.thin && s.starved < 2*time.Second {
-			offered &= l.fresh[w]
-		}
-		if l.dependent && s.view.Attested() {
-			offered &= s.open.claimed[w]
-		}
-		if offered == 0 {
-			continue
-		}
-		var once, twice uint64
-		for _, have := range s.pulls.near {
-			once, twice = once|have[w], twice|once&have[w]
-		}
-		broken := offered & s.pulls.broken[w]
-		switch l.distance { // near beats far
-		case place.SameZone, place.SameSite:
-			offered &^= once
-		case place.OtherSite, place.OtherRegion:
-			if s.uplink.thin { // its exporters will find another importer
-				offered &= s.pulls.overdue[w] | urgent[w]
-			}
-			offered &= (l.fresh[w] | s.pulls.overdue[w] | urgent[w]) &^ once
-		}
-		if l.finished {
-			offered |= broken
-		}
-		first := offered & (l.fresh[w]&^once | urgent[w])
-		offered &^= first
-		for c, word := range [...]uint64{first, offered &^ once, offered & once &^ twice, offered & twice} {
-			// Rotated, or every peer would favour the same end of each word.
-			for word = bits.RotateLeft64(word, -turn); word != 0 && len(s.pulls.classes[c]) < count; word &= word - 1 {
-				s.pulls.classes[c] = append(s.pulls.classes[c], w<<6+(bits.TrailingZeros64(word)+turn)&63)
-			}
-		}
-	}
-	for _, class := range s.pulls.classes[:classes] {
-		for _, i := range class[:min(len(class), count-len(picks))] {
-			picks = append(picks, i)
-			s.pulls.awaited.Add(i)
-		}
-	}
-	return picks
-}
-
-// hedge asks an idle link for pieces that slower ones are sitting on.
-func (s *Swarm) hedge(l *link, picks []int, count int) []int {
-	if l.remote() || l.thin {
-		return picks
-	}
-	for _, other := range s.links {
-		for _, r := range other.stream.requests {
-			i := r.piece
-			if other == l || len(picks) == count || s.now-r.at < max(s.Allowing(hedgeAfter), 2*cmp.Or(l.stream.latency, other.stream.latency))*time.Duration(max(s.pulls.asked[i], 1)) {
-				break
-			}
-			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.stream.requests, func(r request) bool { return r.piece == i })
-			if !r.abandoned && !asked && l.have.Has(i) && s.view.Wanted().Has(i) {
-				picks = append(picks, i)
-			}
-		}
-	}
-	return picks
 }
 
 // onPart counts the bytes of a long piece as they come. A neighbour that never ends it gains one piece's worth.

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"slices"
 
 	"mete/internal/bitset"
@@ -63,7 +64,7 @@ func (s *Swarm) entrust() {
 	if !u.thin {
 		return
 	}
-	few := 2 + int(s.flow.Limit())/4/s.job.Layout.PieceSize()
+	few := 2 + int(cmp.Or(s.flow.Limit(), s.flow.Out.Rate/nearRings))/4/s.job.Layout.PieceSize()
 	for _, l := range s.links {
 		o := &l.offers
 		o.entrusted = slices.DeleteFunc(o.entrusted, l.have.Has)
@@ -71,6 +72,7 @@ func (s *Swarm) entrust() {
 			s.takeBack(l)
 			continue
 		}
+		s.tell(l) // a plain offer that came later would take the fresh one back
 		for n := len(u.unsent); n > 0 && len(o.entrusted) < few; n-- {
 			i := u.unsent[0]
 			if u.unsent = u.unsent[1:]; !s.offered.Has(i) {
@@ -91,11 +93,16 @@ func (s *Swarm) swamped() bool {
 		return false
 	}
 	left := s.SecondsLeft() - s.trailsBy() // it is the others who would wait
-	backlog := len(u.unsent) + s.advice.Duties()
+	return float64((s.backlog()+s.advice.Duties())*s.job.Layout.PieceSize()) > s.flow.Limit()*max(left, 0)
+}
+
+// backlog is how many exports have yet to reach a relay.
+func (s *Swarm) backlog() int {
+	n := len(s.uplink.unsent)
 	for _, l := range s.links {
-		backlog += len(l.offers.entrusted)
+		n += len(l.offers.entrusted)
 	}
-	return float64(backlog*s.job.Layout.PieceSize()) > s.flow.Limit()*max(left, 0)
+	return n
 }
 
 func (s *Swarm) takeBack(l *link) {

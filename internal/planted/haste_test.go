@@ -1,0 +1,17 @@
+package planted
+
+// Each of these breaks one rule of what is done early for speed.
+var inHaste = []mutant{
+	{"a piece on a lane overtakes messages", "mesh/lane.go", "await(n.socket.ctx, fence)", "await(n.socket.ctx, fence&0)",
+		"mesh.TestAPieceOnALaneWaitsForEarlierMessages", "overtook"},
+	{"a lane joins another node's link", "mesh/lane.go", " && l.Remote.Name == from.Name", "",
+		"mesh.TestLanesAreBoundedAndOnlyForTheirOwnLink", "not its own"},
+	{"a probe's silence passes for a refusal", "protocol/swarm/gone.go", "probed && refused:", "probed && peer >= 0:",
+		"protocol.TestAMemberIsGoneOnlyIfThisPeersOwnCallIsRefused", "it suspects"},
+	{"a refusal cuts a long patience short", "protocol/swarm/gone.go", "s.patience-usualPatience", "0",
+		"sim.TestALongPatienceIsWaitedOutThoughAPortRefuses", "that is more than"},
+	{"a liar may spend all of a neighbour's credit", "protocol/advice/delegate.go", "a.job.Share()/4", "a.job.Share()",
+		"protocol.TestALiarCanDelegateOnlyAQuarterOfAShare", "shares more"},
+	{"a slow member keeps all its reads", "protocol/swarm/swarm.go", "\ts.delegate()\n", "",
+		"sim.TestSlowMembersDoNotHoldUpFastOnes", "that is more than"},
+}

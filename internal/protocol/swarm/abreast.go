@@ -1,0 +1,32 @@
+package swarm
+
+import (
+	"slices"
+
+	"mete/internal/place"
+)
+
+// HasMoreToPull reports whether a neighbour that answers promptly offers more than has been asked of it, and none waits for this peer.
+func (s *Swarm) HasMoreToPull() bool {
+	return !s.pulls.yielding && slices.ContainsFunc(s.links, func(l *link) bool {
+		return !l.stream.dry && l.stream.inFlight > 0 && l.stream.lag(s.now) < dripLag && s.heeds(l)
+	})
+}
+
+// Furthest is how many pieces the neighbour that is furthest ahead holds, or this peer if none is ahead.
+func (s *Swarm) Furthest() int {
+	lead := 0
+	for _, l := range s.links {
+		lead = max(lead, l.stream.lead)
+	}
+	return s.view.Progress().Held + lead
+}
+
+// Abreast reports whether links are fast, and the fleet so small and near that all are neighbours. No piece is then
+// rare, so all pull in the same order. They want each piece at about the same time, while its reader has it in memory.
+func (s *Swarm) Abreast() bool {
+	return s.job.Peers <= nearRings+1 && s.flow.Fast() &&
+		!slices.ContainsFunc(s.links, func(l *link) bool {
+			return l.distance != place.SameRack || l.thin || l.open || l.stream.race.standing != level
+		})
+}

@@ -1,0 +1,135 @@
+package swarm
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"mete/internal/place"
+)
+
+// pick returns up to count wanted pieces that l offers: fresh and urgent ones first, then
+// those that the fewest other neighbours offer.
+func (s *Swarm) pick(l *link, count int) []int {
+	s.pulls.near = s.pulls.near[:0]
+	for _, other := range s.links {
+		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin {
+			s.pulls.near = append(s.pulls.near, other.have)
+		}
+	}
+	// With a checksum to compute, go through the file in waves; otherwise anywhere.
+	words, waves := len(s.pulls.awaited), 1
+	if s.view.Unchecked() > 0 {
+		waves = max(min(hashWindows, s.view.Pieces()/(2*s.job.Peers)), 1)
+	}
+	var picks []int
+	if waves > 1 {
+		picks = s.pickAmong(l, 0, words, picks, count, 1)
+	}
+	for wave := 0; wave < waves && len(picks) < count; wave++ {
+		picks = s.pickAmong(l, words*wave/waves, words*(wave+1)/waves, picks, count, len(s.pulls.classes))
+	}
+	return picks
+}
+
+// pickAmong adds to picks from some words of the sets, and from the best few classes.
+func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int) []int {
+	for c := range s.pulls.classes {
+		s.pulls.classes[c] = s.pulls.classes[c][:0]
+	}
+	wanted, pullable, urgent := s.view.Wanted(), s.advice.Pullable(), s.advice.Urgent()
+	start := s.rand.IntN(to - from + 1)
+	abreast := s.Abreast()
+	if abreast {
+		start = 0
+	}
+	for n := range to - from {
+		if len(s.pulls.classes[0]) >= count {
+			break
+		}
+		w := from + start + n
+		if w >= to {
+			w -= to - from
+		}
+		offered := l.have[w] & wanted[w] & pullable[w] &^ s.pulls.awaited[w]
+		if l.thin && s.starved < 2*time.Second {
+			offered &= l.fresh[w]
+		}
+		if l.dependent && s.view.Attested() {
+			offered &= s.open.claimed[w]
+		}
+		if offered == 0 {
+			continue
+		}
+		var once, twice uint64
+		for _, have := range s.pulls.near {
+			once, twice = once|have[w], twice|once&have[w]
+		}
+		broken := offered & s.pulls.broken[w]
+		switch l.distance { // near beats far
+		case place.SameZone, place.SameSite:
+			offered &^= once
+		case place.OtherSite, place.OtherRegion:
+			if s.uplink.thin { // its exporters will find another importer
+				offered &= s.pulls.overdue[w] | urgent[w]
+			}
+			offered &= (l.fresh[w] | s.pulls.overdue[w] | urgent[w]) &^ once
+		}
+		if l.finished {
+			offered |= broken
+		}
+		if abreast {
+			once, twice = 0, 0 // each piece comes from its reader, if that is willing
+		}
+		first := offered & (l.fresh[w]&^once | urgent[w])
+		offered &^= first
+		for c, word := range [...]uint64{first, offered &^ once, offered & once &^ twice, offered & twice} {
+			if word == 0 || len(s.pulls.classes[c]) == count {
+				continue
+			}
+			turn := 0
+			if !abreast {
+				turn = s.anyBit(word)
+			}
+			for word = bits.RotateLeft64(word, -turn); word != 0 && len(s.pulls.classes[c]) < count; word &= word - 1 {
+				s.pulls.classes[c] = append(s.pulls.classes[c], w<<6+(bits.TrailingZeros64(word)+turn)&63)
+			}
+		}
+	}
+	for _, class := range s.pulls.classes[:classes] {
+		for _, i := range class[:min(len(class), count-len(picks))] {
+			picks = append(picks, i)
+			s.pulls.awaited.Add(i)
+		}
+	}
+	return picks
+}
+
+// anyBit draws one of a word's bits. A reader's pieces come in runs, so the first bit after a random place would be the same for most peers.
+func (s *Swarm) anyBit(word uint64) int {
+	for range s.rand.IntN(bits.OnesCount64(word)) {
+		word &= word - 1
+	}
+	return bits.TrailingZeros64(word)
+}
+
+// hedge asks an idle link for pieces that slower ones are sitting on.
+func (s *Swarm) hedge(l *link, picks []int, count int) []int {
+	if l.remote() || l.thin {
+		return picks
+	}
+	for _, other := range s.links {
+		for _, r := range other.stream.requests {
+			i := r.piece
+			if other == l || len(picks) == count || s.now-r.at < max(s.Allowing(hedgeAfter), 2*cmp.Or(l.stream.latency, other.stream.latency))*time.Duration(max(s.pulls.asked[i], 1)) {
+				break
+			}
+			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.stream.requests, func(r request) bool { return r.piece == i })
+			if !r.abandoned && !asked && l.have.Has(i) && s.view.Wanted().Has(i) {
+				picks = append(picks, i)
+			}
+		}
+	}
+	return picks
+}
