@@ -42,6 +42,7 @@ type line struct {
 	link              step.LinkID
 	finished, release bool
 	farewells         []int // members
+	asked             bool  // the last question on it was from a partner that still waited
 }
 
 // Takes reports whether an event of the network is about a call. It comes before Step. A visit
@@ -231,6 +232,7 @@ func (l *Leaver) onQuestion(p *partner, m *wire.Done) {
 	if !l.waits() {
 		p.releases = m.Release
 	}
+	p.in.asked = !m.Release // p.releases may be the word of its last run
 	l.say(p, p.in, true)
 }
 
@@ -300,7 +302,7 @@ func (l *Leaver) say(p *partner, on *line, always bool) {
 	if finished {
 		add(l.State.Self)
 	}
-	if on == p.in && !p.releases { // the partner may have come too late to hear the others itself
+	if on == p.in && (!p.releases || on.asked) { // the partner may have come too late to hear the others itself
 		for _, other := range l.partners {
 			mayBeGone := !l.waits() || other.reach > connected
 			if mayBeGone && other.proof != unproven && l.ring.arePartners(other.peer, p.peer) {
