@@ -61,8 +61,8 @@ func (w *World) nodesOf(ids []int) (nodes []wire.Node) {
 // lookUp gives a follower what a name in DNS would: a few of the nodes that are running.
 func (p *process) lookUp() {
 	w, join := p.w, step.Join{}
-	for range 32 {
-		if h := w.hosts[w.rand.IntN(len(w.hosts))]; h.process != nil && len(join.Addresses) < 8 {
+	for range 24 {
+		if h := w.hosts[w.rand.IntN(len(w.hosts))]; h.process != nil {
 			join.Addresses = append(join.Addresses, h.node().Address)
 		}
 	}
@@ -103,7 +103,7 @@ func (p *process) checkFollowers(event step.Event, effect step.Effect) {
 // stranded reports whether the members have left a follower with too few of them to tell it how the job ends.
 // It must say so, and must have no finished neighbour that could.
 func (w *World) stranded(h *host) bool {
-	if !w.follows(h) || h.process == nil || h.Waiting == "" || w.count(func(m *host) bool { return !w.follows(m) && m.Left > 0 }) == 0 {
+	if !w.follows(h) || h.process == nil || h.Waiting == "" || w.cfg.Overdraft > 0 || w.count(func(m *host) bool { return !w.follows(m) && m.Left > 0 }) == 0 {
 		return false
 	}
 	j, needed := w.Job, 1

@@ -25,9 +25,10 @@ const (
 type asker struct {
 	join       []string // see step.Join
 	canvassed  []int    // the members that it has asked since it started, up to maxFeeders
+	joined     int      // and how many of those addresses
 	answers    int
 	full       int           // of those, the ones that had no room
-	unanswered int           // asks since the last answer
+	unanswered int           // asks of members since one last answered
 	refused    bool          // the last ask to end was refused, which costs nobody a handshake
 	urgent     int           // asks in a row for want of links or pieces
 	asked      time.Duration // when the last was made
@@ -35,9 +36,12 @@ type asker struct {
 	tour       []int         // members yet to be asked in this round of all
 }
 
-func (a *asker) answered(full bool) {
-	if a.answers, a.unanswered, a.refused = a.answers+1, 0, false; full {
+func (a *asker) answered(byMember, full bool) {
+	if a.answers, a.refused = a.answers+1, false; full {
 		a.full++
+	}
+	if byMember {
+		a.unanswered = 0
 	}
 }
 
@@ -77,7 +81,7 @@ func (s *Swarm) ask(short bool) {
 	if s.hungry() && !s.callCandidate(place.SameZone) {
 		s.callCandidate(place.SameRack)
 	}
-	if s.starved >= roamAfter || k.unanswered > 2*firstAsks {
+	if s.starved >= roamAfter || short && k.unanswered > 2*firstAsks {
 		s.roam()
 	} else if s.job.Seats && len(sponsors) == 0 && (short || s.hungry()) {
 		s.askJoin()
@@ -93,17 +97,18 @@ func (s *Swarm) canvass(short bool) bool {
 			asking++
 		}
 	}
-	if len(k.canvassed) == maxFeeders || asking >= firstAsks || s.now > linkTimeout {
+	if asking >= firstAsks || s.now > linkTimeout {
 		return false
 	}
 	sponsors, inZone := s.idleSponsors()
 	sponsors = slices.DeleteFunc(sponsors, func(peer int) bool { return slices.Contains(k.canvassed, peer) })
 	known := k.known()
 	wanted := k.answers+asking < firstAsks || short && known < usualLinks || !inZone && k.full*known < 6*maxFeeders
-	if wanted && s.job.Seats && k.addresses == nil && len(k.canvassed) < min(len(k.join), maxFeeders/2) && s.askJoin() {
-		k.canvassed, k.asked = append(k.canvassed, step.Follower), s.now
+	orphaned := k.unanswered >= 2*firstAsks || s.job.Seats && k.addresses == nil
+	if wanted && orphaned && k.joined < min(len(k.join), maxFeeders) && s.askJoin() {
+		k.joined, k.asked = k.joined+1, s.now
 		return true
-	} else if !wanted || len(sponsors) == 0 {
+	} else if !wanted || len(sponsors) == 0 || len(k.canvassed) == maxFeeders {
 		return false
 	}
 	peer := sponsors[s.rand.IntN(len(sponsors))]

@@ -43,9 +43,12 @@ func (s *Swarm) muted(l *link) bool { return s.now < s.contacts[l.peer].muted }
 
 // reliable reports whether a neighbour's offer is a reason to look no further.
 // Anyone can dial in and promise, so an inbound link must first deliver something.
-func (s *Swarm) reliable(l *link) bool {
+func (s *Swarm) reliable(l *link) bool { return s.heeds(l) && s.delivers(l) }
+
+// delivers reports whether a neighbour has been answering requests in good time.
+func (s *Swarm) delivers(l *link) bool {
 	proven := (l.dialed || l.stream.latency > 0) && s.contacts[l.peer].owed == 0
-	return proven && s.heeds(l) && !s.muted(l) && l.stream.lag(s.now) < max(s.Allowing(sluggish), 4*s.pulls.quickest)
+	return proven && !s.muted(l) && l.stream.lag(s.now) < max(s.Allowing(sluggish), 4*s.pulls.quickest)
 }
 
 // ban ends a link on which came something that no honest peer sends.

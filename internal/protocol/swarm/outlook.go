@@ -12,7 +12,7 @@ import (
 
 // measureHunger is called twice a second.
 func (s *Swarm) measureHunger() {
-	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.stream.dry && l.stream.inFlight > 0 && s.reliable(l) })
+	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.stream.dry && l.stream.inFlight > 0 && s.delivers(l) })
 	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8 || s.Drained())
 	if s.starving {
 		s.starved += 5 * step.TickEvery

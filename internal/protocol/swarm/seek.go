@@ -207,7 +207,10 @@ func (s *Swarm) callFailed(peer int, address string, refused bool) bool {
 func (s *Swarm) callAnswered(m *meeting, callee wire.Node, answer *wire.Peers) {
 	c, nodes, sponsored := s.callOf(m), answer.Nodes, s.isMember(m.Peer)
 	if s.endCall(c); c.asks {
-		s.seeker.answered(answer.Brief)
+		s.seeker.answered(s.isMember(c.peer), answer.Brief)
+		if !answer.Brief && !s.hungry() { // asking is working, so there is no need to back off
+			s.seeker.urgent = 0
+		}
 	}
 	if c.exports && answer.Brief {
 		s.dialFailed(c.peer)
