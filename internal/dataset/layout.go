@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sort"
 )
 
@@ -61,11 +62,11 @@ func LargestPiece(bytes int64, peers int) int64 {
 
 // NewLayout cuts each file into pieces of pieceChunks chunks of chunkSize bytes. It makes no packs.
 func NewLayout(files []File, chunkSize, pieceChunks int) (*Layout, error) {
-	return NewPackedLayout(files, chunkSize, pieceChunks, func(int) PackClass { return Alone })
+	return NewPackedLayout(files, chunkSize, pieceChunks, 0, func(int) PackClass { return Alone })
 }
 
-// NewPackedLayout is NewLayout, but neighbours of one class share a piece where they fit.
-func NewPackedLayout(files []File, chunkSize, pieceChunks int, class func(file int) PackClass) (*Layout, error) {
+// NewPackedLayout is NewLayout, but neighbours of one class share a piece of up to packChunks chunks, which is at most pieceChunks.
+func NewPackedLayout(files []File, chunkSize, pieceChunks, packChunks int, class func(file int) PackClass) (*Layout, error) {
 	if chunkSize < 1 || pieceChunks < 1 || pieceChunks > MaxPieceSize/chunkSize {
 		return nil, fmt.Errorf("pieces of %d chunks of %d bytes: a piece must hold between 1 byte and %d MiB", pieceChunks, chunkSize, MaxPieceSize>>20)
 	}
@@ -81,7 +82,7 @@ func NewPackedLayout(files []File, chunkSize, pieceChunks int, class func(file i
 		unpacked += int64(l.countPieces(i))
 		l.bytes += size
 	}
-	joins, pieces, extents := l.packing(class), int32(0), int32(0)
+	joins, pieces, extents := l.packing(min(packChunks, pieceChunks), class), int32(0), int32(0)
 	for i := range files {
 		l.firstPiece[i] = pieces
 		switch {
@@ -123,6 +124,11 @@ func (l *Layout) PieceSize() int { return l.ChunkSize * l.PieceChunks }
 
 // HasPacks reports whether any piece is a pack.
 func (l *Layout) HasPacks() bool { return l.hasPacks }
+
+// CutLike reports whether two layouts of the same files have the same pieces.
+func (l *Layout) CutLike(other *Layout) bool {
+	return l.PieceSize() == other.PieceSize() && slices.Equal(l.groups, other.groups)
+}
 
 // chunksIn counts the chunks of some files, end exclusive.
 func (l *Layout) chunksIn(first, end int) int64 { return l.firstChunk[end] - l.firstChunk[first] }

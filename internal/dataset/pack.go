@@ -21,7 +21,7 @@ const MaxPackFiles = 256
 // Whether a pack starts at a file thus depends only on the files within one piece's length of it. So a file that
 // is changed, added or removed leaves all packs as they were but its own, and sometimes a neighbour.
 // This is part of the wire and disk format; journal/packs.md has the alternatives.
-func (l *Layout) packing(class func(file int) PackClass) bitset.Set {
+func (l *Layout) packing(packChunks int, class func(file int) PackClass) bitset.Set {
 	// A split is a place where the run may be cut, and that no later name has outranked yet.
 	type split struct {
 		file   int
@@ -36,7 +36,7 @@ func (l *Layout) packing(class func(file int) PackClass) bitset.Set {
 	// closeBelow ends, at a file, the stretches of the splits up to a rank. A stretch that fits in a piece is not cut.
 	closeBelow := func(rank uint64, end int) {
 		for ; len(open) > 0 && open[len(open)-1].rank <= rank; open = open[:len(open)-1] {
-			if s := open[len(open)-1]; l.chunksIn(s.start, end) <= int64(l.PieceChunks) && seen-s.before <= MaxPackFiles {
+			if s := open[len(open)-1]; l.chunksIn(s.start, end) <= int64(packChunks) && seen-s.before <= MaxPackFiles {
 				joins.Add(s.file)
 			}
 		}

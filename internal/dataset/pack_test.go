@@ -29,7 +29,7 @@ func TestPiecesCoverEachByteAndChunkOnce(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		files := randomTree(r, r.IntN(200))
 		class := func(file int) PackClass { return PackClass(file / 30 % 3) }
-		l, err := NewPackedLayout(files, 10, 1+r.IntN(30), class)
+		l, err := NewPackedLayout(files, 10, 1+r.IntN(30), r.IntN(40), class)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -85,7 +85,7 @@ func TestPacksMatchRecursiveSplitting(t *testing.T) {
 		return append(split(run[:best]), split(run[best:])...)
 	}
 	files := slices.DeleteFunc(randomTree(rand.New(rand.NewPCG(1, 0)), 2000), func(f File) bool { return f.Size == 0 || f.Size > 10*most })
-	l, _ := NewPackedLayout(files, 10, most, oneClass)
+	l, _ := NewPackedLayout(files, 10, most, most, oneClass)
 	var starts []string
 	for piece := range l.Pieces() {
 		starts = append(starts, files[l.Piece(piece).File].Name)
@@ -98,7 +98,7 @@ func TestPacksMatchRecursiveSplitting(t *testing.T) {
 func TestOneChangeMakesFewNewPacks(t *testing.T) {
 	t.Parallel()
 	packs := func(files []File) map[string]bool {
-		l, _ := NewPackedLayout(files, 10, 48, oneClass)
+		l, _ := NewPackedLayout(files, 10, 48, 48, oneClass)
 		all := map[string]bool{}
 		for piece := range l.Pieces() {
 			var key []byte

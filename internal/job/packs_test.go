@@ -56,3 +56,22 @@ func TestAPackOpensAtEachChunkAndAtNoOther(t *testing.T) {
 		}
 	}
 }
+
+// A seal's pieces may suit its whole tree, or a smaller fleet. Packs as large would leave all the reading to a few peers.
+func TestPacksUnderACoarseSealStillFitTheFleet(t *testing.T) {
+	t.Parallel()
+	files := make([]dataset.File, 1000)
+	for n := range files {
+		files[n] = dataset.File{Name: fmt.Sprintf("f%03d", n), Size: 100}
+	}
+	j, err := New(Spec{Peers: 100, Files: append(files, dataset.File{Size: 32 * 1000, Seal: true}), ChunkSize: 10000, PieceChunks: 96,
+		Packed: true, Rule: Seal, SealPages: make([]dataset.Hash, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for piece := range j.Layout.Pieces() {
+		if chunks := j.Layout.Piece(piece).Chunks; float64(chunks) > j.Share() {
+			t.Fatalf("piece %d has %d chunks, and a share is %.0f", piece, chunks, j.Share())
+		}
+	}
+}

@@ -71,7 +71,7 @@ func (j *Job) alike(other *Job) bool {
 		a.Dated = b.Dated // which earlier releases did not note
 		return a.EqualButTime(b)
 	}
-	return j.Rule == other.Rule && j.ChunkSize == other.ChunkSize && j.HashesLike(other) && j.Layout.HasPacks() == other.Layout.HasPacks() && slices.Equal(j.unlisted, other.unlisted) &&
+	return j.Rule == other.Rule && j.ChunkSize == other.ChunkSize && j.HashesLike(other) && j.Layout.CutLike(other.Layout) && slices.Equal(j.unlisted, other.unlisted) &&
 		slices.Equal(j.SealPages, other.SealPages) && slices.Equal(j.TableGaps, other.TableGaps) && slices.EqualFunc(j.Files, other.Files, sameFile) &&
 		(j.voted() == 0 || j.Roster == other.Roster && j.Liars == other.Liars)
 }

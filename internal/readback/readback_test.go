@@ -49,7 +49,7 @@ func newCopying(t *testing.T, pieceSize int, alias bool, sizes ...int) *copying 
 		files, c.truth = append(files, dataset.File{Name: fmt.Sprint("f", i), Size: int64(size)}), append(c.truth, make([]byte, size))
 		rand.NewChaCha8([32]byte{byte(i)}).Read(c.truth[i])
 	}
-	layout, err := dataset.NewPackedLayout(files, 1, pieceSize, func(int) dataset.PackClass { return dataset.Alone + 1 })
+	layout, err := dataset.NewPackedLayout(files, 1, pieceSize, pieceSize, func(int) dataset.PackClass { return dataset.Alone + 1 })
 	must(t, err)
 	c.layout = layout
 	options := store.Options{Out: filepath.Join(dir, "out"), Job: dataset.Hash{1}, Layout: layout}
