@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/readback"
+	"mete/internal/state"
 )
 
 // A rottingDisk counts what is read past the page cache, and there gives a wrong first bit of each file in rotten.
@@ -60,6 +62,7 @@ func newPassRig(t *testing.T, out string) *passRig {
 			r.doubted.Store(e.Piece, true)
 		}
 	}
+	must(t, os.MkdirAll(state.Dir(out), 0o700)) // as taking its lock would
 	st, recovered, err := depot.OpenStoreOn(r.fs, out, j, depot.Policy{})
 	must(t, err)
 	cfg := Config{Out: out, Source: new(memorySource), Log: slog.New(slog.DiscardHandler), AlwaysOverlap: true}
@@ -133,7 +136,9 @@ func TestANightWithNoChangeReadsTheCopyOnce(t *testing.T) {
 	out := filepath.Join(t.TempDir(), "out")
 	r := newPassRig(t, out)
 	r.put(0, passPieces)
-	r.publishes()
+	if r.publishes(); r.fs.read.Load() != int64(len(r.data)) {
+		t.Errorf("the first night read %d bytes of %d", r.fs.read.Load(), len(r.data))
+	}
 	r.close()
 
 	r = newPassRig(t, out)
