@@ -78,10 +78,15 @@ func (l *Listing) readRelease(ctx context.Context, src source.Source, t Terms, r
 
 // byChecksums returns the release that the checksums name. They give no sizes, so each file takes a HEAD.
 func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, err error) {
+	sums, err := t.sums.byName(nil)
+	if err != nil {
+		return l, err
+	}
+	names := slices.Collect(maps.Keys(t.selectedSums(sums, nil)))
 	var missing []string
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Manifest: true}
-		missing, err = l.addUnlisted(ctx, src, slices.Collect(maps.Keys(t.selectedSums(t.Checksums, nil))))
+		missing, err = l.addUnlisted(ctx, src, names)
 		return err
 	})
 	if err != nil {

@@ -113,7 +113,7 @@ func (m *Manifests) openSeal(ctx context.Context, f dataset.File, off, n int64) 
 
 // openUnranged reads part of a seal whose server gives ETags, but has ignored a range.
 func (m *Manifests) openUnranged(ctx context.Context, src source.Source, f dataset.File, off, n int64) (*source.Answer, error) {
-	b, err := m.fetch(ctx, m.Seal)
+	b, err := m.fetchSeal(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("--seal: %w", err)
 	}
@@ -136,7 +136,7 @@ type wholeSeal struct {
 
 func (m *Manifests) openWhole(ctx context.Context) (s wholeSeal, err error) {
 	if IsURL(m.Seal) {
-		b, err := m.fetch(ctx, m.Seal)
+		b, err := m.fetchSeal(ctx)
 		if err != nil {
 			return s, err
 		}

@@ -1,11 +1,13 @@
 package resolve
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -16,6 +18,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source"
+	"mete/internal/spool"
 )
 
 // Manifests says where the seal and the checksums are, if the operator has named them. Each is a
@@ -27,7 +30,7 @@ type Manifests struct {
 	// ChecksumsAreWhole says that the release is exactly the files that Checksums names.
 	ChecksumsAreWhole bool
 	// Piped is the text of Checksums, if that is a pipe, which can be read only once.
-	Piped []byte
+	Piped *spool.Text
 	// Vault is the data's URL, and Access says how to reach it. Its credentials go to no other origin.
 	Vault  string
 	Access source.Options
@@ -42,7 +45,10 @@ type (
 )
 
 // maxDocument bounds a manifest that is fetched whole.
-const maxDocument = 256 << 20
+const maxDocument = dataset.MaxTextBytes
+
+// maxWholeSeal bounds a seal from a server that serves no ranges, as that is kept in memory.
+const maxWholeSeal = 512 << 20
 
 // IsURL reports whether a manifest's location is a URL, and not a path.
 func IsURL(location string) bool { return strings.Contains(location, "://") }
@@ -77,19 +83,30 @@ func openOnce[T any](m *Manifests, key any, open func() (T, error)) (T, error) {
 	return known.(T), nil
 }
 
-// fetch makes one attempt to read the whole of a manifest.
-func (m *Manifests) fetch(ctx context.Context, location string) ([]byte, error) {
+// fetchSeal makes one attempt to read the whole of the seal.
+func (m *Manifests) fetchSeal(ctx context.Context) ([]byte, error) {
+	r, err := m.open(ctx, m.Seal, maxWholeSeal)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	b, err := io.ReadAll(r)
+	return b, local(err)
+}
+
+// open makes one attempt to fetch a manifest. The reader is then of a file on this machine.
+func (m *Manifests) open(ctx context.Context, location string, limit int64) (io.ReadCloser, error) {
 	if location == m.Checksums && m.Piped != nil {
-		return m.Piped, nil
+		return m.Piped.Open(), nil
 	} else if !IsURL(location) {
-		b, err := os.ReadFile(location)
-		return b, local(err)
+		f, err := os.Open(location)
+		return f, local(err)
 	}
 	document, err := openOnce(m, wholeURL(location), func() (*source.Document, error) { return source.NewDocument(ctx, location, m.Vault, m.Access) })
 	if err != nil {
 		return nil, final{err}
 	}
-	return document.Fetch(ctx, maxDocument)
+	return document.Open(ctx, limit)
 }
 
 // A final error is not the vault's, but source.Retry is to give up on it all the same.
@@ -106,33 +123,37 @@ func local(err error) error {
 }
 
 // readChecksums returns the terms' checksums, with those that the manifest has now.
-func (t Terms) readChecksums(ctx context.Context) (map[string]dataset.Checksum, error) {
+func (t Terms) readChecksums(ctx context.Context) (sumList, error) {
 	m := t.Manifests
 	if !m.hasChecksums() {
-		return t.Checksums, nil
+		return spoolSums(t.Checksums), nil
 	}
-	var text []byte
+	var text io.ReadCloser
 	err := source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
-		text, err = m.fetch(ctx, m.Checksums)
+		text, err = m.open(ctx, m.Checksums, maxDocument)
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("--checksums: %w", err)
+		return sumList{}, fmt.Errorf("--checksums: %w", err)
 	}
+	defer text.Close()
 	sums, err := AddChecksums(t.Checksums, text, m.Vault)
 	if err != nil {
-		return nil, fmt.Errorf("--checksums %s: %w", shown(m.Checksums), err)
+		return sumList{}, fmt.Errorf("--checksums %s: %w", shown(m.Checksums), err)
 	}
-	return sums, nil
+	return spoolSums(sums), nil
 }
 
 // ErrOtherHash means that a single file has two hashes that differ.
 var ErrOtherHash = errors.New("--sha256 and --checksums give the file different hashes")
 
 // AddChecksums returns the known checksums with those of a list. If the URL is a single file's, its line also counts for the name "".
-func AddChecksums(known map[string]dataset.Checksum, list []byte, rawURL string) (map[string]dataset.Checksum, error) {
-	sums, err := source.ParseChecksums(bytes.NewReader(list))
-	if bare, ok := source.BareChecksum(bytes.NewReader(list)); ok && fileIn(rawURL) != "" {
+func AddChecksums(known map[string]dataset.Checksum, list io.Reader, rawURL string) (map[string]dataset.Checksum, error) {
+	text := bufio.NewReader(list)
+	start, _ := text.Peek(text.Size()) // ParseChecksums meets any error again
+	bare, isBare := source.BareChecksum(bytes.NewReader(start))
+	sums, err := source.ParseChecksums(text)
+	if isBare && fileIn(rawURL) != "" {
 		sums = map[string]dataset.Checksum{fileIn(rawURL): bare}
 	} else if err != nil {
 		return nil, err
@@ -197,18 +218,24 @@ type hashedFile struct {
 func (m *Manifests) hashChecksums(ctx context.Context) (dataset.Hash, error) {
 	var info fs.FileInfo
 	if !IsURL(m.Checksums) {
-		info, _ = os.Stat(m.Checksums) // fetch gives the error
+		info, _ = os.Stat(m.Checksums) // open gives the error
 	}
 	large := info != nil && info.Size() > smallList
 	if last := m.hashed.Load(); large && last != nil && os.SameFile(info, last.info) && info.Size() == last.info.Size() && info.ModTime().Equal(last.info.ModTime()) {
 		return last.sum, nil
 	}
-	text, err := m.fetch(ctx, m.Checksums)
-	sum := sha256.Sum256(text)
+	text, err := m.open(ctx, m.Checksums, maxDocument)
+	if err != nil {
+		return dataset.Hash{}, err
+	}
+	defer text.Close()
+	h := sha256.New()
+	_, err = io.Copy(h, text)
+	sum := dataset.Hash(h.Sum(nil))
 	if err == nil && large {
 		m.hashed.Store(&hashedFile{info, sum})
 	}
-	return sum, err
+	return sum, local(err)
 }
 
 // Serves reports whether the vault has a file of the release at its size. It takes one request, and reads no chunk.

@@ -13,7 +13,10 @@ import (
 // maxCheckBytes is the room for spot checks, each of which is a chunk that stays in memory for the whole job.
 const maxCheckBytes = 48 << 20
 
-// checkMemory refuses a job that would not fit in the promised 256 MiB.
+// maxPieces is about 34 TB in the largest pieces. Each piece takes some 150 bytes of tables.
+const maxPieces = 1 << 22
+
+// checkMemory refuses a job whose pieces or spot checks would take too much memory.
 func checkMemory(j *job.Job) error {
 	const orElse = "or, if this machine has the memory, say how much mete may use, as with GOMEMLIMIT=2GiB in its environment"
 	const most = dataset.HugePiece * 5 / 4 // as dataset.Coarse may round up
@@ -23,6 +26,9 @@ func checkMemory(j *job.Job) error {
 			advice = "have the publisher run 'mete seal' with a --chunk-size and --piece-size of at most"
 		}
 		return fmt.Errorf("pieces of %s would take a peer past 256 MiB of memory; %s %d, %s", humanize.IBytes(uint64(size)), advice, dataset.HugePiece, orElse)
+	}
+	if pieces := j.Layout.Pieces(); pieces > maxPieces {
+		return fmt.Errorf("%s in %d pieces is past the limit of %d pieces, whose tables take about 1 GiB of memory; sync it as several jobs, %s", humanize.Bytes(uint64(j.Layout.Bytes())), pieces, maxPieces, orElse)
 	}
 	if !j.Rule.Signed() {
 		return nil

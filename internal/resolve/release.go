@@ -182,7 +182,7 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 	if t.Selection != nil && !vault.Traits().Tree {
 		return l, errors.New(`--include, --exclude and --files-from choose among the files of a tree, whose URL ends in "/"`)
 	}
-	if t.Checksums, err = t.readChecksums(ctx); err != nil {
+	if t.sums, err = t.readChecksums(ctx); err != nil {
 		return l, err
 	}
 	switch m := t.Manifests; {
@@ -202,7 +202,9 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 		l.TopMode = dataset.KnownPerm(l.Seal.TopMode & cmp.Or(l.TopMode, fs.ModePerm))
 	}
 	if l.Manifest {
-		l.checksums = t.selectedSums(t.Manifests.forTree(t.Checksums, l.Files), l.Files)
+		if l.checksums, err = t.checksumsFor(l.Files); err != nil {
+			return l, err
+		}
 	}
 	l.VaultAhead, t.Checksums = vault.Ahead(), l.checksums
 	if l.unpinned && !l.single() {
@@ -253,7 +255,9 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Files: listed.Files, TopMode: listed.TopMode, Data: nameData(listed.Files), Pages: slices.Clip(listed.Pages), Heads: listed.Heads, gappy: len(listed.Gaps) > 0, sealListed: listed.HasSeal}
 		t := t
-		t.Checksums = t.selectedSums(t.Manifests.forTree(t.Checksums, listed.Files), listed.Files)
+		if t.Checksums, err = t.checksumsFor(listed.Files); err != nil {
+			return err
+		}
 		l.account, l.checksums = l.Data, t.Checksums
 		if l.missing, err = l.complete(ctx, vault, seals, t, readerFor(l.account, listed.Files)); err != nil {
 			return err

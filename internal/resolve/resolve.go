@@ -60,6 +60,8 @@ type Terms struct {
 	TrustMtime bool
 	// OwnMemoryLimit means that the operator has set one, so that no job is refused for the memory that it needs.
 	OwnMemoryLimit bool
+
+	sums sumList // Checksums with those of Manifests, once find has read them
 }
 
 // A Resolved job is ready to run.

@@ -11,7 +11,6 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/source"
 	"mete/internal/source/backend"
-	"mete/internal/spool"
 )
 
 // throughLinks gives each checksum to the file that its name leads to, as sha256sum follows links. It may return sums itself.
@@ -73,7 +72,7 @@ func (l *Listing) forgetChecksums() {
 	if len(l.checksums) > 0 {
 		var set backend.SetSum
 		for name, sum := range l.checksums {
-			set.Add(func(c *spool.Coder) { c.Text(&name); sum.Fields(c) })
+			set.Add((&sumLine{name, sum}).fields)
 		}
 		l.checksums, l.sumsName = nil, set.Sum()
 	}

@@ -1,6 +1,8 @@
 package seal
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,7 +19,8 @@ import (
 type Folder struct {
 	root    string
 	options ScanOptions
-	seen    map[string]observation
+	seen    []observation // in order of name
+	state   dataset.Hash  // of all that Changed heeds
 	// Files names the plain files of a tree, which the vault must have.
 	Files []string
 	// Skipped names what the seal does not carry: sockets, devices, and the links that ScanOptions has copied.
@@ -45,27 +48,19 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, options: o, links: map[string]string{}, seen: map[string]observation{}}
-	out, _ := realPath(o.Out) // if it is not there, the walk does not meet it
-	return f, filepath.WalkDir(root, func(at string, e fs.DirEntry, err error) error {
-		name, _ := filepath.Rel(root, at)
-		if err != nil || name == TreeName || at == out && !e.IsDir() {
-			return err
-		}
-		info, err := e.Info()
-		if err != nil {
-			return err
-		}
-		f.seen[name] = observation{info.Mode(), info.Size(), dataset.ModTimeOf(info.ModTime())}
+	f := &Folder{root: root, options: o, links: map[string]string{}}
+	f.state, err = f.walk(func(at string, e observation) error {
+		name := e.name
+		f.seen = append(f.seen, e)
 		switch {
-		case name == "." && !e.IsDir() && !e.Type().IsRegular():
+		case name == "." && !e.mode.IsDir() && !e.mode.IsRegular():
 			return fmt.Errorf("%s is neither a folder nor a plain file", at)
 		case name == ".":
 		case !dataset.ValidName(name):
 			return fmt.Errorf("in %s, %w", root, dataset.CheckName(name))
-		case e.IsDir():
+		case e.mode.IsDir():
 			f.folders = append(f.folders, name)
-		case e.Type().IsRegular():
+		case e.mode.IsRegular():
 			f.Files = append(f.Files, name)
 		default:
 			if target, err := os.Readlink(at); err == nil && dataset.SafeLink(name, target) {
@@ -78,6 +73,30 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 		}
 		return nil
 	})
+	slices.SortFunc(f.seen, func(a, b observation) int { return strings.Compare(a.name, b.name) })
+	return f, err
+}
+
+// walk calls visit for each entry of the release, and returns a hash of them all, less the times and sizes of folders.
+func (f *Folder) walk(visit func(at string, e observation) error) (dataset.Hash, error) {
+	h := sha256.New()
+	out, _ := realPath(f.options.Out) // if it is not there, the walk does not meet it
+	err := filepath.WalkDir(f.root, func(at string, d fs.DirEntry, err error) error {
+		name := cmp.Or(strings.TrimPrefix(at[len(f.root):], "/"), ".")
+		if err != nil || name == TreeName || at == out && !d.IsDir() {
+			return err
+		}
+		info, err := d.Info()
+		if err != nil {
+			return err
+		}
+		e := observe(strings.Clone(name), info)
+		if fmt.Fprint(h, name, "\x00", uint32(e.mode), "\x00"); !d.IsDir() {
+			fmt.Fprintln(h, e.size, e.modified)
+		}
+		return visit(at, e)
+	})
+	return dataset.Hash(h.Sum(nil)), err
 }
 
 // realPath returns the absolute path of a file, with no link in it.
@@ -163,12 +182,16 @@ func (f *Folder) carry(served []dataset.File, ask Asker) (n Notes, _ []dataset.F
 // Notes compares the folder with the vault. listed is the vault's listing, and served is that with those
 // of f.Files that it hid. It returns served with all the hidden files that the notes name.
 func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []dataset.File, error) {
+	return f.notes(func(name string) bool { _, ok := dataset.Search(listed, name); return ok }, served, ask)
+}
+
+func (f *Folder) notes(listed func(name string) bool, served []dataset.File, ask Asker) (Notes, []dataset.File, error) {
 	n, served, err := f.carry(served, ask)
 	if err != nil {
 		return n, nil, err
 	}
 	for _, file := range served {
-		if _, ok := dataset.Find(listed, file.Name); !ok {
+		if !listed(file.Name) {
 			n.Hidden = append(n.Hidden, file.Name)
 		}
 	}
@@ -178,8 +201,8 @@ func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []datas
 	}
 	for _, name := range foldersOf(files) {
 		var mode fs.FileMode // an empty folder that only the vault has keeps none
-		if info, err := os.Stat(filepath.Join(f.root, name)); err == nil && info.IsDir() {
-			mode = dataset.KnownPerm(info.Mode())
+		if e, err := f.follow(name); err == nil && e.mode.IsDir() {
+			mode = dataset.KnownPerm(e.mode)
 		}
 		n.FolderModes = append(n.FolderModes, mode)
 	}
@@ -192,14 +215,14 @@ func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []datas
 		if !file.Mode.IsRegular() {
 			continue
 		}
-		info, err := os.Stat(filepath.Join(f.root, file.Name))
-		if err == nil && (!info.Mode().IsRegular() || info.Size() != file.Size) {
+		e, err := f.follow(file.Name)
+		if err == nil && (!e.mode.IsRegular() || e.size != file.Size) {
 			err = errors.New("it is not the size that it is in the vault")
 		}
 		if err != nil {
 			return n, nil, fmt.Errorf("%s is not what the vault serves: %q: %w", f.root, file.Name, err)
 		}
-		n.Modes[i] = dataset.KnownPerm(info.Mode())
+		n.Modes[i] = dataset.KnownPerm(e.mode)
 	}
 	n.Times, err = f.times(n, served)
 	return n, served, err
@@ -221,21 +244,21 @@ func (f *Folder) times(n Notes, served []dataset.File) ([]int64, error) {
 
 // TopMode returns the permissions of a tree's top folder, and 0 for a single file.
 func (f *Folder) TopMode() fs.FileMode {
-	if top := f.seen["."].mode; top.IsDir() {
-		return dataset.KnownPerm(top)
+	if top, _ := f.find("."); top.mode.IsDir() {
+		return dataset.KnownPerm(top.mode)
 	}
 	return 0
 }
 
 // Stat describes a plain file of the folder, as a vault that follows links would.
 func (f *Folder) Stat(name string) (dataset.File, error) {
-	info, err := os.Stat(filepath.Join(f.root, name))
+	e, err := f.follow(name)
 	if err != nil {
 		return dataset.File{}, err
-	} else if !info.Mode().IsRegular() {
+	} else if !e.mode.IsRegular() {
 		return dataset.File{}, fmt.Errorf("%s is no plain file", filepath.Join(f.root, name))
 	}
-	return dataset.File{Name: name, Size: info.Size()}, nil
+	return dataset.File{Name: name, Size: e.size}, nil
 }
 
 // OfflineNotes is Notes where there is no vault to compare the folder with.
@@ -245,6 +268,10 @@ func (f *Folder) OfflineNotes() (Notes, []dataset.File, error) {
 		return f.Notes(files, files, func(files []dataset.File, _ []string) ([]dataset.File, error) { return files, nil })
 	}
 	add := func(tree []dataset.File, names []string) ([]dataset.File, error) {
+		if len(names) == 0 {
+			return tree, nil
+		}
+		tree = append(make([]dataset.File, 0, len(tree)+len(names)), tree...)
 		for _, name := range names {
 			file, err := f.Stat(name)
 			if err != nil {
@@ -252,14 +279,16 @@ func (f *Folder) OfflineNotes() (Notes, []dataset.File, error) {
 			}
 			tree = append(tree, file)
 		}
-		return dataset.Tree(tree)
+		return dataset.MakeTree(tree)
 	}
 	files, err := add(nil, f.Files)
 	if err != nil {
 		return Notes{}, nil, err
 	}
-	visible := slices.DeleteFunc(slices.Clone(files), func(f dataset.File) bool { return strings.Contains("/"+f.Name, "/.") })
-	return f.Notes(visible, files, add)
+	return f.notes(func(name string) bool {
+		e, ok := f.find(name)
+		return ok && e.mode.IsRegular() && !strings.Contains("/"+name, "/.")
+	}, files, add)
 }
 
 // Open returns the publisher's own bytes of a file.
@@ -270,7 +299,7 @@ func (f *Folder) modified(entry dataset.File) int64 {
 	if f == nil {
 		return entry.ModTime
 	}
-	if seen, ok := f.seen[entry.Name]; ok && seen.mode.Type() == entry.Mode.Type() {
+	if seen, ok := f.find(entry.Name); ok && seen.mode.Type() == entry.Mode.Type() {
 		return seen.modified
 	} else if info, err := os.Stat(filepath.Join(f.root, entry.Name)); err == nil { // a single file, or one behind a link
 		return dataset.ModTimeOf(info.ModTime())
@@ -280,15 +309,36 @@ func (f *Folder) modified(entry dataset.File) int64 {
 
 // An observation is what Scan saw of an entry.
 type observation struct {
+	name           string
 	mode           fs.FileMode
 	size, modified int64
 }
 
+func observe(name string, info fs.FileInfo) observation {
+	return observation{name, info.Mode(), info.Size(), dataset.ModTimeOf(info.ModTime())}
+}
+
+func (f *Folder) find(name string) (observation, bool) {
+	if i, ok := slices.BinarySearchFunc(f.seen, name, func(e observation, name string) int { return strings.Compare(e.name, name) }); ok {
+		return f.seen[i], true
+	}
+	return observation{}, false
+}
+
+// follow describes what a name leads to. Only a link, or a name behind one, takes a system call.
+func (f *Folder) follow(name string) (observation, error) {
+	if e, ok := f.find(name); ok && e.mode&fs.ModeSymlink == 0 {
+		return e, nil
+	}
+	info, err := os.Stat(filepath.Join(f.root, name))
+	if err != nil {
+		return observation{}, err
+	}
+	return observe(name, info), nil
+}
+
 // Changed walks the folder again, and reports whether any entry has come, gone or been written to since Scan.
 func (f *Folder) Changed() (bool, error) {
-	now, err := Scan(f.root, f.options)
-	if err != nil {
-		return false, err
-	}
-	return !maps.EqualFunc(f.seen, now.seen, func(a, b observation) bool { return a == b || a.mode.IsDir() && a.mode == b.mode }), nil
+	now, err := f.walk(func(string, observation) error { return nil })
+	return err == nil && now != f.state, err
 }

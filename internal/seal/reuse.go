@@ -13,12 +13,9 @@ type Last struct {
 
 	format    uint32
 	pieceSize int
-	files     map[string]hashed
-}
-
-type hashed struct {
-	Entry
-	hashes []byte
+	files     []dataset.File // in order of name
+	table     []byte
+	starts    []int32 // of each file's hashes in the table, and then its end
 }
 
 // ParseLast checks and decodes the whole of a seal.
@@ -31,7 +28,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), files: map[string]hashed{}}
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize)}
 	at, decode := t.index.Listing, collectListing
 	if at.Size == 0 {
 		at, decode = t.index.Records, importRecords
@@ -43,44 +40,31 @@ func ParseLast(b []byte) (*Last, error) {
 	if !at.holds(listing) || !bytes.Equal(hashPages(table, l.pieceSize), t.index.Pages) {
 		return nil, errDamaged
 	}
-	entries, err := decode(listing)
-	if err != nil {
+	if l.files, err = decode(listing); err != nil {
 		return nil, errDamaged
 	}
-	for _, e := range entries {
-		if e.Size == 0 {
-			continue
-		}
-		pieces := (e.Size-1)/int64(l.pieceSize) + 1
-		if e.Size < 0 || pieces > int64(len(table)/hashSize) {
+	l.table, l.starts = table, make([]int32, len(l.files)+1)
+	for i, f := range l.files {
+		pieces := dataset.CountChunks(l.files[i:i+1], l.pieceSize)
+		if f.Size < 0 || pieces < 0 || pieces > int64(len(table[l.starts[i]:])/hashSize) {
 			return nil, errDamaged
 		}
-		l.files[e.Name], table = hashed{e, table[:pieces*hashSize]}, table[pieces*hashSize:]
+		l.starts[i+1] = l.starts[i] + int32(pieces*hashSize)
 	}
 	return l, nil
 }
 
-func collectListing(b []byte) (entries []Entry, err error) {
-	for e, err := range decodeListing(bytes.NewReader(b)) {
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, e)
-	}
-	return entries, nil
-}
-
 // importRecords reads what seals of 0790001 and 991d55c have in place of a listing: the files that have bytes, as gzipped JSON.
-func importRecords(b []byte) (entries []Entry, err error) {
+func importRecords(b []byte) (files []dataset.File, err error) {
 	var records []struct {
 		Name, Object, Version string
 		Size                  int64
 	}
 	err = unzip(b, &records)
 	for _, r := range records {
-		entries = append(entries, Entry{File: dataset.File{Name: r.Name, Size: r.Size, Object: r.Object, Version: r.Version}})
+		files = append(files, dataset.File{Name: r.Name, Size: r.Size, Object: r.Object, Version: r.Version})
 	}
-	return entries, err
+	return files, err
 }
 
 // PieceChunks returns the last seal's piece size, while that is between a quarter of the one
@@ -97,8 +81,8 @@ func (l *Last) hashesOf(e Entry, pieceSize int) []byte {
 	if l == nil || l.pieceSize != pieceSize {
 		return nil
 	}
-	if was, ok := l.files[e.Name]; ok && was.Size == e.Size && l.Unchanged(was.Entry, e) {
-		return was.hashes
+	if i, ok := dataset.Search(l.files, e.Name); ok && e.Size > 0 && l.files[i].Size == e.Size && l.Unchanged(Entry{l.files[i], l.files[i].ModTime}, e) {
+		return l.table[l.starts[i]:l.starts[i+1]]
 	}
 	return nil
 }

@@ -55,14 +55,15 @@ func ParseChecksums(r io.Reader) (map[string]dataset.Checksum, error) {
 var (
 	// hashOfLength names the usual hash that has so many digits.
 	hashOfLength = map[int]string{32: "MD5", 40: "SHA-1", 56: "SHA-224", 64: "SHA256", 96: "SHA-384", 128: "SHA-512 or BLAKE2"}
-	leadingDots  = regexp.MustCompile(`^(\./+)+`)
 )
 
 // parseChecksumLine returns an error that reads on from "line N".
 func parseChecksumLine(line string) (name string, sum dataset.Checksum, err error) {
 	line, escaped := strings.CutPrefix(strings.TrimLeft(line, " \t"), `\`)
 	var kind, digits string
-	if sumLine.MatchString(line) {
+	if first, rest, _ := strings.Cut(line, "  "); (len(first) == 32 || len(first) == 64) && rest != "" && strings.Trim(first, "0123456789abcdef") == "" {
+		kind, digits, name = hashOfLength[len(first)], first, rest // as plainLine would find, but much sooner
+	} else if sumLine.MatchString(line) {
 		kind = "sum or cksum"
 	} else if m := plainLine.FindStringSubmatch(line); m != nil {
 		kind, digits, name = hashOfLength[len(m[1])], m[1], m[2]
@@ -74,7 +75,10 @@ func parseChecksumLine(line string) (name string, sum dataset.Checksum, err erro
 	}
 	switch sum, ok := backend.HexChecksum(digits); {
 	case ok && kind == hashOfLength[len(digits)]:
-		return leadingDots.ReplaceAllString(name, ""), sum, nil
+		for strings.HasPrefix(name, "./") {
+			name = strings.TrimLeft(name[1:], "/")
+		}
+		return strings.Clone(name), sum, nil // without the rest of the line
 	case kind != "" && kind != "MD5" && kind != "SHA256":
 		return "", dataset.Checksum{}, fmt.Errorf("was made by %.40s, which mete cannot check; give a list of SHA-256 or MD5 hashes, or a seal", kind)
 	}

@@ -10,9 +10,10 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
+	"mete/internal/spool"
 )
 
-// A Document is a small file that is always fetched whole, such as a list of checksums. Its server need
+// A Document is a file that is always fetched whole, such as a list of checksums. Its server need
 // not give ETags, ranges or answers to HEAD. Its requests are not billed. It is safe for concurrent use.
 type Document struct {
 	source Source
@@ -22,7 +23,7 @@ type Document struct {
 
 // A fetched is the outcome of one download.
 type fetched struct {
-	data      []byte
+	text      spool.Text
 	stamp     dataset.Hash // of the file's size, ETag and time, just before
 	firstSeen time.Time    // with that stamp
 	began     time.Time
@@ -47,14 +48,14 @@ func NewDocument(ctx context.Context, rawURL, vaultURL string, o Options) (*Docu
 	return &Document{source: src, url: Redact(rawURL)}, nil
 }
 
-// Fetch makes one attempt to get the document, and refuses one of over limit bytes. While the
-// server shows no change, most calls cost only a HEAD. The caller must not change the result.
-func (d *Document) Fetch(ctx context.Context, limit int64) ([]byte, error) {
+// Open makes one attempt to get the whole document, and refuses one of over limit bytes. While the
+// server shows no change, most calls cost only a HEAD.
+func (d *Document) Open(ctx context.Context, limit int64) (io.ReadCloser, error) {
 	stamp, _ := d.source.Peek(ctx, Page{Kind: MarkerPage}) // zero if HEAD fails, and then GET decides
-	now := fetched{stamp: stamp, firstSeen: time.Now(), began: time.Now()}
+	now := fetched{text: spool.NewText(), stamp: stamp, firstSeen: time.Now(), began: time.Now()}
 	if last := d.last.Load(); last != nil && last.stamp == stamp && stamp != (dataset.Hash{}) && stamp != backend.Unversioned {
 		if now.firstSeen = last.firstSeen; last.began.Sub(last.firstSeen) >= stampSettles && time.Since(last.began) < documentLife {
-			return last.data, nil
+			return last.text.Open(), nil
 		}
 	}
 	body, err := Insist(ctx, func() (*Answer, error) { return d.source.Open(ctx, dataset.File{}, 0, backend.WholeFile) })
@@ -62,11 +63,11 @@ func (d *Document) Fetch(ctx context.Context, limit int64) ([]byte, error) {
 		return nil, err
 	}
 	defer body.Close()
-	if now.data, err = io.ReadAll(io.LimitReader(body, limit+1)); err != nil {
+	if size, err := io.Copy(now.text, io.LimitReader(body, limit+1)); err != nil {
 		return nil, fmt.Errorf("%s: the answer was cut off: %w", d.url, err)
-	} else if int64(len(now.data)) > limit {
+	} else if size > limit {
 		return nil, fmt.Errorf("%w: %s has over %d bytes; check the URL", ErrUnsupported, d.url, limit)
 	}
 	d.last.Store(&now)
-	return now.data, nil
+	return now.text.Open(), nil
 }

@@ -27,7 +27,7 @@ func TestADocumentGetsTheVaultsPasswordOnlyAtTheVaultsOrigin(t *testing.T) {
 		for url, want := range map[string]string{source.Redact(vault): Secret, source.Redact(other): ""} {
 			d, err := source.NewDocument(t.Context(), url+"SUMS", vaultURL, o)
 			Must(t, err)
-			if got, err := d.Fetch(t.Context(), 100); err != nil || string(got) != want {
+			if got, err := Fetch(t.Context(), d, 100); err != nil || string(got) != want {
 				t.Errorf("%s got the password %q, want %q (%v)", url, got, want, err)
 			}
 		}
@@ -47,7 +47,7 @@ func TestAnUnchangedDocumentIsSeldomDownloaded(t *testing.T) {
 		after := func(wait time.Duration, want string) {
 			t.Helper()
 			time.Sleep(wait)
-			if got, err := d.Fetch(t.Context(), 1); err != nil || string(got) != want {
+			if got, err := Fetch(t.Context(), d, 1); err != nil || string(got) != want {
 				t.Fatalf("got %q, want %q (%v)", got, want, err)
 			}
 		}

@@ -26,4 +26,7 @@ func (s *SetSum) Add(show func(*spool.Coder)) {
 }
 
 // Sum is never zero.
-func (s *SetSum) Sum() dataset.Hash { return SumOf(s.total) }
+func (s *SetSum) Sum() dataset.Hash {
+	total, _ := binary.Append(nil, binary.LittleEndian, s.total[:]) // of a fixed size
+	return sha256.Sum256(total)
+}

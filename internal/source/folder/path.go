@@ -149,7 +149,8 @@ func (p *Path) readFolder(prefix string, visit func(dataset.File) error) (backen
 	if err != nil {
 		return backend.Page{}, 0, p.explain(prefix, err)
 	}
-	page.Sum = backend.SumOf(mode, set.Sum())
+	set.Add((&dataset.File{Mode: mode}).Fields)
+	page.Sum = set.Sum()
 	return page, mode, nil
 }
 

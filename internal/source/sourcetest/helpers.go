@@ -145,3 +145,13 @@ func MustNew(t *testing.T, url string, o ...source.Options) source.Source {
 	Must(t, err)
 	return src
 }
+
+// Fetch returns the whole of a document.
+func Fetch(ctx context.Context, d *source.Document, limit int64) ([]byte, error) {
+	r, err := d.Open(ctx, limit)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
+}

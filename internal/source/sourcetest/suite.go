@@ -198,17 +198,17 @@ func conformUnpinned(t *testing.T, st Store) {
 func conformDocument(t *testing.T, st Store) {
 	d, err := source.NewDocument(t.Context(), st.URL+"SUMS", st.URL+"tree/", st.Options)
 	Must(t, err)
-	if _, err := d.Fetch(t.Context(), 6); !errors.Is(err, source.ErrNotFound) {
+	if _, err := Fetch(t.Context(), d, 6); !errors.Is(err, source.ErrNotFound) {
 		t.Errorf("before it is there: %v", err)
 	}
 	for _, day := range []string{"monday", "friday"} {
 		st.Put("SUMS", []byte(day))
-		if got, err := d.Fetch(t.Context(), 6); err != nil || string(got) != day {
+		if got, err := Fetch(t.Context(), d, 6); err != nil || string(got) != day {
 			t.Errorf("%s reads %q: %v", day, got, err)
 		}
 	}
 	st.Put("SUMS", []byte("saturday"))
-	if _, err := d.Fetch(t.Context(), 6); !errors.Is(err, source.ErrUnsupported) {
+	if _, err := Fetch(t.Context(), d, 6); !errors.Is(err, source.ErrUnsupported) {
 		t.Errorf("over the limit: %v", err)
 	}
 }

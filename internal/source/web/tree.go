@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -139,8 +140,8 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 		if err = read(); backend.Denied(err) || backend.Absent(err) || errors.Is(err, errNoIndex) {
 			err = backend.Mark(err, backend.ErrNoListing)
 		}
-	} else {
-		err = backend.Against(backend.SumOf(prefix, above), backend.Unserved(prefix, backend.Persist(ctx, read), TrustCacheAdvice))
+	} else if err = backend.Persist(ctx, read); err != nil {
+		err = backend.Against(backend.SumOf(prefix, above), backend.Unserved(prefix, err, TrustCacheAdvice))
 	}
 	deadEnd := backend.Fatal(err) || errors.Is(err, backend.ErrUnsteady) || listed.deadEnd
 	if deadEnd && repeats(above) {
@@ -281,6 +282,6 @@ func (s *Server) readFolder(ctx context.Context, prefix string) (folder, error) 
 	if f.summary, err = summarize(prefix, entries, resp.Header.Get("Date")); err == nil && f.written { // that file may get no HEAD
 		err = rest.OutlastSecond(ctx, resp.Header.Get("Date"), resp.Header)
 	}
-	f.page = backend.Page{Kind: backend.FolderPage, Name: prefix, Entries: f.count, Sum: backend.SumOf(s.object(dataset.File{Name: prefix}, f.at), f.sum)}
+	f.page = backend.Page{Kind: backend.FolderPage, Name: prefix, Entries: f.count, Sum: sha256.Sum256(append(f.sum[:], s.object(dataset.File{Name: prefix}, f.at)...))}
 	return f, err
 }

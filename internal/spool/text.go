@@ -1,0 +1,29 @@
+package spool
+
+import (
+	"io"
+)
+
+// A Text is a spooled document. It is written once, and may then be read any number of times.
+type Text struct{ parts *List[string] }
+
+// NewText returns an empty Text.
+func NewText() Text { return Text{New(func(part *string, c *Coder) { c.Text(part) })} }
+
+// Write appends to the text. It does not fail.
+func (t Text) Write(b []byte) (int, error) {
+	t.parts.Add(string(b))
+	return len(b), nil
+}
+
+// Open returns a reader of the whole text, which the caller must close.
+func (t Text) Open() io.ReadCloser {
+	r, w := io.Pipe()
+	go func() {
+		w.CloseWithError(t.parts.Each(func(part string) error {
+			_, err := io.WriteString(w, part)
+			return err
+		}))
+	}()
+	return r
+}
