@@ -9,10 +9,17 @@ import (
 const (
 	// leastLimit is the memory that any job may fill with garbage.
 	leastLimit = 160 << 20
-	// A job that needs more gets 1/garbageShare of its live heap on top. The collector's work then grows
-	// no faster than the job, whereas under a fixed limit it would run without a pause.
-	garbageShare = 5
+	// mete promises its memory in steps of this size, of which the runtime's limit does not count the program's own code.
+	step, uncounted = 256 << 20, 40 << 20
 )
+
+// limitFor returns the runtime's memory limit for a live heap. Garbage gets from an eighth to half as much again, and within
+// that range only what is left of the step. The collector's work so grows no faster than the job. Under a fixed limit it never rested.
+func limitFor(live, overhead uint64) uint64 {
+	tight, roomy := overhead+live+live/8, overhead+live+live/2
+	steps := (tight + uncounted + step - 1) / step
+	return max(leastLimit, min(roomy, steps*step-uncounted))
+}
 
 // LimitHeap keeps garbage from doubling a large job's memory, for the rest of the process's life.
 func LimitHeap() {
@@ -23,6 +30,6 @@ func LimitHeap() {
 	for _, s := range samples[2:] {
 		overhead -= s.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(leastLimit, overhead+live+live/garbageShare)))
+	debug.SetMemoryLimit(int64(limitFor(live, overhead)))
 	runtime.AddCleanup(new(*byte), func(struct{}) { LimitHeap() }, struct{}{}) // which runs after the next collection
 }

@@ -3,6 +3,7 @@ package dataset
 import (
 	"crypto/sha256"
 	"io/fs"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -73,12 +74,12 @@ func Share(files []File) {
 	shared.lists = slices.Insert(older[:min(len(older), mostShared-1)], 0, list)
 }
 
-// A Collector builds a list of files in as little memory as it can. Each file's strings take
-// one allocation, or none if a shared list has the same.
+// A Collector builds a list of files in as little memory as it can.
 type Collector struct {
 	files   []File
 	room    int
 	lenders []lender
+	arena   strings.Builder
 	// borrowed says that files is the start of a lender's own list.
 	borrowed bool
 }
@@ -118,12 +119,23 @@ func (c *Collector) Add(f File) {
 		}
 	}
 	if len(c.files) == cap(c.files) && len(c.files) < c.room {
-		c.files = append(make([]File, 0, c.room), c.files...)
+		c.files = append(NewList(c.room), c.files...)
 	}
-	if !c.borrowStrings(&f) {
-		f.packStrings()
+	if len(c.lenders) > 0 {
+		c.borrowStrings(&f) // the rest go into no arena, or an agent would pin a few more of those each night
+	} else {
+		c.packStrings(&f)
 	}
 	c.files = append(c.files, f)
+}
+
+// NewList returns an empty list with room for so many files. Before a large one it frees all garbage, which would otherwise add to the peak.
+func NewList(room int) []File {
+	const large = 200_000
+	if room >= large {
+		debug.FreeOSMemory()
+	}
+	return make([]File, 0, room)
 }
 
 // Files returns the list.
@@ -143,37 +155,54 @@ func (c *Collector) extendBorrowed(f File) bool {
 	return i >= 0
 }
 
-// borrowStrings replaces f's strings with a lender's, if that has the same version of the file.
-func (c *Collector) borrowStrings(f *File) bool {
+// borrowStrings replaces f's strings with those of a lender's file of that name, where they are equal.
+func (c *Collector) borrowStrings(f *File) {
+	if strings.HasSuffix(f.Object, f.Name) {
+		f.Name = f.Object[len(f.Object)-len(f.Name):]
+	}
 	for i := range c.lenders {
-		l := &c.lenders[i]
-		if l.next >= len(l.files) || l.files[l.next].Name != f.Name {
-			var found bool
-			if l.next, found = Search(l.files, f.Name); !found {
-				continue
+		if like := c.lenders[i].find(f.Name); like != nil {
+			theirs := like.texts()
+			for n, text := range f.texts() {
+				if *text == *theirs[n] {
+					*text = *theirs[n]
+				}
 			}
-		}
-		like := &l.files[l.next]
-		if l.next++; like.Object == f.Object && like.Version == f.Version && like.Link == f.Link {
-			f.Name, f.Object, f.Version, f.Link = like.Name, like.Object, like.Version, like.Link
-			if like.Checksum == f.Checksum {
-				f.Checksum = like.Checksum
-			}
-			return true
+			return
 		}
 	}
-	return false
 }
 
-// packStrings moves f's strings into one allocation. The name is mostly the end of the object.
-func (f *File) packStrings() {
-	name := f.Name
-	if strings.HasSuffix(f.Object, name) {
-		name = ""
+func (l *lender) find(name string) *File {
+	if l.next >= len(l.files) || l.files[l.next].Name != name {
+		var found bool
+		if l.next, found = Search(l.files, name); !found {
+			return nil
+		}
 	}
-	rest := f.Version + f.Checksum.packed + f.Link + f.Object + name
-	f.Name = rest[len(rest)-len(f.Name):]
-	for _, text := range []*string{&f.Version, &f.Checksum.packed, &f.Link, &f.Object} {
-		*text, rest = rest[:len(*text)], rest[len(*text):]
+	l.next++
+	return &l.files[l.next-1]
+}
+
+func (f *File) texts() [5]*string {
+	return [...]*string{&f.Object, &f.Name, &f.Version, &f.Checksum.packed, &f.Link}
+}
+
+const arenaBytes = 32 << 10
+
+// packStrings moves f's strings into the arena. Apart, they would keep half-empty spans of the heap alive.
+func (c *Collector) packStrings(f *File) {
+	for _, text := range f.texts() {
+		if text == &f.Name && strings.HasSuffix(f.Object, f.Name) {
+			f.Name = f.Object[len(f.Object)-len(f.Name):]
+			continue
+		} else if *text == "" {
+			continue
+		} else if c.arena.Len()+len(*text) > c.arena.Cap() {
+			c.arena.Reset()
+			c.arena.Grow(max(min(arenaBytes, 128*c.room), len(*text)))
+		}
+		c.arena.WriteString(*text)
+		*text = c.arena.String()[c.arena.Len()-len(*text):]
 	}
 }

@@ -41,9 +41,10 @@ func (q Question) changes(j *job.Job, now Bill) (changes []Change) {
 		try("publish a seal, with 'mete seal'", publisher.download().Cost.Total, func(q *Question) { q.Sealed = true })
 	}
 	try("give each file's SHA-256, with --sha256 or --checksums", 0, func(q *Question) {
-		q.Files = slices.Clone(q.Files)
+		q.Files = append(dataset.NewList(len(q.Files)), q.Files...)
+		sum := dataset.NewChecksum(dataset.SHA256, "")
 		for i := range q.Files {
-			q.Files[i].Checksum = dataset.NewChecksum(dataset.SHA256, "")
+			q.Files[i].Checksum = sum
 		}
 	})
 	if places, ok := zonesAsRegions(q.Places); ok {

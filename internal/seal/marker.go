@@ -64,7 +64,7 @@ func (t *Trailer) fitWithout(late, listed []dataset.File, file dataset.File, chu
 			}
 		}
 	}
-	room := make([]dataset.File, 0, len(listed)+len(ways))
+	room := dataset.NewList(len(listed) + len(ways))
 	for inner := names; ; { // any folder on the way to them may have been there, and empty
 		before := slices.DeleteFunc(slices.AppendSeq(room, dataset.EachWithoutFolderModes(listed)), isLate)
 		for name := range ways {
@@ -89,7 +89,7 @@ func (t *Trailer) fitWithout(late, listed []dataset.File, file dataset.File, chu
 // AddMarker completes a fit from FitBefore with the next of its files, and the bytes of that.
 func (f *Fit) AddMarker(marker dataset.File, data []byte, chunkSize int) (err error) {
 	before := f.Files
-	if f.Files, err = dataset.MakeTree(append(append(make([]dataset.File, 0, len(before)+2), before...), marker)); err != nil {
+	if f.Files, err = dataset.MakeTree(append(append(dataset.NewList(len(before)+2), before...), marker)); err != nil {
 		return err
 	}
 	f.Files, err = withFolders(f.Files, func(_ int, name string) dataset.File {

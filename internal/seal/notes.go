@@ -93,7 +93,7 @@ func foldersOf(tree []dataset.File) []string {
 
 // amend is Apply without the modes of folders.
 func (n Notes) amend(listed []dataset.File) ([]dataset.File, error) {
-	files := make([]dataset.File, 0, len(listed)+len(n.Links)+max(len(n.Folders), len(n.FolderModes))+1) // with room for the seal's table
+	files := dataset.NewList(len(listed) + len(n.Links) + max(len(n.Folders), len(n.FolderModes)) + 1) // with room for the seal's table
 	for f := range dataset.EachWithoutFolderModes(listed) {
 		if n.linkAbove(f.Name) == "" {
 			files = append(files, f)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/spool"
@@ -72,9 +73,10 @@ type TreeBuilder struct {
 	// Discard has the entries checked and counted, but not kept.
 	Discard bool
 
-	files *spool.List[dataset.File]
-	tally dataset.Tally
-	added int
+	files    *spool.List[dataset.File]
+	modeless int // folders with no permissions, which have an entry in the end only if they are empty
+	tally    dataset.Tally
+	added    int
 
 	others     int
 	firstOther string
@@ -105,6 +107,9 @@ func (l *TreeBuilder) Add(f dataset.File) error {
 	case l.files == nil:
 		l.files = spool.New((*dataset.File).Fields)
 	}
+	if f.Mode == fs.ModeDir {
+		l.modeless++
+	}
 	if l.added++; !l.Discard {
 		l.files.Add(f)
 	}
@@ -122,13 +127,44 @@ func (l *TreeBuilder) Gaps(what string) []string {
 	return []string{fmt.Sprintf("%d of the tree's entries, such as %q, are %s, and are left out", l.others, l.firstOther, what)}
 }
 
+// impliedFolders returns the places of the entries that dataset.Tree would drop, so that the list needs no room for them.
+func (l *TreeBuilder) impliedFolders() (bitset.Set, error) {
+	implied := bitset.New(l.files.Len())
+	if l.modeless == 0 {
+		return implied, nil
+	}
+	empty, n := map[string]int{}, 0 // so far; a folder is mostly listed before its contents
+	return implied, l.files.Each(func(f dataset.File) error {
+		parent := f.Name[:max(strings.LastIndexByte(f.Name, '/'), 0)]
+		if at, ok := empty[parent]; ok {
+			implied.Put(at, true)
+			delete(empty, parent)
+		}
+		if f.Mode == fs.ModeDir {
+			empty[f.Name] = n
+		}
+		n++
+		return nil
+	})
+}
+
 // Finish returns the entries as a dataset.Tree.
 func (l *TreeBuilder) Finish() ([]dataset.File, error) {
 	if l.files == nil {
 		return nil, nil
 	}
-	entries := dataset.NewCollector(l.files.Len())
-	if err := l.files.Each(func(f dataset.File) error { entries.Add(f); return nil }); err != nil {
+	implied, err := l.impliedFolders()
+	if err != nil {
+		return nil, err
+	}
+	entries, n := dataset.NewCollector(l.files.Len()-implied.Count(0, l.files.Len())), 0
+	err = l.files.Each(func(f dataset.File) error {
+		if n++; !implied.Has(n - 1) {
+			entries.Add(f)
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	files, err := dataset.MakeTree(entries.Files())

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"mete/internal/dataset"
@@ -19,8 +20,20 @@ import (
 // nginx lists no ETags, but makes each from the time and the size that it does list. This file
 // guesses such files' versions, and checks the guesses with HEADs.
 
-// bareVersion is the Version of a file that was listed by its name alone, until a HEAD has described it. It is no strong ETag.
-const bareVersion = "W/unknown"
+// Until describe has seen to a file, its Version is the guess after weakMark, and so no strong ETag.
+const (
+	weakMark       = "W/"
+	bareVersion    = weakMark + `"bare"` // the file was listed by its name alone
+	untimedVersion = weakMark + `"untimed"`
+)
+
+// guessVersion returns the Version, for now, of a file that was listed with no ETag.
+func guessVersion(f dataset.File) string {
+	if f.ModTime == 0 {
+		return untimedVersion
+	}
+	return weakMark + `"` + strconv.FormatInt(time.Unix(0, f.ModTime).Unix(), 16) + "-" + strconv.FormatInt(f.Size, 16) + `"`
+}
 
 // guessed reports whether a file, as a walk lists it, lacks a version that the caller wants.
 func guessed(ctx context.Context, f *dataset.File) bool {
@@ -29,9 +42,7 @@ func guessed(ctx context.Context, f *dataset.File) bool {
 
 // guess returns what nginx would answer to a HEAD for a listed file.
 func guess(f dataset.File) dataset.File {
-	if f.Version = `"unknown"`; f.ModTime != 0 {
-		f.Version = `"` + strconv.FormatInt(time.Unix(0, f.ModTime).Unix(), 16) + "-" + strconv.FormatInt(f.Size, 16) + `"`
-	}
+	f.Version = strings.TrimPrefix(f.Version, weakMark)
 	return f
 }
 

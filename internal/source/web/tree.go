@@ -211,6 +211,8 @@ func (w *walk) add(prefix string, e entry, objectOf func(name string) string) er
 		}
 		if e.bare {
 			f.Version = bareVersion
+		} else if !rest.StrongETag(f.Version) {
+			f.Version = guessVersion(f)
 		}
 	default:
 		return fmt.Errorf("%w: %q has the unknown type %q", backend.ErrUnsupported, f.Name, e.Type)
