@@ -26,7 +26,7 @@ func init() { commands = append(commands, simCommand) }
 func simCommand() *cobra.Command {
 	var seed, count uint64
 	var peers, followers, workers int
-	var trace, places, trusted bool
+	var trace, places, trusted, seats bool
 	var name, rule, fast string
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -45,6 +45,7 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
   mete-lab sim --seed 4711 --trace | grep 'peer 3 '
   mete-lab sim --night dead --rule seal --peers 100 --count 10
   mete-lab sim --followers 24 --count 10000
+  mete-lab sim --seats --followers 12 --count 10000
   mete-lab sim --night churn --rule crash --peers 64 --followers 9936`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -65,11 +66,19 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
 				err = errors.New("--trusted needs --night and --followers")
 			case name != "":
 				night, err = sim.Named(name, job.Rule(rule), cmp.Or(peers, 48))
+			case seats:
+				night = func(seed uint64) sim.Config { return sim.DrawSeats(seed, peers, followers) }
 			case followers > 0:
 				night = func(seed uint64) sim.Config { return sim.DrawFollowers(drawn(seed), followers) }
 			}
 			if err != nil {
 				return cli.Usagef("%v", err)
+			}
+			if rostered := night; seats {
+				if c := night(seed); c.Rule.Signed() || c.Rule == job.Direct || len(c.Liars)+len(c.Rogues) > 0 || fast != string(sim.Shipped) {
+					return cli.Usagef("--seats needs the crash or seal rule, no liars, and the shipped fast path")
+				}
+				night = func(seed uint64) sim.Config { return sim.WithSeats(rostered(seed)) }
 			}
 			if !sim.FastPath(fast).Known() {
 				return cli.Usagef("--fast-path is %q, but must be shipped, none or hostile", fast)
@@ -86,6 +95,7 @@ With --followers too, the fleet has nine zones of racks that are oversubscribed 
 	f.Uint64Var(&count, "count", 1, "run `N` seeds")
 	f.IntVar(&peers, "peers", 0, "give every fleet `N` peers (default 1 to 41, by the seed, or 48 with --night)")
 	f.IntVar(&followers, "followers", 0, "add `N` followers; to drawn nights, up to N, with churn and hostile ones")
+	f.BoolVar(&seats, "seats", false, "have no roster; --peers is then the number of seats")
 	f.BoolVar(&trusted, "trusted", false, "with --night and --followers, declare that no member lies")
 	f.BoolVar(&places, "places", false, "also draw uneven zones and racks, and faults of whole ones; fleets then have 8 to 24 peers")
 	f.StringVar(&name, "night", "", "play nights of this `kind`, not drawn ones")

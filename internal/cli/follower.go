@@ -5,6 +5,7 @@ import (
 
 	"mete/internal/fleet"
 	"mete/internal/place"
+	"mete/internal/wire"
 )
 
 // followerFlags tell a node that is not on the roster what the roster would.
@@ -54,12 +55,10 @@ func (p *peerFlags) checkSeats() error {
 
 func checkMembers(members int, faults string) error {
 	switch {
-	case members < 1 || members > maxSeats:
-		return usagef("with no --fleet, --members must say how many nodes can be counted on, from 1 to %d", maxSeats)
+	case members < 1 || members > wire.MaxSeats:
+		return usagef("with no --fleet, --members must say how many nodes can be counted on, from 1 to %d", wire.MaxSeats)
 	case faults != "crash":
 		return usagef("with no --fleet, every holder of the secret is trusted, so give --faults crash; nodes that may lie need a roster, from 'mete fleet init'")
 	}
 	return nil
 }
-
-const maxSeats = 1000

@@ -31,8 +31,10 @@ func ShareableFiles(out string, j *job.Job) Previous {
 		return Previous{}
 	}
 	entitled := entitledTo(out, old)
-	for _, key := range j.Keys[:min(j.Peers, len(j.Keys))] { // authorities come after the members
-		if !entitled[key] {
+	for n, key := range j.Keys {
+		if key == 0 && n >= j.Peers { // the rest are authorities
+			break
+		} else if !entitled[key] {
 			return Previous{}
 		}
 		delete(entitled, key) // the record has only the start of a key, so a second key that starts alike is a stranger's

@@ -190,10 +190,14 @@ func matches(pattern, name string) bool {
 	return ok && strings.HasSuffix(rest, parts[len(parts)-1])
 }
 
-// Entitled identifies who may have the data: the first 8 bytes of each member's key, in order, and then a number for each authority of followers.
+// Entitled identifies who may have the data: the first 8 bytes of each member's key, in order.
+// If there may be followers too, a 0 comes next. A number for each of their authorities comes last.
 func (r *Roster) Entitled() (ids []uint64) {
 	for _, p := range r.Peers {
 		ids = append(ids, binary.BigEndian.Uint64(p.Key))
+	}
+	if r.AdmitsFollowers() && len(r.Peers) > 0 {
+		ids = append(ids, 0)
 	}
 	for _, a := range r.Trust {
 		if len(a.Followers) > 0 {

@@ -97,6 +97,9 @@ func (m *Mesh) VisitAt(address string, limit time.Duration) {
 	m.workers.Go(func() { m.dial(At(address), true, limit, limit) })
 }
 
+// ErrSelf fails a call to an address that leads back to the caller.
+var ErrSelf = errors.New("that is this node itself")
+
 // An AddressError says which call has failed. Address is empty if it was to a member.
 type AddressError struct {
 	error
@@ -143,7 +146,7 @@ func (m *Mesh) connect(ctx context.Context, c Call, toConnect, inAll time.Durati
 	switch {
 	case err != nil:
 	case c.hearsay && c.id.Is(*c.Callee):
-		err = errors.New("that is this node itself")
+		err = ErrSelf
 	case !c.id.WhileAdmitted(s.ctx, *c.Callee, s.cancel):
 		err = errors.New("the roster no longer admits it")
 	default:

@@ -34,6 +34,7 @@ type Core struct {
 	Sizes    place.Sizes
 	Followed bool
 	Node     wire.Node
+	Seating  Seating
 }
 
 // A FastPath does early, and better, what the backstop would do in the end.
@@ -93,6 +94,7 @@ type fastPath struct {
 	swarm   *swarm.Swarm
 	gossip  *gossip.Gossip
 	advisor reader
+	seats   *seats // nil if there is a roster
 	out     *step.Out
 	alarm   alarm
 
@@ -112,12 +114,17 @@ func NewFastPath(c Core) FastPath {
 	f.gossip = gossip.New(gossip.Config{View: c.View, Notary: c.Door, Links: f.swarm, Out: c.Out, Rand: c.Rand,
 		Patience: max(c.Patience, time.Second), Reads: c.Account.Reads, IsPartner: c.Leaver.IsPartner,
 		Leads: func(piece int) bool { return f.advisor.Leads(piece) }})
-	if c.View.Follows() {
+	var tenant swarm.Tenant = f.gossip
+	if c.View.Job.Seats {
+		f.seats = newSeats(c, f.swarm, f.gossip)
+		f.seats.advisor = advice.New(advice.Config{View: c.View, Account: c.Account, Swarm: f.seats, Gossip: f.gossip, Patience: c.Patience})
+		f.advisor, tenant = f.seats.advisor, f.seats
+	} else if c.View.Follows() {
 		f.advisor = advice.NewFollower(c.View)
 	} else {
 		f.advisor = advice.New(advice.Config{View: c.View, Account: c.Account, Swarm: f.swarm, Gossip: f.gossip, Patience: c.Patience})
 	}
-	f.swarm.Join(f.advisor, f.gossip)
+	f.swarm.Join(f.advisor, tenant)
 	return f
 }
 
@@ -126,7 +133,9 @@ func (f *fastPath) SetTime(clock time.Duration) {
 	f.last, f.paused = clock, f.paused+max(gap-longestTick, 0)
 	now := clock - f.paused
 	f.swarm.SetTime(now, clock, gap > longPause)
-	f.gossip.SetTime(now)
+	if f.gossip.SetTime(now); f.seats != nil {
+		f.seats.table.SetTime(now, clock)
+	}
 	f.advisor.SetTime(now, gap > longPause)
 }
 
@@ -139,13 +148,20 @@ func (f *fastPath) Step(event step.Event) {
 	switch e := event.(type) {
 	case step.Tick:
 		if !f.idle() {
+			if f.seats != nil {
+				f.seats.table.Tick()
+				f.seats.follow()
+			}
 			f.advisor.Tick()
 			f.swarm.Tick()
 			f.gossip.Tick()
 			f.alarm.round(f.view.Progress().HeldBytes)
 		}
 	case step.Alarm:
-		f.alarm.set = false
+		if f.alarm.set = false; f.seats != nil {
+			f.seats.table.CatchUp()
+			f.seats.follow()
+		}
 		f.advisor.CatchUp()
 		f.swarm.CatchUp()
 		f.gossip.CatchUp(f.advisor.Duties() == 0)
@@ -182,7 +198,7 @@ func (f *fastPath) Changed(c verify.Changes) {
 		return
 	}
 	f.advisor.Resume()
-	if len(c.Pieces)+len(c.Notes) > 0 || f.swarm.HasNews() {
+	if len(c.Pieces)+len(c.Notes) > 0 || f.swarm.HasNews() || f.seats != nil && f.seats.news {
 		f.alarm.request(f.out)
 	}
 }

@@ -28,7 +28,7 @@ const Stranded Excuse = "data that left with the members"
 
 func (c *Config) nodes() int { return c.Peers + c.Followers }
 
-func (w *World) follows(h *host) bool { return h.id >= w.cfg.Peers }
+func (w *World) follows(h *host) bool { return h.id >= w.cfg.Peers || w.cfg.Seats }
 
 // number is what cores call a host.
 func (w *World) number(h *host) int {
@@ -82,7 +82,7 @@ func (p *process) checkFollowers(event step.Event, effect step.Effect) {
 	w, h := p.w, p.host
 	switch e := effect.(type) {
 	case step.Read, step.ReadChunk:
-		if w.follows(h) && w.Job.Rule != job.Direct && w.cfg.Overdraft == 0 {
+		if w.follows(h) && !w.cfg.Seats && w.Job.Rule != job.Direct && w.cfg.Overdraft == 0 {
 			w.broke(ErrOverspent, h.id, "is a follower, and reads the vault")
 		}
 	case step.Dial:

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"reflect"
+	"time"
 
 	"mete/internal/protocol/step"
 )
@@ -11,7 +12,8 @@ import (
 // It keeps only the bytes that differ from the vault's, never fails, and is lost with its process.
 type lightDisk struct {
 	*process
-	wrong map[int][]byte
+	wrong     map[int][]byte
+	vaultFree time.Duration // when the reads so far will have ended
 }
 
 func (d *lightDisk) piece(i int) []byte {
@@ -30,6 +32,9 @@ func (d *lightDisk) start(effect step.Effect) bool {
 			d.wrong[e.Index] = bytes.Clone(e.Data)
 		}
 		d.answer(step.Stored{Piece: e.Index})
+	case step.Read:
+		d.read(e.Piece)
+	case step.CancelRead: // it is paid for all the same
 	case step.Load:
 		d.answer(step.Loaded{Piece: e.Piece, Root: w.Job.Root(e.Piece, d.piece(e.Piece)), Data: d.piece(e.Piece)})
 	case step.Hash:
@@ -46,6 +51,17 @@ func (d *lightDisk) start(effect step.Effect) bool {
 		return false
 	}
 	return true
+}
+
+// read has the vault serve a whole piece, after those that were asked for before.
+func (d *lightDisk) read(i int) {
+	w, at := d.w, d.w.Job.Layout.Piece(i)
+	for chunk := range int64(at.Chunks) {
+		d.checkSpent(at.FirstChunk+chunk, false)
+	}
+	d.host.Reads, d.host.Requests = d.host.Reads+int64(at.Chunks), d.host.Requests+1
+	d.vaultFree = max(d.vaultFree, w.now+w.cfg.VaultLag) + time.Duration(float64(at.Chunks)/w.cfg.VaultRate*float64(time.Second))
+	d.after(d.vaultFree-w.now, func() { d.step(step.PieceRead{Piece: i, Root: w.roots[i], Data: w.Piece(i)}) })
 }
 
 func (d *lightDisk) answer(e step.Event) { d.onDisk(func() { d.step(e) }) }

@@ -30,6 +30,7 @@ const (
 	offerWait   = 2 * time.Second // the longest that one neighbour's offer puts off a read
 	haste       = 4               // how much faster a stall counts once readers are overdue
 	maxStall    = 17              // 2^17 readers are more than any roster has
+	noSeat      = -1
 )
 
 // An Account is the budget, as the advisor sees it.
@@ -85,8 +86,9 @@ type Config struct {
 // An Advisor is one peer's guesses.
 type Advisor struct {
 	Config
-	job *job.Job
-	now time.Duration
+	job  *job.Job
+	now  time.Duration
+	self int // its place in the reader orders, or noSeat
 
 	pace
 	suspects
@@ -126,7 +128,7 @@ type duty struct {
 // New returns an advisor that suspects nobody.
 func New(cfg Config) *Advisor {
 	n := cfg.View.Pieces()
-	a := &Advisor{Config: cfg, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
+	a := &Advisor{Config: cfg, self: cfg.View.Self, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
 	a.depth, a.shed, a.adopted = 1, bitset.New(n), bitset.New(n)
 	return a
@@ -136,6 +138,17 @@ func New(cfg Config) *Advisor {
 func (a *Advisor) SetTime(now time.Duration, woke bool) {
 	if a.now = now; woke {
 		a.awake = now
+	}
+}
+
+// Sit gives a node with no roster another place in the reader orders, or none.
+func (a *Advisor) Sit(seat int) {
+	if seat == a.self {
+		return
+	}
+	a.self, a.queue, a.draft, a.left, a.stale, a.pressing = seat, nil, nil, 0, true, true
+	if seat != noSeat {
+		a.mark(seat, silent, false)
 	}
 }
 
@@ -313,9 +326,7 @@ func (a *Advisor) survey() {
 		if d, ok := a.duty(i); ok {
 			a.draft = append(a.draft, d)
 		}
-		if a.count > 0 {
-			a.Inherit(i)
-		}
+		a.Inherit(i)
 	}
 	if a.stale = stale; a.left == 0 {
 		a.surveyed, a.queue, a.draft = a.now, a.draft, a.queue[:0]
@@ -324,8 +335,9 @@ func (a *Advisor) survey() {
 }
 
 // Inherit has this peer send a held piece to the other regions, if those ahead of it seem to have died.
+// The last holder of its own seat may have.
 func (a *Advisor) Inherit(i int) {
-	if a.count > 0 && !a.cutOff && a.View.Relayed().Has(i) && a.Leads(i) {
+	if (a.count > 0 || a.job.Seats) && a.self != noSeat && !a.cutOff && a.View.Relayed().Has(i) && a.Leads(i) {
 		a.Swarm.Export(i)
 	}
 }
@@ -334,7 +346,7 @@ func (a *Advisor) Inherit(i int) {
 func (a *Advisor) Leads(i int) bool {
 	for _, peer := range a.View.Order.Readers(i) {
 		if !a.Suspect(peer) {
-			return peer == a.View.Self
+			return peer == a.self
 		}
 	}
 	return false
@@ -363,7 +375,7 @@ func (a *Advisor) urgency(x, y duty) int {
 // duty reports whether it falls to this peer to read or sign for a piece.
 func (a *Advisor) duty(i int) (duty, bool) {
 	v := a.View
-	if v.Retrying(i) || v.Private(i) {
+	if a.self == noSeat || v.Retrying(i) || v.Private(i) {
 		return duty{}, false
 	}
 	wantsClaim, lacks := a.wantsClaim(i), v.Missing(i) || v.Wanted().Has(i)
@@ -395,7 +407,7 @@ func (a *Advisor) duty(i int) (duty, bool) {
 	for rank, peer := range v.Order.Readers(i) {
 		if rank >= limit {
 			break
-		} else if peer == v.Self {
+		} else if peer == a.self {
 			d.rank = rank
 			return d, true
 		}

@@ -45,5 +45,5 @@ func (a *Advisor) countArrivals() {
 }
 
 func (a *Advisor) heardOf(peer int) bool {
-	return peer == a.View.Self || a.Swarm.Heard(peer)
+	return peer == a.self || a.Swarm.Heard(peer)
 }

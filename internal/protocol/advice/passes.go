@@ -52,7 +52,7 @@ func (a *Advisor) inPass(i int) (rank int, ok bool) {
 	}
 	ahead := 0
 	for rank, peer := range v.Order.Readers(i) {
-		if peer == v.Self {
+		if peer == a.self {
 			return rank, true
 		}
 		if !v.Ledger.Exposed(peer) {

@@ -48,6 +48,9 @@ type line struct {
 // Takes reports whether an event of the network is about a call. It comes before Step. A visit
 // becomes a call with its first wire.Done.
 func (l *Leaver) Takes(event step.Event) bool {
+	if l.seated != nil {
+		return l.seated.takes(event)
+	}
 	switch e := event.(type) {
 	case step.LinkUp:
 		return e.Visit && e.Dialed && l.dialing(e.Peer)

@@ -47,6 +47,9 @@ func (l *Leaver) reason() string {
 	for n, cause := range causes {
 		causes[n] = fmt.Sprintf("%s (%s)", list(names[cause]), cause)
 	}
+	if addresses := l.seated.awaited(); len(addresses) > 0 {
+		causes = append(causes, list(addresses)+" (seen as a member, and not known to have finished)")
+	}
 	if len(causes) == 0 {
 		if !l.Serving() && !l.servesFollowers() {
 			return ""

@@ -15,6 +15,7 @@ import (
 
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
+	"mete/internal/wire"
 )
 
 // Config is what a Leaver is made of.
@@ -23,7 +24,8 @@ type Config struct {
 	Names []string // by member, for messages
 	// Stays says that something else decides when a peer with a copy exits, such as --linger. Such a peer
 	// waits for no partner, but still tells them that it has finished.
-	Stays bool
+	Stays  bool
+	Holder wire.Holder // this node's ID and Node, if there is no roster
 	// Serving reports whether another member still wants something of this one, as a neighbour or a visitor.
 	Serving func() bool
 	// FollowersWant is the same for links that have a follower at either end.
@@ -47,6 +49,7 @@ type Leaver struct {
 	Config
 	ring     ring
 	partners []*partner
+	seated   *seated // nil if there is a roster
 	byPeer   map[int]*partner
 	byLink   map[step.LinkID]*partner // the links of calls, made or taken
 
@@ -76,6 +79,9 @@ func New(cfg Config) *Leaver {
 		p := &partner{peer: peer, call: call{limit: firstLimit}}
 		l.partners, l.byPeer[peer] = append(l.partners, p), p
 	}
+	if cfg.State.Job.Seats {
+		l.seated = &seated{state: cfg.State, ring: l.ring, self: cfg.Holder, visitors: map[step.LinkID]string{}}
+	}
 	return l
 }
 
@@ -83,6 +89,10 @@ func New(cfg Config) *Leaver {
 func (l *Leaver) Step(now time.Duration, event step.Event, out *step.Out) {
 	l.now, l.out = now, out
 	changed := l.followPhase()
+	if l.seated != nil {
+		changed = l.seated.takes(event) || changed
+		l.seated.step(now, event, out)
+	}
 	switch event.(type) {
 	case step.Tick:
 		l.tick()
@@ -211,10 +221,10 @@ func (l *Leaver) review() {
 	if l.awaits {
 		l.awaited = l.now
 	}
-	l.awaits = l.phase != serving || l.waits() && slices.ContainsFunc(l.partners, l.awaitsPartner)
+	l.awaits = l.phase != serving || l.waits() && (slices.ContainsFunc(l.partners, l.awaitsPartner) || len(l.seated.awaited()) > 0)
 	switch {
 	case l.stopping:
-		l.mayLeave = l.phase != serving || !slices.ContainsFunc(l.partners, (*partner).uninformed)
+		l.mayLeave = l.phase != serving || !slices.ContainsFunc(l.partners, (*partner).uninformed) && !l.seated.calling()
 	case l.awaits || !l.waits() || l.flushed < l.flushes:
 		l.mayLeave = false
 	default:

@@ -25,6 +25,7 @@ type following struct {
 	// Finished returns the address of a follower that says it has every piece, or "".
 	Finished func() string
 
+	holders  []string   // by seat, where to call another node that holds it; nil with a roster
 	refuters bitset.Set // members that say that they have finished with no copy
 	refuted  bool       // a follower says so, and nobody lies
 }

@@ -2,10 +2,7 @@ package swarm
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"mete/internal/place"
@@ -94,34 +91,4 @@ func (s *Swarm) drawCallers(from []*caller, most int) (nodes []wire.Node) {
 	return nodes
 }
 
-// callable returns an address that another node has given, or "" if it is malformed or cannot be a node's.
-// One with no host takes that of source, the address from which the node called.
-func callable(address, source string) string {
-	host, port := splitAddress(address)
-	if host == "" {
-		host, _ = splitAddress(source)
-	}
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-		return ""
-	}
-	address = host + ":" + port
-	if at, err := netip.ParseAddrPort(address); err == nil {
-		if ip := at.Addr().Unmap(); ip.IsGlobalUnicast() || ip.IsLoopback() {
-			return address
-		}
-		return ""
-	}
-	const inNames = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_"
-	if host == "" || strings.Trim(host, inNames) != "" {
-		return ""
-	}
-	return address
-}
-
-func splitAddress(address string) (host, port string) {
-	at := strings.LastIndexByte(address, ':')
-	if at < 0 {
-		return "", ""
-	}
-	return address[:at], address[at+1:]
-}
+var callable = wire.Callable

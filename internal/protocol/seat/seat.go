@@ -1,0 +1,203 @@
+// Package seat lets the nodes of a fleet with no roster agree, roughly, on who is a member.
+//
+// A job has a fixed number of seats, and its reader orders are of seats. A node with none takes a vacant one
+// at random, and all nodes gossip about who sits where (gossip.go). It is part of the fast path: a seat only
+// advises a node how to spend its credit, so two holders of one seat cost some reads, and none costs some time.
+//
+// docs/design/seats.md has the rules, and journal/seats.md the reasons.
+package seat
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+// None is the seat of a node that has none.
+const None = step.Follower
+
+const (
+	// sitFor is how long a seat must be held before it counts. By then word of an earlier taker has mostly come.
+	sitFor = 500 * time.Millisecond
+	// leastPatience is well above the usual gap between two beats of a seat.
+	leastPatience = 2 * time.Second
+)
+
+// Config is what a Table is made of.
+type Config struct {
+	Seats    int
+	Needed   int       // live members, for the fleet to finish
+	Node     wire.Node // this one
+	ID       int64     // of this process; not 0
+	Began    time.Time // when its clock stood at 0
+	Patience time.Duration
+	Out      *step.Out
+	Rand     *rand.Rand
+
+	Complete func() bool // whether this node has a whole copy
+	Finished func() bool // whether it needs nothing more, and would not after a crash
+	Unread   func() bool // whether some piece is neither here nor on its way
+}
+
+// A Table is one node's view of the seats.
+type Table struct {
+	Config
+	now, clock time.Duration // the first stands still while this process does
+
+	seats  []seat
+	copies pulse // of the nodes that have a whole copy
+	own    int   // the seat that this node has taken, or None
+	moved  bool  // a holder has changed since Moved last said so
+
+	gossip
+}
+
+type seat struct {
+	holder  wire.Holder   // its Term is 0 if there has been none
+	since   time.Duration // when this node learnt of the holder
+	settled bool          // it has sat for sitFor
+	pulse
+}
+
+// New returns a table in which all seats are vacant.
+func New(cfg Config) *Table {
+	cfg.Patience = max(cfg.Patience, leastPatience)
+	return &Table{Config: cfg, seats: make([]seat, cfg.Seats), own: None}
+}
+
+// SetTime comes before each event.
+func (t *Table) SetTime(now, clock time.Duration) { t.now, t.clock = now, clock }
+
+// Tick does the work that time brings on.
+func (t *Table) Tick() {
+	for n := range t.seats {
+		if s := &t.seats[n]; !s.settled && s.holder.Term > 0 && t.now-s.since >= sitFor {
+			s.settled, t.moved = true, true
+		}
+	}
+	t.CatchUp()
+	t.beat()
+}
+
+// CatchUp takes a seat if it can, and tells the neighbours what has changed.
+func (t *Table) CatchUp() {
+	if t.own == None {
+		t.take()
+	} else if h := t.seats[t.own].holder; !h.Finished && t.Finished() {
+		h.Finished = true
+		t.learn(h, nil)
+	}
+	t.spread()
+}
+
+// take chooses among the vacant seats. A node that nobody has briefed would only be guessing, unless it may be the whole fleet.
+func (t *Table) take() {
+	if t.Complete() || t.Finished() || !t.Briefed() && (t.Needed > 1 || t.now < leastPatience) {
+		return
+	}
+	var empty, abandoned []int
+	for n := range t.seats {
+		if !t.Heard(n) {
+			empty = append(empty, n)
+		} else if t.SilentFor(n) >= t.Patience {
+			abandoned = append(abandoned, n)
+		}
+	}
+	if len(abandoned) > 0 && t.Unread() {
+		empty = append(empty, abandoned...)
+	}
+	if len(empty) > 0 {
+		n := empty[t.Rand.IntN(len(empty))]
+		t.learn(wire.Holder{Seat: n, Term: t.seats[n].holder.Term + 1, Taken: max(t.Began.Add(t.clock).UnixMicro(), 0), ID: t.ID, Node: t.Node}, nil)
+		t.own = n
+	}
+}
+
+// precedence orders two holders of a seat, the better first: the later term, and in one term the earlier taker.
+// All nodes order them alike, whatever their clocks say.
+func precedence(a, b wire.Holder) int {
+	return cmp.Or(cmp.Compare(b.Term, a.Term), cmp.Compare(a.Taken, b.Taken), cmp.Compare(a.ID, b.ID))
+}
+
+// learn takes word of a holder, from a neighbour or, if that is nil, from this node itself.
+func (t *Table) learn(h wire.Holder, from *neighbour) {
+	s := &t.seats[h.Seat]
+	switch order := precedence(h, s.holder); {
+	case order < 0:
+		t.moved = t.moved || s.settled
+		s.holder, s.since, s.settled, s.heard = h, t.now, false, t.now
+		if t.own == h.Seat {
+			t.own = None
+		}
+	case order == 0 && h.Finished && !s.holder.Finished:
+		s.holder.Finished, t.moved = true, true
+	case order == 0 && h.Finished == s.holder.Finished && from != nil:
+		from.owed.Remove(h.Seat)
+		return
+	default:
+		return
+	}
+	for _, n := range t.neighbours {
+		n.owed.Put(h.Seat, n != from)
+	}
+}
+
+// Own is the seat in which this node has settled, or None.
+func (t *Table) Own() int {
+	if t.own == None || !t.seats[t.own].settled {
+		return None
+	}
+	return t.own
+}
+
+// Reader is the seat whose pieces this node should read, or None. Nobody need read while some node has a whole copy.
+func (t *Table) Reader() int {
+	if t.copyLives() {
+		return None
+	}
+	return t.Own()
+}
+
+func (t *Table) copyLives() bool { return t.copies.count > 0 && t.now-t.copies.heard < t.Patience }
+
+// SilentFor is how long this node has been running without word that a seat's holder lives.
+// Holders stop beating when they finish, so no seat is silent while some node has a whole copy.
+func (t *Table) SilentFor(seat int) time.Duration {
+	if t.Complete() || seat == t.own || t.copyLives() {
+		return 0
+	}
+	return t.now - t.seats[seat].heard
+}
+
+// Heard reports whether a seat has ever had a holder.
+func (t *Table) Heard(seat int) bool { return t.seats[seat].holder.Term > 0 }
+
+// Live counts the seats whose holders seem to be alive.
+func (t *Table) Live() (live int) {
+	for n := range t.seats {
+		if t.Heard(n) && t.SilentFor(n) < t.Patience {
+			live++
+		}
+	}
+	return live
+}
+
+// Moved reports whether Holders has changed since Moved was last called.
+func (t *Table) Moved() bool {
+	moved := t.moved
+	t.moved = false
+	return moved
+}
+
+// Holders returns those that have settled.
+func (t *Table) Holders() (holders []wire.Holder) {
+	for _, s := range t.seats {
+		if s.settled {
+			holders = append(holders, s.holder)
+		}
+	}
+	return holders
+}
