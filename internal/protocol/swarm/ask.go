@@ -81,7 +81,7 @@ func (s *Swarm) ask(short bool) {
 	if s.hungry() && !s.callCandidate(place.SameZone) {
 		s.callCandidate(place.SameRack)
 	}
-	if s.starved >= roamAfter || short && k.unanswered > 2*firstAsks {
+	if s.hungry() && s.starved >= roamAfter || short && k.unanswered > 2*firstAsks {
 		s.roam()
 	} else if s.job.Seats && len(sponsors) == 0 && (short || s.hungry()) {
 		s.askJoin()

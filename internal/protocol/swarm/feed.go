@@ -14,6 +14,7 @@ import (
 // A zone with no live member is fed by the nearest members outside it. Each of those feeders has one stripe of the
 // pieces, and deals it out among a few of the zone's followers, its importers. So about one copy enters the zone.
 const (
+	longBacklog  = 8 // exports that an importer has yet to ask for
 	maxFeeders   = 16
 	feedLinks    = 48 // into one zone. Each gets only a small part of a busy uplink
 	maxImporters = 32 // of one member
@@ -135,4 +136,13 @@ func (s *Swarm) dealtTo(l *link, i int) bool {
 		}
 	}
 	return turns > 0 && i%turns == turn
+}
+
+// busyExporting reports whether most of this member's importers are fetching, and have more to fetch. It then tells
+// its followers that it is thin, so that they take only what is dealt to them, and leave it the uplink for its exports.
+func (s *Swarm) busyExporting() bool {
+	busy := s.count(func(l *link) bool {
+		return l.offers.exporting && l.offers.backlog >= longBacklog && s.now-l.stream.served < s.Allowing(stuckAfter)
+	})
+	return busy > 0 && 2*busy >= s.count(func(l *link) bool { return l.offers.exporting })
 }

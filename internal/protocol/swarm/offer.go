@@ -18,6 +18,7 @@ import (
 type offers struct {
 	wide      bool          // it hears of everything
 	exporting bool          // it is this peer's importer in its region or site
+	backlog   int           // about how many exports it has yet to ask for
 	plain     []int         // pieces to announce
 	fresh     []int         // and to announce as new to its site
 	since     time.Duration // when the oldest of those was queued
@@ -114,6 +115,7 @@ func (s *Swarm) queueOffer(l *link, i int) {
 	if fresh && !s.uplink.thin {
 		if o.fresh = append(o.fresh, i); l.remote() {
 			s.contacts[l.peer].taken -= int64(s.job.Layout.PieceSize()) // an import is a service
+			o.backlog++
 		}
 	} else if o.wide {
 		o.plain = append(o.plain, i)
@@ -217,7 +219,7 @@ func (s *Swarm) onWant(l *link, m *wire.Want) bool {
 	if slices.ContainsFunc(m.Pieces, l.have.Has) {
 		s.contacts[l.peer].given = 0 // it has no use for what it offers itself, and only wants the uplink busy
 	}
-	l.offers.held = append(l.offers.held, m.Pieces...)
+	l.offers.held, l.offers.backlog = append(l.offers.held, m.Pieces...), max(l.offers.backlog-len(m.Pieces), 0)
 	s.serveEarned(l)
 	s.news = s.news || len(l.offers.held) > 0
 	return true

@@ -11,11 +11,12 @@ import (
 	"mete/internal/wire"
 )
 
-// A follower keeps one link to another rack of its zone, and the rest in its own rack if that has nodes enough.
+// A follower keeps its links in its own rack, if that has nodes enough. A few of each rack also dial another.
 // It learns whom to dial from the answers to its calls, and asks the members when those run out (ask.go).
 
 const (
 	leastMates    = 3  // neighbours in a rack, for it to count
+	outwardDials  = 6  // about how many of a rack's followers dial another rack
 	leastChosen   = 3  // links that a follower has dialled itself. Liars could be all of those that dial it
 	maxChosen     = 16 // likewise
 	maxCalls      = 24 // under way, of which most may be to machines that are gone
@@ -56,7 +57,8 @@ type candidate struct {
 }
 
 // hungry reports whether this node's neighbours have brought next to nothing for a while.
-func (s *Swarm) hungry() bool { return s.starved >= 2*time.Second }
+// Links that run dry are not enough: they all do while the vault or the members set the pace.
+func (s *Swarm) hungry() bool { return s.starved >= 2*time.Second && s.pulls.fed <= s.pulls.bestFed/4 }
 
 // trailing reports whether it is well behind them.
 func (s *Swarm) trailing() bool { return s.trailsBy() > farBehind.Seconds()/2 }
@@ -112,6 +114,12 @@ func (s *Swarm) wantedLinks() int {
 	return usualLinks + more
 }
 
+// looksOutward reports whether it falls to this follower to link its rack to another. In a large rack only some do, since
+// each such link fetches whatever a few neighbours lack, and together they would fill the rack's uplink with duplicates.
+func (s *Swarm) looksOutward() bool {
+	return int(s.pulls.salt>>8%maxCandidates)*len(s.seeker.candidates[place.SameRack]) < outwardDials*maxCandidates
+}
+
 // seek dials until a follower has the links that it needs.
 func (s *Swarm) seek() {
 	if s.parting || !s.view.Follows() {
@@ -121,7 +129,7 @@ func (s *Swarm) seek() {
 	if have.all >= want && s.now-k.widened >= balanceEvery && have.all < s.wantedLinks() {
 		k.widened, want = s.now, have.all+1
 	}
-	if have.outward == 0 && s.callCandidate(place.SameZone) {
+	if have.outward == 0 && s.looksOutward() && s.callCandidate(place.SameZone) {
 		have.all++
 	}
 	// The first nodes of a rack know of no others there, but are about to be called by them.
@@ -260,7 +268,10 @@ func (s *Swarm) shed() {
 			if have.all >= usualLinks || s.count(func(l *link) bool { return l.dialed }) >= maxChosen {
 				s.hangUp(l)
 			}
-		case s.isMember(l.peer) && sponsors <= 2, l.distance == place.SameZone && have.outward == 1:
+		case s.isMember(l.peer) && sponsors <= 2, l.distance == place.SameZone && have.outward == 1 && s.looksOutward():
+		case l.distance == place.SameZone && have.all > usualLinks && have.chosen > leastChosen:
+			s.hangUp(l)
+			return
 		default:
 			spare = append(spare, l)
 		}
