@@ -26,6 +26,12 @@ var outsideTheCore = []mutant{
 		"pipeline.TestAPieceIsNotCalledSavedWhileARequestForItIsOnItsWay", "saved, want"},
 	{"a request sent after it was called off", "source/reader.go", " || d.wanted.Err() != nil {", " {",
 		"source.TestAReadThatIsCalledOffSendsNothingMore", "the vault got"},
+	{"a read confirmed by an earlier listing", "source/backend/shared.go", "call.began > moment && ", "",
+		"source/web.TestAListingConfirmsOnlyWhatArrivedBeforeIt", "overwritten was passed on"},
+	{"a long range over chunks that were paid for", "pipeline/vault_queue.go", " && v.depot.Unpaid(run[n].Piece)", "",
+		"pipeline.TestALongRangeLeavesOutWhatHasBeenPaidFor", "by the requests"},
+	{"credentials sent by a shortcut", "source/rest/shortcut.go", "[]*http.Request{req}", "[]*http.Request{direct}",
+		"source.TestReadsReuseARedirectUntilItFails", "the hub's credentials"},
 	{"a rotten receipt disowns the output", "store/receipt.go", "return lostReceipt(), err", "return nil, err",
 		"store.TestALostReceiptSetsTheCopyAside", "mete did not put"},
 }

@@ -17,6 +17,7 @@ import (
 type intake struct {
 	*backend.Answer
 	reader   *Reader
+	observe  func(error) // is told of each read from the body
 	dog      *backend.Watchdog
 	buf      []byte
 	progress func(n int) // is told that buf[:n] may be used
@@ -107,6 +108,9 @@ func (in *intake) fill(have func(n int)) error {
 	body := in.dog.Reader(in)
 	for got := 0; ; {
 		n, err := body.Read(in.buf[got:])
+		if n > 0 {
+			in.observe(nil)
+		}
 		if got += n; got == len(in.buf) {
 			have(got)
 			return nil
@@ -115,6 +119,7 @@ func (in *intake) fill(have func(n int)) error {
 			err = io.ErrUnexpectedEOF
 		}
 		if err != nil {
+			in.observe(err)
 			return fmt.Errorf("the vault's answer was cut off: %w", err)
 		}
 	}

@@ -171,12 +171,16 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 
 	request := delivery{wanted: wanted, cancel: cancel}
 	defer context.AfterFunc(wanted, request.callOff)()
-	asked := time.Now()
-	a, err := r.Source.Open(r.withShortcuts(request.trace(ctx), f), f, off, int64(n))
-	if wanted.Err() == nil {
-		r.limiter.Observe(time.Since(asked), err)
+	asked, observed := time.Now(), false
+	observe := func(err error) { // on the first byte of the body, since a throttle may let headers through at once
+		if !observed && wanted.Err() == nil {
+			r.limiter.Observe(time.Since(asked), err)
+		}
+		observed = true
 	}
+	a, err := r.Source.Open(r.withShortcuts(request.trace(ctx), f), f, off, int64(n))
 	if err != nil {
+		observe(err)
 		if backend.Unbilled(err) || request.neverConnected() {
 			r.refund(n)
 		}
@@ -186,7 +190,7 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 	if !a.Protected && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed()) {
 		return errPlaintext
 	}
-	return take(ctx, intake{Answer: a, reader: r, dog: dog, doubted: !a.Immutable && r.unchecked(f)})
+	return take(ctx, intake{Answer: a, reader: r, dog: dog, observe: observe, doubted: !a.Immutable && r.unchecked(f)})
 }
 
 // unchecked reports whether no hash or seal will judge a file's bytes.

@@ -19,6 +19,9 @@ const (
 // slowAnswer is how many times longer than the quickest answer one may take, before it counts as having queued.
 const slowAnswer = 4
 
+// longQueue is a wait in a queue that takes the bound below Concurrency, before requests begin to time out.
+const longQueue = 2 * time.Second
+
 // A Limiter bounds the requests that are out at once. The bound rises while answers come promptly, since latency then
 // sets the rate. It falls when answers queue or fail. The zero value is ready, and it is safe for concurrent use.
 type Limiter struct {
@@ -78,6 +81,8 @@ func (l *Limiter) Observe(wait time.Duration, err error) {
 		case Fatal(err):
 		case err != nil:
 			l.change, l.refused = min(l.change, float64(2*l.out-Concurrency))-1, true
+		case wait > max(slowAnswer*l.quickest, longQueue):
+			l.change = min(l.change, float64(l.out-Concurrency)) - 1
 		case wait > slowAnswer*l.quickest && l.change >= 0:
 			l.change = max(l.change-1.5, 0)
 		case l.refused: // the bound settles where one request in nine fails, so rarer failures cost no speed

@@ -1,0 +1,74 @@
+# The vault at full speed
+
+**Problem.** A peer made at most 16 requests at once, each for one piece of 240 kB. At 30 ms that is 120 MB/s, or 500 files a second.
+On nginx each read was followed by a HEAD and a listing, and `seal` read one range of one file at a time.
+
+**Roofline.** With latency L and a cap c for each connection, a range of r bytes gives r/(L + r/c). At 30 ms and 80 MB/s that is 7 MB/s
+for 240 kB, 23 for 1 MB and 70 for 16 MB. So 25 Gbit/s needs about 45 connections of 16 MB, which is 720 MB asked for and far too
+much to buffer. Small files need rate × L requests out, and are then bound by the processor, at about 100 µs a request.
+
+Times here are single runs on three cores that other work was using too. *Far* adds 30 ms to each request. "Before" is 991d55c, by the outside checks, on six cores.
+
+## Who reads neighbouring pieces
+| Option | Verdict |
+|---|---|
+| Pieces of 16 MB | Not built. Each hop and each takeover would move 16 MB, and buffers would pass the memory limit |
+| A run of pieces shares its whole order | Not built. The ceiling's bounds would count runs and not pieces, and a dead peer's work would scatter 16 times more coarsely |
+| **A run shares only its first draw** | Each order is still uniform, and each peer is first exactly as often as before. Later draws are independent of the first, so the ceiling's argument is unchanged. Takeovers use short ranges |
+
+Jobs with quorums get no runs: only one reader in dozens would gain, and their proof is best left alone.
+
+## How much to ask for
+One request streams through its pieces, so memory is a piece for each connection. The window is the rate times a short horizon. That needs no
+test for "the rate has stopped rising": the window grows until a request takes the horizon, and a throttle leaves it at two. A probe that doubles
+the window is needed only where one piece takes longer than the horizon.
+
+- **Wrong guess.** A failed probe first took a quarter off the window. On modelled slow connections that gave 6.1 pieces a second of 8. It now shrinks only if the rate has fallen.
+- **Tried and dropped.** With four peers on links of 500 Mbit/s, vault reads starve behind peers' traffic and the window falls to two. Keeping it at eight after a fast spell gave
+  1.15, 1.23 and 1.34 floors, against 1.13, 1.13 and 1.24 without. A fixed window of three gave 1.92.
+- A kill at 0.7 s and at 1.1 s of a far gigabyte made the vault serve 2.4% and 1.4% more. The peer's own count rose by 5.6% and 12.5%, since it counts a range before asking.
+
+## What each change gained
+| Change | Measured on | Without | With |
+|---|---|--:|--:|
+| Long ranges and the window, with pieces of 1 MB | 1 GB from far S3 | 8.8 s, 4,169 requests | 1.8 s, 130 |
+| Runs of first readers, with the above | The same, to three peers | about 1,040 requests, by count | 398 |
+| A lone peer starts with 16 reads, and asks file and folder together | 100 MB from far nginx | 0.72 s | 0.58 s |
+| One listing confirms a folder's reads | 10,000 files, requests for each | 2.8 | 1.14 |
+| Reading packs | 1,000 files from far nginx | 1.27 s | 0.93 s |
+| Up to 256 requests in a listing, and the second walk at once | `plan`, 10,000 files on far nginx | 7.4 s | 1.1 s |
+| Reads by a pattern, past the SDK's middleware | 10,000 files from S3, user time | 4.2 s | 2.3 s |
+| `seal` reads ahead, and hashes on all cores | 1 GB far; 10,000 files | 16.1 s; 12.3 s | 1.1 s; 1.7 s |
+| Small streams wait 20 ms to be confirmed together | `seal` of 10,000 files | 18,200 requests | 15,400 |
+| Timers in place of goroutines, and no regular expressions | The same | | no gain beyond the noise |
+
+Against nginx with limits, 1,000 files took 13.0 s where 5224fb4 took 18.2 under `limit_conn 4`, and 9.4 s for 15.9 under `limit_req` of 300 a second.
+The refusals were 400 for 511, and 473 for 1,367.
+
+## Confirming a folder at a time
+The outside checks' rough patch listed each folder once at the end. Then nothing could be called saved, or passed to a peer, until the end. Confirming before
+the core hears of a pack keeps every guard where it was, for one more round trip that the window hides. The shared path can only say yes, or that the file has changed; in any
+other case the old HEAD and listing follow. A shared request counts only if it began after the bytes arrived, by a counter and not by the clock.
+
+`seal` lists the tree again at its end, which could stand in for these confirmations. That was not done, as it would miss a file whose time is put back meanwhile.
+The HEADs of a listing's 1,000 largest files were also kept, since they find stale caches and checksums. So each peer still makes 3,378 requests to list 10,000 files on nginx.
+
+## Listing a store in parallel
+Listing by delimiter cannot split a flat folder, so ranges begin at guessed keys. In a model with a million keys:
+
+| Names | Requests | Round trips |
+|---|--:|--:|
+| In one go | 1,000 | 1,000 |
+| Numbered | 1,251 | 107 |
+| Hashed | 1,037 | 89 |
+| Nested | 1,062 | 93 |
+
+A listing of 16 pages or fewer is not split. Each peer pays for every LIST, and by estimate the guesses would save at most four round trips of ten.
+
+## Redirects
+Shortcuts belong to one job's reader and not to the source. An agent keeps its source for many nights, and under a seal reads are not pinned, so last night's
+shortcut would have led to the old release and blamed the seal.
+
+## An archived object
+Each peer that tries to read an archived object exits. If two of three did so in turn, the third waited for them, as more than f were gone, and never learnt why. That
+happened in up to half of the runs. A peer that waits with no links now asks by HEAD about the archived keys that it lacks, and stops with the same error after about 20 s.
