@@ -21,15 +21,17 @@ var mayImport = map[string][]string{
 	"flow":   {"step", "time"},
 	"swarm":  {"step", "verify", "flow", "time", "rand"},
 	"gossip": {"step", "verify", "time", "rand"},
+	"seat":   {"step", "time", "rand"},
 	"advice": {"verify", "swarm", "time"},
 }
 
 // owners has the effects that only some parts may make.
 var owners = map[string][]string{
-	"verify":     {"Store", "Settle", "Drop", "Forget", "Load", "Hash", "Record", "Complete", "Convicted", "Fail"},
-	"budget":     {"Read", "CancelRead", "ReadChunk", "CancelChunk"},
-	"leave":      {"Flush", "FleetDone"},
-	"poll leave": {"Visit", "Waiting"},
+	"verify":        {"Store", "Settle", "Drop", "Forget", "Load", "Hash", "Complete", "Convicted", "Fail"},
+	"budget":        {"Read", "CancelRead", "ReadChunk", "CancelChunk", "Seated"},
+	"verify budget": {"Record"},
+	"leave":         {"Flush", "FleetDone"},
+	"poll leave":    {"Visit", "Waiting"},
 }
 
 func eachFile(t *testing.T, visit func(part, name string, f *ast.File)) {
