@@ -41,6 +41,9 @@ type block struct {
 // New returns an empty list.
 func New[T any](fields Fields[T]) *List[T] { return &List[T]{fields: fields} }
 
+// NewStrings returns an empty list of strings.
+func NewStrings() *List[string] { return New(func(s *string, c *Coder) { c.Text(s) }) }
+
 // Len is the number of values.
 func (l *List[T]) Len() int { return l.length }
 

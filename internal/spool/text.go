@@ -8,7 +8,7 @@ import (
 type Text struct{ parts *List[string] }
 
 // NewText returns an empty Text.
-func NewText() Text { return Text{New(func(part *string, c *Coder) { c.Text(part) })} }
+func NewText() Text { return Text{NewStrings()} }
 
 // Write appends to the text. It does not fail.
 func (t Text) Write(b []byte) (int, error) {

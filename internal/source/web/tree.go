@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
@@ -90,7 +92,10 @@ type walk struct {
 	workers  *backend.Group
 	pages    []backend.Page // by name, so that a folder comes before those in it; set at the end
 
+	waiting atomic.Int64 // folders that have been pushed
+
 	mu      sync.Mutex
+	later   *spool.List[string] // the folders of the next round
 	tree    backend.TreeBuilder
 	found   *spool.List[backend.Page]
 	topMode fs.FileMode
@@ -111,20 +116,51 @@ func nginxTime(f dataset.File) (time.Time, bool) {
 func (s *Server) walk(ctx context.Context, again bool, known []backend.Page) (*walk, error) {
 	w := &walk{source: s, again: again, descends: known == nil, tree: backend.TreeBuilder{Discard: again}, found: backend.NewPageList()}
 	s.caches.mindsQuery.Store(false)
-	w.workers, ctx = backend.NewGroup(ctx)
 	if w.descends {
 		known = []backend.Page{{Name: ""}}
 	}
+	w.later = spool.NewStrings()
 	for _, page := range known {
-		if !w.workers.Go(func() error { return w.folder(ctx, page.Name, nil) }) {
-			break
-		}
+		w.later.Add(page.Name)
 	}
-	err := w.workers.Wait()
+	var err error
+	for ctx = backend.WithLimiter(ctx); err == nil && w.later.Len() > 0; {
+		err = w.round(ctx)
+	}
 	if err == nil {
 		w.pages, err = backend.SortedPages(w.found)
 	}
 	return w, err
+}
+
+// round walks the folders that were left for later.
+func (w *walk) round(ctx context.Context) error {
+	folders := w.later
+	w.later = spool.NewStrings()
+	w.workers, ctx = backend.NewGroup(ctx)
+	err := folders.Each(func(prefix string) error {
+		w.workers.Go(func() error { return w.folder(ctx, prefix, nil) })
+		return ctx.Err()
+	})
+	return cmp.Or(w.workers.Wait(), err)
+}
+
+// maxWaiting is how many folders wait in memory. Any more are spooled for the next round.
+const maxWaiting = 20_000
+
+// descend has a folder walked, in this round or the next.
+func (w *walk) descend(ctx context.Context, prefix string, above []dataset.Hash) {
+	if w.waiting.Load() >= maxWaiting {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.later.Add(prefix)
+		return
+	}
+	w.waiting.Add(1)
+	w.workers.Push(func() error {
+		w.waiting.Add(-1)
+		return w.folder(ctx, prefix, above)
+	})
 }
 
 // folder adds all below a prefix. above has the hash of each listing on the way there.
@@ -159,7 +195,7 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 			return nil
 		}
 		if name := prefix + e.Name + "/"; backend.Wanted(ctx, name) {
-			w.workers.Push(func() error { return w.folder(ctx, name, above) })
+			w.descend(ctx, name, above)
 		}
 		return nil
 	})

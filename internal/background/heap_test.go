@@ -1,0 +1,17 @@
+package background
+
+import "testing"
+
+func TestTheLimitLeavesRoomInProportionAndKeepsToThePromise(t *testing.T) {
+	t.Parallel()
+	const mib, overhead = 1 << 20, 20 << 20
+	for live := uint64(mib); live < 8000*mib; live += mib {
+		limit := limitFor(live, overhead)
+		if limit < overhead+live+live/8 {
+			t.Fatalf("with %d MiB live, a limit of %d MiB would have the collector run all the time", live/mib, limit/mib)
+		}
+		if live <= 170*mib && limit+uncounted > 256*mib || live <= 400*mib && limit+uncounted > 512*mib {
+			t.Fatalf("with %d MiB live, the limit is %d MiB", live/mib, limit/mib)
+		}
+	}
+}
