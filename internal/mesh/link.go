@@ -60,12 +60,13 @@ type Link struct {
 	window   window
 	lanes    []*lane
 	spoken   uint64 // bytes of messages that have been queued; the other end's delivered follows it
+	fence    uint64 // how many of those a piece must not overtake
 }
 
 type queuedPiece struct {
 	index, size int
 	check       wire.Check
-	fence       uint64 // the link's spoken, when it was queued
+	fence       uint64 // the link's, when it was queued
 }
 
 // Send queues a message until the next Flush.
@@ -92,6 +93,7 @@ func (l *Link) SendShared(frames []byte) {
 	if !l.closing && len(l.ahead) == 0 {
 		l.ahead, l.taken, l.unsent = [][]byte{l.messages, frames}, 0, true
 		l.spoken += uint64(len(frames))
+		l.fence = l.spoken
 		l.setQueue(nil)
 	}
 }
@@ -100,6 +102,11 @@ func (l *Link) enqueue(m wire.Message) {
 	wasLong, before := l.long(), len(l.messages)
 	if l.setQueue(wire.AppendFrame(l.messages, m)); !carriesPiece(m) {
 		l.spoken += uint64(len(l.messages) - before)
+	}
+	switch m.(type) {
+	case *wire.Grant, *wire.Want, *wire.Have, *wire.Heartbeat: // these are many, and no piece depends on them
+	default:
+		l.fence = l.spoken
 	}
 	l.unsent = true
 	if l.long() && !wasLong {
@@ -154,7 +161,7 @@ func (l *Link) Serve(piece, size int, check wire.Check) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.closing {
-		l.pieces, l.unsent = append(l.pieces, queuedPiece{piece, size, check, l.spoken}), true
+		l.pieces, l.unsent = append(l.pieces, queuedPiece{piece, size, check, l.fence}), true
 		l.checkBounds()
 	}
 }

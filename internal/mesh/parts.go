@@ -27,10 +27,10 @@ func (l *Link) SetWindow(bytes int) {
 	l.grant()
 }
 
-// grant queues a grant if a quarter of the window is free, and reports whether it did.
+// grant queues a grant if a quarter of the window is free, or up to half of a wide one, and reports whether it did.
 func (l *Link) grant() bool {
 	w := &l.window
-	if l.closing || w.size == 0 || w.received+w.size-w.granted <= w.size/4 {
+	if l.closing || w.size == 0 || w.received+w.size-w.granted <= max(w.size/4, min(w.size/2-batchSize/2, maxBurst)) {
 		return false
 	}
 	w.granted = w.received + w.size
@@ -76,7 +76,9 @@ func (p *partReader) Read(b []byte) (int, error) {
 			return 0, err
 		}
 	}
+	l.socket.paced.expect(p.left)
 	n, err := p.frames.from.Read(b[:min(len(b), p.left)])
+	l.socket.paced.expect(0)
 	p.left, p.begun = p.left-n, p.begun+n
 	l.consume(n)
 	return n, err

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"cmp"
+	"io"
 	"net"
 	"syscall"
 	"time"
@@ -76,6 +78,27 @@ func (r rawSocket) suppressWakeups(on bool) bool {
 	}
 	return r.set(unix.SOL_SOCKET, unix.SO_RCVLOWAT, least)
 }
+
+// readExpecting is Read for a caller who knows that so many bytes are on their way. If it must wait, it is woken
+// once for all of them. least is the socket's low-water mark, which it keeps up to date.
+func (r rawSocket) readExpecting(b []byte, bytes int, least *int) (n int, err error) {
+	waitErr := r.conn.Read(func(fd uintptr) bool {
+		for n, err = unix.Read(int(fd), b); err == unix.EINTR; {
+			n, err = unix.Read(int(fd), b)
+		}
+		if err == unix.EAGAIN && bytes != *least {
+			*least = bytes
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, max(bytes, 1))
+		}
+		return err != unix.EAGAIN
+	})
+	if err = cmp.Or(waitErr, err); n == 0 && err == nil {
+		err = io.EOF
+	}
+	return max(n, 0), err
+}
+
+func (r rawSocket) usable() bool { return r.conn != nil }
 
 // readReady reads what has arrived, without waiting, and reports whether more may come.
 func (r rawSocket) readReady(b []byte) (n int, open bool) {

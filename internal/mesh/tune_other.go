@@ -3,6 +3,7 @@
 package mesh
 
 import (
+	"errors"
 	"net"
 	"time"
 )
@@ -25,3 +26,7 @@ func (rawSocket) awaitRoom() error { return nil }
 func (rawSocket) unsent() int { return 0 }
 
 func (rawSocket) queueing() time.Duration { return 0 }
+
+func (rawSocket) usable() bool { return false }
+
+func (rawSocket) readExpecting([]byte, int, *int) (int, error) { return 0, errors.ErrUnsupported }

@@ -75,8 +75,11 @@ func (w *widener) try(links []*Link, rate *float64) bool {
 	var dials sync.WaitGroup
 	added := make([]*lane, maxLanes*len(links))
 	for i, l := range links {
-		has := l.Lanes()
-		for n := range min(has+1, min(max(w.mesh.laneQuota/len(links), 1), maxLanes)-has) {
+		has, more := l.Lanes(), l.Lanes()+1
+		if w.far { // where a trial takes seconds, and loss blurs a small gain
+			more = max(more, 3)
+		}
+		for n := range min(more, min(max(w.mesh.laneQuota/len(links), 1), maxLanes)-has) {
 			dials.Go(func() { added[i*maxLanes+n] = l.dialLane() })
 		}
 	}

@@ -198,7 +198,7 @@ func (f *fastPath) Changed(c verify.Changes) {
 		return
 	}
 	f.advisor.Resume()
-	if len(c.Pieces)+len(c.Notes) > 0 || f.swarm.HasNews() || f.seats != nil && f.seats.news {
+	if len(c.Notes) > 0 || f.swarm.HasNews() || f.seats != nil && f.seats.news {
 		f.alarm.request(f.out)
 	}
 }

@@ -9,7 +9,7 @@ import (
 // HasMoreToPull reports whether a neighbour that answers promptly offers more than has been asked of it, and none waits for this peer.
 func (s *Swarm) HasMoreToPull() bool {
 	return !s.pulls.yielding && slices.ContainsFunc(s.links, func(l *link) bool {
-		return !l.stream.dry && l.stream.inFlight > 0 && l.stream.lag(s.now) < dripLag && s.heeds(l)
+		return !l.stream.dry && l.stream.inFlight > 0 && l.stream.lag(s.now) < sluggish && s.heeds(l)
 	})
 }
 

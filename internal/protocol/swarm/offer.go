@@ -86,6 +86,7 @@ func (s *Swarm) Changed(i int) bool {
 		return false
 	}
 	s.offered.Put(i, relayed)
+	s.news = true
 	for _, l := range s.links {
 		if relayed {
 			s.queueOffer(l, i)

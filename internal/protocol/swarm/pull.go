@@ -128,7 +128,9 @@ func (s *Swarm) pull(l *link) {
 		}
 		window += size + f.partial // the next is asked for when the rest would not fill the window
 	}
-	if f.lanes > 0 {
+	if l.remote() { // each lane stands idle for a round trip, unless its next piece has been asked for
+		window += f.lanes * size
+	} else if f.lanes > 0 {
 		window = max(window, (f.lanes+1)*size)
 	}
 	room := window + s.flow.Ahead(f.spared) - f.inFlight
