@@ -18,7 +18,7 @@ import (
 const (
 	maxMeetings    = 256              // inbound links that have yet to introduce themselves
 	meetingTimeout = 30 * time.Second // for that
-	knownFollowers = 144              // whose conduct is remembered; more than can have links at once
+	knownFollowers = 144              // whose conduct is remembered; no more can have links at once
 	partingGrace   = time.Second      // for a follower that lost its link in mid-sync to call again
 	idleFor        = 10 * time.Second // after which a link between two finished nodes is closed
 )
@@ -33,7 +33,7 @@ type openLinks struct {
 	callers  directory
 	claimed  bitset.Set    // in an attested job, the pieces of which a member can check a follower's copy
 	evicted  time.Duration // when a link last had to make room for a caller
-	bereft   time.Duration // when a neighbour that still wanted pieces last lost its link
+	bereft   time.Duration // when a follower that still wanted pieces last lost its link, or was refused one
 }
 
 // A meeting is an open link whose other end has yet to introduce itself.
@@ -171,7 +171,7 @@ func (s *Swarm) hearIntroduction(m *meeting, message wire.Message) {
 
 // introduced makes a link of a meeting, unless either end declines.
 func (s *Swarm) introduced(m *meeting, said *wire.Peers) {
-	node, keep := said.From, !said.Brief
+	node, keep := said.From, !said.Brief && s.count(func(l *link) bool { return l.open }) < knownFollowers
 	switch {
 	case s.isMember(m.Peer):
 		node = wire.Node{Place: s.members[m.Peer]}
@@ -190,7 +190,9 @@ func (s *Swarm) introduced(m *meeting, said *wire.Peers) {
 		}
 		first := s.open.callers.add(m.Name, node, s.now, s.rand)
 		keep = keep && s.admits(node.Place, said, first)
-		answer.Brief = !keep
+		if answer.Brief = !keep; !keep && !said.Brief {
+			s.open.bereft = s.now
+		}
 		s.out.Send(m.Link, answer)
 	}
 	if keep {
