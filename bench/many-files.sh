@@ -50,7 +50,7 @@ digest() { (cd "$1" && find . -type f -print0 | xargs -0 -n 500 -P 8 b3sum --no-
 write 1 0
 cat >nginx.conf <<END
 user $(id -un); daemon off; worker_processes 3; pid nginx.pid; events { worker_connections 4096; }
-http { access_log off; root source; autoindex on; autoindex_format json; keepalive_requests 10000000; server { listen 127.0.0.1:$port reuseport; } }
+http { access_log off; log_not_found off; root source; autoindex on; autoindex_format json; keepalive_requests 10000000; server { listen 127.0.0.1:$port reuseport; } }
 END
 printf 'use chroot = no\nreverse lookup = no\n[source]\npath = %s/source\n' "$work" >rsyncd.conf
 ((EUID)) || echo 'uid = 0' >>rsyncd.conf

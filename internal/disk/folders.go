@@ -92,3 +92,11 @@ func openInPrivate(private, rest string) (fd int, err error) {
 	}
 	return openFolder(top, rest)
 }
+
+// split is filepath.Dir and Base, but does not spend time on cleaning the folder's name.
+func split(name string) (folder, base string) {
+	if at := strings.LastIndexByte(name, '/'); 0 < at && at < len(name)-1 {
+		return name[:at], name[at+1:]
+	}
+	return filepath.Dir(name), filepath.Base(name)
+}

@@ -85,13 +85,14 @@ const (
 
 // Info describes a file, a folder or a symbolic link.
 type Info struct {
-	Type     fs.FileMode // the type bits alone: 0 for a regular file
-	Perm     fs.FileMode // as chmod takes it in octal, so 0o2000 is setgid
-	Size     int64
-	Modified int64  // in nanoseconds
-	Changed  int64  // likewise. A write, link, rename or chmod moves it, and no call sets it back
-	ID       uint64 // survives a rename
-	Links    int
-	Link     string // a symbolic link's target
-	Mount    bool   // something is mounted here
+	Type         fs.FileMode // the type bits alone: 0 for a regular file
+	Perm         fs.FileMode // as chmod takes it in octal, so 0o2000 is setgid
+	Owner, Group int
+	Size         int64
+	Modified     int64  // in nanoseconds
+	Changed      int64  // likewise. A write, link, rename or chmod moves it, and no call sets it back
+	ID           uint64 // survives a rename
+	Links        int
+	Link         string // a symbolic link's target
+	Mount        bool   // something is mounted here
 }

@@ -47,15 +47,16 @@ func persist(call func() error) error {
 // at makes a system call in the folder that holds name. It opens that folder
 // without following a link, so nobody can swap one in between a check and a call.
 func (o osFS) at(op, name string, do func(dir int, base string) error) error {
+	folder, base := split(name)
 	err := persist(func() error {
-		dir, err := o.enter(filepath.Dir(name))
+		dir, err := o.enter(folder)
 		if errors.Is(err, unix.ELOOP) {
 			return unix.ENOTDIR
 		} else if err != nil {
 			return err
 		}
 		defer o.leave(dir)
-		return do(dir, filepath.Base(name))
+		return do(dir, base)
 	})
 	if err != nil {
 		return &os.PathError{Op: op, Path: name, Err: err}
@@ -76,13 +77,20 @@ func (o osFS) between(op, from, to string, do func(fromDir int, from string, toD
 // openRaw does not wait for the other end of a pipe that was put in a file's place.
 func (o osFS) openRaw(name string, flag int) (fd int, err error) {
 	flag |= unix.O_NOFOLLOW | unix.O_CLOEXEC
+	hasty := flag | unix.O_NONBLOCK
+	if flag&os.O_CREATE == 0 {
+		hasty |= noAccessTime // a new access time would be one more write to the disk
+	}
 	if o == (osFS{}) && flag&os.O_CREATE == 0 {
-		if fd, err = openWhole(name, flag|unix.O_NONBLOCK); err == nil {
+		if fd, err = openWhole(name, hasty); err == nil {
 			return fd, nil
 		}
 	}
 	err = o.at("open", name, func(dir int, base string) (err error) {
-		fd, err = unix.Openat(dir, base, flag|unix.O_NONBLOCK, 0o666)
+		fd, err = unix.Openat(dir, base, hasty, 0o666)
+		if errors.Is(err, unix.EPERM) { // the file is another user's
+			fd, err = unix.Openat(dir, base, flag|unix.O_NONBLOCK, 0o666)
+		}
 		if errors.Is(err, unix.EWOULDBLOCK) { // a file server holds a lease on it, which is worth the wait
 			fd, err = unix.Openat(dir, base, flag, 0o666)
 		}
@@ -123,17 +131,15 @@ func (o osFS) OpenFile(name string, flag int) (File, error) {
 	return f, nil
 }
 
-func (osFS) ReadStored(name string, buf []byte, offset int64) (n int, err error) {
-	f, err := open(name, os.O_RDONLY)
+func (o osFS) ReadStored(name string, buf []byte, offset int64) (n int, err error) {
+	fd, err := o.unguarded().openRaw(name, os.O_RDONLY)
 	if err != nil {
 		return 0, err
 	}
-	defer f.Close()
-	err = f.call("read", func(fd int) error {
-		bypassCache(fd, offset, int64(len(buf)))
-		for at := 0; at < len(buf); at += Block {
-			buf[at] = 1 // btrfs quietly uses the cache if a page of buf has yet to be touched
-		}
+	defer unix.Close(fd)
+	bypassCache(fd, offset, int64(len(buf)))
+	touch(buf)
+	err = persist(func() error {
 		for n < len(buf) && n%Block == 0 {
 			more, err := unix.Pread(fd, buf[n:], offset+int64(n))
 			if errors.Is(err, unix.EINVAL) && evictInstead(fd, offset, int64(len(buf))) {
@@ -146,7 +152,14 @@ func (osFS) ReadStored(name string, buf []byte, offset int64) (n int, err error)
 		}
 		return nil
 	})
-	return n, err
+	return n, rawFile{fd, name}.explain("read", err)
+}
+
+// touch comes before a direct read, since btrfs quietly uses the cache if a page of buf has yet to be touched.
+func touch(buf []byte) {
+	for at := 0; at < len(buf); at += Block {
+		buf[at] = 1
+	}
 }
 
 func (o osFS) Stat(name string) (info Info, err error) {
@@ -157,7 +170,7 @@ func (o osFS) Stat(name string) (info Info, err error) {
 			return err
 		}
 		info = Info{Perm: fs.FileMode(st.Mode & 0o7777), Size: st.Size, Modified: st.Mtim.Nano(), Changed: st.Ctim.Nano(),
-			ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot}
+			Owner: int(st.Uid), Group: int(st.Gid), ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
 		case unix.S_IFDIR:
@@ -289,14 +302,8 @@ func (o osFS) Lock(name string) (io.Closer, error) {
 	return f, nil
 }
 
-// ReadAt tries again after an error of the device, so that a hiccup is not taken for a loss.
-func (f osFile) ReadAt(buf []byte, offset int64) (n int, err error) {
-	for wait := time.Millisecond; ; wait *= 10 {
-		if n, err = f.File.ReadAt(buf, offset); !errors.Is(err, unix.EIO) || wait == time.Second {
-			return n, err
-		}
-		time.Sleep(wait)
-	}
+func (f osFile) ReadAt(buf []byte, offset int64) (int, error) {
+	return retryHiccups(func() (int, error) { return f.File.ReadAt(buf, offset) })
 }
 
 func (f osFile) Size() (int64, error) {

@@ -80,18 +80,26 @@ func makesFilesAs(dir int, other *unix.Stat_t) bool {
 	return unix.Fstat(fd, &st) == nil && st.Uid == other.Uid && st.Dev == other.Dev
 }
 
-func (o osFS) Access(name string) (a Access, err error) {
-	err = o.unguarded().at("stat", name, func(dir int, base string) error {
-		var st unix.Stat_t
-		if err := unix.Fstatat(dir, base, &st, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-			return err
-		}
-		a = Access{Perm: fs.FileMode(st.Mode & 0o7777), Owner: int(st.Uid), Group: int(st.Gid)}
-		if a.ACL, err = getACL(name, accessACL); err == nil && st.Mode&unix.S_IFMT == unix.S_IFDIR {
-			a.DefaultACL, err = getACL(name, defaultACL)
-		}
-		return err
-	})
+func (o osFS) Access(name string) (Access, error) {
+	info, err := o.Stat(name)
+	if err != nil {
+		return Access{}, err
+	}
+	return AccessOf(o, name, info)
+}
+
+// AccessOf is FS.Access for a caller who has just called Stat.
+func AccessOf(fsys FS, name string, info Info) (a Access, err error) {
+	if _, real := fsys.(osFS); !real {
+		return fsys.Access(name)
+	}
+	a = Access{Perm: info.Perm, Owner: info.Owner, Group: info.Group}
+	if a.ACL, err = getACL(name, accessACL); err == nil && info.Type.IsDir() {
+		a.DefaultACL, err = getACL(name, defaultACL)
+	}
+	if err != nil {
+		err = &os.PathError{Op: "stat", Path: name, Err: err}
+	}
 	return a, err
 }
 

@@ -54,3 +54,10 @@ func bypassCache(fd int, offset, length int64) {
 func evictInstead(int, int64, int64) bool { return false }
 
 func (osFS) Pinned(string) bool { return false }
+
+const noAccessTime = 0
+
+// mayHaveMounts is about mounted files, which this system lacks.
+func mayHaveMounts(string) bool { return false }
+
+func inMemory(string) bool { return false }

@@ -1,14 +1,19 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+const noAccessTime = unix.O_NOATIME
 
 func openFolder(from int, name string) (fd int, err error) {
 	const flags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC
@@ -43,6 +48,7 @@ func statAt(dir int, base string, st *unix.Stat_t) (mountRoot bool, err error) {
 	st.Dev, st.Ino, st.Mode, st.Size = unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, uint32(x.Mode), int64(x.Size)
 	st.Mtim = unix.NsecToTimespec(x.Mtime.Sec*1e9 + int64(x.Mtime.Nsec))
 	st.Ctim = unix.NsecToTimespec(x.Ctime.Sec*1e9 + int64(x.Ctime.Nsec))
+	st.Uid, st.Gid = x.Uid, x.Gid
 	setLinks(&st.Nlink, x.Nlink)
 	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, err
 }
@@ -173,21 +179,33 @@ func evict(fd int, offset, length int64) {
 }
 
 // Pinned is so where a file has no direct reads, as on ext4 with data=journal, and a program has it mapped.
-func (osFS) Pinned(name string) (pinned bool) {
-	f, err := open(name, unix.O_RDONLY)
+func (o osFS) Pinned(name string) bool {
+	var st unix.Statx_t
+	err := o.unguarded().at("probe", name, func(dir int, base string) error {
+		return unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_DIOALIGN, &st)
+	})
+	if err != nil || st.Mask&unix.STATX_DIOALIGN == 0 || st.Dio_offset_align != 0 {
+		return false
+	}
+	fd, err := o.unguarded().openRaw(name, unix.O_RDONLY)
 	if err != nil {
 		return false // and reading it will fail
 	}
-	defer f.Close()
-	_ = f.call("probe", func(fd int) error {
-		var st unix.Statx_t
-		if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &st); err != nil || st.Mask&unix.STATX_DIOALIGN == 0 || st.Dio_offset_align != 0 {
-			return err
-		}
-		pinned = staysCached(fd)
-		return nil
-	})
-	return pinned
+	defer unix.Close(fd)
+	return staysCached(fd)
+}
+
+// mayHaveMounts reports false only if nothing is mounted below a folder.
+func mayHaveMounts(folder string) bool {
+	table, err := os.ReadFile("/proc/thread-self/mountinfo")
+	escaped := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(filepath.Base(folder))
+	return err != nil || bytes.Contains(bytes.ToLower(table), bytes.ToLower([]byte("/"+escaped+"/"))) // as a disk may ignore case
+}
+
+// inMemory reports whether a path is on a disk that has nothing to sync.
+func inMemory(path string) bool {
+	var disk unix.Statfs_t
+	return unix.Statfs(path, &disk) == nil && disk.Type == unix.TMPFS_MAGIC
 }
 
 // staysCached reports whether some page of a file cannot be evicted. Nor can one that has yet to be written, so it syncs

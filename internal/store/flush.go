@@ -75,7 +75,7 @@ func (t *files) sync(anyFile disk.File) error {
 	if len(dirty) <= maxSyncs {
 		listFolders()
 	}
-	if calls := len(dirty) + listed.Len(); calls > maxSyncs && disk.SyncAllIsQuicker(t.fs, calls) {
+	if calls := len(dirty) + listed.Len(); calls > maxSyncs && disk.SyncAllIsQuicker(t.fs, t.dir, calls) {
 		if err := anyFile.SyncAll(); !errors.Is(err, errors.ErrUnsupported) {
 			return disk.Fatal(err)
 		}

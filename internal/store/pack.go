@@ -51,9 +51,9 @@ func (t *files) createWhole(fsys disk.FS, file int, data []byte) (created bool, 
 		if t.each[file].staged || t.published || int64(len(data)) != t.layout.Files[file].Size {
 			return nil
 		}
-		var f disk.File
+		var f disk.Brief
 		err := t.addName(fsys, file, func() (err error) {
-			f, err = fsys.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+			f, err = disk.OpenBriefly(fsys, name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
 			return err
 		})
 		if err != nil {
@@ -137,7 +137,7 @@ func (t *files) readPack(piece, offset int, buf []byte) (failure error) {
 	defer release()
 	for e := range t.layout.ExtentsIn(piece, offset, offset+len(buf)) {
 		err := t.using(e.File, func(name string) error {
-			f, err := fsys.OpenFile(name, os.O_RDONLY)
+			f, err := disk.OpenBriefly(fsys, name, os.O_RDONLY)
 			if err != nil {
 				return err
 			}

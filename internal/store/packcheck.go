@@ -21,8 +21,12 @@ func (s *Store) ReadPackStored(piece int, buf []byte) ([]byte, error) {
 
 // UnpinPack is Unpin for each file of a pack.
 func (s *Store) UnpinPack(piece int) error {
+	fsys, release := disk.Keeping(s.fs)
+	defer release()
 	for e := range s.layout.Extents(piece) {
-		if err := s.Unpin(e.File); err != nil {
+		if !fsys.Pinned(s.Path(e.File)) {
+			continue
+		} else if err := s.Unpin(e.File); err != nil {
 			return err
 		}
 	}
