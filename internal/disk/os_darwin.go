@@ -61,3 +61,5 @@ const noAccessTime = 0
 func mayHaveMounts(string) bool { return false }
 
 func inMemory(string) bool { return false }
+
+func (osFS) readBatch([]BatchRead) {}

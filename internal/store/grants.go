@@ -35,7 +35,7 @@ func grantFormat(c *sorted.Coder, g, before *grant) {
 	sorted.Number(c, &g.withheld.Left, before.withheld.Left)
 }
 
-// An accessPlan is made in one parallel walk of the stage.
+// An accessPlan has a grant for whatever on the stage needs one.
 type accessPlan struct {
 	*Store
 	repair   bool
@@ -70,7 +70,23 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 		slices.Sort(ids)
 		return ids
 	})
-	err = disk.WalkAll(s.fs, s.path(state.Stage), p.add)
+	// Folders come first. The files follow in order of name, which suits the receipt.
+	err = disk.WalkNames(s.fs, s.files.stage, func(fsys disk.FS, name string, info disk.Info) error {
+		if info.Type != 0 {
+			return p.add(fsys, name, info)
+		} else if !s.files.index.Has(name) {
+			return p.addFile(fsys, name)
+		}
+		return nil
+	})
+	if err == nil {
+		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
+			if !s.files.isStaged(file) {
+				return nil
+			}
+			return p.addFile(fsys, f.Name)
+		})
+	}
 	p.receipt, p.lastIDs = nil, nil // they are large
 	return p, err
 }
@@ -108,13 +124,21 @@ func (p *accessPlan) folderOf(name string) disk.Access {
 	return g.Access
 }
 
+func (p *accessPlan) addFile(fsys disk.FS, name string) error {
+	info, exists, err := disk.Stat(fsys, disk.Join(p.files.stage, name))
+	if !exists {
+		return err
+	}
+	return p.add(fsys, name, info)
+}
+
 // add plans for one entry of the stage, after its folder.
 func (p *accessPlan) add(fsys disk.FS, name string, info disk.Info) error {
 	if info.Type == fs.ModeSymlink {
 		return nil
 	}
 	path, isFolder := disk.Join(p.files.stage, name), info.Type.IsDir()
-	have, err := fsys.Access(path)
+	have, err := disk.AccessOf(fsys, path, info)
 	if err != nil {
 		return err
 	}
@@ -189,7 +213,7 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		return want, 0, 0, err
 	case exists && old.Type&^fs.ModeDir == 0:
 		if old != info || isFolder { // or else the two are one file
-			want, err = fsys.Access(model)
+			want, err = disk.AccessOf(fsys, model, old)
 		}
 		if old.Type.IsDir() == isFolder {
 			owed = p.receipt.owed(name, old, want)

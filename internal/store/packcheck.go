@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"mete/internal/disk"
 	"mete/internal/tripwire"
 )
@@ -9,8 +11,19 @@ import (
 
 // ReadPackStored is ReadStoredRange for a whole pack.
 func (s *Store) ReadPackStored(piece int, buf []byte) ([]byte, error) {
-	for e := range s.layout.Extents(piece) {
-		data, err := s.readStored(e.File, 0, e.Size, buf[(e.At+disk.Block-1)/disk.Block*disk.Block:])
+	extents := slices.Collect(s.layout.Extents(piece))
+	reads := make([]disk.BatchRead, len(extents))
+	if len(s.layout.Files) >= disk.BatchFrom {
+		for n, e := range extents {
+			reads[n] = disk.BatchRead{Name: s.Path(e.File), Into: e.Of(buf)}
+		}
+		disk.ReadBatch(s.fs, reads)
+	}
+	for n, e := range extents {
+		if reads[n].Done && reads[n].Name == s.Path(e.File) { // or else it has been published meanwhile
+			continue
+		}
+		data, err := s.readStored(e.File, 0, e.Size, disk.StoredBuffer(e.Size))
 		if err != nil {
 			return nil, readError(piece, err)
 		}

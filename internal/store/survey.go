@@ -23,6 +23,7 @@ type survey struct {
 func (t *files) survey() ([]int64, error) {
 	t.moving.Lock()
 	defer t.moving.Unlock()
+	t.misfitting.Store(false)
 	s := &survey{files: t, sizes: slices.Repeat([]int64{-1}, len(t.each)), met: sorted.NewSet()}
 	if err := disk.WalkAll(t.fs, t.stage, s.meet); err != nil {
 		return nil, err
@@ -68,15 +69,15 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 // locate follows the walk. It looks up a file that the stage did not list, there and at the output.
 func (s *survey) locate(fsys disk.FS, file int) error {
 	f := &s.layout.Files[file]
-	lookUp := func(path string) (found bool, err error) {
+	lookUp := func(path string) (disk.Info, bool, error) {
 		info, found, err := disk.Stat(fsys, path)
 		if found && info.Type == 0 {
 			s.sizes[file] = info.Size
 		}
-		return found, err
+		return info, found, err
 	}
 	if s.sizes[file] < 0 && (f.Seal || s.met.Len() > 0) {
-		found, err := lookUp(s.stagedName(file))
+		_, found, err := lookUp(s.stagedName(file))
 		if err == nil && !f.Seal {
 			err = s.checkUnlisted(fsys, f.Name, found)
 		}
@@ -92,7 +93,10 @@ func (s *survey) locate(fsys disk.FS, file int) error {
 	if s.each[file].staged = staged; staged || !s.published || f.Seal {
 		return nil
 	}
-	_, err := lookUp(s.name(file))
+	info, found, err := lookUp(s.name(file))
+	if found && (!fits(info.Perm, *f) || info.Type == 0 && !hasTime(info, *f)) {
+		s.misfitting.Store(true)
+	}
 	return err
 }
 
