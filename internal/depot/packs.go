@@ -81,6 +81,14 @@ func (d *Depot) spareMembers(p store.Piece) {
 	}
 }
 
+// KeptChunks counts those that a Reading of a pack found here, and so did not pay for. It is 0 for any other piece.
+func (r *Reading) KeptChunks() int {
+	if len(r.extents) < 2 {
+		return 0
+	}
+	return len(r.salvaged)
+}
+
 // FindIn lets the depot complete a pack from older copies before it is read. Call it before any read.
 func (d *Depot) FindIn(e Earlier) { d.earlier = e }
 

@@ -34,8 +34,8 @@ func (s *smallTree) remove(name string) {
 }
 
 // sync runs some peers to their end, and returns the chunks that they read of each file of the tree.
-func (s *smallTree) sync(peers Peers) map[string]int {
-	flags := []string{"--rule", s.rule, "--beta", "0.34"}
+func (s *smallTree) sync(peers Peers, flags ...string) map[string]int {
+	flags = append(flags, "--rule", s.rule, "--beta", "0.34")
 	if s.rule != "crash" {
 		flags = append(flags, "--faults", "byzantine")
 	}
@@ -148,6 +148,18 @@ func TestAFileThatHasRottedIsNotReusedInAChangedPack(t *testing.T) {
 		}
 		s.put(smallName(250), []byte("changed"))
 		if read := s.sync(s.Peers); len(read) != 3 {
+			s.Errorf("the fleet read %v", read)
+		}
+	})
+}
+
+func TestUnchangedFilesOfAPackDoNotUseUpMaxReads(t *testing.T) {
+	t.Parallel()
+	withSmallTree(t, "crash", func(s *smallTree) {
+		for n := 0; n < packedFiles; n += 10 {
+			s.put(smallName(n), []byte("changed"))
+		}
+		if read := s.sync(s.Peers, "--max-reads", "50"); len(read) != packedFiles/10 {
 			s.Errorf("the fleet read %v", read)
 		}
 	})

@@ -106,7 +106,7 @@ func (v *Vault) finish(r *pieceRead) {
 		v.host.Stop(err)
 		return
 	}
-	read.Parallel = v.parallel()
+	read.Parallel, read.Unbilled = v.parallel(), r.KeptChunks()
 	v.onDisk.Add(1)
 	v.depot.LogPiece(r.Piece, read.Root)
 	v.host.Step(read)
