@@ -77,11 +77,17 @@ func (d *Disk) Start(ctx context.Context) {
 // that, and may have some of the piece's hashes. Put reports false if an error has stopped the run.
 func (d *Disk) Put(s step.Store, cause step.Event) bool {
 	ok := d.write(store.Piece(s.Held), s.Data, step.DigestPart(cause, s.Held))
+	if _, read := cause.(step.PieceRead); ok && read {
+		d.depot.Favour(s.Index, d.job.Peers, d.job.Peers <= allNeighbours)
+	}
 	if ok {
 		d.host.Step(step.Stored{Piece: s.Index})
 	}
 	return ok
 }
+
+// allNeighbours is the largest fleet in which each member gets every piece from its reader.
+const allNeighbours = 5
 
 func (d *Disk) write(p store.Piece, data []byte, part digest.Part) bool {
 	if err := d.depot.WritePiece(p, data); err != nil {

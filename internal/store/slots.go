@@ -24,7 +24,7 @@ type slots struct {
 	freed   sync.Cond
 	memory  disk.Buffer
 	all     []slot // nil while there is no memory
-	clock   int64  // counts uses
+	clock   int64  // counts the pieces kept
 	unused  int    // syncs since the last use
 	retired bool
 }
@@ -89,13 +89,33 @@ func (c *slots) keep(s *slot, holds pieceVersion, data []byte) {
 	s.holds, s.data, s.used = holds, data, c.clock
 }
 
+// Favour keeps a piece that has just been written in memory for longer than others. It is for the pieces that this peer reads
+// itself, which are one in so many, and which every neighbour wants. They get most of the slots if only they are served.
+func (s *Store) Favour(piece, oneIn int, onlyServed bool) {
+	longer := s.slots.count
+	if onlyServed {
+		longer = longer * oneIn * 5 / 6
+	}
+	s.slots.prolong(piece, longer)
+}
+
+// prolong has a piece outlast so many more of those that are kept after it.
+func (c *slots) prolong(piece, longer int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.all {
+		if s := &c.all[i]; s.data != nil && s.holds.piece == piece {
+			s.used = c.clock + int64(longer)
+		}
+	}
+}
+
 // copyOut fills buf from an offset in a piece, if some slot holds that.
 func (c *slots) copyOut(want pieceVersion, offset int, buf []byte) bool {
 	c.mu.Lock()
 	for i := range c.all {
 		if s := &c.all[i]; s.data != nil && s.holds == want {
-			c.clock++
-			s.users, s.used, c.unused = s.users+1, c.clock, 0
+			s.users, s.used, c.unused = s.users+1, max(s.used, c.clock), 0
 			data := s.data
 			c.mu.Unlock()
 			copy(buf, data[offset:])

@@ -123,6 +123,7 @@ func (s *Store) readDirect(d *directFile, at dataset.Piece, offset int, buf []by
 	data, err := d.read(through, at.Offset+int64(offset), size)
 	if copy(buf, data); err == nil && keep != nil {
 		s.slots.keep(through, *keep, data)
+		s.slots.prolong(keep.piece, s.slots.count) // its other slices are about to be asked for
 	}
 	return err
 }
