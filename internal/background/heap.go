@@ -17,8 +17,8 @@ const (
 // that range only what is left of the step. The collector's work so grows no faster than the job. Under a fixed limit it never rested.
 func limitFor(live, overhead uint64) uint64 {
 	tight, roomy := overhead+live+live/8, overhead+live+live/2
-	steps := (tight + uncounted + step - 1) / step
-	return max(leastLimit, min(roomy, steps*step-uncounted))
+	steps := (live + step - 1) / step
+	return max(leastLimit, tight, min(roomy, steps*step-uncounted))
 }
 
 // LimitHeap keeps garbage from doubling a large job's memory, for the rest of the process's life.
