@@ -4,7 +4,7 @@
 #   bench/many-files.sh METE [FILES]
 #
 # FILES is 100000 by default. Their sizes are log-normal, ten to a folder. nginx serves mete, and an rsync
-# daemon serves rsync, both on loopback. It needs nginx, rsync, b3sum, python3 and GNU time.
+# daemon serves rsync, both on the loopback of a new network namespace. It needs root, nginx, rsync, b3sum, python3 and GNU time.
 #
 #   WORK    where the source and the copies go (default /dev/shm). A million files need 40 GB.
 #   OUT     where the copies go instead
@@ -12,9 +12,10 @@
 #   TOOLS   default "mete rsync"
 #   NIGHTS  default "first same changed"; on the last, 1% of the files have changed
 #   PEERS   default 3
-#   PORT    the first of the ports to use (default 18400)
 set -euo pipefail
-mete=$(realpath "$1") files=${2:-100000} peers=${PEERS:-3} port=${PORT:-18400}
+[[ ${ISOLATED:-} ]] || ISOLATED=1 exec unshare --net "$0" "$@"
+ip link set lo up
+mete=$(realpath "$1") files=${2:-100000} peers=${PEERS:-3} port=18400
 work=$(mktemp -d -p "${WORK:-/dev/shm}")
 out=$(mktemp -d -p "${OUT:-$work}")
 servers=()
@@ -49,11 +50,10 @@ digest() { (cd "$1" && find . -type f -print0 | xargs -0 -n 500 -P 8 b3sum --no-
 
 write 1 0
 cat >nginx.conf <<END
-user $(id -un); daemon off; worker_processes 3; pid nginx.pid; events { worker_connections 4096; }
+user root; daemon off; worker_processes 3; pid nginx.pid; events { worker_connections 4096; }
 http { access_log off; log_not_found off; root source; autoindex on; autoindex_format json; keepalive_requests 10000000; server { listen 127.0.0.1:$port reuseport; } }
 END
-printf 'use chroot = no\nreverse lookup = no\n[source]\npath = %s/source\n' "$work" >rsyncd.conf
-((EUID)) || echo 'uid = 0' >>rsyncd.conf
+printf 'uid = 0\nuse chroot = no\nreverse lookup = no\n[source]\npath = %s/source\n' "$work" >rsyncd.conf
 nginx -p "$work" -c nginx.conf -e stderr &
 servers+=($!)
 rsync --daemon --no-detach --address 127.0.0.1 --port $((port + 1)) --config rsyncd.conf </dev/null &

@@ -21,28 +21,28 @@ func WalkAll(fsys FS, root string, visit Visitor) error {
 // WalkNames is WalkAll for a visitor that needs to know of a plain file only that it is one, and whether it is a mount point.
 // The rest of such a file's Info may be zero, which saves a system call for each.
 func WalkNames(fsys FS, root string, visit Visitor) error {
-	_, real := fsys.(osFS)
-	return (&walker{root: root, visit: visit, namesOnly: real && !mayHaveMounts(root)}).run(fsys)
+	return byNames(fsys, root, visit).run(fsys)
 }
 
-// SkipIfClosed returns fs.SkipDir if this user may not list a folder, or not reach what is in it.
-func SkipIfClosed(fsys FS, folder string) error {
-	names, err := fsys.ReadDir(folder)
-	if len(names) > 0 {
-		_, err = fsys.Stat(Join(folder, names[0]))
-	}
-	if errors.Is(err, fs.ErrPermission) {
-		return fs.SkipDir
-	}
-	return nil
+// WalkReachable is WalkNames, but sees nothing in a folder that this user may not look into.
+func WalkReachable(fsys FS, root string, visit Visitor) error {
+	w := byNames(fsys, root, visit)
+	w.skipClosed = true
+	return w.run(fsys)
+}
+
+func byNames(fsys FS, root string, visit Visitor) *walker {
+	_, real := fsys.(osFS)
+	return &walker{root: root, visit: visit, namesOnly: real && !mayHaveMounts(root)}
 }
 
 // A walker goes through a tree one depth at a time.
 type walker struct {
-	root      string
-	visit     Visitor
-	namesOnly bool
-	removing  bool // it lets visit write to each folder, and passes over errors
+	root       string
+	visit      Visitor
+	namesOnly  bool
+	skipClosed bool
+	removing   bool // it lets visit write to each folder, and passes over errors
 
 	levels   [][]string // the folders that it has entered, by depth
 	mu       sync.Mutex
@@ -56,11 +56,12 @@ func (w *walker) run(fsys FS) (err error) {
 		slices.Sort(level)
 		w.levels, w.next = append(w.levels, level), nil
 		err = Each(fsys, len(level), func(fsys FS, i int) error {
-			if !w.removing {
-				return w.list(fsys, level[i])
+			if w.removing {
+				defer fsys.Unprotect(Join(w.root, level[i]))()
 			}
-			defer fsys.Unprotect(Join(w.root, level[i]))()
-			_ = w.list(fsys, level[i])
+			if err := w.list(fsys, level[i]); !w.removing && !(w.skipClosed && errors.Is(err, fs.ErrPermission)) {
+				return err
+			}
 			return nil
 		})
 	}

@@ -111,10 +111,8 @@ func (r *Replica) dropFalseRepairs(ctx context.Context) error {
 func (r *Replica) strays() (names []string) {
 	var mu sync.Mutex
 	ours := dataset.NewIndex(r.Job.Files)
-	_ = disk.WalkAll(disk.OS, r.root, func(fsys disk.FS, name string, info disk.Info) error {
-		if info.Type.IsDir() {
-			return disk.SkipIfClosed(fsys, disk.Join(r.root, name))
-		} else if !ours.Has(name) {
+	_ = disk.WalkReachable(disk.OS, r.root, func(_ disk.FS, name string, info disk.Info) error {
+		if !info.Type.IsDir() && !ours.Has(name) {
 			mu.Lock()
 			defer mu.Unlock()
 			names = append(names, name)
@@ -128,6 +126,9 @@ func (r *Replica) strays() (names []string) {
 // reclaimLast has the copy that stands at an output reclaimed, by the record that was archived for it.
 // If the job at work has finished, in this run or before, that is its own copy, of which a file may be replaced though it is sound: see store.Unpin.
 func reclaimLast(ctx context.Context, out string, finished bool) error {
+	if store.Untouched(out) {
+		return nil
+	}
 	bases, err := before(out)
 	if err == nil && (finished || len(bases) == 0) && exists(out) && exists(state.StagePath(out)) {
 		var own *Replica

@@ -3,6 +3,9 @@ package sorted
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
 )
 
 // A Format passes each field of v to a Coder, with the same field of the entry before. One
@@ -13,10 +16,15 @@ type Format[V any] func(c *Coder, v, before *V)
 type Coder struct {
 	page    []byte
 	reading bool
+	texts   strings.Builder // holds all the strings that are read from the page
 }
 
+var writers = sync.Pool{New: func() any { return new(Coder) }}
+
 func (format Format[V]) encode(entries []Entry[V]) []byte {
-	c, before := &Coder{page: make([]byte, 0, 64*len(entries))}, &Entry[V]{}
+	c, before := writers.Get().(*Coder), &Entry[V]{}
+	defer writers.Put(c)
+	c.page = c.page[:0]
 	for i := range entries {
 		c.Text(&entries[i].Name, before.Name)
 		format(c, &entries[i].Value, &before.Value)
@@ -25,9 +33,11 @@ func (format Format[V]) encode(entries []Entry[V]) []byte {
 	return bytes.Clone(c.page) // with no spare room
 }
 
-func (format Format[V]) decode(page []byte) []Entry[V] {
+// decode reuses the room of some spare entries.
+func (format Format[V]) decode(page []byte, spare []Entry[V]) []Entry[V] {
 	c, before := &Coder{page: page, reading: true}, &Entry[V]{}
-	entries := make([]Entry[V], 0, min(len(page), pageEntries/2+1))
+	entries := slices.Grow(spare[:0], min(len(page), pageEntries/2+1))
+	c.texts.Grow(3 * len(page))
 	for len(c.page) > 0 {
 		entries = append(entries, Entry[V]{})
 		e := &entries[len(entries)-1]
@@ -76,10 +86,15 @@ func (c *Coder) Text(s *string, before string) {
 	rest := len(*s) - shared
 	Number(c, &shared, len(before))
 	Number(c, &rest, 0)
-	if c.reading {
-		*s = before[:min(max(shared, 0), len(before))] + string(c.take(rest))
-	} else {
+	switch start := c.texts.Len(); {
+	case !c.reading:
 		c.page = append(c.page, (*s)[shared:]...)
+	case rest == 0 && shared == len(before):
+		*s = before
+	default:
+		c.texts.WriteString(before[:min(max(shared, 0), len(before))])
+		c.texts.Write(c.take(rest))
+		*s = c.texts.String()[start:]
 	}
 }
 

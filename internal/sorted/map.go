@@ -26,8 +26,9 @@ type Map[V any] struct {
 	mu    sync.RWMutex // held to change pages, and shared to use one
 	pages []*page[V]
 
-	openMu sync.Mutex // a leaf
-	open   []*page[V] // the decoded pages, oldest first
+	openMu sync.Mutex   // a leaf
+	open   []*page[V]   // the decoded pages, oldest first
+	spare  [][]Entry[V] // room that decoded pages no longer need
 }
 
 // An Entry is a name and its value.
@@ -117,7 +118,7 @@ func (m *Map[V]) with(name string, use func(p *page[V], at int, found bool)) {
 	p.mu.Lock()
 	wasOpen := p.isOpen
 	if !wasOpen {
-		p.entries, p.isOpen = m.format.decode(p.encoded), true
+		p.entries, p.isOpen = m.format.decode(p.encoded, m.takeSpare()), true
 	}
 	at := sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Name >= name })
 	use(p, at, at < len(p.entries) && p.entries[at].Name == name)
@@ -141,7 +142,23 @@ func (m *Map[V]) opened(p *page[V]) {
 	oldest.mu.Lock()
 	defer oldest.mu.Unlock()
 	m.encode(oldest)
+	m.giveSpare(oldest.entries)
 	oldest.entries, oldest.isOpen = nil, false
+}
+
+func (m *Map[V]) takeSpare() (entries []Entry[V]) {
+	m.openMu.Lock()
+	defer m.openMu.Unlock()
+	if n := len(m.spare); n > 0 {
+		entries, m.spare = m.spare[n-1], m.spare[:n-1]
+	}
+	return entries
+}
+
+func (m *Map[V]) giveSpare(entries []Entry[V]) {
+	m.openMu.Lock()
+	defer m.openMu.Unlock()
+	m.spare = append(m.spare, entries)
 }
 
 // encode brings a page's encoded form up to date. The caller holds its lock.
@@ -186,15 +203,25 @@ func (m *Map[V]) EncodedPage(n int) []byte {
 	return p.encoded
 }
 
-// Page returns a copy of one page's entries, so that goroutines can share out a pass over the map.
-func (m *Map[V]) Page(n int) []Entry[V] { return m.format.decode(m.EncodedPage(n)) }
+// Page yields one page's entries as they stand at first, so that goroutines can share out a pass over the map.
+func (m *Map[V]) Page(n int) iter.Seq2[string, V] {
+	return func(yield func(string, V) bool) {
+		entries := m.format.decode(m.EncodedPage(n), m.takeSpare())
+		defer m.giveSpare(entries)
+		for _, e := range entries {
+			if !yield(e.Name, e.Value) {
+				return
+			}
+		}
+	}
+}
 
 // All yields the entries in order. Meanwhile values may be set, but no name may be added.
 func (m *Map[V]) All() iter.Seq2[string, V] {
 	return func(yield func(string, V) bool) {
 		for n := range m.Pages() {
-			for _, e := range m.Page(n) {
-				if !yield(e.Name, e.Value) {
+			for name, v := range m.Page(n) {
+				if !yield(name, v) {
 					return
 				}
 			}

@@ -99,7 +99,7 @@ func FuzzAnyPageCanBeRead(f *testing.F) {
 	f.Add([]byte("\x7f\x7f\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"))
 	f.Fuzz(func(t *testing.T, page []byte) {
 		m := NewMap(format)
-		if m.AppendPage(page); len(m.Page(0)) > len(page) {
+		if m.AppendPage(page); len(maps.Collect(m.Page(0))) > len(page) {
 			t.Error("there are more entries than bytes")
 		}
 	})

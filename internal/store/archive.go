@@ -201,9 +201,6 @@ func (s *Store) dropArchive() error {
 		return err
 	}
 	if !s.files.published {
-		if err := s.checkReplaceable(); err != nil {
-			return err
-		}
 		if err := s.keepOutgoing(); err != nil {
 			return err
 		}

@@ -170,6 +170,9 @@ func (n *night) check(s *store.Store, r *store.Recovered) {
 func (n *night) checkOutput() {
 	switch {
 	case n.shows(n.job):
+		if !n.repairing { // a repair changes a folder, and only then can restore its time
+			n.checkTimes(n.job)
+		}
 		for _, f := range n.job.layout.Files {
 			if info, err := n.fs.Stat(filepath.Join(n.out, f.Name)); !f.Seal && (err != nil || store.Mismatch(info, f) != "") {
 				n.t.Fatalf("%q is %+v, %v", f.Name, info, err)
@@ -220,6 +223,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		"tree over a file":         {job: tree("2"), older: oneFile("1")},
 		"tree without an exchange": {job: tree("2"), older: tree("1"), noExchange: true},
 		"links and folders":        {job: withLinks("2"), older: withLinks("1"), repair: true},
+		"packs and times":          {job: datedTree("2", second), older: datedTree("1", second), repair: true},
 		"many files":               {job: manyFiles("2", 45)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -262,5 +266,6 @@ func (n *night) crashTwice(ops int, rng *rand.Rand) (crashed bool) {
 	must(n.t, n.run())
 	n.disk.Crash(rng)
 	n.checkOutput()
+	n.checkTimes(n.job)
 	return crashed
 }

@@ -44,21 +44,10 @@ func (h home) reclaim(which state.Name, root string, intact func(name string) bo
 	if r == nil {
 		return err
 	}
-	earlier, err := h.archived()
-	if err != nil {
-		return err
-	}
 	var verdicts, times atomic.Bool // some entry has gained or lost the receipt's word; some has only a new change time
-	_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, e entry) error {
-		if e.Type != 0 {
-			return nil
-		}
-		// The stamp is taken first, so a write during the check counts against the file.
-		info, err := fsys.Stat(disk.Join(root, name))
+	// The stamp is taken first, so a write during the check counts against the file.
+	err = h.eachInDoubt(r, root, func(name string, e entry, info disk.Info) {
 		vouched := e.describes(info)
-		if err != nil || info.Type != 0 || vouched && (e.Changed == info.Changed || h.keptElsewhere(name, info, earlier)) {
-			return nil
-		}
 		if name == "" { // the new change time would hide a chmod from receipt.owed
 			e.Withheld = withheld{}
 		}
@@ -74,21 +63,52 @@ func (h home) reclaim(which state.Name, root string, intact func(name string) bo
 			r.entries.Set(name, e)
 			verdicts.Store(true)
 		}
-		return nil
 	})
 	if verdicts.Load() {
 		return disk.Explain(h.writeReceipt(which, r))
 	} else if times.Load() {
 		return disk.UnlessFull(h.writeReceipt(which, r))
 	}
-	return nil
+	return err
+}
+
+// eachInDoubt calls found, in parallel, for each file of a receipt that may have been written to.
+func (h home) eachInDoubt(r *receipt, root string, found func(name string, e entry, info disk.Info)) error {
+	earlier, err := h.archived()
+	if err != nil {
+		return err
+	}
+	return eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, e entry) error {
+		if e.Type != 0 {
+			return nil
+		}
+		info, err := fsys.Stat(disk.Join(root, name))
+		if err == nil && info.Type == 0 && (!e.describes(info) || e.Changed != info.Changed && !h.keptElsewhere(name, info, earlier)) {
+			found(name, e, info)
+		}
+		return nil
+	})
+}
+
+// Untouched reports true only if Reclaim would ask about no file, so that a caller need not load their hashes.
+func Untouched(out string) bool {
+	h, err := newHome(disk.OS, out)
+	if err != nil {
+		return false
+	}
+	var r *receipt
+	if which, _ := h.receiptOfOutput(); which != "" {
+		r, _ = h.readReceipt(which)
+	}
+	var doubt atomic.Bool
+	return r != nil && h.eachInDoubt(r, h.out, func(string, entry, disk.Info) { doubt.Store(true) }) == nil && !doubt.Load()
 }
 
 // eachEntry is disk.Each for the entries of a map.
 func eachEntry[V any](fsys disk.FS, m *sorted.Map[V], do func(fsys disk.FS, name string, v V) error) error {
 	return disk.Each(fsys, m.Pages(), func(fsys disk.FS, page int) error {
-		for _, e := range m.Page(page) {
-			if err := do(fsys, e.Name, e.Value); err != nil {
+		for name, v := range m.Page(page) {
+			if err := do(fsys, name, v); err != nil {
 				return err
 			}
 		}

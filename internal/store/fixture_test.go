@@ -63,9 +63,14 @@ func manyFiles(version string, n int) *job {
 	return newJob(version, files...)
 }
 
-func (j *job) data(piece int) []byte {
-	at := j.layout.Piece(piece)
-	return j.contents[at.File][at.Offset:][:at.Size]
+func (j *job) data(piece int) (data []byte) {
+	if at := j.layout.Piece(piece); !at.Pack {
+		return j.contents[at.File][at.Offset:][:at.Size]
+	}
+	for e := range j.layout.Extents(piece) {
+		data = append(data, j.contents[e.File]...)
+	}
+	return data
 }
 
 func (j *job) piece(i int) store.Piece {

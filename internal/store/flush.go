@@ -87,9 +87,12 @@ func (t *files) sync(anyFile disk.File) error {
 	}
 	listFolders()
 	for page := range listed.Pages() {
-		names := listed.Page(page)
+		var names []string
+		for name := range listed.Page(page) {
+			names = append(names, name)
+		}
 		err := disk.Each(t.fs, len(names), func(fsys disk.FS, i int) error {
-			if err := fsys.SyncDir(names[i].Name); !disk.Missing(err) {
+			if err := fsys.SyncDir(names[i]); !disk.Missing(err) {
 				return err
 			}
 			return nil

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,11 +40,24 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 			return err
 		}
 	}
+	if err := s.restoreFolderTimes(); err != nil {
+		return err
+	}
 	if err := s.folder().Remove(state.Stage); err != nil {
 		return err
 	}
 	s.followSince(moving)
-	return cmp.Or(s.refit(), s.setFolderTimes(s.out))
+	return s.refit()
+}
+
+// restoreFolderTimes follows a graft, which leaves on the stage the folders that it has moved something into.
+func (s *Store) restoreFolderTimes() error {
+	return disk.Walk(s.fs, s.files.stage, func(name string, info disk.Info) error {
+		if file, listed := s.files.index.Find(name); listed && info.Type.IsDir() {
+			return setTime(s.fs, disk.Join(s.out, name), s.layout.Files[file])
+		}
+		return nil
+	})
 }
 
 // graft durably moves each staged entry to its place in the output.

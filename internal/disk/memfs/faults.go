@@ -164,7 +164,7 @@ func (m *FS) Clone() *FS {
 	clone = func(n *node) *node {
 		if copies[n] == nil {
 			c := &node{id: n.id, links: n.links, data: bytes.Clone(n.data), children: maps.Clone(n.children),
-				target: n.target, access: n.access, modified: n.modified}
+				target: n.target, access: n.access, modified: n.modified, dated: n.dated}
 			for name, child := range c.children {
 				c.children[name] = clone(child)
 			}
