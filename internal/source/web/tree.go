@@ -146,7 +146,7 @@ func (w *walk) round(ctx context.Context) error {
 }
 
 // maxWaiting is how many folders wait in memory. Any more are spooled for the next round.
-const maxWaiting = 20_000
+const maxWaiting = 4096
 
 // descend has a folder walked, in this round or the next.
 func (w *walk) descend(ctx context.Context, prefix string, above []dataset.Hash) {
