@@ -61,8 +61,8 @@ func (w *World) nodesOf(ids []int) (nodes []wire.Node) {
 // lookUp gives a follower what a name in DNS would: a few of the nodes that are running.
 func (p *process) lookUp() {
 	w, join := p.w, step.Join{}
-	for range 24 {
-		if h := w.hosts[w.rand.IntN(len(w.hosts))]; h.process != nil {
+	for range 500 {
+		if h := w.hosts[w.rand.IntN(len(w.hosts))]; h.process != nil && len(join.Addresses) < 24 && !slices.Contains(join.Addresses, h.node().Address) {
 			join.Addresses = append(join.Addresses, h.node().Address)
 		}
 	}
@@ -101,7 +101,7 @@ func (p *process) checkFollowers(event step.Event, effect step.Effect) {
 }
 
 // stranded reports whether the members have left a follower with too few of them to tell it how the job ends.
-// It must say so, and must have no finished neighbour that could.
+// It must say so, and no finished node that it can find may be able to.
 func (w *World) stranded(h *host) bool {
 	if !w.follows(h) || h.process == nil || h.Waiting == "" || w.cfg.Overdraft > 0 || w.count(func(m *host) bool { return !w.follows(m) && m.Left > 0 }) == 0 {
 		return false
@@ -114,8 +114,12 @@ func (w *World) stranded(h *host) bool {
 		swarms := w.cfg.FastPath == "" || w.cfg.FastPath == Shipped
 		return swarms && other.serving() && other.process.done && (!j.Rule.Signed() || other.process.view.Convincing())
 	}
+	findable := w.hosts[:j.Peers]
+	if w.cfg.Join {
+		findable = w.hosts
+	}
 	return w.count(func(m *host) bool { return !w.follows(m) && m.serving() && m.finished() }) < needed &&
-		!slices.ContainsFunc(w.hosts[:j.Peers], convinces) &&
+		!slices.ContainsFunc(findable, convinces) &&
 		!slices.ContainsFunc(h.process.ends, func(e *end) bool { return !e.other.closed && convinces(e.other.owner.host) })
 }
 

@@ -103,12 +103,15 @@ func TestHostileFollowersChangeNoMembersBytesOrBill(t *testing.T) {
 func TestALateFollowerWithAnOldSeedNeedsOnlyOtherFollowers(t *testing.T) {
 	t.Parallel()
 	trustedOrNot(t, sharing, func(t *testing.T, rule job.Rule, trusted bool) {
-		c := followed(rule, 8, 6, trusted)
+		c := followed(rule, 32, 6, trusted)
 		early, late := c.followers()[:3], c.followers()[3:]
 		c.Declaration.Risk = 0.5 // so that the night's claims are too few for an old seed
 		c.Join, c.Stays, c.OldSeed = true, early, late
 		c.Faults = []Fault{{Kind: Kill, At: time.Minute, For: time.Second, Peers: early}, {Kind: Kill, For: 2 * time.Minute, Peers: late}}
 		r := nobodyStranded(t, c)
+		if rule == job.Quorum && !trusted && !r.Job.RestsOnOrders() {
+			t.Error("every quorum would convince a node with an old seed")
+		}
 		for id, o := range r.Peers[:c.Peers] {
 			if o.Left == 0 || o.Left > time.Minute {
 				t.Errorf("member %d left at %v, and so may have served them", id, o.Left)
