@@ -212,7 +212,7 @@ func (l *Leaver) releases(p *partner) bool {
 // its roots. Where all are partners, all stay for a late member, and can vouch for themselves.
 func (l *Leaver) lacksEndorsement() bool {
 	s := l.State
-	needed := s.Job.Rule.Signed() && len(l.partners) < s.Job.Peers-1 || s.HasClaims() && l.MetFollowers()
+	needed := s.Job.Rule.Signed() && len(l.partners) < s.Job.Peers-1 || s.HasClaims() && (s.Follows() || l.MetFollowers())
 	return needed && s.Complete() && s.Pieces() > 0 && !s.Convincing()
 }
 
