@@ -1,11 +1,13 @@
 package disk
 
+import "slices"
+
 // BatchFrom is the number of files in a job from which ReadBatch saves more time than it costs.
 const BatchFrom = 2000
 
 // A BatchRead asks for the start of a small file, as the disk itself has it.
 type BatchRead struct {
-	Name string
+	Name string // if empty, nothing is read
 	Into []byte
 	Done bool // Into has been filled
 }
@@ -16,7 +18,8 @@ type BatchRead struct {
 func ReadBatch(fsys FS, reads []BatchRead) {
 	fsys, release := Keeping(fsys)
 	defer release()
-	if o, real := fsys.(osFS); real && len(reads) > 0 {
-		o.unguarded().readBatch(reads)
+	first := slices.IndexFunc(reads, func(r BatchRead) bool { return r.Name != "" })
+	if o, real := fsys.(osFS); real && first >= 0 {
+		o.unguarded().readBatch(reads[first:])
 	}
 }

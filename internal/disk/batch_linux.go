@@ -81,7 +81,7 @@ func (o osFS) readBatch(reads []BatchRead) {
 		if b.count == batchFiles || b.used+size > batchBytes {
 			b.run(&q)
 		}
-		if size > batchBytes {
+		if size > batchBytes || reads[i].Name == "" {
 			continue
 		}
 		if fd, err := o.openRaw(reads[i].Name, unix.O_RDONLY); err == nil {
@@ -94,6 +94,9 @@ func (o osFS) readBatch(reads []BatchRead) {
 // readFromMemory is for a disk that is its own cache.
 func (o osFS) readFromMemory(reads []BatchRead) {
 	for i, r := range reads {
+		if r.Name == "" {
+			continue
+		}
 		if f, err := OpenBriefly(o, r.Name, unix.O_RDONLY); err == nil {
 			_, err = f.ReadAt(r.Into, 0)
 			reads[i].Done = errors.Join(err, f.Close()) == nil

@@ -60,6 +60,6 @@ const noAccessTime = 0
 // mayHaveMounts is about mounted files, which this system lacks.
 func mayHaveMounts(string) bool { return false }
 
-func inMemory(string) bool { return false }
+func backlog(string) int64 { return 0 }
 
 func (osFS) readBatch([]BatchRead) {}

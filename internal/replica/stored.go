@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"iter"
+	"slices"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/digest"
@@ -114,14 +116,44 @@ func (s *storedReader) readSpan(file, first, end int, buf []byte) []storedExtent
 		} else if e.data, e.err = disk.ReadStored(disk.OS, path, e.Offset, e.Size, disk.StoredBuffer(e.Size)); e.err != nil {
 			continue
 		}
-		var root dataset.Hash
-		root, e.part = s.Job.HashExtent(e.Extent, e.data)
-		if e.right = root == s.rootOf(file, first+n); e.right && s.digests && e.part == nil {
-			e.part = digest.PartOf(layout.Files[file].Size, e.Offset, e.data)
-		}
+		s.judge(first+n, e)
 	}
 	return extents
 }
+
+// judge hashes an extent that has been read.
+func (s *storedReader) judge(piece int, e *storedExtent) {
+	var root dataset.Hash
+	root, e.part = s.Job.HashExtent(e.Extent, e.data)
+	if e.right = root == s.rootOf(e.File, piece); e.right && s.digests && e.part == nil {
+		e.part = digest.PartOf(s.Job.Files[e.File].Size, e.Offset, e.data)
+	}
+}
+
+// eachInPack calls visit with each file of a pack and its one extent. It reads them together where it can.
+func (s *storedReader) eachInPack(ctx context.Context, piece int, visit func(file int, extents iter.Seq[storedExtent])) {
+	extents := slices.Collect(s.Job.Layout.Extents(piece))
+	reads := make([]disk.BatchRead, len(extents))
+	if size := s.Job.Layout.Piece(piece).Size; len(s.Job.Files) >= disk.BatchFrom && size <= storedSpanBytes {
+		buf := packBuffers.Get().(*[storedSpanBytes]byte)
+		defer packBuffers.Put(buf)
+		for n, e := range extents {
+			reads[n] = disk.BatchRead{Name: s.path(e.File), Into: e.Of(buf[:])}
+		}
+		disk.ReadBatch(disk.OS, reads)
+	}
+	for n, e := range extents {
+		if !reads[n].Done {
+			visit(e.File, s.extents(ctx, e.File))
+			continue
+		}
+		read := storedExtent{Extent: e, data: reads[n].Into}
+		s.judge(piece, &read)
+		visit(e.File, slices.Values([]storedExtent{read}))
+	}
+}
+
+var packBuffers = sync.Pool{New: func() any { return new([storedSpanBytes]byte) }}
 
 // matches reports whether the disk itself has the bytes on record for a file, and no others.
 func (s *storedReader) matches(ctx context.Context, file int) bool {

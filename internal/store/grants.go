@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"mete/internal/dataset"
@@ -81,7 +82,7 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 	})
 	if err == nil {
 		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
-			if !s.files.isStaged(file) {
+			if path, placed := s.files.place(file); !placed || !regular(f) || !strings.HasPrefix(path, s.files.stage) {
 				return nil
 			}
 			return p.addFile(fsys, f.Name)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -15,12 +16,19 @@ import (
 // This file writes and reads packs. Their files are small and many, so each is opened, used and closed in
 // one go, through folder descriptors that are kept for the whole pack.
 
-// writePack puts data at an offset in a pack.
+// writePack puts data at an offset in a pack. It leaves alone any file that has its
+// bytes already, since that may be published, or shared with an older copy.
 func (t *files) writePack(piece, offset int, data []byte) error {
+	extents := slices.Collect(t.layout.ExtentsIn(piece, offset, offset+len(data)))
+	stored := t.storedExtents(extents)
 	fsys, release := disk.Keeping(t.fs)
 	defer release()
-	for e := range t.layout.ExtentsIn(piece, offset, offset+len(data)) {
+	for n, e := range extents {
 		part := data[e.At-offset:][:e.Size]
+		if stored != nil && stored[n].Done && bytes.Equal(stored[n].Into, part) {
+			t.changed(e.File)
+			continue
+		}
 		created, err := t.createWhole(fsys, e.File, part)
 		if err == nil && !created {
 			err = t.rewrite(e, part)
@@ -30,6 +38,32 @@ func (t *files) writePack(piece, offset int, data []byte) error {
 		}
 	}
 	return nil
+}
+
+// storedExtents returns what the disk itself has of those extents whose files exist, or nil if none does. The page cache could hide rot.
+func (t *files) storedExtents(extents []dataset.Extent) (reads []disk.BatchRead) {
+	for n, e := range extents {
+		if name, placed := t.place(e.File); placed {
+			if reads == nil {
+				reads = make([]disk.BatchRead, len(extents))
+			}
+			reads[n] = disk.BatchRead{Name: name, Into: make([]byte, int(e.Offset)+e.Size)}
+		}
+	}
+	if len(t.each) >= disk.BatchFrom {
+		disk.ReadBatch(t.fs, reads)
+	}
+	for n := range reads {
+		r := &reads[n]
+		if r.Name != "" && !r.Done {
+			data, err := disk.ReadStored(t.fs, r.Name, 0, len(r.Into), disk.StoredBuffer(len(r.Into)))
+			r.Into, r.Done = data, err == nil // a file that can't be read is written
+		}
+		if r.Done {
+			r.Into = r.Into[extents[n].Offset:]
+		}
+	}
+	return reads
 }
 
 // using calls use with a file's present name, which stays so meanwhile.
@@ -94,13 +128,8 @@ func (t *files) addName(fsys disk.FS, file int, add func() error) error {
 	return err
 }
 
-// rewrite puts an extent's bytes in a file that may exist. It leaves alone one that
-// has them already, which may be published or shared with an older copy.
+// rewrite puts an extent's bytes in a file that may exist.
 func (t *files) rewrite(e dataset.Extent, data []byte) error {
-	if t.stores(e, data) {
-		t.changed(e.File)
-		return nil
-	}
 	h, err := t.acquire(e.File, true)
 	if err != nil {
 		return err
@@ -116,19 +145,6 @@ func (t *files) rewrite(e dataset.Extent, data []byte) error {
 	}
 	t.changed(e.File)
 	return t.setStagedTime(e.File)
-}
-
-// stores reports whether the disk itself has these bytes for an extent. The page cache could hide rot.
-func (t *files) stores(e dataset.Extent, data []byte) (same bool) {
-	_ = t.using(e.File, func(name string) error { // a file that can't be read is written
-		if !t.each[e.File].staged && !t.published {
-			return nil
-		}
-		stored, err := disk.ReadStored(t.fs, name, e.Offset, e.Size, disk.StoredBuffer(e.Size))
-		same = err == nil && bytes.Equal(stored, data)
-		return err
-	})
-	return same
 }
 
 // readPack fills buf from an offset in a pack. If some files can't be read, it still fills in the others.

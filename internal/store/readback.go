@@ -13,12 +13,8 @@ import (
 
 // Path returns where a file is now.
 func (s *Store) Path(file int) string {
-	t := s.files
-	t.each[file].opening.Lock()
-	defer t.each[file].opening.Unlock()
-	t.moving.RLock()
-	defer t.moving.RUnlock()
-	return t.name(file)
+	name, _ := s.files.place(file)
+	return name
 }
 
 // Reopen makes later reads and writes go to whatever is at a file's Path. An open
