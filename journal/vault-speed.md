@@ -40,6 +40,7 @@ the window is needed only where one piece takes longer than the horizon.
 | Reads by a pattern, past the SDK's middleware | 10,000 files from S3, user time | 4.2 s | 2.3 s |
 | `seal` reads ahead, and hashes on all cores | 1 GB far; 10,000 files | 16.1 s; 12.3 s | 1.1 s; 1.7 s |
 | Small streams wait 20 ms to be confirmed together | `seal` of 10,000 files | 18,200 requests | 15,400 |
+| All the packs of a crowded folder share its listings | 20,000 files in one folder | 41,006 requests, 47 MB, 5.5 s | 21,708, 85 MB, 6.6 s |
 | Timers in place of goroutines, and no regular expressions | The same | | no gain beyond the noise |
 
 Against nginx with limits, 1,000 files took 13.0 s where 5224fb4 took 18.2 under `limit_conn 4`, and 9.4 s for 15.9 under `limit_req` of 300 a second.
@@ -72,3 +73,15 @@ shortcut would have led to the old release and blamed the seal.
 ## An archived object
 Each peer that tries to read an archived object exits. If two of three did so in turn, the third waited for them, as more than f were gone, and never learnt why. That
 happened in up to half of the runs. A peer that waits with no links now asks by HEAD about the archived keys that it lacks, and stops with the same error after about 20 s.
+
+## Still behind the rivals
+The first and second of two passes; the cores were far busier in the second.
+
+| Case | mete | Best rival | What is left |
+|---|--:|--:|---|
+| 1 GB from far S3 | 1.8 s; 3.0 | 1.5; 1.8 | Reading the sockets is 7% of the processor time, and the copy's file over half |
+| The same, to three peers | 4.7; 11.0 | 2.6; 4.5 | The three cores were full |
+| 100 MB from far nginx | 0.75; 0.63 | 0.29; 0.31 | Five round trips before the first read, and a confirmation after each 48 MiB |
+| 1,000 files from far nginx | 1.7; 1.1 | 0.90; 0.74 | Half is the listing: two walks and 1,000 HEADs |
+| `plan`, 10,000 files on far S3 | 1.9; 2.0 | 0.94; 1.25 | mete lists twice |
+| `seal` of 10,000 files from nginx | 2.6; 2.9 | 0.17; 0.45, from a local folder | 15,000 requests take 3 processor seconds |

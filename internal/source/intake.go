@@ -141,7 +141,7 @@ func (in *intake) ask(ctx context.Context, whole bool) (err error) {
 			arrived, cohort := backend.Now(), 1
 			if whole && in.member != nil {
 				in.member.awaitCohort(ctx)
-				cohort = max(in.member.size, 1)
+				cohort = in.reader.company(in.member)
 			}
 			var confirmed bool
 			if confirmed, err = in.ConfirmTogether(ctx, arrived, cohort); confirmed || Fatal(err) {

@@ -36,6 +36,10 @@ func (r *Reader) ReadRanges(ctx, wanted context.Context, ranges ...Range) error 
 		}
 		folders[folder].size++
 	}
+	if len(folders) == 1 {
+		r.inWholePacks.Add(int64(len(ranges)))
+		defer r.inWholePacks.Add(-int64(len(ranges)))
+	}
 	group, wanted := errgroup.WithContext(wanted)
 	for _, rg := range ranges {
 		if err := r.limiter.Acquire(wanted); err != nil {
@@ -98,6 +102,10 @@ func (m *member) arrive() {
 		}
 	})
 }
+
+// company estimates how many reads a listing of a member's folder would confirm. A folder that fills whole
+// packs is being read by other calls too, and about a quarter of their ranges wait at any moment.
+func (r *Reader) company(m *member) int { return max(m.size, int(r.inWholePacks.Load())/4, 1) }
 
 // awaitCohort follows the arrival of a member's last byte. It waits a while for the others, so that one request can confirm them all.
 func (m *member) awaitCohort(ctx context.Context) {

@@ -42,12 +42,13 @@ type Reader struct {
 
 	// longestGap is the longest silence that ended in data. It teaches later
 	// reads how slow the throttle is, so that each needn't pay to find out.
-	longestGap atomic.Int64
-	limiter    backend.Limiter
-	heldBack   atomic.Bool // see HoldsBack
-	ahead      readAhead
-	shortcuts  rest.Shortcuts
-	redirected sync.Map // by name, the files that were read by a shortcut; see StillLeads
+	longestGap   atomic.Int64
+	limiter      backend.Limiter
+	heldBack     atomic.Bool  // see HoldsBack
+	inWholePacks atomic.Int64 // ranges of the calls to ReadRanges that keep to one folder
+	ahead        readAhead
+	shortcuts    rest.Shortcuts
+	redirected   sync.Map // by name, the files that were read by a shortcut; see StillLeads
 }
 
 // Read fills buf from f, starting at off, which is a multiple of ChunkSize. It

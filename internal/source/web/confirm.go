@@ -19,6 +19,9 @@ import (
 // entriesPerFile is how many entries of a crowded folder's listing are worth fetching to spare one HEAD.
 const entriesPerFile = 100
 
+// longestListing is the most entries that reads wait for, as they cannot be saved meanwhile.
+const longestListing = 50_000
+
 // sharedChecks are the requests that confirm several reads.
 type sharedChecks struct {
 	folders backend.Shared[folderFiles]
@@ -47,7 +50,7 @@ func (s *Server) listingSuffices(f dataset.File, at *url.URL, cohort int) bool {
 	folder, _ := path.Split(f.Name)
 	pages := s.memory.Last()
 	n, listed := slices.BinarySearchFunc(pages, folder, func(p backend.Page, name string) int { return strings.Compare(p.Name, name) })
-	return listed && pages[n].Entries <= max(crowd, entriesPerFile*cohort)
+	return listed && pages[n].Entries <= min(max(crowd, entriesPerFile*cohort), longestListing)
 }
 
 func (s *Server) confirmByListing(ctx context.Context, f dataset.File, folder *url.URL, arrived backend.Moment) (bool, error) {
