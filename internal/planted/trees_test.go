@@ -1,0 +1,15 @@
+package planted
+
+// These lie in how the store handles many files, and their times.
+var inTrees = []mutant{
+	{"a late time is not checked again", "store/times.go", "\t\tt.copies.Add(1)\n", "",
+		"store.TestALateTimeHidesNoWrite", "is not checked again"},
+	{"a file with another time is linked", "store/sharing.go", "return hasTime(info, f) || f.Size", "return true || f.Size",
+		"store.TestANewTimeNeverReachesAnOlderVersion", "not the source's"},
+	{"a new time hides a user's edit", "store/times.go", "e.Modified = now.Modified; e.Changed == info.Changed {", "e.Modified = now.Modified; true {",
+		"store.TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers", "files in doubt"},
+	{"the files of a pack are not synced", "store/pack.go", "\t\tt.changed(file)\n", "",
+		"store.TestALargeTreeSurvivesCrashesAtRandomMoments", "crash after"},
+	{"a kept folder outlasts its move", "disk/os.go", "func (o osFS) Move(from, to string) error {\n\tdefer o.kept.forget()\n", "func (o osFS) Move(from, to string) error {\n",
+		"disk.TestKeptFoldersFollowNoLinkAndNoMove", "moved away"},
+}
