@@ -61,15 +61,9 @@ func (d *Depot) recoverMembers(record []byte) {
 	}
 }
 
-// keepMembers makes a partial of each member that has a root. The lock is held.
+// keepMembers makes a partial of the members that have a root. The lock is held.
 func (d *Depot) keepMembers(piece int, kept MemberRoots) {
-	nth := 0
-	for e := range d.job.Layout.Extents(piece) {
-		if root := kept.Root(d.job, nth); root != (dataset.Hash{}) {
-			d.partials.add(partial{run: run{uint32(piece), uint32(e.At), uint32(e.At + e.Size), root}, member: true})
-		}
-		nth++
-	}
+	d.partials.add(partial{run: run{Piece: uint32(piece)}, members: string(kept)})
 }
 
 // spareMembers follows a failed check of a recovered piece. If that is a settled pack, its files that

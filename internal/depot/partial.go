@@ -18,7 +18,7 @@ import (
 // agreed on before a stop are recorded in the same way, but lie in the piece's saved beginning.
 type partial struct {
 	run
-	member bool // it is a whole file of a pack, and Sum is its root; see KeepMembers
+	members string // or else it is whole files of a pack, with these MemberRoots; see KeepMembers
 }
 
 // A run is the record of a partial.
@@ -46,31 +46,55 @@ func (rs Remnants) Intact(j *job.Job, piece int, data []byte) iter.Seq2[int, int
 func (rs Remnants) IntactIn(j *job.Job, piece int, e dataset.Extent, data []byte) iter.Seq2[int, int] {
 	return func(yield func(from, to int) bool) {
 		for _, r := range rs[piece] {
-			from, to := int(r.From)-e.At, int(r.To)-e.At
-			if from >= 0 && to <= e.Size && r.holds(j, data[from:to]) && !yield(from, to) {
+			for kept, sum := range r.ranges(j) {
+				from, to := kept.At-e.At, kept.At+kept.Size-e.At
+				if from >= 0 && to <= e.Size && r.hash(j, kept, data[from:to]) == sum && !yield(from, to) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ranges yields where a partial lies in its piece, with the hash of each range.
+func (r partial) ranges(j *job.Job) iter.Seq2[dataset.Extent, dataset.Hash] {
+	return func(yield func(dataset.Extent, dataset.Hash) bool) {
+		if r.members == "" {
+			yield(dataset.Extent{At: int(r.From), Size: int(r.To - r.From)}, r.Sum)
+			return
+		}
+		rest := r.members
+		for e := range j.Layout.Extents(int(r.Piece)) {
+			var root dataset.Hash
+			if rest = rest[copy(root[:j.RootSize()], rest):]; root != (dataset.Hash{}) && !yield(e, root) {
 				return
 			}
 		}
 	}
 }
 
-func (r partial) holds(j *job.Job, data []byte) bool {
-	if r.member {
-		for e := range j.Layout.ExtentsIn(int(r.Piece), int(r.From), int(r.To)) {
-			return j.ExtentRoot(e, data) == r.Sum
-		}
+func (r partial) hash(j *job.Job, e dataset.Extent, data []byte) dataset.Hash {
+	if r.members == "" {
+		return sha256.Sum256(data)
 	}
-	return sha256.Sum256(data) == r.Sum
+	return j.ExtentRoot(e, data)
 }
 
 // Touch reports whether any partial of a piece has bytes in one of its extents.
-func (rs Remnants) Touch(piece int, e dataset.Extent) bool {
-	return slices.ContainsFunc(rs[piece], func(r partial) bool { return int(r.From) < e.At+e.Size && int(r.To) > e.At })
+func (rs Remnants) Touch(j *job.Job, piece int, e dataset.Extent) bool {
+	for _, r := range rs[piece] {
+		for kept := range r.ranges(j) {
+			if kept.At < e.At+e.Size && kept.At+kept.Size > e.At {
+				return true
+			}
+		}
+	}
+	return false
 }
 
-// HasMember reports whether KeepMembers has recorded this root for an extent of a pack.
-func (rs Remnants) HasMember(piece int, e dataset.Extent, root dataset.Hash) bool {
-	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.member && int(r.From) == e.At && r.Sum == root })
+// HasMembers reports whether KeepMembers has recorded just these for a pack.
+func (rs Remnants) HasMembers(piece int, kept MemberRoots) bool {
+	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.members == string(kept) })
 }
 
 func (rs Remnants) add(r partial) {

@@ -94,14 +94,20 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	if err := h.rebuildTable(bases); err != nil {
 		return e, err
 	}
-	if err := h.recordIntact(); err != nil {
-		return e, err
-	}
-	trim(out, j, own)
 	e.Bytes, e.denied = h.heldBytes()-had, h.denied
 	finished := resumed != nil
 	e.Legacy = depot.Legacy{Earlier: h.index(ctx, bases), Private: h.quarantined(bases, p), Recut: h.recut,
 		Reclaim: func(ctx context.Context) error { return reclaimLast(ctx, out, finished) }}
+	// With a million files a published base takes 100 MB, and so does the sync. Let go of the one before the other.
+	largest := largestCopy(j, own)
+	h.members, own = nil, slices.DeleteFunc(own, (*Replica).Published)
+	if _, err := st.Sync(); err != nil {
+		return e, err
+	}
+	if err := h.recordIntact(); err != nil {
+		return e, err
+	}
+	trim(out, j, own, largest)
 	return e, ctx.Err()
 }
 
@@ -145,13 +151,13 @@ func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *impor
 	h.remnants, _ = depot.Left(j, recovered.Records)
 	for piece := range h.remnants {
 		for e := range j.Layout.Extents(piece) {
-			h.begun[e.File] = h.begun[e.File] || h.remnants.Touch(piece, e)
+			h.begun[e.File] = h.begun[e.File] || h.remnants.Touch(j, piece, e)
 		}
 	}
 	return h
 }
 
-// importAll durably takes the bases' pieces, and their count of reads.
+// importAll takes the bases' pieces, and their count of reads.
 func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Policy) error {
 	for _, base := range bases {
 		for _, offer := range base.offers(h.job, bases) {
@@ -189,8 +195,7 @@ func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Poli
 		}
 	}
 	h.store.SetReads(h.reads)
-	_, err := h.store.Sync()
-	return err
+	return nil
 }
 
 // hold follows a piece's arrival. What this peer had read itself stays its own read: no

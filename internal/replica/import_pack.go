@@ -53,13 +53,13 @@ func (h *importer) recordPacks() {
 
 func (h *importer) recordPack(piece int) {
 	var roots, kept []dataset.Hash
-	all, whole, news := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
+	all, whole, some := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
 	for e := range h.job.Layout.Extents(piece) {
 		a := h.members[e.File]
 		whole, all.settled, all.read, all.firsthand = whole && a.come(), all.settled && a.settled, all.read && a.read, all.firsthand && a.firsthand
 		if roots, kept = append(roots, a.root), append(kept, dataset.Hash{}); a.settled { // any other would pass for this peer's own read
 			kept[len(kept)-1], all.ownChunks = a.root, all.ownChunks && a.ownChunks
-			news = news || !h.remnants.HasMember(piece, e, a.root)
+			some = true
 		}
 	}
 	if whole {
@@ -70,10 +70,10 @@ func (h *importer) recordPack(piece int) {
 		}
 		h.store.Record(store.Piece{Index: piece, Root: all.root, Settled: all.settled})
 		h.hold(piece, all)
-	} else if news {
+	} else if members := depot.EncodeMembers(h.job, kept); some && !h.remnants.HasMembers(piece, members) {
 		if !all.ownChunks {
 			depot.NoteBorrowed(h.store, piece)
 		}
-		depot.KeepMembers(h.store, piece, depot.EncodeMembers(h.job, kept))
+		depot.KeepMembers(h.store, piece, members)
 	}
 }

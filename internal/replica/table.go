@@ -47,6 +47,5 @@ func (h *importer) rebuildTable(bases []*Replica) error {
 			return err
 		}
 	}
-	_, err := h.store.Sync()
-	return err
+	return nil
 }
