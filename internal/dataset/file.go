@@ -2,7 +2,6 @@ package dataset
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"time"
@@ -59,11 +58,11 @@ func (f File) EqualButTime(other File) bool {
 
 // Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.
 func Tag(files []File) string {
-	h := sha256.New()
+	h := NewLineHash()
 	for _, f := range files {
 		if !f.Seal {
-			fmt.Fprintf(h, "%q %d %q %q %o %q\n", f.Name, f.Size, f.Object, f.Version, uint32(f.Mode), f.Link)
+			h.Quoted(f.Name).Number(f.Size).Quoted(f.Object).Quoted(f.Version).Mode(f.Mode).Quoted(f.Link).End()
 		}
 	}
-	return fmt.Sprintf("%.6x", h.Sum(nil))
+	return fmt.Sprintf("%.6x", h.Sum())
 }

@@ -151,6 +151,28 @@ func read(out string) *sorted.Map[File] {
 // Save durably replaces an output's record.
 func Save(out string, r Record) error { return save(out, func() Record { return r }) }
 
+// SaveAll is Save for a job's files, with no record of them in memory. of describes a file, or reports that it has no entry.
+// newest is the latest change in their stamps.
+func SaveAll(out string, files []dataset.File, newest int64, of func(file int) (File, bool)) error {
+	folder, err := state.FolderOf(disk.OS, out)
+	if err != nil {
+		return err
+	}
+	byName := dataset.NewIndex(files)
+	pages := sorted.View[File]{Format: fileFormat, Places: byName.Len(), At: func(place int) (sorted.Entry[File], bool) {
+		f, ok := of(byName.Nth(place))
+		return sorted.Entry[File]{Name: files[byName.Nth(place)].Name, Value: f}, ok
+	}}
+	time.Sleep(untilTickAfter(newest))
+	saving.Lock()
+	defer saving.Unlock()
+	return write(folder, pages)
+}
+
+func write(folder state.Folder, pages state.Pages) error {
+	return disk.Explain(folder.WriteTable(state.Intact, state.Memo{Body: []byte(recordFormat)}, pages))
+}
+
 // Add durably adds files to an output's record. It may add that record's other files to more.
 func Add(out string, more Record) error {
 	if more.Empty() {
@@ -194,7 +216,7 @@ func save(out string, build func() Record) error {
 		saving.Lock()
 		r = build()
 	}
-	return disk.Explain(folder.WriteTable(state.Intact, state.Memo{Body: []byte(recordFormat)}, r.table().files))
+	return write(folder, r.table().files)
 }
 
 // untilNextTick returns how long the disk's clock may still show the time of the record's newest change.
@@ -203,5 +225,9 @@ func untilNextTick(r Record) time.Duration {
 	for _, f := range r.all() {
 		newest = max(newest, f.Stamp.Changed)
 	}
-	return tick - max(time.Since(time.Unix(0, newest)), 0)
+	return untilTickAfter(newest)
+}
+
+func untilTickAfter(change int64) time.Duration {
+	return tick - max(time.Since(time.Unix(0, change)), 0)
 }

@@ -69,13 +69,17 @@ func (d *Disk) replace() error {
 
 // recordIntact follows a look at every tripwire that began after the stamps were taken.
 func (d *Disk) recordIntact(stamps []tripwire.Stamp, sums []digest.Sum) {
-	record := intact.New()
-	for file, f := range d.job.Files {
-		if f.Size > 0 && digest.Covers(f) {
-			record.Set(f.Name, intact.File{Stamp: stamps[file], Roots: d.roots(file), Digest: sums[file], Checksum: f.Checksum})
-		}
+	layout, newest := d.job.Layout, int64(0)
+	for _, stamp := range stamps {
+		newest = max(newest, stamp.Changed)
 	}
-	if err := intact.Save(d.cfg.Out, record); err != nil {
+	roots := d.depot.Roots(0, layout.Pieces())
+	err := intact.SaveAll(d.cfg.Out, layout.Files, newest, func(file int) (intact.File, bool) {
+		f := &layout.Files[file]
+		first, end := layout.FilePieces(file)
+		return intact.File{Stamp: stamps[file], Roots: intact.Roots(roots[first:end]), Digest: sums[file], Checksum: f.Checksum}, f.Size > 0 && digest.Covers(*f)
+	})
+	if err != nil {
 		d.cfg.Log.Warn("could not record what was hashed; the next run will hash it again", "err", err)
 	}
 }

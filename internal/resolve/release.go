@@ -3,7 +3,6 @@ package resolve
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -318,10 +317,10 @@ func sealNext(ctx context.Context, src source.Source) (dataset.File, error) {
 func (l *Listing) single() bool { return len(l.Files) == 1 && l.Files[0].Name == "" }
 
 func nameData(files []dataset.File) dataset.Hash {
-	h := sha256.New()
+	h := dataset.NewLineHash()
 	fmt.Fprint(h, seal.Versions(files))
 	for _, f := range files {
-		fmt.Fprintf(h, "%q\n", f.Object)
+		h.Quoted(f.Object).End()
 	}
-	return dataset.Hash(h.Sum(nil))
+	return h.Sum()
 }

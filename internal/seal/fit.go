@@ -142,17 +142,18 @@ func beside(files []dataset.File, seal dataset.File) bool {
 
 // Versions hashes what a vault says of its files, less their place in it and the modes of folders.
 func Versions(files []dataset.File) dataset.Hash {
-	h := sha256.New()
+	h := dataset.NewLineHash()
 	for f := range dataset.EachWithoutFolderModes(files) {
-		fmt.Fprintf(h, "%x %d %x %o %x\n", f.Name, f.Size, f.Version, uint32(f.Mode), f.Link)
+		h.Hex(f.Name).Number(f.Size).Hex(f.Version).Mode(f.Mode).Hex(f.Link).End()
 	}
-	return dataset.Hash(h.Sum(nil))
+	return h.Sum()
 }
 
 func hashObjects(files []dataset.File) []byte {
-	h := sha256.New()
+	h := dataset.NewLineHash()
 	for f := range dataset.EachWithoutFolderModes(files) {
-		fmt.Fprintf(h, "%x\n", f.Object)
+		h.Hex(f.Object).End()
 	}
-	return h.Sum(nil)
+	sum := h.Sum()
+	return sum[:]
 }

@@ -52,6 +52,7 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 	if err != nil {
 		return backend.Listing{}, naming(&s.base, err)
 	}
+	backend.ShareNames(first.pages, files)
 	described, err := s.describe(ctx, files)
 	if err != nil {
 		return backend.Listing{}, backend.Against(backend.SumOf(first.pages), err)
