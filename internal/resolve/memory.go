@@ -13,7 +13,7 @@ import (
 // maxCheckBytes is the room for spot checks, each of which is a chunk that stays in memory for the whole job.
 const maxCheckBytes = 48 << 20
 
-// maxPieces is about 34 TB in the largest pieces. Each piece takes some 150 bytes of tables.
+// maxPieces is about 32 TB in the largest pieces. Each piece takes a hundred bytes or more of tables.
 const maxPieces = 1 << 22
 
 // checkMemory refuses a job whose pieces or spot checks would take too much memory.
@@ -28,7 +28,7 @@ func checkMemory(j *job.Job) error {
 		return fmt.Errorf("pieces of %s would take a peer past 256 MiB of memory; %s %d, %s", humanize.IBytes(uint64(size)), advice, dataset.HugePiece, orElse)
 	}
 	if pieces := j.Layout.Pieces(); pieces > maxPieces {
-		return fmt.Errorf("%s in %d pieces is past the limit of %d pieces, whose tables take about 1 GiB of memory; sync it as several jobs, %s", humanize.Bytes(uint64(j.Layout.Bytes())), pieces, maxPieces, orElse)
+		return fmt.Errorf("%s in %d pieces is past the limit of %d pieces, which bounds a peer's memory; sync it as several jobs, %s", humanize.Bytes(uint64(j.Layout.Bytes())), pieces, maxPieces, orElse)
 	}
 	if !j.Rule.Signed() {
 		return nil

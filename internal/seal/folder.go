@@ -166,6 +166,9 @@ func (f *Folder) carry(served []dataset.File, ask Asker) (n Notes, _ []dataset.F
 		}
 		served = dataset.WithoutFolderModes(served)
 		n.Folders = slices.DeleteFunc(n.Folders, func(name string) bool { _, ok := dataset.Find(served, name); return ok })
+		if len(n.Links) == 0 { // so none can dangle
+			return n, served, nil
+		}
 		amended, err := n.Apply(served)
 		if left = n.dangling(served, amended); err != nil || len(left) == 0 {
 			return n, served, err
@@ -182,9 +185,14 @@ func (f *Folder) carry(served []dataset.File, ask Asker) (n Notes, _ []dataset.F
 // Notes compares the folder with the vault. listed is the vault's listing, and served is that with those
 // of f.Files that it hid. It returns served with all the hidden files that the notes name.
 func (f *Folder) Notes(listed, served []dataset.File, ask Asker) (Notes, []dataset.File, error) {
-	return f.notes(func(name string) bool { _, ok := dataset.Search(listed, name); return ok }, served, ask)
+	n, served, err := f.notes(func(name string) bool { _, ok := dataset.Search(listed, name); return ok }, served, ask)
+	if err == nil {
+		n.Times, err = f.times(n, served)
+	}
+	return n, served, err
 }
 
+// notes is Notes without the times.
 func (f *Folder) notes(listed func(name string) bool, served []dataset.File, ask Asker) (Notes, []dataset.File, error) {
 	n, served, err := f.carry(served, ask)
 	if err != nil {
@@ -224,8 +232,7 @@ func (f *Folder) notes(listed func(name string) bool, served []dataset.File, ask
 		}
 		n.Modes[i] = dataset.KnownPerm(e.mode)
 	}
-	n.Times, err = f.times(n, served)
-	return n, served, err
+	return n, served, nil
 }
 
 // times returns Notes.Times, given the other notes.
