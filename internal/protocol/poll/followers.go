@@ -95,7 +95,7 @@ func (p *Poller) outcome() *wire.Heartbeat {
 func (p *Poller) hearOutcome(peer int, beat *wire.Heartbeat) {
 	if refutes := beat.Parting && !beat.Finished; peer == step.Follower {
 		p.refuted = p.refuted || refutes
-	} else {
+	} else if refutes || beat.Finished {
 		p.refuters.Put(peer, refutes)
 	}
 }
