@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"runtime/metrics"
 	"strings"
@@ -29,6 +30,7 @@ import (
 	"mete/internal/protocol/step"
 	"mete/internal/resolve"
 	"mete/internal/source"
+	"mete/internal/state"
 	"mete/internal/testport"
 )
 
@@ -166,6 +168,7 @@ func TestAGeneratedFileOnADiskThatDiscards(t *testing.T) {
 				digests <- e.Digest
 			}
 		}
+		l.must(os.Mkdir(state.Dir(cfg.Out), 0o700)) // as taking its lock would
 		terms := resolve.Terms{Declaration: job.Declaration{Risk: 1e-9}, ChunkSize: dataset.DefaultChunkSize}
 		listing, err := resolve.Release(t.Context(), src, terms, cfg.Out, cfg.Log)
 		l.must(err)

@@ -15,9 +15,10 @@ import (
 
 const (
 	maxFailures = 3 // passes in a row that may find damage; each may cost reads
-	// A copy with fewer bytes and fewer files than these is read too quickly for an overlap to matter.
-	overlapBytes, overlapFiles = 256 << 20, 10_000
-	// startGrace is how long the core may take to find that a copy which KeepIntact has just read is complete.
+	// A smaller copy is read too quickly for an overlap to matter. If its files are smaller on
+	// average, the processor limits both the pass and the download, so an overlap gains nothing.
+	overlapBytes, overlapFileBytes = 256 << 20, 256 << 10
+	// startGrace is how long a copy that KeepIntact has just read may take to become complete, without being read again.
 	startGrace = time.Second
 )
 
@@ -46,10 +47,10 @@ func (d *Disk) remaining() int64 { return max(d.checker.Missing(), d.unhashed.Lo
 // overlap runs from Start until the first Publish.
 func (d *Disk) overlap() {
 	layout, pass := d.job.Layout, &d.pass
-	worthwhile := d.cfg.AlwaysOverlap || layout.Bytes() >= overlapBytes || len(layout.Files) >= overlapFiles
+	worthwhile := d.cfg.AlwaysOverlap || layout.Bytes() >= max(overlapBytes, int64(len(layout.Files))*overlapFileBytes)
 	o := d.checker.NewOverlap(d.remaining, func() { signal(d.syncSoon) })
 	if d.recalled {
-		if d.remaining() == 0 && !awaits(d, time.After(startGrace)) {
+		if (d.remaining() == 0 || !worthwhile) && !awaits(d, time.After(startGrace)) {
 			return
 		} else if worthwhile {
 			o.Run(d.ctx, pass.finish)

@@ -2,9 +2,9 @@ package planted
 
 // These lie in direct I/O and in the last pass.
 var inTheDiskPath = []mutant{
-	{"a direct write does not read its first block", "store/direct.go", "if lead > 0 && len(blocks) > 0 {", "if false {",
+	{"a direct write does not read its first block", "store/direct.go", "if start < w.from {", "if false {",
 		"store.TestAPowerCutInADirectWriteSparesItsSavedNeighbours", "was lost"},
-	{"a direct write mixes used and fresh blocks", "store/direct.go", "return usedEdges{used(piece - 1), used(piece + 1)}", "return usedEdges{used(piece - 1), false}",
+	{"a direct write mixes used and fresh blocks", "store/edges.go", "shared.first && (used.first || taken(r.head()))", "false",
 		"store.TestPiecesThatShareBlocksAreWrittenDirectlyAllAtOnce", "ext4 locks the file"},
 	{"a slot outlives its piece's version", "store/slots.go", "s.holds == want", "s.holds.piece == want.piece",
 		"store.TestAPieceIsServedFromItsSlotUntilItChangesOrIsDoubted", "is not served from memory"},

@@ -119,7 +119,6 @@ func (c *Checker) accept(index int, was piece, w window, part digest.Part) {
 		return
 	}
 	p.part, p.head, p.tail = was.part, head, tail
-	c.setPresent(index, true)
 	c.set(index, checked)
 	// Writing this piece rewrote the edges of its neighbours, which may have been checked before that.
 	if c.sharesFile(index, index-1) && c.pieces[index-1].state == checked && c.pieces[index-1].tail != tailBefore {

@@ -9,6 +9,9 @@ import "context"
 //
 // The pass is timed to end with the download. That takes no clock, only the ratio of bytes read to bytes that have come.
 
+// overlapReaders keep a disk busy. More would only make each write of the download queue for longer.
+const overlapReaders = 4
+
 // An Overlap decides when to begin a pass, and when to give it up. One goroutine uses it.
 type Overlap struct {
 	*Checker
@@ -49,6 +52,7 @@ type claim struct {
 // from a Recall that has just ended. If it returns any sooner, it has forgotten every check.
 func (o *Overlap) Run(ctx context.Context, finish <-chan struct{}) {
 	r := &overlapping{pass: o.newPass(ctx), policy: o, begun: o.Remaining()}
+	r.width = overlapReaders
 	for _, index := range o.inState(checked) {
 		r.oldest = append(r.oldest, claim{int32(index), o.piece(index).turn})
 	}

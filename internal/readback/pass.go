@@ -25,6 +25,7 @@ type pass struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	lenient bool // it gives up no piece, and repeats no read
+	width   int  // the most readers of large files
 	length  int  // the most pieces in a span
 
 	spans   chan span
@@ -37,14 +38,14 @@ type pass struct {
 }
 
 func (c *Checker) newPass(ctx context.Context) *pass {
-	p := &pass{Checker: c, length: max(spanBytes/c.Layout.PieceSize(), 1)}
+	p := &pass{Checker: c, width: largeReaders, length: max(spanBytes/c.Layout.PieceSize(), 1)}
 	p.ctx, p.fail = context.WithCancelCause(ctx)
 	return p
 }
 
 func (p *pass) startReaders() {
 	size := (int(min(int64(p.length*p.Layout.PieceSize()), p.total))/disk.DirectBlock + 4) * disk.DirectBlock
-	count := min(largeReaders, largeRoom/size+1)
+	count := min(p.width, largeRoom/size+1)
 	if p.total/int64(len(p.Layout.Files)) < spanBytes/4 {
 		count = min(maxReaders, maxRoom/size+1)
 	}
@@ -270,6 +271,8 @@ func (c *Checker) Recall(ctx context.Context, wanted bitset.Set, all bool, known
 		if u := &c.units[p.unit]; p.state != checked {
 			right.Remove(index)
 			u.kept, u.sum = false, nil
+		} else {
+			c.setPresent(index, true)
 		}
 	}
 	for i := range c.units {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -16,8 +15,8 @@ import (
 // The large files of a large job are written and read past the page cache, which takes a fifth of the processor
 // time, lets many writes into a file at once, and leaves the cache to the machine's real work.
 //
-// Pieces are not aligned to the disk's blocks. So a write first reads the two blocks that it shares with its neighbours,
-// and then writes them back with the piece. A power cut that tears it leaves the neighbours' bytes as they were.
+// Pieces are not aligned to the disk's blocks. So a write rewrites the two blocks that it shares with its
+// neighbours. A power cut that tears it leaves the neighbours' bytes as they were.
 //
 // No call mixes blocks that have been written before with blocks that are only reserved. On Linux 6.18, ext4 would lock
 // every other read and write out of the file for as long as such a call takes. See journal/direct-io.md.
@@ -96,91 +95,99 @@ func (d *directFile) has(s *slot, data []byte, offset int64) bool {
 	return true
 }
 
-// usedEdges says whether the first and the last block of a write may have been written before.
-type usedEdges struct{ first, last bool }
+// ends says something of the first and of the last block of a write.
+type ends struct{ first, last bool }
 
-// usedEdgesOf goes by whether the piece's neighbours have ever been written. The caller has locked the edges.
-func (s *Store) usedEdgesOf(piece int) usedEdges {
+// A directWrite is some bytes on their way from a slot to a file.
+type directWrite struct {
+	*handle
+	edges    *edgeLocks
+	fileSize int64
+	all      blockRange // that the bytes touch
+	blocks   []byte     // those, in the slot
+	from, to int        // where the bytes lie in them
+}
+
+// writeDirect puts data in its place in a piece, and returns it as it lies in the slot.
+func (s *Store) writeDirect(h *handle, through *slot, piece int, at dataset.Piece, data []byte) ([]byte, error) {
+	w := directWrite{handle: h, edges: &s.edges, fileSize: s.layout.Files[at.File].Size, all: h.direct.blocksOf(at)}
+	w.blocks, _, w.from = h.direct.span(through, at.Offset, len(data))
+	w.to = w.from + copy(w.blocks[w.from:], data)
+
+	whole := len(data) == s.layout.Piece(piece).Size // the edge of less than a piece may lie inside a later write, which would not take it
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	used := func(other int) bool {
-		return 0 <= other && other < len(s.pieces) && (s.pieces[other].held || s.pieces[other].version > 0)
+	used := ends{piece > 0 && s.pieces[piece-1].held, piece+1 < len(s.pieces) && s.pieces[piece+1].held}
+	s.mu.Unlock()
+	// The fresh blocks go first. By then a neighbour that was writing an edge has mostly finished.
+	fresh := s.edges.lockFresh(w.all, ends{w.from > 0, w.to < len(w.blocks)}, used)
+	for _, r := range []blockRange{fresh, {at.File, w.all.first, fresh.first - 1}, {at.File, fresh.last + 1, w.all.last}} {
+		if r.first > r.last {
+			continue
+		} else if r != fresh {
+			s.edges.lock(r)
+		}
+		err := w.write(r, r == fresh && whole)
+		if s.edges.unlock(r); err != nil {
+			return nil, err
+		}
 	}
-	return usedEdges{used(piece - 1), used(piece + 1)}
+	return w.blocks[w.from:w.to], nil
 }
 
-// writeDirect puts data at an offset in a file of so many bytes, and returns it as it lies in the slot. The caller has locked its edges.
-func (h *handle) writeDirect(s *slot, data []byte, offset, fileSize int64, used usedEdges) ([]byte, error) {
-	d := h.direct
-	blocks, start, lead := d.span(s, offset, len(data))
+func (d *directFile) blocksOf(at dataset.Piece) blockRange {
+	return blockRange{at.File, at.Offset / int64(d.Block), (at.Offset + int64(at.Size) - 1) / int64(d.Block)}
+}
+
+// write writes some of the blocks, which the caller has locked. With remember, their other pieces have yet to come.
+func (w *directWrite) write(r blockRange, remember bool) error {
+	d := w.direct
+	start, end := int(r.first-w.all.first)*d.Block, int(r.last+1-w.all.first)*d.Block
+	offset := r.first * int64(d.Block)
 	// The file's last block is seldom whole, and a direct write of it would make the file longer.
-	if start+int64(len(blocks)) > fileSize {
-		blocks = blocks[:len(blocks)-d.Block]
-	}
-	readEdge := func(at int) error {
-		n, err := d.ReadAt(blocks[at:][:d.Block], start+int64(at))
-		if clear(blocks[at+n : at+d.Block]); err == io.EOF { // another program has cut the file short
-			return nil
-		}
-		return err
-	}
-	var err error
-	cuts := [4]int{0, 0, len(blocks), len(blocks)} // between the calls
-	if lead > 0 && len(blocks) > 0 {
-		if err = readEdge(0); used.first {
-			cuts[1] = d.Block
+	if offset+int64(end-start) > w.fileSize {
+		end, r.last = end-d.Block, r.last-1
+		from := max(end, w.from)
+		if _, err := w.WriteAt(w.blocks[from:w.to], offset+int64(from-start)); err != nil || start == end {
+			return err
 		}
 	}
-	if err == nil && lead+len(data) < len(blocks) {
-		if err = readEdge(len(blocks) - d.Block); used.last {
-			cuts[2] = max(len(blocks)-d.Block, cuts[1])
+	var shared []blockRange
+	if start < w.from {
+		shared = append(shared, r.head())
+	}
+	if w.to < end && !slices.Contains(shared, r.tail()) {
+		shared = append(shared, r.tail())
+	}
+	for _, block := range shared {
+		if err := w.fillEdge(block); err != nil {
+			return err
 		}
 	}
-	placed := s.blocks[lead:][:len(data)]
-	copy(placed, data)
-	for i := range 3 {
-		if run := blocks[cuts[i]:cuts[i+1]]; err == nil && len(run) > 0 {
-			_, err = d.WriteAt(run, start+int64(cuts[i]))
+	_, err := d.WriteAt(w.blocks[start:end], offset)
+	for _, block := range shared {
+		if remember && err == nil {
+			w.edges.remember(block, d, w.bytesOf(block))
 		}
 	}
-	if written := max(len(blocks)-lead, 0); err == nil && written < len(data) {
-		_, err = h.WriteAt(data[written:], offset+int64(written))
-	}
-	return placed, err
+	return err
 }
 
-// edgeLocks keeps two writes from rewriting the same block at once.
-type edgeLocks struct {
-	mu       sync.Mutex
-	unlocked sync.Cond
-	locked   []blockRange
+func (w *directWrite) bytesOf(block blockRange) []byte {
+	return w.blocks[int(block.first-w.all.first)*w.direct.Block:][:w.direct.Block]
 }
 
-type blockRange struct {
-	file        int
-	first, last int64
-}
-
-func (r blockRange) overlaps(other blockRange) bool {
-	return r.file == other.file && r.first <= other.last && other.first <= r.last
-}
-
-// lock waits until no other write touches the blocks of this one. It holds none of them meanwhile, so waits form no chain.
-func (e *edgeLocks) lock(at dataset.Piece, block int) (unlock func()) {
-	r := blockRange{at.File, at.Offset / int64(block), (at.Offset + int64(at.Size) - 1) / int64(block)}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.unlocked.L == nil {
-		e.unlocked.L = &e.mu
+// fillEdge gives a shared block what the file has there for other pieces.
+func (w *directWrite) fillEdge(block blockRange) error {
+	d, bytes := w.direct, w.bytesOf(block)
+	at := int(block.first-w.all.first) * d.Block
+	ours := w.blocks[max(w.from, at):min(w.to, at+d.Block)]
+	defer copy(ours, slices.Clone(ours))
+	if copy(bytes, w.edges.take(block, d)) > 0 {
+		return nil
 	}
-	for slices.ContainsFunc(e.locked, r.overlaps) {
-		e.unlocked.Wait()
+	n, err := d.ReadAt(bytes, block.first*int64(d.Block))
+	if clear(bytes[n:]); err == io.EOF { // another program has cut the file short
+		return nil
 	}
-	e.locked = append(e.locked, r)
-	return func() {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.locked = slices.DeleteFunc(e.locked, r.overlaps)
-		e.unlocked.Broadcast()
-	}
+	return err
 }

@@ -288,7 +288,7 @@ func TestCosts(t *testing.T) {
 	at.sync(s)
 	at.write(s, j, 1)
 	j.intact(s, j.piece(1))
-	equal(t, "an idle Sync, a write with its two edge blocks, and a read", calls, map[string]int{"write": 2, "read": 3})
+	equal(t, "an idle Sync, a write with its two edge blocks, and a read", calls, map[string]int{"write": 2, "read": 2})
 }
 
 func TestPartsStayBounded(t *testing.T) {

@@ -28,13 +28,14 @@ func (s *Store) write(piece, offset int, data []byte) (placed, error) {
 	}
 	defer s.files.release(h)
 	var in placed
-	if h.direct != nil {
-		defer s.edges.lock(at, h.direct.Block)()
+	if h.bypasses() {
 		in.slot = s.slots.take(h.direct.Block)
+		if !s.files.each[at.File].cloned.Load() || !h.direct.has(in.slot, data, at.Offset) { // or writing would only end the sharing
+			in.data, err = s.writeDirect(h, in.slot, piece, at, data)
+		}
 	}
-	in.data, err = s.writeTo(h, in.slot, piece, at, data)
-	for try := 0; try < 3 && disk.Damaged(err); try++ { // another reader may bring the folio back meanwhile
-		err = h.writeOverRot(s.home, data, at.Offset, s.layout.Files[at.File].Size)
+	if in.slot == nil || h.direct.refuses(err) || disk.Damaged(err) {
+		err = s.writeBuffered(h, at, data, err)
 	}
 	if err == nil {
 		s.files.changed(at.File)
@@ -42,26 +43,28 @@ func (s *Store) write(piece, offset int, data []byte) (placed, error) {
 	return in, err
 }
 
-// writeTo returns the data as it lies in the slot, if it has passed through that.
-// It leaves alone a cloned file that has these bytes already, since writing would only end the sharing.
-func (s *Store) writeTo(h *handle, through *slot, piece int, at dataset.Piece, data []byte) ([]byte, error) {
-	cloned := s.files.each[at.File].cloned.Load()
-	if h.bypasses() {
-		if cloned && h.direct.has(through, data, at.Offset) {
-			return nil, nil
-		}
-		if inSlot, err := h.writeDirect(through, data, at.Offset, s.layout.Files[at.File].Size, s.usedEdgesOf(piece)); !h.direct.refuses(err) {
-			return inSlot, err
-		}
+// writeBuffered writes through the page cache. failed is the error of a direct write, if one was tried.
+func (s *Store) writeBuffered(h *handle, at dataset.Piece, data []byte, failed error) error {
+	if h.direct != nil {
+		blocks := h.direct.blocksOf(at)
+		s.edges.lock(blocks)
+		defer s.edges.unlock(blocks)
+		s.edges.forget()
 	}
-	if cloned && h.has(data, at.Offset) {
-		return nil, nil
+	err := failed
+	if !disk.Damaged(failed) {
+		if s.files.each[at.File].cloned.Load() && h.has(data, at.Offset) {
+			return nil // writing would only end the sharing
+		}
+		_, err = h.WriteAt(data, at.Offset)
 	}
-	_, err := h.WriteAt(data, at.Offset)
+	for try := 0; try < 3 && disk.Damaged(err); try++ { // another reader may bring the folio back meanwhile
+		err = h.writeOverRot(s.home, data, at.Offset, s.layout.Files[at.File].Size)
+	}
 	if err == nil && at.Size >= writeBackBytes {
 		h.Advise(disk.WriteBack, at.Offset, int64(at.Size))
 	}
-	return nil, err
+	return err
 }
 
 // ReadPiece fills buf, which has the piece's size, with whatever is in the
