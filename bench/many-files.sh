@@ -9,6 +9,7 @@
 #   WORK    where the source and the copies go (default /dev/shm). A million files need 40 GB.
 #   OUT     where the copies go instead
 #   MEDIAN  the median size in bytes (default 1000, for a mean of 4,600)
+#   VAULT   how mete gets the tree: "web" (the default), "sealed" (with --seal), or "folder" (no server)
 #   TOOLS   default "mete rsync"
 #   NIGHTS  default "first same changed"; on the last, 1% of the files have changed
 #   PEERS   default 3
@@ -60,12 +61,18 @@ rsync --daemon --no-detach --address 127.0.0.1 --port $((port + 1)) --config rsy
 servers+=($!)
 for i in $(seq "$peers"); do echo "$i 127.0.0.1:$((port + 1 + i)) here"; done | "$mete" fleet init - --dir fleet &>/dev/null
 
+case ${VAULT:=web} in
+web) vault=("http://127.0.0.1:$port/tree/") ;;
+sealed) vault=("http://127.0.0.1:$port/tree/" --seal tree.seal) ;;
+folder) vault=("$work/source/tree/") ;;
+esac
+
 # copy TOOL PEER makes one durable copy.
 copy() {
 	local measure=(/usr/bin/time -o "used.$2" -f '%U %S %M')
 	if [[ $1 == mete ]]; then
-		"${measure[@]}" "$mete" get "http://127.0.0.1:$port/tree/" --out "$out/$2" --fleet fleet/fleet.json --key "fleet/keys/$2.key" \
-			--faults crash --beta 0.34 --trust-mtime --nice 0 &>"log.$2" || ! tail "log.$2"
+		"${measure[@]}" "$mete" get "${vault[@]}" --out "$out/$2" --fleet fleet/fleet.json --key "fleet/keys/$2.key" \
+			--faults crash --beta 0.34 --trust-mtime --nice 0 &>"log.$2" || { tail "log.$2" && false; }
 	else
 		"${measure[@]}" rsync -ac "rsync://127.0.0.1:$((port + 1))/source/tree/" "$out/$2" && sync -f "$out"
 	fi
@@ -78,6 +85,7 @@ for tool in ${TOOLS:-mete rsync}; do
 			write 100 $((++changes))
 			want=$(digest source/tree)
 		fi
+		[[ $tool-$VAULT != mete-sealed || $night == same ]] || "$mete" seal --from source/tree --out tree.seal &>seal.log || { cat seal.log && false; }
 		began=$EPOCHREALTIME copies=()
 		for i in $(seq "$peers"); do
 			copy "$tool" "$i" &
