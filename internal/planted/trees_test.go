@@ -9,7 +9,7 @@ var inTrees = []mutant{
 	{"a new time hides a user's edit", "store/times.go", "e.Modified = now.Modified; e.Changed == info.Changed {", "e.Modified = now.Modified; true {",
 		"store.TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers", "files in doubt"},
 	{"the files of a pack are not synced", "store/pack.go", "\t\tt.changed(file)\n", "",
-		"store.TestALargeTreeSurvivesCrashesAtRandomMoments", "crash after"},
+		"store.TestASavedPackSurvivesAPowerCut", "fetched again"},
 	{"a kept folder outlasts its move", "disk/os.go", "func (o osFS) Move(from, to string) error {\n\tdefer o.kept.forget()\n", "func (o osFS) Move(from, to string) error {\n",
 		"disk.TestKeptFoldersFollowNoLinkAndNoMove", "moved away"},
 }

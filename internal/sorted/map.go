@@ -23,7 +23,7 @@ const (
 type Map[V any] struct {
 	format Format[V]
 
-	mu    sync.RWMutex // held to change pages, and shared to use one
+	mu    sync.RWMutex // a leaf
 	pages []*page[V]
 
 	openMu sync.Mutex   // a leaf
@@ -38,7 +38,7 @@ type Entry[V any] struct {
 }
 
 type page[V any] struct {
-	from string // no name in it is lower, and every name in the page before is
+	from string // no name in it is lower, and every name in the page before is. It only rises, under both locks
 
 	mu      sync.Mutex
 	isOpen  bool
@@ -66,7 +66,6 @@ func (m *Map[V]) Set(name string, v V) { m.SetUnless(name, v, func(V) bool { ret
 
 // SetUnless is Set, unless the name has a value that keep accepts. It reports whether it set the value.
 func (m *Map[V]) SetUnless(name string, v V, keep func(V) bool) (set bool) {
-	full := false
 	m.with(name, func(p *page[V], at int, found bool) {
 		switch {
 		case !found:
@@ -76,11 +75,10 @@ func (m *Map[V]) SetUnless(name string, v V, keep func(V) bool) (set bool) {
 		default:
 			p.entries[at].Value = v
 		}
-		p.encoded, set, full = nil, true, len(p.entries) > pageEntries
+		if p.encoded, set = nil, true; len(p.entries) > pageEntries {
+			m.split(p)
+		}
 	})
-	if full {
-		m.split(name)
-	}
 	return set
 }
 
@@ -110,12 +108,22 @@ func (m *Map[V]) pageOf(name string) int {
 	return sort.Search(len(m.pages), func(i int) bool { return m.pages[i].from > name }) - 1
 }
 
+// lockPage returns a name's page, locked.
+func (m *Map[V]) lockPage(name string) *page[V] {
+	for {
+		m.mu.RLock()
+		p := m.pages[m.pageOf(name)]
+		m.mu.RUnlock()
+		if p.mu.Lock(); p.from <= name {
+			return p
+		}
+		p.mu.Unlock() // it has been split meanwhile
+	}
+}
+
 // with calls use with a name's page, open and locked, and the name's place in it.
 func (m *Map[V]) with(name string, use func(p *page[V], at int, found bool)) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	p := m.pages[m.pageOf(name)]
-	p.mu.Lock()
+	p := m.lockPage(name)
 	wasOpen := p.isOpen
 	if !wasOpen {
 		p.entries, p.isOpen = m.format.decode(p.encoded, m.takeSpare()), true
@@ -128,7 +136,7 @@ func (m *Map[V]) with(name string, use func(p *page[V], at int, found bool)) {
 	}
 }
 
-// opened notes that a page has been decoded, and encodes the oldest if there are too many. The caller shares mu.
+// opened notes that a page has been decoded, and encodes the oldest if there are too many.
 func (m *Map[V]) opened(p *page[V]) {
 	m.openMu.Lock()
 	if m.open = append(m.open, p); len(m.open) <= openPages {
@@ -168,21 +176,15 @@ func (m *Map[V]) encode(p *page[V]) {
 	}
 }
 
-// split halves a name's page if that is too full.
-func (m *Map[V]) split(name string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	at := m.pageOf(name)
-	p := m.pages[at]
-	if len(p.entries) <= pageEntries {
-		return
-	}
-	// The upper half stays open, since names mostly come in rising order.
+// split halves a page that the caller has locked. The upper half stays open, since names mostly come in rising order.
+func (m *Map[V]) split(p *page[V]) {
 	half := len(p.entries) / 2
 	lower := &page[V]{from: p.from, encoded: m.format.encode(p.entries[:half])}
-	p.from, p.encoded = strings.Clone(p.entries[half].Name), nil
 	p.entries = slices.Delete(p.entries, 0, half)
-	m.pages = slices.Insert(m.pages, at, lower)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.pages = slices.Insert(m.pages, m.pageOf(p.from), lower)
+	p.from = strings.Clone(p.entries[0].Name)
 }
 
 // Pages is the number of pages. It changes only when a name is added.
@@ -195,8 +197,8 @@ func (m *Map[V]) Pages() int {
 // EncodedPage returns a page as AppendPage takes it. The caller must not change it.
 func (m *Map[V]) EncodedPage(n int) []byte {
 	m.mu.RLock()
-	defer m.mu.RUnlock()
 	p := m.pages[n]
+	m.mu.RUnlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.encode(p)

@@ -87,3 +87,16 @@ func TestALargeTreeSurvivesCrashesAtRandomMoments(t *testing.T) {
 		}
 	}
 }
+
+func TestASavedPackSurvivesAPowerCut(t *testing.T) {
+	t.Parallel()
+	for seed := range 10 {
+		at, mem := inMemory(t)
+		j := smallFiles("1", 5+10*seed) // a few are synced one by one, and more all at once
+		s, _ := at.open(j)
+		at.writeAll(s, j)
+		at.sync(s)
+		mem.Crash(seeded(seed))
+		equal(t, "saved pieces fetched again", at.finish(j), 0)
+	}
+}
