@@ -1,6 +1,7 @@
 package job
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 
@@ -13,8 +14,9 @@ func TestAFileIsNamedAsInEarlierReleases(t *testing.T) {
 	for _, text := range []string{"plain/name.txt", `"etag"`, `a\b`, "é\x7f\xff\n"} {
 		f := dataset.File{Name: text, Size: 7, Version: text, Object: text, Link: text, Mode: 0o640, Checksum: dataset.NewChecksum(dataset.MD5, "ab")}
 		want := fmt.Sprintf("%x 7 %[1]x \"md5\" \"ab\" false\n%[1]q 640 %[1]q\n", text)
-		if got := string(appendFile(nil, &f)); got != want {
-			t.Errorf("got %q, want %q", got, want)
+		h := dataset.NewLineHash()
+		if hashFile(h, &f); h.Sum() != sha256.Sum256([]byte(want)) {
+			t.Errorf("it is not named by %q", want)
 		}
 	}
 }

@@ -22,6 +22,8 @@ func TestAJobThatWouldNotFitInMemoryIsRefused(t *testing.T) {
 		"larger ones":                   {Terms{Declaration: crash, ChunkSize: 16 << 20}, 3, 1e9, true},
 		"with a limit of one's own":     {Terms{Declaration: crash, ChunkSize: 64 << 20, OwnMemoryLimit: true}, 3, 1e9, false},
 		"a huge dataset":                {Terms{Declaration: crash, ChunkSize: 10_000}, 800, 2e12, false},
+		"30 TB":                         {Terms{Declaration: crash, ChunkSize: 10_000}, 800, 30e12, false},
+		"100 TB":                        {Terms{Declaration: crash, ChunkSize: 10_000}, 800, 100e12, true},
 		"300 liars":                     {Terms{Declaration: liars, ChunkSize: 10_000}, 800, 40e9, false},
 		"300 liars, with large chunks":  {Terms{Declaration: liars, ChunkSize: 1 << 20}, 800, 40e9, true},
 		"one liar, with larger samples": {Terms{Declaration: liars, ChunkSize: 8 << 20}, 4, 40e9, true},
