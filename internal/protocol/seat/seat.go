@@ -52,6 +52,8 @@ type Table struct {
 	own    int   // the seat that this node has taken, or None
 	moved  bool  // a holder has changed since Moved last said so
 
+	changed, balanced time.Duration // when a holder last did, and the same as of the last dueHere
+
 	gossip
 }
 
@@ -109,6 +111,9 @@ func (t *Table) take() {
 	if len(abandoned) > 0 && t.Unread() {
 		empty = append(empty, abandoned...)
 	}
+	if len(empty) == 0 {
+		empty = t.dueHere()
+	}
 	if len(empty) > 0 {
 		n := empty[t.Rand.IntN(len(empty))]
 		t.learn(wire.Holder{Seat: n, Term: t.seats[n].holder.Term + 1, Taken: max(t.Began.Add(t.clock).UnixMicro(), 0), ID: t.ID, Node: t.Node}, nil)
@@ -127,7 +132,7 @@ func (t *Table) learn(h wire.Holder, from *neighbour) {
 	s := &t.seats[h.Seat]
 	switch order := precedence(h, s.holder); {
 	case order < 0:
-		t.moved = t.moved || s.settled
+		t.moved, t.changed = t.moved || s.settled, t.now
 		s.holder, s.since, s.settled, s.heard = h, t.now, false, t.now
 		if t.own == h.Seat {
 			t.own = None

@@ -44,7 +44,9 @@ func (s *Swarm) admits(p place.Place, said *wire.Peers, first bool) bool {
 	if !s.view.Follows() { // its rings may have yet to connect
 		others = min(usualLinks, 2*(s.siteSize()-1))
 	}
-	if near {
+	if links := s.nearLinks(); near && links < usualLinks {
+		places = links + 1 - others
+	} else if near {
 		places = max(roomyLinks-others, sponsorPlaces)
 	}
 	if hungry {

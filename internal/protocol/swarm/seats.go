@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -117,6 +118,7 @@ func (s *Swarm) tendExports() {
 			l.offers.exporting = false
 		}
 	}
+	s.makeRoomForExports()
 }
 
 // linkTo returns the link that this node has dialled to a seat's holder, or nil.
@@ -139,5 +141,30 @@ func (s *Swarm) bridge() {
 		t.bridged = s.now
 		s.seeker.turn++
 		s.roam()
+	}
+}
+
+// nearLinks is how many links this node needs in its zone. An uplink is shared link by link, and whole
+// zones wait for a holder's exports. So it keeps few enough that each export gets twice the rate that it needs.
+func (s *Swarm) nearLinks() int {
+	exports := len(s.seeker.importers)
+	if exports == 0 || s.hungry() || s.view.Complete() {
+		return usualLinks
+	}
+	seats := 1 // whose pieces go over one link
+	if slices.ContainsFunc(s.links, func(l *link) bool { return l.exports && l.distance == place.OtherSite }) {
+		seats += s.count(func(l *link) bool { return l.imports && l.distance == place.OtherRegion })
+	}
+	return min(max(s.job.Peers/(2*seats)-exports, sponsorPlaces), usualLinks)
+}
+
+// makeRoomForExports closes the link in its zone that brings least, if a holder has too many. It had them before it sat down.
+func (s *Swarm) makeRoomForExports() {
+	if s.nearLinks() == usualLinks || s.now-s.seeker.shed < balanceEvery/2 {
+		return
+	}
+	if near := slices.DeleteFunc(slices.Clone(s.links), (*link).remote); len(near) > s.wantedLinks()+1 {
+		s.seeker.shed = s.now
+		s.hangUp(slices.MinFunc(near, func(a, b *link) int { return cmp.Compare(a.stream.Rate, b.stream.Rate) }))
 	}
 }

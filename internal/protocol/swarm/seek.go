@@ -108,10 +108,10 @@ func (s *Swarm) wantedLinks() int {
 	more := min(int(catchUpLinks*s.trailsBy()), usualLinks)
 	if more > 0 {
 		if _, in := s.flow.Queues(s.paths()); in >= flow.Bloated/4 {
-			return max(usualLinks, min(s.census().all, usualLinks+more))
+			return max(s.nearLinks(), min(s.census().all, s.nearLinks()+more))
 		}
 	}
-	return usualLinks + more
+	return s.nearLinks() + more
 }
 
 // looksOutward reports whether it falls to this follower to link its rack to another. In a large rack only some do, since
@@ -125,7 +125,7 @@ func (s *Swarm) seek() {
 	if s.parting || !s.view.Follows() {
 		return
 	}
-	k, have, want := &s.seeker, s.census(), usualLinks
+	k, have, want := &s.seeker, s.census(), s.nearLinks()
 	if have.all >= want && s.now-k.widened >= balanceEvery && have.all < s.wantedLinks() {
 		k.widened, want = s.now, have.all+1
 	}
@@ -137,7 +137,7 @@ func (s *Swarm) seek() {
 	for (have.all < want || have.chosen < leastChosen && s.job.Declaration.Byzantine) && (s.callCandidate(place.SameRack) || spread && s.callCandidate(place.SameZone)) {
 		have.all, have.chosen = have.all+1, have.chosen+1
 	}
-	if s.ask(have.all < usualLinks); s.job.Seats {
+	if s.ask(have.all < s.nearLinks()); s.job.Seats {
 		s.bridge()
 	}
 }

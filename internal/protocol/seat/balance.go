@@ -1,0 +1,54 @@
+package seat
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mete/internal/place"
+)
+
+// A zone's holders import a whole copy between them, so one that chance has left with few falls behind.
+// At the start of a job, its other nodes therefore take seats from the zones that have most.
+const (
+	enoughInZone = 8
+	youngBeats   = 50                     // a seat whose counter is below this is a few seconds old, and has done little
+	calmFor      = 200 * time.Millisecond // with no new holder, so that most nodes see the same table
+)
+
+// dueHere returns the seats that should move to this node's zone. All nodes work out the same moves from the same table.
+func (t *Table) dueHere() (seats []int) {
+	young := func(n int) bool { return t.seats[n].count < youngBeats && !t.seats[n].holder.Finished }
+	if t.now-t.changed < calmFor || t.balanced == t.changed || t.copyLives() {
+		return nil
+	}
+	t.balanced = t.changed
+	type zone struct {
+		at    place.Place
+		seats []int
+	}
+	own := &zone{at: t.Node.Place.WholeZone()}
+	zones := []*zone{own}
+	for n := range t.seats {
+		at := t.seats[n].holder.Node.Place.WholeZone()
+		i := slices.IndexFunc(zones, func(z *zone) bool { return z.at == at })
+		if i < 0 {
+			i, zones = len(zones), append(zones, &zone{at: at})
+		}
+		zones[i].seats = append(zones[i].seats, n)
+	}
+	fewer := func(a, b *zone) int {
+		return cmp.Or(len(a.seats)-len(b.seats), cmp.Compare(a.at.Region, b.at.Region), cmp.Compare(a.at.Zone, b.at.Zone))
+	}
+	for {
+		to, from := slices.MinFunc(zones, fewer), slices.MaxFunc(zones, fewer)
+		last := len(from.seats) - 1
+		if len(to.seats) >= min(last, enoughInZone) {
+			return seats
+		}
+		n := from.seats[last]
+		if from.seats, to.seats = from.seats[:last], append(to.seats, n); to == own && young(n) {
+			seats = append(seats, n)
+		}
+	}
+}
