@@ -138,7 +138,7 @@ func TestMembersWaitForOneThatIsPausedButNotForOneThatHasGone(t *testing.T) {
 	t.Parallel()
 	c := seated(5, job.Crash, 8, 0)
 	c.Leave, c.VaultRate = true, 10
-	c.Faults = []Fault{{Kind: Pause, At: 4 * time.Second, For: 2 * time.Minute, Peers: []int{0}}, {Kind: Kill, At: 4 * time.Second, For: Forever, Peers: []int{7}},
+	c.Faults = []Fault{{Kind: Pause, At: 4 * time.Second, For: 15 * time.Minute, Peers: []int{0}}, {Kind: Kill, At: 4 * time.Second, For: Forever, Peers: []int{7}},
 		{Kind: Kill, At: 4 * time.Second, For: time.Second, Peers: []int{1}}}
 	r, _ := playSeated(t, c)
 	if slices.ContainsFunc(r.Peers[:7], func(o Outcome) bool { return o.Done == 0 || o.Left == 0 }) {

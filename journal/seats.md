@@ -1,0 +1,32 @@
+# Seats
+
+**The problem.** A roster cannot follow an autoscaler: each join was a new job, and needed a key and a file on every node.
+[docs/design/seats.md](../docs/design/seats.md) has the rules that let nodes choose members by themselves.
+
+## Choices
+
+- **Every node stays a follower to `verify`, `gossip` and TLS.** A seat is a flag in the budget and a number in the advisor. So no code that decides which bytes are right had to change. A wrong seal ends by the followers' rule: once one node has found it wrong, stalled nodes concede.
+- **Only seated nodes may pick.** If all could, finishing would need no gossip, but 10,000 stalled followers of 64 seats could read 450 copies.
+- **A round records its pieces, not only their count.** The first draft allowed new picks when the count had halved or doubled. A node that lacked 4 pieces, and then lost 5 others to a failed checksum, would have had no pick among them, for ever. Found by reading.
+- **Picks by a hash of the node's key,** with no record, were rejected: a schedule that knows them can cost log P shares. **Liveness by ages,** as on a roster, comes near the patience among 10,000 nodes, where a rising counter does not. Both are argued, not tried.
+- **A call that reaches the caller counts as refused.** 67 of the first 600 random nights never ended. In those that were traced, a restarted node waited for its own earlier run as a partner, and this one change mended all.
+
+## Speed
+
+Simulated, in nine zones: `mete-lab sim --seats --night quiet --rule crash`. Each figure is one run's slowest node, in floors. Runs that differ only in timing are up to 0.1 apart.
+
+| | 64 seats, 180 nodes | 27 seats, 120 nodes | 9 seats, 120 nodes |
+|---|--:|--:|--:|
+| A roster, spread evenly | 1.17 | 1.16, 1.30 | 2.65 |
+| Seats at random | 1.46, 1.36 | 2.77 | |
+| And holders keep fewer links in their zone | 1.35, 1.31 | 2.13, 2.03 | 2.14 |
+| And zones with few holders take seats from others | 1.35, 1.31 | 1.41, 1.35 | 2.49 |
+
+With a third joining and a fifth lost, 64 seats took 1.36 floors and read 1.13 copies, but 1.7 copies entered the worst zone.
+
+A trace showed the cause: pieces reached a region's importer by 7 s, and its other zones at 35 to 48 s, because the export was one of fourteen links on that uplink. That is still what keeps seats behind a roster.
+
+These gained nothing: asking other zones for nothing in the first 5 s (1.35 and 1.36, for 1.36 and 1.28); passing on what an importer was offered rather than what it fetched (1.36 and 1.29); and feeding zones of under three or four holders from outside (1.98 to 2.10, for 2.13 and 2.03).
+
+Real processes, before the last two rows: in the outside checks, 201 nodes with 128 seats, a third late and a fifth killed, took 1.29 floors and read 1.04 copies. 3.41 copies crossed between regions, where 2 would do.
+With all but two paused for 40 s, the worst node read 1.65 shares.
