@@ -16,6 +16,11 @@ import (
 // This file writes and reads packs. Their files are small and many, so each is opened, used and closed in
 // one go, through folder descriptors that are kept for the whole pack.
 
+// brief reports whether a piece is handled here: it is a pack, or one whole small file of a tree that has many.
+func (t *files) brief(at dataset.Piece) bool {
+	return at.Pack || len(t.each) > maxOpen && at.Size < writeBackBytes && int64(at.Size) == t.layout.Files[at.File].Size
+}
+
 // writePack puts data at an offset in a pack. It leaves alone any file that has its
 // bytes already, since that may be published, or shared with an older copy.
 func (t *files) writePack(piece, offset int, data []byte) error {

@@ -18,7 +18,7 @@ type placed struct {
 // write puts data at an offset in a piece.
 func (s *Store) write(piece, offset int, data []byte) (placed, error) {
 	at := s.layout.Piece(piece)
-	if at.Pack {
+	if s.files.brief(at) {
 		return placed{}, s.files.writePack(piece, offset, data)
 	}
 	at.Offset, at.Size = at.Offset+int64(offset), len(data)
@@ -97,7 +97,7 @@ func (s *Store) ReadSlice(piece, offset int, buf []byte) error {
 // read fills buf from the file. With keep, offset is 0, and a direct read leaves the whole piece in a slot.
 func (s *Store) read(piece, offset int, buf []byte, keep *pieceVersion) error {
 	at := s.layout.Piece(piece)
-	if at.Pack {
+	if s.files.brief(at) {
 		return readError(piece, s.files.readPack(piece, offset, buf))
 	}
 	h, err := s.files.acquire(at.File, false)
