@@ -2,8 +2,7 @@ package swarm
 
 import (
 	"slices"
-
-	"mete/internal/place"
+	"time"
 )
 
 // HasMoreToPull reports whether a neighbour that answers promptly offers more than has been asked of it, and none waits for this peer.
@@ -22,11 +21,14 @@ func (s *Swarm) Furthest() int {
 	return s.view.Progress().Held + lead
 }
 
-// Abreast reports whether links are fast, and the fleet so small and near that all are neighbours. No piece is then
-// rare, so all pull in the same order. They want each piece at about the same time, while its reader has it in memory.
+// nearTrip is the longest round trip at which the last pieces spread in no time.
+const nearTrip = 5 * time.Millisecond
+
+// Abreast reports whether links are fast, and the fleet so small and near that no piece is rare.
+// Then all pull in the same order. They want each piece at about the same time, while its reader has it in memory.
 func (s *Swarm) Abreast() bool {
 	return s.job.Peers <= nearRings+1 && s.flow.Fast() &&
 		!slices.ContainsFunc(s.links, func(l *link) bool {
-			return l.distance != place.SameRack || l.thin || l.open || l.stream.race.standing != level
+			return l.roundTrip > nearTrip || l.thin || l.open || l.stream.race.standing != level
 		})
 }

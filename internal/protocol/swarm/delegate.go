@@ -87,7 +87,7 @@ func (s *Swarm) delegate() {
 			helpers, finishes = append(helpers, l), append(finishes, l.stream.race.finish)
 		}
 	}
-	s.pulls.yielding = s.advice.Reading() && slices.ContainsFunc(s.links, s.outpacedBy)
+	s.pulls.yielding = (s.advice.Reading() || s.backlog() > 0) && slices.ContainsFunc(s.links, s.outpacedBy)
 	if len(helpers) == 0 {
 		return
 	}

@@ -50,8 +50,7 @@ func (s *Swarm) paceUplink(elapsed time.Duration) {
 	}
 	s.flow.LimitUplink(elapsed, s.paths(), s.view.Complete(), u.thin)
 	u.writing += (float64(s.view.Writing()) - u.writing) * min(elapsed.Seconds(), 1)
-	awaited := s.pulls.yielding || u.thin && s.backlog() > 0 && slices.ContainsFunc(links, s.outpacedBy)
-	s.setThin(s.flow.Thin() && slices.ContainsFunc(links, (*link).relay) || s.diskBound() || awaited)
+	s.setThin(s.flow.Thin() && slices.ContainsFunc(links, (*link).relay) || s.diskBound() || s.pulls.yielding)
 	s.entrust()
 	for idle := 0; idle < len(links) && s.flow.MayServe(); idle++ {
 		u.turn++
