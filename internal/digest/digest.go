@@ -11,6 +11,7 @@ import (
 	"hash"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"lukechampine.com/blake3"
@@ -32,7 +33,7 @@ func Covers(f dataset.File) bool { return !f.Seal && f.Mode.IsRegular() }
 
 // Of returns a dataset's digest. It asks sum for that of each file that it Covers.
 func Of(files []dataset.File, sum func(file int) Sum) Sum {
-	var covered []int
+	covered := make([]int, 0, len(files))
 	for i, f := range files {
 		if Covers(f) {
 			covered = append(covered, i)
@@ -54,7 +55,9 @@ var escaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`)
 
 // line is what b3sum prints for a file.
 func line(s Sum, path string) []byte {
-	path, _ = unicode.UTF8.NewDecoder().String(path) // never fails: what is not UTF-8 becomes U+FFFD
+	if !utf8.ValidString(path) {
+		path, _ = unicode.UTF8.NewDecoder().String(path) // never fails: what is not UTF-8 becomes U+FFFD
+	}
 	if escaped := escaper.Replace(path); escaped != path {
 		return fmt.Appendf(nil, "\\%x  %s\n", s[:], escaped)
 	}

@@ -141,7 +141,7 @@ func (h home) keptElsewhere(name string, info disk.Info, earlier []ArchivedJob) 
 // receiptOfOutput names the receipt that describes the output and nothing else, if there is one.
 // After a Publish that was cut short, the older receipt must still vouch for what has left the output.
 func (h home) receiptOfOutput() (state.Name, error) {
-	if next, err := h.arrived(); err != nil {
+	if next, err := h.arrived(topEntry); err != nil {
 		return "", err
 	} else if next != nil {
 		return state.Publishing, nil

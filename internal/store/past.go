@@ -67,11 +67,11 @@ func ReadPastPages(fsys disk.FS, out string, pages state.PageReader) (Past, erro
 	if err != nil {
 		return Past{}, err
 	}
-	current, err := h.currentReceipt()
+	current, err := h.currentReceiptPart(topEntry)
 	p := Past{ID: job.Job, Meta: job.Body, Pieces: past.sortedPieces(), Records: past.records, Reads: past.reads, Lost: past.lost, Fickle: past.fickle}
 	p.Published = current != nil && current.job == job.Job
 	if p.Finished = p.Published; current == nil && err == nil {
-		current, err = h.readReceipt(state.Published)
+		current, err = h.readReceiptPart(state.Published, topEntry)
 		p.Finished = current != nil && current.job == job.Job
 	}
 	return p, err
