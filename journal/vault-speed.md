@@ -46,6 +46,15 @@ the window is needed only where one piece takes longer than the horizon.
 Against nginx with limits, 1,000 files took 13.0 s where 5224fb4 took 18.2 under `limit_conn 4`, and 9.4 s for 15.9 under `limit_req` of 300 a second.
 The refusals were 400 for 511, and 473 for 1,367.
 
+## What a finely cut seal showed
+A seal that is made for 1,000 peers has pieces of 10 to 30 kB. One peer that fetched with it from far nginx found three faults in the first design.
+
+| Fault | Mend | Before | After |
+|---|---|--:|--:|
+| The core searched its list of reads once for each read, at every piece | A bit set | 1 GB in 9.3 s | 2.9 s to 3.3 s, with the next |
+| Requests were admitted by their number, though small files made them short | They are admitted by their pieces | 1,000 files in 2.4 s | 2.3 s |
+| The seal's table came from a local file, so every later answer seemed to have queued | Pages are not sampled, and the quickest answer is slowly forgotten | 2.3 s | 0.57 s |
+
 ## Confirming a folder at a time
 The outside checks' rough patch listed each folder once at the end. Then nothing could be called saved, or passed to a peer, until the end. Confirming before
 the core hears of a pack keeps every guard where it was, for one more round trip that the window hides. The shared path can only say yes, or that the file has changed; in any

@@ -67,7 +67,7 @@ func newPacer(pieceSize, first, mostPieces int) pacer {
 type sample struct {
 	pieces     int
 	window     int     // when it began
-	beside     float64 // how many requests were out on average, itself included
+	beside     float64 // how many times its own pieces were out on average
 	wait, took time.Duration
 }
 

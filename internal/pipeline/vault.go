@@ -40,7 +40,8 @@ type Vault struct {
 	active      map[int]*pieceRead
 	queue       []*pieceRead // those of them that no request has taken yet
 	dispatching bool         // a goroutine is seeing to the queue
-	load        load
+	load        load         // of requests
+	piecesOut   load         // and of the pieces that they asked for
 	pacer       pacer
 	chunks      map[int64]*request // spot checks so far
 	calledOff   []*request         // that may still be on their way

@@ -63,6 +63,7 @@ func (v *Vault) dispatch() {
 			run := slices.Clone(v.queue[:n])
 			v.queue = v.queue[n:]
 			v.load.add(1)
+			v.piecesOut.add(n)
 			v.workers.Go(func() { v.readRun(run) })
 			continue
 		}
@@ -80,7 +81,7 @@ func (v *Vault) dispatch() {
 // nextRange returns how many of the queue's pieces to ask for now. If that is none, due may say when to look again.
 func (v *Vault) nextRange() (n int, due <-chan time.Time) {
 	requests, pieces := v.shape()
-	if v.load.out >= requests {
+	if v.piecesOut.out >= requests*pieces || v.load.out >= v.pacer.mostRequests { // short ranges are made up for by more of them
 		return 0, nil
 	}
 	first := v.queue[0].Piece
@@ -109,7 +110,7 @@ func (v *Vault) parallel() int {
 	return (requests+1)*pieces - 1
 }
 
-// A load counts the requests that are out, and adds that up over time.
+// A load counts what is out, and adds that up over time.
 type load struct {
 	out     int
 	changed time.Time
@@ -117,12 +118,12 @@ type load struct {
 }
 
 // add changes the count, and returns the total so far.
-func (l *load) add(requests int) time.Duration {
+func (l *load) add(n int) time.Duration {
 	now := time.Now()
 	if l.out > 0 {
 		l.total += time.Duration(l.out) * now.Sub(l.changed)
 	}
-	l.out, l.changed = l.out+requests, now
+	l.out, l.changed = l.out+n, now
 	return l.total
 }
 
@@ -132,15 +133,17 @@ func (v *Vault) readRun(run []*pieceRead) {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.load.add(-1)
+		v.piecesOut.add(-len(run))
 		v.wake()
 	}()
 	if !v.prepare(run) {
 		return
 	}
 	v.mu.Lock()
-	began, loadBefore, s := time.Now(), v.load.add(0), sample{pieces: len(run), window: v.pacer.window}
+	began, loadBefore, s := time.Now(), v.piecesOut.add(0), sample{pieces: len(run), window: v.pacer.window}
 	v.mu.Unlock()
 
+	firstPage, _ := v.job.Pages() // a seal may come from elsewhere, so its pages say nothing of the vault
 	rest, err := v.readLong(run)
 	for n, r := range rest {
 		if err == nil {
@@ -148,10 +151,10 @@ func (v *Vault) readRun(run []*pieceRead) {
 		} else {
 			r.err = err
 		}
-		if answered := run[0].answered.Load(); n == len(rest)-1 && r.err == nil && answered != nil {
+		if answered := run[0].answered.Load(); n == len(rest)-1 && r.err == nil && answered != nil && r.Piece < firstPage {
 			v.mu.Lock()
 			s.wait, s.took = answered.Sub(began), time.Since(began)
-			s.beside = max(float64(v.load.add(0)-loadBefore)/float64(max(s.took, 1)), 1)
+			s.beside = max(float64(v.piecesOut.add(0)-loadBefore)/float64(max(s.took, 1))/float64(len(run)), 1)
 			v.pacer.observe(s)
 			v.mu.Unlock()
 		}

@@ -165,3 +165,32 @@ func TestOnlyTheDamagedPartOfAPackIsReadAgain(t *testing.T) {
 		s.want("map[0:aaAbccCC]", again, 9+int64(strings.Count(damaged, "c")))
 	}
 }
+
+func TestScatteredPiecesStillFillTheWindow(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { // which fails if the requests wait for each other
+		const pieces = 2 * ampleRequests
+		files := map[string]string{}
+		for n := range pieces {
+			files[fmt.Sprint(n)] = "x"
+		}
+		s := newScriptedVault(t, job.Spec{PieceChunks: 2}, Config{}, files)
+		s.vault.pacer = newPacer(4, pieces, maxWindow)
+		var all sync.WaitGroup
+		all.Add(pieces)
+		onStep := s.onStep
+		s.onStep = func(e step.Event) {
+			all.Done()
+			all.Wait()
+			onStep(e)
+		}
+		s.vault.dispatching = true
+		for piece := range pieces {
+			s.vault.StartPiece(piece)
+		}
+		s.vault.dispatch()
+		if s.workers.Wait(); len(s.read) != pieces {
+			t.Errorf("it read %d pieces", len(s.read))
+		}
+	})
+}

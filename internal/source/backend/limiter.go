@@ -76,6 +76,8 @@ func (l *Limiter) Observe(wait time.Duration, err error) {
 	l.update(func() {
 		if err == nil && (l.quickest == 0 || wait < l.quickest) {
 			l.quickest = wait
+		} else if err == nil && l.change == 0 && wait > slowAnswer*l.quickest && wait < longQueue {
+			l.quickest += wait / 64 // so few requests cause no such queue; the quickest answer may have come from a cache
 		}
 		switch {
 		case Fatal(err):

@@ -42,6 +42,9 @@ func TestTheLimiterFollowsTheVault(t *testing.T) {
 		"fails now and again": {refuse(func(n int) bool { return n%20 == 19 }), MaxConcurrency / 2, MaxConcurrency},
 	} {
 		var l Limiter
+		if name == "far away" {
+			l.Observe(time.Microsecond, nil) // a hit in some cache
+		}
 		for range 100 {
 			round(&l, c.outcome)
 		}
