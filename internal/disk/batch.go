@@ -14,7 +14,7 @@ type BatchRead struct {
 
 // ReadBatch does as many reads as it can together. The kernel then joins those of files that lie side by side,
 // which takes a seventh of the disk's operations, and under half the processor time. It reports no
-// error: the caller reads whatever is not Done with ReadStored. Its first use makes the process slower to exit, by some 30 ms.
+// error: the caller reads whatever is not Done with ReadStored. For some 50 ms afterwards the process cannot exit.
 func ReadBatch(fsys FS, reads []BatchRead) {
 	fsys, release := Keeping(fsys)
 	defer release()

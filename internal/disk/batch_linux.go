@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +32,7 @@ type ioEvent struct {
 	result, _ int64
 }
 
-// A queue is a context of the kernel's, or 0 until it is first needed. It lasts as long as the process.
+// A queue is a context of the kernel's, or 0 until it is first needed.
 type queue uintptr
 
 // queues holds those that are idle. Each may have batchFiles open, so there are fewer where descriptors are scarce.
@@ -44,6 +46,31 @@ func newQueues() chan queue {
 		idle <- 0
 	}
 	return idle
+}
+
+// idleQueues is how long after the last batch the queues are destroyed. The kernel takes
+// a twentieth of a second or more over that, which would otherwise delay the process's exit.
+const idleQueues = 10 * time.Millisecond
+
+var releases atomic.Int64
+
+func (q queue) release() {
+	queues <- q
+	nth := releases.Add(1)
+	time.AfterFunc(idleQueues, func() {
+		for i := 0; i < cap(queues) && releases.Load() == nth; i++ {
+			idle := <-queues
+			queues <- 0
+			go idle.destroy()
+		}
+	})
+}
+
+// destroy waits for any reads that are under way.
+func (q queue) destroy() {
+	if q != 0 {
+		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, uintptr(q), 0, 0) // fails only on a bad argument
+	}
 }
 
 // A batch is the reads that a queue is given at once.
@@ -68,7 +95,7 @@ func (o osFS) readBatch(reads []BatchRead) {
 		return
 	}
 	q := <-queues
-	defer func() { queues <- q }()
+	defer func() { q.release() }()
 	if q == 0 {
 		if _, _, failed := unix.Syscall(unix.SYS_IO_SETUP, batchFiles, uintptr(unsafe.Pointer(&q)), 0); failed != 0 {
 			return
@@ -124,7 +151,7 @@ func (b *batch) run(q *queue) {
 		if errno == unix.EINTR {
 			continue
 		} else if errno != 0 {
-			_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, uintptr(*q), 0, 0) // which waits for the reads, so that blocks may be used again
+			q.destroy() // so that blocks may be used again
 			*q = 0
 			break
 		}

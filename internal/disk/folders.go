@@ -24,7 +24,7 @@ type keptFolder struct {
 
 // Keeping returns an FS that keeps open the last few folders it has used, so that the next call in one
 // of them is a single system call. It is for one goroutine and one short batch of work: if
-// another program moves a kept folder, calls go on reaching that folder until release is called.
+// another program moves a kept folder, calls go on reaching that folder until release closes them all.
 func Keeping(fsys FS) (keeping FS, release func()) {
 	o, real := fsys.(osFS)
 	if !real {

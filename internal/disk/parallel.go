@@ -33,9 +33,7 @@ func Each(fsys FS, n int, do func(fsys FS, i int) error) error {
 		failedAt = n
 		failure  error
 	)
-	doRun := func(first int) {
-		fsys, release := Keeping(fsys)
-		defer release()
+	doRun := func(fsys FS, first int) {
 		for i := first; i < min(first+run, n); i++ {
 			if err := do(fsys, i); err != nil {
 				next.Store(int64(n))
@@ -49,12 +47,16 @@ func Each(fsys FS, n int, do func(fsys FS, i int) error) error {
 		}
 	}
 	work := func() {
-		for {
+		fsys, release := Keeping(fsys)
+		defer release()
+		for runs := 1; ; runs++ {
 			first := int(next.Add(int64(run))) - run
 			if first >= n {
 				return
 			}
-			doRun(first)
+			if doRun(fsys, first); runs%(longestRun/run) == 0 {
+				release()
+			}
 		}
 	}
 	var others sync.WaitGroup
