@@ -44,7 +44,11 @@ func (c *Checker) newPass(ctx context.Context) *pass {
 }
 
 func (p *pass) startReaders() {
-	size := (int(min(int64(p.length*p.Layout.PieceSize()), p.total))/disk.DirectBlock + 4) * disk.DirectBlock
+	longest, largest := int64(p.length*p.Layout.PieceSize()), int64(0)
+	for i := 0; i < len(p.units) && largest < longest; i++ { // a small job would spend more on clearing its buffers than on reading
+		largest = max(largest, p.bytesOf(&p.units[i]))
+	}
+	size := (int(min(longest, largest))/disk.DirectBlock + 4) * disk.DirectBlock
 	count := min(p.width, largeRoom/size+1)
 	if p.total/int64(len(p.Layout.Files)) < spanBytes/4 {
 		count = min(maxReaders, maxRoom/size+1)
