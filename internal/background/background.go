@@ -19,6 +19,13 @@ const (
 	narrowAt  = 0.1
 )
 
+// A thread that waits for the disk keeps its Go processor until the runtime's monitor takes that back. With few
+// processors and a busy disk, links would then wait beside idle cores. So there are half as many again, up to ample.
+const (
+	busyDisk = 400e6 // bytes a second, read and written
+	ample    = 8     // more gained nothing; see journal/direct-io.md
+)
+
 // Enter lowers the process's priority to nice, for good, and fits the number
 // of processors that it uses to its load until ctx ends. With 0 it does nothing.
 func Enter(ctx context.Context, nice int) {
@@ -35,26 +42,42 @@ func fitProcessors(ctx context.Context, all int) {
 	defer runtime.GOMAXPROCS(all)
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	for then, used := time.Now(), ProcessorTime(); ; {
+	for then, was := time.Now(), usageSoFar(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now, total := time.Now(), ProcessorTime()
-		switch load := float64(total-used) / float64(now.Sub(then)); {
-		case load > widenAt:
-			runtime.GOMAXPROCS(all)
-		case load < narrowAt:
-			runtime.GOMAXPROCS(1)
-		}
-		then, used = now, total
+		now, is := time.Now(), usageSoFar()
+		elapsed := now.Sub(then).Seconds()
+		runtime.GOMAXPROCS(processorsFor(all, (is.processor-was.processor).Seconds()/elapsed, float64(is.diskBytes-was.diskBytes)/elapsed))
+		then, was = now, is
 	}
 }
 
-// ProcessorTime is how much processor time this process has used.
-func ProcessorTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// processorsFor returns how many processors suit a load and a rate of disk I/O, or 0 for no change.
+func processorsFor(all int, load, diskRate float64) int {
+	switch {
+	case load > float64(all)/2 && diskRate > busyDisk:
+		return max(all, min(all+(all+1)/2, ample))
+	case load > widenAt:
+		return all
+	case load < narrowAt:
+		return 1
+	}
+	return 0
 }
+
+type usage struct {
+	processor time.Duration
+	diskBytes int64
+}
+
+func usageSoFar() usage {
+	var u unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &u) // fails only on bad arguments
+	return usage{time.Duration(u.Utime.Nano() + u.Stime.Nano()), int64(u.Inblock+u.Oublock) * 512}
+}
+
+// ProcessorTime is how much processor time this process has used.
+func ProcessorTime() time.Duration { return usageSoFar().processor }

@@ -148,6 +148,6 @@ func (r *overlapping) pays() bool {
 	if waste := float64(remaining)*ratio - float64(unchecked); waste <= float64(checked+r.total/8) {
 		return true
 	}
-	r.policy.startAt = int64(float64(r.total) / ratio)
+	r.policy.startAt = int64(1.5 * float64(r.total) / ratio) // a short try overstates the ratio, and another costs less than a late start
 	return false
 }
