@@ -16,3 +16,8 @@ The links' speeds differ too, from 4 Mbit/s to 2 Gbit/s, so the column is not th
 
 When `thousand` ran out of processor time, the plan was to double its 2.5 KB pieces, at the price of a less even takeover. The profile blamed waking up rather than pieces, and
 [the beat](processor-cost.md) cut the cost by more than half with pieces as they were, so the plan was dropped.
+
+## Pieces of 1 MB
+
+The outside checks' prototype went from 13.3 s and 6.8 processor seconds per GB to 10.3 s and 5.7 with only this change, for four peers and 4.2 GB on ext4.
+So `dataset.LargestPiece` now passes 256 KB, up to about 1 MB, while each peer still gets a hundred pieces. Seals follow the same rule. It was not measured alone again.

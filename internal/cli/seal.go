@@ -381,9 +381,5 @@ func (s sealFlags) pieceChunks(files []dataset.File) int {
 	if s.pieceSize > 0 {
 		return max(1, s.pieceSize/s.chunkSize)
 	}
-	var size int64
-	for _, f := range files {
-		size += f.Size
-	}
-	return seal.PieceChunks(size, s.peers, s.chunkSize)
+	return seal.PieceChunksFor(files, s.peers, s.chunkSize)
 }

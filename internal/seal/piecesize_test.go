@@ -1,0 +1,22 @@
+package seal
+
+import (
+	"slices"
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+func TestASealOfManySmallFilesLeavesRoomForPacks(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		small int
+		large int64
+		want  int
+	}{{50_000, 0, 16}, {50_000, 1e9, 16}, {100, 0, 1}, {2000, 1e9, 3}, {50_000, 40e9, 64}} {
+		files := append(slices.Repeat([]dataset.File{{Size: 4000}}, c.small), dataset.File{Size: c.large})
+		if got := PieceChunksFor(files, 1000, dataset.DefaultChunkSize); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
