@@ -36,7 +36,7 @@ A pack's files are hashed once more when it is written, for the journal. That is
 ## What went wrong
 - **A peer that was done sent whole packs.** Its old copy was gone, so it had no base for a delta: 21 to 34 kB for 7.5 that had changed. A pack's base now begins with its unchanged files, which the sender takes from the new pack.
 - **A coarse seal gave packs of many shares.** The check of a seal's pieces looked only at the largest file. Under a seal, packs are now sized for the actual fleet and selection.
-- **A default seal gave no packs at all.** It is sized for 1,000 peers, so a tree of 230 MB had pieces of one chunk. Such trees now get 16, the most that no fleet or selection refuses.
+- **A default seal gave no packs at all.** It is sized for 1,000 peers, so a tree of 230 MB had pieces of one chunk. Such trees now get 16, the most that no fleet or selection refuses. That took 50,000 sealed files from 41.9 processor seconds to 26.5, with a few minutes of other changes.
 - **`--max-reads` counted whole packs,** so a night with few changes could wait for ever. The chunks that a read found on the disk are now refunded.
 
 ## Earlier releases

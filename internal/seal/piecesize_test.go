@@ -20,3 +20,12 @@ func TestASealOfManySmallFilesLeavesRoomForPacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldSealKeepsItsSmallPiecesWhenReused(t *testing.T) {
+	t.Parallel()
+	for format, want := range map[uint32]int{sha256Format: 1, Format: 16} {
+		if got := (&Last{format: format, pieceSize: 10_000}).PieceChunks(16, 10_000); got != want {
+			t.Errorf("after format %d a piece has %d chunks, want %d", format, got, want)
+		}
+	}
+}

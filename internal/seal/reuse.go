@@ -70,7 +70,11 @@ func importRecords(b []byte) (files []dataset.File, err error) {
 // PieceChunks returns the last seal's piece size, while that is between a quarter of the one
 // wanted and twice it. Another size would have the publisher read, and every peer hash, all the data.
 func (l *Last) PieceChunks(wanted, chunkSize int) int {
-	if had := l.pieceSize / chunkSize; l.pieceSize%chunkSize == 0 && had <= 2*wanted && wanted <= 4*had {
+	slack := 4
+	if l.format == sha256Format { // earlier releases chose far smaller pieces, and an upgrade must not cost a read of everything
+		slack = 32
+	}
+	if had := l.pieceSize / chunkSize; l.pieceSize%chunkSize == 0 && had <= 2*wanted && wanted <= slack*had {
 		return had
 	}
 	return wanted
