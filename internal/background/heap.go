@@ -10,7 +10,7 @@ const (
 	// leastLimit is the memory that any job may fill with garbage.
 	leastLimit = 160 << 20
 	// mete promises its memory in steps of this size, of which the runtime's limit does not count the program's own code.
-	step, uncounted = 256 << 20, 40 << 20
+	step, uncounted = 256 << 20, 48 << 20
 )
 
 // limitFor returns the runtime's memory limit for a live heap. Garbage gets from an eighth to half as much again, and within

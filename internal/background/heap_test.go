@@ -10,7 +10,7 @@ func TestTheLimitLeavesRoomInProportionAndKeepsToThePromise(t *testing.T) {
 		if limit < overhead+live+live/8 {
 			t.Fatalf("with %d MiB live, a limit of %d MiB would have the collector run all the time", live/mib, limit/mib)
 		}
-		if live <= 170*mib && limit+uncounted > 256*mib || live <= 400*mib && limit+uncounted > 512*mib {
+		if live <= 165*mib && limit+uncounted > 256*mib || live <= 390*mib && limit+uncounted > 512*mib {
 			t.Fatalf("with %d MiB live, the limit is %d MiB", live/mib, limit/mib)
 		}
 	}
