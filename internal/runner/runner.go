@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"mete/internal/depot"
+	"mete/internal/disk"
 	"mete/internal/event"
 	"mete/internal/node"
 	"mete/internal/replica"
@@ -76,6 +77,7 @@ type try struct {
 	*Runner
 	peer  node.Config
 	place Place
+	older replica.Bookmarks // of place.Older, which would otherwise keep a list of files in memory for each version
 	stage Stage
 	again bool // what made it fail has been mended
 }
@@ -126,13 +128,15 @@ func (t *try) prepare(ctx context.Context) (err error) {
 	t.place.Policy.SetAside = event.ReportAside(peer.Report)
 	t.stage = Inheriting
 	err = t.Target.Prepare(ctx, peer.Job, &t.place)
+	older := t.place.Older
+	t.older, t.place.Older = replica.Bookmark(older), nil
 	p := t.place
 	peer.Out, peer.Base, peer.StandsFor, peer.Policy, peer.Report, peer.Vacant = p.Out, p.Base, p.StandsFor, p.Policy, p.Report, p.Vacant
 	if peer.StoredAs = peer.Job; err != nil {
 		return err
 	}
 	peer.StoredAs = depot.StoredAs(peer.Out, peer.Job)
-	estate, err := replica.Import(ctx, peer.Out, peer.StoredAs, peer.Policy, p.Older)
+	estate, err := replica.Import(ctx, peer.Out, peer.StoredAs, peer.Policy, older)
 	if err != nil {
 		return err
 	}
@@ -204,7 +208,7 @@ func (t *try) tend(ctx context.Context, done <-chan string) error {
 func (t *try) recover(ctx context.Context, f Failure) error {
 	f.Stage = t.stage
 	t.again = t.Target.Recover(ctx, f) || errors.Is(f.Err, node.ErrNewSums)
-	if t.stage >= Inheriting && t.place.Out != "" && replica.MakeRoom(f.Err, t.place.Out, t.peer.StoredAs, t.place.Older, t.stage > Inheriting) {
+	if t.stage >= Inheriting && t.place.Out != "" && disk.Full(f.Err) && replica.MakeRoom(f.Err, t.place.Out, t.peer.StoredAs, t.older.Open(), t.stage > Inheriting) {
 		t.again = true
 		return replica.ErrRoomMade
 	}
