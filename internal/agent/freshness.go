@@ -26,7 +26,7 @@ func (a *agent) serveStatus() {
 	a.Status.Met = a.host.Followers
 	a.host.Handle(mesh.StatusProtocol, a.Status.Answer)
 	a.host.Handle(status.FreshProtocol, func(ctx context.Context, from mesh.Remote, conn net.Conn) {
-		if from.Self { // any other member could run up this one's bill
+		if from.Self || a.notifier.noRoster.Load() { // on a roster, any other member could run up this one's bill
 			f.asked.Add(1)
 			poke(f.wanted)
 		}

@@ -43,6 +43,11 @@ func TestAgentsWithNoRosterAreSyncedShownAndJoinedLate(t *testing.T) {
 		if v := statusAs(f, append([]string{"--wait", "1m"}, nodes[0].proof...)...); v.States[status.Done] != 4 || !v.Agreed {
 			f.Errorf("status finds %+v", v.Peers)
 		}
+		nodes[3].Stop()
+		f.Vault.Put("a", Chunks(62, "wednesday"))
+		if v := statusAs(f, append([]string{"--wait", "2m"}, nodes[0].proof...)...); v.Job.Chunks != 62 {
+			f.Errorf("status --wait was content with the last version: %+v", v.Job)
+		}
 	})
 }
 

@@ -130,7 +130,7 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 	default:
 		if err := CheckUnsealed(l, t); err != nil {
 			return nil, "", err
-		} else if err := CheckFaults(l, t, len(spec.Keys)); err != nil {
+		} else if err := CheckFaults(l, t, max(spec.Peers, min(len(spec.Keys), 2))); err != nil {
 			return nil, "", err
 		}
 	}

@@ -48,6 +48,20 @@ func (w *Watcher) hearOf(addresses []string, joined bool) {
 	}
 }
 
+// freshenAt is Options.Fresh where there is no roster, and so no key to choose an agent by. The first to answer checks the vault.
+func (w *Watcher) freshenAt(addresses []string) {
+	for _, address := range addresses[:min(len(addresses), maxMet)] {
+		if !w.options.Fresh || len(w.roster.Peers) > 0 || w.freshened.Load() {
+			return
+		}
+		_, err := w.call(mesh.At(address), FreshProtocol, func(conn *tls.Conn) error {
+			_, err := readReport(conn)
+			return err
+		})
+		w.freshened.Store(err == nil)
+	}
+}
+
 // metBy returns the followers that a node has met: all of them, if whole is set and they are due.
 func (w *Watcher) metBy(to mesh.Target, p *peerRecord, whole bool) (addresses []string) {
 	if p.err != nil {

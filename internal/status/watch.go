@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,9 +62,10 @@ type Watcher struct {
 	// Peers that hang have a lane of their own, where they hold up only each other. So do followers.
 	fast, slow, open chan struct{}
 
-	ctx    context.Context
-	cancel context.CancelFunc
-	askers sync.WaitGroup
+	ctx       context.Context
+	cancel    context.CancelFunc
+	askers    sync.WaitGroup
+	freshened atomic.Bool // see freshenAt
 
 	mu        sync.Mutex
 	peers     []peerRecord
@@ -117,6 +119,7 @@ func (w *Watcher) Close() {
 // have answered or failed, or ctx has ended. Answers that come later go into the next.
 func (w *Watcher) Refresh(ctx context.Context) *View {
 	joined, _ := w.network.JoinAddresses(ctx) // a name that has no address is then called in vain
+	w.freshenAt(joined)
 	w.mu.Lock()
 	w.hearOf(joined, false)
 	w.hearOf(joined[:min(len(joined), maxMet)], true)
