@@ -111,6 +111,12 @@ func NewFollowedMap(members []Place, liars bool, sizes Sizes) *Map {
 // Small reports whether a region is sent no exports, and so must fetch for itself.
 func (m *Map) Small(region string) bool { return m.regions[region]*smallPart < m.members }
 
+// Sparse reports whether a zone has members, but too few to supply its followers. The few others of its site must help.
+func (m *Map) Sparse(p Place) bool {
+	zone := m.zones[p.WholeZone()]
+	return m.followed && zone > 0 && zone < m.sizes.Zone && zone < m.regions[p.Region] && m.regions[p.Region] <= smallPart
+}
+
 // Site names the site of a place by the largest zone in it.
 func (m *Map) Site(p Place) Place {
 	region, zone := m.regions[p.Region], m.zones[p.WholeZone()]

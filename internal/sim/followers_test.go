@@ -220,3 +220,21 @@ func TestAboutOneCopyEntersAZoneWithNoMember(t *testing.T) {
 		t.Errorf("%.2f floors and %.2f copies into a zone: that is more than it should take", r.SlowestFloors(), r.MostIntoAZone())
 	}
 }
+
+func TestAFewMembersFeedManyFollowers(t *testing.T) {
+	t.Parallel()
+	for name, shape := range map[string]struct{ members, regions, zones int }{
+		"one in each zone":     {3, 1, 3},
+		"three in each region": {9, 3, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testsize.OnlyFull(t)
+			c := crowd(1, job.Crash, shape.members, 45)
+			c.Places, c.Regions, c.Zones = nil, shape.regions, shape.zones
+			if r := nobodyStranded(t, c); r.SlowestFloors() > 1.5 || r.Copies() > 1.05 {
+				t.Errorf("%.2f floors and %.2f copies read: that is more than it should take", r.SlowestFloors(), r.Copies())
+			}
+		})
+	}
+}

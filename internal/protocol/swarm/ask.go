@@ -77,6 +77,8 @@ func (s *Swarm) ask(short bool) {
 	sponsors, inZone := s.idleSponsors()
 	if len(sponsors) > 0 {
 		s.askMember(sponsors[s.rand.IntN(len(sponsors))], short, inZone)
+	} else if at := slices.IndexFunc(s.links, func(l *link) bool { return s.isMember(l.peer) && s.callTo(l.peer, "") == nil }); at >= 0 && short {
+		s.place(&call{peer: s.links[at].peer, asks: true, brief: true}) // it may have had nobody to name at first
 	}
 	if s.hungry() && !s.callCandidate(place.SameZone) {
 		s.callCandidate(place.SameRack)

@@ -39,7 +39,9 @@ func (s *Swarm) sponsorsOf(p place.Place, live func(peer int) bool) (sponsors []
 			zone = append(zone, peer)
 		}
 	}
-	if len(zone) > 0 {
+	if len(zone) > 0 && s.sparse(p) {
+		return slices.DeleteFunc(slices.Concat(zone, region), func(peer int) bool { return s.sites.Site(s.members[peer]) != s.sites.Site(p) }), false
+	} else if len(zone) > 0 {
 		return zone, true
 	}
 	if sponsors = region; len(region) == 0 {
@@ -48,6 +50,15 @@ func (s *Swarm) sponsorsOf(p place.Place, live func(peer int) bool) (sponsors []
 	name := p.WholeZone().String()
 	slices.SortFunc(sponsors, func(a, b int) int { return cmp.Compare(s.rank(a, name), s.rank(b, name)) })
 	return sponsors[:min(len(sponsors), maxFeeders)], false
+}
+
+// sparse reports whether a zone has so few members that their uplinks could not both import for it and feed it. All the
+// members of its site then feed it, each with the pieces that it brings into the site.
+func (s *Swarm) sparse(p place.Place) bool { return !s.job.Seats && s.sites.Sparse(p) }
+
+// fedByFollowers reports whether this member leaves it to its zone's followers to fetch from the rest of its site.
+func (s *Swarm) fedByFollowers() bool {
+	return s.sparse(s.open.own.Place) && !s.starving && s.advice.Duties() == 0 && s.count(func(l *link) bool { return l.open && !l.remote() && s.useful(l) }) >= leastMates
 }
 
 // stripeFor returns which of how many stripes this node is to feed to a place. There are none if it is no feeder.
@@ -106,22 +117,53 @@ func (s *Swarm) feed(l *link) {
 		}
 		importers = append(importers, l)
 	}
+	sparse := s.sparse(l.node.Place) && s.hasLiveMember(l.node.Place)
+	if sparse {
+		stripe, feeders = 0, min(feeders, 1)
+	}
 	pieces := bitset.New(s.view.Pieces())
 	for i := stripe + feeders*slices.Index(importers, l); i < s.view.Pieces() && feeders > 0; i += feeders * len(importers) {
 		pieces.Add(i)
 	}
-	if slices.Equal(pieces, l.stripe) {
-		return
+	for w := 0; w < len(pieces) && sparse; w++ {
+		pieces[w] &= s.pulls.fresh[w] | s.pulls.imported[w]
 	}
+	s.restripe(l, pieces)
+}
+
+// feedSparseZones passes on what this member has brought into its site since the last time.
+func (s *Swarm) feedSparseZones() {
+	for _, l := range s.links {
+		if l.stripe != nil && s.sparse(l.node.Place) {
+			s.feed(l)
+		}
+	}
+}
+
+// restripe offers an importer the pieces that have joined its stripe, and withdraws those that have left it.
+func (s *Swarm) restripe(l *link, pieces bitset.Set) {
+	old := l.stripe
+	if old == nil {
+		old = bitset.New(s.view.Pieces())
+	}
+	l.stripe, l.offers.exporting = pieces, true
 	var withdrawn []int
-	for i := range l.stripe.All() {
-		if !pieces.Has(i) {
-			withdrawn = append(withdrawn, i)
+	for w := range pieces {
+		withdrawn = slices.AppendSeq(withdrawn, bitset.Members(w, old[w]&^pieces[w]))
+		for i := range bitset.Members(w, pieces[w]&^old[w]&s.offered[w]) {
+			s.queueOffer(l, i)
 		}
 	}
 	s.sendHave(l, withdrawn, false)
-	l.stripe, l.offers.exporting = pieces, false
-	s.startExporting(l)
+}
+
+func (s *Swarm) hasLiveMember(p place.Place) bool {
+	for peer, at := range s.members {
+		if at.WholeZone() == p.WholeZone() && !s.advice.Suspect(peer) {
+			return true
+		}
+	}
+	return false
 }
 
 // dealtTo reports whether a piece that is new to this member's zone is for one of its followers there to fetch first.

@@ -12,6 +12,9 @@ import (
 // pick returns up to count wanted pieces that l offers: fresh and urgent ones first, then
 // those that the fewest other neighbours offer.
 func (s *Swarm) pick(l *link, count int) []int {
+	if l.distance == place.SameSite && s.fedByFollowers() {
+		return nil
+	}
 	s.pulls.near = s.pulls.near[:0]
 	for _, other := range s.links {
 		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin {

@@ -56,6 +56,7 @@ func (s *Swarm) tendLinks() {
 	}
 	s.pruneLinks(taken)
 	s.tendOpenLinks()
+	s.feedSparseZones()
 }
 
 // pruneLinks closes the links that have gone silent, and those that this peer dialled and has no more use for.
