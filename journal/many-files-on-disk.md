@@ -57,30 +57,34 @@ The crash test found that a repair which was cut short left its folder's time wr
 
 - Asynchronous I/O seemed free, but the kernel needs 50 to 100 ms to end a queue, and that delayed the exit. Jobs of under 2,000 files use none, and idle queues are ended in the background.
 - The overlapping last pass read a tree 3.4 times, since reading small files is bound by the processor. It is now off for such trees.
-- For 100 files, 12% of an agent's processor time went into the first touch of the last pass's buffers. They are now sized by the largest file.
+- For 100 files, 12% of an agent's processor time went into the first touch of the last pass's buffers. Sized by the largest file, the reads take 5%.
 
 ## Where it stands
 
 Seconds, in the outside checks. Each goal follows the rivals' times in the same run, or in an earlier one where mete ran alone. 991d55c had six quieter cores.
 
-| Case | 991d55c | Now, worst and best | Goal |
+| Case | 991d55c | Now, best to worst | Goal |
 |---|--:|--:|--:|
-| 10,000 files from nginx, first night | 6.0 | 3.1, 1.5 | 1.8 |
-| The same again | 6.9 | 1.4, 0.7 | 0.8 to 1.1 |
-| 1% changed | 11.0 | 2.0, 1.5 | 0.9 to 1.0 |
-| From S3: first; 1% (before the last changes) | 8.1; 12.3 | 5.4; 3.1 | 5.0; 1.9 |
-| To three peers | 11.6 | 3.9, 3.8 | 2.6 |
-| 100,000 files: first; 1% | 103; 167 | 27; 18 | 16; 8.5 |
-| 1 GB in 101 files: first; same; one changed | 3.2; 2.2; 2.6 | 1.40; 0.40; 0.46 | 1.50; 0.45; 0.46 |
-| `verify`: one file; a tree | 1.6; 1.6 | 0.41; 0.46 | 0.44; 0.52 |
-| 12 agents switch | 0.6 | 0.69, 0.45 | 0.55 |
+| 10,000 files from nginx, first night | 6.0 | 1.5 to 3.1 | 1.8 |
+| The same again | 6.9 | 0.7 to 1.4 | 0.8 to 1.1 |
+| 1% changed | 11.0 | 1.5 to 2.4 | 0.9 to 1.0 |
+| From S3, first night | 8.1 | 5.4 to 5.6 | 5.0 to 6.7 |
+| From S3, 1% changed | 12.3 | 3.1 | 1.9 to 2.5 |
+| To three peers | 11.6 | 3.8 to 4.1 | 2.6 to 3.7 |
+| 100,000 files: first; 1% (one run) | 103; 167 | 27; 18 | 16; 8.5 |
+| 1 GB in 101 files, first night | 3.2 | 1.4 to 1.5 | 1.5 |
+| The same again; one file changed | 2.2; 2.6 | 0.4; 0.45 | 0.45; 0.47 |
+| `verify` of one file | 1.6 | 0.41 to 0.47 | 0.44 to 0.74 |
+| `verify` of a tree | 1.6 | 0.46 to 0.65 | 0.52 to 0.65 |
+| 12 agents switch | 0.6 | 0.40 to 0.89 | 0.54 to 0.65 |
 
-`bench/many-files.sh` with 100,000 files and three peers took 71 processor s, and `rsync -c` 16 without its server. A million files were not run.
-Of a peer's 21 s, 9.7 were the disk's: 3.4 to make the files, 1.4 to read them back, 0.9 to serve them, and 3.4 for stamps and access.
+`bench/many-files.sh` with 100,000 files and three peers took 40 s and 59 processor s. `rsync -c` took 12 s, and 18 processor s without its server.
+A million files were not run. In an earlier profile, 9.7 of a peer's 21 s were the disk's: 3.4 to make the files, 1.4 to read them back,
+0.9 to serve them, and 3.4 for stamps and access.
 
 What is left, largest first:
 
-1. A request to the web server for each file, and three for each folder, cost more than rsync's whole run.
+1. A request to the web server for each file, and three for each folder, cost about as much as rsync's whole run.
 2. If a later night's changes take over a second to arrive, the kept files are read twice. They should be fetched during the first read.
 3. A file is looked at 8 times on the first night and 20 on a later one, since the importer, the store, the last pass and the receipt each take their own stamp.
 
