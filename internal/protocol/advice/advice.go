@@ -62,6 +62,7 @@ type Swarm interface {
 	HasMoreToPull() bool
 	Furthest() int
 	Abreast() bool
+	Unasked() int
 	Export(piece int)
 }
 

@@ -21,7 +21,11 @@ func (a *Advisor) early(piece int) bool {
 	}
 	pieces, haste := float64(a.View.Pieces()), readHaste
 	if a.Swarm.Abreast() {
-		haste = 1
+		// Nor does it read far ahead of its uplink, or its pieces would leave memory before they were sent.
+		size, waiting := a.job.Layout.PieceSize(), a.Swarm.Unasked()
+		if haste = 1; waiting*size > readLead/4 && (waiting+len(a.Account.Reads()))*size > readLead {
+			return true
+		}
 	}
 	due := float64(a.begun+len(a.queue)) * float64(a.Swarm.Furthest()) / pieces * haste
 	return (float64(a.begun)-due)/pieces*float64(a.job.Layout.Bytes()) > readLead && a.Swarm.HasMoreToPull()

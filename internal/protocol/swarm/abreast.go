@@ -32,3 +32,22 @@ func (s *Swarm) Abreast() bool {
 			return l.roundTrip > nearTrip || l.thin || l.open || l.stream.race.standing != level
 		})
 }
+
+// Unasked is how many of this peer's latest reads wait for the neighbours to come to them. It is 0 unless those are busy asking.
+func (s *Swarm) Unasked() int {
+	if s.now-s.uplink.asked > tellAfter {
+		return 0
+	}
+	return len(s.uplink.unasked)
+}
+
+// noteRead and noteAsked keep that count. A piece that the neighbours pass over is one that they do not need.
+func (u *uplink) noteRead(piece int) {
+	u.unasked = append(u.unasked[max(len(u.unasked)-maxRequests/4, 0):], piece)
+}
+
+func (u *uplink) noteAsked(piece int, now time.Duration) {
+	if slices.Contains(u.unasked, piece) {
+		u.unasked, u.asked = slices.DeleteFunc(u.unasked, func(i int) bool { return i <= piece }), now
+	}
+}

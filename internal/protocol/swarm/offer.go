@@ -38,6 +38,7 @@ func (s *Swarm) Export(i int) {
 		return
 	}
 	s.pulls.onward.Add(i)
+	s.uplink.noteRead(i)
 	if s.pulls.fresh.Add(i); s.uplink.thin {
 		s.uplink.unsent = append(s.uplink.unsent, i)
 	}
