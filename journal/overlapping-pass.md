@@ -18,7 +18,17 @@ the end repairs. The rule to meet: at `done`, no piece was checked longer ago th
 
 The price is the pieces that are read twice, at about 0.13 core-seconds per GB. The pass first tries when half of the data has come,
 and measures bytes read for each byte that arrives. If it would end long before the download it stops, after 1/32 of the copy, and
-starts again where that ratio says. It also stops once it has read a whole copy's worth twice. A pass that stops forgets every check.
+starts again half as early again as that ratio says, since so short a try overstates it. It also stops once it has read a copy's worth
+again with nothing arriving, or three in all. A pass that stops forgets every check.
+
+Tried and taken back:
+
+- Eight readers beside the download. Each write queued behind them. With three, three runs of four took 8 to 13% less time, and one 13% more. It has four.
+- An overlap for trees of small files. There the processor limits both the pass and the download, and 187 MB in 10,000 files cost 640 MB of reads.
+- Giving up after one copy's worth read again, whether or not data still came. Where the last fifth of a download ran at half the rate,
+  some peers then made a second whole pass, and read 2 to 3 copies in all.
+
+Left: a night that changes a few of many small files still reads the kept ones twice, if the changes take over a second to come.
 
 Two things are weaker than the plainest reading of the rule. A pass that shares the disk with the download is slower than one on an idle
 disk, and its gap is as much longer. And the pass at the start of a night with no change may be followed by one second of rest.

@@ -12,6 +12,9 @@ import "context"
 // overlapReaders keep a disk busy. More would only make each write of the download queue for longer.
 const overlapReaders = 4
 
+// maxRereads is how many copies' worth a pass reads again, while the download still gains, before it gives up.
+const maxRereads = 3
+
 // An Overlap decides when to begin a pass, and when to give it up. One goroutine uses it.
 type Overlap struct {
 	*Checker
@@ -37,10 +40,11 @@ func (o *Overlap) Due() bool {
 // An overlapping is a pass that runs beside the download.
 type overlapping struct {
 	*pass
-	policy *Overlap
-	begun  int64   // what remained at its start
-	reread int64   // bytes
-	oldest []claim // the pieces in the order of their last reading; some entries are out of date
+	policy            *Overlap
+	begun             int64   // what remained at its start
+	reread            int64   // bytes
+	least, rereadThen int64   // the least that has remained, and reread when that was first so
+	oldest            []claim // the pieces in the order of their last reading; some entries are out of date
 }
 
 type claim struct {
@@ -52,7 +56,7 @@ type claim struct {
 // from a Recall that has just ended. If it returns any sooner, it has forgotten every check.
 func (o *Overlap) Run(ctx context.Context, finish <-chan struct{}) {
 	r := &overlapping{pass: o.newPass(ctx), policy: o, begun: o.Remaining()}
-	r.width = overlapReaders
+	r.width, r.least = overlapReaders, r.begun
 	for _, index := range o.inState(checked) {
 		r.oldest = append(r.oldest, claim{int32(index), o.piece(index).turn})
 	}
@@ -137,7 +141,10 @@ func (r *overlapping) pays() bool {
 	unchecked := r.unchecked
 	r.mu.Unlock()
 	read, checked, remaining := r.bytes.Load(), r.total-unchecked, r.policy.Remaining()
-	if r.reread > r.total { // the download has stalled near its end, and may again
+	if remaining < r.least {
+		r.least, r.rereadThen = remaining, r.reread
+	}
+	if r.reread-r.rereadThen > r.total || r.reread > maxRereads*r.total { // the download stalls or trickles near its end, and may again
 		r.policy.startAt = 0
 		return false
 	}
