@@ -18,7 +18,7 @@ var caughtByTheSearch = []mutant{
 		"protocol/explore.TestSmallFleets/crash,1-of-3,2-pieces,garbled,credit,rot", "wrong bytes are called complete"},
 	{"a first try's vouch taken as final", "protocol/verify/files.go", "matched || f.retried)", "matched || true)",
 		"protocol/explore.TestSmallFleets/crash,1-of-3,2-pieces,flip,credit", "vouches for wrong bytes"},
-	{"a survey all at once", "protocol/advice/advice.go", "a.left > 0 && !slice.Spent()", "a.left > 0 && slice != (verify.Slice{})",
+	{"a survey all at once", "protocol/advice/survey.go", "a.left > 0 && !slice.Spent()", "a.left > 0 && slice != (verify.Slice{})",
 		"sim.TestJunkClaimsDoNotMakeAnyStepLong", sim.ErrFrozen.Error()},
 	{"a gate with a debtor too many", "protocol/budget/gate.go", "c.debtors > v.Job.Faulty {", "c.debtors > v.Job.Faulty+1 {",
 		"protocol/explore.TestSmallFleets/crash,2-of-4,2-pieces", "shut gate"},

@@ -1,0 +1,148 @@
+package advice
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mete/internal/job"
+	"mete/internal/protocol/verify"
+)
+
+// wantsClaim reports whether a claim by this peer could still help a piece along.
+func (a *Advisor) wantsClaim(i int) bool {
+	v := a.View
+	if !a.job.Rule.Signed() || v.Agreed(i) || a.Gossip.Claimed(i) || v.Endorsed() && !v.Concluded() {
+		return false
+	}
+	// Where a checksum settles the piece, one living claim lets others fetch it.
+	return v.Kind(i) == verify.Quorum || v.Sure(i) && !v.Ledger.Lives(v.Ledger.Tally(i, v.Truth(i)))
+}
+
+// beginSurvey has every piece gone over again, if anything has changed.
+func (a *Advisor) beginSurvey() {
+	// It takes time in proportion to the pieces and their readers, so a large job has fewer.
+	rest := time.Duration(a.View.Pieces()) * 20 * time.Microsecond
+	if a.job.Rule == job.Quorum {
+		rest = max(rest, min(20*rest, 2*time.Second))
+	}
+	if first, end := a.job.Pages(); a.View.Held().Count(first, end) < end-first {
+		a.stale = true
+	}
+	if a.left == 0 && (a.stale || a.cutOff) && a.now-a.surveyed >= rest {
+		a.stale, a.pressing, a.left = false, false, a.View.Pieces()
+	}
+}
+
+// survey does a slice of that. The duties of the last survey stand until it has ended.
+func (a *Advisor) survey() {
+	if a.left == 0 {
+		return
+	}
+	stale := a.stale // only what others have changed calls for another
+	for slice := a.View.Slice(); a.left > 0 && !slice.Spent(); a.left-- {
+		i := a.View.Pieces() - a.left
+		a.judge(i)
+		if d, ok := a.duty(i); ok {
+			a.draft = append(a.draft, d)
+		}
+		a.Inherit(i)
+	}
+	if a.stale = stale; a.left == 0 {
+		a.surveyed, a.queue, a.draft = a.now, a.draft, a.queue[:0]
+		slices.SortFunc(a.queue, a.urgency)
+	}
+}
+
+// Inherit has this peer send a held piece to the other regions, if those ahead of it seem to have died.
+// The last holder of its own seat may have.
+func (a *Advisor) Inherit(i int) {
+	if (a.count > 0 || a.job.Seats) && a.self != noSeat && !a.cutOff && a.View.Relayed().Has(i) && a.Leads(i) {
+		a.Swarm.Export(i)
+	}
+}
+
+// Leads reports whether this peer is the first of a piece's readers that is not suspect.
+func (a *Advisor) Leads(i int) bool {
+	for _, peer := range a.View.Order.Readers(i) {
+		if !a.Suspect(peer) {
+			return peer == a.self
+		}
+	}
+	return false
+}
+
+// urgency orders the duties. Everyone works through the stripes in the same
+// sequence, so that quorums form in a steady stream. Where one reader is
+// enough, own pieces come first, which gives a paused peer time to wake.
+func (a *Advisor) urgency(x, y duty) int {
+	key := func(d duty) (int, int) {
+		switch kind := a.View.Kind(d.piece); {
+		case kind == verify.Page || a.adopted.Has(d.piece):
+			return -1, d.piece
+		case d.spare: // its rightful reader may be working towards it, so start from the far end
+			return a.job.Peers, -d.piece
+		case kind == verify.Quorum:
+			return 0, d.piece
+		}
+		return d.rank, d.piece
+	}
+	classX, pieceX := key(x)
+	classY, pieceY := key(y)
+	return cmp.Or(classX-classY, pieceX-pieceY)
+}
+
+// duty reports whether it falls to this peer to read or sign for a piece.
+func (a *Advisor) duty(i int) (duty, bool) {
+	v := a.View
+	if a.self == noSeat || v.Retrying(i) || v.Private(i) {
+		return duty{}, false
+	}
+	wantsClaim, lacks := a.wantsClaim(i), v.Missing(i) || v.Wanted().Has(i)
+	if wantsClaim && v.Own(i) { // a restart has lost the claim
+		return duty{piece: i}, true
+	}
+	if rank, ok := a.inPass(i); ok {
+		return duty{piece: i, rank: rank}, true
+	}
+	spare := 1<<a.stall - 1
+	if v.Kind(i) == verify.Page && a.job.Declaration.Byzantine { // there are few, and each holds up many pieces
+		_, starved := a.Swarm.Starving()
+		spare = max(spare, 1<<min(max(starved/max(a.Patience/8, time.Second)-1, 0), 4)-1)
+	}
+	byQuorum := v.Kind(i) == verify.Quorum && !v.Agreed(i) && (wantsClaim || !v.Sure(i))
+	if !wantsClaim && !lacks || v.Lost(i) && spare == 0 { // the neighbours get their chance to repair it
+		return duty{}, false
+	}
+	if a.adopted.Has(i) || a.shed.Has(i) && a.stall == 0 {
+		return duty{piece: i}, a.adopted.Has(i)
+	}
+	// A peer that seems cut off spends no credit. Signing for what is sure passes no gate,
+	// so there it trusts everyone instead, or a whole fleet would do that at once.
+	limit, trustAll := a.job.Peers, a.cutOff && v.Good().Has(i)
+	if a.now < a.rejoining && !trustAll && (a.stall == 0 || !a.Account.Overdraft()) {
+		limit = a.Account.Ranks(i)
+	}
+	ahead, d := 0, duty{piece: i}
+	for rank, peer := range v.Order.Readers(i) {
+		if rank >= limit {
+			break
+		} else if peer == a.self {
+			d.rank = rank
+			return d, true
+		}
+		need, counts := 1, !a.Suspect(peer) || trustAll
+		if byQuorum { // where a convict is one unknown fewer, and a claim is all that a reader owes
+			need = v.Ledger.Table.Need(rank + 1)
+			counts = counts || v.Ledger.Convicted(peer) || !v.Ledger.Exposed(peer) && v.Ledger.VoteOf(i, peer) != nil
+		}
+		if counts {
+			ahead++
+		}
+		if ahead >= need+spare {
+			break
+		}
+		d.spare = d.spare || ahead >= need
+	}
+	return duty{}, false
+}
