@@ -66,6 +66,25 @@ func (d *Depot) keepMembers(piece int, kept MemberRoots) {
 	d.partials.add(partial{run: run{Piece: uint32(piece)}, members: string(kept)})
 }
 
+// KeptBytes returns, for each pack that began with only some of its files, the size of those.
+func (d *Depot) KeptBytes() map[int]int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	kept := map[int]int{}
+	for piece, partials := range d.partials {
+		counted := map[int]bool{} // several runs may have recorded a file
+		for _, r := range partials {
+			for e := range r.ranges(d.job) {
+				if r.members != "" && !counted[e.File] {
+					counted[e.File] = true
+					kept[piece] += e.Size
+				}
+			}
+		}
+	}
+	return kept
+}
+
 // spareMembers follows a failed check of a recovered piece. If that is a settled pack, its files that
 // are still intact need not be read from the vault again. The lock is held.
 func (d *Depot) spareMembers(p store.Piece) {

@@ -102,7 +102,7 @@ func (n *Node) resume(st *store.Store, recovered *store.Recovered, core *protoco
 		n.entitled = depot.Entitled(cfg.Base)
 	}
 
-	n.fetched.pieces = bitset.New(j.Layout.Pieces())
+	n.fetched = fetched{pieces: bitset.New(j.Layout.Pieces()), kept: n.depot.KeptBytes()}
 	for _, p := range recovered.Pieces {
 		if at := j.Layout.Piece(p.Index); j.Files[at.File].Seal { // the seal's table is not reused data
 			n.fetched.add(p.Index, at.Size)

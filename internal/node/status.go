@@ -51,11 +51,12 @@ func (n *Node) piecesIntact() bool {
 type fetched struct {
 	pieces bitset.Set
 	bytes  int64
+	kept   map[int]int // by pack, the bytes of its files that were already here
 }
 
 func (f *fetched) add(piece, size int) {
 	if !f.pieces.Has(piece) {
 		f.pieces.Add(piece)
-		f.bytes += int64(size)
+		f.bytes += int64(size - f.kept[piece])
 	}
 }
