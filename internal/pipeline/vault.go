@@ -58,17 +58,21 @@ func newVault(s *shared) *Vault {
 	return v
 }
 
+// tightWindowBytes is the window under a --max-reads that leaves little room or none.
+const tightWindowBytes = 4 << 20
+
 // mostAhead bounds the window, in pieces. A request is counted in full before it is sent, so a kill adds
 // the window to the count. That must leave most of the peer's credit, and of any room that --max-reads gives.
 func mostAhead(j *job.Job, maxReads int64) int {
-	chunks := j.Share() / 4
+	chunks, least := j.Share()/4, ampleRequests
 	if j.Peers == 1 { // it needs no credit
 		chunks = j.Share()
 	}
 	if maxReads > 0 {
 		chunks = min(chunks, (float64(maxReads)-float64(j.Layout.Chunks())/float64(j.Peers))/8)
+		least = min(least, tightWindowBytes/j.Layout.PieceSize())
 	}
-	return max(int(chunks*float64(j.Layout.Pieces())/float64(max(j.Layout.Chunks(), 1))), ampleRequests)
+	return max(int(chunks*float64(j.Layout.Pieces())/float64(max(j.Layout.Chunks(), 1))), least)
 }
 
 // Count is the chunks that have been asked of the vault, in all runs of the job.
