@@ -33,7 +33,8 @@ func serverName(job dataset.Hash, name string) string {
 }
 
 // route chooses the Host for a call, and counts the call among its own. It returns nil if there is none.
-// The job goes before the name, so that a node with one dataset, which has no name, finds it at a node with several.
+// A node with one dataset, which has no name, finds it by its job at a node with several. No call goes to a dataset of
+// another name: a job's ID covers no host, so two datasets may have one job and different bytes.
 func (p *process) route(serverName string) (*Host, routes) {
 	job, name := anyLabel, anyLabel
 	if labels := strings.Split(serverName, "."); len(labels) == 3 && labels[2] == "mete" {
@@ -46,7 +47,7 @@ func (p *process) route(serverName string) (*Host, routes) {
 			return h.routes.job != nil && jobLabel(h.routes.job.cfg.Job) == job && datasetLabel(h.name) == name
 		},
 		func(h *Host) bool {
-			return job != anyLabel && h.routes.job != nil && jobLabel(h.routes.job.cfg.Job) == job
+			return name == anyLabel && job != anyLabel && h.routes.job != nil && jobLabel(h.routes.job.cfg.Job) == job
 		},
 		func(h *Host) bool { return datasetLabel(h.name) == name },
 		func(h *Host) bool { return h.name == "" || name == anyLabel },
