@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -18,11 +19,11 @@ type Credential struct {
 
 // LoadCredential reads a chain of certificates, leaf first, and the leaf's key. Both are PEM.
 func LoadCredential(certPath, keyPath string) (*Credential, error) {
-	chain, err := textfile.Read(certPath)
+	chain, err := readPEM(certPath)
 	if err != nil {
 		return nil, fmt.Errorf("--cert: %w", err)
 	}
-	key, err := textfile.Read(keyPath)
+	key, err := readPEM(keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("--key: %w", err)
 	}
@@ -31,6 +32,12 @@ func LoadCredential(certPath, keyPath string) (*Credential, error) {
 		return nil, fmt.Errorf("%s and %s are not a PEM certificate, leaf first, and its key: %w", certPath, keyPath, err)
 	}
 	return newCredential(pair)
+}
+
+// readPEM drops every byte order mark. PEM files are often joined, and the decoder would skip a block that follows one.
+func readPEM(path string) ([]byte, error) {
+	text, err := textfile.Read(path)
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
 }
 
 func newCredential(pair tls.Certificate) (*Credential, error) {

@@ -8,14 +8,13 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
-
-	"mete/internal/textfile"
 )
 
 // LoadAuthorities reads the certificates in a PEM file. As yet they admit nobody.
 func LoadAuthorities(path string) (found []Authority, err error) {
-	text, err := textfile.Read(path)
+	text, err := readPEM(path)
 	if err != nil {
 		return nil, err
 	}
@@ -86,8 +85,12 @@ func Distrust(dir string, authorities []Authority) (*Roster, error) {
 	})
 }
 
+// shownTag ends a follower's name in status and in logs. It is no part of the certificate's name; see instanceTag.
+var shownTag = regexp.MustCompile(`#[0-9a-f]{16}$`)
+
 // Deny makes dir's roster refuse every certificate that has a name.
 func Deny(dir, name string) (*Roster, error) {
+	name = shownTag.ReplaceAllString(name, "")
 	return edit(dir, func(r *Roster) error {
 		if _, err := r.named(name); err == nil {
 			return fmt.Errorf("%s is a member, which is known by its key; run 'mete fleet remove %[1]s' first", name)
@@ -104,6 +107,7 @@ func Deny(dir, name string) (*Roster, error) {
 
 // Undeny undoes Deny.
 func Undeny(dir, name string) (*Roster, error) {
+	name = shownTag.ReplaceAllString(name, "")
 	return edit(dir, func(r *Roster) error {
 		i := slices.Index(r.Deny, name)
 		if i < 0 {
