@@ -142,6 +142,16 @@ func (x *Exchange) up(id step.LinkID, baseless bool) {
 	}
 }
 
+// Distrust keeps a neighbour's recipes from being passed on. It follows Up.
+//
+// The cache knows a piece only by its wire.Check, which a forgery can be made to match. That does no harm where
+// each receiver judges the whole root, but members that trust each other would take such a recipe on this peer's word.
+func (x *Exchange) Distrust(id step.LinkID) {
+	if l := x.link(id); l != nil {
+		l.distrusted.Store(true)
+	}
+}
+
 // Down ends any link.
 func (x *Exchange) Down(id step.LinkID) {
 	x.mu.Lock()
@@ -176,7 +186,7 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	switch m := message.(type) {
 	case *wire.Recipe:
 		if l := x.link(id); l != nil && l.admit(m.Index) {
-			if l.baseless && recipe.UsesBase(m.Data) || !x.decode(id, m, core) {
+			if l.baseless && recipe.UsesBase(m.Data) || !x.decode(id, l, m, core) {
 				x.count(len(m.Data), 0, 0)
 				w.Send(&wire.Redo{Piece: m.Index, Check: m.Check})
 				w.Flush()
@@ -201,7 +211,7 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 }
 
 // decode reports whether a recipe gave the piece that its sender has.
-func (x *Exchange) decode(id step.LinkID, m *wire.Recipe, core func(step.Event)) bool {
+func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(step.Event)) bool {
 	at, form := x.job.Layout.Piece(m.Index), compressed
 	var old io.ReaderAt
 	var b *base
@@ -226,7 +236,9 @@ func (x *Exchange) decode(id step.LinkID, m *wire.Recipe, core func(step.Event))
 	if b != nil {
 		b.luck.hit()
 	}
-	x.cache.keep(key{m.Index, form}, m.Check, m.Data)
+	if !l.distrusted.Load() {
+		x.cache.keep(key{m.Index, form}, m.Check, m.Data)
+	}
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))
 	e.Wire = len(m.Data)
 	core(e)

@@ -3,6 +3,7 @@ package exchange
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -18,6 +19,8 @@ type link struct {
 	pieces   int  // in the job
 	baseless bool // the neighbour may not learn what the previous version holds
 	pace     gauge
+
+	distrusted atomic.Bool // see Exchange.Distrust
 
 	mu      sync.Mutex
 	decodes []uint8    // per piece: how many more recipes the neighbour may send for it
