@@ -22,7 +22,10 @@ Simulated, in nine zones: `mete-lab sim --seats --night quiet --rule crash`. Eac
 | And holders keep fewer links in their zone | 1.35, 1.31 | 2.13, 2.03 | 2.14 |
 | And zones with few holders take seats from others | 1.35, 1.31 | 1.41, 1.35 | 2.49 |
 
-With a third joining and a fifth lost, 64 seats took 1.36 floors and read 1.13 copies, but 1.7 copies entered the worst zone.
+With 128 seats, 2,000 nodes took 1.26 floors and read 1.00 copies. With a third joining and a fifth lost, they took 1.40 and read 1.25. A run with 1,000 seats did not end within nine minutes of a busy machine.
+
+Each change of holder at first gave most exporters a new importer, which fetched everything again. Keeping a link that is over 4 s old cut the pieces between regions from 3.4 copies to 2.4, among 800 nodes with that churn.
+Gossip about seats adds to that, whatever the size of the data: 24 MB between regions when quiet, and 43 MB with churn.
 
 A trace showed the cause: pieces reached a region's importer by 7 s, and its other zones at 35 to 48 s, because the export was one of fourteen links on that uplink. That is still what keeps seats behind a roster.
 
@@ -30,3 +33,5 @@ These gained nothing: asking other zones for nothing in the first 5 s (1.35 and 
 
 Real processes, before the last two rows: in the outside checks, 201 nodes with 128 seats, a third late and a fifth killed, took 1.29 floors and read 1.04 copies. 3.41 copies crossed between regions, where 2 would do.
 With all but two paused for 40 s, the worst node read 1.65 shares.
+
+A crowd of 250 real processes once read 3.37 copies, which looked like seats being taken from slow holders. In fact its `--join` lists made three groups that shared no address. With lists that overlap it read 1.12.

@@ -98,8 +98,8 @@ func (s *Swarm) tendExports() {
 	var chosen []*link
 	for _, seats := range s.seeker.importers {
 		at := slices.IndexFunc(seats, s.mayAnswer)
-		if using := slices.IndexFunc(seats, func(seat int) bool { l := s.linkTo(seat); return l != nil && l.exports }); using >= 0 && (at < 0 || s.contacts[seats[at]].failures > 0) {
-			at = using // one that has failed before is not worth losing a working link for
+		if using := slices.IndexFunc(seats, func(seat int) bool { l := s.linkTo(seat); return l != nil && l.exports }); using >= 0 && (at < 0 || s.contacts[seats[at]].failures > 0 || s.now-s.linkTo(seats[using]).born > 2*shortTrial) {
+			at = using // one that has failed before is not worth losing a working link for, and a new importer would fetch it all again
 		}
 		if at < 0 {
 			continue
