@@ -121,7 +121,7 @@ type importer struct {
 	begun  []bool // by file: it has bytes on record, so no other may take its place
 	failed []bool // by file: a base has all of it, but not with this job's checksum
 
-	members  []arrival                          // by file, for those in packs; nil if there are none
+	members  *arrivals                          // by file, for those in packs; nil if there are none
 	packs    map[dataset.Hash]depot.MemberRoots // by root; complete only under a seal, for its table
 	remnants depot.Remnants                     // that earlier runs recorded
 
@@ -140,7 +140,7 @@ func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *impor
 	h := &importer{job: j, store: st, reads: recovered.Reads, held: make([]bool, j.Layout.Pieces()), begun: make([]bool, len(j.Files)),
 		failed: make([]bool, len(j.Files)), intact: intact.New(), taken: inodeSet{}, hashing: make(chan struct{}, workers)}
 	if h.packs = depot.Packs(recovered.Records); j.Layout.HasPacks() {
-		h.members = make([]arrival, len(j.Files))
+		h.members = newArrivals(j)
 	}
 	for _, p := range recovered.Pieces {
 		h.held[p.Index] = true

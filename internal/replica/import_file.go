@@ -155,7 +155,7 @@ func (b *fileImport) keepRoots(first, end int) {
 // record takes over the file's extent in a piece, whose bytes are in their place.
 func (b *fileImport) record(piece int, root dataset.Hash) {
 	if b.job.Layout.Packed(b.file) {
-		b.members[b.file] = b.arrival(0, int(b.job.Files[b.file].Size), root)
+		b.members.set(b.file, b.arrival(0, int(b.job.Files[b.file].Size), root))
 		return
 	}
 	at := b.job.Layout.Piece(piece)

@@ -21,9 +21,43 @@ type arrival struct {
 
 func (a arrival) come() bool { return a.root != dataset.Hash{} }
 
+// arrivals has an arrival for each of a job's files, in as few bytes as its roots allow. Different files may be set at once.
+type arrivals struct {
+	bytes []byte // for each file its root, and then a bit for each of arrival.flags
+	each  int
+}
+
+func newArrivals(j *job.Job) *arrivals {
+	return &arrivals{make([]byte, len(j.Files)*(j.RootSize()+1)), j.RootSize() + 1}
+}
+
+func (a *arrival) flags() [4]*bool {
+	return [...]*bool{&a.settled, &a.read, &a.firsthand, &a.ownChunks}
+}
+
+func (t *arrivals) set(file int, a arrival) {
+	var bits byte
+	for i, flag := range a.flags() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	entry := t.bytes[file*t.each:][:t.each]
+	entry[copy(entry, a.root[:t.each-1])] = bits
+}
+
+func (t *arrivals) of(file int) (a arrival) {
+	entry := t.bytes[file*t.each:][:t.each]
+	bits := entry[copy(a.root[:t.each-1], entry)]
+	for i, flag := range a.flags() {
+		*flag = bits&(1<<i) != 0
+	}
+	return a
+}
+
 // has reports whether the job needs no more of a file's extent in a piece.
 func (h *importer) has(file, piece int) bool {
-	return h.held[piece] || h.members != nil && h.members[file].come()
+	return h.held[piece] || h.members != nil && h.members.of(file).come()
 }
 
 // lacks reports whether the job needs any of a file's extents in some pieces, end exclusive.
@@ -55,7 +89,7 @@ func (h *importer) recordPack(piece int) {
 	var roots, kept []dataset.Hash
 	all, whole, some := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
 	for e := range h.job.Layout.Extents(piece) {
-		a := h.members[e.File]
+		a := h.members.of(e.File)
 		whole, all.settled, all.read, all.firsthand = whole && a.come(), all.settled && a.settled, all.read && a.read, all.firsthand && a.firsthand
 		if roots, kept = append(roots, a.root), append(kept, dataset.Hash{}); a.settled { // any other would pass for this peer's own read
 			kept[len(kept)-1], all.ownChunks = a.root, all.ownChunks && a.ownChunks

@@ -121,8 +121,8 @@ func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
 	for file, f := range j.Files {
 		if !f.Seal && h.lacksFile(file) {
 			lacking[f.Name] = file
-		} else if j.Layout.Packed(file) && !h.members[file].settled {
-			e.add(state.StagePath(h.out), f.Name, h.members[file].root) // it is in its place, and waits for the seal's word
+		} else if j.Layout.Packed(file) && !h.members.of(file).settled {
+			e.add(state.StagePath(h.out), f.Name, h.members.of(file).root) // it is in its place, and waits for the seal's word
 		}
 	}
 	if first, _ := j.Pages(); !slices.Contains(h.held[:first], false) && len(e.places) == 0 {
@@ -158,7 +158,7 @@ func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
 func (h *importer) awaitsSeal(base *Replica, old int) bool {
 	was, files := base.Job.Files[old], h.job.Files[:len(h.job.Files)-1]
 	file, ok := sort.Find(len(files), func(n int) int { return strings.Compare(was.Name, files[n].Name) })
-	return ok && h.members != nil && h.members[file].come() && !h.members[file].settled && files[file].Same(was)
+	return ok && h.members != nil && h.members.of(file).come() && !h.members.of(file).settled && files[file].Same(was)
 }
 
 // hashAnew cuts an old version of a file as this job would. What it can't read gets a zero root.
