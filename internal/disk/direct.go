@@ -3,6 +3,8 @@ package disk
 import (
 	"os"
 
+	"mete/internal/background"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -40,6 +42,7 @@ func NewBuffer(size int) Buffer {
 		size = (size + hugePage - 1) / hugePage * hugePage
 		if mapped, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
 			preferHugePages(mapped)
+			background.Mapped(size)
 			return Buffer{mapped, true}
 		}
 	}
@@ -49,6 +52,7 @@ func NewBuffer(size int) Buffer {
 // Free gives the memory back. No slice of it may be used afterwards.
 func (b Buffer) Free() {
 	if b.mapped {
+		background.Mapped(-len(b.Bytes))
 		_ = unix.Munmap(b.Bytes) // fails only on bad arguments
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"iter"
 	"os"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -170,18 +172,27 @@ func OpenLog(fsys disk.FS, name string, end int64) (*Log, error) {
 }
 
 // Append makes frames durable.
-func (l *Log) Append(frames []byte) error {
-	if len(frames) == 0 {
-		return nil
+func (l *Log) Append(frames []byte) error { return l.AppendAll(slices.Values([][]byte{frames})) }
+
+// AppendAll is Append for several runs of frames, with one sync. It keeps none of them.
+func (l *Log) AppendAll(runs iter.Seq[[]byte]) error {
+	end := l.size
+	for frames := range runs {
+		if len(frames) == 0 {
+			continue
+		} else if _, err := l.file.WriteAt(frames, end); err != nil {
+			// Frames of this attempt must not outlast those of a shorter retry.
+			return errors.Join(err, disk.Fatal(l.file.Truncate(l.size)))
+		}
+		end += int64(len(frames))
 	}
-	if _, err := l.file.WriteAt(frames, l.size); err != nil {
-		// Frames of this attempt must not outlast those of a shorter retry.
-		return errors.Join(err, disk.Fatal(l.file.Truncate(l.size)))
+	if end == l.size {
+		return nil
 	}
 	if err := l.file.Sync(); err != nil {
 		return disk.Fatal(err)
 	}
-	l.size += int64(len(frames))
+	l.size = end
 	return nil
 }
 

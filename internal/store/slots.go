@@ -9,6 +9,7 @@ import (
 const (
 	slotBytes          = 48 << 20 // for all slots together
 	minSlots, maxSlots = 2, 192
+	fewSlots           = 12
 	// idleSyncs is how many syncs in a row must find the slots unused before their memory is given back.
 	idleSyncs = 20
 )
@@ -46,6 +47,9 @@ type pieceVersion struct {
 
 func newSlots(pieceSize, pieces int) *slots {
 	c := &slots{size: pieceSize, count: min(max(slotBytes/(pieceSize+3*disk.DirectBlock), minSlots), maxSlots, pieces/4+1)}
+	if c.count < fewSlots { // they would seldom still hold a piece when it is asked for, and every other buffer is large too
+		c.count = min(c.count, max(c.count*2/3, minSlots))
+	}
 	c.freed.L = &c.mu
 	return c
 }
