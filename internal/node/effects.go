@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"mete/internal/event"
 	"mete/internal/mesh"
 	"mete/internal/protocol/step"
 	"mete/internal/wire"
@@ -110,7 +109,7 @@ func (n *Node) start(effect step.Effect) {
 	case step.Convicted:
 		n.workers.Go(func() { n.convicted(e) })
 	case step.Waiting:
-		n.workers.Go(func() { n.report(event.Event{Event: event.Waiting, Reason: n.whyWaiting(e.Reason)}) })
+		n.workers.Go(func() { n.reportWait(e.Reason, func() bool { return n.waitsFor(e.Reason) }) })
 		if len(n.links) == 0 {
 			n.reads.StopIfUnreadable()
 		}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"time"
+
+	"mete/internal/event"
+)
+
+const diskIsSlow = "the disk is slow to write or sync; this peer reads no more from the vault until that ends"
+
+// whyWaiting corrects the core's reason for a wait, if it has one. The core takes any read that has not ended to be with the vault.
+func (n *Node) whyWaiting(reason string) string {
+	if reason != "" && n.reads.HeldByDisk() {
+		return diskIsSlow
+	}
+	if trouble := n.cfg.Access.Trouble(); reason != "" && trouble != "" && n.cfg.Follows() {
+		return reason + "; " + trouble
+	}
+	return reason
+}
+
+// reportWait says why the node waits. The core gives each reason only once. So if a slow disk is named
+// in its place, the reason follows once the disk has kept up for a second, provided that it still holds.
+func (n *Node) reportWait(reason string, holds func() bool) {
+	said := n.whyWaiting(reason)
+	n.report(event.Event{Event: event.Waiting, Reason: said})
+	for last := said; said == diskIsSlow; {
+		select {
+		case <-time.After(time.Second):
+		case <-n.ctx.Done():
+			return
+		}
+		now := n.whyWaiting(reason)
+		if !holds() {
+			return
+		} else if now != diskIsSlow && last != diskIsSlow {
+			n.report(event.Event{Event: event.Waiting, Reason: now})
+			return
+		}
+		last = now
+	}
+}
+
+func (n *Node) waitsFor(reason string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.Status().Waiting == reason
+}
