@@ -60,6 +60,7 @@ type Listing struct {
 	trailer      dataset.Hash                // of the seal's, if a sound one was read
 	LedAway      bool                        // as in source.Listing
 	address      string                      // likewise
+	walk         dataset.Hash                // likewise
 	hidesDenied  bool                        // likewise
 	gappy        bool                        // the vault's listing may leave out something that a seal would add
 	sealListed   bool                        // so no answer to a HEAD means that there is none
@@ -81,6 +82,7 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 	tries := 0
 	var probes atomic.Int64 // they come before the data is known, and so can be put down to it only afterwards
 	ctx = source.WithProbeMeter(ctx, source.ProbeMeter{Charge: func(context.Context) error { probes.Add(1); return nil }, Refund: func() { probes.Add(-1) }})
+	ctx = withLastWalk(ctx, src, out)
 	unseen := source.Retry(ctx, warnOfRetries(ctx, log), func() error {
 		if l, err = find(ctx, src, t, log, readerFor); err != nil {
 			return nil // find has outlasted all that can pass
@@ -108,7 +110,9 @@ func Release(ctx context.Context, src source.Source, t Terms, out string, log *s
 		}
 		return l.checkNoNewFallback(ctx, src, t, out)
 	})
-	err = cmp.Or(unseen, err)
+	if err = cmp.Or(unseen, err); err == nil {
+		l.keepWalk(ctx, src, out)
+	}
 	if n := probes.Load(); n > 0 && l.account != (dataset.Hash{}) {
 		_ = pendingOf(out).forData(l.account).charge(int(n)) // the job reports a disk that fails
 	}
@@ -286,6 +290,7 @@ func byListing(ctx context.Context, vault source.Source, t Terms, readerFor read
 		return nil
 	})
 	l.LedAway, l.address, l.hidesDenied = listed.LedAway, listed.Address, listed.HidesDenied
+	l.walk = listed.Walk
 	l.Heads += len(l.Pages) - len(listed.Pages)
 	if l.Seal == nil || !l.Seal.Whole {
 		l.Warnings = append(l.Warnings, listed.Gaps...)

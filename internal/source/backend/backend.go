@@ -103,6 +103,8 @@ type Listing struct {
 	Gaps []string
 	// Pages are in an order such that, where two listings first differ, the vault did.
 	Pages []Page
+	// Walk names what two walks of a web tree have agreed on, for WithEarlierWalk. Other sources leave it zero.
+	Walk dataset.Hash
 	// Heads is how many HEADs it takes a source that has not listed before.
 	Heads int
 	// PastCaches says that StatOptions.PastCaches makes a difference to this source.

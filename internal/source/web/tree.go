@@ -42,7 +42,7 @@ func (s *Server) Peek(ctx context.Context, p backend.Page) (dataset.Hash, error)
 
 // listTree walks the folders twice, and asks about the files in between. Only if
 // the walks agree is all that it heard about one tree. With nothing to ask, the last
-// listing's walk counts as one.
+// listing's walk counts as one. So does an earlier process's, if the HEADs add nothing to it.
 func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 	first, err := s.walk(ctx, false, nil)
 	if err != nil {
@@ -57,7 +57,9 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 	if err != nil {
 		return backend.Listing{}, backend.Against(backend.SumOf(first.pages), err)
 	}
-	if same := s.memory.Swap(first.pages); described.asked || !same {
+	walked := backend.SumOfPages(first.pages)
+	recalled := s.memory.Last() == nil && walked == backend.EarlierWalk(ctx) && len(described.pages) == 0
+	if same := s.memory.Swap(first.pages); !recalled && (described.asked || !same) {
 		second, err := s.walk(ctx, true, first.pages)
 		if err != nil { // a folder may have gone, which only the one above it can show
 			second, err = s.walk(ctx, true, nil)
@@ -73,7 +75,7 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 		return backend.Listing{}, described.misfit
 	}
 
-	l := backend.Listing{Files: files, TopMode: first.topMode, Pages: append(slices.Clip(first.pages), described.pages...), Heads: described.heads, PastCaches: s.caches.takesQuery.Load()}
+	l := backend.Listing{Files: files, TopMode: first.topMode, Pages: append(slices.Clip(first.pages), described.pages...), Heads: described.heads, Walk: walked, PastCaches: s.caches.takesQuery.Load()}
 	if l.Complete = !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode == 0 }); !l.Complete {
 		l.Gaps = append(l.Gaps, "this server lists no modes and no symbolic links, and if it is nginx no names that start with a dot, so the copy has none"+backend.SealAdvice)
 	}
