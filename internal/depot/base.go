@@ -26,8 +26,14 @@ func (p Previous) Size(file int) (size int64, same bool) {
 // ShareableFiles returns the files of the finished copy at out that all members of job j may see.
 // There are none unless each member was on the roster of a job that synced that copy.
 func ShareableFiles(out string, j *job.Job) Previous {
-	old := publishedJob(out)
-	if old == nil || len(j.Keys) == 0 {
+	if len(j.Keys) == 0 {
+		return Previous{}
+	}
+	old := publishedAs(out, j)
+	if old == nil {
+		old = publishedJob(out)
+	}
+	if old == nil {
 		return Previous{}
 	}
 	entitled := entitledTo(out, old)
@@ -63,6 +69,21 @@ func entitledTo(out string, old *job.Job) map[uint64]bool {
 		entitled[key] = true
 	}
 	return entitled
+}
+
+// publishedAs is publishedJob if that is j itself, and otherwise nil. It reads no list of files.
+func publishedAs(out string, j *job.Job) *job.Job {
+	past, err := store.ReadPast(nil, out)
+	if err != nil || !past.Published || past.ID != j.ID {
+		return nil
+	}
+	header, current, err := decodeHeader(past.Meta)
+	if !current || err != nil {
+		return nil
+	}
+	old := *j
+	old.Keys = header.Keys
+	return &old
 }
 
 // publishedJob returns the job whose copy is at out, even if a later job has begun there. It is nil if no record says.

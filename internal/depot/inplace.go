@@ -12,6 +12,7 @@ import (
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
 	"mete/internal/state"
+	"mete/internal/store"
 )
 
 // A new seed, roster or release makes a new job of the same data. A finished copy serves such a job as it
@@ -19,6 +20,9 @@ import (
 
 // StoredAs returns the job under whose name j's copy is kept at out: a finished job with the same pieces, or else j itself.
 func StoredAs(out string, j *job.Job) *job.Job {
+	if !publishedByAnother(out, j) {
+		return j
+	}
 	past, err := ReadPast(out)
 	if err != nil || !past.Published || past.ID == j.ID || !canServe(past, j) || hasUnreadableFile(out, past.Job) {
 		return j
@@ -32,6 +36,12 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	host := *past.Job
 	host.StoreID, host.Spoilt = past.ID, j.Spoilt
 	return &host
+}
+
+// publishedByAnother reports whether the copy at out is that of a finished job other than j. It reads no list of files.
+func publishedByAnother(out string, j *job.Job) bool {
+	past, err := store.ReadPast(nil, out)
+	return err == nil && past.Published && past.ID != j.ID
 }
 
 // canServe reports whether job j may serve this finished copy in place. Old records

@@ -54,23 +54,60 @@ func (p filePages) EncodedPage(n int) []byte {
 	return page.Bytes()
 }
 
-// A fileReader decodes filePages. The header's FilesSum shows whether it got them all.
-type fileReader struct{ files *dataset.Collector }
+// pagesAhead is how many pages a fileReader decodes at once.
+const pagesAhead = 4
+
+// A fileReader decodes filePages, several at a time. The header's FilesSum shows whether it got them all.
+type fileReader struct {
+	files    *dataset.Collector
+	decoding []chan []dataset.File // in order
+}
 
 func (r *fileReader) AppendPage(encoded []byte) {
-	page := bytes.NewReader(encoded)
+	page := bytes.NewReader(bytes.Clone(encoded))
 	if count, _ := binary.ReadUvarint(page); r.files == nil {
 		r.files = dataset.NewReadOnlyCollector(int(min(count, dataset.MaxEntries)))
 	}
-	_ = spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error { r.files.Add(f); return nil })
+	var files []dataset.File
+	if len(r.decoding) == pagesAhead {
+		files = r.collectPage()[:0]
+	}
+	decoded := make(chan []dataset.File, 1)
+	r.decoding = append(r.decoding, decoded)
+	go func() {
+		_ = spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error { files = append(files, f); return nil })
+		decoded <- files
+	}()
+}
+
+// collectPage waits for the oldest page, and returns its memory for reuse.
+func (r *fileReader) collectPage() []dataset.File {
+	page := <-r.decoding[0]
+	r.decoding = r.decoding[1:]
+	for _, f := range page {
+		r.files.Add(f)
+	}
+	return page
+}
+
+// decodeHeader reports whether a record is in this release's format, and if so returns all of it but the files.
+func decodeHeader(head []byte) (h recordHeader, current bool, err error) {
+	text, current := bytes.CutPrefix(head, []byte(recordMagic))
+	if current {
+		err = json.Unmarshal(text, &h)
+	}
+	return h, current, err
 }
 
 // decodeRecord returns the header with its files. Those may be another job's too, and must not be changed.
-func decodeRecord(head []byte, pages *fileReader) (h recordHeader, err error) {
-	text, current := bytes.CutPrefix(head, []byte(recordMagic))
+func decodeRecord(head []byte, pages *fileReader) (recordHeader, error) {
+	for len(pages.decoding) > 0 {
+		pages.collectPage()
+	}
+	h, current, err := decodeHeader(head)
 	if !current {
 		return importRecord(head)
-	} else if err := json.Unmarshal(text, &h); err != nil {
+	} else if err != nil {
 		return h, err
 	} else if pages.files == nil || sumOfFiles(pages.files.Files()) != h.FilesSum {
 		return h, spool.ErrDamaged

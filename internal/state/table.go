@@ -13,7 +13,7 @@ import (
 // A table is a Memo with pages after it, for what has an entry for each file. It is written and read
 // a page at a time. Each page is a frame of its own, and the file has two copies of the whole.
 
-// Pages are what follows a table's Memo. A sorted.Map has them.
+// Pages are what follows a table's Memo. A sorted.Map has them. Several may be encoded at once.
 type Pages interface {
 	Pages() int
 	EncodedPage(n int) []byte
@@ -48,11 +48,20 @@ func (s Folder) WriteTable(name Name, head Memo, pages Pages) error {
 	return err
 }
 
+// pagesAtOnce is how many pages are encoded in parallel.
+const pagesAtOnce = 4
+
 func writeTableCopy(w *bufio.Writer, head Memo, pages Pages) (size int) {
 	frame := head.frame()
 	size, _ = w.Write(frame)
-	for n, count := 0, pages.Pages(); n < count; n++ {
-		frame = memos.Append(frame[:0], binary.BigEndian.AppendUint64([]byte(pageMark), uint64(n)<<32|uint64(count)), pages.EncodedPage(n))
+	var encoding []chan []byte // from page n on
+	for n, count := 0, pages.Pages(); n < count; n, encoding = n+1, encoding[1:] {
+		for next := n + len(encoding); next < min(n+pagesAtOnce, count); next++ {
+			encoded := make(chan []byte, 1)
+			encoding = append(encoding, encoded)
+			go func() { encoded <- pages.EncodedPage(next) }()
+		}
+		frame = memos.Append(frame[:0], binary.BigEndian.AppendUint64([]byte(pageMark), uint64(n)<<32|uint64(count)), <-encoding[0])
 		w.Write(frame)
 		size += len(frame)
 	}
