@@ -28,6 +28,9 @@ type Group struct {
 	ctx     context.Context
 	limiter *Limiter
 	tasks   *errgroup.Group
+	// idle hands a task to a goroutine that has ended another. A new one spends a tenth of a request's work on growing its stack.
+	idle chan func() error
+	over chan struct{} // closed by Wait, when no more tasks will start
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -37,7 +40,7 @@ type Group struct {
 
 // NewGroup returns a Group, and the context for its tasks.
 func NewGroup(ctx context.Context) (*Group, context.Context) {
-	g := new(Group)
+	g := &Group{idle: make(chan func() error), over: make(chan struct{})}
 	g.tasks, g.ctx = errgroup.WithContext(WithLimiter(ctx))
 	g.limiter, g.changed.L = limiterOf(g.ctx), &g.mu
 	return g, g.ctx
@@ -53,7 +56,7 @@ func (g *Group) Push(task func() error) {
 	g.update(func() { g.stack = append(g.stack, task) })
 }
 
-// Wait runs the tasks that are pushed until all have ended, and returns the first error.
+// Wait runs the tasks that are pushed until all have ended, and returns the first error. It must be called exactly once.
 func (g *Group) Wait() error {
 	pop := func() (task func() error) {
 		g.stack, task = g.stack[:len(g.stack)-1], g.stack[len(g.stack)-1]
@@ -61,6 +64,7 @@ func (g *Group) Wait() error {
 	}
 	for g.awaitPush() && g.start(pop) {
 	}
+	close(g.over)
 	return g.tasks.Wait()
 }
 
@@ -82,12 +86,28 @@ func (g *Group) start(choose func() func() error) bool {
 	}
 	var task func() error
 	g.update(func() { task, g.running = choose(), g.running+1 })
-	g.tasks.Go(func() error {
-		defer g.update(func() { g.running-- })
-		defer g.limiter.Release()
-		return task()
-	})
+	select {
+	case g.idle <- task:
+	default:
+		g.tasks.Go(func() error { return g.work(task) })
+	}
 	return true
+}
+
+// work runs a task, and then any that it is handed, until one fails.
+func (g *Group) work(task func() error) error {
+	for {
+		err := task()
+		g.limiter.Release()
+		if g.update(func() { g.running-- }); err != nil {
+			return err
+		}
+		select {
+		case task = <-g.idle:
+		case <-g.over:
+			return nil
+		}
+	}
 }
 
 func (g *Group) update(change func()) {

@@ -121,7 +121,7 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 // parseListing calls add for each entry in the answer for a folder, in whichever form the server gave it.
 func parseListing(resp *http.Response, add func(entry) error) (err error) {
 	watched := &watchedBody{Reader: resp.Body}
-	body := bufio.NewReader(watched)
+	body := bufio.NewReaderSize(watched, 64) // only to peek; longer reads bypass it
 	start, _ := body.Peek(64)
 	if kind, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type")); kind != "text/html" || bytes.HasPrefix(bytes.TrimSpace(start), []byte("[")) {
 		err = parseJSON(resp.Header, body, add)

@@ -94,14 +94,14 @@ type walk struct {
 	descends bool // into the folders that it finds
 	workers  *backend.Group
 	pages    []backend.Page // by name, so that a folder comes before those in it; set at the end
+	topMode  fs.FileMode    // only the top folder sets it
 
 	waiting atomic.Int64 // folders that have been pushed
 
-	mu      sync.Mutex
-	later   *spool.List[string] // the folders of the next round
-	tree    backend.TreeBuilder
-	found   *spool.List[backend.Page]
-	topMode fs.FileMode
+	mu    sync.Mutex
+	later *spool.List[string] // the folders of the next round
+	tree  backend.TreeBuilder
+	found *spool.List[backend.Page]
 }
 
 // nginxTime returns the mtime in an ETag, if that has nginx's form.
@@ -204,12 +204,43 @@ func (w *walk) folder(ctx context.Context, prefix string, above []dataset.Hash) 
 	})
 }
 
+// filesAtOnce is how many files a folder prepares before it takes the walk's lock.
+const filesAtOnce = 32
+
 func (w *walk) addAll(f folder) error {
-	objectOf := w.source.objectsIn(f.page.Name, f.at)
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.found.Add(f.page)
-	return f.entries.Each(func(e entry) error { return w.add(f.page.Name, e, objectOf) })
+	w.mu.Unlock()
+	if !w.descends { // the page's sum shows any change, and such a walk cannot be endless
+		return nil
+	}
+	objectOf, files := w.source.objectsIn(f.page.Name, f.at), make([]dataset.File, 0, min(f.entries.Len(), filesAtOnce))
+	flush := func() (err error) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for i := 0; i < len(files) && err == nil; i++ {
+			err = w.tree.Add(files[i])
+		}
+		files = files[:0]
+		return err
+	}
+	err := f.entries.Each(func(e entry) error {
+		if e.isTop {
+			w.topMode = e.permissions()
+			return nil
+		} else if f.page.Name == "" && e.Name == seal.TreeName {
+			return nil
+		}
+		file, err := e.file(f.page.Name, objectOf)
+		if files = append(files, file); err == nil && len(files) == filesAtOnce {
+			err = flush()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
 }
 
 // repeats reports whether some listing occurs loopRounds times.
@@ -221,21 +252,16 @@ func repeats(listings []dataset.Hash) bool {
 	})
 }
 
-// add takes one entry of a folder.
-func (w *walk) add(prefix string, e entry, objectOf func(name string) string) error {
+// file returns an entry of a folder as the dataset has it.
+func (e entry) file(prefix string, objectOf func(name string) string) (dataset.File, error) {
 	f := dataset.File{Name: prefix + e.Name, ModTime: e.ModTime}
 	if f.ModTime == 0 && e.Modified != "" {
 		modified, _ := http.ParseTime(e.Modified)
 		f.ModTime = dataset.ModTimeOf(modified)
 	}
 	switch {
-	case e.isTop:
-		w.topMode = e.permissions()
-		return nil
 	case strings.Contains(e.Name, "/"):
-		return backend.UnsafeName(f.Name)
-	case f.Name == seal.TreeName:
-		return nil
+		return f, backend.UnsafeName(f.Name)
 	case e.Type == "other":
 		f.Mode = fs.ModeIrregular
 	case e.Type == "directory":
@@ -254,9 +280,9 @@ func (w *walk) add(prefix string, e entry, objectOf func(name string) string) er
 			f.Version = guessVersion(f)
 		}
 	default:
-		return fmt.Errorf("%w: %q has the unknown type %q", backend.ErrUnsupported, f.Name, e.Type)
+		return f, fmt.Errorf("%w: %q has the unknown type %q", backend.ErrUnsupported, f.Name, e.Type)
 	}
-	return w.tree.Add(f)
+	return f, nil
 }
 
 // objectsIn returns what names the object of each file in a folder, whose listing came from at.
