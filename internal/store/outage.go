@@ -13,22 +13,18 @@ import (
 // A SavedFile is read to take over its bytes. It tells a block that is lost from a disk that is out of
 // service. Reads of both fail alike, but only the first may be passed over: the vault bills for what is.
 type SavedFile struct {
-	disk.File
+	disk.Brief
 	home    home // a state folder on the same disk
 	failure atomic.Pointer[error]
 }
 
-// OpenSaved opens a file of the job whose state is beside out.
+// OpenSaved opens a file of the job whose state is beside out. It must be closed exactly once, after the last read.
 func OpenSaved(out, name string) (*SavedFile, error) {
-	return home{fs: disk.OS, out: out, dir: state.Dir(out)}.openSaved(name)
-}
-
-func (h home) openSaved(name string) (*SavedFile, error) {
-	f, err := h.fs.OpenFile(name, os.O_RDONLY)
+	f, err := disk.OpenBriefly(disk.OS, name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
-	return &SavedFile{File: f, home: h}, nil
+	return &SavedFile{Brief: f, home: home{fs: disk.OS, out: out, dir: state.Dir(out)}}, nil
 }
 
 // ReadAt takes a block for lost if it fails twice, and the disk answers another read after each time.
@@ -37,7 +33,7 @@ func (f *SavedFile) ReadAt(buf []byte, offset int64) (n int, err error) {
 		return 0, err
 	}
 	for range 2 {
-		if n, err = f.File.ReadAt(buf, offset); err == nil || err == io.EOF {
+		if n, err = f.Brief.ReadAt(buf, offset); err == nil || err == io.EOF {
 			return n, err
 		}
 		if !disk.Damaged(err) || !f.home.answers() {

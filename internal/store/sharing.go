@@ -197,12 +197,13 @@ func (t *files) takeBack(file int, info disk.Info) bool {
 
 // copy fills an empty file with at least size bytes of another. A block that the disk has lost stays so.
 func (t *files) copy(file int, to disk.File, from string, size int64) error {
-	f, err := t.openSaved(from)
+	source, err := t.fs.OpenFile(from, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	if size == 0 || to.Clone(f.File) == nil {
+	defer source.Close()
+	f := SavedFile{Brief: source, home: t.home}
+	if size == 0 || to.Clone(source) == nil {
 		return nil
 	}
 	if err := to.Reserve(size); err != nil {

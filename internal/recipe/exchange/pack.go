@@ -2,6 +2,8 @@ package exchange
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 
 	"mete/internal/dataset"
 )
@@ -35,16 +37,39 @@ func (all *bases) acquirePack(piece int, read func(piece int, buf []byte) error)
 			return nil
 		}
 	}
-	for n, e := range append(unchanged, changed...) {
-		if read != nil && n < len(unchanged) {
-			copy(data, e.Of(b.current))
-		} else if f, _, err := all.opener(e.File); err == nil {
-			f.ReadAt(data[:e.Size], 0) // what is missing only fails the recipe, as any wrong base does
-			f.Close()
-		}
-		data = data[e.Size:]
+	if read == nil {
+		all.readPrevious(append(unchanged, changed...), data)
+		return b
 	}
+	for _, e := range unchanged {
+		data = data[copy(data, e.Of(b.current)):]
+	}
+	all.readPrevious(changed, data)
 	return b
+}
+
+// filesPerReader shares out a pack's files, since the link that brought its recipe waits for them.
+const filesPerReader = 8
+
+// readPrevious fills data with the beginnings of some files' previous versions, one after another.
+func (all *bases) readPrevious(extents []dataset.Extent, data []byte) {
+	var readers sync.WaitGroup
+	for some := range slices.Chunk(extents, filesPerReader) {
+		into := data
+		for _, e := range some {
+			data = data[e.Size:]
+		}
+		readers.Go(func() {
+			for _, e := range some {
+				if f, _, err := all.opener(e.File); err == nil {
+					f.ReadAt(into[:e.Size], 0) // what is missing only fails the recipe, as any wrong base does
+					f.Close()
+				}
+				into = into[e.Size:]
+			}
+		})
+	}
+	readers.Wait()
 }
 
 type inMemory struct{ *bytes.Reader }
