@@ -37,7 +37,7 @@ start() {
 	local i
 	for i; do
 		GOMAXPROCS=2 "$mete" get "http://n$i:x@127.0.0.1:8400/data" --out "n$i/copy" --secret fleet.secret --members "$members" --faults crash \
-			--join "$(address $((i % 3))),$(address $((i % 3 + 3))),$(address $((i % 3 + 6)))" --listen "$(address "$i")" \
+			--join "$(address $((i % 3))),$(address $(((i + 1) % 3 + 3))),$(address $(((i + 2) % 3 + 6)))" --listen "$(address "$i")" \
 			--region "r$((i % 3))/z$((i / 3 % 3))" --chunk-size $chunk --linger 24h --json >"n$i.json" 2>"n$i.log" &
 		pids[i]=$!
 		disown
