@@ -76,3 +76,5 @@ On ext4 and XFS none of the copy is left in the page cache, where 268 MB was. NF
 - **Deep.** One peer took one file of 3 TB, of generated data on a disk that discards, in 384 MiB
   (`go test ./internal/node -run Discards -deep-bytes 3000000000000`). Steps averaged 25 µs throughout, and 18 of 785,000 took over 0.1 s on a
   swamped machine. Three peers in one process, in their first 10 s, took 310 MiB each. About 250 bytes a piece do grow with the data, and so does the first tick.
+- **Memory with pieces of 8 MiB.** The slots took three peers to peaks of 225 to 278 MiB, against a bound of 256. Three slots in place of five, and framing
+  unfinished reads one at a time, gave 190 to 256. With the heap's limit also counting what is mapped, 196 to 238 (six runs each). The figures above are from before that.

@@ -18,7 +18,8 @@ const (
 func limitFor(live, overhead uint64) uint64 {
 	tight, roomy := overhead+live+live/8, overhead+live+live/2
 	steps := (live + step - 1) / step
-	return max(leastLimit, tight, min(roomy, steps*step-uncounted))
+	room := uint64(max(int64(max(steps, 1)*step-uncounted)-mapped.Load(), 0))
+	return max(tight, min(max(roomy, leastLimit), room))
 }
 
 // LimitHeap keeps garbage from doubling a large job's memory, for the rest of the process's life.
