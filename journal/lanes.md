@@ -17,7 +17,7 @@ Only the last was built. Order mattered in one place: peer checksums must come b
 
 | Night | One connection | Lanes |
 |---|--:|--:|
-| 2 peers, 4 Gbit/s, flows capped at 250 Mbit/s, 4 GB; the floor is 8 s | 32 s, by arithmetic | 9.8, with the first rule |
+| 2 peers, 4 Gbit/s, flows capped at 250 Mbit/s, 4 GB; the floor is 8 s | 32 s, by arithmetic | 10.6 and 11.4; 9.8 with the first rule |
 | 15 peers, 150 ms apart, 0.5% loss, 100 MB | 18.8 s | 18.0 |
 | 3 peers, 150 ms apart, 100 Mbit/s, flows capped at 10 by dropping; the floor is 24 s | 49 s | 38, 48, 41 and 48, over four forms of the rule |
 

@@ -27,7 +27,8 @@ The fault in the offers was old, and had cost thin uplinks a few seconds at the 
 With two of eight disks held to 30 MB/s by a sleep, on links of 125, the fast peers took 1.47 floors. The slow ones had stopped yielding when their last read ended, and their last pieces waited behind their own writes.
 Yielding until those are out gave 1.15. The slow two took 26.8 s, where writing alone takes 26.6.
 
-A test on a swamped machine once saw a peer read 16% over its forecast, probably by delegation. A lead must now be 16 MiB or 5 s old, and show in two heartbeats.
+On a swamped machine a test of 2 MB saw peers read 16 to 36% over their forecast, probably by delegation. A lead must now be 16 MiB, or 2 MiB and 5 s old,
+and show in two heartbeats. A long `--patience` is waited out first.
 A member whose link has queues of ten seconds hears of its neighbours' pace too late to gain much. Under the checksum and quorum rules nothing is delegated, as it matters who signs.
 
 ## Spreading the reads

@@ -25,14 +25,15 @@ Those checks use the crash rule. A simulated night of the same kind showed that 
 Where peers may lie, those who take more than they gave share a budget, which began at four pieces a second. It now follows the mean rate for the first two seconds. The three take 0.20, 0.21 and 0.46.
 
 **100 peers are bound by the processor.** Each took part in 112 handshakes, over a third of all its time. Most are the calls to 32 partners. Quick redialling made it worse, as links to stand-ins were soon replaced, so that
-is now only for a peer with under two links. A peer that has just finished no longer replaces the neighbours that leave.
+is now only for a peer with under two links. A peer that has just finished no longer replaces the neighbours that leave. Keeping each new link for 2 s, and dialling no more than five in that time,
+cut the links that each peer made from 32 to 10. The night still misses its goal: under heavy load it took 29 processor seconds, against 23 before this round of work on the whole program, for a cause not found.
 
 ## Takeover
 Believing a neighbour's word that a member is dead would let a liar spend everyone's credit. Probing everyone who seems silent would be 10,000 handshakes among 100 peers, since word of the living takes seconds to spread.
 So the word only prompts a call, which costs nothing if it is refused. With it, the night with one absent took 1.02 s, as long as a quiet one. With f dead, 24 simulated peers under the quorum rule went from 1.79 floors to 1.32.
 
 **A wrong guess.** On `slow-start` the fleet's reads under a seal rose from 1.05 copies to 1.20. We blamed the probes, and made them wait for as long as the starts were spread. That changed nothing there, nor did switching them off.
-Arrivals had been counted twice a second, which made their window an eighth longer than it seemed. With that eighth put back, the night reads 1.05 to 1.07.
+Arrivals had been counted twice a second, which made their window an eighth longer than it seemed. They are counted that way again, and the night reads about 1.05.
 
 ## Left
 A machine that loses power refuses nothing, and still costs 2 s or more.

@@ -121,7 +121,7 @@ func (m *Mesh) dial(to Target, visit bool, toConnect, inAll time.Duration) {
 	}
 	defer s.hangUp()
 	m.run(&Link{Peer: call.Callee.Index, Remote: *call.Callee, Address: to.Address, Dialed: true, Visit: visit,
-		socket: s, secure: secure, dialTime: time.Since(began)}, func() {})
+		socket: s, secure: secure, dialTime: dialTime(s, began)}, func() {})
 	call.noteRefusal(secure.NetConn().(*limitedConn).failure)
 }
 

@@ -90,6 +90,12 @@ func (m *Mesh) acceptLane(c *caller, secure *tls.Conn, from fleet.Node) {
 		return
 	}
 	defer m.lanesIn.Release(1)
+	if from.Index == fleet.NoMember && m.cfg.Identity.Self != fleet.NoMember {
+		if !m.followersLanes.TryAcquire(1) {
+			return
+		}
+		defer m.followersLanes.Release(1)
+	}
 	if n := links[at].attach(c.socket, secure); n != nil {
 		m.host.admission.leave(c)
 		_, _ = secure.Write([]byte{1}) // the lane's reader meets any error too

@@ -48,14 +48,14 @@ func (r rawSocket) unsent() (bytes int) {
 	return bytes
 }
 
-// queueing is by how much TCP's round trip is above its shortest, or 0 if that is not known.
-func (r rawSocket) queueing() (delay time.Duration) {
+// roundTrip returns TCP's shortest round trip, and how much longer it is now. Both are 0 if they are not known.
+func (r rawSocket) roundTrip() (shortest, queueing time.Duration) {
 	r.control(func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > info.Min_rtt {
-			delay = time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt > 0 && info.Rtt >= info.Min_rtt {
+			shortest, queueing = time.Duration(info.Min_rtt)*time.Microsecond, time.Duration(info.Rtt-info.Min_rtt)*time.Microsecond
 		}
 	})
-	return delay
+	return shortest, queueing
 }
 
 // control runs f, unless there is no descriptor or it has been closed.

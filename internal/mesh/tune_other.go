@@ -25,7 +25,7 @@ func (rawSocket) awaitRoom() error { return nil }
 
 func (rawSocket) unsent() int { return 0 }
 
-func (rawSocket) queueing() time.Duration { return 0 }
+func (rawSocket) roundTrip() (shortest, queueing time.Duration) { return 0, 0 }
 
 func (rawSocket) usable() bool { return false }
 

@@ -34,6 +34,14 @@ type widener struct {
 	fastest float64       // bytes a second of any such link, as last measured
 }
 
+// dialTime is how long a call took to make, less any wait for a busy processor if TCP can tell.
+func dialTime(s *socket, began time.Time) time.Duration {
+	if trip, _ := s.raw.roundTrip(); trip > 0 {
+		return 2 * trip
+	}
+	return time.Since(began)
+}
+
 func (l *Link) far() bool { return l.dialTime > farDial }
 
 // notePiece wakes the link's widener.
@@ -145,7 +153,7 @@ func (w *widener) measure() (rate float64, busy []*Link) {
 	}
 	w.fastest = float64(fastest) / seconds
 	for i, l := range links {
-		if l.socket.raw.queueing() > max(fullQueue, l.dialTime/16) {
+		if _, queueing := l.socket.raw.roundTrip(); queueing > max(fullQueue, l.dialTime/16) {
 			continue
 		}
 		if backlogs[i] > looks/2 || l.Dialed && 3*moved[i] >= fastest && float64(moved[i]) > leastNearRate*seconds {

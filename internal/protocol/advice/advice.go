@@ -51,6 +51,7 @@ type Swarm interface {
 	SilentFor(peer int) time.Duration
 	Heard(peer int) bool
 	Gone(peer int) bool
+	AnyGone() bool
 	Starving() (bool, time.Duration)
 	SecondsLeft() float64
 	Seen() bitset.Set
@@ -163,6 +164,7 @@ func (a *Advisor) Tick() {
 	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
 		a.updated = a.now
 		a.updatePace()
+		a.countArrivals()
 		a.updateSuspects()
 		a.updateStall(min(elapsed, 2*updateEvery))
 		a.updateDepth()

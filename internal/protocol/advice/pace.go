@@ -40,7 +40,7 @@ func (a *Advisor) countArrivals() {
 	// A trickle does not count, or liars could keep it up for long. The rate must be
 	// one at which the whole fleet would come in six patiences.
 	lately := min(a.now, a.Patience) / 2
-	before, _ := slices.BinarySearch(a.arrivals, a.now-lately*9/8) // word of them comes unevenly
+	before, _ := slices.BinarySearch(a.arrivals, a.now-lately)
 	a.gathering = heard < k && time.Duration(heard-before)*6*a.Patience > time.Duration(k)*lately
 }
 

@@ -24,6 +24,7 @@ type famine struct {
 func (*famine) Starving() (bool, time.Duration)         { return true, time.Hour }
 func (*famine) SilentFor(int) time.Duration             { return 0 }
 func (*famine) Heard(int) bool                          { return true }
+func (*famine) AnyGone() bool                           { return false }
 func (*famine) Gone(int) bool                           { return false }
 func (*famine) SecondsLeft() float64                    { return 1e9 }
 func (*famine) Echo() time.Duration                     { return 0 }

@@ -16,6 +16,7 @@ const (
 	outpacing  = 2                      // times this peer's pace, from which a neighbour counts as faster
 	paceSample = 32                     // pieces that a neighbour must have gained before its pace is known
 	paceTime   = 300 * time.Millisecond // and the time that must have passed
+	leastLead  = 2 << 20                // bytes
 	batchBytes = 32 << 20
 )
 
@@ -58,7 +59,8 @@ func (s *Swarm) onProgress(l *link, theirs int) {
 	}
 	gap, verdict := max(gained-own, own-gained), level
 	// A busy processor can hold a peer up for seconds, but a small job then loses little by waiting.
-	telling := gap >= paceSample && (elapsed > stuckAfter || int64(gap)*s.job.Layout.Bytes()/int64(s.view.Pieces()) > batchBytes/2)
+	bytes := int64(min(gap, s.view.Pieces())) * (s.job.Layout.Bytes() / int64(s.view.Pieces()))
+	telling := gap >= paceSample && elapsed > s.patience-usualPatience && (bytes > batchBytes/2 || bytes > leastLead && elapsed > stuckAfter)
 	if telling && gained > outpacing*max(own, 0) && theirs > ours {
 		verdict = faster
 		r.finish = s.now + time.Duration(float64(elapsed)*float64(s.view.Pieces()-theirs)/float64(gained))

@@ -50,6 +50,9 @@ func (s *Swarm) Gone(peer int) bool {
 	return a.presence == gone && s.alive[peer] <= a.since
 }
 
+// AnyGone reports whether Gone has ever been true of anyone.
+func (s *Swarm) AnyGone() bool { return len(s.absences.found) > 0 }
+
 // doubt has a member probed when the time comes.
 func (s *Swarm) doubt(peer, hinter int) {
 	a := &s.absences
@@ -123,12 +126,14 @@ func (s *Swarm) starting() bool {
 	return s.clock < last+max(last-first, startGrace)
 }
 
-// tellGone passes on what probes have found.
+// tellGone passes on what probes have just found.
 func (s *Swarm) tellGone(l *link) {
 	if l.open {
 		return
 	}
-	untold := slices.DeleteFunc(slices.Clone(s.absences.found[l.toldGone:]), func(peer int) bool { return !s.Gone(peer) })
+	untold := slices.DeleteFunc(slices.Clone(s.absences.found[l.toldGone:]), func(peer int) bool {
+		return !s.Gone(peer) || s.now-s.absences.of[peer].since > settleIn/2 // it may have started since
+	})
 	l.toldGone = len(s.absences.found)
 	for some := range slices.Chunk(untold, wire.MaxGone) {
 		s.send(l, &wire.Gone{Peers: some})

@@ -67,10 +67,15 @@ func (s *Swarm) pruneLinks(onRings []int) {
 		case s.now-l.heard > s.Allowing(linkTimeout<<c.patient):
 			c.patient = min(c.patient+1, 5)
 			s.expel(l)
-		case l.dialed && !l.open && s.now > max(c.leased, c.extra) && !slices.Contains(onRings, l.peer):
+		case l.dialed && !l.open && !s.young(l) && s.now > max(c.leased, c.extra) && !slices.Contains(onRings, l.peer):
 			s.hangUp(l)
 		}
 	}
+}
+
+// young reports whether this peer has only just dialled a link to a near member that is not suspect.
+func (s *Swarm) young(l *link) bool {
+	return l.dialed && !l.open && !l.remote() && s.now-l.born < 2*settleIn && !s.advice.Suspect(l.peer)
 }
 
 // tendRing keeps the best link that a ring has, and dials at most one peer ahead of it.
@@ -81,6 +86,8 @@ func (s *Swarm) pruneLinks(onRings []int) {
 func (s *Swarm) tendRing(r ring, taken []int) []int {
 	// Just after the last piece a fleet is likely to be leaving, and each link that ends would be replaced in vain.
 	trying, passed := s.view.Complete() && s.view.Progress().FromPeers > 0 && s.now-s.lacked < 2*settleIn && s.ringLinks() > 0, -1
+	// While a fleet starts, each newcomer is a better neighbour for somebody. Following them all would cost a small job more than its data.
+	trying = trying || !r.exports && s.count(s.young) > nearRings
 	for _, peer := range r.peers {
 		c := &s.contacts[peer]
 		switch {
