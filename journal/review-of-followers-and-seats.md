@@ -1,6 +1,6 @@
 # An independent review of followers, admission, seats and datasets
 
-The reviewer wrote none of this code. The review began at 2f16f61, and its mends end at fa73b6f.
+The reviewer wrote none of this code. The review began at 2f16f61.
 
 ## The promises
 
@@ -26,11 +26,14 @@ The third was found by reading. No forgery was computed, since one takes about 2
 the number of pieces that are hashed alike. Its test covers the exchange, and not the node's choice of
 links to distrust. The cost of the further encoding was not timed.
 
+Routing alone left two ways to mix datasets: a node whose dataset has no name, and a liar that replays
+one's claims in the other. So the ID of a job under `--trust-mtime` now covers the dataset's name, if
+any file lacks a hash (`TestAJobThatRestsOnMtimesIsBoundToItsDatasetsName`). Doing so for every job
+would make each unnamed node give `--dataset`. Servers whose ETags are counters are kept apart by
+routing only.
+
 ## Open
 
-- Datasets with one job ID can still mix through a node whose dataset has no name, or through a liar
-  that replays one's claims in the other (by reading). Putting the name in the ID of a job that rests
-  on mtimes would close that, but unnamed nodes could then not join it.
 - Members and followers share one quota of inbound lanes, so two idle followers can hold it all
   (by reading). Members keep their first connections, so it costs only speed.
 - A lying follower can keep `mete status --wait` from succeeding, and can skew the fleet's cost and

@@ -2,12 +2,14 @@ package fleettest
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"mete/internal/event"
 	"mete/internal/fleet"
 )
 
@@ -61,6 +63,32 @@ func TestDatasetsWithOneJobIDDoNotMix(t *testing.T) {
 					f.Errorf("%s shows %d bytes that are not %s", p.Name, len(got), name)
 				}
 			}
+		}
+	})
+}
+
+// Routing by name cannot keep an unnamed node, or a liar with another dataset's claims, out of a job with the same ID.
+func TestAJobThatRestsOnMtimesIsBoundToItsDatasetsName(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("", Chunks(4, "a"))
+		jobs := func(flags ...string) int {
+			ids := map[string]bool{}
+			for i, name := range [][]string{nil, {"--dataset", "live"}, {"--dataset", "trial"}} {
+				p := f.Peers[0].Clone(fmt.Sprintf("n%d-%d", len(flags), i))
+				p.Get(append(name, flags...)...).AwaitExit(0)
+				ids[p.Events(event.Done)[0].Job] = true
+				f.Vault.TakeBill()
+				if p.Get(append(name, flags...)...).AwaitExit(0); f.Vault.TakeBill().Total > 0 {
+					f.Errorf("a second run with %q read again:\n%s", flags, p.Output())
+				}
+			}
+			return len(ids)
+		}
+		if n := jobs("--trust-mtime"); n != 3 {
+			f.Errorf("three names make %d jobs", n)
+		}
+		if plain, hashed := jobs(), jobs("--trust-mtime", "--sha256", fmt.Sprintf("%x", sha256.Sum256(Chunks(4, "a")))); plain != 1 || hashed != 1 {
+			f.Errorf("names split a job with sound ETags in %d, and one with a hash in %d", plain, hashed)
 		}
 	})
 }

@@ -58,6 +58,8 @@ type Terms struct {
 	Marker string
 	// TrustMtime is the operator's word that no file changes and keeps both its mtime and its size.
 	TrustMtime bool
+	// Dataset is the operator's name for the data, if any; see job.Spec.
+	Dataset string
 	// OwnMemoryLimit means that the operator has set one, so that no job is refused for the memory that it needs.
 	OwnMemoryLimit bool
 
@@ -132,6 +134,10 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 			return nil, "", err
 		} else if err := CheckFaults(l, t, max(spec.Peers, min(len(spec.Keys), 2))); err != nil {
 			return nil, "", err
+		}
+		// This goes by the flag, since peers may differ in which ETags they take for mtimes.
+		if t.TrustMtime && slices.ContainsFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() }) {
+			spec.Dataset = t.Dataset
 		}
 	}
 	if j, err = job.Guarded(spec); err != nil {
