@@ -160,7 +160,7 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 	}
 	size := d.job.Layout.Piece(piece).Size
 	inPlace, displaced := make([]byte, size), make([]byte, size)
-	if err := d.ReadPiece(piece, inPlace); err != nil && !errors.Is(err, store.ErrLost) {
+	if err := d.readWhatIsLeft(piece, inPlace); err != nil {
 		return nil, err
 	}
 	take(inPlace) // or as much as the file has of it
@@ -172,6 +172,20 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 		take(displaced)
 	}
 	return chunks, err
+}
+
+// readWhatIsLeft is ReadPiece, but does without bytes that are gone, or that stay unreadable on a disk that answers.
+func (d *Depot) readWhatIsLeft(piece int, buf []byte) error {
+	const tries = 3
+	for range tries {
+		err := d.ReadPiece(piece, buf)
+		if errors.Is(err, store.ErrLost) {
+			break
+		} else if !errors.Is(err, store.ErrUnreadable) || !d.Answers(piece) {
+			return err
+		}
+	}
+	return nil
 }
 
 // shield comes before bytes that may be forged are written in a piece's place. If they

@@ -153,6 +153,7 @@ func (t *files) rewrite(e dataset.Extent, data []byte) error {
 }
 
 // readPack fills buf from an offset in a pack. If some files can't be read, it still fills in the others.
+// It returns the error that tells least, so that no file is given up because another is missing.
 func (t *files) readPack(piece, offset int, buf []byte) (failure error) {
 	fsys, release := disk.Keeping(t.fs)
 	defer release()
@@ -166,7 +167,20 @@ func (t *files) readPack(piece, offset int, buf []byte) (failure error) {
 			_, err = f.ReadAt(buf[e.At-offset:][:e.Size], e.Offset)
 			return err
 		})
-		failure = cmp.Or(failure, err)
+		if err != nil && (failure == nil || uncertainty(err) > uncertainty(failure)) {
+			failure = err
+		}
 	}
 	return failure
+}
+
+// uncertainty ranks a failed read by how little it tells of the bytes.
+func uncertainty(err error) int {
+	switch err = readError(0, err); {
+	case errors.Is(err, ErrLost):
+		return 0
+	case errors.Is(err, ErrUnreadable):
+		return 1
+	}
+	return 2
 }
