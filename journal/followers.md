@@ -70,6 +70,9 @@ it then read up to 1.30 copies from the vault. It now does so only when it has n
 not starving. With `--liars 0`, members also suspected each other of withholding, which cost 0.24
 copies on a quiet night. They no longer look for that.
 
+With a fifth hostile, the slowest zone is one that has fallen behind its members, and so has nothing to
+give them. Letting members serve such followers at the full rate gained nothing (1.83 became 1.92).
+
 ## Results
 
     go run ./cmd/mete-lab sim --followers 9936 --night quiet --rule crash

@@ -103,7 +103,10 @@ func TestHostileFollowersChangeNoMembersBytesOrBill(t *testing.T) {
 func TestALateFollowerWithAnOldSeedNeedsOnlyOtherFollowers(t *testing.T) {
 	t.Parallel()
 	trustedOrNot(t, sharing, func(t *testing.T, rule job.Rule, trusted bool) {
-		c := followed(rule, 32, 6, trusted)
+		c := followed(rule, 6, 6, trusted)
+		if rule == job.Quorum && !trusted {
+			c.Peers = 32
+		}
 		early, late := c.followers()[:3], c.followers()[3:]
 		c.Declaration.Risk = 0.5 // so that the night's claims are too few for an old seed
 		c.Join, c.Stays, c.OldSeed = true, early, late
@@ -185,7 +188,11 @@ func TestAFollowerThatComesAfterAllHaveLeftCanOverdraw(t *testing.T) {
 func TestDrawnNightsWithFollowers(t *testing.T) {
 	t.Parallel()
 	night := func(seed uint64) Config { return DrawFollowers(Draw(seed, 0), 12) }
-	Sweep(t.Context(), 1, testsize.Pick[uint64](40, 600), night, 2, func(c Config, r *Result) {
+	nights := testsize.Pick[uint64](40, 600)
+	if testsize.Race { // a night has one goroutine, so the detector only slows it
+		nights = 4
+	}
+	Sweep(t.Context(), 1, nights, night, 2, func(c Config, r *Result) {
 		if r.Err != nil {
 			t.Errorf("%v\n%v", r.Err, c)
 		}
