@@ -116,10 +116,11 @@ type Greeting int
 
 // The stages of a greeting.
 const (
-	Unanswered  Greeting = iota // dials or links are open, but nobody has spoken
-	Incomplete                  // some have yet to speak, or there is nobody to
-	SomeAtWork                  // all have spoken, and not all are finished
-	AllFinished                 // all who have spoken say that they are finished
+	Unanswered   Greeting = iota // dials or links are open, but nobody has spoken
+	Incomplete                   // some have yet to speak, or there is nobody to
+	SomeAtWork                   // all have spoken, and none is finished
+	SomeFinished                 // all have spoken; those at work may only be late, like this peer
+	AllFinished                  // all who have spoken say that they are finished
 )
 
 // Greeting says what a peer that has just started or woken knows of the fleet. Finished neighbours
@@ -148,6 +149,8 @@ func (s *Swarm) Greeting() Greeting {
 		return AllFinished
 	case briefed == 0 || briefed < links || dials > 0:
 		return Incomplete
+	case finished > 0:
+		return SomeFinished
 	}
 	return SomeAtWork
 }
