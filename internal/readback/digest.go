@@ -93,7 +93,13 @@ func (c *Checker) join(u *unit, sums []digest.Sum) (ok bool) {
 	}
 	sums[file] = digest.Join(c.Layout.Files[file].Size, func(yield func(digest.Part) bool) {
 		var part digest.Part
+		var last place
 		for index := int(u.first); index < int(u.end); index++ {
+			at := c.piece(index).part
+			if at != 0 && at == last {
+				continue // it shares the last part
+			}
+			last = at
 			if part, ok = c.partOf(index, part); !ok || !yield(part) {
 				return
 			}
@@ -109,6 +115,7 @@ func (c *Checker) partOf(index int, buf []byte) (digest.Part, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p := &c.pieces[index]; !ok && p.turn == was.turn && p.state == checked {
+		c.unshare(index)
 		p.part = 0
 		c.units[p.unit].kept = false
 		c.set(index, unchecked)

@@ -24,6 +24,7 @@ func (s span) end() int { return s.first + len(s.was) }
 type window struct {
 	offset int64 // in the file
 	bytes  []byte
+	shared bool // it holds a whole span, so no other piece of that is read into its buffer
 }
 
 // read returns the window around the pieces from first to end-1.
@@ -64,6 +65,7 @@ func (c *Checker) inspect(s span, buf []byte, retry func(int, func() error) erro
 	var all window
 	if len(s.was) > 1 {
 		all, _ = c.read(s.first, s.end(), buf) // if it fails, each piece is judged by itself
+		all.shared = all.bytes != nil
 	}
 	for i, was := range s.was {
 		index, w := s.first+i, all

@@ -13,6 +13,8 @@ import (
 
 const (
 	spanBytes = 1 << 20 // read in one call, unless a piece is more
+	// A fresh buffer costs several times as much as a read into it, so a small copy is read in shorter spans.
+	leastSpans, leastSpanBytes = 256, 128 << 10
 	// A pass over large files is bound by the disk's bandwidth, and one over small files by its latency.
 	largeReaders, maxReaders = 8, 32
 	largeRoom, maxRoom       = 16 << 20, 32 << 20 // for all readers together
@@ -38,7 +40,8 @@ type pass struct {
 }
 
 func (c *Checker) newPass(ctx context.Context) *pass {
-	p := &pass{Checker: c, width: largeReaders, length: max(spanBytes/c.Layout.PieceSize(), 1)}
+	span := int(min(max(c.total/leastSpans, leastSpanBytes), spanBytes))
+	p := &pass{Checker: c, width: largeReaders, length: max(span/c.Layout.PieceSize(), 1)}
 	p.ctx, p.fail = context.WithCancelCause(ctx)
 	return p
 }
@@ -169,12 +172,17 @@ func (p *pass) check(s span, buf []byte) {
 	if p.lenient {
 		retry = func(_ int, read func() error) error { return read() }
 	}
+	var sound []finding
 	err := p.stampFirst(s)
 	if err == nil {
 		err = p.inspect(s, buf, retry, func(index int, right bool, w window, part digest.Part) {
 			p.bytes.Add(p.size(index))
 			if was := s.was[index-s.first]; right {
-				p.accept(index, was, w, part)
+				if p.hashedBySpan(index) && w.shared {
+					sound = append(sound, finding{index, w, part})
+				} else {
+					p.accept(index, was, w, part)
+				}
 			} else if !p.lenient && p.reject(index, was) {
 				p.noting.Lock()
 				defer p.noting.Unlock()
@@ -182,6 +190,7 @@ func (p *pass) check(s span, buf []byte) {
 			}
 		})
 	}
+	p.acceptTogether(s, sound)
 	if err != nil && !p.lenient {
 		p.fail(err)
 	}
