@@ -43,6 +43,14 @@ func (d *directory) add(name string, node wire.Node, now time.Duration, random *
 	return !known
 }
 
+// pesters reports whether a follower calls a much-sought member sooner than a hungry one would.
+// Where nodes may lie it then gets no link, or those that call most often would win every free place.
+func (s *Swarm) pesters(name string) bool {
+	d := &s.open.callers
+	at, known := d.byName[name]
+	return known && s.job.Declaration.Byzantine && !s.view.Follows() && len(d.entries) > maxInbound && s.now-d.entries[at].called < hungryAsks*3/4
+}
+
 // in counts the callers in a place's zone.
 func (d *directory) in(p place.Place) (n int) {
 	for i := range d.entries {

@@ -188,6 +188,7 @@ func (s *Swarm) introduced(m *meeting, said *wire.Peers) {
 		if s.view.Follows() {
 			answer.From = s.open.own
 		}
+		keep = keep && !s.pesters(m.Name)
 		first := s.open.callers.add(m.Name, node, s.now, s.rand)
 		keep = keep && s.admits(node.Place, said, first)
 		if answer.Brief = !keep; !keep && !said.Brief {
