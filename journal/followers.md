@@ -88,13 +88,13 @@ the vault's. The rows of 1,000 nodes are the worse of two nights, and the others
 | A third join, a fifth are lost | 1,000 | 1.45 | 1.02 | 1.09 | 32 | 65 | 236 |
 | A third join, a fifth are lost | 10,000 | 1.47 | 1.03 | 1.08 | 32 | 65 | 237 |
 | A fifth are hostile | 1,000 | 1.92 | 1.07 | 1.23 | 59 | 79 | 263 |
-| A fifth are hostile | 10,000 | 2.26 | 1.08 | 1.38 | 67 | 87 | 269 |
+| A fifth are hostile | 10,000 | 2.44 | 1.07 | 1.51 | 69 | 88 | 270 |
 
-The last row misses its target of 2 floors, and needs 9 GB. Hostile followers called each member far
+The last row misses its targets of 2 floors and 1.5 copies, and needs 9 GB and half an hour. An earlier
+build took 2.26 floors and 1.38 copies. Hostile followers called each member far
 more often than honest ones. A much-sought member now gives no link to a follower that called within
 6 s. With one zone of 900 followers that took the night from 2.07 to 1.92 floors. It has not been run
-with 10,000 nodes since. The three rows of 10,000 also predate the feeding of sparse zones, which
-those fleets do not have.
+with 10,000 nodes since. The other two rows of 10,000 are from earlier builds still.
 
 ## What is left
 
