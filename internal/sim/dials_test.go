@@ -14,8 +14,16 @@ import (
 // By then no dial connects, not even a visit's, so the links that there are must do.
 func TestPeersKeepTheirNeighboursUntilTheyCanDialOthers(t *testing.T) {
 	t.Parallel()
+	for _, seed := range []uint64{1, 5} { // on some, no peer passes over all its honest neighbours
+		if keepNeighbours(t, seed); testsize.Race {
+			break
+		}
+	}
+}
+
+func keepNeighbours(t *testing.T, seed uint64) {
 	const peers, liars = 20, 7
-	c := Quiet(1, job.Checksum, peers, 0)
+	c := Quiet(seed, job.Checksum, peers, 0)
 	c.Files[0].Size, c.ChunkSize, c.PieceChunks, c.Brief = 400_000, 100, 1, true
 	c.LinkRate, c.VaultRate, c.Limit = 30_000, 200, 3*time.Minute
 	c.Liars, c.Attacks = first(liars), []string{"usury"}
