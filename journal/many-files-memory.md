@@ -1,0 +1,78 @@
+# Memory for each file
+
+**Problem.** A file cost over a kilobyte. In the outside checks 250,000 files took 401 MiB, a million took 1,094 MiB, and a listing
+without end took 753 MiB before it was refused. Past the fixed heap limit of 160 MiB the collector never rested. The goals were
+256 MiB for half a million files, 512 MiB for a million, and 256 MiB for a listing without end.
+
+**Budget.** The program's code is 25 MiB of the resident size, and the runtime's own tables are 15. With an eighth for garbage,
+256 MiB leaves about 185 MiB of live heap, or 380 bytes for each of half a million files, buffers included.
+
+**Set-up.** One peer on two shared cores read from nginx into tmpfs. Paths had 61 bytes on average, with seven files to a folder and
+log-normal sizes. Each figure is of one run. Heap profiles came from the real commands, built with a sampler that the product lacks.
+
+## Results
+
+| Peak resident MiB | First night | No change | 1% changed |
+|---|--:|--:|--:|
+| 500,000 files | 234 | 235 | 293 |
+| A million files | 484 | not run | 590 |
+
+Listings without end are refused at 8,000,000 entries: files at 50 MiB, broken links at 56, one endless folder at 33, and folders
+that nest without end at 87. An endless HTML page is refused at 183 MiB. Those refusals took from 20 to 70 s, but for the last.
+With the sampler, and before the last cuts, 500,000 files took 261 MiB under `--seal`, 263 under `--checksums` and 264 from a mock
+of S3. `seal --from` took 423, and `plan` 294. `verify` takes 464 MiB for a million.
+
+**The goals are missed on a night with changes.** The import has two lists of files in memory, and an agent has one more for each
+version that it keeps.
+
+## What each change gained
+
+Figures are of live heap, scaled to 500,000 files.
+
+| Change | MiB |
+|---|--:|
+| The job uses the listing's array, and not a clone | 69 |
+| A checksum is one string, so a file has 104 bytes and not 144 | 19 for each list |
+| An earlier job's list shares its strings with tonight's, or is the same array | 38, or 88 |
+| The record is written in pages, and not as one compressed block that is copied three times | 97, at one moment |
+| Right guesses and answered folders are remembered by hash | 32 |
+| Running checksums only for the files that have one | 19 |
+| A listing's strings lie in arenas | 20, of half-empty spans |
+| No room for folders that other entries imply | 7 |
+| The record of hashed files is encoded as it is written | 28, at the end |
+| Only a receipt's first page is kept where no more is needed | 22, at the end |
+| The importer keeps roots at their true size | 9 |
+| An agent lets go of older versions after the import | 55 for each version |
+
+Packs and their smaller buffers removed the tables that went by pieces; see [packs](packs.md).
+
+## Options
+
+- **A table on disk, or an opaque file with accessors,** would have met the goals on every night: about 56 bytes for each entry, or
+  none. Some 700 lines use the fields, and most packages index the array, so it was not built. Moving `Object` and `Link` out of the
+  entry is the next step. By the sizes it would save a sixth of the peak.
+- **Lists are shared through weak pointers,** and not passed from hand to hand, since a dozen callers read a record knowing only a
+  path. The price is a rule that nobody changes a job's files in place. One place in the agent did, and was mended.
+- **Only a process's first list uses arenas.** Later lists borrow its strings. If they made arenas too, an agent would pin a few more
+  each night.
+- **Refusing at a million entries** would have needed no spool, but users bring more.
+
+## The heap limit
+
+- A fifth of the live heap as garbage took the peak to 324 MiB with 207 live.
+- Rounding up to the next 256 MiB by the whole mapped size was worse. Passing fragments tipped it over, and 154 MiB live took 332.
+  The step now goes by the live heap alone.
+- More garbage for small heaps, which are collected 25 times a second during a listing, gained nothing beyond the noise on two cores,
+  and cost 25 MiB. It was dropped.
+- Going by the least of the last three live heaps gave 533 MiB and not 590 for a million files with changes, but 294 and not 293 for
+  half a million. Those were single runs, and neither met its goal, so it was dropped too.
+
+## Time
+
+`Job.String` hashed every file for each greeting, under the core's lock. It is now computed once. Naming a job took 2 µs for each file
+in package fmt, four or five times a night; `dataset.LineHash` spells the same bytes without it.
+
+## Tests that changed
+
+`TestAnEarlyReleaseCannotParseARecordThatItWouldMisread` now holds for every rule, as no record is JSON alone.
+`TestManyFilesAreAskedAboutOnlyIfASampleSurprises` expects fewer HEADs, as the sample's right guesses are not asked about twice.
