@@ -56,6 +56,13 @@ func TestDeadImportersAreReplaced(t *testing.T) {
 	r := run(t, c)
 	within(t, "copies between zones", r.zoneCopies(), 6)
 	within(t, "floors", r.floors(), 1.2)
+
+	// Here one zone loses four of its six importers, so the other two must import for all.
+	zone := slices.DeleteFunc(first(c.Peers), func(peer int) bool { return c.place(peer) != c.place(0) })
+	c.Faults = []Fault{{Kind: Kill, For: Forever, Peers: zone[:4]}}
+	r = run(t, c)
+	within(t, "copies between zones", r.zoneCopies(), 6)
+	within(t, "floors", r.floors(), 1.2)
 }
 
 func TestZonesFinishThoughOneIsLost(t *testing.T) {

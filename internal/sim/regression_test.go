@@ -173,6 +173,11 @@ func TestAWrongHashIsFoundAgainWhenTheOthersHaveLeft(t *testing.T) {
 		run(t, c)
 		c.FastPath = None // or credit that is left over would pay for the piece
 		run(t, c)
+		// A peer whose gate is open for the piece finds it without any record, and those three may all be such peers.
+		for peer := 3; peer < c.Peers; peer++ {
+			c.Faults = append(c.Faults, Fault{Kind: Kill, At: time.Duration(2+peer) * time.Minute, For: time.Second, Peers: []int{peer}})
+		}
+		run(t, c)
 	})
 }
 
