@@ -47,7 +47,7 @@ Left as they are:
 
 ## Changed fault tests, read again
 
-- `TestADiskThatKeepsLosingAPieceEndsTheRun` **is weaker.** It lost the case of a page cache that differs from its disk, which mete no longer notices. docs/design/verification.md now says so.
+- `TestADiskThatKeepsLosingAPieceEndsTheRun` **is weaker.** It lost the case of a page cache that differs from its disk, which mete no longer notices. docs/design/verification.md now says so. It has since been mended: see [cached-pages.md](cached-pages.md).
 - The lab's wait for convictions demands the same number. It no longer demands them before the last `done`.
 - `TestARedirectThatMovesInMidReadIsNotBlended` keeps its assertions. Only its trigger changed, since reads now bypass the redirect.
 - The simulator's new excuses and credit apply only to followers and seats. One change is general: a heartbeat on a visit no longer marks a neighbour as in need.

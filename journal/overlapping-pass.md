@@ -49,7 +49,7 @@ long that took. Before the first `done`, the whole copy is now.
 | Old name | Now |
 |---|---|
 | `TestNothingIsLeftToReadAtTheEnd` | `TestTheCopyIsReadOnce` and `TestAnOverlappingPassLeavesLittleForTheEnd` |
-| `TestADiskThatKeepsLosingAPieceEndsTheRun/read` | `.../read_and_stored`. The old case flipped a bit only in reads through the cache, with the right bytes on the disk. A lone peer no longer makes such a read, and ends with an exact copy. So a page cache that differs from its disk is no longer noticed before `done` |
+| `TestADiskThatKeepsLosingAPieceEndsTheRun/read` | `.../read_and_stored`. The old case flipped a bit only in reads through the cache, with the right bytes on the disk. A lone peer no longer makes such a read, and ends with an exact copy. So a page cache that differs from its disk is no longer noticed before `done`. That was a mistake, and the case is back: see [cached-pages.md](cached-pages.md) |
 
 `planted/lastpass_test.go` has eight bugs for these rules and for direct I/O. One survived at first, which showed that its test's own
 set-up tripped every wire, and so read the copy twice.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,5 +56,39 @@ func TestAFileThatWasJustWrittenDoesNotPassForMapped(t *testing.T) {
 	defer unix.Munmap(page)
 	if page[0] != 0 || !staysCached(fd) {
 		t.Error("a mapped page is not seen")
+	}
+}
+
+func TestOnlyCachedPagesOfAFileWithOneNameAreComparedOrEvicted(t *testing.T) {
+	t.Parallel()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	f, err := os.Create(filepath.Join(t.TempDir(), "file"))
+	must(err)
+	defer f.Close()
+	name, data := f.Name(), make([]byte, 3*compareBytes)
+	_, err = f.Write(data)
+	must(errors.Join(err, f.Sync()))
+	must(CheckCached(OS, name, 7, data[7:]))
+	data[len(data)-1] = 1
+
+	must(os.Link(name, name+"2"))
+	EvictFile(OS, name, int64(len(data)))
+	must(CheckCached(OS, name, 7, data[7:]))
+	must(os.Remove(name + "2"))
+
+	_, err = os.ReadFile(name)
+	must(err)
+	if err := CheckCached(OS, name, 7, data[7:]); !errors.Is(err, ErrCacheDiffers) {
+		t.Errorf("a cached file with another last byte gives %v", err)
+	}
+	if !staysCached(int(f.Fd())) {
+		if err := CheckCached(OS, name, 7, data[7:]); err != nil || mayBeCached(int(f.Fd())) {
+			t.Errorf("a file that was not cached has been read (%v)", err)
+		}
 	}
 }

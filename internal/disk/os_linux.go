@@ -232,15 +232,24 @@ func mayBeCached(fd int) bool {
 		return true
 	}
 	for offset := int64(0); offset < st.Size; offset += window {
-		mapped, err := unix.Mmap(fd, offset, int(min(st.Size-offset, window)), unix.PROT_READ, unix.MAP_SHARED)
-		if err != nil {
-			return true
-		}
-		pages := make([]byte, (len(mapped)-1)/unix.Getpagesize()+1)
-		_, _, failed := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(len(mapped)), uintptr(unsafe.Pointer(&pages[0])))
-		if _ = unix.Munmap(mapped); failed != 0 || slices.ContainsFunc(pages, func(page byte) bool { return page&1 != 0 }) {
+		if some, _ := inCore(fd, offset, min(st.Size-offset, window)); some {
 			return true
 		}
 	}
 	return false
+}
+
+// inCore is cachedFile.resident for a kernel without cachestat. The offset is that of a page.
+func inCore(fd int, offset, length int64) (some, all bool) {
+	mapped, err := unix.Mmap(fd, offset, int(length), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return true, false
+	}
+	pages := make([]byte, (len(mapped)-1)/unix.Getpagesize()+1)
+	_, _, failed := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapped[0])), uintptr(len(mapped)), uintptr(unsafe.Pointer(&pages[0])))
+	if _ = unix.Munmap(mapped); failed != 0 {
+		return true, false
+	}
+	has := func(bit byte) bool { return slices.ContainsFunc(pages, func(page byte) bool { return page&1 == bit }) }
+	return has(1), !has(0)
 }

@@ -130,7 +130,7 @@ func TestAnOutageOfTheDiskDropsNothing(t *testing.T) {
 }
 
 func TestADiskThatKeepsLosingAPieceEndsTheRun(t *testing.T) {
-	for _, wrongIn := range []string{"read and stored", "stored"} {
+	for _, wrongIn := range []string{"read", "read and stored", "stored"} {
 		t.Run(wrongIn, func(t *testing.T) {
 			t.Parallel()
 			l := newLoner(t)

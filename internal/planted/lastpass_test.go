@@ -10,6 +10,8 @@ var inTheDiskPath = []mutant{
 		"store.TestAPieceIsServedFromItsSlotUntilItChangesOrIsDoubted", "is not served from memory"},
 	{"a piece is checked before its sync", "store/sync.go", "return p.synced || p.held && p.version == 0", "return p.held",
 		"readback.TestNothingIsCheckedBeforeItsSync", "are left to read"},
+	{"the page cache goes unchecked", "store/cached.go", "if s.cache.absent {", "if true {",
+		"node.TestADiskThatKeepsLosingAPieceEndsTheRun", "the copy was published"},
 	{"a pass that gives up keeps its checks", "readback/overlap.go", "\t\to.Forget()\n", "",
 		"readback.TestAPassThatWouldEndLongBeforeTheDownloadStopsSoon", "kept the checks"},
 	{"a pass rests while the download stalls", "readback/overlap.go", "s, ok := r.claimOldest()", "s, ok := span{}, true; r.reread += spanBytes",

@@ -27,8 +27,20 @@ type window struct {
 	shared bool // it holds a whole span, so no other piece of that is read into its buffer
 }
 
-// read returns the window around the pieces from first to end-1.
-func (c *Checker) read(first, end int, buf []byte) (w window, err error) {
+// read returns the window around the pieces from first to end-1, provided that the page cache agrees with the disk on them.
+func (c *Checker) read(first, end int, buf []byte) (window, error) {
+	w, err := c.readStored(first, end, buf)
+	if err == nil {
+		last := c.Layout.Piece(end - 1)
+		err = c.Disk.CheckCached(first, w.slice(c.Layout.Piece(first).Offset, last.Offset+int64(last.Size)))
+	}
+	if err != nil {
+		return window{}, err
+	}
+	return w, nil
+}
+
+func (c *Checker) readStored(first, end int, buf []byte) (w window, err error) {
 	at, last, block := c.Layout.Piece(first), c.Layout.Piece(end-1), int64(disk.DirectBlock)
 	if at.Pack {
 		w.bytes, err = c.Disk.ReadPackStored(first, buf)

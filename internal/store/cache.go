@@ -19,7 +19,8 @@ const (
 // A cache evicts the dataset from the page cache, oldest piece first, before
 // the kernel evicts what the machine's real work needs.
 type cache struct {
-	files *files
+	files  *files
+	absent bool // the disk is its own cache
 
 	mu     sync.Mutex
 	queue  []int
@@ -28,41 +29,66 @@ type cache struct {
 }
 
 func newCache(files *files) *cache {
-	c := &cache{files: files}
-	if files.layout.Bytes() > cacheBytes {
+	c := &cache{files: files, absent: !disk.HasCache(files.fs, files.dir)}
+	if !c.absent && files.layout.Bytes() > cacheBytes {
 		c.queued = make([]bool, files.layout.Pieces())
 	}
 	return c
 }
 
-// add notes that a piece is in memory. Only synced bytes can be evicted, so a
+// add notes that some pieces are in memory. Only synced bytes can be evicted, so a
 // written piece is added once it is synced.
-func (c *cache) add(piece int) {
+func (c *cache) add(pieces ...int) {
 	if c.queued == nil {
 		return
 	}
-	layout := c.files.layout
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.queued[piece] {
-		c.queued[piece] = true
-		c.queue = append(c.queue, piece)
-		c.bytes += int64(layout.Piece(piece).Size)
-	}
-	for c.bytes > cacheBytes {
-		oldest := c.queue[0]
-		c.queue, c.queued[oldest] = c.queue[1:], false
-		c.bytes -= int64(layout.Piece(oldest).Size)
-		c.mu.Unlock()
-		c.evict(oldest)
-		c.mu.Lock()
+	if oldest := c.enqueue(pieces); oldest != nil {
+		_ = disk.Each(c.files.fs, len(oldest), func(fsys disk.FS, i int) error {
+			c.evict(fsys, oldest[i])
+			return nil
+		})
 	}
 }
 
-func (c *cache) evict(piece int) {
+// enqueue returns the pieces that must make room for these.
+func (c *cache) enqueue(pieces []int) (oldest []int) {
+	layout := c.files.layout
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, piece := range pieces {
+		if !c.queued[piece] {
+			c.queued[piece] = true
+			c.queue = append(c.queue, piece)
+			c.bytes += int64(layout.Piece(piece).Size)
+		}
+	}
+	for c.bytes > cacheBytes {
+		piece := c.queue[0]
+		c.queue, c.queued[piece] = c.queue[1:], false
+		c.bytes -= int64(layout.Piece(piece).Size)
+		oldest = append(oldest, piece)
+	}
+	return oldest
+}
+
+// evictPack spares the files that were at the output already, since the real work may have cached those.
+func (c *cache) evictPack(fsys disk.FS, piece int) {
+	t := c.files
+	for e := range t.layout.Extents(piece) {
+		_ = t.using(e.File, func(name string) error { // it fails only once the store is closed
+			if t.each[e.File].created || t.each[e.File].staged {
+				disk.EvictFile(fsys, name, int64(e.Size))
+			}
+			return nil
+		})
+	}
+}
+
+func (c *cache) evict(fsys disk.FS, piece int) {
 	at := c.files.layout.Piece(piece)
 	if at.Pack {
-		return // to open each of its files again would cost more than their few pages are worth
+		c.evictPack(fsys, piece)
+		return
 	}
 	h, err := c.files.acquire(at.File, false)
 	if err != nil {

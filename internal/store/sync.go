@@ -162,7 +162,9 @@ func (s *Store) commit(b batch) {
 	}
 	s.parts.forget(s.unreported[before:]...)
 	s.mu.Unlock()
-	for _, bp := range b.pieces {
-		s.cache.add(bp.index)
+	synced := make([]int, len(b.pieces))
+	for i, bp := range b.pieces {
+		synced[i] = bp.index
 	}
+	s.cache.add(synced...)
 }
