@@ -23,6 +23,7 @@ type Night struct {
 	Week    []Turn   `json:",omitempty"` // if any, the fleet plays these nights, and its peers have no mishaps of their own
 
 	silence time.Duration // for its Watchers; tests shorten it
+	until   Kind          // if set, nobody can finish before the record has such an entry
 }
 
 // A Role is one peer's part in a night.

@@ -29,6 +29,7 @@ func TestTheLiarsTakePart(t *testing.T) {
 	play := func(attacks ...string) (Verdict, error) {
 		night := Night{Rule: "quorum", Beta: 0.25, Liars: 0.25, Chunks: 40, ChunkSize: 100, Patience: time.Second, Lingers: true, Relayed: 4,
 			Busy: time.Second, Peers: []Role{{Behaviour: strings.Join(attacks, ",")}, {}, {}, {}}}
+		night.until = Convicted // or three honest peers, who need no fourth, may be done before they compare versions with it
 		return Run(t.Context(), night, mete, t.TempDir())
 	}
 	if v, err := play("forge-all"); err != nil || v.Violations != nil || v.Counts[string(Convicted)] == 0 {
