@@ -24,3 +24,12 @@ so tiny files keep more than that cached.
 **Tests.** The case `read` is back unchanged, beside `read and stored`. New are
 `TestAWrongCachedPageIsEvictedBeforeDone`, `TestEachFileOfAPackIsComparedWithItsCachedPages`,
 `TestAPackIsEvictedOnceNewerPiecesFillTheCache` and `TestOnlyCachedPagesOfAFileWithOneNameAreComparedOrEvicted`.
+
+**Cost.** Both changes together, on a busy machine, with ext4 on a loop device in memory. They were not timed apart.
+
+| | Before | After |
+|---|---|---|
+| `bench/many-files.sh`, first night, 100,000 files, three peers on seven cores | 22.7, 15.8, 16.5 s | 18.8, 17.4, 17.2 s |
+| Its processor seconds | 83.0, 71.7, 75.2 | 79.7, 77.0, 78.0 |
+| One node, 25,000 files of 32 KiB, one run | 2.3 s, 7.0 processor s | 2.9 s, 7.3 processor s |
+| Cached after that run, by `fincore` | 779 MiB | 255 MiB |
