@@ -14,10 +14,15 @@ type longPieces struct {
 	*end
 	data              []byte
 	longest, failures atomic.Int64
+	latest            atomic.Int64 // the piece that was last read
+	wentBack          atomic.Bool
 }
 
 func (p *longPieces) ReadPiece(piece, offset int, buf []byte) bool {
 	p.longest.Store(max(p.longest.Load(), int64(len(buf))))
+	if p.latest.Swap(int64(piece)) > int64(piece) {
+		p.wentBack.Store(true)
+	}
 	copy(buf, p.data[offset:])
 	if piece == 1 && offset > len(p.data)/2 {
 		p.failures.Add(1)
@@ -39,6 +44,7 @@ func TestLongPiecesGoInSlices(t *testing.T) {
 					disk.end, cfg.Handler = e, disk
 				}
 			})
+			must(t, ends[1].lanesOut.Acquire(t.Context(), int64(ends[1].laneQuota))) // so the link has one connection
 			_, in := c.link(t, ends[1], ends[0])
 			const count = 20
 			for i := range count {
@@ -59,6 +65,9 @@ func TestLongPiecesGoInSlices(t *testing.T) {
 					t.Error("what could not be read was filled with leftovers")
 				}
 				seen[i] = true
+			}
+			if disk.wentBack.Load() {
+				t.Error("one connection sent its pieces out of order")
 			}
 			if disk.longest.Load() > c.slice || disk.failures.Load() != 1 {
 				t.Errorf("the longest read was of %d bytes, and %d failed", disk.longest.Load(), disk.failures.Load())
