@@ -11,7 +11,7 @@
 | **Lanes that take whole pieces from the link's queue** | The core learns only their number | Pieces come out of order, and the simulator has none |
 
 Only the last was built. Order mattered in one place: peer checksums must come before the pieces that rest on them. Hence the fence before each piece.
-`TestLongPiecesGoInSlices` demanded pieces in order, and now demands each exactly once.
+`TestLongPiecesGoInSlices` demanded pieces in order, and now demands each exactly once, and that the sender keeps their order.
 
 ## Results
 

@@ -47,3 +47,8 @@ Only the unchanged night's gain in time is beyond the noise. It was not measured
 - It reads the kept files twice, once to load them and once in the last pass. The first read is 3%.
 - On a first night a tenth of the processor time is spent on the links' reading goroutines, of which a peer of three has four.
 - A sealed tree gets room for packs from 1,000 small files on. A smaller one keeps the pieces that its size gives it.
+
+## The single walk, tried from outside
+400 random trees of 24 folders were changed, changed back or rolled back at a random request of a later run, with no marker or with one of three kinds.
+In about half, `note-walk` was damaged, missing or out of date. No copy was a blend, and the run after each took the newest release.
+Three runs kept their copy and stopped, because the marker was missing just then.

@@ -32,10 +32,10 @@ any file lacks a hash (`TestAJobThatRestsOnMtimesIsBoundToItsDatasetsName`). Doi
 would make each unnamed node give `--dataset`. Servers whose ETags are counters are kept apart by
 routing only.
 
+Two idle followers could hold all of a member's inbound lanes (by reading). Followers now get at most half.
+
 ## Open
 
-- Members and followers share one quota of inbound lanes, so two idle followers can hold it all
-  (by reading). Members keep their first connections, so it costs only speed.
 - A lying follower can keep `mete status --wait` from succeeding, and can skew the fleet's cost and
   time of last success (by reading).
 - When a file changes under a `get` with 2 or 4 seats, the nodes that read nothing more fail only
