@@ -66,3 +66,13 @@ They read 3.36 copies, because the script's `--join` lists never crossed regions
 | 1,000,000 | First | 63.8; 1,142; 498 | 48.8; 178; 48 |
 
 At 100,000 files, about 3 s of each night went on listing the web server's 10,000 folders.
+
+## 20,000 simulated nights
+
+At 560921d7 none gave a wrong byte or broke a ceiling, but **five stalled**, in that some honest node had not finished or left after 15 minutes.
+
+| `mete-lab sim` with | Nights | Seeds that stalled |
+|---|--:|---|
+| `--followers 24` | 12,000 | |
+| `--followers 24 --places` | 2,000 | 520001140 |
+| `--seats --followers 12` | 6,000 | 530000886, 530002066, 530002284, 530003094 |
