@@ -35,3 +35,22 @@ Real processes, before the last two rows: in the outside checks, 201 nodes with 
 With all but two paused for 40 s, the worst node read 1.65 shares.
 
 A crowd of 250 real processes once read 3.37 copies, which looked like seats being taken from slow holders. In fact its `--join` lists made three groups that shared no address. With lists that overlap it read 1.12.
+
+## Answers to beats crowded out a thin downlink
+
+Two of 6,000 nights had not ended after 15 minutes: `mete-lab sim --seats --followers 12`, seeds 530002066 and 530002284.
+In each, a holder with a downlink of 2 kB/s outlasted its neighbours. It sent ten beats a second, and finished neighbours answered with
+every seat's counter. With heartbeats and partners' calls, that filled the link. Messages queued for up to 30 s, visits ran out of time,
+and only 17 and 31 pieces came in the last five minutes or so. The halving rule had no part in it.
+
+| The slowest node is done after | 530002066 | 530002284 |
+|---|--:|--:|
+| The answer has only the copies' counter (chosen) | 5:54 | 10:17 |
+| No beat goes to a finished neighbour that owes an answer | 7:10 | 9:24 |
+| Both | 3:35 | 9:11 |
+
+The short answer is the same size for any number of seats, and loses nothing, since no seat falls vacant while that counter rises.
+Waiting for answers could make a living copy seem gone whenever a round trip is longer than the patience.
+
+Three costs still do not yield to a thin link: beats from neighbours that have not finished, which reach about 8 kB/s in a large table;
+heartbeats, of which the second night's holder had 31 links' worth; and each finished partner's call every 5 s. A still thinner link can be starved by those.

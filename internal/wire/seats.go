@@ -24,7 +24,7 @@ type Holder struct {
 type Seats struct {
 	Holders []Holder
 	// Beats, if not empty, has a counter for each seat, which its holder raises while it lives.
-	// One more follows, which every node with a whole copy raises.
+	// One more follows, which every node with a whole copy raises. Such a node answers Beats with that one alone.
 	Beats []int64
 	// Complete says that the sender has a whole copy, and needs no Beats.
 	Complete bool

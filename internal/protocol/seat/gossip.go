@@ -59,7 +59,7 @@ func (t *Table) Down(link step.LinkID) {
 func (t *Table) Receive(link step.LinkID, m *wire.Seats) bool {
 	at := slices.IndexFunc(t.neighbours, func(n *neighbour) bool { return n.link == link })
 	misfit := func(h wire.Holder) bool { return h.Seat >= t.Seats || h.Term == 0 }
-	if at < 0 || slices.ContainsFunc(m.Holders, misfit) || len(m.Beats) != 0 && len(m.Beats) != t.Seats+1 {
+	if at < 0 || slices.ContainsFunc(m.Holders, misfit) || len(m.Beats) > 1 && len(m.Beats) != t.Seats+1 {
 		return false
 	}
 	from := t.neighbours[at]
@@ -71,11 +71,13 @@ func (t *Table) Receive(link step.LinkID, m *wire.Seats) bool {
 	if len(m.Beats) == 0 {
 		return true
 	}
-	for n := range t.seats {
-		t.seats[n].hear(m.Beats[n], t.now)
+	last := len(m.Beats) - 1
+	for n, count := range m.Beats[:last] {
+		t.seats[n].hear(count, t.now)
 	}
-	if t.copies.hear(m.Beats[t.Seats], t.now); t.Complete() && !m.Complete {
-		t.tell(from, t.counters())
+	if t.copies.hear(m.Beats[last], t.now); t.Complete() && !m.Complete {
+		// While the copies' counter rises no other matters, and a whole table for each beat could fill a thin downlink.
+		t.tell(from, t.counters()[t.Seats:])
 	}
 	return true
 }

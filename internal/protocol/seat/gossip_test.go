@@ -1,0 +1,55 @@
+package seat
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"mete/internal/protocol/step"
+	"mete/internal/wire"
+)
+
+func linkedTable(id int64, complete bool) *Table {
+	is := func() bool { return complete }
+	t := New(Config{Seats: 1000, Needed: 600, ID: id, Out: &step.Out{}, Rand: rand.New(rand.NewPCG(1, 2)),
+		Complete: is, Finished: is, Unread: func() bool { return !complete }})
+	t.Up(1, "")
+	return t
+}
+
+// deliver passes on what one table has sent, and returns the most counters in one message.
+func deliver(t *testing.T, from, to *Table) (most int) {
+	t.Helper()
+	for _, e := range from.Out.Effects {
+		m := e.(step.Send).Message.(*wire.Seats)
+		if most = max(most, len(m.Beats)); !to.Receive(1, m) {
+			t.Fatalf("%+v was refused", m)
+		}
+	}
+	from.Out.Reset()
+	return most
+}
+
+func TestAWholeCopyShowsThatItLivesWithOneCounter(t *testing.T) {
+	t.Parallel()
+	lacking, whole := linkedTable(1, false), linkedTable(2, true)
+	deliver(t, whole, lacking)
+	now := time.Duration(0)
+	for ; now < 5*leastPatience; now += step.TickEvery {
+		for _, table := range []*Table{lacking, whole} {
+			table.SetTime(now, now)
+			table.Tick()
+		}
+		deliver(t, lacking, whole)
+		if n := deliver(t, whole, lacking); n > 1 {
+			t.Fatalf("an answer has %d counters", n)
+		}
+		if lacking.Reader() != None || lacking.SilentFor(0) > 0 {
+			t.Fatalf("at %v the copy does not seem to live", now)
+		}
+	}
+	now += leastPatience
+	if lacking.SetTime(now, now); lacking.Reader() == None {
+		t.Error("the holder does not read, though the copy has fallen silent")
+	}
+}
