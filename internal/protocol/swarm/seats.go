@@ -144,6 +144,12 @@ func (s *Swarm) bridge() {
 	}
 }
 
+// drowning reports whether a node with no roster has a few links, and a full downlink. That makes it hungry and its neighbours
+// look silent, but it must not call more: each would send the whole table of seats, and lengthen the queue.
+func (s *Swarm) drowning() bool {
+	return s.job.Seats && s.flow.Crowded() && len(s.links) >= leastChosen
+}
+
 // nearLinks is how many links this node needs in its zone. An uplink is shared link by link, and whole
 // zones wait for a holder's exports. So it keeps few enough that each export gets twice the rate that it needs.
 func (s *Swarm) nearLinks() int {

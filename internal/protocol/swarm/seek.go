@@ -124,6 +124,9 @@ func (s *Swarm) looksOutward() bool {
 func (s *Swarm) seek() {
 	if s.parting || !s.view.Follows() {
 		return
+	} else if s.drowning() {
+		s.bridge() // which is seldom, and finishing depends on it
+		return
 	}
 	k, have, want := &s.seeker, s.census(), s.nearLinks()
 	if have.all >= want && s.now-k.widened >= balanceEvery && have.all < s.wantedLinks() {
