@@ -30,7 +30,7 @@ Those machines ran Linux 6.18, and ours 7.3. Each write covered an edge block th
 | Paced reads, and own reads kept in memory | 3.46 | 2.74 |
 | Edge blocks from memory, and four readers in the pass | 3.48 | 2.77 |
 
-Twelve threads in place of eight, or `--nice 0`, gained nothing at 2f2948c. Two peers at 25 Gbit/s then took 1.59 times the relay, and `line-rate-dozen` took 1.04 times its time but **1.48 times its processor time.** Neither was run again.
+Twelve threads in place of eight, or `--nice 0`, gained nothing at 2f2948c. Two peers at 25 Gbit/s then took 1.59 times the relay, and `line-rate-dozen` took 1.04 times its time but **1.48 times its processor time.** The two peers were not run again.
 
 ## The other scenarios
 
@@ -47,14 +47,23 @@ These are single runs, on commits between 2316564 and 560921d7. Most ran three o
 | `slow-looks-dead`, alone | 1.15 | `three-hundred-liars`, alone | 1.36 | `fast-links`, alone | 1.10 |
 
 `join-paused`, `restarts`, `stutter`, `smoke`, `stale-seal`, `liars-majority`, `genome-text` and `second-night-rough` held too.
-`small-fleet` and `second-night` missed on a busy machine (1.16 and 0.25), and held on an idler one (1.06 and 0.06). `second-night-sealed` missed at 91% busy, with 0.32, and was not run again.
+`small-fleet` and `second-night` missed on a busy machine (1.16 and 0.25), and held on an idler one (1.06 and 0.06). `second-night-sealed` missed at 91% busy, with 0.32.
 
-**`thousand` got slower:** 1.42 floors at 96% busy, where 991d55c took 1.19. [small-pieces-digest](small-pieces-digest.md) has a cause, which was mended after that run.
+**`thousand` got slower, and the cause is still open.** The machine sets its pace. Each row is one run; the first two shared a machine.
+
+| Build | Floors | Core-s/GB | Busy; stolen |
+|---|--:|--:|---|
+| 991d55c, which once took 1.19 | 1.53 | 85 | 91%; 6% |
+| 5224fb4 | 1.20 | 58 | 79%; 3% |
+| Before [small-pieces-digest](small-pieces-digest.md) | 1.42 | 86 | 96%; 0% |
+| After it, at 3a237a7b | 1.44 | 78 | 89%; 2% |
+
+At 3a237a7b, each alone, `quiet` took 1.06 and `second-night-sealed` 0.11. `line-rate-dozen` held, at 0.99 times the relay's time and 1.07 times its processor time.
 
 ## Crowds and many files
 
 `bench/crowd.sh` ran 2,000 processes, of which 667 came late, 400 were killed and 200 were paused. The 1,600 that lived had exact copies after 35 s, in 38 MiB at the median.
-They read 3.36 copies, because the script's `--join` lists never crossed regions, and so made three fleets. It has been corrected.
+They read 3.36 copies, because the script's `--join` lists never crossed regions, and so made three fleets. With that corrected, they took as long and read 1.13 copies.
 
 `bench/many-files.sh`, one run each, before the changes in [later-nights](later-nights.md):
 
@@ -65,6 +74,7 @@ They read 3.36 copies, because the script's `--join` lists never crossed regions
 | 100,000 | 1% changed | 6.6; 103; 203 | 2.2; 3; 26 |
 | 1,000,000 | First | 63.8; 1,142; 498 | 48.8; 178; 48 |
 
+At 3a237a7b the three nights of 100,000 took 6.4, 3.6 and 7.3 s, beside 5.2, 2.4 and 2.5.
 At 100,000 files, about 3 s of each night went on listing the web server's 10,000 folders.
 
 ## 20,000 simulated nights
@@ -76,3 +86,5 @@ At 560921d7 none gave a wrong byte or broke a ceiling, but **five stalled**, in 
 | `--followers 24` | 12,000 | |
 | `--followers 24 --places` | 2,000 | 520001140 |
 | `--seats --followers 12` | 6,000 | 530000886, 530002066, 530002284, 530003094 |
+
+All five now finish. [rare-stalls](rare-stalls.md) and [seats](seats.md) have the causes, and what is left of them.

@@ -109,3 +109,8 @@ At e9fd80d, **one of 20,000 new nights failed** (from seed 8100000): in 8104796 
 
 Three real agents took 300 releases of a small tree from nginx, and every copy was exact. From night 10 to night 300, after a minute's rest, the heap went from 1.8 or 1.9 MB to 2.2, and resident
 memory from 26 to 28 MB to 31 to 33. Goroutines and descriptors did not grow. We did not trace the rise.
+
+## After the new data path, followers and seats
+
+At 3a237a7b, a tester who had written none of it ran the check for 12 minutes, with the one-line fix above, from seed 415310000. It exited with 0: 122 fleets, 471 nights and 180 power cuts.
+Its plain folders were on tmpfs. It draws no followers or seats, and its data is too small for direct I/O.
