@@ -40,6 +40,7 @@ Smaller fleets would have kept every case. They were not tried, since the bounds
 | `TestConformanceOfMirrors` | By reading: its port was only free a moment ago, so another test's server could have it. | `testport.Reserve`, there and wherever a port was drawn and closed. |
 | `TestDroppingAHashInMidSyncKeepsWhatWasSaved` | The test's vault got to the stopped run's last requests late, and billed them to the next run. That run had counted just the 1,168 reads that it should. | The vault is drained between the runs. The bound is the same. |
 | `TestACopyThatWasAwayIsKnownWhenItComesBack` | By reading: the same, in the rig of one peer. The last run had counted no read. | That rig drains its vault whenever it stops a peer. |
+| `TestASealThatComesBetweenTwoRunsCostsNothingSaved` | By reading: it stopped the peer at the first `saved`, while another range of 128 chunks was billed and still on its way. | It waits until all that was served is saved. The bill must still be exactly one copy. |
 | `TestAHookThatEditsItsOldVersionLeavesTheNewOneAlone` | By reading: the killed agent's hook made a folder while the test's own was being removed. | A site's folder is removed until it is empty. |
 | `TestS3PrefixThatChangesBetweenPages` | By reading: its bucket changed after the first request, so if that was retried, both listings rightly agreed. | The bucket changes when the second page is asked for. |
 | `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |

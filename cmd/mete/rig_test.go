@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/fleettest"
 	"mete/internal/testport"
 	"mete/internal/vault"
@@ -83,6 +85,19 @@ func (p *process) output() []byte {
 	return text
 }
 
+// chunksSaved adds up the saved events so far.
+func (p *process) chunksSaved() (chunks int) {
+	for line := range bytes.Lines(p.output()) {
+		var e event.Event
+		if json.Unmarshal(line, &e) == nil && e.Event == event.Saved {
+			for _, r := range e.Ranges {
+				chunks += int(r[1] - r[0])
+			}
+		}
+	}
+	return chunks
+}
+
 func (p *process) gone() bool {
 	select {
 	case <-p.ended:
@@ -139,6 +154,7 @@ type testVault struct {
 	allowed int               // range requests until the rest are held; negative holds none
 	held    int               // requests now waiting
 	release chan struct{}
+	passed  []*http.Request // those that were let through since holdAfter
 }
 
 // startVault serves path. spoil, if not nil, turns it into a worse server.
@@ -177,7 +193,23 @@ func (v *testVault) url(reader string) string {
 func (v *testVault) holdAfter(requests int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.allowed, v.held, v.release = requests, 0, make(chan struct{})
+	v.allowed, v.held, v.passed, v.release = requests, 0, nil, make(chan struct{})
+}
+
+// letThrough counts the chunks of a file in the requests that holdAfter allowed. It is -1 until all of those have come.
+func (v *testVault) letThrough(file string) (chunks int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.allowed != 0 {
+		return -1
+	}
+	for _, r := range v.passed {
+		var first, last int
+		if n, _ := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); n == 2 && r.URL.Path == v.path+file {
+			chunks += last/chunkSize - first/chunkSize + 1
+		}
+	}
+	return chunks
 }
 
 func (v *testVault) holding() bool {
@@ -199,8 +231,8 @@ func (v *testVault) admit(r *http.Request) bool {
 	hold, release := v.allowed == 0, v.release
 	if hold {
 		v.held++
-	} else {
-		v.allowed--
+	} else if v.allowed > 0 {
+		v.allowed, v.passed = v.allowed-1, append(v.passed, r.Clone(r.Context()))
 	}
 	v.mu.Unlock()
 	if hold {
