@@ -1,6 +1,9 @@
 package job
 
-import "mete/internal/order"
+import (
+	"mete/internal/order"
+	"mete/internal/quorum"
+)
 
 // How many neighbouring pieces have the same first reader, who can then ask for them in one range. See journal/vault-speed.md.
 const (
@@ -18,4 +21,13 @@ func (j *Job) ReaderOrders() *order.Order {
 		}
 	}
 	return order.New(j.Orders(), j.Peers).InRuns(max(run, 1), pieces)
+}
+
+// QuorumTable computes how many matching claims settle a piece of this job.
+func (j *Job) QuorumTable() *quorum.Table { return j.tableWithoutTeams() }
+
+// tableWithoutTeams is for a job in which each piece has first readers of its own.
+// It also decides whether any job needs a seed, and so has a part in the job's ID.
+func (j *Job) tableWithoutTeams() *quorum.Table {
+	return quorum.NewTable(j.Peers, j.Liars, j.Layout.Pieces(), j.Risk())
 }
