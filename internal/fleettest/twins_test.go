@@ -28,17 +28,20 @@ func inverted(data []byte) []byte {
 	return other
 }
 
+// invertForTrial gives the account "trial" a second dataset, with the same paths, sizes and ETags.
+func invertForTrial(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+	if account, _, _ := r.BasicAuth(); account == "trial" && r.Header.Get("Range") != "" {
+		w = invertedAnswer{w}
+	}
+	vault.ServeHTTP(w, r)
+}
+
 // A job's ID covers no host or account. So two servers make one job if their paths, sizes and ETags agree, as with fixed mtimes.
 func TestDatasetsWithOneJobIDDoNotMix(t *testing.T) {
 	Run(t, 2, func(f *Fleet) {
 		want := map[string][]byte{"live": Chunks(40, "a"), "trial": inverted(Chunks(40, "a"))}
 		f.Vault.Put("a", want["live"])
-		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-			if account, _, _ := r.BasicAuth(); account == "trial" && r.Header.Get("Range") != "" {
-				w = invertedAnswer{w}
-			}
-			vault.ServeHTTP(w, r)
-		})
+		f.Vault.Intercept(invertForTrial)
 		start := func(p *Peer, names ...string) {
 			var config []byte
 			for _, name := range names {
@@ -67,8 +70,24 @@ func TestDatasetsWithOneJobIDDoNotMix(t *testing.T) {
 	})
 }
 
+func TestANodeWithNoNameForItsDatasetDoesNotMixWithANamedTwin(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		live := Chunks(40, "a")
+		f.Vault.Put("", live)
+		f.Vault.Intercept(invertForTrial)
+		f.Peers[0].Start("get", f.Vault.URL("live"), "--beta", "0.5", "--dataset", "live")
+		f.Peers[1].Start("get", f.Vault.URL("trial"), "--beta", "0.5")
+		f.Peers.Await(DoneEvent)
+		for n, want := range [][]byte{live, inverted(live)} {
+			if got, err := os.ReadFile(f.Peers[n].Out); err != nil || !bytes.Equal(got, want) {
+				f.Errorf("%s is done with the other dataset's bytes (%v)", f.Peers[n].Name, err)
+			}
+		}
+	})
+}
+
 // Routing by name cannot keep an unnamed node, or a liar with another dataset's claims, out of a job with the same ID.
-func TestAJobThatRestsOnMtimesIsBoundToItsDatasetsName(t *testing.T) {
+func TestAJobThatRestsOnETagsIsBoundToItsDatasetsName(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		f.Vault.Put("", Chunks(4, "a"))
 		jobs := func(flags ...string) int {
@@ -84,11 +103,24 @@ func TestAJobThatRestsOnMtimesIsBoundToItsDatasetsName(t *testing.T) {
 			}
 			return len(ids)
 		}
-		if n := jobs("--trust-mtime"); n != 3 {
-			f.Errorf("three names make %d jobs", n)
+		if plain, dated := jobs(), jobs("--trust-mtime"); plain != 3 || dated != 3 {
+			f.Errorf("three names make %d jobs, and %d under --trust-mtime", plain, dated)
 		}
-		if plain, hashed := jobs(), jobs("--trust-mtime", "--sha256", fmt.Sprintf("%x", sha256.Sum256(Chunks(4, "a")))); plain != 1 || hashed != 1 {
-			f.Errorf("names split a job with sound ETags in %d, and one with a hash in %d", plain, hashed)
+		if n := jobs("--trust-mtime", "--sha256", fmt.Sprintf("%x", sha256.Sum256(Chunks(4, "a")))); n != 1 {
+			f.Errorf("names split a job with a hash in %d", n)
+		}
+	})
+}
+
+func TestNamingADatasetReadsNothingAgain(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("", Chunks(40, "a"))
+		for _, name := range [][]string{nil, {"--dataset", "live"}} {
+			f.Peers[0].Get(name...).AwaitExit(0)
+			f.Peers.AwaitDone()
+		}
+		if bill := f.Vault.TakeBill(); bill.Total != 40 {
+			f.Errorf("40 chunks took %d reads", bill.Total)
 		}
 	})
 }

@@ -207,8 +207,8 @@ func All(out string) (jobs []*Replica) {
 	return jobs
 }
 
-// checkHost refuses to take a file for the one that another host had, if only a time and a
-// size say so. To read it afresh instead would make a peer pay for moving to a true mirror.
+// checkHost refuses to take a file for the one that another host had, if only an ETag that is
+// no hash says so. To read it afresh instead would make a peer pay for moving to a true mirror.
 // lacks, if not nil, reports whether j still needs a file.
 func (r *Replica) checkHost(j *job.Job, p depot.Policy, lacks func(file int) bool) error {
 	if p.Mirror || r.host == "" || r.host == p.Host || len(j.SealPages) > 0 {
@@ -219,9 +219,13 @@ func (r *Replica) checkHost(j *job.Job, p depot.Policy, lacks func(file int) boo
 			continue
 		}
 		begun := r.holdsAny(pair.old) || r.Job.ID == j.ID // which would resume its parts too
-		if f := j.Files[pair.file]; begun && source.VersionIsMtime(f) && !f.Checksum.Trusted() {
-			return fmt.Errorf("%s was read from %s, and only its time and size say that %s has the same file; "+
-				"give --canonical with the data's usual path if that is a mirror, or with a new name if it is not", f.Object, r.host, p.Host)
+		if f := j.Files[pair.file]; begun && !f.Checksum.Trusted() && !source.VersionIsUnique(f) {
+			evidence := "its time and size say"
+			if !source.VersionIsMtime(f) {
+				evidence = "an ETag that is no hash says"
+			}
+			return fmt.Errorf("%s was read from %s, and only %s that %s has the same file; "+
+				"give --canonical with the data's usual path if that is a mirror, or with a new name if it is not", f.Object, r.host, evidence, p.Host)
 		}
 	}
 	return nil

@@ -135,8 +135,8 @@ func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, er
 		} else if err := CheckFaults(l, t, max(spec.Peers, min(len(spec.Keys), 2))); err != nil {
 			return nil, "", err
 		}
-		// This goes by the flag, since peers may differ in which ETags they take for mtimes.
-		if t.TrustMtime && slices.ContainsFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() }) {
+		// An ETag means something only at its own URL. Peers may differ in that, so the dataset's name stands for it.
+		if slices.ContainsFunc(l.Files, func(f dataset.File) bool { return f.Size > 0 && !f.Checksum.Trusted() }) {
 			spec.Dataset = t.Dataset
 		}
 	}

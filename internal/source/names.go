@@ -76,6 +76,9 @@ func PageOf(f dataset.File) Page { return backend.PageOf(f) }
 // VersionIsMtime reports whether a file keeps its version when its bytes change but its size and time do not.
 func VersionIsMtime(f dataset.File) bool { return rest.VersionIsMtime(f) }
 
+// VersionIsUnique reports whether a file's version is unlikely to be that of other bytes on another server.
+func VersionIsUnique(f dataset.File) bool { return rest.VersionIsUnique(f) }
+
 // VersionedByTime returns f with its time of writing as part of its version, to which reads are then pinned.
 func VersionedByTime(f dataset.File) dataset.File {
 	f.Checksum = dataset.Checksum{} // it was only presumed from the ETag

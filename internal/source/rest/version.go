@@ -115,6 +115,19 @@ func VersionIsMtime(f dataset.File) bool {
 		etag == "0"+strconv.FormatInt(f.Size, 36) || etag == "1"+strconv.FormatInt(f.Size, 36) // Caddy's, with the mtimes of reproducible builds
 }
 
+// hashLike matches a run of letters and digits that is long enough for a hash.
+var hashLike = regexp.MustCompile(`[0-9A-Za-z+/]{12,}`)
+
+// VersionIsUnique reports whether a file's ETag looks like a hash or a random token. Any other,
+// such as a counter or a time, can be the same by accident on two servers that have different bytes.
+func VersionIsUnique(f dataset.File) bool {
+	const longestTime = 19 // digits of nanoseconds
+	random := func(run string) bool {
+		return len(run) > longestTime || strings.ContainsAny(run, "0123456789") && strings.Trim(run, "0123456789") != ""
+	}
+	return !VersionIsMtime(f) && !IsPlaceholder(f.Version, f.Size) && slices.ContainsFunc(hashLike.FindAllString(f.Version, -1), random)
+}
+
 // OutlastSecond waits until the second in which a file was modified is over, by the clock of the
 // server that sent these headers. Until then it may be written again, and keep an ETag made of its mtime.
 func OutlastSecond(ctx context.Context, modified string, h http.Header) error {
