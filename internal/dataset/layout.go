@@ -15,11 +15,13 @@ type Layout struct {
 	ChunkSize   int
 	PieceChunks int // the most chunks in a piece
 
-	firstPiece []int32 // per file
-	firstChunk []int64 // per file, then the total
-	groups     []group // in order, then one that holds the totals
-	bytes      int64
-	hasPacks   bool
+	pieceSize   int
+	firstPiece  []int32 // per file
+	firstChunk  []int64 // per file, then the total
+	firstBilled []int64 // likewise; see billed.go
+	groups      []group // in order, then one that holds the totals
+	bytes       int64
+	hasPacks    bool
 }
 
 // A group is a pack, or a file that has its pieces to itself.
@@ -70,7 +72,15 @@ func NewPackedLayout(files []File, chunkSize, pieceChunks, packChunks int, class
 	if chunkSize < 1 || pieceChunks < 1 || pieceChunks > MaxPieceSize/chunkSize {
 		return nil, fmt.Errorf("pieces of %d chunks of %d bytes: a piece must hold between 1 byte and %d MiB", pieceChunks, chunkSize, MaxPieceSize>>20)
 	}
-	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: pieceChunks,
+	return NewLayoutOfParts(files, chunkSize, chunkSize*pieceChunks, packChunks, class)
+}
+
+// NewLayoutOfParts is NewPackedLayout for pieces of any size from a chunk up, such as the parts of an upload. Each piece's last chunk may be short.
+func NewLayoutOfParts(files []File, chunkSize, pieceSize, packChunks int, class func(file int) PackClass) (*Layout, error) {
+	if chunkSize < 1 || pieceSize < chunkSize || pieceSize > MaxPieceSize {
+		return nil, fmt.Errorf("pieces of %d bytes: a piece must hold between a chunk of %d bytes and %d MiB", pieceSize, chunkSize, MaxPieceSize>>20)
+	}
+	l := &Layout{Files: files, ChunkSize: chunkSize, PieceChunks: (pieceSize + chunkSize - 1) / chunkSize, pieceSize: pieceSize,
 		firstPiece: make([]int32, len(files)), firstChunk: make([]int64, len(files)+1)}
 	var unpacked int64 // pieces, if there were no packs
 	for i := range files {
@@ -78,11 +88,12 @@ func NewPackedLayout(files []File, chunkSize, pieceChunks, packChunks int, class
 		if size < 0 || size/int64(l.PieceSize()) >= MaxPieces-unpacked {
 			return nil, errors.New("the dataset has more pieces than mete can track; sync it as several jobs")
 		}
-		l.firstChunk[i+1] = l.firstChunk[i] + ceilDiv(size, int64(chunkSize))
+		l.firstChunk[i+1] = l.firstChunk[i] + size/int64(pieceSize)*int64(l.PieceChunks) + ceilDiv(size%int64(pieceSize), int64(chunkSize))
 		unpacked += int64(l.countPieces(i))
 		l.bytes += size
 	}
-	joins, pieces, extents := l.packing(min(packChunks, pieceChunks), class), int32(0), int32(0)
+	l.numberBilled()
+	joins, pieces, extents := l.packing(min(packChunks, pieceSize/chunkSize), class), int32(0), int32(0)
 	for i := range files {
 		l.firstPiece[i] = pieces
 		switch {
@@ -120,7 +131,7 @@ func (l *Layout) Chunks() int64 { return l.firstChunk[len(l.Files)] }
 func (l *Layout) Bytes() int64 { return l.bytes }
 
 // PieceSize is the size of every piece of a large file but its last. No piece is larger.
-func (l *Layout) PieceSize() int { return l.ChunkSize * l.PieceChunks }
+func (l *Layout) PieceSize() int { return l.pieceSize }
 
 // HasPacks reports whether any piece is a pack.
 func (l *Layout) HasPacks() bool { return l.hasPacks }
@@ -186,8 +197,10 @@ func (l *Layout) Locate(chunk int64) (piece, index int) {
 // Chunk locates one chunk, as if it were a piece of its own.
 func (l *Layout) Chunk(chunk int64) Piece {
 	file := l.fileOfChunk(chunk)
-	offset := (chunk - l.firstChunk[file]) * int64(l.ChunkSize)
-	return Piece{File: file, Offset: offset, Size: int(min(int64(l.ChunkSize), l.Files[file].Size-offset)), FirstChunk: chunk, Chunks: 1}
+	nth, perPiece := chunk-l.firstChunk[file], int64(l.PieceChunks)
+	within := nth % perPiece * int64(l.ChunkSize)
+	offset := nth/perPiece*int64(l.pieceSize) + within
+	return Piece{File: file, Offset: offset, Size: int(min(int64(l.ChunkSize), int64(l.pieceSize)-within, l.Files[file].Size-offset)), FirstChunk: chunk, Chunks: 1}
 }
 
 // CountChunks is the number of chunks that files would be cut into.
