@@ -14,8 +14,6 @@ import (
 
 	"mete/internal/adversary"
 	"mete/internal/job"
-	"mete/internal/order"
-	"mete/internal/quorum"
 	"mete/internal/sim"
 	"mete/internal/testsize"
 	"mete/internal/wire"
@@ -110,7 +108,7 @@ func TestBuriedForgeriesConvictTheirSigners(t *testing.T) {
 // exposed reports whether the liars hold a quorum of some piece's first readers.
 // Unless they do, no adversary can win.
 func exposed(j *job.Job, liars []int) bool {
-	table, orders := quorum.NewTable(j.Peers, j.Liars, j.Layout.Pieces(), j.Declaration.Risk), order.New(j.ID, j.Peers)
+	table, orders := j.QuorumTable(), j.ReaderOrders()
 	for piece := range j.Layout.Pieces() {
 		held := 0
 		for rank, peer := range orders.Readers(piece) {

@@ -13,6 +13,9 @@ const (
 
 // ReaderOrders returns the readers of each piece. A job in which any piece needs a quorum has no runs, nor has a seal's table.
 func (j *Job) ReaderOrders() *order.Order {
+	if j.Rule == Quorum {
+		return order.New(j.Orders(), j.Peers).InTeams(j.QuorumTable().Team())
+	}
 	pieces, _ := j.Pages()
 	run := min(longestRun/j.Layout.PieceSize(), pieces/(runsPerPeer*j.Peers))
 	for n := 0; run > 1 && n < len(j.Files); n++ {
@@ -23,8 +26,14 @@ func (j *Job) ReaderOrders() *order.Order {
 	return order.New(j.Orders(), j.Peers).InRuns(max(run, 1), pieces)
 }
 
-// QuorumTable computes how many matching claims settle a piece of this job.
-func (j *Job) QuorumTable() *quorum.Table { return j.tableWithoutTeams() }
+// QuorumTable computes how many matching claims settle a piece of this job. It goes with ReaderOrders. Only the quorum rule
+// has teams, since a piece that one reader settles would fall to the next in its team whenever that reader died.
+func (j *Job) QuorumTable() *quorum.Table {
+	if j.Rule == Quorum {
+		return quorum.TeamTable(j.Peers, j.Liars, j.Layout.Pieces(), j.Risk())
+	}
+	return j.tableWithoutTeams()
+}
 
 // tableWithoutTeams is for a job in which each piece has first readers of its own.
 // It also decides whether any job needs a seed, and so has a part in the job's ID.

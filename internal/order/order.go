@@ -12,6 +12,7 @@
 //
 // In a large job, runs of neighbouring pieces share their first draw (see InRuns), so that their
 // first reader can ask the vault for them together. All three properties still hold.
+// So they do where a team of peers comes before the draws (see InTeams).
 //
 // All of this is protocol: peers that derive different orders cannot agree.
 package order
@@ -36,6 +37,7 @@ type Order struct {
 	spare [][]uint64 // cleared sets of peers, left by finished walks
 
 	run, inRuns int // the pieces before inRuns come in runs of this length
+	teams
 
 	heads [][]uint16 // by piece, as far as a long walk has gone
 	kept  int        // the readers in all of them
@@ -128,17 +130,22 @@ func (o *Order) keep(piece, n int) {
 func (o *Order) walk(piece, from int, yield func(rank, peer int) bool) (rank int) {
 	stripe, place := piece/o.peers, uint32(piece%o.peers)
 	seen := o.borrow()
+	team, first := o.teamOf(piece)
 	var draws []draw
-	for next := 0; rank < o.peers; next++ {
+	for next := -len(team); rank < o.peers; next++ {
 		if next == len(draws) {
 			draws = o.drawsPast(stripe, next)
 		}
 		o.work++
-		draw, place := &draws[next], place
-		if next == 0 && piece < o.inRuns { // the round's first stripe deals out its runs
-			draw, place = &o.drawsPast(stripe-stripe%o.run, 0)[0], uint32(piece%o.Round()/o.run)
+		var peer uint32
+		switch {
+		case next < 0:
+			peer = uint32(team[wrap(uint32(first+rank), uint32(len(team)))])
+		case next == 0 && piece < o.inRuns: // the round's first stripe deals out its runs
+			peer = o.deck.deal(&o.drawsPast(stripe-stripe%o.run, 0)[0], uint32(piece%o.Round()/o.run))
+		default:
+			peer = o.deck.deal(&draws[next], place)
 		}
-		peer := o.deck.deal(draw, place)
 		word, bit := peer/64, uint64(1)<<(peer%64)
 		if seen[word]&bit != 0 {
 			continue

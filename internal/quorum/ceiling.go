@@ -21,7 +21,7 @@ const ceilingRisk = 1e-9
 func (g *Gate) Ceiling(stretch float64) int {
 	readable := func(open int) int { return min(max(int(stretch*float64(open)), g.quiet), g.peers) }
 	last := 1 // no piece needs this rank, or all are readable without it
-	for readable(last) < g.peers && !math.IsInf(g.lnUnsettled[last], -1) {
+	for readable(last) < g.peers && !math.IsInf(g.lnAimed[last], -1) {
 		last++
 	}
 	// Each peer has at most one run for each rank.
@@ -34,8 +34,8 @@ func (g *Gate) Ceiling(stretch float64) int {
 		beyond[rank] = g.pieces
 		for length, end := 1, 0; end < last; length += 1 + length/4 {
 			end = min(rank+length, last)
-			inRun := float64(readable(end)-readable(rank)) / float64(g.peers-rank) // the chance that the peer's own rank is
-			beyond[rank] = min(beyond[rank], most(g.pieces, g.lnUnsettled[rank]+math.Log(inRun), enough)+beyond[end])
+			inRun := float64(readable(end)-readable(rank)) / float64(g.peers-max(rank, g.team)) // the chance that the peer's own rank is
+			beyond[rank] = min(beyond[rank], most(g.pieces, g.lnAimed[rank]+math.Log(inRun), enough)+beyond[end])
 		}
 		least = min(least, g.places(readable(rank), runs)+beyond[rank])
 	}
@@ -45,6 +45,9 @@ func (g *Gate) Ceiling(stretch float64) int {
 // places is the most pieces that have a given peer among their first so many readers. Each draw of package
 // order deals it one piece of each stripe. A later draw counts only where the earlier ones held a repeat.
 func (g *Gate) places(ranks int, enough float64) int {
+	if g.team > 0 {
+		return g.teamPart() + most(g.pieces, math.Log(float64(ranks-g.team)/float64(g.peers-g.team)), enough)
+	}
 	peers, stripes := float64(g.peers), (g.pieces+g.peers-1)/g.peers
 	among := float64(ranks) / peers
 	late := 0.0
@@ -56,7 +59,7 @@ func (g *Gate) places(ranks int, enough float64) int {
 
 // Lacking is the most pieces that a peer can lack once a rank has opened.
 func (g *Gate) Lacking(rank int) int {
-	return most(g.pieces, g.lnUnsettled[rank], g.ln.choose(g.peers, g.faulty)+math.Log(float64(g.peers)/ceilingRisk))
+	return most(g.pieces, g.lnAimed[rank], g.ln.choose(g.peers, g.faulty)+math.Log(float64(g.peers)/ceilingRisk))
 }
 
 // most is how many of n trials succeed at the most, each with chance e^lnP, but for a chance of e^-enough.

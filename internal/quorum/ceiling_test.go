@@ -80,7 +80,8 @@ func TestNoScheduleThatIsFoundPassesTheCeiling(t *testing.T) {
 // The faulty are picked to hold up one rank, and every piece is then read a quarter deeper than it needs.
 func TestNoVictimsThatAreFoundPassTheQuorumsCeiling(t *testing.T) {
 	const stretch = 1.25
-	for _, r := range []rule{quorumRule(200, 20, 60, 1600, 1e-9), quorumRule(400, 40, 40, 3200, 1e-3), quorumRule(200, 75, 75, 1600, 1e-9)} {
+	for _, r := range []rule{quorumRule(200, 20, 60, 1600, 1e-9), quorumRule(400, 40, 40, 3200, 1e-3), quorumRule(200, 75, 75, 1600, 1e-9),
+		teamRule(200, 20, 60, 1600, 1e-9), teamRule(400, 40, 40, 3200, 1e-3), teamRule(60, 20, 20, 12000, 1e-3)} {
 		orders := r.orders(5)
 		for _, rank := range []int{r.quiet, r.quiet + r.quiet/2} {
 			down, reads := r.climb(orders, rank), make([]int, r.peers)

@@ -32,7 +32,7 @@ func (g *Gate) Silent() Cost {
 // cost adds to a mean the luck of the unluckiest of so many readers. Each draw
 // of package order deals a peer one piece per stripe, which it reads unless the
 // piece is no longer wanted at that rank or was dealt to it before. Those are
-// taken as independent coin flips, whose sum is near normal.
+// taken as independent coin flips, whose sum is near normal. A team's pieces come before the draws, and take no luck.
 func (g *Gate) cost(mean float64, readers int, wanted func(rank int) float64) Cost {
 	if g.pieces == 0 {
 		return Cost{}
@@ -40,7 +40,7 @@ func (g *Gate) cost(mean float64, readers int, wanted func(rank int) float64) Co
 	peers := float64(g.peers)
 	stripes, partial := float64(g.pieces/g.peers), float64(g.pieces%g.peers)/peers
 	variance := 0.0
-	for fresh := 1.0; ; fresh *= 1 - 1/peers {
+	for fresh := 1 - float64(g.team)/peers; ; fresh *= 1 - 1/peers {
 		rank := int(math.Round(peers * (1 - fresh)))
 		if rank >= g.peers || wanted(rank) < 1e-9 {
 			break
@@ -51,7 +51,11 @@ func (g *Gate) cost(mean float64, readers int, wanted func(rank int) float64) Co
 	// Blom's approximation of the mean of the largest of n normal values.
 	luck := math.Sqrt2 * math.Erfinv(2*(float64(readers)-0.375)/(float64(readers)+0.25)-1)
 	perPeer := float64(g.pieces) / peers
-	worst := math.Ceil(mean*perPeer + luck*math.Sqrt(variance) - 1e-6)
+	worst := mean*perPeer + luck*math.Sqrt(variance)
+	if g.team > 0 { // members also read what those who are left over do not
+		worst += float64(g.teamPart()) - float64(g.team)*perPeer
+	}
+	worst = math.Ceil(worst - 1e-6)
 	return Cost{Mean: mean, Worst: min(worst/perPeer, peers)}
 }
 

@@ -1,6 +1,9 @@
 package quorum
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A Gate knows how likely a piece is to need each rank of its order while the faulty stay silent.
 // From that follows what the gate of package budget will cost (cost.go), and the most that it can (ceiling.go).
@@ -12,7 +15,10 @@ type Gate struct {
 
 	// lnUnsettled is, by rank, ln of the chance that the ranks before it leave a piece unsettled. It never rises.
 	lnUnsettled []float64
+	// lnAimed is the most that this chance can be, if the faulty were picked with the teams in view.
+	lnAimed []float64
 
+	team    int     // its size, or 0
 	quiet   int     // readers of a piece when all answer
 	readers float64 // mean of those who do answer, when the faulty don't
 }
@@ -43,41 +49,55 @@ func DepthGate(peers, faulty, pieces, depth int) *Gate {
 // t's liars, and are fewer than half of the peers.
 func QuorumGate(t *Table, peers, faulty, pieces int) *Gate {
 	g := newGate(peers, faulty, pieces)
-	g.quiet = t.Quiet()
-	ln := g.ln
+	g.team, g.quiet = t.Team(), t.Quiet()
+	g.readers = g.ln.settle(t, peers, faulty, 0, g.lnUnsettled)
+	if g.team > 0 { // the pieces of a team are unlucky together, so the bounds suppose the worst of every team
+		g.lnAimed = slices.Repeat([]float64{math.Inf(-1)}, peers)
+		g.ln.settle(t, peers, faulty, g.team, g.lnAimed)
+	}
+	return g
+}
+
+// settle fills in lnUnsettled for a piece whose first so many readers are known to be faulty.
+// It returns the mean number of readers who answer until the piece is settled.
+func (ln lnFactorials) settle(t *Table, peers, faulty, known int, lnUnsettled []float64) (readers float64) {
+	defer clear(lnUnsettled[:t.Quiet()])
+	peers, faulty, lnUnsettled = peers-known, faulty-known, lnUnsettled[known:]
 
 	// short[n] is the chance that no prefix so far has settled the piece,
 	// given that n of the c readers are sound. Unlike the joint chance, which
 	// gets as small as 1/C(peers, faulty), it stays within a float's range.
 	short := make([]float64, t.liars+2)
 	short[0] = 1
-	g.lnUnsettled[0] = 0
+	lnUnsettled[0] = 0
 	for c := 1; c <= peers; c++ {
-		low, high := max(0, c-faulty), min(c, t.Need(c)-1, peers-faulty)
+		low, high := max(0, c-faulty), min(c, t.Need(known+c)-1, peers-faulty)
 		each := 1 / float64(c)
 		for n := high; n >= max(low, 1); n-- {
 			short[n] = (float64(n)*short[n-1] + float64(c-n)*short[n]) * each
 		}
 		now := math.Inf(-1)
 		if low <= high {
-			now = min(ln.weigh(short, low, high, c, peers, faulty), g.lnUnsettled[c-1])
+			now = min(ln.weigh(short, low, high, c, peers, faulty), lnUnsettled[c-1])
 		}
-		g.readers += float64(t.Need(c)) * (math.Exp(g.lnUnsettled[c-1]) - math.Exp(now))
+		readers += float64(t.Need(known+c)) * (math.Exp(lnUnsettled[c-1]) - math.Exp(now))
 		if low > high || c == peers {
 			break
 		}
-		g.lnUnsettled[c] = now
+		lnUnsettled[c] = now
 	}
-	clear(g.lnUnsettled[:g.quiet])
-	return g
+	return readers
 }
 
 func newGate(peers, faulty, pieces int) *Gate {
-	g := &Gate{peers: peers, faulty: faulty, pieces: pieces, ln: newLnFactorials(peers), lnUnsettled: make([]float64, peers)}
-	for rank := range g.lnUnsettled {
-		g.lnUnsettled[rank] = math.Inf(-1)
-	}
-	return g
+	unsettled := slices.Repeat([]float64{math.Inf(-1)}, peers)
+	return &Gate{peers: peers, faulty: faulty, pieces: pieces, ln: newLnFactorials(peers), lnUnsettled: unsettled, lnAimed: unsettled}
+}
+
+// teamPart is the most pieces that one team has.
+func (g *Gate) teamPart() int {
+	teams := g.peers / g.team
+	return (g.pieces + teams - 1) / teams
 }
 
 // lnFactorials holds ln(n!) by n.

@@ -44,7 +44,7 @@ func (r rule) prefix(readers []int, down []bool) int {
 }
 
 func (r rule) orders(seed byte) [][]int {
-	o, all := order.New(dataset.Hash{seed}, r.peers), make([][]int, r.pieces)
+	o, all := order.New(dataset.Hash{seed}, r.peers).InTeams(r.team), make([][]int, r.pieces)
 	for piece := range all {
 		for rank, peer := range o.Readers(piece) {
 			all[piece] = append(all[piece], peer)
@@ -73,7 +73,7 @@ func smallRules(pieces int) (rules []rule) {
 		for faulty := range peers {
 			rules = append(rules, depthRule(peers, faulty, pieces, 1), depthRule(peers, faulty, pieces, 3))
 			for liars := 0; liars <= faulty && 2*faulty < peers; liars++ {
-				rules = append(rules, quorumRule(peers, liars, faulty, pieces, 1e-9), quorumRule(peers, liars, faulty, pieces, 0.5))
+				rules = append(rules, quorumRule(peers, liars, faulty, pieces, 1e-9), quorumRule(peers, liars, faulty, pieces, 0.5), teamRule(peers, liars, faulty, pieces, 0.5))
 			}
 		}
 	}
@@ -156,6 +156,7 @@ func TestCostsAreBorneOutByRealOrders(t *testing.T) {
 	for _, r := range []rule{
 		depthRule(200, 60, 12800, 1), depthRule(200, 75, 3300, 3),
 		quorumRule(200, 75, 75, 1600, 1e-9), quorumRule(400, 20, 120, 3200, 1e-9),
+		teamRule(200, 75, 75, 1600, 1e-9), teamRule(400, 150, 150, 3200, 1e-9),
 	} {
 		orders := r.orders(3)
 		for silent, want := range map[int]Cost{0: r.Quiet(), r.faulty: r.Silent()} {

@@ -15,11 +15,9 @@ import (
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/ledger"
-	"mete/internal/order"
 	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/protocol/verify"
-	"mete/internal/quorum"
 	"mete/internal/wire"
 )
 
@@ -135,8 +133,8 @@ func TestTrueSize(t *testing.T) {
 // quietClaims returns the records of what the first readers would sign, in about a dozen batches each.
 func quietClaims(c Config, cfg protocol.Config) (records [][]byte, count int) {
 	j := cfg.Job
-	readers := map[job.Rule]int{job.Checksum: 1, job.Quorum: quorum.NewTable(j.Peers, j.Liars, j.Layout.Pieces(), j.Declaration.Risk).Quiet()}[j.Rule]
-	orders, claims := order.New(j.ID, j.Peers), make([][]wire.Claim, j.Peers)
+	readers := map[job.Rule]int{job.Checksum: 1, job.Quorum: j.QuorumTable().Quiet()}[j.Rule]
+	orders, claims := j.ReaderOrders(), make([][]wire.Claim, j.Peers)
 	for i := range j.Layout.Pieces() {
 		for rank, peer := range orders.Readers(i) {
 			if rank == readers {

@@ -271,7 +271,7 @@ func (a *Advisor) updateStall(elapsed time.Duration) {
 	case !starving || a.View.Loading() > 0:
 		a.stalled = max(a.stalled-elapsed.Seconds()/a.patience().Seconds(), 0)
 	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
-	case a.gathering:
+	case a.gathering || a.teamsAtWork():
 	case a.overdue(starved): // but the last readers that were added get the time to show
 		a.stalled += elapsed.Seconds() / max(a.patience()/haste, a.Patience-mostHaste, a.lag).Seconds()
 	default:

@@ -44,6 +44,21 @@ func (a *Advisor) countArrivals() {
 	a.gathering = heard < k && time.Duration(heard-before)*6*a.Patience > time.Duration(k)*lately
 }
 
+// teamsAtWork reports whether this peer is in no team, and some honest member of one is still signing.
+// It would be reading now if it had a team, so it has not stalled.
+func (a *Advisor) teamsAtWork() bool {
+	if a.View.Order.Spared(a.self, a.View.Pieces()) == 0 {
+		return false
+	}
+	signing := 0
+	for _, last := range a.lastBatch {
+		if a.now-last < max(a.patience(), 2*a.usualGap) {
+			signing++
+		}
+	}
+	return signing > a.job.Liars
+}
+
 func (a *Advisor) heardOf(peer int) bool {
 	return peer == a.self || a.Swarm.Heard(peer)
 }

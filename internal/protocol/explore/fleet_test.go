@@ -35,6 +35,7 @@ const (
 	twoFiles     twist = "two-files"     // of one piece each. Only the first has a checksum
 	wrongHash    twist = "wrong-hash"    // the seal or the checksum is not the data's
 	risky        twist = "risky"         // a prefix of the order may settle a piece, with fewer votes than there are liars
+	teams        twist = "teams"         // likewise, and that prefix is a team. There are two, and one peer is left over
 )
 
 // A fleet is one line of the table below.
@@ -85,6 +86,7 @@ var fleets = []fleet{
 	{job.Quorum, 4, 1, 2, nil, 2},
 	{job.Quorum, 5, 2, 1, with(twoForgeries), 3},
 	{job.Quorum, 5, 2, 1, with(risky), all},
+	{job.Quorum, 5, 2, 2, with(teams), 1},
 	{job.Quorum, 3, 1, 2, with(restart), 2},
 	{job.Quorum, 3, 1, 1, with(slow, rot, credit), all},
 	{job.Quorum, 3, 1, 1, with(powerCut), all},
@@ -140,6 +142,9 @@ func (f fleet) config() sim.Config {
 	if f.has(risky) {
 		c.Declaration.Risk = 0.3
 	}
+	if f.has(teams) {
+		c.Declaration.Risk = 0.35
+	}
 	return c
 }
 
@@ -148,10 +153,13 @@ func (f fleet) config() sim.Config {
 func (f fleet) nights() (nights []*night) {
 	stage, byOrders := NewStage(f.config()), map[string]bool{}
 	pieces := stage.Job.Layout.Pieces()
+	if f.has(teams) && stage.Job.QuorumTable().Team() != f.peers/2 {
+		panic("the job has other teams than were asked for")
+	}
 	// Names are tried until they have long brought nothing new, or there are more orders than could be searched.
 	for name, fruitful := 0, 50; name < min(20*fruitful, 5000); name++ {
 		id := dataset.Hash{byte(name), byte(name >> 8), byte(name >> 16)}
-		orders, shape := ordersOf(order.New(id, f.peers), pieces)
+		orders, shape := ordersOf(stage.Renamed(id).Job.ReaderOrders(), pieces)
 		if byOrders[shape] {
 			continue
 		}
