@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"crypto/sha256"
+	"io"
 	"io/fs"
 	"runtime/debug"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"unsafe"
 	"weak"
+
+	"github.com/zeebo/xxh3"
 
 	"mete/internal/spool"
 )
@@ -35,14 +38,28 @@ func (f *File) Fields(c *spool.Coder) {
 
 // Fingerprint hashes all that a list says of its files, apart from their times.
 func Fingerprint(files []File) Hash {
-	var c spool.Coder
 	h := sha256.New()
-	for _, f := range files {
-		f.ModTime = 0
-		f.Fields(&c)
-		h.Write(c.Take())
-	}
+	writeFields(h, files, func(f *File) { f.ModTime = 0 })
 	return Hash(h.Sum(nil))
+}
+
+// QuickSum hashes all that a list says of its files. It shows damage, but not forgery.
+func QuickSum(files []File) xxh3.Uint128 {
+	h := xxh3.New()
+	writeFields(h, files, func(*File) {})
+	return h.Sum128()
+}
+
+// writeFields gives a hash each file's Fields, as adjust leaves a copy of them.
+func writeFields(hash io.Writer, files []File, adjust func(*File)) {
+	WriteInBatches(hash, files, func(to []byte, batch []File) []byte {
+		c, f := spool.Appending(to), new(File)
+		for _, *f = range batch {
+			adjust(f)
+			f.Fields(c)
+		}
+		return c.Take()
+	})
 }
 
 // A sharedList is a list that was given to Share. It does not keep the list alive.
@@ -74,14 +91,24 @@ func Share(files []File) {
 	shared.lists = slices.Insert(older[:min(len(older), mostShared-1)], 0, list)
 }
 
+// Shared returns the lists that were given to Share and are still in use, the newest first.
+func Shared() (lists [][]File) {
+	shared.Lock()
+	defer shared.Unlock()
+	for _, l := range shared.lists {
+		if first := l.first.Value(); first != nil {
+			lists = append(lists, unsafe.Slice(first, l.length))
+		}
+	}
+	return lists
+}
+
 // A Collector builds a list of files in as little memory as it can.
 type Collector struct {
 	files   []File
 	room    int
 	lenders []lender
 	arena   strings.Builder
-	// borrowed says that files is the start of a lender's own list.
-	borrowed bool
 }
 
 // A lender is a shared list, and the place after the last file that was found in it.
@@ -90,34 +117,26 @@ type lender struct {
 	next  int
 }
 
-// NewCollector returns a Collector of so many files, whose list the caller may change. That has room for one more, the seal's table.
+// NewCollector returns a Collector of so many files. Its list has room for one more, the seal's table.
 func NewCollector(count int) *Collector {
-	c := NewReadOnlyCollector(count)
-	c.files, c.borrowed = nil, false
+	c := &Collector{room: count + 1}
+	if count >= leastShared {
+		for _, files := range Shared() {
+			c.lenders = append(c.lenders, lender{files: files})
+		}
+	}
 	return c
 }
 
-// NewReadOnlyCollector is NewCollector for a list that nobody will change. If a shared list is equal to it, that is the result.
-func NewReadOnlyCollector(count int) *Collector {
-	c := &Collector{room: count + 1}
-	shared.Lock()
-	defer shared.Unlock()
-	for _, l := range shared.lists {
-		if first := l.first.Value(); first != nil && count >= leastShared {
-			c.lenders = append(c.lenders, lender{files: unsafe.Slice(first, l.length)})
-		}
-	}
-	c.borrowed = true
+// NewCollectorAt returns a Collector that fills a list from one place on. Several may fill one list at once, each a part of its own.
+func NewCollectorAt(list []File, first int) *Collector {
+	c := NewCollector(len(list))
+	c.files = list[:first]
 	return c
 }
 
 // Add appends a file.
 func (c *Collector) Add(f File) {
-	if c.borrowed {
-		if c.borrowed = c.extendBorrowed(f); c.borrowed {
-			return
-		}
-	}
 	if len(c.files) == cap(c.files) && len(c.files) < c.room {
 		c.files = append(NewList(c.room), c.files...)
 	}
@@ -140,20 +159,6 @@ func NewList(room int) []File {
 
 // Files returns the list.
 func (c *Collector) Files() []File { return c.files }
-
-// extendBorrowed looks for a lender of the right length whose list starts with the files so far, and then f.
-func (c *Collector) extendBorrowed(f File) bool {
-	n := len(c.files)
-	continues := func(l lender) bool { return len(l.files) == c.room-1 && n < len(l.files) && l.files[n] == f }
-	i := slices.IndexFunc(c.lenders, func(l lender) bool { return continues(l) && (n == 0 || &l.files[0] == &c.files[0]) })
-	if i < 0 {
-		i = slices.IndexFunc(c.lenders, func(l lender) bool { return continues(l) && slices.Equal(l.files[:n], c.files) })
-	}
-	if i >= 0 {
-		c.files = c.lenders[i].files[: n+1 : n+1]
-	}
-	return i >= 0
-}
 
 // borrowStrings replaces f's strings with those of a lender's file of that name, where they are equal.
 func (c *Collector) borrowStrings(f *File) {

@@ -50,8 +50,8 @@ func TestFieldsHasAllOfAFile(t *testing.T) {
 func TestListsShareWhatIsEqualAndNothingElse(t *testing.T) {
 	base := collect(NewCollector(len(manyFiles("b"))), manyFiles("b"))
 	Share(base)
-	if same := collect(NewReadOnlyCollector(len(base)), manyFiles("b")); &same[0] != &base[0] || len(same) != len(base) {
-		t.Error("an equal list has memory of its own")
+	if same := Shared()[0]; &same[0] != &base[0] || len(same) != len(base) {
+		t.Error("a shared list is not offered")
 	}
 	if own := collect(NewCollector(len(base)), manyFiles("b")); &own[0] == &base[0] {
 		t.Error("a list that may be changed is another's")
@@ -64,7 +64,7 @@ func TestListsShareWhatIsEqualAndNothingElse(t *testing.T) {
 		"one fewer":      func(files []File) []File { return files[:len(files)-1] },
 	} {
 		want := change(manyFiles("b"))
-		got := collect(NewReadOnlyCollector(len(want)), want)
+		got := collect(NewCollector(len(want)), want)
 		if !slices.Equal(got, want) || !slices.Equal(base, manyFiles("b")) {
 			t.Fatalf("%s: one of the lists is wrong", name)
 		}

@@ -58,11 +58,10 @@ func (f File) EqualButTime(other File) bool {
 
 // Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.
 func Tag(files []File) string {
-	h := NewLineHash()
-	for _, f := range files {
+	h := NewLineHash().Files(files, func(h *LineHash, f *File) {
 		if !f.Seal {
 			h.Quoted(f.Name).Number(f.Size).Quoted(f.Object).Quoted(f.Version).Mode(f.Mode).Quoted(f.Link).End()
 		}
-	}
+	})
 	return fmt.Sprintf("%.6x", h.Sum())
 }

@@ -4,14 +4,18 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash"
+	"io"
 	"io/fs"
+	"slices"
 	"strconv"
+
+	"mete/internal/background"
 )
 
 // A LineHash is the SHA-256 of lines of fields, with spaces between. Jobs, seals and versions are named so, by a line
 // for each file. Those names are stored, so each field is spelt as package fmt spells it, but several times sooner.
 type LineHash struct {
-	hash hash.Hash
+	hash hash.Hash // nil if the lines are only gathered
 	line []byte
 }
 
@@ -53,8 +57,31 @@ func (h *LineHash) Flag(b bool) *LineHash { return h.field(strconv.AppendBool(h.
 // End ends a line, which must have a field.
 func (h *LineHash) End() {
 	h.line[len(h.line)-1] = '\n'
-	h.hash.Write(h.line)
-	h.line = h.line[:0]
+	if h.hash != nil {
+		h.hash.Write(h.line)
+		h.line = h.line[:0]
+	}
+}
+
+// Files adds the lines that spell gives each file. It calls spell from several goroutines, each with a LineHash of its own.
+func (h *LineHash) Files(files []File, spell func(h *LineHash, f *File)) *LineHash {
+	WriteInBatches(h, files, func(text []byte, batch []File) []byte {
+		lines := LineHash{line: text}
+		for i := range batch {
+			spell(&lines, &batch[i])
+		}
+		return lines.line
+	})
+	return h
+}
+
+// WriteInBatches gives a hash what encode appends for some items, in order. Several batches are encoded at once.
+func WriteInBatches[T any](hash io.Writer, items []T, encode func(to []byte, batch []T) []byte) {
+	const batchItems = 1024
+	batches := slices.Collect(slices.Chunk(items, batchItems))
+	for encoded := range background.Ahead(len(batches), func(i int, spare []byte) []byte { return encode(spare[:0], batches[i]) }) {
+		hash.Write(encoded)
+	}
 }
 
 // Sum returns the hash of the lines that have ended.

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -61,7 +63,7 @@ func MakeTree(entries []File) ([]File, error) {
 			return nil, err
 		}
 	}
-	sort.Sort(byName(entries))
+	byName(entries).sort()
 	tree := entries[:0]
 	for i, f := range entries {
 		later := entries[i+1:]
@@ -85,6 +87,33 @@ type byName []File
 func (s byName) Len() int           { return len(s) }
 func (s byName) Less(i, j int) bool { return s[i].Name < s[j].Name }
 func (s byName) Swap(i, j int)      { s[i], s[j] = s[j], s[i] }
+
+// sort splits a long list about the median of a sample, and sorts both sides at once.
+func (s byName) sort() {
+	const long, samples = 1 << 14, 63
+	below := 0
+	if len(s) >= long {
+		names := make([]string, samples)
+		for i := range names {
+			names[i] = s[rand.IntN(len(s))].Name
+		}
+		slices.Sort(names)
+		for i := range s {
+			if s[i].Name < names[samples/2] {
+				s.Swap(i, below)
+				below++
+			}
+		}
+	}
+	if below == 0 {
+		sort.Sort(s)
+		return
+	}
+	var lower sync.WaitGroup
+	lower.Go(s[:below].sort)
+	s[below:].sort()
+	lower.Wait()
+}
 
 func (f *File) check() error {
 	kind := f.Mode &^ fs.ModePerm

@@ -95,8 +95,9 @@ func publishedJob(out string) *job.Job {
 			return past.Job
 		}
 	}
-	if past, _ := ReadPast(out); past.Published {
-		return past.Job
+	if head, _ := store.ReadPast(nil, out); !head.Published { // which spares the list of files
+		return nil
 	}
-	return nil
+	past, _ := ReadPast(out)
+	return past.Job
 }

@@ -46,12 +46,12 @@ func Stored(out string) (j *job.Job, pieces []store.Piece, published bool, err e
 
 // ReadPast reads an output's record.
 func ReadPast(out string) (Past, error) {
-	var files fileReader
+	var files encodedFiles
 	past, err := store.ReadPastPages(nil, out, &files)
 	if err != nil {
 		return Past{}, err
 	}
-	spec, err := decodeRecord(past.Meta, &files)
+	spec, err := decodeRecord(past.Meta, files)
 	if past.Meta = nil; err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"mete/internal/background"
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/spool"
@@ -25,20 +26,10 @@ type recordHeader struct {
 }
 
 func encodeHeader(spec job.Spec, host string) ([]byte, error) {
-	h := recordHeader{spec, host, sumOfFiles(spec.Files)}
+	h := recordHeader{spec, host, dataset.QuickSum(spec.Files)}
 	h.Files = nil
 	text, err := json.Marshal(h)
 	return append([]byte(recordMagic), text...), err
-}
-
-func sumOfFiles(files []dataset.File) xxh3.Uint128 {
-	var c spool.Coder
-	sum := xxh3.New()
-	for _, f := range files {
-		f.Fields(&c)
-		sum.Write(c.Take())
-	}
-	return sum.Sum128()
 }
 
 const filesPerPage = 2048
@@ -54,40 +45,49 @@ func (p filePages) EncodedPage(n int) []byte {
 	return page.Bytes()
 }
 
-// pagesAhead is how many pages a fileReader decodes at once.
-const pagesAhead = 4
+// encodedFiles are filePages as they were read.
+type encodedFiles [][]byte
 
-// A fileReader decodes filePages, several at a time. The header's FilesSum shows whether it got them all.
-type fileReader struct {
-	files    *dataset.Collector
-	decoding []chan []dataset.File // in order
+func (e *encodedFiles) AppendPage(encoded []byte) { *e = append(*e, bytes.Clone(encoded)) }
+
+// decode returns the files, if they have this sum. If the process has such a list already, that is the result, and no page is decoded.
+func (e encodedFiles) decode(sum xxh3.Uint128) ([]dataset.File, error) {
+	if len(e) == 0 {
+		return nil, spool.ErrDamaged
+	}
+	count, _ := binary.Uvarint(e[0])
+	if count/filesPerPage+1 != uint64(len(e)) || count > dataset.MaxEntries+1 {
+		return nil, spool.ErrDamaged
+	}
+	for _, files := range dataset.Shared() {
+		if len(files) == int(count) && dataset.QuickSum(files) == sum {
+			return files, nil
+		}
+	}
+	files := dataset.NewList(int(count))[:count]
+	for err := range background.Ahead(len(e), func(n int, _ error) error { return e.decodePage(n, files) }) {
+		if err != nil {
+			return nil, err
+		}
+	}
+	if dataset.QuickSum(files) != sum {
+		return nil, spool.ErrDamaged
+	}
+	return files, nil
 }
 
-func (r *fileReader) AppendPage(encoded []byte) {
-	page := bytes.NewReader(bytes.Clone(encoded))
-	if count, _ := binary.ReadUvarint(page); r.files == nil {
-		r.files = dataset.NewReadOnlyCollector(int(min(count, dataset.MaxEntries)))
-	}
-	var files []dataset.File
-	if len(r.decoding) == pagesAhead {
-		files = r.collectPage()[:0]
-	}
-	decoded := make(chan []dataset.File, 1)
-	r.decoding = append(r.decoding, decoded)
-	go func() {
-		_ = spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error { files = append(files, f); return nil })
-		decoded <- files
-	}()
-}
-
-// collectPage waits for the oldest page, and returns its memory for reuse.
-func (r *fileReader) collectPage() []dataset.File {
-	page := <-r.decoding[0]
-	r.decoding = r.decoding[1:]
-	for _, f := range page {
-		r.files.Add(f)
-	}
-	return page
+// decodePage puts a page's files in their places in the list.
+func (e encodedFiles) decodePage(n int, list []dataset.File) error {
+	page := bytes.NewReader(e[n])
+	_, _ = binary.ReadUvarint(page) // the count, which the first page has given
+	files, end := dataset.NewCollectorAt(list, n*filesPerPage), min((n+1)*filesPerPage, len(list))
+	return spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error {
+		if len(files.Files()) == end {
+			return spool.ErrDamaged
+		}
+		files.Add(f)
+		return nil
+	})
 }
 
 // decodeHeader reports whether a record is in this release's format, and if so returns all of it but the files.
@@ -100,20 +100,14 @@ func decodeHeader(head []byte) (h recordHeader, current bool, err error) {
 }
 
 // decodeRecord returns the header with its files. Those may be another job's too, and must not be changed.
-func decodeRecord(head []byte, pages *fileReader) (recordHeader, error) {
-	for len(pages.decoding) > 0 {
-		pages.collectPage()
-	}
+func decodeRecord(head []byte, pages encodedFiles) (recordHeader, error) {
 	h, current, err := decodeHeader(head)
 	if !current {
 		return importRecord(head)
-	} else if err != nil {
-		return h, err
-	} else if pages.files == nil || sumOfFiles(pages.files.Files()) != h.FilesSum {
-		return h, spool.ErrDamaged
+	} else if err == nil {
+		h.Files, err = pages.decode(h.FilesSum)
 	}
-	h.Files = pages.files.Files()
-	return h, nil
+	return h, err
 }
 
 // importRecord reads the record of an earlier release. That is one JSON object, which may be the only item of an array.

@@ -44,9 +44,12 @@ func Of(files []dataset.File, sum func(file int) Sum) Sum {
 	}
 	slices.SortFunc(covered, func(a, b int) int { return strings.Compare(files[a].Name, files[b].Name) })
 	h := NewHash()
-	for _, file := range covered {
-		h.Write(line(sum(file), "./"+files[file].Name))
-	}
+	dataset.WriteInBatches(h, covered, func(lines []byte, batch []int) []byte {
+		for _, file := range batch {
+			lines = append(lines, line(sum(file), "./"+files[file].Name)...)
+		}
+		return lines
+	})
 	return Sum(h.Sum(nil))
 }
 

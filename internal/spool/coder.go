@@ -12,6 +12,9 @@ type Coder struct {
 // Fields shows each field of a value to a Coder, always in the same order.
 type Fields[T any] func(value *T, c *Coder)
 
+// Appending returns a Coder that writes after some bytes.
+func Appending(to []byte) *Coder { return &Coder{bytes: to} }
+
 // Take returns what has been written, and starts afresh. The bytes last until the next write. The zero Coder writes.
 func (c *Coder) Take() (written []byte) {
 	written, c.bytes = c.bytes, c.bytes[:0]

@@ -5,14 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/klauspost/compress/snappy"
 
+	"mete/internal/background"
 	"mete/internal/scratch"
 )
 
 const (
 	blockBytes  = 32 << 10  // before compression
+	fewValues   = 32        // are not worth encoding
 	memoryBytes = 256 << 10 // of compressed blocks; later ones go to the file
 )
 
@@ -21,6 +24,7 @@ const (
 type List[T any] struct {
 	fields Fields[T]
 	length int
+	few    []T // all the values, until there are more than fewValues
 	blocks []block
 	tail   Coder // the values after the last block
 	value  T     // the one being added, which would otherwise be allocated
@@ -49,15 +53,31 @@ func (l *List[T]) Len() int { return l.length }
 
 // Add appends a value.
 func (l *List[T]) Add(value T) {
+	if l.length++; l.length <= fewValues && len(l.blocks) == 0 {
+		l.few = append(slices.Grow(l.few, max(fewValues/2-len(l.few), 1)), value)
+		return
+	}
+	l.encodeFew()
+	l.encode(value)
+}
+
+func (l *List[T]) encodeFew() {
+	for _, value := range l.few {
+		l.encode(value)
+	}
+	l.few = nil
+}
+
+func (l *List[T]) encode(value T) {
 	l.value = value
-	l.fields(&l.value, &l.tail)
-	if l.length++; len(l.tail.bytes) >= blockBytes {
+	if l.fields(&l.value, &l.tail); len(l.tail.bytes) >= blockBytes {
 		l.endBlock()
 	}
 }
 
 // Shrink frees the buffer that Add uses, for a caller that keeps many short lists.
 func (l *List[T]) Shrink() {
+	l.encodeFew()
 	l.endBlock()
 	l.tail.bytes = nil
 }
@@ -86,23 +106,47 @@ func (l *List[T]) write(packed []byte) (err error) {
 }
 
 // Each calls visit for each value in order, until that fails.
-func (l *List[T]) Each(visit func(T) error) (err error) {
-	var plain []byte
-	for _, b := range l.blocks {
-		if b.bytes == nil {
-			b.bytes = make([]byte, b.size)
-			_, err = l.file.ReadAt(b.bytes, b.offset)
-		}
-		if err == nil {
-			plain, err = snappy.Decode(plain[:cap(plain)], b.bytes)
-		}
-		if err != nil {
-			return fmt.Errorf("reading a temporary file in %s: %w", os.TempDir(), err)
-		} else if err := decode(plain, l.fields, visit); err != nil {
+func (l *List[T]) Each(visit func(T) error) error {
+	for b := range background.Ahead(len(l.blocks), l.decodeBlock) {
+		if b.err != nil {
+			return b.err
+		} else if err := visitAll(b.values, visit); err != nil {
 			return err
 		}
 	}
+	if len(l.tail.bytes) == 0 {
+		return visitAll(l.few, visit)
+	}
 	return decode(l.tail.bytes, l.fields, visit)
+}
+
+func visitAll[T any](values []T, visit func(T) error) (err error) {
+	for i := 0; i < len(values) && err == nil; i++ {
+		err = visit(values[i])
+	}
+	return err
+}
+
+type decodedBlock[T any] struct {
+	plain  []byte
+	values []T
+	err    error
+}
+
+func (l *List[T]) decodeBlock(n int, spare decodedBlock[T]) decodedBlock[T] {
+	b, d := l.blocks[n], decodedBlock[T]{values: spare.values[:0]}
+	if b.bytes == nil {
+		b.bytes = make([]byte, b.size)
+		_, d.err = l.file.ReadAt(b.bytes, b.offset)
+	}
+	if d.err == nil {
+		d.plain, d.err = snappy.Decode(spare.plain[:cap(spare.plain)], b.bytes)
+	}
+	if d.err != nil {
+		return decodedBlock[T]{err: fmt.Errorf("reading a temporary file in %s: %w", os.TempDir(), d.err)}
+	}
+	d.err = decode(d.plain, l.fields, func(value T) error { d.values = append(d.values, value); return nil })
+	return d
 }
 
 // ErrDamaged is for bytes that this package did not write.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"mete/internal/background"
 	"mete/internal/disk"
 )
 
@@ -48,22 +49,22 @@ func (s Folder) WriteTable(name Name, head Memo, pages Pages) error {
 	return err
 }
 
-// pagesAtOnce is how many pages are encoded in parallel.
-const pagesAtOnce = 4
+// tableRuns is the most runs into which a table's pages are cut, so that several can be encoded at once.
+const tableRuns = 512
 
 func writeTableCopy(w *bufio.Writer, head Memo, pages Pages) (size int) {
-	frame := head.frame()
-	size, _ = w.Write(frame)
-	var encoding []chan []byte // from page n on
-	for n, count := 0, pages.Pages(); n < count; n, encoding = n+1, encoding[1:] {
-		for next := n + len(encoding); next < min(n+pagesAtOnce, count); next++ {
-			encoded := make(chan []byte, 1)
-			encoding = append(encoding, encoded)
-			go func() { encoded <- pages.EncodedPage(next) }()
+	size, _ = w.Write(head.frame())
+	count := pages.Pages()
+	runs := min(count, tableRuns)
+	for frames := range background.Ahead(runs, func(run int, spare []byte) []byte {
+		frames := spare[:0]
+		for n := run * count / runs; n < (run+1)*count/runs; n++ {
+			frames = memos.Append(frames, binary.BigEndian.AppendUint64([]byte(pageMark), uint64(n)<<32|uint64(count)), pages.EncodedPage(n))
 		}
-		frame = memos.Append(frame[:0], binary.BigEndian.AppendUint64([]byte(pageMark), uint64(n)<<32|uint64(count)), <-encoding[0])
-		w.Write(frame)
-		size += len(frame)
+		return frames
+	}) {
+		w.Write(frames)
+		size += len(frames)
 	}
 	return size
 }

@@ -24,10 +24,15 @@ func errClash(name string) error {
 
 // checkCase tries on the disk each pair of names that differ only in case, before anything is paid for.
 func (h home) checkCase(l *dataset.Layout, index dataset.Index) error {
-	// Only a hash of each name is kept, and only the names whose hashes repeat are compared.
-	hashes, repeated := make([]uint64, 0, index.Len()+index.Len()/4), map[uint64]bool{}
+	// One of any such pair has a capital. Only a hash of each such name is kept, and only the names whose hashes repeat are compared.
+	var hashes []uint64
+	repeated := map[uint64]bool{}
 	for name := range everyName(l, index) {
-		hashes = append(hashes, xxh3.HashString(foldCase(name)))
+		if folded := foldCase(name); folded != name {
+			if hashes = append(hashes, xxh3.HashString(folded)); index.Has(folded) || index.HasBelow(folded) {
+				repeated[xxh3.HashString(folded)] = true
+			}
+		}
 	}
 	slices.Sort(hashes)
 	for i := 1; i < len(hashes); i++ {

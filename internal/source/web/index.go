@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
@@ -118,10 +119,14 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
+var listingReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
 // parseListing calls add for each entry in the answer for a folder, in whichever form the server gave it.
 func parseListing(resp *http.Response, add func(entry) error) (err error) {
 	watched := &watchedBody{Reader: resp.Body}
-	body := bufio.NewReaderSize(watched, 64) // only to peek; longer reads bypass it
+	body := listingReaders.Get().(*bufio.Reader)
+	defer listingReaders.Put(body)
+	body.Reset(watched)
 	start, _ := body.Peek(64)
 	if kind, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type")); kind != "text/html" || bytes.HasPrefix(bytes.TrimSpace(start), []byte("[")) {
 		err = parseJSON(resp.Header, body, add)

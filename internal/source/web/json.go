@@ -65,7 +65,11 @@ var errNotJSON = fmt.Errorf("%w; %s", errNoIndex, listingAdvice)
 func parseJSON(h http.Header, body *bufio.Reader, add func(entry) error) error {
 	start, _ := body.Peek(len(emptyNginxFolder) + 1)
 	ofNginx, ofCaddy, count := string(start) == emptyNginxFolder, false, 0
-	size, err := decodeArray(body, func(e jsonEntry) error {
+	others, err := readNginxLines(body, func(e entry) error { count++; return add(e) })
+	if others == nil {
+		return err
+	}
+	size, err := decodeArray(others, func(e jsonEntry) error {
 		if count++; count == 1 {
 			ofCaddy = e.IsDir != nil
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"path"
@@ -245,19 +246,23 @@ func heldTo(files folderFiles, name string, f dataset.File) error {
 // Unconfirmed returns, folder by folder, those of a tree's files whose reads neither a hash nor a listing may have confirmed.
 func (s *Server) Unconfirmed(files []dataset.File) (folders [][]int) {
 	count, unconfirmed := map[string]int{}, map[string][]int{}
-	for n, f := range files {
-		dir := path.Dir(f.Name)
-		if count[dir]++; f.Size == 0 || f.Checksum.Trusted() || strings.Contains("/"+f.Name, "/.") {
+	for n := range files {
+		dir, _ := path.Split(files[n].Name)
+		count[dir]++
+	}
+	maps.DeleteFunc(count, func(_ string, files int) bool { return files <= crowd*9/10 }) // the others may have grown into a crowd since
+	for n := 0; n < len(files) && len(count) > 0; n++ {
+		f := &files[n]
+		dir, _ := path.Split(f.Name)
+		if count[dir] == 0 || f.Size == 0 || f.Checksum.Trusted() || strings.Contains("/"+f.Name, "/.") {
 			continue
 		}
-		if _, ok := nginxTime(f); ok {
+		if _, ok := nginxTime(*f); ok {
 			unconfirmed[dir] = append(unconfirmed[dir], n)
 		}
 	}
-	for dir, some := range unconfirmed {
-		if count[dir] > crowd*9/10 { // it may have grown into a crowd since
-			folders = append(folders, some)
-		}
+	for _, some := range unconfirmed {
+		folders = append(folders, some)
 	}
 	return folders
 }

@@ -87,9 +87,18 @@ func (s *Server) at(suffix string) *url.URL {
 	u := s.base
 	u.RawPath = u.EscapedPath()
 	u.Path += suffix
-	// Servers disagree on what a bare + or ; in a path means, so escape them too.
-	u.RawPath += pathEscapes.Replace(url.QueryEscape(suffix))
+	u.RawPath += escapePath(suffix)
 	return &u
+}
+
+// escapePath escapes + and ; too, since servers disagree on what those mean in a path.
+func escapePath(path string) string {
+	for i := range len(path) {
+		if c := path[i]; (c < 'a' || c > 'z') && (c < 'A' || c > 'Z') && (c < '-' || c > '9') && c != '_' {
+			return pathEscapes.Replace(url.QueryEscape(path))
+		}
+	}
+	return path
 }
 
 var pathEscapes = strings.NewReplacer("+", "%20", "%2F", "/")

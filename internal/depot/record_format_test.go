@@ -1,0 +1,38 @@
+package depot
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"mete/internal/dataset"
+)
+
+// It is not parallel, as only the last few shared lists are remembered.
+func TestARecordSharesAListOnlyIfThatIsEqual(t *testing.T) {
+	reread := func(files []dataset.File) []dataset.File {
+		var pages encodedFiles
+		for n := range filePages(files).Pages() {
+			pages.AppendPage(filePages(files).EncodedPage(n))
+		}
+		got, err := pages.decode(dataset.QuickSum(files))
+		if err != nil || !slices.Equal(got, files) {
+			t.Fatalf("the record gave another list: %v", err)
+		}
+		if _, err := pages.decode(dataset.QuickSum(nil)); err == nil {
+			t.Error("pages were accepted under another record's header")
+		}
+		return got
+	}
+	tonight := make([]dataset.File, 5*filesPerPage+1)
+	for i := range tonight {
+		tonight[i] = dataset.File{Name: fmt.Sprintf("%05d", i), Version: fmt.Sprint(i)}
+	}
+	dataset.Share(tonight)
+	earlier := slices.Clone(tonight)
+	earlier[filesPerPage].ModTime++
+	reread(earlier)
+	if same := reread(slices.Clone(tonight)); &same[0] != &tonight[0] {
+		t.Error("an equal list has memory of its own")
+	}
+}
