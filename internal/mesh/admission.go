@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mete/internal/fleet"
+	"mete/internal/mesh/record"
 )
 
 const (
@@ -179,23 +180,23 @@ func (r *pool) remove(c *caller) {
 // TLS could wait for it too, but at several times the memory.
 func readHello(conn io.Reader) []byte {
 	const messageHead, handshake = 4, 22
-	head := make([]byte, recordHead)
+	head := make([]byte, record.HeadBytes)
 	if _, err := io.ReadFull(conn, head); err != nil {
 		return nil
 	}
-	size := recordLength(head)
+	size := record.BodyBytes(head)
 	if head[0] != handshake || size < messageHead || size > maxHandshakeBytes {
 		return nil
 	}
-	record := append(head, make([]byte, size)...)
-	body := record[recordHead:]
+	whole := append(head, make([]byte, size)...)
+	body := whole[record.HeadBytes:]
 	if _, err := io.ReadFull(conn, body); err != nil {
 		return nil
 	}
 	if int(body[1])<<16|int(body[2])<<8|int(body[3]) != size-messageHead {
 		return nil
 	}
-	return record
+	return whole
 }
 
 // Client returns the settings for one call to a member. They offer two ALPN names: the purpose, and a token or FollowerProtocol.

@@ -93,8 +93,7 @@ func TestBadPartsEndTheLink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ends := newEnds(t, 2)
 			out, _ := c.link(t, ends[0], ends[1])
-			_, err := out.secure.Write(c.stream)
-			must(t, err)
+			must(t, out.socket.say(c.stream...))
 			next(t, ends[1].down)
 		})
 	}
