@@ -111,9 +111,11 @@ type frameReader struct {
 	trickle func() // called about once a second while a frame is coming in
 	workers *Link  // if not nil, workers may use long frames, and this link waits for them
 
-	own   []byte
-	one   [1]byte
-	since time.Time // of the last trickle, or the frame's first part
+	own    []byte
+	one    [1]byte
+	head   [16]byte  // holds the head of any piece
+	unread []byte    // what piece has read of this frame, and fill has yet to return
+	since  time.Time // of the last trickle, or the frame's first part
 }
 
 func (r *frameReader) ReadByte() (byte, error) {
@@ -133,38 +135,58 @@ func (r *frameReader) size() (int, error) {
 
 // body reads the rest of the frame, and lends it to use.
 func (r *frameReader) body(ctx context.Context, size int, use func([]byte) error) error {
-	var buf []byte
 	if size <= r.intake.short {
-		buf = r.ownBuffer(size)
-	} else if buf = r.intake.lend(size); buf != nil {
-		return r.lentBody(buf, use)
-	} else {
+		buf := r.ownBuffer(size)
+		if err := r.fill(buf, true); err != nil {
+			return err
+		}
+		return use(buf)
+	}
+	buf := r.intake.lend(size)
+	if buf == nil {
 		return r.spool(ctx, size, use)
 	}
-	if err := r.fill(buf, true); err != nil {
-		return err
-	}
-	return use(buf)
+	return r.lentBody(buf, func() error { return use(buf) }, func() { r.intake.takeBack(buf) })
 }
 
-// lentBody is body in one of the intake's buffers. If no worker is free it uses the frame itself, so a slow disk still slows the sender.
-func (r *frameReader) lentBody(buf []byte, use func([]byte) error) error {
+// piece is body for a frame that must carry a piece. If it can, it reads the data into the very memory that the disk will take it from.
+func (r *frameReader) piece(ctx context.Context, size int) error {
+	l := r.workers
+	if lend := l.mesh.cfg.Lend; lend != nil && size >= leastWork {
+		if _, err := io.ReadFull(r.from, r.head[:]); err != nil {
+			return err
+		}
+		r.unread = r.head[:]
+		m, _ := wire.Decode(r.head[:]) // body meets any error again
+		if p, ok := m.(*wire.Piece); ok {
+			if buf, giveBack := lend(p.Index, size-len(r.head)+len(p.Data)); buf != nil {
+				r.unread, p.Data = p.Data, buf
+				return r.lentBody(buf, func() error { return l.deliver(p) }, giveBack)
+			}
+		}
+	}
+	return r.body(ctx, size, l.takeLong)
+}
+
+// lentBody fills a buffer with the rest of the frame, uses it and gives it back.
+// If no worker is free it uses the frame itself, so a slow disk still slows the sender.
+func (r *frameReader) lentBody(buf []byte, use func() error, giveBack func()) error {
 	err := r.fill(buf, true)
 	if l, in := r.workers, r.intake; err == nil && l != nil && len(buf) >= leastWork && !l.socket.onBeat() && in.hire() {
 		l.working.Go(func() {
-			if use(buf) != nil {
+			if use() != nil {
 				l.cutOff()
 			}
-			in.takeBack(buf)
+			giveBack()
 			<-in.workers
 		})
 		return nil
 	}
-	defer r.intake.takeBack(buf)
+	defer giveBack()
 	if err != nil {
 		return err
 	}
-	return use(buf)
+	return use()
 }
 
 func (r *frameReader) ownBuffer(size int) []byte {
@@ -208,6 +230,7 @@ func (r *frameReader) spool(ctx context.Context, size int, use func([]byte) erro
 
 // fill reads a part of a frame, which may be the last.
 func (r *frameReader) fill(part []byte, last bool) error {
+	part, r.unread = part[copy(part, r.unread):], nil
 	for len(part) > 0 {
 		n, err := r.from.Read(part)
 		if part = part[n:]; len(part) == 0 && last {

@@ -222,7 +222,7 @@ func (n *lane) read() error {
 		if err := l.delivered.await(n.socket.ctx, fence); err != nil {
 			return err
 		}
-		if err := frames.body(n.socket.ctx, size, l.takeLong); err != nil {
+		if err := frames.piece(n.socket.ctx, size); err != nil {
 			return err
 		}
 	}

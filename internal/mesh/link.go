@@ -381,7 +381,7 @@ func (l *Link) read() {
 		parts.size = 0
 		size, err := long.size()
 		parts.begun, parts.size = 0, size
-		if err != nil || long.body(l.socket.ctx, size, l.takeLong) != nil {
+		if err != nil || long.piece(l.socket.ctx, size) != nil {
 			return
 		}
 	}

@@ -63,6 +63,8 @@ func (h handler) ReadPiece(piece, offset int, buf []byte) bool {
 	return h.pieces.ReadAt(piece, offset, buf) == nil
 }
 
+func (n *Node) lend(piece, size int) ([]byte, func()) { return n.pieces.Lend(piece, size) }
+
 func (n *Node) lanesChanged(l *mesh.Link) {
 	n.step(step.Lanes{Link: step.LinkID(l.ID), Count: l.Lanes()})
 }

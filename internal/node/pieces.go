@@ -22,6 +22,9 @@ type Pieces interface {
 	Doubted() bool
 	Misshapen() bool
 
+	// Lend returns memory for a piece that is arriving, from which Put need not copy it, or nil. It does not wait.
+	Lend(piece, size int) (buf []byte, giveBack func())
+
 	// These may wait for the disk, which slows the link or read that calls them.
 	Put(s step.Store, cause step.Event) (ok bool) // the data is lent only for the call
 	ReadAt(piece, offset int, buf []byte) error

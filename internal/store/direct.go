@@ -85,10 +85,12 @@ func (d *directFile) read(s *slot, offset int64, size int) ([]byte, error) {
 	return blocks[lead:][:size], nil
 }
 
-// has is handle.has, by way of a slot.
-func (d *directFile) has(s *slot, data []byte, offset int64) bool {
+// hasDirectly is handle.has, by way of a slot.
+func (s *Store) hasDirectly(d *directFile, data []byte, offset int64) bool {
+	through := s.slots.take(d.Block)
+	defer s.slots.release(through)
 	for _, size := range []int{min(len(data), 512), len(data)} {
-		if stored, err := d.read(s, offset, size); err != nil || !slices.Equal(stored, data[:size]) {
+		if stored, err := d.read(through, offset, size); err != nil || !slices.Equal(stored, data[:size]) {
 			return false
 		}
 	}
@@ -108,13 +110,13 @@ type directWrite struct {
 	from, to int        // where the bytes lie in them
 }
 
-// writeDirect puts data in its place in a piece, and returns it as it lies in the slot.
-func (s *Store) writeDirect(h *handle, through *slot, piece int, at dataset.Piece, data []byte) ([]byte, error) {
+// writeDirect puts data that lies in a slot in its place in a piece.
+func (s *Store) writeDirect(h *handle, in placed, piece int, at dataset.Piece) error {
 	w := directWrite{handle: h, edges: &s.edges, fileSize: s.layout.Files[at.File].Size, all: h.direct.blocksOf(at)}
-	w.blocks, _, w.from = h.direct.span(through, at.Offset, len(data))
-	w.to = w.from + copy(w.blocks[w.from:], data)
+	w.blocks, _, w.from = h.direct.span(in.slot, at.Offset, at.Size)
+	w.to = w.from + at.Size
 
-	whole := len(data) == s.layout.Piece(piece).Size // the edge of less than a piece may lie inside a later write, which would not take it
+	whole := at.Size == s.layout.Piece(piece).Size // the edge of less than a piece may lie inside a later write, which would not take it
 	s.mu.Lock()
 	used := ends{piece > 0 && s.pieces[piece-1].held, piece+1 < len(s.pieces) && s.pieces[piece+1].held}
 	s.mu.Unlock()
@@ -128,10 +130,10 @@ func (s *Store) writeDirect(h *handle, through *slot, piece int, at dataset.Piec
 		}
 		err := w.write(r, r == fresh && whole)
 		if s.edges.unlock(r); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return w.blocks[w.from:w.to], nil
+	return nil
 }
 
 func (d *directFile) blocksOf(at dataset.Piece) blockRange {

@@ -17,7 +17,8 @@ const (
 // slots is the memory through which direct I/O passes. A piece that has been written or served stays
 // in its slot until that is needed again, since neighbours mostly ask for the pieces that came last.
 //
-// A slot is held only for one read, write or copy, never while waiting for a peer or for another slot.
+// Up to half of the slots are lent to pieces that are still arriving. Any other is held only for
+// one read, write or copy, never while waiting for a peer or for another slot.
 type slots struct {
 	size, count int
 
@@ -25,8 +26,10 @@ type slots struct {
 	freed   sync.Cond
 	memory  disk.Buffer
 	all     []slot // nil while there is no memory
-	clock   int64  // counts the pieces kept
-	unused  int    // syncs since the last use
+	block   int    // that they were made for
+	lent    int
+	clock   int64 // counts the pieces kept
+	unused  int   // syncs since the last use
 	retired bool
 }
 
@@ -37,6 +40,7 @@ type slot struct {
 	used  int64
 	holds pieceVersion
 	data  []byte // that piece, within blocks; nil if the slot holds none
+	loan  []byte // what Lend gave out, until that is written or given back
 }
 
 // A pieceVersion names some bytes of a piece. A piece that is written, dropped or lost gets a new version, so no slot is ever stale.
@@ -60,18 +64,69 @@ func (c *slots) take(block int) *slot {
 	defer c.mu.Unlock()
 	for {
 		c.allocate(block)
-		var oldest *slot
-		for i := range c.all {
-			if s := &c.all[i]; s.users == 0 && (oldest == nil || s.used < oldest.used) {
-				oldest = s
-			}
-		}
-		if oldest != nil {
-			oldest.users, oldest.used, oldest.data, c.unused = 1, 0, nil, 0
-			return oldest
+		if s := c.takeOldest(); s != nil {
+			return s
 		}
 		c.freed.Wait()
 	}
+}
+
+// takeOldest returns nil if all are in use. The caller holds mu.
+func (c *slots) takeOldest() (oldest *slot) {
+	for i := range c.all {
+		if s := &c.all[i]; s.users == 0 && (oldest == nil || s.used < oldest.used) {
+			oldest = s
+		}
+	}
+	if oldest != nil {
+		oldest.users, oldest.used, oldest.data, c.unused = 1, 0, nil, 0
+	}
+	return oldest
+}
+
+// Lend returns memory for a piece that is about to arrive, from which WritePiece need not copy it. It never waits, and returns
+// nil if there is none to spare. Once the piece has been written, the caller must not change it. giveBack ends the loan.
+func (s *Store) Lend(piece, size int) (buf []byte, giveBack func()) {
+	if piece >= s.layout.Pieces() || s.layout.Piece(piece).Size != size {
+		return nil, nil
+	}
+	return s.slots.lend(s.layout.Piece(piece).Offset, size)
+}
+
+func (c *slots) lend(offset int64, size int) (buf []byte, giveBack func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.count < fewSlots || c.lent >= c.count/2 {
+		return nil, nil
+	}
+	s := c.takeOldest() // there is none before the first direct I/O
+	if s == nil {
+		return nil, nil
+	}
+	c.lent++
+	s.loan = s.blocks[offset%int64(c.block):][:size:size]
+	return s.loan, func() {
+		c.mu.Lock()
+		s.loan, c.lent = nil, c.lent-1
+		c.mu.Unlock()
+		c.release(s)
+	}
+}
+
+// takeWith is take, for data that is to be written at an offset in its file. It also returns the data as it lies in the slot.
+func (c *slots) takeWith(block int, offset int64, data []byte) placed {
+	lead := offset % int64(block)
+	c.mu.Lock()
+	for i := range c.all {
+		if s := &c.all[i]; s.loan != nil && len(s.loan) == len(data) && &s.blocks[lead] == &data[0] {
+			s.loan, s.users = nil, s.users+1
+			c.mu.Unlock()
+			return placed{s, data}
+		}
+	}
+	c.mu.Unlock()
+	s := c.take(block)
+	return placed{s, append(s.blocks[lead:lead], data...)}
 }
 
 func (c *slots) allocate(block int) {
@@ -79,7 +134,7 @@ func (c *slots) allocate(block int) {
 		return
 	}
 	size := (c.size/block + 2) * block
-	c.memory, c.all = disk.NewBuffer(c.count*size), make([]slot, c.count)
+	c.memory, c.all, c.block = disk.NewBuffer(c.count*size), make([]slot, c.count), block
 	for i := range c.all {
 		c.all[i].blocks = c.memory.Bytes[i*size:][:size:size]
 	}

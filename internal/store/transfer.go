@@ -29,10 +29,12 @@ func (s *Store) write(piece, offset int, data []byte) (placed, error) {
 	defer s.files.release(h)
 	var in placed
 	if h.bypasses() {
-		in.slot = s.slots.take(h.direct.Block)
-		if !s.files.each[at.File].cloned.Load() || !h.direct.has(in.slot, data, at.Offset) { // or writing would only end the sharing
-			in.data, err = s.writeDirect(h, in.slot, piece, at, data)
+		if s.files.each[at.File].cloned.Load() && s.hasDirectly(h.direct, data, at.Offset) {
+			s.files.changed(at.File)
+			return in, nil // writing would only end the sharing
 		}
+		in = s.slots.takeWith(h.direct.Block, at.Offset, data)
+		err = s.writeDirect(h, in, piece, at)
 	}
 	if in.slot == nil || h.direct.refuses(err) || disk.Damaged(err) {
 		err = s.writeBuffered(h, at, data, err)
