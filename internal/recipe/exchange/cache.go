@@ -20,6 +20,8 @@ type cache struct {
 	closed  bool
 	head    int64 // bytes that have been through the ring
 	entries map[key]entry
+	// useless has, by piece and by form, the version for which that form gains nothing. For most data that is every piece.
+	useless [][delta]wire.Check
 }
 
 type key struct {
@@ -31,24 +33,22 @@ type key struct {
 type entry struct {
 	check wire.Check
 	at    int64 // the head when it was written
-	size  int   // 0 says that this form gains nothing
+	size  int
 }
 
-func newCache(folder string, room int64) *cache {
-	return &cache{folder: folder, room: room, entries: map[key]entry{}}
+func newCache(folder string, room int64, pieces int) *cache {
+	return &cache{folder: folder, room: room, entries: map[key]entry{}, useless: make([][delta]wire.Check, pieces)}
 }
 
 // find returns a recipe, or nil; and whether that is the last word.
 func (s *cache) find(k key, check wire.Check) (recipe *io.SectionReader, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e, ok := s.entries[k]
-	switch {
-	case !ok || e.check != check:
-		return nil, false
-	case e.size == 0:
+	if s.useless[k.piece][k.form-1] == check {
 		return nil, true
-	case s.head-e.at > s.room*3/4: // the rest is its time to get out
+	}
+	e, ok := s.entries[k]
+	if !ok || e.check != check || s.head-e.at > s.room*3/4 { // the rest is its time to get out
 		return nil, false
 	}
 	return io.NewSectionReader(s.ring, e.at%s.room, int64(e.size)), true
@@ -64,7 +64,9 @@ func (s *cache) keep(k key, check wire.Check, recipe []byte) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.entries[k] = e
+	if s.useless[k.piece][k.form-1] = check; e.size > 0 {
+		s.useless[k.piece][k.form-1], s.entries[k] = wire.Check{}, e
+	}
 }
 
 // reserve returns no file if there is no room.

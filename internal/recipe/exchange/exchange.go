@@ -91,7 +91,7 @@ func New(cfg Config) *Exchange {
 	workers := max(min(cores, 8, workspace/(8*cfg.Job.Layout.PieceSize())), 1)
 	pace := compressPerCore * max(cores/4, 1)
 	x := &Exchange{job: cfg.Job, readPiece: cfg.ReadPiece, bases: newBases(ctx, cfg), stop: stop,
-		cache: newCache(cfg.Folder, cfg.Room), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
+		cache: newCache(cfg.Folder, cfg.Room, cfg.Job.Layout.Pieces()), links: map[step.LinkID]*link{}, compressing: rate.NewLimiter(rate.Limit(pace), pace),
 		encoders: make(chan *encoder, min(workers, 4)), decoders: make(chan *decoder, workers)}
 	for range cap(x.encoders) {
 		x.encoders <- &encoder{}
