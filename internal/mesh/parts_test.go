@@ -98,3 +98,33 @@ func TestBadPartsEndTheLink(t *testing.T) {
 		})
 	}
 }
+
+func TestALongPieceArrivesInLentMemoryOrElseInItsOwn(t *testing.T) {
+	sender := &metered{data: make([]byte, 300_003)}
+	rand.NewChaCha8([32]byte{}).Read(sender.data)
+	loan, givenBack := make([]byte, len(sender.data)), make(chan bool, 1)
+	ends := newEndsWith(t, 2, func(e *end, cfg *Config) {
+		if cfg.PieceSize = len(sender.data); sender.end == nil {
+			sender.end, cfg.Handler = e, sender
+		}
+		cfg.Lend = func(piece, size int) ([]byte, func()) {
+			if piece != 70_000 {
+				return nil, nil
+			}
+			return loan[:size], func() { givenBack <- bytes.Equal(loan, sender.data) }
+		}
+	})
+	out, _ := connect(t, ends[0], ends[1])
+	for _, piece := range []int{70_000, 1, 2} {
+		for piece == 2 && ends[1].pieces.lend(len(sender.data)) != nil { // so that it is spooled
+		}
+		out.Serve(piece, len(sender.data), wire.Check{9})
+		out.Flush()
+		if p := next(t, ends[1].messages).(*wire.Piece); p.Index != piece || p.Check != (wire.Check{9}) || !bytes.Equal(p.Data, sender.data) {
+			t.Errorf("piece %d came otherwise than it was sent", piece)
+		}
+	}
+	if !next(t, givenBack) {
+		t.Error("the loan was not used")
+	}
+}

@@ -175,3 +175,50 @@ func TestAPowerCutInADirectWriteSparesItsSavedNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestAPieceIsWrittenFromTheMemoryThatWasLentForIt(t *testing.T) {
+	t.Parallel()
+	onBothDisks(t, func(t *testing.T, at site) {
+		j, d := jobOfPieces(t, 1_000_003, 10_000), &bulkDisk{FS: at.fs}
+		at.fs = d
+		s, _ := at.open(j)
+		must(t, s.WritePiece(j.piece(0), j.data(0)))
+		if d.calls.Load() == 0 {
+			t.Skip("this disk has no direct I/O")
+		}
+		for piece, size := range map[int]int{1: 10_001, j.layout.Pieces(): 10_000} {
+			if buf, _ := s.Lend(piece, size); buf != nil {
+				t.Fatalf("it lent %d bytes for piece %d", size, piece)
+			}
+		}
+		var giveBack func()
+		for buf, end := s.Lend(1, 10_000); buf != nil; buf, end = s.Lend(1, 10_000) {
+			giveBack = end // the others' senders stall for good
+		}
+		giveBack()
+		for _, piece := range rand.Perm(j.layout.Pieces() - 2) {
+			piece++
+			data, end := s.Lend(piece, 10_000)
+			if copy(data, j.data(piece)); piece%3 == 0 {
+				data = j.data(piece) // and this one too, for now
+			}
+			must(t, s.WritePiece(j.piece(piece), data))
+			if !bytes.Equal(data, j.data(piece)) || !j.serves(s, piece) {
+				t.Errorf("piece %d was changed by its write", piece)
+			}
+			if piece%3 > 0 {
+				if data[0]++; j.serves(s, piece) {
+					t.Errorf("piece %d was copied", piece)
+				}
+				data[0]--
+			}
+			end()
+		}
+		for piece := range j.layout.Pieces() - 1 {
+			buf := make([]byte, 10_000)
+			if err := s.ReadPiece(piece, buf); err != nil || !bytes.Equal(buf, j.data(piece)) {
+				t.Errorf("the file has piece %d wrong (%v)", piece, err)
+			}
+		}
+	})
+}
