@@ -24,7 +24,7 @@ const (
 	// leastGap is the shortest time between two questions about the seal, or about the data.
 	leastGap   = time.Second
 	longestGap = 10 * time.Minute
-	// longWait is how long a peer that has met no other job waits, before it asks whether the data has been replaced.
+	// longWait is how long a peer that nothing prompts waits, before it asks whether the data has been replaced.
 	longWait = 5 * time.Minute
 )
 
@@ -43,8 +43,14 @@ func (t *try) follow(ctx context.Context, n *node.Node, events *events) (found f
 	if t.place.StandsFor == "" { // a peer whose output is done needs nothing more of the vault
 		own := *t.Runner // as resealed writes to the listing
 		waiting := func() bool { return !events.wasDone.Load() && !events.failed.Load() && n.Status().Waiting != "" }
+		departed := 0
+		prompted := func() bool {
+			before := departed
+			departed = n.Status().Departed
+			return departed > before || events.metStranger.Load()
+		}
 		data.Go(func() {
-			found.replaced = own.WatchData(ctx, waiting, events.metStranger.Load)
+			found.replaced = own.WatchData(ctx, waiting, prompted)
 			stop()
 		})
 	}
@@ -130,9 +136,10 @@ func (r *Runner) Look(ctx context.Context) (resolve.Listing, error) {
 // WatchData returns an error if the data is replaced while the peer waits, and nil when ctx ends.
 //
 // A change is otherwise found by a read, and a peer that waits reads nothing. One that only waits for late peers
-// must cost no request, so it asks once it has met another job, or has waited for long. The gaps double, and
-// nothing resets them, so liars can prompt only a few rounds.
-func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool) error {
+// must cost no request, so it asks only once it has waited for long, or is prompted: it has met another job, or more
+// of its own job's nodes have exited, as those do whose read finds a change. The gaps double, and nothing resets
+// them, so liars can prompt only a few rounds.
+func (r *Runner) WatchData(ctx context.Context, waiting, prompted func() bool) error {
 	pages := r.Listing.Pages
 	differs := func(page source.Page) bool {
 		sum, err := r.Peer.Source.Peek(ctx, page)
@@ -144,7 +151,7 @@ func (r *Runner) WatchData(ctx context.Context, waiting, metStranger func() bool
 			since = time.Now()
 			continue
 		}
-		if !metStranger() && time.Since(since) < longWait {
+		if !prompted() && time.Since(since) < longWait {
 			continue
 		}
 		gap = backoff.Doubled(gap, longestGap, 1)
