@@ -34,7 +34,7 @@ type seats struct {
 func newSeats(c Core, s *swarm.Swarm, gossip swarm.Tenant) *seats {
 	v := c.View
 	table := seat.New(seat.Config{Seats: v.Job.Peers, Needed: v.Job.Peers - v.Job.Faulty, Node: c.Node, ID: c.Seating.ID, Began: c.Seating.Began,
-		Patience: c.Patience, Out: c.Out, Rand: c.Rand, Complete: v.Complete, Finished: v.Finished,
+		Patience: c.Patience, Out: c.Out, Rand: c.Rand, Complete: v.Complete, Finished: v.Finished, Busy: s.Crowded,
 		Unread: func() bool {
 			starving, _ := s.Starving()
 			return starving || s.Seen().Count(0, v.Pieces()) < v.Pieces()

@@ -19,7 +19,7 @@ func examples() []Message {
 	return []Message{
 		&Hello{Job: hash, About: "a job"}, &Heartbeat{Clock: 1 << 40, Gap: -5, LeastGap: 7, Finished: true, Ages: []byte{0, 255}},
 		&Have{Fresh: true, Runs: []Run{{0, 1}, {2, 900}}}, &Lost{Piece: 4}, &Widen{}, &Part{Size: 16384}, &Grant{Total: 1 << 40}, &Want{Pieces: []int{9, 0, 9}},
-		&Seats{Holders: []Holder{{Seat: 2, Term: 1, Taken: 1 << 50, ID: 7, Node: Node{Address: ":1"}}}, Beats: []int64{0, 9}, Complete: true},
+		&Seats{Holders: []Holder{{Seat: 2, Term: 1, Taken: 1 << 50, ID: 7, Node: Node{Address: ":1"}}}, Beats: []int64{0, 9}, Asks: true, Digests: []int64{5}, Busy: true},
 		&SeatDone{Job: hash, From: Holder{ID: 7, Finished: true}},
 		&Peers{From: Node{Address: ":1"}, Nodes: []Node{{Address: "a:2", Place: place.Parse("eu/b/7")}}, Brief: true},
 		&Piece{Index: 3, Check: Check{1}, Data: []byte("data")}, &Bad{Piece: 1}, &Report{Piece: 2}, &Delegate{Pieces: []int{5, 6}}, &Gone{Peers: []int{7, 0}},

@@ -19,15 +19,20 @@ type Holder struct {
 	Node Node
 }
 
-// Seats is gossip about who sits where, in a fleet with no roster.
-// The first on a link has all that the sender knows, and later ones have what has changed.
+// SeatsPerDigest is how many seats each of a question's digests covers.
+const SeatsPerDigest = 16
+
+// Seats is gossip about who sits where, in a fleet with no roster. It is a question, the answer to one, or news of holders.
 type Seats struct {
 	Holders []Holder
-	// Beats, if not empty, has a counter for each seat, which its holder raises while it lives.
-	// One more follows, which every node with a whole copy raises. Such a node answers Beats with that one alone.
+	// Beats ends in a counter that every node with a whole copy raises. In the answer of a node that
+	// has no such copy, one for each seat comes first, which its holder raises while it lives. News has none.
 	Beats []int64
-	// Complete says that the sender has a whole copy, and needs no Beats.
-	Complete bool
+	Asks  bool // it is a question
+	// Digests, if not empty, sum up the asker's table. The answer has the holders of the parts that differ.
+	Digests []int64
+	// Busy says that the asker's downlink is full, so it wants no news until it has asked again without this.
+	Busy bool
 }
 
 func (m *Seats) code(c *coder) {
@@ -35,15 +40,21 @@ func (m *Seats) code(c *coder) {
 	for i := range m.Holders {
 		m.Holders[i].code(c)
 	}
-	length(c, &m.Beats, MaxSeats+1)
-	for i := range m.Beats {
-		number(c, &m.Beats[i], maxCount)
-	}
-	c.flag(&m.Complete)
+	c.counts(&m.Beats, MaxSeats+1)
+	c.flag(&m.Asks)
+	c.counts(&m.Digests, MaxSeats/SeatsPerDigest+1)
+	c.flag(&m.Busy)
 }
 
-// SeatDone is the one message in each direction of a call between partners, in a fleet with no roster.
-// The caller has finished. The answer says whether the callee has.
+func (c *coder) counts(list *[]int64, limit int) {
+	length(c, list, limit)
+	for i := range *list {
+		number(c, &(*list)[i], maxCount)
+	}
+}
+
+// SeatDone is all that travels on a call between partners, in a fleet with no roster. The caller has finished.
+// The answer says whether the callee has. If it has not, the call stays open, and it speaks again when it has.
 type SeatDone struct {
 	Job  dataset.Hash
 	From Holder

@@ -11,6 +11,7 @@ import (
 
 // seated is the partners of a node in a fleet with no roster: all whom it has seen in the seats
 // near one that it held. Once it has finished it calls each of them, says so, and hears whether that one has too.
+// If not, the call stays open until it has: a straggler behind a thin link could not afford a handshake with each partner every few seconds.
 // A partner whose port has refused for goneAfter is gone. A silent one may be paused, so it is waited for.
 type seated struct {
 	state *verify.State
@@ -35,6 +36,8 @@ type neighbour struct {
 	began, due time.Duration // when the last call did, and when the next is
 	limit      time.Duration
 	refusals   int // in a row
+
+	in step.LinkID // its call to this node, while that waits to hear this node finish
 }
 
 // See takes the holders of the seats, whenever they have changed.
@@ -42,7 +45,8 @@ func (l *Leaver) See(holders []wire.Holder) {
 	s := l.seated
 	own := slices.IndexFunc(holders, func(h wire.Holder) bool { return h.ID == s.self.ID })
 	for _, h := range holders {
-		if own >= 0 && h.ID != s.self.ID && s.ring.arePartners(holders[own].Seat, h.Seat) {
+		known := s.find(func(p *neighbour) bool { return p.ID == h.ID }) != nil // if only from a seat that this node has lost
+		if known || own >= 0 && h.ID != s.self.ID && s.ring.arePartners(holders[own].Seat, h.Seat) {
 			s.meet(h)
 		}
 	}
@@ -84,7 +88,7 @@ func (s *seated) dialing(address string) *neighbour {
 }
 
 func (s *seated) calledOn(link step.LinkID) *neighbour {
-	return s.find(func(p *neighbour) bool { return p.stage == asking && p.link == link })
+	return s.find(func(p *neighbour) bool { return p.stage >= asking && p.link == link })
 }
 
 func (s *seated) find(is func(*neighbour) bool) *neighbour {
@@ -118,6 +122,8 @@ func (s *seated) step(now time.Duration, event step.Event, out *step.Out) {
 	case step.LinkDown:
 		if p := s.calledOn(e.Link); p != nil { // it is exiting, or works on another job
 			s.fail(p, true)
+		} else if p := s.find(func(p *neighbour) bool { return p.in == e.Link }); p != nil {
+			p.in = 0
 		}
 		delete(s.visitors, e.Link)
 	case step.Received:
@@ -146,12 +152,23 @@ func (s *seated) onMessage(e step.Received, out *step.Out) {
 		}
 	case called != nil:
 		called.Finished, called.parted, called.refusals = m.From.Finished, called.parted || m.From.Finished, 0
+		if !called.parted {
+			called.stage, called.due = open, s.now+askEvery
+			return
+		}
 		called.stage, called.due = idle, s.now+retryAfter
 	default:
 		caller := m.From
 		caller.Node = caller.Node.SeenAt(s.visitors[e.Link])
-		s.meet(caller).parted = s.finished
+		p := s.meet(caller)
+		if p.in != 0 && p.in != e.Link {
+			out.Emit(step.Hangup{Link: p.in})
+		}
 		s.say(e.Link, out)
+		if p.in, p.parted = 0, s.finished; !s.finished {
+			p.in = e.Link
+			return
+		}
 	}
 	out.Emit(step.Hangup{Link: e.Link})
 }
@@ -161,20 +178,31 @@ func (s *seated) fail(p *neighbour, refused bool) {
 	if p.refusals++; !refused {
 		p.refusals = 0
 	}
-	if s.now+step.TickEvery >= p.began+p.limit {
+	if p.stage != open && s.now+step.TickEvery >= p.began+p.limit {
 		p.limit = min(2*p.limit, longestLimit)
 	}
 	p.parted = p.parted || p.Finished || time.Duration(p.refusals)*retryAfter > goneAfter
 	p.stage, p.due = idle, s.now+retryAfter
 }
 
-// tend makes the calls that are due, and ends those that have taken too long.
+// tend tells the partners that wait on a call, makes the calls that are due, and ends those that have taken too long.
 func (s *seated) tend(out *step.Out) {
 	for _, p := range s.partners {
+		if p.in != 0 && s.finished {
+			s.say(p.in, out)
+			out.Emit(step.Hangup{Link: p.in})
+			p.in, p.parted = 0, p.Finished // or else it has restarted since it called
+		}
 		switch {
 		case p.stage == idle && s.finished && !p.parted && s.now >= p.due:
 			p.stage, p.began = dialing, s.now
 			out.Emit(step.Visit{Peer: step.Follower, Address: p.Node.Address, Limit: p.limit, Partner: true})
+		case p.stage == open && p.parted:
+			out.Emit(step.Hangup{Link: p.link})
+			p.stage, p.due = idle, s.now
+		case p.stage == open && s.now >= p.due:
+			p.stage, p.began = asking, s.now
+			s.say(p.link, out)
 		case p.stage == asking && s.now > p.began+2*p.limit:
 			out.Emit(step.Hangup{Link: p.link})
 			s.fail(p, false)
@@ -197,5 +225,5 @@ func (s *seated) awaited() (addresses []string) {
 
 // calling reports whether a call is under way. s may be nil.
 func (s *seated) calling() bool {
-	return s != nil && s.find(func(p *neighbour) bool { return p.stage != idle && !p.parted }) != nil
+	return s != nil && s.find(func(p *neighbour) bool { return (p.stage == dialing || p.stage == asking) && !p.parted }) != nil
 }

@@ -12,7 +12,7 @@ import (
 func linkedTable(id int64, complete bool) *Table {
 	is := func() bool { return complete }
 	t := New(Config{Seats: 1000, Needed: 600, ID: id, Out: &step.Out{}, Rand: rand.New(rand.NewPCG(1, 2)),
-		Complete: is, Finished: is, Unread: func() bool { return !complete }})
+		Complete: is, Finished: is, Unread: func() bool { return !complete }, Busy: func() bool { return false }})
 	t.Up(1, "")
 	return t
 }

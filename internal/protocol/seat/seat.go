@@ -40,6 +40,7 @@ type Config struct {
 	Complete func() bool // whether this node has a whole copy
 	Finished func() bool // whether it needs nothing more, and would not after a crash
 	Unread   func() bool // whether some piece is neither here nor on its way
+	Busy     func() bool // whether its downlink is full
 }
 
 // A Table is one node's view of the seats.
@@ -145,6 +146,7 @@ func (t *Table) learn(h wire.Holder, from *neighbour) {
 	default:
 		return
 	}
+	t.digests = nil
 	for _, n := range t.neighbours {
 		n.owed.Put(h.Seat, n != from)
 	}
@@ -166,7 +168,7 @@ func (t *Table) Reader() int {
 	return t.Own()
 }
 
-func (t *Table) copyLives() bool { return t.copies.count > 0 && t.now-t.copies.heard < t.Patience }
+func (t *Table) copyLives() bool { return t.copies.count > 0 && t.informed()-t.copies.heard < t.Patience }
 
 // SilentFor is how long this node has been running without word that a seat's holder lives.
 // Holders stop beating when they finish, so no seat is silent while some node has a whole copy.
@@ -174,7 +176,7 @@ func (t *Table) SilentFor(seat int) time.Duration {
 	if t.Complete() || seat == t.own || t.copyLives() {
 		return 0
 	}
-	return t.now - t.seats[seat].heard
+	return max(t.informed()-t.seats[seat].heard, 0)
 }
 
 // Heard reports whether a seat has ever had a holder.

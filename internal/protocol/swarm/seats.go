@@ -144,8 +144,11 @@ func (s *Swarm) bridge() {
 	}
 }
 
+// Crowded reports whether this node's downlink has been full for a while.
+func (s *Swarm) Crowded() bool { return s.flow.Crowded() }
+
 // drowning reports whether a node with no roster has a few links, and a full downlink. That makes it hungry and its neighbours
-// look silent, but it must not call more: each would send the whole table of seats, and lengthen the queue.
+// look silent, but it must not call more: each new link would only lengthen the queue.
 func (s *Swarm) drowning() bool {
 	return s.job.Seats && s.flow.Crowded() && len(s.links) >= leastChosen
 }
