@@ -30,3 +30,19 @@ func TestAMemberThatGoesDownWhileItWaitsIsGivenTenMinutes(t *testing.T) {
 		}
 	}
 }
+
+// Peer 1 comes back with an empty disk. By then the straggler, which alone saw that it had not left, has gone down too.
+func TestAMemberThatGoesDownWhileItWaitsDoesNotDependOnTheStraggler(t *testing.T) {
+	t.Parallel()
+	for _, rule := range []job.Rule{job.Crash, job.Checksum, job.Quorum} {
+		c := Quiet(1, rule, 8, 200)
+		c.Leave, c.VaultRate, c.Faults = true, 4, []Fault{
+			{Kind: Pause, At: 2 * time.Second, For: 100 * time.Second, Peers: []int{0}},
+			{Kind: Kill, At: 80 * time.Second, For: 5 * time.Minute, Peers: []int{1}, Disk: Empty},
+			{Kind: Kill, At: 3 * time.Minute, For: Forever, Peers: []int{0}},
+		}
+		if o := run(t, c).Peers[1]; o.Done < 6*time.Minute {
+			t.Errorf("under the %s rule it was not refilled: %s", rule, o.Waiting)
+		}
+	}
+}

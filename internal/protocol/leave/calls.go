@@ -242,6 +242,7 @@ func (l *Leaver) onQuestion(p *partner, m *wire.Done) {
 // onAnswer takes a message from the partner's roster address.
 func (l *Leaver) onAnswer(p *partner, m *wire.Done) {
 	p.stage, p.began, p.silence = open, l.now, 0
+	l.stayFor(m.Missed)
 	if m.Finished && p.progress != finished {
 		p.oldVisit = p.visit
 	}
@@ -312,6 +313,9 @@ func (l *Leaver) say(p *partner, on *line, always bool) {
 				add(other.peer)
 			}
 		}
+	}
+	if on == p.in && release {
+		m.Missed = l.missedFor(p)
 	}
 	on.finished, on.release = finished, release
 	l.out.Send(on.link, m)

@@ -168,7 +168,9 @@ func (t *Table) Reader() int {
 	return t.Own()
 }
 
-func (t *Table) copyLives() bool { return t.copies.count > 0 && t.informed()-t.copies.heard < t.Patience }
+func (t *Table) copyLives() bool {
+	return t.copies.count > 0 && t.informed()-t.copies.heard < t.Patience
+}
 
 // SilentFor is how long this node has been running without word that a seat's holder lives.
 // Holders stop beating when they finish, so no seat is silent while some node has a whole copy.
