@@ -60,6 +60,8 @@ const (
 	SHA256       = "sha256"
 	MD5          = "md5"        // from the user
 	SHA256AndMD5 = "sha256+md5" // the user gave a second hash; Sum is one after the other
+	// SHA256OfParts is a SHA256 with Parts whose every size the vault has confirmed, so that only other bytes can fail it.
+	SHA256OfParts = "sha256-of-parts"
 )
 
 // The algorithms that catch only accidents.
@@ -89,7 +91,7 @@ func (c Checksum) Known() bool { return c.Algorithm() != "" }
 // Trusted reports whether a match rules out forgery as well as accident.
 func (c Checksum) Trusted() bool {
 	algorithm, parts, _ := c.split()
-	return parts == "" && (algorithm == SHA256 || algorithm == MD5 || algorithm == SHA256AndMD5)
+	return algorithm == SHA256OfParts || parts == "" && (algorithm == SHA256 || algorithm == MD5 || algorithm == SHA256AndMD5)
 }
 
 // PartSizes returns the sizes in Parts, or nil for a sum over the whole file.
@@ -133,7 +135,7 @@ func (c Checksum) SHA256() (sum Hash, ok bool) {
 func (c Checksum) hashes() (sha, md string) {
 	sum := c.Sum()
 	switch {
-	case !c.Trusted():
+	case !c.Trusted() || c.Parts() != "":
 		return "", ""
 	case c.Algorithm() == MD5:
 		return "", sum

@@ -67,9 +67,9 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 // dataChunks leaves out those of a seal's table.
 func dataChunks(j *job.Job) int64 {
 	if first, end := j.Pages(); first < end {
-		return j.Layout.Piece(first).FirstChunk
+		return j.Layout.BilledBefore(len(j.Files) - 1)
 	}
-	return j.Layout.Chunks()
+	return j.Layout.BilledBefore(len(j.Files))
 }
 
 // served is what a job gained with the second copy, that the output cannot give back. The next run of that job may

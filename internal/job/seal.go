@@ -81,6 +81,8 @@ func (j *Job) SealMisfit(piece int) string { return j.SealMisfitIn(piece, j.Layo
 // SealMisfitIn is SealMisfit for a caller who can name the file at fault.
 func (j *Job) SealMisfitIn(piece int, name string) string {
 	switch f := j.Files[j.Layout.Piece(piece).File]; {
+	case j.PartSize != 0:
+		return fmt.Sprintf("a part of %s does not match the SHA-256 that the vault lists for it; unless the way from the vault damages the data, upload it again", name)
 	case !j.isMarker(f):
 		return fmt.Sprintf("piece %d in the vault does not match the seal, in %s; unless an upload is under way or a cache is stale, have the publisher run 'mete seal' again", piece, name)
 	case f.Checksum.Trusted():
@@ -113,6 +115,10 @@ func (j *Job) CheckSealPieces() error {
 	}
 	if j.Rule != Seal || float64(largest) <= 2*j.Share()+4*math.Log2(float64(j.Layout.Chunks()+1)) {
 		return nil
+	}
+	if j.PartSize != 0 {
+		return fmt.Errorf("the upload has parts of %d chunks, so some peer would read %.1f shares or more; have the publisher run 'mete seal' with --peers %d, "+
+			"or add --accept-coarse-seal to pay that", largest, float64(largest)/j.Share(), j.Peers)
 	}
 	return fmt.Errorf("the seal has pieces of %d chunks, so some peer would read %.1f shares or more; have the publisher run 'mete seal' with --peers %d and no --piece-size, "+
 		"or add --accept-coarse-seal to pay that", largest, float64(largest)/j.Share(), j.Peers)

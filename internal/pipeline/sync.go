@@ -111,19 +111,8 @@ func (d *Disk) withhold(saved []int) []int {
 	})
 }
 
-func (d *Disk) chunkRanges(pieces []int) (ranges [][2]int64) {
+func (d *Disk) chunkRanges(pieces []int) [][2]int64 {
 	firstPage, _ := d.job.Pages()
-	for _, piece := range pieces {
-		if piece >= firstPage {
-			break // the seal is no part of the dataset
-		}
-		at := d.job.Layout.Piece(piece)
-		end := at.FirstChunk + int64(at.Chunks)
-		if last := len(ranges) - 1; last >= 0 && ranges[last][1] == at.FirstChunk {
-			ranges[last][1] = end
-		} else {
-			ranges = append(ranges, [2]int64{at.FirstChunk, end})
-		}
-	}
-	return ranges
+	data, _ := slices.BinarySearch(pieces, firstPage) // the seal is no part of the dataset
+	return d.job.Layout.BilledRanges(pieces[:data], func(other int) bool { return d.depot.Saved(other) && !slices.Contains(d.withheld, other) })
 }

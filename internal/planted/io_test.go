@@ -4,6 +4,14 @@ import "mete/internal/sim"
 
 // These lie outside the core, in the code that reads the vault and writes the disk.
 var outsideTheCore = []mutant{
+	{"another version's parts are believed", "source/s3/parts.go", `fmt.Sprintf("%x", sha256.Sum256(hashes)) == f.Checksum.Sum()`, "len(hashes) >= sha256.Size",
+		"source/s3.TestWhatAStoreSaysOfAnUploadsParts", "was misread"},
+	{"parts are taken to be as large as the first", "source/s3/parts.go", "even && p.size == min(parts[0].size, left)", "true",
+		"source/s3.TestWhatAStoreSaysOfAnUploadsParts", "was misread"},
+	{"a chunk is called saved with half of it", "dataset/billed.go", " && !have(piece+1)", " && false",
+		"dataset.TestABilledChunkCountsOnceAllItsPiecesHaveCome", "and is counted: true"},
+	{"saved chunks are cut where the parts are", "dataset/billed.go", "(e.Offset+int64(at))%", "int64(at)%",
+		"fleettest.TestNoSavedChunkIsReadAgainThoughPartsEndWithinChunks", "were read again"},
 	{"recovered bytes believed", "depot/depot.go", "root, made := d.job.Hash(piece, data); d.Holds(", "root, made := d.SavedRoots(piece, piece+1)[piece], part; d.Holds(",
 		"sim.TestDamagedDisksAreRepaired", sim.ErrWrongBytes.Error()},
 	{"the count of reads forgotten", "depot/reading.go", "\td.SetReads(d.Reads())\n", "",

@@ -277,11 +277,11 @@ func (b *fileImport) keepRemnants(piece int, at dataset.Extent, data []byte, inP
 	if !believes(b.job, b.base) || b.base.unsure || !b.base.Job.Files[b.old].Same(b.job.Files[b.file]) {
 		return nil // they would pass for this peer's own read
 	}
-	size := b.job.ChunkSize
-	for from := 0; from < len(data); from += size {
+	next := func(offset int) int { return b.job.Layout.BilledEnd(at, offset) }
+	for from := 0; from < len(data); from = next(from) {
 		to := from
-		for to < len(data) && intact(to, min(to+size, len(data))) {
-			to = min(to+size, len(data))
+		for to < len(data) && intact(to, next(to)) {
+			to = next(to)
 		}
 		if to == from {
 			continue

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mete/internal/dataset"
+	"mete/internal/job"
 	"mete/internal/seal"
 	"mete/internal/source"
 )
@@ -34,6 +35,8 @@ type Listing struct {
 	Marker dataset.File
 	// Seal is nil unless the vault has one for this very version.
 	Seal *seal.Fit
+	// Parts may stand in for a seal; see parts.go.
+	Parts job.Parts
 	// SealFile is what lies in the seal's place, fit or not. It is zero if nothing does.
 	SealFile dataset.File
 	// Data names the version that the vault listed, whatever seal lay beside it.
@@ -222,6 +225,9 @@ func find(ctx context.Context, vault source.Source, t Terms, log *slog.Logger, r
 	}
 	if err == nil {
 		err = cmp.Or(l.checkWebPages(sums, t), addChecksums(l.Files, sums))
+	}
+	if err == nil {
+		err = l.askParts(ctx, vault, t)
 	}
 	if err == nil {
 		err = l.takeWriteTimes(ctx, vault, t)

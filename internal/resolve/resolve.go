@@ -82,9 +82,10 @@ type Resolved struct {
 	SumsGiven  bool          // there are checksums from the operator
 
 	// These are for Reading.
-	manifests *Manifests
-	sealFile  dataset.File
-	unpinned  bool
+	manifests  *Manifests
+	sealFile   dataset.File
+	unpinned   bool
+	partsTable []byte
 }
 
 // Resolve turns what Release found for this output into a job.
@@ -98,7 +99,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	}
 	dataset.Share(j.Files)
 	r := Resolved{Job: j, Why: why, pending: pendingOf(out).forData(l.account), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
-		SumsWaived: t.SkipWeakChecksums, SumsGiven: l.sumsGiven(), manifests: t.Manifests, sealFile: l.SealFile, unpinned: l.unpinned}
+		SumsWaived: t.SkipWeakChecksums, SumsGiven: l.sumsGiven(), manifests: t.Manifests, sealFile: l.SealFile, unpinned: l.unpinned, partsTable: l.Parts.Table}
 	if j.Rule == job.Direct && len(j.SealPages) > 0 {
 		if r.Table, err = (sealReader{source: r.Reading(src), chunkSize: t.ChunkSize, out: out, terms: t, pending: r.pending, listed: l.Files}).table(ctx, l.Seal); err != nil {
 			return r, err
@@ -111,17 +112,25 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 
 // JobOf returns a listing's job and the reason for its rule, or why no job could keep the promises. It reads nothing.
 func JobOf(l Listing, t Terms, roster *fleet.Roster) (j *job.Job, why string, err error) {
-	rule, why, err := job.Choose(t.Declaration, l.Files, l.Seal != nil, t.Rule)
+	spec := job.Spec{Roster: roster.ID(), Peers: roster.Members(), Seats: roster.Seats > 0, Files: l.Files, ChunkSize: t.ChunkSize, Declaration: t.Declaration, Seed: t.Seed}
+	byParts := l.Parts.Suit(spec, t.Rule)
+	rule, why, err := job.Choose(t.Declaration, l.Files, l.Seal != nil || byParts, t.Rule)
 	if err == nil && !l.unpinned {
 		err = checkNamed(l.Files, t)
 	}
 	if err != nil {
 		return nil, "", err
 	}
-	spec := job.Spec{Roster: roster.ID(), Peers: roster.Members(), Seats: roster.Seats > 0, Files: l.jobFiles(t, rule == job.Seal), ChunkSize: t.ChunkSize, Rule: rule, Declaration: t.Declaration, Seed: t.Seed}
+	spec.Rule, spec.Files = rule, l.jobFiles(t, rule == job.Seal && !byParts)
 	spec.SeedLife, spec.TrustOrders = t.SeedLife, t.TrustOrders
 	spec.Keys = roster.Entitled() // which has more than one entry if there may be more than one node
 	switch {
+	case byParts:
+		if err := CheckUnsealed(l, t); err != nil {
+			return nil, "", err
+		}
+		spec.SealBy(l.Parts)
+		why = job.WhyParts
 	case rule == job.Seal, rule == job.Direct && l.Seal != nil:
 		spec.SealBLAKE3 = l.Seal.BLAKE3
 		spec.PieceChunks, spec.SealPages = l.Seal.PieceChunks, slices.Concat(l.Seal.Pages, l.Seal.MarkerRoots)

@@ -23,6 +23,7 @@ type (
 	PageKind    = backend.PageKind
 	StatOptions = backend.StatOptions
 	Traits      = backend.Traits
+	Upload      = backend.Upload
 )
 
 // See packages backend, web and s3.

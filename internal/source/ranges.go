@@ -125,7 +125,7 @@ func (r *Reader) HoldsBack() bool { return r.heldBack.Load() }
 var errUnsized = errors.New("the vault gave no length for a long range; asking for shorter ones")
 
 // ReadLong makes a single attempt to read n bytes of f from off, into one buffer after another, so that they need not be in memory
-// together. next returns each buffer, and its progress function, once the last is full. All but the last must be whole chunks.
+// together. next returns each buffer, and its progress function, once the last is full.
 //
 // ReadLong returns nil even if the attempt fails in a way that may pass, but only after the pause that is due.
 // The caller then reads whatever it still wants with ReadRanges.
@@ -139,7 +139,7 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 	}
 	release := sync.OnceFunc(r.limiter.Release)
 	defer release()
-	if err := r.charge(wanted, n); err != nil {
+	if err := r.charge(wanted, off, n); err != nil {
 		return err
 	}
 	err := r.attempt(ctx, wanted, f, off, n, r.patience(0), func(ctx context.Context, in intake) error {

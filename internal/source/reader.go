@@ -51,7 +51,7 @@ type Reader struct {
 	redirected   sync.Map // by name, the files that were read by a shortcut; see StillLeads
 }
 
-// Read fills buf from f, starting at off, which is a multiple of ChunkSize. It
+// Read fills buf from f, starting at off. It
 // calls progress(n), if not nil, as each whole chunk of buf[:n] arrives, and never
 // asks for those chunks again. It is safe for concurrent use.
 func (r *Reader) Read(ctx context.Context, f dataset.File, off int64, buf []byte, progress func(n int)) error {
@@ -81,7 +81,7 @@ func (r *Reader) read(ctx, wanted context.Context, rg Range, m *member) error {
 			return err
 		}
 		from, to := have, min(have+most, len(rg.Buf))
-		if err := r.charge(wanted, to-from); err != nil {
+		if err := r.charge(wanted, rg.Offset+int64(from), to-from); err != nil {
 			return err
 		}
 		idle = r.patience(idle)
@@ -102,7 +102,7 @@ func (r *Reader) read(ctx, wanted context.Context, rg Range, m *member) error {
 			return err
 		}
 		if errors.Is(err, errAllLost) { // or a way that cuts every long answer would be paid without end
-			most = max(r.chunksIn(to-from)/2, 1) * r.ChunkSize
+			most = max(r.chunksIn(0, to-from)/2, 1) * r.ChunkSize
 		}
 		if errors.Is(err, backend.ErrSilent) {
 			idle *= 2
@@ -129,11 +129,14 @@ func (r *Reader) patience(least time.Duration) time.Duration {
 	return min(max(least, cmp.Or(r.IdleTimeout, defaultIdleTimeout), 3*time.Duration(r.longestGap.Load())), backend.MaxIdleTimeout)
 }
 
-func (r *Reader) chunksIn(bytes int) int { return (bytes + r.ChunkSize - 1) / r.ChunkSize }
+// chunksIn counts the chunks that a range of a file touches.
+func (r *Reader) chunksIn(off int64, bytes int) int {
+	return (int(off%int64(r.ChunkSize)) + bytes + r.ChunkSize - 1) / r.ChunkSize
+}
 
-func (r *Reader) charge(ctx context.Context, bytes int) error {
+func (r *Reader) charge(ctx context.Context, off int64, bytes int) error {
 	if r.Charge != nil {
-		if err := r.Charge(ctx, r.chunksIn(bytes)); err != nil {
+		if err := r.Charge(ctx, r.chunksIn(off, bytes)); err != nil {
 			return err
 		}
 	}
@@ -141,15 +144,15 @@ func (r *Reader) charge(ctx context.Context, bytes int) error {
 	return nil
 }
 
-func (r *Reader) refund(bytes int) {
+func (r *Reader) refund(off int64, bytes int) {
 	if r.count(-bytes); r.Refund != nil {
-		r.Refund(r.chunksIn(bytes))
+		r.Refund(r.chunksIn(off, bytes))
 	}
 }
 
 // meterProbes counts what it costs to confirm a read, where the vault refuses HEAD.
 func (r *Reader) meterProbes(ctx context.Context) context.Context {
-	return WithProbeMeter(ctx, ProbeMeter{Charge: func(ctx context.Context) error { return r.charge(ctx, 1) }, Refund: func() { r.refund(1) }})
+	return WithProbeMeter(ctx, ProbeMeter{Charge: func(ctx context.Context) error { return r.charge(ctx, 0, 1) }, Refund: func() { r.refund(0, 1) }})
 }
 
 func (r *Reader) count(bytes int) {
@@ -183,7 +186,7 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 	if err != nil {
 		observe(err)
 		if backend.Unbilled(err) || request.neverConnected() {
-			r.refund(n)
+			r.refund(off, n)
 		}
 		return err
 	}

@@ -48,6 +48,19 @@ type Traits struct {
 	Rechecker Rechecker
 	// Unreadable, if not nil, returns the fatal error that a read of some needed file would meet, if it can tell without reading a chunk.
 	Unreadable func(ctx context.Context, needed func(name string) bool) error
+	// Uploads, if not nil, describes by name those of some listed files whose SHA-256 is taken over parts. It reads no chunk.
+	Uploads func(ctx context.Context, files []dataset.File) (map[string]Upload, error)
+}
+
+// An Upload is what a store has kept of the parts of one object.
+type Upload struct {
+	// Sizes is the Parts of its checksum, with nothing presumed.
+	Sizes string
+	// Hashes has the SHA-256 of each part, end to end. It is nil if the store does not give them.
+	Hashes []byte
+	// Requests is how many this takes a source that has not asked before, and Advice, if not empty, says how it could take fewer.
+	Requests int
+	Advice   string
 }
 
 // A Rechecker finds the files that were overwritten during a job, where to ask after each read would cost too much.

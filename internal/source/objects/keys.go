@@ -18,7 +18,7 @@ type Key struct {
 	ETag     string           // or whatever else the store calls a version
 	Modified int64            // in Unix seconds, if the store may write again under the same ETag
 	ModTime  int64            // as in dataset.File
-	Hashed   bool             // it has a SHA-256 of the whole, which only HEAD gives
+	Hashed   bool             // it has a SHA-256, which only HEAD gives
 	Checksum dataset.Checksum // if the listing gives one
 }
 

@@ -42,7 +42,7 @@ func (s *Bucket) listRange(ctx context.Context, r *objects.Range) error {
 			s.archived.note(name, string(object.StorageClass))
 			modified := aws.ToTime(object.LastModified).Truncate(time.Second) // as HEAD gives it
 			more, err := r.Take(objects.Key{Name: name, Size: aws.ToInt64(object.Size), ETag: quoted(object.ETag), Modified: modified.Unix(), ModTime: dataset.ModTimeOf(modified),
-				Hashed: slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256) && object.ChecksumType != types.ChecksumTypeComposite})
+				Hashed: slices.Contains(object.ChecksumAlgorithm, types.ChecksumAlgorithmSha256)})
 			if !more {
 				return err
 			}

@@ -54,6 +54,7 @@ type Bucket struct {
 	pattern     atomic.Pointer[pattern]
 	archived    archivedKeys
 	sized       atomic.Pointer[sizing] // the last object whose parts were asked about
+	lastUploads atomic.Pointer[map[dataset.File]backend.Upload]
 }
 
 // New takes "BUCKET/KEY". As in other S3 tools, the key is not percent-encoded.
@@ -131,7 +132,7 @@ func (s *Bucket) naming(key string, err error) error {
 }
 
 func (s *Bucket) Traits() backend.Traits {
-	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable}
+	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable, Uploads: s.uploads}
 }
 
 func (s *Bucket) List(ctx context.Context) (backend.Listing, error) {

@@ -5,14 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
-	"mete/internal/source/backend"
 	"mete/internal/source/rest"
 )
 
@@ -22,9 +16,6 @@ import (
 
 // smallObject is the size up to which no request is spent on finding a better sum than the ETag.
 const smallObject = 8 << 20
-
-// maxParts is S3's limit.
-const maxParts = 10000
 
 // presumedSum is all that a listing says of an object's sum. Where the ETag is plainly
 // no MD5 nothing matches it, so that the question is left to an exact Stat.
@@ -51,8 +42,6 @@ func (s *Bucket) objectSum(ctx context.Context, f dataset.File, h http.Header, e
 	return dataset.Checksum{}, nil
 }
 
-var errNoParts = errors.New("the store does not say how large parts are")
-
 // A sizing is what partSizes said of one version of an object.
 type sizing struct {
 	of       dataset.File
@@ -71,47 +60,23 @@ func (s *Bucket) knownSizes(ctx context.Context, f dataset.File, count int, exac
 	return sizes, presumed, err
 }
 
-// partSizes returns a Checksum's Parts, or "" if the store does not say. It asks with HEAD,
-// which any reader may; GetObjectAttributes takes a permission that peers may differ in.
-func (s *Bucket) partSizes(ctx context.Context, f dataset.File, count int, exact bool) (parts string, presumed bool, err error) {
+// partSizes returns a Checksum's Parts, or "" if the store does not say.
+func (s *Bucket) partSizes(ctx context.Context, f dataset.File, count int, exact bool) (sizes string, presumed bool, err error) {
 	if count > maxParts || f.Size == 0 {
 		return "", false, nil
 	}
-	sizes := make([]int64, count)
-	sizes[0], err = backend.Insist(ctx, func() (int64, error) { return s.partSize(ctx, f, 1, count) })
-	if err == nil && !exact && (f.Size-1)/sizes[0] == int64(count-1) {
-		return fmt.Sprint(sizes[0]), count > 2, nil
+	first, err := s.firstPart(ctx, f, count)
+	if err == nil && !exact && (f.Size-1)/first.size == int64(count-1) {
+		return fmt.Sprint(first.size), count > 2, nil
 	}
+	var parts []part
 	if err == nil {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(backend.Concurrency)
-		for n := 1; n < count; n++ {
-			group.Go(func() error {
-				return backend.Persist(ctx, func() (err error) {
-					sizes[n], err = s.partSize(ctx, f, n+1, count)
-					return err
-				})
-			})
-		}
-		err = group.Wait()
+		parts, err = s.headParts(ctx, f, first, count)
 	}
 	if errors.Is(err, errNoParts) {
 		return "", false, nil
 	} else if err != nil {
 		return "", false, err
 	}
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(sizes), "[]"), " ", ","), false, nil
-}
-
-func (s *Bucket) partSize(ctx context.Context, f dataset.File, part, count int) (int64, error) {
-	answer, err := call(ctx, s, (*s3.Client).HeadObject, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f)), PartNumber: new(int32(part))})
-	switch {
-	case err == nil && quoted(answer.ETag) != f.Version:
-		return 0, backend.ErrUnsteady
-	case backend.Fatal(err), err == nil && (int(aws.ToInt32(answer.PartsCount)) != count || aws.ToInt64(answer.ContentLength) < 1):
-		return 0, fmt.Errorf("%w: %w", backend.ErrUnsupported, errNoParts)
-	case err != nil:
-		return 0, err
-	}
-	return *answer.ContentLength, nil
+	return sizesOf(f, parts), false, nil
 }

@@ -33,7 +33,7 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 		return backend.Listing{}, err
 	}
 	s.sharedETags.Store(&shared)
-	found, err := s.survey(keys)
+	found, err := s.survey(ctx, keys)
 	if err == nil {
 		err = s.checkSpelling(ctx, found.misspelt)
 	}
@@ -95,9 +95,11 @@ type survey struct {
 	worthAsking map[string]objects.Key // those that are to get a HEAD. All peers choose the same.
 }
 
-func (s *Bucket) survey(keys objects.Keys) (survey, error) {
+func (s *Bucket) survey(ctx context.Context, keys objects.Keys) (survey, error) {
 	found, now := survey{worthAsking: map[string]objects.Key{}}, time.Now().Add(s.clock.Ahead()).Unix()
 	hashed := backend.Largest[objects.Key]{Size: func(k objects.Key) (int64, string) { return k.Size, k.Name }}
+	unmarked, anyHashed := hashed, false
+	var largestUpload objects.Key
 	err := keys.Each(func(k objects.Key) error {
 		if strings.Contains(k.Name, "\uFFFD") && k.Usable() {
 			found.misspelt = append(found.misspelt, dataset.File{Name: k.Name})
@@ -105,14 +107,31 @@ func (s *Bucket) survey(keys objects.Keys) (survey, error) {
 		if (k.Modified == now || k.Modified == now+1) && s.hasPlaceholder(dataset.File{Size: k.Size, Version: k.ETag}) {
 			found.justWritten = true
 		}
-		if k.Hashed && !s.options.NoLiars {
-			hashed.Add(k)
+		_, parts := rest.ETagSum(k.ETag)
+		if anyHashed = anyHashed || k.Hashed; parts > 0 && k.Size > largestUpload.Size && k.Usable() {
+			largestUpload = k
 		}
-		if _, parts := rest.ETagSum(k.ETag); !rest.StrongETag(k.ETag) || k.Size > smallObject || parts > 1 {
+		switch {
+		case !rest.StrongETag(k.ETag) || k.Size > smallObject || parts > 1:
 			found.worthAsking[k.Name] = k
+		case s.options.NoLiars:
+		case k.Hashed:
+			hashed.Add(k)
+		case k.Size > 0:
+			unmarked.Add(k)
 		}
 		return nil
 	})
+	// MinIO's listing names no sums. If its largest upload has a SHA-256, the small objects are likely to have theirs.
+	if err == nil && !anyHashed && largestUpload.Size > 0 && len(unmarked.All()) > 0 {
+		var f dataset.File
+		f, err = backend.Insist(ctx, func() (dataset.File, error) { return s.head(ctx, dataset.File{Name: largestUpload.Name}) })
+		if err != nil {
+			err = backend.Against(backend.SumOf(largestUpload), backend.Unserved(largestUpload.Name, err))
+		} else if f.Checksum.Algorithm() == dataset.SHA256 {
+			hashed = unmarked
+		}
+	}
 	for _, k := range hashed.All() {
 		found.worthAsking[k.Name] = k
 	}

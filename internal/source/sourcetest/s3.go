@@ -16,6 +16,12 @@ import (
 
 // Main runs a package's tests away from the developer's own settings, and from any cloud.
 func Main(m *testing.M) {
+	ShutOutClouds()
+	m.Run()
+}
+
+// ShutOutClouds sets the environment as Main does.
+func ShutOutClouds() {
 	for _, variable := range os.Environ() {
 		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") || name == source.AnonymousEnv || name == source.CredentialsEnv {
 			os.Unsetenv(name)
@@ -28,7 +34,6 @@ func Main(m *testing.M) {
 		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull} {
 		os.Setenv(name, value)
 	}
-	m.Run()
 }
 
 // ServeS3 returns the options with which s3:// URLs reach h. They can reach no other machine.

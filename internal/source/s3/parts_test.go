@@ -1,0 +1,79 @@
+package s3_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"mete/internal/source"
+	. "mete/internal/source/sourcetest"
+)
+
+func TestWhatAStoreSaysOfAnUploadsParts(t *testing.T) {
+	t.Parallel()
+	data := bytes.Repeat([]byte("abcdefg"), 57)
+	even, other := Uploads{"key": {Data: data, Parts: []int{10}}}, Uploads{"key": {Data: bytes.ToUpper(data), Parts: []int{10}}}
+	unhashed := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del("X-Amz-Checksum-Mode")
+		even.ServeHTTP(w, r)
+	})
+	for name, c := range map[string]struct {
+		store          Uploads
+		query          string       // of the requests that
+		instead        http.Handler // answers
+		sizes          string
+		hashed, advice bool
+		requests       int
+	}{
+		"a list":                 {store: even, sizes: "10", hashed: true, requests: 2},
+		"no permission to list":  {even, "attributes", Canned(http.StatusForbidden, ""), "10", true, true, 40},
+		"no such call":           {even, "attributes", Canned(http.StatusNotImplemented, ""), "10", true, false, 40},
+		"another version's list": {even, "attributes", other, "10", true, false, 40},
+		"no hashes":              {even, "partNumber", unhashed, "10", false, false, 40},
+		"parts that seem even":   {store: Uploads{"key": {Data: data, Parts: []int{100, 90, 110, 100}}}, sizes: "100,90,110,99", hashed: true, requests: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var requests atomic.Int64
+			src := MustNew(t, "s3://vault/key", ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if requests.Add(1); r.URL.Query().Has(c.query) {
+					c.instead.ServeHTTP(w, r)
+				} else {
+					c.store.ServeHTTP(w, r)
+				}
+			})))
+			files := MustList(t, src)
+			for look := range 2 {
+				requests.Store(0)
+				found, err := src.Traits().Uploads(t.Context(), files)
+				if u := found[""]; err != nil || u.Sizes != c.sizes || (u.Hashes != nil) != c.hashed || c.hashed && fmt.Sprintf("%x", sha256.Sum256(u.Hashes)) != files[0].Checksum.Sum() ||
+					(u.Advice != "") != c.advice || u.Requests != c.requests {
+					t.Errorf("the upload was misread, as %q with %d bytes of hashes in %d requests: %v", u.Sizes, len(u.Hashes), u.Requests, err)
+				}
+				if look > 0 && requests.Load() > 0 {
+					t.Errorf("a second look took %d requests", requests.Load())
+				}
+			}
+		})
+	}
+}
+
+func TestAnObjectThatIsReplacedWhileItsPartsAreListed(t *testing.T) {
+	t.Parallel()
+	var replaced atomic.Bool
+	src := MustNew(t, "s3://vault/key", ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		data := []byte("the first version")
+		if replaced.Load() {
+			data = bytes.ToUpper(data)
+		}
+		Uploads{"key": {Data: data, Parts: []int{3}}}.ServeHTTP(w, r)
+	})))
+	files := MustList(t, src)
+	replaced.Store(true)
+	if _, err := src.Traits().Uploads(t.Context(), files); !errors.Is(err, source.ErrChanged) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,52 @@
+# The hashes that S3 has already
+
+The hash over an upload's parts is the file's trusted checksum. Where the parts make good pieces, their hashes are a seal's table. This stands.
+
+## The problem
+S3 keeps no SHA-256 of an object that was uploaded in parts. So with liars declared, 40 GB among 800 cost a quorum, 20 shares on a quiet
+night, even when the store held a hash of every 8 MiB. This was [built once](unlanded-work.md), and did not land.
+
+## The design
+The hash over the parts binds every byte, but not the sizes: under a wrong cut the true bytes fail it. So it is trusted only once every
+size is known, and then has an algorithm's name of its own. Stored records have the old name, and so keep their meaning and their IDs.
+
+| Option | Verdict |
+|---|---|
+| Only trust that hash, under the checksum rule | Kept as the general case. It fits any tree and any parts. But a forged piece shows only when its file is whole, and then costs more readers |
+| Each part as a file with a checksum | Not built. Files would have to nest in the core |
+| The parts' hashes in the job itself, as the unlanded work had them | Not built again. The core, the importer and the last pass each had a second way to find a root, and packs would now need one too |
+| **The list of hashes is a table of seal format 2** | Chosen. It is already SHA-256s end to end, so a wrapper of the source serves it from memory. The core is unchanged. Packs, selections, `verify` and the reuse of unchanged parts came free |
+| Presume even parts until a mismatch | Not built. It would spare versitygw a `HEAD` for each part. But a presumed sum that the vault then disowns counts as a match, which a trusted one must never do |
+
+8 MiB is not a whole number of chunks of 10,000 bytes. Shrinking the chunk to 8,192 would change the unit of `--max-reads` and of `saved` events.
+So each piece ends in a short chunk, and three places convert to the vault's chunks: the count of reads, `saved` events, and the remnants that are kept of
+an earlier job. I first overlooked the third. An unfinished copy of 991d55c would then have paid again for a chunk at each end of each saved run.
+
+## The faults of the first attempt
+| Fault | Now |
+|---|---|
+| Agents never used the hashes, as they wrap their source | The question is one of the source's `Traits` (`TestAgentsReadOnlyThePartsThatHaveChanged`) |
+| A file of exactly 8 MiB is an upload of one part, and was not asked about | It is asked about like any small file (`TestAnUploadWithHashedPartsCostsAboutOneCopy`) |
+| A part that failed its hash left peers waiting | Reports are heeded as under any seal, which paces them (`TestAPartThatFailsItsHashStopsEveryPeer`) |
+
+A new test showed that an object which was replaced between its `HEAD` and that of its first part was asked about for a minute before the listing began again. That is mended.
+
+## Measured
+`bench/hashed-parts.py`: real processes, an upload from awscli 1.45, three peers in eight declared liars, and a proxy for each peer that counts bytes.
+One run each, with 8 peers and 48.3 parts. Every copy was compared.
+
+| Store and rule | Night | Copies | Shares: mean | Worst |
+|---|---|--:|--:|--:|
+| MinIO, quorum (3ef53098) | quiet | 4.01 | 2.50 | 2.56 |
+| MinIO, seal | quiet | 1.00 | 0.63 | 0.65 |
+| | `silent`; `forge-all`; `all` | 1.00 | 1.00 | 1.35; 1.24; 1.35 |
+| | `dissent,withhold` | 1.06 | 1.06 | 1.35 |
+| versitygw, checksum | quiet | 1.00 | 0.63 | 0.63 |
+| | `all` | 1.01 | 1.01 | 1.03 |
+
+Not run: AWS itself, or 800 real peers.
+
+## What remains
+- One file with no hash puts a whole tree under the checksum rule, and so do more than 1,000 small ones. Those then go by quorum.
+- On versitygw, or without `s3:GetObjectAttributes`, every peer sends a `HEAD` for each part: four million for the example.
+- `mete plan --faults crash` does not ask about parts, so its rows for the other rules leave them out.
