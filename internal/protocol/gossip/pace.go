@@ -22,12 +22,13 @@ const (
 type pace struct {
 	claims, batches int        // a signer that has so many of either is ahead
 	ahead           bitset.Set // the series that are not fetched for that reason
+	unheard         bitset.Set // by signer; see HoldsBack
 	paced           time.Duration
 	favoured        int // the signer that last had the shared batch
 }
 
 func newPace(j *job.Job) pace {
-	return pace{ahead: bitset.New(int(wire.NoteKinds) * j.Peers), paced: never}
+	return pace{ahead: bitset.New(int(wire.NoteKinds) * j.Peers), unheard: bitset.New(j.Peers), paced: never}
 }
 
 // keepPace measures the fleet again, if it is time.
@@ -73,5 +74,13 @@ func (g *Gossip) checkPace(signer int) {
 	if l.Exposed(signer) {
 		most = g.View.Pieces()/g.job.Peers + 1 // those who have not seen it lie may take pieces on its word
 	}
-	g.ahead.Put(g.series(wire.NoteID{Kind: wire.ClaimsNote, Peer: signer}), l.Claims(signer) >= most || l.Batches(signer) >= g.batches)
+	claims := l.Claims(signer)
+	repetitive := 2*l.Repeats(signer) > claims // a peer that has lost its disk may make each claim twice
+	ahead := claims >= most || l.Batches(signer) >= g.batches || repetitive
+	g.ahead.Put(g.series(wire.NoteID{Kind: wire.ClaimsNote, Peer: signer}), ahead)
+	g.unheard.Put(signer, ahead || g.unheard.Has(signer) && 3*claims > 2*most)
 }
+
+// HoldsBack reports whether a signer is ahead, or was and the fleet has yet to gain much on it.
+// Nobody can count on such a reader, since its claims do not get through.
+func (g *Gossip) HoldsBack(signer int) bool { return g.unheard.Has(signer) }
