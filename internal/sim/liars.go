@@ -12,7 +12,7 @@ import (
 
 // enlist hands the liars to the adversary, which acts for them whether or not their machines are paused.
 func (w *World) enlist() (err error) {
-	cfg := adversary.Config{Job: w.Job, Piece: w.Piece, Farewells: w.cfg.OldFarewells, Rogues: w.nodesOf(w.cfg.Rogues)}
+	cfg := adversary.Config{Job: w.Job, Piece: w.Piece, Victims: w.cfg.Victims, Farewells: w.cfg.OldFarewells, Rogues: w.nodesOf(w.cfg.Rogues)}
 	for _, peer := range w.cfg.Liars {
 		cfg.Liars = append(cfg.Liars, adversary.Liar{Peer: peer, Key: w.hosts[peer].key, Attacks: w.cfg.Attacks})
 	}

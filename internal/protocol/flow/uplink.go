@@ -124,6 +124,10 @@ func (c *Controller) Queues(paths []Path) (out, in time.Duration) {
 	if c.liars {
 		// The way out is known only by the neighbours' word, and most of them may be
 		// liars who want this peer to serve less. A full queue delays every link.
+		// Liars can also be the first to speak, so each neighbour that this peer chose must have had its say.
+		if slices.ContainsFunc(paths, func(p Path) bool { return p.Dialed && p.RoundTrip == 0 }) {
+			outs[0] = 0
+		}
 		return outs[0], ins[len(ins)/2]
 	}
 	return outs[len(outs)/2], ins[len(ins)/2]

@@ -14,6 +14,8 @@ type conduct struct {
 	muted   time.Duration // until then, its offers are ignored
 	strikes int           // times that it was muted
 	owed    int           // pieces that it must deliver before its offers are relied on again
+	allowed int           // requests at once, if not 0: one after a strike, and one more for each sound piece since
+	waste   int           // bytes of its recipes that failed, less an eighth of its pieces
 
 	banned   time.Duration // until then, it gets no link
 	offences int           // times that it was banned
@@ -34,8 +36,18 @@ func (s *Swarm) strike(l *link) {
 	}
 	c.strikes++
 	c.muted, c.owed = s.now+backoff(time.Second, c.strikes), 4<<min(c.strikes, 4)
+	c.allowed = 1
 	if l.dialed && s.hasChoice() {
 		c.shunned = max(c.shunned, s.now+shunFor)
+	}
+}
+
+// weigh strikes a neighbour that keeps sending recipes that fail. The fault may lie in this peer's old
+// copy, but the downlink is still better spent on the others. wasted is negative for a piece that came cheaply.
+func (s *Swarm) weigh(l *link, wasted int) {
+	c, most := &s.contacts[l.peer], 3*s.job.Layout.PieceSize()
+	if c.waste = min(max(c.waste+wasted, 0), most); c.waste == most && wasted > 0 {
+		s.strike(l)
 	}
 }
 
@@ -48,7 +60,18 @@ func (s *Swarm) reliable(l *link) bool { return s.heeds(l) && s.delivers(l) }
 // delivers reports whether a neighbour has been answering requests in good time.
 func (s *Swarm) delivers(l *link) bool {
 	proven := (l.dialed || l.stream.latency > 0) && s.contacts[l.peer].owed == 0
-	return proven && !s.muted(l) && l.stream.lag(s.now) < max(s.Allowing(sluggish), 4*s.pulls.quickest)
+	return proven && !s.muted(l) && !s.late(l)
+}
+
+// late reports whether a neighbour takes much longer to answer than the quickest does. Where peers may lie,
+// one that has never answered has only a few round trips to begin, since any peer serves a newcomer's first requests at once.
+func (s *Swarm) late(l *link) bool {
+	f := &l.stream
+	unproven := s.job.Declaration.Byzantine && f.latency == 0 && len(f.requests) > 0
+	if unproven && s.now-f.moved > max(s.Allowing(hedgeAfter), 2*s.pulls.quickest, 2*s.pulls.echo) {
+		return true
+	}
+	return f.lag(s.now) >= max(s.Allowing(s.Hasten(sluggish)), 4*s.pulls.quickest)
 }
 
 // ban ends a link on which came something that no honest peer sends.

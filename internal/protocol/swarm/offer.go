@@ -218,10 +218,15 @@ func (s *Swarm) onWant(l *link, m *wire.Want) bool {
 	if len(m.Pieces) > 0 && slices.Max(m.Pieces) >= s.view.Pieces() || len(l.offers.held) > 2*maxRequests {
 		return false
 	}
-	if slices.ContainsFunc(m.Pieces, l.have.Has) {
-		s.contacts[l.peer].given = 0 // it has no use for what it offers itself, and only wants the uplink busy
+	for _, i := range m.Pieces {
+		if l.have.Has(i) { // it has no use for what it offers itself, and only wants the uplink busy
+			if s.contacts[l.peer].given = 0; s.onlySettled(i) {
+				continue
+			}
+		}
+		l.offers.held = append(l.offers.held, i)
 	}
-	l.offers.held, l.offers.backlog = append(l.offers.held, m.Pieces...), max(l.offers.backlog-len(m.Pieces), 0)
+	l.offers.backlog = max(l.offers.backlog-len(m.Pieces), 0)
 	s.serveEarned(l)
 	s.news = s.news || len(l.offers.held) > 0
 	return true

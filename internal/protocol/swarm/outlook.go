@@ -10,12 +10,12 @@ import (
 	"mete/internal/protocol/step"
 )
 
-// measureHunger is called twice a second.
-func (s *Swarm) measureHunger() {
+// measureHunger is called twice a second, or more often in a short job among liars.
+func (s *Swarm) measureHunger(elapsed time.Duration) {
 	feeding := slices.ContainsFunc(s.links, func(l *link) bool { return !l.stream.dry && l.stream.inFlight > 0 && s.delivers(l) })
 	s.starving = s.short() && (!feeding || s.pulls.fed <= s.pulls.bestFed/8 || s.Drained())
 	if s.starving {
-		s.starved += 5 * step.TickEvery
+		s.starved += elapsed
 	} else {
 		s.starved /= 2
 	}
@@ -35,6 +35,18 @@ func (s *Swarm) Drained() bool {
 		}
 	}
 	return s.job.Declaration.Byzantine && idle > 0 && 2*idle >= chosen && s.pulls.fed <= s.pulls.bestFed/2
+}
+
+// runningOut reports whether, where members may lie, the neighbours have only seconds' worth left to give, and
+// more than that is not to be seen. Liars that import pass nothing on, and it takes seconds to make up for that.
+func (s *Swarm) runningOut() bool {
+	if s.job.Liars == 0 || s.view.Follows() || s.now < s.Wary(s.patience) {
+		return false
+	}
+	n := s.view.Pieces()
+	seen := s.Seen().Count(0, n)
+	supply := seen - s.view.Progress().Held
+	return n-seen > supply && seen > n/4 && float64(supply*s.job.Layout.PieceSize()) < s.Wary(4*time.Second).Seconds()*s.pulls.bestFed
 }
 
 // short reports whether any piece has yet to come from outside.
@@ -80,11 +92,12 @@ func (s *Swarm) SecondsToPull() float64 {
 	return float64(pieces*s.job.Layout.PieceSize()) / max(s.flow.Peak, 1)
 }
 
-// Seen returns the pieces that are held here, or offered by a neighbour that can be relied on.
+// Seen returns the pieces that are held here, or offered by a neighbour that can be relied on. Where
+// members may lie, it must also be doing its part, since a drip is enough to keep a neighbour reliable.
 func (s *Swarm) Seen() bitset.Set {
 	seen := slices.Clone(s.view.Held())
 	for _, l := range s.links {
-		if s.reliable(l) {
+		if s.reliable(l) && (s.job.Liars == 0 || !l.thin && !meagre(s.contacts[l.peer].given, s.view.Progress().FromPeers)) {
 			for w, word := range l.have {
 				seen[w] |= word
 			}

@@ -129,7 +129,7 @@ func (s *Swarm) hedge(l *link, picks []int, count int) []int {
 				break
 			}
 			asked := slices.Contains(picks, i) || slices.ContainsFunc(l.stream.requests, func(r request) bool { return r.piece == i })
-			if !r.abandoned && !asked && l.have.Has(i) && s.view.Wanted().Has(i) {
+			if !r.doubted && !asked && l.have.Has(i) && s.view.Wanted().Has(i) {
 				picks = append(picks, i)
 			}
 		}

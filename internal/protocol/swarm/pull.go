@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // pulls chooses which piece to ask of which neighbour.
 type pulls struct {
-	asked   []uint8    // per piece, the requests that have not been given up on
+	asked   []uint8    // per piece, the requests that are not doubted
 	awaited bitset.Set // those that have any, or have just been picked
 
 	unlocked bool // a piece that was on offer has become worth asking for, as by a claim
@@ -37,6 +38,7 @@ type pulls struct {
 	fed, bestFed float64       // bytes a second from neighbours: a burst from the vault is no measure of them
 	sparing      float64       // the part of fed that recipes kept off the wire, which bestFed leaves out
 	urgency      float64       // see measureUrgency
+	echo         time.Duration // Echo, as of the last tick
 	quickest     time.Duration // the least latency of any link
 
 	near    []bitset.Set // scratch for pick
@@ -111,7 +113,7 @@ func (s *Swarm) unbar(l *link) {
 // pull fills a link's window.
 func (s *Swarm) pull(l *link) {
 	f, size := &l.stream, s.job.Layout.PieceSize()
-	if s.view.Complete() || l.closed || s.muted(l) {
+	if s.view.Complete() || l.closed || s.muted(l) || f.doubted() {
 		f.dry = true
 		return
 	}
@@ -137,7 +139,7 @@ func (s *Swarm) pull(l *link) {
 	if room < max(size, min(window/4, 64<<10)) { // so that small pieces are asked for several at a time
 		return
 	}
-	count := min(room/size, maxRequests-len(f.requests), wire.MaxWant)
+	count := min(room/size, cmp.Or(s.contacts[l.peer].allowed, maxRequests)-len(f.requests), wire.MaxWant)
 	if count <= 0 {
 		return
 	}
@@ -232,7 +234,9 @@ func (s *Swarm) take(l *link, piece step.Copy) bool {
 		s.carry(l, i)
 	}
 	c := &s.contacts[l.peer]
-	c.owed = max(c.owed-1, 0)
+	if c.owed = max(c.owed-1, 0); c.allowed > 0 {
+		c.allowed = min(c.allowed+1, maxRequests)
+	}
 	c.given += int64(size)
 	l.stream.recent += size
 	return true
@@ -262,8 +266,8 @@ func (s *Swarm) widen(l *link) {
 // usually one or two do.
 func (s *Swarm) ageFarOffers() {
 	alone := s.small || !slices.ContainsFunc(s.links, func(l *link) bool { return !l.remote() })
-	hungry := s.starved >= time.Second || s.dripFed()
-	if s.view.Complete() || s.job.Rule == job.Direct || !(hungry || alone && s.now > settleIn) {
+	hungry := s.starved >= s.Wary(time.Second) || s.dripFed()
+	if s.view.Complete() || s.job.Rule == job.Direct || !(hungry || s.runningOut() || alone && s.now > settleIn) {
 		s.doubtOffers(nil, false)
 		return
 	}

@@ -101,6 +101,8 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 			c.shunned = s.now + longestWait // it could not pass the imports on
 		case c.out != nil && c.out.thin && len(taken) < 2*nearRings:
 			taken = append(taken, peer) // it needs the link, but this peer needs another
+		case c.out != nil && c.out.thin && s.job.Liars > 0 && s.hasChoice():
+			c.shunned = s.now + longestWait // or liars could end every ring by saying that they are thin
 		case c.out != nil && c.out.greeted:
 			if r.exports {
 				s.startExporting(c.out)
@@ -225,12 +227,15 @@ func (s *Swarm) passOver() {
 		if s.now-t.began < s.Allowing(reviewEvery) || fed-t.fed < 64*size {
 			continue
 		}
-		if l.dialed && l.distance == place.SameRack && !l.thin && (c.given-t.given)*8*2*nearRings < fed-t.fed && s.hasChoice() {
+		if l.dialed && l.distance == place.SameRack && !l.thin && meagre(c.given-t.given, fed-t.fed) && s.hasChoice() {
 			c.shunned = s.now + shunFor
 		}
 		*t = trial{s.now, fed, c.given}
 	}
 }
+
+// meagre reports whether one neighbour's bytes are under an eighth of its part of what all have given.
+func meagre(given, byAll int64) bool { return given*8*usualLinks < byAll }
 
 // A trial is the time over which a link is judged: when it began, and what all had given by then, and this one.
 type trial struct {
