@@ -22,6 +22,8 @@ type topology struct {
 	rings    []ring
 	dials    int // under way
 
+	replaced []time.Duration // when each link was made that has been pruned, and would still be young
+
 	site     []int         // this peer's, itself included
 	small    bool          // the region is so small that nobody exports to it
 	tours    [2][]int      // whom to explore next: in the site, and anywhere
@@ -60,14 +62,19 @@ func (s *Swarm) tendLinks() {
 }
 
 // pruneLinks closes the links that have gone silent, and those that this peer dialled and has no more use for.
+// Those go at once. Kept for a while, they would pile up on the first peers to start, and leave the fleet uneven for the whole job.
 func (s *Swarm) pruneLinks(onRings []int) {
+	s.replaced = slices.DeleteFunc(s.replaced, func(born time.Duration) bool { return s.now-born >= 2*settleIn })
 	for _, l := range slices.Clone(s.links) {
 		c := &s.contacts[l.peer]
 		switch {
 		case s.now-l.heard > s.Allowing(linkTimeout<<c.patient):
 			c.patient = min(c.patient+1, 5)
 			s.expel(l)
-		case l.dialed && !l.open && !s.young(l) && s.now > max(c.leased, c.extra) && !slices.Contains(onRings, l.peer):
+		case l.dialed && !l.open && s.now > max(c.leased, c.extra) && !slices.Contains(onRings, l.peer):
+			if s.young(l) {
+				s.replaced = append(s.replaced, l.born)
+			}
 			s.hangUp(l)
 		}
 	}
@@ -87,7 +94,7 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 	// Just after the last piece a fleet is likely to be leaving, and each link that ends would be replaced in vain.
 	trying, passed := s.view.Complete() && s.view.Progress().FromPeers > 0 && s.now-s.lacked < 2*settleIn && s.ringLinks() > 0, -1
 	// While a fleet starts, each newcomer is a better neighbour for somebody. Following them all would cost a small job more than its data.
-	trying = trying || !r.exports && s.count(s.young) > nearRings
+	trying = trying || !r.exports && s.count(s.young)+len(s.replaced) > nearRings
 	for _, peer := range r.peers {
 		c := &s.contacts[peer]
 		switch {
