@@ -28,6 +28,9 @@ type Peers struct {
 	Hungry bool
 	// Exports says that the caller holds a seat, and has chosen the callee to import its pieces.
 	Exports bool
+	// Where there is no roster, Joins says that the caller has the callee in --join, and Seats is from the sender's table.
+	Joins bool
+	Seats SeatSample
 }
 
 func (m *Peers) code(c *coder) {
@@ -39,6 +42,8 @@ func (m *Peers) code(c *coder) {
 	c.flag(&m.Brief)
 	c.flag(&m.Hungry)
 	c.flag(&m.Exports)
+	c.flag(&m.Joins)
+	number(c, &m.Seats, maxCount)
 }
 
 func (n *Node) code(c *coder) {

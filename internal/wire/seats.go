@@ -19,6 +19,27 @@ type Holder struct {
 	Node Node
 }
 
+// A SeatSample has one byte for the holder of each of SampledSeats seats. That is 0 if there has been none.
+type SeatSample int64
+
+// SampledSeats is how many seats a SeatSample covers, spread evenly over the table.
+const SampledSeats = 7
+
+// Contradicts reports whether most of the seats that are held in both samples have different holders.
+func (s SeatSample) Contradicts(other SeatSample) bool {
+	lead := 0
+	for ; s > 0; s, other = s>>8, other>>8 {
+		switch a, b := byte(s), byte(other); {
+		case a == 0 || b == 0:
+		case a == b:
+			lead--
+		default:
+			lead++
+		}
+	}
+	return lead > 0
+}
+
 // SeatsPerDigest is how many seats each of a question's digests covers.
 const SeatsPerDigest = 16
 

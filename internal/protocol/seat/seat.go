@@ -210,3 +210,13 @@ func (t *Table) Holders() (holders []wire.Holder) {
 	}
 	return holders
 }
+
+// Sample is enough of the table to tell it from that of nodes which have never met this one's neighbours.
+func (t *Table) Sample() (sample wire.SeatSample) {
+	for n := range wire.SampledSeats {
+		if sample <<= 8; t.Heard(n * t.Seats / wire.SampledSeats) {
+			sample |= wire.SeatSample(1 + t.seats[n*t.Seats/wire.SampledSeats].holder.ID%255)
+		}
+	}
+	return sample
+}

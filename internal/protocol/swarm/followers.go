@@ -135,7 +135,8 @@ func (s *Swarm) meet(e step.LinkUp) {
 	}
 	s.out.Send(e.Link, &wire.Hello{Job: s.job.ID, About: s.about()})
 	if e.Dialed {
-		s.out.Send(e.Link, &wire.Peers{From: o.own, Brief: c.brief, Exports: c.exports, Hungry: c.roams || s.hungry() || !c.asks && s.trailing()})
+		s.out.Send(e.Link, &wire.Peers{From: o.own, Brief: c.brief, Exports: c.exports, Hungry: c.roams || s.hungry() || !c.asks && s.trailing(),
+			Joins: s.entersBy(c.address), Seats: s.sampleSeats()})
 	}
 }
 
@@ -171,7 +172,8 @@ func (s *Swarm) hearIntroduction(m *meeting, message wire.Message) {
 
 // introduced makes a link of a meeting, unless either end declines.
 func (s *Swarm) introduced(m *meeting, said *wire.Peers) {
-	node, keep := said.From, !said.Brief && s.count(func(l *link) bool { return l.open }) < knownFollowers
+	room := s.count(func(l *link) bool { return l.open }) < knownFollowers
+	node, keep := said.From, !said.Brief && room
 	switch {
 	case s.isMember(m.Peer):
 		node = wire.Node{Place: s.members[m.Peer]}
@@ -182,15 +184,16 @@ func (s *Swarm) introduced(m *meeting, said *wire.Peers) {
 	}
 	if m.Dialed {
 		s.callAnswered(m, node, said)
+		s.noteReached(m.Address, said)
 	} else {
 		s.open.met = true
-		answer := &wire.Peers{Nodes: s.referrals(node)}
+		answer := &wire.Peers{Nodes: s.referrals(node), Seats: s.sampleSeats()}
 		if s.view.Follows() {
 			answer.From = s.open.own
 		}
 		keep = keep && !s.pesters(m.Name)
 		first := s.open.callers.add(m.Name, node, s.now, s.rand)
-		keep = keep && s.admits(node.Place, said, first)
+		keep = s.merges(said) && room || keep && s.admits(node.Place, said, first)
 		if answer.Brief = !keep; !keep && !said.Brief {
 			s.open.bereft = s.now
 		}

@@ -19,6 +19,7 @@ type seating struct {
 	imports   []bool   // by seat: its holder's zone has holders enough to be sent exports
 	importers [][]int  // for each region and zone that this node exports to: the seats to try, best first
 	bridged   time.Duration
+	islands
 }
 
 // SetSeats says where the holder of each seat is, and which is this node's own, or step.Follower. A vacant seat has no address.
@@ -132,6 +133,7 @@ func (s *Swarm) linkTo(seat int) *link {
 // bridge makes links whose only use is to carry word of the seats. Without them each zone would fill every seat for itself
 // at the start, and the sides of a healed partition would never meet.
 func (s *Swarm) bridge() {
+	s.linkEntrances()
 	t := &s.seeker.seating
 	abroad := s.count((*link).remote) > 0 || slices.ContainsFunc(s.seeker.calls, func(c *call) bool { return c.distance > place.SameZone && s.isFresh(c) })
 	if t.addresses == nil && !abroad && s.now < linkTimeout {
