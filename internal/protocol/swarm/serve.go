@@ -16,8 +16,7 @@ type uplink struct {
 	writing float64       // pieces that wait for the disk, on average
 	unsent  []int         // while thin, the exports that no relay has been given
 
-	unasked []int         // see Unasked
-	asked   time.Duration // when one of those was last served
+	backlogs [abreastFleet]backlog // by member
 }
 
 // serve sends a piece that a neighbour asked for, or queues it behind the limit.
@@ -40,7 +39,7 @@ func (s *Swarm) sendPiece(l *link, i int) {
 		s.send(l, &wire.Lost{Piece: i})
 		return
 	}
-	s.uplink.noteAsked(i, s.now)
+	s.uplink.noteAsked(l, i, s.now)
 	s.flow.Served(s.job.Layout.Piece(i).Size)
 	s.out.Emit(step.Serve{Link: l.id, Piece: i, Check: wire.CheckOf(s.view.Root(i))})
 	l.offers.carried = s.now
