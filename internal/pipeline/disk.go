@@ -79,10 +79,12 @@ func (d *Disk) Lend(piece, size int) (buf []byte, giveBack func()) { return d.de
 // Put writes a piece, and gives the core step.Stored. cause is the event for which the core asked
 // that, and may have some of the piece's hashes. Put reports false if an error has stopped the run.
 func (d *Disk) Put(s step.Store, cause step.Event) bool {
-	ok := d.write(store.Piece(s.Held), s.Data, step.DigestPart(cause, s.Held))
-	if _, read := cause.(step.PieceRead); ok && read {
-		d.depot.Favour(s.Index, d.job.Peers, d.job.Peers <= allNeighbours)
+	if _, read := cause.(step.PieceRead); read && d.job.Peers > allNeighbours {
+		d.depot.Favour(s.Index, 0)
+	} else if read && d.job.Peers > 1 {
+		d.depot.Favour(s.Index, d.job.Peers-1)
 	}
+	ok := d.write(store.Piece(s.Held), s.Data, step.DigestPart(cause, s.Held))
 	if ok {
 		d.host.Step(step.Stored{Piece: s.Index})
 	}

@@ -12,6 +12,8 @@ const (
 	fewSlots           = 12
 	// idleSyncs is how many syncs in a row must find the slots unused before their memory is given back.
 	idleSyncs = 20
+	// staleAfter is how many pieces may be kept for each slot, before one that a neighbour has yet to ask for is given up.
+	staleAfter = 32
 )
 
 // slots is the memory through which direct I/O passes. A piece that has been written or served stays
@@ -28,8 +30,10 @@ type slots struct {
 	all     []slot // nil while there is no memory
 	block   int    // that they were made for
 	lent    int
-	clock   int64 // counts the pieces kept
-	unused  int   // syncs since the last use
+	touched int            // the first so many have been used; the others take no memory
+	favours map[int]favour // by piece, until that is kept
+	clock   int64          // counts the pieces kept
+	unused  int            // syncs since the last use
 	retired bool
 }
 
@@ -39,8 +43,10 @@ type slot struct {
 	users int
 	used  int64
 	holds pieceVersion
-	data  []byte // that piece, within blocks; nil if the slot holds none
-	loan  []byte // what Lend gave out, until that is written or given back
+	// So many neighbours are sure to ask for the piece, and so many have had a part of it. Neither counts once it is stale.
+	awaited, begun int
+	data           []byte // that piece, within blocks; nil if the slot holds none
+	loan           []byte // what Lend gave out, until that is written or given back
 }
 
 // A pieceVersion names some bytes of a piece. A piece that is written, dropped or lost gets a new version, so no slot is ever stale.
@@ -59,29 +65,42 @@ func newSlots(pieceSize, pieces int) *slots {
 }
 
 // take returns an empty slot, which can hold any piece together with the rest of its first and last blocks.
-func (c *slots) take(block int) *slot {
+func (c *slots) take(block int, grow bool) *slot {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
 		c.allocate(block)
-		if s := c.takeOldest(); s != nil {
+		if s := c.takeIdle(grow); s != nil {
 			return s
 		}
 		c.freed.Wait()
 	}
 }
 
-// takeOldest returns nil if all are in use. The caller holds mu.
-func (c *slots) takeOldest() (oldest *slot) {
-	for i := range c.all {
-		if s := &c.all[i]; s.users == 0 && (oldest == nil || s.used < oldest.used) {
-			oldest = s
+// takeIdle returns the slot whose piece will be missed least, or nil if all are in use. The caller holds mu.
+// It prefers a used slot to a new one, unless somebody waits for its piece, or grow says that pieces are being missed.
+func (c *slots) takeIdle(grow bool) (s *slot) {
+	for i := range c.all[:c.touched] {
+		if other := &c.all[i]; other.users == 0 && (s == nil || c.worth(other) < c.worth(s)) {
+			s = other
 		}
 	}
-	if oldest != nil {
-		oldest.users, oldest.used, oldest.data, c.unused = 1, 0, nil, 0
+	if c.touched < len(c.all) && (s == nil || grow || c.worth(s) > c.clock) {
+		s, c.touched = &c.all[c.touched], c.touched+1
 	}
-	return oldest
+	if s != nil {
+		*s, c.unused = slot{blocks: s.blocks, users: 1}, 0
+	}
+	return s
+}
+
+// worth ranks the slots by when they were last used, but those that neighbours wait for come above all others. Of
+// those the newest is worth least. If the oldest went, a neighbour that trails by more than the slots hold would find none.
+func (c *slots) worth(s *slot) int64 {
+	if s.awaited+s.begun == 0 || c.clock-s.used > staleAfter*int64(c.count) {
+		return s.used
+	}
+	return int64(s.awaited+4*s.begun)<<48 - s.used
 }
 
 // Lend returns memory for a piece that is about to arrive, from which WritePiece need not copy it. It never waits, and returns
@@ -99,7 +118,7 @@ func (c *slots) lend(offset int64, size int) (buf []byte, giveBack func()) {
 	if c.count < fewSlots || c.lent >= c.count/2 {
 		return nil, nil
 	}
-	s := c.takeOldest() // there is none before the first direct I/O
+	s := c.takeIdle(false) // there is none before the first direct I/O
 	if s == nil {
 		return nil, nil
 	}
@@ -125,7 +144,7 @@ func (c *slots) takeWith(block int, offset int64, data []byte) placed {
 		}
 	}
 	c.mu.Unlock()
-	s := c.take(block)
+	s := c.take(block, false)
 	return placed{s, append(s.blocks[lead:lead], data...)}
 }
 
@@ -145,27 +164,28 @@ func (c *slots) keep(s *slot, holds pieceVersion, data []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.clock++
-	s.holds, s.data, s.used = holds, data, c.clock
+	f := c.favours[holds.piece]
+	delete(c.favours, holds.piece)
+	s.holds, s.data, s.used, s.awaited = holds, data, c.clock+f.longer, f.awaited
 }
 
-// Favour keeps a piece that has just been written in memory for longer than others. It is for the pieces that this peer reads
-// itself, which are one in so many, and which every neighbour wants. They get most of the slots if only they are served.
-func (s *Store) Favour(piece, oneIn int, onlyServed bool) {
-	longer := s.slots.count
-	if onlyServed {
-		longer = longer * oneIn * 5 / 6
-	}
-	s.slots.prolong(piece, longer)
+// A favour keeps a piece until so many neighbours have had it, or has it outlast so many of those that are kept after it.
+type favour struct {
+	awaited int
+	longer  int64
 }
 
-// prolong has a piece outlast so many more of those that are kept after it.
-func (c *slots) prolong(piece, longer int) {
+// Favour comes before WritePiece, for a piece that this peer has read itself. All neighbours want such a piece, so it
+// stays in memory for longer than others. asks is how many are sure to ask this peer for it, or 0 if that is not known.
+func (s *Store) Favour(piece, asks int) {
+	c := s.slots
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i := range c.all {
-		if s := &c.all[i]; s.data != nil && s.holds.piece == piece {
-			s.used = c.clock + int64(longer)
-		}
+	if c.favours == nil || len(c.favours) > maxSlots { // pieces that go through the page cache leave theirs behind
+		c.favours = map[int]favour{}
+	}
+	if c.favours[piece] = (favour{awaited: asks}); asks == 0 {
+		c.favours[piece] = favour{longer: int64(c.count)}
 	}
 }
 
@@ -176,6 +196,7 @@ func (c *slots) copyOut(want pieceVersion, offset int, buf []byte) bool {
 		if s := &c.all[i]; s.data != nil && s.holds == want {
 			s.users, s.used, c.unused = s.users+1, max(s.used, c.clock), 0
 			data := s.data
+			s.count(offset, len(buf))
 			c.mu.Unlock()
 			copy(buf, data[offset:])
 			c.release(s)
@@ -186,13 +207,23 @@ func (c *slots) copyOut(want pieceVersion, offset int, buf []byte) bool {
 	return false
 }
 
+// count notes that a slice of the piece is being served.
+func (s *slot) count(offset, size int) {
+	if offset == 0 {
+		s.awaited, s.begun = max(s.awaited-1, 0), s.begun+1
+	}
+	if offset+size == len(s.data) {
+		s.begun = max(s.begun-1, 0)
+	}
+}
+
 // forget empties the slots that hold a piece.
 func (c *slots) forget(piece int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range c.all {
 		if s := &c.all[i]; s.holds.piece == piece {
-			s.data, s.used = nil, 0
+			s.data, s.used, s.awaited, s.begun = nil, 0, 0, 0
 		}
 	}
 }
@@ -235,5 +266,5 @@ func (c *slots) freeIfUnused() {
 		}
 	}
 	c.memory.Free()
-	c.memory, c.all = disk.Buffer{}, nil
+	c.memory, c.all, c.touched = disk.Buffer{}, nil, 0
 }

@@ -120,15 +120,17 @@ func (s *Store) read(piece, offset int, buf []byte, keep *pieceVersion) error {
 }
 
 func (s *Store) readDirect(d *directFile, at dataset.Piece, offset int, buf []byte, keep *pieceVersion) error {
-	through, size := s.slots.take(d.Block), len(buf)
+	through, size := s.slots.take(d.Block, keep != nil), len(buf)
 	defer s.slots.release(through)
 	if keep != nil {
 		size = at.Size
 	}
 	data, err := d.read(through, at.Offset+int64(offset), size)
-	if copy(buf, data); err == nil && keep != nil {
-		s.slots.keep(through, *keep, data)
-		s.slots.prolong(keep.piece, s.slots.count) // its other slices are about to be asked for
+	if err == nil && keep != nil {
+		if s.slots.keep(through, *keep, data); s.slots.copyOut(*keep, 0, buf) { // which holds it for its other slices
+			return nil
+		}
 	}
+	copy(buf, data)
 	return err
 }
