@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 const (
@@ -11,14 +12,21 @@ const (
 	leastLimit = 160 << 20
 	// mete promises its memory in steps of this size, of which the runtime's limit does not count the program's own code.
 	step, uncounted = 256 << 20, 48 << 20
+	// filesPerStep is a little over the number of files that one step is promised to hold.
+	filesPerStep = 560_000
 )
 
-// limitFor returns the runtime's memory limit for a live heap. Garbage gets from an eighth to half as much again, and within
+var mostFiles atomic.Int64
+
+// ExpectFiles says that the process is to hold a list of so many files. With more than a step can hold, it does not strain to stay within that.
+func ExpectFiles(files int) { mostFiles.Store(max(mostFiles.Load(), int64(files))) }
+
+// limitFor returns the runtime's memory limit for a live heap. Garbage gets from a sixteenth to a third as much again, and within
 // that range only what is left of the step. The collector's work so grows no faster than the job. Under a fixed limit it never rested.
-func limitFor(live, overhead uint64) uint64 {
-	tight, roomy := overhead+live+live/8, overhead+live+live/2
-	steps := (live + step - 1) / step
-	room := uint64(max(int64(max(steps, 1)*step-uncounted)-mapped.Load(), 0))
+func limitFor(live, overhead, files uint64) uint64 {
+	tight, roomy := overhead+live+live/16, overhead+live+live/3
+	steps := max((live+step-1)/step, files/filesPerStep+1)
+	room := uint64(max(int64(steps*step-uncounted)-mapped.Load(), 0))
 	return max(tight, min(max(roomy, leastLimit), room))
 }
 
@@ -31,6 +39,6 @@ func LimitHeap() {
 	for _, s := range samples[2:] {
 		overhead -= s.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(limitFor(live, overhead)))
+	debug.SetMemoryLimit(int64(limitFor(live, overhead, uint64(mostFiles.Load()))))
 	runtime.AddCleanup(new(*byte), func(struct{}) { LimitHeap() }, struct{}{}) // which runs after the next collection
 }

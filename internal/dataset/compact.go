@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"mete/internal/background"
 	"mete/internal/spool"
 )
 
@@ -108,7 +109,7 @@ type Collector struct {
 	files   []File
 	room    int
 	lenders []lender
-	arena   strings.Builder
+	arena   []byte
 }
 
 // A lender is a shared list, and the place after the last file that was found in it.
@@ -128,33 +129,37 @@ func NewCollector(count int) *Collector {
 	return c
 }
 
-// NewCollectorAt returns a Collector that fills a list from one place on. Several may fill one list at once, each a part of its own.
-func NewCollectorAt(list []File, first int) *Collector {
-	c := NewCollector(len(list))
-	c.files = list[:first]
-	return c
-}
-
 // Add appends a file.
 func (c *Collector) Add(f File) {
 	if len(c.files) == cap(c.files) && len(c.files) < c.room {
 		c.files = append(NewList(c.room), c.files...)
 	}
-	if len(c.lenders) > 0 {
-		c.borrowStrings(&f) // the rest go into no arena, or an agent would pin a few more of those each night
-	} else {
-		c.packStrings(&f)
-	}
+	c.Compact(&f)
 	c.files = append(c.files, f)
 }
 
-// NewList returns an empty list with room for so many files. Before a large one it frees all garbage, which would otherwise add to the peak.
+// Compact is Add for a caller that keeps the file elsewhere. It only moves the file's strings.
+func (c *Collector) Compact(f *File) {
+	if len(c.lenders) > 0 {
+		c.borrowStrings(f) // the rest go into no arena, or an agent would pin a few more of those each night
+	} else {
+		c.packStrings(f)
+	}
+}
+
+// NewList returns an empty list with room for so many files.
 func NewList(room int) []File {
-	const large = 200_000
-	if room >= large {
+	freeGarbageFor(room)
+	return make([]File, 0, room)
+}
+
+// freeGarbageFor comes before a list is made. Beside a long one, garbage would add to the peak.
+func freeGarbageFor(files int) {
+	const long = 200_000
+	if files >= long {
+		background.ExpectFiles(files)
 		debug.FreeOSMemory()
 	}
-	return make([]File, 0, room)
 }
 
 // Files returns the list.
@@ -193,7 +198,7 @@ func (f *File) texts() [5]*string {
 	return [...]*string{&f.Object, &f.Name, &f.Version, &f.Checksum.packed, &f.Link}
 }
 
-const arenaBytes = 32 << 10
+const arenaBytes = 256 << 10
 
 // packStrings moves f's strings into the arena. Apart, they would keep half-empty spans of the heap alive.
 func (c *Collector) packStrings(f *File) {
@@ -203,11 +208,10 @@ func (c *Collector) packStrings(f *File) {
 			continue
 		} else if *text == "" {
 			continue
-		} else if c.arena.Len()+len(*text) > c.arena.Cap() {
-			c.arena.Reset()
-			c.arena.Grow(max(min(arenaBytes, 128*c.room), len(*text)))
+		} else if len(c.arena)+len(*text) > cap(c.arena) {
+			c.arena = newArena(max(min(arenaBytes, 128*c.room), len(*text)))
 		}
-		c.arena.WriteString(*text)
-		*text = c.arena.String()[c.arena.Len()-len(*text):]
+		c.arena = append(c.arena, *text...)
+		*text = unsafe.String(&c.arena[len(c.arena)-len(*text)], len(*text))
 	}
 }

@@ -56,6 +56,20 @@ func (x Index) Find(name string) (file int, ok bool) {
 	return file, ok && x.files[file].Name == name
 }
 
+// Finder returns a Find for one goroutine, which is quicker where the names mostly come in order.
+func (x Index) Finder() func(name string) (file int, ok bool) {
+	next := 0
+	return func(name string) (file int, ok bool) {
+		if file, ok = next, next < len(x.files) && x.files[next].Name == name; !ok {
+			file, ok = x.Find(name)
+		}
+		if ok {
+			next = file + 1
+		}
+		return file, ok
+	}
+}
+
 // Has reports whether an entry has this name.
 func (x Index) Has(name string) bool {
 	_, ok := x.Find(name)

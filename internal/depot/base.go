@@ -2,6 +2,7 @@ package depot
 
 import (
 	"slices"
+	"sync"
 
 	"mete/internal/bitset"
 	"mete/internal/dataset"
@@ -29,14 +30,11 @@ func ShareableFiles(out string, j *job.Job) Previous {
 	if len(j.Keys) == 0 {
 		return Previous{}
 	}
-	old := publishedAs(out, j)
-	if old == nil {
-		old = publishedJob(out)
-	}
+	old := publishedRecord(out)
 	if old == nil {
 		return Previous{}
 	}
-	entitled := entitledTo(out, old)
+	entitled := old.entitled(out)
 	for n, key := range j.Keys {
 		if key == 0 && n >= j.Peers { // the rest are authorities
 			break
@@ -45,59 +43,91 @@ func ShareableFiles(out string, j *job.Job) Previous {
 		}
 		delete(entitled, key) // the record has only the start of a key, so a second key that starts alike is a stranger's
 	}
-	p, byName := Previous{make([]int64, len(j.Files)), bitset.New(len(j.Files))}, dataset.NewIndex(old.Files)
-	for file, f := range j.Files {
-		if was, ok := byName.Find(f.Name); ok && !f.Seal {
-			p.sizes[file] = old.Files[was].Size
-			p.same.Put(file, old.Files[was].Same(f))
+	var mu sync.Mutex
+	p, byName := Previous{make([]int64, len(j.Files)), bitset.New(len(j.Files))}, dataset.NewIndex(j.Files)
+	compare := func(page *decodedPage) {
+		find, same := byName.Finder(), make([]int, 0, len(page.files))
+		for i := range page.files {
+			was := &page.files[i]
+			if file, ok := find(was.Name); ok && !was.Seal {
+				if p.sizes[file] = was.Size; was.Same(j.Files[file]) {
+					same = append(same, file)
+				}
+			}
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, file := range same {
+			p.same.Add(file)
+		}
+	}
+	if old.id == j.ID {
+		old.Files = j.Files
+	}
+	if old.Files != nil {
+		compare(&decodedPage{files: old.Files})
+	} else if old.pages.eachPage(compare) != nil {
+		return Previous{}
 	}
 	return p
 }
 
 // Entitled returns the members and authorities, as in job.Spec.Keys, of the jobs that synced the finished copy at out.
 func Entitled(out string) map[uint64]bool {
-	if old := publishedJob(out); old != nil {
-		return entitledTo(out, old)
+	if old := publishedRecord(out); old != nil {
+		return old.entitled(out)
 	}
 	return nil
 }
 
-func entitledTo(out string, old *job.Job) map[uint64]bool {
+// A compactRecord is that of a job, in little memory. Its header has Files only if an earlier release wrote it.
+type compactRecord struct {
+	recordHeader
+	beside string       // the output whose state folder has it
+	id     dataset.Hash // of its store
+	pages  encodedFiles
+}
+
+func (r *compactRecord) entitled(out string) map[uint64]bool {
+	keys := r.Keys
+	if noted, err := nightNote.Read(out); err == nil && r.isOf(noted.Store) {
+		keys = slices.Concat(keys, noted.Keys)
+	}
 	entitled := map[uint64]bool{}
-	for _, key := range slices.Concat(old.Keys, NightOf(out, old, true).Keys) {
+	for _, key := range keys {
 		entitled[key] = true
 	}
 	return entitled
 }
 
-// publishedAs is publishedJob if that is j itself, and otherwise nil. It reads no list of files.
-func publishedAs(out string, j *job.Job) *job.Job {
-	past, err := store.ReadPast(nil, out)
-	if err != nil || !past.Published || past.ID != j.ID {
+// isOf reports whether the job has this ID. Only a store from before packs can have another name than its job.
+func (r *compactRecord) isOf(id dataset.Hash) bool {
+	if r.Packed {
+		return r.id == id
+	}
+	past, err := ReadPast(r.beside)
+	return err == nil && past.Job.ID == id
+}
+
+// publishedRecord returns that of the job whose copy is at out, even if a later job has begun there. It is nil if no record says.
+func publishedRecord(out string) *compactRecord {
+	r := &compactRecord{beside: out}
+	archived, _ := store.Archived(out)
+	if at := slices.IndexFunc(archived, func(j store.ArchivedJob) bool { return j.Stands }); at >= 0 {
+		r.beside = archived[at].Out
+	}
+	past, err := store.ReadPastPages(nil, r.beside, &r.pages)
+	if err != nil || r.beside == out && !past.Published {
 		return nil
 	}
 	header, current, err := decodeHeader(past.Meta)
-	if !current || err != nil {
+	if !current {
+		header, err = importRecord(past.Meta)
+	} else if err == nil {
+		_, err = r.pages.count()
+	}
+	if r.recordHeader, r.id = header, past.ID; err != nil {
 		return nil
 	}
-	old := *j
-	old.Keys = header.Keys
-	return &old
-}
-
-// publishedJob returns the job whose copy is at out, even if a later job has begun there. It is nil if no record says.
-func publishedJob(out string) *job.Job {
-	archived, _ := store.Archived(out)
-	for _, earlier := range archived {
-		if earlier.Stands {
-			past, _ := ReadPast(earlier.Out)
-			return past.Job
-		}
-	}
-	if head, _ := store.ReadPast(nil, out); !head.Published { // which spares the list of files
-		return nil
-	}
-	past, _ := ReadPast(out)
-	return past.Job
+	return r
 }

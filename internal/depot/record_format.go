@@ -50,44 +50,73 @@ type encodedFiles [][]byte
 
 func (e *encodedFiles) AppendPage(encoded []byte) { *e = append(*e, bytes.Clone(encoded)) }
 
+// count returns the number of files, unless a page is missing.
+func (e encodedFiles) count() (int, error) {
+	if len(e) > 0 {
+		if count, _ := binary.Uvarint(e[0]); count/filesPerPage+1 == uint64(len(e)) && count <= dataset.MaxEntries+1 {
+			return int(count), nil
+		}
+	}
+	return 0, spool.ErrDamaged
+}
+
 // decode returns the files, if they have this sum. If the process has such a list already, that is the result, and no page is decoded.
 func (e encodedFiles) decode(sum xxh3.Uint128) ([]dataset.File, error) {
-	if len(e) == 0 {
-		return nil, spool.ErrDamaged
-	}
-	count, _ := binary.Uvarint(e[0])
-	if count/filesPerPage+1 != uint64(len(e)) || count > dataset.MaxEntries+1 {
-		return nil, spool.ErrDamaged
+	count, err := e.count()
+	if err != nil {
+		return nil, err
 	}
 	for _, files := range dataset.Shared() {
-		if len(files) == int(count) && dataset.QuickSum(files) == sum {
+		if len(files) == count && dataset.QuickSum(files) == sum {
 			return files, nil
 		}
 	}
-	files := dataset.NewList(int(count))[:count]
-	for err := range background.Ahead(len(e), func(n int, _ error) error { return e.decodePage(n, files) }) {
-		if err != nil {
-			return nil, err
+	list := dataset.NewFreezer(count)
+	err = e.eachPage(func(p *decodedPage) {
+		if p.collector == nil {
+			p.collector = dataset.NewCollector(count)
 		}
-	}
-	if dataset.QuickSum(files) != sum {
+		for i := range p.files {
+			p.collector.Compact(&p.files[i])
+		}
+		list.Put(p.first, p.files)
+	})
+	if err != nil || dataset.QuickSum(list.Files()) != sum {
 		return nil, spool.ErrDamaged
 	}
-	return files, nil
+	return list.Files(), nil
 }
 
-// decodePage puts a page's files in their places in the list.
-func (e encodedFiles) decodePage(n int, list []dataset.File) error {
-	page := bytes.NewReader(e[n])
-	_, _ = binary.ReadUvarint(page) // the count, which the first page has given
-	files, end := dataset.NewCollectorAt(list, n*filesPerPage), min((n+1)*filesPerPage, len(list))
-	return spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error {
-		if len(files.Files()) == end {
-			return spool.ErrDamaged
+// A decodedPage is used again for later pages.
+type decodedPage struct {
+	first     int // its place in the list
+	files     []dataset.File
+	collector *dataset.Collector
+	err       error
+}
+
+// eachPage calls visit for each page, from several goroutines.
+func (e encodedFiles) eachPage(visit func(*decodedPage)) error {
+	for p := range background.Ahead(len(e), func(n int, p decodedPage) decodedPage {
+		page := bytes.NewReader(e[n])
+		_, _ = binary.ReadUvarint(page) // the count, which the first page has given
+		p.first, p.files = n*filesPerPage, p.files[:0]
+		p.err = spool.Read(page, (*dataset.File).Fields, func(f dataset.File) error {
+			if p.files = append(p.files, f); len(p.files) > filesPerPage {
+				return spool.ErrDamaged
+			}
+			return nil
+		})
+		if p.err == nil {
+			visit(&p)
 		}
-		files.Add(f)
-		return nil
-	})
+		return p
+	}) {
+		if p.err != nil {
+			return p.err
+		}
+	}
+	return nil
 }
 
 // decodeHeader reports whether a record is in this release's format, and if so returns all of it but the files.

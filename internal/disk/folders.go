@@ -10,8 +10,8 @@ import (
 
 // This file opens the folder in which a system call is made, without following a link.
 
-// maxKept is how many folders one Keeping FS holds open. A call with two names needs two.
-const maxKept = 3
+// maxKept is how many folders one Keeping FS holds open. A call with two names needs two, and the private folder.
+const maxKept = 4
 
 // keptFolders holds the descriptors of the folders that were used last, the latest at the end.
 type keptFolders []keptFolder
@@ -61,18 +61,22 @@ func (o osFS) enter(folder string) (fd int, err error) {
 		}
 	}
 	if guarded {
-		fd, err = openInPrivate(o.private, filepath.Clean("."+rest))
+		fd, err = o.openInPrivate(strings.TrimLeft(rest, "/"))
 	} else {
 		fd, err = openFolder(unix.AT_FDCWD, folder)
 	}
-	if k := o.kept; k != nil && err == nil {
-		if len(*k) == maxKept {
-			unix.Close((*k)[0].fd)
-			*k = slices.Delete(*k, 0, 1)
-		}
-		*k = append(*k, keptFolder{folder, fd, guarded})
+	if o.kept != nil && err == nil {
+		o.kept.add(keptFolder{folder, fd, guarded})
 	}
 	return fd, err
+}
+
+func (k *keptFolders) add(f keptFolder) {
+	if len(*k) == maxKept {
+		unix.Close((*k)[0].fd)
+		*k = slices.Delete(*k, 0, 1)
+	}
+	*k = append(slices.Grow(*k, maxKept-len(*k)), f)
 }
 
 func (o osFS) leave(folder int) {
@@ -81,16 +85,23 @@ func (o osFS) leave(folder int) {
 	}
 }
 
-func openInPrivate(private, rest string) (fd int, err error) {
-	top, err := openFolder(unix.AT_FDCWD, private)
-	if err != nil {
+// openInPrivate opens a folder below the private one, or with no name that itself.
+func (o osFS) openInPrivate(name string) (fd int, err error) {
+	if name != "" {
+		top, err := o.enter(o.private)
+		if err != nil {
+			return -1, err
+		}
+		defer o.leave(top)
+		return openFolder(top, name)
+	}
+	if fd, err = openFolder(unix.AT_FDCWD, o.private); err != nil {
+		return -1, err
+	} else if err = checkOwner(fd, o.private); err != nil {
+		unix.Close(fd)
 		return -1, err
 	}
-	defer unix.Close(top)
-	if err := checkOwner(top, private); err != nil {
-		return -1, err
-	}
-	return openFolder(top, rest)
+	return fd, nil
 }
 
 // split is filepath.Dir and Base, but does not spend time on cleaning the folder's name.

@@ -95,4 +95,12 @@ type Info struct {
 	Links        int
 	Link         string // a symbolic link's target
 	Mount        bool   // something is mounted here
+
+	lacksDirect bool // the kernel says that this file has no direct reads
+}
+
+// MayBePinned reports false if FS.Pinned would, for a caller who has just called Stat.
+func MayBePinned(fsys FS, info Info) bool {
+	_, real := fsys.(osFS)
+	return !real || info.lacksDirect
 }

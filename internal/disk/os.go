@@ -165,12 +165,12 @@ func touch(buf []byte) {
 func (o osFS) Stat(name string) (info Info, err error) {
 	err = o.unguarded().at("stat", name, func(dir int, base string) error {
 		var st unix.Stat_t
-		mountRoot, err := statAt(dir, base, &st)
+		mountRoot, lacksDirect, err := statAt(dir, base, &st)
 		if err != nil {
 			return err
 		}
 		info = Info{Perm: fs.FileMode(st.Mode & 0o7777), Size: st.Size, Modified: st.Mtim.Nano(), Changed: st.Ctim.Nano(),
-			Owner: int(st.Uid), Group: int(st.Gid), ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot}
+			Owner: int(st.Uid), Group: int(st.Gid), ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot, lacksDirect: lacksDirect}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
 		case unix.S_IFDIR:

@@ -14,8 +14,8 @@ func openFolder(from int, name string) (fd int, err error) {
 func openWhole(string, int) (fd int, err error) { return -1, errors.ErrUnsupported }
 
 // statAt has nothing to say of mounts: each is a device of its own here.
-func statAt(dir int, base string, st *unix.Stat_t) (mountRoot bool, err error) {
-	return false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
+func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool, err error) {
+	return false, false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 func exchange(dirA int, a string, dirB int, b string) error {

@@ -39,18 +39,18 @@ func openWhole(name string, flag int) (fd int, err error) {
 }
 
 // statAt fills the fields of st that an Info needs. It finds bind mounts within one filesystem from Linux 5.8 on.
-func statAt(dir int, base string, st *unix.Stat_t) (mountRoot bool, err error) {
+func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool, err error) {
 	var x unix.Statx_t
-	err = unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS, &x)
+	err = unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_DIOALIGN, &x)
 	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) { // as for openat2
-		return false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
+		return false, false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	st.Dev, st.Ino, st.Mode, st.Size = unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, uint32(x.Mode), int64(x.Size)
 	st.Mtim = unix.NsecToTimespec(x.Mtime.Sec*1e9 + int64(x.Mtime.Nsec))
 	st.Ctim = unix.NsecToTimespec(x.Ctime.Sec*1e9 + int64(x.Ctime.Nsec))
 	st.Uid, st.Gid = x.Uid, x.Gid
 	setLinks(&st.Nlink, x.Nlink)
-	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, err
+	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, x.Mask&unix.STATX_DIOALIGN != 0 && x.Dio_offset_align == 0, err
 }
 
 // setLinks fills a field whose width depends on the processor.
@@ -180,11 +180,7 @@ func evict(fd int, offset, length int64) {
 
 // Pinned is so where a file has no direct reads, as on ext4 with data=journal, and a program has it mapped.
 func (o osFS) Pinned(name string) bool {
-	var st unix.Statx_t
-	err := o.unguarded().at("probe", name, func(dir int, base string) error {
-		return unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_DIOALIGN, &st)
-	})
-	if err != nil || st.Mask&unix.STATX_DIOALIGN == 0 || st.Dio_offset_align != 0 {
+	if info, _ := o.Stat(name); !info.lacksDirect {
 		return false
 	}
 	fd, err := o.unguarded().openRaw(name, unix.O_RDONLY)

@@ -2,12 +2,11 @@ package disk
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 )
 
 // A Visitor is given each entry of a tree, and an FS as by Each.
@@ -36,7 +35,7 @@ func byNames(fsys FS, root string, visit Visitor) *walker {
 	return &walker{root: root, visit: visit, namesOnly: real && !mayHaveMounts(root)}
 }
 
-// A walker goes through a tree one depth at a time.
+// A walker goes through a tree depth first, so that each of its workers meets neighbouring names.
 type walker struct {
 	root       string
 	visit      Visitor
@@ -44,28 +43,91 @@ type walker struct {
 	skipClosed bool
 	removing   bool // it lets visit write to each folder, and passes over errors
 
-	levels   [][]string // the folders that it has entered, by depth
-	mu       sync.Mutex
-	next     []string   // the folders at the next depth
+	hired    chan struct{} // has a token for each worker but the first
+	others   sync.WaitGroup
 	oneLarge sync.Mutex // is held for a large folder, which bounds the workers
+	failure  atomic.Pointer[error]
+
+	mu     sync.Mutex
+	levels [][]string // if it is removing, the folders that it has entered below the root, by depth
 }
 
-func (w *walker) run(fsys FS) (err error) {
-	for err = w.meet(fsys, "", child{}); err == nil && len(w.next) > 0; {
-		level := w.next
-		slices.Sort(level)
-		w.levels, w.next = append(w.levels, level), nil
-		err = Each(fsys, len(level), func(fsys FS, i int) error {
-			if w.removing {
-				defer fsys.Unprotect(Join(w.root, level[i]))()
-			}
-			if err := w.list(fsys, level[i]); !w.removing && !(w.skipClosed && errors.Is(err, fs.ErrPermission)) {
-				return err
-			}
-			return nil
-		})
+// A subfolder is one that is yet to be entered.
+type subfolder struct {
+	name     string
+	readOnly bool
+}
+
+func (w *walker) run(fsys FS) error {
+	if _, real := fsys.(osFS); real {
+		w.hired = make(chan struct{}, workers()-1)
 	}
-	return err
+	var top []subfolder
+	if err := w.meet(fsys, "", child{}, &top); err != nil {
+		return err
+	}
+	w.work(fsys, top)
+	w.others.Wait()
+	if err := w.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// work walks some folders, the last one first. It gives half of those that wait to any worker that is free.
+func (w *walker) work(shared FS, waiting []subfolder) {
+	fsys, release := Keeping(shared)
+	defer release()
+	for entered := 1; len(waiting) > 0 && w.failure.Load() == nil; entered++ {
+		if half := len(waiting) / 2; half > 0 && w.hire() {
+			theirs := slices.Clone(waiting[:half])
+			waiting = waiting[half:]
+			w.others.Go(func() {
+				w.work(shared, theirs)
+				<-w.hired
+			})
+		}
+		last := len(waiting) - 1
+		folder := waiting[last]
+		waiting = waiting[:last]
+		if err := w.enter(fsys, folder, &waiting); err != nil {
+			w.failure.CompareAndSwap(nil, new(err))
+		}
+		if slices.Reverse(waiting[last:]); entered%foldersPerRun == 0 {
+			release()
+		}
+	}
+}
+
+// foldersPerRun is how many folders a worker enters before it lets go of those that it has kept open.
+const foldersPerRun = 32
+
+func (w *walker) hire() bool {
+	select {
+	case w.hired <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// enter visits what a folder holds, and adds the folders among that to found.
+func (w *walker) enter(fsys FS, folder subfolder, found *[]subfolder) error {
+	if w.removing && folder.readOnly {
+		defer fsys.Unprotect(Join(w.root, folder.name))()
+	}
+	if depth := strings.Count(folder.name, "/"); w.removing && folder.name != "" {
+		w.mu.Lock()
+		if depth == len(w.levels) {
+			w.levels = append(w.levels, nil)
+		}
+		w.levels[depth] = append(w.levels[depth], folder.name)
+		w.mu.Unlock()
+	}
+	if err := w.list(fsys, folder.name, found); !w.removing && !(w.skipClosed && errors.Is(err, fs.ErrPermission)) {
+		return err
+	}
+	return nil
 }
 
 // A child is a name in a folder.
@@ -74,48 +136,39 @@ type child struct {
 	plain bool // it is known to be a plain file
 }
 
-func (w *walker) children(fsys FS, folder string) (children []child, err error) {
-	if !w.namesOnly {
+// children returns what a folder holds, in order of name.
+func (w *walker) children(fsys FS, folder string) ([]child, error) {
+	o, real := fsys.(osFS)
+	if !real {
 		names, err := fsys.ReadDir(Join(w.root, folder))
-		children = make([]child, len(names))
+		children := make([]child, len(names))
 		for i, name := range names {
 			children[i].name = name
 		}
 		return children, err
 	}
-	dir, err := open(Join(w.root, folder), syscall.O_DIRECTORY)
-	if err != nil {
-		return nil, err
-	}
-	defer dir.Close()
-	for err == nil {
-		var entries []fs.DirEntry
-		entries, err = dir.ReadDir(largeFolder)
-		for _, e := range entries {
-			// The first is looked at anyway, to find out if the folder may only be listed.
-			children = append(children, child{e.Name(), e.Type().IsRegular() && len(children) > 0})
-		}
-	}
-	if slices.SortFunc(children, func(a, b child) int { return strings.Compare(a.name, b.name) }); err == io.EOF {
-		err = nil
+	children, err := o.children(Join(w.root, folder))
+	slices.SortFunc(children, func(a, b child) int { return strings.Compare(a.name, b.name) })
+	for i := range children { // the first is looked at anyway, to find out if the folder may only be listed
+		children[i].plain = children[i].plain && w.namesOnly && i > 0
 	}
 	return children, err
 }
 
-func (w *walker) list(fsys FS, folder string) error {
+func (w *walker) list(fsys FS, folder string, found *[]subfolder) error {
 	children, err := w.children(fsys, folder)
 	if err == nil && len(children) >= largeFolder {
 		w.oneLarge.Lock()
 		defer w.oneLarge.Unlock()
-		return Each(fsys, len(children), func(fsys FS, i int) error { return w.meet(fsys, folder, children[i]) })
+		return Each(fsys, len(children), func(fsys FS, i int) error { return w.meet(fsys, folder, children[i], found) })
 	}
 	for i := 0; i < len(children) && err == nil; i++ {
-		err = w.meet(fsys, folder, children[i])
+		err = w.meet(fsys, folder, children[i], found)
 	}
 	return err
 }
 
-func (w *walker) meet(fsys FS, folder string, c child) (err error) {
+func (w *walker) meet(fsys FS, folder string, c child, found *[]subfolder) (err error) {
 	name, info, exists := Join(folder, c.name), Info{}, true
 	if !c.plain {
 		if info, exists, err = Stat(fsys, Join(w.root, name)); !exists {
@@ -127,7 +180,7 @@ func (w *walker) meet(fsys FS, folder string, c child) (err error) {
 	} else if err == nil && info.Type.IsDir() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.next = append(w.next, name)
+		*found = append(*found, subfolder{name, info.Perm&OwnerWrite == 0})
 	}
 	return err
 }
@@ -144,7 +197,7 @@ func Thin(fsys FS, root string, removable func(name string, info Info) bool) {
 		return nil
 	}}
 	_ = w.run(fsys)
-	for depth := len(w.levels) - 1; depth > 0; depth-- {
+	for depth := len(w.levels) - 1; depth >= 0; depth-- {
 		_ = Each(fsys, len(w.levels[depth]), func(fsys FS, i int) error {
 			_ = fsys.Remove(Join(root, w.levels[depth][i]))
 			return nil

@@ -50,7 +50,7 @@ func fileFormat(c *sorted.Coder, f, before *File) {
 	}
 }
 
-func newTable() table { return table{sorted.NewMap(fileFormat), math.MaxInt64} }
+func newTable() table { return table{sorted.NewCache(fileFormat, ""), math.MaxInt64} }
 
 // New returns a record of no files.
 func New() Record {

@@ -41,10 +41,15 @@ type pass struct {
 
 func (c *Checker) newPass(ctx context.Context) *pass {
 	span := int(min(max(c.total/leastSpans, leastSpanBytes), spanBytes))
+	if c.hasSmallFiles() { // they get four times the readers
+		span = min(span, spanBytes/4)
+	}
 	p := &pass{Checker: c, width: largeReaders, length: max(span/c.Layout.PieceSize(), 1)}
 	p.ctx, p.fail = context.WithCancelCause(ctx)
 	return p
 }
+
+func (c *Checker) hasSmallFiles() bool { return c.total < int64(len(c.Layout.Files))*spanBytes/4 }
 
 func (p *pass) startReaders() {
 	longest, largest := int64(p.length*p.Layout.PieceSize()), int64(0)
@@ -53,7 +58,7 @@ func (p *pass) startReaders() {
 	}
 	size := (int(min(longest, largest))/disk.DirectBlock + 4) * disk.DirectBlock
 	count := min(p.width, largeRoom/size+1)
-	if p.total/int64(len(p.Layout.Files)) < spanBytes/4 {
+	if p.hasSmallFiles() {
 		count = min(maxReaders, maxRoom/size+1)
 	}
 	count = min(count, len(p.units)+len(p.pieces)/p.length)

@@ -58,7 +58,7 @@ func (c *Checker) prepare(u *unit) (stamp tripwire.Stamp, err error) {
 	switch {
 	case private:
 	case at.Pack:
-		err = c.Disk.UnpinPack(int(u.first))
+		return c.Disk.UnpinPack(int(u.first))
 	default:
 		err = c.Disk.Unpin(at.File)
 	}

@@ -56,20 +56,19 @@ func (r *Replica) hasAll() bool {
 }
 
 // makeWay readies the last job at out to be resumed, or to be archived if it is another than j.
-// If it is j, and finished, makeWay returns it.
-func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (*Replica, error) {
+// It returns that job, if there is one, and again as resumed if it is j, and finished.
+func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (last, resumed *Replica, err error) {
 	if err := reclaimReplaced(ctx, out); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := store.FinishPublish(nil, out, p.Output); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	last, err := Recover(ctx, out)
-	if last == nil || err != nil {
-		return nil, err
+	if last, err = Recover(ctx, out); last == nil || err != nil {
+		return nil, nil, err
 	}
 	if err := last.checkHost(j, p, nil); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if last.Published() {
 		err = lastNight.Remove(out)
@@ -78,13 +77,13 @@ func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (*Repl
 	}
 	switch {
 	case err != nil || last.Job.ID != j.ID:
-		return nil, err
+		return last, nil, err
 	case last.refuted() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
-		return nil, store.Archive(nil, out, p.Output)
+		return last, nil, store.Archive(nil, out, p.Output)
 	case !last.Published():
-		return nil, nil
+		return last, nil, nil
 	}
-	return last, last.dropFalseRepairs(ctx)
+	return last, last, last.dropFalseRepairs(ctx)
 }
 
 // dropFalseRepairs is for a published job that is resumed. What is on its stage counts as a repair, and is

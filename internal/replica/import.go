@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -47,7 +48,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	if out, err = state.Locate(out); err != nil {
 		return e, err
 	}
-	resumed, err := makeWay(ctx, out, j, p)
+	last, resumed, err := makeWay(ctx, out, j, p)
 	if err != nil {
 		return e, err
 	} else if resumed != nil {
@@ -59,6 +60,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	}
 	defer st.Close()
 	own, err := before(out)
+	runtime.KeepAlive(last) // so that its list of files is shared, and not decoded again
 	if err != nil {
 		return e, err
 	}

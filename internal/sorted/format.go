@@ -21,7 +21,7 @@ type Coder struct {
 
 var writers = sync.Pool{New: func() any { return new(Coder) }}
 
-func (format Format[V]) encode(entries []Entry[V]) []byte {
+func (format Format[V]) encode(entries []Entry[V], to *spill) blob {
 	c, before := writers.Get().(*Coder), &Entry[V]{}
 	defer writers.Put(c)
 	c.page = c.page[:0]
@@ -30,7 +30,7 @@ func (format Format[V]) encode(entries []Entry[V]) []byte {
 		format(c, &entries[i].Value, &before.Value)
 		before = &entries[i]
 	}
-	return bytes.Clone(c.page) // with no spare room
+	return to.keep(c.page)
 }
 
 // decode reuses the room of some spare entries.

@@ -22,6 +22,7 @@ const (
 // A Map is safe for concurrent use.
 type Map[V any] struct {
 	format Format[V]
+	spill  *spill
 
 	mu    sync.RWMutex // a leaf
 	pages []*page[V]
@@ -43,7 +44,8 @@ type page[V any] struct {
 	mu      sync.Mutex
 	isOpen  bool
 	entries []Entry[V] // while it is open
-	encoded []byte     // nil if entries has changed since
+	encoded blob
+	stale   bool // entries has changed since it was encoded
 }
 
 // NewMap returns an empty Map.
@@ -75,7 +77,7 @@ func (m *Map[V]) SetUnless(name string, v V, keep func(V) bool) (set bool) {
 		default:
 			p.entries[at].Value = v
 		}
-		if p.encoded, set = nil, true; len(p.entries) > pageEntries {
+		if p.stale, set = true, true; len(p.entries) > pageEntries {
 			m.split(p)
 		}
 	})
@@ -126,7 +128,7 @@ func (m *Map[V]) with(name string, use func(p *page[V], at int, found bool)) {
 	p := m.lockPage(name)
 	wasOpen := p.isOpen
 	if !wasOpen {
-		p.entries, p.isOpen = m.format.decode(p.encoded, m.takeSpare()), true
+		p.entries, p.isOpen = m.format.decode(m.spill.load(p.encoded), m.takeSpare()), true
 	}
 	at := sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Name >= name })
 	use(p, at, at < len(p.entries) && p.entries[at].Name == name)
@@ -171,15 +173,15 @@ func (m *Map[V]) giveSpare(entries []Entry[V]) {
 
 // encode brings a page's encoded form up to date. The caller holds its lock.
 func (m *Map[V]) encode(p *page[V]) {
-	if p.encoded == nil {
-		p.encoded = m.format.encode(p.entries)
+	if p.stale {
+		p.encoded, p.stale = m.format.encode(p.entries, m.spill), false
 	}
 }
 
 // split halves a page that the caller has locked. The upper half stays open, since names mostly come in rising order.
 func (m *Map[V]) split(p *page[V]) {
 	half := len(p.entries) / 2
-	lower := &page[V]{from: p.from, encoded: m.format.encode(p.entries[:half])}
+	lower := &page[V]{from: p.from, encoded: m.format.encode(p.entries[:half], m.spill)}
 	p.entries = slices.Delete(p.entries, 0, half)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -202,7 +204,7 @@ func (m *Map[V]) EncodedPage(n int) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m.encode(p)
-	return p.encoded
+	return m.spill.load(p.encoded)
 }
 
 // Page yields one page's entries as they stand at first, so that goroutines can share out a pass over the map.
@@ -216,6 +218,21 @@ func (m *Map[V]) Page(n int) iter.Seq2[string, V] {
 			}
 		}
 	}
+}
+
+// Rewrite passes each value of one page through change, and reports whether that changed any. Meanwhile, only other pages may be used.
+func Rewrite[V comparable](m *Map[V], n int, change func(name string, v V) V) (changed bool) {
+	entries := m.format.decode(m.EncodedPage(n), m.takeSpare())
+	defer m.giveSpare(entries)
+	for i, e := range entries {
+		entries[i].Value = change(e.Name, e.Value)
+		changed = changed || entries[i].Value != e.Value
+	}
+	if p := m.pages[n]; changed {
+		p.encoded = m.format.encode(entries, m.spill)
+		copy(p.entries, entries)
+	}
+	return changed
 }
 
 // All yields the entries in order. Meanwhile values may be set, but no name may be added.
@@ -236,9 +253,9 @@ func (m *Map[V]) Empty() bool { return len(m.EncodedPage(0)) == 0 }
 
 // AppendPage adds a copy of another Map's next page. It comes before any other use of the Map.
 func (m *Map[V]) AppendPage(encoded []byte) {
-	if encoded = slices.Clone(encoded); m.Empty() {
-		m.pages[0].encoded = encoded
+	if len(m.pages) == 1 && m.Empty() {
+		m.pages[0].encoded = m.spill.keep(encoded)
 	} else if len(encoded) > 0 {
-		m.pages = append(m.pages, &page[V]{from: firstName(encoded), encoded: encoded})
+		m.pages = append(m.pages, &page[V]{from: firstName(encoded), encoded: m.spill.keep(encoded)})
 	}
 }

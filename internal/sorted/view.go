@@ -20,5 +20,5 @@ func (v View[V]) EncodedPage(n int) []byte {
 			entries = append(entries, e)
 		}
 	}
-	return v.Format.encode(entries)
+	return v.Format.encode(entries, nil).bytes
 }

@@ -122,7 +122,7 @@ func (h home) keepArchiving() error {
 	if err != nil {
 		return err
 	}
-	delivered, err := h.readReceipt(state.Published)
+	delivered, err := h.readReceiptPart(state.Published, topEntry)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (c *cache) evictPack(fsys disk.FS, piece int) {
 	t := c.files
 	for e := range t.layout.Extents(piece) {
 		_ = t.using(e.File, func(name string) error { // it fails only once the store is closed
-			if t.each[e.File].created || t.each[e.File].staged {
+			if f := &t.each[e.File]; f.origin == madeWhole || f.staged && f.origin != hardLinked {
 				disk.EvictFile(fsys, name, int64(e.Size))
 			}
 			return nil

@@ -37,9 +37,9 @@ func (t *files) checkCached(fsys disk.FS, file int, offset int64, stored []byte)
 	t.each[file].opening.Lock()
 	t.moving.RLock()
 	defer t.moving.RUnlock()
-	staged := t.each[file].staged
+	written := t.each[file].staged && t.each[file].origin != hardLinked
 	t.each[file].opening.Unlock()
-	if !staged || len(stored) == 0 {
+	if !written || len(stored) == 0 {
 		return nil
 	}
 	return disk.CheckCached(fsys, t.stagedName(file), offset, stored)

@@ -48,7 +48,7 @@ type accessPlan struct {
 
 	grants   *sorted.Map[grant] // for every folder, and each file whose access differs or is withheld
 	mu       sync.Mutex
-	narrowed inodeChanges // the files whose grant changes the last copy too
+	narrowed changeLog // the files whose grant changes the last copy too
 }
 
 // planAccess sets no access, since it may have to copy a file into a folder that is to be read-only.
@@ -58,6 +58,9 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 		before = s.out
 	}
 	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: state.Dir(before)}, grants: sorted.NewMap(grantFormat)}
+	if _, staged, err := disk.Stat(s.fs, s.files.stage); !staged { // as when a published copy needs no repair
+		return p, err
+	}
 	_, err := s.fs.Stat(before)
 	p.lastGone = disk.Missing(err)
 	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(state.TakenAccess))
@@ -175,7 +178,7 @@ func (p *accessPlan) add(fsys disk.FS, name string, info disk.Info) error {
 			if want = shared; want != have {
 				narrowing := inodeChange{info.ID, fingerprint(have), fingerprint(want)}
 				p.mu.Lock()
-				p.narrowed = append(p.narrowed, narrowing)
+				p.narrowed.add(narrowing)
 				p.mu.Unlock()
 			}
 		} else if !isListed {

@@ -3,8 +3,6 @@ package store
 import (
 	"fmt"
 	"io/fs"
-	"path"
-	"path/filepath"
 	"strings"
 
 	"mete/internal/dataset"
@@ -19,7 +17,7 @@ func checkNames(l *dataset.Layout, index dataset.Index) error {
 		case f.Seal && i == len(l.Files)-1, i == 0 && singleFile(l):
 		case f.Seal || singleFile(l):
 			return fmt.Errorf("the listing has a stray file %q", f.Name)
-		case !filepath.IsLocal(f.Name) || path.Clean(f.Name) != f.Name || f.Name == "." || strings.ContainsRune(f.Name, 0):
+		case !plainPath(f.Name):
 			return fmt.Errorf("the listing names %q, which is not a plain path inside the output folder", f.Name)
 		}
 	}
@@ -32,4 +30,14 @@ func checkNames(l *dataset.Layout, index dataset.Index) error {
 		}
 	}
 	return nil
+}
+
+// plainPath reports whether a name is clean, and leads below the folder that it starts from.
+func plainPath(name string) bool {
+	for part := range strings.SplitSeq(name, "/") {
+		if part == "" || part == "." || part == ".." {
+			return false
+		}
+	}
+	return strings.IndexByte(name, 0) < 0
 }

@@ -98,7 +98,7 @@ func (t *files) createWhole(fsys disk.FS, file int, data []byte) (created bool, 
 		if err != nil {
 			return err
 		}
-		t.each[file].created = true
+		t.each[file].origin = madeWhole
 		if created = true; len(data) > 0 {
 			_, err = f.WriteAt(data, 0)
 		}

@@ -32,35 +32,48 @@ func (s *Store) ReadPackStored(piece int, buf []byte) ([]byte, error) {
 	return buf[:s.layout.Piece(piece).Size], nil
 }
 
-// UnpinPack is Unpin for each file of a pack.
-func (s *Store) UnpinPack(piece int) error {
-	fsys, release := disk.Keeping(s.fs)
-	defer release()
-	for e := range s.layout.Extents(piece) {
-		if !fsys.Pinned(s.Path(e.File)) {
-			continue
-		} else if err := s.Unpin(e.File); err != nil {
-			return err
+// UnpinPack is Unpin for each file of a pack, and then PackStamp.
+func (s *Store) UnpinPack(piece int) (tripwire.Stamp, error) {
+	var suspects []int
+	stamp := s.stampPack(piece, func(file int, info disk.Info) {
+		if disk.MayBePinned(s.fs, info) {
+			suspects = append(suspects, file)
+		}
+	})
+	for _, file := range suspects {
+		if err := s.Unpin(file); err != nil {
+			return stamp, err
 		}
 	}
-	return nil
+	if suspects != nil {
+		stamp, _ = s.PackStamp(piece)
+	}
+	return stamp, nil
 }
 
 // PackStamp folds the stamps of a pack's files into one, field by field. It reports false if any is missing.
 func (s *Store) PackStamp(piece int) (all tripwire.Stamp, ok bool) {
+	all = s.stampPack(piece, func(int, disk.Info) {})
+	return all, all != tripwire.Stamp{}
+}
+
+func (s *Store) stampPack(piece int, found func(file int, info disk.Info)) (all tripwire.Stamp) {
 	const mix = 0x1e3779b97f4a7c15
 	fsys, release := disk.Keeping(disk.OS)
 	defer release()
+	whole := true
 	for e := range s.layout.Extents(piece) {
 		info, err := fsys.Stat(s.Path(e.File))
-		if err != nil {
-			return tripwire.Stamp{}, false
-		}
+		whole = whole && err == nil
+		found(e.File, info)
 		one := tripwire.StampFrom(info)
 		all = tripwire.Stamp{Inode: all.Inode*mix + one.Inode, Size: all.Size*mix + one.Size,
 			Modified: all.Modified*mix + one.Modified, Changed: all.Changed*mix + one.Changed}
 	}
-	return all, true
+	if !whole {
+		return tripwire.Stamp{}
+	}
+	return all
 }
 
 // EachStamp says how each file stands now. It may call found from many goroutines.

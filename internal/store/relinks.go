@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -16,12 +17,40 @@ import (
 // An inodeChange says that one of mete's own operations has changed a file's change time, or the fingerprint of its access.
 type inodeChange struct{ id, from, to uint64 }
 
-// inodeChanges must be sorted before they are looked up.
-type inodeChanges []inodeChange
-
-func (c inodeChanges) sort() {
-	slices.SortFunc(c, func(a, b inodeChange) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.from, b.from)) })
+// A changeLog keeps inodeChanges in few bytes, each as its difference from the one before.
+type changeLog struct {
+	encoded []byte
+	count   int
+	last    inodeChange
 }
+
+func (l *changeLog) add(c inodeChange) {
+	for _, difference := range [...]uint64{c.id - l.last.id, c.from - l.last.from, c.to - l.last.to} {
+		l.encoded = binary.AppendVarint(l.encoded, int64(difference))
+	}
+	l.count, l.last = l.count+1, c
+}
+
+func (l changeLog) sorted() inodeChanges {
+	changes, c := make(inodeChanges, l.count), inodeChange{}
+	for i := range changes {
+		for _, field := range [...]*uint64{&c.id, &c.from, &c.to} {
+			difference, size := binary.Varint(l.encoded)
+			*field, l.encoded = *field+uint64(difference), l.encoded[size:]
+		}
+		changes[i] = c
+	}
+	slices.SortFunc(changes, func(a, b inodeChange) int {
+		if a.id != b.id {
+			return cmp.Compare(a.id, b.id)
+		}
+		return cmp.Compare(a.from, b.from)
+	})
+	return changes
+}
+
+// inodeChanges are in order of file, and then of the value before.
+type inodeChanges []inodeChange
 
 // after returns what the sorted changes have made of a file's value. A change by anybody else breaks the chain.
 func (c inodeChanges) after(id, value uint64) uint64 {
@@ -41,12 +70,14 @@ func (h home) amend(change func(fsys disk.FS, name string, e entry) entry) {
 		return
 	}
 	var amended atomic.Bool
-	_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, e entry) error {
-		if e.Type != 0 {
-			return nil
+	_ = disk.Each(h.fs, r.entries.Pages(), func(fsys disk.FS, page int) error {
+		changeFile := func(name string, e entry) entry {
+			if e.Type != 0 {
+				return e
+			}
+			return change(fsys, name, e)
 		}
-		if now := change(fsys, name, e); now != e {
-			r.entries.Set(name, now)
+		if sorted.Rewrite(r.entries, page, changeFile) {
 			amended.Store(true)
 		}
 		return nil
@@ -70,16 +101,16 @@ func (t *files) noteRelinked(before, after disk.Info) {
 	if before.ID == after.ID && before.Links != after.Links && before.Changed != after.Changed {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.relinked = append(t.relinked, inodeChange{before.ID, uint64(before.Changed), uint64(after.Changed)})
+		t.relinked.add(inodeChange{before.ID, uint64(before.Changed), uint64(after.Changed)})
 	}
 }
 
 func (t *files) followRelinked() {
 	t.mu.Lock()
-	changes := t.relinked
-	t.relinked = nil
+	log := t.relinked
+	t.relinked = changeLog{}
 	t.mu.Unlock()
-	if changes.sort(); len(changes) > 0 {
+	if changes := log.sorted(); len(changes) > 0 {
 		homeIn(state.At(t.fs, t.lastCopy())).amend(func(_ disk.FS, _ string, e entry) entry {
 			e.Changed = int64(changes.after(e.ID, uint64(e.Changed)))
 			return e

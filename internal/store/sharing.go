@@ -52,6 +52,7 @@ func (t *files) adopt(fsys disk.FS, file int, from string, info disk.Info, link 
 			return nil
 		}
 		name, f := t.stagedName(file), t.layout.Files[file]
+		t.each[file].noteLinked(false)
 		t.lost(file, 0, f.Size)
 		t.install(file, nil)
 		if t.each[file].staged {
@@ -171,6 +172,7 @@ func (t *files) detach(file int) (disk.Info, error) {
 		return disk.Info{}, err
 	}
 	t.each[file].staged = true
+	t.each[file].noteLinked(false)
 	t.copies.Add(1)
 	if err := t.setStagedTime(file); err != nil {
 		return disk.Info{}, err

@@ -60,6 +60,7 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 		return fsys.Remove(path)
 	case listed:
 		s.sizes[file] = info.Size
+		s.each[file].noteLinked(info.Links > 1)
 		return s.mendTime(fsys, file, info)
 	}
 	s.met.Add(name)
