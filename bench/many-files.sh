@@ -10,7 +10,7 @@
 #   OUT     where the copies go instead
 #   MEDIAN  the median size in bytes (default 1000, for a mean of 4,600)
 #   VAULT   how mete gets the tree: "web" (the default), "sealed" (with --seal), or "folder" (no server)
-#   TOOLS   default "mete rsync"
+#   TOOLS   default "mete rsync"; "agent" keeps mete agent running through the nights, and times each until all have switched
 #   NIGHTS  default "first same changed"; on the last, 1% of the files have changed
 #   PEERS   default 3
 set -euo pipefail
@@ -21,7 +21,14 @@ work=$(mktemp -d -p "${WORK:-/dev/shm}")
 out=$(mktemp -d -p "${OUT:-$work}")
 servers=()
 remove() { find "$@" -mindepth 3 -maxdepth 3 -print0 | xargs -0r -n 1 -P 16 rm -rf && rm -rf "$@"; }
-trap 'kill "${servers[@]}"; remove "$out"; remove "$work"' EXIT
+stop_agents() {
+	for file in "$work"/agent.*; do
+		[[ -e $file ]] || continue
+		kill "$(<"$file")" && tail --pid "$(<"$file")" -f /dev/null
+		rm "$file"
+	done
+}
+trap 'stop_agents; kill "${servers[@]}"; remove "$out"; remove "$work"' EXIT
 cd "$work"
 
 # write STEP EXTRA writes every STEPth file with new bytes, and EXTRA more of them.
@@ -67,20 +74,42 @@ sealed) vault=("http://127.0.0.1:$port/tree/" --seal tree.seal) ;;
 folder) vault=("$work/source/tree/") ;;
 esac
 
+terms=(--faults crash --beta 0.34 --trust-mtime --nice 0)
+
 # copy TOOL PEER makes one durable copy.
 copy() {
 	local measure=(/usr/bin/time -o "used.$2" -f '%U %S %M')
-	if [[ $1 == mete ]]; then
+	if [[ $1 == agent ]]; then
+		agent "$2"
+	elif [[ $1 == mete ]]; then
 		"${measure[@]}" "$mete" get "${vault[@]}" --out "$out/$2" --fleet fleet/fleet.json --key "fleet/keys/$2.key" \
-			--faults crash --beta 0.34 --trust-mtime --nice 0 &>"log.$2" || { tail "log.$2" && false; }
+			"${terms[@]}" &>"log.$2" || { tail "log.$2" && false; }
 	else
 		"${measure[@]}" rsync -ac "rsync://127.0.0.1:$((port + 1))/source/tree/" "$out/$2" && sync -f "$out"
 	fi
 }
 
+# agent PEER starts that peer's agent on the first night, and waits for it to switch to a new version.
+agent() {
+	local as=(--fleet fleet/fleet.json --key "fleet/keys/$1.key") was
+	was=$(readlink "$out/$1.agent/current" || true)
+	if [[ ! $was ]]; then
+		ln -s "$1.agent/current" "$out/$1"
+		"$mete" agent "${vault[@]}" "${as[@]}" "${terms[@]}" --out "$out/$1.agent" --hard-links --every 1h &>"log.$1" &
+		echo $! >"agent.$1"
+	fi
+	local process=/proc/$(<"agent.$1") ticks
+	ticks=$(awk '{ print $14 + $15 }' "$process/stat")
+	echo 5 >"$process/clear_refs" # which resets its peak memory
+	[[ ! $was || $1 != 1 ]] || "$mete" sync "${as[@]}" &>sync.log
+	while [[ $(readlink "$out/$1.agent/current") == "$was" && -e $process ]]; do sleep 0.1; done
+	awk -v then="$ticks" 'NR == 1 { printf "%f 0 ", ($14 + $15 - then) / 100 } /^VmHWM/ { print $2 }' "$process"/{stat,status} >"used.$1"
+}
+
 want=$(digest source/tree) changes=0
 for tool in ${TOOLS:-mete rsync}; do
 	for night in ${NIGHTS:-first same changed}; do
+		[[ $tool-$night != agent-same ]] || continue
 		if [[ $night == changed ]]; then
 			write 100 $((++changes))
 			want=$(digest source/tree)
@@ -98,5 +127,6 @@ for tool in ${TOOLS:-mete rsync}; do
 			[[ $(digest "$out/$i") == "$want" ]] || { echo "copy $i is wrong" >&2 && exit 1; }
 		done
 	done
+	stop_agents
 	remove "$out" && mkdir "$out"
 done

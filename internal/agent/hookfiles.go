@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"mete/internal/dataset"
 	"mete/internal/state"
 
 	"github.com/google/renameio/v2"
@@ -126,15 +127,9 @@ func (h *hook) survey(v version) (work, error) {
 	if r == nil {
 		return work{}, err
 	}
-	isFolder := map[string]bool{seal.TreeName: false} // by the dataset's names
-	for _, f := range r.Job.Files {
-		isFolder[f.Name] = f.Mode.IsDir()
-		for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
-			isFolder[dir] = true
-		}
-	}
+	index := dataset.NewIndex(r.Job.Files)
 	found := work{in: v}
-	if _, single := isFolder[""]; single {
+	if index.Has("") {
 		names, err := disk.OS.ReadDir(filepath.Dir(root))
 		for _, name := range names {
 			if suffix, ok := strings.CutPrefix(name, v.String()); ok && suffix != "" && !strings.HasPrefix(suffix, store.AsideInfix) {
@@ -150,10 +145,10 @@ func (h *hook) survey(v version) (work, error) {
 		}
 		for _, name := range names {
 			name = path.Join(folders[0], name)
-			if folder, ours := isFolder[name]; !ours {
-				found.names = append(found.names, "/"+name)
-			} else if folder {
+			if file, listed := index.Find(name); listed && r.Job.Files[file].Mode.IsDir() || !listed && index.HasBelow(name) {
 				folders = append(folders, name)
+			} else if !listed && name != seal.TreeName {
+				found.names = append(found.names, "/"+name)
 			}
 		}
 	}

@@ -20,9 +20,14 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			continue
 		}
 		path := a.versions.path(other)
-		r, err := replica.Recover(ctx, path)
-		if err != nil {
-			return nil, err
+		var r *replica.Replica
+		if len(donors) > 0 {
+			r = replica.Defer(path)
+		}
+		if r == nil {
+			if r, err = replica.Recover(ctx, path); err != nil {
+				return nil, err
+			}
 		}
 		if r != nil && r.Finished() { // its folder may be away, and come back
 			// A link can't spread damage to a version that is the same data, or is about to go.

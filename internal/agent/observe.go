@@ -178,14 +178,21 @@ func (a *agent) checkSums(files []dataset.File) error {
 	if !slices.ContainsFunc(files, func(f dataset.File) bool { return f.Checksum.Trusted() }) {
 		return nil
 	}
-	sizes := map[dataset.Checksum]int64{}
-	for _, f := range a.lastFinished() {
-		sizes[f.Checksum] = f.Size
-	}
-	for _, f := range files {
-		if size, ok := sizes[f.Checksum]; ok && f.Checksum.Trusted() && size != f.Size {
-			return fmt.Errorf("%q has a new size but an old checksum; renew --checksums", f.Name)
+	last := a.lastFinished()
+	find, changed := dataset.NewIndex(last).Finder(), map[dataset.Checksum][]*dataset.File{}
+	for i := 0; i < len(files) && len(last) > 0; i++ {
+		f := &files[i]
+		if was, ok := find(f.Name); f.Checksum.Trusted() && (!ok || last[was].Size != f.Size || last[was].Checksum != f.Checksum) {
+			changed[f.Checksum] = append(changed[f.Checksum], f)
 		}
+	}
+	for i := range last {
+		for _, f := range changed[last[i].Checksum] {
+			if f.Size != last[i].Size {
+				return fmt.Errorf("%q has a new size but an old checksum; renew --checksums", f.Name)
+			}
+		}
+		delete(changed, last[i].Checksum)
 	}
 	return nil
 }

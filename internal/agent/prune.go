@@ -72,24 +72,36 @@ func (s *versions) sameRelease(ctx context.Context, a, b version) bool {
 	if a.data == b.data {
 		return s.alike(ctx, a, b)
 	}
-	one, _, _, err1 := depot.Stored(s.path(a))
-	other, _, _, err2 := depot.Stored(s.path(b))
-	if err1 != nil || err2 != nil {
+	tellsA, err1 := s.tells(a)
+	tellsB, err2 := s.tells(b)
+	if err1 != nil || err2 != nil || tellsA == tellsB {
 		return false
 	}
-	sealTells := (len(one.SealPages) > 0) != (len(other.SealPages) > 0) || hasModes(one.Files) != hasModes(other.Files)
-	return sealTells && depot.SameData(one.Files, other.Files)
+	one, _, _, err1 := depot.Stored(s.path(a))
+	other, _, _, err2 := depot.Stored(s.path(b))
+	return err1 == nil && err2 == nil && depot.SameData(one.Files, other.Files)
 }
 
-func hasModes(files []dataset.File) bool {
-	return slices.ContainsFunc(files, func(f dataset.File) bool { return f.Mode.Perm() != 0 })
+// tells says whether a version has what a seal can add to it.
+func (s *versions) tells(v version) (has struct{ seal, modes bool }, err error) {
+	outline, err := depot.ReadOutline(s.path(v))
+	if err == nil {
+		has.seal, has.modes = len(outline.SealPages) > 0, outline.MayList(hasMode)
+	}
+	return has, err
 }
+
+func hasMode(f dataset.File) bool { return f.Mode.Perm() != 0 }
+
+func hasModes(files []dataset.File) bool { return slices.ContainsFunc(files, hasMode) }
 
 // remove deletes what mete made of a version, and sets the rest aside.
 func (s *versions) remove(ctx context.Context, v version, p store.Policy) error {
-	if r, err := replica.Open(s.path(v)); err == nil {
-		if err := r.Reclaim(ctx); err != nil {
-			return err
+	if outline, err := depot.ReadOutline(s.path(v)); err != nil || !outline.Published || !store.Untouched(s.path(v)) { // or else its list is not needed
+		if r, err := replica.Open(s.path(v)); err == nil {
+			if err := r.Reclaim(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	beside := store.DiscardBeside(s.path(v), p)

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync/atomic"
 )
 
@@ -31,7 +32,13 @@ func limitFor(live, overhead, files uint64) uint64 {
 }
 
 // LimitHeap keeps garbage from doubling a large job's memory, for the rest of the process's life.
-func LimitHeap() {
+func LimitHeap() { limitHeap(nil) }
+
+// recentCycles is how many collections the live heap is judged by. Each counts as live whatever was allocated during it, so a limit that
+// followed the last alone would rise with every burst of garbage.
+const recentCycles = 6
+
+func limitHeap(recent []uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(samples)
@@ -39,6 +46,7 @@ func LimitHeap() {
 	for _, s := range samples[2:] {
 		overhead -= s.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(limitFor(live, overhead, uint64(mostFiles.Load()))))
-	runtime.AddCleanup(new(*byte), func(struct{}) { LimitHeap() }, struct{}{}) // which runs after the next collection
+	recent = append(recent[max(len(recent)+1-recentCycles, 0):], live)
+	debug.SetMemoryLimit(int64(limitFor(slices.Min(recent), overhead, uint64(mostFiles.Load()))))
+	runtime.AddCleanup(new(*byte), func(struct{}) { limitHeap(recent) }, struct{}{}) // which runs after the next collection
 }

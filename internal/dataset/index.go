@@ -41,6 +41,9 @@ func (x Index) Nth(n int) (file int) {
 	return int(x.order[n])
 }
 
+// NthName returns the name of that file.
+func (x Index) NthName(n int) string { return x.files[x.Nth(n)].Name }
+
 // atOrAfter returns the file with the lowest name that is not below this one.
 func (x Index) atOrAfter(name string) (file int, ok bool) {
 	n := sort.Search(len(x.files), func(n int) bool { return x.files[x.Nth(n)].Name >= name })

@@ -30,7 +30,7 @@ func ShareableFiles(out string, j *job.Job) Previous {
 	if len(j.Keys) == 0 {
 		return Previous{}
 	}
-	old := publishedRecord(out)
+	old := publishedOutline(out)
 	if old == nil {
 		return Previous{}
 	}
@@ -64,9 +64,7 @@ func ShareableFiles(out string, j *job.Job) Previous {
 	if old.id == j.ID {
 		old.Files = j.Files
 	}
-	if old.Files != nil {
-		compare(&decodedPage{files: old.Files})
-	} else if old.pages.eachPage(compare) != nil {
+	if old.eachPage(compare) != nil {
 		return Previous{}
 	}
 	return p
@@ -74,21 +72,13 @@ func ShareableFiles(out string, j *job.Job) Previous {
 
 // Entitled returns the members and authorities, as in job.Spec.Keys, of the jobs that synced the finished copy at out.
 func Entitled(out string) map[uint64]bool {
-	if old := publishedRecord(out); old != nil {
+	if old := publishedOutline(out); old != nil {
 		return old.entitled(out)
 	}
 	return nil
 }
 
-// A compactRecord is that of a job, in little memory. Its header has Files only if an earlier release wrote it.
-type compactRecord struct {
-	recordHeader
-	beside string       // the output whose state folder has it
-	id     dataset.Hash // of its store
-	pages  encodedFiles
-}
-
-func (r *compactRecord) entitled(out string) map[uint64]bool {
+func (r *Outline) entitled(out string) map[uint64]bool {
 	keys := r.Keys
 	if noted, err := nightNote.Read(out); err == nil && r.isOf(noted.Store) {
 		keys = slices.Concat(keys, noted.Keys)
@@ -101,7 +91,7 @@ func (r *compactRecord) entitled(out string) map[uint64]bool {
 }
 
 // isOf reports whether the job has this ID. Only a store from before packs can have another name than its job.
-func (r *compactRecord) isOf(id dataset.Hash) bool {
+func (r *Outline) isOf(id dataset.Hash) bool {
 	if r.Packed {
 		return r.id == id
 	}
@@ -109,24 +99,15 @@ func (r *compactRecord) isOf(id dataset.Hash) bool {
 	return err == nil && past.Job.ID == id
 }
 
-// publishedRecord returns that of the job whose copy is at out, even if a later job has begun there. It is nil if no record says.
-func publishedRecord(out string) *compactRecord {
-	r := &compactRecord{beside: out}
+// publishedOutline returns that of the job whose copy is at out, even if a later job has begun there. It is nil if no record says.
+func publishedOutline(out string) *Outline {
+	beside := out
 	archived, _ := store.Archived(out)
 	if at := slices.IndexFunc(archived, func(j store.ArchivedJob) bool { return j.Stands }); at >= 0 {
-		r.beside = archived[at].Out
+		beside = archived[at].Out
 	}
-	past, err := store.ReadPastPages(nil, r.beside, &r.pages)
-	if err != nil || r.beside == out && !past.Published {
-		return nil
-	}
-	header, current, err := decodeHeader(past.Meta)
-	if !current {
-		header, err = importRecord(past.Meta)
-	} else if err == nil {
-		_, err = r.pages.count()
-	}
-	if r.recordHeader, r.id = header, past.ID; err != nil {
+	r, err := ReadOutline(beside)
+	if err != nil || beside == out && !r.Published {
 		return nil
 	}
 	return r

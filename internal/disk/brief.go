@@ -29,6 +29,19 @@ func OpenBriefly(fsys FS, name string, flag int) (Brief, error) {
 	return rawFile{fd, name}, nil
 }
 
+// OpenPlain opens one of the machine's files for reading. Anything but a plain file of this size counts as missing.
+func OpenPlain(name string, size int64) (Brief, error) {
+	var st unix.Stat_t
+	if unix.Lstat(name, &st) != nil || st.Mode&unix.S_IFMT != unix.S_IFREG || st.Size != size {
+		return nil, os.ErrNotExist
+	}
+	f, err := OpenBriefly(OS, name, os.O_RDONLY)
+	if Missing(err) { // it lies behind a link
+		err = os.ErrNotExist
+	}
+	return f, err
+}
+
 // A rawFile is a bare descriptor.
 type rawFile struct {
 	fd   int

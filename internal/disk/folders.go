@@ -71,6 +71,18 @@ func (o osFS) enter(folder string) (fd int, err error) {
 	return fd, err
 }
 
+// find returns the kept folder below top that a name starts with. That start is empty, or ends in a slash.
+func (k *keptFolders) find(top, start string) (fd int, kept bool) {
+	for i := 0; k != nil && i < len(*k); i++ {
+		f := &(*k)[i]
+		if len(f.name) == len(top)+len(start) && strings.HasPrefix(f.name, top) &&
+			(start == "" || f.name[len(top)] == '/' && strings.HasPrefix(start, f.name[len(top)+1:])) {
+			return f.fd, true
+		}
+	}
+	return -1, false
+}
+
 func (k *keptFolders) add(f keptFolder) {
 	if len(*k) == maxKept {
 		unix.Close((*k)[0].fd)

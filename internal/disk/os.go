@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"time"
@@ -163,32 +164,45 @@ func touch(buf []byte) {
 }
 
 func (o osFS) Stat(name string) (info Info, err error) {
-	err = o.unguarded().at("stat", name, func(dir int, base string) error {
-		var st unix.Stat_t
-		mountRoot, lacksDirect, err := statAt(dir, base, &st)
-		if err != nil {
-			return err
-		}
-		info = Info{Perm: fs.FileMode(st.Mode & 0o7777), Size: st.Size, Modified: st.Mtim.Nano(), Changed: st.Ctim.Nano(),
-			Owner: int(st.Uid), Group: int(st.Gid), ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot, lacksDirect: lacksDirect}
-		switch st.Mode & unix.S_IFMT {
-		case unix.S_IFREG:
-		case unix.S_IFDIR:
-			var above unix.Stat_t
-			err := unix.Fstat(dir, &above)
-			info.Type, info.Mount = fs.ModeDir, info.Mount || above.Dev != st.Dev
-			return err
-		case unix.S_IFLNK:
-			target := make([]byte, unix.PathMax)
-			n, err := unix.Readlinkat(dir, base, target)
-			info.Type, info.Link = fs.ModeSymlink, string(target[:max(n, 0)])
-			return err
-		default:
-			info.Type = fs.ModeIrregular
-		}
-		return nil
-	})
+	err = o.unguarded().at("stat", name, func(dir int, base string) error { return describe(dir, base, &info) })
 	return info, err
+}
+
+// StatIn is Stat for a name below a folder. While a Keeping FS has that name's own folder open, it allocates nothing.
+func StatIn(fsys FS, top, name string) (info Info, exists bool, err error) {
+	if o, real := fsys.(osFS); real && name != "" {
+		folder, base := path.Split(name)
+		if dir, kept := o.kept.find(top, folder); kept && describe(dir, base, &info) == nil {
+			return info, true, nil
+		}
+	}
+	return Stat(fsys, Join(top, name))
+}
+
+func describe(dir int, base string, info *Info) error {
+	var st unix.Stat_t
+	mountRoot, lacksDirect, err := statAt(dir, base, &st)
+	if err != nil {
+		return err
+	}
+	*info = Info{Perm: fs.FileMode(st.Mode & 0o7777), Size: st.Size, Modified: st.Mtim.Nano(), Changed: st.Ctim.Nano(),
+		Owner: int(st.Uid), Group: int(st.Gid), ID: st.Ino, Links: int(st.Nlink), Mount: mountRoot, lacksDirect: lacksDirect}
+	switch st.Mode & unix.S_IFMT {
+	case unix.S_IFREG:
+	case unix.S_IFDIR:
+		var above unix.Stat_t
+		err := unix.Fstat(dir, &above)
+		info.Type, info.Mount = fs.ModeDir, info.Mount || above.Dev != st.Dev
+		return err
+	case unix.S_IFLNK:
+		target := make([]byte, unix.PathMax)
+		n, err := unix.Readlinkat(dir, base, target)
+		info.Type, info.Link = fs.ModeSymlink, string(target[:max(n, 0)])
+		return err
+	default:
+		info.Type = fs.ModeIrregular
+	}
+	return nil
 }
 
 func (osFS) ReadDir(name string) ([]string, error) {

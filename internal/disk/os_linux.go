@@ -41,8 +41,8 @@ func openWhole(name string, flag int) (fd int, err error) {
 // statAt fills the fields of st that an Info needs. It finds bind mounts within one filesystem from Linux 5.8 on.
 func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool, err error) {
 	var x unix.Statx_t
-	err = unix.Statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_DIOALIGN, &x)
-	if errors.Is(err, unix.ENOSYS) || errors.Is(err, unix.EPERM) { // as for openat2
+	err = statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_DIOALIGN, &x)
+	if err == unix.ENOSYS || err == unix.EPERM { // as for openat2
 		return false, false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	st.Dev, st.Ino, st.Mode, st.Size = unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, uint32(x.Mode), int64(x.Size)
@@ -51,6 +51,19 @@ func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool,
 	st.Uid, st.Gid = x.Uid, x.Gid
 	setLinks(&st.Nlink, x.Nlink)
 	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, x.Mask&unix.STATX_DIOALIGN != 0 && x.Dio_offset_align == 0, err
+}
+
+// statx is unix.Statx without a copy of the name on the heap. A night makes a dozen for each file.
+func statx(dir int, base string, flags, mask int, x *unix.Statx_t) error {
+	var name [128]byte
+	if len(base) >= len(name) || strings.IndexByte(base, 0) >= 0 {
+		return unix.Statx(dir, base, flags, mask, x)
+	}
+	copy(name[:], base)
+	if _, _, failed := unix.Syscall6(unix.SYS_STATX, uintptr(dir), uintptr(unsafe.Pointer(&name)), uintptr(flags), uintptr(mask), uintptr(unsafe.Pointer(x)), 0); failed != 0 {
+		return failed
+	}
+	return nil
 }
 
 // setLinks fills a field whose width depends on the processor.

@@ -171,7 +171,7 @@ func (w *walker) list(fsys FS, folder string, found *[]subfolder) error {
 func (w *walker) meet(fsys FS, folder string, c child, found *[]subfolder) (err error) {
 	name, info, exists := Join(folder, c.name), Info{}, true
 	if !c.plain {
-		if info, exists, err = Stat(fsys, Join(w.root, name)); !exists {
+		if info, exists, err = StatIn(fsys, w.root, name); !exists {
 			return err
 		}
 	}

@@ -3,8 +3,6 @@ package node
 import (
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 
 	"mete/internal/state"
 
@@ -43,12 +41,7 @@ func baseOpener(base string, j *job.Job, shareable depot.Previous) func(file int
 		if size == 0 || unlocated != nil {
 			return nil, 0, fs.ErrNotExist
 		}
-		path := filepath.Join(top, filepath.FromSlash(j.Files[file].Name))
-		info, err := disk.OS.Stat(path)
-		if err != nil || !info.Type.IsRegular() || info.Size != size {
-			return nil, 0, fs.ErrNotExist
-		}
-		f, err := disk.OS.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK)
+		f, err := disk.OpenPlain(disk.Join(top, j.Files[file].Name), size)
 		return f, size, err
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	spoolPage  = 1 << 20
-	spoolPages = 8 // stay in memory, which is enough for about 6 GB of data
+	spoolPages = 2 // stay in memory, which is enough for about 1.5 GB of data, or 65,000 small files
 	sizeBits   = 24
 	checkBytes = 8
 )

@@ -70,14 +70,22 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 		base.Linkable = linkable
 	}
 	bases := slices.Clone(own)
+	var deferred []*Replica
 	for _, other := range others {
-		bases = append(bases, other.withRepairs()...)
-	}
-
-	if slices.ContainsFunc(bases, func(r *Replica) bool { return r.passesRiskTo(j) }) {
-		if err := depot.NoteRisk(st, recovered); err != nil {
-			return e, err
+		if other.deferred() {
+			deferred = append(deferred, other)
+		} else {
+			bases = append(bases, other.withRepairs()...)
 		}
+	}
+	noteRisk := func(bases []*Replica) error {
+		if slices.ContainsFunc(bases, func(r *Replica) bool { return r.passesRiskTo(j) }) {
+			return depot.NoteRisk(st, recovered)
+		}
+		return nil
+	}
+	if err := noteRisk(bases); err != nil {
+		return e, err
 	}
 	if !depot.Exposed(recovered.Records) && resumed == nil && slices.ContainsFunc(bases, func(r *Replica) bool { return r.exposed && !r.Finished() && len(pairs(j, r)) > 0 }) {
 		depot.NoteExposed(st)
@@ -90,7 +98,22 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 			return e, err
 		}
 	}
-	if err := h.importAll(ctx, bases, p); err != nil {
+	if err := h.importAll(ctx, bases, bases, p); err != nil {
+		return e, err
+	}
+	for _, standIn := range deferred {
+		base, err := h.openIfUseful(standIn)
+		if base != nil {
+			more := base.withRepairs()
+			if bases, err = append(bases, more...), noteRisk(more); err == nil {
+				err = h.importAll(ctx, more, bases, p)
+			}
+		}
+		if err != nil {
+			return e, err
+		}
+	}
+	if err := h.conclude(bases, p); err != nil {
 		return e, err
 	}
 	if err := h.rebuildTable(bases); err != nil {
@@ -159,9 +182,9 @@ func newImporter(j *job.Job, st *store.Store, recovered *store.Recovered) *impor
 	return h
 }
 
-// importAll takes the bases' pieces, and their count of reads.
-func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Policy) error {
-	for _, base := range bases {
+// importAll takes the files of some of the bases.
+func (h *importer) importAll(ctx context.Context, some, bases []*Replica, p depot.Policy) error {
+	for _, base := range some {
 		for _, offer := range base.offers(h.job, bases) {
 			if err := offer.checkUndisputed(h.job, p, bases, h.lacksFile); err != nil {
 				return err
@@ -180,6 +203,11 @@ func (h *importer) importAll(ctx context.Context, bases []*Replica, p depot.Poli
 			}
 		}
 	}
+	return nil
+}
+
+// conclude follows the last import. It records the packs, and takes the bases' unfinished reads and their count.
+func (h *importer) conclude(bases []*Replica, p depot.Policy) error {
 	h.recordPacks()
 	if err := h.resume(bases, p); err != nil {
 		return err

@@ -40,7 +40,7 @@ func (b *fileImport) take(ctx context.Context, fsys disk.FS) (err error) {
 	if !ok || info.Size > is.Size || info.Size < is.Size && base.Published() {
 		return b.unlessDenied(path, err)
 	}
-	if b.from, err = store.OpenSaved(base.out, path); err != nil {
+	if b.from, err = store.OpenSavedLater(base.out, path, info); err != nil {
 		return b.unlessDenied(path, err)
 	}
 	defer b.from.Close()

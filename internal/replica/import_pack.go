@@ -78,15 +78,16 @@ func (h *importer) lacksFile(file int) bool {
 
 // recordPacks follows the import from all bases.
 func (h *importer) recordPacks() {
+	roots, kept := make([]dataset.Hash, 0, dataset.MaxPackFiles), make([]dataset.Hash, 0, dataset.MaxPackFiles)
 	for piece, held := range h.held {
 		if !held && h.members != nil && h.job.Layout.Piece(piece).Pack {
-			h.recordPack(piece)
+			h.recordPack(piece, roots, kept)
 		}
 	}
 }
 
-func (h *importer) recordPack(piece int) {
-	var roots, kept []dataset.Hash
+// recordPack is given two empty buffers.
+func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 	all, whole, some := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
 	for e := range h.job.Layout.Extents(piece) {
 		a := h.members.of(e.File)

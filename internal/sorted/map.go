@@ -53,6 +53,13 @@ func NewMap[V any](format Format[V]) *Map[V] {
 	return &Map[V]{format: format, pages: []*page[V]{{}}}
 }
 
+// Expect cuts an empty Map into pages for some names, which are in order. Many goroutines can then set those without waiting for each other.
+func (m *Map[V]) Expect(count int, name func(n int) string) {
+	for n := pageEntries * 3 / 4; n < count; n += pageEntries * 3 / 4 {
+		m.pages = append(m.pages, &page[V]{from: name(n)})
+	}
+}
+
 // Get returns a name's value.
 func (m *Map[V]) Get(name string) (v V, ok bool) {
 	m.with(name, func(p *page[V], at int, found bool) {
@@ -249,7 +256,14 @@ func (m *Map[V]) All() iter.Seq2[string, V] {
 }
 
 // Empty reports whether there is no entry.
-func (m *Map[V]) Empty() bool { return len(m.EncodedPage(0)) == 0 }
+func (m *Map[V]) Empty() bool {
+	for n := range m.Pages() {
+		if len(m.EncodedPage(n)) > 0 {
+			return false
+		}
+	}
+	return true
+}
 
 // AppendPage adds a copy of another Map's next page. It comes before any other use of the Map.
 func (m *Map[V]) AppendPage(encoded []byte) {

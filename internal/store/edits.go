@@ -82,8 +82,8 @@ func (h home) eachInDoubt(r *receipt, root string, found func(name string, e ent
 		if e.Type != 0 {
 			return nil
 		}
-		info, err := fsys.Stat(disk.Join(root, name))
-		if err == nil && info.Type == 0 && (!e.describes(info) || e.Changed != info.Changed && !h.keptElsewhere(name, info, earlier)) {
+		info, exists, _ := disk.StatIn(fsys, root, name)
+		if exists && info.Type == 0 && (!e.describes(info) || e.Changed != info.Changed && !h.keptElsewhere(name, info, earlier)) {
 			found(name, e, info)
 		}
 		return nil

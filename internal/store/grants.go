@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -41,7 +40,7 @@ type accessPlan struct {
 	*Store
 	repair   bool
 	last     home            // of the copy whose access is handed on
-	receipt  *receipt        // that copy's, or an empty one
+	receipt  *receipt        // those of that copy's entries from which something is withheld
 	lastIDs  func() []uint64 // that copy's files, under whatever name, in order
 	anyNoted bool            // some of them have left it, and noteAccess has their access
 	lastGone bool            // there is no such copy
@@ -64,12 +63,20 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 	_, err := s.fs.Stat(before)
 	p.lastGone = disk.Missing(err)
 	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(state.TakenAccess))
-	if p.receipt, _ = p.last.readReceipt(state.Published); p.receipt == nil {
-		p.receipt = newReceipt(dataset.Hash{})
+	p.receipt = newReceipt(dataset.Hash{})
+	if r, _ := p.last.readReceipt(state.Published); r != nil {
+		_ = eachEntry(s.fs, r.entries, func(_ disk.FS, name string, e entry) error {
+			if e.Withheld.Bits != 0 {
+				p.receipt.entries.Set(strings.Clone(name), e)
+			}
+			return nil
+		})
 	}
 	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
-		for _, e := range p.receipt.entries.All() {
-			ids = append(ids, e.ID)
+		if r, _ := p.last.readReceipt(state.Published); r != nil {
+			for _, e := range r.entries.All() {
+				ids = append(ids, e.ID)
+			}
 		}
 		slices.Sort(ids)
 		return ids
@@ -85,7 +92,7 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 	})
 	if err == nil {
 		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
-			if path, placed := s.files.place(file); !placed || !regular(f) || !strings.HasPrefix(path, s.files.stage) {
+			if top, _, placed := s.files.place(file); !placed || !regular(f) || top != s.files.stage {
 				return nil
 			}
 			return p.addFile(fsys, f.Name)
@@ -129,7 +136,7 @@ func (p *accessPlan) folderOf(name string) disk.Access {
 }
 
 func (p *accessPlan) addFile(fsys disk.FS, name string) error {
-	info, exists, err := disk.Stat(fsys, disk.Join(p.files.stage, name))
+	info, exists, err := disk.StatIn(fsys, p.files.stage, name)
 	if !exists {
 		return err
 	}
@@ -200,14 +207,14 @@ func (p *accessPlan) add(fsys disk.FS, name string, info disk.Info) error {
 // handedOn returns the access that an entry would get if the source gave no mode, the bits that
 // earlier modes have withheld from it, and the ID of what it replaces, or 0.
 func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
-	model, isFolder := disk.Join(p.last.out, name), info.Type.IsDir()
+	model, isFolder := p.last.out, info.Type.IsDir()
 	old, exists := disk.Info{}, false
 	if !p.lastGone {
-		old, exists, err = disk.Stat(fsys, model)
+		old, exists, err = disk.StatIn(fsys, model, name)
 	}
 	if err == nil && !exists && p.policy.Kept != "" {
-		model = filepath.Join(p.policy.Kept, name)
-		old, exists, _ = disk.Stat(fsys, model) // it is only a guide
+		model = p.policy.Kept
+		old, exists, _ = disk.StatIn(fsys, model, name) // it is only a guide
 	}
 	switch want = have; {
 	case errors.Is(err, fs.ErrPermission) && !p.repair && name != "": // its folder is closed to this user, and it may be anybody's secret
@@ -217,7 +224,7 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		return want, 0, 0, err
 	case exists && old.Type&^fs.ModeDir == 0:
 		if old != info || isFolder { // or else the two are one file
-			want, err = disk.AccessOf(fsys, model, old)
+			want, err = disk.AccessOf(fsys, disk.Join(model, name), old)
 		}
 		if old.Type.IsDir() == isFolder {
 			owed = p.receipt.owed(name, old, want)

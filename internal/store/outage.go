@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"mete/internal/disk"
@@ -24,7 +25,40 @@ func OpenSaved(out, name string) (*SavedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &SavedFile{Brief: f, home: home{fs: disk.OS, out: out, dir: state.Dir(out)}}, nil
+	return &SavedFile{Brief: f, home: home{fs: disk.OS, out: out}}, nil
+}
+
+// OpenSavedLater is OpenSaved for a file that has this info, and may well not be read at all.
+// If it is this user's own to read, it is opened only by the first read.
+func OpenSavedLater(out, name string, info disk.Info) (*SavedFile, error) {
+	if info.Owner != user || info.Perm&disk.OwnerRead == 0 {
+		return OpenSaved(out, name)
+	}
+	return &SavedFile{Brief: &lazyFile{name: name}, home: home{fs: disk.OS, out: out}}, nil
+}
+
+var user = os.Geteuid()
+
+// A lazyFile is only for reading.
+type lazyFile struct {
+	disk.Brief
+	name string
+	once sync.Once
+	err  error
+}
+
+func (f *lazyFile) ReadAt(buf []byte, offset int64) (int, error) {
+	if f.once.Do(func() { f.Brief, f.err = disk.OpenBriefly(disk.OS, f.name, os.O_RDONLY) }); f.err != nil {
+		return 0, f.err
+	}
+	return f.Brief.ReadAt(buf, offset)
+}
+
+func (f *lazyFile) Close() error {
+	if f.Brief == nil {
+		return nil
+	}
+	return f.Brief.Close()
 }
 
 // ReadAt takes a block for lost if it fails twice, and the disk answers another read after each time.
@@ -54,6 +88,6 @@ func (f *SavedFile) Outage() error {
 
 // answers reads a little of the job's memo from the disk itself.
 func (h home) answers() bool {
-	_, err := h.fs.ReadStored(h.path(state.Job), disk.StoredBuffer(0)[:disk.Block], 0)
+	_, err := h.fs.ReadStored(state.Job.In(state.Dir(h.out)), disk.StoredBuffer(0)[:disk.Block], 0)
 	return err == nil
 }

@@ -48,11 +48,11 @@ func (t *files) writePack(piece, offset int, data []byte) error {
 // storedExtents returns what the disk itself has of those extents whose files exist, or nil if none does. The page cache could hide rot.
 func (t *files) storedExtents(extents []dataset.Extent) (reads []disk.BatchRead) {
 	for n, e := range extents {
-		if name, placed := t.place(e.File); placed {
+		if top, name, placed := t.place(e.File); placed {
 			if reads == nil {
 				reads = make([]disk.BatchRead, len(extents))
 			}
-			reads[n] = disk.BatchRead{Name: name, Into: make([]byte, int(e.Offset)+e.Size)}
+			reads[n] = disk.BatchRead{Name: disk.Join(top, name), Into: make([]byte, int(e.Offset)+e.Size)}
 		}
 	}
 	if len(t.each) >= disk.BatchFrom {
@@ -90,11 +90,7 @@ func (t *files) createWhole(fsys disk.FS, file int, data []byte) (created bool, 
 		if t.each[file].staged || t.published || int64(len(data)) != t.layout.Files[file].Size {
 			return nil
 		}
-		var f disk.Brief
-		err := t.addName(fsys, file, func() (err error) {
-			f, err = disk.OpenBriefly(fsys, name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
-			return err
-		})
+		f, err := t.createBriefly(fsys, file, name)
 		if err != nil {
 			return err
 		}
@@ -109,6 +105,15 @@ func (t *files) createWhole(fsys disk.FS, file int, data []byte) (created bool, 
 		return setTime(fsys, name, t.layout.Files[file])
 	})
 	return created, err
+}
+
+// createBriefly is addName for a new, empty file.
+func (t *files) createBriefly(fsys disk.FS, file int, name string) (f disk.Brief, err error) {
+	err = t.addName(fsys, file, func() (err error) {
+		f, err = disk.OpenBriefly(fsys, name, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+		return err
+	})
+	return f, err
 }
 
 // addName puts on the stage a file that is not there. add makes its name, and is

@@ -12,15 +12,16 @@ import (
 // ReadPackStored is ReadStoredRange for a whole pack.
 func (s *Store) ReadPackStored(piece int, buf []byte) ([]byte, error) {
 	extents := slices.Collect(s.layout.Extents(piece))
-	reads := make([]disk.BatchRead, len(extents))
+	reads, tops := make([]disk.BatchRead, len(extents)), make([]string, len(extents))
 	if len(s.layout.Files) >= disk.BatchFrom {
 		for n, e := range extents {
-			reads[n] = disk.BatchRead{Name: s.Path(e.File), Into: e.Of(buf)}
+			top, name, _ := s.files.place(e.File)
+			reads[n], tops[n] = disk.BatchRead{Name: disk.Join(top, name), Into: e.Of(buf)}, top
 		}
 		disk.ReadBatch(s.fs, reads)
 	}
 	for n, e := range extents {
-		if reads[n].Done && reads[n].Name == s.Path(e.File) { // or else it has been published meanwhile
+		if top, _, _ := s.files.place(e.File); reads[n].Done && top == tops[n] { // or else it has been published meanwhile
 			continue
 		}
 		data, err := s.readStored(e.File, 0, e.Size, disk.StoredBuffer(e.Size))
@@ -63,8 +64,8 @@ func (s *Store) stampPack(piece int, found func(file int, info disk.Info)) (all 
 	defer release()
 	whole := true
 	for e := range s.layout.Extents(piece) {
-		info, err := fsys.Stat(s.Path(e.File))
-		whole = whole && err == nil
+		info, exists := s.files.stat(fsys, e.File)
+		whole = whole && exists
 		found(e.File, info)
 		one := tripwire.StampFrom(info)
 		all = tripwire.Stamp{Inode: all.Inode*mix + one.Inode, Size: all.Size*mix + one.Size,
@@ -79,7 +80,7 @@ func (s *Store) stampPack(piece int, found func(file int, info disk.Info)) (all 
 // EachStamp says how each file stands now. It may call found from many goroutines.
 func (s *Store) EachStamp(found func(file int, stamp tripwire.Stamp)) {
 	_ = disk.Each(disk.OS, len(s.layout.Files), func(fsys disk.FS, file int) error {
-		info, _ := fsys.Stat(s.Path(file)) // a missing file has the zero stamp
+		info, _ := s.files.stat(fsys, file) // a missing file has the zero stamp
 		found(file, tripwire.StampFrom(info))
 		return nil
 	})

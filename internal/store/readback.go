@@ -13,8 +13,8 @@ import (
 
 // Path returns where a file is now.
 func (s *Store) Path(file int) string {
-	name, _ := s.files.place(file)
-	return name
+	top, name, _ := s.files.place(file)
+	return disk.Join(top, name)
 }
 
 // Reopen makes later reads and writes go to whatever is at a file's Path. An open

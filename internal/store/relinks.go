@@ -32,11 +32,11 @@ func (l *changeLog) add(c inodeChange) {
 }
 
 func (l changeLog) sorted() inodeChanges {
-	changes, c := make(inodeChanges, l.count), inodeChange{}
+	changes, c, rest := make(inodeChanges, l.count), inodeChange{}, l.encoded
 	for i := range changes {
 		for _, field := range [...]*uint64{&c.id, &c.from, &c.to} {
-			difference, size := binary.Varint(l.encoded)
-			*field, l.encoded = *field+uint64(difference), l.encoded[size:]
+			difference, size := binary.Varint(rest)
+			*field, rest = *field+uint64(difference), rest[size:]
 		}
 		changes[i] = c
 	}
@@ -121,11 +121,11 @@ func (t *files) followRelinked() {
 // lastCopy returns the copy that a new one follows: an agent's last version, or else the one that it replaces.
 func (h home) lastCopy() string { return cmp.Or(h.policy.Like, h.out) }
 
-// An inodeState is how a file stood before mete renamed it, or removed another name of it.
+// An inodeState is how a file stood before mete removed another name of it.
 type inodeState struct {
 	id      uint64
 	changed int64
-	links   int // or 0 if its change time is to move whether or not it loses a name
+	links   int
 }
 
 func newInodeStates() *sorted.Map[inodeState] {
@@ -140,7 +140,7 @@ func newInodeStates() *sorted.Map[inodeState] {
 func (h home) sharedFiles(r *receipt) *sorted.Map[inodeState] {
 	files := newInodeStates()
 	_ = eachEntry(h.fs, r.entries, func(fsys disk.FS, name string, _ entry) error {
-		if info, err := fsys.Stat(disk.Join(h.out, name)); err == nil && info.Type == 0 && info.Links > 1 {
+		if info, exists, _ := disk.StatIn(fsys, h.out, name); exists && info.Type == 0 && info.Links > 1 {
 			files.Set(name, inodeState{info.ID, info.Changed, info.Links})
 		}
 		return nil
@@ -148,19 +148,37 @@ func (h home) sharedFiles(r *receipt) *sorted.Map[inodeState] {
 	return files
 }
 
-// followSince takes how some files stood before mete moved them to the output, or removed other names of theirs.
+// followSince takes how some files stood before mete removed other names of theirs.
 func (h home) followSince(before *sorted.Map[inodeState]) {
 	if before.Empty() {
 		return
 	}
+	h.follow(func(name string, e entry) (links int, moved bool) {
+		was, ok := before.Get(name)
+		return was.links, ok && was.id == e.ID && was.changed == e.Changed
+	})
+}
+
+// follow notes the new change time of each file that mete has moved, unless it still has so many links.
+func (h home) follow(moved func(name string, e entry) (links int, moved bool)) {
 	h.amend(func(fsys disk.FS, name string, e entry) entry {
-		if was, ok := before.Get(name); ok && was.id == e.ID && was.changed == e.Changed {
-			if now, _ := fsys.Stat(disk.Join(h.out, name)); now.ID == was.id && now.Links != was.links {
+		if links, moved := moved(name, e); moved {
+			if now, _, _ := disk.StatIn(fsys, h.out, name); now.ID == e.ID && now.Links != links {
 				e.Changed = now.Changed
 			}
 		}
 		return e
 	})
+}
+
+// followMove takes what stampStage returned.
+func (s *Store) followMove(moving []bool) {
+	if slices.Contains(moving, true) {
+		s.follow(func(name string, _ entry) (int, bool) {
+			file, listed := s.files.index.Find(name)
+			return 0, listed && moving[file]
+		})
+	}
 }
 
 // Unlinking runs remove, which may take away other names of an output's files, and keeps the

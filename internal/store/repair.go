@@ -18,7 +18,7 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	if err != nil || !staged {
 		return errors.Join(err, s.refit())
 	}
-	moving := newInodeStates()
+	var moving []bool
 	r, err := s.readReceipt(state.Published)
 	if err == nil && r != nil {
 		moving, err = s.stampStage(r, plan)
@@ -46,7 +46,7 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	if err := s.folder().Remove(state.Stage); err != nil {
 		return err
 	}
-	s.followSince(moving)
+	s.followMove(moving)
 	return s.refit()
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -65,7 +66,8 @@ func (t *files) adopt(fsys disk.FS, file int, from string, info disk.Info, link 
 		link = private || link && t.mayLink(from, info, f)
 		makeLink := func() error { return fsys.Link(from, name) }
 		linked := (private || link && t.cloneless.Load()) && t.addName(fsys, file, makeLink) == nil
-		if !linked {
+		small := !linked && t.cloneless.Load() && f.Size <= copyBytes
+		if !linked && !small {
 			if err := t.makeRoom(file); err != nil {
 				return err
 			}
@@ -73,7 +75,9 @@ func (t *files) adopt(fsys disk.FS, file int, from string, info disk.Info, link 
 			shared = t.clone(from, name)
 			linked = !shared && link && makeLink() == nil
 		}
-		if !linked && !shared {
+		if small {
+			err = t.copySmall(fsys, file, from)
+		} else if !linked && !shared {
 			err = t.copyTo(name, file, from)
 		}
 		if !linked && err == nil {
@@ -102,6 +106,20 @@ func (t *files) copyTo(name string, file int, from string) error {
 		return err
 	}
 	return errors.Join(t.copy(file, to, from, t.layout.Files[file].Size), to.Close())
+}
+
+// copySmall is copyTo in a third of the system calls, for a file that is not on the stage, and that fits in one buffer.
+func (t *files) copySmall(fsys disk.FS, file int, from string) error {
+	source, err := disk.OpenBriefly(fsys, from, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	to, err := t.createBriefly(fsys, file, t.stagedName(file))
+	if err != nil {
+		return err
+	}
+	return errors.Join(t.copyBytes(file, to, source, t.layout.Files[file].Size), to.Close())
 }
 
 // clone reports whether it could make name a clone of from.
@@ -204,13 +222,17 @@ func (t *files) copy(file int, to disk.File, from string, size int64) error {
 		return err
 	}
 	defer source.Close()
-	f := SavedFile{Brief: source, home: t.home}
 	if size == 0 || to.Clone(source) == nil {
 		return nil
 	}
 	if err := to.Reserve(size); err != nil {
 		return err
 	}
+	return t.copyBytes(file, to, source, size)
+}
+
+func (t *files) copyBytes(file int, to io.WriterAt, source disk.Brief, size int64) error {
+	f := SavedFile{Brief: source, home: t.home}
 	buf := make([]byte, min(size, copyBytes))
 	for offset := int64(0); offset < size; offset += copyBytes {
 		span := buf[:min(size-offset, copyBytes)]
@@ -219,8 +241,9 @@ func (t *files) copy(file int, to disk.File, from string, size int64) error {
 			return outage
 		} else if err != nil {
 			t.lost(file, offset+int64(n), offset+int64(len(span)))
+			clear(span[n:])
 		}
-		if _, err := to.WriteAt(span[:n], offset); err != nil {
+		if _, err := to.WriteAt(span, offset); err != nil {
 			return err
 		}
 	}

@@ -46,6 +46,11 @@ func (t *files) survey() ([]int64, error) {
 // meet takes an entry of the stage, under the name that the disk lists.
 func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 	file, listed := s.index.Find(name)
+	if listed && info.Type == 0 {
+		s.sizes[file] = info.Size
+		s.each[file].noteLinked(info.Links > 1)
+		return s.mendTime(fsys, file, info)
+	}
 	ours, path := listed || name == "" || s.index.HasBelow(name), disk.Join(s.stage, name)
 	if !ours {
 		s.spelling.listedUnknown()
@@ -58,10 +63,6 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 		return s.letWrite(path, info)
 	case info.Type != 0:
 		return fsys.Remove(path)
-	case listed:
-		s.sizes[file] = info.Size
-		s.each[file].noteLinked(info.Links > 1)
-		return s.mendTime(fsys, file, info)
 	}
 	s.met.Add(name)
 	return nil
@@ -70,15 +71,15 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 // locate follows the walk. It looks up a file that the stage did not list, there and at the output.
 func (s *survey) locate(fsys disk.FS, file int) error {
 	f := &s.layout.Files[file]
-	lookUp := func(path string) (disk.Info, bool, error) {
-		info, found, err := disk.Stat(fsys, path)
+	lookUp := func(top, name string) (disk.Info, bool, error) {
+		info, found, err := disk.StatIn(fsys, top, name)
 		if found && info.Type == 0 {
 			s.sizes[file] = info.Size
 		}
 		return info, found, err
 	}
 	if s.sizes[file] < 0 && (f.Seal || s.met.Len() > 0) {
-		_, found, err := lookUp(s.stagedName(file))
+		_, found, err := lookUp(s.stagedName(file), "")
 		if err == nil && !f.Seal {
 			err = s.checkUnlisted(fsys, f.Name, found)
 		}
@@ -94,7 +95,7 @@ func (s *survey) locate(fsys disk.FS, file int) error {
 	if s.each[file].staged = staged; staged || !s.published || f.Seal {
 		return nil
 	}
-	info, found, err := lookUp(s.name(file))
+	info, found, err := lookUp(s.nameIn(file))
 	if found && (!fits(info.Perm, *f) || info.Type == 0 && !hasTime(info, *f)) {
 		s.misfitting.Store(true)
 	}

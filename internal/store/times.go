@@ -67,13 +67,14 @@ func (p *pieceState) written() bool { return p.held || p.landed }
 
 // mendTime is for a file on the stage that lacks its time, as after a crash. It leaves alone one that an older copy has too.
 func (t *files) mendTime(fsys disk.FS, file int, info disk.Info) error {
-	name, f := t.stagedName(file), t.layout.Files[file]
+	f := t.layout.Files[file]
 	if hasTime(info, f) || info.Size != f.Size {
 		return nil
 	} else if info.Links > 1 && !t.private(file, info) {
 		t.sharedMistimed.Store(true)
 		return nil
 	}
+	name := t.stagedName(file)
 	err := setTime(fsys, name, f)
 	if now, _ := fsys.Stat(name); now.Modified != info.Modified { // it stays the same on a disk that can't keep this time
 		t.copies.Add(1)
