@@ -63,7 +63,7 @@ func collude(l *liar) {
 
 // oneAtATime forges a piece for each length of run, so that each outlasts the one before by a reader.
 func oneAtATime(l *liar) {
-	ladder := slices.CompactFunc(slices.Clone(l.weakest), func(a, b int) bool { return l.reach[a] == l.reach[b] })
+	ladder := slices.CompactFunc(slices.Clone(l.weakest), func(a, b int) bool { return l.lasts[a] == l.lasts[b] && l.reach[a] == l.reach[b] })
 	l.forger(l.leads(ladder[:min(len(ladder), deepRanks)]))
 	l.opens()
 }

@@ -38,6 +38,7 @@ type Order struct {
 
 	run, inRuns int // the pieces before inRuns come in runs of this length
 	teams
+	circle
 
 	heads [][]uint16 // by piece, as far as a long walk has gone
 	kept  int        // the readers in all of them
@@ -49,7 +50,7 @@ type Order struct {
 // keeping. Short walks are cheap, and a large job must not fill memory.
 const (
 	longWalk = 16
-	maxKept  = 1 << 19
+	maxKept  = 1 << 20
 )
 
 // New returns the orders of a fleet of 1 to 65,535 peers.
@@ -82,8 +83,11 @@ func (o *Order) Readers(piece int) iter.Seq2[int, int] {
 				return
 			}
 		}
+		if len(head) == o.peers {
+			return
+		}
 		if walked := o.walk(piece, len(head), yield); walked >= longWalk {
-			o.keep(piece, min(walked+longWalk, o.peers))
+			o.keep(piece, min(walked*3/2, o.peers))
 		}
 	}
 }

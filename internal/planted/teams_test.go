@@ -15,4 +15,10 @@ var inTeams = []mutant{
 		"quorum.TestTablesWithTeamsKeepTheRisk", "where there was none"},
 	{"a ceiling for faulty peers that ignore the teams", "quorum/gate.go", "faulty, g.team, g.lnAimed)", "faulty, 0, g.lnAimed)",
 		"quorum.TestNoTeamIsUnluckierThanTheCeilingSupposes", "the bound at rank"},
+	{"passes that wait for nobody", "protocol/advice/passes.go", "r.reading || debtors > f+(k-f)/8", "r.reading || f < 0",
+		"sim.TestPassesWaitForTheFleet", "the bound"},
+	{"passes that stop at the usual run", "protocol/advice/passes.go", "a.pass < a.job.Peers-1", "a.pass < usual",
+		"sim.TestAForgeryCostsAPassForEachLiarInItsRun", "the backstop"},
+	{"a pass that reads the next peer's pieces", "order/circle.go", "o.seat(peer) - o.seat(o.First(piece))", "o.seat(o.First(piece)) - o.seat(peer)",
+		"order.TestEachPassGivesEachPeerTheSameLoad", "is not that of"},
 }

@@ -9,7 +9,8 @@
 //	pace.go      how fast the fleet goes
 //	suspects.go  which readers are overdue, by that pace
 //	delegate.go  which reads a slow member leaves to its neighbours
-//	passes.go    under the checksum rule: whose claims to go by, and who reads again after a mismatch
+//	turns.go     under the checksum rule: whose claims to go by
+//	passes.go    and who reads again after a lie
 package advice
 
 import (
@@ -74,6 +75,7 @@ type Gossip interface {
 	BatchWaits() (least, wait time.Duration)
 	Behind() bool
 	Catching() bool
+	HoldsBack(signer int) bool
 }
 
 // Config is what an Advisor is made of.
@@ -108,6 +110,9 @@ type Advisor struct {
 	judged   int64  // the work that Changed has done since the last tick
 	released int    // private pieces, as of that tick
 
+	dissenters bitset.Set // see findDissenters
+	forGuesses int64      // see savesForPasses
+
 	awake            time.Duration         // when this peer started or woke; never, once it has looked around
 	started          bool                  // it has looked around at least once
 	led              time.Duration         // when it last did, or began a piece that it reads first
@@ -132,7 +137,8 @@ func New(cfg Config) *Advisor {
 	n := cfg.View.Pieces()
 	a := &Advisor{Config: cfg, self: cfg.View.Self, job: cfg.View.Job, stale: true, surveyed: never, updated: never, suspects: newSuspects(cfg.View.Job.Peers),
 		began: map[int]time.Duration{}, deferred: map[int]time.Duration{}, urgent: bitset.New(n), pullable: bitset.New(n)}
-	a.depth, a.shed, a.adopted = 1, bitset.New(n), bitset.New(n)
+	a.shed, a.adopted, a.dissenters = bitset.New(n), bitset.New(n), bitset.New(a.job.Peers)
+	a.forGuesses = cfg.Account.Credit() * 5 / 4
 	return a
 }
 
@@ -167,7 +173,7 @@ func (a *Advisor) Tick() {
 		a.countArrivals()
 		a.updateSuspects()
 		a.updateStall(min(elapsed, 2*updateEvery))
-		a.updateDepth()
+		a.updatePasses()
 		a.beginSurvey()
 	} else if a.pressing {
 		a.beginSurvey()

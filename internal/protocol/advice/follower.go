@@ -59,9 +59,10 @@ func (f *Follower) Credible(i int, root dataset.Hash) bool {
 
 // claimedInTurn is the Advisor's, for a node that hears of no convictions. The turn is that of the first reader that has
 // claimed the piece, or is still signing. After a claim the next has a turn too, since the members may have caught the first lying.
+// So has its reader in the first pass, which runs beside the download.
 func (f *Follower) claimedInTurn(i int, root *dataset.Hash) bool {
 	v, turns := f.view, 2
-	if !v.Provisional(i) {
+	if !v.Provisional(i) || isFor(v.Ledger.VoteOf(i, v.Order.PassReader(i, 1)), root) {
 		return true
 	}
 	for _, peer := range v.Order.Readers(i) {

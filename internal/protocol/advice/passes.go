@@ -3,98 +3,150 @@ package advice
 import (
 	"time"
 
-	"mete/internal/dataset"
+	"mete/internal/bitset"
 	"mete/internal/job"
+	"mete/internal/quorum"
 )
 
-// Under the checksum rule one reader of each piece is enough, until somebody lies. From then on the
-// fleet makes passes: in pass j, each piece is read and signed for by its j-th reader that is not known
-// to lie. An honest one contradicts the forger, gossip finds the forgery, and only that piece moves again.
+// Under the checksum rule one reader of each piece is enough, until somebody lies. From then on the fleet makes
+// passes: in each, every peer reads and signs the first pieces of one more peer in a circle (see package order).
+// An honest reader contradicts the forger, gossip finds the forgery, and only that piece moves again.
 //
-// A silent reader is not replaced in a pass. It may yet sign a forgery, so that would not shorten
-// the longest run of liars at the head of an order.
+// Nobody is replaced in a pass. A silent peer may yet sign a forgery, so that would
+// not shorten the longest run of liars. docs/design/passes.md has the bill.
 type passes struct {
-	depth int           // passes so far, counting the first reading
-	quiet time.Duration // since when a mismatch has stood with nothing read, stored or hashed
-	liars int           // exposed, as of then
+	beside int // passes over the files whose checksum has yet to be tried
+	pass   int // and over those that have failed it; never fewer
+
+	signedBy time.Duration // when this peer and most of the fleet had read the last pass
+	eventful time.Duration // when it last had an effect
+	debtors  int           // readers that had yet to sign it, at the last review
+	convicts int           // likewise
+
+	review review
+}
+
+// A review finds how far the last pass has come. In a large job it takes several ticks.
+type review struct {
+	next    int        // piece
+	debtors bitset.Set // nil unless a file has failed its checksum
+	reading bool       // this peer has yet to read some of its part
+	repairs bool       // a forgery has been found, and is still held
+	stands  bool       // a mismatch is of the bytes that are held now
 }
 
 // Depth is how many readers of each piece this peer wants to hear from.
-func (a *Advisor) Depth() int { return a.depth }
+func (a *Advisor) Depth() int { return 1 + a.pass }
 
-// updateDepth makes a second pass as soon as a lie is proved, so that it runs beside the download.
-// Each further one waits for the last to have had its effect.
-func (a *Advisor) updateDepth() {
+// usualRun is a run of liars that nineteen circles in twenty have, if there are so many liars.
+func (a *Advisor) usualRun(liars int) int {
+	return quorum.LongestRun(a.job.Peers, min(liars, a.job.Liars), a.View.Pieces(), 3)
+}
+
+// updatePasses makes the first pass as soon as a lie is proved, so that it runs beside the download. The count then
+// doubles up to the usual run, and rises by one beyond it. Each step waits for the last to have had its effect.
+func (a *Advisor) updatePasses() {
 	v := a.View
 	if a.job.Rule != job.Checksum || !v.Alarmed() || v.Unchecked() == 0 {
 		return
 	}
-	mismatched := false
-	for i := range v.Unfinished() {
-		if mismatched = v.Mismatched(i); mismatched {
-			break
-		}
+	usual := a.usualRun(a.job.Liars)
+	if a.beside = max(a.beside, 1); a.usualRun(v.Ledger.Liars()-v.Ledger.Convicts()) > 0 {
+		a.beside = max(a.beside, usual) // several liars have left no proof, so this is no accident
 	}
-	if !mismatched || len(a.Account.Reads()) > 0 || v.Ledger.Liars() != a.liars || a.Gossip.Behind() {
-		a.quiet, a.liars = a.now, v.Ledger.Liars()
-	}
-	least, _ := a.Gossip.BatchWaits()
-	if a.depth == 1 || a.now-a.quiet > 2*time.Second+2*least && a.depth < a.job.Peers {
-		a.depth, a.quiet, a.stale = a.depth+1, a.now, true
+	if a.pass < a.beside {
+		a.beginPass(a.beside)
+	} else if r, ended := a.reviewPass(); ended && a.passIsOver(r) && a.pass < a.job.Peers-1 {
+		a.beginPass(max(min(2*a.pass+1, usual), a.pass+1))
 	}
 }
 
-// inPass reports whether a pass has this peer read a piece, and at what rank.
-func (a *Advisor) inPass(i int) (rank int, ok bool) {
+func (a *Advisor) beginPass(pass int) {
+	a.passes = passes{beside: a.beside, pass: pass, signedBy: a.now, eventful: a.now, convicts: a.convicts}
+	a.stale, a.pressing = true, true
+}
+
+// passIsOver reports whether a mismatch has outlasted the last pass. That needs the claims of more peers than can lie,
+// so a few victims make no further passes. Liars can draw out the other claims and the repairs, so those get one patience.
+func (a *Advisor) passIsOver(r review) bool {
+	k, f := a.job.Peers, a.job.Faulty
+	debtors, convicts := k, a.View.Ledger.Convicts()
+	if r.debtors != nil {
+		debtors = r.debtors.Count(0, k)
+	}
+	if r.reading || debtors > f+(k-f)/8 {
+		a.signedBy = a.now
+	}
+	awaited := a.now-a.signedBy < a.patience() && (debtors < a.debtors || r.repairs || a.Gossip.Behind())
+	if a.signedBy == a.now || awaited || convicts != a.convicts {
+		a.eventful = a.now
+	}
+	a.debtors, a.convicts = debtors, convicts
+	return r.stands && a.now-a.eventful >= 2*(updateEvery+a.lag) // evidence crosses the fleet behind the claims
+}
+
+// reviewPass does a slice of the review, and returns it if that was the last.
+func (a *Advisor) reviewPass() (_ review, ended bool) {
+	v, r := a.View, &a.review
+	for slice := v.Slice(); r.next < v.Pieces(); r.next++ {
+		i := r.next
+		if v.Good().Has(i) || !v.Provisional(i) || !v.Doubted(i) {
+			continue
+		} else if slice.Spent() {
+			return review{}, false
+		}
+		if r.debtors == nil {
+			r.debtors = bitset.New(a.job.Peers)
+		}
+		if reader := v.Order.PassReader(i, a.pass); !v.Sure(i) && !r.debtors.Has(reader) && (v.Ledger.Exposed(reader) || v.Ledger.VoteOf(i, reader) == nil) {
+			r.debtors.Add(reader)
+		}
+		_, mine := a.inPass(i)
+		r.reading, r.repairs, r.stands = r.reading || mine, r.repairs || v.Wanted().Has(i), r.stands || v.Mismatched(i)
+	}
+	found := *r
+	*r = review{}
+	return found, true
+}
+
+// passesOver is how many passes have been begun over a piece.
+func (a *Advisor) passesOver(i int) int {
+	if a.View.Doubted(i) {
+		return a.pass
+	}
+	return a.beside
+}
+
+// inPass reports whether a pass has this peer read a piece, and which. The nearest peer before it
+// that is not suspect is always checked, so that a run of crude forgers falls during the first pass.
+func (a *Advisor) inPass(i int) (pass int, ok bool) {
 	v := a.View
-	if a.depth == 1 || !v.Provisional(i) || v.Sure(i) {
+	if a.pass == 0 || !v.Provisional(i) || v.Sure(i) {
 		return 0, false
 	}
-	ahead := 0
-	for rank, peer := range v.Order.Readers(i) {
-		if peer == a.self {
-			return rank, true
-		}
-		if !v.Ledger.Exposed(peer) {
-			if ahead++; ahead == a.depth {
-				break
-			}
-		}
+	if pass = v.Order.PassOf(i, a.self); pass <= a.passesOver(i) {
+		return pass, true
 	}
-	return 0, false
+	nearest := pass - 1
+	for nearest >= 0 && !a.cutOff && a.Suspect(v.Order.PassReader(i, nearest)) {
+		nearest--
+	}
+	return pass, nearest == 0
 }
 
-// Credible reports whether bytes with this root are worth storing as a piece.
-func (a *Advisor) Credible(i int, root dataset.Hash) bool {
-	if v := a.View; v.Sure(i) || !v.Provisional(i) {
-		return !v.Sure(i) || root == v.Truth(i)
-	}
-	return a.claimedInTurn(i, &root)
-}
-
-// claimedInTurn reports whether an unexposed reader whose turn it is has claimed a piece, with this root if one is
-// given. Claims out of turn are ignored, or any liar could poison every piece. Others may have passed over
-// a reader that this peer has no reason to suspect, so the longer it starves, the further it looks.
-func (a *Advisor) claimedInTurn(i int, root *dataset.Hash) bool {
-	l := a.View.Ledger
-	if leading, _ := l.Leading(i); leading == nil { // or the whole order would be walked for the exposed liars' junk
+// unbacked reports whether a piece is held only on the word of peers that have since been seen to lie.
+// It is then read as if they had been silent, which is far cheaper than a pass for each liar in their run.
+func (a *Advisor) unbacked(i int) bool {
+	v := a.View
+	if v.Ledger.Liars() == 0 || !v.Provisional(i) || v.Sure(i) || !v.Held().Has(i) || v.Ledger.Tally(i, v.Root(i)) == nil {
 		return false
 	}
-	_, starved := a.Swarm.Starving()
-	turns := a.depth + 1<<max(min(int(starved/(2*time.Second)), maxStall), a.stall) - 1
-	for _, peer := range a.View.Order.Readers(i) {
-		if l.Exposed(peer) {
-			continue
-		}
-		t := l.VoteOf(i, peer)
-		if t != nil && (root == nil || t.Root == *root) {
-			return true
-		}
-		if t != nil || !a.Suspect(peer) {
-			if turns--; turns == 0 {
-				break
-			}
-		}
-	}
-	return false
+	_, living := v.Ledger.Leading(i)
+	return living == 0
+}
+
+// savesForPasses reports whether to leave a read to the gate. The credit rises once somebody lies, but that is
+// for the passes. A peer that only starves would otherwise spend it all, in the place of readers that have not failed.
+func (a *Advisor) savesForPasses(d duty) bool {
+	return a.pass > 0 && d.spare && a.Account.Spent() >= a.forGuesses && d.rank >= a.Account.Ranks(d.piece)
 }

@@ -46,8 +46,11 @@ func (a *Advisor) attend(d duty) (done bool) {
 	if _, still := a.duty(i); !still {
 		return true
 	}
-	if !a.Account.Read(i) && (a.stall == 0 || !a.Account.Overdraw(i)) {
+	if (a.savesForPasses(d) || !a.Account.Read(i)) && (a.stall == 0 || !a.Account.Overdraw(i)) {
 		return false
+	}
+	if _, pass := a.inPass(i); pass {
+		a.forGuesses += int64(a.job.Layout.Piece(i).Chunks)
 	}
 	a.begun, a.lastBegun = a.begun+1, i
 	if a.began[i] = a.now; d.rank == 0 {
@@ -61,7 +64,7 @@ func (a *Advisor) attend(d duty) (done bool) {
 // by about as long as reading takes. Only if all agree is the fleet taken to be past this piece.
 func (a *Advisor) awaits(d duty) bool {
 	v, i := a.View, d.piece
-	if _, pass := a.inPass(i); pass {
+	if _, pass := a.inPass(i); pass || a.unbacked(i) {
 		return false // what is wanted is a claim
 	}
 	bySome, byAll := a.Swarm.Offered(i)

@@ -36,6 +36,7 @@ func (*famine) Links() int                              { return 0 }
 func (*famine) Claimed(int) bool                        { return false }
 func (*famine) BatchWaits() (least, wait time.Duration) { return 0, 0 }
 func (*famine) Behind() bool                            { return false }
+func (*famine) HoldsBack(int) bool                      { return false }
 func (*famine) Catching() bool                          { return false }
 func (f *famine) Read(i int) bool                       { f.refused.Add(i); return false }
 func (*famine) Overdraw(int) bool                       { return false }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/ledger"
 	"mete/internal/protocol/verify"
 )
 
@@ -98,7 +99,7 @@ func (a *Advisor) duty(i int) (duty, bool) {
 	if a.self == noSeat || v.Retrying(i) || v.Private(i) {
 		return duty{}, false
 	}
-	wantsClaim, lacks := a.wantsClaim(i), v.Missing(i) || v.Wanted().Has(i)
+	wantsClaim, lacks := a.wantsClaim(i), v.Missing(i) || v.Wanted().Has(i) || a.unbacked(i)
 	if wantsClaim && v.Own(i) { // a restart has lost the claim
 		return duty{piece: i}, true
 	}
@@ -123,6 +124,10 @@ func (a *Advisor) duty(i int) (duty, bool) {
 	if a.now < a.rejoining && !trustAll && (a.stall == 0 || !a.Account.Overdraft()) {
 		limit = a.Account.Ranks(i)
 	}
+	var leading *ledger.Tally
+	if byQuorum {
+		leading = a.findDissenters(i)
+	}
 	ahead, d := 0, duty{piece: i}
 	for rank, peer := range v.Order.Readers(i) {
 		if rank >= limit {
@@ -134,7 +139,7 @@ func (a *Advisor) duty(i int) (duty, bool) {
 		need, counts := 1, !a.Suspect(peer) || trustAll
 		if byQuorum { // where a convict is one unknown fewer, and a claim is all that a reader owes
 			need = v.Ledger.Table.Need(rank + 1)
-			counts = counts || v.Ledger.Convicted(peer) || !v.Ledger.Exposed(peer) && v.Ledger.VoteOf(i, peer) != nil
+			counts = counts && !a.dissenters.Has(peer) || v.Ledger.Convicted(peer) || !v.Ledger.Exposed(peer) && leading != nil && leading.VotedBy(peer)
 		}
 		if counts {
 			ahead++
@@ -145,4 +150,17 @@ func (a *Advisor) duty(i int) (duty, bool) {
 		d.spare = d.spare || ahead >= need
 	}
 	return duty{}, false
+}
+
+// findDissenters returns a piece's leading root, or nil, and notes who has signed another. Whichever side
+// lies, the two cannot make one quorum. That is known long before the liars are, to all outside their team.
+func (a *Advisor) findDissenters(i int) *ledger.Tally {
+	clear(a.dissenters)
+	leading, living := a.View.Ledger.Leading(i)
+	for tallies, n := a.View.Ledger.Tallies(i), 0; living > 1 && n < len(tallies); n++ {
+		for _, peer := range tallies[n].Signers {
+			a.dissenters.Put(int(peer), &tallies[n] != leading)
+		}
+	}
+	return leading
 }

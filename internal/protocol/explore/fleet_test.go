@@ -102,6 +102,9 @@ var fleets = []fleet{
 	{job.Checksum, 3, 1, 2, with(twoFiles), 2},
 	{job.Checksum, 3, 1, 1, with(powerCut, credit), all},
 	{job.Checksum, 3, 1, 1, with(slow, credit), all},
+	{job.Checksum, 3, 1, 2, with(credit), 1}, // passes are reads on credit, in any order
+	{job.Checksum, 3, 1, 2, with(credit, rot), 0},
+	{job.Checksum, 3, 1, 1, with(credit, signed), 0},
 	{job.Checksum, 3, 1, 1, with(restart, rot), all},
 	{job.Checksum, 3, 1, 1, with(wrongHash, restart), all},
 	{job.Checksum, 3, 1, 1, with(garbled, credit, rot), 1},
