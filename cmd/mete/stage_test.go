@@ -161,6 +161,17 @@ func TestStageFindsASharedFolderFromWhereItWasStarted(t *testing.T) {
 	}
 }
 
+func TestStageGivesItsCommandsStatusAndPassesOnASignal(t *testing.T) {
+	f := serveOneFile(t)
+	f.write("fake ssh", fakeSSH)
+	p := spawn(t, f.dir, "stage", "stage", f.vault.url("all"), "--out", "copy", "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--",
+		"sh", "-c", `trap 'exit 7' TERM; echo "$0" */copy; while sleep 0.05; do :; done`, "$(it has)")
+	p.await(t, `\$\(it has\)( 127.0.0.[1-3]/copy){3}`, 1)
+	p.signal(syscall.SIGTERM)
+	p.exits(t, 7)
+	f.leavesNothing()
+}
+
 func TestStageNamesTheHostsThatFail(t *testing.T) {
 	f := serveOneFile(t)
 	f.write("127.0.0.4.sh", "echo 'No route to host' >&2; exit 255")

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,7 +58,7 @@ type stageFlags struct {
 func stageCommand() *cobra.Command {
 	var flags stageFlags
 	cmd := &cobra.Command{
-		Use:   "stage URL --out PATH [--hosts LIST]",
+		Use:   "stage URL --out PATH [--hosts LIST] [-- COMMAND...]",
 		Short: "Copy a file or a tree to many hosts, through ssh or Slurm",
 		Long: `Stage starts a peer on each host, and returns when all have the same copy at PATH.
 They share the reads of the vault. There is no roster, key or port to arrange, and a
@@ -70,14 +72,22 @@ along with the vault's credentials through the launcher's standard input.
 A host that fails holds up no other, and is named. One that cannot be reached is
 tried three times, or until --timeout. One that is silent is waited for. The same
 command resumes. The status is 0 when every host is done, 1 if some failed, 2 for a
-mistake in the flags, and 3 if some are not done at --timeout.`,
+mistake in the flags, and 3 if some are not done at --timeout.
+
+A COMMAND is run on this machine once every host is done, and gives the status. No
+other run can replace the copies until it ends. If any host fails, it is not run.`,
 		Example: `  mete stage https://vault.example/ref/ --out /data/ref --hosts 'n[1-40]' --faults crash
-  mete stage s3://archive/grch38/ --out /scratch/grch38 --seal grch38.seal --timeout 1h
+  mete stage s3://archive/grch38/ --out /scratch/grch38 --seal grch38.seal --timeout 1h -- srun ./analyse
   mete stage s3://archive/ref.tar --out ref.tar --hosts 'a[1-9]=eu,ada@b1=us' \
       --launcher 'ssh -o BatchMode=yes -J bastion' --port 7946 --faults crash`,
-		Args: cobra.ExactArgs(1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if dash := cmd.ArgsLenAtDash(); dash > 0 {
+				args = args[:dash]
+			}
+			return cobra.ExactArgs(1)(cmd, args)
+		},
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return flags.stage(cmd.Context(), args[0], cmd.Flags().Changed("launcher"))
+			return flags.stage(cmd.Context(), args[0], args[1:], cmd.Flags().Changed("launcher"))
 		},
 	}
 	f := cmd.Flags()
@@ -95,11 +105,15 @@ mistake in the flags, and 3 if some are not done at --timeout.`,
 	return cmd
 }
 
-func (s *stageFlags) stage(ctx context.Context, rawURL string, ownLauncher bool) error {
+func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string, ownLauncher bool) error {
 	if err := s.check(); err != nil {
 		return err
 	} else if strings.TrimSpace(s.launcher) == "" {
 		return usagef("--launcher is empty; give it a command, or leave it out")
+	}
+	run, err := stagedCommand(ctx, command)
+	if err != nil {
+		return err
 	}
 	if s.timeout > 0 {
 		var cancel func()
@@ -107,7 +121,6 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, ownLauncher bool)
 		defer cancel()
 	}
 	cfg := stage.Config{Launcher: stage.Launcher(s.launcher), Version: version(), Port: int(s.port), Patience: max(s.patience, slowLogin), OwnSeed: s.seed != "" || s.seedFile != ""}
-	var err error
 	if nodes := os.Getenv(stage.SlurmNodes); s.hosts != "" {
 		if cfg.Hosts, err = stage.ParseHosts(s.hosts); err != nil {
 			return usagef("--hosts: %w", err)
@@ -137,18 +150,44 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, ownLauncher bool)
 	defer screen.close()
 	view := newStageScreen(screen, s.verbose)
 	cfg.Log, cfg.Event, cfg.PeerLog, cfg.Progress = screen.log, view.event, view.peerLog, view.progress
+	cfg.Command, cfg.Done = run, func() { view.done(len(cfg.Hosts)) }
 
 	err = stage.Run(ctx, cfg)
 	incomplete, _ := errors.AsType[*stage.Incomplete](err)
+	_, ofCommand := err.(relayedStatus)
 	switch {
-	case err == nil:
-		view.done(len(cfg.Hosts))
+	case err == nil || ofCommand || incomplete != nil && incomplete.Ran:
 	case incomplete != nil && incomplete.Misused:
 		return usageError{err}
 	case context.Cause(ctx) == errTimeout:
 		return fmt.Errorf("%w: after --timeout %v %w", errTimeout, s.timeout, err)
 	}
 	return err
+}
+
+// stagedCommand returns a function that runs a command to its end, or nil if there is none. The end of ctx sends it SIGTERM.
+func stagedCommand(ctx context.Context, words []string) (func() error, error) {
+	if len(words) == 0 {
+		return nil, nil
+	}
+	cmd := exec.Command(words[0], words[1:]...)
+	if cmd.Err != nil { // one that is named by its path may be part of the copy
+		return nil, usageError{cmd.Err}
+	}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, systemOf(ctx).Stdout, systemOf(ctx).Stderr
+	return func() error {
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		defer context.AfterFunc(ctx, func() { cmd.Process.Signal(syscall.SIGTERM) })()
+		err := cmd.Wait()
+		if status := cmd.ProcessState.ExitCode(); status > 0 {
+			return relayedStatus(status)
+		} else if how, ok := cmd.ProcessState.Sys().(syscall.WaitStatus); ok && how.Signaled() {
+			return relayedStatus(128 + how.Signal()) // as a shell has it
+		}
+		return err
+	}, nil
 }
 
 // task gathers what the hosts need of this machine's flags, settings, files and environment.

@@ -105,6 +105,7 @@ func (s *stageScreen) progress(p stage.Progress) {
 }
 
 func (s *stageScreen) done(hosts int) {
+	s.setBar("")
 	facts := []any{"hosts", hosts, "size", size(s.size), "took", time.Since(s.began).Round(100 * time.Millisecond)}
 	if len(s.unbilled) == 0 { // otherwise the sums may be too low
 		facts = append(facts, "from_vault", size(s.read), "requests", s.requests, "from_peers", size(s.moved))

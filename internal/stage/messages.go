@@ -62,6 +62,7 @@ type Round struct {
 	Number int // from 1
 	Roster *fleet.Roster
 	Seed   string // as --seed; empty if the Task gives one
+	Hold   bool   // this is no new round: the peer is to stop, and hold its copy; see hold.go
 }
 
 // A report is a line from a peer. An empty one is a heartbeat.
@@ -69,6 +70,7 @@ type report struct {
 	Build    string `json:",omitempty"`
 	Platform string `json:",omitempty"` // from the script that receives the program: what 'uname -sm' prints
 	Ready    *seat  `json:",omitempty"`
+	Hold     hold   `json:",omitempty"`
 
 	Round int             `json:",omitempty"`
 	Job   *Job            `json:",omitempty"`

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,7 +41,9 @@ type Peer struct {
 	// Work makes the copy, and serves it until ctx ends.
 	Work func(ctx context.Context, a Assignment) End
 
-	mu sync.Mutex // guards Out
+	mu         sync.Mutex // guards Out
+	inputEnded chan struct{}
+	holding    atomic.Bool
 }
 
 // An Assignment is one peer's part in a round.
@@ -85,8 +88,10 @@ func (p *Peer) Serve(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	setups, rounds, ended := make(chan setup, 1), make(chan Round, 1), make(chan struct{})
+	p.inputEnded = make(chan struct{})
 	go func() {
 		defer stop()
+		defer close(p.inputEnded)
 		readOrders(p.In, setups, rounds)
 	}()
 	go func() {
@@ -102,7 +107,9 @@ func (p *Peer) Serve(ctx context.Context) error {
 			p.send(report{})
 		}
 	}()
-	<-ctx.Done()
+	if <-ctx.Done(); p.holding.Load() {
+		<-p.inputEnded
+	}
 	select {
 	case <-ended:
 	case <-time.After(abandonAfter):
@@ -156,6 +163,10 @@ func (p *Peer) work(ctx context.Context, s setup, rounds <-chan Round) {
 			endRound()
 			return
 		case r := <-rounds:
+			if r.Hold {
+				p.hold(s.task.Out, endRound)
+				return
+			}
 			endRound()
 			endRound = p.begin(ctx, Assignment{s.task, r, key, port, p})
 		}

@@ -50,6 +50,7 @@ type host struct {
 	job        Job
 	digest     string
 	held, size int64
+	hold       hold
 
 	heard, warned time.Time
 }
@@ -72,6 +73,8 @@ func (c *coordinator) apply(u update, stopping bool) {
 		h.phase, h.end = down, End{Failed, u.lost.Error()}
 	case u.Ready != nil && (h.phase == launching || h.phase == down):
 		c.admit(h, *u.Ready, u.rounds)
+	case u.Hold != "":
+		h.hold = u.Hold
 	case u.Log != nil:
 		c.PeerLog(h.Name, u.Log)
 	case u.Event != nil:
@@ -202,7 +205,7 @@ func (c *coordinator) advance(now time.Time) (over bool) {
 		}
 	}
 	switch {
-	case count[done]+count[failed] == len(c.hosts):
+	case count[done]+count[failed] == len(c.hosts), count[failed] > 0 && c.Command != nil:
 		return true
 	case count[stalled] > 0 && (count[ready] > 0 || lost > 0 && !c.MayLie):
 		c.beginRound()

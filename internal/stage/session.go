@@ -29,8 +29,8 @@ type update struct {
 }
 
 // attend keeps a peer running on a host, and passes on its reports, until ctx ends or the host is given up.
-func (c *coordinator) attend(ctx context.Context, h *host) {
-	_, persistent := ctx.Deadline()
+// A persistent run gives up only a host that can be sent no program.
+func (c *coordinator) attend(ctx context.Context, h *host, persistent bool) {
 	for try := 1; ; try++ {
 		err := c.session(ctx, h)
 		if ctx.Err() != nil {

@@ -15,9 +15,10 @@ const SlurmNodes = "SLURM_JOB_NODELIST"
 
 // Srun is the launcher inside a Slurm job. Each node has a step of its own, so one that dies or freezes holds up no other.
 // The step shares all that the job has on its node, and gets this process's variables whatever the job's --export says.
+// One for a node that is down would never start, so it fails after five minutes.
 // The variables that are unset would relabel or redirect its streams, or ask for more than one node has.
 const Srun = `unset SLURM_LABELIO SLURM_STDINMODE SLURM_STDOUTMODE SLURM_STDERRMODE SRUN_INPUT SRUN_OUTPUT SRUN_ERROR SLURM_GPUS SLURM_HOSTFILE SLURM_DISTRIBUTION; ` +
-	`exec srun --job-name=mete-stage --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --export=ALL --mpi=none --no-kill=off --quiet --nodelist "$@"`
+	`exec srun --job-name=mete-stage --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --export=ALL --mpi=none --no-kill=off --immediate=300 --quiet --nodelist "$@"`
 
 // SlurmHosts returns the nodes in one of Slurm's lists, each with the address that Slurm has for it.
 func SlurmHosts(ctx context.Context, nodes string) ([]Host, error) {

@@ -6,6 +6,7 @@
 //	stage.go     the coordinator's loop, and its result
 //	rounds.go    each host's state, and when the hosts begin again with a new roster
 //	session.go   keeps a peer running on one host
+//	hold.go      keeps the copies in place while a command runs
 //	launch.go    runs the launcher
 //	program.go   sends this program to a host that lacks it
 //	messages.go  what the two sides say
@@ -17,6 +18,7 @@ package stage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -26,7 +28,7 @@ import (
 	"mete/internal/event"
 )
 
-// Config describes a run. Its functions are called from one goroutine.
+// Config describes a run. Its functions, but for Command, are called from one goroutine.
 type Config struct {
 	Hosts []Host
 	// Launcher is a shell script whose arguments are a host and a command to run there. See Launcher and Srun.
@@ -41,11 +43,14 @@ type Config struct {
 	// run ends if the peers wait while more than Tolerated hosts have failed for good.
 	MayLie    bool
 	Tolerated int
+	// Command, if not nil, is called once every host is done, and their copies stay until it returns. The first host to fail then ends the run.
+	Command func() error
 
 	Log      *slog.Logger
 	Event    func(host string, e event.Event)
 	PeerLog  func(host string, record []byte)
 	Progress func(Progress) // once a second
+	Done     func()         // every host is, and has sent its last event
 }
 
 // Progress sums up the hosts.
@@ -67,21 +72,24 @@ type coordinator struct {
 	lastReady time.Time // when a host last became ready
 	splits    int       // rounds in which the hosts found different versions
 	outdated  string    // why this round is such a one, if a peer has said so
+	ran       bool      // the Command has begun
 }
 
 // Run returns nil once every host has the same copy. Otherwise it returns an *Incomplete, once the other hosts
 // are done or ctx has ended. If ctx has a deadline, hosts that cannot be reached are tried until then.
+// ctx has no bearing on a Command that has begun, whose error is returned if no host has failed.
 func Run(ctx context.Context, cfg Config) (err error) {
 	c := &coordinator{Config: cfg, task: jsonLine(cfg.Task), turns: make(chan struct{}, launchesAtOnce), updates: make(chan update, len(cfg.Hosts))}
 	if c.build, err = buildOf(cfg.Version); err != nil {
 		return err
 	}
 	var sessions sync.WaitGroup
+	_, persistent := ctx.Deadline()
 	for _, given := range cfg.Hosts {
-		ctx, stop := context.WithCancel(ctx)
+		ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 		h := &host{Host: given, stop: stop, heard: time.Now()}
 		c.hosts = append(c.hosts, h)
-		sessions.Go(func() { c.attend(ctx, h) })
+		sessions.Go(func() { c.attend(ctx, h, persistent) })
 	}
 	for tick := time.Tick(time.Second); ctx.Err() == nil && !c.advance(time.Now()); {
 		select {
@@ -93,6 +101,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		case <-ctx.Done():
 		}
 	}
+	if c.Command != nil {
+		err = c.runHeld(ctx)
+	}
 	for _, h := range c.hosts {
 		h.stop()
 	}
@@ -103,7 +114,16 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	for u := range c.updates {
 		c.apply(u, true)
 	}
-	return c.result()
+	if c.ran {
+		c.failUnheld("it may not have held its copy until the command ended", kept)
+		return cmp.Or(c.result(), err)
+	}
+	if err = c.result(); err == nil && c.Command != nil {
+		return errors.New("every host is done, but the command has not been run")
+	} else if err == nil {
+		c.Done()
+	}
+	return err
 }
 
 // silence is how long a host may say nothing before the operator is told. It is still waited for.
@@ -142,6 +162,7 @@ type Incomplete struct {
 	Hosts    int // in all
 	Failures []Failure
 	Misused  bool // a host refused the flags, and none is done
+	Ran      bool // all were done, and failed while the command ran
 }
 
 // A Failure is one reason, with the hosts that gave it.
@@ -157,6 +178,9 @@ func (e *Incomplete) Error() string {
 		lacking += len(f.Hosts)
 		fmt.Fprintf(&lines, "\n  %s: %s", strings.Join(f.Hosts, ","), f.Reason)
 	}
+	if e.Ran {
+		return fmt.Sprintf("%d of %d hosts were lost while the command ran%s", lacking, e.Hosts, &lines)
+	}
 	return fmt.Sprintf("the copy is not done on %d of %d hosts; the same command resumes%s", lacking, e.Hosts, &lines)
 }
 
@@ -164,7 +188,7 @@ func (c *coordinator) result() error {
 	if why := c.split(); why != "" {
 		c.failSplit(why, func(*host) bool { return true })
 	}
-	e, places := &Incomplete{Hosts: len(c.hosts)}, map[string]int{}
+	e, places := &Incomplete{Hosts: len(c.hosts), Ran: c.ran}, map[string]int{}
 	var anyDone, anyMisused bool
 	for _, h := range c.hosts {
 		anyDone, anyMisused = anyDone || h.phase == done, anyMisused || h.end.Cause == Misused

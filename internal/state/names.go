@@ -14,7 +14,7 @@ type Name string
 // Of the folder itself.
 const (
 	LockFile Name = "lock"      // is locked by the process that works on the output
-	Readers  Name = "readers"   // is made by deploy/stage.sbatch, whose command shares a lock on it
+	Readers  Name = "readers"   // is made by 'mete stage', which shares a lock on it while its command runs
 	Offered  Name = "offered"   // says that a run which only waits will give way to the next
 	Taken    Name = "taken"     // is Offered, once the next run has accepted
 	Stopping Name = "stopping"  // says that a run is about to end
