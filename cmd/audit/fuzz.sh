@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs every fuzzer of the working tree, all at once, on two cores each.
-# Usage: cmd/audit/fuzz.sh [TIME], ten minutes by default.
+# Runs every fuzzer of the working tree on two cores, as many at once as there are cores for.
+# Usage: cmd/audit/fuzz.sh [TIME [PATTERN]]. Each gets ten minutes by default. PATTERN picks some, by file or name.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -13,12 +13,17 @@ fuzz() {
 	fi
 }
 
-running=()
-while IFS=: read -r file declaration; do
-	fuzz "$(dirname "$file")" "${declaration#func }" "${1:-10m}" </dev/null &
-	running+=($!)
-done < <(grep -ro --include='*_test.go' '^func Fuzz[A-Za-z]*' cmd internal)
+running=0 failed=0
+await() {
+	wait -n || failed=1
+	running=$((running - 1))
+}
 
-failed=0
-for job in "${running[@]}"; do wait "$job" || failed=1; done
+fuzzers=$(grep -ro --include='*_test.go' '^func Fuzz[A-Za-z0-9]*' cmd internal | grep -E "${2:-.}")
+while IFS=: read -r file declaration; do
+	if ((2 * running >= $(nproc))); then await; fi
+	fuzz "$(dirname "$file")" "${declaration#func }" "${1:-10m}" </dev/null &
+	running=$((running + 1))
+done <<<"$fuzzers"
+while ((running)); do await; done
 exit $failed

@@ -31,10 +31,10 @@ func main() {
 }
 
 type series struct {
-	program, folder              string
-	first                        uint64
-	fleets, weeks, peers, atOnce int
-	keep, everyFault             bool
+	program, folder                        string
+	first                                  uint64
+	fleets, weeks, variants, peers, atOnce int
+	keep, everyFault                       bool
 
 	mu     sync.Mutex
 	failed int
@@ -49,8 +49,12 @@ func runCommand() *cobra.Command {
 		Short: "Run fleets under random faults on this machine; those that break a promise stay in FOLDER",
 		Long:  "Run fleets under random faults on this machine; those that break a promise stay in FOLDER.\nLiars run the mete-lab of the same build, which must stand beside PROGRAM.",
 		Args:  cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			s.program, s.folder = args[0], args[1]
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if s.program, err = filepath.Abs(args[0]); err != nil {
+				return err
+			} else if s.folder, err = filepath.Abs(args[1]); err != nil {
+				return err
+			}
 			return s.run(cmd.Context())
 		},
 	}
@@ -59,6 +63,7 @@ func runCommand() *cobra.Command {
 	f.IntVar(&s.fleets, "fleets", 200, "how many fleets")
 	f.IntVar(&s.peers, "peers", 0, "the size of each (default 4 to 32)")
 	f.IntVar(&s.weeks, "weeks", 0, "how many more fleets, of 4 to 12 peers, play several nights under an operator's mishaps; each takes a minute or two")
+	f.IntVar(&s.variants, "variants", 0, "how many more fleets sync a tree from any kind of vault, with followers, seats, agents or 'mete stage'; power cuts and paths need root")
 	// Leaves every record to read, at a cost in disk that was not measured. Off, since one that passed is seldom wanted. Turn it on to
 	// study the checker. See journal/audit.md.
 	f.BoolVar(&s.keep, "keep", false, "also keep the fleets that pass")
@@ -90,8 +95,25 @@ func (s *series) run(ctx context.Context) error {
 	for i := range uint64(s.weeks) {
 		long = append(long, audit.DrawWeek(s.first+i))
 	}
+	var large []audit.Night
+	for i := range uint64(s.variants) {
+		if n := audit.DrawVariant(s.first + i); n.IsLarge() {
+			large = append(large, n)
+		} else if n.Week != nil || audit.HasLongPause(n.Seed) {
+			long = append(long, n)
+		} else {
+			short = append(short, n)
+		}
+	}
 	room := semaphore.NewWeighted(int64(s.atOnce))
 	var running sync.WaitGroup
+	running.Go(func() { // one at a time, since each takes over a GB of disk
+		for _, n := range large {
+			if ctx.Err() == nil {
+				s.runOne(ctx, n)
+			}
+		}
+	})
 	for _, n := range append(long, short...) {
 		size := int64(min(len(n.Peers), s.atOnce))
 		if room.Acquire(ctx, size) != nil {
@@ -106,15 +128,23 @@ func (s *series) run(ctx context.Context) error {
 	running.Wait()
 	printCounts(s.counts)
 	missing := s.staged.print()
+	if s.fleets+s.weeks == 0 {
+		missing = nil
+	}
+	for _, feature := range audit.Features() {
+		if s.variants > 0 && s.counts[feature] == 0 {
+			missing = append(missing, feature)
+		}
+	}
 	if s.failed > 0 {
-		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets+s.weeks, s.folder)
+		return fmt.Errorf("%d of %d fleets failed; their records are in %s", s.failed, s.fleets+s.weeks+s.variants, s.folder)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	fmt.Printf("all %d fleets kept every promise\n", s.fleets+s.weeks)
+	fmt.Printf("all %d fleets kept every promise\n", s.fleets+s.weeks+s.variants)
 	if s.everyFault && len(missing) > 0 {
-		return fmt.Errorf("these were never staged: %s; run more fleets and --weeks, with FOLDER on a tmpfs, and where mounting is allowed", strings.Join(missing, ", "))
+		return fmt.Errorf("these were never staged: %s; run more fleets, where mounting is allowed; --weeks need FOLDER on a tmpfs, and --variants need it on a disk", strings.Join(missing, ", "))
 	}
 	return nil
 }
@@ -123,6 +153,9 @@ func (s *series) runOne(ctx context.Context, n audit.Night) {
 	began, folder := time.Now(), filepath.Join(s.folder, fmt.Sprintf("%d-of-%d", n.Seed, len(n.Peers)))
 	if n.Week != nil {
 		folder += "-week"
+	}
+	if n.Shape != "" {
+		folder += "-" + n.Form
 	}
 	verdict, err := audit.Run(ctx, n, s.program, folder)
 

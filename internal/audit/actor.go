@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -14,11 +15,12 @@ type actor struct {
 	*Watcher
 	Role
 	dice    *rand.Rand
-	unmount func() // nil unless it has a disk that can be filled
+	unmount func()        // nil unless it has a disk that can be filled
+	spare   *atomic.Int32 // how many more of a fleet with seats may die
 }
 
 func (a *actor) act(ctx context.Context) error {
-	if slices.ContainsFunc(a.Mishaps, func(m Mishap) bool { return m.Kind == "full-disk" }) {
+	if a.device == nil && slices.ContainsFunc(a.Mishaps, func(m Mishap) bool { return m.Kind == "full-disk" }) {
 		if unmount, err := mountSmall(a.Folder); err == nil {
 			a.unmount = unmount
 		}
@@ -29,12 +31,20 @@ func (a *actor) act(ctx context.Context) error {
 		}
 	}
 	for _, m := range a.Mishaps {
+		if m.Saving {
+			a.awaitSaving(ctx)
+		}
 		sleep(ctx, m.After)
 		if ctx.Err() != nil {
 			break
 		}
-		if m.Kind == "full-disk" && a.unmount == nil {
+		if m.Kind == "full-disk" && a.unmount == nil || slices.Contains(deviceMishaps, m.Kind) && a.device == nil {
 			m.Kind = "kill"
+		}
+		if m.Kind == dieIfSeated {
+			if a.Dead = a.member.Load() && a.spare.Add(-1) >= 0; !a.Dead {
+				continue
+			}
 		}
 		a.note(Entry{Kind: Fault, Text: m.Kind})
 		err := a.suffer(m.Kind, func() { sleep(ctx, m.For) })
@@ -57,11 +67,14 @@ func (a *actor) suffer(kind string, pass func()) (err error) {
 		a.process.Signal(syscall.SIGCONT)
 		return nil
 	case "kill-when-done":
-		select {
-		case <-a.done:
-		case <-a.exited:
-		case <-time.After(grace):
+		waiting, cancel := context.WithTimeout(context.Background(), grace)
+		defer cancel()
+		a.awaitDone(waiting)
+	case powerCut:
+		if err := a.cutPower(); err != nil || a.Dead || a.dice.IntN(2) == 0 {
+			return err
 		}
+		return a.LaunchAlone()
 	case "stop":
 		a.Stop(syscall.SIGTERM)
 	case "full-disk":
@@ -88,14 +101,32 @@ func (a *actor) suffer(kind string, pass func()) (err error) {
 		a.Stop(syscall.SIGKILL)
 		a.note(Entry{Kind: RolledBack})
 		return errors.Join(err, copyFolder(a.Folder+".old", a.Folder))
-	case "empty-disk":
-		a.note(Entry{Kind: Damaged})
-		err = empty(a.Folder)
-	case "rotten-disk":
-		a.note(Entry{Kind: Damaged})
-		err = rot(a.Folder, a.dice)
+	default:
+		err = a.damage(kind, a.dice)
 	}
 	pass()
+	return err
+}
+
+// damage does to a stopped peer's disk what a kind of mishap asks, if anything.
+func (w *Watcher) damage(kind string, dice *rand.Rand) error {
+	harm := map[string]func() error{
+		"empty-disk":  func() error { return empty(w.Folder) },
+		"rotten-disk": func() error { return rot(w.Folder, dice) },
+		rotBeneath:    func() error { return w.rotBeneath(dice) },
+	}[kind]
+	if harm == nil {
+		return nil
+	}
+	w.note(Entry{Kind: Damaged})
+	return harm()
+}
+
+func (w *Watcher) rotBeneath(dice *rand.Rand) error {
+	flipped, err := w.device.rot(w.Data, dice)
+	if flipped {
+		w.note(Entry{Kind: Fault, Text: rotInData})
+	}
 	return err
 }
 

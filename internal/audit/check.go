@@ -12,22 +12,24 @@ type Promise string
 
 // The promises that a record can break.
 const (
-	ExactCopy     Promise = "exact-copy"
-	WholeOutput   Promise = "whole-output"
-	DoneIsFinal   Promise = "done-is-final"
-	SavedByDone   Promise = "saved-by-done"
-	SavedIsKept   Promise = "saved-is-kept"
-	NeverReread   Promise = "never-reread"
-	PaidOnce      Promise = "paid-once"
-	ReadBound     Promise = "read-bound"
-	MaxReads      Promise = "max-reads"
-	RightRule     Promise = "right-rule"
-	NoFalseGuilt  Promise = "no-false-guilt"
-	Finishes      Promise = "finishes"
-	Stays         Promise = "stays"
-	Leaves        Promise = "leaves"
-	ExitStatus    Promise = "exit-status"
-	BoundedMemory Promise = "bounded-memory"
+	ExactCopy       Promise = "exact-copy"
+	WholeOutput     Promise = "whole-output"
+	DoneIsFinal     Promise = "done-is-final"
+	SavedByDone     Promise = "saved-by-done"
+	SavedIsKept     Promise = "saved-is-kept"
+	NeverReread     Promise = "never-reread"
+	PaidOnce        Promise = "paid-once"
+	ReadBound       Promise = "read-bound"
+	MaxReads        Promise = "max-reads"
+	RightRule       Promise = "right-rule"
+	NoFalseGuilt    Promise = "no-false-guilt"
+	Finishes        Promise = "finishes"
+	Stays           Promise = "stays"
+	Leaves          Promise = "leaves"
+	ExitStatus      Promise = "exit-status"
+	BoundedMemory   Promise = "bounded-memory"
+	OnlyMembersRead Promise = "only-members-read"
+	StageStopsPeers Promise = "stage-stops-peers"
 )
 
 const (
@@ -74,8 +76,8 @@ func Check(t Terms, entries []Entry) Verdict {
 		} else {
 			v.Counts[string(e.Kind)]++
 		}
-		if e.Kind == Deadline || e.Kind == Published {
-			ended = e.Kind == Deadline
+		if e.Kind == Deadline || e.Kind == Published || e.Kind == StageEnded {
+			ended = e.Kind == Deadline || ended && e.Kind == StageEnded
 			for _, name := range t.Honest {
 				peers[name].take(e)
 			}
@@ -129,6 +131,8 @@ type runHistory struct {
 	doneAs   Entry // the output at that time
 	signal   string
 	full     bool
+	member   bool // it has said so
+	reader   bool // it has asked for data
 }
 
 type moment struct {
@@ -142,10 +146,11 @@ type diskHistory struct {
 	paid    map[int]time.Duration // when it had had time enough to make a served chunk durable
 	served  map[int]bool
 	reads   int
-	damaged bool // and not yet called done again
-	needy   bool // damaged or rolled back, and no process has begun on it since
-	version int  // the vault's, when a process last began on it
-	whole   int  // one more than the version that was last called done on it; 0 if none was
+	job     string // the last that was begun on it
+	damaged bool   // and not yet called done again
+	needy   bool   // damaged or rolled back, and no process has begun on it since
+	version int    // the vault's, when a process last began on it
+	whole   int    // one more than the version that was last called done on it; 0 if none was
 }
 
 func newDiskHistory() diskHistory {
@@ -175,7 +180,19 @@ func (h *history) take(e Entry) {
 		h.forgetVersion()
 		h.forgetReads()
 	case Deadline:
-		h.deadline()
+		if e.Peer == h.name || e.Peer == "" && !slices.Contains(h.terms.Dead, h.name) {
+			h.deadline()
+		}
+	case Member:
+		if h.run.member = true; slices.Contains(h.terms.Followers, h.name) {
+			h.broke(OnlyMembersRead, "calls itself a member, but is not on the roster")
+		}
+	case Job:
+		h.beginJob(e.Text)
+	case StageEnded:
+		h.stageEnded(e)
+	case Outlived:
+		h.broke(StageStopsPeers, "still runs, though its stage has ended")
 	case Launched:
 		h.run = runHistory{began: e.At, ceiling: e.N, version: len(h.versions) - 1, saved: map[int]bool{}, fresh: map[int]moment{}, last: map[int]Entry{}}
 		if h.disk.version != h.run.version {
@@ -253,9 +270,6 @@ func (h *history) forgetReads() {
 }
 
 func (h *history) deadline() {
-	if slices.Contains(h.terms.Dead, h.name) {
-		return
-	}
 	if !h.run.done || h.outdated() {
 		h.broke(Finishes, "is not done")
 	} else if h.terms.Leaves && !h.run.exited {
@@ -293,6 +307,7 @@ func (h *history) served(e Entry) {
 	}
 	if h.run.fresh != nil && e.Asked > h.run.began && !h.outdated() { // and not by a process that is now dead
 		h.run.fresh[e.N], h.run.last[e.N] = moment{e.At, h.run.reports}, e
+		h.run.reader = h.run.reader || e.N < h.terms.Chunks
 	}
 	if e.Text != replaced || e.N < h.terms.Steady {
 		h.everServed[e.N] = true
@@ -355,13 +370,41 @@ func (h *history) exited(status int) {
 	if r.alone {
 		h.kept(r.saved, "does not say so again after a restart")
 	}
+	// Only now have all its events been heard.
+	if r.reader && !r.member && h.terms.Rule != "direct" && (h.terms.Form == withFollowers || h.terms.Form == withSeats) {
+		h.broke(OnlyMembersRead, "has read data, but never called itself a member")
+	}
 	switch {
+	case h.terms.Form == byStage: // whose own status counts
 	case r.signal == "kill" && status == -1:
 	case r.signal == "term" && status == -1 && r.reports == 0 && !r.done: // before it could catch signals
+	case h.terms.Form == withDatasets:
+		if r.signal != "term" || status != 0 {
+			h.broke(ExitStatus, "is an agent, and exits with status %d after the signal %q", status, r.signal)
+		}
 	case r.done && status == 0:
 	case !r.done && status == 1 && (r.signal != "" || r.full || r.mistaken || h.outdated()):
 	default:
 		h.broke(ExitStatus, "exits with status %d; done: %t", status, r.done)
+	}
+}
+
+// beginJob starts a new bill for each roster that 'mete stage' hands out. What was saved still counts.
+func (h *history) beginJob(id string) {
+	d := &h.disk
+	if h.terms.Form == byStage && id != d.job {
+		clear(h.run.fresh)
+		d.paid, d.served, d.reads = map[int]time.Duration{}, map[int]bool{}, 0
+	}
+	d.job = id
+}
+
+func (h *history) stageEnded(e Entry) {
+	switch {
+	case e.N == 0 && !h.run.done:
+		h.broke(ExitStatus, "is not done, but its stage exits with status 0")
+	case e.N != 0 && (e.Text == "" || e.N > 1):
+		h.broke(ExitStatus, "has a stage that exits with status %d after the signal %q", e.N, e.Text)
 	}
 }
 

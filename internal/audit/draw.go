@@ -22,6 +22,12 @@ type Night struct {
 	Mishaps []Mishap // of the whole fleet; they may overlap
 	Week    []Turn   `json:",omitempty"` // if any, the fleet plays these nights, and its peers have no mishaps of their own
 
+	// These are empty but in a variant.
+	Source string `json:",omitempty"` // the kind of vault
+	Shape  string `json:",omitempty"` // of the tree
+	Form   string `json:",omitempty"` // of the fleet
+	Seats  int    `json:",omitempty"` // if it has no roster
+
 	silence time.Duration // for its Watchers; tests shorten it
 	until   Kind          // if set, nobody can finish before the record has such an entry
 }
@@ -33,6 +39,9 @@ type Role struct {
 	Capped    bool     // it has too low a --max-reads until its mishaps are over
 	Slow      bool     // it has a thin downlink
 	Overlaid  bool     `json:",omitempty"` // in a week, its folder is an overlay, if mounting is allowed
+	Follower  bool     `json:",omitempty"` // it is not on the roster. Followers come last
+	Latecomer bool     `json:",omitempty"` // a follower that starts when the rest are done, and the members have left
+	Disk      string   `json:",omitempty"` // ext4 or xfs, if it is to have a device of its own
 	Mishaps   []Mishap // one after another
 }
 
@@ -41,6 +50,7 @@ type Mishap struct {
 	Kind       string
 	After, For time.Duration
 	Side       []int `json:",omitempty"` // of a partition
+	Saving     bool  `json:",omitempty"` // After counts from when the process first reports something saved
 }
 
 var (
@@ -109,7 +119,7 @@ func Draw(seed uint64, peers int) Night {
 	n.cast(d, peers)
 	for range 1 + d.IntN(4) {
 		side := d.Perm(n.Relayed)[:1+d.IntN(n.Relayed)]
-		n.Mishaps = append(n.Mishaps, Mishap{pick(d, fleetMishaps...), d.upTo(n.Busy * 3 / 2), d.upTo(15 * time.Second), side})
+		n.Mishaps = append(n.Mishaps, Mishap{Kind: pick(d, fleetMishaps...), After: d.upTo(n.Busy * 3 / 2), For: d.upTo(15 * time.Second), Side: side})
 	}
 	for i := range n.Peers {
 		if role := &n.Peers[i]; role.Behaviour != "" && d.oneIn(4) {
@@ -163,6 +173,9 @@ func (n Night) String() string {
 	kind := "seed"
 	if n.Week != nil {
 		kind = "week"
+	}
+	if n.Shape != "" {
+		kind = fmt.Sprintf("variant (%s, %s, %s) %s", n.Form, n.Source, n.Shape, kind)
 	}
 	return fmt.Sprintf("%s %d: %d peers, %s rule, beta %g, patience %v", kind, n.Seed, len(n.Peers), n.Rule, n.Beta, n.Patience)
 }

@@ -25,7 +25,7 @@ type plotter struct {
 func (s *stage) startLiars() (stop func() error, err error) {
 	var plot struct{ Liars []plotter }
 	for peer, role := range s.Peers {
-		if role.Behaviour == "" {
+		if role.Behaviour == "" || role.Follower {
 			continue
 		}
 		proxy, err := s.proxy(peer)
@@ -38,7 +38,7 @@ func (s *stage) startLiars() (stop func() error, err error) {
 	if len(plot.Liars) == 0 {
 		return func() error { return nil }, nil
 	}
-	url, closeTwin, err := s.twin(s.vault.version())
+	twin, closeTwin, err := s.twin(s.vault.version())
 	if err != nil {
 		return nil, err
 	}
@@ -46,9 +46,9 @@ func (s *stage) startLiars() (stop func() error, err error) {
 
 	text, _ := json.Marshal(plot)
 	var complaints bytes.Buffer
-	cmd := exec.Command(filepath.Join(filepath.Dir(s.program), "mete-lab"), slices.Concat([]string{"adversary", url, "--json",
+	cmd := exec.Command(filepath.Join(filepath.Dir(s.program), "mete-lab"), slices.Concat([]string{"adversary", twin.url, "--json",
 		"--key", plot.Liars[0].Key, "--out", s.path("liars")}, s.declaration())...)
-	cmd.Stdin, cmd.Stderr, cmd.Env = bytes.NewReader(text), &complaints, append(os.Environ(), "GOMAXPROCS=4")
+	cmd.Stdin, cmd.Stderr, cmd.Env = bytes.NewReader(text), &complaints, slices.Concat(os.Environ(), twin.env, []string{"GOMAXPROCS=4"})
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()

@@ -3,16 +3,27 @@
 // that record afterwards. It imports nothing of mete, so that no mistake can be
 // made on both sides at once. docs/design/promises.md lists what it checks.
 //
-//	record.go   what is written down
-//	check.go    the promises, as tests of a record
-//	vault.go    a vault that notes every chunk it serves
-//	watch.go    one peer's process, events and folder
-//	network.go  partitions
-//	disk.go     old, empty, rotten and full disks
-//	draw.go     a night's fleet and faults, from a seed
-//	night.go    running one
-//	actor.go    taking one peer through its faults
-//	week.go     several nights of one fleet, and what befalls it between them
+//	record.go     what is written down
+//	check.go      the promises, as tests of a record
+//	dataset.go    the data, as a file or a tree
+//	vault.go      a vault that notes every chunk it serves
+//	stores.go     how it speaks as a web server, S3, Google, Azure or the Hub
+//	path_linux.go how it meters a folder
+//	access.go     how each reader reaches it
+//	watch.go      one peer's process and events
+//	inspect.go    its output and folder
+//	network.go    partitions
+//	disk.go       old, empty, rotten and full disks
+//	device.go     real file systems, which lose power and rot from beneath
+//	draw.go       a night's fleet and faults, from a seed
+//	variant.go    the same with other sources, shapes of data and forms of fleet
+//	night.go      running a night
+//	terms.go      what the operator prepares for it
+//	actor.go      taking one peer through its faults
+//	week.go       several nights of one fleet, and what befalls it between them
+//	followers.go  followers and seats
+//	agents.go     agents with several datasets
+//	staged.go     fleets that 'mete stage' starts
 package audit
 
 import (
@@ -27,28 +38,34 @@ type Kind string
 
 // What the auditor did or saw.
 const (
-	Launched   Kind = "launched"    // a process starts; N is its --max-reads
-	Alone      Kind = "alone"       // the process just launched can reach neither peers nor chunks, and must say what it kept
-	Mistaken   Kind = "mistaken"    // the process just launched has a wrong command, and gets no chunks
-	Published  Kind = "published"   // the vault has a new version; Text is its SHA-256
-	Signalled  Kind = "signalled"   // Text is kill or term
-	Exited     Kind = "exited"      // N is the exit status, or -1 after a signal
-	Served     Kind = "served"      // the vault gave out chunk N, which was asked for at Asked; Text may be replaced
-	Output     Kind = "output"      // Text is the SHA-256 of what is at the output path, N its modification time
-	OnDisk     Kind = "on-disk"     // Ranges are the chunks whose true bytes are in the peer's folder
-	Memory     Kind = "memory"      // N is the process's peak, in bytes
-	Received   Kind = "received"    // N is the bytes that it has read, from sockets and files
-	Copied     Kind = "copied"      // the folder was copied
-	RolledBack Kind = "rolled-back" // and is now replaced by that copy
-	Damaged    Kind = "damaged"     // the folder was wiped, or rotted
-	DiskFull   Kind = "disk-full"
-	Fault      Kind = "fault" // any other; it excuses nothing
-	Deadline   Kind = "deadline"
+	Launched    Kind = "launched"     // a process starts; N is its --max-reads
+	Alone       Kind = "alone"        // the process just launched can reach neither peers nor chunks, and must say what it kept
+	Mistaken    Kind = "mistaken"     // the process just launched has a wrong command, and gets no chunks
+	Published   Kind = "published"    // the vault has a new version; Text is its SHA-256
+	Signalled   Kind = "signalled"    // Text is kill or term
+	Exited      Kind = "exited"       // N is the exit status, or -1 after a signal
+	Served      Kind = "served"       // the vault gave out chunk N, which was asked for at Asked; Text may be replaced
+	SealChecked Kind = "seal-checked" // as Served, for the end of a seal whose ETag may be only its mtime, which each run must read
+	Output      Kind = "output"       // Text is the SHA-256 of what is at the output path, N its modification time
+	OnDisk      Kind = "on-disk"      // Ranges are the chunks whose true bytes are in the peer's folder
+	Memory      Kind = "memory"       // N is the process's peak, in bytes
+	Received    Kind = "received"     // N is the bytes that it has read, from sockets and files
+	Copied      Kind = "copied"       // the folder was copied
+	RolledBack  Kind = "rolled-back"  // and is now replaced by that copy
+	Damaged     Kind = "damaged"      // the folder was wiped, or rotted
+	DiskFull    Kind = "disk-full"
+	Fault       Kind = "fault"       // any other; it excuses nothing
+	Deadline    Kind = "deadline"    // for all who are not Dead, or else for Peer
+	StageEnded  Kind = "stage-ended" // 'mete stage' has exited with status N; Text is the signal that it was sent, if any
+	Outlived    Kind = "outlived"    // the peer still runs, long after that
 )
 
 // What a peer said. Its other events are recorded too, under their own names.
 const (
 	Start     Kind = "start" // Text is the rule
+	Job       Kind = "job"   // Text is its ID. It follows one of the next two
+	Member    Kind = "member"
+	Follower  Kind = "follower"
 	Progress  Kind = "progress"
 	Saved     Kind = "saved"
 	Convicted Kind = "convicted" // Text is the accused
@@ -82,6 +99,9 @@ type Terms struct {
 	Bound  int    // the most chunks that a peer may read
 	Honest []string
 	Dead   []string // those of them that need not finish
+
+	Form      string   // of the fleet; see Night
+	Followers []string // those of the honest that a roster admits, but does not list
 }
 
 // A Record is a night's entries, in order and on one clock.

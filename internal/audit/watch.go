@@ -2,18 +2,18 @@ package audit
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
-	"crypto/sha256"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -33,18 +33,55 @@ type Watcher struct {
 	silence  time.Duration // how long it may name nothing that it owes, when alone; 0 is grace
 	overtime time.Duration // how long it has been waited for when alone, beyond the first few seconds
 
+	// An agent syncs two datasets, each with a record of its own. The second Watcher only hears and inspects.
+	dataset string
+	second  *Watcher
+
+	device *device // its disk, if that can lose power
+
 	process *os.Process
+	reports int           // of progress
+	direct  bool          // it has been seen writing past the page cache
+	member  atomic.Bool   // as it last said
 	settled chan struct{} // closed when it is done, or has been running for a few seconds
+	saving  chan struct{} // closed when it has called something saved
 	done    chan struct{}
 	exited  chan struct{}
 }
 
+// views returns a Watcher for each of the peer's datasets.
+func (w *Watcher) views() []*Watcher {
+	if w.second != nil {
+		return []*Watcher{w, w.second}
+	}
+	return []*Watcher{w}
+}
+
+// note records what befalls the process or its disk, and so all its datasets.
 func (w *Watcher) note(e Entry) {
+	for _, view := range w.views() {
+		view.noteOwn(e)
+	}
+}
+
+func (w *Watcher) noteOwn(e Entry) {
 	e.Peer = w.Name
 	w.Note(e)
 }
 
-func (w *Watcher) out() string { return filepath.Join(w.Folder, "copy") }
+func (w *Watcher) out() string {
+	if w.dataset != "" {
+		return filepath.Join(w.Folder, w.dataset, "current")
+	}
+	return filepath.Join(w.Folder, "copy")
+}
+
+func (w *Watcher) unsaid() (chunks int) {
+	for _, view := range w.views() {
+		chunks += view.Unsaid()
+	}
+	return chunks
+}
 
 // Launch starts a process. The one before must have ended.
 func (w *Watcher) Launch() error { return w.launch("") }
@@ -64,10 +101,10 @@ func (w *Watcher) LaunchAlone() error {
 	case <-time.After(min(30*time.Second, silence)): // it needs the vault even to begin
 	}
 	began := time.Now()
-	owed, heard := w.Unsaid(), began
+	owed, heard := w.unsaid(), began
 	for owed > 0 && time.Since(heard) < silence && !closed(w.exited) {
 		time.Sleep(100 * time.Millisecond)
-		if left := w.Unsaid(); left < owed {
+		if left := w.unsaid(); left < owed {
 			owed, heard = left, time.Now()
 		}
 	}
@@ -78,7 +115,10 @@ func (w *Watcher) LaunchAlone() error {
 
 // launch starts a process that is Alone, Mistaken, or neither.
 func (w *Watcher) launch(as Kind) error {
-	args := slices.Concat(w.Command, []string{"--json", "--out", w.out(), "--max-reads", fmt.Sprint(w.MaxReads)})
+	args := slices.Concat(w.Command, []string{"--json", "--max-reads", fmt.Sprint(w.MaxReads)})
+	if w.dataset == "" {
+		args = append(args, "--out", w.out())
+	}
 	w.note(Entry{Kind: Launched, N: w.MaxReads})
 	if as != "" {
 		w.note(Entry{Kind: as})
@@ -86,7 +126,7 @@ func (w *Watcher) launch(as Kind) error {
 	if as == Alone {
 		args = append(args, "--listen", "127.0.0.1:0", "--peer-proxy", "socks5://127.0.0.1:1")
 	}
-	log, err := os.OpenFile(w.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	log, err := appendTo(w.Log)
 	if err != nil {
 		return err
 	}
@@ -100,7 +140,7 @@ func (w *Watcher) launch(as Kind) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	w.process, w.settled, w.done, w.exited = cmd.Process, make(chan struct{}), make(chan struct{}), make(chan struct{})
+	w.begin(cmd.Process)
 	go func() {
 		w.listen(events)
 		cmd.Wait()
@@ -111,31 +151,89 @@ func (w *Watcher) launch(as Kind) error {
 	return nil
 }
 
+func appendTo(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+}
+
+func (w *Watcher) begin(p *os.Process) {
+	w.process, w.exited, w.direct = p, make(chan struct{}), false
+	w.member.Store(false)
+	for _, view := range w.views() {
+		view.reports, view.settled, view.saving, view.done = 0, make(chan struct{}), make(chan struct{}), make(chan struct{})
+	}
+}
+
+// An event is a line that mete prints under --json.
+type event struct {
+	Event                    Kind
+	Ranges                   Ranges
+	Rule, Peer, Reason, Role string
+	ID, Dataset, Host        string
+}
+
 func (w *Watcher) listen(events io.Reader) {
 	lines := bufio.NewScanner(events)
 	lines.Buffer(nil, 64<<20)
-	for reports := 0; lines.Scan(); {
-		var e struct {
-			Event              Kind
-			Ranges             Ranges
-			Rule, Peer, Reason string
-		}
+	for lines.Scan() {
+		var e event
 		if json.Unmarshal(lines.Bytes(), &e) != nil {
 			continue // cut short by a kill
 		}
-		if e.Event == Progress {
-			reports++
+		if e.Event == Saved && w.device != nil && !w.direct && writesDirectly(w.process.Pid) {
+			w.direct = true
+			w.note(Entry{Kind: Fault, Text: directIO})
 		}
-		// The output must be whole at any moment, not only when the peer says so.
-		if e.Event == Done || e.Event == Progress {
-			w.noteOutput()
+		for _, view := range w.views() {
+			if view.dataset == e.Dataset {
+				view.hear(e)
+			}
 		}
-		w.note(Entry{Kind: e.Event, Ranges: e.Ranges, Text: cmp.Or(e.Rule, e.Peer, e.Reason)})
-		if (e.Event == Done || reports == reportsToSync) && !closed(w.settled) {
-			close(w.settled)
-		}
-		if e.Event == Done && !closed(w.done) {
-			close(w.done)
+	}
+}
+
+func (w *Watcher) hear(e event) {
+	if w.dataset != "" { // an agent's copy is at its output only once it has switched
+		e.Event = cmp.Or(map[Kind]Kind{Done: "verified", "switched": Done}[e.Event], e.Event)
+	}
+	switch e.Event {
+	case Job:
+		w.member.Store(e.Role == string(Member))
+		w.noteOwn(Entry{Kind: Kind(e.Role)})
+	case Progress:
+		w.reports++
+		w.noteOutput() // it must be whole at any moment, not only when the peer says so
+	case Done:
+		w.noteOutput()
+	}
+	w.noteOwn(Entry{Kind: e.Event, Ranges: e.Ranges, Text: cmp.Or(e.Rule, e.Peer, e.Reason, e.ID)})
+	if (e.Event == Done || w.reports == reportsToSync) && !closed(w.settled) {
+		close(w.settled)
+	}
+	if e.Event == Saved && !closed(w.saving) {
+		close(w.saving)
+	}
+	if e.Event == Done && !closed(w.done) {
+		close(w.done)
+	}
+}
+
+func (w *Watcher) awaitSaving(ctx context.Context) {
+	select {
+	case <-w.saving:
+	case <-w.settled:
+	case <-w.exited:
+	case <-ctx.Done():
+	case <-time.After(grace):
+	}
+}
+
+// awaitDone returns when the process has said that all its datasets are done, or has ended.
+func (w *Watcher) awaitDone(ctx context.Context) {
+	for _, view := range w.views() {
+		select {
+		case <-view.done:
+		case <-w.exited:
+		case <-ctx.Done():
 		}
 	}
 }
@@ -152,13 +250,15 @@ func closed(c chan struct{}) bool {
 // Wait returns when the process has ended.
 func (w *Watcher) Wait() { <-w.exited }
 
+var signalNames = map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGTERM: "term"}
+
 // Stop sends SIGKILL or SIGTERM, and waits. A peer that ignores the latter gets the former, unexcused.
 func (w *Watcher) Stop(signal syscall.Signal) {
 	if w.process == nil || closed(w.exited) {
 		return
 	}
 	w.noteUsage()
-	w.note(Entry{Kind: Signalled, Text: map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGTERM: "term"}[signal]})
+	w.note(Entry{Kind: Signalled, Text: signalNames[signal]})
 	w.process.Signal(signal)
 	select {
 	case <-w.exited:
@@ -166,6 +266,21 @@ func (w *Watcher) Stop(signal syscall.Signal) {
 		w.process.Kill()
 		<-w.exited
 	}
+}
+
+// cutPower kills the process, and at once drops all that its disk has not synced.
+func (w *Watcher) cutPower() error {
+	release := w.device.hold()
+	if w.process != nil && !closed(w.exited) {
+		w.noteUsage()
+		w.note(Entry{Kind: Signalled, Text: "kill"})
+		w.process.Kill()
+	}
+	err := errors.Join(w.device.halt(), w.device.remount(nil))
+	release()
+	w.Stop(syscall.SIGKILL)
+	w.Inspect()
+	return err
 }
 
 func (w *Watcher) noteUsage() {
@@ -177,60 +292,4 @@ func (w *Watcher) noteUsage() {
 	}
 	w.note(Entry{Kind: Memory, N: figure("status", "VmHWM:") << 10})
 	w.note(Entry{Kind: Received, N: figure("io", "rchar:")})
-}
-
-func (w *Watcher) noteOutput() {
-	e := Entry{Kind: Output}
-	if top, err := os.Stat(w.out()); err == nil {
-		sum := sha256.New()
-		for _, f := range w.Data.files() {
-			path := filepath.Join(w.out(), f.name)
-			if info, err := os.Stat(path); err == nil {
-				data, _ := os.ReadFile(path)
-				sum.Write(data)
-				e.N = max(e.N, int(info.ModTime().UnixNano()))
-			}
-		}
-		if now, err := os.Stat(w.out()); top.IsDir() && err == nil && !os.SameFile(top, now) {
-			w.noteOutput() // the tree was swapped, and the old one may have been half removed
-			return
-		}
-		e.Text = fmt.Sprintf("%x", sum.Sum(nil))
-	}
-	w.note(e)
-}
-
-// Inspect notes the output, and which chunks lie at their own offset in any file
-// of the folder. No process may be running.
-func (w *Watcher) Inspect() {
-	w.noteOutput()
-	found, size := make([]bool, w.Data.Chunks()), w.Data.ChunkSize
-	for _, path := range filesIn(w.Folder) {
-		has, _ := os.ReadFile(path)
-		for _, f := range w.Data.files() {
-			for from := 0; from < len(f.bytes); from += size {
-				chunk, to := f.firstChunk+from/size, min(from+size, len(f.bytes))
-				found[chunk] = found[chunk] || to <= len(has) && bytes.Equal(has[from:to], f.bytes[from:to])
-			}
-		}
-	}
-	var ranges Ranges
-	for chunk, ok := range found {
-		if last := len(ranges) - 1; ok && last >= 0 && ranges[last][1] == chunk {
-			ranges[last][1]++
-		} else if ok {
-			ranges = append(ranges, [2]int{chunk, chunk + 1})
-		}
-	}
-	w.note(Entry{Kind: OnDisk, Ranges: ranges})
-}
-
-func filesIn(folder string) (paths []string) {
-	filepath.WalkDir(folder, func(path string, d fs.DirEntry, err error) error {
-		if err == nil && d.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		return nil
-	})
-	return paths
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -97,7 +96,7 @@ func (s *stage) playWeek(ctx context.Context) error {
 		}
 	}
 	defer w.stopAll()
-	s.vault.Throttle(float64(s.quiet) / s.Busy.Seconds())
+	s.throttle(1)
 	for _, m := range s.Mishaps {
 		go s.befall(ctx, m)
 	}
@@ -134,7 +133,7 @@ func (w *week) take(t Turn) {
 	case rotBetweenNights:
 		w.do(func() error {
 			peer.note(Entry{Kind: Damaged})
-			unseen, err := flipUnseen(filepath.Join(peer.out(), peer.Data.files()[0].name), w.dice.Rand)
+			unseen, err := flipUnseen(filepath.Join(peer.out(), peer.Data.files[0].name), w.dice.Rand)
 			if !unseen || !w.overlaid { // it then counts only as the plainer fault
 				t.Kind = "rotten-disk"
 			}
@@ -178,7 +177,7 @@ func (w *week) change() {
 // listChecksums writes a new file, so that no process that is starting finds half of one.
 func (s *stage) listChecksums(data Dataset) error {
 	var list []byte
-	for _, f := range data.files() {
+	for _, f := range data.files {
 		list = fmt.Appendf(list, "%x  %s\n", sha256.Sum256(f.bytes), f.name)
 	}
 	s.checksums = s.path(data.SHA256()[:8] + ".sha256")
@@ -201,15 +200,21 @@ func (w *week) mistake(peer, slip int, life time.Duration) {
 		wrong := *w.stage
 		switch slip {
 		case 0:
-			wrong.url = strings.Replace(wrong.url, "/data", "/other", 1)
+			wrong.top = "other"
 		case 1:
-			err = wrong.listChecksums(NewDataset(w.Seed+1, w.Chunks, w.ChunkSize).asTree())
+			err = wrong.listChecksums(w.vault.Data.forged())
 		case 2:
 			wrong.ChunkSize *= 2
-		case 3: // --faults is the other one
-			wrong.Rule = cmp.Or(map[string]string{"crash": "quorum"}[w.Rule], "crash")
+		case 3: // --members is another number, or --faults the other one
+			if w.Seats > 0 {
+				wrong.Seats++
+			} else {
+				wrong.Rule = cmp.Or(map[string]string{"crash": "quorum"}[w.Rule], "crash")
+			}
 		}
-		w.fleet[peer].Command = wrong.command(peer, mistaken)
+		if err == nil {
+			w.fleet[peer].Command, err = wrong.command(peer, mistaken)
+		}
 		return cmp.Or(err, w.fleet[peer].launch(Mistaken))
 	})
 	sleep(w.ctx, life)
@@ -262,9 +267,11 @@ func (w *week) await(point func(*Watcher) chan struct{}) {
 }
 
 func (w *week) launch(peer int) {
-	w.do(func() error {
+	w.do(func() (err error) {
 		p := w.fleet[peer]
-		p.Command = w.command(peer, p.Name)
+		if p.Command, err = w.command(peer, p.Name); err != nil {
+			return err
+		}
 		p.Data, _ = w.vault.version()
 		return p.Launch()
 	})
