@@ -145,6 +145,7 @@ type diskHistory struct {
 	saved   map[int]time.Duration // when each chunk was first called saved
 	paid    map[int]time.Duration // when it had had time enough to make a served chunk durable
 	served  map[int]bool
+	syncs   [2]time.Duration // when it last reported something saved, and so had synced, and the time before that; the older is first
 	reads   int
 	job     string // the last that was begun on it
 	damaged bool   // and not yet called done again
@@ -211,7 +212,10 @@ func (h *history) take(e Entry) {
 		h.progress()
 	case Served:
 		h.served(e)
+	case PowerLost: // no program can keep a read while its disk has yet to answer a sync
+		maps.DeleteFunc(h.disk.paid, func(_ int, when time.Duration) bool { return when > h.disk.syncs[0] })
 	case Saved:
+		h.disk.syncs = [2]time.Duration{h.disk.syncs[1], e.At}
 		for chunk := range e.Ranges.set() {
 			h.run.saved[chunk] = true
 			if _, ok := h.disk.saved[chunk]; !ok && (chunk < h.terms.Steady || !h.outdated()) {

@@ -53,6 +53,7 @@ const (
 	Copied      Kind = "copied"       // the folder was copied
 	RolledBack  Kind = "rolled-back"  // and is now replaced by that copy
 	Damaged     Kind = "damaged"      // the folder was wiped, or rotted
+	PowerLost   Kind = "power-lost"   // the disk has dropped all that was not synced
 	DiskFull    Kind = "disk-full"
 	Fault       Kind = "fault"       // any other; it excuses nothing
 	Deadline    Kind = "deadline"    // for all who are not Dead, or else for Peer

@@ -286,6 +286,9 @@ func (g *staging) takeDown(h *Watcher, m Mishap) error {
 	// Once the coordinator launches the host again, it has passed on all that the dead peer said.
 	g.bury(h)
 	g.await(grace, func() bool { return h.done != last || g.coordinator == nil })
+	if m.Kind == powerCut {
+		h.note(Entry{Kind: PowerLost})
+	}
 	h.Inspect()
 	err = errors.Join(err, h.damage(m.Kind, g.dice))
 	g.await(m.For, nil)

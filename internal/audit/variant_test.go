@@ -42,6 +42,8 @@ func TestPlantedViolationsOfEachFormAreCaught(t *testing.T) {
 	}{
 		"a follower reads":             {withFollowers, "", nil, OnlyMembersRead},
 		"a seat lasts past a restart":  {withSeats, "launch", []Entry{launch, seated}, OnlyMembersRead},
+		"power is lost before a sync":  {withRoster, "no output", []Entry{{Kind: PowerLost}, {Kind: Served, N: 4}}, ""},
+		"power is lost after two":      {withRoster, "reread", []Entry{{Kind: PowerLost}, {Kind: Served, N: 4}}, PaidOnce},
 		"an agent":                     {withDatasets, "", nil, ""},
 		"an agent leaves when done":    {withDatasets, "term", nil, ExitStatus},
 		"an agent dies of a full disk": {withDatasets, "kill", []Entry{{Kind: DiskFull}, {Kind: Exited, N: 1}, {Kind: Signalled, Text: "kill"}}, ExitStatus},

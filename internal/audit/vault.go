@@ -143,7 +143,7 @@ func (v *Vault) serve(w http.ResponseWriter, r *http.Request, reader string) {
 		kind = SealChecked
 	}
 	switch {
-	case barred && kind == Served && r.Method == http.MethodGet:
+	case barred && kind == Served && len(f.bytes) > 0 && r.Method == http.MethodGet:
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case r.Header.Get("If-Match") != "" && r.Header.Get("If-Match") != w.Header().Get("ETag"):
 		w.WriteHeader(http.StatusPreconditionFailed)

@@ -271,14 +271,15 @@ func (w *Watcher) Stop(signal syscall.Signal) {
 // cutPower kills the process, and at once drops all that its disk has not synced.
 func (w *Watcher) cutPower() error {
 	release := w.device.hold()
-	if w.process != nil && !closed(w.exited) {
+	if !closed(w.exited) {
 		w.noteUsage()
 		w.note(Entry{Kind: Signalled, Text: "kill"})
 		w.process.Kill()
 	}
 	err := errors.Join(w.device.halt(), w.device.remount(nil))
 	release()
-	w.Stop(syscall.SIGKILL)
+	w.Wait()
+	w.note(Entry{Kind: PowerLost})
 	w.Inspect()
 	return err
 }
