@@ -78,7 +78,9 @@ func parseChecksumLine(line string) (name string, sum dataset.Checksum, err erro
 		for strings.HasPrefix(name, "./") {
 			name = strings.TrimLeft(name[1:], "/")
 		}
-		return strings.Clone(name), sum, nil // without the rest of the line
+		if name != "" {
+			return strings.Clone(name), sum, nil // without the rest of the line
+		}
 	case kind != "" && kind != "MD5" && kind != "SHA256":
 		return "", dataset.Checksum{}, fmt.Errorf("was made by %.40s, which mete cannot check; give a list of SHA-256 or MD5 hashes, or a seal", kind)
 	}

@@ -18,6 +18,7 @@ func FuzzChecksums(f *testing.F) {
 	sha, md := strings.Repeat("0a", 32), strings.Repeat("B1", 16)
 	f.Add(sha + "  a/b\r\n# note\n" + md + " *./a/b\n")
 	f.Add("\ufeffSHA256 (a b) = " + sha + "\nMD5(c)= " + md + "\n\\" + sha + `  d\ne\\f`)
+	f.Add(md + "  ./")
 	escape := strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
 	f.Fuzz(func(t *testing.T, text string) {
 		BareChecksum(strings.NewReader(text))
