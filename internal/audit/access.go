@@ -59,7 +59,7 @@ func (s *stage) reach(reader string) (access, error) {
 	switch s.Source {
 	case fromPath:
 		return access{s.at("").url, []string{readerEnv + reader}}, nil
-	case "":
+	case "", fromJSON, fromHTML: // a peer that moves to another port may have to be told that it is a mirror
 		address, err := s.door("")
 		return s.at(reader + ":secret@" + address), err
 	}
