@@ -15,7 +15,7 @@ func FuzzOldRecord(f *testing.F) {
 	f.Add([]byte(`[{`+files+terms+`"Rule":"quorum","Keys":[1],"Seed":"s","Packed":true,"Host":"a:1","Raw":{"1":{"Object":"ff"}}}]`), journal)
 	f.Add([]byte(`{`+files+`,{"Name":".mete.seal","Size":128,"Seal":true}`+terms+`"Rule":"seal","SealPages":[[1]]}`), journal)
 	f.Fuzz(func(t *testing.T, record, journal []byte) {
-		old, err := decodeRecord(record, &fileReader{})
+		old, err := decodeRecord(record, nil)
 		if err != nil {
 			return
 		}
@@ -29,11 +29,11 @@ func FuzzOldRecord(f *testing.F) {
 		Packs(records)
 
 		head, _ := encodeHeader(j.Spec, old.Host)
-		var pages fileReader
+		var pages encodedFiles
 		for n := range filePages(j.Files).Pages() {
 			pages.AppendPage(filePages(j.Files).EncodedPage(n))
 		}
-		kept, err := decodeRecord(head, &pages)
+		kept, err := decodeRecord(head, pages)
 		if err != nil {
 			t.Fatal(err)
 		}
