@@ -9,7 +9,7 @@ import (
 	"mete/internal/state"
 )
 
-// A web tree's listing counts once two walks agree. This file keeps a hash of
+// A tree's listing counts once two walks agree. This file keeps a hash of
 // the last such walk beside the output, so that an unchanged tree takes only one more.
 
 type lastWalk struct {

@@ -116,7 +116,7 @@ type Listing struct {
 	Gaps []string
 	// Pages are in an order such that, where two listings first differ, the vault did.
 	Pages []Page
-	// Walk names what two walks of a web tree have agreed on, for WithEarlierWalk. Other sources leave it zero.
+	// Walk names what two listings of a tree have agreed on, for WithEarlierWalk. A source may leave it zero.
 	Walk dataset.Hash
 	// Heads is how many HEADs it takes a source that has not listed before.
 	Heads int

@@ -19,6 +19,12 @@ func EarlierWalk(ctx context.Context) dataset.Hash {
 	return walk
 }
 
+// Recalls reports whether this process's first listing, which has this SumOfPages, is the one that an earlier process
+// made sure of. The tree then once stood so, and need not be listed again. Call it before Swap.
+func (m *Memory) Recalls(ctx context.Context, walk dataset.Hash) bool {
+	return m.Last() == nil && walk == EarlierWalk(ctx)
+}
+
 // SumOfPages hashes the names and sums of any number of pages.
 func SumOfPages(pages []Page) dataset.Hash {
 	h := dataset.NewLineHash()

@@ -11,7 +11,7 @@ import (
 	"mete/internal/source/backend"
 )
 
-// List lists the prefix twice. Only if the two agree did it stand still. The last call's listing counts as one.
+// List lists the prefix twice. Only if the two agree did it stand still. The last listing counts as one, even an earlier process's.
 func (b *Bucket) List(ctx context.Context) (l backend.Listing, err error) {
 	defer func() { err = b.naming(b.Key, err) }()
 	keys, pages, err := b.listKeys(ctx, false)
@@ -28,7 +28,8 @@ func (b *Bucket) List(ctx context.Context) (l backend.Listing, err error) {
 	if err != nil {
 		return l, err
 	}
-	if !b.memory.Swap(pages) {
+	walked := backend.SumOfPages(pages)
+	if recalled := b.memory.Recalls(ctx, walked); !b.memory.Swap(pages) && !recalled {
 		if _, again, err := b.listKeys(ctx, true); err != nil {
 			return l, err
 		} else if !b.memory.Swap(again) {
@@ -36,7 +37,7 @@ func (b *Bucket) List(ctx context.Context) (l backend.Listing, err error) {
 		}
 	}
 	gaps = append(gaps, "this store lists no modes and no symbolic links, so the copy has none"+backend.SealAdvice)
-	return backend.Listing{Files: files, Pages: pages, HasSeal: b.sealListed.Load(), Gaps: gaps}, nil
+	return backend.Listing{Files: files, Pages: pages, Walk: walked, HasSeal: b.sealListed.Load(), Gaps: gaps}, nil
 }
 
 func (b *Bucket) Peek(ctx context.Context, p backend.Page) (dataset.Hash, error) {

@@ -54,6 +54,22 @@ func (c *cannedS3) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, "</ListBucketResult>")
 }
 
+func TestALaterProcessListsOnceOnlyIfNothingHasChanged(t *testing.T) {
+	t.Parallel()
+	var c cannedS3
+	bucket := ServeS3(t, &c)
+	bucket.NoLiars = true
+	var last source.Listing
+	for night, want := range []int64{7, 3, 7} {
+		c.written.Store(int64(night / 2))
+		var err error
+		last, err = MustNew(t, "s3://bucket/", bucket).List(backend.WithEarlierWalk(t.Context(), last.Walk))
+		if lists := c.lists.Swap(0); lists != want || err != nil {
+			t.Errorf("night %d took %d LISTs, not %d: %v", night, lists, want, err)
+		}
+	}
+}
+
 func TestS3AsksOnlyForTheLargestHashesAndOnlyOnce(t *testing.T) {
 	t.Parallel()
 	var c cannedS3

@@ -79,11 +79,11 @@ func (s *Bucket) turnPage(in *s3.ListObjectsV2Input, page *s3.ListObjectsV2Outpu
 }
 
 // listObjects is ListObjectsV2, or the same by the first form of that request.
-func (s *Bucket) listObjects(ctx context.Context, in *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
+func (s *Bucket) listObjects(ctx context.Context, in *s3.ListObjectsV2Input, option func(*s3.Options)) (*s3.ListObjectsV2Output, error) {
 	if !s.byMarker.Load() || in.ContinuationToken != nil {
-		return call(ctx, s, (*s3.Client).ListObjectsV2, in)
+		return call(ctx, s, (*s3.Client).ListObjectsV2, in, option)
 	}
-	page, err := call(ctx, s, (*s3.Client).ListObjects, &s3.ListObjectsInput{Bucket: in.Bucket, Prefix: in.Prefix, EncodingType: in.EncodingType, Marker: in.StartAfter})
+	page, err := call(ctx, s, (*s3.Client).ListObjects, &s3.ListObjectsInput{Bucket: in.Bucket, Prefix: in.Prefix, EncodingType: in.EncodingType, Marker: in.StartAfter}, option)
 	if err != nil {
 		return nil, err
 	}
@@ -98,9 +98,12 @@ func (s *Bucket) listPage(ctx context.Context, in *s3.ListObjectsV2Input, retry 
 		if err := s.haveKeys(ctx); err != nil {
 			return err
 		}
-		if page, err = s.listObjects(ctx, in); err != nil {
+		var skimmed skimmer
+		if page, err = s.listObjects(ctx, in, skimmed.install); err != nil {
 			return err
-		} else if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && len(page.Contents) == 0 {
+		}
+		page.Contents = append(skimmed.objects, page.Contents...)
+		if page.IsTruncated == nil && page.Name == nil && page.KeyCount == nil && len(page.Contents) == 0 {
 			return errNoListing
 		}
 		return nil

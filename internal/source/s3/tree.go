@@ -17,6 +17,7 @@ import (
 
 // listTree lists the prefix twice, and asks about objects in between. Only if the
 // two agree did it stand still. With nothing to ask, the last listing counts as one.
+// So does an earlier process's, since each HEAD is held to its listed ETag.
 func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 	keys, err := s.listKeys(ctx, false)
 	if backend.Denied(err) {
@@ -68,7 +69,9 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 	if err != nil {
 		return backend.Listing{}, backend.Against(backend.SumOf(pages), err)
 	}
-	if same := s.memory.Swap(pages); asked || !same {
+	walked := backend.SumOfPages(pages)
+	recalled := s.memory.Recalls(ctx, walked) && !found.unversioned
+	if same := s.memory.Swap(pages); !recalled && (asked || !same) {
 		again, err := s.listKeys(ctx, true)
 		if err != nil {
 			return backend.Listing{}, err
@@ -79,7 +82,7 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 			return backend.Listing{}, backend.ErrUnsteady
 		}
 	}
-	l := backend.Listing{Files: files, Pages: pages, HasSeal: s.sealListed.Load(), Gaps: append(gaps, "S3 lists no modes and no symbolic links, so the copy has none"+backend.SealAdvice)}
+	l := backend.Listing{Files: files, Pages: pages, Walk: walked, HasSeal: s.sealListed.Load(), Gaps: append(gaps, "S3 lists no modes and no symbolic links, so the copy has none"+backend.SealAdvice)}
 	for _, f := range files {
 		if _, described := entries[f.Name]; described {
 			l.Heads += backend.HeadsFor(f)
@@ -92,6 +95,7 @@ func (s *Bucket) listTree(ctx context.Context) (backend.Listing, error) {
 type survey struct {
 	misspelt    []dataset.File         // perhaps; see checkSpelling
 	justWritten bool                   // some object that is versioned by its time was written in this second
+	unversioned bool                   // some object is listed with no ETag
 	worthAsking map[string]objects.Key // those that are to get a HEAD. All peers choose the same.
 }
 
@@ -113,7 +117,7 @@ func (s *Bucket) survey(ctx context.Context, keys objects.Keys) (survey, error) 
 		}
 		switch {
 		case !rest.StrongETag(k.ETag) || k.Size > smallObject || parts > 1:
-			found.worthAsking[k.Name] = k
+			found.worthAsking[k.Name], found.unversioned = k, found.unversioned || !rest.StrongETag(k.ETag)
 		case s.options.NoLiars:
 		case k.Hashed:
 			hashed.Add(k)
