@@ -75,3 +75,15 @@ func TestThePaceOfRecipesEndsWithThem(t *testing.T) {
 		t.Errorf("without them it is %.0f, on a link of %.0f", c.Peak, rate)
 	}
 }
+
+func TestALiarThatSpeaksFirstCannotLimitTheUplink(t *testing.T) {
+	c := New(1000, true)
+	play(c, Path{}, time.Second)
+	liar, notYetHeard := Path{Dialed: true, RoundTrip: time.Second, Out: 2 * time.Second}, Path{Dialed: true}
+	if c.LimitUplink(step.TickEvery, []Path{liar, notYetHeard}, false, false); c.Limit() > 0 {
+		t.Errorf("one neighbour's word has set a limit of %.0f", c.Limit())
+	}
+	if c.LimitUplink(step.TickEvery, []Path{liar, liar}, false, false); c.Limit() == 0 {
+		t.Error("the word of all has set none")
+	}
+}

@@ -187,6 +187,7 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	case *wire.Recipe:
 		if l := x.link(id); l != nil && l.admit(m.Index) {
 			if l.baseless && recipe.UsesBase(m.Data) || !x.decode(id, l, m, core) {
+				l.wasted.Add(int64(len(m.Data)))
 				x.count(len(m.Data), 0, 0)
 				w.Send(&wire.Redo{Piece: m.Index, Check: m.Check})
 				w.Flush()
@@ -203,6 +204,9 @@ func (x *Exchange) Receive(id step.LinkID, w Wire, message wire.Message, core fu
 	e := step.Receive(x.job, id, message)
 	if m, ok := message.(*wire.Piece); ok {
 		x.count(len(m.Data), 0, 0)
+		if l := x.link(id); l != nil {
+			e.Wasted = int(l.wasted.Swap(0))
+		}
 		if e.Copy.Intact() && !recipe.Compressible(m.Data) {
 			x.cache.keep(key{m.Index, compressed}, m.Check, nil) // so that it need not be read to find that out
 		}
@@ -240,7 +244,7 @@ func (x *Exchange) decode(id step.LinkID, l *link, m *wire.Recipe, core func(ste
 		x.cache.keep(key{m.Index, form}, m.Check, m.Data)
 	}
 	x.count(len(m.Data), copied, max(at.Size-copied-len(m.Data), 0))
-	e.Wire = len(m.Data)
+	e.Wire, e.Wasted = len(m.Data), int(l.wasted.Swap(0))
 	core(e)
 	return true
 }
