@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // Node 29 has a downlink of 2 kB/s. It called ever more neighbours, whose tables of seats left no room for pieces.
 func TestANodeWithAFullDownlinkDoesNotCallForMoreTables(t *testing.T) {
@@ -18,4 +21,14 @@ func TestADripThroughAFullDownlinkDoesNotLastAllNight(t *testing.T) {
 func TestAFollowerOnADripProbesPastTheLiarsNearIt(t *testing.T) {
 	t.Parallel()
 	run(t, DrawFollowers(DrawPlaces(520001140, 0), 24))
+}
+
+// The same fleet, with other data and delays. Only the backstop's probe, ten minutes in, used to find an honest member.
+func TestAFollowerOnADripSoonAsksMembersElsewhere(t *testing.T) {
+	t.Parallel()
+	for other := range uint64(2) {
+		c := DrawFollowers(DrawPlaces(520001140, 0), 24)
+		c.Seed += 1 + other
+		within(t, "minutes", float64(run(t, c).Time)/float64(time.Minute), 3)
+	}
 }

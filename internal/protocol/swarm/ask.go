@@ -75,7 +75,9 @@ func (s *Swarm) ask(short bool) {
 	}
 	k.asked, k.urgent, k.turn = s.now, k.urgent+1, k.turn+1
 	sponsors, inZone := s.idleSponsors()
-	if len(sponsors) > 0 {
+	if peer, ok := s.outsider(); ok {
+		s.place(&call{peer: peer, asks: true, roams: true, brief: !s.makeRoomToAsk()})
+	} else if len(sponsors) > 0 {
 		s.askMember(sponsors[s.rand.IntN(len(sponsors))], short, inZone)
 	} else if at := slices.IndexFunc(s.links, func(l *link) bool { return s.isMember(l.peer) && s.callTo(l.peer, "") == nil }); at >= 0 && short {
 		s.place(&call{peer: s.links[at].peer, asks: true, brief: true}) // it may have had nobody to name at first
@@ -88,6 +90,21 @@ func (s *Swarm) ask(short bool) {
 	} else if s.job.Seats && len(sponsors) == 0 && (short || s.hungry()) {
 		s.askJoin()
 	}
+}
+
+// outsider draws a member of another zone for every other ask, if members may lie and the rest would take minutes.
+// Liars can be all of a follower's sponsors and neighbours, and their drip is no hunger to one that has known nothing better.
+// Most members are honest, and a link to one lasts for as long as it brings what the neighbours withhold.
+func (s *Swarm) outsider() (peer int, ok bool) {
+	if s.job.Liars == 0 || s.seeker.turn%2 == 1 || s.now < roamAfter || !s.farToGo() {
+		return 0, false
+	}
+	for _, peer := range s.rand.Perm(len(s.members)) {
+		if s.openDistance(s.members[peer]) > place.SameZone && !s.engaged(peer) && s.mayAnswer(peer) {
+			return peer, true
+		}
+	}
+	return 0, false
 }
 
 // canvass makes one of the first asks, which wait for no timer, and reports whether it did.

@@ -322,7 +322,11 @@ func (s *Swarm) outrun() bool {
 // dripFed stands in for hunger where a drip is the best that this peer has known: it has
 // been outrun, has minutes to go, and no link that it is waiting on answers promptly.
 func (s *Swarm) dripFed() bool {
-	left := float64(s.job.Layout.Bytes() - s.view.Progress().HeldBytes)
 	prompt := func(l *link) bool { return l.stream.inFlight > 0 && l.stream.lag(s.now) < s.Allowing(dripLag) }
-	return s.outrun() && left > s.flow.In.Rate*dripLeft.Seconds() && !slices.ContainsFunc(s.links, prompt)
+	return s.outrun() && s.farToGo() && !slices.ContainsFunc(s.links, prompt)
+}
+
+// farToGo reports whether the rest would take minutes at the present rate.
+func (s *Swarm) farToGo() bool {
+	return float64(s.job.Layout.Bytes()-s.view.Progress().HeldBytes) > s.flow.In.Rate*dripLeft.Seconds()
 }

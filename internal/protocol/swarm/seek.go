@@ -93,13 +93,18 @@ func (s *Swarm) isFresh(c *call) bool { return s.now-c.began < s.Allowing(freshC
 // useful reports whether a link counts towards the number that a follower needs.
 func (s *Swarm) useful(l *link) bool {
 	c := &s.contacts[l.peer]
-	return !l.thin && s.now >= c.shunned && s.now >= c.muted && s.now-l.heard < s.Allowing(5*beatEvery/2) && !s.barren(l)
+	return !l.thin && s.now >= c.shunned && s.now >= c.muted && s.now-l.heard < s.Allowing(5*beatEvery/2) &&
+		!l.stream.doubted() && !s.barren(l)
 }
 
 // barren reports whether, where nodes may lie, a link has brought nothing while the others brought several pieces each.
+// One that has never brought anything gets only twice the usual trial, as the others may all be as bad.
 func (s *Swarm) barren(l *link) bool {
-	return s.job.Declaration.Byzantine && s.contacts[l.peer].given == l.trial.given && s.now-l.trial.began > s.Allowing(shortTrial) &&
-		s.view.Progress().FromPeers-l.trial.fed > 3*usualLinks*int64(s.job.Layout.PieceSize())
+	given, fed := s.contacts[l.peer].given, s.view.Progress().FromPeers
+	if !s.job.Declaration.Byzantine || given != l.trial.given || s.now-l.trial.began <= s.Allowing(shortTrial) {
+		return false
+	}
+	return fed-l.trial.fed > 3*usualLinks*int64(s.job.Layout.PieceSize()) || given == 0 && fed > 0 && s.now-l.born > s.Allowing(2*shortTrial)
 }
 
 // wantedLinks is how many links a follower should have in its zone. One that trails needs more than
@@ -137,7 +142,7 @@ func (s *Swarm) seek() {
 	}
 	// The first nodes of a rack know of no others there, but are about to be called by them.
 	spread := s.now > 2*settleIn || s.open.own.Place.Rack == ""
-	for (have.all < want || have.chosen < leastChosen && s.job.Declaration.Byzantine) && (s.callCandidate(place.SameRack) || spread && s.callCandidate(place.SameZone)) {
+	for (have.all < want || have.chosen < leastChosen && s.job.Declaration.Byzantine) && s.callNearby(spread) {
 		have.all, have.chosen = have.all+1, have.chosen+1
 	}
 	if s.ask(have.all < s.nearLinks()); s.job.Seats {
@@ -145,8 +150,19 @@ func (s *Swarm) seek() {
 	}
 }
 
+// callNearby dials a follower in this one's rack or, if spread allows, in its zone. Liars can name any number of
+// allies and claim any rack. So a follower with useless links goes by the members' word first, in whichever rack.
+func (s *Swarm) callNearby(spread bool) bool {
+	letDown := s.job.Declaration.Byzantine && s.count(func(l *link) bool { return !l.remote() && !l.thin && !s.useful(l) }) >= 2
+	return letDown && (s.callAmong(place.SameRack, true) || s.callAmong(place.SameZone, true)) ||
+		s.callCandidate(place.SameRack) || spread && s.callCandidate(place.SameZone)
+}
+
 // callCandidate dials a follower at some distance, and reports whether there was one to dial.
-func (s *Swarm) callCandidate(d place.Distance) bool {
+func (s *Swarm) callCandidate(d place.Distance) bool { return s.callAmong(d, false) }
+
+// callAmong is callCandidate, perhaps only among those that a member has named.
+func (s *Swarm) callAmong(d place.Distance, onlySponsored bool) bool {
 	const each, burst = 250 * time.Millisecond, 24
 	k := &s.seeker
 	if k.dialled > s.now || len(k.calls) >= maxCalls || s.count(func(l *link) bool { return l.dialed && !l.remote() }) >= maxChosen {
@@ -156,7 +172,7 @@ func (s *Swarm) callCandidate(d place.Distance) bool {
 	list, start := k.candidates[d], s.rand.IntN(maxCandidates)
 	for n := range list {
 		c := &list[(start+n)%len(list)]
-		if s.now >= c.due && (best == nil || c.sponsored && !best.sponsored) && !s.inTouch(c.Address) {
+		if s.now >= c.due && (c.sponsored || !onlySponsored) && (best == nil || c.sponsored && !best.sponsored) && !s.inTouch(c.Address) {
 			best = c
 		}
 	}
