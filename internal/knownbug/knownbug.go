@@ -39,6 +39,8 @@ var notBugs = map[string]kind{
 	"cached-seal-drops-new-hidden":      assumption("A1"),
 	"passing-refusal-hides-seal":        assumption("A1"),
 	"cut-list-hides-new-files":          assumption("A1"),
+	"flip-convicts-honest-peer":         assumption("A1"),
+	"stale-cache-convicts-peer":         assumption("A1"),
 	"imported-forgery-stays":            assumption("A3"),
 	"liars-move-in-mid-night":           assumption("A3"),
 	"scrub-rebuys-consumed-file":        assumption("A4"),

@@ -2,11 +2,11 @@ package planted
 
 // One peer among played liars must catch these.
 var caughtByOnePeer = []mutant{
-	{"a convicted claimant counted as a backer", "ledger/settle.go", "word &^ l.convicted[w]", "word | 0&l.convicted[w]",
+	{"a convicted claimant counted as a backer", "ledger/settle.go", "word &^ l.struck[w]", "word | 0&l.struck[w]",
 		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
 	{"as many endorsers as liars", "ledger/settle.go", "> v.liarsAtLarge()", ">= v.liarsAtLarge()",
 		"protocol.TestLiarsAloneEndorseNothing", "all_at_large"},
-	{"a convict counted as an endorser", "ledger/settle.go", " || v.Convicted(f.Peer)", "",
+	{"a convict counted as an endorser", "ledger/settle.go", " || v.struck.Has(f.Peer)", "",
 		"protocol.TestLiarsAloneEndorseNothing", "one_convicted"},
 	{"the contents left out of a farewell's signature", "ledger/notary.go", "\th.Write(body)\n", "\tif purpose != 'd' {\n\t\th.Write(body)\n\t}\n",
 		"protocol.TestLiarsAloneEndorseNothing", "farewell_altered"},
@@ -31,7 +31,7 @@ var caughtByOnePeer = []mutant{
 		"sim.TestColludersAheadOfAllHonestReaders", "wrong bytes"},
 	{"as many backers as liars", "ledger/settle.go", "l.liarsAtLarge() + 1 - backers", "l.liarsAtLarge() - backers",
 		"sim.TestColludersAheadOfAllHonestReaders", "wrong bytes"},
-	{"a convicted claimant counted twice in a prefix", "ledger/settle.go", "int(counted >> bit & 1)", "int(voters[w]>>bit&1 + l.convicted[w]>>bit&1)",
+	{"a convicted claimant counted twice in a prefix", "ledger/settle.go", "int(counted >> bit & 1)", "int(voters[w]>>bit&1 + l.struck[w]>>bit&1)",
 		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
 	{"an altered page believed", "ledger/roots.go", "&& merkle.Verify(", "|| false && merkle.Verify(",
 		"sim.TestLatecomersOutlastEveryAttackOnEndorsement", "wrong bytes"},

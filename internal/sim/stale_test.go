@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/testsize"
 )
 
@@ -95,15 +95,52 @@ func TestARerunAfterAStaleCacheBlamesNoHashOfATree(t *testing.T) {
 	}
 }
 
-// Old reads that are still on its disk set it against the fleet once more. Any change to the core gives a seed another course, so it tries several.
 func TestOneRerunIsEnoughAfterAStaleCache(t *testing.T) {
 	testsize.OnlyFull(t)
 	t.Parallel()
-	var broken error
 	for _, seed := range []uint64{1, 16, 20, 22, 28, 48} {
-		if broken = unfinishedAfter(t, staleTree(seed)); broken != nil {
-			break
+		if err := unfinishedAfter(t, staleTree(seed)); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
-	knownbug.Expect(t, "stale-cache-convicts-peer", broken)
+}
+
+// allFinishExactly plays a night in which the misled peers are never run again. The checkers do not speak for those.
+func allFinishExactly(t *testing.T, c Config) {
+	c.Faults = []Fault{{Kind: Outage, At: 2 * time.Minute, For: time.Second}} // only to keep the night going
+	w, err := New(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := w.Run(); r.Err != nil {
+		t.Fatal(r.Err)
+	}
+	for _, h := range w.hosts {
+		if h.Done == 0 {
+			t.Fatalf("peer %d is not done: %v; %s", h.id, h.Fail, h.Waiting)
+		}
+		for file := range c.Files {
+			if data, _ := h.disk.ReadFile(w.paths(file)[0]); !bytes.Equal(data, w.Data[file]) {
+				t.Errorf("peer %d has published a wrong file %d", h.id, file)
+			}
+		}
+	}
+}
+
+func TestPeersBehindACacheThatStaysStaleFinishInTheirFirstRun(t *testing.T) {
+	seeds(t, 16, func(t *testing.T, seed uint64) {
+		c := []func(uint64) Config{staleNight, staleTree}[seed%2](seed)
+		c.Stale.Until = time.Hour
+		allFinishExactly(t, c)
+	})
+}
+
+// One peer may lie. One reads a flipped bit and another old bytes, and both are convicted.
+func TestMoreMisledPeersThanMayLieFailNobodyWhoHasAChecksum(t *testing.T) {
+	seeds(t, 6, func(t *testing.T, seed uint64) {
+		c := Quiet(seed, job.Checksum, 10, 320)
+		c.Declaration.Liars, c.Liars = 0.1, first(2)
+		c.Flip, c.Stale = &Flip{Peer: 0, After: 20}, Stale{Peers: []int{1}, Until: time.Hour, OneIn: 5}
+		allFinishExactly(t, c)
+	})
 }

@@ -3,7 +3,6 @@ package verify
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"iter"
 	"maps"
 	"math/bits"
 	"math/rand/v2"
@@ -69,7 +68,7 @@ func (v *View) Hears(from, accused int) bool {
 			raised++
 		}
 	}
-	return raised < questionsPerPeer && accused != v.Self && !v.Ledger.Convicted(accused)
+	return raised < questionsPerPeer && !v.misled && accused != v.Self && !v.Ledger.Convicted(accused)
 }
 
 // hear convicts for an equivocation at once. For any other offence it asks the question
@@ -245,7 +244,7 @@ func (s *State) decide(q *question, truth dataset.Hash) {
 
 // judge convicts the accused if the chunk is not as it said. The proof is passed on under this peer's own word.
 func (s *State) judge(e *wire.Evidence, chunk int64, truth dataset.Hash) {
-	if ledger.Lie(e) != truth {
+	if ledger.Lie(e) != truth && !s.misled {
 		proof := *e
 		proof.Truth = s.notary.Testify(chunk, truth)
 		s.convict(&proof)
@@ -255,7 +254,7 @@ func (s *State) judge(e *wire.Evidence, chunk int64, truth dataset.Hash) {
 // passesChecks holds a version of a piece against the chunks that this peer has looked up.
 // One that fails convicts its signers.
 func (s *State) passesChecks(i int, root dataset.Hash, data []byte) bool {
-	if len(s.truths) == 0 {
+	if len(s.truths) == 0 || s.misled {
 		return true
 	}
 	for c := range s.Job.Layout.ChunksOf(i) {
@@ -297,66 +296,4 @@ func (s *State) convict(e *wire.Evidence) {
 		}
 	}
 	s.review(i)
-}
-
-// testimonies yields what this peer has said of the vault's chunks to convict others, each with its piece.
-func (v *View) testimonies() iter.Seq2[int, wire.Testimony] {
-	return func(yield func(int, wire.Testimony) bool) {
-		for peer := range v.Job.Peers {
-			if e := v.Ledger.Evidence(peer); e != nil && e.Offence != wire.Equivocation {
-				if i, _ := v.Job.Layout.Locate(e.Truth.Chunk); !yield(i, e.Truth) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// grounds returns those by piece.
-func (v *View) grounds() map[int][]wire.Testimony {
-	grounds := map[int][]wire.Testimony{}
-	for i, t := range v.testimonies() {
-		grounds[i] = append(grounds[i], t)
-	}
-	return grounds
-}
-
-// belies reports whether a new read of a piece differs from any of those.
-func (s *State) belies(i int, data []byte) bool {
-	leaves, first := s.leaves(i, data), s.Job.Layout.Piece(i).FirstChunk
-	return slices.ContainsFunc(s.grounds()[i], func(t wire.Testimony) bool { return t.Leaf != leaves[t.Chunk-first] })
-}
-
-// countLiars stops the job if the declaration has proved false.
-func (s *State) countLiars() {
-	if s.ledger.Convicts() <= s.Job.Liars || s.failed {
-		return
-	}
-	s.fail("%d peers are proven liars, but at most %d were declared, so no result can be trusted; raise --beta and --liars", s.ledger.Convicts(), s.Job.Liars)
-	s.retract()
-}
-
-// CountExposed is for a peer that is at a standstill. If it has seen more peers lie than were declared, its own reads may be
-// the cause, and it would wait for ever, since it no longer listens to them.
-func (s *State) CountExposed() {
-	if s.ledger.Liars() <= s.Job.Liars || s.failed || !s.allTrusted {
-		return
-	}
-	s.fail("%d peers have voted against what this one has read, but at most %d may lie; if a cache in front of the vault had old bytes, "+
-		"run it again once that is right, and otherwise raise --beta and --liars", s.ledger.Liars(), s.Job.Liars)
-	s.retract()
-}
-
-// retract follows a failure that may be due to a bad read of this peer's own.
-// The next run must not find that again, nor what was judged by it.
-// If instead too many peers lie, no later run may believe what their votes have settled.
-func (s *State) retract() {
-	s.record(refutedRecord, 0)
-	s.record(pardonRecord, 0)
-	s.forget(0, s.Pieces())
-	for i := range s.own.All() {
-		if s.held.Has(i) && s.contested(i) {
-			s.drop(i)
-		}
-	}
 }

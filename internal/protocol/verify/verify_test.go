@@ -39,20 +39,24 @@ func (w *twin) allTrue() bool {
 	return !slices.ContainsFunc(w.held, func(v Version) bool { return v != True })
 }
 
-func (w *twin) sure(i int) bool {
+func (w *twin) confirmed(i int) bool {
 	voters := 0
 	for _, v := range w.votes[i] {
 		if v == True {
 			voters++
 		}
 	}
+	return voters > liars || w.rule == job.Checksum && w.allTrue()
+}
+
+func (w *twin) sure(i int) bool {
 	switch w.rule {
 	case job.Crash:
 		return w.held[i] != None
 	case job.Seal: // a page of the table has two roots, and the job has those of the pages
 		return w.own[i] || i >= pieces || w.held[pieces+i/2] == True
 	}
-	return w.own[i] || voters > liars || w.rule == job.Checksum && w.allTrue()
+	return w.own[i] || w.confirmed(i)
 }
 
 func (w *twin) exposed(peer int) bool {
@@ -84,7 +88,7 @@ func (w *twin) takes(i int, v Version) bool {
 }
 
 func (w *twin) wantsVouch(i, peer int) bool {
-	return (w.rule == job.Quorum || w.rule == job.Checksum && w.doubted) && !w.sure(i) && !w.exposed(peer) && w.votes[i][peer] == None
+	return (w.rule == job.Quorum && !w.sure(i) || w.rule == job.Checksum && w.doubted && !w.confirmed(i)) && !w.exposed(peer) && w.votes[i][peer] == None
 }
 
 func TestItAgreesWithItsTwin(t *testing.T) {
