@@ -22,6 +22,7 @@ type statusFlags struct {
 	web       string
 	options   status.Options
 	wait      time.Duration
+	tolerate  uint16
 	all, json bool
 }
 
@@ -69,6 +70,9 @@ func (s *statusFlags) register(f *pflag.FlagSet) {
 	// Lets a script go on only when the whole fleet has the data. Off, since it blocks, and costs one listing of the vault.
 	// Give it after publishing a release. See journal/knowing-how-it-went.md.
 	f.DurationVar(&s.wait, "wait", 0, "wait up to this long for every peer to be done, and exit with status 3 if some are not")
+	// Keeps a follower that lies, or is broken, from failing --wait. Off, since status cannot tell a liar from a node that really lacks
+	// the data. Give it where the next step can do without a few nodes. See journal/status.md.
+	f.Uint16Var(&s.tolerate, "tolerate", 0, "let --wait succeed while up to `N` nodes that are not on a roster are not done")
 	// These two only choose what is printed, so there is no gain to measure. They are off so that 800 peers fit on a screen. Give --all to
 	// look for one peer, and --json to a program. See journal/status.md.
 	f.BoolVar(&s.all, "all", false, "list every peer, not only some that need attention")
@@ -120,7 +124,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 	if s.wait > 0 {
 		waiting, cancel := context.WithDeadline(ctx, began.Add(s.wait))
 		defer cancel()
-		view = watcher.Await(waiting)
+		view = watcher.Await(waiting, int(s.tolerate))
 	} else {
 		view = watcher.Refresh(ctx)
 	}
@@ -129,7 +133,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 	} else {
 		err = view.WriteText(out, s.all)
 	}
-	if rest := view.Unfinished(); err == nil && s.wait > 0 && rest != "" {
+	if rest := view.Unfinished(int(s.tolerate)); err == nil && s.wait > 0 && rest != "" {
 		if ctx.Err() != nil {
 			return errors.New("stopped while " + rest)
 		}

@@ -87,3 +87,25 @@ func TestFollowersOutvoteNoMember(t *testing.T) {
 		t.Errorf("followers have set the digest to %s, the most reads to %d, or the regions to %d", v.Digest, v.Reads.Most, len(v.Regions))
 	}
 }
+
+func TestALyingFollowerMovesNoTotalAndCanBeTolerated(t *testing.T) {
+	t.Parallel()
+	n := newNight(3, 0)
+	for _, r := range n.reports {
+		r.Job.Byzantine, r.Done, r.Digest, r.Succeeded, r.Cost = true, true, "blake3:aa", 1e9, Cost{1, 1, 1, 1}
+	}
+	lie, liar := *n.reports[0], peerRecord{name: "liar", address: "f:1"}
+	lie.Done, lie.Reads, lie.Succeeded, lie.Cost = false, 1e12, 1, Cost{1e12, 1e12, 1e12, 1e12}
+	liar.record(&lie, nil)
+	honest, v := newView(n.roster, n.records()), newView(n.roster, append(n.records(), liar))
+	if v.Cost != honest.Cost || v.Reads.Total != honest.Reads.Total || v.Succeeded != honest.Succeeded || v.FollowersCost != lie.Cost {
+		t.Errorf("it has made the cost %v, the reads %d and the last success %d", v.Cost, v.Reads.Total, v.Succeeded)
+	}
+	if !strings.Contains(v.Unfinished(0), "liar. Those are followers") || v.Unfinished(1) != "" {
+		t.Errorf("with none tolerated: %q; with one: %q", v.Unfinished(0), v.Unfinished(1))
+	}
+	n.reports[1].Done = false
+	if newView(n.roster, append(n.records(), liar)).Unfinished(9) == "" {
+		t.Error("a member that is not done was tolerated")
+	}
+}

@@ -39,6 +39,8 @@ type Job struct {
 	Share  float64 `json:"share"` // chunks
 	Faulty int     `json:"faulty"`
 	Liars  int     `json:"liars"`
+	// Byzantine says that nodes may lie: Liars of the members, and any number of the followers.
+	Byzantine bool `json:"byzantine,omitempty"`
 }
 
 // A Report is what a peer says of itself and of the others.
@@ -200,7 +202,7 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 	r.poll, r.began, r.made, r.failure = poll, time.Now(), time.Time{}, ""
 	r.report = Report{DataVersion: dataset.Tag(j.Files), Resumed: poll().HeldBytes, Job: Job{
 		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
-		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars,
+		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
 	}}
 }
 

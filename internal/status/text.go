@@ -88,8 +88,11 @@ func (v *View) writeSummary(out io.Writer) {
 		v.writeFollowers(out)
 	}
 	fmt.Fprintf(out, "Bill\t%s chunks so far; direct download takes %s\n", humanize.Comma(v.Reads.Total), humanize.Commaf(v.Reads.Direct))
-	if c := v.Cost; c != (Cost{}) {
-		fmt.Fprintf(out, "Cost\t%s from the vault in %s requests; %s between peers\n", humanize.Bytes(uint64(c.Bytes)), humanize.Comma(c.Requests), humanize.Bytes(uint64(c.Moved)))
+	if v.Cost != (Cost{}) {
+		fmt.Fprintf(out, "Cost\t%s\n", v.Cost.text())
+	}
+	if v.FollowersCost != (Cost{}) {
+		fmt.Fprintf(out, "\tthe followers, which may lie, report a further %s\n", v.FollowersCost.text())
 	}
 }
 
@@ -152,3 +155,7 @@ func (j *Job) shares(chunks int64) float64 { return float64(chunks) / max(j.Shar
 func percent(part float64) string { return fmt.Sprintf("%.0f%%", math.Floor(100*part+1e-9)) }
 
 func duration(seconds float64) time.Duration { return time.Duration(math.Ceil(seconds)) * time.Second }
+
+func (c Cost) text() string {
+	return fmt.Sprintf("%s from the vault in %s requests; %s between peers", humanize.Bytes(uint64(c.Bytes)), humanize.Comma(c.Requests), humanize.Bytes(uint64(c.Moved)))
+}

@@ -55,6 +55,8 @@ type View struct {
 	OtherProtocols int `json:"peers_on_other_protocols"`
 	// Cost sums what the peers have spent on Job since they last started.
 	Cost Cost `json:"cost"`
+	// FollowersCost is the same for the followers, where they may lie. They then have no part in Cost, Succeeded, Reads.Total, Reused or Moved.
+	FollowersCost Cost `json:"followers_cost,omitzero"`
 	// Succeeded is the oldest of the Unix times at which the peers that have answered last finished a sync. It is 0 if one never has.
 	Succeeded int64 `json:"last_success"`
 	Group
@@ -171,6 +173,9 @@ func (v *View) onJob(w *peerRecord) bool { return w.report.hasJob() && w.report.
 
 // Answered reports whether any peer has answered, with a job or without.
 func (v *View) Answered() bool { return v.Job != nil || v.States[Failed]+v.States[Postponed] > 0 }
+
+// followersMayLie is taken to be so unless most members say otherwise.
+func (v *View) followersMayLie() bool { return !v.Agreed || v.Job.Byzantine }
 
 func (v *View) convicted(p *Peer) bool { return v.Agreed && p.AccusedBy > v.Job.Liars }
 
@@ -302,6 +307,15 @@ func (v *View) sumUp(records []peerRecord) {
 		if p.Left > 0 {
 			left = append(left, p.Left)
 		}
+		if p.Counted {
+			v.Reads.Direct += float64(v.Job.Chunks)
+		}
+		if i >= v.voters && v.followersMayLie() {
+			if p.Counted {
+				v.FollowersCost = v.FollowersCost.plus(records[i].report.Cost)
+			}
+			continue
+		}
 		if r := records[i].report; r != nil && p.State != Convicted && (i < v.voters || r.Succeeded > 0) {
 			succeeded = append(succeeded, r.Succeeded)
 		}
@@ -312,7 +326,6 @@ func (v *View) sumUp(records []peerRecord) {
 			}
 			reused, moved = append(reused, records[i].report.Reused), append(moved, records[i].report.Moved)
 			v.Reads.Total = min(v.Reads.Total+p.Reads, maxNumber)
-			v.Reads.Direct += float64(v.Job.Chunks)
 		}
 	}
 	v.Regions, v.Zones = regions.sorted(), zones.sorted()

@@ -13,12 +13,13 @@ import (
 func (p *Peer) finished() bool { return (p.State == Done || p.State == Left) && !p.Behind }
 
 // Unfinished says which peers have yet to finish, or is empty if all have, with the same job and digest.
-// A silent node that is not on the roster is taken to have gone.
-func (v *View) Unfinished() string {
+// A silent node that is not on the roster is taken to have gone. It is also empty if only so many other such nodes remain.
+func (v *View) Unfinished(tolerated int) string {
 	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return p.finished() || p.Address != "" && p.State == Silent })
-	if len(peers) == 0 && v.States[Done]+v.States[Left] == 0 {
+	unlisted := !slices.ContainsFunc(peers, func(p Peer) bool { return p.Address == "" })
+	if some := slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.finished() }); len(peers) == 0 && !some {
 		return "no node answers"
-	} else if len(peers) == 0 {
+	} else if some && unlisted && len(peers) <= tolerated {
 		return ""
 	}
 	var names []string
@@ -28,13 +29,17 @@ func (v *View) Unfinished() string {
 	if len(peers) > listed {
 		names = append(names, "and others")
 	}
-	return fmt.Sprintf("%d of %d peers are not done: %s", len(peers), v.Size, strings.Join(names, ", "))
+	rest := fmt.Sprintf("%d of %d peers are not done: %s", len(peers), v.Size, strings.Join(names, ", "))
+	if unlisted && v.Agreed && v.Job.Byzantine {
+		rest += ". Those are followers, which may lie: shut them out with 'mete fleet deny', or give --tolerate"
+	}
+	return rest
 }
 
-// Await refreshes the View until every peer has finished or ctx ends, and returns the last.
-func (w *Watcher) Await(ctx context.Context) *View {
+// Await refreshes the View until none is Unfinished or ctx ends, and returns the last.
+func (w *Watcher) Await(ctx context.Context, tolerated int) *View {
 	for {
-		if v := w.Refresh(ctx); v.Unfinished() == "" || backoff.Sleep(ctx, w.options.Every) != nil {
+		if v := w.Refresh(ctx); v.Unfinished(tolerated) == "" || backoff.Sleep(ctx, w.options.Every) != nil {
 			return v
 		}
 	}
