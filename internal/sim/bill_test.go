@@ -63,7 +63,9 @@ func overTheAim(t *testing.T, seed uint64, peers int, delay time.Duration) error
 
 // The liars forge the one piece whose first readers hold the most of them. Nothing else goes wrong.
 func TestWithAChecksumANightWithLiarsReadsAFewSharesAndALogarithm(t *testing.T) {
-	knownbug.Expect(t, "checksum-liars-cost-many-shares", overTheAim(t, 2, 64, 0))
+	if err := overTheAim(t, 2, 64, 0); err != nil {
+		t.Error(err)
+	}
 }
 
 // That piece's first honest readers are also cut off for a while.
