@@ -105,24 +105,6 @@ func TestBuriedForgeriesConvictTheirSigners(t *testing.T) {
 	}
 }
 
-// exposed reports whether the liars hold a quorum of some piece's first readers.
-// Unless they do, no adversary can win.
-func exposed(j *job.Job, liars []int) bool {
-	table, orders := j.QuorumTable(), j.ReaderOrders()
-	for piece := range j.Layout.Pieces() {
-		held := 0
-		for rank, peer := range orders.Readers(piece) {
-			if slices.Contains(liars, peer) {
-				held++
-			}
-			if held >= table.Need(rank+1) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func TestTheRiskIsReal(t *testing.T) {
 	testsize.OnlyFull(t)
 	t.Parallel()
@@ -133,7 +115,7 @@ func TestTheRiskIsReal(t *testing.T) {
 		c.Declaration.Risk = risk
 		holdHonest(&c, 5*time.Second)
 		r := sim.Run(c)
-		open := exposed(r.Job, c.Liars)
+		open := adversary.HoldsAQuorum(r.Job, c.Liars)
 		if open {
 			chances++
 		}

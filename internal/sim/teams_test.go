@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"mete/internal/adversary"
 	"mete/internal/job"
 	"mete/internal/protocol/verify"
 )
@@ -45,4 +46,26 @@ func TestATeamThatIsOneShortSettlesNothing(t *testing.T) {
 		}
 		run(t, c)
 	})
+}
+
+// drawnWithTeams is the first drawn night from some seed on that has liars, and has teams once its risk is raised.
+// It passes over the nights in which the liars hold a quorum, as that risk allows.
+func drawnWithTeams(t *testing.T, seed uint64) Config {
+	for ; ; seed++ {
+		c := Draw(seed, 0)
+		if c.Declaration.Risk = 0.01; c.Rule != job.Quorum || len(c.Liars) == 0 {
+			continue
+		}
+		stage, err := c.Stage()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if stage.Job.QuorumTable().Team() > 0 && !adversary.HoldsAQuorum(stage.Job, c.Liars) {
+			return c
+		}
+	}
+}
+
+func TestDrawnNightsWithTeams(t *testing.T) {
+	seeds(t, 12, func(t *testing.T, seed uint64) { run(t, drawnWithTeams(t, 1000*seed)) })
 }
