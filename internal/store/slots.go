@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	slotBytes          = 48 << 20 // for all slots together
+	slotBytes          = 48 << 20 // for all slots together, if they are too few to be a cache
+	slotCacheBytes     = 80 << 20 // and otherwise; see journal/serving-from-memory.md
 	minSlots, maxSlots = 2, 192
 	fewSlots           = 12
 	// idleSyncs is how many syncs in a row must find the slots unused before their memory is given back.
@@ -56,9 +57,12 @@ type pieceVersion struct {
 }
 
 func newSlots(pieceSize, pieces int) *slots {
-	c := &slots{size: pieceSize, count: min(max(slotBytes/(pieceSize+3*disk.DirectBlock), minSlots), maxSlots, pieces/4+1)}
-	if c.count < fewSlots { // they would seldom still hold a piece when it is asked for, and every other buffer is large too
-		c.count = min(c.count, max(c.count*2/3, minSlots))
+	fitting := func(bytes int) int {
+		return min(max(bytes/(pieceSize+3*disk.DirectBlock), minSlots), maxSlots, pieces/4+1)
+	}
+	c := &slots{size: pieceSize, count: fitting(slotCacheBytes)}
+	if few := fitting(slotBytes); few < fewSlots { // they would seldom still hold a piece when it is asked for, and every other buffer is large too
+		c.count = min(few, max(few*2/3, minSlots))
 	}
 	c.freed.L = &c.mu
 	return c
