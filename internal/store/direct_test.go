@@ -222,3 +222,28 @@ func TestAPieceIsWrittenFromTheMemoryThatWasLentForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestANeighbourThatTrailsStillFindsMostPiecesInMemory(t *testing.T) {
+	t.Parallel()
+	const lag = 220 // own pieces, where there are 192 slots
+	at, mem := inMemory(t)
+	j, d := jobOfPieces(t, 4000*96, 96), &bulkDisk{FS: mem}
+	at.fs = d
+	s, _ := at.open(j)
+	var missed [2]int
+	for piece := range 3600 {
+		own := piece%4 == 0
+		if own {
+			s.Favour(piece, len(missed))
+		}
+		must(t, s.WritePiece(j.piece(piece), j.data(piece)))
+		for neighbour, asked := range []int{piece, piece - 4*lag} {
+			if before := d.calls.Load(); own && asked >= 0 && (!j.serves(s, asked) || d.calls.Load() > before) {
+				missed[neighbour]++
+			}
+		}
+	}
+	if missed[0] > 0 || missed[1] > (900-lag)/4 {
+		t.Errorf("the prompt neighbour missed %d pieces of 900, and the other %d of %d", missed[0], missed[1], 900-lag)
+	}
+}
