@@ -95,7 +95,7 @@ agent() {
 	was=$(readlink "$out/$1.agent/current" || true)
 	if [[ ! $was ]]; then
 		ln -s "$1.agent/current" "$out/$1"
-		"$mete" agent "${vault[@]}" "${as[@]}" "${terms[@]}" --out "$out/$1.agent" --hard-links --every 1h &>"log.$1" &
+		"$mete" agent "${vault[@]}" "${as[@]}" "${terms[@]}" --out "$out/$1.agent" --hard-links --every 1h --settle 0 &>"log.$1" &
 		echo $! >"agent.$1"
 	fi
 	local process=/proc/$(<"agent.$1") ticks

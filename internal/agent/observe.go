@@ -63,7 +63,7 @@ func (a *agent) observe(ctx context.Context) (*observation, error) {
 	}
 	a.roster, a.key, a.terms, a.source = peer.Roster, peer.Key, terms, cmp.Or(a.source, peer.Source)
 	peer.Access.Refresh()
-	peer.Host = a.host
+	peer.Host, peer.Source = a.host, a.source // a source that knows the listing needs a third of the requests to read small files
 	a.notifier.use(peer, terms.Declaration.Byzantine)
 	if a.syncing == nil { // only the disk knows what the last version was. Later the sync checks the folder.
 		if err := a.versions.check(); errors.Is(err, errAway) {
