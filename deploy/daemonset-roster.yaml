@@ -55,6 +55,7 @@ spec:
             - {name: METE_FLEET, value: /roster/fleet.json}
             - {name: METE_KEY, value: /key/peer.key}
             - {name: METE_OUT, value: /var/lib/mete/data}
+            - {name: XDG_STATE_HOME, value: /state}
           envFrom:
             - configMapRef: {name: mete}
             # METE_VAULT_CREDENTIALS, or the AWS_ variables.
@@ -67,6 +68,8 @@ spec:
             - {name: roster, mountPath: /roster, readOnly: true}
             - {name: key, mountPath: /key, readOnly: true}
             - {name: data, mountPath: /var/lib/mete}
+            - {name: state, mountPath: /state}
+            - {name: tmp, mountPath: /tmp}
           securityContext: *confined
       volumes:
         - name: roster # optional, so that keygen can run before there is one
@@ -75,3 +78,7 @@ spec:
           hostPath: {path: /var/lib/mete-key, type: DirectoryOrCreate}
         - name: data
           hostPath: {path: /var/lib/mete, type: DirectoryOrCreate}
+        - name: state # notes which disk the data is on, so it must not be on that disk
+          hostPath: {path: /var/lib/mete-state, type: DirectoryOrCreate}
+        - name: tmp # for long listings
+          emptyDir: {}

@@ -83,3 +83,12 @@ func TestFlagsThatMakeNoFleetAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestANameToJoinThatHasNoAddressIsNamed(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(1, "a"))
+		f.Net.Alias("misspelt")
+		p := f.Follower("n0", f.NewSecret("secret")...)
+		p.Get("--members", "3", "--join", "misspelt:7946").Await("cannot look up a name in --join.*misspelt")
+	})
+}

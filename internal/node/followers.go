@@ -76,13 +76,15 @@ func (n *Node) jobName() string { return fmt.Sprintf("%x", n.job.ID[:16]) }
 // lookUpJoin tells the core what the names to join stand for, whenever that changes.
 func (n *Node) lookUpJoin() {
 	var known []string
+	troubled := false
 	for gap := time.Duration(0); backoff.Sleep(n.ctx, gap) == nil; {
 		addresses, trouble := n.cfg.Network.JoinAddresses(n.ctx)
+		if trouble != nil && !troubled && n.ctx.Err() == nil {
+			n.cfg.Log.Warn("cannot look up a name in --join; trying again", "err", trouble)
+		}
+		troubled = trouble != nil
 		if gap = min(max(2*gap, leastLookupGap), longestLookupGap); slices.Equal(addresses, known) {
 			continue
-		}
-		if trouble != nil && n.ctx.Err() == nil {
-			n.cfg.Log.Warn("cannot look up a name in --join; trying again", "err", trouble)
 		}
 		known = addresses
 		n.step(step.Join{Addresses: slices.Clone(addresses)})
