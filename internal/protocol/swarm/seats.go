@@ -122,12 +122,14 @@ func (s *Swarm) tendExports() {
 	s.makeRoomForExports()
 }
 
-// linkTo returns the link that this node has dialled to a seat's holder, or nil.
-func (s *Swarm) linkTo(seat int) *link {
-	if at := slices.IndexFunc(s.links, func(l *link) bool { return l.dialed && l.node.Address == s.seatAddress(seat) }); at >= 0 {
-		return s.links[at]
+// linkTo returns a link with a seat's holder, or nil. It may be one that the holder has dialled, since two often export to each other.
+func (s *Swarm) linkTo(seat int) (found *link) {
+	for _, l := range s.links {
+		if l.node.Address == s.seatAddress(seat) && (found == nil || l.exports) {
+			found = l
+		}
 	}
-	return nil
+	return found
 }
 
 // bridge makes links whose only use is to carry word of the seats. Without them each zone would fill every seat for itself
