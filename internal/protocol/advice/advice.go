@@ -60,6 +60,10 @@ type Swarm interface {
 	Greeting() swarm.Greeting
 	Drained() bool
 	Echo() time.Duration
+	Hasten(wait time.Duration) time.Duration
+	Hurried() bool
+	OneSite() bool
+	Wary(wait time.Duration) time.Duration
 	Links() int
 	HasMoreToPull() bool
 	Furthest() int
@@ -167,7 +171,7 @@ func (a *Advisor) Tick() {
 		a.released, a.stale, a.stalled = n, true, 0
 	}
 	a.findGone()
-	if elapsed := a.now - a.updated; elapsed >= updateEvery-updateEvery/10 {
+	if elapsed := a.now - a.updated; elapsed >= a.Swarm.Hasten(updateEvery-updateEvery/10) {
 		a.updated = a.now
 		a.updatePace()
 		a.countArrivals()
@@ -216,6 +220,7 @@ func (a *Advisor) hasRoom() bool {
 // PieceRead follows each read from the vault, whoever began it.
 func (a *Advisor) PieceRead(i int) {
 	v := a.View
+	a.timeRead(i)
 	if a.reads++; v.Sure(i) {
 		a.Gossip.Claim(i)
 	}
@@ -279,9 +284,9 @@ func (a *Advisor) updateStall(elapsed time.Duration) {
 	case len(a.Account.Reads()) > 0 || a.Gossip.Behind(): // more readers would only sign more for it to check
 	case a.gathering || a.teamsAtWork():
 	case a.overdue(starved): // but the last readers that were added get the time to show
-		a.stalled += elapsed.Seconds() / max(a.patience()/haste, a.Patience-mostHaste, a.lag).Seconds()
+		a.stalled += elapsed.Seconds() / max(a.wariness()/haste, a.Swarm.Wary(a.Patience-mostHaste), a.lag, a.readTime).Seconds()
 	default:
-		a.stalled += elapsed.Seconds() / a.patience().Seconds()
+		a.stalled += elapsed.Seconds() / a.wariness().Seconds()
 	}
 	a.stalled = min(a.stalled, maxStall)
 	if stall := int(a.stalled); stall != a.stall {
@@ -295,5 +300,5 @@ func (a *Advisor) overdue(starved time.Duration) bool {
 	if a.stall < 2 && a.View.Progress().Held > a.View.Pieces()*7/8 {
 		return true
 	}
-	return a.stall < 4 && starved > time.Second && !a.cutOff && a.now > a.led+a.patience() && a.Swarm.Drained()
+	return a.stall < 4 && starved > a.Swarm.Wary(time.Second) && !a.cutOff && a.now > a.led+a.wariness() && a.Swarm.Drained()
 }

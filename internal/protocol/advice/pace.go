@@ -12,7 +12,8 @@ const crossing = 8
 // pace is how fast the fleet is seen to go. Where processors or links are full, or peers are
 // still starting, everyone is late together, and that is no reason to suspect anyone.
 type pace struct {
-	lag time.Duration // how long what a peer reads takes to reach the others
+	lag      time.Duration // how long what a peer reads takes to reach the others
+	readTime time.Duration // how long the slower of this peer's reads have taken, up to a quarter of the patience
 
 	arrivals  []time.Duration // when each peer was first heard of, in order
 	gathering bool            // they are still coming
@@ -21,6 +22,18 @@ type pace struct {
 // patience is how long another peer may lag: what the operator allows, but long enough
 // to count in, and for word of it to come.
 func (a *Advisor) patience() time.Duration { return max(a.Patience, time.Second, a.lag) }
+
+// wariness is the patience for a reader that is alive, and may be withholding. It is shorter in a short job.
+func (a *Advisor) wariness() time.Duration {
+	return max(a.Swarm.Wary(a.patience()), a.lag, a.readTime)
+}
+
+// timeRead notes how long a read took, since another reader may need as long.
+func (a *Advisor) timeRead(piece int) {
+	if began, ok := a.began[piece]; ok {
+		a.readTime = min(max(a.readTime*15/16, a.now-began), a.patience()/haste)
+	}
+}
 
 func (a *Advisor) updatePace() {
 	a.lag = max(crossing*min(a.Swarm.Echo(), a.Patience), a.lag*3/4) // liars can stretch an echo

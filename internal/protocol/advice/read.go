@@ -2,6 +2,7 @@ package advice
 
 import (
 	"slices"
+	"time"
 
 	"mete/internal/protocol/swarm"
 	"mete/internal/protocol/verify"
@@ -76,12 +77,20 @@ func (a *Advisor) awaits(d duty) bool {
 		if _, ok := a.deferred[i]; !ok {
 			a.deferred[i] = a.now
 		}
-		if a.now-a.deferred[i] > offerWait && !(v.Sure(i) && v.Kind(i) == verify.Quorum && a.stall == 0) {
+		if a.now-a.deferred[i] > a.offerWait() && !(v.Sure(i) && v.Kind(i) == verify.Quorum && a.stall == 0) {
 			return false
 		}
 	}
 	a.urgent.Put(i, !d.spare && !a.cutOff)
 	return true
+}
+
+// offerWait is how long one neighbour's offer puts off a read. In a short job a liar could make much of that.
+func (a *Advisor) offerWait() time.Duration {
+	if a.job.Liars > 0 {
+		return a.Swarm.Hasten(offerWait)
+	}
+	return offerWait
 }
 
 // lookedAround holds the first reads back until the neighbours have said what they have, so that

@@ -28,6 +28,9 @@ func (*famine) AnyGone() bool                           { return false }
 func (*famine) Gone(int) bool                           { return false }
 func (*famine) SecondsLeft() float64                    { return 1e9 }
 func (*famine) Echo() time.Duration                     { return 0 }
+func (*famine) OneSite() bool                           { return true }
+func (*famine) Hasten(d time.Duration) time.Duration    { return d }
+func (*famine) Wary(d time.Duration) time.Duration      { return d }
 func (f *famine) Seen() bitset.Set                      { return bitset.New(f.pieces) }
 func (*famine) Offered(int) (bySome, byAll bool)        { return false, false }
 func (*famine) Greeting() swarm.Greeting                { return swarm.SomeAtWork }

@@ -71,7 +71,11 @@ func (s *Swarm) late(l *link) bool {
 	if unproven && s.now-f.moved > max(s.Allowing(hedgeAfter), 2*s.pulls.quickest, 2*s.pulls.echo) {
 		return true
 	}
-	return f.lag(s.now) >= max(s.Allowing(s.Hasten(sluggish)), 4*s.pulls.quickest)
+	tolerated := sluggish
+	if f.Rate*8*usualLinks < s.pulls.bestFed || s.now-f.moved > s.Hasten(sluggish) { // or else the wait is only a queue
+		tolerated = s.Hasten(sluggish)
+	}
+	return f.lag(s.now) >= max(s.Allowing(tolerated), 4*s.pulls.quickest)
 }
 
 // ban ends a link on which came something that no honest peer sends.

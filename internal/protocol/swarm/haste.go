@@ -1,14 +1,26 @@
 package swarm
 
-import "time"
+import (
+	"time"
+
+	"mete/internal/protocol/step"
+)
 
 // The waits in tuning.go suit a job that takes usualJob or longer. On fast links a job may be over in the time of one
 // such wait, so they shrink with it. Each caller still allows for the round trips that it has measured.
 
 const (
 	usualJob  = 40 * time.Second
-	mostHaste = 8 // times shorter
+	mostHaste = 8        // times shorter
+	paceProof = 32 << 20 // bytes after which a high rate is more than a burst
 )
+
+// A tempo is how far the waits are shortened.
+type tempo struct {
+	haste float64       // times; see measureHaste
+	busy  time.Duration // when the links last were
+	idle  bool          // see watchIdleness
+}
 
 // measureHaste is called at each tick. The time that has passed counts, so the waits of a job that stalls grow back.
 func (s *Swarm) measureHaste() {
@@ -24,10 +36,33 @@ func (s *Swarm) Hasten(wait time.Duration) time.Duration {
 	return time.Duration(float64(wait) / max(s.haste, 1))
 }
 
-// Wary is Hasten for a wait that only a liar is likely to make long.
+// Hurried reports whether word of who is alive goes to every neighbour at each tick. A short job
+// cannot wait seconds to learn who is silent, and beside fast links the extra messages cost nothing.
+func (s *Swarm) Hurried() bool {
+	return s.haste > 2 && s.flow.Fast() && s.view.Progress().FromPeers > paceProof && !s.view.Complete()
+}
+
+// Wary is Hasten for a wait that ends in a dear guess: that a live member withholds what it has read or imported.
+// While the links are busy, that member's pieces may only be queued. So it applies only once they have gone idle, and only where peers may lie.
 func (s *Swarm) Wary(wait time.Duration) time.Duration {
-	if s.job.Declaration.Byzantine {
+	if s.idle {
 		return s.Hasten(wait)
 	}
 	return wait
+}
+
+// watchIdleness takes the bytes a second that came in the last tick. The links are idle once next to
+// nothing has come for two ticks, and for two round trips to the nearest of the other sites.
+func (s *Swarm) watchIdleness(rate float64) {
+	if rate*8 >= s.pulls.bestFed || s.haste <= 1 || !s.job.Declaration.Byzantine {
+		s.busy, s.idle = s.now, false
+		return
+	}
+	var trip time.Duration
+	for _, l := range s.links {
+		if l.remote() && l.roundTrip > 0 && (trip == 0 || l.roundTrip < trip) {
+			trip = l.roundTrip
+		}
+	}
+	s.idle = s.now-s.busy > step.TickEvery*3/2+2*trip
 }

@@ -40,13 +40,13 @@ func (s *Swarm) Drained() bool {
 // runningOut reports whether, where members may lie, the neighbours have only seconds' worth left to give, and
 // more than that is not to be seen. Liars that import pass nothing on, and it takes seconds to make up for that.
 func (s *Swarm) runningOut() bool {
-	if s.job.Liars == 0 || s.view.Follows() || s.now < s.Wary(s.patience) {
+	if s.job.Liars == 0 || s.view.Follows() || s.now < s.patience {
 		return false
 	}
 	n := s.view.Pieces()
 	seen := s.Seen().Count(0, n)
 	supply := seen - s.view.Progress().Held
-	return n-seen > supply && seen > n/4 && float64(supply*s.job.Layout.PieceSize()) < s.Wary(4*time.Second).Seconds()*s.pulls.bestFed
+	return n-seen > supply && seen > n/4 && float64(supply*s.job.Layout.PieceSize()) < 4*s.pulls.bestFed
 }
 
 // short reports whether any piece has yet to come from outside.
@@ -74,6 +74,9 @@ func (s *Swarm) Echo() time.Duration {
 	slices.Sort(echoes)
 	return echoes[len(echoes)/2]
 }
+
+// OneSite reports whether all members are near each other, so that no piece has to be exported.
+func (s *Swarm) OneSite() bool { return len(s.site) == s.job.Peers }
 
 // Fetched counts bytes from the vault, which share the downlink.
 func (s *Swarm) Fetched(bytes int) { s.flow.In.Pending += bytes }
