@@ -26,7 +26,7 @@ func (s *Swarm) pick(l *link, count int) []int {
 	if s.view.Unchecked() > 0 {
 		waves = max(min(hashWindows, s.view.Pieces()/(2*s.job.Peers)), 1)
 	}
-	var picks []int
+	picks, count := s.pickWarm(l, count)
 	if waves > 1 {
 		picks = s.pickAmong(l, 0, words, picks, count, 1)
 	}

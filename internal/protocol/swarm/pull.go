@@ -57,6 +57,7 @@ func (s *Swarm) onHave(l *link, m *wire.Have) bool {
 			return false
 		}
 		l.have.AddRange(r.From, r.To)
+		s.noteWarm(l, r)
 		if m.Fresh {
 			l.fresh.AddRange(r.From, r.To)
 			if i := r.From; l.thin && !l.remote() && len(m.Runs) == 1 && r.To == i+1 && s.offered.Has(i) {
