@@ -32,8 +32,12 @@ type review struct {
 	debtors bitset.Set // nil unless a file has failed its checksum
 	reading bool       // this peer has yet to read some of its part
 	repairs bool       // a forgery has been found, and is still held
+	dispute bool       // some piece has two roots that live
 	stands  bool       // a mismatch is of the bytes that are held now
 }
+
+// longJob is the age of a job, in patiences, from which it is worth waiting to see whether fewer passes than the usual run will do.
+const longJob = 16
 
 // Depth is how many readers of each piece this peer wants to hear from.
 func (a *Advisor) Depth() int { return 1 + a.pass }
@@ -43,8 +47,8 @@ func (a *Advisor) usualRun(liars int) int {
 	return quorum.LongestRun(a.job.Peers, min(liars, a.job.Liars), a.View.Pieces(), 3)
 }
 
-// updatePasses makes the first pass as soon as a lie is proved, so that it runs beside the download. The count then
-// doubles up to the usual run, and rises by one beyond it. Each step waits for the last to have had its effect.
+// updatePasses makes the first pass as soon as a lie is proved, so that it runs beside the download. After a mismatch the count
+// goes to the usual run, in a long job by doubling, and then rises by one. Each step waits for the last to have had its effect.
 func (a *Advisor) updatePasses() {
 	v := a.View
 	if a.job.Rule != job.Checksum || !v.Alarmed() || v.Unchecked() == 0 {
@@ -54,9 +58,13 @@ func (a *Advisor) updatePasses() {
 	if a.beside = max(a.beside, 1); a.usualRun(v.Ledger.Liars()-v.Ledger.Convicts()) > 0 {
 		a.beside = max(a.beside, usual) // several liars have left no proof, so this is no accident
 	}
-	if a.pass < a.beside {
+	r, ended := a.reviewPass()
+	switch {
+	case r.debtors != nil && a.pass < usual && a.now < longJob*a.patience():
+		a.beginPass(usual)
+	case a.pass < a.beside:
 		a.beginPass(a.beside)
-	} else if r, ended := a.reviewPass(); ended && a.passIsOver(r) && a.pass < a.job.Peers-1 {
+	case ended && a.passIsOver(r) && a.pass < a.job.Peers-1:
 		a.beginPass(max(min(2*a.pass+1, usual), a.pass+1))
 	}
 }
@@ -82,7 +90,11 @@ func (a *Advisor) passIsOver(r review) bool {
 		a.eventful = a.now
 	}
 	a.debtors, a.convicts = debtors, convicts
-	return r.stands && a.now-a.eventful >= 2*(updateEvery+a.lag) // evidence crosses the fleet behind the claims
+	quiet := updateEvery + a.lag/2
+	if r.dispute { // evidence crosses the fleet behind the claims
+		quiet = 2*updateEvery + a.lag
+	}
+	return r.stands && a.now-a.eventful >= quiet
 }
 
 // reviewPass does a slice of the review, and returns it if that was the last.
@@ -103,6 +115,7 @@ func (a *Advisor) reviewPass() (_ review, ended bool) {
 		}
 		_, mine := a.inPass(i)
 		r.reading, r.repairs, r.stands = r.reading || mine, r.repairs || v.Wanted().Has(i), r.stands || v.Mismatched(i)
+		r.dispute = r.dispute || len(v.Ledger.Tallies(i)) > 1 && v.Disputed(i)
 	}
 	found := *r
 	*r = review{}
