@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"testing"
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/testsize"
 )
 
@@ -69,13 +67,9 @@ func TestOwnReadsDoNotKeepVisitsTooShortForLongLinks(t *testing.T) {
 	})
 }
 
-// Nine liars of 36 pester every peer over links of 36 kB/s.
+// Nine liars of 36 pester every peer and leave its visits unanswered, while slow disks take minutes to be read back.
 func TestAWrongChecksumIsBlamedInTimeThoughLiarsPester(t *testing.T) {
 	testsize.OnlyFull(t)
 	t.Parallel()
-	r := Run(Draw(510012541, 0))
-	if r.Err != nil && !errors.Is(r.Err, ErrStuck) {
-		t.Fatal(r.Err)
-	}
-	knownbug.Expect(t, "pestering-delays-blame", r.Err)
+	run(t, Draw(510012541, 0))
 }
