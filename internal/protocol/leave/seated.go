@@ -16,7 +16,8 @@ import (
 type seated struct {
 	state *verify.State
 	ring  ring
-	self  wire.Holder
+	self  wire.Holder // with the last seat that it held
+	sat   bool        // it has held one
 
 	partners []*neighbour
 	visitors map[step.LinkID]string // where each inbound visit comes from. It may turn out to be a partner's call
@@ -40,13 +41,15 @@ type neighbour struct {
 	in step.LinkID // its call to this node, while that waits to hear this node finish
 }
 
-// See takes the holders of the seats, whenever they have changed.
+// See takes the holders of the seats, whenever they have changed. A node that has lost its seat
+// goes on meeting those near it, since a new holder may not have heard of the loss, and would wait for it.
 func (l *Leaver) See(holders []wire.Holder) {
 	s := l.seated
-	own := slices.IndexFunc(holders, func(h wire.Holder) bool { return h.ID == s.self.ID })
+	if own := slices.IndexFunc(holders, func(h wire.Holder) bool { return h.ID == s.self.ID }); own >= 0 {
+		s.sat, s.self.Seat = true, holders[own].Seat
+	}
 	for _, h := range holders {
-		known := s.find(func(p *neighbour) bool { return p.ID == h.ID }) != nil // if only from a seat that this node has lost
-		if known || own >= 0 && h.ID != s.self.ID && s.ring.arePartners(holders[own].Seat, h.Seat) {
+		if s.sat && h.ID != s.self.ID && s.ring.arePartners(s.self.Seat, h.Seat) {
 			s.meet(h)
 		}
 	}
