@@ -14,6 +14,7 @@ func short(rule job.Rule) Config {
 	c.ChunkSize, c.PieceChunks, c.Files[0].Size, c.Brief = pieceSize, 1, pieces*pieceSize, true
 	c.LinkRate, c.VaultRate = pieces*pieceSize/seconds, pieces/seconds
 	c.Near, c.Jitter = 100*time.Microsecond, 200*time.Microsecond
+	c.Patience += 20 * time.Millisecond // a node adds the time that it took to start
 	return c
 }
 
@@ -35,4 +36,15 @@ func TestAShortQuietJobReadsEachPieceOnce(t *testing.T) {
 	r := run(t, c)
 	within(t, "copies read", r.Copies(), 1.01)
 	within(t, "copies between regions", r.zoneCopies(), 2.1)
+}
+
+// The member freezes before it has passed on its share. Its port refuses nothing, so only its silence shows.
+func TestOnFastLinksASilentMemberCostsWellUnderTwoSeconds(t *testing.T) {
+	t.Parallel()
+	const pieces, pieceSize = 200, 256_000
+	c := short(job.Crash)
+	c.Peers, c.ChunkSize, c.Files[0].Size = 6, pieceSize, pieces*pieceSize
+	c.LinkRate, c.VaultRate = 2*pieces*pieceSize, pieces/2
+	c.Faults = []Fault{{Kind: Pause, At: 300 * time.Millisecond, For: Forever, Peers: []int{4}}}
+	within(t, "seconds", run(t, c).Time.Seconds(), 2)
 }

@@ -10,9 +10,10 @@ import (
 // such wait, so they shrink with it. Each caller still allows for the round trips that it has measured.
 
 const (
-	usualJob  = 40 * time.Second
-	mostHaste = 8        // times shorter
-	paceProof = 32 << 20 // bytes after which a high rate is more than a burst
+	usualJob    = 40 * time.Second
+	mostHaste   = 8               // times shorter
+	paceProof   = 32 << 20        // bytes after which a high rate is more than a burst
+	lastStretch = 3 * time.Second // of a job; before it, the usual gossip finds a silent member in time
 )
 
 // A tempo is how far the waits are shortened.
@@ -25,21 +26,21 @@ type tempo struct {
 // measureHaste is called at each tick. The time that has passed counts, so the waits of a job that stalls grow back.
 func (s *Swarm) measureHaste() {
 	s.haste = 1
-	if seconds := s.now.Seconds() + s.SecondsLeft(); seconds < usualJob.Seconds() && !s.job.Rule.Signed() && s.patience <= usualPatience {
+	if seconds := s.now.Seconds() + s.SecondsLeft(); seconds < usualJob.Seconds() && !s.job.Rule.Signed() {
 		s.haste = min(usualJob.Seconds()/seconds, mostHaste)
 	}
 }
 
 // Hasten shortens a wait in proportion to the job. It does not under the rules with claims, where a wrong
-// guess is dear, nor if the operator has asked for more patience than is usual.
+// guess is dear. Whatever the patience has over the usual, from the operator or from a slow start, is still waited.
 func (s *Swarm) Hasten(wait time.Duration) time.Duration {
-	return time.Duration(float64(wait) / max(s.haste, 1))
+	return min(wait, time.Duration(float64(wait)/max(s.haste, 1))+max(s.patience-usualPatience, 0))
 }
 
-// Hurried reports whether word of who is alive goes to every neighbour at each tick. A short job
-// cannot wait seconds to learn who is silent, and beside fast links the extra messages cost nothing.
+// Hurried reports whether word of who is alive goes to every neighbour at each tick. Near its end a short job
+// cannot wait seconds to learn who is silent, and beside fast links the extra messages cost little.
 func (s *Swarm) Hurried() bool {
-	return s.haste > 2 && s.flow.Fast() && s.view.Progress().FromPeers > paceProof && !s.view.Complete()
+	return s.haste > 2 && s.SecondsLeft() < lastStretch.Seconds() && s.flow.Fast() && s.view.Progress().FromPeers > paceProof && !s.view.Complete()
 }
 
 // Wary is Hasten for a wait that ends in a dear guess: that a live member withholds what it has read or imported.
