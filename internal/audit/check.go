@@ -212,6 +212,8 @@ func (h *history) take(e Entry) {
 		h.progress()
 	case Served:
 		h.served(e)
+	case Unconfirmed:
+		clear(h.run.fresh)
 	case PowerLost: // no program can keep a read while its disk has yet to answer a sync
 		maps.DeleteFunc(h.disk.paid, func(_ int, when time.Duration) bool { return when > h.disk.syncs[0] })
 	case Saved:

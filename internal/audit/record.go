@@ -46,6 +46,7 @@ const (
 	Exited      Kind = "exited"       // N is the exit status, or -1 after a signal
 	Served      Kind = "served"       // the vault gave out chunk N, which was asked for at Asked; Text may be replaced
 	SealChecked Kind = "seal-checked" // as Served, for the end of a seal whose ETag may be only its mtime, which each run must read
+	Unconfirmed Kind = "unconfirmed"  // a server of plain files failed a HEAD, so the peer cannot know that its last reads were of one version
 	Output      Kind = "output"       // Text is the SHA-256 of what is at the output path, N its modification time
 	OnDisk      Kind = "on-disk"      // Ranges are the chunks whose true bytes are in the peer's folder
 	Memory      Kind = "memory"       // N is the process's peak, in bytes

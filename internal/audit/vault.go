@@ -126,6 +126,9 @@ func (v *Vault) serve(w http.ResponseWriter, r *http.Request, reader string) {
 	data, seal := v.version()
 	_, barred := v.admit(reader)
 	if v.outages.Load() > 0 {
+		if v.Source == fromHTML && r.Method == http.MethodHead {
+			v.Note(Entry{Peer: reader, Kind: Unconfirmed})
+		}
 		if rand.IntN(2) == 0 {
 			panic(http.ErrAbortHandler)
 		}
