@@ -161,7 +161,7 @@ func parseSums(text []byte, more bool) (h depot.HeardSums, rest []byte, err erro
 	if more {
 		head, _, _ := bytes.Cut(text, []byte(`"Sums":{`))
 		end := bytes.LastIndex(text, []byte("},"))
-		if end < 0 {
+		if end < len(head) {
 			return h, text, nil
 		}
 		text, rest = slices.Concat(text[:end], []byte("}}}")), slices.Concat(head, []byte(`"Sums":{`), text[end+2:])
