@@ -19,6 +19,13 @@ func FuzzEntries(f *testing.F) {
 	}
 	f.Add(append([]byte("s\x00\x00\x00\x06"), make([]byte, 32)...), []byte("d\x00\x00\x00\x06"))
 	f.Add([]byte("\x00\x00\x00\x06\x00\x00\x00\x00ab"), []byte("\x00\x00\x00\x06\x00\x00\x00\x02cde"))
+	f.Add(append([]byte("S\x00\x00\x00\x06"), make([]byte, 32)...), []byte{})
+	asFirstWritten := func(entry []byte) []byte {
+		if body, repeated := bytes.CutPrefix(entry, []byte{entryRepeated}); repeated {
+			return append([]byte{entrySettled}, body...)
+		}
+		return entry
+	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		h, ps := newHistory(), parts{live: map[int]*part{}}
 		for _, entry := range [][]byte{first, second} {
@@ -27,6 +34,7 @@ func FuzzEntries(f *testing.F) {
 				ps.apply(entry, layout)
 			}
 		}
+		first, second = asFirstWritten(first), asFirstWritten(second)
 		for piece, p := range ps.live {
 			if piece >= layout.Pieces() || len(p.data) > layout.Piece(piece).Size {
 				t.Fatalf("a part of %d bytes for piece %d", len(p.data), piece)
