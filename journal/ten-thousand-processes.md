@@ -7,3 +7,16 @@ processors. Does a real fleet of 10,000 find its members, read about one copy an
 a tenth are paused and one region is cut off? Does a node's memory stay what it was among 2,000, and can `mete status` still sum them up?
 
 A process needs 20 to 38 MiB, so 667 nearly fill a machine with 8 cores and 32 GiB. Fifteen of those, five in each region, are the fewest that can answer.
+
+## The runs
+
+`bench/crowd.sh` ran on all fifteen, with 2 MB of data, 64 seats, and round trips of 60, 80 and 140 ms between the regions. The vault's throttle alone makes the members' reads take about 16 s.
+The processors were 80 to 100% busy throughout, so the times say little about mete.
+
+| Build | One region cut off | Exact copies | Slowest | Copies read | Nodes that read |
+|---|---|--:|--:|--:|--:|
+| 3ef53098 | From 18 s to 33 s | 8,004 of 8,004 | 56 s | **2.19** | 326 |
+| 3ef53098 | No | 8,004 of 8,004 | 57 s | **2.07** | 232 |
+
+A node's peak memory was 35 MiB at the median, as among 2,000. Most of that is the shared program: 534 nodes used 7 GiB, so memory would have allowed fewer machines, though the processors would not.
+`mete status` found all 8,004 in 4 s.
