@@ -10,6 +10,8 @@
 #   SIZE     of the data, default 4MB
 #   SEED     that the data follows from, default random
 #   READING  seconds that the members' reads take, default 30. The faults should come within them.
+#   JOIN     give every node the same --join list, of this many nodes, as a name in DNS would. By default each region has
+#            its own list of three, so the fleet begins as three islands.
 #   WORK     where the copies go, default /dev/shm
 #   KEEP     if set, the logs and copies stay
 #
@@ -60,12 +62,14 @@ for ((i = 0; i < nodes; i++)); do
 	fi
 done
 
-# Each node is told of three of the first nine, which are never killed.
+common=$(IFS=, && echo "${addresses[*]:0:${JOIN:-0}}")
+
+# The first nine nodes are never killed.
 start() {
 	local i
 	for i; do
 		GOMAXPROCS=2 "$mete" get "http://n$i:x@${hosts[0]}:8400/$name" --out "n$i/copy" --secret fleet.secret --members "$members" --faults crash \
-			--join "${addresses[i % 3]},${addresses[(i + 1) % 3 + 3]},${addresses[(i + 2) % 3 + 6]}" --listen "${addresses[i]}" \
+			--join "${common:-${addresses[i % 3]},${addresses[(i + 1) % 3 + 3]},${addresses[(i + 2) % 3 + 6]}}" --listen "${addresses[i]}" \
 			--region "r$((i % 3))/z$((i / 3 % 3))" --chunk-size $chunk --linger 24h --json >"n$i.json" 2>"n$i.log" &
 		pids[i]=$!
 		disown
