@@ -13,10 +13,18 @@ A process needs 20 to 38 MiB, so 667 nearly fill a machine with 8 cores and 32 G
 `bench/crowd.sh` ran on all fifteen, with 2 MB of data, 64 seats, and round trips of 60, 80 and 140 ms between the regions. The vault's throttle alone makes the members' reads take about 16 s.
 The processors were 80 to 100% busy throughout, so the times say little about mete.
 
-| Build | One region cut off | Exact copies | Slowest | Copies read | Nodes that read |
-|---|---|--:|--:|--:|--:|
-| 3ef53098 | From 18 s to 33 s | 8,004 of 8,004 | 56 s | **2.19** | 326 |
-| 3ef53098 | No | 8,004 of 8,004 | 57 s | **2.07** | 232 |
+| Build | `--join` lists | One region cut off | Exact copies | Slowest | Copies read | Nodes that read |
+|---|---|---|--:|--:|--:|--:|
+| 3ef53098 | Three | For 15 s | 8,004 of 8,004 | 56 s | 2.19 | 326 |
+| 3ef53098 | Three | No | 8,004 of 8,004 | 57 s | 2.07 | 232 |
+| 27b45039 | Three | No | 8,004 of 8,004 | 56 s | 2.26 | 299 |
+| 27b45039 | Three | For 15 s | 8,004 of 8,004 | 62 s | 1.69 | 223 |
+| 5cf6d305 | One, of 64 nodes | No | 8,004 of 8,004 | 59 s | 1.72 | 273 |
+| 5cf6d305 | One, of 64 nodes | For 15 s | 8,004 of 8,004 | 62 s | 1.64 | 210 |
+
+**Every run read more than the 1.5 copies that we aim for with failures.** The script gave each region its own three addresses to join by, so the fleet began as three islands.
+In the first runs one of them filled all 64 seats, and read nearly a whole copy in the 15 s before it met the rest. With 27b45039 the islands merged within 8 s, but the bill moved no more than it does from run to run.
+The last two runs changed both the list and the build, which mends an export that was never made, so they do not say what either gained. We guess that the rest comes from starved processors, which make live readers look slow. That was not shown.
 
 A node's peak memory was 35 MiB at the median, as among 2,000. Most of that is the shared program: 534 nodes used 7 GiB, so memory would have allowed fewer machines, though the processors would not.
 `mete status` found all 8,004 in 4 s.
