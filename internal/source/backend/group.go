@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"iter"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -22,97 +23,97 @@ func limiterOf(ctx context.Context) *Limiter {
 	return l
 }
 
-// A Group runs tasks that each make a request or two, as many at once as a Limiter allows. The first error ends its context.
+// A Task makes a request or two.
+type Task = func() error
+
+// A Group runs tasks, as many at once as a Limiter allows. The first error ends its context.
 // A task must not wait for another Group, which might never get a place.
+//
+// A goroutine that has ended one task keeps its place and takes the next. To hand each
+// to another would wake two more threads for every request; see journal/listing-speed.md.
 type Group struct {
 	ctx     context.Context
 	limiter *Limiter
-	tasks   *errgroup.Group
-	// idle hands a task to a goroutine that has ended another. A new one spends a tenth of a request's work on growing its stack.
-	idle chan func() error
-	over chan struct{} // closed by Wait, when no more tasks will start
+	workers *errgroup.Group
 
 	mu      sync.Mutex
 	changed sync.Cond
-	stack   []func() error
+	given   func() (Task, bool) // the next of Run's tasks
+	pushed  []Task
 	running int
 }
 
 // NewGroup returns a Group, and the context for its tasks.
 func NewGroup(ctx context.Context) (*Group, context.Context) {
-	g := &Group{idle: make(chan func() error), over: make(chan struct{})}
-	g.tasks, g.ctx = errgroup.WithContext(WithLimiter(ctx))
+	g := new(Group)
+	g.workers, g.ctx = errgroup.WithContext(WithLimiter(ctx))
 	g.limiter, g.changed.L = limiterOf(g.ctx), &g.mu
 	return g, g.ctx
 }
 
-// Go waits for a place, and starts a task. It reports false if the group has failed. Tasks must use Push instead.
-func (g *Group) Go(task func() error) bool {
-	return g.start(func() func() error { return task })
-}
-
-// Push leaves a task for Wait to start. The last to be pushed goes first, so a tree is walked depth first.
-func (g *Group) Push(task func() error) {
-	g.update(func() { g.stack = append(g.stack, task) })
-}
-
-// Wait runs the tasks that are pushed until all have ended, and returns the first error. It must be called exactly once.
-func (g *Group) Wait() error {
-	pop := func() (task func() error) {
-		g.stack, task = g.stack[:len(g.stack)-1], g.stack[len(g.stack)-1]
-		return task
-	}
-	for g.awaitPush() && g.start(pop) {
-	}
-	close(g.over)
-	return g.tasks.Wait()
-}
-
-// awaitPush reports false once no task is left that could push another.
-func (g *Group) awaitPush() bool {
+// Push is for a task that has found another. The last to be pushed goes first, so a tree is walked depth first.
+func (g *Group) Push(task Task) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for len(g.stack) == 0 && g.running > 0 {
+	g.pushed = append(g.pushed, task)
+	g.changed.Signal()
+}
+
+// Run runs some tasks, and all that they push, and returns the first error. It must be called exactly once.
+func (g *Group) Run(tasks iter.Seq[Task]) error {
+	var stop func()
+	g.given, stop = iter.Pull(tasks)
+	defer stop()
+	for g.awaitTask() {
+		if err := g.limiter.Acquire(g.ctx); err != nil {
+			g.workers.Go(func() error { return err })
+			break
+		}
+		first := g.next(0, true)
+		g.workers.Go(func() error { return g.work(first) })
+	}
+	return g.workers.Wait()
+}
+
+// awaitTask reports false once no task is left, and none is running that could push another.
+func (g *Group) awaitTask() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for !g.hasTask() && g.running > 0 {
 		g.changed.Wait()
 	}
-	return len(g.stack) > 0
+	return g.hasTask()
 }
 
-// start waits for a place, and then calls choose under the lock.
-func (g *Group) start(choose func() func() error) bool {
-	if err := g.limiter.Acquire(g.ctx); err != nil {
-		g.tasks.Go(func() error { return err })
-		return false
-	}
-	var task func() error
-	g.update(func() { task, g.running = choose(), g.running+1 })
-	select {
-	case g.idle <- task:
-	default:
-		g.tasks.Go(func() error { return g.work(task) })
-	}
-	return true
-}
-
-// work runs a task, and then any that it is handed, until one fails.
-func (g *Group) work(task func() error) error {
-	for {
-		err := task()
-		g.limiter.Release()
-		if g.update(func() { g.running-- }); err != nil {
-			return err
-		}
-		select {
-		case task = <-g.idle:
-		case <-g.over:
-			return nil
+// hasTask makes the next task the last of pushed, if there is one. The lock is held.
+func (g *Group) hasTask() bool {
+	if len(g.pushed) == 0 {
+		if task, ok := g.given(); ok {
+			g.pushed = append(g.pushed, task)
 		}
 	}
+	return len(g.pushed) > 0
 }
 
-func (g *Group) update(change func()) {
+// next notes that some tasks have ended. If another is wanted, it returns that, or nil.
+func (g *Group) next(ended int, wanted bool) (task Task) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	change()
-	g.changed.Signal()
+	if g.running -= ended; wanted && g.hasTask() {
+		last := len(g.pushed) - 1
+		task, g.pushed, g.running = g.pushed[last], g.pushed[:last], g.running+1
+	} else {
+		g.changed.Signal()
+	}
+	return task
+}
+
+// work holds one place, and runs tasks until none is ready or the Limiter wants the place back.
+func (g *Group) work(task Task) (err error) {
+	defer g.limiter.Release()
+	for task != nil {
+		err = task()
+		task = g.next(1, err == nil && g.ctx.Err() == nil && !g.limiter.Exceeded())
+	}
+	return err
 }

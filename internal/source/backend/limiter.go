@@ -68,6 +68,13 @@ func (l *Limiter) TryAcquire() (ok bool) {
 	return ok
 }
 
+// Exceeded reports whether the bound has fallen below the places that are taken.
+func (l *Limiter) Exceeded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return float64(l.out) > Concurrency+l.change
+}
+
 // Release gives a place back.
 func (l *Limiter) Release() { l.update(func() { l.out-- }) }
 

@@ -10,21 +10,25 @@ import (
 
 // StatEach replaces each wanted file with what head says of it, many at a time.
 func StatEach(ctx context.Context, files []dataset.File, wanted func(dataset.File) bool, head func(context.Context, dataset.File) (dataset.File, error)) error {
+	return AskEach(ctx, len(files), func(n int) bool { return files[n].Mode.IsRegular() && wanted(files[n]) }, func(ctx context.Context, n int) error {
+		found, err := head(ctx, files[n])
+		if err == nil {
+			files[n] = found
+		}
+		return err
+	})
+}
+
+// AskEach makes a request for each wanted number below count, many at a time, and repeats each as Persist does.
+func AskEach(ctx context.Context, count int, wanted func(n int) bool, ask func(ctx context.Context, n int) error) error {
 	group, ctx := NewGroup(ctx)
-	for i, f := range files {
-		if !f.Mode.IsRegular() || !wanted(f) {
-			continue
+	return group.Run(func(yield func(Task) bool) {
+		for n := range count {
+			if wanted(n) && !yield(func() error { return Persist(ctx, func() error { return ask(ctx, n) }) }) {
+				return
+			}
 		}
-		listed := f
-		ask := func() (err error) {
-			files[i], err = head(ctx, listed)
-			return err
-		}
-		if !group.Go(func() error { return Persist(ctx, ask) }) {
-			break
-		}
-	}
-	return group.Wait()
+	})
 }
 
 // A Memory keeps what a source learnt from its last listing, to spare the next some requests.

@@ -173,17 +173,10 @@ func (s *Bucket) firstPart(ctx context.Context, f dataset.File, count int) (part
 // headParts asks about each part after the first.
 func (s *Bucket) headParts(ctx context.Context, f dataset.File, first part, count int) ([]part, error) {
 	parts := append([]part{first}, make([]part, count-1)...)
-	group, ctx := backend.NewGroup(ctx)
-	for n := 1; n < count; n++ {
-		ask := func() (err error) {
-			parts[n], err = s.headPart(ctx, f, n+1, count)
-			return err
-		}
-		if !group.Go(func() error { return backend.Persist(ctx, ask) }) {
-			break
-		}
-	}
-	return parts, group.Wait()
+	return parts, backend.AskEach(ctx, count, func(n int) bool { return n > 0 }, func(ctx context.Context, n int) (err error) {
+		parts[n], err = s.headPart(ctx, f, n+1, count)
+		return err
+	})
 }
 
 func (s *Bucket) headPart(ctx context.Context, f dataset.File, number, count int) (part, error) {

@@ -141,11 +141,16 @@ func (w *walk) round(ctx context.Context) error {
 	folders := w.later
 	w.later = spool.NewStrings()
 	w.workers, ctx = backend.NewGroup(ctx)
-	err := folders.Each(func(prefix string) error {
-		w.workers.Go(func() error { return w.folder(ctx, prefix, nil) })
-		return ctx.Err()
+	var unread error
+	err := w.workers.Run(func(yield func(backend.Task) bool) {
+		unread = folders.Each(func(prefix string) error {
+			if !yield(func() error { return w.folder(ctx, prefix, nil) }) {
+				return context.Canceled // Run has the reason
+			}
+			return nil
+		})
 	})
-	return cmp.Or(w.workers.Wait(), err)
+	return cmp.Or(err, unread)
 }
 
 // maxWaiting is how many folders wait in memory. Any more are spooled for the next round.
