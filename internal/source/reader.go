@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,6 +71,7 @@ func (r *Reader) read(ctx, wanted context.Context, rg Range, m *member) error {
 	if len(rg.Buf) == 0 {
 		return nil
 	}
+	growStack()
 	ctx = r.meterProbes(ctx)
 	if err := r.prepare(wanted, rg.File); err != nil {
 		return err
@@ -113,6 +115,15 @@ func (r *Reader) read(ctx, wanted context.Context, rg Range, m *member) error {
 		failures++
 	}
 	return nil
+}
+
+// growStack gives a new goroutine the stack that a request needs, while it has few frames to move.
+// To grow on the way down took twice as long, and a tenth of all the work for a small file.
+//
+//go:noinline
+func growStack() {
+	var room [10 << 10]byte
+	runtime.KeepAlive(&room)
 }
 
 func (r *Reader) prepare(wanted context.Context, f dataset.File) error {

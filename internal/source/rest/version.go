@@ -108,6 +108,9 @@ func VersionIsMtime(f dataset.File) bool {
 	if sum, _ := ETagSum(f.Version); sum != "" {
 		return f.Dated
 	}
+	if _, size, _ := strings.Cut(etag, "-"); size == string(strconv.AppendInt(make([]byte, 0, 16), f.Size, 16)) {
+		return true // nginx's, which comes by the million
+	}
 	fields := strings.Split(etag, "-")
 	const caddysTime = 12 // digits of nanoseconds, in base 36
 	return f.Dated || len(fields) > 1 && len(fields) < 4 && (slices.Contains(fields, strconv.FormatInt(f.Size, 16)) || slices.Contains(fields, strconv.FormatInt(f.Size, 36))) ||

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"net/http"
 	"path"
 	"slices"
@@ -96,8 +95,8 @@ func (d *description) add(s *Server, listed, served dataset.File) {
 	}
 }
 
-// sample returns the indexes of all the guessed files. Of those it picks the largest of all, the largest
-// of each folder, and any that has no time to make a guess of. All peers pick the same.
+// sample returns the indexes of all the guessed files. Of those it picks the largest of all, the largest of each
+// folder near the top, where a server's rules for paths begin, and any that has no time to make a guess of. All peers pick the same.
 func sample(ctx context.Context, files []dataset.File) (picked, all []int32) {
 	largest, ofFolder := backend.Largest[int32]{Size: func(n int32) (int64, string) { return files[n].Size, files[n].Name }}, map[string]int32{}
 	for n := range int32(len(files)) {
@@ -115,7 +114,11 @@ func sample(ctx context.Context, files []dataset.File) (picked, all []int32) {
 			picked = append(picked, n)
 		}
 	}
-	picked = slices.AppendSeq(append(picked, largest.All()...), maps.Values(ofFolder))
+	highest := backend.Largest[int32]{Size: func(n int32) (int64, string) { return -int64(strings.Count(files[n].Name, "/")), files[n].Name }}
+	for _, n := range ofFolder {
+		highest.Add(n)
+	}
+	picked = slices.Concat(picked, largest.All(), highest.All())
 	slices.Sort(picked)
 	return slices.Compact(picked), all
 }

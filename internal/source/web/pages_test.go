@@ -115,3 +115,31 @@ func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
 		}
 	}
 }
+
+func TestOfVeryManyFoldersOnlyTheHighestAreAskedAbout(t *testing.T) {
+	t.Parallel()
+	const deep = backend.MaxOptionalHeads + 200
+	var heads, headsOfHigh atomic.Int64
+	url := Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/":
+			fmt.Fprint(w, `[{"name":"deep","type":"directory"},{"name":"high","type":"directory"}]`)
+		case r.URL.Path == "/deep/":
+			var entries []string
+			for n := range deep {
+				entries = append(entries, fmt.Sprintf(`{"name":"%d","type":"directory"}`, n))
+			}
+			fmt.Fprintf(w, "[%s]", strings.Join(entries, ","))
+		case strings.HasSuffix(r.URL.Path, "/"):
+			fmt.Fprint(w, `[{"name":"file","type":"file","size":1,"mtime":"Thu, 01 Jan 1970 00:00:16 GMT"}]`)
+		default:
+			if heads.Add(1); r.URL.Path == "/high/file" {
+				headsOfHigh.Add(1)
+			}
+			Canned(http.StatusOK, "x", "ETag", `"10-1"`, "Content-Length", "1")(w, r)
+		}
+	}))
+	if files := MustList(t, MustNew(t, url)); len(files) != deep+1 || headsOfHigh.Load() != 1 || heads.Load() != backend.MaxOptionalHeads+1 {
+		t.Errorf("%d files took %d HEADs, with %d in the high folder", len(files), heads.Load(), headsOfHigh.Load())
+	}
+}
