@@ -32,7 +32,7 @@ func (v *View) PlannedClaims() int { return v.quota.planned }
 
 // LongestBatch is the most claims that an honest peer signs at once.
 func (v *View) LongestBatch() int {
-	return min(max(v.quota.planned, 2*v.quota.fullBatch(), 16), wire.MaxClaims)
+	return min(max(2*v.quota.planned, 2*v.quota.fullBatch(), 16), wire.MaxClaims)
 }
 
 func (q quota) fullBatch() int { return min(q.claims/(q.batches*3/8)+1, wire.MaxClaims) }
