@@ -69,18 +69,9 @@ func (s *State) distrustReads() {
 	s.pardon()
 	s.ledger.Expose(s.Self) // so that its own claims keep no root alive
 	clear(s.disproved)
-	for i := range s.own.All() {
-		s.overruled.Add(i)
-	}
-	s.unsettle(func(i int) bool { return !s.confirmed.Has(i) })
-}
-
-// unsettle makes some pieces unsure again.
-func (s *State) unsettle(which func(piece int) bool) {
 	for i := range s.sure.All() {
-		if which(i) {
+		if s.overruled.Add(i); !s.confirmed.Has(i) {
 			s.sure.Remove(i)
-			s.confirmed.Remove(i)
 			s.own.Remove(i)
 			s.update(i)
 		}
