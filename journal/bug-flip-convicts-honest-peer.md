@@ -25,3 +25,5 @@ No rule for convictions can mend that. Take a night in which an honest peer read
 the honest one would. Every other peer sees the same in both. So a pardon for one, be it only for a single bit or a first offence, pardons the other, and a single bit is all that a forger needs.
 Only the signer can tell, before it signs, and only by a second read. To make that the default doubles the bill of every such fleet over HTTPS, where the way itself damages nothing; it [was tried](bug-unsummed-flip-spreads.md), and broke other promises.
 A fleet that fears flips at the vault or in memory can instead declare one more liar for each.
+
+**Since then.** Where every file has a checksum, such convicts [no longer fail anybody](misled-peers.md). The conviction itself is now listed under assumption A1.

@@ -1,4 +1,4 @@
-# Peers behind a stale cache are taken for liars, and never finished (open in part)
+# Peers behind a stale cache are taken for liars, and never finished
 
 **Showed.** Two of seven agents under the checksum rule read old bytes under the kept ETag for 25 s. The other five convicted them, and finished. In six runs of seven the two were not done at 100 s, long after the cache was right.
 Under `get` they mostly failed with "more than 2 peers lie", and a rerun was not done in 15 s.
@@ -31,3 +31,5 @@ If some file has no hash, nothing is changed, since nothing would find each old 
 That is [kept-etag-hides-change](bug-kept-etag-hides-change.md). Give each version a new ETag.
 
 **Test.** `TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight` fails without any one part of the fix. `TestAPeerBehindAStaleCacheIsNotTakenForALiar` shows the conviction, and `TestOneRerunIsEnoughAfterAStaleCache` the rerun. Both are expected to fail.
+
+**Since then.** [One rule](misled-peers.md) has replaced this fix and changed these tests. Such a peer finishes in its first run, even if the cache stays stale. The conviction itself is now listed under assumption A1.

@@ -17,3 +17,5 @@ In 150 simulated nights the first rerun blamed a hash 28 times, and now does onc
 **Tried.** To count a file's votes afresh after every pardon, not once in a run. As many reruns failed, so it was left out.
 
 **Test.** `TestARerunAfterAStaleCacheBlamesNoHashOfATree`.
+
+**Since then.** This fix is gone, as convicts [no longer count as votes](misled-peers.md) in such a job. The test stays.

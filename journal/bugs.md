@@ -191,7 +191,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [fallback-page-replaces-file](bug-fallback-page-replaces-file.md): A maintenance page replaced the copy of a single file (see assumption A1)
 - [s3-page-ends-listing](bug-s3-page-ends-listing.md): On S3, a maintenance page ended a listing early
 - [first-hash-blames-fleet](bug-first-hash-blames-fleet.md): A first hash, after a change under a kept ETag, has honest peers taken for liars (see assumption A1)
-- [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar (open in part)
+- [flip-convicts-honest-peer](bug-flip-convicts-honest-peer.md): A peer that signed a damaged read counted as a liar
 - [flipped-spot-check-convicts](bug-flipped-spot-check-convicts.md): A damaged spot check convicted two honest peers
 - [fresh-listing-falls-back-to-cache](bug-fresh-listing-falls-back-to-cache.md): A passing fault, or a redirect to another host, had a tree listed by a cache (see assumption A1)
 - [loose-name-refuses-small-file](bug-loose-name-refuses-small-file.md): A sound file of up to 1 MiB was refused as a maintenance page
@@ -364,7 +364,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [dirty-pages-pass-for-mapped](bug-dirty-pages-pass-for-mapped.md): A copy that had just been restored was taken for mapped, and was left on the disk twice
 - [private-folder-blocks-force](bug-private-folder-blocks-force.md): Another user's private folder in the copy stopped every later version, even with `--force`
 - [overdraft-advice-falls-short](bug-overdraft-advice-falls-short.md): The advised `--overdraft` was too small once a read had been retried
-- [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): Peers behind a stale cache are taken for liars, and never finished (open in part)
+- [stale-cache-convicts-peer](bug-stale-cache-convicts-peer.md): Peers behind a stale cache are taken for liars, and never finished
 - [stale-tree-blames-again](bug-stale-tree-blames-again.md): After a stale cache, a tree's rerun blamed a sound hash again
 - [vault-outage-ages-seed](bug-vault-outage-ages-seed.md): An outage of the vault at the start of a night made the seed old (open in part)
 - [removed-member-drops-saved](bug-removed-member-drops-saved.md): To remove a dead machine in mid-sync had saved chunks bought again
@@ -385,7 +385,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [tmout-kills-hook](bug-tmout-kills-hook.md): With `TMOUT` in the environment, every long hook was ended
 - [scrub-rebuys-consumed-file](bug-scrub-rebuys-consumed-file.md): The scrub bought again a file that the hook had consumed (see assumption A4)
 - [turning-latest-blends](bug-turning-latest-blends.md): A redirect that turned to another release hid an overwrite in a crowded folder
-- [pestering-delays-blame](bug-pestering-delays-blame.md): Liars that pester thin links delay the blame of a wrong checksum (open)
+- [pestering-delays-blame](bug-pestering-delays-blame.md): Liars that pester delayed the blame of a wrong checksum
 - [full-disk-prunes-unswitched](bug-full-disk-prunes-unswitched.md): A full disk had a version pruned that the next had yet to inherit from
 - [turned-current-stays-done](bug-turned-current-stays-done.md): An agent was shown as done while its `current` led elsewhere
 - [slow-hook-loses-its-version](bug-slow-hook-loses-its-version.md): The version that a slow hook is at work in is pruned under it

@@ -1,0 +1,1 @@
+# Claims at the pace of honest peers
