@@ -160,3 +160,13 @@ In seed 5 the list came 0.3 s before the conviction, and the peer was refilled. 
   That is another rule for leaving, under which a dead member holds its partners' partners as well.
 
 The copy and the bill are safe meanwhile. Agents, or a `--linger` that outlasts a reboot, keep honest peers there.
+
+### More partners stay
+
+The third way is now built, in a form that holds nobody for a dead member. The straggler is the one that knows that a partner went down without hearing it finish. So with its `Release` it names that partner
+to ℓ common partners, and to at least one. They treat it as one that has not released them, which the ten-minute rule already covers. The price is that many more idle processes for those minutes.
+
+In the test, the straggler dies before the wiped peer returns. That peer got no copy under the crash, checksum and quorum rules, and now gets one. The nights of the table above were not played again.
+
+Having each peer withhold its `Release` from a few partners until it may leave itself was rejected on paper: every exit would take half a round trip more, and a lost last message ten minutes.
+A disk that is lost after the last `done` still finds the fleet gone. Only staying longer helps there, which is `--linger`.

@@ -54,3 +54,27 @@ Waiting for answers could make a living copy seem gone whenever a round trip is 
 
 Three costs still do not yield to a thin link: beats from neighbours that have not finished, which reach about 8 kB/s in a large table;
 heartbeats, of which the second night's holder had 31 links' worth; and each finished partner's call every 5 s. A still thinner link can be starved by those.
+[A later change](seat-gossip.md) mended the first and the last.
+
+## Exports in both directions
+
+The explanation under [Speed](#speed) was wrong. Counting each holder's pieces by destination showed that many sent half as much to other zones as a member of a roster did, and that a tenth of the pieces
+reached some zones only after 40 s, when those went hungry. Two holders often choose each other as importers. The second would not dial a node that it was already in touch with,
+and exported only on links that it had dialled. It now uses either kind.
+
+| The slowest node, in floors; four seeds unless one is given | Before | Now | A roster |
+|---|--:|--:|--:|
+| 64 seats, 180 nodes | 1.25 to 1.31 | 1.18 to 1.20 | 1.10 |
+| 27 seats, 120 nodes | 1.42 to 1.63 | 1.23 to 1.27 | |
+| 27 seats, 72 nodes | 1.37 to 1.58 | 1.16 to 1.35 | |
+| 18 seats, 90 nodes | | 1.45 to 1.48 | |
+| 9 seats, 90 nodes | | 1.76 to 2.38 | |
+
+A zone's only holder must send 1.9 copies: one into its zone, and its exports. To do better, followers would have to import.
+
+Tried again on top of that, and not kept:
+
+- Passing on what an importer was offered changed nothing.
+- A holder that deals its pieces among its followers, and calls itself thin, as a member of a roster does. With 18 seats that gave 1.28 to 1.46, and with 27 seats and churn 1.28 to 1.51, for 1.41 to 1.63.
+  But the quiet nights of 27 among 72 went to 1.31 to 1.51. It is one line: set `dependent` on a holder's links to its zone's followers.
+- Two links in the zone for such a holder (2.10 to 2.29 with 9 seats), and feeding small zones from outside (the same range).

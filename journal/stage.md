@@ -64,3 +64,29 @@ locks that copy for its command. It also fails the job at the first failed node.
 - **`--timeout`** gives 3 only if more time could help. A failed hash stays 1, or a script that retries on 3 would never end.
 - **`--detach`** works in a second process from the start, since Go cannot fork later. Starting a server after done would drop every link,
   and read the whole copy again.
+
+## Later: the command, and `sbcast` again
+
+**`stage` now runs the command,** and the script is one call of it. Each peer takes the readers' lock before it frees the output, so the old script's gap, and its check for a replaced copy, are gone.
+The holder ignores `SIGTERM`, since Slurm sends the command's signals to every step. It says at the end that it kept the lock, and a host that does not fails the job.
+
+| Tests of the script that went | What holds it now |
+|---|---|
+| `TestAJobThatAnArrayTaskSubmitsDoesNotSignalThatTask`, `TestASlurmJobDoesNotWaitForScancelToGiveUp`, `TestASignalForThePeersThatComesLateSparesTheCommand` | Nothing calls `scancel`, which `ranEverywhere` asserts |
+| `TestASlurmJobRunsNothingOnACopyThatWasReplacedAsItsPeersStopped` | `TestASlurmJobsCopyIsHeldBeforeItsCommandStarts`, `TestASlurmJobFailsIfItsCopyIsNotHeldToTheEnd` |
+
+Three more cause their fault in another way: a peer that never begins, a release in mid-read, and a split at every try.
+
+On Slurm 22.05 and over OpenSSH, four nodes each, every process of one node was frozen in mid-copy. Thawed after 25 or 30 s, all had exact copies for 1.0 copies read. Left frozen, the node was named at `--timeout`, and no process stayed.
+After `scancel --signal` with `USR1` and `TERM`, the command had both and the copies were still held.
+
+A conda environment of 14,756 entries and 440 MB went to four Slurm nodes, which shared four cores and wrote to memory. The archive and the seal were made beforehand. For mete the environment was a folder that every node
+could read, and those reads were not shaped. Every copy was compared. Seconds, in two runs:
+
+| Links | `sbcast`, `tar x` | With `--compress=lz4` | `mete stage` | With `--seal` |
+|---|--:|--:|--:|--:|
+| Unlimited | 4.3, 3.9 | 3.7, 3.8 | 4.6, 4.1 | 3.7, 4.1 |
+| 1 Gbit/s | 14.3, 15.5 | 9.3, 9.5 | 4.9, 4.6 | 4.4, 4.4 |
+
+From `mete vault` over plain HTTP with no hashes, where each byte is read twice, one run each took 6.7 s and, through a 1 Gbit/s link, 10.8 s.
+With unlimited links all are bound by the four cores. Compression takes 29% of mete's processor time there, and is what wins at 1 Gbit/s. No other part takes a tenth.

@@ -58,3 +58,10 @@ My first memory figures were 13.3 MiB for all four: they were the measuring pare
   (an eighth comes from the vault).
 - With 4 of 16 peers at `--upload-limit 10kB` and the rest unlimited, 20 MB took 100 s and 1.46 shares at most.
   The copies were exact, but the run took nearly as long as a thin peer needs to send its own part (125 s).
+
+## Followers that lie
+
+One follower could set the fleet's cost, bill and last success to anything. Where followers may lie, those figures are now the members' alone, and the followers' sum is shown apart.
+
+It could also fail `--wait`, by never being done. No viewer can tell it from an honest node with a full disk. Giving up on followers after a time, or once the members are done, would let
+`status --wait && analyse` run on nodes that lack the data. So the default still waits, and its error names the two ways on: `fleet deny`, and `--tolerate N`.

@@ -53,3 +53,22 @@ func TestAWholeCopyShowsThatItLivesWithOneCounter(t *testing.T) {
 		t.Error("the holder does not read, though the copy has fallen silent")
 	}
 }
+
+func TestAHolderWaitsLongerForARivalWhereWordIsSlow(t *testing.T) {
+	t.Parallel()
+	for late, reads := range map[time.Duration]bool{sitFor / 10: true, sitFor * 9 / 10: false} {
+		table := linkedTable(1, false)
+		table.Patience = 8 * time.Second // the default; at the least, the wait is capped at sitFor
+		table.Receive(1, &wire.Seats{Holders: []wire.Holder{{Term: 1, Taken: 9, ID: 2}}, Beats: []int64{0}})
+		table.Tick()
+		table.SetTime(late, late)
+		table.Receive(1, &wire.Seats{Holders: []wire.Holder{{Term: 1, Taken: 8, ID: 3}}})
+		table.SetTime(sitFor, sitFor)
+		if table.Tick(); table.Own() == None || (table.Reader() != None) != reads {
+			t.Errorf("after a rival that was %v late, it holds seat %d and reads for %d", late, table.Own(), table.Reader())
+		}
+		if table.SetTime(2*sitFor, 2*sitFor); table.Reader() == None {
+			t.Error("it never reads")
+		}
+	}
+}

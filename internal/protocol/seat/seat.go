@@ -54,6 +54,7 @@ type Table struct {
 	moved  bool  // a holder has changed since Moved last said so
 
 	changed, balanced time.Duration // when a holder last did, and the same as of the last dueHere
+	overturned        time.Duration // the longest that word of an earlier taker has come after that of a later one
 
 	gossip
 }
@@ -133,6 +134,9 @@ func (t *Table) learn(h wire.Holder, from *neighbour) {
 	s := &t.seats[h.Seat]
 	switch order := precedence(h, s.holder); {
 	case order < 0:
+		if h.Term == s.holder.Term {
+			t.overturned = max(t.overturned, t.now-s.since)
+		}
 		t.moved, t.changed = t.moved || s.settled, t.now
 		s.holder, s.since, s.settled, s.heard = h, t.now, false, t.now
 		if t.own == h.Seat {
@@ -161,8 +165,9 @@ func (t *Table) Own() int {
 }
 
 // Reader is the seat whose pieces this node should read, or None. Nobody need read while some node has a whole copy.
+// Where word has been seen to travel slowly, a holder waits as long for a rival, since all that it reads before it loses is wasted.
 func (t *Table) Reader() int {
-	if t.copyLives() {
+	if t.copyLives() || t.own != None && t.now-t.seats[t.own].since < min(2*t.overturned, t.Patience/4) {
 		return None
 	}
 	return t.Own()
