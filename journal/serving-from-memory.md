@@ -1,0 +1,49 @@
+# Serving from memory where the disk sets the pace
+
+## The problem
+`line-rate` took 1.3 times the relay, and we had blamed the last pass. Sampling each peer five times a second, on 32 idle cores, gave these GB/s:
+
+| | Received; read from the disk, before the pass | During it | The pass alone |
+|---|---|---|---|
+| The relay | 2.0; 0 | 1.7; 1.45 | 4.4 |
+| mete | 1.7; 0.3 to 0.8 | 1.2; 2.0 | 4.1 to 5.0 |
+
+A disk that writes 2.5 GB/s or reads 4.8 fits all of that. So the relay is bound by its disk, and mete lost by reading a third of what it served, though only a peer's own reads are asked for.
+
+## Causes, and what each mend gained
+Four peers, 1.4 GB, on four busy cores. The figure is the MiB that a peer read from its disk to serve about 1,000: the range over the peers of two runs, or of one sealed run in the last row. Each row adds to the one above.
+
+| Change | Why | MiB |
+|---|---|--:|
+| None | | 264 to 871 |
+| A slot is kept until every neighbour has had its piece. If none is free, the newest of the least awaited goes | Dropping the oldest gives a neighbour that trails by more than the cache no hit at all | 422 to 739 |
+| Reads are paced by each neighbour's own backlog, and a neighbour that was ever near stays near | One list for all was emptied by any request for a late piece. And a link made behind full queues looked far, which turned the pacing off | 167 to 590 |
+| Up to 80 MiB of slots, in place of 48 | Neighbours drift apart by 70 pieces, and a third of 48 slots hold pieces in passage | 36 to 74 |
+
+A slot is first touched only when no used one will do.
+
+Waiting for the slowest neighbour would end the drift. It was rejected on paper: a slow member would then never fall behind, and so never be seen to be slow.
+
+## A disk of 125 MB/s
+Each peer had ext4 on a FUSE file that allows 125 MB/s for reads and writes together. They took 800 MB from nginx on the loopback. Times are to the last exit, over one write and one read. Every copy matched `b3sum`.
+
+| Peers | 3ef53098 | The first two changes | With 80 MiB | And the latest offers first |
+|--:|---|---|---|---|
+| 1 | 1.13 | | 1.05, 1.07, 1.11 | |
+| 4 | 1.12 | 1.13, 1.18, 1.24 | 1.04 to 1.10, in five runs | does not apply |
+| 9 | 1.32 | | 1.23 | 1.13, 1.14, 1.14 |
+
+Beyond five peers pieces are passed on, and 45% of those served came from the disk. Now a peer with over six writes waiting asks first for what was offered last (`swarm/warm.go`), and 20% do.
+That alone gained nothing (1.27, with 48 MiB and 600 MB). It works only if no link is asked for a cold piece while another has a warm one (1.23 there).
+
+The price is memory: behind such a disk a peer of four peaks at 190 to 230 MiB, where it took 185 to 226. On a fast disk the peak fell, from about 185 MiB to 160.
+
+**Tried and taken back.** Behind a slow disk a sync logs copies of vault reads that are still waiting, up to a quarter of a lone peer's data. Deferring that log whenever a read waits for the disk,
+and starting no request while eight do, changed nothing that could be measured. Some of the runs above had them.
+
+## Not done
+The relay begins to read back after half a second, and mete when half of the data has come. An earlier start would use the disk's idle time, but would leave the oldest check older at `done`.
+
+## A job beside mete
+Two threads shared two cores and a real disk with one of two peers, which fetched 3 GB. Hashing a cached set of 500 MB, they kept 83% and 85% of their rate, and all of their cache. None of the copy was ever cached.
+Reading the disk directly, they kept **75%**, in one run. mete does not lower its I/O priority.
