@@ -7,8 +7,9 @@ import (
 	"mete/internal/source/backend"
 )
 
-// Counted adds a transport's requests to the options' Traffic, if they have one.
-func Counted(transport http.RoundTripper, o backend.Options) http.RoundTripper {
+// Counted makes a tuned transport quicker in bursts, and adds its requests to the options' Traffic, if they have one.
+func Counted(tuned *http.Transport, o backend.Options) http.RoundTripper {
+	transport := &burstTransport{Transport: tuned}
 	if o.Traffic == nil {
 		return transport
 	}

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	maxRedirects   = 10
-	maxHeaderBytes = 1 << 20
+	maxRedirects    = 10
+	maxHeaderBytes  = 1 << 20
+	readBufferBytes = 16 << 10 // so that a small file comes with its headers
 )
 
 // Tune fits a transport to range reads.
@@ -33,7 +34,7 @@ func Tune(t *http.Transport, o backend.Options) {
 	}
 	t.OnProxyConnectResponse = checkTunnel
 	t.MaxIdleConns, t.MaxIdleConnsPerHost = 2*backend.MaxConcurrency, 2*backend.MaxConcurrency // reads, and what confirms them
-	t.ReadBufferSize = 16 << 10                                                                // so that a small file comes with its headers
+	t.ReadBufferSize = readBufferBytes
 	t.MaxResponseHeaderBytes = maxHeaderBytes
 	// Under HTTP/2 all reads would share one connection, and its fate.
 	t.Protocols = new(http.Protocols)
