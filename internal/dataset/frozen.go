@@ -7,6 +7,8 @@ import (
 	"sync"
 	"unsafe"
 	"weak"
+
+	"golang.org/x/sys/unix"
 )
 
 // A File has five pointers, and each garbage collection would follow them all. With half a million files in 256 MiB, that
@@ -16,14 +18,32 @@ import (
 // A frozen list is an ordinary slice to read, copy from and drop. But a string that is stored in it
 // would be freed, so it must never be written to. The full-size tests check that; see frozen_guard.go.
 
-// Freeze returns a frozen copy of a list, with no spare room. A short list is not worth that, and may come back as it is.
+// Freeze moves files to a frozen list, which has no spare room. The caller must not use the old one again.
+// A short list is not worth that, and may come back as it is.
 func Freeze(files []File) []File {
 	if len(files) < leastShared {
 		return writeProtected(files)
 	}
 	f := NewFreezer(len(files))
-	f.Put(0, files)
+	const atOnce = 1 << 14
+	for first := 0; first < len(files); first += atOnce {
+		part := files[first:min(first+atOnce, len(files))]
+		f.Put(first, part)
+		vacate(part)
+	}
 	return f.Files()
+}
+
+// vacate clears part of a list, and gives its memory back to the system without waiting for the collector.
+func vacate(files []File) {
+	clear(files)
+	memory, page := bytesOf(files), uintptr(unix.Getpagesize())
+	memory = memory[min(-uintptr(unsafe.Pointer(&memory[0]))%page, uintptr(len(memory))):]
+	_ = unix.Madvise(memory[:uintptr(len(memory))/page*page], unix.MADV_DONTNEED) // they read as zeros either way
+}
+
+func bytesOf(files []File) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(files))), uintptr(len(files))*unsafe.Sizeof(File{}))
 }
 
 // A Freezer builds a frozen list from parts.

@@ -54,13 +54,17 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	} else if resumed != nil {
 		e.Strays = resumed.strays()
 	}
+	var lastFiles []dataset.File
+	if last != nil {
+		lastFiles = last.Job.Files
+	}
 	st, recovered, err := depot.OpenStore(out, j, p)
 	if err != nil {
 		return e, err
 	}
 	defer st.Close()
 	own, err := before(out)
-	runtime.KeepAlive(last) // so that its list of files is shared, and not decoded again
+	runtime.KeepAlive(lastFiles) // so that the list is shared, and not decoded again
 	if err != nil {
 		return e, err
 	}
@@ -256,9 +260,14 @@ func (h *importer) heldBytes() (n int64) {
 }
 
 func (h *importer) importFrom(ctx context.Context, base *Replica) error {
-	all := pairs(h.job, base)
+	found := pairs(h.job, base)
+	all := make([][2]int32, len(found)) // in half the memory, as the import is a night's peak
+	for n, p := range found {
+		all[n] = [2]int32{int32(p.file), int32(p.old)}
+	}
 	return h.store.Each(len(all), func(fsys disk.FS, n int) error {
-		b := fileImport{importer: h, base: base, pair: all[n], settled: settles(h.job, base, all[n])}
+		p := pair{int(all[n][0]), int(all[n][1])}
+		b := fileImport{importer: h, base: base, pair: p, settled: settles(h.job, base, p)}
 		return b.take(ctx, fsys)
 	})
 }

@@ -34,11 +34,11 @@ func (s *Store) CheckCached(piece int, stored []byte) error {
 }
 
 func (t *files) checkCached(fsys disk.FS, file int, offset int64, stored []byte) error {
-	t.each[file].opening.Lock()
+	t.opening(file).Lock()
 	t.moving.RLock()
 	defer t.moving.RUnlock()
 	written := t.each[file].staged && t.each[file].origin != hardLinked
-	t.each[file].opening.Unlock()
+	t.opening(file).Unlock()
 	if !written || len(stored) == 0 {
 		return nil
 	}

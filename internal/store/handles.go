@@ -49,9 +49,8 @@ func (t *files) acquire(file int, write bool) (*handle, error) {
 	if h := t.reuse(file, write); h != nil {
 		return h, nil
 	}
-	slot := &t.each[file]
-	slot.opening.Lock()
-	defer slot.opening.Unlock()
+	t.opening(file).Lock()
+	defer t.opening(file).Unlock()
 	if h := t.reuse(file, write); h != nil {
 		return h, nil
 	}

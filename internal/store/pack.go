@@ -73,8 +73,8 @@ func (t *files) storedExtents(extents []dataset.Extent) (reads []disk.BatchRead)
 
 // using calls use with a file's present name, which stays so meanwhile.
 func (t *files) using(file int, use func(name string) error) error {
-	t.each[file].opening.Lock()
-	defer t.each[file].opening.Unlock()
+	t.opening(file).Lock()
+	defer t.opening(file).Unlock()
 	t.moving.RLock()
 	defer t.moving.RUnlock()
 	if t.closed {
