@@ -39,7 +39,7 @@ func Enter(ctx context.Context, nice int) {
 }
 
 func fitProcessors(ctx context.Context, all int) {
-	defer runtime.GOMAXPROCS(all)
+	defer setProcessors(all)
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for then, was := time.Now(), usageSoFar(); ; {
@@ -50,7 +50,7 @@ func fitProcessors(ctx context.Context, all int) {
 		}
 		now, is := time.Now(), usageSoFar()
 		elapsed := now.Sub(then).Seconds()
-		runtime.GOMAXPROCS(processorsFor(all, (is.processor-was.processor).Seconds()/elapsed, float64(is.diskBytes-was.diskBytes)/elapsed))
+		setProcessors(processorsFor(all, (is.processor-was.processor).Seconds()/elapsed, float64(is.diskBytes-was.diskBytes)/elapsed))
 		then, was = now, is
 	}
 }

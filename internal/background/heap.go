@@ -1,11 +1,13 @@
 package background
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -32,13 +34,36 @@ func limitFor(live, overhead, files uint64) uint64 {
 }
 
 // LimitHeap keeps garbage from doubling a large job's memory, for the rest of the process's life.
-func LimitHeap() { limitHeap(nil) }
+func LimitHeap() { (&heapWatch{percent: usualPercent}).afterCycle() }
 
 // recentCycles is how many collections the live heap is judged by. Each counts as live whatever was allocated during it, so a limit that
 // followed the last alone would rise with every burst of garbage.
 const recentCycles = 6
 
-func limitHeap(recent []uint64) {
+// A small heap that is collected more often than restless, as during a listing, may grow further between collections. The limit still holds.
+const (
+	restless                  = 50 * time.Millisecond
+	usualPercent, mostPercent = 100, 800
+)
+
+type heapWatch struct {
+	recent  []uint64  // the live heaps
+	last    time.Time // when the last collection ended
+	percent int       // as in GOGC
+}
+
+func (w *heapWatch) afterCycle() {
+	percent := max(w.percent/2, usualPercent)
+	if gap := time.Since(w.last); gap < restless && len(w.recent) == recentCycles { // any process has a few as it starts
+		percent = min(2*w.percent, mostPercent)
+	} else if gap < 4*restless {
+		percent = w.percent
+	}
+	if percent != w.percent && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+	w.last, w.percent = time.Now(), percent
+
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(samples)
@@ -46,7 +71,7 @@ func limitHeap(recent []uint64) {
 	for _, s := range samples[2:] {
 		overhead -= s.Value.Uint64()
 	}
-	recent = append(recent[max(len(recent)+1-recentCycles, 0):], live)
-	debug.SetMemoryLimit(int64(limitFor(slices.Min(recent), overhead, uint64(mostFiles.Load()))))
-	runtime.AddCleanup(new(*byte), func(struct{}) { limitHeap(recent) }, struct{}{}) // which runs after the next collection
+	w.recent = append(w.recent[max(len(w.recent)+1-recentCycles, 0):], live)
+	debug.SetMemoryLimit(int64(limitFor(slices.Min(w.recent), overhead, uint64(mostFiles.Load()))))
+	runtime.AddCleanup(new(*byte), (*heapWatch).afterCycle, w) // which runs after the next collection
 }

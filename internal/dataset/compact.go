@@ -176,6 +176,8 @@ func (c *Collector) borrowStrings(f *File) {
 			for n, text := range f.texts() {
 				if *text == *theirs[n] {
 					*text = *theirs[n]
+				} else if *theirs[n] != "" && strings.HasSuffix(*text, *theirs[n]) {
+					c.pack(text) // a listing has marked it for now, and so will the next, which then cannot borrow it either
 				}
 			}
 			return
@@ -205,13 +207,16 @@ func (c *Collector) packStrings(f *File) {
 	for _, text := range f.texts() {
 		if text == &f.Name && strings.HasSuffix(f.Object, f.Name) {
 			f.Name = f.Object[len(f.Object)-len(f.Name):]
-			continue
-		} else if *text == "" {
-			continue
-		} else if len(c.arena)+len(*text) > cap(c.arena) {
-			c.arena = newArena(max(min(arenaBytes, 128*c.room), len(*text)))
+		} else if *text != "" {
+			c.pack(text)
 		}
-		c.arena = append(c.arena, *text...)
-		*text = unsafe.String(&c.arena[len(c.arena)-len(*text)], len(*text))
 	}
+}
+
+func (c *Collector) pack(text *string) {
+	if len(c.arena)+len(*text) > cap(c.arena) {
+		c.arena = newArena(max(min(arenaBytes, 128*c.room), len(*text)))
+	}
+	c.arena = append(c.arena, *text...)
+	*text = unsafe.String(&c.arena[len(c.arena)-len(*text)], len(*text))
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"path"
+
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/state"
@@ -28,7 +30,7 @@ func (r *Replica) deferred() bool { return r.Job == nil }
 // openIfUseful returns the copy that a stand-in is for, or nil if that has none of the files which the job lacks.
 func (h *importer) openIfUseful(standIn *Replica) (*Replica, error) {
 	signs := func(f dataset.File) [2]uint64 {
-		byVersion, bySum := clue{size: f.Size, version: f.Version}, clue{size: f.Size, sum: f.Checksum}
+		byVersion, bySum := clue{size: f.Size, version: f.Version, base: path.Base(f.Name)}, clue{size: f.Size, sum: f.Checksum}
 		if !f.Checksum.Known() {
 			bySum = byVersion
 		}

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mete/internal/background"
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/event"
@@ -83,6 +84,10 @@ type try struct {
 }
 
 func (t *try) run(ctx context.Context) error {
+	if err := t.resolve(ctx); err != nil {
+		return t.recover(ctx, Failure{Err: err})
+	}
+	defer background.BeginJob(len(t.peer.Job.Files), t.peer.Job.Layout.Bytes())()
 	if err := t.prepare(ctx); err != nil {
 		return t.recover(ctx, Failure{Err: err})
 	}
@@ -115,14 +120,16 @@ func (t *try) run(ctx context.Context) error {
 	return err
 }
 
+func (t *try) resolve(ctx context.Context) (err error) {
+	t.peer.FollowRedirects(t.Listing)
+	t.peer.Policy.TopMode = t.Listing.TopMode
+	t.peer.Resolved, err = t.Resolve(ctx, t.Listing)
+	return err
+}
+
 // prepare completes the node's configuration, and fills its store with all that this machine has of the job.
 func (t *try) prepare(ctx context.Context) (err error) {
 	peer := &t.peer
-	peer.FollowRedirects(t.Listing)
-	peer.Policy.TopMode = t.Listing.TopMode
-	if peer.Resolved, err = t.Resolve(ctx, t.Listing); err != nil {
-		return err
-	}
 	began := time.Now()
 	t.place = Place{Out: peer.Out, Base: peer.Out, Policy: peer.Policy, Report: peer.Report}
 	t.place.Policy.SetAside = event.ReportAside(peer.Report)
