@@ -131,8 +131,10 @@ type runHistory struct {
 	doneAs   Entry // the output at that time
 	signal   string
 	full     bool
-	member   bool // it has said so
-	reader   bool // it has asked for data
+	member   bool    // it has said so
+	reader   bool    // it has asked for data
+	named    bool    // it has said which job it works on
+	early    []Entry // what it was served before that was heard, as stage passes events on late
 }
 
 type moment struct {
@@ -211,7 +213,11 @@ func (h *history) take(e Entry) {
 	case Progress:
 		h.progress()
 	case Served:
-		h.served(e)
+		if h.terms.Form == byStage && !h.run.named && h.run.reports == 0 && !h.run.exited {
+			h.run.early = append(h.run.early, e)
+		} else {
+			h.served(e)
+		}
 	case Unconfirmed:
 		clear(h.run.fresh)
 	case PowerLost: // no program can keep a read while its disk has yet to answer a sync
@@ -293,6 +299,7 @@ func (h *history) left(peers map[string]*history) {
 }
 
 func (h *history) progress() {
+	h.judgeEarlyReads()
 	h.run.reports++
 	for chunk, then := range h.run.fresh {
 		if h.run.reports-then.reports >= reportsToSync && h.at-then.at >= timeToSync && !h.run.full && h.run.signal == "" {
@@ -373,6 +380,7 @@ func (h *history) done() {
 func (h *history) exited(status int) {
 	r := &h.run
 	r.exited = true
+	h.judgeEarlyReads()
 	if r.alone {
 		h.kept(r.saved, "does not say so again after a restart")
 	}
@@ -402,7 +410,15 @@ func (h *history) beginJob(id string) {
 		clear(h.run.fresh)
 		d.paid, d.served, d.reads = map[int]time.Duration{}, map[int]bool{}, 0
 	}
-	d.job = id
+	d.job, h.run.named = id, true
+	h.judgeEarlyReads()
+}
+
+func (h *history) judgeEarlyReads() {
+	for _, e := range h.run.early {
+		h.served(e)
+	}
+	h.run.early = nil
 }
 
 func (h *history) stageEnded(e Entry) {
