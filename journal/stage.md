@@ -87,6 +87,7 @@ could read, and those reads were not shaped. Every copy was compared. Seconds, i
 |---|--:|--:|--:|--:|
 | Unlimited | 4.3, 3.9 | 3.7, 3.8 | 4.6, 4.1 | 3.7, 4.1 |
 | 1 Gbit/s | 14.3, 15.5 | 9.3, 9.5 | 4.9, 4.6 | 4.4, 4.4 |
+| 10 Gbit/s, 16 nodes on 32 busy cores; one run | 10.0 | 7.2 | 4.5 | 3.6 |
 
 From `mete vault` over plain HTTP with no hashes, where each byte is read twice, one run each took 6.7 s and, through a 1 Gbit/s link, 10.8 s.
 With unlimited links all are bound by the four cores. Compression takes 29% of mete's processor time there, and is what wins at 1 Gbit/s. No other part takes a tenth.
