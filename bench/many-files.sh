@@ -98,7 +98,8 @@ agent() {
 		"$mete" agent "${vault[@]}" "${as[@]}" "${terms[@]}" --out "$out/$1.agent" --hard-links --every 1h --settle 0 &>"log.$1" &
 		echo $! >"agent.$1"
 	fi
-	local process=/proc/$(<"agent.$1") ticks
+	local process ticks
+	process=/proc/$(<"agent.$1")
 	ticks=$(awk '{ print $14 + $15 }' "$process/stat")
 	echo 5 >"$process/clear_refs" # which resets its peak memory
 	[[ ! $was || $1 != 1 ]] || "$mete" sync "${as[@]}" &>sync.log
