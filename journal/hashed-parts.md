@@ -41,8 +41,13 @@ One run each, with 8 peers and 48.3 parts. Every copy was compared.
 | MinIO, seal | quiet | 1.00 | 0.63 | 0.65 |
 | | `silent`; `forge-all`; `all` | 1.00 | 1.00 | 1.35; 1.24; 1.35 |
 | | `dissent,withhold` | 1.06 | 1.06 | 1.35 |
+| MinIO, seal, 24 peers and 96.4 parts | quiet | 1.00 | 0.63 | 0.69 |
+| | `all` | 1.01 | 1.01 | 1.56 |
 | versitygw, checksum | quiet | 1.00 | 0.63 | 0.63 |
 | | `all` | 1.01 | 1.01 | 1.03 |
+
+A tree of five files from `aws s3 sync` went by seal on MinIO and by checksum on versitygw, and `verify` passed. On MinIO one changed byte cost the fleet
+one part. On both, finished copies of 991d55c were taken up with no data read again.
 
 Not run: AWS itself, or 800 real peers.
 
@@ -50,3 +55,4 @@ Not run: AWS itself, or 800 real peers.
 - One file with no hash puts a whole tree under the checksum rule, and so do more than 1,000 small ones. Those then go by quorum.
 - On versitygw, or without `s3:GetObjectAttributes`, every peer sends a `HEAD` for each part: four million for the example.
 - `mete plan --faults crash` does not ask about parts, so its rows for the other rules leave them out.
+- Without `--faults`, small files are not asked about, so a tree that has some is still told to give that flag.
