@@ -31,6 +31,11 @@ an earlier job. I first overlooked the third. An unfinished copy of 991d55c woul
 
 A new test showed that an object which was replaced between its `HEAD` and that of its first part was asked about for a minute before the listing began again. That is mended.
 
+An outside tester found two more, on MinIO. Each has a test that failed first.
+
+- An upload whose part numbers have gaps could not be fetched without the list, as a refused `HEAD` was taken for a change. Every peer now leaves its hash untrusted (`TestAnUploadWhosePartNumbersHaveGapsIsLeftAsItWasListed`).
+- After a night that parts had sealed, agents waited 15 minutes for a seal if the next version lacked a hash (`TestAgentsAwaitNoSealWhereOnlyPartsStoodInForOne`).
+
 ## Measured
 `bench/hashed-parts.py`: real processes, an upload from awscli 1.45, three peers in eight declared liars, and a proxy for each peer that counts bytes.
 One run each, with 8 peers and 48.3 parts. Every copy was compared.
@@ -56,3 +61,4 @@ Not run: AWS itself, or 800 real peers.
 - On versitygw, or without `s3:GetObjectAttributes`, every peer sends a `HEAD` for each part: four million for the example.
 - `mete plan --faults crash` does not ask about parts, so its rows for the other rules leave them out.
 - Without `--faults`, small files are not asked about, so a tree that has some is still told to give that flag.
+- An unfinished copy made under `--faults crash`, and resumed with liars declared, keeps only its whole parts. In the tester's trial a peer read up to 154 of its own chunks again.

@@ -42,7 +42,6 @@ On a night that reads nothing, a new redirect of only the small files in a deep 
 | Idea | Why not |
 |---|---|
 | Sparing small allocations: URLs for errors, copies of headers, parsed queries | 5% fewer bytes, and no change in time |
-| Few Go processors while listing | The setting is the whole process's, and an agent may be syncing another dataset at line rate |
 | The second walk beside the `HEAD`s | It would hide about 0.15 s, and need a third walk wherever a `HEAD` adds anything |
 | The second walk beside the sync | Peers could begin different jobs from different blends. On a first night nginx's workers are busy with reads anyway |
 

@@ -118,13 +118,13 @@ func (a *agent) missesSeal(s *observation) bool {
 		(s.dear || slices.ContainsFunc(s.listing.Files, unsure) || hasModes(last) && !hasModes(s.listing.Files))
 }
 
-// lastJob returns the files of the job that was begun last, and whether it had a seal.
+// lastJob returns the files of the job that was begun last, and whether it had a published seal.
 // A full disk may have kept one from being recorded, and the disk may be away.
 func (a *agent) lastJob() (files []dataset.File, sealed bool) {
 	all, _ := a.versions.list()
 	for _, v := range all {
 		if j, _, _, err := depot.Stored(a.versions.path(v)); err == nil {
-			return j.Files, len(j.SealPages) > 0
+			return j.Files, len(j.SealPages) > 0 && j.PartSize == 0
 		}
 	}
 	if a.syncing == nil {

@@ -172,6 +172,21 @@ func TestAgentsReadOnlyThePartsThatHaveChanged(t *testing.T) {
 	})
 }
 
+func TestAgentsAwaitNoSealWhereOnlyPartsStoodInForOne(t *testing.T) {
+	Run(t, 5, func(f *Fleet) {
+		b := newBucket(f, sourcetest.Uploads{"a": inParts(40, "monday", partSize)})
+		b.start(f.Peers, "agent", "--settle", "0s", "--every", "5s")
+		f.Peers.AwaitCurrent()
+		was := f.Vault.Sum()
+		b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+			r.Header.Del("X-Amz-Checksum-Mode")
+			return false
+		})
+		b.publish(sourcetest.Uploads{"a": inParts(40, "tuesday", partSize)})
+		f.Peers.AwaitCurrent(was)
+	})
+}
+
 func TestAPartThatFailsItsHashStopsEveryPeer(t *testing.T) {
 	Run(t, 5, func(f *Fleet) {
 		uploads := sourcetest.Uploads{"a": inParts(200, "a", partSize)}

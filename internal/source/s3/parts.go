@@ -60,7 +60,9 @@ func (s *Bucket) uploads(ctx context.Context, files []dataset.File) (map[string]
 				u = (*last)[f]
 			}
 			if u.Sizes == "" {
-				u, err = s.upload(ctx, f)
+				if u, err = s.upload(ctx, f); errors.Is(err, errNoParts) { // as when their numbers have gaps
+					return nil
+				}
 			}
 			if u.Sizes != "" {
 				mu.Lock()
@@ -72,7 +74,7 @@ func (s *Bucket) uploads(ctx context.Context, files []dataset.File) (map[string]
 	}
 	err := group.Wait()
 	s.lastUploads.Store(&byFile)
-	if errors.Is(err, backend.ErrUnsteady) || errors.Is(err, errNoParts) { // the listing was told of the first part
+	if errors.Is(err, backend.ErrUnsteady) {
 		err = fmt.Errorf("%w while its parts were being listed (%v); run again to sync the new version", backend.ErrChanged, err)
 	}
 	return byName, err
@@ -152,6 +154,9 @@ func (s *Bucket) listParts(ctx context.Context, f dataset.File, count int) (part
 			return nil, err
 		}
 		for _, p := range page.ObjectParts.Parts {
+			if p.PartNumber != nil && int(*p.PartNumber) != len(parts)+1 {
+				return nil, nil // a peer that may not list them has only HEAD, which goes by number
+			}
 			parts = append(parts, partOf(p.Size, p.ChecksumSHA256))
 		}
 		in.PartNumberMarker = page.ObjectParts.NextPartNumberMarker

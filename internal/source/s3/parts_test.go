@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -75,5 +77,34 @@ func TestAnObjectThatIsReplacedWhileItsPartsAreListed(t *testing.T) {
 	replaced.Store(true)
 	if _, err := src.Traits().Uploads(t.Context(), files); !errors.Is(err, source.ErrChanged) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// MinIO keeps the numbers that the uploader chose. HEAD cannot then find every part, so no peer may go by the list either.
+func TestAnUploadWhosePartNumbersHaveGapsIsLeftAsItWasListed(t *testing.T) {
+	t.Parallel()
+	store := Uploads{"key": {Data: []byte("four parts"), Parts: []int{3}}}
+	for _, mayList := range []bool{false, true} {
+		src := MustNew(t, "s3://vault/key", ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch query := r.URL.Query(); {
+			case query.Get("partNumber") == "2":
+				w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+			case !query.Has("attributes"):
+				store.ServeHTTP(w, r)
+			case !mayList:
+				w.WriteHeader(http.StatusForbidden)
+			default:
+				answer := httptest.NewRecorder()
+				store.ServeHTTP(answer, r)
+				list := answer.Body.String()
+				for number := 1; number < 8; number += 2 {
+					list = strings.Replace(list, "<Part><Size>", fmt.Sprintf("<Part><PartNumber>%d</PartNumber><Size>", number), 1)
+				}
+				fmt.Fprint(w, list)
+			}
+		})))
+		if found, err := src.Traits().Uploads(t.Context(), MustList(t, src)); len(found) > 0 || err != nil {
+			t.Errorf("with the list allowed (%t), it found %d uploads: %v", mayList, len(found), err)
+		}
 	}
 }
