@@ -6,7 +6,7 @@
 
 **Cause.** A sum shows that its file is wrong, but not where. So each piece needs further readers until one is honest, and the unluckiest piece needs many.
 
-**Fix.** None. To allow fewer readers [was tried](bug-delays-and-liars-raise-bill.md), and leaves peers unfinished. A seal names the wrong piece, and kept that night to 1.4 shares. With other faults the audits under a seal read 3.0 to 6.6.
+**Fix.** [Passes in one circle](passes-in-a-circle.md) about halved it, and `mete plan` now quotes 6.9. That is still over the aim. To allow fewer readers [was tried](bug-delays-and-liars-raise-bill.md), and leaves peers unfinished. A seal names the wrong piece, and kept that night to 1.4 shares. With other faults the audits under a seal read 3.0 to 6.6.
 
-**Test.** `TestWithAChecksumANightWithLiarsReadsAFewSharesAndALogarithm` is expected to fail. By the simulator's meter the worst of 64 peers reads 6.3 shares, where the aim allows 5.1. That is a bad night for so few: most stay within it.
-`TestWithAChecksumANightWithLiarsCostsAFewSharesAndALogarithm` is expected to fail too, and has the forecast for 800.
+**Test.** `TestWithAChecksumANightWithLiarsCostsAFewSharesAndALogarithm` is expected to fail, and has the forecast for 800.
+Its twin among 64 simulated peers read 6.3 shares where the aim allows 5.1, and passes now.

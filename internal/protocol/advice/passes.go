@@ -36,7 +36,8 @@ type review struct {
 	stands  bool       // a mismatch is of the bytes that are held now
 }
 
-// longJob is the age of a job, in patiences, from which it is worth waiting to see whether fewer passes than the usual run will do.
+// longJob is the age of a job, in patiences, from which it is worth waiting to see whether fewer passes will do.
+// In a shorter job those waits would be much of the time, so each step takes one pass more than is surely needed.
 const longJob = 16
 
 // Depth is how many readers of each piece this peer wants to hear from.
@@ -48,7 +49,7 @@ func (a *Advisor) usualRun(liars int) int {
 }
 
 // updatePasses makes the first pass as soon as a lie is proved, so that it runs beside the download. After a mismatch the count
-// goes to the usual run, in a long job by doubling, and then rises by one. Each step waits for the last to have had its effect.
+// goes to the usual run, in a long job by doubling, and then rises by one or two. Each step waits for the last to have had its effect.
 func (a *Advisor) updatePasses() {
 	v := a.View
 	if a.job.Rule != job.Checksum || !v.Alarmed() || v.Unchecked() == 0 {
@@ -59,13 +60,17 @@ func (a *Advisor) updatePasses() {
 		a.beside = max(a.beside, usual) // several liars have left no proof, so this is no accident
 	}
 	r, ended := a.reviewPass()
+	next, short := max(min(2*a.pass+1, usual), a.pass+1), a.now < longJob*a.patience()
+	if short && usual > 1 {
+		next = max(usual, a.pass+1) + 1
+	}
 	switch {
-	case r.debtors != nil && a.pass < usual && a.now < longJob*a.patience():
-		a.beginPass(usual)
+	case r.debtors != nil && a.pass < usual && short:
+		a.beginPass(next)
 	case a.pass < a.beside:
 		a.beginPass(a.beside)
 	case ended && a.passIsOver(r) && a.pass < a.job.Peers-1:
-		a.beginPass(max(min(2*a.pass+1, usual), a.pass+1))
+		a.beginPass(min(next, a.job.Peers-1))
 	}
 }
 
