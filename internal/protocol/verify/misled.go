@@ -59,6 +59,9 @@ func (s *State) doubtReads() bool {
 	if !s.allTrusted || s.misled || s.failed || s.unchecked == 0 || s.ledger.Liars() <= s.Job.Liars {
 		return false
 	}
+	if s.Follows() && s.own.Count(0, s.Pieces()) == 0 { // it has judged by quorums alone
+		return false
+	}
 	s.distrustReads()
 	return true
 }
@@ -66,8 +69,11 @@ func (s *State) doubtReads() bool {
 // distrustReads undoes all that rests on this peer's reads, for the rest of the run. The bytes stay, as provisional.
 func (s *State) distrustReads() {
 	s.misled = true
+	s.refute() // for it may be the quorums that are wrong
 	s.pardon()
-	s.ledger.Expose(s.Self) // so that its own claims keep no root alive
+	if !s.Follows() {
+		s.ledger.Expose(s.Self) // so that its own claims keep no root alive
+	}
 	clear(s.disproved)
 	for i := range s.sure.All() {
 		if s.overruled.Add(i); !s.confirmed.Has(i) {
