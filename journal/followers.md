@@ -98,6 +98,8 @@ with 10,000 nodes since. The other two rows of 10,000 are from earlier builds st
 
 ## What is left
 
+The hostile night and seed 7014 have [since been mended](circles-of-liars.md).
+
 - Followers hear of no convictions. When members forge everything, followers wait for the endorsed
   list: 2.0 floors under the quorum rule, and 2.5 under the checksum rule.
 - One member in each of nine zones takes 1.7 to 2.0 floors. A zone's only follower takes about 1.4,

@@ -54,5 +54,5 @@ time. That cost has not been measured in a large crowd.
 Considered, and not built: letting any follower that is short of links roam. That would act sooner, but small
 honest zones would keep links to other zones.
 
-Still open: such liars can hold a follower back for the first ten minutes. A callee can also make a follower
+Such liars could still hold a follower back for the first ten minutes, until [a later mend](circles-of-liars.md). Still open: a callee can make a follower
 keep a link that it dialled only for addresses, in place of its old link to that callee.

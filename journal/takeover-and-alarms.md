@@ -36,4 +36,4 @@ So the word only prompts a call, which costs nothing if it is refused. With it, 
 Arrivals had been counted twice a second, which made their window an eighth longer than it seemed. They are counted that way again, and the night reads about 1.05.
 
 ## Left
-A machine that loses power refuses nothing, and still costs 2 s or more.
+A machine that loses power refuses nothing, and still cost 2 s or more. [short-jobs](short-jobs.md) takes that up.

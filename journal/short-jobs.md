@@ -1,0 +1,43 @@
+# Waits that shrink with the job
+
+**Decision:** under the crash and seal rules, the waits for silent and withholding peers shrink in proportion to a job of under 40 s.
+A guess that costs reads is mostly hastened only while the links are idle. [The design](../docs/design/links.md#short-jobs) has the rules.
+
+## The problem
+
+Twelve peers on fast links, with two liars and one frozen, took about two floors. A simulated job of 4.8 s showed why. The links had moved
+all that honest peers had read after 4 s. They then stood idle until 8 s, and two more rounds of spare readers took 2 s each.
+
+## What was tried
+
+The figures are simulated, for that job: the slowest peer in floors, as the mean of four seeds. One peer freezes, and two attack.
+
+| Design | `withhold` | `all` | What quiet nights read, copies |
+|---|--:|--:|---|
+| Fixed waits | 2.39 | 3.18 | 1.00 |
+| Every wait shrinks with the job | 1.23 | 1.31 | **1.23** in three regions; **1.13** with 40 peers and tiny pieces |
+| Dear guesses shrink only while the links are idle | 1.41 | 1.52 | 1.00; 1.02 |
+| And the look for withholders always does, in a fleet of one site | 1.39 | 1.50 | |
+| And an offer puts off a read for less time | 1.36 | 1.35 | 1.02 with tiny pieces |
+| **And only a link that brings next to nothing is judged late sooner** | 1.43 | 1.34 | 1.00 |
+
+The second row was our first design, and an existing test of the quiet bill caught it. Pieces from another region queue behind their exporter for much of
+a job, however short the job is. So their readers looked like withholders. The last row costs a little under attack. Without it, the quiet night
+with tiny pieces sent 4.2 copies between regions in place of 3.3, because a queue made near neighbours look unreliable.
+
+Word of who is alive used to spread too slowly for any wait under 2 s. It now goes to every neighbour at each tick, but only in the last 3 s on
+fast links, since before that a peer waits longer anyway. With one of six peers frozen in a job of half a second, the rest took 0.87 s, and 3.34 s with no haste.
+
+**A wrong guess.** The first version turned the haste off if the patience was over its default. It worked in the simulator and did nothing on real
+processes, because a node adds its start-up time to the patience. The excess is now added to each wait.
+
+## With real processes
+
+`scenarios/short-among-liars.json` is that night at 250 Mbit/s, with a floor of 6.4 s. On four cores of a busy machine the slowest undisturbed peer
+took 2.16 floors at 3ef53098. On three new seeds it now took 1.10, 1.27 and 1.21, and the fleet read at most 1.04 copies.
+
+## Left
+
+- Twelve peers in three regions, 80 ms apart, still take 2.2 floors under `withhold` and 2.6 under `all`, against 3.0 and 4.2 with fixed waits. A region may be left with
+  two honest members, which must fetch most of the data from afar.
+- The checksum and quorum rules keep their fixed waits.
