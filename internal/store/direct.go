@@ -120,6 +120,9 @@ func (s *Store) writeDirect(h *handle, in placed, piece int, at dataset.Piece) e
 	s.mu.Lock()
 	used := ends{piece > 0 && s.pieces[piece-1].held, piece+1 < len(s.pieces) && s.pieces[piece+1].held}
 	s.mu.Unlock()
+	if s.layout.PieceSize() < h.direct.Block { // then pieces beyond the neighbours may have written its blocks
+		used = ends{true, true}
+	}
 	// The fresh blocks go first. By then a neighbour that was writing an edge has mostly finished.
 	fresh := s.edges.lockFresh(w.all, ends{w.from > 0, w.to < len(w.blocks)}, used)
 	for _, r := range []blockRange{fresh, {at.File, w.all.first, fresh.first - 1}, {at.File, fresh.last + 1, w.all.last}} {
