@@ -10,6 +10,8 @@
 
 A disk that writes 2.5 GB/s or reads 4.8 fits all of that. So the relay is bound by its disk, and mete lost by reading a third of what it served, though only a peer's own reads are asked for.
 
+Unless they say otherwise, the new builds in this entry had [a record layer](record-layer.md) that was later taken out.
+
 ## Causes, and what each mend gained
 Four peers, 1.4 GB, on four busy cores. The figure is the MiB that a peer read from its disk to serve about 1,000: the range over the peers of two runs, or of one sealed run in the last row. Each row adds to the one above.
 

@@ -47,7 +47,7 @@ func (p *process) accept(caller *caller) {
 	if c.hello = readHello(c.Conn); c.hello == nil {
 		return
 	}
-	secure, err := c.secure(c.ctx, tls.Server, &tls.Config{
+	secure, err := Handshake(c.ctx, tls.Server, c.socket, &tls.Config{
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return p.answer(c, hello) }})
 	if c.host == nil {
 		return
@@ -69,9 +69,9 @@ func (p *process) accept(caller *caller) {
 		defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()
 		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember}, secure)
 		secure.Close()
-	} else if !from.Viewer && c.takeOver(secure, false) == nil && c.host.addWorker(c.job) {
+	} else if !from.Viewer && c.host.addWorker(c.job) {
 		defer c.job.workers.Done()
-		c.job.accept(caller, *from, purpose)
+		c.job.accept(caller, secure, *from, purpose)
 	}
 }
 

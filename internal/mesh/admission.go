@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"mete/internal/fleet"
-	"mete/internal/mesh/record"
 )
 
 const (
@@ -180,23 +179,23 @@ func (r *pool) remove(c *caller) {
 // TLS could wait for it too, but at several times the memory.
 func readHello(conn io.Reader) []byte {
 	const messageHead, handshake = 4, 22
-	head := make([]byte, record.HeadBytes)
+	head := make([]byte, recordHead)
 	if _, err := io.ReadFull(conn, head); err != nil {
 		return nil
 	}
-	size := record.BodyBytes(head)
+	size := recordLength(head)
 	if head[0] != handshake || size < messageHead || size > maxHandshakeBytes {
 		return nil
 	}
-	whole := append(head, make([]byte, size)...)
-	body := whole[record.HeadBytes:]
+	record := append(head, make([]byte, size)...)
+	body := record[recordHead:]
 	if _, err := io.ReadFull(conn, body); err != nil {
 		return nil
 	}
 	if int(body[1])<<16|int(body[2])<<8|int(body[3]) != size-messageHead {
 		return nil
 	}
-	return whole
+	return record
 }
 
 // Client returns the settings for one call to a member. They offer two ALPN names: the purpose, and a token or FollowerProtocol.

@@ -114,23 +114,23 @@ func (m *Mesh) dial(to Target, visit bool, toConnect, inAll time.Duration) {
 		purpose = VisitProtocol
 	}
 	call, began := NewCall(m.cfg.Identity, to, purpose), time.Now()
-	s, err := m.connect(m.ctx, call, toConnect, inAll)
+	s, secure, err := m.connect(m.ctx, call, toConnect, inAll)
 	if err != nil {
 		m.cfg.Handler.DialFailed(to.Peer, visit, AddressError{err, to.Address})
 		return
 	}
 	defer s.hangUp()
 	m.run(&Link{Peer: call.Callee.Index, Remote: *call.Callee, Address: to.Address, Dialed: true, Visit: visit,
-		socket: s, dialTime: dialTime(s, began)}, func() {})
-	call.noteRefusal(s.records.Err())
+		socket: s, secure: secure, dialTime: dialTime(s, began)}, func() {})
+	call.noteRefusal(secure.NetConn().(*limitedConn).failure)
 }
 
 // connect makes a call, and returns a socket that lasts until ctx ends at most.
 // It looks the host up afresh each time, so a peer that moves is found again.
-func (m *Mesh) connect(ctx context.Context, c Call, toConnect, inAll time.Duration) (*socket, error) {
+func (m *Mesh) connect(ctx context.Context, c Call, toConnect, inAll time.Duration) (*socket, *tls.Conn, error) {
 	calling, err := c.guard(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	calling, cancel := context.WithTimeout(calling, inAll)
 	defer cancel()
@@ -138,14 +138,11 @@ func (m *Mesh) connect(ctx context.Context, c Call, toConnect, inAll time.Durati
 	conn, err := m.host.dialer.DialContext(connecting, "tcp", c.Address)
 	stop()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	s := newSocket(ctx, conn)
 	c.Config.ServerName = serverName(m.cfg.Job, m.host.name)
-	secure, err := s.secure(calling, tls.Client, c.Config)
-	if err == nil {
-		err = s.takeOver(secure, true)
-	}
+	secure, err := Handshake(calling, tls.Client, s, c.Config)
 	switch {
 	case err != nil:
 	case c.hearsay && c.id.Is(*c.Callee):
@@ -153,8 +150,8 @@ func (m *Mesh) connect(ctx context.Context, c Call, toConnect, inAll time.Durati
 	case !c.id.WhileAdmitted(s.ctx, *c.Callee, s.cancel):
 		err = errors.New("the roster no longer admits it")
 	default:
-		return s, nil
+		return s, secure, nil
 	}
 	s.hangUp()
-	return nil, err
+	return nil, nil, err
 }

@@ -27,19 +27,6 @@ import (
 	"mete/internal/wire"
 )
 
-// A visitorWriter writes to TLS in records that a host will take.
-type visitorWriter struct{ secure io.Writer }
-
-func (w visitorWriter) Write(b []byte) (n int, err error) {
-	for record := range slices.Chunk(b, visitorRecordBytes) {
-		written, err := w.secure.Write(record)
-		if n += written; err != nil {
-			return n, err
-		}
-	}
-	return n, nil
-}
-
 // bloated returns a stranger's settings, whose certificate lists so many empty names. Each is 2 bytes, and about 150 once parsed.
 func bloated(t *testing.T, names int) *tls.Config {
 	public, key, err := ed25519.GenerateKey(nil)

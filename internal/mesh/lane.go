@@ -28,7 +28,8 @@ const maxLanes = 7 // of one link
 // A linkName is known only to the two ends of a link.
 type linkName [16]byte
 
-func nameOf(state tls.ConnectionState) (name linkName) {
+func nameOf(secure *tls.Conn) (name linkName) {
+	state := secure.ConnectionState()
 	secret, _ := state.ExportKeyingMaterial("EXPERIMENTAL mete link", nil, len(name)) // TLS 1.3 has no reason to fail
 	copy(name[:], secret)
 	return name
@@ -37,6 +38,7 @@ func nameOf(state tls.ConnectionState) (name linkName) {
 type lane struct {
 	link    *Link
 	socket  *socket
+	secure  *tls.Conn
 	sending context.Context // ends when it is to take no more pieces
 	retire  context.CancelFunc
 }
@@ -54,14 +56,14 @@ func (l *Link) dialLane() *lane {
 	if l.Address != "" {
 		to = At(l.Address)
 	}
-	s, err := m.connect(l.socket.ctx, NewCall(m.cfg.Identity, to, LaneProtocol), handshakeTimeout/4, handshakeTimeout/2)
+	s, secure, err := m.connect(l.socket.ctx, NewCall(m.cfg.Identity, to, LaneProtocol), handshakeTimeout/4, handshakeTimeout/2)
 	if err == nil {
 		limit := time.AfterFunc(handshakeTimeout/2, s.cancel)
-		if err = s.say(l.socket.name[:]...); err == nil {
-			_, err = io.ReadFull(s.records, make([]byte, 1))
+		if _, err = secure.Write(l.name[:]); err == nil {
+			_, err = io.ReadFull(recordReader{secure: secure}, make([]byte, 1))
 		}
 		if limit.Stop() && err == nil {
-			if n := l.attach(s); n != nil {
+			if n := l.attach(s, secure); n != nil {
 				go func() {
 					defer m.lanesOut.Release(1)
 					n.run()
@@ -76,14 +78,14 @@ func (l *Link) dialLane() *lane {
 }
 
 // acceptLane joins a call to the link that it names, if the same node dialled that. It returns when the lane has ended.
-func (m *Mesh) acceptLane(c *caller, from fleet.Node) {
+func (m *Mesh) acceptLane(c *caller, secure *tls.Conn, from fleet.Node) {
 	var name linkName
 	limit := time.AfterFunc(handshakeTimeout, c.cancel)
-	if _, err := io.ReadFull(c.records, name[:]); !limit.Stop() || err != nil {
+	if _, err := io.ReadFull(recordReader{secure: secure}, name[:]); !limit.Stop() || err != nil {
 		return
 	}
 	links := m.beat.all()
-	at := slices.IndexFunc(links, func(l *Link) bool { return l.socket.name == name && !l.Dialed && l.Remote.Name == from.Name })
+	at := slices.IndexFunc(links, func(l *Link) bool { return l.name == name && !l.Dialed && l.Remote.Name == from.Name })
 	if at < 0 || !m.lanesIn.TryAcquire(1) {
 		return
 	}
@@ -94,15 +96,15 @@ func (m *Mesh) acceptLane(c *caller, from fleet.Node) {
 		}
 		defer m.followersLanes.Release(1)
 	}
-	if n := links[at].attach(c.socket); n != nil {
+	if n := links[at].attach(c.socket, secure); n != nil {
 		m.host.admission.leave(c)
-		_ = c.say(1) // the lane's reader meets any error too
+		_, _ = secure.Write([]byte{1}) // the lane's reader meets any error too
 		n.run()
 	}
 }
 
 // attach returns a lane that must be run, or nil if the link is full or closing.
-func (l *Link) attach(s *socket) *lane {
+func (l *Link) attach(s *socket, secure *tls.Conn) *lane {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.closing || len(l.lanes) == maxLanes {
@@ -110,7 +112,7 @@ func (l *Link) attach(s *socket) *lane {
 	}
 	s.mesh, s.traffic = l.mesh, &l.traffic
 	s.readAhead(l.mesh.readAhead())
-	n := &lane{link: l, socket: s}
+	n := &lane{link: l, socket: s, secure: secure}
 	n.sending, n.retire = context.WithCancel(s.ctx)
 	l.lanes = append(l.lanes, n)
 	l.working.Add(1)
@@ -175,14 +177,15 @@ func (n *lane) write() error {
 		}
 		piece, ok := n.nextPiece()
 		if !ok {
-			return n.socket.say(0, 0)
+			_, err := n.secure.Write([]byte{0, 0})
+			return err
 		}
 		w.begin(piece)
 		for w.offset < w.piece.size {
 			size := int(n.socket.burst.Load())
 			batch := getBatch(size)
 			*batch = w.appendSlice(*batch, min(size, w.piece.size-w.offset))
-			if err := n.socket.send(batch, size); err != nil {
+			if err := n.socket.send(n.secure, batch, size); err != nil {
 				return err
 			}
 		}
@@ -208,7 +211,7 @@ func (n *lane) nextPiece() (queuedPiece, bool) {
 
 func (n *lane) read() error {
 	l := n.link
-	frames := frameReader{from: n.socket.records, intake: l.mesh.pieces, workers: l,
+	frames := frameReader{from: recordReader{secure: n.secure}, intake: l.mesh.pieces, workers: l,
 		trickle: func() { l.mesh.cfg.Handler.Trickle(l, 0) }}
 	for {
 		fence, err := binary.ReadUvarint(&frames)

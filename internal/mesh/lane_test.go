@@ -142,12 +142,12 @@ func TestALaneThatBreaksEndsItsLink(t *testing.T) {
 func TestLanesAreBoundedAndOnlyForTheirOwnLink(t *testing.T) {
 	t.Parallel()
 	ends, out, _, _ := withLanes(t, maxLanes-1)
-	for who, name := range map[int]linkName{0: {1}, 2: out.socket.name} {
+	for who, name := range map[int]linkName{0: {1}, 2: out.name} {
 		m := ends[who].Mesh
-		s, err := m.connect(t.Context(), NewCall(m.cfg.Identity, Member(1), LaneProtocol), time.Minute, time.Minute)
+		s, secure, err := m.connect(t.Context(), NewCall(m.cfg.Identity, Member(1), LaneProtocol), time.Minute, time.Minute)
 		must(t, err)
-		s.say(name[:]...)
-		if _, err := io.ReadFull(s.records, make([]byte, 1)); err == nil {
+		secure.Write(name[:])
+		if _, err := io.ReadFull(secure, make([]byte, 1)); err == nil {
 			t.Errorf("peer %d got a lane on a link that is not its own", who)
 		}
 		s.hangUp()

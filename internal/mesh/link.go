@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"crypto/tls"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type Link struct {
 
 	mesh    *Mesh
 	socket  *socket
+	secure  *tls.Conn
 	written chan struct{} // closed when the writer has ended
 	wake    chan struct{} // for the writer
 	allSent chan struct{} // for a host's reader, when unsent is cleared
@@ -39,6 +41,7 @@ type Link struct {
 
 	allowed atomic.Int64 // the other end's latest grant; see parts.go
 
+	name       linkName
 	dialTime   time.Duration  // that it took to make, if this side dialled
 	traffic    atomic.Int64   // bytes, both ways and on all its connections
 	piecesWait chan struct{}  // for a lane's writer
@@ -287,11 +290,8 @@ func (m *Mesh) run(l *Link, entered func()) {
 	} else {
 		s.readAhead(m.readAhead())
 	}
-	if l.Visit && l.Dialed {
-		s.recordBytes = visitorRecordBytes
-	}
 	if s.beats {
-		l.piecesWait = make(chan struct{}, 1)
+		l.name, l.piecesWait = nameOf(l.secure), make(chan struct{}, 1)
 		m.beat.add(l)
 	}
 	defer m.forget(l)
@@ -375,7 +375,7 @@ func (l *Link) read() {
 		intake = l.mesh.polls
 	}
 	trickle := func() { handler.Trickle(l, 0) }
-	parts := &partReader{link: l, frames: frameReader{from: l.socket.records, intake: intake, trickle: trickle}}
+	parts := &partReader{link: l, frames: frameReader{from: recordReader{l.secure, l.hosting()}, intake: intake, trickle: trickle}}
 	long := frameReader{from: parts, intake: intake, trickle: trickle, workers: l}
 	for {
 		parts.size = 0

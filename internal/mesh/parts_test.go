@@ -93,7 +93,8 @@ func TestBadPartsEndTheLink(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ends := newEnds(t, 2)
 			out, _ := c.link(t, ends[0], ends[1])
-			must(t, out.socket.say(c.stream...))
+			_, err := out.secure.Write(c.stream)
+			must(t, err)
 			next(t, ends[1].down)
 		})
 	}

@@ -25,6 +25,10 @@ type writer struct {
 
 func (w *writer) run() {
 	l := w.link
+	var secure io.Writer = l.secure
+	if l.Visit && l.Dialed {
+		secure = visitorWriter{secure}
+	}
 	for range l.wake {
 		for more := true; more; {
 			// A visitor that does not read should hold no batch either.
@@ -37,7 +41,7 @@ func (w *writer) run() {
 			var closed bool
 			*plain, closed = w.fill(*plain, size)
 			more = len(*plain) > 0
-			if err := l.socket.send(plain, size); err != nil || closed {
+			if err := l.socket.send(secure, plain, size); err != nil || closed {
 				return
 			}
 		}
