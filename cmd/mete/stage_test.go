@@ -172,6 +172,22 @@ func TestStageGivesItsCommandsStatusAndPassesOnASignal(t *testing.T) {
 	f.leavesNothing()
 }
 
+// The hosts hold their copies no longer than stage lives, so the command must not go on reading them.
+func TestAStagedCommandDoesNotOutliveStage(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			f := serveOneFile(t)
+			f.write("fake ssh", fakeSSH)
+			p := spawn(t, f.dir, "stage", "stage", f.vault.url("all"), "--out", "copy", "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--",
+				"sh", "-c", `trap '' TERM; echo at work; exec sleep 600`)
+			p.await(t, "at work", 1)
+			p.signal(signal)
+			f.leavesNothing()
+		})
+	}
+}
+
 func TestStageNamesTheHostsThatFail(t *testing.T) {
 	f := serveOneFile(t)
 	f.write("127.0.0.4.sh", "echo 'No route to host' >&2; exit 255")

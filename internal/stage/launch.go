@@ -46,9 +46,9 @@ type launch struct {
 // startLaunch runs a command on a host. The command's words must be plain, since only some launchers pass them through a shell.
 func startLaunch(ctx context.Context, launcher, host string, command ...string) (*launch, error) {
 	cmd := exec.Command("/bin/sh", slices.Concat([]string{"-c", launcher, "launcher", host}, command)...)
-	cmd.Env = environmentWithout("SSH_CONNECTION=") // a peer must see only its own; see ownAddress
-	cmd.SysProcAttr, cmd.WaitDelay = launcherAttributes(), time.Second
-	output, theirs, err := os.Pipe() // StdoutPipe would be closed by Wait, with reports unread
+	cmd.Env = environmentWithout("SSH_CONNECTION=")                                  // a peer must see only its own; see ownAddress
+	cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setsid: true}, time.Second // away from the terminal and its Ctrl-C
+	output, theirs, err := os.Pipe()                                                 // StdoutPipe would be closed by Wait, with reports unread
 	if err != nil {
 		return nil, err
 	}
@@ -63,8 +63,7 @@ func startLaunch(ctx context.Context, launcher, host string, command ...string) 
 	cmd.Stdout, cmd.Stderr = theirs, &l.stderr
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // the signal for a parent's death comes when this thread ends
-		defer runtime.UnlockOSThread()
+		defer Tie(cmd)() // the end of its input would not do: ssh and srun do not read that while they wait for a frozen host
 		err := cmd.Start()
 		if started <- err; err == nil {
 			cmd.Wait()

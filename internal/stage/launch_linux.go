@@ -1,9 +1,16 @@
 package stage
 
-import "syscall"
+import (
+	"cmp"
+	"os/exec"
+	"runtime"
+	"syscall"
+)
 
-// launcherAttributes keeps a launcher away from the terminal and its Ctrl-C, and ends it if this process is killed.
-// The end of its input would not: ssh and srun do not read that while they wait for a frozen host.
-func launcherAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+// Tie has a command killed if this process dies. One goroutine must call Tie, start the command, wait for it, and then untie.
+func Tie(cmd *exec.Cmd) (untie func()) {
+	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, &syscall.SysProcAttr{})
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	runtime.LockOSThread() // the signal comes when the thread that started it ends
+	return runtime.UnlockOSThread
 }

@@ -2,7 +2,7 @@
 
 package stage
 
-import "syscall"
+import "os/exec"
 
-// launcherAttributes keeps a launcher away from the terminal and its Ctrl-C.
-func launcherAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
+// Tie does nothing, as only Linux can end a command when its parent dies.
+func Tie(*exec.Cmd) (untie func()) { return func() {} }
