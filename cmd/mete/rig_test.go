@@ -153,6 +153,7 @@ type testVault struct {
 	bill    map[[2]string]int // by reader and file, since the last takeBill
 	allowed int               // range requests until the rest are held; negative holds none
 	held    int               // requests now waiting
+	spared  string            // a file whose reads are neither held nor counted
 	release chan struct{}
 	passed  []*http.Request // those that were let through since holdAfter
 }
@@ -228,10 +229,11 @@ func (v *testVault) resume() {
 // admit refuses a held request in the end, so that one whose reader has gone is not billed.
 func (v *testVault) admit(r *http.Request) bool {
 	v.mu.Lock()
-	hold, release := v.allowed == 0, v.release
+	counts := v.spared == "" || r.URL.Path != v.path+v.spared
+	hold, release := counts && v.allowed == 0, v.release
 	if hold {
 		v.held++
-	} else if v.allowed > 0 {
+	} else if counts && v.allowed > 0 {
 		v.allowed, v.passed = v.allowed-1, append(v.passed, r.Clone(r.Context()))
 	}
 	v.mu.Unlock()

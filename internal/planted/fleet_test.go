@@ -43,7 +43,7 @@ var caughtByAFleet = []mutant{
 	{"leaving once the hash is blamed", "protocol/verify/state.go", "Stay: s.blamed", "Stay: false",
 		"sim.TestPeersThatBlameTheHashStayForOneThatIsLate", sim.ErrStuck.Error()},
 	{"a wrong seal forgotten", "protocol/verify/records.go", "s.Report(n%s.Job.Peers, n/s.Job.Peers)", "",
-		"sim.TestAWrongHashIsFoundAgainWhenTheOthersHaveLeft", sim.ErrStuck.Error()},
+		"protocol/verify.TestAReportAgainstTheSealOutlastsARestart", "is forgotten"},
 	{"others' farewells not recorded", "protocol/verify/votes.go", "\t\ts.recordNote(f)\n", "\t\tif f.Peer == s.Self {\n\t\t\ts.recordNote(f)\n\t\t}\n",
 		"sim.TestAPeerThatIsRunAgainAloneHasEveryFarewell", sim.ErrStuck.Error()},
 	{"a farewell before the copy is durable", "protocol/verify/votes.go", "v.complete && v.durable", "v.complete",

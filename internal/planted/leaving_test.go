@@ -45,7 +45,7 @@ var inLeaving = []mutant{
 	{"a partner that went down too soon taken to have left", leavePartner, "p.told && ", "",
 		"protocol.TestAPartnerThatWentDownBeforeThisPeerFinishedIsGivenTenMinutes", "after ten minutes"},
 	{"a latecomer follows those that it has let go", leavePartner, "l.rerun && ", "",
-		"sim.TestAMemberThatGoesDownWhileItWaitsIsGivenTenMinutes", "never leaves"},
+		"sim.TestAWipedMemberIsServedThoughOneThatStayedForItDies", "is left behind"},
 	{"a silent member left when the others have gone", leavePartner, "!c.most(c.absent)", "!c.most(c.gone)",
 		"protocol.TestTheLastServerStaysForAMemberThatIsSilent", "may be paused"},
 	{"replayed farewells taken for absent members'", leavePartner, "!l.State.Job.Declaration.Byzantine", "true",

@@ -140,3 +140,14 @@ func TestAPeerThatFindsTheSealWrongStays(t *testing.T) {
 		t.Errorf("it fails with %+v", failures)
 	}
 }
+
+// The member that made the report may have left by the next run, and nothing else leads this peer to that piece.
+func TestAReportAgainstTheSealOutlastsARestart(t *testing.T) {
+	p := coretest.NewStage(coretest.Config(job.Seal, 4, 1, 2)).NewPeer(0).Start()
+	p.Do(func() { p.State.Report(3, 1) })
+	page, _ := p.Start().Job.Pages()
+	p.Offer(page, coretest.True)
+	if piece, ok := p.State.Reported(3); piece != 1 || !ok {
+		t.Error("the report is forgotten")
+	}
+}
