@@ -36,18 +36,19 @@ A starving peer could spend the passes' credit on its stall: 8.0 parts where the
 
 ## With 800 real peers
 
-`attack-800`, one run each, on 32 cores that were 69 to 77% busy. Other work on the swarm and on gossip landed in between.
+`attack-800`, one run each, on 32 cores, which the full rates keep 69 to 77% busy. The final rule has not run at the full rates. Other work on the swarm and on gossip landed in between.
 
 | Passes after a mismatch | Seed | Floors | Worst peer's shares |
 |---|--:|--:|--:|
 | 1, 3, 5, then one at a time; the old aim | 11 | 2.19 | 4.3 |
 | 5, then one at a time | 21 | 2.05 | 5.8, after 6 passes |
 | The same | 22 | over 2.4: cut off at 95 s | about 6.5 for the mean peer by then |
+| 6, then two at a time; **at half the rates,** on a shared machine | 24 | 1.98 | 5.3, after 6 passes |
 
 We had guessed that a pass would take 3 s. It takes 8: four for the fleet's claims to come, and four for the stragglers and the wait. So a short job now goes to 6, and then two at a time.
 We had also guessed that junk would raise the alarm early, and so put the passes beside the download. Gossip now holds junk back, so on two of those seeds nobody saw a lie until the mismatch.
 
 ## Checks
 
-5,024 drawn nights with liars under the checksum rule kept every promise, before the last two changes. The search of a checksum with credit covers any order of passes:
+5,024 drawn nights with liars under the checksum rule kept every promise before the last two changes, and 817 after them. The search of a checksum with credit covers any order of passes:
 12,592 states with two pieces, 194,368 with rot as well, and 32,642 with signed claims, for one casting each.

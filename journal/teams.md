@@ -52,11 +52,14 @@ The last column also has the pacing of claims, which landed in between.
 
 - At a risk of 5%, fixed liars could settle a forgery in the real ledger under 118 of 4,000 seeds with 24 peers, 102 of 2,000 with 62, and 20 of 600 with 200.
 - The exhaustive search went through 79,083 states of one casting, of 504, with two teams of two and a peer left over.
-- 825 drawn nights with liars, with the risk raised until there were teams, kept every promise. The ordinary sweep has next to no teams, as its fleets are small, so `TestDrawnNightsWithTeams` plays a few.
+- 964 drawn nights with liars, with the risk raised until there were teams, kept every promise. The ordinary sweep has next to no teams, as its fleets are small, so `TestDrawnNightsWithTeams` plays a few.
 - 25 peers of 991d55c were killed at about half of a job, and run again with teams. All copies were exact. The three whose events were counted fetched only what they had not saved.
 
 `TestTheRiskIsReal` now takes the job's own table and orders. Its limits are the same.
 
 ## Not done
+
+**`attack-800` under the quorum rule misses two floors.** In one run the peers held 88% after 90 s, or 2.25 floors, with 32 cores nearly 90% busy. The fleet had made most of its reads by 40 s.
+A run at half the rates did not start, as the lab ran out of open files, so it is not shown that the machine is the cause.
 
 A tree in which only some files have a hash has no teams. It would need a table for each kind of piece.
