@@ -25,7 +25,9 @@ type tempo struct {
 
 // measureHaste is called at each tick. The time that has passed counts, so the waits of a job that stalls grow back.
 func (s *Swarm) measureHaste() {
-	s.haste = 1
+	if s.haste = 1; s.view.Progress().FromPeers == 0 { // the vault's rate says nothing of how long the job will take
+		return
+	}
 	if seconds := s.now.Seconds() + s.SecondsLeft(); seconds < usualJob.Seconds() && !s.job.Rule.Signed() {
 		s.haste = min(usualJob.Seconds()/seconds, mostHaste)
 	}
