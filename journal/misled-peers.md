@@ -47,10 +47,13 @@ The recount, the second look at each conviction's grounds and the wait for other
 - If some file has no hash, a misled peer counts against `--liars`, since safety rests on that number.
 - More peers than may lie, behind one stale cache, can form a quorum for its bytes. The job then fails, and publishes nothing.
 
-## A wrong step
+## Wrong steps
 
 At first a run that found a record of too many convicts made all saved pieces unsure. The fuzzer of records showed that it then paid for one again.
 They now stay sure until a quorum or a failed checksum speaks against them, and that input is kept.
+
+A second reader found three more, each of which has a test in `verify`. A follower panicked when it exposed itself. A peer that distrusted its reads left no record that its quorums might be false.
+And the reads that it gave up stayed on record as its own, where a later job with no checksum would have believed them.
 
 ## Tests
 

@@ -77,6 +77,9 @@ func (s *State) distrustReads() {
 	clear(s.disproved)
 	for i := range s.sure.All() {
 		if s.overruled.Add(i); !s.confirmed.Has(i) {
+			if s.own.Has(i) { // a later job must not believe that read either
+				s.emitRecord(OwnRead(i, dataset.Hash{}))
+			}
 			s.sure.Remove(i)
 			s.own.Remove(i)
 			s.update(i)
@@ -126,8 +129,8 @@ func (s *State) retract() {
 	s.refute()
 	s.record(pardonRecord, 0)
 	s.forget(0, s.Pieces())
-	for i := range s.own.All() {
-		if s.held.Has(i) && s.contested(i) {
+	for i := range s.held.All() {
+		if (s.own.Has(i) || s.overruled.Has(i) && !s.confirmed.Has(i)) && s.contested(i) {
 			s.drop(i)
 		}
 	}
