@@ -6,7 +6,7 @@ const (
 )
 
 var amongMisledPeers = []mutant{
-	{"a misled peer that keeps its verdicts", "protocol/verify/misled.go", "\ts.misled = true\n\ts.pardon()\n", "\ts.misled = true\n",
+	{"a misled peer that keeps its verdicts", "protocol/verify/misled.go", "\ts.pardon()\n", "",
 		staleCache, "is not done"},
 	{"too many convicts failing a job with checksums", "protocol/verify/misled.go", "\tcase s.allTrusted:\n", "\tcase false:\n",
 		tooManyConvicts, "has a checksum: true"},
