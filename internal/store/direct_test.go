@@ -140,6 +140,7 @@ func TestAPieceIsServedFromItsSlotUntilItChangesOrIsDoubted(t *testing.T) {
 	d, j := &bulkDisk{FS: mem}, oneFile("1")
 	at.fs = d
 	s, _ := at.open(j)
+	s.Favour(2, 1)                                                 // or the next write would take the same slot
 	must(t, s.WritePiece(store.Piece{Index: 2}, make([]byte, 64))) // a forgery
 	must(t, s.WritePiece(j.piece(2), j.data(2)))
 	if before := d.calls.Load(); !j.serves(s, 2) || d.calls.Load() != before {
