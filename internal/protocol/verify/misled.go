@@ -49,7 +49,7 @@ func (s *State) Standstill(deserted bool) bool {
 		s.failMisled()
 	}
 	for _, f := range s.watched {
-		f.asked = f.retried
+		f.asked = f.asked || s.consults(f)
 	}
 	return s.doubtReads()
 }
