@@ -118,15 +118,20 @@ func VersionIsMtime(f dataset.File) bool {
 		etag == "0"+strconv.FormatInt(f.Size, 36) || etag == "1"+strconv.FormatInt(f.Size, 36) // Caddy's, with the mtimes of reproducible builds
 }
 
-// hashLike matches a run of letters and digits that is long enough for a hash.
-var hashLike = regexp.MustCompile(`[0-9A-Za-z+/]{12,}`)
+var (
+	// hashLike matches a run of letters and digits that is long enough for a hash.
+	hashLike = regexp.MustCompile(`[0-9A-Za-z+/]{12,}`)
+	dateLike = regexp.MustCompile(`[0-9]{8}`)
+)
 
 // VersionIsUnique reports whether a file's ETag looks like a hash or a random token. Any other,
 // such as a counter or a time, can be the same by accident on two servers that have different bytes.
 func VersionIsUnique(f dataset.File) bool {
-	const longestTime = 19 // digits of nanoseconds
+	const shortestToken, lengthOfMD5 = 20, 32
 	random := func(run string) bool {
-		return len(run) > longestTime || strings.ContainsAny(run, "0123456789") && strings.Trim(run, "0123456789") != ""
+		letters := strings.Trim(strings.TrimPrefix(run, "0x"), "0123456789")
+		hexadecimal := letters != "" && strings.Trim(letters, "0123456789abcdefABCDEF") == ""
+		return hexadecimal || len(run) >= lengthOfMD5 || len(run) >= shortestToken && !dateLike.MatchString(run)
 	}
 	return !VersionIsMtime(f) && !IsPlaceholder(f.Version, f.Size) && slices.ContainsFunc(hashLike.FindAllString(f.Version, -1), random)
 }
