@@ -8,7 +8,13 @@ import (
 
 func TestTheUnchangedFilesOfAChangedPackCountAsReused(t *testing.T) {
 	t.Parallel()
-	withSmallTree(t, "crash", func(s *smallTree) {
+	for _, rule := range []string{"crash", "seal"} {
+		t.Run(rule, func(t *testing.T) { countsAsReused(t, rule) })
+	}
+}
+
+func countsAsReused(t *testing.T, rule string) {
+	withSmallTree(t, rule, func(s *smallTree) {
 		const text = "changed"
 		s.put(smallName(250), []byte(text))
 		unchanged := -len(text)

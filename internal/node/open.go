@@ -103,6 +103,9 @@ func (n *Node) resume(st *store.Store, recovered *store.Recovered, core *protoco
 	}
 
 	n.fetched = fetched{pieces: bitset.New(j.Layout.Pieces()), kept: n.depot.KeptBytes()}
+	for pack, bytes := range cfg.Present { // those that await a new seal's verdict are not on the record
+		n.fetched.kept[pack] = max(n.fetched.kept[pack], bytes)
+	}
 	for _, p := range recovered.Pieces {
 		if at := j.Layout.Piece(p.Index); j.Files[at.File].Seal { // the seal's table is not reused data
 			n.fetched.add(p.Index, at.Size)

@@ -125,7 +125,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	}
 	e.Bytes, e.denied = h.heldBytes()-had, h.denied
 	finished := resumed != nil
-	e.Legacy = depot.Legacy{Earlier: h.index(ctx, bases), Private: h.quarantined(bases, p), Recut: h.recut,
+	e.Legacy = depot.Legacy{Earlier: h.index(ctx, bases), Private: h.quarantined(bases, p), Recut: h.recut, Present: h.present,
 		Reclaim: func(ctx context.Context) error { return reclaimLast(ctx, out, finished) }}
 	// With a million files a published base takes 100 MB, and so does the sync. Let go of the one before the other.
 	largest := largestCopy(j, own)
@@ -152,6 +152,7 @@ type importer struct {
 
 	members  *arrivals                          // by file, for those in packs; nil if there are none
 	packs    map[dataset.Hash]depot.MemberRoots // by root; complete only under a seal, for its table
+	present  map[int]int                        // see depot.Legacy
 	remnants depot.Remnants                     // that earlier runs recorded
 
 	hashing chan struct{} // bounds the large spans that are in memory

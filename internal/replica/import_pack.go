@@ -79,6 +79,7 @@ func (h *importer) lacksFile(file int) bool {
 // recordPacks follows the import from all bases.
 func (h *importer) recordPacks() {
 	roots, kept := make([]dataset.Hash, 0, dataset.MaxPackFiles), make([]dataset.Hash, 0, dataset.MaxPackFiles)
+	h.present = map[int]int{}
 	for piece, held := range h.held {
 		if !held && h.members != nil && h.job.Layout.Piece(piece).Pack {
 			h.recordPack(piece, roots, kept)
@@ -91,6 +92,9 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 	all, whole, some := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
 	for e := range h.job.Layout.Extents(piece) {
 		a := h.members.of(e.File)
+		if a.come() {
+			h.present[piece] += e.Size
+		}
 		whole, all.settled, all.read, all.firsthand = whole && a.come(), all.settled && a.settled, all.read && a.read, all.firsthand && a.firsthand
 		if roots, kept = append(roots, a.root), append(kept, dataset.Hash{}); a.settled { // any other would pass for this peer's own read
 			kept[len(kept)-1], all.ownChunks = a.root, all.ownChunks && a.ownChunks
@@ -98,6 +102,7 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 		}
 	}
 	if whole {
+		delete(h.present, piece)
 		all.root = job.JoinRoots(roots)
 		members := depot.EncodeMembers(h.job, roots)
 		if depot.NotePack(h.store, all.root, members); h.job.Rule == job.Seal {
