@@ -55,7 +55,7 @@ None of 1,511 fleets passed its risk, which ranged from 0 to 0.3. Of those, 863 
 ## A suspicion that was not borne out
 
 A misled peer fails after 30 s in which the fleet answers but brings nothing. That is a timeout, and the backstop's level may now wait for minutes. Yet such a peer finished in all of 30 simulated nights
-with an outage, a pause or a partition of two or three minutes. A long job with liars was not tried. The peer would stop safely.
+with an outage, a pause or a partition of two or three minutes. So did three in each of four slow jobs, with five of 24 peers dead. A still slower variant had not ended after 200 s of the machine's time, and shows nothing. A long job with liars was not tried. The peer would stop safely.
 
 ## Changed tests
 
@@ -73,3 +73,6 @@ with an outage, a pause or a partition of two or three minutes. A long job with 
 | Three known bugs, and the stale cache in `flip_test.go` | Stricter, with the same seeds |
 | The twin in `verify_test.go`, `TestSettledAgreesWithTheRule`, `quietClaims` | They follow the new rules, and no check is looser |
 | `TestTheLimitLeavesRoomInProportionAndKeepsToThePromise` | **Looser:** a sixteenth of room for garbage, where it asked for an eighth. It is no fault test, it follows a [measured choice](million-files.md), and its limits on memory stay |
+| `TestAPieceIsServedFromItsSlotUntilItChangesOrIsDoubted` | As strict. The forgery now keeps a slot of its own, and every check stays |
+
+No existing scenario changed, up to 95735806.
