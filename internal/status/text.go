@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"mete/internal/fleet"
 )
@@ -93,6 +94,20 @@ func (v *View) writeSummary(out io.Writer) {
 	}
 	if v.FollowersCost != (Cost{}) {
 		fmt.Fprintf(out, "\tthe followers, which may lie, report a further %s\n", v.FollowersCost.text())
+	}
+	v.writeCoverage(out)
+}
+
+// writeCoverage says whose reads the sums include, unless that is the whole roster. Nobody has a list of the other nodes.
+func (v *View) writeCoverage(out io.Writer) {
+	counted, unlisted := 0, false
+	for _, p := range v.Peers {
+		if unlisted = unlisted || p.Address != ""; p.Counted {
+			counted++
+		}
+	}
+	if unlisted || counted < len(v.Peers) {
+		fmt.Fprintf(out, "\tThese sums cover only the %s counted here; any that left or are silent may have read more.\n", english.Plural(counted, "peer", ""))
 	}
 }
 
