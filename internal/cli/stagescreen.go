@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -20,8 +21,10 @@ type stageScreen struct {
 	began   time.Time
 	sum     progress // of all hosts
 	ticks   int
-	repeats map[string]int // how often each warning has come, by its message
-	last    event.Event    // the latest done
+	repeats map[string]int             // how often each warning has come, by its message
+	given   map[[sha256.Size]byte]bool // the warnings so far, by their message and fields
+	hinted  bool                       // the operator has been told that repeats are left out
+	last    event.Event                // the latest done
 	size    int64
 
 	read, requests, moved int64          // the sums of the hosts' cost events
@@ -29,7 +32,7 @@ type stageScreen struct {
 }
 
 func newStageScreen(s *screen, verbose bool) *stageScreen {
-	return &stageScreen{screen: s, verbose: verbose, began: time.Now(), repeats: map[string]int{}, unbilled: map[string]int{}}
+	return &stageScreen{screen: s, verbose: verbose, began: time.Now(), repeats: map[string]int{}, given: map[[sha256.Size]byte]bool{}, unbilled: map[string]int{}}
 }
 
 func (s *stageScreen) event(host string, e event.Event) {
@@ -51,7 +54,7 @@ func (s *stageScreen) event(host string, e event.Event) {
 			delete(s.unbilled, host)
 		}
 	case event.Failed:
-		s.warn(slog.LevelWarn, "a host is not done", "host", host, "why", e.Reason)
+		s.warn(slog.LevelWarn, "a host is not done", host, "why", e.Reason)
 	}
 }
 
@@ -65,24 +68,36 @@ func (s *stageScreen) peerLog(host string, record []byte) {
 	if json.Unmarshal(record, &head) != nil || json.Unmarshal(record, &fields) != nil || head.Level < slog.LevelWarn && !s.verbose {
 		return
 	}
-	args := []any{"host", host}
+	var args []any
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
 		if !slices.Contains([]string{slog.TimeKey, slog.LevelKey, slog.MessageKey, "host"}, key) {
 			args = append(args, key, fields[key])
 		}
 	}
-	s.warn(head.Level, head.Msg, args...)
+	s.warn(head.Level, head.Msg, host, args...)
 }
 
-// warn logs a message, unless so many hosts have given it that it would hide the rest.
-func (s *stageScreen) warn(level slog.Level, message string, args ...any) {
+// warn logs a host's message, unless the very same has been shown, or so many like it that they would hide the rest.
+func (s *stageScreen) warn(level slog.Level, message, host string, args ...any) {
 	const shown, kinds = 5, 1000
+	if len(s.given) > kinds {
+		clear(s.given)
+	}
+	whole := sha256.Sum256(fmt.Appendln(nil, message, args))
+	if s.given[whole] && !s.verbose && s.events == nil {
+		if !s.hinted {
+			s.log.Info("a warning that several hosts give is shown once; --verbose shows all")
+		}
+		s.hinted = true
+		return
+	}
+	s.given[whole] = true
 	if len(s.repeats) > kinds {
 		clear(s.repeats)
 	}
 	kind := fmt.Sprintf("%.200s", message)
 	if s.repeats[kind]++; s.verbose || s.repeats[kind] <= shown {
-		s.log.Log(context.Background(), level, message, args...)
+		s.log.Log(context.Background(), level, message, append([]any{"host", host}, args...)...)
 	} else if s.repeats[kind] == shown+1 {
 		s.log.Warn("leaving out more of the same; --verbose shows all", "of", kind)
 	}
