@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,7 @@ type hint struct {
 	tags  *nudge.Tags // in which page is an index
 }
 
-// A notifier sends and receives the agent's notifications. Only the agent's main loop calls use and tell.
+// A notifier sends and receives the agent's notifications. Only the agent's main loop calls use, tell and passOrder.
 type notifier struct {
 	hints  chan hint
 	orders chan struct{} // from a caller with this agent's own key, who is its operator
@@ -27,6 +28,7 @@ type notifier struct {
 	// heedsFollowers is false at a member whose followers may lie, since a hint can cost it a request.
 	heedsFollowers atomic.Bool
 	noRoster       atomic.Bool
+	met            acquaintances
 
 	host   *mesh.Host
 	caller *nudge.Caller // nil until a roster has been loaded
@@ -36,7 +38,9 @@ type notifier struct {
 func newNotifier(host *mesh.Host) *notifier {
 	n := &notifier{hints: make(chan hint), orders: make(chan struct{}, 1), host: host}
 	n.tags.Store(nudge.TagsOf(nil))
+	n.met.token, n.met.addresses = rand.Text(), map[string]bool{}
 	host.Handle(mesh.NudgeProtocol, n.receive)
+	host.Handle(introduceProtocol, n.answerIntroduction)
 	return n
 }
 
@@ -80,7 +84,10 @@ func (n *notifier) tell(ctx context.Context, count int, flags nudge.Flags) {
 			n.calls.Go(func() { caller.CallAt(ctx, address, tags, flags) })
 		}
 	}
+	if flags&nudge.Ordered != 0 {
+		n.passOrder(ctx)
+	}
 }
 
-// close waits for the calls that tell began, which end with their context.
+// close waits for the calls in progress, which end with their context.
 func (n *notifier) close() { n.calls.Wait() }

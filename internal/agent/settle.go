@@ -49,6 +49,9 @@ func (a *agent) step(ctx context.Context) error {
 		if a.urged {
 			poke(a.again)
 		}
+		if a.ordered { // an agent that came later may be waiting for its hours
+			a.notifier.passOrder(ctx)
+		}
 		if a.raised != nil {
 			a.raised.notBefore = time.Now().Add(a.raised.calm.next(a.Every, longestBackoff*a.Every))
 		}

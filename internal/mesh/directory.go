@@ -2,9 +2,12 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -38,13 +41,46 @@ func (d *directory) beginJob(job dataset.Hash) {
 	}
 }
 
+// OwnAddress is where others can call this follower. It has no host unless the operator has chosen one.
+func (h *Host) OwnAddress(advertise string) string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if p := h.ports[h.listenAddress()]; p != nil {
+		return StatedAddress(p.Addr(), advertise)
+	}
+	return ""
+}
+
+// StatedAddress is OwnAddress for a port that is known.
+func StatedAddress(listening net.Addr, advertise string) string {
+	at, _ := netip.ParseAddrPort(listening.String())
+	if at.Addr().IsUnspecified() {
+		return cmp.Or(advertise, fmt.Sprint(":", at.Port()))
+	}
+	return cmp.Or(advertise, at.String())
+}
+
+// CallbackAddress completes the address that a follower has stated with the host that it was seen at.
+func CallbackAddress(stated, seenAt string) (address string, ok bool) {
+	host, port, err := net.SplitHostPort(stated)
+	seen, _, _ := net.SplitHostPort(seenAt)
+	address = net.JoinHostPort(cmp.Or(host, seen), port)
+	return address, err == nil && fleet.CheckAddress(address) == nil
+}
+
 // Met records where the follower at the other end of a link can be called.
-func (m *Mesh) Met(l *Link, address string) {
-	d := &m.host.followers
+func (m *Mesh) Met(l *Link, address string) { m.host.Met(l.Remote.Name, address) }
+
+// Met records where the follower that has proved a name can be called.
+func (h *Host) Met(name, address string) {
+	d := &h.followers
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.last, l.Remote.Name)
-	d.now[l.Remote.Name] = address
+	if d.now == nil {
+		d.now = map[string]string{}
+	}
+	delete(d.last, name)
+	d.now[name] = address
 	for _, entries := range []map[string]string{d.last, d.now} {
 		for name := range entries { // in a random order
 			if len(d.now)+len(d.last) <= MaxDirectory {

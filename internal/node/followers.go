@@ -3,10 +3,7 @@ package node
 // This file has what the shell does for nodes that are not on the roster: their addresses, and the names to join.
 
 import (
-	"cmp"
 	"fmt"
-	"net"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -30,13 +27,7 @@ func (c *Config) Identity() (*fleet.Identity, error) { return c.Access.Identity(
 func (c *Config) Follows() bool { return c.Key == nil }
 
 // ownAddress is where others can call this follower. It has no host unless the operator has chosen one.
-func (n *Node) ownAddress() string {
-	at, _ := netip.ParseAddrPort(n.mesh.Addr().String())
-	if at.Addr().IsUnspecified() {
-		return cmp.Or(n.cfg.Advertise, fmt.Sprint(":", at.Port()))
-	}
-	return cmp.Or(n.cfg.Advertise, at.String())
-}
+func (n *Node) ownAddress() string { return mesh.StatedAddress(n.mesh.Addr(), n.cfg.Advertise) }
 
 // reportRole says which job this node works on, and as what.
 func (n *Node) reportRole(member bool) {
@@ -93,12 +84,7 @@ func (n *Node) lookUpJoin() {
 
 // meet puts a follower that has introduced itself in the host's directory.
 func (n *Node) meet(l *mesh.Link, m *wire.Peers) {
-	host, port, err := net.SplitHostPort(m.From.Address)
-	if l.Peer != fleet.NoMember || err != nil {
-		return
-	}
-	seen, _, _ := net.SplitHostPort(l.Address)
-	if address := net.JoinHostPort(cmp.Or(host, seen), port); fleet.CheckAddress(address) == nil {
+	if address, ok := mesh.CallbackAddress(m.From.Address, l.Address); ok && l.Peer == fleet.NoMember {
 		n.mesh.Met(l, address)
 	}
 }
