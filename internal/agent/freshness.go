@@ -23,6 +23,7 @@ type freshness struct {
 func (a *agent) serveStatus() {
 	f := &a.freshness
 	f.wanted, a.Status.Behind = make(chan struct{}, 1), f.behind
+	f.asked.Store(1) // the first look, which may be long
 	a.Status.Met = a.host.Followers
 	a.host.Handle(mesh.StatusProtocol, a.Status.Answer)
 	a.host.Handle(status.FreshProtocol, func(ctx context.Context, from mesh.Remote, conn net.Conn) {
@@ -41,7 +42,7 @@ func (f *freshness) behind() string {
 	case f.answered.Load() < f.asked.Load():
 		return "it is checking the vault for a new version"
 	case f.settling.Load():
-		return "it has seen a change in the vault, and is waiting for that to settle"
+		return "it has seen a change in the vault, and is waiting for that to settle (--settle)"
 	case f.unswitched.Load() != nil:
 		return "it has yet to switch to the new version"
 	}

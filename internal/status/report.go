@@ -273,7 +273,11 @@ func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
 	if r.Behind != nil {
 		behind = r.Behind() // first, or it might vouch for a later job than the one reported
 	}
-	if report, ok := r.current(); ok {
+	report, ok := r.current()
+	if !ok { // an agent says what its first job waits for
+		report.Postponed, ok = behind, behind != ""
+	}
+	if ok {
 		if report.Behind = behind; r.Met != nil {
 			report.Met, report.MetInAll = r.Met(maxMet)
 		}
