@@ -34,12 +34,15 @@ There was no one root. All figures are from `bench/many-files.sh`, one run each.
 | An agent frees its stopped node, and opens older versions only if they can help | A further version had cost 120 MiB for 500,000 files |
 
 ## Where it stands
+At 447d8a19, on 32 idle cores, a million files took 50.5 s, 746 processor seconds and 487 MiB. `rsync -c` took 49.7 s. That build also makes a third fewer requests in a listing.
+
 A changed night of a million files now peaks at 502 MiB. One of 500,000 peaks at 250 to 269 under `get`, and 287 to 305 under `agent`, so that limit is still missed.
 
 `bench/environment.sh` gave a conda environment of 11,151 files and 356 MiB to twelve peers in 4.1 s, on links of 1 Gbit/s. Twelve rclones took 39.0 s.
 It ran in each copy, and `verify` passed. In a first try mete had its default low priority on four busy cores, and took 56 s.
 
 On a shared machine that was busy, five nights of 500,000 files took 35 to 116 s, with little more processor time than usual. Nine later nights took 16 to 19 s. The cause was not found.
+On an idle machine whose host withheld 61 processor seconds, a changed night took 29.5 s.
 
 ## Wrong guesses
 - **That the collector was the root.** With it all but off (`GOGC=800`, 1.6 GiB), 300,000 files took 15.2 s and not 16.6.
