@@ -29,7 +29,8 @@ var rawAnswers = map[string]string{
 	"/endless":   "HTTP/1.1 200 OK\r\nX: " + strings.Repeat("x", 2*maxHeaderBytes) + "\r\n\r\n",
 }
 
-func serveOddly(w http.ResponseWriter, r *http.Request) {
+// serveOddly holds a stalled answer until the test is over. If that ended when the client gave up, the client might still see its end.
+func serveOddly(w http.ResponseWriter, r *http.Request, over <-chan struct{}) {
 	if raw, ok := rawAnswers[r.URL.Path]; ok {
 		conn, _, _ := w.(http.Hijacker).Hijack()
 		io.WriteString(conn, raw)
@@ -42,7 +43,7 @@ func serveOddly(w http.ResponseWriter, r *http.Request) {
 		w.(http.Flusher).Flush()
 	}
 	if r.URL.Path == "/stalled" && r.Method == http.MethodGet {
-		<-r.Context().Done()
+		<-over
 	}
 }
 
@@ -83,8 +84,8 @@ func TestInABurstEachRequestFaresAsWithNetHTTP(t *testing.T) {
 		paths = append(paths, path)
 	}
 	for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
-		server := start(http.HandlerFunc(serveOddly))
-		defer server.Close()
+		server := start(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serveOddly(w, r, t.Context().Done()) }))
+		t.Cleanup(server.Close)
 		tuned := func() *http.Transport {
 			transport := &http.Transport{TLSClientConfig: server.Client().Transport.(*http.Transport).TLSClientConfig}
 			Tune(transport, backend.Options{})
