@@ -36,6 +36,17 @@ processes, because a node adds its start-up time to the patience. The excess is 
 `scenarios/short-among-liars.json` is that night at 250 Mbit/s, with a floor of 6.4 s. On four cores of a busy machine the slowest undisturbed peer
 took 2.16 floors at 3ef53098. On three new seeds it now took 1.10, 1.27 and 1.21, and the fleet read at most 1.04 copies.
 
+**At 2.5 Gbit/s the goal of 1.5 floors is not shown.** The outside benchmark played twelve peers in one region, with 2 GB under a seal and β = 0.34. The vault
+forged one chunk in 200 for two of them, and a third was frozen from 2 s to 15 s. Other tenants took 16 to 20% of the 32 cores, so by that benchmark's rule these times are void.
+
+| Seed | 3ef53098, floors | d6c36691 |
+|---|--:|--:|
+| 21 | 2.01 | No result. The script allowed the pair 70 s, and probably cut it off |
+| 22 | 1.94 | 1.55 |
+| 23 | 2.05 | 1.49 |
+
+On a machine that other work kept full, d6c36691 took 2.36, 2.52 and 2.69. With a tenth of the rate and data, one run took 1.29, against 1.84 with fixed waits.
+
 ## Left
 
 - Twelve peers in three regions, 80 ms apart, still take 2.2 floors under `withhold` and 2.6 under `all`, against 3.0 and 4.2 with fixed waits. A region may be left with
