@@ -171,10 +171,10 @@ func (t *target) checkServed(ctx context.Context) error {
 		return fmt.Errorf("%s has been removed, and will be fetched again", t.versions.path(t.working))
 	case shownRemoved:
 		t.Log.Warn("the version in use has been removed, so another folder with the same data takes its place", "version", t.shown)
-		return t.Commit(ctx, t.digest)
+		return t.commitAgain(ctx)
 	case linkRemoved:
 		t.Log.Warn("the link to the version in use has been removed, and is put back", "link", Current)
-		return t.Commit(ctx, t.digest)
+		return t.commitAgain(ctx)
 	case linkTurned: // which may be a rollback, so it is left alone. But the agent must not be shown as done.
 		if !t.saidTurned {
 			why := fmt.Sprintf("%s does not lead to the latest version, %s; remove that link to have it put back", filepath.Join(t.versions.dir, Current), t.shown)
@@ -182,14 +182,22 @@ func (t *target) checkServed(ctx context.Context) error {
 			t.Report(event.Event{Event: event.Failed, Reason: why})
 			t.saidTurned = true
 		}
-	case inPlace: // the node scrubs only its own copy
+	case inPlace: // the node scrubs only its own copy, and commits again once it has repaired that
 		if scrub := t.release.peer.Scrub; t.shown != t.working && scrub > 0 && time.Now().After(t.due) {
-			if t.due = time.Now().Add(scrub); !t.versions.intact(ctx, t.shown) {
+			if t.due = time.Now().Add(scrub); !t.versions.intact(ctx, t.shown) && t.versions.intact(ctx, t.working) {
 				return t.Commit(ctx, t.digest)
 			}
 		}
 	}
 	return nil
+}
+
+// commitAgain is Commit, long after the copy was checked. A standby may share its files with the version in use, and so any damage too.
+func (t *target) commitAgain(ctx context.Context) error {
+	if t.shown != t.working && !t.versions.intact(ctx, t.working) {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%s is damaged, and will be repaired", t.versions.path(t.working)))
+	}
+	return t.Commit(ctx, t.digest)
 }
 
 func (t *target) condition() condition {

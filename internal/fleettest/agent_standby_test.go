@@ -1,6 +1,8 @@
 package fleettest
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -27,4 +29,35 @@ func TestTheReleaseAfterANewMemberStillTravelsAsDeltas(t *testing.T) {
 			f.Errorf("nothing was copied from the last release:\n%s", p.Output())
 		}
 	})
+}
+
+// With hard links, damage to the version in use is damage to its standby too.
+func TestAnAgentNeverSwitchesToADamagedStandby(t *testing.T) {
+	t.Parallel()
+	for _, removed := range []string{"link", "version"} {
+		t.Run(removed, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				p := f.Peers[0]
+				f.Vault.Put("f", Chunks(5, "a"))
+				f.Vault.Put("excluded", []byte("monday"))
+				sealData(f)
+				p.Agent("--seal", filepath.Join(f.Dir, DataName+".seal"), "--exclude", "excluded", "--hard-links").Await(`"event":"switched"`)
+				f.Vault.Put("excluded", []byte("tuesday"))
+				sealData(f)
+				p.AwaitCount(`"event":"switched"`, 2)
+				link := filepath.Join(p.Out, "current")
+				file := filepath.Join(link, "f")
+				version, err := filepath.EvalSymlinks(link)
+				f.Must(err)
+				was, err := os.Stat(file)
+				f.Must(err)
+				f.Must(errors.Join(os.Chmod(file, 0o600), os.Truncate(file, 1), os.Chmod(file, was.Mode()), os.Chtimes(file, was.ModTime(), was.ModTime())))
+				f.Must(os.RemoveAll(map[string]string{"link": link, "version": version}[removed]))
+				p.AwaitCount(`"event":"switched"`, 3)
+				if data, err := os.ReadFile(file); !bytes.Equal(data, Chunks(5, "a")) {
+					f.Errorf("it switched to a file of %d bytes (%v)", len(data), err)
+				}
+			})
+		})
+	}
 }
