@@ -31,6 +31,7 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 - [kept-etag-hides-change](bug-kept-etag-hides-change.md): A file that changed under its old ETag was called done with last night's bytes (see assumption A1)
 - [unsummed-flip-spreads](bug-unsummed-flip-spreads.md): One bit that flipped on the way from the vault reached every copy (see assumption A1)
 - [twin-datasets-mix](bug-twin-datasets-mix.md): two datasets with equal paths, sizes and ETags mixed their bytes
+- [damaged-standby-is-shown](bug-damaged-standby-is-shown.md): an agent switched to a standby that shared a damaged file
 - [other-host-keeps-old-copy](bug-other-host-keeps-old-copy.md): `get` from another host said done with the first host's file
 - [index-file-empties-folder](bug-index-file-empties-folder.md): A folder whose index file held `[]` was copied as empty
 - [empty-head-empties-copy](bug-empty-head-empties-copy.md): A HEAD with a length of 0 replaced a sound copy with an empty file
