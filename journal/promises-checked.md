@@ -114,3 +114,20 @@ memory from 26 to 28 MB to 31 to 33. Goroutines and descriptors did not grow. We
 
 At 3a237a7b, a tester who had written none of it ran the check for 12 minutes, with the one-line fix above, from seed 415310000. It exited with 0: 122 fleets, 471 nights and 180 power cuts.
 Its plain folders were on tmpfs. It draws no followers or seats, and its data is too small for direct I/O.
+
+## After teams, passes and hashed parts
+
+A tester who had written none of it made four runs, the last three with the one-line fix above.
+
+| Commit | Minutes | First seed | Fleets | Exit status |
+|---|--:|--:|--:|---|
+| 5515b0b1 | 12 | 427201000 | 102 | 1. The check's own crash, and P26: `reused_bytes` left out a pack's unchanged files under a new seal. Mended |
+| 447d8a19 | 8 | 428566000 | 76 | 0 |
+| 26350d53 | 12 | 429165000 | 101 | 1. P1 and P21: [a damaged standby was shown](bug-damaged-standby-is-shown.md). Mended |
+| 91182efc | 12 | 430197000 | 99 | 0 |
+
+The tester also found that ETags such as `"release20270108"` passed for hashes, which is mended. These two are not:
+
+- A broken server sends a whole answer twice, 3 ms apart, and its files have equal sizes, equal mtimes and no hash. The second answer is taken for the next file's.
+  Two runs of four exited with 0, and had 16 and 22 wrong files of 8,000. 3ef53098 had 0, 5 and 7, so the path for bursts of requests probably widens it.
+- A peer that is given wrong sizes for an upload's parts picks another job, and waits.
