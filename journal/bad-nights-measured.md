@@ -20,3 +20,6 @@ Twelve peers at 2.5 Gbit/s, under a seal, with two liars and one frozen at peak,
 
 At 91182efc, in turn with 3ef53098, `line-rate` took 1.11, 1.17 and 1.21 times the relay's time, for 1.18, 1.25 and 1.29. Its processor time was 1.10 to 1.11 times the relay's, for 1.17 to 1.19.
 A fifth-size `mixed-speeds` at a third of the rates took 1.32 and 1.12 floors in turn with 3ef53098's 1.19 and 1.25. Three earlier runs on a busier machine took 1.44 to 2.06.
+
+At 17de8ab8, in one run each, `mixed-speeds` at its full size took 1.19. `thousand` took **1.26**, for a goal of 1.12, and 70 core-seconds for each GB. On another machine 3ef53098 had taken 1.22 and 61.
+20,000 more simulated nights kept every promise: 12,000 with `--followers 24` from seed 820000000, 2,000 with `--places` too from 830000000, and 6,000 with `--seats --followers 12` from 840000000.
