@@ -172,7 +172,7 @@ func TestStageGivesItsCommandsStatusAndPassesOnASignal(t *testing.T) {
 	f.leavesNothing()
 }
 
-// The hosts hold their copies no longer than stage lives, so the command must not go on reading them.
+// The hosts hold their copies no longer than stage lives, so neither the command nor its children may go on reading them.
 func TestAStagedCommandDoesNotOutliveStage(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGKILL} {
@@ -180,7 +180,7 @@ func TestAStagedCommandDoesNotOutliveStage(t *testing.T) {
 			f := serveOneFile(t)
 			f.write("fake ssh", fakeSSH)
 			p := spawn(t, f.dir, "stage", "stage", f.vault.url("all"), "--out", "copy", "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--",
-				"sh", "-c", `trap '' TERM; echo at work; exec sleep 600`)
+				"sh", "-c", `trap '' TERM; (setsid sleep 600 &); sleep 600 & echo at work; exec sleep 600`)
 			p.await(t, "at work", 1)
 			p.signal(signal)
 			f.leavesNothing()

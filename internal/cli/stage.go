@@ -176,7 +176,7 @@ func stagedCommand(ctx context.Context, words []string) (func() error, error) {
 	}
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, systemOf(ctx).Stdout, systemOf(ctx).Stderr
 	return func() error {
-		defer stage.Tie(cmd)() // the hosts' holds end with this process
+		defer stage.Guard(cmd)() // the hosts' holds end with this process
 		if err := cmd.Start(); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package agent
+package guard
 
 import (
 	"bufio"
@@ -26,7 +26,7 @@ func TestAGuardSparesAProcessThatHasTakenADescendantsID(t *testing.T) {
 	}
 	var got []int
 	self, _ := os.FindProcess(os.Getpid())
-	for _, p := range openDescendants(self, map[int][]int{os.Getpid(): {shell.Process.Pid}, shell.Process.Pid: {stranger, step}}) {
+	for _, p := range OpenDescendants(self, map[int][]int{os.Getpid(): {shell.Process.Pid}, shell.Process.Pid: {stranger, step}}) {
 		got = append(got, p.Pid)
 	}
 	if want := []int{shell.Process.Pid, step}; !slices.Equal(got, want) {
