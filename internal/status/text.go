@@ -78,7 +78,9 @@ func (v *View) writeSummary(out io.Writer) {
 	if v.Digest != "" {
 		fmt.Fprintf(out, "Digest\t%s\n", v.Digest)
 	}
-	if v.LastLeft > 0 {
+	if v.LastLeft > 0 && v.TypicalLeft == 0 {
+		fmt.Fprintf(out, "Time left\t%s for the last peer that is moving\n", duration(v.LastLeft))
+	} else if v.LastLeft > 0 {
 		fmt.Fprintf(out, "Time left\t%s for the median peer, %s for the last\n", duration(v.TypicalLeft), duration(v.LastLeft))
 	}
 	if v.Reused > 0 {

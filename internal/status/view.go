@@ -68,7 +68,7 @@ type View struct {
 	// The bytes that the median peer found on its own machine, and took from other peers.
 	Reused int64 `json:"reused_bytes"`
 	Moved  int64 `json:"moved_bytes"`
-	// The time until the median and the last working peer are done, at their recent rates. Zero if unknown.
+	// The time until the median peer and the last are done, among those that are done or moving. Zero if that has passed, or is unknown.
 	TypicalLeft float64 `json:"typical_seconds_left"`
 	LastLeft    float64 `json:"last_seconds_left"`
 	Peers       []Peer  `json:"peers"` // the roster's, and then the others
@@ -304,7 +304,7 @@ func (v *View) sumUp(records []peerRecord) {
 		if v.Group.add(&p); p.Follower {
 			v.Followers++
 		}
-		if p.Left > 0 {
+		if p.Left > 0 || p.finished() {
 			left = append(left, p.Left)
 		}
 		if p.Counted {

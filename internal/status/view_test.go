@@ -232,3 +232,11 @@ func TestAFailureIsShownWhateverIsHeld(t *testing.T) {
 		t.Errorf("the fleet holds %v, want %v: what has failed is no progress", v.Part, want)
 	}
 }
+
+func TestTheMedianTimeLeftCountsThePeersThatAreDone(t *testing.T) {
+	n := newNight(3, 0)
+	n.reports[0].Done, n.reports[1].Done = true, true
+	if v := n.view(); v.TypicalLeft != 0 || v.LastLeft != 100 {
+		t.Errorf("%v and %v seconds are left, want 0 and 100", v.TypicalLeft, v.LastLeft)
+	}
+}

@@ -81,7 +81,10 @@ function drawFigures() {
   const busy = ["working", "slow", "waiting", "failed"].some((s) => view.states[s]);
   say("held", percent(view.part));
   say("held-note", `${count(done)} of ${count(view.size)} peers are done`);
-  if (view.last_seconds_left) {
+  if (view.last_seconds_left && !view.typical_seconds_left) {
+    say("left", duration(view.last_seconds_left));
+    say("left-note", "for the last peer that is moving");
+  } else if (view.last_seconds_left) {
     say("left", duration(view.typical_seconds_left));
     say("left-note", `median; ${duration(view.last_seconds_left)} for the last`);
   } else {
