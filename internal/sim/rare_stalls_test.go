@@ -32,3 +32,9 @@ func TestAFollowerOnADripSoonAsksMembersElsewhere(t *testing.T) {
 		within(t, "minutes", float64(run(t, c).Time)/float64(time.Minute), 3)
 	}
 }
+
+// Peer 2 has let the others go before peer 5 dies, and never heard 5 finish. They are still there, and can say that it did.
+func TestAPartnerThatStillWaitsIsToldOfThoseThatHaveFinishedAndGone(t *testing.T) {
+	t.Parallel()
+	run(t, Draw(740001502, 0))
+}

@@ -106,8 +106,8 @@ func TestOneRerunIsEnoughAfterAStaleCache(t *testing.T) {
 }
 
 // allFinishExactly plays a night in which the misled peers are never run again. The checkers do not speak for those.
-func allFinishExactly(t *testing.T, c Config) {
-	c.Faults = []Fault{{Kind: Outage, At: 2 * time.Minute, For: time.Second}} // only to keep the night going
+func allFinishExactly(t *testing.T, c Config, faults ...Fault) {
+	c.Faults = append(faults, Fault{Kind: Outage, At: 2 * time.Minute, For: time.Second}) // only to keep the night going
 	w, err := New(c)
 	if err != nil {
 		t.Fatal(err)
@@ -143,4 +143,14 @@ func TestMoreMisledPeersThanMayLieFailNobodyWhoHasAChecksum(t *testing.T) {
 		c.Flip, c.Stale = &Flip{Peer: 0, After: 20}, Stale{Peers: []int{1}, Until: time.Hour, OneIn: 5}
 		allFinishExactly(t, c)
 	})
+}
+
+// The others wait out their patience before they read the paused member's share. Meanwhile they answer, and have nothing new.
+func TestAMisledPeerOutwaitsAPatientFleet(t *testing.T) {
+	t.Parallel()
+	c := Quiet(3, job.Checksum, 4, 200)
+	c.Patience, c.Liars = 2*time.Minute, first(1)
+	c.Stale = Stale{Peers: c.Liars, Until: time.Hour, OneIn: 1}
+	allFinishExactly(t, c, Fault{Kind: Pause, For: 5 * time.Minute, Peers: []int{3}},
+		Fault{Kind: Outage, At: 15 * time.Minute, For: time.Second}) // only to keep the night going
 }

@@ -43,6 +43,7 @@ type line struct {
 	finished, release bool
 	farewells         []int // members
 	asked             bool  // the last question on it was from a partner that still waited
+	released          bool  // and that question let this peer go
 }
 
 // Takes reports whether an event of the network is about a call. It comes before Step. A visit
@@ -235,7 +236,8 @@ func (l *Leaver) onQuestion(p *partner, m *wire.Done) {
 	if !l.waits() {
 		p.releases = m.Release
 	}
-	p.in.asked = !m.Release // p.releases may be the word of its last run
+	// p.releases may be the word of its last run. A partner that asks again after its release waits for somebody else.
+	p.in.asked, p.in.released = !m.Release || p.in.released, m.Release
 	l.say(p, p.in, true)
 }
 

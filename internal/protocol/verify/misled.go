@@ -42,10 +42,10 @@ func (s *State) countLiars() {
 	}
 }
 
-// Standstill is for a peer that has long asked the fleet in vain; deserted says that more than f did not answer.
+// Standstill is for a peer that has long asked the fleet in vain; hopeful says that the fleet may yet return, or read more.
 // It reports whether there is now something new to try.
-func (s *State) Standstill(deserted bool) bool {
-	if s.misled && s.unchecked > 0 && !deserted {
+func (s *State) Standstill(hopeful bool) bool {
+	if s.misled && s.unchecked > 0 && !hopeful {
 		s.failMisled()
 	}
 	for _, f := range s.watched {
