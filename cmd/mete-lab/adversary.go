@@ -11,6 +11,7 @@ import (
 	"mete/internal/cli"
 	"mete/internal/fleet"
 	"mete/internal/lab"
+	"mete/internal/lab/relay"
 	"mete/internal/mesh"
 	"mete/internal/node"
 	"mete/internal/source"
@@ -67,7 +68,13 @@ func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func())
 			return err
 		}
 		cfg.Liars = append(cfg.Liars, adversary.Liar{Peer: identity.Self, Key: key, Attacks: liar.Attacks})
-		networks[identity.Self] = mesh.Network{Listen: liar.Listen, Proxy: liar.Proxy}
+		network := mesh.Network{Listen: liar.Listen, Proxy: liar.Proxy}
+		if liar.Trunk != "" {
+			if network.Transport, err = relay.DialTrunk(liar.Trunk); err != nil {
+				return err
+			}
+		}
+		networks[identity.Self] = network
 	}
 	return adversary.Serve(ctx, cfg, peer.Roster, networks, ready)
 }

@@ -134,12 +134,14 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 	if !night(first).LightDisks {
 		debug.SetGCPercent(800) // a small night leaves almost nothing alive
 	}
-	began, ran, failed := time.Now(), 0, 0
+	began, ran, withLiars, failed := time.Now(), 0, 0, 0
 	var slowest []late
 	var results []*sim.Result
 	excused := map[sim.Excuse][]uint64{}
 	sim.Sweep(ctx, first, count, night, workers, func(c sim.Config, r *sim.Result) {
-		ran++
+		if ran++; len(c.Liars) > 0 {
+			withLiars++
+		}
 		if r.Err != nil {
 			failed++
 			fmt.Fprintf(out, "seed %d (%s, %d peers, liars %v): %v\n", c.Seed, c.Rule, c.Peers, c.Attacks, r.Err)
@@ -160,6 +162,7 @@ func sweep(ctx context.Context, out io.Writer, first, count uint64, night func(u
 		fmt.Fprintf(out, "%d ended with a peer that waits for %s, such as %v\n", len(seeds), excuse, seeds[:min(len(seeds), 5)])
 	}
 	fmt.Fprint(out, sim.Summary(results))
+	fmt.Fprintf(out, "%d of the nights had members that lied\n", withLiars)
 	fmt.Fprintf(out, "%d of %d nights kept every promise, in %v\n", ran-failed, ran, time.Since(began).Round(time.Second))
 	if failed > 0 {
 		return fmt.Errorf("%d seeds failed; replay one with --seed N --trace in place of --count", failed)

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 // A Network joins hosts. Add them all, then call Serve.
@@ -25,6 +25,7 @@ type Network struct {
 	byName              map[string]*Host
 	byAddr              map[string]*Host
 	cuts                partitions
+	files               *semaphore.Weighted // that sockets may still take
 	crossed, turnedAway atomic.Int64
 	betweenZones        atomic.Int64
 }
@@ -38,6 +39,13 @@ type Host struct {
 
 	up, down *link
 	imported atomic.Int64
+	trunk    *trunk // nil if each connection has a socket
+}
+
+// A conn is the relay's end of a connection to a host: a socket, or a stream of a trunk.
+type conn interface {
+	net.Conn
+	CloseWrite() error
 }
 
 // New opens a network in which a round trip between two different regions
@@ -94,16 +102,23 @@ func (n *Network) ProxyURL(h *Host) string {
 }
 
 // Serve carries traffic until ctx ends, and returns once every connection is closed.
-// Each takes two open files, and dials that would pass openFiles are turned away.
+// Each end that is on no trunk takes an open file, and dials that would pass openFiles are turned away.
 func (n *Network) Serve(ctx context.Context, openFiles int) error {
-	var connections errgroup.Group
-	connections.SetLimit(max(openFiles/2, 1))
+	n.files = semaphore.NewWeighted(int64(max(openFiles, 2)))
+	var connections sync.WaitGroup
 	defer connections.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(ctx, n.Close)
+	for _, h := range n.byName {
+		if h.trunk != nil {
+			connections.Go(func() {
+				h.trunk.serve(ctx, func(caller conn) { connections.Go(func() { n.connect(ctx, caller) }) })
+			})
+		}
+	}
 	for {
-		conn, err := n.listener.Accept()
+		caller, err := n.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		} else if errors.Is(err, syscall.EMFILE) { // the dial waits in the backlog
@@ -112,18 +127,38 @@ func (n *Network) Serve(ctx context.Context, openFiles int) error {
 		} else if err != nil {
 			return fmt.Errorf("relay: %w", err)
 		}
-		if !connections.TryGo(func() error { n.connect(ctx, conn.(*net.TCPConn)); return nil }) {
-			n.turnedAway.Add(1)
-			conn.Close()
+		if !n.takeFile() {
+			caller.Close()
+			continue
+		}
+		connections.Go(func() {
+			defer n.files.Release(1)
+			n.connect(ctx, caller.(*net.TCPConn))
+		})
+	}
+}
+
+// takeFile reserves an open file for a dial, or counts the dial as turned away.
+func (n *Network) takeFile() bool {
+	ok := n.files.TryAcquire(1)
+	if !ok {
+		n.turnedAway.Add(1)
+	}
+	return ok
+}
+
+// Close gives up the relay's ports.
+func (n *Network) Close() {
+	n.listener.Close()
+	for _, h := range n.byName {
+		if h.trunk != nil {
+			h.trunk.port.Close()
 		}
 	}
 }
 
-// Close gives up the relay's port.
-func (n *Network) Close() { n.listener.Close() }
-
 // connect serves one dial, from the proxy's handshake to the last byte.
-func (n *Network) connect(ctx context.Context, caller *net.TCPConn) {
+func (n *Network) connect(ctx context.Context, caller conn) {
 	defer caller.Close()
 	defer context.AfterFunc(ctx, func() { caller.Close() })()
 	user, addr, err := readDial(caller)
@@ -140,13 +175,17 @@ func (n *Network) connect(ctx context.Context, caller *net.TCPConn) {
 	}
 	delay := n.delay(from, to)
 	time.Sleep(2 * delay) // TCP's own handshake
-	dialer := net.Dialer{Control: smallSegments, KeepAlive: -1, Timeout: 30 * time.Second}
-	conn, err := dialer.DialContext(ctx, "tcp4", to.Addr)
+	if to.trunk == nil {
+		if !n.takeFile() {
+			return
+		}
+		defer n.files.Release(1)
+	}
+	callee, err := to.dial(ctx)
 	if err != nil {
 		answerDial(caller, socksRefused)
 		return
 	}
-	callee := conn.(*net.TCPConn)
 	defer callee.Close()
 	defer context.AfterFunc(ctx, func() { callee.Close() })()
 	answerDial(caller, socksConnected)
@@ -155,6 +194,18 @@ func (n *Network) connect(ctx context.Context, caller *net.TCPConn) {
 	back.Go(func() { n.newStream(callee, caller, to, from, delay).run(ctx) })
 	n.newStream(caller, callee, from, to, delay).run(ctx)
 	back.Wait()
+}
+
+func (h *Host) dial(ctx context.Context) (conn, error) {
+	if h.trunk != nil {
+		return h.trunk.dial()
+	}
+	dialer := net.Dialer{Control: smallSegments, KeepAlive: -1, Timeout: 30 * time.Second}
+	socket, err := dialer.DialContext(ctx, "tcp4", h.Addr)
+	if err != nil {
+		return nil, err
+	}
+	return socket.(*net.TCPConn), nil
 }
 
 // awaitRoute holds a dial across a partition, as lost packets would, until the

@@ -70,7 +70,7 @@ type packet struct {
 
 type stream struct {
 	network    *Network
-	src, dst   *net.TCPConn
+	src, dst   conn
 	from, to   *Host
 	delay      time.Duration
 	packetSize int
@@ -78,11 +78,15 @@ type stream struct {
 	room       *semaphore.Weighted // bytes that the wire can still take
 }
 
-func (n *Network) newStream(src, dst *net.TCPConn, from, to *Host, delay time.Duration) *stream {
+func (n *Network) newStream(src, dst conn, from, to *Host, delay time.Duration) *stream {
 	size := min(from.up.packetSize, to.down.packetSize)
 	window := int(min(from.up.rate, to.down.rate)*delay.Seconds()) + queuePackets*size
-	src.SetReadBuffer(max(2*size, socketBuffer))
-	dst.SetWriteBuffer(max(2*size, socketBuffer))
+	if socket, ok := src.(*net.TCPConn); ok {
+		socket.SetReadBuffer(max(2*size, socketBuffer))
+	}
+	if socket, ok := dst.(*net.TCPConn); ok {
+		socket.SetWriteBuffer(max(2*size, socketBuffer))
+	}
 	return &stream{
 		network: n, src: src, dst: dst, from: from, to: to, delay: delay, packetSize: size,
 		wire: make(chan packet, window/size+32), // small messages are packets too
