@@ -15,6 +15,7 @@ import (
 
 // The aim is a small factor of a share, plus a logarithm. With liars and no hash no protocol can meet it: see docs/design/security.md.
 func TestWithNoHashAQuietNightCostsAFewSharesAndALogarithm(t *testing.T) {
+	t.Parallel()
 	const peers, chunks = 40, 12_000
 	c := Quiet(1, job.Quorum, peers, chunks)
 	c.Brief = true

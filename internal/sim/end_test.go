@@ -93,6 +93,7 @@ func TestALatecomerToALargeFleet(t *testing.T) {
 
 // An excuse that any night could claim would hide all. And the draw must not spare the core what is hard.
 func TestLeavingIsDrawnWithEveryHardship(t *testing.T) {
+	t.Parallel()
 	damage, syncs, flips := 0, 0, 0
 	for seed := range uint64(600) {
 		if c := Draw(seed, 0); c.Leave && c.Rule != job.Direct && slices.ContainsFunc(c.Faults, Fault.damages) {

@@ -104,6 +104,7 @@ func drawEndorsed(seed uint64) Config {
 }
 
 func TestDrawnNightsOfAttacksOnEndorsement(t *testing.T) {
+	t.Parallel()
 	count := *endorsedNights
 	taken := make([]bool, count)
 	t.Run("night", func(t *testing.T) {

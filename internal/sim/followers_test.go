@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -192,7 +193,7 @@ func TestDrawnNightsWithFollowers(t *testing.T) {
 	if testsize.Race { // a night has one goroutine, so the detector only slows it
 		nights = 4
 	}
-	Sweep(t.Context(), 1, nights, night, 2, func(c Config, r *Result) {
+	Sweep(t.Context(), 1, nights, night, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if r.Err != nil {
 			t.Errorf("%v\n%v", r.Err, c)
 		}

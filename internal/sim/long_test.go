@@ -10,12 +10,14 @@ import (
 // Drawn nights have short pieces, so these are the nights on which pieces travel in parts.
 
 func TestLongPiecesKeepTheLinksFull(t *testing.T) {
+	t.Parallel()
 	r := run(t, named(t, "long-pieces", 1, job.Crash, 24))
 	within(t, "floors", r.OverFloor(), 1.3)
 	within(t, "copies between regions", r.copiesAbroad(), 2.5)
 }
 
 func TestLongPiecesAmongLiarsAndCrashes(t *testing.T) {
+	t.Parallel()
 	for _, rule := range []job.Rule{job.Seal, job.Checksum, job.Quorum} {
 		t.Run(string(rule), func(t *testing.T) {
 			t.Parallel()
@@ -30,6 +32,7 @@ func TestLongPiecesAmongLiarsAndCrashes(t *testing.T) {
 
 // One long piece must not make every small file count as long in a window.
 func TestSmallFilesBesideLongPiecesFillTheWindows(t *testing.T) {
+	t.Parallel()
 	c := named(t, "long-pieces", 1, job.Crash, 12)
 	c.Files[0].Size = 2_000_000
 	for range 3000 {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -67,13 +68,12 @@ func playSeated(t *testing.T, c Config) (r *Result, copies float64) {
 
 func TestRandomNightsWithSeats(t *testing.T) {
 	t.Parallel()
-	nights := uint64(25)
-	if testsize.Full {
-		nights = 500
-	}
-	for seed := range nights {
-		playSeated(t, DrawSeats(seed, 0, 8))
-	}
+	night := func(seed uint64) Config { return DrawSeats(seed, 0, 8) }
+	Sweep(t.Context(), 0, testsize.Pick[uint64](25, 500), night, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+		if r.Err != nil {
+			t.Errorf("%v\n%v", r.Err, c)
+		}
+	})
 }
 
 func TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart(t *testing.T) {

@@ -92,6 +92,7 @@ func TestTheFingerprintNoticesAMicrosecond(t *testing.T) {
 }
 
 func TestAQuietNightCostsWhatTheRuleSays(t *testing.T) {
+	t.Parallel()
 	const peers, chunks = 16, 1024
 	const even, samples = chunks / peers, 11
 	for rule, most := range map[job.Rule]int64{

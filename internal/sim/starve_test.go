@@ -33,6 +33,7 @@ func keptFromLastNight(w *World, keeps func(peer, piece int) bool) {
 }
 
 func TestLiarsThatGaveEarlyDoNotStarveALatePeer(t *testing.T) {
+	t.Parallel()
 	const peers, liars, late = 11, 4, 10
 	for _, attack := range []string{"usury", "feign-need"} {
 		for name, keeps := range map[string]func(peer, piece int) bool{

@@ -10,6 +10,7 @@ import (
 
 // The slices are small, so that this job needs many, as one of 40 GB does. The checkers judge each step.
 func TestJunkClaimsDoNotMakeAnyStepLong(t *testing.T) {
+	t.Parallel()
 	const peers, liars, pieces = 16, 6, 1500
 	for name, rule := range map[string]job.Rule{"checksum": job.Checksum, "quorum": job.Quorum} {
 		t.Run(name, func(t *testing.T) {
