@@ -59,7 +59,7 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 
 // leftByGet returns what 'get' has saved for this folder, and whether it has published a copy there.
 // A record that cannot be read must not stop the agent, as it is none of its own.
-// The jobs' data may be believed only after store.OwnsState.
+// The jobs' data may be believed only if state.Owned says that the folder is this user's.
 func (s *versions) leftByGet() (jobs []*replica.Replica, published bool) {
 	jobs = replica.All(s.dir)
 	return jobs, slices.ContainsFunc(jobs, func(r *replica.Replica) bool { return r.Published() })

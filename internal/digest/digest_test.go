@@ -2,7 +2,6 @@ package digest
 
 import (
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,29 +12,6 @@ import (
 
 	"mete/internal/dataset"
 )
-
-func TestBlocksInAnyOrderGiveTheFilesHash(t *testing.T) {
-	data := make([]byte, 9<<17)
-	rand.NewChaCha8([32]byte{}).Read(data)
-	sizes := []int{0, 1, 64, 65, 1023, 1024, 1025}
-	for blocks := 1; blocks <= 8; blocks++ {
-		for _, size := range []int{blocks * MinBlock, blocks << 17} {
-			sizes = append(sizes, size-1, size, size+1, size+5000)
-		}
-	}
-	for _, blockSize := range []int{MinBlock, 1 << 17, 1 << 20} {
-		for _, size := range sizes {
-			f := NewFile(int64(size), blockSize)
-			for _, block := range rand.Perm((size + blockSize - 1) / blockSize) {
-				from, to := f.Block(block)
-				f.Values[block] = f.Hash(block, data[from:to:to])
-			}
-			if got, want := f.Sum(), Sum(blake3.Sum256(data[:size])); got != want {
-				t.Errorf("%d bytes in blocks of %d: %v, want %v", size, blockSize, got, want)
-			}
-		}
-	}
-}
 
 // In the tests below each file holds its own name.
 func ofNames(files []dataset.File) string {

@@ -27,11 +27,24 @@ type Part []byte
 
 const partHead = 8 + 4
 
-// MaxPart is the longest Part.
-const MaxPart = partHead + 2*(guts.ChunkSize-1) + 2*22*len(Sum{})
+// widestStep is as much as BLAKE3 hashes in one step with the widest vectors.
+const widestStep = guts.MaxSIMD * guts.ChunkSize
 
 // SumOf returns the digest of a whole file.
 func SumOf(data []byte) Sum { return finish(subtree(data, 0)) }
+
+// subtree hashes data that starts at the given one of BLAKE3's own chunks.
+func subtree(data []byte, chunk uint64) guts.Node {
+	if len(data) <= widestStep {
+		return guts.CompressSlice(data, &guts.IV, chunk, 0)
+	}
+	left := split(len(data))
+	return guts.ParentNode(guts.ChainingValue(subtree(data[:left], chunk)),
+		guts.ChainingValue(subtree(data[left:], chunk+uint64(left/guts.ChunkSize))), &guts.IV, 0)
+}
+
+// split returns the size of a node's left side: the largest power of two below n.
+func split(n int) int { return 1 << (bits.Len(uint(n-1)) - 1) }
 
 func finish(top guts.Node) (s Sum) {
 	top.Flags |= guts.FlagRoot

@@ -148,11 +148,8 @@ func read(out string) *sorted.Map[File] {
 	return files
 }
 
-// Save durably replaces an output's record.
-func Save(out string, r Record) error { return save(out, func() Record { return r }) }
-
-// SaveAll is Save for a job's files, with no record of them in memory. of describes a file, or reports that it has no entry.
-// newest is the latest change in their stamps.
+// SaveAll durably replaces an output's record with a job's files, and holds no record of them in memory.
+// of describes a file, or reports that it has no entry. newest is the latest change in their stamps.
 func SaveAll(out string, files []dataset.File, newest int64, of func(file int) (File, bool)) error {
 	folder, err := state.FolderOf(disk.OS, out)
 	if err != nil {

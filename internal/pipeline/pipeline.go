@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/depot"
 	"mete/internal/event"
 	"mete/internal/job"
@@ -114,11 +115,4 @@ type MismatchError struct {
 func (e MismatchError) Error() string { return e.Err.Error() }
 
 // pause sleeps, and reports whether the run is still going on.
-func (s *shared) pause(wait time.Duration) bool {
-	select {
-	case <-s.ctx.Done():
-		return false
-	case <-time.After(wait):
-		return true
-	}
-}
+func (s *shared) pause(wait time.Duration) bool { return backoff.Sleep(s.ctx, wait) == nil }

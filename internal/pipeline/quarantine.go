@@ -4,7 +4,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"time"
 
 	"mete/internal/checksum"
 	"mete/internal/depot"
@@ -19,10 +18,8 @@ import (
 // tryQuarantined returns when each file has been tried, or the node stops.
 func (d *Disk) tryQuarantined() {
 	for left := slices.Clone(d.cfg.Private); len(left) > 0; {
-		select {
-		case <-d.ctx.Done():
+		if !d.pause(step.TickEvery) {
 			return
-		case <-time.After(step.TickEvery):
 		}
 		left = slices.DeleteFunc(left, func(p depot.Private) bool {
 			ready := d.hasAllBut(p)

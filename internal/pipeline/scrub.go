@@ -55,10 +55,8 @@ func (d *Disk) scrub() {
 			at = layout.Piece(piece)
 		}
 		pause := min(slot/2, time.Duration(float64(at.Size)/scrubCatchUp*float64(time.Second)))
-		select {
-		case <-d.ctx.Done():
+		if !d.pause(max(time.Until(reached.Add(slot)), pause)) {
 			return
-		case <-time.After(max(time.Until(reached.Add(slot)), pause)):
 		}
 		if piece == 0 && !vacant() {
 			d.CheckShapes()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/job"
@@ -84,10 +85,8 @@ func (v *Vault) charge(ctx context.Context, chunks int) error {
 	v.onDisk.Add(1)
 	defer v.onDisk.Add(-1)
 	for v.disk.lagging() {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(50 * time.Millisecond):
+		if err := backoff.Sleep(ctx, 50*time.Millisecond); err != nil {
+			return err
 		}
 	}
 	ceiling := v.cfg.MaxReads
@@ -95,10 +94,8 @@ func (v *Vault) charge(ctx context.Context, chunks int) error {
 		if !told {
 			v.host.Report(event.Event{Event: event.Waiting, Reason: fmt.Sprintf("retries have used up this peer's %d reads; raise --max-reads to go on", ceiling)})
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(time.Second): // for a refund
+		if err := backoff.Sleep(ctx, time.Second); err != nil { // a refund may come
+			return err
 		}
 	}
 	if ceiling > 0 {

@@ -39,7 +39,6 @@ type Terms struct {
 	MaxReads    int64         // this peer's own, which also holds for the seal; 0 is no ceiling
 	Meter       *Meter        // through which it does so while a job runs
 	LastOut     func() string // where the last job is, if not at the output that is looked for
-	Roster      dataset.Hash  // the ID of the one in use, if that is known
 	// FaultsUnsaid means that the operator has not said what peers may do, so that Declaration holds only where hashes check every byte.
 	FaultsUnsaid bool
 	// Selection is the part of a tree to copy, or nil for all of it.

@@ -43,5 +43,5 @@ func (r *Runner) moveTo(next *fleet.Roster, n *node.Node) {
 			r.Peer.Excused = append(r.Peer.Excused, now)
 		}
 	}
-	r.Peer.Roster, r.Terms.Roster = next, next.ID()
+	r.Peer.Roster = next
 }

@@ -54,8 +54,11 @@ func TestASealHoldsTheWholeListing(t *testing.T) {
 		os.WriteFile(at("run"), make([]byte, 250), 0o700), os.Symlink("run", at("go")), os.Symlink("/no/such/python3", at("python"))))
 	seal := sealOffline(t, root, ScanOptions{})
 	trailer, listing := listingOf(t, seal)
+	if !trailer.IsListing(listing) {
+		t.Fatal("the seal disowns its listing")
+	}
 	var got []string
-	for e, err := range trailer.Entries(listing) {
+	for e, err := range decodeListing(bytes.NewReader(listing)) {
 		must(t, err)
 		got = append(got, fmt.Sprintf("%s %v %d %s", e.Name, e.Mode, e.Size, e.Link))
 		if e.Modified == 0 || e.Name == "private/.key" && e.Modified != written.UnixNano() {

@@ -21,13 +21,9 @@ type File[T any] struct {
 }
 
 // Bytes returns the File with this name, for a caller who has its own encoding.
-func Bytes(name Name) File[[]byte] { return verbatim[[]byte](name) }
-
-// Text returns the File with this name, which holds a string.
-func Text(name Name) File[string] { return verbatim[string](name) }
-
-func verbatim[T string | []byte](name Name) File[T] {
-	return File[T]{name, func(v T) ([]byte, error) { return []byte(v), nil }, func(b []byte) (T, error) { return T(b), nil }}
+func Bytes(name Name) File[[]byte] {
+	verbatim := func(b []byte) ([]byte, error) { return b, nil }
+	return File[[]byte]{name, verbatim, verbatim}
 }
 
 // Gob returns the File with this name, which holds a T as encoding/gob writes it.

@@ -45,7 +45,7 @@ func TestAFileThatIsBeyondRepairCountsAsMissing(t *testing.T) {
 	for what, spoil := range map[string]func() error{
 		"removed":      func() error { return file.Remove(out) },
 		"overwritten":  func() error { return os.WriteFile(Period.In(Dir(out)), []byte("rot"), 0o600) },
-		"another type": func() error { return Text(Period).Write(out, "seven") },
+		"another type": func() error { return Bytes(Period).Write(out, []byte("seven")) },
 	} {
 		if err := cmp.Or(file.Write(out, 7), spoil()); err != nil {
 			t.Fatal(err)
@@ -59,7 +59,7 @@ func TestAFileThatIsBeyondRepairCountsAsMissing(t *testing.T) {
 func TestATrailerThatRelease991d55cKeptIsRead(t *testing.T) {
 	out := newOutput(t)
 	os.WriteFile(Trailer.In(Dir(out)), []byte("bare"), 0o600)
-	if got, err := Text(Trailer).Read(out); got != "bare" {
+	if got, err := Bytes(Trailer).Read(out); string(got) != "bare" {
 		t.Errorf("read %q, %v", got, err)
 	}
 }

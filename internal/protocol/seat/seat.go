@@ -189,16 +189,6 @@ func (t *Table) SilentFor(seat int) time.Duration {
 // Heard reports whether a seat has ever had a holder.
 func (t *Table) Heard(seat int) bool { return t.seats[seat].holder.Term > 0 }
 
-// Live counts the seats whose holders seem to be alive.
-func (t *Table) Live() (live int) {
-	for n := range t.seats {
-		if t.Heard(n) && t.SilentFor(n) < t.Patience {
-			live++
-		}
-	}
-	return live
-}
-
 // Moved reports whether Holders has changed since Moved was last called.
 func (t *Table) Moved() bool {
 	moved := t.moved
