@@ -31,6 +31,7 @@ func (v *walkedTree) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	written := time.Unix(1e9, 0).UTC()
+	w.Header().Set("Content-Location", r.URL.Path) // or the folders' answers would be alike, and asked for again
 	if strings.HasSuffix(r.URL.Path, "/") {
 		if v.listings++; v.listings == v.switchAt {
 			v.release++

@@ -12,6 +12,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source/backend"
+	"mete/internal/source/rest"
 )
 
 // A Range is the arguments of one Read.
@@ -158,6 +159,8 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 	})
 	if err == nil || Fatal(err) {
 		return err
+	} else if errors.Is(err, rest.ErrRepeated) {
+		return nil
 	}
 	return backend.Pause(wanted, r.OnRetry, err, 0)
 }

@@ -98,7 +98,7 @@ func (r *Reader) read(ctx, wanted context.Context, rg Range, m *member) error {
 			}
 			return in.take(ctx)
 		})
-		if err == nil {
+		if err == nil || errors.Is(err, rest.ErrRepeated) {
 			continue
 		} else if Fatal(err) {
 			return err
@@ -193,7 +193,7 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 		}
 		observed = true
 	}
-	a, err := r.Source.Open(r.withShortcuts(request.trace(ctx), f), f, off, int64(n))
+	a, err := r.Source.Open(rest.ForRead(r.withShortcuts(request.trace(ctx), f), f, r.Sealed && !f.Seal), f, off, int64(n))
 	if err != nil {
 		observe(err)
 		if backend.Unbilled(err) || request.neverConnected() {
@@ -235,6 +235,9 @@ func (d *delivery) trace(ctx context.Context) context.Context {
 			d.connected.Store(d.unanswered.Load()) // what was answered before, as by a redirect, had no chunks
 		},
 		GotConn: func(info httptrace.GotConnInfo) {
+			if rest.Dropped(info.Conn) { // nothing can be sent on it
+				return
+			}
 			d.connected.Store(true)
 			// When a kept connection dies, net/http quietly sends the request
 			// again. The vault might bill both, and only one was charged.

@@ -16,6 +16,11 @@ import (
 // RangeHeader asks for n bytes from off.
 func RangeHeader(off, n int64) string { return fmt.Sprintf("bytes=%d-%d", off, off+n-1) }
 
+// contentRangeFor returns the Content-Range that answers a request for a range of a file.
+func contentRangeFor(r *http.Request, size string) string {
+	return strings.Replace(r.Header.Get("Range"), "=", " ", 1) + "/" + size
+}
+
 // StrongETag reports whether an ETag promises identical bytes.
 func StrongETag(etag string) bool { return etag != "" && !strings.HasPrefix(etag, "W/") }
 

@@ -96,9 +96,8 @@ func (c Shortcutting) take(req *http.Request, s shortcutUse, name string, way *s
 		}
 		return nil, err
 	}
-	asked := strings.Replace(req.Header.Get("Range"), "=", " ", 1) + "/" + way.size
 	if resp.StatusCode != http.StatusPartialContent || resp.Request.URL.String() != way.to.String() ||
-		resp.Header.Get("ETag") != way.etag || resp.Header.Get("Content-Range") != asked {
+		resp.Header.Get("ETag") != way.etag || resp.Header.Get("Content-Range") != contentRangeFor(req, way.size) {
 		end()
 		if resp.Body.Close(); resp.StatusCode >= http.StatusBadRequest {
 			return nil, nil

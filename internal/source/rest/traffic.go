@@ -7,9 +7,9 @@ import (
 	"mete/internal/source/backend"
 )
 
-// Counted makes a tuned transport quicker in bursts, and adds its requests to the options' Traffic, if they have one.
+// Counted guards a tuned transport against repeated answers, and adds its requests to the options' Traffic, if they have one.
 func Counted(tuned *http.Transport, o backend.Options) http.RoundTripper {
-	transport := &burstTransport{Transport: tuned}
+	transport := guardRepeats(tuned)
 	if o.Traffic == nil {
 		return transport
 	}

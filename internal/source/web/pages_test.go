@@ -96,6 +96,7 @@ func TestManyFilesAreAskedAboutOnlyIfASampleSurprises(t *testing.T) {
 				fmt.Fprintf(w, "[%s]", strings.Join(entries, ","))
 			default:
 				heads.Add(1)
+				w.Header().Set("Content-Location", r.URL.Path) // or the answers would be alike, and asked for again
 				w.Header().Set("Content-Length", fmt.Sprint(size))
 				if w.Header().Set("ETag", fmt.Sprintf(`"10-%d"`, size)); folder == odd {
 					w.Header().Set("ETag", `"odd"`)
@@ -136,7 +137,7 @@ func TestOfVeryManyFoldersOnlyTheHighestAreAskedAbout(t *testing.T) {
 			if heads.Add(1); r.URL.Path == "/high/file" {
 				headsOfHigh.Add(1)
 			}
-			Canned(http.StatusOK, "x", "ETag", `"10-1"`, "Content-Length", "1")(w, r)
+			Canned(http.StatusOK, "x", "ETag", `"10-1"`, "Content-Length", "1", "Content-Location", r.URL.Path)(w, r)
 		}
 	}))
 	if files := MustList(t, MustNew(t, url)); len(files) != deep+1 || headsOfHigh.Load() != 1 || heads.Load() != backend.MaxOptionalHeads+1 {

@@ -1,0 +1,276 @@
+package rest
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"mete/internal/dataset"
+	"mete/internal/source/backend"
+)
+
+// HTTP/1.1 ties an answer to its request only by their order on the connection. If a broken server sends an answer twice,
+// the copy passes for the next request's answer, and every answer after that belongs to the request before.
+//
+// The first wrong answer is always such a copy. So an answer is not believed if the same connection has already brought one
+// like it for another request. The connection is closed, and the request is made again on a new one, which has nothing to repeat.
+// See journal/repeated-answers.md.
+
+const (
+	// comparedBytes is how much of their bodies two answers must share, to be alike.
+	comparedBytes = readBufferBytes
+	// maxAnswers bounds what is remembered of one connection, which is then closed. nginx closes it there too.
+	maxAnswers = 1000
+)
+
+// ErrRepeated is for a range whose answer was not believed. The range may have been billed. It can be asked for again at once.
+var ErrRepeated = errors.New("the vault's answer is the same as its answer to another request; asking again on a new connection")
+
+// A repeatGuard is a transport that never takes one request's answer for another's.
+type repeatGuard struct {
+	kept, single *http.Transport // single makes a connection for each request
+	// twins holds each twin that has met with ErrRepeated. Those go by single, so that identical files are not all paid for twice.
+	twins sync.Map
+}
+
+// A twin is all that a request for a range shows of its answer.
+type twin struct{ version, byteRange string }
+
+func guardRepeats(t *http.Transport) *repeatGuard {
+	g := &repeatGuard{kept: t.Clone(), single: t.Clone()}
+	g.single.DisableKeepAlives = true
+	g.kept.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := t.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &keptConn{Conn: conn}, nil
+	}
+	return g
+}
+
+type readKey struct{}
+
+type read struct {
+	file   dataset.File
+	sealed bool
+}
+
+// ForRead says which file the requests under ctx read, and whether a seal will judge their bytes.
+func ForRead(ctx context.Context, f dataset.File, sealed bool) context.Context {
+	return context.WithValue(ctx, readKey{}, read{f, sealed})
+}
+
+func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
+	read, _ := r.Context().Value(readKey{}).(read)
+	twin := twin{read.file.Version, r.Header.Get("Range")}
+	if _, known := g.twins.Load(twin); known {
+		return g.single.RoundTrip(r)
+	}
+	resp, err := g.sendKept(r, read)
+	if err != ErrRepeated {
+		return resp, err
+	} else if twin.byteRange == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
+		return g.single.RoundTrip(r)
+	}
+	g.twins.Store(twin, true)
+	return nil, err
+}
+
+// sendKept sends a request on a connection that may be kept. With ErrRepeated it returns the answer too, closed.
+func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, error) {
+	e := new(exchange)
+	var traced *http.Request
+	traced = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if e.begin(keptConnOf(info.Conn)); len(e.conn.answers) >= maxAnswers {
+			traced.Close = true
+		}
+	}}))
+	resp, err := g.kept.RoundTrip(traced)
+	if err != nil {
+		e.abandon()
+		return nil, err
+	}
+	e.follow(resp, subjectOf(resp, read.file))
+	repeated, err := e.repeats(r.Method)
+	if passing := resp.StatusCode >= http.StatusBadRequest && !backend.Fatal(backend.Refused(resp)); passing || repeated {
+		// A refusal that may pass suits any request, and so would hide that the answers are out of step.
+		if e.conn.drop(); !passing && !read.sealChecks(resp) {
+			err = ErrRepeated
+		}
+	}
+	if err != nil {
+		if e.Close(); err != ErrRepeated {
+			resp = nil
+		}
+		return resp, err
+	} else if resp.Body == http.NoBody || e.peeked {
+		e.end()
+	}
+	if resp.Body != http.NoBody {
+		resp.Body = e
+	}
+	return resp, nil
+}
+
+// sealChecks reports whether an answer is the right range of a sealed file. If it is another file's, the seal will show that.
+func (r read) sealChecks(resp *http.Response) bool {
+	return r.sealed && resp.Header.Get("Content-Range") == contentRangeFor(resp.Request, fmt.Sprint(r.file.Size))
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// subjectOf is the same for all the requests that an answer would suit.
+func subjectOf(resp *http.Response, f dataset.File) uint32 {
+	r := resp.Request
+	s := struct{ host, path, query, byteRange, caching, version string }{
+		r.URL.Host, r.URL.Path, WithoutCacheBuster(r.URL).RawQuery, r.Header.Get("Range"), r.Header.Get("Cache-Control"), f.Version}
+	switch {
+	case resp.StatusCode/100 == 3: // a redirect is for the whole URL
+		s.byteRange, s.caching, s.version = "", "", ""
+	case resp.StatusCode/100 == 2 && backend.Pinned(f) && VersionIsUnique(f): // which names the same bytes under any URL
+		s.host, s.path, s.query = "", "", ""
+	}
+	return uint32(maphash.Comparable(fingerprintSeed, s))
+}
+
+// A fingerprint has the hashes of a request, of the headers that describe its answer, and of the start of that answer's body.
+type fingerprint struct{ subject, head, body uint32 }
+
+// A keptConn is a connection that may carry many requests.
+type keptConn struct {
+	net.Conn
+	// turn is held from before a request is written until its answer is in answers. net/http may hand the connection on sooner.
+	turn    sync.Mutex
+	answers []fingerprint
+	dropped atomic.Bool
+}
+
+// keptConnOf returns the keptConn beneath any TLS, or nil.
+func keptConnOf(conn net.Conn) *keptConn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return keptConnOf(secure.NetConn())
+	}
+	kept, _ := conn.(*keptConn)
+	return kept
+}
+
+func (c *keptConn) drop() {
+	c.dropped.Store(true)
+	c.Close()
+}
+
+// Dropped reports whether a connection that a request was given has been closed by us. net/http then sends the request on another.
+func Dropped(conn net.Conn) bool {
+	kept := keptConnOf(conn)
+	return kept != nil && kept.dropped.Load()
+}
+
+// An exchange is one request's turn on a keptConn. It stands in for the answer's body, which it hashes on the way.
+type exchange struct {
+	conn    *keptConn
+	hasTurn atomic.Bool
+	fingerprint
+
+	content io.Reader
+	closer  io.Closer
+	hash    maphash.Hash
+	hashed  int
+	peeked  bool // the hash is complete, although the caller has read nothing
+}
+
+func (e *exchange) begin(conn *keptConn) {
+	e.abandon() // net/http moves on to another connection if one fails
+	conn.turn.Lock()
+	e.conn = conn
+	e.hasTurn.Store(true)
+}
+
+// abandon ends a turn whose answer cannot be remembered, and with it the connection.
+func (e *exchange) abandon() {
+	if e.hasTurn.Swap(false) {
+		e.conn.drop()
+		e.conn.turn.Unlock()
+	}
+}
+
+// end remembers the answer, and lets the next request have the connection.
+func (e *exchange) end() {
+	if e.hasTurn.Swap(false) {
+		if e.body = uint32(e.hash.Sum64()); !slices.Contains(e.conn.answers, e.fingerprint) {
+			e.conn.answers = append(e.conn.answers, e.fingerprint)
+		}
+		e.conn.turn.Unlock()
+	}
+}
+
+// follow takes an answer's headers. It leaves out those that a server would write anew for a second copy, such as Date.
+func (e *exchange) follow(resp *http.Response, subject uint32) {
+	h := resp.Header
+	head := [...]string{resp.Status, h.Get("Etag"), h.Get("Last-Modified"), h.Get("Content-Length"), h.Get("Content-Range"), h.Get("Location"), h.Get("Content-Location")}
+	e.subject, e.head = subject, uint32(maphash.Comparable(fingerprintSeed, head))
+	e.content, e.closer = resp.Body, resp.Body
+	e.hash.SetSeed(fingerprintSeed)
+}
+
+// repeats reports whether the answer is like one that the connection has brought for another subject.
+// It waits for the start of the body only if the headers cannot tell.
+func (e *exchange) repeats(method string) (bool, error) {
+	if e.conn.dropped.Load() { // so this is what net/http had buffered
+		return true, nil
+	} else if !slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return a.head == e.head }) {
+		return false, nil
+	}
+	alike := func(a fingerprint) bool { return a.head == e.head && a.subject != e.subject }
+	if !slices.ContainsFunc(e.conn.answers, alike) {
+		start, err := e.peek(len(statusLine))
+		return beginsAnswer(start), err
+	}
+	start, err := e.peek(comparedBytes)
+	e.hash.Write(start)
+	e.peeked, e.body = true, uint32(e.hash.Sum64())
+	return method == http.MethodHead || beginsAnswer(start) ||
+		slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return alike(a) && a.body == e.body }), err
+}
+
+// peek returns the first n bytes of the body, or all if it has fewer.
+func (e *exchange) peek(n int) ([]byte, error) {
+	start, err := io.ReadAll(io.LimitReader(e.content, int64(n)))
+	e.content = io.MultiReader(bytes.NewReader(start), e.content)
+	return start, err
+}
+
+const statusLine = "HTTP/1."
+
+// beginsAnswer reports whether a body looks like the next answer. It would, if the answer to a HEAD were taken for that to a GET.
+func beginsAnswer(body []byte) bool {
+	return len(body) > 0 && strings.HasPrefix(statusLine, string(body[:min(len(body), len(statusLine))]))
+}
+
+func (e *exchange) Read(p []byte) (int, error) {
+	n, err := e.content.Read(p)
+	if e.hasTurn.Load() {
+		start := p[:min(n, comparedBytes-e.hashed)]
+		e.hash.Write(start)
+		if e.hashed += len(start); e.hashed == comparedBytes || err == io.EOF {
+			e.end()
+		}
+	}
+	return n, err
+}
+
+func (e *exchange) Close() error {
+	e.abandon()
+	return e.closer.Close()
+}

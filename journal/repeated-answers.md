@@ -1,0 +1,48 @@
+# Answers that a server sends twice
+
+An answer is not believed if its connection has already brought one like it for another request. This stands.
+
+## The problem
+[A tester's server](promises-checked.md#after-teams-passes-and-hashed-parts) sent a whole answer twice, 3 ms apart. Its 8,000 files had one size, one mtime and no hash.
+The copy passed for the next file, and so did each answer after it on that connection: 16 and 22 wrong files, with exit status 0. The same fault can give one folder
+another's listing, or hide a file behind another's 404, whatever the files are like.
+
+Our own path for bursts of requests widened it, as nothing watched its idle connections. That path is gone. But net/http notices a stray answer only while the
+connection is idle, and 3ef53098 had up to 7 wrong files with it alone.
+
+## Options
+| Option | Verdict |
+|---|---|
+| A connection for each request | Not built. Under TLS it triples the round trips of every small file |
+| No connection carries two reads that expect the same ETag and range | Not built. It never wastes a read. But a tree of fixed-size records would take a connection for each file, and a listing's answer cannot be foreseen |
+| A stray answer voids all that its connection has brought | Not built. A busy connection may show none until the job ends, so nothing could be called saved until then |
+| **Compare each answer with the connection's earlier ones** | Chosen. The first wrong answer is always a copy of an earlier one. If no copy is ever accepted, the answers never get out of step. It is one wrapper round `http.Transport`, for every backend |
+
+Answers are alike if they agree in status, ETag, time, length, range, `Location`, `Content-Location` and their first 16 KiB. `Date` is left out, since a handler
+that runs twice writes it twice. A body is held back only if the headers agree. A connection is closed after 1,000 different answers, so nothing is ever forgotten.
+
+## What it costs on a sound server
+| Identical answers | Cost |
+|---|---|
+| To the same request, or for files whose ETag is a hash | Nothing |
+| `HEAD`s, listings and refusals | One more request, on a new connection. In a tree whose folders all list alike, that came to 1.2 to 2.2 times the requests |
+| Files under a seal | A new connection. The answer is used, as the seal checks it |
+| Other files with the same bytes and mtime | One read again, which is counted. Later reads with that ETag and range each get a connection of their own, so the waste does not grow with the set |
+
+## Wrong guesses
+- I first counted the range as part of every request's identity. Hugging Face redirects each range of a file to the same place, so its reads were charged up to 29% too much.
+- I first held back a body whenever its headers had been seen. The second read of `--read-twice` then saved nothing of a stalled answer (`TestAStopInASecondReadCostsNoThird`).
+- The answer to a `HEAD` has no body to compare. Taken for a `GET`'s, it gets the next answer as its body. So a body that begins with `HTTP/1.` counts as alike too.
+- A repeated 503 suits the retry of the same request, and so would hide the shift. Every refusal that may pass now closes its connection.
+
+## Measured
+The tester's trial, four runs with 14 repeats each: no wrong file, and exit status 0. The server billed 8,001 chunks, and mete said the same.
+`TestAnAnswerThatIsSentTwiceIsNeverTakenForAnother` tries every pair of twelve requests, and fails on a plain `http.Transport`.
+
+Two tests went with the burst path: `TestInABurstEachRequestFaresAsWithNetHTTP` and `TestABurstBeginsEndsAndRestsAfterAFailure`. Four mock servers gave identical answers for
+many URLs, in tests that count requests. They now send `Content-Location`, and the counts are unchanged.
+
+## What remains
+- A copy that is accepted for the very same request leaves the true answer waiting. That is caught next, unless the file or folder changed between the two requests.
+- If a refusal is repeated in place of a range, the server has billed one read that mete does not count.
+- A server that gives one client another's answer is no different from one that lies.
