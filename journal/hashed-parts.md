@@ -36,6 +36,15 @@ An outside tester found two more, on MinIO. Each has a test that failed first.
 - An upload whose part numbers have gaps could not be fetched without the list, as a refused `HEAD` was taken for a change. Every peer now leaves its hash untrusted (`TestAnUploadWhosePartNumbersHaveGapsIsLeftAsItWasListed`).
 - After a night that parts had sealed, agents waited 15 minutes for a seal if the next version lacked a hash (`TestAgentsAwaitNoSealWhereOnlyPartsStoodInForOne`).
 
+A second trial on MinIO found these.
+
+- **Saved chunks were read again.** An unfinished copy made under `--faults crash`, and resumed with liars declared, kept only its whole parts. A peer read up to 741 saved chunks again, 154 of them
+  its own, and the fleet 0.82 copies. A seal job now keeps the rest as borrowed chunks, since the seal judges the piece once it is whole, and a piece that fails is read afresh. The same trial reads
+  no saved chunk, and 0.66 copies. A job that signs already refused what a seal job had borrowed. But a later job under the same seal would have called a piece settled if such chunks filled it
+  (`TestASealDoesNotSettleAPieceThatIsMadeOfBorrowedChunks`). `TestALateSealKeepsWhatAJobWithNoLiarsHadSaved` demanded that they be dropped. It now demands that they be marked, and reach no job without a seal.
+- **A peer whose list of parts had wrong sizes made another job, and waited.** The checksum vouches only for the list's hashes. A list now counts only if its sizes are the even ones that `HEAD` implies,
+  and otherwise each part gets a `HEAD`. That peer now finishes. An upload whose parts only seem even costs those `HEAD`s.
+
 ## Measured
 `bench/hashed-parts.py`: real processes, an upload from awscli 1.45, three peers in eight declared liars, and a proxy for each peer that counts bytes.
 One run each, with 8 peers and 48.3 parts. Every copy was compared.
@@ -61,4 +70,5 @@ Not run: AWS itself, or 800 real peers.
 - On versitygw, or without `s3:GetObjectAttributes`, every peer sends a `HEAD` for each part: four million for the example.
 - `mete plan --faults crash` does not ask about parts, so its rows for the other rules leave them out.
 - Without `--faults`, small files are not asked about, so a tree that has some is still told to give that flag.
-- An unfinished copy made under `--faults crash`, and resumed with liars declared, keeps only its whole parts. In the tester's trial a peer read up to 154 of its own chunks again.
+- Where parts give only the checksum rule, declaring liars in mid-sync still drops what the crash rule had saved, since a peer would have to sign it.
+- A peer whose `HEAD`s also give wrong sizes still makes another job. It says so, with both jobs' descriptions, and waits as it would for any peers with other flags.

@@ -202,7 +202,7 @@ func TestAPartThatFailsItsHashStopsEveryPeer(t *testing.T) {
 // An unfinished job of an earlier release is cut into whole chunks, as the quorum's is here.
 func TestNoSavedChunkIsReadAgainThoughPartsEndWithinChunks(t *testing.T) {
 	t.Parallel()
-	for _, rules := range [][2]string{{"seal", "seal"}, {"quorum", "seal"}, {"seal", "checksum"}} {
+	for _, rules := range [][2]string{{"seal", "seal"}, {"quorum", "seal"}, {"seal", "checksum"}, {"crash", "seal"}} {
 		t.Run(rules[0]+" then "+rules[1], func(t *testing.T) {
 			Run(t, 1, func(f *Fleet) {
 				b, p := newBucket(f, sourcetest.Uploads{"a": inParts(200, "a", 3*partSize)}), f.Peers[0]
@@ -216,12 +216,16 @@ func TestNoSavedChunkIsReadAgainThoughPartsEndWithinChunks(t *testing.T) {
 					}
 					return ranges > 7
 				})
-				b.start(f.Peers, "get", "--rule", rules[0], "--liars", "0", "--timeout", "10s")
+				first, second := []string{"--rule", rules[0], "--liars", "0"}, []string{"--rule", rules[1], "--liars", "0"}
+				if rules[0] == "crash" { // which a job with liars does not trust
+					first, second = []string{"--faults", "crash"}, second[:2]
+				}
+				b.start(f.Peers, "get", append(first, "--timeout", "10s")...)
 				p.AwaitExit(3)
 				saved := savedChunks(p)
 				b.intercept(nil)
 				b.takeBill()
-				b.start(f.Peers, "get", "--rule", rules[1], "--liars", "0")
+				b.start(f.Peers, "get", second...)
 				p.AwaitDone()
 				if again := slices.DeleteFunc(b.takeBill(), func(chunk int) bool { return !slices.Contains(saved, int64(chunk)) }); len(saved) == 0 || len(again) > 0 {
 					f.Errorf("of %d saved chunks, %v were read again", len(saved), again)
@@ -229,4 +233,30 @@ func TestNoSavedChunkIsReadAgainThoughPartsEndWithinChunks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWrongChunksThatACrashRuleJobSavedFailTheirPartsHash(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		uploads := sourcetest.Uploads{"a": inParts(200, "a", 3*partSize)}
+		b, p := newBucket(f, uploads), f.Peers[0]
+		var flipper Flipper
+		ranges := 0
+		b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			var from int
+			if n, _ := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &from); n == 0 {
+				return false
+			} else if ranges++; ranges > 7 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return true
+			}
+			flipper.Always("/a", from)
+			flipper.Serve(w, r, uploads)
+			return true
+		})
+		b.start(f.Peers, "get", "--faults", "crash", "--timeout", "10s")
+		p.AwaitExit(3)
+		b.intercept(nil)
+		b.start(f.Peers, "get", "--rule", "seal")
+		p.AwaitDone()
+	})
 }

@@ -424,10 +424,17 @@ func TestALateSealKeepsWhatAJobWithNoLiarsHadSaved(t *testing.T) {
 		})
 		succeed(t, out, sealed)
 		work(t, out, sealed, func(d *depot.Depot) {
-			if kept := d.Chunk(0) != nil; kept != want {
-				t.Errorf("with --liars %v it has the saved chunks: %t", liars, kept)
+			if d.Chunk(0) == nil {
+				t.Errorf("with --liars %v the seal job lacks the saved chunks", liars)
 			}
 		})
+		if !want && !open(t, out).borrowed[0] {
+			t.Error("chunks that nobody vouches for would pass for this peer's own read")
+		}
+		succeed(t, out, newJob(t, func(s *job.Spec) { s.Declaration.Liars, s.Seed = liars, "next" }))
+		if kept := open(t, out).holds(0); kept != want {
+			t.Errorf("with --liars %v a later job with no seal has the saved chunks: %t", liars, kept)
+		}
 	}
 }
 

@@ -159,8 +159,12 @@ func (b *fileImport) record(piece int, root dataset.Hash) {
 		return
 	}
 	at := b.job.Layout.Piece(piece)
-	b.store.Record(store.Piece{Index: piece, Root: root, Settled: b.settled})
-	b.hold(piece, b.arrival(at.Offset, at.Size, root))
+	a := b.arrival(at.Offset, at.Size, root)
+	if b.job.Rule == job.Seal && !b.every(at.Offset, at.Size, b.base.hasSettled) { // no seal has judged remnants
+		a.settled = false
+	}
+	b.store.Record(store.Piece{Index: piece, Root: root, Settled: a.settled})
+	b.hold(piece, a)
 }
 
 // arrival says how far the base vouches for some bytes of the file.
@@ -180,10 +184,14 @@ func (b *fileImport) every(offset int64, size int, holds func(old int) bool) boo
 	return true
 }
 
+func (r *Replica) hasSettled(piece int) bool {
+	_, settled := r.settled[piece]
+	return settled
+}
+
 // ownChunks reports whether this peer itself read what the base has of a piece: all of it, or only remnants.
 func (r *Replica) ownChunks(piece int) bool {
-	_, settled := r.settled[piece]
-	return r.firsthand(piece) || !settled && !r.borrowed[piece] && r.Job.Rule != job.Crash
+	return r.firsthand(piece) || !r.hasSettled(piece) && !r.borrowed[piece] && r.Job.Rule != job.Crash
 }
 
 // rehash takes over the pieces from first to end-1. Each new root comes from the
@@ -274,7 +282,9 @@ func (rs runs) cover(from, to int) bool {
 // keepRemnants keeps the runs of intact chunks in a piece that the base, which cut
 // the file differently, has only part of.
 func (b *fileImport) keepRemnants(piece int, at dataset.Extent, data []byte, inPlace bool, intact func(from, to int) bool) error {
-	if !believes(b.job, b.base) || b.base.unsure || !b.base.Job.Files[b.old].Same(b.job.Files[b.file]) {
+	// A seal judges the piece once it is whole, so a weaker declaration does not matter.
+	believed := believes(b.job, b.base)
+	if !believed && (b.job.Rule != job.Seal || b.base.refuted()) || b.base.unsure || !b.base.Job.Files[b.old].Same(b.job.Files[b.file]) {
 		return nil // they would pass for this peer's own read
 	}
 	next := func(offset int) int { return b.job.Layout.BilledEnd(at, offset) }
@@ -291,7 +301,7 @@ func (b *fileImport) keepRemnants(piece int, at dataset.Extent, data []byte, inP
 				return err
 			}
 		}
-		if !b.every(at.Offset+int64(from), to-from, b.base.ownChunks) {
+		if !believed || !b.every(at.Offset+int64(from), to-from, b.base.ownChunks) {
 			depot.NoteBorrowed(b.store, piece)
 		}
 		depot.KeepRemnant(b.store, piece, at.At+from, data[from:to])

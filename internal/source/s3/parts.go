@@ -95,7 +95,8 @@ func (s *Bucket) upload(ctx context.Context, f dataset.File) (u backend.Upload, 
 	// A store that has no hashes of parts may not know the call either, and answer it with the whole object.
 	if first.hash != (dataset.Hash{}) && count > 2 {
 		parts, err := s.listParts(ctx, f, count)
-		if u = uploadOf(f, parts); u.Sizes != "" && u.Hashes != nil && parts[0] == first {
+		// The checksum vouches for a list's hashes, but not for its sizes. So those must be the even ones that HEAD implies.
+		if u = uploadOf(f, parts); u.Sizes == f.Checksum.Parts() && u.Hashes != nil && parts[0] == first {
 			u.Requests = 1 + (count+partsPerPage-1)/partsPerPage
 			return u, nil
 		} else if errors.Is(err, backend.ErrDenied) {

@@ -23,6 +23,12 @@ func TestWhatAStoreSaysOfAnUploadsParts(t *testing.T) {
 		r.Header.Del("X-Amz-Checksum-Mode")
 		even.ServeHTTP(w, r)
 	})
+	missized := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		even.ServeHTTP(answer, r)
+		first, rest, _ := strings.Cut(answer.Body.String(), "</Part>")
+		fmt.Fprint(w, first, "</Part>", strings.Replace(strings.Replace(rest, "<Size>10<", "<Size>11<", 1), "<Size>10<", "<Size>9<", 1))
+	})
 	for name, c := range map[string]struct {
 		store          Uploads
 		query          string       // of the requests that
@@ -31,12 +37,13 @@ func TestWhatAStoreSaysOfAnUploadsParts(t *testing.T) {
 		hashed, advice bool
 		requests       int
 	}{
-		"a list":                 {store: even, sizes: "10", hashed: true, requests: 2},
-		"no permission to list":  {even, "attributes", Canned(http.StatusForbidden, ""), "10", true, true, 40},
-		"no such call":           {even, "attributes", Canned(http.StatusNotImplemented, ""), "10", true, false, 40},
-		"another version's list": {even, "attributes", other, "10", true, false, 40},
-		"no hashes":              {even, "partNumber", unhashed, "10", false, false, 40},
-		"parts that seem even":   {store: Uploads{"key": {Data: data, Parts: []int{100, 90, 110, 100}}}, sizes: "100,90,110,99", hashed: true, requests: 2},
+		"a list":                  {store: even, sizes: "10", hashed: true, requests: 2},
+		"no permission to list":   {even, "attributes", Canned(http.StatusForbidden, ""), "10", true, true, 40},
+		"no such call":            {even, "attributes", Canned(http.StatusNotImplemented, ""), "10", true, false, 40},
+		"another version's list":  {even, "attributes", other, "10", true, false, 40},
+		"no hashes":               {even, "partNumber", unhashed, "10", false, false, 40},
+		"parts that seem even":    {store: Uploads{"key": {Data: data, Parts: []int{100, 90, 110, 100}}}, sizes: "100,90,110,99", hashed: true, requests: 4},
+		"a list with wrong sizes": {even, "attributes", missized, "10", true, false, 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var requests atomic.Int64
