@@ -92,7 +92,7 @@ func (s *stage) at(address string) access {
 
 // twin serves as the vault does, but is not throttled and keeps its own record. A folder is its own twin, for a process with no name.
 func (s *stage) twin(data Dataset, seal []byte) (a access, stop func() error, err error) {
-	twin := &Vault{Record: NewRecord(), Data: data, Seal: seal, Checksum: s.vault.Checksum, Source: s.Source}
+	twin := &Vault{Record: NewRecord(), Data: data, Seal: seal, Checksum: s.vault.Checksum, Source: s.Source, Parts: s.Parts}
 	twin.Throttle(1e9)
 	address, stop, err := s.serve(twin.ServeHTTP)
 	return s.at(address), stop, err

@@ -13,7 +13,7 @@ func (s *stage) openSecondVault() error {
 		return nil
 	}
 	second := *s
-	second.Seed, second.top, second.checksums = ^s.Seed, "more", ""
+	second.Seed, second.top, second.checksums, second.Parts = ^s.Seed, "more", "", nil
 	second.Source = sources[(slices.Index(sources, s.Source)+1)%(len(sources)-1)] // but no path, which needs its own size of chunk
 	s.second = &second
 	return second.openVault()

@@ -310,16 +310,19 @@ func (h *history) progress() {
 }
 
 func (h *history) served(e Entry) {
-	d := &h.disk
+	d, bytes := &h.disk, e.N
+	if e.Rest {
+		bytes = ^e.N // each side of a part's end is paid for once
+	}
 	if when, ok := d.saved[e.N]; ok && when < e.Asked {
 		h.broke(NeverReread, "reads chunk %d, which it called saved at %.3fs", e.N, when.Seconds())
-	} else if when, ok := d.paid[e.N]; ok && when < e.Asked {
+	} else if when, ok := d.paid[bytes]; ok && when < e.Asked {
 		h.broke(PaidOnce, "reads chunk %d again, seconds after it was served", e.N)
-	} else if last, again := h.run.last[e.N]; ok && again && e.Asked < last.At && (e.Asked-last.Asked).Abs() < atOnce {
+	} else if last, again := h.run.last[bytes]; ok && again && e.Asked < last.At && (e.Asked-last.Asked).Abs() < atOnce {
 		h.broke(PaidOnce, "asks for chunk %d twice at once", e.N)
 	}
 	if h.run.fresh != nil && e.Asked > h.run.began && !h.outdated() { // and not by a process that is now dead
-		h.run.fresh[e.N], h.run.last[e.N] = moment{e.At, h.run.reports}, e
+		h.run.fresh[bytes], h.run.last[bytes] = moment{e.At, h.run.reports}, e
 		h.run.reader = h.run.reader || e.N < h.terms.Chunks
 	}
 	if e.Text != replaced || e.N < h.terms.Steady {

@@ -28,6 +28,9 @@ type file struct {
 	bytes      []byte
 
 	sha256, md5, crc32c, gitSHA1 func() []byte
+
+	uploading sync.Once
+	uploaded  upload
 }
 
 func newFile(name string, firstChunk int, bytes []byte) *file {
@@ -38,8 +41,8 @@ func newFile(name string, firstChunk int, bytes []byte) *file {
 			return h.Sum(nil)
 		})
 	}
-	return &file{name, firstChunk, bytes, sum(sha256.New(), ""), sum(md5.New(), ""),
-		sum(crc32.New(crc32.MakeTable(crc32.Castagnoli)), ""), sum(sha1.New(), fmt.Sprintf("blob %d\x00", len(bytes)))}
+	return &file{name: name, firstChunk: firstChunk, bytes: bytes, sha256: sum(sha256.New(), ""), md5: sum(md5.New(), ""),
+		crc32c: sum(crc32.New(crc32.MakeTable(crc32.Castagnoli)), ""), gitSHA1: sum(sha1.New(), fmt.Sprintf("blob %d\x00", len(bytes)))}
 }
 
 // NewDataset makes the same bytes for the same seed. Its last chunk is short.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -27,6 +28,7 @@ type Night struct {
 	Shape  string `json:",omitempty"` // of the tree
 	Form   string `json:",omitempty"` // of the fleet
 	Seats  int    `json:",omitempty"` // if it has no roster
+	Parts  []int  `json:",omitempty"` // the sizes, over and over, of the hashed parts in which S3 holds each file
 
 	silence time.Duration // for its Watchers; tests shorten it
 	until   Kind          // if set, nobody can finish before the record has such an entry
@@ -175,7 +177,7 @@ func (n Night) String() string {
 		kind = "week"
 	}
 	if n.Shape != "" {
-		kind = fmt.Sprintf("variant (%s, %s, %s) %s", n.Form, n.Source, n.Shape, kind)
+		kind = fmt.Sprintf("variant (%s, %s, %s) %s", n.Form, cmp.Or(n.kindOfUpload(), n.Source), n.Shape, kind)
 	}
 	return fmt.Sprintf("%s %d: %d peers, %s rule, beta %g, patience %v", kind, n.Seed, len(n.Peers), n.Rule, n.Beta, n.Patience)
 }

@@ -8,6 +8,7 @@
 //	dataset.go    the data, as a file or a tree
 //	vault.go      a vault that notes every chunk it serves
 //	stores.go     how it speaks as a web server, S3, Google, Azure or the Hub
+//	parts.go      uploads to S3 whose parts have hashes
 //	path_linux.go how it meters a folder
 //	access.go     how each reader reaches it
 //	watch.go      one peer's process and events
@@ -89,6 +90,8 @@ type Entry struct {
 	Asked  time.Duration `json:"asked,omitempty"`
 	Text   string        `json:"text,omitempty"`
 	Ranges Ranges        `json:"ranges,omitempty"`
+	// Rest marks the bytes of a Served chunk that lie after the end of an upload's part. They are billed apart from the others.
+	Rest bool `json:"rest,omitempty"`
 }
 
 // Terms are what a record is held against.

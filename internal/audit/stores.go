@@ -35,7 +35,8 @@ type exchange struct {
 	http.ResponseWriter
 	r      *http.Request
 	files  []*file
-	hashes bool // it tells each file's SHA-256
+	hashes bool  // it tells each file's SHA-256
+	parts  []int // see Night
 }
 
 var uploaded = time.Date(2024, 5, 1, 12, 0, 0, 0, time.UTC)
@@ -150,16 +151,23 @@ func (x exchange) s3() *file {
 			fmt.Fprintf(x, "<NextContinuationToken>%s</NextContinuationToken>", html.EscapeString(next))
 		}
 		for _, f := range files {
-			fmt.Fprintf(x, `<Contents><Key>%s</Key><Size>%d</Size><ETag>"%x"</ETag><LastModified>%s</LastModified></Contents>`,
-				html.EscapeString(top+f.name), len(f.bytes), f.md5(), uploaded.Format(time.RFC3339))
+			fmt.Fprintf(x, "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag><LastModified>%s</LastModified>",
+				html.EscapeString(top+f.name), len(f.bytes), f.upload(x.parts).etag, uploaded.Format(time.RFC3339))
+			if x.parts != nil {
+				fmt.Fprint(x, "<ChecksumAlgorithm>SHA256</ChecksumAlgorithm>")
+			}
+			fmt.Fprint(x, "</Contents>")
 		}
 		fmt.Fprint(x, "</ListBucketResult>")
 		return nil
 	}
 	f := x.find(strings.TrimPrefix(x.r.URL.Path, "/bucket/"))
 	if f != nil {
-		x.Header().Set("ETag", fmt.Sprintf(`"%x"`, f.md5()))
+		x.Header().Set("ETag", f.upload(x.parts).etag)
 		x.Header().Set("Last-Modified", uploaded.Format(http.TimeFormat))
+		if x.parts != nil && x.tellParts(f.upload(x.parts)) {
+			return nil
+		}
 	}
 	return f
 }

@@ -54,8 +54,8 @@ func (s *stage) openVault() (err error) {
 			s.atEnd(folder.close)
 		}
 	}
-	s.vault.Source = s.Source
-	for _, feature := range []string{s.Source, s.Shape, s.Form} {
+	s.vault.Source, s.vault.Parts = s.Source, s.Parts
+	for _, feature := range []string{s.Source, s.Shape, s.Form, s.kindOfUpload()} {
 		if feature != "" {
 			s.vault.Note(Entry{Kind: Fault, Text: feature})
 		}
@@ -73,7 +73,9 @@ func (s *stage) openVault() (err error) {
 
 // vouch makes what the rule needs beside the data: a tree's checksums, or a seal.
 func (s *stage) vouch(data Dataset) (seal []byte, err error) {
-	if s.Rule == "checksum" && !s.vault.Checksum {
+	if s.Parts != nil {
+		return nil, nil
+	} else if s.Rule == "checksum" && !s.vault.Checksum {
 		return nil, s.listChecksums(data)
 	} else if s.Rule != "seal" {
 		return nil, nil
@@ -115,6 +117,9 @@ func (s *stage) jobFlags() []string {
 		flags = append(flags, "--faults", "crash")
 	} else if flags = append(flags, "--faults", "byzantine", "--liars", fmt.Sprint(s.Liars)); s.Form != byStage {
 		flags = append(flags, "--seed", s.seed)
+	}
+	if s.Parts != nil && s.Form == withSeats { // where nobody lies, the hashes are used only on request
+		flags = append(flags, "--rule", "seal")
 	}
 	if s.Source == fromHTML || s.second != nil && s.second.Source == fromHTML {
 		flags = append(flags, "--trust-mtime")

@@ -43,7 +43,7 @@ var (
 
 // Features lists what variants stage, as a Verdict counts them.
 func Features() []string {
-	return distinct(slices.Concat(forms, sources, []string{twoFiles, smallFiles, largeFiles,
+	return distinct(slices.Concat(forms, sources, []string{twoFiles, smallFiles, largeFiles, evenParts, unevenParts,
 		powerCut, rotInData, directIO, dieIfSeated, membersGone, forgingFollower, killStage, stopStage}))
 }
 
@@ -74,6 +74,9 @@ func DrawVariant(seed uint64) Night {
 	case byStage:
 		n.dropLiars()
 		n.drawStaging(d)
+	}
+	if d := (dice{rand.New(rand.NewPCG(seed, 13))}); (n.Rule == "seal" || n.Rule == "checksum") && d.oneIn(4) {
+		n.uploadInParts(d)
 	}
 	if n.Source == fromPath {
 		n.ChunkSize = (n.ChunkSize + blockSize - 1) / blockSize * blockSize

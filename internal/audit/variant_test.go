@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,7 @@ func TestAnyTwoHundredVariantsDrawEveryFeature(t *testing.T) {
 		drawn := map[string]bool{}
 		for seed := first; seed < first+200; seed++ {
 			n := DrawVariant(seed)
-			drawn[n.Form], drawn[n.Source], drawn[n.Shape] = true, true, true
+			drawn[n.Form], drawn[n.Source], drawn[n.Shape], drawn[n.kindOfUpload()] = true, true, true, true
 			mishaps := n.Mishaps
 			for _, role := range n.Peers {
 				mishaps, drawn[role.Behaviour] = append(mishaps, role.Mishaps...), true
@@ -35,6 +36,7 @@ func TestAnyTwoHundredVariantsDrawEveryFeature(t *testing.T) {
 
 func TestPlantedViolationsOfEachFormAreCaught(t *testing.T) {
 	launch, seated := Entry{Kind: Launched}, Entry{Kind: Member}
+	rest, report := Entry{Kind: Served, N: 5, Rest: true}, Entry{Kind: Progress}
 	for name, c := range map[string]struct {
 		form, step string
 		with       []Entry
@@ -44,6 +46,9 @@ func TestPlantedViolationsOfEachFormAreCaught(t *testing.T) {
 		"a seat lasts past a restart":  {withSeats, "launch", []Entry{launch, seated}, OnlyMembersRead},
 		"power is lost before a sync":  {withRoster, "no output", []Entry{{Kind: PowerLost}, {Kind: Served, N: 4}}, ""},
 		"power is lost after two":      {withRoster, "reread", []Entry{{Kind: PowerLost}, {Kind: Served, N: 4}}, PaidOnce},
+		"the rest of a cut chunk":      {withRoster, "reread", []Entry{{Kind: Served, N: 4, Rest: true}}, ""},
+		"the rest of a saved chunk":    {withRoster, "reread", []Entry{{Kind: Served, N: 1, Rest: true}}, NeverReread},
+		"the same rest again":          {withRoster, "reread", []Entry{rest, report, report, report, report, rest}, PaidOnce},
 		"an agent":                     {withDatasets, "", nil, ""},
 		"an agent leaves when done":    {withDatasets, "term", nil, ExitStatus},
 		"an agent dies of a full disk": {withDatasets, "kill", []Entry{{Kind: DiskFull}, {Kind: Exited, N: 1}, {Kind: Signalled, Text: "kill"}}, ExitStatus},
@@ -79,6 +84,7 @@ for arg; do [ "$last" = --out ] && out=$arg; [ "$last" = --config ] && out=${arg
 	agents := Night{Form: withDatasets, Source: fromGCS, Peers: []Role{restarted}} // and from Azure
 	staged := Night{Form: byStage, Source: fromHub, Peers: []Role{{}}, Mishaps: []Mishap{{Kind: killStage, Saving: true, Side: []int{0}}}}
 	mounted := Night{Form: withRoster, Source: fromPath, Peers: []Role{restarted}}
+	uploaded := Night{Form: withRoster, Source: fromS3, Rule: "seal", Parts: []int{3*blockSize + 1}, Peers: []Role{{}, restarted}}
 	cases := map[string]struct {
 		Night
 		script string
@@ -90,6 +96,7 @@ for arg; do [ "$last" = --out ] && out=$arg; [ "$last" = --config ] && out=${arg
 		"agents":    {Night: agents},
 		"stage":     {Night: staged},
 		"path":      {Night: mounted},
+		"parts":     {Night: uploaded},
 
 		"unseated": {seats, `mkfifo "$out$$"; grep --line-buffered -v '"role":"member"' <"$out$$" & exec >"$out$$"`, OnlyMembersRead, ""},
 		"halfwit":  {agents, `chmod -Rf u+w "$out/more"; rm -rf "$out/more"`, NeverReread, ""},
@@ -105,7 +112,7 @@ for arg; do [ "$last" = --out ] && out=$arg; [ "$last" = --config ] && out=${arg
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n, folder := c.Night, t.TempDir()
-			n.Rule, n.Shape, n.Chunks, n.ChunkSize, n.Patience, n.Lingers, n.Busy = "crash", smallFiles, 100, blockSize, time.Second, true, time.Millisecond
+			n.Rule, n.Shape, n.Chunks, n.ChunkSize, n.Patience, n.Lingers, n.Busy = cmp.Or(n.Rule, "crash"), smallFiles, 100, blockSize, time.Second, true, time.Millisecond
 			v, err := Run(t.Context(), n, mete+"-"+name, folder)
 			if err == nil && c.needs != "" && v.Counts[c.needs] == 0 {
 				t.Skipf("this user cannot stage %s here", c.needs)

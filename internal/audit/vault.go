@@ -21,6 +21,7 @@ type Vault struct {
 	Seal     []byte // served as /data.seal or /data/.mete.seal, if any
 	Checksum bool
 	Source   string // the kind of vault that it plays; "" is a web server that lists in JSON
+	Parts    []int  // see Night
 
 	outages, flaky atomic.Int32 // how many of each are under way
 
@@ -135,7 +136,7 @@ func (v *Vault) serve(w http.ResponseWriter, r *http.Request, reader string) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	f := dialects[v.Source](exchange{w, r, data.withSeal(seal), v.Checksum})
+	f := dialects[v.Source](exchange{w, r, data.withSeal(seal), v.Checksum, v.Parts})
 	if f == nil {
 		return
 	}
@@ -163,7 +164,8 @@ func (v *Vault) serve(w http.ResponseWriter, r *http.Request, reader string) {
 			if !v.await(r.Context(), reader, data, f.firstChunk+from/size) {
 				panic(http.ErrAbortHandler)
 			}
-			v.noteServed(data, Entry{Peer: reader, Kind: kind, N: f.firstChunk + from/size, Asked: asked})
+			rest := len(v.Parts) == 1 && from/v.Parts[0]*v.Parts[0] > from/size*size
+			v.noteServed(data, Entry{Peer: reader, Kind: kind, N: f.firstChunk + from/size, Asked: asked, Rest: rest})
 			end := min((from/size+1)*size, last+1)
 			w.Write(f.bytes[from:end])
 			http.NewResponseController(w).Flush()
