@@ -49,6 +49,15 @@ func TestEachListedSlugHasATest(t *testing.T) {
 	}
 }
 
+func TestEachOpenIssueNamesATest(t *testing.T) {
+	t.Parallel()
+	for _, issue := range strings.Split(section(t, openIssue), "\n- ")[1:] {
+		if !slugLink.MatchString(issue) {
+			t.Errorf("%s gives no slug for %.60q", openIssue.page, issue)
+		}
+	}
+}
+
 // listedSlugs finds the slugs that the manual links to the journal, and the kinds under which it lists each.
 func listedSlugs(t *testing.T) map[string][]kind {
 	listed := map[string][]kind{}
