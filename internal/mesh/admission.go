@@ -49,6 +49,7 @@ type caller struct {
 type token struct {
 	member string // the caller's key
 	visit  bool
+	swarm  bool
 	stamp  int64
 }
 
@@ -217,5 +218,5 @@ func tokenOf(id *fleet.Identity, hello *tls.ClientHelloInfo) *token {
 	if !ok {
 		return nil
 	}
-	return &token{member: string(id.Peer(member).Key), visit: names[0] == VisitProtocol, stamp: stamp}
+	return &token{member: string(id.Peer(member).Key), visit: names[0] == VisitProtocol, swarm: names[0] == SwarmProtocol, stamp: stamp}
 }

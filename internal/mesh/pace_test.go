@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -48,4 +49,26 @@ func TestOnlyItsOwnCallsUseUpAMembersPace(t *testing.T) {
 			t.Fatalf("call %d must wait, after a replayed token and another member's flood", n)
 		}
 	}
+}
+
+func TestASquatterTakesLittleOfTheCommonPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 100
+		p, began := newPace(), time.Now()
+		for n := range int64(calls) {
+			must(t, p.await(t.Context(), &token{member: "squatter", swarm: true, stamp: 1 + n}))
+		}
+		if took := time.Since(began); took < (calls-linkBurst-1)*linkPace {
+			t.Errorf("%d calls were answered in %v", calls, took)
+		}
+		began = time.Now()
+		must(t, p.await(t.Context(), &token{member: "squatter", visit: true, stamp: 1 + calls}))
+		for range calls {
+			must(t, p.await(t.Context(), &token{member: "overheard", swarm: true, stamp: 1}))
+		}
+		must(t, p.await(t.Context(), &token{member: "overheard", swarm: true, stamp: 2}))
+		if took := time.Since(began); took > 0 {
+			t.Errorf("a visit, or a member whose token was replayed, waited for %v", took)
+		}
+	})
 }

@@ -8,3 +8,9 @@ func (s *Swarm) Keeps(peer int, importers ...int) bool {
 	s.pruneLinks(s.tendRing(ring{peers: importers, exports: true}, nil))
 	return s.contacts[peer].out != nil
 }
+
+// KeepsOnNearRing is Keeps for a ring of near members.
+func (s *Swarm) KeepsOnNearRing(peer int, members ...int) bool {
+	s.pruneLinks(s.tendRing(ring{peers: members}, nil))
+	return s.contacts[peer].out != nil
+}

@@ -99,7 +99,7 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 		c := &s.contacts[peer]
 		switch {
 		case s.unwelcome(peer) || slices.Contains(taken, peer):
-		case s.now < c.shunned:
+		case s.now < c.shunned || s.avoids(peer):
 			if passed < 0 && c.out != nil && !r.exports {
 				passed = peer
 			}
@@ -127,6 +127,12 @@ func (s *Swarm) tendRing(r ring, taken []int) []int {
 		taken = append(taken, passed)
 	}
 	return taken
+}
+
+// avoids reports whether the rings pass over a member that this peer has seen to lie.
+// If more seem to have lied than can have, this peer's own reads are at fault.
+func (s *Swarm) avoids(peer int) bool {
+	return s.view.Ledger.Exposed(peer) && s.view.Ledger.Liars() <= s.job.Liars && s.hasChoice()
 }
 
 // replacesImporters reports whether to pass over a suspect importer sooner than its link times out.
