@@ -46,14 +46,17 @@ func TestASmallFleetIsGoneInTwoRoundTrips(t *testing.T) {
 func TestALargeFleetIsGoneAtOnceAfterOneCallToEachPartner(t *testing.T) {
 	t.Parallel()
 	for rule, peers := range map[job.Rule]int{job.Crash: testsize.Pick(70, 1000), job.Quorum: testsize.Pick(40, 200), job.Checksum: testsize.Pick(40, 200)} {
-		r, calls := allFinish(t, large(1, rule, peers)), 0
-		for _, o := range r.Peers {
-			calls = max(calls, o.Calls)
-		}
-		after := lastExit(t, r)
-		if t.Logf("%d peers under %s: gone after %v, %d calls each", peers, rule, after, calls); after > 700*ms || calls != 32 {
-			t.Fail()
-		}
+		t.Run(string(rule), func(t *testing.T) {
+			t.Parallel()
+			r, calls := allFinish(t, large(1, rule, peers)), 0
+			for _, o := range r.Peers {
+				calls = max(calls, o.Calls)
+			}
+			after := lastExit(t, r)
+			if t.Logf("%d peers under %s: gone after %v, %d calls each", peers, rule, after, calls); after > 700*ms || calls != 32 {
+				t.Fail()
+			}
+		})
 	}
 }
 
