@@ -44,6 +44,7 @@ func TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight(t *testing.T) {
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(trouble, " ", seed), func(t *testing.T) {
+				t.Parallel()
 				c := staleNight(seed)
 				r := run(t, c)
 				for _, peer := range c.Stale.Peers {

@@ -19,7 +19,7 @@ const (
 // dueHere returns the seats that should move to this node's zone. All nodes work out the same moves from the same table.
 func (t *Table) dueHere() (seats []int) {
 	young := func(n int) bool { return t.seats[n].count < youngBeats && !t.seats[n].holder.Finished }
-	if t.now-t.changed < calmFor || t.balanced == t.changed || t.copyLives() {
+	if t.now-t.changed < max(calmFor, t.lag()) || t.balanced == t.changed || t.copyLives() {
 		return nil
 	}
 	t.balanced = t.changed

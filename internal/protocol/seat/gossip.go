@@ -30,6 +30,7 @@ type gossip struct {
 	turn            int           // which was last asked in its turn
 	asked, answered time.Duration // when any last was, and last did
 	waited          time.Duration // for that answer
+	trip            time.Duration // the longest of those waits, fading
 	digests         []int64       // of the table, or nil if that has changed since
 }
 
@@ -92,6 +93,7 @@ func (t *Table) Receive(link step.LinkID, m *wire.Seats) bool {
 		t.answer(from, m)
 	} else {
 		from.owes, from.spoke, t.answered, t.waited = false, true, t.now, t.now-from.asked
+		t.trip = max(t.trip*7/8, t.waited)
 		t.ask()
 	}
 	return true

@@ -72,3 +72,40 @@ func TestAHolderWaitsLongerForARivalWhereWordIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderWhoseFirstAnswerWasSlowWaitsForARival(t *testing.T) {
+	t.Parallel()
+	table := linkedTable(1, false)
+	table.Patience = 8 * time.Second
+	table.SetTime(time.Second/4, time.Second/4)
+	table.Receive(1, &wire.Seats{Beats: []int64{0}})
+	for now := time.Second / 4; now < 3*time.Second; now += step.TickEvery {
+		table.SetTime(now, now)
+		if table.Tick(); (table.Reader() != None) != (now >= (1+crossing)*time.Second/4) {
+			t.Fatalf("at %v it reads for seat %d", now, table.Reader())
+		}
+	}
+}
+
+func TestANodeThatHearsOfNoHolderIsSlowerToUnseatOne(t *testing.T) {
+	t.Parallel()
+	for silent, want := range map[int]time.Duration{1: leastPatience, 1000: 2 * leastPatience} {
+		table, beats := linkedTable(1, false), make([]int64, 1001)
+		for n := range table.Seats {
+			table.Receive(1, &wire.Seats{Holders: []wire.Holder{{Seat: n, Term: 1, ID: 2}}})
+		}
+		now := time.Duration(0)
+		for table.own == None && now < time.Minute {
+			now += step.TickEvery
+			table.SetTime(now, now)
+			for n := silent; n < table.Seats; n++ {
+				beats[n]++
+			}
+			table.Receive(1, &wire.Seats{Beats: beats})
+			table.Tick()
+		}
+		if now != want {
+			t.Errorf("with %d seats silent it took one after %v, want %v", silent, now, want)
+		}
+	}
+}

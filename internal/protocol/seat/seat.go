@@ -10,6 +10,7 @@ package seat
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"mete/internal/protocol/step"
@@ -22,6 +23,8 @@ const None = step.Follower
 const (
 	// sitFor is how long a seat must be held before it counts. By then word of an earlier taker has mostly come.
 	sitFor = 500 * time.Millisecond
+	// crossing is how many round trips that word is given, where those are long.
+	crossing = 8
 	// leastPatience is well above the usual gap between two beats of a seat.
 	leastPatience = 2 * time.Second
 )
@@ -60,9 +63,10 @@ type Table struct {
 }
 
 type seat struct {
-	holder  wire.Holder   // its Term is 0 if there has been none
-	since   time.Duration // when this node learnt of the holder
-	settled bool          // it has sat for sitFor
+	holder     wire.Holder   // its Term is 0 if there has been none
+	since      time.Duration // when this node learnt of the holder
+	settled    bool          // it has sat for sitFor
+	unrivalled bool          // it is this node, and has sat for long enough to hear of a rival
 	pulse
 }
 
@@ -103,10 +107,11 @@ func (t *Table) take() {
 		return
 	}
 	var empty, abandoned []int
+	tolerated := t.toleratedSilence()
 	for n := range t.seats {
 		if !t.Heard(n) {
 			empty = append(empty, n)
-		} else if t.SilentFor(n) >= t.Patience {
+		} else if t.SilentFor(n) >= tolerated {
 			abandoned = append(abandoned, n)
 		}
 	}
@@ -121,6 +126,22 @@ func (t *Table) take() {
 		t.learn(wire.Holder{Seat: n, Term: t.seats[n].holder.Term + 1, Taken: max(t.Began.Add(t.clock).UnixMicro(), 0), ID: t.ID, Node: t.Node}, nil)
 		t.own = n
 	}
+}
+
+// toleratedSilence is how long a seat may go unheard of before this node takes it. Any one node can unseat a holder,
+// and in a large fleet some node is always badly informed. So it waits longer while the other seats are silent too.
+func (t *Table) toleratedSilence() time.Duration {
+	silences := make([]time.Duration, t.Seats)
+	for n := range silences {
+		silences[n] = t.SilentFor(n)
+	}
+	slices.Sort(silences)
+	return t.Patience + min(2*silences[t.Needed*3/4], t.Patience)
+}
+
+// lag is how long word of a holder may take to cross the fleet. A node's own round trips show that from its first answer on.
+func (t *Table) lag() time.Duration {
+	return min(max(2*t.overturned, crossing*t.trip), t.Patience/2)
 }
 
 // precedence orders two holders of a seat, the better first: the later term, and in one term the earlier taker.
@@ -138,7 +159,7 @@ func (t *Table) learn(h wire.Holder, from *neighbour) {
 			t.overturned = max(t.overturned, t.now-s.since)
 		}
 		t.moved, t.changed = t.moved || s.settled, t.now
-		s.holder, s.since, s.settled, s.heard = h, t.now, false, t.now
+		s.holder, s.since, s.settled, s.unrivalled, s.heard = h, t.now, false, false, t.now
 		if t.own == h.Seat {
 			t.own = None
 		}
@@ -165,12 +186,16 @@ func (t *Table) Own() int {
 }
 
 // Reader is the seat whose pieces this node should read, or None. Nobody need read while some node has a whole copy.
-// Where word has been seen to travel slowly, a holder waits as long for a rival, since all that it reads before it loses is wasted.
+// Where word travels slowly, a holder waits as long for a rival, since all that it reads before it loses is wasted.
 func (t *Table) Reader() int {
-	if t.copyLives() || t.own != None && t.now-t.seats[t.own].since < min(2*t.overturned, t.Patience/4) {
+	if t.copyLives() || t.Own() == None {
 		return None
 	}
-	return t.Own()
+	s := &t.seats[t.own]
+	if s.unrivalled = s.unrivalled || t.now-s.since >= t.lag(); !s.unrivalled {
+		return None
+	}
+	return t.own
 }
 
 func (t *Table) copyLives() bool {
