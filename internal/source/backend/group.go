@@ -8,7 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-type limiterKey struct{}
+type (
+	limiterKey struct{}
+	taskKey    struct{} // marks the context of a Group's tasks
+)
 
 // WithLimiter gives ctx a Limiter, unless it has one. The Groups under ctx share it, and Persist tells it how requests fare.
 func WithLimiter(ctx context.Context) context.Context {
@@ -27,7 +30,7 @@ func limiterOf(ctx context.Context) *Limiter {
 type Task = func() error
 
 // A Group runs tasks, as many at once as a Limiter allows. The first error ends its context.
-// A task must not wait for another Group, which might never get a place.
+// A task may run another Group. That one never waits for a place, as all might be held by tasks that wait likewise, but uses the task's own.
 //
 // A goroutine that has ended one task keeps its place and takes the next. To hand each
 // to another would wake two more threads for every request; see journal/listing-speed.md.
@@ -35,6 +38,7 @@ type Group struct {
 	ctx     context.Context
 	limiter *Limiter
 	workers *errgroup.Group
+	nested  bool // Run's caller is a task, and so holds a place
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -45,8 +49,8 @@ type Group struct {
 
 // NewGroup returns a Group, and the context for its tasks.
 func NewGroup(ctx context.Context) (*Group, context.Context) {
-	g := new(Group)
-	g.workers, g.ctx = errgroup.WithContext(WithLimiter(ctx))
+	g := &Group{nested: ctx.Value(taskKey{}) != nil}
+	g.workers, g.ctx = errgroup.WithContext(context.WithValue(WithLimiter(ctx), taskKey{}, true))
 	g.limiter, g.changed.L = limiterOf(g.ctx), &g.mu
 	return g, g.ctx
 }
@@ -65,14 +69,35 @@ func (g *Group) Run(tasks iter.Seq[Task]) error {
 	g.given, stop = iter.Pull(tasks)
 	defer stop()
 	for g.awaitTask() {
-		if err := g.limiter.Acquire(g.ctx); err != nil {
+		if err := g.advance(); err != nil {
 			g.workers.Go(func() error { return err })
 			break
 		}
-		first := g.next(0, true)
-		g.workers.Go(func() error { return g.work(first) })
 	}
 	return g.workers.Wait()
+}
+
+// advance starts another worker. If a nested Group finds no place for that, it runs one task itself.
+func (g *Group) advance() error {
+	switch {
+	case g.ctx.Err() != nil:
+		return g.ctx.Err()
+	case !g.nested:
+		if err := g.limiter.Acquire(g.ctx); err != nil {
+			return err
+		}
+	case !g.limiter.TryAcquire():
+		task := g.next(0, true)
+		if task == nil {
+			return nil
+		}
+		err := task()
+		g.next(1, false)
+		return err
+	}
+	first := g.next(0, true)
+	g.workers.Go(func() error { return g.work(first) })
+	return nil
 }
 
 // awaitTask reports false once no task is left, and none is running that could push another.
