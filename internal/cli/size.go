@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 
@@ -26,5 +27,21 @@ func (s *sizeFlag) Set(text string) error {
 		return errors.New("want a number of bytes, such as 10000 or 1MB")
 	}
 	*s = sizeFlag(n)
+	return nil
+}
+
+// A byteRate is a flag such as "50MB" or "1GiB", meaning that much a second.
+type byteRate int64
+
+func (r *byteRate) Type() string { return "bytes" }
+
+func (r *byteRate) String() string { return strconv.FormatInt(int64(*r), 10) }
+
+func (r *byteRate) Set(s string) error {
+	n, err := humanize.ParseBytes(s)
+	if err != nil || n > 1<<50 {
+		return fmt.Errorf("want a number of bytes, such as 50MB")
+	}
+	*r = byteRate(n)
 	return nil
 }

@@ -74,7 +74,7 @@ type peerSums struct {
 	// These are under the node's lock.
 	answers  map[step.LinkID][]byte   // what has come of each, and has yet to be parsed
 	fresh    map[int]dataset.Checksum // the news in them so far
-	needless bool                     // the copy was complete without new sums, so it took nothing that relies on one
+	needless bool                     // the copy was completed without the new checksums, so no piece in it relies on them
 }
 
 func newPeerSums(cfg Config) (h peerSums) {

@@ -27,7 +27,7 @@ func seedIsOld(cfg Config) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// By the later of two clocks, so that one that is slow admits no forgery.
+	// Take the later of our clock and the vault's. A slow clock would make an old seed look fresh.
 	now := time.Now().Add(max(cfg.VaultAhead, 0))
 	began := now
 	if !cfg.Began.IsZero() { // by the time that has passed, since the clock may have been set meanwhile

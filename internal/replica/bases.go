@@ -16,8 +16,8 @@ import (
 	"mete/internal/store"
 )
 
-// This file finds the jobs that came before one. Finding none costs the vault's price
-// for all their bytes, so only a record that is absent or damaged counts as none.
+// This file finds a job's bases, the earlier jobs that it can import from. To overlook a base means paying the
+// vault again for its bytes, so a base is skipped only if its record is absent or damaged.
 
 // Find is Open for an output that may have no record, in which case it returns nil.
 func Find(out string) (*Replica, error) { return find(out, "") }

@@ -14,8 +14,8 @@ import (
 
 // This file finds the seal, and tells one that is absent from one that cannot be had.
 
-// findSeal returns the seal's trailer, if there is a seal, or why that is unfit for use.
-// It sets l.SealFile before it asks for a reader. Its error is one that may pass.
+// findSeal returns the seal's trailer if there is a seal, or else in unfit the reason why it cannot be used. err
+// is a failure that may be temporary. l.SealFile is set before reader is called.
 func (l *Listing) findSeal(ctx context.Context, src source.Source, reader func() partReader) (trailer *seal.Trailer, unfit, err error) {
 	var b []byte
 	file, found, err := src.Seal(ctx)
@@ -83,8 +83,9 @@ func (p *sealProbe) Seal(ctx context.Context) (dataset.File, bool, error) {
 	return dataset.File{}, false, err
 }
 
-// checkSealNotHidden is for a listing that has gaps, and no seal to fill them. A cache may remember that there was none, or keep the last.
-// It then fetches the whole seal for this request, which is why one that fits is not asked for so.
+// checkSealNotHidden asks for the seal past any cache, if the listing has gaps and no seal fills them. A cache may
+// remember that there was no seal, or keep the previous one. The request makes the cache fetch the whole seal, so
+// it is not made when a seal fits.
 func (l *Listing) checkSealNotHidden(ctx context.Context, src source.Source) error {
 	if l.Seal != nil || !l.gappy || l.needsSeal != nil {
 		return nil

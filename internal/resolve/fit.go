@@ -21,7 +21,7 @@ func (l *Listing) complete(ctx context.Context, src, seals source.Source, t Term
 		return nil, err
 	}
 	var hidden []string // even a stale seal shows that a copy without these would be incomplete
-	// A name that leads through one of its links was not sealed as such, and would make it seem stale.
+	// A name that leads through one of the seal's links is not in the seal, and would make the seal seem stale.
 	direct, linked := t.Checksums, map[string]dataset.Checksum{}
 	if trailer != nil {
 		hidden = trailer.Hidden()

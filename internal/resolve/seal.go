@@ -98,9 +98,10 @@ func (s sealReader) table(ctx context.Context, fit *seal.Fit) (SealTable, error)
 	return b, err
 }
 
-// once returns what fetch reads of this version of the seal, unless an earlier call has.
-// What is not sound is read a second time, in case a bit flipped on the way, unless it was known to be damaged. It is never kept.
-// afresh is for a version that other bytes may have too. It has them read again; at the ceiling, an unfinished job goes by those that it has.
+// once returns what fetch reads of this version of the seal, or what an earlier call kept. Bytes that are not
+// sound are never kept. They are read a second time, in case a bit flipped on the way, unless they were known to
+// be damaged. Set afresh if other bytes could have the same version: the seal is then read again, except that an
+// unfinished job at its ceiling on reads uses the kept bytes.
 func (s sealReader) once(ctx context.Context, name string, f dataset.File, afresh bool, fetch func(read readAt, kept []byte) ([]byte, error), sound func([]byte) bool) ([]byte, error) {
 	labelled := func(b []byte) []byte { // so that neither another seal's bytes nor rotten ones are taken
 		label := sha256.Sum256(fmt.Appendf(nil, "2 %q %q %d %s", f.Object, f.Version, f.Size, b))

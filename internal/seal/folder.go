@@ -111,8 +111,8 @@ func realPath(name string) (string, error) {
 	return filepath.EvalSymlinks(name)
 }
 
-// behind returns the files and the empty folders that each link leads to, named through the link as a web server names them.
-// It enters no folder that holds the way to it, since that has no end.
+// behind returns the files and the empty folders that each link leads to, named through the link as a web server
+// names them. It does not follow a link back to a folder above that link, since the walk would never end.
 func (f *Folder) behind(links []string) (files, folders map[string][]string) {
 	files, folders = map[string][]string{}, map[string][]string{}
 	var walk func(link, name, at string, way []string)

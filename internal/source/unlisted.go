@@ -16,8 +16,8 @@ func Unlisted(ctx context.Context, s Source, files []dataset.File, names []strin
 	return unlisted(ctx, s, files, names, Absent)
 }
 
-// IfServed is Unlisted for names that the vault may rightly withhold, as one that follows no links does.
-// Those that it answers with its page for missing names are missing too. So are those that it denies, if skipDenied is set.
+// IfServed is Unlisted for names that the vault may rightly withhold, as it does if it follows no links. A name
+// also counts as missing if the vault answers with its fallback page or, with skipDenied, denies it.
 func IfServed(ctx context.Context, s Source, files []dataset.File, names []string, skipDenied bool) (all []dataset.File, missing []string, err error) {
 	all, missing, err = unlisted(ctx, s, files, names, func(err error) bool { return Absent(err) || skipDenied && Denied(err) })
 	if err != nil || len(missing) == len(names) {

@@ -71,7 +71,7 @@ type coordinator struct {
 	round     int
 	lastReady time.Time // when a host last became ready
 	splits    int       // rounds in which the hosts found different versions
-	outdated  string    // why this round is such a one, if a peer has said so
+	outdated  string    // why the hosts' versions differ in this round, if a peer has said so
 	ran       bool      // the Command has begun
 }
 

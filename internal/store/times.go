@@ -43,7 +43,8 @@ func (t *files) setStagedTime(file int) error {
 	return setTime(t.fs, t.stagedName(file), t.layout.Files[file])
 }
 
-// setTimeIfWhole follows the write of a piece. It looks outwards from that, where it mostly soon meets one that is missing.
+// setTimeIfWhole sets a file's time if the piece just written has completed it. The search for a missing piece
+// goes outwards from that piece, because one is usually near.
 func (s *Store) setTimeIfWhole(piece int) error {
 	at := s.layout.Piece(piece)
 	if at.Pack || s.layout.Files[at.File].ModTime == 0 {

@@ -49,8 +49,8 @@ func StampOf(path string) (s Stamp, ok bool) {
 // New returns wires for so many files. Until it is laid, each counts as tripped.
 func New(files int) *Wires { return &Wires{each: make([]wire, files)} }
 
-// Lay starts a file's wire afresh. With watch it tries for one that this process's
-// own writes do not trip, and reports whether it got it.
+// Lay starts a file's wire afresh. If watch is set, it tries to add a watch that this process's own writes do not
+// trip, and reports whether that worked.
 func (w *Wires) Lay(file int, path string, watch bool) (watched bool) {
 	old := w.each[file].watch
 	var fresh wire

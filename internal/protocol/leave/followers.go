@@ -2,7 +2,8 @@ package leave
 
 import "time"
 
-// A follower has no partners, so nobody waits for one that is not there. It holds only its neighbours and hosts.
+// A follower has no partners, so nobody waits for an absent follower. Only the neighbours and hosts that it is
+// fetching from stay for it.
 const (
 	// followersHold bounds that wait where followers may lie, since they can ask without end.
 	followersHold = time.Hour

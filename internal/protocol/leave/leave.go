@@ -112,7 +112,8 @@ func (l *Leaver) Step(now time.Duration, event step.Event, out *step.Out) {
 	l.review()
 }
 
-// MayLeave reports whether this peer may exit now. After step.Leaving that only means that it has told the partners that it can reach.
+// MayLeave reports whether this peer may exit now. Once the peer is being stopped (step.Leaving), it is enough to
+// have told the partners that can be reached.
 func (l *Leaver) MayLeave() bool { return l.mayLeave }
 
 // Satisfied reports whether this peer wants nothing more of its neighbours. One that waits for a

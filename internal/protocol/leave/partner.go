@@ -24,8 +24,8 @@ type progress int
 const (
 	unheard progress = iota
 	working          // it has not finished, or has asked for pieces since
-	// claimed means that it says it has finished, but only on calls that it made.
-	// Those may come from a copy of its machine, which has the key and another address.
+	// claimed means that the partner has said it has finished, but only on calls that it made to this peer. Such calls
+	// may come from a clone of its machine, with the same key and another address.
 	claimed
 	finished // it has said so on a call to its roster address
 )
@@ -56,7 +56,7 @@ type partner struct {
 	excused   bool // see Excuse
 	progress  progress
 	releases  bool // it needs nothing more of this peer; see wire.Done
-	told      bool // it was sent word that this peer has finished, and has not been silent since. So it may have left on that
+	told      bool // it was told that this peer has finished, and has not been silent since, so it may have exited
 	proof     proof
 	witnesses []int // other partners that say they have proof for it
 	flush     int   // the number of the step.Flush that covers its farewell, or 0 if none is needed
@@ -69,7 +69,7 @@ type partner struct {
 	call
 	in            *line       // its call to this peer, if one is open
 	visit, nearby step.LinkID // its latest inbound visit, and its latest link of the swarm
-	oldVisit      step.LinkID // a visit from before it said that it had finished. Its polls may be older than that, too
+	oldVisit      step.LinkID // its visit from before it said it had finished; polls on that link may be stale
 }
 
 // alive notes a sign of a process with the partner's key.

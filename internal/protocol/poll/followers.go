@@ -69,7 +69,8 @@ func (p *Poller) visitFollower() bool {
 	return address != ""
 }
 
-// seatFollower reports whether there is a place for one more. It dismisses the one that has stayed longest, if that has had its time.
+// seatFollower reports whether this host has a slot for one more follower. If all are taken, it dismisses the
+// follower that has stayed longest, provided that has been here for a whole period.
 func (p *Poller) seatFollower() bool {
 	var oldest *guest
 	seated := 0

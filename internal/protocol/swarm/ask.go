@@ -171,7 +171,8 @@ func (s *Swarm) askMember(peer int, short, inZone bool) {
 	s.place(&call{peer: peer, address: s.seatAddress(peer), roams: s.job.Seats && short && !inZone, asks: true, brief: brief || !s.makeRoomToAsk()})
 }
 
-// makeRoomToAsk reports whether a follower may keep one more link that it dials. A hungry one closes its oldest to that end.
+// makeRoomToAsk reports whether this follower may keep one more outbound link. If it is hungry, it closes its
+// oldest outbound link to make room.
 func (s *Swarm) makeRoomToAsk() bool {
 	if s.count(func(l *link) bool { return l.dialed }) < maxChosen+maxFeeders/2 {
 		return true

@@ -83,7 +83,8 @@ func (s *Swarm) importersIn(p place.Place) (importers []*link) {
 	return importers
 }
 
-// wantsImporter reports whether a feeder, one of so many, has room for another importer beside those that it has in a zone.
+// wantsImporter reports whether this member, as one of a zone's feeders, has room for another importer there. has
+// is the number of importers that it already has in the zone.
 func (s *Swarm) wantsImporter(has, feeders int) bool {
 	return feeders > 0 && has < sponsorPlaces && has*feeders < feedLinks && s.count(func(l *link) bool { return l.stripe != nil }) < maxImporters
 }
@@ -180,8 +181,9 @@ func (s *Swarm) dealtTo(l *link, i int) bool {
 	return turns > 0 && i%turns == turn
 }
 
-// busyExporting reports whether most of this member's importers are fetching, and have more to fetch. It then tells
-// its followers that it is thin, so that they take only what is dealt to them, and leave it the uplink for its exports.
+// busyExporting reports whether most of this member's importers are fetching, and have more to fetch. The member
+// then tells its followers that it is thin. They take only the pieces dealt to them, which leaves its uplink free
+// for the exports.
 func (s *Swarm) busyExporting() bool {
 	busy := s.count(func(l *link) bool {
 		return l.offers.exporting && l.offers.backlog >= longBacklog && s.now-l.stream.served < s.Allowing(stuckAfter)

@@ -120,5 +120,5 @@ func (s *Swarm) addExportRings(home, whole []int, partOf func(place.Place) place
 	}
 }
 
-// seat notes that one of a peer's rings leads to this one after so many others.
+// seat records how soon one of peer's rings reaches this node: after is the number of members that come first.
 func (s *Swarm) seat(peer, after int) { s.contacts[peer].seat = min(s.contacts[peer].seat, after) }

@@ -229,7 +229,8 @@ func (s *Server) lists(ctx context.Context, folder *url.URL) (folderFiles, error
 	return filesOf(entries)
 }
 
-// heldTo compares a file that has been listed with its entry. One that has lost that may have been written to first, or under its new name.
+// heldTo compares a file that was listed before with its entry in a newer listing. A file that has no entry any
+// more counts as changed: it may have been overwritten before it was removed, or under a new name.
 func heldTo(files folderFiles, name string, f dataset.File) error {
 	_, listed, ok := files.find(name)
 	if !ok {

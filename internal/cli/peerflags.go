@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"sync"
+	"time"
+
+	"mete/internal/resolve"
+
+	"github.com/spf13/pflag"
+
+	"mete/internal/background"
+	"mete/internal/depot"
+	"mete/internal/fleet"
+	"mete/internal/mesh"
+	"mete/internal/node"
+	"mete/internal/place"
+	"mete/internal/source"
+)
+
+// peerFlags are the flags of every command that makes this machine a peer.
+type peerFlags struct {
+	termFlags
+	screenFlags
+	sourceFlags
+	admissionFlags
+	follower         followerFlags
+	out              string
+	listen, proxy    string
+	upload, download byteRate
+	patience         time.Duration
+	nice             int
+	maxReads         int64
+	overdraft        overdraftFlags
+	policy           depot.Policy
+	rehash           bool
+	scrub            time.Duration
+
+	member  *member // if not nil, it stands for --fleet and --key
+	meter   resolve.Meter
+	entered sync.Once // for what config does only the first time; an agent calls config at every look
+}
+
+func (p *peerFlags) register(f *pflag.FlagSet) {
+	f.SortFlags = false
+	p.admissionFlags.register(f, "the roster `file`, from 'mete fleet init' (default no fleet: read everything alone)", "this peer's key `file`")
+	f.StringVar(&p.out, "out", "", "the `path` to write")
+	// Frees the room of files that others put in a copy; how much was not measured. Off, since they may be the only copy of somebody's
+	// work. Turn it on where all such files can be made again, as a hook's indexes can. See journal/output-folder.md.
+	f.BoolVar(&p.policy.DeleteForeign, "delete-foreign", false, "delete files that mete did not make along with an old copy, rather than keep them")
+	// Spares buying again what a run with no sum had saved, before a file failed a hash that you gave. Off, since that hash may have been right,
+	// and the saved part damaged. Give it when a run asks for it, and you know the hash for a slip. See journal/bug-older-damage-outlives-hash.md.
+	f.BoolVar(&p.policy.HashWasWrong, "hash-was-wrong", false, "keep what was saved before a file failed a hash that is now left out; if that hash was right, the copy may be damaged")
+	// Finds a crafted change that kept a file's stamp and, under the crash rule, its roots. Off, since the last pass finds rot anyway;
+	// what it adds to that pass was not measured. Turn it on if you distrust who can write to the disk. See
+	// journal/bug-rotten-copy-called-done.md.
+	f.BoolVar(&p.rehash, "rehash", false, "work out the digest and checksum of untouched files afresh; every byte is read and held to its recorded hash in any case")
+	f.DurationVar(&p.scrub, "scrub", 7*24*time.Hour, "while serving, read the whole copy once in this time, and repair any rot; 0 is never")
+	p.termFlags.register(f)
+	p.sourceFlags.register(f)
+	f.DurationVar(&p.patience, "patience", 8*time.Second, "how long another peer may lag before it is suspected")
+	// Caps the bill below the ceiling that 'mete plan' prints, and saves nothing on a quiet night. Off, since a peer that reaches it
+	// waits, and may never finish. Set it where a late copy is better than a large bill. See journal/vault-client.md.
+	f.Int64Var(&p.maxReads, "max-reads", 0, "wait rather than read more `chunks` than this for one version of the data, over all its runs; checks for a new version are not counted (default no ceiling)")
+	p.overdraft.register(f)
+	f.Var(&p.upload, "upload-limit", "the most to send to peers each second, such as 50MB")
+	f.Var(&p.download, "download-limit", "the most to take from peers each second")
+	f.IntVar(&p.nice, "nice", 10, "run at this `niceness`, up to 19, so that the machine's real work comes first; 0 leaves scheduling alone")
+	f.StringVar(&p.listen, "listen", "", "the `address` to listen on (default all, at the roster's port; for a follower, at that of --join, or any that is free)")
+	p.follower.register(f)
+	f.IntVar(&p.members, "members", 0, "with --join and --secret in place of a roster: the `number` of nodes that can be counted on, the same on all; that many share the reads")
+	f.StringVar(&p.proxy, "peer-proxy", "", "dial peers through this socks5:// `URL`")
+	p.screenFlags.register(f)
+}
+
+// A member is a place in a fleet that comes from no file.
+type member struct {
+	roster    *fleet.Roster
+	key       ed25519.PrivateKey
+	transport mesh.Transport
+}
+
+// unfiled returns this peer's place in its fleet, or nil if --fleet and --key give that.
+func (p *peerFlags) unfiled() *member {
+	if p.member != nil || p.fleet != "" || p.offRoster() {
+		return p.member
+	}
+	roster, key := fleet.Alone()
+	return &member{roster, key, mesh.Offline{}}
+}
+
+func (p *peerFlags) check() error {
+	switch {
+	case p.out == "":
+		return usagef("--out is needed")
+	case (p.fleet == "") != (p.key == "") && !p.offRoster():
+		return usagef("--fleet and --key go together; with neither, this machine reads everything alone")
+	case p.fleet == "" && p.listen != "" && !p.offRoster():
+		return usagef("--listen needs --fleet and --key; with no fleet, no port is opened")
+	case p.patience < 0 || p.scrub < 0 || p.maxReads < 0:
+		return usagef("--patience, --scrub and --max-reads cannot be negative")
+	case p.nice < 0 || p.nice > 19:
+		return usagef("--nice must be from 0 to 19")
+	}
+	return cmp.Or(p.checkAdmission(), p.follower.check(p.offRoster()), p.checkSeats(), p.overdraft.check())
+}
+
+// config loads what the flags name. It does not contact the vault.
+func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config, terms resolve.Terms, err error) {
+	if err = p.check(); err != nil {
+		return cfg, terms, err
+	}
+	if err = checkApart(rawURL, p.out); err != nil {
+		return cfg, terms, err
+	}
+	if terms, err = p.terms(rawURL); err != nil {
+		return cfg, terms, err
+	}
+	p.entered.Do(func() {
+		background.Enter(ctx, p.nice)
+		terms.Manifests.Access.Traffic = p.options.Traffic
+		if network := systemOf(ctx).Transport; network != nil {
+			terms.Manifests.Access.Dial = network.DialContext
+		}
+	})
+	cfg = node.Config{Out: p.out, Policy: p.policy, Patience: p.patience, MaxReads: p.maxReads, Began: time.Now()}
+	cfg.Overdraft, cfg.OverdraftAfter = int64(p.overdraft.chunks), p.overdraft.after
+	cfg.Rehash, cfg.Scrub, terms.MaxReads = p.rehash, p.scrub, p.maxReads
+	terms.Meter = &p.meter
+	cfg.Policy.Host, cfg.Policy.Mirror = source.Host(rawURL), p.options.Canonical != ""
+	cfg.Network.Listen, cfg.Network.Proxy, cfg.Network.Transport = p.listen, p.proxy, systemOf(ctx).Transport
+	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
+	cfg.Network.Join, cfg.Place, cfg.Advertise = p.follower.join, place.Parse(p.follower.region), p.follower.advertise
+	if m := p.unfiled(); m != nil {
+		cfg.Roster, cfg.Key, cfg.Network.Transport = m.roster, m.key, m.transport
+	} else if cfg.Roster, cfg.Key, err = p.admit(false); err != nil {
+		return cfg, terms, err
+	}
+	cfg.Access = p.access
+	if cfg.Roster.Seed == "" && terms.Seed == "" && terms.Declaration.Byzantine {
+		return cfg, terms, fmt.Errorf("%s has no seed, so liars could know beforehand who reads what; run 'mete fleet init' again "+
+			"in its folder, which keeps every key, and copy the new roster to all peers", p.fleet)
+	}
+	if _, err = cfg.Identity(); err != nil {
+		return cfg, terms, err
+	}
+	options := p.options // an agent loads its configuration from two goroutines
+	options.NoLiars, options.HangUpsDeny = !terms.Declaration.Byzantine, terms.SkipUnfitSeal
+	if cfg.Source, err = systemOf(ctx).openSource(ctx, rawURL, options); err == nil {
+		cfg.ReadTwice = p.readTwice.from(cfg.Source)
+		cfg.Policy.ReadTwice, cfg.Policy.SumsWaived = cfg.ReadTwice, terms.SkipWeakChecksums
+		cfg.Policy.ReadOnce = p.readTwice == "never"
+	}
+	return cfg, terms, err
+}
