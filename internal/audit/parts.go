@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 )
 
@@ -21,6 +22,9 @@ func (n *Night) uploadInParts(d dice) {
 	size := (2+d.IntN(7))*n.ChunkSize + pick(d, 0, 1, d.IntN(n.ChunkSize), d.IntN(n.ChunkSize))
 	if n.IsLarge() {
 		size = pick(d, 5<<20, 8<<20)
+	} else { // with under three parts in every file, uneven sizes could come out even
+		largest := slices.MaxFunc(n.dataset(n.Seed).files, func(a, b *file) int { return len(a.bytes) - len(b.bytes) })
+		size = min(size, len(largest.bytes)/3)
 	}
 	if n.Source, n.Parts = fromS3, []int{size}; n.Rule == "checksum" {
 		by := 1 + d.IntN(size/2)
