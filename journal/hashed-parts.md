@@ -48,6 +48,9 @@ A second trial on MinIO found these.
 The audit found that a tree with 16 or more uploads of uneven parts was never listed. Each file's task held a place in the limiter, and waited for more places to ask about its parts.
 A group that runs inside a task now uses that task's place (`TestTasksThatFillTheLimiterCanEachRunAGroup`).
 
+It also found a fourth place that must count in the vault's chunks. A read that was cut off kept whole chunks of its part, and so bought one of the vault's again
+(`TestACutReadResumesWhereOneOfTheVaultsChunksBegins`).
+
 ## Measured
 `bench/hashed-parts.py`: real processes, an upload from awscli 1.45, three peers in eight declared liars, and a proxy for each peer that counts bytes.
 One run each, with 8 peers and 48.3 parts. Every copy was compared.
@@ -73,6 +76,5 @@ Not run: AWS itself, or 800 real peers.
 - On versitygw, or without `s3:GetObjectAttributes`, every peer sends a `HEAD` for each part: four million for the example.
 - `mete plan --faults crash` does not ask about parts, so its rows for the other rules leave them out.
 - Without `--faults`, small files are not asked about, so a tree that has some is still told to give that flag.
-- A read that is cut off resumes at a whole chunk of its part. If parts are no whole number of chunks, that lies inside one of the vault's, which is then billed again. It is counted, and was never saved.
 - Where parts give only the checksum rule, declaring liars in mid-sync still drops what the crash rule had saved, since a peer would have to sign it.
 - A peer whose `HEAD`s also give wrong sizes still makes another job. It says so, with both jobs' descriptions, and waits as it would for any peers with other flags.

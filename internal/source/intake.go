@@ -20,6 +20,7 @@ type intake struct {
 	observe  func(error) // is told of each read from the body
 	dog      *backend.Watchdog
 	buf      []byte
+	offset   int64       // of buf, in its file
 	progress func(n int) // is told that buf[:n] may be used
 	passed   int         // bytes of buf
 	doubted  bool        // only the vault can show that the file was not written to
@@ -115,7 +116,7 @@ func (in *intake) fill(have func(n int)) error {
 			have(got)
 			return nil
 		}
-		if have(got - got%in.reader.ChunkSize); err == io.EOF {
+		if have(max(got-in.intoChunk(got), 0)); err == io.EOF {
 			err = io.ErrUnexpectedEOF
 		}
 		if err != nil {
@@ -125,10 +126,15 @@ func (in *intake) fill(have func(n int)) error {
 	}
 }
 
+// intoChunk is how far buf[n] lies into its chunk. Chunks count from the start of the file, as the vault bills them.
+func (in *intake) intoChunk(n int) int {
+	return int((in.offset + int64(n)) % int64(in.reader.ChunkSize))
+}
+
 func (in *intake) pass(to int) {
 	in.dog.OffDuty(func() {
 		for in.passed < to {
-			in.passed = min(in.passed+in.reader.ChunkSize, to)
+			in.passed = min(in.passed-in.intoChunk(in.passed)+in.reader.ChunkSize, to)
 			in.progress(in.passed)
 		}
 	})

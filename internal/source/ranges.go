@@ -154,6 +154,7 @@ func (r *Reader) ReadLong(ctx, wanted context.Context, f dataset.File, off int64
 			if err := in.take(ctx); err != nil {
 				return err
 			}
+			in.offset += int64(len(in.buf))
 		}
 		return nil
 	})

@@ -205,7 +205,7 @@ func (r *Reader) attempt(ctx, wanted context.Context, f dataset.File, off int64,
 	if !a.Protected && r.RefusePlaintext && r.unchecked(f) && (!f.Checksum.Known() || f.Checksum.Presumed()) {
 		return errPlaintext
 	}
-	return take(ctx, intake{Answer: a, reader: r, dog: dog, observe: observe, doubted: !a.Immutable && r.unchecked(f)})
+	return take(ctx, intake{Answer: a, reader: r, offset: off, dog: dog, observe: observe, doubted: !a.Immutable && r.unchecked(f)})
 }
 
 // unchecked reports whether no hash or seal will judge a file's bytes.

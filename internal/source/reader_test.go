@@ -5,12 +5,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -297,3 +299,27 @@ func TestAReadThatIsCalledOffEndsWithTheVaultsAnswer(t *testing.T) {
 }
 
 func TestMain(m *testing.M) { Main(m) }
+
+// An upload's part, and so a piece, may begin inside one of the vault's chunks.
+func TestACutReadResumesWhereOneOfTheVaultsChunksBegins(t *testing.T) {
+	t.Parallel()
+	const from, cut = Chunk / 2, 2*Chunk + Chunk/4
+	data := RandomBytes(5 * Chunk)
+	var resumed atomic.Value
+	src := MustNew(t, Serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		content := data
+		if asked := r.Header.Get("Range"); strings.HasPrefix(asked, fmt.Sprint("bytes=", from, "-")) {
+			content = data[:cut]
+		} else if asked != "" {
+			resumed.Store(asked)
+		}
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "a.bin", time.Time{}, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(data))))
+	}))+"file")
+	reader, _ := CountingReader(src)
+	got := make([]byte, len(data)-from)
+	Must(t, reader.Read(t.Context(), MustList(t, src)[0], from, got, nil))
+	if want := fmt.Sprint("bytes=", 2*Chunk, "-", len(data)-1); resumed.Load() != want || !bytes.Equal(got, data[from:]) {
+		t.Errorf("it went on with %v, not %s, or its bytes are wrong", resumed.Load(), want)
+	}
+}
