@@ -11,6 +11,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/node"
 	"mete/internal/resolve"
 	"mete/internal/selection"
@@ -119,7 +120,15 @@ func (a *agent) list(ctx context.Context, s *observation) error {
 	s.listing, s.files = l, dataset.Fingerprint(l.Files)
 	a.startSealCheck(ctx, l, signs[len(signs)-1])
 	a.setWatcher(watch.New(watched, a.pace(), signs, l.Pages, time.Now()))
+	if refusal == nil && a.needsNewSeal(l) { // the members find a stale seal, and tell their followers
+		a.watcher.Excused = a.follows.Load
+	}
 	return refusal
+}
+
+// needsNewSeal reports whether no other data would be synced until the seal is replaced or removed. A single file can do without its seal.
+func (a *agent) needsNewSeal(l resolve.Listing) bool {
+	return l.Seal != nil && a.source.Traits().Tree && !a.terms.SkipUnfitSeal && (a.terms.Rule == "" || a.terms.Rule == job.Seal)
 }
 
 // sealPatience is how long the vault may fail to say whether it has a seal. Some always do, and resolve.Look decides what that means.

@@ -200,6 +200,8 @@ func (t *target) attempt(ctx context.Context, peer node.Config) error {
 			poke(t.strangers)
 		} else if e.Event == event.Failed {
 			t.failed.Store(true)
+		} else if e.Event == event.Job {
+			t.follows.Store(e.Role == event.Follower)
 		}
 	}
 	r := runner.Runner{Peer: peer, Terms: t.versions.billed(s.terms), Listing: s.listing, Home: t.versions.locked(), Start: t.Start, Target: t}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"mete/internal/job"
 	"mete/internal/source"
 	"mete/internal/watch"
 )
@@ -102,8 +103,12 @@ func (q Question) idleDay() Bill {
 		a.others *= 2
 	}
 	lists, files := watch.Rounds(q.Pages)
-	a.add(lists, day/float64(pace.Round(lists)))
-	a.add(files, day/float64(pace.Round(files)))
+	watching := 1.0 // the part of the nodes that go through the pages. Under a tree's seal, the followers do not
+	if q.Sealed && q.Parts.Size == 0 && len(lists) > 0 && (q.Rule == "" || q.Rule == job.Seal) {
+		watching = float64(q.Peers) / float64(q.nodes())
+	}
+	a.add(lists, watching*day/float64(pace.Round(lists)))
+	a.add(files, watching*day/float64(pace.Round(files)))
 	return q.Prices.price(q.bill(a, q.nodes()))
 }
 

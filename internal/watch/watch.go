@@ -22,6 +22,9 @@ type Peeker interface {
 
 // A Watcher is for one goroutine.
 type Watcher struct {
+	// Excused, if not nil, reports whether other agents go through the pages for now. The signs are checked all the same.
+	Excused func() bool
+
 	source Peeker
 	pace   Pace
 	pages  []source.Page // the signs, then the listing's; never written in place
@@ -97,10 +100,17 @@ func (w *Watcher) Signs() []source.Page { return w.pages[:w.signs] }
 // Pause ends the rounds, for a listing that is known to be out of date. The signs go on.
 func (w *Watcher) Pause() { w.rounds = nil }
 
+func (w *Watcher) ownRounds() []*round {
+	if w.Excused != nil && w.Excused() {
+		return nil
+	}
+	return w.rounds
+}
+
 // Due is when Check next has something to do.
 func (w *Watcher) Due() time.Time {
 	due := w.signsDue
-	for _, r := range w.rounds {
+	for _, r := range w.ownRounds() {
 		if r.due.Before(due) {
 			due = r.due
 		}
@@ -115,7 +125,7 @@ func (w *Watcher) Check(ctx context.Context, now time.Time) (changed bool, err e
 		w.signsDue = now.Add(w.pace.Signs())
 		return w.CheckSigns(ctx)
 	}
-	for _, r := range w.rounds {
+	for _, r := range w.ownRounds() {
 		if page := r.next; !now.Before(r.due) {
 			r.due = now
 			w.advance(r)
