@@ -33,6 +33,8 @@ that runs twice writes it twice. A body is held back only if the headers agree. 
 - I first counted the range as part of every request's identity. Hugging Face redirects each range of a file to the same place, so its reads were charged up to 29% too much.
 - I first held back a body whenever its headers had been seen. The second read of `--read-twice` then saved nothing of a stalled answer (`TestAStopInASecondReadCostsNoThird`).
 - The answer to a `HEAD` has no body to compare. Taken for a `GET`'s, it gets the next answer as its body. So a body that begins with `HTTP/1.` counts as alike too.
+- A connection's turn first ended when the caller saw the end of the body. A second read of a file of under 8 bytes never saw that, and its confirmation then waited for ever on the same connection.
+  That was on main for twelve minutes, as I had not run the command's tests again after a last change (`TestAnAnswerThatIsStillOpenHoldsUpNoOtherRequest`).
 - A repeated 503 suits the retry of the same request, and so would hide the shift. Every refusal that may pass now closes its connection.
 
 ## Measured

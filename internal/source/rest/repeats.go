@@ -115,11 +115,15 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 			resp = nil
 		}
 		return resp, err
-	} else if resp.Body == http.NoBody || e.peeked {
+	}
+	if e.judged = true; e.complete {
 		e.end()
 	}
 	if resp.Body != http.NoBody {
-		resp.Body = e
+		resp.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.MultiReader(bytes.NewReader(e.start), e), e}
 	}
 	return resp, nil
 }
@@ -183,11 +187,12 @@ type exchange struct {
 	hasTurn atomic.Bool
 	fingerprint
 
-	content io.Reader
-	closer  io.Closer
-	hash    maphash.Hash
-	hashed  int
-	peeked  bool // the hash is complete, although the caller has read nothing
+	content  io.ReadCloser
+	start    []byte // of content, which was read to judge it
+	hash     maphash.Hash
+	hashed   int
+	complete bool // the hash is. That is so before net/http hands the connection on, whatever the caller has read
+	judged   bool
 }
 
 func (e *exchange) begin(conn *keptConn) {
@@ -220,7 +225,7 @@ func (e *exchange) follow(resp *http.Response, subject uint32) {
 	h := resp.Header
 	head := [...]string{resp.Status, h.Get("Etag"), h.Get("Last-Modified"), h.Get("Content-Length"), h.Get("Content-Range"), h.Get("Location"), h.Get("Content-Location")}
 	e.subject, e.head = subject, uint32(maphash.Comparable(fingerprintSeed, head))
-	e.content, e.closer = resp.Body, resp.Body
+	e.content, e.complete = resp.Body, resp.Body == http.NoBody
 	e.hash.SetSeed(fingerprintSeed)
 }
 
@@ -234,21 +239,19 @@ func (e *exchange) repeats(method string) (bool, error) {
 	}
 	alike := func(a fingerprint) bool { return a.head == e.head && a.subject != e.subject }
 	if !slices.ContainsFunc(e.conn.answers, alike) {
-		start, err := e.peek(len(statusLine))
-		return beginsAnswer(start), err
+		err := e.peek(len(statusLine))
+		return beginsAnswer(e.start), err
 	}
-	start, err := e.peek(comparedBytes)
-	e.hash.Write(start)
-	e.peeked, e.body = true, uint32(e.hash.Sum64())
-	return method == http.MethodHead || beginsAnswer(start) ||
+	err := e.peek(comparedBytes)
+	e.body = uint32(e.hash.Sum64())
+	return method == http.MethodHead || beginsAnswer(e.start) ||
 		slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return alike(a) && a.body == e.body }), err
 }
 
-// peek returns the first n bytes of the body, or all if it has fewer.
-func (e *exchange) peek(n int) ([]byte, error) {
-	start, err := io.ReadAll(io.LimitReader(e.content, int64(n)))
-	e.content = io.MultiReader(bytes.NewReader(start), e.content)
-	return start, err
+// peek puts the first n bytes of the body in start, or all if it has fewer.
+func (e *exchange) peek(n int) (err error) {
+	e.start, err = io.ReadAll(io.LimitReader(e, int64(n)))
+	return err
 }
 
 const statusLine = "HTTP/1."
@@ -260,10 +263,10 @@ func beginsAnswer(body []byte) bool {
 
 func (e *exchange) Read(p []byte) (int, error) {
 	n, err := e.content.Read(p)
-	if e.hasTurn.Load() {
-		start := p[:min(n, comparedBytes-e.hashed)]
-		e.hash.Write(start)
-		if e.hashed += len(start); e.hashed == comparedBytes || err == io.EOF {
+	if !e.complete {
+		compared, _ := e.hash.Write(p[:min(n, comparedBytes-e.hashed)])
+		e.hashed += compared
+		if e.complete = e.hashed == comparedBytes || err == io.EOF; e.complete && e.judged {
 			e.end()
 		}
 	}
@@ -272,5 +275,5 @@ func (e *exchange) Read(p []byte) (int, error) {
 
 func (e *exchange) Close() error {
 	e.abandon()
-	return e.closer.Close()
+	return e.content.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -157,6 +158,29 @@ func TestAConnectionIsClosedBeforeItsAnswersFillMemory(t *testing.T) {
 		}
 		if server.connections != 2 {
 			t.Errorf("%d connections were made", server.connections)
+		}
+	})
+}
+
+// A reader takes just the bytes that it asked for, and confirms them with another request before it closes the answer.
+func TestAnAnswerThatIsStillOpenHoldsUpNoOtherRequest(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		transport := new(stutterer).transport(t)
+		for _, name := range []string{"a", "a", "b", "c"} {
+			var conn *keptConn
+			ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn = keptConnOf(info.Conn) }})
+			r, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://vault/"+name, nil)
+			r.Header.Set("Range", "bytes=0-4")
+			resp, err := transport.RoundTrip(r)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer resp.Body.Close()
+			if _, err := io.ReadFull(resp.Body, make([]byte, 5)); err != nil || !conn.turn.TryLock() {
+				t.Fatalf("the connection is idle, but the answer for %s still has its turn (%v)", name, err)
+			}
+			conn.turn.Unlock()
 		}
 	})
 }
