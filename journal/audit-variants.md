@@ -42,3 +42,18 @@ that looked like a mirror, and a refused check of an empty file. Four made `paid
 
 Fourteen are new. They found that a checksum line could name no file, and that a neighbour's malformed checksums could double before their limit cut them off.
 `FuzzEntries` did not know a settled piece's second entry. `FuzzRecords` found that a record of a false declaration made a peer read a saved piece again, which 254e57e addresses.
+
+## Uploads with hashed parts
+
+A quarter of the variants under the seal and checksum rules now have no hash but those of S3's parts. Even parts must give the seal rule, and uneven ones the checksum rule.
+Most sizes are no whole number of chunks, and a third of the calls to `GetObjectAttributes` are denied. The chunk at a part's end is billed with both parts, so `paid-once` follows each side of it by itself.
+`never-reread` and the bounds count whole chunks, as before.
+
+Of the first 32 such fleets, on 51a01f6f, four failed:
+
+| Seed | What happened | Whose fault |
+|---|---|---|
+| 70048 | One peer never finished listing. Its requests about uneven parts waited for places that their own callers held. Sixteen such files did it every time | mete's; mended |
+| 70083 | An answer was cut within a part, and the retry began within the last billed chunk | mete's; mended |
+| 70171 | The same. It also took the seal rule, since no file reached a third part and so the parts were even | The second was the draw's, which now gives some file three parts |
+| 70297 | `--rule seal` was refused for seats with small files, since only a fleet with liars asks for their hashes | A limit of mete, with a clear error. Seats now get parts only with two large files |

@@ -17,6 +17,11 @@ const (
 	unevenParts = "uneven-parts" // which give each file a checksum
 )
 
+// suitsParts reports whether hashed parts can allow the night's rule. A fleet with seats has no liars, and so asks for no small file's hash.
+func (n Night) suitsParts() bool {
+	return (n.Rule == "seal" || n.Rule == "checksum") && (n.Form != withSeats || n.Shape == twoFiles)
+}
+
 // uploadInParts moves the data to S3, and cuts it so that the parts' hashes allow the night's rule.
 func (n *Night) uploadInParts(d dice) {
 	size := (2+d.IntN(7))*n.ChunkSize + pick(d, 0, 1, d.IntN(n.ChunkSize), d.IntN(n.ChunkSize))

@@ -75,7 +75,7 @@ func DrawVariant(seed uint64) Night {
 		n.dropLiars()
 		n.drawStaging(d)
 	}
-	if d := (dice{rand.New(rand.NewPCG(seed, 13))}); (n.Rule == "seal" || n.Rule == "checksum") && d.oneIn(4) {
+	if d := (dice{rand.New(rand.NewPCG(seed, 13))}); n.suitsParts() && d.oneIn(4) {
 		n.uploadInParts(d)
 	}
 	if n.Source == fromPath {
