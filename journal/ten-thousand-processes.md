@@ -28,3 +28,7 @@ The last two runs changed both the list and the build, which mends an export tha
 
 A node's peak memory was 35 MiB at the median, as among 2,000. Most of that is the shared program: 534 nodes used 7 GiB, so memory would have allowed fewer machines, though the processors would not.
 `mete status` found all 8,004 in 4 s.
+
+## After the seats' waits followed the round trip
+
+On starved processors, rivals for a seat read before word of each other came. With ebfbb7b6, 2,000 processes on one loaded machine read 1.19 copies. Does that hold among 10,000, where word also has long links to cross?
