@@ -115,25 +115,24 @@ func (a *agent) missesSeal(s *observation) bool {
 	if s.listing.Seal != nil {
 		return false
 	}
-	last, sealed := a.lastJob()
+	sealed, hadModes := a.lastJob()
 	unsure := func(f dataset.File) bool { return f.Size > 0 && source.VersionIsMtime(f) && !f.Checksum.Trusted() }
 	return sealed &&
-		(s.dear || slices.ContainsFunc(s.listing.Files, unsure) || hasModes(last) && !hasModes(s.listing.Files))
+		(s.dear || slices.ContainsFunc(s.listing.Files, unsure) || hadModes && !hasModes(s.listing.Files))
 }
 
-// lastJob returns the files of the job that was begun last, and whether it had a published seal.
+// lastJob reports whether the job that was begun last had a published seal, and if so whether its files had modes.
 // A full disk may have kept one from being recorded, and the disk may be away.
-func (a *agent) lastJob() (files []dataset.File, sealed bool) {
+func (a *agent) lastJob() (sealed, hadModes bool) {
 	all, _ := a.versions.list()
 	for _, v := range all {
-		if j, _, _, err := depot.Stored(a.versions.path(v)); err == nil {
-			return j.Files, len(j.SealPages) > 0 && j.PartSize == 0
+		if last, err := depot.ReadOutline(a.versions.path(v)); err == nil {
+			sealed = len(last.SealPages) > 0 && last.PartSize == 0
+			return sealed, sealed && last.MayList(hasMode)
 		}
 	}
-	if a.syncing == nil {
-		return nil, false
-	}
-	return a.syncing.listing.Files, a.syncing.listing.Seal != nil
+	sealed = a.syncing != nil && a.syncing.listing.Seal != nil
+	return sealed, sealed && hasModes(a.syncing.listing.Files)
 }
 
 // lookAt sets the next look. Until then only a new marker or seal is of interest.

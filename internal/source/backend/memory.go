@@ -80,9 +80,7 @@ func (m *Memory) Describe(ctx context.Context, files []dataset.File, entries map
 func (m *Memory) Swap(pages []Page) (same bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if same = slices.Equal(m.pages, pages); !same { // or else an earlier Listing keeps the only copy alive
-		m.pages = pages
-	}
+	same, m.pages = slices.Equal(m.pages, pages), pages // the older pages may keep all the names of their listing alive; see ShareNames
 	return same
 }
 

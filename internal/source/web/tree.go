@@ -67,7 +67,8 @@ func (s *Server) listTree(ctx context.Context) (backend.Listing, error) {
 		if err != nil {
 			return backend.Listing{}, err
 		}
-		if !s.memory.Swap(second.pages) {
+		if !slices.Equal(first.pages, second.pages) {
+			s.memory.Swap(second.pages)
 			return backend.Listing{}, naming(&s.base, backend.ErrUnsteady)
 		}
 	}
