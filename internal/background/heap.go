@@ -24,11 +24,16 @@ var mostFiles atomic.Int64
 // ExpectFiles says that the process is to hold a list of so many files. With more than a step can hold, it does not strain to stay within that.
 func ExpectFiles(files int) { mostFiles.Store(max(mostFiles.Load(), int64(files))) }
 
-// limitFor returns the runtime's memory limit for a live heap. Garbage gets from a sixteenth to a third as much again, and within
-// that range only what is left of the step. The collector's work so grows no faster than the job. Under a fixed limit it never rested.
+// limitFor returns the runtime's memory limit for a live heap. Garbage gets from a sixteenth to a third as much again, or beside a long list of
+// files up to as much again, and within that range only what is left of the step.
+// The collector's work so grows no faster than the job. Under a fixed limit it never rested.
 func limitFor(live, overhead, files uint64) uint64 {
 	tight, roomy := overhead+live+live/16, overhead+live+live/3
-	steps := max((live+step-1)/step, files/filesPerStep+1)
+	promised := files/filesPerStep + 1
+	if files > 0 && live <= promised*step { // each collection must scan a long list
+		roomy = overhead + 2*live
+	}
+	steps := max((live+step-1)/step, promised)
 	room := uint64(max(int64(steps*step-uncounted)-mapped.Load(), 0))
 	return max(tight, min(max(roomy, leastLimit), room))
 }

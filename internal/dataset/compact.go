@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unsafe"
 	"weak"
 
 	"github.com/zeebo/xxh3"
@@ -45,10 +44,17 @@ func Fingerprint(files []File) Hash {
 }
 
 // QuickSum hashes all that a list says of its files. It shows damage, but not forgery.
+// A shared list is hashed only once.
 func QuickSum(files []File) xxh3.Uint128 {
-	h := xxh3.New()
-	writeFields(h, files, func(*File) {})
-	return h.Sum128()
+	shared.Lock()
+	s := sumOf(files)
+	shared.Unlock()
+	s.once.Do(func() {
+		h := xxh3.New()
+		writeFields(h, files, func(*File) {})
+		s.sum = h.Sum128()
+	})
+	return s.sum
 }
 
 // writeFields gives a hash each file's Fields, as adjust leaves a copy of them.
@@ -65,8 +71,23 @@ func writeFields(hash io.Writer, files []File, adjust func(*File)) {
 
 // A sharedList is a list that was given to Share. It does not keep the list alive.
 type sharedList struct {
-	first  weak.Pointer[File]
-	length int
+	layout weak.Pointer[Layout]
+	sum    *listSum
+}
+
+type listSum struct {
+	once sync.Once
+	sum  xxh3.Uint128
+}
+
+// sumOf returns the sum of a shared list, or else a new one. The caller holds the lock of shared.
+func sumOf(files []File) *listSum {
+	for _, list := range shared.lists {
+		if l := list.layout.Value(); l != nil && sameList(l.Files, files) {
+			return list.sum
+		}
+	}
+	return new(listSum)
 }
 
 var shared struct {
@@ -74,42 +95,44 @@ var shared struct {
 	lists []sharedList // the newest first
 }
 
-const (
-	// leastShared is the length below which sharing would save less than a megabyte.
-	leastShared = 4096
-	mostShared  = 4
-)
+// leastShared is the length below which sharing would save less than a megabyte.
+const leastShared = 4096
 
-// Share offers a list's memory to later Collectors, for as long as the list is in use. Nobody may change it afterwards.
-func Share(files []File) {
-	if len(files) < leastShared {
+// Share offers the memory of a layout's files to later Collectors, for as long as the layout is in use. Nobody may change them afterwards.
+func Share(l *Layout) {
+	if len(l.Files) < leastShared {
 		return
 	}
-	list := sharedList{weak.Make(&files[0]), len(files)}
 	shared.Lock()
 	defer shared.Unlock()
-	older := slices.DeleteFunc(shared.lists, func(l sharedList) bool { return l == list || l.first.Value() == nil })
-	shared.lists = slices.Insert(older[:min(len(older), mostShared-1)], 0, list)
+	list := sharedList{weak.Make(l), sumOf(l.Files)}
+	older := slices.DeleteFunc(shared.lists, func(l sharedList) bool { return l == list || l.layout.Value() == nil })
+	shared.lists = slices.Insert(older, 0, list)
 }
 
 // Shared returns the lists that were given to Share and are still in use, the newest first.
 func Shared() (lists [][]File) {
 	shared.Lock()
 	defer shared.Unlock()
-	for _, l := range shared.lists {
-		if first := l.first.Value(); first != nil {
-			lists = append(lists, unsafe.Slice(first, l.length))
+	for _, list := range shared.lists {
+		l := list.layout.Value()
+		if l != nil && !slices.ContainsFunc(lists, func(files []File) bool { return sameList(files, l.Files) }) {
+			lists = append(lists, l.Files)
 		}
 	}
 	return lists
 }
+
+func sameList(shared, other []File) bool { return len(shared) == len(other) && &shared[0] == &other[0] }
 
 // A Collector builds a list of files in as little memory as it can.
 type Collector struct {
 	files   []File
 	room    int
 	lenders []lender
-	arena   []byte
+	arena   strings.Builder
+
+	lastVersion string
 }
 
 // A lender is a shared list, and the place after the last file that was found in it.
@@ -140,26 +163,38 @@ func (c *Collector) Add(f File) {
 
 // Compact is Add for a caller that keeps the file elsewhere. It only moves the file's strings.
 func (c *Collector) Compact(f *File) {
+	repeated := f.Version == c.lastVersion // as where a listing has only marked its files for now
+	if repeated {
+		f.Version = ""
+	}
 	if len(c.lenders) > 0 {
 		c.borrowStrings(f) // the rest go into no arena, or an agent would pin a few more of those each night
 	} else {
 		c.packStrings(f)
 	}
+	if repeated {
+		f.Version = c.lastVersion
+	}
+	c.lastVersion = f.Version
+}
+
+// CompactVersion is Compact for a file of a list whose Version alone has been replaced.
+func (c *Collector) CompactVersion(f *File) {
+	if len(c.lenders) > 0 {
+		c.borrowStrings(f)
+	} else {
+		c.pack(&f.Version)
+	}
 }
 
 // NewList returns an empty list with room for so many files.
 func NewList(room int) []File {
-	freeGarbageFor(room)
-	return make([]File, 0, room)
-}
-
-// freeGarbageFor comes before a list is made. Beside a long one, garbage would add to the peak.
-func freeGarbageFor(files int) {
 	const long = 200_000
-	if files >= long {
-		background.ExpectFiles(files)
+	if room >= long { // garbage would add to the peak
+		background.ExpectFiles(room)
 		debug.FreeOSMemory()
 	}
+	return make([]File, 0, room)
 }
 
 // Files returns the list.
@@ -176,8 +211,6 @@ func (c *Collector) borrowStrings(f *File) {
 			for n, text := range f.texts() {
 				if *text == *theirs[n] {
 					*text = *theirs[n]
-				} else if *theirs[n] != "" && strings.HasSuffix(*text, *theirs[n]) {
-					c.pack(text) // a listing has marked it for now, and so will the next, which then cannot borrow it either
 				}
 			}
 			return
@@ -214,9 +247,10 @@ func (c *Collector) packStrings(f *File) {
 }
 
 func (c *Collector) pack(text *string) {
-	if len(c.arena)+len(*text) > cap(c.arena) {
-		c.arena = newArena(max(min(arenaBytes, 128*c.room), len(*text)))
+	if c.arena.Len()+len(*text) > c.arena.Cap() {
+		c.arena.Reset()
+		c.arena.Grow(max(min(arenaBytes, 128*c.room), len(*text)))
 	}
-	c.arena = append(c.arena, *text...)
-	*text = unsafe.String(&c.arena[len(c.arena)-len(*text)], len(*text))
+	c.arena.WriteString(*text)
+	*text = c.arena.String()[c.arena.Len()-len(*text):]
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -46,10 +47,12 @@ func TestFieldsHasAllOfAFile(t *testing.T) {
 	}
 }
 
-// It is not parallel, as only the last few shared lists are remembered.
+// It is not parallel, as it expects its list to be the newest.
 func TestListsShareWhatIsEqualAndNothingElse(t *testing.T) {
 	base := collect(NewCollector(len(manyFiles("b"))), manyFiles("b"))
-	Share(base)
+	layout := &Layout{Files: base}
+	defer runtime.KeepAlive(layout)
+	Share(layout)
 	if same := Shared()[0]; &same[0] != &base[0] || len(same) != len(base) {
 		t.Error("a shared list is not offered")
 	}

@@ -20,7 +20,7 @@ import (
 
 // StoredAs returns the job under whose name j's copy is kept at out: a finished job with the same pieces, or else j itself.
 func StoredAs(out string, j *job.Job) *job.Job {
-	if !publishedByAnother(out, j) {
+	if !publishedAlike(out, j) {
 		return j
 	}
 	past, err := ReadPast(out)
@@ -38,10 +38,16 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	return &host
 }
 
-// publishedByAnother reports whether the copy at out is that of a finished job other than j. It reads no list of files.
-func publishedByAnother(out string, j *job.Job) bool {
-	past, err := store.ReadPast(nil, out)
-	return err == nil && past.Published && past.ID != j.ID
+// publishedAlike reports whether the copy at out is that of a finished job other than j, and may have the same files.
+// It builds no list of files, and stops at the first that differs.
+func publishedAlike(out string, j *job.Job) bool {
+	if past, err := store.ReadOutline(out, nil); err != nil || !past.Published || past.ID == j.ID {
+		return false
+	}
+	old, err := ReadOutline(out)
+	return err == nil && old.Count == len(j.Files) && !old.mayHavePage(func(p *decodedPage) bool {
+		return !slices.EqualFunc(p.files, j.Files[p.first:min(p.first+len(p.files), len(j.Files))], dataset.File.Same)
+	})
 }
 
 // canServe reports whether job j may serve this finished copy in place. Old records

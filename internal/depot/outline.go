@@ -1,8 +1,8 @@
 package depot
 
 import (
+	"errors"
 	"slices"
-	"sync/atomic"
 
 	"mete/internal/dataset"
 	"mete/internal/store"
@@ -22,7 +22,7 @@ type Outline struct {
 // ReadOutline reads an output's record.
 func ReadOutline(out string) (*Outline, error) {
 	r := &Outline{beside: out}
-	past, err := store.ReadPastPages(nil, out, &r.pages)
+	past, err := store.ReadOutline(out, &r.pages)
 	if err != nil {
 		return nil, err
 	}
@@ -39,18 +39,24 @@ func ReadOutline(out string) (*Outline, error) {
 
 // MayList reports false only if the job has no file that is wanted. It calls wanted from several goroutines.
 func (r *Outline) MayList(wanted func(dataset.File) bool) bool {
-	var found atomic.Bool
+	return r.mayHavePage(func(p *decodedPage) bool { return slices.ContainsFunc(p.files, wanted) })
+}
+
+var errFound = errors.New("found")
+
+func (r *Outline) mayHavePage(wanted func(*decodedPage) bool) bool {
 	return r.eachPage(func(p *decodedPage) {
-		if slices.ContainsFunc(p.files, wanted) {
-			found.Store(true)
+		if wanted(p) {
+			p.err = errFound
 		}
-	}) != nil || found.Load()
+	}) != nil
 }
 
 func (r *Outline) eachPage(visit func(*decodedPage)) error {
 	if r.Files == nil {
 		return r.pages.eachPage(visit)
 	}
-	visit(&decodedPage{files: r.Files})
-	return nil
+	all := &decodedPage{files: r.Files}
+	visit(all)
+	return all.err
 }

@@ -55,11 +55,11 @@ func ReadPast(out string) (Past, error) {
 	if past.Meta = nil; err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}
-	dataset.Share(spec.Files)
 	j, err := job.New(spec.Spec)
 	if err != nil {
 		return Past{}, fmt.Errorf("the record of the job beside %s is %w: %v", out, ErrBadRecord, err)
 	}
+	dataset.Share(j.Layout)
 	j.AtRisk = AtRisk(past.Records)
 	return Past{past, j, spec.Host}, nil
 }

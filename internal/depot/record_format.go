@@ -71,7 +71,7 @@ func (e encodedFiles) decode(sum xxh3.Uint128) ([]dataset.File, error) {
 			return files, nil
 		}
 	}
-	list := dataset.NewFreezer(count)
+	list := dataset.NewList(count)[:count]
 	err = e.eachPage(func(p *decodedPage) {
 		if p.collector == nil {
 			p.collector = dataset.NewCollector(count)
@@ -79,12 +79,12 @@ func (e encodedFiles) decode(sum xxh3.Uint128) ([]dataset.File, error) {
 		for i := range p.files {
 			p.collector.Compact(&p.files[i])
 		}
-		list.Put(p.first, p.files)
+		copy(list[p.first:], p.files)
 	})
-	if err != nil || dataset.QuickSum(list.Files()) != sum {
+	if err != nil || dataset.QuickSum(list) != sum {
 		return nil, spool.ErrDamaged
 	}
-	return list.Files(), nil
+	return list, nil
 }
 
 // A decodedPage is used again for later pages.
@@ -95,7 +95,7 @@ type decodedPage struct {
 	err       error
 }
 
-// eachPage calls visit for each page, from several goroutines.
+// eachPage calls visit for each page, from several goroutines, until it sets a page's err.
 func (e encodedFiles) eachPage(visit func(*decodedPage)) error {
 	for p := range background.Ahead(len(e), func(n int, p decodedPage) decodedPage {
 		page := bytes.NewReader(e[n])

@@ -2,13 +2,13 @@ package depot
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
 	"mete/internal/dataset"
 )
 
-// It is not parallel, as only the last few shared lists are remembered.
 func TestARecordSharesAListOnlyIfThatIsEqual(t *testing.T) {
 	reread := func(files []dataset.File) []dataset.File {
 		var pages encodedFiles
@@ -28,7 +28,9 @@ func TestARecordSharesAListOnlyIfThatIsEqual(t *testing.T) {
 	for i := range tonight {
 		tonight[i] = dataset.File{Name: fmt.Sprintf("%05d", i), Version: fmt.Sprint(i)}
 	}
-	dataset.Share(tonight)
+	layout := &dataset.Layout{Files: tonight}
+	defer runtime.KeepAlive(layout)
+	dataset.Share(layout)
 	earlier := slices.Clone(tonight)
 	earlier[filesPerPage].ModTime++
 	reread(earlier)

@@ -330,8 +330,5 @@ func (l *Listing) single() bool { return len(l.Files) == 1 && l.Files[0].Name ==
 func nameData(files []dataset.File) dataset.Hash {
 	h := dataset.NewLineHash()
 	fmt.Fprint(h, seal.Versions(files))
-	for _, f := range files {
-		h.Quoted(f.Object).End()
-	}
-	return h.Sum()
+	return h.Files(files, func(h *dataset.LineHash, f *dataset.File) { h.Quoted(f.Object).End() }).Sum()
 }

@@ -96,7 +96,7 @@ func Resolve(ctx context.Context, src source.Source, l Listing, t Terms, roster 
 	if err != nil {
 		return Resolved{}, err
 	}
-	dataset.Share(j.Files)
+	dataset.Share(j.Layout)
 	r := Resolved{Job: j, Why: why, pending: pendingOf(out).forData(l.account), Home: out, Meter: t.Meter, VaultAhead: l.VaultAhead,
 		SumsWaived: t.SkipWeakChecksums, SumsGiven: l.sumsGiven(), manifests: t.Manifests, sealFile: l.SealFile, unpinned: l.unpinned, partsTable: l.Parts.Table}
 	if j.Rule == job.Direct && len(j.SealPages) > 0 {

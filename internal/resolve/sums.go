@@ -67,9 +67,8 @@ func addChecksums(files []dataset.File, sums map[string]dataset.Checksum) error 
 	return nil
 }
 
-// forgetChecksums frees the operator's checksums, which are in Files by now. That is the last change to Files.
+// forgetChecksums frees the operator's checksums, which are in Files by now.
 func (l *Listing) forgetChecksums() {
-	defer l.freeze()
 	if len(l.checksums) > 0 {
 		var set backend.SetSum
 		for name, sum := range l.checksums {
@@ -180,16 +179,5 @@ func (l *Listing) makeJobFiles(t Terms) {
 	if l.Seal != nil {
 		l.Files = append(l.Files, l.table(t))[:len(l.Files)]
 		l.Seal.Files = l.Files
-	}
-}
-
-// freeze follows the last change to Files.
-func (l *Listing) freeze() {
-	files, withTable := l.Files, l.Files[:min(len(l.Files)+1, cap(l.Files))]
-	if l.Seal != nil && len(withTable) > len(files) && withTable[len(files)].Seal {
-		l.Files = dataset.Freeze(withTable)[:len(files)]
-		l.Seal.Files = l.Files
-	} else {
-		l.Files = dataset.Freeze(files)
 	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -37,9 +38,11 @@ func (s Folder) WriteTable(name Name, head Memo, pages Pages) error {
 		return disk.Replace(s.FS, s.Path(name), s.Path(name)+disk.TempSuffix, func(f disk.File) error {
 			w := bufio.NewWriterSize(io.NewOffsetWriter(f, 0), 64<<10) // which keeps its first error
 			size := writeTableCopy(w, head, pages)
-			w.Write(make([]byte, (align-size%align)%align))
-			writeTableCopy(w, head, pages)
-			return w.Flush()
+			if w.Write(make([]byte, (align-size%align)%align)); w.Flush() != nil {
+				return w.Flush()
+			}
+			_, err := io.CopyN(w, io.NewSectionReader(f, 0, int64(size)), int64(size))
+			return cmp.Or(err, w.Flush())
 		})
 	}
 	err := write(disk.Block)

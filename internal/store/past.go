@@ -39,6 +39,15 @@ func ReadPast(fsys disk.FS, out string) (Past, error) { return ReadPastPages(fsy
 
 // ReadPastPages is ReadPast, and gives pages as many of Options.MetaPages as can be read.
 func ReadPastPages(fsys disk.FS, out string, pages state.PageReader) (Past, error) {
+	return readPast(fsys, out, pages, true)
+}
+
+// ReadOutline is ReadPastPages without all that the journal says, which may be far larger than the rest.
+func ReadOutline(out string, pages state.PageReader) (Past, error) {
+	return readPast(nil, out, pages, false)
+}
+
+func readPast(fsys disk.FS, out string, pages state.PageReader, withJournal bool) (Past, error) {
 	h, err := newHome(fsys, out)
 	if err != nil {
 		return Past{}, err
@@ -63,9 +72,11 @@ func ReadPastPages(fsys disk.FS, out string, pages state.PageReader) (Past, erro
 		}
 		return Past{}, fmt.Errorf("no intact record of %s in %s; sync it with mete get first: %w", out, h.dir, os.ErrNotExist)
 	}
-	past, err := readJournal(h.fs, h.path(state.Journal), state.NewFramer(job.Job), dataset.MaxPieces)
-	if err != nil {
-		return Past{}, err
+	past := newHistory()
+	if withJournal {
+		if past, err = readJournal(h.fs, h.path(state.Journal), state.NewFramer(job.Job), dataset.MaxPieces); err != nil {
+			return Past{}, err
+		}
 	}
 	current, err := h.currentReceiptPart(topEntry)
 	p := Past{ID: job.Job, Meta: job.Body, Pieces: past.sortedPieces(), Records: past.records, Reads: past.reads, Lost: past.lost, Fickle: past.fickle}

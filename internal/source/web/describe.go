@@ -19,9 +19,10 @@ import (
 // nginx lists no ETags, but makes each from the time and the size that it does list. This file
 // guesses such files' versions, and checks the guesses with HEADs.
 
-// Until describe has seen to a file, its Version is the guess after weakMark, and so no strong ETag.
+// Until describe has seen to a file, its Version is one of these, and so no strong ETag.
 const (
 	weakMark       = "W/"
+	timedVersion   = weakMark + `"timed"`
 	bareVersion    = weakMark + `"bare"` // the file was listed by its name alone
 	untimedVersion = weakMark + `"untimed"`
 )
@@ -31,7 +32,7 @@ func guessVersion(f dataset.File) string {
 	if f.ModTime == 0 {
 		return untimedVersion
 	}
-	return weakMark + `"` + strconv.FormatInt(time.Unix(0, f.ModTime).Unix(), 16) + "-" + strconv.FormatInt(f.Size, 16) + `"`
+	return timedVersion
 }
 
 // guessed reports whether a file, as a walk lists it, lacks a version that the caller wants.
@@ -41,6 +42,9 @@ func guessed(ctx context.Context, f *dataset.File) bool {
 
 // guess returns what nginx would answer to a HEAD for a listed file.
 func guess(f dataset.File) dataset.File {
+	if f.Version == timedVersion {
+		f.Version = `"` + strconv.FormatInt(time.Unix(0, f.ModTime).Unix(), 16) + "-" + strconv.FormatInt(f.Size, 16) + `"`
+	}
 	f.Version = strings.TrimPrefix(f.Version, weakMark)
 	return f
 }
@@ -72,8 +76,10 @@ func (s *Server) describe(ctx context.Context, files []dataset.File) (d descript
 	for i, n := range picked {
 		d.add(s, files[n], answers[i])
 	}
+	versions := dataset.NewCollector(len(all))
 	for _, n := range all {
 		files[n] = guess(files[n])
+		versions.CompactVersion(&files[n])
 	}
 	for i, n := range picked {
 		files[n] = answers[i]
