@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"mete/internal/bitset"
 	"mete/internal/dataset"
 	"mete/internal/job"
 	"mete/internal/store"
@@ -70,13 +71,12 @@ func (d *Depot) keepMembers(piece int, kept MemberRoots) {
 func (d *Depot) KeptBytes() map[int]int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	kept := map[int]int{}
+	kept, counted := map[int]int{}, bitset.New(len(d.job.Files)) // several runs may have recorded a file
 	for piece, partials := range d.partials {
-		counted := map[int]bool{} // several runs may have recorded a file
 		for _, r := range partials {
 			for e := range r.ranges(d.job) {
-				if r.members != "" && !counted[e.File] {
-					counted[e.File] = true
+				if r.members != "" && !counted.Has(e.File) {
+					counted.Add(e.File)
 					kept[piece] += e.Size
 				}
 			}

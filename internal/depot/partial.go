@@ -159,7 +159,7 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 		}
 	}
 	size := d.job.Layout.Piece(piece).Size
-	inPlace, displaced := make([]byte, size), make([]byte, size)
+	inPlace := make([]byte, size)
 	if err := d.readWhatIsLeft(piece, inPlace); err != nil {
 		return nil, err
 	}
@@ -167,6 +167,10 @@ func (d *Depot) salvage(piece int) (map[int][]byte, error) {
 	if len(part) > 0 {
 		take(unfoldPart(d.job.Layout.Piece(piece), part))
 	}
+	if some, err := d.ReadDisplaced(piece, nil); !some {
+		return chunks, err
+	}
+	displaced := make([]byte, size)
 	ok, err := d.ReadDisplaced(piece, displaced)
 	if ok {
 		take(displaced)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/dataset"
@@ -27,6 +28,7 @@ type table struct {
 	files *sorted.Map[File]
 	// written is when the record was saved, by the disk's clock.
 	written int64
+	newest  *atomic.Int64 // the latest change among the files that have been set
 }
 
 // trusts reports false for a file that changed in the same tick of the disk's clock as the record was saved in. Another write in that tick would not have moved its stamp.
@@ -50,7 +52,9 @@ func fileFormat(c *sorted.Coder, f, before *File) {
 	}
 }
 
-func newTable() table { return table{sorted.NewCache(fileFormat, ""), math.MaxInt64} }
+func newTable() table {
+	return table{sorted.NewCache(fileFormat, ""), math.MaxInt64, new(atomic.Int64)}
+}
 
 // New returns a record of no files.
 func New() Record {
@@ -84,7 +88,13 @@ func (r Record) Get(name string) (File, bool) {
 }
 
 // Set records a file, in a record that New or Update has made.
-func (r Record) Set(name string, f File) { r.table().files.Set(name, f) }
+func (r Record) Set(name string, f File) {
+	t := r.table()
+	t.files.Set(name, f)
+	for was := t.newest.Load(); was < f.Stamp.Changed; was = t.newest.Load() {
+		t.newest.CompareAndSwap(was, f.Stamp.Changed)
+	}
+}
 
 func (r Record) all() iter.Seq2[string, File] {
 	return func(yield func(string, File) bool) {
@@ -112,13 +122,13 @@ func Load(out string) Record {
 			return newTable()
 		}
 		written, _ := state.Bytes(state.Intact).Written(out)
-		return table{read(out), written}
+		return table{read(out), written, new(atomic.Int64)}
 	})}
 }
 
 // Hashed is Load for a caller who goes by each file's Roots, and not by its Stamp.
 func Hashed(out string) Record {
-	return Record{sync.OnceValue(func() table { return table{read(out), math.MaxInt64} })}
+	return Record{sync.OnceValue(func() table { return table{read(out), math.MaxInt64, new(atomic.Int64)} })}
 }
 
 // recordFormat is the head of the table on disk.
@@ -207,7 +217,7 @@ func save(out string, build func() Record) error {
 	saving.Lock()
 	defer saving.Unlock()
 	r := build()
-	if wait := untilNextTick(r); wait > 0 {
+	if wait := untilTickAfter(r.table().newest.Load()); wait > 0 {
 		saving.Unlock()
 		time.Sleep(wait)
 		saving.Lock()
@@ -216,15 +226,7 @@ func save(out string, build func() Record) error {
 	return write(folder, r.table().files)
 }
 
-// untilNextTick returns how long the disk's clock may still show the time of the record's newest change.
-func untilNextTick(r Record) time.Duration {
-	var newest int64
-	for _, f := range r.all() {
-		newest = max(newest, f.Stamp.Changed)
-	}
-	return untilTickAfter(newest)
-}
-
+// untilTickAfter returns how long the disk's clock may still show the time of a change.
 func untilTickAfter(change int64) time.Duration {
 	return tick - max(time.Since(time.Unix(0, change)), 0)
 }

@@ -52,11 +52,8 @@ func (d *Disk) overlap() {
 	if d.recalled {
 		if (d.remaining() == 0 || !worthwhile) && !awaits(d, time.After(startGrace)) {
 			return
-		} else if worthwhile {
-			o.Run(d.ctx, pass.finish)
-		} else {
-			d.checker.Forget()
 		}
+		o.Run(d.ctx, pass.finish)
 	}
 	for worthwhile && !closed(pass.finish) && awaits(d, pass.progress) {
 		if o.Due() {

@@ -26,14 +26,12 @@ func (d *Disk) Publish() (Published, bool) {
 	if !d.vault.awaitAnswers() || !d.stillListed() || !d.checkAndMove() {
 		return Published{}, false
 	}
-	stamps := make([]tripwire.Stamp, len(d.job.Files))
-	d.depot.EachStamp(func(file int, stamp tripwire.Stamp) { stamps[file] = stamp })
 	sums, ok := d.digests()
 	if !ok {
 		return Published{}, false
 	}
 	d.pass.failures, d.pass.succeeded = 0, true
-	d.recordIntact(stamps, sums)
+	d.recordIntact(d.checker.TakeStamps(), sums)
 	d.scrubbing.Do(func() { d.workers.Go(d.scrub) })
 	return Published{digest.Of(d.job.Files, func(file int) digest.Sum { return sums[file] }), d.checker.KeptBytes()}, true
 }
@@ -67,7 +65,7 @@ func (d *Disk) replace() error {
 	return d.depot.PublishAsItIs()
 }
 
-// recordIntact follows a look at every tripwire that began after the stamps were taken.
+// recordIntact takes the stamps with which the files passed the last look at their tripwires.
 func (d *Disk) recordIntact(stamps []tripwire.Stamp, sums []digest.Sum) {
 	layout, newest := d.job.Layout, int64(0)
 	for _, stamp := range stamps {

@@ -10,6 +10,8 @@ var inTrees = []mutant{
 		"store.TestAFinishedCopyFollowsTheSourcesTimesButKeepsTheUsers", "files in doubt"},
 	{"the files of a pack are not synced", "store/pack.go", "\t\tt.changed(file)\n", "",
 		"store.TestASavedPackSurvivesAPowerCut", "fetched again"},
+	{"a file is taken for the one that it replaces", "store/grants.go", "markOf(info) == mark && ", "",
+		"store.TestALinkedFileTakesTheAccessOfOneThatHasReplacedItSince", "mode"},
 	{"a kept folder outlasts its move", "disk/os.go", "func (o osFS) Move(from, to string) error {\n\tdefer o.kept.forget()\n", "func (o osFS) Move(from, to string) error {\n",
 		"disk.TestKeptFoldersFollowNoLinkAndNoMove", "moved away"},
 }

@@ -17,8 +17,8 @@ const (
 	leastSpans, leastSpanBytes = 256, 128 << 10
 	// A pass over large files is bound by the disk's bandwidth, and one over small files by its latency.
 	largeReaders, maxReaders = 8, 32
-	largeRoom, maxRoom       = 16 << 20, 32 << 20 // for all readers together
-	maxRounds                = 4                  // on some disks a wire trips for no reason, every time
+	readersRoom              = 16 << 20 // for all readers together
+	maxRounds                = 4        // on some disks a wire trips for no reason, every time
 )
 
 // A pass is one goroutine that claims spans, and the readers that it hands them to.
@@ -57,9 +57,9 @@ func (p *pass) startReaders() {
 		largest = max(largest, p.bytesOf(&p.units[i]))
 	}
 	size := (int(min(longest, largest))/disk.DirectBlock + 4) * disk.DirectBlock
-	count := min(p.width, largeRoom/size+1)
+	count := min(p.width, readersRoom/size+1)
 	if p.hasSmallFiles() {
-		count = min(maxReaders, maxRoom/size+1)
+		count = min(maxReaders, readersRoom/size+1)
 	}
 	count = min(count, len(p.units)+len(p.pieces)/p.length)
 	p.spans, p.memory = make(chan span), disk.NewBuffer(count*size)

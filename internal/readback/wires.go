@@ -39,14 +39,22 @@ func (c *Checker) unguard(u *unit) {
 
 func (c *Checker) path(u *unit) string { return c.Disk.Path(c.Layout.Piece(int(u.first)).File) }
 
-// stampOf returns how a unit stands now. That of a missing file is zero.
-func (c *Checker) stampOf(u *unit) (stamp tripwire.Stamp) {
-	if c.Layout.Piece(int(u.first)).Pack {
-		stamp, _ = c.Disk.PackStamp(int(u.first))
-	} else {
-		stamp, _ = tripwire.StampOf(c.path(u))
+// stampOf returns how a unit stands now. That of a missing file is zero. byFile, if not nil, gets the stamp of each of its files.
+func (c *Checker) stampOf(u *unit, byFile []tripwire.Stamp) (stamp tripwire.Stamp) {
+	at := c.Layout.Piece(int(u.first))
+	if at.Pack {
+		return c.Disk.PackStamp(int(u.first), byFile)
+	}
+	if stamp, _ = tripwire.StampOf(c.path(u)); byFile != nil {
+		byFile[at.File] = stamp
 	}
 	return stamp
+}
+
+// TakeStamps follows a Finish of the published copy that found nothing wrong. It returns how each file stood at the last look at its tripwire.
+func (c *Checker) TakeStamps() (byFile []tripwire.Stamp) {
+	byFile, c.stamps = c.stamps, nil
+	return byFile
 }
 
 // prepare readies a unit to be read past the page cache, and returns its stamp.
@@ -62,7 +70,7 @@ func (c *Checker) prepare(u *unit) (stamp tripwire.Stamp, err error) {
 	default:
 		err = c.Disk.Unpin(at.File)
 	}
-	return c.stampOf(u), err
+	return c.stampOf(u, nil), err
 }
 
 // lay guards a unit as well as it can. With whole, mete has no more to write to it. Only the goroutine that leads a pass calls it.
@@ -97,6 +105,9 @@ func (c *Checker) lay(u *unit, whole bool) error {
 // sweep takes back the checks of each unit whose wire has tripped, and reports whether there was one.
 // With published, the files have just been moved into place and given their modes.
 func (c *Checker) sweep(ctx context.Context, published bool) bool {
+	if published && c.stamps == nil {
+		c.stamps = make([]tripwire.Stamp, len(c.Layout.Files))
+	}
 	var found atomic.Bool
 	c.eachUnit(ctx, func(u *unit) {
 		if c.tripped(u, published) {
@@ -114,7 +125,7 @@ func (c *Checker) tripped(u *unit, published bool) bool {
 	if !guard.guards() {
 		return true
 	}
-	now := c.stampOf(u)
+	now := c.stampOf(u, c.stamps)
 	fired := guard != stamped && c.wires.Tripped(int(u.wire), c.path(u), published)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -48,7 +48,7 @@ func Recover(ctx context.Context, out string) (*Replica, error) {
 // hasAll reports whether every piece of the dataset is settled, and it has some.
 func (r *Replica) hasAll() bool {
 	for file, f := range r.Job.Files {
-		if _, whole := r.roots(file); !whole && !f.Seal {
+		if !r.hasWhole(file) && !f.Seal {
 			return false
 		}
 	}

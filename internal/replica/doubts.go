@@ -174,7 +174,7 @@ func (r *Replica) checkedFor(j *job.Job, p depot.Policy, bases []*Replica) ([]*R
 		d, want := r.doubts(j, f, p, bases), j.Files[f.file].Checksum
 		barred := d.bars(j, f.file)
 		sure.barred[f.old] = barred
-		switch _, whole := sure.roots(f.old); {
+		switch whole := sure.hasWhole(f.old); {
 		case whole && want.Known() && !want.Presumed(): // mayHave tries it
 		case whole && (d.baseChecks || barred && !sealed): // it may have failed though no record says so, as earlier releases kept none
 			sure.owed[f.old] = true

@@ -30,6 +30,9 @@ type Imported struct {
 	// Strays are the files in the job's own finished output that are no part of the dataset. They are left there.
 	Strays []string
 
+	// Handover is for the next opening of the job's store.
+	Handover *store.Handover
+
 	denied []string
 }
 
@@ -54,9 +57,9 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	} else if resumed != nil {
 		e.Strays = resumed.strays()
 	}
-	var lastFiles []dataset.File
+	var lastJob *job.Job
 	if last != nil {
-		lastFiles = last.Job.Files
+		lastJob = last.Job
 	}
 	st, recovered, err := depot.OpenStore(out, j, p)
 	if err != nil {
@@ -64,7 +67,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	}
 	defer st.Close()
 	own, err := before(out)
-	runtime.KeepAlive(lastFiles) // so that the list is shared, and not decoded again
+	runtime.KeepAlive(lastJob) // so that the list is shared, and not decoded again
 	if err != nil {
 		return e, err
 	}
@@ -117,6 +120,13 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 			return e, err
 		}
 	}
+	index := h.index(ctx, bases)
+	for _, base := range bases {
+		if base.Published() && base.packs != nil { // this is a night's peak
+			base.packs.noted = nil
+		}
+	}
+	h.rebuildsTable = h.canRebuildTable(bases)
 	if err := h.conclude(bases, p); err != nil {
 		return e, err
 	}
@@ -125,7 +135,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	}
 	e.Bytes, e.denied = h.heldBytes()-had, h.denied
 	finished := resumed != nil
-	e.Legacy = depot.Legacy{Earlier: h.index(ctx, bases), Private: h.quarantined(bases, p), Recut: h.recut, Present: h.present,
+	e.Legacy = depot.Legacy{Earlier: index, Private: h.quarantined(bases, p), Recut: h.recut, Present: h.present,
 		Reclaim: func(ctx context.Context) error { return reclaimLast(ctx, out, finished) }}
 	// With a million files a published base takes 100 MB, and so does the sync. Let go of the one before the other.
 	largest := largestCopy(j, own)
@@ -137,6 +147,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 		return e, err
 	}
 	trim(out, j, own, largest)
+	e.Handover = st.Handover()
 	return e, ctx.Err()
 }
 
@@ -151,13 +162,14 @@ type importer struct {
 	failed []bool // by file: a base has all of it, but not with this job's checksum
 
 	members  *arrivals                          // by file, for those in packs; nil if there are none
-	packs    map[dataset.Hash]depot.MemberRoots // by root; complete only under a seal, for its table
+	packs    map[dataset.Hash]depot.MemberRoots // by root; complete only if rebuildsTable
 	present  map[int]int                        // see depot.Legacy
 	remnants depot.Remnants                     // that earlier runs recorded
 
 	hashing chan struct{} // bounds the large spans that are in memory
 
-	finished bool // it has been, and its count is its own
+	finished      bool // it has been, and its count is its own
+	rebuildsTable bool // see rebuildTable
 
 	mu     sync.Mutex
 	taken  inodeSet      // the bases' files that were adopted: two files of one copy must not be one inode
@@ -275,12 +287,17 @@ func (h *importer) importFrom(ctx context.Context, base *Replica) error {
 
 // recordIntact follows the import, when each file's pieces have their roots.
 func (h *importer) recordIntact() error {
-	for file, f := range h.job.Files {
+	if h.intact.Empty() {
+		return nil
+	}
+	_ = h.store.Each(len(h.job.Files), func(_ disk.FS, file int) error {
+		f := &h.job.Files[file]
 		if checked, ok := h.intact.Get(f.Name); ok && !f.Seal {
 			checked.Roots = intact.Roots(h.store.Roots(h.job.Layout.FilePieces(file)))
 			h.intact.Set(f.Name, checked)
 		}
-	}
+		return nil
+	})
 	return intact.Add(h.out, h.intact)
 }
 

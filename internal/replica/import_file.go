@@ -46,7 +46,7 @@ func (b *fileImport) take(ctx context.Context, fsys disk.FS) (err error) {
 	defer b.from.Close()
 	defer func() { err = cmp.Or(b.from.Outage(), err) }()
 	// A file that fails this job's sum was made of what older jobs had, and would fail again with their part of it.
-	_, whole := base.roots(b.old)
+	whole := base.hasWhole(b.old)
 	may := (whole || !b.failed[b.file]) && base.mayHave(b.old, b.from, is.Checksum)
 	if !may && (!signs(b.job) || b.job.Rule == job.Checksum && is.Checksum.Trusted()) && base.rotExplains(b.old, b.from, is) {
 		if may = true; signs(b.job) { // it may have changed as well, and must not be signed

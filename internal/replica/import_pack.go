@@ -105,7 +105,7 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 		delete(h.present, piece)
 		all.root = job.JoinRoots(roots)
 		members := depot.EncodeMembers(h.job, roots)
-		if depot.NotePack(h.store, all.root, members); h.job.Rule == job.Seal {
+		if depot.NotePack(h.store, all.root, members); h.rebuildsTable {
 			h.packs[all.root] = members
 		}
 		h.store.Record(store.Piece{Index: piece, Root: all.root, Settled: all.settled})

@@ -25,6 +25,7 @@ import (
 // would list for them. None is believed until it has been read and hashed.
 type earlier struct {
 	job    *job.Job
+	stage  string // the job's own
 	files  []earlierFile
 	places []place  // in order of key, and otherwise newest first
 	sealed sync.Map // by piece: the roots that Has was given, if any has a place
@@ -34,8 +35,9 @@ type earlierFile struct{ folder, name string }
 
 // A place is where an extent may be found.
 type place struct {
-	key       uint64 // the start of its root, which does not depend on where the bytes lie
-	file, nth int32
+	key  uint64 // the start of its root, which does not depend on where the bytes lie
+	file int32  // among earlier.files, or if it is negative, the complement of one of the job's own on its stage
+	nth  int32
 }
 
 // maxTries is how many places are read for one extent.
@@ -92,8 +94,15 @@ func (e *earlier) Read(piece int, buf []byte) (found []dataset.Extent) {
 	return found
 }
 
+func (e *earlier) path(at place) string {
+	if at.file < 0 {
+		return filepath.Join(e.stage, e.job.Files[^at.file].Name)
+	}
+	return filepath.Join(e.files[at.file].folder, e.files[at.file].name)
+}
+
 func (e *earlier) readAt(at place, buf []byte) bool {
-	path := filepath.Join(e.files[at.file].folder, e.files[at.file].name)
+	path := e.path(at)
 	if !plain(path) {
 		return false
 	}
@@ -117,15 +126,15 @@ func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
 	if j.Rule != job.Seal || len(bases) == 0 {
 		return nil
 	}
-	e, lacking := &earlier{job: j}, map[string]int{}
+	e, lacking := &earlier{job: j, stage: state.StagePath(h.out), places: make([]place, 0, len(j.Files))}, map[string]int{}
 	for file, f := range j.Files {
 		if !f.Seal && h.lacksFile(file) {
 			lacking[f.Name] = file
-		} else if j.Layout.Packed(file) && !h.members.of(file).settled {
-			e.add(state.StagePath(h.out), f.Name, h.members.of(file).root) // it is in its place, and waits for the seal's word
+		} else if j.Layout.Packed(file) && h.members.of(file).come() && !h.members.of(file).settled {
+			e.places = append(e.places, place{key: keyOf(h.members.of(file).root), file: ^int32(file)}) // it is in its place, and waits for the seal's word
 		}
 	}
-	if first, _ := j.Pages(); !slices.Contains(h.held[:first], false) && len(e.places) == 0 {
+	if len(lacking)+len(e.places) == 0 {
 		return nil
 	}
 	for _, base := range bases {
@@ -137,7 +146,7 @@ func (h *importer) index(ctx context.Context, bases []*Replica) depot.Earlier {
 			}
 			var roots []dataset.Hash
 			if alike {
-				roots, _ = base.roots(old)
+				roots = base.roots(old)
 			} else if file, ok := lacking[f.Name]; ok { // and only its latest version is worth a pass
 				roots = h.hashAnew(ctx, file, base.path(old), f.Size)
 			}

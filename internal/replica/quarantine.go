@@ -30,7 +30,7 @@ func (h *importer) quarantined(bases []*Replica, p depot.Policy) (files []depot.
 // untaken returns the roots of a file's pieces that a base has settled, and the importer lacks.
 func (h *importer) untaken(base *Replica, f pair) map[int]dataset.Hash {
 	first, _ := h.job.Layout.FilePieces(f.file)
-	all, _ := base.roots(f.old)
+	all := base.roots(f.old)
 	roots := map[int]dataset.Hash{}
 	for n, root := range all {
 		if root != (dataset.Hash{}) && !h.held[first+n] {

@@ -13,13 +13,12 @@ import (
 // seal. The table only lists the pieces' roots, which are on record too. A page counts only if it has the seal's hash.
 func (h *importer) rebuildTable(bases []*Replica) error {
 	j := h.job
-	finishedAlike := func(r *Replica) bool { return r.Finished() && slices.Equal(r.Job.SealPages, j.SealPages) }
-	if j.Rule != job.Seal || !h.finished && !slices.ContainsFunc(bases, finishedAlike) {
+	if !h.rebuildsTable {
 		return nil
 	}
 	first, end := j.Pages()
 	table := make([]byte, j.Files[len(j.Files)-1].Size)
-	if at := slices.IndexFunc(bases, finishedAlike); at >= 0 && len(j.TableGaps)+len(bases[at].Job.TableGaps) > 0 {
+	if at := slices.IndexFunc(bases, h.finishedAlike); at >= 0 && len(j.TableGaps)+len(bases[at].Job.TableGaps) > 0 {
 		kept, _ := store.ReadTable(bases[at].out) // for the roots of files that the copy lacks; without it they are fetched
 		copy(table, kept)
 	}
@@ -48,4 +47,12 @@ func (h *importer) rebuildTable(bases []*Replica) error {
 		}
 	}
 	return nil
+}
+
+func (h *importer) canRebuildTable(bases []*Replica) bool {
+	return h.job.Rule == job.Seal && (h.finished || slices.ContainsFunc(bases, h.finishedAlike))
+}
+
+func (h *importer) finishedAlike(r *Replica) bool {
+	return r.Finished() && slices.Equal(r.Job.SealPages, h.job.SealPages)
 }

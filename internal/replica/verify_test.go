@@ -54,7 +54,7 @@ func TestVerifyBlamesNoCopyForASyncThatOvertookIt(t *testing.T) {
 
 // hashedAs records, as a node would, that the first file was hashed and had a digest of zeros.
 func hashedAs(t *testing.T, out string) {
-	roots, _ := open(t, out).roots(0)
+	roots := open(t, out).roots(0)
 	check(t, intact.Update(out, func(r intact.Record) { r.Set("a", intact.File{Roots: intact.Roots(roots)}) }))
 }
 

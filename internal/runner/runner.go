@@ -149,7 +149,7 @@ func (t *try) prepare(ctx context.Context) (err error) {
 	}
 	t.stage = Syncing
 	estate.Warn(peer.Log)
-	peer.Policy.Vetted = depot.StoreID(peer.StoredAs)
+	peer.Policy.Handover = estate.Handover
 	peer.Legacy, peer.Halt = estate.Legacy, ctx.Done()
 	err = t.Target.Begin(*peer, estate)
 	// The other peers are doing the same, some on slower disks, and are silent until they finish.

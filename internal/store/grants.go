@@ -42,21 +42,27 @@ type accessPlan struct {
 	last     home            // of the copy whose access is handed on
 	receipt  *receipt        // those of that copy's entries from which something is withheld
 	lastIDs  func() []uint64 // that copy's files, under whatever name, in order
+	anyOwed  bool            // receipt has some entry
 	anyNoted bool            // some of them have left it, and noteAccess has their access
 	lastGone bool            // there is no such copy
 
 	grants   *sorted.Map[grant] // for every folder, and each file whose access differs or is withheld
+	stamping *stamping          // of the files that need no grant, unless this is a repair
 	mu       sync.Mutex
 	narrowed changeLog // the files whose grant changes the last copy too
 }
 
-// planAccess sets no access, since it may have to copy a file into a folder that is to be read-only.
-func (s *Store) planAccess(repair bool) (*accessPlan, error) {
+// planAccess sets no access, since it may have to copy a file into a folder that is to be read-only. marks are the last survey's.
+func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
 	before := s.lastCopy()
 	if repair {
 		before = s.out
 	}
 	p := &accessPlan{Store: s, repair: repair, last: home{fs: s.fs, out: before, dir: state.Dir(before)}, grants: sorted.NewMap(grantFormat)}
+	if !repair {
+		p.stamping = s.newStamping(newReceipt(s.job), false)
+		p.stamping.receipt.entries.Expect(s.files.index.Len(), s.files.index.NthName)
+	}
 	if _, staged, err := disk.Stat(s.fs, s.files.stage); !staged { // as when a published copy needs no repair
 		return p, err
 	}
@@ -72,6 +78,7 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 			return nil
 		})
 	}
+	p.anyOwed = !p.receipt.entries.Empty()
 	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
 		if r, _ := p.last.readReceipt(state.Published); r != nil {
 			for _, e := range r.entries.All() {
@@ -83,19 +90,24 @@ func (s *Store) planAccess(repair bool) (*accessPlan, error) {
 	})
 	// Folders come first. The files follow in order of name, which suits the receipt.
 	err = disk.WalkNames(s.fs, s.files.stage, func(fsys disk.FS, name string, info disk.Info) error {
-		if info.Type != 0 {
-			return p.add(fsys, name, info)
-		} else if !s.files.index.Has(name) {
-			return p.addFile(fsys, name)
+		var err error
+		file, listed := s.files.index.Find(name)
+		if !listed {
+			file = unlisted
 		}
-		return nil
+		if info.Type != 0 {
+			_, err = p.add(fsys, file, name, info)
+		} else if !listed {
+			_, _, err = p.addFile(fsys, file, name)
+		}
+		return err
 	})
 	if err == nil {
 		err = s.eachOutput(func(fsys disk.FS, file int, f dataset.File) error {
 			if top, _, placed := s.files.place(file); !placed || !regular(f) || top != s.files.stage {
 				return nil
 			}
-			return p.addFile(fsys, f.Name)
+			return p.addListed(fsys, file, marks[file])
 		})
 	}
 	p.receipt, p.lastIDs = nil, nil // they are large
@@ -135,30 +147,57 @@ func (p *accessPlan) folderOf(name string) disk.Access {
 	return g.Access
 }
 
-func (p *accessPlan) addFile(fsys disk.FS, name string) error {
-	info, exists, err := disk.StatIn(fsys, p.files.stage, name)
-	if !exists {
-		return err
+// unlisted stands for the number of a file that the dataset does not have.
+const unlisted = -1
+
+// addListed plans for one of the dataset's files, and stamps it at once if it needs no grant.
+// Most files of a later night are the last copy's own, and cost one look.
+func (p *accessPlan) addListed(fsys disk.FS, file int, mark uint64) (err error) {
+	f, info, ready := &p.layout.Files[file], disk.Info{}, false
+	if mark != 0 {
+		info, ready, _ = disk.StatIn(fsys, p.last.out, f.Name) // add deals with any error
+		ready = ready && markOf(info) == mark && p.keepsAccess(f, info.Perm)
 	}
-	return p.add(fsys, name, info)
+	if !ready {
+		info, ready, err = p.addFile(fsys, file, f.Name)
+	}
+	if ready && p.stamping != nil {
+		p.stamping.add(file, f.Name, info, withheld{})
+	}
+	return err
 }
 
-// add plans for one entry of the stage, after its folder.
-func (p *accessPlan) add(fsys disk.FS, name string, info disk.Info) error {
+// keepsAccess reports true only if add would give no grant to a file that replaces itself, whatever its access list.
+func (p *accessPlan) keepsAccess(f *dataset.File, perm fs.FileMode) bool {
+	return perm == perm&fs.ModePerm|needed(false) && fits(perm, *f) && (p.last.out == p.out || perm&disk.AllWrite == 0) &&
+		(!p.anyOwed || p.receipt.entry(f.Name).Withheld.Bits == 0)
+}
+
+// addFile is add for a file that has yet to be looked at.
+func (p *accessPlan) addFile(fsys disk.FS, file int, name string) (info disk.Info, ready bool, err error) {
+	info, exists, err := disk.StatIn(fsys, p.files.stage, name)
+	if exists {
+		ready, err = p.add(fsys, file, name, info)
+	}
+	return info, ready, err
+}
+
+// add plans for one entry of the stage, after its folder. It reports whether that is a file which will be published just as info has it.
+func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (ready bool, err error) {
 	if info.Type == fs.ModeSymlink {
-		return nil
+		return false, nil
 	}
 	path, isFolder := disk.Join(p.files.stage, name), info.Type.IsDir()
 	have, err := disk.AccessOf(fsys, path, info)
 	if err != nil {
-		return err
+		return false, err
 	}
 	want, owed, replaced, err := p.handedOn(fsys, name, info, have)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var entry dataset.File
-	file, isListed := p.files.index.Find(name)
+	isListed, copied := file != unlisted, false
 	if isListed {
 		entry = p.layout.Files[file]
 	} else if name == "" {
@@ -189,9 +228,11 @@ func (p *accessPlan) add(fsys disk.FS, name string, info disk.Info) error {
 				p.mu.Unlock()
 			}
 		} else if !isListed {
-			return nil
+			return false, nil
 		} else if have, err = p.ownCopy(file); err != nil { // a name that may be the user's keeps its mode
-			return err
+			return false, err
+		} else {
+			copied = true
 		}
 	}
 	g := grant{Access: want, differs: want != have}
@@ -200,8 +241,9 @@ func (p *accessPlan) add(fsys disk.FS, name string, info disk.Info) error {
 	}
 	if isFolder || g.differs || owed != 0 {
 		p.grants.Set(name, g)
+		return false, nil
 	}
-	return nil
+	return !copied, nil
 }
 
 // handedOn returns the access that an entry would get if the source gave no mode, the bits that

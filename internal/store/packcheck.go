@@ -47,15 +47,19 @@ func (s *Store) UnpinPack(piece int) (tripwire.Stamp, error) {
 		}
 	}
 	if suspects != nil {
-		stamp, _ = s.PackStamp(piece)
+		stamp = s.PackStamp(piece, nil)
 	}
 	return stamp, nil
 }
 
-// PackStamp folds the stamps of a pack's files into one, field by field. It reports false if any is missing.
-func (s *Store) PackStamp(piece int) (all tripwire.Stamp, ok bool) {
-	all = s.stampPack(piece, func(int, disk.Info) {})
-	return all, all != tripwire.Stamp{}
+// PackStamp folds the stamps of a pack's files into one, field by field. That is zero if any is missing.
+// It also puts each file's own stamp in its place in byFile, unless that is nil.
+func (s *Store) PackStamp(piece int, byFile []tripwire.Stamp) tripwire.Stamp {
+	return s.stampPack(piece, func(file int, info disk.Info) {
+		if byFile != nil {
+			byFile[file] = tripwire.StampFrom(info)
+		}
+	})
 }
 
 func (s *Store) stampPack(piece int, found func(file int, info disk.Info)) (all tripwire.Stamp) {
@@ -75,13 +79,4 @@ func (s *Store) stampPack(piece int, found func(file int, info disk.Info)) (all 
 		return tripwire.Stamp{}
 	}
 	return all
-}
-
-// EachStamp says how each file stands now. It may call found from many goroutines.
-func (s *Store) EachStamp(found func(file int, stamp tripwire.Stamp)) {
-	_ = disk.Each(disk.OS, len(s.layout.Files), func(fsys disk.FS, file int) error {
-		info, _ := s.files.stat(fsys, file) // a missing file has the zero stamp
-		found(file, tripwire.StampFrom(info))
-		return nil
-	})
 }

@@ -21,7 +21,8 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	var moving []bool
 	r, err := s.readReceipt(state.Published)
 	if err == nil && r != nil {
-		moving, err = s.stampStage(r, plan)
+		st := s.newStamping(r, true)
+		moving, err = st.moving, s.stampStage(st, plan)
 	}
 	if err != nil {
 		return err

@@ -52,10 +52,15 @@ func (t *files) adopt(fsys disk.FS, file int, from string, info disk.Info, link 
 		if staged, shared = info, from == current; shared {
 			return nil
 		}
-		name, f := t.stagedName(file), t.layout.Files[file]
+		name, f := current, t.layout.Files[file]
+		if t.published {
+			name = t.stagedName(file)
+		}
 		t.each[file].noteLinked(false)
-		t.lost(file, 0, f.Size)
-		t.install(file, nil)
+		if t.each[file].staged || t.published {
+			t.lost(file, 0, f.Size)
+			t.install(file, nil)
+		}
 		if t.each[file].staged {
 			if err := disk.RemoveAll(t.fs, name); err != nil {
 				return err
@@ -88,6 +93,10 @@ func (t *files) adopt(fsys disk.FS, file int, from string, info disk.Info, link 
 		}
 		if linked && !private {
 			t.noteRelinked(info, staged)
+			t.each[file].noteLinked(true)
+		}
+		if private || !hasTime(staged, f) {
+			t.needSurvey.Store(true)
 		}
 		return err
 	})

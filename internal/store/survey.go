@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"hash/maphash"
 	"io/fs"
 	"slices"
 
@@ -12,19 +13,24 @@ import (
 // A survey finds out where each of the dataset's files is, in one parallel walk of the stage and a look at the output.
 type survey struct {
 	*files
-	sizes []int64 // of each file where it is now, or -1 if it is missing
+	sizes []int64  // of each file where it is now, or -1 if it is missing
+	marks []uint64 // of each staged file that has other names; see markOf
 
 	met      sorted.Set // the folders that the stage lists, and those that have been looked up since
 	spelling spellingCount
 }
 
-// survey returns the size of each file, or -1 if it is missing. It leaves
-// only plain files and writable folders on the stage, and gives the files their times.
-func (t *files) survey() ([]int64, error) {
+var markSeed = maphash.MakeSeed()
+
+// markOf sums up all that is known of a file. Another name with the same mark leads to the same file, unchanged.
+func markOf(info disk.Info) uint64 { return maphash.Comparable(markSeed, info) }
+
+// survey leaves only plain files and writable folders on the stage, and gives the files their times.
+func (t *files) survey() (*survey, error) {
 	t.moving.Lock()
 	defer t.moving.Unlock()
 	t.misfitting.Store(false)
-	s := &survey{files: t, sizes: slices.Repeat([]int64{-1}, len(t.each)), met: sorted.NewSet()}
+	s := &survey{files: t, sizes: slices.Repeat([]int64{-1}, len(t.each)), marks: make([]uint64, len(t.each)), met: sorted.NewSet()}
 	if err := disk.WalkAll(t.fs, t.stage, s.meet); err != nil {
 		return nil, err
 	}
@@ -40,7 +46,7 @@ func (t *files) survey() ([]int64, error) {
 	if err := disk.Each(t.fs, len(t.each), s.locate); err != nil {
 		return nil, err
 	}
-	return s.sizes, nil
+	return s, nil
 }
 
 // meet takes an entry of the stage, under the name that the disk lists.
@@ -48,7 +54,9 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 	file, listed := s.index.Find(name)
 	if listed && info.Type == 0 {
 		s.sizes[file] = info.Size
-		s.each[file].noteLinked(info.Links > 1)
+		if s.each[file].noteLinked(info.Links > 1); info.Links > 1 {
+			s.marks[file] = markOf(info)
+		}
 		return s.mendTime(fsys, file, info)
 	}
 	ours, path := listed || name == "" || s.index.HasBelow(name), disk.Join(s.stage, name)
