@@ -107,6 +107,11 @@ agent() {
 	awk -v then="$ticks" 'NR == 1 { printf "%f 0 ", ($14 + $15 - then) / 100 } /^VmHWM/ { print $2 }' "$process"/{stat,status} >"used.$1"
 }
 
+# server_ticks prints the processor time of the servers and their children so far.
+server_ticks() {
+	for pid in "${servers[@]}" $(pgrep -P "${servers[0]}"); do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 + $16 + $17 } END { print ticks }'
+}
+
 want=$(digest source/tree) changes=0
 for tool in ${TOOLS:-mete rsync}; do
 	for night in ${NIGHTS:-first same changed}; do
@@ -116,14 +121,14 @@ for tool in ${TOOLS:-mete rsync}; do
 			want=$(digest source/tree)
 		fi
 		[[ $tool-$VAULT != mete-sealed || $night == same ]] || "$mete" seal --from source/tree --out tree.seal &>seal.log || { cat seal.log && false; }
-		began=$EPOCHREALTIME copies=()
+		began=$EPOCHREALTIME served=$(server_ticks) copies=()
 		for i in $(seq "$peers"); do
 			copy "$tool" "$i" &
 			copies+=($!)
 		done
 		for copier in "${copies[@]}"; do wait "$copier"; done
-		awk -v what="$tool, $files files, $night:" -v began="$began" -v ended="$EPOCHREALTIME" '{ cpu += $1 + $2; if ($3 > peak) peak = $3 }
-			END { printf "%-32s %6.1f s, %6.1f processor s, %4d MiB at most\n", what, ended - began, cpu, peak / 1024 }' used.*
+		awk -v what="$tool, $files files, $night:" -v began="$began" -v ended="$EPOCHREALTIME" -v served=$(($(server_ticks) - served)) '{ cpu += $1 + $2; if ($3 > peak) peak = $3 }
+			END { printf "%-32s %6.1f s, %6.1f processor s, %4d MiB at most; servers %.1f processor s\n", what, ended - began, cpu, peak / 1024, served / 100 }' used.*
 		for i in $(seq "$peers"); do
 			[[ $(digest "$out/$i") == "$want" ]] || { echo "copy $i is wrong" >&2 && exit 1; }
 		done
