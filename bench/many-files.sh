@@ -74,7 +74,8 @@ sealed) vault=("http://127.0.0.1:$port/tree/" --seal tree.seal) ;;
 folder) vault=("$work/source/tree/") ;;
 esac
 
-terms=(--faults crash --beta 0.34 --trust-mtime --nice 0)
+terms=(--faults crash --beta 0.34)
+export METE_TRUST_MTIME=true METE_NICE=0 # not flags, which the earliest builds would refuse
 
 # copy TOOL PEER makes one durable copy.
 copy() {
