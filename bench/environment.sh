@@ -15,38 +15,22 @@
 #   PEERS  default 12
 set -euo pipefail
 [[ ${ISOLATED:-} ]] || ISOLATED=1 exec unshare --net --mount "$0" "$@"
+# shellcheck source=bench/hosts.sh
+. "$(dirname "$0")/hosts.sh"
 mete=$(realpath "$1") tree=$(realpath "$2") peers=${PEERS:-12} url=http://10.0.0.1/tree/
 shift 2
 work=$(mktemp -d -p "${WORK:-/dev/shm}")
 trap '[[ -z ${server:-} ]] || { kill "$server" && wait "$server"; }; rm -rf "$work"' EXIT
 cd "$work"
 
-# Host 0 is the source. Host N has the address 10.0.0.N+1.
-mkdir -p /run/netns && mount -t tmpfs none /run/netns
-ip link add switch up type bridge
-shape=(root tbf rate "${RATE:-1gbit}" burst 256kb latency 50ms)
-for i in $(seq 0 "$peers"); do
-	ip netns add "host$i"
-	ip link add "port$i" up master switch type veth peer name eth0 netns "host$i"
-	ip -n "host$i" -batch - <<<"address add 10.0.0.$((i + 1))/24 dev eth0
-		link set eth0 up
-		link set lo up"
-	tc qdisc add dev "port$i" "${shape[@]}"
-	tc -n "host$i" qdisc add dev eth0 "${shape[@]}"
-done
-
-cat >nginx.conf <<END
-user root; daemon off; worker_processes 3; pid nginx.pid; events { worker_connections 4096; } worker_rlimit_nofile 8192;
-http { access_log off; log_not_found off; sendfile on; autoindex on; autoindex_format json; index .none; keepalive_requests 10000000;
-  server { listen 10.0.0.1:80 reuseport; location /tree/ { alias "$tree/"; } } }
-END
-ip netns exec host0 nginx -p "$work" -c nginx.conf -e stderr &
+hosts "$peers" "${RATE:=1gbit}" "$RATE"
+serve "$tree" &
 server=$!
 
-for i in $(seq "$peers"); do echo "$i 10.0.0.$((i + 1)):7000 here"; done | "$mete" fleet init - --dir fleet &>/dev/null
+roster "$peers" | "$mete" fleet init - --dir fleet &>/dev/null
 "$mete" seal --from "$tree" --out tree.seal &>seal.log || { cat seal.log && false; }
 find "$tree" -type f -printf '%P\n' >files
-echo "$(wc -l <files) files, $(du -slm --apparent-size "$tree" | cut -f 1) MiB, $peers peers, ${RATE:-1gbit}"
+echo "$(wc -l <files) files, $(du -slm --apparent-size "$tree" | cut -f 1) MiB, $peers peers, $RATE"
 
 # copy TOOL PEER makes one durable copy.
 copy() {
