@@ -1,33 +1,59 @@
 #!/usr/bin/env bash
-# The single-machine benchmark: plays scenarios with today's code and, if a commit
-# is given, with that one too, alternately, on three seeds.
+# Repeats the headline figures of docs/performance.md on one machine, and checks every copy.
 #
-#     bench/run.sh [COMMIT [SCENARIO...]]       as in: bench/run.sh baseline
+#   bench/run.sh [CASE...]
 #
-# Every peer keeps a copy under $TMPDIR, so give it up to 40 GB, in memory if possible.
+#   wide    10,000 simulated nodes, on a quiet night and with a third late and a fifth lost
+#   deep    4 GB to four peers at 25 Gbit/s, beside libtorrent
+#   many    a million files to three peers, beside rsync -c
+#   down    800 peers, of which 30% are absent, killed or paused
+#   liars   800 peers, of which 300 use every attack: with a seal, with a checksum, and with no hash
+#   after   the night after, when 1% of a file is new, beside rsync
+#
+# With no CASE it runs them all, which takes about an hour on 32 cores, and needs 40 GB in /dev/shm.
+# It exits with 1 if a copy was wrong, a peer failed, or a scenario missed one of its limits.
+# deep, many and after need root, and Debian's b3sum, e2fsprogs, iproute2, nginx-light, python3-libtorrent, rsync and time.
+#
+#   COMMIT  measure this commit, such as the tag baseline, and not the working tree
+#   BUILD   or the mete and mete-lab in this folder
 set -euo pipefail
-cd "$(dirname "$0")/.."
-old=${1:-} scenarios=("${@:2}")
-((${#scenarios[@]})) || scenarios=(scenarios/{quiet,thin-links,liars-checksum,liars-quorum,thirty-percent-down}.json)
+bench=$(realpath "$(dirname "$0")") && root=$(dirname "$bench")
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-go build -o "$work/today" ./cmd/mete-lab
-programs=(today)
-if [ -n "$old" ]; then
-	mkdir "$work/source"
-	git archive "$old" | tar -x -C "$work/source"
-	package=./cmd/mete-lab
-	[ -d "$work/source/$package" ] || package=./cmd/mete # enough, unless a scenario has behaviours
-	go build -C "$work/source" -o "$work/old" "$package"
-	programs=(old today)
+go build -C "$root" -o "$work/tree/" ./cmd/mete ./cmd/mete-lab
+build=$(realpath "${BUILD:-$work/tree}")
+if [[ ${COMMIT:-} ]]; then
+	build=$work/commit
+	git -C "$root" archive --prefix=source/ "$COMMIT" | tar -x -C "$work"
+	go build -C "$work/source" -o "$build/" ./cmd/mete...
 fi
 
-for scenario in "${scenarios[@]}"; do
-	for seed in 1 2 3; do
-		for program in "${programs[@]}"; do
-			printf '\n== %s, seed %d, %s\n' "$scenario" "$seed" "$program"
-			"$work/today" run --seed "$seed" --program "$work/$program" "$scenario" || true # a miss is a result too
+status=0
+# play COMMAND... goes on after a failure, since a miss is a result too.
+play() { TMPDIR=/dev/shm "$@" || status=1; }
+
+(($#)) || set -- wide deep many down liars after
+for case; do
+	printf '\n== %s\n' "$case"
+	case $case in
+	wide)
+		for night in quiet churn; do
+			play "$build/mete-lab" sim --peers 64 --followers 9936 --rule crash --night $night
 		done
-	done
+		;;
+	deep) play env DISK=ext4 TOOLS="mete libtorrent" "$bench/one-file.sh" "$build/mete" 4G ;;
+	many) play env NIGHTS="first changed" "$bench/many-files.sh" "$build/mete" 1000000 ;;
+	down) play "$work/tree/mete-lab" run --program "$build/mete" "$root/scenarios/thirty-percent-down.json" ;;
+	liars)
+		# Liars must speak the build's own protocol, so they come from its own lab.
+		for hash in seal checksum nothing; do
+			echo "The vault publishes: $hash"
+			play "$build/mete-lab" run --publishes $hash "$root/scenarios/attack-800.json"
+		done
+		;;
+	after) play env PEERS=60 MBIT=40 NIGHTS="first changed" TOOLS="mete rsync" "$bench/one-file.sh" "$build/mete" 240M ;;
+	*) echo "unknown case: $case" >&2 && exit 2 ;;
+	esac
 done
+exit $status
