@@ -44,3 +44,7 @@ Azurite 3.37.0, and a mock of the Hub that follows the source of `huggingface_hu
 
 No real service was tried, nor Google's or Azure's default credentials. Each read from the Hub asks it for a new redirect, which
 counts against its rate limits. Azure and the Hub are listed as one page, so an agent's check lists the whole tree.
+
+## A fault that no test server showed
+These backends cloned `http.DefaultTransport`, and then turned HTTP/2 off. The clone's TLS handshake still offered it. A server that accepted the offer was sent HTTP/1.1, and every request failed.
+So any HTTPS endpoint that speaks HTTP/2 could not be used. It was found by a probe of something else, and the offer is now withdrawn (`TestAServerThatPrefersHTTP2IsNotOfferedIt`).

@@ -39,6 +39,9 @@ func Tune(t *http.Transport, o backend.Options) {
 	// Under HTTP/2 all reads would share one connection, and its fate.
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP1(true)
+	if t.TLSClientConfig != nil {
+		t.TLSClientConfig.NextProtos = nil // a clone of http.DefaultTransport would still offer HTTP/2
+	}
 }
 
 // checkTunnel judges a proxy's answer to CONNECT, whose status net/http would drop.
