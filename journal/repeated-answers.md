@@ -27,7 +27,16 @@ that runs twice writes it twice. A body is held back only if the headers agree. 
 | To the same request, or for files whose ETag is a hash | Nothing |
 | `HEAD`s, listings and refusals | One more request, on a new connection. In a tree whose folders all list alike, that came to 1.2 to 2.2 times the requests |
 | Files under a seal | A new connection. The answer is used, as the seal checks it |
-| Other files with the same bytes and mtime | One read again, which is counted. Later reads with that ETag and range each get a connection of their own, so the waste does not grow with the set |
+| Other files over 1 MiB | A new connection, if this one has carried the same range under the same ETag. Only the listing need be alike for that |
+| Other small files | The first few are read again, and counted. From then on they are kept apart like large ones |
+
+| On nginx, with one mtime for all; four busy cores | 51a01f6f | Now |
+|---|--:|--:|
+| 60,000 different files of 1,000 bytes, two runs | 3.0 to 3.1 s; 8.2 to 8.5 processor s | 3.5 to 4.0; 10.5 to 11.1 |
+| 60,000 identical files | 2.7; 7.8 to 7.9 | 6.6 to 6.8; 20 to 21, and 22 reads more |
+| `seal` of 10,000 ordinary files, median of five | 0.84; 1.89 | 0.97; 2.33 |
+
+In the first and last rows nearly all of the cost is that of leaving the burst path, to go by a profile.
 
 ## Wrong guesses
 - I first counted the range as part of every request's identity. Hugging Face redirects each range of a file to the same place, so its reads were charged up to 29% too much.
@@ -35,10 +44,14 @@ that runs twice writes it twice. A body is held back only if the headers agree. 
 - The answer to a `HEAD` has no body to compare. Taken for a `GET`'s, it gets the next answer as its body. So a body that begins with `HTTP/1.` counts as alike too.
 - A connection's turn first ended when the caller saw the end of the body. A second read of a file of under 8 bytes never saw that, and its confirmation then waited for ever on the same connection.
   That was on main for twelve minutes, as I had not run the command's tests again after a last change (`TestAnAnswerThatIsStillOpenHoldsUpNoOtherRequest`).
+- I first kept identical files apart set by set, after each set's first wasted read. A tester's 300 pairs of copies then cost 1.023 copies, and eight copies of 6 MiB 1.095. They now cost 1.002 and 1.000.
+  300 files that share their first 17 kB cost 1.027 either way.
+- Under a seal I closed the connection at once, and so cut off the very answer that was to be used (`TestIdenticalFilesUnderASealAreReadToTheirEnds`).
 - A repeated 503 suits the retry of the same request, and so would hide the shift. Every refusal that may pass now closes its connection.
 
 ## Measured
 The tester's trial, four runs with 14 repeats each: no wrong file, and exit status 0. The server billed 8,001 chunks, and mete said the same.
+Another tester's server repeated 2% or 20% of all answers, listings too. Twelve trees met 3,700 repeats, and had no wrong file.
 `TestAnAnswerThatIsSentTwiceIsNeverTakenForAnother` tries every pair of twelve requests, and fails on a plain `http.Transport`.
 
 Two tests went with the burst path: `TestInABurstEachRequestFaresAsWithNetHTTP` and `TestABurstBeginsEndsAndRestsAfterAFailure`. Four mock servers gave identical answers for

@@ -24,28 +24,29 @@ import (
 // the copy passes for the next request's answer, and every answer after that belongs to the request before.
 //
 // The first wrong answer is always such a copy. So an answer is not believed if the same connection has already brought one
-// like it for another request. The connection is closed, and the request is made again on a new one, which has nothing to repeat.
-// See journal/repeated-answers.md.
+// like it for another request. The connection is closed, and the request is made again on another.
+//
+// Identical files would be paid for twice that way. So the reads of large files, and all reads once one was wasted, avoid
+// a connection that has carried the same range under the same ETag. See journal/repeated-answers.md.
 
 const (
 	// comparedBytes is how much of their bodies two answers must share, to be alike.
 	comparedBytes = readBufferBytes
 	// maxAnswers bounds what is remembered of one connection, which is then closed. nginx closes it there too.
 	maxAnswers = 1000
+	// smallFile is the size up to which a read that may be wasted is cheaper than a new connection for each of many such files.
+	smallFile = 1 << 20
 )
 
 // ErrRepeated is for a range whose answer was not believed. The range may have been billed. It can be asked for again at once.
-var ErrRepeated = errors.New("the vault's answer is the same as its answer to another request; asking again on a new connection")
+var ErrRepeated = errors.New("the vault's answer is the same as its answer to another request; asking again on another connection")
 
 // A repeatGuard is a transport that never takes one request's answer for another's.
 type repeatGuard struct {
 	kept, single *http.Transport // single makes a connection for each request
-	// twins holds each twin that has met with ErrRepeated. Those go by single, so that identical files are not all paid for twice.
-	twins sync.Map
+	// wary says that a read has met with ErrRepeated, so the dataset may have many identical files.
+	wary atomic.Bool
 }
-
-// A twin is all that a request for a range shows of its answer.
-type twin struct{ version, byteRange string }
 
 func guardRepeats(t *http.Transport) *repeatGuard {
 	g := &repeatGuard{kept: t.Clone(), single: t.Clone()}
@@ -74,26 +75,25 @@ func ForRead(ctx context.Context, f dataset.File, sealed bool) context.Context {
 
 func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
 	read, _ := r.Context().Value(readKey{}).(read)
-	twin := twin{read.file.Version, r.Header.Get("Range")}
-	if _, known := g.twins.Load(twin); known {
-		return g.single.RoundTrip(r)
-	}
 	resp, err := g.sendKept(r, read)
 	if err != ErrRepeated {
 		return resp, err
-	} else if twin.byteRange == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
+	} else if r.Header.Get("Range") == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
 		return g.single.RoundTrip(r)
 	}
-	g.twins.Store(twin, true)
+	g.wary.Store(true)
 	return nil, err
 }
 
 // sendKept sends a request on a connection that may be kept. With ErrRepeated it returns the answer too, closed.
 func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, error) {
-	e := new(exchange)
+	e := &exchange{fingerprint: fingerprint{subject: subjectOf(r, read.file, http.StatusOK), foreseen: read.foresee(r)}}
+	apart := e.foreseen != 0 && (read.file.Size > smallFile || g.wary.Load())
 	var traced *http.Request
 	traced = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if e.begin(keptConnOf(info.Conn)); len(e.conn.answers) >= maxAnswers {
+		if e.begin(keptConnOf(info.Conn)); apart && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
+			e.conn.drop()
+		} else if len(e.conn.answers) >= maxAnswers {
 			traced.Close = true
 		}
 	}}))
@@ -102,11 +102,13 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 		e.abandon()
 		return nil, err
 	}
-	e.follow(resp, subjectOf(resp, read.file))
+	if e.follow(resp); resp.StatusCode/100 != 2 {
+		e.subject = subjectOf(r, read.file, resp.StatusCode)
+	}
 	repeated, err := e.repeats(r.Method)
 	if passing := resp.StatusCode >= http.StatusBadRequest && !backend.Fatal(backend.Refused(resp)); passing || repeated {
 		// A refusal that may pass suits any request, and so would hide that the answers are out of step.
-		if e.conn.drop(); !passing && !read.sealChecks(resp) {
+		if e.conn.dropped.Store(true); !passing && !read.sealChecks(resp) {
 			err = ErrRepeated
 		}
 	}
@@ -128,6 +130,14 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 	return resp, nil
 }
 
+// foresee returns a hash of all that is known of a read's answer beforehand, or 0 if no version is.
+func (r read) foresee(request *http.Request) uint32 {
+	if !backend.Pinned(r.file) || r.sealed {
+		return 0
+	}
+	return 1 | uint32(maphash.Comparable(fingerprintSeed, [...]string{r.file.Version, request.Header.Get("Range")}))
+}
+
 // sealChecks reports whether an answer is the right range of a sealed file. If it is another file's, the seal will show that.
 func (r read) sealChecks(resp *http.Response) bool {
 	return r.sealed && resp.Header.Get("Content-Range") == contentRangeFor(resp.Request, fmt.Sprint(r.file.Size))
@@ -135,22 +145,29 @@ func (r read) sealChecks(resp *http.Response) bool {
 
 var fingerprintSeed = maphash.MakeSeed()
 
-// subjectOf is the same for all the requests that an answer would suit.
-func subjectOf(resp *http.Response, f dataset.File) uint32 {
-	r := resp.Request
+// subjectOf is the same for all the requests that an answer with this status would suit.
+func subjectOf(r *http.Request, f dataset.File, status int) uint32 {
 	s := struct{ host, path, query, byteRange, caching, version string }{
 		r.URL.Host, r.URL.Path, WithoutCacheBuster(r.URL).RawQuery, r.Header.Get("Range"), r.Header.Get("Cache-Control"), f.Version}
 	switch {
-	case resp.StatusCode/100 == 3: // a redirect is for the whole URL
+	case status/100 == 3: // a redirect is for the whole URL
 		s.byteRange, s.caching, s.version = "", "", ""
-	case resp.StatusCode/100 == 2 && backend.Pinned(f) && VersionIsUnique(f): // which names the same bytes under any URL
+	case status/100 == 2 && backend.Pinned(f) && VersionIsUnique(f): // which names the same bytes under any URL
 		s.host, s.path, s.query = "", "", ""
 	}
 	return uint32(maphash.Comparable(fingerprintSeed, s))
 }
 
-// A fingerprint has the hashes of a request, of the headers that describe its answer, and of the start of that answer's body.
-type fingerprint struct{ subject, head, body uint32 }
+// A fingerprint is the hashes by which one request and its answer are remembered.
+type fingerprint struct {
+	subject, foreseen uint32
+	head, body        uint32 // of the headers that describe the answer, and of the start of its body
+}
+
+// mayResemble reports whether only their bytes could tell the answers to two reads of different files apart.
+func (f *fingerprint) mayResemble(other fingerprint) bool {
+	return f.foreseen == other.foreseen && f.subject != other.subject
+}
 
 // A keptConn is a connection that may carry many requests.
 type keptConn struct {
@@ -158,7 +175,7 @@ type keptConn struct {
 	// turn is held from before a request is written until its answer is in answers. net/http may hand the connection on sooner.
 	turn    sync.Mutex
 	answers []fingerprint
-	dropped atomic.Bool
+	dropped atomic.Bool // it is to carry no more requests, though the last answer may still be arriving
 }
 
 // keptConnOf returns the keptConn beneath any TLS, or nil.
@@ -172,10 +189,13 @@ func keptConnOf(conn net.Conn) *keptConn {
 
 func (c *keptConn) drop() {
 	c.dropped.Store(true)
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0) // which frees the port at once, as there may be thousands of these a second
+	}
 	c.Close()
 }
 
-// Dropped reports whether a connection that a request was given has been closed by us. net/http then sends the request on another.
+// Dropped reports whether a connection that a request was given has been given up. net/http then sends the request on another.
 func Dropped(conn net.Conn) bool {
 	kept := keptConnOf(conn)
 	return kept != nil && kept.dropped.Load()
@@ -198,7 +218,9 @@ type exchange struct {
 func (e *exchange) begin(conn *keptConn) {
 	e.abandon() // net/http moves on to another connection if one fails
 	conn.turn.Lock()
-	e.conn = conn
+	if e.conn = conn; conn.dropped.Load() {
+		conn.drop()
+	}
 	e.hasTurn.Store(true)
 }
 
@@ -221,10 +243,10 @@ func (e *exchange) end() {
 }
 
 // follow takes an answer's headers. It leaves out those that a server would write anew for a second copy, such as Date.
-func (e *exchange) follow(resp *http.Response, subject uint32) {
+func (e *exchange) follow(resp *http.Response) {
 	h := resp.Header
 	head := [...]string{resp.Status, h.Get("Etag"), h.Get("Last-Modified"), h.Get("Content-Length"), h.Get("Content-Range"), h.Get("Location"), h.Get("Content-Location")}
-	e.subject, e.head = subject, uint32(maphash.Comparable(fingerprintSeed, head))
+	e.head = uint32(maphash.Comparable(fingerprintSeed, head))
 	e.content, e.complete = resp.Body, resp.Body == http.NoBody
 	e.hash.SetSeed(fingerprintSeed)
 }
@@ -238,19 +260,18 @@ func (e *exchange) repeats(method string) (bool, error) {
 		return false, nil
 	}
 	alike := func(a fingerprint) bool { return a.head == e.head && a.subject != e.subject }
-	if !slices.ContainsFunc(e.conn.answers, alike) {
-		err := e.peek(len(statusLine))
+	if err := e.peek(len(statusLine)); err != nil || beginsAnswer(e.start) || !slices.ContainsFunc(e.conn.answers, alike) {
 		return beginsAnswer(e.start), err
 	}
 	err := e.peek(comparedBytes)
 	e.body = uint32(e.hash.Sum64())
-	return method == http.MethodHead || beginsAnswer(e.start) ||
-		slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return alike(a) && a.body == e.body }), err
+	return method == http.MethodHead || slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return alike(a) && a.body == e.body }), err
 }
 
 // peek puts the first n bytes of the body in start, or all if it has fewer.
-func (e *exchange) peek(n int) (err error) {
-	e.start, err = io.ReadAll(io.LimitReader(e, int64(n)))
+func (e *exchange) peek(n int) error {
+	more, err := io.ReadAll(io.LimitReader(e, int64(n-len(e.start))))
+	e.start = append(e.start, more...)
 	return err
 }
 

@@ -29,6 +29,8 @@ func lookalikes(w http.ResponseWriter, r *http.Request) {
 	case strings.HasSuffix(name, "/"):
 		w.Header().Set("Content-Length", fmt.Sprint(len(name)))
 		io.WriteString(w, name)
+	case strings.HasPrefix(name, "long"):
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, 4*comparedBytes)))
 	default:
 		w.Header().Set("ETag", `"5f5e1000-64"`)
 		http.ServeContent(w, r, "", time.Unix(1.6e9, 0), strings.NewReader(strings.Repeat(name[:1], 100)))
@@ -36,7 +38,10 @@ func lookalikes(w http.ResponseWriter, r *http.Request) {
 }
 
 // A stutterer serves lookalikes. It sends the first answer of its first connection again, just before the answer numbered again.
-type stutterer struct{ again, connections int }
+type stutterer struct {
+	again, connections int
+	traffic            backend.Traffic
+}
 
 func (s *stutterer) transport(t *testing.T) http.RoundTripper {
 	tuned := new(http.Transport)
@@ -47,7 +52,7 @@ func (s *stutterer) transport(t *testing.T) http.RoundTripper {
 		s.connections, s.again = s.connections+1, 0
 		return client, nil
 	}})
-	return Counted(tuned, backend.Options{})
+	return Counted(tuned, backend.Options{Traffic: &s.traffic})
 }
 
 func stutter(conn net.Conn, again int) {
@@ -127,6 +132,7 @@ func TestWhatLookalikesCostOnASoundServer(t *testing.T) {
 		"one file":                  {names: "a a a a a a", file: byTime, connections: 1},
 		"one redirect":              {names: "moved moved moved", file: byTime, connections: 1},
 		"identical files":           {names: "a1 a2 a3 a4 a5 a6", file: byTime, repeats: 1, connections: 5},
+		"large identical files":     {names: "a1 a2 a3 a4 a5 a6", file: dataset.File{Size: smallFile + 1, Version: `"5f5e1000-100001"`}, connections: 6},
 		"identical files, by hash":  {names: "a1 a2 a3 a4 a5 a6", file: byHash, connections: 1},
 		"identical files, and seal": {names: "a1 a2 a3 a4 a5 a6", file: dataset.File{Size: 100}, sealed: true, connections: 3},
 	} {
@@ -139,11 +145,26 @@ func TestWhatLookalikesCostOnASoundServer(t *testing.T) {
 					repeats++
 				}
 			}
+			if counted, sent := server.traffic.Requests.Load(), 1+len(strings.Fields(c.names)); counted != int64(sent) {
+				t.Errorf("%s: %d requests were counted as %d", what, sent, counted)
+			}
 			if repeats != c.repeats || server.connections != c.connections {
 				t.Errorf("%s: %d reads were wasted and %d connections made, not %d and %d", what, repeats, server.connections, c.repeats, c.connections)
 			}
 		})
 	}
+}
+
+func TestIdenticalFilesUnderASealAreReadToTheirEnds(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		transport, f := new(stutterer).transport(t), dataset.File{Size: 4 * comparedBytes}
+		for _, name := range []string{"long1", "long2", "long3"} {
+			if _, err := ask(ForRead(t.Context(), f, true), transport, "GET "+name+" "+RangeHeader(0, f.Size)); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	})
 }
 
 func TestAConnectionIsClosedBeforeItsAnswersFillMemory(t *testing.T) {

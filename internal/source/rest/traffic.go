@@ -3,6 +3,7 @@ package rest
 import (
 	"net/http"
 	"net/http/httptrace"
+	"sync/atomic"
 
 	"mete/internal/source/backend"
 )
@@ -23,6 +24,14 @@ type counted struct {
 
 // RoundTrip counts a request as it is written. So one that found no server costs nothing, and one that net/http repeats counts twice.
 func (c counted) RoundTrip(r *http.Request) (*http.Response, error) {
-	trace := &httptrace.ClientTrace{WroteHeaders: func() { c.traffic.Requests.Add(1) }}
+	var dropped atomic.Bool
+	trace := &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) { dropped.Store(Dropped(info.Conn)) },
+		WroteHeaders: func() {
+			if !dropped.Load() {
+				c.traffic.Requests.Add(1)
+			}
+		},
+	}
 	return c.transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
 }
