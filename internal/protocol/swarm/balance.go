@@ -91,6 +91,11 @@ func (s *Swarm) trailsBy() float64 {
 	return max(leads[len(leads)-2], 0)
 }
 
+// lags reports whether a member of this site is seconds behind this peer. Its uplink is then likely to be slow too.
+func (s *Swarm) lags(l *link) bool {
+	return !l.remote() && !l.open && -float64(l.stream.lead)*float64(s.job.Layout.PieceSize()) > farBehind.Seconds()*s.pulls.bestFed
+}
+
 // leads returns how many seconds each near neighbour is ahead, in ascending order.
 // Members are ahead of followers by nature, so each goes by its own kind.
 func (s *Swarm) leads() (seconds []float64) {

@@ -37,16 +37,18 @@ func (s *Swarm) Drained() bool {
 	return s.job.Declaration.Byzantine && idle > 0 && 2*idle >= chosen && s.pulls.fed <= s.pulls.bestFed/2
 }
 
-// runningOut reports whether, where members may lie, the neighbours have only seconds' worth left to give, and
-// more than that is not to be seen. Liars that import pass nothing on, and it takes seconds to make up for that.
+// runningOut reports whether the neighbours have only seconds' worth left to give, and some of the rest is not to be seen.
+// Its importer may be slow, dead or a liar, and it takes seconds to make up for that.
 func (s *Swarm) runningOut() bool {
-	if s.job.Liars == 0 || s.view.Follows() || s.now < s.patience {
+	n, held := s.view.Pieces(), s.view.Progress().Held
+	ending, wary := 2*held > n && !s.OneSite(), s.job.Liars > 0 && s.now >= s.patience
+	if s.view.Follows() || !ending && !wary {
 		return false
 	}
-	n := s.view.Pieces()
 	seen := s.Seen().Count(0, n)
-	supply := seen - s.view.Progress().Held
-	return n-seen > supply && seen > n/4 && float64(supply*s.job.Layout.PieceSize()) < 4*s.pulls.bestFed
+	supply := seen - held
+	hidden := ending && (seen < n || slices.ContainsFunc(s.links, s.lags)) || wary && n-seen > supply && seen > n/4
+	return hidden && float64(supply*s.job.Layout.PieceSize()) < 4*s.pulls.bestFed
 }
 
 // short reports whether any piece has yet to come from outside.

@@ -279,7 +279,7 @@ func (s *Swarm) ageFarOffers() {
 			if into = abroad; l.greeted {
 				s.widen(l)
 			}
-		} else if !s.reliable(l) {
+		} else if !s.reliable(l) || s.lags(l) {
 			continue
 		}
 		for w, word := range l.have {
