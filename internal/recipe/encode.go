@@ -217,7 +217,7 @@ func Compressible(piece []byte) bool {
 	}
 	var counts [256]int
 	n, pairs := 0, 0 // bytes seen, and pairs of them that are equal
-	for at := 0; at+part <= len(piece); at += max(len(piece)/parts, part) {
+	for at := 0; at+part <= len(piece); at += max(len(piece)/parts, min(len(piece)/3, 4*part), part) {
 		for _, b := range piece[at : at+part] {
 			pairs += counts[b]
 			counts[b]++

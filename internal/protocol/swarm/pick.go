@@ -47,6 +47,7 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 	if abreast {
 		start = 0
 	}
+	compared := 0 // words that had something to pick
 	for n := range to - from {
 		if len(s.pulls.classes[0]) >= count {
 			break
@@ -61,6 +62,11 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		}
 		if l.dependent && s.view.Attested() {
 			offered &= s.open.claimed[w]
+		}
+		if l.remote() {
+			offered &= l.fresh[w] | urgent[w] | s.pulls.overdue[w] | s.pulls.broken[w]
+		} else if compared >= max(raritySample, count) {
+			offered &= l.fresh[w] | urgent[w]
 		}
 		if offered == 0 {
 			continue
@@ -81,6 +87,9 @@ func (s *Swarm) pickAmong(l *link, from, to int, picks []int, count, classes int
 		}
 		if l.finished {
 			offered |= broken
+		}
+		if offered != 0 {
+			compared++
 		}
 		if abreast {
 			once, twice = 0, 0 // each piece comes from its reader, if that is willing
