@@ -30,3 +30,13 @@ func TestALatecomerOnAThinLinkReadsOnlyItsSample(t *testing.T) {
 		}
 	})
 }
+
+// It has nothing to give, so it is a taker. Members that have all finished must not make it wait for their ticks.
+func TestALatecomerAmongFinishedMembersIsServedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := Quiet(1, job.Seal, 3, 0)
+	c.ChunkSize, c.PieceChunks, c.Files[0].Size, c.LinkRate, c.VaultRate = 10_000, 10, 8_000_000, 100e6, 10_000
+	c.Faults = []Fault{{Kind: Kill, For: 2 * time.Second, Peers: []int{0}}}
+	late := run(t, c).Peers[0]
+	within(t, "seconds", (late.Done - late.Started).Seconds(), 0.3)
+}

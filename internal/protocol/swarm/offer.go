@@ -227,7 +227,9 @@ func (s *Swarm) onWant(l *link, m *wire.Want) bool {
 		l.offers.held = append(l.offers.held, i)
 	}
 	l.offers.backlog = max(l.offers.backlog-len(m.Pieces), 0)
-	s.serveEarned(l)
+	if s.serveEarned(l); len(l.offers.held) > 0 && s.takers.free {
+		s.serveTakers()
+	}
 	s.news = s.news || len(l.offers.held) > 0
 	return true
 }
