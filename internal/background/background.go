@@ -26,15 +26,29 @@ const (
 	ample    = 8     // more gained nothing; see journal/direct-io.md
 )
 
-// Enter lowers the process's priority to nice, for good, and fits the number
+// A process has started once it has used so much processor time, or has run for so long.
+const startCost, longestStart = 100 * time.Millisecond, 3 * time.Second
+
+// Enter lowers the process's priority to nice, once it has started and for good. It fits the number
 // of processors that it uses to its load until ctx ends. With 0 it does nothing.
 func Enter(ctx context.Context, nice int) {
 	if nice == 0 {
 		return
 	}
-	giveWay(nice)
+	loosenTimers()
 	if all := runtime.GOMAXPROCS(0); all > 1 {
 		go fitProcessors(ctx, all)
+	}
+	giveWayOnceStarted(nice, time.Now())
+}
+
+// giveWayOnceStarted lets the process start at the priority that it was given. On a busy machine it would otherwise
+// take seconds to join its fleet, which would by then be reading its share.
+func giveWayOnceStarted(nice int, began time.Time) {
+	if left := startCost - ProcessorTime(); left > 0 && time.Since(began) < longestStart {
+		time.AfterFunc(max(left, startCost/2), func() { giveWayOnceStarted(nice, began) })
+	} else {
+		giveWay(nice)
 	}
 }
 

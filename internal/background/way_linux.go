@@ -14,27 +14,34 @@ import (
 // anything runs.
 const slack = 2 * time.Millisecond
 
-// giveWay changes each thread, as Linux keeps all this per thread. Later ones inherit it.
-func giveWay(nice int) {
+func loosenTimers() {
 	// This is refused in a program linked with C. The way through /proc needs CAP_SYS_NICE.
-	_, _, refused := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
-	seen := map[string]bool{}
+	if _, _, refused := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0); refused != 0 {
+		eachThread(func(id int) {
+			_ = os.WriteFile("/proc/"+strconv.Itoa(id)+"/timerslack_ns", strconv.AppendInt(nil, int64(slack), 10), 0)
+		})
+	}
+}
+
+func giveWay(nice int) {
+	eachThread(func(id int) {
+		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+			attr.Policy, attr.Nice = unix.SCHED_BATCH, max(attr.Nice, int32(nice))
+			_ = unix.SchedSetAttr(id, attr, 0)
+		}
+	})
+}
+
+// eachThread changes what Linux keeps per thread. Later threads inherit it.
+func eachThread(change func(id int)) {
+	seen := map[int]bool{}
 	for more := true; more; {
 		more = false
 		threads, _ := os.ReadDir("/proc/self/task")
 		for _, thread := range threads {
-			name := thread.Name()
-			if seen[name] {
-				continue
-			}
-			seen[name], more = true, true
-			id, _ := strconv.Atoi(name)
-			if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-				attr.Policy, attr.Nice = unix.SCHED_BATCH, max(attr.Nice, int32(nice))
-				_ = unix.SchedSetAttr(id, attr, 0)
-			}
-			if refused != 0 {
-				_ = os.WriteFile("/proc/"+name+"/timerslack_ns", strconv.AppendInt(nil, int64(slack), 10), 0)
+			if id, _ := strconv.Atoi(thread.Name()); !seen[id] {
+				seen[id], more = true, true
+				change(id)
 			}
 		}
 	}

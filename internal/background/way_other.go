@@ -6,3 +6,5 @@ import "golang.org/x/sys/unix"
 
 // giveWay fails, as it should, if the process is nicer already.
 func giveWay(nice int) { _ = unix.Setpriority(unix.PRIO_PROCESS, 0, nice) }
+
+func loosenTimers() {}
