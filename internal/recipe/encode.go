@@ -215,11 +215,11 @@ func Compressible(piece []byte) bool {
 	if len(piece) < part {
 		return false
 	}
-	var counts [256]int
+	var counts [256]uint16
 	n, pairs := 0, 0 // bytes seen, and pairs of them that are equal
 	for at := 0; at+part <= len(piece); at += max(len(piece)/parts, min(len(piece)/3, 4*part), part) {
 		for _, b := range piece[at : at+part] {
-			pairs += counts[b]
+			pairs += int(counts[b])
 			counts[b]++
 		}
 		n += part

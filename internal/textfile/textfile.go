@@ -4,8 +4,10 @@
 package textfile
 
 import (
+	"bytes"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,10 +21,9 @@ func NewReader(r io.Reader) io.Reader {
 
 // Read returns a file's text, as NewReader decodes it.
 func Read(path string) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	text, err := os.ReadFile(path)
+	if err != nil || len(text) == 0 || text[0] < utf8.RuneSelf { // no mark begins so
+		return text, err
 	}
-	defer f.Close()
-	return io.ReadAll(NewReader(f))
+	return io.ReadAll(NewReader(bytes.NewReader(text)))
 }
