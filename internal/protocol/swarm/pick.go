@@ -17,7 +17,7 @@ func (s *Swarm) pick(l *link, count int) []int {
 	}
 	s.pulls.near = s.pulls.near[:0]
 	for _, other := range s.links {
-		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin {
+		if other.peer != l.peer && other.distance <= max(l.distance-1, place.SameRack) && s.reliable(other) && !other.thin && !(l.remote() && s.lags(other)) {
 			s.pulls.near = append(s.pulls.near, other.have)
 		}
 	}
