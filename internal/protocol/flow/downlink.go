@@ -93,6 +93,9 @@ func (c *Controller) Scaled(window, least int) int {
 // a while the links also share a second's worth between them, or they would all burst at once.
 func (c *Controller) bearable(window, links int) int {
 	unit := min(c.pieceSize, wire.LongPiece)
+	if c.liars { // or squatters could narrow the useful links by adding idle ones
+		links = min(links, 2*usualLinks)
+	}
 	// Where such a burst would drain in three seconds, a straggler has more need of its wide windows.
 	if window = c.Scaled(window, unit); c.Congested() && float64(links)*c.queued() > 3*c.Peak {
 		return min(window, max(4*unit, int(c.Peak)/links))
