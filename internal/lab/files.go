@@ -13,7 +13,7 @@ import (
 )
 
 // shareFiles divides this process's open files between the relay and the vault.
-// It keeps two for each peer's process and events, and some for starting them.
+// It keeps two for each peer's process and events, one for each liar's trunk, and some to spare.
 func (r *run) shareFiles() (forRelay, forVault int) {
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
@@ -23,8 +23,8 @@ func (r *run) shareFiles() (forRelay, forVault int) {
 			processes++
 		}
 	}
-	forVault = max(4*processes, files/8)
-	return files - forVault - 2*processes - len(r.peers)/2 - 256, forVault
+	forVault = max(4*processes, files/5)
+	return files - forVault - processes - len(r.peers) - 256, forVault
 }
 
 // limitedServer returns a server and a listener that hold at most so many connections. Further callers wait.
@@ -41,7 +41,7 @@ func limitedServer(handler http.HandlerFunc, port net.Listener, most int) (*http
 		}
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if open.Load() > int64(most)*3/4 {
+		if open.Load() > int64(most)*7/8 {
 			w.Header().Set("Connection", "close")
 		}
 		handler(w, request)

@@ -37,6 +37,7 @@ const (
 // If one piece takes longer than the horizon, the cause may be a throttle or a slow connection. Only a probe can tell which.
 type pacer struct {
 	mostRequests, longestRange, mostPieces int // the last two in pieces
+	leastPieces                            int // see leastAhead
 
 	window  int
 	rate    float64       // pieces a second
@@ -83,7 +84,7 @@ func (p *pacer) observe(s sample) {
 	if s.took > horizon || p.probe.trying > 0 {
 		p.probe.observe(s, rate, p.window, p.mostRequests)
 	}
-	p.window = min(max(enough, p.probe.least, p.probe.trying), p.window+growth*s.pieces, p.mostPieces)
+	p.window = min(max(enough, p.leastPieces, p.probe.least, p.probe.trying), p.window+growth*s.pieces, p.mostPieces)
 }
 
 func (p *probe) observe(s sample, rate float64, window, most int) {

@@ -67,3 +67,14 @@ func TestReadsAreBoundedInBytes(t *testing.T) {
 		t.Errorf("a slow vault gets %d reads of 8 MiB at once", requests)
 	}
 }
+
+// While a throttle sets the rate, probes fail and become rare. Neighbours may then fill the link, and leave each request little.
+func TestAQuorumsReaderKeepsItsPaceWhenItsLinkFills(t *testing.T) {
+	t.Parallel()
+	p := newPacer(6000, 2, maxWindow)
+	p.leastPieces = 6
+	modelVault{time.Millisecond, 1000, 10}.play(&p, 130)
+	if rate, _, _ := (modelVault{time.Millisecond, 1.5, 10}).play(&p, 40); rate < 8 {
+		t.Errorf("it reads %.1f pieces a second, where the vault allows 10", rate)
+	}
+}

@@ -56,7 +56,17 @@ func newVault(s *shared) *Vault {
 	v.reader = source.Reader{Source: s.cfg.Reading(s.cfg.Source), ChunkSize: s.job.ChunkSize, Sealed: len(s.job.SealPages) > 0,
 		Charge: v.charge, Refund: v.refund, OnRetry: v.retrying, Bytes: &cmp.Or(s.cfg.Meter, new(resolve.Meter)).Bytes, RefusePlaintext: s.cfg.RefusePlaintext}
 	v.pacer = newPacer(s.job.Layout.PieceSize(), budget.FirstReads(s.job), mostAhead(s.job, s.cfg.MaxReads))
+	v.pacer.leastPieces = leastAhead(s.job)
 	return v
+}
+
+// leastAhead is the narrowest window. A quorum waits for the slowest of its readers, so none may depend on a lucky probe when
+// its link or processor is busy. Nothing is held back by that, as a peer signs a quorum's worth of pieces at a time.
+func leastAhead(j *job.Job) int {
+	if j.Rule != job.Quorum {
+		return 0
+	}
+	return j.QuorumTable().Quiet() / 4
 }
 
 // tightWindowBytes is the window under a --max-reads that leaves little room or none.
