@@ -23,7 +23,7 @@ func (r *run) shareFiles() (forRelay, forVault int) {
 			processes++
 		}
 	}
-	forVault = max(4*processes, files/5)
+	forVault = max(4*processes, files/8)
 	return files - forVault - processes - len(r.peers) - 256, forVault
 }
 
