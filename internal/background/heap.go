@@ -14,7 +14,7 @@ const (
 	// leastLimit is the memory that any job may fill with garbage.
 	leastLimit = 160 << 20
 	// mete promises its memory in steps of this size, of which the runtime's limit does not count the program's own code.
-	step, uncounted = 256 << 20, 48 << 20
+	step, uncounted = 256 << 20, 36 << 20
 	// filesPerStep is a little over the number of files that one step is promised to hold.
 	filesPerStep = 560_000
 )
@@ -36,6 +36,18 @@ func limitFor(live, overhead, files uint64) uint64 {
 	steps := max((live+step-1)/step, promised)
 	room := uint64(max(int64(steps*step-uncounted)-mapped.Load(), 0))
 	return max(tight, min(max(roomy, leastLimit), room))
+}
+
+// MakeRoom comes before a table of so many bytes is made. The collector cannot foresee that, so the table would come on top of the garbage.
+func MakeRoom(bytes int) {
+	const noticeable = 4 << 20
+	if bytes < noticeable || mostFiles.Load() == 0 {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	if metrics.Read(samples); samples[0].Value.Uint64()-samples[1].Value.Uint64()+uint64(bytes) > samples[2].Value.Uint64() {
+		debug.FreeOSMemory()
+	}
 }
 
 // LimitHeap keeps garbage from doubling a large job's memory, for the rest of the process's life.

@@ -187,10 +187,12 @@ func (c *Collector) CompactVersion(f *File) {
 	}
 }
 
+// LongList is the number of files from which their list takes most of a process's memory.
+const LongList = 200_000
+
 // NewList returns an empty list with room for so many files.
 func NewList(room int) []File {
-	const long = 200_000
-	if room >= long { // garbage would add to the peak
+	if room >= LongList { // garbage would add to the peak
 		background.ExpectFiles(room)
 		debug.FreeOSMemory()
 	}

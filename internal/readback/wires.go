@@ -2,9 +2,12 @@ package readback
 
 import (
 	"context"
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
+	"mete/internal/background"
+	"mete/internal/digest"
 	"mete/internal/tripwire"
 )
 
@@ -106,6 +109,7 @@ func (c *Checker) lay(u *unit, whole bool) error {
 // With published, the files have just been moved into place and given their modes.
 func (c *Checker) sweep(ctx context.Context, published bool) bool {
 	if published && c.stamps == nil {
+		background.MakeRoom(len(c.Layout.Files) * (binary.Size(tripwire.Stamp{}) + len(digest.Sum{}))) // as Digests comes next
 		c.stamps = make([]tripwire.Stamp, len(c.Layout.Files))
 	}
 	var found atomic.Bool

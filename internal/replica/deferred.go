@@ -11,15 +11,12 @@ import (
 // Each base has a list of files in memory, and an agent may keep many versions. But an older one seldom has a file that
 // the newest lacks. So in a large tree the older ones are opened only if their record names a file that is still wanted.
 
-// deferFrom is the number of files from which a list takes more memory than a whole small job does.
-const deferFrom = 200_000
-
 // Defer returns a stand-in for the published copy of a large tree, or nil for any other output. It has no Job, and is only for Import and Bookmark.
 func Defer(out string) *Replica {
 	out, err := state.Locate(out)
 	if err != nil {
 		return nil
-	} else if outline, err := depot.ReadOutline(out); err != nil || !outline.Published || outline.Count < deferFrom {
+	} else if outline, err := depot.ReadOutline(out); err != nil || !outline.Published || outline.Count < dataset.LongList {
 		return nil
 	}
 	return &Replica{out: out, root: out, phase: published}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"mete/internal/background"
 	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
@@ -126,6 +127,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 			base.packs.noted = nil
 		}
 	}
+	background.MakeRoom(2 * len(j.Files) * j.RootSize()) // for the records of the packs
 	h.rebuildsTable = h.canRebuildTable(bases)
 	if err := h.conclude(bases, p); err != nil {
 		return e, err
@@ -140,6 +142,7 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 	// With a million files a published base takes 100 MB, and so does the sync. Let go of the one before the other.
 	largest := largestCopy(j, own)
 	h.members, own = nil, slices.DeleteFunc(own, (*Replica).Published)
+	background.MakeRoom(len(j.Files) * j.RootSize())
 	if _, err := st.Sync(); err != nil {
 		return e, err
 	}
@@ -273,13 +276,15 @@ func (h *importer) heldBytes() (n int64) {
 }
 
 func (h *importer) importFrom(ctx context.Context, base *Replica) error {
-	found := pairs(h.job, base)
-	all := make([][2]int32, len(found)) // in half the memory, as the import is a night's peak
-	for n, p := range found {
-		all[n] = [2]int32{int32(p.file), int32(p.old)}
+	olds := slices.Repeat([]int32{-1}, len(h.job.Files)) // a quarter of the memory of the pairs, as the import is a night's peak
+	for _, p := range pairs(h.job, base) {
+		olds[p.file] = int32(p.old)
 	}
-	return h.store.Each(len(all), func(fsys disk.FS, n int) error {
-		p := pair{int(all[n][0]), int(all[n][1])}
+	return h.store.Each(len(olds), func(fsys disk.FS, file int) error {
+		p := pair{file, int(olds[file])}
+		if p.old < 0 {
+			return nil
+		}
 		b := fileImport{importer: h, base: base, pair: p, settled: settles(h.job, base, p)}
 		return b.take(ctx, fsys)
 	})

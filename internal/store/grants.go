@@ -49,7 +49,7 @@ type accessPlan struct {
 	grants   *sorted.Map[grant] // for every folder, and each file whose access differs or is withheld
 	stamping *stamping          // of the files that need no grant, unless this is a repair
 	mu       sync.Mutex
-	narrowed changeLog // the files whose grant changes the last copy too
+	narrowed changeLog // the files whose grant changes another version too, if that is owed anything
 }
 
 // planAccess sets no access, since it may have to copy a file into a folder that is to be read-only. marks are the last survey's.
@@ -221,7 +221,7 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 		}
 		sameUsers := have.Owner == want.Owner && have.Group == want.Group && disk.BeyondMode(have.ACL) == disk.BeyondMode(want.ACL)
 		if sameUsers && fits(shared.Perm, entry) && regained&^shared.Perm == 0 && (shared == have || info.Links == known) {
-			if want = shared; want != have {
+			if want = shared; want != have && p.anyOwed && p.last.out != p.out {
 				narrowing := inodeChange{info.ID, fingerprint(have), fingerprint(want)}
 				p.mu.Lock()
 				p.narrowed.add(narrowing)

@@ -15,7 +15,8 @@ import (
 // service. Reads of both fail alike, but only the first may be passed over: the vault bills for what is.
 type SavedFile struct {
 	disk.Brief
-	home    home // a state folder on the same disk
+	fs      disk.FS
+	out     string // whose state folder is on the same disk
 	failure atomic.Pointer[error]
 }
 
@@ -25,7 +26,7 @@ func OpenSaved(out, name string) (*SavedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &SavedFile{Brief: f, home: home{fs: disk.OS, out: out}}, nil
+	return &SavedFile{Brief: f, fs: disk.OS, out: out}, nil
 }
 
 // OpenSavedLater is OpenSaved for a file that has this info, and may well not be read at all.
@@ -34,7 +35,7 @@ func OpenSavedLater(out, name string, info disk.Info) (*SavedFile, error) {
 	if info.Owner != user || info.Perm&disk.OwnerRead == 0 {
 		return OpenSaved(out, name)
 	}
-	return &SavedFile{Brief: &lazyFile{name: name}, home: home{fs: disk.OS, out: out}}, nil
+	return &SavedFile{Brief: &lazyFile{name: name}, fs: disk.OS, out: out}, nil
 }
 
 var user = os.Geteuid()
@@ -70,7 +71,7 @@ func (f *SavedFile) ReadAt(buf []byte, offset int64) (n int, err error) {
 		if n, err = f.Brief.ReadAt(buf, offset); err == nil || err == io.EOF {
 			return n, err
 		}
-		if !disk.Damaged(err) || !f.home.answers() {
+		if !disk.Damaged(err) || !(home{fs: f.fs, out: f.out}).answers() {
 			f.failure.Store(&err)
 			break
 		}

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"mete/internal/background"
 	"mete/internal/disk"
 	"mete/internal/sorted"
 	"mete/internal/state"
@@ -32,6 +33,7 @@ func (l *changeLog) add(c inodeChange) {
 }
 
 func (l changeLog) sorted() inodeChanges {
+	background.MakeRoom(l.count * 3 * 8)
 	changes, c, rest := make(inodeChanges, l.count), inodeChange{}, l.encoded
 	for i := range changes {
 		for _, field := range [...]*uint64{&c.id, &c.from, &c.to} {

@@ -241,7 +241,7 @@ func (t *files) copy(file int, to disk.File, from string, size int64) error {
 }
 
 func (t *files) copyBytes(file int, to io.WriterAt, source disk.Brief, size int64) error {
-	f := SavedFile{Brief: source, home: t.home}
+	f := SavedFile{Brief: source, fs: t.fs, out: t.out}
 	buf := make([]byte, min(size, copyBytes))
 	for offset := int64(0); offset < size; offset += copyBytes {
 		span := buf[:min(size-offset, copyBytes)]

@@ -35,3 +35,13 @@ func (c counted) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return c.transport.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), trace)))
 }
+
+// CloseIdle closes the idle connections of a transport that Counted has made.
+func CloseIdle(transport http.RoundTripper) {
+	switch t := transport.(type) {
+	case counted:
+		CloseIdle(t.transport)
+	case *repeatGuard:
+		t.kept.CloseIdleConnections()
+	}
+}

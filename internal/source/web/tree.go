@@ -29,6 +29,9 @@ const loopRounds = 16
 
 func (s *Server) List(ctx context.Context) (backend.Listing, error) {
 	l, err := s.listTree(ctx)
+	if len(l.Files) >= dataset.LongList { // the connections would take 10 MiB at the night's peak, which comes before any read
+		rest.CloseIdle(s.transport)
+	}
 	return s.memory.Conclude(l, err)
 }
 

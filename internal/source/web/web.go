@@ -29,6 +29,7 @@ type Server struct {
 
 	clock        rest.Clock         // sends reads of chunks
 	patient      rest.PatientClient // sends all else, through clock
+	transport    http.RoundTripper  // beneath both
 	redirected   atomic.Bool        // a single file has been found at another URL
 	sawPlaintext atomic.Bool        // a redirect has led to another machine over plain HTTP
 
@@ -54,7 +55,7 @@ func NewOver(transport http.RoundTripper, u *url.URL, o backend.Options) (*Serve
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{base: *u, tree: strings.HasSuffix(u.Path, "/"), options: o}
+	s := &Server{base: *u, tree: strings.HasSuffix(u.Path, "/"), options: o, transport: transport}
 	s.authorization.Store(auth)
 	if s.base.User = nil; u.User != nil && backend.AtAfterHost(u) {
 		s.base.User = url.User("") // so that Redact knows that the password may run on
