@@ -137,17 +137,20 @@ func connect(ctx context.Context, launcher, host, build string) (*launch, error)
 
 // sendProgram has a shell receive this program and run it, and waits for the peer's first report.
 func (l *launch) sendProgram() error {
-	program, err := packedSelf()
-	if err != nil {
-		return err
-	}
-	if _, err := fmt.Fprintf(l.input, receiver, len(program)); err != nil {
+	if _, err := io.WriteString(l.input, receiver); err != nil {
 		return err
 	}
 	if answer, err := l.next(); err != nil {
 		return err
 	} else if !runsOn(answer.Platform) {
 		return fmt.Errorf("it is %.40q, and this program is for %s/%s; %w", answer.Platform, runtime.GOOS, runtime.GOARCH, errForeign)
+	}
+	program, err := packedSelf() // only now, since a host that has failed need not wait for this
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(l.input, len(program)); err != nil {
+		return err
 	}
 	if _, err := l.input.Write(program); err != nil {
 		return err

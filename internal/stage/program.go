@@ -57,9 +57,9 @@ var packedSelf = sync.OnceValues(func() ([]byte, error) {
 	return packed.Bytes(), err
 })
 
-// receiver is the script that takes so many bytes of packedSelf from its input, and runs them. It looks for a folder
-// that allows programs. It is one compound command, so that the shell has read all of it before it asks for more.
-// The peer removes the program as soon as it runs.
+// receiver is the script that reports the host's platform, reads a line with the size of packedSelf and then its
+// bytes, and runs them. It looks for a folder that allows programs. It is one compound command, so that the shell
+// has read the whole script before the script reads any input. The peer removes the program as soon as it runs.
 const receiver = `{
 umask=$(umask); umask 077; dir=
 trap 'rm -rf ${dir:+"$dir"}' EXIT; trap 'exit 1' HUP INT PIPE TERM
@@ -70,7 +70,7 @@ for base in "${TMPDIR:-/tmp}" /var/tmp "${HOME:-.}" /dev/shm; do
 done
 [ -n "$dir" ] || { echo 'no temporary folder lets a program run; install this version of mete there' >&2; exit 1; }
 echo "` + marker + `{\"Platform\": \"$(uname -sm)\"}"
-head -c %d | gzip -dc >"$dir/mete" || exit 1
+read -r size && head -c "$size" | gzip -dc >"$dir/mete" || exit 1
 umask "$umask"
 exec "$dir/mete" ` + PeerCommand + ` "$dir"
 }
