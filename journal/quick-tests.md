@@ -17,6 +17,35 @@ With the new way of [leaving](partners.md), `go test ./...` took 93 s at 622cc95
 
 The moves of packages left the fingerprints of simulator seeds 1 to 60 as they were. That of seed 22 changed with b237a04, a fix that makes two state files longer.
 
+## Filling idle cores
+
+At 51a01f6f CI took 770 to 855 s on 32 cores. In the slowest run the full sizes took 308 s, the race detector 255, the fleets in fake time 61,
+the planted bugs 182, and the static checks and builds 49, one after another. The figures below are from `go test -json` and `time`, on a busy machine.
+
+| Step | Processor seconds | What it waited for |
+|---|--:|---|
+| Full sizes, but for `sim` | 1,850 | `cmd/mete` and one search, about 110 s each |
+| `sim` | Not measured | 87 s of tests that ran alone, and then 500 nights with seats on one core, a fleet of 1,000 (222 s with its two smaller ones) and an aimed delay (181 s) |
+| The race detector, but for `cmd/mete` | 880 | Timers and syncs |
+| Planted bugs | 2,350 | The compiler, and a few mutants whose nights never end |
+
+The eleven long tests that ran alone are now parallel, and the sweeps with seats and with followers use all cores.
+One night cannot be split, so `sim` still needs three minutes. CI therefore starts it and the search first, under `chrt --idle`, and runs the static checks and the race detector meanwhile.
+The fleets in fake time run in the same way beside the full sizes. No seed, size or limit changed. The changes were not timed one by one.
+
+| Option | Result |
+|---|---|
+| `go test ./...` takes those two packages' results from the test cache, which CI empties first | Chosen. CI still runs the README's command, so no new package can be left out. If the cache misses, they only run twice |
+| Run the full sizes and the race detector at once | Not tried. It doubles the load on tests in real time |
+| Make the long nights cheaper | A third of the aimed delay is `View.VoteOf`, whose work the core counts. A change there would alter what the seeds replay |
+| `-failfast` for planted bugs | Not tried. The first subtest to fail need not be the one with the expected complaint |
+
+A wrong guess: the simulator was thought to spend much of its time collecting garbage. `GOGC=400` saved 6% of the processor time.
+
+A stand-in for `go` failed each step in turn, in the foreground and in the background. CI failed each time, and a failure in the foreground ended the background's processes.
+
+`TestBlocksInAnyOrderGiveTheFilesHash` went with `digest.File`, which nothing used. `TestPartsJoinToTheFilesBLAKE3HoweverItIsCut` holds the code that replaced it.
+
 ## Sizes
 
 `cmd/mete` took 430 s on two cores, near the 600 s that `go test` allows. Most of its tests wait; few compute.
@@ -43,6 +72,7 @@ Smaller fleets would have kept every case. They were not tried, since the bounds
 | `TestASealThatComesBetweenTwoRunsCostsNothingSaved` | By reading: it stopped the peer at the first `saved`, while another range of 128 chunks was billed and still on its way. | It waits until all that was served is saved. The bill must still be exactly one copy. |
 | `TestAHookThatEditsItsOldVersionLeavesTheNewOneAlone` | By reading: the killed agent's hook made a folder while the test's own was being removed. | A site's folder is removed until it is empty. |
 | `TestS3PrefixThatChangesBetweenPages` | By reading: its bucket changed after the first request, so if that was retried, both listings rightly agreed. | The bucket changes when the second page is asked for. |
+| `TestASlurmJobEndsWhenATaskIsKilled`, under the race detector at a load of 400 | By reading: `stage` compressed its own program before it noticed that the launcher had ended. That took 17 processor seconds there. | It compresses only once the host has answered. The test is unchanged, and takes 2 processor seconds instead of 20. |
 | `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |
 | `TestScripts/get-full-disk`, unless root | `mount -o remount` repeats the old options, with a uid from outside the namespace. | It names the source, so none are repeated. |
 
