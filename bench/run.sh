@@ -14,7 +14,7 @@
 # It exits with 1 if a copy was wrong, a peer failed, or a scenario missed one of its limits.
 # deep, many and after need root, and Debian's b3sum, e2fsprogs, iproute2, nginx-light, python3-libtorrent, rsync and time.
 #
-#   COMMIT  measure this commit, such as the tag baseline, and not the working tree
+#   COMMIT  measure this commit, such as 991d55c, and not the working tree
 #   BUILD   or the mete and mete-lab in this folder
 set -euo pipefail
 bench=$(realpath "$(dirname "$0")") && root=$(dirname "$bench")
@@ -33,14 +33,16 @@ status=0
 # play COMMAND... goes on after a failure, since a miss is a result too.
 play() { TMPDIR=/dev/shm "$@" || status=1; }
 
+simulate() { "$build/mete-lab" sim --peers 64 --followers 9936 --rule crash --night "$1" | sed "s/^/$1: /"; }
+
 (($#)) || set -- wide deep many down liars after
 for case; do
 	printf '\n== %s\n' "$case"
 	case $case in
 	wide)
-		for night in quiet churn; do
-			play "$build/mete-lab" sim --peers 64 --followers 9936 --rule crash --night $night
-		done
+		simulate quiet &
+		play simulate churn
+		play wait $!
 		;;
 	deep) play env DISK=ext4 TOOLS="mete libtorrent" "$bench/one-file.sh" "$build/mete" 4G ;;
 	many) play env NIGHTS="first changed" "$bench/many-files.sh" "$build/mete" 1000000 ;;
