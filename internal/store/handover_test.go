@@ -116,6 +116,7 @@ func TestALinkedFileTakesTheAccessOfOneThatHasReplacedItSince(t *testing.T) {
 		at.writeRest(s, j)
 		path, closed := filepath.Join(at.out, "a/same"), at.access("a/same")
 		closed.Perm = 0o600
+		must(t, at.fs.Link(path, at.out+".backup")) // so that the staged file still has two names
 		must(t, errors.Join(disk.WriteFile(at.fs, path, j.data(0)), at.fs.SetAccess(path, closed)))
 		must(t, s.Publish())
 		equal(t, "mode", at.stat("a/same").Perm, fs.FileMode(0o600))
