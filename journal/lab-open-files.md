@@ -20,6 +20,8 @@ The vault was allowed four connections for each peer, and nothing enforced that.
 | The adversary inside the lab's process | Argued: `squat-800` goes round the relay with 16,000 connections, which would then be the lab's |
 | **A stream multiplexer (smux) for each liar** | A connection to a liar takes one file instead of two, and is still slowed and counted |
 
+At first each liar's socket had a port of its own, which took one caller. One test found that port closed, probably by a stray call from a test beside it. The socket now comes through the proxy, under the liar's name.
+
 The vault gets an eighth of the files, and keeps no connection alive once it is nearly full. With a fifth, the relay turned away 6,793 dials in one run.
 
 ## What it gained

@@ -69,8 +69,12 @@ func attack(ctx context.Context, plot lab.Plot, peer *node.Config, ready func())
 		}
 		cfg.Liars = append(cfg.Liars, adversary.Liar{Peer: identity.Self, Key: key, Attacks: liar.Attacks})
 		network := mesh.Network{Listen: liar.Listen, Proxy: liar.Proxy}
-		if liar.Trunk != "" {
-			if network.Transport, err = relay.DialTrunk(liar.Trunk); err != nil {
+		if liar.Trunk {
+			via, err := network.Dialer()
+			if err != nil {
+				return err
+			}
+			if network.Transport, err = relay.DialTrunk(ctx, via); err != nil {
 				return err
 			}
 		}

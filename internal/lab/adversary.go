@@ -31,7 +31,7 @@ type Plot struct {
 type Plotter struct {
 	Key           string // the path of its key
 	Listen, Proxy string
-	Trunk         string // if not empty, the address for relay.DialTrunk
+	Trunk         bool // the proxy is a relay, and all connections are to share one socket to it
 	Attacks       []string
 }
 
@@ -44,9 +44,9 @@ func (r *run) startAdversary(fail context.CancelCauseFunc) (stop func(), err err
 	plot := Plot{Victims: r.Adversary.Victims}
 	for _, p := range r.peers {
 		if p.group.attacks() {
-			liar := Plotter{Key: fleet.KeyPath(r.fleetDir(), p.name), Listen: p.host.Addr, Trunk: p.trunk, Attacks: p.group.Attacks}
+			liar := Plotter{Key: fleet.KeyPath(r.fleetDir(), p.name), Listen: p.host.Addr, Attacks: p.group.Attacks}
 			if !r.Adversary.Direct {
-				liar.Proxy = r.network.ProxyURL(p.host)
+				liar.Proxy, liar.Trunk = r.network.ProxyURL(p.host), true
 			}
 			plot.Liars = append(plot.Liars, liar)
 		}

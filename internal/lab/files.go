@@ -13,7 +13,7 @@ import (
 )
 
 // shareFiles divides this process's open files between the relay and the vault.
-// It keeps two for each peer's process and events, one for each liar's trunk, and some to spare.
+// It keeps two for each peer's process and events, and some to spare.
 func (r *run) shareFiles() (forRelay, forVault int) {
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
@@ -24,7 +24,7 @@ func (r *run) shareFiles() (forRelay, forVault int) {
 		}
 	}
 	forVault = max(4*processes, files/8)
-	return files - forVault - processes - len(r.peers) - 256, forVault
+	return files - forVault - 2*processes - 256, forVault
 }
 
 // limitedServer returns a server and a listener that hold at most so many connections. Further callers wait.

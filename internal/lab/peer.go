@@ -24,7 +24,6 @@ import (
 type peer struct {
 	role
 	host    *relay.Host
-	trunk   string // the address of its trunk, if the adversary plays it over one
 	witness *witness
 	janitor *janitor
 	argv    []string

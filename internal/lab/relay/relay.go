@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/xtaci/smux"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -39,7 +40,9 @@ type Host struct {
 
 	up, down *link
 	imported atomic.Int64
-	trunk    *trunk // nil if each connection has a socket
+
+	mu      sync.Mutex
+	session *smux.Session // see trunk
 }
 
 // A conn is the relay's end of a connection to a host: a socket, or a stream of a trunk.
@@ -102,7 +105,7 @@ func (n *Network) ProxyURL(h *Host) string {
 }
 
 // Serve carries traffic until ctx ends, and returns once every connection is closed.
-// Each end that is on no trunk takes an open file, and dials that would pass openFiles are turned away.
+// Each trunk, and each end that is on no trunk, takes an open file, and dials that would pass openFiles are turned away.
 func (n *Network) Serve(ctx context.Context, openFiles int) error {
 	n.files = semaphore.NewWeighted(int64(max(openFiles, 2)))
 	var connections sync.WaitGroup
@@ -110,13 +113,6 @@ func (n *Network) Serve(ctx context.Context, openFiles int) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(ctx, n.Close)
-	for _, h := range n.byName {
-		if h.trunk != nil {
-			connections.Go(func() {
-				h.trunk.serve(ctx, func(caller conn) { connections.Go(func() { n.connect(ctx, caller) }) })
-			})
-		}
-	}
 	for {
 		caller, err := n.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -147,15 +143,8 @@ func (n *Network) takeFile() bool {
 	return ok
 }
 
-// Close gives up the relay's ports.
-func (n *Network) Close() {
-	n.listener.Close()
-	for _, h := range n.byName {
-		if h.trunk != nil {
-			h.trunk.port.Close()
-		}
-	}
-}
+// Close gives up the relay's port.
+func (n *Network) Close() { n.listener.Close() }
 
 // connect serves one dial, from the proxy's handshake to the last byte.
 func (n *Network) connect(ctx context.Context, caller conn) {
@@ -166,7 +155,10 @@ func (n *Network) connect(ctx context.Context, caller conn) {
 		return
 	}
 	from, to := n.byName[user], n.byAddr[addr]
-	if from == nil || to == nil {
+	if from != nil && addr == trunkAddr {
+		n.serveTrunk(ctx, caller, from)
+		return
+	} else if from == nil || to == nil {
 		answerDial(caller, socksNotAllowed)
 		return
 	}
@@ -175,7 +167,7 @@ func (n *Network) connect(ctx context.Context, caller conn) {
 	}
 	delay := n.delay(from, to)
 	time.Sleep(2 * delay) // TCP's own handshake
-	if to.trunk == nil {
+	if to.trunk() == nil {
 		if !n.takeFile() {
 			return
 		}
@@ -197,8 +189,8 @@ func (n *Network) connect(ctx context.Context, caller conn) {
 }
 
 func (h *Host) dial(ctx context.Context) (conn, error) {
-	if h.trunk != nil {
-		return h.trunk.dial()
+	if trunk := h.trunk(); trunk != nil {
+		return trunk.OpenStream()
 	}
 	dialer := net.Dialer{Control: smallSegments, KeepAlive: -1, Timeout: 30 * time.Second}
 	socket, err := dialer.DialContext(ctx, "tcp4", h.Addr)

@@ -2,11 +2,12 @@ package relay
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"net"
+	"sync"
 
 	"github.com/xtaci/smux"
+	"golang.org/x/net/proxy"
 )
 
 // A trunk carries all of one host's connections to and from the relay over a single
@@ -15,55 +16,42 @@ import (
 // Each stream has its own window, and their sum has no limit, so a slow stream holds up no other.
 var trunkConfig = &smux.Config{Version: 2, KeepAliveDisabled: true, MaxFrameSize: 32 << 10, MaxStreamBuffer: maxPacket, MaxReceiveBuffer: math.MaxInt32}
 
-// A trunk is the relay's end.
-type trunk struct {
-	port    net.Listener
-	joined  chan struct{}
-	session *smux.Session // valid once joined is closed; nil if the host never came
-}
+// trunkAddr is what a host asks the proxy for, to make that connection its trunk.
+const trunkAddr = "trunk:1"
 
-// OpenTrunk has h use a trunk instead of listening at its address. It returns the address for DialTrunk.
-func (n *Network) OpenTrunk(h *Host) (addr string, err error) {
-	port, err := net.Listen("tcp4", "127.0.0.1:0")
-	if err != nil {
-		return "", fmt.Errorf("open a trunk for %s: %w", h.Name, err)
-	}
-	h.trunk = &trunk{port: port, joined: make(chan struct{})}
-	return port.Addr().String(), nil
-}
+// serveTrunk carries a host's dials until its trunk ends. Calls to the host go over the trunk from now on.
+func (n *Network) serveTrunk(ctx context.Context, socket conn, h *Host) {
+	h.mu.Lock()
+	answerDial(socket, socksConnected)
+	session, _ := smux.Server(socket, trunkConfig) // only a bad config fails
+	h.session = session
+	h.mu.Unlock()
 
-// serve waits for the host, and then hands over each of its dials until ctx ends.
-func (t *trunk) serve(ctx context.Context, dialled func(conn)) {
-	if socket, err := t.port.Accept(); err == nil {
-		t.session, _ = smux.Server(socket, trunkConfig) // only a bad config fails
-	}
-	t.port.Close()
-	if close(t.joined); t.session == nil {
-		return
-	}
-	context.AfterFunc(ctx, func() { t.session.Close() })
+	var dials sync.WaitGroup
+	defer dials.Wait()
+	defer session.Close()
 	for {
-		stream, err := t.session.AcceptStream()
+		stream, err := session.AcceptStream()
 		if err != nil {
 			return
 		}
-		dialled(stream)
+		dials.Go(func() { n.connect(ctx, stream) })
 	}
 }
 
-func (t *trunk) dial() (conn, error) {
-	if <-t.joined; t.session == nil {
-		return nil, net.ErrClosed
-	}
-	return t.session.OpenStream()
+// trunk returns nil if the host listens at its address instead.
+func (h *Host) trunk() *smux.Session {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.session
 }
 
 // A Trunk is the host's end, and a mesh.Transport. Every dial leads to the relay's proxy.
 type Trunk struct{ session *smux.Session }
 
-// DialTrunk joins the trunk that OpenTrunk has opened.
-func DialTrunk(addr string) (Trunk, error) {
-	socket, err := net.Dial("tcp4", addr)
+// DialTrunk opens a host's trunk, with a dialer that goes through its ProxyURL.
+func DialTrunk(ctx context.Context, via proxy.ContextDialer) (Trunk, error) {
+	socket, err := via.DialContext(ctx, "tcp", trunkAddr)
 	if err != nil {
 		return Trunk{}, err
 	}

@@ -7,12 +7,12 @@ import (
 	"mete/internal/mesh"
 )
 
-func TestATrunkIsCountedAndTakesNoFiles(t *testing.T) {
+func TestATrunkIsCountedAndTakesOneFile(t *testing.T) {
 	const calls, size = 3, 1 << 20 // each way, and more than a stream's window
 	n := must(New(nil))
 	plain, trunked := must(n.Add("plain", 0, 0, 0)), must(n.Add("trunked", 0, 0, 0))
-	trunk := must(DialTrunk(must(n.OpenTrunk(trunked))))
-	go n.Serve(t.Context(), 2*calls)
+	go n.Serve(t.Context(), 2*calls+1)
+	trunk := must(DialTrunk(t.Context(), must(mesh.Network{Proxy: n.ProxyURL(trunked)}.Dialer())))
 
 	transports := map[*Host]mesh.Transport{plain: mesh.TCP, trunked: trunk}
 	var ends [][2]net.Conn
