@@ -188,6 +188,23 @@ func TestAStagedCommandDoesNotOutliveStage(t *testing.T) {
 	}
 }
 
+// Here the command ends at the first signal, and that must not pass for its own return.
+func TestWhatAStagedCommandHasDetachedDoesNotOutliveAKill(t *testing.T) {
+	t.Parallel()
+	for name, ending := range map[string]string{"of stage": "exec sleep 600", "of the command": "kill -9 $$"} {
+		t.Run(name, func(t *testing.T) {
+			f := serveOneFile(t)
+			f.write("fake ssh", fakeSSH)
+			p := spawn(t, f.dir, "stage", "stage", f.vault.url("all"), "--out", "copy", "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--",
+				"sh", "-c", "setsid sleep 600 & echo at work; "+ending)
+			if p.await(t, "at work", 1); name == "of stage" {
+				p.signal(syscall.SIGKILL)
+			}
+			f.leavesNothing()
+		})
+	}
+}
+
 func TestStageNamesTheHostsThatFail(t *testing.T) {
 	f := serveOneFile(t)
 	f.write("127.0.0.4.sh", "echo 'No route to host' >&2; exit 255")

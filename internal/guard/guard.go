@@ -53,6 +53,21 @@ func Run(cmd *exec.Cmd, grace time.Duration, awaitAbandonment func()) (status in
 	}
 }
 
+// KillDescendants ends what a command has left behind, after Run. It does not wait for what it may not signal.
+func KillDescendants() {
+	for killed := true; killed; {
+		killed = false
+		found, _ := descendants()
+		for _, p := range found {
+			if p.Kill() == nil {
+				_, err := syscall.Wait4(p.Pid, nil, 0, nil) // parents come first, so each has been adopted by now
+				killed = killed || !errors.Is(err, syscall.ECHILD)
+			}
+			_ = p.Release()
+		}
+	}
+}
+
 // signalAll signals this process's descendants, or the command's process group where those cannot be listed.
 func signalAll(group int, sig syscall.Signal) {
 	found, listed := descendants()

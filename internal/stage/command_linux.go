@@ -10,7 +10,11 @@ import (
 	"mete/internal/guard"
 )
 
-const guardName = "mete-command-guard"
+const (
+	guardName = "mete-command-guard"
+	// orphaned tells the guard that its parent has died. No terminal or scheduler sends it.
+	orphaned = syscall.SIGPWR
+)
 
 // Every program that can stage must be able to be the guard, tests included, so this is not left to main.
 func init() {
@@ -25,15 +29,18 @@ func Guard(cmd *exec.Cmd) (untie func()) {
 	untie = Tie(cmd)
 	if program, err := guard.Program(); err == nil {
 		cmd.Path, cmd.Args = program, append([]string{guardName, strconv.Itoa(os.Getpid()), cmd.Path}, cmd.Args...)
-		cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM
+		cmd.SysProcAttr.Pdeathsig = orphaned
 	}
 	return untie
 }
 
 // guardCommand is the guard's main function.
 func guardCommand(parent string, cmd *exec.Cmd) int {
-	terms := make(chan os.Signal, 1)
+	terms, deaths := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	signal.Notify(terms, syscall.SIGTERM)
+	if signal.Notify(deaths, orphaned); strconv.Itoa(os.Getppid()) != parent {
+		return 1
+	}
 	for _, sig := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT} {
 		if !signal.Ignored(sig) { // as under nohup, which the command must inherit
 			signal.Notify(make(chan os.Signal, 1), sig)
@@ -43,9 +50,17 @@ func guardCommand(parent string, cmd *exec.Cmd) int {
 	defer Tie(cmd)()
 	status, _ := guard.Run(cmd, 0, func() {
 		_ = syscall.Setpgid(0, 0) // the command stays in the terminal's group, and the guard outlives a kill of that
-		for <-terms; strconv.Itoa(os.Getppid()) == parent; <-terms {
-			_ = cmd.Process.Signal(syscall.SIGTERM)
+		for {
+			select {
+			case <-terms:
+				_ = cmd.Process.Signal(syscall.SIGTERM)
+			case <-deaths:
+				return
+			}
 		}
 	})
+	if status > 128 { // a signal to the whole group may end the command before it ends the parent
+		guard.KillDescendants()
+	}
 	return status
 }
