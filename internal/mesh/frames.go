@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/bits"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -180,6 +181,7 @@ func (r *frameReader) lentBody(buf []byte, use func() error, giveBack func()) er
 			giveBack()
 			<-in.workers
 		})
+		runtime.Gosched() // the worker gets this core, whose cache has the piece, and the reader moves to another
 		return nil
 	}
 	defer giveBack()

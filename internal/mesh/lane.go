@@ -170,7 +170,7 @@ func (l *Link) lanesChanged() {
 }
 
 func (n *lane) write() error {
-	w := writer{link: n.link, onLane: true}
+	w := writer{link: n.link, socket: n.socket, secure: n.secure, onLane: true}
 	for {
 		if err := n.socket.raw.awaitRoom(); err != nil {
 			return err
@@ -184,7 +184,7 @@ func (n *lane) write() error {
 		for w.offset < w.piece.size {
 			size := int(n.socket.burst.Load())
 			batch := getBatch(size)
-			*batch = w.appendSlice(*batch, min(size, w.piece.size-w.offset))
+			*batch = w.appendSlice(*batch, min(size, w.piece.size-w.offset), size)
 			if err := n.socket.send(n.secure, batch, size); err != nil {
 				return err
 			}

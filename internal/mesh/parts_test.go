@@ -129,3 +129,41 @@ func TestALongPieceArrivesInLentMemoryOrElseInItsOwn(t *testing.T) {
 		t.Error("the loan was not used")
 	}
 }
+
+func TestSlicesFromMemoryAndFromDiskMakeUpAPiece(t *testing.T) {
+	sender := &metered{data: make([]byte, 700_003)}
+	rand.NewChaCha8([32]byte{}).Read(sender.data)
+	var asked, viewed atomic.Int64
+	ends := newEndsWith(t, 2, func(e *end, cfg *Config) {
+		if cfg.PieceSize = len(sender.data); sender.end == nil {
+			sender.end, cfg.Handler = e, sender
+		}
+		cfg.View = func(_, offset, size int, use func([]byte)) bool {
+			if asked.Add(1)%3 == 0 {
+				return false
+			}
+			viewed.Add(1)
+			use(sender.data[offset:][:size])
+			return true
+		}
+	})
+	out, _ := connect(t, ends[0], ends[1])
+	const pieces = 6
+	for _, withLane := range []bool{false, true} {
+		if withLane && out.dialLane() == nil {
+			t.Fatal("no lane was made")
+		}
+		for piece := range pieces {
+			out.Serve(piece, len(sender.data), wire.Check{9})
+		}
+		out.Flush()
+		for range pieces {
+			if p := next(t, ends[1].messages).(*wire.Piece); !bytes.Equal(p.Data, sender.data) {
+				t.Errorf("piece %d came otherwise than it was sent", p.Index)
+			}
+		}
+	}
+	if viewed.Load() < pieces {
+		t.Errorf("only %d slices were sent from memory", viewed.Load())
+	}
+}

@@ -9,9 +9,12 @@ import (
 
 // A writer sends what is queued on a link, one batch at a time. Pieces are read from
 // disk in slices, straight into the batch, so a link never holds more than that.
+// A long slice that is in memory is encrypted from there instead.
 type writer struct {
 	link   *Link
-	onLane bool // where pieces go whole, each after its fence
+	socket *socket   // the link's, or a lane's
+	secure io.Writer // TLS over that
+	onLane bool      // where pieces go whole, each after its fence
 
 	piece  queuedPiece // the latest to be begun; unless it goes in parts, messages wait until it has ended
 	head   []byte      // of its frame, until that is sent
@@ -20,14 +23,14 @@ type writer struct {
 
 	delta *io.SectionReader // is sent in place of the piece, if not nil
 
-	sent int64 // bytes, in all parts
+	sent      int64 // bytes, in all parts
+	encrypted bool  // the batch has been, and so takes no more
 }
 
 func (w *writer) run() {
 	l := w.link
-	var secure io.Writer = l.secure
-	if l.Visit && l.Dialed {
-		secure = visitorWriter{secure}
+	if w.socket, w.secure = l.socket, l.secure; l.Visit && l.Dialed {
+		w.secure = visitorWriter{l.secure}
 	}
 	for range l.wake {
 		for more := true; more; {
@@ -40,8 +43,8 @@ func (w *writer) run() {
 			plain := getBatch(size)
 			var closed bool
 			*plain, closed = w.fill(*plain, size)
-			more = len(*plain) > 0
-			if err := l.socket.send(secure, plain, size); err != nil || closed {
+			more = len(*plain) > 0 || w.encrypted
+			if err := l.socket.send(w.secure, plain, size); err != nil || closed {
 				return
 			}
 		}
@@ -51,7 +54,7 @@ func (w *writer) run() {
 // fill appends about size bytes to out, or all that may be sent.
 // It reports whether they are the last bytes of a closed link.
 func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
-	for len(out) < size {
+	for w.encrypted = false; len(out) < size && !w.encrypted; {
 		var ready bool
 		if w.offset == w.piece.size {
 			var piece queuedPiece
@@ -70,7 +73,7 @@ func (w *writer) fill(out []byte, size int) (_ []byte, closed bool) {
 				break
 			}
 		}
-		out = w.appendSlice(out, n)
+		out = w.appendSlice(out, n, size)
 	}
 	return out, false
 }
@@ -102,16 +105,44 @@ func (w *writer) read(slice []byte) bool {
 	return err == nil
 }
 
-// appendSlice appends the piece's next n bytes, and whatever must go before them.
-func (w *writer) appendSlice(out []byte, n int) []byte {
+// leastView is the shortest slice that is worth records of its own.
+const leastView = batchSize / 2
+
+// encryptFromMemory has the socket gather a batch and then the piece's next n bytes, if those need no copy, and reports whether it did.
+func (w *writer) encryptFromMemory(batch []byte, n, size int) bool {
+	view := w.link.mesh.cfg.View
+	if view == nil || n < leastView || w.delta != nil || w.lost {
+		return false
+	}
+	var err error
+	w.socket.gather(size) // first, or the other end could make TLS wait, and so hold the memory
+	w.encrypted = view(w.piece.index, w.offset, n, func(slice []byte) {
+		if _, err = w.secure.Write(batch); err == nil {
+			_, err = w.secure.Write(slice)
+		}
+	})
+	if !w.encrypted {
+		err = w.socket.flush(size) // or what TLS answers by itself could pile up while the disk is read
+	}
+	if err != nil {
+		w.socket.hangUp() // so the send fails
+	}
+	return w.encrypted
+}
+
+// appendSlice adds the piece's next n bytes to a batch of some size, and whatever must go before them. It returns what is still to be encrypted.
+func (w *writer) appendSlice(out []byte, n, size int) []byte {
 	start, carried := len(out), len(w.head)+n
 	if w.inParts() {
 		out = wire.AppendFrame(out, &wire.Part{Size: carried})
 	}
 	out = append(out, w.head...)
-	out = out[:len(out)+n]
-	slice := out[len(out)-n:]
-	w.lost = w.lost || !w.read(slice)
+	slice := out[len(out):][:n]
+	if w.encryptFromMemory(out, n, size) {
+		out = out[:0]
+	} else {
+		out, w.lost = out[:len(out)+n], w.lost || !w.read(slice)
+	}
 	switch {
 	case w.lost && w.offset == 0 && w.delta == nil:
 		w.offset = w.piece.size

@@ -65,6 +65,10 @@ func (h handler) ReadPiece(piece, offset int, buf []byte) bool {
 
 func (n *Node) lend(piece, size int) ([]byte, func()) { return n.pieces.Lend(piece, size) }
 
+func (n *Node) view(piece, offset, size int, use func([]byte)) bool {
+	return n.pieces.View(piece, offset, size, use)
+}
+
 func (n *Node) lanesChanged(l *mesh.Link) {
 	n.step(step.Lanes{Link: step.LinkID(l.ID), Count: l.Lanes()})
 }

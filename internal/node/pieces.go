@@ -24,6 +24,8 @@ type Pieces interface {
 
 	// Lend returns memory for a piece that is arriving, from which Put need not copy it, or nil. It does not wait.
 	Lend(piece, size int) (buf []byte, giveBack func())
+	// View calls use with a slice of a piece, if that is in memory, and reports whether it did. use must not wait.
+	View(piece, offset, size int, use func([]byte)) bool
 
 	// These may wait for the disk, which slows the link or read that calls them.
 	Put(s step.Store, cause step.Event) (ok bool) // the data is lent only for the call

@@ -76,6 +76,11 @@ func (d *Disk) Start(ctx context.Context) {
 // Lend is the store's.
 func (d *Disk) Lend(piece, size int) (buf []byte, giveBack func()) { return d.depot.Lend(piece, size) }
 
+// View is the store's.
+func (d *Disk) View(piece, offset, size int, use func([]byte)) bool {
+	return d.depot.View(piece, offset, size, use)
+}
+
 // Put writes a piece, and gives the core step.Stored. cause is the event for which the core asked
 // that, and may have some of the piece's hashes. Put reports false if an error has stopped the run.
 func (d *Disk) Put(s step.Store, cause step.Event) bool {

@@ -85,11 +85,13 @@ func jobOfPieces(t *testing.T, size, pieceSize int) *job {
 	return j
 }
 
-// serves reports whether a piece comes out right, in two slices.
+// serves reports whether a piece comes out right, in two slices and in any view.
 func (j *job) serves(s *store.Store, piece int) bool {
 	buf := make([]byte, len(j.data(piece)))
 	half := len(buf) / 2
-	return s.ReadSlice(piece, 0, buf[:half]) == nil && s.ReadSlice(piece, half, buf[half:]) == nil && bytes.Equal(buf, j.data(piece))
+	viewed := true
+	s.View(piece, half/2, half, func(slice []byte) { viewed = bytes.Equal(slice, j.data(piece)[half/2:][:half]) })
+	return viewed && s.ReadSlice(piece, 0, buf[:half]) == nil && s.ReadSlice(piece, half, buf[half:]) == nil && bytes.Equal(buf, j.data(piece))
 }
 
 func TestPiecesThatShareBlocksAreWrittenDirectlyAllAtOnce(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 // in its slot until that is needed again, since neighbours mostly ask for the pieces that came last.
 //
 // Up to half of the slots are lent to pieces that are still arriving. Any other is held only for
-// one read, write or copy, never while waiting for a peer or for another slot.
+// one read, write, copy or encryption, never while waiting for a peer or for another slot.
 type slots struct {
 	size, count int
 
@@ -193,16 +193,28 @@ func (s *Store) Favour(piece, asks int) {
 	}
 }
 
+// View calls use with a slice of a piece, if that is in memory, and reports whether it did. use must neither change the slice nor wait.
+func (s *Store) View(piece, offset, size int, use func([]byte)) bool {
+	s.mu.Lock()
+	version := pieceVersion{piece, s.pieces[piece].version}
+	s.mu.Unlock()
+	return s.slots.view(version, offset, size, use)
+}
+
 // copyOut fills buf from an offset in a piece, if some slot holds that.
 func (c *slots) copyOut(want pieceVersion, offset int, buf []byte) bool {
+	return c.view(want, offset, len(buf), func(data []byte) { copy(buf, data) })
+}
+
+func (c *slots) view(want pieceVersion, offset, size int, use func([]byte)) bool {
 	c.mu.Lock()
 	for i := range c.all {
 		if s := &c.all[i]; s.data != nil && s.holds == want {
 			s.users, s.used, c.unused = s.users+1, max(s.used, c.clock), 0
 			data := s.data
-			s.count(offset, len(buf))
+			s.count(offset, size)
 			c.mu.Unlock()
-			copy(buf, data[offset:])
+			use(data[offset:][:size])
 			c.release(s)
 			return true
 		}
