@@ -10,7 +10,7 @@ import "context"
 // The pass is timed to end with the download. That takes no clock, only the ratio of bytes read to bytes that have come.
 
 // overlapReaders keep a disk busy. More would only make each write of the download queue for longer.
-const overlapReaders = 4
+const overlapReaders = 6
 
 // maxRereads is how many copies' worth a pass reads again, while the download still gains, before it gives up.
 const maxRereads = 3
@@ -26,9 +26,9 @@ type Overlap struct {
 	startAt int64 // the most that may remain when a pass begins
 }
 
-// NewOverlap returns an Overlap whose first guess is that the disk reads twice as fast as the data comes.
+// NewOverlap returns an Overlap whose first guess is that the disk reads half as fast again as the data comes.
 func (c *Checker) NewOverlap(remaining func() int64, hurry func()) *Overlap {
-	return &Overlap{Checker: c, Remaining: remaining, Hurry: hurry, startAt: c.total / 2}
+	return &Overlap{Checker: c, Remaining: remaining, Hurry: hurry, startAt: c.total * 2 / 3}
 }
 
 // Due reports whether a pass that began now would end with the download, or after it.

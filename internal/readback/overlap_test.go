@@ -47,7 +47,7 @@ func TestAnOverlappingPassLeavesLittleForTheEnd(t *testing.T) {
 	for !d.overlap.Due() {
 		d.deliver(5)
 	}
-	if half := d.layout.Pieces() / 2; len(d.left) > half+1 || len(d.left) < half-6 {
+	if due := d.layout.Pieces() * 2 / 3; len(d.left) > due+1 || len(d.left) < due-6 {
 		t.Errorf("the first pass is due with %d of %d pieces to come", len(d.left), d.layout.Pieces())
 	}
 	d.deliver(len(d.left) - 4)
