@@ -32,8 +32,9 @@ func (r *pieceRead) arrived(n int) {
 }
 
 // quickRead is how long a piece from a fast vault may take before syncs begin to keep what has arrived of it.
-// Most are whole by then, and so are written only once. With syncEvery, this must stay well within the promised two seconds.
-const quickRead = 250 * time.Millisecond
+// Most are whole by then, and so are written only once. Those may wait quickWrite longer, since a copy in the log would only add
+// to the queue of a slow disk. With syncEvery, both must stay well within the promised two seconds.
+const quickRead, quickWrite = 250 * time.Millisecond, 500 * time.Millisecond
 
 // begin gives a read its buffer, unless it has one.
 func (v *Vault) begin(r *pieceRead) {
@@ -107,6 +108,9 @@ func (v *Vault) finish(r *pieceRead) {
 		return
 	}
 	read.Parallel, read.Unbilled = v.parallel(), r.KeptChunks()
+	if r.young != nil && r.young.Stop() {
+		r.young.Reset(quickWrite)
+	}
 	v.onDisk.Add(1)
 	v.depot.LogPiece(r.Piece, read.Root)
 	v.host.Step(read)
@@ -128,7 +132,7 @@ func (v *Vault) finish(r *pieceRead) {
 
 // check holds a piece to the seal, to a second read and to its files' sums, as far as those apply. It sets the data and root of read.
 func (v *Vault) check(r *pieceRead, read *step.PieceRead) (err error) {
-	read.Root, read.Part = v.job.Hash(r.Piece, r.Data)
+	read.Root, read.Part = v.job.HashArriving(r.Piece, r.Data)
 	if v.cfg.Table != nil && !v.cfg.Table.Allows(r.Piece, read.Root) {
 		v.depot.Discard(r.Reading)
 		if err := v.readExtents(r.request, slices.Collect(v.job.Layout.Extents(r.Piece)), r.Data, nil); err != nil {
