@@ -32,3 +32,14 @@ A node's peak memory was 35 MiB at the median, as among 2,000. Most of that is t
 ## After the seats' waits followed the round trip
 
 On starved processors, rivals for a seat read before word of each other came. With ebfbb7b6, 2,000 processes on one loaded machine read 1.19 copies. Does that hold among 10,000, where word also has long links to cross?
+
+The machines and the faults were as above, and the build was 684fc557.
+
+| `--join` lists | One region cut off | Exact copies | Slowest | Copies read |
+|---|---|--:|--:|--:|
+| One, of 64 nodes | No | 8,004 of 8,004 | 74 s | 1.26 |
+| One, of 64 nodes | From 15 to 30 s | 8,004 of 8,004 | 68 s | 1.60 |
+| Three | From 15 to 30 s | 8,004 of 8,004 | 73 s | 1.69 |
+
+Without a partition the bill fell from 1.72 copies to 1.26. With one it did not move, and **stays over 1.5.** We take the cause to be that each side fills the other's seats and reads on, since it cannot tell a cut from
+a loss. We did not trace it. All three runs were 6 to 15 s slower than before. The longer waits for a seat may explain that, but so may the different machines.
