@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"mete/internal/dataset"
@@ -41,9 +42,18 @@ func (d *Depot) LogPart(r *Reading) {
 
 // LogParts logs what has arrived of every Reading under way. It is for when a Sync takes long. Calls must not overlap.
 func (d *Depot) LogParts() {
+	d.mu.Lock()
+	pieces := slices.Sorted(maps.Keys(d.active))
+	d.mu.Unlock()
+	for _, piece := range pieces { // one at a time, as each is copied
+		d.logArrived(piece)
+	}
+}
+
+func (d *Depot) logArrived(piece int) {
 	var writes []func()
 	d.mu.Lock()
-	for piece, r := range d.active {
+	if r := d.active[piece]; r != nil {
 		for i := range r.extents {
 			e := &r.extents[i]
 			if from, to := e.logged, int(e.arrived.Load()); to > from {

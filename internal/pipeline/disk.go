@@ -84,9 +84,10 @@ func (d *Disk) View(piece, offset, size int, use func([]byte)) bool {
 // Put writes a piece, and gives the core step.Stored. cause is the event for which the core asked
 // that, and may have some of the piece's hashes. Put reports false if an error has stopped the run.
 func (d *Disk) Put(s step.Store, cause step.Event) bool {
-	if _, read := cause.(step.PieceRead); read && d.job.Peers > allNeighbours {
+	_, read := cause.(step.PieceRead)
+	if wanted := read && d.job.Rule != job.Direct; wanted && d.job.Peers > allNeighbours {
 		d.depot.Favour(s.Index, 0)
-	} else if read && d.job.Peers > 1 {
+	} else if wanted && d.job.Peers > 1 {
 		d.depot.Favour(s.Index, d.job.Peers-1)
 	}
 	ok := d.write(store.Piece(s.Held), s.Data, step.DigestPart(cause, s.Held))

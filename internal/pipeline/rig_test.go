@@ -27,6 +27,7 @@ func must(t *testing.T, err error) {
 type rig struct {
 	*shared
 	t      *testing.T
+	fs     *memfs.FS
 	stop   context.CancelCauseFunc
 	said   string // the ranges called saved so far
 	onStep func(step.Event)
@@ -35,13 +36,14 @@ type rig struct {
 
 // newRig takes the beginnings of pieces that an earlier run is to have left.
 func newRig(t *testing.T, j *job.Job, cfg Config, parts map[int][]byte) *rig {
-	st, recovered, err := store.Open(store.Options{FS: memfs.New(), Out: "/out", Job: j.ID, Layout: j.Layout})
+	fs := memfs.New()
+	st, recovered, err := store.Open(store.Options{FS: fs, Out: "/out", Job: j.ID, Layout: j.Layout})
 	must(t, err)
 	if parts != nil {
 		recovered.Parts = parts
 	}
 	cfg.Job, cfg.Log = j, slog.New(slog.DiscardHandler)
-	r := &rig{t: t, onStep: func(step.Event) {}, onSync: func() {}}
+	r := &rig{t: t, fs: fs, onStep: func(step.Event) {}, onSync: func() {}}
 	d, _ := New(cfg, depot.New(st, recovered, &protocol.Config{Job: j}), NewSumNotes(cfg.Resolved, cfg.Log), r)
 	r.shared = d.shared
 	r.ctx, r.stop = context.WithCancelCause(t.Context())
