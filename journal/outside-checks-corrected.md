@@ -61,3 +61,32 @@ func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
 	})
 }
 ```
+
+## Two more, after later changes
+
+**junk-claims-freeze-peer** also logged `Status.Visits`, which was deleted as unused. The copy leaves that number out of the line.
+
+**closed-links-fill-memory** needs 10,000 offers to be taken up. A member may now call for a link only once a second, so its one liar got 732 in twelve minutes, and the check could not tell.
+The copy has a hundred liars take turns, with the same calls, deadline and limit on memory.
+
+```diff
+@@ -45,0 +46 @@
++	var keys []ed25519.PrivateKey
+@@ -47 +48,2 @@
+-		key, _, _ := ed25519.GenerateKey(nil)
++		key, private, _ := ed25519.GenerateKey(nil)
++		keys = append(keys, private)
+@@ -70,2 +72,4 @@
+-	key, _ := fleet.LoadKey(fleet.KeyPath(dir, "liar"))
+-	liar, _ := fleet.NewIdentity(roster, key)
++	var liars [100]*fleet.Identity // in turn, since each may call only once a second
++	for n := range liars {
++		liars[n], _ = fleet.NewIdentity(roster, keys[n])
++	}
+@@ -80 +84 @@
+-		secure := tls.Client(conn, mesh.Client(liar, 0, mesh.SwarmProtocol))
++		secure := tls.Client(conn, mesh.Client(liars[id.Peer%len(liars)], 0, mesh.SwarmProtocol))
+@@ -106 +110 @@
+-	fmt.Printf("SAW: among %d peers, %d calls of one liar, one at a time, took a peer from %d MiB to %d\n", peers, calls, before, peak())
++	fmt.Printf("SAW: among %d peers, %d calls of liars, one at a time, took a peer from %d MiB to %d\n", peers, calls, before, peak())
+```
