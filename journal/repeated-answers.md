@@ -14,7 +14,7 @@ connection is idle, and 3ef53098 had up to 7 wrong files with it alone.
 | Option | Verdict |
 |---|---|
 | A connection for each request | Not built. Under TLS it triples the round trips of every small file |
-| No connection carries two reads that expect the same ETag and range | Not built. It never wastes a read. But a tree of fixed-size records would take a connection for each file, and a listing's answer cannot be foreseen |
+| No connection carries two reads that expect the same ETag and range | Built too, but only so that no read is wasted. Alone it is not enough, as a listing's answer cannot be foreseen |
 | A stray answer voids all that its connection has brought | Not built. A busy connection may show none until the job ends, so nothing could be called saved until then |
 | **Compare each answer with the connection's earlier ones** | Chosen. The first wrong answer is always a copy of an earlier one. If no copy is ever accepted, the answers never get out of step. It is one wrapper round `http.Transport`, for every backend |
 
@@ -27,16 +27,14 @@ that runs twice writes it twice. A body is held back only if the headers agree. 
 | To the same request, or for files whose ETag is a hash | Nothing |
 | `HEAD`s, listings and refusals | One more request, on a new connection. In a tree whose folders all list alike, that came to 1.2 to 2.2 times the requests |
 | Files under a seal | A new connection. The answer is used, as the seal checks it |
-| Other files over 1 MiB | A new connection, if this one has carried the same range under the same ETag. Only the listing need be alike for that |
-| Other small files | The first few are read again, and counted. From then on they are kept apart like large ones |
+| Other files with one size and ETag, even if their bytes differ | A new connection, if this one has carried the same range. No read is wasted |
 
-| On nginx, with one mtime for all; four busy cores | 51a01f6f | Now |
+| On nginx; four busy cores | 51a01f6f | Now |
 |---|--:|--:|
-| 60,000 different files of 1,000 bytes, two runs | 3.0 to 3.1 s; 8.2 to 8.5 processor s | 3.5 to 4.0; 10.5 to 11.1 |
-| 60,000 identical files | 2.7; 7.8 to 7.9 | 6.6 to 6.8; 20 to 21, and 22 reads more |
-| `seal` of 10,000 ordinary files, median of five | 0.84; 1.89 | 0.97; 2.33 |
+| 60,000 files with one size and one mtime, four runs | 3.5 to 4.0 s; 6.9 to 7.5 processor s | 8.1 to 8.7; 17.9 to 18.5 |
+| `seal` of 10,000 ordinary files, median of five, before reads were kept apart | 0.84; 1.89 | 0.97; 2.33 |
 
-In the first and last rows nearly all of the cost is that of leaving the burst path, to go by a profile.
+In the last row most of the cost is that of leaving the burst path, to go by a profile. The first was not timed under TLS, where it must be worse.
 
 ## Wrong guesses
 - I first counted the range as part of every request's identity. Hugging Face redirects each range of a file to the same place, so its reads were charged up to 29% too much.
@@ -44,14 +42,17 @@ In the first and last rows nearly all of the cost is that of leaving the burst p
 - The answer to a `HEAD` has no body to compare. Taken for a `GET`'s, it gets the next answer as its body. So a body that begins with `HTTP/1.` counts as alike too.
 - A connection's turn first ended when the caller saw the end of the body. A second read of a file of under 8 bytes never saw that, and its confirmation then waited for ever on the same connection.
   That was on main for twelve minutes, as I had not run the command's tests again after a last change (`TestAnAnswerThatIsStillOpenHoldsUpNoOtherRequest`).
-- I first kept identical files apart set by set, after each set's first wasted read. A tester's 300 pairs of copies then cost 1.023 copies, and eight copies of 6 MiB 1.095. They now cost 1.002 and 1.000.
-  300 files that share their first 17 kB cost 1.027 either way.
+- I first kept identical files apart set by set, after each set's first wasted read. A tester's 300 pairs of copies then cost 1.023 copies, and eight copies of 6 MiB 1.095.
+- Then I kept large files apart, and small ones once any read had been wasted. That spared the 60,000 files above their connections, if their bytes differed: 3.5 to 4.0 s, beside 3.0 to 3.1.
+  But a peer read 850 chunks where `plan`'s ceiling was 847, and under `--max-reads 847` it never finished. The bill is a promise, so all reads are now kept apart.
+  That wait also blamed the disk (`TestAReadThatWaitsAtTheCeilingDoesNotBlameTheDisk`).
+- net/http may hand on a connection that has just been given up, and answer from its buffer. Such a request was never sent, but counted as a wasted read, and my own test failed once on it. It is now simply sent again.
 - Under a seal I closed the connection at once, and so cut off the very answer that was to be used (`TestIdenticalFilesUnderASealAreReadToTheirEnds`).
 - A repeated 503 suits the retry of the same request, and so would hide the shift. Every refusal that may pass now closes its connection.
 
 ## Measured
-The tester's trial, four runs with 14 repeats each: no wrong file, and exit status 0. The server billed 8,001 chunks, and mete said the same.
-Another tester's server repeated 2% or 20% of all answers, listings too. Twelve trees met 3,700 repeats, and had no wrong file.
+The tester's trial, two runs with 14 repeats each: no wrong file, and exit status 0. The server billed 8,000 chunks, and mete said the same.
+Another tester's server repeated 2% or 20% of all answers, listings too. Twelve trees met 3,580 repeats, and had no wrong file.
 `TestAnAnswerThatIsSentTwiceIsNeverTakenForAnother` tries every pair of twelve requests, and fails on a plain `http.Transport`.
 
 Two tests went with the burst path: `TestInABurstEachRequestFaresAsWithNetHTTP` and `TestABurstBeginsEndsAndRestsAfterAFailure`. Four mock servers gave identical answers for

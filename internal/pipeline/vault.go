@@ -34,8 +34,9 @@ type Vault struct {
 	unsummed   sync.Map
 	readsTwice atomic.Bool // some piece has needed a second read
 	// onDisk counts the requests that wait for the disk, and not for the vault.
-	onDisk atomic.Int64
-	woken  chan struct{} // see wake
+	onDisk    atomic.Int64
+	atCeiling atomic.Int64  // likewise, for --max-reads
+	woken     chan struct{} // see wake
 
 	mu          sync.Mutex
 	active      map[int]*pieceRead
@@ -100,16 +101,28 @@ func (v *Vault) charge(ctx context.Context, chunks int) error {
 		}
 	}
 	ceiling := v.cfg.MaxReads
-	for told := false; !v.depot.Charge(int64(chunks), ceiling); told = true {
-		if !told {
-			v.host.Report(event.Event{Event: event.Waiting, Reason: fmt.Sprintf("retries have used up this peer's %d reads; raise --max-reads to go on", ceiling)})
-		}
-		if err := backoff.Sleep(ctx, time.Second); err != nil { // a refund may come
+	if !v.depot.Charge(int64(chunks), ceiling) {
+		if err := v.awaitRefund(ctx, chunks); err != nil {
 			return err
 		}
 	}
 	if ceiling > 0 {
 		return v.disk.Sync()
+	}
+	return nil
+}
+
+// awaitRefund charges some chunks once the ceiling has room for them. Meanwhile the read does not count as waiting for the disk.
+func (v *Vault) awaitRefund(ctx context.Context, chunks int) error {
+	v.onDisk.Add(-1)
+	defer v.onDisk.Add(1)
+	v.atCeiling.Add(1)
+	defer v.atCeiling.Add(-1)
+	v.host.Report(event.Event{Event: event.Waiting, Reason: v.Trouble()})
+	for !v.depot.Charge(int64(chunks), v.cfg.MaxReads) {
+		if err := backoff.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -135,8 +148,11 @@ func (v *Vault) retrying(err error, wait time.Duration) {
 // shortTrouble is how long reads may fail before that is a wait. A vault that throttles refuses some all the time.
 const shortTrouble = 5 * time.Second
 
-// Trouble says why reads fail, if they have for a while, and one is still wanted.
+// Trouble says why reads cannot be made, or why they fail, if they have for a while and one is still wanted.
 func (v *Vault) Trouble() string {
+	if v.atCeiling.Load() > 0 {
+		return fmt.Sprintf("retries have used up this peer's %d reads; raise --max-reads to go on", v.cfg.MaxReads)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.trouble == nil || len(v.active) == 0 || time.Since(v.since) < shortTrouble {

@@ -194,3 +194,17 @@ func TestScatteredPiecesStillFillTheWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadThatWaitsAtTheCeilingDoesNotBlameTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptedVault(t, job.Spec{PieceChunks: 2}, Config{MaxReads: 1}, map[string]string{"a": "abcd"})
+		s.vault.StartPiece(0)
+		synctest.Wait()
+		if why := s.vault.Trouble(); s.vault.HeldByDisk() || !strings.Contains(why, "--max-reads") {
+			t.Errorf("it is held by the disk (%t), or because %q", s.vault.HeldByDisk(), why)
+		}
+		s.vault.CancelPiece(0)
+		s.stop(nil)
+		s.workers.Wait()
+	})
+}

@@ -26,16 +26,14 @@ import (
 // The first wrong answer is always such a copy. So an answer is not believed if the same connection has already brought one
 // like it for another request. The connection is closed, and the request is made again on another.
 //
-// Identical files would be paid for twice that way. So the reads of large files, and all reads once one was wasted, avoid
-// a connection that has carried the same range under the same ETag. See journal/repeated-answers.md.
+// Identical files would be paid for twice that way. So a read avoids any connection that has
+// carried the same range of another file with the same ETag. See journal/repeated-answers.md.
 
 const (
 	// comparedBytes is how much of their bodies two answers must share, to be alike.
 	comparedBytes = readBufferBytes
 	// maxAnswers bounds what is remembered of one connection, which is then closed. nginx closes it there too.
 	maxAnswers = 1000
-	// smallFile is the size up to which a read that may be wasted is cheaper than a new connection for each of many such files.
-	smallFile = 1 << 20
 )
 
 // ErrRepeated is for a range whose answer was not believed. The range may have been billed. It can be asked for again at once.
@@ -44,8 +42,6 @@ var ErrRepeated = errors.New("the vault's answer is the same as its answer to an
 // A repeatGuard is a transport that never takes one request's answer for another's.
 type repeatGuard struct {
 	kept, single *http.Transport // single makes a connection for each request
-	// wary says that a read has met with ErrRepeated, so the dataset may have many identical files.
-	wary atomic.Bool
 }
 
 func guardRepeats(t *http.Transport) *repeatGuard {
@@ -81,17 +77,15 @@ func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else if r.Header.Get("Range") == "" || resp.StatusCode/100 != 2 || resp.ContentLength == 0 { // such an answer costs no chunk
 		return g.single.RoundTrip(r)
 	}
-	g.wary.Store(true)
 	return nil, err
 }
 
 // sendKept sends a request on a connection that may be kept. With ErrRepeated it returns the answer too, closed.
 func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, error) {
 	e := &exchange{fingerprint: fingerprint{subject: subjectOf(r, read.file, http.StatusOK), foreseen: read.foresee(r)}}
-	apart := e.foreseen != 0 && (read.file.Size > smallFile || g.wary.Load())
 	var traced *http.Request
 	traced = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if e.begin(keptConnOf(info.Conn)); apart && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
+		if e.begin(keptConnOf(info.Conn)); e.foreseen != 0 && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
 			e.conn.drop()
 		} else if len(e.conn.answers) >= maxAnswers {
 			traced.Close = true
@@ -102,10 +96,15 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 		e.abandon()
 		return nil, err
 	}
-	if e.follow(resp); resp.StatusCode/100 != 2 {
-		e.subject = subjectOf(r, read.file, resp.StatusCode)
+	if e.conn.dropped.Load() { // so the request was never sent, and this is what net/http had buffered
+		e.abandon()
+		resp.Body.Close()
+		return g.single.RoundTrip(r)
 	}
-	repeated, err := e.repeats(r.Method)
+	if e.follow(resp); resp.StatusCode/100 != 2 {
+		e.subject, e.foreseen = subjectOf(r, read.file, resp.StatusCode), 0
+	}
+	repeated, err := e.repeats(resp)
 	if passing := resp.StatusCode >= http.StatusBadRequest && !backend.Fatal(backend.Refused(resp)); passing || repeated {
 		// A refusal that may pass suits any request, and so would hide that the answers are out of step.
 		if e.conn.dropped.Store(true); !passing && !read.sealChecks(resp) {
@@ -135,7 +134,7 @@ func (r read) foresee(request *http.Request) uint32 {
 	if !backend.Pinned(r.file) || r.sealed {
 		return 0
 	}
-	return 1 | uint32(maphash.Comparable(fingerprintSeed, [...]string{r.file.Version, request.Header.Get("Range")}))
+	return 1 | uint32(maphash.Comparable(fingerprintSeed, [...]string{r.file.Version, contentRangeFor(request, fmt.Sprint(r.file.Size))}))
 }
 
 // sealChecks reports whether an answer is the right range of a sealed file. If it is another file's, the seal will show that.
@@ -253,19 +252,22 @@ func (e *exchange) follow(resp *http.Response) {
 
 // repeats reports whether the answer is like one that the connection has brought for another subject.
 // It waits for the start of the body only if the headers cannot tell.
-func (e *exchange) repeats(method string) (bool, error) {
-	if e.conn.dropped.Load() { // so this is what net/http had buffered
-		return true, nil
-	} else if !slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return a.head == e.head }) {
+func (e *exchange) repeats(resp *http.Response) (bool, error) {
+	if !slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return a.head == e.head }) {
 		return false, nil
 	}
 	alike := func(a fingerprint) bool { return a.head == e.head && a.subject != e.subject }
-	if err := e.peek(len(statusLine)); err != nil || beginsAnswer(e.start) || !slices.ContainsFunc(e.conn.answers, alike) {
-		return beginsAnswer(e.start), err
+	if resp.StatusCode != http.StatusPartialContent { // which no HEAD gets, as none has a range
+		if err := e.peek(len(statusLine)); err != nil || beginsAnswer(e.start) {
+			return beginsAnswer(e.start), err
+		}
+	}
+	if !slices.ContainsFunc(e.conn.answers, alike) {
+		return false, nil
 	}
 	err := e.peek(comparedBytes)
 	e.body = uint32(e.hash.Sum64())
-	return method == http.MethodHead || slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return alike(a) && a.body == e.body }), err
+	return resp.Request.Method == http.MethodHead || slices.ContainsFunc(e.conn.answers, func(a fingerprint) bool { return alike(a) && a.body == e.body }), err
 }
 
 // peek puts the first n bytes of the body in start, or all if it has fewer.

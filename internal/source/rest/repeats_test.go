@@ -123,33 +123,32 @@ func TestWhatLookalikesCostOnASoundServer(t *testing.T) {
 	t.Parallel()
 	byTime, byHash := dataset.File{Size: 100, Version: `"5f5e1000-64"`}, dataset.File{Size: 100, Version: `"9b2cf535f27731c974343645a3985328"`}
 	for what, c := range map[string]struct {
-		names                string
-		file                 dataset.File
-		sealed               bool
-		repeats, connections int
+		names       string
+		file        dataset.File
+		sealed      bool
+		connections int
 	}{
-		"different files":           {names: "a b c d e f", file: byTime, connections: 1},
+		"different files, and seal": {names: "a b c d e f", file: dataset.File{Size: 100}, sealed: true, connections: 1},
 		"one file":                  {names: "a a a a a a", file: byTime, connections: 1},
 		"one redirect":              {names: "moved moved moved", file: byTime, connections: 1},
-		"identical files":           {names: "a1 a2 a3 a4 a5 a6", file: byTime, repeats: 1, connections: 5},
-		"large identical files":     {names: "a1 a2 a3 a4 a5 a6", file: dataset.File{Size: smallFile + 1, Version: `"5f5e1000-100001"`}, connections: 6},
+		"identical files":           {names: "a1 a2 a3 a4 a5 a6", file: byTime, connections: 6},
 		"identical files, by hash":  {names: "a1 a2 a3 a4 a5 a6", file: byHash, connections: 1},
 		"identical files, and seal": {names: "a1 a2 a3 a4 a5 a6", file: dataset.File{Size: 100}, sealed: true, connections: 3},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			server, repeats := new(stutterer), 0
+			server := new(stutterer)
 			transport := server.transport(t)
 			ask(t.Context(), transport, "HEAD moved")
 			for name := range strings.FieldsSeq(c.names) {
 				if _, err := ask(ForRead(t.Context(), c.file, c.sealed), transport, "GET "+name+" bytes=0-99"); err != nil {
-					repeats++
+					t.Errorf("%s: a read was wasted: %v", what, err)
 				}
 			}
 			if counted, sent := server.traffic.Requests.Load(), 1+len(strings.Fields(c.names)); counted != int64(sent) {
 				t.Errorf("%s: %d requests were counted as %d", what, sent, counted)
 			}
-			if repeats != c.repeats || server.connections != c.connections {
-				t.Errorf("%s: %d reads were wasted and %d connections made, not %d and %d", what, repeats, server.connections, c.repeats, c.connections)
+			if server.connections != c.connections {
+				t.Errorf("%s: %d connections were made, not %d", what, server.connections, c.connections)
 			}
 		})
 	}
