@@ -127,7 +127,11 @@ func Import(ctx context.Context, out string, j *job.Job, p depot.Policy, others 
 			base.packs.noted = nil
 		}
 	}
-	background.MakeRoom(2 * len(j.Files) * j.RootSize()) // for the records of the packs
+	if h.members != nil && len(bases) > 0 {
+		packRecords := len(j.Files)*j.RootSize() + len(h.held)*len(dataset.Hash{})
+		background.MakeRoom(2 * packRecords)
+		st.ExpectRecords(len(h.held), packRecords)
+	}
 	h.rebuildsTable = h.canRebuildTable(bases)
 	if err := h.conclude(bases, p); err != nil {
 		return e, err
