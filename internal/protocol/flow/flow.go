@@ -29,6 +29,7 @@ const (
 	farMargin     = 6.0                    // a whole region waits for an import, and a lost packet stops it for a round trip or two
 	recipesAhead  = 6                      // further pieces are asked of a link on which they take next to no room
 	fastRate      = 20e6                   // bytes a second, from which a meter's memory is too slow a start
+	rampUp        = 5 * time.Second        // before which the peak may be low only because the fleet is starting
 	maxWindow     = 64 << 20
 	memory        = time.Minute // of the peak, of a long queue, and of a limit
 )
@@ -141,5 +142,8 @@ func (c *Controller) queued() float64 {
 		return max(2*queuedPerLink, each*grantTime.Seconds())
 	}
 	least := min(queuedPerLink, each) // no more than a second's worth in all
+	if c.now > rampUp {               // and a third of that will do, but on the thinnest links
+		least = min(least, max(each/3, queuedPerLink/2))
+	}
 	return max(min(each*answerTime.Seconds(), 2*queuedPerLink), least, float64(2*c.pieceSize))
 }
