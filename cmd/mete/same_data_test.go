@@ -100,7 +100,15 @@ func TestARosterThatKeepsChangingHoldsUpNoSync(t *testing.T) {
 	k := newKeeper(t, "--settle", "2s")
 	p := k.agent()
 	p.await(t, "waiting for it to settle", 1) // an agent that starts between the new key and the new roster rightly exits
-	for !bytes.Contains(p.output(), []byte("syncing")) {
+	// A job's first sign is its state folder. On a slow disk, the next roster replaces every job before it has logged anything.
+	begun := func() bool {
+		jobs, _ := os.ReadDir(filepath.Join(k.dir, "out/p0/versions"))
+		return len(jobs) > 0
+	}
+	for deadline := time.Now().Add(hung); !begun(); {
+		if time.Now().After(deadline) {
+			t.Fatalf("no sync begins:\n%s", p.output())
+		}
 		if bytes.Contains(p.output(), []byte("keeps changing")) || p.gone() {
 			t.Fatalf("the vault is blamed:\n%s", p.output())
 		}
