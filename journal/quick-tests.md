@@ -31,13 +31,13 @@ the planted bugs 182, and the static checks and builds 49, one after another. Th
 
 The eleven long tests that ran alone are now parallel, and the sweeps with seats and with followers use all cores.
 One night cannot be split, so `sim` still needs three minutes. CI therefore starts it and the search first, under `chrt --idle`, and runs the static checks and the race detector meanwhile.
-The fleets in fake time run in the same way beside the full sizes. No seed, size or limit changed. The changes were not timed one by one.
+The fleets in fake time run in the same way beside the planted bugs, and not beside the full sizes, which wait for the disk. No seed, size or limit changed. The changes were not timed one by one.
 
 | Option | Result |
 |---|---|
 | `go test ./...` takes those two packages' results from the test cache, which CI empties first | Chosen. CI still runs the README's command, so no new package can be left out. If the cache misses, they only run twice |
 | Run the full sizes and the race detector at once | Not tried. It doubles the load on tests in real time |
-| Make the long nights cheaper | A third of the aimed delay is `View.VoteOf`, whose work the core counts. A change there would alter what the seeds replay |
+| Make the long nights cheaper | A third of the aimed delay is `View.VoteOf`, whose work the core counts. Not tried, since a change there could alter what the seeds replay |
 | `-failfast` for planted bugs | Not tried. The first subtest to fail need not be the one with the expected complaint |
 
 A wrong guess: the simulator was thought to spend much of its time collecting garbage. `GOGC=400` saved 6% of the processor time.
@@ -73,8 +73,11 @@ Smaller fleets would have kept every case. They were not tried, since the bounds
 | `TestAHookThatEditsItsOldVersionLeavesTheNewOneAlone` | By reading: the killed agent's hook made a folder while the test's own was being removed. | A site's folder is removed until it is empty. |
 | `TestS3PrefixThatChangesBetweenPages` | By reading: its bucket changed after the first request, so if that was retried, both listings rightly agreed. | The bucket changes when the second page is asked for. |
 | `TestASlurmJobEndsWhenATaskIsKilled`, under the race detector at a load of 400 | By reading: `stage` compressed its own program before it noticed that the launcher had ended. That took 17 processor seconds there. | It compresses only once the host has answered. The test is unchanged, and takes 2 processor seconds instead of 20. |
+| `TestARosterThatKeepsChangingHoldsUpNoSync` | It rekeyed until the agent logged `syncing`, which follows the job's first syncs. On a slow disk the next roster replaced every job before that, once for 15 minutes. With 60 ms added to each `fsync`, an agent did the same, and finished once the rekeying stopped. | It rekeys until a job's state folder appears, and now has a deadline. It still fails if a new roster restarts `--settle`. |
 | `TestScripts/agent`, unless root | `flip` wrote to a read-only file. | It lifts the mode, and puts it back. |
 | `TestScripts/get-full-disk`, unless root | `mount -o remount` repeats the old options, with a uid from outside the namespace. | It names the source, so none are repeated. |
+
+At its full size, `TestTwentyThousandFiles` once passed its three minutes while still making progress. It had a part of four cores, and a disk that many other jobs kept busy. It is unchanged.
 
 `TestFleets/liars_and_a_bare_vault`, in `lab`, twice convicted no liar beside the other packages' tests. Its night took 18 and 22 s, where 3 is usual, and all copies were exact.
 In 80 runs with busy processors alone it never failed. The first mend ran the three cases that demand a conviction at normal priority, with their disks in memory, which only made them easier.
