@@ -60,27 +60,18 @@ func (a *Advisor) updatePasses() {
 		a.beside = max(a.beside, usual) // several liars have left no proof, so this is no accident
 	}
 	r, ended := a.reviewPass()
-	next, atOnce := nextPass(a.pass, usual, a.now < longJob*a.patience())
+	next, short := max(min(2*a.pass+1, usual), a.pass+1), a.now < longJob*a.patience()
+	if short && usual > 1 {
+		next = max(usual, a.pass+1) + 1
+	}
 	switch {
-	case r.debtors != nil && atOnce:
+	case r.debtors != nil && a.pass < usual && short:
 		a.beginPass(next)
 	case a.pass < a.beside:
 		a.beginPass(a.beside)
 	case ended && a.passIsOver(r) && a.pass < a.job.Peers-1:
 		a.beginPass(min(next, a.job.Peers-1))
 	}
-}
-
-// nextPass returns how many passes follow so many after a mismatch, and whether they need not wait for those to end.
-// In a short job all peers take the same steps, whatever they did beside the download. Otherwise half would wait for the other half at each.
-func nextPass(pass, usual int, short bool) (next int, atOnce bool) {
-	switch {
-	case !short || usual <= 1:
-		return max(min(2*pass+1, usual), pass+1), short && pass < usual
-	case pass <= usual:
-		return usual + 1, true
-	}
-	return pass + 2, false
 }
 
 func (a *Advisor) beginPass(pass int) {
