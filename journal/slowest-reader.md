@@ -25,11 +25,12 @@ Times are in floors. Simulated nights are `all`, with the proportions of `attack
 | A member gets one new link a second, after twelve | The adversary's processor time, in one run each on a busy machine, with the rings' change | 132 s | 51 s |
 | Those two together | Real, quorum, idle machine | 2.13; 580 s for the lab | **2.14**; 521 s |
 | A congested peer divides its requests among 16 links at most | Simulated, checksum, 320 peers: the worst peer's time after the median's | 0.07, 0.25, 0.10 | 0.05, 0.07, 0.06 |
-| All peers of a short job take the same steps of passes | Simulated, checksum, 160 peers | 2.03, 1.50, 1.61, 1.60, 1.56 | 1.83, 1.52, 1.51, 1.61, 1.56 |
+| All peers of a short job take the same steps of passes; **taken out again** | Simulated, checksum, 160 peers | 2.03, 1.50, 1.61, 1.60, 1.56 | 1.83, 1.52, 1.51, 1.61, 1.56 |
 | | The same, in shares | 7.0, 4.3, 4.8, 5.0, 4.9 | 6.5, **4.9**, 4.8, 5.0, 4.9 |
 
 A victim's 32 idle links had cut each useful one to four pieces at a time, so it ran at half its rate for a minute.
-Peers that had seen a lie early went from 5 passes to 7, and the others to 6 and 8. Each half then waited for the other's claims. The common steps cost one needless pass on a lucky night, which is within the bound of L + 3 parts.
+Peers that had seen a lie early went from 5 passes to 7, and the others to 6 and 8. Each half then waited for the other's claims. Common steps should have cost one needless pass on a lucky night.
+But two real nights with crude forgers, of 200 and 60 peers, read 6.7 and 5.4 shares with them, for 3.7 and 3.2 before. That is one run of each on a busy machine, so the cause is not proved. We kept the lower bill.
 
 Gossip also skips two walks over claims that could tell it nothing. They were 3% of a real profile. A simulated night gave the same result in 17.6 s for 18.1, which is within the noise.
 
