@@ -18,5 +18,5 @@ The command is now tied to `stage` as the launchers are. Processes that it has s
 
 ## Open
 
-- `mete-lab sim --seed 740001502`, also at 3ef53098: a finished peer that was cut off for a minute stays for one that finished and died, while a third is paused for good. Its copy is done, and only its exit waits. Not traced.
+- `mete-lab sim --seed 740001502`, also at 3ef53098: a finished peer that was cut off for a minute stays for one that finished and died, while a third is paused for good. Its copy is done, and only its exit waits. It has [since been mended](small-faults-of-fleets.md).
 - An unfinished copy of 991d55c that was begun under `--faults crash`, and resumed under `--faults byzantine` with hashed parts, read up to 154 of its own saved chunks again. With unchanged flags it reads none.

@@ -41,7 +41,7 @@ A start costs about 50 ms: 25 to read the roster and open the job, 12 for handsh
 
 ## Half the rate found a fault
 
-With `-slow 2` the processors should have mattered less, but the worst peer took 1.55 floors, and the median 1.19. One region fell behind and stayed there.
+With `-slow 2` the processors should have mattered less, but the worst peer took 1.55 floors, and the median 1.19. A third of the peers finished some 40 s after the rest.
 At 2 Mbit/s, eight windows of 16 KiB are over half a second, and requests wait behind them. The windows now hold a third of a second's worth in all, and at least 8 KiB each.
 
 | 48 peers, pieces of 2.5 kB, side by side on busy cores | Before | After |
