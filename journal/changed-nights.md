@@ -35,7 +35,7 @@ Single runs on a busy machine. Times are from the phases and profiles of the nig
 | A node waits in a goroutine. Its stopped timer had kept it in memory during the next import | About 20 MiB of an agent's live heap |
 | A guessed ETag is spelt out only after the listing, and can then be borrowed | 8 MiB of an agent's live heap |
 | Garbage is collected before a large table is made, a long listing closes its connections, and garbage has more room at other times | Together: `get` from 269 MiB to 260, and from 346 processor s to 294; `agent` from 301 MiB to 269 |
-| The buffer of an import's records is sized at once | One peer: 248 MiB to 241, but only the first run had a sampler. Three peers on the busy machine: no change from 267 |
+| The buffer of an import's records is sized at once | One peer: 248 MiB to 241, but only the first run had a sampler. Three peers on the busy machine: 267 and 276, after 268 and 266 |
 | A seal's index names the job's own files by number. It had joined the stage's path anew for each | 42 MiB by the profile. A sealed night with changes had 335 MiB live before, and was not run again |
 
 ## Where it stands
@@ -66,7 +66,7 @@ These ran on four busy cores, with the disk's image in memory. The first row is 
 | 50 MB to 100 peers | 12.5 | 3.3 | 38 processor seconds on four cores, as for 51a01f6f. A second run took 9.9 |
 | `verify` of a tree | 0.37 | 0.30 | Not looked into |
 
-**Half a million files with changes still pass 256 MiB.** Three peers peaked at 258 and 259 on the idle machine, and at 266 to 268 on the busy one.
+**Half a million files with changes still pass 256 MiB.** Three peers peaked at 258 and 259 on the idle machine, and at 266 to 276 on the busy one.
 Agents peaked at 269 to 294. Both hold two lists of 50 MiB at once: `get` during the import, and an agent also while it lists beside the node that it still serves.
 
 ## Kills and power cuts
