@@ -49,7 +49,9 @@ func guardCommand(parent string, cmd *exec.Cmd) int {
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	defer Tie(cmd)()
 	status, _ := guard.Run(cmd, 0, func() {
-		_ = syscall.Setpgid(0, 0) // the command stays in the terminal's group, and the guard outlives a kill of that
+		// The command stays in the caller's process group, and the guard outlives a kill of that. If the guard stayed in
+		// the session, the command's end could orphan that group, which gets SIGHUP if one of its members is stopped.
+		_, _ = syscall.Setsid()
 		for {
 			select {
 			case <-terms:
