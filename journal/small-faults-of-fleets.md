@@ -1,7 +1,10 @@
-# Six small faults
+# Seven small faults
 
 **A finished peer never exited** (`mete-lab sim --seed 740001502`). It had released four partners, and then a fifth died before it had heard that one finish. The four could have been its witnesses,
 but they spoke only to partners that had not released them. Now a partner that asks again after its release is told too.
+
+**A peer left too soon** (`--seed 910028828`). A finished partner died behind a partition. Its port had refused this peer, but their call still seemed open when this peer finished.
+So the partner counted as told, and got 30 s to return, not ten minutes. Nothing said on a call now counts as told once the port has refused. Letting a later answer lift that doubt failed, since the answer was an old one.
 
 **A staged command's children outlived `stage`.** The hook's guard became package `guard`, and serves both. The first version had SIGTERM mean both "pass this on" and "your parent has died", and told them apart by its parent's ID.
 An outside test broke that in five tries of six: the signal comes when the parent's thread dies, before the ID changes. Our own test had missed it, since its command ignored SIGTERM.

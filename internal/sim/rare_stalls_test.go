@@ -38,3 +38,9 @@ func TestAPartnerThatStillWaitsIsToldOfThoseThatHaveFinishedAndGone(t *testing.T
 	t.Parallel()
 	run(t, Draw(740001502, 0))
 }
+
+// Peer 1 dies unheard. Its port refuses peer 3, which then finishes while its call still seems open. Peer 1 cannot have heard that.
+func TestAPartnerWhosePortHasRefusedIsNotToldOnAnOldCall(t *testing.T) {
+	t.Parallel()
+	run(t, Draw(910028828, 0))
+}

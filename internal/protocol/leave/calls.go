@@ -44,6 +44,7 @@ type line struct {
 	farewells         []int // members
 	asked             bool  // the last question on it was from a partner that still waited
 	released          bool  // and that question let this peer go
+	stale             bool  // the port has refused another dial, so nobody may be reading it
 }
 
 // Takes reports whether an event of the network is about a call. It comes before Step. A visit
@@ -92,6 +93,8 @@ func (l *Leaver) onNetwork(event step.Event) bool {
 		if l.Takes(e) {
 			l.onDialFailed(l.byPeer[e.Peer], e.Refused)
 			return true
+		} else if p := l.byPeer[e.Peer]; p != nil && p.out != nil && e.Refused {
+			p.out.stale = true
 		}
 	case step.LinkDown:
 		l.onLinkDown(e.Link)
@@ -285,7 +288,7 @@ func (l *Leaver) tend(p *partner) {
 	if p.in != nil {
 		l.say(p, p.in, false)
 	}
-	p.told = l.phase == serving && (p.reach == connected || p.told && p.reach != silent)
+	p.told = l.phase == serving && (p.reach == connected && !p.out.stale || p.told && p.reach != silent)
 }
 
 func (l *Leaver) ask(p *partner) {
