@@ -92,6 +92,11 @@ func (rs Remnants) Touch(j *job.Job, piece int, e dataset.Extent) bool {
 	return false
 }
 
+// HasChunksIn is Touch for the partials that KeepRemnant has recorded.
+func (rs Remnants) HasChunksIn(piece int, e dataset.Extent) bool {
+	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.members == "" && int(r.From) < e.At+e.Size && int(r.To) > e.At })
+}
+
 // HasMembers reports whether KeepMembers has recorded just these for a pack.
 func (rs Remnants) HasMembers(piece int, kept MemberRoots) bool {
 	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.members == string(kept) })
@@ -103,8 +108,8 @@ func (rs Remnants) add(r partial) {
 	}
 }
 
-// KeepRemnant records that data, which is whole chunks and known to be true,
-// lies at this offset of a piece, so that reading the piece will not pay for it.
+// KeepRemnant records that data, which is whole chunks, lies at this offset of a piece, so that reading
+// the piece will not pay for it. It must be known to be true, unless a seal will judge the piece.
 func KeepRemnant(s *store.Store, piece, offset int, data []byte) {
 	record, _ := binary.Append([]byte{partialRecord}, binary.BigEndian,
 		run{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)})

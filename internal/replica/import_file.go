@@ -155,7 +155,10 @@ func (b *fileImport) keepRoots(first, end int) {
 // record takes over the file's extent in a piece, whose bytes are in their place.
 func (b *fileImport) record(piece int, root dataset.Hash) {
 	if b.job.Layout.Packed(b.file) {
-		b.members.set(b.file, b.arrival(0, int(b.job.Files[b.file].Size), root))
+		size := int(b.job.Files[b.file].Size)
+		a := b.arrival(0, size, root)
+		a.settled = a.settled && (b.job.Rule != job.Seal || b.every(0, size, b.borrowsNoChunks))
+		b.members.set(b.file, a)
 		return
 	}
 	at := b.job.Layout.Piece(piece)
@@ -182,6 +185,12 @@ func (b *fileImport) every(offset int64, size int, holds func(old int) bool) boo
 		}
 	}
 	return true
+}
+
+// borrowsNoChunks is false if the file's bytes in one of the base's pieces may be another peer's, which no seal has judged.
+func (b *fileImport) borrowsNoChunks(old int) bool {
+	r := b.base
+	return !r.borrowed[old] || r.hasSettled(old) || !r.remnants.HasChunksIn(old, r.Job.Layout.Extent(b.old, old))
 }
 
 func (r *Replica) hasSettled(piece int) bool {
