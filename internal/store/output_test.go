@@ -311,7 +311,7 @@ func TestOtherUsers(t *testing.T) {
 	const nobody = 65534
 	at := onDisk(t)
 	must(t, os.Mkdir(at.out, 0o750))
-	if os.Chown(at.out, nobody, nobody) != nil {
+	if os.Geteuid() == nobody || os.Chown(at.out, nobody, nobody) != nil {
 		t.Skip("only root can give files away")
 	}
 	must(t, syscall.Chmod(at.out, 0o2750))
