@@ -34,6 +34,27 @@ But two real nights with crude forgers, of 200 and 60 peers, read 6.7 and 5.4 sh
 
 Gossip also skips two walks over claims that could tell it nothing. They were 3% of a real profile. A simulated night gave the same result in 17.6 s for 18.1, which is within the noise.
 
+## The result
+
+These are `attack-800` at aff88238, on 32 cores that ran nothing else, with new seeds. None was run again, and all had 500 exact copies. The host stole the part of the processors that is in brackets.
+
+| Under | Goal | Floors | Worst shares |
+|---|--:|---|---|
+| A seal | 1.5 | 1.46 (26%), 1.24, 1.25 | 1.24, 1.24, 1.19 |
+| A checksum | 2 | **2.21** (28%), **2.02** (9%), 1.52 | 5.30, 6.20, 5.15 |
+| No hash | 2 | **3.15** (38%), **2.33** (15%), 1.86 | 118 each |
+| No hash, `bloat` | 2 | **2.12** (15%), 1.75, 1.74 | 118 each |
+
+Every run with nothing stolen met its goal, but only one night with no hash and all attacks was such a run. There was no time for a run at half the rates.
+`bloat` took 1.57 and 1.61 before the lab was mended, and the difference is not traced. The three runs with most stolen turned away 1,200 to 2,100 dials, and the others none.
+A circle with seven or more liars in a row still needs a second step of passes, which brings a checksum night to about two floors. By its bill, the night of 2.02 was one. Four circles in ten are.
+
+With no liars present and no hash, the typical peer of 800 read 15.94 shares, where `mete plan` forecasts 16.0 for the worst. The worst read **21.2**, for a goal of 17. That machine had a load of 480, which probably made peers suspect each other.
+Twelve peers at 2.5 Gbit/s, under a seal, with two liars and one frozen, took 1.23 floors in one run.
+
+At aff88238, the 17,297 simulated nights with liars from seed 930000000 on kept every promise. So did 18,609 from 910000000 on, with the common steps of passes.
+That sweep had one failure among its 26,551 other nights: in seed 910028828 the check says that a dead peer was left behind by its partner. It fails at 51a01f6f too.
+
 ## Wrong guesses, and options not taken
 
 - We expected the squatters' handshakes and the links to known liars to be what filled the processors. Removing both left the time as it was.
