@@ -244,7 +244,8 @@ func (e *exchange) end() {
 // follow takes an answer's headers. It leaves out those that a server would write anew for a second copy, such as Date.
 func (e *exchange) follow(resp *http.Response) {
 	h := resp.Header
-	head := [...]string{resp.Status, h.Get("Etag"), h.Get("Last-Modified"), h.Get("Content-Length"), h.Get("Content-Range"), h.Get("Location"), h.Get("Content-Location")}
+	head := [...]string{resp.Status, h.Get("Etag"), h.Get("X-Goog-Generation"), h.Get("Last-Modified"),
+		h.Get("Content-Length"), h.Get("Content-Range"), h.Get("Location"), h.Get("Content-Location")}
 	e.head = uint32(maphash.Comparable(fingerprintSeed, head))
 	e.content, e.complete = resp.Body, resp.Body == http.NoBody
 	e.hash.SetSeed(fingerprintSeed)
