@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"time"
+
+	"mete/internal/testport"
 )
 
 // A drainable is a server that can tell when it has dealt with every request of a process that has exited.
@@ -16,8 +18,13 @@ type drainable struct {
 	connections atomic.Int64 // accepted, and not yet served to their end
 }
 
+// startDrainable uses a reserved port, or peers that outlive the server would call whichever test got its port next.
 func startDrainable(handler http.Handler) *drainable {
-	s := &drainable{Server: httptest.NewUnstartedServer(handler)}
+	listener, err := net.Listen("tcp", testport.Reserve())
+	if err != nil {
+		panic(err) // as httptest does
+	}
+	s := &drainable{Server: &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}}
 	s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
