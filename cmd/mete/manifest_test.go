@@ -212,7 +212,10 @@ func TestAStaleSealStopsATreeButNotASingleFile(t *testing.T) {
 	s.seal()
 	s.getAlone(0, s.url)
 	s.publish("genome", []byte("tuesday"))
-	s.getAlone(1, s.url, "--trust-mtime").await(t, "half an upload.*--skip-unfit-seal", 1)
+	refused := s.getAlone(1, s.url, "--trust-mtime")
+	if refused.await(t, "half an upload.*--skip-unfit-seal", 1); bytes.Contains(refused.output(), []byte("going on")) {
+		t.Errorf("a run that was refused says that it goes on:\n%s", refused.output())
+	}
 	s.mustHold("genome", []byte("monday"))
 	s.getAlone(0, s.url, "--trust-mtime", "--skip-unfit-seal")
 	s.mustHold("genome", []byte("tuesday"))

@@ -61,8 +61,11 @@ func (l *Listing) complete(ctx context.Context, src, seals source.Source, t Term
 		}
 	}
 	if unfit != nil {
-		l.Warnings = append(l.Warnings, "going on as if there were no seal: "+unfit.Error())
-		return missing, l.weighUnfit(ctx, src, t, trailer, unfit)
+		err = l.weighUnfit(ctx, src, t, trailer, unfit)
+		if l.needsSeal == nil || t.SkipUnfitSeal { // otherwise the refusal gives the reason
+			l.Warnings = append(l.Warnings, "going on as if there were no seal: "+unfit.Error())
+		}
+		return missing, err
 	} else if l.Seal != nil {
 		l.Files = l.Seal.Files
 		missing = append(missing, unreached(l.Files, linked)...)
