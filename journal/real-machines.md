@@ -46,3 +46,21 @@ Where a region had a slow member or had lost some, its fast peers stood at 97 to
 ## The second question
 
 Is that wait gone on real links, and does the changed data path keep the figures above?
+
+mete is aff88238 here, on 27 fresh machines of the same sizes. The rivals ran once each, between mete's runs.
+
+| | mete | 991d55c | libtorrent |
+|---|---|---|---|
+| Uncapped | 30.2 (19.4), 29.2 (19.9), 32.8 (20.6) | 33.9 (24.8) | 34.2 (27.8) |
+| At 2 Gbit/s | 33.7 (31.5), 31.7 (31.3), 34.4 (30.9) | 37.0 (34.2) | 41.1 (40.5) |
+| The same, and five lose power after 13 s | 36.1 (32.7), 38.2 (31.3) | | |
+| The same after 6 s, and their machines answer nothing | 38.8 (32.2) | | |
+
+That is **1.13 to 1.23 floors on a quiet night, and 1.29 to 1.39 with the power cut.** The fleet read 1.00 or 1.01 copies, and the largest peer took 243 MiB.
+
+In the one uncapped run whose progress we read, one peer of 24 stood at the end, where nine had before. But **the slowest peer is no quicker.** Uncapped, it is a machine that is slow for the whole run.
+After the first two power cuts the last three peers were of one region, and finished together, 3 and 7 s after the median. So a region still waits for something there, which we did not trace.
+
+## The answer
+
+Line rate holds at 2 Gbit/s, with and without the power cut. Uncapped, the typical peer gets 2.7 to 3.0 Gbit/s from start to `done`, where iperf3 got 3.5 within a region. Nothing here says what mete does at 10 or 25.
