@@ -1,0 +1,39 @@
+# A second reading of the tests that changed after 51a01f6f
+
+2027-01-08, up to 9b3fc482, by a reader who wrote none of the changes.
+
+## Faults
+
+**The end of a staged command sent SIGHUP to stopped processes.** `TestThreeNights` twice found a paused agent dead, but never when it ran alone. The command's guard had moved to a process group of its own,
+in the same session. Under `setsid`, cron or a shell that has exited, the command was then all that kept its group from being orphaned. When it ended, the kernel hung up the group's stopped members.
+The guard now takes a session of its own. `TestTheEndOfACommandLeavesAStoppedNeighbourAlone` failed first. I nearly ruled this cause out, because the test program survived, and so did a run under `nohup`.
+
+**A pack of borrowed chunks could count as settled.** A seal job now keeps chunks that a weaker job took on trust. A later job under the same seal left a piece of them unsettled, but not a pack of small files.
+By the code, the seal's table would have stopped that job before `done`, but a job without the seal could then have taken the pack. `TestASealDoesNotSettleAPackThatIsMadeOfBorrowedChunks` failed first.
+
+**Not explained:** `TestWaitingForASealLeavesTheNightItsReads` failed once, and its output was lost. About 2,600 runs of its cases passed, on a busy machine, on two commits and with the race detector.
+In the 192 that were counted, the night took 16 of its 20 reads with a stale seal and 18 with a damaged one, every time. The test is unchanged.
+
+## Verdicts
+
+| Change | As strict? |
+|---|---|
+| Four mock servers send `Content-Location` | **No.** nginx sends none. Without it three of the tests fail: 1,450 `HEAD`s for 1,001, and 42 listings for 21. They still pin what mete chooses to ask. `TestIdenticalAnswersThatCostNoChunkAreAskedForTwiceAtMost` now bounds the rest |
+| "Parts that seem even" takes 4 requests, not 2 | Yes. The count is still exact, and the sizes and hashes are the same. The cost is real, and deliberate |
+| `TestALateSealKeepsWhatAJobWithNoLiarsHadSaved` | Its old demand is reversed on purpose. The new ones guard the same promise, except that packs were not covered; see above |
+| The audit's paid-once, with `Entry.Rest` | Yes. It differs only for even parts, which no earlier night had, and only for a chunk that a part's end cuts. Each side may be read once, and a saved chunk never |
+| closed-links-fill-memory, with 100 liars | Yes. With the leak put back, it fails at 301 MiB after 7,108 calls |
+| One socket for each of the lab's liars | Yes, as far as three pairs of runs show; see below. The raids still open sockets of their own |
+| The burst tests, `frozen_test.go` and `TestBlocksInAnyOrderGiveTheFilesHash` are deleted | Yes. Their code went too. The tests of repeated answers cover a surplus answer, and those of `digest.Part` the hashing |
+| `guard_linux_test.go`, and parts of `one_path_test.go` | Yes. They only moved |
+| The overlapping pass is due at two thirds | Yes. It follows the constant, with the same tolerance. What bounds the age of a check is unchanged |
+| The simulator's tests run side by side | Yes. They have the same seeds, counts and limits |
+| All others | Yes. They add cases, or follow a changed signature. No scenario or script changed, and one planted bug was added |
+
+| Scenario and seed | A socket for each connection | One for each liar |
+|---|---|---|
+| `attack-100`, 1 | 1.73 floors, 5.47 shares, 10 convicted | 1.80, 5.45, 9 |
+| `attack-100`, 3 | 1.90 floors, 4.89 shares, 12 convicted | 1.68, 4.70, 12 |
+| `hostile-seal`, 2 | 1.61 floors, 93 forged pieces sent | 1.58, 137 |
+
+These are the worst peer's figures, from one run each on four shared cores. 800 peers were not compared.
