@@ -1,6 +1,6 @@
 # A second reading of the tests that changed after 51a01f6f
 
-2027-01-08, up to 9b3fc482, by a reader who wrote none of the changes.
+2027-01-08, up to b5ccec8b, by a reader who wrote none of the changes.
 
 ## Faults
 
@@ -28,7 +28,9 @@ In the 192 that were counted, the night took 16 of its 20 reads with a stale sea
 | `guard_linux_test.go`, and parts of `one_path_test.go` | Yes. They only moved |
 | The overlapping pass is due at two thirds | Yes. It follows the constant, with the same tolerance. What bounds the age of a check is unchanged |
 | The simulator's tests run side by side | Yes. They have the same seeds, counts and limits |
-| All others | Yes. They add cases, or follow a changed signature. No scenario or script changed, and one planted bug was added |
+| `TestARosterThatKeepsChangingHoldsUpNoSync` waits for a job's folder, not its log line | Yes, for its bug: it fails at once if a new roster restarts `--settle`. It no longer shows that a job gets past its first syncs between two rosters |
+| `TestAStagedCommandDoesNotOutliveStage`, `allFinishExactly`, and reserved ports for tests' vaults | Yes. The first is stricter, and the others keep their demands |
+| All others | Yes. They add cases, follow a changed signature, or went with a change that was taken back. `TestOtherUsers` now skips for the user nobody. No scenario or script changed, and one planted bug was added |
 
 | Scenario and seed | A socket for each connection | One for each liar |
 |---|---|---|
