@@ -75,3 +75,21 @@ Three peers on four busy cores wrote through bindfs, from nginx. In the slow row
 ## The true archive
 Two peers fetched 40 GB in 4 million chunks over the loopback, each to ext4 over memory, on 32 idle cores, with variant B. They exited after 20.0 and 21.1 s with exact copies, in 222 MiB at most.
 991d55c was at 51% when the trial's time ran out, so it has no figure at that size. At 8 GB it took 26.7 s, where 51a01f6f took 4.4.
+
+## Closing runs
+Commit 1973a0f3 took turns with the relay and 991d55c, on new seeds and a fresh machine with 32 AMD EPYC cores. Its host was busier than the earlier ones: the relay took about a quarter more processor time.
+
+| Scenario | The relay, seconds | mete | 991d55c | mete's time over the relay's | Its processor time over the relay's |
+|---|---|---|---|---|---|
+| `line-rate`; 3 to 13% stolen, so nearly void | 3.71, 3.41, 4.02 | 4.35, 4.23, 4.47 | 10.3, 11.0, 10.1 | 1.17, 1.24, 1.11 | 1.08, 1.15, 1.11 |
+| `line-rate-sealed`, **with a seal made by 991d55c** | 3.41, 3.50, 3.48 | 8.41, 8.28, 8.45 | 22.2, 21.6, 21.9 | **2.47, 2.37, 2.43** | 1.87, 1.80, 1.81 |
+| `line-rate-kill` | 3.64, 3.83, 3.57 | 3.83, 3.73, 4.08 | 9.1, 9.1, 8.7 | 1.05, 0.97, 1.14 | 0.95, 0.87, 1.07 |
+| `line-rate-dozen` | 8.40, 8.33, 8.25 | 8.73, 8.83, 8.80 | 9.2, 9.3, 9.2 | 1.04, 1.06, 1.07 | 0.86, 0.95, 0.87 |
+| `ten-gigabit`, in memory | 5.69, 5.69, 5.76 | 6.63, 6.65, 6.46 | | 1.16, 1.17, 1.12 | 0.89, 0.88, 0.85 |
+| Two peers, 6 GB | 3.05, 2.97, 2.95 | 3.92, 3.96, 3.95 | | 1.29, 1.33, 1.34 | 1.06, 1.10, 1.08 |
+
+- **These runs do not confirm the goal of 1.1 for `line-rate`,** which the best variant above had reached.
+- The last program named makes the seal, which we overlooked. So that row shows that an old seal works, and misses the limit of 1.6. It fixes small pieces and SHA-256. With its own seal, 51a01f6f took 1.23 and 1.20 times the relay; 1973a0f3 was not run so.
+- **`ten-gigabit` misses 3 core-s/GB,** at 3.8 to 3.9, and missed its time twice, by 1.27 floors to 1.25. On an earlier machine 51a01f6f took 1.06 and 1.07 times the relay. The two commits were not run side by side, so a regression is not ruled out.
+- Two peers take most of a second to reach their rate, and their pass ends about 0.4 s late. 51a01f6f took 1.13 in one run, and 1.52 in one with 12% stolen.
+- `mixed-speeds` ended after 49.1 s, where its slowest links need 48. The script dropped the referee's verdict, and the fast peers' times.
