@@ -90,3 +90,5 @@ The copy has a hundred liars take turns, with the same calls, deadline and limit
 -	fmt.Printf("SAW: among %d peers, %d calls of one liar, one at a time, took a peer from %d MiB to %d\n", peers, calls, before, peak())
 +	fmt.Printf("SAW: among %d peers, %d calls of liars, one at a time, took a peer from %d MiB to %d\n", peers, calls, before, peak())
 ```
+
+It fails on 0790001, at 301 MiB, and holds at ad42f7ba, at 67.

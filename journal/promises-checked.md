@@ -131,3 +131,59 @@ The tester also found that ETags such as `"release20270108"` passed for hashes, 
 - A broken server sends a whole answer twice, 3 ms apart, and its files have equal sizes, equal mtimes and no hash. The second answer is taken for the next file's.
   Two runs of four exited with 0, and had 16 and 22 wrong files of 8,000. 3ef53098 had 0, 5 and 7, so the path for bursts of requests probably widens it.
 - A peer that is given wrong sizes for an upload's parts picks another job, and waits.
+
+## The closing checks
+
+**2027-01-08.** The tester wrote none of the product. No run showed a wrong copy, a loss or a saved chunk read again. **But at the last commit that was checked, 6eca4d08, both the promise check and the audit failed.**
+
+### The promise check
+
+Each run took twelve minutes, with the one-line fix above. The first five had four busy cores. The last two had sixteen, shared with the other checks below.
+
+| Commit | First seed | Fleets | Nights | Processes | `done`s | Power cuts | Exit status |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 51a01f6f | 432807000 | 33 | 126 | 1,383 | 1,031 | 44 | 2. Nothing broke, but one kind of night never came up |
+| 89bb479e | 433564000 | 33 | 139 | 1,526 | 1,119 | 61 | 0 |
+| 859432f1 | 434310000 | 40 | 160 | 1,853 | 1,418 | 53 | 0 |
+| ba6281cc | 436601000 | 25 | 93 | 861 | 546 | 51 | 2. As the first, and P32 was not tried |
+| 55fef7d0 | 437324000 | 40 | 152 | 1,767 | 1,277 | 53 | 2. As the first, and the machine's full disk cut one record short |
+| ad42f7ba | 438722000 | 128 | 509 | 5,443 | 4,206 | 153 | 0 |
+| 6eca4d08 | 439600000 | 146 | 580 | 6,677 | 5,634 | 196 | **1,** in three fleets |
+
+None of the three was mended, or run again:
+
+| Seed | Promise | What the record shows |
+|---|---|---|
+| 439600019 | P19 | An agent had used all of its `--max-reads` when a late seal came, and reported a failure. The manual lists that message, but the judge knows no such cause |
+| 439600075 | P22 | An agent began the same job again after half a second, having warned that its disk had no room. `done` gave 10 reads, and the judge counted 12. Two chunks that the first attempt had asked for were served after the second began. We did not trace it in the code |
+| 439600077 | P33 | Every live agent reported the wrong checksum. But a try took 60 to 70 s, and they tried again out of step, so the check never found all of them failed at once |
+
+### The audit
+
+| Commit | Run | Result |
+|---|---|---|
+| 3029adc1 | `AT_ONCE=170 PEERS=100 cmd/audit/all.sh 71000`: 445 fleets in 53 minutes, on four cores | **One failed.** In variant 71089 a peer used 270 MiB. After b4304475 that seed peaked at 197 |
+| aff88238 | Seed 5005: 800 peers under the checksum rule, of which 300 lie | Passed, at 10.5 shares |
+| ad42f7ba | 60 nights, 10 weeks and 100 variants from 72000 | **One failed.** In 72056 two peers paid twice for a chunk of a cut answer, which the guard against repeated answers had held back. After 6d1a0051 that seed passed |
+| 6eca4d08 | The same, from 73000 | **One failed:** variant 73074, below |
+
+In 73074, rot deleted every file by which an agent knows its unfinished state folder, and left only `data` and `jottings`. The agent then refused that folder as not its own, and said to move it away.
+Two other peers were dead, which was all that `--beta` allowed, so the rest waited. 991d55c has the same refusal.
+
+### The other outside checks
+
+They went alike at ad42f7ba and 6eca4d08. All 11 edge cases held, as did the 43 faults that had been found from outside, and the 17 checks of the new commands.
+Of the 97 bugs' checks, [as corrected](outside-checks-corrected.md), 95 held and quorum-reads-many-shares showed. liar-jams-rate-limits could not tell, in any of four runs. Its upload half holds.
+In its download half all peers finish, but it wants 50 calls a second from one liar, and a member may now make one. It was not replaced.
+
+All 35 fuzzers ran for 40 s each at 80bc9c8f, and 1,600 new simulated nights at ba6281cc. They found nothing.
+
+### Other faults found in the last changes
+
+| Fault | Mended by |
+|---|---|
+| On a sound server, identical files cost up to 12% more reads. That passed the ceiling of `mete plan`, and stalled a peer whose `--max-reads` was that ceiling | 682b4fa3 |
+| That peer then blamed its disk | The same |
+| A detached child of a staged command outlived a killed `stage`, in five tries of six | f6195458 |
+
+The audit's [hashed parts](audit-variants.md#uploads-with-hashed-parts) found two more.
