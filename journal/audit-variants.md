@@ -57,3 +57,5 @@ Of the first 32 such fleets, on 51a01f6f, four failed:
 | 70083 | An answer was cut within a part, and the retry began within the last billed chunk | mete's; mended |
 | 70171 | The same. It also took the seal rule, since no file reached a third part and so the parts were even | The second was the draw's, which now gives some file three parts |
 | 70297 | `--rule seal` was refused for seats with small files, since only a fleet with liars asks for their hashes | A limit of mete, with a clear error. Seats now get parts only with two large files |
+
+A fifth, 70128, never began: the process of its liars hung before it had the data. That was on the build with the first fault, and was not traced. The same seed passed at 6eca4d08.
