@@ -123,13 +123,18 @@ func (t *target) backOff(ctx context.Context, err error, r *retries) {
 	if mismatch.Rest > 0 {
 		r.wait, pause = together(time.Now(), t.Every, r.wait, mismatch.Rest)
 	}
-	if errors.Is(err, source.ErrChanged) {
+	outcome := event.Event{Event: event.Failed, Reason: err.Error()}
+	switch {
+	case errors.Is(err, source.ErrChanged):
 		t.Log.Info("the version changed in mid-sync; what is unchanged will be kept")
 		poke(t.stale)
-	} else {
+	case errors.Is(err, source.ErrCeiling): // no read is left for the seal, so it waits as it would for data
+		outcome.Event = event.Waiting
+		t.Status.SetWaiting(outcome.Reason)
+	default:
 		t.Log.Error("the sync failed", "err", err, "retry_in", pause)
 	}
-	t.Report(event.Event{Event: event.Failed, Reason: err.Error()})
+	t.Report(outcome)
 
 	mended, least := make(chan struct{}, 1), r.least
 	defer background(ctx, func(ctx context.Context) {

@@ -186,6 +186,7 @@ type Reporter struct {
 	made   time.Time
 
 	failure, postponed string
+	waiting            string    // why the next job cannot begin
 	looked             time.Time // zero except in an agent
 	succeeded          int64     // Unix time
 	bills              bills
@@ -199,7 +200,7 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.bills.movedEarlier, r.bills.last = r.spent().Moved, nil
-	r.poll, r.began, r.made, r.failure = poll, time.Now(), time.Time{}, ""
+	r.poll, r.began, r.made, r.failure, r.waiting = poll, time.Now(), time.Time{}, "", ""
 	r.report = Report{DataVersion: dataset.Tag(j.Files), Resumed: poll().HeldBytes, Job: Job{
 		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
@@ -234,6 +235,13 @@ func (r *Reporter) SetFailure(reason string) {
 	r.failure = reason
 }
 
+// SetWaiting says why an agent cannot begin its next job. Until the next Follow it is postponed, and has no job.
+func (r *Reporter) SetWaiting(reason string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting, r.failure = reason, ""
+}
+
 // Looked records that an agent has checked the vault. trouble is why it could not sync a new version, if so.
 func (r *Reporter) Looked(trouble string) {
 	r.mu.Lock()
@@ -255,8 +263,11 @@ func (r *Reporter) current() (Report, bool) {
 		to.Seconds, r.made = time.Since(r.began).Seconds(), time.Now()
 	}
 	now := r.report
+	if r.waiting != "" { // its last job has ended
+		now = Report{Cost: now.Cost}
+	}
 	// A long reason would push the whole Report past what its reader takes.
-	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed), maxText), printable(r.postponed, maxText)
+	now.Version, now.Failed, now.Postponed = r.Version, printable(cmp.Or(r.failure, now.Failed), maxText), printable(cmp.Or(r.waiting, r.postponed), maxText)
 	now.Protocol, now.Dataset, now.Succeeded = job.Version, printable(r.Dataset, maxWord), r.succeeded
 	if now.Failed != "" {
 		now.Done, now.Waiting = false, ""
