@@ -33,7 +33,7 @@ Each has an argument that no mend is free. That explains why it is open, and doe
 
 ## Issues that had no test
 
-Five of the ten had none, and nor had A2. `TestEachOpenIssueNamesATest` now demands one. That made twelve open issues, and [the last audit](promises-checked.md#the-audit) added one.
+Five of the ten had none, and nor had A2. `TestEachOpenIssueNamesATest` now demands one. That made twelve open issues, and [the last audit](promises-checked.md#the-audit) added one, which was then [mended for agents](bug-lost-records-block-folder.md).
 
 | Name | Test |
 |---|---|

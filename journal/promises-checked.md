@@ -168,7 +168,7 @@ None of the three was mended, or run again:
 | 6eca4d08 | The same, from 73000 | **One failed:** variant 73074, below |
 
 In 73074, rot deleted every file by which an agent knows its unfinished state folder, and left only `data` and `jottings`. The agent then refused that folder as not its own, and said to move it away.
-Two other peers were dead, which was all that `--beta` allowed, so the rest waited. 991d55c has the same refusal.
+Two other peers were dead, which was all that `--beta` allowed, so the rest waited. 991d55c has the same refusal. An agent now [goes on in a new folder](bug-lost-records-block-folder.md).
 
 ### The other outside checks
 

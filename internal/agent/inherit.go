@@ -20,6 +20,10 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			continue
 		}
 		path := a.versions.path(other)
+		if state.Unrecognised(path) {
+			a.Log.Warn("this state folder holds none of mete's records, so it is left alone; remove it unless it is yours", "state", state.Dir(path))
+			continue
+		}
 		var r *replica.Replica
 		if len(donors) > 0 {
 			r = replica.Defer(path)

@@ -23,6 +23,7 @@ import (
 	"mete/internal/node"
 	"mete/internal/replica"
 	"mete/internal/runner"
+	"mete/internal/state"
 	"mete/internal/store"
 )
 
@@ -87,7 +88,7 @@ func (t *target) Prepare(ctx context.Context, j *job.Job, p *runner.Place) error
 	if depot.StoredAs(t.versions.path(v), j) == j {
 		v = place(all, j)
 	}
-	if v == t.disowned {
+	if v == t.disowned || state.Unrecognised(t.versions.path(v)) {
 		v = versionOf(v.serial+1, j)
 	}
 	p.Out = t.versions.path(v)

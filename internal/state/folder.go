@@ -83,7 +83,7 @@ func (s Folder) Create() error {
 	if err == nil {
 		names, err = s.FS.ReadDir(s.Dir)
 	}
-	if errors.Is(err, disk.ErrForeign) || len(names) > 0 && !slices.ContainsFunc(names, identifies) {
+	if errors.Is(err, disk.ErrForeign) || couldBeAnyones(names) {
 		return fmt.Errorf("%s is %w; move it away, or run as its owner", s.Dir, disk.ErrForeign)
 	}
 	if err != nil {
@@ -95,6 +95,10 @@ func (s Folder) Create() error {
 		_ = s.FS.SetAccess(s.Dir, a) // this is its owner, so the disk may just have no modes
 	}
 	return err
+}
+
+func couldBeAnyones(names []string) bool {
+	return len(names) > 0 && !slices.ContainsFunc(names, identifies)
 }
 
 // MakeFolders creates a folder inside the state folder. If that has gone, so may its disk and its lock, and it is not made again.
@@ -172,6 +176,17 @@ func RemoveServing(out string) { _ = disk.RemoveAll(disk.OS, filepath.Dir(Servin
 func Owned(out string) bool {
 	s, err := FolderOf(disk.OS, out)
 	return err == nil && disk.OwnsFolder(s.Dir)
+}
+
+// Unrecognised reports whether an output's state folder is this user's, but holds only names that could be anyone's.
+// Create refuses such a folder, though it may be one of mete's whose records were lost.
+func Unrecognised(out string) bool {
+	s, err := FolderOf(disk.OS, out)
+	if err != nil || !disk.OwnsFolder(s.Dir) {
+		return false
+	}
+	names, err := s.FS.ReadDir(s.Dir)
+	return err == nil && couldBeAnyones(names)
 }
 
 // WritePrivate replaces a file at any depth in a folder that only this user can enter, and makes
