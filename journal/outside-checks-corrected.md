@@ -64,7 +64,7 @@ func TestABitAlwaysFlipsUntilTheVaultIsMended(t *testing.T) {
 
 ## Two more, after later changes
 
-**junk-claims-freeze-peer** also logged `Status.Visits`, which was deleted as unused. The copy leaves that number out of the line.
+**junk-claims-freeze-peer** also logged `Status.Visits`, which was deleted as unused. The copy leaves that number out of the line. A second reader accepted that.
 
 **closed-links-fill-memory** needs 10,000 offers to be taken up. A member may now call for a link only once a second, so its one liar got 732 in twelve minutes, and the check could not tell.
 The copy has a hundred liars take turns, with the same calls, deadline and limit on memory.
@@ -92,3 +92,59 @@ The copy has a hundred liars take turns, with the same calls, deadline and limit
 ```
 
 It fails on 0790001, at 301 MiB, and holds at ad42f7ba, at 67.
+
+## The promise check's judge of P33
+
+The judge forgot that an agent had reported a wrong checksum as soon as that agent tried again. So it [blamed a fleet](promises-checked.md#the-promise-check) whose agents had all reported it, but were out of step.
+The copy also accepts a live agent that has blamed the checksum in every earlier try, if its present try has taken no longer than the longest of those.
+A second reader accepted it, and it catches eight planted violations. This is the change to `judge.py`:
+
+```diff
+@@ -57,6 +57,7 @@
+         self.signal, self.full, self.status, self.late, self.reports, self.log, self.fresh = None, peer.full, None, False, 0, "", {}
+         self.digest, self.rotted, self.knows = "", None, False  # how its copy was damaged after done; it has logged that
+         self.syncs, self.starved, self.panicked, self.rivalled, self.failed = 0, False, False, False, 0
++        self.tries = []  # each: when it began, its version, and when it first blamed the checksum
+         self.waiting, self.former, self.cuts = False, set(), set()  # the files of a job that it has abandoned; where this job's `saved` ranges begin and end
+ 
+ 
+@@ -253,6 +254,7 @@
+             run.kept = {key: dict(chunks) for key, chunks in d.saved.items()}
+         else:
+             self.counts["jobs not told apart"] += 1
++        run.tries.append({"began": self.at, "version": run.version, "blamed": None})
+         if run.job != d.job or not run.job:
+             same_but_for_seal = run.job and d.job and (run.job[0], *run.job[2:4]) == (d.job[0], *d.job[2:4]) and t["sealed"]
+             d.carried = d.carried + d.reads if same_but_for_seal else 0
+@@ -384,6 +386,8 @@
+     def on_failed(self, e, p, run):
+         self.hold("exit-status", self.cause(p, run, e["reason"]), "beside-verify" if "note-intact" in e["reason"] else "no-cause", "fails: " + e["reason"][:200])
+         run.said, run.failed = "wrong" if "checksum" in e["reason"] else None, self.at
++        for last in run.tries[-1:]:
++            last["blamed"] = (last["blamed"] or self.at) if run.said else None
+ 
+     def on_exit(self, e, p, run):
+         run.status = status = e["status"]
+@@ -527,12 +531,20 @@
+             self.night["faults"] += 1
+             self.night["late-seal"] |= e["what"] == "late-seal"
+ 
++    def tries_again(self, run):
++        """A live agent has blamed the checksum in every earlier try at this version, and its present try is no older than one of those took."""
++        tries = [t for t in run.tries if t["version"] is self.current()]
++        if not self.agent or run.status is not None or len(tries) < 2 or tries[-1] is not run.tries[-1] or run.said or run.failed > tries[-1]["began"]:
++            return False
++        *ended, last = tries
++        return all(t["blamed"] for t in ended) and self.at - last["began"] <= max(t["blamed"] - t["began"] for t in ended)
++
+     def on_deadline(self, e, *_):
+         left = sum(q.run is not None and q.run.status == 0 and not q.run.signal and q.run.began > self.night["at"] for q in self.peers.values())
+         for name in e["peers"]:
+             run, v = self.peers[name].run, self.current()
+             if e["wrong"]:
+-                self.hold("wrong-sum", run and run.said == "wrong", "silent", "has not said that the checksum is wrong", name)
++                self.hold("wrong-sum", run and (run.said == "wrong" or self.tries_again(run)), "silent", "has not said that the checksum is wrong", name)
+                 continue
+             done = run and isinstance(run.said, dict) and run.said["content"] == v["content"] and (self.agent or run.began > self.night["at"])
+             if self.agent and run and not done and self.published[-1]["first"] > max((s["first"] for s in getattr(run, "fits", [])), default=0):
+```

@@ -150,13 +150,13 @@ Each run took twelve minutes, with the one-line fix above. The first five had fo
 | ad42f7ba | 438722000 | 128 | 509 | 5,443 | 4,206 | 153 | 0 |
 | 6eca4d08 | 439600000 | 146 | 580 | 6,677 | 5,634 | 196 | **1,** in three fleets |
 
-None of the three was mended, or run again:
+Two of the three were mete's fault, and one was the judge's:
 
-| Seed | Promise | What the record shows |
-|---|---|---|
-| 439600019 | P19 | An agent had used all of its `--max-reads` when a late seal came, and reported a failure. The manual lists that message, but the judge knows no such cause |
-| 439600075 | P22 | An agent began the same job again after half a second, having warned that its disk had no room. `done` gave 10 reads, and the judge counted 12. Two chunks that the first attempt had asked for were served after the second began. We did not trace it in the code |
-| 439600077 | P33 | Every live agent reported the wrong checksum. But a try took 60 to 70 s, and they tried again out of step, so the check never found all of them failed at once |
+| Seed | Promise | What the record shows | What became of it |
+|---|---|---|---|
+| 439600019 | P19 | An agent had used all of its `--max-reads` when a late seal came, and reported a failure | Mended in 5cb03b13: an agent that cannot pay for a seal's table now waits. The same seed then reached that path, and held |
+| 439600075 | P22 | An agent began the same job again after half a second, having warned that its disk had no room. `done` gave 10 reads, and the judge counted 12. Two chunks that the first attempt had asked for were served after the second began | Mended in df5a6fb0: a full disk had lost the count of reads between two tries. Without `--max-reads`, a process that is killed or exits on a full disk still loses its unsaved count, so P22 no longer says "never" |
+| 439600077 | P33 | Every live agent reported the wrong checksum. But a try took 60 to 70 s, and they tried again out of step, so the check never found all of them failed at once | The judge forgot a report when an agent tried again, and [was corrected](outside-checks-corrected.md#the-promise-checks-judge-of-p33). So was the manual, which had said that agents always retry together |
 
 ### The audit
 
@@ -168,7 +168,13 @@ None of the three was mended, or run again:
 | 6eca4d08 | The same, from 73000 | **One failed:** variant 73074, below |
 
 In 73074, rot deleted every file by which an agent knows its unfinished state folder, and left only `data` and `jottings`. The agent then refused that folder as not its own, and said to move it away.
-Two other peers were dead, which was all that `--beta` allowed, so the rest waited. 991d55c has the same refusal. An agent now [goes on in a new folder](bug-lost-records-block-folder.md).
+Two other peers were dead, which was all that `--beta` allowed, so the rest waited. 991d55c has the same refusal. Since 259ff793 an agent [goes on in a new folder](bug-lost-records-block-folder.md).
+`get` still refuses such a folder, and says so. The seed passes with and without the mend, so it proves nothing. The evidence is a test that failed first.
+
+That test replaced one that asked for the folder to be used again, and a second reader accepted the change. The old test could not pass together with `output-planted.txtar`, which protects a user's folder of the same shape.
+The new one fails if either half of the mend is taken out, and also demands that the folder is left alone. It covers agents only.
+
+A second reader also looked at the audit's [narrowed draw of parts](audit-variants.md#uploads-with-hashed-parts). It hid no fault for seed 70171. But 70297 is a real limit, which [the design notes](../docs/design/checksums.md#uploads-in-parts) now state.
 
 ### The other outside checks
 
