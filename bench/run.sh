@@ -10,7 +10,7 @@
 #   liars   800 peers, of which 300 use every attack: with a seal, with a checksum, and with no hash
 #   after   the night after, when 1% of a file is new, beside rsync
 #
-# With no CASE it runs them all, which takes about an hour on 32 cores, and needs 40 GB in /dev/shm.
+# With no CASE it runs them all, which takes about half an hour on 32 cores, and needs 40 GB in /dev/shm.
 # It exits with 1 if a copy was wrong, a peer failed, or a scenario missed one of its limits.
 # deep, many and after need root, and Debian's b3sum, e2fsprogs, iproute2, nginx-light, python3-libtorrent, rsync and time.
 #
