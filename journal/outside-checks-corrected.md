@@ -148,3 +148,17 @@ A second reader accepted it, and it catches eight planted violations. This is th
              done = run and isinstance(run.said, dict) and run.said["content"] == v["content"] and (self.agent or run.began > self.night["at"])
              if self.agent and run and not done and self.published[-1]["first"] > max((s["first"] for s in getattr(run, "fits", [])), default=0):
 ```
+
+## liar-jams-rate-limits was not corrected
+
+Its download half wants 50 calls a second, so we tried 200 liars in turn, with the same limit and deadline. No try is a fair replacement, and none had a second reader.
+
+| Try | df5a6fb0 | 0790001, which has the bug |
+|---|---|---|
+| `--beta` raised to cover the liars. That selects the direct rule, so nothing is downloaded from peers | All 3 done in 4 s | The same |
+| `--beta` left at 0.25, and one peer given `--overdraft` | **1 of 3 done in 80 s** | The same |
+| As the second, with no calls | All 3 done in 30 s | All 3 done in 33 s |
+| As the second, with calls for the first 30 s only | All 3 done in 72 s | 1 of 3 done in 80 s |
+
+The second try has far more liars than `--beta` allows. Its failure fits [the known cost](bug-liar-jams-rate-limits.md) that each link gets a turn at the limit, which would leave an honest link one turn in 200. We did not count the turns.
+The last row suggests that no debt outlives the liars, but it is one run of an easier workload. `TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt` still covers the bug.

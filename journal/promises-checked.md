@@ -134,7 +134,7 @@ The tester also found that ETags such as `"release20270108"` passed for hashes, 
 
 ## The closing checks
 
-**2027-01-08.** The tester wrote none of the product. No run showed a wrong copy, a loss or a saved chunk read again. **But at the last commit that was checked, 6eca4d08, both the promise check and the audit failed.**
+**2027-01-08.** The tester wrote none of the product. No run showed a wrong copy, a loss or a saved chunk read again. But at 6eca4d08 both the promise check and the audit failed. **[After the mends](#after-the-last-mends) the promise check passed, and the audit failed in one new fleet.**
 
 ### The promise check
 
@@ -193,3 +193,22 @@ All 35 fuzzers ran for 40 s each at 80bc9c8f, and 1,600 new simulated nights at 
 | A detached child of a staged command outlived a killed `stage`, in five tries of six | f6195458 |
 
 The audit's [hashed parts](audit-variants.md#uploads-with-hashed-parts) found two more.
+
+## After the last mends
+
+**2027-01-08.** Another tester, who also wrote none of the product, ran each check once at df5a6fb0. They shared 32 cores with other work, at a load of about 300.
+
+| Check | Result |
+|---|---|
+| The promise check, twelve minutes from seed 440818000, with the one-line fix and the corrected judge | Passed, with status 0: 129 fleets, 524 nights, 5,517 processes, 4,678 `done`s and 173 power cuts |
+| The audit: 60 nights, 10 weeks and 100 variants from 74000 | **One of 170 failed:** variant 74089, below |
+| The 11 edge cases, the 43 faults found from outside and the 17 checks of the new commands | All held |
+| The 97 bugs' checks, as corrected | 95 held, and quorum-reads-many-shares showed. liar-jams-rate-limits could not tell, and [a draft of its replacement failed](outside-checks-corrected.md#liar-jams-rate-limits-was-not-corrected) |
+
+The tester made two false starts. The audit lacked `mete-lab`, and two checks on Slurm lacked their server's script. Neither had got as far as a sync, and both were started again.
+
+**Variant 74089 broke `read-bound`.** Under the direct rule, a peer made 246 reads of 88 chunks, where the audit allows 176. It read all 88, lost power, read 73, lost power again, and then read 85 and finished.
+Each cut came within a second of its last read. It had reported only three chunks as saved, and never read those again. The audit found no wrong copy and no loss.
+
+But the first cut took reads that were nearly seven seconds old, where P14 speaks of two. That run's only `saved` event came 5.8 s after its start. A slow disk on the swamped machine would explain that, but we did not measure it.
+So repeated power cuts can take a peer past twice its ceiling, unless it has `--max-reads`. This was not mended, and the seed was not run again.
