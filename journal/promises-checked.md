@@ -205,7 +205,7 @@ The audit's [hashed parts](audit-variants.md#uploads-with-hashed-parts) found tw
 | The 11 edge cases, the 43 faults found from outside and the 17 checks of the new commands | All held |
 | The 97 bugs' checks, as corrected | 95 held, and quorum-reads-many-shares showed. liar-jams-rate-limits could not tell, and [a draft of its replacement failed](outside-checks-corrected.md#liar-jams-rate-limits-was-not-corrected) |
 
-The tester made two false starts. The audit lacked `mete-lab`, and two checks on Slurm lacked their server's script. Neither had got as far as a sync, and both were started again.
+The tester made two false starts. The audit lacked `mete-lab`, and two checks on Slurm lacked their server's script. Neither had given a verdict, and both were started again, the audit on the same seeds.
 
 **Variant 74089 broke `read-bound`.** Under the direct rule, a peer made 246 reads of 88 chunks, where the audit allows 176. It read all 88, lost power, read 73, lost power again, and then read 85 and finished.
 Each cut came within a second of its last read. It had reported only three chunks as saved, and never read those again. The audit found no wrong copy and no loss.
