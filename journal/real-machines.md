@@ -58,7 +58,7 @@ mete is aff88238 here, on 27 fresh machines of the same sizes. The rivals ran on
 
 That is **1.13 to 1.23 floors on a quiet night, and 1.29 to 1.39 with the power cut.** The fleet read 1.00 or 1.01 copies, and the largest peer took 243 MiB.
 
-In the one uncapped run whose progress we read, one peer of 24 stood at the end, where nine had before. But **the slowest peer is no quicker.** Uncapped, it is a machine that is slow for the whole run.
+In the one uncapped run whose progress we read, one peer of 24 stood at the end, where eight had before. But **the slowest peer is no quicker.** Uncapped, it is a machine that is slow for the whole run.
 After the first two power cuts the last three peers were of one region, and finished together, 3 and 7 s after the median. So a region still waits for something there, which we did not trace.
 
 ## The answer
