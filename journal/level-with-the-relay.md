@@ -93,3 +93,14 @@ Commit 1973a0f3 took turns with the relay and 991d55c, on new seeds and a fresh 
 - **`ten-gigabit` misses 3 core-s/GB,** at 3.8 to 3.9, and missed its time twice, by 1.27 floors to 1.25. On an earlier machine 51a01f6f took 1.06 and 1.07 times the relay. The two commits were not run side by side, so a regression is not ruled out.
 - Two peers take most of a second to reach their rate, and their pass ends about 0.4 s late. 51a01f6f took 1.13 in one run, and 1.52 in one with 12% stolen.
 - `mixed-speeds` ended after 49.1 s, where its slowest links need 48. The script dropped the referee's verdict, and the fast peers' times.
+
+## One more series
+df5a6fb0 took turns with the relay and 51a01f6f on another fresh machine, and made its own seal. Each figure is a time over the relay's, with the part stolen in brackets. The relay's own runs had up to 24% stolen, which flatters the others.
+
+| Scenario | 51a01f6f | df5a6fb0 | Its processor time over the relay's |
+|---|---|---|---|
+| `line-rate` | 1.19 (20%), 1.07 (7%), 1.17 (9%) | 1.10 (19%), 1.05 (6%), **1.50** (25%) | 1.09, 1.10, 1.20 |
+| `line-rate-sealed` | | 1.09 (2%), 1.22 (0%), 1.13 (2%) | 1.12, 1.15, 1.13 |
+| `ten-gigabit` | 1.20 (1%), 1.10 (1%), 1.02 (0%) | 1.16 (2%), 1.27 (5%), 1.02 (0%) | 0.90, 0.95, 0.87 |
+
+The two commits cannot be told apart in this noise, so neither the gain nor a regression is shown. `ten-gigabit` took 3.56 to 3.85 core-s/GB, and missed its time once. `mixed-speeds` held, at 1.16 floors.

@@ -61,3 +61,9 @@ That sweep had one failure among its 26,551 other nights: in seed 910028828 the 
 - Halving the wait for evidence after a pass gained 0.03 to 0.04 floors on two seeds of five. It risks a needless step, and was dropped.
 - Counting exposed peers towards a quorum, as convicts are, would settle pieces far sooner on this night. It helps only against liars that all sign junk, and one damaged read would lower a peer's threshold. It was not built.
 - Raising the credit on an exposure would put the passes beside the download. Junk that forges nothing would then cost four shares. It was not built.
+
+## Two later runs
+
+At df5a6fb0, on 32 otherwise idle cores, the night with no hash and all attacks took 1.78 floors at half the rates, with 7% stolen. The processors were still full for most of its first minute.
+A quiet night with no hash again cost the worst peer **21.2 shares,** and the median one 15.8. So other work on the machine was not the cause, though the fleet itself filled the processors for 20 s.
+3,730 more simulated nights with liars kept every promise at c7aa7799, from seed 950000000 on.
