@@ -89,9 +89,10 @@ The other nine ran on the idle machine.
 | Scenario | Commit | Result | 991d55c |
 |---|---|---|---|
 | `slow-looks-dead` | 6eca4d08 | **1.52,** void with 37% stolen; 1.01 shares. The early run took **1.49** at 92% busy | 1.14 |
+| The same | ae825b9b | 1.16 with 1% stolen; 1.15 shares. It held. One run before it was cut off by our own timeout, with no result | 1.14 |
 | `three-hundred-liars` | 6eca4d08 | 1.35 with 8% stolen; 18.7 shares. The early run took 1.36 | 1.30; 20.2 shares |
 | `thousand` | 8614dd2c | [1.16](thousand-start.md) | 1.19 |
-| The four `line-rate` scenarios, `ten-gigabit` and `mixed-speeds` | 1973a0f3 | See [the closing runs](level-with-the-relay.md#closing-runs). **`ten-gigabit` missed,** as did `line-rate-sealed` with 991d55c's seal. The verdict on `mixed-speeds` was lost | |
+| The four `line-rate` scenarios, `ten-gigabit` and `mixed-speeds` | 1973a0f3 | See [the closing runs](level-with-the-relay.md#closing-runs). **`ten-gigabit` missed,** as did `line-rate-sealed` with 991d55c's seal. `mixed-speeds` held in [a later run](level-with-the-relay.md#one-more-series) | |
 
 ## What is worse than with 991d55c
 
@@ -100,5 +101,5 @@ The goal was that no scenario is over 3% slower. **It is missed,** and no cause 
 - `lossy-regions` took 1.08 and 1.09 in turn with 991d55c's 1.06 and 1.05, and 1.12 to 1.13 in three other runs. 5224fb4 took 1.30 and 1.09, so this is older than the new data path.
 - `restarts` took 41.3 and 39.7 s in turn with 991d55c's 37.1 and 37.1. The worst peer read 0.89 and 0.80 shares, for 0.75 and 0.73. 51a01f6f took 42.0 and 38.8 s.
 - `three-hundred-liars` is 4% slower, though neither of its runs had the whole machine.
-- `slow-looks-dead` has no valid time. `uneven-links`, `partitions`, `liars-majority` and `second-night` were also over 3% slower in their final runs, on a busy machine.
+- `uneven-links`, `partitions`, `liars-majority` and `second-night` were also over 3% slower in their final runs, on a busy machine.
 - Nights with a checksum and forgers read more: 3.7 to 4.2 shares among 200 peers, for 2.2 to 2.4, and 3.2 for 2.35 in `second-night-rough`. Their limits are 7 and 8.
