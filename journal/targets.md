@@ -71,7 +71,7 @@ The guard against [repeated answers](repeated-answers.md) cost small files about
 
 | Target | Reached | Cause of a miss |
 |---|---|---|
-| [The tests](quick-tests.md) in three minutes, and CI in twelve | 89 s on 32 idle cores; 694 s beside other work, with a warm build cache | |
+| [The tests](quick-tests.md) in three minutes, and CI in twelve | 89 s and 534 s, on 32 idle cores. CI began with an empty build cache | |
 | The tests pass on two cores | They did, in 13 minutes, at 51a01f6f or shortly before | |
 | Moving the packages leaves the simulator's fingerprints | It did | |
 | A README under 1,200 words, and a manual of about 10,000 | 1,100; 9,700, and 4,100 more in the list of errors and the glossary | |
