@@ -92,16 +92,6 @@ func (a *Access) Roster() *Roster { return a.roster.Load() }
 // HeardNewcomer reports whether a caller has been turned away that is on r, but was not on the roster of the job.
 func (a *Access) HeardNewcomer(r *Roster) bool { return a.newcomer.Load() == r }
 
-func (a *Access) noteNewcomer(key ed25519.PublicKey) {
-	if a == nil {
-		return
-	}
-	r := a.Roster()
-	if _, ok := r.Find(key); ok {
-		a.newcomer.Store(r)
-	}
-}
-
 // Follow calls Refresh at intervals, and logs refusals, until stop is called.
 func (a *Access) Follow(every time.Duration, log *slog.Logger) (stop func()) {
 	if a == nil {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -34,7 +33,7 @@ const NoMember = -1
 // A Node is the other end of a connection, as its handshake has proved it.
 type Node struct {
 	Index int // in the roster, or NoMember
-	// Name is a member's name, or else the certificate's name, a # and its instanceTag.
+	// Name is a member's name, or else the shownName of the certificate's name, a # and its instanceTag.
 	Name string
 	Key  ed25519.PublicKey // of a member only
 
@@ -86,18 +85,18 @@ func (r *Roster) admit(chain []*x509.Certificate, usage x509.ExtKeyUsage, now ti
 			refusal = err
 			continue
 		}
-		if name, denied := firstMatch(r.Deny, leaf); denied && !a.Secret {
+		if name, denied := firstMatch(r.Deny, leaf, denies); denied && !a.Secret {
 			return Node{}, fmt.Errorf("%w, %q", errDenied, name)
 		}
-		name, follows := firstMatch(a.Followers, leaf)
+		name, follows := firstMatch(a.Followers, leaf, admits)
 		if !follows {
 			var views bool
-			if name, views = firstMatch(a.Viewers, leaf); !views {
+			if name, views = firstMatch(a.Viewers, leaf, admits); !views {
 				refusal = fmt.Errorf("%w, among %.200q", errName, namesOf(leaf))
 				continue
 			}
 		}
-		n := Node{Index: NoMember, Name: fmt.Sprintf("%.200s", name), Viewer: !follows, Authority: a.id(), chain: chain, usage: usage, expires: expires}
+		n := Node{Index: NoMember, Name: shownName(name), Viewer: !follows, Authority: a.id(), chain: chain, usage: usage, expires: expires}
 		if follows {
 			return n, nil
 		}
@@ -153,41 +152,6 @@ func (a Authority) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, now
 		return never, nil
 	}
 	return slices.MinFunc(paths[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter, nil
-}
-
-func namesOf(c *x509.Certificate) []string {
-	names := slices.Clone(c.DNSNames)
-	for _, u := range c.URIs {
-		names = append(names, u.String())
-	}
-	return names
-}
-
-// firstMatch returns the first of a certificate's names that fits one of the patterns. Case does not count in a DNS name.
-func firstMatch(patterns []string, c *x509.Certificate) (name string, ok bool) {
-	for i, name := range namesOf(c) {
-		for _, pattern := range patterns {
-			if matches(pattern, name) || i < len(c.DNSNames) && matches(strings.ToLower(pattern), strings.ToLower(name)) {
-				return name, true
-			}
-		}
-	}
-	return "", false
-}
-
-// matches reports whether name fits a pattern in which * stands for any text, dots and slashes included.
-func matches(pattern, name string) bool {
-	parts := strings.Split(pattern, "*")
-	rest, ok := strings.CutPrefix(name, parts[0])
-	if len(parts) == 1 {
-		return ok && rest == ""
-	}
-	for _, part := range parts[1 : len(parts)-1] {
-		if ok {
-			_, rest, ok = strings.Cut(rest, part)
-		}
-	}
-	return ok && strings.HasSuffix(rest, parts[len(parts)-1])
 }
 
 // Entitled identifies who may have the data: the first 8 bytes of each member's key, in order.

@@ -28,14 +28,23 @@ func (id *Identity) Token(callee int, purpose string, stamp int64) []byte {
 }
 
 // VerifyToken checks a token that was made for this peer, and says who made it.
+// Tokens are made only for members, so at any other node none is valid.
 func (id *Identity) VerifyToken(token []byte, purpose string) (caller int, stamp int64, ok bool) {
-	if len(token) != tokenSize {
+	if len(token) != tokenSize || id.Self == NoMember {
 		return 0, 0, false
 	}
 	key, rest := token[:ed25519.PublicKeySize], token[ed25519.PublicKeySize:]
 	when, signature := rest[:8], rest[8:]
-	caller, ok = id.roster.Find(key)
-	if !ok || ed25519.VerifyWithOptions(key, id.tokenText(id.Self, purpose, when), signature, tokenOptions) != nil {
+	latest := id.trusted()
+	caller, inJob := id.roster.Find(key)
+	if _, enrolled := latest.Find(key); !inJob && !enrolled {
+		return 0, 0, false
+	}
+	if ed25519.VerifyWithOptions(key, id.tokenText(id.Self, purpose, when), signature, tokenOptions) != nil {
+		return 0, 0, false
+	}
+	if !inJob { // TLS will refuse this new member before it can prove its key, so the token is the only proof of its call
+		id.access.newcomer.Store(latest)
 		return 0, 0, false
 	}
 	return caller, int64(binary.BigEndian.Uint64(when)), true

@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"mete/internal/fleet"
 )
 
 const lookupTimeout = 5 * time.Second
@@ -17,6 +19,29 @@ type Resolver interface {
 
 func (tcp) LookupHost(ctx context.Context, host string) ([]string, error) {
 	return net.DefaultResolver.LookupHost(ctx, host)
+}
+
+// LookUpJoin is Network.JoinAddresses, and lets members answer at those addresses from now on.
+func (m *Mesh) LookUpJoin(ctx context.Context) (addresses []string, trouble error) {
+	addresses, trouble = m.cfg.JoinAddresses(ctx)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.joinAddresses = addresses
+	return addresses, trouble
+}
+
+// errRelayed fails a call to a follower's address that a member has answered.
+var errRelayed = errors.New("a member answers at an address that only a follower gave")
+
+// relayed reports whether a member has answered a call at an address that neither the roster nor --join gives.
+// A follower that passes calls on to a member could slow or cut them, and the member would be blamed.
+func (m *Mesh) relayed(c Call) bool {
+	if !c.hearsay || c.Callee.Index == fleet.NoMember || c.Address == c.id.Peer(c.Callee.Index).Addr {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !slices.Contains(m.joinAddresses, c.Address)
 }
 
 // JoinAddresses looks up the names to join, each of which stands for all of its addresses. The list is sorted.

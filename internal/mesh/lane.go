@@ -56,7 +56,9 @@ func (l *Link) dialLane() *lane {
 	if l.Address != "" {
 		to = At(l.Address)
 	}
-	s, secure, err := m.connect(l.socket.ctx, NewCall(m.cfg.Identity, to, LaneProtocol), handshakeTimeout/4, handshakeTimeout/2)
+	call := NewCall(m.cfg.Identity, to, LaneProtocol)
+	call.expect(l.Remote) // whatever comes on a lane counts as the word of the link's other end
+	s, secure, err := m.connect(l.socket.ctx, call, handshakeTimeout/4, handshakeTimeout/2)
 	if err == nil {
 		limit := time.AfterFunc(handshakeTimeout/2, s.cancel)
 		if _, err = secure.Write(l.name[:]); err == nil {
