@@ -21,6 +21,8 @@ type FS interface {
 	ReadStored(name string, buf []byte, offset int64) (int, error)
 	// Pinned reports whether ReadStored would be answered from the page cache all the same.
 	Pinned(name string) bool
+	// HidesWrites reports whether a file in a folder can be written to and keep its size and all its times.
+	HidesWrites(dir string) bool
 	Stat(name string) (Info, error)
 	// ReadDir returns the names in a folder, sorted.
 	ReadDir(name string) ([]string, error)

@@ -118,7 +118,7 @@ func (r Record) Empty() bool {
 // Load returns an output's record, which is empty if it is missing or damaged, or stamps prove nothing there.
 func Load(out string) Record {
 	return Record{sync.OnceValue(func() table {
-		if !tripwire.StampsTell(state.Dir(out)) {
+		if disk.OS.HidesWrites(state.Dir(out)) {
 			return newTable()
 		}
 		written, _ := state.Bytes(state.Intact).Written(out)

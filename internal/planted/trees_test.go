@@ -2,7 +2,7 @@ package planted
 
 // These lie in how the store handles many files, and their times.
 var inTrees = []mutant{
-	{"a late time is not checked again", "store/times.go", "\t\tt.copies.Add(1)\n", "",
+	{"a late time is not checked again", "store/times.go", "\t\tt.noteRetimed(file)\n", "",
 		"store.TestALateTimeHidesNoWrite", "is not checked again"},
 	{"a file with another time is linked", "store/sharing.go", "return hasTime(info, f) || f.Size", "return true || f.Size",
 		"store.TestANewTimeNeverReachesAnOlderVersion", "not the source's"},

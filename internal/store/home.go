@@ -12,6 +12,8 @@ type home struct {
 	dir string
 
 	policy Policy
+	// reserved means that mete chose the output's name, as for an agent's version, so no slip can have led to it.
+	reserved bool
 }
 
 func newHome(fsys disk.FS, out string) (home, error) {

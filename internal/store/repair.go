@@ -18,6 +18,9 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	if err != nil || !staged {
 		return errors.Join(err, s.refit())
 	}
+	if err := s.noteIfForeign(); err != nil {
+		return err
+	}
 	var moving []bool
 	r, err := s.readReceipt(state.Published)
 	if err == nil && r != nil {
@@ -33,7 +36,7 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	}
 	// The damaged files are judged by the old receipt. A crash before the new one is
 	// written leaves the repaired files in doubt, which is the safe side.
-	if err := s.sweep(); err != nil {
+	if err := s.sweep(s.out); err != nil {
 		return disk.Fatal(err)
 	}
 	if r != nil {

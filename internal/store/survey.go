@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"hash/maphash"
-	"io/fs"
 	"slices"
 
 	"mete/internal/disk"
@@ -25,7 +23,7 @@ var markSeed = maphash.MakeSeed()
 // markOf sums up all that is known of a file. Another name with the same mark leads to the same file, unchanged.
 func markOf(info disk.Info) uint64 { return maphash.Comparable(markSeed, info) }
 
-// survey leaves only plain files and writable folders on the stage, and gives the files their times.
+// survey leaves only plain files and writable folders under the dataset's names on the stage, and gives the files their times.
 func (t *files) survey() (*survey, error) {
 	t.moving.Lock()
 	defer t.moving.Unlock()
@@ -64,12 +62,10 @@ func (s *survey) meet(fsys disk.FS, name string, info disk.Info) error {
 		s.spelling.listedUnknown()
 	}
 	switch {
-	case s.published && !ours: // it is left from another job, and a repair must not publish it
-		return cmp.Or(disk.RemoveAll(s.fs, path), fs.SkipDir)
 	case info.Type.IsDir():
 		s.met.Add(name)
 		return s.letWrite(path, info)
-	case info.Type != 0:
+	case info.Type != 0 && ours:
 		return fsys.Remove(path)
 	}
 	s.met.Add(name)

@@ -37,6 +37,7 @@ type FS struct {
 	fuse    int // operations left before the machine stops, or -1
 	stopped bool
 	hook    func(op, name string) error
+	quirks  Quirks
 }
 
 var _ disk.FS = (*FS)(nil)
@@ -251,6 +252,9 @@ func (m *FS) Stat(name string) (info disk.Info, err error) {
 		n := e.before
 		info = disk.Info{Perm: n.access.Perm, Size: int64(len(n.data)), Modified: cmp.Or(n.dated, n.modified), Changed: n.modified + n.touched,
 			ID: n.id, Links: n.links, Link: n.target}
+		if m.quirks.UncountedLinks {
+			info.Links = 1
+		}
 		if n.children != nil {
 			info.Type = fs.ModeDir
 		} else if n.target != "" {
