@@ -16,6 +16,7 @@ import (
 type SavedFile struct {
 	disk.Brief
 	fs      disk.FS
+	name    string // if it is known, a read that fails is tried again past the page cache
 	out     string // whose state folder is on the same disk
 	failure atomic.Pointer[error]
 }
@@ -26,7 +27,7 @@ func OpenSaved(out, name string) (*SavedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &SavedFile{Brief: f, fs: disk.OS, out: out}, nil
+	return &SavedFile{Brief: f, fs: disk.OS, name: name, out: out}, nil
 }
 
 // OpenSavedLater is OpenSaved for a file that has this info, and may well not be read at all.
@@ -35,7 +36,7 @@ func OpenSavedLater(out, name string, info disk.Info) (*SavedFile, error) {
 	if info.Owner != user || info.Perm&disk.OwnerRead == 0 {
 		return OpenSaved(out, name)
 	}
-	return &SavedFile{Brief: &lazyFile{name: name}, fs: disk.OS, out: out}, nil
+	return &SavedFile{Brief: &lazyFile{name: name}, fs: disk.OS, name: name, out: out}, nil
 }
 
 var user = os.Geteuid()
@@ -67,8 +68,8 @@ func (f *SavedFile) ReadAt(buf []byte, offset int64) (n int, err error) {
 	if err := f.Outage(); err != nil {
 		return 0, err
 	}
-	for range 2 {
-		if n, err = f.Brief.ReadAt(buf, offset); err == nil || err == io.EOF {
+	for _, read := range []func([]byte, int64) (int, error){f.Brief.ReadAt, f.readStored} {
+		if n, err = read(buf, offset); err == nil || err == io.EOF {
 			return n, err
 		}
 		if !disk.Damaged(err) || !(home{fs: f.fs, out: f.out}).answers() {
@@ -77,6 +78,33 @@ func (f *SavedFile) ReadAt(buf []byte, offset int64) (n int, err error) {
 		}
 	}
 	return n, err
+}
+
+// readStored reads past the page cache, where one bad block makes its sound neighbours fail too.
+func (f *SavedFile) readStored(buf []byte, offset int64) (int, error) {
+	if f.name == "" {
+		return f.Brief.ReadAt(buf, offset)
+	}
+	data, err := disk.ReadStored(f.fs, f.name, offset, len(buf), disk.StoredBuffer(len(buf)))
+	return copy(buf, data), err
+}
+
+// ReadAround is ReadAt, but goes on behind damage. It puts zeros in place of each block that is
+// unreadable or past the file's end, and tells lost. Its only error is an Outage.
+func (f *SavedFile) ReadAround(buf []byte, offset int64, lost func(from, to int64)) error {
+	n, err := f.ReadAt(buf, offset)
+	for n < len(buf) && f.Outage() == nil {
+		at, part, got := offset+int64(n), buf[n:], 0
+		if err != io.EOF {
+			part = part[:min(len(part), disk.Block-int(at%disk.Block))]
+			got, _ = f.ReadAt(part, at)
+		}
+		if n += len(part); got < len(part) && f.Outage() == nil {
+			clear(part[got:])
+			lost(at+int64(got), offset+int64(n))
+		}
+	}
+	return f.Outage()
 }
 
 // Outage returns the error, if a read has had one, that said nothing of the file's bytes.

@@ -182,7 +182,7 @@ func (t *files) readPack(piece, offset int, buf []byte) (failure error) {
 
 // uncertainty ranks a failed read by how little it tells of the bytes.
 func uncertainty(err error) int {
-	switch err = readError(0, err); {
+	switch err = classify(0, err); {
 	case errors.Is(err, ErrLost):
 		return 0
 	case errors.Is(err, ErrUnreadable):
