@@ -218,6 +218,10 @@ func TestARestoredStageOfAnOlderSyncIsNotPublished(t *testing.T) {
 			} else {
 				s.shell(restore)
 			}
+			if then == "the same job" { // no record names the stray, so it might be a user's
+				s.begin("get").exits(t, 0)
+				s.shell(`test "$(ls -A out/p0.set-aside-1)" = dropped && rm -r out/p0.set-aside-1`)
+			}
 			s.finish("get")
 			if _, err := os.Stat(filepath.Join(s.out(), "folder")); err == nil {
 				t.Error("a stray folder was published")

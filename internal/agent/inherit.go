@@ -37,6 +37,9 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			// A link can't spread damage to a version that is the same data, or is about to go.
 			r.Linkable = a.HardLinks || other.data == v.data || a.Keep == 1 && !a.hook.busy()
 			donors = append(donors, r)
+			if err := store.TakeSpared(a.versions.path(v), path); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		if r != nil {

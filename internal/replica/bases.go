@@ -129,11 +129,14 @@ func reclaimLast(ctx context.Context, out string, finished bool) error {
 		return nil
 	}
 	bases, err := before(out)
-	if err == nil && (finished || len(bases) == 0) && exists(out) && exists(state.StagePath(out)) {
+	if err == nil && (finished || !slices.ContainsFunc(bases, (*Replica).Published)) && exists(out) && exists(state.StagePath(out)) {
 		var own *Replica
 		if own, err = Find(out); own != nil {
 			bases = append(bases, own)
 		}
+	}
+	if err == nil && !slices.ContainsFunc(bases, (*Replica).Published) {
+		return ReclaimUnrecorded(out)
 	}
 	for _, base := range bases {
 		if base.Published() && err == nil {
@@ -143,12 +146,18 @@ func reclaimLast(ctx context.Context, out string, finished bool) error {
 	return err
 }
 
-// before returns the jobs that have been archived beside an output, newest first.
+// before returns the jobs that have been archived beside an output, newest first. The older unfinished ones are closed.
 func before(out string) (bases []*Replica, err error) {
 	jobs, err := store.Archived(out)
 	if err != nil {
 		return nil, err
 	}
+	for i := 1; i < len(jobs); i++ { // a copy that spared a job counts as older than that job
+		if jobs[i-1].Stands && jobs[i].Spared {
+			jobs[i-1], jobs[i] = jobs[i], jobs[i-1]
+		}
+	}
+	open := 0
 	for _, earlier := range jobs {
 		publishedAt := ""
 		if earlier.Stands {
@@ -161,8 +170,10 @@ func before(out string) (bases []*Replica, err error) {
 		case r == nil:
 		case earlier.Stands:
 			bases = append(bases, r.withRepairs()...)
+		case open < openJobs:
+			bases, open = append(bases, r), open+1
 		default:
-			bases = append(bases, r)
+			bases = append(bases, r.close())
 		}
 	}
 	last, err := recall(out)

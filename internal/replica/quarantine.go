@@ -9,7 +9,7 @@ import (
 // quarantined returns the pieces that were not taken only because they were read once, with the sum that could still bear them out.
 func (h *importer) quarantined(bases []*Replica, p depot.Policy) (files []depot.Private) {
 	j, found := h.job, map[int]bool{}
-	for _, r := range bases {
+	for r := range h.opener.each(bases) {
 		if r.Finished() || r.judged(j) || signs(j) || p.HashWasWrong || !j.HashesLike(r.Job) {
 			continue
 		}

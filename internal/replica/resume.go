@@ -20,7 +20,13 @@ func (h *importer) resume(bases []*Replica, policy depot.Policy) error {
 	} else if bases[at].Finished() {
 		return h.resumeFinished(bases[at:])
 	}
-	self := bases[at]
+	for self := range h.opener.each(bases[at : at+1]) {
+		return h.resumeFrom(self, bases, policy)
+	}
+	return h.opener.err
+}
+
+func (h *importer) resumeFrom(self *Replica, bases []*Replica, policy depot.Policy) error {
 	barred := self.barredTo(h.job, policy, bases)
 	wanted := func(piece int) bool {
 		return self.everyFile(piece, func(file int) bool { return !h.job.Spoilt[file] && !barred[file] })

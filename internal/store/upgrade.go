@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"strings"
+
+	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 // This file reads the formats that earlier releases wrote. Nothing else in the package knows of them.
@@ -49,4 +52,12 @@ func (r *receipt) decode(body []byte, fields func(*entry) []any) (err error) {
 		r.entries.Set(string(name), e)
 	}
 	return err
+}
+
+// importOutgoing puts back among the archived jobs the record that release dea0d410 took out just before a switch.
+func (h home) importOutgoing() error {
+	if _, exists, err := disk.Stat(h.fs, h.path(state.Outgoing)); !exists {
+		return err
+	}
+	return h.keep(h.path(state.Outgoing), standsSuffix)
 }
