@@ -94,6 +94,15 @@ func (d *Depot) spareMembers(p store.Piece) {
 	}
 }
 
+// GiveUp takes the place of a Load for a piece that stays unreadable. Of a pack, the files that are sound are spared.
+func (d *Depot) GiveUp(piece int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if p, ok := d.unchecked[piece]; ok {
+		d.spareMembers(p)
+	}
+}
+
 // KeptChunks counts those that a Reading of a pack found here, and so did not pay for. It is 0 for any other piece.
 func (r *Reading) KeptChunks() int {
 	if len(r.extents) < 2 {

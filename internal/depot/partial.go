@@ -18,6 +18,7 @@ import (
 // agreed on before a stop are recorded in the same way, but lie in the piece's saved beginning.
 type partial struct {
 	run
+	kind    byte   // of its record, which says where the chunks came from
 	members string // or else it is whole files of a pack, with these MemberRoots; see KeepMembers
 }
 
@@ -32,7 +33,7 @@ type Remnants map[int][]partial
 
 // Left returns what a job's records hold for a later job: its partials, and the core's records.
 func Left(j *job.Job, records [][]byte) (Remnants, [][]byte) {
-	d := &Depot{job: j, partials: Remnants{}, chunks: map[int64][]byte{}}
+	d := forReplay(j)
 	core := d.replay(records)
 	return d.partials, core
 }
@@ -111,17 +112,41 @@ func (rs Remnants) add(r partial) {
 // KeepRemnant records that data, which is whole chunks, lies at this offset of a piece, so that reading
 // the piece will not pay for it. It must be known to be true, unless a seal will judge the piece.
 func KeepRemnant(s *store.Store, piece, offset int, data []byte) {
-	record, _ := binary.Append([]byte{partialRecord}, binary.BigEndian,
+	keepRun(s, partialRecord, piece, offset, data)
+}
+
+// KeepOwnRemnant is KeepRemnant for chunks that this peer has itself read from the vault.
+func KeepOwnRemnant(s *store.Store, piece, offset int, data []byte) {
+	keepRun(s, ownRunRecord, piece, offset, data)
+}
+
+// KeepUnproved is KeepRemnant for chunks that may be forged, in a file whose hash will judge them; see Reading.Unproved.
+func KeepUnproved(s *store.Store, piece, offset int, data []byte) {
+	keepRun(s, unprovedRecord, piece, offset, data)
+}
+
+// Own reports whether KeepOwnRemnant has recorded every partial of a piece.
+func (rs Remnants) Own(piece int) bool {
+	return !slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind != ownRunRecord })
+}
+
+// Unproved reports whether KeepUnproved has recorded any.
+func (rs Remnants) Unproved(piece int) bool {
+	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind == unprovedRecord })
+}
+
+func keepRun(s *store.Store, kind byte, piece, offset int, data []byte) {
+	record, _ := binary.Append([]byte{kind}, binary.BigEndian,
 		run{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)})
 	s.Append(record)
 }
 
-func (d *Depot) recoverPartial(record []byte) {
+func (d *Depot) recoverPartial(kind byte, record []byte) {
 	var r run
 	_, err := binary.Decode(record, binary.BigEndian, &r)
 	piece := int(r.Piece)
 	if err == nil && piece < d.job.Layout.Pieces() && r.From < r.To && int(r.To) <= d.job.Layout.Piece(piece).Size {
-		d.partials.add(partial{run: r})
+		d.partials.add(partial{run: r, kind: kind})
 	}
 }
 

@@ -15,12 +15,19 @@ func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool
 	if err != nil {
 		return err
 	}
-	was := &Depot{job: j, partials: Remnants{}, chunks: map[int64][]byte{}}
+	was := forReplay(j)
 	if was.parts, err = store.ReadParts(from, past.ID, j.Layout); err != nil {
 		return err
 	}
 	was.replay(past.Records)
-	for piece := range Borrowed(j, past.Records) {
+	borrowed, asked := Borrowed(j, past.Records), wanted
+	wanted = func(piece int) bool { return asked(piece) && !was.partials.Unproved(piece) }
+	for piece := range was.partials { // earlier releases did not mark these under the crash rule
+		if j.Rule == job.Crash && !was.partials.Own(piece) {
+			borrowed[piece] = true
+		}
+	}
+	for piece := range borrowed {
 		if wanted(piece) {
 			NoteBorrowed(s, piece)
 		}
@@ -37,7 +44,9 @@ func Resume(s *store.Store, j *job.Job, from string, wanted func(piece int) bool
 	}
 	for chunk, data := range was.chunks {
 		if piece, _ := j.Layout.Locate(chunk); wanted(piece) {
-			s.Append(spotCheck(chunk, data))
+			if s.Append(spotCheck(chunk, data)); was.readTwice[chunk] {
+				s.Append(secondRead(chunk))
+			}
 		}
 	}
 

@@ -19,6 +19,8 @@ const (
 	pieceEntry = 'w' // the root of the whole piece, whose bytes should be in their place
 	partEntry  = 'b' // an offset in 4 bytes, and the bytes that have arrived from there
 	chunkEntry = 'c' // the same for a spot check
+
+	readHashEntry = 'h' // the piece's ReadHashes
 )
 
 // LogPiece logs the root of a piece that has been read, and is about to be written.
@@ -86,6 +88,8 @@ func (d *Depot) recoverEntry(j store.UnsyncedEntry) {
 		if d.takeLogged(j) != nil {
 			d.unread[j.Piece] = append(d.unread[j.Piece], j)
 		}
+	case kind == readHashEntry:
+		ReadHashes{j.Piece: j.Note[1:]}.Keep(d.Store)
 	case end > at.Size:
 	case kind == chunkEntry:
 		for e := range d.job.Layout.ExtentsIn(j.Piece, offset, end) {
@@ -110,7 +114,7 @@ func (d *Depot) takeLogged(j store.UnsyncedEntry) error {
 	switch {
 	case !logged(d.job, j, data):
 	case j.Was != dataset.Hash{} && j.Was != dataset.Hash(j.Note[1:]): // one of the two is damaged, so this counts as a first read
-		d.parts[j.Piece] = wholePart(d.job.Layout, j.Piece, data)
+		d.parts[j.Piece], d.borrowed[j.Piece] = wholePart(d.job.Layout, j.Piece, data), true // a root of the crash rule does not show whose bytes these are
 	default:
 		d.partials[j.Piece] = []partial{{run: run{uint32(j.Piece), 0, uint32(len(data)), sha256.Sum256(data)}}}
 		delete(d.parts, j.Piece) // which a second read may have corrected

@@ -112,7 +112,13 @@ func (v *Vault) finish(r *pieceRead) {
 		r.young.Reset(quickWrite)
 	}
 	v.onDisk.Add(1)
-	v.depot.LogPiece(r.Piece, read.Root)
+	if read.Unproved = r.Unproved(); read.Unproved {
+		v.depot.Discard(r.Reading)
+		v.depot.Forget(r.Piece, r.Piece+1)
+	} else {
+		v.depot.NoteOwnRead(r.Reading, read.Data)
+		v.depot.LogPiece(r.Piece, read.Root)
+	}
 	v.host.Step(read)
 	v.onDisk.Add(-1)
 	if v.ctx.Err() != nil { // the piece may not have been written, so the last sync must keep it

@@ -14,7 +14,7 @@ var outsideTheCore = []mutant{
 		"fleettest.TestNoSavedChunkIsReadAgainThoughPartsEndWithinChunks", "were read again"},
 	{"recovered bytes believed", "depot/depot.go", "root, made := d.job.Hash(piece, data); d.Holds(", "root, made := d.SavedRoots(piece, piece+1)[piece], part; d.Holds(",
 		"sim.TestDamagedDisksAreRepaired", sim.ErrWrongBytes.Error()},
-	{"the count of reads forgotten", "depot/reading.go", "\td.SetReads(d.Reads())\n", "",
+	{"the count of reads forgotten", "depot/count.go", "\td.SetReads(d.booked)\n", "\td.SetReads(0)\n",
 		"sim.TestRestartsDoNotPassTheCeiling", sim.ErrSavedLost.Error()},
 
 	{"record before data", "store/sync.go",

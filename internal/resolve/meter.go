@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/source"
@@ -24,25 +23,6 @@ type Meter struct {
 	job       *job.Job // that node runs
 	unwritten int64    // chunks that the disk would not take as pending reads
 
-	lastJob   dataset.Hash // of the last node to stop
-	lastReads int64        // what that node had counted
-}
-
-// Stopped keeps a node's final count of reads, which a full disk may have refused.
-func (m *Meter) Stopped(j *job.Job, reads int64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.lastJob, m.lastReads = j.ID, reads
-}
-
-// Unrecorded returns how many reads of the last try at a job are missing from the count that its store has recorded.
-func (m *Meter) Unrecorded(j *job.Job, recorded int64) int64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.lastJob != j.ID {
-		return 0
-	}
-	return max(m.lastReads-recorded, 0)
 }
 
 // An Account is the count of reads that a running job keeps.

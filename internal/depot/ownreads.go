@@ -1,0 +1,85 @@
+package depot
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"mete/internal/digest"
+	"mete/internal/job"
+	"mete/internal/store"
+)
+
+// What a peer has itself read from the vault rests on no other peer's word, so a job with a stricter declaration may keep it.
+// Under most rules the core records such a read by its root. But a liar can forge bytes that have one of the crash rule's
+// roots, and those may come to lie in the read's place. So under that rule the depot records a cryptographic hash of each read.
+
+// readHashSize is the length of the hash of one extent.
+const readHashSize = 16
+
+// A ReadHash names the bytes that the vault gave this peer for one extent. The zero value names none.
+type ReadHash [readHashSize]byte
+
+// HashRead returns the ReadHash of an extent's bytes.
+func HashRead(data []byte) ReadHash {
+	h := digest.NewHash()
+	h.Write(data)
+	return ReadHash(h.Sum(nil))
+}
+
+// ReadHashes has, by piece, the ReadHash of each of its extents, end to end.
+type ReadHashes map[int][]byte
+
+// Of returns that of a piece's nth extent.
+func (hs ReadHashes) Of(piece, nth int) (h ReadHash) {
+	if all := hs[piece]; len(all) >= (nth+1)*readHashSize {
+		h = ReadHash(all[nth*readHashSize:])
+	}
+	return h
+}
+
+// Put sets that of a piece's nth extent, unless h is zero.
+func (hs ReadHashes) Put(piece, nth int, h ReadHash) {
+	if h == (ReadHash{}) {
+		return
+	}
+	if short := (nth+1)*readHashSize - len(hs[piece]); short > 0 {
+		hs[piece] = append(hs[piece], make([]byte, short)...)
+	}
+	copy(hs[piece][nth*readHashSize:], h[:])
+}
+
+// Keep records the hashes in a store, durably as of its next Sync.
+func (hs ReadHashes) Keep(s *store.Store) {
+	for piece, hashes := range hs {
+		s.Append(append(numbered(readHashRecord, piece), hashes...))
+	}
+}
+
+// HashedReads returns what Keep has recorded.
+func HashedReads(records [][]byte) ReadHashes {
+	const head = 1 + 4
+	hs := ReadHashes{}
+	for _, record := range records {
+		for nth := 0; len(record) >= head+(nth+1)*readHashSize && record[0] == readHashRecord; nth++ {
+			hs.Put(int(binary.BigEndian.Uint32(record[1:])), nth, ReadHash(record[head+nth*readHashSize:]))
+		}
+	}
+	return hs
+}
+
+// NoteOwnRead follows a Reading that has given these bytes. Under the crash rule it records the hashes of
+// the extents that have no other peer's chunk in them.
+func (d *Depot) NoteOwnRead(r *Reading, data []byte) {
+	if d.job.Rule != job.Crash {
+		return
+	}
+	hs := ReadHashes{}
+	for nth := range r.extents {
+		if e := &r.extents[nth]; !r.borrows || !e.resumed {
+			hs.Put(r.Piece, nth, HashRead(e.Of(data)))
+		}
+	}
+	if hs.Keep(d.Store); len(hs) > 0 {
+		d.Jot(r.Piece, bytes.Join([][]byte{{readHashEntry}, hs[r.Piece]}, nil))
+	}
+}
