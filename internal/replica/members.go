@@ -27,7 +27,15 @@ func (r *Replica) rootOf(file, piece int) dataset.Hash {
 	if !settled || !layout.Packed(file) {
 		return root
 	}
-	return r.members(piece, root).Root(r.Job, layout.FirstExtent(file)-layout.ExtentsBefore(piece))
+	return r.members(piece, root).Root(r.Job, nthExtent(layout, file, piece))
+}
+
+// nthExtent says which of a piece's extents is the one of a file.
+func nthExtent(layout *dataset.Layout, file, piece int) int {
+	if !layout.Packed(file) {
+		return 0
+	}
+	return layout.FirstExtent(file) - layout.ExtentsBefore(piece)
 }
 
 func (r *Replica) members(piece int, root dataset.Hash) (members depot.MemberRoots) {
