@@ -42,8 +42,8 @@ func (s System) Run(ctx context.Context, root *cobra.Command, args []string) int
 	root.SetErr(s.Stderr)
 	root.SetArgs(args)
 	started := false // errors before a command starts come from parsing its line
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := applySettings(cmd)
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		err := applySettings(cmd, args)
 		started = err == nil
 		return err
 	}

@@ -37,13 +37,13 @@ func (d *datasetFlag) Set(name string) error {
 }
 
 // datasetTables takes the tables of datasets out of a config file, and checks them.
-func datasetTables(file map[string]any) (map[string]map[string]any, error) {
+func datasetTables(file map[string]any) (map[string]layer, error) {
 	all, ok := file[datasetHeading].(map[string]any)
 	if !ok {
 		return nil, nil
 	}
 	delete(file, datasetHeading)
-	tables, agent := map[string]map[string]any{}, agentCommand()
+	tables, agent := map[string]layer{}, agentCommand()
 	agent.Flags().String("url", "", "")
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		table, ok := all[name].(map[string]any)
@@ -53,7 +53,8 @@ func datasetTables(file map[string]any) (map[string]map[string]any, error) {
 		if err := checkDataset(agent, name, table); err != nil {
 			return nil, fmt.Errorf("[dataset.%s]: %w", name, err)
 		}
-		tables[name] = table
+		table["dataset"] = name
+		tables[name] = sectionLayer(table, "[dataset."+name+"]")
 	}
 	return tables, nil
 }
@@ -84,32 +85,55 @@ type configured[F any] struct {
 	flags     *F
 }
 
-// configuredDatasets returns the datasets of the config file in order of name, or the one that --dataset names.
-// The command line overrides a dataset's table, which overrides all other settings.
+// chosenTables returns the names of the config file's datasets in order, or only the one that --dataset names.
+func (s settings) chosenTables() ([]string, error) {
+	names := slices.Sorted(maps.Keys(s.tables))
+	only := s.forDataset("").text("dataset")
+	if only == "" || len(names) == 0 {
+		return names, nil
+	} else if s.tables[only] == nil {
+		return nil, usagef("the config file has no [dataset.%s], but only %q", only, names)
+	}
+	return []string{only}, nil
+}
+
+// tableFor names the table whose settings hold for a command that copies or prices the URL in args. It is "" if there is none.
+func (s settings) tableFor(cmd *cobra.Command, args []string) (string, error) {
+	if len(s.tables) == 0 || len(args) == 0 || args[0] == "" || cmd.Flag("faults") == nil {
+		return "", nil
+	}
+	names, err := s.chosenTables()
+	switch {
+	case err != nil:
+		return "", err
+	case s.forDataset("").text("dataset") != "":
+		return names[0], nil
+	}
+	same := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.tables[name].text("url") != args[0] })
+	switch {
+	case cmd.Name() == "agent" && len(same) < len(names):
+		return "", fmt.Errorf("an agent that is given a URL would not sync the config file's datasets %q; leave the URL out, or choose one with --dataset", names)
+	case len(same) > 1:
+		return "", fmt.Errorf("the config file's datasets %q all have this URL; choose one with --dataset, or give the flags without --config", same)
+	case len(same) == 1:
+		return same[0], nil
+	}
+	return "", nil
+}
+
+// configuredDatasets returns the flags for each of chosenTables.
 func configuredDatasets[F any](cmd *cobra.Command, register func(*F, *pflag.FlagSet)) (datasets []configured[F], err error) {
-	_, tables, err := readConfig(cmd)
-	if err != nil {
-		return nil, usageError{err}
-	}
-	names := slices.Sorted(maps.Keys(tables))
-	if only := cmd.Flag("dataset").Value.String(); only != "" && len(names) > 0 {
-		if tables[only] == nil {
-			return nil, usagef("the config file has no [dataset.%s], but only %q", only, names)
-		}
-		names = []string{only}
-	}
+	s := settingsOf(cmd)
+	names, err := s.chosenTables()
 	for _, name := range names {
-		d, set := configured[F]{name, tables[name]["url"].(string), new(F)}, pflag.NewFlagSet(name, pflag.ContinueOnError)
+		d, set := configured[F]{name, s.tables[name].text("url"), new(F)}, pflag.NewFlagSet(name, pflag.ContinueOnError)
 		register(d.flags, set)
-		tables[name]["dataset"] = name
-		for _, err := range []error{inherit(set, cmd.Flags(), typed), applySection(set, tables[name], nil, 0), inherit(set, cmd.Flags(), nil)} {
-			if err != nil {
-				return nil, usagef("[dataset.%s]: %w", name, err)
-			}
+		if err := s.forDataset(name).apply(set); err != nil {
+			return nil, usageError{err}
 		}
 		datasets = append(datasets, d)
 	}
-	return datasets, nil
+	return datasets, err
 }
 
 // eachDataset runs a command for each dataset of the config file, or once with its own flags if that has none.
@@ -129,27 +153,4 @@ func eachDataset[F any](cmd *cobra.Command, own *F, register func(*F, *pflag.Fla
 		err = errors.Join(err, failure)
 	}
 	return err
-}
-
-// inherit fills in the flags that are not set yet from another set. which, if not nil, chooses among those.
-func inherit(to, from *pflag.FlagSet, which func(*pflag.Flag) bool) (err error) {
-	from.Visit(func(f *pflag.Flag) {
-		if !settable(to.Lookup(f.Name)) || which != nil && !which(f) {
-			return
-		}
-		for _, value := range valuesOf(f) {
-			if err == nil {
-				err = to.Set(f.Name, value)
-			}
-		}
-	})
-	return err
-}
-
-// valuesOf returns what would set another flag to this one's value.
-func valuesOf(f *pflag.Flag) []string {
-	if list, repeated := f.Value.(pflag.SliceValue); repeated {
-		return list.GetSlice()
-	}
-	return []string{f.Value.String()}
 }

@@ -2,17 +2,21 @@ package cli
 
 import (
 	"context"
+	"encoding/gob"
 	"fmt"
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
+	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 )
 
 // A Go program cannot fork once it is done, so 'get --detach' does all its work in a second process from the start.
-// The two share a socket. The worker writes a byte to it when it is done, and stops if the socket ends before that.
+// The two share a socket. The worker reads its settings from it, as they may hold secrets. It writes a byte when it is done,
+// and stops if the socket ends before that.
 
 // detachedVariable gives the worker the number of that socket. It is no setting, so it does not begin with METE_.
 const detachedVariable = "_METE_DETACHED"
@@ -22,11 +26,28 @@ type relayedStatus int
 
 func (s relayedStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 
-// detach runs work in a process of its own, and returns when that calls release or ends.
-func detach(ctx context.Context, work func(ctx context.Context, release func()) error) error {
+// foreground returns the worker's end of the socket, or nil if this process is no worker.
+var foreground = sync.OnceValue(func() *os.File {
 	socket, err := strconv.Atoi(os.Getenv(detachedVariable))
 	if err != nil {
-		if err = awaitWorker(ctx); err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(socket), "foreground")
+})
+
+// receiveSettings gives the worker's flags the values that the foreground process has.
+func receiveSettings(flags *pflag.FlagSet) error {
+	var sent layer
+	if err := gob.NewDecoder(foreground()).Decode(&sent); err != nil {
+		return fmt.Errorf("--detach: receiving the settings: %w", err)
+	}
+	return sent.apply(flags)
+}
+
+// detach runs work in a process of its own, and returns when that calls release or ends.
+func detach(ctx context.Context, flags layer, work func(ctx context.Context, release func()) error) error {
+	if foreground() == nil {
+		if err := awaitWorker(ctx, flags); err != nil {
 			return fmt.Errorf("--detach: %w", err)
 		}
 		return nil
@@ -39,9 +60,8 @@ func detach(ctx context.Context, work func(ctx context.Context, release func()) 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var released atomic.Bool
-	foreground := os.NewFile(uintptr(socket), "foreground")
 	go func() {
-		if foreground.Read(make([]byte, 1)); !released.Load() {
+		if foreground().Read(make([]byte, 1)); !released.Load() {
 			stop()
 		}
 	}()
@@ -52,12 +72,12 @@ func detach(ctx context.Context, work func(ctx context.Context, release func()) 
 		for standard := range 3 {
 			unix.Dup2(int(null.Fd()), standard)
 		}
-		foreground.Write([]byte{0})
+		foreground().Write([]byte{0})
 	})
 }
 
 // awaitWorker starts this command again as the worker, and waits until that is done or has ended.
-func awaitWorker(ctx context.Context) error {
+func awaitWorker(ctx context.Context, flags layer) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err
@@ -77,6 +97,7 @@ func awaitWorker(ctx context.Context) error {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { worker.Process.Signal(unix.SIGTERM) })()
+	gob.NewEncoder(socket).Encode(flags) // this fails only if the worker has ended
 	if n, _ := socket.Read(make([]byte, 1)); n == 1 {
 		return nil
 	}

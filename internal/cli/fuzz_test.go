@@ -16,7 +16,8 @@ func FuzzConfig(f *testing.F) {
 			t.Fatal(err)
 		}
 		cmd, _, _ := Root().Find([]string{"agent"})
-		if cmd.ParseFlags([]string{"--config", path}); applySettings(cmd) != nil {
+		cmd.SetContext(t.Context())
+		if cmd.ParseFlags([]string{"--config", path}); applySettings(cmd, nil) != nil {
 			return
 		}
 		datasets, err := configuredDatasets(cmd, (*agentFlags).register)

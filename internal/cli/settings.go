@@ -1,14 +1,14 @@
 package cli
 
 import (
-	"errors"
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
 	"strings"
 
-	"github.com/BurntSushi/toml"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
@@ -36,6 +36,8 @@ they were given.
 A table [dataset.NAME] holds the url, the out and any other flags of one dataset.
 'mete agent' with no URL syncs them all, and 'mete status' and 'mete sync' cover
 them all; --dataset NAME picks one. Only the command line overrides such a table.
+Given a URL, get, agent, plan and stage take the table that --dataset names, or else
+the one with that url. An empty list, as in exclude = [], overrides a longer one.
 
 A few flags have the name of another command's, but not its meaning. They are set
 only with their command's name, as in METE_VAULT_SEED or under [vault]:
@@ -69,163 +71,143 @@ func reaches(path []string, n int, flag string) bool {
 	return n > 0 || len(path) == 0 || !slices.Contains(homonyms[path[0]], flag)
 }
 
-// applySettings fills in the flags that the command line left out. They then
-// count as given, and only typed tells where a value came from.
-func applySettings(cmd *cobra.Command) error {
-	if cmd.Name() == "help" {
-		return nil // it must work while the settings are wrong
-	}
-	cmd.Flags().Visit(func(f *pflag.Flag) { cmd.Flags().SetAnnotation(f.Name, typedNote, []string{}) })
-	path, environment := strings.Fields(cmd.CommandPath())[1:], variables(os.Environ())
-	if err := applyEnvironment(cmd.Flags(), environment, path); err != nil {
-		return err
-	}
-	if err := applyFile(cmd, path); err != nil {
-		return err
-	}
-	unknown, err := checkVariables(cmd.Root(), environment)
-	if err != nil {
-		return err
-	}
-	if len(unknown) > 0 {
-		logger(cmd).Warn("ignoring variables that are no settings", "names", strings.Join(unknown, " "))
-	}
-	return checkEmpty(cmd.Flags())
+// A setting is what one origin gives for one flag.
+type setting struct {
+	Values []string // one for each time that the flag is repeated; an empty list has none, and still counts as given
+	Origin string   // as errors name it; empty for the command line
 }
 
-// checkEmpty refuses what --sha256 "$SUM" comes to when SUM is unset. Only a flag
-// that is on by default can be switched off with an empty value.
-func checkEmpty(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(f *pflag.Flag) {
-		if f.Value.String() == "" && f.DefValue == "" {
-			err = fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
+// A layer holds settings by the names of their flags.
+type layer map[string]setting
+
+// settings is all that a command has been told. It is read once, since a file may be a pipe, or may change.
+type settings struct {
+	typed   layer
+	tables  map[string]layer // of the config file's datasets, by name
+	general layer            // from the environment and the rest of the file
+}
+
+// forDataset merges the settings that hold for a dataset. One that has no table gets the rest.
+func (s settings) forDataset(name string) layer { return merge(s.typed, s.tables[name], s.general) }
+
+// alternatives are flags that give the same thing in different ways. Either overrides both in a weaker layer.
+var alternatives = map[string]string{"seed": "seed-file", "seed-file": "seed"}
+
+// merge combines layers, the strongest first.
+func merge(layers ...layer) layer {
+	merged := layer{}
+	for _, l := range slices.Backward(layers) {
+		for name := range l {
+			delete(merged, alternatives[name])
 		}
-	})
-	return err
+		maps.Copy(merged, l)
+	}
+	return merged
 }
 
-// readConfig reads and checks the config file, if there is one. It returns the tables of datasets apart from the rest.
-func readConfig(cmd *cobra.Command) (file map[string]any, datasets map[string]map[string]any, err error) {
-	name, _ := cmd.Flags().GetString("config")
-	if name == "" {
-		return nil, nil, nil
+// apply is the one way by which a setting reaches a flag. It skips the settings for which flags has no flag, and
+// only checks those that the command line has set there. It goes on after an error, so that --log-format holds for that.
+func (l layer) apply(flags *pflag.FlagSet) (first error) {
+	for _, name := range slices.Sorted(maps.Keys(l)) {
+		f := flags.Lookup(name)
+		if f == nil || builtIn(f) {
+			continue
+		}
+		err := l[name].set(flags, f)
+		if origin := l[name].Origin; err != nil && origin != "" {
+			err = fmt.Errorf("%s: %w", origin, err)
+		}
+		first = cmp.Or(first, err)
 	}
-	if _, err := toml.DecodeFile(name, &file); err != nil {
-		return nil, nil, fmt.Errorf("--config %s: %w", name, err)
-	}
-	if datasets, err = datasetTables(file); err == nil {
-		err = checkSection(cmd.Root(), file)
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("--config %s: %w; see 'mete help settings'", name, err)
-	}
-	return file, datasets, nil
+	return first
 }
 
-func applyFile(cmd *cobra.Command, path []string) error {
-	file, _, err := readConfig(cmd)
-	if err != nil {
-		return err
+func (s setting) set(flags *pflag.FlagSet, f *pflag.Flag) error {
+	// This is what --sha256 "$SUM" comes to when SUM is unset. Only a flag that is on by default can be switched off so.
+	if slices.Contains(s.Values, "") && (f.DefValue == "" || f.DefValue == "[]") {
+		return fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
+	} else if f.Changed {
+		return nil
 	}
-	if err := applySection(cmd.Flags(), file, path, 0); err != nil {
-		return fmt.Errorf("--config %s: %w", cmd.Flag("config").Value, err)
+	for _, value := range s.Values {
+		if err := flags.Set(f.Name, value); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// typedNote is the annotation of a flag that was given on the command line.
-const typedNote = "typed"
-
-func typed(f *pflag.Flag) bool { return f.Annotations[typedNote] != nil }
-
-func settable(f *pflag.Flag) bool { return f != nil && !f.Changed && !builtIn(f) }
+// given returns the flags that have been set, in a form that sets other flags to the same values.
+func given(flags *pflag.FlagSet) layer {
+	l := layer{}
+	flags.VisitAll(func(f *pflag.Flag) {
+		if list, repeated := f.Value.(pflag.SliceValue); f.Changed && repeated {
+			l[f.Name] = setting{Values: list.GetSlice()}
+		} else if f.Changed {
+			l[f.Name] = setting{Values: []string{f.Value.String()}}
+		}
+	})
+	return l
+}
 
 // builtIn reports whether a flag is cobra's own, as --help is.
 func builtIn(f *pflag.Flag) bool { return f.Annotations[cobra.FlagSetByCobraAnnotation] != nil }
 
-func applyEnvironment(flags *pflag.FlagSet, environment map[string]string, path []string) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		for n := len(path); n >= 0 && settable(f) && err == nil; n-- {
-			variable := variableName(path[:n], f.Name)
-			if value := environment[variable]; value != "" && reaches(path, n, f.Name) {
-				if err = flags.Set(f.Name, value); err != nil {
-					err = fmt.Errorf("$%s: %w", variable, err)
-				}
-			}
-		}
-	})
+type settingsKey struct{}
+
+// settingsOf returns what applySettings has read.
+func settingsOf(cmd *cobra.Command) settings { return cmd.Context().Value(settingsKey{}).(settings) }
+
+// applySettings fills in the flags that the command line left out. They then count as given.
+func applySettings(cmd *cobra.Command, args []string) error {
+	if cmd.Name() == "help" {
+		return nil // it must work while the settings are wrong
+	} else if cmd.Flag("detach") != nil && foreground() != nil {
+		return receiveSettings(cmd.Flags())
+	}
+	environment := variables(os.Environ())
+	s, err := readSettings(cmd, environment)
+	var dataset string
+	if err == nil {
+		dataset, err = s.tableFor(cmd, args)
+	}
+	if err := cmp.Or(err, s.forDataset(dataset).apply(cmd.Flags())); err != nil {
+		return err
+	}
+	cmd.SetContext(context.WithValue(cmd.Context(), settingsKey{}, s))
+	unknown, err := checkVariables(cmd.Root(), environment)
+	if len(unknown) > 0 {
+		logger(cmd).Warn("ignoring variables that are no settings", "names", strings.Join(unknown, " "))
+	}
 	return err
 }
 
-// applySection follows path into the file, and applies the innermost section first. section is that of path[:depth].
-func applySection(flags *pflag.FlagSet, section map[string]any, path []string, depth int) error {
-	if depth < len(path) {
-		inner, _ := section[path[depth]].(map[string]any)
-		if err := applySection(flags, inner, path, depth+1); err != nil {
-			return err
-		}
+// readSettings returns the settings of the command line and the environment even if the file cannot be used.
+func readSettings(cmd *cobra.Command, environment map[string]string) (settings, error) {
+	path := strings.Fields(cmd.CommandPath())[1:]
+	s := settings{typed: given(cmd.Flags()), general: environmentLayer(cmd.Flags(), environment, path)}
+	name := s.forDataset("").text("config")
+	if name == "" {
+		return s, nil
 	}
-	for key, value := range section {
-		if _, heading := value.(map[string]any); !heading && settable(flags.Lookup(key)) && reaches(path, depth, key) {
-			if err := setFromFile(flags, key, value); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	file, tables, err := readConfig(cmd.Root(), name, path)
+	s.general, s.tables = merge(s.general, file), tables
+	return s, err
 }
 
-// setFromFile gives a flag its value from the config file. A list stands for repeating the flag.
-func setFromFile(flags *pflag.FlagSet, key string, value any) error {
-	list, isList := value.([]any)
-	if !isList {
-		return flags.Set(key, fmt.Sprint(value))
-	}
-	for _, item := range list {
-		if text, ok := item.(string); !ok {
-			return fmt.Errorf("%q must be a list of strings", key)
-		} else if err := flags.Set(key, text); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+// text returns the value of a flag that is no list, or "".
+func (l layer) text(flag string) string { return strings.Join(l[flag].Values, "") }
 
-// listSettings are the flags that may be a list in the config file.
-var listSettings = []string{"include", "exclude", "join"}
-
-// checkSection checks the whole file, also the parts for other commands: a
-// misspelt "faults" that went unnoticed would leave a fleet trusting its liars.
-func checkSection(cmd *cobra.Command, section map[string]any) error {
-	for _, key := range slices.Sorted(maps.Keys(section)) {
-		value := section[key]
-		if _, isList := value.([]any); isList && slices.Contains(listSettings, key) {
-			value = "" // setFromFile checks the items
-		}
-		switch value := value.(type) {
-		case map[string]any:
-			i := slices.IndexFunc(cmd.Commands(), func(sub *cobra.Command) bool { return sub.Name() == key })
-			if i < 0 {
-				return fmt.Errorf("there is a heading for '%s %s', which is not a command", cmd.CommandPath(), key)
+// environmentLayer picks the variables for the flags of the command at path.
+func environmentLayer(flags *pflag.FlagSet, environment map[string]string, path []string) (merged layer) {
+	for n := range len(path) + 1 {
+		l := layer{}
+		flags.VisitAll(func(f *pflag.Flag) {
+			if variable := variableName(path[:n], f.Name); environment[variable] != "" && reaches(path, n, f.Name) {
+				l[f.Name] = setting{[]string{environment[variable]}, "$" + variable}
 			}
-			if err := checkSection(cmd.Commands()[i], value); err != nil {
-				return err
-			}
-		case string, bool, int64, float64:
-			if key == "config" {
-				return errors.New("one file cannot name another")
-			}
-			if !hasFlag(cmd, key) {
-				return fmt.Errorf("%q is not a flag of '%s', or of any command under it", key, cmd.CommandPath())
-			}
-		default:
-			return fmt.Errorf("%q must be a string, a number, true or false", key)
-		}
+		})
+		merged = merge(l, merged)
 	}
-	return nil
-}
-
-func hasFlag(cmd *cobra.Command, name string) bool {
-	return cmd.Flags().Lookup(name) != nil ||
-		slices.ContainsFunc(cmd.Commands(), func(sub *cobra.Command) bool { return hasFlag(sub, name) })
+	return merged
 }

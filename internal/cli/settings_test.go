@@ -39,7 +39,8 @@ func TestASettingForOneCommandLeavesAnotherAlone(t *testing.T) {
 				t.Setenv(s.variable, s.value)
 				cmd, _, _ := Root().Find(path)
 				cmd.ParseFlags(nil)
-				if err := applySettings(cmd); err != nil {
+				cmd.SetContext(t.Context())
+				if err := applySettings(cmd, nil); err != nil {
 					t.Fatal(err)
 				}
 				if f := cmd.Flag(c.flag); f.Changed != (s.want != "") || f.Changed && f.Value.String() != s.want {

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,38 +14,16 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"mete/internal/resolve"
-	"mete/internal/source"
 	"mete/internal/stage"
 )
 
 func init() { commands = append(commands, stageCommand) }
 
-var (
-	// notStaged are the flags of get whose work stage does itself.
-	notStaged = []string{"fleet", "key", "listen", "linger", "secret", "cert", "join", "region", "advertise", "members", "dataset"}
-	// notSent are those that act on the coordinator alone, or have their own place in a Task.
-	notSent = []string{"out", "timeout", "json", "log-format"}
-	// fileFlags name a file on this machine, which the hosts are sent.
-	fileFlags = []string{"credentials", "checksums", "seal", "seed-file", "files-from"}
-	// sentVariables are those that a source with this scheme needs. ssh would not pass them on.
-	sentVariables = map[string][]string{
-		"http":  {source.CredentialsEnv},
-		"https": {source.CredentialsEnv},
-		"s3": {source.AnonymousEnv, "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN",
-			"AWS_REGION", "AWS_DEFAULT_REGION", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3", "AWS_EC2_METADATA_DISABLED"},
-		"gs": {"STORAGE_EMULATOR_HOST", "GOOGLE_CLOUD_PROJECT"},
-		"az": {"AZURE_STORAGE_CONNECTION_STRING", "AZURE_STORAGE_ACCOUNT", "AZURE_STORAGE_KEY", "AZURE_STORAGE_SAS_TOKEN", "AZURE_STORAGE_ANON",
-			"AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET", "AZURE_TOKEN_CREDENTIALS"},
-		"hf": {"HF_ENDPOINT", "HF_TOKEN"},
-	}
-)
+// notStaged are the flags of get whose work stage does itself.
+var notStaged = []string{"fleet", "key", "listen", "linger", "secret", "cert", "join", "region", "advertise", "members", "dataset"}
 
 // slowLogin is the least that the hosts wait for one more to be launched, however small --patience is.
 const slowLogin = 5 * time.Second
-
-// maxSentFile bounds each of fileFlags.
-const maxSentFile = 256 << 20
 
 type stageFlags struct {
 	getFlags
@@ -136,7 +112,7 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	if s.set.Changed("overdraft") {
 		cfg.Tolerated = len(cfg.Hosts)
 	}
-	if cfg.Task, err = s.task(rawURL); err != nil {
+	if cfg.Task, err = s.task(ctx, rawURL); err != nil {
 		return err
 	}
 	if err := checkTask(cfg.Task); err != nil {
@@ -189,63 +165,4 @@ func stagedCommand(ctx context.Context, words []string) (func() error, error) {
 		}
 		return err
 	}, nil
-}
-
-// task gathers what the hosts need of this machine's flags, settings, files and environment.
-func (s *stageFlags) task(rawURL string) (task stage.Task, err error) {
-	if path, ok := source.LocalPath(rawURL); ok && !filepath.IsAbs(path) { // a shared folder, and the hosts start elsewhere
-		here, err := os.Getwd()
-		if err != nil {
-			return task, err
-		}
-		rawURL = here + "/" + rawURL
-	}
-	task = stage.Task{URL: rawURL, Out: s.out, Files: map[string]stage.File{}, Env: map[string]string{}}
-	s.set.VisitAll(func(f *pflag.Flag) {
-		values := valuesOf(f)
-		switch {
-		case !f.Changed || slices.Contains(notSent, f.Name) || err != nil:
-			return
-		case slices.Contains(fileFlags, f.Name) && !resolve.IsURL(values[0]):
-			if task.Files[f.Name], err = readToSend(values[0]); err != nil {
-				err = fmt.Errorf("--%s: %w", f.Name, err)
-			}
-			return
-		}
-		for _, value := range values {
-			task.Flags = append(task.Flags, "--"+f.Name+"="+value)
-		}
-	})
-	for _, location := range []string{rawURL, s.seal, s.checksums} {
-		scheme, _, _ := strings.Cut(location, "://")
-		for _, name := range sentVariables[strings.ToLower(scheme)] {
-			if value := os.Getenv(name); value != "" {
-				task.Env[name] = value
-			}
-		}
-	}
-	return task, err
-}
-
-func readToSend(path string) (stage.File, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return stage.File{}, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxSentFile+1))
-	if len(data) > maxSentFile {
-		err = fmt.Errorf("%s is over the %d MiB that stage sends to each host; serve it, and give its URL", path, maxSentFile>>20)
-	}
-	return stage.File{Path: path, Data: data}, err
-}
-
-// checkTask finds the mistakes that every host would, before any is launched.
-func checkTask(task stage.Task) error {
-	g, files, err := flagsOf(task)
-	defer files.close()
-	if err == nil {
-		_, err = g.terms(task.URL)
-	}
-	return files.explain(err)
 }

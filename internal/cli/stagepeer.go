@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -43,9 +42,7 @@ func stagePeerCommand() *cobra.Command {
 
 // workOn runs 'mete get' for one round.
 func workOn(ctx context.Context, a stage.Assignment) stage.End {
-	for name, value := range a.Env {
-		os.Setenv(name, value)
-	}
+	adoptEnvironment(a.Env)
 	g, files, err := flagsOf(a.Task)
 	defer files.close()
 	if err == nil {
@@ -74,18 +71,21 @@ func workOn(ctx context.Context, a stage.Assignment) stage.End {
 
 // flagsOf returns the flags of the get that carries out a task. That serves until it is stopped, since the coordinator knows when all are done.
 func flagsOf(task stage.Task) (*getFlags, sentFiles, error) {
-	args, files := slices.Concat(task.Flags, []string{"--out=" + task.Out, "--linger=8760h", "--log-format=json"}), sentFiles{}
+	flags, files := layer{"out": {Values: []string{task.Out}}, "linger": {Values: []string{"8760h"}}, "log-format": {Values: []string{"json"}}}, sentFiles{}
+	for flag, values := range task.Flags {
+		flags[flag] = setting{Values: values}
+	}
 	for flag, sent := range task.Files {
 		file, err := sent.Open()
 		if err != nil {
 			return nil, files, fmt.Errorf("--%s: %w", flag, err)
 		}
 		path := fmt.Sprint("/dev/fd/", file.Fd())
-		files[path], args = sentFile{file, sent.Path}, append(args, "--"+flag+"="+path)
+		files[path], flags[flag] = sentFile{file, sent.Path}, setting{Values: []string{path}}
 	}
 	g, set := new(getFlags), pflag.NewFlagSet("get", pflag.ContinueOnError)
 	g.register(set)
-	return g, files, set.Parse(args)
+	return g, files, flags.apply(set)
 }
 
 // sentFiles holds a task's files open, by the paths that the flags now give.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/ed25519"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,7 +17,7 @@ import (
 // The coordinator and a peer talk over the launcher's standard input and output, in lines of JSON:
 //
 //	peer         Build
-//	coordinator  the Task and a post, if that build is its own
+//	coordinator  the Task, which alone is in gob, and a post, if that build is its own
 //	peer         Ready
 //	coordinator  a Round, any number of times
 //	peer         Job, Event, Log and End, each with its round's number
@@ -27,9 +28,18 @@ import (
 // A Task is what every host is to do. It may hold secrets, so it travels only on standard input.
 type Task struct {
 	URL, Out string
-	Flags    []string        // of 'mete get', each as --name=value
-	Files    map[string]File // by the flag that names each
-	Env      map[string]string
+	Flags    map[string][]string // the values of each flag of 'mete get'
+	Files    map[string]File     // by the flag that names each
+	Env      map[string]string   // an empty variable is to be unset
+}
+
+// encode returns the task as it is sent. JSON would change each byte of a path or a password that is not UTF-8.
+func (t Task) encode() []byte {
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(t); err != nil {
+		panic(err) // it is plain data
+	}
+	return encoded.Bytes()
 }
 
 // A File is one of the coordinator's that every host needs.

@@ -79,7 +79,7 @@ type coordinator struct {
 // are done or ctx has ended. If ctx has a deadline, hosts that cannot be reached are tried until then.
 // ctx has no bearing on a Command that has begun, whose error is returned if no host has failed.
 func Run(ctx context.Context, cfg Config) (err error) {
-	c := &coordinator{Config: cfg, task: jsonLine(cfg.Task), turns: make(chan struct{}, launchesAtOnce), updates: make(chan update, len(cfg.Hosts))}
+	c := &coordinator{Config: cfg, task: cfg.Task.encode(), turns: make(chan struct{}, launchesAtOnce), updates: make(chan update, len(cfg.Hosts))}
 	if c.build, err = buildOf(cfg.Version); err != nil {
 		return err
 	}
