@@ -21,6 +21,7 @@ const (
 	PaidOnce        Promise = "paid-once"
 	ReadBound       Promise = "read-bound"
 	MaxReads        Promise = "max-reads"
+	TrueCount       Promise = "true-count"
 	RightRule       Promise = "right-rule"
 	NoFalseGuilt    Promise = "no-false-guilt"
 	Finishes        Promise = "finishes"
@@ -149,11 +150,14 @@ type diskHistory struct {
 	served  map[int]bool
 	syncs   [2]time.Duration // when it last reported something saved, and so had synced, and the time before that; the older is first
 	reads   int
-	job     string // the last that was begun on it
-	damaged bool   // and not yet called done again
-	needy   bool   // damaged or rolled back, and no process has begun on it since
-	version int    // the vault's, when a process last began on it
-	whole   int    // one more than the version that was last called done on it; 0 if none was
+	counted int           // of those, the ones that a living process asked for
+	atStake map[int]Entry // what the process that last lost power had been served
+	lost    int           // of those, the ones that were served again
+	job     string        // the last that was begun on it
+	damaged bool          // and not yet called done again
+	needy   bool          // damaged or rolled back, and no process has begun on it since
+	version int           // the vault's, when a process last began on it
+	whole   int           // one more than the version that was last called done on it; 0 if none was
 }
 
 func newDiskHistory() diskHistory {
@@ -162,6 +166,7 @@ func newDiskHistory() diskHistory {
 
 func (d diskHistory) clone() diskHistory {
 	d.saved, d.paid, d.served = maps.Clone(d.saved), maps.Clone(d.paid), maps.Clone(d.served)
+	d.atStake = maps.Clone(d.atStake)
 	return d
 }
 
@@ -222,6 +227,7 @@ func (h *history) take(e Entry) {
 		clear(h.run.fresh)
 	case PowerLost: // no program can keep a read while its disk has yet to answer a sync
 		maps.DeleteFunc(h.disk.paid, func(_ int, when time.Duration) bool { return when > h.disk.syncs[0] })
+		h.disk.atStake, h.disk.lost = maps.Clone(h.run.last), 0
 	case Saved:
 		h.disk.syncs = [2]time.Duration{h.disk.syncs[1], e.At}
 		for chunk := range e.Ranges.set() {
@@ -234,6 +240,11 @@ func (h *history) take(e Entry) {
 		h.kept(e.Ranges.set(), "its folder lacks the true bytes")
 	case Output:
 		h.sawOutput(e)
+	case Counted:
+		// A new version, or a new job after done, begins a new count.
+		if len(h.versions) == 1 && h.disk.whole == 0 && h.terms.Form != withDatasets && e.N < h.disk.counted {
+			h.broke(TrueCount, "says done after %d reads, but was served %d", e.N, h.disk.counted)
+		}
 	case Done:
 		h.done()
 	case Convicted:
@@ -273,7 +284,7 @@ func (h *history) forgetVersion() {
 	d := &h.disk
 	maps.DeleteFunc(d.saved, func(chunk int, _ time.Duration) bool { return chunk >= h.terms.Steady })
 	clear(h.run.fresh)
-	d.paid, d.served, d.reads = map[int]time.Duration{}, map[int]bool{}, 0
+	d.paid, d.served, d.reads, d.atStake = map[int]time.Duration{}, map[int]bool{}, 0, nil
 }
 
 // forgetReads has the peer owe a read of its own for each chunk of the file that changes.
@@ -323,6 +334,7 @@ func (h *history) served(e Entry) {
 	}
 	if h.run.fresh != nil && e.Asked > h.run.began && !h.outdated() { // and not by a process that is now dead
 		h.run.fresh[bytes], h.run.last[bytes] = moment{e.At, h.run.reports}, e
+		d.counted++
 		h.run.reader = h.run.reader || e.N < h.terms.Chunks
 	}
 	if e.Text != replaced || e.N < h.terms.Steady {
@@ -334,6 +346,12 @@ func (h *history) served(e Entry) {
 	// A read that a fault cut short may be repeated; PaidOnce limits that.
 	if len(d.served) > h.terms.Bound || d.reads > 2*h.terms.Bound {
 		h.broke(ReadBound, "has made %d reads of %d chunks, against a bound of %d", d.reads, len(d.served), h.terms.Bound)
+	}
+	if _, again := d.atStake[bytes]; again {
+		delete(d.atStake, bytes)
+		if d.lost++; h.terms.PowerCut > 0 && d.lost > h.terms.PowerCut {
+			h.broke(ReadBound, "lost over %d reads to one power cut", h.terms.PowerCut)
+		}
 	}
 	if h.run.ceiling > 0 && d.reads > h.run.ceiling {
 		h.broke(MaxReads, "passes its ceiling of %d", h.run.ceiling)
@@ -411,7 +429,7 @@ func (h *history) beginJob(id string) {
 	d := &h.disk
 	if h.terms.Form == byStage && id != d.job {
 		clear(h.run.fresh)
-		d.paid, d.served, d.reads = map[int]time.Duration{}, map[int]bool{}, 0
+		d.paid, d.served, d.reads, d.atStake = map[int]time.Duration{}, map[int]bool{}, 0, nil
 	}
 	d.job, h.run.named = id, true
 	h.judgeEarlyReads()

@@ -48,6 +48,7 @@ const (
 	Served      Kind = "served"       // the vault gave out chunk N, which was asked for at Asked; Text may be replaced
 	SealChecked Kind = "seal-checked" // as Served, for the end of a seal whose ETag may be only its mtime, which each run must read
 	Unconfirmed Kind = "unconfirmed"  // a server of plain files failed a HEAD, so the peer cannot know that its last reads were of one version
+	Counted     Kind = "counted"      // N is the count of reads in a done event
 	Output      Kind = "output"       // Text is the SHA-256 of what is at the output path, N its modification time
 	OnDisk      Kind = "on-disk"      // Ranges are the chunks whose true bytes are in the peer's folder
 	Memory      Kind = "memory"       // N is the process's peak, in bytes
@@ -96,14 +97,15 @@ type Entry struct {
 
 // Terms are what a record is held against.
 type Terms struct {
-	Rule   string
-	Chunks int    // of the dataset; a seal's are numbered after them
-	SHA256 string // of the dataset's first version
-	Steady int    // so many of its first chunks are a file that no version changes
-	Leaves bool   // peers must have exited by each deadline
-	Bound  int    // the most chunks that a peer may read
-	Honest []string
-	Dead   []string // those of them that need not finish
+	Rule     string
+	Chunks   int    // of the dataset; a seal's are numbered after them
+	SHA256   string // of the dataset's first version
+	Steady   int    // so many of its first chunks are a file that no version changes
+	Leaves   bool   // peers must have exited by each deadline
+	Bound    int    // the most chunks that a peer may read
+	PowerCut int    // the most reads that one power cut may lose; 0 if that is not known
+	Honest   []string
+	Dead     []string // those of them that need not finish
 
 	Form      string   // of the fleet; see Night
 	Followers []string // those of the honest that a roster admits, but does not list

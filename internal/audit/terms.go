@@ -139,6 +139,7 @@ func (s *stage) agree() error {
 		Rules []struct {
 			Rule           string
 			Quiet, Ceiling night
+			PowerCut       int `json:"power_cut_reads"`
 		}
 	}
 	s.vault.Throttle(100)
@@ -154,7 +155,7 @@ func (s *stage) agree() error {
 		Steady: s.vault.Data.Steady, Leaves: s.Week != nil && !s.Lingers}
 	for _, forecast := range plan.Rules {
 		if forecast.Rule == s.Rule {
-			s.quiet, s.terms.Bound = forecast.Quiet.Reads, forecast.Ceiling.Reads
+			s.quiet, s.terms.Bound, s.terms.PowerCut = forecast.Quiet.Reads, forecast.Ceiling.Reads, forecast.PowerCut
 		}
 	}
 	for peer, role := range s.Peers {

@@ -115,6 +115,10 @@ func (n *Night) addDevices(d dice) {
 		for range d.IntN(4) {
 			role.Mishaps = slices.Insert(role.Mishaps, 0, Mishap{Kind: pick(d, deviceMishaps...), Saving: true, After: d.upTo(span)})
 		}
+		if len(role.Mishaps) > 0 && role.Mishaps[0].Kind == powerCut { // the power fails twice more, just as reads begin to arrive
+			early := Mishap{Kind: powerCut, After: 400 * time.Millisecond}
+			role.Mishaps = slices.Insert(role.Mishaps, 0, early, early)
+		}
 	}
 }
 

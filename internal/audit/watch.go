@@ -167,6 +167,7 @@ func (w *Watcher) begin(p *os.Process) {
 type event struct {
 	Event                    Kind
 	Ranges                   Ranges
+	Reads                    int
 	Rule, Peer, Reason, Role string
 	ID, Dataset, Host        string
 }
@@ -203,6 +204,7 @@ func (w *Watcher) hear(e event) {
 		w.reports++
 		w.noteOutput() // it must be whole at any moment, not only when the peer says so
 	case Done:
+		w.noteOwn(Entry{Kind: Counted, N: e.Reads})
 		w.noteOutput()
 	}
 	w.noteOwn(Entry{Kind: e.Event, Ranges: e.Ranges, Text: cmp.Or(e.Rule, e.Peer, e.Reason, e.ID)})

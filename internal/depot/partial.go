@@ -135,6 +135,11 @@ func (rs Remnants) Unproved(piece int) bool {
 	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind == unprovedRecord })
 }
 
+// onlyOwn reports whether KeepOwnRemnant has recorded every partial that has the byte at this offset of a piece.
+func (rs Remnants) onlyOwn(piece, offset int) bool {
+	return !slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind != ownRunRecord && int(r.From) <= offset && offset < int(r.To) })
+}
+
 func keepRun(s *store.Store, kind byte, piece, offset int, data []byte) {
 	record, _ := binary.Append([]byte{kind}, binary.BigEndian,
 		run{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)})

@@ -206,8 +206,8 @@ func (o osFS) Pinned(name string) bool {
 
 // mayHaveMounts reports false only if nothing is mounted below a folder.
 func mayHaveMounts(folder string) bool {
-	table, err := os.ReadFile("/proc/thread-self/mountinfo")
-	escaped := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(filepath.Base(folder))
+	table, err := os.ReadFile(mountTable)
+	escaped := mountEscaper.Replace(filepath.Base(folder))
 	return err != nil || bytes.Contains(bytes.ToLower(table), bytes.ToLower([]byte("/"+escaped+"/"))) // as a disk may ignore case
 }
 
