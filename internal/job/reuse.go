@@ -27,7 +27,7 @@ func (j *Job) Covers(other *Job) bool {
 // credulous reports whether a job takes any one peer's word. Earlier releases did so
 // too in a fleet that was too small for the declared fraction of liars to come to one.
 func (j *Job) credulous() bool {
-	return !j.Declaration.Byzantine || j.Rule.Signed() && j.Liars == 0 && j.Peers > 1
+	return !j.Declaration.Byzantine || j.Rule.Signed() && j.Liars == 0 && !j.Alone()
 }
 
 // Risky reports whether any of the job's pieces may rest on reader orders, be they its own or another job's.
