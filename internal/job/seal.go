@@ -43,14 +43,19 @@ func (j *Job) TableOffsets(piece int) iter.Seq2[int, int] {
 	}
 }
 
-// TablePages returns the pages of the seal's table that hold those roots, counting from 0, end exclusive.
-func (j *Job) TablePages(piece int) (first, end int) {
-	from, to := j.tableEntries(piece)
-	if from == to {
-		return 0, 0
+// TablePages yields the pages of the seal's table that hold those roots, counting from 0.
+// It passes over a page between two of them that has only the roots of files that are not selected.
+func (j *Job) TablePages(piece int) iter.Seq[int] {
+	return func(yield func(page int) bool) {
+		size, next := j.Layout.PieceSize(), 0
+		for _, at := range j.TableOffsets(piece) {
+			for next = max(next, at/size); next*size < at+sha256.Size; next++ {
+				if !yield(next) {
+					return
+				}
+			}
+		}
 	}
-	size := j.Layout.PieceSize()
-	return j.TableGaps.InWhole(from) * sha256.Size / size, ((j.TableGaps.InWhole(to-1)+1)*sha256.Size-1)/size + 1
 }
 
 // SealedRoots returns what the seal says of the extents of a piece that is no page, or nil if table ends too soon.

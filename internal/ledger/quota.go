@@ -21,7 +21,7 @@ func quotaOf(j *job.Job, t *quorum.Table) quota {
 	}
 	perRank := j.Layout.Pieces()/j.Peers + 1
 	planned := perRank
-	if needsQuorums(j) {
+	if NeedsQuorums(j) {
 		planned *= t.Quiet()
 	}
 	return quota{batches: 256, claims: 3*t.Silent(j.Faulty)*perRank/2 + 64, novel: 4*perRank + 64, planned: planned}

@@ -192,7 +192,7 @@ func TestNewRootsUseUpAQuotaAndTrueOnesAreRefunded(t *testing.T) {
 	}
 }
 
-func TestAPardonUndoesWhatConvictionsSettled(t *testing.T) {
+func TestConvictionsSettleNothingAndAPardonUndoesThem(t *testing.T) {
 	l, root := newLedger(t, 16), dataset.Hash{1}
 	for peer := range l.job.Liars {
 		l.Convict(against(peer))
@@ -201,8 +201,8 @@ func TestAPardonUndoesWhatConvictionsSettled(t *testing.T) {
 	l.Add(unsigned(15, 0, root))
 	l.Vouch(0, 13, root)
 	l.Tally(0, root).Refutation = against(15)
-	if _, settled := l.Settled(0); !settled {
-		t.Fatal("with every liar convicted, any other vote should do")
+	if _, settled := l.Settled(0); settled {
+		t.Fatal("convictions have lowered the quorum")
 	}
 	l.Pardon()
 	if _, settled := l.Settled(0); settled || l.Liars()+l.Convicts() > 0 || l.Exposed(14) || l.Convicted(0) || l.Evidence(0) != nil {

@@ -26,7 +26,7 @@ var caughtByAFleet = []mutant{
 		"lab.TestNoForgeryIsRelayed", "the promise that no forged byte is relayed"},
 	{"provisional taken as settled", "protocol/verify/pieces.go", "\tif s.trusting(i) {", "\tif !s.sure.Has(i) {",
 		"sim.TestColludersAheadOfAllHonestReaders", sim.ErrWrongBytes.Error()},
-	{"a forged list endorsed by liars alone", "ledger/settle.go", "> v.liarsAtLarge()", ">= v.liarsAtLarge()",
+	{"a forged list endorsed by liars alone", "ledger/settle.go", "> v.job.Liars", ">= v.job.Liars",
 		"sim.TestColludersEndorseAForgeryFirst", sim.ErrWrongBytes.Error()},
 	{"an accuser believed", "protocol/verify/evidence.go", "s.judge(e, q.chunk, truth)", "s.judge(e, q.chunk, q.sides[0].Truth.Leaf)",
 		"sim.TestFalseAccusersConvictOnlyThemselves", sim.ErrFramed.Error()},

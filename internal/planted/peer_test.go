@@ -2,17 +2,17 @@ package planted
 
 // One peer among played liars must catch these.
 var caughtByOnePeer = []mutant{
-	{"a convicted claimant counted as a backer", "ledger/settle.go", "word &^ l.struck[w]", "word | 0&l.struck[w]",
+	{"convicts that lower a quorum", "ledger/settle.go", "l.job.Liars + 1 - t.Votes()", "l.job.Liars + 1 - t.Votes() - l.convicts",
 		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
-	{"as many endorsers as liars", "ledger/settle.go", "> v.liarsAtLarge()", ">= v.liarsAtLarge()",
+	{"as many endorsers as liars", "ledger/settle.go", "> v.job.Liars", ">= v.job.Liars",
 		"protocol.TestLiarsAloneEndorseNothing", "all_at_large"},
-	{"a convict counted as an endorser", "ledger/settle.go", " || v.struck.Has(f.Peer)", "",
+	{"convicts that stand in for endorsers", "ledger/settle.go", "> v.job.Liars", "> v.job.Liars-v.convicts",
 		"protocol.TestLiarsAloneEndorseNothing", "one_convicted"},
 	{"the contents left out of a farewell's signature", "ledger/notary.go", "\th.Write(body)\n", "\tif purpose != 'd' {\n\t\th.Write(body)\n\t}\n",
 		"protocol.TestLiarsAloneEndorseNothing", "farewell_altered"},
 	{"any page of roots believed", "ledger/roots.go", "&& merkle.Verify(", "|| false && merkle.Verify(",
 		"protocol.TestAPageMustBeOfTheEndorsedList", "forged"},
-	{"as many endorsers as liars, under the fuzzer", "ledger/settle.go", "> v.liarsAtLarge()", ">= v.liarsAtLarge()",
+	{"as many endorsers as liars, under the fuzzer", "ledger/settle.go", "> v.job.Liars", ">= v.job.Liars",
 		"protocol.FuzzEndorsement", "no honest peer endorsed"},
 	{"any page believed, under the fuzzer", "ledger/roots.go", "&& merkle.Verify(", "|| false && merkle.Verify(",
 		"protocol.FuzzEndorsement", "forgery"},
@@ -29,9 +29,9 @@ var caughtByOnePeer = []mutant{
 
 	{"quorum one short", "ledger/settle.go", "least = min(least, need-votes)", "least = min(least, need-1-votes)",
 		"sim.TestColludersAheadOfAllHonestReaders", "wrong bytes"},
-	{"as many backers as liars", "ledger/settle.go", "l.liarsAtLarge() + 1 - backers", "l.liarsAtLarge() - backers",
+	{"as many backers as liars", "ledger/settle.go", "l.job.Liars + 1 - t.Votes()", "l.job.Liars - t.Votes()",
 		"sim.TestColludersAheadOfAllHonestReaders", "wrong bytes"},
-	{"a convicted claimant counted twice in a prefix", "ledger/settle.go", "int(counted >> bit & 1)", "int(voters[w]>>bit&1 + l.struck[w]>>bit&1)",
+	{"a convicted claimant counted twice in a prefix", "ledger/settle.go", "int(voters[w] >> bit & 1)", "int(voters[w]>>bit&1 + l.convicted[w]>>bit&1)",
 		"ledger.TestLiarsAloneNeverSettle", "settled a root"},
 	{"an altered page believed", "ledger/roots.go", "&& merkle.Verify(", "|| false && merkle.Verify(",
 		"sim.TestLatecomersOutlastEveryAttackOnEndorsement", "wrong bytes"},

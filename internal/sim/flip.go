@@ -11,13 +11,14 @@ import (
 //
 // Until a sum shows it up, that piece may be stored, saved and passed on like any
 // other, and then its file may be dropped and read again. It must never be published.
-// Where peers may lie, a reader that signs it is one of the liars, and belongs in Liars.
+// Where peers may lie, a reader that signs it counts as one of the liars, and belongs in Misled or Liars.
 type Flip struct {
 	Peer  int
 	After int64 // chunks that have reached it intact
+	Alone bool  // only chunks that are read alone count, so that it hits a spot check
 }
 
-// A Stale cache has other bytes than the vault for one chunk in so many. Its readers sign them, and belong in Liars.
+// A Stale cache has other bytes than the vault for one chunk in so many. Its readers sign them, and belong in Misled or Liars.
 type Stale struct {
 	Peers []int
 	Until time.Duration
@@ -25,16 +26,23 @@ type Stale struct {
 }
 
 // served returns a chunk as it reaches this peer. It follows bill.
-func (p *process) served(chunk int64) []byte {
+func (p *process) served(chunk int64, alone bool) []byte {
 	w := p.w
 	data := slices.Clone(w.bytes(w.Job.Layout.Chunk(chunk)))
-	if f := w.cfg.Flip; f != nil && f.Peer == p.host.id && p.host.Reads == f.After+1 {
-		data[0] ^= 1
-		piece, _ := w.Job.Layout.Locate(chunk)
-		w.flips = append(w.flips, piece)
+	truth, h := data[0], p.host
+	piece, _ := w.Job.Layout.Locate(chunk)
+	if f := w.cfg.Flip; f != nil && f.Peer == h.id && (alone || !f.Alone) {
+		if h.flippable++; h.flippable == f.After+1 {
+			if data[0] ^= 1; !h.misled {
+				w.flips = append(w.flips, piece)
+			}
+		}
 	}
-	if s := w.cfg.Stale; w.now < s.Until && chunk%s.OneIn == 0 && slices.Contains(s.Peers, p.host.id) {
+	if s := w.cfg.Stale; w.now < s.Until && chunk%s.OneIn == 0 && slices.Contains(s.Peers, h.id) {
 		data[0] ^= 2
+	}
+	if data[0] != truth && h.misled && !h.misread(piece) {
+		h.misreads = append(h.misreads, piece)
 	}
 	return data
 }

@@ -95,7 +95,10 @@ func TestOnlyAVoteForTheLeadingRootPaysADebt(t *testing.T) {
 		}
 		open := ranksByDefinition(p, lacking, func(i, peer int) bool {
 			leading, _ := v.Ledger.Leading(i)
-			return !v.Sure(i) && !v.Ledger.Exposed(peer) && leading != nil && votes[[2]int{i, peer}] == p.VersionOf(i, leading.Root)
+			if tallies := v.Ledger.Tallies(i); len(tallies) == 1 {
+				leading = &tallies[0]
+			}
+			return !v.Sure(i) && leading != nil && votes[[2]int{i, peer}] == p.VersionOf(i, leading.Root)
 		})
 		p.Budget.Review()
 		if got, want := p.Budget.Ranks(lacking[0]), max(open*5/4, v.Ledger.Table.Quiet()); got != want {

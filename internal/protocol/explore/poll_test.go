@@ -13,10 +13,12 @@ import (
 )
 
 // A visitor is the subject of step 4: a stalled peer, its poller included, and the network around it.
-// Each honest host has read the pieces on which it stands ahead of the visitor, and does nothing more.
+// Each honest host has read the pieces on which it stands ahead of the visitor, and does nothing more
+// until the visitor holds every piece. Then the hosts catch up, as they would by visits of their own, and can confirm its reads.
 type visitor struct {
 	*peer
 	hosts   []*Peer // by member; nil for a liar
+	later   []*Peer // the same hosts, once they have caught up
 	lines   []line  // by member
 	periods int     // that have passed
 }
@@ -30,7 +32,7 @@ type line struct {
 
 func (v *visitor) key() key { return keyOf(v.Core, &v.Machine, &v.lines, &v.periods) }
 
-func (n *night) hostsOf(self int) []*Peer {
+func (n *night) hostsOf(self int, caughtUp bool) []*Peer {
 	hosts := make([]*Peer, n.peers)
 	for member := range hosts {
 		if member == self || n.liars() > 0 && slices.Contains(n.faultySet, member) {
@@ -38,7 +40,7 @@ func (n *night) hostsOf(self int) []*Peer {
 		}
 		host := n.NewPeer(member).Start()
 		for i, readers := range n.orders {
-			if c := n.Copy(i, True); slices.Index(readers, member) < slices.Index(readers, self) {
+			if c := n.Copy(i, True); caughtUp || slices.Index(readers, member) < slices.Index(readers, self) {
 				host.Do(func() { host.State.Read(step.PieceRead{Piece: i, Root: c.Root(), Data: c.Data()}) })
 			}
 		}
@@ -151,6 +153,8 @@ func (v *visitor) finishes() bool {
 		}
 		if v.State.Complete() {
 			return true
+		} else if v.State.LacksOnlyVotes() {
+			v.hosts = v.later
 		}
 		v.wait()
 	}
@@ -159,10 +163,10 @@ func (v *visitor) finishes() bool {
 
 // searchVisits gives a peer the events of its visits in every order, over so many periods. It returns the number of states.
 func (n *night) searchVisits(t *testing.T, self, periods int) int {
-	hosts := n.hostsOf(self)
+	hosts, later := n.hostsOf(self, false), n.hostsOf(self, true)
 	s := search[*visitor]{t: t, name: fmt.Sprintf("peer %d, where %v are faulty and the orders are %v", self, n.faultySet, n.orders)}
 	s.start = func() *visitor {
-		v := &visitor{peer: n.newPeer(self), hosts: hosts, lines: make([]line, n.peers)}
+		v := &visitor{peer: n.newPeer(self), hosts: hosts, later: later, lines: make([]line, n.peers)}
 		v.wait()
 		return v
 	}

@@ -16,6 +16,9 @@ type overdraft struct {
 	gotAt  time.Duration // when the peer last gained, read, or picked
 	round  int           // how many pieces the last round picked; 0 before the first
 	picked []int         // yet to be read
+
+	canvassing bool // it holds every piece, and asks the fleet for votes on its reads
+	barrenThen int  // the circles that had changed nothing when that began
 }
 
 // overdraw picks the next round of pieces, if it is time.
@@ -38,6 +41,24 @@ func (p *Poller) overdraw() {
 		p.round = s.Pieces()
 	}
 	p.picked, p.gotAt = lacking[:min(p.round, len(lacking))], p.now
+}
+
+// mayGoAlone reports whether the operator lets this peer finish without the fleet. An overdraft says so even when it is used up.
+func (p *Poller) mayGoAlone() bool {
+	limits := p.budget.Limits()
+	return limits.Overdraft > 0 && !limits.Deferred
+}
+
+// finishAlone ends the wait for votes on this peer's reads, once a circle has brought none, or has found the fleet gone.
+func (p *Poller) finishAlone() {
+	switch {
+	case !p.mayGoAlone() || !p.state.LacksOnlyVotes():
+		p.canvassing = false
+	case !p.canvassing:
+		p.canvassing, p.barrenThen, p.stalled, p.rest = true, p.barren, max(p.stalled, 1), 0
+	case p.barren > p.barrenThen || p.deserted():
+		p.state.AcceptUnopposed()
+	}
 }
 
 func (p *Poller) roundIsDue() bool {

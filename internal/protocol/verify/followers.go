@@ -25,7 +25,7 @@ func (v *View) Backed(i int, root dataset.Hash) bool {
 	return !v.Job.Declaration.Byzantine || v.sure.Has(i) && root == v.truth[i] || v.Ledger.Lives(v.Ledger.Tally(i, root))
 }
 
-// Convincing reports whether this node's farewells would make the list of roots sure at a node that has convicted nobody.
+// Convincing reports whether this node's farewells would make the list of roots sure at any other node.
 func (v *View) Convincing() bool { return v.endorsers > v.Job.Liars }
 
 func (s *State) countEndorsers() {

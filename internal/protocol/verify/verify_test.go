@@ -31,7 +31,8 @@ type twin struct {
 	rule    job.Rule
 	held    []Version
 	own     []bool
-	votes   []map[int]Version // by piece and peer
+	votes   []map[int]Version  // by piece and peer
+	recants map[[2]int]Version // by piece and peer: the vote that followed one for a forgery
 	doubted bool
 }
 
@@ -41,8 +42,11 @@ func (w *twin) allTrue() bool {
 
 func (w *twin) confirmed(i int) bool {
 	voters := 0
-	for _, v := range w.votes[i] {
-		if v == True {
+	if w.own[i] {
+		voters++
+	}
+	for peer, v := range w.votes[i] {
+		if v == True || w.recants[[2]int{i, peer}] == True {
 			voters++
 		}
 	}
@@ -88,7 +92,7 @@ func (w *twin) takes(i int, v Version) bool {
 }
 
 func (w *twin) wantsVouch(i, peer int) bool {
-	return (w.rule == job.Quorum && !w.sure(i) || w.rule == job.Checksum && w.doubted && !w.confirmed(i)) && !w.exposed(peer) && w.votes[i][peer] == None
+	return (w.rule == job.Quorum || w.rule == job.Checksum && w.doubted) && !w.confirmed(i) && (w.votes[i][peer] == None || w.sure(i) && w.votes[i][peer] != True && w.recants[[2]int{i, peer}] != True)
 }
 
 func TestItAgreesWithItsTwin(t *testing.T) {
@@ -107,7 +111,7 @@ func TestItAgreesWithItsTwin(t *testing.T) {
 
 func playBoth(p *Peer, random *rand.Rand, completed *int) error {
 	n := len(p.Disk)
-	w := &twin{rule: p.Job.Rule, held: make([]Version, n), own: make([]bool, n)}
+	w := &twin{rule: p.Job.Rule, held: make([]Version, n), own: make([]bool, n), recants: map[[2]int]Version{}}
 	for range n {
 		w.votes = append(w.votes, map[int]Version{})
 	}
@@ -132,9 +136,13 @@ func playBoth(p *Peer, random *rand.Rand, completed *int) error {
 				v = True
 			}
 			want := w.wantsVouch(i, from)
-			if p.State.WantsVouch(i, from) != want {
+			if w.exposed(from) && w.votes[i][from] != None && p.State.Ledger.VoteOf(i, from) == nil { // the ledger may drop a root that only the exposed back
+				continue
+			} else if p.State.WantsVouch(i, from) != want {
 				return fmt.Errorf("peer %d's vouch on piece %d should be wanted: %t; the twin is %+v", from, i, want, w)
-			} else if p.Vouch(from, i, v) { // or it was a second dissent, which is the ledger's business
+			} else if counted := p.Vouch(from, i, v); counted && w.votes[i][from] != None {
+				w.recants[[2]int{i, from}] = v
+			} else if counted { // or it was a second dissent, which is the ledger's business
 				w.votes[i][from] = v
 			}
 		}
@@ -143,7 +151,7 @@ func playBoth(p *Peer, random *rand.Rand, completed *int) error {
 		complete := true
 		for i, slot := range p.Disk {
 			want := Slot{Version: w.held[i], Saved: w.held[i] == True && w.sure(i)}
-			if complete = complete && want.Saved; slot != want || p.State.Sure(i) != w.sure(i) {
+			if complete = complete && want.Saved && (w.rule != job.Quorum || w.confirmed(i)); slot != want || p.State.Sure(i) != w.sure(i) {
 				return fmt.Errorf("piece %d is %+v, and sure: %t; the twin is %+v", i, slot, p.State.Sure(i), w)
 			}
 		}
@@ -256,7 +264,7 @@ func TestASpoiltReadIsMadeAgainAndItsVictimsArePardoned(t *testing.T) {
 	}
 }
 
-// The spoilt read convicts all who signed the truth, and so makes a quorum for itself.
+// The spoilt read convicts all who signed the truth.
 func TestConvictionsThatWerePardonedAreNotReplayed(t *testing.T) {
 	p := start(job.Quorum)
 	read(p, 0, Forged)
@@ -266,12 +274,12 @@ func TestConvictionsThatWerePardonedAreNotReplayed(t *testing.T) {
 		claims := p.Notary(signer).SignClaims(0, []wire.Claim{{Piece: 0, Root: p.Root(0, True)}})
 		p.Note(signer, &wire.Opening{Leaves: leaves, Claims: []wire.Claims{*claims}})
 	}
-	if !p.State.Agreed(0) {
-		t.Fatal("the test needs that quorum")
+	if p.State.Ledger.Convicts() != liars || p.State.Agreed(0) {
+		t.Fatal("the test needs those convictions, and they must make no quorum")
 	}
 	// This is what is left once a sum has failed, and the piece has been read again.
 	p.Disk[0], p.Config.Records = Slot{Version: True, Saved: true}, append(p.Config.Records, []byte("p\x00"))
-	if p.Start().Tick(0); p.Err != "" || !p.State.Good().Has(0) {
+	if p.Start().Tick(0); p.Err != "" || !p.State.Good().Has(0) || p.State.Ledger.Convicts() > 0 {
 		t.Errorf("the piece is %+v, and the failure is %q", p.Disk[0], p.Err)
 	}
 }

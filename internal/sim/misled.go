@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A misled peer runs the honest core, and the checkers speak for it: it must finish, with an exact copy, within the
+// ceiling. But it counts against the declared liars, and may convict and be convicted. And it
+// may sign, store, save and serve a piece that it was served wrong, and read that piece again.
+
+func (h *host) misread(piece int) bool { return slices.Contains(h.misreads, piece) }
+
+// mayBelieve reports whether a peer may take wrong bytes of a piece for true, until it says done.
+func (p *process) mayBelieve(piece int) bool { return p.w.flipped(piece) || p.host.misread(piece) }
+
+// mayReadAgain reports whether a peer may give up a piece and pay for it again. A sum
+// that fails does not tell a misled peer which of its reads of that file was wrong.
+func (p *process) mayReadAgain(piece int) bool {
+	j, h := p.w.Job, p.host
+	first, end := j.Layout.FilePieces(j.Layout.Piece(piece).File)
+	return p.w.mayReadAgain(piece) || h.misread(piece) ||
+		h.record.mismatched && slices.ContainsFunc(h.misreads, func(i int) bool { return first <= i && i < end })
+}
+
+// opponents is how many members may have a dispute with a peer. For one that has misread, that is all of them.
+func (p *process) opponents() int {
+	c := &p.w.cfg
+	return len(c.Liars) + len(c.Misled) + len(p.host.misreads)*c.Peers
+}
+
+// DrawMisled is Draw for a night on which peers sign their reads, and some of its liars are misled peers instead.
+func DrawMisled(seed uint64, fleet int) Config {
+	d := dice{rand.New(stream(seed, "misled"))}
+	for range 1000 {
+		c := Draw(d.Uint64()>>16, fleet)
+		if !c.Rule.Signed() || len(c.Liars) == 0 || c.WrongHash {
+			continue
+		}
+		n := oneOf(d, 1, 1, 1+d.IntN(len(c.Liars)))
+		if c.Misled, c.Liars = c.Liars[:n], c.Liars[n:]; len(c.Liars) == 0 {
+			c.Attacks = nil
+		}
+		if n == 1 && d.oneIn(2) {
+			c.Flip = &Flip{Peer: c.Misled[0], After: d.Int64N(oneOf[int64](d, 3, 20)), Alone: d.oneIn(3)}
+		} else {
+			c.Stale = Stale{Peers: c.Misled, Until: oneOf(d, d.upTo(3*time.Second), d.upTo(time.Minute), 1000*time.Hour), OneIn: oneOf[int64](d, 1, 5, 30)}
+		}
+		return c
+	}
+	return Draw(seed, fleet) // the fleet is too small for a liar
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"mete/internal/job"
+	"mete/internal/testsize"
+)
+
+// trustNight crosses what a peer might rely on too much with what can be wrong with it: which files have a hash, which
+// read goes wrong, the size of the fleet, what its other members do, a restart, and who begins under an old seed.
+func trustNight(seed uint64) Config {
+	d := dice{rand.New(stream(seed, "trust"))}
+	k := oneOf(d, 3, 4, 5, 7, 10, 10, 16)
+	if seed%16 == 0 {
+		k = 45 // where a quorum can be fewer votes than there are liars
+	}
+	c := Quiet(seed, job.Checksum, k, 0)
+	c.Declaration.Beta = oneOf(d, 0.34, 0.49)
+	c.Declaration.Liars, c.PieceChunks, c.Leave = c.Declaration.Beta, 1+d.IntN(4), d.oneIn(2)
+	hashes := d.IntN(3)
+	c.Files = []File{{Size: int64(64 * (40 + d.IntN(160))), Checksum: hashes > 0}, {Size: int64(1 + d.IntN(2000)), Checksum: hashes > 1}}
+	if hashes == 0 {
+		c.Rule = job.Quorum
+	}
+	f, peers := int(c.Declaration.Beta*float64(k)), d.Perm(k)
+	c.Misled, peers = peers[:1], peers[1:]
+	switch d.IntN(4) {
+	case 0:
+		c.Flip = &Flip{Peer: c.Misled[0], After: d.Int64N(4), Alone: true}
+	case 1:
+		c.Flip = &Flip{Peer: c.Misled[0], After: d.Int64N(16)}
+	default:
+		c.Stale = Stale{Peers: c.Misled, Until: oneOf(d, 2*time.Second, 1000*time.Hour), OneIn: oneOf[int64](d, 1, 7)}
+	}
+	faulty := peers[:f-1]
+	switch d.IntN(3) {
+	case 0:
+		if hashes == 2 && c.Flip != nil { // the hashes then make up for one more fault than was declared
+			faulty = peers[:f]
+		}
+		c.Faults = append(c.Faults, Fault{Kind: Kill, For: Forever, Peers: faulty})
+	case 1:
+		if f > 1 {
+			c.Liars, c.Attacks = slices.Sorted(slices.Values(faulty)), []string{"forge-all"}
+		}
+	}
+	if d.oneIn(2) {
+		c.Faults = append(c.Faults, Fault{Kind: oneOf(d, Kill, PowerLoss), At: d.upTo(oneOf(d, 4*time.Second, 30*time.Second)), For: time.Second, Peers: c.Misled})
+	}
+	if k == 45 && hashes < 2 {
+		c.OldSeed = peers[f:][:d.IntN(3)]
+	}
+	return c
+}
+
+// allDone returns an error if a night broke a promise, or excused a live honest peer from finishing.
+func allDone(r *Result) error {
+	for peer, o := range r.Peers {
+		if r.Err == nil && (o.Excuse == TooLate || o.Excuse == Stranded) {
+			return fmt.Errorf("peer %d is not done: %s", peer, o.Waiting)
+		}
+	}
+	return r.Err
+}
+
+func TestNoSingleReadOutweighsTheFleet(t *testing.T) {
+	t.Parallel()
+	Sweep(t.Context(), 1, testsize.Pick[uint64](100, 1500), trustNight, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+		if err := allDone(r); err != nil {
+			t.Errorf("%v\n%v", err, c)
+		}
+	})
+}
+
+// oldSeedNight has f of 45 peers down or silent, and some of the rest begin under an old seed, too many for the others to make a quorum alone.
+func oldSeedNight(seed uint64, beta float64, late int, silent bool) Config {
+	c := Quiet(seed, job.Quorum, 45, 40)
+	c.Declaration.Beta, c.Declaration.Liars, c.Brief = beta, beta, true
+	faulty := first(int(beta * 45))
+	c.OldSeed = first(45)[45-late:]
+	c.Faults = []Fault{{Kind: Kill, For: time.Duration(seed%2) * time.Minute, Peers: c.OldSeed}}
+	if silent {
+		c.Liars, c.Attacks = faulty, []string{"silent"}
+	} else {
+		c.Faults = append(c.Faults, Fault{Kind: Kill, For: Forever, Peers: faulty})
+	}
+	return c
+}
+
+func TestLatePeersFinishInAFleetThatBeganInTime(t *testing.T) {
+	for name, c := range map[string]Config{
+		"one":                    oldSeedNight(1, 0.49, 1, false),
+		"two":                    oldSeedNight(2, 0.49, 2, false),
+		"two, among withholders": oldSeedNight(3, 0.49, 2, true),
+		"f of them":              oldSeedNight(4, 0.49, 22, false),
+		"with peers to spare":    oldSeedNight(5, 0.45, 8, false),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := allDone(Run(c)); err != nil {
+				t.Fatalf("%v\n%v", err, c)
+			}
+		})
+	}
+}
