@@ -3,10 +3,22 @@ package agent
 import (
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/time/rate"
+
+	"mete/internal/dataset"
 	"mete/internal/mesh"
 	"mete/internal/status"
+)
+
+// Where nodes may lie, callers other than the agent's own key get so many checks of the vault at once, and then one in each gap.
+const (
+	strangersChecks   = 10
+	strangersCheckGap = 10 * time.Minute
 )
 
 // freshness tells 'mete status' whether a job that is done is also the last word on the vault.
@@ -17,34 +29,57 @@ type freshness struct {
 	asked, answered atomic.Int64
 	settling        atomic.Bool                 // the last look found something other than the release that was begun
 	unswitched      atomic.Pointer[observation] // the release that was begun, until Current leads to it
+	switched        atomic.Pointer[switchedTo]
+}
+
+// switchedTo is the version that Current was last pointed at.
+type switchedTo struct {
+	version
+	files []dataset.File
 }
 
 // serveStatus answers 'mete status' at the agent's port.
 func (a *agent) serveStatus() {
-	f := &a.freshness
-	f.wanted, a.Status.Behind = make(chan struct{}, 1), f.behind
+	f, checks := &a.freshness, rate.NewLimiter(rate.Every(strangersCheckGap), strangersChecks)
+	f.wanted = make(chan struct{}, 1)
 	f.asked.Store(1) // the first look, which may be long
-	a.Status.Met = a.host.Followers
-	a.host.Handle(mesh.StatusProtocol, a.Status.Answer)
-	a.host.Handle(status.FreshProtocol, func(ctx context.Context, from mesh.Remote, conn net.Conn) {
-		if from.Self || a.notifier.noRoster.Load() { // on a roster, any other member could run up this one's bill
+	a.Status.ServeAgent(a.host, a.behind)
+	a.host.Handle(status.FreshProtocol, func(_ context.Context, from mesh.Remote, conn net.Conn) {
+		// A listing costs requests, so a liar must not be able to ask for them without end.
+		if from.Self || !a.notifier.liars.Load() || (from.Viewer || from.Namesake) && checks.Allow() {
 			f.asked.Add(1)
 			poke(f.wanted)
+			status.AcceptCheck(conn)
 		}
-		a.Status.Answer(ctx, from, conn)
 	})
 }
 
 // behind says why Current may not be the vault's latest version, if so. A release passes through
 // these cases in order, and enters each before it leaves the last, so it cannot slip between them.
-func (f *freshness) behind() string {
-	switch {
+func (a *agent) behind() string {
+	switch f := &a.freshness; {
 	case f.answered.Load() < f.asked.Load():
 		return "it is checking the vault for a new version"
 	case f.settling.Load():
 		return "it has seen a change in the vault, and is waiting for that to settle (--settle)"
 	case f.unswitched.Load() != nil:
 		return "it has yet to switch to the new version"
+	case !a.shows(f.switched.Load()):
+		return "its link " + Current + " no longer leads to the latest version"
 	}
 	return ""
+}
+
+// shows reports whether Current leads to a version at this moment. The agent's own checks of that are seconds apart.
+func (a *agent) shows(s *switchedTo) bool {
+	if s == nil {
+		return false
+	}
+	link := filepath.Join(a.versions.dir, Current)
+	want, err := os.Stat(a.versions.path(s.version))
+	if err != nil { // the hook may have consumed a single file
+		return a.versions.current() == s.version && !a.removed(s.version, s.files) && a.hook.took(s.version)
+	}
+	got, err := os.Stat(link)
+	return err == nil && os.SameFile(got, want) && !a.removed(s.version, s.files)
 }

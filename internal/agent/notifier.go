@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/rand"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -27,6 +26,7 @@ type notifier struct {
 	tags   atomic.Pointer[nudge.Tags]
 	// heedsFollowers is false at a member whose followers may lie, since a hint can cost it a request.
 	heedsFollowers atomic.Bool
+	liars          atomic.Bool // nodes may lie
 	noRoster       atomic.Bool
 	met            acquaintances
 
@@ -38,9 +38,9 @@ type notifier struct {
 func newNotifier(host *mesh.Host) *notifier {
 	n := &notifier{hints: make(chan hint), orders: make(chan struct{}, 1), host: host}
 	n.tags.Store(nudge.TagsOf(nil))
-	n.met.token, n.met.addresses = rand.Text(), map[string]bool{}
+	n.met.addresses = map[string]bool{}
 	host.Handle(mesh.NudgeProtocol, n.receive)
-	host.Handle(introduceProtocol, n.answerIntroduction)
+	host.OnIntroduction(n.meet)
 	return n
 }
 
@@ -48,6 +48,7 @@ func newNotifier(host *mesh.Host) *notifier {
 // It ignores errors: notifications only save time, and the next job reports what is wrong.
 func (n *notifier) use(peer node.Config, liars bool) {
 	n.heedsFollowers.Store(peer.Follows() || !liars)
+	n.liars.Store(liars)
 	n.noRoster.Store(peer.Roster.Seats > 0)
 	if id, err := peer.Identity(); err == nil {
 		n.caller = &nudge.Caller{Roster: peer.Roster, Identity: id, Dataset: n.host.Name(), Proxy: peer.Network.Proxy, Transport: peer.Network.Transport}
@@ -62,12 +63,19 @@ func (n *notifier) receive(ctx context.Context, from mesh.Remote, conn net.Conn)
 	}
 	h := hint{from: string(from.Key), tags: n.tags.Load()}
 	var err error
-	if h.page, h.flags, err = nudge.Receive(conn, h.tags); err != nil || h.page == nudge.None && h.flags == 0 {
+	isOrder := func(f nudge.Flags) bool {
+		return f&nudge.Ordered != 0 && from.Self || f&nudge.Operator != 0 && n.noRoster.Load()
+	}
+	h.page, h.flags, err = nudge.Receive(conn, h.tags, func(f nudge.Flags) bool { return !isOrder(f) || from.Route == mesh.ByName })
+	if err != nil || h.page == nudge.None && h.flags == 0 {
 		return
 	}
-	if h.flags&nudge.Ordered != 0 && from.Self || h.flags&nudge.Operator != 0 && n.noRoster.Load() {
+	if isOrder(h.flags) {
 		poke(n.orders)
 		return
+	}
+	if from.Route != mesh.ByName { // the order may have been for another dataset, and vouches for no upload of this one
+		h.flags &^= nudge.Ordered
 	}
 	select {
 	case n.hints <- h:
@@ -89,5 +97,8 @@ func (n *notifier) tell(ctx context.Context, count int, flags nudge.Flags) {
 	}
 }
 
-// close waits for the calls in progress, which end with their context.
-func (n *notifier) close() { n.calls.Wait() }
+// close takes no more notifications, and waits for the calls in progress, which end with their context.
+func (n *notifier) close() {
+	n.host.Handle(mesh.NudgeProtocol, mesh.HangUp)
+	n.calls.Wait()
+}

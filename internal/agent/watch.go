@@ -220,6 +220,8 @@ func (a *agent) heed(ctx context.Context, h hint) {
 			if !isManifestSign(a.watcher.Pages()[h.page]) || !a.terms.Manifests.Local() { // a file may reach that peer first, and its check is free
 				a.distrust[h.from] = time.Now().Add(a.pace().Distrust())
 			}
+		} else if ordered { // an order vouches for the vault as it is now, and not for what a later look may find
+			a.lookBy(time.Now())
 		}
 	}
 }

@@ -63,6 +63,7 @@ func runAgents(ctx context.Context, agents []agent.Config) error {
 					wait := backoff.Doubled(cfg.Every, max(longestRestart, cfg.Every), failures)
 					cfg.Log.Error("this dataset cannot be synced", "err", err, "retry_in", wait)
 					cfg.Report(event.Event{Event: event.Failed, Reason: err.Error()})
+					showFailure(ctx, cfg)
 					backoff.Sleep(ctx, wait)
 				}
 			}
@@ -72,26 +73,50 @@ func runAgents(ctx context.Context, agents []agent.Config) error {
 	return nil
 }
 
-// A sharedPort gives each dataset its Host on the process's one port.
+// showFailure keeps a dataset that cannot start at the port, so that 'mete status' shows why. That takes only its roster and its key.
+func showFailure(ctx context.Context, cfg agent.Config) {
+	peer, _, _ := cfg.Load(ctx) // which gives those two even if something else is wrong
+	if peer.Roster == nil || peer.Access == nil {
+		return
+	}
+	id, err := peer.Identity()
+	if host, noHost := cfg.Host(peer.Network); err == nil && noHost == nil {
+		cfg.Status.ServeAgent(host, func() string { return "it could not start" })
+		_ = host.Stay(id) // the next try reports a port that is taken
+	}
+}
+
+// A sharedPort gives each dataset its Host on the process's one port, for as long as the process runs.
 type sharedPort struct {
-	once sync.Once
-	root *mesh.Host
-	err  error
+	once    sync.Once
+	root    *mesh.Host
+	err     error
+	offline sync.Map // the Hosts of the datasets that have no fleet, by name
 }
 
 func (p *sharedPort) hostOf(dataset string) func(mesh.Network) (*mesh.Host, error) {
+	host := sync.OnceValue(func() *mesh.Host { return p.root.Dataset(dataset) })
 	return func(n mesh.Network) (*mesh.Host, error) {
 		if _, alone := n.Transport.(mesh.Offline); alone {
-			return mesh.NewHost(n)
+			h, err := mesh.NewHost(n)
+			if err == nil {
+				if last, ok := p.offline.Swap(dataset, h); ok {
+					last.(*mesh.Host).Close()
+				}
+			}
+			return h, err
 		}
 		if p.once.Do(func() { p.root, p.err = mesh.NewHost(n) }); p.err != nil {
 			return nil, p.err
 		}
-		return p.root.Dataset(dataset), nil
+		return host(), nil
 	}
 }
 
 func (p *sharedPort) close() {
+	for _, h := range p.offline.Range {
+		h.(*mesh.Host).Close()
+	}
 	if p.root != nil {
 		p.root.Close()
 	}

@@ -117,6 +117,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 		return cfg, terms, err
 	}
 	if terms, err = p.terms(rawURL); err != nil {
+		_ = p.locate(ctx, &cfg) // so that an agent can tell 'mete status' what is wrong
 		return cfg, terms, err
 	}
 	p.entered.Do(func() {
@@ -131,15 +132,9 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	cfg.Rehash, cfg.Scrub, terms.MaxReads = p.rehash, p.scrub, p.maxReads
 	terms.Meter = &p.meter
 	cfg.Policy.Host, cfg.Policy.Mirror = source.Host(rawURL), p.options.Canonical != ""
-	cfg.Network.Listen, cfg.Network.Proxy, cfg.Network.Transport = p.listen, p.proxy, systemOf(ctx).Transport
-	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
-	cfg.Network.Join, cfg.Place, cfg.Advertise = p.follower.join, place.Parse(p.follower.region), p.follower.advertise
-	if m := p.unfiled(); m != nil {
-		cfg.Roster, cfg.Key, cfg.Network.Transport = m.roster, m.key, m.transport
-	} else if cfg.Roster, cfg.Key, err = p.admit(false); err != nil {
+	if err = p.locate(ctx, &cfg); err != nil {
 		return cfg, terms, err
 	}
-	cfg.Access = p.access
 	if cfg.Roster.Seed == "" && terms.Seed == "" && terms.Declaration.Byzantine {
 		return cfg, terms, fmt.Errorf("%s has no seed, so liars could know beforehand who reads what; run 'mete fleet init' again "+
 			"in its folder, which keeps every key, and copy the new roster to all peers", p.fleet)
@@ -155,4 +150,18 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 		cfg.Policy.ReadOnce = p.readTwice == "never"
 	}
 	return cfg, terms, err
+}
+
+// locate fills in the node's place in the network and in the fleet.
+func (p *peerFlags) locate(ctx context.Context, cfg *node.Config) (err error) {
+	cfg.Network.Listen, cfg.Network.Proxy, cfg.Network.Transport = p.listen, p.proxy, systemOf(ctx).Transport
+	cfg.Network.Upload, cfg.Network.Download = int64(p.upload), int64(p.download)
+	cfg.Network.Join, cfg.Place, cfg.Advertise = p.follower.join, place.Parse(p.follower.region), p.follower.advertise
+	if m := p.unfiled(); m != nil {
+		cfg.Roster, cfg.Key, cfg.Network.Transport = m.roster, m.key, m.transport
+	} else if cfg.Roster, cfg.Key, err = p.admit(false); err != nil {
+		return err
+	}
+	cfg.Access = p.access
+	return nil
 }

@@ -37,8 +37,8 @@ It finds the followers by asking each node whom it has met.
 Any peer's key will do, even one in use, or a --secret or --cert that the roster trusts.
 
 With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
-With --wait it exits with 0 once every peer is done, or with 3 if the time runs out first.
-If --key is an agent's, they must be done with the vault's latest version.
+With --wait it has an agent check the vault, and exits with 0 once every peer is done
+with the version found there, or with 3 if the time runs out first. It needs agents.
 Without --wait it fails only if no peer answers.`,
 		Example: `  mete status --fleet fleet.json --key a1.key
   mete status --fleet fleet.json --key a1.key --web 7947
@@ -102,7 +102,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 	}
 	s.options.Access = s.access
 	defer s.access.Follow(fleet.RefreshEvery, logger(cmd))()
-	s.options.Transport, s.options.Fresh = systemOf(cmd.Context()).Transport, s.wait > 0
+	s.options.Transport = systemOf(cmd.Context()).Transport
 	watcher, err := status.NewWatcher(roster, key, s.options)
 	if err != nil {
 		return err
@@ -122,9 +122,15 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 	}
 	var view *status.View
 	if s.wait > 0 {
-		waiting, cancel := context.WithDeadline(ctx, began.Add(s.wait))
+		left := time.Until(began.Add(s.wait))
+		if left <= 0 { // an earlier dataset has used up the time, but this one is still to be shown
+			left = s.options.Timeout
+		}
+		waiting, cancel := context.WithTimeout(ctx, left)
 		defer cancel()
-		view = watcher.Await(waiting, int(s.tolerate))
+		if view, err = watcher.Await(waiting, int(s.tolerate)); err != nil {
+			return err
+		}
 	} else {
 		view = watcher.Refresh(ctx)
 	}
@@ -140,7 +146,7 @@ func (s *statusFlags) run(cmd *cobra.Command, began time.Time) error {
 		return fmt.Errorf("%w: after --wait %v, %s", errTimeout, s.wait, rest)
 	}
 	if err == nil && !view.Answered() {
-		err = errors.New("no peer answered; the fleet has not started, has finished and left, or is behind a firewall")
+		err = errors.New("no peer answered; the fleet has not started, has finished and left, is behind a firewall, or needs another --dataset")
 	}
 	return err
 }

@@ -82,7 +82,7 @@ func (s *syncFlags) order(ctx context.Context, caller nudge.Caller) (name string
 	if self := caller.Identity.Self; self != fleet.NoMember {
 		name = caller.Roster.Peers[self].Name
 		if err := caller.Call(ctx, self, nudge.TagsOf(nil), nudge.Ordered); err != nil {
-			return "", fmt.Errorf("no agent answers as %s; start it, or give the key of one that runs: %w", name, err)
+			return "", fmt.Errorf("no agent answers as %s; start it, or give the key of one that runs, and the --dataset that it has: %w", name, err)
 		}
 		return name, nil
 	}
@@ -94,5 +94,5 @@ func (s *syncFlags) order(ctx context.Context, caller nudge.Caller) (name string
 			return name, nil
 		}
 	}
-	return "", fmt.Errorf("no agent answers at --join: %w", err)
+	return "", fmt.Errorf("no agent answers at --join for this --dataset: %w", err)
 }

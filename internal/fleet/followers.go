@@ -123,6 +123,29 @@ func (id *Identity) Is(n Node) bool {
 	return strings.HasSuffix(n.Name, "#"+instanceTag(id.access.credential.Load().chain[0], id.access.instance))
 }
 
+// IsNamesake reports whether n, like this node, is no member, and has a certificate with the same name.
+func (id *Identity) IsNamesake(n Node) bool {
+	if id.Self != NoMember || n.Index != NoMember || len(n.chain) == 0 {
+		return false
+	}
+	return slices.Equal(namesOf(n.chain[0]), namesOf(id.access.credential.Load().chain[0]))
+}
+
+// OnlyViews reports whether the roster admits this node as a viewer.
+func (id *Identity) OnlyViews() bool {
+	if id.Self != NoMember {
+		return false
+	}
+	self, _ := id.trusted().admit(id.access.credential.Load().chain, x509.ExtKeyUsageClientAuth, time.Now())
+	return self.Viewer
+}
+
+// Members is how many peers the roster has.
+func (id *Identity) Members() int { return len(id.roster.Peers) }
+
+// IsDenied reports whether a call has failed because the operator has shut the callee out.
+func IsDenied(err error) bool { return errors.Is(err, errDenied) }
+
 // certificate returns what a node that is no member presents. Many nodes may share one certificate and key, as the pods of a
 // DaemonSet do. So each adds a random number, in the field for timestamps, which TLS 1.3 carries both ways and signs.
 func (a *Access) certificate() tls.Certificate {

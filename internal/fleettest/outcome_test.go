@@ -134,11 +134,3 @@ func TestStatusFailsUnlessAllAreDoneInTime(t *testing.T) {
 		status.Await("1 of 3 peers are not done: p2")
 	})
 }
-
-func TestStatusWaitsForGetsThatLinger(t *testing.T) {
-	Run(t, 2, func(f *Fleet) {
-		f.Vault.Put("a", Chunks(30, "a"))
-		f.Peers.Get("--linger", "1m")
-		waitForFleet(f, "50s").AwaitExit(0)
-	})
-}

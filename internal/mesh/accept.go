@@ -34,7 +34,8 @@ func (p *process) acceptAll(port *port) {
 type call struct {
 	*caller
 	routes
-	host  *Host       // nil until the hello has been routed
+	host  *Host // nil until the hello has been routed
+	route Route
 	untie func() bool // from the host's life
 	open  *fleet.Node // who the caller is, if it came under FollowerProtocol
 }
@@ -67,7 +68,7 @@ func (p *process) accept(caller *caller) {
 	purpose := secure.ConnectionState().NegotiatedProtocol
 	if serve := c.services[purpose]; serve != nil {
 		defer time.AfterFunc(handshakeTimeout, c.cancel).Stop()
-		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember}, secure)
+		serve(c.ctx, Remote{Node: *from, Self: from.Index == id.Self && id.Self != fleet.NoMember, Namesake: id.IsNamesake(*from), Route: c.route}, secure)
 		secure.Close()
 	} else if !from.Viewer && c.host.addWorker(c.job) {
 		defer c.job.workers.Done()
@@ -79,7 +80,7 @@ var errNoDataset = errors.New("no such dataset here")
 
 // answer returns the TLS settings for one caller. It applies admission control before any costly cryptography.
 func (p *process) answer(c *call, hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if c.host, c.routes = p.route(hello.ServerName); c.host == nil {
+	if c.host, c.routes, c.route = p.route(hello.ServerName); c.host == nil {
 		return nil, errNoDataset
 	}
 	c.untie = context.AfterFunc(c.host.life, c.cancel)

@@ -32,10 +32,35 @@ func serverName(job dataset.Hash, name string) string {
 	return jobLabel(job) + "." + datasetLabel(name) + ".mete"
 }
 
+// A Route says how well a call's dataset fits the one that it asked for.
+type Route int
+
+const (
+	ByName    Route = iota // the names are equal, or the call gave none and the process has one dataset
+	ByJob                  // the call gave no name, and the dataset works on its job
+	Unnamed                // the call gave a name, and the process's one dataset has none
+	Ambiguous              // the call gave no name, and got any of several datasets
+)
+
+// routeTo says how well a Host fits the labels of a call. The lock is held.
+func (p *process) routeTo(h *Host, job, name string) Route {
+	switch {
+	case datasetLabel(h.name) == name:
+		return ByName
+	case name != anyLabel:
+		return Unnamed
+	case !slices.ContainsFunc(p.hosts, func(other *Host) bool { return other.name != "" && other.name != h.name }):
+		return ByName
+	case h.routes.job != nil && jobLabel(h.routes.job.cfg.Job) == job:
+		return ByJob
+	}
+	return Ambiguous
+}
+
 // route chooses the Host for a call, and counts the call among its own. It returns nil if there is none.
 // A node with one dataset, which has no name, finds it by its job at a node with several. No call goes to a dataset of
 // another name: a job's ID covers no host, so two datasets may have one job and different bytes.
-func (p *process) route(serverName string) (*Host, routes) {
+func (p *process) route(serverName string) (*Host, routes, Route) {
 	job, name := anyLabel, anyLabel
 	if labels := strings.Split(serverName, "."); len(labels) == 3 && labels[2] == "mete" {
 		job, name = labels[0], labels[1]
@@ -54,8 +79,8 @@ func (p *process) route(serverName string) (*Host, routes) {
 	} {
 		if i := slices.IndexFunc(p.hosts, func(h *Host) bool { return h.answers() && fits(h) }); i >= 0 {
 			p.hosts[i].calls.Add(1)
-			return p.hosts[i], p.hosts[i].routes
+			return p.hosts[i], p.hosts[i].routes, p.routeTo(p.hosts[i], job, name)
 		}
 	}
-	return nil, routes{}
+	return nil, routes{}, Ambiguous
 }

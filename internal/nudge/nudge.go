@@ -77,10 +77,13 @@ type head struct {
 }
 
 // Receive reads a notification, and returns the index of the first page whose tag differs from mine.
-func Receive(conn io.ReadWriter, mine *Tags) (page int, flags Flags, err error) {
+// If takes is not nil and declines the flags, the caller gets no answer, and so an error.
+func Receive(conn io.ReadWriter, mine *Tags, takes func(Flags) bool) (page int, flags Flags, err error) {
 	var h head
 	if err := binary.Read(conn, binary.BigEndian, &h); err != nil {
 		return None, 0, err
+	} else if takes != nil && !takes(h.Flags) {
+		return None, 0, nil
 	}
 	wanted := h.All != mine.all
 	if err := binary.Write(conn, binary.BigEndian, wanted); err != nil || !wanted {

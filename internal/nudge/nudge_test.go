@@ -21,7 +21,7 @@ func TestTheCalleeLearnsTheFirstDifference(t *testing.T) {
 	for theirs, want := range map[string]int{"abcd": None, "ab": None, "abcde": None, "": None, "xbcd": 0, "abxy": 2, "abcx": 3} {
 		caller, callee := net.Pipe()
 		go Send(caller, tagsOf(theirs), Started)
-		if page, flags, err := Receive(callee, tagsOf("abcd")); page != want || flags != Started || err != nil {
+		if page, flags, err := Receive(callee, tagsOf("abcd"), nil); page != want || flags != Started || err != nil {
 			t.Errorf("%q: page %d, flags %d, %v", theirs, page, flags, err)
 		}
 		callee.Close()
@@ -35,7 +35,7 @@ func FuzzReceive(f *testing.F) {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(said), io.Discard}
-		if page, _, _ := Receive(conn, tagsOf("abcd")); page < None || page > 3 {
+		if page, _, _ := Receive(conn, tagsOf("abcd"), nil); page < None || page > 3 {
 			t.Errorf("page %d", page)
 		}
 	})

@@ -17,6 +17,7 @@ import (
 const (
 	maxMet       = 32      // addresses in a Report. Only members and the nodes of --join are asked for more
 	maxFollowers = 1 << 16 // addresses that a Watcher keeps
+	maxHearsay   = 1 << 14 // likewise, while it takes those that only followers of a roster name
 	maxNewZones  = 64      // that followers may add to a View, beyond the roster's
 
 	rareEvery   = 30 * time.Second // between calls to a follower that does not answer, and between requests for one directory
@@ -28,81 +29,103 @@ const (
 // elsewhere is the place of the followers that give none, or one that no View has room for.
 var elsewhere = place.Place{Region: "elsewhere"}
 
+// A source is who has named an address. They are in the order of what their word is worth.
+type source int
+
+const (
+	byFollower source = iota // of a roster, which may lie
+	byOperator               // in --join, where there may be no node
+	byMember                 // or by any node, where there is no roster: a node was there lately
+)
+
 // A follower is an address that a Watcher has heard of.
 type follower struct {
 	peerRecord
 	asking chan struct{} // nil, or closed by its answer
-	joined bool          // it comes from --join
+	joined bool          // it is among the first of --join
+	source source        // the best that has named it
 	named  time.Time
 }
 
 // hearOf notes some followers' addresses. The lock is held.
-func (w *Watcher) hearOf(addresses []string, joined bool) {
+func (w *Watcher) hearOf(addresses []string, by source) {
+	room := maxFollowers
+	if by == byFollower {
+		room = maxHearsay
+	}
 	for _, address := range addresses {
-		if w.followers[address] == nil && len(w.followers) < maxFollowers {
-			w.followers[address] = new(follower)
+		if w.followers[address] == nil && len(w.followers) < room {
+			w.followers[address] = &follower{peerRecord: peerRecord{address: address}}
 		}
-		if f := w.followers[address]; f != nil {
-			f.named, f.joined = time.Now(), f.joined || joined
+		if f := w.followers[address]; f != nil && by >= f.source {
+			f.named, f.source = time.Now(), by
+		} else if f == nil && by == byMember {
+			w.dropped = time.Now()
 		}
 	}
 }
 
-// freshenAt is Options.Fresh where there is no roster, and so no key to choose an agent by. The first to answer checks the vault.
-func (w *Watcher) freshenAt(addresses []string) {
-	for _, address := range addresses[:min(len(addresses), maxMet)] {
-		if !w.options.Fresh || len(w.roster.Peers) > 0 || w.freshened.Load() {
-			return
-		}
-		_, err := w.call(mesh.At(address), FreshProtocol, func(conn *tls.Conn) error {
-			_, err := readReport(conn)
-			return err
-		})
-		w.freshened.Store(err == nil)
-	}
-}
-
-// metBy returns the followers that a node has met: all of them, if whole is set and they are due.
-func (w *Watcher) metBy(to mesh.Target, p *peerRecord, whole bool) (addresses []string) {
-	if p.err != nil {
+// metBy returns the followers that a node has met: all of them, if the question is for all and they are due.
+func (w *Watcher) metBy(q question, p *peerRecord) (addresses []string) {
+	if p.unlisted = 0; p.err != nil {
 		return nil
 	}
-	if whole && p.report.MetInAll > len(p.report.Met) && time.Since(p.listed) >= rareEvery {
-		p.listed = time.Now()
-		_, _ = w.call(to, mesh.DirectoryProtocol, func(conn *tls.Conn) (err error) { // a part of the list is of use too
-			addresses, err = mesh.ReadDirectory(conn)
-			return err
-		})
+	if all := p.report.MetInAll; q.whole && all > len(p.report.Met) {
+		if time.Since(p.listed) >= rareEvery || all > p.inList {
+			_, _ = w.call(w.ctx, q.as, q.to, mesh.DirectoryProtocol, func(conn *tls.Conn) (err error) { // a part of the list is of use too
+				addresses, err = mesh.ReadDirectory(conn)
+				return err
+			})
+			p.listed, p.inList = time.Now(), len(addresses)
+		}
+		if q.word == byMember {
+			p.unlisted = max(all-p.inList, 0)
+		}
 	}
 	return append(addresses, p.report.Met...)
 }
 
-// askFollowers is askDue for followers. With onlyNew, it leaves out those that have been asked before. The lock is held.
+// askFollowers is askMembers for followers. With onlyNew, it leaves out those that have been asked before.
 func (w *Watcher) askFollowers(onlyNew bool) (answers []chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for address, f := range w.followers {
-		gap := w.every()
-		if f.err != nil && !f.joined {
+		q, gap := question{w.identity, mesh.At(address), w.open, f.joined, byFollower}, w.every()
+		if len(w.roster.Peers) == 0 {
+			q.word = byMember
+		}
+		if f.source == byFollower {
+			q.lane = w.hearsay
+		}
+		if f.err != nil && !f.joined && f.source != byMember {
 			gap = max(gap, rareEvery)
 		}
 		switch {
-		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil:
+		case f.asking == nil && min(time.Since(f.named), time.Since(f.answered)) > forgetAfter && f.err != nil && (f.gone || !w.waiting):
 			delete(w.followers, address)
 		case !onlyNew || f.asked.IsZero():
-			answers = w.askIfDue(answers, mesh.At(address), &f.peerRecord, &f.asking, gap, f.joined)
+			answers = w.askIfDue(answers, q, &f.peerRecord, &f.asking, gap)
 		}
 	}
 	return answers
 }
 
-// followerRecords returns one record for each follower that has answered lately, in the order of their names. The lock is held.
+// followerRecords returns one record for each follower that is known to be in the fleet, in the order of their names:
+// it has answered, or a member has heard from it. One whose port refuses has left, and is shown only if it was a get that was done. The lock is held.
 func (w *Watcher) followerRecords() []peerRecord {
 	byName := map[string]peerRecord{}
-	for _, f := range w.followers {
-		if f.report != nil && f.name != "" && (f.err == nil || time.Since(f.answered) <= forgetAfter) && f.answered.After(byName[f.name].answered) {
+	for address, f := range w.followers {
+		switch {
+		case f.gone && (f.report == nil || f.report.Agent || !f.report.Done || w.waiting):
+		case f.report == nil && f.source == byMember:
+			byName[address] = f.peerRecord
+		case f.report != nil && f.name != "" && f.answered.After(byName[f.name].answered):
 			byName[f.name] = f.peerRecord
 		}
 	}
-	return slices.SortedFunc(maps.Values(byName), func(a, b peerRecord) int { return cmp.Compare(a.name, b.name) })
+	return slices.SortedFunc(maps.Values(byName), func(a, b peerRecord) int {
+		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.address, b.address))
+	})
 }
 
 // placeFollowers fills in the Peers that come after the roster's. A follower's place is its own word,
@@ -112,7 +135,7 @@ func (v *View) placeFollowers(roster *fleet.Roster, records []peerRecord) {
 	for _, p := range roster.Peers {
 		shown[place.Place{Region: p.Region, Zone: p.Zone}] = true
 	}
-	zoneOf := func(w peerRecord) place.Place { return place.Parse(w.report.Place).WholeZone() }
+	zoneOf := func(w peerRecord) place.Place { return place.Parse(cmp.Or(w.report, new(Report)).Place).WholeZone() }
 	for _, w := range records[len(roster.Peers):] {
 		if at := zoneOf(w); !shown[at] && fleet.CheckPlace(at) == nil {
 			counts[at]++
@@ -127,7 +150,7 @@ func (v *View) placeFollowers(roster *fleet.Roster, records []peerRecord) {
 		if !shown[at] {
 			at = elsewhere
 		}
-		v.Peers[i] = Peer{Name: records[i].name, Region: at.Region, Zone: at.Zone, Address: records[i].address,
-			Follower: len(roster.Peers) > 0 || records[i].report.Follower}
+		v.Peers[i] = Peer{Name: cmp.Or(records[i].name, records[i].address), Region: at.Region, Zone: at.Zone, Address: records[i].address,
+			Follower: len(roster.Peers) > 0 || records[i].report != nil && records[i].report.Follower}
 	}
 }

@@ -137,6 +137,7 @@ func (s *scrape) fleet(v *View) {
 		s.add(fmt.Sprintf("mete_fleet_held_ratio{region=%s}", label(g.Name)), g.Part, "Mean fraction of the data held by peers that answer or have left.")
 	}
 	s.add("mete_fleet_agreed", oneIf(v.Agreed), "1 if a majority of the roster reports the same job.")
+	s.add("mete_fleet_doubtful", oneIf(v.Doubt != ""), "1 if the job is under another roster, or the digests disagree and none is proven.")
 	s.add("mete_fleet_last_success_timestamp_seconds", float64(v.Succeeded), "The oldest last success among the peers that have answered, or 0.")
 	if v.Job == nil {
 		return

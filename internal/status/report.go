@@ -41,6 +41,7 @@ type Job struct {
 	Liars  int     `json:"liars"`
 	// Byzantine says that nodes may lie: Liars of the members, and any number of the followers.
 	Byzantine bool `json:"byzantine,omitempty"`
+	Seats     int  `json:"seats,omitempty"` // --members, where there is no roster
 }
 
 // A Report is what a peer says of itself and of the others.
@@ -66,6 +67,10 @@ type Report struct {
 	Waiting     string  `json:"waiting,omitempty"`
 	Suspects    peerSet `json:"suspects,omitempty"`
 	Convicted   peerSet `json:"convicted,omitempty"`
+
+	Agent     bool `json:"agent,omitempty"`     // it stays, and can check the vault
+	Unnamed   bool `json:"unnamed,omitempty"`   // it is an agent, and Dataset is only the end of its URL
+	Ambiguous bool `json:"ambiguous,omitempty"` // the question named none of its several datasets
 
 	Follower bool     `json:"follower,omitempty"` // it takes no part in the reads
 	Place    string   `json:"place,omitempty"`    // of a node that is not on the roster
@@ -105,7 +110,7 @@ func readReport(from io.Reader) (*Report, error) {
 		return nil, errGarbled
 	}
 	j := &r.Job
-	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars),
+	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars), float64(j.Seats),
 		r.Seconds, r.SinceLook, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links),
 		float64(r.Cost.Bytes), float64(r.Cost.Chunks), float64(r.Cost.Requests), float64(r.Cost.Moved), float64(r.Succeeded)} {
 		if n < 0 || n > maxNumber {
@@ -174,8 +179,6 @@ type Reporter struct {
 	Version string           // of the build
 	Dataset string           // a short name, which is no secret
 	Traffic *backend.Traffic // may be nil
-	// Behind, if not nil, gives Report.Behind.
-	Behind func() string
 	// Met, if not nil, returns some of the followers that this node has met, as mesh.Host.Followers does.
 	Met func(limit int) (addresses []string, total int)
 
@@ -205,6 +208,9 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 		ID: short(j.ID), Roster: short(j.Roster), Rule: string(j.Rule), Bytes: j.Layout.Bytes(), Chunks: j.Layout.Chunks(),
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
 	}}
+	if j.Seats {
+		r.report.Job.Seats = j.Peers
+	}
 }
 
 // SetDigest gives the digest of the copy that the job being followed has made.
@@ -280,18 +286,25 @@ func (r *Reporter) current() (Report, bool) {
 
 // Answer writes a Report to a member of the fleet. It is the mesh.Service for mesh.StatusProtocol.
 func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
-	var behind string
-	if r.Behind != nil {
-		behind = r.Behind() // first, or it might vouch for a later job than the one reported
-	}
-	report, ok := r.current()
-	if !ok { // an agent says what its first job waits for
-		report.Postponed, ok = behind, behind != ""
-	}
-	if ok {
-		if report.Behind = behind; r.Met != nil {
+	if report, ok := r.current(); ok {
+		if r.Met != nil {
 			report.Met, report.MetInAll = r.Met(maxMet)
 		}
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
 	}
+}
+
+// ServeAgent is Answer for an agent's Host. behind gives Report.Behind.
+func (r *Reporter) ServeAgent(host *mesh.Host, behind func() string) {
+	host.Handle(mesh.StatusProtocol, func(_ context.Context, from mesh.Remote, conn net.Conn) {
+		why := behind() // first, or it might vouch for a later job than the one reported
+		report, ok := r.current()
+		if !ok { // it says what its first job waits for
+			report.Postponed = why
+		}
+		report.Behind = cmp.Or(why, behind()) // and again, for a job that was begun and done meanwhile
+		report.Agent, report.Unnamed, report.Ambiguous = true, host.Name() == "", from.Route == mesh.Ambiguous
+		report.Met, report.MetInAll = host.Followers(maxMet)
+		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer
+	})
 }

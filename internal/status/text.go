@@ -71,6 +71,9 @@ func (v *View) writeSummary(out io.Writer) {
 	if !v.Agreed {
 		fmt.Fprintln(out, "\tNo majority of the roster says so, so all of this is doubtful.")
 	}
+	if v.Doubt != "" {
+		fmt.Fprintf(out, "Warning\t%s\n", v.Doubt)
+	}
 	if v.OtherProtocols > 0 {
 		fmt.Fprintf(out, "Protocol\t%s, but it differs on %d of %d peers; run one release on all of them\n", v.Protocol, v.OtherProtocols, v.Size)
 	}

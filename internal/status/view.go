@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"mete/internal/fleet"
+	"mete/internal/mesh"
 	"mete/internal/place"
 )
 
@@ -18,7 +19,7 @@ const (
 	Convicted State = "convicted" // by more peers than may lie, so by an honest one
 	Unasked   State = "unasked"   // its first answer is still awaited
 	Differs   State = "differs"   // it is done, with another digest than most
-	Left      State = "left"      // it was done, and no longer answers
+	Left      State = "left"      // a get that was done, and no longer answers
 	Silent    State = "silent"
 	Failed    State = "failed"    // its last sync failed, and it says why
 	Postponed State = "postponed" // an agent that is not syncing, and could not sync a new version now
@@ -45,7 +46,9 @@ type View struct {
 	// Agreed says that more than half of the roster describe Job alike. Otherwise
 	// its figures may be a liars' invention, and nobody is shown as convicted.
 	Agreed bool `json:"agreed"`
-	// Digest is the one that more than half of the peers that are done report, if any.
+	// Doubt says why the View as a whole cannot be relied on, if so.
+	Doubt string `json:"doubt,omitempty"`
+	// Digest is the one that more than half of the peers that are done report, if they are more than may lie.
 	Digest string `json:"digest,omitempty"`
 	// Dataset, DataVersion and Protocol are what most of the peers on Job say.
 	Dataset     string `json:"dataset,omitempty"`
@@ -62,7 +65,7 @@ type View struct {
 	Group
 	Regions []Group `json:"regions"`
 	Zones   []Group `json:"zones"` // named REGION/ZONE, or REGION for the peers that have no zone
-	// Followers is how many of Size take no part in the reads. Only those that have answered are known.
+	// Followers is how many of Size take no part in the reads. Only those that have answered, or that a member has heard from, are known.
 	Followers int   `json:"followers"`
 	Reads     Reads `json:"reads"`
 	// The bytes that the median peer found on its own machine, and took from other peers.
@@ -73,7 +76,9 @@ type View struct {
 	LastLeft    float64 `json:"last_seconds_left"`
 	Peers       []Peer  `json:"peers"` // the roster's, and then the others
 
-	voters int // the first so many Peers decide the job and the digest: the roster's, or all if there is none
+	voters   int  // the first so many Peers decide the job and the digest: the roster's, or all if there is none
+	unheard  bool // there are followers whose addresses are not known
+	asViewer bool // it was made with a viewer's certificate
 }
 
 // A Group sums up a zone, a region, or the whole fleet.
@@ -123,6 +128,9 @@ type Peer struct {
 	SuspectedBy int      `json:"suspected_by"`
 	AccusedBy   int      `json:"accused_by"`
 	Accusers    []string `json:"accusers,omitempty"` // the first few
+
+	target               mesh.Target
+	agent, own, checking bool // as in Report and peerRecord
 }
 
 func newView(roster *fleet.Roster, records []peerRecord) *View {
@@ -136,11 +144,17 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 		v.chooseJob(records)
 		v.Agreed = false
 	}
-	// A job under another roster numbers the members differently, so its accusations cannot be read.
-	if v.Job != nil && v.Job.Roster == short(roster.ID()) {
+	switch {
+	case v.Job == nil, v.Job.Seats > 0 && len(roster.Peers) == 0:
+	case v.Job.Roster == short(roster.ID()):
 		v.countAccusations(records[:len(roster.Peers)])
+	default: // it numbers the members differently, so its accusations cannot be read either
+		v.Doubt = "the peers' job is under another roster than this command's, so members may be missing here; give both the same fleet.json"
 	}
 	for i := range records {
+		if v.Peers[i].target = mesh.Member(i); i >= len(roster.Peers) {
+			v.Peers[i].target = mesh.At(records[i].address)
+		}
 		v.describe(&v.Peers[i], &records[i])
 	}
 	v.compareDigests()
@@ -215,6 +229,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 	r := w.report
 	if r != nil {
 		p.Version, p.Protocol = r.Version, r.protocol()
+		p.agent, p.own, p.checking = r.Agent, w.own, w.checking
 	}
 	if v.onJob(w) {
 		p.Counted, p.Part, p.Reads, p.Links = p.State != Convicted, r.part(), r.Reads, r.Links
@@ -226,7 +241,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 	case p.State == Convicted:
 	case r == nil && w.err == nil:
 		p.State = Unasked
-	case w.err != nil && v.onJob(w) && r.Done:
+	case w.err != nil && v.onJob(w) && r.Done && !r.Agent:
 		p.State = Left
 	case w.err != nil:
 		p.State, p.Note = Silent, printable(w.err.Error(), maxText)
@@ -251,6 +266,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 }
 
 // compareDigests flags the peers whose copy is not the majority's, or all if there is none.
+// Liars may be the first to say done, so where there are any, it takes more members than they to name a digest or to flag a peer.
 func (v *View) compareDigests() {
 	votes, voters := map[string]int{}, 0
 	electorate := v.Peers[:v.voters]
@@ -267,6 +283,12 @@ func (v *View) compareDigests() {
 		if n > voters/2 {
 			v.Digest = digest
 		}
+	}
+	if voters > 0 && v.Job.Byzantine && (votes[v.Digest] <= min(v.Job.Liars, v.voters-1) || !v.Agreed) {
+		if v.Digest = ""; len(votes) > 1 {
+			v.Doubt = "the peers that are done report different digests, and too few are done to tell which is right"
+		}
+		return
 	}
 	for i := range v.Peers {
 		if p := &v.Peers[i]; p.Counted && p.Digest != "" && p.Digest != v.Digest && voters > 0 {

@@ -29,9 +29,6 @@ const (
 	rateSpan  = 15 * time.Second // a peer's rate is taken over one to two of these
 )
 
-// FreshProtocol is mesh.StatusProtocol, but an agent that is asked with its own key also checks the vault.
-const FreshProtocol = "mete-status-fresh"
-
 // What zero Options mean.
 const (
 	DefaultEvery   = 2 * time.Second
@@ -47,45 +44,53 @@ type Options struct {
 	Dataset   string         // which of an agent's datasets to ask about, as in mesh.Host
 	Access    *fleet.Access  // needed if there is no member's key
 	Join      []string       // further nodes to ask, as in mesh.Network
-	// Fresh has the agent whose key is used check the vault once, so that the View shows whether a newer version is due.
-	Fresh bool
 }
 
 // A Watcher keeps the latest report of every peer. It asks only when it is
 // refreshed, so a page that nobody looks at costs the fleet nothing.
 type Watcher struct {
-	options  Options
-	roster   *fleet.Roster
-	identity *fleet.Identity
-	network  mesh.Network
-	dialer   proxy.ContextDialer
-	// Peers that hang have a lane of their own, where they hold up only each other. So do followers.
-	fast, slow, open chan struct{}
+	options Options
+	key     ed25519.PrivateKey
+	network mesh.Network
+	dialer  proxy.ContextDialer
+	// Peers that hang have a lane of their own, where they hold up only each other.
+	// So do followers, and addresses that only followers have named.
+	fast, slow, open, hearsay chan struct{}
 
-	ctx       context.Context
-	cancel    context.CancelFunc
-	askers    sync.WaitGroup
-	freshened atomic.Bool // see freshenAt
+	ctx    context.Context
+	cancel context.CancelFunc
+	askers sync.WaitGroup
+	heard  atomic.Int64 // counts the answers
 
 	mu        sync.Mutex
+	roster    *fleet.Roster
+	identity  *fleet.Identity
+	asViewer  bool // the identity is a viewer's
+	waiting   bool // for the fleet to finish, so no clock may make it forget a silent node
 	peers     []peerRecord
 	asking    []chan struct{}      // for each peer, nil or closed by its answer
 	followers map[string]*follower // by address
+	dropped   time.Time            // when a follower that a member named last found no room there
+	checkers  map[string]time.Time // when each agent, by name, agreed to check the vault
 }
 
 // A peerRecord is what a Watcher knows of one peer.
 type peerRecord struct {
-	report  *Report // the latest; nil if there has been none
-	err     error   // of the latest question
-	asked   time.Time
-	slow    bool
-	reached bool // it has taken some question
+	report *Report // the latest; nil if there has been none
+	err    error   // of the latest question
+	asked  time.Time
+	slow   bool
 	// Earlier reports of the same run, against which its rate is taken.
 	older, old *Report
 
 	name, address string // of a node that is not on the roster, once it has answered
 	answered      time.Time
 	listed        time.Time // when it was last asked for its directory
+	unlisted      int       // how many followers of that directory have not been heard of
+	inList        int       // how many its last answer had
+	gone          bool      // its port has refused the latest question, or the operator has shut it out
+	own           bool      // it has the key or the name by which the Watcher asks
+	checking      bool      // it agreed to check the vault before the latest question
 }
 
 // NewWatcher returns a Watcher that introduces itself with a key on the roster, or else by o.Access. It must be closed.
@@ -100,7 +105,8 @@ func NewWatcher(roster *fleet.Roster, key ed25519.PrivateKey, o Options) (*Watch
 		return nil, err
 	}
 	o.Every, o.Timeout = cmp.Or(o.Every, DefaultEvery), cmp.Or(o.Timeout, DefaultTimeout)
-	w := &Watcher{options: o, roster: roster, identity: identity, network: network, dialer: dialer, followers: map[string]*follower{},
+	w := &Watcher{options: o, key: key, roster: roster, identity: identity, network: network, dialer: dialer, followers: map[string]*follower{},
+		asViewer: identity.OnlyViews(), checkers: map[string]time.Time{}, hearsay: make(chan struct{}, laneWidth),
 		fast: make(chan struct{}, laneWidth), slow: make(chan struct{}, laneWidth), open: make(chan struct{}, laneWidth),
 		peers: make([]peerRecord, len(roster.Peers)), asking: make([]chan struct{}, len(roster.Peers))}
 	w.ctx, w.cancel = context.WithCancel(context.Background())
@@ -115,27 +121,75 @@ func (w *Watcher) Close() {
 	w.askers.Wait()
 }
 
-// Refresh asks every node that is due, and those that the answers name. It returns the View once all
-// have answered or failed, or ctx has ended. Answers that come later go into the next.
+// Refresh asks every node that is due, and those that the answers name. It returns the View once all have answered or failed,
+// or ctx has ended. Followers can name addresses without end, so they get only so long. Answers that come later go into the next.
 func (w *Watcher) Refresh(ctx context.Context) *View {
 	joined, _ := w.network.JoinAddresses(ctx) // a name that has no address is then called in vain
-	w.freshenAt(joined)
 	w.mu.Lock()
-	w.hearOf(joined, false)
-	w.hearOf(joined[:min(len(joined), maxMet)], true)
+	w.followRoster()
+	w.hearOf(joined, byOperator)
+	for _, address := range joined[:min(len(joined), maxMet)] {
+		if f := w.followers[address]; f != nil {
+			f.joined = true
+		}
+	}
 	w.mu.Unlock()
-	for round := range maxRounds {
-		for _, answered := range w.askDue(round > 0) {
+	began, heard := time.Now(), w.heard.Load()
+	timeLeft := func() time.Duration {
+		return 3*w.options.Timeout + 2*perNode*time.Duration(w.heard.Load()-heard) - time.Since(began)
+	}
+	members, followers := w.askMembers(), w.askFollowers(false)
+	for _, answered := range members {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+		}
+	}
+	for range maxRounds {
+		for _, answered := range append(followers, w.askFollowers(true)...) {
 			select {
 			case <-answered:
 			case <-ctx.Done():
+			case <-time.After(timeLeft()):
 			}
 		}
+		followers = nil
 	}
+	return w.view()
+}
+
+// followRoster moves to the operator's latest roster, if that has other members and still admits the Watcher. The lock is held.
+func (w *Watcher) followRoster() {
+	if w.options.Access == nil {
+		return
+	}
+	latest := w.options.Access.Roster()
+	if latest.SameMembers(w.roster) {
+		return
+	}
+	if id, err := w.options.Access.Identity(latest, w.key); err == nil {
+		w.roster, w.identity = latest, id
+		w.peers, w.asking = make([]peerRecord, len(latest.Peers)), make([]chan struct{}, len(latest.Peers))
+	}
+}
+
+// view sums up the latest reports.
+func (w *Watcher) view() *View {
 	w.mu.Lock()
-	records := slices.Concat(w.peers, w.followerRecords())
+	roster, records, unheard := w.roster, slices.Concat(w.peers, w.followerRecords()), time.Since(w.dropped) < 2*rareEvery
+	for i := range records {
+		r, name := &records[i], records[i].name
+		if i < len(roster.Peers) {
+			name = roster.Peers[i].Name
+		}
+		agreed, ok := w.checkers[name]
+		r.checking, unheard = ok && r.asked.After(agreed), unheard || r.unlisted > 0
+	}
 	w.mu.Unlock()
-	return newView(w.roster, records)
+	keepToDataset(w.options.Dataset, records)
+	v := newView(roster, records)
+	v.unheard, v.asViewer = unheard, w.asViewer
+	return v
 }
 
 // every is the least time between questions to one node. The lock is held.
@@ -143,26 +197,35 @@ func (w *Watcher) every() time.Duration {
 	return max(w.options.Every, perNode*time.Duration(len(w.followers)))
 }
 
-// askDue returns the answers that are worth waiting for. With onlyNew, it asks only followers that have never been asked.
-func (w *Watcher) askDue(onlyNew bool) (answers []chan struct{}) {
+// askMembers asks those that are due, and returns the answers that are worth waiting for.
+func (w *Watcher) askMembers() (answers []chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for i := 0; i < len(w.peers) && !onlyNew; i++ {
-		answers = w.askIfDue(answers, mesh.Member(i), &w.peers[i], &w.asking[i], w.every(), true)
+	for i := range w.peers {
+		answers = w.askIfDue(answers, question{w.identity, mesh.Member(i), w.fast, true, byMember}, &w.peers[i], &w.asking[i], w.every())
 	}
-	return append(answers, w.askFollowers(onlyNew)...)
+	return answers
+}
+
+// A question says how one node is to be asked.
+type question struct {
+	as    *fleet.Identity
+	to    mesh.Target
+	lane  chan struct{} // unless the node is slow
+	whole bool          // it is asked for all the followers that it has met
+	word  source        // what its word for those is worth
 }
 
 // askIfDue asks one node, unless it has been within gap, and appends its answer if that is worth waiting for.
-// whole says to ask for all the followers that it has met. The lock is held, and guards record and asking.
-func (w *Watcher) askIfDue(answers []chan struct{}, to mesh.Target, record *peerRecord, asking *chan struct{}, gap time.Duration, whole bool) []chan struct{} {
+// The lock is held, and guards record and asking.
+func (w *Watcher) askIfDue(answers []chan struct{}, q question, record *peerRecord, asking *chan struct{}, gap time.Duration) []chan struct{} {
 	if p := *record; *asking == nil && time.Since(p.asked) >= gap && w.ctx.Err() == nil {
 		*asking = make(chan struct{})
 		w.askers.Go(func() {
-			met := w.update(to, &p, whole)
+			met := w.update(q, &p)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.hearOf(met, false)
+			w.hearOf(met, q.word)
 			close(*asking)
 			*record, *asking = p, nil
 		})
@@ -174,40 +237,36 @@ func (w *Watcher) askIfDue(answers []chan struct{}, to mesh.Target, record *peer
 }
 
 // update asks a node for its report, and returns the followers that it has met.
-func (w *Watcher) update(to mesh.Target, p *peerRecord, whole bool) (met []string) {
-	lane := w.fast
-	if p.slow {
-		lane = w.slow
-	} else if to.Peer == fleet.NoMember {
-		lane = w.open
+func (w *Watcher) update(q question, p *peerRecord) (met []string) {
+	if p.slow && q.lane != w.hearsay {
+		q.lane = w.slow
 	}
-	lane <- struct{}{}
-	defer func() { <-lane }()
+	q.lane <- struct{}{}
+	defer func() { <-q.lane }()
 	p.asked = time.Now()
-	purpose := mesh.StatusProtocol
-	if w.options.Fresh && to == mesh.Member(w.identity.Self) && !p.reached {
-		purpose = FreshProtocol
-	}
 	var report *Report
-	callee, err := w.call(to, purpose, func(conn *tls.Conn) (err error) {
+	callee, err := w.call(w.ctx, q.as, q.to, mesh.StatusProtocol, func(conn *tls.Conn) (err error) {
 		report, err = readReport(conn)
 		return err
 	})
 	p.slow = time.Since(p.asked) > min(prompt, w.options.Timeout/2)
+	p.gone = err != nil && (w.network.Refused(err) || fleet.IsDenied(err))
 	if p.record(report, err); err == nil {
-		if p.name, p.address, p.answered = "", to.Address, time.Now(); callee.Index == fleet.NoMember {
+		w.heard.Add(1)
+		if p.name, p.answered = "", time.Now(); callee.Index == fleet.NoMember {
 			p.name = callee.Name
 		}
+		p.own = q.as.IsNamesake(callee) || callee.Index != fleet.NoMember && callee.Index == q.as.Self
 		defer func() { report.Met = nil }() // it would be most of a Watcher's memory
 	}
-	return w.metBy(to, p, whole)
+	return w.metBy(q, p)
 }
 
 // call makes one request, and says who answered it.
-func (w *Watcher) call(to mesh.Target, purpose string, talk func(*tls.Conn) error) (fleet.Node, error) {
-	ctx, cancel := context.WithTimeout(w.ctx, w.options.Timeout)
+func (w *Watcher) call(ctx context.Context, as *fleet.Identity, to mesh.Target, purpose string, talk func(*tls.Conn) error) (fleet.Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, w.options.Timeout)
 	defer cancel()
-	call := mesh.NewCall(w.identity, to, purpose)
+	call := mesh.NewCall(as, to, purpose)
 	err := call.Request(ctx, w.dialer, w.options.Dataset, talk)
 	errno, fromSystem := errors.AsType[syscall.Errno](err)
 	switch {
@@ -220,8 +279,7 @@ func (w *Watcher) call(to mesh.Target, purpose string, talk func(*tls.Conn) erro
 }
 
 func (p *peerRecord) record(r *Report, err error) {
-	p.err, p.reached = err, p.reached || err == nil || errors.Is(err, errNoJob)
-	if err != nil {
+	if p.err = err; err != nil {
 		return
 	}
 	switch {

@@ -98,7 +98,7 @@ func TestAPeerThatHangsIsWaitedForOnlyOnce(t *testing.T) {
 	if note := w.Refresh(t.Context()).Peers[0].Note; note != "no answer in 100ms" {
 		t.Errorf("the note is %q", note)
 	}
-	if awaited := w.askDue(false); len(awaited) > 0 {
+	if awaited := w.askMembers(); len(awaited) > 0 {
 		t.Error("it would hold up the next refresh too")
 	}
 }

@@ -69,7 +69,7 @@ function drawFigures() {
     warn(view.states.unasked ? "" : view.states.failed || view.states.postponed ? "No peer has begun a job." : "No peer answers. The fleet may not have started, or may have finished and left.");
     return;
   }
-  warn(view.agreed || view.states.unasked ? "" : "No majority of the roster describes the same job, so all of this is doubtful.");
+  warn(view.doubt ? `Warning: ${view.doubt}.` : view.agreed || view.states.unasked ? "" : "No majority of the roster describes the same job, so all of this is doubtful.");
   document.title = `${percent(view.part)} · mete`;
   const named = view.dataset ? `${view.dataset}, version ${view.data_version} · ` : "";
   const mixed = view.peers_on_other_protocols ? ` · the protocol differs on ${count(view.peers_on_other_protocols)}` : "";
