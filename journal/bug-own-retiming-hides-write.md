@@ -1,0 +1,13 @@
+# Setting a file's time hid another program's write
+
+**Showed.** `done` was said of the other program's bytes.
+
+**Found by.** A model tester, on the disk.
+
+**Cause.** mete restored the size and mtime by which a published file is judged.
+
+**Fix.** Each file whose time or length the store sets during a publish is read again.
+
+**Cost.** Those files are read twice.
+
+**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.

@@ -1,0 +1,13 @@
+# `mete verify` refused the copy in use
+
+**Showed.** After a later `get` had failed, a sound copy and a damaged one got the same refusal.
+
+**Found by.** A model tester, on plain use.
+
+**Cause.** It opened only the newest job.
+
+**Fix.** It uses the standing copy's own record, and says that a later sync is unfinished.
+
+**Cost.** None.
+
+**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
