@@ -1,0 +1,32 @@
+# An own read is one vote, and a convict is none
+
+One wrong read could [end in a wrong copy](bug-own-stale-read-beats-quorum.md), [lower every quorum](bug-flipped-spot-check-admits-forgery.md), or [strand the fleet](bug-one-flip-strands-whole-fleet.md).
+[The design](../docs/design/misled-peers.md) has the rules that were chosen. They replace the counting of convicts, two triggers for distrusting one's reads, and a misled peer's timeout.
+
+| Option | Broken nights of 300, with a misled peer | Worst bill among forgers, 24 peers | 100 peers |
+|---|--:|--:|--:|
+| Before | 135, with 46 wrong copies | 6.5 shares | 19.1 |
+| A second read before any conviction, and a pardon that unsettles | 93, with 11 wrong copies | 7.1 | 25.0 |
+| **Quorums of voters alone, for own reads too** | 0 | 10.7 | 39.6 |
+
+Bills are means of three simulated nights. The chosen rule leaves quiet nights and silent liars as they were, at 12.7 and 39.3 shares among 100.
+The second option is on the branch `second-read-before-conviction`. It is cheaper, but a stale cache gives the same bytes twice, and ten of its eleven wrong copies had one.
+It was built without the rule for own reads, so the first column does not isolate the counting of convicts.
+
+Asking for a quorum only once a read is challenged was not built, since a peer could finish before the challenge came. Nor was counting only upheld convictions, since one flip would then let ℓ liars win.
+
+## What the simulator found
+
+It now judges a misled peer as honest. Of 1,700 such nights during the work, 8 failed, for three causes: a gate that stayed shut when all voters were exposed, provisional bytes in a file with only a CRC,
+and a read that passed for confirmed after its disk had rotted. Those 8 pass now. On the final code only the 300 nights above were run.
+
+## Tests that were replaced
+
+These asserted the old rules, and now assert the new: `TestSettledAgreesWithTheRule`, `TestAPardonUndoesWhatConvictionsSettled`, `TestItAgreesWithItsTwin`, `TestConvictionsThatWerePardonedAreNotReplayed`,
+`TestAMisledPeerThatFailsLeavesNoContestedReadAsSaved`, `TestOnlyAVoteForTheLeadingRootPaysADebt`, `TestVisitsInEveryOrder`, and the `refutation` fixture in `replica`.
+
+## Left
+
+- A read that still waits for its quorum loses that mark when another job imports it, and then waits only if a vote opposes it. A job that serves a copy in place keeps no mark for a repair.
+- Liars that win over most of the roster are now believed against two own reads, where the peer used to stop.
+- With no hash, 2f+1 peers, f down and one misled, the rest can wait until a peer returns or they get `--overdraft`.
