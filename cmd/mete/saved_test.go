@@ -166,13 +166,13 @@ func TestAnAgentsVersionThatWasAwayIsKnownWhenItComesBack(t *testing.T) {
 	}
 }
 
-func TestTheDirectRuleReadsWhatAnotherRuleHadSaved(t *testing.T) {
+func TestTheDirectRuleKeepsWhatThePeerReadUnderAnotherRule(t *testing.T) {
 	s := newShop(t)
 	s.finish("get")
 	s.forgetSaved()
 	before := s.bill()
 	for _, night := range []string{"first", "second"} {
-		if s.finish("get", "--rule=direct", "--seed="+night); s.bill()-before != bigChunks+1 {
+		if s.finish("get", "--rule=direct", "--seed="+night); s.bill() != before {
 			t.Errorf("by the %s night it had read %d chunks of %d", night, s.bill()-before, bigChunks+1)
 		}
 	}

@@ -1,0 +1,13 @@
+# A third host cost the first two all that they had saved
+
+**Showed.** They bought 288 to 626 saved chunks again.
+
+**Found by.** A model tester, on `mete stage`.
+
+**Cause.** The first liar made the old job untrusted, and the pieces changed their size.
+
+**Fix.** Other peers' chunks of a hashed file are kept as unproved. A piece that they complete is provisional, and is not signed. In two runs 10 and 12 chunks were still bought again, which was not traced.
+
+**Cost.** The time has not been measured.
+
+**Test.** The project has none of its own yet. The case that showed the bug now passes.
