@@ -3,7 +3,7 @@ package fleet
 // This file changes whom a roster admits beside its members. No such change alters the roster's ID, and so none starts a new job.
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -42,23 +42,31 @@ func (a Authority) String() string {
 	case a.Secret:
 		return fmt.Sprintf("secret %x", c.SubjectKeyId)
 	}
-	return fmt.Sprintf("%q", c.Subject)
+	key := sha256.Sum256(c.RawSubjectPublicKeyInfo)
+	return fmt.Sprintf("%q (key %x)", c.Subject, key[:4])
 }
 
-func (a Authority) sameCertificate(b Authority) bool {
-	return bytes.Equal(a.Certificate, b.Certificate)
+// signer returns what a chain is checked against. A renewal changes the rest of the certificate, and every chain holds under both.
+func (a Authority) signer() (s struct{ key, subject string }) {
+	if c, err := x509.ParseCertificate(a.Certificate); err == nil { // checkTrust refuses any other
+		s.key, s.subject = string(c.RawSubjectPublicKeyInfo), c.Subject.String()
+	}
+	return s
 }
 
-// Trust makes dir's roster admit the authorities' followers and viewers. A list that is
-// not empty replaces the one that an authority had. If it then has neither, every name may follow.
+// Trust makes dir's roster admit the authorities' followers and viewers. The certificates take the place of
+// any with the same key and subject. A list that is not empty replaces the one that an authority had.
+// If it then has neither, every name may follow.
 func Trust(dir string, authorities []Authority, followers, viewers []string) (*Roster, error) {
 	return edit(dir, func(r *Roster) error {
-		for _, a := range authorities {
-			i := slices.IndexFunc(r.Trust, a.sameCertificate)
-			if i < 0 {
-				i, r.Trust = len(r.Trust), append(r.Trust, a)
+		kept, given := slices.Clone(r.Trust), slices.Clone(authorities)
+		for i := range given {
+			a := &given[i]
+			renews := func(old Authority) bool { return old.signer() == a.signer() }
+			if at := slices.IndexFunc(r.Trust, renews); at >= 0 {
+				a.Followers, a.Viewers = r.Trust[at].Followers, r.Trust[at].Viewers
 			}
-			a := &r.Trust[i]
+			kept = slices.DeleteFunc(kept, renews)
 			if len(followers) > 0 {
 				a.Followers = followers
 			}
@@ -69,15 +77,18 @@ func Trust(dir string, authorities []Authority, followers, viewers []string) (*R
 				a.Followers = []string{"*"}
 			}
 		}
+		r.Trust = append(kept, given...)
 		return nil
 	})
 }
 
-// Distrust undoes Trust.
+// Distrust undoes Trust, for every certificate that has the key of one of the authorities.
 func Distrust(dir string, authorities []Authority) (*Roster, error) {
 	return edit(dir, func(r *Roster) error {
 		had := len(r.Trust)
-		r.Trust = slices.DeleteFunc(r.Trust, func(a Authority) bool { return slices.ContainsFunc(authorities, a.sameCertificate) })
+		for _, gone := range authorities {
+			r.Trust = slices.DeleteFunc(r.Trust, func(a Authority) bool { return a.signer().key == gone.signer().key })
+		}
 		if len(r.Trust) == had {
 			return errors.New("the roster does not trust that authority; 'mete fleet list' shows those that it does")
 		}
