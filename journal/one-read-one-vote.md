@@ -27,6 +27,5 @@ These asserted the old rules, and now assert the new: `TestSettledAgreesWithTheR
 
 ## Left
 
-- A read that still waits for its quorum loses that mark when another job imports it, and then waits only if a vote opposes it. A job that serves a copy in place keeps no mark for a repair.
 - Liars that win over most of the roster are now believed against two own reads, where the peer used to stop.
 - With no hash, 2f+1 peers, f down and one misled, the rest can wait until a peer returns or they get `--overdraft`.

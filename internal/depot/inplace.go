@@ -27,8 +27,8 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	if err != nil || !past.Published || past.ID == j.ID || !canServe(past, j) || hasUnreadableFile(out, past.Job) {
 		return j
 	}
-	if _, records := Left(past.Job, past.Records); verify.Testify(past.Job, records).Refuted {
-		return j // the copy was found to rest on too many liars
+	if _, records := Left(past.Job, past.Records); verify.Testify(past.Job, records).Doubts() {
+		return j // the import decides what may be believed of it
 	}
 	if _, err := os.Lstat(state.StagePath(out)); err == nil && len(past.Fickle) > 0 {
 		return j // a repaired piece has a new hash, so its read may have been corrupt; a new store imports no such piece

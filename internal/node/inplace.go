@@ -29,7 +29,7 @@ func loadInPlaceNotes(cfg Config) *inPlaceNotes {
 
 // remember keeps a record of the core's. The lock is held.
 func (n *Node) remember(r step.Record) {
-	if n.inPlace == nil || verify.Testify(n.job, [][]byte{r.Data}).Refuted { // which speaks against the copy too
+	if n.inPlace == nil || verify.ConcernsCopy(r.Data) {
 		n.depot.Remember(r)
 	} else if len(verify.Notes([][]byte{r.Data})) > 0 {
 		n.inPlace.adding.Lock()

@@ -17,6 +17,7 @@ type arrival struct {
 	read      bool // it has the root of this peer's own read; see Replica.wasRead
 	firsthand bool // and that read skipped nothing
 	ownChunks bool // see Replica.ownChunks
+	unproven  bool // some of it rests on this peer's read alone; see Replica.hadQuorum
 }
 
 func (a arrival) come() bool { return a.root != dataset.Hash{} }
@@ -31,8 +32,8 @@ func newArrivals(j *job.Job) *arrivals {
 	return &arrivals{make([]byte, len(j.Files)*(j.RootSize()+1)), j.RootSize() + 1}
 }
 
-func (a *arrival) flags() [4]*bool {
-	return [...]*bool{&a.settled, &a.read, &a.firsthand, &a.ownChunks}
+func (a *arrival) flags() [5]*bool {
+	return [...]*bool{&a.settled, &a.read, &a.firsthand, &a.ownChunks, &a.unproven}
 }
 
 func (t *arrivals) set(file int, a arrival) {
@@ -96,6 +97,7 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 			h.present[piece] += e.Size
 		}
 		whole, all.settled, all.read, all.firsthand = whole && a.come(), all.settled && a.settled, all.read && a.read, all.firsthand && a.firsthand
+		all.unproven = all.unproven || a.unproven
 		if roots, kept = append(roots, a.root), append(kept, dataset.Hash{}); a.settled { // any other would pass for this peer's own read
 			kept[len(kept)-1], all.ownChunks = a.root, all.ownChunks && a.ownChunks
 			some = true

@@ -31,11 +31,12 @@ func (p *process) opponents() int {
 }
 
 // DrawMisled is Draw for a night on which peers sign their reads, and some of its liars are misled peers instead.
+// If the seed gives no such night it leads to another, which the Config names, and which replays the night.
 func DrawMisled(seed uint64, fleet int) Config {
-	d := dice{rand.New(stream(seed, "misled"))}
 	for range 1000 {
-		c := Draw(d.Uint64()>>16, fleet)
+		c, d := Draw(seed, fleet), dice{rand.New(stream(seed, "misled"))}
 		if !c.Rule.Signed() || len(c.Liars) == 0 || c.WrongHash {
+			seed = d.Uint64() >> 16
 			continue
 		}
 		n := oneOf(d, 1, 1, 1+d.IntN(len(c.Liars)))
