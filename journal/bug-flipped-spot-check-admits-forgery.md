@@ -6,8 +6,16 @@
 
 **Cause.** Each convict lowered every quorum.
 
-**Fix.** [The rule](one-read-one-vote.md) that a quorum counts voters alone. The script that showed this on real peers could not set up its night on the mended build, so only the simulator confirms the fix.
+**Fix.** [The rule](one-read-one-vote.md) that a quorum counts voters alone.
 
 **Cost.** A night of forgers costs up to twice as much.
 
 **Test.** `TestNoSingleReadOutweighsTheFleet`.
+
+**The tester's script was corrected.** Its liar is the real program behind a vault that gives it other bytes, and the script waited for that peer's `done`. Such a peer now rightly never says done, so the script waits until it has saved everything.
+With that change it still shows the forgery on dea0d410. On the mended build it holds, as does its control.
+
+```diff
+-        if not until(lambda: others[-1].said("done"), 15):
++        if not until(lambda: sum(end - first for e in others[-1].said("saved") for first, end in e["ranges"]) > 3000, 15):
+```

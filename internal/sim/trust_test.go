@@ -109,3 +109,17 @@ func TestLatePeersFinishInAFleetThatBeganInTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAWrongChecksumIsReportedAfterAContestedReadIsRepeated(t *testing.T) {
+	t.Parallel()
+	night := func(seed uint64) Config {
+		c := Quiet(seed, job.Checksum, 5, 40)
+		c.WrongHash, c.Liars, c.Attacks = true, []int{4}, []string{"forge-all"}
+		return c
+	}
+	Sweep(t.Context(), 1, 10, night, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+		if r.Err != nil {
+			t.Errorf("%v\n%v", r.Err, c)
+		}
+	})
+}
