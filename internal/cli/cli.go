@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -47,6 +48,7 @@ func (s System) Run(ctx context.Context, root *cobra.Command, args []string) int
 		started = err == nil
 		return err
 	}
+	began := time.Now()
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitDone
@@ -62,15 +64,28 @@ func (s System) Run(ctx context.Context, root *cobra.Command, args []string) int
 	} else if errors.Is(err, fetch.ErrGaveWay) {
 		status = exitGaveWay
 	}
+	// A slow reader gets the last line, unless it would hold the exit past a signal or --timeout.
+	if limit, _ := cmd.Flags().GetDuration("timeout"); limit > 0 && cmd.Flags().Changed("timeout") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, began.Add(limit+stopLimit))
+		defer cancel()
+	}
+	_ = abandonable(ctx, lastLineLimit, func() error {
+		sayFailed(cmd, err, status)
+		return nil
+	})
+	return status
+}
+
+func sayFailed(cmd *cobra.Command, err error, status int) {
 	if logsJSON(cmd) {
 		logger(cmd).Error("failed", "err", err, "status", status)
-		return status
+		return
 	}
-	fmt.Fprintln(s.Stderr, "mete:", escaped(err.Error()))
+	fmt.Fprintln(cmd.ErrOrStderr(), "mete:", escaped(err.Error()))
 	if status == exitUsage {
-		fmt.Fprintf(s.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		fmt.Fprintf(cmd.ErrOrStderr(), "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
-	return status
 }
 
 func logsJSON(cmd *cobra.Command) bool {

@@ -14,32 +14,24 @@ import (
 // errTimeout ends a run that was not done at its --timeout.
 var errTimeout = errors.New("out of time")
 
-// stopLimit is how long past its timeout a run may take to stop. One that hangs in the kernel,
-// as on a dead disk, is then abandoned. Its state is as safe as after a kill.
-const stopLimit = 5 * time.Second
-
-// within runs work for at most limit, or without end if that is 0. work must pass its events to observe.
+// within runs work for at most limit, or until a signal if that is 0. work must pass its events to observe.
 func within(ctx context.Context, limit time.Duration, work func(ctx context.Context, observe func(event.Event)) error) error {
 	var seen outcome
-	if limit == 0 {
-		return work(ctx, seen.observe)
+	signalled, timedOut := ctx, context.Background()
+	if limit != 0 {
+		var cancel, stop context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, limit, errTimeout)
+		defer cancel()
+		timedOut, stop = context.WithTimeout(timedOut, limit)
+		defer stop()
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, limit, errTimeout)
-	defer cancel()
-	ended := make(chan error, 1)
-	go func() { ended <- work(ctx, seen.observe) }()
-	deadline, _ := ctx.Deadline()
-	var err error
-	select {
-	case err = <-ended:
-	case <-time.After(time.Until(deadline.Add(stopLimit))):
-		switch last := seen.latest(); last.Event {
-		case event.Done:
-		case event.Failed:
-			err = errors.New(last.Reason)
-		default:
-			err = errors.New("it is stuck, perhaps on a disk or a pipe")
-		}
+	err := abandonable(signalled, signalLimit, func() error {
+		return abandonable(timedOut, stopLimit, func() error { return work(ctx, seen.observe) })
+	})
+	if last := seen.latest(); err == errStuck && last.Event == event.Done {
+		err = nil
+	} else if err == errStuck && last.Event == event.Failed {
+		err = errors.New(last.Reason)
 	}
 	last := seen.latest()
 	// More time would mend neither a job that has failed, nor an output that another run has taken.
