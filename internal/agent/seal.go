@@ -56,8 +56,15 @@ func (a *agent) longestSealGap() time.Duration {
 // maxGap keeps a very slow pace from overflowing.
 const maxGap = 365 * 24 * time.Hour
 
-// billed has the reads of a seal count with those of the version that was begun last.
+// billed has the reads of a seal count with those of the version that was begun last, and says where the earlier versions are.
 func (s *versions) billed(t resolve.Terms) resolve.Terms {
 	t.LastOut = func() string { return s.path(s.latest()) }
+	t.Outs = func() (outs []string) {
+		all, _ := s.list()
+		for _, v := range all {
+			outs = append(outs, s.path(v))
+		}
+		return outs
+	}
 	return t
 }

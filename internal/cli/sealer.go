@@ -181,7 +181,7 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 		for _, gap := range l.Gaps {
 			s.log.Warn(gap)
 		}
-		return subject, nil
+		return subject, s.checkListing(ctx, l)
 	}
 	folder, err := seal.Scan(s.from, seal.ScanOptions{CopyUnsafeLinks: s.copyUnsafe, Out: s.out})
 	if err != nil {
@@ -200,7 +200,10 @@ func (s *sealer) describe(ctx context.Context, l source.Listing) (subject seal.S
 		s.log.Warn("some links may lead out of the tree, and peers get them as links; to seal what they lead to, add --copy-unsafe-links", "links", len(links), "first", links[:min(len(links), 10)])
 	}
 	for _, name := range folder.Unseen {
-		s.log.Warn("this folder behind a link cannot be read, or leads in a circle; no hidden file in it is sealed", "name", name)
+		s.log.Warn("this folder behind a link leads in a circle; no hidden file in it is sealed", "name", name)
+	}
+	if err == nil {
+		err = s.checkFolder(subject)
 	}
 	return subject, err
 }

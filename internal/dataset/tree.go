@@ -218,3 +218,9 @@ func Follow(tree []File, name string) string {
 	}
 	return name
 }
+
+// HasName reports whether a tree has a name, be it only as the folder of other entries.
+func HasName(tree []File, name string) bool {
+	_, isEntry := Find(tree, name)
+	return isEntry || HasBelow(tree, name)
+}

@@ -125,3 +125,13 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 	}
 	return nil
 }
+
+// checkLagging refuses a file that a mirror serves in an older version than the vault lists, unless a seal or a hash will judge its bytes.
+func (l *Listing) checkLagging(sums map[string]dataset.Checksum, t Terms) error {
+	for _, name := range l.lagging {
+		if hasPlainFile(l.Files, name) && !sums[name].Trusted() && (l.Seal == nil || !t.usesSeal()) {
+			return fmt.Errorf("%w, or give its hash with --checksums", source.Lags(name))
+		}
+	}
+	return nil
+}

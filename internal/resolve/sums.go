@@ -127,7 +127,7 @@ func (m *Manifests) forTree(sums map[string]dataset.Checksum, tree []dataset.Fil
 		return sums
 	}
 	for _, folder := range tails(source.PathIn(m.Vault)) {
-		if hasFolder(tree, path.Clean(folder)) {
+		if dataset.HasName(tree, path.Clean(folder)) {
 			continue
 		}
 		below, fits := map[string]dataset.Checksum{}, false

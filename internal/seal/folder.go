@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 
 	"mete/internal/dataset"
 )
@@ -27,8 +29,12 @@ type Folder struct {
 	Skipped []string
 	// Outward names the links that are kept, though they may lead out of the tree.
 	Outward []string
-	// Unseen names the folders behind links that Notes did not search: they cannot be read, or lead in a circle.
+	// Unseen names the folders behind links that Notes did not search, as they lead in a circle.
 	Unseen []string
+	// Unread has the error for each name behind a link that Notes could not read.
+	Unread map[string]error
+
+	followed sync.Map // by name, the first observation of what a link leads to
 
 	links   map[string]string
 	folders []string
@@ -48,7 +54,7 @@ func Scan(root string, o ScanOptions) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{root: root, options: o, links: map[string]string{}}
+	f := &Folder{root: root, options: o, links: map[string]string{}, Unread: map[string]error{}}
 	f.state, err = f.walk(func(at string, e observation) error {
 		name := e.name
 		f.seen = append(f.seen, e)
@@ -118,21 +124,28 @@ func (f *Folder) behind(links []string) (files, folders map[string][]string) {
 	var walk func(link, name, at string, way []string)
 	walk = func(link, name, at string, way []string) {
 		info, err := os.Stat(at)
-		if err == nil && info.Mode().IsRegular() {
+		switch {
+		case err == nil && info.Mode().IsRegular():
 			files[link] = append(files[link], name)
 			return
-		} else if err == nil && !info.IsDir() || err != nil && !errors.Is(err, fs.ErrPermission) {
-			return // a socket, a device or a broken link
+		case err == nil && !info.IsDir(), isBrokenLink(at, err): // the first is a socket or a device
+			return
+		case err == nil:
+			at, err = filepath.EvalSymlinks(at)
 		}
-		at, err = filepath.EvalSymlinks(at)
+		if err = cmp.Or(err, dataset.CheckName(name)); err != nil {
+			f.Unread[name] = err
+			return
+		}
 		holds := func(dir string) bool { return strings.HasPrefix(dir+"/", strings.TrimSuffix(at, "/")+"/") }
-		if err != nil || !dataset.ValidName(name) || slices.ContainsFunc(way, holds) {
+		if slices.ContainsFunc(way, holds) {
 			f.Unseen = append(f.Unseen, name)
 			return
 		}
+		f.followed.LoadOrStore(name, observe(name, info)) // its time shows whether an entry comes or goes
 		entries, err := os.ReadDir(at)
 		if err != nil {
-			f.Unseen = append(f.Unseen, name)
+			f.Unread[name] = err
 		} else if len(entries) == 0 {
 			folders[link] = append(folders[link], name)
 		}
@@ -145,6 +158,12 @@ func (f *Folder) behind(links []string) (files, folders map[string][]string) {
 		walk(link, link, at, []string{filepath.Dir(at)})
 	}
 	return files, folders
+}
+
+// isBrokenLink reports whether a failure to follow a path shows that it is a link which leads nowhere.
+func isBrokenLink(at string, failure error) bool {
+	_, err := os.Readlink(at)
+	return err == nil && (errors.Is(failure, fs.ErrNotExist) || errors.Is(failure, syscall.ENOTDIR) || errors.Is(failure, syscall.ELOOP))
 }
 
 // An Asker adds to a tree those of the names that the vault serves.
@@ -308,8 +327,8 @@ func (f *Folder) modified(entry dataset.File) int64 {
 	}
 	if seen, ok := f.find(entry.Name); ok && seen.mode.Type() == entry.Mode.Type() {
 		return seen.modified
-	} else if info, err := os.Stat(filepath.Join(f.root, entry.Name)); err == nil { // a single file, or one behind a link
-		return dataset.ModTimeOf(info.ModTime())
+	} else if seen, err := f.follow(entry.Name); err == nil { // a single file, or one behind a link
+		return seen.modified
 	}
 	return entry.ModTime
 }
@@ -332,20 +351,33 @@ func (f *Folder) find(name string) (observation, bool) {
 	return observation{}, false
 }
 
-// follow describes what a name leads to. Only a link, or a name behind one, takes a system call.
+// follow describes what a name leads to. Only a link, or a name behind one, takes a system call,
+// and only the first time. So a file's hash is never paired with a time from after it was read.
 func (f *Folder) follow(name string) (observation, error) {
 	if e, ok := f.find(name); ok && e.mode&fs.ModeSymlink == 0 {
 		return e, nil
+	}
+	if e, ok := f.followed.Load(name); ok {
+		return e.(observation), nil
 	}
 	info, err := os.Stat(filepath.Join(f.root, name))
 	if err != nil {
 		return observation{}, err
 	}
-	return observe(name, info), nil
+	e, _ := f.followed.LoadOrStore(name, observe(name, info))
+	return e.(observation), nil
 }
 
 // Changed walks the folder again, and reports whether any entry has come, gone or been written to since Scan.
 func (f *Folder) Changed() (bool, error) {
+	for name, was := range f.followed.Range {
+		info, err := os.Stat(filepath.Join(f.root, name.(string)))
+		if errors.Is(err, fs.ErrNotExist) || err == nil && observe(name.(string), info) != was {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
 	now, err := f.walk(func(string, observation) error { return nil })
 	return err == nil && now != f.state, err
 }

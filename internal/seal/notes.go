@@ -169,6 +169,5 @@ func reaches(tree []dataset.File, f dataset.File) bool {
 
 // has reports whether a tree has a name, be it only as the folder of others.
 func has(tree []dataset.File, name string) bool {
-	_, ok := dataset.Find(tree, name)
-	return ok || name == "." || dataset.HasBelow(tree, name)
+	return name == "." || dataset.HasName(tree, name)
 }

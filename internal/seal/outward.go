@@ -18,7 +18,7 @@ func (f *Folder) Followed(served []dataset.File, ask Asker) ([]string, error) {
 		listed, _ := dataset.Find(served, name)
 		return listed.Link != ""
 	})
-	files, _ := (&Folder{root: f.root}).behind(unknown) // which leaves f.Unseen alone
+	files, _ := (&Folder{root: f.root, Unread: map[string]error{}}).behind(unknown) // which leaves f alone
 	served, err := ask(served, slices.Concat(slices.Collect(maps.Values(files))...))
 	return f.leadingOut(served), err
 }

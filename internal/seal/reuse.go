@@ -80,6 +80,16 @@ func (l *Last) PieceChunks(wanted, chunkSize int) int {
 	return wanted
 }
 
+// Dropped names the plain files that the last seal has, and that a tree lacks.
+func (l *Last) Dropped(tree []dataset.File) (names []string) {
+	for _, f := range l.files {
+		if _, ok := dataset.Search(tree, f.Name); !ok && f.Mode.IsRegular() {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
 // hashesOf returns nil unless the last seal has this version of a file, cut alike.
 func (l *Last) hashesOf(e Entry, pieceSize int) []byte {
 	if l == nil || l.pieceSize != pieceSize {

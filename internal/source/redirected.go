@@ -49,3 +49,8 @@ func (r *Reader) StillLeads(ctx context.Context) error {
 	}
 	return err
 }
+
+// Lags is the ErrChanged of a file in Listing.Lagging.
+func Lags(name string) error {
+	return fmt.Errorf("%w: %q is redirected to an older file than the one that is listed; run again once the mirror has caught up", ErrChanged, name)
+}

@@ -2,6 +2,8 @@ package source
 
 import (
 	"context"
+	"fmt"
+	"path"
 	"slices"
 
 	"mete/internal/dataset"
@@ -93,4 +95,25 @@ func Fallbacks(ctx context.Context, s Source, files []dataset.File) (names []str
 		}
 	}
 	return names, err
+}
+
+// CheckNotDenied asks for files that have left a tree's listing, since an index may leave out whatever
+// its server may not read. It returns a fatal error if one is denied. One file stands for each folder that has gone.
+func CheckNotDenied(ctx context.Context, s Source, tree []dataset.File, dropped []string) error {
+	var names []string
+	asked := map[string]bool{}
+	for _, name := range dropped {
+		gone := name
+		for dir := path.Dir(gone); dir != "." && !dataset.HasName(tree, dir); dir = path.Dir(dir) {
+			gone = dir
+		}
+		if !asked[gone] {
+			asked[gone], names = true, append(names, name)
+		}
+	}
+	_, _, err := Unlisted(ctx, s, nil, names)
+	if Fatal(err) {
+		return fmt.Errorf("the index leaves out a file of the last version that may be denied, and not gone: %w", err)
+	}
+	return err
 }

@@ -33,6 +33,9 @@ const depthHeader = "Mete-Depth"
 // modeHeader has a listed folder's own permissions, in octal. No listing of the reader's has an entry for its top folder.
 const modeHeader = "Mete-Mode"
 
+// mountHeader marks a listed folder that is a mount point, so that a reader can tell when its disk is away.
+const mountHeader = "Mete-Mount"
+
 // modTimeHeader has a file's time in Unix nanoseconds, where Last-Modified would have only seconds.
 const modTimeHeader = "Mete-Mtime"
 
@@ -54,6 +57,9 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 		return err
 	} else if mode != 0 {
 		w.Header().Set(modeHeader, fmt.Sprintf("%o", uint32(mode)))
+	}
+	if d, ok := v.config.Data.(interface{ IsMount(prefix string) bool }); ok && d.IsMount(prefix) {
+		w.Header().Set(mountHeader, "1")
 	}
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}

@@ -5,15 +5,29 @@ import "golang.org/x/sys/unix"
 // These file systems are not part of the kernel, so package unix has no names for them.
 const lustreMagic, gpfsMagic, beegfsMagic, panfsMagic, zfsMagic = 0x0bd00bd0, 0x47504653, 0x19830326, 0xaad7aaea, 0x2fc12fc1
 
-// hasChangeTimes reports whether a path's file system is known to keep a change time that no program can set.
-// Others may report the mtime in its place, as squashfs and most FUSE mounts do. On tmpfs, a write through mmap may change neither.
-func hasChangeTimes(path string) (bool, error) {
+// timekeepingAt says what a path's file system is known to do with change times.
+func timekeepingAt(path string) (timekeeping, error) {
 	var st unix.Statfs_t
 	err := unix.Statfs(path, &st)
 	switch uint32(st.Type) {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, zfsMagic,
-		unix.OVERLAYFS_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic, panfsMagic:
-		return true, err
+		unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic, panfsMagic:
+		return trueTimes, err
+	case unix.OVERLAYFS_SUPER_MAGIC:
+		return layeredTimes, err
 	}
-	return false, err
+	return unsureTimes, err
+}
+
+// hasBirthTime reports whether a file's own layer records when it was made. Disks do, and images such as squashfs do not.
+func hasBirthTime(path string) bool {
+	var st unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &st) == nil && st.Mask&unix.STATX_BTIME != 0
+}
+
+// isMountRoot also knows a bind mount, which has its parent's device. Kernels before 5.8 cannot tell.
+func isMountRoot(path string) (mounted, known bool) {
+	var st unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &st)
+	return st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, err == nil && st.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT != 0
 }

@@ -2,5 +2,10 @@
 
 package folder
 
-// hasChangeTimes knows only Linux's file systems.
-func hasChangeTimes(string) (bool, error) { return false, nil }
+// Only Linux's file systems are known.
+
+func timekeepingAt(string) (timekeeping, error) { return unsureTimes, nil }
+
+func hasBirthTime(string) bool { return false }
+
+func isMountRoot(string) (mounted, known bool) { return false, false }

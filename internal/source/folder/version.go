@@ -27,17 +27,31 @@ func version(st *unix.Stat_t) string { return ETag(st.Ino, st.Size, st.Mtim.Nano
 
 func modTime(st *unix.Stat_t) int64 { return dataset.ModTimeOf(time.Unix(st.Mtim.Unix())) }
 
-// describe returns the plain file of this name, which lies at path.
-func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
-	sound, known := r.devices.Load(st.Dev)
+// A timekeeping says whether a file system keeps a change time that no program can set.
+type timekeeping int
+
+const (
+	unsureTimes timekeeping = iota // squashfs and most FUSE mounts give the mtime in its place; on tmpfs a write through mmap may change neither
+	trueTimes
+	layeredTimes // an overlay passes on the times of each file's own layer
+)
+
+// hasChangeTime reports whether the file at path has a change time that no program can set.
+func (r *Root) hasChangeTime(path string, st *unix.Stat_t) bool {
+	kept, known := r.devices.Load(st.Dev)
 	if !known {
 		var err error
-		if sound, err = hasChangeTimes(path); err == nil {
-			r.devices.Store(st.Dev, sound)
+		if kept, err = timekeepingAt(path); err == nil {
+			r.devices.Store(st.Dev, kept)
 		}
 	}
+	return kept == trueTimes || kept == layeredTimes && st.Ctim.Nsec != 0 && (st.Ctim != st.Mtim || hasBirthTime(path))
+}
+
+// describe returns the plain file of this name, which lies at path.
+func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 	r.noteChange(time.Unix(st.Ctim.Unix()))
-	return dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !sound.(bool), ModTime: modTime(st)}
+	return dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st), ModTime: modTime(st)}
 }
 
 // Two writes within one tick of a file system's clock get the same change time. Lustre's tick is a second, and most others' is the kernel's.

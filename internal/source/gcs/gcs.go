@@ -58,7 +58,7 @@ func New(location string, o backend.Options) (backend.Backend, error) {
 	if s.tokens, err = newTokens(o.CredentialsFile, emulator == "", s.client.ForTokens()); err != nil {
 		return nil, err
 	}
-	return &objects.Bucket{Store: s, Client: s.client, Root: "gs://" + bucket + "/", Key: key, Seeks: true, Options: o}, nil
+	return &objects.Bucket{Store: s, Client: s.client, Root: "gs://" + bucket + "/", Key: key, Seeks: true, Sum: dataset.CRC32C, Options: o}, nil
 }
 
 // An object has the objectFields of the API's resource.

@@ -3,6 +3,7 @@ package rest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -70,6 +71,14 @@ func NoCache(h http.Header) { h.Set("Cache-Control", "no-cache") }
 
 // CacheBuster begins a query parameter that is new in each request, and so is no part of the request's identity.
 const CacheBuster = "mete-fresh="
+
+// EchoHeader is in every answer of 'mete vault', and holds the Echo of the URL that was asked for.
+const EchoHeader = "Mete-Fresh"
+
+// Echo returns a short hash of a URL's cache-busting parameter, which may be absent.
+func Echo(u *url.URL) string {
+	return fmt.Sprintf("%.8x", backend.SumOf(u.Query().Get(strings.TrimSuffix(CacheBuster, "="))))
+}
 
 // WithoutCacheBuster returns u without that parameter.
 func WithoutCacheBuster(u *url.URL) *url.URL {

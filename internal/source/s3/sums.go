@@ -14,9 +14,6 @@ import (
 // a small object's ETag is taken for its MD5, and all parts for as large as the first.
 // A Stat with ExactSum asks after all, when a presumed sum has failed.
 
-// smallObject is the size up to which no request is spent on finding a better sum than the ETag.
-const smallObject = 8 << 20
-
 // presumedSum is all that a listing says of an object's sum. Where the ETag is plainly
 // no MD5 nothing matches it, so that the question is left to an exact Stat.
 func presumedSum(f dataset.File) dataset.Checksum {

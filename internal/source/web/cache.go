@@ -49,6 +49,19 @@ func keepFresh(req, first *http.Request) {
 	}
 }
 
+// checkEcho refuses an answer that our own vault gave to another request. It repeats the parameter in
+// every answer, so a cache that ignores queries is found out even if it gives no Age.
+func checkEcho(resp *http.Response) error {
+	asked := resp.Request.URL
+	if echo := resp.Header.Get(rest.EchoHeader); echo == "" || echo == rest.Echo(asked) || !strings.Contains(asked.RawQuery, rest.CacheBuster) {
+		return nil
+	}
+	return errQueryIgnored
+}
+
+var errQueryIgnored = backend.Mark(fmt.Errorf("%w: a cache or proxy ignores mete-fresh in the query, so two releases could be mixed; "+
+	"have it pass queries on, or give --seal, or if the tree has a seal or does not change, add --trust-cache", backend.ErrUnsupported), ErrQueryFails)
+
 // TrustCacheAdvice ends an error that may come of the parameter.
 const TrustCacheAdvice = "if the server minds mete-fresh in a query, and no cache keeps its answers, add --trust-cache"
 
@@ -153,7 +166,9 @@ func (s *Server) getFresh(ctx context.Context, folder *url.URL) (index, *http.Re
 
 // askAbout sends a HEAD. If pastCaches is set and the server allows, it goes by the rule of readEntries.
 func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, pastCaches bool) (*http.Response, error) {
-	if !pastCaches || !s.caches.takesQuery.Load() {
+	if pastCaches && s.tree && !s.options.TrustCache && s.memory.Last() == nil && !s.caches.takesQuery.Load() {
+		return s.askUnlisted(ctx, u, header)
+	} else if !pastCaches || !s.caches.takesQuery.Load() {
 		return s.do(ctx, http.MethodHead, u, header)
 	}
 	resp, refusal := s.do(ctx, http.MethodHead, withFresh(u), header.Clone())
@@ -176,6 +191,26 @@ func (s *Server) askAbout(ctx context.Context, u *url.URL, header http.Header, p
 		return nil, refusal
 	}
 	return resp, err
+}
+
+// askUnlisted is askAbout for a tree that is never listed, so that nothing has shown whether its server takes the parameter.
+// The plain name's answer counts, unless it may be a cache's and the server answers the parameter too.
+func (s *Server) askUnlisted(ctx context.Context, u *url.URL, header http.Header) (*http.Response, error) {
+	plain, err := s.do(ctx, http.MethodHead, u, header.Clone())
+	if err != nil || !mayBeCached(plain) {
+		return plain, err
+	}
+	plain.Body.Close()
+	switch fresh, err := backend.FollowUp(ctx, func() (*http.Response, error) { return s.do(ctx, http.MethodHead, withFresh(u), header) }); {
+	case err == nil:
+		forgetFresh(ctx, fresh)
+		return fresh, nil
+	case backend.Absent(err) || errors.Is(err, ErrQueryFails):
+		return nil, err
+	case !backend.Fatal(err):
+		return nil, s.judgeQuery(ctx, u, err)
+	}
+	return plain, nil
 }
 
 // ledNow returns the URL at which a request with the parameter was refused, less that, as at a signed URL. It is nil unless

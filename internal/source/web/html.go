@@ -62,9 +62,10 @@ func scanPage(body []byte) page {
 
 // parseIndex returns the entries of the HTML index that was served at folder, or why the page is none.
 func parseIndex(body []byte, folder *url.URL) ([]entry, error) {
-	p := scanPage(body)
+	p, typed := scanPage(body), folder
+	folder = folder.ResolveReference(&url.URL{}) // with no "./" or "../" in it, as every link will be
 	switch {
-	case !titles(p.title, folder), !p.has[atom.Pre] && !p.has[atom.Table] && !p.has[atom.Ul], p.has[atom.Base]:
+	case !titles(p.title, folder) && !titles(p.title, typed), !p.has[atom.Pre] && !p.has[atom.Table] && !p.has[atom.Ul], p.has[atom.Base]:
 		return nil, errors.New("it is not this folder's index")
 	case !p.ended:
 		return nil, errors.New("its index does not end with </html>, so it may have been cut off")
@@ -116,8 +117,14 @@ func (l link) nameIn(folder *url.URL) (string, error) {
 		return name, nil
 	case !below && to.Host == folder.Host && to.Opaque == "" && strings.HasPrefix(folder.Path, strings.TrimSuffix(to.Path, "/")+"/"): // a folder above
 		return "", nil
-	case below, text == path.Base(to.Path), to.Opaque != "" && text == strings.TrimSuffix(l.href, "/"):
+	case below, names(text, path.Base(to.Path)), to.Opaque != "" && text == strings.TrimSuffix(l.href, "/"):
 		return "", fmt.Errorf("its entry %.100q leads to another folder", l.text)
 	}
 	return "", nil
+}
+
+// names reports whether a link's text is a name, or that name as Apache and nginx shorten it.
+func names(text, name string) bool {
+	start, shortened := strings.CutSuffix(text, "..>")
+	return text == name || shortened && strings.HasPrefix(name, start)
 }

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"mete/internal/dataset"
+	"mete/internal/seal"
+	"mete/internal/source"
+	"mete/internal/source/backend"
+)
+
+// Peers delete whatever a seal leaves out, and believe whatever it names. So these checks refuse to seal what a peer would refuse to copy.
+
+// checkListing is for a seal of the vault's listing alone.
+func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
+	if len(l.Lagging) > 0 {
+		return source.Lags(l.Lagging[0])
+	}
+	if i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.WebPage && f.Size > 0 }); i >= 0 {
+		return fmt.Errorf("the vault serves %s as a web page, as it would during maintenance; try again later, or if that page is the data, seal a copy of it with --from", l.Files[i].Object)
+	}
+	if l.Hides == backend.HidesNothing || s.skipDenied {
+		return nil
+	}
+	b, _ := os.ReadFile(cmp.Or(s.reuse, s.out))
+	last, err := seal.ParseLast(b)
+	if err != nil {
+		return nil // nothing says what the last release had
+	}
+	err = source.Retry(ctx, s.retrying, func() error { return source.CheckNotDenied(ctx, s.source, l.Files, last.Dropped(l.Files)) })
+	if source.Fatal(err) {
+		return fmt.Errorf("%w; to leave such files out of the seal, add --skip-denied-links", err)
+	}
+	return err
+}
+
+// checkFolder is for a seal with --from. What lies behind a link may go unread only if the vault does not serve it either.
+func (s *sealer) checkFolder(subject seal.Subject) error {
+	for _, name := range slices.Sorted(maps.Keys(s.folder.Unread)) {
+		err := s.folder.Unread[name]
+		if subject.Offline || dataset.HasName(subject.Listed, name) {
+			return fmt.Errorf("--from: %q lies behind a link and cannot be read, so the seal would lack it: %w", name, err)
+		}
+		s.log.Warn("this name behind a link cannot be read, and the vault does not list it; it is not sealed", "name", name, "err", err)
+	}
+	if len(subject.Listed)+len(subject.Notes.Links)+len(subject.Notes.Folders) == 0 {
+		return fmt.Errorf("--from: %s is empty; check that its file system is mounted", s.from)
+	}
+	return nil
+}
