@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -106,5 +107,33 @@ func TestBadConnectionStringsAreNotQuoted(t *testing.T) {
 		if !errors.Is(err, source.ErrUnsupported) || strings.Contains(err.Error(), Secret) {
 			t.Errorf("%s: %v", format, err)
 		}
+	}
+}
+
+func TestAFalseLengthOfZeroIsNotBelieved(t *testing.T) {
+	t.Parallel()
+	src := mock.At(t, "a", func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead {
+			Canned(200, "", "ETag", `"0x1"`, "Content-Length", "0")(w, r)
+		} else {
+			Canned(206, "x", "ETag", `"0x1"`, "Content-Range", "bytes 0-0/5")(w, r)
+		}
+	})
+	if l, err := src.List(t.Context()); err == nil {
+		t.Errorf("listed %+v", l.Files)
+	}
+}
+
+func TestARenewedFileOfCredentialsIsRead(t *testing.T) {
+	t.Parallel()
+	connection := "BlobEndpoint=" + Listen(t, mock.Handler(t, new(Objects))) + ";SharedAccessSignature=sig="
+	file := TempFile(t, connection+"lapsed")
+	src := MustNew(t, "az://box/a", source.Options{CredentialsFile: file, Dial: OnlyLoopback(t)})
+	if _, err := src.Stat(t.Context(), ""); !source.Denied(err) {
+		t.Fatalf("with the old token: %v", err)
+	}
+	Must(t, os.WriteFile(file, []byte(connection+Secret), 0o600))
+	if _, err := src.Stat(t.Context(), ""); !source.Absent(err) {
+		t.Errorf("with the new token: %v", err)
 	}
 }

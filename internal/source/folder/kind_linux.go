@@ -9,14 +9,18 @@ const lustreMagic, gpfsMagic, beegfsMagic, panfsMagic, zfsMagic = 0x0bd00bd0, 0x
 func timekeepingAt(path string) (timekeeping, error) {
 	var st unix.Statfs_t
 	err := unix.Statfs(path, &st)
-	switch uint32(st.Type) {
+	return timekeepingOf(uint32(st.Type)), err
+}
+
+func timekeepingOf(magic uint32) timekeeping {
+	switch magic {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, zfsMagic,
 		unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic, panfsMagic:
-		return trueTimes, err
+		return trueTimes
 	case unix.OVERLAYFS_SUPER_MAGIC:
-		return layeredTimes, err
+		return layeredTimes
 	}
-	return unsureTimes, err
+	return unsureTimes
 }
 
 // hasBirthTime reports whether a file's own layer records when it was made. Disks do, and images such as squashfs do not.

@@ -148,3 +148,21 @@ func TestReadWithoutAToken(t *testing.T) {
 		}
 	}
 }
+
+// Google lists no sum for an object under a customer-managed key.
+func TestASumThatTheListingLacksIsAskedFor(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{5, 9 << 20} {
+		object := fmt.Sprintf(`"name":"a","size":"%d","generation":"1"`, size)
+		src := mock.At(t, "", func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/o/a") {
+				fmt.Fprintf(w, `{%s,"crc32c":"AQIDBA=="}`, object)
+			} else {
+				fmt.Fprintf(w, `{"kind":"storage#objects","items":[{%s}]}`, object)
+			}
+		})
+		if sum, err := source.Confirm(t.Context(), src, MustList(t, src)[0]); err != nil || sum != dataset.NewChecksum(dataset.CRC32C, "01020304") {
+			t.Errorf("an object of %d bytes is held to %v, with the error %v", size, sum, err)
+		}
+	}
+}

@@ -74,3 +74,27 @@ func TestAStoreThatSeeksWronglyIsStillListedWhole(t *testing.T) {
 	listNames(t, names, func(int) (int, error) { return len(names), nil })
 	listNames(t, names, func(int) (int, error) { return 0, backend.ErrUnsupported })
 }
+
+// SeaweedFS lists all of "images/" before "images.txt", though that sorts first.
+func TestAStoreThatListsByFolderLosesNoNewKey(t *testing.T) {
+	t.Parallel()
+	names := sortedNames(2500, func(n int) string { return fmt.Sprintf("images/%04d", n) })
+	store := func(_ context.Context, r *Range) error {
+		for _, name := range names[slices.Index(names, r.After)+1:] {
+			if more, err := r.Take(Key{Name: name}); !more {
+				return err
+			}
+		}
+		return nil
+	}
+	keys, _ := ListAll(t.Context(), store, nil, false, false)
+	pages, _ := Paginate(keys)
+	names = append(names, "images.txt")
+	if !slices.ContainsFunc(pages, func(p backend.Page) bool { sum, _ := Peek(t.Context(), store, p); return sum != p.Sum }) {
+		t.Error("no page shows the new key")
+	}
+	keys, err := ListAll(t.Context(), store, pages, false, false)
+	if page, _ := OnePage(keys); err != nil || page.Entries != len(names) {
+		t.Errorf("it listed %d keys of %d, with the error %v", page.Entries, len(names), err)
+	}
+}

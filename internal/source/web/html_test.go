@@ -71,3 +71,16 @@ func FuzzIndex(f *testing.F) {
 		}
 	})
 }
+
+func TestNoEntryOfAnIndexIsPassedOver(t *testing.T) {
+	t.Parallel()
+	for _, typed := range []string{"/pub/./ref/", "/pub/other/../ref/"} {
+		got, err := parseIndex([]byte(indexOf("Index of /pub/ref", `<a href="a-long-name">a-lo..&gt;</a>`)), &url.URL{Scheme: "http", Host: "mirror.test", Path: typed})
+		if err != nil || !slices.Equal(got, []entry{bareEntry("a-long-name")}) {
+			t.Errorf("%s: %v, %v", typed, got, err)
+		}
+	}
+	if got, err := parseIndex([]byte(indexOf("Index of /pub/ref", `<a href="/elsewhere/a-long-name">a-lo..&gt;</a>`)), refFolder); err == nil {
+		t.Errorf("a shortened name that leads elsewhere gave %v", got)
+	}
+}

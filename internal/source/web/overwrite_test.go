@@ -413,3 +413,44 @@ func TestATreesFilesMayBeRedirectedToAHostThatListsNothing(t *testing.T) {
 	reader, _ := CountingReader(src)
 	Must(t, reader.Read(t.Context(), MustList(t, src)[0], 0, make([]byte, 1), nil))
 }
+
+func TestASelectedFileOfACrowdedFolderIsRechecked(t *testing.T) {
+	t.Parallel()
+	var entries []string
+	for n := range web.Crowd + 1 {
+		entries = append(entries, listed(fmt.Sprint(n), Chunk, 1))
+	}
+	src := InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/ref/" {
+			Canned(200, "["+strings.Join(entries, ",")+"]", "Content-Type", "application/json")(w, r)
+		} else {
+			AsNginx(w, Chunk, 1)
+		}
+	})
+	if folders := src.Traits().Rechecker.Unconfirmed(MustList(t, src)[:1]); len(folders) != 1 {
+		t.Errorf("it would list %d folders before done", len(folders))
+	}
+}
+
+func TestAReadFromLighttpdIsConfirmedAfterItsTick(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var overwritten atomic.Pointer[time.Time]
+		src := InMemory(t, "/a", func(w http.ResponseWriter, r *http.Request) {
+			AsNginx(w, 2*Chunk, 1)
+			w.Header().Set("Server", "lighttpd/1.4.69")
+			w.Header().Set("ETag", `"1234567"`)
+			if at := overwritten.Load(); at != nil && time.Since(*at) >= time.Second {
+				w.Header().Set("ETag", `"7654321"`)
+			}
+			if r.Method == http.MethodGet {
+				overwritten.Store(new(time.Now()))
+				w.Write(slices.Concat(bytes.Repeat([]byte{1}, Chunk), bytes.Repeat([]byte{2}, Chunk)))
+			}
+		})
+		reader, _ := CountingReader(src)
+		if err := reader.Read(t.Context(), MustList(t, src)[0], 0, make([]byte, 2*Chunk), nil); !errors.Is(err, source.ErrChanged) {
+			t.Errorf("the read of a blend ended with %v", err)
+		}
+	})
+}

@@ -1,0 +1,182 @@
+package fleettest
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// These are the cases of TestTheCopyIsAWholeRelease that need a vault of their own.
+
+// refuses requires a get to fail with a message, and to leave the copy with this sum.
+func refuses(p *Peer, pattern, sum string) {
+	p.fleet.Helper()
+	p.AwaitExit(1)
+	p.Await(pattern)
+	if got, err := TreeSum(p.Out); got != sum {
+		p.fatalf("has changed the copy (%v)", err)
+	}
+}
+
+func TestAFolderWhoseDiskIsAwayIsNotEmptied(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p := f.Peers[0]
+		f.Vault.Put("a", Chunks(1, "a"))
+		f.Vault.Put("disk/b", Chunks(1, "b"))
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if strings.HasSuffix(r.URL.Path, "/disk/") {
+				w.Header().Set("Mete-Mount", "1")
+			}
+			vault.ServeHTTP(w, r)
+		})
+		p.Get().AwaitExit(0)
+		whole := f.Vault.Sum()
+		f.Vault.Intercept(nil)
+		f.Must(os.Remove(filepath.Join(f.Dir, DataName, "disk/b")))
+		p.Get()
+		refuses(p, "no longer mounted", whole)
+		p.Get("--skip-unfit-seal")
+		p.AwaitDone()
+	})
+}
+
+func TestASkippedSealDoesNotTakeTheCopyBack(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, s := f.Peers[0], newSite(f, asNginx)
+		s.put("a", Chunks(2, "a"))
+		f.Mete("seal", "http://"+VaultHost+"/vault/", "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize))
+		s.put("b", Chunks(2, "b"))
+		s.start(p, "get", "--skip-unfit-seal", "--trust-mtime").AwaitExit(0)
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if r.URL.Path == "/vault/" {
+				w.WriteHeader(http.StatusForbidden)
+			} else {
+				s.serve(w, r, vault)
+			}
+		})
+		s.start(p, "get", "--skip-unfit-seal", "--trust-mtime")
+		refuses(p, "its seal may be stale", f.Vault.Sum())
+	})
+}
+
+func TestASingleFileTakesNoMarker(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("", Chunks(2, "half"))
+		for _, command := range []string{"get", "agent"} {
+			run := f.Peers[0].Start(command, f.Peers[0].URL(), "--marker", "READY")
+			run.AwaitExit(1)
+			run.Await("choose the file with --include")
+		}
+	})
+}
+
+func TestAMarkerThatTheSealNamesMustBeThere(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, seal := newSite(f, asNginx), filepath.Join(f.Dir, "seal")
+		s.put("a", Chunks(2, "a"))
+		s.put("READY", []byte("1"))
+		f.Mete("seal", "--from", s.path(""), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+		f.Must(os.Remove(s.path("READY")))
+		s.start(f.Peers[0], "get", "--seal", seal, "--marker", "READY", "--include", "a")
+		f.Peers[0].AwaitFailure("lacks its marker")
+	})
+}
+
+// Permissions do not stop root, so the link's target is one that no user can look up.
+func TestWhatCannotBeReadBehindALinkIsNotLeftOut(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(1, "a"))
+		outside := filepath.Dir(f.WriteFile("outside/b", Chunks(1, "b")))
+		f.Must(os.Symlink(strings.Repeat("x", 300), filepath.Join(outside, "unread")))
+		f.Must(os.Symlink(outside, filepath.Join(f.Dir, DataName, "link")))
+		run := f.start("operator", []string{"seal", "--from", filepath.Join(f.Dir, DataName), "--copy-unsafe-links", "--out", filepath.Join(f.Dir, "seal")})
+		run.AwaitExit(1)
+		run.Await("link/unread.* cannot be read")
+	})
+}
+
+func TestAFileFromALaggingMirrorIsRefused(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newSite(f, asNginx)
+		s.put("a", Chunks(2, "new"))
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			switch r.URL.Path {
+			case "/vault/a":
+				http.Redirect(w, r, "/mirror/a", http.StatusFound)
+			case "/mirror/a":
+				s.serveFile(w, r, Chunks(2, "old"), time.Unix(800_000_000, 0))
+			default:
+				s.serve(w, r, vault)
+			}
+		})
+		s.start(f.Peers[0], "get", "--trust-mtime")
+		f.Peers[0].AwaitFailure("redirected to an older file")
+	})
+}
+
+func TestACacheThatIgnoresQueriesIsFoundOut(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("sub/a", Chunks(2, "a"))
+		var kept sync.Map
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			answer := httptest.NewRecorder()
+			if !strings.HasSuffix(r.URL.Path, "/") {
+				vault.ServeHTTP(w, r)
+				return
+			}
+			vault.ServeHTTP(answer, r)
+			first, _ := kept.LoadOrStore(r.URL.Path, answer)
+			answer = first.(*httptest.ResponseRecorder)
+			maps.Copy(w.Header(), answer.Header())
+			w.Write(answer.Body.Bytes())
+		})
+		f.Peers[0].Get()
+		f.Peers[0].AwaitFailure("ignores mete-fresh")
+	})
+}
+
+func TestPeersOfTwoHostsDoNotBlendTheirFiles(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		for i, p := range f.Peers {
+			host := fmt.Sprint("127.0.0.", i+2)
+			listener, err := f.Net.Machine(host).Listen(net.JoinHostPort(host, "80"))
+			f.Must(err)
+			names := http.NewServeMux()
+			names.HandleFunc("/ref", func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", `"v1"`)
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(Chunks(200, p.Name)))
+			})
+			server := &http.Server{Handler: names}
+			go server.Serve(listener)
+			defer server.Close()
+			p.Start("get", "http://"+host+"/ref")
+		}
+		for _, p := range f.Peers {
+			p.Await(`"event":"(done|waiting)"`)
+			if got, err := os.ReadFile(p.Out); err == nil && !bytes.Equal(got, Chunks(200, p.Name)) {
+				p.fatalf("has bytes of the other host")
+			}
+		}
+	})
+}
+
+func TestAChecksumCountsThroughALinkThatIsNotSelected(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("real/a", Chunks(2, "a"))
+		f.Vault.Put("links/b", Chunks(1, "b"))
+		f.Must(os.Symlink("../real/a", filepath.Join(f.Dir, DataName, "links/a")))
+		list := f.WriteFile("sums", fmt.Appendf(nil, "%x  links/a\n", sha256.Sum256(Chunks(2, "other"))))
+		f.Peers[0].Get("--include", "/real/**", "--checksums", list)
+		f.Peers[0].AwaitFailure("real/a")
+	})
+}

@@ -1,0 +1,13 @@
+# Peers with two hosts' URLs blended their files
+
+**Found by** a model tester, on what the journal and the manual already admit.
+
+**How it showed.** Two servers had other bytes under one path, size and ETag (`"v1"`). Each peer said done with a blend.
+
+**Cause.** A job's name covered no host, so each peer took the other's server for a mirror.
+
+**Fix.** The host's name, without its port, is part of the job if some file has no hash and an ETag that is neither a
+hash nor an mtime ([rule 4](whole-releases.md)). Mirrors of such a server now need `--canonical`, and such a fleet must
+upgrade together.
+
+**Test.** `TestPeersOfTwoHostsDoNotBlendTheirFiles` in internal/fleettest.

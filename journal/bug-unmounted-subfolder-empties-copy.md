@@ -1,0 +1,14 @@
+# A disk that was away emptied its part of the copy
+
+**Found by** a model tester, on other tools' public bug reports.
+
+**How it showed.** A disk inside a source folder was not mounted. `get` deleted that part of the copy, said done, and
+later bought it again.
+
+**Cause.** Only a wholly empty tree was refused. Nothing recorded which folders were mount points.
+
+**Fix.** A path's listing and `mete vault`'s name their mount points, and a note beside the output keeps them. Files may
+not leave a folder that was one and no longer is ([rule 1](whole-releases.md)). Another web server shows no mount
+points, and a first sync has no note, so neither can tell.
+
+**Test.** `TestAFolderWhoseDiskIsAwayIsNotEmptied` in internal/fleettest.
