@@ -10,4 +10,7 @@
 hash nor an mtime ([rule 4](whole-releases.md)). Mirrors of such a server now need `--canonical`, and such a fleet must
 upgrade together.
 
+At first any `--canonical` took the host out of the job. That parted a peer on a mirror from the peers that use the
+usual URL with no flag, as `TestPeersWorkTogetherOnlyOnOneObject` showed. So the flag takes the usual URL instead.
+
 **Test.** `TestPeersOfTwoHostsDoNotBlendTheirFiles` in internal/fleettest.

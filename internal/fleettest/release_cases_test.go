@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"mete/internal/event"
 )
 
 // These are the cases of TestTheCopyIsAWholeRelease that need a vault of their own.
@@ -167,6 +169,9 @@ func TestPeersOfTwoHostsDoNotBlendTheirFiles(t *testing.T) {
 				p.fatalf("has bytes of the other host")
 			}
 		}
+		usual := f.Peers[0].Events(event.Job)[0].ID
+		f.Peers[1].Stop()
+		f.Peers[1].Start("get", "http://127.0.0.3/ref", "--canonical", "http://127.0.0.2/ref").Await(`"event":"job","id":"` + usual)
 	})
 }
 

@@ -123,7 +123,7 @@ func (n *nights) play(m mishap) {
 		if n.c.command == "get" {
 			n.launch()
 		}
-		Until(func() bool { return n.shown() == 0 || p.Exited() })
+		n.watchWhile(10*lookEvery, func(shown int) bool { return shown == 1 })
 		if n.shown() == 0 {
 			p.fatalf("shows no whole release")
 		}
@@ -150,7 +150,7 @@ func (n *nights) launch() {
 		flags = append(flags, "--exclude", "/skip/log")
 	}
 	if n.c.command == "agent" {
-		flags = append(flags, "--every", "20s", "--settle", "5s")
+		flags = append(flags, "--every", lookEvery.String(), "--settle", "500ms")
 	}
 	n.start(p, n.c.command, flags...)
 }
@@ -164,11 +164,17 @@ func (n *nights) awaitRelease(night int) {
 	if n.c.command == "get" {
 		p.AwaitExit(0)
 	}
-	for began := time.Now(); n.shown() == night-1 && !p.Exited() && time.Since(began) < time.Hour; {
-		time.Sleep(time.Second)
-	}
+	n.watchWhile(5*time.Minute, func(shown int) bool { return shown == night-1 })
 	if got := n.shown(); got != night {
 		p.fatalf("shows release %d, not %d", got, night)
+	}
+}
+
+const lookEvery = 2 * time.Second
+
+func (n *nights) watchWhile(longest time.Duration, goOn func(shown int) bool) {
+	for began := time.Now(); goOn(n.shown()) && !n.Peers[0].Exited() && time.Since(began) < longest; {
+		time.Sleep(lookEvery / 4)
 	}
 }
 
@@ -176,7 +182,7 @@ func (n *nights) awaitRelease(night int) {
 func (n *nights) shown() int {
 	root, got := n.Peers[0].Out, map[string][]byte{}
 	if n.c.command == "agent" {
-		root = filepath.Join(root, "current")
+		root, _ = filepath.EvalSymlinks(filepath.Join(root, "current"))
 	}
 	EachFile(root, func(name string, data []byte) { got[strings.TrimPrefix(name, "/")] = data })
 	delete(got, n.c.marker)
