@@ -10,8 +10,8 @@
 
 **Rejected.** To use the folder again would overwrite what may be a user's. To mark it `disowned` is not enough, as the new version would try to take it in.
 
-**Left as it was.** `get` has only one place for its state. It still exits with 1 and says to move the folder away.
+**`get`** has only one place for its state, and at first still exited with 1. It now sets such a folder aside, whole, with a warning.
 
-**Test.** `TestAnAgentGoesOnBesideAStateFolderThatHasLostAllItsRecords` failed first, with the audit's message. It replaces `TestAStateFolderThatHasLostAllItsRecordsIsUsedAgain`, which asked that a folder with only `data` in it be accepted. `output-planted.txtar` demands that such a folder be refused.
+**Test.** `TestAnAgentGoesOnBesideAStateFolderThatHasLostAllItsRecords` failed first, with the audit's message. It replaces `TestAStateFolderThatHasLostAllItsRecordsIsUsedAgain`, which asked that a folder with only `data` in it be accepted. `output-planted.txtar` demands that such a folder be set aside with its bytes.
 
 Seed 73074 was run once with the fix and once without, and passed both times. So the seed alone does not bring the fault back, and its pass does not prove the fix.

@@ -1,10 +1,14 @@
 package state
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
+	"path/filepath"
+	"sync"
 	"syscall"
 
 	"mete/internal/disk"
@@ -13,6 +17,11 @@ import (
 // Lock keeps other processes away from an output until it is closed. Take it
 // before a store is opened. It creates the output's parent folders. A nil fsys means OS.
 func Lock(fsys disk.FS, out string) (io.Closer, error) {
+	return LockContext(context.Background(), fsys, out, slog.New(slog.DiscardHandler))
+}
+
+// LockContext is Lock for a caller that can be stopped. On a shared disk it may wait a minute for a dead machine's claim to lapse.
+func LockContext(ctx context.Context, fsys disk.FS, out string, log *slog.Logger) (io.Closer, error) {
 	s, err := FolderOf(fsys, out)
 	if err != nil {
 		return nil, err
@@ -20,16 +29,97 @@ func Lock(fsys disk.FS, out string) (io.Closer, error) {
 	if err := s.Create(); err != nil {
 		return nil, err
 	}
-	lock, err := s.FS.Lock(s.Path(LockFile))
+	lock, err := s.lock(ctx, func() {
+		log.Warn("a process on another machine has had this output, and is silent; waiting to be sure that it has ended", "out", out, "for", claimLife)
+	})
 	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("%s is %w; stop that one, or choose another output", out, disk.ErrLocked)
 	}
 	return lock, disk.Explain(err)
 }
 
+// heldLocks has this process's heldLock for each output, as Locate names it.
+var heldLocks sync.Map
+
+type heldLock struct {
+	Folder
+	file   io.Closer
+	fileID uint64
+	// claim is "" on a local disk.
+	claim        Name
+	stopRenewing func()
+}
+
+func (s Folder) lock(ctx context.Context, waiting func()) (io.Closer, error) {
+	file, err := s.FS.Lock(s.Path(LockFile))
+	if err != nil || !disk.Real(s.FS) { // simulated disks share their paths
+		return file, err
+	}
+	info, err := s.FS.Stat(s.Path(LockFile))
+	l := &heldLock{Folder: s, file: file, fileID: info.ID}
+	if err == nil && !disk.Local(s.Dir) {
+		err = l.addClaim(ctx, s.claimant(), waiting)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	heldLocks.Store(s.Out, l)
+	return l, nil
+}
+
+func (l *heldLock) addClaim(ctx context.Context, self claimant, waiting func()) (err error) {
+	if l.claim, err = l.Folder.claim(ctx, self, waiting); err != nil {
+		return err
+	}
+	ctx, l.stopRenewing = context.WithCancel(context.WithoutCancel(ctx))
+	go l.keepRenewing(ctx, l.claim)
+	return nil
+}
+
+func (l *heldLock) Close() error {
+	heldLocks.CompareAndDelete(l.Out, l)
+	if l.claim != "" {
+		l.stopRenewing()
+		_ = l.FS.Remove(l.Path(l.claim)) // or else it lapses
+	}
+	return l.file.Close()
+}
+
+// ErrLockLost means that another process may now be working on the output.
+var ErrLockLost = errors.New("another process may be using it now; run mete again")
+
+// CheckLock fails if this process has taken the lock that covers an output, and that no longer keeps others away.
+func (s Folder) CheckLock() error {
+	covering := s.Out
+	if versions, ok := pinned.Load(filepath.Dir(s.Out)); ok {
+		covering = versions.(*Pinned).Name
+	}
+	if l, ok := heldLocks.Load(covering); ok {
+		return l.(*heldLock).check()
+	}
+	return nil
+}
+
+func (l *heldLock) check() error {
+	if l.claim != "" {
+		if err := l.renew(l.claim); !isGone(err) {
+			return err
+		}
+		return fmt.Errorf("the claim on %s is gone, as after a pause of %v, so %w", l.Out, claimLife, ErrLockLost)
+	}
+	if info, exists, err := disk.Stat(l.FS, l.Path(LockFile)); err != nil || exists && info.ID == l.fileID {
+		return err
+	}
+	return fmt.Errorf("the lock of %s has been deleted or moved, so %w", l.Out, ErrLockLost)
+}
+
 // InUse reports whether a process has an output's lock, whoever runs it. It makes nothing.
-func InUse(out string) bool {
-	lock, err := os.OpenFile(LockFile.In(Dir(out)), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+func InUse(out string) bool { return LockFile.Locked(out) }
+
+// Locked is InUse for any lock in an output's state folder.
+func (n Name) Locked(out string) bool {
+	lock, err := os.OpenFile(n.In(Dir(out)), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return false
 	}

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mete/internal/disk"
+)
+
+// claimFrom takes an output as a process does on a machine whose locks no other sees.
+func claimFrom(t *testing.T, machine, out string) (*heldLock, error) {
+	s, err := FolderOf(nil, out)
+	if err = errors.Join(err, s.Create()); err != nil {
+		t.Fatal(err)
+	}
+	file, err := s.FS.Lock(s.Path(LockFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	file.Close()
+	l := &heldLock{Folder: s, file: file}
+	if err := l.addClaim(t.Context(), claimant{machine, machine, os.Getpid()}, func() {}); err != nil {
+		return nil, err
+	}
+	t.Cleanup(func() { l.Close() })
+	return l, nil
+}
+
+func TestOnlyOneMachineHasAnOutputOnASharedDisk(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		first         func(*heldLock)
+		second        string
+		refused, slow bool
+	}{
+		"the first is at work":           {first: func(*heldLock) {}, second: "b", refused: true},
+		"the first has ended":            {first: func(l *heldLock) { l.Close() }, second: "b"},
+		"the first is paused, or dead":   {first: func(l *heldLock) { l.stopRenewing() }, second: "b", slow: true},
+		"the first died on this machine": {first: func(l *heldLock) { l.stopRenewing() }, second: "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				out := filepath.Join(t.TempDir(), "out")
+				first, err := claimFrom(t, "a", out)
+				if err != nil {
+					t.Fatal(err)
+				}
+				c.first(first)
+				began := time.Now()
+				_, err = claimFrom(t, c.second, out)
+				if errors.Is(err, disk.ErrLocked) != c.refused || (time.Since(began) >= claimLife) != c.slow {
+					t.Errorf("the second got %v after %v", err, time.Since(began))
+				}
+				if err := first.check(); errors.Is(err, ErrLockLost) == c.refused {
+					t.Errorf("the first's check gives %v", err)
+				}
+			})
+		})
+	}
+}
