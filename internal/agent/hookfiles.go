@@ -130,12 +130,7 @@ func (h *hook) survey(v version) (work, error) {
 	index := dataset.NewIndex(r.Job.Files)
 	found := work{in: v}
 	if index.Has("") {
-		names, err := disk.OS.ReadDir(filepath.Dir(root))
-		for _, name := range names {
-			if suffix, ok := strings.CutPrefix(name, v.String()); ok && suffix != "" && !strings.HasPrefix(suffix, store.AsideInfix) {
-				found.names = append(found.names, suffix)
-			}
-		}
+		found.names, err = store.Beside(root)
 		return found, err
 	}
 	for folders := []string{""}; len(folders) > 0; folders = folders[1:] {

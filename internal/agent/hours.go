@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"mete/internal/dataset"
 )
 
 // Hours are the times of day at which an agent may begin on new data. The zero value is always open.
@@ -81,7 +79,7 @@ func (h *Hours) next(t time.Time) time.Time {
 // Data that is on the disk, in whole or in part, is served or resumed at any hour.
 func (a *agent) awaitHours(s *observation) error {
 	now := time.Now()
-	if a.ordered || a.Hours.open(now) || s.sameVault(a.syncing) || a.versions.latest().data == dataset.Tag(s.listing.Files) {
+	if a.ordered || a.Hours.open(now) || s.sameVault(a.syncing) || a.versions.latestHas(s.listing.Files) {
 		return nil
 	}
 	a.lookAt(a.Hours.next(now))

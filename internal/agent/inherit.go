@@ -15,6 +15,10 @@ import (
 // gather returns the finished versions, and has v take in those that were left unfinished.
 // From there on a version is an output like any other.
 func (a *agent) gather(ctx context.Context, all []version, v version, p store.Policy) (donors []*replica.Replica, err error) {
+	// A kept folder of the same data comes first, since its files can be shared.
+	if at := slices.IndexFunc(all, func(other version) bool { return other != v && other.data == v.data && !gone(a.versions.path(other)) }); at > 0 {
+		all = slices.Concat(all[at:at+1], all[:at], all[at+1:])
+	}
 	for _, other := range all {
 		if other == v || a.hook.hasExpired(other) {
 			continue

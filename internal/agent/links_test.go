@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,7 +28,7 @@ func TestALinkInThePlaceOfVersionsIsFollowedOnlyIfItIsTheOperators(t *testing.T)
 		return elsewhere
 	}
 	open := func(t *testing.T, dir string) *versions {
-		s, err := openVersions(dir)
+		s, err := openVersions(t.Context(), dir, slog.Default())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -46,7 +47,7 @@ func TestALinkInThePlaceOfVersionsIsFollowedOnlyIfItIsTheOperators(t *testing.T)
 		if os.Lchown(filepath.Join(dir, versionsDir), os.Geteuid()+1, -1) != nil {
 			t.Skip("only root can give a link away")
 		}
-		if _, err := openVersions(dir); err == nil {
+		if _, err := openVersions(t.Context(), dir, slog.Default()); err == nil {
 			t.Error("it was accepted")
 		}
 	})

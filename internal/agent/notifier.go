@@ -92,9 +92,6 @@ func (n *notifier) tell(ctx context.Context, count int, flags nudge.Flags) {
 			n.calls.Go(func() { caller.CallAt(ctx, address, tags, flags) })
 		}
 	}
-	if flags&nudge.Ordered != 0 {
-		n.passOrder(ctx)
-	}
 }
 
 // close takes no more notifications, and waits for the calls in progress, which end with their context.

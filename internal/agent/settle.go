@@ -50,7 +50,7 @@ func (a *agent) step(ctx context.Context) error {
 			poke(a.again)
 		}
 		if a.ordered { // an agent that came later may be waiting for its hours
-			a.notifier.passOrder(ctx)
+			a.notifier.passOrder(ctx, a.urged)
 		}
 		if a.raised != nil {
 			a.raised.notBefore = time.Now().Add(a.raised.calm.next(a.Every, longestBackoff*a.Every))
@@ -93,7 +93,7 @@ func (a *agent) isWhole(s *observation) bool {
 	case a.ordered, s.bySealAlone(), s.sameVault(a.syncing):
 		return true
 	case a.syncing == nil:
-		return s.listing.Seal != nil || a.terms.Marker != "" || a.versions.latest().data == dataset.Tag(s.listing.Files)
+		return s.listing.Seal != nil || a.terms.Marker != "" || a.versions.latestHas(s.listing.Files)
 	}
 	return s.listing.Seal != nil && s.listing.SealFile != a.syncing.listing.SealFile || s.marker != a.syncing.marker
 }
@@ -106,7 +106,7 @@ func (a *agent) doubtsMarker(s *observation) bool {
 	} else if a.syncing != nil {
 		return s.marker == a.syncing.marker && s.listing.Data != a.syncing.listing.Data
 	}
-	return s.marker == *a.firstMarker && a.versions.latest().data != dataset.Tag(s.listing.Files)
+	return s.marker == *a.firstMarker && !a.versions.latestHas(s.listing.Files)
 }
 
 // missesSeal reports whether the job that was begun last had a seal, and s is the

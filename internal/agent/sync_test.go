@@ -63,7 +63,7 @@ func loneAgent(t *testing.T, start func(node.Config) (*node.Node, func(), error)
 		Load: func(context.Context) (node.Config, resolve.Terms, error) {
 			return peer, resolve.Terms{ChunkSize: 1000, TrustMtime: true, Declaration: job.Declaration{Risk: 1e-9}}, nil
 		}}
-	a.versions, err = openVersions(a.Dir)
+	a.versions, err = openVersions(t.Context(), a.Dir, slog.Default())
 	must(err)
 	t.Cleanup(func() {
 		a.end()

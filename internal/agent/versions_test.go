@@ -1,11 +1,14 @@
 package agent
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"mete/internal/knownbug"
 	"mete/internal/store"
@@ -13,7 +16,7 @@ import (
 
 func TestWhatLiesBesideAPrunedFileIsDeletedOrNamed(t *testing.T) {
 	for _, deleteForeign := range []bool{false, true} {
-		s, err := openVersions(t.TempDir())
+		s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -47,20 +50,20 @@ func TestAnAgentGoesOnWhereItsVersionsLinkIsTurnedTo(t *testing.T) {
 	if err := os.Symlink(t.TempDir(), link); err != nil {
 		t.Fatal(err)
 	}
-	s, err := openVersions(dir)
+	s, err := openVersions(t.Context(), dir, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer s.close()
-	if err := errors.Join(s.rejoin(), os.Remove(link), os.Symlink(t.TempDir(), link)); err != nil {
+	if err := errors.Join(s.rejoin(t.Context(), slog.Default()), os.Remove(link), os.Symlink(t.TempDir(), link)); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "moved-link-dangles-current", s.rejoin())
+	knownbug.Expect(t, "moved-link-dangles-current", s.rejoin(t.Context(), slog.Default()))
 }
 
 // The agent died before it had switched to the second version, and the third found the disk full.
 func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T) {
-	s, err := openVersions(t.TempDir())
+	s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,5 +86,33 @@ func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T)
 		if expired, err := s.expired(t.Context(), 1, working, inherited); err != nil || !slices.Equal(expired, want) {
 			t.Errorf("with inherited %t, it prunes %v (%v)", inherited, expired, err)
 		}
+	}
+}
+
+func TestTheVersionOfAnEarlierAgentsHookIsNotPruned(t *testing.T) {
+	s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	hooked, inUse := version{1, "aaaaaaaaaaaa", "01234567"}, version{2, "bbbbbbbbbbbb", "01234567"}
+	if err := errors.Join(os.MkdirAll(s.path(hooked), 0o755), os.MkdirAll(s.path(inUse), 0o755), s.setCurrent(inUse)); err != nil {
+		t.Fatal(err)
+	}
+	endHook := background(t.Context(), func(ctx context.Context) {
+		runGuarded(ctx, `touch "$1/begun"; sleep 600`, s.path(hooked), s.locked(), slog.Default())
+	})
+	for gone(filepath.Join(s.path(hooked), "begun")) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	a := &agent{Config: Config{Keep: 1, Log: slog.Default()}, versions: s, hook: &hook{versions: s}}
+	if a.prune(t.Context(), inUse, true, store.Policy{}); gone(s.path(hooked)) {
+		t.Error("it was pruned under the hook")
+	}
+	for endHook(); s.hookIsIn(hooked); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if a.prune(t.Context(), inUse, true, store.Policy{}); !gone(s.path(hooked)) {
+		t.Error("it outlasts the hook")
 	}
 }

@@ -44,6 +44,9 @@ type schedule struct {
 	pageAlarm, signAlarm alarm
 	raised               *alarm // that which brought on the next look, if any
 
+	// seenSigns are the last values that the signs have had.
+	seenSigns [][]source.Page
+
 	// ordered says that the operator has vouched that the upload is over.
 	ordered bool
 	// urged says that this agent's own operator has asked for the look, and no other agent.
@@ -65,6 +68,16 @@ func (s *schedule) beginLook() {
 type alarm struct {
 	notBefore time.Time
 	calm      streak
+}
+
+// isNew remembers a value of the signs, and reports whether it had not been seen before.
+func (s *schedule) isNew(signs []source.Page) bool {
+	const remembered = 64
+	if slices.ContainsFunc(s.seenSigns, func(seen []source.Page) bool { return slices.Equal(seen, signs) }) {
+		return false
+	}
+	s.seenSigns = append(s.seenSigns[max(len(s.seenSigns)-remembered, 0):], signs)
+	return true
 }
 
 func (a *agent) raise(by *alarm) {
@@ -179,6 +192,9 @@ func (a *agent) noticed(ctx context.Context, check func() (bool, error)) bool {
 	case slices.Equal(signs, a.watcher.Signs()):
 		a.raise(&a.pageAlarm)
 	case !slices.EqualFunc(signs, a.watcher.Signs(), sameOrChecksums):
+		if a.isNew(signs); a.isNew(a.watcher.Signs()) { // mirrors that disagree only go back and forth
+			a.signAlarm = alarm{}
+		}
 		a.raise(&a.signAlarm)
 	default:
 		a.lookBy(a.looked.Add(a.Every))
@@ -197,6 +213,7 @@ func (a *agent) setWatcher(w *watch.Watcher) {
 func (a *agent) tell(ctx context.Context, flags nudge.Flags) {
 	if a.ordered {
 		flags |= nudge.Ordered
+		a.notifier.passOrder(ctx, a.urged)
 	}
 	a.notifier.tell(ctx, nudge.Fanout, flags)
 }
@@ -207,6 +224,9 @@ func (a *agent) heed(ctx context.Context, h hint) {
 		return
 	}
 	idle, ordered := a.due.IsZero(), h.flags&nudge.Ordered != 0 && !a.terms.Declaration.Byzantine
+	if idle && ordered && h.page == nudge.None && h.from != "" && !a.follows.Load() { // its followers may be waiting for their hours
+		a.notifier.order(ctx, false, a.notifier.followers())
+	}
 	switch {
 	case !idle && ordered:
 		a.obey()
