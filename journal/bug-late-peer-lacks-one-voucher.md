@@ -8,6 +8,6 @@
 
 **Fix.** After a stall it reads, if min(k-2f, ℓ+1) members have voted on pieces that it lacks. A fleet that is late as a whole still waits.
 
-**Cost.** Such a peer reads for quorums of ℓ+1, which `mete plan` does not quote. Where k-2f ≤ ℓ, liars alone can start those reads.
+**Cost.** Such a peer reads for quorums of ℓ+1, so `mete plan` quotes a second ceiling for it. Where k-2f ≤ ℓ, liars alone can start those reads.
 
 **Test.** `TestLatePeersFinishInAFleetThatBeganInTime`.

@@ -8,10 +8,12 @@ lives old, and the first 24 readers of one piece had been taken over meanwhile. 
 **Cause.** A quorum of fewer votes than there are liars holds only if they do not choose their places. Every member works out every piece's readers
 from the seed, so one liar can learn who they are. Only time stands in the attacker's way, and a night has no bound on its time.
 
-**Fix.** None that keeps the bill. `--risk 0`, a checksum or a seal stops this attacker. A peer that resumes under a seed that has grown old now warns
-of it. A new seed ends the exposure, and keeps what is saved.
+**Fix, in part.** A peer that is restarted under a seed that has grown old first hears the votes of k-f members. It then takes a small quorum only where no unexposed member disagrees (`verify/seed.go`).
+So liars cannot forge, for a late resumer, a piece that one honest member it reaches already has. That costs such a peer a round of visits before it reads, and no reads beyond the ceiling.
 
-**Test.** `TestLiarsWhoTakeTheirPlacesInMidNightSettleNothing` is expected to fail.
+Where no honest peer has the piece yet, as in the case above, no fix keeps the bill. `--risk 0`, a checksum or a seal stops this attacker. The peers warn, and a new seed ends the exposure and keeps what is saved.
+
+**Test.** `TestAPeerThatResumesLateHearsItsFleetBeforeItTakesASmallQuorum` and `TestPeersThatResumeUnderAnOldSeedFinishWithinTheCeiling`. `TestLiarsWhoTakeTheirPlacesInMidNightSettleNothing` shows the rest, and is expected to fail.
 
 **Tried.** Letting the seed expire in mid-night. A peer that then reads for ℓ+1 votes pays three times the bill for a pause of six seconds, among 80.
 One that does not read never finishes. Either way a clock would decide what a slow night costs, or whether it ends.

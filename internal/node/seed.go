@@ -9,7 +9,7 @@ import (
 	"mete/internal/state"
 )
 
-// A seed's age is judged once, as of when the peer began the job, so that no outage, pause or restart changes a job under way.
+// A seed's age is judged once, as of when the peer began the job, so that no outage, pause or restart stops a job under way.
 // The verdict is on the disk before the first vote is counted, and stands until the peer is done. A peer that
 // then loses its copy judges the seed again, since liars may have had weeks to take their places.
 
@@ -27,9 +27,7 @@ func seedIsOld(cfg Config) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// Take the later of our clock and the vault's. A slow clock would make an old seed look fresh.
-	now := time.Now().Add(max(cfg.VaultAhead, 0))
-	began := now
+	began := seedClock(cfg)
 	if !cfg.Began.IsZero() { // by the time that has passed, since the clock may have been set meanwhile
 		began = began.Add(-time.Since(cfg.Began))
 	}
@@ -39,17 +37,25 @@ func seedIsOld(cfg Config) (bool, error) {
 	case slices.Contains(lines, verdict(true)):
 		return true, nil
 	case slices.Contains(lines, verdict(false)):
-		warnIfAged(cfg, now)
+		warnIfAged(cfg)
 		return false, nil
 	case !old:
-		warnIfAged(cfg, now)
+		warnIfAged(cfg)
 	}
 	return old, seedNote.Write(cfg.Out, []byte(strings.Join(append(lines, verdict(old)), "\n")))
 }
 
-// warnIfAged is for a night that goes on as under a fresh seed.
-func warnIfAged(cfg Config, now time.Time) {
-	if drawn, _ := cfg.Job.Drawn(); !cfg.Job.FreshAt(now) {
+// seedClock is the later of this peer's clock and the vault's. A slow clock would make an old seed look fresh.
+func seedClock(cfg Config) time.Time { return time.Now().Add(max(cfg.VaultAhead, 0)) }
+
+// seedHasAged reports whether the job needs a fresh seed, and its seed is old by now.
+func seedHasAged(cfg Config) bool {
+	return cfg.Job.NeedsFreshSeed() && !cfg.Job.FreshAt(seedClock(cfg))
+}
+
+// warnIfAged is for a night that began under a fresh seed.
+func warnIfAged(cfg Config) {
+	if drawn, _ := cfg.Job.Drawn(); seedHasAged(cfg) {
 		cfg.Log.Warn("going on with a night that began while its seed was fresh; if chosen machines may have been broken into since, "+
 			"give the fleet a new seed, which keeps what is saved", "drawn", drawn.UTC())
 	}
