@@ -25,6 +25,9 @@ var notStaged = []string{"fleet", "key", "listen", "linger", "secret", "cert", "
 // slowLogin is the least that the hosts wait for one more to be launched, however small --patience is.
 const slowLogin = 5 * time.Second
 
+// defaultLauncher never becomes the master of a shared connection, since its end would then cut other programs' sessions.
+const defaultLauncher = "ssh -o BatchMode=yes -o ControlMaster=no"
+
 type stageFlags struct {
 	getFlags
 	hosts, launcher string
@@ -69,7 +72,7 @@ other run can replace the copies until it ends. If any host fails, it is not run
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&flags.hosts, "hosts", "", "a `list` such as 'n[1-40],gpu1', of [USER@]HOST[=REGION[/ZONE[/RACK]]] (default the nodes of this Slurm job)")
-	f.StringVar(&flags.launcher, "launcher", "ssh -o BatchMode=yes", "the `command` that is given a host and what to run there; with no --hosts it is srun, unless given")
+	f.StringVar(&flags.launcher, "launcher", defaultLauncher, "the `command` that is given a host and what to run there; with no --hosts it is srun, unless given")
 	f.Uint16Var(&flags.port, "port", 0, "the TCP `port` at which the hosts reach each other (default any that is free)")
 	ofGet := pflag.NewFlagSet("get", pflag.ContinueOnError)
 	flags.register(ofGet)
@@ -103,10 +106,10 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 		}
 	} else if nodes == "" {
 		return usagef("--hosts is needed outside a Slurm job")
-	} else if cfg.Hosts, err = stage.SlurmHosts(ctx, nodes); err != nil {
+	} else if hosts, srun, err := stage.SlurmJob(ctx); err != nil {
 		return usageError{err}
-	} else if !ownLauncher {
-		cfg.Launcher = stage.Srun
+	} else if cfg.Hosts = hosts; !ownLauncher {
+		cfg.Launcher = srun
 	}
 	cfg.MayLie, cfg.Tolerated = s.faults == "byzantine", int(s.beta*float64(len(cfg.Hosts))+1e-9)
 	if s.set.Changed("overdraft") {
@@ -123,12 +126,24 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	if err != nil {
 		return err
 	}
-	defer screen.close()
 	view := newStageScreen(screen, s.verbose)
 	cfg.Log, cfg.Event, cfg.PeerLog, cfg.Progress = screen.log, view.event, view.peerLog, view.progress
-	cfg.Command, cfg.Done = run, func() { view.done(len(cfg.Hosts)) }
+	cfg.Done = func() { view.done(len(cfg.Hosts)) }
+	stopped, stop := context.WithCancel(context.Background()) // ends with ctx, unless the command has begun by then
+	defer stop()
+	if spare := context.AfterFunc(ctx, stop); run != nil {
+		cfg.Command = func() error {
+			if !spare() {
+				return context.Cause(ctx)
+			}
+			return run()
+		}
+	}
 
-	err = stage.Run(ctx, cfg)
+	err = abandonable(stopped, signalLimit, func() error {
+		defer screen.close()
+		return stage.Run(ctx, cfg)
+	})
 	incomplete, _ := errors.AsType[*stage.Incomplete](err)
 	_, ofCommand := err.(relayedStatus)
 	switch {

@@ -5,14 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"mete/internal/backoff"
+	"mete/internal/event"
 	"mete/internal/node"
+	"mete/internal/resolve"
 	"mete/internal/source"
 	"mete/internal/stage"
 )
@@ -40,33 +46,59 @@ func stagePeerCommand() *cobra.Command {
 	}
 }
 
-// workOn runs 'mete get' for one round.
+// workOn runs 'mete get' for one round. If a release has come in mid-run, it waits for that upload to end.
 func workOn(ctx context.Context, a stage.Assignment) stage.End {
 	adoptEnvironment(a.Env)
+	for try := 0; ; try++ {
+		end, uploading := getOnce(ctx, a)
+		if !uploading || !a.Resumed {
+			return end
+		}
+		if try == 0 {
+			slog.New(slog.NewJSONHandler(a, nil)).Warn("waiting for the upload to end; --timeout bounds that", "why", end.Reason)
+			a.Report(event.Event{Event: event.Waiting, Reason: end.Reason})
+		}
+		if backoff.Sleep(ctx, backoff.Doubled(time.Second, 30*time.Second, try)) != nil {
+			return end
+		}
+	}
+}
+
+// getOnce also reports whether it could begin no job, because an upload seems to be under way.
+func getOnce(ctx context.Context, a stage.Assignment) (end stage.End, uploading bool) {
 	g, files, err := flagsOf(a.Task)
 	defer files.close()
+	var began atomic.Bool
 	if err == nil {
 		g.member, g.observe = &member{a.Roster, a.Key, a.Transport}, a.Report
+		g.watch = func(n *node.Node) func() {
+			return a.Watch(func() stage.Stand {
+				s := n.Status()
+				return stage.Stand{Waiting: s.Waiting, Stranded: s.Stranded()}
+			})
+		}
 		if a.Seed != "" {
 			g.seed = a.Seed
 		}
 		system := systemOf(ctx)
 		system.Stderr = a
 		err = g.get(context.WithValue(ctx, systemKey{}, system), a.URL, func(cfg *node.Config) error {
+			began.Store(true)
 			a.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
 			return nil
 		})
 	}
 	cause := stage.Failed
+	uploading = errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady)
 	switch {
 	case err == nil:
-		return stage.End{Cause: stage.Stopped}
-	case errors.Is(err, source.ErrChanged):
+		return stage.End{Cause: stage.Stopped}, false
+	case errors.Is(err, source.ErrChanged), uploading && began.Load():
 		cause = stage.Changed
 	case isUsage(err):
 		cause = stage.Misused
 	}
-	return stage.End{Cause: cause, Reason: files.explain(err).Error()}
+	return stage.End{Cause: cause, Reason: files.explain(err).Error()}, uploading && !began.Load()
 }
 
 // flagsOf returns the flags of the get that carries out a task. That serves until it is stopped, since the coordinator knows when all are done.

@@ -3,9 +3,11 @@ package stage
 import (
 	"context"
 	"os"
+	"os/signal"
 	"runtime/debug"
 	"slices"
 	"syscall"
+	"time"
 
 	"mete/internal/state"
 )
@@ -37,8 +39,10 @@ func (c *coordinator) runHeld(ctx context.Context) error {
 	for _, h := range c.hosts {
 		replace(h.rounds, jsonLine(Round{Number: c.round, Hold: true}))
 	}
-	for !unfit() && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.hold == "" }) {
+	for tick := time.Tick(time.Second); !unfit() && slices.ContainsFunc(c.hosts, func(h *host) bool { return h.hold == "" }); {
 		select {
+		case <-tick:
+			c.warnOfSilence()
 		case u := <-c.updates:
 			c.applyHeld(u)
 		case <-ctx.Done():
@@ -77,10 +81,11 @@ func (c *coordinator) failUnheld(reason string, wanted hold) {
 	}
 }
 
-// hold takes the lock, stops the round, and keeps the lock until the input ends. No signal
+// hold takes the lock, stops the round and frees its port, and keeps the lock until the input ends. No signal
 // that can be caught ends that, since Slurm sends those that are meant for the command to every step.
 func (p *Peer) hold(out string, endRound func()) {
 	p.holding.Store(true)
+	signal.Notify(make(chan os.Signal, 1))
 	lock, err := shareReaders(out)
 	if endRound(); err != nil {
 		p.send(report{End: &End{Failed, err.Error()}})

@@ -155,7 +155,10 @@ func (l *launch) sendProgram() error {
 	if _, err := l.input.Write(program); err != nil {
 		return err
 	}
-	_, err = l.next()
+	hello, err := l.next()
+	if err == nil && hello.Build == "" {
+		return fmt.Errorf("this program cannot start there: %v; %w", l.close(nil), errForeign)
+	}
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 
 	"mete/internal/event"
@@ -21,6 +22,7 @@ import (
 //	peer         Ready
 //	coordinator  a Round, any number of times
 //	peer         Job, Event, Log and End, each with its round's number
+//	both         heartbeats throughout; the coordinator's is an empty line
 //	coordinator  closes the input, on which the peer stops and exits
 //
 // Only the first line must keep its form, since both sides run the same build after that.
@@ -64,7 +66,8 @@ func (f File) Open() (*os.File, error) {
 // A post tells a peer who it is.
 type post struct {
 	Host
-	Port int // 0 is any
+	Port  int  // 0 is any
+	Again bool // an earlier peer of this run may still be on the host
 }
 
 // A Round is one attempt at the copy, among the hosts that were ready when it began.
@@ -73,17 +76,22 @@ type Round struct {
 	Roster *fleet.Roster
 	Seed   string // as --seed; empty if the Task gives one
 	Hold   bool   // this is no new round: the peer is to stop, and hold its copy; see hold.go
+
+	Resumed   bool              // an earlier round has found a whole release, so a vault without one is in mid-upload
+	Fallbacks map[string]string // by a peer's address in the roster: where to call if that name does not resolve
 }
 
-// A report is a line from a peer. An empty one is a heartbeat.
+// A report is a line from a peer. A heartbeat has a Stand, or is empty.
 type report struct {
-	Build    string `json:",omitempty"`
-	Platform string `json:",omitempty"` // from the script that receives the program: what 'uname -sm' prints
-	Ready    *seat  `json:",omitempty"`
-	Hold     hold   `json:",omitempty"`
+	Build    string     `json:",omitempty"`
+	Platform string     `json:",omitempty"` // from the script that receives the program: what 'uname -sm' prints
+	Ready    *seat      `json:",omitempty"`
+	Reached  netip.Addr `json:",omitzero"` // with Ready: where ssh reached the host
+	Hold     hold       `json:",omitempty"`
 
 	Round int             `json:",omitempty"`
 	Job   *Job            `json:",omitempty"`
+	Stand *Stand          `json:",omitempty"`
 	Event *event.Event    `json:",omitempty"`
 	Log   json.RawMessage `json:",omitempty"` // as slog writes it
 	End   *End            `json:",omitempty"` // with no Round: the peer could not get ready
@@ -93,6 +101,12 @@ type report struct {
 type seat struct {
 	Key  ed25519.PublicKey
 	Addr string
+}
+
+// A Stand is how a peer's job stands now.
+type Stand struct {
+	Waiting  string // why it makes no progress, or nothing if it does
+	Stranded bool   // only other peers, or other flags, can end that wait
 }
 
 // A Job names the version of the data that a peer has found.
@@ -112,6 +126,8 @@ const (
 	Changed Cause = "changed" // the vault has another version now
 	Misused Cause = "misused" // the flags are wrong
 	Failed  Cause = "failed"
+
+	deserted Cause = "deserted" // the coordinator's heartbeats have stopped
 )
 
 // marker begins each report. Login scripts and Slurm's prologs may print on the same stream.

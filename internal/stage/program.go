@@ -59,7 +59,8 @@ var packedSelf = sync.OnceValues(func() ([]byte, error) {
 
 // receiver is the script that reports the host's platform, reads a line with the size of packedSelf and then its
 // bytes, and runs them. It looks for a folder that allows programs. It is one compound command, so that the shell
-// has read the whole script before the script reads any input. The peer removes the program as soon as it runs.
+// has read the whole script before the script reads any input. The peer removes the program as soon as it runs,
+// so the script first tries whether it can, and sends an empty report if not.
 const receiver = `{
 umask=$(umask); umask 077; dir=
 trap 'rm -rf ${dir:+"$dir"}' EXIT; trap 'exit 1' HUP INT PIPE TERM
@@ -71,6 +72,7 @@ done
 [ -n "$dir" ] || { echo 'no temporary folder lets a program run; install this version of mete there' >&2; exit 1; }
 echo "` + marker + `{\"Platform\": \"$(uname -sm)\"}"
 read -r size && head -c "$size" | gzip -dc >"$dir/mete" || exit 1
+"$dir/mete" --version </dev/null >/dev/null || { echo "` + marker + `{}"; exit 1; }
 umask "$umask"
 exec "$dir/mete" ` + PeerCommand + ` "$dir"
 }

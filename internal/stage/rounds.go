@@ -6,6 +6,8 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
+	"net"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -52,7 +54,12 @@ type host struct {
 	held, size int64
 	hold       hold
 
-	heard, warned time.Time
+	reached  netip.Addr // where ssh reached it
+	losses   int        // of its peer, since it was last ready
+	stranded bool       // see Stand
+
+	heard  time.Time
+	silent bool // for longer than silence
 }
 
 // apply takes in news of a host. stopping says that all peers have been told to stop.
@@ -61,7 +68,7 @@ func (c *coordinator) apply(u update, stopping bool) {
 	if h.phase == failed {
 		return
 	}
-	h.heard = time.Now()
+	h.heard, h.silent = time.Now(), false
 	current := u.Round == c.round && h.phase.member()
 	switch {
 	case u.lost != nil && u.final:
@@ -70,8 +77,9 @@ func (c *coordinator) apply(u update, stopping bool) {
 		if h.phase != down {
 			c.Log.Warn("going on without a host, and trying it again", "host", h.Name, "err", u.lost)
 		}
-		h.phase, h.end = down, End{Failed, u.lost.Error()}
+		h.phase, h.end, h.losses = down, End{Failed, u.lost.Error()}, h.losses+1
 	case u.Ready != nil && (h.phase == launching || h.phase == down):
+		h.reached, h.losses = u.Reached, 0
 		c.admit(h, *u.Ready, u.rounds)
 	case u.Hold != "":
 		h.hold = u.Hold
@@ -82,7 +90,12 @@ func (c *coordinator) apply(u update, stopping bool) {
 			h.note(*u.Event)
 		}
 	case u.Job != nil && current:
-		h.job, h.digest, h.phase = *u.Job, "", working
+		h.job, h.digest, h.phase, c.begun = *u.Job, "", working, true
+	case u.Stand != nil && current && h.phase != done:
+		h.phase, h.end, h.stranded = working, End{}, u.Stand.Stranded
+		if u.Stand.Waiting != "" {
+			h.phase, h.end = stalled, End{Failed, u.Stand.Waiting}
+		}
 	case u.End == nil || !current && u.Round != 0:
 	case stopping && (h.phase != done || u.End.Cause == Stopped): // as it was told to
 	case !stopping && current && c.splits < maxSplits && (u.End.Cause == Changed || u.End.Cause == Stopped):
@@ -97,9 +110,6 @@ func (h *host) note(e event.Event) {
 	case event.Start:
 		h.size = e.TotalBytes
 	case event.Progress:
-		if h.phase == stalled && e.HeldBytes > h.held {
-			h.phase, h.end = working, End{}
-		}
 		h.held = e.HeldBytes
 	case event.Waiting:
 		if h.phase != done {
@@ -152,6 +162,16 @@ func (c *coordinator) allSeats() (peers []fleet.Peer) {
 	return peers
 }
 
+func (c *coordinator) fallbacks() map[string]string {
+	fallbacks := map[string]string{}
+	for _, h := range c.hosts {
+		if _, port, err := net.SplitHostPort(h.seat.Addr); err == nil && h.reached.IsValid() {
+			fallbacks[h.seat.Addr] = net.JoinHostPort(h.reached.WithZone("").String(), port)
+		}
+	}
+	return fallbacks
+}
+
 func (c *coordinator) fail(h *host, end End) {
 	h.phase, h.end = failed, end
 	h.stop()
@@ -197,26 +217,51 @@ func (c *coordinator) advance(now time.Time) (over bool) {
 		c.outvote(why, func(h *host) string { return h.job.ID })
 		c.outvote(why, func(h *host) string { return h.digest })
 	}
-	var count [phases]int
-	var lost int // of this round's roster
-	for _, h := range c.hosts {
-		if count[h.phase]++; h.round == c.round && !h.phase.member() {
-			lost++
-		}
-	}
+	n := c.census()
+	// To begin among a few would have each of them read much. So those that are on their way are waited for, until half have come.
+	gathered := n.running >= n.in[launching]+n.returning && (n.in[launching] == 0 || now.Sub(c.lastReady) >= c.Patience)
 	switch {
-	case count[done]+count[failed] == len(c.hosts), count[failed] > 0 && c.Command != nil:
+	case n.in[done]+n.in[failed] == len(c.hosts), n.in[failed] > 0 && c.Command != nil:
 		return true
-	case count[stalled] > 0 && (count[ready] > 0 || lost > 0 && !c.MayLie):
+	case n.in[stalled] > 0 && (n.in[ready] > 0 || n.lost > 0 && !c.MayLie) && n.running >= n.returning:
 		c.beginRound()
-	case c.MayLie && count[failed] > c.Tolerated && count[stalled]+count[done]+count[failed] == len(c.hosts):
+	case c.MayLie && n.in[failed] > c.Tolerated && n.stranded+n.in[done]+n.in[failed] == len(c.hosts):
 		return true
-	case count[ready] == 0 || count[working]+count[stalled] > 0:
-	// To begin among a few would have each of them read much. So patience alone is not enough, until half have come.
-	case count[launching] == 0 || now.Sub(c.lastReady) >= c.Patience && count[ready]+count[done] >= count[launching]:
+	case n.in[ready] > 0 && gathered && (n.atWork == 0 || 2*n.in[ready] > n.running):
 		c.beginRound()
 	}
 	return false
+}
+
+// A census counts the hosts.
+type census struct {
+	in        [phases]int
+	running   int // have a peer
+	atWork    int // would be interrupted by a new round
+	stranded  int
+	lost      int // of this round's roster
+	returning int // are down, and have not yet had their launchTries
+}
+
+func (c *coordinator) census() (n census) {
+	for _, h := range c.hosts {
+		n.in[h.phase]++
+	}
+	n.running = n.in[ready] + n.in[working] + n.in[stalled] + n.in[done]
+	for _, h := range c.hosts {
+		if h.round == c.round && !h.phase.member() {
+			n.lost++
+		}
+		switch stuck := h.silent || h.job.ID == "" && n.in[done] > 0; {
+		case h.phase == down && h.losses < launchTries:
+			n.returning++
+		case h.phase == stalled && h.stranded:
+			n.stranded++
+		case h.phase == working && !stuck:
+			n.atWork++
+		}
+	}
+	return n
 }
 
 // split says how this round's members differ about the data, if they do. The job covers names, links and modes, and the digest the bytes.
@@ -245,7 +290,8 @@ func (c *coordinator) beginRound() {
 	c.round, c.outdated = c.round+1, ""
 	// Who reads what must be drawn after the hosts have chosen their keys. Either seed will do for that,
 	// but under a steady roster a finished copy can be served where it stands.
-	r := Round{Number: c.round, Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now())}
+	r := Round{Number: c.round, Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now()),
+		Resumed: c.begun, Fallbacks: c.fallbacks()}
 	present := len(r.Roster.Peers)
 	if c.MayLie {
 		r.Roster.Peers = c.allSeats()
@@ -257,7 +303,7 @@ func (c *coordinator) beginRound() {
 	line := jsonLine(r)
 	for _, h := range c.hosts {
 		if h.phase == ready || h.phase.member() {
-			h.phase, h.end, h.round, h.job, h.digest = working, End{}, c.round, Job{}, ""
+			h.phase, h.end, h.round, h.job, h.digest, h.stranded = working, End{}, c.round, Job{}, "", false
 			replace(h.rounds, line)
 		}
 	}

@@ -2,11 +2,13 @@ package stage
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"mete/internal/event"
@@ -50,6 +52,10 @@ func (s *script) event(kind event.Kind, digest string, hosts ...int) {
 
 func (s *script) job(id string, hosts ...int) {
 	s.play(update{report: report{Round: s.c.round, Job: &Job{ID: id}}}, hosts...)
+}
+
+func (s *script) stands(how Stand, hosts ...int) {
+	s.play(update{report: report{Round: s.c.round, Stand: &how}}, hosts...)
 }
 
 func (s *script) isAt(round, seats int) {
@@ -142,7 +148,11 @@ func TestWhereHostsMayLieTheRosterNeverShrinks(t *testing.T) {
 	}
 	s.event(event.Waiting, "", 0, 1, 2)
 	s.isAt(1, 3)
-	if s.play(update{lost: errors.New("gone"), final: true}, 2); !s.over || s.c.round != 1 {
+	s.play(update{lost: errors.New("gone"), final: true}, 2)
+	s.stands(Stand{"too few peers", true}, 0)
+	s.stands(Stand{"the vault is slow", false}, 1)
+	s.isAt(1, 2)
+	if s.stands(Stand{"too few peers", true}, 1); !s.over || s.c.round != 1 {
 		t.Fatalf("over: %t, in round %d", s.over, s.c.round)
 	}
 }
@@ -164,4 +174,88 @@ func TestAHostCannotSpoilTheRoster(t *testing.T) {
 		s.play(update{report: report{Ready: &bad}}, i+1)
 	}
 	s.isAt(1, 1)
+}
+
+func TestWhenARoundBegins(t *testing.T) {
+	refused := update{lost: errors.New("connection refused")}
+	// threeBegin leaves the fourth host down.
+	threeBegin := func(s *script) {
+		s.play(refused, 3)
+		s.ready(0, 1, 2)
+		s.job("j", 0, 1)
+	}
+	for name, play := range map[string]func(*script){
+		"not while most hosts have tries left": func(s *script) {
+			s.ready(0)
+			for range launchTries {
+				s.isAt(0, 1)
+				s.play(refused, 1, 2, 3)
+			}
+			s.isAt(1, 1)
+		},
+		"again when most hosts have come late": func(s *script) {
+			for range launchTries {
+				s.play(refused, 1, 2, 3)
+			}
+			s.ready(0, 1)
+			s.isAt(1, 2)
+			s.ready(2)
+			s.isAt(2, 3)
+		},
+		"not when most connections have just dropped": func(s *script) {
+			s.ready(0, 1, 2, 3)
+			s.play(refused, 1, 2, 3)
+			s.event(event.Waiting, "", 0)
+			s.isAt(1, 1)
+		},
+		"when the only unfinished host is silent": func(s *script) {
+			threeBegin(s)
+			s.job("j", 2)
+			s.ready(3)
+			s.event(event.Done, "d", 0, 1)
+			s.isAt(1, 4)
+			s.c.hosts[2].heard = time.Now().Add(-2 * silence)
+			s.c.warnOfSilence()
+			s.play(update{}, 0)
+			s.isAt(2, 4)
+		},
+		"when the only unfinished host has found no job": func(s *script) {
+			threeBegin(s)
+			s.event(event.Done, "d", 0, 1)
+			s.ready(3)
+			s.isAt(2, 4)
+		},
+		"when a host waits, whatever it gained before": func(s *script) {
+			threeBegin(s)
+			s.event(event.Waiting, "", 0)
+			s.play(update{report: report{Round: 1, Event: &event.Event{Event: event.Progress, HeldBytes: 9}}}, 0)
+			s.ready(3)
+			s.isAt(2, 4)
+		},
+		"not once that wait is over": func(s *script) {
+			threeBegin(s)
+			s.event(event.Waiting, "", 0)
+			s.stands(Stand{}, 0)
+			s.ready(3)
+			s.isAt(1, 4)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { play(newScript(t, "n[0-3]")) })
+	}
+}
+
+func TestAHostThatFreezesAfterDoneIsNamed(t *testing.T) {
+	s := newScript(t, "n[0-1]")
+	var log strings.Builder
+	s.c.Log = slog.New(slog.NewTextHandler(&log, nil))
+	synctest.Test(t, func(t *testing.T) {
+		s.ready(0, 1)
+		s.event(event.Done, "d", 0, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*silence)
+		defer cancel()
+		s.c.runHeld(ctx)
+	})
+	if !strings.Contains(log.String(), "hosts=n0,n1") {
+		t.Errorf("the log names no silent host:\n%s", &log)
+	}
 }

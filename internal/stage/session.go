@@ -31,10 +31,13 @@ type update struct {
 // attend keeps a peer running on a host, and passes on its reports, until ctx ends or the host is given up.
 // A persistent run gives up only a host that can be sent no program.
 func (c *coordinator) attend(ctx context.Context, h *host, persistent bool) {
+	at := post{Host: h.Host, Port: c.Port}
 	for try := 1; ; try++ {
-		err := c.session(ctx, h)
+		err := c.session(ctx, h, &at)
 		if ctx.Err() != nil {
 			return
+		} else if errors.Is(err, errDeserted) { // as when this process was suspended, which is no fault of the host's
+			try = 1
 		}
 		final := errors.Is(err, errForeign) || try >= launchTries && !persistent
 		c.updates <- update{host: h, lost: err, final: final}
@@ -44,8 +47,10 @@ func (c *coordinator) attend(ctx context.Context, h *host, persistent bool) {
 	}
 }
 
+var errDeserted = errors.New("its peer stopped, since it heard nothing from here")
+
 // session launches a peer once, and returns why that has ended.
-func (c *coordinator) session(ctx context.Context, h *host) error {
+func (c *coordinator) session(ctx context.Context, h *host, at *post) error {
 	select {
 	case c.turns <- struct{}{}:
 	case <-ctx.Done():
@@ -59,12 +64,15 @@ func (c *coordinator) session(ctx context.Context, h *host) error {
 	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	rounds := make(chan []byte, 1)
+	rounds, posting := make(chan []byte, 1), jsonLine(at)
+	at.Again = true
 	writer.Go(func() { // a failed write shows as the end of the reports
 		l.input.Write(c.task)
-		l.input.Write(jsonLine(post{h.Host, c.Port}))
-		for {
+		l.input.Write(posting)
+		for tick := time.Tick(heartbeat); ; {
 			select {
+			case <-tick:
+				l.input.Write([]byte("\n"))
 			case round := <-rounds:
 				l.working.Store(true)
 				l.input.Write(round)
@@ -77,6 +85,8 @@ func (c *coordinator) session(ctx context.Context, h *host) error {
 		r, err := l.next()
 		if err != nil {
 			return l.close(err)
+		} else if r.End != nil && r.End.Cause == deserted {
+			return l.close(errDeserted)
 		}
 		c.updates <- update{host: h, report: r, rounds: rounds}
 	}

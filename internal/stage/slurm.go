@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -13,18 +15,56 @@ import (
 // SlurmNodes is the variable in which Slurm lists a job's nodes.
 const SlurmNodes = "SLURM_JOB_NODELIST"
 
-// Srun is the launcher inside a Slurm job. Each node has a step of its own, so one that dies or freezes holds up no other.
+// srun is the launcher inside a Slurm job. Each node has a step of its own, so one that dies or freezes holds up no other.
 // The step shares all that the job has on its node, and gets this process's variables whatever the job's --export says.
 // One for a node that is down would never start, so it fails after five minutes.
-// The variables that are unset would relabel or redirect its streams, or ask for more than one node has.
-const Srun = `unset SLURM_LABELIO SLURM_STDINMODE SLURM_STDOUTMODE SLURM_STDERRMODE SRUN_INPUT SRUN_OUTPUT SRUN_ERROR SLURM_GPUS SLURM_HOSTFILE SLURM_DISTRIBUTION; ` +
-	`exec srun --job-name=mete-stage --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --export=ALL --mpi=none --no-kill=off --immediate=300 --quiet --nodelist "$@"`
+const srun = `exec srun $component --job-name=mete-stage --nodes=1 --ntasks=1 --ntasks-per-node=1 --overlap --whole --export=ALL --mpi=none --no-kill=off --immediate=300 --quiet --nodelist "$@"`
 
-// SlurmHosts returns the nodes in one of Slurm's lists, each with the address that Slurm has for it.
-func SlurmHosts(ctx context.Context, nodes string) ([]Host, error) {
+var (
+	slurmVariable = regexp.MustCompile(`^(SLURM|SRUN)_\w+$`)
+	// jobVariable matches those that name the cluster and the job. srun takes most others for options, which may clash with its own.
+	jobVariable = regexp.MustCompile(`^SLURM_(JOB|HET_|NODE|NNODES|MEM_PER_|CONF|CLUSTER|WORKING_CLUSTER|JWT|SACK|SPANK|CONTAINER|RLIMIT|UMASK)|_HET_GROUP_`)
+)
+
+// SlurmJob returns the nodes of this Slurm job, in all its components, and the launcher for them.
+func SlurmJob(ctx context.Context) (hosts []Host, launcher string, err error) {
+	launcher = "unset component"
+	for _, entry := range os.Environ() {
+		if name, _, _ := strings.Cut(entry, "="); slurmVariable.MatchString(name) && !jobVariable.MatchString(name) {
+			launcher += " " + name
+		}
+	}
+	components, _ := strconv.Atoi(os.Getenv("SLURM_HET_SIZE"))
+	if components < 2 {
+		hosts, err = slurmHosts(ctx, SlurmNodes)
+		return hosts, launcher + "; " + srun, err
+	}
+	launcher += `; case $1 in`
+	for i := range components {
+		nodes, err := slurmHosts(ctx, fmt.Sprint(SlurmNodes, "_HET_GROUP_", i))
+		if err != nil {
+			return nil, "", err
+		}
+		var names []string
+		for _, h := range nodes {
+			if names = append(names, h.Name); !slices.Contains(hosts, h) { // components can share a node
+				hosts = append(hosts, h)
+			}
+		}
+		launcher += fmt.Sprintf(" %s) component=--het-group=%d;;", strings.Join(names, "|"), i)
+	}
+	if len(hosts) > MaxHosts {
+		return nil, "", errTooMany
+	}
+	return hosts, launcher + " esac; " + srun, nil
+}
+
+// slurmHosts returns the nodes that a variable lists, each with the address that Slurm has for it.
+func slurmHosts(ctx context.Context, variable string) ([]Host, error) {
+	nodes := os.Getenv(variable)
 	hosts, err := ParseHosts(nodes)
 	if err != nil {
-		return nil, fmt.Errorf("$%s: %w", SlurmNodes, err)
+		return nil, fmt.Errorf("$%s: %w", variable, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -11,6 +11,7 @@
 //	program.go   sends this program to a host that lacks it
 //	messages.go  what the two sides say
 //	peer.go      the side that runs on a host
+//	port.go      a peer's port and address
 //	hosts.go     lists of hosts
 //	slurm.go     the hosts and the launcher of a Slurm job
 package stage
@@ -31,7 +32,7 @@ import (
 // Config describes a run. Its functions, but for Command, are called from one goroutine.
 type Config struct {
 	Hosts []Host
-	// Launcher is a shell script whose arguments are a host and a command to run there. See Launcher and Srun.
+	// Launcher is a shell script whose arguments are a host and a command to run there. See Launcher and SlurmJob.
 	Launcher string
 	Version  string // of this program
 	Task     Task
@@ -40,7 +41,7 @@ type Config struct {
 	// Patience is how long the first round waits for one more host to be ready.
 	Patience time.Duration
 	// MayLie says that some hosts may lie. The roster then never shrinks, so the
-	// run ends if the peers wait while more than Tolerated hosts have failed for good.
+	// run ends if the peers are stranded while more than Tolerated hosts have failed for good.
 	MayLie    bool
 	Tolerated int
 	// Command, if not nil, is called once every host is done, and their copies stay until it returns. The first host to fail then ends the run.
@@ -72,6 +73,7 @@ type coordinator struct {
 	lastReady time.Time // when a host last became ready
 	splits    int       // rounds in which the hosts found different versions
 	outdated  string    // why the hosts' versions differ in this round, if a peer has said so
+	begun     bool      // some host has had a job
 	ran       bool      // the Command has begun
 }
 
@@ -132,8 +134,8 @@ const silence = 5 * heartbeat
 func (c *coordinator) warnOfSilence() {
 	var names []string
 	for _, h := range c.hosts {
-		if h.phase != failed && h.phase != done && h.phase != down && time.Since(h.heard) > silence && h.warned.Before(h.heard) {
-			names, h.warned = append(names, h.Name), time.Now()
+		if h.phase != failed && h.phase != down && time.Since(h.heard) > silence && !h.silent {
+			names, h.silent = append(names, h.Name), true
 		}
 	}
 	if len(names) > 0 {

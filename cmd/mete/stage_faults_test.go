@@ -1,0 +1,92 @@
+package main
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"mete/internal/cli"
+	"mete/internal/vault"
+)
+
+func TestStageWaitsOutAnUploadThatComesInMidRun(t *testing.T) {
+	f := serveOneFile(t)
+	tree := filepath.Join(f.dir, "vault")
+	replaceFile(t, tree, "READY", []byte("monday"))
+	f.vault = startVault(t, tree, vault.Config{}, nil)
+	t.Cleanup(f.vault.stop)
+	f.vault.holdAfter(0)
+	p := f.stage("--marker", "READY")
+	p.await(t, `"event":"start"`, 3)
+	check(t, os.Remove(filepath.Join(tree, "READY")))
+	f.data = randomBytes("tuesday", 201*chunkSize)
+	replaceFile(t, tree, "data", f.data)
+	f.vault.resume()
+	p.await(t, `"event":"waiting".*an upload seems to be under way`, 3)
+	replaceFile(t, tree, "READY", []byte("tuesday"))
+	p.exits(t, 0)
+	f.isAt("127.0.0.2/copy/data")
+}
+
+func TestStageAmongLiarsEndsOnceTheRestAreStranded(t *testing.T) {
+	f := serveOneFile(t)
+	for _, host := range []string{"2", "3", "4"} {
+		f.write("127.0.0."+host+".sh", `mkdir -p "$host/.copy.mete/precious"`)
+	}
+	p := f.stage("--hosts", "127.0.0.[1-4]", "--faults", "byzantine", "--patience", "1s")
+	p.exits(t, 1)
+	p.await(t, `127.0.0.1: .*--overdraft`, 1)
+}
+
+func TestAHolderFreesItsPortAndOutlastsSignals(t *testing.T) {
+	f := serveOneFile(t)
+	f.write("fake ssh", fakeSSH)
+	f.write("127.0.0.1.sh", "printf $$ >pid")
+	_, port, _ := net.SplitHostPort(freeAddress())
+	p := spawn(t, f.dir, "holder", "stage", f.vault.url("all"), "--out", "copy", "--hosts", "127.0.0.1", "--launcher", "sh 'fake ssh'", "--port", port, "--",
+		"sh", "-c", "echo at work; until [ -e end ]; do sleep 0.05; done")
+	t.Cleanup(p.kill)
+	p.await(t, "at work", 1)
+	if listener, err := net.Listen("tcp", ":"+port); err != nil {
+		t.Errorf("the holder keeps its port: %v", err)
+	} else {
+		listener.Close()
+	}
+	text, _ := os.ReadFile(filepath.Join(f.dir, "pid"))
+	pid, err := strconv.Atoi(string(text))
+	check(t, err)
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGABRT} {
+		check(t, syscall.Kill(pid, signal))
+	}
+	f.write("end", "")
+	p.exits(t, 0)
+}
+
+func TestStageGivesUpAHostWhereItCannotStart(t *testing.T) {
+	f := serveOneFile(t)
+	f.write("127.0.0.1.sh", `[ "$1" != mete ] || exit 127
+		mkdir -p bin; echo 'cat >/dev/null; echo "echo no libc >&2; exit 1"' >bin/gzip; chmod +x bin/gzip; PATH=$PWD/bin:$PATH`)
+	p := f.stage("--hosts", "127.0.0.1")
+	p.exits(t, 1)
+	f.leavesNothing()
+	p.await(t, "cannot start there: no libc", 1)
+}
+
+func TestTheDefaultLauncherBecomesNoMaster(t *testing.T) {
+	if _, err := exec.LookPath("ssh"); err != nil {
+		t.Skip("needs ssh")
+	}
+	stage, _, err := cli.Root().Find([]string{"stage"})
+	check(t, err)
+	config := filepath.Join(t.TempDir(), "config")
+	check(t, os.WriteFile(config, []byte("ControlMaster auto\n"), 0o600))
+	words := append(strings.Fields(stage.Flag("launcher").DefValue), "-F", config, "-G", "127.0.0.1") // -G only prints the settings
+	if settings, err := exec.Command(words[0], words[1:]...).Output(); !strings.Contains(string(settings), "controlmaster false") {
+		t.Errorf("ssh would use these settings (%v):\n%s", err, settings)
+	}
+}

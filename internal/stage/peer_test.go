@@ -1,0 +1,109 @@
+package stage
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mete/internal/mesh"
+	"mete/internal/state"
+)
+
+// servePeer runs a peer that works on one round until it is stopped. Its coordinator sends this many heartbeats, and then nothing.
+func servePeer(ctx context.Context, t *testing.T, out string, at post, heartbeats int) reportReader {
+	in, orders := io.Pipe()
+	reports, output := io.Pipe()
+	t.Cleanup(func() { orders.Close() })
+	p := &Peer{Version: "v1", In: in, Out: output, Check: func(Task) error { return nil }, Work: func(ctx context.Context, _ Assignment) End {
+		<-ctx.Done()
+		return End{Failed, ctx.Err().Error()}
+	}}
+	go func() {
+		p.Serve(ctx)
+		output.Close()
+	}()
+	go func() {
+		at.Address = "127.0.0.1"
+		orders.Write(Task{Out: out}.encode())
+		orders.Write(jsonLine(at))
+		orders.Write(jsonLine(Round{Number: 1}))
+		for range heartbeats {
+			time.Sleep(heartbeat)
+			orders.Write([]byte("\n"))
+		}
+	}()
+	return newReportReader(reports)
+}
+
+func TestAPeerThatIsStoppedFromOutsideIsNotFailed(t *testing.T) {
+	const heard = 100
+	for name, signalAt := range map[string]time.Duration{"by a signal": (heard + 1) * heartbeat, "by a cut": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), signalAt)
+				defer cancel()
+				began, reports := time.Now(), servePeer(ctx, t, filepath.Join(t.TempDir(), "out"), post{}, heard)
+				for r, err := reports.next(); err == nil; r, err = reports.next() {
+					if r.End != nil && r.End.Cause != deserted {
+						t.Errorf("it reported %v", *r.End)
+					}
+				}
+				if after := time.Since(began) - heard*heartbeat; after < 0 || after > orphanLife {
+					t.Errorf("it stopped %v after the last heartbeat", after)
+				}
+			})
+		})
+	}
+}
+
+func TestARelaunchedPeerWaitsForItsForerunner(t *testing.T) {
+	out := filepath.Join(t.TempDir(), "out")
+	lock, err := state.Lock(nil, out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	port, err := holdPort(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	held := []io.Closer{lock, port.socket}
+	reports := servePeer(ctx, t, out, post{Port: port.number, Again: true}, 0)
+	for r, err := reports.next(); err == nil; r, err = reports.next() {
+		switch {
+		case r.End != nil || r.Ready != nil && len(held) > 0:
+			t.Errorf("it did not wait, but reported %s", jsonLine(r))
+			stop()
+		case r.Ready != nil:
+			stop()
+		case r.Build == "" && len(held) > 0:
+			held[0].Close()
+			held = held[1:]
+		}
+	}
+}
+
+func TestAHostWhoseNameDoesNotResolveIsCalledWhereSSHReachedIt(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	_, number, _ := net.SplitHostPort(listener.Addr().String())
+	s := newScript(t, "n0")
+	s.play(update{report: report{Ready: &seat{make([]byte, 32), "n0:1"}, Reached: netip.MustParseAddr("127.0.0.1")}, rounds: make(chan []byte, 1)}, 0)
+	address := "no..name:" + number // so malformed that no server is asked
+	s.c.hosts[0].seat.Addr = address
+	port := heldPort{Transport: mesh.TCP, fallbacks: s.c.fallbacks()}
+	conn, err := port.DialContext(t.Context(), "tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
+}

@@ -1,0 +1,84 @@
+package stage
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"mete/internal/mesh"
+)
+
+// ownAddress returns the name by which the other hosts should call this one. That is the given name, unless it means
+// something only to the launcher, as an alias in ssh's configuration does.
+func ownAddress(ctx context.Context, given string) string {
+	candidates := []string{given}
+	if given == "localhost" {
+		candidates = nil
+	} else if reached := reachedAt(); reached.IsValid() {
+		candidates = append(candidates, reached.String())
+	}
+	if hostname, err := os.Hostname(); err == nil {
+		candidates = append(candidates, hostname)
+	}
+	for _, name := range candidates {
+		if resolves(ctx, name, 5*time.Second) {
+			return name
+		}
+	}
+	return given
+}
+
+func resolves(ctx context.Context, name string, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := net.DefaultResolver.LookupHost(ctx, name)
+	return err == nil
+}
+
+// reachedAt returns the address at which ssh reached this host, if it did.
+func reachedAt() (ip netip.Addr) {
+	if ssh := strings.Fields(os.Getenv("SSH_CONNECTION")); len(ssh) == 4 {
+		ip, _ = netip.ParseAddr(ssh[2])
+	}
+	return ip
+}
+
+// A heldPort is a Transport whose port stays open from before it is on a roster until the last round, so that nothing else can take it.
+type heldPort struct {
+	mesh.Transport
+	socket *os.File
+	number int
+
+	fallbacks map[string]string // this round's
+}
+
+// holdPort takes any free port if number is 0.
+func holdPort(number int) (heldPort, error) {
+	listener, err := mesh.TCP.Listen(fmt.Sprint(":", number))
+	if err != nil {
+		return heldPort{}, fmt.Errorf("%w; give another --port, or none", err)
+	}
+	defer listener.Close()
+	socket, err := listener.(*net.TCPListener).File()
+	return heldPort{Transport: mesh.TCP, socket: socket, number: listener.Addr().(*net.TCPAddr).Port}, err
+}
+
+// absentDomain is in the address of each host that is on a roster but has no peer.
+const absentDomain = ".absent.invalid:"
+
+func (p *heldPort) DialContext(ctx context.Context, network, addr string) (net.Conn, error) {
+	if strings.Contains(addr, absentDomain) {
+		return nil, syscall.ECONNREFUSED
+	}
+	if name, _, _ := net.SplitHostPort(addr); p.fallbacks[addr] != "" && !resolves(ctx, name, 2*time.Second) { // only that host may know its name
+		addr = p.fallbacks[addr]
+	}
+	return p.Transport.DialContext(ctx, network, addr)
+}
+
+func (p *heldPort) Listen(string) (net.Listener, error) { return net.FileListener(p.socket) }
