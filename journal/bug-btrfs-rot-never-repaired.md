@@ -13,7 +13,7 @@ passes over a block that keeps failing, once an earlier run could not read it ei
 
 **Cost.** A bad block in the journal fails one run, since an outage looks the same.
 
-**Test.** `TestABlockThatStaysUnreadableIsReplaced` and `TestABadBlockInTheJournalCostsOnlyWhatItRecorded` each fail with that error when
+**Test.** `TestABlockThatStaysUnreadableIsReplaced` and `TestABadBlockInAnUnfinishedJournalCostsNoPiece` each fail with that error when
 their half of the fix is taken out.
 
 **Tried.** Replacing the block alone. A tester of this fix found that four copies in eight still never took a new version: the cache reads up

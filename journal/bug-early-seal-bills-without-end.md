@@ -6,8 +6,10 @@
 
 **Cause.** The wait between tries had a cap, and each try read a whole window.
 
-**Fix.** The wait doubles without a cap, and a try reads the failed piece first. So the bill still grows with the logarithm of the time.
+**Fix.** The wait doubles without a cap, and a try reads the failed piece first. That alone let the bill grow with the logarithm of the time.
+So after ten more tries that find the file's version unchanged, the agent waits for a new version or for `mete sync`. A vault that gives no version shows no
+change, and only a read can, so there the wait goes on doubling.
 
-**Cost.** The time has not been measured.
+**Cost.** A file whose bytes change under an unchanged ETag, over 17 hours after its seal, needs `mete sync`.
 
-**Test.** The project has none of its own yet. The case that showed the bug now passes.
+**Test.** `TestTheBillForASealThatIsAheadOfItsUploadEnds`.

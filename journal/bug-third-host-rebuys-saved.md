@@ -6,7 +6,8 @@
 
 **Cause.** The first liar made the old job untrusted, and the pieces changed their size.
 
-**Fix.** Other peers' chunks of a hashed file are kept as unproved. A piece that they complete is provisional, and is not signed. In two runs 10 and 12 chunks were still bought again, which was not traced.
+**Fix.** Other peers' chunks of a hashed file are kept as unproved. A piece that they complete is provisional, and is not signed. That left 10 to 12 chunks, which were the new job's
+secret spot checks. Those only hasten a liar's exposure, so none is now made in such a piece.
 
 **Cost.** The time has not been measured.
 

@@ -19,5 +19,8 @@ To hand the beginnings of pieces to any job with the same file, in 20 lines, pas
 which [would sign them](bug-first-hash-blames-fleet.md), and did nothing where the piece size changes. Each needs a case of its own, and it was left out. The gain is small: the new job has other samples and, unless it keeps the night's seed, other orders,
 so a peer is a begun piece's reader again only as often as any other peer is.
 
-**Left.** Another job, as for a new version, does not get the beginnings of pieces or the spot checks.
-None of that was called saved. `TestANewVersionHasWhatWasPaidForOfAnUnchangedFile` is expected to fail.
+
+**Later.** Another job, as for a new version, still did not get the beginnings of pieces or the spot checks. They now pass from job to job as single chunks, in the journal,
+so the piece size does not matter. A job takes none for a piece that it has let go of, nor for a file that has failed a sum or has a new hash. One that was read once
+is read again before it can convict anyone, where reads are made twice. Each change of job adds up to a window of chunks to the journal.
+`TestANewVersionHasWhatWasPaidForOfAnUnchangedFile` failed before.

@@ -49,7 +49,7 @@ The rule that dropped pieces when a member left was not put back; the 18 fleets 
 Most moved or became stricter. `FuzzHear` is now `FuzzReceive`. These ask for less:
 
 - The tests of `--max-reads` no longer bound the checks of a seal between jobs. That follows [the design](manifest.md), but an idle agent can now pass its ceiling.
-- `TestABadBlockInTheJournalCostsOnlyWhatItRecorded` now has an unfinished copy, and the lost job record is one block and not the whole file. Stricter tests hold the finished copy.
+- `TestABadBlockInAnUnfinishedJournalCostsNoPiece` now has an unfinished copy, and the lost job record is one block and not the whole file. Stricter tests hold the finished copy.
 - `TestAStrangerCostsFewLooks` has a long patience, so it no longer meets a peer that waits. Its limits are the same.
 - About twenty slow tests, and the full sizes of others, run only under the tag `full`, which CI gives.
 

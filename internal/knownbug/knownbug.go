@@ -44,7 +44,6 @@ var notBugs = map[string]kind{
 	"scrub-rebuys-consumed-file":        assumption("A4"),
 	"unjudged-saved-is-rebought":        assumption("A5"),
 	"slow-sync-loses-its-first-reads":   assumption("A5"),
-	"wrong-command-drops-paid":          assumption("A5"),
 
 	"moved-link-dangles-current":  safeStop,
 	"mapped-file-is-taken-away":   safeStop,

@@ -2,13 +2,11 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"path/filepath"
 	"testing"
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/knownbug"
 )
 
 func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
@@ -27,8 +25,8 @@ func TestAJobThatComesBackHasAllThatItPaidFor(t *testing.T) {
 	other := newJob(t, moreLiars)
 	inherit(t, out, other)
 	work(t, out, other, func(d *depot.Depot) {
-		if d.Chunk(begun) != nil || d.Chunk(checked) != nil {
-			t.Error("another job has them")
+		if d.Chunk(begun) == nil || d.Chunk(checked) == nil || d.Chunk(forgotten) != nil {
+			t.Error("another job lacks them, or has what was let go")
 		}
 	})
 	inherit(t, out, j)
@@ -164,11 +162,9 @@ func TestANewVersionHasWhatWasPaidForOfAnUnchangedFile(t *testing.T) {
 	})
 	next := newJob(t, func(s *job.Spec) { s.Files[1].Version = "2" })
 	inherit(t, out, next)
-	var broken error
 	work(t, out, next, func(d *depot.Depot) {
 		if d.Chunk(begun) == nil {
-			broken = errors.New("the beginning of a piece must be bought again")
+			t.Error("the beginning of a piece must be bought again")
 		}
 	})
-	knownbug.Expect(t, "wrong-command-drops-paid", broken)
 }

@@ -60,8 +60,8 @@ func (u Upload) serves(ctx context.Context, f dataset.File) (bool, error) {
 
 // A Snapshot is how the vault described some files just after a job had found bytes there, of the right size, that fail the seal.
 type Snapshot struct {
-	misfit dataset.File   // the file at fault
-	others []dataset.File // a sample of those that the job lacks too. Only a read could tell which are stale.
+	suspects []dataset.File // the file at fault, or those of a pack that may be
+	others   []dataset.File // a sample of those that the job lacks too. Only a read could tell which are stale.
 }
 
 const snapshotSample = 32
@@ -81,21 +81,27 @@ func (u Upload) Snapshot(ctx context.Context, out string) *Snapshot {
 	stat := func(name string) (dataset.File, error) {
 		return source.FollowUp(ctx, func() (dataset.File, error) { return u.Source.Stat(ctx, name) })
 	}
-	suspects := testimony.Suspects(past.Job, misfits[len(misfits)-1])
-	if len(suspects) > 1 {
-		return nil
+	s, others := new(Snapshot), lackingFiles(past.Job, lacks)
+	for _, file := range testimony.Suspects(past.Job, misfits[len(misfits)-1]) {
+		now, err := stat(past.Job.Files[file].Name)
+		if err != nil {
+			return nil
+		}
+		s.suspects = append(s.suspects, now)
 	}
-	misfit, err := stat(past.Job.Files[suspects[0]].Name)
-	if err != nil {
-		return nil
-	}
-	s, others := &Snapshot{misfit: misfit}, lackingFiles(past.Job, lacks)
 	for _, f := range sample(others, snapshotSample) {
 		if now, err := stat(f.Name); err == nil {
 			s.others = append(s.others, now)
 		}
 	}
 	return s
+}
+
+// Repeats reports whether two tries have failed at the same versions of the same files. Either snapshot may be nil.
+func (s *Snapshot) Repeats(last *Snapshot) bool {
+	return s != nil && last != nil && slices.EqualFunc(s.suspects, last.suspects, func(a, b dataset.File) bool {
+		return a.Name == b.Name && a.Version == b.Version && a.Version != ""
+	})
 }
 
 // AwaitChange returns when the vault seems to have moved on from a snapshot, or ctx ends. The file at fault must have
@@ -105,7 +111,7 @@ func (u Upload) AwaitChange(ctx context.Context, s *Snapshot, settle time.Durati
 		now, err := u.Source.Stat(ctx, was.Name)
 		return err == nil && now.Version != was.Version
 	}
-	for backoff.Sleep(ctx, u.Gap) == nil && !changed(s.misfit) {
+	for backoff.Sleep(ctx, u.Gap) == nil && !slices.ContainsFunc(s.suspects, changed) {
 	}
 	for left, last := slices.Clone(s.others), time.Now(); ; {
 		before := len(left)

@@ -29,15 +29,15 @@ func ParseLast(b []byte) (*Last, error) {
 		return nil, err
 	}
 	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize)}
-	at, decode := t.index.Listing, collectListing
+	at, decode, weigh := t.index.Listing, collectListing, listingWeight
 	if at.Size == 0 {
-		at, decode = t.index.Records, importRecords
+		at, decode, weigh = t.index.Records, importRecords, jsonWeight
 	}
 	if at.Offset+at.Size > int64(len(b)) {
 		return nil, errDamaged
 	}
 	table, listing := b[:at.Offset], b[at.Offset:][:at.Size]
-	if !at.holds(listing) || !bytes.Equal(hashPages(table, l.pieceSize), t.index.Pages) {
+	if !at.holds(listing) || !bytes.Equal(hashPages(table, l.pieceSize), t.index.Pages) || leastSize(weigh(listing)) > int64(len(b)) {
 		return nil, errDamaged
 	}
 	if l.files, err = decode(listing); err != nil {

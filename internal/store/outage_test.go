@@ -40,7 +40,7 @@ func TestAJournalIsGivenUpOnlyIfItStaysUnreadableOnADiskThatAnswers(t *testing.T
 	equal(t, "pieces after an outage", len(r.Pieces), 3)
 	must(t, s.Close())
 
-	failReads(disk, "/journal")
+	failReads(disk, "/journal", "/jottings")
 	_, _, err := at.tryOpen(j)
 	refused(t, err, "the next run")
 	_, r = at.open(j)

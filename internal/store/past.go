@@ -74,7 +74,7 @@ func readPast(fsys disk.FS, out string, pages state.PageReader, withJournal bool
 	}
 	past := newHistory()
 	if withJournal {
-		if past, err = readJournal(h.fs, h.path(state.Journal), state.NewFramer(job.Job), dataset.MaxPieces); err != nil {
+		if past, err = h.readHistory(state.NewFramer(job.Job), dataset.MaxPieces); err != nil {
 			return Past{}, err
 		}
 	}

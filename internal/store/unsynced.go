@@ -29,6 +29,10 @@ type unsyncedLog struct {
 
 // Jot keeps a note on a piece, of at most its size and 64 bytes, for Recovered.Jotted. It fails silently.
 func (s *Store) Jot(piece int, note []byte) {
+	s.logUnsynced(s.framer.Append(nil, binary.BigEndian.AppendUint32(nil, uint32(piece)), note))
+}
+
+func (s *Store) logUnsynced(frames []byte) {
 	j := &s.unsyncedLog
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -42,7 +46,7 @@ func (s *Store) Jot(piece int, note []byte) {
 		}
 		j.file = file
 	}
-	n, _ := j.file.WriteAt(s.framer.Append(nil, binary.BigEndian.AppendUint32(nil, uint32(piece)), note), j.size)
+	n, _ := j.file.WriteAt(frames, j.size)
 	j.size += int64(n)
 }
 

@@ -31,6 +31,10 @@ func (r *receipt) importOld(body []byte) error {
 	return nil
 }
 
+// garbled reports whether an earlier release has rewritten a receipt that it could not read. Such a release takes
+// any format that it does not know for that of d013375, and so the start of the format line for the stage's ID.
+func (r *receipt) garbled() bool { return r.stage == binary.BigEndian.Uint64([]byte(receiptFormat)) }
+
 // decode reads what follows an old receipt's format line: the two IDs, and then each entry's fields of
 // a fixed size, its name and its link, the last two ending in a zero byte.
 func (r *receipt) decode(body []byte, fields func(*entry) []any) (err error) {

@@ -1,0 +1,60 @@
+package seal
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"io"
+	"strings"
+)
+
+// A seal's index and listing are compressed, so a few kilobytes could unfold to gigabytes. Each is therefore weighed first, in
+// constant memory, and may take only so much more than the seal's own size. A tree of files has enough of a table to pay for that.
+// Write pads the seal of one that is nearly all empty files, links and folders.
+
+const (
+	freeWeight    = 32 << 20 // bytes of memory that any seal may take
+	weightPerByte = 64       // and for each of its own bytes
+	entryWeight   = 128      // of a file or a folder, without its text
+)
+
+// leastSize returns the size of the smallest seal that may have a section of this weight.
+func leastSize(weight int64) int64 { return max(weight-freeWeight+weightPerByte-1, 0) / weightPerByte }
+
+// jsonWeight returns about how much memory some gzipped JSON takes once it is decoded.
+func jsonWeight(zipped []byte) (weight int64) {
+	r, err := gzip.NewReader(bytes.NewReader(zipped))
+	if err != nil {
+		return 0
+	}
+	for text := bufio.NewReader(io.LimitReader(r, maxIndex)); ; weight += 4 { // the decoder's buffer grows by doubling
+		switch b, err := text.ReadByte(); {
+		case err != nil:
+			return weight
+		case b == ',':
+			weight += 32
+		case b == '"':
+			weight += entryWeight / 2
+		case b == '/' || b == '\\' || b == '{': // each may stand for a folder, or for a record
+			weight += entryWeight
+		}
+	}
+}
+
+// listingWeight is jsonWeight for a listing. It counts the folders that the names imply.
+func listingWeight(listing []byte) (weight int64) {
+	last := ""
+	for e := range decodeListing(bytes.NewReader(listing)) {
+		weight += int64(entryWeight + len(e.Name) + len(e.Object) + len(e.Link) + len(e.Version))
+		weight += int64(entryWeight * strings.Count(e.Name[sharedLength(last, e.Name):], "/"))
+		last = e.Name
+	}
+	return weight
+}
+
+func sharedLength(a, b string) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
