@@ -87,3 +87,25 @@ func TestAPeerThatLostAFileIsServedInFullOnAQuietNight(t *testing.T) {
 		night()
 	})
 }
+
+func TestRotThatAPeerFindsIsMendedInTheVersionInUse(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		data, p0, p1 := Chunks(3000, "a"), f.Peers[0], f.Peers[1]
+		flags := []string{"--beta", "0.5", "--every", "1s", "--settle", "0s"}
+		f.Vault.Put("big", data)
+		f.Peers.Agent(flags...)
+		f.Peers.AwaitCurrent()
+		first := f.Vault.Sum()
+		data[0]++
+		f.Vault.Put("big", data)
+		f.Peers.AwaitCurrent(first)
+		p1.Stop()
+		f.Must(os.RemoveAll(p1.Out))
+		data[2000*ChunkSize]++
+		f.Must(os.WriteFile(filepath.Join(p0.Out, "current", "big"), data, 0))
+		rotten, err := TreeSum(filepath.Join(p0.Out, "current"))
+		f.Must(err)
+		p1.Agent(flags...)
+		p0.AwaitCurrent(rotten)
+	})
+}
