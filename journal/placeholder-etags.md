@@ -19,9 +19,11 @@ A sound store is stopped wrongly if it gets the same bytes twice, and has neithe
 
 **Uploads of one part** were caught by that wrongly: the same bytes again stopped a sync over plain HTTP, and were paid for under `--trust-mtime`. Believing every `-1` would let the gateways back in.
 So the store is asked for the part (`HEAD ?partNumber=1`) over HTTP too, once the time has moved. Under `--trust-mtime` peers must agree on versions with no memory, so each such object takes two HEADs at every look.
-A presigned URL, or a CDN that drops the query, cannot be asked, and still stops. `TestAnObjectOfOnePartThatIsUploadedAgainCostsNothing` failed first.
+A presigned URL, or a CDN that drops the query, cannot be asked, and still stops. `TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce` failed first.
 
-**Left.** An ETag that counts two parts or more is believed, since it was made from an upload, and stores that hide their parts are common. A peer with no memory of the old time cannot see the change, and nor can `mete seal --reuse`.
+**Since then** every object whose time has moved is [read again](bug-rewritten-object-keeps-old-bytes.md), outside AWS.
+
+**Left at the time.** An ETag that counts two parts or more is believed, since it was made from an upload, and stores that hide their parts are common. A peer with no memory of the old time cannot see the change, and nor can `mete seal --reuse`.
 A sound store whose ETags are short counters is doubted wrongly. None is known.
 
 **Tests.** `TestAnObjectWhoseETagIsAPlaceholderIsVersionedByItsTime` and `TestAnOverwriteBehindAGatewayIsSeenBeforeTheBytesAreUsed` failed first. `TestASoundETagIsTheWholeVersion` holds the other side.

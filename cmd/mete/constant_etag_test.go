@@ -85,13 +85,16 @@ func TestAnAgentNoticesAChangeUnderAConstantETag(t *testing.T) {
 	}
 }
 
-func TestTheSameBytesUploadedAgainUnderACheckedETagCostNothing(t *testing.T) {
+func TestTheSameBytesUploadedAgainUnderACheckedETagAreComparedOnce(t *testing.T) {
 	t.Parallel()
 	for _, key := range []string{"", "ref"} {
 		t.Run("archive/"+key, func(t *testing.T) {
 			s, object := newGateway(t, true)
 			s.getAlone(0, s.url+key)
-			object.Store(&gatewayObject{"unread", 1}) // a read would fail the ETag
+			object.Store(&gatewayObject{"friday", 1})
+			s.getAlone(1, s.url+key).await(t, "written again with other bytes", 1)
+			object.Store(&gatewayObject{"monday", 2})
+			s.getAlone(0, s.url+key).await(t, `"read_bytes":6\b`, 1)
 			if p := s.getAlone(0, s.url+key); bytes.Contains(p.output(), []byte("read_bytes")) {
 				t.Errorf("it read the object again:\n%s", p.output())
 			}

@@ -29,7 +29,7 @@ func (s *webServer) overHTTP() string {
 	return front.URL + "/archive/ref"
 }
 
-func TestAnObjectOfOnePartThatIsUploadedAgainCostsNothing(t *testing.T) {
+func TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ http, trustMtime bool }{{true, false}, {true, true}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
@@ -40,6 +40,7 @@ func TestAnObjectOfOnePartThatIsUploadedAgainCostsNothing(t *testing.T) {
 			}
 			s.getAlone(0, url, flag)
 			object.Store(&gatewayObject{"monday", 1})
+			s.getAlone(0, url, flag).await(t, `"read_bytes":6\b`, 1)
 			if p := s.getAlone(0, url, flag); bytes.Contains(p.output(), []byte("read_bytes")) {
 				t.Errorf("it read the object again:\n%s", p.output())
 			}

@@ -33,7 +33,9 @@ func (d dialect) isPlainServer() bool { return d == asNginx || d == asHTML }
 type site struct {
 	*Fleet
 	dialect
+	uploaded []byte // if not nil, every ETag is made of this
 	writes   atomic.Int64
+	sent     atomic.Int64           // bytes of ranges
 	denies   atomic.Bool            // the folder "sub" is left out of indexes, and denied
 	fallback atomic.Bool            // a missing name gets a page
 	before   atomic.Pointer[func()] // is called before each request
@@ -63,11 +65,15 @@ func (s *site) start(p *Peer, command string, flags ...string) *Process {
 	case asMeteVault:
 		url = p.URL()
 	case asS3:
-		url, flags = "s3://vault/", append(slices.Clip(flags), "--credentials", s.WriteFile("aws", []byte("[default]\naws_access_key_id=a\naws_secret_access_key=b\n")))
+		url, flags = "s3://vault/", append(slices.Clip(flags), "--credentials", s.awsKeys())
 	case asAzure:
 		url, flags = "az://vault/", append(slices.Clip(flags), "--credentials", s.WriteFile("azure", []byte("BlobEndpoint=http://"+VaultHost+";SharedAccessSignature=sig=a")))
 	}
 	return p.Start(command, url, flags...)
+}
+
+func (s *site) awsKeys() string {
+	return s.WriteFile("aws", []byte("[default]\naws_access_key_id=a\naws_secret_access_key=b\n"))
 }
 
 func (s *site) serve(w http.ResponseWriter, r *http.Request, vault http.Handler) {
@@ -98,6 +104,8 @@ func (s *site) serve(w http.ResponseWriter, r *http.Request, vault http.Handler)
 func (s *site) etag(data []byte, modified time.Time) string {
 	if s.isPlainServer() {
 		return fmt.Sprintf(`"%x-%x"`, modified.Unix(), len(data))
+	} else if s.uploaded != nil {
+		data = s.uploaded
 	}
 	return fmt.Sprintf(`"%x"`, md5.Sum(data))
 }
@@ -105,6 +113,10 @@ func (s *site) etag(data []byte, modified time.Time) string {
 func (s *site) serveFile(w http.ResponseWriter, r *http.Request, data []byte, modified time.Time) {
 	if s.dialect == asAzure {
 		r.Header.Set("Range", r.Header.Get("X-Ms-Range"))
+	}
+	var first, last int64
+	if n, _ := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); n == 2 {
+		s.sent.Add(last + 1 - first)
 	}
 	w.Header().Set("ETag", s.etag(data, modified))
 	w.Header().Set("Content-Type", "application/octet-stream")

@@ -121,6 +121,9 @@ func (p *payment) uncounted(err error) error {
 }
 
 func (p *payment) refusal() error {
+	if p.part == objectsPart {
+		return fmt.Errorf("checking the objects that have been written again would take this peer past its %d reads; %w", p.terms.MaxReads, source.ErrCeiling)
+	}
 	return fmt.Errorf("the seal's %s would take this peer past its %d reads; %w", p.part, p.terms.MaxReads, source.ErrCeiling)
 }
 

@@ -36,6 +36,7 @@ const (
 	listingPart = "listing"
 	tablePart   = "table"
 	markerPart  = "marker"
+	objectsPart = "objects" // which are only compared; see reread.go
 )
 
 // unusableSuffix names the note of which version of a part was last read in vain.

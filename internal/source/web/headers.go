@@ -39,6 +39,11 @@ func speaksS3(h http.Header) bool {
 	return h.Get("X-Amz-Request-Id")+h.Get("X-Amz-Server-Side-Encryption") != ""
 }
 
+// fromAWS reports whether an answer is from AWS's own S3, directly or through CloudFront. Other stores may call themselves AmazonS3.
+func fromAWS(resp *http.Response) bool {
+	return rest.AtAWS(resp.Request.URL.Hostname()) || resp.Header.Get("Server") == "AmazonS3" && resp.Header.Get("X-Amz-Cf-Id") != ""
+}
+
 // mayBeDated reports whether an ETag of no known form may be made of its file's mtime. A server
 // of plain files may hash their bytes instead, but a hash of mtime and size looks just the same.
 func mayBeDated(h http.Header) bool { return ofPlainFile(h) || spellsTime(h) }

@@ -88,7 +88,9 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 	}
 	f.Checksum = webSum(resp.Header, f.Version)
 	if f = s.withoutETag(f, resp.Header); speaksS3(resp.Header) {
-		f = rest.NoteTime(f, rest.LastModified(resp.Header))
+		if f = rest.NoteTime(f, rest.LastModified(resp.Header)); !fromAWS(resp) {
+			s.written.Note(f, rest.LastModified(resp.Header))
+		}
 	}
 	switch {
 	case strings.HasSuffix(resp.Request.URL.Path, "/"):
