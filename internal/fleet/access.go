@@ -92,6 +92,15 @@ func (a *Access) Roster() *Roster { return a.roster.Load() }
 // HeardNewcomer reports whether a caller has been turned away that is on r, but was not on the roster of the job.
 func (a *Access) HeardNewcomer(r *Roster) bool { return a.newcomer.Load() == r }
 
+// Retired reports whether a member's key is missing from the latest roster. key is nil if this node is no member.
+func (a *Access) Retired(key ed25519.PrivateKey) bool {
+	if a == nil || key == nil {
+		return false
+	}
+	_, found := a.Roster().Find(key.Public().(ed25519.PublicKey))
+	return !found
+}
+
 // Follow calls Refresh at intervals, and logs refusals, until stop is called.
 func (a *Access) Follow(every time.Duration, log *slog.Logger) (stop func()) {
 	if a == nil {

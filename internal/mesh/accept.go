@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
@@ -18,7 +19,9 @@ import (
 func (p *process) acceptAll(port *port) {
 	for port.ctx.Err() == nil {
 		conn, err := port.Accept()
-		if err != nil { // most likely out of descriptors, for now
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // most likely out of descriptors, for now
 			select {
 			case <-port.ctx.Done():
 			case <-time.After(50 * time.Millisecond):

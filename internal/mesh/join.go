@@ -36,7 +36,7 @@ var errRelayed = errors.New("a member answers at an address that only a follower
 // relayed reports whether a member has answered a call at an address that neither the roster nor --join gives.
 // A follower that passes calls on to a member could slow or cut them, and the member would be blamed.
 func (m *Mesh) relayed(c Call) bool {
-	if !c.hearsay || c.Callee.Index == fleet.NoMember || c.Address == c.id.Peer(c.Callee.Index).Addr {
+	if !c.hearsay || c.Callee.Index == fleet.NoMember || c.Address == c.id.Address(c.Callee.Index) {
 		return false
 	}
 	m.mu.Lock()

@@ -43,6 +43,7 @@ type Reads interface {
 	CancelChunk(chunk int64)
 
 	Count() int64
+	Arrivals() int64
 	Trouble() string
 	HeldByDisk() bool
 	StopIfUnreadable()

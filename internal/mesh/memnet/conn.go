@@ -17,6 +17,7 @@ type conn struct {
 	machine *Machine
 	port    uint16
 	peer    *conn
+	resets  int // the machine's, when this began
 
 	inbox           []segment
 	unread          int // bytes in inbox
@@ -35,6 +36,10 @@ func (c *conn) flows() bool {
 	return c.machine.routesTo(c.peer.machine) && !c.machine.paused && !c.peer.machine.paused
 }
 
+func (c *conn) wasReset() bool {
+	return c.resets != c.machine.resets || c.peer.resets != c.peer.machine.resets
+}
+
 func passed(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
 
 func (c *conn) fail(op string, err error) error {
@@ -50,6 +55,8 @@ func (c *conn) Read(b []byte) (int, error) {
 		switch {
 		case c.closed:
 			return 0, c.fail("read", net.ErrClosed)
+		case c.wasReset():
+			return 0, c.fail("read", syscall.ECONNRESET)
 		case passed(c.readBy):
 			return 0, c.fail("read", os.ErrDeadlineExceeded)
 		case len(c.inbox) == 0 || !c.flows():
@@ -86,6 +93,8 @@ func (c *conn) Write(b []byte) (written int, err error) {
 		switch {
 		case c.closed:
 			return written, c.fail("write", net.ErrClosed)
+		case c.wasReset():
+			return written, c.fail("write", syscall.ECONNRESET)
 		case passed(c.writeBy):
 			return written, c.fail("write", os.ErrDeadlineExceeded)
 		case written == len(b):

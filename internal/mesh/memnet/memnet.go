@@ -34,6 +34,7 @@ type Machine struct {
 	side      int // of the partition; 0 reaches all
 	paused    bool
 	refusing  bool
+	resets    int // see Reset
 }
 
 // New returns a Net with no machines and no faults.
@@ -77,6 +78,14 @@ func (n *Net) Pause(names ...string) { n.set(names, func(m *Machine) { m.paused 
 
 // Refuse rejects new connections to some machines until Heal, as a firewall would. They can still dial out.
 func (n *Net) Refuse(names ...string) { n.set(names, func(m *Machine) { m.refusing = true }) }
+
+// Reset breaks every connection that some machines have now, as a firewall that has lost its state would.
+func (n *Net) Reset(names ...string) {
+	n.set(names, func(m *Machine) {
+		m.resets++
+		n.changed.raise()
+	})
+}
 
 func (n *Net) set(names []string, fault func(*Machine)) {
 	n.mu.Lock()
@@ -165,7 +174,10 @@ func (m *Machine) DialContext(ctx context.Context, network, addr string) (net.Co
 	n, answered := m.net, time.Now().Add(2*Latency)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	to := n.machine(host)
+	to := m
+	if host != "localhost" {
+		to = n.machine(host)
+	}
 	for time.Now().Before(answered) && ctx.Err() == nil {
 		n.wait(ctx.Done(), answered)
 	}
@@ -180,7 +192,7 @@ func (m *Machine) DialContext(ctx context.Context, network, addr string) (net.Co
 		return nil, &net.OpError{Op: "dial", Net: network, Addr: to.addr(port), Err: err}
 	}
 	const ephemeralPort = 49152
-	near, far := &conn{machine: m, port: ephemeralPort}, &conn{machine: to, port: port}
+	near, far := &conn{machine: m, port: ephemeralPort, resets: m.resets}, &conn{machine: to, port: port, resets: to.resets}
 	near.peer, far.peer = far, near
 	l.backlog = append(l.backlog, far)
 	l.changed.raise()

@@ -54,7 +54,7 @@ func (l *Leaver) reason() string {
 		if !l.Serving() && !l.servesFollowers() {
 			return ""
 		}
-		causes = []string{"other peers that are still fetching from it"}
+		causes = []string{"other peers that are still fetching from it, or may be about to call again"}
 	}
 	return "this peer has finished, and stays for " + strings.Join(causes, " and for ") +
 		". To limit the wait, give --linger or --timeout; to wait in the background, --detach"
@@ -62,6 +62,8 @@ func (l *Leaver) reason() string {
 
 func (l *Leaver) cause(p *partner) string {
 	switch {
+	case p.elsewhere && p.progress != finished:
+		return "running, but on another job; give it this peer's command and roster"
 	case p.progress == claimed && p.in != nil && p.reach != connected:
 		return "calls as finished, but does not answer at its roster address; open that port, and give each machine its own key"
 	case p.progress == finished && p.in == nil && p.reach == connected:

@@ -18,6 +18,7 @@ type seated struct {
 	ring  ring
 	self  wire.Holder // with the last seat that it held
 	sat   bool        // it has held one
+	sits  bool        // and does now
 
 	partners []*neighbour
 	visitors map[step.LinkID]string // where each inbound visit comes from. It may turn out to be a partner's call
@@ -26,11 +27,17 @@ type seated struct {
 	finished bool
 }
 
+// briefSeat is how long seats change hands at the start of a job, with nobody at fault.
+const briefSeat = 5 * time.Second
+
 // A neighbour is a partner by its seat.
 type neighbour struct {
 	wire.Holder
 	runs   []int64 // the IDs that it has had. A seat may still show an old one
 	parted bool    // it has finished and knows that this node has, or it is gone
+
+	met   time.Duration
+	brief bool // it lost its seat soon after that, as to an earlier taker. It may never have seen this node in one
 
 	stage      stage
 	link       step.LinkID
@@ -45,7 +52,8 @@ type neighbour struct {
 // goes on meeting those near it, since a new holder may not have heard of the loss, and would wait for it.
 func (l *Leaver) See(holders []wire.Holder) {
 	s := l.seated
-	if own := slices.IndexFunc(holders, func(h wire.Holder) bool { return h.ID == s.self.ID }); own >= 0 {
+	own := slices.IndexFunc(holders, func(h wire.Holder) bool { return h.ID == s.self.ID })
+	if s.sits = own >= 0; s.sits {
 		s.sat, s.self.Seat = true, holders[own].Seat
 	}
 	for _, h := range holders {
@@ -53,13 +61,16 @@ func (l *Leaver) See(holders []wire.Holder) {
 			s.meet(h)
 		}
 	}
+	for _, p := range s.partners {
+		p.brief = (p.brief || s.now-p.met < briefSeat) && !slices.ContainsFunc(holders, func(h wire.Holder) bool { return h.Node.Address == p.Node.Address })
+	}
 }
 
 // meet finds or adds a partner. A new process at an old one's address is the same node, restarted.
 func (s *seated) meet(h wire.Holder) *neighbour {
 	at := slices.IndexFunc(s.partners, func(p *neighbour) bool { return p.ID == h.ID || p.Node.Address == h.Node.Address })
 	if at < 0 {
-		at, s.partners = len(s.partners), append(s.partners, &neighbour{Holder: h, limit: firstLimit})
+		at, s.partners = len(s.partners), append(s.partners, &neighbour{Holder: h, met: s.now, limit: firstLimit})
 	}
 	p := s.partners[at]
 	if !slices.Contains(p.runs, h.ID) { // what an earlier run said no longer holds
@@ -177,6 +188,7 @@ func (s *seated) onMessage(e step.Received, out *step.Out) {
 }
 
 // fail ends a call that had no answer. A partner that has finished needs nothing, so it is tried only once.
+// Nor is a refusal waited out where the two may never have sat together, since that partner leaves without a word.
 func (s *seated) fail(p *neighbour, refused bool) {
 	if p.refusals++; !refused {
 		p.refusals = 0
@@ -184,7 +196,7 @@ func (s *seated) fail(p *neighbour, refused bool) {
 	if p.stage != open && s.now+step.TickEvery >= p.began+p.limit {
 		p.limit = min(2*p.limit, longestLimit)
 	}
-	p.parted = p.parted || p.Finished || time.Duration(p.refusals)*retryAfter > goneAfter
+	p.parted = p.parted || p.Finished || refused && (p.brief || s.sat && !s.sits) || time.Duration(p.refusals)*retryAfter > goneAfter
 	p.stage, p.due = idle, s.now+retryAfter
 }
 

@@ -1,0 +1,29 @@
+package protocol
+
+import (
+	"time"
+
+	"mete/internal/protocol/budget"
+)
+
+// dryAfter is how long a node's reads may bring no chunk before it stops defending its seat.
+const dryAfter = time.Minute
+
+// supply follows whether this node can read from the vault. That bears only on who holds the seats:
+// a node's credit and picks are the same however often it sits down.
+type supply struct {
+	patience    time.Duration // the operator's
+	arrivals    int64         // as of the last step.Tick
+	now, flowed time.Duration // flowed is when the vault last sent something, or owed nothing
+	capped      bool          // it is at --max-reads
+}
+
+func (s *supply) tick(now time.Duration, arrivals int64, b *budget.Budget) {
+	idle := len(b.Reads()) == 0 && b.HasRoom()
+	if idle || arrivals != s.arrivals {
+		s.flowed = now
+	}
+	s.now, s.arrivals, s.capped = now, arrivals, idle && b.Capped()
+}
+
+func (s *supply) dry() bool { return s.capped || s.now-s.flowed > max(dryAfter, s.patience) }

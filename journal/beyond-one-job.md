@@ -1,0 +1,33 @@
+# Whom a node knows and stays for outlasts a job
+
+**The problem.** Model testers found sixteen ways in which live nodes did not find each other, were left behind, or never exited.
+Most had one cause: addresses and waits belonged to a job, and a release, a seal, a roster or a restart begins a new one.
+
+| Rule | Where |
+|---|---|
+| Whom a node knows belongs to the process | `mesh.directory`, `step.Met` |
+| A node with no source calls at a fixed pace, and others stay for that pace | `swarm/search.go` |
+| Whom a node stays for belongs to the version | `leave.Debts` |
+| A partner on another job is one whose port refuses | `leave/calls.go` |
+| Only a node that can read defends a seat | `protocol/supply.go` |
+
+## What failed
+
+- **Telling twins by gossip.** The first draft gave a new ceiling to a node that saw a counter with its own picks rise long enough after it began.
+  Late gossip of its own last run looks the same, so the ceiling rested on a clock. An answer on a connection is fresh however slow it is.
+  That draft also named picks by their digest, which two nodes share once each picks all that is left.
+- **A heartbeat with `Parting` as a follower's goodbye.** `Parting` without `Finished` means that the hash is wrong.
+  A stalled neighbour believed that, and failed a sound job. The goodbye is now a `Want` of nothing, which dea0d410 ignores.
+- **No goodbye, and two seconds for every lost link.** The seeded test left a follower behind on 3 nights of 80, each with a late seal.
+  A longer stay needs the goodbye, since followers close spare links all night. With it, 160 nights of 160 passed.
+- **Only a round of all members after a reset.** In a large fleet two may be left, and the round takes minutes. So a node first calls back the one that it lost.
+- **A minute with no whole piece as the sign of a stuck holder.** A throttled vault can be slower than that, so chunks are counted.
+
+## What the tests found besides
+
+- A new member waited for ever for old ones that had left. Its partners now tell it who is excused.
+- On 18 of 40 quiet simulated nights with seats, some node left over two seconds after the last was done, as a rule after 30 s.
+  It waited out the refusals of a node that had held a seat for a moment, and had never seen it in one. One refusal now ends that wait.
+- `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` passed by the luck of its one seed. Some zone had under two readers for 9 seeds of 40
+  before these changes, 11 of 40 after them, and 5 of 12 with no evening out at all. It now holds eight nights to its limits on exits and copies,
+  but only half of them to the zones' parts, which it would meet with no evening out. So `TestAZoneWithFewHoldersTakesYoungSeatsFromTheOneWithMost` checks the moves themselves.
