@@ -15,10 +15,11 @@ import (
 	"mete/internal/status"
 )
 
-// Where nodes may lie, callers other than the agent's own key get so many checks of the vault at once, and then one in each gap.
+// Where nodes may lie, callers other than the agent's own key get so many checks of the vault at once, and then one in each Config.Every,
+// or in each strangersCheckGap if that is shorter. 'mete status' keeps asking meanwhile.
 const (
 	strangersChecks   = 10
-	strangersCheckGap = 10 * time.Minute
+	strangersCheckGap = time.Minute
 )
 
 // freshness tells 'mete status' whether a job that is done is also the last word on the vault.
@@ -40,7 +41,7 @@ type switchedTo struct {
 
 // serveStatus answers 'mete status' at the agent's port.
 func (a *agent) serveStatus() {
-	f, checks := &a.freshness, rate.NewLimiter(rate.Every(strangersCheckGap), strangersChecks)
+	f, checks := &a.freshness, rate.NewLimiter(rate.Every(min(a.Every, strangersCheckGap)), strangersChecks)
 	f.wanted = make(chan struct{}, 1)
 	f.asked.Store(1) // the first look, which may be long
 	a.Status.ServeAgent(a.host, a.behind)

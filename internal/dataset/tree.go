@@ -24,6 +24,14 @@ func (f File) Same(other File) bool {
 // KnownPerm returns the permissions of a file on disk, for File.Mode. None at all would mean "unknown" there, and so become its owner's to read.
 func KnownPerm(mode fs.FileMode) fs.FileMode { return cmp.Or(mode.Perm(), 0o400) }
 
+// BothAllow returns the permissions that two modes share. One that has none is unknown, and allows all.
+func BothAllow(a, b fs.FileMode) fs.FileMode {
+	if a.Perm() == 0 || b.Perm() == 0 {
+		return a.Perm() | b.Perm()
+	}
+	return KnownPerm(a & b)
+}
+
 // ValidLink reports whether a symbolic link can have this target, wherever it leads.
 func ValidLink(target string) bool {
 	return target != "" && !strings.ContainsRune(target, 0) && len(target) <= MaxPathBytes && utf8.ValidString(target)

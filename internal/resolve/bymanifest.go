@@ -86,7 +86,10 @@ func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, er
 	var missing []string
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Manifest: true}
-		missing, err = l.addUnlisted(ctx, src, names)
+		if missing, err = l.addUnlisted(ctx, src, names); err == nil {
+			l.Heads = len(l.Files)
+			l.Files, l.TopMode, err = source.WithFolderModes(ctx, src, l.Files)
+		}
 		return err
 	})
 	if err != nil {
@@ -94,7 +97,7 @@ func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, er
 	} else if len(missing) > 0 {
 		return l, uploading{lacksSummed("the vault", missing)}
 	}
-	l.Data, l.Heads = nameData(l.Files), len(l.Files)
+	l.Data = nameData(l.Files)
 	return l, nil
 }
 

@@ -37,7 +37,7 @@ type Fit struct {
 	// MarkerChunks is how many of their chunks each peer reads for itself.
 	MarkerChunks int64
 
-	folders []dataset.File // as the vault lists them, for the modes that the seal lacks
+	folders []dataset.File // as the vault lists them, for their modes
 }
 
 // WithoutFiles returns a copy that has no Files, or nil for a nil fit.

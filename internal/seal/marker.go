@@ -95,7 +95,7 @@ func (f *Fit) AddMarker(marker dataset.File, data []byte, chunkSize int) (err er
 	f.Files, err = withFolders(f.Files, func(_ int, name string) dataset.File {
 		sealed, _ := dataset.Find(before, name)
 		listed, _ := dataset.Find(f.folders, name)
-		return dataset.File{Mode: cmp.Or(sealed.Mode.Perm(), listed.Mode), ModTime: cmp.Or(sealed.ModTime, listed.ModTime)}
+		return dataset.File{Mode: dataset.BothAllow(sealed.Mode, listed.Mode), ModTime: cmp.Or(sealed.ModTime, listed.ModTime)}
 	})
 	if len(data) > 0 {
 		f.Markers = append(f.Markers, marker.Name)

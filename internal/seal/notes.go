@@ -40,7 +40,7 @@ func (n Notes) Apply(listed []dataset.File) ([]dataset.File, error) {
 	files, err = withFolders(files, func(i int, name string) dataset.File {
 		folder, _ := dataset.Find(listed, name)
 		if n.FolderModes != nil {
-			folder.Mode = n.FolderModes[i]
+			folder.Mode = dataset.BothAllow(n.FolderModes[i], folder.Mode) // a chmod leaves a seal fit
 		}
 		return folder
 	})

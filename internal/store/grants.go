@@ -199,9 +199,11 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 	var entry dataset.File
 	isListed, copied := file != unlisted, false
 	if isListed {
-		entry = p.layout.Files[file]
+		if entry = p.layout.Files[file]; name == "" && entry.Mode == 0 {
+			entry.Mode = p.policy.TopMode
+		}
 	} else if name == "" {
-		entry = p.topFolder()
+		entry = topFolder(p.policy.TopMode)
 	}
 	regained := owed & entry.Mode.Perm() &^ disk.AllWrite
 	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
@@ -250,6 +252,11 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 // earlier modes have withheld from it, and the ID of what it replaces, or 0.
 func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
 	model, isFolder := p.last.out, info.Type.IsDir()
+	if name == "" && p.policy.LostAccess != nil {
+		if lost, ok := p.policy.LostAccess(isFolder); ok {
+			return lost, 0, 0, nil
+		}
+	}
 	old, exists := disk.Info{}, false
 	if !p.lastGone {
 		old, exists, err = disk.StatIn(fsys, model, name)

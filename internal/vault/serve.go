@@ -30,7 +30,7 @@ type entry struct {
 // depthHeader says how far a folder is below the top of the reader's tree, which need not be the vault's.
 const depthHeader = "Mete-Depth"
 
-// modeHeader has a listed folder's own permissions, in octal. No listing of the reader's has an entry for its top folder.
+// modeHeader has a file's or a listed folder's own permissions, in octal. No listing of the reader's has an entry for its top folder.
 const modeHeader = "Mete-Mode"
 
 // mountHeader marks a listed folder that is a mount point, so that a reader can tell when its disk is away.
@@ -116,6 +116,9 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 	}
 	if o.ModTime != 0 {
 		h.Set(modTimeHeader, strconv.FormatInt(o.ModTime, 10))
+	}
+	if o.Mode.Perm() != 0 {
+		h.Set(modeHeader, fmt.Sprintf("%o", uint32(o.Mode.Perm())))
 	}
 	h.Set("ETag", o.Version)
 	h.Set("Accept-Ranges", "bytes")

@@ -81,6 +81,11 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 	if !f.Seal {
 		own, _ := strconv.ParseInt(resp.Header.Get("Mete-Mtime"), 10, 64)
 		f.ModTime = cmp.Or(own, rest.ModTime(resp.Header))
+		if s.tree {
+			f.Mode = cmp.Or(f.Mode, modeIn(resp.Header))
+		} else if f.Name == "" {
+			s.fileMode.Store(uint32(modeIn(resp.Header)))
+		}
 	}
 	f.Dated = !rest.VersionIsMtime(f) && mayBeDated(resp.Header)
 	if md5, _ := rest.ETagSum(f.Version); (md5 != "" || speaksS3(resp.Header)) && rest.IsPlaceholder(f.Version, f.Size) {

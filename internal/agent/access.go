@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+
+	"mete/internal/disk"
+	"mete/internal/state"
+)
+
+// An operator closes a copy with chmod on the version in use, and each new version takes its access from that one.
+// This file covers the cases in which it cannot: that version is gone, or the next was made before the chmod.
+
+// topAccess is that of a version's top folder, or of its single file.
+type topAccess struct {
+	disk.Access
+	Folder bool
+}
+
+var accessNote = state.Gob[topAccess](state.TopAccess)
+
+// noteAccess records that of the version in use, unless it is still last, and returns what is then on record.
+func (s *versions) noteAccess(last topAccess) topAccess {
+	top, err := filepath.EvalSymlinks(filepath.Join(s.dir, Current))
+	if err != nil {
+		return last
+	}
+	info, err := disk.OS.Stat(top)
+	if err != nil {
+		return last
+	}
+	access, err := disk.AccessOf(disk.OS, top, info)
+	if now := (topAccess{access, info.Type.IsDir()}); err == nil && now != last && accessNote.Write(s.locked(), now) == nil {
+		return now
+	}
+	return last
+}
+
+// lostAccess returns what the version in use would have handed on to a top folder or a single file, if that version is gone.
+func (s *versions) lostAccess(isFolder bool) (disk.Access, bool) {
+	if _, err := os.Stat(filepath.Join(s.dir, Current)); !disk.Missing(err) {
+		return disk.Access{}, false
+	}
+	noted, err := accessNote.Read(s.locked())
+	return noted.Succeeding(noted.Folder, isFolder), err == nil
+}
+
+// catchUp closes a standby wherever the version in use has been closed since the standby was made.
+func (s *versions) catchUp(standby, inUse version) error {
+	root, err := state.Locate(s.path(standby))
+	if err != nil {
+		return err
+	}
+	model, unlocated := state.Locate(s.path(inUse))
+	return disk.WalkAll(disk.OS, root, func(fsys disk.FS, name string, info disk.Info) error {
+		var want disk.Access
+		var known bool
+		if name == "" {
+			want, known = s.lostAccess(info.Type.IsDir())
+		}
+		if !known && unlocated == nil && info.Link == "" {
+			if old, exists, _ := disk.StatIn(fsys, model, name); exists && old.Type == info.Type {
+				access, err := disk.AccessOf(fsys, disk.Join(model, name), old)
+				want, known = access, err == nil
+			}
+		}
+		if !known {
+			return nil
+		}
+		have, err := disk.AccessOf(fsys, disk.Join(root, name), info)
+		if want.Perm = have.Perm & (want.Perm | 0o700); err != nil || want == have {
+			return err
+		}
+		return fsys.SetAccess(disk.Join(root, name), want)
+	})
+}
