@@ -26,4 +26,4 @@ the honest one would. Every other peer sees the same in both. So a pardon for on
 Only the signer can tell, before it signs, and only by a second read. To make that the default doubles the bill of every such fleet over HTTPS, where the way itself damages nothing; it [was tried](bug-unsummed-flip-spreads.md), and broke other promises.
 A fleet that fears flips at the vault or in memory can instead declare one more liar for each.
 
-**Since then.** Where every file has a checksum, such convicts [no longer fail anybody](misled-peers.md). The conviction itself is now listed under assumption A1.
+**Since then.** Such a convict now finishes with an exact copy, with or without a checksum, because [the fleet outvotes its read](one-read-one-vote.md). `TestNoSingleReadOutweighsTheFleet` shows that. Only the conviction is left, as an open issue.

@@ -32,4 +32,5 @@ That is [kept-etag-hides-change](bug-kept-etag-hides-change.md). Give each versi
 
 **Test.** `TestPeersThatReadThroughAStaleCacheFinishOnceItIsRight` fails without any one part of the fix. `TestAPeerBehindAStaleCacheIsNotTakenForALiar` shows the conviction, and `TestOneRerunIsEnoughAfterAStaleCache` the rerun. Both are expected to fail.
 
-**Since then.** [One rule](misled-peers.md) has replaced this fix and changed these tests. Such a peer finishes in its first run, even if the cache stays stale. The conviction itself is now listed under assumption A1.
+**Since then.** [One rule](misled-peers.md) replaced this fix and changed these tests, and [a later one](one-read-one-vote.md) extended it to files with no hash. Such a peer finishes in its first run with an exact copy, even if the cache stays stale.
+Only the conviction is left, as an open issue. `TestAPeerBehindAStaleCacheFinishesThoughItIsTakenForALiar` shows it.

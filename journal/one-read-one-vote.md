@@ -18,7 +18,9 @@ Asking for a quorum only once a read is challenged was not built, since a peer c
 ## What the simulator found
 
 It now judges a misled peer as honest. Of 1,700 such nights during the work, 8 failed, for three causes: a gate that stayed shut when all voters were exposed, provisional bytes in a file with only a CRC,
-and a read that passed for confirmed after its disk had rotted. Those 8 pass now. On the final code only the 300 nights above were run.
+and a read that passed for confirmed after its disk had rotted. Those 8 pass now.
+A later sweep of 12,739 drawn nights (`mete-lab sim --misled`) had 5 failures. In three, a peer threw away the read that showed it to be misled, and bought it a third time; it now keeps that read as provisional.
+In one it [gave up](bug-outvoted-read-fails-next-job.md). In one, with round trips of four seconds, it was still fetching after 15 minutes.
 
 ## Tests that were replaced
 
@@ -28,4 +30,4 @@ These asserted the old rules, and now assert the new: `TestSettledAgreesWithTheR
 ## Left
 
 - Liars that win over most of the roster are now believed against two own reads, where the peer used to stop.
-- With no hash, 2f+1 peers, f down and one misled, the rest can wait until a peer returns or they get `--overdraft`.
+- With no hash, 2f+1 peers, f down and one misled, the rest [can wait](bug-flip-strands-hashless-fleet.md) until a peer returns or they get `--overdraft`.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/testsize"
 )
 
@@ -118,6 +120,67 @@ func TestAWrongChecksumIsReportedAfterAContestedReadIsRepeated(t *testing.T) {
 		return c
 	}
 	Sweep(t.Context(), 1, 10, night, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
+		if r.Err != nil {
+			t.Errorf("%v\n%v", r.Err, c)
+		}
+	})
+}
+
+// All but its 32 partners leave, and a quorum is 37 votes.
+func TestAMisledPeerFinishesThoughMostOfItsFleetHasLeft(t *testing.T) {
+	for name, night := range map[string]struct {
+		rule  job.Rule
+		stale time.Duration
+	}{"a hash": {job.Checksum, 1000 * time.Hour}, "no hash": {job.Quorum, 1000 * time.Hour}, "no hash, and the cache is mended": {job.Quorum, 2 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := Quiet(1, night.rule, 80, 80)
+			c.Declaration.Beta, c.Declaration.Liars, c.Leave, c.PieceChunks = 0.45, 0.45, true, 1
+			c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: night.stale, OneIn: 1}
+			c.Faults = []Fault{{Kind: Pause, At: 3 * time.Second, For: 2 * time.Minute, Peers: c.Misled}}
+			r := Run(c)
+			if err := allDone(r); err != nil {
+				t.Fatalf("%v\n%v", err, c)
+			}
+			stayed := slices.DeleteFunc(slices.Clone(r.Peers), func(o Outcome) bool { return o.Left > 0 && o.Left < r.Peers[0].Done })
+			if len(stayed) > r.Job.Liars {
+				t.Errorf("%d stayed, which is enough for a quorum", len(stayed))
+			}
+		})
+	}
+}
+
+// Of three peers one is down, and another has read a flipped bit. That is one fault more than was declared.
+func TestTwoLivePeersThatDisagreeAboutAReadFinish(t *testing.T) {
+	t.Parallel()
+	night := func(down time.Duration) error {
+		c := Quiet(1, job.Quorum, 3, 60)
+		c.Declaration.Beta, c.Declaration.Liars = 0.34, 0.34
+		c.Misled, c.Flip = []int{0}, &Flip{Peer: 0, After: 20}
+		c.Faults = []Fault{{Kind: Kill, For: down, Peers: []int{2}}}
+		return allDone(Run(c))
+	}
+	if err := night(10 * time.Minute); err != nil {
+		t.Errorf("the third peer's return does not end the wait: %v", err)
+	}
+	broken := night(Forever)
+	if broken != nil && !errors.Is(broken, ErrStuck) {
+		t.Fatal(broken)
+	}
+	knownbug.Expect(t, "flip-strands-hashless-fleet", broken)
+}
+
+func TestDrawnNightsWithMisledPeers(t *testing.T) {
+	t.Parallel()
+	// In the first three a peer read a piece three times. In the last it gave up.
+	failedOnce := []uint64{114044080705626, 1700833156142, 64051342284036, 23084644895887}
+	night := func(n uint64) Config {
+		if n < uint64(len(failedOnce)) {
+			n = failedOnce[n]
+		}
+		return DrawMisled(n, 0)
+	}
+	Sweep(t.Context(), 0, testsize.Pick[uint64](20, 300), night, runtime.GOMAXPROCS(0), func(c Config, r *Result) {
 		if r.Err != nil {
 			t.Errorf("%v\n%v", r.Err, c)
 		}

@@ -17,8 +17,9 @@ type overdraft struct {
 	round  int           // how many pieces the last round picked; 0 before the first
 	picked []int         // yet to be read
 
-	canvassing bool // it holds every piece, and asks the fleet for votes on its reads
-	barrenThen int  // the circles that had changed nothing when that began
+	canvassing  bool // it holds every piece, and asks the fleet for votes on its reads
+	barrenThen  int  // the circles that had changed nothing when that began
+	circlesThen int  // and all that had ended by then
 }
 
 // overdraw picks the next round of pieces, if it is time.
@@ -55,8 +56,8 @@ func (p *Poller) finishAlone() {
 	case !p.mayGoAlone() || !p.state.LacksOnlyVotes():
 		p.canvassing = false
 	case !p.canvassing:
-		p.canvassing, p.barrenThen, p.stalled, p.rest = true, p.barren, max(p.stalled, 1), 0
-	case p.barren > p.barrenThen || p.deserted():
+		p.canvassing, p.barrenThen, p.circlesThen, p.stalled, p.rest = true, p.barren, p.circles, max(p.stalled, 1), 0
+	case p.barren > p.barrenThen || p.circles > p.circlesThen && p.deserted():
 		p.state.AcceptUnopposed()
 	}
 }

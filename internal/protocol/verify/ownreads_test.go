@@ -61,3 +61,28 @@ func TestAnOutvotedPeerTakesBackAllThatRestsOnItsReads(t *testing.T) {
 		t.Error("its other read passes for confirmed")
 	}
 }
+
+// The liar knows what the follower's cache holds, since that is last night's data.
+func TestAFollowersReadIsNoVote(t *testing.T) {
+	p := coretest.NewStage(coretest.Config(job.Quorum, 4, 1, 1)).NewPeer(0)
+	p.Config.Self = step.Follower
+	hasRead(p.Start(), 0, coretest.Forged)
+	if p.Vouch(1, 0, coretest.Forged); p.State.Complete() {
+		t.Error("one liar has confirmed a stale read")
+	}
+}
+
+func TestAPeerThatMayGoAloneRepeatsAnOpposedRead(t *testing.T) {
+	for own, other := range map[coretest.Version]coretest.Version{coretest.Forged: coretest.True, coretest.True: coretest.Forged} {
+		p := coretest.NewStage(coretest.Config(job.Quorum, 3, 1, 1)).NewPeer(0).Start()
+		hasRead(p, 0, own)
+		p.Vouch(1, 0, other)
+		for range 2 {
+			p.Do(func() { p.State.Standstill(true) })
+			p.Tick(0)
+		}
+		if !p.State.Complete() || p.Disk[0].Version != coretest.True {
+			t.Errorf("after a %v read it holds the %v piece, and is complete: %t", own, p.Disk[0].Version, p.State.Complete())
+		}
+	}
+}

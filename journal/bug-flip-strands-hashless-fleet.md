@@ -1,0 +1,15 @@
+# With f peers down, one more peer's bad read leaves a fleet of 2f+1 waiting (open)
+
+**Showed.** Three peers had no hash. One was down, and a bit flipped in another's read. Both live peers held every piece and waited. With a SHA-256 and a cache that stays stale, the misled peer alone waits.
+
+**Found by.** The simulator, and a model tester of the core on real peers.
+
+**Cause.** Each root has one vote, and a quorum is two. Nobody reads the piece again.
+
+**Left.** A misled peer counts as faulty, so this is one fault more than was declared. The proposed mend is to repeat an opposed read at a standstill. That would break the fourth promise within the declaration.
+Take a night in which this peer read the true bytes, f liars vote against it, and the other f honest peers are slow. It sees just what it sees here, and no clock tells slow from down.
+So liars could make it buy a saved piece again. If it took the others' bytes instead, they could make it give one up.
+
+The peers say why they wait. They finish with exact copies when a member returns, or when they get `--overdraft`, which allows that second read.
+
+**Test.** `TestTwoLivePeersThatDisagreeAboutAReadFinish` is expected to fail. It also shows the first way on, and `TestAPeerThatMayGoAloneRepeatsAnOpposedRead` the second.
