@@ -7,7 +7,7 @@ var caughtByTheSearch = []mutant{
 	{"any bytes taken for a sure root", "protocol/verify/pieces.go", "case v.sure.Has(i) && root == v.truth[i]:", "case v.sure.Has(i):",
 		"protocol/explore.TestSmallFleets/seal,1-of-3,2-pieces", "wrong bytes are stored"},
 	{"one vouch is enough", "protocol/verify/votes.go", "case s.Retrying(i):\n\t\ts.learn", "case true:\n\t\ts.learn",
-		"protocol/explore.TestSmallFleets/quorum,1-of-4,2-pieces", "contradicted"},
+		"protocol/explore.TestSmallFleets/quorum,1-of-4,2-pieces", "vouches for forged piece"},
 	{"a prefix one vote short, under the search", "ledger/settle.go", "least = min(least, need-votes)", "least = min(least, need-1-votes)",
 		"protocol/explore.TestSmallFleets/quorum,2-of-5,1-pieces,risky", "wrong bytes are saved"},
 	{"provisional bytes vouched for", "protocol/verify/files.go", "Sure: v.good.Has(i) &&", "Sure: true &&",

@@ -16,11 +16,12 @@ func (h *host) misread(piece int) bool { return slices.Contains(h.misreads, piec
 func (p *process) mayBelieve(piece int) bool { return p.w.flipped(piece) || p.host.misread(piece) }
 
 // mayReadAgain reports whether a peer may give up a piece and pay for it again. A sum
-// that fails does not tell a misled peer which of its reads of that file was wrong.
+// that fails does not tell a misled peer which of its reads of that file was wrong. And a peer that sees
+// more members vote wrongly than were declared cannot tell whether it is the one that is misled.
 func (p *process) mayReadAgain(piece int) bool {
 	j, h := p.w.Job, p.host
 	first, end := j.Layout.FilePieces(j.Layout.Piece(piece).File)
-	return p.w.mayReadAgain(piece) || h.misread(piece) ||
+	return p.w.mayReadAgain(piece) || h.misread(piece) || len(p.w.cfg.Misled) > 0 && len(p.w.cfg.Liars)+len(p.w.cfg.Misled) > j.Liars ||
 		h.record.mismatched && slices.ContainsFunc(h.misreads, func(i int) bool { return first <= i && i < end })
 }
 

@@ -186,3 +186,14 @@ func TestDrawnNightsWithMisledPeers(t *testing.T) {
 		}
 	})
 }
+
+// All the declared liars forge, and a bit flips for one more peer. That peer exposes everyone, and its checksum fails.
+func TestAPeerThatExposesTooManyRepeatsItsOpposedReads(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{17, 32, 107, 167, 227, 272} {
+		c := Quiet(seed, job.Checksum, 7, 60)
+		c.Declaration.Beta, c.Declaration.Liars, c.Liars, c.Attacks = 0.49, 0.49, first(3), []string{"collude"}
+		c.Misled, c.Flip = []int{3}, &Flip{Peer: 3, After: int64(seed % 13)}
+		run(t, c)
+	}
+}
