@@ -1,13 +1,13 @@
-# Rot that a peer found was mended on the stage, and never published
+# A piece that was mended from a kept version never reached the output
 
-**Showed.** `current` kept its wrong bytes, with no warning, and status said done.
+**Showed.** A late peer fetched a rotten piece from an agent. `current` then stayed wrong through every scrub, while status said done.
 
-**Found by.** A model tester, on the core. It came with the fix of [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md).
+**Found by.** A model tester, on the core.
 
-**Cause.** A piece that was mended from a kept version was reported as sound, so the core saw no reason to publish. The scrub then read the staged file.
+**Cause.** [An earlier fix](bug-kept-versions-mend-nothing.md) mended the piece on the stage and told the core that it was sound. So nothing published the stage, and the scrub read the staged file.
 
-**Fix.** A local mend now also reports the piece as doubted, as the scrub does, whatever led to the load.
+**Fix.** A local mend warns, and tells the core of the damage, which then publishes again.
 
-**Cost.** One more read of that piece from the disk.
+**Cost.** None.
 
-**Test.** `TestRotThatAPeerFindsIsMendedInTheVersionInUse`.
+**Test.** `TestADamagedPieceIsMendedFromAnotherCopyOnce`.

@@ -11,4 +11,4 @@ secret spot checks. Those only hasten a liar's exposure, so none is now made in 
 
 **Cost.** The time has not been measured.
 
-**Test.** The project has none of its own yet. The case that showed the bug now passes.
+**Test.** `TestFilesAreFoundByTheirContent` and `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve`.

@@ -6,6 +6,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/seal"
 	"mete/internal/state"
 )
 
@@ -43,7 +44,8 @@ func NightOf(out string, stored *job.Job, finished bool) Night {
 // GoesOn reports whether job j continues this billing period, and so inherits the stored job's count of reads.
 func (n Night) GoesOn(stored, j *job.Job) bool {
 	lateSeal := n.Roster == j.Roster && n.Seed == j.Seed && len(stored.SealPages) == 0 && len(j.SealPages) > 0
-	return n.Job == j.ID || SameData(stored.Files, j.Files) && (!n.Over || lateSeal)
+	recut := stored.Layout.PieceSize() != j.Layout.PieceSize()
+	return n.Job == j.ID || !n.Over && MayBeSameData(stored.Files, j.Files, recut) || lateSeal && SameData(stored.Files, j.Files)
 }
 
 // Note records the night, for NightOf.
@@ -53,15 +55,27 @@ func (n Night) Note(out string) error {
 
 // SameData reports whether two lists have the same files in the same versions, but for
 // what a seal may change: it names hidden files, and makes links of what was listed as a copy.
-func SameData(a, b []dataset.File) bool { return listsAll(a, b) && listsAll(b, a) }
+func SameData(a, b []dataset.File) bool {
+	return listsAll(a, b, dataset.File.Same) && listsAll(b, a, dataset.File.Same)
+}
 
-func listsAll(files, others []dataset.File) bool {
+// MayBeSameData is SameData, but goes by size where two versions cannot be compared. A seal that was
+// made without the vault has versions of its own, and those differ too if its files are recut.
+func MayBeSameData(a, b []dataset.File, recut bool) bool {
+	same := func(f, g dataset.File) bool {
+		one, other := seal.NamedVersion(f), seal.NamedVersion(g)
+		return f.Same(g) || f.Size == g.Size && (one != other || one && recut)
+	}
+	return listsAll(a, b, same) && listsAll(b, a, same)
+}
+
+func listsAll(files, others []dataset.File, same func(f, g dataset.File) bool) bool {
 	return !slices.ContainsFunc(others, func(f dataset.File) bool {
 		now, ok := dataset.Find(files, f.Name)
 		if f.Seal || f.Size == 0 || dataset.Follow(files, f.Name) != f.Name {
 			return false
 		}
-		return ok && !now.Same(f) || !ok && !strings.Contains("/"+f.Name, "/.")
+		return ok && !same(now, f) || !ok && !strings.Contains("/"+f.Name, "/.")
 	})
 }
 

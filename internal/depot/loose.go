@@ -25,16 +25,19 @@ func LooseChunks(j *job.Job, out string) (map[int64]LooseChunk, error) {
 	}
 	loose, borrowed := map[int64]LooseChunk{}, Borrowed(j, past.Records)
 	for piece, part := range was.parts {
-		if borrowed[piece] || !was.partials.Own(piece) { // a part begins with whatever was kept of its piece
+		// A part also has whatever was kept of its piece. Only partials say where that is.
+		at := j.Layout.Piece(piece)
+		if own := was.partials.Own(piece); borrowed[piece] && own || at.Pack && !own {
 			continue
 		}
-		at := j.Layout.Piece(piece)
 		data := unfoldPart(at, part)
 		add := func(from, to int, twice bool) {
 			for e := range j.Layout.ExtentsIn(piece, from, to) {
 				chunk := e.FirstChunk
 				for bytes := range slices.Chunk(e.Of(data), j.ChunkSize) {
-					loose[chunk] = LooseChunk{bytes, twice}
+					if was.partials.onlyOwn(piece, j.Layout.ChunkOffset(chunk)) {
+						loose[chunk] = LooseChunk{bytes, twice}
+					}
 					chunk++
 				}
 			}

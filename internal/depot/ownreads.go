@@ -71,6 +71,7 @@ func HashedReads(records [][]byte) ReadHashes {
 // the extents that have no other peer's chunk in them.
 func (d *Depot) NoteOwnRead(r *Reading, data []byte) {
 	if d.job.Rule != job.Crash {
+		d.noteServed(r, data)
 		return
 	}
 	hs := ReadHashes{}

@@ -12,6 +12,8 @@ type Policy struct {
 	Host string
 	// Mirror is the operator's word that other hosts have the same objects.
 	Mirror bool
+	// SealEntries, if not nil, is the whole table of the job's seal. Only the direct rule has that from the start.
+	SealEntries []byte
 	// ReadTwice says that one read of the vault is not believed unless a sum or a seal checks it.
 	ReadTwice bool
 	// ReadOnce is the operator's word that one read is believed, whoever made it and however.

@@ -14,7 +14,9 @@ func (j *Job) Covers(other *Job) bool {
 	switch {
 	case other.Rule == Direct && j.Rule != Direct, j.credulous() && other.Declaration.Liars > 0 && !other.credulous():
 		return false
-	case j.ordersKnown() && (j.voted() > 0 || j.AtRisk) && !other.TrustOrders && !other.credulous():
+	case other.credulous():
+		return true
+	case j.ordersKnown() && (j.voted() > 0 || j.AtRisk) && !other.TrustOrders:
 		return false
 	}
 	d := j.Declaration

@@ -31,11 +31,20 @@ func TestADamagedPieceIsMendedFromAnotherCopyOnce(t *testing.T) {
 	must(t, os.WriteFile(other, []byte("goodmore"), 0o644))
 	r, root := newRig(t, j, Config{Legacy: depot.Legacy{Copies: []string{other}}}, nil), j.Root(0, []byte("good"))
 	var loaded string
-	r.onStep = func(e step.Event) { loaded = string(e.(step.Loaded).Data) }
+	var told step.Event
+	r.onStep = func(e step.Event) {
+		if l, ok := e.(step.Loaded); ok {
+			loaded = string(l.Data)
+		} else {
+			told = e
+		}
+	}
 	for _, want := range []string{"good", ""} {
 		must(t, r.depot.WritePiece(store.Piece{Root: root, Settled: true}, []byte("rot!")))
 		if r.disk.load(step.Load{Truth: root}); loaded != want {
 			t.Errorf("the core got %q, not %q", loaded, want)
+		} else if told != (step.Unreadable{}) {
+			t.Error("the core was not told of the damage, and so would not publish the repair")
 		}
 	}
 }

@@ -17,6 +17,7 @@ type arrival struct {
 	read      bool // it has the root of this peer's own read; see Replica.wasRead
 	firsthand bool // and that read skipped nothing
 	ownChunks bool // see Replica.ownChunks
+	owned     bool // all of it is among fileImport.ownIn
 	unproven  bool // some of it rests on this peer's read alone; see Replica.hadQuorum
 }
 
@@ -32,8 +33,8 @@ func newArrivals(j *job.Job) *arrivals {
 	return &arrivals{make([]byte, len(j.Files)*(j.RootSize()+1)), j.RootSize() + 1}
 }
 
-func (a *arrival) flags() [5]*bool {
-	return [...]*bool{&a.settled, &a.read, &a.firsthand, &a.ownChunks, &a.unproven}
+func (a *arrival) flags() [6]*bool {
+	return [...]*bool{&a.settled, &a.read, &a.firsthand, &a.ownChunks, &a.unproven, &a.owned}
 }
 
 func (t *arrivals) set(file int, a arrival) {
@@ -91,8 +92,12 @@ func (h *importer) recordPacks() {
 // recordPack is given two empty buffers.
 func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 	all, whole, some := arrival{settled: true, read: true, firsthand: true, ownChunks: true}, true, false
+	var own depot.OwnChunks
 	for e := range h.job.Layout.Extents(piece) {
 		a := h.members.of(e.File)
+		for n := 0; a.owned && n < e.Chunks; n++ {
+			own.Add(nthChunk(h.job.Layout, piece, e) + n)
+		}
 		if a.come() {
 			h.present[piece] += e.Size
 		}
@@ -110,12 +115,16 @@ func (h *importer) recordPack(piece int, roots, kept []dataset.Hash) {
 		if depot.NotePack(h.store, all.root, members); h.rebuildsTable {
 			h.packs[all.root] = members
 		}
+		if !all.firsthand {
+			depot.NoteOwnChunks(h.store, depot.Cut{Piece: piece, Root: all.root}, own)
+		}
 		h.store.Record(store.Piece{Index: piece, Root: all.root, Settled: all.settled})
 		h.hold(piece, all)
 	} else if members := depot.EncodeMembers(h.job, kept); some && !h.remnants.HasMembers(piece, members) {
 		if !all.ownChunks {
 			depot.NoteBorrowed(h.store, piece)
 		}
+		depot.NoteOwnMembers(h.store, piece, members, own)
 		depot.KeepMembers(h.store, piece, members)
 	}
 }

@@ -94,7 +94,7 @@ func (p *payment) charge(chunks int) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if n := m.node; n != nil && most > 0 && !n.Complete() && depot.SameData(p.listed, m.job.Files) {
+	if n := m.node; n != nil && most > 0 && !n.Complete() && depot.MayBeSameData(p.listed, m.job.Files, false) {
 		if !n.Charge(int64(chunks), most) {
 			return p.refusal()
 		}
@@ -134,7 +134,7 @@ func (p *payment) unfinished() (reads int64, ok bool) {
 		out = p.terms.LastOut()
 	}
 	past, err := depot.ReadPast(out)
-	if err != nil || !depot.SameData(p.listed, past.Job.Files) || depot.NightOf(out, past.Job, past.Finished).Over {
+	if err != nil || !depot.MayBeSameData(p.listed, past.Job.Files, false) || depot.NightOf(out, past.Job, past.Finished).Over {
 		return 0, false
 	}
 	return past.Reads, true

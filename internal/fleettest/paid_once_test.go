@@ -1,0 +1,341 @@
+package fleettest
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mete/internal/depot"
+	"mete/internal/event"
+	"mete/internal/fleet"
+	"mete/internal/state"
+	"mete/internal/testsize"
+)
+
+var sequences = flag.Int("sequences", testsize.Pick(8, 32), "how many sequences of runs to hold to the vault's meter")
+
+// A chunkID names a chunk by its content, whatever its file is called.
+type chunkID struct {
+	content string // the seed of its file's bytes
+	nth     int
+}
+
+// A proof is what a run is given to check the data by.
+type proof int
+
+const (
+	noProof proof = iota
+	hashes
+	vaultsSeal // made with the vault's URL, so it has the vault's versions
+	ownSeal    // made without, so its versions can be compared with no others
+)
+
+// declarations are in order: a run may trust what a later one took from other peers.
+var declarations = [][]string{
+	{"--faults", "crash", "--beta", "0.34"},
+	{"--faults", "byzantine", "--beta", "0.34"},
+	{"--faults", "byzantine", "--beta", "0.5"}, // the direct rule
+}
+
+// terms are what one run differs from another by.
+type terms struct {
+	level, members, sealPiece int
+	proof                     proof
+}
+
+// A holding is how a peer came by a chunk that its disk has.
+type holding struct {
+	served  time.Time // when the vault last gave it to this peer, if it has
+	paid    bool      // and the peer then had the promised time to make it durable
+	own     bool      // and it was served the whole piece, so its record tells that from other peers' bytes
+	savedBy []terms   // the runs that called it saved
+	readBy  terms
+}
+
+// owed reports whether a run on these terms has proof of the chunk, and so must not ask the vault for it.
+func (h *holding) owed(now terms) bool {
+	comparable := func(was terms) bool {
+		return was.proof != ownSeal || now.proof == ownSeal && was.sealPiece == now.sealPiece
+	}
+	if h.paid && h.savedBy == nil && comparable(h.readBy) && (h.readBy.proof == now.proof || h.readBy.proof <= hashes && now.proof <= vaultsSeal) {
+		return true
+	}
+	return slices.ContainsFunc(h.savedBy, func(was terms) bool {
+		switch {
+		case now.level < 2 && now.proof >= vaultsSeal:
+			return true
+		case !comparable(was):
+			return false
+		case now.level == 2:
+			return h.own && comparable(h.readBy)
+		}
+		return h.own && comparable(h.readBy) || now.proof == hashes || now.level == 0 || was.level >= now.level && was.members == now.members
+	})
+}
+
+// A sequence is some runs of one fleet at the same outputs, and a model of what each disk holds.
+type sequence struct {
+	*Fleet
+	*rand.Rand
+	members Peers
+	files   map[string]string // the content of each, by name
+	sizes   map[string]int    // in chunks, by content
+
+	mu    sync.Mutex
+	now   terms
+	disks map[string]map[chunkID]*holding
+	again map[string][]chunkID
+	// unversioned says that some files were last known by a seal's versions or by other names, and byHash that a run then took
+	// them up by their hashes. Until that run is done, they are good for no run that lacks the hashes.
+	unversioned, byHash bool
+}
+
+func (s *sequence) put(name string, chunks int) {
+	content := fmt.Sprint(name, "#", len(s.sizes))
+	s.files[name], s.sizes[content] = content, chunks
+	s.Vault.Put(name, Chunks(chunks, content))
+}
+
+func (s *sequence) names() []string { return slices.Sorted(maps.Keys(s.files)) }
+
+func (s *sequence) holding(peer string, id chunkID) *holding {
+	if s.disks[peer] == nil {
+		s.disks[peer] = map[chunkID]*holding{}
+	}
+	if s.disks[peer][id] == nil {
+		s.disks[peer][id] = new(holding)
+	}
+	return s.disks[peer][id]
+}
+
+func (s *sequence) served(peer, file string, nth int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := chunkID{s.files[file], int(nth)}
+	h := s.holding(peer, id)
+	if h.owed(s.now) && !(s.byHash && s.now.proof != hashes) {
+		s.again[peer] = append(s.again[peer], id)
+		s.Logf("%s buys %v again: %+v", peer, id, []any{h.paid, h.readBy, h.savedBy})
+	}
+	h.served, h.paid, h.own, h.readBy = time.Now(), false, false, s.now
+}
+
+// change makes one change to the fleet, the data or a disk.
+func (s *sequence) change() {
+	name := s.names()[s.IntN(len(s.files))]
+	switch s.IntN(6) {
+	case 0:
+		added := fmt.Sprint("p", len(s.members))
+		s.Log("adding", added)
+		s.Edit("add", added, added+":7946", "region0")
+		s.members = append(s.members, s.Follower(added, "--key", fleet.KeyPath(s.Dir, added)))
+	case 1:
+		s.Log("changing", name)
+		s.put(name, s.sizes[s.files[name]])
+	case 2:
+		s.rename(name)
+	case 3:
+		s.damage(s.members[s.IntN(len(s.members))], s.files[name])
+	}
+}
+
+// rename gives a file a name that sorts next to its old one. Only a manifest of one kind, before and after, shows it to be the same.
+func (s *sequence) rename(name string) {
+	s.Log("renaming", name)
+	s.unversioned = true
+	content := s.files[name]
+	s.Must(os.Rename(filepath.Join(s.Dir, DataName, name), filepath.Join(s.Dir, DataName, name+"x")))
+	delete(s.files, name)
+	s.files[name+"x"] = content
+	for _, disk := range s.disks {
+		for id, h := range disk {
+			if id.content == content {
+				*h = holding{savedBy: slices.DeleteFunc(h.savedBy, func(was terms) bool {
+					return was.proof != s.now.proof || was.proof == noProof || was.level == 2 || s.now.level == 2
+				})}
+			}
+		}
+	}
+}
+
+// longestPiece is in chunks. Damage costs the piece around it.
+const longestPiece = 12
+
+// damage flips a bit of one chunk, wherever a peer's disk has it in its place.
+func (s *sequence) damage(p *Peer, content string) {
+	nth := s.IntN(s.sizes[content])
+	s.Log("damaging", p.Name, content, nth)
+	want := Chunks(nth+1, content)[nth*ChunkSize:]
+	for _, root := range []string{p.Out, state.Dir(p.Out)} {
+		_ = filepath.WalkDir(root, func(path string, entry fs.DirEntry, _ error) error {
+			if data, _ := os.ReadFile(path); len(data) > nth*ChunkSize && bytes.HasPrefix(data[nth*ChunkSize:], want) {
+				data[nth*ChunkSize] ^= 1
+				s.Must(os.Chmod(path, 0o644))
+				s.Must(os.WriteFile(path, data, 0))
+			}
+			return nil
+		})
+	}
+	maps.DeleteFunc(s.disks[p.Name], func(id chunkID, _ *holding) bool {
+		return id.content == content && max(id.nth-nth, nth-id.nth) < longestPiece
+	})
+}
+
+// flags makes the manifest of the next run.
+func (s *sequence) flags() []string {
+	flags := slices.Concat(declarations[s.now.level], stay)
+	switch data := filepath.Join(s.Dir, DataName); s.now.proof {
+	case hashes:
+		var list strings.Builder
+		s.Must(EachFile(data, func(name string, data []byte) {
+			fmt.Fprintf(&list, "%x  %s\n", sha256.Sum256(data), filepath.Base(name))
+		}))
+		return append(flags, "--checksums", s.WriteFile("sums", []byte(list.String())))
+	case vaultsSeal, ownSeal:
+		seal := filepath.Join(s.Dir, "seal")
+		command := []string{"seal", "--from", data, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--piece-size", fmt.Sprint(s.now.sealPiece * ChunkSize)}
+		if s.now.proof == vaultsSeal {
+			command = append(command, s.Vault.URL("sealer"))
+		}
+		s.Mete(command...)
+		return append(flags, "--seal", seal)
+	}
+	return flags
+}
+
+// An ending is how a run stops.
+type ending int
+
+const (
+	signalled ending = iota
+	killed
+	powerCut
+)
+
+// stop ends a peer's run. For a kill it then puts the logs back as they were, which undoes the
+// last sync. A power cut also takes the log that is never synced.
+func (s *sequence) stop(p *Peer, how ending) {
+	synctest.Wait()
+	s.noteDurable(p)
+	logs := map[string][]byte{}
+	for _, log := range []state.Name{state.Journal, state.Parts, state.Unsynced} {
+		if data, err := os.ReadFile(log.In(state.Dir(p.Out))); err == nil && how != signalled {
+			if logs[log.In(state.Dir(p.Out))] = data; how == powerCut && log == state.Unsynced {
+				logs[log.In(state.Dir(p.Out))] = nil
+			}
+		}
+	}
+	if p.Stop(); p.Count(DoneEvent) > 0 {
+		p.AwaitDone()
+		for _, h := range s.disks[p.Name] { // only this run's record is left. Under the crash rule, that says who read whole pieces
+			byCrashRule := s.now.level == 0 && s.now.proof < vaultsSeal
+			h.savedBy, h.own, h.readBy = []terms{s.now}, h.own && (h.readBy == s.now || !byCrashRule && h.readBy.proof != ownSeal && s.now.proof != ownSeal), s.now
+		}
+		return
+	}
+	for path, data := range logs {
+		s.Must(os.WriteFile(path, data, 0o600))
+	}
+}
+
+// noteDurable adds to the model what a peer has called saved, and what it has had two seconds to keep.
+func (s *sequence) noteDurable(p *Peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var ids []chunkID
+	for _, name := range s.names() {
+		for nth := range s.sizes[s.files[name]] {
+			ids = append(ids, chunkID{s.files[name], nth})
+		}
+	}
+	for _, e := range p.Events(event.Saved) {
+		for _, r := range e.Ranges {
+			for _, id := range ids[r[0]:r[1]] {
+				h := s.holding(p.Name, id)
+				h.savedBy = append(h.savedBy, s.now)
+			}
+		}
+	}
+	past, err := depot.ReadPast(p.Out)
+	s.Must(err)
+	for piece, _ := past.Job.Pages(); piece > 0; piece-- {
+		at, whole := past.Job.Layout.Piece(piece-1), true
+		chunks := ids[at.FirstChunk:][:at.Chunks]
+		for _, id := range chunks {
+			h := s.holding(p.Name, id)
+			paid := !h.served.IsZero() && time.Since(h.served) > 2*time.Second
+			h.paid, whole = h.paid || paid, whole && paid
+		}
+		for _, id := range chunks {
+			h := s.holding(p.Name, id)
+			h.own = h.own || whole
+		}
+	}
+}
+
+// run starts every member on new terms, and stops them all. Only the last is sure to finish.
+func (s *sequence) run(first, last bool) {
+	s.now = terms{level: []int{0, 0, 1, 1, 2}[s.IntN(5)], proof: proof(s.IntN(4)), sealPiece: 2 + s.IntN(3)}
+	if !first {
+		s.change()
+	}
+	s.now.members = len(s.members)
+	if s.now.level == 1 && s.now.proof == noProof && s.now.members < 3 { // no quorum fits, so each reads all
+		s.now.level = 2
+	}
+	s.byHash, s.unversioned = s.byHash || s.unversioned && s.now.proof == hashes, s.unversioned || s.now.proof == ownSeal
+	how := ending(s.IntN(3))
+	s.Logf("run %+v, ending %d", s.now, how)
+	s.members.Get(s.flags()...)
+	s.members.Await(`"event":"start"`)
+	if time.Sleep(time.Duration(s.IntN(9000)) * time.Millisecond); last || s.IntN(6) == 0 {
+		s.members.AwaitDone()
+		defer func() { s.byHash, s.unversioned = false, s.now.proof == ownSeal }()
+	}
+	for _, p := range s.members {
+		s.stop(p, how)
+	}
+	time.Sleep(10 * time.Second) // for the vault to see that its readers have gone
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.members {
+		if len(s.again[p.Name]) > 0 {
+			p.fatalf("was served %v, though its disk had them", s.again[p.Name])
+		}
+		for _, h := range s.disks[p.Name] {
+			h.served = time.Time{}
+		}
+	}
+}
+
+func TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve(t *testing.T) {
+	t.Parallel()
+	for seed := range *sequences {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			Run(t, 2+seed%2, func(f *Fleet) {
+				s := &sequence{Fleet: f, Rand: rand.New(rand.NewPCG(uint64(seed), 0)), members: slices.Clone(f.Peers), files: map[string]string{},
+					sizes: map[string]int{}, disks: map[string]map[chunkID]*holding{}, again: map[string][]chunkID{}}
+				f.Vault.Config.Rate, f.Vault.Config.OnRead = 8, s.served
+				for n, chunks := range []int{200, 1, 1, 130, 45} {
+					s.put(string(rune('a'+n)), chunks)
+				}
+				const runs = 4
+				for run := range runs {
+					s.run(run == 0, run == runs-1)
+				}
+			})
+		})
+	}
+}

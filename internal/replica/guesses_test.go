@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
+	"mete/internal/protocol/verify"
+	"mete/internal/store"
+)
+
+func TestSavedPiecesStaySettled(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ was, is func(*job.Spec) }{
+		"beside a new twin": {byHashes, func(s *job.Spec) {
+			byHashes(s)
+			s.Files = slices.Insert(s.Files, 1, s.Files[0])
+			s.Files[1].Name, s.Files[1].Version = "a2", "2"
+		}},
+		"where no liar is allowed for": {func(s *job.Spec) { byHashes(s); byCrashRule(s) }, func(s *job.Spec) { byHashes(s); s.Declaration.Liars = 0 }},
+	} {
+		out := save(t, newJob(t, c.was), 5, true)
+		_, err := Import(t.Context(), out, newJob(t, c.is), depot.Policy{}, nil)
+		if check(t, err); !open(t, out).hasSettled(4) {
+			t.Errorf("%s, they do not", name)
+		}
+	}
+}
+
+// underSeal has one file, with a version that its seal made up.
+func underSeal(pieceChunks int, version string) func(*job.Spec) {
+	return func(s *job.Spec) {
+		s.Rule, s.PieceChunks, s.SealPages = job.Seal, pieceChunks, []dataset.Hash{{version[0]}}
+		s.Files = []dataset.File{{Name: "a", Size: 1000, Version: "seal:" + version}, {Name: "seal", Size: int64(100 / pieceChunks * len(dataset.Hash{})), Seal: true}}
+	}
+}
+
+func oneFile(s *job.Spec) { s.Files = s.Files[:1] }
+
+func TestAGuessDoesNotDisplaceTheFinishedCopy(t *testing.T) {
+	t.Parallel()
+	j, abandoned := newJob(t, underSeal(20, "1")), newJob(t, oneFile)
+	finished, out := save(t, j, 5, true), save(t, abandoned, 5, true)
+	if intact := inherit(t, out, j, finished); intact != 1000 {
+		t.Errorf("%d bytes are settled, of 1000", intact)
+	}
+}
+
+func TestTheCountOfReadsOutlastsVersionsThatCannotBeCompared(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		was, is func(*job.Spec)
+		want    int64
+	}{
+		"a late seal":    {oneFile, underSeal(20, "1"), 7},
+		"a dropped seal": {underSeal(20, "1"), oneFile, 7},
+		"a new cut":      {underSeal(20, "1"), underSeal(50, "2"), 7},
+		"new bytes":      {underSeal(20, "1"), underSeal(20, "2"), 0},
+	} {
+		out := filepath.Join(t.TempDir(), "out")
+		work(t, out, newJob(t, c.was), func(d *depot.Depot) { d.Charge(7, 0) })
+		if inherit(t, out, newJob(t, c.is)); open(t, out).reads != c.want {
+			t.Errorf("after %s the count is %d, not %d", name, open(t, out).reads, c.want)
+		}
+	}
+}
+
+func TestOwnReadsAreKnownInPiecesThatAreCutAnew(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, oneFile)
+	first := save(t, j, 8, true)
+	work(t, first, j, func(d *depot.Depot) {
+		p, _ := truth(j, 3)
+		depot.KeepRecord(d.Store, verify.OwnRead(3, p.Root))
+	})
+	second, third := filepath.Join(t.TempDir(), "out"), filepath.Join(t.TempDir(), "out")
+	inherit(t, second, newJob(t, func(s *job.Spec) { oneFile(s); s.PieceChunks = 20 }), first)
+	if intact := inherit(t, third, newJob(t, func(s *job.Spec) { oneFile(s); moreLiars(s) }), second); intact != 100 {
+		t.Errorf("a stricter job takes %d bytes, where this peer had read 100", intact)
+	}
+}
+
+func TestTheDirectRuleRecordsNoGuessThatItsSealRefutes(t *testing.T) {
+	t.Parallel()
+	was := newJob(t, func(s *job.Spec) { oneFile(s); byDirectRule(s); s.PieceChunks = 20 })
+	j := newJob(t, func(s *job.Spec) { underSeal(20, "1")(s); byDirectRule(s) })
+	out, policy := save(t, was, 4, true), depot.Policy{Host: "vault", SealEntries: make([]byte, 5*len(dataset.Hash{}))}
+	st, _, err := depot.OpenStore(out, was, policy)
+	check(t, err)
+	check(t, st.Close())
+	_, data := truth(was, 0)
+	root := j.Root(0, data)
+	copy(policy.SealEntries, root[:])
+	_, err = Import(t.Context(), out, j, policy, nil)
+	check(t, err)
+	past, err := store.ReadPast(nil, out)
+	if check(t, err); len(past.Pieces) != 1 {
+		t.Errorf("%d pieces are on record, and the seal has one of them", len(past.Pieces))
+	}
+}
