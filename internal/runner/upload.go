@@ -97,11 +97,16 @@ func (u Upload) Snapshot(ctx context.Context, out string) *Snapshot {
 	return s
 }
 
-// Repeats reports whether two tries have failed at the same versions of the same files. Either snapshot may be nil.
-func (s *Snapshot) Repeats(last *Snapshot) bool {
-	return s != nil && last != nil && slices.EqualFunc(s.suspects, last.suspects, func(a, b dataset.File) bool {
-		return a.Name == b.Name && a.Version == b.Version && a.Version != ""
-	})
+// Misfits has the version at which each file last failed its seal, by name.
+type Misfits map[string]string
+
+// Add reports whether an earlier try failed at the same versions of a snapshot's files.
+func (m Misfits) Add(s *Snapshot) (known bool) {
+	known = true
+	for _, f := range s.suspects {
+		known, m[f.Name] = known && f.Version != "" && m[f.Name] == f.Version, f.Version
+	}
+	return known
 }
 
 // AwaitChange returns when the vault seems to have moved on from a snapshot, or ctx ends. The file at fault must have
