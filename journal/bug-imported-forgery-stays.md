@@ -6,10 +6,14 @@
 
 **Cause.** The record gives the terms of the last job, and not those under which each piece was first settled.
 
-**Left.** No fix can keep both the first promise and the fourth. Take two fleets that ran the same second night under 991d55c and a drawn seed, with unchanged ETags, and so imported every piece and read none.
-In one, liars had forged a chunk under 0790001. In the other, the first night was honest and under 991d55c, and the vault holds those very bytes. Copies, records and listings are now alike, and only a read of that chunk differs.
-It can be any chunk, so every chunk must be read again in both fleets, though the second has verified and saved them all. That would hit every large fleet of 991d55c that has no hash.
+**Fix, in part.** 991d55c did mark each job that imported what small quorums had settled. Such a job of that release is now read as refuted, so only this peer's own reads and what a hash proves are kept.
 
-The liars knew the orders before they took their places, which assumption A3 excludes. An operator who did run 0790001 knows what the record does not, and syncs once with a hash, a seal or `--risk 0`.
+**Cost.** One night's reads, for a large fleet with no hash whose last job was a second or later night of 991d55c. Its first nights, and all small fleets, keep everything.
 
-**Test.** `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` is expected to fail. It writes such a record itself, and also holds that `--risk 0` drops the forgery.
+**Left.** dea0d410 imported such copies in turn, and wrote the same mark as on any second night. Take two fleets that ran such a night with unchanged ETags, and so read nothing.
+In one, liars had forged a chunk under 0790001. In the other, every night was honest, and the vault holds those very bytes. Copies, records and listings are now alike, and only a read of that chunk differs.
+So no program keeps both the first promise and the fourth. We could drop every large fleet's copy from dea0d410, but that certain loss seemed worse than a forgery that needs liars two releases ago and a file unchanged since.
+
+An operator who did run 0790001 knows what the record does not, and syncs once with a hash, a seal or `--risk 0`.
+
+**Test.** `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` shows the fix. `TestAForgeryThatWasImportedTwiceIsNotBelieved` is expected to fail. Both write such records themselves.

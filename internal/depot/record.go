@@ -9,6 +9,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/job"
+	"mete/internal/protocol/verify"
 	"mete/internal/readback"
 	"mete/internal/store"
 	"mete/internal/tripwire"
@@ -61,7 +62,16 @@ func ReadPast(out string) (Past, error) {
 	}
 	dataset.Share(j.Layout)
 	j.AtRisk = AtRisk(past.Records)
+	if mayHoldOldForgery(j, spec.Host) {
+		past.Records = append(past.Records, append([]byte{protocolRecord}, verify.Refutation()...))
+	}
 	return Past{past, j, spec.Host}, nil
+}
+
+// mayHoldOldForgery reports whether release 991d55c imported pieces into a job that small quorums had settled. Those may have been
+// quorums of 0790001, whose liars could choose their places. Only 991d55c named a host and packed no files.
+func mayHoldOldForgery(j *job.Job, host string) bool {
+	return host != "" && !j.Packed && j.AtRisk && !j.TrustOrders && !j.Hashed()
 }
 
 // aliasFrom has the store keep its own writes from the watches on large files.
