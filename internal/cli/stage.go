@@ -20,7 +20,7 @@ import (
 func init() { commands = append(commands, stageCommand) }
 
 // notStaged are the flags of get whose work stage does itself.
-var notStaged = []string{"fleet", "key", "listen", "linger", "secret", "cert", "join", "region", "advertise", "members", "dataset"}
+var notStaged = []string{"fleet", "key", "listen", "linger", "secret", "cert", "join", "region", "advertise", "members"}
 
 // slowLogin is the least that the hosts wait for one more to be launched, however small --patience is.
 const slowLogin = 5 * time.Second

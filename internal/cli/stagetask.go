@@ -15,7 +15,7 @@ import (
 
 var (
 	// notSent are the flags that act on the coordinator alone, or have their own place in a Task.
-	notSent = []string{"out", "timeout", "json", "log-format"}
+	notSent = []string{"out", "timeout", "json", "log-format", "dataset"}
 	// fileFlags name a file on this machine, which the hosts are sent.
 	fileFlags = []string{"credentials", "checksums", "seal", "seed-file", "files-from"}
 )

@@ -38,7 +38,7 @@ Any peer's key will do, even one in use, or a --secret or --cert that the roster
 
 With --web it stays, and serves a live page and the fleet's /metrics for Prometheus.
 With --wait it has an agent check the vault, and exits with 0 once every peer is done
-with the version found there, or with 3 if the time runs out first. It needs agents.
+with the version found there, or with 3 if the time runs out first.
 Without --wait it fails only if no peer answers.`,
 		Example: `  mete status --fleet fleet.json --key a1.key
   mete status --fleet fleet.json --key a1.key --web 7947

@@ -146,16 +146,26 @@ func TestWaitSeesAtOnceThatCurrentLeadsElsewhere(t *testing.T) {
 	})
 }
 
-// A get would say done of the version that it has, whatever the vault holds by now.
-func TestWaitRefusesAFleetOfGets(t *testing.T) {
+func TestStatusWaitsForGetsThatLinger(t *testing.T) {
 	Run(t, 2, func(f *Fleet) {
 		f.Vault.Put("a", Chunks(30, "a"))
 		f.Peers.Get("--linger", "1m")
-		f.Peers.AwaitDone()
-		f.Vault.Put("a", Chunks(31, "b"))
-		wait := waitForFleet(f, "50s")
-		wait.AwaitExit(1)
-		wait.Await("needs agents")
+		waitForFleet(f, "50s").AwaitExit(0)
+	})
+}
+
+func TestAFollowerWhosePortServesAnotherDatasetHasLeft(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(30, "a"))
+		ca := f.NewAuthority("ca")
+		f.Edit("trust", ca.File, "--followers", "f")
+		follower := f.Follower("f", ca.Issue("f", 24*time.Hour)...)
+		f.Peers.Agent("--dataset", "x", "--settle", "0s")
+		follower.Get("--dataset", "x").AwaitExit(0)
+		follower.Out += "2"
+		follower.Agent("--dataset", "y", "--settle", "0s").Await(`"event":"start"`)
+		operator := waitFleet{Fleet: f, operator: []string{"--fleet", fleet.RosterPath(f.Dir), "--key", f.Peers[0].key}}
+		operator.wait("1m", "--dataset", "x").AwaitExit(0)
 	})
 }
 

@@ -79,12 +79,10 @@ func (p *process) accept(caller *caller) {
 	}
 }
 
-var errNoDataset = errors.New("no such dataset here")
-
 // answer returns the TLS settings for one caller. It applies admission control before any costly cryptography.
 func (p *process) answer(c *call, hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if c.host, c.routes, c.route = p.route(hello.ServerName); c.host == nil {
-		return nil, errNoDataset
+		return &tls.Config{SessionTicketsDisabled: true}, nil // with no certificate, which ends the handshake as LacksDataset expects
 	}
 	c.untie = context.AfterFunc(c.host.life, c.cancel)
 	id, names := c.identity(), hello.SupportedProtos

@@ -41,7 +41,6 @@ type Job struct {
 	Liars  int     `json:"liars"`
 	// Byzantine says that nodes may lie: Liars of the members, and any number of the followers.
 	Byzantine bool `json:"byzantine,omitempty"`
-	Seats     int  `json:"seats,omitempty"` // --members, where there is no roster
 }
 
 // A Report is what a peer says of itself and of the others.
@@ -68,6 +67,8 @@ type Report struct {
 	Suspects    peerSet `json:"suspects,omitempty"`
 	Convicted   peerSet `json:"convicted,omitempty"`
 
+	Seats     int  `json:"seats,omitempty"`     // --members, where there is no roster
+	Get       bool `json:"get,omitempty"`       // it copies one version, and watches for no other
 	Agent     bool `json:"agent,omitempty"`     // it stays, and can check the vault
 	Unnamed   bool `json:"unnamed,omitempty"`   // it is an agent, and Dataset is only the end of its URL
 	Ambiguous bool `json:"ambiguous,omitempty"` // the question named none of its several datasets
@@ -110,7 +111,7 @@ func readReport(from io.Reader) (*Report, error) {
 		return nil, errGarbled
 	}
 	j := &r.Job
-	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars), float64(j.Seats),
+	for _, n := range []float64{float64(j.Bytes), float64(j.Chunks), j.Share, float64(j.Faulty), float64(j.Liars), float64(r.Seats),
 		r.Seconds, r.SinceLook, float64(r.Resumed), float64(r.Held), float64(r.Reused), float64(r.Moved), float64(r.Reads), float64(r.Credit), float64(r.Links),
 		float64(r.Cost.Bytes), float64(r.Cost.Chunks), float64(r.Cost.Requests), float64(r.Cost.Moved), float64(r.Succeeded)} {
 		if n < 0 || n > maxNumber {
@@ -209,7 +210,7 @@ func (r *Reporter) Follow(j *job.Job, poll func() protocol.Status) {
 		Share: j.Share(), Faulty: j.Faulty, Liars: j.Liars, Byzantine: j.Declaration.Byzantine,
 	}}
 	if j.Seats {
-		r.report.Job.Seats = j.Peers
+		r.report.Seats = j.Peers
 	}
 }
 
@@ -287,7 +288,7 @@ func (r *Reporter) current() (Report, bool) {
 // Answer writes a Report to a member of the fleet. It is the mesh.Service for mesh.StatusProtocol.
 func (r *Reporter) Answer(_ context.Context, _ mesh.Remote, conn net.Conn) {
 	if report, ok := r.current(); ok {
-		if r.Met != nil {
+		if report.Get = true; r.Met != nil {
 			report.Met, report.MetInAll = r.Met(maxMet)
 		}
 		json.NewEncoder(conn).Encode(report) // an asker that has gone needs no answer

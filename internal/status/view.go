@@ -77,6 +77,7 @@ type View struct {
 	Peers       []Peer  `json:"peers"` // the roster's, and then the others
 
 	voters   int  // the first so many Peers decide the job and the digest: the roster's, or all if there is none
+	seats    int  // as in Report
 	unheard  bool // there are followers whose addresses are not known
 	asViewer bool // it was made with a viewer's certificate
 }
@@ -130,6 +131,7 @@ type Peer struct {
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 
 	target               mesh.Target
+	get                  bool // as in Report
 	agent, own, checking bool // as in Report and peerRecord
 }
 
@@ -144,8 +146,13 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 		v.chooseJob(records)
 		v.Agreed = false
 	}
+	for i := range records {
+		if v.onJob(&records[i]) && len(roster.Peers) == 0 {
+			v.seats = max(v.seats, records[i].report.Seats)
+		}
+	}
 	switch {
-	case v.Job == nil, v.Job.Seats > 0 && len(roster.Peers) == 0:
+	case v.Job == nil, v.seats > 0:
 	case v.Job.Roster == short(roster.ID()):
 		v.countAccusations(records[:len(roster.Peers)])
 	default: // it numbers the members differently, so its accusations cannot be read either
@@ -229,7 +236,7 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 	r := w.report
 	if r != nil {
 		p.Version, p.Protocol = r.Version, r.protocol()
-		p.agent, p.own, p.checking = r.Agent, w.own, w.checking
+		p.agent, p.get, p.own, p.checking = r.Agent, r.Get, w.own, w.checking
 	}
 	if v.onJob(w) {
 		p.Counted, p.Part, p.Reads, p.Links = p.State != Convicted, r.part(), r.Reads, r.Links

@@ -240,3 +240,11 @@ func TestTheMedianTimeLeftCountsThePeersThatAreDone(t *testing.T) {
 		t.Errorf("%v and %v seconds are left, want 0 and 100", v.TypicalLeft, v.LastLeft)
 	}
 }
+
+func TestAReportWithNoSeatsIsOfTheSameJob(t *testing.T) {
+	n := newNight(3, 0)
+	if err := json.Unmarshal([]byte(`{"seats": 3, "job": {"seats": 3}}`), n.reports[0]); err != nil {
+		t.Fatal(err)
+	}
+	wantStates(t, n.view(), Working, Working, Working)
+}

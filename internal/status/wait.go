@@ -3,6 +3,7 @@ package status
 // 'mete status --wait' succeeds only on positive evidence, and View.Unfinished alone decides whether there is enough:
 //
 //   - An agent has checked the vault since the command began, and is done with what it found.
+//     A fleet that is known to have only gets needs no check, since no node of it would move to a newer version.
 //   - The job is of the dataset and the roster that were asked for.
 //   - Every node that is known is done with that job, and with the same digest. Silence is not done.
 
@@ -44,6 +45,7 @@ func (v *View) Unfinished(tolerated int) string {
 		return stragglers + v.Doubt
 	case v.unheard:
 		return "the followers could not all be listed"
+	case !slices.ContainsFunc(v.Peers, func(p Peer) bool { return !p.get }):
 	case v.checksLacking((*Peer).finished) > 0 && v.followersMayLie():
 		return "too few agents have checked the vault for a newer version; where peers may lie, that takes the --key, --cert or --secret of a running agent, on its own host, or a viewer's --cert"
 	case v.checksLacking((*Peer).finished) > 0:
@@ -55,10 +57,7 @@ func (v *View) Unfinished(tolerated int) string {
 // stragglers names the nodes that have yet to finish, unless they are all tolerated.
 func (v *View) stragglers(tolerated int) string {
 	peers := slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return p.finished() })
-	unlisted, unknown := !slices.ContainsFunc(peers, func(p Peer) bool { return p.Address == "" }), 0
-	if v.Job != nil {
-		unknown = max(v.Job.Seats-v.Size, 0)
-	}
+	unlisted, unknown := !slices.ContainsFunc(peers, func(p Peer) bool { return p.Address == "" }), max(v.seats-v.Size, 0)
 	if unlisted && len(peers)+unknown <= tolerated && len(peers) < v.Size {
 		return ""
 	}
@@ -112,7 +111,7 @@ func (v *View) mayCheck(p *Peer) bool {
 }
 
 // ErrNoAgent refuses a wait that could never end well.
-var ErrNoAgent = errors.New("--wait needs agents of this release, since only they can check the vault for a newer version; for 'mete get', go by its own exit status")
+var ErrNoAgent = errors.New("--wait needs agents of this release, since only they can check the vault for a newer version; upgrade them")
 
 // Await refreshes the View until nothing is Unfinished or ctx ends, and returns the last.
 func (w *Watcher) Await(ctx context.Context, tolerated int) (*View, error) {

@@ -250,7 +250,7 @@ func (w *Watcher) update(q question, p *peerRecord) (met []string) {
 		return err
 	})
 	p.slow = time.Since(p.asked) > min(prompt, w.options.Timeout/2)
-	p.gone = err != nil && (w.network.Refused(err) || fleet.IsDenied(err))
+	p.gone = err != nil && (w.network.Refused(err) || mesh.LacksDataset(err) || fleet.IsDenied(err))
 	if p.record(report, err); err == nil {
 		w.heard.Add(1)
 		if p.name, p.answered = "", time.Now(); callee.Index == fleet.NoMember {
