@@ -87,10 +87,17 @@ func (a *agent) step(ctx context.Context) error {
 	return err
 }
 
+// vouchedFor reports whether an order speaks for what a look has found. It spoke of the vault as that was then, and not after an outage.
+func (a *agent) vouchedFor() bool {
+	return a.ordered && time.Unix(0, a.retriedAt.Load()).Sub(a.looked) < max(a.Settle, shortestOutage)
+}
+
+const shortestOutage = 5 * time.Second
+
 // isWhole reports whether something other than time shows that the upload is over.
 func (a *agent) isWhole(s *observation) bool {
 	switch {
-	case a.ordered, s.bySealAlone(), s.sameVault(a.syncing):
+	case a.vouchedFor(), s.bySealAlone(), s.sameVault(a.syncing):
 		return true
 	case a.syncing == nil:
 		return s.listing.Seal != nil || a.terms.Marker != "" || a.versions.latestHas(s.listing.Files)
@@ -101,7 +108,7 @@ func (a *agent) isWhole(s *observation) bool {
 // doubtsMarker reports whether new data has nothing to show that it is whole but a marker that may be the last version's.
 // That is so only if the marker is not listed, and a cache of open files may have answered the HEAD for it.
 func (a *agent) doubtsMarker(s *observation) bool {
-	if !source.VersionIsMtime(s.listing.Marker) || s.listing.Seal != nil || a.ordered {
+	if !source.VersionIsMtime(s.listing.Marker) || s.listing.Seal != nil || a.vouchedFor() {
 		return false
 	} else if a.syncing != nil {
 		return s.marker == a.syncing.marker && s.listing.Data != a.syncing.listing.Data

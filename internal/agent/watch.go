@@ -5,6 +5,7 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/backoff"
@@ -35,8 +36,9 @@ func (s *streak) next(least, most time.Duration) time.Duration {
 type schedule struct {
 	// due is zero while nothing is known to have changed.
 	due time.Time
-	// looked is when the last look began.
-	looked time.Time
+	// looked is when the last look began, and retriedAt when it last had to repeat a request.
+	looked    time.Time
+	retriedAt atomic.Int64 // in Unix nanoseconds
 
 	unsettled, failing streak
 

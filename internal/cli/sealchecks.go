@@ -3,12 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
 
 	"mete/internal/dataset"
+	"mete/internal/resolve"
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/source/backend"
@@ -23,6 +25,12 @@ func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
 	}
 	if i := slices.IndexFunc(l.Files, func(f dataset.File) bool { return f.WebPage && f.Size > 0 }); i >= 0 {
 		return fmt.Errorf("the vault serves %s as a web page, as it would during maintenance; try again later, or if that page is the data, seal a copy of it with --from", l.Files[i].Object)
+	}
+	switch err := source.Retry(ctx, s.retrying, func() error { return resolve.CheckNoFallback(ctx, s.source, l.Files) }); {
+	case errors.Is(err, resolve.ErrFallback):
+		return fmt.Errorf("%w; try again later, or if that is the data, seal a copy of it with --from", resolve.ErrFallback)
+	case err != nil:
+		return err
 	}
 	if l.Hides == backend.HidesNothing || s.skipDenied {
 		return nil

@@ -1,8 +1,11 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io/fs"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -25,6 +28,8 @@ import (
 
 var errOutdated = errors.New("a seal that came after done describes other content than this copy has; run again to sync that")
 
+var errShapeless = errors.New("a seal that came after done describes links, folders or modes that this copy lacks; run again to get them")
+
 // moveToSecondCopy points a job at the second copy, which is filled from the output.
 func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Place) error {
 	output, err := replica.Open(f.Peer.Out) // which is not Linkable: a link would share its mode, and any repair
@@ -46,6 +51,8 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 			switch {
 			case e.Digest != f.digest:
 				f.unfit = errOutdated
+			case lacksShape(output.Job.Files, j.Files):
+				f.unfit = errShapeless
 			case output.Intact(ctx):
 				f.unfit = nil
 			case ctx.Err() != nil:
@@ -62,6 +69,20 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 		f.report(e)
 	}
 	return nil
+}
+
+// lacksShape reports whether a copy lacks something of a sealed tree that no digest covers.
+// Of modes only the rights to read and to run count, since a umask decides who may write to a file with no known mode.
+func lacksShape(copied, sealed []dataset.File) bool {
+	return slices.ContainsFunc(sealed, func(f dataset.File) bool {
+		had, _ := dataset.Find(copied, f.Name)
+		mode := fs.FileMode(0o444)
+		if f.Mode.IsDir() {
+			mode = 0o555
+		}
+		otherMode := f.Link == "" && f.Mode.Perm() != 0 && (f.Mode^cmp.Or(had.Mode.Perm(), mode))&0o555 != 0
+		return !f.Seal && (!dataset.HasName(copied, f.Name) || had.Link != f.Link || otherMode)
+	})
 }
 
 // dataChunks leaves out those of a seal's table.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -184,4 +185,125 @@ func TestAChecksumCountsThroughALinkThatIsNotSelected(t *testing.T) {
 		f.Peers[0].Get("--include", "/real/**", "--checksums", list)
 		f.Peers[0].AwaitFailure("real/a")
 	})
+}
+
+func TestAStoppedRunDoesNotDisarmTheGuardAgainstCutLists(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, n := f.Peers[0], &nights{site: newSite(f, asMeteVault), c: releaseCase{dialect: asMeteVault, naming: byList, command: "get"}}
+		n.publish(1)
+		n.awaitRelease(1)
+		whole, files := f.Vault.Sum(), releaseOf(1)
+		files["a"] = Chunks(2, "new")
+		n.put("a", files["a"])
+		n.writeList(files)
+		resume := f.Vault.HoldAfter(0)
+		p.Get("--checksums", filepath.Join(f.Dir, "sums"), "--files-from-checksums", "--include", "/a").Await(`"event":"start"`)
+		p.Stop()
+		resume()
+		n.writeList(map[string][]byte{"a": files["a"]})
+		n.launch()
+		refuses(p, "--checksums", whole)
+	})
+}
+
+func TestANewListIsReadThoughItKeepsItsSizeAndTime(t *testing.T) {
+	t.Parallel()
+	for _, where := range []string{"on a server", "in a large file"} {
+		t.Run(where, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				list, fixed := filepath.Join(f.Dir, "sums"), time.Unix(1, 0)
+				publish := func(name string) {
+					f.Vault.Put(name, Chunks(2, name))
+					line := fmt.Appendf(nil, "%x  a\n%x  %s\n", sha256.Sum256(Chunks(2, "a")), sha256.Sum256(Chunks(2, name)), name)
+					f.Must(os.WriteFile(list, bytes.Repeat(line, 8000), 0o644))
+					f.Must(os.Chtimes(list, fixed, fixed))
+					f.WriteFile("READY", []byte(name))
+				}
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+					data, err := os.ReadFile(filepath.Join(f.Dir, r.URL.Path))
+					if err != nil {
+						vault.ServeHTTP(w, r)
+						return
+					} else if w.Header().Set("ETag", `"1-a"`); len(data) == 1 {
+						w.Header().Set("ETag", fmt.Sprintf("%q", data))
+					}
+					http.ServeContent(w, r, "", fixed, bytes.NewReader(data))
+				})
+				flags := []string{"--checksums", list}
+				if where == "on a server" {
+					flags = []string{"--checksums", "http://" + VaultHost + "/sums", "--marker", "READY"}
+				}
+				publish("a")
+				f.Peers[0].Agent(append(flags, "--files-from-checksums", "--every", "2s", "--settle", "1s")...)
+				f.Peers[0].AwaitCurrent()
+				first := f.Vault.Sum()
+				time.Sleep(10 * time.Second) // of the virtual clock, after which the agent trusts the list's stamp
+				publish("b")
+				f.Peers[0].AwaitCurrent(first)
+			})
+		})
+	}
+}
+
+func TestAMaintenancePageIsNotSealed(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		for kind, only := range map[string]string{"text/html": "/ref.tar", "text/plain": ""} {
+			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+				if only != "" && r.URL.Path != only {
+					http.NotFound(w, r)
+					return
+				}
+				w.Header().Set("ETag", `"page"`)
+				w.Header().Set("Content-Type", kind)
+				http.ServeContent(w, r, "", time.Time{}, strings.NewReader("Back soon."))
+			})
+			run := f.start("operator", []string{"seal", "http://" + VaultHost + "/ref.tar", "--out", filepath.Join(f.Dir, "seal")})
+			run.AwaitExit(1)
+			run.Await("maintenance")
+		}
+	})
+}
+
+func TestAnOrderDoesNotVouchForWhatComesAfterAnOutage(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p := f.Peers[0]
+		f.Vault.Put("a", Chunks(1, "a"))
+		p.Agent("--every", "1m", "--settle", "10s")
+		p.AwaitCurrent()
+		first := f.Vault.Sum()
+		f.Vault.Refuse(http.StatusServiceUnavailable)
+		p.Signal(syscall.SIGUSR1)
+		time.Sleep(30 * time.Second) // of the virtual clock
+		f.Vault.Put("b", Chunks(1, "b"))
+		f.Vault.Intercept(nil)
+		p.AwaitCount(`waiting for it to settle|"event":"done"`, 3)
+		f.Vault.Put("c", Chunks(1, "c"))
+		p.AwaitCurrent(first)
+	})
+}
+
+func TestALateSealFailsACopyThatLacksItsModesOrLinks(t *testing.T) {
+	t.Parallel()
+	for adds, status := range map[string]int{"nothing": 0, "a mode": 1, "a link": 1} {
+		t.Run(adds, func(t *testing.T) {
+			Run(t, 3, func(f *Fleet) {
+				s := newSite(f, asS3)
+				s.put("sub/a", Chunks(60, "a"))
+				f.Must(os.Chmod(s.path("sub/a"), 0o664))
+				for _, p := range f.Peers[:2] {
+					s.start(p, "get", "--beta", "0.34", "--patience", "1s")
+				}
+				f.Peers[:2].AwaitDone()
+				if adds == "a mode" {
+					f.Must(os.Chmod(s.path("sub/a"), 0o755))
+				} else if adds == "a link" {
+					f.Must(os.Symlink("sub", s.path("latest")))
+				}
+				f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--from", s.path(""), "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize))
+				s.start(f.Peers[2], "get", "--beta", "0.34", "--patience", "1s")
+				f.Peers[2].AwaitDone()
+				f.Peers[:2].AwaitExit(status)
+			})
+		})
+	}
 }

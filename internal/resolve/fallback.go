@@ -20,6 +20,20 @@ func (t Terms) takesAnyPage() bool { return t.Checksums[""].Algorithm() != "" ||
 // largestPage is more than a maintenance page takes.
 const largestPage = 1 << 20
 
+// CheckNoFallback is checkNoFallback for a listing that no look has made.
+func CheckNoFallback(ctx context.Context, src source.Source, files []dataset.File) (err error) {
+	l := Listing{Files: files}
+	if !l.single() || files[0].Size > largestPage {
+		return nil
+	} else if l.SealFile, err = sealNext(ctx, src); err != nil {
+		return ctx.Err() // a server that fails on that name does not give one page for all
+	}
+	return l.checkNoFallback(ctx, src)
+}
+
+// ErrFallback is the source.ErrUnsupported of a file that is served for every name.
+var ErrFallback = fmt.Errorf("%w: it serves this same small file in the seal's place too, as it would a maintenance page for every name", source.ErrUnsupported)
+
 // checkNoFallback refuses a single file that is small, and is also what the server gives for another name. It is not
 // if the two are redirected to one, or a query chooses the file.
 func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error {
@@ -39,8 +53,7 @@ func (l *Listing) checkNoFallback(ctx context.Context, src source.Source) error 
 	if err != nil || beside.Seal && served.Version == f.Version && beside.Object != served.Object+seal.Suffix {
 		return err
 	}
-	return fmt.Errorf("%w: it serves this same small file in the seal's place too, as it would a maintenance page for every name; "+
-		"try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal", source.ErrUnsupported)
+	return fmt.Errorf("%w; try again later, or if that is the data, give its hash with --sha256, or add --skip-unfit-seal", ErrFallback)
 }
 
 // namesNote has a single file's address and, on a second line, the version that it had when its server

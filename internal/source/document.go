@@ -48,6 +48,13 @@ func NewDocument(ctx context.Context, rawURL, vaultURL string, o Options) (*Docu
 	return &Document{source: src, url: Redact(rawURL)}, nil
 }
 
+// Forget makes the next Open download the document.
+func (d *Document) Forget() {
+	if last := d.last.Load(); last != nil {
+		d.last.Store(&fetched{stamp: last.stamp, firstSeen: last.firstSeen})
+	}
+}
+
 // Open makes one attempt to get the whole document, and refuses one of over limit bytes. While the
 // server shows no change, most calls cost only a HEAD.
 func (d *Document) Open(ctx context.Context, limit int64) (io.ReadCloser, error) {

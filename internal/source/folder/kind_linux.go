@@ -1,6 +1,10 @@
 package folder
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // These file systems are not part of the kernel, so package unix has no names for them.
 const lustreMagic, gpfsMagic, beegfsMagic, panfsMagic, zfsMagic = 0x0bd00bd0, 0x47504653, 0x19830326, 0xaad7aaea, 0x2fc12fc1
@@ -34,4 +38,14 @@ func isMountRoot(path string) (mounted, known bool) {
 	var st unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, 0, &st)
 	return st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, err == nil && st.Attributes_mask&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
+// protect has any dirty pages of a range written out. A write through mmap sets the change time only if its page is clean.
+// It ignores errors, since a file system that cannot do this has no such pages, or has times that are not trusted.
+func protect(file *os.File, off int64, n int, layered bool) {
+	if layered { // an overlay passes only this call on to its layers
+		_ = unix.Fdatasync(int(file.Fd()))
+	} else {
+		_ = unix.SyncFileRange(int(file.Fd()), off, int64(n), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
 }

@@ -32,3 +32,21 @@ func TestAFileThatOnlySeemsEmptyIsRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAWriteThroughAMappingAfterAReadMakesANewVersion(t *testing.T) {
+	t.Parallel()
+	file, err := os.OpenFile(TempFile(t, "0"), os.O_RDWR, 0)
+	Must(t, err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	Must(t, err)
+	defer unix.Munmap(mapped)
+	mapped[0] = '1'
+	src := MustNew(t, file.Name())
+	read := MustList(t, src)[0]
+	MustRead(t, src, read, 0, 1)
+	mapped[0] = '2'
+	if !source.VersionIsMtime(read) && MustList(t, src)[0].Same(read) {
+		t.Error("the file has other bytes under a version that is trusted")
+	}
+}

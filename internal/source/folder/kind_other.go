@@ -2,6 +2,8 @@
 
 package folder
 
+import "os"
+
 // Only Linux's file systems are known.
 
 func timekeepingAt(string) (timekeeping, error) { return unsureTimes, nil }
@@ -9,3 +11,5 @@ func timekeepingAt(string) (timekeeping, error) { return unsureTimes, nil }
 func hasBirthTime(string) bool { return false }
 
 func isMountRoot(string) (mounted, known bool) { return false, false }
+
+func protect(*os.File, int64, int, bool) {}

@@ -78,11 +78,13 @@ func (r *Root) settle(ctx context.Context) error {
 // A File is one version of a plain file, open for reading.
 type File struct {
 	dataset.File
-	file *os.File
+	file    *os.File
+	layered bool // it is on an overlay
 }
 
 // ReadAt reads the file only as long as it keeps its version, so that a write in mid-answer cannot put new bytes under an old one.
 func (f *File) ReadAt(b []byte, off int64) (int, error) {
+	protect(f.file, off, len(b), f.layered)
 	n, err := f.file.ReadAt(b, off)
 	var st unix.Stat_t
 	if err := unix.Fstat(int(f.file.Fd()), &st); err != nil {

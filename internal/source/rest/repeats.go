@@ -83,13 +83,15 @@ func (g *repeatGuard) RoundTrip(r *http.Request) (*http.Response, error) {
 // sendKept sends a request on a connection that may be kept. With ErrRepeated it returns the answer too, closed.
 func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, error) {
 	e := &exchange{fingerprint: fingerprint{subject: subjectOf(r, read.file, http.StatusOK), foreseen: read.foresee(r)}}
+	asked := request{r.Method, subjectOf(r, dataset.File{}, http.StatusOK)}
 	var traced *http.Request
 	traced = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if e.begin(keptConnOf(info.Conn)); e.foreseen != 0 && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
+		if e.begin(keptConnOf(info.Conn)); e.conn.lastAsked == asked && r.Header.Get("Range") == "" || e.foreseen != 0 && slices.ContainsFunc(e.conn.answers, e.mayResemble) {
 			e.conn.drop()
 		} else if len(e.conn.answers) >= maxAnswers {
 			traced.Close = true
 		}
+		e.conn.lastAsked = asked
 	}}))
 	resp, err := g.kept.RoundTrip(traced)
 	if err != nil {
@@ -168,13 +170,19 @@ func (f *fingerprint) mayResemble(other fingerprint) bool {
 	return f.foreseen == other.foreseen && f.subject != other.subject
 }
 
+type request struct {
+	method  string
+	subject uint32
+}
+
 // A keptConn is a connection that may carry many requests.
 type keptConn struct {
 	net.Conn
 	// turn is held from before a request is written until its answer is in answers. net/http may hand the connection on sooner.
-	turn    sync.Mutex
-	answers []fingerprint
-	dropped atomic.Bool // it is to carry no more requests, though the last answer may still be arriving
+	turn      sync.Mutex
+	answers   []fingerprint
+	lastAsked request     // a copy of its answer would pass for a new one, so it is not asked again here at once
+	dropped   atomic.Bool // it is to carry no more requests, though the last answer may still be arriving
 }
 
 // keptConnOf returns the keptConn beneath any TLS, or nil.

@@ -204,3 +204,21 @@ func TestAnAnswerThatIsStillOpenHoldsUpNoOtherRequest(t *testing.T) {
 		}
 	})
 }
+
+// The copy would suit the same request, though the file may have changed since.
+func TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &stutterer{again: 1}
+		client := &http.Client{Transport: s.transport(t)}
+		for range 2 {
+			if _, err := client.Head("http://vault.test/a"); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+		}
+		if s.connections != 2 {
+			t.Error("the second request took the first one's answer")
+		}
+	})
+}

@@ -3,6 +3,8 @@ package web_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -453,4 +455,21 @@ func TestAReadFromLighttpdIsConfirmedAfterItsTick(t *testing.T) {
 			t.Errorf("the read of a blend ended with %v", err)
 		}
 	})
+}
+
+func TestADigestThatOnlyAReadShowsIsChecked(t *testing.T) {
+	t.Parallel()
+	for sent, want := range map[string]error{"sound": nil, "flaws": source.ErrInconsistent} {
+		src := InMemory(t, "/a", func(w http.ResponseWriter, r *http.Request) {
+			if w.Header().Set("ETag", `"v1"`); r.Method == http.MethodGet {
+				sum := sha256.Sum256([]byte("sound"))
+				w.Header().Set("Repr-Digest", "sha-256=:"+base64.StdEncoding.EncodeToString(sum[:])+":")
+			}
+			http.ServeContent(w, r, "", time.Time{}, strings.NewReader(sent))
+		})
+		reader, _ := CountingReader(src)
+		if err := reader.Read(t.Context(), MustList(t, src)[0], 0, make([]byte, len(sent)), nil); !errors.Is(err, want) {
+			t.Errorf("the read of %q ended with %v", sent, err)
+		}
+	}
 }

@@ -1,0 +1,14 @@
+# The digest of a file that got no `HEAD` went unchecked
+
+**Found by** a model tester, on what the journal and the manual already admit.
+
+**How it showed.** In a large tree on nginx only a sample of the files get a `HEAD`. If none of those had a
+`Repr-Digest`, another file's was ignored, and damage to it was published.
+
+**Cause.** Sums came only from `HEAD`s.
+
+**Fix.** An answer that holds a whole file of up to 1 MiB is held to the SHA-256 in its own headers. A file that is read
+in several pieces is still not checked, since a hash that only its readers know cannot be part of the job. The sample
+has the largest files.
+
+**Test.** `TestADigestThatOnlyAReadShowsIsChecked` in internal/source/web.
