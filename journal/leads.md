@@ -35,7 +35,7 @@ To fail instead would let one file that cannot be deleted stop every later versi
 [a bug](bug-dropped-link-loses-hidden.md). Have the vault deny it, and seal with `--skip-denied-links`.
 
 **`mete fleet rekey` on a full disk retires the old key before it fails.** It exits with 1, and the roster is unchanged, so it names a key that is now in `retired/`. Nothing is lost, and the same command mends it once there is room.
-That was run on a full tmpfs, with no room for the new key, and with room for that but not for the roster. `TestAnInterruptedRekeyCanBeRunAgain` covers the second.
+That was run on a full tmpfs, with no room for the new key, and with room for that but not for the roster. `TestAnInterruptedRekeyCanBeRunAgain` covers the second. [Since mended](bug-failed-rekey-retires-key.md).
 
 ## Leads of the outside tests of 0790001
 
