@@ -146,6 +146,9 @@ func (id *Identity) Members() int { return len(id.roster.Peers) }
 // IsDenied reports whether a call has failed because the operator has shut the callee out.
 func IsDenied(err error) bool { return errors.Is(err, errDenied) }
 
+// IsForeign reports whether a call has failed because the callee's certificate is none of this fleet's.
+func IsForeign(err error) bool { return errors.Is(err, errAuthority) || errors.Is(err, errSecret) }
+
 // certificate returns what a node that is no member presents. Many nodes may share one certificate and key, as the pods of a
 // DaemonSet do. So each adds a random number, in the field for timestamps, which TLS 1.3 carries both ways and signs.
 func (a *Access) certificate() tls.Certificate {

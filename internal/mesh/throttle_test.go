@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,7 @@ func TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt(t *testing.T) {
 		limit, cutOff := limiter(perSecond), func() {}
 		for range 1000 {
 			ctx, cancel := context.WithCancel(t.Context())
-			go limit.wait(ctx, perSecond)
+			go limit.wait(ctx, perSecond, false)
 			synctest.Wait()
 			cutOff()
 			synctest.Wait()
@@ -23,9 +24,34 @@ func TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt(t *testing.T) {
 		cutOff()
 		synctest.Wait()
 		began := time.Now()
-		must(t, limit.wait(t.Context(), 3*perSecond))
+		must(t, limit.wait(t.Context(), 3*perSecond, false))
 		if took := time.Since(began).Round(time.Second); took != 3*time.Second {
 			t.Errorf("three seconds' worth took %v", took)
 		}
 	})
+}
+
+func TestDialedLinksPassCallersWithinTheLimit(t *testing.T) {
+	for _, callers := range []int{0, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			const perSecond, seconds = 100_000, 100
+			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+			defer cancel()
+			limit := limiter(perSecond)
+			var all, own atomic.Int64
+			for link := range 1 + callers {
+				go func() {
+					for limit.wait(ctx, 4000, link == 0) == nil {
+						if all.Add(4000); link == 0 {
+							own.Add(4000)
+						}
+					}
+				}()
+			}
+			time.Sleep(2 * seconds * time.Second)
+			if all, own := all.Load(), own.Load(); all > perSecond*(seconds+1) || all < perSecond*(seconds-1) || own < all*2/5 {
+				t.Errorf("beside %d callers it passed %d bytes, of %d in all", callers, own, all)
+			}
+		})
+	}
 }
