@@ -170,3 +170,8 @@ In the test, the straggler dies before the wiped peer returns. That peer got no 
 
 Having each peer withhold its `Release` from a few partners until it may leave itself was rejected on paper: every exit would take half a round trip more, and a lost last message ten minutes.
 A disk that is lost after the last `done` still finds the fleet gone. Only staying longer helps there, which is `--linger`.
+
+## Needs are recorded again
+
+The five tests that nothing replaced are back in internal/protocol/needs_test.go, with the same steps and limits. `TestARefusedNoticeStartsNoClock` is now
+`TestARefusalBeforeTheFarewellStartsNoClock`, as there are no notices. [restart-forgets-waits](bug-restart-forgets-waits.md) has the fix.

@@ -40,6 +40,13 @@ var churnFleets = map[string]struct {
 	"roster":        {4, func(c *churn) { c.rest, c.straggler = slices.Clone(c.Peers[:3]), c.Peers[3] }},
 	"near follower": {3, func(c *churn) { c.castFollowers("region0") }},
 	"far follower":  {3, func(c *churn) { c.castFollowers("elsewhere") }},
+	"followers among liars": {5, func(c *churn) {
+		c.castFollowers("region0")
+		c.flags = []string{"--faults", "byzantine", "--beta", "0.2"}
+		for i := range 3 {
+			c.rest = append(c.rest, c.Follower(fmt.Sprint("g", i), c.newcomer.proof...))
+		}
+	}},
 	"seats": {0, func(c *churn) {
 		nodes := c.Joiners(7)
 		c.rest, c.straggler, c.newcomer, c.flags = nodes[2:], nodes[0], nodes[1], []string{"--members", "6"}

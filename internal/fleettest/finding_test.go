@@ -161,3 +161,16 @@ func TestAMemberWhoseKeyWasRetiredSaysSo(t *testing.T) {
 		f.Peers.AwaitExit(0)
 	})
 }
+
+func TestAStalledNodeDoesNotBlameAQuickVault(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(600, "a"))
+		nodes := f.Joiners(2)
+		nodes.Get("--members", "10")
+		nodes.Await(`"waiting".*can reach only 2`)
+		f.Vault.TakeBill()
+		if time.Sleep(time.Minute); f.Vault.TakeBill().Total == 0 || nodes[0].Count("vault is slow") > 0 {
+			nodes[0].fatalf("has made no picks, or blames the vault")
+		}
+	})
+}

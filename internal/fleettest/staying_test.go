@@ -2,6 +2,7 @@ package fleettest
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -77,4 +78,67 @@ func TestThoseWhoStayForAnAbsentMemberDoSoUnderANewRoster(t *testing.T) {
 		absent.AwaitDone()
 		staying.AwaitExit(0)
 	})
+}
+
+func TestARestartAfterANewRosterWaitsForNobodyWhoHadLeft(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(60, "a"))
+		left, waiting, late, beta := f.Peers[0], f.Peers[1], f.Peers[2], []string{"--beta", "0.5"}
+		waiting.Get(beta...)
+		left.Get(append(beta, "--linger", "20s")...).AwaitExit(0)
+		addMember(f).Get(append(beta, stay...)...)
+		waiting.Await(`(?s)"members":4.*stays for p2 \(`)
+		waiting.Stop()
+		waiting.Get(beta...).Await(`stays for p2 \(`)
+		late.Get(beta...)
+		Peers{waiting, late}.AwaitExit(0)
+	})
+}
+
+func TestRemovingADeadMemberFreesThoseWhoStayForIt(t *testing.T) {
+	t.Parallel()
+	for _, replaced := range []bool{false, true} {
+		t.Run(fmt.Sprint("replaced=", replaced), func(t *testing.T) {
+			withFourPeers(t, func(f *Fleet, all Peers, dead *Peer) {
+				all.Get()
+				all.Await(`stays for p3`)
+				if f.Edit("remove", dead.Name); replaced {
+					time.Sleep(20 * time.Second)
+					added := addMember(f)
+					time.Sleep(2 * time.Minute)
+					added.Get()
+					all = append(Peers{added}, all...)
+				}
+				all.AwaitDone()
+				all.AwaitExit(0)
+			})
+		})
+	}
+}
+
+func TestNobodyStaysForAHolderWhoseAddressAnotherProgramHas(t *testing.T) {
+	t.Parallel()
+	for name, replace := range map[string]func(*Fleet, *Peer){
+		"another fleet": func(f *Fleet, p *Peer) { p.Get(append(f.NewSecret("other"), "--members", "9")...) },
+		"a web server": func(f *Fleet, p *Peer) {
+			listener, err := f.Net.Machine(p.Name).Listen(":7946")
+			f.Must(err)
+			server := &http.Server{}
+			go server.Serve(listener)
+			f.Cleanup(func() { server.Close() })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 0, func(f *Fleet) {
+				f.Vault.Put("a", Chunks(churnChunks, "a"))
+				nodes := f.Joiners(4)
+				nodes[0].Get(append(slowly, "--members", "4")...)
+				nodes[1:].Get("--members", "4")
+				nodes[1:].Await(`stays for .*seen as a member`)
+				nodes[0].Stop()
+				replace(f, nodes[0])
+				nodes[1:].AwaitExit(0)
+			})
+		})
+	}
 }

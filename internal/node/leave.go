@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/protocol/step"
 )
 
@@ -26,6 +27,27 @@ func (n *Node) announceLeaving() {
 			return
 		case <-time.After(step.TickEvery):
 		}
+	}
+}
+
+// followDismissals tells the core who has left the roster, and so can no longer call. It names nobody if the roster
+// has gained a key, since the wait for the old member then keeps this peer here for the one that takes its place.
+func (n *Node) followDismissals() {
+	for known := n.cfg.Roster; backoff.Sleep(n.ctx, time.Second) == nil; {
+		latest := n.cfg.Access.Roster()
+		if latest == known {
+			continue
+		}
+		var gone []int
+		for member, p := range n.cfg.Roster.Peers {
+			if _, stays := latest.Find(p.Key); !stays {
+				gone = append(gone, member)
+			}
+		}
+		if known = latest; len(latest.Peers)+len(gone) > len(n.cfg.Roster.Peers) {
+			gone = nil
+		}
+		n.step(step.Dismissed{Members: gone})
 	}
 }
 

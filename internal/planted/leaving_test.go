@@ -10,7 +10,7 @@ const (
 var inLeaving = []mutant{
 	{"leaving on farewells alone", leavePartner, "\tif p.progress == finished {", "\tif l.State.Farewell(p.peer) != nil {\n\t\treturn false\n\t} else if p.progress == finished {",
 		"sim.TestOldFarewellsSendNobodyAway", "is left behind"},
-	{"giving up on a partner that never finished", leavePartner, " || p.proof == unproven && l.State.Farewell(p.peer) == nil", "",
+	{"giving up on a partner that never finished", leavePartner, " || !l.finishedOnce(p)", "",
 		"sim.TestWhoIsWaitedFor", "is left behind"},
 	{"a word before the copy is durable", leaveRule, "if s.Finished() {", "if s.Concluded() {",
 		"sim.TestAFarewellWaitsForTheDisk", "before it is done"},

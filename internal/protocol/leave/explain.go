@@ -70,7 +70,9 @@ func (l *Leaver) cause(p *partner) string {
 		return "finished, but cannot reach this peer at its roster address; open that port, and give each machine its own key"
 	case p.progress == finished:
 		return "finished, but yet to hear that this peer has"
-	case p.reach == refusing && (p.proof != unproven || l.State.Farewell(p.peer) != nil):
+	case p.reach == refusing && p.relapsed:
+		return "not running, and has asked for pieces since it finished"
+	case p.reach == refusing && l.finishedOnce(p):
 		return "finished once, and not running now"
 	case p.reach == refusing:
 		return "not running, and not known to have finished"

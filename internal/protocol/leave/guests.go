@@ -1,6 +1,7 @@
 package leave
 
 import (
+	"maps"
 	"slices"
 
 	"mete/internal/protocol/step"
@@ -9,56 +10,64 @@ import (
 
 // A guest is a member that is no partner of this peer, but may have it for one from an earlier job. If it calls,
 // it is told when this peer has finished. It is never waited for, so a liar cannot hold more peers by calling them.
-type guest struct {
-	peer        int
-	visit, call step.LinkID
+type guests struct {
+	visits map[int]step.LinkID // each one's latest, which may turn out to be a call
+	calls  []step.LinkID       // oldest first
 }
 
-// guestOn returns the guest that has sent a wire.Done of this job, or anything on its call.
-func (l *Leaver) guestOn(e step.Received) *guest {
-	m, ok := e.Message.(*wire.Done)
-	for _, g := range l.guests {
-		if g.call == e.Link || g.visit == e.Link && ok && m.Job == l.State.Job.ID {
-			return g
+// maxGuests is how many of their calls stay open. One that is cut off is made again, and is answered at once.
+const maxGuests = 64
+
+// fromGuest reports whether a message begins a guest's call, or comes on one.
+func (l *Leaver) fromGuest(e step.Received) bool {
+	if m, ok := e.Message.(*wire.Done); ok && m.Job == l.State.Job.ID {
+		for _, link := range l.guests.visits {
+			if link == e.Link {
+				return true
+			}
 		}
 	}
-	return nil
+	return slices.Contains(l.guests.calls, e.Link)
 }
 
 // host follows every event. changed says that this peer's phase has.
 func (l *Leaver) host(event step.Event, changed bool) {
+	g := &l.guests
 	switch e := event.(type) {
 	case step.LinkUp:
-		if !e.Visit || e.Dialed || e.Peer == step.Follower || l.State.Follows() || l.IsPartner(e.Peer) {
+		if e.Visit && !e.Dialed && e.Peer != step.Follower && !l.State.Follows() && !l.IsPartner(e.Peer) {
+			g.visits[e.Peer] = e.Link
+		}
+	case step.LinkDown:
+		g.end(e.Link)
+	case step.Received:
+		if !l.fromGuest(e) {
 			break
 		}
-		at := slices.IndexFunc(l.guests, func(g *guest) bool { return g.peer == e.Peer })
-		if at < 0 {
-			at, l.guests = len(l.guests), append(l.guests, &guest{peer: e.Peer})
+		if !slices.Contains(g.calls, e.Link) {
+			g.calls = append(g.calls, e.Link)
 		}
-		l.guests[at].visit = e.Link
-	case step.LinkDown:
-		l.guests = slices.DeleteFunc(l.guests, func(g *guest) bool { return g.call == e.Link || g.call == 0 && g.visit == e.Link })
-	case step.Received:
-		if g := l.guestOn(e); g != nil {
-			if g.call != 0 && g.call != e.Link {
-				l.out.Emit(step.Hangup{Link: g.call})
-			}
-			g.call = e.Link
-			l.tell(g)
+		if l.tell(e.Link); len(g.calls) > maxGuests {
+			l.out.Emit(step.Hangup{Link: g.calls[0]})
+			g.end(g.calls[0])
 		}
 	}
-	for _, g := range l.guests {
-		if changed && g.call != 0 {
-			l.tell(g)
+	if changed {
+		for _, link := range g.calls {
+			l.tell(link)
 		}
 	}
 }
 
-func (l *Leaver) tell(g *guest) {
+func (g *guests) end(link step.LinkID) {
+	g.calls = slices.DeleteFunc(g.calls, func(call step.LinkID) bool { return call == link })
+	maps.DeleteFunc(g.visits, func(_ int, visit step.LinkID) bool { return visit == link })
+}
+
+func (l *Leaver) tell(guest step.LinkID) {
 	m := &wire.Done{Job: l.State.Job.ID, Finished: l.phase == serving, Release: true}
 	if f := l.State.Farewell(l.State.Self); f != nil && m.Finished {
 		m.Farewells = []wire.Farewell{*f}
 	}
-	l.out.Send(g.call, m)
+	l.out.Send(guest, m)
 }

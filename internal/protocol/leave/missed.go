@@ -11,8 +11,7 @@ func (l *Leaver) missedFor(p *partner) (members []int) {
 		return nil
 	}
 	for _, missed := range l.partners {
-		finishedOnce := missed.proof != unproven || l.State.Farewell(missed.peer) != nil
-		if missed.reach <= connected || missed.told || !finishedOnce || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
+		if missed.reach <= connected || missed.told || !l.finishedOnce(missed) || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
 			continue
 		}
 		c, ahead, down := l.circleOf(missed), 0, 1
