@@ -20,6 +20,8 @@ Most had one cause: addresses and waits belonged to a job, and a release, a seal
   A stalled neighbour believed that, and failed a sound job. The goodbye is now a `Want` of nothing, which dea0d410 ignores.
 - **No goodbye, and two seconds for every lost link.** The seeded test left a follower behind on 3 nights of 80, each with a late seal.
   A longer stay needs the goodbye, since followers close spare links all night. With it, 160 nights of 160 passed.
+- **Dropping a follower's queued messages as it exits.** One sync in eight of `TestFollowersGetTheDataAndReadNone` lost its word that it had finished, and a member stayed 31 s.
+  Its links are now drained as visits are, and are read to their end after a failed write.
 - **Only a round of all members after a reset.** In a large fleet two may be left, and the round takes minutes. So a node first calls back the one that it lost.
 - **A minute with no whole piece as the sign of a stuck holder.** A throttled vault can be slower than that, so chunks are counted.
 

@@ -51,10 +51,10 @@ func (n *Node) followDismissals() {
 	}
 }
 
-// closeVisits lets the last messages to partners out, which closing the mesh alone would drop. The lock is held.
-func (n *Node) closeVisits() {
+// closeLinks lets the last messages to partners and neighbours out, which closing the mesh alone would drop. The lock is held.
+func (n *Node) closeLinks() {
 	for _, l := range n.links {
-		if l.Visit {
+		if l.HasLastWord() {
 			l.Close()
 		}
 	}
