@@ -44,6 +44,16 @@ func publishedAlike(out string, j *job.Job) bool {
 	if past, err := store.ReadOutline(out, nil); err != nil || !past.Published || past.ID == j.ID {
 		return false
 	}
+	return recordsAlike(out, j)
+}
+
+// standsAlike is publishedAlike, but also finds the copy's job once that has given way.
+func standsAlike(out string, j *job.Job) bool {
+	jobs, _ := store.Archived(out)
+	return publishedAlike(out, j) || slices.ContainsFunc(jobs, func(a store.ArchivedJob) bool { return a.Stands && recordsAlike(a.Out, j) })
+}
+
+func recordsAlike(out string, j *job.Job) bool {
 	old, err := ReadOutline(out)
 	return err == nil && old.Count == len(j.Files) && !old.mayHavePage(func(p *decodedPage) bool {
 		return !slices.EqualFunc(p.files, j.Files[p.first:min(p.first+len(p.files), len(j.Files))], dataset.File.Same)

@@ -93,6 +93,7 @@ type Info struct {
 	Size         int64
 	Modified     int64  // in nanoseconds
 	Changed      int64  // likewise. A write, link, rename or chmod moves it, and no call sets it back
+	Born         int64  // likewise; 0 if the disk does not say
 	ID           uint64 // survives a rename
 	Links        int
 	Link         string // a symbolic link's target

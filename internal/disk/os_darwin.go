@@ -14,8 +14,9 @@ func openFolder(from int, name string) (fd int, err error) {
 func openWhole(string, int) (fd int, err error) { return -1, errors.ErrUnsupported }
 
 // statAt has nothing to say of mounts: each is a device of its own here.
-func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool, err error) {
-	return false, false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
+func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool, born int64, err error) {
+	err = unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
+	return false, false, st.Btim.Nano(), err
 }
 
 func exchange(dirA int, a string, dirB int, b string) error {

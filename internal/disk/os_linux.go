@@ -39,18 +39,21 @@ func openWhole(name string, flag int) (fd int, err error) {
 }
 
 // statAt fills the fields of st that an Info needs. It finds bind mounts within one filesystem from Linux 5.8 on.
-func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool, err error) {
+func statAt(dir int, base string, st *unix.Stat_t) (mountRoot, lacksDirect bool, born int64, err error) {
 	var x unix.Statx_t
-	err = statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_DIOALIGN, &x)
+	err = statx(dir, base, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_BTIME|unix.STATX_DIOALIGN, &x)
 	if err == unix.ENOSYS || err == unix.EPERM { // as for openat2
-		return false, false, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
+		return false, false, 0, unix.Fstatat(dir, base, st, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	st.Dev, st.Ino, st.Mode, st.Size = unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, uint32(x.Mode), int64(x.Size)
 	st.Mtim = unix.NsecToTimespec(x.Mtime.Sec*1e9 + int64(x.Mtime.Nsec))
 	st.Ctim = unix.NsecToTimespec(x.Ctime.Sec*1e9 + int64(x.Ctime.Nsec))
 	st.Uid, st.Gid = x.Uid, x.Gid
 	setLinks(&st.Nlink, x.Nlink)
-	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, x.Mask&unix.STATX_DIOALIGN != 0 && x.Dio_offset_align == 0, err
+	if x.Mask&unix.STATX_BTIME != 0 {
+		born = x.Btime.Sec*1e9 + int64(x.Btime.Nsec)
+	}
+	return x.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0, x.Mask&unix.STATX_DIOALIGN != 0 && x.Dio_offset_align == 0, born, err
 }
 
 // statx is unix.Statx without a copy of the name on the heap. A night makes a dozen for each file.

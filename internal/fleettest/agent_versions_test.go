@@ -76,7 +76,15 @@ func TestAnAgentKeepsTheReleasesThatWereLastInUse(t *testing.T) {
 	}{
 		"new releases":                   {func(k keeper) { k.release("BCD") }, "CD", 2},
 		"the same bytes under new ETags": {func(k keeper) { k.release("BBBBB") }, "AB", 3},
-		"patches that are withdrawn":     {func(k keeper) { k.release("BACADAEA") }, "AE", 3},
+		"the same bytes between others":  {func(k keeper) { k.release("BACADAEA") }, "AE", 3},
+		"a file that comes and goes": {func(k keeper) {
+			for round := range 4 {
+				k.Vault.Put("scratch", nil)
+				k.AwaitCount(switchedEvent, 2*round+2)
+				k.Must(os.Remove(filepath.Join(k.Dir, DataName, "scratch")))
+				k.AwaitCount(switchedEvent, 2*round+3)
+			}
+		}, "A", 3},
 		"a rollback by the operator": {func(k keeper) {
 			k.release("B")
 			k.turnTo("A")
@@ -166,13 +174,10 @@ func TestANewMarkerIsHeededAtOnceAfterManyThatChangedNothing(t *testing.T) {
 		for night := range 9 {
 			looks := p.Count(unchanged)
 			f.Vault.Put("READY", make([]byte, night+1))
-			p.AwaitCount(unchanged, looks+1)
-		}
-		published := time.Now()
-		f.Vault.Put("db", []byte("B"))
-		f.Vault.Put("READY", nil)
-		if p.AwaitCount(switchedEvent, 2); time.Since(published) > 10*time.Second {
-			f.Errorf("it switched after %v", time.Since(published))
+			published := time.Now()
+			if p.AwaitCount(unchanged, looks+1); time.Since(published) > 10*time.Second {
+				f.Fatalf("marker %d waited for %v", night, time.Since(published))
+			}
 		}
 	})
 }
@@ -185,8 +190,7 @@ func closedHours() string {
 func TestAnOrderReachesThoseThatWaitFromAnAgentThatHasTheRelease(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
 		f.Vault.Put("db", Chunks(30, "a"))
-		late := append(f.Followers(1), f.Peers[2])
-		for _, some := range []Peers{f.Peers[:2], late} {
+		for _, some := range []Peers{f.Peers[:2], f.Peers[2:], f.Followers(1)} {
 			some.Agent("--beta", "0.34", "--hours", closedHours())
 			if !Until(func() bool { // and so the follower has introduced itself
 				time.Sleep(time.Second)

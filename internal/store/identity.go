@@ -10,13 +10,13 @@ import (
 
 // This file tells whether a tree is the one that a receipt was written for. Its name is no proof, since the state
 // folder stays when a copy is removed. Nor is its inode number, which a restore changes and a new folder may reuse.
-// So a tree is known by what it holds.
+// So a tree is known by that number and its age together, or else by what it holds.
 
 // foreignFolder takes the place of a receipt's stage ID once the receipt's files have been put into a folder that mete did not make.
 const foreignFolder = math.MaxUint64
 
-// isCopy reports whether root is the copy that a receipt describes. It must have most of the receipt's
-// files, by name and size. If it also has the inode number on record, one file is enough.
+// isCopy reports whether root is the copy that a receipt describes: the very inode that mete
+// made, or else one that has most of the receipt's files, by name and size.
 func (h home) isCopy(r *receipt, root string) bool {
 	top, exists, _ := disk.Stat(h.fs, root)
 	if r == nil || r.lost || r.stage == foreignFolder || !exists {
@@ -24,18 +24,21 @@ func (h home) isCopy(r *receipt, root string) bool {
 	}
 	files, found := 0, 0
 	for name, e := range r.entries.All() {
-		if e.Type != 0 || e.Size == 0 {
+		if e.Type != 0 {
 			continue
 		}
-		files++
 		info, exists, _ := disk.StatIn(h.fs, root, name)
-		if exists && info.Type == 0 && (info.Size == e.Size || info.ID == e.ID && (e.Size == editedSize || name == "")) {
-			if found++; top.ID == r.stage {
-				return true
+		// An inode that has reused the number is younger than all that mete put into the first. If its age is unknown, it must hold one of those.
+		if top.ID == r.stage && (top.Born != 0 && top.Born <= e.Changed || top.Born == 0 && exists && info.ID == e.ID) {
+			return true
+		}
+		if e.Size != 0 {
+			if files++; exists && info.Type == 0 && info.Size == e.Size {
+				found++
 			}
 		}
 	}
-	return 2*found > files || files == 0 && top.ID == r.stage
+	return 2*found > files
 }
 
 // noteIfForeign comes before a repair. If the output is somebody's own folder, the repair would make it look like a copy.

@@ -2,19 +2,30 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
+	"sync"
 
+	"mete/internal/dataset"
 	"mete/internal/disk"
 	"mete/internal/state"
 )
 
-// A copy that a command is at work on must stay where it is. But if it is just what a job has
-// staged, the job can have it as it stands: only the receipt changes, and the stage goes.
+// A command may be at work on a copy, and its user may have added files to it. So if it is just what a
+// job has staged, the job has it as it stands: only the receipt changes, and the stage goes.
 
 var errUnlike = errors.New("the output is not what is on the stage")
+
+// refuseEarly is checkReplaceable before any read. A user's files are no obstacle if the copy is likely to be taken over.
+func (s *Store) refuseEarly() error {
+	err := s.checkReplaceable()
+	if errors.As(err, new(ObstacleError)) && s.unchanged() {
+		return nil
+	}
+	return err
+}
 
 // takeOver makes the output this job's, or returns errUnlike and changes nothing. If it
 // is cut short, what is left on the stage passes for a repair.
@@ -39,42 +50,36 @@ func (s *Store) takeOver() error {
 		return err
 	}
 	s.followSince(shared)
+	s.files.misfitting.Store(true) // the source may have new times
 	return nil
 }
 
-// compareWithOutput demands that the output is as mete left it, and has what the stage has and no more.
+// compareWithOutput demands that mete's part of the output is as mete left it, and is just what the stage has.
 func (s *Store) compareWithOutput(r *receipt) error {
-	stage, standing := s.path(state.Stage), map[string]disk.Info{}
-	err := disk.Walk(s.fs, s.out, func(name string, info disk.Info) error {
-		if standing[name] = info; !r.vouches(name, info) {
-			return errUnlike
-		}
-		return nil
-	})
-	if err != nil {
-		return err
+	if top, exists, err := disk.Stat(s.fs, s.out); !exists || !r.vouches("", top) {
+		return cmp.Or(err, errUnlike)
 	}
-	for _, f := range s.output() {
-		if info, ok := standing[f.Name]; !ok || Mismatch(info, f) != "" {
+	for name := range r.entries.All() {
+		if name != "" && !s.files.index.Has(name) && !s.files.index.HasBelow(name) {
 			return errUnlike
 		}
 	}
-	var twins []string // files that the stage has as a clone or a copy
-	err = disk.Walk(s.fs, stage, func(name string, info disk.Info) error {
-		if info.Type == 0 && info.ID != standing[name].ID {
-			twins = append(twins, name)
+	pool := sync.Pool{New: func() any { return &[2][]byte{make([]byte, copyBytes), make([]byte, copyBytes)} }}
+	return s.eachOutput(func(fsys disk.FS, _ int, f dataset.File) error {
+		standing, exists, _ := disk.StatIn(fsys, s.out, f.Name)
+		if !exists || !r.vouches(f.Name, standing) || Mismatch(standing, f) != "" {
+			return errUnlike
 		}
-		delete(standing, name)
+		if staged, _, err := disk.StatIn(fsys, s.files.stage, f.Name); err != nil || !regular(f) || staged.ID == standing.ID {
+			return err
+		}
+		buffers := pool.Get().(*[2][]byte)
+		defer pool.Put(buffers)
+		if s.compareFiles(disk.Join(s.files.stage, f.Name), disk.Join(s.out, f.Name), *buffers) != nil {
+			return errUnlike // one that cannot be read must be replaced too
+		}
 		return nil
 	})
-	if err == nil && len(standing) > 0 {
-		err = errUnlike
-	}
-	buffers := [2][]byte{make([]byte, copyBytes), make([]byte, copyBytes)}
-	for i := 0; i < len(twins) && err == nil; i++ {
-		err = s.compareFiles(filepath.Join(stage, twins[i]), filepath.Join(s.out, twins[i]), buffers)
-	}
-	return err
 }
 
 func (s *Store) compareFiles(a, b string, buffers [2][]byte) error {
