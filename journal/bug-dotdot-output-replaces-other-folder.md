@@ -10,4 +10,4 @@
 
 **Cost.** A copy that an earlier run put in the wrong place is not found.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestDotDotInAnOutputLeadsWhereItDoesForOtherPrograms`.

@@ -10,4 +10,4 @@
 
 **Cost.** A disk whose stamps always move now gives an error.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestAWriteCountsHoweverOftenItsFileWasTouchedBefore`.

@@ -10,4 +10,4 @@
 
 **Cost.** Rot after a `chmod` stops a repair that has no room.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestNoStepDestroysWhatAUserHasMade`.

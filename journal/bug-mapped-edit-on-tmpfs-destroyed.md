@@ -10,4 +10,4 @@
 
 **Cost.** On tmpfs, FUSE and network disks, outgoing files are hashed, rot is set aside, digests are not remembered, and a repair needs room for a copy.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestNoStepDestroysWhatAUserHasMade`.

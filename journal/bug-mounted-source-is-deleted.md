@@ -10,4 +10,4 @@
 
 **Cost.** A walk of both folders in that case.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `output-holds-source.txtar`.

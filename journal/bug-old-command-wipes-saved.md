@@ -10,4 +10,4 @@
 
 **Cost.** Their files stay until a new version is published or room is needed, within the bound of two copies.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestTheLastReleasesCommandSparesWhatTheNextHasSaved`.

@@ -10,4 +10,4 @@
 
 **Cost.** A `stat` of each entry, in that case only.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestNoStepDestroysWhatAUserHasMade`.

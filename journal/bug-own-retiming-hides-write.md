@@ -10,4 +10,4 @@
 
 **Cost.** Those files are read twice.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestDoneIsSaidOnlyOfTheDataset`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more listing in a takeover.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestARunThatTakesOverListsTheVaultOnceItHasTheLock`.

@@ -10,4 +10,4 @@
 
 **Cost.** A second survey, if there are strays.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestDoneIsSaidOnlyOfTheDataset`.

@@ -6,8 +6,8 @@
 
 **Cause.** The flag acted even with no receipt.
 
-**Fix.** It acts only where `isCopy` finds most of the receipt's files by name and size, or one of them and the folder's inode number. A repair into somebody's own folder marks that as no copy; that last case has not been tried.
+**Fix.** It acts only where `isCopy` finds most of the receipt's files by name and size, or [the very folder that mete made](bug-one-file-dooms-users-folder.md). A repair into somebody's own folder marks that as no copy.
 
-**Cost.** A copy that has lost most of its files may need `--force`.
+**Cost.** A restored copy that has lost most of its files may need `--force`.
 
-**Test.** The tester's check passes on the real program. The project has no test of its own for this yet.
+**Test.** `TestNoStepDestroysWhatAUserHasMade`.

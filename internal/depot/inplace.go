@@ -20,7 +20,7 @@ import (
 
 // StoredAs returns the job under whose name j's copy is kept at out: a finished job with the same pieces, or else j itself.
 func StoredAs(out string, j *job.Job) *job.Job {
-	if !publishedAlike(out, j) {
+	if !publishedAlike(out, j, dataset.File.Same) {
 		return j
 	}
 	past, err := ReadPast(out)
@@ -40,23 +40,26 @@ func StoredAs(out string, j *job.Job) *job.Job {
 
 // publishedAlike reports whether the copy at out is that of a finished job other than j, and may have the same files.
 // It builds no list of files, and stops at the first that differs.
-func publishedAlike(out string, j *job.Job) bool {
+func publishedAlike(out string, j *job.Job, same func(a, b dataset.File) bool) bool {
 	if past, err := store.ReadOutline(out, nil); err != nil || !past.Published || past.ID == j.ID {
 		return false
 	}
-	return recordsAlike(out, j)
+	return recordsAlike(out, j, same)
 }
 
-// standsAlike is publishedAlike, but also finds the copy's job once that has given way.
+// standsAlike is publishedAlike, but compares modes and links too, and finds the copy's job once that has given way.
 func standsAlike(out string, j *job.Job) bool {
 	jobs, _ := store.Archived(out)
-	return publishedAlike(out, j) || slices.ContainsFunc(jobs, func(a store.ArchivedJob) bool { return a.Stands && recordsAlike(a.Out, j) })
+	same := func(a, b dataset.File) bool {
+		return a.Same(b) && a.Name == b.Name && a.Mode == b.Mode && a.Link == b.Link
+	}
+	return publishedAlike(out, j, same) || slices.ContainsFunc(jobs, func(a store.ArchivedJob) bool { return a.Stands && recordsAlike(a.Out, j, same) })
 }
 
-func recordsAlike(out string, j *job.Job) bool {
+func recordsAlike(out string, j *job.Job, same func(a, b dataset.File) bool) bool {
 	old, err := ReadOutline(out)
 	return err == nil && old.Count == len(j.Files) && !old.mayHavePage(func(p *decodedPage) bool {
-		return !slices.EqualFunc(p.files, j.Files[p.first:min(p.first+len(p.files), len(j.Files))], dataset.File.Same)
+		return !slices.EqualFunc(p.files, j.Files[p.first:min(p.first+len(p.files), len(j.Files))], same)
 	})
 }
 

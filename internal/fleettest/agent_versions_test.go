@@ -78,13 +78,13 @@ func TestAnAgentKeepsTheReleasesThatWereLastInUse(t *testing.T) {
 		"the same bytes under new ETags": {func(k keeper) { k.release("BBBBB") }, "AB", 3},
 		"the same bytes between others":  {func(k keeper) { k.release("BACADAEA") }, "AE", 3},
 		"a file that comes and goes": {func(k keeper) {
-			for round := range 4 {
+			for round := range 6 {
 				k.Vault.Put("scratch", nil)
 				k.AwaitCount(switchedEvent, 2*round+2)
 				k.Must(os.Remove(filepath.Join(k.Dir, DataName, "scratch")))
 				k.AwaitCount(switchedEvent, 2*round+3)
 			}
-		}, "A", 3},
+		}, "A", 4},
 		"a rollback by the operator": {func(k keeper) {
 			k.release("B")
 			k.turnTo("A")
@@ -111,6 +111,20 @@ func TestAnAgentKeepsTheReleasesThatWereLastInUse(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestVersionsThatAnOldRecordLacksCountAsShown(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		note := state.Shown.In(state.Dir(filepath.Join(k.Out, "versions")))
+		old, err := os.ReadFile(note)
+		k.Must(err)
+		k.release("BC")
+		k.Must(os.WriteFile(note, old, 0o600))
+		k.release("D")
+		if _, releases := k.kept(); releases != "BCD" {
+			k.Errorf("it keeps %s", releases)
+		}
+	})
 }
 
 func TestARollbackStandsUntilTheNextRelease(t *testing.T) {

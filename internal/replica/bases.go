@@ -197,6 +197,11 @@ func (r *Replica) withRepairs() []*Replica {
 func Last(out string) *Replica {
 	last, _ := Open(out)
 	if out, err := state.Locate(out); err == nil && (last == nil || !last.Published()) {
+		if leaving := store.Leaving(out); leaving != "" { // the places are tried in the order in which a record moves
+			if r, _ := find(leaving, out); r != nil && len(r.settled) > 0 {
+				return r
+			}
+		}
 		bases, _ := before(out)
 		if at := slices.IndexFunc(bases, func(r *Replica) bool { return r.Published() }); at >= 0 && exists(out) {
 			return bases[at]

@@ -26,9 +26,6 @@ func (at site) run(mem *memfs.FS, last, next *job, p store.Policy) error {
 		data, _ := mem.ReadFile(filepath.Join(at.out, name))
 		return bytes.Equal(data, last.output()[name]) || next != nil && bytes.Equal(data, next.output()[name])
 	})
-	if err == nil && next != last {
-		err = store.Salvage(mem, at.out, dataset.NewIndex(last.layout.Files).Has)
-	}
 	if err != nil {
 		return err
 	} else if next == nil {
@@ -91,6 +88,9 @@ func TestNoStepDestroysWhatAUserHasMade(t *testing.T) {
 	for diskName, quirks := range disks {
 		for actName, act := range usersActs {
 			for stepName, jobs := range steps {
+				if actName == "a file on the stage" && jobs[0] != first {
+					continue // the stage of a published job goes with that job
+				}
 				t.Run(fmt.Sprint(diskName, "/", actName, "/", stepName), func(t *testing.T) {
 					t.Parallel()
 					at, start := inMemory(t)

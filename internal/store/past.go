@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
@@ -47,10 +48,30 @@ func ReadOutline(out string, pages state.PageReader) (Past, error) {
 	return readPast(nil, out, pages, false)
 }
 
+// Leaving names, for ReadPast, the job of the copy at an output if that is on its way into the archive. Otherwise it returns "".
+func Leaving(out string) string {
+	h, err := newHome(disk.OS, out)
+	if err != nil {
+		return ""
+	}
+	left, _ := h.leaving().folder().ReadMemo(state.Job)
+	if current, _ := h.currentReceiptPart(topEntry); left == nil || current == nil || current.job != left.Job {
+		return ""
+	}
+	return h.leaving().dir
+}
+
+func (h home) leaving() home { return home{fs: h.fs, dir: h.path(state.Archiving)} }
+
 func readPast(fsys disk.FS, out string, pages state.PageReader, withJournal bool) (Past, error) {
 	h, err := newHome(fsys, out)
 	if err != nil {
 		return Past{}, err
+	}
+	journals := []home{h}
+	if above := filepath.Dir(h.out); h.out == state.Archiving.In(above) && filepath.Ext(above) == ".mete" { // see Leaving. The journal moves after the memo
+		h.dir = h.out
+		journals = []home{{fs: h.fs, dir: above}, h}
 	}
 	var job *state.Memo
 	if pages == nil {
@@ -73,8 +94,8 @@ func readPast(fsys disk.FS, out string, pages state.PageReader, withJournal bool
 		return Past{}, fmt.Errorf("no intact record of %s in %s; sync it with mete get first: %w", out, h.dir, os.ErrNotExist)
 	}
 	past := newHistory()
-	if withJournal {
-		if past, err = h.readHistory(state.NewFramer(job.Job), dataset.MaxPieces); err != nil {
+	for i := 0; withJournal && i < len(journals) && past.end == 0; i++ {
+		if past, err = journals[i].readHistory(state.NewFramer(job.Job), dataset.MaxPieces); err != nil {
 			return Past{}, err
 		}
 	}
