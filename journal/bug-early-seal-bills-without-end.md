@@ -13,3 +13,5 @@ change, and only a read can, so there the wait goes on doubling.
 **Cost.** A file whose bytes change under an unchanged ETag, over 17 hours after its seal, needs `mete sync`.
 
 **Test.** `TestTheBillForASealThatIsAheadOfItsUploadEnds`.
+
+**Elsewhere.** A stale piece that was read before its page of the table came stayed on record as saved. The agent then took no snapshot, and so did not watch the file for a change. Such a piece now counts as lacking.

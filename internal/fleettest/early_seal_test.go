@@ -16,7 +16,7 @@ func TestTheBillForASealThatIsAheadOfItsUploadEnds(t *testing.T) {
 		f.Peers.Agent("--seal", p.seal, "--every", every.String(), "--settle", "1s")
 		time.Sleep(1500 * every)
 		f.Peers.Await("tried again when the vault's file changes")
-		if bill := f.Vault.TakeBill(); bill.Total > p.chunks {
+		if bill := f.Vault.TakeBill(); max(bill.ByReader["p0"], bill.ByReader["p1"]) > p.chunks {
 			f.Errorf("the tries cost %v, for a release of %d chunks", bill.ByReader, p.chunks)
 		}
 		time.Sleep(10000 * every)

@@ -13,6 +13,7 @@ import (
 	"mete/internal/protocol/verify"
 	"mete/internal/resolve"
 	"mete/internal/source"
+	"mete/internal/store"
 )
 
 // An Upload is a sealed release that the vault may not serve yet: its publisher is still at work, or a cache has older files.
@@ -160,9 +161,15 @@ func readProgress(out string) (past depot.Past, lacks []bool) {
 		return past, nil
 	}
 	lacks = slices.Repeat([]bool{true}, past.Job.Layout.Pieces())
+	table, _ := store.ReadTable(out)
+	pages, _ := past.Job.Pages()
 	for _, p := range past.Pieces {
-		if p.Settled && p.Index < len(lacks) {
-			lacks[p.Index] = false
+		if !p.Settled || p.Index >= len(lacks) {
+			continue
+		}
+		if lacks[p.Index] = false; table != nil && p.Index < pages { // a read is saved before its page has come, and may then prove stale
+			roots := past.Job.SealedRoots(p.Index, table)
+			lacks[p.Index] = roots != nil && job.JoinRoots(roots) != p.Root
 		}
 	}
 	return past, lacks
