@@ -46,6 +46,7 @@ func (a *agent) step(ctx context.Context) error {
 	if s.same(a.syncing) {
 		a.Log.Info("listed the vault; nothing has changed")
 		a.syncing.marker, a.unsettled = s.marker, 0
+		a.syncing.sealFile.Store(new(s.listing.SealFile))
 		if a.urged {
 			poke(a.again)
 		}

@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -103,7 +105,26 @@ func (s *sealer) list(ctx context.Context) (l source.Listing, err error) {
 	if source.Fatal(err) && s.from != "" {
 		err = fmt.Errorf("%w; %s", err, orOffline)
 	}
+	l.Files = s.withoutLastSeal(l.Files)
 	return l, err
+}
+
+// withoutLastSeal drops from a listing the seal that is about to be replaced, if the tree has it. No peer could get that as it is now.
+// Unless --from shows it to be that very file, it is known by its size and the end of its path.
+func (s *sealer) withoutLastSeal(files []dataset.File) []dataset.File {
+	last, err := os.Stat(s.out)
+	if err != nil {
+		return files
+	}
+	out, _ := filepath.Abs(s.out)
+	return slices.DeleteFunc(files, func(f dataset.File) bool {
+		if !f.Mode.IsRegular() || filepath.Base(f.Name) != filepath.Base(out) {
+			return false
+		} else if own, err := os.Stat(filepath.Join(s.from, f.Name)); err == nil && s.from != "" {
+			return os.SameFile(own, last)
+		}
+		return f.Size > 0 && f.Size == last.Size() && strings.HasSuffix(out, "/"+f.Name)
+	})
 }
 
 func (s *sealer) changedSince(ctx context.Context, before source.Listing) (bool, error) {

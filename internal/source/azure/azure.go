@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
@@ -151,14 +150,6 @@ func explain(err error) error {
 	r := backend.Refused(answer.RawResponse)
 	if r.Code = answer.ErrorCode; advice[r.Code] != "" {
 		r.Fatal = fmt.Errorf("%w; %s", backend.ErrDenied, advice[r.Code])
-	} else if r.Status == http.StatusForbidden && signedLongAgo(answer.RawResponse.Request) {
-		r.Fatal = nil
 	}
 	return r
-}
-
-// signedLongAgo reports whether a request's signature may have lapsed on the way, as when the peer was paused. Azure allows 15 minutes.
-func signedLongAgo(req *http.Request) bool {
-	signed, err := http.ParseTime(req.Header.Get("X-Ms-Date"))
-	return err == nil && time.Since(signed) > 10*time.Minute
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
@@ -135,5 +136,24 @@ func TestARenewedFileOfCredentialsIsRead(t *testing.T) {
 	Must(t, os.WriteFile(file, []byte(connection+Secret), 0o600))
 	if _, err := src.Stat(t.Context(), ""); !source.Absent(err) {
 		t.Errorf("with the new token: %v", err)
+	}
+}
+
+func TestRequestsAreSignedByTheStoresClock(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{20 * time.Minute, -48 * time.Hour} {
+		for status, want := range map[int]error{404: source.ErrNotFound, 403: source.ErrDenied} {
+			endpoint := Listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				now, answer := time.Now().Add(skew).UTC(), status
+				if signed, _ := http.ParseTime(r.Header.Get("X-Ms-Date")); now.Sub(signed).Abs() > 15*time.Minute || len(r.Header["X-Ms-Date"]) != 1 {
+					answer = 403
+				}
+				Canned(answer, "", "Date", now.Format(http.TimeFormat))(w, r)
+			}))
+			o := source.Options{CredentialsFile: TempFile(t, "AccountName=test;AccountKey=YQ==;BlobEndpoint="+endpoint), Dial: OnlyLoopback(t)}
+			if _, err := ListToTheEnd(t, MustNew(t, "az://box/a", o)); !errors.Is(err, want) {
+				t.Errorf("with the store %v ahead, its %d gave %v", skew, status, err)
+			}
+		}
 	}
 }

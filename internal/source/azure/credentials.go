@@ -40,6 +40,7 @@ var (
 func connect(name string, o backend.Options, client *objects.Client) (*container.Client, error) {
 	options := &container.ClientOptions{}
 	options.Transport, options.Retry.MaxRetries = transport{client}, -1 // every attempt must be charged
+	options.PerCallPolicies = []policy.Policy{new(dater)}
 	fromString := func(connection string) (*container.Client, error) {
 		connection = strings.TrimSpace(connection)
 		c, err := container.NewClientFromConnectionString(connection, name, options)

@@ -44,6 +44,10 @@ func Denied(err error) bool {
 // ErrNoListing marks List's fatal error if a tree's top folder gives no listing at all. A seal may name its files all the same.
 var ErrNoListing = errors.New("the vault gives no listing")
 
+// ErrPartDenied marks List's denial of something in a tree whose top could be listed. So the URL and the credentials
+// are right, and an upload may be under way: rsync keeps each new folder closed until it has filled it.
+var ErrPartDenied = errors.New("a part of the tree is denied")
+
 // ErrProxyDenied is final. It says nothing about what the vault holds.
 var ErrProxyDenied error = proxyDenial{}
 

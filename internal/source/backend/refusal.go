@@ -14,6 +14,7 @@ type Refusal struct {
 	Status     int
 	Code       string // the vault's own name for the error, if it has one
 	RetryAfter time.Duration
+	Throttled  bool     // the vault asks for fewer requests, though its status does not say so
 	Fatal      error    // nil if the refusal may pass
 	At         *url.URL // where any redirects ended, if a web server refused
 }
@@ -63,7 +64,8 @@ func RefusedWith(err error, status int) bool {
 
 // Busy reports whether the vault has asked for fewer requests.
 func Busy(err error) bool {
-	return RefusedWith(err, http.StatusTooManyRequests) || RefusedWith(err, http.StatusServiceUnavailable)
+	r, ok := errors.AsType[*Refusal](err)
+	return ok && (r.Throttled || r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable)
 }
 
 // Vanished turns "not found" into a change, for a file that was listed before.

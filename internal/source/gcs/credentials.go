@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/google"
@@ -21,44 +22,84 @@ import (
 
 const scope = "https://www.googleapis.com/auth/devstorage.read_only"
 
-// tokens finds where a peer's tokens come from. It returns nil if the peer has no credentials, which a public bucket does not need.
-type tokens func() oauth2.TokenSource
+// tokens are a peer's. The library keeps each until it reckons that it has lapsed, so only a new supply can drop one.
+type tokens struct {
+	find    finder
+	current atomic.Pointer[supply]
+}
 
-// newTokens takes credentials from a file. With none it uses Google's default credentials, but only for Google's own endpoint.
-func newTokens(file string, atGoogle bool, client *http.Client) (tokens, error) {
+// A finder returns a new source of tokens, or nil if the peer has no credentials, which a public bucket does not need.
+type finder func() oauth2.TokenSource
+
+// A supply gives tokens until the store refuses one.
+type supply struct {
+	source  func() oauth2.TokenSource
+	onTrial atomic.Bool // it follows a refusal, and the store has yet to take a token of it
+}
+
+func newTokens(file string, atGoogle bool, client *http.Client) (*tokens, error) {
+	find, err := newFinder(file, atGoogle, client)
+	if err != nil {
+		return nil, err
+	}
+	t := &tokens{find: find}
+	t.current.Store(&supply{source: sync.OnceValue(find)})
+	return t, nil
+}
+
+// mayHaveLapsed takes the status of the store's answer to a token. It reports whether the token was refused, and a new one may not be.
+func (t *tokens) mayHaveLapsed(from *supply, token *oauth2.Token, status int) bool {
+	if status != http.StatusUnauthorized {
+		from.onTrial.Store(false)
+		return false
+	}
+	next := &supply{source: sync.OnceValue(t.find)}
+	next.onTrial.Store(true)
+	t.current.CompareAndSwap(from, next)
+	return !from.onTrial.Load() || !token.Valid()
+}
+
+// newFinder takes credentials from a file. With none it uses Google's default credentials, but only for Google's own endpoint.
+func newFinder(file string, atGoogle bool, client *http.Client) (finder, error) {
 	ctx := context.WithValue(context.Background(), oauth2.HTTPClient, client)
 	if file == "" && atGoogle {
 		file = os.Getenv("GOOGLE_APPLICATION_CREDENTIALS")
 	}
 	if file == "" {
-		return sync.OnceValue(func() oauth2.TokenSource {
+		return func() oauth2.TokenSource {
 			if !atGoogle {
 				return nil
 			} else if found, err := google.FindDefaultCredentials(ctx, scope); err == nil {
 				return found.TokenSource
 			}
 			return nil
-		}), nil
+		}, nil
 	}
 	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, backend.UnreadableCredentials(err)
 	}
-	//lint:ignore SA1019 The call is deprecated for files from strangers. This one is the operator's own, and may be of any type.
-	found, err := google.CredentialsFromJSON(ctx, text, scope)
-	if err != nil {
+	find := func() oauth2.TokenSource {
+		//lint:ignore SA1019 The call is deprecated for files from strangers. This one is the operator's own, and may be of any type.
+		found, err := google.CredentialsFromJSON(ctx, text, scope)
+		if err != nil {
+			return nil
+		}
+		return found.TokenSource
+	}
+	if find() == nil {
 		return nil, errors.New("the file in --credentials or GOOGLE_APPLICATION_CREDENTIALS must hold Google's JSON credentials, such as a service account's key")
 	}
-	return func() oauth2.TokenSource { return found.TokenSource }, nil
+	return find, nil
 }
 
 // get returns a fresh token, or nil if there are no credentials. The library takes no context, so its request may outlive the call.
-func (t tokens) get(ctx context.Context) (*oauth2.Token, error) {
+func (s *supply) get(ctx context.Context) (*oauth2.Token, error) {
 	var token *oauth2.Token
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		if source := t(); source != nil {
+		if source := s.source(); source != nil {
 			token, err = source.Token()
 		}
 		done <- err

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ type store struct {
 	client  *objects.Client
 	objects string // the URL of the bucket's objects
 	payer   string // the project that is billed, if the reader pays
-	tokens  tokens
+	tokens  *tokens
 }
 
 // New takes "BUCKET/NAME". The name is not percent-encoded.
@@ -151,22 +152,30 @@ func (s *store) get(ctx context.Context, path string, query url.Values, off, n i
 	if query.Has("alt") { // or an object that is stored compressed comes unpacked, and whole
 		req.Header.Set("Accept-Encoding", "gzip")
 	}
-	token, err := s.tokens.get(ctx)
+	supply := s.tokens.current.Load()
+	token, err := supply.get(ctx)
 	if err != nil {
 		return nil, backend.Mark(err, backend.ErrNotSent)
 	} else if token != nil {
 		token.SetAuthHeader(req)
 	}
 	resp, err := s.client.Send(req, off, n)
-	if err != nil || resp.StatusCode < http.StatusMultipleChoices {
-		return resp, err
+	if err != nil {
+		return nil, err
+	}
+	lapsed := token != nil && s.tokens.mayHaveLapsed(supply, token, resp.StatusCode)
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return resp, nil
 	}
 	r := refusal(resp, token == nil)
-	if r.Status == http.StatusUnauthorized && token != nil && !token.Valid() { // it lapsed on the way, as when the peer was paused
+	if lapsed {
 		r.Fatal = nil
 	}
 	return nil, r
 }
+
+// rateLimit matches the reasons for which a 403 is a throttle.
+var rateLimit = regexp.MustCompile(`"reason"\s*:\s*"((?:userR|r)ateLimitExceeded)"`)
 
 // refusal closes an answer. Only the store's message tells some causes apart. It is not passed on, as it may quote the request.
 func refusal(resp *http.Response, anonymous bool) *backend.Refusal {
@@ -176,6 +185,10 @@ func refusal(resp *http.Response, anonymous bool) *backend.Refusal {
 		return r
 	}
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, 4<<10))
+	if m := rateLimit.FindSubmatch(body); m != nil {
+		r.Code, r.Throttled, r.Fatal = string(m[1]), true, nil
+		return r
+	}
 	advice := "check that this peer's account may get and list the bucket's objects"
 	switch message := strings.ToLower(string(body)); {
 	case strings.Contains(message, "requester pays"):

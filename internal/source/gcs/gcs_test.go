@@ -37,7 +37,9 @@ func crcOf(data []byte) dataset.Checksum {
 
 var mock = Mock{
 	Store: func(t *testing.T, s *Objects, endpoint string) Store {
-		issuer := Canned(200, `{"access_token":"`+Secret+`","expires_in":3600}`, "Content-Type", "application/json")
+		issuer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			Canned(200, `{"access_token":"`+r.FormValue("refresh_token")+`","expires_in":3600}`, "Content-Type", "application/json")(w, r)
+		})
 		st := s.Store("gs://bucket/", source.Options{Endpoint: endpoint, CredentialsFile: credentials(t, issuer), Dial: OnlyLoopback(t)})
 		st.Sum = crcOf
 		return st
@@ -164,5 +166,41 @@ func TestASumThatTheListingLacksIsAskedFor(t *testing.T) {
 		if sum, err := source.Confirm(t.Context(), src, MustList(t, src)[0]); err != nil || sum != dataset.NewChecksum(dataset.CRC32C, "01020304") {
 			t.Errorf("an object of %d bytes is held to %v, with the error %v", size, sum, err)
 		}
+	}
+}
+
+func TestOnlyARateLimitMakesADenialPass(t *testing.T) {
+	t.Parallel()
+	for reason, passes := range map[string]bool{"rateLimitExceeded": true, "userRateLimitExceeded": true, "forbidden": false} {
+		_, err := mock.At(t, "a", Canned(403, `{"error":{"errors":[{"reason": "`+reason+`"}]}}`)).Open(t.Context(), dataset.File{Size: 1}, 0, 1)
+		if source.Fatal(err) == passes || backend.Busy(err) != passes || !backend.Unbilled(err) {
+			t.Errorf("%s: %v", reason, err)
+		}
+	}
+}
+
+func TestOnlyTheRefusalOfANewTokenIsFinal(t *testing.T) {
+	t.Parallel()
+	var issued, oldestValid atomic.Int64
+	issuer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		Canned(200, fmt.Sprintf(`{"access_token":"%d","expires_in":3600}`, issued.Add(1)), "Content-Type", "application/json")(w, r)
+	})
+	src := MustNew(t, "gs://bucket/a", source.Options{Dial: OnlyLoopback(t), CredentialsFile: credentials(t, issuer),
+		Endpoint: Listen(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var token int64
+			if fmt.Sscanf(r.Header.Get("Authorization"), "Bearer %d", &token); token < oldestValid.Load() {
+				w.WriteHeader(401)
+			}
+			fmt.Fprint(w, `{"name":"a","size":"1","generation":"1"}`)
+		}))})
+	for want := range int64(3) {
+		oldestValid.Store(want + 1)
+		if _, err := ListToTheEnd(t, src); err != nil || issued.Load() != want+1 {
+			t.Fatalf("after %d lapses and %d tokens: %v", want, issued.Load(), err)
+		}
+	}
+	oldestValid.Store(1000)
+	if _, err := ListToTheEnd(t, src); !errors.Is(err, source.ErrDenied) || issued.Load() != 4 {
+		t.Errorf("with every token refused, and %d issued: %v", issued.Load(), err)
 	}
 }

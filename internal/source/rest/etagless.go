@@ -18,10 +18,18 @@ const (
 	AnyQuery = "?(any)"
 )
 
+const postdatedMark = "postdated:"
+
+// Postdated returns the version of a file whose ETag is weak only because its mtime lies in the future.
+// It is trusted as any mtime is. If-Match would refuse it, so only the answers are held to it.
+func Postdated(etag string) string { return postdatedMark + strings.TrimPrefix(etag, "W/") }
+
+func isPostdated(version string) bool { return strings.HasPrefix(version, postdatedMark) }
+
 // Matchable returns the ETag that a read of f can send in If-Match, if there is one.
 func Matchable(f dataset.File) (etag string, ok bool) {
 	etag, _ = ETagOf(f)
-	return etag, backend.Pinned(f) && etag != NoETag && etag != AnyETag
+	return etag, backend.Pinned(f) && etag != NoETag && etag != AnyETag && !isPostdated(etag)
 }
 
 // CheckNamed refuses a file if neither the vault nor a hash says which bytes are meant, so that its reads could blend two.

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,8 @@ func AtEnd(r io.Reader) error {
 var errNotEmpty = fmt.Errorf("%w: its answer to HEAD says that the file is empty, but it is not; have the server give the file's own Content-Length", backend.ErrUnsupported)
 
 // ConfirmEmpty checks a file whose HEAD gave no bytes. get asks for the first, which costs no chunk if there is none.
-func ConfirmEmpty(ctx context.Context, get func(byteRange string) (io.ReadCloser, error)) error {
+// If one comes, size repeats the HEAD, to tell a file that is being uploaded from a broken server.
+func ConfirmEmpty(ctx context.Context, get func(byteRange string) (io.ReadCloser, error), size func() (int64, error)) error {
 	body, err := backend.Insist(ctx, func() (io.ReadCloser, error) { return get(RangeHeader(0, 1)) })
 	if backend.RefusedWith(err, http.StatusRequestedRangeNotSatisfiable) {
 		return nil
@@ -96,8 +98,12 @@ func ConfirmEmpty(ctx context.Context, get func(byteRange string) (io.ReadCloser
 		return err
 	}
 	defer body.Close()
-	if err = AtEnd(body); errors.Is(err, errTooLong) {
-		return errNotEmpty
+	if err = AtEnd(body); !errors.Is(err, errTooLong) {
+		return err
 	}
-	return err
+	now, err := backend.Insist(ctx, size)
+	if backend.Absent(err) || err == nil && now > 0 {
+		return backend.ErrUnsteady
+	}
+	return cmp.Or(err, errNotEmpty)
 }

@@ -33,7 +33,7 @@ func (s *Bucket) explain(err error) error {
 	_, passing := retry.DefaultRetryableErrorCodes[r.Code]
 	switch {
 	case throttled, passing, r.Code == "RequestTimeTooSkewed":
-		r.Fatal = nil
+		r.Fatal, r.Throttled = nil, throttled
 	case r.Code == "ExpiredToken":
 		r.Fatal = nil
 		s.credentials.expire()

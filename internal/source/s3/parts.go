@@ -191,13 +191,27 @@ func (s *Bucket) headPart(ctx context.Context, f dataset.File, number, count int
 		in.ChecksumMode = types.ChecksumModeEnabled
 	}
 	answer, err := call(ctx, s, (*s3.Client).HeadObject, in)
+	if err == nil && quoted(answer.ETag) != f.Version { // some stores give each part an ETag of its own
+		if err := s.checkUnreplaced(ctx, f); err != nil {
+			return part{}, err
+		}
+	}
 	switch {
-	case err == nil && quoted(answer.ETag) != f.Version:
-		return part{}, backend.ErrUnsteady
 	case backend.Fatal(err), err == nil && (int(aws.ToInt32(answer.PartsCount)) != count || aws.ToInt64(answer.ContentLength) < 1):
 		return part{}, errNoParts
 	case err != nil:
 		return part{}, err
 	}
 	return partOf(answer.ContentLength, answer.ChecksumSHA256), nil
+}
+
+// checkUnreplaced returns ErrUnsteady if an object no longer has its ETag.
+func (s *Bucket) checkUnreplaced(ctx context.Context, f dataset.File) error {
+	whole, err := backend.Insist(ctx, func() (*s3.HeadObjectOutput, error) {
+		return call(ctx, s, (*s3.Client).HeadObject, &s3.HeadObjectInput{Bucket: &s.bucket, Key: new(s.keyOf(f))})
+	})
+	if backend.Absent(err) || err == nil && quoted(whole.ETag) != f.Version {
+		return backend.ErrUnsteady
+	}
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -113,5 +114,22 @@ func TestAnUploadWhosePartNumbersHaveGapsIsLeftAsItWasListed(t *testing.T) {
 		if found, err := src.Traits().Uploads(t.Context(), MustList(t, src)); len(found) > 0 || err != nil {
 			t.Errorf("with the list allowed (%t), it found %d uploads: %v", mayList, len(found), err)
 		}
+	}
+}
+
+func TestAPartMayHaveAnETagOfItsOwn(t *testing.T) {
+	t.Parallel()
+	store := Uploads{"key": {Data: []byte("four parts"), Parts: []int{3}}}
+	want := MustList(t, MustNew(t, "s3://vault/key", ServeS3(t, store)))[0]
+	got := MustList(t, MustNew(t, "s3://vault/key", ServeS3(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		if store.ServeHTTP(answer, r); r.URL.Query().Has("partNumber") {
+			answer.Header().Set("ETag", `"`+SomeMD5+`"`)
+		}
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+	}))))[0]
+	if got != want || got.Checksum.Parts() != "3" {
+		t.Errorf("listed %+v, want %+v", got, want)
 	}
 }

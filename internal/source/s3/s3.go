@@ -155,6 +155,9 @@ func (s *Bucket) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 			return nil, err
 		}
 		return object.Body, nil
+	}, func() (int64, error) {
+		now, err := s.describe(ctx, f, false)
+		return now.Size, err
 	}))
 }
 

@@ -137,7 +137,8 @@ func (m Mock) At(t *testing.T, path string, h http.HandlerFunc) source.Source {
 // Suite adds to the plain Suite the checks that need a store which misbehaves.
 func (m Mock) Suite(t *testing.T) {
 	Suite(t, m.Start)
-	for name, check := range map[string]func(*testing.T){"exact meter": m.conformMeter, "redirects": m.conformRedirects, "no listing": m.conformNoListing, "quiet errors": m.conformErrors} {
+	for name, check := range map[string]func(*testing.T){"exact meter": m.conformMeter, "redirects": m.conformRedirects, "no listing": m.conformNoListing, "quiet errors": m.conformErrors,
+		"renewed credentials": m.conformRenewal, "throttles": m.conformThrottles} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			check(t)
@@ -198,6 +199,31 @@ func (m Mock) conformErrors(t *testing.T) {
 	_, dropped := m.At(t, "tree/", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }).List(t.Context())
 	if !errors.Is(denied, source.ErrDenied) || dropped == nil || source.Fatal(dropped) || strings.Contains(fmt.Sprint(denied, dropped), Secret) {
 		t.Errorf("a denial: %v; a hang-up: %v", denied, dropped)
+	}
+}
+
+// conformRenewal begins with credentials whose secret has lapsed.
+func (m Mock) conformRenewal(t *testing.T) {
+	st := m.Start(t)
+	st.Put("file", []byte("data"))
+	valid, err := os.ReadFile(st.Options.CredentialsFile)
+	Must(t, err)
+	Must(t, os.WriteFile(st.Options.CredentialsFile, bytes.ReplaceAll(valid, []byte(Secret), []byte("lapsed")), 0o600))
+	src := MustNew(t, st.URL+"file", st.Options)
+	if _, err := ListToTheEnd(t, src); !errors.Is(err, source.ErrDenied) {
+		t.Fatalf("with the old credentials: %v", err)
+	}
+	Must(t, os.WriteFile(st.Options.CredentialsFile, valid, 0o600))
+	if _, err := ListToTheEnd(t, src); err != nil {
+		t.Errorf("with the new credentials: %v", err)
+	}
+}
+
+func (m Mock) conformThrottles(t *testing.T) {
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+		if _, err := m.At(t, "tree/", Canned(status, "")).List(t.Context()); !backend.Busy(err) || source.Fatal(err) {
+			t.Errorf("%d: %v", status, err)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/source"
+	"mete/internal/source/backend"
 )
 
 // Any change shows in the first page on which the listings differ, and a source that
@@ -66,5 +67,31 @@ func conformSigns(t *testing.T, st Store) {
 		if present := MustPeek(t, src, p); absent != (dataset.Hash{}) || present == absent || present != MustPeek(t, src, p) {
 			t.Errorf("%s: %x, then %x", name, absent, present)
 		}
+	}
+}
+
+// What is not selected may change at any time. Two listings must agree all the same, and so must a Peek.
+func conformSelection(t *testing.T, st Store) {
+	st.Put("tree/a", []byte("a"))
+	ctx := backend.WithWanted(t.Context(), func(name string) bool { return name == "a" })
+	src := MustNew(t, st.URL+"tree/", st.Options)
+	var was []source.Page
+	for size := range 2 {
+		st.Put("tree/b.tmp", RandomBytes(1+size))
+		st.Put(fmt.Sprint("tree/logs/", size), []byte("log"))
+		for _, p := range was {
+			if MustPeek(t, src, p) != p.Sum {
+				t.Errorf("%+v is said to have changed", p)
+			}
+		}
+		l, err := src.List(ctx)
+		if Must(t, err); was != nil && !slices.EqualFunc(was, l.Pages, func(a, b source.Page) bool { return a.Sum == b.Sum }) {
+			t.Errorf("the pages were %+v, and are %+v", was, l.Pages)
+		}
+		was = l.Pages
+	}
+	st.Put("tree/a", []byte("ab"))
+	if !slices.ContainsFunc(was, func(p source.Page) bool { return MustPeek(t, src, p) != p.Sum }) {
+		t.Error("no page shows the change of a selected file")
 	}
 }

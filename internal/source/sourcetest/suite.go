@@ -43,7 +43,7 @@ func Suite(t *testing.T, start func(*testing.T) Store) {
 		"many files": conformManyFiles, "seal": conformSeal, "change": conformChange,
 		"missing": conformMissing, "concurrent reads": conformConcurrent,
 		"hidden files": conformHidden, "empty folders": conformEmptyFolders, "pages": conformPages, "signs": conformSigns,
-		"unpinned reads": conformUnpinned, "documents": conformDocument,
+		"unpinned reads": conformUnpinned, "documents": conformDocument, "selections": conformSelection,
 	}
 	for name, check := range checks {
 		t.Run(name, func(t *testing.T) {

@@ -83,12 +83,30 @@ func unaskedPage(asked *url.URL, h http.Header) bool {
 // pageName matches .htm, .html, .xhtml and their like, but not .heightmap.
 var pageName = regexp.MustCompile(`(?i)\.[a-z]?htm[^./]*$`)
 
+// moment is how far from a server's clock the mtime of a file that was just written may be.
+const moment = 2 * time.Second
+
 // justWritten reports whether an ETag may be weak only because its file is new,
 // as Apache's are for a second.
 func justWritten(h http.Header) bool {
 	modified, errModified := http.ParseTime(h.Get("Last-Modified"))
 	now, errNow := http.ParseTime(h.Get("Date"))
-	return strings.HasPrefix(h.Get("ETag"), "W/") && errModified == nil && errNow == nil && now.Sub(modified).Abs() <= 2*time.Second
+	return strings.HasPrefix(h.Get("ETag"), "W/") && errModified == nil && errNow == nil && now.Sub(modified).Abs() <= moment
+}
+
+// apacheWeakETag ends in a file's mtime, in microseconds.
+var apacheWeakETag = regexp.MustCompile(`^W/"(?:[0-9a-f]+-){1,2}([0-9a-f]{13,14})"$`)
+
+// futureTime returns the mtime of a file that is dated ahead of Apache's clock, or zero.
+// Until then Apache gives it a weak ETag, and the present as its Last-Modified.
+func futureTime(h http.Header) time.Time {
+	if m := apacheWeakETag.FindStringSubmatch(h.Get("ETag")); m != nil && justWritten(h) {
+		micros, _ := strconv.ParseInt(m[1], 16, 64)
+		if at := time.Unix(micros/1e6, 0); at.Sub(rest.LastModified(h)) > moment {
+			return at
+		}
+	}
+	return time.Time{}
 }
 
 func encodingOf(h http.Header) string {

@@ -27,10 +27,11 @@ var (
 
 // A page is what matters of an HTML document.
 type page struct {
-	title string
-	links []link
-	has   map[atom.Atom]bool // its elements
-	ended bool               // its last tag is </html>
+	title    string
+	links    []link
+	has      map[atom.Atom]bool // its elements
+	lighttpd bool               // it has the table of that server, whose script only sorts the rows
+	ended    bool               // its last tag is </html>
 }
 
 type link struct{ href, text string }
@@ -53,6 +54,8 @@ func scanPage(body []byte) page {
 				text = &p.links[len(p.links)-1].text
 			} else if t.DataAtom == atom.Title && !p.has[atom.Title] {
 				text = &p.title
+			} else if t.DataAtom == atom.Table && slices.Contains(t.Attr, html.Attribute{Key: "summary", Val: "Directory Listing"}) {
+				p.lighttpd = true
 			}
 			p.has[t.DataAtom], p.ended = true, false
 		}
@@ -79,7 +82,7 @@ func parseIndex(body []byte, folder *url.URL) ([]entry, error) {
 			found[name] = bareEntry(name)
 		}
 	}
-	if len(found) == 0 && p.has[atom.Script] {
+	if len(found) == 0 && p.has[atom.Script] && !p.lighttpd {
 		return nil, errors.New("its index is empty, but may be filled in by a script")
 	}
 	entries := []entry{}

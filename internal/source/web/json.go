@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -64,6 +65,9 @@ var errNotJSON = fmt.Errorf("%w; %s", errNoIndex, listingAdvice)
 // parseJSON calls add for each entry of a listing.
 func parseJSON(h http.Header, body *bufio.Reader, add func(entry) error) error {
 	start, _ := body.Peek(len(emptyNginxFolder) + 1)
+	if emptyOnCaddy(h, start) {
+		return nil
+	}
 	ofNginx, ofCaddy, count := string(start) == emptyNginxFolder, false, 0
 	others, err := readNginxLines(body, func(e entry) error { count++; return add(e) })
 	if others == nil {
@@ -122,6 +126,14 @@ func decodeArray(body io.Reader, visit func(jsonEntry) error) (size int64, err e
 }
 
 const emptyNginxFolder = "[\r\n\r\n]"
+
+// emptyOnCaddy reports whether an answer, of which start is the first bytes, is Caddy's for an empty folder.
+// Its newer versions write that as null, and date it. A stored file would have an ETag, or offer ranges.
+func emptyOnCaddy(h http.Header, start []byte) bool {
+	whole := strings.TrimSuffix(string(start), "\n")
+	return (whole == "null" || whole == "[]") && slices.Contains(h.Values("Server"), "Caddy") &&
+		h.Get("ETag")+h.Get("Accept-Ranges") == "" && strings.HasPrefix(h.Get("Content-Type"), "application/json")
+}
 
 // isFile reports whether an empty listing is really a file that holds "[]". A server gives a
 // time and an ETag only with a file. A cache may add them to a listing, but leaves nginx's own spelling of it.

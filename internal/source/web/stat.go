@@ -26,6 +26,9 @@ func (s *Server) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error
 	if !rest.StrongETag(resp.Header.Get("ETag")) && !justWritten(resp.Header) && !dated {
 		return backend.Unversioned, nil // a fallback page, which may differ each time
 	}
+	if !futureTime(resp.Header).IsZero() {
+		resp.Header.Del("Last-Modified")
+	}
 	etag := strings.TrimPrefix(resp.Header.Get("ETag"), "W/")
 	return backend.SumOf(s.object(f, resp.Request.URL), resp.ContentLength, etag, resp.Header.Get("Last-Modified")), nil
 }
@@ -80,7 +83,7 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 	}
 	if !f.Seal {
 		own, _ := strconv.ParseInt(resp.Header.Get("Mete-Mtime"), 10, 64)
-		f.ModTime = cmp.Or(own, rest.ModTime(resp.Header))
+		f.ModTime = cmp.Or(own, dataset.ModTimeOf(futureTime(resp.Header)), rest.ModTime(resp.Header))
 		if s.tree {
 			f.Mode = cmp.Or(f.Mode, modeIn(resp.Header))
 		} else if f.Name == "" {
@@ -131,6 +134,8 @@ func (s *Server) withoutETag(f dataset.File, h http.Header) dataset.File {
 	switch modified := rest.LastModified(h); {
 	case s.options.IgnoreETags && !f.Seal:
 		f.Version, f.Dated = rest.AnyETag, true
+	case !futureTime(h).IsZero():
+		f.Version, f.Dated = rest.Postdated(f.Version), true
 	case !rest.StrongETag(f.Version) && !justWritten(h) && !modified.IsZero() && encodingOf(h) == "" && (!f.Seal || f.Version == ""):
 		f.Version = rest.NoETag
 		f = rest.WithTime(f, modified)
@@ -145,5 +150,12 @@ func (s *Server) confirmEmpty(ctx context.Context, f dataset.File) error {
 			return nil, err
 		}
 		return resp.Body, nil
+	}, func() (int64, error) {
+		resp, err := s.askAbout(ctx, s.locate(f), http.Header{}, false)
+		if err != nil {
+			return 0, err
+		}
+		resp.Body.Close()
+		return resp.ContentLength, nil
 	}))
 }
