@@ -1,7 +1,9 @@
 package fleettest
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -162,4 +164,36 @@ func TestASealInTheTreeDoesNotNameTheLast(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A connection that was made before the move stands for one to the old server, which never gets the new file.
+func TestAnAgentLeavesAServerThatTheNameHasLeft(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, s := f.Peers[0], newSite(f, asNginx)
+		var moved atomic.Bool
+		type movedKey struct{}
+		listener, err := f.Net.Machine("127.0.0.2").Listen("127.0.0.2:80")
+		f.Must(err)
+		server := &http.Server{
+			ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+				return context.WithValue(ctx, movedKey{}, moved.Load())
+			},
+			Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Context().Value(movedKey{}) == false && r.URL.Path == "/vault/" {
+					w.Header().Set("Content-Type", "application/json")
+					fmt.Fprint(w, `[{"name":"old","type":"directory"}]`)
+				} else {
+					s.serve(w, r, nil)
+				}
+			})}
+		go server.Serve(listener)
+		defer server.Close()
+		s.put("old/a", Chunks(2, "a"))
+		p.Start("agent", "http://127.0.0.2/vault/", quickLooks...)
+		p.AwaitCurrent()
+		first := f.Vault.Sum()
+		s.put("b", Chunks(2, "b"))
+		moved.Store(true)
+		p.AwaitCurrent(first)
+	})
 }

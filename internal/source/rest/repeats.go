@@ -41,13 +41,14 @@ var ErrRepeated = errors.New("the vault's answer is the same as its answer to an
 
 // A repeatGuard is a transport that never takes one request's answer for another's.
 type repeatGuard struct {
-	kept, single *http.Transport // single makes a connection for each request
+	kept   *pool
+	single *http.Transport // makes a connection for each request
 }
 
 func guardRepeats(t *http.Transport) *repeatGuard {
-	g := &repeatGuard{kept: t.Clone(), single: t.Clone()}
+	g := &repeatGuard{kept: &pool{current: t.Clone()}, single: t.Clone()}
 	g.single.DisableKeepAlives = true
-	g.kept.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+	g.kept.current.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := t.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
@@ -93,7 +94,7 @@ func (g *repeatGuard) sendKept(r *http.Request, read read) (*http.Response, erro
 		}
 		e.conn.lastAsked = asked
 	}}))
-	resp, err := g.kept.RoundTrip(traced)
+	resp, err := g.kept.take().RoundTrip(traced)
 	if err != nil {
 		e.abandon()
 		return nil, err

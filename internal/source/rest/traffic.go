@@ -42,6 +42,6 @@ func CloseIdle(transport http.RoundTripper) {
 	case counted:
 		CloseIdle(t.transport)
 	case *repeatGuard:
-		t.kept.CloseIdleConnections()
+		t.kept.closeIdle()
 	}
 }
