@@ -31,7 +31,7 @@ for name in "$@"; do
 		;;
 	*) echo "no such case: $name" >&2 && exit 2 ;;
 	esac
-	head -c $size /dev/urandom >data
+	head -c "$size" /dev/urandom >data
 	sync data
 	for i in $(seq $peers); do echo "$i 127.0.0.1:$((17000 + i)) here"; done >hosts
 	"$mete" fleet init hosts --dir fleet &>/dev/null
