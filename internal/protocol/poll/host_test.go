@@ -36,3 +36,19 @@ func TestAGuestThatNeverStopsAskingGetsATrickleFromAnIdleHost(t *testing.T) {
 		t.Error("another guest has to wait for it")
 	}
 }
+
+func TestAHostKeepsOnlySoManyVisitsOpen(t *testing.T) {
+	const members, visitBytes, allowed = 10_000, 35_000, 80 << 20
+	h := newHost(job.Crash, 1)
+	h.Offer(0, True)
+	open := 0
+	for peer := 1; peer <= members; peer++ {
+		open += 1 - len(only[step.Hangup](h.take(step.LinkUp{Link: step.LinkID(peer), Peer: peer, Visit: true})))
+		if len(only[step.Serve](h.ask(step.LinkID(peer), &wire.Want{Pieces: []int{0}}))) != 1 {
+			t.Fatalf("visitor %d is not served", peer)
+		}
+	}
+	if open*visitBytes > allowed {
+		t.Errorf("%d visits are open", open)
+	}
+}
