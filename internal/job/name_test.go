@@ -15,7 +15,7 @@ func TestAFileIsNamedAsInEarlierReleases(t *testing.T) {
 		f := dataset.File{Name: text, Size: 7, Version: text, Object: text, Link: text, Mode: 0o640, Checksum: dataset.NewChecksum(dataset.MD5, "ab")}
 		want := fmt.Sprintf("%x 7 %[1]x \"md5\" \"ab\" false\n%[1]q 640 %[1]q\n", text)
 		h := dataset.NewLineHash()
-		if hashFile(h, &f); h.Sum() != sha256.Sum256([]byte(want)) {
+		if new(Spec).hashFile(h, &f); h.Sum() != sha256.Sum256([]byte(want)) {
 			t.Errorf("it is not named by %q", want)
 		}
 	}
