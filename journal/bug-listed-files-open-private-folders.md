@@ -6,7 +6,9 @@
 
 **Cause.** Only the named files were asked about.
 
-**Fix.** `source.WithFolderModes` asks for each folder above them, where the files came with modes. That costs
-`mete vault` one request for each folder.
+**Fix.** `source.TakeModes` finds the mode of each folder above them. `mete vault` sends those with each
+file's answer, so nothing is listed. A first fix put the modes in the job, which split peers on `mete vault`
+from those on a web mirror (vaults-modes-split-mirrors, found by a model tester). They are now kept beside it,
+so a later `chmod` at the source arrives with the next release.
 
 **Test.** cmd/mete/testdata/output-private.txtar.

@@ -55,14 +55,14 @@ func (s *versions) catchUp(standby, inUse version) error {
 	return disk.WalkAll(disk.OS, root, func(fsys disk.FS, name string, info disk.Info) error {
 		var want disk.Access
 		var known bool
-		if name == "" {
-			want, known = s.lostAccess(info.Type.IsDir())
-		}
-		if !known && unlocated == nil && info.Link == "" {
+		if unlocated == nil && info.Link == "" {
 			if old, exists, _ := disk.StatIn(fsys, model, name); exists && old.Type == info.Type {
 				access, err := disk.AccessOf(fsys, disk.Join(model, name), old)
 				want, known = access, err == nil
 			}
+		}
+		if !known && name == "" {
+			want, known = s.lostAccess(info.Type.IsDir())
 		}
 		if !known {
 			return nil

@@ -11,10 +11,10 @@ import (
 
 // datasetName is the last element of the data's path, or else its host. Status pages show it with no login, so it is never the whole URL.
 func datasetName(rawURL, canonical string) string {
-	if !strings.HasPrefix(rawURL, "file:") && strings.Contains(rawURL, "://") {
+	if rawURL = cmp.Or(canonical, rawURL); !strings.HasPrefix(rawURL, "file:") && strings.Contains(rawURL, "://") {
 		rawURL = source.Redact(rawURL)
 	}
-	return path.Base(cmp.Or(canonical, rawURL))
+	return path.Base(rawURL)
 }
 
 // trackVault tells the screen which data the peer works on, and has its source count for that screen.

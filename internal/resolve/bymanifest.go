@@ -86,10 +86,7 @@ func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, er
 	var missing []string
 	err = source.Retry(ctx, source.OnRetry(ctx), func() (err error) {
 		l = Listing{Manifest: true}
-		if missing, err = l.addUnlisted(ctx, src, names); err == nil {
-			l.Heads = len(l.Files)
-			l.Files, l.TopMode, err = source.WithFolderModes(ctx, src, l.Files)
-		}
+		missing, err = l.addUnlisted(ctx, src, names)
 		return err
 	})
 	if err != nil {
@@ -97,7 +94,8 @@ func byChecksums(ctx context.Context, src source.Source, t Terms) (l Listing, er
 	} else if len(missing) > 0 {
 		return l, uploading{lacksSummed("the vault", missing)}
 	}
-	l.Data = nameData(l.Files)
+	l.Modes, l.TopMode = source.TakeModes(src, l.Files)
+	l.Data, l.Heads = nameData(l.Files), len(l.Files)
 	return l, nil
 }
 

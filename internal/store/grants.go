@@ -196,6 +196,13 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 	if err != nil {
 		return false, err
 	}
+	if name == "" && p.policy.LostAccess != nil {
+		if lost, ok := p.policy.LostAccess(isFolder); ok && replaced == 0 {
+			want = lost
+		} else if ok { // either it or the other model may have been closed last
+			want.Perm &= lost.Perm | 0o700
+		}
+	}
 	var entry dataset.File
 	isListed, copied := file != unlisted, false
 	if isListed {
@@ -204,6 +211,9 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 		}
 	} else if name == "" {
 		entry = topFolder(p.policy.TopMode)
+	}
+	if mode := p.policy.Modes[name]; entry.Mode.Perm() == 0 && mode.Type() == info.Type {
+		entry.Mode = mode
 	}
 	regained := owed & entry.Mode.Perm() &^ disk.AllWrite
 	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
@@ -252,11 +262,6 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 // earlier modes have withheld from it, and the ID of what it replaces, or 0.
 func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
 	model, isFolder := p.last.out, info.Type.IsDir()
-	if name == "" && p.policy.LostAccess != nil {
-		if lost, ok := p.policy.LostAccess(isFolder); ok {
-			return lost, 0, 0, nil
-		}
-	}
 	old, exists := disk.Info{}, false
 	if !p.lastGone {
 		old, exists, err = disk.StatIn(fsys, model, name)

@@ -33,6 +33,9 @@ const depthHeader = "Mete-Depth"
 // modeHeader has a file's or a listed folder's own permissions, in octal. No listing of the reader's has an entry for its top folder.
 const modeHeader = "Mete-Mode"
 
+// folderModesHeader has those of the folders above a file, outermost first, for a reader that lists none.
+const folderModesHeader = "Mete-Folder-Modes"
+
 // mountHeader marks a listed folder that is a mount point, so that a reader can tell when its disk is away.
 const mountHeader = "Mete-Mount"
 
@@ -120,6 +123,9 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 	if o.Mode.Perm() != 0 {
 		h.Set(modeHeader, fmt.Sprintf("%o", uint32(o.Mode.Perm())))
 	}
+	if r.Method == http.MethodHead && o.Mode.Perm() != 0 {
+		h.Set(folderModesHeader, v.folderModes(name))
+	}
 	h.Set("ETag", o.Version)
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Content-Type", "application/octet-stream")
@@ -129,6 +135,19 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 		v.serveBody(r.Context(), w, reader, o, from, to)
 	}
 	return nil
+}
+
+func (v *Vault) folderModes(file string) string {
+	var modes []string
+	var prefix string
+	for step := range strings.SplitAfterSeq(file, "/") {
+		mode, err := v.config.Data.FolderMode(prefix)
+		if err != nil {
+			mode = 0o700 // the safe side
+		}
+		modes, prefix = append(modes, fmt.Sprintf("%o", uint32(mode))), prefix+step
+	}
+	return strings.Join(modes, " ")
 }
 
 // parseRange reads "bytes=a-b", "bytes=a-" or "bytes=-n". The end is exclusive.

@@ -1,26 +1,35 @@
 package web
 
 import (
-	"context"
 	"io/fs"
 	"net/http"
+	"path"
+	"slices"
 	"strconv"
+	"strings"
 )
 
-// modeIn returns the permissions that 'mete vault' sends with a file or a folder, or 0.
-func modeIn(h http.Header) fs.FileMode {
-	mode, err := strconv.ParseUint(h.Get("Mete-Mode"), 8, 9)
+// parseMode reads permissions as 'mete vault' sends them. It returns 0 for anything else.
+func parseMode(octal string) fs.FileMode {
+	mode, err := strconv.ParseUint(octal, 8, 9)
 	if err != nil {
 		return 0
 	}
 	return fs.FileMode(mode)
 }
 
-func (s *Server) folderMode(ctx context.Context, prefix string) (fs.FileMode, error) {
-	resp, err := s.do(ctx, http.MethodHead, s.at(prefix), http.Header{})
-	if err != nil {
-		return 0, naming(s.at(prefix), err)
+// noteFolderModes keeps what the answer about a file says of the folders above it.
+func (s *Server) noteFolderModes(name string, h http.Header) {
+	for _, mode := range slices.Backward(strings.Fields(h.Get("Mete-Folder-Modes"))) {
+		if name != "" {
+			name, _ = path.Split(strings.TrimSuffix(name, "/"))
+			s.folderModes.Store(name, parseMode(mode))
+		}
 	}
-	resp.Body.Close()
-	return modeIn(resp.Header), nil
+}
+
+func (s *Server) folderMode(prefix string) fs.FileMode {
+	noted, _ := s.folderModes.Load(prefix)
+	mode, _ := noted.(fs.FileMode)
+	return mode
 }

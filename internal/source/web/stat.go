@@ -85,9 +85,10 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		own, _ := strconv.ParseInt(resp.Header.Get("Mete-Mtime"), 10, 64)
 		f.ModTime = cmp.Or(own, dataset.ModTimeOf(futureTime(resp.Header)), rest.ModTime(resp.Header))
 		if s.tree {
-			f.Mode = cmp.Or(f.Mode, modeIn(resp.Header))
+			f.Mode = cmp.Or(f.Mode, parseMode(resp.Header.Get("Mete-Mode")))
+			s.noteFolderModes(f.Name, resp.Header)
 		} else if f.Name == "" {
-			s.fileMode.Store(uint32(modeIn(resp.Header)))
+			s.fileMode.Store(uint32(parseMode(resp.Header.Get("Mete-Mode"))))
 		}
 	}
 	f.Dated = !rest.VersionIsMtime(f) && mayBeDated(resp.Header)
