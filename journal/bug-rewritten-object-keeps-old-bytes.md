@@ -19,14 +19,18 @@ the new time, and `get` said done with last night's bytes.
 
 **Fix.** Unless the store is AWS's own or a manifest names the bytes, `rereadRewritten` has the members of a roster read
 each such object once between them. Each share is spread over 32 stretches. A peer with no place on a roster reads one
-random chunk of each stretch. A peer that reads other bytes twice refuses the release, since they would fail the store's
+random chunk of each stretch, if it paid for some of its copy. A peer that reads other bytes twice refuses the release, since they would fail the store's
 own sum anyway. The times are in a note of 8 bytes for each object. Without that, as after an upgrade, the times in the
 job's record stand in. `mete seal --reuse` reads such an object again too.
 
 **Cost.** The same bytes uploaded again cost one more copy, where they cost nothing.
 
+**Faults of the first fix,** which a model tester found. Followers compared a sample too, though they must read no data.
+And the comparisons were added to the finished job's count, so that an agent reached `--max-reads` on the second repeated
+upload. Each upload now has its own ceiling.
+
 **Still open.** A change that misses a peer's share is not seen by that peer, which says done with the old bytes while
-another member fails. With no roster, nobody may see a small change. A new peer has nothing to compare. To close these,
+another member fails. With no roster, nobody may see a small change. A new peer or a follower compares nothing. To close these,
 peers would have to agree on a new name for the job without comparing their times, which needs a new message.
 
 **Tests.** `TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone`, `TestTheSameBytesUploadedAgainCostTheFleetOneCopy` and

@@ -11,6 +11,9 @@ hash nor an mtime ([rule 4](whole-releases.md)). Mirrors of such a server now ne
 upgrade together.
 
 At first any `--canonical` took the host out of the job. That parted a peer on a mirror from the peers that use the
-usual URL with no flag, as `TestPeersWorkTogetherOnlyOnOneObject` showed. So the flag takes the usual URL instead.
+usual URL with no flag, as `TestPeersWorkTogetherOnlyOnOneObject` showed. So the flag can name the usual host.
+It first did so by a whole URL, but a model tester showed that earlier copies with such a name were then bought again. The
+form is now `//HOST/PATH`. The same tester found that the times of Caddy 2.6 and lighttpd passed for counters, which split
+their mirrors. So an ETag that needs `--trust-mtime` is never bound to its host, even if it is really a counter.
 
 **Test.** `TestPeersOfTwoHostsDoNotBlendTheirFiles` in internal/fleettest.

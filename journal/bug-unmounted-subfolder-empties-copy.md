@@ -12,3 +12,7 @@ not leave a folder that was one and no longer is ([rule 1](whole-releases.md)). 
 points, and a first sync has no note, so neither can tell.
 
 **Test.** `TestAFolderWhoseDiskIsAwayIsNotEmptied` in internal/fleettest.
+
+**Kin.** A model tester found that `mete seal` still sealed such a folder as empty, and peers believe a seal. A seal now
+records the mount points below its top, and the next seal that replaces or reuses it makes the same check
+(`TestAFolderWhoseDiskIsAwayIsNotSealedAsEmpty`).

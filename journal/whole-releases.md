@@ -20,6 +20,9 @@ passes.
   whether a folder is crowded. So they stay in the tree, and are left only out of its sums.
 - Comparing a release with the last job alone. A refused or unfinished job then hid what the published copy had.
   `earlierJobs` goes back to the last that finished.
+- Taking every refusal of a dropped file for a denial, and every denied `HEAD` of a marker for its absence. A model
+  tester found sound servers that answer so for all missing names, or for all `HEAD`s. Each answer is now compared with
+  that for another name (`TestAnOddServerPassesTheGuards`).
 - Counting the port in a vault's origin. Peers often reach one server through tunnels on different ports.
 
 **Left.** A first sync has no earlier copy to compare with, so it cannot tell a denied or unmounted folder from an absent

@@ -143,7 +143,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	if _, err = cfg.Identity(); err != nil {
 		return cfg, terms, err
 	}
-	terms.Saved = replica.Saved{}
+	terms.Saved = replica.Saved{IfPaid: cfg.Follows()}
 	if !cfg.Follows() {
 		if number, ok := cfg.Roster.Find(cfg.Key.Public().(ed25519.PublicKey)); ok {
 			terms.Share = resolve.Share{Number: number, Of: cfg.Roster.Members()}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"slices"
 
 	"mete/internal/dataset"
@@ -14,6 +15,7 @@ import (
 	"mete/internal/seal"
 	"mete/internal/source"
 	"mete/internal/source/backend"
+	"mete/internal/source/folder"
 )
 
 // Peers delete whatever a seal leaves out, and believe whatever it names. So these checks refuse to seal what a peer would refuse to copy.
@@ -35,16 +37,45 @@ func (s *sealer) checkListing(ctx context.Context, l source.Listing) error {
 	if l.Hides == backend.HidesNothing || s.skipDenied {
 		return nil
 	}
-	b, _ := os.ReadFile(cmp.Or(s.reuse, s.out))
-	last, err := seal.ParseLast(b)
+	last, err := s.lastSeal()
 	if err != nil {
 		return nil // nothing says what the last release had
 	}
-	err = source.Retry(ctx, s.retrying, func() error { return source.CheckNotDenied(ctx, s.source, l.Files, last.Dropped(l.Files)) })
+	err = source.Retry(ctx, s.retrying, func() error { return source.CheckNotDenied(ctx, s.source, l.Files, l.Hides, last.Dropped(l.Files)) })
 	if source.Fatal(err) {
 		return fmt.Errorf("%w; to leave such files out of the seal, add --skip-denied-links", err)
 	}
 	return err
+}
+
+func (s *sealer) lastSeal() (*seal.Last, error) {
+	b, _ := os.ReadFile(cmp.Or(s.reuse, s.out))
+	return seal.ParseLast(b)
+}
+
+// checkMounts notes the tree's mount points in the subject, and refuses it if a disk of the last seal is away.
+func (s *sealer) checkMounts(l source.Listing, subject *seal.Subject) error {
+	mounted := map[string]bool{}
+	if root, err := folder.NewRoot(s.from, true); s.from != "" && err == nil {
+		for _, f := range subject.Listed {
+			for dir := path.Dir(f.Name); dir != "."; dir = path.Dir(dir) {
+				if _, known := mounted[dir+"/"]; !known {
+					mounted[dir+"/"] = root.IsMount(dir + "/")
+				}
+			}
+		}
+	}
+	for _, prefix := range l.Mounts {
+		mounted[prefix] = prefix != ""
+	}
+	maps.DeleteFunc(mounted, func(_ string, is bool) bool { return !is })
+	subject.Mounts = slices.Sorted(maps.Keys(mounted))
+	if last, err := s.lastSeal(); err == nil {
+		if away := last.Unmounted(*subject); away != "" {
+			return fmt.Errorf("files are missing below %q, where a file system is no longer mounted; mount it, or if they are gone for good, remove %s first", away, cmp.Or(s.reuse, s.out))
+		}
+	}
+	return nil
 }
 
 // checkFolder is for a seal with --from. What lies behind a link may go unread only if the vault does not serve it either.

@@ -56,6 +56,9 @@ func (s *sealer) write(ctx context.Context, report io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkMounts(listing, &subject); err != nil {
+		return err
+	}
 	subject.ChunkSize, subject.PieceChunks = s.cut.chunkSize, s.cut.pieceChunks(subject.Listed)
 	if err := s.reuseLast(&subject); err != nil {
 		return err

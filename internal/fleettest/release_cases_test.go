@@ -31,21 +31,30 @@ func refuses(p *Peer, pattern, sum string) {
 	}
 }
 
+// mountDisk has the vault call its folder "disk" a mount point.
+func mountDisk(f *Fleet) {
+	f.Vault.Put("a", Chunks(1, "a"))
+	f.Vault.Put("disk/b", Chunks(1, "b"))
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/disk/") {
+			w.Header().Set("Mete-Mount", "1")
+		}
+		vault.ServeHTTP(w, r)
+	})
+}
+
+func unmountDisk(f *Fleet) {
+	f.Vault.Intercept(nil)
+	f.Must(os.Remove(filepath.Join(f.Dir, DataName, "disk/b")))
+}
+
 func TestAFolderWhoseDiskIsAwayIsNotEmptied(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		p := f.Peers[0]
-		f.Vault.Put("a", Chunks(1, "a"))
-		f.Vault.Put("disk/b", Chunks(1, "b"))
-		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-			if strings.HasSuffix(r.URL.Path, "/disk/") {
-				w.Header().Set("Mete-Mount", "1")
-			}
-			vault.ServeHTTP(w, r)
-		})
+		mountDisk(f)
 		p.Get().AwaitExit(0)
 		whole := f.Vault.Sum()
-		f.Vault.Intercept(nil)
-		f.Must(os.Remove(filepath.Join(f.Dir, DataName, "disk/b")))
+		unmountDisk(f)
 		p.Get()
 		refuses(p, "no longer mounted", whole)
 		p.Get("--skip-unfit-seal")
@@ -172,7 +181,7 @@ func TestPeersOfTwoHostsDoNotBlendTheirFiles(t *testing.T) {
 		}
 		usual := f.Peers[0].Events(event.Job)[0].ID
 		f.Peers[1].Stop()
-		f.Peers[1].Start("get", "http://127.0.0.3/ref", "--canonical", "http://127.0.0.2/ref").Await(`"event":"job","id":"` + usual)
+		f.Peers[1].Start("get", "http://127.0.0.3/ref", "--canonical", "//127.0.0.2/ref").Await(`"event":"job","id":"` + usual)
 	})
 }
 
@@ -303,6 +312,56 @@ func TestALateSealFailsACopyThatLacksItsModesOrLinks(t *testing.T) {
 				s.start(f.Peers[2], "get", "--beta", "0.34", "--patience", "1s")
 				f.Peers[2].AwaitDone()
 				f.Peers[:2].AwaitExit(status)
+			})
+		})
+	}
+}
+
+func TestAFolderWhoseDiskIsAwayIsNotSealedAsEmpty(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		mountDisk(f)
+		args := []string{"seal", f.Vault.URL("publisher"), "--out", filepath.Join(f.Dir, "seal")}
+		f.Mete(args...)
+		unmountDisk(f)
+		run := f.start("operator", args)
+		run.AwaitExit(1)
+		run.Await("no longer mounted")
+	})
+}
+
+// Each of these sound vaults was once refused by a guard against a wrong copy.
+func TestAnOddServerPassesTheGuards(t *testing.T) {
+	t.Parallel()
+	missing := func(s *site, r *http.Request) bool {
+		_, err := os.Stat(s.path(strings.TrimPrefix(r.URL.Path, "/vault/")))
+		return err != nil
+	}
+	for name, c := range map[string]struct {
+		naming
+		odd    func(*site, *http.Request) bool
+		status int
+	}{
+		"a page with no ETag for missing names": {byListing, missing, http.StatusOK},
+		"a denial of missing names":             {byListing, missing, http.StatusForbidden},
+		"a denial of every HEAD":                {bySeal, func(_ *site, r *http.Request) bool { return r.Method == http.MethodHead }, http.StatusForbidden},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				n := &nights{site: newSite(f, asNginx), c: releaseCase{dialect: asNginx, naming: c.naming, command: "get"}}
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+					if c.odd(n.site, r) {
+						w.WriteHeader(c.status)
+					} else {
+						n.serve(w, r, vault)
+					}
+				})
+				n.put("READY", []byte("which any seal names"))
+				for night := 1; night <= 2; night++ {
+					n.c.marker = ""
+					n.publish(night)
+					n.c.marker = "READY"
+					n.awaitRelease(night)
+				}
 			})
 		})
 	}

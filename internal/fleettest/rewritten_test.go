@@ -113,3 +113,39 @@ func TestASealReusesNoHashOfARewrittenObject(t *testing.T) {
 		}
 	})
 }
+
+func TestEachUploadOfTheSameBytesHasItsOwnCeiling(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newGateway(f), f.Peers[0]
+		s.start(p, "agent", "--every", "2s", "--settle", "1s", "--max-reads", fmt.Sprint(rewrittenChunks))
+		p.AwaitCurrent()
+		for night := 1; night <= 3; night++ {
+			s.put("a", s.uploaded)
+			p.AwaitCount("nothing has changed|postponed", night)
+		}
+		if p.Count("postponed") > 0 {
+			p.fatalf("is held back by the reads of earlier uploads")
+		}
+		p.Stop()
+		s.put("a", s.uploaded)
+		s.sent.Store(0)
+		s.start(p, "agent", "--max-reads", "100").Await("past its 100 reads")
+		if sent := s.sent.Load(); sent > 100*ChunkSize {
+			f.Errorf("it read %d bytes", sent)
+		}
+	})
+}
+
+func TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, follower := newGateway(f), f.Followers(1)[0]
+		s.start(f.Peers[0], "get", "--linger", "1h")
+		for range 2 {
+			s.start(follower, "get").AwaitExit(0)
+			s.put("a", s.uploaded)
+		}
+		if sent := s.sent.Load(); sent != rewrittenChunks*ChunkSize {
+			f.Errorf("the vault sent %d bytes", sent)
+		}
+	})
+}

@@ -2,18 +2,22 @@ package replica
 
 import (
 	"os"
+	"slices"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
 )
 
 // Saved reads what has been saved, for the layers below this one.
-type Saved struct{}
+type Saved struct {
+	// IfPaid passes over the jobs in which this node read nothing from the vault, as a follower does not.
+	IfPaid bool
+}
 
 // At returns a function that fills buf from one version of a file, as the jobs beside an output have saved it.
 // That reports false if they lack some of those bytes, or the bytes are no longer the ones on record.
-func (Saved) At(out string) func(f dataset.File, off int64, buf []byte) bool {
-	jobs := All(out)
+func (s Saved) At(out string) func(f dataset.File, off int64, buf []byte) bool {
+	jobs := slices.DeleteFunc(All(out), func(r *Replica) bool { return s.IfPaid && r.reads == 0 })
 	return func(f dataset.File, off int64, buf []byte) bool {
 		for _, r := range jobs {
 			if file, ok := dataset.Search(r.Job.Files, f.Name); ok && r.Job.Files[file].Same(f) && r.readRange(file, off, buf) {

@@ -2,10 +2,12 @@ package resolve
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/source"
@@ -65,8 +67,9 @@ type payment struct {
 	// check says that this version of a small part has been read before, and is read again only to see whether its ETag hides a change.
 	// An unfinished job counts that. Between jobs nothing does: any ceiling on those checks would either be passed, or hide a new seal.
 	check      bool
-	free       int // chunks that are in no count
-	refundable int // chunks that are pending, and so can be refunded
+	apart      bool // no job will follow, so these reads are a billing period of their own
+	free       int  // chunks that are in no count
+	refundable int  // chunks that are pending, and so can be refunded
 }
 
 // billed reports whether the part lies in the vault.
@@ -77,6 +80,12 @@ func (p *payment) billed() bool {
 // charge counts a read, durably, before it is made.
 func (p *payment) charge(chunks int) error {
 	if !p.billed() {
+		return nil
+	}
+	if most := p.terms.MaxReads; p.apart && most > 0 && int64(p.free+chunks) > most {
+		return p.refusal()
+	} else if p.apart {
+		p.free += chunks
 		return nil
 	}
 	var spent int64
@@ -129,15 +138,25 @@ func (p *payment) refusal() error {
 
 // unfinished returns what an unfinished job on the same data has read, if there is one. Any other job's reads are of another billing period.
 func (p *payment) unfinished() (reads int64, ok bool) {
-	out := p.out
-	if p.terms.LastOut != nil {
-		out = p.terms.LastOut()
-	}
+	out := p.lastOut()
 	past, err := depot.ReadPast(out)
 	if err != nil || !depot.MayBeSameData(p.listed, past.Job.Files, false) || depot.NightOf(out, past.Job, past.Finished).Over {
 		return 0, false
 	}
 	return past.Reads, true
+}
+
+func (s sealReader) lastOut() string {
+	if s.terms.LastOut != nil {
+		return s.terms.LastOut()
+	}
+	return s.out
+}
+
+// isDoneWith reports whether the last job had these files, and has finished.
+func (s sealReader) isDoneWith(files []dataset.File) bool {
+	past, err := depot.ReadPast(s.lastOut())
+	return err == nil && past.Finished && slices.EqualFunc(files, past.Job.Files, dataset.File.Same)
 }
 
 // refund takes back what it can. In a store the count stays too high, which is the safe side.

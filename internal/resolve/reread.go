@@ -87,6 +87,7 @@ func (l *Listing) rereadRewritten(ctx context.Context, src source.Source, t Term
 		moved := func(was, is dataset.File) bool {
 			return lost == nil || was.ModTime != 0 && was.ModTime/1e9 != is.ModTime/1e9
 		}
+		paid := payment{sealReader: payer, part: objectsPart, apart: payer.isDoneWith(l.Files)}
 		for out, j := range t.earlierJobs(out) {
 			var files []dataset.File
 			unchecked = slices.DeleteFunc(unchecked, func(i int) bool {
@@ -97,7 +98,7 @@ func (l *Listing) rereadRewritten(ctx context.Context, src source.Source, t Term
 				files = append(files, l.Files[i])
 				return t.Outs == nil // Saved covers all the jobs at one output
 			})
-			if name, err := compareShare(ctx, src, payer, out, files); errors.Is(err, errOtherBytes) {
+			if name, err := compareShare(ctx, src, &paid, out, files); errors.Is(err, errOtherBytes) {
 				l.rewritten = fmt.Errorf("%s has been written again with other bytes, but has its old size and ETag, as if behind a gateway's back; "+
 					"upload it through the store, so that it gets a new ETag, or give --seal", cmp.Or(name, "the file"))
 				return nil
@@ -112,16 +113,16 @@ func (l *Listing) rereadRewritten(ctx context.Context, src source.Source, t Term
 }
 
 // compareShare reads this peer's share of some files, where it has saved that. It names the file of any error.
-func compareShare(ctx context.Context, src source.Source, payer sealReader, out string, files []dataset.File) (name string, err error) {
+func compareShare(ctx context.Context, src source.Source, paid *payment, out string, files []dataset.File) (name string, err error) {
 	if len(files) == 0 {
 		return "", nil
 	}
-	t, chunk := payer.terms, int64(payer.chunkSize)
+	t, chunk := paid.terms, int64(paid.chunkSize)
 	starts := make([]int64, len(files)+1) // in chunks
 	for i, f := range files {
 		starts[i+1] = starts[i] + (f.Size+chunk-1)/chunk
 	}
-	saved, paid := t.Saved.At(out), payment{sealReader: payer, part: objectsPart}
+	saved := t.Saved.At(out)
 	reader := source.Reader{Source: src, ChunkSize: t.ChunkSize, OnRetry: source.OnRetry(ctx), Refund: paid.refund,
 		Charge: func(_ context.Context, chunks int) error { return paid.charge(chunks) }}
 	if t.Meter != nil {

@@ -2,6 +2,8 @@ package seal
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 
 	"mete/internal/dataset"
 )
@@ -13,6 +15,7 @@ type Last struct {
 
 	format    uint32
 	pieceSize int
+	mounts    []string
 	files     []dataset.File // in order of name
 	table     []byte
 	starts    []int32 // of each file's hashes in the table, and then its end
@@ -28,7 +31,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize)}
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
 	at, decode, weigh := t.index.Listing, collectListing, listingWeight
 	if at.Size == 0 {
 		at, decode, weigh = t.index.Records, importRecords, jsonWeight
@@ -88,6 +91,16 @@ func (l *Last) Dropped(tree []dataset.File) (names []string) {
 		}
 	}
 	return names
+}
+
+// Unmounted returns a folder that was a mount point at the last seal, is none now, and has lost files. It is "" if there is none.
+func (l *Last) Unmounted(now Subject) string {
+	for _, folder := range l.mounts {
+		if !slices.Contains(now.Mounts, folder) && slices.ContainsFunc(l.Dropped(now.Listed), func(name string) bool { return strings.HasPrefix(name, folder) }) {
+			return folder
+		}
+	}
+	return ""
 }
 
 // hashesOf returns nil unless the last seal has this version of a file, cut alike.

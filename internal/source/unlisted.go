@@ -99,7 +99,7 @@ func Fallbacks(ctx context.Context, s Source, files []dataset.File) (names []str
 
 // CheckNotDenied asks for files that have left a tree's listing, since an index may leave out whatever
 // its server may not read. It returns a fatal error if one is denied. One file stands for each folder that has gone.
-func CheckNotDenied(ctx context.Context, s Source, tree []dataset.File, dropped []string) error {
+func CheckNotDenied(ctx context.Context, s Source, tree []dataset.File, hides backend.Hiding, dropped []string) error {
 	var names []string
 	asked := map[string]bool{}
 	for _, name := range dropped {
@@ -112,6 +112,14 @@ func CheckNotDenied(ctx context.Context, s Source, tree []dataset.File, dropped 
 		}
 	}
 	_, _, err := Unlisted(ctx, s, nil, names)
+	if Fatal(err) { // which may be how this server answers for every name that it lacks
+		_, never := Insist(ctx, func() (dataset.File, error) { return s.Stat(ctx, "mete-absent") })
+		if never != nil && !Fatal(never) {
+			return never
+		} else if never != nil && !Absent(never) && (!Denied(never) || hides != backend.HidesAnyName) { // Apache can deny all but some names
+			_, _, err = unlisted(ctx, s, nil, names, func(err error) bool { return Absent(err) || Fatal(err) && Denied(err) == Denied(never) })
+		}
+	}
 	if Fatal(err) {
 		return fmt.Errorf("the index leaves out a file of the last version that may be denied, and not gone: %w", err)
 	}
