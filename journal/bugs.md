@@ -412,3 +412,212 @@ outside tests, and are here worst first. A bug with no mark is mended, and its e
 That release's other bugs are recorded with the decisions that mended them: [manifest](manifest.md), [placeholder-etags](placeholder-etags.md),
 [same-data-same-folder](same-data-same-folder.md) and [source-leaks-and-waits](source-leaks-and-waits.md). The bugs that were found in those mends are in
 [fixes-tested-from-outside](fixes-tested-from-outside.md), [manifest-trial](manifest-trial.md) and [mends-rechecked](mends-rechecked.md).
+
+**Found in dea0d410, and in the fixes since**
+- [abandoned-downgrade-disowns-copy](bug-abandoned-downgrade-disowns-copy.md): After an abandoned downgrade mete no longer knew its copy
+- [advised-gunzip-hook-fails](bug-advised-gunzip-hook-fails.md): The manual's hook failed from the second release on
+- [agent-leaves-closed-file-open](bug-agent-leaves-closed-file-open.md): A single file that was there already stayed open
+- [agent-started-in-mid-upload-exits](bug-agent-started-in-mid-upload-exits.md): An agent that started during an upload exited
+- [agent-sticks-to-old-address](bug-agent-sticks-to-old-address.md): An agent kept asking a server that the vault's name had left
+- [agents-prune-shared-versions](bug-agents-prune-shared-versions.md): Two agents pruned each other's versions
+- [alias-like-hostname-hangs-stage](bug-alias-like-hostname-hangs-stage.md): An ssh alias that only its own host could resolve hung the run
+- [append-while-publishing-says-done](bug-append-while-publishing-says-done.md): An append during publishing stayed in the copy
+- [appended-file-is-rebought-whole](bug-appended-file-is-rebought-whole.md): One appended byte cost a whole file
+- [azure-denies-skewed-clock](bug-azure-denies-skewed-clock.md): Azure denied a peer whose clock was wrong
+- [azure-empty-head-empties-copy](bug-azure-empty-head-empties-copy.md): On Azure, a false length of 0 emptied the copy
+- [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
+- [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
+- [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
+- [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases
+- [callers-jam-download-limit](bug-callers-jam-download-limit.md): Many callers starved a peer that had --download-limit
+- [canonical-signature-shows-in-metrics](bug-canonical-signature-shows-in-metrics.md): A signature in `--canonical` showed in the metrics
+- [capped-holders-keep-seats](bug-capped-holders-keep-seats.md): Holders at --max-reads kept their seats
+- [capped-hosts-shut-out-latecomers](bug-capped-hosts-shut-out-latecomers.md): Hosts at `--max-reads` passed for busy
+- [checksum-through-link-is-ignored](bug-checksum-through-link-is-ignored.md): A checksum that named a selected file through a link was ignored
+- [cloned-disks-share-picks](bug-cloned-disks-share-picks.md): Clones of a waiting node's disk never finished
+- [coarse-seal-advice-is-circular](bug-coarse-seal-advice-is-circular.md): The refusal of a coarse seal advised what had been done already
+- [cut-list-drops-hidden-files](bug-cut-list-drops-hidden-files.md): A list that was still being written took hidden files out of the copy
+- [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
+- [dataset-table-takes-empty-value](bug-dataset-table-takes-empty-value.md): An empty value in a dataset's table turned a check off
+- [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
+- [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
+- [denied-marker-ends-agent](bug-denied-marker-ends-agent.md): A denied marker ended a fresh agent
+- [detach-drops-piped-settings](bug-detach-drops-piped-settings.md): `get --detach` dropped settings that came through a pipe
+- [direct-rule-rebuys-own-reads](bug-direct-rule-rebuys-own-reads.md): The direct rule bought its own reads again
+- [direct-rule-rebuys-under-seal](bug-direct-rule-rebuys-under-seal.md): The direct rule bought sealed files again when their versions changed
+- [diskless-follower-passes-wait](bug-diskless-follower-passes-wait.md): `status --wait` passed a follower that waited for its disk
+- [dotdot-output-replaces-other-folder](bug-dotdot-output-replaces-other-folder.md): `--out ../ref` replaced another folder
+- [dotted-url-gives-empty-copy](bug-dotted-url-gives-empty-copy.md): A URL with a dot segment gave an empty copy
+- [dropped-seal-rebuys-copy](bug-dropped-seal-rebuys-copy.md): A hash in place of a seal bought the copy again
+- [early-seal-bills-without-end](bug-early-seal-bills-without-end.md): An early seal ran up a bill without end
+- [eleventh-wait-always-fails](bug-eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
+- [empty-folder-stops-caddy-sync](bug-empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
+- [empty-list-setting-drops-files](bug-empty-list-setting-drops-files.md): `exclude = []` did not override a general list
+- [ending-stage-cuts-shared-ssh](bug-ending-stage-cuts-shared-ssh.md): The end of one run cut another's ssh sessions
+- [excluded-growing-file-blocks-sync](bug-excluded-growing-file-blocks-sync.md): An excluded file that kept growing kept a sync from starting
+- [excluded-objects-block-sync](bug-excluded-objects-block-sync.md): Objects that were not selected kept a sync from starting
+- [failed-dataset-shown-as-left](bug-failed-dataset-shown-as-left.md): A dataset that could not start was shown as left
+- [failed-rekey-retires-key](bug-failed-rekey-retires-key.md): On a full disk, `mete fleet rekey` retired the key that the roster still named
+- [failed-sync-then-called-saved](bug-failed-sync-then-called-saved.md): Entries of a failed sync were called saved
+- [fallback-page-passes-for-marker](bug-fallback-page-passes-for-marker.md): A server's page for missing names passed for the marker
+- [flip-among-liars-strands-reader](bug-flip-among-liars-strands-reader.md): With all the declared liars at work, one flipped bit stranded its reader
+- [flip-strands-hashless-fleet](bug-flip-strands-hashless-fleet.md): With f peers down, one more peer's bad read leaves a fleet of 2f+1 waiting (open) (open, at least in part)
+- [flipped-spot-check-admits-forgery](bug-flipped-spot-check-admits-forgery.md): A flipped spot check let one liar forge a file
+- [folder-order-hides-new-files](bug-folder-order-hides-new-files.md): On a store that lists folder by folder, new files were left out
+- [follower-keeps-old-roster](bug-follower-keeps-old-roster.md): A follower never moved to a roster that had no old key
+- [follower-name-steers-terminal](bug-follower-name-steers-terminal.md): A follower's name could steer the operator's terminal
+- [followers-wait-skips-vault-check](bug-followers-wait-skips-vault-check.md): With a follower's settings, nobody checked the vault
+- [forged-dossier-frames-honest-peer](bug-forged-dossier-frames-honest-peer.md): An altered job.json framed an honest member
+- [fourth-trip-is-ignored](bug-fourth-trip-is-ignored.md): A write during a file's fourth reading was ignored
+- [frozen-done-host-goes-unnamed](bug-frozen-done-host-goes-unnamed.md): A host that froze after `done` was never named
+- [frozen-host-strands-returning-host](bug-frozen-host-strands-returning-host.md): A frozen host kept late hosts from their copies
+- [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end
+- [full-disk-repair-destroys-edit](bug-full-disk-repair-destroys-edit.md): A repair on a full disk destroyed an edit
+- [full-log-pipe-defeats-timeout](bug-full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
+- [future-mtime-hangs-on-apache](bug-future-mtime-hangs-on-apache.md): A file that was dated in the future held up a sync from Apache
+- [get-ignores-single-files-marker](bug-get-ignores-single-files-marker.md): `get` ignored a single file's marker
+- [google-managed-key-skips-crc](bug-google-managed-key-skips-crc.md): Under a customer-managed key, Google's files went unchecked
+- [google-rate-limit-ends-get](bug-google-rate-limit-ends-get.md): Google's rate limit was taken for a denial
+- [guarded-release-fails-stage](bug-guarded-release-fails-stage.md): A release under `--marker` failed every host
+- [hangup-frees-held-copy](bug-hangup-frees-held-copy.md): `SIGHUP` freed a held copy
+- [held-copy-keeps-its-port](bug-held-copy-keeps-its-port.md): A holder kept `--port` open
+- [higher-beta-drops-matched-files](bug-higher-beta-drops-matched-files.md): A higher --beta dropped files that had matched their hash
+- [hooks-version-is-pruned](bug-hooks-version-is-pruned.md): A version was pruned under a hook that could not be killed
+- [hosts-endpoint-beats-sent-one](bug-hosts-endpoint-beats-sent-one.md): A host's own endpoint beat the one that `stage` sent
+- [hung-mount-holds-whole-copy](bug-hung-mount-holds-whole-copy.md): A hung mount of the source kept a whole copy unpublished
+- [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB
+- [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
+- [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
+- [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
+- [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
+- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release
+- [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
+- [late-login-replaces-unchanged-copies](bug-late-login-replaces-unchanged-copies.md): One late host made `stage` replace the unchanged copies of the others
+- [late-marker-vouches-for-cut-list](bug-late-marker-vouches-for-cut-list.md): A marker vouched for a list that was read before it came
+- [late-peer-lacks-one-voucher](bug-late-peer-lacks-one-voucher.md): A late peer waited for ever, one vote short
+- [late-seal-leaves-copy-bare](bug-late-seal-leaves-copy-bare.md): `get` exited with 0 though a late seal showed its copy to be incomplete
+- [late-seal-splits-seats](bug-late-seal-splits-seats.md): A late seal split a fleet with no roster
+- [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
+- [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
+- [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
+- [local-mend-never-published](bug-local-mend-never-published.md): A piece that was mended from a kept version never reached the output
+- [lone-member-forges-followers](bug-lone-member-forges-followers.md): A lone member could forge its followers' copies
+- [long-join-list-misses-nodes](bug-long-join-list-misses-nodes.md): A node tried only 64 addresses of --join
+- [mapped-edit-on-tmpfs-destroyed](bug-mapped-edit-on-tmpfs-destroyed.md): An edit through a mapping on tmpfs was destroyed
+- [mapped-source-keeps-old-bytes](bug-mapped-source-keeps-old-bytes.md): A source that was written through mmap kept its version
+- [member-call-panics-follower](bug-member-call-panics-follower.md): A member's call made a follower panic
+- [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
+- [misled-peer-outlasts-large-fleet](bug-misled-peer-outlasts-large-fleet.md): A misled peer never finished in a large fleet
+- [mistyped-listen-displaces-server](bug-mistyped-listen-displaces-server.md): A mistyped address stopped the run that served the output
+- [mixed-slurm-job-is-half-staged](bug-mixed-slurm-job-is-half-staged.md): A heterogeneous Slurm job was staged only in part
+- [mounted-source-is-deleted](bug-mounted-source-is-deleted.md): A source that was mounted from inside the output was deleted
+- [moved-folder-drops-saved](bug-moved-folder-drops-saved.md): A moved folder cost all saved pieces
+- [moved-member-holds-fleet](bug-moved-member-holds-fleet.md): A running get ignored a member's new address
+- [named-dataset-ignores-its-table](bug-named-dataset-ignores-its-table.md): With a URL, `--dataset NAME` ignored that dataset's table
+- [new-piece-size-rebuys-files](bug-new-piece-size-rebuys-files.md): A new piece size cost a renamed file
+- [new-read-called-slow](bug-new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
+- [new-roster-undoes-rollback](bug-new-roster-undoes-rollback.md): A new roster undid the operator's rollback
+- [new-seal-resets-max-reads](bug-new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
+- [next-seal-drops-saved](bug-next-seal-drops-saved.md): A seal with another piece size dropped saved chunks
+- [nginx-denial-drops-files](bug-nginx-denial-drops-files.md): What nginx could not read was deleted from the copy
+- [no-liar-job-rebuys-own-reads](bug-no-liar-job-rebuys-own-reads.md): A job that allowed for no liar recorded no own reads
+- [no-liars-drops-saved](bug-no-liars-drops-saved.md): Going from the crash rule to `--liars 0` dropped saved pieces
+- [old-command-wipes-saved](bug-old-command-wipes-saved.md): An old command wiped what a newer sync had saved
+- [old-copy-taken-for-stage](bug-old-copy-taken-for-stage.md): After a kill and a restore, the old copy was taken for the stage
+- [one-file-dooms-users-folder](bug-one-file-dooms-users-folder.md): A user's folder that reused the copy's inode number was deleted
+- [one-flip-strands-whole-fleet](bug-one-flip-strands-whole-fleet.md): One flipped bit stranded a fleet that had f peers down
+- [one-follower-stalls-status](bug-one-follower-stalls-status.md): One follower stalled status
+- [outage-ends-stage-among-liars](bug-outage-ends-stage-among-liars.md): A pause of the vault ended a run among liars
+- [outvoted-read-fails-next-job](bug-outvoted-read-fails-next-job.md): Outvoted reads passed for confirmed in the next job
+- [overlay-source-keeps-old-bytes](bug-overlay-source-keeps-old-bytes.md): On an overlay, the last release's bytes were called done
+- [own-retiming-hides-write](bug-own-retiming-hides-write.md): Setting a file's time hid another program's write
+- [own-stale-read-beats-quorum](bug-own-stale-read-beats-quorum.md): One stale answer outweighed the whole fleet
+- [packed-file-forgets-own-read](bug-packed-file-forgets-own-read.md): A peer forgot its own reads once files were packed or cut anew
+- [page-names-vault-host](bug-page-names-vault-host.md): The status page could name the vault's host
+- [part-etag-lists-forever](bug-part-etag-lists-forever.md): A part's own ETag was taken for a change
+- [paused-takeover-rolls-copy-back](bug-paused-takeover-rolls-copy-back.md): A paused takeover put an old release back
+- [plan-and-stage-lack-dataset](bug-plan-and-stage-lack-dataset.md): `plan` and `stage` asked for a flag that they lacked
+- [power-cuts-pass-read-ceiling](bug-power-cuts-pass-read-ceiling.md): Two power cuts nearly tripled the bill
+- [quiet-nights-delay-new-marker](bug-quiet-nights-delay-new-marker.md): Markers that changed nothing delayed the next real one
+- [readers-redirects-split-fleet](bug-readers-redirects-split-fleet.md): A redirect that named its reader split the fleet
+- [rebooted-host-is-not-relaunched](bug-rebooted-host-is-not-relaunched.md): A host that was shut down in good order failed for good
+- [refetched-version-reopens-copy](bug-refetched-version-reopens-copy.md): A version that was fetched again reopened a closed copy
+- [refused-logins-load-one-host](bug-refused-logins-load-one-host.md): Refused logins had one host read everything
+- [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
+- [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
+- [removed-current-reopens-copy](bug-removed-current-reopens-copy.md): Removing `current` reopened a closed copy
+- [renamed-file-is-rebought](bug-renamed-file-is-rebought.md): A renamed file with a known hash was bought again
+- [renewed-authority-survives-removal](bug-renewed-authority-survives-removal.md): An authority that had been renewed was still trusted after its removal
+- [renewed-store-token-goes-unread](bug-renewed-store-token-goes-unread.md): A renewed token for Azure, Google or the Hub went unread
+- [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer
+- [repeated-seal-jams-agents](bug-repeated-seal-jams-agents.md): A release that was sealed twice jammed the agents that waited for it
+- [rerun-awaits-busy-partners](bug-rerun-awaits-busy-partners.md): A rerun waited for partners that had gone on to another job
+- [rerun-leaves-waiting-node](bug-rerun-leaves-waiting-node.md): Nodes that had their copies left before a waiting node could call
+- [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
+- [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
+- [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
+- [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
+- [reused-port-blocks-wait](bug-reused-port-blocks-wait.md): A follower that had left failed `status --wait`
+- [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md): An object that was written again under its old ETag was called done with the old bytes (open, at least in part)
+- [rollback-rebuys-finished-copy](bug-rollback-rebuys-finished-copy.md): A rollback bought what the finished copy held
+- [rollbacks-pile-up-copies](bug-rollbacks-pile-up-copies.md): Each return to a kept release added a full copy
+- [roster-change-drops-follower](bug-roster-change-drops-follower.md): Members that moved to a new roster forgot their follower
+- [roster-change-forgets-partner](bug-roster-change-forgets-partner.md): Each roster change dropped most of those who stayed for an absent member
+- [roster-changes-pass-ceiling](bug-roster-changes-pass-ceiling.md): Each roster gave a cut-off peer a new part to read
+- [same-bytes-evict-release](bug-same-bytes-evict-release.md): New ETags on the same bytes pushed a real release out of `--keep`
+- [seal-misses-change-behind-link](bug-seal-misses-change-behind-link.md): A seal missed a change behind a link
+- [seal-omits-unreadable-linked-folder](bug-seal-omits-unreadable-linked-folder.md): A seal left out a folder behind a link that it could not read
+- [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since
+- [seal-takes-maintenance-page](bug-seal-takes-maintenance-page.md): `mete seal` sealed a maintenance page
+- [sealed-redirect-called-changed](bug-sealed-redirect-called-changed.md): Under a seal, a redirected file was called changed
+- [sealed-release-fails-stage](bug-sealed-release-fails-stage.md): A release in mid-run fails `stage` under `--seal URL` (open, at least in part)
+- [second-read-never-confirmed](bug-second-read-never-confirmed.md): A peer never reported a wrong checksum, once it had read a piece twice
+- [second-seal-names-the-first](bug-second-seal-names-the-first.md): A seal in the tree named the last seal as data
+- [second-upgrade-prunes-recent-release](bug-second-upgrade-prunes-recent-release.md): A stale record of use made an agent prune a recent release
+- [selection-skips-overwrite-check](bug-selection-skips-overwrite-check.md): A selected file of a crowded folder was never held to a listing
+- [selection-under-seal-hangs](bug-selection-under-seal-hangs.md): A selection under a seal hung the second night
+- [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
+- [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
+- [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
+- [spot-checks-pass-twice-ceiling](bug-spot-checks-pass-twice-ceiling.md): Spot checks were read three times
+- [sshfs-write-reaches-old-copy](bug-sshfs-write-reaches-old-copy.md): On sshfs mete wrote through its own hard links
+- [stacked-mount-is-refilled](bug-stacked-mount-is-refilled.md): A mount beneath a missing disk was filled
+- [stage-bills-wrong-aws-profile](bug-stage-bills-wrong-aws-profile.md): `stage --credentials FILE` dropped `AWS_PROFILE`
+- [stage-mangles-latin1-paths](bug-stage-mangles-latin1-paths.md): `stage` changed a path that was not UTF-8
+- [standby-leaves-top-folder-open](bug-standby-leaves-top-folder-open.md): A standby kept the source's `chmod` from the version in use
+- [standby-reopens-closed-copy](bug-standby-reopens-closed-copy.md): A standby that took over undid the operator's `chmod`
+- [status-answers-for-other-dataset](bug-status-answers-for-other-dataset.md): Another dataset answered for the one asked about
+- [status-ignores-other-roster](bug-status-ignores-other-roster.md): Status ignored that the fleet had another roster
+- [status-shows-liars-digest](bug-status-shows-liars-digest.md): Status showed the liars' digest
+- [status-wait-passes-paused-node](bug-status-wait-passes-paused-node.md): `--wait` passed over a paused node
+- [stop-before-switch-forgets-copy](bug-stop-before-switch-forgets-copy.md): A stop before the switch lost the old copy's hashes
+- [stopped-get-blinds-verify](bug-stopped-get-blinds-verify.md): `mete verify` failed a sound copy while the next `get` began
+- [stopped-run-disarms-list-guard](bug-stopped-run-disarms-list-guard.md): A stopped run disarmed the guard against cut lists
+- [stranger-answers-members-lane](bug-stranger-answers-members-lane.md): A follower could speak on another's link with a member
+- [stray-in-stage-is-published](bug-stray-in-stage-is-published.md): A stray file in the unfinished copy was published
+- [stricter-faults-rebuy-own-reads](bug-stricter-faults-rebuy-own-reads.md): Stricter faults cost a peer its own reads
+- [stuck-follower-leaves-status](bug-stuck-follower-leaves-status.md): A stuck follower dropped out of status
+- [stuck-holders-keep-seats](bug-stuck-holders-keep-seats.md): Holders that could not reach the vault kept their seats
+- [sync-misses-waiting-member](bug-sync-misses-waiting-member.md): `mete sync` missed a member that waited for its hours
+- [taken-port-hides-fleet](bug-taken-port-hides-fleet.md): A node that missed the port of --join could never be found
+- [third-host-rebuys-saved](bug-third-host-rebuys-saved.md): A third host cost the first two all that they had saved
+- [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
+- [twin-file-drops-saved](bug-twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
+- [two-hosts-blend-one-copy](bug-two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
+- [unfinished-releases-fill-memory](bug-unfinished-releases-fill-memory.md): Unfinished releases filled memory
+- [unmounted-subfolder-empties-copy](bug-unmounted-subfolder-empties-copy.md): A disk that was away emptied its part of the copy
+- [unnamed-sync-publishes-half-upload](bug-unnamed-sync-publishes-half-upload.md): An order to sync vouched for half of an upload
+- [unreachable-name-is-dropped](bug-unreachable-name-is-dropped.md): A name that a mount listed but could not look up was deleted from the copy
+- [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked
+- [unshown-version-evicts-used-one](bug-unshown-version-evicts-used-one.md): A version that was never shown outranked the one in use
+- [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
+- [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
+- [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open
+- [verify-checks-inner-copy-only](bug-verify-checks-inner-copy-only.md): `verify` passed a damaged copy of an agent's folder
+- [verify-fails-modeless-disk](bug-verify-fails-modeless-disk.md): `verify` failed every copy on a disk that keeps no modes
+- [verify-refuses-last-copy](bug-verify-refuses-last-copy.md): `mete verify` refused the copy in use
+- [wait-refuses-lingering-gets](bug-wait-refuses-lingering-gets.md): `status --wait` refused a finished fleet of `get`s
+- [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
+- [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute
+- [written-file-blocks-same-version](bug-written-file-blocks-same-version.md): A file that a staged command had written blocked the same version
+- [wrong-out-deletes-folder](bug-wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy

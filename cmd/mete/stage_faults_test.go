@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"net"
 	"os"
 	"os/exec"
@@ -11,6 +13,7 @@ import (
 	"testing"
 
 	"mete/internal/cli"
+	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -89,4 +92,21 @@ func TestTheDefaultLauncherBecomesNoMaster(t *testing.T) {
 	if settings, err := exec.Command(words[0], words[1:]...).Output(); !strings.Contains(string(settings), "controlmaster false") {
 		t.Errorf("ssh would use these settings (%v):\n%s", err, settings)
 	}
+}
+
+func TestStageWaitsForTheSealOfAReleaseThatComesInMidRun(t *testing.T) {
+	f := serveOneFile(t)
+	spawn(t, f.dir, "seal", "seal", "--from", "vault/data", "--out", "pin", "--chunk-size", "1000", "--peers", "3").exits(t, 0)
+	seals := startVault(t, filepath.Join(f.dir, "pin"), vault.Config{}, nil)
+	t.Cleanup(seals.stop)
+	f.vault.holdAfter(0)
+	p := f.stage("--seal", seals.url("all"))
+	p.await(t, `"event":"start"`, 3)
+	replaceFile(t, filepath.Join(f.dir, "vault"), "data", randomBytes("tuesday", 201*chunkSize))
+	f.vault.resume()
+	var broken error
+	if until(func() bool { return p.gone() || bytes.Contains(p.output(), []byte("waiting for the upload")) }); p.gone() {
+		broken = errors.New("the run has ended")
+	}
+	knownbug.Expect(t, "sealed-release-fails-stage", broken)
 }
