@@ -8,6 +8,6 @@
 
 **Fix.** A piece that mixes own reads with other peers' chunks has a bit for each chunk on record, by its root.
 
-**Cost.** About 50 bytes of journal for each such piece. A stricter job with no hash still reads again the chunks of a read that was called off, those that the crash rule has recut, and those that a seal found in another version of their file.
+**Cost.** About 50 bytes of journal for each such piece. A stricter job with no hash still reads again the chunks of a read that was called off, and those that a seal found in another version of their file.
 
 **Test.** `TestOwnReadsAreKnownInPiecesThatAreCutAnew`.

@@ -6,8 +6,8 @@
 
 **Cause.** The index may unfold to 128 MiB of JSON, and the listing to 8 million entries and 2 GiB of names, whatever the seal's size. A deep name also implies up to a thousand folders.
 
-**Fix.** Each is weighed in constant memory before it is decoded, and may take 32 MiB and 64 bytes for each byte of the seal. Any other seal counts as damaged. A file with bytes pays for itself by its entry in the table, and `mete seal` pads the seal of a tree that has few such files.
+**Fix.** Each is weighed in constant memory before it is decoded, and may take 160 MiB and 64 bytes for each byte of the seal. Any other seal counts as damaged. A file with bytes pays for itself by its entry in the table, and `mete seal` pads the seal of a tree that has few such files.
 
-**Cost.** One more pass over both. An earlier release's seal of some 200,000 empty files or links, and little else, must be made again.
+**Cost.** One more pass over both. An earlier release's seal of over half a million empty files or links, with very regular names and little else, may have to be made again.
 
 **Test.** `TestASmallSealCannotUnfoldToMuchMemory` and `TestASealOfATreeWithNoBytesIsPaddedToItsWeight`.

@@ -22,9 +22,10 @@ var unpackedBuilds = flag.String("unpacked-builds", "", "a `folder` with mete-CO
 
 // Each archive in testdata/unpacked has what a build from before packs left of a tree with many small files. There each file
 // was a piece of its own, so a half-done copy has some files of most of today's packs, and lacks the others.
+// Release dea0d410 had packs, and is there too.
 func TestWhatWasSavedBeforePacksIsNotReadAgain(t *testing.T) {
 	t.Parallel()
-	for _, build := range []string{"d013375", "0790001", "991d55c", "5224fb4"} {
+	for _, build := range []string{"d013375", "0790001", "991d55c", "5224fb4", "dea0d410"} {
 		for _, command := range []string{"get", "agent"} {
 			for _, rule := range []string{"crash", "quorum", "seal"} {
 				for _, stage := range []string{"finished", "half"} {

@@ -130,6 +130,28 @@ func (rs Remnants) Own(piece int) bool {
 	return !slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind != ownRunRecord })
 }
 
+// OnlyOwn returns the partials that KeepOwnRemnant has recorded.
+func (rs Remnants) OnlyOwn() Remnants {
+	own := Remnants{}
+	for _, partials := range rs {
+		for _, r := range partials {
+			if r.kind == ownRunRecord {
+				own.add(r)
+			}
+		}
+	}
+	return own
+}
+
+// CopyOwn records those of one piece again, for a piece of another job that has the same bytes.
+func (rs Remnants) CopyOwn(from int, s *store.Store, to int) {
+	for _, r := range rs[from] {
+		if r.Piece = uint32(to); r.kind == ownRunRecord {
+			r.keep(s, r.kind)
+		}
+	}
+}
+
 // Unproved reports whether KeepUnproved has recorded any.
 func (rs Remnants) Unproved(piece int) bool {
 	return slices.ContainsFunc(rs[piece], func(r partial) bool { return r.kind == unprovedRecord })
@@ -141,8 +163,11 @@ func (rs Remnants) onlyOwn(piece, offset int) bool {
 }
 
 func keepRun(s *store.Store, kind byte, piece, offset int, data []byte) {
-	record, _ := binary.Append([]byte{kind}, binary.BigEndian,
-		run{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)})
+	run{uint32(piece), uint32(offset), uint32(offset + len(data)), sha256.Sum256(data)}.keep(s, kind)
+}
+
+func (r run) keep(s *store.Store, kind byte) {
+	record, _ := binary.Append([]byte{kind}, binary.BigEndian, r)
 	s.Append(record)
 }
 

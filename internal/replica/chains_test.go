@@ -195,6 +195,7 @@ func TestFilesAreFoundByTheirContent(t *testing.T) {
 		"a first liar":               {func(s *job.Spec) { byHashes(s); s.Peers = 2 }, func(s *job.Spec) { byHashes(s); s.PieceChunks = 20 }, 3, 0, 300},
 		"a seal with larger pieces":  {sealed(job.Seal, 20, "a"), sealed(job.Seal, 50, "a"), 3, 0, 600},
 		"and a new name":             {sealed(job.Seal, 20, "a"), sealed(job.Seal, 50, "b"), 5, 0, 1000},
+		"in mid-sync":                {sealed(job.Seal, 20, "a"), sealed(job.Seal, 50, "b"), 3, 0, 600},
 		"and the direct rule":        {sealed(job.Direct, 20, "a"), sealed(job.Direct, 50, "a"), 5, 0, 1000},
 		"a hash in a seal's place":   {sealed(job.Seal, 20, "a"), func(s *job.Spec) { byHashes(s); s.Files[0].Object = "/a" }, 5, 0, 1000},
 	} {

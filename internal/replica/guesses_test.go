@@ -70,15 +70,24 @@ func TestTheCountOfReadsOutlastsVersionsThatCannotBeCompared(t *testing.T) {
 
 func TestOwnReadsAreKnownInPiecesThatAreCutAnew(t *testing.T) {
 	t.Parallel()
-	j := newJob(t, oneFile)
+	t.Run("quorum", func(t *testing.T) { recutOwnRead(t, oneFile) })
+	t.Run("crash", func(t *testing.T) { recutOwnRead(t, func(s *job.Spec) { oneFile(s); byCrashRule(s) }) })
+}
+
+func recutOwnRead(t *testing.T, rule func(*job.Spec)) {
+	j := newJob(t, rule)
 	first := save(t, j, 8, true)
 	work(t, first, j, func(d *depot.Depot) {
-		p, _ := truth(j, 3)
+		p, data := truth(j, 3)
+		reads := depot.ReadHashes{}
+		reads.Put(3, 0, depot.HashRead(data))
+		reads.Keep(d.Store)
 		depot.KeepRecord(d.Store, verify.OwnRead(3, p.Root))
 	})
 	second, third := filepath.Join(t.TempDir(), "out"), filepath.Join(t.TempDir(), "out")
-	inherit(t, second, newJob(t, func(s *job.Spec) { oneFile(s); s.PieceChunks = 20 }), first)
-	if intact := inherit(t, third, newJob(t, func(s *job.Spec) { oneFile(s); moreLiars(s) }), second); intact != 100 {
+	inherit(t, second, newJob(t, func(s *job.Spec) { rule(s); s.PieceChunks = 20 }), first)
+	inherit(t, third, newJob(t, func(s *job.Spec) { rule(s); s.PieceChunks, s.Peers = 20, 11 }), second)
+	if intact := inherit(t, filepath.Join(t.TempDir(), "out"), newJob(t, func(s *job.Spec) { oneFile(s); moreLiars(s) }), third); intact != 100 {
 		t.Errorf("a stricter job takes %d bytes, where this peer had read 100", intact)
 	}
 }

@@ -13,9 +13,9 @@ import (
 // Write pads the seal of one that is nearly all empty files, links and folders.
 
 const (
-	freeWeight    = 32 << 20 // bytes of memory that any seal may take
-	weightPerByte = 64       // and for each of its own bytes
-	entryWeight   = 128      // of a file or a folder, without its text
+	freeWeight    = 160 << 20 // bytes of memory that any seal may take, as a peer has that much to spare
+	weightPerByte = 64        // and for each of its own bytes
+	entryWeight   = 128       // of a file or a folder, without its text
 )
 
 // leastSize returns the size of the smallest seal that may have a section of this weight.
@@ -27,6 +27,8 @@ func jsonWeight(zipped []byte) (weight int64) {
 	if err != nil {
 		return 0
 	}
+	const usualDepth = 16 // beyond that, each part of a name may be a folder of its own
+	depth := 0
 	for text := bufio.NewReader(io.LimitReader(r, maxIndex)); ; weight += 4 { // the decoder's buffer grows by doubling
 		switch b, err := text.ReadByte(); {
 		case err != nil:
@@ -34,9 +36,16 @@ func jsonWeight(zipped []byte) (weight int64) {
 		case b == ',':
 			weight += 32
 		case b == '"':
-			weight += entryWeight / 2
-		case b == '/' || b == '\\' || b == '{': // each may stand for a folder, or for a record
+			weight, depth = weight+entryWeight/4, 0
+		case b == '{':
 			weight += entryWeight
+		case b == '\\': // which may spell a slash, and ends no string
+			_, _ = text.ReadByte()
+			fallthrough
+		case b == '/':
+			if depth++; depth > usualDepth {
+				weight += entryWeight
+			}
 		}
 	}
 }

@@ -31,18 +31,31 @@ func emptyFiles(count int, suffix string) (files []dataset.File) {
 	return files
 }
 
+func longVersions() []dataset.File {
+	files, version := emptyFiles(12_000, ""), strings.Repeat("v", 16_000)
+	for n := range files {
+		files[n].Version = version
+	}
+	return files
+}
+
 func TestASmallSealCannotUnfoldToMuchMemory(t *testing.T) {
 	t.Parallel()
+	links := map[string]string{}
+	for n := range 100_000 {
+		links[fmt.Sprintf("folds/%d/train/images/%06d.png", n%10, n)] = fmt.Sprintf("../../../../images/%06d.png", n)
+	}
 	for name, c := range map[string]struct {
 		notes Notes
 		files []dataset.File
 		fits  bool
 	}{
 		"a few empty files": {files: emptyFiles(1000, ""), fits: true},
-		"empty names":       {notes: Notes{Hidden: make([]string, 1e6)}},
-		"times":             {notes: Notes{Times: make([]int64, 2e6)}},
+		"many links":        {notes: Notes{Links: links}, fits: true},
+		"empty names":       {notes: Notes{Hidden: make([]string, 2e6)}},
+		"times":             {notes: Notes{Times: make([]int64, 5e6)}},
 		"deep names":        {files: emptyFiles(2000, strings.Repeat("/a", 1000))},
-		"long names":        {files: emptyFiles(30000, strings.Repeat("/"+strings.Repeat("a", 250), 8))},
+		"long versions":     {files: longVersions()},
 	} {
 		listing := encodeListing(func(yield func(Entry) bool) {
 			for _, f := range c.files {
@@ -61,7 +74,7 @@ func TestASmallSealCannotUnfoldToMuchMemory(t *testing.T) {
 func TestASealOfATreeWithNoBytesIsPaddedToItsWeight(t *testing.T) {
 	t.Parallel()
 	var seal bytes.Buffer
-	files := emptyFiles(8000, strings.Repeat("/a", 50))
+	files := longVersions()
 	if err := Write(&seal, Subject{Listed: files, ChunkSize: 1000, PieceChunks: 1}, nil); err != nil {
 		t.Fatal(err)
 	}
