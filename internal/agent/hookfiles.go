@@ -209,7 +209,7 @@ func (h *hook) write(w work) (err error) {
 // linkAll links from+name to to+name, for all the names or for none: a command that runs again expects a clean folder.
 func linkAll(fsys disk.FS, from, to string, names []string) error {
 	for _, name := range names {
-		if err := linkMissing(fsys, from+name, to+name); err != nil {
+		if err := disk.LinkTree(fsys, from+name, to+name); err != nil {
 			for _, name := range names {
 				unlinkShared(fsys, from+name, to+name)
 			}
@@ -219,41 +219,7 @@ func linkAll(fsys disk.FS, from, to string, names []string) error {
 	return nil
 }
 
-// linkMissing durably gives a file, or all that is in a folder, a second name, unless that is taken.
-// It follows no symbolic link, and may be repeated after a crash.
-func linkMissing(fsys disk.FS, from, to string) error {
-	info, err := fsys.Stat(from)
-	if err != nil {
-		return err
-	}
-	if _, err = fsys.Stat(to); errors.Is(err, fs.ErrNotExist) {
-		restore := fsys.Unprotect(filepath.Dir(to))
-		if info.Type.IsDir() {
-			err = fsys.Mkdir(to)
-		} else {
-			err = fsys.Link(from, to)
-		}
-		restore()
-		err = cmp.Or(err, fsys.SyncDir(filepath.Dir(to)))
-	}
-	if err != nil || !info.Type.IsDir() {
-		return err
-	}
-	access, err := fsys.Access(from)
-	if err != nil {
-		return err
-	}
-	if err := fsys.SetAccess(to, access); err != nil {
-		return err
-	}
-	names, err := fsys.ReadDir(from)
-	for _, name := range names {
-		err = cmp.Or(err, linkMissing(fsys, filepath.Join(from, name), filepath.Join(to, name)))
-	}
-	return err
-}
-
-// unlinkShared undoes linkMissing, as far as it can. It removes only second names, and the folders that this empties.
+// unlinkShared undoes disk.LinkTree, as far as it can. It removes only second names, and the folders that this empties.
 func unlinkShared(fsys disk.FS, from, to string) {
 	was, err1 := fsys.Stat(from)
 	is, err2 := fsys.Stat(to)

@@ -122,16 +122,15 @@ func TestDoneIsSaidOnlyOfTheDataset(t *testing.T) {
 
 func TestAWriteCountsHoweverOftenItsFileWasTouchedBefore(t *testing.T) {
 	t.Parallel()
-	for touches := range 9 {
-		reads := 0
-		_, done, err := publishMeddled(t, func(_, read string) {
-			if read == "" {
+	for touches := 1; touches < 9; touches++ {
+		acts := 0
+		_, done, err := publishMeddled(t, func(root, read string) {
+			if filepath.Base(root) != "out" || read == "" && acts > 0 { // the first touch follows the move, and each other act a reading
 				return
-			} else if reads++; reads == touches+1 {
-				writeTo(t, read, 0, "wrong")
-			}
-			if reads <= touches+1 {
-				disk.OS.SetTime(read, int64(reads))
+			} else if acts++; acts == touches+1 {
+				writeTo(t, root+"/table", 0, "wrong")
+			} else if acts <= touches {
+				disk.OS.SetTime(root+"/table", int64(acts)*1e9)
 			}
 		})
 		if done || err != nil && !errors.Is(err, readback.ErrRestless) {

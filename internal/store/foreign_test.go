@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,14 +23,14 @@ func twoTables(version string) *job {
 
 // run does what a peer does to go from one job to the next, as far as the disk lets it. With no next, the copy is pruned.
 func (at site) run(mem *memfs.FS, last, next *job, p store.Policy) error {
-	err := store.Reclaim(mem, at.out, func(name string) bool {
-		data, _ := mem.ReadFile(filepath.Join(at.out, name))
-		return bytes.Equal(data, last.output()[name]) || next != nil && bytes.Equal(data, next.output()[name])
-	})
-	if err != nil {
-		return err
-	} else if next == nil {
-		return store.Discard(mem, at.out, store.Policy{})
+	reclaim := func() error {
+		return store.Reclaim(mem, at.out, func(name string) bool {
+			data, _ := mem.ReadFile(filepath.Join(at.out, name))
+			return bytes.Equal(data, last.output()[name]) || next != nil && bytes.Equal(data, next.output()[name])
+		})
+	}
+	if next == nil {
+		return cmp.Or(reclaim(), store.Discard(mem, at.out, store.Policy{}))
 	}
 	s, r, err := store.Open(store.Options{FS: at.fs, Out: at.out, Job: next.id, Layout: next.layout, Meta: next.id[:4], Policy: p, Unchanged: func() bool { return true }})
 	if err != nil {
@@ -47,7 +48,7 @@ func (at site) run(mem *memfs.FS, last, next *job, p store.Policy) error {
 			}
 		}
 	}
-	return s.Publish()
+	return cmp.Or(reclaim(), s.Publish())
 }
 
 // usersActs each return the bytes that must survive.
@@ -93,14 +94,13 @@ func TestNoStepDestroysWhatAUserHasMade(t *testing.T) {
 				}
 				t.Run(fmt.Sprint(diskName, "/", actName, "/", stepName), func(t *testing.T) {
 					t.Parallel()
-					at, start := inMemory(t)
-					start.SetQuirks(quirks)
-					at.finish(first)
-					var policy store.Policy
-					theirs := string(act(at, start, &policy))
 					for trials, stopped := 0, true; stopped; trials++ {
-						mem := start.Clone()
-						at := site{trial{t, trials / 2, trials % 2}, cloneless{mem}, at.out}
+						at, mem := inMemory(trial{t, trials / 2, trials % 2}) // a Clone would have new change times, and so put every file in doubt
+						at.fs = cloneless{mem}
+						mem.SetQuirks(quirks)
+						at.finish(first)
+						var policy store.Policy
+						theirs := string(act(at, mem, &policy))
 						if diskName == "full" {
 							failOn(mem, "write", "/0.tmp", syscall.ENOSPC)
 						}

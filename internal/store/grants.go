@@ -280,8 +280,12 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		if old != info || isFolder { // or else the two are one file
 			want, err = disk.AccessOf(fsys, disk.Join(model, name), old)
 		}
-		if old.Type.IsDir() == isFolder {
-			owed = p.receipt.owed(name, old, want)
+		if owed = p.receipt.owed(name, old, want); old.Type.IsDir() != isFolder {
+			widest := disk.Access{Perm: want.Perm | owed}.Succeeding(!isFolder, isFolder)
+			owed = widest.Perm &^ want.Succeeding(!isFolder, isFolder).Perm
+			if isFolder { // the file may be read-only only because versions have shared it
+				want.Perm |= have.Perm & disk.OwnerWrite
+			}
 		}
 		return want.Succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
 	case name != "":
