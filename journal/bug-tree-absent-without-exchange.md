@@ -7,6 +7,6 @@
 **Cause.** With no exchange, the older tree is renamed away, and then the new one into its place.
 
 **Left.** No fix is possible while the output is a folder: a rename replaces only a folder that is empty. To replace it file by file would show a mix of two versions, and to refuse such disks would shut out NFS.
-An agent switches a link, which is atomic everywhere.
+An agent switches a link, which is atomic everywhere. To make the output of `get` such a link on these disks was weighed, and not built: `cp -a`, `tar`, `mv` and `rm -r` would then act on the link and miss the data, and a copy that is already a folder would still be absent once.
 
 **Test.** `TestATreeIsNeverAbsentOnADiskThatCannotExchangeFolders` is expected to fail.

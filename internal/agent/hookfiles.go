@@ -91,6 +91,13 @@ func (h *hook) handOn(ctx context.Context, v version) bool {
 	return err == nil
 }
 
+// handsOnFrom reports whether v holds the command's work for the data in use. Without v, it would run again for that data.
+func (h *hook) handsOnFrom(ctx context.Context, v version) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.last().in == v && h.versions.alike(ctx, v, h.versions.current())
+}
+
 // link fails if the work is gone. The command may have left a job running that has added to it since, or
 // renamed some of it. So it is gone only if some is, and nothing else is left but hidden files, as after rm *.
 func (h *hook) link(last work, v version) error {
