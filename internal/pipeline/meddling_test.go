@@ -60,6 +60,7 @@ func publishMeddled(t *testing.T, meddle func(root, read string)) (out string, d
 	must(t, err)
 	cfg, r := Config{Out: out, Source: new(memorySource), Log: slog.New(slog.DiscardHandler)}, &rig{t: t, onStep: func(step.Event) {}, onSync: func() {}}
 	cfg.Job = j
+	cfg.Reclaim = func(context.Context) error { fs.turn(""); return nil } // between the last pass and the move
 	d, _ := New(cfg, depot.New(st, recovered, &protocol.Config{Job: j}), NewSumNotes(cfg.Resolved, cfg.Log), r)
 	r.shared = d.shared
 	r.ctx, r.stop = context.WithCancelCause(t.Context())
