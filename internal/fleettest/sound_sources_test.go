@@ -197,3 +197,23 @@ func TestAnAgentLeavesAServerThatTheNameHasLeft(t *testing.T) {
 		p.AwaitCurrent(first)
 	})
 }
+
+func TestANameThatIsNotUTF8IsRefusedOnlyIfSelected(t *testing.T) {
+	t.Parallel()
+	for _, d := range []dialect{asPath, asMeteVault, asHTML} {
+		t.Run(string(d), func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				p, s := f.Peers[0], newSite(f, d)
+				s.put("a", Chunks(2, "a"))
+				want := f.Vault.Sum()
+				url := map[dialect]string{asPath: s.path("") + "/", asMeteVault: p.URL(), asHTML: "http://" + VaultHost + "/vault/"}[d]
+				if err := os.WriteFile(s.path("caf\xe9.tmp"), []byte("x"), 0o644); err != nil {
+					f.Skip(err)
+				}
+				p.Start("get", url, "--trust-mtime", "--exclude", "*.tmp").AwaitExit(0)
+				p.Start("get", url, "--trust-mtime")
+				refuses(p, "not UTF-8; rename it", want)
+			})
+		})
+	}
+}

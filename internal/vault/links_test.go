@@ -53,7 +53,7 @@ func TestAListingHasEveryLinkAndTheModesOfFolders(t *testing.T) {
 	}
 	got := map[string]string{}
 	for _, e := range entries {
-		got[e.Name] = e.Type + " " + e.Mode + e.Target
+		got[string(e.Name)] = e.Type + " " + e.Mode + e.Target
 	}
 	want := map[string]string{"absolute": "link " + outside + "/.key", "up": "link ../root-private", "chain": "link up/.key",
 		"dangling": "link /no/such/file", "within": "file 600", "team": "directory 750"}

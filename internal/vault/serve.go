@@ -12,19 +12,35 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 )
 
 // An entry is an item of a folder: nginx's fields, two that spare a reader a HEAD
 // for each file, and three for modes, links and times.
 type entry struct {
-	Name    string `json:"name"`
-	Type    string `json:"type"`
-	Size    int64  `json:"size"`
-	ETag    string `json:"etag,omitempty"`
-	SHA256  string `json:"sha256,omitempty"`
-	Mode    string `json:"mode,omitempty"` // octal
-	Target  string `json:"target,omitempty"`
-	ModTime int64  `json:"mtime_ns,omitempty"`
+	Name    entryName `json:"name"`
+	Type    string    `json:"type"`
+	Size    int64     `json:"size"`
+	ETag    string    `json:"etag,omitempty"`
+	SHA256  string    `json:"sha256,omitempty"`
+	Mode    string    `json:"mode,omitempty"` // octal
+	Target  string    `json:"target,omitempty"`
+	ModTime int64     `json:"mtime_ns,omitempty"`
+}
+
+// An entryName keeps any bytes that are not UTF-8, as in nginx's listings. Package json would replace them.
+type entryName string
+
+func (name entryName) MarshalJSON() ([]byte, error) {
+	quoted := append(make([]byte, 0, len(name)+2), '"')
+	for _, c := range []byte(name) {
+		if c < ' ' || c == '"' || c == '\\' {
+			quoted = fmt.Appendf(quoted, `\u%04x`, c)
+		} else {
+			quoted = append(quoted, c)
+		}
+	}
+	return append(quoted, '"'), nil
 }
 
 // depthHeader says how far a folder is below the top of the reader's tree, which need not be the vault's.
@@ -67,7 +83,7 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}
 	for _, f := range files {
-		e := entry{Name: path.Base(f.Name), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link, ModTime: f.ModTime}
+		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link, ModTime: f.ModTime}
 		if f.Link != "" {
 			e.Type = "link"
 		} else if f.Mode.IsDir() {
@@ -76,11 +92,13 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 		if f.Mode.Perm() != 0 {
 			e.Mode = fmt.Sprintf("%o", uint32(f.Mode.Perm()))
 		}
-		sum, err := v.digest(f)
-		if err != nil {
-			return err
+		if utf8.ValidString(f.Name) { // no other is served
+			sum, err := v.digest(f)
+			if err != nil {
+				return err
+			}
+			e.SHA256 = hex.EncodeToString(sum)
 		}
-		e.SHA256 = hex.EncodeToString(sum)
 		entries = append(entries, e)
 	}
 	writeJSON(w, entries)

@@ -21,11 +21,12 @@ import (
 
 // A jsonEntry is an entry as the server writes it.
 type jsonEntry struct {
-	Name, Type, Mtime, ETag, SHA256, Target text
-	Size                                    int64
-	ModTime                                 int64 `json:"mtime_ns"`
-	Mode                                    any   // Caddy's is a number, and for a link is not that of what it serves
-	IsDir                                   *bool `json:"is_dir"` // only Caddy has this
+	Name                              entryName
+	Type, Mtime, ETag, SHA256, Target text
+	Size                              int64
+	ModTime                           int64 `json:"mtime_ns"`
+	Mode                              any   // Caddy's is a number, and for a link is not that of what it serves
+	IsDir                             *bool `json:"is_dir"` // only Caddy has this
 }
 
 func (e jsonEntry) entry() entry {
@@ -51,6 +52,17 @@ func (t *text) UnmarshalJSON(quoted []byte) error {
 		return json.Unmarshal(quoted, (*string)(t))
 	}
 	*t = text(quoted[1 : len(quoted)-1])
+	return nil
+}
+
+// An entryName keeps bytes that are not UTF-8, so that it is refused only if it is selected.
+type entryName string
+
+func (n *entryName) UnmarshalJSON(quoted []byte) error {
+	if quoted[0] != '"' || bytes.IndexByte(quoted, '\\') >= 0 {
+		return (*text)(n).UnmarshalJSON(quoted)
+	}
+	*n = entryName(quoted[1 : len(quoted)-1])
 	return nil
 }
 
