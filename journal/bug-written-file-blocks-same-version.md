@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestANewJobOfTheSameDataLeavesTheCopyAsItStands` goes through the same comparison.
+**Test.** `TestAFileThatACommandHasAddedDoesNotBlockATakeover`.

@@ -110,3 +110,17 @@ func TestACopyThatIsInUseIsNotTakenForAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestAFileThatACommandHasAddedDoesNotBlockATakeover(t *testing.T) {
+	t.Parallel()
+	at, _ := inMemory(t)
+	at.finish(tree("1"))
+	at.atWork()
+	at.put(at.out+"/a/cache.pyc", "the command's")
+	s, _, err := store.Open(store.Options{FS: at.fs, Out: at.out, Job: dataset.Hash{1}, Layout: tree("1").layout, Policy: store.Policy{DeleteForeign: true}})
+	must(t, err)
+	defer s.Close()
+	at.writeAll(s, tree("1"))
+	must(t, s.Publish())
+	equal(t, "the added file", string(at.read()["a/cache.pyc"]), "the command's")
+}
