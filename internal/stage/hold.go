@@ -49,7 +49,7 @@ func (c *coordinator) runHeld(ctx context.Context) error {
 			c.failUnheld("it does not answer", taken)
 		}
 	}
-	if unfit() {
+	if unfit() || !c.keepHosts() {
 		return nil
 	}
 	c.Done()

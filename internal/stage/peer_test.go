@@ -2,14 +2,19 @@ package stage
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"mete/internal/event"
 	"mete/internal/mesh"
 	"mete/internal/state"
 )
@@ -106,4 +111,45 @@ func TestAHostWhoseNameDoesNotResolveIsCalledWhereSSHReachedIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	conn.Close()
+}
+
+// A lateName is a network on which one name leads somewhere, though no quick lookup says so.
+type lateName struct{ mesh.Transport }
+
+func (lateName) DialContext(ctx context.Context, _, addr string) (net.Conn, error) {
+	if addr != "slow..name:1" {
+		return nil, syscall.ENETUNREACH
+	}
+	conn, _ := net.Pipe()
+	return conn, nil
+}
+
+func TestANameThatIsSlowToResolveIsStillCalled(t *testing.T) {
+	port := heldPort{Transport: lateName{}, fallbacks: map[string]string{"slow..name:1": "127.0.0.1:1"}}
+	if _, err := port.DialContext(t.Context(), "tcp", "slow..name:1"); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestHostsAreStoppedThoughTheLogIsStuck(t *testing.T) {
+	t.Parallel()
+	alive := filepath.Join(t.TempDir(), "alive") // the launcher holds it open until its input ends
+	if err := syscall.Mkfifo(alive, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, signal := context.WithCancel(t.Context())
+	defer signal()
+	Run(ctx, Config{Hosts: []Host{{Name: "n0"}}, Version: "v1", Launcher: fmt.Sprintf("exec cat 3>%q", alive), Log: slog.New(slog.DiscardHandler),
+		Event: func(string, event.Event) {}, Progress: func(Progress) {
+			pipe, err := os.Open(alive)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer pipe.Close()
+			signal()
+			pipe.SetReadDeadline(time.Now().Add(time.Minute))
+			if _, err := io.ReadAll(pipe); err != nil {
+				t.Errorf("the launcher still runs: %v", err)
+			}
+		}})
 }

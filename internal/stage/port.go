@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -75,10 +76,33 @@ func (p *heldPort) DialContext(ctx context.Context, network, addr string) (net.C
 	if strings.Contains(addr, absentDomain) {
 		return nil, syscall.ECONNREFUSED
 	}
-	if name, _, _ := net.SplitHostPort(addr); p.fallbacks[addr] != "" && !resolves(ctx, name, 2*time.Second) { // only that host may know its name
-		addr = p.fallbacks[addr]
+	fallback := p.fallbacks[addr]
+	if fallback == "" {
+		return p.Transport.DialContext(ctx, network, addr)
 	}
-	return p.Transport.DialContext(ctx, network, addr)
+	// Only that host may know its name, or the lookup may just be slow. So then both are called, and the first to answer is taken.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var second net.Conn
+	var calling sync.WaitGroup
+	calling.Go(func() {
+		if name, _, _ := net.SplitHostPort(addr); !resolves(ctx, name, 2*time.Second) {
+			if conn, err := p.Transport.DialContext(ctx, network, fallback); err == nil {
+				second = conn
+				cancel()
+			}
+		}
+	})
+	conn, err := p.Transport.DialContext(ctx, network, addr)
+	if err == nil {
+		cancel()
+	}
+	if calling.Wait(); second != nil && err != nil {
+		return second, nil
+	} else if second != nil {
+		second.Close()
+	}
+	return conn, err
 }
 
 func (p *heldPort) Listen(string) (net.Listener, error) { return net.FileListener(p.socket) }

@@ -67,6 +67,8 @@ type coordinator struct {
 	task    []byte // as it is sent
 	turns   chan struct{}
 	updates chan update
+	// keepHosts keeps the end of the run's context from stopping them, unless it has already.
+	keepHosts func() bool
 
 	hosts     []*host
 	round     int
@@ -93,6 +95,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		c.hosts = append(c.hosts, h)
 		sessions.Go(func() { c.attend(ctx, h, persistent) })
 	}
+	c.keepHosts = context.AfterFunc(ctx, c.stopHosts) // this goroutine may be stuck on the log
 	for tick := time.Tick(time.Second); ctx.Err() == nil && !c.advance(time.Now()); {
 		select {
 		case u := <-c.updates:
@@ -106,9 +109,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if c.Command != nil {
 		err = c.runHeld(ctx)
 	}
-	for _, h := range c.hosts {
-		h.stop()
-	}
+	c.stopHosts()
 	go func() {
 		sessions.Wait()
 		close(c.updates)
@@ -126,6 +127,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		c.Done()
 	}
 	return err
+}
+
+func (c *coordinator) stopHosts() {
+	for _, h := range c.hosts {
+		h.stop()
+	}
 }
 
 // silence is how long a host may say nothing before the operator is told. It is still waited for.
