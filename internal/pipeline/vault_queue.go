@@ -17,7 +17,7 @@ const gathering = 20 * time.Millisecond
 
 // StartPiece begins to read a piece. The core gets step.PieceRead.
 func (v *Vault) StartPiece(piece int) {
-	r := &pieceRead{Reading: &depot.Reading{Piece: piece}, request: newRequest(v.ctx, piece), queued: time.Now()}
+	r := &pieceRead{Reading: &depot.Reading{Piece: piece}, request: newRequest(v.reading(), piece), queued: time.Now()}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.active[piece] = r
@@ -165,6 +165,16 @@ func (v *Vault) readRun(run []*pieceRead) {
 // lastReads is how long the reads that have room on disk may go on, once one has none.
 const lastReads = time.Second
 
+// lastBytes is how long the answers that are on their way may go on after the run has ended. The vault may have billed them already.
+const lastBytes = 500 * time.Millisecond
+
+// outlast returns a context that ends lastBytes after ctx.
+func outlast(ctx context.Context) context.Context {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastBytes, cancel) })
+	return longer
+}
+
 // prepare reports whether the disk is ready for a run. If not, it ends the job.
 func (v *Vault) prepare(run []*pieceRead) bool {
 	v.onDisk.Add(1)
@@ -193,7 +203,7 @@ func (v *Vault) readLong(run []*pieceRead) (rest []*pieceRead, err error) {
 	if n < 2 {
 		return run, nil
 	}
-	long := newRequest(v.ctx, run[0].Piece)
+	long := newRequest(v.reading(), run[0].Piece)
 	defer long.end()
 	var unwanted atomic.Int64 // a piece that is finished counts too
 	detach := make([]func() bool, n)
