@@ -13,7 +13,12 @@ So does a job whose hash came first, if its data comes in mid-run.
 They had read none. To add a hash is what we advise a fleet under attack, and nothing saved may be read again, so that was undone.
 Then, to begin again under a new name when a second run finds too many liars. Of 36 fleets 35 finished, where 5 of 12 had. But that [stranded honest peers](bug-early-checksums-stick.md), and was undone too.
 
-**Left.** It is open. Until a hash fails, the peer sees nothing that it would not see had the file not changed.
-Give the file a new ETag, or remove every peer's unfinished state.
+**Fix.** The first attempt was right, once there is evidence. If a file has failed its hash in a job that also found reads or quorums false, the next job takes that file's pieces as provisional.
+A hash that is merely wrong, or a forger within the declaration, gives no such evidence, so nothing saved is read again for them. The fleet now finishes in its second run: 169 of 169 did, where none of 20 had in four runs.
 
-**Test.** `TestAFirstHashAfterAChangeUnderAKeptETagBlamesNoPeer` is expected to fail. It also shows that a new ETag helps.
+[Removing the misled peer's timeout](one-read-one-vote.md) had meanwhile made the first run hang, in 25 of 25 such fleets within three runs, as CI showed. Every peer was misled, and waited for the others' votes.
+A misled peer now says so in its answers, and a stalled peer fails once more than ℓ have. We first tried to fail on more than ℓ exposures, but a misled peer sees too few votes for that: 18 of 25 fleets still hung.
+
+**Left.** The first run still convicts honest peers, and fails. Until a hash fails, a peer sees nothing that it would not see had the file not changed. A new ETag avoids that.
+
+**Test.** `TestAFleetThatIsMisledAsAWholeFinishesInItsNextRun`. `TestAFirstHashAfterAChangeUnderAKeptETagBlamesNoPeer` shows the first run, and is expected to fail.

@@ -27,7 +27,7 @@ func (r *Replica) close() *Replica {
 	j := &job.Job{Spec: was.Spec, ID: was.ID, Layout: new(dataset.Layout), Faulty: was.Faulty, Liars: was.Liars, AtRisk: was.AtRisk}
 	j.Files = nil
 	return &Replica{Job: j, phase: r.phase, out: r.out, root: r.root, mismatched: r.mismatched, vaultSums: r.vaultSums, exposed: r.exposed,
-		testimony: verify.Testimony{Refuted: r.testimony.Refuted},
+		testimony: verify.Testimony{Refuted: r.testimony.Refuted, Pardoned: r.testimony.Pardoned},
 		closed:    &closure{was.Layout.Bytes(), r.suspects()}}
 }
 

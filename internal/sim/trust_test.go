@@ -172,8 +172,8 @@ func TestTwoLivePeersThatDisagreeAboutAReadFinish(t *testing.T) {
 
 func TestDrawnNightsWithMisledPeers(t *testing.T) {
 	t.Parallel()
-	// In the first three a peer read a piece three times. In the last it gave up.
-	failedOnce := []uint64{114044080705626, 1700833156142, 64051342284036, 23084644895887}
+	// In the first three a peer read a piece three times. In the next it gave up. In the last two a damaged journal made a read pass for confirmed.
+	failedOnce := []uint64{114044080705626, 1700833156142, 64051342284036, 23084644895887, 2002983, 93709458153711}
 	night := func(n uint64) Config {
 		if n < uint64(len(failedOnce)) {
 			n = failedOnce[n]

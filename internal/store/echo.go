@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
 	"mete/internal/state"
 )
@@ -46,7 +48,34 @@ func (h home) readHistory(f state.Framer, limit int) (*history, error) {
 		}
 	})
 	past.restore(echoed)
+	past.markBare(intact < past.end)
 	return past, nil
+}
+
+// bareHead begins a record that the store makes itself. The number of a piece follows, in 4 bytes.
+var bareHead = []byte("\x00bare")
+
+func bareRecord(piece int) []byte {
+	return binary.BigEndian.AppendUint32(bytes.Clone(bareHead), uint32(piece))
+}
+
+// BarePiece reports whether a record says that a settled piece may have lost the records that came with it, and which piece.
+func BarePiece(record []byte) (piece int, ok bool) {
+	number, ok := bytes.CutPrefix(record, bareHead)
+	if !ok || len(number) != 4 {
+		return 0, false
+	}
+	return int(binary.BigEndian.Uint32(number)), true
+}
+
+// markBare adds such a record for each piece that was restored. If the journal of an unfinished
+// job has a gap, any piece may be bare.
+func (h *history) markBare(gap bool) {
+	for _, p := range h.sortedPieces() {
+		if _, restored := slices.BinarySearch(h.restored, p.Index); restored || p.Settled && gap && len(h.repeated) == 0 {
+			h.records = append(h.records, bareRecord(p.Index))
+		}
+	}
 }
 
 // restore takes the settled pieces that the journal has lost. A power cut may have taken the last echoes,
