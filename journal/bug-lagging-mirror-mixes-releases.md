@@ -11,3 +11,9 @@ both releases.
 judge it ([rule 4](whole-releases.md)). A newer one passes, since many mirrors keep no times.
 
 **Test.** `TestAFileFromALaggingMirrorIsRefused` in internal/fleettest.
+
+**Kin.** A model tester found that the check missed Caddy, whose listed times were not kept, and that a mirror which is
+filled before the listed tree was refused for good. Caddy's times now count, and `--skip-unfit-seal` lifts the refusal.
+
+**Still open** behind an HTML index (`TestALaggingMirrorIsSeenBehindAnHTMLIndex`). Its times, if it has any, are text in
+the server's own format and time zone, and are not read. Parsing them was not tried.

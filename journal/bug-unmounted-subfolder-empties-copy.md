@@ -16,3 +16,6 @@ points, and a first sync has no note, so neither can tell.
 **Kin.** A model tester found that `mete seal` still sealed such a folder as empty, and peers believe a seal. A seal now
 records the mount points below its top, and the next seal that replaces or reuses it makes the same check
 (`TestAFolderWhoseDiskIsAwayIsNotSealedAsEmpty`).
+
+The same tester lost files that `mete vault` reached through a link out of the tree. A file or folder that turns into
+such a link now stops the sync too (`TestFilesBehindALinkToADiskThatIsAwayAreKept`).

@@ -22,12 +22,13 @@ const (
 	asPath      dialect = "path"
 	asMeteVault dialect = "mete vault"
 	asNginx     dialect = "nginx"
+	asCaddy     dialect = "Caddy"
 	asHTML      dialect = "HTML index"
 	asS3        dialect = "S3"
 	asAzure     dialect = "Azure"
 )
 
-func (d dialect) isPlainServer() bool { return d == asNginx || d == asHTML }
+func (d dialect) isPlainServer() bool { return d == asNginx || d == asCaddy || d == asHTML }
 
 // A site serves the fleet's data in a dialect.
 type site struct {
@@ -134,6 +135,9 @@ func (s *site) serveIndex(w http.ResponseWriter, folder string) {
 		href, entry := e.Name()+"/", map[string]any{"name": e.Name(), "type": "directory", "mtime": info.ModTime().UTC().Format(http.TimeFormat)}
 		if !e.IsDir() {
 			href, entry["type"], entry["size"] = e.Name(), "file", info.Size()
+		}
+		if s.dialect == asCaddy {
+			entry = map[string]any{"name": href, "is_dir": e.IsDir(), "size": info.Size(), "mod_time": info.ModTime()}
 		}
 		listed, links = append(listed, entry), links+fmt.Sprintf(`<a href="%s">%[1]s</a>`, href)
 	}

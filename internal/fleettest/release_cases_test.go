@@ -3,6 +3,7 @@ package fleettest
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/knownbug"
 )
 
 // These are the cases of TestTheCopyIsAWholeRelease that need a vault of their own.
@@ -117,22 +119,59 @@ func TestWhatCannotBeReadBehindALinkIsNotLeftOut(t *testing.T) {
 	})
 }
 
+// withLaggingMirror redirects the one file to an older one of its size.
+func withLaggingMirror(f *Fleet, d dialect) *site {
+	s := newSite(f, d)
+	s.put("a", Chunks(2, "new"))
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		switch r.URL.Path {
+		case "/vault/a":
+			http.Redirect(w, r, "/mirror/a", http.StatusFound)
+		case "/mirror/a":
+			s.serveFile(w, r, Chunks(2, "old"), time.Unix(800_000_000, 0))
+		default:
+			s.serve(w, r, vault)
+		}
+	})
+	return s
+}
+
 func TestAFileFromALaggingMirrorIsRefused(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		s := newSite(f, asNginx)
-		s.put("a", Chunks(2, "new"))
-		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-			switch r.URL.Path {
-			case "/vault/a":
-				http.Redirect(w, r, "/mirror/a", http.StatusFound)
-			case "/mirror/a":
-				s.serveFile(w, r, Chunks(2, "old"), time.Unix(800_000_000, 0))
-			default:
-				s.serve(w, r, vault)
-			}
+	t.Parallel()
+	for _, d := range []dialect{asNginx, asCaddy} {
+		t.Run(string(d), func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				s := withLaggingMirror(f, d)
+				s.start(f.Peers[0], "get", "--trust-mtime")
+				f.Peers[0].AwaitFailure("redirected to an older file")
+				s.start(f.Peers[0], "get", "--trust-mtime", "--skip-unfit-seal").AwaitExit(0)
+			})
 		})
-		s.start(f.Peers[0], "get", "--trust-mtime")
-		f.Peers[0].AwaitFailure("redirected to an older file")
+	}
+}
+
+func TestALaggingMirrorIsSeenBehindAnHTMLIndex(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		run := withLaggingMirror(f, asHTML).start(f.Peers[0], "get", "--trust-mtime")
+		var broken error
+		if Until(run.Exited); run.Count(DoneEvent) > 0 {
+			broken = errors.New("done, with the mirror's old file")
+		}
+		knownbug.Expect(f.T, "lagging-mirror-mixes-releases", broken)
+	})
+}
+
+func TestFilesBehindALinkToADiskThatIsAwayAreKept(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, data := f.Peers[0], filepath.Join(f.Dir, DataName)
+		f.Vault.Put("ref/a", Chunks(1, "a"))
+		f.Vault.Put("disk/fasta/b", Chunks(1, "b"))
+		f.Must(os.Symlink("../disk/fasta", filepath.Join(data, "ref/fasta")))
+		p.Start("get", p.URL()+"ref/").AwaitExit(0)
+		whole, err := TreeSum(p.Out)
+		f.Must(errors.Join(err, os.RemoveAll(filepath.Join(data, "disk/fasta"))))
+		p.Start("get", p.URL()+"ref/")
+		refuses(p, "can no longer follow", whole)
 	})
 }
 

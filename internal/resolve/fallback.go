@@ -142,8 +142,8 @@ func (l *Listing) checkWebPages(sums map[string]dataset.Checksum, t Terms) error
 // checkLagging refuses a file that a mirror serves in an older version than the vault lists, unless a seal or a hash will judge its bytes.
 func (l *Listing) checkLagging(sums map[string]dataset.Checksum, t Terms) error {
 	for _, name := range l.lagging {
-		if hasPlainFile(l.Files, name) && !sums[name].Trusted() && (l.Seal == nil || !t.usesSeal()) {
-			return fmt.Errorf("%w, or give its hash with --checksums", source.Lags(name))
+		if hasPlainFile(l.Files, name) && !sums[name].Trusted() && (l.Seal == nil || !t.usesSeal()) && !t.SkipUnfitSeal {
+			return fmt.Errorf("%w, or give its hash with --checksums; if the mirror is always filled first, add --skip-unfit-seal", source.Lags(name))
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"mete/internal/dataset"
@@ -26,7 +27,9 @@ type jsonEntry struct {
 	Size                              int64
 	ModTime                           int64 `json:"mtime_ns"`
 	Mode                              any   // Caddy's is a number, and for a link is not that of what it serves
-	IsDir                             *bool `json:"is_dir"` // only Caddy has this
+	IsDir                             *bool `json:"is_dir"` // only Caddy has this and the next two
+	IsLink                            bool  `json:"is_symlink"`
+	Written                           text  `json:"mod_time"`
 }
 
 func (e jsonEntry) entry() entry {
@@ -37,7 +40,11 @@ func (e jsonEntry) entry() entry {
 	case *e.IsDir:
 		return bareEntry(strings.TrimSuffix(string(e.Name), "/") + "/")
 	}
-	return bareEntry(string(e.Name))
+	file := bareEntry(string(e.Name))
+	if written, err := time.Parse(time.RFC3339, string(e.Written)); err == nil && !e.IsLink { // these can only show that a mirror lags
+		file.Size, file.ModTime = e.Size, dataset.ModTimeOf(written)
+	}
+	return file
 }
 
 // A text is a string that must be UTF-8. Package json would otherwise replace the other bytes, and so change a name.

@@ -473,3 +473,26 @@ func TestADigestThatOnlyAReadShowsIsChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestChunksThatAwaitTheirConfirmationOutlastAStop(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var served atomic.Bool
+	src := InMemory(t, "/a", func(w http.ResponseWriter, r *http.Request) {
+		if served.Load() {
+			stop()
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		served.Store(r.Header.Get("Range") != "")
+		w.Header().Set("ETag", `"1234567"`)
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(make([]byte, Chunk)))
+	})
+	reader, _ := CountingReader(src)
+	lost := errors.New("a chunk was paid for, and not handed on to be kept")
+	if err := reader.Read(ctx, MustList(t, src)[0], 0, make([]byte, Chunk), func(int) { lost = nil }); !served.Load() {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "unconfirmed-reads-are-rebought", lost)
+}
