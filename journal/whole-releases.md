@@ -23,6 +23,8 @@ passes.
 - Taking every refusal of a dropped file for a denial, and every denied `HEAD` of a marker for its absence. A model
   tester found sound servers that answer so for all missing names, or for all `HEAD`s. Each answer is now compared with
   that for another name (`TestAnOddServerPassesTheGuards`).
+- Believing any answer for a dropped name. Apache's MultiViews serves `x.gz` for `x`, so a model tester's release that
+  compressed a file was refused (`TestAFileThatAnswersForADroppedNameIsNotThatFile`).
 - Counting the port in a vault's origin. Peers often reach one server through tunnels on different ports.
 
 **Left.** A first sync has no earlier copy to compare with, so it cannot tell a denied or unmounted folder from an absent

@@ -103,7 +103,9 @@ func (s *site) serve(w http.ResponseWriter, r *http.Request, vault http.Handler)
 }
 
 func (s *site) etag(data []byte, modified time.Time) string {
-	if s.isPlainServer() {
+	if s.dialect == asHTML { // as Apache spells it
+		return fmt.Sprintf(`"%x-%x"`, len(data), modified.UnixMicro())
+	} else if s.isPlainServer() {
 		return fmt.Sprintf(`"%x-%x"`, modified.Unix(), len(data))
 	} else if s.uploaded != nil {
 		data = s.uploaded

@@ -405,3 +405,23 @@ func TestAnOddServerPassesTheGuards(t *testing.T) {
 		})
 	}
 }
+
+// Apache's MultiViews answers for "x" with "x.gz".
+func TestAFileThatAnswersForADroppedNameIsNotThatFile(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		n := &nights{site: newSite(f, asHTML), c: releaseCase{dialect: asHTML, naming: byBoth, command: "get"}}
+		for _, name := range []string{"x", "x.gz"} {
+			f.Must(os.RemoveAll(n.path("x")))
+			n.put(name, Chunks(1, name))
+			n.writeList(map[string][]byte{name: Chunks(1, name)})
+			f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+				if r.URL.Path == "/vault/x" {
+					r.URL.Path = "/vault/" + name
+				}
+				n.serve(w, r, vault)
+			})
+			n.launch()
+			f.Peers[0].AwaitDone()
+		}
+	})
+}
