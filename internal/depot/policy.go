@@ -1,6 +1,9 @@
 package depot
 
-import "mete/internal/store"
+import (
+	"mete/internal/dataset"
+	"mete/internal/store"
+)
 
 // Output is the part of a Policy that the store needs: how the output may be replaced.
 type Output = store.Policy
@@ -14,6 +17,8 @@ type Policy struct {
 	Mirror bool
 	// SealEntries, if not nil, is the whole table of the job's seal. Only the direct rule has that from the start.
 	SealEntries []byte
+	// FormerVersion, if not nil, is as in the vault's traits.
+	FormerVersion func(dataset.File) string
 	// ReadTwice says that one read of the vault is not believed unless a sum or a seal checks it.
 	ReadTwice bool
 	// ReadOnce is the operator's word that one read is believed, whoever made it and however.

@@ -23,6 +23,8 @@ func timekeepingOf(magic uint32) timekeeping {
 		return trueTimes
 	case unix.OVERLAYFS_SUPER_MAGIC:
 		return layeredTimes
+	case unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
+		return unsureInodes
 	}
 	return unsureTimes
 }

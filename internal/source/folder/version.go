@@ -25,6 +25,11 @@ func ETag(identity ...any) string {
 // out the device, whose number differs between the machines that mount one file system.
 func version(st *unix.Stat_t) string { return ETag(st.Ino, st.Size, st.Mtim.Nano(), st.Ctim.Nano()) }
 
+// versionWithoutInode is for a mount that may number its files afresh each time.
+func versionWithoutInode(st *unix.Stat_t) string {
+	return ETag(st.Size, st.Mtim.Nano(), st.Ctim.Nano())
+}
+
 func modTime(st *unix.Stat_t) int64 { return dataset.ModTimeOf(time.Unix(st.Mtim.Unix())) }
 
 // A timekeeping says whether a file system keeps a change time that no program can set.
@@ -34,6 +39,7 @@ const (
 	unsureTimes timekeeping = iota // squashfs and most FUSE mounts give the mtime in its place; on tmpfs a write through mmap may change neither
 	trueTimes
 	layeredTimes // an overlay passes on the times of each file's own layer
+	unsureInodes // as unsureTimes, and the mount may make up its inode numbers too, as sshfs does
 )
 
 // hasChangeTime reports whether the file at path has a change time that no program can set.
@@ -51,7 +57,11 @@ func (r *Root) hasChangeTime(path string, st *unix.Stat_t) bool {
 // describe returns the plain file of this name, which lies at path.
 func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 	r.noteChange(time.Unix(st.Ctim.Unix()))
-	return dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st), ModTime: modTime(st)}
+	f := dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st), ModTime: modTime(st)}
+	if kept, _ := r.devices.Load(st.Dev); kept == unsureInodes && r.outlastsMounts {
+		f.Version = versionWithoutInode(st)
+	}
+	return f
 }
 
 // Two writes within one tick of a file system's clock get the same change time. Lustre's tick is a second, and most others' is the kernel's.
@@ -79,7 +89,8 @@ func (r *Root) settle(ctx context.Context) error {
 type File struct {
 	dataset.File
 	file    *os.File
-	layered bool // it is on an overlay
+	opened  string // its version with the inode, which lasts while it is open
+	layered bool   // it is on an overlay
 }
 
 // ReadAt reads the file only as long as it keeps its version, so that a write in mid-answer cannot put new bytes under an old one.
@@ -89,7 +100,7 @@ func (f *File) ReadAt(b []byte, off int64) (int, error) {
 	var st unix.Stat_t
 	if err := unix.Fstat(int(f.file.Fd()), &st); err != nil {
 		return 0, &fs.PathError{Op: "stat", Path: f.Name, Err: err}
-	} else if version(&st) != f.Version {
+	} else if version(&st) != f.opened {
 		return 0, Changed(f.Name)
 	}
 	return n, err

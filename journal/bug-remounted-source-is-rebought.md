@@ -1,0 +1,13 @@
+# Every file of a FUSE source was bought again after a remount
+
+**Showed.** A second `get` from sshfs read all 1,200,000 unchanged bytes again, under `--checksums` or `--trust-mtime`.
+
+**Found by.** A model tester, on other tools' public bug reports.
+
+**Cause.** A version included the inode, and such a mount numbers its files in the order of their first lookups.
+
+**Fix.** A path on FUSE, SMB, FAT or exFAT leaves the inode out. The importer also knows a file by the version that dea0d410 would give it now.
+
+**Cost.** A seal that lies beside such data, and was made through such a mount, is stale once. `mete vault` keeps the inode in its ETags, so its readers still pay for a remount beneath it unless they have a seal.
+
+**Test.** `TestAVersionHasNoInodeThatItsMountMadeUp` and `TestAFileIsKnownByItsFormerVersion`.
