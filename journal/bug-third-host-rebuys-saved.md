@@ -11,4 +11,4 @@ secret spot checks. Those only hasten a liar's exposure, so none is now made in 
 
 **Cost.** The time has not been measured.
 
-**Test.** `TestFilesAreFoundByTheirContent` and `TestNoSequenceOfRunsBuysAChunkThatTheDiskCanProve`.
+**Test.** `TestFilesAreFoundByTheirContent` and `TestAFirstLiarCostsNoSpotCheckOfWhatWasSaved`.
