@@ -8,6 +8,8 @@
 
 **Fix.** A stalled peer that has exposed more than ℓ members repeats one read for each opposer. Within the declaration no peer with true reads exposes so many, so liars cannot provoke this.
 
+**Cost.** Such a peer cannot tell which opposed read is wrong, so it may buy a sound piece again, once for each opposer. The simulator's checker excuses only those reads.
+
 **Left.** If all ℓ liars echo the flipped root, it has a quorum, and peers fail with a true report that too many lie. That was 1 night of the 300.
 In 2 of 40 further nights a bystander waited, apparently because the liars and the flipped reader were more than f debtors. Both cases need one fault more than was declared.
 

@@ -20,7 +20,8 @@ Asking for a quorum only once a read is challenged was not built, since a peer c
 It now judges a misled peer as honest. Of 1,700 such nights during the work, 8 failed, for three causes: a gate that stayed shut when all voters were exposed, provisional bytes in a file with only a CRC,
 and a read that passed for confirmed after its disk had rotted. Those 8 pass now.
 A later sweep of 12,739 drawn nights (`mete-lab sim --misled`) had 5 failures. In three, a peer threw away the read that showed it to be misled, and bought it a third time; it now keeps that read as provisional.
-In one it [gave up](bug-outvoted-read-fails-next-job.md). In one, with round trips of four seconds, it was still fetching after 15 minutes.
+In one it [gave up](bug-outvoted-read-fails-next-job.md). In one, with round trips of four seconds, it was [still fetching](bug-misled-peer-crawls.md) after 15 minutes.
+The next 5,412 nights had 5 more. Three were as slow, and two came of [a damaged journal](bug-damaged-journal-confirms-read.md).
 
 ## Tests that were replaced
 

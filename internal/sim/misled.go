@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"mete/internal/protocol/step"
 )
 
 // A misled peer runs the honest core, and the checkers speak for it: it must finish, with an exact copy, within the
@@ -16,13 +18,20 @@ func (h *host) misread(piece int) bool { return slices.Contains(h.misreads, piec
 func (p *process) mayBelieve(piece int) bool { return p.w.flipped(piece) || p.host.misread(piece) }
 
 // mayReadAgain reports whether a peer may give up a piece and pay for it again. A sum
-// that fails does not tell a misled peer which of its reads of that file was wrong. And a peer that sees
-// more members vote wrongly than were declared cannot tell whether it is the one that is misled.
+// that fails does not tell a misled peer which of its reads of that file was wrong.
 func (p *process) mayReadAgain(piece int) bool {
 	j, h := p.w.Job, p.host
 	first, end := j.Layout.FilePieces(j.Layout.Piece(piece).File)
-	return p.w.mayReadAgain(piece) || h.misread(piece) || len(p.w.cfg.Misled) > 0 && len(p.w.cfg.Liars)+len(p.w.cfg.Misled) > j.Liars ||
+	return p.w.mayReadAgain(piece) || h.misread(piece) || slices.Contains(h.doubted, piece) ||
 		h.record.mismatched && slices.ContainsFunc(h.misreads, func(i int) bool { return first <= i && i < end })
+}
+
+// checkForget follows each Forget. A peer that has exposed more members than may lie
+// cannot tell which of its opposed reads is wrong, if any, so it may repeat a true one.
+func (p *process) checkForget(e step.Forget) {
+	if len(p.w.cfg.Misled) > 0 && e.To == e.From+1 && p.view.Ledger.Liars() > p.w.Job.Liars && len(p.view.Ledger.Tallies(e.From)) > 1 {
+		p.host.doubted = append(p.host.doubted, e.From)
+	}
 }
 
 // opponents is how many members may have a dispute with a peer. For one that has misread, that is all of them.
