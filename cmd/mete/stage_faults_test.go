@@ -17,7 +17,10 @@ import (
 	"mete/internal/vault"
 )
 
-func TestStageWaitsOutAnUploadThatComesInMidRun(t *testing.T) {
+func TestStageWaitsOutAnUploadThatComesInMidRun(t *testing.T)     { stageThroughAnUpload(t, "READY") }
+func TestStageWaitsForAFolderThatIsReplacedInMidRun(t *testing.T) { stageThroughAnUpload(t, "") }
+
+func stageThroughAnUpload(t *testing.T, removed string) {
 	f := serveOneFile(t)
 	tree := filepath.Join(f.dir, "vault")
 	replaceFile(t, tree, "READY", []byte("monday"))
@@ -29,8 +32,10 @@ func TestStageWaitsOutAnUploadThatComesInMidRun(t *testing.T) {
 	check(t, os.Remove(filepath.Join(tree, "READY")))
 	f.data = randomBytes("tuesday", 201*chunkSize)
 	replaceFile(t, tree, "data", f.data)
+	check(t, os.RemoveAll(filepath.Join(tree, removed)))
 	f.vault.resume()
-	p.await(t, `"event":"waiting".*an upload seems to be under way`, 3)
+	p.await(t, "waiting for the upload to end", 3)
+	replaceFile(t, tree, "data", f.data)
 	replaceFile(t, tree, "READY", []byte("tuesday"))
 	p.exits(t, 0)
 	f.isAt("127.0.0.2/copy/data")
@@ -41,7 +46,7 @@ func TestStageAmongLiarsEndsOnceTheRestAreStranded(t *testing.T) {
 	for _, host := range []string{"2", "3", "4"} {
 		f.write("127.0.0."+host+".sh", `mkdir -p "$host/.copy.mete/precious"`)
 	}
-	p := f.stage("--hosts", "127.0.0.[1-4]", "--faults", "byzantine", "--patience", "1s")
+	p := f.stage("--hosts", "127.0.0.[1-4]", "--faults", "byzantine", "--patience", "1s", "--overdraft", "1", "--overdraft-after", "1s")
 	p.exits(t, 1)
 	p.await(t, `127.0.0.1: .*--overdraft`, 1)
 }
@@ -109,4 +114,15 @@ func TestStageWaitsForTheSealOfAReleaseThatComesInMidRun(t *testing.T) {
 		broken = errors.New("the run has ended")
 	}
 	knownbug.Expect(t, "sealed-release-fails-stage", broken)
+}
+
+func TestAHostThatIsLostBeforeItHoldsItsCopyIsLaunchedAgain(t *testing.T) {
+	f := serveOneFile(t)
+	f.write("fake ssh", fakeSSH)
+	f.write("127.0.0.2.sh", `if mkdir cut; then sh "$0" "$host" "$@" | while read -r line; do
+		case $line in *'"Hold":"taken"'*) kill 0 ;; esac; printf '%s\n' "$line"; done; fi`)
+	p := spawn(t, f.dir, "stage", "stage", f.vault.url("all"), "--out", "copy", "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--", "echo", "at work")
+	t.Cleanup(p.kill)
+	p.exits(t, 0)
+	p.await(t, "(?s)trying it again.*at work", 1)
 }

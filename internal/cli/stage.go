@@ -112,9 +112,6 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 		cfg.Launcher = srun
 	}
 	cfg.MayLie, cfg.Tolerated = s.faults == "byzantine", int(s.beta*float64(len(cfg.Hosts))+1e-9)
-	if s.set.Changed("overdraft") {
-		cfg.Tolerated = len(cfg.Hosts)
-	}
 	if cfg.Task, err = s.task(ctx, rawURL); err != nil {
 		return err
 	}

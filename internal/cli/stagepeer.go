@@ -89,7 +89,7 @@ func getOnce(ctx context.Context, a stage.Assignment) (end stage.End, uploading 
 		})
 	}
 	cause := stage.Failed
-	uploading = errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady)
+	uploading = errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady) || errors.Is(err, source.ErrNotFound)
 	switch {
 	case err == nil:
 		return stage.End{Cause: stage.Stopped}, false

@@ -44,7 +44,7 @@ func (c *coordinator) runHeld(ctx context.Context) error {
 		case <-tick:
 			c.warnOfSilence()
 		case u := <-c.updates:
-			c.applyHeld(u)
+			c.apply(u, u.lost == nil)
 		case <-ctx.Done():
 			c.failUnheld("it does not answer", taken)
 		}
@@ -64,6 +64,20 @@ func (c *coordinator) runHeld(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// relaunchHolders reports whether a host was lost before it held its copy, and can come back. The rest are then launched again too, since holders serve nobody.
+func (c *coordinator) relaunchHolders() bool {
+	if n := c.census(); n.in[down] == 0 || n.in[down]+n.in[done] < len(c.hosts) {
+		return false
+	}
+	for _, h := range c.hosts {
+		if h.phase == done {
+			h.phase, h.end = down, End{Failed, "it was being launched again, as another host had been lost"}
+			replace(h.rounds, nil)
+		}
+	}
+	return true
 }
 
 // applyHeld is apply, but a host that loses its peer is not launched again.

@@ -73,13 +73,14 @@ func (c *coordinator) apply(u update, stopping bool) {
 	switch {
 	case u.lost != nil && u.final:
 		c.fail(h, End{Failed, u.lost.Error()})
+	case u.lost != nil && stopping && h.phase == done: // its copy stays
 	case u.lost != nil:
 		if h.phase != down {
 			c.Log.Warn("going on without a host, and trying it again", "host", h.Name, "err", u.lost)
 		}
 		h.phase, h.end, h.losses = down, End{Failed, u.lost.Error()}, h.losses+1
 	case u.Ready != nil && (h.phase == launching || h.phase == down):
-		h.reached, h.losses = u.Reached, 0
+		h.reached, h.losses, h.hold = u.Reached, 0, ""
 		c.admit(h, *u.Ready, u.rounds)
 	case u.Hold != "":
 		h.hold = u.Hold

@@ -23,7 +23,7 @@ const (
 type update struct {
 	host *host
 	report
-	rounds chan []byte // takes the next Round for the peer that sent the report
+	rounds chan []byte // takes the next Round for the peer that sent the report, or nil to launch it again
 	lost   error       // if not nil, its peer is gone, and there is no report
 	final  bool        // and it will not be launched again
 }
@@ -74,6 +74,9 @@ func (c *coordinator) session(ctx context.Context, h *host, at *post) error {
 			case <-tick:
 				l.input.Write([]byte("\n"))
 			case round := <-rounds:
+				if round == nil {
+					l.stop()
+				}
 				l.working.Store(true)
 				l.input.Write(round)
 			case <-l.exited:

@@ -96,18 +96,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		sessions.Go(func() { c.attend(ctx, h, persistent) })
 	}
 	c.keepHosts = context.AfterFunc(ctx, c.stopHosts) // this goroutine may be stuck on the log
-	for tick := time.Tick(time.Second); ctx.Err() == nil && !c.advance(time.Now()); {
-		select {
-		case u := <-c.updates:
-			c.apply(u, ctx.Err() != nil)
-		case <-tick:
-			c.warnOfSilence()
-			c.Progress(c.progress())
-		case <-ctx.Done():
+	for c.copyAll(ctx); c.Command != nil; c.copyAll(ctx) {
+		if err = c.runHeld(ctx); c.ran || ctx.Err() != nil || !c.relaunchHolders() {
+			break
 		}
-	}
-	if c.Command != nil {
-		err = c.runHeld(ctx)
 	}
 	c.stopHosts()
 	go func() {
@@ -127,6 +119,20 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		c.Done()
 	}
 	return err
+}
+
+// copyAll runs rounds until the copying is over.
+func (c *coordinator) copyAll(ctx context.Context) {
+	for tick := time.Tick(time.Second); ctx.Err() == nil && !c.advance(time.Now()); {
+		select {
+		case u := <-c.updates:
+			c.apply(u, ctx.Err() != nil)
+		case <-tick:
+			c.warnOfSilence()
+			c.Progress(c.progress())
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (c *coordinator) stopHosts() {
