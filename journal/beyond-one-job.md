@@ -33,3 +33,20 @@ Most had one cause: addresses and waits belonged to a job, and a release, a seal
 - `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` passed by the luck of its one seed. Some zone had under two readers for 9 seeds of 40
   before these changes, 11 of 40 after them, and 5 of 12 with no evening out at all. It now holds eight nights to its limits on exits and copies,
   but only half of them to the zones' parts, which it would meet with no evening out. So `TestAZoneWithFewHoldersTakesYoungSeatsFromTheOneWithMost` checks the moves themselves.
+
+## The cost
+
+| In the simulator | Before | After |
+|---|--:|--:|
+| Drawn nights, of 2,000, on which a follower waits for data that left with the members | 34 | 23 |
+| Drawn nights with seats, of 1,200, on which a node waits for what others left with | 25 | 23 |
+| Time over the floor, 12 members and 200 followers: quiet; with churn (two seeds each) | 1.40; 1.12 | 1.39; 1.13 |
+| A follower's handshakes on those nights | 23; 31 | 22; 35 |
+
+The nights that remain were not traced. The draws include followers that come late.
+
+## A disk that is wiped just after `done`
+
+**Not mended.** Of 1,000 nights with faults aimed at the end, 39 leave such a peer without its copy. [partners.md](partners.md) has 38, and 10 for 991d55c.
+On 34 of the 39 the first such peer had already exited by the rule, so its fleet saw just what it sees on a quiet night, and only a longer stay for every fleet could help.
+A stay of six seconds after the last wait was tried. It left 21, and every exit then takes six seconds where one round trip is promised, so it was dropped.

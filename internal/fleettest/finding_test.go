@@ -174,3 +174,20 @@ func TestAStalledNodeDoesNotBlameAQuickVault(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatIsNotInJoinLeavesThePortToItsOwner(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(10, "a"))
+		nodes := f.Joiners(2)
+		f.Net.Alias("mete.svc", nodes[0].Name)
+		for round := range 2 {
+			owner, err := f.Net.Machine(nodes[1].Name).Listen(":7946")
+			if f.Must(err); round == 0 {
+				nodes.Get("--members", "2", "--linger", "1h")
+				nodes.AwaitDone()
+			}
+			owner.Close()
+			time.Sleep(10 * time.Second)
+		}
+	})
+}

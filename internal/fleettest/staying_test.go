@@ -1,11 +1,14 @@
 package fleettest
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
+
+	"mete/internal/knownbug"
 )
 
 // These tests are about whom a node stays for, beyond the partners of its present job.
@@ -141,4 +144,26 @@ func TestNobodyStaysForAHolderWhoseAddressAnotherProgramHas(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The last member has every byte, but has spent its credit, and so may not read the seal's table.
+func TestTheLastMemberServesAFollowerUnderALateSeal(t *testing.T) {
+	Run(t, 8, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(churnChunks, "a"))
+		follower := f.Followers(1)[0]
+		f.Peers[0].Get(stay...).Await(`"waiting".*seem to be gone`)
+		f.Peers[1:].Get()
+		f.Peers[1:].AwaitExit(0)
+		publishSeal(f, 30)
+		follower.Get()
+		var broken error
+		if !Until(func() bool { return follower.Count(DoneEvent) > 0 }) {
+			broken = errors.New("the follower waits beside a member that has the data")
+			f.Peers[0].Await(`(?s)seal has changed.*"waiting".*--overdraft`)
+			f.Peers[0].Stop()
+			f.Peers[0].Get(append(stay, "--overdraft", "all")...)
+			follower.AwaitDone()
+		}
+		knownbug.Expect(f, "late-seal-strands-last-nodes", broken)
+	})
 }

@@ -1,7 +1,8 @@
 package mesh
 
-// With no roster, other nodes may look for this one nowhere but at the port of --join. So a node that found that
-// port in use listens there too, once it is free. It gives the port back to a node of its machine whose --listen names it.
+// With no roster, other nodes may look for this one nowhere but at the port of --join. So a node whose machine
+// is in --join, and that found the port in use, listens there too once it is free.
+// It gives the port back to a node of its machine whose --listen names it.
 
 import (
 	"cmp"
@@ -66,8 +67,13 @@ func (p *process) borrowJoinPort(own *port) {
 	if strings.HasSuffix(own.Addr().String(), p.joinPort()) {
 		return
 	}
-	p.loan.wanted.Add(1)
 	p.workers.Go(func() {
+		for tries := 0; !p.isInJoin(own.ctx); tries++ {
+			if backoff.Sleep(own.ctx, backoff.Doubled(borrowEvery, time.Minute, tries)) != nil {
+				return
+			}
+		}
+		p.loan.wanted.Add(1)
 		defer p.loan.wanted.Add(-1)
 		for gap := borrowEvery; backoff.Sleep(own.ctx, gap) == nil; {
 			listener, err := p.network.transport().Listen(p.joinPort())
@@ -85,6 +91,20 @@ func (p *process) borrowJoinPort(own *port) {
 			gap = yieldFor
 		}
 	})
+}
+
+// isInJoin reports whether some address of --join is this machine's. Only then does anybody look for it at that port.
+func (p *process) isInJoin(ctx context.Context) bool {
+	addresses, _ := p.network.JoinAddresses(ctx) // the job reports a name that has none
+	for _, address := range addresses {
+		if host, _, _ := net.SplitHostPort(address); net.ParseIP(host) != nil {
+			if l, err := p.network.transport().Listen(net.JoinHostPort(host, "0")); err == nil {
+				l.Close()
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // answerYield is the Service for yieldProtocol.

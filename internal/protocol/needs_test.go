@@ -1,11 +1,14 @@
 package protocol_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/protocol"
 	"mete/internal/protocol/step"
+	"mete/internal/wire"
 )
 
 // These tests are about a partner that has finished once, and has been in need since.
@@ -133,5 +136,30 @@ func TestARefusalBeforeTheFarewellStartsNoClock(t *testing.T) {
 		if !r.hearFarewells().leavesAfter(wait, lastOne(refuses, rest)) {
 			t.Errorf("the peer does not leave %v after it heard the farewell", wait)
 		}
+	}
+}
+
+func TestAnExcuseThatIsPassedOnHoldsOnlyForAMemberThatRefuses(t *testing.T) {
+	t.Parallel()
+	for c, leaves := range map[conduct]bool{refuses: true, isSilent: false} {
+		r := finishedRig(t, job.Crash)
+		r.farewell(last, r.truth.Contents()) // which the peer never gets
+		r.answeredBy(1, releases)
+		excuse := r.done(1, releases)
+		excuse.Missed = []int{rigPeers + last}
+		if r.say(r.lines[0], excuse); r.leavesWithin(time.Hour, lastOne(c, releases)) != leaves {
+			t.Errorf("beside a member of conduct %d, the peer leaves: %t", c, !leaves)
+		}
+	}
+}
+
+func TestAPeerPassesOnAnExcuseOnlyForAMemberThatItSawFinish(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, job.Crash, fuzzPieces)
+	r.peer.Owe(protocol.Debts{Excused: []int{2, 3, 4}, Finished: []int{3, 4}})
+	r.mustFinish()
+	r.answeredBy(4, finishes) // so it has not left
+	if named := heard[*wire.Done](r.calledBy(1, r.done(1, works)))[0].Missed; !slices.Equal(named, []int{rigPeers + 3}) {
+		t.Errorf("it names %v", named)
 	}
 }

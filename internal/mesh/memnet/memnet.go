@@ -145,14 +145,17 @@ func (m *Machine) LookupHost(_ context.Context, host string) (addresses []string
 	return addresses, nil
 }
 
-// Listen opens the port in addr, or any if that is 0, and ignores its host.
+// Listen opens the port in addr, or any if that is 0. Its host is ignored, unless that is another machine's IP address.
 func (m *Machine) Listen(addr string) (net.Listener, error) {
-	_, port, err := splitAddr(addr)
+	host, port, err := splitAddr(addr)
 	if err != nil {
 		return nil, err
 	}
 	m.net.mu.Lock()
 	defer m.net.mu.Unlock()
+	if other := m.net.machines[host]; other != nil && other != m && other.ip.String() == host {
+		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: other.addr(port), Err: syscall.EADDRNOTAVAIL}
+	}
 	for free := uint16(32768); port == 0; free++ {
 		if m.listeners[free] == nil {
 			port = free

@@ -11,7 +11,7 @@ func (l *Leaver) missedFor(p *partner) (members []int) {
 		return nil
 	}
 	for _, missed := range l.partners {
-		if missed.reach <= connected || missed.told || !l.finishedOnce(missed) || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
+		if !l.ring.arePartners(l.State.Self, missed.peer) || missed.reach <= connected || missed.told || !l.finishedOnce(missed) || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
 			continue
 		}
 		c, ahead, down := l.circleOf(missed), 0, 1

@@ -9,10 +9,11 @@ import (
 
 // A restart cancels no wait. After verify.LeaveRecord comes one of these, and then the members of which it is true.
 const (
-	needRecord    = 'n' // they were at work while this peer served, whatever their farewells say
-	metRecord     = 'm' // and are no longer waited for
-	owedRecord    = 'o' // Debts.Members
-	excusedRecord = 'e' // Debts.Excused
+	needRecord     = 'n' // they were at work while this peer served, whatever their farewells say
+	metRecord      = 'm' // and are no longer waited for
+	owedRecord     = 'o' // Debts.Members
+	excusedRecord  = 'e' // Debts.Excused
+	finishedRecord = 'f' // Debts.Finished
 )
 
 func (l *Leaver) record(kind byte, members ...int) {
@@ -40,6 +41,8 @@ func (l *Leaver) Recover(records [][]byte) {
 			case l.State.Farewell(member) != nil: // it has finished this very job since
 			case kind == owedRecord:
 				d.Members = append(d.Members, member)
+			case kind == finishedRecord:
+				d.Finished = append(d.Finished, member)
 			case kind == excusedRecord:
 				d.Excused = append(d.Excused, member)
 			}

@@ -36,6 +36,7 @@ type neighbour struct {
 	runs   []int64 // the IDs that it has had. A seat may still show an old one
 	parted bool    // it has finished and knows that this node has, or it is gone
 
+	owed  bool // it is one from the last job, and hangs up until it has followed to this one
 	met   time.Duration
 	brief bool // it lost its seat soon after that, as to an earlier taker. It may never have seen this node in one
 
@@ -196,7 +197,7 @@ func (s *seated) fail(p *neighbour, refused bool) {
 	if p.stage != open && s.now+step.TickEvery >= p.began+p.limit {
 		p.limit = min(2*p.limit, longestLimit)
 	}
-	p.parted = p.parted || p.Finished || refused && (p.brief || s.sat && !s.sits) || time.Duration(p.refusals)*retryAfter > goneAfter
+	p.parted = p.parted || p.Finished || refused && !p.owed && (p.brief || s.sat && !s.sits) || time.Duration(p.refusals)*retryAfter > goneAfter
 	p.stage, p.due = idle, s.now+retryAfter
 }
 

@@ -1,0 +1,16 @@
+package leave
+
+// AwaitsRefuser reports whether a partner would be waited for once it had refused for goneAfter.
+func (l *Leaver) AwaitsRefuser(peer int, finishedOnce bool) bool {
+	p := l.byPeer[peer]
+	if p.reach, p.down = refusing, goneAfter; finishedOnce {
+		p.proof = witnessed
+	}
+	return l.awaitsPartner(p)
+}
+
+// AwaitsAfterOneRefusal is like that for the first partner of a node with no roster.
+func (l *Leaver) AwaitsAfterOneRefusal() bool {
+	l.seated.fail(l.seated.partners[0], true)
+	return len(l.seated.awaited()) > 0
+}
