@@ -167,3 +167,18 @@ func TestTheLastMemberServesAFollowerUnderALateSeal(t *testing.T) {
 		knownbug.Expect(f, "late-seal-strands-last-nodes", broken)
 	})
 }
+
+func TestAFollowerThatKeepsDyingHoldsNobodyForLong(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(churnChunks, "a"))
+		follower := f.Followers(1)[0]
+		f.Peers.Get()
+		for run := range 12 {
+			follower.Get(append(slowly, "--out", fmt.Sprint(follower.Out, run))...)
+			time.Sleep(2 * time.Second)
+			follower.Stop()
+			time.Sleep(8 * time.Second)
+		}
+		goneWithin(f, 0, f.Peers)
+	})
+}

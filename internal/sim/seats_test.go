@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"mete/internal/job"
+	"mete/internal/knownbug"
 	"mete/internal/place"
 	"mete/internal/protocol"
 	"mete/internal/protocol/advice"
@@ -109,6 +111,11 @@ func TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart(t *testing.T) {
 	if even < nights/2 {
 		t.Errorf("every zone had two readers on only %d nights of %d", even, nights)
 	}
+	var broken error
+	if even < nights {
+		broken = fmt.Errorf("some zone had under two readers on %d nights of %d", nights-even, nights)
+	}
+	knownbug.Expect(t, "seats-stay-uneven", broken)
 }
 
 func TestFollowersTakeTheSeatsOfMembersThatDie(t *testing.T) {
