@@ -8,6 +8,13 @@ import (
 )
 
 func TestAFirstLiarCostsNoSpotCheckOfWhatWasSaved(t *testing.T) {
+	t.Parallel()
+	for _, twice := range []string{"never", "always"} {
+		t.Run(twice, func(t *testing.T) { addThirdHost(t, "--faults", "byzantine", "--read-twice", twice) })
+	}
+}
+
+func addThirdHost(t *testing.T, flags ...string) {
 	Run(t, 2, func(f *Fleet) {
 		var saved sync.Map // each peer's chunks
 		f.Vault.Config.Digest, f.Vault.Config.Rate = true, 40
@@ -17,7 +24,7 @@ func TestAFirstLiarCostsNoSpotCheckOfWhatWasSaved(t *testing.T) {
 			}
 		}
 		f.Vault.Put("", Chunks(800, "a"))
-		f.Peers.Get("--faults", "byzantine")
+		f.Peers.Get(flags...)
 		Until(func() bool { return len(savedChunks(f.Peers[0])) > 400 })
 		for _, p := range f.Peers {
 			p.Stop()
@@ -27,7 +34,7 @@ func TestAFirstLiarCostsNoSpotCheckOfWhatWasSaved(t *testing.T) {
 			saved.Store(p.Name, savedChunks(p))
 		}
 		all := append(Peers{addMember(f)}, f.Peers...)
-		all.Get("--faults", "byzantine")
+		all.Get(flags...)
 		all.AwaitDone()
 	})
 }
