@@ -220,9 +220,11 @@ func TestARestoredStageOfAnOlderSyncIsNotPublished(t *testing.T) {
 			}
 			if then == "the same job" { // no record names the stray, so it might be a user's
 				s.begin("get").exits(t, 0)
-				s.shell(`test "$(ls -A out/p0.set-aside-1)" = dropped && rm -r out/p0.set-aside-1`)
+				s.shell(`test "$(ls -A out/p0.set-aside-1)" = dropped && rm -r out/p0.set-aside-1 && cp -R out/p0 first`)
 			}
-			s.finish("get")
+			if s.finish("get"); then == "the same job" {
+				s.shell("diff -r first out/p0") // the second run had nothing to put right
+			}
 			if _, err := os.Stat(filepath.Join(s.out(), "folder")); err == nil {
 				t.Error("a stray folder was published")
 			}

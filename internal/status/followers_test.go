@@ -93,6 +93,7 @@ func TestALyingFollowerMovesNoTotalAndCanBeTolerated(t *testing.T) {
 	n := newNight(3, 0)
 	for _, r := range n.reports {
 		r.Job.Byzantine, r.Done, r.Digest, r.Succeeded, r.Cost = true, true, "blake3:aa", 1e9, Cost{1, 1, 1, 1}
+		r.Get = true // so that no check of the vault is awaited
 	}
 	lie, liar := *n.reports[0], peerRecord{name: "liar", address: "f:1"}
 	lie.Done, lie.Reads, lie.Succeeded, lie.Cost = false, 1e12, 1, Cost{1e12, 1e12, 1e12, 1e12}
@@ -101,11 +102,11 @@ func TestALyingFollowerMovesNoTotalAndCanBeTolerated(t *testing.T) {
 	if v.Cost != honest.Cost || v.Reads.Total != honest.Reads.Total || v.Succeeded != honest.Succeeded || v.FollowersCost != lie.Cost {
 		t.Errorf("it has made the cost %v, the reads %d and the last success %d", v.Cost, v.Reads.Total, v.Succeeded)
 	}
-	if !strings.Contains(v.Unfinished(0), "liar. Those are followers") || v.stragglers(1) != "" {
-		t.Errorf("with none tolerated: %q; with one: %q", v.Unfinished(0), v.stragglers(1))
+	if !strings.Contains(v.Unfinished(0), "liar. Those are followers") || v.Unfinished(1) != "" {
+		t.Errorf("with none tolerated: %q; with one: %q", v.Unfinished(0), v.Unfinished(1))
 	}
 	n.reports[1].Done = false
-	if newView(n.roster, append(n.records(), liar)).stragglers(9) == "" {
+	if newView(n.roster, append(n.records(), liar)).Unfinished(9) == "" {
 		t.Error("a member that is not done was tolerated")
 	}
 }
