@@ -42,11 +42,17 @@ func stageThroughAnUpload(t *testing.T, removed string) {
 }
 
 func TestStageAmongLiarsEndsOnceTheRestAreStranded(t *testing.T) {
+	t.Parallel()
+	t.Run("with no overdraft", func(t *testing.T) { stageUntilStranded(t) })
+	t.Run("with a spent one", func(t *testing.T) { stageUntilStranded(t, "--overdraft", "1", "--overdraft-after", "1s") })
+}
+
+func stageUntilStranded(t *testing.T, flags ...string) {
 	f := serveOneFile(t)
 	for _, host := range []string{"2", "3", "4"} {
 		f.write("127.0.0."+host+".sh", `mkdir -p "$host/.copy.mete/precious"`)
 	}
-	p := f.stage("--hosts", "127.0.0.[1-4]", "--faults", "byzantine", "--patience", "1s", "--overdraft", "1", "--overdraft-after", "1s")
+	p := f.stage(append(flags, "--hosts", "127.0.0.[1-4]", "--faults", "byzantine", "--patience", "1s")...)
 	p.exits(t, 1)
 	p.await(t, `127.0.0.1: .*--overdraft`, 1)
 }

@@ -193,6 +193,12 @@ func TestANewMarkerIsHeededAtOnceAfterManyThatChangedNothing(t *testing.T) {
 				f.Fatalf("marker %d waited for %v", night, time.Since(published))
 			}
 		}
+		published := time.Now()
+		f.Vault.Put("db", []byte("B"))
+		f.Vault.Put("READY", nil)
+		if p.AwaitCount(switchedEvent, 2); time.Since(published) > 10*time.Second {
+			f.Errorf("it switched after %v", time.Since(published))
+		}
 	})
 }
 
