@@ -1,0 +1,50 @@
+# Tests that have changed since dea0d410
+
+A fault test that fails must not be changed so that it passes. One that is wrong is replaced by one as strict, and somebody else checks that.
+These verdicts are by a model reader that wrote none of the changes. It read the changes to tests, checkers and planted bugs, and ran the old form
+of those that it doubted. It did not review new tests as such, or the fixes. Nothing in `scenarios` has changed.
+
+## Weakened, and left so
+
+| Test | What it no longer demands | Why it is not restored |
+|---|---|---|
+| `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` | Two readers in each zone on its one seed. Four seeds of eight will do, which holds even with no evening out. Exits and copies are now checked on eight nights. | That seed fails, with 5, 3, 3 and 1 readers. Of 16 seeds 13 pass, and 10 with no evening out, so a higher limit would pass by luck. It is now marked as the open bug seats-stay-uneven. |
+| `TestNobodyIsLeftBehind` (new) | That a fleet gets through a late seal without the members that have left. Its workload was changed after it failed. | That case is the open bug late-seal-strands-last-nodes, with a test of its own. |
+| `TestVisitsInEveryOrder` | That a peer under the quorum rule finishes beside hosts that do no more. They now get every piece once the visitor lacks only votes, and the search does not show that they would. | The old form fails for both quorum fleets that were run. An own read now needs its quorum, so this is a cost of that fix. |
+| The planted bugs "a misled peer that keeps its reads" and "its verdicts" | That a simulated fleet notices. A test of one peer's state catches both. | By their author's account the fleet now finishes with either. |
+| `TestItAgreesWithItsTwin` | A verdict on the vouch of an exposed peer whose vote the ledger has dropped. The rest follows the new rule, and is stricter about done. | Without the exception it fails at seed 9 of the checksum rule, where the peer wants such a vouch again. |
+| `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new) | At most three folders for a file that comes and goes. It allows four. | Three fails 40 runs of 40. |
+| `TestTheBillForASealThatIsAheadOfItsUploadEnds` (new) | One release's cost for both peers together. Each may now spend that. | Its author saw 124 reads against 120. |
+| `TestASmallSealCannotUnfoldToMuchMemory` (new) | Refusal above 32 MiB. Its seals grew with the limit, and the case of long names has gone. | That limit [refused sound seals](bug-old-seal-of-links-refused.md). |
+
+## Weakened, and restored
+
+| Test | The gap, now closed |
+|---|---|
+| `TestAStrongerDeclarationReusesOnlyOwnReads` | It bounded reuse only by the peers' own counts of reads. Under the direct rule the vault must now have served each peer each chunk. |
+| `TestARestoredStageOfAnOlderSyncIsNotPublished` | For the same job it checked the copy only after a second run, which could have mended it. It still lets the stray be set aside. |
+| `TestAFileThatMatchedItsChecksumOutlastsAStrongerDeclaration` | It let a whole file of an unfinished copy be kept, and had no such file with wrong bytes. |
+| `TestALyingFollowerMovesNoTotalAndCanBeTolerated` | It asked a helper function, and not for the verdict of `--wait`. |
+| `TestStageAmongLiarsEndsOnceTheRestAreStranded` (new) | The case of a spent overdraft had replaced that of the defaults. Both run. |
+| `TestANewMarkerIsHeededAtOnceAfterManyThatChangedNothing` (new) | It had lost its last step, the switch to a real release. |
+
+## Rightly changed
+
+- **An object whose time has moved is read again:** the two tests whose names end in `ComparedOnce`.
+- **A peer keeps what it paid for:** `agent.txtar`, `TestTheDirectRuleKeepsWhatThePeerReadUnderAnotherRule`, `TestOwnReadsOutlastAStrongerDeclaration`,
+  `TestAJobThatComesBackHasAllThatItPaidFor`, the count of reads under more liars, and the two tests of a bad block in a journal. Each had demanded a loss.
+- **Convicts lower no quorum, and exposed peers still vote:** the ledger's and the budget's models, the two tests of a pardon, and the planted bugs about convicts.
+- **An outvoted peer cannot tell whose fault that is:** `TestAMisledPeerThatFailsLeavesNoContestedReadAsSaved` and the helper `refutation` need more votes to reach their failure.
+- **What may be a user's is kept:** `output-planted.txtar`, and `TestARepairWithNoRoomForACopyKeepsTheFilesAccess`, whose old case
+  [is now refused](bug-full-disk-repair-destroys-edit.md).
+- `TestWhereHostsMayLieTheRosterNeverShrinks` had demanded that any wait end the run.
+- `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` passes on another record than before. The case that still fails keeps the mark of an open bug.
+
+## As strict, or stricter
+
+- The simulator's checkers excuse more only on nights with `Misled` peers, and no night of dea0d410 has any.
+  On those nights `checkForget` trusts the peer's own ledger as to who is exposed, so it would not notice a wrong count there.
+- The audit has two more checks. It also adds two power cuts to some variants, so their old seeds no longer replay the same night.
+- `TestStatusWaitsForGetsThatLinger` was deleted, and is back word for word.
+- Ten planted bugs whose meaning, test or complaint had changed were run, and each was caught. The others only follow the code's new text.
+- The other changes add cases, or follow a new signature, message or mock.
