@@ -110,3 +110,28 @@ func TestTheDirectRuleRecordsNoGuessThatItsSealRefutes(t *testing.T) {
 		t.Errorf("%d pieces are on record, and the seal has one of them", len(past.Pieces))
 	}
 }
+
+func TestAGuessOfTheDirectRuleDoesNotOutliveItsSeal(t *testing.T) {
+	t.Parallel()
+	direct := func(s *job.Spec) { oneFile(s); byDirectRule(s) }
+	other := func(s *job.Spec) { direct(s); s.Files[0].Name, s.Files[0].Version, s.PieceChunks = "b", "2", 20 }
+	was := newJob(t, direct)
+	out, policy := save(t, was, 1, true), depot.Policy{Host: "vault"}
+	st, _, err := depot.OpenStore(out, was, policy)
+	check(t, err)
+	check(t, st.Close())
+	sealed := newJob(t, func(s *job.Spec) {
+		other(s)
+		s.SealPages, s.Files = []dataset.Hash{{1}}, append(s.Files, dataset.File{Name: "seal", Size: 160, Seal: true})
+	})
+	_, err = Import(t.Context(), out, sealed, depot.Policy{Host: "vault", SealEntries: make([]byte, 160)}, nil)
+	check(t, err)
+	j := newJob(t, other)
+	_, err = Import(t.Context(), out, j, policy, nil)
+	check(t, err)
+	work(t, out, j, func(d *depot.Depot) {
+		if len(d.Salvaged(0)) > 0 {
+			t.Error("a job with no seal takes another file's bytes for read")
+		}
+	})
+}
