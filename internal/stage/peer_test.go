@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/knownbug"
 	"mete/internal/mesh"
 	"mete/internal/state"
 )
@@ -152,4 +153,19 @@ func TestHostsAreStoppedThoughTheLogIsStuck(t *testing.T) {
 				t.Errorf("the launcher still runs: %v", err)
 			}
 		}})
+}
+
+func TestANewRunWaitsForThePortOfTheLastRunsPeer(t *testing.T) {
+	port, err := holdPort(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.socket.Close()
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(maxUnheard*heartbeat, func() { port.socket.Close() })
+		var next heldPort
+		next, err = takePost(t.Context(), setup{Task{Out: filepath.Join(t.TempDir(), "out")}, post{Port: port.number}})
+		next.socket.Close()
+	})
+	knownbug.Expect(t, "rerun-meets-cut-off-peer", err)
 }
