@@ -22,15 +22,18 @@ func (h home) isCopy(r *receipt, root string) bool {
 	if r == nil || r.lost || r.stage == foreignFolder || !exists {
 		return false
 	}
-	files, found := 0, 0
+	files, found, first := 0, 0, int64(0)
 	for name, e := range r.entries.All() {
 		if e.Type != 0 {
 			continue
 		}
 		info, exists, _ := disk.StatIn(h.fs, root, name)
-		// An inode that has reused the number is younger than all that mete put into the first. If its age is unknown, it must hold one of those.
-		if top.ID == r.stage && (top.Born != 0 && top.Born <= e.Changed || top.Born == 0 && exists && info.ID == e.ID) {
+		// An inode that has reused the number is younger than the oldest stamp. If its age is unknown, it must hold one of mete's files.
+		if top.ID == r.stage && top.Born == 0 && exists && info.ID == e.ID {
 			return true
+		}
+		if e.Changed != 0 && (first == 0 || e.Changed < first) {
+			first = e.Changed
 		}
 		if e.Size != 0 {
 			if files++; exists && info.Type == 0 && info.Size == e.Size {
@@ -38,7 +41,7 @@ func (h home) isCopy(r *receipt, root string) bool {
 			}
 		}
 	}
-	return 2*found > files
+	return top.ID == r.stage && top.Born != 0 && top.Born <= first || 2*found > files
 }
 
 // noteIfForeign comes before a repair. If the output is somebody's own folder, the repair would make it look like a copy.
