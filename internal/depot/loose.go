@@ -36,7 +36,7 @@ func LooseChunks(j *job.Job, out string) (map[int64]LooseChunk, error) {
 				chunk := e.FirstChunk
 				for bytes := range slices.Chunk(e.Of(data), j.ChunkSize) {
 					if was.partials.onlyOwn(piece, j.Layout.ChunkOffset(chunk)) {
-						loose[chunk] = LooseChunk{bytes, twice}
+						loose[chunk] = LooseChunk{bytes, twice && j.Unguarded(e.File)} // any other file's partials were read once
 					}
 					chunk++
 				}

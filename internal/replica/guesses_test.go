@@ -135,3 +135,17 @@ func TestAGuessOfTheDirectRuleDoesNotOutliveItsSeal(t *testing.T) {
 		}
 	})
 }
+
+func TestARemnantOfAHashedFileDoesNotPassForReadTwice(t *testing.T) {
+	t.Parallel()
+	out, j := filepath.Join(t.TempDir(), "out"), newJob(t, func(s *job.Spec) { byHashes(s); byCrashRule(s) })
+	_, data := truth(j, 0)
+	work(t, out, j, func(d *depot.Depot) {
+		depot.KeepOwnRemnant(d.Store, 0, 0, data[:10])
+		d.SavePart(0, data[:20])
+	})
+	loose, err := depot.LooseChunks(j, out)
+	if check(t, err); len(loose) != 2 || loose[0].Twice {
+		t.Errorf("it leaves %v", loose)
+	}
+}
