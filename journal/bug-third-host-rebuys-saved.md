@@ -13,4 +13,4 @@ secret spot checks. Those only hasten a liar's exposure, so none is now made in 
 
 **Test.** `TestFilesAreFoundByTheirContent` and `TestAFirstLiarCostsNoSpotCheckOfWhatWasSaved`.
 
-**Later.** Once a job with no liars [recorded its own reads](bug-no-liar-job-rebuys-own-reads.md), 25 to 72 of those were bought again. The importer left own reads in a partial piece to the base's sure offer, which may not have had them. It now keeps as unproved whatever that offer has not kept.
+**Later.** Once a job with no liars [recorded its own reads](bug-no-liar-job-rebuys-own-reads.md), 25 to 72 of those were bought again. The importer left own reads in a partial piece to the base's sure offer, which may not have had them. It now keeps as unproved whatever that offer has not kept. Why the offer lacked them was not traced, and no Go test fails without this last step.
