@@ -22,6 +22,7 @@ and a read that passed for confirmed after its disk had rotted. Those 8 pass now
 A later sweep of 12,739 drawn nights (`mete-lab sim --misled`) had 5 failures. In three, a peer threw away the read that showed it to be misled, and bought it a third time; it now keeps that read as provisional.
 In one it [gave up](bug-outvoted-read-fails-next-job.md). In one, with round trips of four seconds, it was [still fetching](bug-misled-peer-crawls.md) after 15 minutes.
 The next 5,412 nights had 5 more. Three were as slow, and two came of [a damaged journal](bug-damaged-journal-confirms-read.md).
+Of 1,900 more on the final code, one was as slow. In two a misled peer [repeated a sound read](bug-flip-among-liars-strands-reader.md), which the checker now excuses.
 
 ## Tests that were replaced
 
