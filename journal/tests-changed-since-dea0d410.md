@@ -2,7 +2,7 @@
 
 A fault test that fails must not be changed so that it passes. One that is wrong is replaced by one as strict, and somebody else checks that.
 These verdicts are by a model reader that wrote none of the changes. It read the changes to tests, checkers and planted bugs, and ran the old form
-of those that it doubted. It did not review new tests as such, or the fixes. Nothing in `scenarios` has changed.
+of those that it doubted. It read as far as 59e04952, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
 
 ## Weakened, and left so
 
