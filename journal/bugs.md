@@ -428,6 +428,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
 - [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
 - [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
+- [borrowed-port-blocks-restart](bug-borrowed-port-blocks-restart.md): A node took the port of another fleet's agent while that restarted
 - [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases
 - [callers-jam-download-limit](bug-callers-jam-download-limit.md): Many callers starved a peer that had --download-limit
 - [canonical-signature-shows-in-metrics](bug-canonical-signature-shows-in-metrics.md): A signature in `--canonical` showed in the metrics
@@ -436,8 +437,11 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [checksum-through-link-is-ignored](bug-checksum-through-link-is-ignored.md): A checksum that named a selected file through a link was ignored
 - [cloned-disks-share-picks](bug-cloned-disks-share-picks.md): Clones of a waiting node's disk never finished
 - [coarse-seal-advice-is-circular](bug-coarse-seal-advice-is-circular.md): The refusal of a coarse seal advised what had been done already
+- [crashing-follower-holds-fleet](bug-crashing-follower-holds-fleet.md): A follower that kept failing kept the members from exiting
 - [cut-list-drops-hidden-files](bug-cut-list-drops-hidden-files.md): A list that was still being written took hidden files out of the copy
 - [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
+- [cut-ssh-fails-finished-host](bug-cut-ssh-fails-finished-host.md): A cut connection failed a host that had finished
+- [damaged-journal-confirms-read](bug-damaged-journal-confirms-read.md): A damaged journal made an unconfirmed read pass for confirmed
 - [dataset-table-takes-empty-value](bug-dataset-table-takes-empty-value.md): An empty value in a dataset's table turned a check off
 - [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
 - [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
@@ -449,13 +453,16 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [dotdot-output-replaces-other-folder](bug-dotdot-output-replaces-other-folder.md): `--out ../ref` replaced another folder
 - [dotted-url-gives-empty-copy](bug-dotted-url-gives-empty-copy.md): A URL with a dot segment gave an empty copy
 - [dropped-seal-rebuys-copy](bug-dropped-seal-rebuys-copy.md): A hash in place of a seal bought the copy again
+- [early-nodes-excuse-absent-member](bug-early-nodes-excuse-absent-member.md): After a late seal, a member that had never started was excused
 - [early-seal-bills-without-end](bug-early-seal-bills-without-end.md): An early seal ran up a bill without end
 - [eleventh-wait-always-fails](bug-eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
 - [empty-folder-stops-caddy-sync](bug-empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
 - [empty-list-setting-drops-files](bug-empty-list-setting-drops-files.md): `exclude = []` did not override a general list
 - [ending-stage-cuts-shared-ssh](bug-ending-stage-cuts-shared-ssh.md): The end of one run cut another's ssh sessions
 - [excluded-growing-file-blocks-sync](bug-excluded-growing-file-blocks-sync.md): An excluded file that kept growing kept a sync from starting
+- [excluded-latin1-name-stops-sync](bug-excluded-latin1-name-stops-sync.md): An excluded name that was not UTF-8 stopped a sync
 - [excluded-objects-block-sync](bug-excluded-objects-block-sync.md): Objects that were not selected kept a sync from starting
+- [excused-member-waits-forever](bug-excused-member-waits-forever.md): A late member left a paused one that was staying for it
 - [failed-dataset-shown-as-left](bug-failed-dataset-shown-as-left.md): A dataset that could not start was shown as left
 - [failed-rekey-retires-key](bug-failed-rekey-retires-key.md): On a full disk, `mete fleet rekey` retired the key that the roster still named
 - [failed-sync-then-called-saved](bug-failed-sync-then-called-saved.md): Entries of a failed sync were called saved
@@ -474,29 +481,37 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [full-disk-rebuys-small-files](bug-full-disk-rebuys-small-files.md): A full disk ran up a bill without end
 - [full-disk-repair-destroys-edit](bug-full-disk-repair-destroys-edit.md): A repair on a full disk destroyed an edit
 - [full-log-pipe-defeats-timeout](bug-full-log-pipe-defeats-timeout.md): A full log pipe defeated `--timeout` and signals
+- [full-pipe-delays-stage-stop](bug-full-pipe-delays-stage-stop.md): A full log pipe kept `stage` from stopping its hosts
 - [future-mtime-hangs-on-apache](bug-future-mtime-hangs-on-apache.md): A file that was dated in the future held up a sync from Apache
 - [get-ignores-single-files-marker](bug-get-ignores-single-files-marker.md): `get` ignored a single file's marker
 - [google-managed-key-skips-crc](bug-google-managed-key-skips-crc.md): Under a customer-managed key, Google's files went unchecked
 - [google-rate-limit-ends-get](bug-google-rate-limit-ends-get.md): Google's rate limit was taken for a denial
 - [guarded-release-fails-stage](bug-guarded-release-fails-stage.md): A release under `--marker` failed every host
+- [guessed-bytes-outlive-seal](bug-guessed-bytes-outlive-seal.md): Another file's bytes reached a copy after a guess under the direct rule
 - [hangup-frees-held-copy](bug-hangup-frees-held-copy.md): `SIGHUP` freed a held copy
 - [held-copy-keeps-its-port](bug-held-copy-keeps-its-port.md): A holder kept `--port` open
 - [higher-beta-drops-matched-files](bug-higher-beta-drops-matched-files.md): A higher --beta dropped files that had matched their hash
 - [hooks-version-is-pruned](bug-hooks-version-is-pruned.md): A version was pruned under a hook that could not be killed
 - [hosts-endpoint-beats-sent-one](bug-hosts-endpoint-beats-sent-one.md): A host's own endpoint beat the one that `stage` sent
 - [hung-mount-holds-whole-copy](bug-hung-mount-holds-whole-copy.md): A hung mount of the source kept a whole copy unpublished
+- [idle-agent-passes-max-reads](bug-idle-agent-passes-max-reads.md): An idle agent paid for a chunk at every check where the vault refuses HEAD
 - [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB
 - [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
+- [image-of-unfinished-sync-jams](bug-image-of-unfinished-sync-jams.md): A sync that came unfinished with an image was never published
 - [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
 - [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
 - [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
-- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release
+- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release (open, at least in part)
+- [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
 - [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
 - [late-login-replaces-unchanged-copies](bug-late-login-replaces-unchanged-copies.md): One late host made `stage` replace the unchanged copies of the others
 - [late-marker-vouches-for-cut-list](bug-late-marker-vouches-for-cut-list.md): A marker vouched for a list that was read before it came
 - [late-peer-lacks-one-voucher](bug-late-peer-lacks-one-voucher.md): A late peer waited for ever, one vote short
+- [late-seal-drops-paused-holder](bug-late-seal-drops-paused-holder.md): After a late seal, a paused holder was left as soon as it woke
+- [late-seal-holds-large-fleet](bug-late-seal-holds-large-fleet.md): After a late seal, peers waited ten minutes for old partners that had left
 - [late-seal-leaves-copy-bare](bug-late-seal-leaves-copy-bare.md): `get` exited with 0 though a late seal showed its copy to be incomplete
 - [late-seal-splits-seats](bug-late-seal-splits-seats.md): A late seal split a fleet with no roster
+- [late-seal-strands-last-nodes](bug-late-seal-strands-last-nodes.md): A late seal can strand a follower beside a member that has the data (open, at least in part)
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
 - [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
 - [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
@@ -507,6 +522,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [mapped-source-keeps-old-bytes](bug-mapped-source-keeps-old-bytes.md): A source that was written through mmap kept its version
 - [member-call-panics-follower](bug-member-call-panics-follower.md): A member's call made a follower panic
 - [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
+- [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open) (open, at least in part)
 - [misled-peer-outlasts-large-fleet](bug-misled-peer-outlasts-large-fleet.md): A misled peer never finished in a large fleet
 - [mistyped-listen-displaces-server](bug-mistyped-listen-displaces-server.md): A mistyped address stopped the run that served the output
 - [mixed-slurm-job-is-half-staged](bug-mixed-slurm-job-is-half-staged.md): A heterogeneous Slurm job was staged only in part
@@ -524,6 +540,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [no-liars-drops-saved](bug-no-liars-drops-saved.md): Going from the crash rule to `--liars 0` dropped saved pieces
 - [old-command-wipes-saved](bug-old-command-wipes-saved.md): An old command wiped what a newer sync had saved
 - [old-copy-taken-for-stage](bug-old-copy-taken-for-stage.md): After a kill and a restore, the old copy was taken for the stage
+- [old-seal-of-links-refused](bug-old-seal-of-links-refused.md): A sound seal of a tree with many links was called damaged
 - [one-file-dooms-users-folder](bug-one-file-dooms-users-folder.md): A user's folder that reused the copy's inode number was deleted
 - [one-flip-strands-whole-fleet](bug-one-flip-strands-whole-fleet.md): One flipped bit stranded a fleet that had f peers down
 - [one-follower-stalls-status](bug-one-follower-stalls-status.md): One follower stalled status
@@ -541,21 +558,29 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [quiet-nights-delay-new-marker](bug-quiet-nights-delay-new-marker.md): Markers that changed nothing delayed the next real one
 - [readers-redirects-split-fleet](bug-readers-redirects-split-fleet.md): A redirect that named its reader split the fleet
 - [rebooted-host-is-not-relaunched](bug-rebooted-host-is-not-relaunched.md): A host that was shut down in good order failed for good
+- [recut-forgets-own-reads](bug-recut-forgets-own-reads.md): Under the crash rule, larger pieces made a peer forget its own reads
 - [refetched-version-reopens-copy](bug-refetched-version-reopens-copy.md): A version that was fetched again reopened a closed copy
 - [refused-logins-load-one-host](bug-refused-logins-load-one-host.md): Refused logins had one host read everything
 - [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
 - [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
+- [remounted-source-is-rebought](bug-remounted-source-is-rebought.md): Every file of a FUSE source was bought again after a remount
 - [removed-current-reopens-copy](bug-removed-current-reopens-copy.md): Removing `current` reopened a closed copy
 - [renamed-file-is-rebought](bug-renamed-file-is-rebought.md): A renamed file with a known hash was bought again
+- [renamed-sealed-parts-rebought](bug-renamed-sealed-parts-rebought.md): A file that was renamed in mid-sync, under a seal with a new piece size, lost saved chunks
 - [renewed-authority-survives-removal](bug-renewed-authority-survives-removal.md): An authority that had been renewed was still trusted after its removal
 - [renewed-store-token-goes-unread](bug-renewed-store-token-goes-unread.md): A renewed token for Azure, Google or the Hub went unread
+- [repair-dooms-users-folder](bug-repair-dooms-users-folder.md): A quiet run made a user's folder pass for the copy
 - [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer
 - [repeated-seal-jams-agents](bug-repeated-seal-jams-agents.md): A release that was sealed twice jammed the agents that waited for it
+- [replaced-file-locks-new-folder](bug-replaced-file-locks-new-folder.md): A folder in the place of a shared file was read-only for good
+- [replaced-folder-fails-stage](bug-replaced-folder-fails-stage.md): A folder that was replaced in mid-run failed `stage`
 - [rerun-awaits-busy-partners](bug-rerun-awaits-busy-partners.md): A rerun waited for partners that had gone on to another job
 - [rerun-leaves-waiting-node](bug-rerun-leaves-waiting-node.md): Nodes that had their copies left before a waiting node could call
+- [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off (open, at least in part)
 - [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
+- [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (open, at least in part)
 - [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
 - [reused-port-blocks-wait](bug-reused-port-blocks-wait.md): A follower that had left failed `status --wait`
 - [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md): An object that was written again under its old ETag was called done with the old bytes (open, at least in part)
@@ -576,9 +601,12 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [second-upgrade-prunes-recent-release](bug-second-upgrade-prunes-recent-release.md): A stale record of use made an agent prune a recent release
 - [selection-skips-overwrite-check](bug-selection-skips-overwrite-check.md): A selected file of a crowded folder was never held to a listing
 - [selection-under-seal-hangs](bug-selection-under-seal-hangs.md): A selection under a seal hung the second night
+- [shared-home-stalls-agents](bug-shared-home-stalls-agents.md): An agent waited for another host's disk
 - [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
+- [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
 - [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
+- [spent-overdraft-hangs-stage](bug-spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
 - [spot-checks-pass-twice-ceiling](bug-spot-checks-pass-twice-ceiling.md): Spot checks were read three times
 - [sshfs-write-reaches-old-copy](bug-sshfs-write-reaches-old-copy.md): On sshfs mete wrote through its own hard links
 - [stacked-mount-is-refilled](bug-stacked-mount-is-refilled.md): A mount beneath a missing disk was filled
@@ -591,6 +619,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [status-shows-liars-digest](bug-status-shows-liars-digest.md): Status showed the liars' digest
 - [status-wait-passes-paused-node](bug-status-wait-passes-paused-node.md): `--wait` passed over a paused node
 - [stop-before-switch-forgets-copy](bug-stop-before-switch-forgets-copy.md): A stop before the switch lost the old copy's hashes
+- [stop-cuts-paid-answers](bug-stop-cuts-paid-answers.md): A stop threw away answers that the vault had billed
 - [stopped-get-blinds-verify](bug-stopped-get-blinds-verify.md): `mete verify` failed a sound copy while the next `get` began
 - [stopped-run-disarms-list-guard](bug-stopped-run-disarms-list-guard.md): A stopped run disarmed the guard against cut lists
 - [stranger-answers-members-lane](bug-stranger-answers-members-lane.md): A follower could speak on another's link with a member
@@ -604,6 +633,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
 - [twin-file-drops-saved](bug-twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
 - [two-hosts-blend-one-copy](bug-two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
+- [unconfirmed-reads-are-rebought](bug-unconfirmed-reads-are-rebought.md): Reads that await their confirmation are bought again after a kill (open, at least in part)
 - [unfinished-releases-fill-memory](bug-unfinished-releases-fill-memory.md): Unfinished releases filled memory
 - [unmounted-subfolder-empties-copy](bug-unmounted-subfolder-empties-copy.md): A disk that was away emptied its part of the copy
 - [unnamed-sync-publishes-half-upload](bug-unnamed-sync-publishes-half-upload.md): An order to sync vouched for half of an upload
@@ -611,6 +641,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked
 - [unshown-version-evicts-used-one](bug-unshown-version-evicts-used-one.md): A version that was never shown outranked the one in use
 - [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
+- [upgrade-reruns-hook](bug-upgrade-reruns-hook.md): An upgraded agent ran its hook again on the same data
 - [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
 - [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open
 - [verify-checks-inner-copy-only](bug-verify-checks-inner-copy-only.md): `verify` passed a damaged copy of an agent's folder
