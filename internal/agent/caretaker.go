@@ -25,13 +25,18 @@ func (a *agent) lookAfterCurrent(ctx context.Context) {
 		isGone := gone(filepath.Join(a.versions.dir, Current))
 		if v := cmp.Or(a.versions.chosen(), last); isGone && wasGone && a.mayShow(ctx, v) { // twice, since ln -sfn takes the name away for a moment
 			a.putBack(v)
-		} else if hookOwed && a.stalled.Load() && current != (version{}) && !a.worksOn(current) { // or else it would hold up the next version's
+		} else if hookOwed && a.stalled.Load() && a.versions.meant(current) && !a.worksOn(current) { // or else it would hold up the next version's
 			if hookOwed = false; !a.hook.handOn(ctx, current) && a.mayShow(ctx, current) {
 				poke(a.hook.due)
 			}
 		}
 		wasGone = isGone
 	}
+}
+
+// meant reports whether Current leads to a version by the agent's choice, as far as that is known, and not by a rollback.
+func (s *versions) meant(current version) bool {
+	return current != (version{}) && cmp.Or(s.chosen(), current) == current
 }
 
 // worksOn reports whether a job is checking or repairing a version, and so will see to it.
