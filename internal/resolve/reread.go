@@ -59,6 +59,23 @@ type checkedTimes struct {
 
 var checkedTimesNote = state.Gob[checkedTimes](state.Reread)
 
+func timeMark(f dataset.File, written int64) uint64 {
+	return xxh3.Hash(fmt.Appendln(nil, f.Name, f.Version, written))
+}
+
+// ofUnlisted returns the marks that c has for an earlier job's objects which are not listed now. A later run may want them again.
+func (c checkedTimes) ofUnlisted(earlier, listed []dataset.File) (marks []uint64) {
+	for _, was := range earlier {
+		if is, _ := dataset.Find(listed, was.Name); !is.Same(was) {
+			mark := timeMark(was, was.ModTime/1e9)
+			if _, checked := slices.BinarySearch(c.Marks, mark); checked {
+				marks = append(marks, mark)
+			}
+		}
+	}
+	return marks
+}
+
 var errOtherBytes = errors.New("the vault serves other bytes")
 
 // rereadRewritten refuses the release if an object has other bytes than were saved under its version.
@@ -72,7 +89,7 @@ func (l *Listing) rereadRewritten(ctx context.Context, src source.Source, t Term
 	var unchecked []int
 	for i, f := range l.Files {
 		if written := times.Of(f); written != 0 && !t.Checksums[f.Name].Trusted() {
-			mark := xxh3.Hash(fmt.Appendln(nil, f.Name, f.Version, written))
+			mark := timeMark(f, written)
 			if _, checked := slices.BinarySearch(last.Marks, mark); !checked {
 				unchecked = append(unchecked, i)
 			}
@@ -89,6 +106,7 @@ func (l *Listing) rereadRewritten(ctx context.Context, src source.Source, t Term
 		}
 		paid := payment{sealReader: payer, part: objectsPart, apart: payer.isDoneWith(l.Files)}
 		for out, j := range t.earlierJobs(out) {
+			now.Marks = append(now.Marks, last.ofUnlisted(j.Files, l.Files)...)
 			var files []dataset.File
 			unchecked = slices.DeleteFunc(unchecked, func(i int) bool {
 				was, _ := dataset.Find(j.Files, l.Files[i].Name)
@@ -108,6 +126,7 @@ func (l *Listing) rereadRewritten(ctx context.Context, src source.Source, t Term
 		}
 	}
 	slices.Sort(now.Marks)
+	now.Marks = slices.Compact(now.Marks)
 	_ = checkedTimesNote.Write(out, now) // a full disk must not stop the sync that may make room
 	return nil
 }

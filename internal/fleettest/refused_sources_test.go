@@ -1,0 +1,50 @@
+package fleettest
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"mete/internal/knownbug"
+)
+
+// refusalOf waits for a get to end. It must either finish, or fail with this message, which is then returned.
+func refusalOf(run *Process, message string) error {
+	if Until(run.Exited); run.Count(DoneEvent) > 0 {
+		return nil
+	}
+	run.Await(message)
+	return errors.New(message)
+}
+
+func TestAMirrorMayBeFilledBeforeTheListedTree(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, data := newSite(f, asNginx), Chunks(2, "a")
+		s.put("a", data)
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			switch r.URL.Path {
+			case "/vault/a":
+				http.Redirect(w, r, "/mirror/a", http.StatusFound)
+			case "/mirror/a":
+				s.serveFile(w, r, data, time.Unix(800_000_000, 0))
+			default:
+				return false
+			}
+			return true
+		})
+		run := s.start(f.Peers[0], "get", "--trust-mtime")
+		knownbug.Expect(f.T, "mirror-filled-first-is-refused", refusalOf(run, "redirected to an older file"))
+	})
+}
+
+func TestALinkToNothingMayBeTheMarker(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newSite(f, asPath)
+		s.put("a", Chunks(2, "a"))
+		f.Must(os.Symlink("release-42", s.path("READY")))
+		run := s.start(f.Peers[0], "get", "--marker", "READY", "--trust-mtime")
+		knownbug.Expect(f.T, "dangling-marker-link-refused", refusalOf(run, "lacks its marker"))
+	})
+}

@@ -1,0 +1,12 @@
+# A marker that is a link to nothing is not seen
+
+**Found by** a model tester, on sources and releases. Release dea0d410 does not have it.
+
+**How it shows.** The publisher of a folder runs `ln -s release-42 READY`, where the link's text only names the release.
+`get --marker READY` says that the tree lacks its marker.
+
+**Cause.** `findMarker` looks only for what the link leads to, since that may still be on its way.
+
+**Still open.** The error and the upgrade notes say that the link must lead to something. A plain file works.
+
+**Test.** `TestALinkToNothingMayBeTheMarker` in internal/fleettest shows it.
