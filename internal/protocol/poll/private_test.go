@@ -53,3 +53,27 @@ func TestALongTryOfTheSumIsNoStall(t *testing.T) {
 		t.Error("it reads nothing, though the sum has failed")
 	}
 }
+
+func TestAWholeFleetDoesNotSpendItsPatienceOnEachOthersPrivatePieces(t *testing.T) {
+	stage := coretest.NewStage(coretest.Config(job.Crash, 2, 0, 40))
+	peers := []*coretest.Peer{stage.NewPeer(0).Start(), stage.NewPeer(1).Start()}
+	for _, p := range peers {
+		p.Config.Patience, p.Config.Reuse.Private = time.Hour, bitset.New(40)
+		for i := range 40 {
+			p.Config.Reuse.Private.Put(i, p.Budget.Allows(i))
+		}
+		clear(p.Disk)
+		p.Start()
+	}
+	for range 120 {
+		for _, p := range peers {
+			p.Tick(time.Second)
+			p.Visit(peers)
+		}
+	}
+	for _, p := range peers {
+		if p.State.Released() == 0 {
+			t.Error("after two minutes, it still keeps private what the other waits for")
+		}
+	}
+}
