@@ -415,6 +415,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 
 **Found in dea0d410, and in the fixes since**
 - [abandoned-downgrade-disowns-copy](bug-abandoned-downgrade-disowns-copy.md): After an abandoned downgrade mete no longer knew its copy
+- [absent-sum-confirms-stale-read](bug-absent-sum-confirms-stale-read.md): A sum that did not exist confirmed a stale read
 - [advised-gunzip-hook-fails](bug-advised-gunzip-hook-fails.md): The manual's hook failed from the second release on
 - [agent-leaves-closed-file-open](bug-agent-leaves-closed-file-open.md): A single file that was there already stayed open
 - [agent-started-in-mid-upload-exits](bug-agent-started-in-mid-upload-exits.md): An agent that started during an upload exited
@@ -442,6 +443,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
 - [cut-ssh-fails-finished-host](bug-cut-ssh-fails-finished-host.md): A cut connection failed a host that had finished
 - [damaged-journal-confirms-read](bug-damaged-journal-confirms-read.md): A damaged journal made an unconfirmed read pass for confirmed
+- [dangling-marker-link-refused](bug-dangling-marker-link-refused.md): A marker that is a link to nothing is not seen (open, at least in part)
 - [dataset-table-takes-empty-value](bug-dataset-table-takes-empty-value.md): An empty value in a dataset's table turned a check off
 - [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
 - [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
@@ -521,6 +523,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [mapped-edit-on-tmpfs-destroyed](bug-mapped-edit-on-tmpfs-destroyed.md): An edit through a mapping on tmpfs was destroyed
 - [mapped-source-keeps-old-bytes](bug-mapped-source-keeps-old-bytes.md): A source that was written through mmap kept its version
 - [member-call-panics-follower](bug-member-call-panics-follower.md): A member's call made a follower panic
+- [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (open, at least in part)
 - [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
 - [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open) (open, at least in part)
 - [misled-peer-outlasts-large-fleet](bug-misled-peer-outlasts-large-fleet.md): A misled peer never finished in a large fleet
@@ -541,6 +544,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [old-command-wipes-saved](bug-old-command-wipes-saved.md): An old command wiped what a newer sync had saved
 - [old-copy-taken-for-stage](bug-old-copy-taken-for-stage.md): After a kill and a restore, the old copy was taken for the stage
 - [old-seal-of-links-refused](bug-old-seal-of-links-refused.md): A sound seal of a tree with many links was called damaged
+- [once-read-passes-for-twice](bug-once-read-passes-for-twice.md): A chunk that was read once passed for read twice
 - [one-file-dooms-users-folder](bug-one-file-dooms-users-folder.md): A user's folder that reused the copy's inode number was deleted
 - [one-flip-strands-whole-fleet](bug-one-flip-strands-whole-fleet.md): One flipped bit stranded a fleet that had f peers down
 - [one-follower-stalls-status](bug-one-follower-stalls-status.md): One follower stalled status
@@ -555,6 +559,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [paused-takeover-rolls-copy-back](bug-paused-takeover-rolls-copy-back.md): A paused takeover put an old release back
 - [plan-and-stage-lack-dataset](bug-plan-and-stage-lack-dataset.md): `plan` and `stage` asked for a flag that they lacked
 - [power-cuts-pass-read-ceiling](bug-power-cuts-pass-read-ceiling.md): Two power cuts nearly tripled the bill
+- [private-pieces-outwait-fleet](bug-private-pieces-outwait-fleet.md): Two peers each waited for pieces that the other kept private
 - [quiet-nights-delay-new-marker](bug-quiet-nights-delay-new-marker.md): Markers that changed nothing delayed the next real one
 - [readers-redirects-split-fleet](bug-readers-redirects-split-fleet.md): A redirect that named its reader split the fleet
 - [rebooted-host-is-not-relaunched](bug-rebooted-host-is-not-relaunched.md): A host that was shut down in good order failed for good
@@ -579,11 +584,13 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off (open, at least in part)
 - [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
+- [restart-undoes-link-rollback](bug-restart-undoes-link-rollback.md): A restart undid a rollback from a release that changed no file
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
 - [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (open, at least in part)
 - [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
 - [reused-port-blocks-wait](bug-reused-port-blocks-wait.md): A follower that had left failed `status --wait`
 - [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md): An object that was written again under its old ETag was called done with the old bytes (open, at least in part)
+- [rollback-leaves-hook-stale](bug-rollback-leaves-hook-stale.md): A rollback left the hook's work on the wrong release
 - [rollback-rebuys-finished-copy](bug-rollback-rebuys-finished-copy.md): A rollback bought what the finished copy held
 - [rollbacks-pile-up-copies](bug-rollbacks-pile-up-copies.md): Each return to a kept release added a full copy
 - [roster-change-drops-follower](bug-roster-change-drops-follower.md): Members that moved to a new roster forgot their follower
@@ -604,6 +611,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [shared-home-stalls-agents](bug-shared-home-stalls-agents.md): An agent waited for another host's disk
 - [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
 - [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
+- [slow-hook-prunes-last-release](bug-slow-hook-prunes-last-release.md): A slow hook's version was pruned though it had been in use again
 - [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
 - [spent-overdraft-hangs-stage](bug-spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
@@ -629,6 +637,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stuck-holders-keep-seats](bug-stuck-holders-keep-seats.md): Holders that could not reach the vault kept their seats
 - [sync-misses-waiting-member](bug-sync-misses-waiting-member.md): `mete sync` missed a member that waited for its hours
 - [taken-port-hides-fleet](bug-taken-port-hides-fleet.md): A node that missed the port of --join could never be found
+- [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs still buy own, saved reads again (open) (open, at least in part)
 - [third-host-rebuys-saved](bug-third-host-rebuys-saved.md): A third host cost the first two all that they had saved
 - [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
 - [twin-file-drops-saved](bug-twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
@@ -641,6 +650,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked
 - [unshown-version-evicts-used-one](bug-unshown-version-evicts-used-one.md): A version that was never shown outranked the one in use
 - [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
+- [unwritten-objects-are-reread](bug-unwritten-objects-are-reread.md): Objects that nobody had written again were read again (open, at least in part)
 - [upgrade-reruns-hook](bug-upgrade-reruns-hook.md): An upgraded agent ran its hook again on the same data
 - [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
 - [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open

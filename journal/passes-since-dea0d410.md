@@ -9,11 +9,13 @@ Each pass was by a model tester that had written none of the code, on the real p
 | The output and the operator's tools | 564b2223 | 60 | 1 loss, 3 wrong answers, 7 broken promises |
 | Sources, releases and permissions | 11ff67fa | 39 | 2 losses, 1 wrong answer, 3 holes, 3 hangs, 12 broken promises |
 | Fleets, `stage` and signals | 32e9f15c | 38 | 8 hangs, 5 broken promises |
+| Agents, the output and saved pieces | 1d3d892c | 30 | 3 wrong answers, 2 losses, 3 broken promises |
 
 ## Leads that have not been followed
 
 Seen once or twice:
 
+- The check of third-host-rebuys-saved showed once more on a busy machine, with 49 chunks bought again.
 - A `chmod` below the top folder is lost if the version is removed and a standby takes over.
 - After a rollback to an older, open version, the next release is open too.
 - Under `--seal`, which lists nothing, a folder that was closed after sealing arrives open.
