@@ -428,6 +428,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [azure-empty-head-empties-copy](bug-azure-empty-head-empties-copy.md): On Azure, a false length of 0 emptied the copy
 - [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
 - [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
+- [bare-marks-outlast-no-crash](bug-bare-marks-outlast-no-crash.md): The marks on pieces that had lost their records did not outlast a crash
 - [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
 - [borrowed-port-blocks-restart](bug-borrowed-port-blocks-restart.md): A node took the port of another fleet's agent while that restarted
 - [cached-mete-vault-mixes-releases](bug-cached-mete-vault-mixes-releases.md): Behind a cache that ignores queries, `mete vault` gave a mix of releases

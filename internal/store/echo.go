@@ -71,11 +71,18 @@ func BarePiece(record []byte) (piece int, ok bool) {
 // markBare adds such a record for each piece that was restored. If the journal of an unfinished
 // job has a gap, any piece may be bare.
 func (h *history) markBare(gap bool) {
-	for _, p := range h.sortedPieces() {
-		if _, restored := slices.BinarySearch(h.restored, p.Index); restored || p.Settled && gap && len(h.repeated) == 0 {
-			h.records = append(h.records, bareRecord(p.Index))
+	marked := map[int]bool{}
+	for _, record := range h.records {
+		if piece, ok := BarePiece(record); ok {
+			marked[piece] = true
 		}
 	}
+	for _, p := range h.sortedPieces() {
+		if _, restored := slices.BinarySearch(h.restored, p.Index); !marked[p.Index] && (restored || p.Settled && gap && len(h.repeated) == 0) {
+			h.newMarks = append(h.newMarks, bareRecord(p.Index))
+		}
+	}
+	h.records = append(h.records, h.newMarks...)
 }
 
 // restore takes the settled pieces that the journal has lost. A power cut may have taken the last echoes,
