@@ -11,11 +11,12 @@ import (
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
+	"mete/internal/faketime"
 	"mete/internal/job"
 )
 
 func TestAStalledAgentOwesTheHookOnlyToTheVersionThatItChose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		must := func(err error) {
 			if t.Helper(); err != nil {
 				t.Fatal(err)

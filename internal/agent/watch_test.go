@@ -3,15 +3,15 @@ package agent
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/nudge"
 )
 
 func TestFalseStartsAtMostTripleTheListingsOfAChangingTree(t *testing.T) {
 	listings := func(nudged bool) (count int) {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			a := &agent{Config: Config{Every: time.Minute, Settle: 30 * time.Second, Log: slog.New(slog.DiscardHandler)}}
 			for range 4 * 60 * 60 {
 				if !time.Now().Before(a.due) { // as step does, when it finds the tree changed again

@@ -26,9 +26,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/fleet"
 	"mete/internal/mesh/memnet"
 	"mete/internal/status"
@@ -57,7 +57,7 @@ func Run(t *testing.T, peers int, test func(*Fleet)) {
 	t.Helper()
 	t.Parallel()
 	now := time.Now()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(now.Round(0))) // a bubble begins in 2000, but files are stamped with the real time
 		f := &Fleet{T: t, Dir: t.TempDir(), Net: memnet.New()}
 		f.Vault = startVault(f)

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/state"
 	"mete/internal/tripwire"
 )
@@ -16,7 +16,7 @@ import (
 func TestUpdatesWaitForTheClockSideBySide(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		began := time.Now()
 		var updates sync.WaitGroup
 		for _, name := range []string{"a", "b", "c"} {

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/fleet"
 	"mete/internal/mesh/memnet"
 	"mete/internal/wire"
@@ -32,7 +32,7 @@ const whoProtocol = "who"
 
 func onSite(t *testing.T, test func(*site)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		s := &site{T: t, net: memnet.New(), roster: new(fleet.Roster)}
 		for _, name := range []string{"a", "b"} {
 			public, key, _ := ed25519.GenerateKey(nil)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"mete/internal/faketime"
 	"mete/internal/mesh/memnet"
 	"mete/internal/wire"
 )
@@ -102,7 +103,7 @@ func TestLanesCarryPiecesSideBySideAndRetireWithoutLoss(t *testing.T) {
 // Checksums must be known before the pieces that rest on them.
 func TestAPieceOnALaneWaitsForEarlierMessages(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		network := memnet.New().Machine("127.0.0.1")
 		ends := newEndsWith(t, 2, func(_ *end, cfg *Config) { cfg.Transport, cfg.Listen = network, "" })
 		out, _ := connect(t, ends[0], ends[1])
@@ -190,7 +191,7 @@ func TestALinkKeepsOnlyTheLanesThatRaiseItsRate(t *testing.T) {
 	t.Parallel()
 	const flow = 1.2 * leastNearRate
 	for flows, want := range map[float64]int{1: 0, 3: 3} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			network := capped{Transport: memnet.New().Machine("127.0.0.1"), flow: flow, path: rate.NewLimiter(rate.Limit(flows*flow), 2*maxBurst)}
 			ends := newEndsWith(t, 2, func(e *end, cfg *Config) {
 				cfg.Transport, cfg.Listen, cfg.Handler, cfg.PieceSize = network, "", drain{e}, lanePiece

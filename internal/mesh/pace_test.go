@@ -4,8 +4,9 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"mete/internal/faketime"
 )
 
 func TestCallersCannotUseUpAStarvedProcessor(t *testing.T) {
@@ -52,7 +53,7 @@ func TestOnlyItsOwnCallsUseUpAMembersPace(t *testing.T) {
 }
 
 func TestASquatterTakesLittleOfTheCommonPace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		const calls = 100
 		p, began := newPace(), time.Now()
 		for n := range int64(calls) {

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"mete/internal/faketime"
 )
 
 // Each call of a member cuts off its last link, by when the new one is waiting too. The time is virtual.
 func TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		const perSecond = 4096
 		limit, cutOff := limiter(perSecond), func() {}
 		for range 1000 {
@@ -33,7 +35,7 @@ func TestLinksThatAreCutOffWhileTheyWaitLeaveNoDebt(t *testing.T) {
 
 func TestDialedLinksPassCallersWithinTheLimit(t *testing.T) {
 	for _, callers := range []int{0, 200} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			const perSecond, seconds = 100_000, 100
 			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 			defer cancel()

@@ -3,10 +3,10 @@ package node
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/faketime"
 )
 
 type readsHeldByDisk struct {
@@ -19,7 +19,7 @@ func (r readsHeldByDisk) HeldByDisk() bool { return time.Now().Before(r.until) }
 func TestAReasonThatASlowDiskHidIsGivenIfItLasts(t *testing.T) {
 	t.Parallel()
 	for lasts, want := range map[time.Duration]bool{time.Hour: true, time.Minute + time.Second/2: false} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			const reason = "raise --max-reads"
 			var said []string
 			began := time.Now()

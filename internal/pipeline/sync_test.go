@@ -3,14 +3,15 @@ package pipeline
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"mete/internal/faketime"
 )
 
 func TestNoReadBeginsWhileASyncLags(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, twoPieces(t), Config{}, nil)
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		r.onSync = func() {
 			time.Sleep(2*time.Second + time.Millisecond) // the promise's allowance
 			ctx, giveUp := context.WithCancel(t.Context())

@@ -2,9 +2,9 @@ package pipeline
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/state"
@@ -13,7 +13,7 @@ import (
 func TestAWholePieceIsLoggedOnlyIfItsWriteIsSlow(t *testing.T) {
 	t.Parallel()
 	for write, want := range map[time.Duration]bool{400 * time.Millisecond: false, 800 * time.Millisecond: true} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			s := newScriptedVault(t, job.Spec{PieceChunks: 2}, Config{}, map[string]string{"a": "00001111"})
 			s.vault.pacer.rate = 1000
 			s.onStep = func(step.Event) {

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/source"
@@ -109,7 +110,7 @@ func (f readFunc) Read([]byte) (int, error) {
 
 func TestACutRangeResumesAtItsNextChunkAndSkipsWhatWasCalledOff(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		startLong(t, func(s *scriptedVault) {
 			s.alter = func(request, body string) io.Reader {
 				if request != "a 0+16" {
@@ -131,7 +132,7 @@ func newPack(t *testing.T, cfg Config) *scriptedVault {
 
 func TestAPacksMissingFilesAreReadSideBySide(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { // which fails if the requests wait for each other
+	faketime.Test(t, func(t *testing.T) { // which fails if the requests wait for each other
 		s := newPack(t, Config{})
 		s.depot.KeepChunk(2, []byte("b"))
 		var both sync.WaitGroup
@@ -168,7 +169,7 @@ func TestOnlyTheDamagedPartOfAPackIsReadAgain(t *testing.T) {
 
 func TestScatteredPiecesStillFillTheWindow(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { // which fails if the requests wait for each other
+	faketime.Test(t, func(t *testing.T) { // which fails if the requests wait for each other
 		const pieces = 2 * ampleRequests
 		files := map[string]string{}
 		for n := range pieces {
@@ -196,7 +197,7 @@ func TestScatteredPiecesStillFillTheWindow(t *testing.T) {
 }
 
 func TestAReadThatWaitsAtTheCeilingDoesNotBlameTheDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		s := newScriptedVault(t, job.Spec{PieceChunks: 2}, Config{MaxReads: 1}, map[string]string{"a": "abcd"})
 		s.vault.StartPiece(0)
 		synctest.Wait()

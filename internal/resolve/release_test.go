@@ -7,9 +7,9 @@ import (
 	"log/slog"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/state"
 
 	"mete/internal/dataset"
@@ -71,7 +71,7 @@ func (v *curtVault) find(t *testing.T, n int) (l Listing) {
 }
 
 func TestALookThatWaitsOnAMaintenancePageSeesItGo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		began := time.Now()
 		v := &curtVault{seal: []byte("soon"), now: func() (source.Listing, dataset.File) {
 			f, beside := dataset.File{Object: "/ref", Size: 4, Version: `"old"`}, dataset.File{}
@@ -90,7 +90,7 @@ func TestALookThatWaitsOnAMaintenancePageSeesItGo(t *testing.T) {
 }
 
 func TestALookThatWaitsPastCachesSeesTheSealCome(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		files := []dataset.File{{Name: "a", Object: "/a", Version: `"1"`}}
 		var whole bytes.Buffer
 		if err := seal.Write(&whole, seal.Subject{Listed: files, ChunkSize: 1000, PieceChunks: 1}, nil); err != nil {
@@ -110,7 +110,7 @@ func TestALookThatWaitsPastCachesSeesTheSealCome(t *testing.T) {
 }
 
 func TestALookThatWaitsPastCachesSeesTheRestOfAnUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		files := func(version string) []dataset.File {
 			return []dataset.File{{Name: "a", Object: "/a", Version: version}}
 		}

@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -36,7 +36,7 @@ func TestADocumentGetsTheVaultsPasswordOnlyAtTheVaultsOrigin(t *testing.T) {
 
 func TestAnUnchangedDocumentIsSeldomDownloaded(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var downloads, mtime, text atomic.Int64
 		d := source.DocumentOf(InMemory(t, "/SUMS", func(w http.ResponseWriter, r *http.Request) {
 			if AsNginx(w, 1, mtime.Load()); r.Method == http.MethodGet {

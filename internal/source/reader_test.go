@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/source"
 	"mete/internal/source/backend"
 	. "mete/internal/source/sourcetest"
@@ -200,7 +201,7 @@ func (s *script) Open(ctx context.Context, _ dataset.File, off, n int64) (*sourc
 
 func TestResumesAtFirstMissingChunk(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		src := &script{cutAfter: 5}
 		var charges []int
 		r := &source.Reader{Source: src, ChunkSize: 2, Charge: func(_ context.Context, n int) error { charges = append(charges, n); return nil }}
@@ -215,7 +216,7 @@ func TestResumesAtFirstMissingChunk(t *testing.T) {
 
 func TestSlowThrottleIsLearnedOnce(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		src := &script{gap: 3 * source.DefaultIdleTimeout}
 		r := &source.Reader{Source: src, ChunkSize: 1}
 		for _, off := range []int64{0, 5, 10} {
@@ -229,7 +230,7 @@ func TestSlowThrottleIsLearnedOnce(t *testing.T) {
 
 func TestSlowCallerIsNotAHungVault(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		src := &script{gap: time.Second}
 		r := &source.Reader{Source: src, ChunkSize: 1}
 		Must(t, r.Read(t.Context(), dataset.File{}, 0, make([]byte, 5), func(int) { time.Sleep(time.Hour) }))
@@ -273,7 +274,7 @@ func TestAReadThatIsCalledOffSendsNothingMore(t *testing.T) {
 
 func TestAReadThatIsCalledOffEndsWithTheVaultsAnswer(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		defer far.Close()
 		src := MustNew(t, "http://vault/file", source.Options{Dial: func(context.Context, string, string) (net.Conn, error) { return near, nil }})

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -73,7 +73,7 @@ func TestReadsReuseARedirectUntilItFails(t *testing.T) {
 		"it is good only once":    {&hub{spoil: after(1, Canned(404, ""))}, 20, 23, 20},
 		"it becomes a login page": {&hub{spoil: after(10, Canned(200, strings.Repeat("?", Chunk)))}, 2, 21, 21},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			if _, charged := c.read(t); c.hub.asked.Load() != c.asked || c.hub.tried.Load() != c.tried || charged != c.charged {
 				t.Errorf("%s: %d requests to the hub, %d to the store, and %d chunks counted", name, c.hub.asked.Load(), c.hub.tried.Load(), charged)
 			}
@@ -83,7 +83,7 @@ func TestReadsReuseARedirectUntilItFails(t *testing.T) {
 
 func TestARedirectThatHasMovedIsNoticedAtTheEnd(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		for _, moved := range []bool{false, true} {
 			h := new(hub)
 			reader, _ := h.read(t)

@@ -5,16 +5,16 @@ import (
 	"io"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	. "mete/internal/source/sourcetest"
 )
 
 func TestAStreamAsksForItsRangesTogetherAndGivesThemInOrder(t *testing.T) {
 	t.Parallel()
 	data := RandomBytes(9 << 20)
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		src := InMemory(t, "/file", func(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(time.Second / time.Duration(1+len(r.Header.Get("Range")))) // the first range comes last
 			w.Header().Set("ETag", `"v"`)

@@ -11,10 +11,10 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/faketime"
 	"mete/internal/knownbug"
 	"mete/internal/mesh"
 	"mete/internal/state"
@@ -50,7 +50,7 @@ func TestAPeerThatIsStoppedFromOutsideIsNotFailed(t *testing.T) {
 	const heard = 100
 	for name, signalAt := range map[string]time.Duration{"by a signal": (heard + 1) * heartbeat, "by a cut": time.Hour} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), signalAt)
 				defer cancel()
 				began, reports := time.Now(), servePeer(ctx, t, filepath.Join(t.TempDir(), "out"), post{}, heard)
@@ -161,7 +161,7 @@ func TestANewRunWaitsForThePortOfTheLastRunsPeer(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer port.socket.Close()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		time.AfterFunc(maxUnheard*heartbeat, func() { port.socket.Close() })
 		var next heldPort
 		next, err = takePost(t.Context(), setup{Task{Out: filepath.Join(t.TempDir(), "out")}, post{Port: port.number}})

@@ -8,10 +8,10 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/event"
+	"mete/internal/faketime"
 	"mete/internal/fleet"
 )
 
@@ -248,7 +248,7 @@ func TestAHostThatFreezesAfterDoneIsNamed(t *testing.T) {
 	s := newScript(t, "n[0-1]")
 	var log strings.Builder
 	s.c.Log = slog.New(slog.NewTextHandler(&log, nil))
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		s.ready(0, 1)
 		s.event(event.Done, "d", 0, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*silence)

@@ -5,10 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/disk"
+	"mete/internal/faketime"
 )
 
 // claimFrom takes an output as a process does on a machine whose locks no other sees.
@@ -43,7 +43,7 @@ func TestOnlyOneMachineHasAnOutputOnASharedDisk(t *testing.T) {
 		"the first died on this machine": {first: func(l *heldLock) { l.stopRenewing() }, second: "a"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				out := filepath.Join(t.TempDir(), "out")
 				first, err := claimFrom(t, "a", out)
 				if err != nil {

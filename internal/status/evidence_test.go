@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/fleet"
 	"mete/internal/mesh"
 	"mete/internal/mesh/memnet"
@@ -62,7 +62,7 @@ func TestAFollowerThatNamesThousandsOfDeadAddressesStallsNoRefresh(t *testing.T)
 	roster.Trust = secret.Roster(0).Trust
 	access := must(fleet.NewAccess(fleet.Files{Roster: func() (*fleet.Roster, error) { return roster, nil },
 		Credential: func() (*fleet.Credential, error) { return secret.Issue("liar") }}))
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		network, named := memnet.New(), make(chan string, 1<<13)
 		for i := range cap(named) {
 			named <- fmt.Sprintf("%s%d:1", map[bool]string{true: "liar", false: "void"}[i < cap(named)/maxMet-1], i)

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 
+	"mete/internal/faketime"
 	"mete/internal/fleet"
 	"mete/internal/mesh"
 	"mete/internal/mesh/memnet"
@@ -33,7 +33,7 @@ func TestAWatcherFindsEveryNodeFromOneAndSumsThemUpByZone(t *testing.T) {
 		return must(fleet.NewAccess(fleet.Files{Roster: func() (*fleet.Roster, error) { return roster, nil },
 			Credential: func() (*fleet.Credential, error) { return secret.Issue(name) }}))
 	}
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		network := memnet.New()
 		for i := range nodes {
 			name, r := fmt.Sprint("n", i), newNight(1, 0).reports[0]

@@ -16,11 +16,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"lukechampine.com/blake3"
 
+	"mete/internal/faketime"
 	"mete/internal/seal"
 )
 
@@ -133,7 +133,7 @@ func TestCredentials(t *testing.T) {
 }
 
 func TestThrottleIsPerReader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		v := newVault(t, Config{Data: Generate(100_000, 1), ChunkSize: 10, Rate: 500})
 		start := time.Now()
 		var all sync.WaitGroup
@@ -154,7 +154,7 @@ func TestThrottleIsPerReader(t *testing.T) {
 }
 
 func TestFaults(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		for _, c := range []struct {
 			faults Faults
 			took   time.Duration

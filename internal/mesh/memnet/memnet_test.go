@@ -8,10 +8,11 @@ import (
 	"os"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/nettest"
+
+	"mete/internal/faketime"
 )
 
 // connect returns both ends of a connection from a to b.
@@ -50,7 +51,7 @@ func TestFaultsLastUntilHealAndLoseNothing(t *testing.T) {
 		"refuse":       {func(n *Net) { n.Refuse("b") }, syscall.ECONNREFUSED, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				n := New()
 				dial := func() error {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

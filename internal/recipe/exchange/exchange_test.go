@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/job"
 	"mete/internal/protocol/step"
 	"mete/internal/recipe"
@@ -196,7 +196,7 @@ func TestWhatGainsNothingIsHardlyLookedAt(t *testing.T) {
 func TestOnlySlowLinksAreCompressed(t *testing.T) {
 	text := letters(1, pieces*pieceSize)
 	for gap, want := range map[time.Duration]bool{100 * time.Microsecond: true, 10 * time.Microsecond: false} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			from := newPeer(t, nil, text, ample)
 			from.Up(0)
 			var last *io.SectionReader

@@ -5,15 +5,16 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"mete/internal/faketime"
 )
 
 func TestTasksThatFillTheLimiterCanEachRunAGroup(t *testing.T) {
 	t.Parallel()
 	const tasks = 2 * Concurrency
 	for _, failure := range []error{nil, ErrDenied} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			var out, asked atomic.Int64
 			each := func(ctx context.Context, task func(context.Context) error) error {
 				g, ctx := NewGroup(ctx)

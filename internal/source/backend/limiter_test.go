@@ -4,8 +4,9 @@ import (
 	"context"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"mete/internal/faketime"
 )
 
 // round takes every free place, gives the nth request its outcome, and returns how many there were.
@@ -56,7 +57,7 @@ func TestTheLimiterFollowsTheVault(t *testing.T) {
 
 func TestACallerThatGivesUpLeavesNoPlaceTaken(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var l Limiter
 		for l.TryAcquire() {
 		}

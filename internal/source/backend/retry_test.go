@@ -5,13 +5,14 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"mete/internal/faketime"
 )
 
 func TestRetry(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var waits []time.Duration
 		err := Retry(t.Context(), func(_ error, wait time.Duration) { waits = append(waits, wait) }, func() error {
 			if len(waits) == 100 {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/source/backend"
 )
 
@@ -55,7 +56,7 @@ func (f hungFile) Close() error                          { <-f; return nil }
 
 func TestAHungMountHoldsUpNoCaller(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		file, c, got := make(hungFile), newCalls(), []byte("mine")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -6,15 +6,15 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/source/backend"
 )
 
 // listNames lists a store that takes a second for each 1,000 keys. seek may spoil where a range starts.
 func listNames(t *testing.T, names []string, seek func(at int) (int, error)) (requests, seconds int) {
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var asked atomic.Int64
 		began := time.Now()
 		keys, err := ListAll(t.Context(), func(_ context.Context, r *Range) (err error) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/backoff"
+	"mete/internal/faketime"
 )
 
 // The addresses are made up, and no socket is opened.
@@ -18,7 +18,7 @@ func TestADeadAddressCostsOneHeadStartAndASlowOneIsWaitedFor(t *testing.T) {
 		{a: never, b: 0, first: headStart, second: 0},
 		{a: time.Minute, b: never, first: time.Minute, second: time.Minute},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			d := &dialer{
 				lookUp: func(context.Context, string) ([]string, error) { return []string{"a", "b"}, nil },
 				dial: func(ctx context.Context, _, address string) (net.Conn, error) {

@@ -3,14 +3,15 @@ package rest
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
+
+	"mete/internal/faketime"
 )
 
 // nginx answers so for files of one size and time. The tests that count a listing's requests use servers whose answers all differ.
 func TestIdenticalAnswersThatCostNoChunkAreAskedForTwiceAtMost(t *testing.T) {
 	t.Parallel()
 	for _, request := range []string{"HEAD a%d", "GET a%d"} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			server := new(stutterer)
 			transport := server.transport(t)
 			for n := range 20 {

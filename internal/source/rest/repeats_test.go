@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/source/backend"
 )
 
@@ -101,7 +102,7 @@ func TestAnAnswerThatIsSentTwiceIsNeverTakenForAnother(t *testing.T) {
 	for _, between := range [][]string{nil, {"GET e/", "GET f bytes=0-99"}} {
 		for _, first := range requests {
 			for _, next := range requests {
-				synctest.Test(t, func(t *testing.T) {
+				faketime.Test(t, func(t *testing.T) {
 					broken := (&stutterer{again: 1 + len(between)}).transport(t)
 					for _, request := range append(append([]string{first}, between...), next, "GET g bytes=0-99") {
 						want, _ := ask(t.Context(), new(stutterer).transport(t), request)
@@ -135,7 +136,7 @@ func TestWhatLookalikesCostOnASoundServer(t *testing.T) {
 		"identical files, by hash":  {names: "a1 a2 a3 a4 a5 a6", file: byHash, connections: 1},
 		"identical files, and seal": {names: "a1 a2 a3 a4 a5 a6", file: dataset.File{Size: 100}, sealed: true, connections: 3},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			server := new(stutterer)
 			transport := server.transport(t)
 			ask(t.Context(), transport, "HEAD moved")
@@ -156,7 +157,7 @@ func TestWhatLookalikesCostOnASoundServer(t *testing.T) {
 
 func TestIdenticalFilesUnderASealAreReadToTheirEnds(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		transport, f := new(stutterer).transport(t), dataset.File{Size: 4 * comparedBytes}
 		for _, name := range []string{"long1", "long2", "long3"} {
 			if _, err := ask(ForRead(t.Context(), f, true), transport, "GET "+name+" "+RangeHeader(0, f.Size)); err != nil {
@@ -168,7 +169,7 @@ func TestIdenticalFilesUnderASealAreReadToTheirEnds(t *testing.T) {
 
 func TestAConnectionIsClosedBeforeItsAnswersFillMemory(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		server := new(stutterer)
 		transport := server.transport(t)
 		for n := range maxAnswers + 2 {
@@ -185,7 +186,7 @@ func TestAConnectionIsClosedBeforeItsAnswersFillMemory(t *testing.T) {
 // A reader takes just the bytes that it asked for, and confirms them with another request before it closes the answer.
 func TestAnAnswerThatIsStillOpenHoldsUpNoOtherRequest(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		transport := new(stutterer).transport(t)
 		for _, name := range []string{"a", "a", "b", "c"} {
 			var conn *keptConn
@@ -208,7 +209,7 @@ func TestAnAnswerThatIsStillOpenHoldsUpNoOtherRequest(t *testing.T) {
 // The copy would suit the same request, though the file may have changed since.
 func TestAnAnswerThatIsSentTwiceDoesNotAnswerTheSameRequestAgain(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		s := &stutterer{again: 1}
 		client := &http.Client{Transport: s.transport(t)}
 		for range 2 {

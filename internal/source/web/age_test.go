@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -32,7 +32,7 @@ func TestWhatWaitsForAListingPastACacheEnds(t *testing.T) {
 	} {
 		for _, fault := range []string{"it ignores the query", "the vault denies that"} {
 			for _, life := range []time.Duration{10 * time.Second, 24 * time.Hour} {
-				synctest.Test(t, func(t *testing.T) {
+				faketime.Test(t, func(t *testing.T) {
 					began := time.Now()
 					src := InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 						age := time.Since(began)
@@ -83,7 +83,7 @@ func TestASlowClockIsToldFromACache(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				began := time.Now()
 				src := InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 					dated, age := c.headers(r.URL.Path, time.Since(began))
@@ -102,7 +102,7 @@ func TestASlowClockIsToldFromACache(t *testing.T) {
 
 func TestAClockThatHasBeenSetExcusesNoAge(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		began := time.Now()
 		src := InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 			if since := time.Since(began); since < time.Minute {

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/knownbug"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
@@ -119,7 +119,7 @@ func TestAFaultThatPassesLeavesNoListingToACache(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				var fault atomic.Pointer[http.HandlerFunc]
 				fault.Store(&h)
 				src := behindCache(t, &fault)
@@ -140,7 +140,7 @@ func TestADenialThatPassesLeavesNoListingToACache(t *testing.T) {
 		"403": status(http.StatusForbidden), "404": status(http.StatusNotFound), "a page": body("<html>"), "nothing": body("[]"),
 	} {
 		for header, value := range map[string]string{"Server": "nginx/1.22.1", "Age": "0"} {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				var over atomic.Bool
 				src := InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 					if w.Header().Set(header, value); r.URL.RequestURI() == "/ref/a/" {
@@ -199,7 +199,7 @@ func body(text string) http.HandlerFunc {
 func TestAQueryOfItsOwnLeavesNoListingToACache(t *testing.T) {
 	t.Parallel()
 	for _, url := range []string{"/ref/?v=7", "/to/v=7/ref/", "/to/token=t/ref/"} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			expires := time.Now().Add(time.Minute)
 			l, err := ListToTheEnd(t, InMemory(t, url, func(w http.ResponseWriter, r *http.Request) {
 				w.Header().Set("Server", "nginx")
@@ -221,7 +221,7 @@ func TestAQueryOfItsOwnLeavesNoListingToACache(t *testing.T) {
 
 func TestACachesRedirectLeadsNoListingToAnOldRelease(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		wantsTrustCache(t, "redirected", InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Host == "other" {
 				listRelease(w, r, 1)
@@ -236,7 +236,7 @@ func TestACachesRedirectLeadsNoListingToAnOldRelease(t *testing.T) {
 
 func TestAListingThatACacheOwnsToHavingKeptIsRefused(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		vault := func(age string) source.Source {
 			return InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 				time.Sleep(5 * time.Second)
@@ -252,7 +252,7 @@ func TestAListingThatACacheOwnsToHavingKeptIsRefused(t *testing.T) {
 
 func TestATreeWithAQueryIsListedThoughNoTwoRequestsInARowAreAnswered(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var busy atomic.Bool
 		_, err := ListToTheEnd(t, InMemory(t, "/ref/a/?v=7", func(w http.ResponseWriter, r *http.Request) {
 			if busy.Swap(!busy.Load()) {
@@ -325,7 +325,7 @@ func TestAServerThatMindsAQueryIsListedWithout(t *testing.T) {
 		} else if err != nil {
 			t.Errorf("%s: %v", name, err)
 		} else {
-			synctest.Test(t, func(t *testing.T) { wantsTrustCache(t, name, vault("nginx")) })
+			faketime.Test(t, func(t *testing.T) { wantsTrustCache(t, name, vault("nginx")) })
 		}
 		if err := listsRelease(t, trusting(vault("nginx")), 1, "/ref/"); err != nil {
 			t.Errorf("%s, with the flag: %v", name, err)
@@ -358,7 +358,7 @@ func TestAFolderThatMindsAQueryIsListedWithout(t *testing.T) {
 func TestAFolderThatMindsAQueryOnNginxIsListedOnTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	for _, status := range []int{http.StatusForbidden, http.StatusNotFound, http.StatusMovedPermanently} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			src := InMemory(t, "/ref/", func(w http.ResponseWriter, r *http.Request) {
 				if w.Header().Set("Server", "nginx"); r.URL.Path == "/ref/a/" && r.URL.RawQuery != "" {
 					w.Header().Set("Location", r.URL.Path)

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -57,7 +57,7 @@ func (c *cachedFolder) read(t *testing.T) error {
 
 func TestOneListingConfirmsTheFilesOfAFolder(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		c := &cachedFolder{step: time.Millisecond}
 		if Must(t, c.read(t)); c.passed.Load() != 50 || c.listings.Load() != 1 || c.heads.Load() != 0 {
 			t.Errorf("%d files took %d listings and %d HEADs", c.passed.Load(), c.listings.Load(), c.heads.Load())
@@ -67,7 +67,7 @@ func TestOneListingConfirmsTheFilesOfAFolder(t *testing.T) {
 
 func TestAListingThatACacheMayHaveKeptDoesNotStandInForHEAD(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		c := &cachedFolder{options: source.Options{TrustCache: true}}
 		if Must(t, c.read(t)); c.heads.Load() != 50 {
 			t.Errorf("50 files took %d HEADs", c.heads.Load())
@@ -78,7 +78,7 @@ func TestAListingThatACacheMayHaveKeptDoesNotStandInForHEAD(t *testing.T) {
 func TestAListingConfirmsOnlyWhatArrivedBeforeIt(t *testing.T) {
 	t.Parallel()
 	for _, step := range []time.Duration{time.Millisecond, 9 * time.Millisecond, 100 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			if err := (&cachedFolder{step: step, changes: "49"}).read(t); !errors.Is(err, source.ErrChanged) {
 				t.Errorf("with steps of %v the read ended with %v", step, err)
 			}

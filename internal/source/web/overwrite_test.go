@@ -14,9 +14,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/knownbug"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
@@ -58,7 +58,7 @@ func readCached(t *testing.T, at string, lists bool) (kept []byte, err error) {
 func TestAnOverwriteThatACacheHidesIsSeenInTheListing(t *testing.T) {
 	t.Parallel()
 	for _, at := range []string{"/ref/", "/ref/a%20file"} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			if kept, err := readCached(t, at, true); !errors.Is(err, source.ErrChanged) || !bytes.Equal(kept, bytes.Repeat([]byte{1}, Chunk)) {
 				t.Errorf("%s: kept %d bytes, with the error %v", at, len(kept), err)
 			}
@@ -74,14 +74,14 @@ func TestAnOverwriteThatACacheHidesIsSeenWithNoListing(t *testing.T) {
 			at: "/ref/", path: "/ref/a", written: 90 * time.Second, others: web.Crowd, turns: true, dies: true}.read,
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { knownbug.Expect(t, "cached-overwrite-blends", blended(read(t))) })
+			faketime.Test(t, func(t *testing.T) { knownbug.Expect(t, "cached-overwrite-blends", blended(read(t))) })
 		})
 	}
 }
 
 func TestAnOverwriteInACrowdIsSeenThoughLatestThenLeadsToAnotherRelease(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		c := cachedFile{at: "/latest/", path: "/ref/a", written: 90 * time.Second, others: web.Crowd, released: true}
 		if kept, err := c.read(t); !errors.Is(err, source.ErrChanged) || slices.Contains(kept, 2) {
 			t.Errorf("kept %d bytes, with the error %v", len(kept), err)
@@ -114,7 +114,7 @@ func TestWhatAFoldersListingSaysOfAFileThatIsServedAsBefore(t *testing.T) {
 		"the folder never answers":   {file, down, down, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				var now atomic.Int64
 				now.Store(c.first)
 				src := InMemory(t, c.at, func(w http.ResponseWriter, r *http.Request) {
@@ -215,7 +215,7 @@ func TestACrowdedFolderIsSparedThoughTheWholeTreeIsRedirected(t *testing.T) {
 // As under nginx's "limit_conn 1", a request is refused until the last one's answer has been taken.
 func TestAnEncodedFileIsReadThoughOnlyOneRequestIsAllowed(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var busy atomic.Bool
 		var refusals atomic.Int64
 		src := InMemory(t, "/file.gz", func(w http.ResponseWriter, r *http.Request) {
@@ -359,7 +359,7 @@ func TestNoCachedOverwriteIsKeptWhereSomeListingCanShowIt(t *testing.T) {
 		"a large file in a crowd gets its time back": {at: "/ref/", written: late, restored: late + time.Minute, others: web.Crowd, size: 2 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				c.path = "/ref/a"
 				if kept, err := c.read(t); !errors.Is(err, source.ErrChanged) || slices.Contains(kept, 2) {
 					t.Errorf("kept %d bytes, with the error %v", len(kept), err)
@@ -436,7 +436,7 @@ func TestASelectedFileOfACrowdedFolderIsRechecked(t *testing.T) {
 
 func TestAReadFromLighttpdIsConfirmedAfterItsTick(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var overwritten atomic.Pointer[time.Time]
 		src := InMemory(t, "/a", func(w http.ResponseWriter, r *http.Request) {
 			AsNginx(w, 2*Chunk, 1)

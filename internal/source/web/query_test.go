@@ -6,9 +6,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -53,7 +53,7 @@ func TestAServerThatAlwaysFailsAQueryIsRefused(t *testing.T) {
 	t.Parallel()
 	for name, fault := range queryFaults {
 		for _, where := range []string{"/", "/a/", "/.done"} {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				src := failingTree(t, fault, func(r *http.Request) bool { return r.URL.RawQuery != "" && strings.HasSuffix(r.URL.Path, where) })
 				if where == "/.done" {
 					MustList(t, src)
@@ -73,7 +73,7 @@ func TestAnOutageBehindACacheIsWaitedOut(t *testing.T) {
 	t.Parallel()
 	for name, fault := range queryFaults {
 		for _, file := range []bool{false, true} {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				var ends atomic.Int64
 				src := failingTree(t, fault, func(r *http.Request) bool {
 					cached := r.URL.RawQuery == "" && (strings.HasSuffix(r.URL.Path, "/") || r.URL.Path == "/ref/.done")
@@ -94,7 +94,7 @@ func TestAnOutageBehindACacheIsWaitedOut(t *testing.T) {
 // Only the part of the server that makes listings is down. It has answered the query before, so that is not the cause.
 func TestAnOutageOfListingsIsWaitedOut(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var ends atomic.Int64
 		src := failingTree(t, status(http.StatusBadGateway), func(r *http.Request) bool { return r.URL.RawQuery != "" && time.Now().Unix() < ends.Load() })
 		MustList(t, src)

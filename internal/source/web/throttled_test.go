@@ -8,10 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -59,7 +59,7 @@ func TestAStepOfSeveralRequestsOutlastsAThrottle(t *testing.T) {
 		} {
 			gap := throttle.gap
 			t.Run(name, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				faketime.Test(t, func(t *testing.T) {
 					src := InMemory(t, "/ref/", throttled(gap, throttle.refuse, func(w http.ResponseWriter, r *http.Request) {
 						switch {
 						case strings.HasSuffix(r.URL.Path, "/"):
@@ -88,7 +88,7 @@ func TestAStepOfSeveralRequestsOutlastsAThrottle(t *testing.T) {
 
 func TestAStepOutlastsAThrottleThatRefusesWithAnotherStatus(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var asked atomic.Int64
 		src := InMemory(t, "/empty", func(w http.ResponseWriter, r *http.Request) {
 			if asked.Add(1)%2 == 0 {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -39,7 +39,7 @@ func TestAStaleCacheIsWaitedOutButNeverBelieved(t *testing.T) {
 	const monday, tuesday = 100_000, 200_000
 	for _, etags := range []string{"nginx's", "another server's", "nginx's, and no time"} {
 		for _, life := range []time.Duration{time.Minute, 24 * time.Hour} {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				began := time.Now()
 				l, err := ListToTheEnd(t, InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
 					mtime := int64(tuesday)
@@ -68,7 +68,7 @@ func TestAStaleCacheIsWaitedOutButNeverBelieved(t *testing.T) {
 func TestAListingOutlastsTheSecondOfItsNewestFile(t *testing.T) {
 	t.Parallel()
 	for _, path := range []string{"/", "/file"} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			written := time.Now().Unix()
 			MustList(t, InMemory(t, path, func(w http.ResponseWriter, r *http.Request) {
 				if w.Header().Set("Date", HttpTime(time.Now().Unix())); r.URL.Path == "/" {
@@ -228,7 +228,7 @@ func TestAWayThatCutsLongAnswersIsOutlasted(t *testing.T) {
 func TestNoChunkIsKeptThatCameAfterAnOverwrite(t *testing.T) {
 	t.Parallel()
 	for name, after := range map[string]time.Duration{"early": 90 * time.Second, "before the last chunk": 210 * time.Second, "never": time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			began := time.Now()
 			version := func() int64 { return 1 + min(int64(time.Since(began)/after), 1) }
 			var heads atomic.Int64

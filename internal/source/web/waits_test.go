@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"mete/internal/faketime"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 )
@@ -19,7 +19,7 @@ func TestAThrottledVaultIsListedWithNoRequestAnsweredTwice(t *testing.T) {
 	t.Parallel()
 	const folders = 100
 	for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusBadGateway} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			answered, total := map[int64]int{}, 0
 			l, err := ListToTheEnd(t, InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
@@ -60,7 +60,7 @@ func TestNoVaultIsTooSlowToList(t *testing.T) {
 		"a very slow one":         {head: time.Hour},
 		"a listing that trickles": {byte: 10 * time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		faketime.Test(t, func(t *testing.T) {
 			var lists atomic.Int64
 			l, err := ListToTheEnd(t, InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodHead {
@@ -84,7 +84,7 @@ func TestNoVaultIsTooSlowToList(t *testing.T) {
 
 func TestARequestThatHangsIsMadeAgain(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	faketime.Test(t, func(t *testing.T) {
 		var asked atomic.Int64
 		began := time.Now()
 		_, err := ListToTheEnd(t, InMemory(t, "/file", func(w http.ResponseWriter, r *http.Request) {
@@ -103,7 +103,7 @@ func TestWhatIsListedButNeverServedIsAnError(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []string{"make.sh", "spool/"} {
 		for _, times := range []int64{1, 1000} {
-			synctest.Test(t, func(t *testing.T) {
+			faketime.Test(t, func(t *testing.T) {
 				var refused, heads atomic.Int64
 				_, err := ListToTheEnd(t, InMemory(t, "/", func(w http.ResponseWriter, r *http.Request) {
 					switch {
