@@ -8,6 +8,6 @@
 
 **Fix.** The number counts only if the folder was born no later than a change time on the receipt, which a later folder cannot be. Old receipts have those times too, so no format changes. Where the disk keeps no birth time, the folder must hold a file with the inode number on record.
 
-**Cost.** A folder that has most of the dataset's files, by name and size, still passes for a restored copy.
+**Cost.** A folder that has most of the dataset's files, by name and size, still passed for a restored copy. That was [mended later](bug-lookalike-folder-is-emptied.md).
 
 **Test.** `TestAFolderIsKnownByItsNumberOnlyIfItIsOldEnough`.

@@ -89,9 +89,6 @@ func TestNoStepDestroysWhatAUserHasMade(t *testing.T) {
 	for diskName, quirks := range disks {
 		for actName, act := range usersActs {
 			for stepName, jobs := range steps {
-				if actName == "a file on the stage" && jobs[0] != first {
-					continue // the stage of a published job goes with that job
-				}
 				t.Run(fmt.Sprint(diskName, "/", actName, "/", stepName), func(t *testing.T) {
 					t.Parallel()
 					for trials, stopped := 0, true; stopped; trials++ {

@@ -1,67 +1,59 @@
 package store
 
 import (
-	"math"
-	"sync/atomic"
-
 	"mete/internal/disk"
 	"mete/internal/state"
 )
 
 // This file tells whether a tree is the one that a receipt was written for. Its name is no proof, since the state
 // folder stays when a copy is removed. Nor is its inode number, which a restore changes and a new folder may reuse.
-// So a tree is known by that number and its age together, or else by what it holds.
+// So a tree is known by that number and its age together. What it holds proves nothing, as anybody may have the dataset's files.
 
-// foreignFolder takes the place of a receipt's stage ID once the receipt's files have been put into a folder that mete did not make.
-const foreignFolder = math.MaxUint64
-
-// isCopy reports whether root is the copy that a receipt describes: the very inode that mete
-// made, or else one that has most of the receipt's files, by name and size.
-func (h home) isCopy(r *receipt, root string) bool {
+// made reports whether root is the very inode that mete published with a receipt.
+func (h home) made(r *receipt, root string) bool {
 	top, exists, _ := disk.Stat(h.fs, root)
-	if r == nil || r.lost || r.stage == foreignFolder || !exists {
+	if r == nil || !exists || top.ID != r.stage {
 		return false
 	}
-	files, found, first := 0, 0, int64(0)
-	for name, e := range r.entries.All() {
-		if e.Type != 0 {
-			continue
-		}
-		info, exists, _ := disk.StatIn(h.fs, root, name)
-		// An inode that has reused the number is younger than the oldest stamp. If its age is unknown, it must hold one of mete's files.
-		if top.ID == r.stage && top.Born == 0 && exists && info.ID == e.ID {
-			return true
-		}
-		if e.Changed != 0 && (first == 0 || e.Changed < first) {
+	first := int64(0)
+	for _, e := range r.entries.All() {
+		if e.Type == 0 && e.Changed != 0 && (first == 0 || e.Changed < first) {
 			first = e.Changed
 		}
-		if e.Size != 0 {
-			if files++; exists && info.Type == 0 && info.Size == e.Size {
+	}
+	if top.Born != 0 && first != 0 { // an inode that has reused the number is younger than the oldest stamp
+		return top.Born <= first
+	}
+	for name, e := range r.entries.All() { // its age is unknown, so it must hold one of mete's files
+		if info, exists, _ := disk.StatIn(h.fs, root, name); exists && e.Type == 0 && info.ID == e.ID {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeCopy reports whether root is mete's own, or has most of a receipt's files by name and size, as a restored copy does.
+func (h home) mayBeCopy(r *receipt, root string) bool {
+	if h.made(r, root) {
+		return true
+	}
+	files, found := 0, 0
+	for name, e := range r.entries.All() {
+		if e.Type == 0 && e.Size != 0 {
+			files++
+			if info, exists, _ := disk.StatIn(h.fs, root, name); exists && info.Type == 0 && info.Size == e.Size {
 				found++
 			}
 		}
 	}
-	return top.ID == r.stage && top.Born != 0 && top.Born <= first || 2*found > files
+	return 2*found > files
 }
 
-// noteIfForeign comes before a repair. If the output is somebody's own folder, the repair would make it look like a copy.
-func (h home) noteIfForeign() error {
-	r, err := h.readReceipt(state.Published)
-	if r == nil || r.stage == foreignFolder || h.isCopy(r, h.out) {
-		return err
+// forgetReusedNumber comes before a receipt gets new stamps for root's files. A folder that has only reused the copy's number would then seem old enough.
+func (h home) forgetReusedNumber(r *receipt, root string) {
+	if !h.made(r, root) {
+		r.stage = 0
 	}
-	var foreign atomic.Bool
-	err = disk.WalkReachable(h.fs, h.out, func(_ disk.FS, name string, _ disk.Info) error {
-		if _, named := r.entries.Get(name); !named {
-			foreign.Store(true)
-		}
-		return nil
-	})
-	if err != nil || !foreign.Load() {
-		return err
-	}
-	r.stage = foreignFolder
-	return h.writeReceipt(state.Published, r)
 }
 
 // arrived returns the receipt of a Publish that was cut short after its move.

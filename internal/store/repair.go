@@ -18,12 +18,10 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	if err != nil || !staged {
 		return errors.Join(err, s.refit())
 	}
-	if err := s.noteIfForeign(); err != nil {
-		return err
-	}
 	var moving []bool
 	r, err := s.readReceipt(state.Published)
 	if err == nil && r != nil {
+		s.forgetReusedNumber(r, s.out)
 		st := s.newStamping(r, true)
 		moving, err = st.moving, s.stampStage(st, plan)
 	}

@@ -1,10 +1,14 @@
 package store
 
 import (
+	"cmp"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"mete/internal/dataset"
 	"mete/internal/disk"
+	"mete/internal/state"
 )
 
 func TestAFolderThatIsYoungerThanSomeStampIsNoCopy(t *testing.T) {
@@ -16,11 +20,28 @@ func TestAFolderThatIsYoungerThanSomeStampIsNoCopy(t *testing.T) {
 	r := newReceipt(dataset.Hash{})
 	r.stage = top.ID
 	r.add("LICENSE", entry{stamp: stamp{Size: 1}, details: details{Changed: top.Born + 1}})
-	if !h.isCopy(r, h.out) {
+	if !h.made(r, h.out) {
 		t.Error("the folder that mete made is not its copy")
 	}
 	r.add("data", entry{stamp: stamp{Size: 1}, details: details{Changed: top.Born - 1}})
-	if h.isCopy(r, h.out) {
+	if h.made(r, h.out) {
 		t.Error("a folder that has reused the inode number is its copy")
+	}
+}
+
+func TestNewStampsDoNotMakeAFolderOldEnough(t *testing.T) {
+	h, err := newHome(disk.OS, filepath.Join(t.TempDir(), "out"))
+	if err = cmp.Or(err, h.folder().Create(), os.Mkdir(h.out, 0o755), os.WriteFile(h.out+"/data", nil, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	top, _ := h.fs.Stat(h.out)
+	r := newReceipt(dataset.Hash{})
+	r.stage = top.ID
+	r.add("data", entry{details: details{Changed: 1}})
+	if err := cmp.Or(h.writeReceipt(state.Published, r), Reclaim(nil, h.out, func(string) bool { return true })); err != nil {
+		t.Fatal(err)
+	}
+	if r, err = h.readReceipt(state.Published); r == nil || h.made(r, h.out) {
+		t.Error("a folder with the copy's number and files has become its copy:", err)
 	}
 }
