@@ -1,7 +1,7 @@
 package agent
 
 import (
-	"os"
+	"cmp"
 	"path/filepath"
 
 	"mete/internal/disk"
@@ -9,7 +9,8 @@ import (
 )
 
 // An operator closes a copy with chmod on the version in use, and each new version takes its access from that one.
-// This file covers the cases in which it cannot: that version is gone, or the next was made before the chmod.
+// This file covers the cases in which it cannot: that version is gone, the next was made before the chmod,
+// or the operator has rolled back to one that was.
 
 // topAccess is that of a version's top folder, or of its single file.
 type topAccess struct {
@@ -30,6 +31,9 @@ func (s *versions) noteAccess(last topAccess) topAccess {
 		return last
 	}
 	access, err := disk.AccessOf(disk.OS, top, info)
+	if noted, lost := accessNote.Read(s.locked()); lost == nil && s.rejected() != (version{}) { // a rollback opens nothing
+		access.Perm &= noted.Succeeding(noted.Folder, info.Type.IsDir()).Perm | 0o700
+	}
 	if now := (topAccess{access, info.Type.IsDir()}); err == nil && now != last && accessNote.Write(s.locked(), now) == nil {
 		return now
 	}
@@ -37,12 +41,21 @@ func (s *versions) noteAccess(last topAccess) topAccess {
 }
 
 // lostAccess returns what the version in use would have handed on to a top folder or a single file, if that version is gone.
+// So it does if the one from which the operator has rolled back is gone.
 func (s *versions) lostAccess(isFolder bool) (disk.Access, bool) {
-	if _, err := os.Stat(filepath.Join(s.dir, Current)); !disk.Missing(err) {
+	if !gone(s.path(cmp.Or(s.rejected(), s.current()))) {
 		return disk.Access{}, false
 	}
 	noted, err := accessNote.Read(s.locked())
 	return noted.Succeeding(noted.Folder, isFolder), err == nil
+}
+
+// rejectedPath returns where the version is from which the operator has rolled back, or "".
+func (s *versions) rejectedPath() (path string) {
+	if v := s.rejected(); v != (version{}) {
+		path, _ = state.Locate(s.path(v))
+	}
+	return path
 }
 
 // catchUp closes a standby wherever the version in use has been closed since the standby was made.

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/job"
 	"mete/internal/state"
 	"mete/internal/store"
 )
@@ -37,5 +40,42 @@ func TestTheLatestPruningDecidesOnASlowHooksVersion(t *testing.T) {
 				t.Errorf("it should be kept: %t, but is gone: %t, and has expired: %t", kept, gone(s.path(hooked)), a.hook.hasExpired(hooked))
 			}
 		})
+	}
+}
+
+func TestAReturningReleaseIsNeverShownFromAFolderThatIsBeingPruned(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, begun := range []bool{false, true} {
+		s, err := openVersions(t.Context(), t.TempDir(), slog.Default())
+		must(err)
+		defer s.close()
+		j, err := job.New(job.Spec{Peers: 1, ChunkSize: 10, Rule: job.Crash, Declaration: job.Declaration{Risk: 1e-9}, Files: []dataset.File{{Name: "db", Version: "1"}}})
+		must(err)
+		kept, working := versionOf(1, j), versionOf(3, j)
+		for _, v := range []version{kept, working} {
+			st, _, err := depot.OpenStore(s.path(v), j, depot.Policy{})
+			must(err)
+			must(errors.Join(st.Publish(), st.Close()))
+		}
+		s.note(kept, version{})
+		h, shown := &hook{versions: s, pinned: kept, log: slog.Default()}, version{}
+		choose := func(now bool) {
+			if now {
+				shown, err = s.finish(t.Context(), working, version{}, s.digest(t.Context(), kept), h)
+				must(err)
+			}
+		}
+		h.deferPruning(kept, func() {
+			choose(begun)
+			must(s.remove(t.Context(), kept, store.Policy{}))
+		})
+		choose(!begun)
+		if h.unpin(); gone(s.path(shown)) || (shown == working) != begun {
+			t.Errorf("pruning had begun: %t; it chose %s, which is gone: %t", begun, shown, gone(s.path(shown)))
+		}
 	}
 }

@@ -129,7 +129,6 @@ func TestVersionsThatAnOldRecordLacksCountAsShown(t *testing.T) {
 
 func TestARollbackStandsUntilTheNextRelease(t *testing.T) {
 	t.Parallel()
-	const turned = `"event":"failed".*does not lead to the latest version`
 	for name, newJob := range map[string]func(keeper){
 		"a new roster": func(k keeper) { k.Mete("fleet", "rekey", "p0", "--dir", k.Dir) },
 		"a new ETag":   func(k keeper) { k.Vault.Put("db", []byte("B")) },
@@ -138,9 +137,9 @@ func TestARollbackStandsUntilTheNextRelease(t *testing.T) {
 			runKeeper(t, nil, func(k keeper) {
 				k.release("B")
 				k.turnTo("A")
-				k.Await(turned)
+				k.Await(turnedEvent)
 				newJob(k)
-				if k.AwaitCount(turned+"|"+switchedEvent, 4); k.shown() != "A" {
+				if k.AwaitCount(turnedEvent+"|"+switchedEvent, 4); k.shown() != "A" {
 					k.Fatalf("the rollback was undone:\n%s", k.Process.Output())
 				}
 				if k.release("C"); k.shown() != "C" {

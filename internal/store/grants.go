@@ -46,6 +46,9 @@ type accessPlan struct {
 	anyNoted bool            // some of them have left it, and noteAccess has their access
 	lastGone bool            // there is no such copy
 
+	rejected        string   // see Policy.Rejected
+	rejectedReceipt *receipt // as receipt, for that copy
+
 	grants   *sorted.Map[grant] // for every folder, and each file whose access differs or is withheld
 	stamping *stamping          // of the files that need no grant, unless this is a repair
 	mu       sync.Mutex
@@ -69,14 +72,11 @@ func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
 	_, err := s.fs.Stat(before)
 	p.lastGone = disk.Missing(err)
 	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(state.TakenAccess))
-	p.receipt = newReceipt(dataset.Hash{})
-	if r, _ := p.last.readReceipt(state.Published); r != nil {
-		_ = eachEntry(s.fs, r.entries, func(_ disk.FS, name string, e entry) error {
-			if e.Withheld.Bits != 0 {
-				p.receipt.entries.Set(strings.Clone(name), e)
-			}
-			return nil
-		})
+	p.receipt = p.last.withheldEntries()
+	if s.policy.Rejected != nil && !repair {
+		if p.rejected = s.policy.Rejected(); p.rejected != "" {
+			p.rejectedReceipt = homeIn(state.At(s.fs, p.rejected)).withheldEntries()
+		}
 	}
 	p.anyOwed = !p.receipt.entries.Empty()
 	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
@@ -112,6 +112,20 @@ func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
 	}
 	p.receipt, p.lastIDs = nil, nil // they are large
 	return p, err
+}
+
+// withheldEntries returns those entries of the output's receipt from which something is withheld.
+func (h home) withheldEntries() *receipt {
+	some := newReceipt(dataset.Hash{})
+	if r, _ := h.readReceipt(state.Published); r != nil {
+		_ = eachEntry(h.fs, r.entries, func(_ disk.FS, name string, e entry) error {
+			if e.Withheld.Bits != 0 {
+				some.entries.Set(strings.Clone(name), e)
+			}
+			return nil
+		})
+	}
+	return some
 }
 
 // inLastCopy reports whether a file of a new copy is also in the one before.
@@ -154,7 +168,7 @@ const unlisted = -1
 // Most files of a later night are the last copy's own, and cost one look.
 func (p *accessPlan) addListed(fsys disk.FS, file int, mark uint64) (err error) {
 	f, info, ready := &p.layout.Files[file], disk.Info{}, false
-	if mark != 0 {
+	if mark != 0 && p.rejected == "" {
 		info, ready, _ = disk.StatIn(fsys, p.last.out, f.Name) // add deals with any error
 		ready = ready && markOf(info) == mark && p.keepsAccess(f, info.Perm)
 	}
@@ -195,6 +209,9 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 	want, owed, replaced, err := p.handedOn(fsys, name, info, have)
 	if err != nil {
 		return false, err
+	}
+	if p.rejected != "" {
+		want, owed = p.closeAsRejected(fsys, name, info, want, owed)
 	}
 	if name == "" && p.policy.LostAccess != nil {
 		if lost, ok := p.policy.LostAccess(isFolder); ok && replaced == 0 {
@@ -256,6 +273,24 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 		return false, nil
 	}
 	return !copied, nil
+}
+
+// closeAsRejected narrows what handedOn has returned to the entry's access in the rejected copy, but for what that one's source withheld.
+func (p *accessPlan) closeAsRejected(fsys disk.FS, name string, info disk.Info, want disk.Access, owed fs.FileMode) (disk.Access, fs.FileMode) {
+	old, exists, _ := disk.StatIn(fsys, p.rejected, name)
+	if !exists || old.Type != info.Type {
+		return want, owed
+	}
+	had, err := disk.AccessOf(fsys, disk.Join(p.rejected, name), old)
+	if err != nil {
+		return want, owed
+	}
+	most := had.Perm | p.rejectedReceipt.owed(name, old, had) | ^fs.FileMode(0o077)
+	if want.Perm&^most != 0 { // its group and access lists say for whom it was closed
+		had.Perm = want.Perm & most
+		want = had
+	}
+	return want, owed & most
 }
 
 // handedOn returns the access that an entry would get if the source gave no mode, the bits that

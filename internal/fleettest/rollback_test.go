@@ -1,0 +1,96 @@
+package fleettest
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"mete/internal/state"
+)
+
+const turnedEvent = `"event":"failed".*does not lead to the latest version`
+
+// deleteRelease removes the newest folder of a release and its state, and waits until the agent has fetched it again.
+func (k keeper) deleteRelease(release string) {
+	const commit = turnedEvent + "|" + switchedEvent
+	folders, releases := k.kept()
+	folder, commits := folders[strings.LastIndex(releases, release)], k.Count(commit)
+	k.Must(os.RemoveAll(state.Dir(folder)))
+	k.Must(os.RemoveAll(folder))
+	k.AwaitCount(commit, commits+1)
+}
+
+func (k keeper) modeOf(name string) fs.FileMode {
+	info, err := os.Stat(filepath.Join(k.link(), name))
+	k.Must(err)
+	return info.Mode().Perm()
+}
+
+func TestARollbackOutlastsTheDeletionOfTheBadVersion(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.release("B")
+		k.turnTo("A")
+		k.Await(turnedEvent)
+		k.Stop()
+		folders, _ := k.kept()
+		k.Must(os.RemoveAll(folders[1]))
+		k.Must(os.RemoveAll(state.Dir(folders[1])))
+		k.Mete("fleet", "rekey", "p0", "--dir", k.Dir)
+		if k.Agent(k.flags...).Await(turnedEvent + "|" + switchedEvent); k.shown() != "A" {
+			k.Fatal("the rollback was undone")
+		}
+		if k.release("C"); k.shown() != "C" {
+			k.Errorf("it shows %q after the next release", k.shown())
+		}
+	})
+}
+
+func TestWhatWasClosedBeforeARollbackStaysClosedInTheNextRelease(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		closed, next string
+		deleted      bool
+	}{
+		"the top":                    {next: "C"},
+		"a file":                     {closed: "db", next: "C"},
+		"the vault goes back too":    {next: "A"},
+		"the bad version is deleted": {next: "C", deleted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				k.release("B")
+				k.Must(os.Chmod(filepath.Join(k.link(), c.closed), k.modeOf(c.closed)&0o700))
+				time.Sleep(2 * time.Second) // of the virtual clock, for the agent's next look
+				k.turnTo("A")
+				if k.Await(turnedEvent); c.deleted {
+					k.deleteRelease("B")
+				}
+				if k.release(c.next); k.modeOf(c.closed)&0o077 != 0 {
+					k.Errorf("it has mode %v", k.modeOf(c.closed))
+				}
+			})
+		})
+	}
+}
+
+func TestWhatOnlyTheBadReleaseClosedOpensAfterARollback(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		publish := func(text string, mode fs.FileMode) {
+			switches := k.Count(switchedEvent)
+			k.Vault.Put("db", []byte(text))
+			k.Must(os.Chmod(filepath.Join(k.Dir, DataName, "db"), mode))
+			k.AwaitCount(switchedEvent, switches+1)
+		}
+		open := k.modeOf("db")
+		if publish("B", 0o600); k.modeOf("db") != 0o600 {
+			k.Fatalf("the bad release has mode %v", k.modeOf("db"))
+		}
+		k.turnTo("A")
+		if publish("C", open); k.modeOf("db") != open {
+			k.Errorf("it has mode %v, and not %v", k.modeOf("db"), open)
+		}
+	})
+}
