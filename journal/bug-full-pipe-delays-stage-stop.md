@@ -6,7 +6,12 @@
 
 **Cause.** The goroutine that stops them also writes the log.
 
-**Fix.** The signal or timeout stops them directly, unless a command has begun. `stage` itself still takes up
-to 21 s to exit in this case.
+**Fix.** The signal or timeout stops them directly, unless a command has begun. `stage` itself then still took
+21 s to exit. A shorter limit for the whole run would have cut off the list of failed hosts on a busy machine. So a write
+to a pipe is now given up a second after the stop, and the run ends in good order. A reader that stalls then loses the
+last lines.
 
-**Test.** `TestHostsAreStoppedThoughTheLogIsStuck`.
+**Elsewhere.** `mete vault` never exited on a full pipe. Every command that has no limit of its own is now abandoned four
+seconds after a signal, by `boundStops`.
+
+**Tests.** `TestHostsAreStoppedThoughTheLogIsStuck` and `TestStageAndVaultLeaveAStalledLogSoon`.

@@ -56,3 +56,26 @@ func TestAStalledLogHoldsUpNoExit(t *testing.T) {
 		})
 	}
 }
+
+// Neither has a disk to wait for, so neither may take as long as a stuck peer.
+func TestStageAndVaultLeaveAStalledLogSoon(t *testing.T) {
+	t.Parallel()
+	for _, args := range [][]string{
+		{"stage", "http://vault.invalid/data", "--out=out", "--hosts=n1", "--launcher=false"},
+		{"vault", "--generate=1", "--listen=127.0.0.1:0"},
+	} {
+		t.Run(args[0], func(t *testing.T) {
+			t.Parallel()
+			ctx, signal := context.WithCancel(t.Context())
+			defer signal()
+			log, exited := stalledLog{signal}, make(chan int, 1)
+			go func() { exited <- System{Stdout: log, Stderr: log}.Run(ctx, Root(), args) }()
+			<-ctx.Done()
+			select {
+			case <-exited:
+			case <-time.After(signalLimit):
+				t.Error("it has not exited")
+			}
+		})
+	}
+}

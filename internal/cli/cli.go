@@ -121,6 +121,7 @@ func Root() *cobra.Command {
 	for _, command := range commands {
 		root.AddCommand(command())
 	}
+	boundStops(root)
 	offerChoices(root)
 	showCommonFlagsFirst(root)
 	return root

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"mete/internal/source"
 )
 
 // datasetHeading starts the config file's tables of datasets, as in [dataset.NAME].
@@ -109,7 +111,7 @@ func (s settings) tableFor(cmd *cobra.Command, args []string) (string, error) {
 	case s.forDataset("").text("dataset") != "":
 		return names[0], nil
 	}
-	same := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.tables[name].text("url") != args[0] })
+	same := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !source.SamePlace(s.tables[name].text("url"), args[0]) })
 	switch {
 	case cmd.Name() == "agent" && len(same) < len(names):
 		return "", fmt.Errorf("an agent that is given a URL would not sync the config file's datasets %q; leave the URL out, or choose one with --dataset", names)

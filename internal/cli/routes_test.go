@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,5 +94,28 @@ func TestNoTableIsPassedOverInSilence(t *testing.T) {
 	}
 	if flags, refusal := flagsFor(t, "get s3://b/other/", config); refusal != "" || flags.Changed("checksums") {
 		t.Errorf("the tables have a bearing on a get of other data %s", refusal)
+	}
+}
+
+func TestATableHoldsHoweverItsURLIsSpelt(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(dir)
+	if err := errors.Join(os.Mkdir("ref", 0o755), os.Symlink("ref", "link")); err != nil {
+		t.Fatal(err)
+	}
+	for table, c := range map[string]struct{ same, other []string }{
+		"./ref/": {[]string{"ref/", "ref//", "link/", "ref/../ref/", dir + "/ref/", "file://" + dir + "/ref/"}, []string{"./", "./ref/sub/"}},
+		"https://vault.example/a~b/": {
+			[]string{"https://Vault.Example:443/a%7Eb/", "https://ada:pw@vault.example/x/../a~b//", "http://vault.example/a~b/", "https://vault.example/a~b/?X-Amz-Signature=1"},
+			[]string{"https://mirror.example/a~b/", "https://vault.example:8443/a~b/", "https://vault.example/a~b/?release=2"}},
+		"hf://org/repo/": {[]string{"hf://org/repo@main/", "hf://models/org/repo/"}, []string{"hf://org/repo@v2/", "hf://datasets/org/repo/"}},
+		"s3://b/ref/":    {nil, []string{"s3://b/ref//", "gs://b/ref/"}},
+	} {
+		for _, url := range slices.Concat(c.same, c.other) {
+			flags, refusal := flagsFor(t, "get "+url, fmt.Sprintf("[dataset.ref]\nurl = %q\nout = 'copy'\nchecksums = 'sums'", table))
+			if want := slices.Contains(c.same, url); refusal != "" || flags.Changed("checksums") != want {
+				t.Errorf("whether the table of %s holds for %s is not %t %s", table, url, want, refusal)
+			}
+		}
 	}
 }

@@ -118,7 +118,9 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	if err := checkTask(cfg.Task); err != nil {
 		return err
 	}
-	s.stdout, s.stderr = systemOf(ctx).Stdout, systemOf(ctx).Stderr
+	stopped, stop := context.WithCancel(context.Background()) // ends with ctx, unless the command has begun by then
+	defer stop()
+	s.stdout, s.stderr = leavable(stopped, systemOf(ctx).Stdout), leavable(stopped, systemOf(ctx).Stderr)
 	screen, err := s.newScreen()
 	if err != nil {
 		return err
@@ -126,8 +128,6 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	view := newStageScreen(screen, s.verbose)
 	cfg.Log, cfg.Event, cfg.PeerLog, cfg.Progress = screen.log, view.event, view.peerLog, view.progress
 	cfg.Done = func() { view.done(len(cfg.Hosts)) }
-	stopped, stop := context.WithCancel(context.Background()) // ends with ctx, unless the command has begun by then
-	defer stop()
 	if spare := context.AfterFunc(ctx, stop); run != nil {
 		cfg.Command = func() error {
 			if !spare() {

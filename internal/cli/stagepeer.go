@@ -48,7 +48,7 @@ func stagePeerCommand() *cobra.Command {
 
 // workOn runs 'mete get' for one round. If a release has come in mid-run, it waits for that upload to end.
 func workOn(ctx context.Context, a stage.Assignment) stage.End {
-	adoptEnvironment(a.Env)
+	sentVariables(a.Env).adopt()
 	for try := 0; ; try++ {
 		end, uploading := getOnce(ctx, a)
 		if !uploading || !a.Resumed {

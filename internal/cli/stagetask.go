@@ -44,8 +44,8 @@ func (s *stageFlags) task(ctx context.Context, rawURL string) (task stage.Task, 
 			task.Flags[name] = setting.Values
 		}
 	}
-	task.Env = sentEnvironment(ctx, s.options.CredentialsFile != "", rawURL, s.seal, s.checksums)
-	return task, nil
+	err = sendEnvironment(ctx, &task, rawURL, s.seal, s.checksums)
+	return task, err
 }
 
 func readToSend(path string) (stage.File, error) {
