@@ -94,11 +94,16 @@ func (a *Access) HeardNewcomer(r *Roster) bool { return a.newcomer.Load() == r }
 
 // Retired reports whether a member's key is missing from the latest roster. key is nil if this node is no member.
 func (a *Access) Retired(key ed25519.PrivateKey) bool {
-	if a == nil || key == nil {
-		return false
+	return key != nil && !a.Enrolled(key.Public().(ed25519.PublicKey))
+}
+
+// Enrolled reports whether a member's public key is still on the latest roster.
+func (a *Access) Enrolled(key ed25519.PublicKey) bool {
+	if a == nil {
+		return true
 	}
-	_, found := a.Roster().Find(key.Public().(ed25519.PublicKey))
-	return !found
+	_, found := a.Roster().Find(key)
+	return found
 }
 
 // Follow calls Refresh at intervals, and logs refusals, until stop is called.

@@ -1,0 +1,59 @@
+package fleettest
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"mete/internal/fleet"
+)
+
+// The thief is shut out, but a follower that has kept the old roster passes on what it signs.
+func TestARetiredKeyForgesNothingThroughAFollower(t *testing.T) {
+	t.Parallel()
+	for command, await := range map[string]func(Peers){"get": Peers.AwaitDone, "agent": func(ps Peers) { ps.AwaitCurrent() }} {
+		t.Run(command, func(t *testing.T) {
+			Run(t, 3, func(f *Fleet) {
+				f.Vault.Put("a", Chunks(30, "a"))
+				followers := f.Followers(2)
+				thief, relay, honest := f.Peers[0], followers[0], Peers{followers[1], f.Peers[1], f.Peers[2]}
+				honest[0].proof = append(slices.Clip(honest[0].proof), "--join", relay.Name+":7946")
+				var open atomic.Bool
+				f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+					switch reader, _, _ := r.BasicAuth(); {
+					case r.Header.Get("Range") == "":
+					case reader == thief.Name:
+						w = &FlippedAnswer{ResponseWriter: w}
+					case !open.Load():
+						w.WriteHeader(http.StatusServiceUnavailable)
+						return
+					}
+					vault.ServeHTTP(w, r)
+				})
+				flags := []string{"--faults", "byzantine", "--beta", "0.34", "--liars", "0"}
+				roster, err := os.ReadFile(fleet.RosterPath(f.Dir))
+				f.Must(err)
+				old := slices.Concat(flags, stay, []string{"--fleet", f.WriteFile("old.json", roster)})
+				relay.Get(old...).Await(`"event":"job"`)
+				for _, p := range honest {
+					p.Start(command, p.URL(), flags...)
+				}
+				honest.Await(`"event":"job"`)
+				key, err := os.ReadFile(thief.key)
+				f.Must(err)
+				thief.key = f.WriteFile("stolen.key", key)
+				f.Edit("rekey", thief.Name)
+				time.Sleep(fleet.RefreshEvery)
+
+				thief.Get(slices.Concat(old, []string{"--overdraft", "all"})...).Await(DoneEvent)
+				relay.Await(DoneEvent)
+				time.Sleep(40 * time.Second)
+				open.Store(true)
+				await(honest)
+			})
+		})
+	}
+}
