@@ -6,7 +6,11 @@
 
 **Cause.** No piece can be served without its page of the seal's table. With over f members gone the gate stays shut, and the member has spent its credit.
 
-**Not fixed.** Letting any member read the whole table would raise the ceiling, and was not tried. Restarting the member with an `--overdraft` does work.
-`TestNobodyIsLeftBehind` now runs the members that have left again at a late seal, so it no longer covers this case.
+**Fix.** The table only lists the hashes of the pieces, so a node that has all the data works it out, and checks each page against the trailer.
+The importer did that already, but only for a copy that was finished under the same seal. It costs no read, and leaves the ceiling as it was.
+`TestNobodyIsLeftBehind` has its first workload again: members that have left stay away.
 
-**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, which is expected to fail.
+**Left.** Under a selection the table has hashes of files that no node holds, and a page counts only as a whole.
+Letting any member read the whole table would raise the ceiling, and was not tried. Restarting the member with an `--overdraft` does work.
+
+**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, which failed before. Its twin with a selection is expected to fail.

@@ -71,11 +71,6 @@ var churnEvents = map[string]func(*churn){
 	},
 	"late seal": func(c *churn) {
 		publishSeal(c.Fleet, 6)
-		for _, p := range c.Peers {
-			if p.Exited() { // or too few may be left to read the seal; see TestTheLastMemberServesAFollowerUnderALateSeal
-				p.Get(c.flags...)
-			}
-		}
 		if c.newcomer == nil {
 			c.restart()
 		} else {

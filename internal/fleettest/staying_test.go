@@ -146,23 +146,38 @@ func TestNobodyStaysForAHolderWhoseAddressAnotherProgramHas(t *testing.T) {
 	}
 }
 
-// The last member has every byte, but has spent its credit, and so may not read the seal's table.
+// lastMemberServes plays a late seal for which the last member has no credit left. It reports whether a follower finishes.
+func lastMemberServes(f *Fleet, flags ...string) (follower *Peer, done bool) {
+	f.Vault.Put("a", Chunks(churnChunks, "a"))
+	for _, name := range []string{"b", "c", "d"} {
+		f.Vault.Put(name, Chunks(1, name))
+	}
+	follower = f.Followers(1)[0]
+	f.Peers[0].Get(slices.Concat(flags, stay)...).Await(`"waiting".*seem to be gone`)
+	f.Peers[1:].Get(flags...)
+	f.Peers[1:].AwaitExit(0)
+	publishSeal(f, 30)
+	follower.Get(flags...)
+	return follower, Until(func() bool { return follower.Count(DoneEvent) > 0 })
+}
+
 func TestTheLastMemberServesAFollowerUnderALateSeal(t *testing.T) {
 	Run(t, 8, func(f *Fleet) {
-		f.Vault.Put("a", Chunks(churnChunks, "a"))
-		follower := f.Followers(1)[0]
-		f.Peers[0].Get(stay...).Await(`"waiting".*seem to be gone`)
-		f.Peers[1:].Get()
-		f.Peers[1:].AwaitExit(0)
-		publishSeal(f, 30)
-		follower.Get()
+		follower, _ := lastMemberServes(f)
+		follower.AwaitDone()
+	})
+}
+
+// The table also has the hashes of files that the member lacks, so it cannot work that out.
+func TestTheLastMemberServesAFollowerUnderALateSealAndASelection(t *testing.T) {
+	Run(t, 8, func(f *Fleet) {
 		var broken error
-		if !Until(func() bool { return follower.Count(DoneEvent) > 0 }) {
+		if follower, done := lastMemberServes(f, "--exclude", "b"); !done {
 			broken = errors.New("the follower waits beside a member that has the data")
 			f.Peers[0].Await(`(?s)seal has changed.*"waiting".*--overdraft`)
 			f.Peers[0].Stop()
-			f.Peers[0].Get(append(stay, "--overdraft", "all")...)
-			follower.AwaitDone()
+			f.Peers[0].Get(append(stay, "--exclude", "b", "--overdraft", "all")...)
+			follower.Await(DoneEvent)
 		}
 		knownbug.Expect(f, "late-seal-strands-last-nodes", broken)
 	})

@@ -10,7 +10,7 @@ import (
 )
 
 // rebuildTable restores pages of the seal's table that are damaged or missing, if a copy has been finished under this
-// seal. The table only lists the pieces' roots, which are on record too. A page counts only if it has the seal's hash.
+// seal or all the data is here. The table only lists the pieces' roots, which are on record too. A page counts only if it has the seal's hash.
 func (h *importer) rebuildTable(bases []*Replica) error {
 	j := h.job
 	if !h.rebuildsTable {
@@ -50,7 +50,17 @@ func (h *importer) rebuildTable(bases []*Replica) error {
 }
 
 func (h *importer) canRebuildTable(bases []*Replica) bool {
-	return h.job.Rule == job.Seal && (h.finished || slices.ContainsFunc(bases, h.finishedAlike))
+	return h.job.Rule == job.Seal && (h.finished || slices.ContainsFunc(bases, h.finishedAlike) || h.hasAllData())
+}
+
+// hasAllData holds at a peer that had finished before the seal came. Too few members may be left to read its table.
+func (h *importer) hasAllData() bool {
+	for file := range len(h.job.Files) - 1 { // the last is the table
+		if h.lacksFile(file) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *importer) finishedAlike(r *Replica) bool {
