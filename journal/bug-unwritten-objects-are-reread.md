@@ -9,17 +9,8 @@ then bought all 600 chunks of the finished copy again. So did leaving out a `--c
 **Cause.** `rereadRewritten` takes an object that has no mark in its note for one whose time has moved. It replaced the
 note with the marks of the present selection alone. And an object that has a checksum gets no mark.
 
-**Fix.** The note keeps the marks that it has for the objects of earlier jobs, if the listing lacks them or has another
-version. It gains no mark that it did not have, and a mark holds only for its own time of writing.
+**Fix.** The note is gone. Each job's record has [the time of every object](time-of-writing.md), whether or not a
+checksum names it. Nothing is compared any more, so a damaged read cannot pass for a rewritten object either.
 
-**Rejected on paper.** The tester proposed to pass any object whose time is the one in the job's record. But a run
-under `--checksums` compares nothing, so its record can pair a rewritten object's new time with the old bytes.
-
-**Still open.** Leaving out a partial list of checksums costs one comparison of the files that it named. By the code, so
-does a narrower run if the job's record has another time than the note, as when the uploader keeps an mtime in the
-metadata. The tester's fuzzer also twice saw a false "written again with other bytes": a damaged read was saved under
-`--checksums`, and compared by a run without them before any sum had judged it. That case has no test.
-
-**Tests,** in internal/fleettest. `TestAStoppedNarrowerGetCostsNoReads` fails without the fix.
-`TestARunThatPassesOverARewrittenObjectDoesNotHideIt` requires that a rewritten object is still refused.
-`TestLeavingOutAPartialListOfChecksumsCostsNoReads` shows what is open.
+**Tests,** in internal/fleettest: `TestAStoppedNarrowerGetCostsNoReads` and `TestLeavingOutAPartialListOfChecksumsCostsNoReads`.
+`TestARunThatPassesOverARewrittenObjectDoesNotHideIt` holds the other side.

@@ -22,6 +22,7 @@ So the store is asked for the part (`HEAD ?partNumber=1`) over HTTP too, once th
 A presigned URL, or a CDN that drops the query, cannot be asked, and still stops. `TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce` failed first.
 
 **Since then** every object whose time has moved is [read again](bug-rewritten-object-keeps-old-bytes.md), outside AWS.
+That replaced the remembered times, and the stop.
 
 **Left at the time.** An ETag that counts two parts or more is believed, since it was made from an upload, and stores that hide their parts are common. A peer with no memory of the old time cannot see the change, and nor can `mete seal --reuse`.
 A sound store whose ETags are short counters is doubted wrongly. None is known.

@@ -52,10 +52,8 @@ func TestAChangeUnderAConstantETagThatLooksRandomIsNotCalledDone(t *testing.T) {
 			s.getAlone(0, s.url+key)
 			s.getAlone(0, s.url+key)
 			object.Store(&gatewayObject{"friday", 1})
-			for range 2 {
-				s.getAlone(1, s.url+key).await(t, "written again.*--trust-mtime", 1)
-			}
-			s.mustHold(name, []byte("monday"))
+			s.getAlone(0, s.url+key)
+			s.mustHold(name, []byte("friday"))
 			for n, data := range []string{"friday", "sunday"} {
 				object.Store(&gatewayObject{data, int64(1 + n)})
 				s.getAlone(0, s.url+key, "--trust-mtime")
@@ -74,7 +72,8 @@ func TestAnAgentNoticesAChangeUnderAConstantETag(t *testing.T) {
 			agent := s.startAgent()
 			agent.await(t, `"switched"`, 1)
 			object.Store(&gatewayObject{"friday", 1})
-			agent.await(t, `"postponed".*written again`, 1)
+			agent.await(t, `"switched"`, 2)
+			s.mustHold(name, []byte("friday"))
 			agent.kill()
 			agent = s.startAgent("--trust-mtime")
 			agent.await(t, `"switched"`, 1)
@@ -85,14 +84,14 @@ func TestAnAgentNoticesAChangeUnderAConstantETag(t *testing.T) {
 	}
 }
 
-func TestTheSameBytesUploadedAgainUnderACheckedETagAreComparedOnce(t *testing.T) {
+func TestTheSameBytesUploadedAgainUnderACheckedETagAreReadOnce(t *testing.T) {
 	t.Parallel()
 	for _, key := range []string{"", "ref"} {
 		t.Run("archive/"+key, func(t *testing.T) {
 			s, object := newGateway(t, true)
 			s.getAlone(0, s.url+key)
 			object.Store(&gatewayObject{"friday", 1})
-			s.getAlone(1, s.url+key).await(t, "written again with other bytes", 1)
+			s.getAlone(1, s.url+key).await(t, "checksum", 1)
 			object.Store(&gatewayObject{"monday", 2})
 			s.getAlone(0, s.url+key).await(t, `"read_bytes":6\b`, 1)
 			if p := s.getAlone(0, s.url+key); bytes.Contains(p.output(), []byte("read_bytes")) {

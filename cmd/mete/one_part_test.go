@@ -29,7 +29,7 @@ func (s *webServer) overHTTP() string {
 	return front.URL + "/archive/ref"
 }
 
-func TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce(t *testing.T) {
+func TestAnObjectOfOnePartThatIsUploadedAgainIsReadOnce(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ http, trustMtime bool }{{true, false}, {true, true}, {false, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
@@ -53,7 +53,6 @@ func TestAConstantETagThatOnlyLooksLikeOnePartIsDoubtedOverHTTP(t *testing.T) {
 	url := s.overHTTP()
 	s.getAlone(0, url)
 	object.Store(&gatewayObject{"friday", 1})
-	s.getAlone(1, url).await(t, "written again", 1)
-	s.getAlone(0, url, "--trust-mtime")
+	s.getAlone(0, url)
 	s.mustHold("", []byte("friday"))
 }

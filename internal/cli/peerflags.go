@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"mete/internal/replica"
 	"mete/internal/resolve"
 
 	"github.com/spf13/pflag"
@@ -142,12 +141,6 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 	}
 	if _, err = cfg.Identity(); err != nil {
 		return cfg, terms, err
-	}
-	terms.Saved = replica.Saved{IfPaid: cfg.Follows()}
-	if !cfg.Follows() {
-		if number, ok := cfg.Roster.Find(cfg.Key.Public().(ed25519.PublicKey)); ok {
-			terms.Share = resolve.Share{Number: number, Of: cfg.Roster.Members()}
-		}
 	}
 	options := p.options // an agent loads its configuration from two goroutines
 	options.NoLiars, options.HangUpsDeny = !terms.Declaration.Byzantine, terms.SkipUnfitSeal

@@ -191,7 +191,7 @@ func (s *sealer) unchanged(was, is seal.Entry) bool {
 		return s.trustMtime && is.Modified != 0 && was.Modified == is.Modified
 	case !was.Same(is.File):
 		return false
-	case s.source.Traits().WriteTimes.Of(is.File) != 0 && was.Modified != 0 && was.Modified/1e9 != is.Modified/1e9: // a gateway may have kept the ETag
+	case is.Written != 0 && was.Modified != 0 && was.Modified/1e9 != is.Modified/1e9: // a gateway may have kept the ETag
 		return false
 	case !s.trustMtime && source.VersionIsMtime(is.File):
 		s.doubted++

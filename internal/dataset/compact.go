@@ -27,7 +27,11 @@ func (f *File) Fields(c *spool.Coder) {
 	c.Int(&f.Size)
 	c.Int(&mode)
 	c.Int(&f.ModTime)
-	c.Flags(&named, &f.Dated, &f.Seal, &f.WebPage, &f.Rewritable)
+	written, hasWritten := int64(f.Written), f.Written != 0
+	if c.Flags(&named, &f.Dated, &f.Seal, &f.WebPage, &f.Rewritable, &hasWritten, &f.Timed); hasWritten {
+		c.Int(&written)
+		f.Written = uint32(written)
+	}
 	f.Checksum.Fields(c)
 	if f.Mode = fs.FileMode(mode); !named {
 		f.Object = prefix
@@ -36,10 +40,10 @@ func (f *File) Fields(c *spool.Coder) {
 	}
 }
 
-// Fingerprint hashes all that a list says of its files, apart from their times.
+// Fingerprint hashes all that a list says of its files, apart from what EqualButTime ignores.
 func Fingerprint(files []File) Hash {
 	h := sha256.New()
-	writeFields(h, files, func(f *File) { f.ModTime = 0 })
+	writeFields(h, files, (*File).dropTimes)
 	return Hash(h.Sum(nil))
 }
 

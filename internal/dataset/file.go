@@ -30,6 +30,11 @@ type File struct {
 	// Its permission bits are 0 where the source does not say. A folder has an entry only if it is
 	// empty or its permissions are known; the top folder never has one.
 	Mode fs.FileMode `json:",omitempty"`
+	// Written is when the object was written, in Unix seconds, in a store that may keep its Version when the bytes change. Elsewhere it is 0.
+	// ModTime cannot serve, as it may be the uploader's.
+	Written uint32 `json:",omitempty"`
+	// Timed says that Written is part of the file's version, and of the job's name, because no manifest names the bytes.
+	Timed bool `json:",omitempty"`
 	// Dated says that Version may be made of the file's mtime, by the vault's other headers, though its form does not show that.
 	Dated bool `json:",omitempty"`
 	// WebPage says that a web server called this HTML though its name does not, as it would a maintenance page. No job's file has it.
@@ -50,10 +55,24 @@ func ModTimeOf(t time.Time) int64 {
 	return cmp.Or(t.UnixNano(), 1)
 }
 
-// EqualButTime reports whether two entries differ in nothing, or only in ModTime.
+// EqualButTime reports whether two entries differ in nothing, or only in times that are no part of their versions.
 func (f File) EqualButTime(other File) bool {
-	f.ModTime = other.ModTime
+	f.dropTimes()
+	other.dropTimes()
 	return f == other
+}
+
+func (f *File) dropTimes() {
+	if f.ModTime = 0; !f.Timed {
+		f.Written = 0
+	}
+}
+
+// Timed adds a line with a file's time of writing, if that is part of its version.
+func (h *LineHash) Timed(f *File) {
+	if f.Timed {
+		h.Quoted("written").Number(int64(f.Written)).End()
+	}
 }
 
 // Tag is a short hash of a listing, without its seal. It names the version in an agent's folder and in the fleet's status.
@@ -61,6 +80,7 @@ func Tag(files []File) string {
 	h := NewLineHash().Files(files, func(h *LineHash, f *File) {
 		if !f.Seal {
 			h.Quoted(f.Name).Number(f.Size).Quoted(f.Object).Quoted(f.Version).Mode(f.Mode).Quoted(f.Link).End()
+			h.Timed(f)
 		}
 	})
 	return fmt.Sprintf("%.6x", h.Sum())

@@ -18,6 +18,19 @@ const maxLinkHops = 40
 
 // Same reports whether the vault says that two files have the same bytes.
 func (f File) Same(other File) bool {
+	switch {
+	case !f.SameByETag(other):
+		return false
+	case !f.Timed && !other.Timed:
+		return true
+	case f.Written == 0 || other.Written == 0: // as in a seal, or a record of release dea0d410
+		return f.ModTime == 0 || other.ModTime == 0 || f.ModTime/1e9 == other.ModTime/1e9
+	}
+	return f.Written == other.Written
+}
+
+// SameByETag is Same, whatever the times of writing.
+func (f File) SameByETag(other File) bool {
 	return f.Object == other.Object && f.Version == other.Version && f.Size == other.Size
 }
 

@@ -1,16 +1,14 @@
 package fleettest
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"mete/internal/event"
 	"mete/internal/knownbug"
-	"mete/internal/state"
 )
 
 const rewrittenChunks = 384
@@ -34,14 +32,12 @@ func TestTheSameBytesUploadedAgainCostTheFleetOneCopy(t *testing.T) {
 		s := newGateway(f)
 		s.startAll("get")
 		f.Peers.AwaitExit(0)
-		job := f.Peers[0].Events(event.Job)[0].ID
 		s.put("a", s.uploaded)
 		for _, want := range []int64{rewrittenChunks * ChunkSize, 0} {
 			s.sent.Store(0)
 			s.startAll("get")
 			f.Peers.AwaitDone()
 			f.Peers.AwaitExit(0)
-			f.Peers.Await(job) // so a mirror, whose times are its own, has this job too
 			if got := s.sent.Load(); got != want {
 				f.Errorf("the fleet read %d bytes, not %d", got, want)
 			}
@@ -49,53 +45,77 @@ func TestTheSameBytesUploadedAgainCostTheFleetOneCopy(t *testing.T) {
 	})
 }
 
+// failsItsSum is what a peer says of new bytes under the MD5 of the old ones.
+const failsItsSum = `"(failed|postponed)".*checksum`
+
 func TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"get", "get with no note", "agent"} {
-		t.Run(how, func(t *testing.T) {
+	edited := Chunks(rewrittenChunks, "monday")
+	edited[100*ChunkSize]++
+	for change, data := range map[string][]byte{"whole": Chunks(rewrittenChunks, "friday"), "one chunk": edited} {
+		t.Run("agent/"+change, func(t *testing.T) {
 			Run(t, 3, func(f *Fleet) {
 				s := newGateway(f)
-				if how == "agent" {
-					s.startAll("agent", "--every", "2s", "--settle", "1s")
-					f.Peers.AwaitCurrent()
-					s.put("a", Chunks(rewrittenChunks, "friday"))
-					f.Peers.Await(`"postponed".*written again with other bytes`)
-					return
-				}
+				s.startAll("agent", "--every", "2s", "--settle", "1s")
+				f.Peers.AwaitCurrent()
+				s.put("a", data)
+				f.Peers.Await(failsItsSum)
+			})
+		})
+		t.Run("get/"+change, func(t *testing.T) {
+			Run(t, 3, func(f *Fleet) {
+				s := newGateway(f)
 				s.startAll("get")
 				f.Peers.AwaitExit(0)
 				monday := f.Vault.Sum()
-				s.put("a", Chunks(rewrittenChunks, "friday"))
-				for _, p := range slices.Concat(f.Peers, f.Peers) {
-					if how != "get" {
-						f.Must(os.RemoveAll(filepath.Join(state.Dir(p.Out), "note-reread")))
+				s.put("a", data)
+				for range 2 {
+					s.startAll("get")
+					for _, p := range f.Peers {
+						refuses(p, failsItsSum, monday)
 					}
-					s.start(p, "get")
-					refuses(p, "written again with other bytes", monday)
 				}
+				s.startAll("get", "--skip-weak-checksums")
+				f.Peers.AwaitDone()
 			})
 		})
 	}
 }
 
-func TestOneRewrittenChunkIsSeenByTheFleet(t *testing.T) {
-	Run(t, 3, func(f *Fleet) {
-		s := newGateway(f)
-		s.startAll("get")
-		f.Peers.AwaitExit(0)
-		edited := slices.Clone(s.uploaded)
-		edited[100*ChunkSize]++
-		s.put("a", edited)
-		s.startAll("get")
-		f.Peers.Await(DoneEvent + "|written again with other bytes")
-		done := slices.DeleteFunc(slices.Clone(f.Peers), func(p *Peer) bool { return p.Count(DoneEvent) == 0 })
-		var stale error
-		if len(done) == len(f.Peers) {
-			f.Fatal("no peer has seen the change")
-		} else if len(done) > 0 {
-			stale = errors.New("a peer whose share is unchanged says done with the old bytes")
+func TestANewNodeTakesNoOldBytesFromOneThatHasNotNoticed(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, follower := newGateway(f), f.Followers(1)[0]
+		s.start(f.Peers[0], "get", "--linger", "1h")
+		f.Peers[0].AwaitDone()
+		s.put("a", Chunks(rewrittenChunks, "friday"))
+		if s.start(follower, "get").Await(DoneEvent + `|"mismatch"|"waiting"`); follower.Count(DoneEvent) > 0 {
+			f.Error("the follower says done with the old bytes")
 		}
-		knownbug.Expect(f.T, "rewritten-object-keeps-old-bytes", stale)
+	})
+}
+
+func TestMirroredBucketsWithTheirOwnTimesShareAJob(t *testing.T) {
+	Run(t, 2, func(f *Fleet) {
+		s := newGateway(f)
+		for _, flags := range [][]string{nil, {"--checksums", s.WriteFile("SUMS", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(s.uploaded)))}} {
+			for _, p := range f.Peers {
+				s.put("a", s.uploaded)
+				s.start(p, "get", flags...).Await(`"event":"job"`)
+			}
+			if flags == nil {
+				var split error
+				if f.Peers[0].Events(event.Job)[0].ID != f.Peers[1].Events(event.Job)[0].ID {
+					split = errors.New("peers with the same bytes and ETags have two jobs")
+					f.Peers.Await(`"mismatch".*mirrors.*times.*--seal`)
+				}
+				knownbug.Expect(f.T, "mirrored-buckets-split-fleet", split)
+			} else {
+				f.Peers.AwaitDone()
+			}
+			for _, p := range f.Peers {
+				p.Stop()
+			}
+		}
 	})
 }
 
@@ -121,7 +141,7 @@ func TestEachUploadOfTheSameBytesHasItsOwnCeiling(t *testing.T) {
 		p.AwaitCurrent()
 		for night := 1; night <= 3; night++ {
 			s.put("a", s.uploaded)
-			p.AwaitCount("nothing has changed|postponed", night)
+			p.AwaitCount(DoneEvent+"|postponed", night+1)
 		}
 		if p.Count("postponed") > 0 {
 			p.fatalf("is held back by the reads of earlier uploads")
@@ -129,7 +149,7 @@ func TestEachUploadOfTheSameBytesHasItsOwnCeiling(t *testing.T) {
 		p.Stop()
 		s.put("a", s.uploaded)
 		s.sent.Store(0)
-		s.start(p, "agent", "--max-reads", "100").Await("past its 100 reads")
+		s.start(p, "agent", "--max-reads", "100").Await("max-reads")
 		if sent := s.sent.Load(); sent > 100*ChunkSize {
 			f.Errorf("it read %d bytes", sent)
 		}
@@ -139,12 +159,13 @@ func TestEachUploadOfTheSameBytesHasItsOwnCeiling(t *testing.T) {
 func TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		s, follower := newGateway(f), f.Followers(1)[0]
-		s.start(f.Peers[0], "get", "--linger", "1h")
 		for range 2 {
+			s.start(f.Peers[0], "get", "--linger", "1h")
 			s.start(follower, "get").AwaitExit(0)
+			f.Peers[0].Stop()
 			s.put("a", s.uploaded)
 		}
-		if sent := s.sent.Load(); sent != rewrittenChunks*ChunkSize {
+		if sent := s.sent.Load(); sent != 2*rewrittenChunks*ChunkSize { // which the member read
 			f.Errorf("the vault sent %d bytes", sent)
 		}
 	})

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 // stopNarrowerGet publishes one more object, and stops a get of that alone before it has read anything.
@@ -56,7 +54,7 @@ func TestARunThatPassesOverARewrittenObjectDoesNotHideIt(t *testing.T) {
 					s.start(p, "get", flag, s.sumsOfOne()).AwaitExit(0)
 				}
 				s.start(p, "get").AwaitExit(1)
-				p.Await("written again with other bytes")
+				p.Await(failsItsSum)
 			})
 		})
 	}
@@ -69,10 +67,8 @@ func TestLeavingOutAPartialListOfChecksumsCostsNoReads(t *testing.T) {
 		s.sent.Store(0)
 		s.start(p, "get").AwaitExit(0)
 		p.AwaitDone()
-		var broken error
 		if again := s.sent.Load(); again > 0 {
-			broken = fmt.Errorf("%d bytes were read again", again)
+			f.Errorf("%d bytes were read again", again)
 		}
-		knownbug.Expect(f.T, "unwritten-objects-are-reread", broken)
 	})
 }

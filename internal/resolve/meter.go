@@ -2,12 +2,10 @@ package resolve
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
-	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/job"
 	"mete/internal/source"
@@ -67,9 +65,8 @@ type payment struct {
 	// check says that this version of a small part has been read before, and is read again only to see whether its ETag hides a change.
 	// An unfinished job counts that. Between jobs nothing does: any ceiling on those checks would either be passed, or hide a new seal.
 	check      bool
-	apart      bool // no job will follow, so these reads are a billing period of their own
-	free       int  // chunks that are in no count
-	refundable int  // chunks that are pending, and so can be refunded
+	free       int // chunks that are in no count
+	refundable int // chunks that are pending, and so can be refunded
 }
 
 // billed reports whether the part lies in the vault.
@@ -80,12 +77,6 @@ func (p *payment) billed() bool {
 // charge counts a read, durably, before it is made.
 func (p *payment) charge(chunks int) error {
 	if !p.billed() {
-		return nil
-	}
-	if most := p.terms.MaxReads; p.apart && most > 0 && int64(p.free+chunks) > most {
-		return p.refusal()
-	} else if p.apart {
-		p.free += chunks
 		return nil
 	}
 	var spent int64
@@ -130,9 +121,6 @@ func (p *payment) uncounted(err error) error {
 }
 
 func (p *payment) refusal() error {
-	if p.part == objectsPart {
-		return fmt.Errorf("checking the objects that have been written again would take this peer past its %d reads; %w", p.terms.MaxReads, source.ErrCeiling)
-	}
 	return fmt.Errorf("the seal's %s would take this peer past its %d reads; %w", p.part, p.terms.MaxReads, source.ErrCeiling)
 }
 
@@ -151,12 +139,6 @@ func (s sealReader) lastOut() string {
 		return s.terms.LastOut()
 	}
 	return s.out
-}
-
-// isDoneWith reports whether the last job had these files, and has finished.
-func (s sealReader) isDoneWith(files []dataset.File) bool {
-	past, err := depot.ReadPast(s.lastOut())
-	return err == nil && past.Finished && slices.EqualFunc(files, past.Job.Files, dataset.File.Same)
 }
 
 // refund takes back what it can. In a store the count stays too high, which is the safe side.

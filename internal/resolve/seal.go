@@ -36,7 +36,6 @@ const (
 	listingPart = "listing"
 	tablePart   = "table"
 	markerPart  = "marker"
-	objectsPart = "objects" // which are only compared; see reread.go
 )
 
 // unusableSuffix names the note of which version of a part was last read in vain.

@@ -39,7 +39,7 @@ const AnonymousEnv = "METE_S3_ANONYMOUS"
 type Bucket struct {
 	clock       *rest.Clock // sends reads of chunks; the client sends all else through a PatientClient
 	protected   bool
-	written     *backend.WriteTimes // nil at AWS
+	atAWS       bool
 	client      *s3.Client
 	bucket, key string
 	options     backend.Options
@@ -109,9 +109,7 @@ func New(ctx context.Context, location string, o backend.Options) (*Bucket, erro
 	at, _ := url.Parse(cmp.Or(aws.ToString(client.Options().BaseEndpoint), "https:"))
 	s := &Bucket{clock: clock, protected: !rest.Plaintext(at), options: o, client: client, bucket: bucket, key: key,
 		tree: key == "" || strings.HasSuffix(key, "/"), credentials: keys}
-	if at.Host != "" && !rest.AtAWS(at.Hostname()) {
-		s.written = &backend.WriteTimes{Listed: true}
-	}
+	s.atAWS = at.Host == "" || rest.AtAWS(at.Hostname())
 	s.region.Store(&c.Region)
 	return s, nil
 }
@@ -136,7 +134,7 @@ func (s *Bucket) naming(key string, err error) error {
 }
 
 func (s *Bucket) Traits() backend.Traits {
-	return backend.Traits{Tree: s.tree, WriteTimes: s.written, Address: "s3://" + s.bucket + "/" + s.key, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable, Uploads: s.uploads}
+	return backend.Traits{Tree: s.tree, Address: "s3://" + s.bucket + "/" + s.key, Protected: s.protected, ClockAhead: s.clock.Ahead(), Unreadable: s.unreadable, Uploads: s.uploads}
 }
 
 func (s *Bucket) List(ctx context.Context) (backend.Listing, error) {
@@ -212,8 +210,7 @@ func (s *Bucket) describe(ctx context.Context, f dataset.File, exact bool) (data
 		}
 	}
 	f.Checksum, err = s.objectSum(ctx, f, answer.Header, exact)
-	f = rest.NoteTime(f, aws.ToTime(object.LastModified))
-	s.written.Note(f, aws.ToTime(object.LastModified))
+	f = rest.NoteTime(f, aws.ToTime(object.LastModified), s.atAWS)
 	return f, s.naming(key, err)
 }
 

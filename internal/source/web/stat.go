@@ -97,9 +97,7 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 	}
 	f.Checksum = webSum(resp.Header, f.Version)
 	if f = s.withoutETag(f, resp.Header); speaksS3(resp.Header) {
-		if f = rest.NoteTime(f, rest.LastModified(resp.Header)); !fromAWS(resp) {
-			s.written.Note(f, rest.LastModified(resp.Header))
-		}
+		f = rest.NoteTime(f, rest.LastModified(resp.Header), fromAWS(resp))
 	}
 	switch {
 	case strings.HasSuffix(resp.Request.URL.Path, "/"):

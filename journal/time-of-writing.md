@@ -1,0 +1,31 @@
+# An object's time of writing is part of its version
+
+**Problem.** A gateway can [keep an object's ETag](bug-rewritten-object-keeps-old-bytes.md) when its file is overwritten.
+Only the time moves, as it does when the same bytes are uploaded again. Only reading every byte tells the two apart.
+
+| Option | Outcome |
+|---|---|
+| Refuse whenever the time moves | It would stop every repeated upload |
+| Every peer reads the whole object | Rejected on paper. A repeated upload costs 800 peers 800 copies |
+| Each member compares its share with its copy | Built first. After an edit of one chunk, two peers of three said done with the old bytes. New peers and followers compared nothing. Its note of times caused [a bug of its own](bug-unwritten-objects-are-reread.md) |
+| The same, and members tell each other | Rejected on paper. To cover crashes and liars it needs the whole protocol again, which is a new job |
+| Drop the old bytes, keep the job's name, and compare times in greetings | Rejected on paper. Old signatures and farewells stay valid, and old bytes come back through a peer that calls the store by another name |
+| Name the job by the time only once that has moved | Rejected on paper. A new peer has seen no move, so it never joins |
+| Always name the job by the time | Chosen. It needs no memory, so every peer that sees the new time refuses the old bytes |
+
+**Rule.** Outside AWS each object has `Written`. It counts in the job's name, the tag and `File.Same`, unless a seal or the
+operator's hash names the bytes. The store's own sums do not count, as they come from the same record as the ETag.
+Reads are not pinned to it, since a store may list another time than it serves.
+
+Under a manifest the record keeps the time at which the bytes were read, so a later run without it still sees a move.
+A record of dea0d410 has no such time, and its mtime stands in, so an upgrade reads nothing unchanged.
+
+**It replaced** the comparison of shares, its count of reads, two notes of times, and the refusal of unsummed objects.
+
+**Costs.** A file in a list takes 112 bytes, not 104. A fleet that moves to another bucket reads it again. And
+**mirrored-buckets-split-fleet** is a new, open bug: with no manifest, peers on buckets that have their own times get
+different jobs, wait, and say why. dea0d410 let them work together. We took that over a silent wrong copy.
+`TestMirroredBucketsWithTheirOwnTimesShareAJob` is expected to fail, and shows that checksums help.
+
+**Not covered.** Where the store's hashes of parts serve as a seal, old pieces still match them. `mete seal --reuse` goes by
+the mtime, which may be one that the uploader kept in the metadata. Neither was tried.
