@@ -8,4 +8,4 @@
 
 **Fix.** `step.Hashed` says when a presumed sum was not computed. Where votes settle a piece, a match confirms it only if computed sums cover all of its bytes. The cost: own reads of small S3 objects, which only their reader checks, now wait for their quorum even if the ETag is an MD5.
 
-**Test.** `TestOnlyASumThatWasTriedConfirmsAnOwnRead` and `TestAPacksMatchConfirmsNoFileThatItLeavesOut`.
+**Test.** `TestOnlyASumThatWasTriedConfirmsAnOwnRead` and `TestAPacksMatchConfirmsNoFileThatItLeavesOut`. `TestTheCoreIsToldWhichMatchesWereNotComputed` has the pipeline's side.

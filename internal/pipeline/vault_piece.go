@@ -185,7 +185,7 @@ func (v *Vault) checkWholeFiles(r *request, read *step.PieceRead) error {
 		if err != nil {
 			return err
 		}
-		if !match && v.leftToReader(e.File) { // any other file goes on, for all to judge
+		if !match && v.job.LeftToReader(e.File) { // any other file goes on, for all to judge
 			read.Mismatch, read.MismatchIn = true, e.File
 		}
 	}
