@@ -229,7 +229,7 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 	} else if name == "" {
 		entry = topFolder(p.policy.TopMode)
 	}
-	if mode := p.policy.Modes[name]; entry.Mode.Perm() == 0 && mode.Type() == info.Type {
+	if mode, known := p.policy.Modes[name]; known && mode.Type() == info.Type {
 		entry.Mode = mode
 	}
 	regained := owed & entry.Mode.Perm() &^ disk.AllWrite
