@@ -32,10 +32,11 @@ var errShapeless = errors.New("a seal that came after done describes links, fold
 
 // moveToSecondCopy points a job at the second copy, which is filled from the output.
 func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Place) error {
-	output, err := replica.Open(f.Peer.Out) // which is not Linkable: a link would share its mode, and any repair
+	output, err := replica.Open(f.Peer.Out)
 	if err != nil {
 		return err
 	}
+	output.Linkable = f.cramped // only then, as a link moves the change times in the output, and shares any write to it
 	p.Out, p.StandsFor, p.Older = state.ServingPath(f.Peer.Out), f.Peer.Out, []*replica.Replica{output}
 	p.Base = p.Out
 	p.Report = func(e event.Event) {
