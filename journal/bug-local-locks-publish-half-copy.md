@@ -8,6 +8,6 @@
 
 **Fix.** On a disk that is not local the holder also keeps a claim file, and renews it. Another machine takes over only once that has stood still for a minute, and compares no clocks. `CheckLock` looks at the claim before each save, publish and prune. On a local disk it looks at the lock file, so a state folder that is deleted in mid-run stops the run too.
 
-**Cost.** A minute's wait after another machine has died. A pause of over a minute that falls between the last check and the rename is not caught until the check that follows publishing, so `done` is still not said.
+**Cost.** A minute's wait after another machine has died. A long pause just before the rename has [its own entry](bug-pause-outlasts-claim.md).
 
 **Test.** `TestOnlyOneMachineHasAnOutputOnASharedDisk` and `TestNothingIsSavedOrPublishedOnceTheLockIsLost`.

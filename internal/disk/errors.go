@@ -41,7 +41,14 @@ func Fatal(err error) error {
 
 // Explain adds what to do about an error, where that is known.
 func Explain(err error) error {
-	if Full(err) {
+	switch {
+	case errors.Is(err, syscall.EMFILE):
+		return fmt.Errorf("%w; raise the hard limit, as with ulimit -n, and run mete again", err)
+	case errors.Is(err, syscall.ENAMETOOLONG):
+		return fmt.Errorf("a path in the copy is too long for this system; choose an output with a shorter one: %w", err)
+	case errors.Is(err, syscall.ETXTBSY):
+		return fmt.Errorf("a file that must be repaired in place is running; stop that program and run mete again: %w", err)
+	case Full(err):
 		return fmt.Errorf("the disk is full; free some space and run mete again, which resumes from what is saved: %w", err)
 	}
 	return err

@@ -5,9 +5,27 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
+
+var offered sync.Map // of pointers to folders' names
+
+// Offer adds a folder of this process's to Folders, until withdraw is called.
+func Offer(folder string) (withdraw func()) {
+	offered.Store(&folder, nil)
+	return func() { offered.Delete(&folder) }
+}
+
+// Folders lists those to try: the system's, and then any that stand in for it while it is missing or full.
+func Folders() []string {
+	folders := []string{""}
+	for folder := range offered.Range {
+		folders = append(folders, *folder.(*string))
+	}
+	return folders
+}
 
 // File makes one in a folder, which must not be a symbolic link. The folder "" is the system's.
 func File(folder string) (*os.File, error) {

@@ -17,6 +17,7 @@ const (
 	blockBytes  = 32 << 10  // before compression
 	fewValues   = 32        // are not worth encoding
 	memoryBytes = 256 << 10 // of compressed blocks; later ones go to the file
+	mostBytes   = 128 << 20 // of them, if no folder takes a file
 )
 
 // A List is written once, from one goroutine at a time. It may then be read any number of times, by any number at once.
@@ -32,12 +33,14 @@ type List[T any] struct {
 	inMemory int      // bytes of blocks
 	file     *os.File // nil until it is needed
 	inFile   int64
-	noFile   bool // the file could not be made or written, so all further blocks stay in memory
+	tried    []string // the folders that it has had a file in, or could not
+	lost     bool     // its blocks fitted nowhere
 }
 
 // A block is some whole values, compressed.
 type block struct {
-	bytes  []byte // nil if it is in the file
+	bytes  []byte // nil if it is in a file
+	file   *os.File
 	offset int64
 	size   int
 }
@@ -84,29 +87,45 @@ func (l *List[T]) Shrink() {
 
 func (l *List[T]) endBlock() {
 	packed := snappy.Encode(nil, l.tail.Take())
-	if l.inMemory >= memoryBytes && !l.noFile {
-		if l.noFile = l.write(packed) != nil; !l.noFile {
-			l.blocks = append(l.blocks, block{offset: l.inFile, size: len(packed)})
-			l.inFile += int64(len(packed))
-			return
-		}
+	switch {
+	case l.lost:
+	case l.inMemory >= memoryBytes && l.write(packed):
+		l.blocks = append(l.blocks, block{file: l.file, offset: l.inFile, size: len(packed)})
+		l.inFile += int64(len(packed))
+	case l.inMemory >= mostBytes:
+		l.lost, l.blocks = true, nil
+	default:
+		l.blocks = append(l.blocks, block{bytes: append([]byte(nil), packed...)}) // without the spare capacity
+		l.inMemory += len(packed)
 	}
-	l.blocks = append(l.blocks, block{bytes: append([]byte(nil), packed...)}) // without the spare capacity
-	l.inMemory += len(packed)
 }
 
-func (l *List[T]) write(packed []byte) (err error) {
-	if l.file == nil {
-		if l.file, err = scratch.File(""); err != nil {
-			return err
+// write reports whether a block is now at l.inFile in l.file. It goes on to the next folder when one fails.
+func (l *List[T]) write(packed []byte) bool {
+	for {
+		if l.file != nil {
+			if _, err := l.file.WriteAt(packed, l.inFile); err == nil {
+				return true
+			}
 		}
+		untried := slices.DeleteFunc(scratch.Folders(), func(folder string) bool { return slices.Contains(l.tried, folder) })
+		if l.file, l.inFile = nil, 0; len(untried) == 0 {
+			return false
+		}
+		l.tried = append(l.tried, untried[0])
+		l.file, _ = scratch.File(untried[0])
 	}
-	_, err = l.file.WriteAt(packed, l.inFile)
-	return err
+}
+
+func errNoRoom() error {
+	return fmt.Errorf("a long list does not fit in memory, and %s is missing or full; set TMPDIR to a folder with room", os.TempDir())
 }
 
 // Each calls visit for each value in order, until that fails.
 func (l *List[T]) Each(visit func(T) error) error {
+	if l.lost {
+		return errNoRoom()
+	}
 	for b := range background.Ahead(len(l.blocks), l.decodeBlock) {
 		if b.err != nil {
 			return b.err
@@ -137,13 +156,13 @@ func (l *List[T]) decodeBlock(n int, spare decodedBlock[T]) decodedBlock[T] {
 	b, d := l.blocks[n], decodedBlock[T]{values: spare.values[:0]}
 	if b.bytes == nil {
 		b.bytes = make([]byte, b.size)
-		_, d.err = l.file.ReadAt(b.bytes, b.offset)
+		_, d.err = b.file.ReadAt(b.bytes, b.offset)
 	}
 	if d.err == nil {
 		d.plain, d.err = snappy.Decode(spare.plain[:cap(spare.plain)], b.bytes)
 	}
 	if d.err != nil {
-		return decodedBlock[T]{err: fmt.Errorf("reading a temporary file in %s: %w", os.TempDir(), d.err)}
+		return decodedBlock[T]{err: fmt.Errorf("reading a temporary file failed: %w", d.err)}
 	}
 	d.err = decode(d.plain, l.fields, func(value T) error { d.values = append(d.values, value); return nil })
 	return d

@@ -3,9 +3,13 @@ package spool
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"mete/internal/scratch"
 )
 
 type record struct {
@@ -59,6 +63,37 @@ func TestAListStaysInMemoryIfThereIsNoTemporaryFolder(t *testing.T) {
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
 	if l := filled(t, records(10000)); l.file != nil {
 		t.Error("it has a file")
+	}
+}
+
+func TestAListMovesToAnotherFolderIfTheTemporaryOneFails(t *testing.T) {
+	defer scratch.Offer(t.TempDir())()
+	want := records(10000)
+	failing := filled(t, want)
+	failing.file, _ = os.Open(os.DevNull) // which takes no more
+	defer failing.file.Close()
+	for _, r := range want {
+		failing.Add(r)
+	}
+	var got []record
+	if err := failing.Each(func(r record) error { got = append(got, r); return nil }); err != nil || !slices.Equal(got, slices.Concat(want, want)) {
+		t.Errorf("%d records came back: %v", len(got), err)
+	}
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	if most := max(failing.inMemory, filled(t, want).inMemory); most > memoryBytes+2*blockBytes {
+		t.Errorf("%d bytes are in memory", most)
+	}
+}
+
+func TestAListThatFitsNowhereIsAnErrorAndStopsGrowing(t *testing.T) {
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	l := New((*record).fields)
+	l.inMemory = mostBytes - blockBytes
+	for _, r := range records(10000) {
+		l.Add(r)
+	}
+	if err := l.Each(func(record) error { return nil }); len(l.blocks) > 0 || err == nil || !strings.Contains(err.Error(), "set TMPDIR") {
+		t.Errorf("it has %d blocks, and gives %v", len(l.blocks), err)
 	}
 }
 

@@ -10,9 +10,11 @@ type Text struct{ parts *List[string] }
 // NewText returns an empty Text.
 func NewText() Text { return Text{NewStrings()} }
 
-// Write appends to the text. It does not fail.
+// Write appends to the text. It fails only if there is no room for that anywhere.
 func (t Text) Write(b []byte) (int, error) {
-	t.parts.Add(string(b))
+	if t.parts.Add(string(b)); t.parts.lost {
+		return 0, errNoRoom()
+	}
 	return len(b), nil
 }
 

@@ -145,9 +145,9 @@ func (s Folder) renew(claim Name) error {
 }
 
 // keepRenewing runs until ctx ends.
-func (s Folder) keepRenewing(ctx context.Context, claim Name) {
+func (l *heldLock) keepRenewing(ctx context.Context) {
 	for backoff.Sleep(ctx, claimRenewal) == nil {
-		_ = s.renew(claim) // CheckLock reports it
+		_ = l.check() // CheckLock reports it
 	}
 }
 

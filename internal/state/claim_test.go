@@ -9,6 +9,7 @@ import (
 
 	"mete/internal/disk"
 	"mete/internal/faketime"
+	"mete/internal/knownbug"
 )
 
 // claimFrom takes an output as a process does on a machine whose locks no other sees.
@@ -61,4 +62,60 @@ func TestOnlyOneMachineHasAnOutputOnASharedDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// pausedHolder returns the state folder of a process that has a stage, and a function that has another machine take over from it.
+func pausedHolder(t *testing.T) (s Folder, takeOver func()) {
+	first, err := claimFrom(t, "a", filepath.Join(t.TempDir(), "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	heldLocks.Store(first.Out, first)
+	if err := first.FS.Mkdir(first.Path(Stage)); err != nil {
+		t.Fatal(err)
+	}
+	return first.Folder, func() {
+		first.stopRenewing()
+		heldLocks.Delete(first.Out) // as the other is no part of this process
+		if _, err := claimFrom(t, "b", first.Out); err != nil {
+			t.Fatal(err)
+		}
+		heldLocks.Store(first.Out, first)
+	}
+}
+
+func TestAMachineThatWasPausedMovesAndRemovesNothing(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		s, takeOver := pausedHolder(t)
+		takeOver()
+		stage := s.Path(Stage)
+		for i, err := range []error{s.FS.Move(stage, s.Out), s.FS.Rename(stage, s.Out), s.FS.Exchange(stage, s.Out), s.FS.Remove(stage)} {
+			if !errors.Is(err, ErrLockLost) {
+				t.Errorf("call %d gave %v", i, err)
+			}
+		}
+	})
+}
+
+type pausingFence struct {
+	disk.Fence
+	pause func()
+}
+
+func (f *pausingFence) Check() error {
+	defer f.pause()
+	return f.Fence.Check()
+}
+
+func TestAPauseInsideTheRenamePublishesNothing(t *testing.T) {
+	t.Parallel()
+	faketime.Test(t, func(t *testing.T) {
+		s, takeOver := pausedHolder(t)
+		var broken error
+		if disk.Fenced(s.FS, &pausingFence{claimFence(s.Out), takeOver}).Move(s.Path(Stage), s.Out) == nil {
+			broken = errors.New("the stage was moved after another machine had taken over")
+		}
+		knownbug.Expect(t, "pause-outlasts-claim", broken)
+	})
 }

@@ -9,9 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"mete/internal/disk"
+	"mete/internal/scratch"
 )
 
 // Lock keeps other processes away from an output until it is closed. Take it
@@ -45,9 +48,12 @@ type heldLock struct {
 	Folder
 	file   io.Closer
 	fileID uint64
+	// withdraw, if not nil, ends the folder's use for scratch files.
+	withdraw func()
 	// claim is "" on a local disk.
 	claim        Name
 	stopRenewing func()
+	renewed      atomic.Pointer[time.Time] // when the last renewal that succeeded began
 }
 
 func (s Folder) lock(ctx context.Context, waiting func()) (io.Closer, error) {
@@ -64,6 +70,7 @@ func (s Folder) lock(ctx context.Context, waiting func()) (io.Closer, error) {
 		file.Close()
 		return nil, err
 	}
+	l.withdraw = scratch.Offer(s.Dir)
 	heldLocks.Store(s.Out, l)
 	return l, nil
 }
@@ -73,12 +80,15 @@ func (l *heldLock) addClaim(ctx context.Context, self claimant, waiting func()) 
 		return err
 	}
 	ctx, l.stopRenewing = context.WithCancel(context.WithoutCancel(ctx))
-	go l.keepRenewing(ctx, l.claim)
+	go l.keepRenewing(ctx)
 	return nil
 }
 
 func (l *heldLock) Close() error {
 	heldLocks.CompareAndDelete(l.Out, l)
+	if l.withdraw != nil {
+		l.withdraw()
+	}
 	if l.claim != "" {
 		l.stopRenewing()
 		_ = l.FS.Remove(l.Path(l.claim)) // or else it lapses
@@ -91,19 +101,43 @@ var ErrLockLost = errors.New("another process may be using it now; run mete agai
 
 // CheckLock fails if this process has taken the lock that covers an output, and that no longer keeps others away.
 func (s Folder) CheckLock() error {
-	covering := s.Out
-	if versions, ok := pinned.Load(filepath.Dir(s.Out)); ok {
-		covering = versions.(*Pinned).Name
+	if l := lockCovering(s.Out); l != nil {
+		return l.check()
 	}
-	if l, ok := heldLocks.Load(covering); ok {
-		return l.(*heldLock).check()
+	return nil
+}
+
+// lockCovering returns the lock that this process holds for an output, or nil.
+func lockCovering(out string) *heldLock {
+	if versions, ok := pinned.Load(filepath.Dir(out)); ok {
+		out = versions.(*Pinned).Name
+	}
+	held, _ := heldLocks.Load(out)
+	l, _ := held.(*heldLock)
+	return l
+}
+
+// A claimFence is the disk.Fence of an output. A pause can come at any step, and outlast the claim.
+type claimFence string
+
+// Check looks at the disk only if a renewal is overdue. It goes by both clocks, since the steady one stops while a machine sleeps.
+func (out claimFence) Check() error {
+	if l := lockCovering(string(out)); l != nil && l.claim != "" {
+		if at := l.renewed.Load(); at == nil || max(time.Since(*at), time.Since(at.Round(0))) > 2*claimRenewal {
+			return l.check()
+		}
 	}
 	return nil
 }
 
 func (l *heldLock) check() error {
 	if l.claim != "" {
-		if err := l.renew(l.claim); !isGone(err) {
+		began := time.Now()
+		err := l.renew(l.claim)
+		if err == nil {
+			l.renewed.Store(&began)
+		}
+		if !isGone(err) {
 			return err
 		}
 		return fmt.Errorf("the claim on %s is gone, as after a pause of %v, so %w", l.Out, claimLife, ErrLockLost)

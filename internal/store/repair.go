@@ -56,7 +56,8 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 func (s *Store) restoreFolderTimes() error {
 	return disk.Walk(s.fs, s.files.stage, func(name string, info disk.Info) error {
 		if file, listed := s.files.index.Find(name); listed && info.Type.IsDir() {
-			return setTime(s.fs, disk.Join(s.out, name), s.layout.Files[file])
+			folder := disk.Join(s.out, name)
+			return errors.Join(setTime(s.fs, folder, s.layout.Files[file]), s.fs.SyncDir(folder))
 		}
 		return nil
 	})

@@ -15,7 +15,13 @@ type Pace struct {
 }
 
 // turn is the gap at which the agents between them ask every two seconds.
-func (p Pace) turn() time.Duration { return p.Every * time.Duration(p.Peers) / 30 }
+func (p Pace) turn() time.Duration { return p.fleetRound() / 30 }
+
+// fleetRound is an Every for each agent, or at most a century, so that nothing overflows.
+func (p Pace) fleetRound() time.Duration {
+	const century = 100 * 365 * 24 * time.Hour
+	return time.Duration(min(float64(p.Every)*float64(p.Peers), float64(century)))
+}
 
 // Signs is the time between checks of the marker and the seal: a turn, or at most a minute.
 func (p Pace) Signs() time.Duration { return min(max(p.turn(), time.Second), p.Every) }
@@ -28,7 +34,7 @@ func (p Pace) Round(pages []source.Page) time.Duration {
 
 // Distrust is how long a peer goes unheard after a nudge that proved false. However many
 // lie, they then cost an agent less than a request in two minutes.
-func (p Pace) Distrust() time.Duration { return 2 * p.Every * time.Duration(p.Peers) }
+func (p Pace) Distrust() time.Duration { return 2 * p.fleetRound() }
 
 // weight is a cost in S3's LISTs, which give 1,000 entries for the price of a dozen other requests.
 func weight(pages ...source.Page) (w float64) {
