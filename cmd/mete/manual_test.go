@@ -1,0 +1,119 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// These tests take their commands from the manual's pages, and change only addresses, paths and sizes.
+
+// A guideReader has the guide's three hosts.
+type guideReader struct{ *reader }
+
+func (r guideReader) step(words string) string { return r.quote("guide.md", words) }
+
+func (r guideReader) everywhere(script ...string) {
+	for _, host := range []string{"alpha", "beta", "gamma"} {
+		r.on(host, strings.Replace(strings.Join(script, "\n"), "NAME=alpha", "NAME="+host, 1))
+	}
+}
+
+// beginTheGuide takes its first three steps.
+func beginTheGuide(t *testing.T) guideReader {
+	vault := freeAddress()
+	r := guideReader{newReader(t, "alpha:8400", vault, ":8400", vault, "alpha:7946", freeAddress(), "beta:7946", freeAddress(), "gamma:7946", freeAddress(), "200M", "1M")}
+	r.on("alpha", r.step("mete fleet init"), r.step("| ssh"), r.step("mete vault public"), r.step("mete seal --from"))
+	r.sees("alpha", "http://"+vault)
+	r.everywhere(r.step("NAME=alpha"))
+	r.on("alpha", r.step("mete plan http")+" >plan", "grep -e '"+r.step("-> seal")+"' plan", r.step("mete plan --size"))
+	return r
+}
+
+func TestTheGuidesAgentsWorkAsWritten(t *testing.T) {
+	r := beginTheGuide(t)
+	r.everywhere(r.step("mete agent http"))
+	r.everywhere("until test -e data/current; do sleep 0.1; done", r.step("mete verify data/current"), "grep 'version 1' data/current/notes.txt")
+	r.on("alpha", r.step("mete vault meter"), r.step("echo 'version 2'"), r.step("--wait 5m"))
+	r.everywhere("grep 'version 2' data/current/notes.txt", "diff -r data/current/ ../alpha/public/release", r.step("kill '%mete agent'"))
+	r.everywhere("wait $!")
+}
+
+func TestTheGuidesGetWorksAsWritten(t *testing.T) {
+	r := beginTheGuide(t)
+	for _, release := range []string{":", r.step("echo 'version 2'")} {
+		r.on("alpha", release)
+		r.everywhere(r.step("mete get http") + " &")
+		r.everywhere("wait $!", "diff -r copy ../alpha/public/release")
+	}
+	r.on("alpha", r.step("kill '%mete vault'"), "wait")
+}
+
+// publishes returns a script that makes a release in a folder. Only notes differs between releases.
+func publishes(folder string, release int) string {
+	return fmt.Sprintf(`(mkdir -p %[1]s/{fasta/human,gtf}; cd %[1]s; rm -f SHA256SUMS; test -e gtf/genes.gz || echo genes | gzip >gtf/genes.gz
+		seq %[2]d >fasta/human/notes; sha256sum fasta/human/notes gtf/genes.gz >../sums; mv ../sums SHA256SUMS)`, folder, release)
+}
+
+func TestTheRecipesForStageWorkAsWritten(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ page, words, folder string }{
+		{"../README.md", "mete stage s3://", "ref"},
+		{"stage.md", "YOUR-MACHINE", "ref"},
+		{"stage.md", "--include '/fasta", "pub"},
+		{"stage.md", "--seal pub.seal", "pub"},
+		{"sources.md", "SHA256SUMS --files-from-checksums", "ref"},
+	} {
+		t.Run(c.words, func(t *testing.T) {
+			vault := freeAddress()
+			r := newReader(t, "YOUR-MACHINE:8400", vault, ":8400", vault, "https://mirror.example", "http://"+vault, "s3://archive", "http://"+vault,
+				"n[1-5]", threeHosts, "n[1-40]", threeHosts, "/data/ref", "ref")
+			serve, recipe := "mete vault . --listen :8400", r.quote(c.page, c.words)
+			if own, rest, serves := strings.Cut(recipe, " &\n"); serves {
+				serve, recipe = own, rest
+			}
+			r.on("head", publishes(c.folder, 1), serve+" &")
+			r.sees("head", "http://"+vault)
+			compare := fmt.Sprintf("for n in 1 2 3; do diff -r -x SHA256SUMS %[1]s ../127.0.0.$n/%[1]s; done", c.folder)
+			r.on("head", recipe, compare, publishes(c.folder, 2), recipe, compare)
+		})
+	}
+}
+
+func TestTheRecipeForAnEnvironmentWorksAsWritten(t *testing.T) {
+	r := newReader(t, "/shared", "$HOME/shared", "/scratch", "$HOME/scratch")
+	r.on("head", "export METE_HOSTS=127.0.0.1", `printf '#!/bin/sh\nexec sh "$@"' >srun; chmod +x srun; PATH=$HOME:$PATH`,
+		`micromamba() { mkdir -p /shared/env/bin; echo "echo $RELEASE >\$0.pyc" >/shared/env/bin/python; }`)
+	for _, release := range []string{"first", "second"} {
+		r.on("head", "RELEASE="+release, r.quote("stage.md", "micromamba create"), "grep $RELEASE /scratch/env/bin/python.pyc", `test "$(ls /scratch)" = env`)
+	}
+}
+
+func TestTheFirstCommandsOfTheReadmeWorkAsWritten(t *testing.T) {
+	r := newReader(t, "/tmp/go-api", "go-api")
+	r.on("head", `go() { echo "$HOME"; }`)
+	for release := 1; release <= 2; release++ {
+		r.on("head", publishes("api", release), r.quote("../README.md", "mete verify"), "diff -r api go-api")
+	}
+}
+
+// The packed file never changes, so from the second release on it is a read-only hard link. The fourth prunes a version with the hook's file in it.
+func TestTheHookWorksAsWritten(t *testing.T) {
+	r := newReader(t)
+	hook := r.quote("output.md", "gunzip -") + ` "$1"/gtf/*.gz && echo unpacked $(cat "$1/gtf/genes") $(wc -l <"$1/fasta/human/notes")`
+	r.on("node", publishes("ref", 1), "mete agent ./ref/ --out data --marker SHA256SUMS --hook '"+hook+"' &")
+	r.sees("node", "unpacked genes 1")
+	for release := 2; release <= 4; release++ {
+		r.on("node", publishes("ref", release), "kill -USR1 $!")
+		r.sees("node", fmt.Sprint("unpacked genes ", release))
+	}
+	r.on("node", `test "$(stat -c %h data/current/gtf/genes.gz)" -gt 1`, "diff -r -x genes ref data/current/", "kill $!", "wait $!")
+}
+
+func TestAFleetWithNoRosterWorksAsWritten(t *testing.T) {
+	r := newReader(t, "s3://archive/ref/", "./ref/", "mete.internal:7946", freeAddress(), "--members 50", "--members 1")
+	r.on("node", publishes("ref", 1), "export METE_MARKER=SHA256SUMS", r.quote("fleets.md", "--members 50")+" &")
+	for _, release := range []string{":", publishes("ref", 2)} {
+		r.on("node", release, "mete status --join mete.internal:7946 --secret secret --wait 5m", "diff -r ref data/current/")
+	}
+}
