@@ -6,7 +6,9 @@
 
 **Cause.** Only a peer that is launched again within one run waits for its forerunner.
 
-**Fix.** Open. To wait always would put off every true refusal by 44 s, so the forerunner should be
-recognised.
+**Fix.** To wait always would put off every true refusal by 44 s. So each peer locks its key's file, and touches
+it whenever it hears from its coordinator. The next peer waits while that file is locked and untouched.
 
-**Test.** `TestANewRunWaitsForThePortOfTheLastRunsPeer`, which is marked as expected to fail.
+**Cost.** A run that meets a live one is refused up to two seconds later.
+
+**Test.** `TestANewRunWaitsForThePortOfTheLastRunsPeer`.

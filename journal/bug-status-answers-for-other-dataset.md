@@ -11,3 +11,7 @@
 **Cost.** An order is not passed between a named dataset and an unnamed one.
 
 **Test.** `TestStatusAndSyncReachOnlyTheDatasetThatWasAskedFor`.
+
+**Later.** The mend of named-dataset-ignores-its-table refused every agent that had a URL beside other datasets' tables. That would
+have stopped such agents at an upgrade, and kept this case from being run. If the URL is a table's, the agent now takes that table
+and names the rest in a warning. `TestNoTableIsPassedOverInSilence` covers it.

@@ -1,8 +1,8 @@
 package main
 
 import (
-	"bytes"
-	"errors"
+	"crypto/sha256"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"mete/internal/cli"
-	"mete/internal/knownbug"
 	"mete/internal/vault"
 )
 
@@ -105,21 +104,54 @@ func TestTheDefaultLauncherBecomesNoMaster(t *testing.T) {
 	}
 }
 
-func TestStageWaitsForTheSealOfAReleaseThatComesInMidRun(t *testing.T) {
-	f := serveOneFile(t)
-	spawn(t, f.dir, "seal", "seal", "--from", "vault/data", "--out", "pin", "--chunk-size", "1000", "--peers", "3").exits(t, 0)
-	seals := startVault(t, filepath.Join(f.dir, "pin"), vault.Config{}, nil)
-	t.Cleanup(seals.stop)
-	f.vault.holdAfter(0)
-	p := f.stage("--seal", seals.url("all"))
-	p.await(t, `"event":"start"`, 3)
-	replaceFile(t, filepath.Join(f.dir, "vault"), "data", randomBytes("tuesday", 201*chunkSize))
-	f.vault.resume()
-	var broken error
-	if until(func() bool { return p.gone() || bytes.Contains(p.output(), []byte("waiting for the upload")) }); p.gone() {
-		broken = errors.New("the run has ended")
+func TestStageWaitsForTheManifestOfAReleaseThatComesInMidRun(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		flag   string
+		chunks int
+		digest bool
+	}{
+		"a seal and a new size":              {"--seal", 201, false},
+		"a seal and the old size":            {"--seal", 200, false},
+		"checksums that the vault belies":    {"--checksums", 201, true},
+		"checksums that only the data fails": {"--checksums", 20, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := serveOneFile(t)
+			f.vault = startVault(t, filepath.Join(f.dir, "vault/data"), vault.Config{Digest: c.digest}, nil)
+			t.Cleanup(f.vault.stop)
+			publish := func() {
+				if f.write("new", fmt.Sprintf("%x  data\n", sha256.Sum256(f.data))); c.flag == "--seal" {
+					check(t, os.Remove(filepath.Join(f.dir, "new")))
+					spawn(t, f.dir, "seal", "seal", "--from", "vault/data", "--out", "new", "--chunk-size", "1000", "--peers", "3").exits(t, 0)
+				}
+				check(t, os.Rename(filepath.Join(f.dir, "new"), filepath.Join(f.dir, "manifest")))
+			}
+			publish()
+			manifests := startVault(t, filepath.Join(f.dir, "manifest"), vault.Config{}, nil)
+			t.Cleanup(manifests.stop)
+			f.vault.holdAfter(0)
+			p := f.stage(c.flag, manifests.url("all"))
+			p.await(t, `"event":"start"`, 3)
+			f.data = randomBytes("tuesday", c.chunks*chunkSize)
+			replaceFile(t, filepath.Join(f.dir, "vault"), "data", f.data)
+			f.vault.resume()
+			p.await(t, "waiting for the upload to end", 1)
+			publish()
+			p.exits(t, 0)
+			f.isOn(1, 2, 3)
+		})
 	}
-	knownbug.Expect(t, "sealed-release-fails-stage", broken)
+}
+
+func TestALateHostThatLacksTheSourceFails(t *testing.T) {
+	f := serveOneFile(t)
+	replaceFile(t, filepath.Join(f.dir, "127.0.0.1"), "mount/data", f.data)
+	f.write("127.0.0.2.sh", "! mkdir refused || exit 255; until [ -e 127.0.0.1/copy ]; do sleep 0.1; done")
+	f.write("fake ssh", fakeSSH)
+	p := f.start("stage", "stage", "/proc/self/cwd/mount/", "--out", "copy", "--hosts", "127.0.0.[1-2]", "--launcher", "sh 'fake ssh'")
+	p.exits(t, 1)
+	p.await(t, `1 of 2 hosts.*\n  127.0.0.2: .*not found`, 1)
 }
 
 func TestAHostThatIsLostBeforeItHoldsItsCopyIsLaunchedAgain(t *testing.T) {
@@ -127,6 +159,7 @@ func TestAHostThatIsLostBeforeItHoldsItsCopyIsLaunchedAgain(t *testing.T) {
 	f.write("fake ssh", fakeSSH)
 	f.write("127.0.0.2.sh", `if mkdir cut; then sh "$0" "$host" "$@" | while read -r line; do
 		case $line in *'"Hold":"taken"'*) kill 0 ;; esac; printf '%s\n' "$line"; done; fi`)
+	f.write("127.0.0.3.sh", "! mkdir first && ! mkdir second || exit 255") // it has no launch to spare
 	p := spawn(t, f.dir, "stage", "stage", f.vault.url("all"), "--out", "copy", "--hosts", threeHosts, "--launcher", "sh 'fake ssh'", "--", "echo", "at work")
 	t.Cleanup(p.kill)
 	p.exits(t, 0)

@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+	_ "time/tzdata" // for --hours, in an image that has no time zones
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +30,11 @@ const (
 
 // Run runs the command that args name, and returns the exit status.
 func Run(root *cobra.Command, args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if cmd, _, err := root.Find(args); err == nil && cmd.Name() == "get" && !signal.Ignored(syscall.SIGHUP) { // its status must say whether it was done
+		stops = append(stops, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stops...)
 	defer stop()
 	return operatingSystem().Run(ctx, root, args)
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -113,7 +114,7 @@ func (s settings) tableFor(cmd *cobra.Command, args []string) (string, error) {
 	}
 	same := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !source.SamePlace(s.tables[name].text("url"), args[0]) })
 	switch {
-	case cmd.Name() == "agent" && len(same) < len(names):
+	case cmd.Name() == "agent" && len(same) == 0:
 		return "", fmt.Errorf("an agent that is given a URL would not sync the config file's datasets %q; leave the URL out, or choose one with --dataset", names)
 	case len(same) > 1:
 		return "", fmt.Errorf("the config file's datasets %q all have this URL; choose one with --dataset, or give the flags without --config", same)
@@ -121,6 +122,14 @@ func (s settings) tableFor(cmd *cobra.Command, args []string) (string, error) {
 		return same[0], nil
 	}
 	return "", nil
+}
+
+// warnOfOtherTables names the datasets that an agent leaves unsynced because its URL has chosen another.
+func (s settings) warnOfOtherTables(cmd *cobra.Command, chosen string) {
+	names, _ := s.chosenTables()
+	if rest := slices.DeleteFunc(names, func(name string) bool { return name == chosen }); cmd.Name() == "agent" && chosen != "" && len(rest) > 0 {
+		logger(cmd).Warn("syncing only the dataset with this URL; leave the URL out to sync the rest", "rest", strings.Join(rest, " "))
+	}
 }
 
 // configuredDatasets returns the flags for each of chosenTables.

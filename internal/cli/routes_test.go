@@ -92,6 +92,9 @@ func TestNoTableIsPassedOverInSilence(t *testing.T) {
 			t.Errorf("%s: the refusal is %q, want %q", line, refusal, want)
 		}
 	}
+	if flags, said := flagsFor(t, "agent s3://b/more/", config+"[dataset.more]\nurl = 's3://b/more/'\nout = 'more'"); flags == nil || !flags.Changed("out") || !strings.Contains(said, `"ref twin"`) {
+		t.Errorf("an agent does not take the table with its URL, and name the others: %s", said)
+	}
 	if flags, refusal := flagsFor(t, "get s3://b/other/", config); refusal != "" || flags.Changed("checksums") {
 		t.Errorf("the tables have a bearing on a get of other data %s", refusal)
 	}

@@ -126,7 +126,15 @@ func (s setting) set(flags *pflag.FlagSet, f *pflag.Flag) error {
 	// This is what --sha256 "$SUM" comes to when SUM is unset. Only a flag that is on by default can be switched off so.
 	if slices.Contains(s.Values, "") && (f.DefValue == "" || f.DefValue == "[]") {
 		return fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
-	} else if f.Changed {
+	}
+	for _, value := range s.Values {
+		if check := forms[f.Name]; check != nil && value != "" && f.Value.Type() == "string" {
+			if err := check(value); err != nil {
+				return fmt.Errorf("--%s: %w", f.Name, err)
+			}
+		}
+	}
+	if f.Changed {
 		return nil
 	}
 	for _, value := range s.Values {
@@ -175,6 +183,7 @@ func applySettings(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	cmd.SetContext(context.WithValue(cmd.Context(), settingsKey{}, s))
+	s.warnOfOtherTables(cmd, dataset)
 	unknown, err := checkVariables(cmd.Root(), environment)
 	if len(unknown) > 0 {
 		logger(cmd).Warn("ignoring variables that are no settings", "names", strings.Join(unknown, " "))

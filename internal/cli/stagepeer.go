@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"regexp"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"mete/internal/backoff"
 	"mete/internal/event"
 	"mete/internal/node"
 	"mete/internal/resolve"
@@ -49,56 +48,90 @@ func stagePeerCommand() *cobra.Command {
 // workOn runs 'mete get' for one round. If a release has come in mid-run, it waits for that upload to end.
 func workOn(ctx context.Context, a stage.Assignment) stage.End {
 	sentVariables(a.Env).adopt()
-	for try := 0; ; try++ {
-		end, uploading := getOnce(ctx, a)
-		if !uploading || !a.Resumed {
+	for try, since := 0, time.Now(); ; try++ {
+		attempt := stagedGet{Assignment: a}
+		end, err := attempt.run(ctx)
+		if attempt.job.Load() != nil || !mayBeUploading(a.Round, err, time.Since(since)) {
 			return end
 		}
 		if try == 0 {
-			slog.New(slog.NewJSONHandler(a, nil)).Warn("waiting for the upload to end; --timeout bounds that", "why", end.Reason)
-			a.Report(event.Event{Event: event.Waiting, Reason: end.Reason})
+			sayUploading(a, end.Reason)
 		}
-		if backoff.Sleep(ctx, backoff.Doubled(time.Second, 30*time.Second, try)) != nil {
+		if pauseForUpload(ctx, try) != nil {
 			return end
 		}
 	}
 }
 
-// getOnce also reports whether it could begin no job, because an upload seems to be under way.
-func getOnce(ctx context.Context, a stage.Assignment) (end stage.End, uploading bool) {
-	g, files, err := flagsOf(a.Task)
+// A stagedGet is one 'mete get' on a host.
+type stagedGet struct {
+	stage.Assignment
+	job atomic.Pointer[resolve.Resolved] // the last that it has begun
+}
+
+// run also returns the error behind the End.
+func (s *stagedGet) run(ctx context.Context) (stage.End, error) {
+	g, files, err := flagsOf(s.Task)
 	defer files.close()
-	var began atomic.Bool
 	if err == nil {
-		g.member, g.observe = &member{a.Roster, a.Key, a.Transport}, a.Report
-		g.watch = func(n *node.Node) func() {
-			return a.Watch(func() stage.Stand {
-				s := n.Status()
-				return stage.Stand{Waiting: s.Waiting, Stranded: s.Stranded()}
-			})
+		err = s.get(ctx, g)
+	}
+	if err == nil {
+		return stage.End{Cause: stage.Stopped}, nil
+	}
+	end, began := stage.End{Cause: stage.Failed, Reason: files.explain(err).Error()}, s.job.Load() != nil
+	switch changed := errors.Is(err, source.ErrChanged) || began && (isHalfUploaded(err) || errors.Is(err, source.ErrNotFound)); {
+	case changed && began && resolve.IsURL(g.seal) && !s.awaitManifest(ctx, end.Reason): // another round would pay to fail the same seal
+	case changed:
+		end.Cause = stage.Changed
+	case isUsage(err):
+		end.Cause = stage.Misused
+	}
+	return end, err
+}
+
+var errManifestRenewed = fmt.Errorf("%w, and has a new manifest", source.ErrChanged)
+
+func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	g.member, g.seed = &member{s.Roster, s.Key, s.Transport}, cmp.Or(s.Seed, g.seed)
+	g.observe = func(e event.Event) {
+		if e.Event != event.Failed || g.manifests.Local() {
+			s.Report(e)
+			return
 		}
-		if a.Seed != "" {
-			g.seed = a.Seed
-		}
-		system := systemOf(ctx)
-		system.Stderr = a
-		err = g.get(context.WithValue(ctx, systemKey{}, system), a.URL, func(cfg *node.Config) error {
-			began.Store(true)
-			a.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
-			return nil
+		failed := s.job.Load()
+		waiting.Go(func() { // the data fails its manifest, and the peer serves on meanwhile
+			if s.awaitManifest(ctx, e.Reason) {
+				stop(errManifestRenewed)
+			} else if ctx.Err() == nil && s.job.Load() == failed {
+				s.Report(e)
+			}
 		})
 	}
-	cause := stage.Failed
-	uploading = errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady) || errors.Is(err, source.ErrNotFound)
-	switch {
-	case err == nil:
-		return stage.End{Cause: stage.Stopped}, false
-	case errors.Is(err, source.ErrChanged), uploading && began.Load():
-		cause = stage.Changed
-	case isUsage(err):
-		cause = stage.Misused
+	g.watch = func(n *node.Node) func() {
+		return s.Watch(func() stage.Stand {
+			now := n.Status()
+			return stage.Stand{Waiting: now.Waiting, Stranded: now.Stranded(), Repairing: !now.Complete && n.FoundWrong()}
+		})
 	}
-	return stage.End{Cause: cause, Reason: files.explain(err).Error()}, uploading && !began.Load()
+	system := systemOf(ctx)
+	system.Stderr = s.Assignment
+	err := g.get(context.WithValue(ctx, systemKey{}, system), s.URL, func(cfg *node.Config) error {
+		s.job.Store(new(cfg.Resolved))
+		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
+		return nil
+	})
+	if errors.As(err, new(node.MismatchError)) { // the peer ends once the others know
+		waiting.Wait()
+	}
+	if context.Cause(ctx) == errManifestRenewed {
+		return errManifestRenewed
+	}
+	return err
 }
 
 // flagsOf returns the flags of the get that carries out a task. That serves until it is stopped, since the coordinator knows when all are done.

@@ -73,7 +73,7 @@ func (c *coordinator) relaunchHolders() bool {
 	}
 	for _, h := range c.hosts {
 		if h.phase == done {
-			h.phase, h.end = down, End{Failed, "it was being launched again, as another host had been lost"}
+			h.phase, h.end = down, End{Failed, errRecalled.Error()}
 			replace(h.rounds, nil)
 		}
 	}

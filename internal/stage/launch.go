@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -162,18 +163,24 @@ func (l *launch) sendProgram() error {
 	return err
 }
 
-// A tail keeps the end of what is written to it.
+// A tail keeps the end of what is written to it, or else the start of a crash's report.
 type tail struct {
 	mu   sync.Mutex
 	text []byte
 }
+
+var crash = regexp.MustCompile(`(?m)^(panic|fatal error|SIG[A-Z]+): `)
 
 func (t *tail) Write(text []byte) (int, error) {
 	const kept = 600
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.text = append(t.text, text...)
-	t.text = t.text[max(len(t.text)-kept, 0):]
+	from := max(len(t.text)-kept, 0)
+	if at := crash.FindIndex(t.text); at != nil {
+		from = at[0]
+	}
+	t.text = t.text[from:min(from+kept, len(t.text))]
 	return len(text), nil
 }
 

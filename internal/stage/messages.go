@@ -78,6 +78,7 @@ type Round struct {
 	Hold   bool   // this is no new round: the peer is to stop, and hold its copy; see hold.go
 
 	Resumed   bool              // an earlier round has found a whole release, so a vault without one is in mid-upload
+	Moved     bool              // the data has changed since an earlier round found it
 	Fallbacks map[string]string // by a peer's address in the roster: where to call if that name does not resolve
 }
 
@@ -86,7 +87,8 @@ type report struct {
 	Build    string     `json:",omitempty"`
 	Platform string     `json:",omitempty"` // from the script that receives the program: what 'uname -sm' prints
 	Ready    *seat      `json:",omitempty"`
-	Reached  netip.Addr `json:",omitzero"` // with Ready: where ssh reached the host
+	Reached  netip.Addr `json:",omitzero"`  // with Ready: where ssh reached the host
+	Proof    []byte     `json:",omitempty"` // with Ready: its key's signature of keyClaim
 	Hold     hold       `json:",omitempty"`
 
 	Round int             `json:",omitempty"`
@@ -103,10 +105,14 @@ type seat struct {
 	Addr string
 }
 
+// keyClaim is what a host signs to show that a key is its own. Keys persist, so a liar knows the public halves of the others.
+func keyClaim(host string) []byte { return []byte("mete stage: the key of " + host) }
+
 // A Stand is how a peer's job stands now.
 type Stand struct {
-	Waiting  string // why it makes no progress, or nothing if it does
-	Stranded bool   // only other peers, or other flags, can end that wait
+	Waiting   string // why it makes no progress, or nothing if it does
+	Repairing bool   // it has found damage in its copy, and is not done
+	Stranded  bool   // only other peers, or other flags, can end that wait
 }
 
 // A Job names the version of the data that a peer has found.

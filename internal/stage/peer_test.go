@@ -9,15 +9,17 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/event"
 	"mete/internal/faketime"
-	"mete/internal/knownbug"
 	"mete/internal/mesh"
 	"mete/internal/state"
+	"mete/internal/testport"
 )
 
 // servePeer runs a peer that works on one round until it is stopped. Its coordinator sends this many heartbeats, and then nothing.
@@ -156,16 +158,58 @@ func TestHostsAreStoppedThoughTheLogIsStuck(t *testing.T) {
 }
 
 func TestANewRunWaitsForThePortOfTheLastRunsPeer(t *testing.T) {
-	port, err := holdPort(0)
-	if err != nil {
+	for name, heartbeats := range map[string]int{"that is cut off": 0, "unless its run goes on": maxUnheard} {
+		t.Run(name, func(t *testing.T) {
+			s := setup{Task{Out: filepath.Join(t.TempDir(), "out")}, post{Port: int(netip.MustParseAddrPort(testport.Reserve()).Port())}}
+			faketime.Test(t, func(t *testing.T) {
+				began, reports := time.Now(), servePeer(t.Context(), t, s.task.Out, s.post, heartbeats)
+				for r, err := reports.next(); r.Ready == nil; r, err = reports.next() {
+					if err != nil || r.End != nil {
+						t.Fatal(err, r.End)
+					}
+				}
+				var first sync.WaitGroup
+				defer first.Wait()
+				first.Go(func() {
+					for reports.lines.Scan() {
+					}
+				})
+				time.Sleep(heartbeat / 2) // on this clock, until the first peer has taken in its orders
+				next, err := takePost(t.Context(), s, nil)
+				if next.socket.Close(); heartbeats == 0 && err != nil {
+					t.Error(err)
+				} else if took := time.Since(began); heartbeats > 0 && (err == nil || took > 2*heartbeat) {
+					t.Errorf("after %v the refusal is %v", took, err)
+				}
+			})
+		})
+	}
+}
+
+func TestAHostKeepsItsNameThoughTheFirstNameServersAreDead(t *testing.T) {
+	t.Setenv("SSH_CONNECTION", "127.0.0.1 1 127.0.0.2 22")
+	faketime.Test(t, func(t *testing.T) {
+		slow := func(ctx context.Context, name string) bool {
+			return name != "n1" || backoff.Sleep(ctx, 11*time.Second) == nil
+		}
+		if got := ownAddress(t.Context(), "n1", slow); got != "n1" {
+			t.Errorf("it calls itself %s", got)
+		}
+	})
+}
+
+func TestARelaunchedPeerWaitsForAFrozenForerunner(t *testing.T) {
+	s := setup{Task{Out: filepath.Join(t.TempDir(), "out")}, post{Again: true}}
+	if _, err := loadKey(s.task.Out, "n0"); err != nil {
 		t.Fatal(err)
 	}
-	defer port.socket.Close()
 	faketime.Test(t, func(t *testing.T) {
-		time.AfterFunc(maxUnheard*heartbeat, func() { port.socket.Close() })
-		var next heldPort
-		next, err = takePost(t.Context(), setup{Task{Out: filepath.Join(t.TempDir(), "out")}, post{Port: port.number}})
-		next.socket.Close()
+		leave, began, said := showPresence(s.task.Out, nil), time.Now(), false
+		defer leave()
+		time.AfterFunc(2*orphanLife, leave)
+		port, err := takePost(t.Context(), s, func() { said = true })
+		if port.socket.Close(); err != nil || !said || time.Since(began) < 2*orphanLife {
+			t.Errorf("it went on after %v: %v", time.Since(began), err)
+		}
 	})
-	knownbug.Expect(t, "rerun-meets-cut-off-peer", err)
 }

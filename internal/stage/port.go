@@ -15,8 +15,8 @@ import (
 )
 
 // ownAddress returns the name by which the other hosts should call this one. That is the given name, unless it means
-// something only to the launcher, as an alias in ssh's configuration does.
-func ownAddress(ctx context.Context, given string) string {
+// something only to the launcher, as an alias in ssh's configuration does. Only the resolver can say so, however long it takes.
+func ownAddress(ctx context.Context, given string, resolves func(context.Context, string) bool) string {
 	candidates := []string{given}
 	if given == "localhost" {
 		candidates = nil
@@ -27,16 +27,14 @@ func ownAddress(ctx context.Context, given string) string {
 		candidates = append(candidates, hostname)
 	}
 	for _, name := range candidates {
-		if resolves(ctx, name, 5*time.Second) {
+		if resolves(ctx, name) {
 			return name
 		}
 	}
 	return given
 }
 
-func resolves(ctx context.Context, name string, limit time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+func resolves(ctx context.Context, name string) bool {
 	_, err := net.DefaultResolver.LookupHost(ctx, name)
 	return err == nil
 }
@@ -86,7 +84,9 @@ func (p *heldPort) DialContext(ctx context.Context, network, addr string) (net.C
 	var second net.Conn
 	var calling sync.WaitGroup
 	calling.Go(func() {
-		if name, _, _ := net.SplitHostPort(addr); !resolves(ctx, name, 2*time.Second) {
+		soon, cancelLookup := context.WithTimeout(ctx, 2*time.Second)
+		defer cancelLookup()
+		if name, _, _ := net.SplitHostPort(addr); !resolves(soon, name) {
 			if conn, err := p.Transport.DialContext(ctx, network, fallback); err == nil {
 				second = conn
 				cancel()

@@ -92,7 +92,9 @@ func (c *coordinator) apply(u update, stopping bool) {
 		}
 	case u.Job != nil && current:
 		h.job, h.digest, h.phase, c.begun = *u.Job, "", working, true
-	case u.Stand != nil && current && h.phase != done:
+	case u.Stand != nil && current && !u.Stand.Repairing && h.digest != "": // it has said done of this job
+		h.phase, h.end = done, End{}
+	case u.Stand != nil && current && (h.phase != done || !stopping):
 		h.phase, h.end, h.stranded = working, End{}, u.Stand.Stranded
 		if u.Stand.Waiting != "" {
 			h.phase, h.end = stalled, End{Failed, u.Stand.Waiting}
@@ -130,6 +132,7 @@ func (c *coordinator) admit(h *host, s seat, rounds chan []byte) {
 		err = fmt.Errorf("%q is no address", s.Addr)
 	}
 	if p.Key = s.Key; err == nil {
+		c.evictFrom(h, p)
 		_, err = fleet.NewRoster("", append(c.seats(), p))
 	}
 	if err != nil {
@@ -137,6 +140,27 @@ func (c *coordinator) admit(h *host, s seat, rounds chan []byte) {
 		return
 	}
 	h.phase, h.end, h.seat, h.rounds, c.lastReady = ready, End{}, p, rounds, h.heard
+}
+
+// evictFrom fails any host whose seat clashes with that of h, if h is at the address that the operator gave for it.
+func (c *coordinator) evictFrom(h *host, seat fleet.Peer) {
+	_, unfit := fleet.NewRoster("", []fleet.Peer{seat})
+	if unfit != nil || !h.isAt(seat) {
+		return
+	}
+	for _, other := range c.hosts {
+		if (other.phase == ready || other.phase.member()) && !other.isAt(other.seat) {
+			if _, clash := fleet.NewRoster("", []fleet.Peer{other.seat, seat}); clash != nil {
+				c.fail(other, End{Failed, "it gave the address of " + h.Name})
+			}
+		}
+	}
+}
+
+// isAt reports whether a seat has the address that the operator gave for a host.
+func (h *host) isAt(seat fleet.Peer) bool {
+	name, _, _ := net.SplitHostPort(seat.Addr)
+	return name == h.Address
 }
 
 // seats lists the peers that are running.
@@ -221,10 +245,12 @@ func (c *coordinator) advance(now time.Time) (over bool) {
 	n := c.census()
 	// To begin among a few would have each of them read much. So those that are on their way are waited for, until half have come.
 	gathered := n.running >= n.in[launching]+n.returning && (n.in[launching] == 0 || now.Sub(c.lastReady) >= c.Patience)
+	// Liars must not be able to interrupt the others, and have new seeds drawn, by saying that they wait.
+	stuck := n.in[stalled] > 0 && (!c.MayLie || n.in[stalled] > c.Tolerated || n.atWork == 0)
 	switch {
 	case n.in[done]+n.in[failed] == len(c.hosts), n.in[failed] > 0 && c.Command != nil:
 		return true
-	case n.in[stalled] > 0 && (n.in[ready] > 0 || n.lost > 0 && !c.MayLie) && n.running >= n.returning:
+	case stuck && (n.in[ready] > 0 || n.lost > 0 && !c.MayLie) && n.running >= n.returning:
 		c.beginRound()
 	case c.MayLie && n.in[failed] > c.Tolerated && n.stranded+n.in[done]+n.in[failed] == len(c.hosts):
 		return true
@@ -292,7 +318,7 @@ func (c *coordinator) beginRound() {
 	// Who reads what must be drawn after the hosts have chosen their keys. Either seed will do for that,
 	// but under a steady roster a finished copy can be served where it stands.
 	r := Round{Number: c.round, Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now()),
-		Resumed: c.begun, Fallbacks: c.fallbacks()}
+		Resumed: c.begun, Moved: c.begun && c.splits > 0, Fallbacks: c.fallbacks()}
 	present := len(r.Roster.Peers)
 	if c.MayLie {
 		r.Roster.Peers = c.allSeats()

@@ -149,10 +149,10 @@ func TestWhereHostsMayLieTheRosterNeverShrinks(t *testing.T) {
 	s.event(event.Waiting, "", 0, 1, 2)
 	s.isAt(1, 3)
 	s.play(update{lost: errors.New("gone"), final: true}, 2)
-	s.stands(Stand{"too few peers", true}, 0)
-	s.stands(Stand{"the vault is slow", false}, 1)
+	s.stands(Stand{Waiting: "too few peers", Stranded: true}, 0)
+	s.stands(Stand{Waiting: "the vault is slow", Stranded: false}, 1)
 	s.isAt(1, 2)
-	if s.stands(Stand{"too few peers", true}, 1); !s.over || s.c.round != 1 {
+	if s.stands(Stand{Waiting: "too few peers", Stranded: true}, 1); !s.over || s.c.round != 1 {
 		t.Fatalf("over: %t, in round %d", s.over, s.c.round)
 	}
 }

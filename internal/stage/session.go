@@ -2,8 +2,10 @@ package stage
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/backoff"
@@ -38,16 +40,22 @@ func (c *coordinator) attend(ctx context.Context, h *host, persistent bool) {
 			return
 		} else if errors.Is(err, errDeserted) { // as when this process was suspended, which is no fault of the host's
 			try = 1
+		} else if err == errRecalled {
+			try--
 		}
 		final := errors.Is(err, errForeign) || try >= launchTries && !persistent
 		c.updates <- update{host: h, lost: err, final: final}
-		if final || backoff.Sleep(ctx, backoff.Doubled(time.Second, longestPause, try-1)) != nil {
+		if final || backoff.Sleep(ctx, backoff.Doubled(time.Second, longestPause, max(try-1, 0))) != nil {
 			return
 		}
 	}
 }
 
-var errDeserted = errors.New("its peer stopped, since it heard nothing from here")
+var (
+	errDeserted    = errors.New("its peer stopped, since it heard nothing from here")
+	errBorrowedKey = errors.New("it gave a key that it does not hold")
+	errRecalled    = errors.New("it was being launched again, as another host had been lost")
+)
 
 // session launches a peer once, and returns why that has ended.
 func (c *coordinator) session(ctx context.Context, h *host, at *post) error {
@@ -62,6 +70,7 @@ func (c *coordinator) session(ctx context.Context, h *host, at *post) error {
 	if endTurn(); err != nil {
 		return err
 	}
+	var recalled atomic.Bool
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	rounds, posting := make(chan []byte, 1), jsonLine(at)
@@ -75,6 +84,7 @@ func (c *coordinator) session(ctx context.Context, h *host, at *post) error {
 				l.input.Write([]byte("\n"))
 			case round := <-rounds:
 				if round == nil {
+					recalled.Store(true)
 					l.stop()
 				}
 				l.working.Store(true)
@@ -86,10 +96,14 @@ func (c *coordinator) session(ctx context.Context, h *host, at *post) error {
 	})
 	for {
 		r, err := l.next()
-		if err != nil {
+		if err != nil && recalled.Load() {
+			return l.close(errRecalled)
+		} else if err != nil {
 			return l.close(err)
 		} else if r.End != nil && r.End.Cause == deserted {
 			return l.close(errDeserted)
+		} else if s := r.Ready; s != nil && (len(s.Key) != ed25519.PublicKeySize || !ed25519.Verify(s.Key, keyClaim(h.Name), r.Proof)) {
+			return l.close(errBorrowedKey)
 		}
 		c.updates <- update{host: h, report: r, rounds: rounds}
 	}

@@ -11,6 +11,7 @@
 //	program.go   sends this program to a host that lacks it
 //	messages.go  what the two sides say
 //	peer.go      the side that runs on a host
+//	orphan.go    waits for an earlier peer on the same host
 //	port.go      a peer's port and address
 //	hosts.go     lists of hosts
 //	slurm.go     the hosts and the launcher of a Slurm job
@@ -214,6 +215,8 @@ func (c *coordinator) result() error {
 		case h.phase == failed || h.phase == down:
 		case h.phase == launching || time.Since(h.heard) > silence:
 			reason = "it does not answer"
+		case h.phase == ready:
+			reason = "it was ready, and waited for other hosts"
 		}
 		reason = strings.Join(strings.Fields(reason), " ") // no host may add a line about another
 		if h.phase != failed {
