@@ -15,5 +15,14 @@ judge it ([rule 4](whole-releases.md)). A newer one passes, since many mirrors k
 **Kin.** A model tester found that the check missed Caddy, whose listed times were not kept, and that a mirror which is
 filled before the listed tree was refused for good. Caddy's times now count, and `--skip-unfit-seal` lifts the refusal.
 
-**Still open** behind an HTML index (`TestALaggingMirrorIsSeenBehindAnHTMLIndex`). Its times, if it has any, are text in
-the server's own format and time zone, and are not read. Parsing them was not tried.
+**Behind an HTML index** the times are text, to the minute, in a zone that the page does not name. mete now reads those of
+nginx, Apache and lighttpd. It takes the zone from the files that the server answers for itself. Failing those, it takes
+it from a mirror at least half of whose times fit some zone, and failing that it assumes UTC. One hour more passes for
+summer time, unless a file of the same hour shows otherwise. A redirect to the same path on another host counts too.
+`TestAMirrorLagsWhateverTheIndexesZone` has the cases.
+
+**Cost.** East of UTC, a sound mirror that keeps no times is refused if the server answers for no file itself.
+
+**What no time shows.** Python's index has none. A lag of under a minute is not seen, nor one that looks just like a zone
+or like summer time. Nor, west of UTC and with nothing to show the zone, is a lag of less than that zone's offset.
+To refuse all such trees would refuse most sound mirrors.

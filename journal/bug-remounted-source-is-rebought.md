@@ -8,6 +8,8 @@
 
 **Fix.** A path on FUSE, SMB, FAT or exFAT leaves the inode out. The importer also knows a file by the version that dea0d410 would give it now.
 
-**Cost.** A seal that lies beside such data, and was made through such a mount, is stale once. `mete vault` keeps the inode in its ETags, so its readers still pay for a remount beneath it unless they have a seal.
+**Cost.** A seal that lies beside such data, and was made through such a mount, is stale once. Such a fleet must be upgraded all at once, since the two builds name its job differently.
+
+**A fault of the first fix,** which a model tester found. `mete vault` kept the inode, so no seal could fit both a path and the vault that served it. Both now leave it out. So the vault's readers pay for one night when it is upgraded, unless they have a seal, and no longer for a remount.
 
 **Test.** `TestAVersionHasNoInodeThatItsMountMadeUp` and `TestAFileIsKnownByItsFormerVersion`.

@@ -19,3 +19,9 @@ records the mount points below its top, and the next seal that replaces or reuse
 
 The same tester lost files that `mete vault` reached through a link out of the tree. A file or folder that turns into
 such a link now stops the sync too (`TestFilesBehindALinkToADiskThatIsAwayAreKept`).
+
+That also refused a sound release in which a file became a link to the system's own, as a model tester found. The vault
+now says which links lead to something, and only the others count (`TestAFileMayBecomeALinkToOneThatTheVaultDoesNotServe`).
+
+An empty disk in place of the right one is still a mount point, and passed. A mount point with no plain file below it now
+counts as away (`TestAnEmptyDiskInPlaceOfTheRightOneEmptiesNothing`). To empty one on purpose takes `--skip-unfit-seal` once.

@@ -72,7 +72,7 @@ func (s *sealer) checkMounts(l source.Listing, subject *seal.Subject) error {
 	subject.Mounts = slices.Sorted(maps.Keys(mounted))
 	if last, err := s.lastSeal(); err == nil {
 		if away := last.Unmounted(*subject); away != "" {
-			return fmt.Errorf("files are missing below %q, where a file system is no longer mounted; mount it, or if they are gone for good, remove %s first", away, cmp.Or(s.reuse, s.out))
+			return fmt.Errorf("files are missing below %q, where a file system is no longer mounted, or is now empty; mount it, or if they are gone for good, remove %s first", away, cmp.Or(s.reuse, s.out))
 		}
 	}
 	return nil

@@ -141,7 +141,7 @@ func (s *site) serveIndex(w http.ResponseWriter, folder string) {
 		if s.dialect == asCaddy {
 			entry = map[string]any{"name": href, "is_dir": e.IsDir(), "size": info.Size(), "mod_time": info.ModTime()}
 		}
-		listed, links = append(listed, entry), links+fmt.Sprintf(`<a href="%s">%[1]s</a>`, href)
+		listed, links = append(listed, entry), links+fmt.Sprintf(`<a href="%s">%[1]s</a> %s`, href, info.ModTime().In(time.FixedZone("", -5*60*60)).Format("2006-01-02 15:04"))
 	}
 	if s.dialect == asHTML {
 		fmt.Fprintf(w, "<html><head><title>Index of /vault/%s</title></head><body><pre>%s</pre></body></html>", folder, links)

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"mete/internal/event"
-	"mete/internal/knownbug"
 )
 
 // These are the cases of TestTheCopyIsAWholeRelease that need a vault of their own.
@@ -61,6 +60,42 @@ func TestAFolderWhoseDiskIsAwayIsNotEmptied(t *testing.T) {
 		refuses(p, "no longer mounted", whole)
 		p.Get("--skip-unfit-seal")
 		p.AwaitDone()
+	})
+}
+
+func TestAnEmptyDiskInPlaceOfTheRightOneEmptiesNothing(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		mountDisk(f)
+		p, seal := f.Peers[0], []string{"seal", f.Vault.URL("publisher"), "--out", filepath.Join(f.Dir, "seal")}
+		p.Get().AwaitExit(0)
+		f.Mete(seal...)
+		whole := f.Vault.Sum()
+		f.Must(os.Remove(filepath.Join(f.Dir, DataName, "disk/b")))
+		f.Must(os.Mkdir(filepath.Join(f.Dir, DataName, "disk/lost+found"), 0o700))
+		p.Get()
+		refuses(p, "no longer mounted", whole)
+		run := f.start("operator", seal)
+		run.AwaitExit(1)
+		run.Await("no longer mounted")
+	})
+}
+
+func TestAFolderOfAPathThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p, seal := newSite(f, asPath), f.Peers[0], filepath.Join(f.Dir, "seal")
+		s.put("private/a", Chunks(2, "a"))
+		f.Mete("seal", "--from", s.path(""), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+		for _, name := range []string{"private", ""} {
+			f.Must(os.Chmod(s.path(name), 0o700))
+		}
+		s.start(p, "get", "--seal", seal).AwaitExit(0)
+		for _, name := range []string{"private", ""} {
+			info, err := os.Stat(filepath.Join(p.Out, name))
+			if f.Must(err); info.Mode().Perm() != 0o700 {
+				f.Errorf("%q has mode %v", name, info.Mode())
+			}
+		}
+		f.Mete("verify", p.Out)
 	})
 }
 
@@ -138,7 +173,7 @@ func withLaggingMirror(f *Fleet, d dialect) *site {
 
 func TestAFileFromALaggingMirrorIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, d := range []dialect{asNginx, asCaddy} {
+	for _, d := range []dialect{asNginx, asCaddy, asHTML} {
 		t.Run(string(d), func(t *testing.T) {
 			Run(t, 1, func(f *Fleet) {
 				s := withLaggingMirror(f, d)
@@ -148,17 +183,6 @@ func TestAFileFromALaggingMirrorIsRefused(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestALaggingMirrorIsSeenBehindAnHTMLIndex(t *testing.T) {
-	Run(t, 1, func(f *Fleet) {
-		run := withLaggingMirror(f, asHTML).start(f.Peers[0], "get", "--trust-mtime")
-		var broken error
-		if Until(run.Exited); run.Count(DoneEvent) > 0 {
-			broken = errors.New("done, with the mirror's old file")
-		}
-		knownbug.Expect(f.T, "lagging-mirror-mixes-releases", broken)
-	})
 }
 
 func TestFilesBehindALinkToADiskThatIsAwayAreKept(t *testing.T) {
@@ -172,6 +196,19 @@ func TestFilesBehindALinkToADiskThatIsAwayAreKept(t *testing.T) {
 		f.Must(errors.Join(err, os.RemoveAll(filepath.Join(data, "disk/fasta"))))
 		p.Start("get", p.URL()+"ref/")
 		refuses(p, "can no longer follow", whole)
+	})
+}
+
+func TestAFileMayBecomeALinkToOneThatTheVaultDoesNotServe(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, python := f.Peers[0], filepath.Join(f.Dir, DataName, "python")
+		f.Vault.Put("a", Chunks(1, "a"))
+		f.Vault.Put("python", Chunks(1, "own"))
+		p.Get().AwaitExit(0)
+		f.Must(errors.Join(os.Remove(python), os.Symlink(f.WriteFile("python", Chunks(1, "system")), python)))
+		p.Get().AwaitExit(0)
+		_, err := os.Readlink(filepath.Join(p.Out, "python"))
+		f.Must(err)
 	})
 }
 

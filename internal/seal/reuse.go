@@ -93,10 +93,11 @@ func (l *Last) Dropped(tree []dataset.File) (names []string) {
 	return names
 }
 
-// Unmounted returns a folder that was a mount point at the last seal, is none now, and has lost files. It is "" if there is none.
+// Unmounted returns a folder that was a mount point at the last seal, is none now or is empty, and has lost files. It is "" if there is none.
 func (l *Last) Unmounted(now Subject) string {
 	for _, folder := range l.mounts {
-		if !slices.Contains(now.Mounts, folder) && slices.ContainsFunc(l.Dropped(now.Listed), func(name string) bool { return strings.HasPrefix(name, folder) }) {
+		there := slices.Contains(now.Mounts, folder) && dataset.HasFileIn(now.Listed, folder)
+		if !there && slices.ContainsFunc(l.Dropped(now.Listed), func(name string) bool { return strings.HasPrefix(name, folder) }) {
 			return folder
 		}
 	}

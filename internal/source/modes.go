@@ -1,18 +1,26 @@
 package source
 
 import (
+	"context"
 	"io/fs"
 	"path"
+	"time"
 
 	"mete/internal/dataset"
 )
 
 // TakeModes returns, by name, the modes of the folders above some files that were found with no listing, and that of the
 // top folder. It moves a web server's modes of the files there too, since peers on mirrors that give none must have the same job.
-func TakeModes(s Source, files []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode) {
+func TakeModes(ctx context.Context, s Source, files []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode) {
 	traits := s.Traits()
 	if traits.FolderMode == nil {
 		return nil, 0
+	}
+	folderMode := func(prefix string) fs.FileMode {
+		if mode, err := traits.FolderMode(ctx, prefix); err == nil {
+			return mode
+		}
+		return 0o700 // the safe side
 	}
 	modes = map[string]fs.FileMode{}
 	for i, f := range files {
@@ -22,8 +30,35 @@ func TakeModes(s Source, files []dataset.File) (modes map[string]fs.FileMode, to
 			modes[f.Name], files[i].Mode = f.Mode, 0
 		}
 		for dir := path.Dir(f.Name); dir != "." && modes[dir] == 0; dir = path.Dir(dir) {
-			modes[dir] = fs.ModeDir | traits.FolderMode(dir+"/")
+			modes[dir] = fs.ModeDir | folderMode(dir+"/")
 		}
 	}
-	return modes, traits.FolderMode("")
+	return modes, folderMode("")
+}
+
+// ClosedFolders returns the modes of those folders of a sealed tree that allow less by now, and that of the top folder.
+// Only a path can say, since a web server would have to be asked. A peer whose mount is absent or hangs goes by the seal.
+func ClosedFolders(ctx context.Context, s Source, sealed []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode) {
+	const patience = 5 * time.Second
+	traits := s.Traits()
+	answers := traits.FolderMode != nil && traits.Origin == ""
+	folderMode := func(prefix string) fs.FileMode {
+		if !answers {
+			return 0
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		mode, _ := traits.FolderMode(ctx, prefix) // which is 0 after an error
+		answers = ctx.Err() == nil
+		return mode
+	}
+	modes, top = map[string]fs.FileMode{}, folderMode("")
+	for _, f := range sealed {
+		if !f.Mode.IsDir() {
+			continue
+		} else if both := dataset.BothAllow(f.Mode, folderMode(f.Name+"/")).Perm(); both != f.Mode.Perm() {
+			modes[f.Name] = fs.ModeDir | both
+		}
+	}
+	return modes, top
 }

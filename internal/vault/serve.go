@@ -26,6 +26,8 @@ type entry struct {
 	Mode    string    `json:"mode,omitempty"` // octal
 	Target  string    `json:"target,omitempty"`
 	ModTime int64     `json:"mtime_ns,omitempty"`
+	// Live marks a link that leads to something, so that a reader does not take it for one whose disk is away.
+	Live bool `json:"live,omitempty"`
 }
 
 // An entryName keeps any bytes that are not UTF-8, as in nginx's listings. Package json would replace them.
@@ -85,7 +87,8 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	for _, f := range files {
 		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link, ModTime: f.ModTime}
 		if f.Link != "" {
-			e.Type = "link"
+			d, ok := v.config.Data.(interface{ Resolves(name string) bool })
+			e.Type, e.Live = "link", ok && d.Resolves(f.Name)
 		} else if f.Mode.IsDir() {
 			e.Type = "directory"
 		}

@@ -137,6 +137,7 @@ var advice = map[string]string{
 	"BlobUsesCustomerSpecifiedEncryption": "the blob is encrypted with a customer's own key, which mete cannot send",
 	"AuthorizationPermissionMismatch":     "this peer needs the role Storage Blob Data Reader, or a signature that allows reading and listing",
 	"AuthorizationFailure":                "check the account's network rules, and what any signature allows",
+	"PublicAccessNotPermitted":            "the account allows no anonymous readers; give this peer credentials",
 	"InvalidResourceName":                 "check the container's name",
 }
 

@@ -10,9 +10,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"mete/internal/dataset"
 )
 
 // A page is taken for a folder's index only if it says so in a server's own words, and is whole. Any other page
@@ -34,7 +37,21 @@ type page struct {
 	ended    bool               // its last tag is </html>
 }
 
-type link struct{ href, text string }
+type link struct {
+	href, text string
+	shown      time.Time // the first time that follows it, as if in UTC
+}
+
+// timeIn returns the time with which a text begins, if that is written as in the indexes of nginx, Apache or lighttpd.
+func timeIn(text string) time.Time {
+	text = strings.TrimSpace(text)
+	for _, layout := range []string{"02-Jan-2006 15:04", "2006-01-02 15:04", "2006-Jan-02 15:04"} {
+		if at, err := time.Parse(layout, text[:min(len(text), len(layout))]); err == nil {
+			return at
+		}
+	}
+	return time.Time{}
+}
 
 // scanPage uses the tokenizer, since the parser would supply the end of a page that was cut off.
 func scanPage(body []byte) page {
@@ -44,6 +61,8 @@ func scanPage(body []byte) page {
 		t := tokens.Token()
 		if t.Type == html.TextToken && text != nil {
 			*text = t.Data
+		} else if last := len(p.links) - 1; t.Type == html.TextToken && last >= 0 && p.links[last].shown.IsZero() {
+			p.links[last].shown = timeIn(t.Data)
 		}
 		switch text = nil; t.Type {
 		case html.EndTagToken:
@@ -79,7 +98,11 @@ func parseIndex(body []byte, folder *url.URL) ([]entry, error) {
 		if err != nil {
 			return nil, err
 		} else if name != "" {
-			found[name] = bareEntry(name)
+			e := bareEntry(name)
+			if e.Type == "file" { // this can only show that a mirror lags
+				e.ModTime = dataset.ModTimeOf(l.shown)
+			}
+			found[name] = e
 		}
 	}
 	if len(found) == 0 && p.has[atom.Script] && !p.lighttpd {
@@ -92,6 +115,9 @@ func parseIndex(body []byte, folder *url.URL) ([]entry, error) {
 	return entries, nil
 }
 
+// lineEnds does to a name what HTML does to any text.
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 // titles reports whether a title is that of this folder's index. A proxy may have added to the start of the path, or taken from it.
 func titles(title string, folder *url.URL) bool {
 	m := indexTitle.FindStringSubmatch(title)
@@ -100,7 +126,7 @@ func titles(title string, folder *url.URL) bool {
 	} else if strings.HasPrefix(m[1], folder.Path+"?") { // Python repeats the query
 		return true
 	}
-	said, asked := strings.TrimSuffix(m[1], "/"), strings.TrimSuffix(folder.Path, "/")
+	said, asked := lineEnds.Replace(strings.TrimSuffix(m[1], "/")), lineEnds.Replace(strings.TrimSuffix(folder.Path, "/"))
 	return said == asked || said != "" && asked != "" && (strings.HasSuffix(said, asked) || strings.HasSuffix(asked, said))
 }
 

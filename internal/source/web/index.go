@@ -34,6 +34,7 @@ type entry struct {
 	Mode    string // octal
 	Target  string
 	ModTime int64 // as in dataset.File
+	Live    bool  // the link leads to something
 
 	isTop bool // it stands for the tree's top folder, and has only a Mode
 	bare  bool // the listing gave only Name and Type, so a file takes a HEAD
@@ -43,7 +44,7 @@ func (e *entry) fields(c *spool.Coder) {
 	c.Text(&e.Name, &e.Type, &e.Modified, &e.ETag, &e.SHA256, &e.Mode, &e.Target)
 	c.Int(&e.Size)
 	c.Int(&e.ModTime)
-	c.Flags(&e.isTop, &e.bare)
+	c.Flags(&e.isTop, &e.bare, &e.Live)
 }
 
 // An index is a folder's entries, of which there may be millions.
@@ -92,7 +93,7 @@ func (s *Server) getEntries(ctx context.Context, folder *url.URL) (index, *http.
 	defer func() { s.arriving.Add(-int64(entries.Len())) }()
 	err = parseListing(resp, func(e entry) error {
 		if s.options.IgnoreETags { // each server may have its own times too
-			e = entry{Name: e.Name, Type: e.Type, Size: e.Size, Mode: e.Mode, Target: e.Target, bare: true}
+			e = entry{Name: e.Name, Type: e.Type, Size: e.Size, Mode: e.Mode, Target: e.Target, Live: e.Live, bare: true}
 		}
 		if entries.Add(e); s.arriving.Add(1) > dataset.MaxEntries || tally.Count(len(e.Name)+len(e.Type)+len(e.Modified)+len(e.ETag)+len(e.SHA256)+len(e.Mode)+len(e.Target)) != nil {
 			return backend.ErrTooLarge

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"io/fs"
 	"net/http"
 	"path"
@@ -28,8 +29,8 @@ func (s *Server) noteFolderModes(name string, h http.Header) {
 	}
 }
 
-func (s *Server) folderMode(prefix string) fs.FileMode {
+func (s *Server) folderMode(_ context.Context, prefix string) (fs.FileMode, error) {
 	noted, _ := s.folderModes.Load(prefix)
 	mode, _ := noted.(fs.FileMode)
-	return mode
+	return mode, nil
 }

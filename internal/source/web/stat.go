@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -34,8 +35,12 @@ func (s *Server) Stamp(ctx context.Context, f dataset.File) (dataset.Hash, error
 }
 
 func (s *Server) Stat(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, error) {
-	f, h, err := s.head(ctx, f, o)
-	if err == nil && f.Size == 0 && !f.Seal {
+	f, resp, err := s.head(ctx, f, o)
+	if err != nil {
+		return f, err
+	}
+	h := resp.Header
+	if f.Size == 0 && !f.Seal {
 		err = s.confirmEmpty(ctx, f)
 	}
 	if err == nil && o.ExactSum && !f.Checksum.Known() {
@@ -62,8 +67,8 @@ func (s *Server) checkNoFallback(ctx context.Context, f dataset.File) error {
 	return err
 }
 
-// head fills in the object, size, version and checksum of f, and returns the headers that they came from.
-func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, http.Header, error) {
+// head fills in the object, size, version and checksum of f, and returns the answer that they came from.
+func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions) (dataset.File, *http.Response, error) {
 	u := s.locate(f)
 	resp, err := s.askAbout(ctx, u, http.Header{"Want-Repr-Digest": {"sha-256=10"}}, o.PastCaches)
 	if err != nil {
@@ -100,7 +105,7 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		f = rest.NoteTime(f, rest.LastModified(resp.Header), fromAWS(resp))
 	}
 	switch {
-	case strings.HasSuffix(resp.Request.URL.Path, "/"):
+	case strings.HasSuffix(resp.Request.URL.Path, "/"), resp.Request.URL.Path == "" && !rest.StrongETag(f.Version):
 		err = backend.ErrFolder
 	case s.options.Canonical == "" && divertedToPage(u, resp):
 		err = fmt.Errorf("%w: it redirects to the web page %s, as for a login; check this peer's credentials, or if that page is the data, see --canonical", backend.ErrUnsupported, resp.Request.URL.Path)
@@ -110,7 +115,7 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		err = fmt.Errorf("%w: it gives no strong ETag, so two versions could be mixed; turn ETags on, and compression off, in the server, or give every file a hash and add --ignore-etags", backend.ErrUnsupported)
 	case f.Size < 0:
 		err = fmt.Errorf("%w: its answer to HEAD has no Content-Length", backend.ErrUnsupported)
-	case resp.Header.Get("Accept-Ranges") == "none":
+	case slices.Equal(resp.Header.Values("Accept-Ranges"), []string{"none"}):
 		err = fmt.Errorf("%w: it serves no ranges; %s", backend.ErrUnsupported, rest.NoRangesAdvice)
 	case rest.VersionIsMtime(f):
 		err = rest.OutlastSecond(ctx, resp.Header.Get("Last-Modified"), resp.Header)
@@ -119,7 +124,7 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		s.servedFrom(resp.Request.URL)
 		f.Object, err = s.steadyObject(ctx, f, resp.Request.URL)
 	}
-	return f, resp.Header, naming(u, err)
+	return f, resp, naming(u, err)
 }
 
 // mayBeEmpty reports whether an answer to HEAD may lack a length only because that is 0, as Apache's do. Its ETags have the size.

@@ -1,0 +1,81 @@
+package web
+
+import (
+	"slices"
+	"time"
+
+	"mete/internal/dataset"
+)
+
+// An HTML index shows each file's time to the minute, in a zone that it does not name. This file works out
+// the zone from the answers to HEAD, and so finds the files that a mirror serves in an older version.
+// See journal/bug-lagging-mirror-mixes-releases.md.
+
+// A sighting sets the time that an index shows for a file beside the one that is served.
+type sighting struct {
+	name       string
+	shown      int64 // in minutes, as if the zone were UTC
+	ahead      int64 // of the served time, in minutes
+	redirected bool
+}
+
+func sightingOf(listed, served dataset.File, redirected bool) sighting {
+	shown := listed.ModTime / int64(time.Minute)
+	return sighting{listed.Name, shown, shown - served.ModTime/int64(time.Minute), redirected}
+}
+
+const hour = 60 // minutes
+
+func (s sighting) fitsAZone() bool {
+	return s.ahead%15 == 0 && s.ahead >= -12*hour && s.ahead <= 14*hour
+}
+
+// zones has, for each offset from UTC, the times that an index is known to show in it, in order.
+type zones map[int64][]int64
+
+// zonesOf believes the files that the index's own server answers for. If there are none, it believes a mirror that mostly keeps the times.
+func zonesOf(all []sighting) zones {
+	own, fitting := map[int64]bool{}, 0
+	for _, s := range all {
+		if s.fitsAZone() {
+			if fitting++; !s.redirected {
+				own[s.ahead] = true
+			}
+		}
+	}
+	z := zones{}
+	for _, s := range all {
+		if own[s.ahead] || len(own) == 0 && 2*fitting >= len(all) && s.fitsAZone() {
+			z[s.ahead] = append(z[s.ahead], s.shown)
+		}
+	}
+	for _, times := range z {
+		slices.Sort(times)
+	}
+	return z
+}
+
+// showOlder reports whether a file is served older than it is listed. An unknown zone is taken for UTC.
+func (z zones) showOlder(s sighting) bool {
+	at := time.Unix(s.shown*60, 0).UTC()
+	clocksMayChange := at.Weekday() == time.Sunday && at.Hour() < 5
+	for offset, times := range z {
+		i, _ := slices.BinarySearch(times, s.shown-hour+1)
+		inForce := i < len(times) && times[i] < s.shown+hour && !clocksMayChange
+		if summerTime := s.ahead == offset+hour && !inForce; s.ahead > offset && !summerTime {
+			return true
+		}
+	}
+	return len(z) == 0 && s.ahead > 0
+}
+
+// laggingAmong names the files that are redirected to older ones.
+func laggingAmong(all []sighting) (names []string) {
+	z := zonesOf(all)
+	for _, s := range all {
+		if s.redirected && z.showOlder(s) {
+			names = append(names, s.name)
+		}
+	}
+	return names
+}
