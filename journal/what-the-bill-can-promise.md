@@ -25,4 +25,4 @@ and the beginning of a piece was dropped if any other chunk of that piece was bo
 - Anything of a file that only a hash had tied to its version, if the hash is then dropped in mid-sync.
 
 **The audit** holds the distinct chunks served to the ceiling, the repeats after a power cut to the quoted cost, and all reads to twice the ceiling. Under `stage` it still starts
-a new count for each roster.
+a new count for each roster, but no longer excuses a repeated read.

@@ -424,12 +424,12 @@ func (h *history) exited(status int) {
 	}
 }
 
-// beginJob starts a new bill for each roster that 'mete stage' hands out. What was saved still counts.
+// beginJob starts a new bill for each roster that 'mete stage' hands out. What was saved or paid for still counts.
 func (h *history) beginJob(id string) {
 	d := &h.disk
 	if h.terms.Form == byStage && id != d.job {
 		clear(h.run.fresh)
-		d.paid, d.served, d.reads, d.atStake = map[int]time.Duration{}, map[int]bool{}, 0, nil
+		d.served, d.reads, d.atStake = map[int]bool{}, 0, nil
 	}
 	d.job, h.run.named = id, true
 	h.judgeEarlyReads()

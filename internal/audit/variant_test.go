@@ -58,7 +58,7 @@ func TestPlantedViolationsOfEachFormAreCaught(t *testing.T) {
 		"a stage panics when stopped":  {byStage, "kill", []Entry{{Kind: StageEnded, N: 2, Text: "term"}}, ExitStatus},
 		"a peer outlives its stage":    {byStage, "term", []Entry{{Kind: StageEnded}, {Kind: Outlived}}, StageStopsPeers},
 		"a new round reads the saved":  {byStage, "reread", []Entry{{Kind: Job, Text: "new"}, {Kind: Served, N: 1}}, NeverReread},
-		"a new round is heard of late": {byStage, "reread", []Entry{{Kind: Served, N: 4}, {Kind: Job, Text: "new"}}, ""},
+		"a new round is heard of late": {byStage, "reread", []Entry{{Kind: Served, N: 4}, {Kind: Job, Text: "new"}}, PaidOnce},
 		"the same round pays twice":    {byStage, "reread", []Entry{{Kind: Job}, {Kind: Served, N: 4}}, PaidOnce},
 	} {
 		terms := terms
