@@ -36,7 +36,7 @@ that looked like a mirror, and a refused check of an empty file. Four made `paid
 | No file is synced | 60040 | `saved-is-kept`, `never-reread` |
 | A direct write zeroes its neighbour's part of a block | 60013 | The same |
 | With `--liars 0` followers are believed | 60086 | `exact-copy`, `whole-output` |
-| A follower has credit | 60020 | **Nothing.** The cause was not looked for. `only-members-read` does catch a script that hides a node's seat |
+| A follower has credit | 60020 | **Nothing.** A follower asks for no read, so it spends none. `only-members-read` does catch a script that hides a node's seat |
 
 ## Fuzzers, a minute each
 

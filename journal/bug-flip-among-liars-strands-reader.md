@@ -11,6 +11,6 @@
 **Cost.** Such a peer cannot tell which opposed read is wrong, so it may buy a sound piece again, once for each opposer. The simulator's checker excuses only those reads.
 
 **Left.** If all ℓ liars echo the flipped root, it has a quorum, and peers fail with a true report that too many lie. That was 1 night of the 300.
-In 2 of 40 further nights a bystander waited, apparently because the liars and the flipped reader were more than f debtors. Both cases need one fault more than was declared.
+It needs one fault more than was declared. In 2 of 40 further nights [a bystander waited](bug-convict-strands-bystanders.md), which has since been mended.
 
 **Test.** `TestAPeerThatExposesTooManyRepeatsItsOpposedReads`.

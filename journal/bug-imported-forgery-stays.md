@@ -14,6 +14,10 @@
 In one, liars had forged a chunk under 0790001. In the other, every night was honest, and the vault holds those very bytes. Copies, records and listings are now alike, and only a read of that chunk differs.
 So no program keeps both the first promise and the fourth. We could drop every large fleet's copy from dea0d410, but that certain loss seemed worse than a forgery that needs liars two releases ago and a file unchanged since.
 
+**Tried.** To tell the two apart by anything else on the disk. Two fleets of 64 real peers synced four releases of a tree in which one file never changed. One ran 0790001, 991d55c, and dea0d410 twice. The other ran only dea0d410.
+Both reused that file every night. In the end a peer of each had the same names and modes in its state folder, and the same kinds of record in its journal, the mark included. Files have the vault's times, and only the lock and one empty folder keep a time from the first night.
+That says when the night was, and not which release ran. The fleet's saved own reads are no help either: nobody honest has read a forged chunk, and its liars can claim that they have.
+
 An operator who did run 0790001 knows what the record does not, and syncs once with a hash, a seal or `--risk 0`.
 
 **Test.** `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` shows the fix. `TestAForgeryThatWasImportedTwiceIsNotBelieved` is expected to fail. Both write such records themselves.

@@ -12,7 +12,7 @@ var caughtByAFleet = []mutant{
 		"sim.TestOffersThatAreNotKeptDoNotHideNeighboursAbroad", sim.ErrStuck.Error()},
 	{"a finished peer hangs up on one at work", "protocol/swarm/rings.go", "if l.rescue && !l.finished {\n\t\tc.leased", "if false {\n\t\tc.leased",
 		"sim.TestAFinishedPeerStaysWithOneThatItHasFoundAtWork", sim.ErrStuck.Error()},
-	{"every rank open", "protocol/budget/gate.go", "c.debtors > v.Job.Faulty {", "c.debtors > v.Job.Peers {",
+	{"every rank open", "protocol/budget/gate.go", "c.debtors > c.most {", "c.debtors > v.Job.Peers {",
 		"sim.TestACutOffMinorityReadsLittle", sim.ErrOverspent.Error()},
 	{"a gate that stays shut", "protocol/budget/gate.go", "before: k - 1,", "before: max(b.view.Job.Faulty-1, 0),",
 		"sim.TestTheGateOpensForVictimsPickedFromTheOrders", sim.ErrStuck.Error()},

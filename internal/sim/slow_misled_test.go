@@ -17,7 +17,9 @@ func TestAMisledPeerKeepsUpOnSlowLinks(t *testing.T) {
 	c.Misled, c.Stale = []int{0}, Stale{Peers: []int{0}, Until: time.Minute, OneIn: 1}
 	r := run(t, c)
 	var broken error
-	if misled, sound := r.Peers[0].Done, r.Peers[1].Done; misled > 2*sound {
+	if misled, sound := r.Peers[0].Done, r.Peers[1].Done; misled > 4*sound {
+		t.Errorf("it is done after %v, and a sound peer after %v, as if no visit had time for the endorsed list", misled, sound)
+	} else if misled > 2*sound {
 		broken = fmt.Errorf("it is done after %v, and a sound peer after %v", misled, sound)
 	}
 	knownbug.Expect(t, "misled-peer-crawls", broken)

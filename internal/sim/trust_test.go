@@ -197,3 +197,18 @@ func TestAPeerThatExposesTooManyRepeatsItsOpposedReads(t *testing.T) {
 		run(t, c)
 	}
 }
+
+// The reader of the flipped bit is convicted, and may then be the only one that has the truth of a forged piece.
+func TestAnHonestConvictAmongAllTheLiarsStrandsNoBystander(t *testing.T) {
+	t.Parallel()
+	for _, night := range []struct {
+		seed   uint64
+		peers  int
+		attack string
+	}{{77, 7, "never-open"}, {258, 9, "never-open"}, {158, 9, "bury"}, {458, 9, "bury"}} {
+		c, liars := Quiet(night.seed, job.Checksum, night.peers, 60), night.peers/2
+		c.Declaration.Beta, c.Declaration.Liars, c.Liars, c.Attacks = 0.49, 0.49, first(liars), []string{night.attack}
+		c.Misled, c.Flip = []int{liars}, &Flip{Peer: liars, After: int64(night.seed % 13)}
+		run(t, c)
+	}
+}
