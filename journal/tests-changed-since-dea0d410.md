@@ -8,8 +8,6 @@ of those that it doubted. It read as far as 59e04952, and did not review new tes
 
 | Test | What it no longer demands | Why it is not restored |
 |---|---|---|
-| `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` | Two readers in each zone on its one seed. Four seeds of eight will do, which holds even with no evening out. Exits and copies are now checked on eight nights. | That seed fails, with 5, 3, 3 and 1 readers. Of 16 seeds 13 pass, and 10 with no evening out, so a higher limit would pass by luck. It is now marked as the open bug seats-stay-uneven. |
-| `TestNobodyIsLeftBehind` (new) | That a fleet gets through a late seal without the members that have left. Its workload was changed after it failed. | That case is the open bug late-seal-strands-last-nodes, with a test of its own. |
 | `TestVisitsInEveryOrder` | That a peer under the quorum rule finishes beside hosts that do no more. They now get every piece once the visitor lacks only votes, and the search does not show that they would. | The old form fails for both quorum fleets that were run. An own read now needs its quorum, so this is a cost of that fix. |
 | The planted bugs "a misled peer that keeps its reads" and "its verdicts" | That a simulated fleet notices. A test of one peer's state catches both. | By their author's account the fleet now finishes with either. |
 | `TestItAgreesWithItsTwin` | A verdict on the vouch of an exposed peer whose vote the ledger has dropped. The rest follows the new rule, and is stricter about done. | Without the exception it fails at seed 9 of the checksum rule, where the peer wants such a vouch again. |
@@ -21,6 +19,8 @@ of those that it doubted. It read as far as 59e04952, and did not review new tes
 
 | Test | The gap, now closed |
 |---|---|
+| `TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart` | It wanted two readers in each zone on only four seeds of eight. With [the fix](bug-seats-stay-uneven.md) it wants them on all. |
+| `TestNobodyIsLeftBehind` (new) | At a late seal it ran the members that had left again. With [the fix](bug-late-seal-strands-last-nodes.md) they stay away. |
 | `TestAStrongerDeclarationReusesOnlyOwnReads` | It bounded reuse only by the peers' own counts of reads. Under the direct rule the vault must now have served each peer each chunk. |
 | `TestARestoredStageOfAnOlderSyncIsNotPublished` | For the same job it checked the copy only after a second run, which could have mended it. It still lets the stray be set aside. |
 | `TestAFileThatMatchedItsChecksumOutlastsAStrongerDeclaration` | It let a whole file of an unfinished copy be kept, and had no such file with wrong bytes. |

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"mete/internal/job"
-	"mete/internal/knownbug"
 	"mete/internal/place"
 	"mete/internal/protocol"
 	"mete/internal/protocol/advice"
@@ -78,11 +76,9 @@ func TestRandomNightsWithSeats(t *testing.T) {
 	})
 }
 
-// The zones even out their seats in a second or two, from tables that still differ, and that fails one night in four.
 func TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart(t *testing.T) {
 	t.Parallel()
 	const nights = 8
-	even := 0
 	for seed := range uint64(nights) {
 		c := seated(seed+1, job.Crash, 12, 24)
 		c.Regions, c.Leave = 4, true
@@ -101,21 +97,13 @@ func TestAsManyNodesReadAsThereAreSeatsAndEachZoneHasItsPart(t *testing.T) {
 				t.Errorf("seed %d: node %d leaves at %v, and the last was done at %v", c.Seed, id, o.Left, r.Time)
 			}
 		}
-		if copies > 1.25 {
-			t.Errorf("seed %d: the zones have %v readers, which read %.2f copies", c.Seed, readers, copies)
+		for id := range 4 {
+			if readers[r.Peers[id].Place] < 2 || copies > 1.25 {
+				t.Errorf("seed %d: the zones have %v readers, which read %.2f copies", c.Seed, readers, copies)
+				break
+			}
 		}
-		if min(readers[r.Peers[0].Place], readers[r.Peers[1].Place], readers[r.Peers[2].Place], readers[r.Peers[3].Place]) >= 2 {
-			even++
-		}
 	}
-	if even < nights/2 {
-		t.Errorf("every zone had two readers on only %d nights of %d", even, nights)
-	}
-	var broken error
-	if even < nights {
-		broken = fmt.Errorf("some zone had under two readers on %d nights of %d", nights-even, nights)
-	}
-	knownbug.Expect(t, "seats-stay-uneven", broken)
 }
 
 func TestFollowersTakeTheSeatsOfMembersThatDie(t *testing.T) {

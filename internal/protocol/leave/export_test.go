@@ -14,3 +14,13 @@ func (l *Leaver) AwaitsAfterOneRefusal() bool {
 	l.seated.fail(l.seated.partners[0], true)
 	return len(l.seated.awaited()) > 0
 }
+
+// MissedOnceDown returns whom the other partners would be asked to stay for, if one that has finished had just gone down.
+func (l *Leaver) MissedOnceDown(peer int) (named []int) {
+	down := l.byPeer[peer]
+	down.reach, down.proof = refusing, witnessed
+	for _, p := range l.partners {
+		named = append(named, l.missedFor(p)...)
+	}
+	return named
+}

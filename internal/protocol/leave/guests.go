@@ -11,9 +11,13 @@ import (
 // A guest is a member that is no partner of this peer, but may have it for one from an earlier job. If it calls,
 // it is told when this peer has finished. It is never waited for, so a liar cannot hold more peers by calling them.
 type guests struct {
-	visits map[int]step.LinkID // each one's latest, which may turn out to be a call
-	calls  []step.LinkID       // oldest first
+	visits   map[int]step.LinkID // each one's latest, which may turn out to be a call
+	calls    []step.LinkID       // oldest first
+	expected bool                // a partner has said that there was an earlier job
 }
+
+// expectsGuests reports whether this peer's job may have lain wholly between two calls of a guest, which would then wait for ever.
+func (l *Leaver) expectsGuests() bool { return l.guests.expected && l.now < retryAfter+firstLimit }
 
 // maxGuests is how many of their calls stay open. One that is cut off is made again, and is answered at once.
 const maxGuests = 64

@@ -13,13 +13,14 @@ import (
 const (
 	enoughInZone = 8
 	youngBeats   = 50                     // a seat whose counter is below this is a few seconds old, and has done little
-	calmFor      = 200 * time.Millisecond // with no new holder, so that most nodes see the same table
+	calmFor      = 200 * time.Millisecond // after the rush for empty seats, so that most nodes see the same table
 )
 
 // dueHere returns the seats that should move to this node's zone. All nodes work out the same moves from the same table.
 func (t *Table) dueHere() (seats []int) {
 	young := func(n int) bool { return t.seats[n].count < youngBeats && !t.seats[n].holder.Finished }
-	if t.now-t.changed < max(calmFor, t.lag()) || t.balanced == t.changed || t.copyLives() {
+	// A move must come before the old holder has read its part. So it is not put off by other zones' moves, which leave this one's as they were.
+	if t.now-t.filled < max(calmFor, min(crossing*t.trip/2, t.Patience/2)) || t.balanced == t.changed || t.copyLives() {
 		return nil
 	}
 	t.balanced = t.changed

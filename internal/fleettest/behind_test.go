@@ -1,0 +1,89 @@
+package fleettest
+
+import (
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"mete/internal/fleet"
+)
+
+// These tests are about nodes that move to a new seal or roster later than their fleet.
+
+func TestAHolderThatCannotSeeALateSealYetIsWaitedFor(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(churnChunks, "a"))
+		nodes, flags := f.Joiners(5), []string{"--members", "4"}
+		behind, rest, newcomer := nodes[0], nodes[1:4], nodes[4]
+		behind.Get(append(flags, slowly...)...)
+		rest.Get(flags...)
+		rest.AwaitDone()
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+			if reader, _, _ := r.BasicAuth(); reader == behind.Name {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				vault.ServeHTTP(w, r)
+			}
+		})
+		publishSeal(f, 4)
+		newcomer.Get(flags...)
+		time.Sleep(2 * time.Minute)
+		f.Vault.Intercept(nil)
+		nodes.AwaitDone()
+		nodes.AwaitExit(0)
+	})
+}
+
+func TestAnEarlierStrangerHidesNoLateSeal(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(100, "a"))
+		nodes := f.Joiners(5)
+		finished, stranger, late := nodes[:3], nodes[3], nodes[4]
+		finished.Get(append(stay, "--members", "4")...)
+		finished.AwaitDone()
+		stranger.Get("--members", "9")
+		finished.Await(`"mismatch"`)
+		stranger.Stop()
+		time.Sleep(270 * time.Second)
+		publishSeal(f, 4)
+		late.Get("--members", "4")
+		late.AwaitDone()
+	})
+}
+
+func TestAFinishedMemberThatGetsTheNewRosterLateStillExits(t *testing.T) {
+	withFourPeers(t, func(f *Fleet, early Peers, late *Peer) {
+		ownRoster := func() string {
+			text, err := os.ReadFile(fleet.RosterPath(f.Dir))
+			f.Must(err)
+			return f.WriteFile("own.json", text)
+		}
+		early[0].Get("--fleet", ownRoster())
+		early[1:].Get()
+		early.AwaitDone()
+		added := addMember(f)
+		Peers{added, late}.Get()
+		Peers{added, late}.AwaitDone()
+		time.Sleep(2 * time.Minute)
+		ownRoster()
+		append(Peers{added}, f.Peers...).AwaitExit(0)
+	})
+}
+
+// The new roster gives the last member other partners, and its whole sync fits between two calls of its old ones.
+func TestTheLastMemberStaysForItsPartnersOfTheOldRoster(t *testing.T) {
+	Run(t, 40, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(40, "a"))
+		last, early, later := f.Peers[0], f.Peers[1:21], f.Peers[21:]
+		early.Get()
+		early.Await(`"event":"job"`)
+		added := addMember(f)
+		added.Get()
+		later.Get()
+		f.Peers[1:].AwaitDone()
+		time.Sleep(6 * time.Second)
+		last.Get()
+		append(Peers{added}, f.Peers...).AwaitExit(0)
+	})
+}

@@ -1,0 +1,21 @@
+package leave_test
+
+import (
+	"slices"
+	"testing"
+
+	"mete/internal/protocol/leave"
+)
+
+// A partner by debt alone does not wait for this peer, so that it is down says nothing of whether it has left.
+func TestOthersAreAskedToStayOnlyForAPartnerOfTheRing(t *testing.T) {
+	t.Parallel()
+	for down := 1; down < 70; down++ {
+		l := leaverOfALargeFleet(false)
+		byRing := l.IsPartner(down)
+		l.Owe(leave.Debts{Members: []int{down}})
+		if named := l.MissedOnceDown(down); slices.Contains(named, down) != byRing {
+			t.Errorf("member %d is a partner of the ring: %t; others are asked to stay for %v", down, byRing, named)
+		}
+	}
+}
