@@ -8,7 +8,8 @@ the new roster. But a follower with the old roster passed on its claims, and a f
 **Cause.** Admission follows the latest roster, but signatures were checked against the roster with which the job began.
 
 **Fix.** Every signature is checked in one place, which now also asks the latest roster, until the node's copy is complete.
-Honest neighbours may pass on that key's older claims, and are then hung up on. So an unfinished `get` also moves to the new roster at once, as an agent does within a minute.
+Honest neighbours may pass on that key's older claims, and are then hung up on. So a `get` that has refused a signature moves to the new roster at once, as an agent does within a minute.
+At first every unfinished `get` moved, which would have taken followers [out of the only job that they could finish](bug-new-roster-strands-last-followers.md).
 What the key settled before its removal stays, since it was a member then.
 
 **Cost.** Such a `get` waits until enough of its fleet has the new roster too. Jobs with no signed claims are as before.

@@ -9,13 +9,14 @@ import (
 // Rank 0 of the gate is always open, and each roster or seed draws new orders. So a peer that is cut off from its fleet would read
 // another part of the data for each of them. Therefore a peer that has used up its credit, and has read under other orders,
 // reads nothing more at the gate until it has reached its fleet. Without the fleet it could not finish in any case.
+// The same holds for the picks of a node with no roster, which each --members draws anew.
 
 // InheritedRecord is the record that a job's count includes reads of an earlier job.
 var InheritedRecord = []byte{'I', 0}
 
 func (b *Budget) recoverInherited(records [][]byte) {
 	j := b.view.Job
-	b.overspent = b.spent+int64(j.PieceChunks) > b.credit.Calm && j.Peers-j.Faulty > 1 && j.Rule != job.Direct && !j.Seats &&
+	b.overspent = b.spent+int64(j.PieceChunks) > b.credit.Calm && j.Peers-j.Faulty > 1 && j.Rule != job.Direct &&
 		slices.ContainsFunc(records, func(r []byte) bool { return slices.Equal(r, InheritedRecord) })
 }
 

@@ -1,0 +1,15 @@
+# A new roster stranded followers beside a finished one
+
+**Found by** a model tester, on the core under faults. Fleet 520053 had shown it on dea0d410.
+
+**How it showed.** With liars declared and no seal, the members had left and a key was replaced. A follower started with the new roster. The finished one moved to its job, and
+neither the newcomer nor one that had been fetching could finish.
+
+**Cause.** Claims and done messages are signed for one job, and no member had signed any for the new one.
+
+**Fix, in part.** Where claims are signed, a follower's `get` no longer moves for another follower's sake. So the one that was fetching finishes.
+
+**Left.** The newcomer still waits until members run, and so do agents, which move by the clock. It has never seen the old roster, so it cannot check the old signatures,
+and to it the finished follower is just what a liar would be. With a trusted hash it could take the bytes provisionally, but any follower could then spoil each try. That was not built.
+
+**Test.** `TestFollowersKeepTheJobThatTheMembersHaveEndorsed` in internal/fleettest failed before. `TestFinishedFollowersServeALateOneUnderANewRoster` is expected to fail.
