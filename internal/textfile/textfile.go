@@ -5,8 +5,10 @@ package textfile
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -22,6 +24,9 @@ func NewReader(r io.Reader) io.Reader {
 // Read returns a file's text, as NewReader decodes it.
 func Read(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
+	if err != nil && strings.Contains(path, "://") { // err would quote its password
+		return nil, errors.New("this must be a file on this machine, and not a URL")
+	}
 	if err != nil || len(text) == 0 || text[0] < utf8.RuneSelf { // no mark begins so
 		return text, err
 	}
