@@ -31,7 +31,7 @@ func (f File) Same(other File) bool {
 
 // SameByETag is Same, whatever the times of writing.
 func (f File) SameByETag(other File) bool {
-	return f.Object == other.Object && f.Version == other.Version && f.Size == other.Size
+	return f.Version == other.Version && f.Size == other.Size && (f.Object == other.Object || WithoutLogin(f.Object) == WithoutLogin(other.Object))
 }
 
 // KnownPerm returns the permissions of a file on disk, for File.Mode. None at all would mean "unknown" there, and so become its owner's to read.

@@ -18,7 +18,7 @@ var amongFollowers = []mutant{
 		"protocol/verify.TestAFollowerNeitherReadsNorSigns", "read the vault"},
 	{"a host takes any number of followers", "protocol/poll/followers.go", "return seated < followerPlaces", "return true",
 		"protocol/poll.TestFollowersTakeFewPlacesAtAHostAndNoMembers", "it hosts"},
-	{"nobody stays for a follower", "protocol/leave/followers.go", "return l.FollowersWant() &&", "return false &&",
+	{"nobody stays for a follower", "protocol/leave/followers.go", "return (l.FollowersWant() || l.now < l.behindUntil) &&", "return false &&",
 		"sim.TestASlowFollowerIsNotLeftBehind", "left behind"},
 	{"hostile followers hold a member for ever", "protocol/leave/followers.go", "served < followersHold", "true",
 		"sim.TestHostileFollowersHoldAMemberForAnHourAtMost", "and left at"},

@@ -51,8 +51,11 @@ func checkNotAway(out string) error {
 	}
 	p := found.(*Pinned)
 	now := disk.MountPoint(p.Target)
-	_, here, _ := disk.Stat(disk.OS, p.Target)
-	_, err := disk.OS.Stat(filepath.Dir(p.Target))
+	_, here, err := disk.Stat(disk.OS, p.Target)
+	if err != nil {
+		return err
+	}
+	_, err = disk.OS.Stat(filepath.Dir(p.Target))
 	if unmounted := len(now) < len(p.mount.Load().(string)); !here && (unmounted || disk.Missing(err)) {
 		return fmt.Errorf("%s has gone, as if its disk were unmounted: %w", p.Target, fs.ErrNotExist)
 	}
