@@ -14,6 +14,9 @@ func (l *Leaver) missedFor(p *partner) (members []int) {
 		if !l.ring.arePartners(l.State.Self, missed.peer) || missed.reach <= connected || missed.told || !l.finishedOnce(missed) || !l.ring.arePartners(missed.peer, p.peer) || !l.awaitsPartner(missed) {
 			continue
 		}
+		if missed.excused && missed.progress == unheard { // it may have excused this peer likewise, and left
+			continue
+		}
 		c, ahead, down := l.circleOf(missed), 0, 1
 		for _, other := range l.partners {
 			switch {

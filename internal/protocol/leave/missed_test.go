@@ -19,3 +19,14 @@ func TestOthersAreAskedToStayOnlyForAPartnerOfTheRing(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyIsAskedToStayForAMemberThatIsExcused(t *testing.T) {
+	t.Parallel()
+	l, down := leaverOfALargeFleet(false), 1
+	for !l.IsPartner(down) {
+		down++
+	}
+	if l.Owe(leave.Debts{Excused: []int{down}}); len(l.MissedOnceDown(down)) > 0 {
+		t.Error("others are asked to stay for a member that this peer gives up itself")
+	}
+}
