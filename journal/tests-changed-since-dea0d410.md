@@ -40,6 +40,16 @@ of those that it doubted. It read as far as 59e04952, and did not review new tes
 - `TestWhereHostsMayLieTheRosterNeverShrinks` had demanded that any wait end the run.
 - `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` passes on another record than before. The case that still fails keeps the mark of an open bug.
 
+Five of those lost their names:
+
+| Test of dea0d410 | Replaced by |
+|---|---|
+| `TestABadBlockInTheJournalCostsOnlyWhatItRecorded` | `TestABadBlockInAnUnfinishedJournalCostsNoPiece` |
+| `TestAStrongerDeclarationReusesNothing` | `TestAStrongerDeclarationReusesOnlyOwnReads` |
+| `TestTheDirectRuleReadsWhatAnotherRuleHadSaved` | `TestTheDirectRuleKeepsWhatThePeerReadUnderAnotherRule` |
+| `TestAnObjectOfOnePartThatIsUploadedAgainCostsNothing` | `TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce` |
+| `TestTheSameBytesUploadedAgainUnderACheckedETagCostNothing` | `TestTheSameBytesUploadedAgainUnderACheckedETagAreComparedOnce` |
+
 ## As strict, or stricter
 
 - The simulator's checkers excuse more only on nights with `Misled` peers, and no night of dea0d410 has any.
