@@ -32,7 +32,7 @@ func newReader(t *testing.T, names ...string) *reader {
 	check(t, err)
 	t.Cleanup(func() { exec.Command("sh", "-c", `chmod -R u+w "$0"; rm -rf "$0"`, dir).Run() })
 	// Another process writes these, as a program that this one had open for writing could be busy in another test's child.
-	check(t, exec.Command("sh", "-ec", `cd "$0"; mkdir bin; cp "$(command -v mete)" bin; printf '%s\n' '#!/bin/sh' "$1" >bin/ssh; chmod -R 755 bin; chmod 777 .`, dir,
+	check(t, exec.Command("sh", "-ec", `cd "$0"; mkdir bin; mete=$(command -v mete); ln -L "$mete" bin || cp "$mete" bin; printf '%s\n' '#!/bin/sh' "$1" >bin/ssh; chmod -R 755 bin; chmod 777 .`, dir,
 		`while [ "$1" = -o ]; do shift 2; done; HOME=$HOMES/$1; shift; mkdir -p "$HOME" && cd && exec sh -c "$*"`).Run())
 	return &reader{t, dir, strings.NewReplacer(names...), map[string]*loginShell{}}
 }

@@ -131,6 +131,7 @@ type Peer struct {
 	Accusers    []string `json:"accusers,omitempty"` // the first few
 
 	target               mesh.Target
+	agrees               bool // it is convicted, but reports that it is done with the fleet's digest
 	get                  bool // as in Report
 	agent, own, checking bool // as in Report and peerRecord
 }
@@ -165,6 +166,9 @@ func newView(roster *fleet.Roster, records []peerRecord) *View {
 		v.describe(&v.Peers[i], &records[i])
 	}
 	v.compareDigests()
+	for i, p := range v.Peers {
+		v.Peers[i].agrees = p.agrees && p.Digest == v.Digest
+	}
 	v.findSlow()
 	v.sumUp(records)
 	v.name(records)
@@ -245,7 +249,8 @@ func (v *View) describe(p *Peer, w *peerRecord) {
 		}
 	}
 	switch {
-	case p.State == Convicted:
+	case p.State == Convicted: // as an honest peer can be, for one damaged read
+		p.agrees = p.Digest != "" && (w.err == nil || !r.Agent) && r.Failed == "" && r.Postponed == ""
 	case r == nil && w.err == nil:
 		p.State = Unasked
 	case w.err != nil && v.onJob(w) && r.Done && !r.Agent:

@@ -31,7 +31,7 @@ const checkAccepted = "checking\n"
 func AcceptCheck(conn io.Writer) { io.WriteString(conn, checkAccepted) }
 
 // finished reports whether a peer has its copy in place, and knows of no newer version.
-func (p *Peer) finished() bool { return (p.State == Done || p.State == Left) && !p.Behind }
+func (p *Peer) finished() bool { return (p.State == Done || p.State == Left || p.agrees) && !p.Behind }
 
 // Unfinished says what keeps the fleet from being known to show the vault's latest version, or is empty if nothing does.
 // So many nodes that are not on a roster are tolerated.
@@ -133,7 +133,7 @@ func (w *Watcher) Await(ctx context.Context, tolerated int) (*View, error) {
 
 // askForChecks has as many agents check the vault as are lacking. One that has failed, stalled or gone is replaced.
 func (w *Watcher) askForChecks(ctx context.Context, v *View) {
-	sound := func(p *Peer) bool { return p.State == Done || p.State == Working || p.State == Astray }
+	sound := func(p *Peer) bool { return p.State == Done || p.State == Working || p.State == Astray || p.agrees }
 	lacking := v.checksLacking(sound)
 	order := rand.Perm(len(v.Peers))
 	slices.SortStableFunc(order, func(a, b int) int { return int(oneIf(v.Peers[b].own) - oneIf(v.Peers[a].own)) })
