@@ -220,6 +220,9 @@ func (a *agent) tell(ctx context.Context, flags nudge.Flags) {
 	a.notifier.tell(ctx, nudge.Fanout, flags)
 }
 
+// sameStart is how long after its own look an agent takes others' starts to be for what it saw then.
+const sameStart = 5 * time.Second
+
 // heed acts on a notification. At most that costs one request, or cuts one long wait short.
 func (a *agent) heed(ctx context.Context, h hint) {
 	if time.Now().Before(a.distrust[h.from]) {
@@ -235,6 +238,11 @@ func (a *agent) heed(ctx context.Context, h hint) {
 	case !idle && h.flags&nudge.Started != 0 && !a.joined && time.Until(a.due) > a.Settle && time.Now().After(a.joinAfter):
 		a.joining, a.joinAfter = true, time.Now().Add(max(time.Until(a.due), a.unsettled.peek(a.settleRange())))
 		a.lookBy(time.Now())
+	case idle && h.flags&nudge.Started != 0 && h.page == nudge.None:
+		// The seal may have changed under its old ETag. A member learns that by meeting a stranger, but nobody calls an idle follower.
+		if a.sealCheck != nil && a.follows.Load() && time.Since(a.looked) > sameStart {
+			poke(a.sealCheck.strangers)
+		}
 	case h.page != nudge.None && h.tags == a.notifier.tags.Load() && (idle || h.page < len(a.watcher.Signs())):
 		a.ordered = ordered
 		if !a.noticed(ctx, func() (bool, error) { return a.watcher.CheckPage(ctx, h.page) }) {

@@ -30,3 +30,19 @@ func TestFalseStartsAtMostTripleTheListingsOfAChangingTree(t *testing.T) {
 		t.Errorf("%d listings with nudges, and %d without", nudged, calm)
 	}
 }
+
+func TestAFollowerChecksADoubtfulSealWhenAMemberStartsOnAVaultThatLooksTheSame(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		flags     nudge.Flags
+		sinceLook time.Duration
+		checks    int
+	}{"a start": {nudge.Started, time.Hour, 1}, "the start that it has just made too": {nudge.Started, -time.Hour, 0}, "no start": {0, time.Hour, 0}} {
+		a := &agent{sealCheck: &sealCheck{strangers: make(chan struct{}, 1)}}
+		a.looked = time.Now().Add(-c.sinceLook)
+		a.follows.Store(true)
+		if a.heed(t.Context(), hint{from: "member", flags: c.flags, page: nudge.None}); len(a.sealCheck.strangers) != c.checks {
+			t.Errorf("%s prompts %d checks", name, len(a.sealCheck.strangers))
+		}
+	}
+}

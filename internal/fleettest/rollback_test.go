@@ -94,3 +94,24 @@ func TestWhatOnlyTheBadReleaseClosedOpensAfterARollback(t *testing.T) {
 		}
 	})
 }
+
+func TestWithNoHistoryTheLinksAgeTellsARollbackFromAStopBeforeTheSwitch(t *testing.T) {
+	t.Parallel()
+	for want, sinceLink := range map[string]time.Duration{"A": -time.Hour, "B": time.Hour} {
+		t.Run(want, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				k.release("B")
+				k.Stop()
+				k.turnTo("A")
+				folders, _ := k.kept()
+				link, err := os.Lstat(k.link())
+				k.Must(err)
+				k.Must(os.Chtimes(state.Digest.In(state.Dir(folders[1])), time.Time{}, link.ModTime().Add(sinceLink)))
+				k.Must(os.Remove(state.Shown.In(state.Dir(filepath.Join(k.Out, "versions")))))
+				if k.Agent(k.flags...).Await(turnedEvent + "|" + switchedEvent); k.shown() != want {
+					k.Errorf("it shows %q", k.shown())
+				}
+			})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package fleettest
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"os"
@@ -10,20 +11,40 @@ import (
 	"mete/internal/knownbug"
 )
 
-// releaseAs gives a file of the vault a name and a mode, and waits for the switch.
-func (k keeper) releaseAs(from, to string, mode fs.FileMode) {
-	switches, path := k.Count(switchedEvent), filepath.Join(k.Dir, DataName, to)
-	k.Must(os.Rename(filepath.Join(k.Dir, DataName, from), path))
-	k.Must(os.Chmod(path, mode))
+// releaseMode gives the vault's file a mode, and waits for the switch.
+func (k keeper) releaseMode(mode fs.FileMode) {
+	switches := k.Count(switchedEvent)
+	k.Must(os.Chmod(filepath.Join(k.Dir, DataName, "db"), mode))
 	k.AwaitCount(switchedEvent, switches+1)
+}
+
+func TestARenamedFileOpensWhenTheSourceOpensIt(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		k, data, last := keeper{Fleet: f, Peer: f.Peers[0]}, Chunks(3000, "a"), "a"
+		f.Vault.Put(last, data)
+		release := func(name string, mode fs.FileMode) {
+			path := filepath.Join(f.Dir, DataName, name)
+			f.Must(os.Rename(filepath.Join(f.Dir, DataName, last), path))
+			f.Must(os.Chmod(path, mode))
+			sums := f.WriteFile("sums", fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(data), name))
+			k.Agent("--hard-links", "--settle", "0s", "--checksums", sums).Await(switchedEvent)
+			k.Stop()
+			last = name
+		}
+		release("a", 0o640)
+		release("b", 0o640)
+		if release("b", 0o644); k.modeOf("b")&0o444 != 0o444 {
+			f.Errorf("it has mode %v", k.modeOf("b"))
+		}
+	})
 }
 
 func TestAChmodThatChangesNoBitStandsBelowTheTop(t *testing.T) {
 	var broken error
 	runKeeper(t, nil, func(k keeper) {
-		k.releaseAs("db", "db", 0o600)
+		k.releaseMode(0o600)
 		k.Must(os.Chmod(filepath.Join(k.link(), "db"), k.modeOf("db")))
-		if k.releaseAs("db", "db", 0o644); k.modeOf("db")&0o077 != 0 {
+		if k.releaseMode(0o644); k.modeOf("db")&0o077 != 0 {
 			broken = fmt.Errorf("it has mode %v", k.modeOf("db"))
 		}
 	})

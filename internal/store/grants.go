@@ -38,13 +38,14 @@ func grantFormat(c *sorted.Coder, g, before *grant) {
 // An accessPlan has a grant for whatever on the stage needs one.
 type accessPlan struct {
 	*Store
-	repair   bool
-	last     home            // of the copy whose access is handed on
-	receipt  *receipt        // those of that copy's entries from which something is withheld
-	lastIDs  func() []uint64 // that copy's files, under whatever name, in order
-	anyOwed  bool            // receipt has some entry
-	anyNoted bool            // some of them have left it, and noteAccess has their access
-	lastGone bool            // there is no such copy
+	repair       bool
+	last         home                       // of the copy whose access is handed on
+	receipt      *receipt                   // those of that copy's entries from which something is withheld
+	lastIDs      func() []uint64            // that copy's files, under whatever name, in order
+	withheldByID func() map[uint64]withheld // of the files in receipt
+	anyOwed      bool                       // receipt has some entry
+	anyNoted     bool                       // some of them have left it, and noteAccess has their access
+	lastGone     bool                       // there is no such copy
 
 	rejected        string   // see Policy.Rejected
 	rejectedReceipt *receipt // as receipt, for that copy
@@ -79,6 +80,13 @@ func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
 		}
 	}
 	p.anyOwed = !p.receipt.entries.Empty()
+	p.withheldByID = sync.OnceValue(func() map[uint64]withheld {
+		byID := map[uint64]withheld{}
+		for _, e := range p.receipt.entries.All() {
+			byID[e.ID] = e.Withheld
+		}
+		return byID
+	})
 	p.lastIDs = sync.OnceValue(func() (ids []uint64) {
 		if r, _ := p.last.readReceipt(state.Published); r != nil {
 			for _, e := range r.entries.All() {
@@ -110,7 +118,7 @@ func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
 			return p.addListed(fsys, file, marks[file])
 		})
 	}
-	p.receipt, p.lastIDs = nil, nil // they are large
+	p.receipt, p.rejectedReceipt, p.lastIDs, p.withheldByID = nil, nil, nil, nil // they are large
 	return p, err
 }
 
@@ -325,11 +333,16 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		return want.Succeeding(old.Type.IsDir(), isFolder), owed, old.ID, err
 	case name != "":
 		want = have.Within(p.folderOf(name), isFolder)
+		if !isFolder && info.Links > 1 && p.anyOwed { // it has been renamed, and brings the mode of its old name
+			widest := have
+			widest.Perm |= p.withheldByID()[info.ID].from(have)
+			owed = widest.Within(p.folderOf(name), false).Perm &^ want.Perm
+		}
 	}
 	if p.anyNoted && !exists {
 		if had, ok := p.last.notedAccess(name); ok {
 			want = had.Succeeding(false, isFolder)
 		}
 	}
-	return want, 0, 0, nil
+	return want, owed, 0, nil
 }
