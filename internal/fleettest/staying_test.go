@@ -156,7 +156,7 @@ func lastMemberServes(f *Fleet, flags ...string) (follower *Peer, done bool) {
 	f.Peers[0].Get(slices.Concat(flags, stay)...).Await(`"waiting".*seem to be gone`)
 	f.Peers[1:].Get(flags...)
 	f.Peers[1:].AwaitExit(0)
-	publishSeal(f, 30)
+	publishSeal(f, 300)
 	follower.Get(flags...)
 	return follower, Until(func() bool { return follower.Count(DoneEvent) > 0 })
 }
@@ -171,6 +171,10 @@ func TestTheLastMemberServesAFollowerUnderALateSeal(t *testing.T) {
 // The table also has the hashes of files that the member lacks, so it cannot work that out.
 func TestTheLastMemberServesAFollowerUnderALateSealAndASelection(t *testing.T) {
 	Run(t, 8, func(f *Fleet) {
+		for n := range 32 { // a gap in each of so many pages that the member is not the first reader of all
+			f.Vault.Put(fmt.Sprint(n, "/a"), Chunks(2, fmt.Sprint(n)))
+			f.Vault.Put(fmt.Sprint(n, "/b"), Chunks(124, "b"))
+		}
 		var broken error
 		if follower, done := lastMemberServes(f, "--exclude", "b"); !done {
 			broken = errors.New("the follower waits beside a member that has the data")
