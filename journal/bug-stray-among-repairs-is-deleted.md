@@ -9,4 +9,5 @@ agent's pruning, then deleted that file.
 
 **Fix.** The store sets them aside before it archives or discards a published job.
 
-**Test.** `TestNoStepDestroysWhatAUserHasMade` had skipped these cases, and no longer does.
+**Test.** `TestNoStepDestroysWhatAUserHasMade` had skipped these cases, and no longer does. One row of
+`TestARestoredStageOfAnOlderSyncIsNotPublished` expected the deletion, and now expects that file alone to be set aside.

@@ -218,11 +218,11 @@ func TestARestoredStageOfAnOlderSyncIsNotPublished(t *testing.T) {
 			} else {
 				s.shell(restore)
 			}
-			if then == "the same job" { // no record names the stray, so it might be a user's
+			if then != "an unfinished job" { // no record names the stray, so it might be a user's
 				s.begin("get").exits(t, 0)
 				s.shell(`test "$(ls -A out/p0.set-aside-1)" = dropped && rm -r out/p0.set-aside-1 && cp -R out/p0 first`)
 			}
-			if s.finish("get"); then == "the same job" {
+			if s.finish("get"); then != "an unfinished job" {
 				s.shell("diff -r first out/p0") // the second run had nothing to put right
 			}
 			if _, err := os.Stat(filepath.Join(s.out(), "folder")); err == nil {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -75,11 +76,18 @@ func (h *Hours) next(t time.Time) time.Time {
 	return t
 }
 
+// lateJoining is how long after the hours close an agent still joins a sync that its fleet has begun.
+// Agents do not start in the same instant, and those that came before the close may be too few to finish.
+const lateJoining = 10 * time.Minute
+
 // awaitHours puts off new data until the hours open, unless the operator has ordered a sync, and says so.
 // Data that is on the disk, in whole or in part, is served or resumed at any hour.
-func (a *agent) awaitHours(s *observation) error {
+func (a *agent) awaitHours(ctx context.Context, s *observation) error {
 	now := time.Now()
 	if a.ordered || a.Hours.open(now) || s.sameVault(a.syncing) || a.versions.latestHas(s.listing.Files) {
+		return nil
+	}
+	if a.Hours.next(now.Add(-lateJoining)).Before(now) && a.fleetIsSyncing(ctx, s, now.Add(4*askTimeout)) {
 		return nil
 	}
 	a.lookAt(a.Hours.next(now))

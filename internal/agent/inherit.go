@@ -38,8 +38,8 @@ func (a *agent) gather(ctx context.Context, all []version, v version, p store.Po
 			}
 		}
 		if r != nil && r.Finished() { // its folder may be away, and come back
-			// A link can't spread damage to a version that is the same data, or is about to go.
-			r.Linkable = a.HardLinks || other.data == v.data || a.Keep == 1 && !a.hook.busy()
+			// A link between folders of the same data spreads no write to another release.
+			r.Linkable = a.HardLinks || other.data == v.data
 			donors = append(donors, r)
 			if err := store.TakeSpared(a.versions.path(v), path); err != nil {
 				return nil, err

@@ -64,7 +64,7 @@ func (a *agent) step(ctx context.Context) error {
 			a.Log.Warn(warning)
 		}
 	}
-	switch err = a.awaitHours(s); {
+	switch err = a.awaitHours(ctx, s); {
 	case err != nil:
 	case time.Since(s.since) < a.SealWait && a.missesSeal(s):
 		a.lookAt(s.since.Add(a.SealWait))
@@ -72,7 +72,7 @@ func (a *agent) step(ctx context.Context) error {
 	case time.Since(s.since) < source.CacheLife && a.doubtsMarker(s):
 		a.lookAt(s.since.Add(source.CacheLife))
 		err = fmt.Errorf("the marker %q is not listed, and a cache may still show one that has been removed; waiting %v, or for a new one", a.terms.Marker, source.CacheLife)
-	case again && time.Since(s.since) >= a.Settle, a.isWhole(s), a.fleetIsSyncing(ctx, s):
+	case again && time.Since(s.since) >= a.Settle, a.isWhole(s), a.fleetIsSyncing(ctx, s, s.since.Add(a.Settle)):
 		a.tell(ctx, nudge.Started)
 		a.begin(ctx, s)
 		a.unsettled = 0
