@@ -7,6 +7,7 @@
 
 **Cause.** `findMarker` looks only for what the link leads to, since that may still be on its way.
 
-**Still open.** The error and the upgrade notes say that the link must lead to something. A plain file works.
+**Still open.** A link that names a release looks just like one whose target is not uploaded yet, and to accept the second
+would publish half an upload. The error and the upgrade notes say that the link must lead to something. A plain file works.
 
 **Test.** `TestALinkToNothingMayBeTheMarker` in internal/fleettest shows it.

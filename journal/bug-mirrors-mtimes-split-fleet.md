@@ -17,5 +17,8 @@ have to join first and part after a mismatch, and [an earlier design that rename
 mid-sync](bug-early-checksums-stick.md) caused four new bugs. For now the report of another job names the ways on:
 `--seal`, or `--ignore-etags`.
 
+We also weighed having a stalled fleet fall back to a name without ETags. It would not help a minority whose majority has
+finished, liars could force it, and a lagging mirror would then fail every peer. It was not built.
+
 **Test.** `TestMirrorsWithOtherMtimesShareAJob` in internal/fleettest is expected to fail.
 `TestAMirrorThatIsBehindHoldsUpOnlyItsOwnReaders` holds any mend to the other case.

@@ -10,4 +10,8 @@ later release.
 **Fix.** `source.renewing` makes such a backend anew when it is denied and its file has changed, and repeats the
 request.
 
+S3 and the web do not go through it, and renew for each request instead (`TestRenewedCredentialsAreTakenUp`). A new web
+backend would forget which reads still await their check for overwrites. Both also make requests that bypass the wrapper,
+and S3 renews keys from files that `--credentials` does not name.
+
 **Test.** The case "renewed credentials" of `sourcetest.Mock.Suite`, which all three run.

@@ -5,8 +5,8 @@
 **How it showed.** On an S3 store outside AWS, four runs read 4,000 chunks of one version under a limit of
 1,050.
 
-**Cause.** The fix of [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md) reads such
-an object again, and gives each upload its own count.
+**Cause.** The fix of [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md) makes each
+upload a new version, which has its own count.
 
 **Fix.** Open. One count for all uploads was tried, and stopped an agent at the second. Two more refusals from
 that pass remain, with no test: a sound mirror whose files are older than the index's is taken to lag

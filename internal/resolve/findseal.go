@@ -6,10 +6,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"mete/internal/dataset"
 	"mete/internal/seal"
 	"mete/internal/source"
+	"mete/internal/source/backend"
 )
 
 // This file finds the seal, and tells one that is absent from one that cannot be had.
@@ -69,7 +71,7 @@ func (p *sealProbe) Seal(ctx context.Context) (dataset.File, bool, error) {
 		f, _, err := p.Source.Seal(ctx)
 		return f, err
 	})
-	if err == nil || source.Fatal(err) || len(p.pages) == 0 {
+	if err == nil || source.Fatal(err) || len(p.pages) == 0 || backend.RefusedWith(err, http.StatusTooManyRequests) { // the Hub throttles files apart from listings
 		p.failures = 0
 		return f, err == nil && f.Seal, err
 	}

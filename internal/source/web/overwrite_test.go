@@ -434,6 +434,36 @@ func TestASelectedFileOfACrowdedFolderIsRechecked(t *testing.T) {
 	}
 }
 
+func TestAnOverwriteIsSeenInAFolderThatGrowsIntoACrowd(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"/ref/", "/latest/"} {
+		var grown atomic.Int64
+		src := InMemory(t, at, func(w http.ResponseWriter, r *http.Request) {
+			if name, ok := strings.CutPrefix(r.URL.Path, "/latest/"); ok {
+				http.Redirect(w, r, "/ref/"+name, http.StatusFound)
+			} else if r.URL.Path == "/ref/" {
+				var entries []string
+				for n := range 1 + grown.Load()*web.Crowd {
+					entries = append(entries, listed(fmt.Sprint(n), 1, 1+grown.Load()))
+				}
+				Canned(200, "["+strings.Join(entries, ",")+"]", "Content-Type", "application/json")(w, r)
+			} else if AsNginx(w, 1, 1); r.Method == http.MethodGet {
+				w.Write([]byte{1})
+			}
+		})
+		all, rechecker := MustList(t, src), src.Traits().Rechecker
+		grown.Store(1)
+		reader, _ := CountingReader(src)
+		err := reader.Read(t.Context(), all[0], 0, make([]byte, 1), nil)
+		if folders := rechecker.Unconfirmed(all); err == nil && len(folders) > 0 {
+			_, err = rechecker.Recheck(t.Context(), all, folders[0])
+		}
+		if !errors.Is(err, source.ErrChanged) {
+			t.Errorf("at %s the overwrite gives %v", at, err)
+		}
+	}
+}
+
 func TestAReadFromLighttpdIsConfirmedAfterItsTick(t *testing.T) {
 	t.Parallel()
 	faketime.Test(t, func(t *testing.T) {

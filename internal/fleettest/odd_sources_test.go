@@ -1,0 +1,75 @@
+package fleettest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAThrottledSealIsWaitedFor(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, began := newSite(f, asNginx), time.Now()
+		s.put("a", Chunks(2, "a"))
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			throttled := strings.HasSuffix(r.URL.Path, ".seal") && time.Since(began) < 15*time.Minute
+			if throttled {
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
+			return throttled
+		})
+		run := s.start(f.Peers[0], "get", "--trust-mtime")
+		time.Sleep(15 * time.Minute) // of the virtual clock
+		run.AwaitExit(0)
+	})
+}
+
+func TestAStraySpaceLeavesNoSelectedFileUnchecked(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(2, "a"))
+		f.Vault.Put("b", Chunks(2, "b"))
+		list := f.WriteFile("sums", fmt.Appendf(nil, "%x  a\n%[1]x  b \n", sha256.Sum256(Chunks(2, "a"))))
+		f.Peers[0].Get("--include", "/{a,b}", "--checksums", list).AwaitExit(1)
+		f.Peers[0].Await("lacks 1 of the files in --checksums")
+	})
+}
+
+func TestAServerThatBothOffersAndDeniesRangesIsTried(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newSite(f, asNginx)
+		s.put("a", Chunks(2, "a"))
+		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) { s.serve(deniesRanges{w}, r, vault) })
+		s.start(f.Peers[0], "get", "--trust-mtime").AwaitExit(0)
+	})
+}
+
+// deniesRanges puts its own Accept-Ranges before the server's, as a proxy may.
+type deniesRanges struct{ http.ResponseWriter }
+
+func (w deniesRanges) WriteHeader(status int) {
+	w.Header()["Accept-Ranges"] = []string{"none", "bytes"}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func TestAHostWithNoPathIsCalledAFolder(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		newSite(f, asNginx).put("a", Chunks(2, "a"))
+		f.Peers[0].Start("get", "http://"+VaultHost).Await("this is a folder")
+	})
+}
+
+func TestAnAccountWithNoAnonymousReadersIsNoOutage(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newSite(f, asAzure)
+		s.put("a", Chunks(2, "a"))
+		s.intercept(func(w http.ResponseWriter, _ *http.Request) bool {
+			w.Header().Set("X-Ms-Error-Code", "PublicAccessNotPermitted")
+			w.WriteHeader(http.StatusConflict)
+			return true
+		})
+		s.start(f.Peers[0], "get")
+		f.Peers[0].AwaitFailure("no anonymous readers")
+	})
+}
