@@ -1,0 +1,14 @@
+# After a release in mid-sync, the members left before their follower had noticed it
+
+**Found by** a model tester, on the core under faults.
+
+**How it showed.** The members' `get`s failed at once, were run again, and had left four seconds later. The follower failed after 13 s, was run again, and waited for ever.
+
+**Cause.** A follower reads nothing, and asks the vault only once it has stalled. The members turned its calls away, and did not stay for it.
+
+**Fix.** A node that a follower calls about another job stays until its own job is 30 s old. Having the follower ask the vault sooner
+would have cost requests whenever it met a stranger, and still raced a stay of three seconds.
+
+**Cost.** A follower with wrong flags stretches a shorter run to 30 s. A longer run exits as before.
+
+**Test.** `TestMembersStayForAFollowerThatHasYetToNoticeARelease` in internal/fleettest, which failed before.
