@@ -27,5 +27,5 @@ A record of dea0d410 has no such time, and its mtime stands in, so an upgrade re
 different jobs, wait, and say why. dea0d410 let them work together. We took that over a silent wrong copy.
 `TestMirroredBucketsWithTheirOwnTimesShareAJob` is expected to fail, and shows that checksums help.
 
-**Not covered.** Where the store's hashes of parts serve as a seal, old pieces still match them. `mete seal --reuse` goes by
-the mtime, which may be one that the uploader kept in the metadata. Neither was tried.
+Where the store's hashes of parts serve as a seal, old pieces still matched them, and the peers said done. The importer
+now passes over such an object (`TestAStoresOwnHashesDoNotHideARewrittenObject`).

@@ -31,8 +31,10 @@ func TestAStraySpaceLeavesNoSelectedFileUnchecked(t *testing.T) {
 		f.Vault.Put("a", Chunks(2, "a"))
 		f.Vault.Put("b", Chunks(2, "b"))
 		list := f.WriteFile("sums", fmt.Appendf(nil, "%x  a\n%[1]x  b \n", sha256.Sum256(Chunks(2, "a"))))
-		f.Peers[0].Get("--include", "/{a,b}", "--checksums", list).AwaitExit(1)
-		f.Peers[0].Await("lacks 1 of the files in --checksums")
+		for _, whole := range []string{"false", "true"} {
+			f.Peers[0].Get("--include", "/{a,b}", "--checksums", list, "--files-from-checksums="+whole).AwaitExit(1)
+			f.Peers[0].Await("lacks 1 of the files in --checksums")
+		}
 	})
 }
 

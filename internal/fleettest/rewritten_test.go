@@ -1,14 +1,19 @@
 package fleettest
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"mete/internal/event"
 	"mete/internal/knownbug"
+	"mete/internal/source/sourcetest"
 )
 
 const rewrittenChunks = 384
@@ -77,6 +82,34 @@ func TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone(t *testing.T) {
 				}
 				s.startAll("get", "--skip-weak-checksums")
 				f.Peers.AwaitDone()
+			})
+		})
+	}
+}
+
+func TestAStoresOwnHashesDoNotHideARewrittenObject(t *testing.T) {
+	t.Parallel()
+	for name, monday := range map[string]sourcetest.Upload{"whole": inParts(100, "monday"), "in parts": inParts(100, "monday", partSize)} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(f *Fleet) {
+				b := newBucket(f, sourcetest.Uploads{"a": monday})
+				for night, data := range [][]byte{monday.Data, Chunks(100, "friday")} {
+					b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+						written := time.Unix(900_000_000+int64(night), 0).UTC()
+						if w.Header().Set("Last-Modified", written.Format(http.TimeFormat)); r.Header.Get("Range") == "" {
+							return false
+						}
+						record := httptest.NewRecorder()
+						b.uploads.ServeHTTP(record, r)
+						w.Header().Set("ETag", record.Header().Get("ETag"))
+						http.ServeContent(w, r, "", written, bytes.NewReader(data))
+						return true
+					})
+					for _, p := range f.Peers {
+						p.Start("get", "s3://vault/a", b.flags(p.Name)...)
+					}
+					f.Peers.AwaitExit(night)
+				}
 			})
 		})
 	}

@@ -51,3 +51,9 @@ func protect(file *os.File, off int64, n int, layered bool) {
 		_ = unix.SyncFileRange(int(file.Fd()), off, int64(n), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	}
 }
+
+// awaitWrite outlasts a write to the file that is under way. That has set the change time already, and will not set it again.
+// A read does not wait for it on most local file systems, but a search for data does, even one past the end.
+func awaitWrite(file *os.File, size int64) {
+	_, _ = unix.Seek(int(file.Fd()), size, unix.SEEK_DATA)
+}

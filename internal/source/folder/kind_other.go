@@ -13,3 +13,5 @@ func hasBirthTime(string) bool { return false }
 func isMountRoot(string) (mounted, known bool) { return false, false }
 
 func protect(*os.File, int64, int, bool) {}
+
+func awaitWrite(*os.File, int64) {}
