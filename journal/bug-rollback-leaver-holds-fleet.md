@@ -12,3 +12,6 @@ The six got their copies, and were still running 750 s later.
 **Test.** `TestAMemberThatLeftBeforeTheOthersBeganHoldsNobody` shows the wait in one core, and is expected to fail.
 
 **Since then.** With [partners](partners.md) only 32 peers wait, and they name the member and `--linger`. It is a safe stop.
+
+**Weighed later, and not built:** keeping the farewells of the last few jobs. After a rollback every member would then have "finished once", though most hold the newer version and need the fleet.
+One that is over ten minutes late would get no copy, which is worse than this wait. Dropping a farewell once its signer is heard in a later job does not help a fleet of over 33, whose partners differ from job to job.

@@ -8,6 +8,9 @@
 
 **Fix.** An excused member that answers on another job has ten minutes. It cannot have longer, since it may have gone on to other data, where it waits in turn.
 
-**Cost.** A member that does go on to other data, before a new roster or seal comes, holds its partners for those minutes. One whose roster is later still needs `--linger`, as before.
+**Cost.** A member that does go on to other data, before a new roster or seal comes, holds its partners for those minutes.
 
-**Test.** `TestAFinishedMemberThatGetsTheNewRosterLateStillExits` in internal/fleettest, which failed before.
+**Left.** If the roster is later still, those that have moved [stay for it](bug-vault-outage-strands-holder.md), and then wait up to ten minutes for the members that have left.
+If they have gone too, as by `--linger`, it waits without end, and names that flag.
+
+**Test.** `TestAFinishedMemberThatGetsTheNewRosterLateStillExits` in internal/fleettest, which failed before. Its twin with a delay of twelve minutes is expected to fail.

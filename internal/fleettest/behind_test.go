@@ -1,12 +1,14 @@
 package fleettest
 
 import (
+	"errors"
 	"net/http"
 	"os"
 	"testing"
 	"time"
 
 	"mete/internal/fleet"
+	"mete/internal/knownbug"
 )
 
 // These tests are about nodes that move to a new seal or roster later than their fleet.
@@ -52,22 +54,55 @@ func TestAnEarlierStrangerHidesNoLateSeal(t *testing.T) {
 	})
 }
 
+// delayRoster adds a member, and gives the first of the early ones the new roster only so long after all are done.
+func delayRoster(f *Fleet, early Peers, late *Peer, delay time.Duration, moversFlags ...string) {
+	ownRoster := func() string {
+		text, err := os.ReadFile(fleet.RosterPath(f.Dir))
+		f.Must(err)
+		return f.WriteFile("own.json", text)
+	}
+	early[0].Get("--fleet", ownRoster())
+	early[1:].Get(moversFlags...)
+	early.AwaitDone()
+	last := Peers{addMember(f), late}
+	last.Get()
+	last.AwaitDone()
+	time.Sleep(delay)
+	ownRoster()
+	append(last, early[1:]...).AwaitExit(0)
+}
+
 func TestAFinishedMemberThatGetsTheNewRosterLateStillExits(t *testing.T) {
 	withFourPeers(t, func(f *Fleet, early Peers, late *Peer) {
-		ownRoster := func() string {
-			text, err := os.ReadFile(fleet.RosterPath(f.Dir))
-			f.Must(err)
-			return f.WriteFile("own.json", text)
+		delayRoster(f, early, late, 2*time.Minute)
+		early[0].AwaitExit(0)
+	})
+}
+
+func TestAFinishedMemberThatGetsTheNewRosterAfterItsFleetHasLeftExits(t *testing.T) {
+	withFourPeers(t, func(f *Fleet, early Peers, late *Peer) {
+		delayRoster(f, early, late, 12*time.Minute, "--linger", "1m")
+		var broken error
+		if !Until(early[0].Exited) {
+			broken = errors.New("it stays for members that it never saw finish")
+			early[0].Await(`(?s)"members":5.*stays for .*--linger`)
 		}
-		early[0].Get("--fleet", ownRoster())
-		early[1:].Get()
-		early.AwaitDone()
-		added := addMember(f)
-		Peers{added, late}.Get()
-		Peers{added, late}.AwaitDone()
-		time.Sleep(2 * time.Minute)
-		ownRoster()
-		append(Peers{added}, f.Peers...).AwaitExit(0)
+		knownbug.Expect(f, "slow-roster-holds-member", broken)
+	})
+}
+
+func TestAFinishedNodeThatIsRunAgainAloneUnderALateSealIsDone(t *testing.T) {
+	Run(t, 6, func(f *Fleet) {
+		f.Vault.Put("a", Chunks(churnChunks, "a"))
+		all := append(f.Followers(1), f.Peers...)
+		all.Get()
+		all.AwaitExit(0)
+		publishSeal(f, 30)
+		for _, p := range all[:2] {
+			p.Get()
+			p.AwaitDone()
+			p.Stop()
+		}
 	})
 }
 
