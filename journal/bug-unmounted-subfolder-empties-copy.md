@@ -25,3 +25,5 @@ now says which links lead to something, and only the others count (`TestAFileMay
 
 An empty disk in place of the right one is still a mount point, and passed. A mount point with no plain file below it now
 counts as away (`TestAnEmptyDiskInPlaceOfTheRightOneEmptiesNothing`). To empty one on purpose takes `--skip-unfit-seal` once.
+A model tester found that this took a disk with only excluded files for empty. Such a disk is now listed whole before the
+refusal (`TestADiskThatHasOnlyExcludedFilesIsNotCalledEmpty`).

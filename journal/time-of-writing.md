@@ -15,10 +15,10 @@ Only the time moves, as it does when the same bytes are uploaded again. Only rea
 
 **Rule.** Outside AWS each object has `Written`. It counts in the job's name, the tag and `File.Same`, unless a seal or the
 operator's hash names the bytes. The store's own sums do not count, as they come from the same record as the ETag.
-Reads are not pinned to it, since a store may list another time than it serves.
+Each read is [held to it](bug-midsync-overwrite-gives-blend.md).
 
-Under a manifest the record keeps the time at which the bytes were read, so a later run without it still sees a move.
-A record of dea0d410 has no such time, and its mtime stands in, so an upgrade reads nothing unchanged.
+Under a manifest, an object whose time has moved gets [a time that matches none](bug-restored-object-keeps-bad-release.md).
+A record of dea0d410 has no such time. Its mtime stands in, [unless that is the uploader's](bug-reused-seal-misses-overwrite.md).
 
 **It replaced** the comparison of shares, its count of reads, two notes of times, and the refusal of unsummed objects.
 
@@ -29,3 +29,10 @@ different jobs, wait, and say why. dea0d410 let them work together. We took that
 
 Where the store's hashes of parts serve as a seal, old pieces still matched them, and the peers said done. The importer
 now passes over such an object (`TestAStoresOwnHashesDoNotHideARewrittenObject`).
+
+A model tester found two more costs, which are open, and which dea0d410 does not have:
+
+- **midsync-reupload-strands-member.** The same bytes, uploaded in mid-sync, now act as any new release does. A member that
+  starts after them has another job than those that stay for it (`TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`).
+- **left-out-seal-rebuys-bucket.** A sync under `--seal` asks for no times. If the seal's mtimes came from `--from`, the next
+  sync without it cannot tell that nothing was written again (`TestLeavingOutASealOfABucketCostsNoReads`).

@@ -62,6 +62,14 @@ func (f File) EqualButTime(other File) bool {
 	return f == other
 }
 
+// HiddenWrite returns Written if ModTime is the uploader's, and otherwise 0.
+func (f File) HiddenWrite() uint32 {
+	if behind := int64(f.Written) - f.ModTime/1e9; behind >= -1 && behind <= 1 { // a listing may round the other way
+		return 0
+	}
+	return f.Written
+}
+
 func (f *File) dropTimes() {
 	if f.ModTime = 0; !f.Timed {
 		f.Written = 0

@@ -24,7 +24,7 @@ func (f File) Same(other File) bool {
 	case !f.Timed && !other.Timed:
 		return true
 	case f.Written == 0 || other.Written == 0: // as in a seal, or a record of release dea0d410
-		return f.ModTime == 0 || other.ModTime == 0 || f.ModTime/1e9 == other.ModTime/1e9
+		return f.ModTime == 0 || other.ModTime == 0 || f.ModTime/1e9 == other.ModTime/1e9 && f.HiddenWrite()+other.HiddenWrite() == 0
 	}
 	return f.Written == other.Written
 }

@@ -80,6 +80,16 @@ func TestAnEmptyDiskInPlaceOfTheRightOneEmptiesNothing(t *testing.T) {
 	})
 }
 
+func TestADiskThatHasOnlyExcludedFilesIsNotCalledEmpty(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		mountDisk(f)
+		f.Vault.Put("disk/scratch/c", Chunks(1, "c"))
+		f.Peers[0].Get("--exclude", "scratch/").AwaitExit(0)
+		f.Must(os.Remove(filepath.Join(f.Dir, DataName, "disk/b")))
+		f.Peers[0].Get("--exclude", "scratch/").AwaitExit(0)
+	})
+}
+
 func TestAFolderOfAPathThatIsClosedAfterSealingArrivesClosed(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		s, p, seal := newSite(f, asPath), f.Peers[0], filepath.Join(f.Dir, "seal")

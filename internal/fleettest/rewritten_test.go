@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,6 +116,55 @@ func TestAStoresOwnHashesDoNotHideARewrittenObject(t *testing.T) {
 	}
 }
 
+func TestAnObjectThatIsRewrittenInMidSyncIsNotBlended(t *testing.T) {
+	t.Parallel()
+	for _, url := range []string{"s3://vault/", "s3://vault/a", "http://" + VaultHost + "/vault/a"} {
+		t.Run(url, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				s, flags := newGateway(f), []string{"--skip-weak-checksums"}
+				overwrite := sync.OnceFunc(func() { s.put("a", Chunks(rewrittenChunks, "friday")) })
+				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+					if w.Header().Set("X-Amz-Request-Id", "1"); r.Header.Get("Range") != "" {
+						overwrite()
+					}
+					return false
+				})
+				if url[0] == 's' {
+					flags = append(flags, "--credentials", s.awsKeys())
+				}
+				f.Peers[0].Start("get", url, flags...)
+				f.Peers[0].AwaitFailure("written again")
+			})
+		})
+	}
+}
+
+func TestAStoreMayListAnotherTimeThanItServes(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newGateway(f)
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == "/vault/a" {
+				s.serveFile(w, r, s.uploaded, time.Unix(900_003_600, 0))
+			}
+			return r.URL.Path == "/vault/a"
+		})
+		s.start(f.Peers[0], "get").AwaitExit(0)
+	})
+}
+
+func TestAnObjectThatIsPutBackWithItsOldTimeIsReadAgain(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p, friday := newGateway(f), f.Peers[0], Chunks(rewrittenChunks, "friday")
+		s.start(p, "get", "--skip-weak-checksums").AwaitExit(0)
+		s.put("a", friday)
+		s.start(p, "get", "--skip-weak-checksums", "--checksums", s.WriteFile("SUMS", fmt.Appendf(nil, "%x  a\n", sha256.Sum256(friday)))).AwaitExit(0)
+		s.writes.Store(0)
+		s.put("a", s.uploaded)
+		s.start(p, "get", "--skip-weak-checksums")
+		p.AwaitDone()
+	})
+}
+
 func TestANewNodeTakesNoOldBytesFromOneThatHasNotNoticed(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		s, follower := newGateway(f), f.Followers(1)[0]
@@ -155,13 +205,19 @@ func TestMirroredBucketsWithTheirOwnTimesShareAJob(t *testing.T) {
 func TestASealReusesNoHashOfARewrittenObject(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		s, out := newGateway(f), filepath.Join(f.Dir, "seal")
-		for night, want := range []int64{rewrittenChunks * ChunkSize, 0, rewrittenChunks * ChunkSize} {
-			if s.sent.Store(0); night == 2 {
-				s.put("a", s.uploaded)
-			}
-			f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--out", out, "--reuse", out, "--chunk-size", fmt.Sprint(ChunkSize))
-			if got := s.sent.Load(); got != want {
-				f.Errorf("seal %d read %d bytes, not %d", night, got, want)
+		s.intercept(func(w http.ResponseWriter, _ *http.Request) bool {
+			w.Header().Set("X-Amz-Meta-Mtime", "800000000") // which a listing does not show
+			return false
+		})
+		for _, url := range []string{"s3://vault/", "s3://vault/a"} {
+			for night, want := range []int64{rewrittenChunks * ChunkSize, 0, rewrittenChunks * ChunkSize} {
+				if s.sent.Store(0); night == 2 {
+					s.put("a", s.uploaded)
+				}
+				f.Mete("seal", url, "--credentials", s.awsKeys(), "--out", out, "--reuse", out, "--chunk-size", fmt.Sprint(ChunkSize))
+				if got := s.sent.Load(); got != want {
+					f.Errorf("seal %d read %d bytes, not %d", night, got, want)
+				}
 			}
 		}
 	})
@@ -201,5 +257,37 @@ func TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain(t *testing.T) {
 		if sent := s.sent.Load(); sent != 2*rewrittenChunks*ChunkSize { // which the member read
 			f.Errorf("the vault sent %d bytes", sent)
 		}
+	})
+}
+
+func TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest(t *testing.T) {
+	Run(t, 3, func(f *Fleet) {
+		s, late := newGateway(f), f.Peers[2]
+		for _, p := range f.Peers[:2] {
+			s.start(p, "get", "--beta", "0.34", "--patience", "1s")
+		}
+		f.Peers[:2].AwaitDone()
+		s.put("a", s.uploaded)
+		var stranded error
+		if s.start(late, "get", "--beta", "0.34").Await(DoneEvent + `|"mismatch"`); late.Count(`"mismatch"`) > 0 {
+			stranded = errors.New("the late member has another job than those that stay for it")
+		}
+		knownbug.Expect(f.T, "midsync-reupload-strands-member", stranded)
+	})
+}
+
+func TestLeavingOutASealOfABucketCostsNoReads(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p, seal := newGateway(f), f.Peers[0], filepath.Join(f.Dir, "seal")
+		own := filepath.Dir(f.WriteFile("own/a", s.uploaded))
+		f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--from", own, "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize))
+		s.start(p, "get", "--seal", seal).AwaitExit(0)
+		s.sent.Store(0)
+		s.start(p, "get").AwaitExit(0)
+		var broken error
+		if again := s.sent.Load(); again > 0 {
+			broken = fmt.Errorf("%d bytes were read again", again)
+		}
+		knownbug.Expect(f.T, "left-out-seal-rebuys-bucket", broken)
 	})
 }

@@ -48,6 +48,9 @@ func TestARunThatPassesOverARewrittenObjectDoesNotHideIt(t *testing.T) {
 			Run(t, 1, func(f *Fleet) {
 				s, p := newGateway(f), f.Peers[0]
 				s.start(p, "get").AwaitExit(0)
+				if flag == "--checksums" { // or the run with the list would read the object itself
+					s.start(p, "get", flag, s.sumsOfOne()).AwaitExit(0)
+				}
 				if s.put("a", Chunks(rewrittenChunks, "friday")); flag == "--include" {
 					s.stopNarrowerGet(p)
 				} else {

@@ -16,6 +16,7 @@ type Last struct {
 	format    uint32
 	pieceSize int
 	mounts    []string
+	lastWrite uint32
 	files     []dataset.File // in order of name
 	table     []byte
 	starts    []int32 // of each file's hashes in the table, and then its end
@@ -31,7 +32,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts, lastWrite: t.index.LastWrite}
 	at, decode, weigh := t.index.Listing, collectListing, listingWeight
 	if at.Size == 0 {
 		at, decode, weigh = t.index.Records, importRecords, jsonWeight
@@ -109,7 +110,7 @@ func (l *Last) hashesOf(e Entry, pieceSize int) []byte {
 	if l == nil || l.pieceSize != pieceSize {
 		return nil
 	}
-	if i, ok := dataset.Search(l.files, e.Name); ok && e.Size > 0 && l.files[i].Size == e.Size && l.Unchanged(Entry{l.files[i], l.files[i].ModTime}, e) {
+	if i, ok := dataset.Search(l.files, e.Name); ok && e.Size > 0 && l.files[i].Size == e.Size && e.HiddenWrite() <= l.lastWrite && l.Unchanged(Entry{l.files[i], l.files[i].ModTime}, e) {
 		return l.table[l.starts[i]:l.starts[i+1]]
 	}
 	return nil

@@ -11,7 +11,9 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -53,6 +55,7 @@ type Bucket struct {
 	memory      backend.Memory
 	sharedETags atomic.Pointer[map[string]bool] // those that the last listing gave to objects of different sizes
 	pattern     atomic.Pointer[pattern]
+	servedTimes sync.Map // by name, of the objects that are served with another time than they are listed with
 	archived    archivedKeys
 	sized       atomic.Pointer[sizing] // the last object whose parts were asked about
 	lastUploads atomic.Pointer[map[dataset.File]backend.Upload]
@@ -239,12 +242,32 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 	err = rest.CheckRange(f, off, n, rest.ServedVersion(f, quoted(new(h.Get("ETag"))), h), h.Get("Content-Range"), resp.ContentLength)
 	if encoding := h.Get("Content-Encoding"); err == nil && resp.ContentLength < 0 && encoding != "" { // S3 itself always gives a length
 		err = rest.CompressedError(encoding)
+	} else if err == nil {
+		err = s.checkNotRewritten(ctx, f, rest.LastModified(h))
 	}
 	if err != nil {
 		resp.Body.Close()
 		return nil, s.naming(key, err)
 	}
 	return &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}, nil
+}
+
+// checkNotRewritten holds a read to its file's time of writing. A store may serve another time than it lists, so in a tree the listing decides.
+func (s *Bucket) checkNotRewritten(ctx context.Context, f dataset.File, served time.Time) error {
+	moved, times := rest.CheckNotRewritten(f, served), [2]int64{int64(f.Written), served.Unix()}
+	if moved == nil || !s.tree {
+		return moved
+	} else if known, _ := s.servedTimes.Load(f.Name); known == times {
+		return nil
+	}
+	page, err := s.listPage(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: new(s.keyOf(f)), MaxKeys: new(int32(1)), EncodingType: types.EncodingTypeUrl}, false)
+	if err != nil {
+		return fmt.Errorf("asking when it was written: %v", err) // %v, since the read is billed whatever this was
+	} else if len(page.Contents) == 0 || rest.CheckNotRewritten(f, aws.ToTime(page.Contents[0].LastModified)) != nil {
+		return moved
+	}
+	s.servedTimes.Store(f.Name, times)
+	return nil
 }
 
 func (s *Bucket) headObject(ctx context.Context, f dataset.File, sums types.ChecksumMode) (*s3.HeadObjectOutput, error) {
