@@ -32,7 +32,7 @@ func (s *versions) noteAccess(last topAccess) topAccess {
 	}
 	access, err := disk.AccessOf(disk.OS, top, info)
 	if noted, lost := accessNote.Read(s.locked()); lost == nil && s.rejected() != (version{}) { // a rollback opens nothing
-		access.Perm &= noted.Succeeding(noted.Folder, info.Type.IsDir()).Perm | 0o700
+		access = access.Intersect(noted.Succeeding(noted.Folder, info.Type.IsDir()))
 	}
 	if now := (topAccess{access, info.Type.IsDir()}); err == nil && now != last && accessNote.Write(s.locked(), now) == nil {
 		return now

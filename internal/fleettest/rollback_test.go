@@ -115,3 +115,27 @@ func TestWithNoHistoryTheLinksAgeTellsARollbackFromAStopBeforeTheSwitch(t *testi
 		})
 	}
 }
+
+func TestAGroupThatWasShutOutBeforeARollbackStaysOut(t *testing.T) {
+	if os.Chown(t.TempDir(), -1, 5002) != nil {
+		t.Skip("only root may give a folder any group")
+	}
+	t.Parallel()
+	for name, deleted := range map[string]bool{"the bad version stays": false, "it is deleted": true} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				k.Must(os.Chmod(k.link(), 0o750))
+				k.release("B")
+				k.Must(os.Chown(k.link(), -1, 5002))
+				time.Sleep(2 * time.Second) // of the virtual clock, for the agent's next look
+				k.turnTo("A")
+				if k.Await(turnedEvent); deleted {
+					k.deleteRelease("B")
+				}
+				if k.release("C"); k.modeOf("") != 0o700 {
+					k.Errorf("it has mode %v", k.modeOf(""))
+				}
+			})
+		})
+	}
+}

@@ -225,7 +225,7 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 		if lost, ok := p.policy.LostAccess(isFolder); ok && replaced == 0 {
 			want = lost
 		} else if ok { // either it or the other model may have been closed last
-			want.Perm &= lost.Perm | 0o700
+			want = want.Intersect(lost)
 		}
 	}
 	var entry dataset.File
@@ -256,7 +256,7 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 		if shared.Perm &= want.Perm; p.last.out != p.out {
 			shared.Perm &^= disk.AllWrite
 		}
-		sameUsers := have.Owner == want.Owner && have.Group == want.Group && disk.BeyondMode(have.ACL) == disk.BeyondMode(want.ACL)
+		sameUsers := have.Owner == want.Owner && have.SameUsers(want)
 		if sameUsers && fits(shared.Perm, entry) && regained&^shared.Perm == 0 && (shared == have || info.Links == known) {
 			if want = shared; want != have && p.anyOwed && p.last.out != p.out {
 				narrowing := inodeChange{info.ID, fingerprint(have), fingerprint(want)}
@@ -293,12 +293,10 @@ func (p *accessPlan) closeAsRejected(fsys disk.FS, name string, info disk.Info, 
 	if err != nil {
 		return want, owed
 	}
-	most := had.Perm | p.rejectedReceipt.owed(name, old, had) | ^fs.FileMode(0o077)
-	if want.Perm&^most != 0 { // its group and access lists say for whom it was closed
-		had.Perm = want.Perm & most
-		want = had
+	if had.Perm |= p.rejectedReceipt.owed(name, old, had); !want.SameUsers(had) {
+		owed = 0
 	}
-	return want, owed & most
+	return want.Intersect(had), owed & (had.Perm | 0o700)
 }
 
 // handedOn returns the access that an entry would get if the source gave no mode, the bits that
