@@ -6,12 +6,13 @@
 
 **Cause.** The presumed sum of a file of one piece is left to its reader, and a saved file has no reader. It is kin to [recut-publishes-failed-object](bug-recut-publishes-failed-object.md).
 
-**Fix.** A job that takes or resumes such a file from one with no sum records that it owes the check. It makes that before `done`, and records that it has. The debt passes to later jobs, and such a job is not served in place.
+**Fix.** The importer does the reader's part for such a file, before the job begins, and takes none that fails. A job with such files is not served in place. One that is resumed begins again as its own importer if any fails.
 
-**Tried.** To learn this from the note of untouched files, which has each one's last sum. That is not believed on tmpfs or under `--rehash`, and the check still failed on tmpfs.
+**Tried.** To learn which files owe a check from the note of untouched files. That is not believed on tmpfs or under `--rehash`, and the check still failed on tmpfs.
+Then to record the debt, and pay it in mid-job. A model tester found that this failed a fleet with declared liars for good (owed-sum-jams-quorum-fleet): by then the damage had a quorum.
 
-**Cost.** Once, each peer hashes those files, and makes one request for each whose sum the listing lacks. A new job then imports the copy, where it would have served it in place.
+**Cost.** Once, and before it joins its fleet, each peer hashes those files, and makes one request for each whose sum the listing lacks. A new job then imports the copy, where it would have served it in place.
 
-**Left.** By reading, the peer offers the file during the moments before that check, and a newcomer under the crash rule would take it. That was not tried.
+**Left.** A file of several pieces is still judged in mid-job. By reading, damage that a whole quorum has saved there fails the sync. That was not tried.
 
-**Test.** `TestAFileThatWasSavedWithNoSumOwesItsFirstOne` and `TestASumThatIsOwedIsAskedForAndTried`.
+**Test.** `TestAFileThatWasSavedWithNoSumIsHeldToItsFirstOne`.

@@ -27,7 +27,7 @@ func StoredAs(out string, j *job.Job) *job.Job {
 	if err != nil || !past.Published || past.ID == j.ID || !canServe(past, j) || hasUnreadableFile(out, past.Job) {
 		return j
 	}
-	if _, records := Left(past.Job, past.Records); verify.Testify(past.Job, records).Doubts() || GainedSums(j, past.Job) != nil {
+	if _, records := Left(past.Job, past.Records); verify.Testify(past.Job, records).Doubts() || j.GainedSums(past.Job) != nil {
 		return j // the import decides what may be believed of it
 	}
 	if _, err := os.Lstat(state.StagePath(out)); err == nil && len(past.Fickle) > 0 {

@@ -19,6 +19,8 @@ type Policy struct {
 	SealEntries []byte
 	// FormerVersion, if not nil, is as in the vault's traits.
 	FormerVersion func(dataset.File) string
+	// ConfirmSum is needed by an import into a job that has presumed sums.
+	ConfirmSum ConfirmSum
 	// ReadTwice says that one read of the vault is not believed unless a sum or a seal checks it.
 	ReadTwice bool
 	// ReadOnce is the operator's word that one read is believed, whoever made it and however.
@@ -28,3 +30,6 @@ type Policy struct {
 	// HashWasWrong says that a hash which an earlier run was given, and failed, tells nothing against what was saved before it.
 	HashWasWrong bool
 }
+
+// A ConfirmSum asks the vault for the real checksum of a file whose sum is presumed. It may have none.
+type ConfirmSum func(dataset.File) (dataset.Checksum, error)

@@ -7,9 +7,7 @@ import (
 	"testing"
 
 	"mete/internal/dataset"
-	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/protocol"
 	"mete/internal/protocol/step"
 	"mete/internal/source"
 	"mete/internal/store"
@@ -57,38 +55,6 @@ func TestTheCoreIsToldWhichMatchesWereNotComputed(t *testing.T) {
 		got, err := r.disk.sum(step.Hash{To: j.Layout.Pieces()}, make([]byte, len(data)))
 		if must(t, err); got.Sum != c.listed.Sum() || got.Untried != c.untried {
 			t.Errorf("%s: the core is told %+v, want a match with Untried %t", name, got, c.untried)
-		}
-	}
-}
-
-func TestASumThatIsOwedIsAskedForAndTried(t *testing.T) {
-	file := dataset.File{Name: "a", Size: 4, Version: `"1"`, Checksum: dataset.NewChecksum(dataset.VaultMD5, "").WithPresumed(true)}
-	actual := file
-	actual.Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum([]byte("abcd"))))
-	j, err := job.New(job.Spec{Peers: 1, Files: []dataset.File{file}, ChunkSize: 4, Rule: job.Crash, Declaration: job.Declaration{Risk: 0.5}})
-	must(t, err)
-	for data, sound := range map[string]bool{"abcd": true, "abce": false} {
-		r := newRig(t, j, Config{Source: &summingVault{file: actual}}, nil)
-		reopen := func() {
-			_, err := r.depot.Sync()
-			must(t, err)
-			must(t, r.depot.Close())
-			st, recovered, err := store.Open(store.Options{FS: r.fs, Out: "/out", Job: j.ID, Layout: j.Layout})
-			must(t, err)
-			r.depot = depot.New(st, recovered, &protocol.Config{Job: j})
-		}
-		depot.NoteOwed(r.depot.Store, 0)
-		must(t, r.depot.WritePiece(store.Piece{Root: j.Root(0, []byte(data)), Settled: true}, []byte(data)))
-		reopen()
-		matched := !sound
-		r.onStep = func(e step.Event) {
-			if e, ok := e.(step.Hashed); ok && !e.Failed {
-				matched = e.Sum == file.Checksum.Sum()
-			}
-		}
-		r.disk.hash(step.Hash{To: 1})
-		if reopen(); matched != sound || r.depot.Owes(0) == sound {
-			t.Errorf("%s matches: %t; its sum is still owed: %t", data, matched, r.depot.Owes(0))
 		}
 	}
 }

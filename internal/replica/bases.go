@@ -75,10 +75,14 @@ func makeWay(ctx context.Context, out string, j *job.Job, p depot.Policy) (last,
 	} else {
 		err = last.Reclaim(ctx)
 	}
+	damaged := false
+	if err == nil && last.Job.ID == j.ID {
+		damaged, err = last.anyFailsFirstSum(ctx, j, p.ConfirmSum)
+	}
 	switch {
 	case err != nil || last.Job.ID != j.ID:
 		return last, nil, err
-	case last.refuted() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
+	case damaged || last.refuted() || last.outlivesSum(j, p): // it begins again, as the importer of no more than it can prove
 		return last, nil, store.Archive(nil, out, p.Output)
 	case !last.Published():
 		return last, nil, nil
