@@ -10,6 +10,6 @@
 
 **Cost.** A seal that lies beside such data, and was made through such a mount, is stale once. Such a fleet must be upgraded all at once, since the two builds name its job differently.
 
-**A fault of the first fix,** which a model tester found. `mete vault` kept the inode, so no seal could fit both a path and the vault that served it. Both now leave it out. So the vault's readers pay for one night when it is upgraded, unless they have a seal, and no longer for a remount.
+**Still open** (fuse-seal-refused-by-vault, found by a model tester). `mete vault` keeps the inode, so its readers pay for a remount, and no seal beside the data fits both a path and the vault that serves it. We had the vault leave it out too, and undid that. Its readers trust its ETags, so a tester's file that was replaced under the same size and mtime kept its old bytes (`TestAServerOnFUSETellsAReplacedFileByItsInode`).
 
 **Test.** `TestAVersionHasNoInodeThatItsMountMadeUp` and `TestAFileIsKnownByItsFormerVersion`.

@@ -75,3 +75,21 @@ func TestAnAccountWithNoAnonymousReadersIsNoOutage(t *testing.T) {
 		f.Peers[0].AwaitFailure("no anonymous readers")
 	})
 }
+
+func TestATreeThatIsRedirectedWithItsIndexIsNoMirror(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, data := newSite(f, asHTML), Chunks(2, "a")
+		s.put("a", data)
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			if name, ok := strings.CutPrefix(r.URL.Path, "/latest/"); ok {
+				http.Redirect(w, r, "/vault/"+name, http.StatusFound)
+			} else if r.URL.Path == "/vault/a" {
+				s.serveFile(w, r, data, time.Unix(800_000_000, 0)) // which fits no zone
+			} else {
+				return false
+			}
+			return true
+		})
+		f.Peers[0].Start("get", "http://"+VaultHost+"/latest/", "--trust-mtime").AwaitExit(0)
+	})
+}

@@ -58,7 +58,7 @@ func (r *Root) hasChangeTime(path string, st *unix.Stat_t) bool {
 func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 	r.noteChange(time.Unix(st.Ctim.Unix()))
 	f := dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st), ModTime: modTime(st)}
-	if kept, _ := r.devices.Load(st.Dev); kept == unsureInodes {
+	if kept, _ := r.devices.Load(st.Dev); kept == unsureInodes && r.outlastsMounts {
 		f.Version = versionWithoutInode(st)
 	}
 	return f

@@ -27,7 +27,9 @@ func sightingOf(listed, served dataset.File, redirected bool) sighting {
 const hour = 60 // minutes
 
 func (s sighting) fitsAZone() bool {
-	return s.ahead%15 == 0 && s.ahead >= -12*hour && s.ahead <= 14*hour
+	// Few servers are in these zones, and many mirrors are filled so much later.
+	copiedLater := s.redirected && s.ahead < 0 && (s.ahead > -3*hour || s.ahead%hour != 0)
+	return !copiedLater && s.ahead%15 == 0 && s.ahead >= -12*hour && s.ahead <= 14*hour
 }
 
 // zones has, for each offset from UTC, the times that an index is known to show in it, in order.

@@ -23,6 +23,8 @@ func TestAMirrorLagsWhateverTheIndexesZone(t *testing.T) {
 		"half behind, in America":    {led("a", winter, -5*hour), led("old", winter, -5*hour+7)},
 		"half behind by just a zone": {led("a", winter, 0), led("old", winter+1, hour)},
 		"the night that it ends":     {led("a", sunday+2*hour+1, hour), led("b", sunday+2*hour, 2*hour)},
+		"filled a quarter later":     {led("a", winter, -15), led("b", winter, -14)},
+		"filled an hour later":       {led("a", winter, -60), led("b", winter, -59)},
 		"summer time":                {own(winter, hour), led("a", summer, 2*hour)},
 		"an hour behind, in winter":  {own(winter, hour), led("a", 9*day, hour), led("old", 9*day, 2*hour)},
 		"the origin's own odd time":  {own(winter, day), led("a", winter, 0)},
