@@ -6,6 +6,7 @@ import (
 
 	"mete/internal/disk"
 	"mete/internal/state"
+	"mete/internal/store"
 )
 
 // An operator closes a copy with chmod on the version in use, and each new version takes its access from that one.
@@ -56,6 +57,32 @@ func (s *versions) rejectedPath() (path string) {
 		path, _ = state.Locate(s.path(v))
 	}
 	return path
+}
+
+// followRollback records one as soon as it is seen, and its end if the operator has turned the link again.
+func (s *versions) followRollback() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	current := s.current()
+	h, _ := s.history()
+	chosen, known := parseVersion(h.Chosen)
+	if !known || h.Shown[0] == current.String() || gone(s.path(current)) || s.check() != nil {
+		return nil
+	} else if err := s.endRollback(current); err != nil {
+		return err
+	}
+	s.note(current, chosen)
+	return nil
+}
+
+// endRollback closes v wherever the version that was last shown is closed, if the operator had rolled back to that one.
+func (s *versions) endRollback(v version) error {
+	h, _ := s.history()
+	if h.Chosen == "" || h.Shown[0] == h.Chosen || h.Shown[0] == v.String() {
+		return nil
+	}
+	last, _ := parseVersion(h.Shown[0])
+	return store.CloseLike(s.path(v), s.path(last))
 }
 
 // catchUp closes a standby wherever the version in use has been closed since the standby was made.

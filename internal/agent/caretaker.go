@@ -12,11 +12,17 @@ import (
 // run if that has not succeeded. No job may be done for a long time, as during an upload or an outage. It runs until ctx ends.
 func (a *agent) lookAfterCurrent(ctx context.Context) {
 	last, wasGone, hookOwed := a.versions.current(), false, a.Hook != ""
-	access := a.versions.noteAccess(topAccess{})
-	defer func() { a.versions.noteAccess(access) }()
-	for backoff.Sleep(ctx, min(a.Every, checkWhileServing)) == nil {
+	var access topAccess
+	look := func() {
+		if err := a.versions.followRollback(); err != nil {
+			a.Log.Warn("could not close the version in use as the last one was", "err", err)
+		}
 		access = a.versions.noteAccess(access)
-		if a.serving.Load() {
+	}
+	look()
+	defer look()
+	for backoff.Sleep(ctx, min(a.Every, checkWhileServing)) == nil {
+		if look(); a.serving.Load() {
 			wasGone, hookOwed = false, false
 			continue
 		}

@@ -139,3 +139,29 @@ func TestAGroupThatWasShutOutBeforeARollbackStaysOut(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatWasClosedDuringARollbackStaysClosedWhenThatEnds(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(keeper){
+		"the link is removed":     func(k keeper) { k.Must(os.Remove(k.link())) },
+		"the link is turned back": func(k keeper) { k.turnTo("B") },
+		"it is removed while the agent is stopped": func(k keeper) {
+			k.Stop()
+			k.Must(os.Remove(k.link()))
+			k.Agent(k.flags...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				k.release("B")
+				k.turnTo("A")
+				k.Await(turnedEvent)
+				k.Must(os.Chmod(k.link(), 0o700))
+				k.Must(os.Chmod(filepath.Join(k.link(), "db"), 0o600))
+				if end(k); !Until(func() bool { return k.shown() == "B" && (k.modeOf("")|k.modeOf("db"))&0o077 == 0 }) {
+					k.Errorf("it shows %q, with modes %v and %v", k.shown(), k.modeOf(""), k.modeOf("db"))
+				}
+			})
+		})
+	}
+}

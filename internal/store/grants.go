@@ -285,15 +285,10 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 
 // closeAsRejected narrows what handedOn has returned to the entry's access in the rejected copy, but for what that one's source withheld.
 func (p *accessPlan) closeAsRejected(fsys disk.FS, name string, info disk.Info, want disk.Access, owed fs.FileMode) (disk.Access, fs.FileMode) {
-	old, exists, _ := disk.StatIn(fsys, p.rejected, name)
-	if !exists || old.Type != info.Type {
+	had, known := p.rejectedReceipt.allowed(fsys, p.rejected, name, info)
+	if !known {
 		return want, owed
-	}
-	had, err := disk.AccessOf(fsys, disk.Join(p.rejected, name), old)
-	if err != nil {
-		return want, owed
-	}
-	if had.Perm |= p.rejectedReceipt.owed(name, old, had); !want.SameUsers(had) {
+	} else if !want.SameUsers(had) {
 		owed = 0
 	}
 	return want.Intersect(had), owed & (had.Perm | 0o700)

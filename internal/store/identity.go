@@ -24,8 +24,9 @@ func (h home) made(r *receipt, root string) bool {
 	if top.Born != 0 && first != 0 { // an inode that has reused the number is younger than the oldest stamp
 		return top.Born <= first
 	}
-	for name, e := range r.entries.All() { // its age is unknown, so it must hold one of mete's files
-		if info, exists, _ := disk.StatIn(h.fs, root, name); exists && e.Type == 0 && info.ID == e.ID {
+	// Its age is unknown, so it must hold a file that is just as mete left it. Some disks show the mtime, which anyone can set, as the change time.
+	for name, e := range r.entries.All() {
+		if info, exists, _ := disk.StatIn(h.fs, root, name); exists && e.Type == 0 && e.untouched(info, e.Changed == e.Modified) {
 			return true
 		}
 	}

@@ -45,3 +45,29 @@ func TestNewStampsDoNotMakeAFolderOldEnough(t *testing.T) {
 		t.Error("a folder with the copy's number and files has become its copy:", err)
 	}
 }
+
+type birthless struct{ disk.FS }
+
+func (d birthless) Stat(name string) (disk.Info, error) {
+	info, err := d.FS.Stat(name)
+	info.Born = 0
+	return info, err
+}
+
+func TestWithNoTimesOfBirthReusedNumbersProveNothing(t *testing.T) {
+	h := home{fs: birthless{disk.OS}, out: t.TempDir()}
+	if err := cmp.Or(os.WriteFile(h.out+"/data", nil, 0o644), h.fs.SetTime(h.out+"/data", 1)); err != nil {
+		t.Fatal(err)
+	}
+	top, _ := h.fs.Stat(h.out)
+	file, _ := h.fs.Stat(h.out + "/data")
+	r := newReceipt(dataset.Hash{})
+	r.stage = top.ID
+	if r.add("data", entryOf(file)); !h.made(r, h.out) {
+		t.Error("the folder that mete made is not its copy")
+	}
+	file.Changed--
+	if r.add("data", entryOf(file)); h.made(r, h.out) {
+		t.Error("a later folder and file with the same numbers are its copy")
+	}
+}
