@@ -10,7 +10,6 @@
 
 **Cost.** A member that does go on to other data, before a new roster or seal comes, holds its partners for those minutes.
 
-**Left.** If the roster is later still, those that have moved [stay for it](bug-vault-outage-strands-holder.md), and then wait up to ten minutes for the members that have left.
-If they have gone too, as by `--linger`, it waits without end, and names that flag.
+**Left.** If the roster comes only once the others have left, the member waits without end, and names `--linger`.
 
 **Test.** `TestAFinishedMemberThatGetsTheNewRosterLateStillExits` in internal/fleettest, which failed before. Its twin with a delay of twelve minutes is expected to fail.

@@ -7,6 +7,6 @@
 **Cause.** It hung up on calls about the new job, and 30 s of that count as gone. A node that has gone on to other data does the same, and must hold nobody.
 
 **Fix.** The holder's own calls tell the two apart, since they name the job that the others have left. A node now remembers its earlier jobs of this version,
-and stays for 30 s after each such call. That covers followers too, for an hour at most where they may lie. Calls in the first 15 s do not count, so an ordinary move costs nothing.
+and stays for 30 s after each such call. That covers followers too. It [ends after ten minutes](bug-old-roster-follower-holds-fleet.md), so a longer outage still leaves the holder behind. Calls in the first 15 s do not count, so an ordinary move costs nothing.
 
-**Test.** `TestAHolderThatCannotSeeALateSealYetIsWaitedFor` in internal/fleettest, which failed before.
+**Test.** `TestAHolderThatCannotSeeALateSealYetIsWaitedFor` in internal/fleettest, which failed before. Its twin with an outage of eleven minutes is expected to fail.

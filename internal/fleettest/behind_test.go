@@ -13,27 +13,44 @@ import (
 
 // These tests are about nodes that move to a new seal or roster later than their fleet.
 
+// hideSeal keeps a late seal from the first of some nodes for a while.
+func hideSeal(f *Fleet, outage time.Duration) Peers {
+	f.Vault.Put("a", Chunks(churnChunks, "a"))
+	nodes, flags := f.Joiners(5), []string{"--members", "4"}
+	behind, rest, newcomer := nodes[0], nodes[1:4], nodes[4]
+	behind.Get(append(flags, slowly...)...)
+	rest.Get(flags...)
+	rest.AwaitDone()
+	f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
+		if reader, _, _ := r.BasicAuth(); reader == behind.Name {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			vault.ServeHTTP(w, r)
+		}
+	})
+	publishSeal(f, 4)
+	newcomer.Get(flags...)
+	time.Sleep(outage)
+	f.Vault.Intercept(nil)
+	return nodes
+}
+
 func TestAHolderThatCannotSeeALateSealYetIsWaitedFor(t *testing.T) {
 	Run(t, 0, func(f *Fleet) {
-		f.Vault.Put("a", Chunks(churnChunks, "a"))
-		nodes, flags := f.Joiners(5), []string{"--members", "4"}
-		behind, rest, newcomer := nodes[0], nodes[1:4], nodes[4]
-		behind.Get(append(flags, slowly...)...)
-		rest.Get(flags...)
-		rest.AwaitDone()
-		f.Vault.Intercept(func(w http.ResponseWriter, r *http.Request, vault http.Handler) {
-			if reader, _, _ := r.BasicAuth(); reader == behind.Name {
-				w.WriteHeader(http.StatusServiceUnavailable)
-			} else {
-				vault.ServeHTTP(w, r)
-			}
-		})
-		publishSeal(f, 4)
-		newcomer.Get(flags...)
-		time.Sleep(2 * time.Minute)
-		f.Vault.Intercept(nil)
+		nodes := hideSeal(f, 2*time.Minute)
 		nodes.AwaitDone()
 		nodes.AwaitExit(0)
+	})
+}
+
+func TestAHolderThatCannotSeeALateSealForLongFinishes(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		var broken error
+		if behind := hideSeal(f, 11*time.Minute)[0]; !Until(func() bool { return behind.Count(DoneEvent) > 0 }) {
+			broken = errors.New("the others have left without it")
+			behind.Await(`"waiting".*--overdraft`)
+		}
+		knownbug.Expect(f, "vault-outage-strands-holder", broken)
 	})
 }
 
@@ -120,5 +137,22 @@ func TestTheLastMemberStaysForItsPartnersOfTheOldRoster(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		last.Get()
 		append(Peers{added}, f.Peers...).AwaitExit(0)
+	})
+}
+
+func TestAFollowerThatNeverGetsTheNewRosterHoldsNobodyForLong(t *testing.T) {
+	withFourPeers(t, func(f *Fleet, early Peers, late *Peer) {
+		follower := f.Followers(1)[0]
+		old, err := os.ReadFile(fleet.RosterPath(f.Dir))
+		f.Must(err)
+		early.Get()
+		early.AwaitDone()
+		addMember(f).Get().Await(DoneEvent)
+		follower.Get("--fleet", f.WriteFile("old.json", old))
+		time.Sleep(30 * time.Second)
+		late.Get()
+		time.Sleep(10 * time.Minute)
+		early.AwaitExit(0)
+		early.Await("stays for a node that still works under the last roster or seal")
 	})
 }

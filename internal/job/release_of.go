@@ -14,3 +14,10 @@ var releaseWords = regexp.MustCompile(` (rule|version)=\w+`)
 func ReleaseOf(about string) dataset.Hash {
 	return sha256.Sum256([]byte(strings.Join(releaseWords.FindAllString(about, 2), "")))
 }
+
+var pathWord = regexp.MustCompile(` path=\w+`)
+
+// SamePaths reports whether two jobs' descriptions are of the same files in the vault, in any versions.
+func SamePaths(about, other string) bool {
+	return pathWord.FindString(about) == pathWord.FindString(other)
+}

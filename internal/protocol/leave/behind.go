@@ -16,7 +16,7 @@ const movingTime = goneAfter / 2
 // hearBehind follows every event.
 func (l *Leaver) hearBehind(event step.Event) {
 	e, ok := event.(step.Received)
-	if !ok || len(l.debts.Jobs) == 0 || l.now < movingTime {
+	if !ok || len(l.debts.Jobs) == 0 || l.now < movingTime || l.now > absentAfter { // it may never follow
 		return
 	}
 	var about dataset.Hash

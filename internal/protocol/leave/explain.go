@@ -50,6 +50,9 @@ func (l *Leaver) reason() string {
 	if addresses := l.seated.awaited(); len(addresses) > 0 {
 		causes = append(causes, list(addresses)+" (seen as a member, and not known to have finished)")
 	}
+	if len(causes) == 0 && l.now < l.behindUntil {
+		causes = []string{"a node that still works under the last roster or seal (give every node the same fleet.json)"}
+	}
 	if len(causes) == 0 {
 		if !l.Serving() && !l.servesFollowers() {
 			return ""
