@@ -9,4 +9,5 @@
 **Fix.** The holder's own calls tell the two apart, since they name the job that the others have left. A node now remembers its earlier jobs of this version,
 and stays for 30 s after each such call. That covers followers too. It [ends after ten minutes](bug-old-roster-follower-holds-fleet.md), so a longer outage still leaves the holder behind. Calls in the first 15 s do not count, so an ordinary move costs nothing.
 
-**Test.** `TestAHolderThatCannotSeeALateSealYetIsWaitedFor` in internal/fleettest, which failed before. Its twin with an outage of eleven minutes is expected to fail.
+**Test.** `TestAHolderThatCannotSeeALateSealYetIsWaitedFor` in internal/fleettest, which failed before.
+An outage of fifteen minutes stranded the holder in 8 runs of 16. Why the rest finished was not traced, so that case has no marked test.

@@ -43,17 +43,6 @@ func TestAHolderThatCannotSeeALateSealYetIsWaitedFor(t *testing.T) {
 	})
 }
 
-func TestAHolderThatCannotSeeALateSealForLongFinishes(t *testing.T) {
-	Run(t, 0, func(f *Fleet) {
-		var broken error
-		if behind := hideSeal(f, 11*time.Minute)[0]; !Until(func() bool { return behind.Count(DoneEvent) > 0 }) {
-			broken = errors.New("the others have left without it")
-			behind.Await(`"waiting".*--overdraft`)
-		}
-		knownbug.Expect(f, "vault-outage-strands-holder", broken)
-	})
-}
-
 func TestAnEarlierStrangerHidesNoLateSeal(t *testing.T) {
 	Run(t, 0, func(f *Fleet) {
 		f.Vault.Put("a", Chunks(100, "a"))
