@@ -165,3 +165,42 @@ func TestAHostThatIsLostBeforeItHoldsItsCopyIsLaunchedAgain(t *testing.T) {
 	p.exits(t, 0)
 	p.await(t, "(?s)trying it again.*at work", 1)
 }
+
+func TestStageGoesOnOnceTheSealedDataIsBack(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(oneFile){
+		"it was away": func(f oneFile) { check(f, os.Remove(filepath.Join(f.dir, "vault/data"))) },
+		"it was wrong": func(f oneFile) {
+			replaceFile(f, filepath.Join(f.dir, "vault"), "data", randomBytes("wrong", len(f.data)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := serveOneFile(t)
+			spawn(t, f.dir, "seal", "seal", "--from", "vault/data", "--out", "pin", "--chunk-size", "1000", "--peers", "3").exits(t, 0)
+			seals := startVault(t, filepath.Join(f.dir, "pin"), vault.Config{}, nil)
+			t.Cleanup(seals.stop)
+			f.vault.holdAfter(0)
+			p := f.stage("--seal", seals.url("all"), "--hosts", "127.0.0.1")
+			p.await(t, `"event":"start"`, 1)
+			spoil(f)
+			f.vault.resume()
+			p.await(t, "waiting for the upload to end", 1)
+			replaceFile(t, filepath.Join(f.dir, "vault"), "data", f.data)
+			p.exits(t, 0)
+			f.isOn(1)
+		})
+	}
+}
+
+func TestALateHostWaitsWithTheRestForAFolderThatIsBeingReplaced(t *testing.T) {
+	f := serveOneFile(t)
+	f.write("127.0.0.2.sh", "! mkdir refused || exit 255; until [ -e gone ]; do sleep 0.1; done")
+	f.write("fake ssh", fakeSSH)
+	p := f.start("stage", "stage", "./vault/", "--out", "copy", "--hosts", "127.0.0.[1-2]", "--launcher", "sh 'fake ssh'")
+	p.await(t, saysDone, 1)
+	check(t, os.Rename(filepath.Join(f.dir, "vault"), filepath.Join(f.dir, "gone")))
+	p.await(t, "waiting for the upload to end", 2)
+	check(t, os.Rename(filepath.Join(f.dir, "gone"), filepath.Join(f.dir, "vault")))
+	p.exits(t, 0)
+	f.isAt("127.0.0.2/copy/data")
+}

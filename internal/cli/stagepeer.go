@@ -66,7 +66,7 @@ func workOn(ctx context.Context, a stage.Assignment) stage.End {
 // A stagedGet is one 'mete get' on a host.
 type stagedGet struct {
 	stage.Assignment
-	job atomic.Pointer[resolve.Resolved] // the last that it has begun
+	job atomic.Pointer[stagedJob] // the last that it has begun
 }
 
 // run also returns the error behind the End.
@@ -81,16 +81,18 @@ func (s *stagedGet) run(ctx context.Context) (stage.End, error) {
 	}
 	end, began := stage.End{Cause: stage.Failed, Reason: files.explain(err).Error()}, s.job.Load() != nil
 	switch changed := errors.Is(err, source.ErrChanged) || began && (isHalfUploaded(err) || errors.Is(err, source.ErrNotFound)); {
-	case changed && began && resolve.IsURL(g.seal) && !s.awaitManifest(ctx, end.Reason): // another round would pay to fail the same seal
+	case changed && began && err != errRepublished && resolve.IsURL(g.seal) && !s.awaitPublisher(ctx, end.Reason): // another round would pay to fail the same seal
 	case changed:
 		end.Cause = stage.Changed
+	case !began && s.Resumed && !s.Moved && isDoubtful(err):
+		end.Cause = stage.Absent
 	case isUsage(err):
 		end.Cause = stage.Misused
 	}
 	return end, err
 }
 
-var errManifestRenewed = fmt.Errorf("%w, and has a new manifest", source.ErrChanged)
+var errRepublished = fmt.Errorf("%w since it failed its manifest", source.ErrChanged)
 
 func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 	var waiting sync.WaitGroup
@@ -105,8 +107,8 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 		}
 		failed := s.job.Load()
 		waiting.Go(func() { // the data fails its manifest, and the peer serves on meanwhile
-			if s.awaitManifest(ctx, e.Reason) {
-				stop(errManifestRenewed)
+			if s.awaitPublisher(ctx, e.Reason) {
+				stop(errRepublished)
 			} else if ctx.Err() == nil && s.job.Load() == failed {
 				s.Report(e)
 			}
@@ -121,15 +123,18 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 	system := systemOf(ctx)
 	system.Stderr = s.Assignment
 	err := g.get(context.WithValue(ctx, systemKey{}, system), s.URL, func(cfg *node.Config) error {
-		s.job.Store(new(cfg.Resolved))
+		j := &stagedJob{Source: cfg.Source, resolved: cfg.Resolved, out: cfg.Out}
+		if s.job.Store(j); resolve.IsURL(g.seal) {
+			cfg.Source = j
+		}
 		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
 		return nil
 	})
 	if errors.As(err, new(node.MismatchError)) { // the peer ends once the others know
 		waiting.Wait()
 	}
-	if context.Cause(ctx) == errManifestRenewed {
-		return errManifestRenewed
+	if context.Cause(ctx) == errRepublished {
+		return errRepublished
 	}
 	return err
 }

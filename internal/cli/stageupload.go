@@ -6,11 +6,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"mete/internal/backoff"
+	"mete/internal/dataset"
 	"mete/internal/event"
 	"mete/internal/resolve"
+	"mete/internal/runner"
 	"mete/internal/source"
 	"mete/internal/stage"
 )
@@ -18,14 +22,19 @@ import (
 // doubtfulWait bounds the wait for what may as well be a lasting mistake: data that is gone, or that fails its manifest.
 const doubtfulWait = 15 * time.Minute
 
+const longestUploadPause = 30 * time.Second
+
 func isHalfUploaded(err error) bool {
 	return errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady)
 }
 
+func isDoubtful(err error) bool {
+	return errors.Is(err, source.ErrNotFound) || errors.Is(err, source.ErrChanged) || errors.Is(err, resolve.ErrUnfitChecksums)
+}
+
 // mayBeUploading reports whether a host that could begin no job should try again.
 func mayBeUploading(r stage.Round, err error, waited time.Duration) bool {
-	doubtful := errors.Is(err, source.ErrNotFound) || errors.Is(err, source.ErrChanged) || errors.Is(err, resolve.ErrUnfitChecksums)
-	return r.Resumed && isHalfUploaded(err) || r.Moved && doubtful && waited < doubtfulWait
+	return r.Resumed && isHalfUploaded(err) || r.Moved && isDoubtful(err) && waited < doubtfulWait
 }
 
 func sayUploading(a stage.Assignment, why string) {
@@ -34,21 +43,57 @@ func sayUploading(a stage.Assignment, why string) {
 }
 
 func pauseForUpload(ctx context.Context, try int) error {
-	return backoff.Sleep(ctx, backoff.Doubled(time.Second, 30*time.Second, try))
+	return backoff.Sleep(ctx, backoff.Doubled(time.Second, longestUploadPause, try))
 }
 
-// awaitManifest reports whether the job's manifest is replaced within doubtfulWait. It reads none of the data.
-func (s *stagedGet) awaitManifest(ctx context.Context, why string) bool {
+// A stagedJob is a job that a host has begun. As its source, it notes which file the vault has failed to serve.
+type stagedJob struct {
+	source.Source
+	resolved resolve.Resolved
+	out      string
+	unserved atomic.Pointer[dataset.File]
+}
+
+func (j *stagedJob) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
+	answer, err := j.Source.Open(ctx, f, off, n)
+	if isDoubtful(err) {
+		j.unserved.Store(&f)
+	}
+	return answer, err
+}
+
+func (j *stagedJob) servedAgain(ctx context.Context) bool {
+	f := j.unserved.Load()
+	if f == nil {
+		return false
+	}
+	served, _ := resolve.Serves(ctx, j.Source, *f)
+	return served
+}
+
+// awaitPublisher reports whether the job's manifest, or the file that has failed it, is replaced within doubtfulWait. It reads none of the data.
+func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
+	var watching sync.WaitGroup
+	defer watching.Wait()
 	ctx, cancel := context.WithTimeout(ctx, doubtfulWait)
 	defer cancel()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	upload := runner.Upload{Source: s.job.Load().Source, Gap: 3 * time.Second}
+	if wrong := upload.Snapshot(ctx, s.job.Load().out); wrong != nil {
+		watching.Go(func() {
+			upload.AwaitChange(ctx, wrong, longestUploadPause)
+			stop(errRepublished)
+		})
+	}
 	for try := 0; ; try++ {
-		if s.job.Load().ManifestRenewed(ctx) {
+		if j := s.job.Load(); j.resolved.ManifestRenewed(ctx) || j.servedAgain(ctx) {
 			return true
 		} else if try == 0 && ctx.Err() == nil {
 			sayUploading(s.Assignment, why)
 		}
 		if pauseForUpload(ctx, try) != nil {
-			return false
+			return context.Cause(ctx) == errRepublished
 		}
 	}
 }

@@ -130,6 +130,7 @@ type Cause string
 const (
 	Stopped Cause = "stopped" // the copy is done and intact
 	Changed Cause = "changed" // the vault has another version now
+	Absent  Cause = "absent"  // an earlier round found the data, and this peer does not
 	Misused Cause = "misused" // the flags are wrong
 	Failed  Cause = "failed"
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,6 +51,7 @@ type host struct {
 
 	round      int // the last that it was given
 	job        Job
+	hadJob     bool // in any round
 	digest     string
 	held, size int64
 	hold       hold
@@ -91,7 +93,7 @@ func (c *coordinator) apply(u update, stopping bool) {
 			h.note(*u.Event)
 		}
 	case u.Job != nil && current:
-		h.job, h.digest, h.phase, c.begun = *u.Job, "", working, true
+		h.job, h.digest, h.phase, h.hadJob, c.begun = *u.Job, "", working, true, true
 	case u.Stand != nil && current && !u.Stand.Repairing && h.digest != "": // it has said done of this job
 		h.phase, h.end = done, End{}
 	case u.Stand != nil && current && (h.phase != done || !stopping):
@@ -101,8 +103,10 @@ func (c *coordinator) apply(u update, stopping bool) {
 		}
 	case u.End == nil || !current && u.Round != 0:
 	case stopping && (h.phase != done || u.End.Cause == Stopped): // as it was told to
-	case !stopping && current && c.splits < maxSplits && (u.End.Cause == Changed || u.End.Cause == Stopped):
+	case !stopping && current && c.splits < maxSplits && (u.End.Cause == Changed || u.End.Cause == Stopped || u.End.Cause == Absent && h.hadJob):
 		c.outdated = fmt.Sprintf("%s stopped: %s", h.Name, cmp.Or(u.End.Reason, "its copy is no longer the vault's version"))
+	case current && u.End.Cause == Absent: // see failAbsent
+		h.phase, h.end = stalled, *u.End
 	default:
 		c.fail(h, *u.End)
 	}
@@ -203,6 +207,18 @@ func (c *coordinator) fail(h *host, end End) {
 	c.Event(h.Name, event.Event{Event: event.Failed, Reason: end.Reason})
 }
 
+// failAbsent fails the hosts that have never found the data, once no other can still say that it has vanished for all.
+func (c *coordinator) failAbsent() {
+	if slices.ContainsFunc(c.hosts, func(h *host) bool { return h.phase == working && h.hadJob && h.job.ID == "" }) {
+		return
+	}
+	for _, h := range c.hosts {
+		if h.phase == stalled && h.end.Cause == Absent {
+			c.fail(h, h.end)
+		}
+	}
+}
+
 // failSplit fails the members that are picked.
 func (c *coordinator) failSplit(why string, picked func(*host) bool) {
 	for _, h := range c.hosts {
@@ -242,6 +258,7 @@ func (c *coordinator) advance(now time.Time) (over bool) {
 		c.outvote(why, func(h *host) string { return h.job.ID })
 		c.outvote(why, func(h *host) string { return h.digest })
 	}
+	c.failAbsent()
 	n := c.census()
 	// To begin among a few would have each of them read much. So those that are on their way are waited for, until half have come.
 	gathered := n.running >= n.in[launching]+n.returning && (n.in[launching] == 0 || now.Sub(c.lastReady) >= c.Patience)
