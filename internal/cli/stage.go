@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"mete/internal/resolve"
 	"mete/internal/stage"
 )
 
@@ -111,6 +112,7 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	} else if cfg.Hosts = hosts; !ownLauncher {
 		cfg.Launcher = srun
 	}
+	cfg.Piecemeal = s.seesUploadsPiecemeal()
 	cfg.MayLie, cfg.Tolerated = s.faults == "byzantine", int(s.beta*float64(len(cfg.Hosts))+1e-9)
 	if cfg.Task, err = s.task(ctx, rawURL); err != nil {
 		return err
@@ -152,6 +154,9 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	}
 	return err
 }
+
+// seesUploadsPiecemeal reports whether jobs follow the listing, though a publisher's checksums say what a release is.
+func (g *getFlags) seesUploadsPiecemeal() bool { return resolve.IsURL(g.checksums) && g.seal == "" }
 
 // stagedCommand returns a function that runs a command to its end, or nil if there is none. The end of ctx sends it SIGTERM.
 func stagedCommand(ctx context.Context, words []string) (func() error, error) {

@@ -83,7 +83,9 @@ func (s *stagedGet) run(ctx context.Context) (stage.End, error) {
 	switch changed := errors.Is(err, source.ErrChanged) || began && (isHalfUploaded(err) || errors.Is(err, source.ErrNotFound)); {
 	case changed && began && err != errRepublished && resolve.IsURL(g.seal) && !s.awaitPublisher(ctx, end.Reason): // another round would pay to fail the same seal
 	case changed:
-		end.Cause = stage.Changed
+		if end.Cause = stage.Changed; s.Moved && g.seesUploadsPiecemeal() {
+			_ = pauseForUpload(ctx, s.Number-2) // the second round is the first that can be Moved
+		}
 	case !began && s.Resumed && !s.Moved && isDoubtful(err):
 		end.Cause = stage.Absent
 	case isUsage(err):

@@ -23,6 +23,13 @@ import (
 // maxSplits is how often the hosts begin again because they differ about the data. After that, those in the minority fail.
 const maxSplits = 2
 
+// maxPiecemealSplits takes its place under Config.Piecemeal. The hosts' pauses stretch that many over a quarter of an hour.
+const maxPiecemealSplits = 35
+
+func (c *coordinator) maySplit() bool {
+	return c.splits < maxSplits || c.Piecemeal && c.splits < maxPiecemealSplits
+}
+
 // A phase is where a host stands.
 type phase int
 
@@ -103,7 +110,7 @@ func (c *coordinator) apply(u update, stopping bool) {
 		}
 	case u.End == nil || !current && u.Round != 0:
 	case stopping && (h.phase != done || u.End.Cause == Stopped): // as it was told to
-	case !stopping && current && c.splits < maxSplits && (u.End.Cause == Changed || u.End.Cause == Stopped || u.End.Cause == Absent && h.hadJob):
+	case !stopping && current && c.maySplit() && (u.End.Cause == Changed || u.End.Cause == Stopped || u.End.Cause == Absent && h.hadJob):
 		c.outdated = fmt.Sprintf("%s stopped: %s", h.Name, cmp.Or(u.End.Reason, "its copy is no longer the vault's version"))
 	case current && u.End.Cause == Absent: // see failAbsent
 		h.phase, h.end = stalled, *u.End
@@ -250,7 +257,7 @@ func (c *coordinator) outvote(why string, answer func(*host) string) {
 
 // advance begins a round if one is due, and reports whether the run is over.
 func (c *coordinator) advance(now time.Time) (over bool) {
-	if why := c.split(); why != "" && c.splits < maxSplits {
+	if why := c.split(); why != "" && c.maySplit() {
 		c.splits++
 		c.Log.Warn("the hosts have found different versions of the data; they all look again", "how", why)
 		c.beginRound()

@@ -39,6 +39,8 @@ type Config struct {
 	Task     Task
 	Port     int  // on every host; 0 lets each take any
 	OwnSeed  bool // the Task has a seed, so none is drawn
+	// Piecemeal says that each file of one upload can end a round, and that a manifest will show when that is whole.
+	Piecemeal bool
 	// Patience is how long the first round waits for one more host to be ready.
 	Patience time.Duration
 	// MayLie says that some hosts may lie. The roster then never shrinks, so the
