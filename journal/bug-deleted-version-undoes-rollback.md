@@ -9,7 +9,6 @@ ETag, the agent fetched that release again and switched to it.
 
 **Fix.** The agent's history has its digest too.
 
-**Cost.** With those records gone, a release that differs only in modes or links counts as the rejected one. The agent
-says so, and removing `current` switches to it.
+**Cost.** By the digest alone, [a mended link passed for the rejected release](bug-mended-release-passes-for-rejected.md).
 
 **Test.** `TestARollbackOutlastsTheDeletionOfTheBadVersion`.

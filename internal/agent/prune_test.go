@@ -65,7 +65,7 @@ func TestAReturningReleaseIsNeverShownFromAFolderThatIsBeingPruned(t *testing.T)
 		h, shown := &hook{versions: s, pinned: kept, log: slog.Default()}, version{}
 		choose := func(now bool) {
 			if now {
-				shown, err = s.finish(t.Context(), working, version{}, s.digest(t.Context(), kept), h)
+				shown, err = s.finish(t.Context(), working, version{}, s.digest(t.Context(), kept), store.Policy{}, h)
 				must(err)
 			}
 		}

@@ -165,3 +165,18 @@ func TestWhatWasClosedDuringARollbackStaysClosedWhenThatEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestAReleaseThatMendsOnlyALinkOfADeletedVersionEndsTheRollback(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		k.release("B")
+		k.Stop()
+		k.turnTo("A")
+		folders, _ := k.kept()
+		k.Must(os.RemoveAll(folders[1]))
+		k.Must(os.RemoveAll(state.Dir(folders[1])))
+		k.Must(os.Symlink("db", filepath.Join(k.Dir, DataName, "latest")))
+		if k.Agent(k.flags...).Await(turnedEvent + "|" + switchedEvent); k.shown() != "B" {
+			k.Errorf("it shows %q", k.shown())
+		}
+	})
+}

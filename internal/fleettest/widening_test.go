@@ -50,3 +50,24 @@ func TestAChmodThatChangesNoBitStandsBelowTheTop(t *testing.T) {
 	})
 	knownbug.Expect(t, "idle-chmod-goes-unseen", broken)
 }
+
+func TestAnAgentFollowsModesThatAreNoPartOfItsJob(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		k := keeper{Fleet: f, Peer: f.Peers[0]}
+		for _, c := range []struct {
+			text, name string
+			mode       fs.FileMode
+		}{{"A", "s", 0o700}, {"B", "s", 0o755}, {"", "s", 0o700}, {"", "s", 0o755}, {"", "s/db", 0o600}, {"", "s/db", 0o700}} {
+			if c.text != "" {
+				f.Vault.Put("s/db", []byte(c.text))
+				k.flags = []string{"--hard-links=false", "--settle", "0s", "--files-from-checksums",
+					"--checksums", f.WriteFile("sums", fmt.Appendf(nil, "%x  s/db\n", sha256.Sum256([]byte(c.text))))}
+			}
+			f.Must(os.Chmod(filepath.Join(f.Dir, DataName, c.name), c.mode))
+			k.Agent(k.flags...).Await(switchedEvent)
+			if k.Stop(); k.modeOf(c.name)|0o200 != c.mode {
+				f.Errorf("%s has mode %v, and not %v", c.name, k.modeOf(c.name), c.mode)
+			}
+		}
+	})
+}
