@@ -47,5 +47,7 @@ func free(port int) bool {
 		return false
 	}
 	defer syscall.Close(socket)
+	// Go forks once without that lock, to see whether it has pidfds. With this option, that child's copy keeps no server out.
+	defer syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
 	return syscall.Bind(socket, &syscall.SockaddrInet4{Addr: loopback, Port: port}) == nil
 }
