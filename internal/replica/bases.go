@@ -133,7 +133,7 @@ func reclaimLast(ctx context.Context, out string, finished bool) error {
 		return nil
 	}
 	bases, err := before(out)
-	if err == nil && (finished || !slices.ContainsFunc(bases, (*Replica).Published)) && exists(out) && exists(state.StagePath(out)) {
+	if err == nil && (finished || !slices.ContainsFunc(bases, (*Replica).Published)) && exists(out) {
 		var own *Replica
 		if own, err = Find(out); own != nil {
 			bases = append(bases, own)
