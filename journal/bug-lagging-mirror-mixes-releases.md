@@ -24,7 +24,8 @@ summer time, unless a file of the same hour shows otherwise. A redirect to the s
 **Cost.** East of UTC, a sound mirror that keeps no times is refused if the server answers for no file itself.
 So is a stub that is redirected to an older file, which looks just like a lagging mirror. A model tester found that, and
 two more false refusals, which are mended. A short delay in filling a mirror passed for a zone. And a tree that was
-redirected with its index counted as a mirror (`TestATreeThatIsRedirectedWithItsIndexIsNoMirror`).
+redirected with its index counted as a mirror (`TestATreeThatIsRedirectedWithItsIndexIsNoMirror`). That mend at first ignored the host, and so
+let a lagging mirror pass (`TestALinkToTheLatestTreeHidesNoLaggingMirror`).
 
 **What no time shows.** Python's index has none. A lag of under a minute is not seen, nor one that looks just like a zone
 or like summer time. Nor, west of UTC and with nothing to show the zone, is a lag of less than that zone's offset.

@@ -10,4 +10,11 @@
 another time than it serves. So a repeated upload in mid-sync stops a `get` too. An overwrite that begins after the last
 answer has begun is still not seen.
 
+A model tester got past that with a listing that lagged (lagging-listing-excuses-overwrite). A peer that is served two
+times for one object now stops, whatever is listed (`TestAListingThatLagsExcusesNoOverwrite`). Such a listing still
+excuses a peer whose first read comes after the overwrite.
+
 **Tests,** in internal/fleettest: `TestAnObjectThatIsRewrittenInMidSyncIsNotBlended` and `TestAStoreMayListAnotherTimeThanItServes`.
+
+**Kin.** Two writes in one second have one time, so a `get` between them kept the first for good. A look now outlasts the
+second in which an object was written, as for placeholder ETags (`TestAnObjectIsNotReadInTheSecondOfItsWriting`).

@@ -30,7 +30,12 @@ different jobs, wait, and say why. dea0d410 let them work together. We took that
 Where the store's hashes of parts serve as a seal, old pieces still matched them, and the peers said done. The importer
 now passes over such an object (`TestAStoresOwnHashesDoNotHideARewrittenObject`).
 
-A model tester found two more costs, which are open, and which dea0d410 does not have:
+A model tester found that a seal, which takes the times out of the version, made the same data look new. That started a
+fresh count of reads (added-seal-resets-max-reads), and an agent waited for its `--hours` (late-seal-defers-begun-sync).
+Both now go by the ETags unless a time has moved: `TestOnlyATimeOfWritingThatIsKnownToHaveMovedEndsTheCount` and
+`TestAnAgentKnowsItsVersionOfABucketUnderALateSeal`.
+
+The tester found two more costs, which are open, and which dea0d410 does not have:
 
 - **midsync-reupload-strands-member.** The same bytes, uploaded in mid-sync, now act as any new release does. A member that
   starts after them has another job than those that stay for it (`TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`).

@@ -64,7 +64,8 @@ func SameData(a, b []dataset.File) bool {
 func MayBeSameData(a, b []dataset.File, recut bool) bool {
 	same := func(f, g dataset.File) bool {
 		one, other := seal.NamedVersion(f), seal.NamedVersion(g)
-		return f.Same(g) || f.Size == g.Size && (one != other || one && recut)
+		untimed := (f.Written == 0 || g.Written == 0) && f.SameByETag(g) // a seal has no times of writing
+		return f.Same(g) || untimed || f.Size == g.Size && (one != other || one && recut)
 	}
 	return listsAll(a, b, same) && listsAll(b, a, same)
 }

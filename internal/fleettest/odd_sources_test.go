@@ -93,3 +93,27 @@ func TestATreeThatIsRedirectedWithItsIndexIsNoMirror(t *testing.T) {
 		f.Peers[0].Start("get", "http://"+VaultHost+"/latest/", "--trust-mtime").AwaitExit(0)
 	})
 }
+
+func TestALinkToTheLatestTreeHidesNoLaggingMirror(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		const host = "127.0.0.9"
+		s := newSite(f, asHTML)
+		s.put("a", Chunks(2, "new"))
+		listener, err := f.Net.Machine(host).Listen(host + ":80")
+		f.Must(err)
+		mirror := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			s.serveFile(w, r, Chunks(2, "old"), time.Unix(800_000_000, 0))
+		})}
+		go mirror.Serve(listener)
+		defer mirror.Close()
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			to := map[string]string{"/latest/": "/vault/", "/latest/a": "http://" + host + "/vault/a"}[r.URL.Path]
+			if to != "" {
+				http.Redirect(w, r, to, http.StatusFound)
+			}
+			return to != ""
+		})
+		f.Peers[0].Start("get", "http://"+VaultHost+"/latest/", "--trust-mtime")
+		f.Peers[0].AwaitFailure("redirected to an older file")
+	})
+}

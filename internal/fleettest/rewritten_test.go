@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -290,4 +292,75 @@ func TestLeavingOutASealOfABucketCostsNoReads(t *testing.T) {
 		}
 		knownbug.Expect(f.T, "left-out-seal-rebuys-bucket", broken)
 	})
+}
+
+func TestAListingThatLagsExcusesNoOverwrite(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, reads := newGateway(f), new(atomic.Int64)
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			overwritten := r.Header.Get("Range") != "" && reads.Add(1) > 1
+			if overwritten {
+				s.serveFile(w, r, Chunks(rewrittenChunks, "friday"), time.Unix(900_003_600, 0))
+			}
+			return overwritten
+		})
+		s.start(f.Peers[0], "get", "--skip-weak-checksums")
+		f.Peers[0].AwaitFailure("written again")
+	})
+}
+
+func TestAnAgentKnowsItsVersionOfABucketUnderALateSeal(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newGateway(f), f.Peers[0]
+		s.start(p, "agent", "--settle", "1s")
+		p.AwaitCurrent()
+		p.Stop()
+		f.Mete("seal", "s3://vault/", "--credentials", s.awsKeys(), "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize))
+		later := time.Now().UTC().Add(12 * time.Hour)
+		s.start(p, "agent", "--hours", later.Format("15:04-")+later.Add(time.Hour).Format("15:04")).Await(DoneEvent)
+	})
+}
+
+func TestASealSeesAnOverwriteWithAnOlderTime(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, out := newGateway(f), filepath.Join(f.Dir, "seal")
+		s.intercept(func(w http.ResponseWriter, _ *http.Request) bool {
+			w.Header().Set("X-Amz-Meta-Mtime", "800000000")
+			return false
+		})
+		for _, writes := range []int64{5, 3} {
+			s.writes.Store(writes)
+			s.put("a", s.uploaded)
+			s.sent.Store(0)
+			f.Mete("seal", "s3://vault/a", "--credentials", s.awsKeys(), "--out", out, "--reuse", out, "--chunk-size", fmt.Sprint(ChunkSize))
+		}
+		var broken error
+		if s.sent.Load() == 0 {
+			broken = errors.New("the seal has kept the hashes of an object whose time has moved")
+		}
+		knownbug.Expect(f.T, "reused-seal-misses-older-overwrite", broken)
+	})
+}
+
+func TestAnObjectIsNotReadInTheSecondOfItsWriting(t *testing.T) {
+	t.Parallel()
+	for _, url := range []string{"s3://vault/", "s3://vault/a", "http://" + VaultHost + "/vault/a"} {
+		t.Run(url, func(t *testing.T) {
+			Run(t, 1, func(f *Fleet) {
+				s, written := newGateway(f), time.Now()
+				f.Must(os.Chtimes(s.path("a"), written, written))
+				s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+					if w.Header().Set("X-Amz-Request-Id", "1"); r.Header.Get("Range") != "" && time.Now().Unix() == written.Unix() {
+						f.Error("it could still be written again, and keep its version")
+					}
+					return false
+				})
+				var flags []string
+				if url[0] == 's' {
+					flags = []string{"--credentials", s.awsKeys()}
+				}
+				f.Peers[0].Start("get", url, flags...).AwaitExit(0)
+			})
+		})
+	}
 }

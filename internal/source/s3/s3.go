@@ -55,7 +55,7 @@ type Bucket struct {
 	memory      backend.Memory
 	sharedETags atomic.Pointer[map[string]bool] // those that the last listing gave to objects of different sizes
 	pattern     atomic.Pointer[pattern]
-	servedTimes sync.Map // by name, of the objects that are served with another time than they are listed with
+	servedTimes sync.Map // with which each of a tree's objects was first served, by its listed time and name
 	archived    archivedKeys
 	sized       atomic.Pointer[sizing] // the last object whose parts were asked about
 	lastUploads atomic.Pointer[map[dataset.File]backend.Upload]
@@ -208,6 +208,8 @@ func (s *Bucket) describe(ctx context.Context, f dataset.File, exact bool) (data
 	}
 	if wasTimed || s.hasPlaceholder(f) {
 		f = rest.WithTime(f, aws.ToTime(object.LastModified))
+	}
+	if f.Dated || !s.atAWS && !s.tree && !f.Seal && f.Size > 0 { // a tree's listing has waited
 		if err := rest.OutlastSecond(ctx, answer.Header.Get("Last-Modified"), answer.Header); err != nil {
 			return f, err
 		}
@@ -243,7 +245,7 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 	if encoding := h.Get("Content-Encoding"); err == nil && resp.ContentLength < 0 && encoding != "" { // S3 itself always gives a length
 		err = rest.CompressedError(encoding)
 	} else if err == nil {
-		err = s.checkNotRewritten(ctx, f, rest.LastModified(h))
+		err = s.checkNotRewritten(ctx, f, rest.LastModified(h), n == f.Size)
 	}
 	if err != nil {
 		resp.Body.Close()
@@ -253,20 +255,30 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 }
 
 // checkNotRewritten holds a read to its file's time of writing. A store may serve another time than it lists, so in a tree the listing decides.
-func (s *Bucket) checkNotRewritten(ctx context.Context, f dataset.File, served time.Time) error {
-	moved, times := rest.CheckNotRewritten(f, served), [2]int64{int64(f.Written), served.Unix()}
-	if moved == nil || !s.tree {
+func (s *Bucket) checkNotRewritten(ctx context.Context, f dataset.File, served time.Time, whole bool) error {
+	moved := rest.CheckNotRewritten(f, served)
+	if !f.Timed || !s.tree || served.IsZero() || moved == nil && whole {
 		return moved
-	} else if known, _ := s.servedTimes.Load(f.Name); known == times {
-		return nil
 	}
+	key := fmt.Sprint(f.Written, " ", f.Name)
+	if _, known := s.servedTimes.Load(key); moved != nil && !known {
+		if err := s.checkListedTime(ctx, f, moved); err != nil {
+			return err
+		}
+	}
+	first, _ := s.servedTimes.LoadOrStore(key, uint32(served.Unix()))
+	f.Written = first.(uint32)
+	return rest.CheckNotRewritten(f, served) // since a listing may lag
+}
+
+// checkListedTime returns moved unless a file is still listed with its time of writing.
+func (s *Bucket) checkListedTime(ctx context.Context, f dataset.File, moved error) error {
 	page, err := s.listPage(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: new(s.keyOf(f)), MaxKeys: new(int32(1)), EncodingType: types.EncodingTypeUrl}, false)
 	if err != nil {
 		return fmt.Errorf("asking when it was written: %v", err) // %v, since the read is billed whatever this was
 	} else if len(page.Contents) == 0 || rest.CheckNotRewritten(f, aws.ToTime(page.Contents[0].LastModified)) != nil {
 		return moved
 	}
-	s.servedTimes.Store(f.Name, times)
 	return nil
 }
 

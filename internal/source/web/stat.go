@@ -117,7 +117,7 @@ func (s *Server) head(ctx context.Context, f dataset.File, o backend.StatOptions
 		err = fmt.Errorf("%w: its answer to HEAD has no Content-Length", backend.ErrUnsupported)
 	case slices.Equal(resp.Header.Values("Accept-Ranges"), []string{"none"}):
 		err = fmt.Errorf("%w: it serves no ranges; %s", backend.ErrUnsupported, rest.NoRangesAdvice)
-	case rest.VersionIsMtime(f):
+	case rest.VersionIsMtime(f), f.Written != 0:
 		err = rest.OutlastSecond(ctx, resp.Header.Get("Last-Modified"), resp.Header)
 	}
 	if err == nil && !f.Seal && (s.tree || f.Name == "") {
