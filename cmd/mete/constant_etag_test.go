@@ -91,7 +91,7 @@ func TestTheSameBytesUploadedAgainUnderACheckedETagAreReadOnce(t *testing.T) {
 			s, object := newGateway(t, true)
 			s.getAlone(0, s.url+key)
 			object.Store(&gatewayObject{"friday", 1})
-			s.getAlone(1, s.url+key).await(t, "checksum", 1)
+			s.getAlone(1, s.url+key).await(t, "does not match its vault-md5 checksum", 1)
 			object.Store(&gatewayObject{"monday", 2})
 			s.getAlone(0, s.url+key).await(t, `"read_bytes":6\b`, 1)
 			if p := s.getAlone(0, s.url+key); bytes.Contains(p.output(), []byte("read_bytes")) {

@@ -54,7 +54,7 @@ func TestTheSameBytesUploadedAgainCostTheFleetOneCopy(t *testing.T) {
 }
 
 // failsItsSum is what a peer says of new bytes under the MD5 of the old ones.
-const failsItsSum = `"(failed|postponed)".*checksum`
+const failsItsSum = `"(failed|postponed)".*a does not match its vault-md5 checksum`
 
 func TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone(t *testing.T) {
 	t.Parallel()
@@ -240,7 +240,7 @@ func TestEachUploadOfTheSameBytesHasItsOwnCeiling(t *testing.T) {
 		p.Stop()
 		s.put("a", s.uploaded)
 		s.sent.Store(0)
-		s.start(p, "agent", "--max-reads", "100").Await("max-reads")
+		s.start(p, "agent", "--max-reads", "100").Await("its 100 reads.*raise --max-reads")
 		if sent := s.sent.Load(); sent > 100*ChunkSize {
 			f.Errorf("it read %d bytes", sent)
 		}
@@ -250,12 +250,16 @@ func TestEachUploadOfTheSameBytesHasItsOwnCeiling(t *testing.T) {
 func TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		s, follower := newGateway(f), f.Followers(1)[0]
-		for range 2 {
-			s.start(f.Peers[0], "get", "--linger", "1h")
-			s.start(follower, "get").AwaitExit(0)
-			f.Peers[0].Stop()
-			s.put("a", s.uploaded)
+		s.start(f.Peers[0], "get", "--linger", "1h")
+		s.start(follower, "get").AwaitExit(0)
+		s.put("a", s.uploaded)
+		s.start(follower, "get").Await(DoneEvent + `|"waiting"`)
+		if sent := s.sent.Load(); sent != rewrittenChunks*ChunkSize {
+			f.Errorf("the vault sent %d bytes before the member had noticed", sent)
 		}
+		f.Peers[0].Stop()
+		s.start(f.Peers[0], "get", "--linger", "1h")
+		follower.AwaitExit(0)
 		if sent := s.sent.Load(); sent != 2*rewrittenChunks*ChunkSize { // which the member read
 			f.Errorf("the vault sent %d bytes", sent)
 		}

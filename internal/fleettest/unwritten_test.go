@@ -63,6 +63,18 @@ func TestARunThatPassesOverARewrittenObjectDoesNotHideIt(t *testing.T) {
 	}
 }
 
+func TestAListThatIsFirstGivenAfterARewriteDoesNotHideIt(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p := newGateway(f), f.Peers[0]
+		s.start(p, "get").AwaitExit(0)
+		s.put("a", Chunks(rewrittenChunks, "friday"))
+		s.start(p, "get", "--checksums", s.sumsOfOne()).AwaitExit(1)
+		p.Await("a does not match its sha256 checksum")
+		s.start(p, "get").AwaitExit(1)
+		p.Await(failsItsSum)
+	})
+}
+
 func TestLeavingOutAPartialListOfChecksumsCostsNoReads(t *testing.T) {
 	Run(t, 1, func(f *Fleet) {
 		s, p := newGateway(f), f.Peers[0]
