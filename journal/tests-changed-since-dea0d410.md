@@ -2,7 +2,7 @@
 
 A fault test that fails must not be changed so that it passes. One that is wrong is replaced by one as strict, and somebody else checks that.
 These verdicts are by a model reader that wrote none of the changes. It read the changes to tests, checkers and planted bugs, and ran the old form
-of those that it doubted. It read as far as 59e04952, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
+of those that it doubted. It read as far as 70d0f483, and did not review new tests as such, or the fixes. "(new)" marks a test that was added after dea0d410 and changed later. Nothing in `scenarios` has changed.
 
 ## Weakened, and left so
 
@@ -14,6 +14,10 @@ of those that it doubted. It read as far as 59e04952, and did not review new tes
 | `TestAnAgentKeepsTheReleasesThatWereLastInUse` (new) | At most three folders for a file that comes and goes. It allows four. | Three fails 40 runs of 40. |
 | `TestTheBillForASealThatIsAheadOfItsUploadEnds` (new) | One release's cost for both peers together. Each may now spend that. | Its author saw 124 reads against 120. |
 | `TestASmallSealCannotUnfoldToMuchMemory` (new) | Refusal above 32 MiB. Its seals grew with the limit, and the case of long names has gone. | That limit [refused sound seals](bug-old-seal-of-links-refused.md). |
+| `TestAgentsOnS3` | That files which are uploaded again with the same bytes are reused. It now uploads only what has changed. | In the old form nothing is reused, against 309 kB. Outside AWS the [time of writing](time-of-writing.md) is now part of a version. No Go test shows that AWS itself is spared. |
+| `TestFieldsHasAllOfAFile` | A `File` of at most 104 bytes. It allows 112. | The time of writing and its flag do not fit in 104. |
+| `TestTheSameBytesUploadedAgainCostTheFleetOneCopy` (new) | That the job keeps its ID, so that mirrors share it. | The old form fails. That is the open bug `mirrored-buckets-split-fleet`, which has a marked test. |
+| `TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain` (new) | That the follower finishes beside a member that lingers from before the upload. The member is now run again. | In the old form the follower has another job, and waits. The cause is that of `midsync-reupload-strands-member`, whose marked test has only members. |
 
 ## Weakened, and restored
 
@@ -27,28 +31,43 @@ of those that it doubted. It read as far as 59e04952, and did not review new tes
 | `TestALyingFollowerMovesNoTotalAndCanBeTolerated` | It asked a helper function, and not for the verdict of `--wait`. |
 | `TestStageAmongLiarsEndsOnceTheRestAreStranded` (new) | The case of a spent overdraft had replaced that of the defaults. Both run. |
 | `TestANewMarkerIsHeededAtOnceAfterManyThatChangedNothing` (new) | It had lost its last step, the switch to a real release. |
+| `TestPlantedViolationsOfEachFormAreCaught` | When a row's verdict changed, nothing showed any more that early reads go on the new round's bill. The checker passed with that logic taken out. A new row fails without it. |
+| `TestALaggingMirrorIsSeenBehindAnHTMLIndex` (new) | Its mark went when the mock's index gained times, but its own case, an index with none, still ends with the old file. That case is marked again, under assumption A1. |
+| `TestAFollowerReadsNothingOfAnObjectThatIsUploadedAgain` (new), in part | Its total could not tell whether the member or the follower had read. The follower again starts first, and must read nothing. |
+| `TestARunThatPassesOverARewrittenObjectDoesNotHideIt` (new) | It now gives its list before the rewrite too. `TestAListThatIsFirstGivenAfterARewriteDoesNotHideIt` has the old order. |
+| `TestEachUploadOfTheSameBytesHasItsOwnCeiling` (new), and three tests of a rewritten object that fails its sum | They took any message with "max-reads" or "checksum". They want the ceiling of 100, or the vault's MD5. |
 
 ## Rightly changed
 
-- **An object whose time has moved is read again:** the two tests whose names end in `ComparedOnce`.
+- **An object whose time has moved is read again:** the two tests whose names ended in `CostNothing` and `CostsNothing`.
+  The three tests of a constant ETag that demanded a refusal now demand the new bytes. `TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone`
+  wants every peer to fail the stale sum. Its case with no note went with the note.
 - **A peer keeps what it paid for:** `agent.txtar`, `TestTheDirectRuleKeepsWhatThePeerReadUnderAnotherRule`, `TestOwnReadsOutlastAStrongerDeclaration`,
   `TestAJobThatComesBackHasAllThatItPaidFor`, the count of reads under more liars, and the two tests of a bad block in a journal. Each had demanded a loss.
 - **Convicts lower no quorum, and exposed peers still vote:** the ledger's and the budget's models, the two tests of a pardon, and the planted bugs about convicts.
 - **An outvoted peer cannot tell whose fault that is:** `TestAMisledPeerThatFailsLeavesNoContestedReadAsSaved` and the helper `refutation` need more votes to reach their failure.
 - **What may be a user's is kept:** `output-planted.txtar`, and `TestARepairWithNoRoomForACopyKeepsTheFilesAccess`, whose old case
   [is now refused](bug-full-disk-repair-destroys-edit.md).
+- The new job of `TestARestoredStageOfAnOlderSyncIsNotPublished` had demanded that a stray be deleted. Exactly that file must now be set aside.
+- `get-handover.txtar` had demanded status 1 for a malformed address, where the manual says 2.
 - `TestWhereHostsMayLieTheRosterNeverShrinks` had demanded that any wait end the run.
 - `TestAForgeryThatWasImportedUnderADrawnSeedIsNotBelieved` passes on another record than before. The case that still fails keeps the mark of an open bug.
 
-Five of those lost their names:
+These tests have gone, or lost their names:
 
-| Test of dea0d410 | Replaced by |
+| Old name | Replaced by |
 |---|---|
 | `TestABadBlockInTheJournalCostsOnlyWhatItRecorded` | `TestABadBlockInAnUnfinishedJournalCostsNoPiece` |
 | `TestAStrongerDeclarationReusesNothing` | `TestAStrongerDeclarationReusesOnlyOwnReads` |
 | `TestTheDirectRuleReadsWhatAnotherRuleHadSaved` | `TestTheDirectRuleKeepsWhatThePeerReadUnderAnotherRule` |
-| `TestAnObjectOfOnePartThatIsUploadedAgainCostsNothing` | `TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce` |
-| `TestTheSameBytesUploadedAgainUnderACheckedETagCostNothing` | `TestTheSameBytesUploadedAgainUnderACheckedETagAreComparedOnce` |
+| `TestAnObjectOfOnePartThatIsUploadedAgainCostsNothing` | `TestAnObjectOfOnePartThatIsUploadedAgainIsReadOnce` |
+| `TestTheSameBytesUploadedAgainUnderACheckedETagCostNothing` | `TestTheSameBytesUploadedAgainUnderACheckedETagAreReadOnce` |
+| `TestAPardonUndoesWhatConvictionsSettled` | `TestConvictionsSettleNothingAndAPardonUndoesThem` |
+| `TestAnObjectOfOnePartThatIsUploadedAgainIsComparedOnce` (new) | `TestAnObjectOfOnePartThatIsUploadedAgainIsReadOnce` |
+| `TestTheSameBytesUploadedAgainUnderACheckedETagAreComparedOnce` (new) | `TestTheSameBytesUploadedAgainUnderACheckedETagAreReadOnce` |
+| `TestOneRewrittenChunkIsSeenByTheFleet` (new) | The "one chunk" cases of `TestAnObjectThatIsRewrittenUnderItsETagIsNotCalledDone` |
+| `TestALaggingMirrorIsSeenBehindAnHTMLIndex` (new) | The HTML case of `TestAFileFromALaggingMirrorIsRefused`, and `TestALaggingMirrorIsSeenBehindAnIndexWithNoTimes` |
+| `TestStageWaitsForTheSealOfAReleaseThatComesInMidRun` (new) | `TestStageWaitsForTheManifestOfAReleaseThatComesInMidRun`, which has four cases and checks the copies |
 
 ## As strict, or stricter
 
@@ -56,5 +75,11 @@ Five of those lost their names:
   On those nights `checkForget` trusts the peer's own ledger as to who is exposed, so it would not notice a wrong count there.
 - The audit has two more checks. It also adds two power cuts to some variants, so their old seeds no longer replay the same night.
 - `TestStatusWaitsForGetsThatLinger` was deleted, and is back word for word.
+- The audit now holds a peer to `paid-once` across the rounds of a stage.
+- `seal.txtar` wants a bill of one read for a late seal, where it wanted two. `TestNoStepDestroysWhatAUserHasMade` runs the rows that it skipped.
+  `TestAMisledPeerKeepsUpOnSlowLinks` fails outright at four times a sound peer's time.
+- Three marked tests became ordinary ones: `TestLeavingOutAPartialListOfChecksumsCostsNoReads`; `TestTheLastMemberServesAFollowerUnderALateSeal`,
+  whose old form also finishes; and `TestANewRunWaitsForThePortOfTheLastRunsPeer`, whose forerunner is now a real peer and not a bare socket.
+- The three planted bugs about a gate's debtors, and "nobody stays for a follower", were run in their new text, and each was caught.
 - Ten planted bugs whose meaning, test or complaint had changed were run, and each was caught. The others only follow the code's new text.
 - The other changes add cases, or follow a new signature, message or mock.

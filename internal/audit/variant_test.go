@@ -59,6 +59,7 @@ func TestPlantedViolationsOfEachFormAreCaught(t *testing.T) {
 		"a peer outlives its stage":    {byStage, "term", []Entry{{Kind: StageEnded}, {Kind: Outlived}}, StageStopsPeers},
 		"a new round reads the saved":  {byStage, "reread", []Entry{{Kind: Job, Text: "new"}, {Kind: Served, N: 1}}, NeverReread},
 		"a new round is heard of late": {byStage, "reread", []Entry{{Kind: Served, N: 4}, {Kind: Job, Text: "new"}}, PaidOnce},
+		"its first reads are its own":  {byStage, "reread", append(served(6, 7), Entry{Kind: Job, Text: "new"}), ""},
 		"the same round pays twice":    {byStage, "reread", []Entry{{Kind: Job}, {Kind: Served, N: 4}}, PaidOnce},
 	} {
 		terms := terms
