@@ -9,9 +9,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"mete/internal/backoff"
@@ -212,4 +214,28 @@ func TestARelaunchedPeerWaitsForAFrozenForerunner(t *testing.T) {
 			t.Errorf("it went on after %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestANewRunWaitsForAPeerThatWakesToStop(t *testing.T) {
+	for name, queued := range map[string]int{"to the end of its input": 0, "to old heartbeats": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := setup{task: Task{Out: filepath.Join(t.TempDir(), "out")}}
+			if _, err := loadKey(s.task.Out, "n0"); err != nil {
+				t.Fatal(err)
+			}
+			faketime.Test(t, func(t *testing.T) {
+				old := &Peer{In: iotest.OneByteReader(strings.NewReader(strings.Repeat("\n", 1+queued))), heard: make(chan struct{}, 1)}
+				input, leave := &heardInput{peer: old}, showPresence(s.task.Out, old.heard)
+				defer leave()
+				input.Read(make([]byte, 1))
+				time.Sleep(heartbeat)
+				time.AfterFunc(3*heartbeat, func() { io.ReadAll(input) })
+				time.AfterFunc(5*heartbeat, leave)
+				port, err := takePost(t.Context(), s, nil)
+				if port.socket.Close(); err != nil || state.StageKey.Locked(s.task.Out) {
+					t.Errorf("it went on beside the old peer: %v", err)
+				}
+			})
+		})
+	}
 }
