@@ -9,7 +9,7 @@
 **Fix.** With such checksums it may do so 35 times, and hosts pause for up to 30 s before each. To wait for a new
 list, as for a seal, would stall where the list comes first, or covers only some files.
 
-**Cost.** Each round may pay for files that are then replaced. A lying host can bring on those rounds too, each with a
-new seed, and `--risk` is for one job.
+**Cost.** Each round may pay for files that are then replaced. At first
+[a lying host could bring on those rounds too](bug-liar-redraws-stage-seed.md).
 
 **Test.** `TestStageOutlastsAnUploadThatGoesFileByFile`.

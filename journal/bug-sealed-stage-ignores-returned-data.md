@@ -9,7 +9,7 @@
 **Fix.** The wait also ends when the file that could not be read is served at its sealed size, or when one with wrong
 bytes gets a new version.
 
-**Cost.** A file that fails `--checksums`, and is then mended under the same list, is still not noticed. That run
-fails, as it always has, but 15 minutes later.
+**Cost.** A file that fails `--checksums`, and is then mended under the same list, went unnoticed until
+[a later fix](bug-stage-ignores-mended-file.md).
 
 **Test.** `TestStageGoesOnOnceTheSealedDataIsBack`.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,7 +113,7 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	} else if cfg.Hosts = hosts; !ownLauncher {
 		cfg.Launcher = srun
 	}
-	cfg.Piecemeal = s.seesUploadsPiecemeal()
+	cfg.Piecemeal, cfg.Sealed = s.seesUploadsPiecemeal(), s.seal != ""
 	cfg.MayLie, cfg.Tolerated = s.faults == "byzantine", int(s.beta*float64(len(cfg.Hosts))+1e-9)
 	if cfg.Task, err = s.task(ctx, rawURL); err != nil {
 		return err
@@ -155,8 +156,8 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	return err
 }
 
-// seesUploadsPiecemeal reports whether jobs follow the listing, though a publisher's checksums say what a release is.
-func (g *getFlags) seesUploadsPiecemeal() bool { return resolve.IsURL(g.checksums) && g.seal == "" }
+// seesUploadsPiecemeal reports whether a publisher's manifest says what a release is, while each of its files can end a job.
+func (g *getFlags) seesUploadsPiecemeal() bool { return resolve.IsURL(cmp.Or(g.seal, g.checksums)) }
 
 // stagedCommand returns a function that runs a command to its end, or nil if there is none. The end of ctx sends it SIGTERM.
 func stagedCommand(ctx context.Context, words []string) (func() error, error) {

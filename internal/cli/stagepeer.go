@@ -117,6 +117,7 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 		})
 	}
 	g.watch = func(n *node.Node) func() {
+		s.job.Load().node.Store(n)
 		return s.Watch(func() stage.Stand {
 			now := n.Status()
 			return stage.Stand{Waiting: now.Waiting, Stranded: now.Stranded(), Repairing: !now.Complete && n.FoundWrong()}
@@ -129,7 +130,7 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 		if s.job.Store(j); resolve.IsURL(g.seal) {
 			cfg.Source = j
 		}
-		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
+		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String(), Data: versionOf(cfg.Job.Files)})
 		return nil
 	})
 	if errors.As(err, new(node.MismatchError)) { // the peer ends once the others know

@@ -4,7 +4,9 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"mete/internal/backoff"
 	"mete/internal/dataset"
 	"mete/internal/event"
+	"mete/internal/node"
 	"mete/internal/resolve"
 	"mete/internal/runner"
 	"mete/internal/source"
@@ -52,6 +55,8 @@ type stagedJob struct {
 	resolved resolve.Resolved
 	out      string
 	unserved atomic.Pointer[dataset.File]
+	node     atomic.Pointer[node.Node]
+	misfit   atomic.Pointer[dataset.File]
 }
 
 func (j *stagedJob) Open(ctx context.Context, f dataset.File, off, n int64) (*source.Answer, error) {
@@ -71,6 +76,24 @@ func (j *stagedJob) servedAgain(ctx context.Context) bool {
 	return served
 }
 
+// misfitReplaced reports whether the first file that fails its checksum has got a new version since the first call.
+func (j *stagedJob) misfitReplaced(ctx context.Context) bool {
+	n := j.node.Load()
+	for i, f := range j.resolved.Job.Files {
+		if was := j.misfit.Load(); n != nil && n.FailsChecksum(i) && (was == nil || was.Name == f.Name) {
+			now, err := j.Stat(ctx, f.Name)
+			if err != nil {
+				return false
+			}
+			now.Name = f.Name
+			j.misfit.CompareAndSwap(nil, &now) // a listing may spell versions in another way
+			was := j.misfit.Load()
+			return now.Name == was.Name && (now.Size != was.Size || now.Version != was.Version)
+		}
+	}
+	return false
+}
+
 // awaitPublisher reports whether the job's manifest, or the file that has failed it, is replaced within doubtfulWait. It reads none of the data.
 func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 	var watching sync.WaitGroup
@@ -87,7 +110,7 @@ func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 		})
 	}
 	for try := 0; ; try++ {
-		if j := s.job.Load(); j.resolved.ManifestRenewed(ctx) || j.servedAgain(ctx) {
+		if j := s.job.Load(); j.resolved.ManifestRenewed(ctx) || j.servedAgain(ctx) || j.misfitReplaced(ctx) {
 			return true
 		} else if try == 0 && ctx.Err() == nil {
 			sayUploading(s.Assignment, why)
@@ -96,4 +119,13 @@ func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 			return context.Cause(ctx) == errRepublished
 		}
 	}
+}
+
+// versionOf returns a stage.Job's Data.
+func versionOf(files []dataset.File) string {
+	h := sha256.New()
+	for _, f := range files {
+		fmt.Fprintf(h, "%q %d %q %v\n", f.Name, f.Size, f.Version, f.Checksum)
+	}
+	return fmt.Sprintf("%x", h.Sum(nil))
 }

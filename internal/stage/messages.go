@@ -116,7 +116,10 @@ type Stand struct {
 }
 
 // A Job names the version of the data that a peer has found.
-type Job struct{ ID, Description string }
+type Job struct {
+	ID, Description string
+	Data            string // stands for the files and their versions, whatever the roster and the seed
+}
 
 // An End says why a peer's work on a round is over.
 type End struct {

@@ -27,7 +27,25 @@ const maxSplits = 2
 const maxPiecemealSplits = 35
 
 func (c *coordinator) maySplit() bool {
-	return c.splits < maxSplits || c.Piecemeal && c.splits < maxPiecemealSplits
+	return c.splits < maxSplits || c.Piecemeal && c.splits < maxPiecemealSplits && (c.Sealed || c.mayRedraw())
+}
+
+// mayRedraw reports whether a split may bring a new seed and roster. Each is another chance for liars, and another ceiling
+// for the bill, and one liar can cause a split. So beyond maxSplits it takes a version that an honest host has found.
+func (c *coordinator) mayRedraw() bool {
+	return !c.MayLie || c.splits < maxSplits+max(len(c.versions)-1, 0)
+}
+
+func (c *coordinator) noteVersion(data string) {
+	witnesses := 0
+	for _, h := range c.hosts {
+		if h.data == data && h.hadJob {
+			witnesses++
+		}
+	}
+	if c.MayLie && witnesses > c.Tolerated && !slices.Contains(c.versions, data) {
+		c.versions = append(c.versions, data)
+	}
 }
 
 // A phase is where a host stands.
@@ -58,7 +76,8 @@ type host struct {
 
 	round      int // the last that it was given
 	job        Job
-	hadJob     bool // in any round
+	hadJob     bool   // in any round
+	data       string // of the last such job
 	digest     string
 	held, size int64
 	hold       hold
@@ -101,6 +120,8 @@ func (c *coordinator) apply(u update, stopping bool) {
 		}
 	case u.Job != nil && current:
 		h.job, h.digest, h.phase, h.hadJob, c.begun = *u.Job, "", working, true, true
+		h.data = u.Job.Data
+		c.noteVersion(h.data)
 	case u.Stand != nil && current && !u.Stand.Repairing && h.digest != "": // it has said done of this job
 		h.phase, h.end = done, End{}
 	case u.Stand != nil && current && (h.phase != done || !stopping):
@@ -258,9 +279,14 @@ func (c *coordinator) outvote(why string, answer func(*host) string) {
 // advance begins a round if one is due, and reports whether the run is over.
 func (c *coordinator) advance(now time.Time) (over bool) {
 	if why := c.split(); why != "" && c.maySplit() {
+		redraw := c.mayRedraw()
 		c.splits++
 		c.Log.Warn("the hosts have found different versions of the data; they all look again", "how", why)
-		c.beginRound()
+		if redraw {
+			c.beginRound()
+		} else {
+			c.handOut(c.drawn, phase.member)
+		}
 	} else if why != "" {
 		c.outvote(why, func(h *host) string { return h.job.ID })
 		c.outvote(why, func(h *host) string { return h.digest })
@@ -338,24 +364,30 @@ func (c *coordinator) split() string {
 }
 
 func (c *coordinator) beginRound() {
-	c.round, c.outdated = c.round+1, ""
 	// Who reads what must be drawn after the hosts have chosen their keys. Either seed will do for that,
 	// but under a steady roster a finished copy can be served where it stands.
-	r := Round{Number: c.round, Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now()),
-		Resumed: c.begun, Moved: c.begun && c.splits > 0, Fallbacks: c.fallbacks()}
-	present := len(r.Roster.Peers)
+	r := Round{Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now()), Fallbacks: c.fallbacks()}
 	if c.MayLie {
 		r.Roster.Peers = c.allSeats()
 	}
 	if c.OwnSeed {
 		r.Roster.Seed, r.Seed = rand.Text(), ""
 	}
-	c.Log.Info("starting", "hosts", present, "of", len(c.hosts), "round", c.round)
-	line := jsonLine(r)
+	c.drawn = r
+	c.handOut(r, func(p phase) bool { return p == ready || p.member() })
+}
+
+// handOut begins a round with the roster and the seed of r, among the hosts that are seated in it.
+func (c *coordinator) handOut(r Round, seated func(phase) bool) {
+	c.round, c.outdated = c.round+1, ""
+	r.Number, r.Resumed, r.Moved = c.round, c.begun, c.begun && c.splits > 0
+	line, present := jsonLine(r), 0
 	for _, h := range c.hosts {
-		if h.phase == ready || h.phase.member() {
+		if seated(h.phase) {
+			present++
 			h.phase, h.end, h.round, h.job, h.digest, h.stranded = working, End{}, c.round, Job{}, "", false
 			replace(h.rounds, line)
 		}
 	}
+	c.Log.Info("starting", "hosts", present, "of", len(c.hosts), "round", c.round)
 }

@@ -41,6 +41,7 @@ type Config struct {
 	OwnSeed  bool // the Task has a seed, so none is drawn
 	// Piecemeal says that each file of one upload can end a round, and that a manifest will show when that is whole.
 	Piecemeal bool
+	Sealed    bool // the Task has a seal, so that no seed decides what is true
 	// Patience is how long the first round waits for one more host to be ready.
 	Patience time.Duration
 	// MayLie says that some hosts may lie. The roster then never shrinks, so the
@@ -66,10 +67,12 @@ type Progress struct {
 
 type coordinator struct {
 	Config
-	build   string
-	task    []byte // as it is sent
-	turns   chan struct{}
-	updates chan update
+	drawn    Round    // the last roster and seed
+	versions []string // each Job.Data that more hosts have found than may lie
+	build    string
+	task     []byte // as it is sent
+	turns    chan struct{}
+	updates  chan update
 	// keepHosts keeps the end of the run's context from stopping them, unless it has already.
 	keepHosts func() bool
 
