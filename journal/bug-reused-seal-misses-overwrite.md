@@ -7,11 +7,12 @@ hashes, and a peer that had just been upgraded from dea0d410 kept its old bytes 
 
 **Cause.** Neither a seal nor such a record has a time of writing, so the mtime stood in.
 
-**Fix.** An uploader's mtime stands in for nothing. A seal records the latest time of writing of such objects, and the next
-reads any that is newer. **Still open:** one that is overwritten with a time before that passes
-(`TestASealSeesAnOverwriteWithAnOlderTime`). A mend needs a time for each file in the seal, and was not tried.
+**Fix.** An uploader's mtime stands in for nothing. A seal records each file's time of writing in a section of its own, and the next
+reads any file whose time has moved. Our first mend recorded only the latest time. A model tester passed it with an overwrite
+that was dated earlier, as by `cp -p` (reused-seal-misses-older-overwrite).
 
 **Cost.** Outside AWS, such objects are read once more after an upgrade: by a fleet with no manifest, and by the next seal.
+A seal of such a store grows by four bytes for each file, outside its trailer.
 
-**Tests.** `TestASealReusesNoHashOfARewrittenObject` in internal/fleettest, and
+**Tests.** `TestASealReusesNoHashOfARewrittenObject` and `TestASealSeesAnOverwriteWithAnOlderTime` in internal/fleettest, and
 `TestOnlyAStoresOwnMtimeStandsInForATimeOfWriting` in internal/dataset.

@@ -338,11 +338,9 @@ func TestASealSeesAnOverwriteWithAnOlderTime(t *testing.T) {
 			s.sent.Store(0)
 			f.Mete("seal", "s3://vault/a", "--credentials", s.awsKeys(), "--out", out, "--reuse", out, "--chunk-size", fmt.Sprint(ChunkSize))
 		}
-		var broken error
 		if s.sent.Load() == 0 {
-			broken = errors.New("the seal has kept the hashes of an object whose time has moved")
+			f.Error("the seal has kept the hashes of an object whose time has moved")
 		}
-		knownbug.Expect(f.T, "reused-seal-misses-older-overwrite", broken)
 	})
 }
 

@@ -2,6 +2,7 @@ package seal
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -16,8 +17,8 @@ type Last struct {
 	format    uint32
 	pieceSize int
 	mounts    []string
-	lastWrite uint32
 	files     []dataset.File // in order of name
+	written   []uint32       // of each file, or 0 if the seal does not say
 	table     []byte
 	starts    []int32 // of each file's hashes in the table, and then its end
 }
@@ -32,7 +33,7 @@ func ParseLast(b []byte) (*Last, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts, lastWrite: t.index.LastWrite}
+	l := &Last{Unchanged: func(was, is Entry) bool { return was.Same(is.File) }, format: t.footer.Format, pieceSize: int(t.footer.PieceSize), mounts: t.index.Mounts}
 	at, decode, weigh := t.index.Listing, collectListing, listingWeight
 	if at.Size == 0 {
 		at, decode, weigh = t.index.Records, importRecords, jsonWeight
@@ -55,7 +56,42 @@ func ParseLast(b []byte) (*Last, error) {
 		}
 		l.starts[i+1] = l.starts[i] + int32(pieces*hashSize)
 	}
+	if l.written, err = decodeWrites(b, t.index.Writes, l.files); err != nil {
+		return nil, err
+	}
 	return l, nil
+}
+
+// decodeWrites returns each file's time of writing, from the section of a seal that encodeWrites made.
+func decodeWrites(seal []byte, at section, files []dataset.File) ([]uint32, error) {
+	written := make([]uint32, len(files))
+	if at.Size == 0 {
+		return written, nil
+	} else if at.Offset < 0 || at.Size < 0 || at.Size > int64(len(seal))-at.Offset {
+		return nil, errDamaged
+	}
+	b := seal[at.Offset:][:at.Size]
+	if !at.holds(b) {
+		return nil, errDamaged
+	}
+	for i, f := range files {
+		if f.Size == 0 {
+			continue
+		} else if len(b) < writeSize {
+			return nil, errDamaged
+		}
+		written[i], b = binary.BigEndian.Uint32(b), b[writeSize:]
+	}
+	return written, nil
+}
+
+// keptItsTime reports whether nothing suggests that file i was written again. If the seal has no time of writing,
+// Unchanged goes by the mtime, for which an uploader's will not do.
+func (l *Last) keptItsTime(i int, is dataset.File) bool {
+	if l.written[i] == 0 || is.Written == 0 {
+		return is.HiddenWrite() == 0
+	}
+	return l.written[i] == is.Written
 }
 
 // importRecords reads what seals of 0790001 and 991d55c have in place of a listing: the files that have bytes, as gzipped JSON.
@@ -110,7 +146,7 @@ func (l *Last) hashesOf(e Entry, pieceSize int) []byte {
 	if l == nil || l.pieceSize != pieceSize {
 		return nil
 	}
-	if i, ok := dataset.Search(l.files, e.Name); ok && e.Size > 0 && l.files[i].Size == e.Size && e.HiddenWrite() <= l.lastWrite && l.Unchanged(Entry{l.files[i], l.files[i].ModTime}, e) {
+	if i, ok := dataset.Search(l.files, e.Name); ok && e.Size > 0 && l.files[i].Size == e.Size && l.keptItsTime(i, e.File) && l.Unchanged(Entry{l.files[i], l.files[i].ModTime}, e) {
 		return l.table[l.starts[i]:l.starts[i+1]]
 	}
 	return nil
