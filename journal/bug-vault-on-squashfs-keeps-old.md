@@ -7,7 +7,10 @@
 **Cause.** Such files keep their inodes, sizes and times. The vault knows that it cannot rely on those, but hashes them into
 ETags that readers trust.
 
-**Still open.** The vault must tell its readers which versions are only times, so that they ask for a manifest or
-`--trust-mtime`, as a path does. That changes its listings and headers, and was not tried.
+**Fix.** The vault marks such files, with `dated` in its listings and a `Mete-Dated` header. Readers then ask for a manifest or
+`--trust-mtime`, as they do for a path. The ETags are as before, so copies and seals still fit. The vault keeps its own hashes
+by ETag too, so it refuses `--digest` and `--seal` for such files. It would otherwise have to hash them for every request.
 
-**Test.** `TestAVersionWithNoChangeTimeShowsThatInItsETag` in internal/source/folder shows it.
+**Cost.** A vault on tmpfs, FUSE or SMB needs a manifest or `--trust-mtime` too. Both the vault and the reader must be upgraded.
+
+**Test.** `TestAVaultVouchesForNoVersionThatHasNoChangeTime` in internal/source/folder.

@@ -52,7 +52,7 @@ func Files(d Data) ([]dataset.File, error) {
 		if err != nil {
 			return nil, err
 		}
-		return []dataset.File{{Size: o.Size, Version: o.Version}}, o.Close()
+		return []dataset.File{{Size: o.Size, Version: o.Version, Dated: o.Dated}}, o.Close()
 	}
 	var all []dataset.File
 	err := folder.Walk(func(prefix string) ([]dataset.File, error) { return d.Folder("", prefix) }, func(f dataset.File) error {

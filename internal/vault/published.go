@@ -3,6 +3,7 @@ package vault
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,12 @@ type digest struct {
 	sum     []byte
 }
 
+var errUnsureVersion = errors.New("this disk keeps no true change times, so the vault could not tell when its hashes go stale; " +
+	"leave out --digest and --seal, and run 'mete seal' for each release")
+
+// unsure reports whether a file can get other bytes under its version.
+func unsure(f dataset.File) bool { return f.Dated && f.Size > 0 }
+
 // warmUp spares the first readers a wait that would look like a hang.
 func (v *Vault) warmUp() error {
 	files, err := Files(v.config.Data)
@@ -53,6 +60,8 @@ func (v *Vault) warmUp() error {
 func (v *Vault) digest(f dataset.File) ([]byte, error) {
 	if !v.config.Digest || !f.Mode.IsRegular() || f.Name == sealName(v.config.Data) {
 		return nil, nil
+	} else if unsure(f) {
+		return nil, errUnsureVersion
 	}
 	p := &v.published
 	sum, err, _ := p.hashing.Do(f.Version+f.Name, func() (any, error) {
@@ -83,6 +92,8 @@ func (v *Vault) currentSeal() (*Object, error) {
 	files, err := Files(v.config.Data)
 	if err != nil {
 		return nil, err
+	} else if slices.ContainsFunc(files, unsure) {
+		return nil, errUnsureVersion
 	}
 	p := &v.published
 	p.sealing.Lock()

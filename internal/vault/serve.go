@@ -28,6 +28,8 @@ type entry struct {
 	ModTime int64     `json:"mtime_ns,omitempty"`
 	// Live marks a link that leads to something, so that a reader does not take it for one whose disk is away.
 	Live bool `json:"live,omitempty"`
+	// Dated is as datedHeader.
+	Dated bool `json:"dated,omitempty"`
 }
 
 // An entryName keeps any bytes that are not UTF-8, as in nginx's listings. Package json would replace them.
@@ -60,6 +62,9 @@ const mountHeader = "Mete-Mount"
 // modTimeHeader has a file's time in Unix nanoseconds, where Last-Modified would have only seconds.
 const modTimeHeader = "Mete-Mtime"
 
+// datedHeader marks a file whose disk keeps no true change time, so that other bytes can come under the same ETag.
+const datedHeader = "Mete-Dated"
+
 func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix string) error {
 	depth := strings.Count(prefix, "/")
 	if said, err := strconv.Atoi(r.Header.Get(depthHeader)); err == nil && said >= 0 {
@@ -85,7 +90,7 @@ func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix strin
 	w.Header().Set("Vary", depthHeader)
 	entries := []entry{}
 	for _, f := range files {
-		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link, ModTime: f.ModTime}
+		e := entry{Name: entryName(path.Base(f.Name)), Type: "file", Size: f.Size, ETag: f.Version, Target: f.Link, ModTime: f.ModTime, Dated: f.Dated}
 		if f.Link != "" {
 			d, ok := v.config.Data.(interface{ Resolves(name string) bool })
 			e.Type, e.Live = "link", ok && d.Resolves(f.Name)
@@ -146,6 +151,9 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 	}
 	if r.Method == http.MethodHead && o.Mode.Perm() != 0 {
 		h.Set(folderModesHeader, v.folderModes(name))
+	}
+	if o.Dated {
+		h.Set(datedHeader, "1")
 	}
 	h.Set("ETag", o.Version)
 	h.Set("Accept-Ranges", "bytes")

@@ -11,15 +11,22 @@ import (
 	. "mete/internal/source/sourcetest"
 )
 
-func TestChangeTimesInMemoryAreNotBelieved(t *testing.T) {
-	t.Parallel()
+// inMemory returns a new folder on tmpfs.
+func inMemory(t *testing.T) string {
 	var st unix.Statfs_t
 	if unix.Statfs("/dev/shm", &st) != nil || st.Type != unix.TMPFS_MAGIC || unix.Access("/dev/shm", unix.W_OK) != nil {
 		t.Skip("no tmpfs can be written to")
 	}
-	file, err := os.CreateTemp("/dev/shm", "mete")
+	dir, err := os.MkdirTemp("/dev/shm", "mete")
 	Must(t, err)
-	defer os.Remove(file.Name())
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+func TestChangeTimesInMemoryAreNotBelieved(t *testing.T) {
+	t.Parallel()
+	file, err := os.CreateTemp(inMemory(t), "mete")
+	Must(t, err)
 	Must(t, file.Close())
 	if f := MustList(t, MustNew(t, file.Name()))[0]; !source.VersionIsMtime(f) {
 		t.Errorf("listed %+v", f)

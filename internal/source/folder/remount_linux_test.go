@@ -37,3 +37,17 @@ func TestAServerOnFUSETellsAReplacedFileByItsInode(t *testing.T) {
 	}
 	knownbug.Expect(t, "fuse-seal-refused-by-vault", broken)
 }
+
+func TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid(t *testing.T) {
+	t.Parallel()
+	path, st := &Root{outlastsMounts: true}, &unix.Stat_t{Ino: 1, Size: 1}
+	path.devices.Store(st.Dev, unsureInodes)
+	now := path.describe("a", "", st)
+	then := now
+	then.Version = version(st) // as in dea0d410
+	var broken error
+	if dataset.Tag([]dataset.File{now}) != dataset.Tag([]dataset.File{then}) {
+		broken = errors.New("the two builds see two versions of one tree, and so share no job")
+	}
+	knownbug.Expect(t, "upgrade-splits-fuse-fleet", broken)
+}

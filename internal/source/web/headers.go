@@ -45,8 +45,10 @@ func fromAWS(resp *http.Response) bool {
 }
 
 // mayBeDated reports whether an ETag of no known form may be made of its file's mtime. A server
-// of plain files may hash their bytes instead, but a hash of mtime and size looks just the same.
-func mayBeDated(h http.Header) bool { return ofPlainFile(h) || spellsTime(h) }
+// of plain files may hash their bytes instead, but a hash of mtime and size looks just the same. Our own vault says so.
+func mayBeDated(h http.Header) bool {
+	return h.Get("Mete-Dated") != "" || ofPlainFile(h) || spellsTime(h)
+}
 
 // spellsTime reports whether some part of an ETag begins with the time in Last-Modified, in any usual unit and base.
 func spellsTime(h http.Header) bool {

@@ -35,6 +35,7 @@ type entry struct {
 	Target  string
 	ModTime int64 // as in dataset.File
 	Live    bool  // the link leads to something
+	Dated   bool  // as in dataset.File
 
 	isTop bool // it stands for the tree's top folder, and has only a Mode
 	bare  bool // the listing gave only Name and Type, so a file takes a HEAD
@@ -44,7 +45,7 @@ func (e *entry) fields(c *spool.Coder) {
 	c.Text(&e.Name, &e.Type, &e.Modified, &e.ETag, &e.SHA256, &e.Mode, &e.Target)
 	c.Int(&e.Size)
 	c.Int(&e.ModTime)
-	c.Flags(&e.isTop, &e.bare, &e.Live)
+	c.Flags(&e.isTop, &e.bare, &e.Live, &e.Dated)
 }
 
 // An index is a folder's entries, of which there may be millions.

@@ -26,7 +26,7 @@ type jsonEntry struct {
 	Type, Mtime, ETag, SHA256, Target text
 	Size                              int64
 	ModTime                           int64 `json:"mtime_ns"`
-	Live                              bool
+	Live, Dated                       bool
 	Mode                              any   // Caddy's is a number, and for a link is not that of what it serves
 	IsDir                             *bool `json:"is_dir"` // only Caddy has this and the next two
 	IsLink                            bool  `json:"is_symlink"`
@@ -37,7 +37,7 @@ func (e jsonEntry) entry() entry {
 	switch mode, _ := e.Mode.(string); {
 	case e.IsDir == nil:
 		return entry{Name: string(e.Name), Type: string(e.Type), Size: e.Size, Modified: string(e.Mtime),
-			ETag: string(e.ETag), SHA256: string(e.SHA256), Mode: mode, Target: string(e.Target), ModTime: e.ModTime, Live: e.Live}
+			ETag: string(e.ETag), SHA256: string(e.SHA256), Mode: mode, Target: string(e.Target), ModTime: e.ModTime, Live: e.Live, Dated: e.Dated}
 	case *e.IsDir:
 		return bareEntry(strings.TrimSuffix(string(e.Name), "/") + "/")
 	}
