@@ -117,3 +117,30 @@ func TestALinkToTheLatestTreeHidesNoLaggingMirror(t *testing.T) {
 		f.Peers[0].AwaitFailure("redirected to an older file")
 	})
 }
+
+func TestAFolderThatIsRedirectedWithItsIndexIsNoMirror(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		const host = "127.0.0.9"
+		s, data := newSite(f, asHTML), Chunks(2, "a")
+		s.put("sub/a", data)
+		listener, err := f.Net.Machine(host).Listen(host + ":80")
+		f.Must(err)
+		other := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/vault/sub/a" {
+				s.serveFile(w, r, data, time.Unix(800_000_000, 0)) // which fits no zone
+			} else {
+				s.serve(w, r, nil)
+			}
+		})}
+		go other.Serve(listener)
+		defer other.Close()
+		s.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			moved := strings.HasPrefix(r.URL.Path, "/vault/sub/")
+			if moved {
+				http.Redirect(w, r, "http://"+host+r.URL.Path, http.StatusFound)
+			}
+			return moved
+		})
+		s.start(f.Peers[0], "get", "--trust-mtime").AwaitExit(0)
+	})
+}
