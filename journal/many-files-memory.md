@@ -76,3 +76,15 @@ in package fmt, four or five times a night; `dataset.LineHash` spells the same b
 
 `TestAnEarlyReleaseCannotParseARecordThatItWouldMisread` now holds for every rule, as no record is JSON alone.
 `TestManyFilesAreAskedAboutOnlyIfASampleSurprises` expects fewer HEADs, as the sample's right guesses are not asked about twice.
+
+## A regression on tmpfs, still open
+
+With 500,000 files on tmpfs, a `get` takes 315 MiB on a night with changes, where dea0d410 took 240. First nights take 239 in both.
+What follows comes from reading the code. No heap profile has confirmed it.
+
+On tmpfs `HidesWrites` is true, so `entry.untouched` holds for no file. One outgoing file that has no second name on the stage
+then makes `store.Untouched` false. So `reclaimLast` opens the archived jobs, and `store.Reclaim` reads the receipt again, while
+tonight's job is still in memory. An agent's `versions.remove` has the same branch. NFS and FUSE should behave alike, and ext4 and XFS
+only if a file was touched.
+
+The hashing must stay, as only it saves an edit on such a disk. A mend could load the hashes of just the files in doubt. That was not tried.
