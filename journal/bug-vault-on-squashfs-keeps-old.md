@@ -11,6 +11,10 @@ ETags that readers trust.
 `--trust-mtime`, as they do for a path. The ETags are as before, so copies and seals still fit. The vault keeps its own hashes
 by ETag too, so it refuses `--digest` and `--seal` for such files. It would otherwise have to hash them for every request.
 
-**Cost.** A vault on tmpfs, FUSE or SMB needs a manifest or `--trust-mtime` too. Both the vault and the reader must be upgraded.
+**What is left.** The first form of this fix marked every file that a path would distrust. On tmpfs one of the vault's own tests then failed,
+and by the code every vault on macOS would have been refused. So the vault still trusts a change time that has a fraction of a second, as it did before.
+That is the open bug vault-trusts-fine-times, which `TestAVaultInMemoryServesItsHashes` shows.
+
+**Cost.** A vault on sshfs needs a manifest or `--trust-mtime` too. Both the vault and the reader must be upgraded.
 
 **Test.** `TestAVaultVouchesForNoVersionThatHasNoChangeTime` in internal/source/folder.

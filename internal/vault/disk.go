@@ -19,7 +19,11 @@ func OnDisk(path string) (Data, error) {
 		return nil, err
 	}
 	root, err := folder.NewRoot(path, info.IsDir())
-	return disk{root}, err
+	if err != nil {
+		return nil, err
+	}
+	root.TrustsFineTimes = true
+	return disk{root}, nil
 }
 
 func (d disk) Open(name string) (*Object, error) {

@@ -1,22 +1,73 @@
 package folder_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"mete/internal/dataset"
+	"mete/internal/knownbug"
 	"mete/internal/source"
 	. "mete/internal/source/sourcetest"
 	"mete/internal/vault"
 )
 
+// anImage is data whose files have no change times.
+type anImage struct{ vault.Data }
+
+func (d anImage) Open(name string) (*vault.Object, error) {
+	o, err := d.Data.Open(name)
+	if err == nil {
+		o.Dated = true
+	}
+	return o, err
+}
+
+func (d anImage) Folder(top, prefix string) ([]dataset.File, error) {
+	files, err := d.Data.Folder(top, prefix)
+	for i := range files {
+		files[i].Dated = true
+	}
+	return files, err
+}
+
+func TestAVaultInMemoryServesItsHashes(t *testing.T) {
+	t.Parallel()
+	path := inMemory(t) + "/a"
+	Must(t, os.WriteFile(path, []byte("0"), 0o644))
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	Must(t, err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	Must(t, err)
+	defer unix.Munmap(mapped)
+	mapped[0] = '1'
+	data, err := vault.OnDisk(path)
+	Must(t, err)
+	v, err := vault.New(vault.Config{Data: data, Digest: true})
+	Must(t, err)
+	src := MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path())
+	before := MustList(t, src)[0]
+
+	mapped[0] = '2'
+	var broken error
+	if MustList(t, src)[0].Same(before) {
+		broken = errors.New("the file has other bytes under the same ETag and hash")
+	}
+	knownbug.Expect(t, "vault-trusts-fine-times", broken)
+}
+
 func TestAVaultVouchesForNoVersionThatHasNoChangeTime(t *testing.T) {
 	t.Parallel()
-	dir := inMemory(t) // whose times count for as little as an image's
+	dir := t.TempDir()
 	Must(t, os.WriteFile(dir+"/a", []byte("monday"), 0o644))
 	for _, path := range []string{dir, dir + "/a"} {
 		data, err := vault.OnDisk(path)
 		Must(t, err)
+		data = anImage{data}
 		v, err := vault.New(vault.Config{Data: data})
 		Must(t, err)
 		if f := MustList(t, MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path()))[0]; !source.VersionIsMtime(f) {

@@ -51,7 +51,10 @@ func (r *Root) hasChangeTime(path string, st *unix.Stat_t) bool {
 			r.devices.Store(st.Dev, kept)
 		}
 	}
-	return kept == trueTimes || kept == layeredTimes && st.Ctim.Nsec != 0 && (st.Ctim != st.Mtim || hasBirthTime(path))
+	if kept == layeredTimes {
+		return st.Ctim.Nsec != 0 && (st.Ctim != st.Mtim || hasBirthTime(path))
+	}
+	return kept == trueTimes || r.TrustsFineTimes && st.Ctim.Nsec != 0
 }
 
 // describe returns the plain file of this name, which lies at path.
