@@ -10,8 +10,37 @@ Each pass was by a model tester that had written none of the code, on the real p
 | Sources, releases and permissions | 11ff67fa | 39 | 2 losses, 1 wrong answer, 3 holes, 3 hangs, 12 broken promises |
 | Fleets, `stage` and signals | 32e9f15c | 38 | 8 hangs, 5 broken promises |
 | Agents, the output and saved pieces | 1d3d892c | 30 | 3 wrong answers, 2 losses, 3 broken promises |
+| The promises and long faults, in 409 fleets | a7914b06 | 61 | 8 hangs, 5 broken promises |
+| Reuse, object stores, backups and upgrades | a7914b06 | 55 | 2 wrong answers, 1 hang, 6 broken promises |
+| `stage`, leaving, and the main job | a7914b06 | 59 | 1 wrong answer, 4 hangs, 3 broken promises |
+| The fixes to sources and reuse | Several, up to cfd3cae5 | 36 | 11 wrong answers, 1 hang, 7 broken promises |
+| The fixes to the output, agents and `stage` | 6d20d010 to 97397285 | 32 | 1 loss, 3 holes, 2 hangs, 6 broken promises |
+| The fixes to finding and leaving | Several, before 453eb7e5 | About 15 | 4 hangs |
+| The fixes to those fixes | 70d0f483 | About 20 | 1 wrong answer, 1 hang, 2 broken promises |
 
-## Leads that have not been followed
+## Trials
+
+- **The main job, at a7914b06.** Nine members and three followers followed ten releases of about 1,100 of Go's source files, which `rsync`
+  published behind nginx. Two members lied, others were killed and paused, and users added files. A reader hashed every `current` throughout.
+  Both plain runs passed, and 25 of 27 variations. The other two showed old-versions-edit-reaches-current and followers-miss-same-stamp-seal.
+- **1,000 processes, at 6dac4f17,** with 10% killed, 20% paused for a minute, and 12% late, restarted or wiped. Every survivor was exact,
+  in one run with a roster and one with 128 seats. The worst bills were 80 chunks of a ceiling of 867, and 344 of 1,558.
+- **Fuzzing, at 591d2f34.** Each of the 35 targets ran for two minutes on one core, and none failed.
+
+## Leads from the later passes
+
+- Four fleets with changing flags bought saved chunks again. Not all of the 54 fleets that raised an alarm were traced.
+- An agent once exited with no message, just after a CRC mismatch.
+- With no room for two copies, a finished `get` still leaves early if a late seal gives a file another mtime (4 runs of 4), or the disk has no hard links.
+- An outage of the vault for over ten minutes after a late seal stranded a node in 8 runs of 16.
+- With liars declared, `stage --files-from-checksums` failed once in four runs during an upload that went file by file.
+- Under `stage`, a lasting 404 for a manifest ends at `--timeout` with only "it was still at work".
+- A bare mount point's mode closed the copy's top folder under `--seal`, once.
+- `TestFleets/crashes` once missed its deadline on an overloaded machine, with a peer at 100%. The last of the others took 80 s, where 11 is usual.
+
+## Leads from the first six passes
+
+[The tables of leads](leads-of-dea0d410/) give the outcomes of most of these.
 
 Seen once or twice:
 

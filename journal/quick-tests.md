@@ -46,6 +46,10 @@ A stand-in for `go` failed each step in turn, in the foreground and in the backg
 
 `TestBlocksInAnyOrderGiveTheFilesHash` went with `digest.File`, which nothing used. `TestPartsJoinToTheFilesBLAKE3HoweverItIsCut` holds the code that replaced it.
 
+After the fixes to dea0d410, CI took about 20 minutes, much of it with most cores idle. One search needs 505 s of one core,
+and one fleet 229 s under the detector. All such work now starts first, the planted bugs no longer wait for it, and the search runs at
+nearly normal priority. No size changed.
+
 ## Sizes
 
 `cmd/mete` took 430 s on two cores, near the 600 s that `go test` allows. Most of its tests wait; few compute.
