@@ -417,6 +417,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [abandoned-downgrade-disowns-copy](bug-abandoned-downgrade-disowns-copy.md): After an abandoned downgrade mete no longer knew its copy
 - [absent-sum-confirms-stale-read](bug-absent-sum-confirms-stale-read.md): A sum that did not exist confirmed a stale read
 - [advised-gunzip-hook-fails](bug-advised-gunzip-hook-fails.md): The manual's hook failed from the second release on
+- [agent-ignores-served-modes](bug-agent-ignores-served-modes.md): With `--files-from-checksums`, an agent's version stayed open when the source closed it
 - [agent-leaves-closed-file-open](bug-agent-leaves-closed-file-open.md): A single file that was there already stayed open
 - [agent-started-in-mid-upload-exits](bug-agent-started-in-mid-upload-exits.md): An agent that started during an upload exited
 - [agent-sticks-to-old-address](bug-agent-sticks-to-old-address.md): An agent kept asking a server that the vault's name had left
@@ -427,6 +428,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [azure-denies-skewed-clock](bug-azure-denies-skewed-clock.md): Azure denied a peer whose clock was wrong
 - [azure-empty-head-empties-copy](bug-azure-empty-head-empties-copy.md): On Azure, a false length of 0 emptied the copy
 - [bad-block-rebuys-sound-neighbours](bug-bad-block-rebuys-sound-neighbours.md): One bad block cost a megabyte
+- [bad-journal-blames-honest-fleet](bug-bad-journal-blames-honest-fleet.md): After a flipped read and a damaged journal, a peer said that too many lie
 - [bad-journal-block-rebuys-pieces](bug-bad-journal-block-rebuys-pieces.md): One bad block of an unfinished journal cost a hundred saved pieces
 - [bare-marks-outlast-no-crash](bug-bare-marks-outlast-no-crash.md): The marks on pieces that had lost their records did not outlast a crash
 - [blamed-farewell-endorses-nothing](bug-blamed-farewell-endorses-nothing.md): After a blame, a rerun of the same job endorsed nothing
@@ -438,7 +440,9 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [capped-hosts-shut-out-latecomers](bug-capped-hosts-shut-out-latecomers.md): Hosts at `--max-reads` passed for busy
 - [checksum-through-link-is-ignored](bug-checksum-through-link-is-ignored.md): A checksum that named a selected file through a link was ignored
 - [cloned-disks-share-picks](bug-cloned-disks-share-picks.md): Clones of a waiting node's disk never finished
+- [closing-hours-stall-begun-sync](bug-closing-hours-stall-begun-sync.md): A sync that began just before `--hours` closed stalled until the next day
 - [coarse-seal-advice-is-circular](bug-coarse-seal-advice-is-circular.md): The refusal of a coarse seal advised what had been done already
+- [convict-strands-bystanders](bug-convict-strands-bystanders.md): With all the declared liars at work, one flipped bit stranded the peers that had read nothing wrong
 - [crashing-follower-holds-fleet](bug-crashing-follower-holds-fleet.md): A follower that kept failing kept the members from exiting
 - [cut-list-drops-hidden-files](bug-cut-list-drops-hidden-files.md): A list that was still being written took hidden files out of the copy
 - [cut-off-peer-outlives-stage](bug-cut-off-peer-outlives-stage.md): Peers that were cut off outlived `stage`
@@ -447,7 +451,9 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [dangling-marker-link-refused](bug-dangling-marker-link-refused.md): A marker that is a link to nothing is not seen (open, at least in part)
 - [dataset-table-takes-empty-value](bug-dataset-table-takes-empty-value.md): An empty value in a dataset's table turned a check off
 - [dead-join-node-stops-agents](bug-dead-join-node-stops-agents.md): Agents with no roster forgot each other at each release
+- [dead-name-server-hangs-stage](bug-dead-name-server-hangs-stage.md): A dead name server made staged hosts give up their names
 - [delete-foreign-disowns-own-copy](bug-delete-foreign-disowns-own-copy.md): `--delete-foreign` disowned a copy whose files had all been unpacked
+- [deleted-version-undoes-rollback](bug-deleted-version-undoes-rollback.md): Deleting the bad version undid the rollback from it
 - [denied-marker-ends-agent](bug-denied-marker-ends-agent.md): A denied marker ended a fresh agent
 - [detach-drops-piped-settings](bug-detach-drops-piped-settings.md): `get --detach` dropped settings that came through a pipe
 - [direct-rule-rebuys-own-reads](bug-direct-rule-rebuys-own-reads.md): The direct rule bought its own reads again
@@ -456,17 +462,21 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [dotdot-output-replaces-other-folder](bug-dotdot-output-replaces-other-folder.md): `--out ../ref` replaced another folder
 - [dotted-url-gives-empty-copy](bug-dotted-url-gives-empty-copy.md): A URL with a dot segment gave an empty copy
 - [dropped-seal-rebuys-copy](bug-dropped-seal-rebuys-copy.md): A hash in place of a seal bought the copy again
+- [earlier-stranger-hides-late-seal](bug-earlier-stranger-hides-late-seal.md): A node that had once met another job missed a late seal
 - [early-nodes-excuse-absent-member](bug-early-nodes-excuse-absent-member.md): After a late seal, a member that had never started was excused
 - [early-seal-bills-without-end](bug-early-seal-bills-without-end.md): An early seal ran up a bill without end
+- [early-seal-fails-stage](bug-early-seal-fails-stage.md): A seal that came before its files failed every host of `stage`
 - [eleventh-wait-always-fails](bug-eleventh-wait-always-fails.md): The eleventh `status --wait` failed on a finished fleet
 - [empty-folder-stops-caddy-sync](bug-empty-folder-stops-caddy-sync.md): One empty folder stopped a sync from Caddy or lighttpd
 - [empty-list-setting-drops-files](bug-empty-list-setting-drops-files.md): `exclude = []` did not override a general list
+- [ended-rollback-reopens-copy](bug-ended-rollback-reopens-copy.md): Ending a rollback reopened a copy that had been closed meanwhile
 - [ending-stage-cuts-shared-ssh](bug-ending-stage-cuts-shared-ssh.md): The end of one run cut another's ssh sessions
 - [excluded-growing-file-blocks-sync](bug-excluded-growing-file-blocks-sync.md): An excluded file that kept growing kept a sync from starting
 - [excluded-latin1-name-stops-sync](bug-excluded-latin1-name-stops-sync.md): An excluded name that was not UTF-8 stopped a sync
 - [excluded-objects-block-sync](bug-excluded-objects-block-sync.md): Objects that were not selected kept a sync from starting
 - [excused-member-waits-forever](bug-excused-member-waits-forever.md): A late member left a paused one that was staying for it
 - [failed-dataset-shown-as-left](bug-failed-dataset-shown-as-left.md): A dataset that could not start was shown as left
+- [failed-peer-misses-mended-seal](bug-failed-peer-misses-mended-seal.md): A failed `get` exits if its seal is mended while it reads the table
 - [failed-rekey-retires-key](bug-failed-rekey-retires-key.md): On a full disk, `mete fleet rekey` retired the key that the roster still named
 - [failed-sync-then-called-saved](bug-failed-sync-then-called-saved.md): Entries of a failed sync were called saved
 - [fallback-page-passes-for-marker](bug-fallback-page-passes-for-marker.md): A server's page for missing names passed for the marker
@@ -476,6 +486,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [folder-order-hides-new-files](bug-folder-order-hides-new-files.md): On a store that lists folder by folder, new files were left out
 - [follower-keeps-old-roster](bug-follower-keeps-old-roster.md): A follower never moved to a roster that had no old key
 - [follower-name-steers-terminal](bug-follower-name-steers-terminal.md): A follower's name could steer the operator's terminal
+- [followers-miss-same-stamp-seal](bug-followers-miss-same-stamp-seal.md): Followers were not moved by a new seal with the old one's mtime and size
 - [followers-wait-skips-vault-check](bug-followers-wait-skips-vault-check.md): With a follower's settings, nobody checked the vault
 - [forged-dossier-frames-honest-peer](bug-forged-dossier-frames-honest-peer.md): An altered job.json framed an honest member
 - [fourth-trip-is-ignored](bug-fourth-trip-is-ignored.md): A write during a file's fourth reading was ignored
@@ -489,6 +500,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [get-ignores-single-files-marker](bug-get-ignores-single-files-marker.md): `get` ignored a single file's marker
 - [google-managed-key-skips-crc](bug-google-managed-key-skips-crc.md): Under a customer-managed key, Google's files went unchecked
 - [google-rate-limit-ends-get](bug-google-rate-limit-ends-get.md): Google's rate limit was taken for a denial
+- [grown-folder-skips-overwrite-check](bug-grown-folder-skips-overwrite-check.md): A folder that grew in mid-sync lost its check for overwrites
 - [guarded-release-fails-stage](bug-guarded-release-fails-stage.md): A release under `--marker` failed every host
 - [guessed-bytes-outlive-seal](bug-guessed-bytes-outlive-seal.md): Another file's bytes reached a copy after a guess under the direct rule
 - [hangup-frees-held-copy](bug-hangup-frees-held-copy.md): `SIGHUP` freed a held copy
@@ -498,76 +510,109 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [hosts-endpoint-beats-sent-one](bug-hosts-endpoint-beats-sent-one.md): A host's own endpoint beat the one that `stage` sent
 - [hung-mount-holds-whole-copy](bug-hung-mount-holds-whole-copy.md): A hung mount of the source kept a whole copy unpublished
 - [idle-agent-passes-max-reads](bug-idle-agent-passes-max-reads.md): An idle agent paid for a chunk at every check where the vault refuses HEAD
+- [idle-chmod-goes-unseen](bug-idle-chmod-goes-unseen.md): Below the top folder, a `chmod` that changes no bit goes unseen (open) (open, at least in part)
+- [idle-entry-hides-fleet](bug-idle-entry-hides-fleet.md): Nodes could not meet through a `--join` node that had not begun the job
+- [idle-night-disowns-fuse-copy](bug-idle-night-disowns-fuse-copy.md): On FUSE, a rerun with no change made `--delete-foreign` refuse its own copy
 - [idle-visits-pass-memory](bug-idle-visits-pass-memory.md): Thousands of idle visits took a host past 256 MiB
 - [ignored-etags-pass-hours](bug-ignored-etags-pass-hours.md): A release that changed only hashes passed `--hours`
 - [image-of-unfinished-sync-jams](bug-image-of-unfinished-sync-jams.md): A sync that came unfinished with an image was never published
 - [import-forgets-unproven-read](bug-import-forgets-unproven-read.md): The next job took a stale read for confirmed
 - [kept-versions-mend-nothing](bug-kept-versions-mend-nothing.md): Kept versions mended nothing
 - [killed-peer-understates-its-reads](bug-killed-peer-understates-its-reads.md): A killed peer understated its reads
-- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release (open, at least in part)
+- [lagging-mirror-mixes-releases](bug-lagging-mirror-mixes-releases.md): A file from a lagging mirror was mixed into the new release
 - [large-chunks-pass-memory-again](bug-large-chunks-pass-memory-again.md): Chunks of 5 MB that were read twice took a peer past 256 MiB
 - [late-google-token-ends-get](bug-late-google-token-ends-get.md): A Google token that lapsed early ended the sync
+- [late-host-in-upload-fails-all](bug-late-host-in-upload-fails-all.md): A host that came late during an upload failed every host
 - [late-login-replaces-unchanged-copies](bug-late-login-replaces-unchanged-copies.md): One late host made `stage` replace the unchanged copies of the others
 - [late-marker-vouches-for-cut-list](bug-late-marker-vouches-for-cut-list.md): A marker vouched for a list that was read before it came
+- [late-member-leaves-old-partners](bug-late-member-leaves-old-partners.md): The last member came and went between two calls of its old partners
 - [late-peer-lacks-one-voucher](bug-late-peer-lacks-one-voucher.md): A late peer waited for ever, one vote short
 - [late-seal-drops-paused-holder](bug-late-seal-drops-paused-holder.md): After a late seal, a paused holder was left as soon as it woke
 - [late-seal-holds-large-fleet](bug-late-seal-holds-large-fleet.md): After a late seal, peers waited ten minutes for old partners that had left
 - [late-seal-leaves-copy-bare](bug-late-seal-leaves-copy-bare.md): `get` exited with 0 though a late seal showed its copy to be incomplete
 - [late-seal-splits-seats](bug-late-seal-splits-seats.md): A late seal split a fleet with no roster
 - [late-seal-strands-last-nodes](bug-late-seal-strands-last-nodes.md): A late seal can strand a follower beside a member that has the data (open, at least in part)
+- [late-seal-unfinishes-rerun](bug-late-seal-unfinishes-rerun.md): A finished node never said done again, once its data had been sealed
+- [late-unmounted-host-hangs-stage](bug-late-unmounted-host-hangs-stage.md): A late host that lacked the source kept `stage` waiting for ever
+- [liar-redraws-stage-seed](bug-liar-redraws-stage-seed.md): One lying host could have `stage` draw 36 seeds
 - [lighttpd-overwrite-gives-blend](bug-lighttpd-overwrite-gives-blend.md): On lighttpd, an overwrite in the last second gave a blend
 - [listed-files-open-private-folders](bug-listed-files-open-private-folders.md): `--files-from-checksums` opened private folders
 - [local-locks-publish-half-copy](bug-local-locks-publish-half-copy.md): Two machines ran on one output, and one published the other's unfinished copy
 - [local-mend-never-published](bug-local-mend-never-published.md): A piece that was mended from a kept version never reached the output
 - [lone-member-forges-followers](bug-lone-member-forges-followers.md): A lone member could forge its followers' copies
+- [lone-members-successor-strands-follower](bug-lone-members-successor-strands-follower.md): A follower never moved to the roster that replaced its only member
 - [long-join-list-misses-nodes](bug-long-join-list-misses-nodes.md): A node tried only 64 addresses of --join
+- [long-write-is-copied-half](bug-long-write-is-copied-half.md): A file that was copied during one long write stayed half written
+- [lookalike-folder-is-emptied](bug-lookalike-folder-is-emptied.md): `--delete-foreign` deleted from a user's folder that held the dataset's files
 - [mapped-edit-on-tmpfs-destroyed](bug-mapped-edit-on-tmpfs-destroyed.md): An edit through a mapping on tmpfs was destroyed
 - [mapped-source-keeps-old-bytes](bug-mapped-source-keeps-old-bytes.md): A source that was written through mmap kept its version
 - [member-call-panics-follower](bug-member-call-panics-follower.md): A member's call made a follower panic
+- [mended-mode-passes-for-rejected](bug-mended-mode-passes-for-rejected.md): A release that mends only a mode can pass for the rejected one (open, at least in part)
+- [mended-piece-never-called-saved](bug-mended-piece-never-called-saved.md): A piece that was mended from a kept version was never called saved
+- [mended-release-passes-for-rejected](bug-mended-release-passes-for-rejected.md): A release that mended only a link passed for the rejected one
+- [midsync-overwrite-gives-blend](bug-midsync-overwrite-gives-blend.md): An overwrite behind a gateway in mid-sync gave a blend
 - [mirror-filled-first-is-refused](bug-mirror-filled-first-is-refused.md): A mirror that is filled before the listed tree is called lagging (open, at least in part)
 - [mirrors-mtimes-split-fleet](bug-mirrors-mtimes-split-fleet.md): Mirrors whose mtimes differ split a fleet that has checksums (open, at least in part)
-- [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open) (open, at least in part)
+- [misled-peer-crawls](bug-misled-peer-crawls.md): A misled peer is far slower than its fleet on slow links (open in part) (open, at least in part)
 - [misled-peer-outlasts-large-fleet](bug-misled-peer-outlasts-large-fleet.md): A misled peer never finished in a large fleet
+- [missing-tmpdir-fills-memory](bug-missing-tmpdir-fills-memory.md): With no usable `TMPDIR`, a listing without end filled memory
 - [mistyped-listen-displaces-server](bug-mistyped-listen-displaces-server.md): A mistyped address stopped the run that served the output
 - [mixed-slurm-job-is-half-staged](bug-mixed-slurm-job-is-half-staged.md): A heterogeneous Slurm job was staged only in part
 - [mounted-source-is-deleted](bug-mounted-source-is-deleted.md): A source that was mounted from inside the output was deleted
 - [moved-folder-drops-saved](bug-moved-folder-drops-saved.md): A moved folder cost all saved pieces
 - [moved-member-holds-fleet](bug-moved-member-holds-fleet.md): A running get ignored a member's new address
 - [named-dataset-ignores-its-table](bug-named-dataset-ignores-its-table.md): With a URL, `--dataset NAME` ignored that dataset's table
+- [new-members-draw-new-picks](bug-new-members-draw-new-picks.md): Each new `--members` let a node that was cut off read more
 - [new-piece-size-rebuys-files](bug-new-piece-size-rebuys-files.md): A new piece size cost a renamed file
 - [new-read-called-slow](bug-new-read-called-slow.md): A stalled peer blamed the vault as soon as it began a read
+- [new-roster-strands-last-followers](bug-new-roster-strands-last-followers.md): A new roster stranded followers beside a finished one (open, at least in part)
 - [new-roster-undoes-rollback](bug-new-roster-undoes-rollback.md): A new roster undid the operator's rollback
 - [new-seal-resets-max-reads](bug-new-seal-resets-max-reads.md): A seal made without the vault started the count of reads again
+- [next-dataset-strands-join-node](bug-next-dataset-strands-join-node.md): A node was held by its peers' next `get`, and then missed that dataset
+- [next-get-deadlocks-fleet](bug-next-get-deadlocks-fleet.md): A fleet that ran two `get`s in turn deadlocked if one member was late
 - [next-seal-drops-saved](bug-next-seal-drops-saved.md): A seal with another piece size dropped saved chunks
 - [nginx-denial-drops-files](bug-nginx-denial-drops-files.md): What nginx could not read was deleted from the copy
 - [no-liar-job-rebuys-own-reads](bug-no-liar-job-rebuys-own-reads.md): A job that allowed for no liar recorded no own reads
 - [no-liars-drops-saved](bug-no-liars-drops-saved.md): Going from the crash rule to `--liars 0` dropped saved pieces
 - [old-command-wipes-saved](bug-old-command-wipes-saved.md): An old command wiped what a newer sync had saved
 - [old-copy-taken-for-stage](bug-old-copy-taken-for-stage.md): After a kill and a restore, the old copy was taken for the stage
+- [old-roster-follower-holds-fleet](bug-old-roster-follower-holds-fleet.md): One follower with an old roster kept finished members for ever
 - [old-seal-of-links-refused](bug-old-seal-of-links-refused.md): A sound seal of a tree with many links was called damaged
+- [old-versions-edit-reaches-current](bug-old-versions-edit-reaches-current.md): With `--keep 1`, a write to the old version changed the new one
 - [once-read-passes-for-twice](bug-once-read-passes-for-twice.md): A chunk that was read once passed for read twice
 - [one-file-dooms-users-folder](bug-one-file-dooms-users-folder.md): A user's folder that reused the copy's inode number was deleted
+- [one-flip-blocks-status-wait](bug-one-flip-blocks-status-wait.md): One flipped bit kept `status --wait` from succeeding
 - [one-flip-strands-whole-fleet](bug-one-flip-strands-whole-fleet.md): One flipped bit stranded a fleet that had f peers down
 - [one-follower-stalls-status](bug-one-follower-stalls-status.md): One follower stalled status
+- [other-s3-mirror-rebuys-copy](bug-other-s3-mirror-rebuys-copy.md): A peer that moves to another S3 endpoint buys its copy again (open, at least in part)
 - [outage-ends-stage-among-liars](bug-outage-ends-stage-among-liars.md): A pause of the vault ended a run among liars
 - [outvoted-read-fails-next-job](bug-outvoted-read-fails-next-job.md): Outvoted reads passed for confirmed in the next job
 - [overlay-source-keeps-old-bytes](bug-overlay-source-keeps-old-bytes.md): On an overlay, the last release's bytes were called done
 - [own-retiming-hides-write](bug-own-retiming-hides-write.md): Setting a file's time hid another program's write
 - [own-stale-read-beats-quorum](bug-own-stale-read-beats-quorum.md): One stale answer outweighed the whole fleet
+- [paced-upload-fails-stage](bug-paced-upload-fails-stage.md): An upload that went file by file failed `stage` under `--checksums URL`
 - [packed-file-forgets-own-read](bug-packed-file-forgets-own-read.md): A peer forgot its own reads once files were packed or cut anew
 - [page-names-vault-host](bug-page-names-vault-host.md): The status page could name the vault's host
 - [part-etag-lists-forever](bug-part-etag-lists-forever.md): A part's own ETag was taken for a change
+- [pause-outlasts-claim](bug-pause-outlasts-claim.md): On a shared disk, a paused run went on to move another machine's files (narrowed, and open) (open, at least in part)
+- [paused-member-holds-restarted-peer](bug-paused-member-holds-restarted-peer.md): A member that slept through a new roster had another stay ten minutes
 - [paused-takeover-rolls-copy-back](bug-paused-takeover-rolls-copy-back.md): A paused takeover put an old release back
 - [plan-and-stage-lack-dataset](bug-plan-and-stage-lack-dataset.md): `plan` and `stage` asked for a flag that they lacked
 - [power-cuts-pass-read-ceiling](bug-power-cuts-pass-read-ceiling.md): Two power cuts nearly tripled the bill
 - [private-pieces-outwait-fleet](bug-private-pieces-outwait-fleet.md): Two peers each waited for pieces that the other kept private
+- [purged-cache-still-fails-fleet](bug-purged-cache-still-fails-fleet.md): A fleet that failed a right hash through a stale cache fails again after the purge (open) (open, at least in part)
 - [quiet-nights-delay-new-marker](bug-quiet-nights-delay-new-marker.md): Markers that changed nothing delayed the next real one
 - [readers-redirects-split-fleet](bug-readers-redirects-split-fleet.md): A redirect that named its reader split the fleet
 - [rebooted-host-is-not-relaunched](bug-rebooted-host-is-not-relaunched.md): A host that was shut down in good order failed for good
 - [recut-forgets-own-reads](bug-recut-forgets-own-reads.md): Under the crash rule, larger pieces made a peer forget its own reads
+- [recut-publishes-failed-object](bug-recut-publishes-failed-object.md): An object that had failed its MD5 was published, once it fitted in one piece
+- [redirected-folder-called-lagging](bug-redirected-folder-called-lagging.md): A folder on another server was taken for a lagging mirror
 - [refetched-version-reopens-copy](bug-refetched-version-reopens-copy.md): A version that was fetched again reopened a closed copy
 - [refused-logins-load-one-host](bug-refused-logins-load-one-host.md): Refused logins had one host read everything
+- [relaunch-fails-frozen-host](bug-relaunch-fails-frozen-host.md): A frozen peer failed its own relaunch
+- [relaunch-fails-sound-hosts](bug-relaunch-fails-sound-hosts.md): A relaunch that `stage` had ordered counted against the host
 - [relaunched-peer-meets-its-orphan](bug-relaunched-peer-meets-its-orphan.md): A relaunched peer met its forerunner, and failed its host
+- [release-leaves-running-follower](bug-release-leaves-running-follower.md): After a release in mid-sync, the members left before their follower had noticed it (open, at least in part)
 - [remembered-list-hides-release](bug-remembered-list-hides-release.md): A remembered list of checksums hid a new release
 - [remounted-source-is-rebought](bug-remounted-source-is-rebought.md): Every file of a FUSE source was bought again after a remount
 - [removed-current-reopens-copy](bug-removed-current-reopens-copy.md): Removing `current` reopened a closed copy
@@ -575,6 +620,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [renamed-sealed-parts-rebought](bug-renamed-sealed-parts-rebought.md): A file that was renamed in mid-sync, under a seal with a new piece size, lost saved chunks
 - [renewed-authority-survives-removal](bug-renewed-authority-survives-removal.md): An authority that had been renewed was still trusted after its removal
 - [renewed-store-token-goes-unread](bug-renewed-store-token-goes-unread.md): A renewed token for Azure, Google or the Hub went unread
+- [reopened-source-stays-closed](bug-reopened-source-stays-closed.md): What the source closes for one sync can stay closed in the copy (open, at least in part)
 - [repair-dooms-users-folder](bug-repair-dooms-users-folder.md): A quiet run made a user's folder pass for the copy
 - [repeated-answer-suits-same-request](bug-repeated-answer-suits-same-request.md): An answer that was sent twice passed for the same request's next answer
 - [repeated-seal-jams-agents](bug-repeated-seal-jams-agents.md): A release that was sealed twice jammed the agents that waited for it
@@ -582,28 +628,40 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [replaced-folder-fails-stage](bug-replaced-folder-fails-stage.md): A folder that was replaced in mid-run failed `stage`
 - [rerun-awaits-busy-partners](bug-rerun-awaits-busy-partners.md): A rerun waited for partners that had gone on to another job
 - [rerun-leaves-waiting-node](bug-rerun-leaves-waiting-node.md): Nodes that had their copies left before a waiting node could call
-- [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off (open, at least in part)
+- [rerun-meets-cut-off-peer](bug-rerun-meets-cut-off-peer.md): A new run of `stage` fails a host whose last peer was cut off
+- [rerun-under-lagging-listing-blends](bug-rerun-under-lagging-listing-blends.md): A rerun under a lagging listing blends two versions (open, at least in part)
 - [reset-link-strands-follower](bug-reset-link-strands-follower.md): Members left a second after a follower's links were reset
+- [respelt-url-drops-table](bug-respelt-url-drops-table.md): Another spelling of a URL dropped its dataset's table
 - [restart-forgets-waits](bug-restart-forgets-waits.md): A restart forgot whom a peer stayed for, and whom it had excused
 - [restart-undoes-link-rollback](bug-restart-undoes-link-rollback.md): A restart undid a rollback from a release that changed no file
 - [restarted-node-ignores-partners](bug-restarted-node-ignores-partners.md): A restarted node never fetched from the partners that called it
+- [restored-object-keeps-bad-release](bug-restored-object-keeps-bad-release.md): An object that was put back kept the withdrawn bytes
+- [retired-key-forges-copy](bug-retired-key-forges-copy.md): A key that had been removed could still forge a running node's copy
+- [returning-release-meets-pruning](bug-returning-release-meets-pruning.md): `current` was pointed at a version that was being pruned
 - [reupload-passes-max-reads](bug-reupload-passes-max-reads.md): The same bytes, uploaded again, take a peer past `--max-reads` (open, at least in part)
 - [reused-address-holds-seats](bug-reused-address-holds-seats.md): With no roster, a partner whose address another program took was awaited for ever
+- [reused-inodes-doom-users-folder](bug-reused-inodes-doom-users-folder.md): With no times of birth, reused inode numbers made a user's folder pass for the copy
 - [reused-port-blocks-wait](bug-reused-port-blocks-wait.md): A follower that had left failed `status --wait`
-- [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md): An object that was written again under its old ETag was called done with the old bytes (open, at least in part)
+- [reused-seal-misses-overwrite](bug-reused-seal-misses-overwrite.md): An uploader's mtime hid an overwrite
+- [rewritten-object-keeps-old-bytes](bug-rewritten-object-keeps-old-bytes.md): An object that was written again under its old ETag was called done with the old bytes
 - [rollback-leaves-hook-stale](bug-rollback-leaves-hook-stale.md): A rollback left the hook's work on the wrong release
+- [rollback-opens-next-release](bug-rollback-opens-next-release.md): After a rollback to an open version, the next release was open too
+- [rollback-readmits-shut-out-user](bug-rollback-readmits-shut-out-user.md): After a rollback, a user who was shut out by `chgrp` or `setfacl` could read the next release
 - [rollback-rebuys-finished-copy](bug-rollback-rebuys-finished-copy.md): A rollback bought what the finished copy held
 - [rollbacks-pile-up-copies](bug-rollbacks-pile-up-copies.md): Each return to a kept release added a full copy
 - [roster-change-drops-follower](bug-roster-change-drops-follower.md): Members that moved to a new roster forgot their follower
 - [roster-change-forgets-partner](bug-roster-change-forgets-partner.md): Each roster change dropped most of those who stayed for an absent member
 - [roster-changes-pass-ceiling](bug-roster-changes-pass-ceiling.md): Each roster gave a cut-off peer a new part to read
 - [same-bytes-evict-release](bug-same-bytes-evict-release.md): New ETags on the same bytes pushed a real release out of `--keep`
+- [seal-fails-stale-peer](bug-seal-fails-stale-peer.md): Under a seal, a peer behind a stale cache fails beside finished peers (open) (open, at least in part)
 - [seal-misses-change-behind-link](bug-seal-misses-change-behind-link.md): A seal missed a change behind a link
 - [seal-omits-unreadable-linked-folder](bug-seal-omits-unreadable-linked-folder.md): A seal left out a folder behind a link that it could not read
 - [seal-reopens-closed-folder](bug-seal-reopens-closed-folder.md): A seal reopened a folder that had been closed since
 - [seal-takes-maintenance-page](bug-seal-takes-maintenance-page.md): `mete seal` sealed a maintenance page
 - [sealed-redirect-called-changed](bug-sealed-redirect-called-changed.md): Under a seal, a redirected file was called changed
-- [sealed-release-fails-stage](bug-sealed-release-fails-stage.md): A release in mid-run fails `stage` under `--seal URL` (open, at least in part)
+- [sealed-release-fails-stage](bug-sealed-release-fails-stage.md): A release in mid-run fails `stage` under `--seal URL`
+- [sealed-stage-ignores-returned-data](bug-sealed-stage-ignores-returned-data.md): Under `--seal URL`, `stage` did not notice that the data was back
+- [seats-stay-uneven](bug-seats-stay-uneven.md): A zone whose nodes started a moment late was left with too few readers
 - [second-read-never-confirmed](bug-second-read-never-confirmed.md): A peer never reported a wrong checksum, once it had read a piece twice
 - [second-seal-names-the-first](bug-second-seal-names-the-first.md): A seal in the tree named the last seal as data
 - [second-upgrade-prunes-recent-release](bug-second-upgrade-prunes-recent-release.md): A stale record of use made an agent prune a recent release
@@ -613,6 +671,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [skipped-seal-rolls-copy-back](bug-skipped-seal-rolls-copy-back.md): A stale seal took the copy back when the tree could not be listed
 - [slow-dns-hangs-stage](bug-slow-dns-hangs-stage.md): Slow DNS hung `stage` on hosts with a management network
 - [slow-hook-prunes-last-release](bug-slow-hook-prunes-last-release.md): A slow hook's version was pruned though it had been in use again
+- [slow-roster-holds-member](bug-slow-roster-holds-member.md): A finished `get` whose new roster came a minute late never exited (open, at least in part)
 - [slurm-exact-fails-stage](bug-slurm-exact-fails-stage.md): `SLURM_EXACT` kept `stage` from launching any host
 - [small-seal-fills-memory](bug-small-seal-fills-memory.md): A small seal could take gigabytes of memory
 - [spent-overdraft-hangs-stage](bug-spent-overdraft-hangs-stage.md): A spent overdraft hung `stage`
@@ -620,7 +679,10 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [sshfs-write-reaches-old-copy](bug-sshfs-write-reaches-old-copy.md): On sshfs mete wrote through its own hard links
 - [stacked-mount-is-refilled](bug-stacked-mount-is-refilled.md): A mount beneath a missing disk was filled
 - [stage-bills-wrong-aws-profile](bug-stage-bills-wrong-aws-profile.md): `stage --credentials FILE` dropped `AWS_PROFILE`
+- [stage-drops-aws-role](bug-stage-drops-aws-role.md): `stage --credentials FILE` dropped the profile's role
+- [stage-ignores-mended-file](bug-stage-ignores-mended-file.md): `stage` did not notice a file that was mended under the same checksums
 - [stage-mangles-latin1-paths](bug-stage-mangles-latin1-paths.md): `stage` changed a path that was not UTF-8
+- [stage-unsets-connection-string](bug-stage-unsets-connection-string.md): `stage` unset the hosts' Azure connection string
 - [standby-leaves-top-folder-open](bug-standby-leaves-top-folder-open.md): A standby kept the source's `chmod` from the version in use
 - [standby-reopens-closed-copy](bug-standby-reopens-closed-copy.md): A standby that took over undid the operator's `chmod`
 - [status-answers-for-other-dataset](bug-status-answers-for-other-dataset.md): Another dataset answered for the one asked about
@@ -632,6 +694,7 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [stopped-get-blinds-verify](bug-stopped-get-blinds-verify.md): `mete verify` failed a sound copy while the next `get` began
 - [stopped-run-disarms-list-guard](bug-stopped-run-disarms-list-guard.md): A stopped run disarmed the guard against cut lists
 - [stranger-answers-members-lane](bug-stranger-answers-members-lane.md): A follower could speak on another's link with a member
+- [stray-among-repairs-is-deleted](bug-stray-among-repairs-is-deleted.md): A stray file among the files under repair was deleted with its job
 - [stray-in-stage-is-published](bug-stray-in-stage-is-published.md): A stray file in the unfinished copy was published
 - [stricter-faults-rebuy-own-reads](bug-stricter-faults-rebuy-own-reads.md): Stricter faults cost a peer its own reads
 - [stuck-follower-leaves-status](bug-stuck-follower-leaves-status.md): A stuck follower dropped out of status
@@ -640,26 +703,34 @@ That release's other bugs are recorded with the decisions that mended them: [man
 - [taken-port-hides-fleet](bug-taken-port-hides-fleet.md): A node that missed the port of --join could never be found
 - [third-change-rebuys-own-reads](bug-third-change-rebuys-own-reads.md): Some chains of three runs still buy own, saved reads again (open) (open, at least in part)
 - [third-host-rebuys-saved](bug-third-host-rebuys-saved.md): A third host cost the first two all that they had saved
+- [tight-disk-strands-new-member](bug-tight-disk-strands-new-member.md): With no room for a second copy, a new roster made finished gets leave a late member
 - [tolerate-passes-old-release](bug-tolerate-passes-old-release.md): `--tolerate` passed the old release
 - [twin-file-drops-saved](bug-twin-file-drops-saved.md): A new copy of an unfinished file cost the original its saved chunks
 - [two-hosts-blend-one-copy](bug-two-hosts-blend-one-copy.md): Peers with two hosts' URLs blended their files
 - [unconfirmed-reads-are-rebought](bug-unconfirmed-reads-are-rebought.md): Reads that await their confirmation are bought again after a kill (open, at least in part)
 - [unfinished-releases-fill-memory](bug-unfinished-releases-fill-memory.md): Unfinished releases filled memory
+- [unlisted-folder-stays-closed](bug-unlisted-folder-stays-closed.md): With `--files-from-checksums`, a folder that the source had closed never opened again
 - [unmounted-subfolder-empties-copy](bug-unmounted-subfolder-empties-copy.md): A disk that was away emptied its part of the copy
 - [unnamed-sync-publishes-half-upload](bug-unnamed-sync-publishes-half-upload.md): An order to sync vouched for half of an upload
 - [unreachable-name-is-dropped](bug-unreachable-name-is-dropped.md): A name that a mount listed but could not look up was deleted from the copy
 - [unsampled-digest-goes-unchecked](bug-unsampled-digest-goes-unchecked.md): The digest of a file that got no `HEAD` went unchecked
 - [unshown-version-evicts-used-one](bug-unshown-version-evicts-used-one.md): A version that was never shown outranked the one in use
 - [unstartable-program-fills-tmp](bug-unstartable-program-fills-tmp.md): A program that could not start filled /tmp
-- [unwritten-objects-are-reread](bug-unwritten-objects-are-reread.md): Objects that nobody had written again were read again (open, at least in part)
+- [unwritten-objects-are-reread](bug-unwritten-objects-are-reread.md): Objects that nobody had written again were read again
+- [upgrade-keeps-damaged-object](bug-upgrade-keeps-damaged-object.md): A small object that was published damaged, with no sum, stayed so once its sum was known
 - [upgrade-reruns-hook](bug-upgrade-reruns-hook.md): An upgraded agent ran its hook again on the same data
+- [upgrade-splits-fuse-fleet](bug-upgrade-splits-fuse-fleet.md): A rolling upgrade splits a fleet that reads a path on FUSE (open, at least in part)
+- [upgrade-undoes-rollback](bug-upgrade-undoes-rollback.md): The upgrade from dea0d410 undid a rollback
 - [upgraded-node-shown-astray](bug-upgraded-node-shown-astray.md): `status` showed sound agents as astray during an upgrade
+- [vault-on-squashfs-keeps-old](bug-vault-on-squashfs-keeps-old.md): A vault on a new image keeps its old ETags
 - [vault-opens-private-file](bug-vault-opens-private-file.md): A private file from `mete vault` arrived open
+- [vault-outage-strands-holder](bug-vault-outage-strands-holder.md): A holder that could not see a late seal was taken for gone
 - [verify-checks-inner-copy-only](bug-verify-checks-inner-copy-only.md): `verify` passed a damaged copy of an agent's folder
 - [verify-fails-modeless-disk](bug-verify-fails-modeless-disk.md): `verify` failed every copy on a disk that keeps no modes
 - [verify-refuses-last-copy](bug-verify-refuses-last-copy.md): `mete verify` refused the copy in use
 - [wait-refuses-lingering-gets](bug-wait-refuses-lingering-gets.md): `status --wait` refused a finished fleet of `get`s
 - [waiting-agent-neglects-current](bug-waiting-agent-neglects-current.md): An agent with no job neglected the version in use
 - [waiting-follower-misses-sync](bug-waiting-follower-misses-sync.md): A waiting follower called its zone's members once a minute
+- [waking-orphan-fails-rerun](bug-waking-orphan-fails-rerun.md): A rerun of `stage` failed with "in use" when the last run's peer woke up to stop
 - [written-file-blocks-same-version](bug-written-file-blocks-same-version.md): A file that a staged command had written blocked the same version
 - [wrong-out-deletes-folder](bug-wrong-out-deletes-folder.md): `--delete-foreign` emptied a folder that never was a copy
