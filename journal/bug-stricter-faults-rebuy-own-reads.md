@@ -10,4 +10,4 @@
 
 **Cost.** The time has not been measured.
 
-**Test.** The project has none of its own yet. The case that showed the bug now passes.
+**Test.** `TestAChainOfRunsBuysNoOwnReadAgainAndInheritsNoForgery` and `TestTheDirectRuleKeepsWhatThePeerReadUnderAnotherRule`.

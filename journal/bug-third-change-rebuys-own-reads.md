@@ -10,4 +10,4 @@
 
 **Cost.** At most the peer's own earlier reads of that version, once.
 
-**Test.** `TestAnOwnReadOutlastsTheHashThatTiedItsFile` shows one of them, and is expected to fail.
+**Test.** `TestAReadThatWasCalledOffOutlastsAStricterDeclaration` shows one of them, and is expected to fail.

@@ -119,7 +119,7 @@ func (n *Node) takeSums(l *mesh.Link, m *wire.Sums) {
 	case m.Job != n.job.ID:
 	case l.Peer == step.Follower && n.job.Declaration.Byzantine && (len(m.List) > 0 || m.More): // only the members are trusted
 	case len(m.List) == 0 && m.More:
-		n.hearReadOnce()
+		n.hearMark(m.Known)
 	case len(m.List) > 0 && h.asks:
 		n.takeAnswer(l, m)
 		n.step(step.Trickle{Link: step.LinkID(l.ID)}) // heartbeats wait behind a long answer

@@ -6,7 +6,7 @@ import (
 	"mete/internal/source"
 )
 
-// quarantined returns the pieces that were not taken only because they were read once, with the sum that could still bear them out.
+// quarantined returns the pieces that were not taken only because they were read once or guessed, with the sum that could still bear them out.
 func (h *importer) quarantined(bases []*Replica, p depot.Policy) (files []depot.Private) {
 	j, found := h.job, map[int]bool{}
 	for r := range h.opener.each(bases) {
@@ -16,7 +16,7 @@ func (h *importer) quarantined(bases []*Replica, p depot.Policy) (files []depot.
 		for _, f := range pairs(j, r) {
 			d, is := r.doubts(j, f, p, bases), j.Files[f.file]
 			// A packed file is whole, so its sum has been tried. Under an mtime, the sum may have been taken away because the file has changed.
-			if found[f.file] || j.Layout.Packed(f.file) || !d.readOnce || !d.baseChecks || d.failure != noFailure || is.Checksum.Known() || source.VersionIsMtime(is) {
+			if found[f.file] || j.Layout.Packed(f.file) || !d.readOnce && !d.guessed || !d.baseChecks || d.failure != noFailure || is.Checksum.Known() || source.VersionIsMtime(is) {
 				continue
 			}
 			if roots := h.untaken(r, f); len(roots) > 0 && plain(r.path(f.old)) {

@@ -1,25 +1,45 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 
 	"mete/internal/depot"
 	"mete/internal/job"
-	"mete/internal/knownbug"
 )
 
 func TestAnOwnReadOutlastsTheHashThatTiedItsFile(t *testing.T) {
 	t.Parallel()
-	listed := func(s *job.Spec) { oneFile(s); byCrashRule(s); s.Files[0].Object = "/a" }
-	out, hashed := save(t, newJob(t, underSeal(20, "1")), 2, true), newJob(t, func(s *job.Spec) { byHashes(s); listed(s) })
-	_, err := Import(t.Context(), out, hashed, depot.Policy{}, nil)
-	check(t, err)
-	work(t, out, hashed, func(d *depot.Depot) { (&chain{T: t}).read(d, hashed, 9) })
-	_, err = Import(t.Context(), out, newJob(t, listed), depot.Policy{}, nil)
-	var broken error
-	if check(t, err); !open(t, out).hasSettled(9) {
-		broken = errors.New("a piece that this peer read and saved must be bought again")
+	for name, rule := range map[string]func(*job.Spec){"crash": byCrashRule, "direct": byDirectRule} {
+		t.Run(name, func(t *testing.T) {
+			policy := depot.Policy{Host: "vault"}
+			out, summed := t.TempDir()+"/out", newJob(t, func(s *job.Spec) { oneFile(s); byHashes(s) })
+			run := func(name string, hashed bool, reads ...int) {
+				j := newJob(t, func(s *job.Spec) {
+					oneFile(s)
+					rule(s)
+					if s.Files[0].Name, s.Files[0].Object = name, "/"+name; hashed {
+						s.Files[0].Checksum = summed.Files[0].Checksum
+					}
+				})
+				_, err := Import(t.Context(), out, j, policy, nil)
+				check(t, err)
+				for _, piece := range reads {
+					work(t, out, j, func(d *depot.Depot) { (&chain{T: t}).read(d, j, piece) })
+				}
+				st, _, err := depot.OpenStore(out, j, policy) // a record with no host is an older release's
+				check(t, err)
+				check(t, st.Close())
+			}
+			run("a", true, 0)
+			run("A", true, 9)
+			if run("A", true); !open(t, out).hasSettled(0) {
+				t.Fatal("the hash has tied nothing")
+			}
+			if run("A", false); open(t, out).hasSettled(0) {
+				t.Error("another file's piece is settled, and no hash will judge it")
+			} else if !open(t, out).hasSettled(9) {
+				t.Error("a piece that this peer read and saved must be bought again")
+			}
+		})
 	}
-	knownbug.Expect(t, "third-change-rebuys-own-reads", broken)
 }

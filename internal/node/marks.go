@@ -1,0 +1,68 @@
+package node
+
+import (
+	"slices"
+
+	"mete/internal/depot"
+	"mete/internal/mesh"
+	"mete/internal/store"
+	"mete/internal/wire"
+)
+
+// Some pieces are settled only because a checksum or a seal will check them. If that disappears in mid-sync, a later job must not
+// trust them. Where nobody lies, they travel before they are checked. So the job is marked, here and at every peer that may get
+// a piece from here, ahead of any piece.
+
+// A mark says why, and is sent as the Known of a wire.Sums.
+type mark = wire.Check
+
+var (
+	// readOnce: the path from the vault is distrusted, but the pieces had no second read. Any mark that is not known means this.
+	readOnce = mark{}
+	// guessed: the pieces were taken from a file of another name or version; see depot.NoteRenamed.
+	guessed = mark{'g', 'u', 'e', 's', 's', 'e', 'd'}
+)
+
+// setMarks sets those that are due before the node runs. A complete copy reads nothing, and its checksums can be tried at once.
+func (n *Node) setMarks(st *store.Store, r *store.Recovered) {
+	once := depot.Exposed(r.Records)
+	for file := 0; file < len(n.job.Files) && n.cfg.ReadTwice && !once && len(r.Pieces) < n.job.Layout.Pieces(); file++ {
+		if once = n.job.Files[file].Size > 0 && !n.job.Unguarded(file); once {
+			depot.NoteExposed(st)
+		}
+	}
+	if once {
+		n.marks = append(n.marks, readOnce)
+	}
+	if len(depot.Renamed(n.job, r.Records)) > 0 {
+		n.marks = append(n.marks, guessed)
+	}
+}
+
+// tellMarks sends them on a link, but not on an outbound visit, which gives no pieces. The lock is held.
+func (n *Node) tellMarks(l *mesh.Link) {
+	for _, m := range n.marks {
+		if depot.SharesSums(n.job) && !(l.Visit && l.Dialed) {
+			l.Send(&wire.Sums{Job: n.job.ID, Known: m, More: true})
+			l.Flush()
+		}
+	}
+}
+
+// hearMark takes another peer's mark, and passes it on.
+func (n *Node) hearMark(m mark) {
+	note := depot.NoteAnyRenamed
+	if m != guessed {
+		m, note = readOnce, depot.NoteExposed
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if slices.Contains(n.marks, m) || n.stopping || !depot.SharesSums(n.job) || n.done {
+		return
+	}
+	n.marks = append(n.marks, m)
+	note(n.depot.Store)
+	for _, l := range n.links {
+		n.tellMarks(l)
+	}
+}
