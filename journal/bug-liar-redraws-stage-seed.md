@@ -8,11 +8,16 @@ With a host absent each round also had a new roster, and so a new ceiling for th
 
 **Cause.** One host's word began a round, and that fix raised the limit from 3 rounds to 36.
 
-**Fix.** Where hosts may lie, each draw after the third needs one more version of the data, which more hosts have
-reported than may lie. Under a seal the version stays while its files arrive, so those rounds repeat the last seed
-and roster, and with them the job.
+**Fix.** Where hosts may lie, the round after a split repeats the seed and the roster. Only if more hosts than may lie
+then find a new job, and half of `--seed-life` has passed, is another drawn.
 
-**Cost.** A liar still gets three draws, as it always has. Under `--seal URL` it can interrupt the others 35 times
-before it is failed. Under checksums, an upload can still fail hosts if more than two of its rounds show no new version to enough of them.
+The first fix allowed three draws, and one more for each version that enough hosts had found. That left a liar three seeds,
+and [failed honest uploads](bug-steady-upload-fails-stage.md).
 
-**Test.** `TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees`.
+**Cost.** A late host no longer gets its seat at a split, but only once the others are done or stalled.
+
+**Left.** A host that comes back needs a new roster, and may bring a new key, which it must not choose with the seed in
+hand. So it gets a new seed, unless that would interrupt hosts at work. Under the old one it could pick its pieces, and to refuse
+it would strand an honest host that has lost its disk. A liar can also [use up the tries](bug-stage-runs-out-of-tries.md).
+
+**Test.** `TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees`. `TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed` is expected to fail.

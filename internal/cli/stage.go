@@ -113,7 +113,7 @@ func (s *stageFlags) stage(ctx context.Context, rawURL string, command []string,
 	} else if cfg.Hosts = hosts; !ownLauncher {
 		cfg.Launcher = srun
 	}
-	cfg.Piecemeal, cfg.Sealed = s.seesUploadsPiecemeal(), s.seal != ""
+	cfg.Piecemeal, cfg.SeedLife = s.seesUploadsPiecemeal(), s.seedLife
 	cfg.MayLie, cfg.Tolerated = s.faults == "byzantine", int(s.beta*float64(len(cfg.Hosts))+1e-9)
 	if cfg.Task, err = s.task(ctx, rawURL); err != nil {
 		return err

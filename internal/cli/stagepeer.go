@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"mete/internal/backoff"
 	"mete/internal/event"
 	"mete/internal/node"
 	"mete/internal/resolve"
@@ -47,6 +48,9 @@ func stagePeerCommand() *cobra.Command {
 
 // workOn runs 'mete get' for one round. If a release has come in mid-run, it waits for that upload to end.
 func workOn(ctx context.Context, a stage.Assignment) stage.End {
+	if err := backoff.Sleep(ctx, a.Pause); err != nil {
+		return stage.End{Cause: stage.Failed, Reason: err.Error()}
+	}
 	sentVariables(a.Env).adopt()
 	for try, since := 0, time.Now(); ; try++ {
 		attempt := stagedGet{Assignment: a}
@@ -83,9 +87,7 @@ func (s *stagedGet) run(ctx context.Context) (stage.End, error) {
 	switch changed := errors.Is(err, source.ErrChanged) || began && (isHalfUploaded(err) || errors.Is(err, source.ErrNotFound)); {
 	case changed && began && err != errRepublished && resolve.IsURL(g.seal) && !s.awaitPublisher(ctx, end.Reason): // another round would pay to fail the same seal
 	case changed:
-		if end.Cause = stage.Changed; s.Moved && g.seesUploadsPiecemeal() {
-			_ = pauseForUpload(ctx, s.Number-2) // the second round is the first that can be Moved
-		}
+		end.Cause = stage.Changed
 	case !began && s.Resumed && !s.Moved && isDoubtful(err):
 		end.Cause = stage.Absent
 	case isUsage(err):
@@ -130,7 +132,7 @@ func (s *stagedGet) get(ctx context.Context, g *getFlags) error {
 		if s.job.Store(j); resolve.IsURL(g.seal) {
 			cfg.Source = j
 		}
-		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String(), Data: versionOf(cfg.Job.Files)})
+		s.Began(stage.Job{ID: fmt.Sprintf("%x", cfg.Job.ID[:]), Description: cfg.Job.String()})
 		return nil
 	})
 	if errors.As(err, new(node.MismatchError)) { // the peer ends once the others know

@@ -4,9 +4,7 @@ package cli
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -24,8 +22,6 @@ import (
 
 // doubtfulWait bounds the wait for what may as well be a lasting mistake: data that is gone, or that fails its manifest.
 const doubtfulWait = 15 * time.Minute
-
-const longestUploadPause = 30 * time.Second
 
 func isHalfUploaded(err error) bool {
 	return errors.Is(err, resolve.ErrNoMarker) || errors.Is(err, resolve.ErrUnfitSeal) || errors.Is(err, source.ErrUnsteady)
@@ -46,7 +42,7 @@ func sayUploading(a stage.Assignment, why string) {
 }
 
 func pauseForUpload(ctx context.Context, try int) error {
-	return backoff.Sleep(ctx, backoff.Doubled(time.Second, longestUploadPause, try))
+	return backoff.Sleep(ctx, backoff.Doubled(time.Second, stage.LongestUploadPause, try))
 }
 
 // A stagedJob is a job that a host has begun. As its source, it notes which file the vault has failed to serve.
@@ -105,7 +101,7 @@ func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 	upload := runner.Upload{Source: s.job.Load().Source, Gap: 3 * time.Second}
 	if wrong := upload.Snapshot(ctx, s.job.Load().out); wrong != nil {
 		watching.Go(func() {
-			upload.AwaitChange(ctx, wrong, longestUploadPause)
+			upload.AwaitChange(ctx, wrong, stage.LongestUploadPause)
 			stop(errRepublished)
 		})
 	}
@@ -119,13 +115,4 @@ func (s *stagedGet) awaitPublisher(ctx context.Context, why string) bool {
 			return context.Cause(ctx) == errRepublished
 		}
 	}
-}
-
-// versionOf returns a stage.Job's Data.
-func versionOf(files []dataset.File) string {
-	h := sha256.New()
-	for _, f := range files {
-		fmt.Fprintf(h, "%q %d %q %v\n", f.Name, f.Size, f.Version, f.Checksum)
-	}
-	return fmt.Sprintf("%x", h.Sum(nil))
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"time"
 
 	"mete/internal/event"
 	"mete/internal/fleet"
@@ -79,6 +80,7 @@ type Round struct {
 
 	Resumed   bool              // an earlier round has found a whole release, so a vault without one is in mid-upload
 	Moved     bool              // the data has changed since an earlier round found it
+	Pause     time.Duration     // before the peer looks at the vault, so that an upload can go on
 	Fallbacks map[string]string // by a peer's address in the roster: where to call if that name does not resolve
 }
 
@@ -116,10 +118,7 @@ type Stand struct {
 }
 
 // A Job names the version of the data that a peer has found.
-type Job struct {
-	ID, Description string
-	Data            string // stands for the files and their versions, whatever the roster and the seed
-}
+type Job struct{ ID, Description string }
 
 // An End says why a peer's work on a round is over.
 type End struct {

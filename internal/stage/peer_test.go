@@ -118,6 +118,20 @@ func TestAHostWhoseNameDoesNotResolveIsCalledWhereSSHReachedIt(t *testing.T) {
 	conn.Close()
 }
 
+func TestAHostDoesNotCallItselfInPlaceOfOneBehindATunnel(t *testing.T) {
+	port, err := holdPort(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.socket.Close()
+	other := fmt.Sprint("no..name:", port.number)
+	port.fallbacks = map[string]string{other: fmt.Sprint("127.0.0.1:", port.number)}
+	if conn, err := port.DialContext(t.Context(), "tcp", other); err == nil {
+		conn.Close()
+		t.Error("it has reached its own port")
+	}
+}
+
 // A lateName is a network on which one name leads somewhere, though no quick lookup says so.
 type lateName struct{ mesh.Transport }
 

@@ -75,7 +75,8 @@ func (p *heldPort) DialContext(ctx context.Context, network, addr string) (net.C
 		return nil, syscall.ECONNREFUSED
 	}
 	fallback := p.fallbacks[addr]
-	if fallback == "" {
+	// Where ssh comes through a tunnel, it reaches every host on loopback. With one --port that is this very peer.
+	if at, err := netip.ParseAddrPort(fallback); err != nil || at.Addr().IsLoopback() && int(at.Port()) == p.number {
 		return p.Transport.DialContext(ctx, network, addr)
 	}
 	// Only that host may know its name, or the lookup may just be slow. So then both are called, and the first to answer is taken.

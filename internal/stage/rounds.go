@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"mete/internal/backoff"
 	"mete/internal/event"
 	"mete/internal/fleet"
 	"mete/internal/job"
@@ -26,25 +27,40 @@ const maxSplits = 2
 // maxPiecemealSplits takes its place under Config.Piecemeal. The hosts' pauses stretch that many over a quarter of an hour.
 const maxPiecemealSplits = 35
 
+// LongestUploadPause is the longest that hosts wait between two looks at an upload.
+const LongestUploadPause = 30 * time.Second
+
 func (c *coordinator) maySplit() bool {
-	return c.splits < maxSplits || c.Piecemeal && c.splits < maxPiecemealSplits && (c.Sealed || c.mayRedraw())
+	return c.splits < maxSplits || c.Piecemeal && c.splits < maxPiecemealSplits
 }
 
-// mayRedraw reports whether a split may bring a new seed and roster. Each is another chance for liars, and another ceiling
-// for the bill, and one liar can cause a split. So beyond maxSplits it takes a version that an honest host has found.
-func (c *coordinator) mayRedraw() bool {
-	return !c.MayLie || c.splits < maxSplits+max(len(c.versions)-1, 0)
+// lookAgain begins the round that follows a split. One liar can cause a split, and each new seed would be another chance
+// for liars, as each new roster would be another ceiling for the bill. So where hosts may lie, both stay.
+func (c *coordinator) lookAgain(why string) {
+	c.splits, c.lastSplit = c.splits+1, why
+	c.Log.Warn("the hosts have found different versions of the data; they all look again", "how", why)
+	seated := phase.member
+	if !c.MayLie {
+		c.draw()
+		seated = phase.running
+	}
+	r := c.drawn
+	if c.Piecemeal && c.splits > 1 {
+		r.Pause = backoff.Doubled(time.Second, LongestUploadPause, c.splits-2)
+	}
+	c.handOut(r, seated)
 }
 
-func (c *coordinator) noteVersion(data string) {
+// noteJob asks for a new seed if an honest host has found a new version, and the seed that was kept is growing too old to begin under.
+func (c *coordinator) noteJob(id string) {
 	witnesses := 0
 	for _, h := range c.hosts {
-		if h.data == data && h.hadJob {
+		if h.phase.member() && h.job.ID == id {
 			witnesses++
 		}
 	}
-	if c.MayLie && witnesses > c.Tolerated && !slices.Contains(c.versions, data) {
-		c.versions = append(c.versions, data)
+	if witnesses > c.Tolerated && id != c.witnessed {
+		c.witnessed, c.seedSpent = id, c.round > c.drawn.Number && time.Since(c.drawnAt) > c.SeedLife/2
 	}
 }
 
@@ -65,6 +81,9 @@ const (
 // member reports whether a host in this phase has a running peer on this round's roster.
 func (p phase) member() bool { return p == working || p == stalled || p == done }
 
+// running reports whether it has a peer at all.
+func (p phase) running() bool { return p == ready || p.member() }
+
 // A host is the coordinator's record of one. Other goroutines read only its Host.
 type host struct {
 	Host
@@ -76,8 +95,7 @@ type host struct {
 
 	round      int // the last that it was given
 	job        Job
-	hadJob     bool   // in any round
-	data       string // of the last such job
+	hadJob     bool // in any round
 	digest     string
 	held, size int64
 	hold       hold
@@ -120,8 +138,7 @@ func (c *coordinator) apply(u update, stopping bool) {
 		}
 	case u.Job != nil && current:
 		h.job, h.digest, h.phase, h.hadJob, c.begun = *u.Job, "", working, true, true
-		h.data = u.Job.Data
-		c.noteVersion(h.data)
+		c.noteJob(h.job.ID)
 	case u.Stand != nil && current && !u.Stand.Repairing && h.digest != "": // it has said done of this job
 		h.phase, h.end = done, End{}
 	case u.Stand != nil && current && (h.phase != done || !stopping):
@@ -181,7 +198,7 @@ func (c *coordinator) evictFrom(h *host, seat fleet.Peer) {
 		return
 	}
 	for _, other := range c.hosts {
-		if (other.phase == ready || other.phase.member()) && !other.isAt(other.seat) {
+		if other.phase.running() && !other.isAt(other.seat) {
 			if _, clash := fleet.NewRoster("", []fleet.Peer{other.seat, seat}); clash != nil {
 				c.fail(other, End{Failed, "it gave the address of " + h.Name})
 			}
@@ -198,7 +215,7 @@ func (h *host) isAt(seat fleet.Peer) bool {
 // seats lists the peers that are running.
 func (c *coordinator) seats() (peers []fleet.Peer) {
 	for _, h := range c.hosts {
-		if h.phase == ready || h.phase.member() {
+		if h.phase.running() {
 			peers = append(peers, h.seat)
 		}
 	}
@@ -210,7 +227,7 @@ func (c *coordinator) seats() (peers []fleet.Peer) {
 func (c *coordinator) allSeats() (peers []fleet.Peer) {
 	for i, h := range c.hosts {
 		p := h.seat
-		if h.phase != ready && !h.phase.member() {
+		if !h.phase.running() {
 			p, _ = h.peer(fmt.Sprint(i, absentDomain, "1")) // ParseHosts has checked the rest
 			p.Key, _, _ = ed25519.GenerateKey(nil)
 		}
@@ -279,14 +296,7 @@ func (c *coordinator) outvote(why string, answer func(*host) string) {
 // advance begins a round if one is due, and reports whether the run is over.
 func (c *coordinator) advance(now time.Time) (over bool) {
 	if why := c.split(); why != "" && c.maySplit() {
-		redraw := c.mayRedraw()
-		c.splits++
-		c.Log.Warn("the hosts have found different versions of the data; they all look again", "how", why)
-		if redraw {
-			c.beginRound()
-		} else {
-			c.handOut(c.drawn, phase.member)
-		}
+		c.lookAgain(why)
 	} else if why != "" {
 		c.outvote(why, func(h *host) string { return h.job.ID })
 		c.outvote(why, func(h *host) string { return h.digest })
@@ -300,7 +310,7 @@ func (c *coordinator) advance(now time.Time) (over bool) {
 	switch {
 	case n.in[done]+n.in[failed] == len(c.hosts), n.in[failed] > 0 && c.Command != nil:
 		return true
-	case stuck && (n.in[ready] > 0 || n.lost > 0 && !c.MayLie) && n.running >= n.returning:
+	case c.seedSpent, stuck && (n.in[ready] > 0 || n.lost > 0 && !c.MayLie) && n.running >= n.returning:
 		c.beginRound()
 	case c.MayLie && n.in[failed] > c.Tolerated && n.stranded+n.in[done]+n.in[failed] == len(c.hosts):
 		return true
@@ -364,17 +374,22 @@ func (c *coordinator) split() string {
 }
 
 func (c *coordinator) beginRound() {
+	c.draw()
+	c.handOut(c.drawn, phase.running)
+}
+
+// draw makes a roster and a seed for the next round.
+func (c *coordinator) draw() {
 	// Who reads what must be drawn after the hosts have chosen their keys. Either seed will do for that,
 	// but under a steady roster a finished copy can be served where it stands.
-	r := Round{Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now()), Fallbacks: c.fallbacks()}
+	r := Round{Number: c.round + 1, Roster: &fleet.Roster{Seed: "stage", Peers: c.seats()}, Seed: job.NewSeed(time.Now()), Fallbacks: c.fallbacks()}
 	if c.MayLie {
 		r.Roster.Peers = c.allSeats()
 	}
 	if c.OwnSeed {
 		r.Roster.Seed, r.Seed = rand.Text(), ""
 	}
-	c.drawn = r
-	c.handOut(r, func(p phase) bool { return p == ready || p.member() })
+	c.drawn, c.drawnAt, c.seedSpent = r, time.Now(), false
 }
 
 // handOut begins a round with the roster and the seed of r, among the hosts that are seated in it.

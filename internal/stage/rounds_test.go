@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -258,41 +257,5 @@ func TestAHostThatFreezesAfterDoneIsNamed(t *testing.T) {
 	})
 	if !strings.Contains(log.String(), "hosts=n0,n1") {
 		t.Errorf("the log names no silent host:\n%s", &log)
-	}
-}
-
-func TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees(t *testing.T) {
-	for name, c := range map[string]struct {
-		sealed, uploading bool
-		rounds, draws     int
-	}{
-		"under checksums":       {false, false, maxSplits + 1, maxSplits + 1},
-		"under a seal":          {true, false, maxPiecemealSplits + 1, maxSplits + 1},
-		"but a true one counts": {false, true, maxPiecemealSplits + 1, maxPiecemealSplits + 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(t, "n[0-3]")
-			s.c.MayLie, s.c.Tolerated, s.c.Piecemeal, s.c.Sealed = true, 1, true, c.sealed
-			s.play(update{lost: errors.New("gone")}, 3)
-			s.ready(0, 1, 2)
-			draws := map[string]bool{}
-			for s.c.hosts[0].phase != failed {
-				var r Round
-				if err := json.Unmarshal(<-s.c.hosts[1].rounds, &r); err != nil {
-					t.Fatal(err)
-				}
-				draws[r.Seed+string(jsonLine(r.Roster))] = true
-				claimed, found := Job{ID: "j", Data: fmt.Sprint("claimed", r.Number)}, Job{ID: "j", Data: "steady"}
-				if c.uploading {
-					found.Data = fmt.Sprint(r.Number)
-				}
-				s.play(update{report: report{Round: r.Number, Job: &claimed}}, 0)
-				s.play(update{report: report{Round: r.Number, Job: &found}}, 1, 2)
-				s.play(update{report: report{Round: r.Number, End: &End{Cause: Changed}}}, 0)
-			}
-			if s.isAt(c.rounds, 2); len(draws) != c.draws {
-				t.Errorf("%d draws, want %d", len(draws), c.draws)
-			}
-		})
 	}
 }

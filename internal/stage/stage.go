@@ -41,7 +41,7 @@ type Config struct {
 	OwnSeed  bool // the Task has a seed, so none is drawn
 	// Piecemeal says that each file of one upload can end a round, and that a manifest will show when that is whole.
 	Piecemeal bool
-	Sealed    bool // the Task has a seal, so that no seed decides what is true
+	SeedLife  time.Duration // of a seed that is drawn
 	// Patience is how long the first round waits for one more host to be ready.
 	Patience time.Duration
 	// MayLie says that some hosts may lie. The roster then never shrinks, so the
@@ -67,12 +67,14 @@ type Progress struct {
 
 type coordinator struct {
 	Config
-	drawn    Round    // the last roster and seed
-	versions []string // each Job.Data that more hosts have found than may lie
-	build    string
-	task     []byte // as it is sent
-	turns    chan struct{}
-	updates  chan update
+	drawn     Round // the last roster and seed
+	drawnAt   time.Time
+	witnessed string // the last job that more hosts have found than may lie
+	seedSpent bool   // that job needs a newer seed
+	build     string
+	task      []byte // as it is sent
+	turns     chan struct{}
+	updates   chan update
 	// keepHosts keeps the end of the run's context from stopping them, unless it has already.
 	keepHosts func() bool
 
@@ -80,6 +82,7 @@ type coordinator struct {
 	round     int
 	lastReady time.Time // when a host last became ready
 	splits    int       // rounds in which the hosts found different versions
+	lastSplit string    // how they differed in the last of those
 	outdated  string    // why the hosts' versions differ in this round, if a peer has said so
 	begun     bool      // some host has had a job
 	ran       bool      // the Command has begun
@@ -222,6 +225,8 @@ func (c *coordinator) result() error {
 			reason = "it does not answer"
 		case h.phase == ready:
 			reason = "it was ready, and waited for other hosts"
+		case h.phase == working && c.splits > 0:
+			reason += "; all had begun again, since " + c.lastSplit
 		}
 		reason = strings.Join(strings.Fields(reason), " ") // no host may add a line about another
 		if h.phase != failed {

@@ -1,0 +1,116 @@
+package stage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"mete/internal/knownbug"
+)
+
+// beginUpload starts three of four hosts under a manifest at a URL. One may lie.
+func beginUpload(t *testing.T) *script {
+	s := newScript(t, "n[0-3]")
+	s.c.MayLie, s.c.Tolerated, s.c.Piecemeal, s.c.SeedLife = true, 1, true, 48*time.Hour
+	s.play(update{lost: errors.New("gone")}, 3)
+	s.ready(0, 1, 2)
+	return s
+}
+
+func (s *script) meetsChange(host int) {
+	s.play(update{report: report{Round: s.c.round, End: &End{Changed, "a: 404 Not Found"}}}, host)
+}
+
+// handedOut returns the latest round, and its seed and roster as text.
+func (s *script) handedOut() (r Round, draw string) {
+	if err := json.Unmarshal(<-s.c.hosts[1].rounds, &r); err != nil {
+		s.Fatal(err)
+	}
+	return r, r.Seed + string(jsonLine(r.Roster))
+}
+
+func TestALiarGetsNoNewSeedsOutOfAnUploadThatOnlyItSees(t *testing.T) {
+	for name, c := range map[string]struct {
+		piecemeal, uploading, slow bool
+		tries, draws               int
+	}{
+		"with no manifest":              {false, false, false, maxSplits + 1, 1},
+		"under a manifest":              {true, false, false, maxPiecemealSplits + 1, 1},
+		"however old the seed":          {true, false, true, maxPiecemealSplits + 1, 1},
+		"a true one needs none":         {true, true, false, maxPiecemealSplits + 1, 1},
+		"unless the seed has grown old": {true, true, true, maxPiecemealSplits + 1, maxPiecemealSplits + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := beginUpload(t)
+			s.c.Piecemeal = c.piecemeal
+			tries, draws := 0, map[string]bool{}
+			for ; s.c.hosts[0].phase != failed; tries++ {
+				found := "steady"
+				if c.uploading {
+					found = fmt.Sprint(tries)
+				}
+				s.job(fmt.Sprint("claimed", tries), 0)
+				s.job(found, 0, 1, 2)
+				_, draw := s.handedOut()
+				if draws[draw] = true; c.slow {
+					s.c.drawnAt = s.c.drawnAt.Add(-s.c.SeedLife)
+				}
+				s.meetsChange(0)
+			}
+			if s.isAt(tries+c.draws-1, 2); tries != c.tries || len(draws) != c.draws {
+				t.Errorf("%d tries and %d draws, want %d and %d", tries, len(draws), c.tries, c.draws)
+			}
+		})
+	}
+}
+
+func TestHostsThatKeepListingDifferentVersionsGiveTheUploadTime(t *testing.T) {
+	s := beginUpload(t)
+	var paused time.Duration
+	for range maxPiecemealSplits {
+		s.job("one", 0)
+		s.job("another", 1)
+		r, _ := s.handedOut()
+		paused += r.Pause
+	}
+	if paused < 15*time.Minute {
+		t.Errorf("they have used all their tries in %v", paused)
+	}
+}
+
+func TestARunThatKeepsBeginningAgainSaysWhyAtItsEnd(t *testing.T) {
+	s := beginUpload(t)
+	s.meetsChange(0)
+	s.blames("n0,n1,n2: it was still at work; all had begun again, since n0 stopped: a: 404 Not Found")
+}
+
+func TestAnHonestHostOutlastsAnyNumberOfInterruptions(t *testing.T) {
+	for name, by := range map[string]int{"by a liar": 0, "by an upload": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := beginUpload(t)
+			for range maxPiecemealSplits {
+				s.meetsChange(by)
+			}
+			var broken error
+			if s.meetsChange(1); s.c.hosts[1].phase == failed {
+				broken = s.c.result()
+			}
+			knownbug.Expect(t, "stage-runs-out-of-tries", broken)
+		})
+	}
+}
+
+func TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed(t *testing.T) {
+	s := beginUpload(t)
+	_, first := s.handedOut()
+	s.stands(Stand{Waiting: "the vault does not answer"}, 1, 2)
+	s.play(update{lost: errors.New("it hung up")}, 0)
+	s.ready(0)
+	var broken error
+	if _, next := s.handedOut(); next != first {
+		broken = errors.New("the unfinished hosts have a new seed")
+	}
+	knownbug.Expect(t, "returning-liar-redraws-stage-seed", broken)
+}
