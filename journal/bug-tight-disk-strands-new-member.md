@@ -7,9 +7,13 @@ waited for ever.
 
 **Cause.** After `done`, a `get` serves any later job from a second copy, and gave up if that did not fit.
 
-**Fix.** It then makes that copy of hard links. The store never writes through one. A late seal takes the same path.
+**First fix.** On a full disk the copy was made again, of hard links. A model tester showed that this still failed if a seal
+or a `touch` gave a file another mtime. Some disks have no links. And with liars, a new roster's job writes every piece again, which ends the sharing.
 
-**Cost.** The links move the files' change times, so the next run hashes them again. On a disk with no hard links, or
-with no room even for a record, the `get` still warns and leaves.
+**Fix.** The later job's store borrows the output's files (`store.Policy.Lender`). It reads them where they stand, skips any write
+of bytes that are there already, and publishes nothing. That replaced both the copying and the second try with links.
 
-**Test.** `get-tight-roster.txtar`.
+**Cost.** An edit to the output after the move now reaches the later job. That job then copies and repairs the file for itself, and the `get` exits with 1.
+A `get` with no room for that file, or even for the job's records, still warns and leaves. It then counts against `--beta`, like any peer with a full disk.
+
+**Test.** `get-tight-roster.txtar` and `TestALaterJobTakesNoRoomForTheData`, which failed before. `TestALaterJobOnlyReadsAFinishedOutput` holds the output still under ten kinds of change.

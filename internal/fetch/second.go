@@ -23,8 +23,8 @@ import (
 )
 
 // Once done has been said, an analysis may be at work in the output, so no job is opened there again. But peers
-// that start under a late seal need those that are done. These join the sealed job with a second copy, which is
-// made from the output, lies in the state folder, and goes when the run ends.
+// that start under a late seal need those that are done. These join the sealed job with a second copy, which lies in
+// the state folder, and goes when the run ends. It borrows the output's files, so it holds only records, and files that differ.
 
 var errOutdated = errors.New("a seal that came after done describes other content than this copy has; run again to sync that")
 
@@ -36,7 +36,9 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 	if err != nil {
 		return err
 	}
-	output.Linkable = f.cramped // only then, as a link moves the change times in the output, and shares any write to it
+	if p.Policy.Lender, err = state.Locate(f.Peer.Out); err != nil {
+		return err
+	}
 	p.Out, p.StandsFor, p.Older = state.ServingPath(f.Peer.Out), f.Peer.Out, []*replica.Replica{output}
 	p.Base = p.Out
 	p.Report = func(e event.Event) {
@@ -48,7 +50,7 @@ func (f *Fetch) moveToSecondCopy(ctx context.Context, j *job.Job, p *runner.Plac
 				return
 			}
 			f.unfit = errOutdated
-		case event.Done: // the node has read only the second copy
+		case event.Done: // the second copy may have its own version of a file
 			switch {
 			case e.Digest != f.digest:
 				f.unfit = errOutdated

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"mete/internal/disk"
 	"mete/internal/event"
 	"mete/internal/job"
 	"mete/internal/node"
@@ -48,13 +47,9 @@ func (t target) Commit(context.Context, string) error {
 	return nil
 }
 
-// Recover tries a second copy again with links, if it had no room. It notes what the failure shows of an output that was called done.
+// Recover notes what the failure shows of an output that was called done.
 func (t target) Recover(_ context.Context, f runner.Failure) bool {
 	switch {
-	case t.serving && disk.Full(f.Err) && !t.cramped:
-		t.cramped = true
-		t.dropSecondCopy()
-		return true
 	case !t.serving && f.Stage == runner.Serving:
 		t.unfit = errDamaged // it was stopped in the midst of a repair
 	case t.serving && f.Stage != runner.Serving && f.FoundWrong:

@@ -93,6 +93,9 @@ func (d *Disk) CheckShapes() {
 
 // isMisshapen reports whether an entry of the output is wrong in a way that no piece shows.
 func (s *shared) isMisshapen(f dataset.File) bool {
+	if s.depot.Borrows() {
+		return false
+	}
 	info, err := os.Lstat(filepath.Join(s.cfg.Out, f.Name))
 	if f.Size > 0 && f.Mode.IsRegular() { // its pieces show all else
 		return err == nil && info.Mode().IsRegular() && info.Size() > f.Size

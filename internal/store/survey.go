@@ -32,7 +32,7 @@ func (t *files) survey() (*survey, error) {
 	if err := disk.WalkAll(t.fs, t.stage, s.meet); err != nil {
 		return nil, err
 	}
-	if t.published && len(t.each) > 0 {
+	if t.published && len(t.each) > 0 && t.policy.Lender == "" {
 		// An output that is gone or was emptied must come back whole, not file by file.
 		out, exists, err := disk.Stat(t.fs, t.out)
 		if err != nil {
