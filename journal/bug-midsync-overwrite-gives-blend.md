@@ -11,8 +11,8 @@ another time than it serves. So a repeated upload in mid-sync stops a `get` too.
 answer has begun is still not seen.
 
 A model tester got past that with a listing that lagged (lagging-listing-excuses-overwrite). A peer that is served two
-times for one object now stops, whatever is listed (`TestAListingThatLagsExcusesNoOverwrite`). Such a listing still
-excuses a peer whose first read comes after the overwrite.
+times for one object now stops, whatever is listed (`TestAListingThatLagsExcusesNoOverwrite`). A peer whose first
+read comes after the overwrite needed [another fix](bug-rerun-under-lagging-listing-blends.md).
 
 **Tests,** in internal/fleettest: `TestAnObjectThatIsRewrittenInMidSyncIsNotBlended` and `TestAStoreMayListAnotherTimeThanItServes`.
 

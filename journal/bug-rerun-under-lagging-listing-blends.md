@@ -8,7 +8,15 @@ The rerun says done, with a file that is neither version.
 **Cause.** The time that an object was first served with is kept only in memory. The next process takes the new time for the first,
 and keeps the old pieces.
 
-**Still open.** No mend was tried. The served time must be saved with the pieces. Holding reads to the listed time instead would refuse
-the stores that `TestAStoreMayListAnotherTimeThanItServes` stands for.
+**Fix.** Unless an MD5 in its ETag will check it, an object's version has the time that is served, and no listing excuses a read
+with another. Large objects and those in parts get a `HEAD` anyway. Of the rest, a look asks about the 16 largest, and about all
+if one of those has another time than is listed. One second passes for rounding, so a look now outlasts that second too.
 
-**Test.** `TestARerunUnderALaggingListingKeepsNoOldPieces` in internal/fleettest shows it.
+We first meant to save the served time with the pieces. That would mend one peer's rerun, but not a fleet: a member that
+starts after the overwrite has saved nothing, and blended its reads with the others'.
+
+**Costs.** Up to 16 more `HEAD`s for each look at such a tree, and one for each such object where the store lists other times by habit.
+A small object outside the sample stops the sync for as long as it alone is listed with another time than it is served with.
+
+**Tests,** in internal/fleettest: `TestARerunUnderALaggingListingKeepsNoOldPieces`, `TestALateMemberUnderALaggingListingTakesNoOldPieces`
+and `TestALaggingListingDoesNotExcuseAFirstRead` fail without the fix. `TestAStoreThatListsOtherTimesNeedsNoSums` guards the sound store.

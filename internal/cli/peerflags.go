@@ -143,7 +143,7 @@ func (p *peerFlags) config(ctx context.Context, rawURL string) (cfg node.Config,
 		return cfg, terms, err
 	}
 	options := p.options // an agent loads its configuration from two goroutines
-	options.NoLiars, options.HangUpsDeny = !terms.Declaration.Byzantine, terms.SkipUnfitSeal
+	options.NoLiars, options.HangUpsDeny, options.SumsWaived = !terms.Declaration.Byzantine, terms.SkipUnfitSeal, terms.SkipWeakChecksums
 	if cfg.Source, err = systemOf(ctx).openSource(ctx, rawURL, options); err == nil {
 		cfg.ReadTwice = p.readTwice.from(cfg.Source)
 		cfg.Policy.ReadTwice, cfg.Policy.SumsWaived = cfg.ReadTwice, terms.SkipWeakChecksums

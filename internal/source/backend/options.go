@@ -27,6 +27,8 @@ type Options struct {
 	HangUpsDeny bool
 	// NoLiars says that no hash is needed against forgery, so none is worth a request for each small file.
 	NoLiars bool
+	// SumsWaived says that no bytes will be checked against an MD5 in an ETag.
+	SumsWaived bool
 	// Endpoint, if not empty, is an object store's URL, instead of the one that the environment names.
 	Endpoint string
 	// RequesterPays accepts the bill for requests to a bucket that charges its readers.

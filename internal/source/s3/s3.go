@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -252,34 +251,6 @@ func (s *Bucket) Open(ctx context.Context, f dataset.File, off, n int64) (*backe
 		return nil, s.naming(key, err)
 	}
 	return &backend.Answer{ReadCloser: resp.Body, Sized: resp.ContentLength >= 0, Unencoded: true, Immutable: !timed, Protected: !rest.Plaintext(resp.Request.URL)}, nil
-}
-
-// checkNotRewritten holds a read to its file's time of writing. A store may serve another time than it lists, so in a tree the listing decides.
-func (s *Bucket) checkNotRewritten(ctx context.Context, f dataset.File, served time.Time, whole bool) error {
-	moved := rest.CheckNotRewritten(f, served)
-	if !f.Timed || !s.tree || served.IsZero() || moved == nil && whole {
-		return moved
-	}
-	key := fmt.Sprint(f.Written, " ", f.Name)
-	if _, known := s.servedTimes.Load(key); moved != nil && !known {
-		if err := s.checkListedTime(ctx, f, moved); err != nil {
-			return err
-		}
-	}
-	first, _ := s.servedTimes.LoadOrStore(key, uint32(served.Unix()))
-	f.Written = first.(uint32)
-	return rest.CheckNotRewritten(f, served) // since a listing may lag
-}
-
-// checkListedTime returns moved unless a file is still listed with its time of writing.
-func (s *Bucket) checkListedTime(ctx context.Context, f dataset.File, moved error) error {
-	page, err := s.listPage(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: new(s.keyOf(f)), MaxKeys: new(int32(1)), EncodingType: types.EncodingTypeUrl}, false)
-	if err != nil {
-		return fmt.Errorf("asking when it was written: %v", err) // %v, since the read is billed whatever this was
-	} else if len(page.Contents) == 0 || rest.CheckNotRewritten(f, aws.ToTime(page.Contents[0].LastModified)) != nil {
-		return moved
-	}
-	return nil
 }
 
 func (s *Bucket) headObject(ctx context.Context, f dataset.File, sums types.ChecksumMode) (*s3.HeadObjectOutput, error) {
