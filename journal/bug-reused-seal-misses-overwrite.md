@@ -11,7 +11,8 @@ hashes, and a peer that had just been upgraded from dea0d410 kept its old bytes 
 reads any file whose time has moved. Our first mend recorded only the latest time. A model tester passed it with an overwrite
 that was dated earlier, as by `cp -p` (reused-seal-misses-older-overwrite).
 
-**Cost.** Outside AWS, such objects are read once more after an upgrade: by a fleet with no manifest, and by the next seal.
+**Cost.** Outside AWS, such objects are read once more after an upgrade: by the next seal, and by a fleet
+[if no sum checks them](bug-upgrade-rebuys-rclone-uploads.md).
 A seal of such a store grows by four bytes for each file, outside its trailer.
 
 **Tests.** `TestASealReusesNoHashOfARewrittenObject` and `TestASealSeesAnOverwriteWithAnOlderTime` in internal/fleettest, and

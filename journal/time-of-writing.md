@@ -35,9 +35,8 @@ fresh count of reads (added-seal-resets-max-reads), and an agent waited for its 
 Both now go by the ETags unless a time has moved: `TestOnlyATimeOfWritingThatIsKnownToHaveMovedEndsTheCount` and
 `TestAnAgentKnowsItsVersionOfABucketUnderALateSeal`.
 
-The tester found two more costs, which are open, and which dea0d410 does not have:
+The tester found two more costs, which dea0d410 does not have:
 
-- **midsync-reupload-strands-member.** The same bytes, uploaded in mid-sync, now act as any new release does. A member that
+- **midsync-reupload-strands-member,** which is open. The same bytes, uploaded in mid-sync, now act as any new release does. A member that
   starts after them has another job than those that stay for it (`TestAMemberThatStartsAfterARepeatedUploadJoinsTheRest`).
-- **left-out-seal-rebuys-bucket.** A sync under `--seal` asks for no times. If the seal's mtimes came from `--from`, the next
-  sync without it cannot tell that nothing was written again (`TestLeavingOutASealOfABucketCostsNoReads`).
+- [left-out-seal-rebuys-bucket](bug-left-out-seal-rebuys-bucket.md), which is mended.

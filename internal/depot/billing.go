@@ -64,7 +64,7 @@ func SameData(a, b []dataset.File) bool {
 func MayBeSameData(a, b []dataset.File, recut bool) bool {
 	same := func(f, g dataset.File) bool {
 		one, other := seal.NamedVersion(f), seal.NamedVersion(g)
-		untimed := (f.Written == 0 || g.Written == 0) && f.SameByETag(g) // a seal has no times of writing
+		untimed := (f.Written == 0 || g.Written == 0) && f.SameByETag(g) // a seal may have no times of writing
 		return f.Same(g) || untimed || f.Size == g.Size && (one != other || one && recut)
 	}
 	return listsAll(a, b, same) && listsAll(b, a, same)

@@ -1,6 +1,8 @@
 package depot
 
 import (
+	"time"
+
 	"mete/internal/dataset"
 	"mete/internal/store"
 )
@@ -19,6 +21,8 @@ type Policy struct {
 	SealEntries []byte
 	// FormerVersion, if not nil, is as in the vault's traits.
 	FormerVersion func(dataset.File) string
+	// VaultAhead is how far the vault's clock is ahead of this machine's.
+	VaultAhead time.Duration
 	// ConfirmSum is needed by an import into a job that has presumed sums.
 	ConfirmSum ConfirmSum
 	// ReadTwice says that one read of the vault is not believed unless a sum or a seal checks it.

@@ -290,11 +290,13 @@ func TestLeavingOutASealOfABucketCostsNoReads(t *testing.T) {
 		s.start(p, "get", "--seal", seal).AwaitExit(0)
 		s.sent.Store(0)
 		s.start(p, "get").AwaitExit(0)
-		var broken error
 		if again := s.sent.Load(); again > 0 {
-			broken = fmt.Errorf("%d bytes were read again", again)
+			f.Errorf("%d bytes were read again", again)
 		}
-		knownbug.Expect(f.T, "left-out-seal-rebuys-bucket", broken)
+		s.put("a", Chunks(rewrittenChunks, "friday")) // which the seal does not know of
+		s.start(p, "get", "--seal", seal).AwaitExit(0)
+		s.start(p, "get", "--skip-weak-checksums")
+		p.AwaitDone()
 	})
 }
 

@@ -2,29 +2,43 @@ package replica
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"mete/internal/dataset"
+	"mete/internal/depot"
 	"mete/internal/job"
+	"mete/internal/state"
 )
 
 // restate gives a base's files the versions that j has for them, where release dea0d410 had another name for that very version.
-func (r *Replica) restate(j *job.Job, former func(dataset.File) string) {
+func (r *Replica) restate(j *job.Job, p depot.Policy) {
 	var files []dataset.File
-	find := dataset.NewIndex(r.Job.Files).Finder()
+	finder := sync.OnceValue(func() func(string) (int, bool) { return dataset.NewIndex(r.Job.Files).Finder() })
+	recorded := sync.OnceValue(func() time.Time {
+		at, _ := state.Bytes(state.Job).Written(r.out) // if that is unknown, nothing is older
+		return time.Unix(0, at).Add(p.VaultAhead)
+	})
 	for _, f := range j.Files {
-		if !f.Dated || f.Seal {
+		mayBeRenamed := f.Dated && !f.Seal && p.FormerVersion != nil
+		if !mayBeRenamed && (!f.Timed || f.HiddenWrite() == 0) {
 			continue
 		}
-		old, ok := find(f.Name)
-		if !ok || r.Job.Files[old].Size != f.Size || r.Job.Files[old].Version == f.Version || r.Job.Files[old].Version != former(f) {
+		old, ok := finder()(f.Name)
+		if !ok {
+			continue
+		}
+		was := r.Job.Files[old]
+		renamed := mayBeRenamed && was.Size == f.Size && was.Version != f.Version && was.Version == p.FormerVersion(f)
+		if !renamed && !notWrittenSince(recorded(), was, f) {
 			continue
 		}
 		if files == nil {
 			files = slices.Clone(r.Job.Files)
 		}
-		files[old].Version = f.Version
+		files[old].Version, files[old].Written = f.Version, f.Written
 		if failed, ok := r.mismatched[f.Name]; ok {
-			failed.Version = f.Version
+			failed.Version, failed.Written = f.Version, f.Written
 			r.mismatched[f.Name] = failed
 		}
 	}
@@ -32,4 +46,10 @@ func (r *Replica) restate(j *job.Job, former func(dataset.File) string) {
 		restated := *r.Job
 		restated.Files, r.Job = files, &restated
 	}
+}
+
+// notWrittenSince is for an object whose record has no time of writing. An overwrite can be backdated, so the store's sum must name the old bytes too.
+func notWrittenSince(recorded time.Time, was, is dataset.File) bool {
+	return was.Written == 0 && is.Timed && int64(is.Written) < recorded.Unix() &&
+		was.SameByETag(is) && was.ModTime == is.ModTime && is.Checksum.Known() && was.Checksum == is.Checksum
 }

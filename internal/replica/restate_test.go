@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"crypto/md5"
+	"fmt"
+	"os"
 	"testing"
+	"time"
 
 	"mete/internal/dataset"
 	"mete/internal/depot"
@@ -16,6 +20,40 @@ func TestAFileIsKnownByItsFormerVersion(t *testing.T) {
 		imported, err := Import(t.Context(), out, j, depot.Policy{FormerVersion: func(dataset.File) string { return former }}, nil)
 		if check(t, err); imported.Bytes != want {
 			t.Errorf("%d bytes are reused where the former version is %q, not %d", imported.Bytes, former, want)
+		}
+	}
+}
+
+func TestARecordWithNoTimesOfWritingKeepsWhatIsOlderAndSummed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		written, ahead time.Duration
+		unsummed       bool
+		want           int64
+	}{
+		"older":                      {written: -time.Hour, want: 1000},
+		"older, with no sum":         {written: -time.Hour, unsummed: true},
+		"written since":              {written: time.Hour},
+		"since, by a slow clock":     {written: -time.Hour, ahead: -2 * time.Hour},
+		"older, by a clock far fast": {written: time.Hour, ahead: 2 * time.Hour, want: 1000},
+	} {
+		plain := newJob(t, oneFile)
+		data, err := os.ReadFile(save(t, plain, 10, true) + "/" + plain.Files[0].Name)
+		check(t, err)
+		uploaded := func(s *job.Spec) {
+			oneFile(s)
+			if s.Files[0].Object, s.Files[0].ModTime = "/a", 5e9; !c.unsummed { // the mtime is the uploader's
+				s.Files[0].Checksum = dataset.NewChecksum(dataset.VaultMD5, fmt.Sprintf("%x", md5.Sum(data)))
+			}
+		}
+		out := save(t, newJob(t, uploaded), 10, true)
+		j := newJob(t, func(s *job.Spec) {
+			uploaded(s)
+			s.Files[0].Written, s.Files[0].Timed = uint32(time.Now().Add(c.written).Unix()), true
+		})
+		imported, err := Import(t.Context(), out, j, depot.Policy{VaultAhead: c.ahead}, nil)
+		if check(t, err); imported.Bytes != c.want {
+			t.Errorf("%s: %d bytes are reused, not %d", name, imported.Bytes, c.want)
 		}
 	}
 }

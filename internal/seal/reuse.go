@@ -18,7 +18,6 @@ type Last struct {
 	pieceSize int
 	mounts    []string
 	files     []dataset.File // in order of name
-	written   []uint32       // of each file, or 0 if the seal does not say
 	table     []byte
 	starts    []int32 // of each file's hashes in the table, and then its end
 }
@@ -56,42 +55,38 @@ func ParseLast(b []byte) (*Last, error) {
 		}
 		l.starts[i+1] = l.starts[i] + int32(pieces*hashSize)
 	}
-	if l.written, err = decodeWrites(b, t.index.Writes, l.files); err != nil {
+	writes := b[at.Offset+at.Size:]
+	if writes = writes[:min(t.index.Writes.Size, int64(len(writes)))]; !t.holdsWrites(writes) {
+		return nil, errDamaged
+	} else if err := decodeWrites(writes, l.files); err != nil {
 		return nil, err
 	}
 	return l, nil
 }
 
-// decodeWrites returns each file's time of writing, from the section of a seal that encodeWrites made.
-func decodeWrites(seal []byte, at section, files []dataset.File) ([]uint32, error) {
-	written := make([]uint32, len(files))
-	if at.Size == 0 {
-		return written, nil
-	} else if at.Offset < 0 || at.Size < 0 || at.Size > int64(len(seal))-at.Offset {
-		return nil, errDamaged
-	}
-	b := seal[at.Offset:][:at.Size]
-	if !at.holds(b) {
-		return nil, errDamaged
+// decodeWrites gives each file its time of writing, from what encodeWrites made.
+func decodeWrites(b []byte, files []dataset.File) error {
+	if len(b) == 0 {
+		return nil
 	}
 	for i, f := range files {
 		if f.Size == 0 {
 			continue
 		} else if len(b) < writeSize {
-			return nil, errDamaged
+			return errDamaged
 		}
-		written[i], b = binary.BigEndian.Uint32(b), b[writeSize:]
+		files[i].Written, b = binary.BigEndian.Uint32(b), b[writeSize:]
 	}
-	return written, nil
+	return nil
 }
 
 // keptItsTime reports whether nothing suggests that file i was written again. If the seal has no time of writing,
 // Unchanged goes by the mtime, for which an uploader's will not do.
 func (l *Last) keptItsTime(i int, is dataset.File) bool {
-	if l.written[i] == 0 || is.Written == 0 {
+	if l.files[i].Written == 0 || is.Written == 0 {
 		return is.HiddenWrite() == 0
 	}
-	return l.written[i] == is.Written
+	return l.files[i].Written == is.Written
 }
 
 // importRecords reads what seals of 0790001 and 991d55c have in place of a listing: the files that have bytes, as gzipped JSON.
