@@ -27,7 +27,6 @@ func assumption(id string) kind {
 // notBugs has every slug that is not an open issue.
 var notBugs = map[string]kind{
 	"kept-etag-hides-change":            assumption("A1"),
-	"lagging-mirror-mixes-releases":     assumption("A1"),
 	"unsummed-flip-spreads":             assumption("A1"),
 	"rot-and-change-pay-twice":          assumption("A1"),
 	"early-checksums-stick":             assumption("A1"),
