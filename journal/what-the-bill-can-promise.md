@@ -20,9 +20,8 @@ and the beginning of a piece was dropped if any other chunk of that piece was bo
 
 **What the model does not demand.** Each of these failed it, and was then written into the model and not mended:
 
-- Under a stricter declaration with no hash, or under the direct rule, a chunk of a read that was called off because its piece came from a peer.
-- Likewise an own read, once a job has finished under a seal that was made without the vault, or after one, or has taken it over under the crash rule.
-- Anything of a file that only a hash had tied to its version, if the hash is then dropped in mid-sync.
+- Under a stricter declaration with no hash, or under the direct rule, an own read once a job has finished under a seal that was made without the vault, or after one. [That is open](bug-third-change-rebuys-own-reads.md).
+- Anything of a file that only a hash had tied to its version, if the hash is then dropped in mid-sync. Own reads are now kept there, which has a test of its own.
 
 **The audit** holds the distinct chunks served to the ceiling, the repeats after a power cut to the quoted cost, and all reads to twice the ceiling. Under `stage` it still starts
 a new count for each roster, but no longer excuses a repeated read.

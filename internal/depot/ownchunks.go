@@ -111,7 +111,7 @@ func (d *Depot) noteServed(r *Reading, data []byte) {
 	for i := range r.extents {
 		e := &r.extents[i]
 		for n := range e.Chunks {
-			if offset := n * d.job.ChunkSize; offset >= e.begun && r.salvaged[e.At+offset] == nil {
+			if r.served(e, n*d.job.ChunkSize) {
 				own.Add(int(e.FirstChunk-first) + n)
 			}
 		}

@@ -74,6 +74,9 @@ func (d *Depot) NoteOwnRead(r *Reading, data []byte) {
 		d.noteServed(r, data)
 		return
 	}
+	if r.borrows {
+		d.KeepServed(r, data)
+	}
 	hs := ReadHashes{}
 	for nth := range r.extents {
 		if e := &r.extents[nth]; !r.borrows || !e.resumed {

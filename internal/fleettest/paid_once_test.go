@@ -59,7 +59,7 @@ type terms struct {
 type holding struct {
 	served  time.Time // when the vault last gave it to this peer, if it has
 	paid    bool      // and the peer then had the promised time to make it durable
-	own     bool      // and it was served the whole piece, so its record tells that from other peers' bytes
+	own     bool      // and its piece was then whole, so that it counts as this peer's own read
 	savedBy []terms   // the runs that called it saved
 	readBy  terms
 }
@@ -239,9 +239,8 @@ func (s *sequence) stop(p *Peer, how ending) {
 	}
 	if p.Stop(); p.Count(DoneEvent) > 0 {
 		p.AwaitDone()
-		for _, h := range s.disks[p.Name] { // only this run's record is left. Under the crash rule, that says who read whole pieces
-			byCrashRule := s.now.level == 0 && s.now.proof < vaultsSeal
-			h.savedBy, h.own, h.readBy = []terms{s.now}, h.own && (h.readBy == s.now || !byCrashRule && h.readBy.proof != ownSeal && s.now.proof != ownSeal), s.now
+		for _, h := range s.disks[p.Name] { // only this run's record is left
+			h.savedBy, h.own, h.readBy = []terms{s.now}, h.own && (h.readBy == s.now || h.readBy.proof != ownSeal && s.now.proof != ownSeal), s.now
 		}
 		return
 	}
@@ -280,7 +279,7 @@ func (s *sequence) noteDurable(p *Peer) {
 		}
 		for _, id := range chunks {
 			h := s.holding(p.Name, id)
-			h.own = h.own || whole
+			h.own = h.own || whole || h.paid && h.readBy == s.now && slices.Contains(h.savedBy, s.now)
 		}
 	}
 }

@@ -99,6 +99,7 @@ func (v *Vault) finish(r *pieceRead) {
 	}
 	if r.request.wanted.Err() != nil {
 		v.depot.LogPart(r.Reading)
+		v.depot.KeepServed(r.Reading, r.Data)
 		v.depot.Abandon(r.Reading) // more may have arrived since it was called off
 		return
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -147,5 +148,42 @@ func TestARemnantOfAHashedFileDoesNotPassForReadTwice(t *testing.T) {
 	loose, err := depot.LooseChunks(j, out)
 	if check(t, err); len(loose) != 2 || loose[0].Twice {
 		t.Errorf("it leaves %v", loose)
+	}
+}
+
+func TestAGuessEndangersNothingThatIsKnownToBeRight(t *testing.T) {
+	t.Parallel()
+	listed := func(s *job.Spec) { oneFile(s); byCrashRule(s); s.Files[0].Object = "/a" }
+	for name, c := range map[string]struct {
+		is    func(*job.Spec)
+		piece int // that must not be guessed
+	}{
+		"in its file, under a hash":  {func(s *job.Spec) { byHashes(s); listed(s) }, 1},
+		"in its piece, under a seal": {func(s *job.Spec) { listed(s); file := s.Files[0]; underSeal(50, "2")(s); s.Files[0] = file }, 0},
+	} {
+		known, guess := save(t, newJob(t, listed), 1, true), save(t, newJob(t, underSeal(20, "1")), 3, true)
+		out := filepath.Join(t.TempDir(), "out")
+		_, err := Import(t.Context(), out, newJob(t, c.is), depot.Policy{}, []*Replica{open(t, guess), open(t, known)})
+		check(t, err)
+		r := open(t, out)
+		if _, provisional := r.provisional[c.piece]; provisional || r.hasSettled(c.piece) || !r.holds(0) {
+			t.Errorf("%s, it does", name)
+		}
+	}
+}
+
+func TestRotInAWholeFileOfAnUnfinishedJobCostsOnePiece(t *testing.T) {
+	t.Parallel()
+	hashed := func(s *job.Spec) { byHashes(s); byCrashRule(s) }
+	for name, is := range map[string]func(*job.Spec){"a new roster": func(s *job.Spec) { hashed(s); s.Peers++ }, "a dropped hash": byCrashRule} {
+		out := save(t, newJob(t, hashed), 10, true)
+		path := open(t, out).path(0)
+		data, err := os.ReadFile(path)
+		check(t, err)
+		data[0] ^= 1
+		check(t, os.WriteFile(path, data, 0))
+		if kept := inherit(t, out, newJob(t, is)); kept != 900 {
+			t.Errorf("after %s, %d bytes are kept of the 900 that are sound", name, kept)
+		}
 	}
 }

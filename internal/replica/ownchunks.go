@@ -27,12 +27,12 @@ func (b *fileImport) ownIn(at dataset.Extent) (own depot.OwnChunks, count int) {
 	for start := at.Offset / oldSize * oldSize; start < end; start += oldSize {
 		old := b.oldFirst + int(start/oldSize)
 		all, some := b.asRead[old] || base.ownChunks(old), base.mixed[depot.Cut{Piece: old, Root: base.settled[old]}]
-		if !all && some == nil {
+		if !all && some == nil && b.ownRuns == nil {
 			continue
 		}
 		first := nthChunk(oldLayout, old, oldLayout.Extent(b.old, old))
 		for offset := max(start, at.Offset); offset < min(start+oldSize, end); offset += size {
-			if all || some.Has(first+int((offset-start)/size)) {
+			if all || some.Has(first+int((offset-start)/size)) || b.ownRuns.cover(int(offset), int(min(offset+size, end))) {
 				own.Add(int((offset - at.Offset) / size))
 				count++
 			}
