@@ -1,6 +1,6 @@
 # A steady upload failed every host of `stage` within seconds
 
-**Found by** a model tester, on `mete stage`.
+**Found by** a model tester, on `mete stage`. The second half was reported as busy-upload-spends-all-tries.
 
 **How it showed.** In mid-run, 200 files were replaced at ten a second, and then the list at `--checksums URL`. With liars
 declared, all seven honest hosts failed after three to five rounds. With none, all 36 tries went in half a minute.

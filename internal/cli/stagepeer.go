@@ -88,10 +88,10 @@ func (s *stagedGet) run(ctx context.Context) (stage.End, error) {
 	case changed && began && err != errRepublished && resolve.IsURL(g.seal) && !s.awaitPublisher(ctx, end.Reason): // another round would pay to fail the same seal
 	case changed:
 		end.Cause = stage.Changed
-	case !began && s.Resumed && !s.Moved && isDoubtful(err):
-		end.Cause = stage.Absent
 	case isUsage(err):
 		end.Cause = stage.Misused
+	case !began && !s.Moved && (isHalfUploaded(err) || isDoubtful(err)):
+		end.Cause = stage.Absent
 	}
 	return end, err
 }

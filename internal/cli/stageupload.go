@@ -33,7 +33,7 @@ func isDoubtful(err error) bool {
 
 // mayBeUploading reports whether a host that could begin no job should try again.
 func mayBeUploading(r stage.Round, err error, waited time.Duration) bool {
-	return r.Resumed && isHalfUploaded(err) || r.Moved && isDoubtful(err) && waited < doubtfulWait
+	return r.Moved && (isHalfUploaded(err) || isDoubtful(err) && waited < doubtfulWait)
 }
 
 func sayUploading(a stage.Assignment, why string) {

@@ -78,8 +78,7 @@ type Round struct {
 	Seed   string // as --seed; empty if the Task gives one
 	Hold   bool   // this is no new round: the peer is to stop, and hold its copy; see hold.go
 
-	Resumed   bool              // an earlier round has found a whole release, so a vault without one is in mid-upload
-	Moved     bool              // the data has changed since an earlier round found it
+	Moved     bool              // the data has changed since an earlier round found it, so a vault with no whole release is in mid-upload
 	Pause     time.Duration     // before the peer looks at the vault, so that an upload can go on
 	Fallbacks map[string]string // by a peer's address in the roster: where to call if that name does not resolve
 }
@@ -132,7 +131,7 @@ type Cause string
 const (
 	Stopped Cause = "stopped" // the copy is done and intact
 	Changed Cause = "changed" // the vault has another version now
-	Absent  Cause = "absent"  // an earlier round found the data, and this peer does not
+	Absent  Cause = "absent"  // this peer finds no whole release, and knows of no upload
 	Misused Cause = "misused" // the flags are wrong
 	Failed  Cause = "failed"
 

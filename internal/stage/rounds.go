@@ -258,7 +258,11 @@ func (c *coordinator) failAbsent() {
 		return
 	}
 	for _, h := range c.hosts {
-		if h.phase == stalled && h.end.Cause == Absent {
+		switch {
+		case h.phase != stalled || h.end.Cause != Absent:
+		case c.begun && c.round == c.drawn.Number: // the others may have looked before an upload began
+			c.handOut(c.drawn, phase.member)
+		default:
 			c.fail(h, h.end)
 		}
 	}
@@ -395,7 +399,7 @@ func (c *coordinator) draw() {
 // handOut begins a round with the roster and the seed of r, among the hosts that are seated in it.
 func (c *coordinator) handOut(r Round, seated func(phase) bool) {
 	c.round, c.outdated = c.round+1, ""
-	r.Number, r.Resumed, r.Moved = c.round, c.begun, c.begun && c.splits > 0
+	r.Number, r.Moved = c.round, c.begun && c.splits > 0
 	line, present := jsonLine(r), 0
 	for _, h := range c.hosts {
 		if seated(h.phase) {

@@ -25,6 +25,9 @@ func (s *script) meetsChange(host int) {
 
 // handedOut returns the latest round, and its seed and roster as text.
 func (s *script) handedOut() (r Round, draw string) {
+	if len(s.c.hosts[1].rounds) == 0 {
+		s.Fatal("no round has begun")
+	}
 	if err := json.Unmarshal(<-s.c.hosts[1].rounds, &r); err != nil {
 		s.Fatal(err)
 	}
@@ -104,13 +107,38 @@ func TestAnHonestHostOutlastsAnyNumberOfInterruptions(t *testing.T) {
 
 func TestALiarThatComesBackWhileTheRestWaitGetsNoNewSeed(t *testing.T) {
 	s := beginUpload(t)
-	_, first := s.handedOut()
+	first, _ := s.handedOut()
 	s.stands(Stand{Waiting: "the vault does not answer"}, 1, 2)
 	s.play(update{lost: errors.New("it hung up")}, 0)
 	s.ready(0)
 	var broken error
-	if _, next := s.handedOut(); next != first {
+	if len(s.c.hosts[1].rounds) > 0 && s.c.drawn.Seed != first.Seed {
 		broken = errors.New("the unfinished hosts have a new seed")
 	}
 	knownbug.Expect(t, "returning-liar-redraws-stage-seed", broken)
+}
+
+func TestAHostThatListsLateFailsOnlyIfTheOthersStillFindTheRelease(t *testing.T) {
+	for name, uploading := range map[string]bool{"an upload has begun": true, "it alone lacks the data": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, "n[0-2]")
+			findsNone := func(host int) {
+				s.play(update{report: report{Round: s.c.round, End: &End{Absent, "no marker"}}}, host)
+			}
+			s.ready(0, 1, 2)
+			s.job("monday", 0, 1)
+			findsNone(2)
+			findsNone(2)
+			if s.isAt(2, 3); !uploading {
+				s.job("monday", 0, 1)
+				s.isAt(2, 2)
+				return
+			}
+			findsNone(0)
+			s.isAt(3, 3)
+			if r, _ := s.handedOut(); !r.Moved {
+				t.Error("the hosts are not told to wait for the upload")
+			}
+		})
+	}
 }
