@@ -24,3 +24,9 @@ Only the end of that output was kept, so that it was this crash is an inference.
 Every bubble is now made by `faketime.Test`, which under the detector holds the process to one processor while any bubble
 is open. The same test then passed 30 times of 30. `TestNoOtherPackageMakesABubbleOfItsOwn` keeps new tests from
 going round it. CI still gives each fleet test a process of its own, so that they use all cores between them.
+
+**That mend starved other tests.** In `internal/source/web` about a hundred tests run side by side, and some bubble is nearly
+always open. So the tests in real time shared one processor too. `TestListRefusesUnusableFiles`, which makes a few dozen small
+requests, took 18 to 23 s in three runs, and in one run of CI it passed the source's limit of 30 s of silence. CI now gives a process to
+each test of every package that imports `faketime`, through `.ci/process-per-test`. No test or limit changed.
+It also runs fewer packages at once, since one package's tests can fill every core.
