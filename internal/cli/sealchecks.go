@@ -70,7 +70,14 @@ func (s *sealer) checkMounts(l source.Listing, subject *seal.Subject) error {
 	}
 	maps.DeleteFunc(mounted, func(_ string, is bool) bool { return !is })
 	subject.Mounts = slices.Sorted(maps.Keys(mounted))
+	dead := l.DeadLinks
+	if s.folder != nil {
+		dead = slices.Concat(dead, s.folder.Dead)
+	}
 	if last, err := s.lastSeal(); err == nil {
+		if i := slices.IndexFunc(dead, last.Followed); i >= 0 {
+			return fmt.Errorf("the link %q now leads to nothing; mount its disk, or if its files are gone for good, remove the link or %s first", dead[i], cmp.Or(s.reuse, s.out))
+		}
 		if away := last.Unmounted(*subject); away != "" {
 			return fmt.Errorf("files are missing below %q, where a file system is no longer mounted, or is now empty; mount it, or if they are gone for good, remove %s first", away, cmp.Or(s.reuse, s.out))
 		}

@@ -137,7 +137,8 @@ func (s *sealer) changedSince(ctx context.Context, before source.Listing) (bool,
 		}
 	}
 	now, err := s.list(ctx)
-	return seal.Versions(now.Files) != seal.Versions(before.Files), err
+	sameWrite := func(a, b dataset.File) bool { return a.Written == b.Written } // a gateway may have kept the ETag
+	return seal.Versions(now.Files) != seal.Versions(before.Files) || !slices.EqualFunc(now.Files, before.Files, sameWrite), err
 }
 
 // checkOut refuses to write over what may be somebody's data.

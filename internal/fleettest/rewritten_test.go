@@ -368,3 +368,19 @@ func TestAnObjectIsNotReadInTheSecondOfItsWriting(t *testing.T) {
 		})
 	}
 }
+
+func TestASealSeesAnOverwriteBehindAGatewayInMidSeal(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newGateway(f)
+		overwrite := sync.OnceFunc(func() { s.put("a", Chunks(rewrittenChunks, "friday")) })
+		s.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get("Range") != "" {
+				overwrite()
+			}
+			return false
+		})
+		run := f.start("operator", []string{"seal", "s3://vault/", "--credentials", s.awsKeys(), "--skip-weak-checksums", "--out", filepath.Join(f.Dir, "seal")})
+		run.AwaitExit(1)
+		run.Await("changed while it was being sealed")
+	})
+}

@@ -31,6 +31,8 @@ type Folder struct {
 	Outward []string
 	// Unseen names the folders behind links that Notes did not search, as they lead in a circle.
 	Unseen []string
+	// Dead names the links out of the tree that Notes would have followed, but that lead to nothing.
+	Dead []string
 	// Unread has the error for each name behind a link that Notes could not read.
 	Unread map[string]error
 
@@ -128,7 +130,12 @@ func (f *Folder) behind(links []string) (files, folders map[string][]string) {
 		case err == nil && info.Mode().IsRegular():
 			files[link] = append(files[link], name)
 			return
-		case err == nil && !info.IsDir(), isBrokenLink(at, err): // the first is a socket or a device
+		case err == nil && !info.IsDir(): // a socket or a device
+			return
+		case isBrokenLink(at, err):
+			if target, _ := os.Readlink(at); !dataset.SafeLink(name, target) {
+				f.Dead = append(f.Dead, name)
+			}
 			return
 		case err == nil:
 			at, err = filepath.EvalSymlinks(at)

@@ -125,6 +125,12 @@ func (l *Last) Dropped(tree []dataset.File) (names []string) {
 	return names
 }
 
+// Followed reports whether the last seal has a plain file at a name, or any below it.
+func (l *Last) Followed(name string) bool {
+	f, had := dataset.Find(l.files, name)
+	return had && f.Mode.IsRegular() || dataset.HasFileIn(l.files, name+"/")
+}
+
 // Unmounted returns a folder that was a mount point at the last seal, is none now or is empty, and has lost files. It is "" if there is none.
 func (l *Last) Unmounted(now Subject) string {
 	for _, folder := range l.mounts {

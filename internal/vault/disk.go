@@ -31,6 +31,7 @@ func (d disk) Open(name string) (*Object, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.Outlast(f)
 	return &Object{File: f.File, ReaderAt: f, close: f.Close}, nil
 }
 

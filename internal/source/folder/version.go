@@ -70,12 +70,20 @@ func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 // Two writes within one tick of a file system's clock get the same change time. Lustre's tick is a second, and most others' is the kernel's.
 const fineTick, coarseTick = 20 * time.Millisecond, 2 * time.Second
 
-func (r *Root) noteChange(at time.Time) {
-	tick := fineTick
-	if at.Nanosecond() == 0 {
-		tick = coarseTick
+func tickOf(changed time.Time) time.Duration {
+	if changed.Nanosecond() == 0 {
+		return coarseTick
 	}
-	over := min(at.UnixNano(), time.Now().UnixNano()) + int64(tick) // a server's clock may be ahead
+	return fineTick
+}
+
+// tickOver returns when the tick of a change will be over, in Unix nanoseconds. A server's clock may be ahead.
+func tickOver(changed time.Time) int64 {
+	return min(changed.UnixNano(), time.Now().UnixNano()) + int64(tickOf(changed))
+}
+
+func (r *Root) noteChange(at time.Time) {
+	over := tickOver(at)
 	for was := r.settledAt.Load(); was < over && !r.settledAt.CompareAndSwap(was, over); was = r.settledAt.Load() {
 	}
 }
@@ -88,12 +96,26 @@ func (r *Root) settle(ctx context.Context) error {
 	return nil
 }
 
+// Outlast is settle for one file, so that a file which keeps changing holds up no other. A server calls it before it reads.
+func (r *Root) Outlast(f *File) {
+	over := tickOver(f.changed)
+	if f.changed.After(time.Now()) {
+		if tickOf(f.changed) == fineTick { // too short to be worth a note
+			return
+		}
+		first, _ := r.postdated.LoadOrStore(f.changed.Unix(), over)
+		over = first.(int64)
+	}
+	time.Sleep(time.Until(time.Unix(0, over)))
+}
+
 // A File is one version of a plain file, open for reading.
 type File struct {
 	dataset.File
 	file    *os.File
 	opened  string // its version with the inode, which lasts while it is open
 	layered bool   // it is on an overlay
+	changed time.Time
 }
 
 // ReadAt reads the file only as long as it keeps its version, so that a write in mid-answer cannot put new bytes under an old one.

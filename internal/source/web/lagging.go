@@ -14,14 +14,15 @@ import (
 // A sighting sets the time that an index shows for a file beside the one that is served.
 type sighting struct {
 	name       string
+	host       any   // that listed it
 	shown      int64 // in minutes, as if the zone were UTC
 	ahead      int64 // of the served time, in minutes
 	redirected bool
 }
 
-func sightingOf(listed, served dataset.File, redirected bool) sighting {
+func sightingOf(listed, served dataset.File, host any, redirected bool) sighting {
 	shown := listed.ModTime / int64(time.Minute)
-	return sighting{listed.Name, shown, shown - served.ModTime/int64(time.Minute), redirected}
+	return sighting{listed.Name, host, shown, shown - served.ModTime/int64(time.Minute), redirected}
 }
 
 const hour = 60 // minutes
@@ -71,13 +72,20 @@ func (z zones) showOlder(s sighting) bool {
 	return len(z) == 0 && s.ahead > 0
 }
 
-// laggingAmong names the files that are redirected to older ones.
+// laggingAmong names the files that are redirected to older ones. Each host that lists some has zones of its own.
 func laggingAmong(all []sighting) (names []string) {
-	z := zonesOf(all)
+	byHost := map[any][]sighting{}
 	for _, s := range all {
-		if s.redirected && z.showOlder(s) {
-			names = append(names, s.name)
+		byHost[s.host] = append(byHost[s.host], s)
+	}
+	for _, listed := range byHost {
+		z := zonesOf(listed)
+		for _, s := range listed {
+			if s.redirected && z.showOlder(s) {
+				names = append(names, s.name)
+			}
 		}
 	}
+	slices.Sort(names)
 	return names
 }

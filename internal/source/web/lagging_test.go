@@ -11,8 +11,8 @@ func TestAMirrorLagsWhateverTheIndexesZone(t *testing.T) {
 	t.Parallel()
 	const day = 24 * hour
 	const winter, sunday, summer = 0, 3 * day, 180 * day
-	own := func(shown, ahead int64) sighting { return sighting{"own", shown, ahead, false} }
-	led := func(name string, shown, ahead int64) sighting { return sighting{name, shown, ahead, true} }
+	own := func(shown, ahead int64) sighting { return sighting{"own", "", shown, ahead, false} }
+	led := func(name string, shown, ahead int64) sighting { return sighting{name, "", shown, ahead, true} }
 	for name, files := range map[string][]sighting{
 		"a night behind":             {led("old", winter, day)},
 		"minutes behind":             {led("old", winter, 7)},
@@ -27,6 +27,7 @@ func TestAMirrorLagsWhateverTheIndexesZone(t *testing.T) {
 		"filled an hour later":       {led("a", winter, -60), led("b", winter, -59)},
 		"summer time":                {own(winter, hour), led("a", summer, 2*hour)},
 		"an hour behind, in winter":  {own(winter, hour), led("a", 9*day, hour), led("old", 9*day, 2*hour)},
+		"a folder on another host":   {{"own", "west", winter, -5 * hour, false}, own(winter, 0), led("a", winter, 0)},
 		"the origin's own odd time":  {own(winter, day), led("a", winter, 0)},
 	} {
 		want := ""

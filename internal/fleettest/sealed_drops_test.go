@@ -1,0 +1,59 @@
+package fleettest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAVaultsOwnSealEmptiesNoFolderWhoseDiskIsAway(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p := f.Peers[0]
+		f.Vault.Config.SealPieceChunks = 1
+		mountDisk(f)
+		p.Get().AwaitExit(0)
+		whole := f.Vault.Sum()
+		unmountDisk(f)
+		p.Get()
+		refuses(p, "no longer mounted", whole)
+		p.Get("--skip-unfit-seal")
+		p.AwaitDone()
+	})
+}
+
+func TestACutListBesideASealOfTheListingDropsNoHiddenFile(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s, p, data := newSite(f, asNginx), f.Peers[0], Chunks(1, "a")
+		s.put("a", data)
+		s.put(".config", data)
+		f.Mete("seal", "http://"+VaultHost+"/vault/", "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize))
+		get := func(lines string) *Process {
+			return s.start(p, "get", "--checksums", f.WriteFile("SUMS", fmt.Appendf(nil, lines, sha256.Sum256(data))))
+		}
+		get("%x  a\n%[1]x  .config\n").AwaitExit(0)
+		get("%x  a\n")
+		refuses(p, "may be cut short", f.Vault.Sum())
+		f.Must(os.Remove(s.path(".config")))
+		get("%x  a\n").AwaitExit(0)
+	})
+}
+
+func TestALinkedDiskThatIsAwayIsNotSealedAsGone(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		data := filepath.Join(f.Dir, DataName)
+		f.Vault.Put("ref/a", Chunks(1, "a"))
+		f.Must(os.Symlink("../disk/fasta", filepath.Join(data, "ref/fasta")))
+		url, from := f.Vault.URL("publisher")+"ref/", filepath.Join(data, "ref")
+		for n, how := range [][]string{{url}, {"--from", from, "--copy-unsafe-links"}, {url, "--from", from, "--copy-unsafe-links"}} {
+			args := append([]string{"seal", "--out", filepath.Join(f.Dir, fmt.Sprint("seal", n))}, how...)
+			f.Vault.Put("disk/fasta/b", Chunks(1, "b"))
+			f.Mete(args...)
+			f.Must(os.RemoveAll(filepath.Join(data, "disk/fasta")))
+			run := f.start("operator", args)
+			run.AwaitExit(1)
+			run.Await("fasta.* now leads to nothing")
+		}
+	})
+}
