@@ -57,3 +57,19 @@ func TestALinkedDiskThatIsAwayIsNotSealedAsGone(t *testing.T) {
 		}
 	})
 }
+
+func TestSelectedFilesBehindALinkToADiskThatIsAwayAreKept(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		p, data := f.Peers[0], filepath.Join(f.Dir, DataName)
+		f.Vault.Put("ref/a.fa", Chunks(1, "a"))
+		f.Vault.Put("disk/fasta/b.fa", Chunks(1, "b"))
+		f.Must(os.Symlink("../disk/fasta", filepath.Join(data, "ref/fasta")))
+		p.Start("get", p.URL()+"ref/", "--include", "*.fa").AwaitExit(0)
+		whole, err := TreeSum(p.Out)
+		f.Must(err)
+		f.Must(os.RemoveAll(filepath.Join(data, "disk/fasta")))
+		p.Start("get", p.URL()+"ref/", "--include", "*.fa")
+		refuses(p, "can no longer follow", whole)
+		p.Start("get", p.URL()+"ref/", "--include", "a.fa").AwaitExit(0)
+	})
+}
