@@ -16,6 +16,7 @@
 So a hook that unpacks a file of a tree in place has it bought again: 601 chunks for 301, a tester saw. A restart does the same. If the hook then failed, that used to go on without end.
 The agent sees the same when somebody else deletes a file while a hook only reads. To leave the file out would then keep a copy that is not the vault's, and that `mete verify` fails.
 To keep a hard link to each file while the hook runs would save the read, but `gunzip` refuses a file that has a second name.
+A private clone or copy would save it, at up to twice the disk. That was not built, so this is an open issue and no assumption.
 `TestTheScrubBuysNoFileThatAHookHasUnpackedInATree` is expected to fail.
 
 **Test.** `TestTheScrubBuysNoFileThatAHookHasConsumed` fails without the fix.

@@ -9,7 +9,7 @@
 **Fix, in part.** Under a seal, where reads are made twice, a piece is now called saved only once its page of the table is saved too. So what was called saved there is kept.
 That saves no read: a chunk that was read before its page came is still bought again. `TestUnderASealOneReadIsNotCalledSavedBeforeItsPage` fails without it.
 
-After a sum, those pieces are now *private*: they stay in the earlier job's file, and are neither offered nor read. When the rest of the file has come, the node tries the old sum on the whole (`node/private.go`).
+After a sum, those pieces are now *private*: they stay in the earlier job's file, and are neither offered nor read. When the rest of the file has come, the node tries the old sum on the whole (`pipeline/quarantine.go`).
 If it matches, the core gets the very bytes that were summed. If not, they are read, and nothing fails. Peers can wait for each other's private pieces, so one that has gained nothing for a minute gives them up.
 With the right hash, 12 peers that had saved about 3,000 chunks of 3,600 each bought 2,392 of those again. They now buy none, and the bill falls from 7,200 to about 4,000. With 1, 4 and 64 peers it is none too.
 `TestDroppingAHashInMidSyncKeepsWhatWasSaved` fails without it, and `TestAFlipThatWasSavedUnderADroppedHashReachesNoCopy` guards it.
@@ -24,7 +24,12 @@ a moment, and told it to the rest: all four failed, and each bought 36 sound, sa
 To stop and ask for the hash, or for `--hash-was-wrong`, as after a hash that has failed. The case above then bought nothing again, but the peer was refused where it now finishes with an exact copy.
 So it was where the hash had been the vault's own, and no operator had taken it away. That trades 30 reads for the night, so it was taken out too.
 
-**Left.** If the hash was wrong, only a second read can verify such a chunk, so no program avoids that. With the right one, they are still read again if one of them is damaged, if the ETag is only an mtime, since the file may have changed,
-if the pieces have another size now, as they may where the checksum rule gives way to quorums of one, if the disk has no room for both jobs' files, or if the wait is given up. That may well happen in a large fleet, where the sum takes longer than a minute. It has not been run there.
+**A later fix.** Under checksums that the operator gave, a piece that was read once is now called saved only when its file has matched. It is kept on the disk as before.
+If the hash was wrong, only a second read can verify it, so no program avoids that. But its first read now counts, so it costs one more read and not two. A weak sum that is waived in mid-sync may now bear its pieces out too.
 
-**Test.** `TestDroppingAWrongHashInMidSyncKeepsWhatWasSaved` is expected to fail.
+We first withheld `saved` under the vault's own sums too. A sync of one file from `mete vault --digest` over plain HTTP would then report nothing saved until its end. That would empty the promise in plain use to excuse a rare case, so it was taken out.
+
+**Left.** If the vault withdraws a hash in mid-sync, pieces that were called saved are still read again in these cases: one of them is damaged; the ETag is only an mtime, so the file may have changed;
+the pieces have another size or kind of root now; the disk has no room for both jobs' files; or the wait is given up. That may well happen in a large fleet, where the sum takes longer than a minute. It has not been run there.
+
+**Test.** `TestDroppingAWrongHashInMidSyncCostsOnlyTheSecondReads`. `TestWhatWasSavedOnOneReadOutlastsTheVaultsHashAndAChangeOfRule` is expected to fail.

@@ -41,8 +41,6 @@ var notBugs = map[string]kind{
 	"cut-list-hides-new-files":          assumption("A1"),
 	"paused-upload-is-copied":           assumption("A2"),
 	"liars-move-in-mid-night":           assumption("A3"),
-	"scrub-rebuys-consumed-file":        assumption("A4"),
-	"unjudged-saved-is-rebought":        assumption("A5"),
 	"slow-sync-loses-its-first-reads":   assumption("A5"),
 
 	"moved-link-dangles-current":  safeStop,

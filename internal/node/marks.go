@@ -39,6 +39,12 @@ func (n *Node) setMarks(st *store.Store, r *store.Recovered) {
 	}
 }
 
+func (n *Node) heedMarks() {
+	if slices.Contains(n.marks, readOnce) && !n.cfg.Policy.ReadOnce {
+		n.pieces.NoteReadOnce()
+	}
+}
+
 // tellMarks sends them on a link, but not on an outbound visit, which gives no pieces. The lock is held.
 func (n *Node) tellMarks(l *mesh.Link) {
 	for _, m := range n.marks {
@@ -62,6 +68,7 @@ func (n *Node) hearMark(m mark) {
 	}
 	n.marks = append(n.marks, m)
 	note(n.depot.Store)
+	n.heedMarks()
 	for _, l := range n.links {
 		n.tellMarks(l)
 	}

@@ -12,6 +12,7 @@ import (
 // Pieces is the copy on disk, as the event loop sees it. pipeline.Disk is the real one.
 // Results come back as events, through pipeline.Host, so any method is free to leave its work to other goroutines.
 type Pieces interface {
+	NoteReadOnce()
 	// KeepIntact comes first, and returns the pieces of files that need not be hashed again.
 	KeepIntact(halt <-chan struct{}) bitset.Set
 	Start(context.Context)

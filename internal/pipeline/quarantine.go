@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"mete/internal/checksum"
+	"mete/internal/dataset"
 	"mete/internal/depot"
 	"mete/internal/disk"
 	"mete/internal/protocol/step"
@@ -83,4 +84,10 @@ func (d *Disk) readQuarantined(p depot.Private, from io.ReaderAt, piece int, dat
 	j := d.job
 	_, err := from.ReadAt(data, j.Layout.Piece(piece).Offset)
 	return err == nil && j.Root(piece, data) == p.Roots[piece]
+}
+
+// inQuarantine reports whether the earlier job had this root for a piece. A read that gives it is then the second.
+func (s *shared) inQuarantine(piece int, root dataset.Hash) bool {
+	file := s.job.Layout.Piece(piece).File
+	return slices.ContainsFunc(s.cfg.Private, func(p depot.Private) bool { return p.File == file && p.Roots[piece] == root })
 }

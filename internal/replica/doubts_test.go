@@ -349,9 +349,10 @@ func TestBothWaysOnFromAWrongHashKeepWhatWasSaved(t *testing.T) {
 func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		failed, mtime, wasWrong bool
-		want                    int
+		failed, mtime, wasWrong, waived bool
+		want                            int
 	}{
+		"its weak sum is waived":  {waived: true, want: 5},
 		"nothing is against it":   {want: 5},
 		"it has failed":           {failed: true},
 		"the file may be another": {mtime: true},
@@ -359,9 +360,14 @@ func TestWhatADroppedHashMayYetProveIsKeptPrivate(t *testing.T) {
 	} {
 		kinds, out := jobKinds(), filepath.Join(t.TempDir(), "out")
 		dated := func(s *job.Spec) { s.Files[0].Dated = c.mtime }
-		stopped(t, out, newJob(t, all(kinds["crash+hash"], dated)), 5, false, c.failed)
+		weak := func(s *job.Spec) {
+			if c.waived {
+				s.Files[0].Checksum = dataset.NewChecksum(dataset.CRC32C, "00000000")
+			}
+		}
+		stopped(t, out, newJob(t, all(kinds["crash+hash"], dated, weak)), 5, false, c.failed)
 		for range 2 { // a restart changes nothing
-			e, err := Import(t.Context(), out, newJob(t, all(kinds["crash"], dated)), depot.Policy{ReadTwice: true, HashWasWrong: c.wasWrong}, nil)
+			e, err := Import(t.Context(), out, newJob(t, all(kinds["crash"], dated)), depot.Policy{ReadTwice: true, HashWasWrong: c.wasWrong, SumsWaived: c.waived}, nil)
 			check(t, err)
 			private := 0
 			for _, p := range e.Private {

@@ -187,3 +187,17 @@ func TestRotInAWholeFileOfAnUnfinishedJobCostsOnePiece(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDirectRuleFindsASealedFileUnderAnOlderFilesName(t *testing.T) {
+	t.Parallel()
+	sealed := func(page byte, versions ...string) *job.Job {
+		return newJob(t, func(s *job.Spec) {
+			s.Rule, s.SealPages = job.Direct, []dataset.Hash{{page}}
+			s.Files = []dataset.File{{Name: "a", Size: 100, Version: versions[0]}, {Name: "b", Size: 100, Version: versions[1]}, {Name: "seal", Size: 64, Seal: true}}
+		})
+	}
+	base := &Replica{Job: sealed(1, "latest", "previous"), phase: published, readAll: true}
+	if found := pairs(sealed(2, "new", "latest"), base); !slices.Contains(found, pair{1, 0}) {
+		t.Errorf("the pairs are %v", found)
+	}
+}

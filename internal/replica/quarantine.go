@@ -14,13 +14,13 @@ func (h *importer) quarantined(bases []*Replica, p depot.Policy) (files []depot.
 			continue
 		}
 		for _, f := range pairs(j, r) {
-			d, is := r.doubts(j, f, p, bases), j.Files[f.file]
+			d, is, sum := r.doubts(j, f, p, bases), j.Files[f.file], r.Job.Files[f.old].Checksum
 			// A packed file is whole, so its sum has been tried. Under an mtime, the sum may have been taken away because the file has changed.
-			if found[f.file] || j.Layout.Packed(f.file) || !d.readOnce && !d.guessed || !d.baseChecks || d.failure != noFailure || is.Checksum.Known() || source.VersionIsMtime(is) {
+			if found[f.file] || j.Layout.Packed(f.file) || !d.readOnce && !d.guessed || !sum.Known() || sum.Presumed() || d.failure != noFailure || is.Checksum.Known() || source.VersionIsMtime(is) {
 				continue
 			}
 			if roots := h.untaken(r, f); len(roots) > 0 && plain(r.path(f.old)) {
-				files, found[f.file] = append(files, depot.Private{File: f.file, Path: r.path(f.old), Sum: r.Job.Files[f.old].Checksum, Roots: roots}), true
+				files, found[f.file] = append(files, depot.Private{File: f.file, Path: r.path(f.old), Sum: sum, Roots: roots}), true
 			}
 		}
 	}
