@@ -1,15 +1,14 @@
-# A release that mends only a mode can pass for the rejected one
+# A release that mended only a mode passed for the rejected one
 
-**Open.** Found by a model tester, on the fixes for modes, at 70d0f483. Release dea0d410 has it too.
+**Found by** a model tester, on the fixes for modes, at 70d0f483. Release dea0d410 has it too.
 
-**How it shows.** An agent has `--files-from-checksums`. A release lacks a program's x bit, the operator rolls back, and the next
-release adds the bit. `current` stays at the old version. With a listing it moves.
+**How it showed.** An agent had `--files-from-checksums`. A release lacked a program's x bit, the operator rolled back, and the next
+release added the bit. `current` stayed at the old version. With a listing, once the rejected version was deleted, so it did for a
+folder's new mode and for a new empty folder.
 
-The tester also saw this once with a release that closes a folder. With a listing, after the rejected version and its state were
-deleted, it showed once each for a folder's new mode and for a new empty folder. Those cases have no test.
+**Cause.** The rejected release was described from its job's record, which lacks the modes that are no part of the job. Folders were skipped.
 
-**Cause,** by the code. `repeatsRejected`, `sameRelease` and `shapeOf` in internal/agent do not see `Policy.Modes`, and `shapeOf` skips folders.
+**Fix.** It is [described when it is chosen](rules-for-modes-and-rollbacks.md), with those modes of files and with the listed folders.
+With no listing, a folder's mode is still no new release; that entry says why.
 
-**A possible fix,** not tried. A version whose policy has other modes than the rejected one's is a new release.
-
-**Test.** `TestAReleaseThatMendsOnlyAListedFilesModeEndsTheRollback` in internal/fleettest, marked as known.
+**Tests.** `TestAReleaseThatMendsOnlyAListedFilesModeEndsTheRollback` and `TestAReleaseThatMendsNoBytesOfADeletedVersionEndsTheRollback`.

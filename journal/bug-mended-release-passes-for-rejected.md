@@ -6,4 +6,4 @@
 
 **Fix.** The history has a sum of those too. It costs a pass over the list of files at each switch.
 
-**Test.** `TestAReleaseThatMendsOnlyALinkOfADeletedVersionEndsTheRollback`.
+**Test.** `TestAReleaseThatMendsNoBytesOfADeletedVersionEndsTheRollback`.

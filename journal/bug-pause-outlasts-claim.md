@@ -1,17 +1,26 @@
-# On a shared disk, a paused run went on to move another machine's files (narrowed, and open)
+# On a shared disk, a paused run published another machine's unfinished copy
 
-**Found by** a model tester, on the output, from reading the code. It shows in a test, and was not tried on two machines.
+**Found by** a model tester, on the output, from reading the code.
 
-**Cause.** The [claim](bug-local-locks-publish-half-copy.md) was checked at three places. Syncs, renames and removals
-followed each, and a pause could fall among those.
+**How it showed.** Two mounts of one folder kept their locks apart. One `get` was stopped for 75 s inside the rename of its stage.
+The other took over with the next release, and its unfinished stage then appeared at the output.
 
-**Fix.** Every rename, link and removal through a state folder's `FS` now asks a fence just before its system call. The
-fence reads the clocks, and looks at the claim if its renewal is overdue.
+**Cause.** The [claim](bug-local-locks-publish-half-copy.md) is checked before each rename, but a stall can come after any check.
+The rename named the stage by the name that the next holder uses too.
 
-**Cost.** Two look-ups in a map for each such call.
+**Fix.** Every rename, link and removal still asks a fence, and an agent's switch of `current` now does too. For the stall after that
+question, the file server has to refuse. So under a claim the stage first moves into a *gate*, a folder with a random name, and goes
+to the output from there. What leaves the output goes into the gate. The next holder begins by moving each gate's contents back and
+removing it. A late rename then names a folder that is gone.
 
-**Left.** A stall of over a minute between that question and the server's execution of the call, or one that stops both
-of the machine's clocks. Only the file server could refuse such a rename. Passing the stage through a folder that goes
-with the claim would make it do so. That was weighed and not built, since each step of recovery would gain a place to look.
+To have the next holder give the stage a name of its own was weighed. Every reader of a state folder would have had to find that
+name, and a late rename of the *output* into the state folder would still have taken the finished copy away. A gate is known in one
+file, and is closed before recovery looks at anything.
 
-**Tests.** `TestAMachineThatWasPausedMovesAndRemovesNothing`. `TestAPauseInsideTheRenamePublishesNothing` is expected to fail.
+**Cost.** A folder, four renames and about ten syncs of folders for each publish, on disks that are not local.
+
+**Not covered,** by the code: one late call inside the state folder, such as a removal, which can cost the next holder a file that
+it fetches again; the late pruning of an agent's expired version; and late writes through a descriptor that is already open.
+
+**Tests.** `TestAPauseInsideARenamePublishesNothing` stalls each rename of a publish and of a repair in turn.
+`TestCrashAtEveryOperation` has three rows with gates. Also `TestAMachineThatWasPausedMovesAndRemovesNothing` and `TestAGateThatABackupBringsBackIsSetAside`.

@@ -1,13 +1,15 @@
-# What the source closes for one sync can stay closed in the copy
+# What the source closed for one sync stayed closed in the copy
 
-**Open.** Found by a model tester, on the fixes for modes, at 70d0f483. Release dea0d410 does not have it.
+**Found by** a model tester, on the fixes for modes, at 70d0f483. Release dea0d410 does not have it.
 
-**How it shows.** With `--seal` on a path, a folder goes from 755 to 700 and back. Or, for an agent with `--files-from-checksums`,
-a file goes from 644 to 600 and back. The copy keeps 700 or 600 until a release changes bytes, and other users are locked out meanwhile.
+**How it showed.** With `--seal` on a path, a folder went from 755 to 700 and back. Or, for an agent with `--files-from-checksums`,
+a file went from 644 to 600 and back. The copy kept 700 or 600 until a release changed bytes.
 
-**Cause.** `source.ClosedFolders` names only folders that are narrower than the seal, so `refitFolders` never visits the reopened one.
-`store.FilesFit` takes a narrower file for fitting, so the agent keeps the old version.
+**Cause.** The source named only folders that were narrower than the seal, so the reopened one was never visited.
+`store.FilesFit` took a narrower file for fitting, so the agent kept the old version.
 
-**A possible fix,** not tried. Visit every folder that has withheld bits, and let no file fit that is owed bits which the source now gives.
+**Fix.** The source names each folder whose mode it knows. An entry that is owed bits which the source now gives does not fit, by
+[one rule](rules-for-modes-and-rollbacks.md) for files and folders. So a file also follows its mode under `--ignore-etags`, where the job stays
+the same. A running agent counts these modes when it compares two listings.
 
-**Tests.** `TestASealedFolderOpensWhenTheSourceOpensItAgain` and `TestAListedFileOpensWhenTheSourceOpensItAgain` in internal/fleettest, marked as known.
+**Tests.** `TestASealedFolderOpensWhenTheSourceOpensItAgain`, `TestAListedFileOpensWhenTheSourceOpensItAgain` and `TestAFileFollowsItsModeThoughTheJobIsTheSame`.

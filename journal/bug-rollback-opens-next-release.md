@@ -14,4 +14,6 @@ note of its top folder stands in. If the vault goes back too, the folder in use 
 **Cost.** The release after a rollback looks up each name once more. A `chmod` that opens the older version during a
 rollback must be repeated on the next.
 
+[One rule](rules-for-modes-and-rollbacks.md) has since replaced this fix.
+
 **Tests.** `TestWhatWasClosedBeforeARollbackStaysClosedInTheNextRelease` and `TestWhatOnlyTheBadReleaseClosedOpensAfterARollback`.

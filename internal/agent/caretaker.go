@@ -6,18 +6,19 @@ import (
 	"path/filepath"
 
 	"mete/internal/backoff"
+	"mete/internal/disk"
 )
 
 // lookAfterCurrent does for the version in use what a job does once it is done: it puts back the link, and has the hook
 // run if that has not succeeded. No job may be done for a long time, as during an upload or an outage. It runs until ctx ends.
 func (a *agent) lookAfterCurrent(ctx context.Context) {
 	last, wasGone, hookOwed := a.versions.current(), false, a.Hook != ""
-	var access topAccess
+	var top disk.Info
 	look := func() {
 		if err := a.versions.followRollback(); err != nil {
 			a.Log.Warn("could not close the version in use as the last one was", "err", err)
 		}
-		access = a.versions.noteAccess(access)
+		top = a.versions.noteAccess(top)
 	}
 	look()
 	defer look()
@@ -70,7 +71,7 @@ func (a *agent) putBack(v version) {
 		return
 	}
 	a.Log.Warn("the link to the version in use has been removed, and is put back", "link", Current)
-	if err := s.point(v); err != nil {
+	if err := s.point(v, likeness{}); err != nil {
 		a.Log.Warn("could not put back the link", "err", err)
 	}
 }

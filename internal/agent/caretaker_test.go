@@ -31,7 +31,7 @@ func TestAStalledAgentOwesTheHookOnlyToTheVersionThatItChose(t *testing.T) {
 			v := versionOf(serial, j)
 			st, _, err := depot.OpenStore(s.path(v), j, depot.Policy{})
 			must(err)
-			must(errors.Join(st.Publish(), st.Close(), s.setCurrent(v)))
+			must(errors.Join(st.Publish(), st.Close(), s.setCurrent(v, likeness{})))
 			return v
 		}
 		older, chosen := release(1, "a"), release(2, "b")

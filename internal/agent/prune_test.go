@@ -28,7 +28,7 @@ func TestTheLatestPruningDecidesOnASlowHooksVersion(t *testing.T) {
 				v := version{int(release-'a') + 1, strings.Repeat(string(release), 12), "01234567"}
 				err := os.MkdirAll(s.path(v), 0o755)
 				lock, locking := state.Lock(nil, s.path(v)) // which makes its state folder
-				if err := errors.Join(err, locking, s.setCurrent(v)); err != nil {
+				if err := errors.Join(err, locking, s.setCurrent(v, likeness{})); err != nil {
 					t.Fatal(err)
 				}
 				lock.Close()
@@ -61,7 +61,7 @@ func TestAReturningReleaseIsNeverShownFromAFolderThatIsBeingPruned(t *testing.T)
 			must(err)
 			must(errors.Join(st.Publish(), st.Close()))
 		}
-		s.note(kept, version{})
+		s.note(kept, version{}, likeness{})
 		h, shown := &hook{versions: s, pinned: kept, log: slog.Default()}, version{}
 		choose := func(now bool) {
 			if now {

@@ -75,7 +75,7 @@ func TestAVersionThatWasNeverSwitchedToStaysUntilItIsInheritedFrom(t *testing.T)
 			t.Fatal(err)
 		}
 	}
-	if err := s.setCurrent(inUse); err != nil {
+	if err := s.setCurrent(inUse, likeness{}); err != nil {
 		t.Fatal(err)
 	}
 	for _, inherited := range []bool{false, true} {
@@ -96,7 +96,7 @@ func TestTheVersionOfAnEarlierAgentsHookIsNotPruned(t *testing.T) {
 	}
 	defer s.close()
 	hooked, inUse := version{1, "aaaaaaaaaaaa", "01234567"}, version{2, "bbbbbbbbbbbb", "01234567"}
-	if err := errors.Join(os.MkdirAll(s.path(hooked), 0o755), os.MkdirAll(s.path(inUse), 0o755), s.setCurrent(inUse)); err != nil {
+	if err := errors.Join(os.MkdirAll(s.path(hooked), 0o755), os.MkdirAll(s.path(inUse), 0o755), s.setCurrent(inUse, likeness{})); err != nil {
 		t.Fatal(err)
 	}
 	endHook := background(t.Context(), func(ctx context.Context) {

@@ -25,6 +25,17 @@ func (a Access) SameUsers(b Access) bool {
 	return a.Group == b.Group && BeyondMode(a.ACL) == BeyondMode(b.ACL)
 }
 
+// WithUsersOf returns a with the owner, group and access lists of b, and what the modes of both allow.
+func (a Access) WithUsersOf(b Access) Access {
+	if a.Owner, a.DefaultACL = b.Owner, b.DefaultACL; !a.SameUsers(b) {
+		a.Group, a.ACL = b.Group, b.ACL
+		if a.Perm &= b.Perm | ^fs.FileMode(0o077); a.ACL != "" && a.Perm&0o070 == 0 { // Linux then ignores the list
+			a.Perm &^= 0o007
+		}
+	}
+	return a
+}
+
 // Intersect narrows a, so that nobody but its owner may do what b would not allow.
 func (a Access) Intersect(b Access) Access {
 	if a.DefaultACL != b.DefaultACL {

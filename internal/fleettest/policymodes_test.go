@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"mete/internal/knownbug"
 )
 
 // syncByChecksums publishes a list in which db has this text, gives db a mode, and runs an agent for one sync.
@@ -20,7 +18,6 @@ func (k keeper) syncByChecksums(text string, mode fs.FileMode) {
 }
 
 func TestAListedFileOpensWhenTheSourceOpensItAgain(t *testing.T) {
-	var broken error
 	Run(t, 1, func(f *Fleet) {
 		k := keeper{Fleet: f, Peer: f.Peers[0]}
 		f.Vault.Put("db", []byte("A"))
@@ -29,14 +26,12 @@ func TestAListedFileOpensWhenTheSourceOpensItAgain(t *testing.T) {
 			f.Fatalf("it was never closed: %v", k.modeOf("db"))
 		}
 		if k.syncByChecksums("A", 0o644); k.modeOf("db")&0o444 != 0o444 {
-			broken = fmt.Errorf("it has mode %v", k.modeOf("db"))
+			f.Errorf("it has mode %v", k.modeOf("db"))
 		}
 	})
-	knownbug.Expect(t, "reopened-source-stays-closed", broken)
 }
 
 func TestASealedFolderOpensWhenTheSourceOpensItAgain(t *testing.T) {
-	var broken error
 	Run(t, 1, func(f *Fleet) {
 		p, data, seal := f.Peers[0], filepath.Join(f.Dir, DataName)+"/", filepath.Join(f.Dir, "seal")
 		f.Vault.Put("s/db", []byte("A"))
@@ -55,14 +50,12 @@ func TestASealedFolderOpensWhenTheSourceOpensItAgain(t *testing.T) {
 			f.Fatalf("it had mode %v, and then %v", open, closed)
 		}
 		if mode := follow(0o755); mode != 0o755 {
-			broken = fmt.Errorf("it has mode %v", mode)
+			f.Errorf("it has mode %v", mode)
 		}
 	})
-	knownbug.Expect(t, "reopened-source-stays-closed", broken)
 }
 
 func TestAReleaseThatMendsOnlyAListedFilesModeEndsTheRollback(t *testing.T) {
-	var broken error
 	Run(t, 1, func(f *Fleet) {
 		k := keeper{Fleet: f, Peer: f.Peers[0]}
 		f.Vault.Put("db", []byte("A"))
@@ -73,8 +66,22 @@ func TestAReleaseThatMendsOnlyAListedFilesModeEndsTheRollback(t *testing.T) {
 		}
 		k.turnTo("A")
 		if k.syncByChecksums("B", 0o755); k.shown() != "B" || k.modeOf("db")&0o100 == 0 {
-			broken = fmt.Errorf("it shows %q, with mode %v", k.shown(), k.modeOf("db"))
+			f.Errorf("it shows %q, with mode %v", k.shown(), k.modeOf("db"))
 		}
 	})
-	knownbug.Expect(t, "mended-mode-passes-for-rejected", broken)
+}
+
+func TestAFileFollowsItsModeThoughTheJobIsTheSame(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		k := keeper{Fleet: f, Peer: f.Peers[0]}
+		k.put("db", "A", 0o644)
+		sums := k.WriteFile("sums", fmt.Appendf(nil, "%x  db\n", sha256.Sum256([]byte("A"))))
+		k.flags = []string{"--ignore-etags", "--settle", "0s", "--files-from-checksums", "--checksums", sums}
+		k.Agent(k.flags...).Await(switchedEvent)
+		for _, mode := range []fs.FileMode{0o600, k.modeOf("db")} {
+			if k.again(func() { k.put("db", "A", mode) }); k.modeOf("db") != mode {
+				f.Errorf("it has mode %v, and not %v", k.modeOf("db"), mode)
+			}
+		}
+	})
 }

@@ -3,11 +3,13 @@ package fleettest
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"mete/internal/disk"
 	"mete/internal/state"
 )
 
@@ -126,14 +128,15 @@ func TestAGroupThatWasShutOutBeforeARollbackStaysOut(t *testing.T) {
 			runKeeper(t, nil, func(k keeper) {
 				k.Must(os.Chmod(k.link(), 0o750))
 				k.release("B")
-				k.Must(os.Chown(k.link(), -1, 5002))
+				k.awaitDiskTick()
+				k.Must(os.Chown(k.link(), 5001, 5002))
 				time.Sleep(2 * time.Second) // of the virtual clock, for the agent's next look
-				k.turnTo("A")
-				if k.Await(turnedEvent); deleted {
+				if k.again(func() { k.turnTo("A") }); deleted {
 					k.deleteRelease("B")
 				}
-				if k.release("C"); k.modeOf("") != 0o700 {
-					k.Errorf("it has mode %v", k.modeOf(""))
+				during, want := k.accessOf(""), disk.Access{Perm: 0o750, Owner: 5001, Group: 5002}
+				if k.release("C"); during != want || k.accessOf("") != want {
+					k.Errorf("it had %+v, and now has %+v", during, k.accessOf(""))
 				}
 			})
 		})
@@ -166,15 +169,57 @@ func TestWhatWasClosedDuringARollbackStaysClosedWhenThatEnds(t *testing.T) {
 	}
 }
 
-func TestAReleaseThatMendsOnlyALinkOfADeletedVersionEndsTheRollback(t *testing.T) {
+func TestAReleaseThatMendsNoBytesOfADeletedVersionEndsTheRollback(t *testing.T) {
+	t.Parallel()
+	for name, mend := range map[string]func(data string) error{
+		"a link":          func(data string) error { return os.Symlink("db", data+"/latest") },
+		"an empty folder": func(data string) error { return os.Mkdir(data+"/spool", 0o755) },
+		"a folder's mode": func(data string) error { return os.Chmod(data+"/sub", 0o711) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runKeeper(t, nil, func(k keeper) {
+				k.again(func() {
+					k.put("sub/f", "", 0o644)
+					k.put("db", "B", 0o644)
+				})
+				k.again(func() {
+					k.turnTo("A")
+					folders, _ := k.kept()
+					k.Must(os.RemoveAll(folders[1]))
+					k.Must(os.RemoveAll(state.Dir(folders[1])))
+					k.Must(mend(filepath.Join(k.Dir, DataName)))
+				})
+				if k.shown() != "B" {
+					k.Errorf("it shows %q", k.shown())
+				}
+			})
+		})
+	}
+}
+
+func TestAFileClosedBeforeARollbackStaysClosedThoughItsVersionIsDeleted(t *testing.T) {
 	runKeeper(t, nil, func(k keeper) {
 		k.release("B")
-		k.Stop()
+		k.Must(os.Chmod(filepath.Join(k.link(), "db"), k.modeOf("db")&0o700))
+		time.Sleep(2 * time.Second) // of the virtual clock, for the agent's next look
 		k.turnTo("A")
-		folders, _ := k.kept()
-		k.Must(os.RemoveAll(folders[1]))
-		k.Must(os.RemoveAll(state.Dir(folders[1])))
-		k.Must(os.Symlink("db", filepath.Join(k.Dir, DataName, "latest")))
+		k.Await(turnedEvent)
+		k.deleteRelease("B")
+		if k.release("C"); k.modeOf("db")&0o077 != 0 {
+			k.Errorf("it has mode %v", k.modeOf("db"))
+		}
+	})
+}
+
+func TestAnUnpackedBackupWithNoHistoryIsNoRollback(t *testing.T) {
+	runKeeper(t, nil, func(k keeper) {
+		backup := filepath.Join(k.Dir, "backup.tar")
+		k.Stop()
+		k.Must(exec.Command("tar", "-cf", backup, "--exclude", filepath.Base(state.Shown.In(k.Out)), "-C", k.Out, ".").Run())
+		k.Agent(k.flags...).Await(switchedEvent)
+		k.release("B")
+		k.Stop()
+		k.Must(exec.Command("tar", "-xf", backup, "-C", k.Out).Run())
 		if k.Agent(k.flags...).Await(turnedEvent + "|" + switchedEvent); k.shown() != "B" {
 			k.Errorf("it shows %q", k.shown())
 		}

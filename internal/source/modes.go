@@ -36,9 +36,9 @@ func TakeModes(ctx context.Context, s Source, files []dataset.File) (modes map[s
 	return modes, folderMode("")
 }
 
-// ClosedFolders returns the modes of those folders of a sealed tree that allow less by now, and that of the top folder.
+// FolderModes returns what both a seal and the source now allow of each folder, and the mode of the top one.
 // Only a path can say, since a web server would have to be asked. A peer whose mount is absent or hangs goes by the seal.
-func ClosedFolders(ctx context.Context, s Source, sealed []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode) {
+func FolderModes(ctx context.Context, s Source, sealed []dataset.File) (modes map[string]fs.FileMode, top fs.FileMode) {
 	const patience = 5 * time.Second
 	traits := s.Traits()
 	answers := traits.FolderMode != nil && traits.Origin == ""
@@ -56,8 +56,8 @@ func ClosedFolders(ctx context.Context, s Source, sealed []dataset.File) (modes 
 	for _, f := range sealed {
 		if !f.Mode.IsDir() {
 			continue
-		} else if both := dataset.BothAllow(f.Mode, folderMode(f.Name+"/")).Perm(); both != f.Mode.Perm() {
-			modes[f.Name] = fs.ModeDir | both
+		} else if now := folderMode(f.Name + "/"); now != 0 {
+			modes[f.Name] = fs.ModeDir | dataset.BothAllow(f.Mode, now).Perm()
 		}
 	}
 	return modes, top

@@ -31,6 +31,9 @@ const (
 	claimPoll    = 250 * time.Millisecond
 )
 
+// GatePrefix begins the name of a folder that holds Stage and Replaced while the holder of a claim moves them to or from the output.
+const GatePrefix = "gate-"
+
 // A claimant is what a claim's name says of its process. It spares the wait for a claim to lapse, where this machine can tell that the process is dead.
 type claimant struct {
 	mount     string // the kernel, and the mount through which it took the lock; "" if that is not known

@@ -107,6 +107,12 @@ func (s Folder) CheckLock() error {
 	return nil
 }
 
+// Claimed reports whether this process holds the output by a claim, which can lapse while it runs.
+func (s Folder) Claimed() bool {
+	l := lockCovering(s.Out)
+	return l != nil && l.claim != ""
+}
+
 // lockCovering returns the lock that this process holds for an output, or nil.
 func lockCovering(out string) *heldLock {
 	if versions, ok := pinned.Load(filepath.Dir(out)); ok {

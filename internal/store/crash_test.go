@@ -23,6 +23,7 @@ type night struct {
 	job, older *job
 	repair     bool // the output is found rotten once it is published
 	noExchange bool
+	claimed    bool
 
 	saved     map[int]bool
 	parts     map[int]int
@@ -41,7 +42,9 @@ func (n *night) run() error {
 	if err != nil {
 		return err
 	}
-	n.check(s, r)
+	if n.check(s, r); n.claimed {
+		s.AsIfClaimed()
+	}
 	have := map[int]bool{}
 	for _, p := range r.Pieces {
 		have[p.Index] = p.Settled && n.job.intact(s, p)
@@ -222,6 +225,9 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		"tree over a tree":         {job: tree("2"), older: tree("1"), repair: true},
 		"tree over a file":         {job: tree("2"), older: oneFile("1")},
 		"tree without an exchange": {job: tree("2"), older: tree("1"), noExchange: true},
+		"file through a gate":      {job: oneFile("2"), older: oneFile("1"), claimed: true, repair: true, noExchange: true},
+		"tree through a gate":      {job: tree("2"), older: tree("1"), claimed: true, repair: true},
+		"gate without an exchange": {job: tree("2"), older: tree("1"), claimed: true, noExchange: true},
 		"links and folders":        {job: withLinks("2"), older: withLinks("1"), repair: true},
 		"packs and times":          {job: datedTree("2", second), older: datedTree("1", second), repair: true},
 		"many files":               {job: manyFiles("2", 45)},

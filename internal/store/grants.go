@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
 	"sync"
 
 	"mete/internal/dataset"
@@ -47,8 +46,7 @@ type accessPlan struct {
 	anyNoted     bool                       // some of them have left it, and noteAccess has their access
 	lastGone     bool                       // there is no such copy
 
-	rejected        string   // see Policy.Rejected
-	rejectedReceipt *receipt // as receipt, for that copy
+	keptReceipt *receipt // as receipt, for Policy.Kept
 
 	grants   *sorted.Map[grant] // for every folder, and each file whose access differs or is withheld
 	stamping *stamping          // of the files that need no grant, unless this is a repair
@@ -74,10 +72,8 @@ func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
 	p.lastGone = disk.Missing(err)
 	_, p.anyNoted, _ = disk.Stat(s.fs, p.last.path(state.TakenAccess))
 	p.receipt = p.last.withheldEntries()
-	if s.policy.Rejected != nil && !repair {
-		if p.rejected = s.policy.Rejected(); p.rejected != "" {
-			p.rejectedReceipt = homeIn(state.At(s.fs, p.rejected)).withheldEntries()
-		}
+	if s.policy.Kept != "" {
+		p.keptReceipt = homeIn(state.At(s.fs, s.policy.Kept)).withheldEntries()
 	}
 	p.anyOwed = !p.receipt.entries.Empty()
 	p.withheldByID = sync.OnceValue(func() map[uint64]withheld {
@@ -118,22 +114,8 @@ func (s *Store) planAccess(repair bool, marks []uint64) (*accessPlan, error) {
 			return p.addListed(fsys, file, marks[file])
 		})
 	}
-	p.receipt, p.rejectedReceipt, p.lastIDs, p.withheldByID = nil, nil, nil, nil // they are large
+	p.receipt, p.keptReceipt, p.lastIDs, p.withheldByID = nil, nil, nil, nil // they are large
 	return p, err
-}
-
-// withheldEntries returns those entries of the output's receipt from which something is withheld.
-func (h home) withheldEntries() *receipt {
-	some := newReceipt(dataset.Hash{})
-	if r, _ := h.readReceipt(state.Published); r != nil {
-		_ = eachEntry(h.fs, r.entries, func(_ disk.FS, name string, e entry) error {
-			if e.Withheld.Bits != 0 {
-				some.entries.Set(strings.Clone(name), e)
-			}
-			return nil
-		})
-	}
-	return some
 }
 
 // inLastCopy reports whether a file of a new copy is also in the one before.
@@ -176,7 +158,7 @@ const unlisted = -1
 // Most files of a later night are the last copy's own, and cost one look.
 func (p *accessPlan) addListed(fsys disk.FS, file int, mark uint64) (err error) {
 	f, info, ready := &p.layout.Files[file], disk.Info{}, false
-	if mark != 0 && p.rejected == "" {
+	if mark != 0 {
 		info, ready, _ = disk.StatIn(fsys, p.last.out, f.Name) // add deals with any error
 		ready = ready && markOf(info) == mark && p.keepsAccess(f, info.Perm)
 	}
@@ -218,9 +200,6 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 	if err != nil {
 		return false, err
 	}
-	if p.rejected != "" {
-		want, owed = p.closeAsRejected(fsys, name, info, want, owed)
-	}
 	if name == "" && p.policy.LostAccess != nil {
 		if lost, ok := p.policy.LostAccess(isFolder); ok && replaced == 0 {
 			want = lost
@@ -228,19 +207,12 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 			want = want.Intersect(lost)
 		}
 	}
-	var entry dataset.File
-	isListed, copied := file != unlisted, false
+	entry, isListed, copied := dataset.File{Name: name, Mode: info.Type}, file != unlisted, false
 	if isListed {
-		if entry = p.layout.Files[file]; name == "" && entry.Mode == 0 {
-			entry.Mode = p.policy.TopMode
-		}
-	} else if name == "" {
-		entry = topFolder(p.policy.TopMode)
+		entry = p.layout.Files[file]
 	}
-	if mode, known := p.policy.Modes[name]; known && mode.Type() == info.Type {
-		entry.Mode = mode
-	}
-	regained := owed & entry.Mode.Perm() &^ disk.AllWrite
+	entry = p.policy.withMode(entry)
+	regains := regained(owed, entry)
 	want.Perm, owed = fitOwed(want.Perm|needed(isFolder), owed, entry)
 
 	known := 1 // of the file's names: this one, and any in the copy before
@@ -257,7 +229,7 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 			shared.Perm &^= disk.AllWrite
 		}
 		sameUsers := have.Owner == want.Owner && have.SameUsers(want)
-		if sameUsers && fits(shared.Perm, entry) && regained&^shared.Perm == 0 && (shared == have || info.Links == known) {
+		if sameUsers && fits(shared.Perm, entry) && regains&^shared.Perm == 0 && (shared == have || info.Links == known) {
 			if want = shared; want != have && p.anyOwed && p.last.out != p.out {
 				narrowing := inodeChange{info.ID, fingerprint(have), fingerprint(want)}
 				p.mu.Lock()
@@ -272,10 +244,7 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 			copied = true
 		}
 	}
-	g := grant{Access: want, differs: want != have}
-	if owed != 0 {
-		g.withheld = withheld{owed, fingerprint(want)}
-	}
+	g := grant{Access: want, differs: want != have, withheld: withholding(owed, want)}
 	if isFolder || g.differs || owed != 0 {
 		p.grants.Set(name, g)
 		return false, nil
@@ -283,27 +252,16 @@ func (p *accessPlan) add(fsys disk.FS, file int, name string, info disk.Info) (r
 	return !copied, nil
 }
 
-// closeAsRejected narrows what handedOn has returned to the entry's access in the rejected copy, but for what that one's source withheld.
-func (p *accessPlan) closeAsRejected(fsys disk.FS, name string, info disk.Info, want disk.Access, owed fs.FileMode) (disk.Access, fs.FileMode) {
-	had, known := p.rejectedReceipt.allowed(fsys, p.rejected, name, info)
-	if !known {
-		return want, owed
-	} else if !want.SameUsers(had) {
-		owed = 0
-	}
-	return want.Intersect(had), owed & (had.Perm | 0o700)
-}
-
 // handedOn returns the access that an entry would get if the source gave no mode, the bits that
 // earlier modes have withheld from it, and the ID of what it replaces, or 0.
 func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have disk.Access) (want disk.Access, owed fs.FileMode, replaced uint64, err error) {
-	model, isFolder := p.last.out, info.Type.IsDir()
+	model, owing, isFolder := p.last.out, p.receipt, info.Type.IsDir()
 	old, exists := disk.Info{}, false
 	if !p.lastGone {
 		old, exists, err = disk.StatIn(fsys, model, name)
 	}
 	if err == nil && !exists && p.policy.Kept != "" {
-		model = p.policy.Kept
+		model, owing = p.policy.Kept, p.keptReceipt
 		old, exists, _ = disk.StatIn(fsys, model, name) // it is only a guide
 	}
 	switch want = have; {
@@ -316,7 +274,7 @@ func (p *accessPlan) handedOn(fsys disk.FS, name string, info disk.Info, have di
 		if old != info || isFolder { // or else the two are one file
 			want, err = disk.AccessOf(fsys, disk.Join(model, name), old)
 		}
-		if owed = p.receipt.owed(name, old, want); old.Type.IsDir() != isFolder {
+		if owed = owing.owed(name, old, want); old.Type.IsDir() != isFolder {
 			widest := disk.Access{Perm: want.Perm | owed}.Succeeding(!isFolder, isFolder)
 			owed = widest.Perm &^ want.Succeeding(!isFolder, isFolder).Perm
 			if isFolder { // the file may be read-only only because versions have shared it

@@ -11,7 +11,8 @@ type home struct {
 	out string
 	dir string
 
-	policy Policy
+	claimed bool // see state.Folder.Claimed
+	policy  Policy
 	// reserved means that mete chose the output's name, as for an agent's version, so no slip can have led to it.
 	reserved bool
 }
@@ -21,7 +22,9 @@ func newHome(fsys disk.FS, out string) (home, error) {
 	return homeIn(folder), err
 }
 
-func homeIn(folder state.Folder) home { return home{fs: folder.FS, out: folder.Out, dir: folder.Dir} }
+func homeIn(folder state.Folder) home {
+	return home{fs: folder.FS, out: folder.Out, dir: folder.Dir, claimed: folder.Claimed()}
+}
 
 func (h home) folder() state.Folder { return state.Folder{FS: h.fs, Out: h.out, Dir: h.dir} }
 

@@ -75,7 +75,11 @@ func (h home) moved(next *receipt) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	stage, staged, err := disk.Stat(h.fs, h.path(state.Stage))
+	place, err := h.findStage()
+	if err != nil {
+		return false, err
+	}
+	stage, staged, err := disk.Stat(h.fs, place)
 	switch {
 	case err != nil || !staged:
 		return true, err
@@ -90,7 +94,7 @@ func (h home) moved(next *receipt) (bool, error) {
 	for _, side := range []struct {
 		receipt        state.Name
 		ifMoved, ifNot string
-	}{{state.Publishing, h.out, h.path(state.Stage)}, {state.Published, h.path(state.Stage), h.out}} {
+	}{{state.Publishing, h.out, place}, {state.Published, place, h.out}} {
 		r, err := h.readReceipt(side.receipt)
 		if err != nil {
 			return false, err

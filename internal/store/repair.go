@@ -28,7 +28,7 @@ func (s *Store) publishRepairs(plan *accessPlan) error {
 	if err != nil {
 		return err
 	}
-	if err := s.files.move(s.graft); err != nil {
+	if err := s.files.move(func() error { return s.throughGate(home.graft) }); err != nil {
 		s.broken = err // some files may have moved, and only Open can tell which
 		return err
 	}
@@ -64,32 +64,32 @@ func (s *Store) restoreFolderTimes() error {
 }
 
 // graft durably moves each staged entry to its place in the output.
-func (s *Store) graft() error {
-	stage := s.path(state.Stage)
-	changed := []string{filepath.Dir(s.out), s.dir}
-	err := disk.Walk(s.fs, stage, func(name string, info disk.Info) error {
-		place := filepath.Join(s.out, name)
-		old, _, err := disk.Stat(s.fs, place)
+func (h home) graft() error {
+	stage := h.path(state.Stage)
+	changed := []string{filepath.Dir(h.out), h.dir}
+	err := disk.Walk(h.fs, stage, func(name string, info disk.Info) error {
+		place := filepath.Join(h.out, name)
+		old, _, err := disk.Stat(h.fs, place)
 		switch {
 		case err != nil:
 			return err
 		case old.Mount:
-			return fmt.Errorf("won't repair %s, because %s is a mount point; unmount it", s.out, place)
+			return fmt.Errorf("won't repair %s, because %s is a mount point; unmount it", h.out, place)
 		case old.Type.IsDir() && info.Type.IsDir():
 			// Even if nothing moves now: a process that was killed may have moved it.
 			changed = append(changed, place, filepath.Join(stage, name))
 			return nil
 		case name != "":
-			defer s.fs.Unprotect(filepath.Dir(place))()
-			defer s.fs.Unprotect(filepath.Join(stage, disk.Parent(name)))()
+			defer h.fs.Unprotect(filepath.Dir(place))()
+			defer h.fs.Unprotect(filepath.Join(stage, disk.Parent(name)))()
 		}
-		if err := s.retire(name); err != nil {
+		if err := h.retire(name); err != nil {
 			return err
 		}
 		return fs.SkipDir
 	})
 	for _, dir := range changed {
-		err = errors.Join(err, s.fs.SyncDir(dir))
+		err = errors.Join(err, h.fs.SyncDir(dir))
 	}
 	return err
 }

@@ -1,0 +1,153 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"mete/internal/dataset"
+	"mete/internal/depot"
+	"mete/internal/disk"
+	"mete/internal/job"
+	"mete/internal/replica"
+	"mete/internal/resolve"
+	"mete/internal/state"
+	"mete/internal/store"
+)
+
+// This file tells whether two versions hold the same release.
+
+// A likeness sums up what a release shows.
+type likeness struct {
+	Digest string
+	// The sums cover what the digest does not. Two can be compared only if they were learnt in the same way.
+	Sealed, Listed bool
+	Links, Folders uint64
+	Modes          uint64 // of the files; 0 if the source gives none
+}
+
+func likenessOf(digest string, j *job.Job, l resolve.Listing) likeness {
+	r := likeness{Digest: digest, Sealed: len(j.SealPages) > 0, Listed: !l.Manifest}
+	for _, f := range j.Files {
+		switch mode := cmp.Or(f.Mode, l.Modes[f.Name]); {
+		case f.Seal, mode == 0:
+		case mode.IsDir():
+			r.Folders += sumOf(f.Name, mode)
+		case mode.IsRegular():
+			r.Modes += sumOf(f.Name, mode)
+		default:
+			r.Links += xxh3.HashStringSeed(f.Link, sumOf(f.Name, 0))
+		}
+	}
+	return r
+}
+
+func sumOf(name string, mode fs.FileMode) uint64 { return xxh3.HashStringSeed(name, uint64(mode)) }
+
+// contradicts reports whether two releases with the same bytes are known to differ.
+func (a likeness) contradicts(b likeness) bool {
+	if a.Modes != 0 && b.Modes != 0 && a.Modes != b.Modes && a.Sealed == b.Sealed {
+		return true
+	}
+	sameWay := a.Sealed == b.Sealed && a.Listed == b.Listed && (a.Modes == 0) == (b.Modes == 0)
+	return sameWay && (a.Sealed || a.Listed) && a != b
+}
+
+// sameRelease reports whether two finished versions count as one for --keep. They do if they hold the same data,
+// or differ only in what a seal has told of one of them: modes, links and hidden files.
+func (s *versions) sameRelease(ctx context.Context, a, b version) bool {
+	if alike := s.alike(ctx, a, b); alike || a.data == b.data {
+		return alike
+	}
+	return s.sealApart(a, b)
+}
+
+// holdsRelease is sameRelease for a job that is just done, with this digest. Noting that now would make working count as shown.
+func (s *versions) holdsRelease(ctx context.Context, v, working version, digest string) bool {
+	return s.digest(ctx, v) == digest && (s.sameEntries(v, working, false) || s.sealApart(v, working))
+}
+
+// sealApart reports whether two versions differ only in what a seal has told of one of them.
+func (s *versions) sealApart(a, b version) bool {
+	tellsA, err1 := s.tells(a)
+	tellsB, err2 := s.tells(b)
+	if err1 != nil || err2 != nil || tellsA == tellsB {
+		return false
+	}
+	one, _, _, err1 := depot.Stored(s.path(a))
+	other, _, _, err2 := depot.Stored(s.path(b))
+	return err1 == nil && err2 == nil && depot.SameData(one.Files, other.Files)
+}
+
+// tells says whether a version has what a seal can add to it.
+func (s *versions) tells(v version) (has struct{ seal, modes bool }, err error) {
+	outline, err := depot.ReadOutline(s.path(v))
+	if err == nil {
+		has.seal, has.modes = len(outline.SealPages) > 0, outline.MayList(hasMode)
+	}
+	return has, err
+}
+
+func hasMode(f dataset.File) bool { return f.Mode.Perm() != 0 }
+
+func hasModes(files []dataset.File) bool { return slices.ContainsFunc(files, hasMode) }
+
+// digestNote is written beside a version before it is switched to.
+var digestNote = state.Bytes(state.Digest)
+
+// alike reports whether two finished versions hold the same data. Their ETags cannot tell, since a file may change
+// under its old one, and get a new one with no change. In doubt, they differ.
+func (s *versions) alike(ctx context.Context, a, b version) bool {
+	if a == b {
+		return true
+	}
+	digest := s.digest(ctx, a)
+	return digest != "" && digest == s.digest(ctx, b) && s.sameEntries(a, b, false)
+}
+
+// sameEntries compares what a digest does not cover: types, modes and links, and if asked, times.
+func (s *versions) sameEntries(a, b version, times bool) bool {
+	if a.data == b.data {
+		return true
+	}
+	one, _, _, err1 := depot.Stored(s.path(a))
+	other, _, _, err2 := depot.Stored(s.path(b))
+	return err1 == nil && err2 == nil && s.hasEntries(a, one.Files, other.Files, times) && s.hasEntries(b, other.Files, one.Files, times)
+}
+
+// hasEntries reports whether a version, which lists some files, has all those that are wanted. A folder that it does not list need only fit.
+func (s *versions) hasEntries(v version, files, wanted []dataset.File, times bool) bool {
+	root, err := state.Locate(s.path(v))
+	find := dataset.NewIndex(files).Finder()
+	return err == nil && !slices.ContainsFunc(wanted, func(want dataset.File) bool {
+		if want.Seal {
+			return false
+		} else if at, listed := find(want.Name); listed {
+			f := &files[at]
+			return f.Mode != want.Mode || f.Link != want.Link || times && f.ModTime != want.ModTime
+		}
+		info, exists, _ := disk.StatIn(disk.OS, root, want.Name)
+		return !want.Mode.IsDir() || !exists || store.Mismatch(info, want) != ""
+	})
+}
+
+// digest returns that of a finished version, or "" if it can't be had.
+// A version with no note, such as one of an earlier release, is read once.
+func (s *versions) digest(ctx context.Context, v version) string {
+	if note, _ := digestNote.Read(s.path(v)); note != nil {
+		return string(note)
+	}
+	r, err := replica.Open(s.path(v))
+	if err != nil || !r.Published() {
+		return ""
+	}
+	_, sum, err := r.Verify(ctx)
+	if err != nil {
+		return ""
+	}
+	_ = digestNote.Write(s.path(v), []byte(sum.String())) // or else it is read again
+	return sum.String()
+}

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"io/fs"
+
+	"mete/internal/disk"
+)
+
+// A Policy is the operator's say in what happens at the output.
+type Policy struct {
+	// Force replaces an output that holds what mete did not put there, which is set aside.
+	Force bool
+	// DeleteForeign deletes all that would be set aside from a copy that mete made, short of a mount.
+	DeleteForeign bool
+	// AllowEmpty lets a dataset with no files replace a copy that has some.
+	AllowEmpty bool
+	// Like, if not empty, is the copy whose owners and permissions a new one
+	// takes over. Otherwise that is the one which it replaces.
+	Like string
+	// Kept, if set, is another copy, as Locate names it. What replaces nothing takes its access from there.
+	Kept string
+	// Lender, if set, is a finished copy, as Locate names it, whose files this store reads where they stand. Such a store
+	// has no output. It keeps on its stage any file that it must write, and Publish moves nothing.
+	Lender string
+	// TopMode has the permissions of the source's top folder, or of a single file whose entry has none, or else 0.
+	TopMode fs.FileMode
+	// Modes has, by name, those of files and folders for which the dataset has none.
+	Modes map[string]fs.FileMode
+	// LostAccess, if not nil, returns what the copy in use would have handed on to the new one's top, if that copy is gone.
+	LostAccess func(isFolder bool) (disk.Access, bool)
+	// Handover, if not nil, is from a store that this process has just closed at this output.
+	Handover *Handover
+	// SetAside, if not nil, is told where things were put that mete would not
+	// remove, and their names below that. It must not call the store.
+	SetAside func(path string, names []string)
+}

@@ -1,0 +1,12 @@
+# A backup with no history passed for a rollback
+
+**Found by** a model tester, on agents, from reading the code.
+
+**How it showed.** A backup of release dea0d410 was unpacked over an agent's folder. The agent stayed on the backup's release, and reported `failed`.
+
+**Cause.** The link came from the backup and the history did not, just as if the operator had turned the link.
+
+**Fix.** At a start, a link that is older than the history is no rollback if the lock's file was also made anew since that was written.
+The link's age alone would not do, as an operator may keep an old link and move it into place.
+
+**Tests.** `TestAnUnpackedBackupWithNoHistoryIsNoRollback` and `TestAnOldLinkThatIsMovedIntoPlaceIsARollback`.

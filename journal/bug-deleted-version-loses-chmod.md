@@ -1,0 +1,14 @@
+# A `chmod` was lost if its version was rolled back from and deleted
+
+**Found by** a model tester, on agents.
+
+**How it showed.** An operator closed a file, rolled back, and deleted the bad version. The file was open in the next release.
+
+**Cause.** The closing was read from the rejected version only when the next one was made.
+
+**Fix.** The older version [is closed as soon as the rollback is seen](rules-for-modes-and-rollbacks.md), and hands that on.
+
+**Limit.** A version that is deleted before the agent's next look leaves only the permissions of its top, as any deleted version does.
+Nothing on the disk then tells that `chmod` from none.
+
+**Tests.** `TestAFileClosedBeforeARollbackStaysClosedThoughItsVersionIsDeleted` and `TestARollbackKeepsTheOperatorsClosingsAndNotTheSources`.

@@ -1,0 +1,23 @@
+# Three rules for modes and rollbacks
+
+**Problem.** Each find about permissions had got its own mend. Five places closed one version like another, in three different ways,
+and three more had a standing copy follow the source. Each pass of the testers found a path between them.
+
+**The rules.**
+
+1. *Whenever `current` moves, and whoever moves it, the version that it comes to is closed wherever the operator had closed the last.*
+   See `closeAsLast` and `store.CloseLike`. This replaced `catchUp`, `endRollback`, `closeAsRejected`, `Policy.Rejected`, the case in which the vault
+   follows a rollback, and the note's own intersection.
+2. *A standing copy follows the source's mode in one way,* whether the job or the policy has that mode: `standing.refit`. The same test,
+   `misfit`, says whether a kept version will do for a new job. This replaced `refitTop`, `refitFolders`, `noteWithheld` and a loop in `refit`.
+   Every chmod of mete's on a standing copy now goes through `standing.set`, which keeps the receipt in step.
+3. *A rejected release is described when it is chosen,* from the job and the listing, and not later from a record that may be deleted: `likeness`.
+
+**Choices.**
+
+- A rollback now closes the older version within five seconds. Before, it stayed open until the next release.
+- Two versions may differ in group or access list. To intersect them, as before, would lock the new group out of the version in use at
+  a rollback. So the users are those of the last version if that was changed later, and otherwise the two are intersected. That also hands on a `chown`.
+- A folder's mode that is no part of the job does not end a rollback. A folder that cannot be asked counts as closed, so one error would bring back the bad release.
+
+**Cost.** Each switch looks at every name once more, in both versions.
