@@ -73,3 +73,19 @@ func TestSelectedFilesBehindALinkToADiskThatIsAwayAreKept(t *testing.T) {
 		p.Start("get", p.URL()+"ref/", "--include", "a.fa").AwaitExit(0)
 	})
 }
+
+func TestAHiddenFileThatASealOfTheListingLacksIsBlamedOnTheSeal(t *testing.T) {
+	Run(t, 1, func(f *Fleet) {
+		s := newSite(f, asNginx)
+		s.put("a", Chunks(1, "a"))
+		s.put(".env", Chunks(1, "env"))
+		seal := []string{"seal", "http://" + VaultHost + "/vault/", "--out", s.path(".mete.seal"), "--chunk-size", fmt.Sprint(ChunkSize)}
+		get := func() { s.start(f.Peers[0], "get", "--files-from", f.WriteFile("names", []byte("a\n.env\n"))) }
+		f.Mete(seal...)
+		get()
+		f.Peers[0].AwaitFailure("again with --from")
+		f.Mete(append(seal, "--from", s.path(""))...)
+		get()
+		f.Peers[0].AwaitDone()
+	})
+}

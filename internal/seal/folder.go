@@ -14,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"mete/internal/dataset"
 )
 
@@ -98,9 +100,9 @@ func (f *Folder) walk(visit func(at string, e observation) error) (dataset.Hash,
 		if err != nil {
 			return err
 		}
-		e := observe(strings.Clone(name), info)
+		e := observe(strings.Clone(name), at, info)
 		if fmt.Fprint(h, name, "\x00", uint32(e.mode), "\x00"); !d.IsDir() {
-			fmt.Fprintln(h, e.size, e.modified)
+			fmt.Fprintln(h, e.size, e.modified, e.changed)
 		}
 		return visit(at, e)
 	})
@@ -149,7 +151,7 @@ func (f *Folder) behind(links []string) (files, folders map[string][]string) {
 			f.Unseen = append(f.Unseen, name)
 			return
 		}
-		f.followed.LoadOrStore(name, observe(name, info)) // its time shows whether an entry comes or goes
+		f.followed.LoadOrStore(name, observe(name, at, info)) // its time shows whether an entry comes or goes
 		entries, err := os.ReadDir(at)
 		if err != nil {
 			f.Unread[name] = err
@@ -345,10 +347,15 @@ type observation struct {
 	name           string
 	mode           fs.FileMode
 	size, modified int64
+	changed        int64 // of a plain file, since copying tools set its mtime back
 }
 
-func observe(name string, info fs.FileInfo) observation {
-	return observation{name, info.Mode(), info.Size(), dataset.ModTimeOf(info.ModTime())}
+func observe(name, at string, info fs.FileInfo) observation {
+	var st unix.Stat_t
+	if info.Mode().IsRegular() {
+		_ = unix.Stat(at, &st) // a file that has just gone fails its read
+	}
+	return observation{name, info.Mode(), info.Size(), dataset.ModTimeOf(info.ModTime()), st.Ctim.Nano()}
 }
 
 func (f *Folder) find(name string) (observation, bool) {
@@ -367,19 +374,21 @@ func (f *Folder) follow(name string) (observation, error) {
 	if e, ok := f.followed.Load(name); ok {
 		return e.(observation), nil
 	}
-	info, err := os.Stat(filepath.Join(f.root, name))
+	at := filepath.Join(f.root, name)
+	info, err := os.Stat(at)
 	if err != nil {
 		return observation{}, err
 	}
-	e, _ := f.followed.LoadOrStore(name, observe(name, info))
+	e, _ := f.followed.LoadOrStore(name, observe(name, at, info))
 	return e.(observation), nil
 }
 
 // Changed walks the folder again, and reports whether any entry has come, gone or been written to since Scan.
 func (f *Folder) Changed() (bool, error) {
 	for name, was := range f.followed.Range {
-		info, err := os.Stat(filepath.Join(f.root, name.(string)))
-		if errors.Is(err, fs.ErrNotExist) || err == nil && observe(name.(string), info) != was {
+		at := filepath.Join(f.root, name.(string))
+		info, err := os.Stat(at)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && observe(name.(string), at, info) != was {
 			return true, nil
 		} else if err != nil {
 			return false, err
