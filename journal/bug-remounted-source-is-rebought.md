@@ -6,10 +6,10 @@
 
 **Cause.** A version included the inode, and such a mount numbers its files in the order of their first lookups.
 
-**Fix.** A path on FUSE, SMB, FAT or exFAT leaves the inode out. The importer also knows a file by the version that dea0d410 would give it now.
+**Fix.** FUSE, SMB, FAT and exFAT leave the inode out, unless the mount is [known to keep it](bug-upgrade-splits-fuse-fleet.md). The importer also knows a file by the version that dea0d410 would give it now.
 
 **Cost.** A seal that lies beside such data, and was made through such a mount, is stale once. Such a fleet must be upgraded all at once, since the two builds name its job differently.
 
-**Still open** (fuse-seal-refused-by-vault, found by a model tester). `mete vault` keeps the inode, so its readers pay for a remount, and no seal beside the data fits both a path and the vault that serves it. We had the vault leave it out too, and undid that. Its readers trust its ETags, so a tester's file that was replaced under the same size and mtime kept its old bytes (`TestAServerOnFUSETellsAReplacedFileByItsInode`).
+**Kin** (fuse-seal-refused-by-vault, found by a model tester). At first `mete vault` kept the inode, so its readers paid for a remount, and no seal beside the data fitted both a path and the vault. We had the vault leave it out too, and undid that: its readers trusted its ETags, so a file that was replaced under the same size and mtime kept its old bytes. The vault now [marks all such files as dated](bug-vault-on-squashfs-keeps-old.md), so one rule serves both. A `Mete-Former-ETag` header lets its readers keep their copies at the upgrade. That costs them a `HEAD` for each dated file that has a new ETag and its old size.
 
-**Test.** `TestAVersionHasNoInodeThatItsMountMadeUp` and `TestAFileIsKnownByItsFormerVersion`.
+**Test.** `TestAVersionRestsOnlyOnWhatItsMountKeeps`, `TestAVaultThatLeavesOutInodesGivesItsFormerETags` and `TestAFileIsKnownByItsFormerVersion`.

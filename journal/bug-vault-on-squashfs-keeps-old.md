@@ -12,8 +12,9 @@ ETags that readers trust.
 by ETag too, so it refuses `--digest` and `--seal` for such files. It would otherwise have to hash them for every request.
 
 **What is left.** The first form of this fix marked every file that a path would distrust. On tmpfs one of the vault's own tests then failed,
-and by the code every vault on macOS would have been refused. So the vault still trusts a change time that has a fraction of a second, as it did before.
-That is the open bug vault-trusts-fine-times, which `TestAVaultInMemoryServesItsHashes` shows.
+and by the code every vault on macOS would have been refused. So the vault trusts a change time that has a fraction of a second,
+unless the file system may make that up: EROFS, UDF, FAT, and FUSE but for [a few kinds](bug-upgrade-splits-fuse-fleet.md).
+A write through a mapping on tmpfs is the open bug vault-trusts-fine-times, which `TestAVaultInMemoryServesItsHashes` shows.
 
 **Cost.** A vault on sshfs needs a manifest or `--trust-mtime` too. Both the vault and the reader must be upgraded.
 

@@ -33,7 +33,8 @@ type Data interface {
 type Object struct {
 	dataset.File
 	io.ReaderAt
-	close func() error
+	close  func() error
+	former string // see formerHeader
 }
 
 // Close releases the object.

@@ -32,7 +32,7 @@ func (d disk) Open(name string) (*Object, error) {
 		return nil, err
 	}
 	d.Outlast(f)
-	return &Object{File: f.File, ReaderAt: f, close: f.Close}, nil
+	return &Object{File: f.File, ReaderAt: f, close: f.Close, former: f.FormerVersion()}, nil
 }
 
 func (d disk) Folder(top, prefix string) ([]dataset.File, error) {

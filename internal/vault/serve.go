@@ -65,6 +65,9 @@ const modTimeHeader = "Mete-Mtime"
 // datedHeader marks a file whose disk keeps no true change time, so that other bytes can come under the same ETag.
 const datedHeader = "Mete-Dated"
 
+// formerHeader has the ETag that release dea0d410 gave a file, if that was another.
+const formerHeader = "Mete-Former-ETag"
+
 func (v *Vault) serveFolder(w http.ResponseWriter, r *http.Request, prefix string) error {
 	depth := strings.Count(prefix, "/")
 	if said, err := strconv.Atoi(r.Header.Get(depthHeader)); err == nil && said >= 0 {
@@ -154,6 +157,9 @@ func (v *Vault) serveFile(w http.ResponseWriter, r *http.Request, reader, name s
 	}
 	if o.Dated {
 		h.Set(datedHeader, "1")
+	}
+	if o.former != "" && o.former != o.Version {
+		h.Set(formerHeader, o.former)
 	}
 	h.Set("ETag", o.Version)
 	h.Set("Accept-Ranges", "bytes")

@@ -2,32 +2,49 @@ package folder
 
 import (
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"mete/internal/disk"
 )
 
 // These file systems are not part of the kernel, so package unix has no names for them.
 const lustreMagic, gpfsMagic, beegfsMagic, panfsMagic, zfsMagic = 0x0bd00bd0, 0x47504653, 0x19830326, 0xaad7aaea, 0x2fc12fc1
 
 // timekeepingAt says what a path's file system is known to do with change times.
-func timekeepingAt(path string) (timekeeping, error) {
+func timekeepingAt(path string, device uint64) (timekeeping, error) {
 	var st unix.Statfs_t
 	err := unix.Statfs(path, &st)
-	return timekeepingOf(uint32(st.Type)), err
+	return timekeepingOf(uint32(st.Type), func() disk.Volume { return disk.VolumeOf(device) }), err
 }
 
-func timekeepingOf(magic uint32) timekeeping {
+func timekeepingOf(magic uint32, volume func() disk.Volume) timekeeping {
 	switch magic {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, zfsMagic,
 		unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic, panfsMagic:
 		return trueTimes
 	case unix.OVERLAYFS_SUPER_MAGIC:
 		return layeredTimes
-	case unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
+	case unix.EROFS_SUPER_MAGIC_V1, unix.UDF_SUPER_MAGIC:
+		return madeUpTimes
+	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
+		return unsureInodes
+	case unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
+		switch v := volume(); {
+		case slices.Contains(wholeFileSystems, strings.TrimPrefix(v.Kind, "fuse.")), slices.Contains(strings.Split(v.Options, ","), "serverino"):
+			return unsureTimes
+		case v.Kind == "fuse" && strings.HasPrefix(v.Source, "/") && !strings.HasPrefix(v.Source, "/dev/"): // it shows another folder, as bindfs does
+			return madeUpTimes
+		}
 		return unsureInodes
 	}
 	return unsureTimes
 }
+
+// wholeFileSystems are those of FUSE that are meant to store inode numbers and change times, or to pass a disk's on.
+var wholeFileSystems = []string{"ceph-fuse", "glusterfs", "juicefs", "mergerfs", "virtiofs"}
 
 // hasBirthTime reports whether a file's own layer records when it was made. Disks do, and images such as squashfs do not.
 func hasBirthTime(path string) bool {

@@ -2,11 +2,23 @@
 
 package folder
 
-import "os"
+import (
+	"os"
+	"strings"
 
-// Only Linux's file systems are known.
+	"golang.org/x/sys/unix"
+)
 
-func timekeepingAt(string) (timekeeping, error) { return unsureTimes, nil }
+// Only Linux's file systems are known to keep true change times.
+
+func timekeepingAt(path string, _ uint64) (timekeeping, error) {
+	var st unix.Statfs_t
+	err := unix.Statfs(path, &st)
+	if kind := unix.ByteSliceToString(st.Fstypename[:]); strings.Contains(kind, "fuse") || kind == "exfat" {
+		return madeUpTimes, err
+	}
+	return unsureTimes, err
+}
 
 func hasBirthTime(string) bool { return false }
 

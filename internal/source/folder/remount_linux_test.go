@@ -7,47 +7,65 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mete/internal/dataset"
+	"mete/internal/disk"
 	"mete/internal/knownbug"
 )
 
-func TestAVersionHasNoInodeThatItsMountMadeUp(t *testing.T) {
+// describeOn describes a file whose times have fractions of a second, as if it were on such a volume.
+func describeOn(r *Root, magic uint32, v disk.Volume, inode uint64) (now dataset.File, formerVersion string) {
+	st := &unix.Stat_t{Ino: inode, Size: 1, Mtim: unix.Timespec{Nsec: 1}, Ctim: unix.Timespec{Nsec: 1}}
+	r.devices.Store(st.Dev, timekeepingOf(magic, func() disk.Volume { return v }))
+	return r.describe("a", "", st), version(st)
+}
+
+func TestAVersionRestsOnlyOnWhatItsMountKeeps(t *testing.T) {
 	t.Parallel()
-	for magic, same := range map[uint32]bool{unix.FUSE_SUPER_MAGIC: true, unix.EXT4_SUPER_MAGIC: false, unix.TMPFS_MAGIC: false} {
-		r := &Root{outlastsMounts: true}
-		r.devices.Store(unix.Stat_t{}.Dev, timekeepingOf(magic))
-		if r.describe("a", "", &unix.Stat_t{Ino: 1}).Same(r.describe("a", "", &unix.Stat_t{Ino: 2})) != same {
-			t.Errorf("on a file system of type %x, a new inode leaves the version as it was: %t", magic, !same)
+	for _, c := range []struct {
+		magic         uint32
+		volume        disk.Volume
+		inodes, times bool // that a server believes
+	}{
+		{unix.EXT4_SUPER_MAGIC, disk.Volume{}, true, true},
+		{unix.TMPFS_MAGIC, disk.Volume{}, true, true},
+		{unix.EROFS_SUPER_MAGIC_V1, disk.Volume{}, true, false},
+		{unix.EXFAT_SUPER_MAGIC, disk.Volume{}, false, false},
+		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse.sshfs"}, false, false},
+		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse", Source: "/dev/fuse"}, false, false},
+		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse", Source: "/data"}, true, false},
+		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse.glusterfs"}, true, true},
+		{unix.SMB2_SUPER_MAGIC, disk.Volume{Options: "rw,serverino"}, true, true},
+		{unix.SMB2_SUPER_MAGIC, disk.Volume{Options: "rw,noserverino"}, false, false},
+	} {
+		byPath, former := describeOn(new(Root), c.magic, c.volume, 1)
+		served, _ := describeOn(&Root{TrustsFineTimes: true}, c.magic, c.volume, 1)
+		if renumbered, _ := describeOn(new(Root), c.magic, c.volume, 2); byPath.Same(renumbered) == c.inodes {
+			t.Errorf("%+v: a new inode leaves the version as it was: %t", c, c.inodes)
+		}
+		if c.inodes && byPath.Version != former {
+			t.Errorf("%+v: release dea0d410 sees another version, and so shares no job", c)
+		}
+		if !served.Same(byPath) {
+			t.Errorf("%+v: no seal fits both a path and a server", c)
+		}
+		if served.Dated == c.times {
+			t.Errorf("%+v: a server vouches for the version: %t", c, !served.Dated)
 		}
 	}
 }
 
-func TestAServerOnFUSETellsAReplacedFileByItsInode(t *testing.T) {
-	t.Parallel()
-	server, path := new(Root), &Root{outlastsMounts: true}
-	onFUSE := func(r *Root, inode uint64) dataset.File {
-		r.devices.Store(unix.Stat_t{}.Dev, unsureInodes)
-		return r.describe("a", "", &unix.Stat_t{Ino: inode})
-	}
-	if onFUSE(server, 1).Same(onFUSE(server, 2)) {
-		t.Error("its ETag, which readers trust, is made of the size and the times alone")
-	}
-	var broken error
-	if !onFUSE(server, 1).Same(onFUSE(path, 1)) {
-		broken = errors.New("one file has two versions, so no seal beside it fits both a path and a server")
-	}
-	knownbug.Expect(t, "fuse-seal-refused-by-vault", broken)
-}
-
 func TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid(t *testing.T) {
 	t.Parallel()
-	path, st := &Root{outlastsMounts: true}, &unix.Stat_t{Ino: 1, Size: 1}
-	path.devices.Store(st.Dev, unsureInodes)
-	now := path.describe("a", "", st)
-	then := now
-	then.Version = version(st) // as in dea0d410
 	var broken error
-	if dataset.Tag([]dataset.File{now}) != dataset.Tag([]dataset.File{then}) {
+	if now, former := describeOn(new(Root), unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse.sshfs"}, 1); now.Version != former {
 		broken = errors.New("the two builds see two versions of one tree, and so share no job")
 	}
 	knownbug.Expect(t, "upgrade-splits-fuse-fleet", broken)
+}
+
+// MakeUpInodes has a Root take the disk of a path for one that numbers its files afresh.
+func (r *Root) MakeUpInodes(path string) error {
+	var st unix.Stat_t
+	err := unix.Stat(path, &st)
+	r.devices.Store(st.Dev, unsureInodes)
+	return err
 }

@@ -80,3 +80,22 @@ func TestAVaultVouchesForNoVersionThatHasNoChangeTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAVaultThatLeavesOutInodesGivesItsFormerETags(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	Must(t, os.WriteFile(dir+"/a", []byte("monday"), 0o644))
+	for _, path := range []string{dir, dir + "/a"} {
+		data, err := vault.OnDisk(path)
+		Must(t, err)
+		v, err := vault.New(vault.Config{Data: data})
+		Must(t, err)
+		src := MustNew(t, strings.TrimSuffix(Serve(t, v), "/")+v.Path())
+		was := MustList(t, src)[0]
+		Must(t, data.(interface{ MakeUpInodes(string) error }).MakeUpInodes(dir+"/a"))
+		is := MustList(t, src)[0]
+		if former := src.Traits().FormerVersion(t.Context(), is); is.Same(was) || former != was.Version {
+			t.Errorf("%s has become %s, which is said to have been %s", was.Version, is.Version, former)
+		}
+	}
+}

@@ -36,10 +36,11 @@ func modTime(st *unix.Stat_t) int64 { return dataset.ModTimeOf(time.Unix(st.Mtim
 type timekeeping int
 
 const (
-	unsureTimes timekeeping = iota // squashfs and most FUSE mounts give the mtime in its place; on tmpfs a write through mmap may change neither
+	unsureTimes timekeeping = iota // squashfs gives the mtime in its place; on tmpfs a write through mmap may change neither
 	trueTimes
 	layeredTimes // an overlay passes on the times of each file's own layer
-	unsureInodes // as unsureTimes, and the mount may make up its inode numbers too, as sshfs does
+	madeUpTimes  // the mtime may stand in, with its fraction of a second, as on most FUSE mounts
+	unsureInodes // as madeUpTimes, and the mount may make up its inode numbers too, as sshfs does
 )
 
 // hasChangeTime reports whether the file at path has a change time that no program can set.
@@ -47,21 +48,21 @@ func (r *Root) hasChangeTime(path string, st *unix.Stat_t) bool {
 	kept, known := r.devices.Load(st.Dev)
 	if !known {
 		var err error
-		if kept, err = timekeepingAt(path); err == nil {
+		if kept, err = timekeepingAt(path, uint64(st.Dev)); err == nil {
 			r.devices.Store(st.Dev, kept)
 		}
 	}
 	if kept == layeredTimes {
 		return st.Ctim.Nsec != 0 && (st.Ctim != st.Mtim || hasBirthTime(path))
 	}
-	return kept == trueTimes || r.TrustsFineTimes && st.Ctim.Nsec != 0
+	return kept == trueTimes || kept == unsureTimes && r.TrustsFineTimes && st.Ctim.Nsec != 0
 }
 
 // describe returns the plain file of this name, which lies at path.
 func (r *Root) describe(name, path string, st *unix.Stat_t) dataset.File {
 	r.noteChange(time.Unix(st.Ctim.Unix()))
 	f := dataset.File{Name: name, Size: st.Size, Mode: dataset.KnownPerm(fs.FileMode(st.Mode)), Version: version(st), Dated: !r.hasChangeTime(path, st), ModTime: modTime(st)}
-	if kept, _ := r.devices.Load(st.Dev); kept == unsureInodes && r.outlastsMounts {
+	if kept, _ := r.devices.Load(st.Dev); kept == unsureInodes {
 		f.Version = versionWithoutInode(st)
 	}
 	return f
@@ -130,6 +131,9 @@ func (f *File) ReadAt(b []byte, off int64) (int, error) {
 	}
 	return n, err
 }
+
+// FormerVersion returns what release dea0d410 called the file's version.
+func (f *File) FormerVersion() string { return f.opened }
 
 // Close releases the file.
 func (f *File) Close() error { return f.file.Close() }

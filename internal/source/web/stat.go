@@ -53,6 +53,25 @@ func (s *Server) Stat(ctx context.Context, f dataset.File, o backend.StatOptions
 	return f, err
 }
 
+// formerVersion asks only our own vault, whose ETags on some disks have changed since release dea0d410.
+func (s *Server) formerVersion(ctx context.Context, f dataset.File) string {
+	if !s.ownVault.Load() {
+		return f.Version
+	}
+	former, err := backend.Insist(ctx, func() (string, error) { // if this fails, the file is read again
+		resp, err := s.do(ctx, http.MethodHead, s.locate(f), http.Header{"If-Match": {f.Version}})
+		if err != nil {
+			return "", err
+		}
+		resp.Body.Close()
+		return resp.Header.Get("Mete-Former-ETag"), nil
+	})
+	if err != nil && !backend.Fatal(err) { // so that an outage is not waited for again for each file
+		s.ownVault.Store(false)
+	}
+	return cmp.Or(former, f.Version)
+}
+
 // checkNoFallback refuses a single file that is only the page with which the server answers for any name.
 func (s *Server) checkNoFallback(ctx context.Context, f dataset.File) error {
 	other, err := backend.Insist(ctx, func() (dataset.File, error) {
