@@ -1,11 +1,8 @@
 package disk
 
 import (
-	"fmt"
 	"os"
 	"strings"
-
-	"golang.org/x/sys/unix"
 )
 
 // mountTable is where Linux lists the mounts, with their paths in the form that mountEscaper gives.
@@ -26,20 +23,4 @@ func Mounted(point string) (what string) {
 		}
 	}
 	return what
-}
-
-// A Volume is a mounted file system, as the system describes it.
-type Volume struct{ Kind, Source, Options string }
-
-// VolumeOf returns the volume that has a device's number. It is zero where the system does not say.
-func VolumeOf(device uint64) Volume {
-	table, _ := os.ReadFile(mountTable)
-	number := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
-	for line := range strings.Lines(string(table)) {
-		mount, volume, _ := strings.Cut(strings.TrimSpace(line), " - ")
-		if m, v := strings.Split(mount, " "), strings.Split(volume, " "); len(m) > 2 && m[2] == number && len(v) > 2 {
-			return Volume{v[0], v[1], v[2]}
-		}
-	}
-	return Volume{}
 }

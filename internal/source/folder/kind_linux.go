@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"mete/internal/disk"
 )
 
 // These file systems are not part of the kernel, so package unix has no names for them.
@@ -17,10 +15,10 @@ const lustreMagic, gpfsMagic, beegfsMagic, panfsMagic, zfsMagic = 0x0bd00bd0, 0x
 func timekeepingAt(path string, device uint64) (timekeeping, error) {
 	var st unix.Statfs_t
 	err := unix.Statfs(path, &st)
-	return timekeepingOf(uint32(st.Type), func() disk.Volume { return disk.VolumeOf(device) }), err
+	return timekeepingOf(uint32(st.Type), func() volume { return volumeOf(device) }), err
 }
 
-func timekeepingOf(magic uint32, volume func() disk.Volume) timekeeping {
+func timekeepingOf(magic uint32, mounted func() volume) timekeeping {
 	switch magic {
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC, zfsMagic,
 		unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic, beegfsMagic, panfsMagic:
@@ -32,7 +30,7 @@ func timekeepingOf(magic uint32, volume func() disk.Volume) timekeeping {
 	case unix.MSDOS_SUPER_MAGIC, unix.EXFAT_SUPER_MAGIC:
 		return unsureInodes
 	case unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		switch v := volume(); {
+		switch v := mounted(); {
 		case slices.Contains(wholeFileSystems, strings.TrimPrefix(v.Kind, "fuse.")), slices.Contains(strings.Split(v.Options, ","), "serverino"):
 			return unsureTimes
 		case v.Kind == "fuse" && strings.HasPrefix(v.Source, "/") && !strings.HasPrefix(v.Source, "/dev/"): // it shows another folder, as bindfs does

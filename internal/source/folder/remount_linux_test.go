@@ -7,14 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mete/internal/dataset"
-	"mete/internal/disk"
 	"mete/internal/knownbug"
 )
 
 // describeOn describes a file whose times have fractions of a second, as if it were on such a volume.
-func describeOn(r *Root, magic uint32, v disk.Volume, inode uint64) (now dataset.File, formerVersion string) {
+func describeOn(r *Root, magic uint32, v volume, inode uint64) (now dataset.File, formerVersion string) {
 	st := &unix.Stat_t{Ino: inode, Size: 1, Mtim: unix.Timespec{Nsec: 1}, Ctim: unix.Timespec{Nsec: 1}}
-	r.devices.Store(st.Dev, timekeepingOf(magic, func() disk.Volume { return v }))
+	r.devices.Store(st.Dev, timekeepingOf(magic, func() volume { return v }))
 	return r.describe("a", "", st), version(st)
 }
 
@@ -22,19 +21,19 @@ func TestAVersionRestsOnlyOnWhatItsMountKeeps(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		magic         uint32
-		volume        disk.Volume
+		volume        volume
 		inodes, times bool // that a server believes
 	}{
-		{unix.EXT4_SUPER_MAGIC, disk.Volume{}, true, true},
-		{unix.TMPFS_MAGIC, disk.Volume{}, true, true},
-		{unix.EROFS_SUPER_MAGIC_V1, disk.Volume{}, true, false},
-		{unix.EXFAT_SUPER_MAGIC, disk.Volume{}, false, false},
-		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse.sshfs"}, false, false},
-		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse", Source: "/dev/fuse"}, false, false},
-		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse", Source: "/data"}, true, false},
-		{unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse.glusterfs"}, true, true},
-		{unix.SMB2_SUPER_MAGIC, disk.Volume{Options: "rw,serverino"}, true, true},
-		{unix.SMB2_SUPER_MAGIC, disk.Volume{Options: "rw,noserverino"}, false, false},
+		{unix.EXT4_SUPER_MAGIC, volume{}, true, true},
+		{unix.TMPFS_MAGIC, volume{}, true, true},
+		{unix.EROFS_SUPER_MAGIC_V1, volume{}, true, false},
+		{unix.EXFAT_SUPER_MAGIC, volume{}, false, false},
+		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse.sshfs"}, false, false},
+		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse", Source: "/dev/fuse"}, false, false},
+		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse", Source: "/data"}, true, false},
+		{unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse.glusterfs"}, true, true},
+		{unix.SMB2_SUPER_MAGIC, volume{Options: "rw,serverino"}, true, true},
+		{unix.SMB2_SUPER_MAGIC, volume{Options: "rw,noserverino"}, false, false},
 	} {
 		byPath, former := describeOn(new(Root), c.magic, c.volume, 1)
 		served, _ := describeOn(&Root{TrustsFineTimes: true}, c.magic, c.volume, 1)
@@ -56,7 +55,7 @@ func TestAVersionRestsOnlyOnWhatItsMountKeeps(t *testing.T) {
 func TestAPathOnFUSENamesItsVersionAsTheLastReleaseDid(t *testing.T) {
 	t.Parallel()
 	var broken error
-	if now, former := describeOn(new(Root), unix.FUSE_SUPER_MAGIC, disk.Volume{Kind: "fuse.sshfs"}, 1); now.Version != former {
+	if now, former := describeOn(new(Root), unix.FUSE_SUPER_MAGIC, volume{Kind: "fuse.sshfs"}, 1); now.Version != former {
 		broken = errors.New("the two builds see two versions of one tree, and so share no job")
 	}
 	knownbug.Expect(t, "upgrade-splits-fuse-fleet", broken)

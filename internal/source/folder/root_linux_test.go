@@ -8,14 +8,12 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"mete/internal/disk"
 )
 
 func TestAnOverlayIsTrustedFileByFile(t *testing.T) {
 	t.Parallel()
 	var r Root
-	r.devices.Store(unix.Stat_t{}.Dev, timekeepingOf(unix.OVERLAYFS_SUPER_MAGIC, func() (unknown disk.Volume) { return }))
+	r.devices.Store(unix.Stat_t{}.Dev, timekeepingOf(unix.OVERLAYFS_SUPER_MAGIC, func() (unknown volume) { return }))
 	for layer, c := range map[string]struct {
 		modified, changed unix.Timespec
 		trusted           bool
@@ -33,7 +31,7 @@ func TestAnOverlayIsTrustedFileByFile(t *testing.T) {
 func TestAServerDoesNotTrustAnImagesTimes(t *testing.T) {
 	t.Parallel()
 	r := Root{TrustsFineTimes: true}
-	r.devices.Store(unix.Stat_t{}.Dev, timekeepingOf(unix.SQUASHFS_MAGIC, func() (unknown disk.Volume) { return }))
+	r.devices.Store(unix.Stat_t{}.Dev, timekeepingOf(unix.SQUASHFS_MAGIC, func() (unknown volume) { return }))
 	if f := r.describe("a", "", &unix.Stat_t{Mtim: unix.Timespec{Sec: 5}, Ctim: unix.Timespec{Sec: 5}}); !f.Dated {
 		t.Errorf("it is described as %+v", f)
 	}
