@@ -87,7 +87,7 @@ func TestFleets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report, err := Run(t.Context(), parse("{"+common+fields+"}"), Options{Program: program})
+			report, err := Run(t.Context(), parse("{"+common+fields+"}"), Options{Program: program, Sheltered: true})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -108,7 +108,7 @@ func TestNoForgeryIsRelayed(t *testing.T) {
 				"vault": {"bytes": 2000001, "files": 3, "chunk_bytes": 500, "publishes": "` + publishes + `"},
 				"declare": {"faults": "byzantine", "beta": 0.25}, "args": ["--patience", "1s"],
 				"groups": [{"name": "liars", "count": 3, "attacks": ["wrong-bytes"]}]}`)
-			report, err := Run(t.Context(), sc, Options{Program: program})
+			report, err := Run(t.Context(), sc, Options{Program: program, Sheltered: true})
 			if err != nil {
 				t.Fatal(err)
 			}
