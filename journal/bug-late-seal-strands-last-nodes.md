@@ -10,7 +10,10 @@
 The importer did that already, but only for a copy that was finished under the same seal. It costs no read, and leaves the ceiling as it was.
 `TestNobodyIsLeftBehind` has its first workload again: members that have left stay away.
 
-**Left.** Under a selection the table has hashes of files that no node holds, and a page counts only as a whole.
-Letting any member read the whole table would raise the ceiling, and was not tried. Restarting the member with an `--overdraft` does work.
+**A second fix.** Under a selection the table has hashes of files that no node holds, and a page counts only as a whole.
+But the ceiling already allows for every page of a short table: eight always, and twenty among 800 peers. A table for 40 GB in few files has one page.
+So a stalled member that holds all its data, and has found over f members gone, now reads such a table whole (`budget/table.go`).
 
-**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, which failed before. Its twin with a selection is expected to fail.
+**Left.** A longer table would pass the ceiling. With seats, pages are still picked like any piece. Restarting the member with an `--overdraft` does work.
+
+**Test.** `TestTheLastMemberServesAFollowerUnderALateSeal` in internal/fleettest, and `TestTheLastMemberReadsAShortTableForAFollowerUnderASelection`, which failed before. Their twin with a long table is expected to fail.

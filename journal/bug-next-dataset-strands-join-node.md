@@ -6,6 +6,8 @@
 
 **Cause.** The first fix of [release-leaves-running-follower](bug-release-leaves-running-follower.md) stayed for a caller with any other job.
 
-**Fix.** The caller must name the same files, and call in the job's first three seconds. A later one may be on a newer release.
+**Fix.** The caller must have the same URL, selection and `--dataset`, and call in the job's first three seconds. A later one may be on a newer release.
 
-**Test.** `TestAFollowerThatWantsOtherDataHoldsNobody` in internal/fleettest, which failed before.
+At first it had to name the same files. A model tester found that any two sealed single files do, and so does one path under two names of `--dataset` (sealed-files-strand-join-node).
+
+**Test.** `TestAFollowerThatWantsOtherDataHoldsNobody` and `TestAFollowerThatWantsAnotherSingleFileHoldsNobody` in internal/fleettest, which failed before.

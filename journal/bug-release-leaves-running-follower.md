@@ -6,11 +6,12 @@
 
 **Cause.** A follower reads nothing, and asks the vault only once it has stalled. The members turned its calls away, and did not stay for it.
 
-**Fix.** A node that a follower calls in its first three seconds, about other versions of the same files, stays until its own job is 30 s old. Having the follower ask the vault sooner
+**Fix.** A node that a follower calls in its first three seconds, about another release of the same dataset, stays until its own job is 30 s old. Having the follower ask the vault sooner
 would have cost requests whenever it met a stranger, and still raced a stay of three seconds.
 
 **Cost.** A follower with wrong flags stretches a shorter run to 30 s. A longer run exits as before.
 
-**Left.** A release that adds or removes files looks like other data, for which [nobody may stay](bug-next-dataset-strands-join-node.md).
+**A second fix.** A release that added or removed files looked like other data, for which [nobody may stay](bug-next-dataset-strands-join-node.md).
+So a greeting now ends with a hash of the URL and the selection. That replaced the comparison of files' names. A follower that reads another mirror is known only if `--dataset` names the data.
 
-**Test.** `TestMembersStayForAFollowerThatHasYetToNoticeARelease` in internal/fleettest, which failed before. Its twin with a new file is expected to fail.
+**Test.** `TestMembersStayForAFollowerThatHasYetToNoticeARelease` in internal/fleettest, and its twin with a new file. Both failed before.

@@ -2,6 +2,7 @@ package fleettest
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -36,11 +37,16 @@ func hideSeal(f *Fleet, outage time.Duration) Peers {
 }
 
 func TestAHolderThatCannotSeeALateSealYetIsWaitedFor(t *testing.T) {
-	Run(t, 0, func(f *Fleet) {
-		nodes := hideSeal(f, 2*time.Minute)
-		nodes.AwaitDone()
-		nodes.AwaitExit(0)
-	})
+	t.Parallel()
+	for _, outage := range []time.Duration{2 * time.Minute, 11 * time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			Run(t, 0, func(f *Fleet) {
+				nodes := hideSeal(f, outage)
+				nodes.AwaitDone()
+				nodes.AwaitExit(0)
+			})
+		})
+	}
 }
 
 func TestAnEarlierStrangerHidesNoLateSeal(t *testing.T) {
@@ -143,5 +149,26 @@ func TestAFollowerThatNeverGetsTheNewRosterHoldsNobodyForLong(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		early.AwaitExit(0)
 		early.Await("stays for a node that still works under the last roster or seal")
+	})
+}
+
+func TestManyEarlierStrangersHideNoLateSeal(t *testing.T) {
+	Run(t, 0, func(f *Fleet) {
+		for n := range 6 {
+			f.Vault.Put(fmt.Sprint(n), Chunks(20, fmt.Sprint(n)))
+		}
+		nodes := f.Joiners(5)
+		finished, stranger, late := nodes[:3], nodes[3], nodes[4]
+		finished.Get(append(stay, "--members", "4")...)
+		finished.AwaitDone()
+		for n := range 6 {
+			stranger.Get("--members", "4", "--include", fmt.Sprint(n))
+			time.Sleep(10 * time.Second)
+			stranger.Stop()
+		}
+		time.Sleep(270 * time.Second)
+		publishSeal(f, 4)
+		late.Get("--members", "4")
+		late.AwaitDone()
 	})
 }

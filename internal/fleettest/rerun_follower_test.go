@@ -1,11 +1,10 @@
 package fleettest
 
 import (
-	"errors"
+	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
-
-	"mete/internal/knownbug"
 )
 
 // followerCatchesRelease changes the data in mid-sync, and runs each get again when it fails.
@@ -38,11 +37,9 @@ func TestMembersStayForAFollowerThatHasYetToNoticeARelease(t *testing.T) {
 
 func TestMembersStayForAFollowerThatHasYetToNoticeANewFile(t *testing.T) {
 	Run(t, 3, func(f *Fleet) {
-		var broken error
 		if !followerCatchesRelease(f, "a", "b") {
-			broken = errors.New("the members have left without it")
+			f.Error("the members have left without it")
 		}
-		knownbug.Expect(f, "release-leaves-running-follower", broken)
 	})
 }
 
@@ -54,4 +51,30 @@ func TestAFollowerThatWantsOtherDataHoldsNobody(t *testing.T) {
 		f.Peers.Get("--include", "a")
 		goneWithin(f, 5*time.Second, f.Peers)
 	})
+}
+
+// Nothing in the files of two such jobs says that they are of different datasets.
+func TestAFollowerThatWantsAnotherSingleFileHoldsNobody(t *testing.T) {
+	t.Parallel()
+	for name, get := range map[string]func(f *Fleet, p *Peer, file string){
+		"sealed": func(f *Fleet, p *Peer, file string) {
+			seal := filepath.Join(f.Dir, p.Name+".seal")
+			f.Mete("seal", "--from", filepath.Join(f.Dir, DataName, file), "--out", seal, "--chunk-size", fmt.Sprint(ChunkSize), "--peers", "3")
+			p.Start("get", p.URL()+file, "--seal", seal)
+		},
+		"named": func(_ *Fleet, p *Peer, file string) { p.Start("get", p.URL()+"a", "--dataset", file) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, 3, func(f *Fleet) {
+				f.Vault.Put("a", Chunks(30, "a"))
+				f.Vault.Put("b", Chunks(30, "b"))
+				get(f, f.Followers(1)[0], "b")
+				for _, p := range f.Peers {
+					get(f, p, "a")
+				}
+				f.Peers.Await(DoneEvent)
+				goneWithin(f, 5*time.Second, f.Peers)
+			})
+		})
+	}
 }

@@ -119,6 +119,20 @@ func TestRemovingADeadMemberFreesThoseWhoStayForIt(t *testing.T) {
 	}
 }
 
+func TestAFinishedMemberThatIsTakenOffTheRosterExits(t *testing.T) {
+	t.Parallel()
+	for _, edit := range []string{"remove", "rekey"} {
+		t.Run(edit, func(t *testing.T) {
+			withFourPeers(t, func(f *Fleet, early Peers, _ *Peer) {
+				early.Get()
+				early.Await(`stays for p3`)
+				f.Edit(edit, early[0].Name)
+				early[0].AwaitExit(0)
+			})
+		})
+	}
+}
+
 func TestNobodyStaysForAHolderWhoseAddressAnotherProgramHas(t *testing.T) {
 	t.Parallel()
 	for name, replace := range map[string]func(*Fleet, *Peer){
@@ -147,7 +161,7 @@ func TestNobodyStaysForAHolderWhoseAddressAnotherProgramHas(t *testing.T) {
 }
 
 // lastMemberServes plays a late seal for which the last member has no credit left. It reports whether a follower finishes.
-func lastMemberServes(f *Fleet, flags ...string) (follower *Peer, done bool) {
+func lastMemberServes(f *Fleet, sealedFor int, flags ...string) (follower *Peer, done bool) {
 	f.Vault.Put("a", Chunks(churnChunks, "a"))
 	for _, name := range []string{"b", "c", "d"} {
 		f.Vault.Put(name, Chunks(1, name))
@@ -156,19 +170,32 @@ func lastMemberServes(f *Fleet, flags ...string) (follower *Peer, done bool) {
 	f.Peers[0].Get(slices.Concat(flags, stay)...).Await(`"waiting".*seem to be gone`)
 	f.Peers[1:].Get(flags...)
 	f.Peers[1:].AwaitExit(0)
-	publishSeal(f, 300)
+	publishSeal(f, sealedFor)
 	follower.Get(flags...)
 	return follower, Until(func() bool { return follower.Count(DoneEvent) > 0 })
 }
 
 func TestTheLastMemberServesAFollowerUnderALateSeal(t *testing.T) {
 	Run(t, 8, func(f *Fleet) {
-		follower, _ := lastMemberServes(f)
+		follower, _ := lastMemberServes(f, 300)
 		follower.AwaitDone()
 	})
 }
 
 // The table also has the hashes of files that the member lacks, so it cannot work that out.
+func TestTheLastMemberReadsAShortTableForAFollowerUnderASelection(t *testing.T) {
+	Run(t, 8, func(f *Fleet) {
+		for n := range 6 {
+			f.Vault.Put(fmt.Sprint(n, "/a"), Chunks(2, fmt.Sprint(n)))
+			f.Vault.Put(fmt.Sprint(n, "/b"), Chunks(100, "b"))
+		}
+		if follower, done := lastMemberServes(f, 24, "--exclude", "b"); !done {
+			follower.fatalf("waits beside a member that has the data")
+		}
+	})
+}
+
+// This table is so long that the ceiling does not allow for all of it.
 func TestTheLastMemberServesAFollowerUnderALateSealAndASelection(t *testing.T) {
 	Run(t, 8, func(f *Fleet) {
 		for n := range 32 { // a gap in each of so many pages that the member is not the first reader of all
@@ -176,7 +203,7 @@ func TestTheLastMemberServesAFollowerUnderALateSealAndASelection(t *testing.T) {
 			f.Vault.Put(fmt.Sprint(n, "/b"), Chunks(124, "b"))
 		}
 		var broken error
-		if follower, done := lastMemberServes(f, "--exclude", "b"); !done {
+		if follower, done := lastMemberServes(f, 300, "--exclude", "b"); !done {
 			broken = errors.New("the follower waits beside a member that has the data")
 			f.Peers[0].Await(`(?s)seal has changed.*"waiting".*--overdraft`)
 			f.Peers[0].Stop()

@@ -2,6 +2,7 @@ package job
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -15,9 +16,24 @@ func ReleaseOf(about string) dataset.Hash {
 	return sha256.Sum256([]byte(strings.Join(releaseWords.FindAllString(about, 2), "")))
 }
 
-var pathWord = regexp.MustCompile(` path=\w+`)
+const requestWord = " request="
 
-// SamePaths reports whether two jobs' descriptions are of the same files in the vault, in any versions.
-func SamePaths(about, other string) bool {
-	return pathWord.FindString(about) == pathWord.FindString(other)
+// Greeting is the job's description as it is sent to other nodes.
+func (j *Job) Greeting() string {
+	if j.Request == "" {
+		return j.String()
+	}
+	return fmt.Sprintf("%s%s%.4x", j, requestWord, sha256.Sum256([]byte(j.Request)))
+}
+
+// Described returns the part of a Greeting that String gives.
+func Described(greeting string) string {
+	about, _, _ := strings.Cut(greeting, requestWord)
+	return about
+}
+
+// SameDataset reports whether two Greetings are of releases of one dataset: their nodes asked the vault for the same thing.
+func SameDataset(greeting, other string) bool {
+	request := greeting[len(Described(greeting)):]
+	return request != "" && strings.HasSuffix(other, request)
 }

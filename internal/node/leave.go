@@ -39,12 +39,13 @@ func (n *Node) followDismissals() {
 			continue
 		}
 		var gone []int
+		retired := n.cfg.Access.Retired(n.cfg.Key) // then nobody will answer it, or call it
 		for member, p := range n.cfg.Roster.Peers {
-			if _, stays := latest.Find(p.Key); !stays {
+			if _, stays := latest.Find(p.Key); !stays || retired {
 				gone = append(gone, member)
 			}
 		}
-		if known = latest; len(latest.Peers)+len(gone) > len(n.cfg.Roster.Peers) {
+		if known = latest; len(latest.Peers)+len(gone) > len(n.cfg.Roster.Peers) && !retired {
 			gone = nil
 		}
 		n.step(step.Dismissed{Members: gone})

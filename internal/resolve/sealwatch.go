@@ -21,8 +21,12 @@ type SealWatch struct {
 	due time.Time
 	gap time.Duration
 
-	unused bool // the checksums name the release, so no seal matters
+	unused     bool // the checksums name the release, so no seal matters
+	unanswered bool
 }
+
+// Unanswered reports whether the vault failed the last question.
+func (w *SealWatch) Unanswered() bool { return w.unanswered }
 
 // InDoubt reports whether the seal can change with no sign of it in its ETag.
 func (w *SealWatch) InDoubt() bool {
@@ -47,7 +51,7 @@ func (w *SealWatch) changed(ctx context.Context, pay bool) bool {
 		return false
 	}
 	now, _, err := w.reader.source.Seal(ctx)
-	if err != nil || now != w.file || !pay {
+	if w.unanswered = err != nil; err != nil || now != w.file || !pay {
 		return err == nil && now != w.file
 	}
 	b, err := w.reader.trailer(ctx, now)

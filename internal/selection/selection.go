@@ -2,6 +2,7 @@
 package selection
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path"
@@ -156,4 +157,17 @@ func (s *Selection) warnings(part []dataset.File) (warnings []string) {
 		}
 	}
 	return warnings
+}
+
+// ID is the same for two selections that were made of the same globs and names.
+func (s *Selection) ID() string {
+	if s == nil {
+		return ""
+	}
+	h := sha256.New()
+	fmt.Fprintf(h, "%q %q", s.include, s.exclude)
+	for _, name := range s.names {
+		fmt.Fprintln(h, name)
+	}
+	return string(h.Sum(nil))
 }

@@ -13,10 +13,11 @@ func (n Node) SeenAt(source string) Node {
 }
 
 // Callable returns an address that another node has given, or "" if it is malformed or cannot be a node's.
-// One with no host takes that of source, the address from which the node called.
+// One with no host takes that of source, the address from which the node called. So does a
+// loopback address that comes from another machine, since it is that machine's.
 func Callable(address, source string) string {
 	host, port := splitAddress(address)
-	if host == "" {
+	if host == "" || source != "" && isLoopback(address) && !isLoopback(source) {
 		host, _ = splitAddress(source)
 	}
 	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
@@ -34,6 +35,11 @@ func Callable(address, source string) string {
 		return ""
 	}
 	return address
+}
+
+func isLoopback(address string) bool {
+	at, err := netip.ParseAddrPort(address)
+	return err == nil && at.Addr().Unmap().IsLoopback() || strings.HasPrefix(address, "localhost:")
 }
 
 func splitAddress(address string) (host, port string) {

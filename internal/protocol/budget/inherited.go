@@ -23,7 +23,7 @@ func (b *Budget) recoverInherited(records [][]byte) {
 // awaitsFleet reports whether a read that the gate allows must wait. It need not if the gate is open past
 // rank 0: then at most f members owe this peer anything, and it may be able to finish without them.
 func (b *Budget) awaitsFleet(i int) bool {
-	return b.overspent && b.spent-b.checks+b.chunks(i) > b.Credit() && b.gates[b.view.Kind(i)].open <= 1
+	return b.overspent && !b.ungated(i) && b.spent-b.checks+b.chunks(i) > b.Credit() && b.gates[b.view.Kind(i)].open <= 1
 }
 
 // Attended says that this peer has reached the k-f members that its fleet needs.

@@ -16,7 +16,9 @@ const movingTime = goneAfter / 2
 // hearBehind follows every event.
 func (l *Leaver) hearBehind(event step.Event) {
 	e, ok := event.(step.Received)
-	if !ok || len(l.debts.Jobs) == 0 || l.now < movingTime || l.now > absentAfter { // it may never follow
+	if !ok || len(l.debts.Jobs) == 0 || l.now < movingTime {
+		return
+	} else if l.seated == nil && l.now > absentAfter { // it may never get a new roster, whereas a seal is there for all to see
 		return
 	}
 	var about dataset.Hash
